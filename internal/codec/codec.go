@@ -1,0 +1,208 @@
+// Package codec implements the binary encoding of every wire and stored format.
+//
+// A type describes its layout once, in a Code method that both encodes and
+// decodes. Decoding never panics and allocates in proportion to the input.
+package codec
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// ErrMalformed is wrapped by every decoding error.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Value is a type with a binary layout. Code must not modify the value while
+// encoding, because encoded values are shared between goroutines.
+type Value interface {
+	Code(c *Codec)
+}
+
+// Codec is an encoder or a decoder. After the first decoding error every
+// operation does nothing.
+type Codec struct {
+	buffer   []byte
+	decoding bool
+	err      error
+}
+
+// Append appends the encoding of value to buffer.
+func Append(buffer []byte, value Value) []byte {
+	c := Codec{buffer: buffer}
+	value.Code(&c)
+	return c.buffer
+}
+
+// Encode returns the encoding of value.
+func Encode(value Value) []byte { return Append(make([]byte, 0, 256), value) }
+
+// Decode fills the zero value from all of data. The value does not alias data.
+func Decode(data []byte, value Value) error {
+	c := Codec{buffer: data, decoding: true}
+	value.Code(&c)
+	if len(c.buffer) > 0 {
+		c.Fail("%d trailing bytes", len(c.buffer))
+	}
+	return c.err
+}
+
+// Func adapts a layout function to Value.
+type Func func(c *Codec)
+
+// Code calls f.
+func (f Func) Code(c *Codec) { f(c) }
+
+// IsDecoding reports whether c is a decoder that has not failed.
+func (c *Codec) IsDecoding() bool { return c.decoding && c.err == nil }
+
+// IsEncoding reports whether c is an encoder.
+func (c *Codec) IsEncoding() bool { return !c.decoding }
+
+// Fail records a decoding error, unless one is recorded already.
+func (c *Codec) Fail(format string, arguments ...any) {
+	if c.decoding && c.err == nil {
+		c.err = fmt.Errorf("%w: %s", ErrMalformed, fmt.Sprintf(format, arguments...))
+		c.buffer = nil
+	}
+}
+
+func (c *Codec) consume(length int) []byte {
+	if length > len(c.buffer) {
+		c.Fail("expected %d more bytes, got %d", length, len(c.buffer))
+		return nil
+	}
+	data := c.buffer[:length]
+	c.buffer = c.buffer[length:]
+	return data
+}
+
+// Fixed codes exactly len(data) bytes.
+func (c *Codec) Fixed(data []byte) {
+	if c.decoding {
+		copy(data, c.consume(len(data)))
+	} else {
+		c.buffer = append(c.buffer, data...)
+	}
+}
+
+// Uint codes a non-negative integer as an unsigned LEB128 varint.
+func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *Codec, value *T) {
+	if !c.decoding {
+		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
+		return
+	}
+	decoded, length := binary.Uvarint(c.buffer)
+	switch {
+	case length <= 0:
+		c.Fail("truncated or overlong varint")
+	case T(decoded) < 0 || uint64(T(decoded)) != decoded:
+		c.Fail("integer %d is out of range", decoded)
+	default:
+		c.buffer = c.buffer[length:]
+		*value = T(decoded)
+	}
+}
+
+// Flags codes up to 64 booleans as one varint, first flag in the lowest bit.
+func (c *Codec) Flags(flags ...*bool) {
+	var bits uint64
+	for i, flag := range flags {
+		if *flag {
+			bits |= 1 << i
+		}
+	}
+	Uint(c, &bits)
+	if !c.decoding {
+		return
+	}
+	if bits>>len(flags) != 0 {
+		c.Fail("unknown flag in %#x", bits)
+	}
+	for i, flag := range flags {
+		*flag = bits>>i&1 == 1
+	}
+}
+
+func (c *Codec) codeLength(length, maxLength int) int {
+	Uint(c, &length)
+	if c.decoding && length > min(maxLength, len(c.buffer)) {
+		c.Fail("length %d exceeds the limit of %d or the remaining %d bytes", length, maxLength, len(c.buffer))
+		return 0
+	}
+	return length
+}
+
+// Bytes codes a length and that many bytes. Zero bytes decode to nil.
+func Bytes[T ~[]byte](c *Codec, value *T, maxLength int) {
+	length := c.codeLength(len(*value), maxLength)
+	if !c.decoding {
+		c.Fixed(*value)
+	} else if length > 0 {
+		*value = slices.Clone(c.consume(length))
+	}
+}
+
+// String codes a string like Bytes.
+func (c *Codec) String(value *string, maxLength int) {
+	data := []byte(*value)
+	Bytes(c, &data, maxLength)
+	if c.decoding {
+		*value = string(data)
+	}
+}
+
+// SliceFunc codes a count and that many elements of at least one byte each.
+func SliceFunc[T any](c *Codec, values *[]T, maxCount int, codeElement func(*T)) {
+	count := c.codeLength(len(*values), maxCount)
+	for i := 0; i < count && c.err == nil; i++ {
+		if c.decoding {
+			var element T
+			*values = append(*values, element)
+		}
+		codeElement(&(*values)[i])
+	}
+}
+
+type pointerTo[T any] interface {
+	*T
+	Value
+}
+
+// Slice codes a count and that many values.
+func Slice[T any, P pointerTo[T]](c *Codec, values *[]T, maxCount int) {
+	SliceFunc(c, values, maxCount, func(element *T) { P(element).Code(c) })
+}
+
+// Pointers codes a slice of non-nil pointers like Slice.
+func Pointers[T any, P pointerTo[T]](c *Codec, values *[]*T, maxCount int) {
+	SliceFunc(c, values, maxCount, func(element **T) {
+		if c.decoding {
+			*element = new(T)
+		}
+		P(*element).Code(c)
+	})
+}
+
+// Optional codes a presence byte and, for a non-nil pointer, the value.
+func Optional[T any, P pointerTo[T]](c *Codec, value **T) {
+	present := *value != nil
+	c.Flags(&present)
+	if !present {
+		return
+	}
+	if c.decoding {
+		*value = new(T)
+	}
+	P(*value).Code(c)
+}
+
+// FormatVersion codes the version number of a format and rejects any other.
+func (c *Codec) FormatVersion(name string, supported uint64) {
+	version := supported
+	Uint(c, &version)
+	if version != supported {
+		c.Fail("%s has format version %d, but only version %d is supported", name, version, supported)
+	}
+}
