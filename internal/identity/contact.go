@@ -41,18 +41,23 @@ func (e *Endpoint) UnmarshalText(text []byte) (err error) {
 	return err
 }
 
-// Code implements codec.Value: the id, 4 or 16 address bytes, and the port.
+// Code implements codec.Value.
 func (e *Endpoint) Code(c *codec.Codec) {
 	e.ID.Code(c)
-	addressBytes, port := e.Address.Addr().Unmap().AsSlice(), e.Address.Port()
-	codec.Bytes(c, &addressBytes, 16)
+	CodeAddress(c, &e.Address)
+}
+
+// CodeAddress codes a length of 4 or 16, the IP address and the port.
+func CodeAddress(c *codec.Codec, address *netip.AddrPort) {
+	ipBytes, port := address.Addr().Unmap().AsSlice(), address.Port()
+	codec.Bytes(c, &ipBytes, 16)
 	codec.Uint(c, &port)
 	if c.IsDecoding() {
-		address, isValid := netip.AddrFromSlice(addressBytes)
+		ip, isValid := netip.AddrFromSlice(ipBytes)
 		if !isValid {
-			c.Fail("IP address has %d bytes", len(addressBytes))
+			c.Fail("IP address has %d bytes", len(ipBytes))
 		}
-		e.Address = netip.AddrPortFrom(address.Unmap(), port)
+		*address = netip.AddrPortFrom(ip.Unmap(), port)
 	}
 }
 

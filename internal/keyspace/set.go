@@ -1,14 +1,13 @@
 package keyspace
 
 import (
-	"math"
 	"unique"
 
 	"github.com/wayfern/wayfern/internal/codec"
 )
 
 // maxSetNodeCount bounds a decoded set. The keys of one server need about 20 nodes.
-const maxSetNodeCount = 2048
+const maxSetNodeCount = 8192
 
 // Set is an immutable set of positions, stored as a reduced ordered binary
 // decision diagram. Equal sets compare equal with ==. The zero value is empty.
@@ -202,18 +201,13 @@ func SelectAtLeast(minCount int, sets []Set) Set {
 type encodedNode struct{ bitIndex, zero, one int }
 
 // Code implements codec.Value: the nodes in post-order, then the root's index.
-func (s *Set) Code(c *codec.Codec) { s.code(c, maxSetNodeCount) }
-
-// CodeTrusted is Code without a size limit, for sets read from the local disk.
-func (s *Set) CodeTrusted(c *codec.Codec) { s.code(c, math.MaxInt) }
-
-func (s *Set) code(c *codec.Codec, maxNodeCount int) {
+func (s *Set) Code(c *codec.Codec) {
 	var nodes []encodedNode
 	var rootIndex int
 	if c.IsEncoding() {
 		rootIndex = s.flatten(&nodes, map[Set]int{{}: 0, fullSet: 1})
 	}
-	codec.SliceFunc(c, &nodes, maxNodeCount, func(node *encodedNode) {
+	codec.SliceFunc(c, &nodes, maxSetNodeCount, func(node *encodedNode) {
 		codec.Uint(c, &node.bitIndex)
 		codec.Uint(c, &node.zero)
 		codec.Uint(c, &node.one)

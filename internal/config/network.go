@@ -1,0 +1,144 @@
+// Package config defines the network file and a peer's configuration.
+package config
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+// MinHolderCount is the number of holders at which a record counts as stored.
+// An absence quorum omits one server fewer than this.
+const MinHolderCount = 3
+
+// Network is the network file: what all peers of a network must agree on.
+type Network struct {
+	ID           identity.NetworkID
+	Coordinators identity.Committee
+	// Operators may sign commands.
+	Operators []identity.PeerID
+	// Bootstrap lists servers to ask first. Coordinators are the fallback.
+	Bootstrap []identity.Endpoint
+	Parameters
+}
+
+// Parameters holds every timer, gate and size of the protocol.
+type Parameters struct {
+	// FaultCount is F: the members of a replica set that a confirmed write may miss.
+	FaultCount int
+	// MembershipLease is L: how long a renewal lets a server prove absence.
+	MembershipLease time.Duration
+	// RenewInterval is the time between membership renewals.
+	RenewInterval time.Duration
+	// EpochInterval is the shortest time between membership lists.
+	EpochInterval time.Duration
+	// WriteGrace is G: how long after its lease a server acknowledges writes,
+	// and how long a suspected split withholds absence.
+	WriteGrace time.Duration
+	// ClockTolerance is ε: the largest difference between two clocks.
+	ClockTolerance time.Duration
+	// ChurnRate is the share of servers expected to crash in an hour. Far more
+	// expiries than that are a suspected split.
+	ChurnRate float64
+
+	// RecordLifetime is the duration of a record lease.
+	RecordLifetime time.Duration
+	// ReannounceInterval is the time between a provider's renewals.
+	ReannounceInterval time.Duration
+	// RepairInterval is the longest time between reconciliations of two holders.
+	RepairInterval time.Duration
+	// RefreshInterval is the time between routing table refreshes.
+	RefreshInterval time.Duration
+	// ProbeInterval is the time between liveness probes of a routing table.
+	ProbeInterval time.Duration
+	// RequestTimeout bounds a small request, retransmissions included.
+	RequestTimeout time.Duration
+
+	// HeartbeatInterval is the time between a client's census heartbeats.
+	HeartbeatInterval time.Duration
+	// MaxClientsPerSubnet caps what one /24 or /48 weighs at one server. 0 is no cap.
+	MaxClientsPerSubnet int
+	// PreferNewGate and NewOnlyGate are the adoption that each phase needs.
+	PreferNewGate float64
+	NewOnlyGate   float64
+	// Dwell is how long adoption must stay beyond a gate before a step.
+	Dwell time.Duration
+	// ReadingInterval is the time between adoption readings.
+	ReadingInterval time.Duration
+	// AwaitComplete delays new-only until v2 is complete.
+	AwaitComplete bool
+	// StartHeld starts the network as if an operator had held the phase.
+	StartHeld bool
+}
+
+// NewProductionParameters returns the defaults of a network file.
+func NewProductionParameters() Parameters {
+	return Parameters{
+		FaultCount:          5,
+		MembershipLease:     10 * time.Second,
+		RenewInterval:       3 * time.Second,
+		EpochInterval:       time.Second,
+		WriteGrace:          time.Hour,
+		ClockTolerance:      5 * time.Minute,
+		ChurnRate:           0.3,
+		RecordLifetime:      48 * time.Hour,
+		ReannounceInterval:  22 * time.Hour,
+		RepairInterval:      10 * time.Minute,
+		RefreshInterval:     30 * time.Minute,
+		ProbeInterval:       10 * time.Second,
+		RequestTimeout:      3 * time.Second,
+		HeartbeatInterval:   time.Minute,
+		MaxClientsPerSubnet: 8,
+		PreferNewGate:       0.70,
+		NewOnlyGate:         0.95,
+		Dwell:               24 * time.Hour,
+		ReadingInterval:     time.Minute,
+		AwaitComplete:       true,
+	}
+}
+
+// NewDevelopmentParameters returns short timers for a network on one machine.
+func NewDevelopmentParameters(recordLifetime time.Duration) Parameters {
+	p := NewProductionParameters()
+	p.MembershipLease = 3 * time.Second
+	p.RenewInterval = time.Second
+	p.EpochInterval = 250 * time.Millisecond
+	p.WriteGrace = 20 * time.Second
+	p.ClockTolerance = 2 * time.Second
+	p.RecordLifetime = recordLifetime
+	p.ReannounceInterval = recordLifetime / 48 * 22
+	p.RepairInterval = 15 * time.Second
+	p.RefreshInterval = time.Minute
+	p.ProbeInterval = time.Second
+	p.RequestTimeout = 2 * time.Second
+	p.HeartbeatInterval = time.Second
+	p.MaxClientsPerSubnet = 0
+	p.Dwell = 3 * time.Second
+	p.ReadingInterval = time.Second
+	p.AwaitComplete = false
+	return p
+}
+
+// GetHorizon returns H: the age beyond which an epoch has no unexpired write.
+func (p *Parameters) GetHorizon() time.Duration {
+	return p.RecordLifetime + p.WriteGrace + 2*p.ClockTolerance
+}
+
+// GetLeaseBound returns a time after which a lease has expired by every clock.
+// It allows for 5% of clock-rate drift.
+func (p *Parameters) GetLeaseBound() time.Duration { return p.MembershipLease + p.MembershipLease/20 }
+
+// GetMinMemberCount returns F+3: a keyspace with fewer members confirms nothing.
+func (p *Parameters) GetMinMemberCount() int { return p.FaultCount + MinHolderCount }
+
+// GetAbsenceQuorum returns the authoritative answers that prove absence from a
+// replica set of replicaCount servers.
+func (p *Parameters) GetAbsenceQuorum(replicaCount int) int {
+	return max(p.FaultCount+1, replicaCount-(MinHolderCount-1))
+}
+
+// GetRetentionCutoff returns the expiry, in Unix milliseconds, at or before
+// which holders no longer keep a record.
+func (p *Parameters) GetRetentionCutoff(now time.Time) int64 {
+	return now.Add(-2 * p.ClockTolerance).UnixMilli()
+}

@@ -1,0 +1,52 @@
+package identity
+
+import (
+	"fmt"
+
+	"github.com/wayfern/wayfern/internal/codec"
+)
+
+// MaxCommitteeSize is the highest number of coordinators.
+const MaxCommitteeSize = 9
+
+// Endorsement is one coordinator's signature.
+type Endorsement struct {
+	// Index is the coordinator's index in the network file.
+	Index     int
+	Signature Signature
+}
+
+// Certificate is a list of endorsements in ascending order of Index.
+type Certificate []Endorsement
+
+// Code implements codec.Value.
+func (certificate *Certificate) Code(c *codec.Codec) {
+	codec.SliceFunc(c, (*[]Endorsement)(certificate), MaxCommitteeSize, func(endorsement *Endorsement) {
+		codec.Uint(c, &endorsement.Index)
+		c.Fixed(endorsement.Signature[:])
+	})
+}
+
+// Committee is the coordinators of a network.
+type Committee []Endpoint
+
+// GetMajority returns the number of endorsements that a certificate needs.
+func (committee Committee) GetMajority() int { return len(committee)/2 + 1 }
+
+// Verify checks that a majority of the committee signed preimage.
+func (committee Committee) Verify(preimage []byte, certificate Certificate) error {
+	if len(certificate) < committee.GetMajority() {
+		return fmt.Errorf("certificate has %d signatures, expected at least %d", len(certificate), committee.GetMajority())
+	}
+	previousIndex := -1
+	for _, endorsement := range certificate[:committee.GetMajority()] {
+		if endorsement.Index <= previousIndex || endorsement.Index >= len(committee) {
+			return fmt.Errorf("certificate has a repeated, unordered or unknown coordinator index %d", endorsement.Index)
+		}
+		if !committee[endorsement.Index].ID.Verify(preimage, endorsement.Signature) {
+			return fmt.Errorf("certificate has an invalid signature of coordinator %d", endorsement.Index)
+		}
+		previousIndex = endorsement.Index
+	}
+	return nil
+}

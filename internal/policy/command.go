@@ -1,0 +1,60 @@
+package policy
+
+import (
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+)
+
+// CommandKind selects what an operator's command does.
+type CommandKind uint8
+
+// Coordinators run the membership commands and pass the others to the Governor.
+const (
+	// CommandDeclareCrashed ends the suspected-split holds under Prefix.
+	CommandDeclareCrashed CommandKind = iota + 1
+	// CommandWaive gives up the writes of all past epochs under Prefix that
+	// no longer have enough sources.
+	CommandWaive
+	// CommandHold stops automatic phase steps.
+	CommandHold
+	// CommandResume ends CommandHold.
+	CommandResume
+	// CommandStepBack returns to the previous phase.
+	CommandStepBack
+)
+
+// Command is an instruction signed with an operator key.
+type Command struct {
+	Kind   CommandKind
+	Prefix keyspace.Prefix
+	// Sequence must be one above that of the last accepted command, so that a
+	// command cannot be replayed.
+	Sequence  uint64
+	Operator  identity.PeerID
+	Signature identity.Signature
+}
+
+func (command *Command) codeSignedFields(c *codec.Codec) {
+	codec.Uint(c, &command.Kind)
+	command.Prefix.Code(c)
+	codec.Uint(c, &command.Sequence)
+	command.Operator.Code(c)
+}
+
+// Code implements codec.Value.
+func (command *Command) Code(c *codec.Codec) {
+	command.codeSignedFields(c)
+	c.Fixed(command.Signature[:])
+}
+
+// Sign sets Operator and Signature.
+func (command *Command) Sign(network identity.NetworkID, key identity.Key) {
+	command.Operator = key.ID()
+	command.Signature = key.Sign(network.NewPreimage("command", codec.Func(command.codeSignedFields)))
+}
+
+// Verify reports whether Operator signed the command.
+func (command *Command) Verify(network identity.NetworkID) bool {
+	return command.Operator.Verify(network.NewPreimage("command", codec.Func(command.codeSignedFields)), command.Signature)
+}

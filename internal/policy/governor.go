@@ -1,0 +1,54 @@
+package policy
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/census"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// Server is what the leader knows of a member or suspect of the base keyspace.
+type Server struct {
+	Endpoint identity.Endpoint
+	// Listed is the keyspaces that list the server.
+	Listed keyspace.Versions
+	// Suspected is the keyspaces that removed it in a suspected split.
+	Suspected keyspace.Versions
+	// Software is the highest version that its last renewal or its listing shows.
+	Software keyspace.Version
+	// Silence is the time since this leader received its last renewal, or since
+	// the leader was elected if HasReport is false.
+	Silence time.Duration
+	// Report came with its last renewal to this leader, if HasReport is true.
+	Report    census.Report
+	HasReport bool
+}
+
+// Observation is the leader's input to a Governor.
+type Observation struct {
+	// Epoch is the latest committed epoch, and the Governor's only clock.
+	Epoch view.Epoch
+	// Policy is the latest committed policy.
+	Policy *Policy
+	// IsInstalled means that no server can hold a lease under an older policy.
+	IsInstalled bool
+	// LeaderAge is the time since this leader was elected.
+	LeaderAge time.Duration
+	// Servers is in ascending order of position.
+	Servers []Server
+}
+
+// Governor decides the policies. It runs on the Raft leader, which replicates
+// its state as opaque bytes, empty at first. Implementations do no I/O and keep
+// nothing between calls. Coordinators without one never change the policy.
+type Governor interface {
+	// Advance runs once per epoch. It returns the new state and, only if
+	// observation.IsInstalled, possibly the next policy. Both commit together.
+	Advance(state []byte, observation *Observation) ([]byte, *Policy, error)
+	// Execute runs an operator's verified command and returns the new state.
+	Execute(state []byte, observation *Observation, kind CommandKind) ([]byte, error)
+	// Describe returns the status for operators, as JSON.
+	Describe(state []byte, observation *Observation) ([]byte, error)
+}

@@ -1,0 +1,100 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+)
+
+// Entry is a claim under a key, in the form of one scheme.
+type Entry struct {
+	// Key is the multihash in v1, and its second hash in v2.
+	Key []byte
+	// Tag is empty in v1, where it follows from Key.
+	Tag   []byte
+	Claim Claim
+}
+
+// Code implements codec.Value.
+func (entry *Entry) Code(c *codec.Codec) {
+	codec.Bytes(c, &entry.Key, MaxMultihashLength)
+	codec.Bytes(c, &entry.Tag, len(Tag{}))
+	entry.Claim.Code(c)
+}
+
+// Record is an entry with its position and its longest lease.
+type Record struct {
+	Position keyspace.Position
+	Entry    Entry
+	Lease    *Lease
+}
+
+// ID identifies and orders the records of a keyspace: position, provider and
+// big-endian serial.
+type ID [len(keyspace.Position{}) + len(identity.PeerID{}) + 8]byte
+
+// NewID returns the identifier of a claim at position.
+func NewID(position keyspace.Position, claim ClaimID) (id ID) {
+	binary.BigEndian.AppendUint64(append(append(id[:0], position[:]...), claim.Provider[:]...), claim.Serial)
+	return id
+}
+
+// ID returns the record's identifier.
+func (r *Record) ID() ID { return NewID(r.Position, r.Entry.Claim.ClaimID) }
+
+// Range is the IDs from Lower, inclusive, to Upper, exclusive, compared as
+// byte strings. An empty Upper is unbounded, so the zero value is every ID.
+type Range struct{ Lower, Upper []byte }
+
+// NewPrefixRange returns the IDs whose position is under prefix.
+func NewPrefixRange(prefix keyspace.Prefix) Range {
+	first := prefix.First()
+	r := Range{Lower: bytes.TrimRight(first[:], "\x00")}
+	if successor, exists := prefix.Successor(); exists {
+		r.Upper = bytes.TrimRight(successor[:], "\x00")
+	}
+	return r
+}
+
+// Contains reports whether id is in the range.
+func (r Range) Contains(id ID) bool {
+	return bytes.Compare(r.Lower, id[:]) <= 0 && (len(r.Upper) == 0 || bytes.Compare(id[:], r.Upper) < 0)
+}
+
+// Code implements codec.Value.
+func (r *Range) Code(c *codec.Codec) {
+	codec.Bytes(c, &r.Lower, len(ID{})+1)
+	codec.Bytes(c, &r.Upper, len(ID{})+1)
+}
+
+// MaxBatchSize is the highest number of entries in a batch.
+const MaxBatchSize = 1024
+
+// Batch is records as they travel between peers, with each lease sent once.
+type Batch struct {
+	Entries []Entry
+	Leases  []*Lease
+}
+
+// NewBatch packs at most MaxBatchSize records.
+func NewBatch(records []Record) Batch {
+	batch := Batch{Entries: make([]Entry, len(records))}
+	seen := map[LeaseID]bool{}
+	for i, r := range records {
+		batch.Entries[i] = r.Entry
+		if !seen[r.Lease.ID()] {
+			seen[r.Lease.ID()] = true
+			batch.Leases = append(batch.Leases, r.Lease)
+		}
+	}
+	return batch
+}
+
+// Code implements codec.Value.
+func (batch *Batch) Code(c *codec.Codec) {
+	codec.Slice(c, &batch.Entries, MaxBatchSize)
+	codec.Pointers(c, &batch.Leases, MaxBatchSize)
+}

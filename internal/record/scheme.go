@@ -1,0 +1,57 @@
+package record
+
+import (
+	"errors"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+)
+
+// ErrCrossScheme marks an entry that does not have the form of its keyspace.
+var ErrCrossScheme = errors.New("cross-scheme entry")
+
+// Scheme is all that differs between keyspaces. Implementations are stateless.
+type Scheme interface {
+	Version() keyspace.Version
+	// Locate returns the position of content.
+	Locate(multihash []byte) keyspace.Position
+	// NewEntry returns the form in which this keyspace holds claim.
+	NewEntry(network identity.NetworkID, multihash []byte, claim Claim) Entry
+	// ParseEntry returns the position of entry and the tag that its claim must
+	// have signed. It fails with ErrCrossScheme for an entry of another form.
+	ParseEntry(network identity.NetworkID, entry *Entry) (keyspace.Position, Tag, error)
+	// Seal packs the encoded Page of one position for a reply.
+	Seal(network identity.NetworkID, position keyspace.Position, page []byte) Group
+	// Open reverses Seal. It returns false for a group of another position.
+	Open(network identity.NetworkID, position keyspace.Position, group Group) ([]byte, bool)
+}
+
+// NewRecord returns claim as scheme holds it.
+func NewRecord(scheme Scheme, network identity.NetworkID, multihash []byte, claim Claim, lease *Lease) Record {
+	return Record{Position: scheme.Locate(multihash), Entry: scheme.NewEntry(network, multihash, claim), Lease: lease}
+}
+
+// MaxPageSize is the highest number of claims in a page.
+const MaxPageSize = 64
+
+// Page is claims of one position, in ascending order of ID, with their leases.
+type Page struct {
+	Claims []Claim
+	Leases []*Lease
+	// HasMore means that the holder has claims after the last one.
+	HasMore bool
+}
+
+// Code implements codec.Value.
+func (page *Page) Code(c *codec.Codec) {
+	codec.Slice(c, &page.Claims, MaxPageSize)
+	codec.Pointers(c, &page.Leases, MaxPageSize)
+	c.Flags(&page.HasMore)
+}
+
+// Group is a sealed Page. Its format belongs to the scheme.
+type Group []byte
+
+// Code implements codec.Value.
+func (group *Group) Code(c *codec.Codec) { codec.Bytes(c, group, 1<<20) }

@@ -1,0 +1,81 @@
+// Package store defines what peers keep on disk. Every method may block and is
+// safe for concurrent use; state machines call them through Host.Offload. A
+// method that writes returns only once the write is durable.
+package store
+
+import (
+	"errors"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+)
+
+// ErrQuota refuses a write that would exceed a quota. Nothing is evicted.
+var ErrQuota = errors.New("storage quota is full")
+
+// Quota limits the entries of one keyspace. Zero is no limit.
+type Quota struct {
+	MaxEntries          int
+	MaxEntriesPerWriter int
+}
+
+// State is one small value that is replaced atomically.
+type State interface {
+	// LoadState returns nil if nothing was saved.
+	LoadState() ([]byte, error)
+	SaveState(state []byte) error
+}
+
+// Records is a server's copies in one keyspace. Reads see only durable writes.
+//
+// A read gives each entry the stored lease that covers it and outlasts the
+// others, and skips the entry if there is none or its Expiry is at or before
+// cutoff. Visited records may be retained but not modified. A visit function
+// returns false to stop.
+type Records interface {
+	State
+	// Put adds the entries and leases of validated records, and more leases.
+	// An entry whose ID exists is left as it is. New entries count against
+	// the quota of writer; if they do not all fit, Put fails with ErrQuota and
+	// writes only the leases. It returns the number of new entries.
+	Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error)
+	// Scan visits the records in bounds in ascending order of ID.
+	Scan(bounds record.Range, cutoff int64, visit func(*record.Record) bool) error
+	// ScanProvider is Scan for one provider, at a cost that follows that
+	// provider's records.
+	ScanProvider(provider identity.PeerID, bounds record.Range, cutoff int64, visit func(*record.Record) bool) error
+	// Delete removes the entries whose position is in keys.
+	Delete(keys keyspace.Set) error
+	// Expire removes the leases and entries that a read with cutoff would skip.
+	// It neither blocks Put for long nor removes what a concurrent Put renews.
+	Expire(cutoff int64) error
+	// GetCount returns the number of entries without blocking.
+	GetCount() int
+}
+
+// Provided is one content id that a peer provides.
+type Provided struct {
+	Multihash []byte
+	Claim     record.Claim
+}
+
+// Catalog is the content that a peer provides.
+type Catalog interface {
+	State
+	// Get returns the claim of each multihash, or nil where there is none.
+	Get(multihashes [][]byte) ([]*record.Claim, error)
+	// Add stores items that are not in the catalog, and state as SaveState
+	// does, atomically.
+	Add(items []Provided, state []byte) error
+	// Remove deletes the multihashes and returns how many were present.
+	Remove(multihashes [][]byte) (int, error)
+	// Scan visits the items whose position under scheme is from start onwards,
+	// in ascending order of position. The catalog may have been written by
+	// software that lacks scheme.
+	Scan(scheme record.Scheme, start keyspace.Position, visit func(Provided) bool) error
+	// GetSerials returns the serials of all items as maximal ascending ranges.
+	GetSerials() ([]record.SerialRange, error)
+	// GetCount returns the number of items without blocking.
+	GetCount() int
+}

@@ -1,0 +1,209 @@
+package wire
+
+import (
+	"net/netip"
+
+	"github.com/wayfern/wayfern/internal/census"
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// Disk names a server's disk in one keyspace. Membership, leases and
+// incarnations are separate for each keyspace.
+type Disk struct {
+	Keyspace    keyspace.Version
+	Incarnation uint64
+	// Counter is durable on the server before it is sent. It rises after every
+	// grant and before every Leave.
+	Counter uint64
+}
+
+// Code implements codec.Value.
+func (m *Disk) Code(c *codec.Codec) {
+	m.Keyspace.Code(c)
+	codec.Uint(c, &m.Incarnation)
+	codec.Uint(c, &m.Counter)
+}
+
+// Renew asks the leader to list the caller and grant it a lease. The reply is
+// a Grant, a Redirect, or FailureStaleDisk if this incarnation has reported a
+// higher counter before.
+type Renew struct {
+	Disk Disk
+	// Address is where the caller listens.
+	Address netip.AddrPort
+	// Software is the caller's software version.
+	Software keyspace.Version
+	// ViewEpoch and PolicySequence name what the caller has.
+	ViewEpoch      view.Epoch
+	PolicySequence uint64
+	// Report is sent in the base keyspace only.
+	Report census.Report
+}
+
+// Code implements codec.Value.
+func (m *Renew) Code(c *codec.Codec) {
+	m.Disk.Code(c)
+	identity.CodeAddress(c, &m.Address)
+	m.Software.Code(c)
+	codec.Uint(c, &m.ViewEpoch)
+	codec.Uint(c, &m.PolicySequence)
+	m.Report.Code(c)
+}
+
+// Grant is a lease, timed from when the Renew was sent. It reflects every
+// decision that was committed before the Renew arrived.
+type Grant struct {
+	// Epoch is the current epoch. The caller's view, which lists it with the
+	// incarnation and address of the Renew, is in force through Epoch.
+	Epoch view.Epoch
+	// Horizon is the highest epoch whose writes no longer matter in the
+	// caller's region: H before Epoch, or later if an operator waived them.
+	Horizon view.Epoch
+	// IsSettled means that every lease granted before the caller was listed
+	// has expired.
+	IsSettled bool
+	// View and Policy are certified, and nil if the caller named the current one.
+	View   *view.View
+	Policy *policy.Policy
+}
+
+// Code implements codec.Value.
+func (m *Grant) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.Horizon)
+	c.Flags(&m.IsSettled)
+	codec.Optional(c, &m.View)
+	codec.Optional(c, &m.Policy)
+}
+
+// Leave asks the leader to remove the caller, which has given up its lease. It
+// has no effect if the incarnation has reported a higher counter. It fails with
+// FailureRefused if the keyspace would fall below F+3 members, unless another
+// keyspace is complete and IsPermanent is set.
+type Leave struct {
+	Disk Disk
+	// IsPermanent means that the caller's next software lacks the keyspace.
+	IsPermanent bool
+}
+
+// Code implements codec.Value.
+func (m *Leave) Code(c *codec.Codec) {
+	m.Disk.Code(c)
+	c.Flags(&m.IsPermanent)
+}
+
+// LeaveReply has the certified view of the caller's region without the caller.
+type LeaveReply struct{ View view.View }
+
+// Code implements codec.Value.
+func (m *LeaveReply) Code(c *codec.Codec) { m.View.Code(c) }
+
+// GetHistory asks any coordinator for the view of a position in a past epoch.
+type GetHistory struct {
+	Keyspace keyspace.Version
+	Position keyspace.Position
+	Epoch    view.Epoch
+}
+
+// Code implements codec.Value.
+func (m *GetHistory) Code(c *codec.Codec) {
+	m.Keyspace.Code(c)
+	c.Fixed(m.Position[:])
+	codec.Uint(c, &m.Epoch)
+}
+
+// History answers GetHistory. Before a keyspace had members, its view is the
+// whole keyspace with Epoch 0.
+type History struct {
+	// View was in force from View.Epoch through the requested epoch. It has no
+	// certificate, and its members have their latest known addresses.
+	View view.View
+	// Listed has, for each member, whether that incarnation is listed now.
+	Listed []bool
+}
+
+// Code implements codec.Value.
+func (m *History) Code(c *codec.Codec) {
+	m.View.Code(c)
+	codec.SliceFunc(c, &m.Listed, view.MaxMemberCount, func(isListed *bool) { c.Flags(isListed) })
+	if len(m.Listed) != len(m.View.Members) {
+		c.Fail("history has %d flags for %d members", len(m.Listed), len(m.View.Members))
+	}
+}
+
+// GetSeeds asks any coordinator for servers to bootstrap from.
+type GetSeeds struct{ Keyspace keyspace.Version }
+
+// Code implements codec.Value.
+func (m *GetSeeds) Code(c *codec.Codec) { m.Keyspace.Code(c) }
+
+// Seeds is up to 8 random members of the keyspace.
+type Seeds struct{ Servers []identity.Endpoint }
+
+// Code implements codec.Value.
+func (m *Seeds) Code(c *codec.Codec) { codec.Slice(c, &m.Servers, maxContactCount) }
+
+// GetStatus asks the leader for a NetworkStatus.
+type GetStatus struct{}
+
+// Code implements codec.Value.
+func (*GetStatus) Code(*codec.Codec) {}
+
+// KeyspaceStatus counts the servers of one keyspace.
+type KeyspaceStatus struct {
+	Keyspace     keyspace.Version
+	MemberCount  int
+	SuspectCount int
+}
+
+// NetworkStatus is the leader's summary of the network.
+type NetworkStatus struct {
+	Epoch view.Epoch
+	// InstalledPolicy is the latest policy that every leased server has.
+	InstalledPolicy policy.Policy
+	// CommandSequence is that of the last accepted command.
+	CommandSequence uint64
+	Keyspaces       []KeyspaceStatus
+	// Governor is the output of Governor.Describe, or empty without a governor.
+	Governor []byte
+}
+
+// Code implements codec.Value.
+func (m *NetworkStatus) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Epoch)
+	m.InstalledPolicy.Code(c)
+	codec.Uint(c, &m.CommandSequence)
+	codec.SliceFunc(c, &m.Keyspaces, int(keyspace.MaxVersion), func(status *KeyspaceStatus) {
+		status.Keyspace.Code(c)
+		codec.Uint(c, &status.MemberCount)
+		codec.Uint(c, &status.SuspectCount)
+	})
+	codec.Bytes(c, &m.Governor, 1<<16)
+}
+
+// Execute asks the leader to run an operator's command. The reply is Empty
+// once the command is committed.
+type Execute struct{ Command policy.Command }
+
+// Code implements codec.Value.
+func (m *Execute) Code(c *codec.Codec) { m.Command.Code(c) }
+
+// Redirect is a follower's reply to a request for the leader. A coordinator
+// that knows no leader replies with FailureBusy.
+type Redirect struct {
+	// LeaderIndex is an index in the network file.
+	LeaderIndex int
+}
+
+// Code implements codec.Value.
+func (m *Redirect) Code(c *codec.Codec) { codec.Uint(c, &m.LeaderIndex) }
+
+// Consensus is a request or reply between coordinators, which define its payload.
+type Consensus struct{ Payload []byte }
+
+// Code implements codec.Value.
+func (m *Consensus) Code(c *codec.Codec) { codec.Bytes(c, &m.Payload, 1<<22) }

@@ -1,0 +1,78 @@
+package wire
+
+import (
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/record"
+)
+
+// DelegateCount is the number of servers that must agree on a delegated request.
+const DelegateCount = 3
+
+// DelegatedRead asks a server of a later version to look up a multihash in the
+// keyspace of Context, which the caller does not speak.
+type DelegatedRead struct {
+	Context Context
+	Read    Read
+}
+
+// Code implements codec.Value.
+func (m *DelegatedRead) Code(c *codec.Codec) {
+	m.Context.Code(c)
+	m.Read.Code(c)
+}
+
+// DelegatedReadReply answers a DelegatedRead.
+type DelegatedReadReply struct {
+	Context Context
+	// Time is the server's wall clock in Unix milliseconds.
+	Time int64
+	// IsAbsent means that the server had an absence quorum.
+	IsAbsent bool
+	Page     record.Page
+}
+
+// Code implements codec.Value.
+func (m *DelegatedReadReply) Code(c *codec.Codec) {
+	m.Context.Code(c)
+	codec.Uint(c, &m.Time)
+	c.Flags(&m.IsAbsent)
+	m.Page.Code(c)
+}
+
+// DelegatedWrite asks a server of a later version to convert the caller's own
+// base-keyspace records and write them in the keyspace of Context.
+type DelegatedWrite struct {
+	Context Context
+	Batch   record.Batch
+}
+
+// Code implements codec.Value.
+func (m *DelegatedWrite) Code(c *codec.Codec) {
+	m.Context.Code(c)
+	m.Batch.Code(c)
+}
+
+// Placement is the result of writing one record in one keyspace.
+type Placement struct {
+	// HolderCount is the number of servers that made the record durable.
+	HolderCount int
+	IsConfirmed bool
+}
+
+// Code implements codec.Value.
+func (m *Placement) Code(c *codec.Codec) {
+	codec.Uint(c, &m.HolderCount)
+	c.Flags(&m.IsConfirmed)
+}
+
+// DelegatedWriteReply has one placement for each entry of a DelegatedWrite.
+type DelegatedWriteReply struct {
+	Context    Context
+	Placements []Placement
+}
+
+// Code implements codec.Value.
+func (m *DelegatedWriteReply) Code(c *codec.Codec) {
+	m.Context.Code(c)
+	codec.Slice(c, &m.Placements, record.MaxBatchSize)
+}

@@ -1,0 +1,168 @@
+// Package wire defines the messages between peers and their encoding.
+// Messages are immutable once sent or decoded.
+package wire
+
+import (
+	"fmt"
+	"reflect"
+
+	"github.com/wayfern/wayfern/internal/codec"
+)
+
+// FormatVersion starts every message.
+const FormatVersion = 1
+
+// Message is a request or a reply.
+type Message interface {
+	codec.Value
+}
+
+// messageTypes lists the messages by type number. Numbers are never reused.
+var messageTypes = [...]Message{
+	1:  (*Failure)(nil),
+	2:  (*Empty)(nil),
+	3:  (*Query)(nil),
+	4:  (*QueryReply)(nil),
+	5:  (*Store)(nil),
+	6:  (*StoreReply)(nil),
+	7:  (*Reconcile)(nil),
+	8:  (*ReconcileReply)(nil),
+	9:  (*DelegatedRead)(nil),
+	10: (*DelegatedReadReply)(nil),
+	11: (*DelegatedWrite)(nil),
+	12: (*DelegatedWriteReply)(nil),
+	13: (*Heartbeat)(nil),
+	14: (*HeartbeatReply)(nil),
+	20: (*Renew)(nil),
+	21: (*Grant)(nil),
+	22: (*Leave)(nil),
+	23: (*LeaveReply)(nil),
+	24: (*GetHistory)(nil),
+	25: (*History)(nil),
+	26: (*GetSeeds)(nil),
+	27: (*Seeds)(nil),
+	28: (*GetStatus)(nil),
+	29: (*NetworkStatus)(nil),
+	30: (*Execute)(nil),
+	31: (*Redirect)(nil),
+	32: (*Consensus)(nil),
+}
+
+var typeNumbers = func() map[reflect.Type]int {
+	numbers := map[reflect.Type]int{}
+	for number, message := range messageTypes {
+		numbers[reflect.TypeOf(message)] = number
+	}
+	return numbers
+}()
+
+// Encode returns the format version, the type number and the fields of message.
+func Encode(message Message) []byte { return codec.Encode(&envelope{message}) }
+
+// Decode reverses Encode.
+func Decode(data []byte) (Message, error) {
+	var e envelope
+	if err := codec.Decode(data, &e); err != nil {
+		return nil, err
+	}
+	return e.message, nil
+}
+
+type envelope struct{ message Message }
+
+func (e *envelope) Code(c *codec.Codec) {
+	c.FormatVersion("message", FormatVersion)
+	number := typeNumbers[reflect.TypeOf(e.message)]
+	codec.Uint(c, &number)
+	if number >= len(messageTypes) || messageTypes[number] == nil {
+		c.Fail("unknown message type %d", number)
+		return
+	}
+	if e.message == nil {
+		e.message, _ = reflect.New(reflect.TypeOf(messageTypes[number]).Elem()).Interface().(Message)
+	}
+	e.message.Code(c)
+}
+
+// IsAuthenticated reports whether request needs a proven caller and replay
+// protection. All other requests are anonymous reads.
+func IsAuthenticated(request Message) bool {
+	switch request.(type) {
+	case *Query, *DelegatedRead, *GetSeeds, *GetStatus:
+		return false
+	}
+	return true
+}
+
+// GetExpectedReplySize estimates the encoded reply to an anonymous request, so
+// that the transport can pad a first request enough to be answered at once.
+func GetExpectedReplySize(request Message) int {
+	const contactsSize, viewSize, recordsSize = 900, 2200, 500
+	query, isQuery := request.(*Query)
+	if !isQuery {
+		return 2 * contactsSize
+	}
+	size := 100
+	if query.WantContacts {
+		size += contactsSize
+	}
+	if query.WantView && query.Context.ViewEpoch == 0 {
+		size += viewSize
+	}
+	if query.Read != nil {
+		size += recordsSize
+	}
+	return size
+}
+
+// FailureCode classifies a Failure.
+type FailureCode uint8
+
+// The reasons to refuse a request.
+const (
+	// FailureInvalid is a malformed, forged or cross-scheme request.
+	FailureInvalid FailureCode = iota + 1
+	// FailureUnsupported is a request or keyspace that the peer does not serve.
+	FailureUnsupported
+	// FailureForbidden is a caller that may not make the request.
+	FailureForbidden
+	// FailureBusy is temporary: overload, or a peer that is not ready.
+	FailureBusy
+	// FailureQuota is a full storage quota.
+	FailureQuota
+	// FailureInternal is a fault of the peer, such as a disk error.
+	FailureInternal
+	// FailureStaleDisk tells a server that its disk was rolled back.
+	FailureStaleDisk
+	// FailureRefused is a valid request that would break a guarantee.
+	FailureRefused
+)
+
+const maxFailureLength = 1024
+
+// Failure is the reply to a refused request.
+type Failure struct {
+	Reason FailureCode
+	Detail string
+}
+
+// NewFailure formats a Failure.
+func NewFailure(reason FailureCode, format string, arguments ...any) *Failure {
+	detail := fmt.Sprintf(format, arguments...)
+	return &Failure{Reason: reason, Detail: detail[:min(len(detail), maxFailureLength)]}
+}
+
+// Error quotes Detail, because it is another peer's text.
+func (m *Failure) Error() string { return fmt.Sprintf("request refused: %q", m.Detail) }
+
+// Code implements codec.Value.
+func (m *Failure) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Reason)
+	c.String(&m.Detail, maxFailureLength)
+}
+
+// Empty is a reply without content.
+type Empty struct{}
+
+// Code implements codec.Value.
+func (*Empty) Code(*codec.Codec) {}
