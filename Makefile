@@ -1,0 +1,36 @@
+# Every target does its own set-up and needs only Go and make.
+
+LINT_VERSION := v2.15.0
+LINT := .tools/golangci-lint-$(LINT_VERSION)/golangci-lint
+
+# The race detector needs cgo, which Go disables when there is no C compiler.
+RACE_FLAG ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
+
+.PHONY: build test test-unit test-e2e lint demo clean
+.NOTPARALLEL:
+
+build:
+	go build -o bin/ ./cmd/...
+
+test: test-unit test-e2e
+
+test-unit:
+	go test $(RACE_FLAG) -timeout 30m $$(go list ./... | grep -v '/test/e2e$$')
+
+# -count=1: the test cache does not track the binaries that these tests build.
+test-e2e:
+	go test -count=1 -timeout 60m ./test/e2e
+
+lint: $(LINT)
+	go vet ./...
+	$(LINT) run
+
+demo: build
+	go build -o .tools/demo ./lab/demo
+	.tools/demo --bin-dir bin
+
+clean:
+	rm -rf bin .tools
+
+$(LINT):
+	GOBIN="$(CURDIR)/$(dir $@)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
