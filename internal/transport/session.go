@@ -1,0 +1,167 @@
+package transport
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/binary"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+const (
+	// outboundSessionLifetime is the period of key rotation.
+	outboundSessionLifetime = 30 * time.Minute
+	// inboundSessionLifetime bounds the age of an address token. It outlasts
+	// the calls of a client that rotates on time.
+	inboundSessionLifetime = 2 * outboundSessionLifetime
+	// maxSessionCount, per direction, holds 10,000 peers during a key rotation.
+	maxSessionCount = 1 << 15
+	// maxFinishedCallCount bounds the calls that a session has yet to report as finished.
+	maxFinishedCallCount = 256
+)
+
+// sessionCache is an LRU cache whose entries expire. It needs no timer:
+// insertions remove expired entries.
+type sessionCache[K comparable, V any] struct {
+	lifetime time.Duration
+	entries  *simplelru.LRU[K, sessionEntry[V]]
+}
+
+type sessionEntry[V any] struct {
+	session *V
+	expiry  time.Time
+}
+
+func newSessionCache[K comparable, V any](lifetime time.Duration) sessionCache[K, V] {
+	entries, _ := simplelru.NewLRU[K, sessionEntry[V]](maxSessionCount, nil) // the size is positive
+	return sessionCache[K, V]{lifetime, entries}
+}
+
+// getSession returns nil if there is no unexpired session for key.
+func (c *sessionCache[K, V]) getSession(key K, now time.Time) *V {
+	if entry, _ := c.entries.Get(key); now.Before(entry.expiry) {
+		return entry.session
+	}
+	return nil
+}
+
+func (c *sessionCache[K, V]) addSession(key K, session *V, now time.Time) {
+	c.entries.Add(key, sessionEntry[V]{session, now.Add(c.lifetime)})
+	for _, oldest, _ := c.entries.GetOldest(); !now.Before(oldest.expiry); _, oldest, _ = c.entries.GetOldest() {
+		c.entries.RemoveOldest()
+	}
+}
+
+// outboundSession is a client's state for one endpoint. client.mutex guards it.
+type outboundSession struct {
+	// keyAgreement sets the next three fields, which are then constant.
+	keyAgreement sync.Once
+	header       [requestHeaderSize]byte
+	keys         sessionKeys
+	keyErr       error
+	// hasKeys is set once those fields may be read.
+	hasKeys bool
+
+	// token is the latest from the server, or zero.
+	token addressToken
+	// isProven reports that the server has accepted a proof for token.
+	isProven bool
+	// proof is for token. It is nil before signing and once isProven is set.
+	proof *identityProof
+
+	callCount     uint16
+	finishedCalls []uint16
+	rtt           rttEstimator
+}
+
+func (s *outboundSession) getID() *sessionID { return (*sessionID)(s.header[1:]) }
+
+func (s *outboundSession) hasToken() bool { return s.token != addressToken{} }
+
+// needsSignature reports whether an authenticated call must wait for a proof.
+func (s *outboundSession) needsSignature() bool {
+	return s.hasToken() && !s.isProven && s.proof == nil
+}
+
+func (s *outboundSession) setToken(token addressToken) {
+	if token != s.token {
+		s.token, s.isProven, s.proof = token, false, nil
+	}
+}
+
+// agreeKeys does public-key work on its first call. It needs no lock.
+func (s *outboundSession) agreeKeys(network identity.NetworkID, server identity.PeerID) error {
+	s.keyAgreement.Do(func() {
+		id := s.getID()
+		*id, s.keys, s.keyErr = encapsulateKeys(network, server)
+		checksum := computeChecksum(network, server, *id)
+		s.header[0] = requestPacketType
+		copy(s.header[1+len(id):], checksum[:])
+	})
+	return s.keyErr
+}
+
+func (s *outboundSession) addFinishedCall(sequence uint16) {
+	if len(s.finishedCalls) < maxFinishedCallCount {
+		s.finishedCalls = append(s.finishedCalls, sequence)
+	}
+}
+
+// takeFinishedCall returns a value for requestBody.finishedCall.
+func (s *outboundSession) takeFinishedCall() uint16 {
+	last := len(s.finishedCalls) - 1
+	if last < 0 {
+		return 0
+	}
+	sequence := s.finishedCalls[last]
+	s.finishedCalls = s.finishedCalls[:last]
+	return sequence + 1
+}
+
+// inboundSession is one instance of a session on the server.
+type inboundSession struct {
+	id   sessionID
+	keys sessionKeys
+	// tokenSecret distinguishes this instance from others with the same id,
+	// whose authenticated packets it therefore rejects.
+	tokenSecret [16]byte
+	// caller is nil until a proof is verified.
+	caller atomic.Pointer[identity.PeerID]
+	// dispatched is a bitmap of the sequence numbers that reached the handler.
+	// server.mutex guards it.
+	dispatched []byte
+}
+
+func newInboundSession(id sessionID, keys sessionKeys) *inboundSession {
+	s := &inboundSession{id: id, keys: keys}
+	_, _ = rand.Read(s.tokenSecret[:]) // never fails
+	return s
+}
+
+// computeToken is a MAC of address. Its input has a fixed length and its output
+// is truncated, so length extension does not apply.
+func (s *inboundSession) computeToken(address netip.AddrPort) addressToken {
+	ip := address.Addr().As16()
+	preimage := append(append(make([]byte, 0, 34), s.tokenSecret[:]...), ip[:]...)
+	digest := sha256.Sum256(binary.BigEndian.AppendUint16(preimage, address.Port()))
+	return addressToken(digest[:])
+}
+
+func (s *inboundSession) isDispatched(sequence uint16) bool {
+	index := int(sequence / 8)
+	return index < len(s.dispatched) && s.dispatched[index]>>(sequence%8)&1 == 1
+}
+
+func (s *inboundSession) markDispatched(sequence uint16) {
+	index := int(sequence / 8)
+	if index >= len(s.dispatched) {
+		s.dispatched = append(s.dispatched, make([]byte, index+1-len(s.dispatched))...)
+	}
+	s.dispatched[index] |= 1 << (sequence % 8)
+}

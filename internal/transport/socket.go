@@ -1,0 +1,141 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// socketBufferSize holds a burst from several thousand peers. The kernel
+	// may grant less, and allocates only what is queued.
+	socketBufferSize = 8 << 20
+	// readErrorDelay prevents a busy loop on a persistent read error.
+	readErrorDelay = 10 * time.Millisecond
+)
+
+// Statistics counts the UDP payloads of the socket, including QUIC's.
+type Statistics struct {
+	SentBytes       uint64
+	ReceivedBytes   uint64
+	SentPackets     uint64
+	ReceivedPackets uint64
+	// MalformedPackets counts received packets that failed parsing or authentication.
+	MalformedPackets uint64
+}
+
+// socket is a packet connection with counters.
+type socket struct {
+	conn net.PacketConn
+	// udpConn is conn if that is a plain UDP socket, whose netip methods do not allocate.
+	udpConn  *net.UDPConn
+	address  netip.AddrPort
+	isClosed atomic.Bool
+
+	sentBytes, receivedBytes     atomic.Uint64
+	sentPackets, receivedPackets atomic.Uint64
+	malformedPackets             atomic.Uint64
+}
+
+// openSocket wraps conn, or binds listen if conn is nil.
+func openSocket(listen netip.AddrPort, conn net.PacketConn) (*socket, error) {
+	if conn == nil {
+		if !listen.IsValid() {
+			return nil, errors.New("transport configuration has neither Listen nor Conn")
+		}
+		network := "udp"
+		if listen.Addr().Unmap().Is4() {
+			network = "udp4"
+		}
+		var err error
+		if conn, err = net.ListenUDP(network, net.UDPAddrFromAddrPort(listen)); err != nil {
+			return nil, fmt.Errorf("bind UDP socket: %w", err)
+		}
+	}
+	s := &socket{conn: conn, address: convertAddress(conn.LocalAddr())}
+	s.udpConn, _ = conn.(*net.UDPConn)
+	if buffered, hasBuffers := conn.(interface {
+		SetReadBuffer(int) error
+		SetWriteBuffer(int) error
+	}); hasBuffers {
+		growBuffer(buffered.SetReadBuffer)
+		growBuffer(buffered.SetWriteBuffer)
+	}
+	return s, nil
+}
+
+// growBuffer requests socketBufferSize, then smaller sizes: Linux truncates an
+// excessive request, but the BSDs reject it.
+func growBuffer(setSize func(int) error) {
+	for size := socketBufferSize; size >= 256<<10 && setSize(size) != nil; {
+		size /= 2
+	}
+}
+
+func unmapAddress(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
+
+// convertAddress returns the zero value unless address is a *net.UDPAddr.
+func convertAddress(address net.Addr) netip.AddrPort {
+	udpAddress, _ := address.(*net.UDPAddr)
+	return unmapAddress(udpAddress.AddrPort())
+}
+
+// readPackets calls handle for each packet until the socket is closed.
+func (s *socket) readPackets(handle func(packet []byte, from netip.AddrPort)) {
+	buffer := make([]byte, maxPacketSize+1) // the extra byte detects oversized packets
+	for {
+		size, from, err := s.readPacket(buffer)
+		switch {
+		case s.isClosed.Load() || errors.Is(err, net.ErrClosed):
+			return
+		case err != nil:
+			time.Sleep(readErrorDelay)
+		default:
+			s.receivedPackets.Add(1)
+			s.receivedBytes.Add(uint64(size))
+			handle(buffer[:size], from)
+		}
+	}
+}
+
+func (s *socket) readPacket(buffer []byte) (int, netip.AddrPort, error) {
+	if s.udpConn != nil {
+		size, from, err := s.udpConn.ReadFromUDPAddrPort(buffer)
+		return size, unmapAddress(from), err
+	}
+	size, from, err := s.conn.ReadFrom(buffer)
+	return size, convertAddress(from), err
+}
+
+func (s *socket) writePacket(packet []byte, to netip.AddrPort) (err error) {
+	if s.udpConn != nil {
+		_, err = s.udpConn.WriteToUDPAddrPort(packet, to)
+	} else {
+		_, err = s.conn.WriteTo(packet, net.UDPAddrFromAddrPort(to))
+	}
+	if err == nil {
+		s.sentPackets.Add(1)
+		s.sentBytes.Add(uint64(len(packet)))
+	}
+	return err
+}
+
+func (s *socket) getStatistics() Statistics {
+	return Statistics{
+		SentBytes:        s.sentBytes.Load(),
+		ReceivedBytes:    s.receivedBytes.Load(),
+		SentPackets:      s.sentPackets.Load(),
+		ReceivedPackets:  s.receivedPackets.Load(),
+		MalformedPackets: s.malformedPackets.Load(),
+	}
+}
+
+func (s *socket) close() error {
+	s.isClosed.Store(true)
+	return s.conn.Close()
+}

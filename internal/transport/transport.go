@@ -1,0 +1,184 @@
+// Package transport implements encrypted request/reply calls on one UDP socket.
+//
+// Datagrams control every call and carry small payloads. QUIC streams on the
+// same socket carry large payloads. docs/transport.md specifies the protocol.
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"net"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+const (
+	// MaxPayloadSize is the largest request or reply in bytes.
+	MaxPayloadSize = 4 << 20
+	// DefaultTimeout applies to a call whose Timeout is zero.
+	DefaultTimeout = 10 * time.Second
+)
+
+var (
+	// ErrClosed reports that the transport was closed.
+	ErrClosed = errors.New("transport is closed")
+	// ErrTimeout reports that no reply arrived in time. The handler may have run.
+	ErrTimeout = errors.New("call timed out")
+	// ErrReplyEvicted reports that the handler ran, but the server evicted the
+	// call before its reply was delivered.
+	ErrReplyEvicted = errors.New("server evicted the reply before delivery")
+	// ErrPayloadTooLarge reports a payload above MaxPayloadSize.
+	ErrPayloadTooLarge = errors.New("payload is too large")
+	// ErrTooManyCalls reports that the limit of outstanding calls is reached.
+	ErrTooManyCalls = errors.New("too many outstanding calls")
+)
+
+// Config configures a Transport.
+type Config struct {
+	Key     identity.Key
+	Network identity.NetworkID
+	// Listen is the UDP address to bind. Port 0 selects a free port.
+	Listen netip.AddrPort
+	// Conn, if set, replaces Listen. Its addresses must be *net.UDPAddr. The
+	// transport closes it.
+	Conn net.PacketConn
+}
+
+// CallOptions are the options of one call.
+type CallOptions struct {
+	// Timeout bounds the whole call. Zero means DefaultTimeout.
+	Timeout time.Duration
+	// Authenticated proves the caller's id and address to the handler and
+	// prevents replay. It costs one more round trip on first contact.
+	Authenticated bool
+	// ExpectedReplySize sizes the padding of a first flight, so that a reply
+	// of up to this many bytes needs no second round trip.
+	ExpectedReplySize int
+}
+
+// Request is an inbound call.
+type Request struct {
+	// From is the caller. Unless Authenticated is set, its ID is zero and its
+	// Address may be spoofed.
+	From          identity.Endpoint
+	Authenticated bool
+	// Payload must not be modified.
+	Payload []byte
+
+	sendReply func(payload []byte)
+}
+
+// Reply answers the request, from any goroutine and at any later time. Only the
+// first successful call has an effect. payload must not be modified afterwards.
+func (r Request) Reply(payload []byte) error {
+	if err := checkPayloadSize(payload); err != nil {
+		return err
+	}
+	r.sendReply(payload)
+	return nil
+}
+
+// Handler receives inbound calls. It runs concurrently on the transport's
+// goroutines, so it must not block or call Close.
+type Handler func(Request)
+
+// Transport is a client and a server on one socket. It is safe for concurrent use.
+type Transport struct {
+	socket *socket
+	bulk   *bulkTransport
+	client *client
+	server *server
+
+	reader    sync.WaitGroup
+	closeOnce sync.Once
+	closeErr  error
+}
+
+// Open binds the socket and starts one goroutine that reads it.
+func Open(config Config) (*Transport, error) {
+	if config.Key.Private() == nil {
+		return nil, errors.New("transport configuration has no Key")
+	}
+	acceptor, err := newKeyAcceptor(config.Key, config.Network)
+	if err != nil {
+		return nil, err
+	}
+	t := &Transport{}
+	if t.socket, err = openSocket(config.Listen, config.Conn); err != nil {
+		return nil, err
+	}
+	t.bulk = newBulkTransport(config, t.socket)
+	t.server = newServer(acceptor, t.socket, t.bulk)
+	t.client = newClient(config, t.socket, t.bulk, t.server)
+	t.reader.Go(func() { t.socket.readPackets(t.handlePacket) })
+	return t, nil
+}
+
+// Address returns the bound UDP address.
+func (t *Transport) Address() netip.AddrPort { return t.socket.address }
+
+// SetHandler sets the handler. While there is none, request packets are
+// dropped, and callers retransmit them.
+func (t *Transport) SetHandler(handler Handler) { t.server.handler.Store(handler) }
+
+// GetStatistics returns the counters of the socket.
+func (t *Transport) GetStatistics() Statistics { return t.socket.getStatistics() }
+
+// Call starts a call without blocking or doing public-key work. payload must
+// not be modified afterwards.
+//
+// Unless Call returns an error or cancel is called first, done runs exactly
+// once, on another goroutine. It must not block or call Close.
+func (t *Transport) Call(to identity.Endpoint, payload []byte, options CallOptions, done func(reply []byte, err error)) (cancel func(), err error) {
+	if err := checkPayloadSize(payload); err != nil {
+		return nil, err
+	}
+	if !to.Address.IsValid() {
+		return nil, fmt.Errorf("peer %s has no valid address", to.ID)
+	}
+	to.Address = unmapAddress(to.Address)
+	if options.Timeout == 0 {
+		options.Timeout = DefaultTimeout
+	}
+	return t.client.startCall(to, payload, options, done)
+}
+
+// Close fails outstanding calls with ErrClosed, closes the socket and waits for
+// the transport's goroutines.
+func (t *Transport) Close() error {
+	t.closeOnce.Do(func() {
+		t.client.close()
+		t.closeErr = t.socket.close()
+		t.reader.Wait()
+		t.bulk.close()
+		t.server.close()
+	})
+	return t.closeErr
+}
+
+// handlePacket demultiplexes one UDP payload, which it does not retain.
+func (t *Transport) handlePacket(packet []byte, from netip.AddrPort) {
+	isWellFormed := false
+	switch {
+	case len(packet) == 0 || len(packet) > maxPacketSize:
+	case packet[0]&quicHeaderBits != 0:
+		isWellFormed = t.bulk.handlePacket(packet, from)
+	case packet[0] == requestPacketType:
+		isWellFormed = t.server.handlePacket(packet, from)
+	case packet[0] == responsePacketType:
+		isWellFormed = t.client.handlePacket(packet)
+	}
+	if !isWellFormed {
+		t.socket.malformedPackets.Add(1)
+	}
+}
+
+func checkPayloadSize(payload []byte) error {
+	if len(payload) > MaxPayloadSize {
+		return fmt.Errorf("%w: %d bytes exceed the limit of %d", ErrPayloadTooLarge, len(payload), MaxPayloadSize)
+	}
+	return nil
+}
