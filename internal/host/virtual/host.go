@@ -1,0 +1,158 @@
+package virtual
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// Host is one run of one peer's process. It implements host.Host.
+type Host struct {
+	network  *Network
+	endpoint identity.Endpoint
+	handler  host.Handler
+	random   *rand.Rand
+	clock    clock
+
+	isCrashed, isPaused bool
+	// backlog is the events that became due during a pause.
+	backlog []slot
+}
+
+var _ host.Host = (*Host)(nil)
+
+// Endpoint returns the identity and address of the host.
+func (h *Host) Endpoint() identity.Endpoint { return h.endpoint }
+
+// SetHandler sets what serves requests. Without one they fail as unsupported.
+func (h *Host) SetHandler(handler host.Handler) { h.handler = handler }
+
+// Crash ends the host: no callback or pending offloaded work runs again, and it
+// sends nothing more. Messages that it has sent still arrive.
+func (h *Host) Crash() {
+	if !h.isCrashed {
+		h.isCrashed, h.handler, h.backlog = true, nil, nil
+		delete(h.network.hosts, h.endpoint.Address)
+	}
+}
+
+// Pause queues callbacks, requests and offloaded work. The clocks keep counting.
+func (h *Host) Pause() { h.isPaused = true }
+
+// Resume makes the queued events run next, in the order in which they were due.
+func (h *Host) Resume() {
+	for _, queued := range h.backlog {
+		h.network.queue.push(queued)
+	}
+	h.isPaused, h.backlog = false, nil
+}
+
+// Random implements host.Host.
+func (h *Host) Random() *rand.Rand { return h.random }
+
+// AfterFunc implements host.Host.
+func (h *Host) AfterFunc(delay time.Duration, callback func()) (cancel func()) {
+	return h.startTimer(delay, callback).cancel
+}
+
+func (h *Host) startTimer(delay time.Duration, callback func()) *event {
+	deadline, timer := h.Uptime()+delay, &event{owner: h}
+	timer.callback = func() {
+		if remaining := deadline - h.Uptime(); remaining > 0 { // the clock rate has fallen
+			h.network.enqueue(timer, h.clock.getTrueDuration(remaining))
+			return
+		}
+		callback()
+	}
+	h.network.enqueue(timer, h.clock.getTrueDuration(delay))
+	return timer
+}
+
+// Offload implements host.Host.
+func (h *Host) Offload(work, done func()) {
+	totalDelay := h.network.drawDiskDelay()
+	workDelay := h.network.drawDuration(totalDelay)
+	h.network.schedule(h, workDelay, func() {
+		work()
+		h.network.schedule(h, totalDelay-workDelay, done)
+	})
+}
+
+// call is a request in flight. It is pending while its timeout is.
+type call struct {
+	caller  *Host
+	to      identity.Endpoint
+	timeout *event
+	done    func(wire.Message, error)
+}
+
+// Call implements host.Host. A request that is lost, or for which no host has
+// both the id and the address when it arrives, ends with host.ErrTimeout.
+func (h *Host) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+	c := &call{caller: h, to: to, done: done}
+	c.timeout = h.startTimer(timeout, func() { c.finish(nil, host.ErrTimeout) })
+	if !h.isCrashed {
+		if received, delay, isDelivered := h.network.transmit(h.endpoint, to, request); isDelivered {
+			h.network.schedule(nil, delay, func() { c.deliverRequest(received) })
+		}
+	}
+	return c.timeout.cancel
+}
+
+func (c *call) deliverRequest(request wire.Message) {
+	network := c.caller.network
+	switch server := network.hosts[c.to.Address]; {
+	case server == nil || server.endpoint.ID != c.to.ID:
+	case server.isPaused:
+		network.schedule(server, 0, func() { c.serveRequest(server, request) })
+	default:
+		c.serveRequest(server, request)
+	}
+}
+
+func (c *call) serveRequest(server *Host, request wire.Message) {
+	hasReplied := false
+	reply := func(message wire.Message) {
+		if hasReplied {
+			panic(fmt.Sprintf("%s replied twice to %T", c.to, request))
+		}
+		hasReplied = true
+		if !server.isCrashed {
+			c.sendReply(message)
+		}
+	}
+	if server.handler == nil {
+		reply(wire.NewFailure(wire.FailureUnsupported, "the host has no handler"))
+		return
+	}
+	caller := host.Caller{Address: c.caller.endpoint.Address}
+	if wire.IsAuthenticated(request) {
+		caller.ID = c.caller.endpoint.ID
+	}
+	server.handler.HandleRequest(caller, request, reply)
+}
+
+func (c *call) sendReply(message wire.Message) {
+	received, delay, isDelivered := c.caller.network.transmit(c.to, c.caller.endpoint, message)
+	if !isDelivered {
+		return
+	}
+	c.caller.network.schedule(c.caller, delay, func() {
+		if failure, isFailure := received.(*wire.Failure); isFailure {
+			c.finish(nil, failure)
+		} else {
+			c.finish(received, nil)
+		}
+	})
+}
+
+func (c *call) finish(reply wire.Message, err error) {
+	if c.timeout.callback != nil {
+		c.timeout.cancel()
+		c.done(reply, err)
+	}
+}
