@@ -106,7 +106,7 @@ func NewDevelopmentParameters(recordLifetime time.Duration) Parameters {
 	p.WriteGrace = 20 * time.Second
 	p.ClockTolerance = 2 * time.Second
 	p.RecordLifetime = recordLifetime
-	p.ReannounceInterval = recordLifetime / 48 * 22
+	p.ReannounceInterval = getDefaultReannounceInterval(recordLifetime)
 	p.RepairInterval = 15 * time.Second
 	p.RefreshInterval = time.Minute
 	p.ProbeInterval = time.Second

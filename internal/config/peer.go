@@ -14,19 +14,19 @@ const (
 
 // Peer is the settings of one process.
 type Peer struct {
-	Role Role
+	Role Role `toml:"role" comment:"server, client or coordinator."`
 	// Listen is the UDP address of the protocol.
-	Listen netip.AddrPort
+	Listen netip.AddrPort `toml:"listen" comment:"The UDP address of the protocol."`
 	// Advertise is where others reach a server, if that differs from Listen.
-	Advertise netip.AddrPort
+	Advertise netip.AddrPort `toml:"advertise" comment:"Where others reach this peer, if that differs from listen."`
 	// API is the TCP address of the local HTTP API.
-	API string
+	API string `toml:"api" comment:"The TCP address of the HTTP API."`
 	// ProviderAddresses are the multiaddrs in this peer's records. The default
 	// is the protocol's own address.
-	ProviderAddresses []string
+	ProviderAddresses []string `toml:"provider_addresses" comment:"Multiaddrs in the records of this peer. The default is its UDP address."`
 	// MaxEntries and MaxEntriesPerWriter are the quotas of each keyspace's store.
-	MaxEntries          int
-	MaxEntriesPerWriter int
+	MaxEntries          int `toml:"max_entries" comment:"Quotas of the store of each keyspace. 0 is no limit."`
+	MaxEntriesPerWriter int `toml:"max_entries_per_writer"`
 }
 
 // NewPeer returns the default settings for role.

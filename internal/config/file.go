@@ -1,0 +1,97 @@
+package config
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/pelletier/go-toml/v2"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// formatVersion is the version of both TOML files.
+const formatVersion = 1
+
+// duration gives its target a text form like "1m30s". It is a struct because
+// the decoder would take a bare integer as nanoseconds.
+type duration struct{ target *time.Duration }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d duration) MarshalText() ([]byte, error) {
+	text := d.target.String()
+	return []byte(strings.NewReplacer("h0m0s", "h", "m0s", "m").Replace(text)), nil
+}
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *duration) UnmarshalText(text []byte) error {
+	parsed, err := time.ParseDuration(string(text))
+	if err != nil {
+		return fmt.Errorf(`duration %q must be a string with a unit, such as "250ms", "10s" or "48h"`, text)
+	}
+	if d.target == nil {
+		d.target = new(time.Duration)
+	}
+	*d.target = parsed
+	return nil
+}
+
+// decodeFile decodes the TOML file at path over the defaults in document.
+func decodeFile(path string, document any) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	data, _, err = transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	// The version is checked first, since a later format has unknown keys.
+	header := struct {
+		FormatVersion int `toml:"format_version"`
+	}{formatVersion}
+	if err := toml.Unmarshal(data, &header); err != nil {
+		return describeDecodeError(path, err)
+	}
+	if header.FormatVersion != formatVersion {
+		return fmt.Errorf("%s: format_version is %d, but this software reads only version %d", path, header.FormatVersion, formatVersion)
+	}
+	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(document); err != nil {
+		return describeDecodeError(path, err)
+	}
+	return nil
+}
+
+// describeDecodeError adds the path, line and key to an error of the decoder.
+func describeDecodeError(path string, err error) error {
+	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
+		var defects []error
+		for _, defect := range unknown.Errors {
+			line, _ := defect.Position()
+			defects = append(defects, fmt.Errorf("%s:%d: unknown key %q", path, line, strings.Join(defect.Key(), ".")))
+		}
+		return errors.Join(defects...)
+	}
+	defect, hasPosition := errors.AsType[*toml.DecodeError](err)
+	if !hasPosition {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	line, _ := defect.Position()
+	message := strings.TrimPrefix(defect.Error(), "toml: ")
+	if key := defect.Key(); len(key) > 0 {
+		message = strings.Join(key, ".") + ": " + message
+	}
+	return fmt.Errorf("%s:%d: %s", path, line, message)
+}
+
+// encodeFile replaces the file at path with document as TOML.
+func encodeFile(path string, document any) error {
+	data, err := toml.Marshal(document)
+	if err != nil {
+		return fmt.Errorf("encode %s: %w", path, err)
+	}
+	return os.WriteFile(path, data, 0o644) //nolint:gosec // neither file holds a secret
+}

@@ -1,0 +1,110 @@
+package config
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+// networkFile is the TOML form of a Network. Its fields point into one.
+type networkFile struct {
+	FormatVersion int                  `toml:"format_version"`
+	ID            *identity.NetworkID  `toml:"id" comment:"Separates the signatures of this network from all others."`
+	Coordinators  *identity.Committee  `toml:"coordinators,multiline" comment:"PEER_ID@IP:PORT, in the same order on every peer."`
+	Operators     *[]identity.PeerID   `toml:"operators,multiline" comment:"Peer ids that may sign commands."`
+	Bootstrap     *[]identity.Endpoint `toml:"bootstrap,multiline" comment:"Servers to ask first. Coordinators are the fallback."`
+	Parameters    parametersTable      `toml:"parameters"`
+}
+
+type parametersTable struct {
+	FaultCount          *int      `toml:"fault_count"`
+	MembershipLease     *duration `toml:"membership_lease"`
+	RenewInterval       *duration `toml:"renew_interval"`
+	EpochInterval       *duration `toml:"epoch_interval"`
+	WriteGrace          *duration `toml:"write_grace"`
+	ClockTolerance      *duration `toml:"clock_tolerance"`
+	ChurnRate           *float64  `toml:"churn_rate"`
+	RecordLifetime      *duration `toml:"record_lifetime" comment:"Unless set, reannounce_interval is 22/48 of record_lifetime."`
+	ReannounceInterval  *duration `toml:"reannounce_interval,omitempty"`
+	RepairInterval      *duration `toml:"repair_interval"`
+	RefreshInterval     *duration `toml:"refresh_interval"`
+	ProbeInterval       *duration `toml:"probe_interval"`
+	RequestTimeout      *duration `toml:"request_timeout"`
+	HeartbeatInterval   *duration `toml:"heartbeat_interval"`
+	MaxClientsPerSubnet *int      `toml:"max_clients_per_subnet"`
+	PreferNewGate       *float64  `toml:"prefer_new_gate"`
+	NewOnlyGate         *float64  `toml:"new_only_gate"`
+	Dwell               *duration `toml:"dwell"`
+	ReadingInterval     *duration `toml:"reading_interval"`
+	AwaitComplete       *bool     `toml:"await_complete"`
+	StartHeld           *bool     `toml:"start_held"`
+}
+
+// newNetworkFile leaves ReannounceInterval nil, since its default is derived.
+func newNetworkFile(n *Network) *networkFile {
+	return &networkFile{
+		FormatVersion: formatVersion,
+		ID:            &n.ID,
+		Coordinators:  &n.Coordinators,
+		Operators:     &n.Operators,
+		Bootstrap:     &n.Bootstrap,
+		Parameters: parametersTable{
+			FaultCount:          &n.FaultCount,
+			MembershipLease:     &duration{&n.MembershipLease},
+			RenewInterval:       &duration{&n.RenewInterval},
+			EpochInterval:       &duration{&n.EpochInterval},
+			WriteGrace:          &duration{&n.WriteGrace},
+			ClockTolerance:      &duration{&n.ClockTolerance},
+			ChurnRate:           &n.ChurnRate,
+			RecordLifetime:      &duration{&n.RecordLifetime},
+			RepairInterval:      &duration{&n.RepairInterval},
+			RefreshInterval:     &duration{&n.RefreshInterval},
+			ProbeInterval:       &duration{&n.ProbeInterval},
+			RequestTimeout:      &duration{&n.RequestTimeout},
+			HeartbeatInterval:   &duration{&n.HeartbeatInterval},
+			MaxClientsPerSubnet: &n.MaxClientsPerSubnet,
+			PreferNewGate:       &n.PreferNewGate,
+			NewOnlyGate:         &n.NewOnlyGate,
+			Dwell:               &duration{&n.Dwell},
+			ReadingInterval:     &duration{&n.ReadingInterval},
+			AwaitComplete:       &n.AwaitComplete,
+			StartHeld:           &n.StartHeld,
+		},
+	}
+}
+
+// getDefaultReannounceInterval leaves time for two renewals within a lifetime.
+func getDefaultReannounceInterval(recordLifetime time.Duration) time.Duration {
+	return recordLifetime / 48 * 22
+}
+
+// LoadNetwork reads and validates a network file. Omitted parameters take
+// their production defaults.
+func LoadNetwork(path string) (*Network, error) {
+	network := &Network{Parameters: NewProductionParameters()}
+	file := newNetworkFile(network)
+	if err := decodeFile(path, file); err != nil {
+		return nil, err
+	}
+	network.ReannounceInterval = getDefaultReannounceInterval(network.RecordLifetime)
+	if interval := file.Parameters.ReannounceInterval; interval != nil {
+		network.ReannounceInterval = *interval.target
+	}
+	if err := network.Validate(); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return network, nil
+}
+
+// SaveNetwork validates network and writes it to path.
+func SaveNetwork(path string, network *Network) error {
+	if err := network.Validate(); err != nil {
+		return err
+	}
+	file := newNetworkFile(network)
+	if network.ReannounceInterval != getDefaultReannounceInterval(network.RecordLifetime) {
+		file.Parameters.ReannounceInterval = &duration{&network.ReannounceInterval}
+	}
+	return encodeFile(path, file)
+}
