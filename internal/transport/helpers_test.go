@@ -207,7 +207,9 @@ func injectPackets(transport *Transport, address netip.AddrPort, packets ...[]by
 	for _, packet := range packets {
 		transport.handlePacket(packet, address)
 	}
-	processed := make(chan struct{})
-	transport.server.handshakes.Submit(func() { close(processed) })
-	<-processed
+	for _, queue := range transport.server.handshakes {
+		processed := make(chan struct{})
+		queue.Submit(func() { close(processed) })
+		<-processed
+	}
 }

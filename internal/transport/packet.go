@@ -174,7 +174,7 @@ func sealPacket(aead cipher.AEAD, header []byte, body codec.Value, dataSize int)
 	const maxFieldsSize = 136
 	packet := append(make([]byte, 0, len(header)+maxFieldsSize+dataSize+sealOverhead), header...)
 	plaintext := codec.Append(packet, body)[len(header):]
-	return aead.Seal(packet, nil, plaintext, header)
+	return aead.Seal(packet, nil, plaintext, header) //nolint:gosec // the AEAD generates a random nonce
 }
 
 // openPacket reverses sealPacket and reports whether the packet is authentic

@@ -10,8 +10,12 @@ import (
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
-// maxHandshakeQueueLength holds a first contact from each of 10,000 peers.
-const maxHandshakeQueueLength = 1 << 14
+const (
+	// handshakeQueueCount is the number of cores that a burst of first contacts can use.
+	handshakeQueueCount = 8
+	// maxHandshakeQueueLength lets the queues hold a first contact from each of 10,000 peers.
+	maxHandshakeQueueLength = 2048
+)
 
 // server runs inbound calls.
 type server struct {
@@ -19,10 +23,10 @@ type server struct {
 	socket   *socket
 	bulk     *bulkTransport
 	handler  atomic.Value // of Handler
-	// handshakes processes the packets that need public-key work, so that they
-	// do not delay established sessions. Its single worker is the only
-	// goroutine that adds a session or sets its caller.
-	handshakes *workqueue.Queue
+	// handshakes process the packets that need public-key work, so that those
+	// do not delay established sessions. A session maps to one queue, whose
+	// single worker is the only goroutine that adds it or sets its caller.
+	handshakes [handshakeQueueCount]*workqueue.Queue
 
 	mutex    sync.Mutex
 	sessions sessionCache[sessionID, inboundSession]
@@ -34,11 +38,13 @@ type server struct {
 
 func newServer(acceptor *keyAcceptor, socket *socket, bulk *bulkTransport) *server {
 	s := &server{
-		acceptor:   acceptor,
-		socket:     socket,
-		bulk:       bulk,
-		handshakes: workqueue.New(1, maxHandshakeQueueLength),
-		sessions:   newSessionCache[sessionID, inboundSession](inboundSessionLifetime),
+		acceptor: acceptor,
+		socket:   socket,
+		bulk:     bulk,
+		sessions: newSessionCache[sessionID, inboundSession](inboundSessionLifetime),
+	}
+	for index := range s.handshakes {
+		s.handshakes[index] = workqueue.New(1, maxHandshakeQueueLength)
 	}
 	bulk.findTransfer = s.findTransfer
 	return s
@@ -78,7 +84,7 @@ func (s *server) handlePacket(packet []byte, from netip.AddrPort) bool {
 		return false
 	}
 	retained := slices.Clone(packet)
-	s.handshakes.Submit(func() { // if the queue is full, the client retransmits
+	s.handshakes[id[0]%handshakeQueueCount].Submit(func() { // if the queue is full, the client retransmits
 		if !s.handleHandshakePacket(retained, from) {
 			s.socket.malformedPackets.Add(1)
 		}
@@ -159,7 +165,9 @@ func (s *server) expireCalls() {
 }
 
 func (s *server) close() {
-	s.handshakes.Close()
+	for _, queue := range s.handshakes {
+		queue.Close()
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true

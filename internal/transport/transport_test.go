@@ -184,6 +184,23 @@ func TestEvictedConnectionIsReplaced(t *testing.T) {
 	waitUntil(t, "the evicted connection is not counted", func() bool { return server.bulk.inboundCount.Load() <= 1 })
 }
 
+func TestMoreClientsThanConnections(t *testing.T) {
+	const clientCount = maxConnectionCount + 50
+	server := openPeer(t)
+	var calls sync.WaitGroup
+	for range clientCount {
+		client := openPeer(t)
+		calls.Go(func() { checkCall(t, client.Transport, server.endpoint, 100, maxDatagramReplySize+1, CallOptions{}) })
+	}
+	calls.Wait()
+	checkRequestCount(t, server, clientCount)
+	server.bulk.inbound.mutex.Lock()
+	defer server.bulk.inbound.mutex.Unlock()
+	if count := len(server.bulk.inbound.entries); count > maxConnectionCount {
+		t.Errorf("server has %d connections, expected at most %d", count, maxConnectionCount)
+	}
+}
+
 func TestEvictedReplyIsNotRecomputed(t *testing.T) {
 	client, server := openPeer(t), openPeer(t)
 	server.conn.setFilter(dropPacket)

@@ -1,0 +1,74 @@
+package transport
+
+import (
+	"errors"
+	"testing"
+	"time"
+)
+
+func TestCallCacheIsBoundedPerState(t *testing.T) {
+	var cache callCache
+	now, reply := time.Now(), make([]byte, MaxPayloadSize)
+	handling := &inboundCall{state: stateHandling}
+	cache.putCall(handling, now)
+	for index := range byte(100) {
+		cache.putCall(&inboundCall{key: callKey{sequence: uint16(index) + 1}, state: stateDownloadable, reply: reply, ticket: ticket{index + 1}}, now)
+	}
+	expected := cacheCapacities[stateDownloadable] / (MaxPayloadSize + callOverhead)
+	if len(cache.byTicket) != expected || cache.byTicket[ticket{100}] == nil || cache.byKey[handling.key] == nil {
+		t.Errorf("cache has %d replies, expected the newest %d and the call in stateHandling", len(cache.byTicket), expected)
+	}
+	cache.putCall(handling, now.Add(time.Second))
+	if !cache.removeExpired(now.Add(callRetention)) || len(cache.byKey) != 1 || len(cache.byTicket) != 0 {
+		t.Errorf("cache has %d calls, expected only the refreshed one", len(cache.byKey))
+	}
+	if cache.removeExpired(now.Add(2*callRetention)) || cache.sizes != [stateCount]int{} {
+		t.Errorf("cache sizes are %v after expiry", cache.sizes)
+	}
+}
+
+func TestSessionCacheIsBoundedAndExpires(t *testing.T) {
+	cache, now := newSessionCache[int, int](time.Minute), time.Now()
+	for key := range maxSessionCount + 1 {
+		cache.addSession(key, &key, now)
+	}
+	if cache.getSession(0, now) != nil || cache.getSession(1, now) == nil || cache.getSession(1, now.Add(time.Minute)) != nil {
+		t.Error("expected session 0 to be evicted and session 1 to expire after a minute")
+	}
+	if cache.addSession(0, new(int), now.Add(time.Minute)); cache.entries.Len() != 1 {
+		t.Errorf("cache has %d sessions, expected 1", cache.entries.Len())
+	}
+}
+
+func TestConnectionPoolIsBounded(t *testing.T) {
+	var pool connectionPool
+	var last *poolEntry
+	for serial := range uint64(maxConnectionCount) {
+		last, _, _ = pool.acquireEntry(connectionKey{instance: serial})
+	}
+	extra := connectionKey{instance: maxConnectionCount}
+	if _, _, err := pool.acquireEntry(extra); !errors.Is(err, errTooManyConnections) {
+		t.Errorf("error is %v, expected errTooManyConnections", err)
+	}
+	pool.completeEntry(last, nil, ErrTimeout)
+	if _, isNew, err := pool.acquireEntry(extra); !isNew || err != nil {
+		t.Errorf("a failed dial kept its entry: %v", err)
+	}
+}
+
+func TestRetransmitTimeout(t *testing.T) {
+	const roundTrip = 100 * time.Millisecond
+	var rtt rttEstimator
+	if rtt.addSample(-time.Second); rtt.getTimeout(0) != initialRetransmitTimeout {
+		t.Errorf("timeout without a valid sample is %s", rtt.getTimeout(0))
+	}
+	for range 100 {
+		rtt.addSample(roundTrip)
+	}
+	const base = roundTrip + minRetransmitMargin
+	for timeoutCount, expected := range map[int]time.Duration{0: base, 2: 4 * base, 1000: maxRetransmitTimeout} {
+		if timeout := rtt.getTimeout(timeoutCount); timeout != expected {
+			t.Errorf("timeout after %d timeouts is %s, expected %s", timeoutCount, timeout, expected)
+		}
+	}
+}
