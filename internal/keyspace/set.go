@@ -103,6 +103,24 @@ func (s Set) First() Position {
 	return position
 }
 
+// FindNext returns the lowest position of s from start onwards, if there is one.
+func (s Set) FindNext(start Position) (Position, bool) {
+	var above Set // the part of s above start that shares the most bits with it
+	var aboveBitIndex int
+	for i := 0; !s.isLeaf(); i++ {
+		zero, one := s.split(i)
+		if s = one; start.Bit(i) == 0 {
+			if s = zero; !one.IsEmpty() {
+				above, aboveBitIndex = one, i
+			}
+		}
+	}
+	if s == fullSet {
+		return start, true
+	}
+	return above.Intersect(NewPrefix(start, aboveBitIndex).Child(1).Set()).First(), !above.IsEmpty()
+}
+
 // GetEnclosingPrefix returns the longest prefix that contains a non-empty set.
 func (s Set) GetEnclosingPrefix() Prefix {
 	var prefix Prefix

@@ -3,6 +3,7 @@
 package record
 
 import (
+	"cmp"
 	"crypto/sha256"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -25,6 +26,11 @@ type ClaimID struct {
 func (id *ClaimID) Code(c *codec.Codec) {
 	id.Provider.Code(c)
 	codec.Uint(c, &id.Serial)
+}
+
+// Compare orders claims by provider, then by serial.
+func (id ClaimID) Compare(other ClaimID) int {
+	return cmp.Or(id.Provider.Compare(other.Provider), cmp.Compare(id.Serial, other.Serial))
 }
 
 // ComputeTag returns the tag of this claim for multihash.

@@ -2,6 +2,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -81,16 +82,28 @@ type Batch struct {
 
 // NewBatch packs at most MaxBatchSize records.
 func NewBatch(records []Record) Batch {
-	batch := Batch{Entries: make([]Entry, len(records))}
-	seen := map[LeaseID]bool{}
-	for i, r := range records {
-		batch.Entries[i] = r.Entry
-		if !seen[r.Lease.ID()] {
-			seen[r.Lease.ID()] = true
-			batch.Leases = append(batch.Leases, r.Lease)
-		}
+	batch := Batch{Leases: CollectLeases(records)}
+	for i := range records {
+		batch.Entries = append(batch.Entries, records[i].Entry)
 	}
 	return batch
+}
+
+// CollectLeases returns the distinct leases of records.
+func CollectLeases(records []Record) (leases []*Lease) {
+	seen := map[LeaseID]bool{}
+	for i := range records {
+		if lease := records[i].Lease; !seen[lease.ID()] {
+			seen[lease.ID()] = true
+			leases = append(leases, lease)
+		}
+	}
+	return leases
+}
+
+// CompareRecords orders records by ID.
+func CompareRecords(a, b Record) int {
+	return cmp.Or(a.Position.Compare(b.Position), a.Entry.Claim.Compare(b.Entry.Claim.ClaimID))
 }
 
 // Code implements codec.Value.

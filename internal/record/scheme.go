@@ -43,6 +43,15 @@ type Page struct {
 	HasMore bool
 }
 
+// NewPage packs at most MaxPageSize records of one position.
+func NewPage(records []Record, hasMore bool) *Page {
+	page := &Page{Leases: CollectLeases(records), HasMore: hasMore}
+	for i := range records {
+		page.Claims = append(page.Claims, records[i].Entry.Claim)
+	}
+	return page
+}
+
 // Code implements codec.Value.
 func (page *Page) Code(c *codec.Codec) {
 	codec.Slice(c, &page.Claims, MaxPageSize)

@@ -32,9 +32,8 @@ func (v Validator) ValidateLease(lease *Lease) error {
 }
 
 // Validate returns the valid records of batch, and the first defect of the
-// rest. isKnown, which may be nil, skips the signature check of a claim that
-// the caller holds already and will therefore not write.
-func (v Validator) Validate(batch Batch, isKnown func(ID) bool) (records []Record, defect error) {
+// rest.
+func (v Validator) Validate(batch Batch) (records []Record, defect error) {
 	var leases []*Lease
 	for _, lease := range batch.Leases {
 		if err := v.ValidateLease(lease); err != nil {
@@ -52,7 +51,7 @@ func (v Validator) Validate(batch Batch, isKnown func(ID) bool) (records []Recor
 			defect = cmp.Or(defect, err)
 		case r.Lease == nil:
 			defect = cmp.Or(defect, fmt.Errorf("claim %d of provider %s has no lease", entry.Claim.Serial, entry.Claim.Provider))
-		case (isKnown == nil || !isKnown(r.ID())) && !entry.Claim.VerifyTag(v.Network, tag):
+		case !entry.Claim.VerifyTag(v.Network, tag):
 			defect = cmp.Or(defect, fmt.Errorf("claim %d of provider %s has an invalid signature", entry.Claim.Serial, entry.Claim.Provider))
 		default:
 			records = append(records, r)

@@ -136,6 +136,15 @@ func (v *View) GetPositions() []keyspace.Position {
 	return positions
 }
 
+// GetEndpoints returns the endpoints of the members.
+func (v *View) GetEndpoints() []identity.Endpoint {
+	endpoints := make([]identity.Endpoint, len(v.Members))
+	for i := range v.Members {
+		endpoints[i] = v.Members[i].Endpoint
+	}
+	return endpoints
+}
+
 // GetKeys returns the keys whose replica set includes member.
 func (v *View) GetKeys(member *Member) keyspace.Set {
 	return keyspace.NewReplicaKeys(member.position, v.GetPositions()).Intersect(v.Prefix.Set())

@@ -145,7 +145,7 @@ func (m *GetSeeds) Code(c *codec.Codec) { m.Keyspace.Code(c) }
 type Seeds struct{ Servers []identity.Endpoint }
 
 // Code implements codec.Value.
-func (m *Seeds) Code(c *codec.Codec) { codec.Slice(c, &m.Servers, maxContactCount) }
+func (m *Seeds) Code(c *codec.Codec) { codec.Slice(c, &m.Servers, MaxContactCount) }
 
 // GetStatus asks the leader for a NetworkStatus.
 type GetStatus struct{}

@@ -26,16 +26,16 @@ type DelegatedReadReply struct {
 	Context Context
 	// Time is the server's wall clock in Unix milliseconds.
 	Time int64
-	// IsAbsent means that the server had an absence quorum.
-	IsAbsent bool
-	Page     record.Page
+	// IsExhaustive means that a quorum proved that no stored record is missing from Page.
+	IsExhaustive bool
+	Page         record.Page
 }
 
 // Code implements codec.Value.
 func (m *DelegatedReadReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	codec.Uint(c, &m.Time)
-	c.Flags(&m.IsAbsent)
+	c.Flags(&m.IsExhaustive)
 	m.Page.Code(c)
 }
 

@@ -11,8 +11,9 @@ import (
 
 const (
 	// MaxGroupCount is the highest number of positions in a reply.
-	MaxGroupCount   = 48
-	maxContactCount = 2 * keyspace.ReplicaCount
+	MaxGroupCount = 48
+	// MaxContactCount leaves room for the contacts that a prefix cannot rank.
+	MaxContactCount = 2 * keyspace.ReplicaCount
 )
 
 // Context starts every request and reply of the data path. It names the
@@ -101,7 +102,7 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	m.Versions.Code(c)
 	codec.Uint(c, &m.Time)
 	codec.Uint(c, &m.PrefixLength)
-	codec.Slice(c, &m.Contacts, maxContactCount)
+	codec.Slice(c, &m.Contacts, MaxContactCount)
 	c.Flags(&m.IsLeased, &m.IsRefused, &m.IsTruncated)
 	m.Authoritative.Code(c)
 	codec.Slice(c, &m.Groups, MaxGroupCount)

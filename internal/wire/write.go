@@ -111,7 +111,7 @@ func (m *Reconcile) Code(c *codec.Codec) {
 }
 
 // Source is what a server's records account for. The server adopted the
-// request's epoch durably before it read either.
+// request's epoch before it read either.
 type Source struct {
 	Incarnation uint64
 	// Generation changes on a restart and before a deletion. A copy that spans
@@ -136,8 +136,10 @@ type ReconcileReply struct {
 	Receipt Receipt
 	// Source is nil if it was not asked for, or the server cannot vouch for its disk.
 	Source *Source
-	Parts  []Part
-	Batch  record.Batch
+	// IsCopying means that the server is pulling its keys, so a push would repeat that work.
+	IsCopying bool
+	Parts     []Part
+	Batch     record.Batch
 }
 
 // Code implements codec.Value.
@@ -145,6 +147,7 @@ func (m *ReconcileReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Receipt.Code(c)
 	codec.Optional(c, &m.Source)
+	c.Flags(&m.IsCopying)
 	codec.Slice(c, &m.Parts, MaxRangeCount*MaxSplitCount)
 	m.Batch.Code(c)
 }

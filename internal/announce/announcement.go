@@ -1,0 +1,88 @@
+package announce
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// minBestEffortWaitFactor is the hedge delays that an announce waits for a
+// keyspace that is not required, which may need a walk first.
+const minBestEffortWaitFactor = 5
+
+// announcement writes some items in every keyspace that the policy names. The
+// policy may change meanwhile; the result is judged under the newest one.
+type announcement struct {
+	provider *Provider
+	items    []store.Provided
+	leases   signedLeases
+	timeout  time.Duration
+	// done reports the results, and release ends the use of the network.
+	done, release func()
+
+	placements        [keyspace.MaxVersion + 1][]wire.Placement
+	started, finished keyspace.Versions
+	// bestEffort is the keyspaces that were not required when their write began.
+	bestEffort keyspace.Versions
+	startTime  time.Duration
+	timer      *host.Timer
+	isDone     bool
+}
+
+func (a *announcement) start() {
+	a.startTime = a.provider.Router.Uptime()
+	a.timer = host.NewTimer(a.provider.Router, func() { a.advance(true) })
+	a.advance(false)
+}
+
+func (a *announcement) advance(hasWaited bool) {
+	p := a.provider
+	policy := p.Router.Directory.GetPolicy()
+	if !a.isDone {
+		// A best-effort write that has become required gets its retries.
+		promoted := a.bestEffort & a.finished & policy.Required
+		a.started, a.finished, a.bestEffort = a.started&^promoted, a.finished&^promoted, a.bestEffort&^promoted
+		for _, version := range (policy.GetWriteKeyspaces(p.getVersion()) &^ a.started).List() {
+			a.startWrite(version, !policy.Required.Contains(version))
+		}
+	}
+	switch {
+	case a.isDone, !a.finished.ContainsAll(policy.Required):
+	case hasWaited || a.finished == a.started:
+		a.isDone = true
+		a.timer.Stop()
+		a.done()
+	default:
+		a.timer.Schedule(max(minBestEffortWaitFactor*p.Router.GetHedgeDelay(), p.Router.Uptime()-a.startTime))
+	}
+	if a.isDone && a.finished == a.started {
+		a.release()
+	}
+}
+
+func (a *announcement) startWrite(version keyspace.Version, isBestEffort bool) {
+	only := keyspace.NewVersions(version)
+	if a.started |= only; isBestEffort {
+		a.bestEffort |= only
+	}
+	a.placements[version] = a.provider.write(version, a.items, a.leases, false, a.timeout, func() {
+		a.finished |= only
+		a.advance(false)
+	})
+}
+
+func (a *announcement) getResult(offset int) Result {
+	result := Result{Expiry: a.leases[0].GetExpiryTime()}
+	var confirmed keyspace.Versions
+	for _, version := range a.started.List() {
+		placement := a.placements[version][offset]
+		if result.HolderCounts[version] = placement.HolderCount; placement.IsConfirmed {
+			confirmed |= keyspace.NewVersions(version)
+		}
+	}
+	result.IsStored = confirmed.ContainsAll(a.provider.Router.Directory.GetPolicy().Required)
+	return result
+}

@@ -1,0 +1,88 @@
+package announce
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/replication"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	delegatedBatchConcurrency = 2
+	// delegatedHedgeFactor allows for the walk and the write that a delegate makes.
+	delegatedHedgeFactor = 8
+	// delegatedHedgePerRecord allows for a delegate's and the holders' signature checks.
+	delegatedHedgePerRecord = 2 * time.Millisecond
+)
+
+// startDelegatedWrite has servers of a later version convert base-keyspace
+// records and write them in theirs. Its results are like those of Write.Start.
+func startDelegatedWrite(router *routing.Router, version keyspace.Version, records []record.Record, timeout time.Duration, done func()) []wire.Placement {
+	placements := make([]wire.Placement, len(records))
+	deadline := router.Uptime() + timeout
+	batchCount := (len(records) + record.MaxBatchSize - 1) / record.MaxBatchSize
+	router.AfterFunc(0, func() {
+		host.ForEach(batchCount, delegatedBatchConcurrency, func(index int, finish func()) {
+			first, end := index*record.MaxBatchSize, min((index+1)*record.MaxBatchSize, len(records))
+			delegateBatch(router, version, records[first:end], placements[first:end], deadline, func(isConfirmed bool) {
+				if isConfirmed {
+					deadline = router.Uptime() + timeout
+				}
+				finish()
+			})
+		}, done)
+	})
+	return placements
+}
+
+// delegateBatch confirms a record once wire.DelegateCount delegates have each
+// had it confirmed, so that one faulty delegate cannot lose it.
+func delegateBatch(router *routing.Router, version keyspace.Version, records []record.Record, placements []wire.Placement, deadline time.Duration, done func(isConfirmed bool)) {
+	batch := record.NewBatch(records)
+	confirmers := make([][]identity.PeerID, len(records))
+	var delegation *routing.Delegation
+	var timer *host.Timer
+	isDone := false
+	isConfirmed := func() bool {
+		return !slices.ContainsFunc(placements, func(p wire.Placement) bool { return !p.IsConfirmed })
+	}
+	finish := func() {
+		isDone = true
+		timer.Stop()
+		delegation.Stop()
+		done(isConfirmed())
+	}
+	timer = host.NewTimer(router, finish)
+	timer.Schedule(max(deadline-router.Uptime(), 0))
+	try := func(delegate identity.Endpoint, report func(isSuccess bool)) {
+		request := &wire.DelegatedWrite{Context: router.Directory.NewContext(version, nil, nil), Batch: batch}
+		timeout := replication.GetTimeout(3*router.Network.RequestTimeout, len(records))
+		host.Call(router, delegate, request, timeout, func(reply *wire.DelegatedWriteReply, err error) {
+			if isDone || err != nil || !router.Directory.Absorb(&reply.Context) || len(reply.Placements) != len(records) {
+				report(false)
+				return
+			}
+			isSuccess := true
+			for i, placement := range reply.Placements {
+				if placement.IsConfirmed && !slices.Contains(confirmers[i], delegate.ID) {
+					confirmers[i] = append(confirmers[i], delegate.ID)
+				}
+				isSuccess = isSuccess && placement.IsConfirmed
+				placements[i].HolderCount = max(placements[i].HolderCount, min(placement.HolderCount, keyspace.ReplicaCount))
+				placements[i].IsConfirmed = len(confirmers[i]) >= wire.DelegateCount
+			}
+			if isConfirmed() {
+				finish()
+			}
+			report(isSuccess)
+		})
+	}
+	hedgeDelay := delegatedHedgeFactor*router.GetHedgeDelay() + time.Duration(len(records))*delegatedHedgePerRecord
+	delegation = router.StartDelegation(version, records[0].Position, hedgeDelay, try)
+}

@@ -1,0 +1,142 @@
+// Package announce publishes a peer's content and keeps its records alive.
+package announce
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// maxAnnounceCount bounds the announces in flight; others wait their turn.
+const maxAnnounceCount = 64
+
+// Config is what a Provider is made of.
+type Config struct {
+	Router *routing.Router
+	// Schemes is the keyspaces spoken here, in ascending order.
+	Schemes []record.Scheme
+	Key     identity.Key
+	Catalog store.Catalog
+	// Addresses are the binary multiaddrs in the leases.
+	Addresses [][]byte
+	Logger    *slog.Logger
+}
+
+// Provider owns a peer's catalog.
+type Provider struct {
+	Config
+	counters  counters
+	edits     taskQueue
+	announces taskQueue
+	renewal   renewal
+}
+
+// NewProvider loads the counters, which blocks. A catalog that is not empty is
+// renewed at once, since the addresses may have changed and leases may be ending.
+func NewProvider(config Config) (*Provider, error) {
+	p := &Provider{Config: config, edits: taskQueue{limit: 1}, announces: taskQueue{limit: maxAnnounceCount}}
+	if err := store.Load(config.Catalog, &p.counters); err != nil {
+		return nil, fmt.Errorf("load the provider state: %w", err)
+	}
+	p.counters.serial = max(p.counters.serial, getNanoseconds(p.Router.Now()))
+	p.renewal.timer = host.NewTimer(p.Router, p.startRenewal)
+	if config.Catalog.GetCount() > 0 {
+		p.scheduleRenewal(false, 0)
+	}
+	return p, nil
+}
+
+func (p *Provider) getVersion() keyspace.Version { return p.Schemes[len(p.Schemes)-1].Version() }
+
+// getScheme returns the form in which this peer sends records for a keyspace:
+// that keyspace's own, or the base form for its delegates.
+func (p *Provider) getScheme(version keyspace.Version) record.Scheme {
+	if version > p.getVersion() {
+		version = keyspace.BaseVersion
+	}
+	return p.Schemes[version-keyspace.BaseVersion]
+}
+
+// write stores items in one keyspace. Its results are like those of Write.Start.
+func (p *Provider) write(version keyspace.Version, items []store.Provided, leases signedLeases, isRenewal bool, timeout time.Duration, done func()) []wire.Placement {
+	records := make([]record.Record, len(items))
+	for i, item := range items {
+		records[i] = record.NewRecord(p.getScheme(version), p.Router.Network.ID, item.Multihash, item.Claim, leases.find(item.Claim.ClaimID))
+	}
+	if version > p.getVersion() {
+		return startDelegatedWrite(p.Router, version, records, timeout, done)
+	}
+	if !p.Router.Directory.GetPolicy().Required.Contains(version) {
+		timeout = 0 // best effort: the next renewal tries again
+	}
+	return (&Write{Router: p.Router, Keyspace: version, Records: records, IsRenewal: isRenewal, Timeout: timeout}).Start(done)
+}
+
+// Provide adds multihashes to the catalog and announces them. done gets one
+// result for each.
+func (p *Provider) Provide(multihashes [][]byte, timeout time.Duration, done func([]Result, error)) {
+	if len(multihashes) == 0 || len(multihashes) > MaxCallSize {
+		p.Router.AfterFunc(0, func() { done(nil, checkCallSize(len(multihashes))) })
+		return
+	}
+	var distinct [][]byte
+	offsets := map[string]int{}
+	for _, multihash := range multihashes {
+		if _, isRepeat := offsets[string(multihash)]; !isRepeat {
+			offsets[string(multihash)], distinct = len(distinct), append(distinct, multihash)
+		}
+	}
+	a := &announcement{provider: p, timeout: cmp.Or(timeout, DefaultTimeout)}
+	a.done = func() {
+		results := make([]Result, len(multihashes))
+		isStored := true
+		for i, multihash := range multihashes {
+			results[i] = a.getResult(offsets[string(multihash)])
+			isStored = isStored && results[i].IsStored
+		}
+		p.scheduleRenewal(isStored, p.Router.Uptime()-a.startTime)
+		done(results, nil)
+	}
+	p.announces.add(func(release func()) {
+		a.release = release
+		p.editCatalog(func(now time.Time) (err error) {
+			a.items, a.leases, err = p.addToCatalog(distinct, now)
+			return err
+		}, func(err error) {
+			if err != nil {
+				release()
+				done(nil, fmt.Errorf("add to the catalog: %w", err))
+				return
+			}
+			a.start()
+		})
+	})
+}
+
+func checkCallSize(count int) error {
+	if count > MaxCallSize {
+		return fmt.Errorf("one call takes at most %d multihashes, got %d", MaxCallSize, count)
+	}
+	return nil
+}
+
+// Withdraw leaves multihashes out of later leases, so that their records lapse.
+// done gets how many were in the catalog.
+func (p *Provider) Withdraw(multihashes [][]byte, done func(int, error)) {
+	removedCount := 0
+	p.editCatalog(func(time.Time) (err error) {
+		if err = checkCallSize(len(multihashes)); err == nil {
+			removedCount, err = p.Catalog.Remove(multihashes)
+		}
+		return err
+	}, func(err error) { done(removedCount, err) })
+}

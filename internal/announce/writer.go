@@ -1,0 +1,128 @@
+package announce
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// regionConcurrency bounds a write to about 160 requests in flight.
+	regionConcurrency = 4
+	// maxRetryDelay bounds the wait between attempts to confirm.
+	maxRetryDelay = time.Second
+)
+
+// Write stores records in one keyspace that the peer speaks, region by region.
+type Write struct {
+	Router   *routing.Router
+	Keyspace keyspace.Version
+	// Records must have one provider.
+	Records []record.Record
+	// IsRenewal compares digests first, since holders should have the records.
+	IsRenewal bool
+	// Timeout ends the retries when no record has been confirmed for this long.
+	// With 0 there is one attempt.
+	Timeout time.Duration
+	// GetCredential, if not nil, returns the credential for the members of a view.
+	GetCredential func(*view.View) *view.View
+
+	placements []wire.Placement
+	deadline   time.Duration
+}
+
+// Start begins the write. The result has one placement per record, and keeps
+// being updated until done runs, in a later callback.
+func (w *Write) Start(done func()) []wire.Placement {
+	w.placements, w.deadline = make([]wire.Placement, len(w.Records)), w.Router.Uptime()+w.Timeout
+	indexes := make([]int, len(w.Records))
+	for i := range indexes {
+		indexes[i] = i
+	}
+	slices.SortFunc(indexes, func(a, b int) int { return record.CompareRecords(w.Records[a], w.Records[b]) })
+	w.Router.AfterFunc(0, func() { w.sweep(indexes, 0, done) })
+	return w.placements
+}
+
+// sweep writes the records at indexes, which ascend by position. attempt counts
+// the earlier sweeps of those records.
+func (w *Write) sweep(indexes []int, attempt int, done func()) {
+	runningCount, isResolving := 0, false
+	var advance func()
+	advance = func() {
+		if isResolving || runningCount == regionConcurrency {
+			return
+		}
+		if len(indexes) == 0 {
+			if runningCount == 0 {
+				done()
+			}
+			return
+		}
+		isResolving = true
+		first := w.Records[indexes[0]].Position
+		w.Router.Resolve(w.Keyspace, first, func(v *view.View, closest []identity.Endpoint) {
+			prefix := getSharedPrefix(first, v, closest)
+			count := 1
+			for count < len(indexes) && prefix.Contains(w.Records[indexes[count]].Position) {
+				count++
+			}
+			region := indexes[:count]
+			indexes, isResolving = indexes[count:], false
+			runningCount++
+			w.writeRegion(region, v, closest, attempt, func() {
+				runningCount--
+				advance()
+			})
+			advance()
+		})
+	}
+	advance()
+}
+
+// getSharedPrefix returns the keys around position that can be written together:
+// its region or, without a view, the range that the closest servers span.
+func getSharedPrefix(position keyspace.Position, v *view.View, closest []identity.Endpoint) keyspace.Prefix {
+	switch {
+	case v != nil:
+		return v.Prefix
+	case len(closest) < keyspace.ReplicaCount:
+		return keyspace.Prefix{}
+	}
+	farthest := closest[len(closest)-1].ID.Position()
+	return keyspace.NewPrefix(position, min(position.CountCommonBits(&farthest)+1, keyspace.BitCount))
+}
+
+// writeRegion makes one attempt, and sweeps again over what is not confirmed.
+// done runs in a later callback.
+func (w *Write) writeRegion(indexes []int, v *view.View, closest []identity.Endpoint, attempt int, done func()) {
+	a := &regionAttempt{write: w, indexes: indexes, view: v, isRepeat: w.IsRenewal || attempt > 0 && len(indexes) > maxBlindRepeatCount}
+	a.done = func() {
+		remaining := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return w.placements[index].IsConfirmed })
+		if len(remaining) < len(indexes) {
+			w.deadline = w.Router.Uptime() + w.Timeout
+		}
+		retry := func() { w.sweep(remaining, attempt+1, done) }
+		isTooSmall := v != nil && len(v.Members) < w.Router.Network.GetMinMemberCount() && a.successCount > 0
+		switch {
+		case len(remaining) == 0:
+			done()
+		case a.isSuperseded() && (attempt < minViewRetryCount || w.Router.Uptime() < w.deadline):
+			retry()
+		case isTooSmall || w.Router.Uptime() >= w.deadline:
+			done()
+		default:
+			if v != nil && a.successCount == 0 { // the cached view may be stale
+				w.Router.Revalidate(w.Keyspace, w.Records[remaining[0]].Position, func(*view.View, []identity.Endpoint) {})
+			}
+			w.Router.AfterFunc(min(w.Router.GetHedgeDelay()<<min(attempt, 4), maxRetryDelay), retry)
+		}
+	}
+	a.start(closest)
+}

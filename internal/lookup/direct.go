@@ -1,0 +1,228 @@
+package lookup
+
+import (
+	"fmt"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// prefixExtension is the bits added after a truncated reply.
+	prefixExtension = 2
+	// maxPrefixLength keeps most of the position secret from a server that
+	// reports truncation falsely.
+	maxPrefixLength = 64
+	// walkAttempt is the attempt from which a walk looks beyond the replica set.
+	walkAttempt = 3
+)
+
+// server is a search's exchange with one server.
+type server struct {
+	isWaiting bool
+	// received is the context of its last reply, or nil.
+	received *wire.Context
+	// answerEpoch is the view under which it answered in full and with
+	// authority, or 0.
+	answerEpoch     view.Epoch
+	minPrefixLength int
+}
+
+// directSearch reads a keyspace that the reader speaks. It walks until it has
+// the view of the key's region, then asks the replica set.
+type directSearch struct {
+	lookup   *lookup
+	router   *routing.Router
+	scheme   record.Scheme
+	position keyspace.Position
+	view     *view.View
+	replicas []identity.Endpoint
+	servers  map[identity.Endpoint]*server
+	walk     *routing.Walk
+}
+
+func startDirectSearch(l *lookup, scheme record.Scheme) *directSearch {
+	s := &directSearch{lookup: l, router: l.Router, scheme: scheme, position: scheme.Locate(l.multihash), servers: map[identity.Endpoint]*server{}}
+	if s.updateView(); len(s.replicas) == 0 {
+		s.startWalk()
+	}
+	return s
+}
+
+func (s *directSearch) stop() {
+	if s.walk != nil {
+		s.walk.Stop()
+	}
+}
+
+func (s *directSearch) getServer(endpoint identity.Endpoint) *server {
+	if s.servers[endpoint] == nil {
+		s.servers[endpoint] = &server{}
+	}
+	return s.servers[endpoint]
+}
+
+func (s *directSearch) startWalk() {
+	s.walk = s.router.StartWalk(routing.WalkOptions{
+		Version: s.scheme.Version(),
+		Target:  s.position,
+		OnSend:  s.prepareQuery,
+		OnReply: func(from identity.Endpoint, reply *routing.Reply) { s.handleReply(from, reply, nil) },
+		OnDone: func(result routing.WalkResult) {
+			if len(result.Closest) == 0 && s.lookup.getPolicy().Populated.Contains(s.scheme.Version()) {
+				s.router.Reseed(s.scheme.Version())
+			}
+		},
+	})
+}
+
+// updateView switches to the newest known view and asks its replicas.
+func (s *directSearch) updateView() {
+	v := s.router.Directory.FindView(s.scheme.Version(), s.position)
+	if v == nil || s.view != nil && v.Epoch <= s.view.Epoch {
+		return
+	}
+	s.stop()
+	s.view, s.replicas = v, nil
+	for _, index := range v.SelectReplicas(s.position) {
+		s.replicas = append(s.replicas, v.Members[index].Endpoint)
+	}
+	s.askReplicas()
+}
+
+func (s *directSearch) askReplicas() {
+	for _, endpoint := range s.replicas {
+		if state := s.getServer(endpoint); !state.isWaiting && state.answerEpoch != s.view.Epoch {
+			s.ask(endpoint, nil)
+		}
+	}
+}
+
+func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query) {
+	state := s.getServer(to)
+	state.isWaiting = true
+	s.lookup.requestCount++
+	query.Context = s.router.Directory.NewContext(s.scheme.Version(), s.view, state.received)
+	if state.received != nil && state.received.ViewEpoch == 0 {
+		query.Context.View = nil // the server is in another region
+	}
+	query.Prefix = keyspace.NewPrefix(s.position, max(query.Prefix.Len(), state.minPrefixLength))
+	query.WantView, query.Read = true, s.lookup.newRead()
+}
+
+// continuation is where a server's previous page ended.
+type continuation struct {
+	after record.ClaimID
+	// epoch is the view under which all earlier pages were authoritative, or 0.
+	epoch view.Epoch
+}
+
+func (s *directSearch) ask(to identity.Endpoint, previous *continuation) {
+	query := s.router.NewQuery(s.scheme.Version(), s.position)
+	if s.prepareQuery(to, query); previous != nil {
+		query.Read.After = &previous.after
+	}
+	s.router.SendQuery(to, query, func(reply *routing.Reply) { s.handleReply(to, reply, previous) })
+}
+
+func (s *directSearch) handleReply(from identity.Endpoint, reply *routing.Reply, previous *continuation) {
+	state, l := s.getServer(from), s.lookup
+	if state.isWaiting = false; reply == nil || l.isDone {
+		return
+	}
+	l.noteResponder(from.ID, reply.Time, reply.RoundTrip)
+	state.received = &reply.Context
+	if reply.IsRefused && reply.IsLeased && reply.IsCountable {
+		l.refusers[from.ID] = true
+	}
+	page := s.openPage(reply.Groups)
+	if page != nil {
+		l.addPage(page)
+	}
+	var epoch view.Epoch
+	if reply.IsCountable && !reply.IsRefused && !l.isRefused() && reply.Authoritative.Contains(s.position) && (previous == nil || previous.epoch == reply.Context.ViewEpoch) {
+		epoch = reply.Context.ViewEpoch
+	}
+	switch {
+	case page == nil && reply.IsTruncated:
+		state.minPrefixLength = reply.Query.Prefix.Len() + prefixExtension
+		if state.minPrefixLength <= maxPrefixLength {
+			s.ask(from, previous)
+		} else {
+			state.minPrefixLength = 0
+		}
+	case page != nil && page.HasMore && len(page.Claims) > 0:
+		if len(l.collector.records) < l.options.Limit {
+			s.ask(from, &continuation{after: page.Claims[len(page.Claims)-1].ClaimID, epoch: epoch})
+		}
+	case epoch != 0:
+		state.answerEpoch = epoch
+	}
+	if l.evaluate(); l.isDone {
+		return
+	}
+	s.updateView()
+	// A replica with an older view is handed the newer one, once, without delay.
+	if s.view != nil && !state.isWaiting && reply.Context.ViewEpoch != 0 && reply.Context.ViewEpoch < s.view.Epoch && reply.Query.Context.View == nil {
+		s.ask(from, nil)
+	}
+	l.evaluate()
+}
+
+// openPage returns the page of the searched position, or nil.
+func (s *directSearch) openPage(groups []record.Group) *record.Page {
+	for _, group := range groups {
+		var page record.Page
+		if data, isMatch := s.scheme.Open(s.router.Network.ID, s.position, group); isMatch && codec.Decode(data, &page) == nil {
+			return &page
+		}
+	}
+	return nil
+}
+
+// countReplicas returns how many replicas have replied, and how many of those
+// with authority under the present view.
+func (s *directSearch) countReplicas() (repliedCount, answerCount int) {
+	for _, endpoint := range s.replicas {
+		if state := s.servers[endpoint]; state != nil && state.received != nil {
+			if repliedCount++; state.answerEpoch == s.view.Epoch {
+				answerCount++
+			}
+		}
+	}
+	return repliedCount, answerCount
+}
+
+func (s *directSearch) getProof() proof {
+	switch _, answerCount := s.countReplicas(); {
+	case answerCount >= s.router.Network.GetAbsenceQuorum(len(s.replicas)):
+		return proofExhaustive
+	case answerCount > s.router.Network.FaultCount:
+		return proofConfirmed
+	}
+	return proofNone
+}
+
+func (s *directSearch) retry(attempt int) {
+	s.updateView()
+	s.askReplicas()
+	repliedCount, _ := s.countReplicas()
+	// The cached view may be stale, or a record may be on servers that are not members.
+	if (s.walk == nil || !s.walk.IsRunning()) && (repliedCount == 0 || attempt%walkAttempt == 0) {
+		s.startWalk()
+	}
+}
+
+func (s *directSearch) describe() string {
+	if s.view == nil {
+		return "no server has a signed membership list"
+	}
+	repliedCount, answerCount := s.countReplicas()
+	return fmt.Sprintf("%d of %d replicas replied, %d of them with authority, and %d are needed",
+		repliedCount, len(s.replicas), answerCount, s.router.Network.GetAbsenceQuorum(len(s.replicas)))
+}

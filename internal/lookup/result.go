@@ -1,0 +1,57 @@
+package lookup
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+// Outcome is how a lookup ended.
+type Outcome string
+
+// The four outcomes.
+const (
+	// Found means that at least one record verified.
+	Found Outcome = "found"
+	// NotFound means that a quorum proved that no record is stored.
+	NotFound Outcome = "not_found"
+	// Unavailable means that neither could be shown before the timeout.
+	Unavailable Outcome = "unavailable"
+	// VersionRefused means that a signed policy no longer serves this software.
+	VersionRefused Outcome = "version_refused"
+)
+
+// Provider is a peer with a verified, unexpired record.
+type Provider struct {
+	ID identity.PeerID
+	// Addresses holds the binary multiaddrs of its newest lease, as it signed them.
+	Addresses [][]byte
+	Expiry    time.Time
+}
+
+// Options controls one lookup.
+type Options struct {
+	// Timeout is DefaultTimeout if zero.
+	Timeout time.Duration
+	// Limit ends the lookup at this many providers. It is DefaultLimit if zero.
+	Limit int
+	// OnProvider, if not nil, gets each provider as soon as it is verified. It
+	// runs as a callback of the host and must not block.
+	OnProvider func(Provider)
+}
+
+// The defaults of Options.
+const (
+	DefaultTimeout = 10 * time.Second
+	DefaultLimit   = 100
+)
+
+// Result is the end of a lookup.
+type Result struct {
+	Outcome   Outcome
+	Providers []Provider
+	// Reason explains Unavailable and VersionRefused to a user.
+	Reason string
+	// RequestCount is the number of requests sent.
+	RequestCount int
+}

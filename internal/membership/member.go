@@ -1,0 +1,233 @@
+package membership
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/census"
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// Config is what a Member is made of.
+type Config struct {
+	Host      host.Host
+	Network   *config.Network
+	Directory *Directory
+	Client    *Client
+	Self      identity.Endpoint
+	Keyspace  keyspace.Version
+	Software  keyspace.Version
+	// State must share its fate with the records of the keyspace.
+	State store.State
+	// GetReport returns the census report of a renewal. It may be nil.
+	GetReport func() census.Report
+	Logger    *slog.Logger
+}
+
+// durableState is what a member saves before each renewal. Losing a recent
+// change is safe, except for a deletion, which waits for the save.
+type durableState struct {
+	incarnation uint64
+	counter     uint64
+	// view is the newest view of the server's own region, or nil.
+	view *view.View
+	// knownEpoch is the highest epoch in which view is known to be in force.
+	knownEpoch view.Epoch
+	// floor is as in wire.Source.
+	floor    view.Epoch
+	coverage coverage.Map
+}
+
+func (s *durableState) Code(c *codec.Codec) {
+	c.FormatVersion("membership state", 1)
+	codec.Uint(c, &s.incarnation)
+	codec.Uint(c, &s.counter)
+	codec.Optional(c, &s.view)
+	codec.Uint(c, &s.knownEpoch)
+	codec.Uint(c, &s.floor)
+	s.coverage.Code(c)
+}
+
+// Member is a server's standing in one keyspace. It decides when the server
+// may acknowledge a write, prove absence, or vouch for a copy.
+type Member struct {
+	// OnChange runs after the view changes, and after the first grant.
+	OnChange func()
+
+	config   Config
+	position keyspace.Position
+	state    durableState
+	saver    *store.Saver
+	renewal  renewal
+
+	// isValidated means that coordinators accepted this disk since the process
+	// started. Until then the disk may be stale and the server vouches for
+	// nothing, which is also why fenceEpoch need not be durable.
+	isValidated bool
+	hasLeft     bool
+	isSettled   bool
+	leaseEnd    time.Duration
+	// fenceEpoch is the highest epoch of a successor that has copied from here.
+	fenceEpoch view.Epoch
+	generation uint64
+
+	// credential is the newest view that lists the server, or nil.
+	credential *view.View
+	// keys is where the server is a replica under state.view.
+	keys          keyspace.Set
+	suspectKeys   keyspace.Set
+	deletingKeys  keyspace.Set
+	authoritative keyspace.Set
+}
+
+// NewMember loads the saved state, which blocks, and schedules the first renewal.
+func NewMember(memberConfig Config) (*Member, error) {
+	h := memberConfig.Host
+	m := &Member{config: memberConfig, position: memberConfig.Self.ID.Position(), generation: h.Random().Uint64(), OnChange: func() {}}
+	m.saver = store.NewSaver(h.Offload, memberConfig.State, func() []byte { return codec.Encode(&m.state) })
+	m.renewal.timer = host.NewTimer(h, m.renew)
+	m.state.incarnation = h.Random().Uint64()
+	if err := store.Load(memberConfig.State, &m.state); err != nil {
+		return nil, fmt.Errorf("load the membership state of keyspace %d: %w", memberConfig.Keyspace, err)
+	}
+	m.setView(m.state.view)
+	m.renewal.timer.Schedule(0)
+	return m, nil
+}
+
+func (m *Member) isListedIn(v *view.View) bool {
+	self := v.FindMember(m.config.Self.ID)
+	return self != nil && self.Incarnation == m.state.incarnation
+}
+
+// GetKeysIn returns the keys of which this disk is a replica in v.
+func (m *Member) GetKeysIn(v *view.View) keyspace.Set {
+	if v == nil || !m.isListedIn(v) {
+		return keyspace.Set{}
+	}
+	return v.GetKeys(v.FindMember(m.config.Self.ID))
+}
+
+func (m *Member) setView(v *view.View) {
+	m.state.view, m.keys, m.suspectKeys = v, m.GetKeysIn(v), keyspace.Set{}
+	if v != nil {
+		m.suspectKeys = v.GetSuspectKeys(config.MinHolderCount)
+		m.extendView(v.Epoch)
+	}
+	if !m.keys.IsEmpty() {
+		m.credential = v
+	}
+}
+
+// extendView records that the view is in force through epoch.
+func (m *Member) extendView(epoch view.Epoch) {
+	m.state.knownEpoch = max(m.state.knownEpoch, epoch)
+	m.setCoverage(m.state.coverage.Add(m.keys, coverage.Interval{First: m.state.view.Epoch, Last: m.state.knownEpoch}))
+}
+
+func (m *Member) setCoverage(covered coverage.Map) {
+	m.state.coverage = covered
+	m.authoritative = covered.GetKeys(coverage.Interval{Last: m.state.knownEpoch}).Intersect(m.keys).Subtract(m.suspectKeys)
+}
+
+// Adopt takes note of a certified view of the member's keyspace.
+func (m *Member) Adopt(v *view.View) {
+	if m.isValidated && m.adopt(v) {
+		m.OnChange()
+	}
+}
+
+func (m *Member) adopt(v *view.View) bool {
+	old := m.state.view
+	if old != nil && v.Epoch <= old.Epoch {
+		return false
+	}
+	if !v.Prefix.Contains(m.position) {
+		if old != nil && v.Prefix.Overlaps(old.Prefix) {
+			m.Fence(v) // the region has split, and v is another part of it
+		}
+		return false
+	}
+	isSuccessor := old != nil && v.PreviousEpoch <= m.state.knownEpoch
+	if isSuccessor {
+		m.extendView(v.Epoch - 1)
+	}
+	m.isSettled = m.isSettled && isSuccessor && m.isListedIn(v)
+	m.setView(v)
+	return true
+}
+
+// Fence stops acknowledgements of writes in epochs before that of the
+// certified view v, whatever its region.
+func (m *Member) Fence(v *view.View) {
+	if m.fenceEpoch = max(m.fenceEpoch, v.Epoch); m.fenceEpoch > m.state.knownEpoch {
+		m.renewal.timer.Schedule(0)
+	}
+}
+
+// GetView returns the newest view of the server's region, or nil.
+func (m *Member) GetView() *view.View { return m.state.view }
+
+// GetCredential returns the newest view that lists the server, or nil.
+func (m *Member) GetCredential() *view.View { return m.credential }
+
+// GetKeys returns the keys of which the server is a replica.
+func (m *Member) GetKeys() keyspace.Set { return m.keys }
+
+// IsLeased reports whether the server holds its lease now.
+func (m *Member) IsLeased() bool { return m.isValidated && m.config.Host.Uptime() < m.leaseEnd }
+
+// IsSettled is as in wire.Receipt.
+func (m *Member) IsSettled() bool { return m.isSettled }
+
+// HasLeft reports whether the server has given up its membership.
+func (m *Member) HasLeft() bool { return m.hasLeft }
+
+// Snapshot is a member's standing before it reads or writes its store.
+type Snapshot struct {
+	view          *view.View
+	incarnation   uint64
+	writable      keyspace.Set
+	authoritative keyspace.Set
+}
+
+// NewSnapshot must be called before the store operation starts.
+func (m *Member) NewSnapshot() Snapshot {
+	if !m.isValidated || m.hasLeft {
+		return Snapshot{}
+	}
+	return Snapshot{m.state.view, m.state.incarnation, m.keys.Subtract(m.deletingKeys), m.authoritative.Subtract(m.deletingKeys)}
+}
+
+// GetWritableKeys returns the keys for which a write may be acknowledged.
+func (s Snapshot) GetWritableKeys() keyspace.Set { return s.writable }
+
+func (m *Member) isCurrent(s Snapshot) bool {
+	return s.view != nil && s.view == m.state.view && s.incarnation == m.state.incarnation && !m.hasLeft
+}
+
+// GetAuthority returns the keys for which a read that began at s and has now
+// ended proves absence.
+func (m *Member) GetAuthority(s Snapshot) keyspace.Set {
+	if !m.isCurrent(s) || !m.IsLeased() {
+		return keyspace.Set{}
+	}
+	return s.authoritative
+}
+
+// NewReceipt judges a write of writable keys that named epoch, began at s and
+// is now durable. A successor that fences later will copy the write.
+func (m *Member) NewReceipt(s Snapshot, epoch view.Epoch) wire.Receipt {
+	isAcknowledged := m.isCurrent(s) && s.view.Epoch == epoch && m.fenceEpoch <= m.state.knownEpoch &&
+		m.config.Host.Uptime() < m.leaseEnd+m.config.Network.WriteGrace
+	return wire.Receipt{IsAcknowledged: isAcknowledged, IsSettled: isAcknowledged && m.isSettled}
+}

@@ -1,0 +1,161 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+type renewal struct {
+	timer *host.Timer
+	// attempt rises to discard the renewal in progress.
+	attempt   int
+	isRunning bool
+	// isFailing limits the log to one line for each run of failures.
+	isFailing bool
+}
+
+func (m *Member) getDisk() wire.Disk {
+	return wire.Disk{Keyspace: m.config.Keyspace, Incarnation: m.state.incarnation, Counter: m.state.counter}
+}
+
+// renew saves the state and then asks for a lease, so that a server that cannot
+// write its disk loses its lease.
+func (m *Member) renew() {
+	if m.hasLeft || m.renewal.isRunning {
+		return
+	}
+	m.renewal.isRunning = true
+	attempt, interval := m.renewal.attempt, m.config.Network.RenewInterval
+	m.saver.Save(func(err error) {
+		if attempt != m.renewal.attempt {
+			return
+		}
+		if err != nil {
+			m.finishRenewal(fmt.Errorf("save the membership state: %w", err), interval)
+			return
+		}
+		request, sendTime := m.newRenew(), m.config.Host.Uptime()
+		CallCoordinator(m.config.Client, request, interval, func(grant *wire.Grant, err error) {
+			if attempt != m.renewal.attempt {
+				return
+			}
+			if err == nil {
+				err = m.acceptGrant(request, grant, sendTime)
+			}
+			delay := host.Jitter(m.config.Host, interval*4/5) - (m.config.Host.Uptime() - sendTime)
+			if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure && failure.Reason == wire.FailureStaleDisk {
+				m.reincarnate()
+			}
+			if err != nil || m.fenceEpoch > m.state.knownEpoch {
+				delay = host.Jitter(m.config.Host, interval/5)
+			}
+			m.finishRenewal(err, max(delay, 0))
+		})
+	})
+}
+
+func (m *Member) newRenew() *wire.Renew {
+	request := &wire.Renew{
+		Disk:           m.getDisk(),
+		Address:        m.config.Self.Address,
+		Software:       m.config.Software,
+		PolicySequence: m.config.Directory.GetPolicy().Sequence,
+	}
+	if m.state.view != nil {
+		request.ViewEpoch = m.state.view.Epoch
+	}
+	if m.config.GetReport != nil {
+		request.Report = m.config.GetReport()
+	}
+	return request
+}
+
+func (m *Member) finishRenewal(err error, delay time.Duration) {
+	if err != nil && !m.renewal.isFailing {
+		m.config.Logger.Warn("cannot renew the membership lease", "keyspace", m.config.Keyspace, "error", err)
+	} else if err == nil && m.renewal.isFailing {
+		m.config.Logger.Info("renewed the membership lease", "keyspace", m.config.Keyspace)
+	}
+	m.renewal.isRunning, m.renewal.isFailing = false, err != nil
+	m.renewal.timer.Schedule(delay)
+}
+
+func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime time.Duration) error {
+	directory, previous, wasValidated := m.config.Directory, m.state.view, m.isValidated
+	if directory.AddPolicy(grant.Policy); grant.Policy != nil && grant.Policy.Sequence > directory.GetPolicy().Sequence {
+		return errors.New("the grant's policy is not certified")
+	}
+	grantedEpoch := request.ViewEpoch
+	if grant.View != nil {
+		granted := directory.AddView(grant.View)
+		if granted == nil {
+			return errors.New("the grant's view is not certified")
+		}
+		grantedEpoch = granted.Epoch
+		m.adopt(granted)
+	}
+	if m.state.view == nil {
+		return errors.New("the grant has no view of this server's region")
+	}
+	m.isValidated, m.leaseEnd = true, sendTime+m.config.Network.MembershipLease
+	m.state.counter++
+	if m.state.view.Epoch == grantedEpoch { // otherwise a peer handed over a newer view meanwhile
+		m.isSettled = grant.IsSettled
+		m.state.coverage = m.state.coverage.
+			Add(m.state.view.Prefix.Set(), coverage.Interval{Last: grant.Horizon}).
+			Trim(grant.Epoch.Subtract(m.config.Network.GetHorizon()))
+		m.extendView(grant.Epoch)
+	}
+	if !wasValidated || m.state.view != previous {
+		m.OnChange()
+	}
+	return nil
+}
+
+// reincarnate forgets everything that a rolled-back disk claims. Its records
+// stay, because readers verify them.
+func (m *Member) reincarnate() {
+	m.config.Logger.Warn("the disk is older than the last renewal; rejoining without coverage", "keyspace", m.config.Keyspace)
+	m.state = durableState{incarnation: m.config.Host.Random().Uint64()}
+	m.isValidated, m.isSettled = false, false
+	m.generation++
+	m.setView(nil)
+	m.setCoverage(nil)
+}
+
+// Leave gives up the lease and asks coordinators to remove the server, which
+// remains a source for its successors.
+func (m *Member) Leave(isPermanent bool, done func(error)) {
+	m.hasLeft, m.isSettled = true, false
+	m.leaseEnd = min(m.leaseEnd, m.config.Host.Uptime())
+	m.renewal.attempt++
+	m.renewal.isRunning = false
+	// The higher counter of any later renewal voids this request if it is delayed.
+	request := &wire.Leave{Disk: m.getDisk(), IsPermanent: isPermanent}
+	m.state.counter++
+	finish := func(reply *wire.LeaveReply, err error) {
+		if err == nil {
+			m.config.Directory.AddView(&reply.View)
+		}
+		done(err)
+	}
+	m.saver.Save(func(err error) {
+		if err != nil {
+			finish(nil, fmt.Errorf("save the membership state: %w", err))
+			return
+		}
+		CallCoordinator(m.config.Client, request, m.config.Network.RenewInterval, finish)
+	})
+}
+
+// Rejoin reverses Leave.
+func (m *Member) Rejoin() {
+	m.hasLeft = false
+	m.renewal.timer.Schedule(0)
+	m.OnChange()
+}

@@ -1,0 +1,69 @@
+package peer
+
+import (
+	"log/slog"
+	"net/netip"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// Software is what distinguishes the old binary from the new one.
+type Software struct {
+	// Schemes is in ascending order of version, starting with the base keyspace.
+	Schemes []record.Scheme
+	// NewDelegate, if not nil, returns a server's handler of delegated requests.
+	NewDelegate func(*Peer) host.Handler
+}
+
+// Version returns the highest version of the software.
+func (s Software) Version() keyspace.Version { return s.Schemes[len(s.Schemes)-1].Version() }
+
+// Config is what a peer is made of.
+type Config struct {
+	Network  *config.Network
+	Software Software
+	Key      identity.Key
+	// Address is where others reach a server. A client leaves it zero.
+	Address netip.AddrPort
+	// Stores has a server's store for each scheme. A client leaves it empty.
+	Stores  map[keyspace.Version]store.Records
+	Catalog store.Catalog
+	// State keeps the latest policy and some contacts across restarts.
+	State store.State
+	// ProviderAddresses are the binary multiaddrs in this peer's records.
+	ProviderAddresses [][]byte
+	Logger            *slog.Logger
+}
+
+// KeyspaceStatus is a peer's state in one keyspace. A client has only Keyspace
+// and ContactCount.
+type KeyspaceStatus struct {
+	Keyspace keyspace.Version `json:"keyspace"`
+	// ContactCount is the live entries of the routing table.
+	ContactCount int `json:"contact_count"`
+	EntryCount   int `json:"entry_count"`
+	// ViewEpoch and MemberCount describe the server's region.
+	ViewEpoch   view.Epoch `json:"view_epoch"`
+	MemberCount int        `json:"member_count"`
+	IsLeased    bool       `json:"is_leased"`
+	IsSettled   bool       `json:"is_settled"`
+	// IsCaughtUp means that the server covers every epoch for all its keys.
+	IsCaughtUp bool `json:"is_caught_up"`
+}
+
+// Status is a snapshot of a peer.
+type Status struct {
+	// IsReady means that the routing tables are bootstrapped and, on a server,
+	// that it is leased, settled and caught up in every keyspace.
+	IsReady       bool             `json:"is_ready"`
+	Policy        *policy.Policy   `json:"-"`
+	Keyspaces     []KeyspaceStatus `json:"keyspaces"`
+	ProvidedCount int              `json:"provided_count"`
+}

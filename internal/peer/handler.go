@@ -1,0 +1,74 @@
+package peer
+
+import (
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/replication"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// HandleRequest implements host.Handler.
+func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func(wire.Message)) {
+	if p.holders[keyspace.BaseVersion] == nil {
+		send(wire.NewFailure(wire.FailureUnsupported, "this peer is a client"))
+		return
+	}
+	switch request := request.(type) {
+	case *wire.Query:
+		p.handleQuery(caller, request, send)
+	case *wire.Store:
+		if holder := p.acceptContext(&request.Context, send); holder != nil {
+			holder.Store(caller, request, send)
+		}
+	case *wire.Reconcile:
+		if holder := p.acceptContext(&request.Context, send); holder != nil {
+			holder.Reconcile(caller, request, send)
+		}
+	case *wire.Heartbeat:
+		if holder := p.acceptContext(&request.Context, send); holder != nil {
+			p.counter.Record(p.Router.Uptime(), caller.ID, caller.Address.Addr(), request.Version, request.LookupCount)
+			send(&wire.HeartbeatReply{Context: holder.NewReplyContext(&request.Context, keyspace.NewPrefix(caller.ID.Position(), keyspace.BitCount))})
+		}
+	default:
+		if p.delegate == nil {
+			send(wire.NewFailure(wire.FailureUnsupported, "this server does not serve %T", request))
+			return
+		}
+		p.delegate.HandleRequest(caller, request, send)
+	}
+}
+
+// acceptContext returns the holder of a request's keyspace, or refuses the request.
+func (p *Peer) acceptContext(context *wire.Context, send func(wire.Message)) *replication.Holder {
+	p.Router.Directory.Absorb(context)
+	holder := p.holders[context.Keyspace]
+	if holder == nil {
+		send(wire.NewFailure(wire.FailureUnsupported, "this server does not speak keyspace %d", context.Keyspace))
+	}
+	return holder
+}
+
+// handleQuery also serves keyspaces that the server does not speak, with contacts only.
+func (p *Peer) handleQuery(caller host.Caller, query *wire.Query, send func(wire.Message)) {
+	router, version := p.Router, query.Context.Keyspace
+	router.Directory.Absorb(&query.Context)
+	// The address check keeps a query from directing probes at a third party.
+	if sender := query.Sender; sender != nil && sender.Endpoint.Address.Addr() == caller.Address.Addr().Unmap() {
+		router.Offer(*sender)
+	}
+	reply := &wire.QueryReply{
+		Context:   router.Directory.NewContext(version, nil, &query.Context),
+		Versions:  router.GetSelf().Versions,
+		Time:      router.Now().UnixMilli(),
+		IsLeased:  p.holders[keyspace.BaseVersion].Member.IsLeased(),
+		IsRefused: query.Read != nil && query.Read.ReaderVersion < router.Directory.GetPolicy().MinReadVersion,
+	}
+	if query.WantContacts {
+		reply.Contacts = router.FindContacts(version, query.Prefix)
+	}
+	if holder := p.holders[version]; holder != nil {
+		holder.Answer(query, reply, send)
+	} else {
+		send(reply)
+	}
+}

@@ -1,0 +1,57 @@
+package peer
+
+import (
+	"github.com/wayfern/wayfern/internal/census"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// heartbeat is a client's part of the census. The replies also keep its policy
+// and the view of its own region current.
+type heartbeat struct {
+	lookupCount uint64
+	isResolving bool
+}
+
+func (p *Peer) sendHeartbeats() {
+	router, position := p.Router, p.config.Key.ID().Position()
+	v := router.Directory.FindView(keyspace.BaseVersion, position)
+	if v == nil {
+		router.AfterFunc(min(router.Network.ProbeInterval, router.Network.HeartbeatInterval)/4, p.sendHeartbeats)
+		p.revalidateOwnRegion()
+		return
+	}
+	router.AfterFunc(host.Jitter(router, router.Network.HeartbeatInterval), p.sendHeartbeats)
+	request := &wire.Heartbeat{Context: router.Directory.NewContext(keyspace.BaseVersion, v, nil), Version: p.config.Software.Version(), LookupCount: p.heartbeat.lookupCount}
+	p.heartbeat.lookupCount = 0
+	servers := router.RankServers(keyspace.BaseVersion, position, v, nil)
+	servers = servers[:min(len(servers), census.ServerCount)]
+	failureCount := 0
+	for _, server := range servers {
+		host.Call(router, server, request, router.Network.RequestTimeout, func(reply *wire.HeartbeatReply, err error) {
+			if err == nil {
+				router.Directory.Absorb(&reply.Context)
+			}
+			// A server with no view of this position has moved to another region.
+			if err != nil || reply.Context.ViewEpoch == 0 {
+				if failureCount++; failureCount == len(servers) {
+					p.revalidateOwnRegion()
+				}
+			}
+		})
+	}
+	if len(servers) == 0 {
+		p.revalidateOwnRegion()
+	}
+}
+
+func (p *Peer) revalidateOwnRegion() {
+	if p.heartbeat.isResolving {
+		return
+	}
+	p.heartbeat.isResolving = true
+	p.Router.Revalidate(keyspace.BaseVersion, p.config.Key.ID().Position(), func(*view.View, []identity.Endpoint) { p.heartbeat.isResolving = false })
+}

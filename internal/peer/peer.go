@@ -1,0 +1,163 @@
+// Package peer assembles the state machines of a server or a client. All
+// methods run as callbacks of the peer's host.
+package peer
+
+import (
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/census"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/replication"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// Peer is a server or a client.
+type Peer struct {
+	// Router and Finder are exported for the handler of delegated requests.
+	Router *routing.Router
+	Finder *lookup.Finder
+
+	config   Config
+	provider *announce.Provider
+	saver    *store.Saver
+	// holders, counter and delegate are nil on a client.
+	holders  [keyspace.MaxVersion + 1]*replication.Holder
+	counter  *census.Counter
+	delegate host.Handler
+	// heartbeat is unused on a server.
+	heartbeat heartbeat
+}
+
+// New loads the saved state, which blocks, and starts the peer.
+func New(h host.Host, config Config) (*Peer, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	var saved savedState
+	if err := store.Load(config.State, &saved); err != nil {
+		// Everything in it can be learned again.
+		config.Logger.Warn("ignoring the saved policy and contacts", "error", err)
+		saved = savedState{}
+	}
+	directory, client := membership.NewDirectory(config.Network), membership.NewClient(h, config.Network.Coordinators)
+	directory.AddPolicy(saved.policy)
+	self := identity.Contact{Endpoint: identity.Endpoint{ID: config.Key.ID(), Address: config.Address}}
+	for _, scheme := range config.Software.Schemes {
+		self.Versions |= keyspace.NewVersions(scheme.Version())
+	}
+	p := &Peer{config: config}
+	p.Router = routing.NewRouter(routing.Config{Host: h, Network: config.Network, Directory: directory, Client: client, Self: self, SavedContacts: saved.contacts})
+	p.Finder = &lookup.Finder{Router: p.Router, Schemes: config.Software.Schemes}
+	p.saver = store.NewSaver(h.Offload, config.State, p.encodeState)
+	p.Router.OnRefresh = p.saveState
+	directory.OnPolicy = func() {
+		policy := directory.GetPolicy()
+		config.Logger.Info("adopted a policy", "sequence", policy.Sequence, "min_read_version", policy.MinReadVersion)
+		p.saveState()
+	}
+	var err error
+	p.provider, err = announce.NewProvider(announce.Config{
+		Router: p.Router, Schemes: config.Software.Schemes, Key: config.Key, Catalog: config.Catalog, Addresses: config.ProviderAddresses, Logger: config.Logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(config.Stores) == 0 {
+		h.AfterFunc(0, p.sendHeartbeats)
+	} else if err := p.startServer(h, client); err != nil {
+		return nil, err
+	}
+	return p, nil
+}
+
+func (p *Peer) startServer(h host.Host, client *membership.Client) error {
+	config, directory := &p.config, p.Router.Directory
+	p.counter = census.NewCounter(&config.Network.Parameters)
+	for _, scheme := range config.Software.Schemes {
+		version := scheme.Version()
+		records := config.Stores[version]
+		if records == nil {
+			return fmt.Errorf("the server has no store for keyspace %d", version)
+		}
+		memberConfig := membership.Config{
+			Host: h, Network: config.Network, Directory: directory, Client: client, Self: p.Router.GetSelf().Endpoint,
+			Keyspace: version, Software: config.Software.Version(), State: records, Logger: config.Logger,
+		}
+		if version == keyspace.BaseVersion {
+			memberConfig.GetReport = func() census.Report { return p.counter.GetReport(h.Uptime()) }
+		}
+		member, err := membership.NewMember(memberConfig)
+		if err != nil {
+			return err
+		}
+		directory.AddView(member.GetView())
+		p.holders[version] = replication.NewHolder(replication.Config{Router: p.Router, Client: client, Member: member, Scheme: scheme, Records: records, Logger: config.Logger})
+	}
+	directory.OnView = func(v *view.View) {
+		if holder := p.holders[v.Keyspace]; holder != nil {
+			holder.Member.Adopt(v)
+		}
+	}
+	p.Router.OnNeighborChange = func(version keyspace.Version) {
+		if holder := p.holders[version]; holder != nil {
+			holder.HandleNeighborChange()
+		}
+	}
+	if config.Software.NewDelegate != nil {
+		p.delegate = config.Software.NewDelegate(p)
+	}
+	return nil
+}
+
+// GetHolder returns a server's holder of a keyspace, or nil.
+func (p *Peer) GetHolder(version keyspace.Version) *replication.Holder { return p.holders[version] }
+
+// Find looks up the providers of a valid multihash.
+func (p *Peer) Find(multihash []byte, options lookup.Options, done func(lookup.Result)) (cancel func()) {
+	p.heartbeat.lookupCount++
+	return p.Finder.Find(multihash, options, done)
+}
+
+// Provide adds at most announce.MaxCallSize valid multihashes, which may repeat,
+// to the catalog and announces them. done gets one result for each. A zero
+// timeout is announce.DefaultTimeout.
+func (p *Peer) Provide(multihashes [][]byte, timeout time.Duration, done func([]announce.Result, error)) {
+	p.provider.Provide(multihashes, timeout, done)
+}
+
+// Withdraw removes multihashes from the catalog. done gets how many were in it.
+func (p *Peer) Withdraw(multihashes [][]byte, done func(int, error)) {
+	p.provider.Withdraw(multihashes, done)
+}
+
+// FindClosest walks to target using routing tables alone, without views or coordinators.
+func (p *Peer) FindClosest(version keyspace.Version, target keyspace.Position, done func(routing.WalkResult)) (cancel func()) {
+	return p.Router.StartWalk(routing.WalkOptions{Version: version, Target: target, WaitsForSlow: true, OnDone: done}).Stop
+}
+
+// GetStatus returns a snapshot.
+func (p *Peer) GetStatus() Status {
+	status := Status{IsReady: p.Router.IsReady(), Policy: p.Router.Directory.GetPolicy(), ProvidedCount: p.config.Catalog.GetCount()}
+	for _, version := range p.Router.GetSelf().Versions.List() {
+		space := KeyspaceStatus{Keyspace: version, ContactCount: len(p.Router.GetLiveContacts(version, keyspace.Prefix{}))}
+		if holder := p.holders[version]; holder != nil {
+			member := holder.Member
+			space.EntryCount, space.IsLeased, space.IsSettled, space.IsCaughtUp = holder.Records.GetCount(), member.IsLeased(), member.IsSettled(), member.IsCaughtUp()
+			if v := member.GetView(); v != nil {
+				space.ViewEpoch, space.MemberCount = v.Epoch, len(v.Members)
+			}
+			status.IsReady = status.IsReady && space.IsLeased && space.IsSettled && space.IsCaughtUp
+		}
+		status.Keyspaces = append(status.Keyspaces, space)
+	}
+	return status
+}

@@ -1,0 +1,110 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// maxPastViewCount bounds the views whose members are remembered as sources.
+const maxPastViewCount = 8
+
+// catchUp fills a member's gaps in coverage, newest first.
+type catchUp struct {
+	timer      *host.Timer
+	retryDelay time.Duration
+	isRunning  bool
+	// lastCopy is the latest copy, or nil.
+	lastCopy *copyRun
+	// pastViews are the views of the gaps filled so far. Their members may have
+	// caught up on older epochs since, after which the members of those delete.
+	pastViews []*view.View
+}
+
+func (h *Holder) startCatchUp() {
+	if h.catchUp.isRunning || !h.Member.CanCopy() {
+		return
+	}
+	epoch, keys := h.Member.FindGap()
+	if keys.IsEmpty() {
+		h.catchUp.pastViews, h.catchUp.lastCopy = nil, nil
+		return
+	}
+	h.catchUp.isRunning = true
+	generation := h.Member.GetGeneration()
+	finish := func(added coverage.Map) {
+		h.catchUp.isRunning = false
+		if h.Member.Cover(generation, added); len(added) > 0 {
+			h.catchUp.retryDelay = 0
+		}
+		h.catchUp.timer.Schedule(h.catchUp.retryDelay)
+		h.catchUp.retryDelay = min(max(2*h.catchUp.retryDelay, h.Router.GetHedgeDelay()), h.Router.Network.MembershipLease)
+	}
+	request := &wire.GetHistory{Keyspace: h.version, Position: keys.First(), Epoch: epoch}
+	membership.CallCoordinator(h.Client, request, h.Router.Network.RenewInterval, func(history *wire.History, err error) {
+		if err != nil || !h.Member.CanCopy() {
+			finish(nil)
+			return
+		}
+		past := &history.View
+		keys = keys.Intersect(past.Prefix.Set())
+		interval := coverage.Interval{First: past.Epoch, Last: epoch}
+		if len(past.Members) < h.Router.Network.GetMinMemberCount() {
+			finish(coverage.Map{}.Add(keys, interval)) // nothing was confirmed then
+		} else if own := addOwnEpochs(h.Member.NewSource(keyspace.Set{}, 0), past.FindMember(h.self), past, epoch).Restrict(keys); len(own) > 0 {
+			finish(own) // this server was a replica, but never saw the view
+		} else {
+			h.startCopy(history, epoch, keys, finish)
+		}
+	})
+}
+
+// addOwnEpochs returns the coverage of source together with the epochs of past,
+// up to last, in which it was a replica. member is its entry in past, or nil.
+func addOwnEpochs(source *wire.Source, member *view.Member, past *view.View, last view.Epoch) coverage.Map {
+	if member == nil || member.Incarnation != source.Incarnation {
+		return source.Coverage
+	}
+	return source.Coverage.Add(past.GetKeys(member), coverage.Interval{First: max(past.Epoch, source.Floor), Last: last})
+}
+
+// startCopy copies keys from every server that may hold them.
+func (h *Holder) startCopy(history *wire.History, epoch view.Epoch, keys keyspace.Set, done func(coverage.Map)) {
+	past, current := &history.View, h.Member.GetView()
+	c := &copyRun{holder: h, history: history, epoch: epoch, keys: keys, view: current, done: done}
+	// The current view comes first, since it has the newest addresses.
+	for _, v := range slices.Concat([]*view.View{current, past}, h.catchUp.pastViews) {
+		for i := range v.Members {
+			member := &v.Members[i]
+			held := v.GetKeys(member).Intersect(keys)
+			if held.IsEmpty() || member.Endpoint.ID == h.self {
+				continue
+			}
+			index := slices.IndexFunc(c.sources, func(s *source) bool { return s.endpoint.ID == member.Endpoint.ID })
+			if index < 0 {
+				index, c.sources = len(c.sources), append(c.sources, &source{endpoint: member.Endpoint})
+			}
+			c.sources[index].keys = c.sources[index].keys.Union(held)
+		}
+	}
+	h.Router.Random().Shuffle(len(c.sources), func(i, j int) { c.sources[i], c.sources[j] = c.sources[j], c.sources[i] })
+	if !slices.ContainsFunc(h.catchUp.pastViews, func(v *view.View) bool { return v.ID == past.ID }) {
+		// The newest views are the likeliest to have live members.
+		h.catchUp.pastViews = append(h.catchUp.pastViews, past)[:min(len(h.catchUp.pastViews)+1, maxPastViewCount)]
+	}
+	h.catchUp.lastCopy = c
+	c.start()
+}
+
+// isCopying reports whether catch-up is downloading, as opposed to waiting for
+// a coordinator or for silent sources.
+func (h *Holder) isCopying() bool {
+	c := h.catchUp.lastCopy
+	return c != nil && (c.startedCount < len(c.sources) || c.isTransferring())
+}

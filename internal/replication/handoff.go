@@ -1,0 +1,177 @@
+package replication
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// handoff passes on the records of which the server is no longer a replica.
+type handoff struct {
+	timer     *host.Timer
+	isRunning bool
+}
+
+// transfer is one pass over the regions of some keys.
+type transfer struct {
+	holder *Holder
+	// remaining is the keys not yet visited. Only regions with stored records
+	// or with keys of goal are visited.
+	remaining keyspace.Set
+	goal      keyspace.Set
+	// getQuorum returns the replicas that must be caught up and have the records.
+	getQuorum   func(*view.View) int
+	transferred keyspace.Set
+	done        func(transferred keyspace.Set)
+}
+
+func (t *transfer) visitNextRegion() {
+	h := t.holder
+	position, exists := keyspace.Position{}, false
+	if goal := t.goal.Intersect(t.remaining); !goal.IsEmpty() {
+		position, exists = goal.First(), true
+	}
+	scan := newStoreScanner(h.Records, t.remaining, h.getCutoff())
+	h.Router.Offload(func() {
+		if !exists {
+			// A failed scan only postpones the handoff; repair reports the error.
+			_ = scan(record.Range{}, func(r *record.Record) bool {
+				position, exists = r.Position, true
+				return false
+			})
+		}
+	}, func() {
+		if !exists {
+			t.done(t.transferred)
+			return
+		}
+		h.Router.Resolve(h.version, position, func(v *view.View, _ []identity.Endpoint) {
+			if v == nil {
+				t.done(t.transferred)
+				return
+			}
+			keys := t.remaining.Intersect(v.Prefix.Set())
+			t.remaining = t.remaining.Subtract(keys)
+			t.visitRegion(v, keys, position)
+		})
+	})
+}
+
+// visitRegion pushes keys to each of their replicas in v, and notes for which of
+// them that replica has caught up.
+func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspace.Position) {
+	h := t.holder
+	var complete []keyspace.Set
+	isDone, goal := false, t.goal.Intersect(keys)
+	check := func(isLast bool) {
+		if isDone || !isLast && (goal.IsEmpty() || len(complete) < t.getQuorum(v)) {
+			return
+		}
+		transferred := keyspace.SelectAtLeast(t.getQuorum(v), complete).Intersect(keys)
+		if isDone = isLast || goal.Subtract(transferred).IsEmpty(); isDone {
+			if len(complete) == 0 {
+				h.Router.Revalidate(h.version, position, func(*view.View, []identity.Endpoint) {})
+			}
+			t.transferred = t.transferred.Union(transferred)
+			t.visitNextRegion()
+		}
+	}
+	host.ForEach(len(v.Members), len(v.Members), func(index int, finish func()) {
+		member := &v.Members[index]
+		shared := v.GetKeys(member).Intersect(keys)
+		if shared.IsEmpty() || member.Endpoint.ID == h.self {
+			finish()
+			return
+		}
+		session := h.newSession(member.Endpoint, v, shared)
+		session.CanPush, session.WantSource = true, true
+		session.Reconcile(func(outcome Outcome) {
+			if source := outcome.Source; source != nil && source.Incarnation == member.Incarnation && outcome.Receipt.IsAcknowledged {
+				complete = append(complete, source.Coverage.GetKeys(coverage.Interval{Last: v.Epoch}).Intersect(shared))
+				check(false)
+			}
+			finish()
+		})
+	}, func() { check(true) })
+}
+
+// startHandoff deletes the records that a full replica set has taken over.
+func (h *Holder) startHandoff() {
+	isIdle := func() bool { return h.Member.IsLeased() && h.Member.IsCaughtUp() && h.Member.CanCopy() }
+	if h.handoff.isRunning || !isIdle() || h.Records.GetCount() == 0 {
+		return
+	}
+	h.handoff.isRunning = true
+	v := h.Member.GetView()
+	t := &transfer{
+		holder:    h,
+		remaining: keyspace.FullSet().Subtract(h.Member.GetKeys()),
+		getQuorum: func(*view.View) int { return keyspace.ReplicaCount },
+	}
+	t.done = func(transferred keyspace.Set) {
+		if transferred.IsEmpty() || h.Member.GetView() != v || !isIdle() {
+			h.handoff.isRunning = false
+			return
+		}
+		h.Member.Drop(transferred, func() error { return h.Records.Delete(transferred) }, func(err error) {
+			if h.handoff.isRunning = false; err != nil {
+				h.Logger.Error("cannot delete records that were handed off", "keyspace", h.version, "error", err)
+			}
+			h.catchUp.timer.Schedule(0)
+		})
+	}
+	t.visitNextRegion()
+}
+
+// Leave removes the server from the keyspace and waits until an absence quorum
+// of its successors has caught up. If a permanent leave fails, the server is a
+// member again.
+func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)) {
+	// The credential is the last view that listed the server, even if it has left already.
+	goal, isDone := h.Member.GetKeysIn(h.Member.GetCredential()), false
+	var cancelTimeout func()
+	finish := func(err error) {
+		if isDone {
+			return
+		}
+		isDone = true
+		if cancelTimeout(); err != nil && isPermanent {
+			h.Member.Rejoin()
+		}
+		done(err)
+	}
+	cancelTimeout = h.Router.AfterFunc(timeout, func() {
+		finish(fmt.Errorf("the successors in keyspace %d did not take over this server's records within %v", h.version, timeout))
+	})
+	var startPass func()
+	startPass = func() {
+		if isDone {
+			return
+		}
+		t := &transfer{holder: h, remaining: keyspace.FullSet(), goal: goal}
+		t.getQuorum = func(v *view.View) int {
+			return min(v.GetReplicaCount(), h.Router.Network.GetAbsenceQuorum(v.GetReplicaCount()))
+		}
+		t.done = func(transferred keyspace.Set) {
+			if goal = goal.Subtract(transferred); goal.IsEmpty() {
+				finish(nil)
+			} else {
+				h.Router.AfterFunc(2*h.Router.GetHedgeDelay(), startPass)
+			}
+		}
+		t.visitNextRegion()
+	}
+	h.Member.Leave(isPermanent, func(err error) {
+		if err != nil {
+			finish(fmt.Errorf("leave keyspace %d: %w", h.version, err))
+			return
+		}
+		startPass()
+	})
+}

@@ -1,0 +1,113 @@
+// Package replication is a server's side of one keyspace: it serves reads and
+// writes, and keeps its records in step with the other holders.
+package replication
+
+import (
+	"log/slog"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// Config is what a Holder is made of.
+type Config struct {
+	Router  *routing.Router
+	Client  *membership.Client
+	Member  *membership.Member
+	Scheme  record.Scheme
+	Records store.Records
+	Logger  *slog.Logger
+}
+
+// Holder is a server's copies in one keyspace.
+type Holder struct {
+	Config
+	version keyspace.Version
+	self    identity.PeerID
+	catchUp catchUp
+	repair  repair
+	handoff handoff
+}
+
+// NewHolder returns a holder and schedules its upkeep.
+func NewHolder(config Config) *Holder {
+	h := &Holder{Config: config, version: config.Scheme.Version(), self: config.Router.GetSelf().Endpoint.ID}
+	h.catchUp.timer = host.NewTimer(h.Router, h.startCatchUp)
+	h.repair.timer = host.NewTimer(h.Router, h.startRepair)
+	h.handoff.timer = host.NewTimer(h.Router, h.startHandoff)
+	h.repair.timer.Schedule(host.Jitter(h.Router, h.Router.Network.MembershipLease))
+	h.Member.OnChange = h.handleViewChange
+	return h
+}
+
+func (h *Holder) handleViewChange() {
+	v := h.Member.GetView()
+	if v == nil {
+		return
+	}
+	h.Router.SyncNeighbors(h.version, v.Prefix, v.GetEndpoints())
+	h.catchUp.retryDelay = 0
+	h.catchUp.timer.Schedule(0)
+	h.handoff.timer.Schedule(h.Router.Network.MembershipLease)
+}
+
+func (h *Holder) getCutoff() int64 { return h.Router.Network.GetRetentionCutoff(h.Router.Now()) }
+
+// NewValidator returns the checks for records of scheme that arrive now.
+func NewValidator(router *routing.Router, scheme record.Scheme) record.Validator {
+	network := router.Network
+	return record.Validator{Scheme: scheme, Network: network.ID, MaxExpiry: router.Now().Add(network.RecordLifetime + network.ClockTolerance)}
+}
+
+// NewReplyContext answers a request's context with the server's view, if its
+// region overlaps prefix.
+func (h *Holder) NewReplyContext(request *wire.Context, prefix keyspace.Prefix) wire.Context {
+	v := h.Member.GetView()
+	if v != nil && !v.Prefix.Overlaps(prefix) {
+		v = nil
+	}
+	return h.Router.Directory.NewContext(h.version, v, request)
+}
+
+// GetCredential returns the view that proves this server's membership to the
+// members of target, or nil if target, which may be nil, lists it.
+func (h *Holder) GetCredential(target *view.View) *view.View {
+	if target != nil && target.FindMember(h.self) != nil {
+		return nil
+	}
+	return h.Member.GetCredential()
+}
+
+// newSession returns a session with server about the stored records in keys.
+func (h *Holder) newSession(server identity.Endpoint, v *view.View, keys keyspace.Set) *Session {
+	cutoff := h.getCutoff()
+	session := &Session{
+		Router:   h.Router,
+		Server:   server,
+		View:     v,
+		Keyspace: h.version,
+		Local:    newStoreScanner(h.Records, keys, cutoff),
+		Bounds:   record.NewPrefixRange(keys.GetEnclosingPrefix()),
+		Keys:     keys,
+		Cutoff:   cutoff,
+	}
+	if v == nil || v.FindMember(server.ID) == nil {
+		v = nil // the server may have another view, which does not list this one
+	}
+	session.Credential = h.GetCredential(v)
+	return session
+}
+
+// newPullSession is newSession that also stores what the server has.
+func (h *Holder) newPullSession(server identity.Endpoint, keys keyspace.Set) *Session {
+	session := h.newSession(server, h.Member.GetView(), keys)
+	session.Pull = &Destination{Scheme: h.Scheme, Records: h.Records}
+	return session
+}

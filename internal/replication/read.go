@@ -1,0 +1,106 @@
+package replication
+
+import (
+	"math"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// anonymityKeyCount is the number of keys that a reader's prefix should match.
+	anonymityKeyCount = 8
+	// firstPageSize keeps a popular key from inflating the replies for its neighbours.
+	firstPageSize = 16
+	// maxReplySize bounds the groups of a reply, but for the last one.
+	maxReplySize = 64 << 10
+)
+
+// suggestPrefixLength estimates wire.QueryReply.PrefixLength from this server's
+// share of the keyspace. A shorter prefix than the region's would hide nothing,
+// since the servers that a reader asks reveal the region.
+func (h *Holder) suggestPrefixLength() int {
+	v := h.Member.GetView()
+	if v == nil || len(v.Members) == 0 {
+		return 0
+	}
+	serverCount := math.Ldexp(float64(len(v.Members)), v.Prefix.Len())
+	keyCount := float64(h.Records.GetCount()) * serverCount / float64(v.GetReplicaCount())
+	return int(math.Round(math.Log2(max(2*serverCount, keyCount/anonymityKeyCount))))
+}
+
+// Answer adds to reply the view and the records that query asks for, and sends it.
+func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wire.Message)) {
+	finish := func() {
+		if reply.Context = h.NewReplyContext(&query.Context, query.Prefix); !query.WantView {
+			reply.Context.View = nil
+		}
+		reply.PrefixLength = h.suggestPrefixLength()
+		send(reply)
+	}
+	if query.Read == nil || reply.IsRefused {
+		finish()
+		return
+	}
+	prefix, pageSize := query.Prefix, firstPageSize
+	if len(query.Read.Multihash) > 0 {
+		prefix = keyspace.NewPrefix(h.Scheme.Locate(query.Read.Multihash), keyspace.BitCount)
+	}
+	if prefix.Len() == keyspace.BitCount || query.Read.After != nil {
+		pageSize = record.MaxPageSize
+	}
+	snapshot, cutoff, network := h.Member.NewSnapshot(), h.getCutoff(), h.Router.Network.ID
+	var err error
+	h.Router.Offload(func() {
+		reply.Groups, reply.IsTruncated, err = h.readGroups(network, prefix, query.Read.After, pageSize, cutoff)
+	}, func() {
+		if err != nil {
+			send(h.newStoreFailure(err))
+			return
+		}
+		reply.Authoritative = h.Member.GetAuthority(snapshot)
+		finish()
+	})
+}
+
+// readGroups seals one page for each position under prefix. It blocks.
+func (h *Holder) readGroups(network identity.NetworkID, prefix keyspace.Prefix, after *record.ClaimID, pageSize int, cutoff int64) (groups []record.Group, isTruncated bool, err error) {
+	var page []record.Record
+	size := 0
+	seal := func(hasMore bool) {
+		if len(page) > 0 {
+			groups = append(groups, h.Scheme.Seal(network, page[0].Position, codec.Encode(record.NewPage(page, hasMore))))
+			size, page = size+len(groups[len(groups)-1]), page[:0]
+		}
+	}
+	bounds := record.NewPrefixRange(prefix)
+	for isSeeking := true; isSeeking && err == nil; {
+		isSeeking = false
+		err = h.Records.Scan(bounds, cutoff, func(r *record.Record) bool {
+			if len(page) > 0 && r.Position != page[0].Position {
+				seal(false)
+			}
+			if isTruncated = len(groups) == wire.MaxGroupCount || size >= maxReplySize; isTruncated {
+				return false
+			}
+			if after != nil && r.Entry.Claim.Compare(*after) <= 0 {
+				id := record.NewID(r.Position, *after)
+				bounds.Lower, isSeeking = append(id[:], 0), true
+				return false
+			}
+			if len(page) == pageSize {
+				seal(true)
+				next, exists := keyspace.NewPrefix(r.Position, keyspace.BitCount).Successor()
+				bounds.Lower, isSeeking = next[:], exists && prefix.Contains(next)
+				return false
+			}
+			page = append(page, *r)
+			return true
+		})
+	}
+	seal(false)
+	return groups, isTruncated, err
+}

@@ -1,0 +1,118 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+)
+
+const (
+	repairConcurrency = 4
+	// earlyRepairDivisor limits rounds that follow a change to 8 per RepairInterval.
+	earlyRepairDivisor = 8
+)
+
+// repair reconciles with the closest live servers, members or not, so it needs
+// no coordinator.
+type repair struct {
+	timer     *host.Timer
+	startTime time.Duration
+	isRunning bool
+	// isRequested means that another round should follow the running one soon.
+	isRequested bool
+}
+
+// HandleNeighborChange repairs early while there is no lease. With one, the
+// change reaches the view, and catch-up moves the records.
+func (h *Holder) HandleNeighborChange() {
+	if !h.Member.IsLeased() {
+		h.requestRepair()
+	}
+}
+
+func (h *Holder) requestRepair() {
+	network := h.Router.Network
+	h.repair.isRequested = true
+	h.repair.timer.Schedule(max(h.repair.startTime+network.RepairInterval/earlyRepairDivisor-h.Router.Uptime(), network.ProbeInterval))
+}
+
+type neighbor struct {
+	endpoint identity.Endpoint
+	// keys is where both servers are replicas.
+	keys keyspace.Set
+}
+
+// findNeighbors returns the live servers that share keys with this one, as
+// members or as the closest live servers.
+func (h *Holder) findNeighbors() (neighbors []neighbor) {
+	prefix, v := h.Router.GetNeighborhood(h.version), h.Member.GetView()
+	if v != nil && v.Prefix.Len() < prefix.Len() {
+		prefix = v.Prefix
+	}
+	endpoints := append(h.Router.GetLiveContacts(h.version, prefix), h.Router.GetSelf().Endpoint)
+	if v != nil {
+		for _, member := range v.GetEndpoints() {
+			if !h.Router.IsDead(h.version, member) && !slices.ContainsFunc(endpoints, func(e identity.Endpoint) bool { return e.ID == member.ID }) {
+				endpoints = append(endpoints, member)
+			}
+		}
+	}
+	positions := make([]keyspace.Position, len(endpoints))
+	for i, endpoint := range endpoints {
+		positions[i] = endpoint.ID.Position()
+	}
+	getKeys := func(id identity.PeerID) keyspace.Set {
+		keys := keyspace.NewReplicaKeys(id.Position(), positions).Intersect(prefix.Set())
+		if v != nil && v.FindMember(id) != nil {
+			keys = keys.Union(v.GetKeys(v.FindMember(id)))
+		}
+		return keys
+	}
+	ownKeys := getKeys(h.self)
+	for _, endpoint := range endpoints {
+		if shared := getKeys(endpoint.ID).Intersect(ownKeys); endpoint.ID != h.self && !shared.IsEmpty() {
+			neighbors = append(neighbors, neighbor{endpoint, shared})
+		}
+	}
+	return neighbors
+}
+
+func (h *Holder) startRepair() {
+	if h.repair.isRunning {
+		return
+	}
+	h.repair.isRunning, h.repair.isRequested, h.repair.startTime = true, false, h.Router.Uptime()
+	var neighbors []neighbor
+	if !h.Member.HasLeft() && !h.isCopying() {
+		neighbors = h.findNeighbors()
+	}
+	h.Router.Random().Shuffle(len(neighbors), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
+	host.ForEach(len(neighbors), repairConcurrency, func(index int, finish func()) {
+		session := h.newPullSession(neighbors[index].endpoint, neighbors[index].keys)
+		session.CanPush = true
+		session.Reconcile(func(outcome Outcome) {
+			// A record that one neighbour lacked may be thinly held.
+			h.repair.isRequested = h.repair.isRequested || outcome.TransferCount > 0
+			finish()
+		})
+	}, h.finishRepair)
+}
+
+func (h *Holder) finishRepair() {
+	cutoff := h.getCutoff()
+	var err error
+	h.Router.Offload(func() { err = h.Records.Expire(cutoff) }, func() {
+		if err != nil {
+			h.Logger.Error("cannot remove expired records", "keyspace", h.version, "error", err)
+		}
+		h.repair.isRunning = false
+		h.repair.timer.Schedule(max(h.repair.startTime+host.Jitter(h.Router, h.Router.Network.RepairInterval*3/4)-h.Router.Uptime(), h.Router.Network.ProbeInterval))
+		if h.repair.isRequested {
+			h.requestRepair()
+		}
+		h.handoff.timer.Schedule(0)
+	})
+}

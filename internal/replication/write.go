@@ -1,0 +1,145 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// isMember reports whether coordinators have listed id in this keyspace.
+func (h *Holder) isMember(id identity.PeerID, credential *view.View) bool {
+	if v := h.Member.GetView(); v != nil && v.FindMember(id) != nil {
+		return true
+	}
+	credential = h.Router.Directory.AddView(credential)
+	return credential != nil && credential.Keyspace == h.version && credential.FindMember(id) != nil
+}
+
+// IsProviderOf reports whether id is the provider of all leases.
+func IsProviderOf(id identity.PeerID, leases []*record.Lease) bool {
+	return !slices.ContainsFunc(leases, func(lease *record.Lease) bool { return lease.Provider != id })
+}
+
+func (h *Holder) newStoreFailure(err error) *wire.Failure {
+	if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure {
+		return failure
+	}
+	if errors.Is(err, store.ErrQuota) {
+		return wire.NewFailure(wire.FailureQuota, "%v", err)
+	}
+	h.Logger.Error("the record store failed", "keyspace", h.version, "error", err)
+	return wire.NewFailure(wire.FailureInternal, "the record store of keyspace %d failed", h.version)
+}
+
+// Store makes all records of request durable, or none of them.
+func (h *Holder) Store(caller host.Caller, request *wire.Store, send func(wire.Message)) {
+	if !IsProviderOf(caller.ID, request.Batch.Leases) && !h.isMember(caller.ID, request.Credential) {
+		send(wire.NewFailure(wire.FailureForbidden, "only the provider or a member server may write a record"))
+		return
+	}
+	snapshot, validator := h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)
+	var records []record.Record
+	var err error
+	h.Router.Offload(func() {
+		if records, err = validator.Validate(request.Batch); err != nil {
+			err = wire.NewFailure(wire.FailureInvalid, "%v", err)
+			return
+		}
+		_, err = h.Records.Put(caller.ID, records, nil)
+	}, func() {
+		if err != nil {
+			send(h.newStoreFailure(err))
+			return
+		}
+		reply := &wire.StoreReply{Context: h.NewReplyContext(&request.Context, getEnclosingPrefix(records))}
+		if slices.ContainsFunc(records, func(r record.Record) bool { return !snapshot.GetWritableKeys().Contains(r.Position) }) {
+			h.handoff.timer.Schedule(h.Router.Network.MembershipLease)
+		} else {
+			reply.Receipt = h.Member.NewReceipt(snapshot, request.Context.ViewEpoch)
+		}
+		send(reply)
+	})
+}
+
+func getEnclosingPrefix(records []record.Record) (prefix keyspace.Prefix) {
+	if len(records) > 0 {
+		length := keyspace.BitCount
+		for i := range records {
+			length = min(length, records[0].Position.CountCommonBits(&records[i].Position))
+		}
+		prefix = keyspace.NewPrefix(records[0].Position, length)
+	}
+	return prefix
+}
+
+// checkReconcile admits a provider's renewal, and any request of a member or of
+// a server in the routing table. Nobody else may list keys.
+func (h *Holder) checkReconcile(caller identity.PeerID, request *wire.Reconcile) *wire.Failure {
+	isRenewal := len(request.Leases) > 0
+	switch {
+	case isRenewal && !IsProviderOf(request.Leases[0].Provider, request.Leases):
+		return wire.NewFailure(wire.FailureInvalid, "the leases of a renewal must have one provider")
+	case isRenewal && request.Leases[0].Provider == caller:
+	case !isRenewal && h.Router.HasContact(h.version, caller):
+	case !h.isMember(caller, request.Credential):
+		return wire.NewFailure(wire.FailureForbidden, "only the provider or a known server may reconcile")
+	}
+	return nil
+}
+
+// Reconcile answers one round of a Session.
+func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send func(wire.Message)) {
+	if failure := h.checkReconcile(caller.ID, request); failure != nil {
+		send(failure)
+		return
+	}
+	reply := &wire.ReconcileReply{IsCopying: h.isCopying()}
+	if request.WantSource {
+		if v := h.Router.Directory.AddView(request.Context.View); v != nil && v.Keyspace == h.version {
+			h.Member.Fence(v)
+		}
+		reply.Source = h.Member.NewSource(request.Keys, request.Context.ViewEpoch)
+	}
+	snapshot, validator := h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)
+	var err error
+	h.Router.Offload(func() {
+		scan := newStoreScanner(h.Records, request.Keys, request.Cutoff)
+		if len(request.Leases) > 0 {
+			scan = newRenewalScanner(h.Records, request.Keys, request.Cutoff, request.Leases)
+			if err = h.putLeases(caller.ID, validator, request.Leases); err != nil {
+				return
+			}
+		}
+		reply.Parts, reply.Batch, err = answerParts(scan, request)
+	}, func() {
+		if err != nil {
+			send(h.newStoreFailure(err))
+			return
+		}
+		reply.Context = h.NewReplyContext(&request.Context, request.Keys.GetEnclosingPrefix())
+		if request.Keys.Subtract(snapshot.GetWritableKeys()).IsEmpty() {
+			reply.Receipt = h.Member.NewReceipt(snapshot, request.Context.ViewEpoch)
+		}
+		if reply.Source != nil && reply.Source.Generation != h.Member.GetGeneration() {
+			reply.Source = nil
+		}
+		send(reply)
+	})
+}
+
+func (h *Holder) putLeases(writer identity.PeerID, validator record.Validator, leases []*record.Lease) error {
+	for _, lease := range leases {
+		if err := validator.ValidateLease(lease); err != nil {
+			return wire.NewFailure(wire.FailureInvalid, "%v", err)
+		}
+	}
+	_, err := h.Records.Put(writer, nil, leases)
+	return err
+}

@@ -1,0 +1,140 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// Resolve passes the cached view of position to done, possibly before it
+// returns. Without one it acts as Revalidate.
+func (r *Router) Resolve(version keyspace.Version, position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
+	if v := r.Directory.FindView(version, position); v != nil {
+		done(v, nil)
+		return
+	}
+	r.Revalidate(version, position, done)
+}
+
+// Revalidate walks to position until a server has a newer view than the cached
+// one. done gets the newest view, which may be nil, and the closest live
+// servers if the walk ran to its end.
+func (r *Router) Revalidate(version keyspace.Version, position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
+	cached := r.Directory.FindView(version, position)
+	var walk *Walk
+	walk = r.StartWalk(WalkOptions{
+		Version: version,
+		Target:  position,
+		OnSend:  func(_ identity.Endpoint, query *wire.Query) { query.WantView = true },
+		OnReply: func(identity.Endpoint, *Reply) {
+			if v := r.Directory.FindView(version, position); v != cached && walk.IsRunning() {
+				walk.Stop()
+				done(v, nil)
+			}
+		},
+		OnDone: func(result WalkResult) {
+			if len(result.Closest) == 0 {
+				r.Reseed(version)
+			}
+			done(r.Directory.FindView(version, position), result.Closest)
+		},
+	})
+}
+
+// RankServers returns the replica set of position in v, which may be nil,
+// followed by the others of closest. Servers that stopped answering come last.
+func (r *Router) RankServers(version keyspace.Version, position keyspace.Position, v *view.View, closest []identity.Endpoint) []identity.Endpoint {
+	var live, dead []identity.Endpoint
+	if v != nil {
+		for _, index := range v.SelectReplicas(position) {
+			if endpoint := v.Members[index].Endpoint; r.IsDead(version, endpoint) {
+				dead = append(dead, endpoint)
+			} else {
+				live = append(live, endpoint)
+			}
+		}
+	}
+	for _, endpoint := range closest {
+		if !slices.Contains(live, endpoint) {
+			live = append(live, endpoint)
+		}
+	}
+	return append(live, dead...)
+}
+
+// Delegation has the closest responsive servers of a keyspace each do a task,
+// until wire.DelegateCount of them have succeeded or it is stopped.
+type Delegation struct {
+	router   *Router
+	version  keyspace.Version
+	position keyspace.Position
+	// try asks one server and reports whether it succeeded.
+	try        func(identity.Endpoint, func(isSuccess bool))
+	hedgeDelay time.Duration
+	timer      *host.Timer
+
+	queue []identity.Endpoint
+	// claimed has the servers that are working or have succeeded.
+	claimed      map[identity.PeerID]bool
+	successCount int
+	// hedgeCount is the number of additional servers asked because others are slow.
+	hedgeCount  int
+	isResolving bool
+	isStopped   bool
+}
+
+// StartDelegation starts a Delegation. One more server is asked after each hedgeDelay.
+func (r *Router) StartDelegation(version keyspace.Version, position keyspace.Position, hedgeDelay time.Duration, try func(identity.Endpoint, func(isSuccess bool))) *Delegation {
+	d := &Delegation{router: r, version: version, position: position, try: try, hedgeDelay: hedgeDelay, claimed: map[identity.PeerID]bool{}, isResolving: true}
+	d.timer = host.NewTimer(r, d.hedge)
+	r.AfterFunc(0, func() { r.Resolve(version, position, d.enqueue) })
+	return d
+}
+
+// Stop asks no more servers.
+func (d *Delegation) Stop() {
+	d.isStopped = true
+	d.timer.Stop()
+}
+
+func (d *Delegation) enqueue(v *view.View, closest []identity.Endpoint) {
+	d.isResolving, d.queue = false, d.router.RankServers(d.version, d.position, v, closest)
+	d.advance()
+}
+
+func (d *Delegation) hedge() {
+	d.hedgeCount = min(d.hedgeCount+1, 2*wire.DelegateCount)
+	if !d.isResolving && (len(d.queue) == 0 || d.hedgeCount == wire.DelegateCount) {
+		d.isResolving = true
+		d.router.Revalidate(d.version, d.position, d.enqueue)
+	}
+	d.advance()
+}
+
+func (d *Delegation) advance() {
+	if d.isStopped || d.successCount >= wire.DelegateCount {
+		d.Stop()
+		return
+	}
+	d.timer.Schedule(d.hedgeDelay)
+	for len(d.queue) > 0 && len(d.claimed) < wire.DelegateCount+d.hedgeCount {
+		endpoint := d.queue[0]
+		if d.queue = d.queue[1:]; d.claimed[endpoint.ID] {
+			continue
+		}
+		d.claimed[endpoint.ID] = true
+		d.try(endpoint, func(isSuccess bool) {
+			if isSuccess {
+				d.successCount++
+			} else {
+				delete(d.claimed, endpoint.ID)
+			}
+			d.advance()
+		})
+	}
+}
