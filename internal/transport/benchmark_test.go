@@ -136,7 +136,7 @@ func BenchmarkFirstContactBurst(b *testing.B) {
 	for index := range clients {
 		clients[index], _ = openBenchmarkPeer(b, 0)
 	}
-	_, to := openBenchmarkPeer(b, 0)
+	server, to := openBenchmarkPeer(b, 0)
 	payload := newPayload(benchmarkRequestSize, benchmarkRequestSize)
 	for b.Loop() {
 		var calls sync.WaitGroup
@@ -149,6 +149,12 @@ func BenchmarkFirstContactBurst(b *testing.B) {
 		}
 		calls.Wait()
 	}
+	var sentPackets uint64
+	for _, client := range clients {
+		sentPackets += client.GetStatistics().SentPackets
+	}
+	b.ReportMetric(float64(sentPackets)/float64(b.N), "sent-packets/op")
+	b.ReportMetric(float64(sentPackets-server.GetStatistics().ReceivedPackets)/float64(b.N), "socket-drops/op")
 }
 
 // BenchmarkIdleMemory reports what a full mesh retains once its cached calls have expired.
