@@ -1,6 +1,13 @@
 package config
 
-import "net/netip"
+import (
+	"errors"
+	"fmt"
+	"net/netip"
+)
+
+// ErrNoAddress marks a server that does not know where others reach it.
+var ErrNoAddress = errors.New("a server needs a reachable address")
 
 // Role is what a process does in the network.
 type Role string
@@ -38,4 +45,17 @@ func NewPeer(role Role) Peer {
 		MaxEntries:          16_000_000,
 		MaxEntriesPerWriter: 8_000_000,
 	}
+}
+
+// GetAdvertisedAddress returns where others reach a peer whose socket is bound
+// to bound. Only for a client can its IP address be unspecified.
+func (p Peer) GetAdvertisedAddress(bound netip.AddrPort) (netip.AddrPort, error) {
+	if p.Advertise.IsValid() {
+		bound = p.Advertise
+	}
+	ip := bound.Addr().Unmap()
+	if p.Role == RoleServer && ip.IsUnspecified() {
+		return bound, fmt.Errorf("%w: listen is %s, so set advertise to the IP:PORT where others reach this server", ErrNoAddress, p.Listen)
+	}
+	return netip.AddrPortFrom(ip, bound.Port()), nil
 }

@@ -1,0 +1,74 @@
+package httpapi
+
+import (
+	"net/http"
+	"os"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/peer"
+	"github.com/wayfern/wayfern/internal/policy"
+)
+
+func (a *api) getStatus(r *http.Request) (any, error) {
+	endpoint := a.process.Endpoint()
+	status := Status{
+		Role:      a.config.Role,
+		Version:   a.config.Version,
+		PeerID:    endpoint.ID,
+		NetworkID: a.config.NetworkID,
+		Address:   endpoint.Address,
+		PID:       os.Getpid(),
+		Keyspaces: []peer.KeyspaceStatus{},
+	}
+	if a.coordinator != nil {
+		var err error
+		status.IsReady, status.IsLeader, err = a.coordinator.GetReadiness(r.Context())
+		return status, err
+	}
+	snapshot, err := a.peer.GetStatus(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	status.IsReady = snapshot.IsReady
+	status.Policy = new(newPolicy(snapshot.Policy))
+	status.ProvidedCount = snapshot.ProvidedCount
+	status.Keyspaces = append(status.Keyspaces, snapshot.Keyspaces...)
+	return status, nil
+}
+
+func (a *api) getNetworkStatus(r *http.Request) (any, error) {
+	reply, err := a.process.GetNetworkStatus(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	status := NetworkStatus{
+		Epoch:           reply.Epoch,
+		InstalledPolicy: newPolicy(&reply.InstalledPolicy),
+		CommandSequence: reply.CommandSequence,
+		Keyspaces:       make([]NetworkKeyspace, len(reply.Keyspaces)),
+		Governor:        reply.Governor,
+	}
+	for i, counts := range reply.Keyspaces {
+		status.Keyspaces[i] = NetworkKeyspace(counts)
+	}
+	return status, nil
+}
+
+func newPolicy(p *policy.Policy) Policy {
+	return Policy{
+		Sequence:       p.Sequence,
+		MinReadVersion: p.MinReadVersion,
+		Required:       listVersions(p.Required),
+		Complete:       listVersions(p.Complete),
+		Extension:      string(p.Extension),
+	}
+}
+
+// listVersions returns integers, because JSON encodes []keyspace.Version as base64.
+func listVersions(versions keyspace.Versions) []int {
+	list := []int{}
+	for _, version := range versions.List() {
+		list = append(list, int(version))
+	}
+	return list
+}
