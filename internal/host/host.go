@@ -29,7 +29,8 @@ type Host interface {
 	AfterFunc(delay time.Duration, callback func()) (cancel func())
 	// Call sends request and runs done exactly once, unless cancel is called
 	// first. A *wire.Failure reply arrives as the error. The request must not
-	// change afterwards. It reaches the handler at most once.
+	// change afterwards. It reaches the handler once, or again if the server
+	// restarts during the call, so every request is idempotent.
 	Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func())
 	// Offload runs work, which may block and must not touch the state machines,
 	// concurrently with callbacks and with other work. Then it runs done.

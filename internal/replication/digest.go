@@ -87,7 +87,7 @@ func (d *digester) add(r *record.Record) {
 	id := r.ID()
 	d.count++
 	if d.buffer = append(d.buffer, id[:]...); d.hasExpiry {
-		d.buffer = binary.BigEndian.AppendUint64(d.buffer, uint64(r.Lease.Expiry)) //nolint:gosec // only the bits matter
+		d.buffer = binary.BigEndian.AppendUint64(d.buffer, uint64(r.Lease.Expiry))
 	}
 	if len(d.buffer) >= digestBlockSize {
 		hash := sha256.Sum256(d.buffer)

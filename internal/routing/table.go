@@ -62,7 +62,7 @@ func (t *table) getBucketPrefix(index int) keyspace.Prefix {
 	if t.isServer {
 		return keyspace.NewPrefix(t.self.FlipBit(index), index+1)
 	}
-	return keyspace.NewPrefix(keyspace.Position{byte(index << (8 - clientBucketBitCount))}, clientBucketBitCount) //nolint:gosec // index is below 64
+	return keyspace.NewPrefix(keyspace.Position{byte(index << (8 - clientBucketBitCount))}, clientBucketBitCount)
 }
 
 func countLive(entries []*entry) (count int) {

@@ -21,12 +21,12 @@ type Epoch uint64
 
 // Subtract returns the epoch that is duration earlier, or 0.
 func (e Epoch) Subtract(duration time.Duration) Epoch {
-	return e - min(e, Epoch(duration.Milliseconds())) //nolint:gosec // durations are not negative
+	return e - min(e, Epoch(duration.Milliseconds()))
 }
 
 // Since returns a lower bound of the time from an earlier epoch to e.
 func (e Epoch) Since(earlier Epoch) time.Duration {
-	return time.Duration(e-min(e, earlier)) * time.Millisecond //nolint:gosec // 2^63 ns is 292 years
+	return time.Duration(e-min(e, earlier)) * time.Millisecond
 }
 
 // Member is a server with one disk.

@@ -1,0 +1,187 @@
+package simulation
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/coordinator"
+	"github.com/wayfern/wayfern/internal/host/virtual"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/migration/bridge"
+	"github.com/wayfern/wayfern/internal/peer"
+	"github.com/wayfern/wayfern/internal/record"
+	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
+	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/memory"
+)
+
+// The software versions.
+const (
+	OldVersion keyspace.Version = 1
+	NewVersion keyspace.Version = 2
+)
+
+// leaveTimeout bounds the handoff of a graceful stop or a downgrade.
+const leaveTimeout = 30 * time.Second
+
+// GetSoftware returns the software of a version.
+func GetSoftware(version keyspace.Version) peer.Software {
+	if version == OldVersion {
+		return peer.Software{Schemes: []record.Scheme{v1.Scheme{}}}
+	}
+	return peer.Software{Schemes: []record.Scheme{v1.Scheme{}, v2.Scheme{}}, NewDelegate: bridge.New}
+}
+
+// GetScheme returns the scheme of a keyspace.
+func GetScheme(version keyspace.Version) record.Scheme {
+	return GetSoftware(version).Schemes[version-1]
+}
+
+// Node is a peer or a coordinator, running or not. Version, Endpoint.Address
+// and Disk may be changed while it is not running.
+type Node struct {
+	Name     string
+	Role     config.Role
+	Version  keyspace.Version
+	Key      identity.Key
+	Endpoint identity.Endpoint
+	Disk     Disk
+
+	// Host, and Peer or Coordinator, are nil while the node is not running.
+	Host        *virtual.Host
+	Peer        *peer.Peer
+	Coordinator *coordinator.Coordinator
+
+	cluster *Cluster
+}
+
+// WipeDisk gives a node that is not running an empty disk.
+func (n *Node) WipeDisk() {
+	n.Disk = Disk{Stores: map[keyspace.Version]*memory.Records{}, Catalog: memory.NewCatalog(), State: memory.NewState()}
+	if n.Role == config.RoleCoordinator {
+		n.Disk.Raft = coordinator.NewMemoryStorage()
+	}
+}
+
+// GetProviderAddress returns the multiaddr in the node's records.
+func (n *Node) GetProviderAddress() []byte {
+	return multiaddr.StringCast(fmt.Sprintf("/ip4/%s/udp/%d", n.Endpoint.Address.Addr(), n.Endpoint.Address.Port())).Bytes()
+}
+
+// Start runs the node on its disk.
+func (n *Node) Start() {
+	c, logger := n.cluster, slog.New(slog.DiscardHandler)
+	if c.Logger != nil {
+		logger = c.Logger.With("node", n.Name)
+	}
+	n.Host = c.AddHost(n.Endpoint)
+	var err error
+	if n.Role == config.RoleCoordinator {
+		governor := migration.NewGovernor(&c.Config.Parameters)
+		n.Coordinator, err = coordinator.New(n.Host, coordinator.Config{Network: c.Config, Key: n.Key, Storage: n.Disk.Raft, Governor: governor, Logger: logger})
+		n.Host.SetHandler(n.Coordinator)
+	} else {
+		n.Peer, err = peer.New(n.Host, n.newPeerConfig(logger))
+		n.Host.SetHandler(n.Peer)
+	}
+	if err != nil {
+		panic(fmt.Errorf("simulation: %s cannot load what it saved: %w", n.Name, err))
+	}
+}
+
+func (n *Node) newPeerConfig(logger *slog.Logger) peer.Config {
+	peerConfig := peer.Config{
+		Network: n.cluster.Config, Software: GetSoftware(n.Version), Key: n.Key, Catalog: n.Disk.Catalog, State: n.Disk.State,
+		ProviderAddresses: [][]byte{n.GetProviderAddress()}, Logger: logger,
+	}
+	if n.Role == config.RoleServer {
+		peerConfig.Address, peerConfig.Stores = n.Endpoint.Address, map[keyspace.Version]store.Records{}
+		for version := OldVersion; version <= n.Version; version++ {
+			if n.Disk.Stores[version] == nil {
+				n.Disk.Stores[version] = memory.NewRecords(store.Quota{})
+			}
+			peerConfig.Stores[version] = n.Disk.Stores[version]
+		}
+	}
+	return peerConfig
+}
+
+// Crash stops the node at once, if it is running.
+func (n *Node) Crash() {
+	if n.Host != nil {
+		n.Host.Crash()
+	}
+	n.Host, n.Peer, n.Coordinator = nil, nil, nil
+}
+
+// Stop hands a peer's records off, stops it, and runs done.
+func (n *Node) Stop(done func(error)) {
+	n.Peer.Leave(leaveTimeout, func(err error) {
+		n.Crash()
+		done(err)
+	})
+}
+
+// Upgrade restarts the node with the new software.
+func (n *Node) Upgrade() {
+	n.Crash()
+	n.Version = NewVersion
+	n.Start()
+}
+
+// Downgrade restarts the node with the old software, unless that is refused.
+func (n *Node) Downgrade(done func(error)) {
+	n.Peer.PrepareDowngrade(leaveTimeout, func(err error) {
+		if err == nil {
+			n.Crash()
+			n.Version = OldVersion
+			n.Start()
+		}
+		done(err)
+	})
+}
+
+// Find runs the network until the peer's lookup ends.
+func (n *Node) Find(multihash []byte) lookup.Result {
+	return Await(n.cluster, func(done func(lookup.Result)) { n.Peer.Find(multihash, lookup.Options{}, done) })
+}
+
+// Provide runs the network until the peer's announce ends.
+func (n *Node) Provide(multihashes ...[]byte) (results []announce.Result, err error) {
+	err = Await(n.cluster, func(done func(error)) {
+		n.Peer.Provide(multihashes, 0, func(announced []announce.Result, err error) {
+			results = announced
+			done(err)
+		})
+	})
+	return results, err
+}
+
+// GetRecords returns the records of multihash on the node's disk that are not
+// expired in true time.
+func (n *Node) GetRecords(version keyspace.Version, multihash []byte) (records []record.Record) {
+	if stored := n.Disk.Stores[version]; stored != nil {
+		bounds := record.NewPrefixRange(keyspace.NewPrefix(GetScheme(version).Locate(multihash), keyspace.BitCount))
+		_ = stored.Scan(bounds, n.cluster.Now().UnixMilli(), func(r *record.Record) bool { // memory never fails
+			records = append(records, *r)
+			return true
+		})
+	}
+	return records
+}
+
+// GetHolders returns the running servers that hold a record of multihash, closest first.
+func (c *Cluster) GetHolders(version keyspace.Version, multihash []byte) []*Node {
+	servers := c.GetClosest(version, GetScheme(version).Locate(multihash))
+	return slices.DeleteFunc(servers, func(node *Node) bool { return len(node.GetRecords(version, multihash)) == 0 })
+}
