@@ -1,0 +1,120 @@
+package migration
+
+import (
+	"fmt"
+	"time"
+)
+
+func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
+	phase, clients := s.installed.phase, r.clients.getLow()
+	status := Status{
+		Phase:               phase,
+		Held:                s.isHeld,
+		ServerShare:         r.low.server,
+		ClientShare:         getOptionalShare(clients),
+		LookupShare:         getOptionalShare(r.clients.lookups),
+		Adoption:            r.low.getAdoption(),
+		StepBackAdoption:    r.high.getAdoption(),
+		IsReadingValid:      r.invalidReason == "",
+		ServerCount:         r.servers.total,
+		UpgradedServerCount: r.servers.upgraded,
+		UnknownServerCount:  r.servers.getUnknownCount(),
+		ClientCount:         clients.getTotal(),
+		WaitingFor:          g.describeWait(s, input, r),
+	}
+	if s.target != phase || input.phase != phase {
+		status.PendingPhase = &s.target
+	}
+	dwellSeconds := g.parameters.Dwell.Seconds()
+	if next := phase + 1; phase < NewOnly {
+		status.NextGate = &GateStatus{next, getThreshold(g.parameters, next), s.getGate(next).above.duration.Seconds(), dwellSeconds}
+	}
+	if phase > ServeBoth {
+		status.StepBackGate = &GateStatus{phase - 1, getThreshold(g.parameters, phase), s.getGate(phase).below.duration.Seconds(), dwellSeconds}
+	}
+	for version := oldVersion; version <= newVersion; version++ {
+		keyspace := KeyspaceStatus{
+			Version:  int(version),
+			Required: s.installed.required.Contains(version),
+			Complete: s.installed.complete.Contains(version),
+		}
+		if timer := s.planner.getTimer(version); timer.isRunning && !keyspace.Complete && input.phase.getRequired().Contains(version) {
+			keyspace.CompleteInSeconds = new(timer.deadline.Since(input.now).Seconds())
+		}
+		status.Keyspaces = append(status.Keyspaces, keyspace)
+	}
+	return status
+}
+
+func getOptionalShare(t tally) *float64 {
+	if t.getTotal() == 0 {
+		return nil
+	}
+	return new(t.getShare())
+}
+
+// describeWait names the first condition that keeps the network in its phase.
+func (g *governor) describeWait(s *state, input *planInput, r *reading) string {
+	phase := s.installed.phase
+	switch {
+	case s.target != phase || input.phase != phase || s.installed.required != input.latest.Required:
+		return fmt.Sprintf("every server to learn the policy of %s, which takes up to %s",
+			s.target, formatDuration(g.parameters.GetLeaseBound()))
+	case s.isHeld && phase > ServeBoth && !input.canConfirmNew:
+		return fmt.Sprintf("an operator to run `wayfern migration step-back` or `resume`: the phase is held, "+
+			"and no write is confirmed while v2 has fewer than %d servers", g.parameters.GetMinMemberCount())
+	case s.isHeld:
+		return "an operator to run `wayfern migration resume`: the phase is held"
+	case r.invalidReason != "":
+		return "a valid reading: " + r.invalidReason
+	case phase > ServeBoth && s.getGate(phase).below.count+s.getGate(phase).farBelow.count > 0:
+		return g.describeStepBackWait(s, input)
+	case phase == NewOnly:
+		return fmt.Sprintf("nothing: %s is the last phase", phase)
+	}
+	return g.describeForwardWait(s, input, r)
+}
+
+func (g *governor) describeStepBackWait(s *state, input *planInput) string {
+	phase := s.installed.phase
+	gate := s.getGate(phase)
+	timeLeft := g.parameters.Dwell - gate.below.duration
+	if gate.farBelow.count > 0 {
+		timeLeft = min(timeLeft, time.Duration(fastStepBackCount-gate.farBelow.count)*g.parameters.ReadingInterval)
+	}
+	recovery := "adoption to return to " + formatShare(getThreshold(g.parameters, phase))
+	if !input.canConfirmNew {
+		recovery = fmt.Sprintf("v2 to return to %d servers", g.parameters.GetMinMemberCount())
+	}
+	return fmt.Sprintf("%s; otherwise the network steps back to %s in %s",
+		recovery, phase-1, formatDuration(max(timeLeft, g.getMinPhaseTimeLeft(s, input))))
+}
+
+func (g *governor) describeForwardWait(s *state, input *planInput, r *reading) string {
+	next := s.installed.phase + 1
+	threshold, minCount := getThreshold(g.parameters, next), g.parameters.GetMinMemberCount()
+	goal, clientShare := formatShare(threshold), r.clients.getLow().getShare()
+	switch {
+	case !meetsThreshold(r.low.server, threshold) && meetsThreshold(r.high.server, threshold):
+		return fmt.Sprintf("%d suspected, silent or joining servers to report: %s of servers are known to be upgraded, and %s needs %s",
+			r.servers.getUnknownCount()+r.servers.joining, formatShare(r.low.server), next, goal)
+	case !meetsThreshold(r.low.server, threshold):
+		return fmt.Sprintf("more servers to upgrade: %s have, and %s needs %s", formatShare(r.low.server), next, goal)
+	case !meetsThreshold(clientShare, threshold):
+		return fmt.Sprintf("more clients to upgrade: %s have, and %s needs %s", formatShare(clientShare), next, goal)
+	case !meetsThreshold(r.low.client, threshold):
+		return fmt.Sprintf("old clients that stopped reporting to return, or to stay offline for %s: they may be cut off by a split",
+			formatDuration(g.getClientRetention()))
+	case r.servers.upgraded < minCount:
+		return fmt.Sprintf("more servers in v2: it has %d, and needs %d to confirm a write", r.servers.upgraded, minCount)
+	case !s.getGate(next).isOpen(g.parameters.Dwell):
+		return fmt.Sprintf("adoption to stay at or above %s for another %s", goal, formatDuration(g.parameters.Dwell-s.getGate(next).above.duration))
+	case g.isAwaitingComplete(s):
+		return "v2 to hold every stored record, in " + formatDuration(s.planner.getTimer(newVersion).deadline.Since(input.now))
+	case g.getMinPhaseTimeLeft(s, input) > 0:
+		return fmt.Sprintf("%s to last one dwell time, in %s", s.installed.phase, formatDuration(g.getMinPhaseTimeLeft(s, input)))
+	}
+	return "the next reading, which starts the step to " + next.String()
+}
+
+func formatDuration(duration time.Duration) string { return formatSeconds(duration.Seconds()) }

@@ -1,0 +1,73 @@
+package migration
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
+)
+
+const (
+	// fastStepBackCount readings at least fastStepBackMargin below a gate cause
+	// a step back without a dwell time below it.
+	fastStepBackCount  = 3
+	fastStepBackMargin = 0.05
+	// shareTolerance absorbs floating-point error, so that 28 of 40 meets 70%.
+	shareTolerance = 1e-9
+)
+
+// streak is a series of valid readings that all met a condition. An invalid
+// reading neither extends nor ends it.
+type streak struct {
+	count    int
+	duration time.Duration
+}
+
+func (s *streak) update(isMet bool, elapsed time.Duration) {
+	if !isMet {
+		*s = streak{}
+		return
+	}
+	if s.count++; s.count > 1 {
+		s.duration += elapsed
+	}
+}
+
+func (s *streak) hasLasted(duration time.Duration) bool { return s.count > 0 && s.duration >= duration }
+
+// gate tracks adoption against the threshold of one phase.
+type gate struct{ above, below, farBelow streak }
+
+// Code implements codec.Value.
+func (g *gate) Code(c *codec.Codec) {
+	for _, s := range []*streak{&g.above, &g.below, &g.farBelow} {
+		codec.Uint(c, &s.count)
+		codec.Uint(c, &s.duration)
+	}
+}
+
+func getThreshold(parameters *config.Parameters, phase Phase) float64 {
+	if phase == NewOnly {
+		return parameters.NewOnlyGate
+	}
+	return parameters.PreferNewGate
+}
+
+func meetsThreshold(share, threshold float64) bool { return share >= threshold-shareTolerance }
+
+// addReading records a valid reading that covers the duration elapsed.
+func (g *gate) addReading(parameters *config.Parameters, phase Phase, r *reading, elapsed time.Duration) {
+	threshold, minCount := getThreshold(parameters, phase), parameters.GetMinMemberCount()
+	high := r.high.getAdoption()
+	isBelow := !meetsThreshold(high, threshold)
+	cannotConfirm := r.servers.upgraded+r.servers.joining+r.servers.getUnknownCount() < minCount
+	g.above.update(meetsThreshold(r.low.getAdoption(), threshold) && r.servers.upgraded >= minCount, elapsed)
+	g.below.update(isBelow, elapsed)
+	g.farBelow.update(meetsThreshold(threshold-fastStepBackMargin, high) || cannotConfirm, elapsed)
+}
+
+func (g *gate) isOpen(dwell time.Duration) bool { return g.above.hasLasted(dwell) }
+
+func (g *gate) isStepBackDue(dwell time.Duration) bool {
+	return g.below.hasLasted(dwell) || g.farBelow.count >= fastStepBackCount
+}

@@ -1,0 +1,134 @@
+package migration
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/policy"
+)
+
+type governor struct{ parameters *config.Parameters }
+
+// NewGovernor returns the governor of the migration from v1 to v2. Its Describe
+// method returns a Status.
+func NewGovernor(parameters *config.Parameters) policy.Governor { return &governor{parameters} }
+
+// loadState decodes data and applies the policy and membership of observation.
+func (g *governor) loadState(data []byte, observation *policy.Observation) (*state, *planInput, error) {
+	s, err := decodeState(g.parameters, data)
+	if err != nil {
+		return nil, nil, err
+	}
+	phase, err := GetPhase(observation.Policy)
+	if err != nil {
+		return nil, nil, fmt.Errorf("policy %d: %w", observation.Policy.Sequence, err)
+	}
+	input := &planInput{
+		now: observation.Epoch,
+		// The committed epoch can precede the installation by up to one lease.
+		horizon:       g.parameters.GetHorizon() + g.parameters.GetLeaseBound(),
+		latest:        observation.Policy,
+		phase:         phase,
+		isInstalled:   observation.IsInstalled,
+		canConfirmNew: hasNewMembers(observation.Servers, g.parameters.GetMinMemberCount()),
+	}
+	s.observePolicy(input)
+	return s, input, nil
+}
+
+// Advance implements policy.Governor. Between readings it returns equal bytes
+// unless the policy or its installation has changed.
+func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte, *policy.Policy, error) {
+	s, input, err := g.loadState(data, observation)
+	if err != nil {
+		return nil, nil, err
+	}
+	if input.now.Since(s.readingEpoch) >= g.parameters.ReadingInterval {
+		if g.recordReading(s, observation); s.isReadingValid {
+			s.target = g.chooseTarget(s, input)
+		}
+	}
+	return codec.Encode(s), s.planner.planPolicy(input, s.target), nil
+}
+
+func (g *governor) recordReading(s *state, observation *policy.Observation) {
+	r := takeReading(g.parameters, observation, &s.history)
+	var elapsed time.Duration // only time between two valid readings counts
+	if s.isReadingValid {
+		elapsed = observation.Epoch.Since(s.readingEpoch)
+	}
+	s.readingEpoch, s.isReadingValid = observation.Epoch, r.invalidReason == ""
+	if !s.isReadingValid {
+		return
+	}
+	s.history.addReading(r.clients.strict, elapsed, g.getClientRetention())
+	for phase := PreferNew; phase <= NewOnly; phase++ {
+		s.getGate(phase).addReading(g.parameters, phase, r, elapsed)
+	}
+}
+
+// getClientRetention returns how long a missing client still counts: until the
+// servers that were lost in the same split are no longer suspects.
+func (g *governor) getClientRetention() time.Duration {
+	return g.parameters.GetLeaseBound() + g.parameters.WriteGrace
+}
+
+// chooseTarget returns the target after a valid reading. It steps only when the
+// planner can issue the step at once, so a hold never finds a step undecided.
+func (g *governor) chooseTarget(s *state, input *planInput) Phase {
+	phase, dwell := input.phase, g.parameters.Dwell
+	switch {
+	case s.isHeld || !input.isInstalled || s.target != phase || g.getMinPhaseTimeLeft(s, input) > 0:
+		return s.target
+	case phase > ServeBoth && s.getGate(phase).isStepBackDue(dwell):
+		return phase - 1
+	case phase < NewOnly && s.getGate(phase+1).isOpen(dwell) && !g.isAwaitingComplete(s):
+		return phase + 1
+	}
+	return phase
+}
+
+// getMinPhaseTimeLeft returns the time until the installed phase has lasted one dwell time.
+func (g *governor) getMinPhaseTimeLeft(s *state, input *planInput) time.Duration {
+	return max(0, g.parameters.Dwell-input.now.Since(s.installed.phaseEpoch))
+}
+
+// isAwaitingComplete reports whether AwaitComplete blocks the next forward step.
+func (g *governor) isAwaitingComplete(s *state) bool {
+	return g.parameters.AwaitComplete && s.installed.phase == PreferNew && !s.installed.complete.Contains(newVersion)
+}
+
+// Execute implements policy.Governor.
+func (g *governor) Execute(data []byte, observation *policy.Observation, kind policy.CommandKind) ([]byte, error) {
+	s, _, err := g.loadState(data, observation)
+	if err != nil {
+		return nil, err
+	}
+	switch kind {
+	case policy.CommandHold:
+		s.isHeld = true
+	case policy.CommandResume:
+		s.isHeld = false
+	case policy.CommandStepBack:
+		if s.target == ServeBoth {
+			return nil, fmt.Errorf("cannot step back: %s is the first phase", ServeBoth)
+		}
+		s.target--
+		s.isHeld = true // otherwise an open gate would undo the step
+	default:
+		return nil, fmt.Errorf("command kind %d is not a migration command", kind)
+	}
+	return codec.Encode(s), nil
+}
+
+// Describe implements policy.Governor.
+func (g *governor) Describe(data []byte, observation *policy.Observation) ([]byte, error) {
+	s, input, err := g.loadState(data, observation)
+	if err != nil {
+		return nil, err
+	}
+	return json.Marshal(g.newStatus(s, input, takeReading(g.parameters, observation, &s.history)))
+}

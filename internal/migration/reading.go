@@ -1,0 +1,90 @@
+package migration
+
+import (
+	"fmt"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
+)
+
+// minReportShare is the share of listed servers that a valid reading needs.
+const minReportShare = 0.9
+
+// serverCounts classifies the members and suspects of the base keyspace.
+type serverCounts struct {
+	total, listed int
+	// reporting servers are listed and renewing. The others are suspected or silent.
+	reporting int
+	// upgraded servers are reporting members of v2.
+	upgraded int
+	// joining servers are reporting and run the new software, but are not in v2.
+	joining int
+}
+
+func (c serverCounts) getUnknownCount() int { return c.total - c.reporting }
+
+// reading is one measurement of adoption.
+type reading struct {
+	servers serverCounts
+	clients clientEstimate
+	// invalidReason is empty if the reading counts toward the gates.
+	invalidReason string
+	// low treats every unknown as old and decides forward steps. high treats
+	// every unknown as new and decides steps back.
+	low, high shares
+}
+
+type shares struct{ server, client float64 }
+
+func (s shares) getAdoption() float64 { return min(s.server, s.client) }
+
+// takeReading costs one hash per server.
+func takeReading(parameters *config.Parameters, observation *policy.Observation, history *clientHistory) *reading {
+	r := &reading{servers: serverCounts{total: len(observation.Servers)}}
+	maxSilence := min(2*parameters.RenewInterval, parameters.MembershipLease)
+	samples := make([]sample, 0, len(observation.Servers))
+	for i := range observation.Servers {
+		server := &observation.Servers[i]
+		if !server.Listed.Contains(oldVersion) {
+			continue
+		}
+		r.servers.listed++
+		if !server.HasReport || server.Silence > maxSilence {
+			continue
+		}
+		r.servers.reporting++
+		samples = append(samples, newSample(server.Endpoint.ID.Position(), server.Report))
+		if server.Software >= newVersion && server.Listed.Contains(newVersion) {
+			r.servers.upgraded++
+		} else if server.Software >= newVersion {
+			r.servers.joining++
+		}
+	}
+	r.clients = estimateClients(samples, keyspace.ReplicaCount)
+	r.low.client, _ = history.getShareRange(r.clients.getLow())
+	_, r.high.client = history.getShareRange(r.clients.getHigh())
+	total := float64(max(r.servers.total, 1))
+	r.low.server = float64(r.servers.upgraded) / total
+	r.high.server = float64(r.servers.upgraded+r.servers.joining+r.servers.getUnknownCount()) / total
+
+	switch {
+	case observation.LeaderAge < parameters.MembershipLease:
+		r.invalidReason = "the coordinators' leader is new and is still collecting reports"
+	case r.servers.listed == 0:
+		r.invalidReason = "the network has no servers"
+	case float64(r.servers.reporting) < minReportShare*float64(r.servers.listed):
+		r.invalidReason = fmt.Sprintf("only %d of %d servers are reporting", r.servers.reporting, r.servers.listed)
+	}
+	return r
+}
+
+// hasNewMembers reports whether at least minCount servers are listed in v2.
+func hasNewMembers(servers []policy.Server, minCount int) bool {
+	for i := 0; i < len(servers) && minCount > 0; i++ {
+		if servers[i].Listed.Contains(newVersion) {
+			minCount--
+		}
+	}
+	return minCount <= 0
+}

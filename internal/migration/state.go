@@ -1,0 +1,80 @@
+package migration
+
+import (
+	"fmt"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+const stateFormatVersion = 1
+
+// installedPolicy summarizes the latest installed policy.
+type installedPolicy struct {
+	phase              Phase
+	required, complete keyspace.Versions
+	// phaseEpoch is when the first policy of phase was installed.
+	phaseEpoch view.Epoch
+}
+
+// state is what the coordinators replicate for the governor.
+type state struct {
+	target    Phase
+	isHeld    bool
+	installed installedPolicy
+	planner   planner
+
+	readingEpoch   view.Epoch
+	isReadingValid bool
+	// gates has the gates of PreferNew and NewOnly.
+	gates   [NewOnly]gate
+	history clientHistory
+}
+
+// decodeState returns the state of a new network if data is empty.
+func decodeState(parameters *config.Parameters, data []byte) (*state, error) {
+	s := &state{}
+	if len(data) == 0 {
+		genesis := policy.NewGenesis()
+		s.isHeld, s.planner = parameters.StartHeld, newPlanner()
+		s.installed = installedPolicy{required: genesis.Required, complete: genesis.Complete}
+	} else if err := codec.Decode(data, s); err != nil {
+		return nil, fmt.Errorf("decode the migration state: %w", err)
+	}
+	return s, nil
+}
+
+// Code implements codec.Value.
+func (s *state) Code(c *codec.Codec) {
+	c.FormatVersion("migration state", stateFormatVersion)
+	s.target.Code(c)
+	c.Flags(&s.isHeld, &s.isReadingValid)
+	s.installed.phase.Code(c)
+	s.installed.required.Code(c)
+	s.installed.complete.Code(c)
+	codec.Uint(c, &s.installed.phaseEpoch)
+	s.planner.Code(c)
+	codec.Uint(c, &s.readingEpoch)
+	for i := range s.gates {
+		s.gates[i].Code(c)
+	}
+	s.history.Code(c)
+}
+
+// getGate returns the gate into phase, which must not be ServeBoth.
+func (s *state) getGate(phase Phase) *gate { return &s.gates[phase-1] }
+
+// observePolicy brings the installed policy and the mark timers up to date.
+func (s *state) observePolicy(input *planInput) {
+	s.planner.updateTimers(input)
+	if !input.isInstalled {
+		return
+	}
+	if s.installed.phase != input.phase {
+		s.installed.phase, s.installed.phaseEpoch = input.phase, input.now
+	}
+	s.installed.required, s.installed.complete = input.latest.Required, input.latest.Complete
+}
