@@ -1,0 +1,106 @@
+package history
+
+// Outcome is the result of a lookup, or of an announce for one content id.
+type Outcome string
+
+// The outcomes.
+const (
+	Found          Outcome = "found"
+	NotFound       Outcome = "not_found"
+	VersionRefused Outcome = "version_refused"
+	// Unavailable also stands for a timeout or any other error of a lookup.
+	Unavailable Outcome = "unavailable"
+
+	Stored Outcome = "stored"
+	// Unconfirmed also stands for a timeout or any other error of an announce.
+	Unconfirmed Outcome = "unconfirmed"
+
+	// Aborted ends a call whose own peer the runner stopped, or that was in
+	// flight at the end of the run. It counts in no success rate.
+	Aborted Outcome = "aborted"
+)
+
+// AnnounceStart is emitted just before a provider is asked to announce, and
+// before a record is planted.
+type AnnounceStart struct {
+	Provider Peer `json:"provider"`
+	// Call pairs the event with its AnnounceEnd. It is unique per provider.
+	Call     uint64    `json:"call"`
+	Contents []Content `json:"contents"`
+}
+
+// AnnounceEnd is emitted just after an announce returns. A planted record has none.
+type AnnounceEnd struct {
+	Provider Peer   `json:"provider"`
+	Call     uint64 `json:"call"`
+	// Results names each content id of the call once.
+	Results []AnnounceResult `json:"results"`
+}
+
+// AnnounceResult is the result shared by some content ids of one announce.
+type AnnounceResult struct {
+	Contents []Content `json:"contents"`
+	// Outcome is Stored, Unconfirmed or Aborted.
+	Outcome Outcome `json:"outcome"`
+	// HoldersV1 and HoldersV2 are the holder counts that the provider
+	// reported; the minimum, if the ids differ. 0 in both means not reported.
+	HoldersV1 int `json:"holders_v1,omitempty"`
+	HoldersV2 int `json:"holders_v2,omitempty"`
+	// Expiry is the confirmed expiry. It is required with Stored.
+	Expiry Time `json:"expiry,omitempty"`
+}
+
+// Withdrawal is emitted just after a provider has withdrawn content ids. A
+// provider that only stops or goes offline has none.
+type Withdrawal struct {
+	Provider Peer      `json:"provider"`
+	Contents []Content `json:"contents"`
+}
+
+// LeaseSigned is emitted when a provider signs a record lease, for an announce
+// or a renewal, before the lease is sent. It may cover any id that the
+// provider has announced and not withdrawn. A runner that cannot observe every
+// signature emits none and leaves Header.SignedLeasesRecorded false.
+type LeaseSigned struct {
+	Provider  Peer     `json:"provider"`
+	Expiry    Time     `json:"expiry"`
+	Addresses []string `json:"addresses,omitempty"`
+}
+
+// LeaseConfirmed is emitted just after a provider reports that a renewal or a
+// background retry is confirmed in every required keyspace. It has the force
+// of Stored.
+type LeaseConfirmed struct {
+	Provider Peer `json:"provider"`
+	// Start is an instant at or before the signing of the lease.
+	Start  Time `json:"start"`
+	Expiry Time `json:"expiry"`
+	// Contents are the confirmed ids. Empty means every id that was reported
+	// stored before Start, was unexpired then, and has not been withdrawn.
+	Contents []Content `json:"contents,omitempty"`
+}
+
+// Lookup is emitted once for every scheduled lookup, when it ends.
+type Lookup struct {
+	// Scheduled is when the open-loop load generator was due to start the call.
+	// The call must not start earlier.
+	Scheduled Time `json:"scheduled"`
+	// FirstProvider is when the first provider was delivered. 0 means at the end.
+	FirstProvider Time    `json:"first_provider,omitempty"`
+	Reader        Peer    `json:"reader"`
+	Version       Version `json:"version"`
+	Content       Content `json:"content"`
+	// Outcome is Found, NotFound, Unavailable, VersionRefused or Aborted.
+	Outcome Outcome `json:"outcome"`
+	// Providers lists everything that was delivered to the caller.
+	Providers []ProviderRecord `json:"providers,omitempty"`
+}
+
+// ProviderRecord is one provider as a lookup returned it.
+type ProviderRecord struct {
+	// Provider is UnknownPeer for a peer id that the runner never created.
+	Provider Peer `json:"provider"`
+	// Expiry has the same rounding as in LeaseSigned and AnnounceResult.
+	Expiry    Time     `json:"expiry"`
+	Addresses []string `json:"addresses,omitempty"`
+}

@@ -1,0 +1,100 @@
+package history
+
+import "time"
+
+// FormatVersion is the version of the file format that this package reads and writes.
+const FormatVersion = 1
+
+// Time is an instant, as the duration since the origin of the run.
+type Time = time.Duration
+
+// Peer is the runner's number for one peer id.
+type Peer int32
+
+// UnknownPeer stands for a peer id that the runner never created.
+const UnknownPeer Peer = -1
+
+// Content is the runner's number for one content id.
+type Content uint32
+
+// Version is a key scheme. It identifies both a peer's software and a keyspace.
+type Version uint8
+
+// The key schemes.
+const (
+	V1 Version = 1
+	V2 Version = 2
+)
+
+// Event is one line of a history. Exactly one payload is non-nil.
+type Event struct {
+	// Time is when the event happened. For a Lookup it is the end of the call.
+	Time Time `json:"t"`
+
+	Header          *Header          `json:"header,omitempty"`
+	PeerStart       *PeerStart       `json:"peer_start,omitempty"`
+	PeerStop        *PeerStop        `json:"peer_stop,omitempty"`
+	AnnounceStart   *AnnounceStart   `json:"announce_start,omitempty"`
+	AnnounceEnd     *AnnounceEnd     `json:"announce_end,omitempty"`
+	Withdrawal      *Withdrawal      `json:"withdrawal,omitempty"`
+	LeaseSigned     *LeaseSigned     `json:"lease_signed,omitempty"`
+	LeaseConfirmed  *LeaseConfirmed  `json:"lease_confirmed,omitempty"`
+	Lookup          *Lookup          `json:"lookup,omitempty"`
+	PolicyIssued    *PolicyIssued    `json:"policy_issued,omitempty"`
+	PolicyInstalled *PolicyInstalled `json:"policy_installed,omitempty"`
+	Adoption        *Adoption        `json:"adoption,omitempty"`
+	Operator        *Operator        `json:"operator,omitempty"`
+	FaultStart      *FaultStart      `json:"fault_start,omitempty"`
+	FaultEnd        *FaultEnd        `json:"fault_end,omitempty"`
+	HoldStart       *Hold            `json:"hold_start,omitempty"`
+	HoldEnd         *Hold            `json:"hold_end,omitempty"`
+	Holders         *Holders         `json:"holders,omitempty"`
+	PrivacyProbe    *PrivacyProbe    `json:"privacy_probe,omitempty"`
+	Traffic         *Traffic         `json:"traffic,omitempty"`
+}
+
+// Header holds the settings of a run. Emit it once per file, first, at time 0.
+// All files of a run have equal headers, except for RecorderUncertainty.
+type Header struct {
+	// FormatVersion must equal the constant FormatVersion.
+	FormatVersion int    `json:"format_version"`
+	Scenario      string `json:"scenario,omitempty"`
+	Seed          uint64 `json:"seed,omitempty"`
+	// RecorderUncertainty bounds the difference between the clocks of any two
+	// recorders of the run. It is 0 on one machine and in the simulator.
+	RecorderUncertainty time.Duration `json:"recorder_uncertainty,omitempty"`
+
+	// RecordLifetime is the longest validity of a record lease.
+	RecordLifetime time.Duration `json:"record_lifetime"`
+	// ClockTolerance is ε, the permitted disagreement between peers' clocks.
+	ClockTolerance time.Duration `json:"clock_tolerance,omitempty"`
+	// MembershipLease is L.
+	MembershipLease time.Duration `json:"membership_lease,omitempty"`
+	// RepairWindow is the time in which repair must restore a replica set.
+	RepairWindow time.Duration `json:"repair_window,omitempty"`
+	// RecoveryAllowance is how long after a fault's end its effects still
+	// count as inside the fault.
+	RecoveryAllowance time.Duration `json:"recovery_allowance,omitempty"`
+
+	// PreferNewGate and NewOnlyGate are adoption shares in [0, 1].
+	PreferNewGate float64 `json:"prefer_new_gate,omitempty"`
+	NewOnlyGate   float64 `json:"new_only_gate,omitempty"`
+	// GateDwell is how long a gate must be met before a forward step.
+	GateDwell time.Duration `json:"gate_dwell,omitempty"`
+	// CensusDelay bounds how far the measured adoption trails the true one.
+	CensusDelay time.Duration `json:"census_delay,omitempty"`
+
+	// Pacing holds the limits that Traffic samples are judged against.
+	Pacing PacingLimits `json:"pacing,omitzero"`
+	// SignedLeasesRecorded declares that every lease has a LeaseSigned event.
+	// Without it, expiries and addresses are checked against bounds only.
+	SignedLeasesRecorded bool `json:"signed_leases_recorded,omitempty"`
+}
+
+// PacingLimits bounds one provider's announce traffic. A zero limit is not checked.
+type PacingLimits struct {
+	BytesPerSecond    float64 `json:"bytes_per_second,omitempty"`
+	RequestsPerSecond float64 `json:"requests_per_second,omitempty"`
+	// DestinationsPerBin bounds the distinct destinations in one Traffic sample.
+	DestinationsPerBin int `json:"destinations_per_bin,omitempty"`
+}

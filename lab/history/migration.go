@@ -1,0 +1,61 @@
+package history
+
+import "time"
+
+// Phase is a stage of the migration.
+type Phase string
+
+// The phases, in forward order.
+const (
+	ServeBoth Phase = "serve-both"
+	PreferNew Phase = "prefer-new"
+	NewOnly   Phase = "new-only"
+)
+
+// PolicyIssued is emitted for every policy, when the coordinators decide it.
+// The first policy is emitted at time 0. A runner that polls must not skip a
+// phase. Repeats of a Sequence, from other machines, are ignored.
+type PolicyIssued struct {
+	Sequence uint64 `json:"sequence"`
+	// Phase is NewOnly for every policy that refuses old readers.
+	Phase      Phase `json:"phase"`
+	V2Complete bool  `json:"v2_complete,omitempty"`
+	// ObservationDelay bounds how long before Event.Time a peer could have had
+	// the policy: the time since the start of the previous poll, or 0.
+	ObservationDelay time.Duration `json:"observation_delay,omitempty"`
+}
+
+// PolicyInstalled is emitted when the coordinators report a policy installed,
+// or later. It implies that no earlier policy is in force. The first policy
+// needs none.
+type PolicyInstalled struct {
+	Sequence uint64 `json:"sequence"`
+}
+
+// Adoption is the true share of running peers on the new software, from the
+// runner's own knowledge of the whole network. Emit it once the network has
+// started and then whenever a share changes, or at least every
+// Header.CensusDelay. A sample holds until the next. A population with no
+// running peers has the share 1.
+type Adoption struct {
+	ServerShare float64 `json:"server_share"`
+	ClientShare float64 `json:"client_share"`
+}
+
+// Command is an operator's request to the coordinators.
+type Command string
+
+// The operator commands.
+const (
+	CommandHoldPhase    Command = "hold_phase"
+	CommandReleasePhase Command = "release_phase"
+	CommandStepBack     Command = "step_back"
+	CommandDeclareCrash Command = "declare_crash"
+	CommandWaiveLoss    Command = "waive_loss"
+)
+
+// Operator is emitted just before a command is sent, except CommandHoldPhase,
+// which is emitted just after it is acknowledged.
+type Operator struct {
+	Command Command `json:"command"`
+}

@@ -1,0 +1,67 @@
+package history
+
+import "time"
+
+// Holders lists the running servers whose disks hold one record in one
+// keyspace. Emit it for tracked records, periodically and just before each
+// fault, once per keyspace and also when the list is empty. Event.Time is the
+// end of the sampling.
+type Holders struct {
+	Content  Content `json:"content"`
+	Provider Peer    `json:"provider"`
+	Keyspace Version `json:"keyspace"`
+	// Position is the key's position in Keyspace, as 64 hex digits.
+	Position string `json:"position"`
+	// Holders must include every holder among the 20 closest running servers.
+	Holders []Peer `json:"holders,omitempty"`
+	// Expiry is the earliest expiry among the listed copies. With 0, the list
+	// cannot establish that the record is stored.
+	Expiry Time `json:"expiry,omitempty"`
+	// Round, if not 0, marks a partial list from one machine. Lists with equal
+	// Round, Content, Provider and Keyspace are united.
+	Round int `json:"round,omitempty"`
+	// Planted means that the runner has just written the record directly to
+	// exactly these holders. AnnounceStart, and LeaseSigned if leases are
+	// recorded, come before the write.
+	Planted bool `json:"planted,omitempty"`
+}
+
+// ProbeSite is where a privacy probe searched for multihashes.
+type ProbeSite string
+
+// The probe sites.
+const (
+	// SiteV2Message is a decrypted message of the v2 keyspace.
+	SiteV2Message ProbeSite = "v2_message"
+	// SiteV2Store is a server's v2 store.
+	SiteV2Store ProbeSite = "v2_store"
+	// SiteNewPeerMessage is any message that a new peer sends for its own
+	// lookup or announce. A multihash there is a violation only in new-only
+	// with v2 complete; the checker works out when that is.
+	SiteNewPeerMessage ProbeSite = "new_peer_message"
+)
+
+// PrivacyProbe reports a search for the multihashes of the run. Emit one with
+// Leaked at the time of each sighting, and one without it now and then, so that
+// the report can tell a clean run from one that was never probed.
+type PrivacyProbe struct {
+	Site ProbeSite `json:"site"`
+	// Peer is the sender of the messages or the owner of the store.
+	Peer Peer `json:"peer"`
+	// Inspected counts the messages or entries searched since the last probe.
+	Inspected int `json:"inspected"`
+	// Leaked lists the content ids whose multihash was seen.
+	Leaked []Content `json:"leaked,omitempty"`
+}
+
+// Traffic is what one provider sent for announces and renewals in the time bin
+// that ends at Event.Time. Emit it for every bin with traffic. Bins have one
+// length throughout a run, normally a second.
+type Traffic struct {
+	Provider Peer          `json:"provider"`
+	Bin      time.Duration `json:"bin"`
+	Bytes    int64         `json:"bytes,omitempty"`
+	Requests int64         `json:"requests,omitempty"`
+	// Destinations counts distinct remote peers.
+	Destinations int `json:"destinations,omitempty"`
+}
