@@ -41,7 +41,7 @@ func NewNetwork(seed uint64) *Network {
 }
 
 func newRandom(seed uint64) *rand.Rand {
-	return rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15)) //nolint:gosec // runs must be reproducible
+	return rand.New(rand.NewPCG(seed, 0x9e3779b97f4a7c15))
 }
 
 // AddHost starts a host whose Uptime is 0 and whose clock is right. It crashes

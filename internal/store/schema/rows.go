@@ -1,0 +1,119 @@
+// Package schema implements store.Records and store.Catalog over any
+// kv.Database. docs/storage.md describes the rows.
+package schema
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/store/kv"
+)
+
+// FormatVersion is the version of all rows. A database stores it once.
+const FormatVersion = 1
+
+// table is the first byte of a key.
+type table byte
+
+const (
+	// Both stores.
+	formatTable table = 'f'
+	stateTable  table = 's'
+	countTable  table = 'c'
+	// Records.
+	entryTable         table = 'e'
+	providerIndexTable table = 'i'
+	leaseTable         table = 'l'
+	providerTable      table = 'p'
+	writerTable        table = 'w'
+	// Catalog.
+	itemTable          table = 'n'
+	lastItemTable      table = 'a'
+	multihashTable     table = 'm'
+	serialTable        table = 'b'
+	positionIndexTable table = 'x'
+	cursorTable        table = 'u'
+	removalTable       table = 'r'
+)
+
+// chunkSize is the highest number of rows that a long operation handles in one
+// update, and so bounds how long it delays other writes.
+const chunkSize = 1024
+
+func (t table) newKey(parts ...[]byte) []byte {
+	length := 1
+	for _, part := range parts {
+		length += len(part)
+	}
+	key := append(make([]byte, 0, length), byte(t))
+	for _, part := range parts {
+		key = append(key, part...)
+	}
+	return key
+}
+
+// encodeKeyPart returns a number in the form that sorts numerically.
+func encodeKeyPart(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
+
+// decodeRow reports whether data decodes into value, and fails reader if not.
+func decodeRow(reader kv.Reader, key, data []byte, value codec.Value) bool {
+	err := codec.Decode(data, value)
+	if err != nil {
+		reader.Fail(fmt.Errorf("stored row %x is corrupt: %w", key, err))
+	}
+	return err == nil
+}
+
+// getRow reports whether key exists and decodes into value.
+func getRow(reader kv.Reader, key []byte, value codec.Value) bool {
+	data, exists := reader.Get(key)
+	return exists && decodeRow(reader, key, data, value)
+}
+
+// counter is a row that is absent while it is 0.
+type counter uint64
+
+func (n *counter) Code(c *codec.Codec) { codec.Uint(c, n) }
+
+func getCounter(reader kv.Reader, key []byte) uint64 {
+	var value counter
+	getRow(reader, key, &value)
+	return uint64(value)
+}
+
+func setCounter(batch *kv.Batch, key []byte, value uint64) {
+	if value == 0 {
+		batch.Delete(key)
+	} else {
+		batch.Set(key, codec.Append(nil, (*counter)(&value)))
+	}
+}
+
+// addToCounter may run once per key in an update.
+func addToCounter(reader kv.Reader, batch *kv.Batch, key []byte, difference int) {
+	if difference != 0 {
+		setCounter(batch, key, getCounter(reader, key)+uint64(difference))
+	}
+}
+
+// CheckFormat labels a new database with FormatVersion and a description of its
+// content. It fails for a database that has another version or content.
+func CheckFormat(database kv.Database, content string) error {
+	storedContent := content
+	format := codec.Func(func(c *codec.Codec) {
+		c.FormatVersion("the database", FormatVersion)
+		c.String(&storedContent, 256)
+	})
+	return database.Update(func(reader kv.Reader, batch *kv.Batch) {
+		data, exists := reader.Get(formatTable.newKey())
+		if !exists {
+			batch.Set(formatTable.newKey(), codec.Encode(format))
+			return
+		}
+		reader.Fail(codec.Decode(data, format))
+		if storedContent != content {
+			reader.Fail(fmt.Errorf("the database holds %s, expected %s", storedContent, content))
+		}
+	})
+}
