@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+type pendingCommand struct {
+	command *policy.Command
+	reply   func(wire.Message)
+}
+
+// commandQueue holds verified commands. An epoch takes at most one.
+type commandQueue struct {
+	queued   []pendingCommand
+	proposed *pendingCommand
+}
+
+func (q *commandQueue) finishProposed() {
+	if q.proposed != nil {
+		q.proposed.reply(&wire.Empty{})
+		q.proposed = nil
+	}
+}
+
+func (q *commandQueue) replyToAll(message wire.Message) {
+	if q.proposed != nil {
+		q.proposed.reply(message)
+	}
+	for _, pending := range q.queued {
+		pending.reply(message)
+	}
+}
+
+func isGovernorCommand(kind policy.CommandKind) bool {
+	return kind != policy.CommandDeclareCrashed && kind != policy.CommandWaive
+}
+
+func (c *Coordinator) checkCommand(command *policy.Command) *wire.Failure {
+	switch {
+	case !slices.Contains(c.network.Operators, command.Operator):
+		return wire.NewFailure(wire.FailureForbidden, "peer id %s is not an operator in the network file", command.Operator)
+	case !command.Verify(c.network.ID):
+		return wire.NewFailure(wire.FailureInvalid, "the command has no valid signature of operator %s for network %s", command.Operator, c.network.ID)
+	case isGovernorCommand(command.Kind) && c.governor == nil:
+		return wire.NewFailure(wire.FailureUnsupported, "command kind %d needs a governor of the phases, and this coordinator's software has none", command.Kind)
+	}
+	return nil
+}
+
+func (l *leader) queueCommand(command *policy.Command, reply func(wire.Message)) {
+	l.commands.queued = append(l.commands.queued, pendingCommand{command, reply})
+}
+
+// takeCommand returns the first queued command that is accepted, or nil, and
+// the governor's state after it. It refuses the commands before that one.
+func (l *leader) takeCommand() (*policy.Command, []byte) {
+	for q := &l.commands; len(q.queued) > 0; {
+		pending, state := q.queued[0], l.roster.GetGovernorState()
+		q.queued = q.queued[1:]
+		err := l.roster.CheckCommand(pending.command)
+		if err == nil && isGovernorCommand(pending.command.Kind) {
+			state, err = l.governor.Execute(slices.Clone(state), l.observe(), pending.command.Kind)
+		}
+		if err == nil {
+			l.logger.Info("running an operator's command", "kind", pending.command.Kind, "prefix", pending.command.Prefix, "operator", pending.command.Operator)
+			q.proposed = &pending
+			return pending.command, state
+		}
+		pending.reply(wire.NewFailure(wire.FailureRefused, "%v", err))
+	}
+	return nil, l.roster.GetGovernorState()
+}

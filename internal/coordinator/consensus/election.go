@@ -1,0 +1,90 @@
+package consensus
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/wayfern/wayfern/internal/host"
+)
+
+// Raft's own election timeout is drawn from an unseeded source, so only a
+// leader's clock is ticked. Other nodes campaign from the timer in this file.
+const (
+	// ticksPerElection is also the number of ticks after which a leader
+	// without a quorum steps down. A leader sends a heartbeat on every tick.
+	ticksPerElection = 10
+	// A follower that has not heard from its leader for forgetTickCount ticks
+	// votes for others. It campaigns after a random count from the given range.
+	forgetTickCount      = 4
+	minCampaignTickCount = 5
+	maxCampaignTickCount = 8
+	// electionsPerReport spaces the log lines about a missing leader.
+	electionsPerReport = 10
+)
+
+type election struct {
+	contactTime  time.Duration
+	campaignTime time.Duration
+	// term is the term of the last tick.
+	term uint64
+	// reportTime is when there last was a leader, or a log line that there is none.
+	reportTime time.Duration
+}
+
+func (n *Node) getTickInterval() time.Duration { return n.config.ElectionTimeout / ticksPerElection }
+
+// postponeElection restarts the election timeout.
+func (n *Node) postponeElection() {
+	h, interval := n.config.Host, n.getTickInterval()
+	spread := h.Random().Int64N(int64((maxCampaignTickCount-minCampaignTickCount)*interval) + 1)
+	n.election.contactTime = h.Uptime()
+	n.election.campaignTime = h.Uptime() + minCampaignTickCount*interval + time.Duration(spread)
+}
+
+func (n *Node) campaign() {
+	n.postponeElection()
+	_ = n.raw.Campaign() // does nothing on a node that is not a voter, and never fails
+	n.readyTimer.Schedule(0)
+}
+
+func (n *Node) tick() {
+	if n.hasFailed {
+		return
+	}
+	n.config.Host.AfterFunc(host.Jitter(n.config.Host, n.getTickInterval()), n.tick)
+	n.advanceRecovery()
+	if n.IsVerified() {
+		n.tickRaft()
+	}
+	_, hasLeader := n.FindLeader()
+	if !hasLeader || !n.IsVoter() {
+		n.greetPeers()
+	}
+	if now := n.config.Host.Uptime(); hasLeader {
+		n.election.reportTime = now
+	} else if now-n.election.reportTime > electionsPerReport*n.config.ElectionTimeout {
+		n.election.reportTime = now
+		n.config.Logger.Error("there is no leader", "reason", n.explainMissingLeader())
+	}
+}
+
+func (n *Node) tickRaft() {
+	now, status := n.config.Host.Uptime(), n.raw.BasicStatus()
+	switch {
+	case status.RaftState == raft.StateLeader:
+		n.postponeElection()
+		n.raw.Tick()
+		n.reconfigure()
+	case status.GetTerm() != n.election.term:
+		n.postponeElection()
+	case now >= n.election.campaignTime:
+		_ = n.raw.ForgetLeader() // never fails
+		n.campaign()
+	case now >= n.election.contactTime+forgetTickCount*n.getTickInterval():
+		_ = n.raw.ForgetLeader() // never fails
+	}
+	n.election.term = status.GetTerm()
+	n.updateLeadership()
+	n.readyTimer.Schedule(0)
+}

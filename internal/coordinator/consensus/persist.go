@@ -1,0 +1,226 @@
+package consensus
+
+import (
+	"fmt"
+	"math"
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+const (
+	// minLogSize is the bytes of records below which a checkpoint is not worth its write.
+	minLogSize = 64 << 10
+	// retainedEntryCount spares a slightly late follower a snapshot.
+	retainedEntryCount = 64
+)
+
+// Storage is a durable list of opaque records. Its methods may block, and are
+// called one at a time. A write is atomic, and durable when it returns.
+type Storage interface {
+	// Load returns the records, oldest first.
+	Load() ([][]byte, error)
+	// Append adds a record, which the storage may retain.
+	Append(record []byte) error
+	// Replace is Append after deleting all records.
+	Replace(record []byte) error
+}
+
+// record is one write. The first record of a storage is a checkpoint: it has
+// the snapshot, if there is one, and all later entries.
+type record struct {
+	id         uint64
+	counters   []uint64
+	hasHistory bool
+	hardState  *raftpb.HardState
+	snapshot   *raftpb.Snapshot
+	entries    []*raftpb.Entry
+}
+
+func (r *record) Code(c *codec.Codec) {
+	c.FormatVersion("coordinator log record", 1)
+	codec.Uint(c, &r.id)
+	codeCounters(c, &r.counters)
+	c.Flags(&r.hasHistory)
+	codeProto(c, &r.hardState)
+	codeProto(c, &r.snapshot)
+	codec.SliceFunc(c, &r.entries, math.MaxInt32, func(entry **raftpb.Entry) { codeProto(c, entry) })
+}
+
+func codeCounters(c *codec.Codec, counters *[]uint64) {
+	codec.SliceFunc(c, counters, identity.MaxCommitteeSize, func(counter *uint64) { codec.Uint(c, counter) })
+}
+
+// codeProto codes a protocol buffer. A nil message decodes to an empty one.
+func codeProto[T any, P interface {
+	*T
+	proto.Message
+}](c *codec.Codec, message *P) {
+	var data []byte
+	if c.IsEncoding() {
+		data = marshalProto(*message)
+	}
+	codec.Bytes(c, &data, math.MaxInt32)
+	if c.IsDecoding() {
+		*message = new(T)
+		if err := proto.Unmarshal(data, *message); err != nil {
+			c.Fail("%v", err)
+		}
+	}
+}
+
+func marshalProto(message proto.Message) []byte {
+	data, _ := proto.Marshal(message) // Raft's messages have no required field and no string, so this cannot fail
+	return data
+}
+
+// addTo replays the record on raftLog.
+func (r *record) addTo(raftLog *raft.MemoryStorage) error {
+	if !raft.IsEmptySnap(r.snapshot) {
+		if err := raftLog.ApplySnapshot(r.snapshot); err != nil {
+			return err
+		}
+	}
+	if lastIndex := getLastIndex(raftLog); len(r.entries) > 0 && r.entries[0].GetIndex() > lastIndex+1 {
+		return fmt.Errorf("entry %d does not follow entry %d", r.entries[0].GetIndex(), lastIndex)
+	}
+	if err := raftLog.Append(r.entries); err != nil || raft.IsEmptyHardState(r.hardState) {
+		return err
+	}
+	return raftLog.SetHardState(r.hardState)
+}
+
+func getLastIndex(raftLog *raft.MemoryStorage) uint64 {
+	index, _ := raftLog.LastIndex() // never fails
+	return index
+}
+
+// writer is the state of the writes to the storage, which run one at a time.
+type writer struct {
+	isWriting bool
+	// needsCheckpoint makes the next write replace all records.
+	needsCheckpoint bool
+	checkpointSize  int
+	// logSize is the bytes of the records after the checkpoint.
+	logSize int
+}
+
+// isLogLarge bounds the cost of checkpoints to that of the log between them.
+func (w *writer) isLogLarge() bool { return w.logSize > max(w.checkpointSize, minLogSize) }
+
+func (w *writer) countRecord(size int, isCheckpoint bool) {
+	if w.logSize += size; isCheckpoint {
+		w.checkpointSize, w.logSize = size, 0
+	}
+}
+
+func (n *Node) load() error {
+	records, err := n.config.Storage.Load()
+	if err != nil {
+		return err
+	}
+	if len(records) == 0 {
+		return n.startIncarnation()
+	}
+	raftLog, last := raft.NewMemoryStorage(), record{}
+	for i, data := range records {
+		last = record{}
+		if err = codec.Decode(data, &last); err == nil {
+			err = last.addTo(raftLog)
+		}
+		if err != nil {
+			return fmt.Errorf("record %d: %w", i, err)
+		}
+		n.writer.countRecord(len(data), i == 0)
+	}
+	if index := getCoordinatorIndex(last.id); index != n.config.Index || len(last.counters) != n.config.Count {
+		return fmt.Errorf("it belongs to the coordinator with index %d of %d, but the network file gives this key index %d of %d",
+			index, len(last.counters), n.config.Index, n.config.Count)
+	}
+	r := &n.recovery
+	r.counters, r.counter, r.hasHistory, r.durableID = last.counters, last.counters[n.config.Index], last.hasHistory, last.id
+	return n.start(last.id, raftLog)
+}
+
+// persist makes ready durable and then runs done, at once if there is nothing to write.
+func (n *Node) persist(ready *raft.Ready, done func()) error {
+	r := &record{hardState: ready.HardState, snapshot: ready.Snapshot, entries: ready.Entries}
+	isCheckpoint := n.writer.needsCheckpoint || !raft.IsEmptySnap(r.snapshot)
+	if !isCheckpoint && len(r.entries) == 0 && raft.IsEmptyHardState(r.hardState) {
+		done()
+		return nil
+	}
+	err := r.addTo(n.log)
+	if err == nil && isCheckpoint {
+		r, err = newCheckpoint(n.log)
+	}
+	if err != nil {
+		return fmt.Errorf("extend the log: %w", err)
+	}
+	// Until the disk is verified, a higher counter could hide a rollback.
+	if n.recovery.isVerified {
+		n.recovery.counter++
+	}
+	n.recovery.hasHistory = n.recovery.hasHistory || getLastIndex(n.log) > 0
+	r.id, r.hasHistory, r.counters = n.id, n.recovery.hasHistory, slices.Clone(n.recovery.counters)
+	r.counters[n.config.Index] = n.recovery.counter
+	n.writer.isWriting, n.writer.needsCheckpoint = true, false
+	n.writeRecord(r, isCheckpoint, done)
+	return nil
+}
+
+// writeRecord retries until the storage accepts the record. Meanwhile the node
+// sends no Raft message, so the others replace it as the leader.
+func (n *Node) writeRecord(r *record, isCheckpoint bool, done func()) {
+	write := n.config.Storage.Append
+	if isCheckpoint {
+		write = n.config.Storage.Replace
+	}
+	var size int
+	var err error
+	n.config.Host.Offload(func() {
+		data := codec.Encode(r)
+		size, err = len(data), write(data)
+	}, func() {
+		if err != nil {
+			n.config.Logger.Error("cannot write the coordinator's storage; retrying", "error", err)
+			n.config.Host.AfterFunc(n.config.ElectionTimeout, func() { n.writeRecord(r, isCheckpoint, done) })
+			return
+		}
+		n.writer.isWriting = false
+		n.writer.countRecord(size, isCheckpoint)
+		n.recovery.durableID, n.recovery.counters[n.config.Index] = r.id, r.counters[n.config.Index]
+		done()
+	})
+}
+
+func newCheckpoint(raftLog *raft.MemoryStorage) (r *record, err error) {
+	r = &record{}
+	if r.hardState, _, err = raftLog.InitialState(); err != nil {
+		return nil, err
+	}
+	if r.snapshot, err = raftLog.Snapshot(); err != nil {
+		return nil, err
+	}
+	if snapshotIndex, lastIndex := r.snapshot.GetMetadata().GetIndex(), getLastIndex(raftLog); lastIndex > snapshotIndex {
+		r.entries, err = raftLog.Entries(snapshotIndex+1, lastIndex+1, math.MaxUint64)
+	}
+	return r, err
+}
+
+func (n *Node) compactLog() error {
+	if _, err := n.log.CreateSnapshot(n.appliedIndex, n.membership, n.config.Machine.Encode()); err != nil {
+		return fmt.Errorf("create the snapshot at index %d: %w", n.appliedIndex, err)
+	}
+	n.writer.needsCheckpoint = true
+	firstIndex, err := n.log.FirstIndex()
+	if err != nil || n.appliedIndex < firstIndex+retainedEntryCount {
+		return err
+	}
+	return n.log.Compact(n.appliedIndex - retainedEntryCount)
+}

@@ -1,0 +1,209 @@
+package consensus
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// Raft assumes that a node never forgets. So each incarnation of a disk has its
+// own Raft id, and counts its writes. Every message spreads the counters of all
+// coordinators. A node that hears of a counter above its own has been wiped or
+// rolled back: it takes a new id, which the leader swaps in through a learner.
+const (
+	// indexBitCount is the low bits of a Raft id that hold the coordinator's index.
+	indexBitCount = 4
+	// writeBitCount is the low bits of a counter. The others count incarnations.
+	writeBitCount = 40
+	// maxLearnerLag is how many committed entries a learner may lack at its promotion.
+	maxLearnerLag = 2
+)
+
+func getCoordinatorIndex(id uint64) int { return int(id % (1 << indexBitCount)) }
+
+func getGeneration(counter uint64) uint64 { return counter >> writeBitCount }
+
+type recovery struct {
+	// counter includes the write in progress.
+	counter uint64
+	// counters is the highest durable counter heard of for each coordinator.
+	counters []uint64
+	// hasHistory means that some coordinator is known to have had a log.
+	hasHistory bool
+	durableID  uint64
+	isVerified bool
+	startTime  time.Duration
+}
+
+// startIncarnation continues with an empty log under a new Raft id.
+func (n *Node) startIncarnation() error {
+	h := n.config.Host
+	unique := (h.Random().Uint64()^uint64(h.Now().UnixNano()))>>(indexBitCount+1) | 1
+	n.writer.needsCheckpoint = true
+	return n.start(unique<<indexBitCount|uint64(n.config.Index), raft.NewMemoryStorage())
+}
+
+// discardStaleDisk starts an incarnation whose counters exceed reportedCounter.
+func (n *Node) discardStaleDisk(reportedCounter uint64) {
+	n.config.Logger.Warn("the coordinator's disk was wiped or rolled back; it will catch up before it votes",
+		"counter", n.recovery.counter, "reported_counter", reportedCounter)
+	n.recovery.counter = (getGeneration(reportedCounter) + 1) << writeBitCount
+	if err := n.startIncarnation(); err != nil {
+		n.fail(err)
+	}
+}
+
+func (n *Node) newHeader() header {
+	r := &n.recovery
+	h := header{counters: r.counters, hasHistory: r.hasHistory}
+	if r.isVerified && r.durableID == n.id {
+		h.id = n.id
+	}
+	return h
+}
+
+// acceptHeader learns from a peer's header. It returns false if the header is
+// from an incarnation that has been replaced.
+func (n *Node) acceptHeader(index int, h *header) bool {
+	r := &n.recovery
+	r.hasHistory = r.hasHistory || h.hasHistory
+	for i, counter := range h.counters {
+		if i != n.config.Index {
+			r.counters[i] = max(r.counters[i], counter)
+		} else if counter > r.counter {
+			n.discardStaleDisk(counter)
+		}
+	}
+	generation := getGeneration(h.counters[index])
+	if generation < getGeneration(r.counters[index]) {
+		return false
+	}
+	if h.id != 0 {
+		n.peers[index].id, n.peers[index].generation = h.id, generation
+	}
+	return true
+}
+
+// getPeerID returns the Raft id of a coordinator's latest incarnation, or 0 if it is unknown.
+func (n *Node) getPeerID(index int) uint64 {
+	if index == n.config.Index {
+		return n.newHeader().id
+	}
+	if n.peers[index].generation != getGeneration(n.recovery.counters[index]) {
+		return 0
+	}
+	return n.peers[index].id
+}
+
+// advanceRecovery verifies the disk once all coordinators have answered, or a
+// majority has and the others had time to. Then it may found the network.
+func (n *Node) advanceRecovery() {
+	r := &n.recovery
+	if !r.isVerified {
+		replyCount, witnessCount := 1, 1
+		for i := range n.peers {
+			if n.peers[i].hasReplied {
+				replyCount++
+			}
+			if n.peers[i].isWitness {
+				witnessCount++
+			}
+		}
+		hasWaited := n.config.Host.Uptime()-r.startTime >= n.config.ElectionTimeout/2
+		if r.isVerified = replyCount == n.config.Count || hasWaited && witnessCount > n.config.Count/2; r.isVerified {
+			n.postponeElection()
+		}
+	}
+	if n.IsVerified() && !r.hasHistory && n.config.Index == 0 {
+		n.foundNetwork()
+	}
+}
+
+// foundNetwork writes the first snapshot. It needs every coordinator to have
+// said that it knows of no history: a majority could be wiped disks.
+func (n *Node) foundNetwork() {
+	voters := make([]uint64, n.config.Count)
+	for i := range voters {
+		if voters[i] = n.getPeerID(i); voters[i] == 0 {
+			return
+		}
+	}
+	const first uint64 = 1
+	genesis := record{
+		hardState: &raftpb.HardState{Term: new(first), Commit: new(first)},
+		snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+			Index: new(first), Term: new(first), ConfState: &raftpb.ConfState{Voters: voters},
+		}},
+	}
+	raftLog := raft.NewMemoryStorage()
+	err := genesis.addTo(raftLog)
+	if err == nil {
+		err = n.start(n.id, raftLog)
+	}
+	if err != nil {
+		n.fail(fmt.Errorf("found the network: %w", err))
+		return
+	}
+	n.config.Logger.Info("all coordinators have empty disks; founding the network")
+	n.recovery.hasHistory, n.writer.needsCheckpoint = true, true
+	n.campaign()
+}
+
+// reconfigure proposes the next step towards a Raft group of the latest incarnations.
+func (n *Node) reconfigure() {
+	if n.isReconfiguring || !n.isLeaderIn(n.leadingTerm) {
+		return
+	}
+	for index := range n.peers {
+		id := n.getPeerID(index)
+		if id == 0 || slices.Contains(n.membership.GetVoters(), id) {
+			continue
+		}
+		if change := n.planReplacement(id); change != nil {
+			n.config.Logger.Info("replacing a coordinator's disk", "coordinator_index", index, "step", change.GetType().String())
+			n.isReconfiguring = n.raw.ProposeConfChange(change) == nil
+			return
+		}
+	}
+}
+
+// planReplacement adds id as a learner. Once that has caught up, it removes the
+// coordinator's previous voter and then promotes id. It returns nil to wait.
+func (n *Node) planReplacement(id uint64) *raftpb.ConfChange {
+	newChange := func(changeType raftpb.ConfChangeType, id uint64) *raftpb.ConfChange {
+		return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(id)}
+	}
+	isPredecessor := func(other uint64) bool { return other != id && getCoordinatorIndex(other) == getCoordinatorIndex(id) }
+	learners, voters := n.membership.GetLearners(), n.membership.GetVoters()
+	if i := slices.IndexFunc(learners, isPredecessor); i >= 0 {
+		return newChange(raftpb.ConfChangeRemoveNode, learners[i])
+	}
+	if !slices.Contains(learners, id) {
+		return newChange(raftpb.ConfChangeAddLearnerNode, id)
+	}
+	hasCaughtUp := false
+	n.raw.WithProgress(func(other uint64, _ raft.ProgressType, progress tracker.Progress) {
+		hasCaughtUp = hasCaughtUp || other == id && progress.Match > 0 && progress.Match+maxLearnerLag >= n.appliedIndex
+	})
+	if !hasCaughtUp {
+		return nil
+	}
+	if i := slices.IndexFunc(voters, isPredecessor); i >= 0 {
+		return newChange(raftpb.ConfChangeRemoveNode, voters[i])
+	}
+	return newChange(raftpb.ConfChangeAddNode, id)
+}
+
+func (n *Node) explainMissingLeader() string {
+	switch {
+	case !n.recovery.hasHistory:
+		return "a new network starts only when all its coordinators are running"
+	case getLastIndex(n.log) == 0:
+		return "this disk was wiped or rolled back, and only a majority of coordinators with intact disks can restore it"
+	}
+	return "a majority of the coordinators is unreachable or has lost its disks"
+}

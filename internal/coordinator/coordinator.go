@@ -1,0 +1,160 @@
+// Package coordinator implements the processes that agree on the membership and
+// the policy of a network, grant leases and certify views. A Coordinator is a
+// state machine on a host.Host.
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/coordinator/consensus"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/roster"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// Config is what a Coordinator is made of.
+type Config struct {
+	Network *config.Network
+	// Key must belong to one of Network.Coordinators.
+	Key     identity.Key
+	Storage Storage
+	// Governor may be nil, and then the policy never changes.
+	Governor policy.Governor
+	// Logger may be nil.
+	Logger *slog.Logger
+}
+
+// Status is a coordinator's own state.
+type Status struct {
+	IsLeader bool `json:"is_leader"`
+	// IsReady means that the coordinator knows a leader and votes.
+	IsReady bool `json:"is_ready"`
+	// Epoch is the last epoch that it has applied.
+	Epoch view.Epoch `json:"epoch"`
+}
+
+// Coordinator is one member of the committee. It implements host.Handler.
+type Coordinator struct {
+	host     host.Host
+	network  *config.Network
+	key      identity.Key
+	governor policy.Governor
+	logger   *slog.Logger
+	// index is this coordinator's index in the committee.
+	index int
+
+	node   *consensus.Node
+	roster *roster.Roster
+	// leader is nil unless this coordinator leads.
+	leader *leader
+	// delayedSignings wait for this coordinator to apply their epoch.
+	delayedSignings []*delayedSigning
+}
+
+// New loads the storage, which blocks, and starts the coordinator. It must be
+// called as a callback of h.
+func New(h host.Host, config Config) (*Coordinator, error) {
+	if config.Network == nil || config.Storage == nil {
+		return nil, errors.New("a coordinator needs Config.Network and Config.Storage")
+	}
+	c := &Coordinator{host: h, network: config.Network, key: config.Key, governor: config.Governor, logger: config.Logger}
+	if c.logger == nil {
+		c.logger = slog.New(slog.DiscardHandler)
+	}
+	count := len(c.network.Coordinators)
+	if count > identity.MaxCommitteeSize {
+		return nil, fmt.Errorf("the network has %d coordinators, but at most %d are supported", count, identity.MaxCommitteeSize)
+	}
+	if c.index = c.findCoordinator(c.key.ID()); c.index < 0 {
+		return nil, fmt.Errorf("peer id %s is not one of the %d coordinators in the network file", c.key.ID(), count)
+	}
+	var err error
+	c.node, err = consensus.New(consensus.Config{
+		Host:            h,
+		Index:           c.index,
+		Count:           count,
+		ElectionTimeout: c.network.RenewInterval,
+		Storage:         config.Storage,
+		Machine:         (*machine)(c),
+		Call:            c.callRaft,
+		Logger:          c.logger,
+	})
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+// findCoordinator returns the index of id in the committee, or -1.
+func (c *Coordinator) findCoordinator(id identity.PeerID) int {
+	return slices.IndexFunc(c.network.Coordinators, func(endpoint identity.Endpoint) bool { return endpoint.ID == id })
+}
+
+// GetStatus must be called as a callback of the host.
+func (c *Coordinator) GetStatus() Status {
+	leaderIndex, hasLeader := c.node.FindLeader()
+	return Status{
+		IsLeader: c.leader != nil,
+		IsReady:  hasLeader && c.node.IsVoter() && (leaderIndex != c.index || c.leader != nil),
+		Epoch:    c.roster.GetEpoch(),
+	}
+}
+
+// HandleRequest implements host.Handler.
+func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, reply func(wire.Message)) {
+	if wire.IsAuthenticated(request) && caller.ID == (identity.PeerID{}) {
+		reply(wire.NewFailure(wire.FailureForbidden, "%T needs an authenticated caller", request))
+		return
+	}
+	switch request := request.(type) {
+	case *wire.Consensus:
+		c.handleConsensus(caller.ID, request.Payload, reply)
+	case *wire.GetSeeds:
+		reply(c.getSeeds(request))
+	case *wire.GetHistory:
+		reply(c.getHistory(request))
+	case *wire.Renew:
+		c.runOnLeader(checkRenew(request), reply, func(l *leader) { l.renew(caller.ID, request, reply) })
+	case *wire.Leave:
+		c.runOnLeader(checkKeyspace(request.Disk.Keyspace), reply, func(l *leader) { l.leave(caller.ID, request, reply) })
+	case *wire.Execute:
+		c.runOnLeader(c.checkCommand(&request.Command), reply, func(l *leader) { l.queueCommand(&request.Command, reply) })
+	case *wire.GetStatus:
+		c.runOnLeader(nil, reply, func(l *leader) { l.reportStatus(reply) })
+	default:
+		reply(wire.NewFailure(wire.FailureUnsupported, "a coordinator does not serve %T", request))
+	}
+}
+
+// runOnLeader replies with failure if that is not nil. Otherwise it runs serve
+// once a quorum has confirmed this leader after the request arrived.
+func (c *Coordinator) runOnLeader(failure *wire.Failure, reply func(wire.Message), serve func(*leader)) {
+	switch l := c.leader; {
+	case failure != nil:
+		reply(failure)
+	case l == nil:
+		reply(c.newRedirect())
+	default:
+		c.node.ConfirmLeadership(func(isConfirmed bool) {
+			if isConfirmed {
+				serve(l)
+			} else {
+				reply(c.newRedirect())
+			}
+		})
+	}
+}
+
+func (c *Coordinator) newRedirect() wire.Message {
+	if index, hasLeader := c.node.FindLeader(); hasLeader && index != c.index {
+		return &wire.Redirect{LeaderIndex: index}
+	}
+	return wire.NewFailure(wire.FailureBusy, "coordinator %d knows no leader", c.index)
+}

@@ -1,0 +1,110 @@
+package coordinator
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/roster"
+)
+
+// silentMember is a member whose renewal is overdue.
+type silentMember struct {
+	server  *roster.Server
+	silence time.Duration
+}
+
+// getOverdueSilence returns the silence that shows that a renewal was missed.
+func (l *leader) getOverdueSilence() time.Duration {
+	return max(l.network.MembershipLease/2, l.network.RenewInterval*3/2)
+}
+
+func (l *leader) isOverdue(held *lease, now time.Duration) bool {
+	return now-held.renewalTime > l.getOverdueSilence()
+}
+
+// holdExpiries gives every member the time of a lease to renew.
+func (l *leader) holdExpiries() { l.holdEnd = l.host.Uptime() + l.network.GetLeaseBound() }
+
+// scanLeases returns the counters, expiries and suspects of the next epoch,
+// indexed by keyspace, and adds the removals to l.proposed.
+func (l *leader) scanLeases() []roster.Changes {
+	now := l.host.Uptime()
+	if now-l.scanTime > l.network.EpochInterval+l.network.RenewInterval {
+		l.logger.Warn("the leader was paused or stalled; postponing expiries", "duration", now-l.scanTime)
+		l.holdExpiries()
+	}
+	l.scanTime = now
+	changes := make([]roster.Changes, keyspace.MaxVersion+1)
+	for _, membership := range l.roster.GetMemberships() { // the base keyspace is first
+		target := &changes[membership.GetVersion()]
+		target.Keyspace = membership.GetVersion()
+		silent, renewingCount := l.scanMembers(membership, target)
+		if target.Keyspace == keyspace.BaseVersion && 3*renewingCount < membership.GetMemberCount() {
+			l.holdExpiries()
+		}
+		if now >= l.holdEnd {
+			l.expireMembers(membership, silent, target)
+		}
+	}
+	return changes
+}
+
+// scanMembers adds the counters that have risen to target. It returns the
+// overdue members without a pending change, and the number that are renewing.
+func (l *leader) scanMembers(membership *roster.Membership, target *roster.Changes) (silent []silentMember, renewingCount int) {
+	for region := range membership.GetRegions() {
+		for _, server := range region.GetServers() {
+			if !server.IsMember() {
+				continue
+			}
+			held := l.getLease(server)
+			if replicated := server.GetCounter(server.GetIncarnation()); held.counter > replicated {
+				target.Counters = append(target.Counters, roster.CounterIncrement{Number: server.GetNumber(), Increment: held.counter - replicated})
+			}
+			if !l.isOverdue(held, l.scanTime) {
+				renewingCount++
+			} else if l.changes[serverKey{target.Keyspace, server.GetEndpoint().ID}] == nil {
+				silent = append(silent, silentMember{server, l.scanTime - held.renewalTime})
+			}
+		}
+	}
+	slices.SortFunc(target.Counters, func(a, b roster.CounterIncrement) int { return cmp.Compare(a.Number, b.Number) })
+	return silent, renewingCount
+}
+
+func (l *leader) hasExpired(member silentMember) bool {
+	return member.silence >= l.network.GetLeaseBound()
+}
+
+func (l *leader) expireMembers(membership *roster.Membership, silent []silentMember, target *roster.Changes) {
+	var unreachable []silentMember
+	for _, member := range silent {
+		// A server that renews the base keyspace is not cut off. But right
+		// after a split heals, its other renewals may be about to arrive.
+		id := member.server.GetEndpoint().ID
+		base := l.leases[l.findServer(serverKey{keyspace.BaseVersion, id})]
+		switch {
+		case base == nil || l.isOverdue(base, l.scanTime):
+			unreachable = append(unreachable, member)
+		case l.hasExpired(member) && base.renewalTime-base.streakStart >= l.network.RenewInterval:
+			l.proposed = append(l.proposed, l.addChange(serverKey{target.Keyspace, id}, nil))
+		}
+	}
+	if !slices.ContainsFunc(unreachable, l.hasExpired) {
+		return
+	}
+	expired, suspects := l.judgeExpiries(membership, unreachable)
+	for _, server := range expired {
+		removal := l.addChange(serverKey{target.Keyspace, server.GetEndpoint().ID}, nil)
+		removal.isExpiry = true
+		l.proposed, target.Expiries = append(l.proposed, removal), append(target.Expiries, removal.key.id)
+	}
+	for _, server := range suspects {
+		target.Suspects = append(target.Suspects, server.GetEndpoint().ID)
+	}
+	if len(suspects) > 0 {
+		l.logger.Warn("suspecting a network split", "keyspace", target.Keyspace, "suspect_count", len(suspects))
+	}
+}

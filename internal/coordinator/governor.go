@@ -1,0 +1,105 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/roster"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// observer holds what the leader reuses between calls of the governor.
+type observer struct {
+	servers []policy.Server
+	// description is cached for an epoch, because anyone may ask for it.
+	description      []byte
+	descriptionEpoch view.Epoch
+	// lastError limits the log to one line for each run of equal errors.
+	lastError string
+}
+
+// observe returns an observation that is valid until the next call.
+func (l *leader) observe() *policy.Observation {
+	now, servers := l.host.Uptime(), l.observer.servers[:0]
+	others := slices.DeleteFunc(slices.Clone(l.roster.GetMemberships()), func(m *roster.Membership) bool {
+		return m.GetVersion() == keyspace.BaseVersion || m.GetMemberCount() == 0 && m.GetSuspectCount() == 0
+	})
+	for region := range l.roster.GetMembership(keyspace.BaseVersion).GetRegions() {
+		for _, server := range region.GetServers() {
+			observed := policy.Server{Endpoint: server.GetEndpoint(), Silence: now - l.electionTime}
+			addStatus(&observed, keyspace.BaseVersion, server)
+			for _, other := range others {
+				addStatus(&observed, other.GetVersion(), other.FindServer(observed.Endpoint.ID))
+			}
+			observed.Software = (observed.Listed | observed.Suspected).Max()
+			if held := l.leases[server]; held != nil && held.hasRenewed {
+				observed.Software = max(observed.Software, held.software)
+				observed.Silence, observed.Report, observed.HasReport = now-held.renewalTime, held.report, true
+			}
+			servers = append(servers, observed)
+		}
+	}
+	l.observer.servers = servers
+	return &policy.Observation{
+		Epoch:       l.roster.GetEpoch(),
+		Policy:      new(l.roster.GetPolicy()),
+		IsInstalled: l.roster.IsPolicyInstalled(),
+		LeaderAge:   now - l.electionTime,
+		Servers:     servers,
+	}
+}
+
+func addStatus(observed *policy.Server, version keyspace.Version, server *roster.Server) {
+	if server.IsMember() {
+		observed.Listed |= keyspace.NewVersions(version)
+	} else if server.IsSuspect() {
+		observed.Suspected |= keyspace.NewVersions(version)
+	}
+}
+
+// govern adds the next command and the governor's decision to entry.
+func (l *leader) govern(entry *roster.Entry) {
+	var state []byte
+	entry.Command, state = l.takeCommand()
+	if l.governor != nil {
+		state, entry.Policy = l.advanceGovernor(state)
+	}
+	if !bytes.Equal(state, l.roster.GetGovernorState()) {
+		entry.HasGovernorState, entry.GovernorState = true, state
+	}
+}
+
+// advanceGovernor discards the whole decision if its policy is not allowed.
+func (l *leader) advanceGovernor(state []byte) ([]byte, *policy.Policy) {
+	nextState, next, err := l.governor.Advance(slices.Clone(state), l.observe())
+	if err == nil && next != nil {
+		if err = l.roster.CheckPolicy(next); err == nil {
+			// A committed entry that cannot be decoded would stop every coordinator.
+			err = codec.Decode(codec.Encode(next), &policy.Policy{})
+		}
+	}
+	if err == nil {
+		l.observer.lastError = ""
+		return nextState, next
+	}
+	if l.observer.lastError != err.Error() {
+		l.observer.lastError = err.Error()
+		l.logger.Error("discarding the governor's decision", "error", err)
+	}
+	return state, nil
+}
+
+func (l *leader) describeGovernor() ([]byte, error) {
+	o := &l.observer
+	if l.governor != nil && (o.description == nil || o.descriptionEpoch != l.roster.GetEpoch()) {
+		description, err := l.governor.Describe(slices.Clone(l.roster.GetGovernorState()), l.observe())
+		if err != nil {
+			return nil, err
+		}
+		o.description, o.descriptionEpoch = description, l.roster.GetEpoch()
+	}
+	return o.description, nil
+}

@@ -1,0 +1,64 @@
+package coordinator
+
+import (
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// seedCount is enough to find a live server after a third of them have crashed.
+const seedCount = 8
+
+func checkKeyspace(version keyspace.Version) *wire.Failure {
+	if version < keyspace.BaseVersion || version > keyspace.MaxVersion {
+		return wire.NewFailure(wire.FailureUnsupported, "keyspace %d is outside %d..%d", version, keyspace.BaseVersion, keyspace.MaxVersion)
+	}
+	return nil
+}
+
+func (c *Coordinator) getSeeds(request *wire.GetSeeds) wire.Message {
+	if failure := checkKeyspace(request.Keyspace); failure != nil {
+		return failure
+	}
+	return &wire.Seeds{Servers: c.roster.GetMembership(request.Keyspace).SampleMembers(c.host.Random(), seedCount)}
+}
+
+func (c *Coordinator) getHistory(request *wire.GetHistory) wire.Message {
+	if failure := checkKeyspace(request.Keyspace); failure != nil {
+		return failure
+	}
+	if !c.node.IsVerified() || request.Epoch > c.roster.GetEpoch() {
+		return wire.NewFailure(wire.FailureBusy, "coordinator %d has not caught up with epoch %d", c.index, request.Epoch)
+	}
+	if floor := c.roster.GetFloor(); request.Epoch < floor {
+		return wire.NewFailure(wire.FailureRefused, "epoch %d has been pruned; the history starts at epoch %d", request.Epoch, floor)
+	}
+	membership := c.roster.GetMembership(request.Keyspace)
+	history := &wire.History{View: *membership.FindView(request.Position, request.Epoch)}
+	for i := range history.View.Members {
+		member := &history.View.Members[i]
+		server := membership.FindServer(member.Endpoint.ID)
+		member.Endpoint = server.GetEndpoint()
+		history.Listed = append(history.Listed, server.IsListedWith(member.Incarnation))
+	}
+	return history
+}
+
+func (l *leader) reportStatus(reply func(wire.Message)) {
+	description, err := l.describeGovernor()
+	if err != nil {
+		reply(wire.NewFailure(wire.FailureInternal, "describe the governor's state: %v", err))
+		return
+	}
+	status := &wire.NetworkStatus{Epoch: l.roster.GetEpoch(), CommandSequence: l.roster.GetCommandSequence(), Governor: description}
+	for _, membership := range l.roster.GetMemberships() {
+		counts := wire.KeyspaceStatus{Keyspace: membership.GetVersion(), MemberCount: membership.GetMemberCount(), SuspectCount: membership.GetSuspectCount()}
+		if counts.Keyspace == keyspace.BaseVersion || counts.MemberCount+counts.SuspectCount > 0 {
+			status.Keyspaces = append(status.Keyspaces, counts)
+		}
+	}
+	installed := l.certifyPolicy(l.roster.GetInstalledPolicy())
+	l.replyWhenCertified([]*certification{installed}, reply, func() wire.Message {
+		status.InstalledPolicy = *installed.policy
+		return status
+	})
+}

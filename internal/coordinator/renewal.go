@@ -1,0 +1,115 @@
+package coordinator
+
+import (
+	"net/netip"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/census"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/roster"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// lease is what this leader has heard from a member's listed incarnation.
+type lease struct {
+	// renewalTime is when a renewal was last accepted or granted. Before the
+	// first, it is when the server was listed or the leader elected.
+	renewalTime time.Duration
+	// streakStart is since when the server has renewed without being overdue.
+	streakStart time.Duration
+	// counter is the highest that was reported, replicated or not.
+	counter    uint64
+	hasRenewed bool
+	software   keyspace.Version
+	report     census.Report
+}
+
+// getLease returns the lease of a member.
+func (l *leader) getLease(server *roster.Server) *lease {
+	found := l.leases[server]
+	if found == nil {
+		found = &lease{renewalTime: l.electionTime, streakStart: l.electionTime}
+		l.leases[server] = found
+	}
+	return found
+}
+
+func checkRenew(request *wire.Renew) *wire.Failure {
+	if failure := checkKeyspace(request.Disk.Keyspace); failure != nil {
+		return failure
+	}
+	if request.Disk.Keyspace > request.Software {
+		return wire.NewFailure(wire.FailureUnsupported, "keyspace %d is unknown to software version %d", request.Disk.Keyspace, request.Software)
+	}
+	if ip := request.Address.Addr().Unmap(); !ip.IsValid() || ip.IsUnspecified() || ip.IsMulticast() || request.Address.Port() == 0 {
+		return wire.NewFailure(wire.FailureInvalid, "other peers cannot reach the address %s; advertise a specific IP address and a port other than 0", request.Address)
+	}
+	return nil
+}
+
+// checkCounter fails if the incarnation has reported a higher counter. server may be nil.
+func (l *leader) checkCounter(server *roster.Server, disk wire.Disk) *wire.Failure {
+	highest := server.GetCounter(disk.Incarnation)
+	if server.IsListedWith(disk.Incarnation) {
+		highest = max(highest, l.getLease(server).counter)
+	}
+	if disk.Counter < highest {
+		return wire.NewFailure(wire.FailureStaleDisk, "incarnation %d has counter %d, but has reported %d before", disk.Incarnation, disk.Counter, highest)
+	}
+	return nil
+}
+
+func (l *leader) renew(id identity.PeerID, request *wire.Renew, reply func(wire.Message)) {
+	if epoch := l.roster.GetEpoch(); request.ViewEpoch > epoch {
+		reply(wire.NewFailure(wire.FailureRefused, "the caller has a view of epoch %d, but the current epoch is %d: the coordinators have lost their history, and the network needs a new id", request.ViewEpoch, epoch))
+		return
+	}
+	key := serverKey{request.Disk.Keyspace, id}
+	server := l.findServer(key)
+	if failure := l.checkCounter(server, request.Disk); failure != nil {
+		reply(failure)
+		return
+	}
+	// The encoding drops zones and IPv4 mappings, so the listed address has neither.
+	endpoint := identity.Endpoint{ID: id, Address: netip.AddrPortFrom(request.Address.Addr().Unmap().WithZone(""), request.Address.Port())}
+	pending := l.changes[key]
+	if pending == nil && (!server.IsListedWith(request.Disk.Incarnation) || server.GetEndpoint() != endpoint) {
+		pending = l.queueChange(key, &roster.Join{Endpoint: endpoint, Incarnation: request.Disk.Incarnation, Counter: request.Disk.Counter})
+	}
+	if pending != nil {
+		pending.await(reply, func() { l.renew(id, request, reply) })
+		return
+	}
+	l.grantLease(server, request, reply)
+}
+
+// grantLease fixes the grant's content now, so that it describes one epoch
+// however long the signatures take.
+func (l *leader) grantLease(server *roster.Server, request *wire.Renew, reply func(wire.Message)) {
+	granted, now := l.getLease(server), l.host.Uptime()
+	if l.isOverdue(granted, now) {
+		granted.streakStart = now
+	}
+	granted.renewalTime, granted.hasRenewed = now, true
+	granted.counter, granted.software, granted.report = request.Disk.Counter, request.Software, request.Report
+
+	viewID := l.roster.GetMembership(request.Disk.Keyspace).GetViewID(server.GetPosition())
+	grant := &wire.Grant{Epoch: l.roster.GetEpoch(), Horizon: l.roster.GetHorizon(viewID.Prefix), IsSettled: l.roster.IsSettled(server.GetJoinEpoch())}
+	var needed []*certification
+	if request.ViewEpoch != viewID.Epoch {
+		certified := l.certifyView(viewID)
+		grant.View, needed = certified.view, append(needed, certified)
+	}
+	if current := l.roster.GetPolicy(); request.PolicySequence != current.Sequence {
+		certified := l.certifyPolicy(current)
+		grant.Policy, needed = certified.policy, append(needed, certified)
+	}
+	l.replyWhenCertified(needed, reply, func() wire.Message {
+		if l.leases[server] != granted || l.changes[serverKey{request.Disk.Keyspace, server.GetEndpoint().ID}] != nil {
+			return wire.NewFailure(wire.FailureBusy, "the caller's listing changed while its view was being signed")
+		}
+		granted.renewalTime = l.host.Uptime()
+		return grant
+	})
+}

@@ -1,0 +1,83 @@
+package coordinator
+
+import (
+	"math"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/roster"
+)
+
+// splitProbability is the chance under ordinary churn below which a number of
+// expiries is a suspected split.
+const splitProbability = 1e-6
+
+// exceedsChurn reports whether churn among serverCount servers is too unlikely
+// to cause lossCount expiries within the expiry window.
+func exceedsChurn(parameters *config.Parameters, lossCount, serverCount int) bool {
+	mean, count := parameters.ChurnRate*roster.GetExpiryWindow(parameters).Hours()*float64(serverCount), float64(lossCount)
+	if lossCount < config.MinHolderCount || count <= mean {
+		return false
+	}
+	// A geometric series bounds the Poisson tail from above.
+	logFactorial, _ := math.Lgamma(count + 1)
+	return math.Exp(count*math.Log(mean)-mean-logFactorial)/(1-mean/(count+1)) < splitProbability
+}
+
+// losses counts the servers that a keyspace or region has lost or is about to lose.
+type losses struct{ removedCount, silentCount int }
+
+// newSplitTest returns whether a server lies where the losses exceed churn.
+func newSplitTest(parameters *config.Parameters, membership *roster.Membership, removed []*roster.Server, silent []silentMember) func(*roster.Server) bool {
+	isExcessive := func(lost losses, memberCount int) bool {
+		return exceedsChurn(parameters, lost.removedCount+lost.silentCount, memberCount+lost.removedCount)
+	}
+	if isExcessive(losses{len(removed), len(silent)}, membership.GetMemberCount()) {
+		return func(*roster.Server) bool { return true }
+	}
+	removedCounts, silentCounts := map[*roster.Region]int{}, map[*roster.Region]int{}
+	for _, server := range removed {
+		removedCounts[membership.FindRegion(server.GetPosition())]++
+	}
+	for _, member := range silent {
+		silentCounts[membership.FindRegion(member.server.GetPosition())]++
+	}
+	return func(server *roster.Server) bool {
+		region := membership.FindRegion(server.GetPosition())
+		return isExcessive(losses{removedCounts[region], silentCounts[region]}, region.GetMemberCount())
+	}
+}
+
+// judgeExpiries returns the silent members to remove now, and the servers to
+// mark as suspects.
+//
+// Servers that are cut off together expire up to a renewal interval apart. So
+// overdue members count as losses before they expire, and the expiries of a
+// suspected split wait that long for each other.
+func (l *leader) judgeExpiries(membership *roster.Membership, silent []silentMember) (expired, suspects []*roster.Server) {
+	parameters := &l.network.Parameters
+	removed := membership.GetExpiries(l.roster.GetEpoch().Subtract(roster.GetExpiryWindow(parameters)))
+	isInSplit := newSplitTest(parameters, membership, removed, silent)
+	var longestSilence time.Duration
+	var hasUnexpired bool
+	for _, member := range silent {
+		switch isSuspect := isInSplit(member.server); {
+		case !l.hasExpired(member):
+			hasUnexpired = hasUnexpired || isSuspect
+		case isSuspect:
+			suspects, longestSilence = append(suspects, member.server), max(longestSilence, member.silence)
+		default:
+			expired = append(expired, member.server)
+		}
+	}
+	if hasUnexpired && longestSilence < parameters.GetLeaseBound()+parameters.RenewInterval*3/2 {
+		suspects = nil
+	}
+	expired = append(expired, suspects...)
+	for _, server := range removed {
+		if !server.IsSuspect() && isInSplit(server) {
+			suspects = append(suspects, server)
+		}
+	}
+	return expired, suspects
+}

@@ -1,0 +1,74 @@
+package roster
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// span is the epochs in which one view was in force.
+type span struct {
+	first view.Epoch
+	// end is the first epoch of its successors, or 0 if it is in force now.
+	end view.Epoch
+	// previous is view.View.PreviousEpoch.
+	previous view.Epoch
+}
+
+func (m *Membership) getLastSpan(prefix keyspace.Prefix) *span {
+	spans := m.spans[prefix]
+	return &spans[len(spans)-1]
+}
+
+// GetViewID names the current view of the region that contains position.
+func (m *Membership) GetViewID(position keyspace.Position) view.ID {
+	prefix := m.FindRegion(position).prefix
+	return view.ID{Keyspace: m.version, Prefix: prefix, Epoch: m.getLastSpan(prefix).first}
+}
+
+// FindView returns the view that contained position in an applied epoch,
+// without a certificate. It returns nil if that view has been pruned.
+func (m *Membership) FindView(position keyspace.Position, epoch view.Epoch) *view.View {
+	for length := range keyspace.BitCount {
+		prefix := keyspace.NewPrefix(position, length)
+		spans := m.spans[prefix]
+		i := sort.Search(len(spans), func(i int) bool { return spans[i].first > epoch }) - 1
+		if i >= 0 && (spans[i].end == 0 || epoch < spans[i].end) {
+			return m.buildView(prefix, spans[i])
+		}
+	}
+	return nil
+}
+
+func (m *Membership) buildView(prefix keyspace.Prefix, s span) *view.View {
+	v := &view.View{ID: view.ID{Keyspace: m.version, Prefix: prefix, Epoch: s.first}, PreviousEpoch: s.previous}
+	for server := range m.byPosition.scan(prefix) {
+		if past := server.getStatusAt(s.first); past.isMember {
+			v.Members = append(v.Members, view.NewMember(identity.Endpoint{ID: server.endpoint.ID, Address: past.address}, past.incarnation))
+		} else if past.isSuspect {
+			v.Suspects = append(v.Suspects, server.endpoint.ID)
+		}
+	}
+	return v
+}
+
+// prune forgets the views and statuses that ended at or before floor.
+func (m *Membership) prune(floor view.Epoch) {
+	for prefix, spans := range m.spans {
+		m.spans[prefix] = slices.DeleteFunc(spans, func(s span) bool { return s.end != 0 && s.end <= floor })
+		if len(m.spans[prefix]) == 0 {
+			delete(m.spans, prefix)
+		}
+	}
+	m.byPosition.deleteFunc(func(server *Server) bool {
+		isForgotten := server.prune(floor)
+		if isForgotten {
+			delete(m.byID, server.endpoint.ID)
+			delete(m.byNumber, server.number)
+		}
+		return isForgotten
+	})
+}

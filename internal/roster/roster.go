@@ -1,0 +1,206 @@
+// Package roster is the state that coordinators replicate: the members,
+// suspects and past views of each keyspace, the policy and the operators'
+// commands. It is a pure function of the parameters and the applied entries.
+package roster
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// prunesPerHorizon makes the full scan of the history rare, at the cost of
+// keeping a sixteenth more of it.
+const prunesPerHorizon = 16
+
+// Roster is the replicated state. It is not safe for concurrent use.
+type Roster struct {
+	parameters *config.Parameters
+	epoch      view.Epoch
+	// floor is the oldest epoch whose views are known.
+	floor       view.Epoch
+	memberships [keyspace.MaxVersion]*Membership
+	waivers     []waiver
+
+	policy         policy.Policy
+	previousPolicy policy.Policy
+	policyEpoch    view.Epoch
+	governorState  []byte
+
+	commandSequence uint64
+}
+
+// waiver gives up the writes under prefix through epoch.
+type waiver struct {
+	prefix keyspace.Prefix
+	epoch  view.Epoch
+}
+
+// New returns the state of epoch 0.
+func New(parameters *config.Parameters) *Roster {
+	r := &Roster{parameters: parameters, policy: *policy.NewGenesis(), previousPolicy: *policy.NewGenesis()}
+	for i := range r.memberships {
+		r.memberships[i] = newMembership(keyspace.BaseVersion + keyspace.Version(i))
+	}
+	return r
+}
+
+// GetExpiryWindow returns for how long an expiry can become part of a suspected split.
+func GetExpiryWindow(parameters *config.Parameters) time.Duration {
+	return 2 * parameters.GetLeaseBound()
+}
+
+// Apply advances to the entry's epoch. It returns an error and changes nothing
+// if the entry was decided on another state or breaks an order of sequences.
+func (r *Roster) Apply(entry *Entry) error {
+	if err := r.checkEntry(entry); err != nil {
+		return err
+	}
+	r.epoch = entry.Epoch
+	for i := range entry.Changes {
+		r.GetMembership(entry.Changes[i].Keyspace).apply(&entry.Changes[i], r.epoch)
+	}
+	if entry.Command != nil {
+		r.applyCommand(entry.Command)
+	}
+	if entry.HasGovernorState {
+		r.governorState = entry.GovernorState
+	}
+	if entry.Policy != nil {
+		r.previousPolicy, r.policy, r.policyEpoch = r.policy, *entry.Policy, r.epoch
+		r.policy.Certificate = nil
+	}
+	for _, membership := range r.memberships {
+		membership.ageExpiries(r.parameters, r.epoch)
+		membership.publishViews(r.epoch)
+	}
+	r.pruneHistory()
+	return nil
+}
+
+func (r *Roster) checkEntry(entry *Entry) error {
+	if entry.Base != r.epoch || entry.Epoch <= r.epoch {
+		return fmt.Errorf("entry leads from epoch %d to %d, but the current epoch is %d", entry.Base, entry.Epoch, r.epoch)
+	}
+	if entry.Command != nil {
+		if err := r.CheckCommand(entry.Command); err != nil {
+			return err
+		}
+	}
+	if entry.Policy != nil {
+		return r.CheckPolicy(entry.Policy)
+	}
+	return nil
+}
+
+// CheckCommand returns an error unless command has the next sequence number.
+func (r *Roster) CheckCommand(command *policy.Command) error {
+	if command.Sequence != r.commandSequence+1 {
+		return fmt.Errorf("command has sequence %d, expected %d", command.Sequence, r.commandSequence+1)
+	}
+	return nil
+}
+
+// CheckPolicy returns an error unless next may follow the current policy now.
+func (r *Roster) CheckPolicy(next *policy.Policy) error {
+	if next.Sequence != r.policy.Sequence+1 {
+		return fmt.Errorf("policy has sequence %d, expected %d", next.Sequence, r.policy.Sequence+1)
+	}
+	if !r.IsPolicyInstalled() {
+		return fmt.Errorf("policy %d cannot follow policy %d, which is not installed", next.Sequence, r.policy.Sequence)
+	}
+	return nil
+}
+
+func (r *Roster) applyCommand(command *policy.Command) {
+	r.commandSequence = command.Sequence
+	switch command.Kind {
+	case policy.CommandDeclareCrashed:
+		for _, membership := range r.memberships {
+			membership.declareCrashed(command.Prefix, r.epoch)
+		}
+	case policy.CommandWaive:
+		r.waivers = append(r.waivers, waiver{command.Prefix, r.epoch})
+	}
+}
+
+// pruneHistory keeps one lease more than the horizon, for servers whose last
+// grant is that old.
+func (r *Roster) pruneHistory() {
+	horizon := r.parameters.GetHorizon()
+	floor := r.epoch.Subtract(horizon + r.parameters.GetLeaseBound())
+	if floor.Since(r.floor) <= horizon/prunesPerHorizon {
+		return
+	}
+	r.floor = floor
+	r.waivers = slices.DeleteFunc(r.waivers, func(w waiver) bool { return w.epoch < floor })
+	for _, membership := range r.memberships {
+		membership.prune(floor)
+	}
+}
+
+// GetEpoch returns the epoch of the last applied entry.
+func (r *Roster) GetEpoch() view.Epoch { return r.epoch }
+
+// GetFloor returns the oldest epoch that has not been pruned.
+func (r *Roster) GetFloor() view.Epoch { return r.floor }
+
+// GetMembership returns a keyspace from keyspace.BaseVersion to keyspace.MaxVersion.
+func (r *Roster) GetMembership(version keyspace.Version) *Membership {
+	return r.memberships[version-keyspace.BaseVersion]
+}
+
+// GetMemberships returns every keyspace in ascending order of version.
+func (r *Roster) GetMemberships() []*Membership { return r.memberships[:] }
+
+// GetHorizon returns the highest epoch whose writes no longer matter in a region.
+func (r *Roster) GetHorizon(region keyspace.Prefix) view.Epoch {
+	horizon := r.epoch.Subtract(r.parameters.GetHorizon())
+	for _, w := range r.waivers {
+		if w.prefix.Overlaps(region) {
+			horizon = max(horizon, w.epoch)
+		}
+	}
+	return horizon
+}
+
+// IsSettled reports whether every lease granted before epoch has expired.
+func (r *Roster) IsSettled(epoch view.Epoch) bool {
+	return r.epoch.Since(epoch) >= r.parameters.GetLeaseBound()
+}
+
+// GetPolicy returns the latest policy, without a certificate.
+func (r *Roster) GetPolicy() policy.Policy { return r.policy }
+
+// IsPolicyInstalled reports whether no server can hold a lease under a policy
+// older than the latest.
+func (r *Roster) IsPolicyInstalled() bool {
+	return r.policy.Sequence == 0 || r.IsSettled(r.policyEpoch)
+}
+
+// GetInstalledPolicy returns the latest policy that is installed.
+func (r *Roster) GetInstalledPolicy() policy.Policy {
+	if r.IsPolicyInstalled() {
+		return r.policy
+	}
+	return r.previousPolicy
+}
+
+// FindPolicy returns the policy with sequence, if it is one of the last two.
+func (r *Roster) FindPolicy(sequence uint64) (policy.Policy, bool) {
+	if sequence == r.policy.Sequence {
+		return r.policy, true
+	}
+	return r.previousPolicy, sequence == r.previousPolicy.Sequence
+}
+
+// GetGovernorState returns the governor's state, which must not be modified.
+func (r *Roster) GetGovernorState() []byte { return r.governorState }
+
+// GetCommandSequence returns the sequence number of the last accepted command.
+func (r *Roster) GetCommandSequence() uint64 { return r.commandSequence }
