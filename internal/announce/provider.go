@@ -78,7 +78,14 @@ func (p *Provider) write(version keyspace.Version, items []store.Provided, lease
 	if !p.Router.Directory.GetPolicy().Required.Contains(version) {
 		timeout = 0 // best effort: the next renewal tries again
 	}
-	return (&Write{Router: p.Router, Keyspace: version, Records: records, IsRenewal: isRenewal, Timeout: timeout}).Start(done)
+	write := &Write{Router: p.Router, Keyspace: version, Records: records, IsRenewal: isRenewal, Timeout: timeout}
+	write.IsWanted = func() bool { return p.isWritten(version) }
+	return write.Start(done)
+}
+
+// isWritten reports whether the newest policy has this provider write version.
+func (p *Provider) isWritten(version keyspace.Version) bool {
+	return p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).Contains(version)
 }
 
 // Provide adds multihashes to the catalog and announces them. done gets one

@@ -116,7 +116,7 @@ func (s *sweep) renewPage(version keyspace.Version, start keyspace.Position) {
 			s.failed |= keyspace.NewVersions(version)
 		}
 		// A keyspace that the policy has dropped gets no more pages.
-		if next == nil || !p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).Contains(version) {
+		if next == nil || !p.isWritten(version) {
 			if s.runningCount--; next != nil {
 				s.failed |= keyspace.NewVersions(version)
 			}

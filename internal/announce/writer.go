@@ -30,6 +30,8 @@ type Write struct {
 	// Timeout ends the retries when no record has been confirmed for this long.
 	// With 0 there is one attempt.
 	Timeout time.Duration
+	// IsWanted, if not nil, ends the write as soon as it returns false.
+	IsWanted func() bool
 	// GetCredential, if not nil, returns the credential for the members of a view.
 	GetCredential func(*view.View) *view.View
 
@@ -67,7 +69,12 @@ func (w *Write) sweep(indexes []int, attempt int, done func()) {
 		}
 		isResolving = true
 		first := w.Records[indexes[0]].Position
-		w.Router.Resolve(w.Keyspace, first, func(v *view.View, closest []identity.Endpoint) {
+		w.resolve(first, func(v *view.View, closest []identity.Endpoint) {
+			if w.IsWanted != nil && !w.IsWanted() {
+				indexes, isResolving = nil, false
+				advance()
+				return
+			}
 			prefix := getSharedPrefix(first, v, closest)
 			count := 1
 			for count < len(indexes) && prefix.Contains(w.Records[indexes[count]].Position) {
@@ -84,6 +91,22 @@ func (w *Write) sweep(indexes []int, attempt int, done func()) {
 		})
 	}
 	advance()
+}
+
+// resolve finds the servers of position. A peer that has not heard from the
+// network lately asks first, because its policy may since have stopped it from
+// revealing multihashes to the old keyspace.
+func (w *Write) resolve(position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
+	if w.Router.IsConnected() {
+		w.Router.Resolve(w.Keyspace, position, done)
+		return
+	}
+	w.Router.Revalidate(w.Keyspace, position, func(v *view.View, closest []identity.Endpoint) {
+		if !w.Router.IsConnected() {
+			v = nil
+		}
+		done(v, closest)
+	})
 }
 
 // getSharedPrefix returns the keys around position that can be written together:
@@ -113,7 +136,7 @@ func (w *Write) writeRegion(indexes []int, v *view.View, closest []identity.Endp
 		switch {
 		case len(remaining) == 0:
 			done()
-		case a.isSuperseded() && (attempt < minViewRetryCount || w.Router.Uptime() < w.deadline):
+		case len(a.sessions) > 0 && a.isSuperseded() && (attempt < minViewRetryCount || w.Router.Uptime() < w.deadline):
 			retry()
 		case isTooSmall || w.Router.Uptime() >= w.deadline:
 			done()

@@ -23,20 +23,38 @@ func (m *Member) getDisk() wire.Disk {
 	return wire.Disk{Keyspace: m.config.Keyspace, Incarnation: m.state.incarnation, Counter: m.state.counter}
 }
 
-// renew saves the state and then asks for a lease, so that a server that cannot
-// write its disk loses its lease.
+// checkHealth writes to the disk and reads through the server's own request
+// handler. A server that can do only one of them, or only answer probes, must
+// not renew its lease.
+func (m *Member) checkHealth(done func(error)) {
+	m.saver.Save(func(err error) {
+		if err != nil {
+			done(fmt.Errorf("save the membership state: %w", err))
+			return
+		}
+		query := wire.NewHealthQuery(m.config.Keyspace, m.position)
+		host.Call(m.config.Host, m.config.Self, query, m.config.Network.RenewInterval, func(_ *wire.QueryReply, err error) {
+			if failure, isFailure := errors.AsType[*wire.Failure](err); err == nil || isFailure && failure.Reason == wire.FailureBusy {
+				done(nil)
+			} else {
+				done(fmt.Errorf("read from this server: %w", err))
+			}
+		})
+	})
+}
+
 func (m *Member) renew() {
 	if m.hasLeft || m.renewal.isRunning {
 		return
 	}
 	m.renewal.isRunning = true
 	attempt, interval := m.renewal.attempt, m.config.Network.RenewInterval
-	m.saver.Save(func(err error) {
+	m.checkHealth(func(err error) {
 		if attempt != m.renewal.attempt {
 			return
 		}
 		if err != nil {
-			m.finishRenewal(fmt.Errorf("save the membership state: %w", err), interval)
+			m.finishRenewal(err, interval/5)
 			return
 		}
 		request, sendTime := m.newRenew(), m.config.Host.Uptime()

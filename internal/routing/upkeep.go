@@ -50,6 +50,12 @@ func (r *Router) IsReady() bool {
 	return s.refresh.hasWalked && s.table.getLiveCount() > 0
 }
 
+// IsConnected reports whether a server has answered a query, and so brought the
+// policy up to date, within the time that probes of an idle table take.
+func (r *Router) IsConnected() bool {
+	return r.replyTime > 0 && r.Uptime()-r.replyTime < 2*idleProbeTickCount*r.Network.ProbeInterval
+}
+
 // maintain runs once per ProbeInterval.
 func (r *Router) maintain() {
 	r.AfterFunc(host.Jitter(r, r.Network.ProbeInterval), r.maintain)

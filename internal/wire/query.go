@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"math"
+
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -71,6 +73,16 @@ func (m *Query) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Sender)
 	c.Flags(&m.WantContacts, &m.WantView)
 	codec.Optional(c, &m.Read)
+}
+
+// NewHealthQuery returns a query that makes a server read its store at position.
+func NewHealthQuery(version keyspace.Version, position keyspace.Position) *Query {
+	return &Query{
+		// The highest sequence keeps the policy out of the reply.
+		Context: Context{Keyspace: version, PolicySequence: math.MaxUint64},
+		Prefix:  keyspace.NewPrefix(position, keyspace.BitCount),
+		Read:    &Read{ReaderVersion: keyspace.MaxVersion},
+	}
 }
 
 // QueryReply answers a Query.
