@@ -1,0 +1,80 @@
+package world
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/peer"
+	"github.com/wayfern/wayfern/internal/record"
+	softwarev1 "github.com/wayfern/wayfern/internal/software/v1"
+	softwarev2 "github.com/wayfern/wayfern/internal/software/v2"
+	"github.com/wayfern/wayfern/internal/store"
+)
+
+// The software versions, which are also the keyspaces.
+const (
+	OldVersion keyspace.Version = 1
+	NewVersion keyspace.Version = 2
+)
+
+// GetSoftware returns the software of a version.
+func GetSoftware(version keyspace.Version) peer.Software {
+	if version == OldVersion {
+		return softwarev1.NewSoftware()
+	}
+	return softwarev2.NewSoftware()
+}
+
+// GetScheme returns the scheme of a keyspace.
+func GetScheme(version keyspace.Version) record.Scheme {
+	return GetSoftware(version).Schemes[version-1]
+}
+
+// CopyQuery asks which of Servers hold records of Content.
+type CopyQuery struct {
+	Content  Content
+	Keyspace keyspace.Version
+	Servers  []NodeID
+}
+
+// Copy is one record in the store of one server.
+type Copy struct {
+	Server   NodeID
+	Provider identity.PeerID
+	Expiry   time.Time
+}
+
+// ReadCopies returns the copies in records, the store of server in the query's
+// keyspace, that are unexpired at now. It blocks.
+func (q CopyQuery) ReadCopies(server NodeID, records store.Records, now time.Time) (copies []Copy, err error) {
+	position := GetScheme(q.Keyspace).Locate(NewMultihash(q.Content))
+	err = records.Scan(record.NewPrefixRange(keyspace.NewPrefix(position, keyspace.BitCount)), now.UnixMilli(), func(r *record.Record) bool {
+		copies = append(copies, Copy{Server: server, Provider: r.Lease.Provider, Expiry: r.Lease.GetExpiryTime()})
+		return true
+	})
+	return copies, err
+}
+
+// Planting is a record that is written directly to some servers, as if an
+// announce had reached only those. Its provider never runs, and has no other record.
+type Planting struct {
+	Content  Content
+	Keyspace keyspace.Version
+	Servers  []NodeID
+	Provider KeySeed
+	// Addresses holds binary multiaddrs.
+	Addresses [][]byte
+	Expiry    time.Time
+}
+
+// Write signs the record and puts it in records, a server's store in the
+// planting's keyspace. It blocks.
+func (p Planting) Write(network identity.NetworkID, records store.Records) error {
+	key, multihash := p.Provider.NewKey(), NewMultihash(p.Content)
+	lease := &record.Lease{Sequence: 1, Expiry: p.Expiry.UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: 1}}, Addresses: p.Addresses}
+	lease.Sign(network, key)
+	planted := record.NewRecord(GetScheme(p.Keyspace), network, multihash, record.NewClaim(network, key, 1, multihash), lease)
+	_, err := records.Put(key.ID(), []record.Record{planted}, nil)
+	return err
+}
