@@ -1,0 +1,95 @@
+package faulty
+
+import (
+	"fmt"
+	"syscall"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/peer"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+)
+
+// ErrDiskFull is the error of every write to a full disk.
+var ErrDiskFull = fmt.Errorf("injected fault: %w", syscall.ENOSPC)
+
+// SetDiskFull makes every write of the wrapped stores fail, or succeed again.
+// Deletions fail too, as they do in a log-structured store. Reads are unaffected.
+func (i *Injector) SetDiskFull(isFull bool) { i.isDiskFull.Store(isFull) }
+
+// WrapStores replaces the stores of peerConfig with ones that SetDiskFull affects.
+func (i *Injector) WrapStores(peerConfig *peer.Config) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	clear(i.stores[:])
+	stores := map[keyspace.Version]store.Records{}
+	for version, inner := range peerConfig.Stores {
+		i.stores[version], stores[version] = inner, &recordsWrapper{inner, i}
+	}
+	peerConfig.Stores = stores
+	peerConfig.Catalog, peerConfig.State = &catalogWrapper{peerConfig.Catalog, i}, &stateWrapper{peerConfig.State, i}
+}
+
+// runWrite runs write unless the disk is full.
+func (i *Injector) runWrite(write func() error) error {
+	if i.isDiskFull.Load() {
+		return ErrDiskFull
+	}
+	return write()
+}
+
+type stateWrapper struct {
+	store.State
+	injector *Injector
+}
+
+func (w *stateWrapper) SaveState(state []byte) error {
+	return w.injector.runWrite(func() error { return w.State.SaveState(state) })
+}
+
+type recordsWrapper struct {
+	store.Records
+	injector *Injector
+}
+
+func (w *recordsWrapper) SaveState(state []byte) error {
+	return w.injector.runWrite(func() error { return w.Records.SaveState(state) })
+}
+
+func (w *recordsWrapper) Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (newCount int, err error) {
+	err = w.injector.runWrite(func() (err error) {
+		newCount, err = w.Records.Put(writer, records, leases)
+		return err
+	})
+	return newCount, err
+}
+
+func (w *recordsWrapper) Delete(keys keyspace.Set) error {
+	return w.injector.runWrite(func() error { return w.Records.Delete(keys) })
+}
+
+func (w *recordsWrapper) Expire(cutoff int64) error {
+	return w.injector.runWrite(func() error { return w.Records.Expire(cutoff) })
+}
+
+type catalogWrapper struct {
+	store.Catalog
+	injector *Injector
+}
+
+func (w *catalogWrapper) SaveState(state []byte) error {
+	return w.injector.runWrite(func() error { return w.Catalog.SaveState(state) })
+}
+
+func (w *catalogWrapper) Add(items []store.Provided, state []byte) error {
+	return w.injector.runWrite(func() error { return w.Catalog.Add(items, state) })
+}
+
+func (w *catalogWrapper) Remove(multihashes [][]byte) (removedCount int, err error) {
+	err = w.injector.runWrite(func() (err error) {
+		removedCount, err = w.Catalog.Remove(multihashes)
+		return err
+	})
+	return removedCount, err
+}
