@@ -1,0 +1,192 @@
+package disk
+
+import (
+	"errors"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"github.com/wayfern/wayfern/internal/record"
+	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/storetest"
+)
+
+func openTestRecords(t *testing.T, fileSystem vfs.FS, quota store.Quota) *Records {
+	t.Helper()
+	records, err := openRecords(fileSystem, "/peer/records", v2.Scheme{}, quota)
+	storetest.RequireNoError(t, err)
+	return records
+}
+
+const batchSize = 100
+
+// putBatch writes a provider's batch with the given index, under its own lease.
+func putBatch(records *Records, providerIndex, batchIndex int) error {
+	first := uint64(batchIndex * batchSize)
+	lease := storetest.NewLease(storetest.NewPeerID(providerIndex), first, first+batchSize-1, 10)
+	_, err := records.Put(lease.Provider, storetest.NewRecords(v2.Scheme{}, lease), nil)
+	return err
+}
+
+// checkRecovery checks that each provider's confirmed batches are present, that
+// no batch is partial, and that the total and per-writer counts are exact.
+func checkRecovery(t *testing.T, fileSystem vfs.FS, confirmedCounts []int) {
+	t.Helper()
+	records, totalCount := openTestRecords(t, fileSystem, store.Quota{}), 0
+	batchCounts := make([]int, len(confirmedCounts))
+	for i, confirmedCount := range confirmedCounts {
+		count := 0
+		storetest.RequireNoError(t, records.ScanProvider(storetest.NewPeerID(i), record.Range{}, 0, func(*record.Record) bool { count++; return true }))
+		if count < confirmedCount*batchSize || count%batchSize != 0 {
+			t.Fatalf("provider %d has %d entries after %d confirmed batches of %d", i, count, confirmedCount, batchSize)
+		}
+		batchCounts[i], totalCount = count/batchSize, totalCount+count
+	}
+	if records.GetCount() != totalCount {
+		t.Fatalf("count is %d, expected %d", records.GetCount(), totalCount)
+	}
+	storetest.RequireNoError(t, records.Close())
+	records = openTestRecords(t, fileSystem, store.Quota{MaxEntriesPerWriter: (batchCounts[0] + 1) * batchSize})
+	defer records.Close()
+	storetest.RequireNoError(t, putBatch(records, 0, batchCounts[0]))
+	if err := putBatch(records, 0, batchCounts[0]+1); !errors.Is(err, store.ErrQuota) {
+		t.Fatalf("Put beyond the quota of the writer returned %v", err)
+	}
+}
+
+func TestReturnedWritesSurviveCrash(t *testing.T) {
+	const writerCount, batchCount = 4, 60
+	fileSystem, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
+	records := openTestRecords(t, fileSystem, store.Quota{})
+	defer records.Close()
+	var confirmedCounts [writerCount]atomic.Int64
+	var group sync.WaitGroup
+	crashRequests := make(chan struct{})
+	for i := range writerCount {
+		group.Go(func() {
+			for batchIndex := range batchCount {
+				if err := putBatch(records, i, batchIndex); err != nil {
+					t.Error(err)
+				}
+				if confirmedCounts[i].Add(1)%12 == 0 {
+					crashRequests <- struct{}{}
+				}
+			}
+		})
+	}
+	go func() { group.Wait(); close(crashRequests) }()
+	var checks []func()
+	for range crashRequests {
+		counts := make([]int, writerCount)
+		for i := range counts {
+			counts[i] = int(confirmedCounts[i].Load())
+		}
+		crashed := fileSystem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(checks) % 3), RNG: random})
+		checks = append(checks, func() { checkRecovery(t, crashed, counts) })
+	}
+	for _, check := range checks {
+		check()
+	}
+}
+
+func TestUnsyncedWriteIsNeitherReadNorConfirmed(t *testing.T) {
+	getFileCache() // the shared caches must be created outside the bubble
+	getBlockCache()
+	synctest.Test(t, func(t *testing.T) {
+		var isBlocking atomic.Bool
+		var syncCount, returnedCount atomic.Int64
+		release := make(chan struct{})
+		records := openTestRecords(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
+			if isBlocking.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
+				syncCount.Add(1)
+				<-release
+			}
+			return nil
+		})), store.Quota{})
+		defer records.Close()
+		isBlocking.Store(true)
+		for _, batchIndex := range []int{0, 0, 1, 2, 3} { // the second Put finds its entries present
+			go func() {
+				if err := putBatch(records, 0, batchIndex); err != nil {
+					t.Error(err)
+				}
+				returnedCount.Add(1)
+			}()
+			synctest.Wait()
+		}
+		if readCount := len(storetest.ScanAll(t, records, 0)); readCount+records.GetCount() > 0 || returnedCount.Load() > 0 {
+			t.Errorf("before the sync, %d records were read, %d counted and %d Puts returned", readCount, records.GetCount(), returnedCount.Load())
+		}
+		close(release)
+		synctest.Wait()
+		if readCount := len(storetest.ScanAll(t, records, 0)); readCount != 4*batchSize || returnedCount.Load() != 5 || syncCount.Load() != 2 {
+			t.Errorf("%d records were read after %d Puts and %d syncs, expected 400, 5 and 2", readCount, returnedCount.Load(), syncCount.Load())
+		}
+	})
+}
+
+// newFailingFS fails its nth write operation with ENOSPC, and no other, so that
+// a store which carries on after the error is noticed.
+func newFailingFS(fileSystem vfs.FS, operationNumber int64) (_ vfs.FS, hasFailed func() bool) {
+	var operationCount atomic.Int64
+	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose && operationCount.Add(1) == operationNumber {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), func() bool { return operationCount.Load() >= operationNumber }
+}
+
+// The failing operation moves through Open, log writes and rotations, flushes,
+// compactions and manifest updates.
+func TestWriteErrorAtAnyOperationIsReturnedAndLosesNothing(t *testing.T) {
+	for operationNumber := int64(1); ; operationNumber++ {
+		fileSystem := vfs.NewCrashableMem()
+		failingFS, hasFailed := newFailingFS(fileSystem, operationNumber)
+		confirmedCount, err := writeUntilError(failingFS)
+		if !hasFailed() {
+			storetest.RequireNoError(t, err)
+			return
+		}
+		if !errors.Is(err, syscall.ENOSPC) {
+			t.Fatalf("failure of operation %d ended with %v, expected ENOSPC", operationNumber, err)
+		}
+		checkRecovery(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), []int{confirmedCount})
+		checkRecovery(t, fileSystem, []int{confirmedCount})
+	}
+}
+
+func writeUntilError(fileSystem vfs.FS) (confirmedCount int, err error) {
+	records, err := openRecords(fileSystem, "/peer/records", v2.Scheme{}, store.Quota{})
+	if err != nil {
+		return 0, err
+	}
+	for confirmedCount < 6 && err == nil {
+		if err = putBatch(records, 0, confirmedCount); err == nil {
+			confirmedCount++
+			err = records.database.pebble.Flush()
+		}
+	}
+	return confirmedCount, errors.Join(err, records.Close())
+}
+
+func TestStateFileIsOldOrNewAfterFailureAndCrash(t *testing.T) {
+	for operationNumber, hasFailed := int64(1), true; hasFailed; operationNumber++ {
+		fileSystem := vfs.NewCrashableMem()
+		storetest.RequireNoError(t, (&stateFile{fileSystem: fileSystem, path: "/state"}).SaveState([]byte("old")))
+		failingFS, checkFailed := newFailingFS(fileSystem, operationNumber)
+		saveErr := (&stateFile{fileSystem: failingFS, path: "/state"}).SaveState([]byte("new"))
+		hasFailed = checkFailed()
+		state, err := (&stateFile{fileSystem: fileSystem.CrashClone(vfs.CrashCloneCfg{}), path: "/state"}).LoadState()
+		if err != nil || hasFailed != (saveErr != nil) || string(state) != "new" && (!hasFailed || string(state) != "old") {
+			t.Fatalf("operation %d: SaveState returned %v; after a crash the state is %q, error %v", operationNumber, saveErr, state, err)
+		}
+	}
+}

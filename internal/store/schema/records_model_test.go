@@ -1,0 +1,187 @@
+package schema_test
+
+import (
+	"bytes"
+	"errors"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
+	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/storetest"
+)
+
+type modelEntry struct {
+	record.Record
+	writer identity.PeerID
+}
+
+// recordsModel is the naive implementation of store.Records.
+type recordsModel struct {
+	quota   store.Quota
+	entries map[record.ID]modelEntry
+	leases  []*record.Lease
+}
+
+func (m *recordsModel) put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error) {
+	m.leases = slices.Concat(m.leases, leases, record.CollectLeases(records))
+	next := maps.Clone(m.entries)
+	for _, r := range records {
+		if _, exists := next[r.ID()]; !exists {
+			next[r.ID()] = modelEntry{r, writer}
+		}
+	}
+	addedCount, writerCount := len(next)-len(m.entries), 0
+	for _, entry := range next {
+		if entry.writer == writer {
+			writerCount++
+		}
+	}
+	if len(next) > m.quota.MaxEntries || writerCount > m.quota.MaxEntriesPerWriter {
+		return 0, store.ErrQuota
+	}
+	m.entries = next
+	return addedCount, nil
+}
+
+func (m *recordsModel) scan(bounds record.Range, cutoff int64) (found []record.Record) {
+	for id, entry := range m.entries {
+		entry.Lease = record.FindLease(m.leases, entry.Entry.Claim.ClaimID)
+		if entry.Lease != nil && entry.Lease.Expiry > cutoff && bounds.Contains(id) {
+			found = append(found, entry.Record)
+		}
+	}
+	slices.SortFunc(found, record.CompareRecords)
+	return found
+}
+
+func (m *recordsModel) expire(cutoff int64) {
+	m.leases = slices.DeleteFunc(m.leases, func(lease *record.Lease) bool { return lease.Expiry <= cutoff })
+	maps.DeleteFunc(m.entries, func(_ record.ID, entry modelEntry) bool {
+		return record.FindLease(m.leases, entry.Entry.Claim.ClaimID) == nil
+	})
+}
+
+// generator draws from small domains, so that leases overlap and entries collide.
+type generator struct {
+	*rand.Rand
+	now      int64
+	sequence uint64
+}
+
+func (g *generator) drawPeer() identity.PeerID { return storetest.NewPeerID(g.IntN(3)) }
+
+func (g *generator) drawLease() *record.Lease {
+	g.sequence++
+	lease := &record.Lease{Provider: g.drawPeer(), Sequence: g.sequence, Expiry: g.now + g.Int64N(12)}
+	next := []uint64{0, math.MaxUint64 - 47}[g.IntN(2)] + g.Uint64N(16)
+	for range 1 + g.IntN(4) {
+		first := next + g.Uint64N(4) // may repeat the previous last serial, as the codec allows
+		next = first + g.Uint64N(6)
+		lease.Serials = append(lease.Serials, record.SerialRange{First: first, Last: next})
+	}
+	if next > 100 && g.IntN(4) == 0 {
+		lease.Serials[len(lease.Serials)-1].Last = math.MaxUint64
+	}
+	return lease
+}
+
+func (g *generator) drawRecords() (records []record.Record) {
+	for range g.IntN(3) {
+		lease := g.drawLease()
+		for range g.IntN(12) {
+			serials := lease.Serials[g.IntN(len(lease.Serials))]
+			scheme := []record.Scheme{v1.Scheme{}, v2.Scheme{}}[g.IntN(2)]
+			r := storetest.NewRecord(scheme, lease, serials.First+g.Uint64N(serials.Last-serials.First+1), g.IntN(4))
+			r.Entry.Claim.Signature[0] = byte(g.Uint32()) // shows which write of an ID is kept
+			records = append(records, r)
+		}
+	}
+	return records
+}
+
+// drawBound returns a string that is at, or just beside, a stored ID or a prefix of one.
+func (g *generator) drawBound(records []record.Record) []byte {
+	if len(records) == 0 || g.IntN(4) == 0 {
+		return nil
+	}
+	id := records[g.IntN(len(records))].ID()
+	return append(id[:], 0)[:[]int{1, 31, 32, 33, 64, 65, 72, 73}[g.IntN(8)]]
+}
+
+func (g *generator) drawKeys() (keys keyspace.Set) {
+	for range g.IntN(4) {
+		keys = keys.Union(keyspace.NewPrefix(keyspace.NewRandomPosition(g.Rand, keyspace.Prefix{}), 2+g.IntN(3)).Set())
+	}
+	return keys
+}
+
+func TestRecordsMatchModel(t *testing.T) {
+	runOnBackends(t, func(t *testing.T, b backend) {
+		for seed := range uint64(4) {
+			g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), now: 10}
+			model := &recordsModel{quota: store.Quota{MaxEntries: 120, MaxEntriesPerWriter: 50}, entries: map[record.ID]modelEntry{}}
+			open := b.newRecordsOpener(t, model.quota)
+			records := open()
+			for step := range 500 {
+				if g.IntN(100) == 0 {
+					records = open()
+				}
+				applyRandomWrite(t, g, model, records)
+				if records.GetCount() != len(model.entries) {
+					t.Fatalf("seed %d, step %d: count is %d, expected %d", seed, step, records.GetCount(), len(model.entries))
+				}
+				compareRandomScans(t, g, model, records)
+			}
+		}
+	})
+}
+
+func applyRandomWrite(t *testing.T, g *generator, model *recordsModel, records store.Records) {
+	switch choice := g.IntN(20); {
+	case choice == 0:
+		keys := g.drawKeys()
+		storetest.RequireNoError(t, records.Delete(keys))
+		maps.DeleteFunc(model.entries, func(_ record.ID, entry modelEntry) bool { return keys.Contains(entry.Position) })
+	case choice < 4:
+		g.now += g.Int64N(4)
+		storetest.RequireNoError(t, records.Expire(g.now))
+		model.expire(g.now)
+	default:
+		writer, batch, leases := g.drawPeer(), g.drawRecords(), []*record.Lease{g.drawLease()}[:g.IntN(2)]
+		count, err := records.Put(writer, batch, leases)
+		if expectedCount, expectedErr := model.put(writer, batch, leases); count != expectedCount || !errors.Is(err, expectedErr) {
+			t.Fatalf("Put returned %d, %v, expected %d, %v", count, err, expectedCount, expectedErr)
+		}
+	}
+}
+
+func compareRandomScans(t *testing.T, g *generator, model *recordsModel, records store.Records) {
+	all := model.scan(record.Range{}, 0)
+	bounds, cutoff := record.Range{Lower: g.drawBound(all), Upper: g.drawBound(all)}, g.now-2+g.Int64N(8)
+	if g.IntN(4) > 0 && len(bounds.Upper) > 0 && bytes.Compare(bounds.Lower, bounds.Upper) > 0 {
+		bounds.Lower, bounds.Upper = bounds.Upper, bounds.Lower
+	}
+	var found []record.Record
+	limit := 1 + g.IntN(150)
+	visit := func(r *record.Record) bool { found = append(found, *r); return len(found) < limit }
+	compare := func(name string, err error, expected []record.Record) {
+		expected = expected[:min(len(expected), limit)]
+		if err != nil || !slices.EqualFunc(found, expected, func(a, b record.Record) bool { return reflect.DeepEqual(a, b) }) {
+			t.Fatalf("%s of %x at cutoff %d returned %d records and error %v, which differ from the %d expected", name, bounds, cutoff, len(found), err, len(expected))
+		}
+		found = nil
+	}
+	expected, provider := model.scan(bounds, cutoff), g.drawPeer()
+	compare("Scan", records.Scan(bounds, cutoff, visit), expected)
+	expected = slices.DeleteFunc(expected, func(r record.Record) bool { return r.Entry.Claim.Provider != provider })
+	compare("ScanProvider", records.ScanProvider(provider, bounds, cutoff, visit), expected)
+}
