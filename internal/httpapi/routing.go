@@ -77,7 +77,7 @@ func (a *api) getProviders(w http.ResponseWriter, r *http.Request) {
 	case err != nil:
 		writeError(w, err)
 	case result.Outcome == lookup.VersionRefused:
-		writeError(w, newError(http.StatusUpgradeRequired, "version refused: upgrade this peer to the current wayfern binary (%s)", result.Reason))
+		writeError(w, newError(http.StatusUpgradeRequired, "version refused, so upgrade this peer: %s", result.Reason))
 	case result.Outcome != lookup.Found && result.Outcome != lookup.NotFound:
 		writeError(w, newError(http.StatusServiceUnavailable, "unavailable: %s", result.Reason))
 	case isStream:

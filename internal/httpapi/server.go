@@ -11,6 +11,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/coordinator"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -47,7 +48,7 @@ type Peer interface {
 // Coordinator is a coordinator, as *node.Coordinator implements it.
 type Coordinator interface {
 	Process
-	GetReadiness(ctx context.Context) (isReady, isLeader bool, err error)
+	GetStatus(ctx context.Context) (coordinator.Status, error)
 }
 
 // Config describes the process that a server belongs to.

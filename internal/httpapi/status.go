@@ -21,8 +21,8 @@ func (a *api) getStatus(r *http.Request) (any, error) {
 		Keyspaces: []peer.KeyspaceStatus{},
 	}
 	if a.coordinator != nil {
-		var err error
-		status.IsReady, status.IsLeader, err = a.coordinator.GetReadiness(r.Context())
+		snapshot, err := a.coordinator.GetStatus(r.Context())
+		status.IsReady, status.IsLeader = snapshot.IsReady, snapshot.IsLeader
 		return status, err
 	}
 	snapshot, err := a.peer.GetStatus(r.Context())

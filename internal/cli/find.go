@@ -1,0 +1,79 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wayfern/wayfern/internal/contentid"
+	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/lookup"
+)
+
+func newFindCommand() *cobra.Command {
+	timeout, isJSON := lookup.DefaultTimeout, false
+	command := NewAPICommand("find CID", "Find the providers of a content id", cobra.ExactArgs(1),
+		func(command *cobra.Command, client *httpapi.Client, arguments []string) error {
+			id, err := contentid.Parse(arguments[0])
+			if err != nil {
+				return markInvalidInput(err)
+			}
+			ctx, cancel := context.WithTimeout(command.Context(), timeout+ResponseMargin)
+			defer cancel()
+			response, err := client.Find(ctx, id.String(), timeout)
+			if err != nil {
+				// A peer that hangs or is stopping is one more cause of UNAVAILABLE.
+				if getExitCode(err) != ExitUnavailable {
+					return err
+				}
+				response = httpapi.FindResponse{Outcome: lookup.Unavailable, Providers: []httpapi.Provider{}, Reason: err.Error()}
+			}
+			response.CID = strings.TrimSpace(arguments[0])
+			if isJSON {
+				err = PrintJSON(command, response)
+			} else {
+				_, err = fmt.Fprint(command.OutOrStdout(), formatProviders(response.Providers))
+			}
+			if err != nil {
+				return err
+			}
+			return getOutcomeError(response)
+		})
+	AddTimeoutFlag(command, &timeout, "how long to look before reporting unavailable")
+	AddJSONFlag(command, &isJSON)
+	return command
+}
+
+func formatProviders(providers []httpapi.Provider) string {
+	var text strings.Builder
+	for _, provider := range providers {
+		fmt.Fprintf(&text, "%s  expires %s\n", provider.ID, provider.ExpiresAt.Format(time.RFC3339))
+		for _, address := range provider.Addresses {
+			fmt.Fprintf(&text, "  %s\n", escapeControlCharacters(address))
+		}
+	}
+	return text.String()
+}
+
+// escapeControlCharacters keeps another peer's text from driving the terminal.
+func escapeControlCharacters(text string) string {
+	quoted := fmt.Sprintf("%q", text)
+	return quoted[1 : len(quoted)-1]
+}
+
+func getOutcomeError(response httpapi.FindResponse) error {
+	switch response.Outcome {
+	case lookup.Found:
+		return nil
+	case lookup.NotFound:
+		return newExitError(ExitNotFound, "not found: the network has no record for this content")
+	case lookup.Unavailable:
+		return newExitError(ExitUnavailable, "unavailable: %s", response.Reason)
+	case lookup.VersionRefused:
+		return newExitError(ExitVersionRefused, "version refused: %s", response.Reason)
+	}
+	return fmt.Errorf("the API returned the unknown outcome %q", response.Outcome)
+}

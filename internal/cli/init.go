@@ -1,0 +1,141 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+// roleOperator is not a config.Role, because an operator runs no process.
+const roleOperator = "operator"
+
+// developmentRecordLifetime is the record lifetime of "init network --development".
+const developmentRecordLifetime = 10 * time.Minute
+
+func addDataDirectoryFlag(command *cobra.Command, directory *string) {
+	command.Flags().StringVar(directory, "data-dir", "", "data `directory` (required)")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if *directory == "" {
+			return errors.New("--data-dir is required")
+		}
+		return nil
+	}
+}
+
+func newInitCommand() *cobra.Command {
+	var directory, networkPath string
+	settings := config.NewPeer(config.RoleServer)
+	command := &cobra.Command{
+		Use:   "init --data-dir D",
+		Short: "Create an identity and its data directory, and print the peer id",
+		Long: `Create an identity and its data directory, and print the peer id.
+
+For a new network, create the coordinators and operators first, without --network.
+Pass their ids to "init network", and copy its file into each coordinator's directory.`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			key := identity.GenerateKey()
+			if err := initDirectory(directory, networkPath, key, settings); err != nil {
+				return err
+			}
+			if networkPath == "" && settings.Role != roleOperator {
+				command.PrintErrf("Before starting, copy the network file to %s.\n", filepath.Join(directory, config.NetworkFileName))
+			}
+			_, err := fmt.Fprintln(command.OutOrStdout(), key.ID())
+			return err
+		},
+	}
+	addDataDirectoryFlag(command, &directory)
+	flags := command.Flags()
+	flags.StringVar((*string)(&settings.Role), "role", string(settings.Role), "server, client, coordinator or operator")
+	flags.StringVar(&networkPath, "network", "", "network `file` to copy into the directory")
+	flags.TextVar(&settings.Listen, "listen", settings.Listen, "UDP address (`IP:PORT`) of the protocol")
+	flags.TextVar(&settings.Advertise, "advertise", settings.Advertise, "where others reach this peer (`IP:PORT`), if that differs from --listen")
+	flags.StringVar(&settings.API, "api", settings.API, "TCP address (`HOST:PORT`) of the HTTP API")
+	flags.StringArrayVar(&settings.ProviderAddresses, "provider-address", nil, "`multiaddr` to put in this peer's records (repeatable)")
+	command.AddCommand(newInitNetworkCommand())
+	return command
+}
+
+func initDirectory(directory, networkPath string, key identity.Key, settings config.Peer) error {
+	if settings.Role == roleOperator {
+		if err := os.MkdirAll(directory, 0o700); err != nil {
+			return err
+		}
+		return config.SaveKey(filepath.Join(directory, config.KeyFileName), key)
+	}
+	_, err := settings.GetAdvertisedAddress(settings.Listen)
+	if err := errors.Join(settings.Validate(), err); err != nil {
+		return markInvalidInput(err)
+	}
+	var network *config.Network
+	if networkPath != "" {
+		if network, err = config.LoadNetwork(networkPath); err != nil {
+			return markInvalidInput(err)
+		}
+	}
+	return config.InitDirectory(directory, key, network, settings)
+}
+
+func newInitNetworkCommand() *cobra.Command {
+	var (
+		path                               string
+		coordinators, operators, bootstrap []string
+		isDevelopment                      bool
+	)
+	command := &cobra.Command{
+		Use:   "network --coordinator PEER_ID@IP:PORT...",
+		Short: "Write the file of a new network, and print the network id",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			network := &config.Network{ID: identity.NewNetworkID(), Parameters: config.NewProductionParameters()}
+			if isDevelopment {
+				network.Parameters = config.NewDevelopmentParameters(developmentRecordLifetime)
+			}
+			var errs [3]error
+			network.Coordinators, errs[0] = parseAll("--coordinator", coordinators, identity.ParseEndpoint)
+			network.Operators, errs[1] = parseAll("--operator", operators, identity.ParsePeerID)
+			network.Bootstrap, errs[2] = parseAll("--bootstrap", bootstrap, identity.ParseEndpoint)
+			if err := errors.Join(errs[:]...); err != nil {
+				return markInvalidInput(err)
+			}
+			if err := network.Validate(); err != nil {
+				return markInvalidInput(err)
+			}
+			if _, err := os.Lstat(path); err == nil {
+				return fmt.Errorf("%s: %w; a new file would be a different network", path, fs.ErrExist)
+			}
+			if err := config.SaveNetwork(path, network); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintln(command.OutOrStdout(), network.ID)
+			return err
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&path, "output", config.NetworkFileName, "`file` to create")
+	flags.StringSliceVar(&coordinators, "coordinator", nil, "a coordinator, as `PEER_ID@IP:PORT` (repeatable; at least one)")
+	flags.StringSliceVar(&operators, "operator", nil, "`PEER_ID` of a key that may sign commands (repeatable)")
+	flags.StringSliceVar(&bootstrap, "bootstrap", nil, "a server to ask first, as `PEER_ID@IP:PORT` (repeatable)")
+	flags.BoolVar(&isDevelopment, "development", false, "use the short timers of a development network")
+	return command
+}
+
+func parseAll[T any](flagName string, texts []string, parse func(string) (T, error)) ([]T, error) {
+	values := make([]T, len(texts))
+	for i, text := range texts {
+		var err error
+		if values[i], err = parse(text); err != nil {
+			return nil, fmt.Errorf("%s: %w", flagName, err)
+		}
+	}
+	return values, nil
+}

@@ -1,0 +1,71 @@
+// Package migrationcli implements the commands that only the new binary has.
+package migrationcli
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wayfern/wayfern/internal/cli"
+	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/policy"
+)
+
+// NewCommands returns the "migration" and "prepare-downgrade" commands.
+func NewCommands() []*cobra.Command {
+	group := &cobra.Command{Use: "migration", Short: "Show or control the phase of the network"}
+	group.AddCommand(
+		newStatusCommand(),
+		cli.NewOperatorCommand("hold", "Stop automatic phase steps", &policy.Command{Kind: policy.CommandHold}),
+		cli.NewOperatorCommand("resume", "Allow automatic phase steps again", &policy.Command{Kind: policy.CommandResume}),
+		cli.NewOperatorCommand("step-back", "Return to the previous phase", &policy.Command{Kind: policy.CommandStepBack}),
+	)
+	return []*cobra.Command{group, newPrepareDowngradeCommand()}
+}
+
+func newStatusCommand() *cobra.Command {
+	var isJSON bool
+	command := cli.NewAPICommand("status", "Show the phase, the adoption and what the next step waits for", cobra.NoArgs,
+		func(command *cobra.Command, client *httpapi.Client, _ []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), cli.RequestTimeout)
+			defer cancel()
+			network, err := client.GetNetworkStatus(ctx)
+			if err != nil {
+				return err
+			}
+			if len(network.Governor) == 0 {
+				return errors.New("the leading coordinator runs wayfern-v1, which does not change phases; upgrade the coordinators")
+			}
+			if isJSON {
+				return cli.PrintJSON(command, network.Governor)
+			}
+			var status migration.Status
+			if err := json.Unmarshal(network.Governor, &status); err != nil {
+				return fmt.Errorf("decode the migration status: %w", err)
+			}
+			_, err = fmt.Fprint(command.OutOrStdout(), status.Format())
+			return err
+		})
+	cli.AddJSONFlag(command, &isJSON)
+	return command
+}
+
+func newPrepareDowngradeCommand() *cobra.Command {
+	timeout := httpapi.DefaultDowngradeTimeout
+	command := cli.NewAPICommand("prepare-downgrade", "Hand off a server's version 2 records before wayfern-v1 takes over", cobra.NoArgs,
+		func(command *cobra.Command, client *httpapi.Client, _ []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), timeout+cli.RequestTimeout)
+			defer cancel()
+			if err := client.PrepareDowngrade(ctx, timeout); err != nil {
+				return fmt.Errorf("do not downgrade this peer: %w", err)
+			}
+			_, err := fmt.Fprintln(command.OutOrStdout(), "ready to downgrade: stop this process, then start wayfern-v1 on its data directory")
+			return err
+		})
+	cli.AddTimeoutFlag(command, &timeout, "how long to wait until other servers have the records")
+	return command
+}

@@ -1,0 +1,89 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/coordinator"
+	"github.com/wayfern/wayfern/internal/eventloop"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/policy"
+)
+
+// CoordinatorConfig is what a Coordinator is made of.
+type CoordinatorConfig struct {
+	Network  *config.Network
+	Settings config.Peer
+	// Key must belong to a coordinator of Network.
+	Key identity.Key
+	// DataDirectory is created if needed.
+	DataDirectory string
+	// Governor is nil in the old software, which never changes the policy.
+	Governor policy.Governor
+	// Logger may be nil.
+	Logger *slog.Logger
+	// Conn, if set, replaces Settings.Listen. The coordinator closes it, also if
+	// StartCoordinator fails.
+	Conn net.PacketConn
+}
+
+// Coordinator is a running coordinator.
+type Coordinator struct {
+	process
+	// coordinator is used only on the loop.
+	coordinator *coordinator.Coordinator
+}
+
+// StartCoordinator opens the data directory and the socket, and joins the other
+// coordinators. It does not wait for a leader.
+func StartCoordinator(c CoordinatorConfig) (*Coordinator, error) {
+	started := &Coordinator{}
+	if err := started.start(c); err != nil {
+		return nil, started.abortStart(err, c.Conn)
+	}
+	return started, nil
+}
+
+func (s *Coordinator) start(c CoordinatorConfig) error {
+	if err := validateConfig(c.Network, c.Settings, c.Key); err != nil {
+		return err
+	}
+	index := slices.IndexFunc(c.Network.Coordinators, func(endpoint identity.Endpoint) bool { return endpoint.ID == c.Key.ID() })
+	if index < 0 {
+		return fmt.Errorf("peer %s is not among the coordinators in the network file", c.Key.ID())
+	}
+	if c.DataDirectory == "" {
+		return errors.New("a coordinator needs a data directory")
+	}
+	if err := s.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{Key: c.Key, Conn: c.Conn, Logger: c.Logger}); err != nil {
+		return err
+	}
+	s.endpoint = c.Network.Coordinators[index]
+	if bound := s.loop.Address(); bound.Port() != s.endpoint.Address.Port() && !c.Settings.Advertise.IsValid() {
+		s.logger.Warn("listen has another port than this coordinator has in the network file", "listen", bound, "expected", s.endpoint.Address)
+	}
+	storage, err := coordinator.OpenStorage(filepath.Join(c.DataDirectory, raftName))
+	if err != nil {
+		return fmt.Errorf("open the Raft log: %w", err)
+	}
+	s.resources = append(s.resources, storage)
+	s.coordinator, err = evaluate(context.Background(), &s.process, func() (*coordinator.Coordinator, error) {
+		return coordinator.New(s.loop, coordinator.Config{Network: c.Network, Key: c.Key, Storage: storage, Governor: c.Governor, Logger: s.logger})
+	})
+	if err != nil {
+		return err
+	}
+	s.loop.SetHandler(s.coordinator)
+	return nil
+}
+
+// GetStatus returns a snapshot.
+func (s *Coordinator) GetStatus(ctx context.Context) (coordinator.Status, error) {
+	return evaluate(ctx, &s.process, func() (coordinator.Status, error) { return s.coordinator.GetStatus(), nil })
+}

@@ -1,0 +1,143 @@
+package node
+
+import (
+	"context"
+	"strconv"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/eventloop"
+	"github.com/wayfern/wayfern/internal/lookup"
+)
+
+// scrapeTimeout lets a scrape return the other metrics while the loop is overloaded.
+const scrapeTimeout = 2 * time.Second
+
+func newDescription(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("wayfern_"+name, help, labels, nil)
+}
+
+// The descriptions and buckets are shared by all nodes of a process.
+var (
+	sentBytes        = newDescription("network_sent_bytes_total", "UDP payload bytes sent.")
+	receivedBytes    = newDescription("network_received_bytes_total", "UDP payload bytes received.")
+	sentPackets      = newDescription("network_sent_packets_total", "UDP packets sent.")
+	receivedPackets  = newDescription("network_received_packets_total", "UDP packets received.")
+	malformedPackets = newDescription("network_malformed_packets_total", "Received packets that failed parsing or authentication.")
+
+	ready          = newDescription("ready", "1 if the peer is ready.")
+	policySequence = newDescription("policy_sequence", "Sequence number of the latest known policy.")
+	providedCIDs   = newDescription("provided_cids", "Content ids that this peer provides.")
+	storeEntries   = newDescription("store_entries", "Entries in the store.", "keyspace")
+	contacts       = newDescription("routing_contacts", "Live contacts in the routing table.", "keyspace")
+	leased         = newDescription("membership_leased", "1 if the server holds a membership lease.", "keyspace")
+	caughtUp       = newDescription("membership_caught_up", "1 if the server covers every epoch for all its keys.", "keyspace")
+
+	// From 250 µs to 16 s.
+	latencyBuckets = prometheus.ExponentialBuckets(250e-6, 2, 17)
+)
+
+// transportCollector exports the counters of the socket.
+type transportCollector struct{ loop *eventloop.Loop }
+
+// Describe implements prometheus.Collector.
+func (c transportCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	prometheus.DescribeByCollect(c, descriptions)
+}
+
+// Collect implements prometheus.Collector.
+func (c transportCollector) Collect(metrics chan<- prometheus.Metric) {
+	statistics := c.loop.GetStatistics()
+	for description, value := range map[*prometheus.Desc]uint64{
+		sentBytes:        statistics.SentBytes,
+		receivedBytes:    statistics.ReceivedBytes,
+		sentPackets:      statistics.SentPackets,
+		receivedPackets:  statistics.ReceivedPackets,
+		malformedPackets: statistics.MalformedPackets,
+	} {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value))
+	}
+}
+
+// statusCollector exports a snapshot of the peer, taken at each scrape.
+type statusCollector struct{ node *Node }
+
+// Describe implements prometheus.Collector.
+func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{ready, policySequence, providedCIDs, storeEntries, contacts, leased, caughtUp} {
+		descriptions <- description
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	status, err := c.node.GetStatus(ctx)
+	if err != nil {
+		return
+	}
+	setGauge := func(description *prometheus.Desc, value float64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
+	}
+	setGauge(ready, convertFlag(status.IsReady))
+	setGauge(policySequence, float64(status.Policy.Sequence))
+	setGauge(providedCIDs, float64(status.ProvidedCount))
+	for _, space := range status.Keyspaces {
+		label := strconv.Itoa(int(space.Keyspace))
+		setGauge(storeEntries, float64(space.EntryCount), label)
+		setGauge(contacts, float64(space.ContactCount), label)
+		setGauge(leased, convertFlag(space.IsLeased), label)
+		setGauge(caughtUp, convertFlag(space.IsCaughtUp), label)
+	}
+}
+
+func convertFlag(isSet bool) float64 {
+	if isSet {
+		return 1
+	}
+	return 0
+}
+
+// peerMetrics counts the calls of a node's user.
+type peerMetrics struct {
+	lookups             *prometheus.CounterVec
+	lookupDurations     *prometheus.HistogramVec
+	stored, unconfirmed prometheus.Counter
+}
+
+func newPeerMetrics(n *Node) *peerMetrics {
+	labels := []string{"outcome"}
+	announces := prometheus.NewCounterVec(prometheus.CounterOpts{Name: "wayfern_announces_total", Help: "Content ids announced on request."}, labels)
+	m := &peerMetrics{
+		lookups: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "wayfern_lookups_total", Help: "Lookups finished."}, labels),
+		lookupDurations: prometheus.NewHistogramVec(prometheus.HistogramOpts{
+			Name: "wayfern_lookup_duration_seconds", Help: "Time from the start of a lookup to its outcome.", Buckets: latencyBuckets,
+		}, labels),
+		stored:      announces.WithLabelValues("stored"),
+		unconfirmed: announces.WithLabelValues("unconfirmed"),
+	}
+	// A counter that starts at 0 lets rate() see its first increment.
+	for _, outcome := range []lookup.Outcome{lookup.Found, lookup.NotFound, lookup.Unavailable, lookup.VersionRefused} {
+		m.lookups.WithLabelValues(string(outcome))
+	}
+	n.registry.MustRegister(announces, m.lookups, m.lookupDurations, statusCollector{n})
+	return m
+}
+
+func (m *peerMetrics) observeLookup(outcome lookup.Outcome, elapsed time.Duration) {
+	m.lookups.WithLabelValues(string(outcome)).Inc()
+	m.lookupDurations.WithLabelValues(string(outcome)).Observe(elapsed.Seconds())
+}
+
+func (m *peerMetrics) observeAnnounces(results []announce.Result) {
+	for _, result := range results {
+		if result.IsStored {
+			m.stored.Inc()
+		} else {
+			m.unconfirmed.Inc()
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"path/filepath"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/eventloop"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/peer"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/disk"
+	"github.com/wayfern/wayfern/internal/store/memory"
+)
+
+// readyPollInterval is the resolution of WaitUntilReady.
+const readyPollInterval = 20 * time.Millisecond
+
+// Config is what a Node is made of.
+type Config struct {
+	Network  *config.Network
+	Settings config.Peer
+	Key      identity.Key
+	// DataDirectory is created if needed. If it is empty, which only a client
+	// allows, the provided content is kept in memory.
+	DataDirectory string
+	Software      peer.Software
+	// Logger may be nil.
+	Logger *slog.Logger
+	// Conn, if set, replaces Settings.Listen. The node closes it, also if Start fails.
+	Conn net.PacketConn
+	// WrapHandler, if set, intercepts the requests that the node serves.
+	WrapHandler func(host.Handler) host.Handler
+}
+
+// Node is a running server or client.
+type Node struct {
+	process
+	// peer is used only on the loop.
+	peer     *peer.Peer
+	versions keyspace.Versions
+	metrics  *peerMetrics
+}
+
+// Start opens the data directory and the socket, and begins to join the network.
+// It does not wait until the node is ready.
+func Start(c Config) (*Node, error) {
+	n := &Node{}
+	if err := n.start(c); err != nil {
+		return nil, n.abortStart(err, c.Conn)
+	}
+	return n, nil
+}
+
+func (n *Node) start(c Config) (err error) {
+	if err := validateConfig(c.Network, c.Settings, c.Key); err != nil {
+		return err
+	}
+	switch {
+	case c.Settings.Role == config.RoleCoordinator:
+		return errors.New(`role is "coordinator", expected "server" or "client"`)
+	case c.Settings.Role == config.RoleServer && c.DataDirectory == "":
+		return errors.New("a server needs a data directory")
+	case len(c.Software.Schemes) == 0:
+		return errors.New("the field Software has no scheme")
+	}
+	if err := n.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{Key: c.Key, Conn: c.Conn, Logger: c.Logger}); err != nil {
+		return err
+	}
+	if n.endpoint.Address, err = c.Settings.GetAdvertisedAddress(n.loop.Address()); err != nil {
+		return err
+	}
+	for _, scheme := range c.Software.Schemes {
+		n.versions |= keyspace.NewVersions(scheme.Version())
+	}
+	peerConfig := peer.Config{Network: c.Network, Software: c.Software, Key: c.Key, Logger: n.logger}
+	if c.Settings.Role == config.RoleServer {
+		peerConfig.Address = n.endpoint.Address
+	}
+	if peerConfig.ProviderAddresses, err = n.getProviderAddresses(c.Settings); err != nil {
+		return err
+	}
+	if err := n.openStores(c, &peerConfig); err != nil {
+		return err
+	}
+	n.peer, err = evaluate(context.Background(), &n.process, func() (*peer.Peer, error) { return peer.New(n.loop, peerConfig) })
+	if err != nil {
+		return err
+	}
+	n.metrics = newPeerMetrics(n)
+	var handler host.Handler = n.peer
+	if c.WrapHandler != nil {
+		handler = c.WrapHandler(handler)
+	}
+	n.loop.SetHandler(handler)
+	return nil
+}
+
+// openStores opens only the keyspaces of the software, so the old binary leaves
+// the stores of later versions untouched.
+func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
+	if c.DataDirectory == "" {
+		peerConfig.Catalog, peerConfig.State = memory.NewCatalog(), memory.NewState()
+		return nil
+	}
+	catalog, err := disk.OpenCatalog(filepath.Join(c.DataDirectory, catalogName))
+	if err != nil {
+		return fmt.Errorf("open the catalog: %w", err)
+	}
+	n.resources = append(n.resources, catalog)
+	peerConfig.Catalog, peerConfig.State = catalog, disk.NewStateFile(filepath.Join(c.DataDirectory, stateName))
+	if c.Settings.Role != config.RoleServer {
+		return nil
+	}
+	peerConfig.Stores = map[keyspace.Version]store.Records{}
+	quota := store.Quota{MaxEntries: c.Settings.MaxEntries, MaxEntriesPerWriter: c.Settings.MaxEntriesPerWriter}
+	for _, scheme := range c.Software.Schemes {
+		records, err := disk.OpenRecords(filepath.Join(c.DataDirectory, storeName, fmt.Sprintf("v%d", scheme.Version())), scheme, quota)
+		if err != nil {
+			return fmt.Errorf("open the store of keyspace %d: %w", scheme.Version(), err)
+		}
+		n.resources = append(n.resources, records)
+		peerConfig.Stores[scheme.Version()] = records
+	}
+	return nil
+}
+
+// GetStatus returns a snapshot.
+func (n *Node) GetStatus(ctx context.Context) (peer.Status, error) {
+	return evaluate(ctx, &n.process, func() (peer.Status, error) { return n.peer.GetStatus(), nil })
+}
+
+// WaitUntilReady returns once peer.Status.IsReady is set.
+func (n *Node) WaitUntilReady(ctx context.Context) error {
+	for {
+		if status, err := n.GetStatus(ctx); err != nil || status.IsReady {
+			return err
+		}
+		time.Sleep(readyPollInterval)
+	}
+}
+
+// Leave gives up a server's membership and waits, at most for timeout, until its
+// successors have its records. Close should follow. On a client it does nothing.
+func (n *Node) Leave(ctx context.Context, timeout time.Duration) error {
+	return n.handOff(ctx, timeout, n.peer.Leave)
+}
+
+// PrepareDowngrade is Leave for the keyspaces that the old software lacks. After
+// an error other than that of ctx, the server is a member as before.
+func (n *Node) PrepareDowngrade(ctx context.Context, timeout time.Duration) error {
+	return n.handOff(ctx, timeout, n.peer.PrepareDowngrade)
+}
+
+func (n *Node) handOff(ctx context.Context, timeout time.Duration, start func(time.Duration, func(error))) error {
+	_, err := await(ctx, &n.process, func(done func(struct{}, error)) func() {
+		start(timeout, func(err error) { done(struct{}{}, err) })
+		return nil
+	})
+	return err
+}

@@ -1,0 +1,142 @@
+// Package node runs a peer or a coordinator on a real socket, disk and clock,
+// behind blocking methods that are safe for concurrent use.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/eventloop"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// ErrClosed is returned by calls that are made or unfinished after Close.
+var ErrClosed = errors.New("the peer has stopped")
+
+// process is what a Node and a Coordinator have in common.
+type process struct {
+	network  *config.Network
+	endpoint identity.Endpoint
+	logger   *slog.Logger
+	loop     *eventloop.Loop
+	registry *prometheus.Registry
+	// coordinators is used only on the loop.
+	coordinators *membership.Client
+	// resources are closed after the loop, in reverse order.
+	resources []io.Closer
+	closeOnce sync.Once
+	closeErr  error
+}
+
+func validateConfig(network *config.Network, settings config.Peer, key identity.Key) error {
+	if network == nil || key.Private() == nil {
+		return errors.New("the fields Network and Key are required")
+	}
+	return errors.Join(network.Validate(), settings.Validate())
+}
+
+// open locks directory, unless it is empty, and starts the loop. The caller must
+// call abortStart after an error.
+func (p *process) open(network *config.Network, settings config.Peer, directory string, loopConfig eventloop.Config) (err error) {
+	p.network, p.endpoint.ID = network, loopConfig.Key.ID()
+	p.logger = cmp.Or(loopConfig.Logger, slog.New(slog.DiscardHandler))
+	if directory != "" {
+		lock, err := claimDirectory(directory, p.endpoint.ID, network.ID)
+		if err != nil {
+			return err
+		}
+		p.resources = append(p.resources, lock)
+	}
+	loopConfig.Network, loopConfig.Listen = network.ID, settings.Listen
+	if p.loop, err = eventloop.Open(loopConfig); err != nil {
+		return fmt.Errorf("open the UDP socket: %w", err)
+	}
+	p.loop.Post(func() { p.coordinators = membership.NewClient(p.loop, network.Coordinators) })
+	p.registry = prometheus.NewRegistry()
+	p.registry.MustRegister(transportCollector{p.loop})
+	return nil
+}
+
+// abortStart releases what a start that failed with err has opened or was given.
+func (p *process) abortStart(err error, conn net.PacketConn) error {
+	if p.loop == nil && conn != nil {
+		err = errors.Join(err, conn.Close())
+	}
+	return errors.Join(err, p.Close())
+}
+
+// Endpoint returns the peer id and the address where others reach the process.
+func (p *process) Endpoint() identity.Endpoint { return p.endpoint }
+
+// Registry returns the Prometheus metrics of this process alone.
+func (p *process) Registry() *prometheus.Registry { return p.registry }
+
+// GetNetworkStatus asks the leading coordinator for its summary.
+func (p *process) GetNetworkStatus(ctx context.Context) (*wire.NetworkStatus, error) {
+	return callCoordinator[*wire.NetworkStatus](ctx, p, &wire.GetStatus{})
+}
+
+// ExecuteCommand relays an operator's signed command, and returns once it is
+// committed. A refusal is a *wire.Failure.
+func (p *process) ExecuteCommand(ctx context.Context, command policy.Command) error {
+	_, err := callCoordinator[*wire.Empty](ctx, p, &wire.Execute{Command: command})
+	return err
+}
+
+// Close stops the process at once, as a crash would, and releases its socket
+// and directory. It may be called more than once.
+func (p *process) Close() error {
+	p.closeOnce.Do(func() {
+		if p.loop != nil {
+			p.closeErr = p.loop.Close()
+		}
+		for _, resource := range slices.Backward(p.resources) {
+			p.closeErr = errors.Join(p.closeErr, resource.Close())
+		}
+	})
+	return p.closeErr
+}
+
+// await runs start on the loop and waits for the result that it passes to done.
+// cancel may be nil.
+func await[T any](ctx context.Context, p *process, start func(done func(T, error)) (cancel func())) (T, error) {
+	type result struct {
+		value T
+		err   error
+	}
+	r, err := eventloop.Await(ctx, p.loop, func(done func(result)) func() {
+		return start(func(value T, err error) { done(result{value, err}) })
+	})
+	if errors.Is(err, eventloop.ErrClosed) {
+		err = ErrClosed
+	}
+	return r.value, cmp.Or(err, r.err)
+}
+
+// evaluate returns the result of running function on the loop.
+func evaluate[T any](ctx context.Context, p *process, function func() (T, error)) (T, error) {
+	return await(ctx, p, func(done func(T, error)) func() {
+		done(function())
+		return nil
+	})
+}
+
+func callCoordinator[R wire.Message](ctx context.Context, p *process, request wire.Message) (R, error) {
+	return await(ctx, p, func(done func(R, error)) func() {
+		membership.CallCoordinator(p.coordinators, request, p.network.RequestTimeout, done)
+		return nil
+	})
+}

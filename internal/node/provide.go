@@ -1,0 +1,67 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/contentid"
+)
+
+// Provide adds any number of multihashes to the catalog, announces them, and
+// returns a result for each. They may repeat, and must not change afterwards. If
+// one is invalid, none is added. timeout applies to each batch; 0 is the default.
+//
+// With an error, Provide returns the results of the leading multihashes that
+// finished. Others may be in the catalog already, and then stay provided.
+func (n *Node) Provide(ctx context.Context, multihashes [][]byte, timeout time.Duration) ([]announce.Result, error) {
+	if timeout < 0 {
+		return nil, fmt.Errorf("timeout is %s, expected 0 or more", timeout)
+	}
+	if err := validateMultihashes(multihashes); err != nil {
+		return nil, err
+	}
+	results := make([]announce.Result, 0, len(multihashes))
+	for chunk := range slices.Chunk(multihashes, announce.MaxCallSize) {
+		chunkResults, err := await(ctx, &n.process, func(done func([]announce.Result, error)) func() {
+			n.peer.Provide(chunk, timeout, done)
+			return nil
+		})
+		if err != nil {
+			return results, err
+		}
+		n.metrics.observeAnnounces(chunkResults)
+		results = append(results, chunkResults...)
+	}
+	return results, nil
+}
+
+// Withdraw removes any number of multihashes from the catalog, and returns how
+// many were in it. Their records lapse at their last signed expiry.
+func (n *Node) Withdraw(ctx context.Context, multihashes [][]byte) (withdrawnCount int, err error) {
+	if err := validateMultihashes(multihashes); err != nil {
+		return 0, err
+	}
+	for chunk := range slices.Chunk(multihashes, announce.MaxCallSize) {
+		count, err := await(ctx, &n.process, func(done func(int, error)) func() {
+			n.peer.Withdraw(chunk, done)
+			return nil
+		})
+		if err != nil {
+			return withdrawnCount, err
+		}
+		withdrawnCount += count
+	}
+	return withdrawnCount, nil
+}
+
+func validateMultihashes(multihashes [][]byte) error {
+	for index, multihash := range multihashes {
+		if err := contentid.ValidateMultihash(multihash); err != nil {
+			return fmt.Errorf("index %d: %w", index, err)
+		}
+	}
+	return nil
+}
