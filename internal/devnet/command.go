@@ -4,10 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"os"
-	"os/signal"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,17 +15,7 @@ import (
 // NewCommand returns the "devnet" command. An error that it returns may have an
 // ExitCode method, which gives 2 for a usage error.
 func NewCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "devnet",
-		Short: "Run a development network of real processes on loopback",
-		Args:  cobra.ArbitraryArgs,
-		RunE: func(command *cobra.Command, arguments []string) error {
-			if len(arguments) > 0 {
-				return newUsageError("unknown command %q for %q", arguments[0], command.CommandPath())
-			}
-			return command.Help()
-		},
-	}
+	command := &cobra.Command{Use: "devnet", Short: "Run a development network of real processes on loopback"}
 	command.SetFlagErrorFunc(func(_ *cobra.Command, err error) error { return usageError{err} })
 	command.AddCommand(
 		newUpCommand(),
@@ -43,7 +30,7 @@ func NewCommand() *cobra.Command {
 	return command
 }
 
-// action is the body of a subcommand. SIGINT and SIGTERM cancel its context.
+// action is the body of a subcommand.
 type action func(ctx context.Context, command *cobra.Command, network *Devnet, names []string) error
 
 // newSubcommand returns a subcommand with the flags that all share.
@@ -63,9 +50,7 @@ func newSubcommand(usage, summary string, validateArguments cobra.PositionalArgs
 			return err
 		}
 		network.ReadyTimeout = *readyTimeout
-		ctx, stopSignals := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
-		defer stopSignals()
-		return run(ctx, command, network, names)
+		return run(command.Context(), command, network, names)
 	}
 	return command
 }

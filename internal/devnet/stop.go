@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"syscall"
 	"time"
 
@@ -54,7 +53,7 @@ func (d *Devnet) Down(ctx context.Context) error {
 	})
 }
 
-// stopPeers stops peers concurrently. A peer whose request fails is stopped with signals.
+// stopPeers stops peers concurrently. A peer whose request fails is killed.
 func (d *Devnet) stopPeers(ctx context.Context, peers []peerState, mode StopMode) error {
 	running := filterPeers(peers, d.isRunning)
 	if mode != StopKill {
@@ -63,10 +62,10 @@ func (d *Devnet) stopPeers(ctx context.Context, peers []peerState, mode StopMode
 			return context.Cause(ctx)
 		}
 		if running = excludePeers(running, accepted); err != nil {
-			d.printProgress("warning: stopping with signals instead: %v", err)
+			d.printProgress("warning: sending SIGKILL instead: %v", err)
 		}
 	}
-	_, err := runForEach(running, func(peer peerState) error { return d.terminate(peer, mode) })
+	_, err := runForEach(running, d.killPeer)
 	return err
 }
 
@@ -91,20 +90,13 @@ func (d *Devnet) requestExit(ctx context.Context, peer peerState, mode StopMode)
 	return nil
 }
 
-// terminate sends SIGTERM, unless mode is StopKill, and then SIGKILL.
-func (d *Devnet) terminate(peer peerState, mode StopMode) error {
-	signals := []syscall.Signal{syscall.SIGKILL}
-	if mode != StopKill {
-		signals = slices.Insert(signals, 0, syscall.SIGTERM)
-	}
+func (d *Devnet) killPeer(peer peerState) error {
 	process := d.getPIDFile(peer)
-	for _, signal := range signals {
-		if err := process.sendSignal(signal); err != nil {
-			return err
-		}
-		if process.waitForExit(exitTimeout) {
-			return nil
-		}
+	if err := process.sendSignal(syscall.SIGKILL); err != nil {
+		return err
 	}
-	return fmt.Errorf("process %d is still running %v after SIGKILL", process.getPID(), exitTimeout)
+	if !process.waitForExit(exitTimeout) {
+		return fmt.Errorf("process %d is still running %v after SIGKILL", process.getPID(), exitTimeout)
+	}
+	return nil
 }

@@ -3,13 +3,11 @@ package devnet
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/keyspace"
 )
 
@@ -79,7 +77,7 @@ func (d *Devnet) changeVersions(ctx context.Context, version keyspace.Version, p
 		slices.Collect(slices.Chunk(getNames(filterByRole(peers, config.RoleClient)), clientBatchSize)),
 		slices.Collect(slices.Chunk(getNames(filterByRole(peers, config.RoleServer)), max(1, network.FaultCount))))
 	for _, names := range batches {
-		if err := d.runLocked(ctx, func(current *state) error { return d.changeBatch(ctx, current, version, names) }); err != nil {
+		if err := d.retryTemporaryRefusal(ctx, func(current *state) error { return d.changeBatch(ctx, current, version, names) }); err != nil {
 			return err
 		}
 		time.Sleep(2 * pollInterval) // Lets a command that polls for the lock take it.
@@ -124,28 +122,4 @@ func (d *Devnet) changeBatch(ctx context.Context, current *state, version keyspa
 		d.printProgress("version %d: %s", version, strings.Join(getNames(batch), ", "))
 	}
 	return errors.Join(refusal, err)
-}
-
-// prepareDowngrade has the servers in batch hand over their version 2 records,
-// and returns the peers that may now be downgraded. A stopped server runs for the
-// duration of the handoff, since its disk may have the last copies.
-func (d *Devnet) prepareDowngrade(ctx context.Context, current *state, batch []peerState) (prepared []peerState, err error) {
-	servers := filterByRole(batch, config.RoleServer)
-	if stopped := excludePeers(servers, filterPeers(servers, d.isRunning)); len(stopped) > 0 {
-		defer func() { err = errors.Join(err, d.stopPeers(context.WithoutCancel(ctx), stopped, StopWithoutHandoff)) }()
-		if err := d.startAndWait(ctx, current, stopped); err != nil {
-			return nil, err
-		}
-	}
-	return runForEach(batch, func(peer peerState) error {
-		if peer.Role != config.RoleServer {
-			return nil
-		}
-		ctx, cancel := context.WithTimeout(ctx, httpapi.DefaultDowngradeTimeout+statusTimeout)
-		defer cancel()
-		if err := newAPIClient(peer.getAPIURL()).PrepareDowngrade(ctx, httpapi.DefaultDowngradeTimeout); err != nil {
-			return fmt.Errorf("not downgraded: %w", err)
-		}
-		return nil
-	})
 }

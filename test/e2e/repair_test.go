@@ -1,0 +1,74 @@
+package e2e
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/devnet"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
+)
+
+func TestRecordsOutliveTheirHoldersUntilExpiry(t *testing.T) {
+	t.Parallel()
+	for name, removeServers := range map[string]func(*testNetwork, devnet.Peers){
+		"handoff": func(network *testNetwork, servers devnet.Peers) { network.runDevnet("stop", servers.Names()...) },
+		"crash":   func(network *testNetwork, servers devnet.Peers) { network.killPeers(servers...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			const recordCount, batchSize = 10, 4
+			network := startNetwork(t, "--servers 24 --upgraded 0.5 --record-lifetime 2m --hold")
+			providers, readers := network.getClientPairs()
+			records := provideRecords(t, recordCount, providers...)
+			network.runDevnet("stop", providers.Names()...)
+			expiry := getLastExpiry(t, readers[0], records)
+
+			for batch := range slices.Chunk(network.getPeers(roleServer), batchSize) {
+				network.addPeers(roleServer, batch[0].Version, len(batch))
+				removeServers(network, batch)
+				network.waitUntilStable()
+				requireFound(t, records, readers...)
+			}
+			t.Logf("every server was replaced %v before the expiry", time.Until(expiry).Round(time.Second))
+
+			// These readers have never seen a first holder, and no bootstrap server runs.
+			readers = slices.Concat(readers, network.addPeers(roleClient, oldVersion, 1), network.addPeers(roleClient, newVersion, 1))
+			requireFound(t, records, readers...)
+			// A new reader also asks v1, so only the stores show that v2 was repaired.
+			servers := network.getPeers(roleServer).Running()
+			for _, server := range servers.WithVersion(newVersion) {
+				if count := countEntries(t, newVersion, server); count != recordCount {
+					t.Errorf("%s has %d v2 entries, expected the new provider's %d", server.Name, count, recordCount)
+				}
+			}
+			if count, expected := countEntries(t, oldVersion, servers...), keyspace.ReplicaCount*len(records); count < expected {
+				t.Errorf("the servers have %d v1 entries, expected at least %d", count, expected)
+			}
+
+			time.Sleep(time.Until(expiry))
+			for _, stored := range records {
+				requireNotFound(t, stored.cid, readers...)
+			}
+			waitUntil(t, func() error {
+				if count := countEntries(t, oldVersion, servers...) + countEntries(t, newVersion, servers...); count > 0 {
+					return fmt.Errorf("the servers still have %d expired entries", count)
+				}
+				return nil
+			})
+		})
+	}
+}
+
+// getLastExpiry finds records and returns a time after which all have expired.
+func getLastExpiry(t *testing.T, reader devnet.Peer, records []storedRecord) (lastExpiry time.Time) {
+	t.Helper()
+	for _, stored := range records {
+		if expiry := requireOutcome(t, reader, stored.cid, lookup.Found, stored.provider).Providers[0].ExpiresAt; expiry.After(lastExpiry) {
+			lastExpiry = expiry
+		}
+	}
+	return lastExpiry.Add(time.Millisecond)
+}
