@@ -91,7 +91,7 @@ func observeRuns(command *cobra.Command, hasRun *bool) {
 
 func getExitCode(err error) int {
 	if coder, hasCode := errors.AsType[exitCoder](err); hasCode {
-		if _, isOfChildProcess := coder.(*exec.ExitError); !isOfChildProcess { //nolint:errorlint // coder is already unwrapped
+		if _, isOfChildProcess := coder.(*exec.ExitError); !isOfChildProcess {
 			return coder.ExitCode()
 		}
 	}

@@ -1,0 +1,143 @@
+package cli_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/cli"
+	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/node/nodetest"
+)
+
+func TestUsageErrorsExitWith2(t *testing.T) {
+	api := startMockAPI(t, func(r *http.Request) any {
+		t.Errorf("an invalid command sent %s %s", r.Method, r.URL)
+		return nil
+	})
+	missing := filepath.Join(t.TempDir(), "missing")
+	for expected, arguments := range map[string][]string{
+		"a command is required":                   {"migration"},
+		`unknown command "fnd"`:                   {"fnd"},
+		`unknown command "hald"`:                  {"migration", "hald"},
+		"unknown flag: --jsn":                     {"status", api, "--jsn"},
+		"accepts 1 arg(s)":                        {"find", api},
+		`invalid CID "Qm"`:                        {"find", api, "Qm"},
+		"expected a positive duration":            {"find", api, cidV0, "--timeout=0s"},
+		"must have the form http://HOST:PORT":     {"find", "--api=ftp://", cidV0},
+		"either CID arguments or --from-file":     {"provide", api, cidV0, "--from-file=-"},
+		"no such file":                            {"provide", api, "--from-file", missing},
+		"is a directory":                          {"unprovide", api, "--from-file", t.TempDir()},
+		"--data-dir is required":                  {"serve"},
+		"is not initialized":                      {"coordinator", "--data-dir", missing},
+		"set advertise":                           {"init", "--data-dir", missing},
+		`role is "relay"`:                         {"init", "--data-dir", missing, "--role=relay"},
+		"coordinators has 0 entries":              {"init", "network", "--output", missing},
+		`--coordinator: endpoint "x"`:             {"init", "network", "--output", missing, "--coordinator=x"},
+		"--operator-key is required":              {"migration", "hold", api},
+		"not a libp2p Ed25519 private key":        {"migration", "hold", api, "--operator-key", writeFile(t, "text")},
+		"binary digits":                           {"membership", "waive", api, "--prefix=12"},
+		`or "*" for the whole keyspace`:           {"membership", "waive", api, "--prefix="},
+		"upgrade needs either --to SHARE or peer": {"devnet", "upgrade", "--dir", missing},
+	} {
+		expectRun(t, cli.ExitUsage, expected, arguments...)
+	}
+	expectRun(t, cli.ExitSuccess, "(protocol version 2)", "--version")
+	expectRun(t, cli.ExitSuccess, "step-back", "migration", "--help")
+}
+
+func TestFindExitsWithItsOutcome(t *testing.T) {
+	for outcome, exitCode := range map[lookup.Outcome]int{lookup.Found: 0, lookup.NotFound: 3, lookup.Unavailable: 4, lookup.VersionRefused: 5, "new": 1} {
+		api := startMockAPI(t, func(*http.Request) any {
+			return httpapi.FindResponse{Outcome: outcome, Providers: []httpapi.Provider{}}
+		})
+		expected := fmt.Sprintf(`{"cid":"ipfs://%s","outcome":"%s","providers":[]}`, cidV1, outcome)
+		if stdout := expectRun(t, exitCode, "", "find", api, "--json", "ipfs://"+cidV1); stdout != expected {
+			t.Errorf("output = %s, expected %s", stdout, expected)
+		}
+	}
+}
+
+func TestFindEscapesControlCharacters(t *testing.T) {
+	api := startMockAPI(t, func(*http.Request) any {
+		return httpapi.FindResponse{Outcome: lookup.Found, Providers: []httpapi.Provider{{Addresses: []string{"/dns/a\nb"}}}}
+	})
+	expectRun(t, cli.ExitSuccess, `  /dns/a\nb`+"\n", "find", api, cidV0)
+}
+
+func TestPeerThatHangsIsUnavailable(t *testing.T) {
+	t.Parallel()
+	api := startMockAPI(t, func(r *http.Request) any {
+		_, _ = io.Copy(io.Discard, r.Body) // the server notices a disconnect only after the body
+		<-r.Context().Done()
+		return nil
+	})
+	expectRun(t, cli.ExitUnavailable, `"outcome":"unavailable","providers":[]`, "find", api, "--json", "--timeout=1ms", cidV0)
+	expectRun(t, cli.ExitUnavailable, `{"stored":0,"unconfirmed":1,`, "provide", api, "--json", "--timeout=1ms", cidV0)
+}
+
+// startMockProvider confirms every CID but otherCID, and passes on each request.
+func startMockProvider(t *testing.T) (apiFlag string, batches chan []string) {
+	batches = make(chan []string, 100)
+	return startMockAPI(t, func(r *http.Request) any {
+		var request struct{ CIDs []string }
+		var response httpapi.ProvideResponse
+		if json.NewDecoder(r.Body).Decode(&request) != nil {
+			return httpapi.Status{}
+		}
+		for _, id := range request.CIDs {
+			result := httpapi.ProvideResult{CID: id, IsStored: true, HolderCounts: map[keyspace.Version]int{1: 15, 2: 8}}
+			if id == otherCID {
+				result.IsStored, result.HolderCounts = false, map[keyspace.Version]int{2: 8}
+			}
+			response.Results = append(response.Results, result)
+		}
+		batches <- request.CIDs
+		return response
+	}), batches
+}
+
+func TestProvideAnnouncesTheGoodLinesOnce(t *testing.T) {
+	api, batches := startMockProvider(t)
+	path := writeFile(t, "\ufeff# list\r\n/ipfs/"+cidV0+"\r\nnonsense\r\n"+strings.ToUpper(cidV1)+"\r\n\r\n "+otherCID)
+	stdout := expectRun(t, cli.ExitUsage, path+`: line 3: invalid CID "nonsense"`, "provide", api, "--json", "--from-file", path)
+	expected := `{"stored":1,"unconfirmed":1,"invalid":1,"holders":[{"keyspace":1,"min":0,"max":15},{"keyspace":2,"min":8,"max":8}],"unconfirmed_cids":["` + otherCID + `"]}`
+	if stdout != expected {
+		t.Errorf("output = %s, expected %s", stdout, expected)
+	}
+	if batch := <-batches; !slices.Equal(batch, []string{cidV0, otherCID}) {
+		t.Errorf("announced %v", batch)
+	}
+	expectRun(t, cli.ExitUnavailable, "stored 1, unconfirmed 1, invalid 0\nkeyspace v1: 0 to 15 holders\nkeyspace v2: 8 holders\n", "provide", api, cidV1, otherCID)
+	expectRun(t, cli.ExitSuccess, `{"stored":0,"unconfirmed":0,"invalid":0,"holders":[],"unconfirmed_cids":[]}`, "provide", api, "--json", "--from-file=-")
+}
+
+func TestProvideStreamsStandardInput(t *testing.T) {
+	api, batches := startMockProvider(t)
+	reader, writer := io.Pipe()
+	go func() {
+		defer writer.Close()
+		fmt.Fprintln(writer, cidV0)
+		select {
+		case <-batches:
+		case <-time.After(time.Minute):
+			t.Error("nothing was announced before the end of the input")
+		}
+		for index := range httpapi.MaxCIDCount + 1 {
+			fmt.Fprintln(writer, nodetest.NewCID(fmt.Sprint(index)))
+		}
+		fmt.Fprintln(writer, cidV1)
+	}()
+	result := runWithInput(t.Context(), reader, "provide", api, "--from-file", "-")
+	if expected := fmt.Sprintf("stored %d,", httpapi.MaxCIDCount+2); result.exitCode != 0 || !strings.HasPrefix(result.stdout, expected) {
+		t.Errorf("provide = %+v, expected %q", result, expected)
+	}
+}

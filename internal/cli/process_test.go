@@ -1,0 +1,181 @@
+package cli_test
+
+import (
+	"bufio"
+	"encoding/hex"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/wayfern/wayfern/internal/cli"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/node/nodetest"
+)
+
+// process is a running serve or coordinator command.
+type process struct {
+	command *exec.Cmd
+	lines   *bufio.Scanner
+	log     strings.Builder
+	apiURL  string
+}
+
+func startProcess(t *testing.T, name, directory string) *process {
+	t.Helper()
+	p := &process{command: exec.CommandContext(t.Context(), os.Args[0], name, "--data-dir", directory, "--log-level=debug")}
+	p.command.Env = append(os.Environ(), mainVariable+"=1")
+	stderr, err := p.command.StderrPipe()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if err := p.command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = p.command.Wait() })
+	p.lines = bufio.NewScanner(stderr)
+	_, p.apiURL, _ = strings.Cut(p.readUntil(t, "msg=started role="), "api=")
+	return p
+}
+
+// readUntil returns the next log line that contains text.
+func (p *process) readUntil(t *testing.T, text string) string {
+	t.Helper()
+	for p.lines.Scan() {
+		if fmt.Fprintln(&p.log, p.lines.Text()); strings.Contains(p.lines.Text(), text) {
+			return p.lines.Text()
+		}
+	}
+	t.Fatalf("the log ended without %q:\n%s", text, &p.log)
+	return ""
+}
+
+func (p *process) sendSignal(t *testing.T, signal os.Signal) {
+	t.Helper()
+	if err := p.command.Process.Signal(signal); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func (p *process) expectExit(t *testing.T, expected int) {
+	t.Helper()
+	for p.lines.Scan() {
+		fmt.Fprintln(&p.log, p.lines.Text())
+	}
+	if err := p.command.Wait(); p.command.ProcessState.ExitCode() != expected {
+		t.Errorf("Wait = %v, expected exit code %d:\n%s", err, expected, &p.log)
+	}
+}
+
+func (p *process) waitUntilReady(t *testing.T) {
+	t.Helper()
+	deadline := time.Now().Add(nodetest.ReadyTimeout)
+	for !strings.Contains(expectRun(t, 0, "", "status", "--json", "--api", p.apiURL), `"is_ready":true`) {
+		if t.Failed() || time.Now().After(deadline) {
+			t.Fatal("the process did not become ready")
+		}
+		time.Sleep(50 * time.Millisecond)
+	}
+}
+
+// initServer returns the data directory and id of a new server on loopback.
+func initServer(t *testing.T, networkFile string) (directory, id string) {
+	t.Helper()
+	directory = filepath.Join(t.TempDir(), "server")
+	return directory, expectRun(t, 0, "12D3KooW", "init", "--data-dir", directory, "--network", networkFile,
+		"--listen=127.0.0.1:0", "--api=127.0.0.1:0", "--provider-address=/dns/example.com/tcp/443/https")
+}
+
+func TestServerProvidesFindsAndLeavesOnSIGTERM(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartForTest(t)
+	directory, id := initServer(t, network.File)
+	expectRun(t, cli.ExitError, "already initialized", "init", "--data-dir", directory, "--role=client")
+	expectRun(t, cli.ExitUsage, "run the serve command", "coordinator", "--data-dir", directory)
+	server := startProcess(t, "serve", directory)
+	expectRun(t, cli.ExitError, "in use by another process", "serve", "--data-dir", directory)
+	server.waitUntilReady(t)
+
+	api := "--api=" + server.apiURL
+	expectRun(t, 0, "stored 1, unconfirmed 0, invalid 0\nkeyspace v1: ", "provide", api, cidV0)
+	expectRun(t, 0, `"providers":[{"id":"`+id+`","addrs":["/dns/example.com/tcp/443/https"],"expires_at":"`, "find", api, "--json", cidV1)
+	expectRun(t, cli.ExitNotFound, "not found", "find", api, otherCID)
+	expectRun(t, 0, "leased true", "status", api)
+	expectRun(t, 0, `{"withdrawn":1,"not_provided":1,"invalid":0}`, "unprovide", api, "--json", cidV1, otherCID)
+	expectRun(t, 0, "ready to downgrade", "prepare-downgrade", api)
+
+	server.sendSignal(t, syscall.SIGTERM)
+	server.expectExit(t, 0)
+	status, err := network.Coordinator.GetNetworkStatus(t.Context())
+	if err != nil || status.Keyspaces[0].MemberCount != nodetest.ServerCount {
+		t.Errorf("GetNetworkStatus = %+v, %v, expected the server to have left", status, err)
+	}
+	for _, secret := range []string{cidV0, cidV1, otherCID, hex.EncodeToString(cid.MustParse(cidV0).Hash()[2:10])} {
+		if strings.Contains(server.log.String(), secret) {
+			t.Errorf("the log contains %s:\n%s", secret, &server.log)
+		}
+	}
+}
+
+func TestSecondSignalInterruptsTheHandoff(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartForTest(t)
+	directory, _ := initServer(t, network.File)
+	server := startProcess(t, "serve", directory)
+	server.waitUntilReady(t)
+	// Without a coordinator the handoff lasts until its timeout.
+	if err := network.Coordinator.Close(); err != nil {
+		t.Fatal(err)
+	}
+	server.sendSignal(t, os.Interrupt)
+	server.readUntil(t, "a second signal exits at once")
+	server.sendSignal(t, os.Interrupt)
+	server.expectExit(t, cli.ExitError)
+}
+
+func TestOperatorCreatesAndControlsANetwork(t *testing.T) {
+	t.Parallel()
+	conn, err := net.ListenPacket("udp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	address, directory, operatorDirectory := conn.LocalAddr().String(), t.TempDir(), t.TempDir()
+	id := expectRun(t, 0, "copy the network file", "init", "--role=coordinator", "--data-dir", directory, "--listen", address, "--api=127.0.0.1:0")
+	operator := expectRun(t, 0, "", "init", "--role=operator", "--data-dir", operatorDirectory)
+	expectRun(t, cli.ExitUsage, "copy the network file", "coordinator", "--data-dir", directory)
+	initNetwork := []string{"init", "network", "--development", "--coordinator", id + "@" + address, "--operator", operator, "--output", filepath.Join(directory, config.NetworkFileName)}
+	expectRun(t, 0, "", initNetwork...)
+	expectRun(t, cli.ExitError, "would be a different network", initNetwork...)
+	expectRun(t, cli.ExitUsage, "run the coordinator command", "serve", "--data-dir", directory)
+	if err := conn.Close(); err != nil {
+		t.Fatal(err)
+	}
+	coordinator := startProcess(t, "coordinator", directory)
+	coordinator.waitUntilReady(t)
+
+	api, key := "--api="+coordinator.apiURL, "--operator-key="+filepath.Join(operatorDirectory, config.KeyFileName)
+	expectRun(t, cli.ExitError, "operator", "migration", "hold", api, "--operator-key", filepath.Join(directory, config.KeyFileName))
+	expectRun(t, 0, "committed as command 1", "migration", "hold", api, key)
+	expectRun(t, 0, `"held":true`, "migration", "status", "--json", api)
+	expectRun(t, 0, "committed as command 2", "migration", "resume", api, key)
+	expectRun(t, 0, `"held":false`, "migration", "status", "--json", api)
+	expectRun(t, 0, "serve-both", "migration", "status", api)
+	expectRun(t, cli.ExitError, "serve-both", "migration", "step-back", api, key)
+	expectRun(t, 0, "committed as command 3", "membership", "declare-crashed", api, key, "--prefix=01")
+	expectRun(t, 0, "committed as command 4", "membership", "waive", api, key)
+	expectRun(t, cli.ExitError, "use the API of a server or client", "find", api, cidV0)
+
+	client, _ := httpapi.NewClient(coordinator.apiURL)
+	if err := client.Stop(t.Context(), true); err != nil {
+		t.Fatal(err)
+	}
+	coordinator.expectExit(t, 0)
+}
