@@ -68,6 +68,8 @@ type usageError struct{ error }
 // ExitCode returns the exit code of a usage error.
 func (usageError) ExitCode() int { return 2 }
 
+func (e usageError) Unwrap() error { return e.error }
+
 func newUsageError(format string, arguments ...any) error {
 	return usageError{fmt.Errorf(format, arguments...)}
 }
