@@ -12,13 +12,9 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-const (
-	// maxBlindRepeatCount is the number of records up to which a retry resends
-	// them instead of comparing digests.
-	maxBlindRepeatCount = 16
-	// minViewRetryCount lets a write without a timeout replace a stale cached view.
-	minViewRetryCount = 2
-)
+// maxBlindRepeatCount is the number of records up to which a retry resends them
+// instead of comparing digests.
+const maxBlindRepeatCount = 16
 
 // tally counts the servers that answered for one record in one attempt.
 type tally struct{ holderCount, acknowledgedCount, settledCount int }

@@ -75,10 +75,8 @@ func (p *Provider) write(version keyspace.Version, items []store.Provided, lease
 	if version > p.getVersion() {
 		return startDelegatedWrite(p.Router, version, records, timeout, done)
 	}
-	if !p.Router.Directory.GetPolicy().Required.Contains(version) {
-		timeout = 0 // best effort: the next renewal tries again
-	}
 	write := &Write{Router: p.Router, Keyspace: version, Records: records, IsRenewal: isRenewal, Timeout: timeout}
+	write.IsBestEffort = !p.Router.Directory.GetPolicy().Required.Contains(version)
 	write.IsWanted = func() bool { return p.isWritten(version) }
 	return write.Start(done)
 }

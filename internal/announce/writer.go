@@ -28,8 +28,9 @@ type Write struct {
 	// IsRenewal compares digests first, since holders should have the records.
 	IsRenewal bool
 	// Timeout ends the retries when no record has been confirmed for this long.
-	// With 0 there is one attempt.
 	Timeout time.Duration
+	// IsBestEffort allows retries only until the peer has reached the network.
+	IsBestEffort bool
 	// IsWanted, if not nil, ends the write as soon as it returns false.
 	IsWanted func() bool
 	// GetCredential, if not nil, returns the credential for the members of a view.
@@ -134,11 +135,11 @@ func (w *Write) writeRegion(indexes []int, v *view.View, closest []identity.Endp
 		retry := func() { w.sweep(remaining, attempt+1, done) }
 		isTooSmall := v != nil && len(v.Members) < w.Router.Network.GetMinMemberCount() && a.successCount > 0
 		switch {
-		case len(remaining) == 0:
+		case len(remaining) == 0 || w.Router.Uptime() >= w.deadline:
 			done()
-		case len(a.sessions) > 0 && a.isSuperseded() && (attempt < minViewRetryCount || w.Router.Uptime() < w.deadline):
+		case len(a.sessions) > 0 && a.isSuperseded():
 			retry()
-		case isTooSmall || w.Router.Uptime() >= w.deadline:
+		case isTooSmall || w.IsBestEffort && w.Router.IsConnected():
 			done()
 		default:
 			if v != nil && a.successCount == 0 { // the cached view may be stale

@@ -1,7 +1,7 @@
 package keyspace
 
 import (
-	"unique"
+	"encoding/binary"
 
 	"github.com/wayfern/wayfern/internal/codec"
 )
@@ -14,90 +14,85 @@ const maxSetNodeCount = 8192
 //
 // A list of prefixes cannot replace it: when two node ids share n more bits
 // than their neighbours do, the keys closer to one of them form 2^n prefixes.
-type Set struct {
-	root unique.Handle[setNode]
-}
-
-type setNode struct {
-	bitIndex  int // BitCount for the full set
-	zero, one Set
-}
-
-var fullSet = Set{unique.Make(setNode{bitIndex: BitCount})}
+type Set struct{ diagram string }
 
 // FullSet returns the set of all positions.
-func FullSet() Set { return fullSet }
-
-func newBranch(bitIndex int, zero, one Set) Set {
-	if zero == one {
-		return zero
-	}
-	return Set{unique.Make(setNode{bitIndex, zero, one})}
-}
-
-// newBranchOn is newBranch with the children named relative to a bit of position.
-func newBranchOn(position *Position, bitIndex int, same, different Set) Set {
-	if position.Bit(bitIndex) == 0 {
-		return newBranch(bitIndex, same, different)
-	}
-	return newBranch(bitIndex, different, same)
-}
+func FullSet() Set { return Set{fullDiagram} }
 
 // Set returns the positions under p.
 func (p Prefix) Set() Set {
-	set := fullSet
-	for i := p.length - 1; i >= 0; i-- {
-		set = newBranchOn(&p.first, i, set, Set{})
-	}
-	return set
+	return buildSet(func(b *builder) int {
+		reference := fullReference
+		for i := p.length - 1; i >= 0; i-- {
+			bit := p.first.Bit(i)
+			reference = b.addNode(i, reference*(1-bit), reference*bit)
+		}
+		return reference
+	})
 }
 
-// NewReplicaKeys returns the positions for which node is one of the
-// ReplicaCount closest of nodes. nodes may include node.
-func NewReplicaKeys(node Position, nodes []Position) Set {
-	// A key that differs from node at bit i is closer to each of the
-	// siblingCounts[i] nodes that first differ from node at that bit.
+// NewReplicaKeys returns the positions for which id is one of the ReplicaCount
+// closest of ids. ids may include id.
+func NewReplicaKeys(id Position, ids []Position) Set {
+	// A key that differs from id at bit i is closer to each of the
+	// siblingCounts[i] ids that first differ from id at that bit.
 	var siblingCounts [BitCount + 1]int
-	for i := range nodes {
-		siblingCounts[node.CountCommonBits(&nodes[i])]++
+	for i := range ids {
+		siblingCounts[id.CountCommonBits(&ids[i])]++
 	}
-	// sets[n] is the answer for the remaining bits, given n closer nodes so far.
-	var sets [ReplicaCount + 1]Set
-	for closerCount := range ReplicaCount {
-		sets[closerCount] = fullSet
-	}
-	for i := BitCount - 1; i >= 0; i-- {
-		for closerCount := 0; closerCount < ReplicaCount && siblingCounts[i] > 0; closerCount++ {
-			sets[closerCount] = newBranchOn(&node, i, sets[closerCount], sets[min(closerCount+siblingCounts[i], ReplicaCount)])
+	return buildSet(func(b *builder) int {
+		// add returns the answer for the bits from bitIndex on, given closerCount
+		// closer ids so far and undecidedCount that those bits decide.
+		var add func(bitIndex, closerCount, undecidedCount int) int
+		add = func(bitIndex, closerCount, undecidedCount int) int {
+			if closerCount >= ReplicaCount {
+				return emptyReference
+			}
+			if closerCount+undecidedCount < ReplicaCount {
+				return fullReference
+			}
+			for siblingCounts[bitIndex] == 0 {
+				bitIndex++
+			}
+			key := uint64(bitIndex*ReplicaCount + closerCount)
+			reference, isKnown := b.memo[key]
+			if !isKnown {
+				count, bit := siblingCounts[bitIndex], id.Bit(bitIndex)
+				zero := add(bitIndex+1, closerCount+count*bit, undecidedCount-count)
+				reference = b.addNode(bitIndex, zero, add(bitIndex+1, closerCount+count*(1-bit), undecidedCount-count))
+				b.memo[key] = reference
+			}
+			return reference
 		}
-	}
-	return sets[0]
+		return add(0, 0, len(ids)-siblingCounts[BitCount])
+	})
 }
 
 // IsEmpty reports whether s has no position.
 func (s Set) IsEmpty() bool { return s == Set{} }
 
-func (s Set) isLeaf() bool { return s.IsEmpty() || s == fullSet }
-
 // Contains reports whether position is in s.
 func (s Set) Contains(position Position) bool {
-	for !s.isLeaf() {
-		if node := s.root.Value(); position.Bit(node.bitIndex) == 0 {
-			s = node.zero
+	reference := s.getRoot()
+	for reference >= leafCount {
+		if n := s.getNode(reference); position.Bit(n.bitIndex) == 0 {
+			reference = n.zero
 		} else {
-			s = node.one
+			reference = n.one
 		}
 	}
-	return s == fullSet
+	return reference == fullReference
 }
 
 // First returns the lowest position of a non-empty set.
-func (s Set) First() Position {
-	var position Position
-	for !s.isLeaf() {
-		node := s.root.Value()
-		if s = node.zero; s.IsEmpty() {
-			s, position = node.one, position.FlipBit(node.bitIndex)
+func (s Set) First() Position { return s.findFirst(s.getRoot(), Position{}) }
+
+// findFirst sets the bits of position that the lowest path from reference needs.
+func (s Set) findFirst(reference int, position Position) Position {
+	for reference >= leafCount {
+		n := s.getNode(reference)
+		if reference = n.zero; reference == emptyReference {
+			reference, position = n.one, position.FlipBit(n.bitIndex)
 		}
 	}
 	return position
@@ -105,31 +100,31 @@ func (s Set) First() Position {
 
 // FindNext returns the lowest position of s from start onwards, if there is one.
 func (s Set) FindNext(start Position) (Position, bool) {
-	var above Set // the part of s above start that shares the most bits with it
-	var aboveBitIndex int
-	for i := 0; !s.isLeaf(); i++ {
-		zero, one := s.split(i)
-		if s = one; start.Bit(i) == 0 {
-			if s = zero; !one.IsEmpty() {
+	// above is the part of s above start that shares the most bits with it.
+	reference, above, aboveBitIndex := s.getRoot(), emptyReference, 0
+	for i := 0; reference >= leafCount; i++ {
+		zero, one := s.getNode(reference).split(reference, i)
+		if reference = one; start.Bit(i) == 0 {
+			if reference = zero; one != emptyReference {
 				above, aboveBitIndex = one, i
 			}
 		}
 	}
-	if s == fullSet {
+	if reference == fullReference {
 		return start, true
 	}
-	return above.Intersect(NewPrefix(start, aboveBitIndex).Child(1).Set()).First(), !above.IsEmpty()
+	return s.findFirst(above, NewPrefix(start, aboveBitIndex).Child(1).first), above != emptyReference
 }
 
 // GetEnclosingPrefix returns the longest prefix that contains a non-empty set.
 func (s Set) GetEnclosingPrefix() Prefix {
 	var prefix Prefix
-	for !s.isLeaf() {
-		switch zero, one := s.split(prefix.length); {
-		case one.IsEmpty():
-			s, prefix = zero, prefix.Child(0)
-		case zero.IsEmpty():
-			s, prefix = one, prefix.Child(1)
+	for reference := s.getRoot(); reference >= leafCount; {
+		switch zero, one := s.getNode(reference).split(reference, prefix.length); {
+		case one == emptyReference:
+			reference, prefix = zero, prefix.Child(0)
+		case zero == emptyReference:
+			reference, prefix = one, prefix.Child(1)
 		default:
 			return prefix
 		}
@@ -137,126 +132,91 @@ func (s Set) GetEnclosingPrefix() Prefix {
 	return prefix
 }
 
-// GetFraction returns the share of the keyspace that s contains, from 0 to 1.
-func (s Set) GetFraction() float64 {
-	fractions := map[Set]float64{{}: 0, fullSet: 1}
-	var visit func(Set) float64
-	visit = func(s Set) float64 {
-		fraction, known := fractions[s]
-		if !known {
-			node := s.root.Value()
-			fraction = (visit(node.zero) + visit(node.one)) / 2
-			fractions[s] = fraction
-		}
-		return fraction
-	}
-	return visit(s)
-}
-
-func (s Set) getBitIndex() int {
-	if s.IsEmpty() {
-		return BitCount
-	}
-	return s.root.Value().bitIndex
-}
-
-// split returns s for each value of a bit that is not after its first decision.
-func (s Set) split(bitIndex int) (zero, one Set) {
-	if s.getBitIndex() != bitIndex {
-		return s, s
-	}
-	node := s.root.Value()
-	return node.zero, node.one
-}
-
 // Union returns the positions in s or other.
-func (s Set) Union(other Set) Set { return choose(s, fullSet, other, map[[3]Set]Set{}) }
+func (s Set) Union(other Set) Set {
+	switch {
+	case s == other || other.IsEmpty():
+		return s
+	case s.IsEmpty():
+		return other
+	}
+	return combine(opOr, s, other)
+}
 
 // Intersect returns the positions in both s and other.
-func (s Set) Intersect(other Set) Set { return choose(s, other, Set{}, map[[3]Set]Set{}) }
+func (s Set) Intersect(other Set) Set {
+	switch {
+	case s == other || other == FullSet():
+		return s
+	case s == FullSet():
+		return other
+	}
+	return combine(opAnd, s, other)
+}
 
 // Subtract returns the positions in s and not in other.
-func (s Set) Subtract(other Set) Set { return choose(other, Set{}, s, map[[3]Set]Set{}) }
-
-// choose returns the set that equals inside within condition, and outside elsewhere.
-func choose(condition, inside, outside Set, memo map[[3]Set]Set) Set {
+func (s Set) Subtract(other Set) Set {
 	switch {
-	case condition == fullSet || inside == outside:
-		return inside
-	case condition.IsEmpty():
-		return outside
-	case inside == fullSet && outside.IsEmpty():
-		return condition
+	case s == other:
+		return Set{}
+	case other.IsEmpty():
+		return s
 	}
-	operands := [3]Set{condition, inside, outside}
-	result, known := memo[operands]
-	if !known {
-		bitIndex := min(condition.getBitIndex(), inside.getBitIndex(), outside.getBitIndex())
-		condition0, condition1 := condition.split(bitIndex)
-		inside0, inside1 := inside.split(bitIndex)
-		outside0, outside1 := outside.split(bitIndex)
-		result = newBranch(bitIndex, choose(condition0, inside0, outside0, memo), choose(condition1, inside1, outside1, memo))
-		memo[operands] = result
-	}
-	return result
+	return combine(opAndNot, s, other)
 }
 
 // SelectAtLeast returns the positions that are in at least minCount of sets.
 func SelectAtLeast(minCount int, sets []Set) Set {
 	atLeast := make([]Set, minCount+1)
-	atLeast[0] = fullSet
-	memo := map[[3]Set]Set{}
-	for _, set := range sets {
-		for count := minCount; count > 0; count-- {
-			atLeast[count] = choose(set, atLeast[count-1], atLeast[count], memo)
+	atLeast[0] = FullSet()
+	for i, set := range sets {
+		// Lower counts cannot reach minCount with the sets that remain.
+		for count := min(minCount, i+1); count >= max(1, minCount-(len(sets)-1-i)); count-- {
+			atLeast[count] = atLeast[count].Union(atLeast[count-1].Intersect(set))
 		}
 	}
 	return atLeast[minCount]
 }
 
-// encodedNode refers to its children by index: 0 is the empty set, 1 the full
-// set, and n+2 the nth earlier node.
-type encodedNode struct{ bitIndex, zero, one int }
-
-// Code implements codec.Value: the nodes in post-order, then the root's index.
+// Code implements codec.Value: the nodes in post-order, then the root's reference.
 func (s *Set) Code(c *codec.Codec) {
-	var nodes []encodedNode
-	var rootIndex int
-	if c.IsEncoding() {
-		rootIndex = s.flatten(&nodes, map[Set]int{{}: 0, fullSet: 1})
+	root := s.getRoot()
+	nodes := make([]node, 0, len(s.diagram)/nodeSize)
+	for reference := leafCount; reference <= root; reference++ {
+		nodes = append(nodes, s.getNode(reference))
 	}
-	codec.SliceFunc(c, &nodes, maxSetNodeCount, func(node *encodedNode) {
-		codec.Uint(c, &node.bitIndex)
-		codec.Uint(c, &node.zero)
-		codec.Uint(c, &node.one)
+	codec.SliceFunc(c, &nodes, maxSetNodeCount, func(n *node) {
+		codec.Uint(c, &n.bitIndex)
+		codec.Uint(c, &n.zero)
+		codec.Uint(c, &n.one)
 	})
-	codec.Uint(c, &rootIndex)
-	if !c.IsDecoding() {
-		return
+	if codec.Uint(c, &root); c.IsDecoding() {
+		*s = decodeSet(c, nodes, root)
 	}
-	sets := []Set{{}, fullSet}
-	for i, node := range nodes {
-		if max(node.zero, node.one) >= len(sets) || node.bitIndex >= min(sets[node.zero].getBitIndex(), sets[node.one].getBitIndex()) {
-			c.Fail("set node %d is out of order", i)
-			return
-		}
-		sets = append(sets, newBranch(node.bitIndex, sets[node.zero], sets[node.one]))
-	}
-	if rootIndex >= len(sets) {
-		c.Fail("set root %d does not exist", rootIndex)
-		return
-	}
-	*s = sets[rootIndex]
 }
 
-func (s Set) flatten(nodes *[]encodedNode, indexes map[Set]int) int {
-	index, known := indexes[s]
-	if !known {
-		node := s.root.Value()
-		encoded := encodedNode{node.bitIndex, node.zero.flatten(nodes, indexes), node.one.flatten(nodes, indexes)}
-		*nodes = append(*nodes, encoded)
-		index = len(*nodes) + 1
-		indexes[s] = index
+func decodeSet(c *codec.Codec, nodes []node, root int) Set {
+	getBitIndex := func(reference int) int {
+		if reference < leafCount {
+			return BitCount
+		}
+		return nodes[reference-leafCount].bitIndex
 	}
-	return index
+	diagram := make([]byte, 0, len(nodes)*nodeSize)
+	for i, n := range nodes {
+		if max(n.zero, n.one) >= i+leafCount || n.bitIndex >= min(getBitIndex(n.zero), getBitIndex(n.one)) {
+			c.Fail("set node %d is out of order", i)
+			return Set{}
+		}
+		diagram = binary.LittleEndian.AppendUint64(diagram, n.pack())
+	}
+	switch {
+	case root >= len(nodes)+leafCount:
+		c.Fail("set root %d does not exist", root)
+		return Set{}
+	case root < leafCount:
+		return Set{fullDiagram[:root]}
+	}
+	// The sender may not have reduced or ordered the nodes.
+	return combine(opAnd, Set{string(diagram[:(root-leafCount+1)*nodeSize])}, FullSet())
 }

@@ -16,6 +16,8 @@ type collector struct {
 	// records is in order of arrival, and has only Entry.Claim and Lease.
 	records []record.Record
 	indexes map[identity.PeerID]int
+	// lastExpired is the authentic record that expired most recently, if Lease is set.
+	lastExpired record.Record
 	// Holders return the same records, so each signature is checked once.
 	validClaims map[record.Claim]bool
 	validLeases map[string]bool
@@ -40,6 +42,11 @@ func checkOnce[K comparable](results map[K]bool, key K, check func() bool) bool 
 	return isValid
 }
 
+func (c *collector) isAuthentic(claim record.Claim, lease *record.Lease) bool {
+	return checkOnce(c.validClaims, claim, func() bool { return claim.Verify(c.network, c.multihash) }) &&
+		checkOnce(c.validLeases, string(codec.Encode(lease)), func() bool { return lease.Verify(c.network) })
+}
+
 // addPage discards every claim that is forged, for other content, or without an
 // authentic unexpired lease. It stops adding providers at limit.
 func (c *collector) addPage(page *record.Page, now time.Time, limit int) {
@@ -49,9 +56,16 @@ func (c *collector) addPage(page *record.Page, now time.Time, limit int) {
 			continue
 		}
 		for _, lease := range page.Leases {
-			if !lease.Covers(claim.ClaimID) || !lease.GetExpiryTime().After(now) || isKnown && lease.Sequence <= c.records[index].Lease.Sequence ||
-				!checkOnce(c.validClaims, claim, func() bool { return claim.Verify(c.network, c.multihash) }) ||
-				!checkOnce(c.validLeases, string(codec.Encode(lease)), func() bool { return lease.Verify(c.network) }) {
+			isExpired := !lease.GetExpiryTime().After(now)
+			isNewer := !isKnown || lease.Sequence > c.records[index].Lease.Sequence
+			if isExpired {
+				isNewer = lease.Outlasts(c.lastExpired.Lease)
+			}
+			if !isNewer || !lease.Covers(claim.ClaimID) || !c.isAuthentic(claim, lease) {
+				continue
+			}
+			if isExpired {
+				c.lastExpired = record.Record{Entry: record.Entry{Claim: claim}, Lease: lease}
 				continue
 			}
 			if !isKnown {

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -16,14 +17,25 @@ const delegatedHedgeFactor = 4
 // delegatedSearch has servers of a later version read their keyspace. Their
 // records are verified like any others; only absence rests on their word.
 type delegatedSearch struct {
-	delegation      *routing.Delegation
-	exhaustiveCount int
+	lookup     *lookup
+	version    keyspace.Version
+	delegation *routing.Delegation
+	// answers are those of the present delegation, one for each delegate.
+	answers []answer
 }
 
 func startDelegatedSearch(l *lookup, version keyspace.Version) *delegatedSearch {
-	s, router := &delegatedSearch{}, l.Router
+	s := &delegatedSearch{lookup: l, version: version}
+	s.start()
+	return s
+}
+
+func (s *delegatedSearch) start() {
+	l, router := s.lookup, s.lookup.Router
+	var delegation *routing.Delegation
 	try := func(delegate identity.Endpoint, report func(isSuccess bool)) {
-		request := &wire.DelegatedRead{Context: router.Directory.NewContext(version, nil, &wire.Context{}), Read: *l.newRead()}
+		// The policy is always attached, since a delegate may not know of a step back yet.
+		request := &wire.DelegatedRead{Context: router.Directory.NewContext(s.version, nil, &wire.Context{}), Read: *l.newRead()}
 		sendTime := router.Uptime()
 		l.requestCount++
 		host.Call(router, delegate, request, 2*router.Network.RequestTimeout, func(reply *wire.DelegatedReadReply, err error) {
@@ -32,8 +44,8 @@ func startDelegatedSearch(l *lookup, version keyspace.Version) *delegatedSearch 
 				return
 			}
 			isExhaustive := router.Directory.Absorb(&reply.Context) && reply.IsExhaustive && !l.isRefused()
-			if isExhaustive {
-				s.exhaustiveCount++
+			if isExhaustive && delegation == s.delegation {
+				s.answers = append(s.answers, answer{sendTime: sendTime, policySequence: reply.Context.PolicySequence})
 			}
 			l.noteResponder(delegate.ID, reply.Time, router.Uptime()-sendTime)
 			l.addPage(&reply.Page)
@@ -41,22 +53,32 @@ func startDelegatedSearch(l *lookup, version keyspace.Version) *delegatedSearch 
 			report(isExhaustive)
 		})
 	}
-	s.delegation = router.StartDelegation(version, l.Schemes[0].Locate(l.multihash), delegatedHedgeFactor*router.GetHedgeDelay(), try)
-	return s
+	delegation = router.StartDelegation(s.version, l.Schemes[0].Locate(l.multihash), delegatedHedgeFactor*router.GetHedgeDelay(), try)
+	s.delegation, s.answers = delegation, nil
+}
+
+func (s *delegatedSearch) hasStaleAnswer() bool {
+	return slices.ContainsFunc(s.answers, func(a answer) bool { return !s.lookup.isCurrent(a) })
 }
 
 func (s *delegatedSearch) getProof() proof {
-	if s.exhaustiveCount >= wire.DelegateCount {
+	if len(s.answers) >= wire.DelegateCount && !s.hasStaleAnswer() {
 		return proofExhaustive
 	}
 	return proofNone
 }
 
-// retry does nothing, because the delegation has its own timer.
-func (*delegatedSearch) retry(int) {}
+// retry starts over if an answer no longer counts. Otherwise the delegation
+// retries by itself.
+func (s *delegatedSearch) retry(int) {
+	if s.hasStaleAnswer() {
+		s.stop()
+		s.start()
+	}
+}
 
 func (s *delegatedSearch) stop() { s.delegation.Stop() }
 
 func (s *delegatedSearch) describe() string {
-	return fmt.Sprintf("%d upgraded servers proved absence there, and %d are needed", s.exhaustiveCount, wire.DelegateCount)
+	return fmt.Sprintf("%d upgraded servers proved absence there, and %d are needed", len(s.answers), wire.DelegateCount)
 }

@@ -34,6 +34,13 @@ const (
 	proofExhaustive
 )
 
+// answer is a server's authoritative and complete reply.
+type answer struct {
+	// sendTime is when its first request was sent.
+	sendTime       time.Duration
+	policySequence uint64
+}
+
 // search is a lookup's work in one keyspace.
 type search interface {
 	getProof() proof
@@ -66,6 +73,9 @@ func (f *Finder) FindIn(version keyspace.Version, multihash []byte, timeout time
 	fixed := &policy.Policy{Complete: only, Populated: only, Required: only}
 	l := f.newLookup(multihash, Options{Timeout: timeout, Limit: record.MaxPageSize}, func() *policy.Policy { return fixed })
 	l.done = func(result Result, records []record.Record) {
+		if expired := l.collector.lastExpired; len(records) == 0 && expired.Lease != nil {
+			records = append(records, expired) // see isCurrent
+		}
 		done(record.NewPage(records, false), result.Outcome != Unavailable && l.isProven(proofExhaustive))
 	}
 	l.start()
@@ -181,6 +191,23 @@ func (l *lookup) addPage(page *record.Page) {
 	if !l.isRefused() {
 		l.collector.addPage(page, l.Router.Now(), l.options.Limit)
 	}
+}
+
+// isCurrent reports whether an answer still counts. It must be under the newest
+// policy. And a renewal can move a record between keyspaces: it arrives in one
+// after that answered, and expires in the other before that answers. So answers
+// of several keyspaces must be younger than the last expiry that was seen, and
+// than ε, for which holders still show an expired record.
+func (l *lookup) isCurrent(a answer) bool {
+	if a.policySequence != l.Router.Directory.GetPolicy().Sequence {
+		return false
+	}
+	p, age := l.getPolicy(), l.Router.Uptime()-a.sendTime
+	if p.Complete != 0 || l.emittedCount > 0 {
+		return true
+	}
+	expired := l.collector.lastExpired.Lease
+	return age <= l.Router.Network.ClockTolerance && (expired == nil || l.Router.Now().Sub(expired.GetExpiryTime()) >= age)
 }
 
 func (l *lookup) newRead() *wire.Read {

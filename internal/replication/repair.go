@@ -52,6 +52,13 @@ func (h *Holder) findNeighbors() (neighbors []neighbor) {
 	if v != nil && v.Prefix.Len() < prefix.Len() {
 		prefix = v.Prefix
 	}
+	// Without a lease the view may be stale, so the table decides whether the keys
+	// of a sparse sibling spill over.
+	for length := 0; length < prefix.Len() && !h.Member.IsLeased(); length++ {
+		if sibling := keyspace.NewPrefix(prefix.First().FlipBit(length), length+1); len(h.Router.GetLiveContacts(h.version, sibling)) < keyspace.ReplicaCount {
+			prefix = keyspace.NewPrefix(prefix.First(), length)
+		}
+	}
 	endpoints := append(h.Router.GetLiveContacts(h.version, prefix), h.Router.GetSelf().Endpoint)
 	if v != nil {
 		for _, member := range v.GetEndpoints() {
@@ -92,7 +99,7 @@ func (h *Holder) startRepair() {
 	h.Router.Random().Shuffle(len(neighbors), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
 	host.ForEach(len(neighbors), repairConcurrency, func(index int, finish func()) {
 		session := h.newPullSession(neighbors[index].endpoint, neighbors[index].keys)
-		session.CanPush = true
+		session.CanPush = h.Member.GetCredential() != nil // others pull from a server that was never listed
 		session.Reconcile(func(outcome Outcome) {
 			// A record that one neighbour lacked may be thinly held.
 			h.repair.isRequested = h.repair.isRequested || outcome.TransferCount > 0
