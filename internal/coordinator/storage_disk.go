@@ -8,6 +8,7 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 const (
@@ -35,7 +36,12 @@ func (quietLogger) Infof(string, ...any) {}
 
 // OpenStorage opens or creates the database in directory.
 func OpenStorage(directory string) (*DiskStorage, error) {
-	database, err := pebble.Open(directory, &pebble.Options{Logger: quietLogger{pebble.DefaultLogger}})
+	return OpenStorageOn(vfs.Default, directory)
+}
+
+// OpenStorageOn is OpenStorage on fileSystem.
+func OpenStorageOn(fileSystem vfs.FS, directory string) (*DiskStorage, error) {
+	database, err := pebble.Open(directory, &pebble.Options{FS: fileSystem, Logger: quietLogger{pebble.DefaultLogger}})
 	if err == nil {
 		s := &DiskStorage{database: database}
 		if err = s.initialize(); err == nil {

@@ -30,7 +30,8 @@ type CoordinatorConfig struct {
 	Logger *slog.Logger
 	// Conn, if set, replaces Settings.Listen. The coordinator closes it, also if
 	// StartCoordinator fails.
-	Conn net.PacketConn
+	Conn  net.PacketConn
+	Hooks Hooks
 }
 
 // Coordinator is a running coordinator.
@@ -68,13 +69,13 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	if bound := s.loop.Address(); bound.Port() != s.endpoint.Address.Port() && !c.Settings.Advertise.IsValid() {
 		s.logger.Warn("listen has another port than this coordinator has in the network file", "listen", bound, "expected", s.endpoint.Address)
 	}
-	storage, err := coordinator.OpenStorage(filepath.Join(c.DataDirectory, raftName))
+	storage, err := coordinator.OpenStorageOn(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, raftName))
 	if err != nil {
 		return fmt.Errorf("open the Raft log: %w", err)
 	}
 	s.resources = append(s.resources, storage)
 	s.coordinator, err = evaluate(context.Background(), &s.process, func() (*coordinator.Coordinator, error) {
-		return coordinator.New(s.loop, coordinator.Config{Network: c.Network, Key: c.Key, Storage: storage, Governor: c.Governor, Logger: s.logger})
+		return coordinator.New(c.Hooks.getHost(s.loop), coordinator.Config{Network: c.Network, Key: c.Key, Storage: storage, Governor: c.Governor, Logger: s.logger})
 	})
 	if err != nil {
 		return err

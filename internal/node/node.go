@@ -38,6 +38,7 @@ type Config struct {
 	Conn net.PacketConn
 	// WrapHandler, if set, intercepts the requests that the node serves.
 	WrapHandler func(host.Handler) host.Handler
+	Hooks       Hooks
 }
 
 // Node is a running server or client.
@@ -90,7 +91,10 @@ func (n *Node) start(c Config) (err error) {
 	if err := n.openStores(c, &peerConfig); err != nil {
 		return err
 	}
-	n.peer, err = evaluate(context.Background(), &n.process, func() (*peer.Peer, error) { return peer.New(n.loop, peerConfig) })
+	if c.Hooks.WrapStores != nil {
+		c.Hooks.WrapStores(&peerConfig)
+	}
+	n.peer, err = evaluate(context.Background(), &n.process, func() (*peer.Peer, error) { return peer.New(c.Hooks.getHost(n.loop), peerConfig) })
 	if err != nil {
 		return err
 	}
@@ -110,19 +114,20 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 		peerConfig.Catalog, peerConfig.State = memory.NewCatalog(), memory.NewState()
 		return nil
 	}
-	catalog, err := disk.OpenCatalog(filepath.Join(c.DataDirectory, catalogName))
+	fileSystem := c.Hooks.getFileSystem()
+	catalog, err := disk.OpenCatalogOn(fileSystem, filepath.Join(c.DataDirectory, catalogName))
 	if err != nil {
 		return fmt.Errorf("open the catalog: %w", err)
 	}
 	n.resources = append(n.resources, catalog)
-	peerConfig.Catalog, peerConfig.State = catalog, disk.NewStateFile(filepath.Join(c.DataDirectory, stateName))
+	peerConfig.Catalog, peerConfig.State = catalog, disk.NewStateFileOn(fileSystem, filepath.Join(c.DataDirectory, stateName))
 	if c.Settings.Role != config.RoleServer {
 		return nil
 	}
 	peerConfig.Stores = map[keyspace.Version]store.Records{}
 	quota := store.Quota{MaxEntries: c.Settings.MaxEntries, MaxEntriesPerWriter: c.Settings.MaxEntriesPerWriter}
 	for _, scheme := range c.Software.Schemes {
-		records, err := disk.OpenRecords(filepath.Join(c.DataDirectory, storeName, fmt.Sprintf("v%d", scheme.Version())), scheme, quota)
+		records, err := disk.OpenRecordsOn(fileSystem, filepath.Join(c.DataDirectory, storeName, fmt.Sprintf("v%d", scheme.Version())), scheme, quota)
 		if err != nil {
 			return fmt.Errorf("open the store of keyspace %d: %w", scheme.Version(), err)
 		}

@@ -30,10 +30,11 @@ type Records struct {
 
 // OpenRecords opens or creates the records of the keyspace of scheme.
 func OpenRecords(directory string, scheme record.Scheme, quota store.Quota) (*Records, error) {
-	return openRecords(vfs.Default, directory, scheme, quota)
+	return OpenRecordsOn(vfs.Default, directory, scheme, quota)
 }
 
-func openRecords(fileSystem vfs.FS, directory string, scheme record.Scheme, quota store.Quota) (*Records, error) {
+// OpenRecordsOn is OpenRecords on fileSystem.
+func OpenRecordsOn(fileSystem vfs.FS, directory string, scheme record.Scheme, quota store.Quota) (*Records, error) {
 	database, err := openDatabase(fileSystem, directory, fmt.Sprintf("the records of keyspace v%d", scheme.Version()))
 	if err != nil {
 		return nil, err
@@ -56,9 +57,10 @@ type Catalog struct {
 
 // OpenCatalog opens a catalog. If directory does not exist, the first write
 // creates and locks it.
-func OpenCatalog(directory string) (*Catalog, error) { return openCatalog(vfs.Default, directory) }
+func OpenCatalog(directory string) (*Catalog, error) { return OpenCatalogOn(vfs.Default, directory) }
 
-func openCatalog(fileSystem vfs.FS, directory string) (*Catalog, error) {
+// OpenCatalogOn is OpenCatalog on fileSystem.
+func OpenCatalogOn(fileSystem vfs.FS, directory string) (*Catalog, error) {
 	database, err := openLazyDatabase(fileSystem, directory, "a catalog")
 	if err != nil {
 		return nil, err

@@ -20,7 +20,7 @@ import (
 
 func openTestRecords(t *testing.T, fileSystem vfs.FS, quota store.Quota) *Records {
 	t.Helper()
-	records, err := openRecords(fileSystem, "/peer/records", v2.Scheme{}, quota)
+	records, err := OpenRecordsOn(fileSystem, "/peer/records", v2.Scheme{}, quota)
 	storetest.RequireNoError(t, err)
 	return records
 }
@@ -164,7 +164,7 @@ func TestWriteErrorAtAnyOperationIsReturnedAndLosesNothing(t *testing.T) {
 }
 
 func writeUntilError(fileSystem vfs.FS) (confirmedCount int, err error) {
-	records, err := openRecords(fileSystem, "/peer/records", v2.Scheme{}, store.Quota{})
+	records, err := OpenRecordsOn(fileSystem, "/peer/records", v2.Scheme{}, store.Quota{})
 	if err != nil {
 		return 0, err
 	}

@@ -31,7 +31,12 @@ type stateFile struct {
 
 // NewStateFile returns the state in the file at path, whose directory must
 // exist. Only one value, in one process, may use a path at a time.
-func NewStateFile(path string) store.State { return &stateFile{fileSystem: vfs.Default, path: path} }
+func NewStateFile(path string) store.State { return NewStateFileOn(vfs.Default, path) }
+
+// NewStateFileOn is NewStateFile on fileSystem.
+func NewStateFileOn(fileSystem vfs.FS, path string) store.State {
+	return &stateFile{fileSystem: fileSystem, path: path}
+}
 
 func newStateLayout(state *[]byte) codec.Func {
 	return func(c *codec.Codec) {

@@ -1,0 +1,30 @@
+package node
+
+import (
+	"cmp"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wayfern/wayfern/internal/eventloop"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/peer"
+)
+
+// Hooks let a test stand between a process and its clock and disk. Each may be nil.
+type Hooks struct {
+	// FileSystem replaces the operating system's for the stores and the Raft log.
+	FileSystem vfs.FS
+	// WrapHost returns the host that the state machines run on.
+	WrapHost func(*eventloop.Loop) host.Host
+	// WrapStores may replace the opened stores of a peer.
+	WrapStores func(*peer.Config)
+}
+
+func (h Hooks) getFileSystem() vfs.FS { return cmp.Or(h.FileSystem, vfs.Default) }
+
+func (h Hooks) getHost(loop *eventloop.Loop) host.Host {
+	if h.WrapHost == nil {
+		return loop
+	}
+	return h.WrapHost(loop)
+}

@@ -1,0 +1,140 @@
+// Package crashfs is a real file system that can copy a directory as a crash or
+// a power loss would leave it, while the directory is in use.
+package crashfs
+
+import (
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// fileState is what is durable of a file that was created through an FS.
+type fileState struct {
+	syncedSize atomic.Int64
+	// isListed means that the directory was synced, or the file renamed, after its creation.
+	isListed bool
+	isClosed atomic.Bool
+}
+
+// FS implements vfs.FS on the operating system's files. They must be append-only.
+// Files that existed before it count as durable.
+type FS struct {
+	vfs.FS
+	// mutex is held shared to append, and exclusively to change files or to copy.
+	mutex sync.RWMutex
+	files map[string]*fileState
+}
+
+// New returns a file system that has tracked nothing yet.
+func New() *FS { return &FS{FS: vfs.Default, files: map[string]*fileState{}} }
+
+// Create implements vfs.FS.
+func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	created, err := f.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	state := &fileState{}
+	f.files[filepath.Clean(name)] = state
+	return &file{File: created, fileSystem: f, state: state}, nil
+}
+
+// ReuseForWrite creates a new file, as vfs.FS permits, so that no file is overwritten.
+func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if err := f.Remove(oldName); err != nil {
+		return nil, err
+	}
+	return f.Create(newName, category)
+}
+
+// Remove implements vfs.FS. A removal is durable at once.
+func (f *FS) Remove(name string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	delete(f.files, filepath.Clean(name))
+	return f.FS.Remove(name)
+}
+
+// Rename implements vfs.FS. The new name is durable at once, even if the data is not.
+func (f *FS) Rename(oldName, newName string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if err := f.FS.Rename(oldName, newName); err != nil {
+		return err
+	}
+	oldName, newName = filepath.Clean(oldName), filepath.Clean(newName)
+	state := f.files[oldName]
+	delete(f.files, oldName)
+	delete(f.files, newName)
+	if state != nil {
+		state.isListed, f.files[newName] = true, state
+	}
+	return nil
+}
+
+// OpenDir implements vfs.FS.
+func (f *FS) OpenDir(name string) (vfs.File, error) {
+	opened, err := f.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return &directory{File: opened, fileSystem: f, path: filepath.Clean(name)}, nil
+}
+
+// Unwrap implements vfs.FS.
+func (f *FS) Unwrap() vfs.FS { return f.FS }
+
+type directory struct {
+	vfs.File
+	fileSystem *FS
+	path       string
+}
+
+// Sync makes the names in the directory durable.
+func (d *directory) Sync() error {
+	d.fileSystem.mutex.Lock()
+	for name, state := range d.fileSystem.files {
+		state.isListed = state.isListed || filepath.Dir(name) == d.path
+	}
+	d.fileSystem.mutex.Unlock()
+	return d.File.Sync()
+}
+
+type file struct {
+	vfs.File
+	fileSystem *FS
+	state      *fileState
+	size       atomic.Int64
+}
+
+func (f *file) Write(data []byte) (int, error) {
+	f.fileSystem.mutex.RLock()
+	defer f.fileSystem.mutex.RUnlock()
+	size, err := f.File.Write(data)
+	f.size.Add(int64(size))
+	return size, err
+}
+
+func (f *file) runSync(sync func() error) error {
+	size := f.size.Load()
+	err := sync()
+	if err == nil {
+		f.state.syncedSize.Store(size)
+	}
+	return err
+}
+
+func (f *file) Sync() error     { return f.runSync(f.File.Sync) }
+func (f *file) SyncData() error { return f.runSync(f.File.SyncData) }
+
+// SyncTo does nothing, as vfs.File permits, since it promises no durability.
+func (*file) SyncTo(int64) (isFullSync bool, err error) { return false, nil }
+
+func (f *file) Close() error {
+	f.state.isClosed.Store(true)
+	return f.File.Close()
+}

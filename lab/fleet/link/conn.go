@@ -1,0 +1,131 @@
+package link
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+const (
+	headerSize = 4
+	// maxPacketSize exceeds the transport's limit, so that it still sees oversized packets.
+	maxPacketSize = 1500
+	// mappingLifetime is how long a NAT admits replies from an address.
+	mappingLifetime = 30 * time.Second
+)
+
+type packet struct {
+	payload []byte
+	from    netip.AddrPort
+	dueTime time.Time
+}
+
+// Conn is the net.PacketConn of one node. One goroutine at a time may read, and
+// none may set a read deadline.
+type Conn struct {
+	net.PacketConn
+	// Gate suspends reads and writes. The kernel queues what arrives meanwhile.
+	Gate Gate
+
+	socket  *net.UDPConn
+	network *Network
+	node    world.NodeID
+	// sendTimes maps a netip.AddrPort to the time of the last packet to it. Only
+	// an outbound-only node keeps it.
+	sendTimes sync.Map
+
+	// The fields below belong to the reader.
+	random *rand.Rand
+	buffer [maxPacketSize]byte
+	// delayed is in ascending order of dueTime.
+	delayed  []packet
+	deadline time.Time
+}
+
+// SetReadBuffer lets the transport size the socket's buffer.
+func (c *Conn) SetReadBuffer(size int) error { return c.socket.SetReadBuffer(size) }
+
+// SetWriteBuffer lets the transport size the socket's buffer.
+func (c *Conn) SetWriteBuffer(size int) error { return c.socket.SetWriteBuffer(size) }
+
+// Close may be called more than once. It leaves the gate as it is.
+func (c *Conn) Close() error {
+	err := c.socket.Close()
+	if errors.Is(err, net.ErrClosed) {
+		return nil
+	}
+	return err
+}
+
+func unmap(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
+
+// WriteTo implements net.PacketConn.
+func (c *Conn) WriteTo(payload []byte, address net.Addr) (int, error) {
+	c.Gate.Wait()
+	to := unmap(address.(*net.UDPAddr).AddrPort())
+	if nodes := c.network.links.Load().Nodes; c.node >= 0 && int(c.node) < len(nodes) && nodes[c.node].IsOutboundOnly {
+		c.sendTimes.Store(to, time.Now())
+	}
+	data := binary.BigEndian.AppendUint32(make([]byte, 0, maxPacketSize), uint32(c.node))
+	if _, err := c.socket.WriteToUDPAddrPort(append(data, payload...), to); err != nil {
+		return 0, err
+	}
+	c.network.packetCount.Add(1)
+	c.network.byteCount.Add(int64(len(payload)))
+	return len(payload), nil
+}
+
+// ReadFrom implements net.PacketConn.
+func (c *Conn) ReadFrom(payload []byte) (int, net.Addr, error) {
+	for len(c.delayed) == 0 || time.Until(c.delayed[0].dueTime) > 0 {
+		if err := c.receivePacket(); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+			return 0, nil, err
+		}
+	}
+	c.Gate.Wait()
+	next := c.delayed[0]
+	c.delayed = slices.Delete(c.delayed, 0, 1)
+	return copy(payload, next.payload), net.UDPAddrFromAddrPort(next.from), nil
+}
+
+// receivePacket waits for a packet, at most until the next one is due, and
+// queues it unless the link drops it.
+func (c *Conn) receivePacket() error {
+	var deadline time.Time
+	if len(c.delayed) > 0 {
+		deadline = c.delayed[0].dueTime
+	}
+	if !deadline.Equal(c.deadline) {
+		if err := c.socket.SetReadDeadline(deadline); err != nil {
+			return err
+		}
+		c.deadline = deadline
+	}
+	size, from, err := c.socket.ReadFromUDPAddrPort(c.buffer[:])
+	if err != nil || size < headerSize {
+		return err
+	}
+	from, sender, now := unmap(from), world.NodeID(binary.BigEndian.Uint32(c.buffer[:])), time.Now()
+	if c.network.FindSender(from) != sender {
+		c.network.senders.Store(from, sender)
+	}
+	sendTime, hasSent := c.sendTimes.Load(from)
+	description := world.Packet{From: sender, To: c.node, Size: size - headerSize, IsSolicited: hasSent && now.Sub(sendTime.(time.Time)) < mappingLifetime}
+	if delay, isDelivered := c.network.links.Load().Evaluate(description, c.random); isDelivered {
+		added := packet{payload: bytes.Clone(c.buffer[headerSize:size]), from: from, dueTime: now.Add(delay)}
+		index, _ := slices.BinarySearchFunc(c.delayed, added.dueTime, func(p packet, dueTime time.Time) int { return p.dueTime.Compare(dueTime) })
+		c.delayed = slices.Insert(c.delayed, index, added)
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+// Package link applies the lab's link model to real UDP sockets.
+//
+// Every packet starts with the 4-byte NodeID of its sender, and the receiver
+// delays or drops it. So no process needs the addresses of all nodes, and a
+// packet in flight still arrives after its sender has crashed.
+package link
+
+import (
+	"math/rand/v2"
+	"net"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+// Network is the link model and the counters of the sockets of one process. It
+// is safe for concurrent use.
+type Network struct {
+	seed                   uint64
+	links                  atomic.Pointer[world.Links]
+	packetCount, byteCount atomic.Int64
+	// senders maps a netip.AddrPort to the world.NodeID that sends from it.
+	senders sync.Map
+}
+
+// NewNetwork returns a network without delay or loss.
+func NewNetwork(seed uint64) *Network {
+	n := &Network{seed: seed}
+	n.links.Store(&world.Links{})
+	return n
+}
+
+// SetLinks applies to the packets that are read afterwards.
+func (n *Network) SetLinks(links *world.Links) { n.links.Store(links) }
+
+// GetTotals returns the packets and the payload bytes sent, without the lab's header.
+func (n *Network) GetTotals() (packetCount, byteCount int64) {
+	return n.packetCount.Load(), n.byteCount.Load()
+}
+
+// FindSender returns the node that has sent from address, or world.Operator.
+func (n *Network) FindSender(address netip.AddrPort) world.NodeID {
+	if sender, isKnown := n.senders.Load(address); isKnown {
+		return sender.(world.NodeID)
+	}
+	return world.Operator
+}
+
+// Listen binds the socket of node.
+func (n *Network) Listen(node world.NodeID, address netip.AddrPort) (*Conn, error) {
+	socket, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
+	if err != nil {
+		return nil, err
+	}
+	return &Conn{PacketConn: socket, socket: socket, network: n, node: node, random: rand.New(rand.NewPCG(n.seed, uint64(node)))}, nil
+}

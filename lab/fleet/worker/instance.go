@@ -1,0 +1,146 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"sync"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/eventloop"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/node"
+	"github.com/wayfern/wayfern/internal/peer"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/lab/faulty"
+	"github.com/wayfern/wayfern/lab/fleet/crashfs"
+	"github.com/wayfern/wayfern/lab/fleet/link"
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+// instance is one start of a node.
+type instance struct {
+	run       Run
+	directory string
+	// context ends at the instant of the crash.
+	context  context.Context
+	cancel   context.CancelFunc
+	stopOnce sync.Once
+
+	process io.Closer
+	// peer, stores and providerAddresses are nil on a coordinator.
+	peer              *node.Node
+	stores            map[keyspace.Version]store.Records
+	providerAddresses [][]byte
+
+	conn       *link.Conn
+	fileSystem *crashfs.FS
+	injector   *faulty.Injector
+	loop       *eventloop.Loop
+	clock      clockHost
+	// pauseMutex keeps a pause from following the crash.
+	pauseMutex sync.Mutex
+}
+
+func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
+	spec, network := start.Spec, s.setup.Network
+	if err := validateConditions(spec.Conditions); err != nil {
+		return nil, err
+	}
+	i = &instance{run: run, directory: s.getDataDirectory(run.Node), fileSystem: crashfs.New(), injector: faulty.NewInjector(network)}
+	if i.conn, err = s.network.Listen(run.Node, start.Address); err != nil {
+		return nil, err
+	}
+	i.context, i.cancel = context.WithCancel(context.Background())
+	settings, hooks := config.NewPeer(spec.Role), i.newHooks(spec.Conditions)
+	settings.Listen = start.Address
+	var logger *slog.Logger
+	if s.setup.IsVerbose {
+		logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", run.Node)
+	}
+	if spec.Role == config.RoleCoordinator {
+		i.process, err = node.StartCoordinator(node.CoordinatorConfig{
+			Network: network, Settings: settings, Key: spec.Key.NewKey(), DataDirectory: i.directory,
+			Governor: migration.NewGovernor(&network.Parameters), Logger: logger, Conn: i.conn, Hooks: hooks,
+		})
+		return i, err
+	}
+	i.peer, err = node.Start(node.Config{
+		Network: network, Settings: settings, Key: spec.Key.NewKey(), DataDirectory: i.directory,
+		Software: world.GetSoftware(spec.Version), Logger: logger, Conn: i.conn, Hooks: hooks,
+		WrapHandler: func(handler host.Handler) host.Handler {
+			if handler = i.injector.WrapHandler(handler); s.setup.HasProbe {
+				return &probeHandler{service: s, node: run.Node, inner: handler}
+			}
+			return handler
+		},
+	})
+	i.process = i.peer
+	return i, err
+}
+
+func (i *instance) newHooks(conditions world.Conditions) node.Hooks {
+	return node.Hooks{
+		FileSystem: i.fileSystem,
+		WrapHost: func(loop *eventloop.Loop) host.Host {
+			i.loop, i.clock.Host = loop, loop
+			i.applyFaults(conditions)
+			return i.injector.WrapHost(&i.clock)
+		},
+		WrapStores: func(peerConfig *peer.Config) {
+			i.stores, i.providerAddresses = peerConfig.Stores, peerConfig.ProviderAddresses
+			i.injector.WrapStores(peerConfig)
+		},
+	}
+}
+
+func validateConditions(conditions world.Conditions) error {
+	if conditions.ClockDrift <= -1 {
+		return fmt.Errorf("clock drift is %g, expected more than -1", conditions.ClockDrift)
+	}
+	return faulty.Behavior(conditions.Behavior).Validate()
+}
+
+// applyFaults applies all conditions but the pause.
+func (i *instance) applyFaults(conditions world.Conditions) {
+	i.clock.setClock(conditions.ClockOffset, conditions.ClockDrift)
+	i.injector.SetDiskFull(conditions.IsDiskFull)
+	i.injector.SetBehavior(faulty.Behavior(conditions.Behavior))
+}
+
+func (i *instance) setConditions(conditions world.Conditions) error {
+	if err := validateConditions(conditions); err != nil {
+		return err
+	}
+	i.applyFaults(conditions)
+	i.pauseMutex.Lock()
+	defer i.pauseMutex.Unlock()
+	if i.context.Err() == nil {
+		if i.conn.Gate.SetPaused(conditions.IsPaused); conditions.IsPaused {
+			i.loop.Post(i.conn.Gate.Wait)
+		}
+	}
+	return nil
+}
+
+// crash closes the socket and then copies the data directory. The copy replaces
+// the directory afterwards, so nothing that the node does while it closes
+// reaches the network or the disk.
+func (i *instance) crash(dropsUnsynced bool) error {
+	i.pauseMutex.Lock()
+	i.cancel()
+	err := i.conn.Close()
+	i.pauseMutex.Unlock()
+	image := i.directory + ".crash"
+	err = errors.Join(err, i.fileSystem.Copy(i.directory, image, dropsUnsynced))
+	i.conn.Gate.SetPaused(false)
+	if err = errors.Join(err, i.process.Close()); err != nil {
+		return err
+	}
+	return errors.Join(os.RemoveAll(i.directory), os.Rename(image, i.directory))
+}
