@@ -1,0 +1,111 @@
+package checker
+
+import (
+	"github.com/wayfern/wayfern/lab/history"
+)
+
+// fault is one injected fault, united over the machines that reported it.
+type fault struct {
+	interval
+	id     int
+	kind   history.FaultKind
+	effect interval // the fault and its recovery allowance
+	// sides maps each affected peer to its side, from 1. A fault that is not a
+	// partition has one side.
+	sides map[history.Peer]int
+}
+
+// faultIndex answers what was wrong with the network when.
+type faultIndex struct {
+	faults      []*fault    // sorted by start
+	disturbance intervalSet // the effects of all faults, and the holds
+	splits      intervalSet // the effects of partitions
+}
+
+func buildFaultIndex(events []history.Event, header history.Header, report *Report) *faultIndex {
+	index := &faultIndex{}
+	faults := map[int]*fault{}
+	holds := map[int]interval{}
+	for i := range events {
+		switch event := &events[i]; {
+		case event.FaultStart != nil:
+			start := event.FaultStart
+			if faults[start.ID] == nil {
+				faults[start.ID] = &fault{interval: interval{event.Time, farFuture}, id: start.ID,
+					kind: start.Kind, sides: map[history.Peer]int{}}
+				index.faults = append(index.faults, faults[start.ID])
+			}
+			faults[start.ID].addPeers(start)
+		case event.FaultEnd != nil:
+			if ended := faults[event.FaultEnd.ID]; ended != nil {
+				ended.end = event.Time
+			} else {
+				report.addProblem("fault %d ends at %v without a start", event.FaultEnd.ID, event.Time)
+			}
+		case event.HoldStart != nil:
+			if _, started := holds[event.HoldStart.ID]; !started {
+				holds[event.HoldStart.ID] = interval{event.Time, farFuture}
+			}
+		case event.HoldEnd != nil:
+			if hold, started := holds[event.HoldEnd.ID]; started {
+				// Servers learn of the end with their next lease renewal.
+				holds[event.HoldEnd.ID] = interval{hold.start, event.Time + header.MembershipLease}
+			} else {
+				report.addProblem("hold %d ends at %v without a start", event.HoldEnd.ID, event.Time)
+			}
+		}
+	}
+	var disturbance, splits []interval
+	for _, hold := range holds {
+		disturbance = append(disturbance, hold)
+	}
+	for _, f := range index.faults {
+		f.effect = interval{f.start, f.end + header.RecoveryAllowance}
+		disturbance = append(disturbance, f.effect)
+		if f.kind == history.FaultPartition {
+			splits = append(splits, f.effect)
+		}
+	}
+	index.disturbance, index.splits = newIntervalSet(disturbance), newIntervalSet(splits)
+	return index
+}
+
+func (f *fault) addPeers(start *history.FaultStart) {
+	for _, peer := range start.Peers {
+		f.sides[peer] = 1
+	}
+	for i, side := range start.Sides {
+		for _, peer := range side {
+			f.sides[peer] = i + 1
+		}
+	}
+}
+
+// hasClockSkew reports whether peer's clock was outside the tolerance during span.
+func (x *faultIndex) hasClockSkew(peer history.Peer, span interval) bool {
+	for _, f := range x.faults {
+		if f.kind == history.FaultClockSkew && f.effect.overlaps(span) && f.sides[peer] != 0 {
+			return true
+		}
+	}
+	return false
+}
+
+// findCutoff returns the start of the earliest fault that made holder useless
+// to reader during span.
+func (x *faultIndex) findCutoff(holder, reader history.Peer, span interval) (history.Time, bool) {
+	for _, f := range x.faults {
+		if !f.effect.overlaps(span) || f.sides[holder] == 0 {
+			continue
+		}
+		switch f.kind {
+		case history.FaultPause, history.FaultMute, history.FaultBadReplies:
+			return f.start, true
+		case history.FaultPartition:
+			if f.sides[holder] != f.sides[reader] {
+				return f.start, true
+			}
+		}
+	}
+	return 0, false
+}

@@ -1,0 +1,59 @@
+package checker
+
+import "github.com/wayfern/wayfern/lab/history"
+
+// judgePhaseChanges checks promise 3 for every policy that changes the phase.
+func (c *checker) judgePhaseChanges() {
+	policies := c.migration.policies
+	phaseStart := farPast + 1 // later than the result for a command that was never given
+	for i := 1; i < len(policies); i++ {
+		from, to := &policies[i-1], &policies[i]
+		if from.rank == to.rank {
+			continue
+		}
+		c.report.countChecks(promisePhases, 1)
+		c.report.PhaseChanges = append(c.report.PhaseChanges, PhaseChange{to.issued.end.Seconds(), from.Phase, to.Phase})
+		if rule, violated := c.findStepViolation(from, to, phaseStart); violated {
+			c.report.addViolation(rule, "policy %d went from %s to %s at %v", to.Sequence, from.Phase, to.Phase, to.issued.end)
+		}
+		phaseStart = to.issued.start
+	}
+}
+
+// findStepViolation judges the step out of a phase that began at phaseStart.
+func (c *checker) findStepViolation(from, to *policy, phaseStart history.Time) (Rule, bool) {
+	forward := to.rank > from.rank
+	gate := c.header.PreferNewGate
+	if from.Phase == history.NewOnly || to.Phase == history.NewOnly {
+		gate = c.header.NewOnlyGate
+	}
+	findLastCommand := c.migration.findLastCommand
+	switch {
+	case max(to.rank-from.rank, from.rank-to.rank) > 1:
+		return RuleSkippedPhase, true
+	case !forward && findLastCommand(history.CommandStepBack, to.issued.end) >= phaseStart:
+		return "", false
+	case findLastCommand(history.CommandHoldPhase, to.issued.start-1) > findLastCommand(history.CommandReleasePhase, to.issued.end):
+		return RuleHeldPhaseChanged, true
+	case gate <= 0 || len(c.migration.adoption) == 0 || c.migration.adoption[0].start > to.issued.end:
+		c.report.addProblem("policy %d changes the phase, but the history has no gate or no earlier adoption sample", to.Sequence)
+		return "", false
+	case forward:
+		return RuleGateNotMet, c.hasLowReading(gate, to.issued)
+	}
+	phase := interval{phaseStart - c.header.CensusDelay, to.issued.end}
+	return RuleUnjustifiedStepBack, !c.migration.findAdoptionBelow(gate + gateTolerance).overlaps(phase)
+}
+
+// hasLowReading reports whether some census reading in the dwell time before the
+// step must have been below gate, whenever within issued the step was taken.
+func (c *checker) hasLowReading(gate float64, issued interval) bool {
+	for _, low := range c.migration.findAdoptionBelow(gate - gateTolerance) {
+		// A reading trails the truth by up to the census delay.
+		firstReading := low.start + c.header.CensusDelay
+		if firstReading < low.end && firstReading <= issued.start && low.end > issued.end-c.header.GateDwell {
+			return true
+		}
+	}
+	return false
+}

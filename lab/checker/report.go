@@ -1,0 +1,213 @@
+package checker
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/wayfern/wayfern/lab/history"
+)
+
+// maxExamples bounds the examples per rule, and the listed history problems.
+const maxExamples = 5
+
+// Report is the judgement of one history.
+type Report struct {
+	// Passed means no violation, no missed target and no history problem.
+	Passed         bool `json:"passed"`
+	ViolationCount int  `json:"violation_count"`
+	// WrongAnswerCount counts the lookups that violate any rule and the
+	// content ids falsely reported STORED.
+	WrongAnswerCount int `json:"wrong_answer_count"`
+	// MissedTargets describes each success rate below 99.9% outside faults.
+	MissedTargets []string `json:"missed_targets,omitempty"`
+	// HistoryProblems tallies what makes the history itself unfit as evidence.
+	HistoryProblems Tally `json:"history_problems"`
+
+	// Promises holds the seven promises, in order.
+	Promises []PromiseReport `json:"promises"`
+	// StatedExceptions tallies NOT_FOUND for a never-confirmed record whose
+	// holders were all cut off. These are not violations.
+	StatedExceptions Tally `json:"stated_exceptions"`
+	// UncoveredLosses tallies, once each, the records whose holders were all
+	// destroyed faster than repair could act. These are not violations.
+	UncoveredLosses Tally `json:"uncovered_losses"`
+	// SuspectedLosses tallies stored content whose last lookups outside faults
+	// were UNAVAILABLE, but too few or too close together for RuleRecordLost.
+	SuspectedLosses Tally `json:"suspected_losses"`
+
+	// OutsideFaults and InsideFaults split the calls by whether they overlap a
+	// fault, its recovery allowance or a suspected-split hold.
+	OutsideFaults Rates            `json:"outside_faults"`
+	InsideFaults  Rates            `json:"inside_faults"`
+	Latencies     []LatencySummary `json:"latencies"`
+	Recoveries    []Recovery       `json:"recoveries,omitempty"`
+	PhaseChanges  []PhaseChange    `json:"phase_changes,omitempty"`
+
+	EventCount int `json:"event_count"`
+	// LookupCount excludes the lookups counted in AbortedLookupCount.
+	LookupCount        int `json:"lookup_count"`
+	AbortedLookupCount int `json:"aborted_lookup_count"`
+}
+
+// PromiseReport is the judgement of one promise.
+type PromiseReport struct {
+	Number int    `json:"number"`
+	Name   string `json:"name"`
+	// CheckCount counts the observations that could have violated the promise.
+	// With 0, the history says nothing about it.
+	CheckCount     int             `json:"check_count"`
+	ViolationCount int             `json:"violation_count"`
+	Violations     map[Rule]*Tally `json:"violations,omitempty"`
+}
+
+// Tally is a count with its first few examples.
+type Tally struct {
+	Count    int      `json:"count"`
+	Examples []string `json:"examples,omitempty"`
+}
+
+// Rates holds the success rates of one part of a run.
+type Rates struct {
+	// StoredLookups succeed with FOUND.
+	StoredLookups Rate `json:"stored_lookups"`
+	// AbsentLookups, for content with no possibly live record, succeed with NOT_FOUND.
+	AbsentLookups Rate `json:"absent_lookups"`
+	// Announces count content ids and succeed with STORED.
+	Announces Rate `json:"announces"`
+	// RefusedLookups, by old readers with new-only installed, succeed with VERSION_REFUSED.
+	RefusedLookups Rate `json:"refused_lookups"`
+	// AllLookups adds the lookups for which more than one answer is right.
+	AllLookups Rate `json:"all_lookups"`
+}
+
+// Rate is the share of calls that succeeded.
+type Rate struct {
+	Total     int `json:"total"`
+	Succeeded int `json:"succeeded"`
+	// Share is Succeeded / Total, or 0 without calls.
+	Share float64 `json:"share"`
+}
+
+// LatencySummary holds nearest-rank percentiles in milliseconds, from the
+// scheduled start to the first provider or the end. A lookup without the right
+// answer is infinitely slow, and an infinite percentile is nil.
+type LatencySummary struct {
+	// Outcome is the expected outcome.
+	Outcome       history.Outcome `json:"outcome"`
+	ReaderVersion history.Version `json:"reader_version"`
+	// OutsideFaultsOnly is false for the summary of the whole run.
+	OutsideFaultsOnly bool     `json:"outside_faults_only"`
+	Count             int      `json:"count"`
+	P50               *float64 `json:"p50_ms"`
+	P90               *float64 `json:"p90_ms"`
+	P99               *float64 `json:"p99_ms"`
+	P999              *float64 `json:"p999_ms"`
+	Max               *float64 `json:"max_ms"`
+}
+
+// Recovery holds the time from one fault's end until calls succeeded again: the
+// scheduled start of the first of 1,000 consecutive successes, or of a shorter
+// run that reaches the next fault or the end of the history.
+type Recovery struct {
+	FaultID       int               `json:"fault_id"`
+	Kind          history.FaultKind `json:"kind"`
+	EndSeconds    float64           `json:"end_s"`
+	StoredLookups RecoveryTime      `json:"stored_lookups"`
+	AbsentLookups RecoveryTime      `json:"absent_lookups"`
+	Announces     RecoveryTime      `json:"announces"`
+}
+
+// RecoveryTime is the recovery of one kind of call.
+type RecoveryTime struct {
+	// CallCount counts the calls between the fault's end and the next fault.
+	CallCount int `json:"call_count"`
+	// Seconds is 0 if the first calls succeeded, and nil if no recovery was seen.
+	Seconds *float64 `json:"seconds"`
+}
+
+// PhaseChange is one step of the migration.
+type PhaseChange struct {
+	IssuedSeconds float64       `json:"issued_s"`
+	From          history.Phase `json:"from"`
+	To            history.Phase `json:"to"`
+}
+
+func newReport(eventCount int) *Report {
+	report := &Report{EventCount: eventCount}
+	for i, definition := range promiseDefinitions {
+		report.Promises = append(report.Promises, PromiseReport{Number: i + 1, Name: definition.name})
+	}
+	return report
+}
+
+func (t *Tally) addExample(format string, arguments ...any) {
+	t.Count++
+	if len(t.Examples) < maxExamples {
+		t.Examples = append(t.Examples, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func (r *Report) addProblem(format string, arguments ...any) {
+	r.HistoryProblems.addExample(format, arguments...)
+}
+
+func (r *Report) countChecks(checked promise, count int) { r.Promises[checked].CheckCount += count }
+
+func (r *Report) addViolation(rule Rule, format string, arguments ...any) {
+	for i, definition := range promiseDefinitions {
+		if !slices.Contains(definition.rules, rule) {
+			continue
+		}
+		violated := &r.Promises[i]
+		if violated.Violations == nil {
+			violated.Violations = map[Rule]*Tally{}
+		}
+		if violated.Violations[rule] == nil {
+			violated.Violations[rule] = &Tally{}
+		}
+		violated.Violations[rule].addExample(format, arguments...)
+		violated.ViolationCount++
+		r.ViolationCount++
+	}
+}
+
+func (r *Rate) addCalls(count int, succeeded bool) {
+	if count == 0 {
+		return
+	}
+	r.Total += count
+	if succeeded {
+		r.Succeeded += count
+	}
+	r.Share = float64(r.Succeeded) / float64(r.Total)
+}
+
+type namedRate struct {
+	name string
+	Rate
+}
+
+func (r Rates) listRates() []namedRate {
+	return []namedRate{
+		{"stored lookups FOUND", r.StoredLookups},
+		{"absent lookups NOT_FOUND", r.AbsentLookups},
+		{"announces STORED", r.Announces},
+		{"old readers refused in new-only", r.RefusedLookups},
+		{"all lookups answered correctly", r.AllLookups},
+	}
+}
+
+func (r *Report) setVerdict() {
+	if r.LookupCount == 0 {
+		r.addProblem("the history has no lookups")
+	} else if r.OutsideFaults.AllLookups.Total == 0 {
+		r.MissedTargets = append(r.MissedTargets, "no lookup ran outside faults and holds")
+	}
+	for _, rate := range r.OutsideFaults.listRates() {
+		if rate.Total > 0 && rate.Share < successTarget {
+			r.MissedTargets = append(r.MissedTargets,
+				fmt.Sprintf("%s: %v outside faults, expected %.1f%%", rate.name, rate.Rate, 100*successTarget))
+		}
+	}
+	r.Passed = r.ViolationCount == 0 && len(r.MissedTargets) == 0 && r.HistoryProblems.Count == 0
+}

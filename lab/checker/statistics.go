@@ -1,0 +1,157 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/wayfern/wayfern/lab/history"
+)
+
+// recoveryRunLength is the run of successes that shows the target rate is back.
+const recoveryRunLength = 1000
+
+// infiniteLatency is the latency of a lookup without the right answer.
+const infiniteLatency = farFuture
+
+type callResult struct {
+	start     history.Time
+	succeeded bool
+}
+
+type latencyKey struct {
+	outcome     history.Outcome
+	version     history.Version
+	insideFault bool
+}
+
+// statistics holds the per-call values that the report summarizes.
+type statistics struct {
+	storedLookups, absentLookups, announces []callResult
+	latencies                               map[latencyKey][]time.Duration
+}
+
+func (c *checker) getRates(insideFault bool) *Rates {
+	if insideFault {
+		return &c.report.InsideFaults
+	}
+	return &c.report.OutsideFaults
+}
+
+func (c *checker) countAnnounces(write interval, count int, succeeded bool) {
+	insideFault := c.faults.disturbance.overlaps(write.widen(c.header.RecorderUncertainty))
+	c.getRates(insideFault).Announces.addCalls(count, succeeded)
+	c.statistics.announces = append(c.statistics.announces, callResult{write.start, succeeded})
+}
+
+func (c *checker) countLookup(call lookup, expected expectation, succeeded, insideFault bool) {
+	rates, result := c.getRates(insideFault), callResult{call.Scheduled, succeeded}
+	rates.AllLookups.addCalls(1, succeeded)
+	switch expected {
+	case expectFound:
+		rates.StoredLookups.addCalls(1, succeeded)
+		c.statistics.storedLookups = append(c.statistics.storedLookups, result)
+	case expectNotFound:
+		rates.AbsentLookups.addCalls(1, succeeded)
+		c.statistics.absentLookups = append(c.statistics.absentLookups, result)
+	case expectRefusal:
+		rates.RefusedLookups.addCalls(1, succeeded)
+	}
+}
+
+func (c *checker) addLatency(call lookup, expected expectation, succeeded, insideFault bool) {
+	// A failure with no single right answer is charged to FOUND: a record may exist.
+	key := latencyKey{history.Found, call.Version, insideFault}
+	switch {
+	case succeeded:
+		key.outcome = call.Outcome
+	case expected == expectNotFound:
+		key.outcome = history.NotFound
+	case expected == expectRefusal:
+		key.outcome = history.VersionRefused
+	}
+	latency := call.ended - call.Scheduled
+	if !succeeded {
+		latency = infiniteLatency
+	} else if call.Outcome == history.Found && call.FirstProvider != 0 {
+		latency = call.FirstProvider - call.Scheduled
+	}
+	c.statistics.latencies[key] = append(c.statistics.latencies[key], latency)
+}
+
+func (c *checker) summarizeStatistics() {
+	for _, outcome := range []history.Outcome{history.Found, history.NotFound, history.VersionRefused} {
+		for _, version := range keyspaces {
+			outside := c.statistics.latencies[latencyKey{outcome, version, false}]
+			inside := c.statistics.latencies[latencyKey{outcome, version, true}]
+			c.summarizeLatencies(LatencySummary{Outcome: outcome, ReaderVersion: version}, slices.Concat(outside, inside))
+			c.summarizeLatencies(LatencySummary{Outcome: outcome, ReaderVersion: version, OutsideFaultsOnly: true}, outside)
+		}
+	}
+	c.summarizeRecoveries()
+}
+
+func (c *checker) summarizeLatencies(summary LatencySummary, latencies []time.Duration) {
+	if len(latencies) == 0 {
+		return
+	}
+	slices.Sort(latencies)
+	getPercentile := func(perMille int) *float64 {
+		latency := latencies[(len(latencies)*perMille+999)/1000-1]
+		if latency == infiniteLatency {
+			return nil
+		}
+		return new(float64(latency) / float64(time.Millisecond))
+	}
+	summary.Count = len(latencies)
+	summary.P50, summary.P90, summary.P99 = getPercentile(500), getPercentile(900), getPercentile(990)
+	summary.P999, summary.Max = getPercentile(999), getPercentile(1000)
+	c.report.Latencies = append(c.report.Latencies, summary)
+}
+
+func (c *checker) summarizeRecoveries() {
+	// Lookups are already in order of their start; announces are in order of their end.
+	slices.SortStableFunc(c.statistics.announces, func(a, b callResult) int { return cmp.Compare(a.start, b.start) })
+	faults := c.faults.faults
+	for i, ended := range faults {
+		if ended.end == farFuture {
+			continue
+		}
+		span := interval{ended.end, farFuture}
+		later := faults[i+1:]
+		if next := slices.IndexFunc(later, func(f *fault) bool { return f.start >= ended.end }); next >= 0 {
+			span.end = later[next].start
+		}
+		c.report.Recoveries = append(c.report.Recoveries, Recovery{
+			FaultID: ended.id, Kind: ended.kind, EndSeconds: ended.end.Seconds(),
+			StoredLookups: measureRecovery(c.statistics.storedLookups, span),
+			AbsentLookups: measureRecovery(c.statistics.absentLookups, span),
+			Announces:     measureRecovery(c.statistics.announces, span),
+		})
+	}
+}
+
+// measureRecovery applies the definition in Recovery to the sorted calls that
+// start in [span.start, span.end).
+func measureRecovery(calls []callResult, span interval) RecoveryTime {
+	findFirst := func(at history.Time) int {
+		return sort.Search(len(calls), func(i int) bool { return calls[i].start >= at })
+	}
+	calls = calls[findFirst(span.start):findFirst(span.end)]
+	runStart := 0
+	for i := 0; i < len(calls) && i-runStart < recoveryRunLength; i++ {
+		if !calls[i].succeeded {
+			runStart = i + 1
+		}
+	}
+	recovery := RecoveryTime{CallCount: len(calls)}
+	switch {
+	case runStart == len(calls):
+	case runStart == 0:
+		recovery.Seconds = new(0.0)
+	default:
+		recovery.Seconds = new((calls[runStart].start - span.start).Seconds())
+	}
+	return recovery
+}
