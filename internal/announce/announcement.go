@@ -14,7 +14,8 @@ import (
 const minBestEffortWaitFactor = 5
 
 // announcement writes some items in every keyspace that the policy names. The
-// policy may change meanwhile; the result is judged under the newest one.
+// result counts only writes that began under the newest policy, because the
+// holders of a keyspace that was not required may have left since.
 type announcement struct {
 	provider *Provider
 	items    []store.Provided
@@ -25,11 +26,11 @@ type announcement struct {
 
 	placements        [keyspace.MaxVersion + 1][]wire.Placement
 	started, finished keyspace.Versions
-	// bestEffort is the keyspaces that were not required when their write began.
-	bestEffort keyspace.Versions
-	startTime  time.Duration
-	timer      *host.Timer
-	isDone     bool
+	// sequences has the policy under which each keyspace's write began.
+	sequences [keyspace.MaxVersion + 1]uint64
+	startTime time.Duration
+	timer     *host.Timer
+	isDone    bool
 }
 
 func (a *announcement) start() {
@@ -42,11 +43,10 @@ func (a *announcement) advance(hasWaited bool) {
 	p := a.provider
 	policy := p.Router.Directory.GetPolicy()
 	if !a.isDone {
-		// A best-effort write that has become required gets its retries.
-		promoted := a.bestEffort & a.finished & policy.Required
-		a.started, a.finished, a.bestEffort = a.started&^promoted, a.finished&^promoted, a.bestEffort&^promoted
-		for _, version := range (policy.GetWriteKeyspaces(p.getVersion()) &^ a.started).List() {
-			a.startWrite(version, !policy.Required.Contains(version))
+		for _, version := range policy.GetWriteKeyspaces(p.getVersion()).List() {
+			if !a.started.Contains(version) || (a.finished&policy.Required).Contains(version) && a.sequences[version] != policy.Sequence {
+				a.startWrite(version, policy.Sequence)
+			}
 		}
 	}
 	switch {
@@ -63,12 +63,10 @@ func (a *announcement) advance(hasWaited bool) {
 	}
 }
 
-func (a *announcement) startWrite(version keyspace.Version, isBestEffort bool) {
-	only := keyspace.NewVersions(version)
-	if a.started |= only; isBestEffort {
-		a.bestEffort |= only
-	}
-	a.placements[version] = a.provider.write(version, a.items, a.leases, false, a.timeout, func() {
+func (a *announcement) startWrite(version keyspace.Version, sequence uint64) {
+	only, isRepeat := keyspace.NewVersions(version), a.started.Contains(version)
+	a.started, a.finished, a.sequences[version] = a.started|only, a.finished&^only, sequence
+	a.placements[version] = a.provider.write(version, a.items, a.leases, isRepeat, a.timeout, func() {
 		a.finished |= only
 		a.advance(false)
 	})

@@ -27,9 +27,9 @@ type server struct {
 	isWaiting bool
 	// received is the context of its last reply, or nil.
 	received *wire.Context
-	// answerEpoch is the view under which it answered in full and with
-	// authority, or 0.
+	// answerEpoch is the view of answer, or 0 if there is none.
 	answerEpoch     view.Epoch
+	answer          answer
 	minPrefixLength int
 }
 
@@ -95,9 +95,13 @@ func (s *directSearch) updateView() {
 	s.askReplicas()
 }
 
+func (s *directSearch) hasAnswered(state *server) bool {
+	return state.answerEpoch == s.view.Epoch && s.lookup.isCurrent(state.answer)
+}
+
 func (s *directSearch) askReplicas() {
 	for _, endpoint := range s.replicas {
-		if state := s.getServer(endpoint); !state.isWaiting && state.answerEpoch != s.view.Epoch {
+		if state := s.getServer(endpoint); !state.isWaiting && !s.hasAnswered(state) {
 			s.ask(endpoint, nil)
 		}
 	}
@@ -120,6 +124,8 @@ type continuation struct {
 	after record.ClaimID
 	// epoch is the view under which all earlier pages were authoritative, or 0.
 	epoch view.Epoch
+	// answer is that of the first page.
+	answer answer
 }
 
 func (s *directSearch) ask(to identity.Endpoint, previous *continuation) {
@@ -148,6 +154,10 @@ func (s *directSearch) handleReply(from identity.Endpoint, reply *routing.Reply,
 	if reply.IsCountable && !reply.IsRefused && !l.isRefused() && reply.Authoritative.Contains(s.position) && (previous == nil || previous.epoch == reply.Context.ViewEpoch) {
 		epoch = reply.Context.ViewEpoch
 	}
+	first := answer{sendTime: s.router.Uptime() - reply.RoundTrip, policySequence: reply.Context.PolicySequence}
+	if previous != nil {
+		first = previous.answer
+	}
 	switch {
 	case page == nil && reply.IsTruncated:
 		state.minPrefixLength = reply.Query.Prefix.Len() + prefixExtension
@@ -158,17 +168,19 @@ func (s *directSearch) handleReply(from identity.Endpoint, reply *routing.Reply,
 		}
 	case page != nil && page.HasMore && len(page.Claims) > 0:
 		if len(l.collector.records) < l.options.Limit {
-			s.ask(from, &continuation{after: page.Claims[len(page.Claims)-1].ClaimID, epoch: epoch})
+			s.ask(from, &continuation{after: page.Claims[len(page.Claims)-1].ClaimID, epoch: epoch, answer: first})
 		}
 	case epoch != 0:
-		state.answerEpoch = epoch
+		state.answerEpoch, state.answer = epoch, first
 	}
 	if l.evaluate(); l.isDone {
 		return
 	}
 	s.updateView()
-	// A replica with an older view is handed the newer one, once, without delay.
-	if s.view != nil && !state.isWaiting && reply.Context.ViewEpoch != 0 && reply.Context.ViewEpoch < s.view.Epoch && reply.Query.Context.View == nil {
+	// A replica with an older view or policy is handed the newer one, once, without delay.
+	isBehind := s.view != nil && reply.Context.ViewEpoch != 0 &&
+		(reply.Context.ViewEpoch < s.view.Epoch || reply.Context.PolicySequence < s.router.Directory.GetPolicy().Sequence)
+	if sent := &reply.Query.Context; isBehind && !state.isWaiting && sent.View == nil && sent.Policy == nil {
 		s.ask(from, nil)
 	}
 	l.evaluate()
@@ -190,7 +202,7 @@ func (s *directSearch) openPage(groups []record.Group) *record.Page {
 func (s *directSearch) countReplicas() (repliedCount, answerCount int) {
 	for _, endpoint := range s.replicas {
 		if state := s.servers[endpoint]; state != nil && state.received != nil {
-			if repliedCount++; state.answerEpoch == s.view.Epoch {
+			if repliedCount++; s.hasAnswered(state) {
 				answerCount++
 			}
 		}
