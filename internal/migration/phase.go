@@ -52,7 +52,7 @@ func (p *Phase) UnmarshalText(text []byte) error {
 	if index < 0 {
 		return fmt.Errorf("phase %q is not one of %q", text, phaseNames)
 	}
-	*p = Phase(index) //nolint:gosec // index is below len(phaseNames)
+	*p = Phase(index)
 	return nil
 }
 

@@ -61,7 +61,7 @@ func (p *planner) updateTimers(input *planInput) {
 		if mayLackRecords {
 			*timer = markTimer{}
 		} else if input.isInstalled && !timer.isRunning {
-			*timer = markTimer{isRunning: true, deadline: input.now + view.Epoch(input.horizon.Milliseconds())} //nolint:gosec // horizon is positive
+			*timer = markTimer{isRunning: true, deadline: input.now + view.Epoch(input.horizon.Milliseconds())}
 		}
 	}
 }
