@@ -8,12 +8,23 @@ import (
 // machine is the Coordinator as a consensus.Machine.
 type machine Coordinator
 
-func (m *machine) Apply(data []byte) error {
+func applyProposal(r *roster.Roster, data []byte) error {
 	var entry roster.Entry
 	if err := codec.Decode(data, &entry); err != nil {
 		return err
 	}
-	if err := m.roster.Apply(&entry); err != nil {
+	return r.Apply(&entry)
+}
+
+func (m *machine) decodeSnapshot(snapshot []byte) (*roster.Roster, error) {
+	if len(snapshot) == 0 {
+		return roster.New(&m.network.Parameters), nil
+	}
+	return roster.Decode(&m.network.Parameters, snapshot)
+}
+
+func (m *machine) Apply(data []byte) error {
+	if err := applyProposal(m.roster, data); err != nil {
 		return err
 	}
 	(*Coordinator)(m).resumeSignings()
@@ -23,14 +34,19 @@ func (m *machine) Apply(data []byte) error {
 	return nil
 }
 
-func (m *machine) Encode() []byte { return m.roster.Encode() }
+func (m *machine) Replay(snapshot []byte, proposals [][]byte) ([]byte, error) {
+	replayed, err := m.decodeSnapshot(snapshot)
+	for i := 0; err == nil && i < len(proposals); i++ {
+		err = applyProposal(replayed, proposals[i])
+	}
+	if err != nil {
+		return nil, err
+	}
+	return replayed.Encode(), nil
+}
 
 func (m *machine) Restore(snapshot []byte) error {
-	if len(snapshot) == 0 {
-		m.roster = roster.New(&m.network.Parameters)
-		return nil
-	}
-	restored, err := roster.Decode(&m.network.Parameters, snapshot)
+	restored, err := m.decodeSnapshot(snapshot)
 	if err == nil {
 		m.roster = restored
 		(*Coordinator)(m).resumeSignings()

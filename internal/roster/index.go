@@ -25,7 +25,7 @@ func (index *positionIndex) insert(server *Server) {
 		index.buckets = make([][]*Server, 1<<bucketBitCount)
 	}
 	bucket := &index.buckets[getBucketIndex(server.position)]
-	i, _ := slices.BinarySearchFunc(*bucket, server, func(a, b *Server) int { return a.position.Compare(b.position) })
+	i, _ := slices.BinarySearchFunc(*bucket, server, comparePositions)
 	*bucket = slices.Insert(*bucket, i, server)
 }
 

@@ -69,7 +69,7 @@ func (m *Membership) GetExpiries(epoch view.Epoch) []*Server {
 			servers = append(servers, server)
 		}
 	}
-	slices.SortFunc(servers, func(a, b *Server) int { return a.position.Compare(b.position) })
+	slices.SortFunc(servers, comparePositions)
 	return servers
 }
 

@@ -60,7 +60,7 @@ func countMembers(servers []*Server) int {
 
 // newRegion builds the subtree of the ordered servers under prefix.
 func newRegion(prefix keyspace.Prefix, servers []*Server) *Region {
-	r := &Region{prefix: prefix, memberCount: countMembers(servers), servers: servers}
+	r := &Region{prefix: prefix, memberCount: countMembers(servers), servers: slices.Clip(servers)}
 	if r.memberCount < 2*keyspace.ReplicaCount {
 		return r
 	}
@@ -72,13 +72,11 @@ func newRegion(prefix keyspace.Prefix, servers []*Server) *Region {
 	return r
 }
 
-func (m *Membership) buildRegion(prefix keyspace.Prefix) *Region {
-	var servers []*Server
-	for server := range m.byPosition.scan(prefix) {
-		if server.getStatus() != (status{}) {
-			servers = append(servers, server)
-		}
-	}
+// buildRegion builds the subtree of the members and suspects among servers,
+// which are distinct and under prefix. It takes over the slice.
+func buildRegion(prefix keyspace.Prefix, servers []*Server) *Region {
+	servers = slices.DeleteFunc(servers, func(server *Server) bool { return server.getStatus() == status{} })
+	slices.SortFunc(servers, comparePositions)
 	return newRegion(prefix, servers)
 }
 
@@ -88,16 +86,19 @@ func (m *Membership) publishViews(epoch view.Epoch) {
 		if !server.hasChangedIn(epoch) {
 			continue
 		}
-		difference := 0
+		previous, difference := server.getStatusAt(epoch-1), 0
 		if server.IsMember() {
 			difference++
 		}
-		if server.getStatusAt(epoch - 1).isMember {
+		if previous.isMember {
 			difference--
 		}
 		for r := m.root; r != nil; r = r.getChild(&server.position) {
 			r.isDirty = true
 			r.memberCount += difference
+			if r.children == nil && previous == (status{}) {
+				r.servers = append(r.servers, server)
+			}
 		}
 	}
 	m.touched = nil
@@ -115,11 +116,13 @@ func (m *Membership) rebuildDirty(r *Region, epoch view.Epoch) {
 		return
 	}
 	var previous view.Epoch
+	var servers []*Server
 	for leaf := range r.getLeaves() {
+		servers = append(servers, leaf.servers...)
 		replaced := m.getLastSpan(leaf.prefix)
 		replaced.end, previous = epoch, max(previous, replaced.first)
 	}
-	*r = *m.buildRegion(r.prefix)
+	*r = *buildRegion(r.prefix, servers)
 	for leaf := range r.getLeaves() {
 		m.spans[leaf.prefix] = append(m.spans[leaf.prefix], span{first: epoch, previous: previous})
 	}

@@ -43,6 +43,8 @@ type statusChange struct {
 // disk is the highest counter that an incarnation has reported.
 type disk struct{ incarnation, counter uint64 }
 
+func comparePositions(a, b *Server) int { return a.position.Compare(b.position) }
+
 func (s *Server) getStatus() status {
 	if len(s.changes) == 0 {
 		return status{}

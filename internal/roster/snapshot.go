@@ -113,7 +113,7 @@ func (m *Membership) codeSpans(c *codec.Codec) {
 	if !c.IsDecoding() {
 		return
 	}
-	m.root = m.buildRegion(keyspace.Prefix{})
+	m.root = buildRegion(keyspace.Prefix{}, slices.Collect(m.byPosition.scan(keyspace.Prefix{})))
 	for region := range m.GetRegions() {
 		if len(m.spans[region.prefix]) == 0 || m.getLastSpan(region.prefix).end != 0 {
 			c.Fail("region %s of keyspace %d has no current view", region.prefix, m.version)

@@ -112,15 +112,15 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 			raw.ReportSnapshot(message.GetTo(), status)
 		}
 	}
-	data, p := marshalProto(message), &n.peers[index]
-	switch {
-	case len(data) <= chunkSize:
-		n.sendChunk(index, &chunk{isLast: true, data: data}, report)
-	case p.isSendingChunks:
-		n.config.Host.AfterFunc(0, func() { report(errors.New("another transfer is in progress")) })
+	p := &n.peers[index]
+	switch isLarge := proto.Size(message) > chunkSize; {
+	case isLarge && p.isSendingChunks, message.GetType() == raftpb.MsgSnap && !canRestore(message):
+		n.config.Host.AfterFunc(0, func() { report(errors.New("the message must wait for a transfer or a newer snapshot")) })
+	case !isLarge:
+		n.sendChunk(index, &chunk{isLast: true, data: marshalProto(message)}, report)
 	default:
 		p.isSendingChunks = true
-		n.sendChunks(index, n.config.Host.Random().Uint64(), data, 0, func(err error) {
+		n.sendChunks(index, n.config.Host.Random().Uint64(), marshalProto(message), 0, func(err error) {
 			p.isSendingChunks = false
 			report(err)
 		})

@@ -33,8 +33,9 @@ var ErrNotLeader = errors.New("this coordinator is not the leader")
 type Machine interface {
 	// Apply runs a committed proposal.
 	Apply(data []byte) error
-	// Encode returns a snapshot of the state.
-	Encode() []byte
+	// Replay returns the snapshot that results from applying proposals to
+	// snapshot. It runs concurrently with the other methods.
+	Replay(snapshot []byte, proposals [][]byte) ([]byte, error)
 	// Restore replaces the state. An empty snapshot is the initial state.
 	Restore(snapshot []byte) error
 	// SetLeading reports that this node has been elected and has applied the
@@ -76,6 +77,7 @@ type Node struct {
 
 	readyTimer *host.Timer
 	writer     writer
+	compaction compaction
 	recovery   recovery
 	election   election
 	reads      reads

@@ -13,13 +13,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
-const (
-	// minLogSize is the bytes of records below which a checkpoint is not worth its write.
-	minLogSize = 64 << 10
-	// retainedEntryCount spares a slightly late follower a snapshot.
-	retainedEntryCount = 64
-)
-
 // Storage is a durable list of opaque records. Its methods may block, and are
 // called one at a time. A write is atomic, and durable when it returns.
 type Storage interface {
@@ -110,9 +103,6 @@ type writer struct {
 	logSize int
 }
 
-// isLogLarge bounds the cost of checkpoints to that of the log between them.
-func (w *writer) isLogLarge() bool { return w.logSize > max(w.checkpointSize, minLogSize) }
-
 func (w *writer) countRecord(size int, isCheckpoint bool) {
 	if w.logSize += size; isCheckpoint {
 		w.checkpointSize, w.logSize = size, 0
@@ -166,8 +156,7 @@ func (n *Node) persist(ready *raft.Ready, done func()) error {
 	if n.recovery.isVerified {
 		n.recovery.counter++
 	}
-	n.recovery.hasHistory = n.recovery.hasHistory || getLastIndex(n.log) > 0
-	r.id, r.hasHistory, r.counters = n.id, n.recovery.hasHistory, slices.Clone(n.recovery.counters)
+	r.id, r.hasHistory, r.counters = n.id, n.recovery.hasHistory || getLastIndex(n.log) > 0, slices.Clone(n.recovery.counters)
 	r.counters[n.config.Index] = n.recovery.counter
 	n.writer.isWriting, n.writer.needsCheckpoint = true, false
 	n.writeRecord(r, isCheckpoint, done)
@@ -195,6 +184,7 @@ func (n *Node) writeRecord(r *record, isCheckpoint bool, done func()) {
 		n.writer.isWriting = false
 		n.writer.countRecord(size, isCheckpoint)
 		n.recovery.durableID, n.recovery.counters[n.config.Index] = r.id, r.counters[n.config.Index]
+		n.recovery.hasHistory = n.recovery.hasHistory || r.hasHistory
 		done()
 	})
 }
@@ -211,16 +201,4 @@ func newCheckpoint(raftLog *raft.MemoryStorage) (r *record, err error) {
 		r.entries, err = raftLog.Entries(snapshotIndex+1, lastIndex+1, math.MaxUint64)
 	}
 	return r, err
-}
-
-func (n *Node) compactLog() error {
-	if _, err := n.log.CreateSnapshot(n.appliedIndex, n.membership, n.config.Machine.Encode()); err != nil {
-		return fmt.Errorf("create the snapshot at index %d: %w", n.appliedIndex, err)
-	}
-	n.writer.needsCheckpoint = true
-	firstIndex, err := n.log.FirstIndex()
-	if err != nil || n.appliedIndex < firstIndex+retainedEntryCount {
-		return err
-	}
-	return n.log.Compact(n.appliedIndex - retainedEntryCount)
 }

@@ -52,18 +52,13 @@ func (n *Node) applyCommitted(ready *raft.Ready) error {
 			return err
 		}
 	}
-	previousMembership := n.membership
 	for _, entry := range ready.CommittedEntries {
 		if err := n.applyEntry(entry); err != nil {
 			return fmt.Errorf("apply the entry at index %d: %w", entry.GetIndex(), err)
 		}
 		n.appliedIndex, n.appliedTerm = entry.GetIndex(), entry.GetTerm()
 	}
-	// A new learner accepts only a snapshot that lists it.
-	if len(ready.CommittedEntries) > 0 && (n.membership != previousMembership || n.writer.isLogLarge()) {
-		return n.compactLog()
-	}
-	return nil
+	return n.compactIfDue()
 }
 
 func (n *Node) applyEntry(entry *raftpb.Entry) error {
@@ -73,10 +68,10 @@ func (n *Node) applyEntry(entry *raftpb.Entry) error {
 			return err
 		}
 		n.membership, n.isReconfiguring = n.raw.ApplyConfChange(change), false
-		return nil
+		n.compaction.isRequested = true
 	}
-	if len(entry.GetData()) == 0 {
-		return nil
+	if data := getProposal(entry); len(data) > 0 {
+		return n.config.Machine.Apply(data)
 	}
-	return n.config.Machine.Apply(entry.GetData())
+	return nil
 }

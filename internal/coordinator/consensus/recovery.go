@@ -32,7 +32,7 @@ type recovery struct {
 	counter uint64
 	// counters is the highest durable counter heard of for each coordinator.
 	counters []uint64
-	// hasHistory means that some coordinator is known to have had a log.
+	// hasHistory means that some coordinator is known to have had a durable log.
 	hasHistory bool
 	durableID  uint64
 	isVerified bool
@@ -118,7 +118,7 @@ func (n *Node) advanceRecovery() {
 			n.postponeElection()
 		}
 	}
-	if n.IsVerified() && !r.hasHistory && n.config.Index == 0 {
+	if n.IsVerified() && !r.hasHistory && n.config.Index == 0 && getLastIndex(n.log) == 0 {
 		n.foundNetwork()
 	}
 }
@@ -149,7 +149,7 @@ func (n *Node) foundNetwork() {
 		return
 	}
 	n.config.Logger.Info("all coordinators have empty disks; founding the network")
-	n.recovery.hasHistory, n.writer.needsCheckpoint = true, true
+	n.writer.needsCheckpoint = true
 	n.campaign()
 }
 
