@@ -81,7 +81,10 @@ func TestRecordWithAllHoldersPausedIsNeverNotFound(t *testing.T) {
 	network.sendSignal(syscall.SIGSTOP, holders...)
 	for deadline := time.Now().Add(4*parameters.MembershipLease + parameters.WriteGrace); time.Now().Before(deadline); {
 		for _, reader := range readers {
-			requireNoError(t, findCID(t, reader, records[0].cid, shortFindTimeout).Check(lookup.Unavailable))
+			// Repair may have put a further copy outside the replica set before the pause.
+			if answer := findCID(t, reader, records[0].cid, shortFindTimeout); answer.Outcome != lookup.Unavailable {
+				requireNoError(t, answer.Check(lookup.Found, providers[0]))
+			}
 		}
 	}
 
