@@ -18,7 +18,7 @@ func (epochs Epochs) add(added Interval) Epochs {
 	slices.SortFunc(sorted, func(a, b Interval) int { return cmp.Compare(a.First, b.First) })
 	merged := sorted[:1]
 	for _, interval := range sorted[1:] {
-		if last := &merged[len(merged)-1]; interval.First <= last.Last+1 {
+		if last := &merged[len(merged)-1]; interval.First <= last.Last || interval.First == last.Last+1 {
 			last.Last = max(last.Last, interval.Last)
 		} else {
 			merged = append(merged, interval)

@@ -1,0 +1,157 @@
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"math/rand/v2"
+	"net/netip"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// fillValue sets every exported field at random, so that a field which its
+// Code method omits does not round-trip.
+func fillValue(random *rand.Rand, value reflect.Value) {
+	switch kind := value.Kind(); {
+	case kind == reflect.Bool:
+		value.SetBool(random.IntN(2) == 0)
+	case value.CanInt():
+		value.SetInt(random.Int64() >> random.IntN(64))
+	case value.CanUint():
+		value.SetUint(random.Uint64() >> random.IntN(64))
+	case kind == reflect.String:
+		value.SetString(strings.Repeat("é", random.IntN(3)))
+	case kind == reflect.Pointer && random.IntN(4) > 0:
+		value.Set(reflect.New(value.Type().Elem()))
+		fillValue(random, value.Elem())
+	case kind == reflect.Slice || kind == reflect.Array:
+		if length := random.IntN(4); kind == reflect.Slice && length > 0 {
+			value.Set(reflect.MakeSlice(value.Type(), length, length))
+		}
+		for _, element := range value.Seq2() {
+			fillValue(random, element)
+			for element.Kind() == reflect.Pointer && element.IsNil() {
+				fillValue(random, element)
+			}
+		}
+	case kind == reflect.Struct:
+		for _, field := range value.Fields() {
+			if field.CanSet() {
+				fillValue(random, field)
+			}
+		}
+	}
+	restoreInvariants(random, value.Addr().Interface())
+}
+
+func restoreInvariants(random *rand.Rand, pointer any) {
+	drawPrefix := func() keyspace.Prefix {
+		return keyspace.NewPrefix(keyspace.NewRandomPosition(random, keyspace.Prefix{}), random.IntN(20))
+	}
+	switch value := pointer.(type) {
+	case *keyspace.Version:
+		*value = 1 + *value%keyspace.MaxVersion
+	case *keyspace.Versions:
+		*value &= 1<<keyspace.MaxVersion - 1
+	case *keyspace.Prefix:
+		*value = drawPrefix()
+	case *keyspace.Set:
+		*value = drawPrefix().Set().Subtract(drawPrefix().Set())
+	case *netip.AddrPort:
+		*value = netip.MustParseAddrPort([]string{"10.0.0.1:4100", "[fd00::1]:1"}[random.IntN(2)])
+	case *view.Member:
+		*value = view.NewMember(value.Endpoint, value.Incarnation)
+	case *record.Lease:
+		var previous uint64
+		for i, serials := range value.Serials {
+			first := previous + 1 + serials.First>>8
+			previous = first + serials.Last>>8
+			value.Serials[i] = record.SerialRange{First: first, Last: previous}
+		}
+	case *Part:
+		if value.IsLeaf {
+			value.Digest = Digest{}
+		}
+	case *History:
+		value.Listed = nil
+		for range value.View.Members {
+			value.Listed = append(value.Listed, random.IntN(2) == 0)
+		}
+	}
+}
+
+// drawMessages returns count random messages of each type.
+func drawMessages(count int) (messages []Message) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for _, prototype := range messageTypes {
+		for i := 0; i < count && prototype != nil; i++ {
+			value := reflect.New(reflect.TypeOf(prototype).Elem())
+			fillValue(random, value.Elem())
+			messages = append(messages, value.Interface().(Message))
+		}
+	}
+	return messages
+}
+
+func TestEveryMessageRoundTrips(t *testing.T) {
+	for _, message := range drawMessages(50) {
+		if decoded, err := Decode(Encode(message)); err != nil || !reflect.DeepEqual(decoded, message) {
+			t.Fatalf("%T %+v decoded as %+v, error %v", message, message, decoded, err)
+		}
+	}
+}
+
+func TestDecodeRejectsMalformedMessages(t *testing.T) {
+	inputs := [][]byte{{FormatVersion + 1, 2}, {FormatVersion, 0}, {FormatVersion, 19}, {FormatVersion, 127}, Encode(&History{View: view.View{ID: view.ID{Keyspace: 1}}, Listed: []bool{true}})}
+	for _, message := range drawMessages(2) {
+		encoded := Encode(message)
+		for length := range encoded {
+			inputs = append(inputs, encoded[:length])
+		}
+		inputs = append(inputs, append(encoded, 0))
+	}
+	for _, data := range inputs {
+		if message, err := Decode(data); message != nil || !errors.Is(err, codec.ErrMalformed) {
+			t.Fatalf("%x decoded as %T, error %v", data, message, err)
+		}
+	}
+}
+
+func TestOnlyReadsAreAnonymous(t *testing.T) {
+	var names []string
+	for _, message := range slices.DeleteFunc(drawMessages(1), IsAuthenticated) {
+		names = append(names, reflect.TypeOf(message).Elem().Name())
+	}
+	if !slices.Equal(names, []string{"Query", "DelegatedRead", "GetSeeds", "GetStatus"}) {
+		t.Fatalf("the anonymous requests are %v", names)
+	}
+}
+
+func TestLongFailureStillDecodes(t *testing.T) {
+	if _, err := Decode(Encode(NewFailure(FailureInternal, "%s", strings.Repeat("x", 2*maxFailureLength)))); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	for _, message := range drawMessages(3) {
+		f.Add(Encode(message))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		message, err := Decode(data)
+		if err != nil {
+			return
+		}
+		encoded := Encode(message)
+		if decoded, err := Decode(encoded); err != nil || !reflect.DeepEqual(decoded, message) || !bytes.Equal(Encode(decoded), encoded) {
+			t.Fatalf("%T %+v decoded as %+v, error %v", message, message, decoded, err)
+		}
+	})
+}
