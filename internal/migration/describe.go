@@ -10,7 +10,7 @@ func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
 	status := Status{
 		Phase:               phase,
 		Held:                s.isHeld,
-		ServerShare:         r.low.server,
+		ServerShare:         r.servers.getShare(r.servers.upgraded),
 		ClientShare:         getOptionalShare(clients),
 		LookupShare:         getOptionalShare(r.clients.lookups),
 		Adoption:            r.low.getAdoption(),
@@ -93,18 +93,19 @@ func (g *governor) describeStepBackWait(s *state, input *planInput) string {
 func (g *governor) describeForwardWait(s *state, input *planInput, r *reading) string {
 	next := s.installed.phase + 1
 	threshold, minCount := getThreshold(g.parameters, next), g.parameters.GetMinMemberCount()
-	goal, clientShare := formatShare(threshold), r.clients.getLow().getShare()
+	goal := formatShare(threshold)
+	serverShare, clientShare := r.servers.getShare(r.servers.upgraded), r.clients.getLow().getShare()
 	switch {
-	case !meetsThreshold(r.low.server, threshold) && meetsThreshold(r.high.server, threshold):
+	case !meetsThreshold(serverShare, threshold) && meetsThreshold(r.servers.getShare(r.servers.getMaxNewCount()), threshold):
 		return fmt.Sprintf("%d suspected, silent or joining servers to report: %s of servers are known to be upgraded, and %s needs %s",
-			r.servers.getUnknownCount()+r.servers.joining, formatShare(r.low.server), next, goal)
-	case !meetsThreshold(r.low.server, threshold):
-		return fmt.Sprintf("more servers to upgrade: %s have, and %s needs %s", formatShare(r.low.server), next, goal)
+			r.servers.getUnknownCount()+r.servers.joining, formatShare(serverShare), next, goal)
+	case !meetsThreshold(serverShare, threshold):
+		return fmt.Sprintf("more servers to upgrade: %s have, and %s needs %s", formatShare(serverShare), next, goal)
 	case !meetsThreshold(clientShare, threshold):
 		return fmt.Sprintf("more clients to upgrade: %s have, and %s needs %s", formatShare(clientShare), next, goal)
-	case !meetsThreshold(r.low.client, threshold):
-		return fmt.Sprintf("old clients that stopped reporting to return, or to stay offline for %s: they may be cut off by a split",
-			formatDuration(g.getClientRetention()))
+	case !meetsThreshold(r.low.getAdoption(), threshold):
+		return fmt.Sprintf("old peers that stopped reporting to return, or to stay offline for %s: they may be cut off by a split",
+			formatDuration(g.getRetention()))
 	case r.servers.upgraded < minCount:
 		return fmt.Sprintf("more servers in v2: it has %d, and needs %d to confirm a write", r.servers.upgraded, minCount)
 	case !s.getGate(next).isOpen(g.parameters.Dwell):

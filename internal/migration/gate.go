@@ -60,7 +60,7 @@ func (g *gate) addReading(parameters *config.Parameters, phase Phase, r *reading
 	threshold, minCount := getThreshold(parameters, phase), parameters.GetMinMemberCount()
 	high := r.high.getAdoption()
 	isBelow := !meetsThreshold(high, threshold)
-	cannotConfirm := r.servers.upgraded+r.servers.joining+r.servers.getUnknownCount() < minCount
+	cannotConfirm := r.servers.getMaxNewCount() < minCount
 	g.above.update(meetsThreshold(r.low.getAdoption(), threshold) && r.servers.upgraded >= minCount, elapsed)
 	g.below.update(isBelow, elapsed)
 	g.farBelow.update(meetsThreshold(threshold-fastStepBackMargin, high) || cannotConfirm, elapsed)

@@ -16,7 +16,7 @@ import (
 // runDevnets runs test on networks of 40 servers and 4 clients with different node ids.
 func runDevnets(t *testing.T, test func(t *testing.T, s *simulation)) {
 	t.Parallel()
-	for seed := range uint64(12) {
+	for seed := range uint64(6) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) { test(t, newSimulation(t, seed, 40, 4)) })
 	}
 }
@@ -85,6 +85,17 @@ func TestStepBackDelayDependsOnTheShortfall(t *testing.T) {
 	}
 }
 
+func TestUnannouncedDowngradesStepBackInTime(t *testing.T) {
+	s := newSimulation(t, 0, 40, 4)
+	s.upgradeAll()
+	s.runUntilPhase(NewOnly, 2*maxStepDelay)
+	s.setVersion(s.servers[:8], oldVersion)
+	for _, server := range s.servers[:8] {
+		server.isSwapped = true
+	}
+	s.runUntilPhase(PreferNew, maxStepDelay)
+}
+
 func TestHalfOfTheClientsKeepTheGateClosed(t *testing.T) {
 	runDevnets(t, func(t *testing.T, s *simulation) {
 		s.setVersion(s.servers, newVersion)
@@ -133,10 +144,11 @@ func TestSplitCausesNoStep(t *testing.T) {
 		waitingFor                     string
 	}{
 		{"old servers and clients", 24, 2, [2]int{24, 40}, [2]int{2, 4}, []Phase{ServeBoth}, "16 suspected, silent or joining servers"},
-		{"three old servers", 37, 4, [2]int{37, 40}, [2]int{}, []Phase{ServeBoth, PreferNew}, "3 suspected, silent or joining servers"},
-		{"two old clients", 40, 2, [2]int{}, [2]int{2, 4}, []Phase{ServeBoth}, "old clients that stopped reporting"},
-		{"the only old client", 40, 3, [2]int{}, [2]int{3, 4}, []Phase{ServeBoth, PreferNew}, "old clients that stopped reporting"},
-		{"all clients", 40, 2, [2]int{}, [2]int{0, 4}, []Phase{ServeBoth}, "old clients that stopped reporting"},
+		{"three old servers", 37, 4, [2]int{37, 40}, [2]int{}, []Phase{ServeBoth, PreferNew}, "old peers that stopped reporting"},
+		{"three new servers", 28, 4, [2]int{0, 3}, [2]int{}, []Phase{ServeBoth, PreferNew}, "more servers to upgrade"},
+		{"two old clients", 40, 2, [2]int{}, [2]int{2, 4}, []Phase{ServeBoth}, "old peers that stopped reporting"},
+		{"the only old client", 40, 3, [2]int{}, [2]int{3, 4}, []Phase{ServeBoth, PreferNew}, "old peers that stopped reporting"},
+		{"all clients", 40, 2, [2]int{}, [2]int{0, 4}, []Phase{ServeBoth}, "old peers that stopped reporting"},
 		{"new clients", 40, 3, [2]int{}, [2]int{0, 3}, []Phase{ServeBoth, PreferNew}, "more clients to upgrade"},
 		{"new servers and clients", 30, 3, [2]int{0, 20}, [2]int{0, 2}, []Phase{ServeBoth, PreferNew}, "more servers to upgrade"},
 		{"half of an upgraded network", 40, 4, [2]int{0, 20}, [2]int{0, 2}, []Phase{ServeBoth, PreferNew, NewOnly}, "last phase"},

@@ -55,7 +55,7 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 }
 
 func (g *governor) recordReading(s *state, observation *policy.Observation) {
-	r := takeReading(g.parameters, observation, &s.history)
+	r := takeReading(g.parameters, observation, s)
 	var elapsed time.Duration // only time between two valid readings counts
 	if s.isReadingValid {
 		elapsed = observation.Epoch.Since(s.readingEpoch)
@@ -64,20 +64,21 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 	if !s.isReadingValid {
 		return
 	}
-	s.history.addReading(r.clients.strict, elapsed, g.getClientRetention())
+	s.serverHistory.addReading(r.servers.getKnownTally(), elapsed, g.getRetention())
+	s.clientHistory.addReading(r.clients.strict, elapsed, g.getRetention())
 	for phase := PreferNew; phase <= NewOnly; phase++ {
 		s.getGate(phase).addReading(g.parameters, phase, r, elapsed)
 	}
 }
 
-// getClientRetention returns how long a missing client still counts: until the
-// servers that were lost in the same split are no longer suspects.
-func (g *governor) getClientRetention() time.Duration {
+// getRetention returns how long a missing peer still counts: as long as a server
+// that was lost in a suspected split.
+func (g *governor) getRetention() time.Duration {
 	return g.parameters.GetLeaseBound() + g.parameters.WriteGrace
 }
 
 // chooseTarget returns the target after a valid reading. It steps only when the
-// planner can issue the step at once, so a hold never finds a step undecided.
+// planner can issue the first policy at once, so no step starts during a hold.
 func (g *governor) chooseTarget(s *state, input *planInput) Phase {
 	phase, dwell := input.phase, g.parameters.Dwell
 	switch {
@@ -130,5 +131,5 @@ func (g *governor) Describe(data []byte, observation *policy.Observation) ([]byt
 	if err != nil {
 		return nil, err
 	}
-	return json.Marshal(g.newStatus(s, input, takeReading(g.parameters, observation, &s.history)))
+	return json.Marshal(g.newStatus(s, input, takeReading(g.parameters, observation, s)))
 }

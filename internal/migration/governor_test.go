@@ -136,8 +136,8 @@ func TestStateChangesOnlyAtReadings(t *testing.T) {
 			changeCount++
 		}
 	}
-	if expected := int(epochCount * s.parameters.EpochInterval / s.parameters.ReadingInterval); changeCount != expected || len(s.state) > 512 {
-		t.Errorf("the state changed %d times and has %d bytes, expected %d times and at most 512", changeCount, len(s.state), expected)
+	if expected := int(epochCount * s.parameters.EpochInterval / s.parameters.ReadingInterval); changeCount != expected || len(s.state) > 1024 {
+		t.Errorf("the state changed %d times and has %d bytes, expected %d times and at most 1024", changeCount, len(s.state), expected)
 	}
 }
 

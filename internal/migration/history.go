@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// recentCount readings must all show a client before it is retained. Reports
+	// recentCount readings must all show a peer before it is retained. Reports
 	// differ in age, so one reading can count a client at its old and new servers.
 	recentCount = 3
 	// maxSnapshotCount bounds the replicated state.
 	maxSnapshotCount = 32
-	// minMissingClients separates a missing client from one missing report of it.
-	minMissingClients = 0.5
+	// minMissingCount separates a missing peer from one missing report of a client.
+	minMissingCount = 0.5
 	// maxTally keeps an encoded tally within 64 bits.
 	maxTally = 1e15
 )
@@ -31,7 +31,7 @@ func (t *tally) Code(c *codec.Codec) {
 	}
 }
 
-// merge returns current plus the clients of t that are missing from it. Growth
+// merge returns current plus the peers of t that are missing from it. Growth
 // of one version counts as upgrades or downgrades from the other.
 func (t tally) merge(current tally) tally {
 	return tally{
@@ -40,55 +40,56 @@ func (t tally) merge(current tally) tally {
 	}
 }
 
-// snapshot is the clients of an earlier reading, less those that have changed version.
+// snapshot is the peers of an earlier reading, less those that have changed version.
 type snapshot struct {
-	clients tally
-	age     time.Duration
+	peers tally
+	age   time.Duration
 }
 
 // Code implements codec.Value.
 func (s *snapshot) Code(c *codec.Codec) {
-	s.clients.Code(c)
+	s.peers.Code(c)
 	codec.Uint(c, &s.age)
 }
 
-// clientHistory retains clients that are no longer counted, because a client on
-// the far side of a split looks exactly like one that went offline.
-type clientHistory struct {
+// peerHistory retains peers that are no longer counted. A client on the far side
+// of a split looks exactly like one that went offline, and so does a server if
+// too few are cut off for the coordinators to suspect a split.
+type peerHistory struct {
 	recent []tally
 	// snapshots is in descending order of age.
 	snapshots []snapshot
 }
 
 // Code implements codec.Value.
-func (h *clientHistory) Code(c *codec.Codec) {
+func (h *peerHistory) Code(c *codec.Codec) {
 	codec.Slice(c, &h.recent, recentCount)
 	codec.Slice(c, &h.snapshots, maxSnapshotCount)
 }
 
 // addReading records a valid reading that covers the duration elapsed. Its
-// clients are retained for at least the duration retention.
-func (h *clientHistory) addReading(clients tally, elapsed, retention time.Duration) {
-	h.recent = append(h.recent[max(0, len(h.recent)+1-recentCount):], clients)
+// peers are retained for at least the duration retention.
+func (h *peerHistory) addReading(peers tally, elapsed, retention time.Duration) {
+	h.recent = append(h.recent[max(0, len(h.recent)+1-recentCount):], peers)
 	for _, earlier := range h.recent {
-		clients = tally{old: min(clients.old, earlier.old), new: min(clients.new, earlier.new)}
+		peers = tally{old: min(peers.old, earlier.old), new: min(peers.new, earlier.new)}
 	}
 	for i := range h.snapshots {
-		h.snapshots[i] = snapshot{h.snapshots[i].clients.merge(clients), h.snapshots[i].age + elapsed}
+		h.snapshots[i] = snapshot{h.snapshots[i].peers.merge(peers), h.snapshots[i].age + elapsed}
 	}
 	spacing := retention/(maxSnapshotCount-2) + 1
 	h.snapshots = slices.DeleteFunc(h.snapshots, func(s snapshot) bool { return s.age > retention+spacing })
 	if count := len(h.snapshots); count == 0 || count < maxSnapshotCount && h.snapshots[count-1].age >= spacing {
-		h.snapshots = append(h.snapshots, snapshot{clients: clients})
+		h.snapshots = append(h.snapshots, snapshot{peers: peers})
 	}
 }
 
 // getShareRange returns the range of the share of current, with and without the
-// retained clients that are missing from it.
-func (h *clientHistory) getShareRange(current tally) (low, high float64) {
+// retained peers that are missing from it.
+func (h *peerHistory) getShareRange(current tally) (low, high float64) {
 	low, high = current.getShare(), current.getShare()
 	for _, s := range h.snapshots {
-		if merged := s.clients.merge(current); merged.getTotal()-current.getTotal() >= minMissingClients {
+		if merged := s.peers.merge(current); merged.getTotal()-current.getTotal() >= minMissingCount {
 			low, high = min(low, merged.getShare()), max(high, merged.getShare())
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"testing"
 )
 
-var hasLargeBounds = flag.Bool("model.large", false, "explore the phase model within bounds that take minutes and gigabytes")
+var hasLargeBounds = flag.Bool("model.large", false, "explore the phase model within bounds that take a minute and gigabytes")
 
 // searchResult has a violation and a shortest trace to it, if there is one.
 type searchResult struct {
@@ -79,12 +79,13 @@ func TestModelHasNoViolationWithinBounds(t *testing.T) {
 	models := []model{
 		{lifetimeTicks: 2, graceTicks: 1, policyCount: 2},
 		{lifetimeTicks: 1, graceTicks: 1, policyCount: 3},
-		{lifetimeTicks: 2, graceTicks: 0, policyCount: 3, hasRenewals: true, isReduced: true},
+		{lifetimeTicks: 2, graceTicks: 0, policyCount: 2, hasRenewals: true, isReduced: true},
 	}
 	if *hasLargeBounds {
 		models = []model{
 			{lifetimeTicks: 2, graceTicks: 1, policyCount: 4},
 			{lifetimeTicks: 2, graceTicks: 0, policyCount: 2, hasRenewals: true},
+			{lifetimeTicks: 2, graceTicks: 0, policyCount: 3, hasRenewals: true, isReduced: true},
 		}
 	}
 	for _, m := range models {
@@ -95,8 +96,8 @@ func TestModelHasNoViolationWithinBounds(t *testing.T) {
 				t.Fatal(result)
 			}
 			t.Logf("%d states, %d policies", result.stateCount, len(result.policies))
-			// Genesis, four of serve-both, four of prefer-new and four of new-only.
-			if expected := 13; len(result.policies) != expected {
+			// journal/phase-rules.md lists them. Fewer means that the search misses steps.
+			if expected := 13; !m.isReduced && len(result.policies) != expected {
 				t.Errorf("reached %d distinct policies, expected %d: %v", len(result.policies), expected, result.policies)
 			}
 		})

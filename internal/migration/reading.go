@@ -24,6 +24,15 @@ type serverCounts struct {
 
 func (c serverCounts) getUnknownCount() int { return c.total - c.reporting }
 
+// getMaxNewCount returns the number of servers that may run the new software.
+func (c serverCounts) getMaxNewCount() int { return c.upgraded + c.joining + c.getUnknownCount() }
+
+func (c serverCounts) getShare(count int) float64 { return float64(count) / float64(max(c.total, 1)) }
+
+func (c serverCounts) getKnownTally() tally {
+	return tally{old: float64(c.reporting - c.upgraded), new: float64(c.upgraded)}
+}
+
 // reading is one measurement of adoption.
 type reading struct {
 	servers serverCounts
@@ -40,7 +49,7 @@ type shares struct{ server, client float64 }
 func (s shares) getAdoption() float64 { return min(s.server, s.client) }
 
 // takeReading costs one hash per server.
-func takeReading(parameters *config.Parameters, observation *policy.Observation, history *clientHistory) *reading {
+func takeReading(parameters *config.Parameters, observation *policy.Observation, s *state) *reading {
 	r := &reading{servers: serverCounts{total: len(observation.Servers)}}
 	maxSilence := min(2*parameters.RenewInterval, parameters.MembershipLease)
 	samples := make([]sample, 0, len(observation.Servers))
@@ -57,16 +66,19 @@ func takeReading(parameters *config.Parameters, observation *policy.Observation,
 		samples = append(samples, newSample(server.Endpoint.ID.Position(), server.Report))
 		if server.Software >= newVersion && server.Listed.Contains(newVersion) {
 			r.servers.upgraded++
-		} else if server.Software >= newVersion {
+		} else if server.Software >= newVersion && !server.Suspected.Contains(newVersion) {
+			// A suspect of v2 that renews in v1 is not cut off: its binary was swapped.
 			r.servers.joining++
 		}
 	}
 	r.clients = estimateClients(samples, keyspace.ReplicaCount)
-	r.low.client, _ = history.getShareRange(r.clients.getLow())
-	_, r.high.client = history.getShareRange(r.clients.getHigh())
-	total := float64(max(r.servers.total, 1))
-	r.low.server = float64(r.servers.upgraded) / total
-	r.high.server = float64(r.servers.upgraded+r.servers.joining+r.servers.getUnknownCount()) / total
+	r.low.client, _ = s.clientHistory.getShareRange(r.clients.getLow())
+	_, r.high.client = s.clientHistory.getShareRange(r.clients.getHigh())
+	r.low.server, r.high.server = r.servers.getShare(r.servers.upgraded), r.servers.getShare(r.servers.getMaxNewCount())
+	if r.servers.reporting > 0 {
+		low, high := s.serverHistory.getShareRange(r.servers.getKnownTally())
+		r.low.server, r.high.server = min(r.low.server, low), max(r.high.server, high)
+	}
 
 	switch {
 	case observation.LeaderAge < parameters.MembershipLease:

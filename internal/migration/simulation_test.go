@@ -31,12 +31,14 @@ type simulatedPeer struct {
 	// The remaining fields are for servers.
 	counter     *census.Counter
 	falseReport census.Report
-	renewTime   time.Duration
-	observed    policy.Server
+	// isSwapped means that v2 suspects the server, whose binary was swapped unannounced.
+	isSwapped bool
+	renewTime time.Duration
+	observed  policy.Server
 }
 
 // simulation runs the real governor and counters on simulated time, with a
-// coordinator that suspects every server whose lease expires.
+// coordinator that suspects a split when 4 or more leases have expired.
 type simulation struct {
 	t          *testing.T
 	random     *rand.Rand
@@ -133,6 +135,9 @@ func (s *simulation) renewLease(server *simulatedPeer) {
 		Endpoint: identity.Endpoint{ID: server.id}, Listed: keyspace.NewVersions(oldVersion, server.version),
 		Software: server.version, Report: server.counter.GetReport(s.now), HasReport: true,
 	}
+	if server.isSwapped {
+		server.observed.Suspected, server.observed.Software = keyspace.NewVersions(newVersion), newVersion
+	}
 	if server.falseReport != nil {
 		server.observed.Report = server.falseReport
 	}
@@ -156,6 +161,11 @@ func (s *simulation) newObservation() *policy.Observation {
 		if observed.Listed|observed.Suspected != 0 && observed.Silence <= leaseBound+s.parameters.WriteGrace {
 			observation.Servers = append(observation.Servers, observed)
 		}
+	}
+	const minSuspectCount = 4
+	isSuspect := func(server policy.Server) bool { return server.Listed == 0 }
+	if listed := slices.DeleteFunc(slices.Clone(observation.Servers), isSuspect); len(observation.Servers)-len(listed) < minSuspectCount {
+		observation.Servers = listed
 	}
 	return observation
 }

@@ -30,8 +30,8 @@ type state struct {
 	readingEpoch   view.Epoch
 	isReadingValid bool
 	// gates has the gates of PreferNew and NewOnly.
-	gates   [NewOnly]gate
-	history clientHistory
+	gates                        [NewOnly]gate
+	serverHistory, clientHistory peerHistory
 }
 
 // decodeState returns the state of a new network if data is empty.
@@ -61,7 +61,8 @@ func (s *state) Code(c *codec.Codec) {
 	for i := range s.gates {
 		s.gates[i].Code(c)
 	}
-	s.history.Code(c)
+	s.serverHistory.Code(c)
+	s.clientHistory.Code(c)
 }
 
 // getGate returns the gate into phase, which must not be ServeBoth.

@@ -23,10 +23,10 @@ type Status struct {
 	// LookupShare is nil if no client is making lookups. No gate uses it.
 	LookupShare *float64 `json:"lookup_share"`
 	// Adoption decides forward steps. It is the lower of ServerShare and
-	// ClientShare, or less while old clients are missing.
+	// ClientShare, or less while old peers are missing.
 	Adoption float64 `json:"adoption"`
 	// StepBackAdoption decides steps back. It counts suspected and silent
-	// servers as new, and includes new clients that are missing.
+	// servers as new, and includes new peers that are missing.
 	StepBackAdoption float64 `json:"step_back_adoption"`
 	// IsReadingValid is false while the shares do not count toward a gate.
 	IsReadingValid bool `json:"reading_valid"`

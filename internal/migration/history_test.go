@@ -1,0 +1,30 @@
+package migration
+
+import (
+	"testing"
+	"time"
+)
+
+func TestHistoryShareRange(t *testing.T) {
+	steady := tally{old: 1, new: 3}
+	for _, test := range []struct {
+		name string
+		// readings follow five of steady, and the last one is the current one.
+		readings  []tally
+		low, high float64
+	}{
+		{"the old client is missing", []tally{{new: 3}}, 0.75, 1},
+		{"two new clients are missing", []tally{{old: 1, new: 1}}, 0.5, 0.75},
+		{"the old client upgrades", []tally{{new: 3}, {new: 4}}, 1, 1},
+		{"a new client stops after the upgrade", []tally{{new: 4}, {new: 4}, {new: 4}, {new: 3}}, 1, 1},
+		{"two readings count the old client twice", []tally{{old: 2, new: 3}, {old: 2, new: 3}, {new: 4}}, 1, 1},
+	} {
+		var history peerHistory
+		for _, peers := range append([]tally{steady, steady, steady, steady, steady}, test.readings...) {
+			history.addReading(peers, time.Second, time.Minute)
+		}
+		if low, high := history.getShareRange(test.readings[len(test.readings)-1]); low != test.low || high != test.high {
+			t.Errorf("%s: the range is %v to %v, expected %v to %v", test.name, low, high, test.low, test.high)
+		}
+	}
+}

@@ -1,0 +1,75 @@
+# Census and gates
+
+## Problem
+
+The client share comes from servers' reports, and each client reports to 3 servers. One estimator must be exact with 4 clients on 40 servers, where a real client looks like an outlier. It must also be within 1 point on 2,000 servers, with false reports and with clustered upgrades.
+
+## Estimators
+
+Largest error in points, over true shares from 0 to 100%. The cases are those of `estimator_test.go`. "Clustered" upgrades the clients with the lowest positions, "crowded" puts all clients of one version in 2% of the keyspace, and a "plausible" report is 150 clients where the mean is 30.
+
+2,000 servers and 20,000 clients, 3 populations:
+
+| Estimator | uniform | clustered | new crowded | old crowded | 10% loss | one huge | one plausible | two adjacent huge | ten scattered huge |
+|---|---|---|---|---|---|---|---|---|---|
+| plain sum | 0.00 | 0.00 | 0.00 | 0.00 | 0.09 | 100 | 0.25 | 100 | 100 |
+| mean of servers' shares | 0.35 | 3.47 | 90.86 | 73.24 | 0.46 | 0.39 | 0.39 | 0.43 | 0.75 |
+| median of servers' shares | 0.56 | 50.00 | 93.00 | 75.00 | 0.68 | 0.56 | 0.56 | 0.56 | 0.61 |
+| sum without the top 5% | 0.22 | 2.71 | 93.00 | 100 | 0.24 | 0.20 | 0.20 | 0.20 | 0.16 |
+| sum, capped at 4 × median | 0.00 | 0.02 | 86.62 | 68.79 | 0.09 | 0.19 | 0.19 | 0.37 | 1.84 |
+| corroborated, regions of 3 or more | 0.00 | 0.00 | 0.00 | 0.00 | 0.47 | 0.06 | 0.05 | 0.05 | 0.03 |
+| corroborated, 8 or more | 0.00 | 0.00 | 0.00 | 0.00 | 0.09 | 0.01 | 0.08 | 0.03 | 0.03 |
+| **corroborated, 20 or more** | 0.00 | 0.00 | 0.00 | 0.00 | 0.09 | 0.01 | 0.09 | 0.01 | 0.03 |
+| corroborated, one region | 0.00 | 0.00 | 0.00 | 0.00 | 0.09 | 0.01 | 0.13 | 0.01 | 100 |
+
+40 servers, with 400 clients (30 populations) and with 4 (200 populations):
+
+| Estimator | 400: clustered | 400: huge | 400: plausible | 4: honest | 4: huge new | 4: huge old |
+|---|---|---|---|---|---|---|
+| plain sum | 0.00 | 100 | 11.57 | 0 | 100 | 100 |
+| mean of shares | 13.98 | 4.85 | 4.01 | 25 | 28 | 32 |
+| median of shares | 50.00 | 5.56 | 5.56 | 75 | 75 | 75 |
+| without the top 5% | 9.90 | 1.04 | 1.04 | 25 | 25 | 25 |
+| capped at 4 × median | 1.60 | 10.22 | 10.16 | 0 | 57 | 57 |
+| corroborated, 3 or more | 0.38 | 5.67 | 2.33 | 0 | 10 | 25 |
+| corroborated, 8 or more | 0.38 | 0.55 | 5.59 | 0 | 10 | 25 |
+| **corroborated, 20 or more** | 0.00 | 0.55 | 5.86 | 0 | 10 | 25 |
+
+Every statistical cap confuses a busy server with a false report. Corroboration uses the structure instead. A client's 3 servers lie in one region, so an honest count is at most half the sum of the region's other counts, however the clients are distributed. A second limit, 3 times the third largest count, stops a false count from growing with the region. A count above the limit is clipped, and one above twice the limit is discarded, so a huge one gains nothing.
+
+Regions of 8 and 20 measure alike. Twenty is the size of a membership region, from whose view a client picks its servers, so a client that skips a silent server still stays inside it.
+
+**There are two estimates.** The first guess was to require 3 witnesses for every count. Then one server that omits an old client erases it, because its other two servers look like a colluding pair. With 2 witnesses everywhere, one server can double a small count. So a count that argues for a step needs 3 witnesses, and one that argues against it needs 2. `TestOneFalseReportCausesNoStep` fails with either single choice.
+
+### What is impossible in a tiny network
+
+- With 4 clients, one report is a twelfth of the evidence. One server can raise 2 of 4 to 9/13 = 69.2%, which happens to stay below 70%, and cannot hide the last old client. But at 3 of 4 it can add old clients that look like late heartbeats, and so keep the 70% gate closed or cause a step back.
+- Losing two of a client's three reports removes it from a reading: errors reached 50 points with 10% loss. Retention and the dwell time absorb that, not the estimator.
+- Three colluding servers of one region look exactly like clients, at any size.
+
+## Peers that disappear
+
+A cut-off client looks like one that went offline. So does a server, when too few are cut off for the coordinators to suspect a split: without 3 old servers of 40, 92.5% becomes 100%.
+
+| Option | Result |
+|---|---|
+| count what is visible | a split opens the gate (`TestSplitCausesNoStep` fails without either history) |
+| count every missing client as old | rejected by calculation: a daily swing of a third would keep the 95% gate closed |
+| retain each version's maximum | rejected by calculation: an upgraded client also stays counted as old |
+| **retain earlier readings, and treat growth of one version as conversion from the other** | no step in 9 split scenarios; an upgrade takes effect at once |
+
+A forward step uses the lowest share with or without the missing peers, and a step back the highest. A peer is retained only after three readings, because reports differ in age and can briefly count it twice.
+
+Retention lasts L + G, like a suspect. "Never" cannot be had together with "use the server share when no client is online". H was rejected, because one old provider that stops would block a development network for 10 minutes. The price of L + G is that *stopping* an old peer opens a gate up to 23 s later than upgrading it does. A longer split looks like a permanent loss, as it does to the membership. The first version retained only clients; reading the coordinator's test for a suspected split showed the gap for servers.
+
+## Counting online time
+
+Crediting a client until a timeout after its last heartbeat lets a peer with a new identity per heartbeat count several times. The counter instead reports who was between two heartbeats at one instant, two intervals ago. A steady client weighs exactly 1, which the 4-client case needs. A peer that rotates after n heartbeats weighs 1 − 1/n at any heartbeat rate (measured within 0.02). The cost is two intervals of delay for a new client and after a server's restart. A change of version takes effect at once.
+
+## Readings and cost
+
+A reading is invalid while the leader is younger than L, or under 90% of the listed servers report. It pauses the dwell. Resetting it would let one election a day block a 24 h dwell for good.
+
+In the simulated development network, a step is installed 5.5 to 10.5 s after the last restart that its gate needs.
+
+`BenchmarkAdvance` with 60,000 servers, on a loaded 32-core AMD EPYC: 45 ms for a reading, once a minute, and 0.2 ms between readings. That is the worst case, a scan that finds no v2 member. The state is under 1 KB and changes only at readings and policies.
