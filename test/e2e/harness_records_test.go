@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/wayfern/wayfern/internal/devnet"
 	"github.com/wayfern/wayfern/internal/httpapi"
@@ -18,6 +19,8 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/lab/driver"
 )
+
+const maxConcurrentLookups = 16
 
 // storedRecord is a CID that was reported stored, and its only provider.
 type storedRecord struct {
@@ -62,13 +65,24 @@ func requireOutcome(t *testing.T, reader devnet.Peer, id string, outcome lookup.
 }
 
 // requireFound requires each of readers to find each record at its first attempt.
+// The lookups overlap, because during a suspected split each waits a second for
+// further providers.
 func requireFound(t *testing.T, records []storedRecord, readers ...devnet.Peer) {
 	t.Helper()
+	group, ctx := errgroup.WithContext(newCommandContext(t))
+	group.SetLimit(maxConcurrentLookups)
 	for _, stored := range records {
 		for _, reader := range readers {
-			requireOutcome(t, reader, stored.cid, lookup.Found, stored.provider)
+			group.Go(func() error {
+				answer, err := workspace.Binaries.Find(ctx, reader, stored.cid, findTimeout)
+				if err != nil {
+					return err
+				}
+				return answer.Check(lookup.Found, stored.provider)
+			})
 		}
 	}
+	requireNoError(t, group.Wait())
 }
 
 // requireNotFound requires each of readers to prove the absence of id.

@@ -30,9 +30,9 @@ func TestRecordsOutliveTheirHoldersUntilExpiry(t *testing.T) {
 				network.addPeers(roleServer, batch[0].Version, len(batch))
 				removeServers(network, batch)
 				network.waitUntilStable()
+				t.Logf("replaced %v %v before the expiry", batch.Names(), time.Until(expiry).Round(time.Second))
 				requireFound(t, records, readers...)
 			}
-			t.Logf("every server was replaced %v before the expiry", time.Until(expiry).Round(time.Second))
 
 			// These readers have never seen a first holder, and no bootstrap server runs.
 			readers = slices.Concat(readers, network.addPeers(roleClient, oldVersion, 1), network.addPeers(roleClient, newVersion, 1))
