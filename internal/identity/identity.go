@@ -99,7 +99,7 @@ type Signature [ed25519.SignatureSize]byte
 
 // Verify reports whether signature is id's signature of preimage.
 func (id PeerID) Verify(preimage []byte, signature Signature) bool {
-	return ed25519.Verify(id[:], preimage, signature[:])
+	return verify(id, preimage, signature)
 }
 
 // Key is a peer's private key.

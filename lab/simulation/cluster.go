@@ -20,6 +20,7 @@ import (
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/store/memory"
 	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/faulty"
 )
 
 // Cluster is a simulated network.
@@ -32,42 +33,64 @@ type Cluster struct {
 	// Peers is every server and client ever added.
 	Peers []*Node
 
-	operator  identity.Key
-	keyOffset int
-	nodeCount int
+	operator     *Node
+	keyOffset    int
+	addressCount int
 	// observer is the operator's machine, which no fault affects.
 	observer *membership.Client
 }
 
 // NewCluster starts the coordinators of an empty network.
 func NewCluster(seed uint64, parameters config.Parameters, coordinatorCount int) *Cluster {
-	c := &Cluster{Network: virtual.NewNetwork(seed), Config: &config.Network{Parameters: parameters}}
-	c.keyOffset = c.Random().IntN(1 << 40)
-	operator := c.newNode(config.RoleClient, 0)
-	c.operator, c.Config.Operators = operator.Key, []identity.PeerID{operator.Key.ID()}
+	c := newEmptyCluster(seed, parameters)
 	for range coordinatorCount {
-		node := c.newNode(config.RoleCoordinator, NewVersion)
-		c.Coordinators, c.Config.Coordinators = append(c.Coordinators, node), append(c.Config.Coordinators, node.Endpoint)
+		c.addCoordinator(c.newKey())
 	}
-	c.observer = membership.NewClient(c.AddHost(operator.Endpoint), c.Config.Coordinators)
+	c.startObserver()
 	for _, node := range c.Coordinators {
 		node.Start()
 	}
 	return c
 }
 
-func (c *Cluster) newNode(role config.Role, version keyspace.Version) *Node {
-	key := virtual.NewKey(c.keyOffset + c.nodeCount)
-	node := &Node{cluster: c, Role: role, Version: version, Key: key, Endpoint: virtual.NewEndpoint(key, c.nodeCount)}
-	node.Name = fmt.Sprintf("%s-%d", role, c.nodeCount)
+func newEmptyCluster(seed uint64, parameters config.Parameters) *Cluster {
+	isCacheEnabled.Store(true)
+	c := &Cluster{Network: virtual.NewNetwork(seed), Config: &config.Network{Parameters: parameters}}
+	c.keyOffset = c.Random().IntN(1 << 40)
+	c.operator = c.newNode(c.newKey(), config.RoleClient, 0)
+	c.Config.Operators = []identity.PeerID{c.operator.Key.ID()}
+	return c
+}
+
+func (c *Cluster) addCoordinator(key identity.Key) *Node {
+	node := c.newNode(key, config.RoleCoordinator, NewVersion)
+	c.Coordinators, c.Config.Coordinators = append(c.Coordinators, node), append(c.Config.Coordinators, node.Endpoint)
+	return node
+}
+
+// startObserver must follow the last addCoordinator.
+func (c *Cluster) startObserver() {
+	c.observer = membership.NewClient(c.AddHost(c.operator.Endpoint), c.Config.Coordinators)
+}
+
+// newKey returns the key for the next newNode.
+func (c *Cluster) newKey() identity.Key { return virtual.NewKey(c.keyOffset + c.addressCount) }
+
+func (c *Cluster) newEndpoint(key identity.Key) identity.Endpoint {
+	c.addressCount++
+	return virtual.NewEndpoint(key, c.addressCount-1)
+}
+
+func (c *Cluster) newNode(key identity.Key, role config.Role, version keyspace.Version) *Node {
+	node := &Node{cluster: c, Name: fmt.Sprintf("%s-%d", role, c.addressCount), Role: role, Version: version, Key: key, Faults: faulty.NewInjector(c.Config)}
+	node.Endpoint = c.newEndpoint(key)
 	node.WipeDisk()
-	c.nodeCount++
 	return node
 }
 
 // AddPeer starts a server or a client.
 func (c *Cluster) AddPeer(role config.Role, version keyspace.Version) *Node {
-	node := c.newNode(role, version)
+	node := c.newNode(c.newKey(), role, version)
 	c.Peers = append(c.Peers, node)
 	node.Start()
 	return node
@@ -126,31 +149,36 @@ func Await[T any](c *Cluster, start func(done func(T))) (result T) {
 	return result
 }
 
-func callLeader[R wire.Message](c *Cluster, request wire.Message) (reply R, err error) {
-	err = Await(c, func(done func(error)) {
-		membership.CallCoordinator(c.observer, request, c.Config.RequestTimeout, func(message R, err error) {
-			reply = message
+func (c *Cluster) requestStatus(done func(*wire.NetworkStatus, error)) {
+	membership.CallCoordinator(c.observer, &wire.GetStatus{}, c.Config.RequestTimeout, done)
+}
+
+func (c *Cluster) sendCommand(kind policy.CommandKind, done func(error)) {
+	c.requestStatus(func(status *wire.NetworkStatus, err error) {
+		if err != nil {
 			done(err)
-		})
+			return
+		}
+		request := &wire.Execute{Command: policy.Command{Kind: kind, Sequence: status.CommandSequence + 1}}
+		request.Command.Sign(c.Config.ID, c.operator.Key)
+		membership.CallCoordinator(c.observer, request, c.Config.RequestTimeout, func(_ *wire.Empty, err error) { done(err) })
 	})
-	return reply, err
 }
 
 // GetStatus asks the leader for the network's status.
-func (c *Cluster) GetStatus() (*wire.NetworkStatus, error) {
-	return callLeader[*wire.NetworkStatus](c, &wire.GetStatus{})
+func (c *Cluster) GetStatus() (status *wire.NetworkStatus, err error) {
+	err = Await(c, func(done func(error)) {
+		c.requestStatus(func(reply *wire.NetworkStatus, err error) {
+			status = reply
+			done(err)
+		})
+	})
+	return status, err
 }
 
 // Execute runs an operator's command on the whole keyspace.
 func (c *Cluster) Execute(kind policy.CommandKind) error {
-	status, err := c.GetStatus()
-	if err != nil {
-		return err
-	}
-	request := &wire.Execute{Command: policy.Command{Kind: kind, Sequence: status.CommandSequence + 1}}
-	request.Command.Sign(c.Config.ID, c.operator)
-	_, err = callLeader[*wire.Empty](c, request)
-	return err
+	return Await(c, func(done func(error)) { c.sendCommand(kind, done) })
 }
 
 // NewContent returns the multihash that stands for content number index.
@@ -165,4 +193,16 @@ type Disk struct {
 	Catalog *memory.Catalog
 	State   *memory.State
 	Raft    coordinator.Storage
+}
+
+// Clone returns an independent copy, like a backup.
+func (d Disk) Clone() Disk {
+	clone := Disk{Stores: map[keyspace.Version]*memory.Records{}, Catalog: d.Catalog.Clone(), State: d.State.Clone()}
+	for version, records := range d.Stores {
+		clone.Stores[version] = records.Clone()
+	}
+	if d.Raft != nil {
+		clone.Raft, _ = coordinator.CopyToMemory(d.Raft) // memory never fails
+	}
+	return clone
 }

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"time"
 
 	"github.com/multiformats/go-multiaddr"
 
@@ -16,36 +15,22 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/migration"
-	"github.com/wayfern/wayfern/internal/migration/bridge"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/record"
-	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
-	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/memory"
+	"github.com/wayfern/wayfern/lab/faulty"
+	"github.com/wayfern/wayfern/lab/world"
 )
 
 // The software versions.
 const (
-	OldVersion keyspace.Version = 1
-	NewVersion keyspace.Version = 2
+	OldVersion = world.OldVersion
+	NewVersion = world.NewVersion
 )
 
-// leaveTimeout bounds the handoff of a graceful stop or a downgrade.
-const leaveTimeout = 30 * time.Second
-
-// GetSoftware returns the software of a version.
-func GetSoftware(version keyspace.Version) peer.Software {
-	if version == OldVersion {
-		return peer.Software{Schemes: []record.Scheme{v1.Scheme{}}}
-	}
-	return peer.Software{Schemes: []record.Scheme{v1.Scheme{}, v2.Scheme{}}, NewDelegate: bridge.New}
-}
-
 // GetScheme returns the scheme of a keyspace.
-func GetScheme(version keyspace.Version) record.Scheme {
-	return GetSoftware(version).Schemes[version-1]
-}
+func GetScheme(version keyspace.Version) record.Scheme { return world.GetScheme(version) }
 
 // Node is a peer or a coordinator, running or not. Version, Endpoint.Address
 // and Disk may be changed while it is not running.
@@ -56,6 +41,8 @@ type Node struct {
 	Key      identity.Key
 	Endpoint identity.Endpoint
 	Disk     Disk
+	// Faults of a peer outlast its restarts.
+	Faults *faulty.Injector
 
 	// Host, and Peer or Coordinator, are nil while the node is not running.
 	Host        *virtual.Host
@@ -80,19 +67,23 @@ func (n *Node) GetProviderAddress() []byte {
 
 // Start runs the node on its disk.
 func (n *Node) Start() {
+	n.Host = n.cluster.AddHost(n.Endpoint)
+	n.startOnHost()
+}
+
+func (n *Node) startOnHost() {
 	c, logger := n.cluster, slog.New(slog.DiscardHandler)
 	if c.Logger != nil {
 		logger = c.Logger.With("node", n.Name)
 	}
-	n.Host = c.AddHost(n.Endpoint)
 	var err error
 	if n.Role == config.RoleCoordinator {
 		governor := migration.NewGovernor(&c.Config.Parameters)
 		n.Coordinator, err = coordinator.New(n.Host, coordinator.Config{Network: c.Config, Key: n.Key, Storage: n.Disk.Raft, Governor: governor, Logger: logger})
 		n.Host.SetHandler(n.Coordinator)
 	} else {
-		n.Peer, err = peer.New(n.Host, n.newPeerConfig(logger))
-		n.Host.SetHandler(n.Peer)
+		n.Peer, err = peer.New(n.Faults.WrapHost(n.Host), n.newPeerConfig(logger))
+		n.Host.SetHandler(n.Faults.WrapHandler(n.Peer))
 	}
 	if err != nil {
 		panic(fmt.Errorf("simulation: %s cannot load what it saved: %w", n.Name, err))
@@ -101,7 +92,7 @@ func (n *Node) Start() {
 
 func (n *Node) newPeerConfig(logger *slog.Logger) peer.Config {
 	peerConfig := peer.Config{
-		Network: n.cluster.Config, Software: GetSoftware(n.Version), Key: n.Key, Catalog: n.Disk.Catalog, State: n.Disk.State,
+		Network: n.cluster.Config, Software: world.GetSoftware(n.Version), Key: n.Key, Catalog: n.Disk.Catalog, State: n.Disk.State,
 		ProviderAddresses: [][]byte{n.GetProviderAddress()}, Logger: logger,
 	}
 	if n.Role == config.RoleServer {
@@ -113,6 +104,7 @@ func (n *Node) newPeerConfig(logger *slog.Logger) peer.Config {
 			peerConfig.Stores[version] = n.Disk.Stores[version]
 		}
 	}
+	n.Faults.WrapStores(&peerConfig)
 	return peerConfig
 }
 
@@ -126,7 +118,7 @@ func (n *Node) Crash() {
 
 // Stop hands a peer's records off, stops it, and runs done.
 func (n *Node) Stop(done func(error)) {
-	n.Peer.Leave(leaveTimeout, func(err error) {
+	n.Peer.Leave(world.HandoffTimeout, func(err error) {
 		n.Crash()
 		done(err)
 	})
@@ -141,7 +133,7 @@ func (n *Node) Upgrade() {
 
 // Downgrade restarts the node with the old software, unless that is refused.
 func (n *Node) Downgrade(done func(error)) {
-	n.Peer.PrepareDowngrade(leaveTimeout, func(err error) {
+	n.Peer.PrepareDowngrade(world.HandoffTimeout, func(err error) {
 		if err == nil {
 			n.Crash()
 			n.Version = OldVersion

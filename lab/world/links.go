@@ -63,10 +63,7 @@ func (l *Links) Evaluate(packet Packet, random *rand.Rand) (delay time.Duration,
 	if delivery := (1 - l.Loss) * (1 - from.Loss) * (1 - to.Loss); delivery < 1 && random.Float64() >= delivery {
 		return 0, false
 	}
-	delay = from.getDelay(packet.Size) + to.getDelay(packet.Size)
-	if len(l.RTT) > 0 {
-		delay += l.RTT[from.Region][to.Region] / 2
-	}
+	delay = l.GetBaseDelay(packet)
 	if l.Jitter > 0 {
 		delay += time.Duration(random.ExpFloat64() * float64(l.Jitter))
 	}
@@ -87,11 +84,26 @@ func (l *Links) IsBlocked(packet Packet) bool {
 	return false
 }
 
-func (link NodeLink) getDelay(size int) time.Duration {
-	if link.BytesPerSecond == 0 {
-		return link.Delay
+// GetBaseDelay returns the one-way delay of packet without jitter.
+func (l *Links) GetBaseDelay(packet Packet) time.Duration {
+	from, to := getElement(l.Nodes, packet.From), getElement(l.Nodes, packet.To)
+	delay := from.Delay + to.Delay + l.GetSerializationTime(packet)
+	if len(l.RTT) > 0 {
+		delay += l.RTT[from.Region][to.Region] / 2
 	}
-	return link.Delay + time.Duration(float64(size)/link.BytesPerSecond*float64(time.Second))
+	return delay
+}
+
+// GetSerializationTime returns the part of the delay of packet that follows from its size.
+func (l *Links) GetSerializationTime(packet Packet) time.Duration {
+	return getElement(l.Nodes, packet.From).getSerializationTime(packet.Size) + getElement(l.Nodes, packet.To).getSerializationTime(packet.Size)
+}
+
+func (link NodeLink) getSerializationTime(size int) time.Duration {
+	if link.BytesPerSecond == 0 {
+		return 0
+	}
+	return time.Duration(float64(size) / link.BytesPerSecond * float64(time.Second))
 }
 
 // getElement returns the zero value for a node outside elements.

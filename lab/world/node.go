@@ -93,6 +93,9 @@ const (
 	BehaviorBadReplies Behavior = "bad_replies"
 )
 
+// ClockStepInterval is how often a drifting wall clock is corrected.
+const ClockStepInterval = time.Second
+
 // Conditions are the faults of one node. The zero value is a healthy node.
 type Conditions struct {
 	// IsPaused suspends the node's callbacks and replies. Its clocks keep
@@ -101,7 +104,8 @@ type Conditions struct {
 	// ClockOffset is added to the node's wall clock.
 	ClockOffset time.Duration
 	// ClockDrift is the relative error of the rate of its clocks and timers:
-	// 0.01 runs 1% fast. A real world may fail with ErrUnsupported.
+	// 0.01 runs 1% fast. The wall clock is stepped back to ClockOffset once per
+	// ClockStepInterval. A real world may fail with ErrUnsupported.
 	ClockDrift float64
 	// IsDiskFull makes every write to a server's stores fail.
 	IsDiskFull bool

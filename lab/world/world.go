@@ -101,6 +101,13 @@ type World interface {
 	GetCost(done func(Cost, error))
 }
 
+// LeaderFinder is a World that can tell at once which coordinator leads.
+type LeaderFinder interface {
+	// FindLeader returns the running coordinator with the latest epoch among
+	// those that consider themselves the leader.
+	FindLeader() (NodeID, bool)
+}
+
 // FindOptions are the serializable fields of lookup.Options.
 type FindOptions struct {
 	Timeout time.Duration
@@ -120,7 +127,7 @@ type FindResult struct {
 // what it cannot measure.
 type Cost struct {
 	// PacketCount and ByteCount count what was sent, lost or not: UDP payloads
-	// on real sockets, and encoded messages in virtual time.
+	// on real sockets, and an estimate of them in virtual time.
 	PacketCount int64 `json:"packet_count"`
 	ByteCount   int64 `json:"byte_count"`
 	// CPUTime is the user and system time of the processes that run nodes.

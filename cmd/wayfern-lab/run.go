@@ -1,0 +1,94 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"runtime"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wayfern/wayfern/internal/cli"
+	"github.com/wayfern/wayfern/lab/fleet"
+	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/runner"
+	"github.com/wayfern/wayfern/lab/scenario"
+	"github.com/wayfern/wayfern/lab/simulation"
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+type runFlags struct {
+	isJSON, isSimulated bool
+	seed                uint64
+	historyPath         string
+	fleet               fleet.Options
+}
+
+func newRunCommand() *cobra.Command {
+	var flags runFlags
+	command := &cobra.Command{
+		Use:   "run SCENARIO",
+		Short: "Run a scenario; exit 0 only if every promise and target held",
+		Args:  cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return runScenario(command, arguments[0], &flags)
+		},
+	}
+	cli.AddJSONFlag(command, &flags.isJSON)
+	set := command.Flags()
+	set.BoolVar(&flags.isSimulated, "simulate", false, "run in virtual time instead of on real sockets and disks")
+	set.Uint64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
+	set.StringVar(&flags.historyPath, "history", "", "write the history to `FILE`, compressed if it ends in .gz")
+	set.IntVar(&flags.fleet.ProcessCount, "processes", runtime.GOMAXPROCS(0), "worker processes that share the peers; 0 gives each peer its own")
+	set.StringVar(&flags.fleet.ParentDirectory, "dir", "", "create the temporary disks of the peers in `DIRECTORY`")
+	set.BoolVar(&flags.fleet.IsVerbose, "verbose", false, "print the logs of all nodes and the reason of each UNAVAILABLE")
+	command.MarkFlagsMutuallyExclusive("simulate", "processes")
+	command.MarkFlagsMutuallyExclusive("simulate", "dir")
+	return command
+}
+
+func runScenario(command *cobra.Command, path string, flags *runFlags) error {
+	s, err := scenario.Load(path)
+	if err != nil {
+		return inputError{err}
+	}
+	if flags.fleet.ProcessCount < 0 {
+		return inputError{fmt.Errorf("--processes is %d, expected 0 or more", flags.fleet.ProcessCount)}
+	}
+	if command.Flags().Changed("seed") {
+		s.Seed = flags.seed
+	}
+	var writer *history.Writer
+	if flags.historyPath != "" {
+		if writer, err = history.CreateFile(flags.historyPath); err != nil {
+			return inputError{err}
+		}
+	}
+	result, events, err := runner.Run(command.Context(), s, newRunOptions(command, flags))
+	if writer != nil {
+		for _, event := range events {
+			writer.Record(event)
+		}
+		err = errors.Join(err, writer.Close())
+	}
+	if err != nil {
+		return err
+	}
+	return printReport(command, result, flags.isJSON, result.Passed)
+}
+
+func newRunOptions(command *cobra.Command, flags *runFlags) runner.Options {
+	printLine := func(line string) { command.PrintErrln(line) }
+	options := runner.Options{OnProgress: printLine}
+	var logger *slog.Logger
+	if flags.fleet.IsVerbose {
+		options.OnUnavailable, logger = printLine, slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
+	options.NewWorld = func(worldConfig world.Config) (world.World, error) {
+		if flags.isSimulated {
+			return simulation.NewWorld(worldConfig, logger), nil
+		}
+		return fleet.NewWorld(worldConfig, flags.fleet)
+	}
+	return options
+}

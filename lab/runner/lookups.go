@@ -1,0 +1,102 @@
+package runner
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/scenario"
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+// startLookups schedules a Poisson stream, whatever becomes of earlier calls.
+func (r *runner) startLookups(load scenario.LookupLoad) {
+	var scheduleNext func(previous time.Duration)
+	scheduleNext = func(previous time.Duration) {
+		next := previous + scaleDuration(time.Second, r.random.ExpFloat64()/load.Rate)
+		if next >= cmp.Or(load.Until, r.scenario.Duration).Get() {
+			return
+		}
+		r.runAt(next, func() {
+			scheduleNext(next)
+			if scheduled, c := min(r.loadStart+next, r.getTime()), r.drawContent(&load); load.IsCold {
+				r.findFromNewClient(&load, scheduled, c)
+			} else {
+				r.findFromCohort(&load, scheduled, c)
+			}
+		})
+	}
+	scheduleNext(load.From.Get())
+}
+
+// drawContent returns an announced content id, or a new one without a group.
+func (r *runner) drawContent(load *scenario.LookupLoad) *content {
+	announced := r.contents.announced
+	if load.Group != "" {
+		announced = r.findGroup(load.Group).announced
+	}
+	if len(announced) == 0 || r.random.Float64() < load.AbsentShare {
+		return &content{id: r.contents.allocateID()}
+	}
+	return announced[drawZipf(r.random, min(len(announced), cmp.Or(load.TopCount, len(announced))), load.Zipf)]
+}
+
+func (r *runner) findFromCohort(load *scenario.LookupLoad, scheduled history.Time, c *content) {
+	if reader := r.drawAvailable(r.getSlots(load.Cohort)); reader != nil {
+		r.find(reader, load, scheduled, c, func() {})
+	} else {
+		r.skippedLookupCount++
+	}
+}
+
+func (r *runner) findFromNewClient(load *scenario.LookupLoad, scheduled history.Time, c *content) {
+	cohort := r.findCohort(load.Cohort)
+	reader := r.newSlot(cohort, 1-r.random.Float64(), cohort.Upgraded.GetShare(r.getElapsed())).node
+	r.startNew(reader, func() {
+		r.find(reader, load, scheduled, c, func() { r.stop(reader, world.StopCrash, func(bool) {}) })
+	})
+}
+
+func (r *runner) find(reader *node, load *scenario.LookupLoad, scheduled history.Time, c *content, done func()) {
+	event := &history.Lookup{Scheduled: scheduled, Reader: reader.getPeer(), Version: history.Version(reader.version), Content: history.Content(c.id), Outcome: history.Aborted}
+	abort := func() { r.record(history.Event{Lookup: event}) }
+	closeCall := r.openCall(abort)
+	r.world.Find(reader.id, c.id, world.FindOptions{Timeout: load.Timeout.Get(), Limit: load.Limit}, func(result world.FindResult, err error) {
+		if !closeCall() {
+			return
+		}
+		if err != nil {
+			r.failOnCallError("find", err)
+			abort()
+		} else {
+			r.recordLookup(event, c, result)
+		}
+		done()
+	})
+}
+
+func (r *runner) recordLookup(event *history.Lookup, c *content, result world.FindResult) {
+	end := r.convertTime(result.EndTime)
+	if event.Outcome = history.Outcome(result.Outcome); !result.FirstProviderTime.IsZero() {
+		event.FirstProvider = r.convertTime(result.FirstProviderTime)
+	}
+	for _, provider := range result.Providers {
+		returned := history.ProviderRecord{Provider: history.UnknownPeer, Expiry: r.convertTime(provider.Expiry), Addresses: formatAddresses(provider.Addresses)}
+		if known := r.population.byPeer[provider.ID]; known != nil {
+			returned.Provider = known.getPeer()
+		}
+		event.Providers = append(event.Providers, returned)
+	}
+	r.recordAt(end, history.Event{Lookup: event})
+	switch {
+	case result.Outcome == lookup.VersionRefused: // the checker judges refusals
+	case c.group == nil:
+		r.addSample(scenario.MetricNotFound, event.Scheduled, result.Outcome == lookup.NotFound)
+	case c.isStoredDuring(event.Scheduled, end+r.parameters.ClockTolerance):
+		r.addSample(scenario.MetricFound, event.Scheduled, result.Outcome == lookup.Found)
+	}
+	if result.Outcome == lookup.Unavailable && r.options.OnUnavailable != nil {
+		r.options.OnUnavailable(r.formatLine("v%d reader %d, content %d, from %v: %s", event.Version, event.Reader, c.id, event.Scheduled.Round(time.Millisecond), result.Reason))
+	}
+}

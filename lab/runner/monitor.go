@@ -1,0 +1,111 @@
+package runner
+
+import (
+	"encoding/json"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+// monitor is what polls of the coordinators have shown.
+type monitor struct {
+	installed *policy.Policy
+	// phases is the installed phases, without repeats in a row.
+	phases     []history.Phase
+	waitingFor string
+	// pollStart is the start of the latest successful poll. Each later start is
+	// that of the latest poll that proves that some policy was not issued yet:
+	// the successor of installed, and a policy of another phase.
+	pollStart, beforeSuccessor, beforeStep history.Time
+	// pendingPhase is the target of a step in progress, first seen at pendingTime.
+	pendingPhase history.Phase
+	pendingTime  history.Time
+	holdCount    int
+	isInHold     bool
+}
+
+func (m *monitor) getPhase() history.Phase { return m.phases[len(m.phases)-1] }
+
+func (m *monitor) hasReached(phase history.Phase) bool { return slices.Contains(m.phases, phase) }
+
+// getRequiredKeyspaces returns the keyspaces that a write may need now.
+func (m *monitor) getRequiredKeyspaces() []keyspace.Version {
+	if m.pendingPhase != "" {
+		return []keyspace.Version{world.OldVersion, world.NewVersion}
+	}
+	return m.installed.Required.List()
+}
+
+func (r *runner) startMonitor() {
+	r.monitor = monitor{installed: policy.NewGenesis(), phases: []history.Phase{history.ServeBoth}}
+	r.recordAt(0, history.Event{PolicyIssued: &history.PolicyIssued{Phase: history.ServeBoth}})
+	r.repeat(r.getPollInterval(), func() {
+		start := r.getTime()
+		r.world.GetNetworkStatus(func(status *wire.NetworkStatus, err error) {
+			// Polls overlap. One that fails found no leader, so nothing was decided.
+			if err == nil && start >= r.monitor.pollStart && status.InstalledPolicy.Sequence >= r.monitor.installed.Sequence {
+				r.handleStatus(start, status)
+			}
+		})
+	})
+}
+
+func (r *runner) handleStatus(start history.Time, status *wire.NetworkStatus) {
+	m := &r.monitor
+	var governor migration.Status
+	if r.failOnError("decode the governor's status", json.Unmarshal(status.Governor, &governor)) {
+		return
+	}
+	phase, err := migration.GetPhase(&status.InstalledPolicy)
+	if r.failOnError("read the installed policy", err) {
+		return
+	}
+	if status.InstalledPolicy.Sequence > m.installed.Sequence {
+		r.recordInstalledPolicy(&status.InstalledPolicy, history.Phase(phase.String()))
+	}
+	if governor.PendingPhase == nil {
+		m.pendingPhase, m.beforeStep = "", start
+	} else if pending := history.Phase(governor.PendingPhase.String()); pending != m.pendingPhase {
+		m.pendingPhase, m.pendingTime = pending, r.getTime()
+	}
+	isInHold := slices.ContainsFunc(status.Keyspaces, func(space wire.KeyspaceStatus) bool { return space.SuspectCount > 0 })
+	if isInHold && !m.isInHold {
+		m.holdCount++
+		r.recordAt(m.pollStart, history.Event{HoldStart: &history.Hold{ID: m.holdCount}})
+		r.reportProgress("a suspected-split hold has begun")
+	} else if m.isInHold && !isInHold {
+		r.record(history.Event{HoldEnd: &history.Hold{ID: m.holdCount}})
+	}
+	m.pollStart, m.isInHold, m.waitingFor = start, isInHold, governor.WaitingFor
+}
+
+func (r *runner) recordInstalledPolicy(installed *policy.Policy, phase history.Phase) {
+	m := &r.monitor
+	earliest, latest := m.beforeSuccessor, r.getTime()
+	if phase != m.getPhase() {
+		earliest = max(earliest, m.beforeStep)
+		// A forward step is issued in the epoch that makes it pending.
+		if phase == m.pendingPhase && (phase == history.NewOnly || m.getPhase() == history.ServeBoth) {
+			latest = max(m.pendingTime, earliest)
+		}
+		m.phases = append(m.phases, phase)
+	}
+	r.recordAt(latest, history.Event{PolicyIssued: &history.PolicyIssued{
+		Sequence: installed.Sequence, Phase: phase, V2Complete: installed.Complete.Contains(world.NewVersion), ObservationDelay: latest - earliest,
+	}})
+	r.record(history.Event{PolicyInstalled: &history.PolicyInstalled{Sequence: installed.Sequence}})
+	r.reportProgress("policy %d is installed: %s, required %v, complete %v", installed.Sequence, phase, installed.Required.List(), installed.Complete.List())
+	m.installed, m.beforeSuccessor = installed, m.pollStart
+}
+
+// recordPendingPolicy records a step that the run ends before installing.
+func (r *runner) recordPendingPolicy() {
+	if m := &r.monitor; m.pendingPhase != "" {
+		r.record(history.Event{PolicyIssued: &history.PolicyIssued{Sequence: m.installed.Sequence + 1, Phase: m.pendingPhase, ObservationDelay: r.getTime() - m.beforeStep}})
+	}
+}

@@ -1,0 +1,182 @@
+package runner
+
+import (
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/scenario"
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+// node is one key, running or not.
+type node struct {
+	id       world.NodeID
+	seed     world.KeySeed
+	peerID   identity.PeerID
+	position keyspace.Position
+	role     config.Role
+	link     world.NodeLink
+	// slot is nil for a coordinator and for the provider of a planted record.
+	slot *slot
+
+	// isRunning is false from the request to stop until the next start has ended.
+	isRunning bool
+	// version is that of the last start, and versionTime when it last changed.
+	version     keyspace.Version
+	versionTime history.Time
+	// startTime is when the last start ended.
+	startTime   history.Time
+	addresses   []string
+	hasSnapshot bool
+
+	// conditions is baseConditions with the faults applied.
+	baseConditions, conditions world.Conditions
+	faults                     []*conditionFault
+	// maxClockOffset is the highest offset that the node has had.
+	maxClockOffset time.Duration
+
+	// operationQueue orders the starts, stops, snapshots and faults of the node.
+	operationQueue
+}
+
+func (n *node) getPeer() history.Peer { return history.Peer(n.id) }
+
+// isAvailable reports whether the node can take a call now.
+func (n *node) isAvailable() bool { return n.isRunning && !n.conditions.IsPaused }
+
+func listPeers(nodes []*node) (peers []history.Peer) {
+	for _, n := range nodes {
+		peers = append(peers, n.getPeer())
+	}
+	return peers
+}
+
+func listIDs(nodes []*node) (ids []world.NodeID) {
+	for _, n := range nodes {
+		ids = append(ids, n.id)
+	}
+	return ids
+}
+
+// formatAddresses returns binary multiaddrs as text, or in hexadecimal if invalid.
+func formatAddresses(addresses [][]byte) (texts []string) {
+	for _, address := range addresses {
+		if parsed, err := multiaddr.NewMultiaddrBytes(address); err == nil {
+			texts = append(texts, parsed.String())
+		} else {
+			texts = append(texts, hex.EncodeToString(address))
+		}
+	}
+	return texts
+}
+
+var diskStates = map[world.DiskMode]history.DiskState{world.DiskKept: history.DiskKept, world.DiskWiped: history.DiskWiped, world.DiskSnapshot: history.DiskStale}
+
+func (r *runner) recordStart(n *node, disk world.DiskMode) *history.PeerStart {
+	start := &history.PeerStart{Peer: n.getPeer(), Role: history.Role(n.role), Version: history.Version(n.version), Disk: diskStates[disk], Addresses: n.addresses}
+	if n.role == config.RoleServer {
+		start.Position = n.position.String()
+	}
+	r.record(history.Event{PeerStart: start})
+	return start
+}
+
+// startProcess must run as an operation of n, which is not running.
+func (r *runner) startProcess(n *node, disk world.DiskMode, hasNewAddress bool, done func()) {
+	if n.slot != nil && n.version != n.slot.version {
+		n.version, n.versionTime = n.slot.version, r.getTime()
+	}
+	n.endPauses()
+	r.applyLinks(func() {
+		start := r.recordStart(n, disk)
+		spec := world.NodeSpec{ID: n.id, Key: n.seed, Role: n.role, Version: n.version, HasNewAddress: hasNewAddress, Disk: disk, Conditions: n.conditions}
+		r.world.Start(spec, func(started world.Started, err error) {
+			if !r.failOnError(fmt.Sprintf("start %s %d", n.role, n.id), err) {
+				n.addresses, n.startTime = formatAddresses(started.ProviderAddresses), r.getTime()
+				start.Addresses = n.addresses
+				r.setRunning(n, true)
+				done()
+			}
+		})
+	})
+}
+
+// stopProcess must run as an operation of n, which is running. done is told
+// whether it has stopped, since a downgrade can be refused.
+func (r *runner) stopProcess(n *node, mode world.StopMode, done func(hasStopped bool)) {
+	hasHandoff := mode == world.StopGraceful || mode == world.StopForDowngrade
+	if hasHandoff && n.conditions.IsPaused {
+		mode, hasHandoff = world.StopCrash, false
+	}
+	r.record(history.Event{PeerStop: &history.PeerStop{Peer: n.getPeer(), Graceful: hasHandoff}})
+	r.setRunning(n, false)
+	r.world.Stop(n.id, mode, func(err error) {
+		switch {
+		case err != nil && mode == world.StopForDowngrade:
+			r.addWarning("server %d stays upgraded: %v", n.id, err)
+			r.recordStart(n, world.DiskKept)
+			r.setRunning(n, true)
+			done(false)
+		case hasHandoff || !r.failOnError(fmt.Sprintf("stop %s %d", n.role, n.id), err):
+			done(true) // a failed handoff leaves the records to repair, like a crash
+		}
+	})
+}
+
+// startNew starts n for the first time.
+func (r *runner) startNew(n *node, done func()) {
+	n.enqueue(func(finish func()) { r.startProcess(n, world.DiskWiped, false, finish) }, done)
+}
+
+// stop tells done whether n was running. If so, only this caller may bring it back.
+func (r *runner) stop(n *node, mode world.StopMode, done func(wasRunning bool)) {
+	wasRunning := false
+	n.enqueue(func(finish func()) {
+		if wasRunning = n.isRunning; wasRunning {
+			r.stopProcess(n, mode, func(bool) { finish() })
+		} else {
+			finish()
+		}
+	}, func() { done(wasRunning) })
+}
+
+// bringBack starts a node that the caller has stopped, or its replacement.
+func (r *runner) bringBack(n *node, mode scenario.ReturnMode, hasNewAddress bool, done func()) {
+	if mode == scenario.ReturnNewID {
+		r.startNew(r.assignNode(n.slot), done)
+		return
+	}
+	n.enqueue(func(finish func()) {
+		disk := world.DiskKept
+		if mode == scenario.ReturnWiped {
+			disk = world.DiskWiped
+		} else if mode == scenario.ReturnStale && n.hasSnapshot {
+			disk = world.DiskSnapshot
+		}
+		r.startProcess(n, disk, hasNewAddress, finish)
+	}, done)
+}
+
+func (r *runner) saveSnapshot(n *node) {
+	n.enqueue(func(finish func()) {
+		r.world.SaveSnapshot(n.id, func(err error) {
+			n.hasSnapshot = !r.failOnError(fmt.Sprintf("copy the disk of %s %d", n.role, n.id), err)
+			finish()
+		})
+	}, func() {})
+}
+
+// failOnCallError is failOnError for a call that a stop may have ended.
+func (r *runner) failOnCallError(operation string, err error) {
+	if !errors.Is(err, world.ErrStopped) {
+		r.failOnError(operation, err)
+	}
+}

@@ -1,0 +1,38 @@
+package runner
+
+import (
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/scenario"
+)
+
+var commands = map[scenario.Action]struct {
+	kind policy.CommandKind
+	name history.Command
+}{
+	scenario.ActionHold:           {policy.CommandHold, history.CommandHoldPhase},
+	scenario.ActionResume:         {policy.CommandResume, history.CommandReleasePhase},
+	scenario.ActionStepBack:       {policy.CommandStepBack, history.CommandStepBack},
+	scenario.ActionDeclareCrashed: {policy.CommandDeclareCrashed, history.CommandDeclareCrash},
+	scenario.ActionWaive:          {policy.CommandWaive, history.CommandWaiveLoss},
+}
+
+// execute sends an operator's command after the earlier ones. It sends it once,
+// because a command that timed out may have been committed.
+func (r *runner) execute(action scenario.Action, done func()) {
+	command := commands[action]
+	event := history.Event{Operator: &history.Operator{Command: command.name}}
+	r.commands.enqueue(func(finish func()) {
+		if action != scenario.ActionHold {
+			r.record(event)
+		}
+		r.world.Execute(command.kind, func(err error) {
+			if err != nil {
+				r.addWarning("the command %s failed: %v", action, err)
+			} else if action == scenario.ActionHold {
+				r.record(event)
+			}
+			finish()
+		})
+	}, done)
+}

@@ -1,0 +1,205 @@
+// Package runner is the scenario engine. It drives a world.World through a
+// scenario, records a history, and has package checker judge it.
+package runner
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/scenario"
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+const (
+	// drainTimeout bounds the wait for the calls in flight when the load ends.
+	drainTimeout = time.Minute
+	// progressReportCount is the number of progress lines during the load.
+	progressReportCount = 20
+)
+
+// Options controls one run.
+type Options struct {
+	// NewWorld creates the network, which Run closes.
+	NewWorld func(world.Config) (world.World, error)
+	// OnProgress, if not nil, gets a line now and then.
+	OnProgress func(line string)
+	// OnUnavailable, if not nil, gets the reason of each UNAVAILABLE lookup.
+	OnUnavailable func(line string)
+}
+
+// runner is the state of one run. All its methods run as callbacks of the world.
+type runner struct {
+	scenario   *scenario.Scenario
+	options    Options
+	parameters config.Parameters
+	world      world.World
+	random     *rand.Rand
+
+	// origin is time 0 of the history, and loadStart is time 0 of the scenario in it.
+	origin    time.Time
+	loadStart history.Time
+	events    []history.Event
+
+	population population
+	links      linkState
+	groups     []*group
+	contents   contentState
+	monitor    monitor
+	probes     probeState
+	commands   operationQueue
+	faultCount int
+
+	// openCalls has, by call number, what records a call in flight as aborted.
+	openCalls map[uint64]func()
+	callCount uint64
+	// skippedLookupCount is the lookups for which no reader was running.
+	skippedLookupCount int
+	samples            []sample
+	warnings           []string
+	cost               world.Cost
+	isDone             bool
+	err                error
+}
+
+// Run runs a valid scenario, unless ctx ends first. It returns the history so far with an error too.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, []history.Event, error) {
+	parameters, err := s.GetParameters()
+	if err != nil {
+		return nil, nil, err
+	}
+	r := &runner{
+		scenario: s, options: options, parameters: parameters,
+		random: rand.New(rand.NewPCG(s.Seed, 0x72756e6e6572)), openCalls: map[uint64]func(){},
+	}
+	worldConfig := world.Config{Seed: s.Seed, Parameters: parameters, Coordinators: r.createCoordinators()}
+	networkSeed := r.drawKeySeed()
+	worldConfig.NetworkID = identity.NetworkID(networkSeed[:])
+	if r.world, err = options.NewWorld(worldConfig); err != nil {
+		return nil, nil, err
+	}
+	// Expiries and the times of other processes have no monotonic reading.
+	r.origin = r.world.Now().Round(0)
+	r.recordAt(0, history.Event{Header: r.newHeader()})
+	r.world.AfterFunc(0, r.startWarmUp)
+	r.repeat(r.getPollInterval(), func() { r.failOnError("run", ctx.Err()) })
+	err = r.world.Run(func() bool { return r.isDone })
+	r.recordTraffic()
+	r.events = history.SortByTime(r.events)
+	if err = errors.Join(r.err, err, r.world.Close()); err != nil {
+		return nil, r.events, err
+	}
+	return r.newResult(), r.events, nil
+}
+
+func (r *runner) newHeader() *history.Header {
+	p, checks := &r.parameters, r.scenario.Checks
+	return &history.Header{
+		FormatVersion: history.FormatVersion, Scenario: r.scenario.Name, Seed: r.scenario.Seed,
+		RecordLifetime: p.RecordLifetime, ClockTolerance: p.ClockTolerance, MembershipLease: p.MembershipLease, RepairWindow: p.RepairInterval,
+		RecoveryAllowance: cmp.Or(checks.RecoveryAllowance.Get(), 2*p.MembershipLease),
+		PreferNewGate:     p.PreferNewGate, NewOnlyGate: p.NewOnlyGate, GateDwell: p.Dwell,
+		// A client joins, is counted over a few heartbeats, is reported with a renewal, and is then read.
+		CensusDelay: p.ProbeInterval + 4*p.HeartbeatInterval + p.MembershipLease + p.ReadingInterval,
+		Pacing:      checks.Pacing, SignedLeasesRecorded: true,
+	}
+}
+
+func (r *runner) startLoad() {
+	r.loadStart = r.getTime()
+	r.reportProgress("the network is ready")
+	r.startChurn()
+	r.startUpgradeCurves()
+	r.startRecords()
+	for _, load := range r.scenario.Lookups {
+		r.startLookups(load)
+	}
+	for i := range r.scenario.Timeline {
+		r.scheduleEvent(i)
+	}
+	r.startHolderSampling()
+	r.repeatDuringLoad(r.scenario.Duration.Get()/progressReportCount, func() {
+		servers, clients := r.population.servers, r.population.clients
+		r.reportProgress("%s, %d servers (%d upgraded), %d clients (%d upgraded), %d calls", r.monitor.getPhase(),
+			servers.runningCount, servers.upgradedCount, clients.runningCount, clients.upgradedCount, r.callCount)
+	})
+	r.runAt(r.scenario.Duration.Get(), r.drain)
+}
+
+// drain waits for the calls and the phase step in flight, and ends the run.
+func (r *runner) drain() {
+	isIdle := func() bool { return len(r.openCalls) == 0 && r.monitor.pendingPhase == "" }
+	r.waitUntil(drainTimeout, isIdle, func(bool) {
+		for _, call := range slices.Sorted(maps.Keys(r.openCalls)) {
+			r.openCalls[call]()
+		}
+		clear(r.openCalls)
+		r.recordPendingPolicy()
+		r.drainProbes(func() {
+			r.world.GetCost(func(cost world.Cost, err error) {
+				r.cost, r.isDone = cost, true
+				r.failOnError("read the cost", err)
+			})
+		})
+	})
+}
+
+// openCall registers a call, and returns a function that reports whether it
+// was still open and closes it.
+func (r *runner) openCall(abort func()) (closeCall func() bool) {
+	r.callCount++
+	call := r.callCount
+	r.openCalls[call] = abort
+	return func() bool {
+		isOpen := r.openCalls[call] != nil
+		delete(r.openCalls, call)
+		return isOpen
+	}
+}
+
+// failOnError ends the run if err is not nil, and reports whether it did.
+func (r *runner) failOnError(operation string, err error) bool {
+	if err != nil && r.err == nil {
+		r.err, r.isDone = fmt.Errorf("at %v: %s: %w", r.getTime().Round(time.Millisecond), operation, err), true
+	}
+	return err != nil
+}
+
+// addWarning notes a part of the scenario that had no effect.
+func (r *runner) addWarning(format string, arguments ...any) {
+	r.warnings = append(r.warnings, r.formatLine(format, arguments...))
+}
+
+func (r *runner) reportProgress(format string, arguments ...any) {
+	if r.options.OnProgress != nil {
+		r.options.OnProgress(r.formatLine(format, arguments...))
+	}
+}
+
+func (r *runner) formatLine(format string, arguments ...any) string {
+	return fmt.Sprintf("%v: %s", r.getTime().Round(100*time.Millisecond), fmt.Sprintf(format, arguments...))
+}
+
+// record adds an event at the present time.
+func (r *runner) record(event history.Event) { r.recordAt(r.getTime(), event) }
+
+func (r *runner) recordAt(at history.Time, event history.Event) {
+	event.Time = max(at, 0)
+	r.events = append(r.events, event)
+}
+
+func (r *runner) drawKeySeed() (seed world.KeySeed) {
+	for i := 0; i < len(seed); i += 8 {
+		binary.BigEndian.PutUint64(seed[i:], r.random.Uint64())
+	}
+	return seed
+}

@@ -1,0 +1,152 @@
+package seeds
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wayfern/wayfern/lab/checker"
+	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/runner"
+	"github.com/wayfern/wayfern/lab/simulation"
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+// Failure is a seed whose run broke a promise, had an unfit history, or did not end.
+type Failure struct {
+	Seed uint64 `json:"seed"`
+	// Reasons has one example for each violated rule, or the error.
+	Reasons []string `json:"reasons"`
+}
+
+// Summary is the outcome of a batch.
+type Summary struct {
+	// Passed means that Failures is empty.
+	Passed    bool      `json:"passed"`
+	SeedCount int       `json:"seed_count"`
+	Failures  []Failure `json:"failures"`
+	// LowAvailabilitySeeds had a call without a definite answer outside faults.
+	// That breaks no promise: a schedule may leave too few servers for a quorum.
+	LowAvailabilitySeeds []uint64 `json:"low_availability_seeds"`
+
+	ViolationCount       int `json:"violation_count"`
+	LookupCount          int `json:"lookup_count"`
+	StatedExceptionCount int `json:"stated_exception_count"`
+	UncoveredLossCount   int `json:"uncovered_loss_count"`
+	// CheckCounts has, by promise, the observations that could have violated it.
+	CheckCounts map[string]int `json:"check_counts"`
+	// Coverage has the number of seeds that reached each kind of fault and state.
+	Coverage map[string]int `json:"coverage"`
+}
+
+// Run simulates the scenario of seed.
+func Run(ctx context.Context, seed uint64) (*runner.Result, []history.Event, error) {
+	s := Generate(seed)
+	if err := s.Validate(); err != nil {
+		return nil, nil, err
+	}
+	return runner.Run(ctx, s, runner.Options{NewWorld: func(c world.Config) (world.World, error) { return simulation.NewWorld(c, nil), nil }})
+}
+
+// RunBatch runs count seeds from first on parallelism goroutines, until ctx ends.
+// onSeed gets each seed's failure, or nil, one call at a time.
+func RunBatch(ctx context.Context, first uint64, count, parallelism int, onSeed func(*Failure)) (*Summary, error) {
+	summary := &Summary{Failures: []Failure{}, LowAvailabilitySeeds: []uint64{}, CheckCounts: map[string]int{}, Coverage: map[string]int{}}
+	var mutex sync.Mutex
+	var workers errgroup.Group
+	workers.SetLimit(parallelism)
+	for offset := 0; offset < count && ctx.Err() == nil; offset++ {
+		workers.Go(func() error {
+			seed := first + uint64(offset)
+			result, events, err := Run(ctx, seed)
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			onSeed(summary.addRun(seed, result, events, err))
+			return nil
+		})
+	}
+	if err := cmp.Or(workers.Wait(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	slices.SortFunc(summary.Failures, func(a, b Failure) int { return cmp.Compare(a.Seed, b.Seed) })
+	slices.Sort(summary.LowAvailabilitySeeds)
+	summary.Passed = len(summary.Failures) == 0
+	return summary, nil
+}
+
+func (s *Summary) addRun(seed uint64, result *runner.Result, events []history.Event, err error) *Failure {
+	s.SeedCount++
+	failure := Failure{Seed: seed}
+	if err != nil {
+		failure.Reasons = []string{err.Error()}
+	} else {
+		failure.Reasons = listReasons(&result.Check)
+		s.addReport(seed, &result.Check)
+		for feature := range listFeatures(events, &result.Check) {
+			s.Coverage[feature]++
+		}
+	}
+	if len(failure.Reasons) == 0 {
+		return nil
+	}
+	s.Failures = append(s.Failures, failure)
+	return &failure
+}
+
+func (s *Summary) addReport(seed uint64, report *checker.Report) {
+	s.ViolationCount += report.ViolationCount
+	s.LookupCount += report.LookupCount
+	s.StatedExceptionCount += report.StatedExceptions.Count
+	s.UncoveredLossCount += report.UncoveredLosses.Count
+	for _, promise := range report.Promises {
+		s.CheckCounts[promise.Name] += promise.CheckCount
+	}
+	if rates := report.OutsideFaults; rates.AllLookups.Succeeded < rates.AllLookups.Total || rates.Announces.Succeeded < rates.Announces.Total {
+		s.LowAvailabilitySeeds = append(s.LowAvailabilitySeeds, seed)
+	}
+}
+
+func listReasons(report *checker.Report) (reasons []string) {
+	for _, promise := range report.Promises {
+		for _, rule := range slices.Sorted(maps.Keys(promise.Violations)) {
+			reasons = append(reasons, fmt.Sprintf("%s (%d): %s", rule, promise.Violations[rule].Count, promise.Violations[rule].Examples[0]))
+		}
+	}
+	for _, problem := range report.HistoryProblems.Examples {
+		reasons = append(reasons, "history problem: "+problem)
+	}
+	return reasons
+}
+
+// listFeatures returns the kinds of fault and state that a run reached.
+func listFeatures(events []history.Event, report *checker.Report) map[string]bool {
+	features := map[string]bool{}
+	for _, change := range report.PhaseChanges {
+		features[fmt.Sprintf("%s to %s", change.From, change.To)] = true
+	}
+	for _, event := range events {
+		switch {
+		case event.FaultStart != nil:
+			features[string(event.FaultStart.Kind)] = true
+		case event.HoldStart != nil:
+			features["suspected split"] = true
+		case event.PolicyIssued != nil && event.PolicyIssued.V2Complete:
+			features["v2 complete"] = true
+		case event.PeerStart != nil && event.PeerStart.Disk == history.DiskStale:
+			features["stale disk"] = true
+		case event.Holders != nil && event.Holders.Planted:
+			features["planted record"] = true
+		case event.Lookup != nil && event.Lookup.Outcome == history.VersionRefused:
+			features["refusal"] = true
+		}
+	}
+	return features
+}

@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"container/list"
+	"fmt"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/store/memory"
+	"github.com/wayfern/wayfern/lab/faulty"
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+// worldNode is a Node under the engine's number.
+type worldNode struct {
+	*Node
+	snapshot   *Disk
+	conditions world.Conditions
+	// startTime is when the host started, on the network's clock.
+	startTime      time.Duration
+	stopClockSteps func()
+	// calls has the pending calls of the engine, in order of their start.
+	calls list.List
+}
+
+func (w *World) addNode(id world.NodeID, node *Node) *worldNode {
+	node.Name = fmt.Sprintf("%s-%d", node.Role, id)
+	w.nodes[id] = &worldNode{Node: node, stopClockSteps: func() {}}
+	w.fabric.addAddress(node.Endpoint.Address, id)
+	return w.nodes[id]
+}
+
+// getOpenStore returns nil unless n is a running server of the keyspace.
+func (n *worldNode) getOpenStore(version keyspace.Version) *memory.Records {
+	if n == nil || n.Peer == nil || n.Version < version {
+		return nil
+	}
+	return n.Disk.Stores[version]
+}
+
+// Start implements world.World.
+func (w *World) Start(spec world.NodeSpec, done func(world.Started, error)) {
+	n := w.nodes[spec.ID]
+	if n == nil {
+		n = w.addNode(spec.ID, w.cluster.newNode(spec.Key.NewKey(), spec.Role, spec.Version))
+	} else if spec.HasNewAddress {
+		n.Endpoint = w.cluster.newEndpoint(n.Key)
+		w.fabric.addAddress(n.Endpoint.Address, spec.ID)
+	}
+	if spec.Disk == world.DiskWiped {
+		n.WipeDisk()
+	} else if spec.Disk == world.DiskSnapshot {
+		n.Disk = n.snapshot.Clone()
+	}
+	n.Version, n.startTime = spec.Version, w.cluster.Elapsed()
+	n.Host = w.cluster.AddHost(n.Endpoint)
+	w.applyConditions(n, spec.Conditions)
+	n.startOnHost()
+	started := world.Started{ProviderAddresses: [][]byte{n.GetProviderAddress()}}
+	w.AfterFunc(0, func() { done(started, nil) })
+}
+
+// Stop implements world.World.
+func (w *World) Stop(id world.NodeID, mode world.StopMode, done func(error)) {
+	n := w.nodes[id]
+	if n.Peer == nil || mode != world.StopGraceful && mode != world.StopForDowngrade {
+		w.crash(n)
+		w.finish(done, nil)
+		return
+	}
+	callPeer(w, id, func(finish func(struct{}, error)) {
+		handOff := n.Peer.Leave
+		if mode == world.StopForDowngrade {
+			handOff = n.Peer.PrepareDowngrade
+		}
+		handOff(world.HandoffTimeout, func(err error) {
+			if finish(struct{}{}, err); err == nil || mode == world.StopGraceful {
+				w.crash(n)
+			}
+		})
+	}, func(_ struct{}, err error) { done(err) })
+}
+
+func (w *World) crash(n *worldNode) {
+	n.Crash()
+	n.stopClockSteps()
+	n.abortCalls()
+}
+
+// SaveSnapshot implements world.World.
+func (w *World) SaveSnapshot(id world.NodeID, done func(error)) {
+	w.nodes[id].snapshot = new(w.nodes[id].Disk.Clone())
+	w.finish(done, nil)
+}
+
+// SetConditions implements world.World.
+func (w *World) SetConditions(id world.NodeID, conditions world.Conditions, done func(error)) {
+	if w.nodes[id].Host == nil {
+		w.finish(done, world.ErrStopped)
+		return
+	}
+	w.applyConditions(w.nodes[id], conditions)
+	w.finish(done, nil)
+}
+
+func (w *World) applyConditions(n *worldNode, conditions world.Conditions) {
+	if conditions.IsPaused {
+		n.Host.Pause()
+	} else {
+		n.Host.Resume()
+	}
+	if n.conditions = conditions; conditions.Behavior == world.BehaviorCorrect {
+		delete(w.faultyNodes, n)
+	} else {
+		w.faultyNodes[n] = true
+	}
+	n.Faults.SetDiskFull(conditions.IsDiskFull)
+	n.Faults.SetBehavior(faulty.Behavior(conditions.Behavior))
+	n.Host.SetClockRate(1 + conditions.ClockDrift)
+	n.stopClockSteps()
+	w.stepClock(n)
+}
+
+// stepClock removes from the wall clock the drift that the uptime has accumulated.
+func (w *World) stepClock(n *worldNode) {
+	n.Host.SetClockOffset(n.conditions.ClockOffset - (n.Host.Uptime() - (w.cluster.Elapsed() - n.startTime)))
+	if n.conditions.ClockDrift != 0 {
+		n.stopClockSteps = w.cluster.AfterFunc(world.ClockStepInterval, func() { w.stepClock(n) })
+	}
+}
