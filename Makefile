@@ -15,11 +15,12 @@ build:
 test: test-unit test-e2e
 
 test-unit:
-	go test $(RACE_FLAG) -timeout 30m $$(go list ./... | grep -v '/test/e2e$$')
+	go test $(RACE_FLAG) -timeout 30m $$(go list ./... | grep -v '/wayfern/test/')
 
 # -count=1: the test cache does not track the binaries that these tests build.
+# -p 1: each package fills the machine with processes that must renew leases.
 test-e2e:
-	go test -count=1 -timeout 60m ./test/e2e
+	go test -count=1 -p 1 -timeout 60m ./test/...
 
 lint: $(LINT)
 	go vet ./...

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"iter"
 	"slices"
 	"time"
 
@@ -165,16 +166,46 @@ func (t *table) trim() {
 	}
 }
 
+// orderBuckets yields the buckets in ascending order of distance from target.
+// Their prefixes are disjoint, so that order also holds between their entries.
+func (t *table) orderBuckets(target keyspace.Position) iter.Seq[[]*entry] {
+	return func(yield func([]*entry) bool) {
+		if !t.isServer {
+			for distance := range 1 << clientBucketBitCount {
+				if !yield(t.getBucket(t.getBucketIndex(target) ^ distance)) {
+					return
+				}
+			}
+			return
+		}
+		// A bucket precedes all deeper ones if target differs from self in its
+		// bit, and follows them otherwise.
+		for index, bucket := range t.buckets {
+			if target.Bit(index) != t.self.Bit(index) && !yield(bucket) {
+				return
+			}
+		}
+		for index, bucket := range slices.Backward(t.buckets) {
+			if target.Bit(index) == t.self.Bit(index) && !yield(bucket) {
+				return
+			}
+		}
+	}
+}
+
 // findClosest returns up to count live or dead entries, closest to target first.
 func (t *table) findClosest(target keyspace.Position, count int, isLive bool) []*entry {
-	closest := make([]*entry, 0, count+1)
-	compare := func(a, b *entry) int { return target.CompareDistance(&a.position, &b.position) }
-	for _, bucket := range t.buckets {
+	closest := make([]*entry, 0, count+keyspace.ReplicaCount)
+	for bucket := range t.orderBuckets(target) {
+		sortedCount := len(closest)
 		for _, e := range bucket {
-			if e.isLive() == isLive && (len(closest) < count || compare(e, closest[count-1]) < 0) {
-				index, _ := slices.BinarySearchFunc(closest, e, compare)
-				closest = slices.Insert(closest, index, e)[:min(len(closest)+1, count)]
+			if e.isLive() == isLive {
+				closest = append(closest, e)
 			}
+		}
+		slices.SortFunc(closest[sortedCount:], func(a, b *entry) int { return target.CompareDistance(&a.position, &b.position) })
+		if len(closest) >= count {
+			return closest[:count]
 		}
 	}
 	return closest

@@ -82,6 +82,11 @@ func (r *Router) probe(endpoint identity.Endpoint) bool {
 	}
 	r.probing[endpoint] = true
 	query := &wire.Query{Context: r.Directory.NewContext(keyspace.BaseVersion, nil, nil)}
+	// After a timeout only a real query counts, or a server that answers nothing
+	// but probes would stay live forever.
+	if e := r.findEntry(endpoint); e != nil && e.failureCount > 0 {
+		query.WantContacts, query.Prefix = true, keyspace.NewPrefix(e.position, maxSuggestedPrefixLength)
+	}
 	r.SendQuery(endpoint, query, func(reply *Reply) {
 		delete(r.probing, endpoint)
 		if e := r.findEntry(endpoint); reply == nil && e != nil && e.failureCount == 1 {

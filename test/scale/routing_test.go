@@ -19,13 +19,12 @@ import (
 )
 
 var (
-	serverCount = flag.Int("servers", 500, "number of servers")
+	serverCount = flag.Int("servers", 500, "number of servers in TestSparseKeyspace")
 	keyCount    = flag.Int("keys", 1000, "number of random keys to walk to in each keyspace")
 )
 
 const (
-	upgradedShare = 0.05
-	minAccuracy   = 0.999
+	minAccuracy = 0.999
 	// keysPerRecord is the ratio of walks to the records that each provider stores.
 	keysPerRecord = 10
 	// clientCount is the clients of each version.
@@ -41,10 +40,10 @@ func TestMain(m *testing.M) {
 
 // newParameters returns the production timers, but with membership timers that
 // two cores can serve at the default size and twenty at 10,000 servers.
-func newParameters() config.Parameters {
+func newParameters(serverCount int) config.Parameters {
 	parameters := config.NewProductionParameters()
 	parameters.StartHeld = true
-	if *serverCount > 2000 {
+	if serverCount > 2000 {
 		parameters.MembershipLease, parameters.RenewInterval = 60*time.Second, 15*time.Second
 	}
 	return parameters
@@ -66,7 +65,9 @@ func getMean(values []int) float64 {
 
 func getP99(values []int) int { return slices.Sorted(slices.Values(values))[(len(values)*99+99)/100-1] }
 
-func (s walkStatistics) getAccuracy() float64 { return float64(s.exactCount) / float64(len(s.hopCounts)) }
+func (s walkStatistics) getAccuracy() float64 {
+	return float64(s.exactCount) / float64(len(s.hopCounts))
+}
 
 func (s walkStatistics) String() string {
 	return fmt.Sprintf("%d of %d exact; hops: mean %.3f, p99 %d; requests: mean %.1f, p99 %d",
@@ -112,11 +113,17 @@ func logCost(t *testing.T, network *fleettest.Network, stage string, start time.
 	t.Logf("%s at %.1f s: %.0f s of CPU, %d MB sent, %d MB resident", stage, time.Since(start).Seconds(), cost.CPUTime.Seconds(), cost.ByteCount/1e6, cost.ResidentBytes/1e6)
 }
 
-func TestSparseKeyspaceRoutesAsWellAsFullOne(t *testing.T) {
-	start, timeout := time.Now(), fleettest.Timeout+time.Duration(*serverCount)*50*time.Millisecond
-	processCount := max(runtime.GOMAXPROCS(0)/2, (*serverCount+maxServersPerProcess-1)/maxServersPerProcess)
-	network := fleettest.NewNetwork(t, newParameters(), 3, processCount)
-	servers := network.StartNodes(t, config.RoleServer, *serverCount, int(upgradedShare*float64(*serverCount)))
+func TestSparseKeyspace(t *testing.T) { testRouting(t, *serverCount, 0.05) }
+
+// At the default size, the upgraded servers of TestSparseKeyspace fit in one
+// reply. Here a v2 walk has to choose among them.
+func TestHalfUpgradedNetwork(t *testing.T) { testRouting(t, 240, 0.5) }
+
+func testRouting(t *testing.T, serverCount int, upgradedShare float64) {
+	start, timeout := time.Now(), fleettest.Timeout+time.Duration(serverCount)*50*time.Millisecond
+	processCount := max(runtime.GOMAXPROCS(0)/2, (serverCount+maxServersPerProcess-1)/maxServersPerProcess)
+	network := fleettest.NewNetwork(t, newParameters(serverCount), 3, processCount)
+	servers := network.StartNodes(t, config.RoleServer, serverCount, int(upgradedShare*float64(serverCount)))
 	logCost(t, network, "servers started", start)
 	fleettest.WaitUntilReady(t, timeout, servers...)
 	logCost(t, network, "servers ready", start)

@@ -1,0 +1,103 @@
+package routing
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// sendQueries sends count concurrent queries for contacts, and waits for the
+// probes that their timeouts cause.
+func (p *testPeer) sendQueries(to *testPeer, count int) {
+	for range count {
+		query := p.NewQuery(oldVersion, keyspace.Position{})
+		query.WantContacts = true
+		p.SendQuery(to.endpoint, query, func(*Reply) {})
+	}
+	p.network.Run(3 * p.Network.RequestTimeout)
+}
+
+func TestMuteServerEntersNoTable(t *testing.T) {
+	n := newTestNetwork(t, 30, 1)
+	mute := n.addServer(newVersion, keyspace.Prefix{})
+	mute.ignores = ignoreAll
+	n.Run(settleTime)
+	for _, p := range append(n.servers, n.addClient()) {
+		if p.HasContact(oldVersion, mute.endpoint.ID) || p.HasContact(newVersion, mute.endpoint.ID) {
+			t.Fatalf("%s has a server that sends queries but answers none", p.endpoint)
+		}
+	}
+	if !mute.IsReady() {
+		t.Error("expected the mute server to have joined, so that others heard from it")
+	}
+}
+
+func TestOneLostExchangeEvictsNobody(t *testing.T) {
+	n := newTestNetwork(t, 10, 1)
+	p, server := n.servers[0], n.servers[1]
+	p.OnNeighborChange = func(keyspace.Version) { t.Errorf("a contact changed its state at %v", n.Elapsed()) }
+	for range 2 * evictionFailureCount {
+		// Concurrent calls share one outage.
+		outageEnd := n.Elapsed() + time.Second
+		server.ignores = func(*wire.Query) bool { return n.Elapsed() < outageEnd }
+		if p.sendQueries(server, 10); !p.hasLiveContact(server) {
+			t.Fatal("one lost exchange made a contact dead")
+		}
+	}
+}
+
+func TestUnresponsiveServerIsWithheldAndLaterEvicted(t *testing.T) {
+	for name, ignores := range map[string]func(*wire.Query) bool{
+		"mute":      ignoreAll,
+		"ping only": func(query *wire.Query) bool { return query.WantContacts },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newTestNetwork(t, 10, 1)
+			p, server := n.addClient(), n.servers[5]
+			server.ignores = ignores
+			if p.sendQueries(server, 1); !p.IsDead(oldVersion, server.endpoint) || !p.IsDead(newVersion, server.endpoint) {
+				t.Fatal("expected a timeout and a failed check to make the contact dead in both keyspaces")
+			}
+			for _, contact := range p.FindContacts(oldVersion, keyspace.Prefix{}) {
+				if contact.Endpoint == server.endpoint {
+					t.Error("a reply lists a dead contact")
+				}
+			}
+			if !n.RunUntil(time.Hour, func() bool { return !p.HasContact(oldVersion, server.endpoint.ID) }) {
+				t.Error("the dead contact was not evicted within an hour")
+			}
+		})
+	}
+}
+
+func TestPeerRejoinsAfterLongIsolation(t *testing.T) {
+	n := newTestNetwork(t, 30, 1)
+	client, server := n.addClient(), n.servers[10]
+	n.config.Bootstrap = nil // only their own tables can lead them back
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		return time.Millisecond, from != client.endpoint && to != client.endpoint && from != server.endpoint && to != server.endpoint
+	}
+	if n.Run(2 * time.Hour); client.IsReady() || server.IsReady() || client.IsConnected() {
+		t.Fatal("an isolated peer reports that it is ready or connected")
+	}
+	n.Link = nil
+	if n.Run(settleTime); !client.IsReady() || !server.IsReady() {
+		t.Fatal("a peer is not ready after the isolation has ended")
+	}
+	n.expectExactWalks(client, newVersion, keyspace.Prefix{}, 50)
+}
+
+func TestContactFollowsDowngradeAndNewAddress(t *testing.T) {
+	n := newTestNetwork(t, 10, 1)
+	p, server := n.servers[0], n.servers[5]
+	server.host.Crash()
+	moved := identity.Endpoint{ID: server.endpoint.ID, Address: n.newEndpoint(keyspace.Prefix{}).Address}
+	restarted := n.addPeer(identity.Contact{Endpoint: moved, Versions: keyspace.NewVersions(oldVersion)}, moved)
+	restarted.host.SetHandler(restarted)
+	if n.Run(n.config.ProbeInterval); !p.hasLiveContact(restarted) || p.HasContact(newVersion, moved.ID) {
+		t.Errorf("expected the server at its new address, and in v1 only; v1 has %v", p.GetLiveContacts(oldVersion, keyspace.Prefix{}))
+	}
+}
