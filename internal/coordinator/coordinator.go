@@ -121,7 +121,7 @@ func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, re
 	case *wire.GetHistory:
 		reply(c.getHistory(request))
 	case *wire.Renew:
-		c.runOnLeader(checkRenew(request), reply, func(l *leader) { l.renew(caller.ID, request, reply) })
+		c.runOnLeader(checkRenew(request), reply, func(l *leader) { l.renew(caller.ID, request, false, reply) })
 	case *wire.Leave:
 		c.runOnLeader(checkKeyspace(request.Disk.Keyspace), reply, func(l *leader) { l.leave(caller.ID, request, reply) })
 	case *wire.Execute:

@@ -56,7 +56,7 @@ func TestNoExpiryWhileUnderOneThirdRenew(t *testing.T) {
 	c.waitForMemberCount(1, 10)
 }
 
-func TestNoExpiryAfterLeaderChangeOrPause(t *testing.T) {
+func TestNoExpiryAfterLeaderChange(t *testing.T) {
 	c := newCluster(t, 3, 10)
 	stopServers(c.servers[:1])
 	c.world.Run(c.network.RenewInterval)
@@ -64,10 +64,13 @@ func TestNoExpiryAfterLeaderChangeOrPause(t *testing.T) {
 	c.waitUntilReady()
 	c.assertNoRemoval(c.network.GetLeaseBound())
 	c.waitForMemberCount(1, 9)
+}
 
-	// After this pause, enough servers renew at once to pass the one-third test.
-	c = newCluster(t, 1, 10)
-	stopServers(c.servers[:1])
+func TestNoExpiryAfterLeaderPause(t *testing.T) {
+	c := newStoppedCluster(t, 1, 1)
+	c.network.MembershipLease *= 2 // so that the pause makes no server overdue
+	c.startAll()
+	stopServers(c.addServers(10)[:1])
 	c.hosts[0].Pause()
 	c.world.Run(c.network.RenewInterval * 7 / 5)
 	c.hosts[0].Resume()
@@ -81,6 +84,18 @@ func TestUpgradedKeyspaceLossIsCrashWhileBaseRenews(t *testing.T) {
 	c.waitForMemberCount(2, 1)
 	c.assertCounts(2, 1, 0)
 	c.assertCounts(1, 20, 0)
+}
+
+func TestFirstBaseRenewalAfterSplitIsNoProofOfCrash(t *testing.T) {
+	c := newCluster(t, 3, 10)
+	base := c.newServer()
+	upgraded := *base
+	upgraded.disk.Keyspace = 2
+	assertNoError(t, base.renew())
+	assertNoError(t, upgraded.renew())
+	c.world.Run(c.network.MembershipLease - 2*c.network.EpochInterval)
+	assertNoError(t, base.renew())
+	c.assertNever(c.network.RenewInterval*5/4, "removal", func() bool { return !upgraded.getListing().IsMember() })
 }
 
 // newSplitCluster has cut off the first 10 of 40 servers, all in both keyspaces.

@@ -43,6 +43,10 @@ func (l *leader) checkRemainingMembers(request *wire.Leave) *wire.Failure {
 		return wire.NewFailure(wire.FailureRefused,
 			"the downgrade would strand records that exist only in keyspace v%d: it would be left with %d servers but needs %d, and no other keyspace holds every record",
 			version, remainingCount, minCount)
+	case (l.roster.GetPolicy().Complete | l.roster.GetInstalledPolicy().Complete).Contains(version):
+		return wire.NewFailure(wire.FailureRefused,
+			"the downgrade would strand readers that ask only keyspace v%d: it would be left with %d servers but needs %d; retry once the network has stepped back",
+			version, remainingCount, minCount)
 	}
 	return nil
 }

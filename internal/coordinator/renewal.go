@@ -1,10 +1,12 @@
 package coordinator
 
 import (
+	"errors"
 	"net/netip"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/census"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/roster"
@@ -60,7 +62,25 @@ func (l *leader) checkCounter(server *roster.Server, disk wire.Disk) *wire.Failu
 	return nil
 }
 
-func (l *leader) renew(id identity.PeerID, request *wire.Renew, reply func(wire.Message)) {
+// dialBack continues a join only if the server answers at its address. A member
+// that nobody can reach would count against every quorum of its keys.
+func (l *leader) dialBack(endpoint identity.Endpoint, request *wire.Renew, reply func(wire.Message)) {
+	query := wire.NewHealthQuery(request.Disk.Keyspace, endpoint.ID.Position())
+	l.host.Call(endpoint, query, l.network.RenewInterval*3/4, func(_ wire.Message, err error) {
+		switch {
+		case l.leader != l:
+			reply(l.newRedirect())
+		case errors.Is(err, host.ErrTimeout):
+			reply(wire.NewFailure(wire.FailureRefused, "the server does not answer at its advertised address %s", endpoint.Address))
+		default:
+			l.renew(endpoint.ID, request, true, reply)
+		}
+	})
+}
+
+// renew grants a lease, after listing the server if needed. isReachable means
+// that it has answered dialBack.
+func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool, reply func(wire.Message)) {
 	if epoch := l.roster.GetEpoch(); request.ViewEpoch > epoch {
 		reply(wire.NewFailure(wire.FailureRefused, "the caller has a view of epoch %d, but the current epoch is %d: the coordinators have lost their history, and the network needs a new id", request.ViewEpoch, epoch))
 		return
@@ -75,10 +95,14 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, reply func(wire.
 	endpoint := identity.Endpoint{ID: id, Address: netip.AddrPortFrom(request.Address.Addr().Unmap().WithZone(""), request.Address.Port())}
 	pending := l.changes[key]
 	if pending == nil && (!server.IsListedWith(request.Disk.Incarnation) || server.GetEndpoint() != endpoint) {
+		if !isReachable {
+			l.dialBack(endpoint, request, reply)
+			return
+		}
 		pending = l.queueChange(key, &roster.Join{Endpoint: endpoint, Incarnation: request.Disk.Incarnation, Counter: request.Disk.Counter})
 	}
 	if pending != nil {
-		pending.await(reply, func() { l.renew(id, request, reply) })
+		pending.await(reply, func() { l.renew(id, request, isReachable, reply) })
 		return
 	}
 	l.grantLease(server, request, reply)

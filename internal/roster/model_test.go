@@ -5,7 +5,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"net/netip"
-	"reflect"
 	"slices"
 	"time"
 
@@ -85,7 +84,7 @@ func (m *model) apply(entry *Entry) {
 		v := &views[i]
 		v.Epoch = entry.Epoch
 		for _, old := range m.views[len(m.views)-1] {
-			if old.Prefix == v.Prefix && reflect.DeepEqual(old.Members, v.Members) && slices.Equal(old.Suspects, v.Suspects) {
+			if old.Prefix == v.Prefix && slices.Equal(old.Members, v.Members) && slices.Equal(old.Suspects, v.Suspects) {
 				*v = old
 			} else if old.Prefix.Overlaps(v.Prefix) {
 				v.PreviousEpoch = max(v.PreviousEpoch, old.Epoch)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
-	"reflect"
 	"testing"
 	"time"
 
@@ -30,7 +29,7 @@ func assertViews(t *testing.T, random *rand.Rand, r *Roster, epoch view.Epoch, v
 	t.Helper()
 	for _, expected := range views {
 		position, membership := keyspace.NewRandomPosition(random, expected.Prefix), r.GetMembership(keyspace.BaseVersion)
-		if got := membership.FindView(position, epoch); !reflect.DeepEqual(got, &expected) {
+		if got := membership.FindView(position, epoch); got == nil || !bytes.Equal(codec.Encode(got), codec.Encode(&expected)) {
 			t.Fatalf("in epoch %d, the view of epoch %d is\n%+v, expected\n%+v", r.GetEpoch(), epoch, got, expected)
 		}
 		if got := membership.GetViewID(position); epoch == r.GetEpoch() && got != expected.ID {
