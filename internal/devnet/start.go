@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
@@ -89,7 +90,6 @@ func (d *Devnet) startPeers(ctx context.Context, peers []peerState) (started []p
 	defer cancel()
 	isStarted := map[string]bool{}
 	pending := peers
-	var apiError error
 	err = pollUntil(ctx, func() (bool, error) {
 		// The test is repeated because a process that was just killed holds its
 		// pid file for a moment. Processes are started one at a time: a concurrent
@@ -106,16 +106,16 @@ func (d *Devnet) startPeers(ctx context.Context, peers []peerState) (started []p
 			}
 			isStarted[peer.Name], started = true, append(started, peer)
 		}
-		var responsive []peerState
-		responsive, apiError = runForEach(pending, func(peer peerState) error {
+		responsive, _ := runForEach(pending, func(peer peerState) error {
 			_, err := fetchPeerStatus(ctx, peer)
 			return err
 		})
 		pending = excludePeers(pending, responsive)
 		return len(pending) == 0, nil
 	})
-	if errors.Is(err, context.DeadlineExceeded) && apiError != nil {
-		err = fmt.Errorf("no answer from the API within %v: %w", d.ReadyTimeout, apiError)
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = fmt.Errorf("no answer from the API after %v: %s (see %s)",
+			d.ReadyTimeout, strings.Join(getNames(pending), ", "), d.getLogPath(pending[0]))
 	}
 	return started, err
 }
