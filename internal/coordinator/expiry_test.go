@@ -39,7 +39,7 @@ func TestNoGrantWhileRemovalIsProposed(t *testing.T) {
 	l, joinEpoch := c.coordinators[c.getLeaderIndex()].leader, s.getListing().GetJoinEpoch()
 	c.waitUntil(2*c.network.MembershipLease, "a proposed removal", func() bool { return len(l.proposed) > 0 })
 	var reply wire.Message
-	l.renew(s.endpoint.ID, s.newRenew(), func(message wire.Message) { reply = message })
+	l.renew(s.endpoint.ID, s.newRenew(), true, func(message wire.Message) { reply = message })
 	c.waitUntil(time.Second, "a reply", func() bool { return reply != nil })
 	if grant := reply.(*wire.Grant); grant.IsSettled || s.getListing().GetJoinEpoch() == joinEpoch || grant.View.Epoch != s.getListing().GetJoinEpoch() {
 		t.Fatalf("got %+v, expected the grant of a new listing", grant)

@@ -8,9 +8,18 @@ import (
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
+
+// changeAddress restarts the server on the next port.
+func (s *testServer) changeAddress() {
+	s.host.Crash()
+	s.endpoint.Address = netip.AddrPortFrom(s.endpoint.Address.Addr(), s.endpoint.Address.Port()+1)
+	s.host = s.cluster.world.AddHost(s.endpoint)
+	s.client = membership.NewClient(s.host, s.cluster.network.Coordinators)
+}
 
 func TestRenewListsServersPerKeyspace(t *testing.T) {
 	for _, coordinatorCount := range []int{1, 3, 5} {
@@ -39,6 +48,10 @@ func TestRenewRejectsInvalidRequests(t *testing.T) {
 	_, err := callLeader[*wire.Grant](s, request)
 	assertFailure(t, err, wire.FailureUnsupported)
 	request = s.newRenew()
+	request.Address = netip.MustParseAddrPort("10.9.9.9:1") // no virtual host listens there
+	_, err = callLeader[*wire.Grant](s, request)
+	assertFailure(t, err, wire.FailureRefused)
+	request = s.newRenew()
 	request.ViewEpoch = 1 << 30
 	_, err = callLeader[*wire.Grant](s, request)
 	assertFailure(t, err, wire.FailureRefused)
@@ -59,7 +72,7 @@ func TestOnlyNewIncarnationRestartsSettling(t *testing.T) {
 		}
 	}
 	renewUntilSettled()
-	s.endpoint.Address = netip.MustParseAddrPort("10.9.9.9:1")
+	s.changeAddress()
 	if assertNoError(t, s.renew()); !s.grant.IsSettled || s.grant.View == nil {
 		t.Fatalf("a new address got %+v, expected a settled grant with a new view", s.grant)
 	}
@@ -165,7 +178,7 @@ func TestHistoryOnFollower(t *testing.T) {
 	assertNoError(t, err)
 	mover.isStopped = true
 	c.world.Run(c.network.EpochInterval)
-	mover.endpoint.Address = netip.MustParseAddrPort("10.9.9.9:1")
+	mover.changeAddress()
 	assertNoError(t, mover.renew())
 	getHistory := func(epoch view.Epoch) (*wire.History, error) {
 		return callOne[*wire.History](leaver, c.getFollowerIndex(1), &wire.GetHistory{Keyspace: 1, Epoch: epoch})
