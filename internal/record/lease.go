@@ -13,8 +13,9 @@ const (
 	// MaxSerialRangeCount keeps a lease small, since it travels in every reply.
 	// A provider with more ranges signs several leases.
 	MaxSerialRangeCount = 32
-	// MaxAddressCount and MaxAddressLength bound a provider's multiaddrs.
-	MaxAddressCount  = 16
+	// MaxAddressCount is the highest number of multiaddrs in a lease.
+	MaxAddressCount = 16
+	// MaxAddressLength is the highest number of bytes in one of them.
 	MaxAddressLength = 256
 )
 

@@ -51,7 +51,7 @@ func newCipher(network identity.NetworkID, position keyspace.Position) cipher.AE
 
 // Seal encrypts the page.
 func (Scheme) Seal(network identity.NetworkID, position keyspace.Position, page []byte) record.Group {
-	return newCipher(network, position).Seal(nil, nil, page, nil)
+	return newCipher(network, position).Seal(nil, nil, page, nil) //nolint:gosec // the cipher generates a random nonce
 }
 
 // Open decrypts the page.

@@ -12,6 +12,7 @@ import (
 	"go.uber.org/goleak"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
 	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
 	"github.com/wayfern/wayfern/internal/store"
@@ -103,4 +104,24 @@ func TestStateFileRejectsCorruptionAndOtherVersions(t *testing.T) {
 		valid[i] ^= 1
 	}
 	requireErrorText(t, loadData(appendChecksum([]byte(stateFileMagic+"\x02\x00"))), "format version 2")
+}
+
+func TestCorruptTableFailsReads(t *testing.T) {
+	directory := t.TempDir()
+	records, err := OpenRecords(directory, v2.Scheme{}, store.Quota{})
+	storetest.RequireNoError(t, err)
+	for batchIndex := range 20 {
+		storetest.RequireNoError(t, putBatch(records, 0, batchIndex))
+	}
+	storetest.RequireNoError(t, errors.Join(records.database.pebble.Flush(), records.Close()))
+	paths, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
+	data, err := os.ReadFile(paths[0])
+	storetest.RequireNoError(t, err)
+	data[len(data)/4] ^= 1 // in a block of entries
+	storetest.RequireNoError(t, os.WriteFile(paths[0], data, 0o600))
+	records, err = OpenRecords(directory, v2.Scheme{}, store.Quota{})
+	storetest.RequireNoError(t, err)
+	defer records.Close()
+	requireErrorText(t, records.Scan(record.Range{}, 0, func(*record.Record) bool { return true }), "checksum")
+	requireErrorText(t, records.SaveState(nil), "checksum")
 }

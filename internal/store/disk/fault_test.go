@@ -25,7 +25,7 @@ func openTestRecords(t *testing.T, fileSystem vfs.FS, quota store.Quota) *Record
 	return records
 }
 
-const batchSize = 100
+const batchSize = 25
 
 // putBatch writes a provider's batch with the given index, under its own lease.
 func putBatch(records *Records, providerIndex, batchIndex int) error {
@@ -62,7 +62,8 @@ func checkRecovery(t *testing.T, fileSystem vfs.FS, confirmedCounts []int) {
 }
 
 func TestReturnedWritesSurviveCrash(t *testing.T) {
-	const writerCount, batchCount = 4, 60
+	t.Parallel()
+	const writerCount, batchCount = 4, 120
 	fileSystem, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 0))
 	records := openTestRecords(t, fileSystem, store.Quota{})
 	defer records.Close()
@@ -75,7 +76,7 @@ func TestReturnedWritesSurviveCrash(t *testing.T) {
 				if err := putBatch(records, i, batchIndex); err != nil {
 					t.Error(err)
 				}
-				if confirmedCounts[i].Add(1)%12 == 0 {
+				if confirmedCounts[i].Add(1)%24 == 0 {
 					crashRequests <- struct{}{}
 				}
 			}
@@ -127,7 +128,7 @@ func TestUnsyncedWriteIsNeitherReadNorConfirmed(t *testing.T) {
 		close(release)
 		synctest.Wait()
 		if readCount := len(storetest.ScanAll(t, records, 0)); readCount != 4*batchSize || returnedCount.Load() != 5 || syncCount.Load() != 2 {
-			t.Errorf("%d records were read after %d Puts and %d syncs, expected 400, 5 and 2", readCount, returnedCount.Load(), syncCount.Load())
+			t.Errorf("%d records were read after %d Puts and %d syncs, expected 100, 5 and 2", readCount, returnedCount.Load(), syncCount.Load())
 		}
 	})
 }
@@ -147,6 +148,7 @@ func newFailingFS(fileSystem vfs.FS, operationNumber int64) (_ vfs.FS, hasFailed
 // The failing operation moves through Open, log writes and rotations, flushes,
 // compactions and manifest updates.
 func TestWriteErrorAtAnyOperationIsReturnedAndLosesNothing(t *testing.T) {
+	t.Parallel()
 	for operationNumber := int64(1); ; operationNumber++ {
 		fileSystem := vfs.NewCrashableMem()
 		failingFS, hasFailed := newFailingFS(fileSystem, operationNumber)

@@ -1,7 +1,9 @@
 package schema
 
 import (
+	"bytes"
 	"fmt"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/record"
@@ -61,14 +63,18 @@ func (c *Catalog) Add(items []store.Provided, state []byte) error {
 			return err
 		}
 	}
-	_, err := c.updateCounted(func(reader kv.Reader, batch *kv.Batch) int {
-		number, serials, isAdded := getCounter(reader, lastItemTable.newKey()), serialEditor{}, map[string]bool{}
+	// Ascending keys are faster to look up and to insert.
+	items = slices.Clone(items)
+	slices.SortStableFunc(items, func(a, b store.Provided) int { return bytes.Compare(a.Multihash, b.Multihash) })
+	items = slices.CompactFunc(items, func(a, b store.Provided) bool { return bytes.Equal(a.Multihash, b.Multihash) })
+	_, err := c.updateCounted(func(reader kv.Reader, batch *kv.Batch) (addedCount int) {
+		number, serials := getCounter(reader, lastItemTable.newKey()), serialEditor{}
 		for _, item := range items {
 			key := multihashTable.newKey(item.Multihash)
-			if _, exists := reader.Get(key); exists || isAdded[string(key)] {
+			if _, exists := reader.Get(key); exists {
 				continue
 			}
-			isAdded[string(key)] = true
+			addedCount++
 			number++
 			setCounter(batch, key, number)
 			batch.Set(newItemKey(number), codec.Encode((*itemRow)(&item)))
@@ -77,7 +83,7 @@ func (c *Catalog) Add(items []store.Provided, state []byte) error {
 		setCounter(batch, lastItemTable.newKey(), number)
 		serials.writeRows(batch)
 		setState(batch, state)
-		return len(isAdded)
+		return addedCount
 	})
 	return err
 }
