@@ -211,11 +211,12 @@ func (s *directSearch) countReplicas() (repliedCount, answerCount int) {
 }
 
 func (s *directSearch) getProof() proof {
-	switch _, answerCount := s.countReplicas(); {
-	case answerCount >= s.router.Network.GetAbsenceQuorum(len(s.replicas)):
+	quorum := s.router.Network.GetAbsenceQuorum(len(s.replicas))
+	switch repliedCount, answerCount := s.countReplicas(); {
+	case answerCount >= quorum:
 		return proofExhaustive
-	case answerCount > s.router.Network.FaultCount:
-		return proofConfirmed
+	case answerCount > s.router.Network.FaultCount || repliedCount >= quorum:
+		return proofAdequate
 	}
 	return proofNone
 }

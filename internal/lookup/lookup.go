@@ -28,8 +28,9 @@ type proof uint8
 
 const (
 	proofNone proof = iota
-	// proofConfirmed is F+1 authoritative answers, which include every confirmed record.
-	proofConfirmed
+	// proofAdequate ends a lookup that has a provider: F+1 authoritative answers,
+	// which include every confirmed record, or a quorum of replies of any kind.
+	proofAdequate
 	// proofExhaustive is an absence quorum, which includes every record on 3 holders.
 	proofExhaustive
 )
@@ -256,7 +257,7 @@ func (l *lookup) evaluate() {
 				l.getPolicy().MinReadVersion, l.getVersion(), l.getPolicy().Sequence))
 		}
 	case l.emittedCount > 0:
-		if isLate || len(records) >= l.options.Limit || l.isProven(proofExhaustive) || isHedged && l.isProven(proofConfirmed) {
+		if isLate || len(records) >= l.options.Limit || l.isProven(proofExhaustive) || isHedged && l.isProven(proofAdequate) {
 			l.finish(Found, "")
 		}
 	case l.isProven(proofExhaustive):

@@ -94,7 +94,7 @@ func NewMember(memberConfig Config) (*Member, error) {
 	h := memberConfig.Host
 	m := &Member{config: memberConfig, position: memberConfig.Self.ID.Position(), generation: h.Random().Uint64(), OnChange: func() {}}
 	m.saver = store.NewSaver(h.Offload, memberConfig.State, func() []byte { return codec.Encode(&m.state) })
-	m.renewal.timer = host.NewTimer(h, m.renew)
+	m.renewal = renewal{timer: host.NewTimer(h, m.renew), successTime: h.Uptime()}
 	m.state.incarnation = h.Random().Uint64()
 	if err := store.Load(memberConfig.State, &m.state); err != nil {
 		return nil, fmt.Errorf("load the membership state of keyspace %d: %w", memberConfig.Keyspace, err)

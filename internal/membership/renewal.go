@@ -17,6 +17,8 @@ type renewal struct {
 	isRunning bool
 	// isFailing limits the log to one line for each run of failures.
 	isFailing bool
+	// successTime is that of the last grant, or of the start.
+	successTime time.Duration
 }
 
 func (m *Member) getDisk() wire.Disk {
@@ -94,12 +96,17 @@ func (m *Member) newRenew() *wire.Renew {
 }
 
 func (m *Member) finishRenewal(err error, delay time.Duration) {
-	if err != nil && !m.renewal.isFailing {
+	if err == nil {
+		m.renewal.successTime = m.config.Host.Uptime()
+	}
+	// Shorter failures are normal during an election.
+	isFailing := m.config.Host.Uptime()-m.renewal.successTime >= m.config.Network.MembershipLease
+	if isFailing && !m.renewal.isFailing {
 		m.config.Logger.Warn("cannot renew the membership lease", "keyspace", m.config.Keyspace, "error", err)
 	} else if err == nil && m.renewal.isFailing {
 		m.config.Logger.Info("renewed the membership lease", "keyspace", m.config.Keyspace)
 	}
-	m.renewal.isRunning, m.renewal.isFailing = false, err != nil
+	m.renewal.isRunning, m.renewal.isFailing = false, isFailing
 	m.renewal.timer.Schedule(delay)
 }
 

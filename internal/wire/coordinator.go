@@ -82,8 +82,8 @@ func (m *Grant) Code(c *codec.Codec) {
 
 // Leave asks the leader to remove the caller, which has given up its lease. It
 // has no effect if the incarnation has reported a higher counter. It fails with
-// FailureRefused if the keyspace would fall below F+3 members, unless another
-// keyspace is complete and IsPermanent is set.
+// FailureRefused if the keyspace would fall below F+3 members, unless
+// IsPermanent is set, another keyspace is complete, and this one is not.
 type Leave struct {
 	Disk Disk
 	// IsPermanent means that the caller's next software lacks the keyspace.
