@@ -8,7 +8,8 @@ import (
 // Behavior is how a server treats requests. The zero value follows the protocol.
 type Behavior string
 
-// The behaviors. Under each of them the server goes on renewing its membership.
+// The behaviors. They also apply to the read with which a server checks its own
+// health, so one that leaves it unanswered stops renewing its membership.
 const (
 	Honest Behavior = ""
 	// Mute accepts requests and answers none in time.

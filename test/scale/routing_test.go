@@ -44,7 +44,7 @@ func newParameters(serverCount int) config.Parameters {
 	parameters := config.NewProductionParameters()
 	parameters.StartHeld = true
 	if serverCount > 2000 {
-		parameters.MembershipLease, parameters.RenewInterval = 60*time.Second, 15*time.Second
+		parameters.MembershipLease, parameters.RenewInterval, parameters.EpochInterval = time.Minute, 20*time.Second, 10*time.Second
 	}
 	return parameters
 }

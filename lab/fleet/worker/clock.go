@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/lab/world"
 )
 
 // clockHost is a host whose clocks have an offset and a rate error.
@@ -34,7 +35,8 @@ func (h *clockHost) getDriftError(uptime time.Duration) time.Duration {
 func (h *clockHost) Now() time.Time {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	return h.Host.Now().Add(h.offset + h.getDriftError(h.Host.Uptime()))
+	sinceStep := (h.Host.Uptime() - h.baseUptime) % world.ClockStepInterval
+	return h.Host.Now().Add(h.offset + time.Duration(h.drift*float64(sinceStep)))
 }
 
 // Uptime implements host.Host.
