@@ -3,6 +3,7 @@ package e2e
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"os"
@@ -138,6 +139,24 @@ func TestDevnetInNewOnly(t *testing.T) {
 	checkPhase("with only the peers to ask")
 	network.runDevnet("down")
 	checkPhase("with every process stopped")
+}
+
+// New readers ask only v2 once it is complete, so its last servers refuse a
+// downgrade until the network has stepped back.
+func TestDevnetDowngradeWaitsForStepBack(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, "--servers 10 --clients 2 --upgraded 0.8 --record-lifetime 5s")
+	coordinator := network.getPeer("coordinator-0").NewClient()
+	waitUntil(t, func() error {
+		status, err := coordinator.GetNetworkStatus(newCommandContext(t))
+		if complete := status.InstalledPolicy.Complete; err == nil && !slices.Equal(complete, []int{1, 2}) {
+			err = fmt.Errorf("the complete keyspaces are %v, expected both", complete)
+		}
+		return err
+	})
+	network.runDevnet("downgrade", "--to", "0")
+	checkUpgradedCounts(network, 0, 0)
+	checkProcesses(network)
 }
 
 func TestDevnetConcurrentCommands(t *testing.T) {
