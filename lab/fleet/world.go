@@ -6,8 +6,10 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -19,6 +21,8 @@ type World struct {
 	directory string
 	// nodes has the latest start of each node.
 	nodes map[world.NodeID]*Node
+	// leaderEpochs has the coordinators that consider themselves the leader.
+	leaderEpochs map[*Node]view.Epoch
 }
 
 var _ world.World = (*World)(nil)
@@ -38,7 +42,7 @@ func NewWorld(worldConfig world.Config, options Options) (*World, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &World{scheduler: scheduler{wakeup: make(chan struct{}, 1)}, directory: directory, nodes: map[world.NodeID]*Node{}}
+	w := &World{scheduler: scheduler{wakeup: make(chan struct{}, 1)}, directory: directory, nodes: map[world.NodeID]*Node{}, leaderEpochs: map[*Node]view.Epoch{}}
 	machine, err := NewLocalMachine(directory)
 	if err == nil {
 		w.fleet, err = New(Config{Config: worldConfig, Machines: []Machine{machine}, ProcessCount: options.ProcessCount, HasProbes: true, IsVerbose: options.IsVerbose})
@@ -86,7 +90,9 @@ func (w *World) Start(spec world.NodeSpec, done func(world.Started, error)) {
 			done(world.Started{}, err)
 			return
 		}
-		w.nodes[spec.ID] = node
+		if w.nodes[spec.ID] = node; spec.Role == config.RoleCoordinator {
+			w.pollCoordinator(node)
+		}
 		done(node.Started, nil)
 	})
 }

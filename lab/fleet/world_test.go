@@ -48,6 +48,25 @@ func TestWorldRunsCallbacksInOrderAndRemovesItsFiles(t *testing.T) {
 	}
 }
 
+func TestWorldFindsLeaderUntilItStops(t *testing.T) {
+	t.Parallel()
+	worldConfig := newWorldConfig()
+	w, err := fleet.NewWorld(worldConfig, fleet.Options{ParentDirectory: t.TempDir()})
+	fleettest.RequireNoError(t, err)
+	defer w.Close()
+	w.AfterFunc(fleettest.Timeout, func() { t.Fatal("FindLeader did not change") })
+	runUntilLeader := func(expected bool) {
+		fleettest.RequireNoError(t, w.Run(func() bool {
+			_, hasLeader := w.FindLeader()
+			return hasLeader == expected
+		}))
+	}
+	w.Start(world.NodeSpec{Role: config.RoleCoordinator, Key: worldConfig.Coordinators[0], Disk: world.DiskWiped}, func(_ world.Started, err error) { fleettest.RequireNoError(t, err) })
+	runUntilLeader(true)
+	w.Stop(0, world.StopCrash, func(err error) { fleettest.RequireNoError(t, err) })
+	runUntilLeader(false)
+}
+
 func TestFleetReportsWorkerThatExits(t *testing.T) {
 	t.Parallel()
 	machine, err := fleet.NewLocalMachine(t.TempDir())

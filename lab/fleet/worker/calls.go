@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/coordinator"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/node"
 	"github.com/wayfern/wayfern/internal/peer"
@@ -63,6 +64,17 @@ func (s *Service) Withdraw(request Request[[]world.Content], withdrawnCount *int
 // GetStatus runs node.Node.GetStatus.
 func (s *Service) GetStatus(request Request[None], status *peer.Status) error {
 	return callPeer(s, request.Run, status, func(ctx context.Context, n *node.Node) (peer.Status, error) { return n.GetStatus(ctx) })
+}
+
+// GetCoordinatorStatus runs node.Coordinator.GetStatus.
+func (s *Service) GetCoordinatorStatus(request Request[None], status *coordinator.Status) error {
+	return s.runOnInstance(request.Run, func(i *instance) (err error) {
+		if i.coordinator == nil {
+			return fmt.Errorf("node %d is not a coordinator", request.Run.Node)
+		}
+		*status, err = i.coordinator.GetStatus(i.context)
+		return err
+	})
 }
 
 // AddContents runs faulty.Injector.AddContent for each content.

@@ -33,6 +33,8 @@ type instance struct {
 	stopOnce sync.Once
 
 	process io.Closer
+	// coordinator is nil on a peer.
+	coordinator *node.Coordinator
 	// peer, stores and providerAddresses are nil on a coordinator.
 	peer              *node.Node
 	stores            map[keyspace.Version]store.Records
@@ -64,10 +66,11 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 		logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", run.Node)
 	}
 	if spec.Role == config.RoleCoordinator {
-		i.process, err = node.StartCoordinator(node.CoordinatorConfig{
+		i.coordinator, err = node.StartCoordinator(node.CoordinatorConfig{
 			Network: network, Settings: settings, Key: spec.Key.NewKey(), DataDirectory: i.directory,
 			Governor: migration.NewGovernor(&network.Parameters), Logger: logger, Conn: i.conn, Hooks: hooks,
 		})
+		i.process = i.coordinator
 		return i, err
 	}
 	i.peer, err = node.Start(node.Config{
