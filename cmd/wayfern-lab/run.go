@@ -41,7 +41,7 @@ func newRunCommand() *cobra.Command {
 	set.StringVar(&flags.historyPath, "history", "", "write the history to `FILE`, compressed if it ends in .gz")
 	set.IntVar(&flags.fleet.ProcessCount, "processes", runtime.GOMAXPROCS(0), "worker processes that share the peers; 0 gives each peer its own")
 	set.StringVar(&flags.fleet.ParentDirectory, "dir", "", "create the temporary disks of the peers in `DIRECTORY`")
-	set.BoolVar(&flags.fleet.IsVerbose, "verbose", false, "print the logs of all nodes and the reason of each UNAVAILABLE")
+	set.BoolVar(&flags.fleet.IsVerbose, "verbose", false, "print the logs of all nodes, the coordinators' counts and the reason of each UNAVAILABLE")
 	command.MarkFlagsMutuallyExclusive("simulate", "processes")
 	command.MarkFlagsMutuallyExclusive("simulate", "dir")
 	return command
@@ -82,7 +82,7 @@ func newRunOptions(command *cobra.Command, flags *runFlags) runner.Options {
 	options := runner.Options{OnProgress: printLine}
 	var logger *slog.Logger
 	if flags.fleet.IsVerbose {
-		options.OnUnavailable, logger = printLine, slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))
+		options.OnDetail, logger = printLine, slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))
 	}
 	options.NewWorld = func(worldConfig world.Config) (world.World, error) {
 		if flags.isSimulated {

@@ -96,7 +96,7 @@ func (r *runner) recordLookup(event *history.Lookup, c *content, result world.Fi
 	case c.isStoredDuring(event.Scheduled, end+r.parameters.ClockTolerance):
 		r.addSample(scenario.MetricFound, event.Scheduled, result.Outcome == lookup.Found)
 	}
-	if result.Outcome == lookup.Unavailable && r.options.OnUnavailable != nil {
-		r.options.OnUnavailable(r.formatLine("v%d reader %d, content %d, from %v: %s", event.Version, event.Reader, c.id, event.Scheduled.Round(time.Millisecond), result.Reason))
+	if result.Outcome == lookup.Unavailable {
+		r.reportDetail("UNAVAILABLE for v%d reader %d, content %d, from %v: %s", event.Version, event.Reader, c.id, event.Scheduled.Round(time.Millisecond), result.Reason)
 	}
 }

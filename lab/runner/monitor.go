@@ -2,6 +2,7 @@ package runner
 
 import (
 	"encoding/json"
+	"fmt"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -16,8 +17,9 @@ import (
 type monitor struct {
 	installed *policy.Policy
 	// phases is the installed phases, without repeats in a row.
-	phases     []history.Phase
-	waitingFor string
+	phases []history.Phase
+	// waitingFor and counts are from the latest status.
+	waitingFor, counts string
 	// pollStart is the start of the latest successful poll. Each later start is
 	// that of the latest poll that proves that some policy was not issued yet:
 	// the successor of installed, and a policy of another phase.
@@ -80,6 +82,10 @@ func (r *runner) handleStatus(start history.Time, status *wire.NetworkStatus) {
 		r.reportProgress("a suspected-split hold has begun")
 	} else if m.isInHold && !isInHold {
 		r.record(history.Event{HoldEnd: &history.Hold{ID: m.holdCount}})
+	}
+	if counts := fmt.Sprintf("keyspaces %+v, adoption %.3f, %.1f clients", status.Keyspaces, governor.Adoption, governor.ClientCount); counts != m.counts {
+		m.counts = counts
+		r.reportDetail("%s; the next step is waiting for %s", counts, governor.WaitingFor)
 	}
 	m.pollStart, m.isInHold, m.waitingFor = start, isInHold, governor.WaitingFor
 }

@@ -33,8 +33,9 @@ type Options struct {
 	NewWorld func(world.Config) (world.World, error)
 	// OnProgress, if not nil, gets a line now and then.
 	OnProgress func(line string)
-	// OnUnavailable, if not nil, gets the reason of each UNAVAILABLE lookup.
-	OnUnavailable func(line string)
+	// OnDetail, if not nil, gets the reason of each UNAVAILABLE lookup, and each
+	// change in the coordinators' counts.
+	OnDetail func(line string)
 }
 
 // runner is the state of one run. All its methods run as callbacks of the world.
@@ -182,6 +183,12 @@ func (r *runner) addWarning(format string, arguments ...any) {
 func (r *runner) reportProgress(format string, arguments ...any) {
 	if r.options.OnProgress != nil {
 		r.options.OnProgress(r.formatLine(format, arguments...))
+	}
+}
+
+func (r *runner) reportDetail(format string, arguments ...any) {
+	if r.options.OnDetail != nil {
+		r.options.OnDetail(r.formatLine(format, arguments...))
 	}
 }
 

@@ -148,7 +148,7 @@ func (g *generator) addCondition(event scenario.Event) {
 func (g *generator) addMassChange(event scenario.Event) {
 	event = scenario.Event{At: event.At, Action: drawOption(g, scenario.ActionJoin, scenario.ActionJoin, scenario.ActionUpgrade, scenario.ActionDowngrade), Over: g.drawDuration(0, 2)}
 	if event.Action == scenario.ActionJoin {
-		event.Cohort, event.Count = serverCohort, g.drawCount(3, 25)
+		event.Cohort, event.Count = serverCohort, g.drawCount(3, drawOption(g, 8, 8, 24))
 	} else {
 		event.Select = scenario.Selection{{Share: g.drawRange(0.1, 1)}}
 	}

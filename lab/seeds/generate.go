@@ -24,7 +24,7 @@ const (
 
 // calmSeconds at the end have no fault, so that the checker can tell a lost
 // record from one that is cut off.
-const calmSeconds = 25
+const calmSeconds = 16
 
 // generator draws one scenario.
 type generator struct {
@@ -39,10 +39,10 @@ type generator struct {
 // Generate returns the scenario of seed.
 func Generate(seed uint64) *scenario.Scenario {
 	g := &generator{Rand: rand.New(rand.NewPCG(seed, 0x7365656473))}
-	g.faultSeconds = math.Round(g.drawRange(35, 85))
+	g.faultSeconds = math.Round(g.drawRange(22, 55))
 	g.scenario = &scenario.Scenario{
 		Name: fmt.Sprintf("seed-%d", seed), Seed: seed, Duration: newDuration(g.faultSeconds + calmSeconds),
-		JoinDuration: g.drawDuration(0, 2), CoordinatorCount: drawOption(g, 1, 3, 3, 3, 5),
+		JoinDuration: g.drawDuration(0, 2), CoordinatorCount: drawOption(g, 1, 3, 3, 3, 3, 3, 3, 5),
 	}
 	g.drawParameters()
 	g.drawNetwork()
@@ -74,10 +74,11 @@ func drawOption[T any](g *generator, options ...T) T { return options[g.IntN(len
 // drawParameters keeps the horizon short in most runs, so that completeness marks are reached.
 func (g *generator) drawParameters() {
 	p := scenario.Parameters{}
-	p.Set("record_lifetime", newDuration(drawOption(g, 12.0, 18, 24, 36, 300)))
+	p.Set("record_lifetime", newDuration(drawOption(g, 10.0, 14, 18, 30, 300)))
 	p.Set("write_grace", newDuration(drawOption(g, 2.0, 5, 10, 20)))
 	p.Set("clock_tolerance", newDuration(drawOption(g, 0.5, 1, 2)))
-	p.Set("repair_interval", newDuration(drawOption(g, 8.0, 15)))
+	p.Set("repair_interval", newDuration(drawOption(g, 10.0, 20, 30)))
+	p.Set("probe_interval", newDuration(drawOption(g, 1.0, 2, 2)))
 	p.Set("dwell", newDuration(drawOption(g, 1.0, 3, 6)))
 	p.Set("await_complete", g.drawChance(0.25))
 	p.Set("fault_count", drawOption(g, 5, 5, 5, 2))
@@ -127,7 +128,9 @@ func (g *generator) drawChurn(maxRatePerHour float64) *scenario.Churn {
 func (g *generator) drawCohorts() {
 	s, curve := g.scenario, g.drawCurve()
 	// Below 20 servers one replica set is everyone; from about 45 the membership has several regions.
-	serverCount := drawOption(g, g.drawCount(10, 20), g.drawCount(21, 32), g.drawCount(21, 32), g.drawCount(21, 32), g.drawCount(33, 56))
+	serverCount := drawOption(g,
+		g.drawCount(9, 14), g.drawCount(9, 14), g.drawCount(12, 20), g.drawCount(12, 20), g.drawCount(21, 26), g.drawCount(21, 26), g.drawCount(24, 32), g.drawCount(32, 56),
+	)
 	servers := scenario.Cohort{Name: serverCohort, Role: config.RoleServer, Count: serverCount, Upgraded: curve, Churn: g.drawChurn(15)}
 	clients := scenario.Cohort{Name: clientCohort, Role: config.RoleClient, Count: g.drawCount(3, 6), Upgraded: curve, Churn: g.drawChurn(60)}
 	clients.Link.IsOutboundOnly = g.drawChance(0.5)

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"net/netip"
+	"reflect"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host/virtual"
@@ -39,12 +40,14 @@ type fabric struct {
 	sendTimes map[[2]world.NodeID]time.Duration
 	probe     world.Probe
 	cost      world.Cost
+	messages  map[reflect.Type]*world.MessageCost
 	// observed is the message whose link is asked for next, with its whole size.
 	observed world.Packet
 }
 
 func newFabric(network *virtual.Network) *fabric {
 	f := &fabric{network: network, links: &world.Links{}, nodeIDs: map[netip.AddrPort]world.NodeID{}, sendTimes: map[[2]world.NodeID]time.Duration{}}
+	f.messages = map[reflect.Type]*world.MessageCost{}
 	network.Observe, network.Link = f.observeMessage, f.transmitMessage
 	return f
 }
@@ -60,7 +63,23 @@ func (f *fabric) findNode(address netip.AddrPort) world.NodeID {
 
 func (f *fabric) observeMessage(from, to identity.Endpoint, message wire.Message, encoded []byte) {
 	f.observed = world.Packet{From: f.findNode(from.Address), To: f.findNode(to.Address), Size: len(encoded)}
+	total := f.messages[reflect.TypeOf(message)]
+	if total == nil {
+		total = &world.MessageCost{}
+		f.messages[reflect.TypeOf(message)] = total
+	}
+	total.Count++
+	total.ByteCount += int64(len(encoded))
 	f.probe.Observe(world.Observation{Time: f.network.Now(), From: f.observed.From, To: f.observed.To, Sender: from.ID, Message: message, Encoded: encoded})
+}
+
+func (f *fabric) getCost() world.Cost {
+	cost := f.cost
+	cost.Messages = map[string]world.MessageCost{}
+	for messageType, total := range f.messages {
+		cost.Messages[messageType.Elem().Name()] = *total
+	}
+	return cost
 }
 
 func (f *fabric) isOutboundOnly(id world.NodeID) bool {

@@ -110,7 +110,7 @@ func (w *World) DrainProbes(done func(world.ProbeReport, error)) {
 
 // GetCost implements world.World.
 func (w *World) GetCost(done func(world.Cost, error)) {
-	w.AfterFunc(0, func() { done(w.fabric.cost, nil) })
+	w.AfterFunc(0, func() { done(w.fabric.getCost(), nil) })
 }
 
 // GetCopies implements world.World.

@@ -134,4 +134,12 @@ type Cost struct {
 	CPUTime time.Duration `json:"cpu_nanoseconds,omitempty"`
 	// ResidentBytes is the current memory of those processes.
 	ResidentBytes int64 `json:"resident_bytes,omitempty"`
+	// Messages has the totals of each message type, without retransmissions.
+	Messages map[string]MessageCost `json:"messages,omitempty"`
+}
+
+// MessageCost is the number and the encoded size of some messages.
+type MessageCost struct {
+	Count     int64 `json:"count"`
+	ByteCount int64 `json:"byte_count"`
 }
