@@ -118,6 +118,7 @@ func TestProvideAnnouncesTheGoodLinesOnce(t *testing.T) {
 	}
 	expectRun(t, cli.ExitUnavailable, "stored 1, unconfirmed 1, invalid 0\nkeyspace v1: 0 to 15 holders\nkeyspace v2: 8 holders\n", "provide", api, cidV1, otherCID)
 	expectRun(t, cli.ExitSuccess, `{"stored":0,"unconfirmed":0,"invalid":0,"holders":[],"unconfirmed_cids":[]}`, "provide", api, "--json", "--from-file=-")
+	expectRun(t, cli.ExitSuccess, "warning: standard input has no CIDs", "provide", api, "--from-file=-")
 }
 
 func TestProvideStreamsStandardInput(t *testing.T) {

@@ -69,6 +69,9 @@ func (in *cidInput) forEachBatch(command *cobra.Command, arguments []string, sen
 	for {
 		received, err := receiveBatch(ctx, items)
 		if len(received) == 0 {
+			if err == nil && len(seen)+in.invalidCount == 0 {
+				command.PrintErrf("warning: %s has no CIDs\n", sourceName)
+			}
 			return err
 		}
 		var batch []string

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strings"
 	"time"
 
@@ -15,6 +16,9 @@ import (
 
 // formatVersion is the version of both TOML files.
 const formatVersion = 1
+
+// goFieldPattern matches the decoder's name for a Go field, which users never see.
+var goFieldPattern = regexp.MustCompile(`struct field .* of type \*?(\S+)$`)
 
 // duration gives its target a text form like "1m30s". It is a struct because
 // the decoder would take a bare integer as nanoseconds.
@@ -81,6 +85,7 @@ func describeDecodeError(path string, err error) error {
 	}
 	line, _ := defect.Position()
 	message := strings.TrimPrefix(defect.Error(), "toml: ")
+	message = goFieldPattern.ReplaceAllString(message, "a value of type $1")
 	if key := defect.Key(); len(key) > 0 {
 		message = strings.Join(key, ".") + ": " + message
 	}

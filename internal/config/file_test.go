@@ -126,7 +126,7 @@ func TestLoadNamesTheDefect(t *testing.T) {
 		"[parameters]\ndwell = '1 day'":          `:4: parameters.dwell: duration "1 day" must be`,
 		"[parameters]\ndwell = 3000000000":       `duration "3000000000" must be`,
 		"[parameters]\nreannounce_interval='0s'": "reannounce_interval is 0s",
-		"[parameters]\nfault_count = 'five'":     ":4: parameters.fault_count",
+		"[parameters]\nfault_count = 'five'":     ":4: parameters.fault_count: cannot decode TOML string into a value of type int",
 		"operators = ['Qm']":                     `peer id "Qm"`,
 		"format_version = 2\nnew_key = 1":        "format_version is 2",
 		"bootstrap = [":                          ":3: ",

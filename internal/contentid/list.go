@@ -13,15 +13,18 @@ import (
 	"golang.org/x/text/transform"
 )
 
+// maxLineLength bounds the memory for a file that is not a list.
+const maxLineLength = 1 << 16
+
 // ReadList streams the CIDs of a UTF-8 list, or a UTF-16 one with a byte order
 // mark. It has one CID per line; "#" starts a comment. A bad line yields an error
 // that has its number and wraps ErrInvalid. Any other error ends the sequence.
 func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 	return func(yield func(cid.Cid, error) bool) {
 		decoded := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
-		reader := bufio.NewReaderSize(decoded, 1<<16)
+		reader := lineReader{input: bufio.NewReader(decoded)}
 		for lineNumber, isLast := 1, false; !isLast; lineNumber++ {
-			line, err := readLine(reader)
+			line, err := reader.readLine()
 			if isLast = errors.Is(err, io.EOF); err != nil && !isLast {
 				yield(cid.Undef, fmt.Errorf("read line %d: %w", lineNumber, err))
 				return
@@ -42,12 +45,26 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 	}
 }
 
-// readLine returns the next line, cut to the size of the reader's buffer.
-func readLine(reader *bufio.Reader) (string, error) {
-	data, err := reader.ReadSlice('\n')
-	line := string(data)
-	for errors.Is(err, bufio.ErrBufferFull) {
-		_, err = reader.ReadSlice('\n')
+// lineReader splits text at LF, CRLF or CR.
+type lineReader struct {
+	input        *bufio.Reader
+	line         []byte
+	previousByte byte
+}
+
+// readLine returns the next line, cut to maxLineLength.
+func (r *lineReader) readLine() (string, error) {
+	r.line = r.line[:0]
+	for {
+		next, err := r.input.ReadByte()
+		endsCRLF := r.previousByte == '\r' && next == '\n'
+		r.previousByte = next
+		switch {
+		case endsCRLF:
+		case err != nil || next == '\n' || next == '\r':
+			return string(r.line), err
+		case len(r.line) < maxLineLength:
+			r.line = append(r.line, next)
+		}
 	}
-	return line, err
 }
