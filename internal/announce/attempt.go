@@ -33,10 +33,11 @@ type regionAttempt struct {
 	sessions       []*replication.Session
 	confirmedCount int
 	finishedCount  int
-	successCount   int
 	startTime      time.Duration
 	timer          *host.Timer
 	isDone         bool
+	// isAcknowledged means that some server acknowledged the write under view.
+	isAcknowledged bool
 }
 
 func (a *regionAttempt) start(closest []identity.Endpoint) {
@@ -133,7 +134,7 @@ func (a *regionAttempt) count(share []int, outcome replication.Outcome) {
 	}
 	a.finishedCount++
 	if outcome.Err == nil {
-		a.successCount++
+		a.isAcknowledged = a.isAcknowledged || outcome.Receipt.IsAcknowledged
 		for _, offset := range share {
 			t, placement := &a.tallies[offset], &a.write.placements[a.indexes[offset]]
 			t.holderCount++

@@ -30,8 +30,10 @@ func startDelegatedWrite(router *routing.Router, version keyspace.Version, recor
 	router.AfterFunc(0, func() {
 		host.ForEach(batchCount, delegatedBatchConcurrency, func(index int, finish func()) {
 			first, end := index*record.MaxBatchSize, min((index+1)*record.MaxBatchSize, len(records))
-			delegateBatch(router, version, records[first:end], placements[first:end], deadline, func(isConfirmed bool) {
-				if isConfirmed {
+			// Every batch is sent, or the same records would miss every renewal.
+			batchTimeout := max(deadline-router.Uptime(), min(timeout, router.Network.RequestTimeout))
+			delegateBatch(router, version, records[first:end], placements[first:end], batchTimeout, func() {
+				if slices.ContainsFunc(placements[first:end], func(p wire.Placement) bool { return p.IsConfirmed }) {
 					deadline = router.Uptime() + timeout
 				}
 				finish()
@@ -43,7 +45,7 @@ func startDelegatedWrite(router *routing.Router, version keyspace.Version, recor
 
 // delegateBatch confirms a record once wire.DelegateCount delegates have each
 // had it confirmed, so that one faulty delegate cannot lose it.
-func delegateBatch(router *routing.Router, version keyspace.Version, records []record.Record, placements []wire.Placement, deadline time.Duration, done func(isConfirmed bool)) {
+func delegateBatch(router *routing.Router, version keyspace.Version, records []record.Record, placements []wire.Placement, timeout time.Duration, done func()) {
 	batch := record.NewBatch(records)
 	confirmers := make([][]identity.PeerID, len(records))
 	var delegation *routing.Delegation
@@ -56,10 +58,10 @@ func delegateBatch(router *routing.Router, version keyspace.Version, records []r
 		isDone = true
 		timer.Stop()
 		delegation.Stop()
-		done(isConfirmed())
+		done()
 	}
 	timer = host.NewTimer(router, finish)
-	timer.Schedule(max(deadline-router.Uptime(), 0))
+	timer.Schedule(timeout)
 	try := func(delegate identity.Endpoint, report func(isSuccess bool)) {
 		request := &wire.DelegatedWrite{Context: router.Directory.NewContext(version, nil, nil), Batch: batch}
 		timeout := replication.GetTimeout(3*router.Network.RequestTimeout, len(records))

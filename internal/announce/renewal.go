@@ -29,12 +29,19 @@ type renewal struct {
 	isUrgent   bool
 	isRunning  bool
 	retryDelay time.Duration
+	// pauses has, for each keyspace, the timer of a sweep that is between pages.
+	pauses [keyspace.MaxVersion + 1]*host.Timer
 }
 
 // scheduleRenewal follows an announce or a sweep that began elapsed ago.
 func (p *Provider) scheduleRenewal(isConfirmed bool, elapsed time.Duration) {
 	r, network := &p.renewal, p.Router.Network
 	if r.isUrgent = r.isUrgent || !isConfirmed; r.isUrgent {
+		for _, pause := range r.pauses {
+			if pause != nil {
+				pause.Schedule(0)
+			}
+		}
 		r.timer.Schedule(host.Jitter(p.Router, min(max(r.retryDelay, network.ProbeInterval), network.ReannounceInterval/retryDivisor)))
 		return
 	}
@@ -127,7 +134,11 @@ func (s *sweep) renewPage(version keyspace.Version, start keyspace.Position) {
 		if p.renewal.isUrgent {
 			delay = 0
 		}
-		p.Router.AfterFunc(max(delay, 0), func() { s.renewPage(version, *next) })
+		p.renewal.pauses[version] = host.NewTimer(p.Router, func() {
+			p.renewal.pauses[version] = nil
+			s.renewPage(version, *next)
+		})
+		p.renewal.pauses[version].Schedule(max(delay, 0))
 	}
 	p.Router.Offload(func() {
 		err = p.Catalog.Scan(scheme, start, func(item store.Provided) bool {

@@ -23,7 +23,7 @@ const (
 type Write struct {
 	Router   *routing.Router
 	Keyspace keyspace.Version
-	// Records must have one provider.
+	// Records must have one provider and distinct IDs.
 	Records []record.Record
 	// IsRenewal compares digests first, since holders should have the records.
 	IsRenewal bool
@@ -133,7 +133,12 @@ func (w *Write) writeRegion(indexes []int, v *view.View, closest []identity.Endp
 			w.deadline = w.Router.Uptime() + w.Timeout
 		}
 		retry := func() { w.sweep(remaining, attempt+1, done) }
-		isTooSmall := v != nil && len(v.Members) < w.Router.Network.GetMinMemberCount() && a.successCount > 0
+		isTooSmall := v != nil && len(v.Members) < w.Router.Network.GetMinMemberCount() && a.isAcknowledged
+		// The members of a stale view may be gone, or in other regions, whose views
+		// do not replace it. A walk finds the present one.
+		if v != nil && !a.isAcknowledged && !a.isSuperseded() {
+			w.Router.Revalidate(w.Keyspace, w.Records[indexes[0]].Position, func(*view.View, []identity.Endpoint) {})
+		}
 		switch {
 		case len(remaining) == 0 || w.Router.Uptime() >= w.deadline:
 			done()
@@ -142,9 +147,6 @@ func (w *Write) writeRegion(indexes []int, v *view.View, closest []identity.Endp
 		case isTooSmall || w.IsBestEffort && w.Router.IsConnected():
 			done()
 		default:
-			if v != nil && a.successCount == 0 { // the cached view may be stale
-				w.Router.Revalidate(w.Keyspace, w.Records[remaining[0]].Position, func(*view.View, []identity.Endpoint) {})
-			}
 			w.Router.AfterFunc(min(w.Router.GetHedgeDelay()<<min(attempt, 4), maxRetryDelay), retry)
 		}
 	}

@@ -141,10 +141,25 @@ func splitRange(scan Scanner, bounds record.Range, count int, hasExpiry bool) ([
 // as much as splitting it.
 const leafSize = 32
 
+// maxListedSize keeps a reply within the transport's payload limit of 4 MiB.
+const maxListedSize = 3 << 20
+
+// getMaxEncodedSize bounds what records add to a batch, even if no two share a lease.
+func getMaxEncodedSize(records []record.Record) (size int) {
+	const maxSizeWithoutAddresses = 1024
+	for i := range records {
+		size += maxSizeWithoutAddresses
+		for _, address := range records[i].Lease.Addresses {
+			size += len(address)
+		}
+	}
+	return size
+}
+
 // answerParts compares the caller's digests with the local records.
 func answerParts(scan Scanner, request *wire.Reconcile) (parts []wire.Part, batch record.Batch, err error) {
 	var listed []record.Record
-	hasExpiry := len(request.Leases) == 0
+	listedSize, hasExpiry := 0, len(request.Leases) == 0
 	for _, theirs := range request.Parts {
 		maxLeafSize := leafSize
 		if theirs.Digest.Count == 0 {
@@ -160,17 +175,18 @@ func answerParts(scan Scanner, request *wire.Reconcile) (parts []wire.Part, batc
 		}); err != nil {
 			return nil, batch, err
 		}
-		switch digest := d.flush(); {
+		switch digest, size := d.flush(), getMaxEncodedSize(leaf); {
 		case digest == theirs.Digest:
-		case digest.Count > maxLeafSize:
+		case digest.Count > maxLeafSize || size > maxListedSize:
 			split, err := splitRange(scan, theirs.Range, digest.Count, hasExpiry)
 			if parts = append(parts, split...); err != nil {
 				return nil, batch, err
 			}
-		case len(listed)+len(leaf) > record.MaxBatchSize:
+		case len(listed)+len(leaf) > record.MaxBatchSize || listedSize+size > maxListedSize:
 			parts = append(parts, wire.Part{Range: theirs.Range, Digest: digest}) // left for the next round
 		default:
 			parts, listed = append(parts, wire.Part{Range: theirs.Range, IsLeaf: true}), append(listed, leaf...)
+			listedSize += size
 		}
 	}
 	return parts, record.NewBatch(listed), nil

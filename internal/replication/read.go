@@ -2,6 +2,7 @@ package replication
 
 import (
 	"math"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -17,6 +18,8 @@ const (
 	firstPageSize = 16
 	// maxReplySize bounds the groups of a reply, but for the last one.
 	maxReplySize = 64 << 10
+	// maxSeekCount bounds the work of a read that skips claims, which yields no groups.
+	maxSeekCount = 2 * wire.MaxGroupCount
 )
 
 // suggestPrefixLength estimates wire.QueryReply.PrefixLength from this server's
@@ -77,18 +80,18 @@ func (h *Holder) readGroups(network identity.NetworkID, prefix keyspace.Prefix, 
 		}
 	}
 	bounds := record.NewPrefixRange(prefix)
-	for isSeeking := true; isSeeking && err == nil; {
+	for isSeeking, seekCount := true, 0; isSeeking && err == nil; seekCount++ {
 		isSeeking = false
 		err = h.Records.Scan(bounds, cutoff, func(r *record.Record) bool {
 			if len(page) > 0 && r.Position != page[0].Position {
 				seal(false)
 			}
-			if isTruncated = len(groups) == wire.MaxGroupCount || size >= maxReplySize; isTruncated {
+			if isTruncated = len(groups) == wire.MaxGroupCount || size >= maxReplySize || seekCount > maxSeekCount; isTruncated {
 				return false
 			}
 			if after != nil && r.Entry.Claim.Compare(*after) <= 0 {
 				id := record.NewID(r.Position, *after)
-				bounds.Lower, isSeeking = append(id[:], 0), true
+				bounds.Lower, isSeeking = slices.Concat(id[:], []byte{0}), true
 				return false
 			}
 			if len(page) == pageSize {

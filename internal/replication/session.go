@@ -21,6 +21,10 @@ const (
 	timePerRecord = 10 * time.Millisecond
 	// maxRoundCount, enough for the default quota, ends a session with a faulty server.
 	maxRoundCount = 1 << 16
+	// maxPendingCount is 32 levels of full replies. A bisection of 2^32 records has 8.
+	maxPendingCount = 32 * wire.MaxRangeCount * wire.MaxSplitCount
+	// maxRemoteCount bounds how far the count that a server reports extends a timeout.
+	maxRemoteCount = 1 << 20
 	// maxHandoverCount bounds the restarts that hand a server a newer view.
 	maxHandoverCount = 1
 )
@@ -152,13 +156,13 @@ func (s *Session) startRound() {
 		s.finish(nil)
 		return
 	}
-	if s.roundCount >= maxRoundCount {
+	if s.roundCount >= maxRoundCount || len(s.pending) > maxPendingCount {
 		s.finish(errors.New("the server keeps splitting ranges"))
 		return
 	}
 	count, remoteCount := 0, 0
 	for count < min(len(s.pending), wire.MaxRangeCount) && remoteCount < record.MaxBatchSize {
-		remoteCount += s.pending[count].Digest.Count
+		remoteCount += min(s.pending[count].Digest.Count, maxRemoteCount)
 		count++
 	}
 	theirs, isFirst := slices.Clone(s.pending[:count]), s.roundCount == 0

@@ -86,6 +86,8 @@ func (h *Holder) checkReconcile(caller identity.PeerID, request *wire.Reconcile)
 	switch {
 	case isRenewal && !IsProviderOf(request.Leases[0].Provider, request.Leases):
 		return wire.NewFailure(wire.FailureInvalid, "the leases of a renewal must have one provider")
+	case isRenewal && request.WantSource:
+		return wire.NewFailure(wire.FailureInvalid, "a renewal cannot fence this server")
 	case isRenewal && request.Leases[0].Provider == caller:
 	case !isRenewal && h.Router.HasContact(h.version, caller):
 	case !h.isMember(caller, request.Credential):

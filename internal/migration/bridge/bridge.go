@@ -3,6 +3,8 @@
 package bridge
 
 import (
+	"fmt"
+
 	"github.com/multiformats/go-multihash"
 
 	"github.com/wayfern/wayfern/internal/announce"
@@ -98,7 +100,12 @@ func (b *bridge) write(caller host.Caller, request *wire.DelegatedWrite, send fu
 	var err error
 	router.Offload(func() {
 		records, err = validator.Validate(request.Batch)
+		isSeen := map[record.ID]bool{}
 		for i, r := range records {
+			if isSeen[r.ID()] {
+				err = fmt.Errorf("claim %d occurs more than once in the batch", r.Entry.Claim.Serial)
+			}
+			isSeen[r.ID()] = true
 			records[i] = record.NewRecord(holder.Scheme, validator.Network, r.Entry.Key, r.Entry.Claim, r.Lease)
 		}
 	}, func() {

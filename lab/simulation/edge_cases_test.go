@@ -1,0 +1,204 @@
+package simulation_test
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/replication"
+	"github.com/wayfern/wayfern/internal/transport"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+type requestHandlerFunc func(host.Caller, wire.Message, func(wire.Message))
+
+func (f requestHandlerFunc) HandleRequest(caller host.Caller, request wire.Message, send func(wire.Message)) {
+	f(caller, request, send)
+}
+
+// sendRequest runs the network until server replies.
+func (n *network) sendRequest(sender, server *simulation.Node, request wire.Message) (reply wire.Message, err error) {
+	err = simulation.Await(n.Cluster, func(done func(error)) {
+		sender.Host.Call(server.Endpoint, request, time.Minute, func(message wire.Message, err error) {
+			reply = message
+			done(err)
+		})
+	})
+	return reply, err
+}
+
+func TestWriterReplacesViewWhoseLiveMembersAreInAnotherRegion(t *testing.T) {
+	n := newNetwork(t, 10, 0)
+	n.store(n.oldClient, 1) // caches the view of the whole keyspace
+	ownHalf := keyspace.NewPrefix(n.oldClient.Key.ID().Position(), 1)
+	departing := slices.DeleteFunc(n.getServers(), func(server *simulation.Node) bool { return ownHalf.Contains(server.Key.ID().Position()) })
+	n.oldClient.Host.Pause()
+	for range 55 {
+		n.AddPeer(config.RoleServer, oldVersion)
+	}
+	n.waitUntilReady()
+	n.stop(departing...)
+	n.oldClient.Host.Resume()
+	n.Run(5 * time.Second)
+	if prefix := n.getServers()[0].Peer.GetHolder(oldVersion).Member.GetView().Prefix; prefix.Len() == 0 {
+		t.Fatal("the region did not split")
+	}
+	contents := slices.DeleteFunc(n.newContents(20), func(content []byte) bool { return ownHalf.Contains(simulation.GetScheme(oldVersion).Locate(content)) })
+	if results, err := n.oldClient.Provide(contents[0]); err != nil || !results[0].IsStored {
+		t.Fatalf("expected STORED, got %+v, %v", results, err)
+	}
+}
+
+func TestUnconfirmedDelegatedBatchDoesNotBlockLaterBatches(t *testing.T) {
+	n := newNetwork(t, 9, 9)
+	n.moveToNewOnly()
+	// These bridges confirm all but the first record of a batch, as if one region were down.
+	for _, server := range n.getServers() {
+		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			write, isWrite := request.(*wire.DelegatedWrite)
+			if !isWrite {
+				server.Peer.HandleRequest(caller, request, send)
+				return
+			}
+			placements := slices.Repeat([]wire.Placement{{HolderCount: 9, IsConfirmed: true}}, len(write.Batch.Entries))
+			placements[0].IsConfirmed = false
+			server.Host.AfterFunc(n.Config.RequestTimeout, func() { send(&wire.DelegatedWriteReply{Context: write.Context, Placements: placements}) })
+		}))
+	}
+	n.Run(2 * time.Second) // the client learns the policy
+	results, err := n.oldClient.Provide(n.newContents(2*record.MaxBatchSize + 2)...)
+	if err != nil || !results[1].IsStored || !results[len(results)-1].IsStored {
+		t.Fatalf("expected STORED in the first and the third batch, got %+v, %+v, %v", results[1], results[len(results)-1], err)
+	}
+}
+
+func TestBridgeRefusesRepeatedEntries(t *testing.T) {
+	n := newNetwork(t, 8, 8)
+	provider, content := n.oldClient, n.newContents(1)[0]
+	lease := &record.Lease{Sequence: 1, Expiry: n.Now().Add(time.Minute).UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: 1}}}
+	lease.Sign(n.Config.ID, provider.Key)
+	repeated := record.NewRecord(simulation.GetScheme(oldVersion), n.Config.ID, content, record.NewClaim(n.Config.ID, provider.Key, 1, content), lease)
+	storeCount := 0
+	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if _, isStore := message.(*wire.Store); isStore {
+			if storeCount++; storeCount > 40 {
+				t.Fatal("the bridge keeps sending the same page")
+			}
+		}
+	}
+	request := &wire.DelegatedWrite{Context: wire.Context{Keyspace: newVersion}, Batch: record.NewBatch(slices.Repeat([]record.Record{repeated}, 600))}
+	if reply, err := n.sendRequest(provider, n.getServers()[0], request); err == nil {
+		t.Fatalf("expected a refusal, got %T", reply)
+	}
+}
+
+func TestSessionWithFaultyServerEnds(t *testing.T) {
+	for name, test := range map[string]struct {
+		parts []wire.Part
+		// replyCount is the number of requests that the server answers.
+		replyCount, maxRequestCount int
+	}{
+		"huge count, then no reply": {[]wire.Part{{Digest: wire.Digest{Count: 1 << 40}}}, 1, 2},
+		"endless splitting":         {make([]wire.Part, wire.MaxRangeCount*wire.MaxSplitCount), 200, 100},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 8, 0)
+			server, requestCount := n.getServers()[0], 0
+			server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+				if _, isReconcile := request.(*wire.Reconcile); !isReconcile || caller.ID != n.oldClient.Key.ID() {
+					server.Peer.HandleRequest(caller, request, send)
+				} else if requestCount++; requestCount <= test.replyCount {
+					send(&wire.ReconcileReply{Context: wire.Context{Keyspace: oldVersion}, Parts: test.parts})
+				}
+			}))
+			session := &replication.Session{
+				Router: n.oldClient.Peer.Router, Server: server.Endpoint, Keyspace: oldVersion,
+				Local: replication.NewSliceScanner(nil), Pull: &replication.Destination{},
+			}
+			var err error
+			session.Reconcile(func(outcome replication.Outcome) { err = outcome.Err })
+			if !n.RunUntil(3*time.Minute, func() bool { return err != nil }) || requestCount > test.maxRequestCount {
+				t.Fatalf("expected an error after at most %d requests, got %v after %d", test.maxRequestCount, err, requestCount)
+			}
+		})
+	}
+}
+
+func TestReadThatSkipsEveryClaimIsTruncated(t *testing.T) {
+	n := newNetwork(t, 8, 0)
+	n.store(n.oldClient, 300)
+	after := &record.ClaimID{Provider: identity.PeerID(bytes.Repeat([]byte{0xff}, len(identity.PeerID{}))), Serial: math.MaxUint64}
+	query := &wire.Query{Context: wire.Context{Keyspace: oldVersion}, Read: &wire.Read{ReaderVersion: newVersion, After: after}}
+	message, err := n.sendRequest(n.newClient, n.getServers()[0], query)
+	if reply, isReply := message.(*wire.QueryReply); !isReply || !reply.IsTruncated {
+		t.Fatalf("expected a truncated reply instead of a scan of the whole store, got %+v, %v", message, err)
+	}
+}
+
+func TestRenewalCannotFenceServer(t *testing.T) {
+	n := newNetwork(t, 8, 0)
+	lease := &record.Lease{Sequence: 1, Expiry: n.Now().Add(time.Minute).UnixMilli()}
+	lease.Sign(n.Config.ID, n.oldClient.Key)
+	request := &wire.Reconcile{Context: wire.Context{Keyspace: oldVersion}, Leases: []*record.Lease{lease}, WantSource: true}
+	if reply, err := n.sendRequest(n.oldClient, n.getServers()[0], request); err == nil {
+		t.Fatalf("expected a refusal, got %+v", reply)
+	}
+}
+
+func TestCopyOfLargestLeasesFitsTransport(t *testing.T) {
+	n := newNetwork(t, 8, 0)
+	key, source := n.oldClient.Key, n.getServers()[0]
+	addresses := slices.Repeat([][]byte{make([]byte, record.MaxAddressLength)}, record.MaxAddressCount)
+	var records []record.Record
+	for i, content := range n.newContents(record.MaxBatchSize) {
+		serial := uint64(i)
+		lease := &record.Lease{Sequence: serial, Expiry: n.Now().Add(time.Minute).UnixMilli(), Serials: []record.SerialRange{{First: serial, Last: serial}}, Addresses: addresses}
+		lease.Sign(n.Config.ID, key)
+		records = append(records, record.NewRecord(simulation.GetScheme(oldVersion), n.Config.ID, content, record.NewClaim(n.Config.ID, key, serial, content), lease))
+	}
+	for _, server := range n.getServers() {
+		if _, err := server.Disk.Stores[oldVersion].Put(key.ID(), records, nil); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.Observe = func(_, _ identity.Endpoint, message wire.Message, encoded []byte) {
+		if len(encoded) > transport.MaxPayloadSize {
+			t.Fatalf("%T has %d bytes, expected at most %d", message, len(encoded), transport.MaxPayloadSize)
+		}
+	}
+	joiner := n.AddPeer(config.RoleServer, oldVersion)
+	n.waitUntilReady()
+	if count, expected := joiner.Disk.Stores[oldVersion].GetCount(), source.Disk.Stores[oldVersion].GetCount(); count != expected {
+		t.Fatalf("expected %d entries on the joiner, got %d", expected, count)
+	}
+}
+
+func TestUnconfirmedRecordInterruptsPacedRenewal(t *testing.T) {
+	n := newNetwork(t, 8, 0)
+	n.store(n.oldClient, 4100) // two pages, a quarter of the interval apart
+	isRenewing := false
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		_, isReconcile := message.(*wire.Reconcile)
+		isRenewing = isRenewing || isReconcile && from == n.oldClient.Endpoint
+	}
+	if !n.RunUntil(n.Config.ReannounceInterval, func() bool { return isRenewing }) {
+		t.Fatal("the renewal did not start")
+	}
+	n.Run(time.Second)
+	n.Partition([]*simulation.Node{n.oldClient})
+	contents := n.newContents(1)
+	if results, err := n.oldClient.Provide(contents...); err != nil || results[0].IsStored {
+		t.Fatalf("expected UNCONFIRMED, got %+v, %v", results, err)
+	}
+	n.Heal()
+	n.Run(15 * time.Second)
+	n.expectFound(contents, n.oldClient)
+}
