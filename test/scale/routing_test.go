@@ -13,6 +13,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/lab/fleet"
 	"github.com/wayfern/wayfern/lab/fleet/fleettest"
 	"github.com/wayfern/wayfern/lab/world"
@@ -27,6 +28,9 @@ const (
 	minAccuracy = 0.999
 	// keysPerRecord is the ratio of walks to the records that each provider stores.
 	keysPerRecord = 10
+	// waveSize is the servers that join at once. Each makes hundreds of key
+	// agreements, so all at once they would time out waiting for the shared cores.
+	waveSize = 500
 	// clientCount is the clients of each version.
 	clientCount = 10
 	// maxServersPerProcess keeps a worker within 20,000 file descriptors.
@@ -38,13 +42,14 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// newParameters returns the production timers, but with membership timers that
-// two cores can serve at the default size and twenty at 10,000 servers.
+// newParameters returns the production timers. A large network, in which hundreds
+// of servers share a core, gets longer membership timers and request timeouts.
 func newParameters(serverCount int) config.Parameters {
 	parameters := config.NewProductionParameters()
 	parameters.StartHeld = true
 	if serverCount > 2000 {
-		parameters.MembershipLease, parameters.RenewInterval, parameters.EpochInterval = time.Minute, 20*time.Second, 10*time.Second
+		parameters.MembershipLease, parameters.RenewInterval, parameters.EpochInterval = time.Minute, 20*time.Second, 5*time.Second
+		parameters.RequestTimeout = 10 * time.Second
 	}
 	return parameters
 }
@@ -113,6 +118,21 @@ func logCost(t *testing.T, network *fleettest.Network, stage string, start time.
 	t.Logf("%s at %.1f s: %.0f s of CPU, %d MB sent, %d MB resident", stage, time.Since(start).Seconds(), cost.CPUTime.Seconds(), cost.ByteCount/1e6, cost.ResidentBytes/1e6)
 }
 
+// startServers starts a wave once the servers of the previous one have leases and contacts.
+func startServers(t *testing.T, network *fleettest.Network, count int, upgradedShare float64, start time.Time) (servers []*fleet.Node) {
+	t.Helper()
+	for len(servers) < count {
+		size := min(waveSize, count-len(servers))
+		wave := network.StartNodes(t, config.RoleServer, size, int(upgradedShare*float64(size)))
+		fleettest.WaitForStatus(t, fleettest.Timeout, wave, func(status peer.Status) bool {
+			return !slices.ContainsFunc(status.Keyspaces, func(s peer.KeyspaceStatus) bool { return !s.IsLeased || s.ContactCount == 0 })
+		})
+		servers = append(servers, wave...)
+		logCost(t, network, fmt.Sprintf("%d servers joined", len(servers)), start)
+	}
+	return servers
+}
+
 func TestSparseKeyspace(t *testing.T) { testRouting(t, *serverCount, 0.05) }
 
 // At the default size, the upgraded servers of TestSparseKeyspace fit in one
@@ -123,8 +143,7 @@ func testRouting(t *testing.T, serverCount int, upgradedShare float64) {
 	start, timeout := time.Now(), fleettest.Timeout+time.Duration(serverCount)*50*time.Millisecond
 	processCount := max(runtime.GOMAXPROCS(0)/2, (serverCount+maxServersPerProcess-1)/maxServersPerProcess)
 	network := fleettest.NewNetwork(t, newParameters(serverCount), 3, processCount)
-	servers := network.StartNodes(t, config.RoleServer, serverCount, int(upgradedShare*float64(serverCount)))
-	logCost(t, network, "servers started", start)
+	servers := startServers(t, network, serverCount, upgradedShare, start)
 	fleettest.WaitUntilReady(t, timeout, servers...)
 	logCost(t, network, "servers ready", start)
 	oldClients := network.StartNodes(t, config.RoleClient, clientCount, 0)

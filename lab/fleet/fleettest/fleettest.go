@@ -16,6 +16,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/lab/fleet"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -128,15 +129,21 @@ func WaitUntil(t *testing.T, timeout time.Duration, check func() error) {
 // WaitUntilReady waits until one pass over peers finds all of them ready.
 func WaitUntilReady(t *testing.T, timeout time.Duration, peers ...*fleet.Node) {
 	t.Helper()
+	WaitForStatus(t, timeout, peers, func(status peer.Status) bool { return status.IsReady })
+}
+
+// WaitForStatus waits until one pass over peers finds the expected status on all of them.
+func WaitForStatus(t *testing.T, timeout time.Duration, peers []*fleet.Node, isExpected func(peer.Status) bool) {
+	t.Helper()
 	var firstIndex atomic.Int64 // a pass starts at the peer that ended the previous one
 	WaitUntil(t, timeout, func() error {
 		offset := int(firstIndex.Load())
 		return ForEach(len(peers), func(index int) error {
 			index = (index + offset) % len(peers)
 			status, err := peers[index].GetStatus()
-			if err == nil && !status.IsReady {
+			if err == nil && !isExpected(status) {
 				firstIndex.Store(int64(index))
-				err = fmt.Errorf("node %d is not ready: %+v", peers[index].Spec.ID, status.Keyspaces)
+				err = fmt.Errorf("node %d has not reached the expected status: %+v", peers[index].Spec.ID, status.Keyspaces)
 			}
 			return err
 		})
