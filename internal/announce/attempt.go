@@ -98,7 +98,7 @@ func (a *regionAttempt) send(serverIndex int, server identity.Endpoint, share []
 	done := func(outcome replication.Outcome) { a.count(share, outcome) }
 	if leases := record.CollectLeases(records); a.isRepeat && a.view != nil && len(leases) <= wire.MaxRenewalLeaseCount {
 		session.Leases, session.Keys = leases, a.view.GetKeys(&a.view.Members[serverIndex])
-		session.Cutoff = w.Router.Network.GetRetentionCutoff(w.Router.Now())
+		session.Cutoff = w.Router.GetRetentionCutoff()
 		session.Reconcile(done)
 	} else {
 		session.Push(done)

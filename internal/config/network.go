@@ -119,9 +119,10 @@ func NewDevelopmentParameters(recordLifetime time.Duration) Parameters {
 	return p
 }
 
-// GetHorizon returns H: the age beyond which an epoch has no unexpired write.
+// GetHorizon returns H: the age beyond which an epoch has no unexpired write. A
+// server acknowledges writes until L + G after its last grant.
 func (p *Parameters) GetHorizon() time.Duration {
-	return p.RecordLifetime + p.WriteGrace + 2*p.ClockTolerance
+	return p.RecordLifetime + p.MembershipLease + p.WriteGrace + 2*p.ClockTolerance
 }
 
 // GetLeaseBound returns a time after which a lease has expired by every clock.

@@ -229,6 +229,17 @@ func (l *lookup) isProven(minProof proof) bool {
 	return l.getPolicy().ProvesAbsence(proven)
 }
 
+// isRefusalConfirmed reports whether the network has had the chance to announce
+// a step back. While no server has a lease, as with every coordinator down, a
+// quorum of the key's replicas stands in for leased servers.
+func (l *lookup) isRefusalConfirmed(isLate bool) bool {
+	if len(l.refusers) >= refusalQuorum {
+		return true
+	}
+	own := l.searches[l.getVersion()]
+	return isLate && (len(l.refusers) > 0 || own != nil && own.getProof() >= proofAdequate)
+}
+
 // evaluate runs after every reply and timer, and ends the lookup when it can.
 func (l *lookup) evaluate() {
 	if l.isDone {
@@ -252,7 +263,7 @@ func (l *lookup) evaluate() {
 	isHedged := l.answerTime != 0 && now >= l.answerTime+l.Router.GetHedgeDelay()
 	switch {
 	case isRefused:
-		if len(l.refusers) >= refusalQuorum || isLate && len(l.responders) > 0 {
+		if l.isRefusalConfirmed(isLate) {
 			l.finish(VersionRefused, fmt.Sprintf("the network serves only lookups of version %d or later, and this software is version %d: upgrade it (signed policy %d)",
 				l.getPolicy().MinReadVersion, l.getVersion(), l.getPolicy().Sequence))
 		}
@@ -279,6 +290,8 @@ func (l *lookup) describe() string {
 	switch {
 	case len(l.responders) == 0:
 		return fmt.Sprintf("no server answered within %v", l.options.Timeout)
+	case l.isRefused():
+		return fmt.Sprintf("the last known policy serves only version %d or later, so upgrade this software; too few servers answered to confirm that it is current", l.getPolicy().MinReadVersion)
 	case !l.isClockTrusted():
 		return fmt.Sprintf("the local clock differs from that of most servers by more than %v", l.Router.Network.ClockTolerance)
 	}

@@ -37,7 +37,7 @@ func (t *transfer) visitNextRegion() {
 	if goal := t.goal.Intersect(t.remaining); !goal.IsEmpty() {
 		position, exists = goal.First(), true
 	}
-	scan := newStoreScanner(h.Records, t.remaining, h.getCutoff())
+	scan := newStoreScanner(h.Records, t.remaining, h.Router.GetRetentionCutoff())
 	h.Router.Offload(func() {
 		if !exists {
 			// A failed scan only postpones the handoff; repair reports the error.

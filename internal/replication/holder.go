@@ -58,8 +58,6 @@ func (h *Holder) handleViewChange() {
 	h.handoff.timer.Schedule(h.Router.Network.MembershipLease)
 }
 
-func (h *Holder) getCutoff() int64 { return h.Router.Network.GetRetentionCutoff(h.Router.Now()) }
-
 // NewValidator returns the checks for records of scheme that arrive now.
 func NewValidator(router *routing.Router, scheme record.Scheme) record.Validator {
 	network := router.Network
@@ -87,7 +85,7 @@ func (h *Holder) GetCredential(target *view.View) *view.View {
 
 // newSession returns a session with server about the stored records in keys.
 func (h *Holder) newSession(server identity.Endpoint, v *view.View, keys keyspace.Set) *Session {
-	cutoff := h.getCutoff()
+	cutoff := h.Router.GetRetentionCutoff()
 	session := &Session{
 		Router:   h.Router,
 		Server:   server,

@@ -55,7 +55,7 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 	if prefix.Len() == keyspace.BitCount || query.Read.After != nil {
 		pageSize = record.MaxPageSize
 	}
-	snapshot, cutoff, network := h.Member.NewSnapshot(), h.getCutoff(), h.Router.Network.ID
+	snapshot, cutoff, network := h.Member.NewSnapshot(), h.Router.GetRetentionCutoff(), h.Router.Network.ID
 	var err error
 	h.Router.Offload(func() {
 		reply.Groups, reply.IsTruncated, err = h.readGroups(network, prefix, query.Read.After, pageSize, cutoff)

@@ -109,7 +109,7 @@ func (h *Holder) startRepair() {
 }
 
 func (h *Holder) finishRepair() {
-	cutoff := h.getCutoff()
+	cutoff := h.Router.GetRetentionCutoff()
 	var err error
 	h.Router.Offload(func() { err = h.Records.Expire(cutoff) }, func() {
 		if err != nil {

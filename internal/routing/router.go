@@ -4,7 +4,6 @@ package routing
 
 import (
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
@@ -20,8 +19,6 @@ const (
 	defaultPrefixLength = 8
 	// maxSuggestedPrefixLength is 8 keys out of 2^51, and hides 208 bits.
 	maxSuggestedPrefixLength = 48
-	// suggestionCount is how many servers' suggestions make up the median.
-	suggestionCount = 9
 	// minHedgeDelay keeps scheduling noise from causing extra requests.
 	minHedgeDelay = 50 * time.Millisecond
 	// initialRoundTrip is a typical wide-area round trip.
@@ -46,7 +43,7 @@ type Config struct {
 type space struct {
 	version     keyspace.Version
 	table       *table
-	suggestions []int
+	suggestions samples[int]
 	refresh     refresh
 }
 
@@ -70,6 +67,8 @@ type Router struct {
 	// roundTrip and deviation are smoothed over all servers.
 	roundTrip, deviation time.Duration
 	replyTime            time.Duration
+	// clockOrigins are servers' wall clocks when this peer's uptime was 0, in Unix milliseconds.
+	clockOrigins samples[int64]
 }
 
 // NewRouter returns a router and schedules its bootstrap.
@@ -131,7 +130,7 @@ type Reply struct {
 func (r *Router) NewQuery(version keyspace.Version, target keyspace.Position) *wire.Query {
 	length := defaultPrefixLength
 	if suggestions := r.getSpace(version).suggestions; len(suggestions) > 0 {
-		length = slices.Sorted(slices.Values(suggestions))[(len(suggestions)-1)/2]
+		length = suggestions.getMedian()
 	}
 	return &wire.Query{
 		Context: r.Directory.NewContext(version, r.Directory.FindView(version, target), nil),
@@ -155,10 +154,24 @@ func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		r.recordSuccess(identity.Contact{Endpoint: to, Versions: message.Versions}, reply.RoundTrip)
 		reply.IsCountable = r.Directory.Absorb(&message.Context) && message.Context.Keyspace == query.Context.Keyspace
 		if s := r.getSpace(query.Context.Keyspace); message.PrefixLength > 0 {
-			s.suggestions = append(s.suggestions[max(len(s.suggestions)+1-suggestionCount, 0):], min(message.PrefixLength, maxSuggestedPrefixLength))
+			s.suggestions.add(min(message.PrefixLength, maxSuggestedPrefixLength))
+		}
+		if to.ID != r.config.Self.Endpoint.ID {
+			r.clockOrigins.add(message.Time - r.Uptime().Milliseconds())
 		}
 		done(reply)
 	})
+}
+
+// GetRetentionCutoff is that of the network's parameters at the local time or
+// the servers' median time, whichever is earlier. A clock that jumps ahead then
+// neither hides nor deletes a record. Before any server has answered it is 0.
+func (r *Router) GetRetentionCutoff() int64 {
+	if len(r.clockOrigins) == 0 {
+		return 0
+	}
+	now := min(r.Now().UnixMilli(), r.clockOrigins.getMedian()+r.Uptime().Milliseconds())
+	return max(r.Network.GetRetentionCutoff(time.UnixMilli(now)), 0)
 }
 
 // GetHedgeDelay returns the wait after which few replies still arrive.

@@ -162,3 +162,16 @@ func TestReaderWithSkewedClockIsUnavailable(t *testing.T) {
 	n.getReplicas(oldVersion, contents[0])[0].Host.SetClockOffset(time.Minute)
 	n.expectFound(contents, n.oldClient)
 }
+
+func TestServersWhoseClocksJumpAheadKeepTheirRecords(t *testing.T) {
+	n := newNetwork(t, 40, 0)
+	contents := n.store(n.oldClient, 1)
+	replicas := n.getReplicas(oldVersion, contents[0])[:3]
+	for _, replica := range replicas {
+		replica.Host.SetClockOffset(2 * recordLifetime)
+	}
+	for range 2 * n.Config.RepairInterval / time.Second {
+		n.Run(time.Second)
+		n.expectHolders(oldVersion, contents)
+	}
+}
