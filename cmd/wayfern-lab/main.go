@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -26,6 +27,13 @@ func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "wayfern-lab", Short: "Break a Wayfern network and check its promises", SilenceErrors: true, SilenceUsage: true}
 	root.AddCommand(newRunCommand(), newCheckCommand(), newSeedsCommand())
 	return root
+}
+
+// setGCPercent trades memory for time, unless the user has set GOGC.
+func setGCPercent(percent int) {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(percent)
+	}
 }
 
 // inputError is an invalid file or flag value.

@@ -45,6 +45,7 @@ func runSeeds(command *cobra.Command, first uint64, count int, isJSON bool) erro
 	if count < 1 {
 		return inputError{fmt.Errorf("--count is %d, expected at least 1", count)}
 	}
+	setGCPercent(400)
 	doneCount := 0
 	summary, err := seeds.RunBatch(command.Context(), first, count, runtime.GOMAXPROCS(0), func(failure *seeds.Failure) {
 		if failure != nil {

@@ -29,7 +29,9 @@ func (r *runner) execute(action scenario.Action, done func()) {
 		r.world.Execute(command.kind, func(err error) {
 			if err != nil {
 				r.addWarning("the command %s failed: %v", action, err)
-			} else if action == scenario.ActionHold {
+			}
+			// A step back applies to the phase in which it commits, which may have begun meanwhile.
+			if err == nil && (action == scenario.ActionHold || action == scenario.ActionStepBack) {
 				r.record(event)
 			}
 			finish()

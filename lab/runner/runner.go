@@ -82,7 +82,7 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, [
 		scenario: s, options: options, parameters: parameters,
 		random: rand.New(rand.NewPCG(s.Seed, 0x72756e6e6572)), openCalls: map[uint64]func(){},
 	}
-	worldConfig := world.Config{Seed: s.Seed, Parameters: parameters, Coordinators: r.createCoordinators()}
+	worldConfig := world.Config{Seed: s.Seed, Parameters: parameters, Coordinators: r.createCoordinators(), PeerCount: s.GetPeerCount()}
 	networkSeed := r.drawKeySeed()
 	worldConfig.NetworkID = identity.NetworkID(networkSeed[:])
 	if r.world, err = options.NewWorld(worldConfig); err != nil {

@@ -69,6 +69,9 @@ func (s *Scenario) Validate() error {
 	return errors.Join(*v.defects...)
 }
 
+// GetPeerCount returns the number of servers and clients in the warm-up.
+func (s *Scenario) GetPeerCount() int { return s.countPeers(func(Cohort) bool { return true }) }
+
 func (s *Scenario) countPeers(isIncluded func(Cohort) bool) (count int) {
 	for _, cohort := range s.Cohorts {
 		if isIncluded(cohort) {

@@ -46,7 +46,7 @@ func NewCluster(seed uint64, parameters config.Parameters, coordinatorCount int)
 	for range coordinatorCount {
 		c.addCoordinator(c.newKey())
 	}
-	c.startObserver()
+	c.observer = membership.NewClient(c.AddHost(c.operator.Endpoint), c.Config.Coordinators)
 	for _, node := range c.Coordinators {
 		node.Start()
 	}
@@ -66,11 +66,6 @@ func (c *Cluster) addCoordinator(key identity.Key) *Node {
 	node := c.newNode(key, config.RoleCoordinator, NewVersion)
 	c.Coordinators, c.Config.Coordinators = append(c.Coordinators, node), append(c.Config.Coordinators, node.Endpoint)
 	return node
-}
-
-// startObserver must follow the last addCoordinator.
-func (c *Cluster) startObserver() {
-	c.observer = membership.NewClient(c.AddHost(c.operator.Endpoint), c.Config.Coordinators)
 }
 
 // newKey returns the key for the next newNode.

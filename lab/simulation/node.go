@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/coordinator"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -68,26 +70,26 @@ func (n *Node) GetProviderAddress() []byte {
 // Start runs the node on its disk.
 func (n *Node) Start() {
 	n.Host = n.cluster.AddHost(n.Endpoint)
-	n.startOnHost()
+	n.Host.SetHandler(n.startOnHost(n.Host, n.cluster.Logger))
 }
 
-func (n *Node) startOnHost() {
-	c, logger := n.cluster, slog.New(slog.DiscardHandler)
-	if c.Logger != nil {
-		logger = c.Logger.With("node", n.Name)
-	}
+// startOnHost starts the state machines. logger may be nil.
+func (n *Node) startOnHost(h host.Host, logger *slog.Logger) (handler host.Handler) {
+	network := n.cluster.Config
+	logger = cmp.Or(logger, slog.New(slog.DiscardHandler)).With("node", n.Name)
 	var err error
 	if n.Role == config.RoleCoordinator {
-		governor := migration.NewGovernor(&c.Config.Parameters)
-		n.Coordinator, err = coordinator.New(n.Host, coordinator.Config{Network: c.Config, Key: n.Key, Storage: n.Disk.Raft, Governor: governor, Logger: logger})
-		n.Host.SetHandler(n.Coordinator)
+		governor := migration.NewGovernor(&network.Parameters)
+		n.Coordinator, err = coordinator.New(h, coordinator.Config{Network: network, Key: n.Key, Storage: n.Disk.Raft, Governor: governor, Logger: logger})
+		handler = n.Coordinator
 	} else {
-		n.Peer, err = peer.New(n.Faults.WrapHost(n.Host), n.newPeerConfig(logger))
-		n.Host.SetHandler(n.Faults.WrapHandler(n.Peer))
+		n.Peer, err = peer.New(n.Faults.WrapHost(h), n.newPeerConfig(logger))
+		handler = n.Faults.WrapHandler(n.Peer)
 	}
 	if err != nil {
 		panic(fmt.Errorf("simulation: %s cannot load what it saved: %w", n.Name, err))
 	}
+	return handler
 }
 
 func (n *Node) newPeerConfig(logger *slog.Logger) peer.Config {

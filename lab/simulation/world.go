@@ -5,23 +5,40 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"runtime/debug"
+	"net/netip"
+	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
-// World implements world.World with a Cluster. A power loss equals a crash,
+const (
+	// minShardedPeerCount is the size from which a window has enough events to
+	// pay for running shards in parallel.
+	minShardedPeerCount = 400
+	// peerShardCount is a few times the cores of a large machine, to balance them.
+	peerShardCount = 96
+)
+
+// World implements world.World in virtual time. A power loss equals a crash,
 // because the stores in memory have no unsynced writes.
+//
+// Only the engine changes its fields, and never while shards run.
 type World struct {
-	cluster *Cluster
-	nodes   map[world.NodeID]*worldNode
+	cluster   *Cluster
+	scheduler *scheduler
+	logger    *slog.Logger
+	links     *world.Links
+	operator  *worldNode
+	nodes     map[world.NodeID]*worldNode
+	// addresses has every address that a node has ever had.
+	addresses map[netip.AddrPort]*worldNode
 	// faultyNodes has the nodes whose behavior is not correct.
 	faultyNodes map[*worldNode]bool
-	fabric      *fabric
 }
 
 var (
@@ -32,30 +49,45 @@ var (
 // NewWorld returns a world without a running node. logger may be nil; its
 // records have the virtual time since the start in the attribute "elapsed".
 func NewWorld(worldConfig world.Config, logger *slog.Logger) *World {
+	shardCount := 1
+	if worldConfig.PeerCount >= minShardedPeerCount {
+		shardCount = len(worldConfig.Coordinators) + peerShardCount
+	}
 	c := newEmptyCluster(worldConfig.Seed, worldConfig.Parameters)
 	c.Config.ID = worldConfig.NetworkID
-	if logger != nil {
-		c.Logger = slog.New(elapsedHandler{logger.Handler(), c.Network})
+	w := &World{
+		cluster: c, scheduler: newScheduler(c.Network, shardCount), logger: logger, links: &world.Links{},
+		nodes: map[world.NodeID]*worldNode{}, addresses: map[netip.AddrPort]*worldNode{}, faultyNodes: map[*worldNode]bool{},
 	}
-	w := &World{cluster: c, nodes: map[world.NodeID]*worldNode{}, faultyNodes: map[*worldNode]bool{}, fabric: newFabric(c.Network)}
 	for index, seed := range worldConfig.Coordinators {
 		w.addNode(world.NodeID(index), c.addCoordinator(seed.NewKey()))
 	}
-	c.startObserver()
+	w.operator = w.addNode(world.Operator, c.operator)
+	w.addHost(w.operator)
+	c.observer = membership.NewClient(w.operator.linked, c.Config.Coordinators)
 	return w
 }
 
-// Run implements world.World. It returns a panic as an error.
-func (w *World) Run(isDone func() bool) (err error) {
-	defer func() {
-		if cause := recover(); cause != nil {
-			err = fmt.Errorf("panic at %v: %v\n%s", w.cluster.Elapsed(), cause, debug.Stack())
-		}
-	}()
-	if !w.cluster.RunUntil(math.MaxInt64-w.cluster.Elapsed(), isDone) {
-		return errors.New("the simulation has no event left")
+// selectShard gives each coordinator a shard of its own, which starts first in a window.
+func (w *World) selectShard(id world.NodeID) *shard {
+	shards, coordinatorCount := w.scheduler.shards, len(w.cluster.Coordinators)
+	if index := max(int(id), 0); index < coordinatorCount || len(shards) == 1 {
+		return shards[index%len(shards)]
 	}
-	return nil
+	return shards[len(shards)-1-int(id)%peerShardCount]
+}
+
+// Run implements world.World. It returns a panic as an error.
+func (w *World) Run(isDone func() bool) error {
+	var err error
+	if failure := runRecovering(func() {
+		if !w.cluster.RunUntil(math.MaxInt64-w.cluster.Elapsed(), isDone) {
+			err = errors.New("the simulation has no event left")
+		}
+	}); failure != nil {
+		return fmt.Errorf("at %v: %w", w.cluster.Elapsed(), failure)
+	}
+	return err
 }
 
 // Close implements world.World.
@@ -70,24 +102,37 @@ func (w *World) Close() error {
 func (w *World) Now() time.Time { return w.cluster.Now() }
 
 // AfterFunc implements world.World.
-func (w *World) AfterFunc(delay time.Duration, callback func()) { w.cluster.AfterFunc(delay, callback) }
+func (w *World) AfterFunc(delay time.Duration, callback func()) {
+	w.scheduler.runOnEngine(delay, callback)
+}
 
 // finish runs done as a later callback.
 func (w *World) finish(done func(error), err error) { w.AfterFunc(0, func() { done(err) }) }
 
 // SetLinks implements world.World.
 func (w *World) SetLinks(links *world.Links, done func(error)) {
-	w.fabric.links = links
+	if w.links = links; len(links.RTT) > 0 {
+		w.scheduler.window = max(slices.Min(slices.Concat(links.RTT...))/2, minWindow)
+	}
 	w.finish(done, nil)
 }
 
+func (w *World) isOutboundOnly(id world.NodeID) bool {
+	return id >= 0 && int(id) < len(w.links.Nodes) && w.links.Nodes[id].IsOutboundOnly
+}
+
+// report runs callback on the engine. It may be called from the shard of n.
+func (w *World) report(n *worldNode, callback func()) { n.shard.post(w.scheduler.engine, 0, callback) }
+
 // GetNetworkStatus implements world.World.
 func (w *World) GetNetworkStatus(done func(*wire.NetworkStatus, error)) {
-	w.cluster.requestStatus(done)
+	w.cluster.requestStatus(func(status *wire.NetworkStatus, err error) { w.report(w.operator, func() { done(status, err) }) })
 }
 
 // Execute implements world.World.
-func (w *World) Execute(kind policy.CommandKind, done func(error)) { w.cluster.sendCommand(kind, done) }
+func (w *World) Execute(kind policy.CommandKind, done func(error)) {
+	w.cluster.sendCommand(kind, func(err error) { w.report(w.operator, func() { done(err) }) })
+}
 
 // FindLeader implements world.LeaderFinder.
 func (w *World) FindLeader() (leader world.NodeID, hasLeader bool) {
@@ -101,16 +146,6 @@ func (w *World) FindLeader() (leader world.NodeID, hasLeader bool) {
 		}
 	}
 	return leader, hasLeader
-}
-
-// DrainProbes implements world.World.
-func (w *World) DrainProbes(done func(world.ProbeReport, error)) {
-	w.AfterFunc(0, func() { done(w.fabric.probe.Drain(), nil) })
-}
-
-// GetCost implements world.World.
-func (w *World) GetCost(done func(world.Cost, error)) {
-	w.AfterFunc(0, func() { done(w.fabric.getCost(), nil) })
 }
 
 // GetCopies implements world.World.

@@ -12,13 +12,13 @@ import (
 // callPeer runs start as a callback of a peer, and done outside of it. If the
 // peer stops first, done gets world.ErrStopped.
 func callPeer[T any](w *World, id world.NodeID, start func(finish func(T, error)), done func(T, error)) {
-	deliver := func(result T, err error) { w.AfterFunc(0, func() { done(result, err) }) }
-	abort := func() { deliver(*new(T), world.ErrStopped) }
 	n := w.nodes[id]
 	if n == nil || n.Peer == nil {
-		abort()
+		w.AfterFunc(0, func() { done(*new(T), world.ErrStopped) })
 		return
 	}
+	deliver := func(result T, err error) { w.report(n, func() { done(result, err) }) }
+	abort := func() { deliver(*new(T), world.ErrStopped) }
 	pending := n.calls.PushBack(abort)
 	n.Host.AfterFunc(0, func() {
 		start(func(result T, err error) {
@@ -45,11 +45,11 @@ func (w *World) Find(id world.NodeID, content world.Content, options world.FindO
 		var found world.FindResult
 		onProvider := func(lookup.Provider) {
 			if found.FirstProviderTime.IsZero() {
-				found.FirstProviderTime = w.Now()
+				found.FirstProviderTime = w.nodes[id].shard.Now()
 			}
 		}
 		w.nodes[id].Peer.Find(multihash, lookup.Options{Timeout: options.Timeout, Limit: options.Limit, OnProvider: onProvider}, func(result lookup.Result) {
-			found.Result, found.EndTime = result, w.Now()
+			found.Result, found.EndTime = result, w.nodes[id].shard.Now()
 			finish(found, nil)
 		})
 	}, done)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"container/list"
 	"fmt"
+	"log/slog"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -14,6 +15,10 @@ import (
 // worldNode is a Node under the engine's number.
 type worldNode struct {
 	*Node
+	id    world.NodeID
+	shard *shard
+	// linked wraps Node.Host, and is nil when that is.
+	linked     *linkedHost
 	snapshot   *Disk
 	conditions world.Conditions
 	// startTime is when the host started, on the network's clock.
@@ -25,9 +30,15 @@ type worldNode struct {
 
 func (w *World) addNode(id world.NodeID, node *Node) *worldNode {
 	node.Name = fmt.Sprintf("%s-%d", node.Role, id)
-	w.nodes[id] = &worldNode{Node: node, stopClockSteps: func() {}}
-	w.fabric.addAddress(node.Endpoint.Address, id)
-	return w.nodes[id]
+	n := &worldNode{Node: node, id: id, shard: w.selectShard(id), stopClockSteps: func() {}}
+	w.nodes[id] = n
+	w.addresses[node.Endpoint.Address] = n
+	return n
+}
+
+func (w *World) addHost(n *worldNode) {
+	n.Host, n.startTime = n.shard.AddHost(n.Endpoint), n.shard.Elapsed()
+	n.linked = &linkedHost{Host: n.Host, world: w, node: n, sendTimes: map[world.NodeID]time.Duration{}}
 }
 
 // getOpenStore returns nil unless n is a running server of the keyspace.
@@ -45,17 +56,21 @@ func (w *World) Start(spec world.NodeSpec, done func(world.Started, error)) {
 		n = w.addNode(spec.ID, w.cluster.newNode(spec.Key.NewKey(), spec.Role, spec.Version))
 	} else if spec.HasNewAddress {
 		n.Endpoint = w.cluster.newEndpoint(n.Key)
-		w.fabric.addAddress(n.Endpoint.Address, spec.ID)
+		w.addresses[n.Endpoint.Address] = n
 	}
 	if spec.Disk == world.DiskWiped {
 		n.WipeDisk()
 	} else if spec.Disk == world.DiskSnapshot {
 		n.Disk = n.snapshot.Clone()
 	}
-	n.Version, n.startTime = spec.Version, w.cluster.Elapsed()
-	n.Host = w.cluster.AddHost(n.Endpoint)
+	n.Version = spec.Version
+	w.addHost(n)
 	w.applyConditions(n, spec.Conditions)
-	n.startOnHost()
+	var logger *slog.Logger
+	if w.logger != nil {
+		logger = slog.New(elapsedHandler{w.logger.Handler(), n.shard.Network})
+	}
+	n.linked.handler = n.startOnHost(n.linked, logger)
 	started := world.Started{ProviderAddresses: [][]byte{n.GetProviderAddress()}}
 	w.AfterFunc(0, func() { done(started, nil) })
 }
@@ -83,6 +98,7 @@ func (w *World) Stop(id world.NodeID, mode world.StopMode, done func(error)) {
 
 func (w *World) crash(n *worldNode) {
 	n.Crash()
+	n.linked = nil
 	n.stopClockSteps()
 	n.abortCalls()
 }
@@ -123,8 +139,8 @@ func (w *World) applyConditions(n *worldNode, conditions world.Conditions) {
 
 // stepClock removes from the wall clock the drift that the uptime has accumulated.
 func (w *World) stepClock(n *worldNode) {
-	n.Host.SetClockOffset(n.conditions.ClockOffset - (n.Host.Uptime() - (w.cluster.Elapsed() - n.startTime)))
+	n.Host.SetClockOffset(n.conditions.ClockOffset - (n.Host.Uptime() - (n.shard.Elapsed() - n.startTime)))
 	if n.conditions.ClockDrift != 0 {
-		n.stopClockSteps = w.cluster.AfterFunc(world.ClockStepInterval, func() { w.stepClock(n) })
+		n.stopClockSteps = n.shard.AfterFunc(world.ClockStepInterval, func() { w.stepClock(n) })
 	}
 }

@@ -31,6 +31,8 @@ type Config struct {
 	// Coordinators has the keys of nodes 0 to len-1, in committee order. The
 	// world allocates their addresses, which never change, and an operator key.
 	Coordinators []KeySeed
+	// PeerCount is the number of servers and clients that start first.
+	PeerCount int
 }
 
 // World is a running network. It is single-threaded: Run calls every callback
