@@ -82,7 +82,7 @@ func (a *regionAttempt) send(serverIndex int, server identity.Endpoint, share []
 		Server:   server,
 		View:     a.view,
 		Keyspace: w.Keyspace,
-		Local:    replication.NewSliceScanner(records),
+		Local:    replication.NewSelection(records),
 		Bounds:   record.Range{Lower: first[:], Upper: append(last[:], 0)},
 		CanPush:  true,
 		OnReply: func() {

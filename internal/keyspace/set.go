@@ -73,15 +73,19 @@ func (s Set) IsEmpty() bool { return s == Set{} }
 
 // Contains reports whether position is in s.
 func (s Set) Contains(position Position) bool {
+	isMember, _ := s.Classify(Prefix{position, BitCount})
+	return isMember
+}
+
+// Classify reports whether s has any, and whether it has all, of the positions under prefix.
+func (s Set) Classify(prefix Prefix) (hasAny, hasAll bool) {
 	reference := s.getRoot()
-	for reference >= leafCount {
-		if n := s.getNode(reference); position.Bit(n.bitIndex) == 0 {
-			reference = n.zero
-		} else {
+	for n := s.getNode(reference); n.bitIndex < prefix.length; n = s.getNode(reference) {
+		if reference = n.zero; prefix.first.Bit(n.bitIndex) == 1 {
 			reference = n.one
 		}
 	}
-	return reference == fullReference
+	return reference != emptyReference, reference == fullReference
 }
 
 // First returns the lowest position of a non-empty set.

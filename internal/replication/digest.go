@@ -2,9 +2,9 @@ package replication
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"encoding/binary"
-	"sort"
+	"math"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -12,129 +12,98 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// seekThreshold is the run of unselected records after which a seek is cheaper
-// than reading on.
-const seekThreshold = 32
+// Selection is the records that one side of a session compares.
+type Selection struct {
+	scan scanner
+	// summarize is nil in a renewal. Its digests omit the expiries, since its
+	// leases are in the request; elsewhere they make a missed renewal a difference.
+	summarize func(record.Range) (record.Summary, error)
+}
 
-// Scanner visits a set of records within bounds in ascending order of ID, until
-// visit returns false. It may block.
-type Scanner func(bounds record.Range, visit func(*record.Record) bool) error
+// NewSelection selects a writer's own records, in ascending order of ID.
+func NewSelection(records []record.Record) Selection {
+	return Selection{scan: newSliceScanner(records)}
+}
 
-// NewSliceScanner scans records, which must be in ascending order of ID.
-func NewSliceScanner(records []record.Record) Scanner {
-	return func(bounds record.Range, visit func(*record.Record) bool) error {
-		first := sort.Search(len(records), func(i int) bool {
-			id := records[i].ID()
-			return bytes.Compare(id[:], bounds.Lower) >= 0
-		})
-		for i := first; i < len(records) && bounds.Contains(records[i].ID()); i++ {
-			if !visit(&records[i]) {
-				break
-			}
-		}
-		return nil
+// newStoreSelection selects the stored records in keys that expire after cutoff.
+func newStoreSelection(records store.Records, keys keyspace.Set, cutoff int64) Selection {
+	return Selection{
+		scan:      newStoreScanner(records, keys, cutoff),
+		summarize: func(bounds record.Range) (record.Summary, error) { return records.Summarize(keys, bounds, cutoff) },
 	}
 }
 
-// newStoreScanner scans the stored records in keys that expire after cutoff.
-func newStoreScanner(records store.Records, keys keyspace.Set, cutoff int64) Scanner {
-	return func(bounds record.Range, visit func(*record.Record) bool) error {
-		for hasMore := !keys.IsEmpty(); hasMore; {
-			hasMore = false
-			missCount := 0
-			err := records.Scan(bounds, cutoff, func(r *record.Record) bool {
-				if keys.Contains(r.Position) {
-					missCount = 0
-					return visit(r)
-				}
-				if missCount++; missCount < seekThreshold {
-					return true
-				}
-				next, exists := keys.FindNext(r.Position)
-				bounds.Lower, hasMore = next[:], exists && bounds.Contains(record.NewID(next, record.ClaimID{}))
-				return false
-			})
-			if err != nil {
-				return err
-			}
-		}
-		return nil
+func (s Selection) addToSummary(summary *record.Summary, r *record.Record) {
+	if s.summarize == nil {
+		summary.Add(r.ID(), 0)
+	} else {
+		summary.Add(r.ID(), r.Lease.Expiry)
 	}
 }
 
-// newRenewalScanner scans the stored records in keys that leases, all of one
-// provider, cover.
-func newRenewalScanner(records store.Records, keys keyspace.Set, cutoff int64, leases []*record.Lease) Scanner {
-	return func(bounds record.Range, visit func(*record.Record) bool) error {
-		return records.ScanProvider(leases[0].Provider, bounds, cutoff, func(r *record.Record) bool {
-			return !keys.Contains(r.Position) || record.FindLease(leases, r.Entry.Claim.ClaimID) == nil || visit(r)
+func newPart(bounds record.Range, summary record.Summary) wire.Part {
+	return wire.Part{Range: bounds, Digest: wire.Digest{Count: summary.Count, Hash: summary.ComputeHash()}}
+}
+
+func (s Selection) describe(bounds record.Range) (part wire.Part, err error) {
+	var summary record.Summary
+	if s.summarize != nil {
+		summary, err = s.summarize(bounds)
+	} else {
+		err = s.scan(bounds, func(r *record.Record) bool {
+			s.addToSummary(&summary, r)
+			return true
 		})
 	}
+	return newPart(bounds, summary), err
 }
 
-// digester hashes records in order. Including the expiry makes a missed renewal
-// a difference; a renewal leaves it out, since its leases are in the request.
-type digester struct {
-	hasExpiry bool
-	count     int
-	buffer    []byte
-}
-
-// digestBlockSize is the input that is hashed at once and replaced by its hash.
-const digestBlockSize = 4096
-
-func (d *digester) add(r *record.Record) {
-	id := r.ID()
-	d.count++
-	if d.buffer = append(d.buffer, id[:]...); d.hasExpiry {
-		d.buffer = binary.BigEndian.AppendUint64(d.buffer, uint64(r.Lease.Expiry))
+// split divides a range into parts. A large one is divided by position, which
+// cached summaries answer without a scan.
+func (s Selection) split(whole wire.Part) (parts []wire.Part, err error) {
+	getWord := func(bound []byte) uint64 {
+		return binary.BigEndian.Uint64(append(slices.Clip(bound), make([]byte, 8)...))
 	}
-	if len(d.buffer) >= digestBlockSize {
-		hash := sha256.Sum256(d.buffer)
-		d.buffer = append(d.buffer[:0], hash[:]...)
+	first, last := getWord(whole.Range.Lower), getWord(whole.Range.Upper)-1 // an empty Upper wraps around
+	if s.summarize == nil || whole.Digest.Count <= leafSize*wire.MaxSplitCount || last < first || last-first < wire.MaxSplitCount ||
+		len(whole.Range.Upper) > 0 && last == math.MaxUint64 {
+		return s.splitByCount(whole)
 	}
+	lower, step := whole.Range.Lower, (last-first-(wire.MaxSplitCount-1))/wire.MaxSplitCount+1
+	for i := uint64(1); i <= wire.MaxSplitCount && err == nil; i++ {
+		upper := whole.Range.Upper
+		if i < wire.MaxSplitCount {
+			upper = bytes.TrimRight(binary.BigEndian.AppendUint64(nil, first+i*step), "\x00")
+		}
+		var part wire.Part
+		part, err = s.describe(record.Range{Lower: lower, Upper: upper})
+		parts, lower = append(parts, part), upper
+	}
+	return parts, err
 }
 
-// flush returns the digest of the records added since the last flush.
-func (d *digester) flush() wire.Digest {
-	hash := sha256.Sum256(d.buffer)
-	digest := wire.Digest{Count: d.count, Hash: [16]byte(hash[:])}
-	d.count, d.buffer = 0, d.buffer[:0]
-	return digest
-}
-
-func computeDigest(scan Scanner, bounds record.Range, hasExpiry bool) (wire.Digest, error) {
-	d := digester{hasExpiry: hasExpiry}
-	err := scan(bounds, func(r *record.Record) bool {
-		d.add(r)
-		return true
-	})
-	return d.flush(), err
-}
-
-// splitRange divides bounds, which hold about count records, into parts of
-// equal count. Splitting by count rather than by prefix keeps the depth
-// logarithmic when keys cluster or one key has many providers.
-func splitRange(scan Scanner, bounds record.Range, count int, hasExpiry bool) ([]wire.Part, error) {
+// splitByCount makes parts of equal count, which also works within one key that
+// has many providers.
+func (s Selection) splitByCount(whole wire.Part) ([]wire.Part, error) {
 	var parts []wire.Part
 	var previous record.ID
-	d, partSize := digester{hasExpiry: hasExpiry}, count/wire.MaxSplitCount+1
-	lower := bounds.Lower
-	err := scan(bounds, func(r *record.Record) bool {
+	var summary record.Summary
+	lower, partSize := whole.Range.Lower, whole.Digest.Count/wire.MaxSplitCount+1
+	err := s.scan(whole.Range, func(r *record.Record) bool {
 		id := r.ID()
-		if d.count >= partSize && len(parts) < wire.MaxSplitCount-1 {
+		if summary.Count >= partSize && len(parts) < wire.MaxSplitCount-1 {
 			length := 1
 			for id[length-1] == previous[length-1] {
 				length++
 			}
 			upper := bytes.Clone(id[:length])
-			parts, lower = append(parts, wire.Part{Range: record.Range{Lower: lower, Upper: upper}, Digest: d.flush()}), upper
+			parts, lower, summary = append(parts, newPart(record.Range{Lower: lower, Upper: upper}, summary)), upper, record.Summary{}
 		}
-		d.add(r)
+		s.addToSummary(&summary, r)
 		previous = id
 		return true
 	})
-	return append(parts, wire.Part{Range: record.Range{Lower: lower, Upper: bounds.Upper}, Digest: d.flush()}), err
+	return append(parts, newPart(record.Range{Lower: lower, Upper: whole.Range.Upper}, summary)), err
 }
 
 // leafSize is the number of records below which listing a range costs about
@@ -157,36 +126,42 @@ func getMaxEncodedSize(records []record.Record) (size int) {
 }
 
 // answerParts compares the caller's digests with the local records.
-func answerParts(scan Scanner, request *wire.Reconcile) (parts []wire.Part, batch record.Batch, err error) {
+func answerParts(local Selection, request *wire.Reconcile) (parts []wire.Part, batch record.Batch, err error) {
 	var listed []record.Record
-	listedSize, hasExpiry := 0, len(request.Leases) == 0
+	listedSize := 0
 	for _, theirs := range request.Parts {
+		ours, err := local.describe(theirs.Range)
+		if err != nil {
+			return nil, batch, err
+		}
+		if ours.Digest == theirs.Digest {
+			continue
+		}
 		maxLeafSize := leafSize
 		if theirs.Digest.Count == 0 {
 			maxLeafSize = record.MaxBatchSize
 		}
 		var leaf []record.Record
-		d := digester{hasExpiry: hasExpiry}
-		if err = scan(theirs.Range, func(r *record.Record) bool {
-			if d.add(r); request.WantRecords && d.count <= maxLeafSize {
+		if request.WantRecords && ours.Digest.Count <= maxLeafSize {
+			err = local.scan(theirs.Range, func(r *record.Record) bool {
 				leaf = append(leaf, *r)
-			}
-			return true
-		}); err != nil {
-			return nil, batch, err
+				return len(leaf) <= maxLeafSize // writes may have arrived since the digest
+			})
 		}
-		switch digest, size := d.flush(), getMaxEncodedSize(leaf); {
-		case digest == theirs.Digest:
-		case digest.Count > maxLeafSize || size > maxListedSize:
-			split, err := splitRange(scan, theirs.Range, digest.Count, hasExpiry)
-			if parts = append(parts, split...); err != nil {
-				return nil, batch, err
-			}
+		switch size := getMaxEncodedSize(leaf); {
+		case err != nil:
+		case max(ours.Digest.Count, len(leaf)) > maxLeafSize || size > maxListedSize:
+			var split []wire.Part
+			split, err = local.split(ours)
+			parts = append(parts, split...)
 		case len(listed)+len(leaf) > record.MaxBatchSize || listedSize+size > maxListedSize:
-			parts = append(parts, wire.Part{Range: theirs.Range, Digest: digest}) // left for the next round
+			parts = append(parts, ours) // left for the next round
 		default:
 			parts, listed = append(parts, wire.Part{Range: theirs.Range, IsLeaf: true}), append(listed, leaf...)
 			listedSize += size
+		}
+		if err != nil {
+			return nil, batch, err
 		}
 	}
 	return parts, record.NewBatch(listed), nil

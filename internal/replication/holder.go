@@ -91,7 +91,7 @@ func (h *Holder) newSession(server identity.Endpoint, v *view.View, keys keyspac
 		Server:   server,
 		View:     v,
 		Keyspace: h.version,
-		Local:    newStoreScanner(h.Records, keys, cutoff),
+		Local:    newStoreSelection(h.Records, keys, cutoff),
 		Bounds:   record.NewPrefixRange(keys.GetEnclosingPrefix()),
 		Keys:     keys,
 		Cutoff:   cutoff,

@@ -47,7 +47,7 @@ type Session struct {
 	Keyspace   keyspace.Version
 	Credential *view.View
 	// Local is this peer's records within Bounds.
-	Local  Scanner
+	Local  Selection
 	Bounds record.Range
 	// Keys, Cutoff and Leases select the server's records, as in wire.Reconcile.
 	Keys   keyspace.Set
@@ -172,13 +172,13 @@ func (s *Session) startRound() {
 	localCount := 0
 	s.offload(func() error {
 		for _, part := range theirs {
-			digest, err := computeDigest(s.Local, part.Range, len(s.Leases) == 0)
+			ours, err := s.Local.describe(part.Range)
 			if err != nil {
 				return err
 			}
-			if isFirst || digest != part.Digest && (digest.Count > 0 || s.Pull != nil) {
-				parts = append(parts, wire.Part{Range: part.Range, Digest: digest})
-				localCount += digest.Count
+			if isFirst || ours.Digest != part.Digest && (ours.Digest.Count > 0 || s.Pull != nil) {
+				parts = append(parts, ours)
+				localCount += ours.Digest.Count
 			}
 		}
 		return nil

@@ -41,7 +41,7 @@ func newExpiries(batch record.Batch) expiries {
 func (s *Session) pull(leaves []record.Range, batch record.Batch, validator record.Validator) (int, error) {
 	missing := newExpiries(batch)
 	for _, leaf := range leaves {
-		if err := s.Local(leaf, func(r *record.Record) bool {
+		if err := s.Local.scan(leaf, func(r *record.Record) bool {
 			if id := newEntryID(&r.Entry); missing[id] <= r.Lease.Expiry {
 				delete(missing, id)
 			}
@@ -76,7 +76,7 @@ func (s *Session) push(ranges []record.Range, remote expiries, next func()) {
 	s.offload(func() error {
 		for len(ranges) > 0 {
 			isPageFull := false
-			if err := s.Local(ranges[0], func(r *record.Record) bool {
+			if err := s.Local.scan(ranges[0], func(r *record.Record) bool {
 				if isPageFull = len(page) == pushPageSize; isPageFull {
 					id := r.ID()
 					ranges[0].Lower = id[:]

@@ -112,14 +112,14 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 	snapshot, validator := h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)
 	var err error
 	h.Router.Offload(func() {
-		scan := newStoreScanner(h.Records, request.Keys, request.Cutoff)
+		local := newStoreSelection(h.Records, request.Keys, request.Cutoff)
 		if len(request.Leases) > 0 {
-			scan = newRenewalScanner(h.Records, request.Keys, request.Cutoff, request.Leases)
+			local = Selection{scan: newRenewalScanner(h.Records, request.Keys, request.Cutoff, request.Leases)}
 			if err = h.putLeases(caller.ID, validator, request.Leases); err != nil {
 				return
 			}
 		}
-		reply.Parts, reply.Batch, err = answerParts(scan, request)
+		reply.Parts, reply.Batch, err = answerParts(local, request)
 	}, func() {
 		if err != nil {
 			send(h.newStoreFailure(err))

@@ -45,6 +45,9 @@ type Records interface {
 	// ScanProvider is Scan for one provider, at a cost that follows that
 	// provider's records.
 	ScanProvider(provider identity.PeerID, bounds record.Range, cutoff int64, visit func(*record.Record) bool) error
+	// Summarize returns the summary of what Scan would visit at the positions in
+	// keys, at a cost that follows the changes since earlier calls.
+	Summarize(keys keyspace.Set, bounds record.Range, cutoff int64) (record.Summary, error)
 	// Delete removes the entries whose position is in keys.
 	Delete(keys keyspace.Set) error
 	// Expire removes the leases and entries that a read with cutoff would skip.

@@ -121,7 +121,7 @@ func TestSessionWithFaultyServerEnds(t *testing.T) {
 			}))
 			session := &replication.Session{
 				Router: n.oldClient.Peer.Router, Server: server.Endpoint, Keyspace: oldVersion,
-				Local: replication.NewSliceScanner(nil), Pull: &replication.Destination{},
+				Local: replication.NewSelection(nil), Pull: &replication.Destination{},
 			}
 			var err error
 			session.Reconcile(func(outcome replication.Outcome) { err = outcome.Err })

@@ -12,6 +12,7 @@ import (
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/memory"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
@@ -230,4 +231,28 @@ func TestIsolatedPeerRejoins(t *testing.T) {
 	n.Heal()
 	n.waitUntilReady()
 	n.expectFound(contents, provider, server)
+}
+
+func TestRepairOfALargeStoreMovesOnlyTheDifference(t *testing.T) {
+	n := newNetwork(t, 8, 0)
+	n.storeAndExit(oldVersion, 3000)
+	contents, servers := n.newContents(1), n.getServers()
+	n.plant(contents[0], servers[:1])
+	listedCount := 0
+	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if reply, isReply := message.(*wire.ReconcileReply); isReply {
+			listedCount += len(reply.Batch.Entries)
+		}
+	}
+	n.Run(n.Config.RepairInterval)
+	if n.expectHolders(oldVersion, contents); listedCount > 500 {
+		t.Errorf("repairing one record listed %d", listedCount)
+	}
+	n.AddPeer(config.RoleServer, oldVersion)
+	if n.waitUntilReady(); listedCount > 4500 {
+		t.Errorf("a joiner downloaded %d entries for 3,001 records", listedCount)
+	}
+	if count := n.getServers()[8].Disk.Stores[oldVersion].GetCount(); count != 3001 {
+		t.Errorf("the joiner has %d records, expected 3001", count)
+	}
 }

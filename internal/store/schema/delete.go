@@ -16,6 +16,7 @@ const providerChunkSize = 128
 // Delete implements store.Records. It is not atomic: a crash may leave some of
 // the entries.
 func (r *Records) Delete(keys keyspace.Set) error {
+	defer r.summaries.beginChange(&change{keys: keys})()
 	return r.deleteEntries(
 		func(reader kv.Reader) iter.Seq[record.ID] { return findEntries(reader, keys) },
 		func(*leaseReader, record.ClaimID) bool { return true },
@@ -46,6 +47,7 @@ func findEntries(reader kv.Reader, keys keyspace.Set) iter.Seq[record.ID] {
 func (r *Records) Expire(cutoff int64) error {
 	r.expireMutex.Lock()
 	defer r.expireMutex.Unlock()
+	r.summaries.expiredCutoff.Store(max(r.summaries.expiredCutoff.Load(), cutoff))
 	var providers []identity.PeerID
 	err := r.database.View(func(reader kv.Reader) {
 		for key, data := range kv.ScanPrefix(reader, providerTable.newKey()) {

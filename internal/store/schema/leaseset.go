@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"crypto/subtle"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/wayfern/wayfern/internal/record"
@@ -138,6 +139,19 @@ func (set *leaseSet) add(leases []*storedLease) *leaseSet {
 	return newLeaseSet(mergeSegments(set.segments, sortSegments(added)), len(set.leases)+len(leases))
 }
 
+// isChangedBy reports whether lease is new and covers a serial that the set covers.
+func (set *leaseSet) isChangedBy(lease *storedLease) bool {
+	return set.leases[lease.digest] == nil && slices.ContainsFunc(lease.Serials, func(serials record.SerialRange) bool {
+		index := set.findSegment(serials.First)
+		return index < len(set.segments) && set.segments[index].First <= serials.Last
+	})
+}
+
+// findSegment returns the index of the first segment that does not end before serial.
+func (set *leaseSet) findSegment(serial uint64) int {
+	return sort.Search(len(set.segments), func(i int) bool { return set.segments[i].Last >= serial })
+}
+
 // removeExpired returns the set without the leases that end at or before
 // cutoff. Their serials have no later lease, or it would have been preferred.
 func (set *leaseSet) removeExpired(cutoff int64) *leaseSet {
@@ -152,7 +166,7 @@ func (set *leaseSet) removeExpired(cutoff int64) *leaseSet {
 
 // find returns the preferred lease of serial, or nil.
 func (set *leaseSet) find(serial uint64) *record.Lease {
-	index := sort.Search(len(set.segments), func(i int) bool { return set.segments[i].Last >= serial })
+	index := set.findSegment(serial)
 	if index == len(set.segments) || set.segments[index].First > serial {
 		return nil
 	}

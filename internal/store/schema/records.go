@@ -3,11 +3,13 @@ package schema
 import (
 	"bytes"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/kv"
@@ -19,6 +21,7 @@ type Records struct {
 	base
 	quota      store.Quota
 	leaseCache leaseCache
+	summaries  summaryCache
 	// expireMutex keeps one Expire from clearing a hasOrphans that another has set.
 	expireMutex sync.Mutex
 }
@@ -55,11 +58,19 @@ func encodeEntries(writer identity.PeerID, records []record.Record) []*encodedEn
 // covers one of the new entries.
 func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error) {
 	entries, leaseGroups := encodeEntries(writer, records), groupLeases(records, leases)
+	changed := &change{positions: make([]keyspace.Position, len(records))}
+	for i := range records {
+		changed.positions[i] = records[i].Position
+	}
+	defer r.summaries.beginChange(changed)()
 	var quotaErr error
 	addedCount, err := r.updateCounted(func(reader kv.Reader, batch *kv.Batch) int {
 		stored := r.newLeaseReader(reader)
 		for provider, group := range leaseGroups {
 			state := stored.getState(provider)
+			if state.hasOrphans || slices.ContainsFunc(group, state.leases.isChangedBy) {
+				r.summaries.editChange(func() { changed.providers = append(changed.providers, provider) })
+			}
 			state.leases = state.leases.add(group)
 			stored.setState(batch, provider, state)
 		}
@@ -102,15 +113,19 @@ func (r *Records) checkQuota(reader kv.Reader, writer identity.PeerID, addedCoun
 	return nil
 }
 
-// Scan implements store.Records.
-func (r *Records) Scan(bounds record.Range, cutoff int64, visit func(*record.Record) bool) error {
+func scanEntries(reader kv.Reader, bounds record.Range) iter.Seq2[[]byte, []byte] {
 	upper := kv.GetPrefixEnd(entryTable.newKey())
 	if len(bounds.Upper) > 0 {
 		upper = entryTable.newKey(bounds.Upper)
 	}
+	return reader.Scan(entryTable.newKey(bounds.Lower), upper)
+}
+
+// Scan implements store.Records.
+func (r *Records) Scan(bounds record.Range, cutoff int64, visit func(*record.Record) bool) error {
 	return r.database.View(func(reader kv.Reader) {
 		leases := r.newLeaseReader(reader)
-		for key, data := range reader.Scan(entryTable.newKey(bounds.Lower), upper) {
+		for key, data := range scanEntries(reader, bounds) {
 			id := parseEntryKey(key)
 			if lease := leases.findLease(getClaimID(&id)); lease != nil && lease.Expiry > cutoff {
 				row := newEntryRow(&id)
