@@ -69,10 +69,14 @@ func (s *Scenario) GetParameters() (config.Parameters, error) {
 	if s.Parameters["reannounce_interval"] == nil {
 		parameters.ReannounceInterval = config.NewDevelopmentParameters(parameters.RecordLifetime).ReannounceInterval
 	}
-	// Only the parameters of this network can be invalid.
-	network := config.Network{ID: identity.NetworkID{1}, Coordinators: identity.Committee{{Address: netip.MustParseAddrPort("127.0.0.1:1")}}, Parameters: parameters}
-	if err := network.Validate(); err != nil {
+	if err := newPlaceholderNetwork(parameters).Validate(); err != nil {
 		return parameters, fmt.Errorf("parameters: %w", err)
 	}
 	return parameters, nil
+}
+
+// newPlaceholderNetwork returns a network that is valid if parameters is. It never runs.
+func newPlaceholderNetwork(parameters config.Parameters) *config.Network {
+	coordinator := identity.Endpoint{Address: netip.MustParseAddrPort("127.0.0.1:1")}
+	return &config.Network{ID: identity.NetworkID{1}, Coordinators: identity.Committee{coordinator}, Parameters: parameters}
 }

@@ -58,9 +58,10 @@ func (w *World) Start(spec world.NodeSpec, done func(world.Started, error)) {
 		n.Endpoint = w.cluster.newEndpoint(n.Key)
 		w.addresses[n.Endpoint.Address] = n
 	}
-	if spec.Disk == world.DiskWiped {
+	switch spec.Disk {
+	case world.DiskWiped:
 		n.WipeDisk()
-	} else if spec.Disk == world.DiskSnapshot {
+	case world.DiskSnapshot:
 		n.Disk = n.snapshot.Clone()
 	}
 	n.Version = spec.Version

@@ -1,0 +1,49 @@
+package seeds
+
+import (
+	"reflect"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"testing"
+
+	"github.com/wayfern/wayfern/lab/scenario"
+)
+
+func isRaceDetectorOn() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+func TestGeneratedScenariosSurviveTheFileFormat(t *testing.T) {
+	for seed := range uint64(300) {
+		data, _ := Generate(seed).Encode()
+		if parsed, err := scenario.Parse(data); err != nil || !reflect.DeepEqual(parsed, Generate(seed)) {
+			t.Fatalf("the scenario of seed %d changes when printed and parsed, error %v", seed, err)
+		}
+	}
+}
+
+func TestSeededBatchViolatesNoPromise(t *testing.T) {
+	t.Parallel()
+	count := 24
+	if isRaceDetectorOn() {
+		count = 3
+	}
+	summary, err := RunBatch(t.Context(), 1, count, runtime.GOMAXPROCS(0), func(*Failure) {})
+	if err != nil || !summary.Passed || summary.SeedCount != count || summary.CheckCounts["Stored"] == 0 {
+		t.Fatalf("error %v, failures %v\n%v", err, summary.Failures, summary)
+	}
+}
+
+func TestSeedDeterminesTheWholeRun(t *testing.T) {
+	t.Parallel()
+	const seed = 137
+	expectedResult, expectedEvents, err := Run(t.Context(), seed)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if result, events, err := Run(t.Context(), seed); err != nil || !reflect.DeepEqual(events, expectedEvents) || !reflect.DeepEqual(result, expectedResult) {
+		t.Errorf("two runs of seed %d differ, error %v", seed, err)
+	}
+}
