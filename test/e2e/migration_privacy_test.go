@@ -1,0 +1,108 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/devnet"
+	"github.com/wayfern/wayfern/internal/migration"
+	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
+)
+
+// Packets are encrypted, so lab/simulation checks what servers receive.
+func TestMigrationEndsWithNoMultihashOnServers(t *testing.T) {
+	t.Parallel()
+	const lifetime = 20 * time.Second
+	// With 20 servers, each holds every record.
+	network := startNetwork(t, "--servers 20 --clients 3 --upgraded 1 --hold --record-lifetime "+lifetime.String())
+	clients := network.getPeers(roleClient)
+	staleClient := clients[2]
+
+	control := provideRecords(t, 1, clients[0])[0]
+	network.runDevnet("down")
+	if len(findExposures(t, network, control.cid)) == 0 {
+		t.Fatal("the scan does not see the multihash of a record of serve-both")
+	}
+	network.runDevnet("up")
+	network.runDevnet("stop", staleClient.Name)
+
+	w := startWorkload(network, control)
+	var secrets []storedRecord
+	absentCID := newCID()
+	w.withChurn(func() {
+		network.runOperatorCommand("migration", "resume")
+		w.observePhase(migration.NewOnly)
+		w.waitForReading("v2 to be complete", func(r phaseReading) bool { return r.Keyspaces[1].Complete })
+
+		secrets = append(provideRecords(t, 3, clients[0]), startAndProvide(w, staleClient))
+		requireFound(t, secrets, clients[1], staleClient)
+		requireNotFound(t, absentCID, clients[1], staleClient)
+		// The records outlive their first lease, through renewals, repair and handoffs.
+		time.Sleep(lifetime)
+		w.observePhase(migration.NewOnly)
+		requireFound(t, secrets, clients[1])
+	})
+	w.requirePhases(migration.ServeBoth, migration.PreferNew, migration.NewOnly)
+	w.stop()
+	network.runDevnet("down")
+
+	if exposures := findExposures(t, network, absentCID); len(exposures) > 0 {
+		t.Errorf("the multihash of a lookup is in %v", exposures)
+	}
+	// Churn spares the first server.
+	newRows := readStoreRows(t, network.getPeers(roleServer)[0], newVersion)
+	for _, secret := range secrets {
+		if exposures := findExposures(t, network, secret.cid); len(exposures) > 0 {
+			t.Errorf("the multihash of a record of %s is in %v", secret.provider.Name, exposures)
+		}
+		if hash2 := (v2.Scheme{}).Locate(decodeCID(t, secret.cid).Hash()); !bytes.Contains(newRows, hash2[:]) {
+			t.Errorf("the scan does not see HASH2 of %s in a v2 store", secret.cid)
+		}
+	}
+}
+
+// startAndProvide starts a stopped client and announces one CID as soon as its
+// API accepts a connection, without waiting for readiness.
+func startAndProvide(w *workload, client devnet.Peer) storedRecord {
+	t := w.t
+	t.Helper()
+	var waitGroup sync.WaitGroup
+	defer waitGroup.Wait()
+	ctx, id := newCommandContext(t), newCID()
+	waitGroup.Go(func() {
+		response, err := client.NewClient().Provide(ctx, []string{id}, findTimeout)
+		for err != nil && sleepUnlessCanceled(ctx, time.Millisecond) {
+			response, err = client.NewClient().Provide(ctx, []string{id}, findTimeout)
+		}
+		if response.Stored != 1 {
+			t.Errorf("the first announce of %s returned %+v (error %v), expected it to be stored", client.Name, response, err)
+		}
+	})
+	w.changePeers("start", client)
+	return storedRecord{id, client}
+}
+
+// findExposures returns the files, logs and stores of the stopped servers and
+// coordinators of network that reveal the multihash of id.
+func findExposures(t *testing.T, network *testNetwork, id string) (locations []string) {
+	t.Helper()
+	forms := listContentForms(t, id)
+	for _, peer := range slices.Concat(network.getPeers(roleServer), network.getPeers(roleCoordinator)) {
+		contents := readFiles(t, peer.DataDirectory)
+		maps.Copy(contents, readFiles(t, peer.LogFile))
+		for version := oldVersion; version <= newVersion && peer.Role == roleServer; version++ {
+			contents[fmt.Sprintf("the v%d rows of %s", version, peer.Name)] = readStoreRows(t, peer, version)
+		}
+		for location, content := range contents {
+			if containsAny(content, forms) {
+				locations = append(locations, location)
+			}
+		}
+	}
+	return locations
+}
