@@ -19,5 +19,5 @@ Each type has one `Code` method that both encodes and decodes. Protobuf was the 
 First announce, renewal, repair, catch-up and handoff all move records between two peers, so they are one `Session` with switches for pull, push and "ask for coverage".
 
 - Ranges are split by count, not by key prefix. Prefix splitting never ends on a key with 30,000 providers, and wastes rounds on clustered keys.
-- The digest is a chained SHA-256 over the sorted records. An XOR of hashes would allow incremental upkeep, but it is linear, so a provider could choose serials whose hashes cancel and hide a difference. Digests are computed by scanning, so a repair round costs time in proportion to the store; making it follow the difference is open.
+- The first digests were computed by scanning. `range-summaries.md` says why and how they are now cached.
 - A joiner pulls from one source at a time until one yields nothing, and tells others not to push meanwhile. Otherwise it would download each record up to 20 times.
