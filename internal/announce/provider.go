@@ -77,7 +77,7 @@ func (p *Provider) write(version keyspace.Version, items []store.Provided, lease
 	}
 	write := &Write{Router: p.Router, Keyspace: version, Records: records, IsRenewal: isRenewal, Timeout: timeout}
 	write.IsBestEffort = !p.Router.Directory.GetPolicy().Required.Contains(version)
-	write.IsWanted = func() bool { return p.isWritten(version) }
+	write.IsEnabled = func() bool { return p.isWritten(version) }
 	return write.Start(done)
 }
 

@@ -31,8 +31,8 @@ type Write struct {
 	Timeout time.Duration
 	// IsBestEffort allows retries only until the peer has reached the network.
 	IsBestEffort bool
-	// IsWanted, if not nil, ends the write as soon as it returns false.
-	IsWanted func() bool
+	// IsEnabled, if not nil, ends the write as soon as it returns false.
+	IsEnabled func() bool
 	// GetCredential, if not nil, returns the credential for the members of a view.
 	GetCredential func(*view.View) *view.View
 
@@ -71,7 +71,7 @@ func (w *Write) sweep(indexes []int, attempt int, done func()) {
 		isResolving = true
 		first := w.Records[indexes[0]].Position
 		w.resolve(first, func(v *view.View, closest []identity.Endpoint) {
-			if w.IsWanted != nil && !w.IsWanted() {
+			if w.IsEnabled != nil && !w.IsEnabled() {
 				indexes, isResolving = nil, false
 				advance()
 				return

@@ -116,7 +116,7 @@ func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query) {
 		query.Context.View = nil // the server is in another region
 	}
 	query.Prefix = keyspace.NewPrefix(s.position, max(query.Prefix.Len(), state.minPrefixLength))
-	query.WantView, query.Read = true, s.lookup.newRead()
+	query.NeedsView, query.Read = true, s.lookup.newRead()
 }
 
 // continuation is where a server's previous page ended.

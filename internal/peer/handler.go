@@ -63,7 +63,7 @@ func (p *Peer) handleQuery(caller host.Caller, query *wire.Query, send func(wire
 		IsLeased:  p.holders[keyspace.BaseVersion].Member.IsLeased(),
 		IsRefused: query.Read != nil && query.Read.ReaderVersion < router.Directory.GetPolicy().MinReadVersion,
 	}
-	if query.WantContacts {
+	if query.NeedsContacts {
 		reply.Contacts = router.FindContacts(version, query.Prefix)
 	}
 	if holder := p.holders[version]; holder != nil {

@@ -52,7 +52,7 @@ func (c *copyRun) startSources(count int) {
 		s := c.sources[c.startedCount]
 		c.startedCount++
 		session := c.holder.newPullSession(s.endpoint, s.keys)
-		session.WantSource = true
+		session.NeedsSource = true
 		session.OnReply = func() { s.hasReplied = true }
 		session.Reconcile(func(outcome Outcome) { c.finishSource(s, outcome) })
 	}

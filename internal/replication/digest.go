@@ -142,7 +142,7 @@ func answerParts(local Selection, request *wire.Reconcile) (parts []wire.Part, b
 			maxLeafSize = record.MaxBatchSize
 		}
 		var leaf []record.Record
-		if request.WantRecords && ours.Digest.Count <= maxLeafSize {
+		if request.NeedsRecords && ours.Digest.Count <= maxLeafSize {
 			err = local.scan(theirs.Range, func(r *record.Record) bool {
 				leaf = append(leaf, *r)
 				return len(leaf) <= maxLeafSize // writes may have arrived since the digest

@@ -38,7 +38,7 @@ func (h *Holder) suggestPrefixLength() int {
 // Answer adds to reply the view and the records that query asks for, and sends it.
 func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wire.Message)) {
 	finish := func() {
-		if reply.Context = h.NewReplyContext(&query.Context, query.Prefix); !query.WantView {
+		if reply.Context = h.NewReplyContext(&query.Context, query.Prefix); !query.NeedsView {
 			reply.Context.View = nil
 		}
 		reply.PrefixLength = h.suggestPrefixLength()

@@ -57,8 +57,8 @@ type Session struct {
 	Pull *Destination
 	// CanPush sends the server the records that it lacks.
 	CanPush bool
-	// WantSource fences the server at View and asks for its coverage.
-	WantSource bool
+	// NeedsSource fences the server at View and asks for its coverage.
+	NeedsSource bool
 	// OnReply, if not nil, runs after each reply.
 	OnReply func()
 
@@ -104,7 +104,7 @@ func (s *Session) Reconcile(done func(Outcome)) {
 func (s *Session) start(done func(Outcome), transfer func()) {
 	s.outcome.Receipt = wire.Receipt{IsAcknowledged: true, IsSettled: true}
 	s.done = func(outcome Outcome) {
-		needsReceipt := s.Pull == nil && !s.WantSource && s.View != nil
+		needsReceipt := s.Pull == nil && !s.NeedsSource && s.View != nil
 		if needsReceipt && outcome.Err == nil && !outcome.Receipt.IsAcknowledged && s.received != nil && s.received.ViewEpoch < s.View.Epoch && s.handoverCount < maxHandoverCount {
 			s.handoverCount++
 			s.start(done, transfer)
@@ -194,16 +194,16 @@ func (s *Session) startRound() {
 
 func (s *Session) sendRound(parts []wire.Part, isFirst bool, recordCount int) {
 	request := &wire.Reconcile{
-		Context:     s.Router.Directory.NewContext(s.Keyspace, s.View, s.received),
-		Credential:  s.Credential,
-		Keys:        s.Keys,
-		Cutoff:      s.Cutoff,
-		Leases:      s.Leases,
-		WantRecords: s.Pull != nil,
-		WantSource:  s.WantSource,
-		Parts:       parts,
+		Context:      s.Router.Directory.NewContext(s.Keyspace, s.View, s.received),
+		Credential:   s.Credential,
+		Keys:         s.Keys,
+		Cutoff:       s.Cutoff,
+		Leases:       s.Leases,
+		NeedsRecords: s.Pull != nil,
+		NeedsSource:  s.NeedsSource,
+		Parts:        parts,
 	}
-	if s.WantSource && isFirst {
+	if s.NeedsSource && isFirst {
 		request.Context.View = s.View
 	}
 	timeout := GetTimeout(s.Router.Network.RequestTimeout, recordCount+len(s.Leases))

@@ -86,7 +86,7 @@ func (h *Holder) checkReconcile(caller identity.PeerID, request *wire.Reconcile)
 	switch {
 	case isRenewal && !IsProviderOf(request.Leases[0].Provider, request.Leases):
 		return wire.NewFailure(wire.FailureInvalid, "the leases of a renewal must have one provider")
-	case isRenewal && request.WantSource:
+	case isRenewal && request.NeedsSource:
 		return wire.NewFailure(wire.FailureInvalid, "a renewal cannot fence this server")
 	case isRenewal && request.Leases[0].Provider == caller:
 	case !isRenewal && h.Router.HasContact(h.version, caller):
@@ -103,7 +103,7 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 		return
 	}
 	reply := &wire.ReconcileReply{IsCopying: h.isCopying()}
-	if request.WantSource {
+	if request.NeedsSource {
 		if v := h.Router.Directory.AddView(request.Context.View); v != nil && v.Keyspace == h.version {
 			h.Member.Fence(v)
 		}

@@ -97,7 +97,7 @@ func (n *testNetwork) addServer(version keyspace.Version, prefix keyspace.Prefix
 	return p
 }
 
-// addClient returns an upgraded client that has filled its tables.
+// addClient returns an upgraded client after its first refresh.
 func (n *testNetwork) addClient() *testPeer {
 	endpoint := n.newEndpoint(keyspace.Prefix{})
 	p := n.addPeer(identity.Contact{Endpoint: identity.Endpoint{ID: endpoint.ID}, Versions: keyspace.NewVersions(oldVersion, newVersion)}, endpoint)
@@ -115,7 +115,7 @@ func (p *testPeer) HandleRequest(_ host.Caller, request wire.Message, send func(
 		p.Offer(*query.Sender)
 	}
 	reply := &wire.QueryReply{Context: query.Context, Versions: p.GetSelf().Versions, PrefixLength: bits.Len(uint(len(p.network.servers)))}
-	if query.WantContacts {
+	if query.NeedsContacts {
 		reply.Contacts = p.FindContacts(query.Context.Keyspace, query.Prefix)
 	}
 	if p.edit != nil {

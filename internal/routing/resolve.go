@@ -30,7 +30,7 @@ func (r *Router) Revalidate(version keyspace.Version, position keyspace.Position
 	walk = r.StartWalk(WalkOptions{
 		Version: version,
 		Target:  position,
-		OnSend:  func(_ identity.Endpoint, query *wire.Query) { query.WantView = true },
+		OnSend:  func(_ identity.Endpoint, query *wire.Query) { query.NeedsView = true },
 		OnReply: func(identity.Endpoint, *Reply) {
 			if v := r.Directory.FindView(version, position); v != cached && walk.IsRunning() {
 				walk.Stop()

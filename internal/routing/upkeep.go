@@ -22,6 +22,10 @@ const (
 	// maxFillPassCount is enough passes to fill an empty bucket.
 	maxFillPassCount = 8
 	fillConcurrency  = 4
+	// clientFillCount is the buckets that a client fills in one refresh. Most
+	// sessions are short, and each contact costs both ends a key agreement, so a
+	// client's table grows with its uptime and its lookups.
+	clientFillCount = 4
 	// maxSeedCount bounds the configured and saved servers asked at once.
 	maxSeedCount = 8
 )
@@ -85,7 +89,7 @@ func (r *Router) probe(endpoint identity.Endpoint) bool {
 	// After a timeout only a real query counts, or a server that answers nothing
 	// but probes would stay live forever.
 	if e := r.findEntry(endpoint); e != nil && e.failureCount > 0 {
-		query.WantContacts, query.Prefix = true, keyspace.NewPrefix(e.position, maxSuggestedPrefixLength)
+		query.NeedsContacts, query.Prefix = true, keyspace.NewPrefix(e.position, maxSuggestedPrefixLength)
 	}
 	r.SendQuery(endpoint, query, func(reply *Reply) {
 		delete(r.probing, endpoint)
@@ -153,7 +157,8 @@ func (r *Router) seed(version keyspace.Version) {
 	})
 }
 
-// startRefresh walks to the peer's own position, then fills the sparse buckets.
+// startRefresh walks to the peer's own position, then fills sparse buckets. A
+// client has no neighbourhood, so it walks only until it has enough contacts.
 func (r *Router) startRefresh(s *space) {
 	if s.refresh.isRunning {
 		return
@@ -174,6 +179,10 @@ func (r *Router) startRefresh(s *space) {
 		s.refresh.timer.Schedule(host.Jitter(r, s.refresh.interval))
 		r.OnRefresh()
 	}
+	if !r.isServer() && s.refresh.hasWalked && s.table.getLiveCount() >= keyspace.ReplicaCount {
+		r.fillBuckets(s, maxFillPassCount, finish)
+		return
+	}
 	r.StartWalk(WalkOptions{Version: s.version, Target: r.position, OnDone: func(result WalkResult) {
 		if len(result.Closest) == 0 && s.table.getLiveCount() > 0 {
 			s.refresh.timer.Schedule(r.GetHedgeDelay()) // a seed answered during the walk
@@ -188,9 +197,12 @@ func (r *Router) startRefresh(s *space) {
 }
 
 // fillBuckets asks for contacts at a random target in each sparse bucket, and
-// repeats while that yields new ones.
+// repeats while that yields new ones. A client asks once, for its emptiest buckets.
 func (r *Router) fillBuckets(s *space, passCount int, done func()) {
-	prefixes, hasProgress := s.table.getSparseBuckets(), false
+	prefixes, hasProgress := s.table.getSparseBuckets(r.Random()), false
+	if !r.isServer() {
+		prefixes, passCount = prefixes[:min(len(prefixes), clientFillCount)], 1
+	}
 	host.ForEach(len(prefixes), fillConcurrency, func(index int, finish func()) {
 		target := keyspace.NewRandomPosition(r.Random(), prefixes[index])
 		closest := s.table.findClosest(target, 1, true)
@@ -199,7 +211,7 @@ func (r *Router) fillBuckets(s *space, passCount int, done func()) {
 			return
 		}
 		query := r.NewQuery(s.version, target)
-		query.Prefix, query.WantContacts = keyspace.NewPrefix(target, maxSuggestedPrefixLength), true
+		query.Prefix, query.NeedsContacts = keyspace.NewPrefix(target, maxSuggestedPrefixLength), true
 		r.SendQuery(closest[0].contact.Endpoint, query, func(reply *Reply) {
 			defer finish()
 			if reply == nil {

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,7 @@ import (
 func (p *testPeer) sendQueries(to *testPeer, count int) {
 	for range count {
 		query := p.NewQuery(oldVersion, keyspace.Position{})
-		query.WantContacts = true
+		query.NeedsContacts = true
 		p.SendQuery(to.endpoint, query, func(*Reply) {})
 	}
 	p.network.Run(3 * p.Network.RequestTimeout)
@@ -52,7 +53,7 @@ func TestOneLostExchangeEvictsNobody(t *testing.T) {
 func TestUnresponsiveServerIsWithheldAndLaterEvicted(t *testing.T) {
 	for name, ignores := range map[string]func(*wire.Query) bool{
 		"mute":      ignoreAll,
-		"ping only": func(query *wire.Query) bool { return query.WantContacts },
+		"ping only": func(query *wire.Query) bool { return query.NeedsContacts },
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := newTestNetwork(t, 10, 1)
@@ -99,5 +100,24 @@ func TestContactFollowsDowngradeAndNewAddress(t *testing.T) {
 	restarted.host.SetHandler(restarted)
 	if n.Run(n.config.ProbeInterval); !p.hasLiveContact(restarted) || p.HasContact(newVersion, moved.ID) {
 		t.Errorf("expected the server at its new address, and in v1 only; v1 has %v", p.GetLiveContacts(oldVersion, keyspace.Prefix{}))
+	}
+}
+
+func TestClientStartsCheaplyAndFillsItsTableOverTime(t *testing.T) {
+	n := newTestNetwork(t, 300, 1000)
+	contacted := map[identity.Endpoint]bool{}
+	n.Observe = func(from, to identity.Endpoint, _ wire.Message, _ []byte) {
+		if !slices.ContainsFunc(n.servers, func(p *testPeer) bool { return p.endpoint == from }) {
+			contacted[to] = true
+		}
+	}
+	client := n.addClient()
+	if n.Observe = nil; !client.IsReady() || len(contacted) > 4*keyspace.ReplicaCount {
+		t.Errorf("IsReady is %t after contacting %d servers, expected true after at most %d", client.IsReady(), len(contacted), 4*keyspace.ReplicaCount)
+	}
+	initialCount := len(client.GetLiveContacts(oldVersion, keyspace.Prefix{}))
+	n.Run(2 * settleTime)
+	if count := len(client.GetLiveContacts(oldVersion, keyspace.Prefix{})); count < 2*initialCount {
+		t.Errorf("the table grew from %d to %d contacts, expected it to double", initialCount, count)
 	}
 }

@@ -140,7 +140,7 @@ func (w *Walk) send(c *candidate) {
 	r, options := w.router, &w.options
 	query := r.NewQuery(options.Version, options.Target)
 	query.Prefix = keyspace.NewPrefix(options.Target, max(query.Prefix.Len(), w.minPrefixLength))
-	query.WantContacts = true
+	query.NeedsContacts = true
 	if options.OnSend != nil {
 		options.OnSend(c.endpoint, query)
 	}

@@ -76,7 +76,7 @@ func TestDocumentedVectors(t *testing.T) {
 		"view-preimage":   membership.NewPreimage(network),
 		"policy-preimage": policy.NewGenesis().NewPreimage(network),
 		"failure":         Encode(NewFailure(FailureBusy, "busy")),
-		"query":           Encode(&Query{Context: context, Prefix: prefix, WantContacts: true, Read: &Read{ReaderVersion: 2}}),
+		"query":           Encode(&Query{Context: context, Prefix: prefix, NeedsContacts: true, Read: &Read{ReaderVersion: 2}}),
 		"query-reply":     Encode(&QueryReply{Context: context, Versions: 3, Time: lease.Expiry, PrefixLength: 12, IsLeased: true, Authoritative: keyspace.FullSet()}),
 		"store":           Encode(&Store{Context: context, Batch: record.Batch{Entries: []record.Entry{v2.Scheme{}.NewEntry(network, multihash, claim)}, Leases: []*record.Lease{lease}}}),
 		"store-reply":     Encode(&StoreReply{Context: context, Receipt: Receipt{IsAcknowledged: true}}),

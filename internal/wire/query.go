@@ -60,10 +60,10 @@ type Query struct {
 	Context Context
 	Prefix  keyspace.Prefix
 	// Sender is a server's offer to be probed and added to routing tables.
-	Sender       *identity.Contact
-	WantContacts bool
-	WantView     bool
-	Read         *Read
+	Sender        *identity.Contact
+	NeedsContacts bool
+	NeedsView     bool
+	Read          *Read
 }
 
 // Code implements codec.Value.
@@ -71,7 +71,7 @@ func (m *Query) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Prefix.Code(c)
 	codec.Optional(c, &m.Sender)
-	c.Flags(&m.WantContacts, &m.WantView)
+	c.Flags(&m.NeedsContacts, &m.NeedsView)
 	codec.Optional(c, &m.Read)
 }
 

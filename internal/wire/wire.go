@@ -103,10 +103,10 @@ func GetExpectedReplySize(request Message) int {
 		return 2 * contactsSize
 	}
 	size := 100
-	if query.WantContacts {
+	if query.NeedsContacts {
 		size += contactsSize
 	}
-	if query.WantView && query.Context.ViewEpoch == 0 {
+	if query.NeedsView && query.Context.ViewEpoch == 0 {
 		size += viewSize
 	}
 	if query.Read != nil {

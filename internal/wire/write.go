@@ -92,11 +92,11 @@ type Reconcile struct {
 	// Leases makes the request a renewal. The server stores them, and selects
 	// only the records that they cover.
 	Leases []*record.Lease
-	// WantRecords asks for the records of each leaf.
-	WantRecords bool
-	// WantSource asks for the server's coverage of Keys.
-	WantSource bool
-	Parts      []Part
+	// NeedsRecords asks for the records of each leaf.
+	NeedsRecords bool
+	// NeedsSource asks for the server's coverage of Keys.
+	NeedsSource bool
+	Parts       []Part
 }
 
 // Code implements codec.Value.
@@ -106,7 +106,7 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	m.Keys.Code(c)
 	codec.Uint(c, &m.Cutoff)
 	codec.Pointers(c, &m.Leases, MaxRenewalLeaseCount)
-	c.Flags(&m.WantRecords, &m.WantSource)
+	c.Flags(&m.NeedsRecords, &m.NeedsSource)
 	codec.Slice(c, &m.Parts, MaxRangeCount)
 }
 

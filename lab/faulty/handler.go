@@ -30,7 +30,7 @@ type handler struct {
 
 func isProbe(request wire.Message) bool {
 	query, isQuery := request.(*wire.Query)
-	return isQuery && !query.WantContacts && !query.WantView && query.Read == nil
+	return isQuery && !query.NeedsContacts && !query.NeedsView && query.Read == nil
 }
 
 // HandleRequest implements host.Handler.
