@@ -86,6 +86,7 @@ func newRunOptions(command *cobra.Command, flags *runFlags) runner.Options {
 	}
 	options.NewWorld = func(worldConfig world.Config) (world.World, error) {
 		if flags.isSimulated {
+			setGCPercent(200)
 			return simulation.NewWorld(worldConfig, logger), nil
 		}
 		return fleet.NewWorld(worldConfig, flags.fleet)

@@ -29,6 +29,8 @@ type node struct {
 
 	// isRunning is false from the request to stop until the next start has ended.
 	isRunning bool
+	// isDowngrading means that a server is handing off the new keyspace.
+	isDowngrading bool
 	// version is that of the last start, and versionTime when it last changed.
 	version     keyspace.Version
 	versionTime history.Time
@@ -50,7 +52,7 @@ type node struct {
 func (n *node) getPeer() history.Peer { return history.Peer(n.id) }
 
 // isAvailable reports whether the node can take a call now.
-func (n *node) isAvailable() bool { return n.isRunning && !n.conditions.IsPaused }
+func (n *node) isAvailable() bool { return n.isRunning && !n.isDowngrading && !n.conditions.IsPaused }
 
 func listPeers(nodes []*node) (peers []history.Peer) {
 	for _, n := range nodes {
@@ -109,24 +111,21 @@ func (r *runner) startProcess(n *node, disk world.DiskMode, hasNewAddress bool, 
 	})
 }
 
-// stopProcess must run as an operation of n, which is running. done is told
-// whether it has stopped, since a downgrade can be refused.
-func (r *runner) stopProcess(n *node, mode world.StopMode, done func(hasStopped bool)) {
-	hasHandoff := mode == world.StopGraceful || mode == world.StopForDowngrade
-	if hasHandoff && n.conditions.IsPaused {
-		mode, hasHandoff = world.StopCrash, false
-	}
-	r.record(history.Event{PeerStop: &history.PeerStop{Peer: n.getPeer(), Graceful: hasHandoff}})
+func (r *runner) recordStop(n *node, isGraceful bool) {
+	r.record(history.Event{PeerStop: &history.PeerStop{Peer: n.getPeer(), Graceful: isGraceful}})
 	r.setRunning(n, false)
+}
+
+// stopProcess must run as an operation of n, which is running.
+func (r *runner) stopProcess(n *node, mode world.StopMode, done func()) {
+	if mode == world.StopGraceful && n.conditions.IsPaused {
+		mode = world.StopCrash
+	}
+	r.recordStop(n, mode == world.StopGraceful)
 	r.world.Stop(n.id, mode, func(err error) {
-		switch {
-		case err != nil && mode == world.StopForDowngrade:
-			r.addWarning("server %d stays upgraded: %v", n.id, err)
-			r.recordStart(n, world.DiskKept)
-			r.setRunning(n, true)
-			done(false)
-		case hasHandoff || !r.failOnError(fmt.Sprintf("stop %s %d", n.role, n.id), err):
-			done(true) // a failed handoff leaves the records to repair, like a crash
+		// A failed handoff leaves the records to repair, like a crash.
+		if mode == world.StopGraceful || !r.failOnError(fmt.Sprintf("stop %s %d", n.role, n.id), err) {
+			done()
 		}
 	})
 }
@@ -141,7 +140,7 @@ func (r *runner) stop(n *node, mode world.StopMode, done func(wasRunning bool)) 
 	wasRunning := false
 	n.enqueue(func(finish func()) {
 		if wasRunning = n.isRunning; wasRunning {
-			r.stopProcess(n, mode, func(bool) { finish() })
+			r.stopProcess(n, mode, finish)
 		} else {
 			finish()
 		}

@@ -64,11 +64,15 @@ func (r *runner) waitUntil(timeout time.Duration, condition func() bool, done fu
 // getPollInterval is short enough to see every policy, since each lasts a lease.
 func (r *runner) getPollInterval() time.Duration { return r.parameters.MembershipLease / 8 }
 
+// maxSpreadStepCount bounds the distinct times in one spread, because parallel
+// shards of the simulator synchronize at each.
+const maxSpreadStepCount = 128
+
 // spread starts an operation for each of elements, evenly over duration, and
 // runs done when all have finished.
 func spread[T any](r *runner, elements []T, duration time.Duration, start func(element T, finish func()), done func()) {
 	host.ForEach(len(elements), len(elements), func(index int, finish func()) {
-		delay := time.Duration(float64(duration) * float64(index) / float64(len(elements)))
+		delay := time.Duration(float64(duration) * float64(index*maxSpreadStepCount/len(elements)) / maxSpreadStepCount)
 		r.world.AfterFunc(delay, func() { start(elements[index], finish) })
 	}, done)
 }

@@ -34,7 +34,7 @@ func (r *runner) selectNodes(selections []scenario.Selection, done func([][]*nod
 
 func (r *runner) isMatch(n *node, selector scenario.Selector) bool {
 	prefix, _ := keyspace.ParsePrefix(selector.IDPrefix) // the scenario is valid
-	return n.isRunning && prefix.Contains(n.position) &&
+	return n.isRunning && !n.isDowngrading && prefix.Contains(n.position) &&
 		(selector.Role == n.role || selector.Role == "" && n.role != config.RoleCoordinator) &&
 		(selector.Cohort == "" || n.slot != nil && n.slot.cohort.Name == selector.Cohort) &&
 		(selector.Region == "" || r.scenario.Network.Regions[n.link.Region].Name == selector.Region) &&

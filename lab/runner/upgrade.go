@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -39,21 +40,38 @@ func (r *runner) changeVersion(s *slot, version keyspace.Version, done func()) {
 	n := s.node
 	s.version = version
 	n.enqueue(func(finish func()) {
-		if !n.isRunning || n.version == s.version {
+		restart := func() { r.startProcess(n, world.DiskKept, false, finish) }
+		switch {
+		case !n.isRunning || n.version == s.version:
 			finish()
+		case s.version < n.version && n.role == config.RoleServer && !n.conditions.IsPaused:
+			r.stopForDowngrade(n, restart, finish)
+		default:
+			r.stopProcess(n, world.StopCrash, restart)
+		}
+	}, done)
+}
+
+// stopForDowngrade records a server as an old one during its handoff, since it
+// leaves the new keyspace at once and goes on serving the old one.
+func (r *runner) stopForDowngrade(n *node, onStop, onRefusal func()) {
+	recordVersion := func(version keyspace.Version) {
+		r.recordStop(n, true)
+		n.version = version
+		r.recordStart(n, world.DiskKept)
+		r.setRunning(n, true)
+	}
+	recordVersion(world.OldVersion)
+	n.isDowngrading = true
+	r.world.Stop(n.id, world.StopForDowngrade, func(err error) {
+		if n.isDowngrading = false; err == nil {
+			r.recordStop(n, true)
+			onStop()
 			return
 		}
-		mode := world.StopCrash
-		if s.version < n.version {
-			mode = world.StopForDowngrade
-		}
-		r.stopProcess(n, mode, func(hasStopped bool) {
-			if hasStopped {
-				r.startProcess(n, world.DiskKept, false, finish)
-			} else {
-				s.version = n.version
-				finish()
-			}
-		})
-	}, done)
+		r.addWarning("server %d stays upgraded: %v", n.id, err)
+		recordVersion(world.NewVersion)
+		n.slot.version = world.NewVersion
+		onRefusal()
+	})
 }

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,6 +13,9 @@ import (
 	"golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 )
+
+// documentName stands for the empty path in an error.
+const documentName = "the scenario"
 
 // Load reads and validates the scenario file at path.
 func Load(path string) (*Scenario, error) {
@@ -53,7 +57,9 @@ func (s *Scenario) Encode() ([]byte, error) { return json.MarshalIndent(s, "", "
 // the full path of every defect, and rejects repeated keys and keys in another case.
 func decodeStrictly(path string, data json.RawMessage, target reflect.Value) error {
 	switch kind := target.Kind(); {
-	case kind == reflect.Pointer && string(data) != "null":
+	case string(data) == "null":
+		return fmt.Errorf("%s is null, expected a value, or no key for the default", cmp.Or(path, documentName))
+	case kind == reflect.Pointer:
 		target.Set(reflect.New(target.Type().Elem()))
 		return decodeStrictly(path, data, target.Elem())
 	case (kind == reflect.Struct || kind == reflect.Map) && data[0] == '{':
@@ -136,8 +142,5 @@ func describeDecodeError(path string, err error) error {
 	case kind == reflect.Float64:
 		expected = "a number"
 	}
-	if path == "" {
-		path = "the scenario"
-	}
-	return fmt.Errorf("%s: got %s, expected %s", path, mismatch.Value, expected)
+	return fmt.Errorf("%s: got %s, expected %s", cmp.Or(path, documentName), mismatch.Value, expected)
 }

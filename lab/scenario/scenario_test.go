@@ -59,6 +59,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 		{`"sead": 1`, `unknown key "sead"`},
 		{`"Seed": 1`, `unknown key "Seed"`},
 		{`"seed": 1, "seed": 2`, `repeated key "seed"`},
+		{`"network": {"loss": null}`, `network.loss is null`},
 		{`"seed": -1`, `seed: got number -1`},
 		{"\"seed\": 1,\n,", `line 2: invalid JSON`},
 		{`"duration": 60`, `duration: got 60, expected a string with a unit`},

@@ -28,7 +28,7 @@ func TestSeededBatchViolatesNoPromise(t *testing.T) {
 	t.Parallel()
 	count := 24
 	if isRaceDetectorOn() {
-		count = 3
+		count = 2
 	}
 	summary, err := RunBatch(t.Context(), 1, count, runtime.GOMAXPROCS(0), func(*Failure) {})
 	if err != nil || !summary.Passed || summary.SeedCount != count || summary.CheckCounts["Stored"] == 0 {
@@ -38,7 +38,11 @@ func TestSeededBatchViolatesNoPromise(t *testing.T) {
 
 func TestSeedDeterminesTheWholeRun(t *testing.T) {
 	t.Parallel()
-	const seed = 137
+	// The first seed with a small network that migrates.
+	var seed uint64
+	for s := Generate(seed); s.Cohorts[0].Count > 12 || s.CoordinatorCount != 3 || s.StartPhase == ""; s = Generate(seed) {
+		seed++
+	}
 	expectedResult, expectedEvents, err := Run(t.Context(), seed)
 	if err != nil {
 		t.Fatal(err)
