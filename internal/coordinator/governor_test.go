@@ -119,15 +119,19 @@ func TestExecuteVerifiesCommands(t *testing.T) {
 	assertFailure(t, c.execute(request), wire.FailureRefused)
 }
 
-func TestWaiveRaisesHorizonOfOverlappingRegions(t *testing.T) {
+func TestWaiverReachesOverlappingRegions(t *testing.T) {
 	c := newCluster(t, 3, 60)
 	prefix := keyspace.NewPrefix(c.servers[0].endpoint.ID.Position(), 10)
 	assertNoError(t, c.execute(c.newCommand(policy.CommandWaive, prefix)))
 	waivedEpoch := c.getRoster().GetEpoch()
 	c.world.Run(2 * c.network.RenewInterval)
 	for _, s := range c.servers {
-		if isWaived := s.view.Prefix.Overlaps(prefix); isWaived && s.grant.Horizon != waivedEpoch || !isWaived && s.grant.Horizon != 0 {
-			t.Fatalf("region %s has horizon %d after waiving %s in epoch %d", s.view.Prefix, s.grant.Horizon, prefix, waivedEpoch)
+		var expected []policy.Waiver
+		if s.view.Prefix.Overlaps(prefix) {
+			expected = append(expected, policy.Waiver{Prefix: prefix, Epoch: waivedEpoch})
+		}
+		if !slices.Equal(s.grant.Waivers, expected) || s.grant.Horizon != 0 {
+			t.Fatalf("region %s has waivers %v and horizon %d, expected %v and 0", s.view.Prefix, s.grant.Waivers, s.grant.Horizon, expected)
 		}
 	}
 }

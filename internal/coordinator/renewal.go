@@ -119,7 +119,12 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew, reply fu
 	granted.counter, granted.software, granted.report = request.Disk.Counter, request.Software, request.Report
 
 	viewID := l.roster.GetMembership(request.Disk.Keyspace).GetViewID(server.GetPosition())
-	grant := &wire.Grant{Epoch: l.roster.GetEpoch(), Horizon: l.roster.GetHorizon(viewID.Prefix), IsSettled: l.roster.IsSettled(server.GetJoinEpoch())}
+	grant := &wire.Grant{
+		Epoch:     l.roster.GetEpoch(),
+		Horizon:   l.roster.GetEpoch().Subtract(l.network.GetHorizon()),
+		Waivers:   l.roster.GetWaivers(viewID.Prefix),
+		IsSettled: l.roster.IsSettled(server.GetJoinEpoch()),
+	}
 	var needed []*certification
 	if request.ViewEpoch != viewID.Epoch {
 		certified := l.certifyView(viewID)

@@ -131,9 +131,11 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 	m.state.counter++
 	if m.state.view.Epoch == grantedEpoch { // otherwise a peer handed over a newer view meanwhile
 		m.isSettled = grant.IsSettled
-		m.state.coverage = m.state.coverage.
-			Add(m.state.view.Prefix.Set(), coverage.Interval{Last: grant.Horizon}).
-			Trim(grant.Epoch.Subtract(m.config.Network.GetHorizon()))
+		region := m.state.view.Prefix.Set()
+		m.state.coverage = m.state.coverage.Add(region, coverage.Interval{Last: grant.Horizon}).Trim(grant.Horizon)
+		for _, waiver := range grant.Waivers {
+			m.state.coverage = m.state.coverage.Add(region.Intersect(waiver.Prefix.Set()), coverage.Interval{Last: waiver.Epoch})
+		}
 		m.extendView(grant.Epoch)
 	}
 	if !wasValidated || m.state.view != previous {

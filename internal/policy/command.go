@@ -4,6 +4,7 @@ import (
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
 )
 
 // CommandKind selects what an operator's command does.
@@ -23,6 +24,22 @@ const (
 	// CommandStepBack returns to the previous phase.
 	CommandStepBack
 )
+
+// MaxWaiverCount is the highest number of waivers in a grant.
+const MaxWaiverCount = 64
+
+// Waiver is a committed CommandWaive: the writes under Prefix through Epoch no
+// longer matter.
+type Waiver struct {
+	Prefix keyspace.Prefix
+	Epoch  view.Epoch
+}
+
+// Code implements codec.Value.
+func (waiver *Waiver) Code(c *codec.Codec) {
+	waiver.Prefix.Code(c)
+	codec.Uint(c, &waiver.Epoch)
+}
 
 // Command is an instruction signed with an operator key.
 type Command struct {

@@ -25,7 +25,7 @@ type Roster struct {
 	// floor is the oldest epoch whose views are known.
 	floor       view.Epoch
 	memberships [keyspace.MaxVersion]*Membership
-	waivers     []waiver
+	waivers     []policy.Waiver
 
 	policy         policy.Policy
 	previousPolicy policy.Policy
@@ -33,12 +33,6 @@ type Roster struct {
 	governorState  []byte
 
 	commandSequence uint64
-}
-
-// waiver gives up the writes under prefix through epoch.
-type waiver struct {
-	prefix keyspace.Prefix
-	epoch  view.Epoch
 }
 
 // New returns the state of epoch 0.
@@ -125,7 +119,7 @@ func (r *Roster) applyCommand(command *policy.Command) {
 			membership.declareCrashed(command.Prefix, r.epoch)
 		}
 	case policy.CommandWaive:
-		r.waivers = append(r.waivers, waiver{command.Prefix, r.epoch})
+		r.waivers = append(r.waivers, policy.Waiver{Prefix: command.Prefix, Epoch: r.epoch})
 	}
 }
 
@@ -138,7 +132,7 @@ func (r *Roster) pruneHistory() {
 		return
 	}
 	r.floor = floor
-	r.waivers = slices.DeleteFunc(r.waivers, func(w waiver) bool { return w.epoch < floor })
+	r.waivers = slices.DeleteFunc(r.waivers, func(w policy.Waiver) bool { return w.Epoch < floor })
 	for _, membership := range r.memberships {
 		membership.prune(floor)
 	}
@@ -158,15 +152,14 @@ func (r *Roster) GetMembership(version keyspace.Version) *Membership {
 // GetMemberships returns every keyspace in ascending order of version.
 func (r *Roster) GetMemberships() []*Membership { return r.memberships[:] }
 
-// GetHorizon returns the highest epoch whose writes no longer matter in a region.
-func (r *Roster) GetHorizon(region keyspace.Prefix) view.Epoch {
-	horizon := r.epoch.Subtract(r.parameters.GetHorizon())
-	for _, w := range r.waivers {
-		if w.prefix.Overlaps(region) {
-			horizon = max(horizon, w.epoch)
+// GetWaivers returns the newest policy.MaxWaiverCount waivers that overlap a region.
+func (r *Roster) GetWaivers(region keyspace.Prefix) (waivers []policy.Waiver) {
+	for _, waiver := range slices.Backward(r.waivers) {
+		if waiver.Prefix.Overlaps(region) && len(waivers) < policy.MaxWaiverCount {
+			waivers = append(waivers, waiver)
 		}
 	}
-	return horizon
+	return waivers
 }
 
 // IsSettled reports whether every lease granted before epoch has expired.

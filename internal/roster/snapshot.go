@@ -33,10 +33,7 @@ func (r *Roster) code(c *codec.Codec) {
 	codec.Uint(c, &r.policyEpoch)
 	codec.Bytes(c, &r.governorState, unbounded)
 	codec.Uint(c, &r.commandSequence)
-	codec.SliceFunc(c, &r.waivers, unbounded, func(w *waiver) {
-		w.prefix.Code(c)
-		codec.Uint(c, &w.epoch)
-	})
+	codec.Slice(c, &r.waivers, unbounded)
 	for _, membership := range r.memberships {
 		codec.Uint(c, &membership.lastNumber)
 		membership.codeServers(c, r.epoch)

@@ -60,9 +60,10 @@ type Grant struct {
 	// Epoch is the current epoch. The caller's view, which lists it with the
 	// incarnation and address of the Renew, is in force through Epoch.
 	Epoch view.Epoch
-	// Horizon is the highest epoch whose writes no longer matter in the
-	// caller's region: H before Epoch, or later if an operator waived them.
+	// Horizon is the highest epoch whose writes have all expired: H before Epoch.
 	Horizon view.Epoch
+	// Waivers are those that overlap the caller's region.
+	Waivers []policy.Waiver
 	// IsSettled means that every lease granted before the caller was listed
 	// has expired.
 	IsSettled bool
@@ -75,6 +76,7 @@ type Grant struct {
 func (m *Grant) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Horizon)
+	codec.Slice(c, &m.Waivers, policy.MaxWaiverCount)
 	c.Flags(&m.IsSettled)
 	codec.Optional(c, &m.View)
 	codec.Optional(c, &m.Policy)
