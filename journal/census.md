@@ -6,7 +6,7 @@ The client share comes from servers' reports, and each client reports to 3 serve
 
 ## Estimators
 
-Largest error in points, over true shares from 0 to 100%. The cases are those of `estimator_test.go`. "Clustered" upgrades the clients with the lowest positions, "crowded" puts all clients of one version in 2% of the keyspace, and a "plausible" report is 150 clients where the mean is 30.
+Largest error in points, over true shares from 0 to 100%, before the rounding to whole clients. The cases are those of `estimator_test.go`. "Clustered" upgrades the clients with the lowest positions, "crowded" puts all clients of one version in 2% of the keyspace, and a "plausible" report is 150 clients where the mean is 30.
 
 2,000 servers and 20,000 clients, 3 populations:
 
@@ -41,9 +41,19 @@ Regions of 8 and 20 measure alike. Twenty is the size of a membership region, fr
 
 **There are two estimates.** The first guess was to require 3 witnesses for every count. Then one server that omits an old client erases it, because its other two servers look like a colluding pair. With 2 witnesses everywhere, one server can double a small count. So a count that argues for a step needs 3 witnesses, and one that argues against it needs 2. `TestOneFalseReportCausesNoStep` fails with either single choice.
 
+**Counts are whole clients.** The lenient count admitted a client with 2 witnesses but still divided by 3, so it was no upper bound. In the simulator, one server of the only old client left; 2 of 3 read as 2 / 2.67 = 75% for a whole 3 s dwell, and the network stepped forward. The mirror case steps back at exactly the gate (`TestMissingReportOfAClientCausesNoStep` fails both ways without rounding).
+
+| Option | Result |
+|---|---|
+| send the heartbeat to the next server at once | rejected by calculation: that server counts the client only two intervals later |
+| scale by listed / reporting servers | rejected: the server had left the list, and a restarted one reports too |
+| **round the network's totals: up against a step, down for it** | covers 1 or 2 missing reports, and retention covers 3 or more; the bias is under one client at any size |
+
+A gap remains for a client that loses reports before three readings have shown it, when 3 or more reports are missing in all.
+
 ### What is impossible in a tiny network
 
-- With 4 clients, one report is a twelfth of the evidence. One server can raise 2 of 4 to 9/13 = 69.2%, which happens to stay below 70%, and cannot hide the last old client. But at 3 of 4 it can add old clients that look like late heartbeats, and so keep the 70% gate closed or cause a step back.
+- With 4 clients, one report is a twelfth of the evidence. One server can raise 2 of 4 to 9/13 = 69.2% before rounding and 2/3 after it, which happens to stay below 70%, and cannot hide the last old client. But at 3 of 4 it can add old clients that look like late heartbeats, and so keep the 70% gate closed or cause a step back.
 - Losing two of a client's three reports removes it from a reading: errors reached 50 points with 10% loss. Retention and the dwell time absorb that, not the estimator.
 - Three colluding servers of one region look exactly like clients, at any size.
 
@@ -69,6 +79,8 @@ Crediting a client until a timeout after its last heartbeat lets a peer with a n
 ## Readings and cost
 
 A reading is invalid while the leader is younger than L, or under 90% of the listed servers report. It pauses the dwell. Resetting it would let one election a day block a 24 h dwell for good.
+
+Pausing alone was not enough. In the simulator, the dwell was served, every server crashed, and most clients were downgraded meanwhile. The first valid reading after the restart had empty counters, fell back on the retained clients, and started the step. A forward step now needs valid readings in a row for three heartbeat intervals and a renewal. That runs concurrently with the dwell, and left the times below unchanged.
 
 In the simulated development network, a step is installed 5.5 to 10.5 s after the last restart that its gate needs.
 

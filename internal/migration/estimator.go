@@ -19,6 +19,9 @@ const (
 	maxSkew = 3
 	// discardFactor times the limit is more than late heartbeats can explain.
 	discardFactor = 2
+	// roundingSlack is half of one report of one client. A smaller fraction of a
+	// client comes from the weights of a capped subnet.
+	roundingSlack = 0.5 / census.ServerCount
 )
 
 // tally is an amount of old and of new software.
@@ -131,7 +134,17 @@ func estimateClients(samples []sample, minRegionSize int) clientEstimate {
 }
 
 // getLow returns the clients that a forward step must assume.
-func (e clientEstimate) getLow() tally { return tally{old: e.lenient.old, new: e.strict.new} }
+func (e clientEstimate) getLow() tally {
+	return tally{old: roundUp(e.lenient.old), new: roundDown(e.strict.new)}
+}
 
 // getHigh returns the clients that a step back must assume.
-func (e clientEstimate) getHigh() tally { return tally{old: e.strict.old, new: e.lenient.new} }
+func (e clientEstimate) getHigh() tally {
+	return tally{old: roundDown(e.strict.old), new: roundUp(e.lenient.new)}
+}
+
+// roundUp and roundDown return whole clients. A fraction is a client with a
+// missing or a surplus report, and must not move the share toward a step.
+// peerHistory covers missing reports that add up to a whole client.
+func roundUp(clients float64) float64   { return max(0, math.Ceil(clients-roundingSlack)) }
+func roundDown(clients float64) float64 { return math.Floor(clients + roundingSlack) }

@@ -150,6 +150,23 @@ func TestClientShareIsExactWithFourClients(t *testing.T) {
 	}
 }
 
+func TestMissingOrSurplusReportWidensTheShareRange(t *testing.T) {
+	const share = 2.0 / 3
+	for _, change := range []tally{{old: -1}, {new: -1}, {old: 1}, {new: 1}} {
+		// Two new clients and an old one report to the first three servers.
+		samples := []sample{{clients: tally{1, 2}}, {clients: tally{1, 2}}, {clients: tally{1, 2}}, {}}
+		changed := &samples[3].clients
+		if change.getTotal() < 0 {
+			changed = &samples[0].clients
+		}
+		changed.old, changed.new = changed.old+change.old, changed.new+change.new
+		estimate := estimateClients(samples, keyspace.ReplicaCount)
+		if low, high := estimate.getLow().getShare(), estimate.getHigh().getShare(); low > share || high < share {
+			t.Errorf("change %+v: the share is in [%.3f, %.3f], expected a range that includes %.3f", change, low, high, share)
+		}
+	}
+}
+
 func BenchmarkAdvance(b *testing.B) {
 	parameters := config.NewProductionParameters()
 	observation := &policy.Observation{Epoch: 1e6, Policy: policy.NewGenesis(), IsInstalled: true, LeaderAge: time.Hour}

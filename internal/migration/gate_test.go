@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/census"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
 )
 
 // runDevnets runs test on networks of 40 servers and 4 clients with different node ids.
@@ -121,6 +122,34 @@ func TestOneOldClientKeepsNewOnlyClosedWhileServersRestart(t *testing.T) {
 		}
 		s.expectPhases(ServeBoth, PreferNew)
 	})
+}
+
+// A server that restarts, or replaces a crashed one, reports none of its clients
+// for two heartbeat intervals.
+func TestMissingReportOfAClientCausesNoStep(t *testing.T) {
+	for _, test := range []struct {
+		name                        string
+		clientCount, newClientCount int
+		// affectedIndex is the client that its closest server does not report.
+		affectedIndex int
+		phases        []Phase
+	}{
+		{"old client just below the gate", 3, 2, 2, []Phase{ServeBoth}},
+		{"new client at the gate", 10, 7, 0, []Phase{ServeBoth, PreferNew}},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			for seed := range uint64(6) {
+				s := newSimulation(t, seed, 40, test.clientCount)
+				s.setVersion(s.servers, newVersion)
+				s.setVersion(s.clients[:test.newClientCount], newVersion)
+				s.runFor(30 * time.Second)
+				s.expectPhases(test.phases...)
+				selectClosest(s.servers, s.clients[test.affectedIndex].position, s.isRunning)[0].falseReport = census.Report{}
+				s.runFor(15 * time.Second)
+				s.expectPhases(test.phases...)
+			}
+		})
+	}
 }
 
 func TestClusteredUpgradesKeepTheGateClosed(t *testing.T) {
@@ -267,6 +296,22 @@ func TestInvalidReadingsNeitherExtendNorEndTheDwell(t *testing.T) {
 	setOffline(s.servers[:5], true)
 	s.runFor(2500 * time.Millisecond)
 	s.expectWaitingFor("a valid reading: only 35 of")
+}
+
+func TestEmptyCensusAfterABlackoutCausesNoStep(t *testing.T) {
+	s := newSimulation(t, 0, 40, 4, func(p *config.Parameters) { p.StartHeld = true })
+	s.upgradeAll()
+	s.runFor(30 * time.Second) // the dwell time is served
+	setOffline(s.servers, true)
+	s.runFor(10 * time.Second)
+	s.executeCommand(policy.CommandResume)
+	s.setVersion(s.clients, oldVersion)
+	setOffline(s.servers, false)
+	s.setVersion(s.servers, newVersion)
+	s.runFor(2500 * time.Millisecond)
+	s.expectWaitingFor("the census to count clients again")
+	s.runFor(30 * time.Second)
+	s.expectPhases(ServeBoth)
 }
 
 func TestV2IsRequiredOnlyWithEnoughMembers(t *testing.T) {

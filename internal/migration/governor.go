@@ -62,8 +62,10 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 	}
 	s.readingEpoch, s.isReadingValid = observation.Epoch, r.invalidReason == ""
 	if !s.isReadingValid {
+		s.validDuration = 0
 		return
 	}
+	s.validDuration += elapsed
 	s.serverHistory.addReading(r.servers.getKnownTally(), elapsed, g.getRetention())
 	s.clientHistory.addReading(r.clients.strict, elapsed, g.getRetention())
 	for phase := PreferNew; phase <= NewOnly; phase++ {
@@ -86,7 +88,7 @@ func (g *governor) chooseTarget(s *state, input *planInput) Phase {
 		return s.target
 	case phase > ServeBoth && s.getGate(phase).isStepBackDue(dwell):
 		return phase - 1
-	case phase < NewOnly && s.getGate(phase+1).isOpen(dwell) && !g.isAwaitingComplete(s):
+	case phase < NewOnly && s.getGate(phase+1).isOpen(dwell) && !g.isAwaitingComplete(s) && g.getWarmUpTimeLeft(s) == 0:
 		return phase + 1
 	}
 	return phase
@@ -95,6 +97,13 @@ func (g *governor) chooseTarget(s *state, input *planInput) Phase {
 // getMinPhaseTimeLeft returns the time until the installed phase has lasted one dwell time.
 func (g *governor) getMinPhaseTimeLeft(s *state, input *planInput) time.Duration {
 	return max(0, g.parameters.Dwell-input.now.Since(s.installed.phaseEpoch))
+}
+
+// getWarmUpTimeLeft returns the time until the census is known to count clients
+// again after an invalid reading. A restarted server needs one heartbeat interval
+// to hear from a client, two more to count it, and a renewal to report it.
+func (g *governor) getWarmUpTimeLeft(s *state) time.Duration {
+	return max(0, 3*g.parameters.HeartbeatInterval+g.parameters.RenewInterval-s.validDuration)
 }
 
 // isAwaitingComplete reports whether AwaitComplete blocks the next forward step.

@@ -153,7 +153,7 @@ Adoption:    75.0%
 Next gate:   new-only at 95.0% for 3s (0s so far)
 Step back:   serve-both below 70.0% for 3s (0s so far)
 Keyspace v1: required, complete
-Keyspace v2: required, complete in 1m27s
+Keyspace v2: required, complete in 1m30s
 Waiting for: more servers to upgrade: 75.0% have, and new-only needs 95.0%
 `
 	if actual := s.getStatus().Format(); actual != expected {

@@ -15,7 +15,7 @@ const (
 	recentCount = 3
 	// maxSnapshotCount bounds the replicated state.
 	maxSnapshotCount = 32
-	// minMissingCount separates a missing peer from one missing report of a client.
+	// minMissingCount separates a missing peer from one surplus report in a snapshot.
 	minMissingCount = 0.5
 	// maxTally keeps an encoded tally within 64 bits.
 	maxTally = 1e15

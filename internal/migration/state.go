@@ -2,6 +2,7 @@ package migration
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
@@ -29,6 +30,8 @@ type state struct {
 
 	readingEpoch   view.Epoch
 	isReadingValid bool
+	// validDuration is the time since the first of the current series of valid readings.
+	validDuration time.Duration
 	// gates has the gates of PreferNew and NewOnly.
 	gates                        [NewOnly]gate
 	serverHistory, clientHistory peerHistory
@@ -58,6 +61,7 @@ func (s *state) Code(c *codec.Codec) {
 	codec.Uint(c, &s.installed.phaseEpoch)
 	s.planner.Code(c)
 	codec.Uint(c, &s.readingEpoch)
+	codec.Uint(c, &s.validDuration)
 	for i := range s.gates {
 		s.gates[i].Code(c)
 	}
