@@ -28,12 +28,27 @@ The first design merged each content id's obligations into one set of intervals.
 | When is a record lost? | Three or more UNAVAILABLE outside faults, spread over more than L plus a repair window, and no later FOUND by that reader version. | The target allows one timeout in 1,000, so a single final failure proves nothing. Shorter runs are listed as suspected. |
 | Must a v1 record be in v2 after the step to prefer-new? | Only once it is confirmed again. | A step copies nothing; v2 is incomplete until then. |
 | How near the gate is near enough? | Two points, and a dip shorter than the census delay is ignored. | The census is a measurement. |
+| Is a step back justified above the gate? | Yes, if within the census delay before it the coordinators had a majority and fewer than F+3 upgraded servers could renew a lease. | F+3 members are part of the gate: with fewer, no announce is confirmed until the step back. |
 | When must new peers stop sending multihashes? | Once the second new-only policy is installed, with v2 complete. | The first new-only policy still has v1 written. |
 | What is recovery? | The start of 1,000 consecutive successes. | "The last failure" would measure the background timeouts that the target allows. |
 
-## Where the checker is as strict as the letter
+## Peers with a stale policy
 
-An old reader that is cut off with servers that never received the new-only policy can get FOUND after the policy is installed. The data path is meant to work without coordinators, so the design may permit this, but promise 4 does not, and it is not a stated exception. The checker reports `old_reader_served`, and its examples say whether a split was in progress. The same holds for a refusal after a step back is installed, and for a multihash from a peer with a stale policy.
+The first version reported every old reader that was served or refused, and every multihash, under a superseded policy. About 1% of the simulator's seeds failed that way, with the peer on the minority side of a split.
+
+No implementation can avoid it. Take two runs in which a peer's side hears nothing from the coordinators: in one they are down, in the other they are cut off and install a step. The side receives the same messages in both. The data path must work in the first run, so it gives the same answer in the second. The alternative is `UNAVAILABLE` and no writes without a lease, which makes the coordinators a dependency of every call.
+
+The argument covers only a peer that could not have learned the policy, so the checker follows each policy through the history (`stale_policy.go`). A *source* is a responsive server that can renew its lease, or that must have the policy already. A peer must have it after `PolicyDelay` (L + 2 heartbeat intervals) of uninterrupted access to a source, and until it loses its disk.
+
+| Case | Verdict |
+|---|---|
+| An earlier policy permits the answer, and the peer had no source within `PolicyDelay` before the call | counted in `stale_policy_cases`; not a violation and not a success |
+| The peer had the policy before it was cut off, or its side has a server that did | violation |
+| The peer started with access to a source | violation: it can ask first |
+| `NOT_FOUND` for an old reader in new-only | violation: absence needs leased servers, which have the installed policy |
+| A new reader is refused, or a multihash is in a v2 message or store | violation: no policy permits it |
+
+"During a split" alone was rejected as the test, because it also excuses the majority side and a peer that has forgotten a policy. The model does not treat a slow or lossy link as a loss of access.
 
 ## What it cannot see
 

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/lab/history"
@@ -11,6 +12,8 @@ const (
 	serverCount               = 30 // server i is the i-th closest to key position 0
 	providerPeer history.Peer = 100
 	readerPeer   history.Peer = 101
+	// The three coordinators have consecutive numbers.
+	firstCoordinator history.Peer = 200
 
 	trackedContent history.Content = 1
 	absentContent  history.Content = 2
@@ -35,6 +38,7 @@ func newBuilder(phase history.Phase) *builder {
 		RecordLifetime: 600 * time.Second, ClockTolerance: 2 * time.Second, MembershipLease: 3 * time.Second,
 		RepairWindow: 7 * time.Second, RecoveryAllowance: 5 * time.Second,
 		PreferNewGate: 0.70, NewOnlyGate: 0.95, GateDwell: 10 * time.Second, CensusDelay: 4 * time.Second,
+		MinMemberCount: 8, PolicyDelay: 5 * time.Second,
 		Pacing: history.PacingLimits{BytesPerSecond: 1000, RequestsPerSecond: 10, DestinationsPerBin: 5},
 	}}
 	b.add(0, history.Event{Header: &b.header})
@@ -42,7 +46,11 @@ func newBuilder(phase history.Phase) *builder {
 	for i := range history.Peer(serverCount) {
 		b.addServerStart(0, i, history.V2, history.DiskWiped)
 	}
+	for i := range history.Peer(3) {
+		b.add(0, history.Event{PeerStart: &history.PeerStart{Peer: firstCoordinator + i, Role: history.RoleCoordinator}})
+	}
 	b.addProviderStart(0, history.DiskWiped)
+	b.addReaderStart(0, history.DiskWiped)
 	b.add(2, history.Event{Lookup: &history.Lookup{Scheduled: time.Second, Reader: readerPeer, Version: history.V2,
 		Content: absentContent, Outcome: history.NotFound}})
 	return b
@@ -61,6 +69,10 @@ func (b *builder) addServerStart(at float64, peer history.Peer, version history.
 func (b *builder) addProviderStart(at float64, disk history.DiskState) {
 	b.add(at, history.Event{PeerStart: &history.PeerStart{Peer: providerPeer, Role: history.RoleClient,
 		Version: history.V2, Disk: disk, Addresses: []string{"first"}}})
+}
+
+func (b *builder) addReaderStart(at float64, disk history.DiskState) {
+	b.add(at, history.Event{PeerStart: &history.PeerStart{Peer: readerPeer, Role: history.RoleClient, Disk: disk}})
 }
 
 func (b *builder) addStops(at float64, peers ...history.Peer) {
@@ -142,13 +154,33 @@ func (b *builder) addHolders(at float64, keyspace history.Version, holders ...hi
 	return sample
 }
 
-func (b *builder) addFault(start, end float64, kind history.FaultKind, peers ...history.Peer) {
+func (b *builder) addFault(start, end float64, kind history.FaultKind, peers ...history.Peer) *history.FaultStart {
 	begun := &history.FaultStart{ID: len(b.events), Kind: kind, Peers: peers}
 	if kind == history.FaultPartition {
 		begun.Peers, begun.Sides = nil, [][]history.Peer{peers, {readerPeer}}
 	}
 	b.add(start, history.Event{FaultStart: begun})
 	b.add(end, history.Event{FaultEnd: &history.FaultEnd{ID: begun.ID}})
+	return begun
+}
+
+// addSplit separates side from all other peers.
+func (b *builder) addSplit(start, end float64, side ...history.Peer) {
+	var others []history.Peer
+	for peer := range firstCoordinator + 3 {
+		if !slices.Contains(side, peer) {
+			others = append(others, peer)
+		}
+	}
+	b.addFault(start, end, history.FaultPartition).Sides = [][]history.Peer{side, others}
+}
+
+// listPeers returns count consecutive peers from first.
+func listPeers(first history.Peer, count int) (peers []history.Peer) {
+	for i := range history.Peer(count) {
+		peers = append(peers, first+i)
+	}
+	return peers
 }
 
 // addRecord announces trackedContent at 10 s and shows it on servers 0 to 2 at 12 s.

@@ -62,7 +62,7 @@ func (c *checker) judgeLookup(call lookup) {
 	expected := c.getExpectation(call, readerTime, policies)
 	violationsBefore := c.report.ViolationCount
 	c.judgeProviders(call, readerTime)
-	c.judgeRefusal(call, policies)
+	isStale := c.judgeRefusal(call, policies)
 	excuse := holdersAvailable
 	if expected == expectFound && call.Outcome != history.Aborted {
 		excuse = c.judgeStoredLookup(call, readerTime, policies)
@@ -77,7 +77,7 @@ func (c *checker) judgeLookup(call lookup) {
 	}
 	c.report.LookupCount++
 	insideFault := c.faults.disturbance.overlaps(call.span)
-	succeeded := !wrong && excuse == holdersAvailable && call.Outcome != history.Unavailable
+	succeeded := !wrong && !isStale && excuse == holdersAvailable && call.Outcome != history.Unavailable
 	c.addLatency(call, expected, succeeded, insideFault)
 	if excuse != holdersDestroyed {
 		c.countLookup(call, expected, succeeded, insideFault)
@@ -110,7 +110,8 @@ func (c *checker) getExpectation(call lookup, readerTime interval, policies poli
 	return expectNotFound
 }
 
-func (c *checker) judgeRefusal(call lookup, policies policyView) {
+// judgeRefusal checks promise 4, and reports whether call is a stale-policy case.
+func (c *checker) judgeRefusal(call lookup, policies policyView) (isStale bool) {
 	mustRefuse := call.Version == history.V1 && policies.surelyNewOnly
 	mayRefuse := call.Version == history.V1 && policies.maybeNewOnly
 	if mustRefuse || call.Outcome == history.VersionRefused {
@@ -120,14 +121,22 @@ func (c *checker) judgeRefusal(call lookup, policies policyView) {
 	switch {
 	case call.Outcome == history.VersionRefused && !mayRefuse:
 		rule = RuleWrongRefusal
+		isStale = call.Version == history.V1 && c.isStalePolicyCase(call.Reader, call.span, (*policy).refusesOldReaders)
 	case call.Outcome == history.NotFound && mustRefuse:
+		// Absence needs leased servers, which have the installed policy.
 		rule = RuleSilentEmptyAnswer
 	case call.Outcome == history.Found && mustRefuse:
 		rule = RuleOldReaderServed
+		isStale = c.isStalePolicyCase(call.Reader, call.span, (*policy).servesOldReaders)
 	default:
-		return
+		return false
 	}
-	c.report.addViolation(rule, "%v (during a split: %t)", call, c.faults.splits.overlaps(call.span))
+	if isStale {
+		c.report.StalePolicyCases.addExample("%v", call)
+	} else {
+		c.report.addViolation(rule, "%v (during a split: %t)", call, c.faults.splits.overlaps(call.span))
+	}
+	return isStale
 }
 
 // judgeStoredLookup judges a lookup of stored content. If the state of the

@@ -39,7 +39,15 @@ type policy struct {
 	required keyspaceSet
 	// private is true if new peers must send no multihash under the policy.
 	private bool
+	// unaware caches the result of findUnawarePeers, or is nil.
+	unaware map[history.Peer]intervalSet
 }
+
+func (p *policy) refusesOldReaders() bool { return p.Phase == history.NewOnly }
+
+func (p *policy) servesOldReaders() bool { return !p.refusesOldReaders() }
+
+func (p *policy) permitsMultihash() bool { return !p.private }
 
 // policyView summarizes the policies that could be in force during a span.
 type policyView struct {
@@ -126,7 +134,7 @@ func (m *migrationIndex) viewPolicies(span interval) policyView {
 	view := policyView{surelyNewOnly: true, surelyRequired: bothKeyspaces, surelyPrivate: true}
 	for i := range m.policies {
 		if p := &m.policies[i]; p.inForce.overlaps(span) {
-			newOnly := p.Phase == history.NewOnly
+			newOnly := p.refusesOldReaders()
 			view.maybeNewOnly = view.maybeNewOnly || newOnly
 			view.surelyNewOnly = view.surelyNewOnly && newOnly
 			view.maybeRequired |= p.required

@@ -42,6 +42,8 @@ type server struct {
 type peerIndex struct {
 	sessions map[history.Peer][]session
 	servers  []server // every peer that was ever a server, sorted by position
+	// coordinators is every peer that was ever a coordinator.
+	coordinators []history.Peer
 }
 
 func buildPeerIndex(events []history.Event, report *Report) *peerIndex {
@@ -59,6 +61,9 @@ func buildPeerIndex(events []history.Event, report *Report) *peerIndex {
 		index.endSession(start.Peer, event.Time)
 		index.sessions[start.Peer] = append(index.sessions[start.Peer],
 			session{interval{event.Time, farFuture}, start.Version, hasLostDisk(start)})
+		if start.Role == history.RoleCoordinator && !slices.Contains(index.coordinators, start.Peer) {
+			index.coordinators = append(index.coordinators, start.Peer)
+		}
 		if start.Role != history.RoleServer || isServer[start.Peer] {
 			continue
 		}
@@ -91,10 +96,18 @@ func (p *peerIndex) getSessionsFrom(peer history.Peer, at history.Time) []sessio
 	return sessions[index:]
 }
 
+// findSession returns the session of peer that is running at the instant at, or nil.
+func (p *peerIndex) findSession(peer history.Peer, at history.Time) *session {
+	if sessions := p.getSessionsFrom(peer, at); len(sessions) > 0 && at < sessions[0].end {
+		return &sessions[0]
+	}
+	return nil
+}
+
 // isServing reports whether peer was running, with software that speaks keyspace.
 func (p *peerIndex) isServing(peer history.Peer, keyspace history.Version, at history.Time) bool {
-	sessions := p.getSessionsFrom(peer, at)
-	return len(sessions) > 0 && at < sessions[0].end && sessions[0].version >= keyspace
+	running := p.findSession(peer, at)
+	return running != nil && running.version >= keyspace
 }
 
 // findReplicaSet returns the closest live servers of keyspace, nearest first.

@@ -42,7 +42,25 @@ func (c *checker) findStepViolation(from, to *policy, phaseStart history.Time) (
 		return RuleGateNotMet, c.hasLowReading(gate, to.issued)
 	}
 	phase := interval{phaseStart - c.header.CensusDelay, to.issued.end}
-	return RuleUnjustifiedStepBack, !c.migration.findAdoptionBelow(gate + gateTolerance).overlaps(phase)
+	return RuleUnjustifiedStepBack, !c.migration.findAdoptionBelow(gate+gateTolerance).overlaps(phase) && !c.lacksNewMembers(to.issued)
+}
+
+// lacksNewMembers reports whether a census reading at a step within issued may
+// have shown fewer than MinMemberCount servers in v2.
+func (c *checker) lacksNewMembers(issued interval) bool {
+	for _, t := range c.listTopologies(interval{issued.start - c.header.CensusDelay, issued.end}) {
+		count := 0
+		for _, s := range c.peers.servers {
+			if c.peers.isServing(s.peer, history.V2, t.start) && t.canRenew(s.peer) {
+				count++
+			}
+		}
+		// Without a majority of the coordinators, no member is removed.
+		if len(t.majority) > 0 && count < c.header.MinMemberCount {
+			return true
+		}
+	}
+	return false
 }
 
 // hasLowReading reports whether some census reading in the dwell time before the

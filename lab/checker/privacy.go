@@ -1,13 +1,18 @@
 package checker
 
-import "github.com/wayfern/wayfern/lab/history"
+import (
+	"fmt"
+
+	"github.com/wayfern/wayfern/lab/history"
+)
 
 // judgePrivacyProbe checks promise 6.
 func (c *checker) judgePrivacyProbe(at history.Time, probe *history.PrivacyProbe) {
+	span := newInstant(at).widen(c.header.RecorderUncertainty)
 	switch probe.Site {
 	case history.SiteV2Message, history.SiteV2Store:
 	case history.SiteNewPeerMessage:
-		if !c.migration.viewPolicies(newInstant(at).widen(c.header.RecorderUncertainty)).surelyPrivate {
+		if !c.migration.viewPolicies(span).surelyPrivate {
 			return
 		}
 	default:
@@ -16,6 +21,11 @@ func (c *checker) judgePrivacyProbe(at history.Time, probe *history.PrivacyProbe
 	}
 	c.report.countChecks(promisePrivacy, probe.Inspected)
 	for _, id := range probe.Leaked {
-		c.report.addViolation(RuleMultihashLeaked, "the multihash of content %d was in a %s of peer %d at %v", id, probe.Site, probe.Peer, at)
+		example := fmt.Sprintf("the multihash of content %d was in a %s of peer %d at %v", id, probe.Site, probe.Peer, at)
+		if probe.Site == history.SiteNewPeerMessage && c.isStalePolicyCase(probe.Peer, span, (*policy).permitsMultihash) {
+			c.report.StalePolicyCases.addExample("%s", example)
+		} else {
+			c.report.addViolation(RuleMultihashLeaked, "%s", example)
+		}
 	}
 }

@@ -28,6 +28,7 @@ func (r Report) String() string {
 		}
 	}
 	writeTally(&text, "stated exceptions (never confirmed, all holders cut off)", r.StatedExceptions)
+	writeTally(&text, "stale-policy cases (the peer could not have learned the installed policy)", r.StalePolicyCases)
 	writeTally(&text, "uncovered losses (all holders destroyed)", r.UncoveredLosses)
 	writeTally(&text, "suspected losses", r.SuspectedLosses)
 	for _, change := range r.PhaseChanges {

@@ -28,6 +28,10 @@ type Report struct {
 	// StatedExceptions tallies NOT_FOUND for a never-confirmed record whose
 	// holders were all cut off. These are not violations.
 	StatedExceptions Tally `json:"stated_exceptions"`
+	// StalePolicyCases tallies old readers served or refused, and multihashes
+	// sent, under an earlier policy by a peer that could not have learned its
+	// successor. These are not violations.
+	StalePolicyCases Tally `json:"stale_policy_cases"`
 	// UncoveredLosses tallies, once each, the records whose holders were all
 	// destroyed faster than repair could act. These are not violations.
 	UncoveredLosses Tally `json:"uncovered_losses"`

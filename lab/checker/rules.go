@@ -43,7 +43,7 @@ const (
 	// during the dwell time.
 	RuleGateNotMet Rule = "gate_not_met"
 	// RuleUnjustifiedStepBack is a step back with adoption above the gate
-	// throughout the phase and no operator request.
+	// throughout the phase, F+3 servers in v2 and no operator request.
 	RuleUnjustifiedStepBack Rule = "unjustified_step_back"
 	// RuleHeldPhaseChanged is an unrequested change while an operator holds the phase.
 	RuleHeldPhaseChanged Rule = "held_phase_changed"

@@ -245,6 +245,28 @@ var migrationCases = []ruleCase{
 		b.addCommand(at, history.CommandStepBack)
 		b.addPolicy(50, 2, serveBoth)
 	}},
+	{"step back with F+3 upgraded servers running", RuleUnjustifiedStepBack, preferNew, 8, 7, func(b *builder, count float64) {
+		b.addAdoption(0, 1)
+		b.addStops(40, listPeers(0, serverCount-int(count))...)
+		b.addPolicy(50, 2, serveBoth)
+	}},
+	{"step back with F+3 of the servers upgraded", RuleUnjustifiedStepBack, preferNew, 2, 1, func(b *builder, version float64) {
+		b.addAdoption(0, 1)
+		b.addStops(40, listPeers(8, serverCount-8)...)
+		b.addServerStart(40, 0, history.Version(version), history.DiskKept)
+		b.addPolicy(50, 2, serveBoth)
+	}},
+	{"step back after the servers have returned", RuleUnjustifiedStepBack, preferNew, 46, 46.1, func(b *builder, end float64) {
+		b.addAdoption(0, 1)
+		b.addSplit(20, end, listPeers(0, 23)...)
+		b.addPolicy(50, 2, serveBoth)
+	}},
+	{"step back after an outage of the coordinators", RuleUnjustifiedStepBack, preferNew, 2, 1, func(b *builder, count float64) {
+		b.addAdoption(0, 1)
+		b.addFault(20, 48, history.FaultFullDisk, listPeers(0, 23)...)
+		b.addFault(20, 48, history.FaultPause, listPeers(firstCoordinator, int(count))...)
+		b.addPolicy(50, 2, serveBoth)
+	}},
 	{"step before the release", RuleHeldPhaseChanged, serveBoth, 50.1, 50, func(b *builder, at float64) {
 		b.addAdoption(0, 1)
 		b.addCommand(20, history.CommandHoldPhase)
@@ -325,7 +347,7 @@ var probeCases = []ruleCase{
 	}},
 }
 
-var ruleCases = slices.Concat(storedCases, authenticCases, migrationCases, splitCases, probeCases)
+var ruleCases = slices.Concat(storedCases, authenticCases, migrationCases, splitCases, probeCases, stalePolicyCases)
 
 func (c ruleCase) checkHistory(value float64) Report {
 	b := newBuilder(c.phase)

@@ -83,6 +83,11 @@ type Header struct {
 	GateDwell time.Duration `json:"gate_dwell,omitempty"`
 	// CensusDelay bounds how far the measured adoption trails the true one.
 	CensusDelay time.Duration `json:"census_delay,omitempty"`
+	// MinMemberCount is F+3, the servers that v2 needs to confirm a write.
+	MinMemberCount int `json:"min_member_count,omitempty"`
+	// PolicyDelay bounds the time in which a running peer learns a policy while
+	// it can reach a server that has the policy or can renew its lease.
+	PolicyDelay time.Duration `json:"policy_delay,omitempty"`
 
 	// Pacing holds the limits that Traffic samples are judged against.
 	Pacing PacingLimits `json:"pacing,omitzero"`
