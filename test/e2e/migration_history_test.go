@@ -80,11 +80,18 @@ func (o *operation) check(readings []phaseReading) error {
 	case isOldReader && !o.overlapsFault && !slices.ContainsFunc(readings, phaseReading.mayServe):
 		return errors.New("expected a refusal in new-only")
 	}
-	answer := driver.Lookup{FindResponse: o.findResponse, Reader: o.client}
 	if o.kind == absentLookup {
-		return answer.Check(lookup.NotFound)
+		return checkFindResponse(o.findResponse, lookup.NotFound)
 	}
-	return answer.Check(lookup.Found, o.target.provider)
+	return checkFindResponse(o.findResponse, lookup.Found, o.target.provider)
+}
+
+// checkFindResponse is driver.Lookup.Check for a response of the HTTP API, which has no command to quote.
+func checkFindResponse(response httpapi.FindResponse, outcome lookup.Outcome, providers ...devnet.Peer) error {
+	if (driver.Lookup{FindResponse: response}).Check(outcome, providers...) != nil {
+		return fmt.Errorf("expected outcome %s with providers %v", outcome, devnet.Peers(providers).Names())
+	}
+	return nil
 }
 
 // phaseReading is the migration status at some moment between two times.

@@ -11,7 +11,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/devnet"
 	"github.com/wayfern/wayfern/internal/lookup"
-	"github.com/wayfern/wayfern/lab/driver"
 )
 
 const (
@@ -211,10 +210,10 @@ func (w *workload) requireAllFound(readers ...devnet.Peer) {
 				for _, reader := range readers {
 					response, err := reader.NewClient().Find(ctx, stored.cid, findTimeout)
 					if err == nil {
-						err = driver.Lookup{FindResponse: response, Reader: reader}.Check(lookup.Found, stored.provider)
+						err = checkFindResponse(response, lookup.Found, stored.provider)
 					}
 					if err != nil {
-						cancel(fmt.Errorf("lookup of %s returned %+v: %w", stored.cid, response, err))
+						cancel(fmt.Errorf("lookup of %s by %s returned %+v: %w", stored.cid, reader.Name, response, err))
 						return
 					}
 				}
