@@ -2,6 +2,7 @@ package routing
 
 import (
 	"iter"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -104,13 +105,16 @@ func (t *table) getCapacity(index int) int {
 	return keyspace.ReplicaCount
 }
 
-// getSparseBuckets returns the prefixes of the buckets that have room.
-func (t *table) getSparseBuckets() (prefixes []keyspace.Prefix) {
+// getSparseBuckets returns the prefixes of the buckets that have room, emptiest
+// first and otherwise in random order.
+func (t *table) getSparseBuckets(random *rand.Rand) (prefixes []keyspace.Prefix) {
 	bucketCount := 1 << clientBucketBitCount
 	if t.isServer {
 		bucketCount = t.getNeighborhoodDepth() + 1
 	}
-	for index := range bucketCount {
+	indexes := random.Perm(bucketCount)
+	slices.SortStableFunc(indexes, func(a, b int) int { return countLive(t.getBucket(a)) - countLive(t.getBucket(b)) })
+	for _, index := range indexes {
 		if countLive(t.getBucket(index)) < t.getCapacity(index) {
 			prefixes = append(prefixes, t.getBucketPrefix(index))
 		}

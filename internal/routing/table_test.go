@@ -31,10 +31,10 @@ func sortByDistance(entries []*entry, target keyspace.Position) {
 }
 
 func TestClientTableSpreadsEvenly(t *testing.T) {
-	table := newTable(keyspace.Position{}, false)
-	fillTable(table, rand.New(rand.NewPCG(1, 1)), 10_000)
-	if len(table.entries) != 256 || len(table.getSparseBuckets()) != 0 {
-		t.Fatalf("got %d entries and %d sparse buckets, expected 256 and 0", len(table.entries), len(table.getSparseBuckets()))
+	random, table := rand.New(rand.NewPCG(1, 1)), newTable(keyspace.Position{}, false)
+	fillTable(table, random, 10_000)
+	if len(table.entries) != 256 || len(table.getSparseBuckets(random)) != 0 {
+		t.Fatalf("got %d entries and %d sparse buckets, expected 256 and 0", len(table.entries), len(table.getSparseBuckets(random)))
 	}
 	for index, bucket := range table.buckets {
 		if slices.ContainsFunc(bucket, func(e *entry) bool { return !table.getBucketPrefix(index).Contains(e.position) }) {
