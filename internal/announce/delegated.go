@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -10,11 +11,17 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/replication"
 	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const (
-	delegatedBatchConcurrency = 2
+	// A batch is in random order for the delegate's keyspace. maxDelegatedRegionCount
+	// is how many regions the delegate can write within a request timeout.
+	maxDelegatedRegionCount = 16
+	// Batches of a few records are bound by round trips, and full ones by CPU.
+	smallBatchConcurrency = 8
+	fullBatchConcurrency  = 2
 	// delegatedHedgeFactor allows for the walk and the write that a delegate makes.
 	delegatedHedgeFactor = 8
 	// delegatedHedgePerRecord allows for a delegate's and the holders' signature checks.
@@ -26,10 +33,13 @@ const (
 func startDelegatedWrite(router *routing.Router, version keyspace.Version, records []record.Record, timeout time.Duration, done func()) []wire.Placement {
 	placements := make([]wire.Placement, len(records))
 	deadline := router.Uptime() + timeout
-	batchCount := (len(records) + record.MaxBatchSize - 1) / record.MaxBatchSize
-	router.AfterFunc(0, func() {
-		host.ForEach(batchCount, delegatedBatchConcurrency, func(index int, finish func()) {
-			first, end := index*record.MaxBatchSize, min((index+1)*record.MaxBatchSize, len(records))
+	sendBatches := func(v *view.View, _ []identity.Endpoint) {
+		batchSize, concurrency := record.MaxBatchSize, fullBatchConcurrency
+		if v != nil && v.Prefix.Len() >= bits.Len(maxDelegatedRegionCount) {
+			batchSize, concurrency = maxDelegatedRegionCount, smallBatchConcurrency
+		}
+		host.ForEach((len(records)+batchSize-1)/batchSize, concurrency, func(index int, finish func()) {
+			first, end := index*batchSize, min((index+1)*batchSize, len(records))
 			// Every batch is sent, or the same records would miss every renewal.
 			batchTimeout := max(deadline-router.Uptime(), min(timeout, router.Network.RequestTimeout))
 			delegateBatch(router, version, records[first:end], placements[first:end], batchTimeout, func() {
@@ -39,6 +49,13 @@ func startDelegatedWrite(router *routing.Router, version keyspace.Version, recor
 				finish()
 			})
 		}, done)
+	}
+	router.AfterFunc(0, func() {
+		if len(records) <= maxDelegatedRegionCount {
+			sendBatches(nil, nil)
+		} else {
+			router.Resolve(version, records[0].Position, sendBatches)
+		}
 	})
 	return placements
 }

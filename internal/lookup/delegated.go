@@ -47,7 +47,6 @@ func (s *delegatedSearch) start() {
 			if isExhaustive && delegation == s.delegation {
 				s.answers = append(s.answers, answer{sendTime: sendTime, policySequence: reply.Context.PolicySequence})
 			}
-			l.noteResponder(delegate.ID, reply.Time, router.Uptime()-sendTime)
 			l.addPage(&reply.Page)
 			l.evaluate()
 			report(isExhaustive)

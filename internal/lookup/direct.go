@@ -141,7 +141,7 @@ func (s *directSearch) handleReply(from identity.Endpoint, reply *routing.Reply,
 	if state.isWaiting = false; reply == nil || l.isDone {
 		return
 	}
-	l.noteResponder(from.ID, reply.Time, reply.RoundTrip)
+	l.hasReply = true
 	state.received = &reply.Context
 	if reply.IsRefused && reply.IsLeased && reply.IsCountable {
 		l.refusers[from.ID] = true

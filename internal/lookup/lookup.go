@@ -19,6 +19,8 @@ const (
 	// refusalQuorum is the leased servers that must agree with a refusing policy
 	// for it to be reported at once.
 	refusalQuorum = 3
+	// minClockCount keeps one server with the reader's own skew from vouching for it.
+	minClockCount = 3
 	// maxRetryDelay bounds the wait between attempts to complete a quorum.
 	maxRetryDelay = 500 * time.Millisecond
 )
@@ -90,14 +92,12 @@ type lookup struct {
 	getPolicy func() *policy.Policy
 	done      func(Result, []record.Record)
 
-	searches  [keyspace.MaxVersion + 1]search
-	collector *collector
-	// responders tells, for each server that replied, whether its clock agrees.
-	responders    map[identity.PeerID]bool
-	agreeingCount int
-	refusers      map[identity.PeerID]bool
-	emittedCount  int
-	requestCount  int
+	searches     [keyspace.MaxVersion + 1]search
+	collector    *collector
+	hasReply     bool
+	refusers     map[identity.PeerID]bool
+	emittedCount int
+	requestCount int
 
 	timer     *host.Timer
 	attempt   int
@@ -110,14 +110,13 @@ type lookup struct {
 func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *policy.Policy) *lookup {
 	options.Timeout, options.Limit = cmp.Or(options.Timeout, DefaultTimeout), cmp.Or(options.Limit, DefaultLimit)
 	return &lookup{
-		Finder:     f,
-		multihash:  multihash,
-		options:    options,
-		getPolicy:  getPolicy,
-		collector:  newCollector(f.Router.Network.ID, multihash),
-		responders: map[identity.PeerID]bool{},
-		refusers:   map[identity.PeerID]bool{},
-		startTime:  f.Router.Uptime(),
+		Finder:    f,
+		multihash: multihash,
+		options:   options,
+		getPolicy: getPolicy,
+		collector: newCollector(f.Router.Network.ID, multihash),
+		refusers:  map[identity.PeerID]bool{},
+		startTime: f.Router.Uptime(),
 	}
 }
 
@@ -175,18 +174,13 @@ func (l *lookup) handleTimer() {
 	}
 }
 
-// noteResponder compares a server's clock, read during the last roundTrip, with the local one.
-func (l *lookup) noteResponder(id identity.PeerID, serverTime int64, roundTrip time.Duration) {
-	if _, isKnown := l.responders[id]; isKnown {
-		return
-	}
-	offset := time.UnixMilli(serverTime).Sub(l.Router.Now().Add(-roundTrip / 2))
-	if l.responders[id] = offset.Abs() <= l.Router.Network.ClockTolerance+roundTrip/2+time.Millisecond; l.responders[id] {
-		l.agreeingCount++
-	}
+// isClockTrusted reports whether the local clock, which judges expiry, is within
+// ε of the servers' median. Only a tiny network leaves it with too few servers.
+func (l *lookup) isClockTrusted() bool {
+	networkTime, serverCount := l.Router.GetNetworkTime()
+	return (serverCount >= minClockCount || l.attempt >= walkAttempt) &&
+		networkTime.Sub(l.Router.Now()).Abs() <= l.Router.Network.ClockTolerance
 }
-
-func (l *lookup) isClockTrusted() bool { return 2*l.agreeingCount >= len(l.responders) }
 
 func (l *lookup) addPage(page *record.Page) {
 	if !l.isRefused() {
@@ -248,7 +242,7 @@ func (l *lookup) evaluate() {
 	now, records := l.Router.Uptime(), l.collector.records
 	isFound := len(records) > 0 && l.isClockTrusted()
 	isRefused := l.emittedCount == 0 && l.isRefused()
-	if l.answerTime == 0 && (isFound || isRefused && len(l.responders) > 0) {
+	if l.answerTime == 0 && (isFound || isRefused && l.hasReply) {
 		l.answerTime = now
 	}
 	for ; isFound && !isRefused && l.emittedCount < len(records); l.emittedCount++ {
@@ -274,7 +268,7 @@ func (l *lookup) evaluate() {
 	case l.isProven(proofExhaustive):
 		if l.isClockTrusted() {
 			l.finish(NotFound, "")
-		} else {
+		} else if l.attempt >= walkAttempt {
 			l.finish(Unavailable, l.describe())
 		}
 	}
@@ -288,7 +282,7 @@ func (l *lookup) evaluate() {
 
 func (l *lookup) describe() string {
 	switch {
-	case len(l.responders) == 0:
+	case !l.hasReply:
 		return fmt.Sprintf("no server answered within %v", l.options.Timeout)
 	case l.isRefused():
 		return fmt.Sprintf("the last known policy serves only version %d or later, so upgrade this software; too few servers answered to confirm that it is current", l.getPolicy().MinReadVersion)
@@ -307,6 +301,9 @@ func (l *lookup) describe() string {
 func (l *lookup) finish(outcome Outcome, reason string) {
 	l.stop()
 	var records []record.Record
+	if outcome == Found && !l.isClockTrusted() {
+		outcome, reason = Unavailable, l.describe()
+	}
 	if outcome == Found {
 		if records = l.collector.getUnexpired(l.Router.Now()); len(records) == 0 {
 			outcome, reason = Unavailable, "every record expired during the lookup"

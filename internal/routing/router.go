@@ -154,24 +154,11 @@ func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		r.recordSuccess(identity.Contact{Endpoint: to, Versions: message.Versions}, reply.RoundTrip)
 		reply.IsCountable = r.Directory.Absorb(&message.Context) && message.Context.Keyspace == query.Context.Keyspace
 		if s := r.getSpace(query.Context.Keyspace); message.PrefixLength > 0 {
-			s.suggestions.add(min(message.PrefixLength, maxSuggestedPrefixLength))
+			s.suggestions.add(to.ID, min(message.PrefixLength, maxSuggestedPrefixLength))
 		}
-		if to.ID != r.config.Self.Endpoint.ID {
-			r.clockOrigins.add(message.Time - r.Uptime().Milliseconds())
-		}
+		r.recordClock(reply, to.ID)
 		done(reply)
 	})
-}
-
-// GetRetentionCutoff is that of the network's parameters at the local time or
-// the servers' median time, whichever is earlier. A clock that jumps ahead then
-// neither hides nor deletes a record. Before any server has answered it is 0.
-func (r *Router) GetRetentionCutoff() int64 {
-	if len(r.clockOrigins) == 0 {
-		return 0
-	}
-	now := min(r.Now().UnixMilli(), r.clockOrigins.getMedian()+r.Uptime().Milliseconds())
-	return max(r.Network.GetRetentionCutoff(time.UnixMilli(now)), 0)
 }
 
 // GetHedgeDelay returns the wait after which few replies still arrive.

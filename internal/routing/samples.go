@@ -3,22 +3,32 @@ package routing
 import (
 	"cmp"
 	"slices"
+
+	"github.com/wayfern/wayfern/internal/identity"
 )
 
-// sampleCount lets the median ignore up to 4 faulty replies.
+// sampleCount lets the median ignore up to 4 faulty servers.
 const sampleCount = 9
 
-// samples is the latest values that servers have reported.
-type samples[T cmp.Ordered] []T
+type sample[T cmp.Ordered] struct {
+	server identity.PeerID
+	value  T
+}
 
-func (s *samples[T]) add(value T) {
-	*s = append(slices.Delete(*s, 0, max(len(*s)+1-sampleCount, 0)), value)
+// samples is the latest value of each of the servers that reported most recently.
+type samples[T cmp.Ordered] []sample[T]
+
+func (s *samples[T]) add(server identity.PeerID, value T) {
+	others := slices.DeleteFunc(*s, func(old sample[T]) bool { return old.server == server })
+	*s = append(slices.Delete(others, 0, max(len(others)+1-sampleCount, 0)), sample[T]{server, value})
 }
 
 // getMedian returns the lower median of samples that are not empty.
 func (s samples[T]) getMedian() T {
-	var buffer [sampleCount]T
-	sorted := buffer[:copy(buffer[:], s)]
-	slices.Sort(sorted)
-	return sorted[(len(sorted)-1)/2]
+	values := make([]T, 0, sampleCount)
+	for i := range s {
+		values = append(values, s[i].value)
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
 }

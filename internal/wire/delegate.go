@@ -24,8 +24,6 @@ func (m *DelegatedRead) Code(c *codec.Codec) {
 // DelegatedReadReply answers a DelegatedRead.
 type DelegatedReadReply struct {
 	Context Context
-	// Time is the server's wall clock in Unix milliseconds.
-	Time int64
 	// IsExhaustive means that a quorum proved that no stored record is missing from Page.
 	IsExhaustive bool
 	Page         record.Page
@@ -34,7 +32,6 @@ type DelegatedReadReply struct {
 // Code implements codec.Value.
 func (m *DelegatedReadReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
-	codec.Uint(c, &m.Time)
 	c.Flags(&m.IsExhaustive)
 	m.Page.Code(c)
 }

@@ -29,10 +29,15 @@ func (n *network) storeAndExit(version keyspace.Version, count int) ([][]byte, *
 // plant puts a record that was never announced on holders, in the old keyspace.
 func (n *network) plant(content []byte, holders []*simulation.Node) *simulation.Node {
 	n.t.Helper()
+	return n.plantUntil(content, holders, n.Now().Add(recordLifetime))
+}
+
+func (n *network) plantUntil(content []byte, holders []*simulation.Node, expiry time.Time) *simulation.Node {
+	n.t.Helper()
 	provider := n.AddPeer(config.RoleClient, oldVersion)
 	provider.Crash()
 	lease := &record.Lease{
-		Sequence: 1, Expiry: n.Now().Add(recordLifetime).UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: 1}}, Addresses: [][]byte{provider.GetProviderAddress()},
+		Sequence: 1, Expiry: expiry.UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: 1}}, Addresses: [][]byte{provider.GetProviderAddress()},
 	}
 	lease.Sign(n.Config.ID, provider.Key)
 	planted := record.NewRecord(simulation.GetScheme(oldVersion), n.Config.ID, content, record.NewClaim(n.Config.ID, provider.Key, 1, content), lease)

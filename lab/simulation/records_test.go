@@ -175,3 +175,12 @@ func TestServersWhoseClocksJumpAheadKeepTheirRecords(t *testing.T) {
 		n.expectHolders(oldVersion, contents)
 	}
 }
+
+func TestSlowReaderIsNotVouchedForByItsOwnStore(t *testing.T) {
+	n := newNetwork(t, 25, 0, useShortLifetime)
+	reader := n.getReplicas(oldVersion, simulation.NewContent(1))[0]
+	reader.Host.SetClockOffset(-10 * n.Config.ClockTolerance)
+	n.Run(time.Second)
+	n.plantUntil(simulation.NewContent(1), []*simulation.Node{reader}, n.Now().Add(-5*n.Config.ClockTolerance))
+	n.expectOutcome(reader, simulation.NewContent(1), lookup.Unavailable)
+}

@@ -74,7 +74,7 @@ func (b *bridge) read(request *wire.DelegatedRead, send func(wire.Message)) {
 	isRefused := func() bool { return request.Read.ReaderVersion < router.Directory.GetPolicy().MinReadVersion }
 	finish := func(page *record.Page, isExhaustive bool) {
 		// The context names the newest policy of any holder that counted.
-		reply := &wire.DelegatedReadReply{Context: router.Directory.NewContext(request.Context.Keyspace, nil, &request.Context), Time: router.Now().UnixMilli()}
+		reply := &wire.DelegatedReadReply{Context: router.Directory.NewContext(request.Context.Keyspace, nil, &request.Context)}
 		if !isRefused() {
 			reply.Page, reply.IsExhaustive = *page, isExhaustive
 		}
