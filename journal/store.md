@@ -28,7 +28,9 @@ Wrong guess: that `SyncWait` returning the error, plus a logger whose `Fatalf` d
 | Block the failing file operation forever | Not built: leaks goroutines and can block readers. |
 | A file system that records the first error, reports success and discards all later changes | Chosen. The files are as after a crash, and `Close` works. |
 
-The test fails each write operation in turn, from `Open` through flushes, and reopens both the files and a crash clone of them. The cost is that a store stays failed until the peer restarts. Reopening automatically is possible, but the layers above would have to treat it as a restart.
+The test fails each write operation in turn, from `Open` through flushes, and reopens both the files and a crash clone of them. At first a store then stayed failed until the peer restarted, so a server never came back when space was freed.
+
+It now reopens beneath the `kv.Database` interface, while no transaction runs. The layers above needed one change: a failed update can prove durable, so the entry count is copied from its row instead of summed. The lease cache is keyed by digest, and the summary cache invalidates for failed writes too. Two restrictions keep this safe. Only a lack of space is retried, because a corrupt table would fail again after each reopening while the server kept its lease. And the reopened database must have reached Pebble's sequence number of the last durable update: an operator who frees space by deleting the log would otherwise leave a server that vouches for records it has lost, with no restart at which the coordinators could notice.
 
 ## Leases
 

@@ -65,7 +65,7 @@ func benchmarkServer(b *testing.B, scheme record.Scheme) {
 	})
 	b.Run("Scan", func(b *testing.B) {
 		reportScan(b, serverEntryCount, func(visit func(*record.Record) bool) error { return records.Scan(record.Range{}, 0, visit) })
-		b.ReportMetric(float64(records.database.pebble.Metrics().Total().TablesSize)/serverEntryCount, "disk-B/record")
+		b.ReportMetric(float64(records.database.current.pebble.Metrics().Total().TablesSize)/serverEntryCount, "disk-B/record")
 	})
 	b.Run("ScanProvider", func(b *testing.B) {
 		reportScan(b, serverEntryCount/serverProviderCount, func(visit func(*record.Record) bool) error {

@@ -29,9 +29,11 @@ type database struct {
 	// latestCommit is closed once every applied batch is published or has failed.
 	latestCommit chan struct{}
 
-	mutex    sync.Mutex // guards the fields below and snapshot.referenceCount
-	durable  *snapshot
-	isClosed bool
+	mutex   sync.Mutex // guards the fields below and snapshot.referenceCount
+	durable *snapshot
+	// durableSequence is Pebble's sequence number of a recent durable update.
+	durableSequence uint64
+	isClosed        bool
 }
 
 type snapshot struct {
@@ -141,18 +143,19 @@ func (d *database) applyUpdate(write func(kv.Reader, *kv.Batch)) (waitUntilDurab
 	return func() {
 		defer close(commit)
 		d.failure.set(batch.SyncWait())
+		sequence := uint64(batch.SeqNum()) // 0 for a batch above half a memtable
 		d.failure.set(batch.Close())
 		<-previousCommit
-		d.publishSnapshot(applied)
+		d.publishSnapshot(applied, sequence)
 	}, nil
 }
 
 // publishSnapshot gives later views a snapshot whose sync has ended, unless it failed.
-func (d *database) publishSnapshot(synced *snapshot) {
+func (d *database) publishSnapshot(synced *snapshot, sequence uint64) {
 	unused := synced
 	d.mutex.Lock()
 	if d.failure.get() == nil {
-		unused, d.durable = d.durable, synced
+		unused, d.durable, d.durableSequence = d.durable, synced, max(d.durableSequence, sequence)
 	}
 	d.mutex.Unlock()
 	d.releaseSnapshot(unused)

@@ -1,7 +1,8 @@
 // Package disk implements the stores on Pebble and in plain files.
 //
-// After an I/O error, such as a full disk, every method of a database returns
-// that error until it is opened again. Its files are then as after a crash.
+// After an I/O error, every method of a database returns that error until it is
+// opened again. Its files are then as after a crash. If the disk was full, the
+// database reopens itself once there is space.
 package disk
 
 import (
@@ -25,7 +26,7 @@ var (
 // Records implements store.Records.
 type Records struct {
 	*schema.Records
-	database *database
+	database *reopeningDatabase
 }
 
 // OpenRecords opens or creates the records of the keyspace of scheme.
@@ -35,7 +36,7 @@ func OpenRecords(directory string, scheme record.Scheme, quota store.Quota) (*Re
 
 // OpenRecordsOn is OpenRecords on fileSystem.
 func OpenRecordsOn(fileSystem vfs.FS, directory string, scheme record.Scheme, quota store.Quota) (*Records, error) {
-	database, err := openDatabase(fileSystem, directory, fmt.Sprintf("the records of keyspace v%d", scheme.Version()))
+	database, err := openReopeningDatabase(fileSystem, directory, fmt.Sprintf("the records of keyspace v%d", scheme.Version()))
 	if err != nil {
 		return nil, err
 	}

@@ -113,7 +113,7 @@ func TestCorruptTableFailsReads(t *testing.T) {
 	for batchIndex := range 20 {
 		storetest.RequireNoError(t, putBatch(records, 0, batchIndex))
 	}
-	storetest.RequireNoError(t, errors.Join(records.database.pebble.Flush(), records.Close()))
+	storetest.RequireNoError(t, errors.Join(records.database.current.pebble.Flush(), records.Close()))
 	paths, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
 	data, err := os.ReadFile(paths[0])
 	storetest.RequireNoError(t, err)

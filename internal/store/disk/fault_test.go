@@ -133,13 +133,13 @@ func TestUnsyncedWriteIsNeitherReadNorConfirmed(t *testing.T) {
 	})
 }
 
-// newFailingFS fails its nth write operation with ENOSPC, and no other, so that
+// newFailingFS fails its nth write operation with writeErr, and no other, so that
 // a store which carries on after the error is noticed.
-func newFailingFS(fileSystem vfs.FS, operationNumber int64) (_ vfs.FS, hasFailed func() bool) {
+func newFailingFS(fileSystem vfs.FS, operationNumber int64, writeErr error) (_ vfs.FS, hasFailed func() bool) {
 	var operationCount atomic.Int64
 	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileClose && operationCount.Add(1) == operationNumber {
-			return syscall.ENOSPC
+			return writeErr
 		}
 		return nil
 	})), func() bool { return operationCount.Load() >= operationNumber }
@@ -149,16 +149,22 @@ func newFailingFS(fileSystem vfs.FS, operationNumber int64) (_ vfs.FS, hasFailed
 // compactions and manifest updates.
 func TestWriteErrorAtAnyOperationIsReturnedAndLosesNothing(t *testing.T) {
 	t.Parallel()
+	failEachOperation(t, syscall.EIO)
+	failEachOperation(t, syscall.ENOSPC)
+}
+
+func failEachOperation(t *testing.T, writeErr error) {
 	for operationNumber := int64(1); ; operationNumber++ {
 		fileSystem := vfs.NewCrashableMem()
-		failingFS, hasFailed := newFailingFS(fileSystem, operationNumber)
+		failingFS, hasFailed := newFailingFS(fileSystem, operationNumber, writeErr)
 		confirmedCount, err := writeUntilError(failingFS)
 		if !hasFailed() {
 			storetest.RequireNoError(t, err)
 			return
 		}
-		if !errors.Is(err, syscall.ENOSPC) {
-			t.Fatalf("failure of operation %d ended with %v, expected ENOSPC", operationNumber, err)
+		// If only background work ran out of space, the next call reopens the store.
+		if isRecovered := err == nil && isOutOfSpace(writeErr); !errors.Is(err, writeErr) && !isRecovered {
+			t.Fatalf("failure of operation %d ended with %v, expected %v", operationNumber, err, writeErr)
 		}
 		checkRecovery(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), []int{confirmedCount})
 		checkRecovery(t, fileSystem, []int{confirmedCount})
@@ -173,7 +179,7 @@ func writeUntilError(fileSystem vfs.FS) (confirmedCount int, err error) {
 	for confirmedCount < 6 && err == nil {
 		if err = putBatch(records, 0, confirmedCount); err == nil {
 			confirmedCount++
-			err = records.database.pebble.Flush()
+			err = records.database.current.pebble.Flush()
 		}
 	}
 	return confirmedCount, errors.Join(err, records.Close())
@@ -183,7 +189,7 @@ func TestStateFileIsOldOrNewAfterFailureAndCrash(t *testing.T) {
 	for operationNumber, hasFailed := int64(1), true; hasFailed; operationNumber++ {
 		fileSystem := vfs.NewCrashableMem()
 		storetest.RequireNoError(t, (&stateFile{fileSystem: fileSystem, path: "/state"}).SaveState([]byte("old")))
-		failingFS, checkFailed := newFailingFS(fileSystem, operationNumber)
+		failingFS, checkFailed := newFailingFS(fileSystem, operationNumber, syscall.ENOSPC)
 		saveErr := (&stateFile{fileSystem: failingFS, path: "/state"}).SaveState([]byte("new"))
 		hasFailed = checkFailed()
 		state, err := (&stateFile{fileSystem: fileSystem.CrashClone(vfs.CrashCloneCfg{}), path: "/state"}).LoadState()

@@ -16,22 +16,22 @@ var emptyDatabase = kv.NewMemory()
 // lazyDatabase is a kv.Database that is created by the first update with a
 // mutation. It runs the function of that update twice.
 type lazyDatabase struct {
-	open func() (*database, error)
+	open func() (*reopeningDatabase, error)
 
 	mutex    sync.Mutex
-	opened   *database
+	opened   *reopeningDatabase
 	isClosed bool
 }
 
 func openLazyDatabase(fileSystem vfs.FS, directory, content string) (*lazyDatabase, error) {
-	l := &lazyDatabase{open: func() (*database, error) { return openDatabase(fileSystem, directory, content) }}
+	l := &lazyDatabase{open: func() (*reopeningDatabase, error) { return openReopeningDatabase(fileSystem, directory, content) }}
 	_, err := fileSystem.Stat(directory)
 	_, err = l.getDatabase(!errors.Is(err, fs.ErrNotExist))
 	return l, err
 }
 
 // getDatabase returns nil if the database is neither open nor required.
-func (l *lazyDatabase) getDatabase(isRequired bool) (_ *database, err error) {
+func (l *lazyDatabase) getDatabase(isRequired bool) (_ *reopeningDatabase, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {

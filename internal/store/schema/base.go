@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"sync"
 	"sync/atomic"
 
 	"github.com/wayfern/wayfern/internal/store/kv"
@@ -10,8 +11,12 @@ import (
 // base is what both stores have: a state and a count.
 type base struct {
 	database kv.Database
-	// count mirrors the row of countTable.
-	count atomic.Int64
+	// count mirrors the row of countTable, as of the update with countSequence.
+	// It is copied, not summed, because an update that failed may prove durable.
+	count          atomic.Int64
+	countMutex     sync.Mutex
+	countSequence  uint64
+	updateSequence atomic.Uint64
 }
 
 func (b *base) open(database kv.Database) error {
@@ -20,20 +25,26 @@ func (b *base) open(database kv.Database) error {
 }
 
 // GetCount returns the number of entries or items without blocking.
-func (b *base) GetCount() int {
-	return int(max(b.count.Load(), 0)) // concurrent updates may report in any order
-}
+func (b *base) GetCount() int { return int(max(b.count.Load(), 0)) }
 
 // updateCounted runs an update that returns by how much it changes the count.
 func (b *base) updateCounted(write func(kv.Reader, *kv.Batch) int) (difference int, err error) {
+	var count, sequence uint64
 	err = b.database.Update(func(reader kv.Reader, batch *kv.Batch) {
-		difference = write(reader, batch)
-		addToCounter(reader, batch, countTable.newKey(), difference)
+		difference, sequence = write(reader, batch), b.updateSequence.Add(1)
+		if count = getCounter(reader, countTable.newKey()) + uint64(difference); difference != 0 {
+			setCounter(batch, countTable.newKey(), count)
+		}
 	})
 	if err != nil {
 		return 0, err
 	}
-	b.count.Add(int64(difference))
+	b.countMutex.Lock()
+	defer b.countMutex.Unlock()
+	if sequence > b.countSequence { // concurrent updates return in any order
+		b.countSequence = sequence
+		b.count.Store(int64(count))
+	}
 	return difference, nil
 }
 
@@ -49,7 +60,11 @@ func (b *base) LoadState() (state []byte, err error) {
 
 // SaveState implements store.State.
 func (b *base) SaveState(state []byte) error {
-	return b.database.Update(func(_ kv.Reader, batch *kv.Batch) { setState(batch, state) })
+	_, err := b.updateCounted(func(_ kv.Reader, batch *kv.Batch) int {
+		setState(batch, state)
+		return 0
+	})
+	return err
 }
 
 func setState(batch *kv.Batch, state []byte) { batch.Set(stateTable.newKey(), bytes.Clone(state)) }
