@@ -3,7 +3,7 @@ package coordinator
 import (
 	"testing"
 
-	"github.com/wayfern/wayfern/internal/coordinator/internal/codectest"
+	"github.com/wayfern/wayfern/internal/codec/codectest"
 	"github.com/wayfern/wayfern/internal/view"
 )
 

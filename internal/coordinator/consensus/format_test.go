@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wayfern/wayfern/internal/codec"
-	"github.com/wayfern/wayfern/internal/coordinator/internal/codectest"
+	"github.com/wayfern/wayfern/internal/codec/codectest"
 )
 
 func FuzzRecord(f *testing.F) {

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"encoding/binary"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -56,7 +55,7 @@ func advanceIndex(reader kv.Reader, batch *kv.Batch, scheme record.Scheme) bool 
 		if !decodeRow(reader, key, data, &row) {
 			break
 		}
-		lastNumber = binary.BigEndian.Uint64(key[1:])
+		lastNumber = decodeNumberKey(reader, key)
 		if batch.Set(newPositionKey(row.Multihash), bytes.Clone(data)); len(*batch) >= indexChunkSize {
 			break
 		}

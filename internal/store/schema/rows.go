@@ -56,6 +56,13 @@ func (t table) newKey(parts ...[]byte) []byte {
 // encodeKeyPart returns a number in the form that sorts numerically.
 func encodeKeyPart(number uint64) []byte { return binary.BigEndian.AppendUint64(nil, number) }
 
+// decodeNumberKey returns the number after a key's table, and fails reader if there is none.
+func decodeNumberKey(reader kv.Reader, key []byte) uint64 {
+	var number [8]byte
+	decodeRow(reader, key, key[1:], codec.Func(func(c *codec.Codec) { c.Fixed(number[:]) }))
+	return binary.BigEndian.Uint64(number[:])
+}
+
 // decodeRow reports whether data decodes into value, and fails reader if not.
 func decodeRow(reader kv.Reader, key, data []byte, value codec.Value) bool {
 	err := codec.Decode(data, value)

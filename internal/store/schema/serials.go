@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"encoding/binary"
 	"math/bits"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -51,7 +50,7 @@ func (c *Catalog) GetSerials() (ranges []record.SerialRange, err error) {
 		for key, data := range kv.ScanPrefix(reader, serialTable.newKey()) {
 			var bitmap serialBitmap
 			decodeRow(reader, key, data, &bitmap)
-			first := binary.BigEndian.Uint64(key[1:])
+			first := decodeNumberKey(reader, key)
 			for i, remaining := range bitmap {
 				for ; remaining != 0; remaining &= remaining - 1 {
 					ranges = record.AppendSerial(ranges, first+uint64(8*i+bits.TrailingZeros8(remaining)))

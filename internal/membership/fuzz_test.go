@@ -1,0 +1,20 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/codec/codectest"
+	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/host/virtual"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+func FuzzDurableState(f *testing.F) {
+	member := view.NewMember(virtual.NewEndpoint(virtual.NewKey(1), 1), 5)
+	codectest.FuzzRoundTrip(f, &durableState{
+		incarnation: 5, counter: 2, knownEpoch: 9, floor: 3,
+		view:     &view.View{ID: view.ID{Keyspace: keyspace.BaseVersion, Epoch: 7}, Members: []view.Member{member}},
+		coverage: coverage.Map{}.Add(keyspace.FullSet(), coverage.Interval{First: 7, Last: 9}),
+	})
+}
