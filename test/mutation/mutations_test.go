@@ -1,0 +1,51 @@
+package mutation
+
+import "github.com/wayfern/wayfern/lab/checker"
+
+// replacement changes text that occurs exactly once in a file of the module.
+type replacement struct{ path, original, mutated string }
+
+// mutation removes one mechanism.
+type mutation struct {
+	name string
+	// scenario names a file in testdata that the product passes.
+	scenario     string
+	expectedRule checker.Rule
+	replacements []replacement
+}
+
+var mutations = []mutation{
+	{"lease", "cut-off-readers", checker.RuleMissingInSplit, []replacement{
+		{"internal/membership/member.go", "m.isValidated && m.config.Host.Uptime() < m.leaseEnd }", "m.isValidated }"},
+	}},
+	{"coverage", "cut-off-holders", checker.RuleMissingInSplit, []replacement{
+		{"internal/membership/member.go", "covered.GetKeys(coverage.Interval{Last: m.state.knownEpoch}).Intersect(m.keys)", "m.keys"},
+	}},
+	// The server's two checks and the writer's retry each suffice in this scenario.
+	{"fencing", "stale-writers", checker.RuleStoredMissing, []replacement{
+		{"internal/membership/member.go", "s.view.Epoch == epoch && m.fenceEpoch <= m.state.knownEpoch", "true"},
+		{"internal/replication/write.go", "!snapshot.GetWritableKeys().Contains(r.Position)", "false"},
+		{"internal/announce/attempt.go", "a.view == nil || newest.Epoch > a.view.Epoch", "a.view == nil"},
+	}},
+	{"settled acknowledgements", "displaced-leases", checker.RuleMissingInSplit, []replacement{
+		{"internal/announce/attempt.go", "t.settledCount >= config.MinHolderCount", "t.settledCount >= 0*config.MinHolderCount"},
+	}},
+	{"repair", "thin-record", checker.RuleUnderReplicated, []replacement{
+		{"internal/replication/repair.go", "neighbors = h.findNeighbors()", "neighbors = nil"},
+	}},
+	{"bridged reads", "step-back", checker.RuleMissingAfterStepBack, []replacement{
+		{"internal/migration/bridge/bridge.go", "b.peer.Finder.FindIn(request.Context.Keyspace, request.Read.Multihash, router.Network.RequestTimeout, finish)", "finish(&record.Page{}, true)"},
+	}},
+	{"bridged writes", "step-back", checker.RuleStoredMissing, []replacement{
+		{"internal/migration/bridge/bridge.go", "reply.Placements = write.Start(func() {", `for range write.Records {
+			reply.Placements = append(reply.Placements, wire.Placement{HolderCount: keyspace.ReplicaCount, IsConfirmed: true})
+		}
+		router.AfterFunc(0, func() {`},
+	}},
+	{"claim signature", "forged-replies", checker.RuleForgedProvider, []replacement{
+		{"internal/lookup/collector.go", "claim.Verify(c.network, c.multihash)", "true"},
+	}},
+	{"lease signature", "forged-replies", checker.RuleForgedAddress, []replacement{
+		{"internal/lookup/collector.go", "lease.Verify(c.network)", "true"},
+	}},
+}
