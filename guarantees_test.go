@@ -1,0 +1,37 @@
+package wayfern_test
+
+import (
+	"io/fs"
+	"os"
+	"regexp"
+	"strings"
+	"testing"
+)
+
+func TestGuaranteesPageNamesExistingTests(t *testing.T) {
+	const namePattern = `((?:Test|Fuzz)[A-Z]\w*)`
+	declaration, isDeclared, root := regexp.MustCompile(`(?m)^func `+namePattern+`\(`), map[string]bool{}, os.DirFS(".")
+	err := fs.WalkDir(root, ".", func(path string, _ fs.DirEntry, err error) error {
+		if err != nil || !strings.HasSuffix(path, "_test.go") {
+			return err
+		}
+		source, err := fs.ReadFile(root, path)
+		for _, match := range declaration.FindAllSubmatch(source, -1) {
+			isDeclared[string(match[1])] = true
+		}
+		return err
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	page, err := fs.ReadFile(root, "docs/guarantees.md")
+	names := regexp.MustCompile(namePattern).FindAllString(string(page), -1)
+	if err != nil || len(names) == 0 {
+		t.Fatalf("the page names %d tests, with error %v", len(names), err)
+	}
+	for _, name := range names {
+		if !isDeclared[name] {
+			t.Errorf("docs/guarantees.md names %s, which no test file declares", name)
+		}
+	}
+}
