@@ -1,0 +1,43 @@
+# The scenario runner and the simulator
+
+All timings are from a 32-core AMD EPYC guest that other jobs kept at a load average of 30 to 250, so CPU times are upper estimates and wall times more so.
+
+## One engine for two worlds
+
+Scenarios must mean the same on sockets and in virtual time. The engine is therefore single-threaded and callback-driven, against `world.World`. A blocking engine on goroutines would have read better, but cannot be made reproducible from a seed without a scheduler of its own.
+
+The first simulated world used the `Link` hook of `virtual.Network`. It decides a message's fate once, when it is sent, so a call that began in a partition could not succeed after the heal, and a request to a restarting server was lost. `linkedHost` replaced it and retransmits until the call's timeout, as the transport does.
+
+Every multihash of the lab starts with a marker. The privacy probe is then one substring search, with no list of content to distribute.
+
+## Where the simulator's time goes
+
+Signature verification is memoized by its whole input, behind `identity.WrapVerifier`. It was added before the first profile, so its gain by itself is not measured. With it, Ed25519 is not among the top entries. What remains is the protocol's own upkeep: about 24% store scans for reconciliation digests, 17% encoding and decoding, and allocation throughout. A seed with 30 servers and 80 s sent about 200,000 messages.
+
+| Change | CPU per seed |
+|---|---|
+| First generator: 10 to 56 servers, mostly 21 to 32; 60 to 110 s | 11.5 s (24 seeds, load 150) |
+| Mostly 9 to 26 servers; 38 to 71 s; slower probes and repair; GOGC 400 | 3.4 s (300 seeds, load 180) |
+| The same, with `linkedHost` and later product changes | 2.6 s (500 seeds, load 60 to 140) |
+
+The load differs between the rows, so they do not isolate each change. Skipping the encode and decode of messages was rejected: it is what catches shared mutable messages and codec limits.
+
+## 60,000 servers
+
+2,000 servers through a migration cost 119 s of CPU on one event queue, with membership leases stretched to 60 s. Most of it is filling routing tables at each start and upgrade, which no timer reduces. That extrapolates to over an hour for 60,000, so the world became parallel: shards with their own queues and random sources, advanced in windows of the smallest one-way delay. The number of shards is fixed, so the number of cores cannot change a result. On 2,000 servers and 12 threads, wall time fell from 100 s to 45 s and CPU rose from 119 s to 179 s.
+
+Each engine event is a barrier. Spreading 61,000 starts over distinct instants made a window every 2 ms, and the run used 3.4 cores of 22. With at most 128 steps in a spread it used about 10.
+
+## What the first seeds found
+
+| Symptom | Seeds of the first 500 | Cause |
+|---|---|---|
+| `wrong_refusal` | 146, 297 | Product: on the minority side of a split, unleased servers confirmed a refusal after the majority had stepped back. |
+| `gate_not_met` | 50, 326 | Product: after an outage the census had counted no client yet, and read that as full adoption. |
+| `gate_not_met` | 315 | Census noise: an old client with 2 of its 3 servers reporting weighs 2/3, which matters among 7 clients. |
+| `expired_record` | 320 | Product: a slow reader trusted its clock after one equally slow responder. |
+| `unjustified_step_back` | 73, 137 | The governor steps back below F+3 upgraded servers, which the checker did not know. |
+| `unjustified_step_back` | 242 | Runner: a step back was recorded only when sent, and committed in the next phase. It is now recorded again when acknowledged. |
+| `missing_in_split` | 427 | Runner: servers in a downgrade handoff were recorded as stopped, so a record was planted on the 23rd and 27th closest. They now count as old servers. |
+
+The first simulated run of `mass-loss.json` had 1 of 249 announces unconfirmed after two leases. It did not recur in three runs after changes to lookups and announces, and its cause is not known.
