@@ -70,6 +70,8 @@ A cut-off client looks like one that went offline. So does a server, when too fe
 
 A forward step uses the lowest share with or without the missing peers, and a step back the highest. A peer is retained only after three readings, because reports differ in age and can briefly count it twice.
 
+The first version retained only the 3-witness count. An old client that had lost one server was then never retained, and a short split opened the gate in the simulator. Each direction now retains its own estimate (`TestClientWithAMissingReportIsRetainedInASplit`).
+
 Retention lasts L + G, like a suspect. "Never" cannot be had together with "use the server share when no client is online". H was rejected, because one old provider that stops would block a development network for 10 minutes. The price of L + G is that *stopping* an old peer opens a gate up to 23 s later than upgrading it does. A longer split looks like a permanent loss, as it does to the membership. The first version retained only clients; reading the coordinator's test for a suspected split showed the gap for servers.
 
 ## Counting online time
@@ -84,4 +86,4 @@ Pausing alone was not enough. In the simulator, the dwell was served, every serv
 
 In the simulated development network, a step is installed 5.5 to 10.5 s after the last restart that its gate needs.
 
-`BenchmarkAdvance` with 60,000 servers, on a loaded 32-core AMD EPYC: 45 ms for a reading, once a minute, and 0.2 ms between readings. That is the worst case, a scan that finds no v2 member. The state is under 1 KB and changes only at readings and policies.
+`BenchmarkAdvance` with 60,000 servers, on a loaded 32-core AMD EPYC: 45 ms for a reading, once a minute, and 0.2 ms between readings. That is the worst case, a scan that finds no v2 member. The state is about 1 KB and changes only at readings and policies.

@@ -152,6 +152,21 @@ func TestMissingReportOfAClientCausesNoStep(t *testing.T) {
 	}
 }
 
+func TestClientWithAMissingReportIsRetainedInASplit(t *testing.T) {
+	runDevnets(t, func(_ *testing.T, s *simulation) {
+		s.setVersion(s.servers, newVersion)
+		s.setVersion(s.clients[1:], newVersion)
+		selectClosest(s.servers, s.clients[0].position, func(*simulatedPeer) bool { return true })[0].falseReport = census.Report{}
+		s.runFor(40 * time.Second)
+		phases := slices.Clone(s.phases)
+		setOffline(s.clients[:1], true)
+		s.runFor(20 * time.Second)
+		if s.expectPhases(phases...); slices.Contains(phases, NewOnly) {
+			s.t.Errorf("phases are %v with an old client", phases)
+		}
+	})
+}
+
 func TestClusteredUpgradesKeepTheGateClosed(t *testing.T) {
 	s := newSimulation(t, 0, 200, 1000)
 	s.setVersion(s.servers, newVersion)

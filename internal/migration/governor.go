@@ -67,7 +67,8 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 	}
 	s.validDuration += elapsed
 	s.serverHistory.addReading(r.servers.getKnownTally(), elapsed, g.getRetention())
-	s.clientHistory.addReading(r.clients.strict, elapsed, g.getRetention())
+	s.lowClientHistory.addReading(r.clients.getLow(), elapsed, g.getRetention())
+	s.highClientHistory.addReading(r.clients.getHigh(), elapsed, g.getRetention())
 	for phase := PreferNew; phase <= NewOnly; phase++ {
 		s.getGate(phase).addReading(g.parameters, phase, r, elapsed)
 	}

@@ -1,11 +1,9 @@
 package migration
 
 import (
-	"math"
 	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/census"
 	"github.com/wayfern/wayfern/internal/codec"
 )
 
@@ -15,18 +13,16 @@ const (
 	recentCount = 3
 	// maxSnapshotCount bounds the replicated state.
 	maxSnapshotCount = 32
-	// minMissingCount separates a missing peer from one surplus report in a snapshot.
-	minMissingCount = 0.5
 	// maxTally keeps an encoded tally within 64 bits.
 	maxTally = 1e15
 )
 
-// Code implements codec.Value, in thousandths.
+// Code implements codec.Value, for a tally of whole peers.
 func (t *tally) Code(c *codec.Codec) {
 	for _, value := range []*float64{&t.old, &t.new} {
-		thousandths := uint64(math.Round(min(*value, maxTally) * census.ClientWeight))
-		if codec.Uint(c, &thousandths); c.IsDecoding() {
-			*value = float64(thousandths) / census.ClientWeight
+		count := uint64(min(*value, maxTally))
+		if codec.Uint(c, &count); c.IsDecoding() {
+			*value = float64(count)
 		}
 	}
 }
@@ -89,9 +85,8 @@ func (h *peerHistory) addReading(peers tally, elapsed, retention time.Duration) 
 func (h *peerHistory) getShareRange(current tally) (low, high float64) {
 	low, high = current.getShare(), current.getShare()
 	for _, s := range h.snapshots {
-		if merged := s.peers.merge(current); merged.getTotal()-current.getTotal() >= minMissingCount {
-			low, high = min(low, merged.getShare()), max(high, merged.getShare())
-		}
+		share := s.peers.merge(current).getShare()
+		low, high = min(low, share), max(high, share)
 	}
 	return low, high
 }

@@ -72,8 +72,8 @@ func takeReading(parameters *config.Parameters, observation *policy.Observation,
 		}
 	}
 	r.clients = estimateClients(samples, keyspace.ReplicaCount)
-	r.low.client, _ = s.clientHistory.getShareRange(r.clients.getLow())
-	_, r.high.client = s.clientHistory.getShareRange(r.clients.getHigh())
+	r.low.client, _ = s.lowClientHistory.getShareRange(r.clients.getLow())
+	_, r.high.client = s.highClientHistory.getShareRange(r.clients.getHigh())
 	r.low.server, r.high.server = r.servers.getShare(r.servers.upgraded), r.servers.getShare(r.servers.getMaxNewCount())
 	if r.servers.reporting > 0 {
 		low, high := s.serverHistory.getShareRange(r.servers.getKnownTally())

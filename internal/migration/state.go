@@ -33,8 +33,10 @@ type state struct {
 	// validDuration is the time since the first of the current series of valid readings.
 	validDuration time.Duration
 	// gates has the gates of PreferNew and NewOnly.
-	gates                        [NewOnly]gate
-	serverHistory, clientHistory peerHistory
+	gates         [NewOnly]gate
+	serverHistory peerHistory
+	// The client histories retain clientEstimate.getLow and getHigh.
+	lowClientHistory, highClientHistory peerHistory
 }
 
 // decodeState returns the state of a new network if data is empty.
@@ -66,7 +68,8 @@ func (s *state) Code(c *codec.Codec) {
 		s.gates[i].Code(c)
 	}
 	s.serverHistory.Code(c)
-	s.clientHistory.Code(c)
+	s.lowClientHistory.Code(c)
+	s.highClientHistory.Code(c)
 }
 
 // getGate returns the gate into phase, which must not be ServeBoth.
