@@ -41,3 +41,5 @@ Each engine event is a barrier. Spreading 61,000 starts over distinct instants m
 | `missing_in_split` | 427 | Runner: servers in a downgrade handoff were recorded as stopped, so a record was planted on the 23rd and 27th closest. They now count as old servers. |
 
 The first simulated run of `mass-loss.json` had 1 of 249 announces unconfirmed after two leases. It did not recur in three runs after changes to lookups and announces, and its cause is not known.
+
+Two later seeds reported `NOT_FOUND` for a record planted on 3 of its 20 closest *running* servers, with 2 cut off. The third was reachable but outside the replica set, because closer servers were down and still listed, or it was not listed again yet. The absence quorum counts listed servers, and an unlisted one can be in no quorum, so this is a stated limit of promise 1. The runner now plants only on leased servers that are certainly among the 20 closest listed ones. That narrows the test: it no longer exercises the limit.

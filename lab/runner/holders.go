@@ -22,7 +22,8 @@ func newHolderList(c *content, provider *node, version keyspace.Version) *histor
 }
 
 func (r *runner) newCopyQuery(c *content, version keyspace.Version) world.CopyQuery {
-	return world.CopyQuery{Content: c.id, Keyspace: version, Servers: listIDs(r.findClosest(version, c.locate(version), sampledServerCount, nil))}
+	servers := r.findClosest(c.locate(version), sampledServerCount, func(n *node) bool { return n.isServing(version) })
+	return world.CopyQuery{Content: c.id, Keyspace: version, Servers: listIDs(servers)}
 }
 
 func (r *runner) startHolderSampling() {

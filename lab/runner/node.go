@@ -34,6 +34,8 @@ type node struct {
 	// version is that of the last start, and versionTime when it last changed.
 	version     keyspace.Version
 	versionTime history.Time
+	// maxVersion is the highest version that the node has started with.
+	maxVersion keyspace.Version
 	// startTime is when the last start ended.
 	startTime   history.Time
 	addresses   []string
@@ -50,6 +52,8 @@ type node struct {
 }
 
 func (n *node) getPeer() history.Peer { return history.Peer(n.id) }
+
+func (n *node) isServing(version keyspace.Version) bool { return n.isRunning && n.version >= version }
 
 // isAvailable reports whether the node can take a call now.
 func (n *node) isAvailable() bool { return n.isRunning && !n.isDowngrading && !n.conditions.IsPaused }
@@ -96,6 +100,7 @@ func (r *runner) startProcess(n *node, disk world.DiskMode, hasNewAddress bool, 
 	if n.slot != nil && n.version != n.slot.version {
 		n.version, n.versionTime = n.slot.version, r.getTime()
 	}
+	n.maxVersion = max(n.maxVersion, n.version)
 	n.endPauses()
 	r.applyLinks(func() {
 		start := r.recordStart(n, disk)

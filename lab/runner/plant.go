@@ -8,6 +8,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -17,6 +18,40 @@ const plantedAddress = "/ip4/127.0.0.1/udp/9"
 
 // plant writes a record of c to a few of its closest servers in each required keyspace.
 func (r *runner) plant(c *content) {
+	versions, holders := r.monitor.getRequiredKeyspaces(), map[keyspace.Version][]*node{}
+	spread(r, versions, 0, func(version keyspace.Version, finish func()) {
+		r.findListedReplicas(c, version, func(replicas []*node) {
+			holders[version] = drawSubset(r.random, replicas, c.group.PlantedHolderCount)
+			finish()
+		})
+	}, func() {
+		if slices.ContainsFunc(versions, func(version keyspace.Version) bool { return len(holders[version]) < c.group.PlantedHolderCount }) {
+			r.addWarning("too few of the closest servers have a lease to plant a record of the group %q", c.group.Name)
+		} else {
+			r.writePlanted(c, versions, holders)
+		}
+	})
+}
+
+// findListedReplicas passes done servers that are certainly among the 20 closest
+// listed ones, which are those that promise 1 counts. Any server that has ever
+// spoken the keyspace may still be listed.
+func (r *runner) findListedReplicas(c *content, version keyspace.Version, done func([]*node)) {
+	closest := r.findClosest(c.locate(version), keyspace.ReplicaCount, func(n *node) bool { return n.maxVersion >= version })
+	closest = slices.DeleteFunc(closest, func(n *node) bool { return !n.isAvailable() })
+	var leased []*node
+	spread(r, closest, 0, func(n *node, finish func()) {
+		r.world.GetPeerStatus(n.id, func(status peer.Status, err error) {
+			r.failOnCallError("read a server's status", err)
+			if slices.ContainsFunc(status.Keyspaces, func(space peer.KeyspaceStatus) bool { return space.Keyspace == version && space.IsLeased }) {
+				leased = append(leased, n)
+			}
+			finish()
+		})
+	}, func() { done(leased) })
+}
+
+func (r *runner) writePlanted(c *content, versions []keyspace.Version, holdersByVersion map[keyspace.Version][]*node) {
 	provider := r.createNode(config.RoleClient, "", world.NodeLink{})
 	provider.version, provider.addresses = world.OldVersion, []string{plantedAddress}
 	planting := world.Planting{
@@ -29,9 +64,8 @@ func (r *runner) plant(c *content) {
 	r.record(history.Event{LeaseSigned: &history.LeaseSigned{Provider: provider.getPeer(), Expiry: expiry, Addresses: provider.addresses}})
 	r.record(history.Event{PeerStop: &history.PeerStop{Peer: provider.getPeer()}})
 	storedExpiry := expiry
-	spread(r, r.monitor.getRequiredKeyspaces(), 0, func(version keyspace.Version, finish func()) {
-		holders := drawSubset(r.random, r.findClosest(version, c.locate(version), keyspace.ReplicaCount, nil), c.group.PlantedHolderCount)
-		planting := planting
+	spread(r, versions, 0, func(version keyspace.Version, finish func()) {
+		holders, planting := holdersByVersion[version], planting
 		planting.Keyspace, planting.Servers = version, listIDs(holders)
 		r.world.Plant(planting, func(err error) {
 			if r.failOnCallError("plant a record", err); err == nil {

@@ -133,13 +133,11 @@ func (r *runner) drawAvailable(slots []*slot) *node {
 	return nil
 }
 
-// findClosest returns at most count running servers of a keyspace that match
-// filter, which may be nil, closest to position first.
-func (r *runner) findClosest(version keyspace.Version, position keyspace.Position, count int, filter func(*node) bool) (closest []*node) {
+// findClosest returns at most count servers that match filter, closest to position first.
+func (r *runner) findClosest(position keyspace.Position, count int, filter func(*node) bool) (closest []*node) {
 	compare := func(a, b *node) int { return position.CompareDistance(&a.position, &b.position) }
-	for _, s := range r.population.slots {
-		n := s.node
-		if !n.isRunning || n.role != config.RoleServer || n.version < version || len(closest) == count && compare(n, closest[count-1]) > 0 || filter != nil && !filter(n) {
+	for _, n := range r.population.nodes {
+		if n.role != config.RoleServer || len(closest) == count && compare(n, closest[count-1]) > 0 || !filter(n) {
 			continue
 		}
 		index, _ := slices.BinarySearchFunc(closest, n, compare)

@@ -48,7 +48,8 @@ func (r *runner) findCandidates(selector scenario.Selector, filter func(*node) b
 	var nodes []*node
 	switch {
 	case selector.ClosestTo != "":
-		nodes = r.findClosest(version, r.findGroup(selector.ClosestTo).contents[0].locate(version), selector.Count, filter)
+		position := r.findGroup(selector.ClosestTo).contents[0].locate(version)
+		nodes = r.findClosest(position, selector.Count, func(n *node) bool { return n.isServing(version) && filter(n) })
 	case selector.HoldersOf != "":
 		r.findHolders(r.findGroup(selector.HoldersOf).contents[0], version, finish)
 		return

@@ -37,6 +37,7 @@ type Summary struct {
 	ViolationCount       int `json:"violation_count"`
 	LookupCount          int `json:"lookup_count"`
 	StatedExceptionCount int `json:"stated_exception_count"`
+	StalePolicyCount     int `json:"stale_policy_count"`
 	UncoveredLossCount   int `json:"uncovered_loss_count"`
 	// CheckCounts has, by promise, the observations that could have violated it.
 	CheckCounts map[string]int `json:"check_counts"`
@@ -105,6 +106,7 @@ func (s *Summary) addReport(seed uint64, report *checker.Report) {
 	s.ViolationCount += report.ViolationCount
 	s.LookupCount += report.LookupCount
 	s.StatedExceptionCount += report.StatedExceptions.Count
+	s.StalePolicyCount += report.StalePolicyCases.Count
 	s.UncoveredLossCount += report.UncoveredLosses.Count
 	for _, promise := range report.Promises {
 		s.CheckCounts[promise.Name] += promise.CheckCount

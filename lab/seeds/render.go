@@ -13,8 +13,8 @@ const maxListedSeedCount = 20
 // String renders the summary for a terminal.
 func (s *Summary) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%d seeds, %d lookups, %d violations, %d stated exceptions, %d uncovered losses\n",
-		s.SeedCount, s.LookupCount, s.ViolationCount, s.StatedExceptionCount, s.UncoveredLossCount)
+	fmt.Fprintf(&text, "%d seeds, %d lookups, %d violations, %d stated exceptions, %d stale-policy cases, %d uncovered losses\n",
+		s.SeedCount, s.LookupCount, s.ViolationCount, s.StatedExceptionCount, s.StalePolicyCount, s.UncoveredLossCount)
 	fmt.Fprintf(&text, "Checks by promise: %s\nSeeds that reached: %s\n", formatCounts(s.CheckCounts), formatCounts(s.Coverage))
 	fmt.Fprintf(&text, "Seeds with an indefinite answer outside faults: %s\n", formatSeeds(s.LowAvailabilitySeeds))
 	var failed []uint64
