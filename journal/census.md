@@ -80,9 +80,11 @@ Crediting a client until a timeout after its last heartbeat lets a peer with a n
 
 ## Readings and cost
 
-A reading is invalid while the leader is younger than L, or under 90% of the listed servers report. It pauses the dwell. Resetting it would let one election a day block a 24 h dwell for good.
+A reading is invalid while the leader is younger than L, or under 90% of the listed servers report. A short series of them pauses the dwell. Resetting it would let one election a day block a 24 h dwell for good.
 
 Pausing alone was not enough. In the simulator, the dwell was served, every server crashed, and most clients were downgraded meanwhile. The first valid reading after the restart had empty counters, fell back on the retained clients, and started the step. A forward step now needs valid readings in a row for three heartbeat intervals and a renewal. That runs concurrently with the dwell, and left the times below unchanged.
+
+An unbounded pause was wrong too. A leader was paused for 21 s while nearly all upgraded servers were down, and resumed without an election, so the gap even counted toward the dwell. A gap above 2 × (L + reading interval), which one election cannot cause, now restarts the forward dwell. The price is that an outage of a few minutes delays a production step by up to a day.
 
 In the simulated development network, a step is installed 5.5 to 10.5 s after the last restart that its gate needs.
 

@@ -17,7 +17,7 @@ const (
 )
 
 // streak is a series of valid readings that all met a condition. An invalid
-// reading neither extends nor ends it.
+// reading neither extends nor ends it, but see getMaxReadingGap.
 type streak struct {
 	count    int
 	duration time.Duration

@@ -298,7 +298,7 @@ func TestInvalidReadingsNeitherExtendNorEndTheDwell(t *testing.T) {
 	s.upgradeAll()
 	s.runFor(40 * time.Second)
 	before := s.getStatus().NextGate.ElapsedSeconds
-	for range 30 {
+	for range 2 {
 		s.electionTime = s.now
 		s.runFor(2 * time.Second)
 	}
@@ -313,12 +313,33 @@ func TestInvalidReadingsNeitherExtendNorEndTheDwell(t *testing.T) {
 	s.expectWaitingFor("a valid reading: only 35 of")
 }
 
+func TestLongGapBetweenValidReadingsRestartsTheDwell(t *testing.T) {
+	const dwell, gap = time.Minute, 20 * time.Second
+	for name, interrupt := range map[string]func(*simulation){
+		"paused leader": func(s *simulation) { s.now += gap },
+		"repeated elections": func(s *simulation) {
+			for range gap / time.Second {
+				s.electionTime = s.now
+				s.runFor(time.Second)
+			}
+		},
+	} {
+		s := newSimulation(t, 0, 40, 0, func(p *config.Parameters) { p.Dwell = dwell })
+		s.upgradeAll()
+		s.runFor(dwell - 10*time.Second)
+		interrupt(s)
+		if delay := s.runUntilPhase(PreferNew, dwell+maxStepDelay); delay < dwell {
+			t.Errorf("%s: prefer-new is installed after %s, expected at least %s", name, delay, dwell)
+		}
+	}
+}
+
 func TestEmptyCensusAfterABlackoutCausesNoStep(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4, func(p *config.Parameters) { p.StartHeld = true })
 	s.upgradeAll()
 	s.runFor(30 * time.Second) // the dwell time is served
 	setOffline(s.servers, true)
-	s.runFor(10 * time.Second)
+	s.runFor(5 * time.Second)
 	s.executeCommand(policy.CommandResume)
 	s.setVersion(s.clients, oldVersion)
 	setOffline(s.servers, false)

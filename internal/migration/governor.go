@@ -56,22 +56,36 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 
 func (g *governor) recordReading(s *state, observation *policy.Observation) {
 	r := takeReading(g.parameters, observation, s)
-	var elapsed time.Duration // only time between two valid readings counts
-	if s.isReadingValid {
-		elapsed = observation.Epoch.Since(s.readingEpoch)
-	}
+	isConsecutive := s.isReadingValid
 	s.readingEpoch, s.isReadingValid = observation.Epoch, r.invalidReason == ""
 	if !s.isReadingValid {
 		s.validDuration = 0
 		return
 	}
-	s.validDuration += elapsed
+	elapsed := observation.Epoch.Since(s.validEpoch)
+	if elapsed > g.getMaxReadingGap() {
+		// Adoption may have been below a gate meanwhile.
+		for i := range s.gates {
+			s.gates[i].above = streak{}
+		}
+		isConsecutive, s.validDuration = false, 0
+	}
+	if !isConsecutive {
+		elapsed = 0 // only time between consecutive valid readings counts
+	}
+	s.validEpoch, s.validDuration = observation.Epoch, s.validDuration+elapsed
 	s.serverHistory.addReading(r.servers.getKnownTally(), elapsed, g.getRetention())
 	s.lowClientHistory.addReading(r.clients.getLow(), elapsed, g.getRetention())
 	s.highClientHistory.addReading(r.clients.getHigh(), elapsed, g.getRetention())
 	for phase := PreferNew; phase <= NewOnly; phase++ {
 		s.getGate(phase).addReading(g.parameters, phase, r, elapsed)
 	}
+}
+
+// getMaxReadingGap returns the longest time between two valid readings that one
+// election explains: up to a lease without a leader, and one with a new leader.
+func (g *governor) getMaxReadingGap() time.Duration {
+	return 2 * (g.parameters.MembershipLease + g.parameters.ReadingInterval)
 }
 
 // getRetention returns how long a missing peer still counts: as long as a server

@@ -30,6 +30,8 @@ type state struct {
 
 	readingEpoch   view.Epoch
 	isReadingValid bool
+	// validEpoch is that of the last valid reading.
+	validEpoch view.Epoch
 	// validDuration is the time since the first of the current series of valid readings.
 	validDuration time.Duration
 	// gates has the gates of PreferNew and NewOnly.
@@ -63,6 +65,7 @@ func (s *state) Code(c *codec.Codec) {
 	codec.Uint(c, &s.installed.phaseEpoch)
 	s.planner.Code(c)
 	codec.Uint(c, &s.readingEpoch)
+	codec.Uint(c, &s.validEpoch)
 	codec.Uint(c, &s.validDuration)
 	for i := range s.gates {
 		s.gates[i].Code(c)
