@@ -21,6 +21,8 @@ type announcement struct {
 	items    []store.Provided
 	leases   signedLeases
 	timeout  time.Duration
+	// isRenewal means that holders may have the records already.
+	isRenewal bool
 	// done reports the results, and release ends the use of the network.
 	done, release func()
 
@@ -64,12 +66,21 @@ func (a *announcement) advance(hasWaited bool) {
 }
 
 func (a *announcement) startWrite(version keyspace.Version, sequence uint64) {
-	only, isRepeat := keyspace.NewVersions(version), a.started.Contains(version)
+	only, isRepeat := keyspace.NewVersions(version), a.isRenewal || a.started.Contains(version)
 	a.started, a.finished, a.sequences[version] = a.started|only, a.finished&^only, sequence
 	a.placements[version] = a.provider.write(version, a.items, a.leases, isRepeat, a.timeout, func() {
 		a.finished |= only
 		a.advance(false)
 	})
+}
+
+func (a *announcement) getUnconfirmed() (multihashes [][]byte) {
+	for offset, item := range a.items {
+		if !a.getResult(offset).IsStored {
+			multihashes = append(multihashes, item.Multihash)
+		}
+	}
+	return multihashes
 }
 
 func (a *announcement) getResult(offset int) Result {

@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/replication"
+	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -27,7 +28,12 @@ type regionAttempt struct {
 	// view is nil if no server has one. Nothing is confirmed then.
 	view     *view.View
 	isRepeat bool
-	done     func()
+	// number counts the attempts for these records, from 1.
+	number int
+	// settled has the settled servers that acknowledged them under view, in this
+	// attempt or earlier ones. They are not asked again.
+	settled map[identity.PeerID]bool
+	done    func()
 
 	tallies        []tally
 	sessions       []*replication.Session
@@ -60,13 +66,22 @@ func (a *regionAttempt) start(closest []identity.Endpoint) {
 			shares[i] = append(shares[i], offset)
 		}
 	}
+	var skipped []identity.Endpoint
 	for i, share := range shares {
-		if len(share) > 0 {
+		if a.settled[servers[i].ID] {
+			skipped = append(skipped, servers[i])
+			a.addReceipt(share, wire.Receipt{IsAcknowledged: true, IsSettled: true})
+		} else if len(share) > 0 {
 			a.send(i, servers[i], share)
 		}
 	}
 	if len(a.sessions) == 0 {
 		a.timer.Schedule(0)
+	}
+	if len(skipped) > 0 { // the others may be dead, and then cannot report their own removal
+		query := w.Router.NewQuery(w.Keyspace, w.Records[a.indexes[0]].Position)
+		query.NeedsView = true
+		w.Router.SendQuery(skipped[w.Router.Random().IntN(len(skipped))], query, func(*routing.Reply) { a.stopIfSuperseded() })
 	}
 }
 
@@ -85,17 +100,13 @@ func (a *regionAttempt) send(serverIndex int, server identity.Endpoint, share []
 		Local:    replication.NewSelection(records),
 		Bounds:   record.Range{Lower: first[:], Upper: append(last[:], 0)},
 		CanPush:  true,
-		OnReply: func() {
-			if a.confirmedCount < len(a.indexes) && a.isSuperseded() {
-				a.stopSessions()
-			}
-		},
+		OnReply:  a.stopIfSuperseded,
 	}
 	if w.GetCredential != nil {
 		session.Credential = w.GetCredential(a.view)
 	}
 	a.sessions = append(a.sessions, session)
-	done := func(outcome replication.Outcome) { a.count(share, outcome) }
+	done := func(outcome replication.Outcome) { a.count(server.ID, share, outcome) }
 	if leases := record.CollectLeases(records); a.isRepeat && a.view != nil && len(leases) <= wire.MaxRenewalLeaseCount {
 		session.Leases, session.Keys = leases, a.view.GetKeys(&a.view.Members[serverIndex])
 		session.Cutoff = w.Router.GetRetentionCutoff()
@@ -112,7 +123,10 @@ func (a *regionAttempt) isSuperseded() bool {
 	return newest != nil && (a.view == nil || newest.Epoch > a.view.Epoch)
 }
 
-func (a *regionAttempt) stopSessions() {
+func (a *regionAttempt) stopIfSuperseded() {
+	if a.isDone || a.confirmedCount == len(a.indexes) || !a.isSuperseded() {
+		return
+	}
 	for _, session := range a.sessions {
 		session.Stop()
 	}
@@ -128,28 +142,32 @@ func (a *regionAttempt) isConfirmed(t tally) bool {
 		t.acknowledgedCount >= a.view.GetReplicaCount()-network.FaultCount && t.settledCount >= config.MinHolderCount
 }
 
-func (a *regionAttempt) count(share []int, outcome replication.Outcome) {
+func (a *regionAttempt) addReceipt(share []int, receipt wire.Receipt) {
+	a.isAcknowledged = a.isAcknowledged || receipt.IsAcknowledged
+	for _, offset := range share {
+		t, placement := &a.tallies[offset], &a.write.placements[a.indexes[offset]]
+		t.holderCount++
+		if receipt.IsAcknowledged {
+			t.acknowledgedCount++
+		}
+		if receipt.IsSettled {
+			t.settledCount++
+		}
+		placement.HolderCount = max(placement.HolderCount, t.holderCount)
+		if !placement.IsConfirmed && a.isConfirmed(*t) {
+			placement.IsConfirmed = true
+			a.confirmedCount++
+		}
+	}
+}
+
+func (a *regionAttempt) count(server identity.PeerID, share []int, outcome replication.Outcome) {
 	if a.isDone {
 		return
 	}
-	a.finishedCount++
-	if outcome.Err == nil {
-		a.isAcknowledged = a.isAcknowledged || outcome.Receipt.IsAcknowledged
-		for _, offset := range share {
-			t, placement := &a.tallies[offset], &a.write.placements[a.indexes[offset]]
-			t.holderCount++
-			if outcome.Receipt.IsAcknowledged {
-				t.acknowledgedCount++
-			}
-			if outcome.Receipt.IsSettled {
-				t.settledCount++
-			}
-			placement.HolderCount = max(placement.HolderCount, t.holderCount)
-			if !placement.IsConfirmed && a.isConfirmed(*t) {
-				placement.IsConfirmed = true
-				a.confirmedCount++
-			}
-		}
+	if a.finishedCount++; outcome.Err == nil {
+		a.settled[server] = outcome.Receipt.IsSettled
+		a.addReceipt(share, outcome.Receipt)
 	}
 	switch router := a.write.Router; {
 	case a.finishedCount == len(a.sessions):

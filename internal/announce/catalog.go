@@ -38,14 +38,19 @@ func (leases signedLeases) find(id record.ClaimID) *record.Lease {
 // editCatalog offloads work after all earlier edits. Only such work may use
 // p.counters, change the catalog, or sign.
 func (p *Provider) editCatalog(work func(now time.Time) error, done func(error)) {
-	p.edits.add(func(finish func()) {
+	p.edits = append(p.edits, func() {
 		var err error
 		now := p.Router.Now()
 		p.Router.Offload(func() { err = work(now) }, func() {
-			finish()
+			if p.edits[0], p.edits = nil, p.edits[1:]; len(p.edits) > 0 {
+				p.edits[0]()
+			}
 			done(err)
 		})
 	})
+	if len(p.edits) == 1 {
+		p.edits[0]()
+	}
 }
 
 func (p *Provider) signLeases(serials []record.SerialRange, now time.Time) (leases signedLeases) {
@@ -63,25 +68,29 @@ func (p *Provider) signLeases(serials []record.SerialRange, now time.Time) (leas
 	return leases
 }
 
-// addToCatalog returns the item of each of the distinct multihashes, and new
-// leases for just those items.
-func (p *Provider) addToCatalog(multihashes [][]byte, now time.Time) ([]store.Provided, signedLeases, error) {
+// leaseItems returns the items of the distinct multihashes, and new leases for
+// just those items. It adds the missing ones to the catalog if canAdd, and
+// otherwise omits them.
+func (p *Provider) leaseItems(multihashes [][]byte, canAdd bool, now time.Time) ([]store.Provided, signedLeases, error) {
 	claims, err := p.Catalog.Get(multihashes)
 	if err != nil {
 		return nil, nil, err
 	}
-	items, serials := make([]store.Provided, len(multihashes)), make([]uint64, len(multihashes))
-	var added []store.Provided
+	var items, added []store.Provided
+	var serials []uint64
 	for i, multihash := range multihashes {
-		items[i].Multihash = multihash
-		if claims[i] != nil {
-			items[i].Claim = *claims[i]
-		} else {
-			items[i].Claim = record.NewClaim(p.Router.Network.ID, p.Key, p.counters.serial, multihash)
+		item := store.Provided{Multihash: multihash}
+		switch {
+		case claims[i] != nil:
+			item.Claim = *claims[i]
+		case canAdd:
+			item.Claim = record.NewClaim(p.Router.Network.ID, p.Key, p.counters.serial, multihash)
 			p.counters.serial++
-			added = append(added, items[i])
+			added = append(added, item)
+		default:
+			continue
 		}
-		serials[i] = items[i].Claim.Serial
+		items, serials = append(items, item), append(serials, item.Claim.Serial)
 	}
 	slices.Sort(serials)
 	var ranges []record.SerialRange
@@ -90,28 +99,4 @@ func (p *Provider) addToCatalog(multihashes [][]byte, now time.Time) ([]store.Pr
 	}
 	leases := p.signLeases(ranges, now)
 	return items, leases, p.Catalog.Add(added, codec.Encode(&p.counters))
-}
-
-// taskQueue runs at most limit tasks at a time, in order.
-type taskQueue struct {
-	limit, runningCount int
-	waiting             []func(finish func())
-}
-
-// add queues task, which must call finish once, in a later callback.
-func (q *taskQueue) add(task func(finish func())) {
-	q.waiting = append(q.waiting, task)
-	q.advance()
-}
-
-func (q *taskQueue) advance() {
-	for q.runningCount < q.limit && len(q.waiting) > 0 {
-		task := q.waiting[0]
-		q.waiting[0], q.waiting = nil, q.waiting[1:]
-		q.runningCount++
-		task(func() {
-			q.runningCount--
-			q.advance()
-		})
-	}
 }

@@ -16,9 +16,6 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// maxAnnounceCount bounds the announces in flight; others wait their turn.
-const maxAnnounceCount = 64
-
 // Config is what a Provider is made of.
 type Config struct {
 	Router *routing.Router
@@ -34,21 +31,24 @@ type Config struct {
 // Provider owns a peer's catalog.
 type Provider struct {
 	Config
-	counters  counters
-	edits     taskQueue
-	announces taskQueue
-	renewal   renewal
+	counters counters
+	// edits is the catalog edits that have not finished. The first is running.
+	edits   []func()
+	queue   queue
+	retries retries
+	renewal renewal
 }
 
 // NewProvider loads the counters, which blocks. A catalog that is not empty is
 // renewed at once, since the addresses may have changed and leases may be ending.
 func NewProvider(config Config) (*Provider, error) {
-	p := &Provider{Config: config, edits: taskQueue{limit: 1}, announces: taskQueue{limit: maxAnnounceCount}}
+	p := &Provider{Config: config}
 	if err := store.Load(config.Catalog, &p.counters); err != nil {
 		return nil, fmt.Errorf("load the provider state: %w", err)
 	}
 	p.counters.serial = max(p.counters.serial, getNanoseconds(p.Router.Now()))
 	p.renewal.timer = host.NewTimer(p.Router, p.startRenewal)
+	p.retries.timer = host.NewTimer(p.Router, p.startRetries)
 	if config.Catalog.GetCount() > 0 {
 		p.scheduleRenewal(false, 0)
 	}
@@ -93,38 +93,8 @@ func (p *Provider) Provide(multihashes [][]byte, timeout time.Duration, done fun
 		p.Router.AfterFunc(0, func() { done(nil, checkCallSize(len(multihashes))) })
 		return
 	}
-	var distinct [][]byte
-	offsets := map[string]int{}
-	for _, multihash := range multihashes {
-		if _, isRepeat := offsets[string(multihash)]; !isRepeat {
-			offsets[string(multihash)], distinct = len(distinct), append(distinct, multihash)
-		}
-	}
-	a := &announcement{provider: p, timeout: cmp.Or(timeout, DefaultTimeout)}
-	a.done = func() {
-		results := make([]Result, len(multihashes))
-		isStored := true
-		for i, multihash := range multihashes {
-			results[i] = a.getResult(offsets[string(multihash)])
-			isStored = isStored && results[i].IsStored
-		}
-		p.scheduleRenewal(isStored, p.Router.Uptime()-a.startTime)
-		done(results, nil)
-	}
-	p.announces.add(func(release func()) {
-		a.release = release
-		p.editCatalog(func(now time.Time) (err error) {
-			a.items, a.leases, err = p.addToCatalog(distinct, now)
-			return err
-		}, func(err error) {
-			if err != nil {
-				release()
-				done(nil, fmt.Errorf("add to the catalog: %w", err))
-				return
-			}
-			a.start()
-		})
-	})
+	p.queue.calls = append(p.queue.calls, call{multihashes, cmp.Or(timeout, DefaultTimeout), done})
+	p.startWaitingCalls()
 }
 
 func checkCallSize(count int) error {

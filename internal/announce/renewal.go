@@ -1,7 +1,6 @@
 package announce
 
 import (
-	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -24,8 +23,8 @@ const (
 // renewal schedules the sweeps that extend the leases of the whole catalog.
 type renewal struct {
 	timer *host.Timer
-	// isUrgent means that some record may be unconfirmed, so the next sweep is
-	// soon and no sweep pauses.
+	// isUrgent means that records may be unconfirmed that are not in the retries,
+	// so the next sweep is soon and no sweep pauses.
 	isUrgent   bool
 	isRunning  bool
 	retryDelay time.Duration
@@ -42,7 +41,7 @@ func (p *Provider) scheduleRenewal(isConfirmed bool, elapsed time.Duration) {
 				pause.Schedule(0)
 			}
 		}
-		r.timer.Schedule(host.Jitter(p.Router, min(max(r.retryDelay, network.ProbeInterval), network.ReannounceInterval/retryDivisor)))
+		r.timer.Schedule(p.jitterRetryDelay(r.retryDelay))
 		return
 	}
 	// Starting early by a random share keeps providers from synchronizing.
@@ -56,7 +55,8 @@ type sweep struct {
 	leases   signedLeases
 	// pageInterval is the time from the start of one page to that of the next.
 	pageInterval time.Duration
-	// started has the keyspaces begun, and failed those with an unconfirmed record.
+	// started has the keyspaces begun, and failed those with an unconfirmed record
+	// that is not in the retries.
 	started, failed keyspace.Versions
 	runningCount    int
 	done            func(isConfirmed bool)
@@ -73,12 +73,7 @@ func (p *Provider) startRenewal() {
 	}
 	r.isRunning, r.isUrgent = true, false
 	s.done = func(isConfirmed bool) {
-		if r.isRunning = false; isConfirmed {
-			r.retryDelay = 0
-		} else {
-			r.retryDelay = min(2*max(r.retryDelay, p.Router.Network.ProbeInterval), p.Router.Network.ReannounceInterval)
-			p.Logger.Warn("some records were not renewed; retrying before they expire", "provided_count", p.Catalog.GetCount())
-		}
+		r.isRunning, r.retryDelay = false, p.backOff(r.retryDelay, isConfirmed)
 		p.scheduleRenewal(isConfirmed, p.Router.Uptime()-startTime)
 	}
 	p.editCatalog(func(now time.Time) error {
@@ -157,7 +152,13 @@ func (s *sweep) renewPage(version keyspace.Version, start keyspace.Position) {
 		}
 		var placements []wire.Placement
 		placements = p.write(version, items, s.leases, true, DefaultTimeout, func() {
-			finish(!slices.ContainsFunc(placements, func(placement wire.Placement) bool { return !placement.IsConfirmed }))
+			var unconfirmed [][]byte
+			for i, placement := range placements {
+				if !placement.IsConfirmed {
+					unconfirmed = append(unconfirmed, items[i].Multihash)
+				}
+			}
+			finish(len(unconfirmed) == 0 || p.Router.Directory.GetPolicy().Required.Contains(version) && p.addRetries(unconfirmed))
 		})
 	})
 }

@@ -12,12 +12,8 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-const (
-	// regionConcurrency bounds a write to about 160 requests in flight.
-	regionConcurrency = 4
-	// maxRetryDelay bounds the wait between attempts to confirm.
-	maxRetryDelay = time.Second
-)
+// regionConcurrency bounds a write to about 160 requests in flight.
+const regionConcurrency = 4
 
 // Write stores records in one keyspace that the peer speaks, region by region.
 type Write struct {
@@ -49,13 +45,13 @@ func (w *Write) Start(done func()) []wire.Placement {
 		indexes[i] = i
 	}
 	slices.SortFunc(indexes, func(a, b int) int { return record.CompareRecords(w.Records[a], w.Records[b]) })
-	w.Router.AfterFunc(0, func() { w.sweep(indexes, 0, done) })
+	w.Router.AfterFunc(0, func() { w.sweep(indexes, &regionAttempt{}, done) })
 	return w.placements
 }
 
-// sweep writes the records at indexes, which ascend by position. attempt counts
-// the earlier sweeps of those records.
-func (w *Write) sweep(indexes []int, attempt int, done func()) {
+// sweep writes the records at indexes, which ascend by position. previous is
+// their last attempt, or the zero value.
+func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 	runningCount, isResolving := 0, false
 	var advance func()
 	advance = func() {
@@ -84,7 +80,7 @@ func (w *Write) sweep(indexes []int, attempt int, done func()) {
 			region := indexes[:count]
 			indexes, isResolving = indexes[count:], false
 			runningCount++
-			w.writeRegion(region, v, closest, attempt, func() {
+			w.writeRegion(region, v, closest, previous, func() {
 				runningCount--
 				advance()
 			})
@@ -125,14 +121,18 @@ func getSharedPrefix(position keyspace.Position, v *view.View, closest []identit
 
 // writeRegion makes one attempt, and sweeps again over what is not confirmed.
 // done runs in a later callback.
-func (w *Write) writeRegion(indexes []int, v *view.View, closest []identity.Endpoint, attempt int, done func()) {
-	a := &regionAttempt{write: w, indexes: indexes, view: v, isRepeat: w.IsRenewal || attempt > 0 && len(indexes) > maxBlindRepeatCount}
+func (w *Write) writeRegion(indexes []int, v *view.View, closest []identity.Endpoint, previous *regionAttempt, done func()) {
+	a := &regionAttempt{write: w, indexes: indexes, view: v, number: previous.number + 1, settled: map[identity.PeerID]bool{}}
+	a.isRepeat = w.IsRenewal || previous.number > 0 && len(indexes) > maxBlindRepeatCount
+	if v != nil && v == previous.view {
+		a.settled = previous.settled
+	}
 	a.done = func() {
 		remaining := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return w.placements[index].IsConfirmed })
 		if len(remaining) < len(indexes) {
 			w.deadline = w.Router.Uptime() + w.Timeout
 		}
-		retry := func() { w.sweep(remaining, attempt+1, done) }
+		retry := func() { w.sweep(remaining, a, done) }
 		isTooSmall := v != nil && len(v.Members) < w.Router.Network.GetMinMemberCount() && a.isAcknowledged
 		// The members of a stale view may be gone, or in other regions, whose views
 		// do not replace it. A walk finds the present one.
@@ -142,12 +142,12 @@ func (w *Write) writeRegion(indexes []int, v *view.View, closest []identity.Endp
 		switch {
 		case len(remaining) == 0 || w.Router.Uptime() >= w.deadline:
 			done()
-		case len(a.sessions) > 0 && a.isSuperseded():
+		case (v != nil || len(a.sessions) > 0) && a.isSuperseded():
 			retry()
 		case isTooSmall || w.IsBestEffort && w.Router.IsConnected():
 			done()
 		default:
-			w.Router.AfterFunc(min(w.Router.GetHedgeDelay()<<min(attempt, 4), maxRetryDelay), retry)
+			w.Router.AfterFunc(min(w.Router.GetHedgeDelay()<<min(previous.number, 8), w.Router.Network.RenewInterval), retry)
 		}
 	}
 	a.start(closest)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -18,7 +19,7 @@ const (
 	// maxPrefixLength keeps most of the position secret from a server that
 	// reports truncation falsely.
 	maxPrefixLength = 64
-	// walkAttempt is the attempt from which a walk looks beyond the replica set.
+	// walkAttempt is the attempt in which a walk looks beyond the replica set.
 	walkAttempt = 3
 )
 
@@ -31,6 +32,8 @@ type server struct {
 	answerEpoch     view.Epoch
 	answer          answer
 	minPrefixLength int
+	// isBlocker means that its last reply had no authority.
+	isBlocker bool
 }
 
 // directSearch reads a keyspace that the reader speaks. It walks until it has
@@ -44,6 +47,8 @@ type directSearch struct {
 	replicas []identity.Endpoint
 	servers  map[identity.Endpoint]*server
 	walk     *routing.Walk
+	// nextIndex is where in replicas the next round of queries starts.
+	nextIndex int
 }
 
 func startDirectSearch(l *lookup, scheme record.Scheme) *directSearch {
@@ -99,12 +104,32 @@ func (s *directSearch) hasAnswered(state *server) bool {
 	return state.answerEpoch == s.view.Epoch && s.lookup.isCurrent(state.answer)
 }
 
+// askReplicas asks the replicas that have no current answer. While enough of them
+// lack authority to prevent a quorum, it asks only that many again: servers that
+// are catching up must not also serve every lookup again and again.
 func (s *directSearch) askReplicas() {
+	blockerCount, pollCount := 0, config.MinHolderCount
 	for _, endpoint := range s.replicas {
-		if state := s.getServer(endpoint); !state.isWaiting && !s.hasAnswered(state) {
+		if state := s.getServer(endpoint); state.isBlocker {
+			if blockerCount++; state.isWaiting {
+				pollCount--
+			}
+		}
+	}
+	isBlocked := blockerCount >= config.MinHolderCount
+	for range s.replicas {
+		endpoint := s.replicas[s.nextIndex%len(s.replicas)]
+		s.nextIndex++
+		switch state := s.servers[endpoint]; {
+		case state.isWaiting || s.hasAnswered(state):
+		case !isBlocked || state.received == nil:
+			s.ask(endpoint, nil)
+		case state.isBlocker && pollCount > 0:
+			pollCount--
 			s.ask(endpoint, nil)
 		}
 	}
+	s.nextIndex += config.MinHolderCount // the next poll starts at other blockers
 }
 
 func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query) {
@@ -158,6 +183,8 @@ func (s *directSearch) handleReply(from identity.Endpoint, reply *routing.Reply,
 	if previous != nil {
 		first = previous.answer
 	}
+	hasRecovered := state.isBlocker && epoch != 0
+	state.isBlocker = !reply.Authoritative.Contains(s.position)
 	switch {
 	case page == nil && reply.IsTruncated:
 		state.minPrefixLength = reply.Query.Prefix.Len() + prefixExtension
@@ -176,7 +203,9 @@ func (s *directSearch) handleReply(from identity.Endpoint, reply *routing.Reply,
 	if l.evaluate(); l.isDone {
 		return
 	}
-	s.updateView()
+	if s.updateView(); hasRecovered {
+		s.askReplicas()
+	}
 	// A replica with an older view or policy is handed the newer one, once, without delay.
 	isBehind := s.view != nil && reply.Context.ViewEpoch != 0 &&
 		(reply.Context.ViewEpoch < s.view.Epoch || reply.Context.PolicySequence < s.router.Directory.GetPolicy().Sequence)
@@ -223,10 +252,14 @@ func (s *directSearch) getProof() proof {
 
 func (s *directSearch) retry(attempt int) {
 	s.updateView()
-	s.askReplicas()
 	repliedCount, _ := s.countReplicas()
+	// A keyspace that cannot prove absence has nothing more to give once it has replied.
+	if complete := s.lookup.getPolicy().Complete; complete != 0 && !complete.Contains(s.scheme.Version()) && s.getProof() == proofAdequate && !s.lookup.isRefused() {
+		return
+	}
+	s.askReplicas()
 	// The cached view may be stale, or a record may be on servers that are not members.
-	if (s.walk == nil || !s.walk.IsRunning()) && (repliedCount == 0 || attempt%walkAttempt == 0) {
+	if (s.walk == nil || !s.walk.IsRunning()) && (repliedCount == 0 || attempt == walkAttempt) {
 		s.startWalk()
 	}
 }

@@ -22,7 +22,7 @@ const (
 	// minClockCount keeps one server with the reader's own skew from vouching for it.
 	minClockCount = 3
 	// maxRetryDelay bounds the wait between attempts to complete a quorum.
-	maxRetryDelay = 500 * time.Millisecond
+	maxRetryDelay = time.Second
 )
 
 // proof is how much of a keyspace's stored records a search has seen.
@@ -166,7 +166,7 @@ func (l *lookup) handleTimer() {
 	}
 	remaining := l.startTime + l.options.Timeout - l.Router.Uptime()
 	delay := l.Router.GetHedgeDelay()
-	l.timer.Schedule(min(remaining, delay<<min(l.attempt-1, 4), max(delay, maxRetryDelay)))
+	l.timer.Schedule(min(remaining, delay<<min(l.attempt-1, 5), max(delay, maxRetryDelay)))
 	for _, s := range l.searches {
 		if s != nil && s.getProof() != proofExhaustive {
 			s.retry(l.attempt)

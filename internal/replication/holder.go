@@ -34,6 +34,31 @@ type Holder struct {
 	catchUp catchUp
 	repair  repair
 	handoff handoff
+	// readLoad and writeLoad measure the requests that wait for the store.
+	readLoad, writeLoad int
+}
+
+// Requests beyond about half a second of work are refused at once. Otherwise they
+// would all time out, be sent again, and keep catch-up waiting behind them.
+const (
+	maxReadLoad = 512
+	// maxWriteLoad is in records, and a request counts as requestLoad more.
+	maxWriteLoad = 16 << 10
+	requestLoad  = 32
+)
+
+// Admit adds cost to load until the returned function has sent the reply. Beyond
+// maxLoad it refuses the request and returns nil.
+func Admit(load *int, cost, maxLoad int, send func(wire.Message)) func(wire.Message) {
+	if *load >= maxLoad {
+		send(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
+		return nil
+	}
+	*load += cost
+	return func(reply wire.Message) {
+		*load -= cost
+		send(reply)
+	}
 }
 
 // NewHolder returns a holder and schedules its upkeep.

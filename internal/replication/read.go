@@ -48,6 +48,9 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 		finish()
 		return
 	}
+	if send = Admit(&h.readLoad, 1, maxReadLoad, send); send == nil {
+		return
+	}
 	prefix, pageSize := query.Prefix, firstPageSize
 	if len(query.Read.Multihash) > 0 {
 		prefix = keyspace.NewPrefix(h.Scheme.Locate(query.Read.Multihash), keyspace.BitCount)

@@ -44,6 +44,9 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, send func(wire.M
 		send(wire.NewFailure(wire.FailureForbidden, "only the provider or a member server may write a record"))
 		return
 	}
+	if send = Admit(&h.writeLoad, requestLoad+len(request.Batch.Entries)+len(request.Batch.Leases), maxWriteLoad, send); send == nil {
+		return
+	}
 	snapshot, validator := h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)
 	var records []record.Record
 	var err error

@@ -50,19 +50,11 @@ func (b *bridge) HandleRequest(caller host.Caller, request wire.Message, send fu
 func (b *bridge) admit(context *wire.Context, count *int, limit int, send func(wire.Message)) func(wire.Message) {
 	b.peer.Router.Directory.Absorb(context)
 	holder := b.peer.GetHolder(context.Keyspace)
-	switch {
-	case holder == nil || context.Keyspace == keyspace.BaseVersion || holder.Member.HasLeft():
+	if holder == nil || context.Keyspace == keyspace.BaseVersion || holder.Member.HasLeft() {
 		send(wire.NewFailure(wire.FailureUnsupported, "this server is no bridge to keyspace %d", context.Keyspace))
-	case *count >= limit:
-		send(wire.NewFailure(wire.FailureBusy, "this bridge has %d requests in progress", limit))
-	default:
-		*count++
-		return func(reply wire.Message) {
-			*count--
-			send(reply)
-		}
+		return nil
 	}
-	return nil
+	return replication.Admit(count, 1, limit, send)
 }
 
 func (b *bridge) read(request *wire.DelegatedRead, send func(wire.Message)) {

@@ -73,8 +73,9 @@ func (r *Records) Expire(cutoff int64) error {
 // expireProviders removes the leases first. A concurrent Put brings its own
 // lease, so the search for orphans that follows cannot miss one.
 func (r *Records) expireProviders(providers []identity.PeerID, cutoff int64) error {
-	err := r.updateProviders(providers, func(leases *leaseSet) providerState {
-		return providerState{leases: leases.removeExpired(cutoff), hasOrphans: true}
+	err := r.updateProviders(providers, func(leases *leaseSet) (providerState, leaseDifference) {
+		remaining, difference := leases.removeExpired(cutoff)
+		return providerState{leases: remaining, hasOrphans: true}, difference
 	})
 	if err != nil {
 		return err
@@ -83,14 +84,17 @@ func (r *Records) expireProviders(providers []identity.PeerID, cutoff int64) err
 	if err != nil {
 		return err
 	}
-	return r.updateProviders(providers, func(leases *leaseSet) providerState { return providerState{leases: leases} })
+	return r.updateProviders(providers, func(leases *leaseSet) (providerState, leaseDifference) {
+		return providerState{leases: leases}, leaseDifference{}
+	})
 }
 
-func (r *Records) updateProviders(providers []identity.PeerID, getNextState func(*leaseSet) providerState) error {
+func (r *Records) updateProviders(providers []identity.PeerID, getNextState func(*leaseSet) (providerState, leaseDifference)) error {
 	return r.database.Update(func(reader kv.Reader, batch *kv.Batch) {
 		stored := r.newLeaseReader(reader)
 		for _, provider := range providers {
-			stored.setState(batch, provider, getNextState(stored.getState(provider).leases))
+			next, difference := getNextState(stored.getState(provider).leases)
+			stored.setState(batch, provider, next, difference)
 		}
 	})
 }

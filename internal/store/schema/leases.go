@@ -68,7 +68,7 @@ func (l *leaseReader) loadLeases(provider identity.PeerID, expected digest) *lea
 			leases = append(leases, newStoredLease(lease, data))
 		}
 	}
-	set := emptyLeaseSet.add(leases)
+	set, _ := emptyLeaseSet.add(leases)
 	if set.digest != expected {
 		l.reader.Fail(fmt.Errorf("stored leases of provider %s are corrupt: digest %x, expected %x", provider, set.digest, expected))
 		return emptyLeaseSet
@@ -77,26 +77,22 @@ func (l *leaseReader) loadLeases(provider identity.PeerID, expected digest) *lea
 	return set
 }
 
-// setState writes the difference between a provider's state and next.
-func (l *leaseReader) setState(batch *kv.Batch, provider identity.PeerID, next providerState) {
+// setState replaces a provider's state with next, whose leases differ by difference.
+func (l *leaseReader) setState(batch *kv.Batch, provider identity.PeerID, next providerState, difference leaseDifference) {
 	previous := l.getState(provider)
 	if previous.leases.digest != next.leases.digest {
-		for id := range previous.leases.leases {
-			if next.leases.leases[id] == nil {
-				batch.Delete(leaseTable.newKey(provider[:], id[:]))
-			}
+		for _, lease := range difference.removed {
+			batch.Delete(leaseTable.newKey(provider[:], lease.digest[:]))
 		}
-		for id, lease := range next.leases.leases {
-			if previous.leases.leases[id] == nil {
-				batch.Set(leaseTable.newKey(provider[:], id[:]), codec.Append(nil, lease.Lease))
-			}
+		for _, lease := range difference.added {
+			batch.Set(leaseTable.newKey(provider[:], lease.digest[:]), codec.Append(nil, lease.Lease))
 		}
 		l.cache.add(provider, next.leases)
 	} else if previous.hasOrphans == next.hasOrphans {
 		return
 	}
 	l.states[provider] = next
-	if key := providerTable.newKey(provider[:]); len(next.leases.leases) == 0 && !next.hasOrphans {
+	if key := providerTable.newKey(provider[:]); len(next.leases.segments) == 0 && !next.hasOrphans {
 		batch.Delete(key)
 	} else {
 		batch.Set(key, codec.Append(nil, &providerRow{next.leases.digest, next.leases.earliestExpiry, next.hasOrphans}))

@@ -94,57 +94,94 @@ func sortSegments(segments []segment) []segment {
 // those that are not the preferred lease of any serial.
 type leaseSet struct {
 	segments []segment
-	leases   map[digest]*storedLease
-	// digest is the XOR of the digests of leases.
+	// digest is the XOR of the digests of the leases.
 	digest         digest
 	earliestExpiry int64
 	// size estimates the bytes of memory that the set retains.
 	size int
 }
 
-var emptyLeaseSet = newLeaseSet(nil, 0)
+// leaseDifference is what turns one leaseSet into the next.
+type leaseDifference struct{ added, removed []*storedLease }
 
-func newLeaseSet(segments []segment, expectedLeaseCount int) *leaseSet {
-	const setOverhead, leaseOverhead, segmentSize = 400, 250, 24
-	set := &leaseSet{
-		segments:       segments,
-		leases:         make(map[digest]*storedLease, expectedLeaseCount),
-		earliestExpiry: math.MaxInt64,
-		size:           setOverhead + segmentSize*cap(segments),
-	}
-	for i := range segments {
-		if lease := segments[i].lease; set.leases[lease.digest] == nil {
-			set.leases[lease.digest] = lease
-			subtle.XORBytes(set.digest[:], set.digest[:], lease.digest[:])
-			set.earliestExpiry = min(set.earliestExpiry, lease.Expiry)
-			set.size += leaseOverhead + lease.encodedSize
+var emptyLeaseSet = &leaseSet{earliestExpiry: math.MaxInt64, size: 400}
+
+func (lease *storedLease) getMemorySize() int {
+	const leaseOverhead, segmentSize = 250, 24
+	return leaseOverhead + lease.encodedSize + segmentSize*len(lease.Serials)
+}
+
+// has reports whether the set has a lease with the content of lease.
+func (set *leaseSet) has(lease *storedLease) bool {
+	return slices.ContainsFunc(lease.Serials, func(serials record.SerialRange) bool {
+		return slices.ContainsFunc(set.getSegments(serials), func(part segment) bool { return part.lease.digest == lease.digest })
+	})
+}
+
+// getSegments returns the segments that overlap serials.
+func (set *leaseSet) getSegments(serials record.SerialRange) []segment {
+	rest := set.segments[set.findSegment(serials.First):]
+	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].First > serials.Last })]
+}
+
+// findAbsent returns the distinct leases of segments that the set lacks.
+func (set *leaseSet) findAbsent(segments []segment) (leases []*storedLease) {
+	isSeen := map[digest]bool{}
+	for _, part := range segments {
+		if lease := part.lease; !isSeen[lease.digest] {
+			if isSeen[lease.digest] = true; !set.has(lease) {
+				leases = append(leases, lease)
+			}
 		}
 	}
-	return set
+	return leases
+}
+
+// replace returns the set with other segments in place of those from first to
+// before end. Apart from one copy of the list, its cost follows what changes.
+func (set *leaseSet) replace(first, end int, segments []segment) (*leaseSet, leaseDifference) {
+	next := *set
+	next.segments = slices.Concat(set.segments[:first], segments, set.segments[end:])
+	difference := leaseDifference{added: set.findAbsent(segments), removed: next.findAbsent(set.segments[first:end])}
+	for _, lease := range difference.added {
+		subtle.XORBytes(next.digest[:], next.digest[:], lease.digest[:])
+		next.earliestExpiry, next.size = min(next.earliestExpiry, lease.Expiry), next.size+lease.getMemorySize()
+	}
+	for _, lease := range difference.removed {
+		subtle.XORBytes(next.digest[:], next.digest[:], lease.digest[:])
+		next.size -= lease.getMemorySize()
+	}
+	if slices.ContainsFunc(difference.removed, func(lease *storedLease) bool { return lease.Expiry == set.earliestExpiry }) {
+		next.earliestExpiry = math.MaxInt64
+		for i := range next.segments {
+			next.earliestExpiry = min(next.earliestExpiry, next.segments[i].lease.Expiry)
+		}
+	}
+	return &next, difference
 }
 
 // add returns the set with more leases.
-func (set *leaseSet) add(leases []*storedLease) *leaseSet {
+func (set *leaseSet) add(leases []*storedLease) (*leaseSet, leaseDifference) {
 	var added []segment
 	for _, lease := range leases {
-		if set.leases[lease.digest] == nil {
+		if !set.has(lease) {
 			for _, serials := range lease.Serials {
 				added = append(added, segment{serials, lease})
 			}
 		}
 	}
 	if len(added) == 0 {
-		return set
+		return set, leaseDifference{}
 	}
-	return newLeaseSet(mergeSegments(set.segments, sortSegments(added)), len(set.leases)+len(leases))
+	added = sortSegments(added)
+	first := set.findSegment(added[0].First)
+	overlapped := set.getSegments(record.SerialRange{First: added[0].First, Last: added[len(added)-1].Last})
+	return set.replace(first, first+len(overlapped), mergeSegments(overlapped, added))
 }
 
 // isChangedBy reports whether lease is new and covers a serial that the set covers.
 func (set *leaseSet) isChangedBy(lease *storedLease) bool {
-	return set.leases[lease.digest] == nil && slices.ContainsFunc(lease.Serials, func(serials record.SerialRange) bool {
-		index := set.findSegment(serials.First)
-		return index < len(set.segments) && set.segments[index].First <= serials.Last
-	})
+	return !set.has(lease) && slices.ContainsFunc(lease.Serials, func(serials record.SerialRange) bool { return len(set.getSegments(serials)) > 0 })
 }
 
 // findSegment returns the index of the first segment that does not end before serial.
@@ -154,14 +191,14 @@ func (set *leaseSet) findSegment(serial uint64) int {
 
 // removeExpired returns the set without the leases that end at or before
 // cutoff. Their serials have no later lease, or it would have been preferred.
-func (set *leaseSet) removeExpired(cutoff int64) *leaseSet {
+func (set *leaseSet) removeExpired(cutoff int64) (*leaseSet, leaseDifference) {
 	var remaining []segment
 	for _, part := range set.segments {
 		if part.lease.Expiry > cutoff {
 			remaining = append(remaining, part)
 		}
 	}
-	return newLeaseSet(remaining, 0)
+	return set.replace(0, len(set.segments), remaining)
 }
 
 // find returns the preferred lease of serial, or nil.

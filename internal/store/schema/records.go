@@ -71,8 +71,8 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 			if state.hasOrphans || slices.ContainsFunc(group, state.leases.isChangedBy) {
 				r.summaries.editChange(func() { changed.providers = append(changed.providers, provider) })
 			}
-			state.leases = state.leases.add(group)
-			stored.setState(batch, provider, state)
+			leases, difference := state.leases.add(group)
+			stored.setState(batch, provider, providerState{leases, state.hasOrphans}, difference)
 		}
 		added := slices.DeleteFunc(slices.Clone(entries), func(entry *encodedEntry) bool {
 			_, exists := reader.Get(entry.key)

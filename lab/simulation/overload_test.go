@@ -1,0 +1,60 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+func TestLookupWithoutAuthorityPollsFewServers(t *testing.T) {
+	n := newNetwork(t, 40, 40)
+	crash(n.Coordinators...)
+	n.Run(n.Config.MembershipLease)
+	// One round in each keyspace, one walk, and 3 polls in each of about 14 retries.
+	if count := n.expectOutcome(n.newClient, n.newContents(1)[0], lookup.Unavailable).RequestCount; count > 150 {
+		t.Errorf("the lookup sent %d requests, expected at most 150", count)
+	}
+}
+
+func TestUnconfirmedRecordIsRetriedWithoutTheCatalog(t *testing.T) {
+	n := newNetwork(t, 25, 0)
+	n.store(n.oldClient, 100)
+	n.Partition(n.getServers()[:20])
+	contents := n.newContents(1)
+	if results, err := n.oldClient.Provide(contents...); err != nil || results[0].IsStored {
+		t.Fatalf("expected UNCONFIRMED, got %+v, %v", results, err)
+	}
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if request, isReconcile := message.(*wire.Reconcile); isReconcile && from == n.oldClient.Endpoint && request.Parts[0].Digest.Count > 1 {
+			t.Fatalf("the provider renewed %d records", request.Parts[0].Digest.Count)
+		}
+	}
+	n.Heal()
+	n.Run(30 * time.Second)
+	n.expectHolders(oldVersion, contents)
+}
+
+func TestWaitingAnnouncesAreSentTogether(t *testing.T) {
+	n := newNetwork(t, 20, 0)
+	const callCount = 1000
+	requestCount, storedCount := 0, 0
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if _, isStore := message.(*wire.Store); isStore && from == n.oldClient.Endpoint {
+			requestCount++
+		}
+	}
+	for _, content := range n.newContents(callCount) {
+		n.oldClient.Peer.Provide([][]byte{content}, 0, func(results []announce.Result, err error) {
+			if err == nil && results[0].IsStored {
+				storedCount++
+			}
+		})
+	}
+	if n.Run(5 * time.Second); storedCount != callCount || requestCount > 2*callCount {
+		t.Errorf("%d of %d calls were stored with %d requests, expected all with at most %d", storedCount, callCount, requestCount, 2*callCount)
+	}
+}
