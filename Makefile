@@ -6,16 +6,23 @@ LINT := .tools/golangci-lint-$(LINT_VERSION)/golangci-lint
 # The race detector needs cgo, which Go disables when there is no C compiler.
 RACE_FLAG ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 
-.PHONY: build test test-unit test-e2e lint demo clean
+.PHONY: build build-compare test test-unit test-compare test-e2e lint demo clean
 .NOTPARALLEL:
 
 build:
 	go build -o bin/ ./cmd/...
 
-test: test-unit test-e2e
+# The worker for `wayfern-lab compare` is a module of its own, with libp2p.
+build-compare: build
+	go build -C lab/kaddht -o ../../bin/wayfern-kaddht .
+
+test: test-unit test-compare test-e2e
 
 test-unit:
 	go test $(RACE_FLAG) -timeout 30m $$(go list ./... | grep -v '/wayfern/test/')
+
+test-compare:
+	go test -C lab/kaddht -count=1 ./...
 
 # -count=1: the test cache does not track the binaries that these tests build.
 # -p 1: each package fills the machine with processes that must renew leases.
@@ -25,6 +32,7 @@ test-e2e:
 lint: $(LINT)
 	go vet ./...
 	$(LINT) run
+	cd lab/kaddht && go vet ./... && ../../$(LINT) run
 
 demo: build
 	go build -o .tools/demo ./lab/demo

@@ -25,7 +25,7 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "wayfern-lab", Short: "Break a Wayfern network and check its promises", SilenceErrors: true, SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newCheckCommand(), newSeedsCommand())
+	root.AddCommand(newRunCommand(), newCompareCommand(), newCheckCommand(), newSeedsCommand())
 	return root
 }
 

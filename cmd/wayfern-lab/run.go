@@ -39,12 +39,24 @@ func newRunCommand() *cobra.Command {
 	set.BoolVar(&flags.isSimulated, "simulate", false, "run in virtual time instead of on real sockets and disks")
 	set.Uint64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
 	set.StringVar(&flags.historyPath, "history", "", "write the history to `FILE`, compressed if it ends in .gz")
-	set.IntVar(&flags.fleet.ProcessCount, "processes", runtime.GOMAXPROCS(0), "worker processes that share the peers; 0 gives each peer its own")
-	set.StringVar(&flags.fleet.ParentDirectory, "dir", "", "create the temporary disks of the peers in `DIRECTORY`")
+	addFleetFlags(command, &flags.fleet, runtime.GOMAXPROCS(0))
 	set.BoolVar(&flags.fleet.IsVerbose, "verbose", false, "print the logs of all nodes, the coordinators' counts and the reason of each UNAVAILABLE")
 	command.MarkFlagsMutuallyExclusive("simulate", "processes")
 	command.MarkFlagsMutuallyExclusive("simulate", "dir")
 	return command
+}
+
+func addFleetFlags(command *cobra.Command, options *fleet.Options, defaultProcessCount int) {
+	set := command.Flags()
+	set.IntVar(&options.ProcessCount, "processes", defaultProcessCount, "worker processes that share the peers; 0 gives each peer its own")
+	set.StringVar(&options.ParentDirectory, "dir", "", "create the temporary disks of the peers in `DIRECTORY`")
+}
+
+func validateFleetFlags(options fleet.Options) error {
+	if options.ProcessCount < 0 {
+		return inputError{fmt.Errorf("--processes is %d, expected 0 or more", options.ProcessCount)}
+	}
+	return nil
 }
 
 func runScenario(command *cobra.Command, path string, flags *runFlags) error {
@@ -52,8 +64,8 @@ func runScenario(command *cobra.Command, path string, flags *runFlags) error {
 	if err != nil {
 		return inputError{err}
 	}
-	if flags.fleet.ProcessCount < 0 {
-		return inputError{fmt.Errorf("--processes is %d, expected 0 or more", flags.fleet.ProcessCount)}
+	if err := validateFleetFlags(flags.fleet); err != nil {
+		return err
 	}
 	if command.Flags().Changed("seed") {
 		s.Seed = flags.seed

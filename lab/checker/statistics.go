@@ -12,8 +12,8 @@ import (
 // recoveryRunLength is the run of successes that shows the target rate is back.
 const recoveryRunLength = 1000
 
-// infiniteLatency is the latency of a lookup without the right answer.
-const infiniteLatency = farFuture
+// InfiniteLatency is the latency of a lookup without the right answer.
+const InfiniteLatency = farFuture
 
 type callResult struct {
 	start     history.Time
@@ -73,7 +73,7 @@ func (c *checker) addLatency(call lookup, expected expectation, succeeded, insid
 	}
 	latency := call.ended - call.Scheduled
 	if !succeeded {
-		latency = infiniteLatency
+		latency = InfiniteLatency
 	} else if call.Outcome == history.Found && call.FirstProvider != 0 {
 		latency = call.FirstProvider - call.Scheduled
 	}
@@ -92,21 +92,24 @@ func (c *checker) summarizeStatistics() {
 	c.summarizeRecoveries()
 }
 
+// GetPercentile returns a nearest-rank percentile in milliseconds, or nil if it
+// is infinite. latencies is sorted and not empty.
+func GetPercentile(latencies []time.Duration, perMille int) *float64 {
+	latency := latencies[(len(latencies)*perMille+999)/1000-1]
+	if latency == InfiniteLatency {
+		return nil
+	}
+	return new(float64(latency) / float64(time.Millisecond))
+}
+
 func (c *checker) summarizeLatencies(summary LatencySummary, latencies []time.Duration) {
 	if len(latencies) == 0 {
 		return
 	}
 	slices.Sort(latencies)
-	getPercentile := func(perMille int) *float64 {
-		latency := latencies[(len(latencies)*perMille+999)/1000-1]
-		if latency == infiniteLatency {
-			return nil
-		}
-		return new(float64(latency) / float64(time.Millisecond))
-	}
 	summary.Count = len(latencies)
-	summary.P50, summary.P90, summary.P99 = getPercentile(500), getPercentile(900), getPercentile(990)
-	summary.P999, summary.Max = getPercentile(999), getPercentile(1000)
+	summary.P50, summary.P90, summary.P99 = GetPercentile(latencies, 500), GetPercentile(latencies, 900), GetPercentile(latencies, 990)
+	summary.P999, summary.Max = GetPercentile(latencies, 999), GetPercentile(latencies, 1000)
 	c.report.Latencies = append(c.report.Latencies, summary)
 }
 

@@ -68,6 +68,10 @@ func notifyNode[T any](n *Node, method string, argument T) error {
 	return err
 }
 
+// Notify runs a method without a result that another kind of worker adds to the
+// protocol. The method takes a worker.Request of the type of argument.
+func Notify[T any](n *Node, method string, argument T) error { return notifyNode(n, method, argument) }
+
 // Stop stops the node, unless a downgrade fails.
 func (n *Node) Stop(mode world.StopMode) error {
 	err := notifyNode(n, "Stop", mode)

@@ -23,7 +23,7 @@ func ServeIfWorker() {
 	if len(os.Args) != 2 || os.Args[1] != workerArgument {
 		return
 	}
-	if err := worker.Serve(os.Stdin, os.Stdout); err != nil {
+	if err := worker.Serve(worker.NewService(), os.Stdin, os.Stdout); err != nil {
 		fmt.Fprintln(os.Stderr, "worker:", err)
 		os.Exit(1)
 	}

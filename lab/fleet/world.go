@@ -34,6 +34,8 @@ type Options struct {
 	// ProcessCount and IsVerbose are those of Config.
 	ProcessCount int
 	IsVerbose    bool
+	// OmitsProbes saves the CPU time of the probes, and leaves DrainProbes empty.
+	OmitsProbes bool
 }
 
 // NewWorld returns a world without a running node. The executable must call ServeIfWorker.
@@ -45,7 +47,7 @@ func NewWorld(worldConfig world.Config, options Options) (*World, error) {
 	w := &World{scheduler: scheduler{wakeup: make(chan struct{}, 1)}, directory: directory, nodes: map[world.NodeID]*Node{}, leaderEpochs: map[*Node]view.Epoch{}}
 	machine, err := NewLocalMachine(directory)
 	if err == nil {
-		w.fleet, err = New(Config{Config: worldConfig, Machines: []Machine{machine}, ProcessCount: options.ProcessCount, HasProbes: true, IsVerbose: options.IsVerbose})
+		w.fleet, err = New(Config{Config: worldConfig, Machines: []Machine{machine}, ProcessCount: options.ProcessCount, HasProbes: !options.OmitsProbes, IsVerbose: options.IsVerbose})
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.Remove(directory))

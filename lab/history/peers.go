@@ -27,6 +27,8 @@ type PeerStart struct {
 	Peer    Peer    `json:"peer"`
 	Role    Role    `json:"role"`
 	Version Version `json:"version,omitempty"`
+	// Cohort is the scenario's name for the peer's group, if it has one.
+	Cohort string `json:"cohort,omitempty"`
 	// Position is the node id as 64 hex digits. Servers must have one.
 	Position string    `json:"position,omitempty"`
 	Disk     DiskState `json:"disk,omitempty"`

@@ -88,6 +88,9 @@ var diskStates = map[world.DiskMode]history.DiskState{world.DiskKept: history.Di
 
 func (r *runner) recordStart(n *node, disk world.DiskMode) *history.PeerStart {
 	start := &history.PeerStart{Peer: n.getPeer(), Role: history.Role(n.role), Version: history.Version(n.version), Disk: diskStates[disk], Addresses: n.addresses}
+	if n.slot != nil {
+		start.Cohort = n.slot.cohort.Name
+	}
 	if n.role == config.RoleServer {
 		start.Position = n.position.String()
 	}

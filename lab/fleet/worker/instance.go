@@ -55,7 +55,7 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 		return nil, err
 	}
 	i = &instance{run: run, directory: s.getDataDirectory(run.Node), fileSystem: crashfs.New(), injector: faulty.NewInjector(network)}
-	if i.conn, err = s.network.Listen(run.Node, start.Address); err != nil {
+	if i.conn, err = s.Listen(start); err != nil {
 		return nil, err
 	}
 	i.context, i.cancel = context.WithCancel(context.Background())

@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 
 	"github.com/wayfern/wayfern/lab/fleet/crashfs"
+	"github.com/wayfern/wayfern/lab/fleet/link"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
@@ -17,16 +18,23 @@ func (s *Service) getDataDirectory(node world.NodeID) string {
 	return filepath.Join(s.setup.Directory, fmt.Sprintf("node-%d", node))
 }
 
-func prepareDisk(directory string, mode world.DiskMode) error {
-	switch mode {
+// PrepareDisk returns the data directory of a node, in the state that spec names.
+func (s *Service) PrepareDisk(spec world.NodeSpec) (string, error) {
+	directory := s.getDataDirectory(spec.ID)
+	switch spec.Disk {
 	case world.DiskKept:
-		return nil
+		return directory, nil
 	case world.DiskWiped:
-		return os.RemoveAll(directory)
+		return directory, os.RemoveAll(directory)
 	case world.DiskSnapshot:
-		return crashfs.New().Copy(directory+snapshotSuffix, directory, false)
+		return directory, crashfs.New().Copy(directory+snapshotSuffix, directory, false)
 	}
-	return fmt.Errorf("disk mode %q is unknown", mode)
+	return "", fmt.Errorf("disk mode %q is unknown", spec.Disk)
+}
+
+// Listen binds the socket of a node, under the worker's link model.
+func (s *Service) Listen(start Start) (*link.Conn, error) {
+	return s.network.Listen(start.Spec.ID, start.Address)
 }
 
 // Start starts a node that is not running.
@@ -35,7 +43,7 @@ func (s *Service) Start(request Request[Start], started *world.Started) error {
 	if s.findInstance(id) != nil {
 		return fmt.Errorf("node %d is already running", id)
 	}
-	if err := prepareDisk(s.getDataDirectory(id), request.Argument.Spec.Disk); err != nil {
+	if _, err := s.PrepareDisk(request.Argument.Spec); err != nil {
 		return fmt.Errorf("prepare the disk of node %d: %w", id, err)
 	}
 	i, err := s.startInstance(request.Run, request.Argument)

@@ -32,11 +32,15 @@ type Pipes struct {
 	io.WriteCloser
 }
 
-// Serve answers the calls in input, and returns as soon as input ends, as it
-// does when the parent dies. The process should then exit.
-func Serve(input io.Reader, output io.WriteCloser) error {
+// NewService returns the state of a worker without a node.
+func NewService() *Service { return &Service{instances: map[world.NodeID]*instance{}} }
+
+// Serve answers the calls in input with service, which is or embeds a *Service.
+// It returns as soon as input ends, as it does when the parent dies. The process
+// should then exit.
+func Serve(service any, input io.Reader, output io.WriteCloser) error {
 	server := rpc.NewServer()
-	if err := server.RegisterName(ServiceName, &Service{instances: map[world.NodeID]*instance{}}); err != nil {
+	if err := server.RegisterName(ServiceName, service); err != nil {
 		return err
 	}
 	// ServeConn itself would wait for the calls on a paused node.

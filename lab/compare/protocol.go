@@ -1,0 +1,37 @@
+package compare
+
+import "github.com/wayfern/wayfern/internal/identity"
+
+// The methods that the peer's worker adds to the fleet's protocol. Start only
+// binds the node's socket.
+const (
+	// joinMethod takes a Join. It creates the node, and returns once the node can take calls.
+	joinMethod = "Join"
+	// warmUpMethod returns once the node has the routing table and the connections of a settled one.
+	warmUpMethod = "WarmUp"
+)
+
+// ClientKind selects the peer's implementation of a client.
+type ClientKind int
+
+// The client kinds.
+const (
+	// StandardClient is IpfsDHT.
+	StandardClient ClientKind = iota
+	// FullTableClient is fullrt with Kubo's connection limits.
+	FullTableClient
+	// WarmFullTableClient is fullrt without connection limits.
+	WarmFullTableClient
+)
+
+// Join is the argument of the worker's method Join.
+type Join struct {
+	Kind ClientKind
+	// Contacts are servers, in random order.
+	Contacts []identity.Endpoint
+	// IsSeeded fills the routing table from Contacts without traffic. Otherwise
+	// the node bootstraps from them.
+	IsSeeded bool
+	// Protected are the peers whose connections the node never trims.
+	Protected []identity.PeerID
+}

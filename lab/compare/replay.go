@@ -1,0 +1,170 @@
+package compare
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/lab/fleet"
+	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+// replay repeats the load of a recording on the peer, open-loop.
+type replay struct {
+	peerNetwork
+	starts map[history.Peer]*history.PeerStart
+	peers  map[identity.PeerID]history.Peer
+	origin time.Time
+	// nodes belongs to the goroutine that dispatches events.
+	nodes    map[history.Peer]nodeFuture
+	recorder history.MemoryRecorder
+}
+
+// Replay runs the peer through the starts, stops, announces and lookups of recording.
+func Replay(ctx context.Context, recording *Recording, options Options) (run *Run, err error) {
+	directory, err := os.MkdirTemp(options.Fleet.ParentDirectory, "wayfern-compare-")
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	machine, err := fleet.NewLocalMachine(directory)
+	if err != nil {
+		return nil, err
+	}
+	machine.WorkerCommand = options.PeerWorkerCommand
+	workers, err := fleet.New(fleet.Config{Config: recording.Config, Machines: []fleet.Machine{machine}, ProcessCount: options.Fleet.ProcessCount})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, workers.Close()) }()
+	if err := workers.SetLinks(&recording.Links); err != nil {
+		return nil, err
+	}
+	r := &replay{
+		peerNetwork: peerNetwork{fleet: workers, recording: recording, coreCount: machine.CoreCount},
+		starts:      recording.indexStarts(), peers: map[identity.PeerID]history.Peer{}, nodes: map[history.Peer]nodeFuture{},
+	}
+	for peer, key := range recording.Keys {
+		r.peers[key.NewKey().ID()] = peer
+	}
+	startTime := time.Now()
+	reportProgress := func(line string) {
+		options.OnProgress(fmt.Sprintf("%v: %s", time.Since(startTime).Round(100*time.Millisecond), line))
+	}
+	nodes, err := r.warmUp(ctx, reportProgress)
+	if err != nil {
+		return nil, err
+	}
+	for peer, node := range nodes {
+		r.nodes[peer] = func() (*fleet.Node, error) { return node, nil }
+	}
+	reportProgress(fmt.Sprintf("replaying %v of load", recording.Scenario.Duration))
+	return r.runLoad(ctx)
+}
+
+func (r *replay) getTime() history.Time { return time.Now().Round(0).Sub(r.origin) }
+
+// waitUntilTime returns false if ctx ends first.
+func (r *replay) waitUntilTime(ctx context.Context, at history.Time) bool {
+	select {
+	case <-time.After(at - r.getTime()):
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
+
+func getStartTime(event history.Event) history.Time {
+	if event.Lookup != nil {
+		return event.Lookup.Scheduled
+	}
+	return event.Time
+}
+
+func (r *replay) runLoad(parent context.Context) (*Run, error) {
+	loadStart := r.recording.LoadStart
+	events := slices.DeleteFunc(slices.Clone(r.recording.Events), func(event history.Event) bool { return getStartTime(event) < loadStart })
+	slices.SortStableFunc(events, func(a, b history.Event) int { return cmp.Compare(getStartTime(a), getStartTime(b)) })
+	r.origin = time.Now().Round(0).Add(-loadStart)
+	run := &Run{}
+	group, ctx := errgroup.WithContext(parent)
+	group.Go(func() error {
+		for at := loadStart; at <= loadStart+r.recording.Scenario.Duration.Get() && r.waitUntilTime(ctx, at); at += costInterval {
+			cost, err := r.fleet.GetCost()
+			if err != nil {
+				return err
+			}
+			run.Costs = append(run.Costs, CostSample{r.getTime(), cost})
+		}
+		return nil
+	})
+	for _, event := range events {
+		if operation := r.prepareOperation(event); operation != nil && r.waitUntilTime(ctx, getStartTime(event)) {
+			group.Go(operation)
+		}
+	}
+	err := cmp.Or(group.Wait(), parent.Err())
+	run.Events = history.SortByTime(r.recorder.Events())
+	return run, err
+}
+
+// prepareOperation returns the blocking equivalent of event, or nil if it has none.
+func (r *replay) prepareOperation(event history.Event) func() error {
+	switch {
+	case event.PeerStart != nil && r.isReplayed(event.PeerStart.Peer):
+		return r.changeNode(event.PeerStart.Peer, func(*fleet.Node) (*fleet.Node, error) { return r.startNode(event.PeerStart) })
+	case event.PeerStop != nil && r.isReplayed(event.PeerStop.Peer):
+		mode := map[bool]world.StopMode{false: world.StopCrash, true: world.StopGraceful}[event.PeerStop.Graceful]
+		return r.changeNode(event.PeerStop.Peer, func(node *fleet.Node) (*fleet.Node, error) { return nil, node.Stop(mode) })
+	case event.AnnounceStart != nil:
+		getNode := r.nodes[event.AnnounceStart.Provider]
+		return func() error { return r.announce(getNode, event) }
+	case event.Lookup == nil:
+		return nil
+	case r.isCold(event.Lookup.Reader):
+		return func() error {
+			getNode := newNodeFuture(func() (*fleet.Node, error) { return r.startNode(r.starts[event.Lookup.Reader]) })
+			if err := r.find(getNode, event.Lookup); err != nil {
+				return err
+			}
+			node, _ := getNode() // find has returned its error
+			return node.Stop(world.StopCrash)
+		}
+	}
+	getNode := r.nodes[event.Lookup.Reader]
+	return func() error { return r.find(getNode, event.Lookup) }
+}
+
+// isCold reports whether peer runs for one lookup only, however long that takes.
+func (r *replay) isCold(peer history.Peer) bool {
+	return isColdCohort(r.recording.Scenario, r.starts[peer].Cohort)
+}
+
+func (r *replay) isReplayed(peer history.Peer) bool {
+	return r.starts[peer].Role != history.RoleCoordinator && !r.isCold(peer)
+}
+
+// changeNode returns an operation that runs change after the previous change of peer.
+func (r *replay) changeNode(peer history.Peer, change func(*fleet.Node) (*fleet.Node, error)) func() error {
+	getPrevious := r.nodes[peer]
+	getNode := newNodeFuture(func() (node *fleet.Node, err error) {
+		if getPrevious != nil {
+			if node, err = getPrevious(); err != nil {
+				return nil, err
+			}
+		}
+		return change(node)
+	})
+	r.nodes[peer] = getNode
+	return func() error {
+		_, err := getNode()
+		return err
+	}
+}

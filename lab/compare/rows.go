@@ -1,0 +1,108 @@
+package compare
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/lab/checker"
+	"github.com/wayfern/wayfern/lab/history"
+)
+
+// Latency has nearest-rank percentiles in milliseconds. An infinite one is nil.
+type Latency struct {
+	Count int `json:"count"`
+	// FailedCount is the calls without the right answer, which are infinitely slow.
+	FailedCount int      `json:"failed_count"`
+	P50         *float64 `json:"p50_ms"`
+	P90         *float64 `json:"p90_ms"`
+	P99         *float64 `json:"p99_ms"`
+}
+
+// Row compares one class of calls.
+type Row struct {
+	Name    string  `json:"name"`
+	Wayfern Latency `json:"wayfern"`
+	Peer    Latency `json:"peer"`
+	// Floor is absent for announces.
+	Floor Latency `json:"floor,omitzero"`
+	// P99Speedup is the peer's p99 over Wayfern's: 0 if only Wayfern's is
+	// infinite, and nil if the peer's is.
+	P99Speedup *float64 `json:"p99_speedup"`
+}
+
+// class selects the samples of one row.
+type class struct {
+	name     string
+	contains func(sample) bool
+}
+
+func (c class) narrow(suffix string, contains func(sample) bool) class {
+	return class{c.name + "/" + suffix, func(s sample) bool { return c.contains(s) && contains(s) }}
+}
+
+func formatRowName(cohort string, kind callKind) string { return cohort + "/" + string(kind) }
+
+// listClasses returns the classes of a recording, some of which may be empty.
+func listClasses(recording *Recording) (classes []class) {
+	starts, versions := recording.indexStarts(), []history.Version{history.V2, history.V1}
+	crashTime := getCrashTime(recording.Scenario, recording.LoadStart)
+	for _, cohort := range recording.Scenario.Cohorts {
+		measured := getMeasuredWindow(recording.Scenario, recording.LoadStart, cohort.Name)
+		for _, kind := range []callKind{kindFound, kindNotFound} {
+			all := class{formatRowName(cohort.Name, kind), func(s sample) bool { return s.kind == kind && starts[s.caller].Cohort == cohort.Name }}
+			calm := class{all.name, func(s sample) bool { return all.contains(s) && measured.contains(s.start) }}
+			classes = append(classes, calm, all.narrow("after_crash", func(s sample) bool { return s.start >= crashTime }))
+			if cohort.Name != clientCohort {
+				continue
+			}
+			if kind == kindFound {
+				classes = append(classes, calm.narrow("unpopular", func(s sample) bool { return s.isFirstRequest }))
+			}
+			for _, reader := range versions {
+				byReader := calm.narrow(fmt.Sprintf("reader_v%d", reader), func(s sample) bool { return starts[s.caller].Version == reader })
+				if kind == kindNotFound {
+					classes = append(classes, byReader)
+					continue
+				}
+				for _, provider := range versions {
+					classes = append(classes, byReader.narrow(fmt.Sprintf("provider_v%d", provider), func(s sample) bool { return starts[s.provider].Version == provider }))
+				}
+			}
+		}
+	}
+	announces := class{string(kindAnnounce), func(s sample) bool { return s.kind == kindAnnounce }}
+	classes = append(classes, announces)
+	for _, provider := range versions {
+		classes = append(classes, announces.narrow(fmt.Sprintf("provider_v%d", provider), func(s sample) bool { return starts[s.caller].Version == provider }))
+	}
+	return classes
+}
+
+func (c class) summarizeLatency(samples []sample) (summary Latency) {
+	var latencies []time.Duration
+	for _, s := range samples {
+		if c.contains(s) {
+			if latencies = append(latencies, s.latency); s.latency == checker.InfiniteLatency {
+				summary.FailedCount++
+			}
+		}
+	}
+	if summary.Count = len(latencies); summary.Count > 0 {
+		slices.Sort(latencies)
+		summary.P50, summary.P90, summary.P99 = checker.GetPercentile(latencies, 500), checker.GetPercentile(latencies, 900), checker.GetPercentile(latencies, 990)
+	}
+	return summary
+}
+
+func (c class) newRow(wayfern, peer, floors []sample) Row {
+	row := Row{Name: c.name, Wayfern: c.summarizeLatency(wayfern), Peer: c.summarizeLatency(peer), Floor: c.summarizeLatency(floors)}
+	switch {
+	case row.Peer.P99 == nil:
+	case row.Wayfern.P99 == nil:
+		row.P99Speedup = new(0.0)
+	default:
+		row.P99Speedup = new(*row.Peer.P99 / *row.Wayfern.P99)
+	}
+	return row
+}

@@ -1,0 +1,98 @@
+package compare
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/lab/checker"
+	"github.com/wayfern/wayfern/lab/history"
+)
+
+// callKind is the expected result of a call.
+type callKind string
+
+const (
+	kindFound    callKind = "first_provider"
+	kindNotFound callKind = "not_found"
+	kindAnnounce callKind = "announce"
+)
+
+// sample is one judged call.
+type sample struct {
+	kind    callKind
+	start   history.Time
+	caller  history.Peer
+	content history.Content
+	// provider is the first peer that announced the content of a kindFound.
+	provider history.Peer
+	// isFirstRequest means that no earlier lookup asked for the content.
+	isFirstRequest bool
+	// latency is checker.InfiniteLatency without the right answer.
+	latency time.Duration
+	// isWrong means a false answer, as opposed to none.
+	isWrong bool
+}
+
+// announcement is what a history says about one content id.
+type announcement struct {
+	providers []history.Peer
+	// endTime is when its first announce ended, and storedTime when one first succeeded, or 0.
+	endTime, storedTime history.Time
+}
+
+// judgeCalls returns the calls in a history that is sorted by time, by one rule
+// for both systems. It omits aborted calls, and lookups that precede the end of
+// their content's first announce.
+func judgeCalls(events []history.Event) (samples []sample) {
+	announcements, startTimes := map[history.Content]*announcement{}, map[uint64]history.Time{}
+	var lookups []history.Event
+	for _, event := range events {
+		switch {
+		case event.AnnounceStart != nil:
+			start, content := event.AnnounceStart, event.AnnounceStart.Contents[0]
+			startTimes[start.Call], announcements[content] = event.Time, cmp.Or(announcements[content], &announcement{})
+			announcements[content].providers = append(announcements[content].providers, start.Provider)
+		case event.AnnounceEnd != nil && event.AnnounceEnd.Results[0].Outcome != history.Aborted:
+			end, result := event.AnnounceEnd, event.AnnounceEnd.Results[0]
+			announced := announcements[result.Contents[0]]
+			judged := sample{kind: kindAnnounce, start: startTimes[end.Call], caller: end.Provider, content: result.Contents[0], latency: checker.InfiniteLatency}
+			if announced.endTime = cmp.Or(announced.endTime, event.Time); result.Outcome == history.Stored {
+				announced.storedTime, judged.latency = cmp.Or(announced.storedTime, event.Time), event.Time-judged.start
+			}
+			samples = append(samples, judged)
+		case event.Lookup != nil && event.Lookup.Outcome != history.Aborted:
+			lookups = append(lookups, event)
+		}
+	}
+	slices.SortFunc(lookups, func(a, b history.Event) int { return cmp.Compare(a.Lookup.Scheduled, b.Lookup.Scheduled) })
+	isRequested := map[history.Content]bool{}
+	for _, event := range lookups {
+		content := event.Lookup.Content
+		if announced := announcements[content]; announced == nil || announced.endTime != 0 && announced.endTime <= event.Lookup.Scheduled {
+			judged := judgeLookup(event, announced)
+			judged.isFirstRequest = !isRequested[content]
+			samples = append(samples, judged)
+		}
+		isRequested[content] = true
+	}
+	return samples
+}
+
+// judgeLookup takes a nil announced for absent content.
+func judgeLookup(event history.Event, announced *announcement) sample {
+	lookup := event.Lookup
+	judged := sample{kind: kindNotFound, start: lookup.Scheduled, caller: lookup.Reader, content: lookup.Content, latency: checker.InfiniteLatency}
+	expected := history.NotFound
+	if announced != nil {
+		judged.kind, judged.provider, expected = kindFound, announced.providers[0], history.Found
+		judged.isWrong = lookup.Outcome == history.NotFound && announced.storedTime != 0 && announced.storedTime <= lookup.Scheduled
+	}
+	for _, returned := range lookup.Providers {
+		judged.isWrong = judged.isWrong || announced == nil || !slices.Contains(announced.providers, returned.Provider)
+	}
+	if lookup.Outcome == expected && !judged.isWrong {
+		judged.latency = cmp.Or(lookup.FirstProvider, event.Time) - lookup.Scheduled
+	}
+	return judged
+}
