@@ -43,11 +43,11 @@ func (s *delegatedSearch) start() {
 				report(false)
 				return
 			}
-			isExhaustive := router.Directory.Absorb(&reply.Context) && reply.IsExhaustive && !l.isRefused()
+			isCountable := router.Directory.Absorb(&reply.Context)
+			isExhaustive := l.addPage(&reply.Page) && isCountable && reply.IsExhaustive && !l.isRefused()
 			if isExhaustive && delegation == s.delegation {
 				s.answers = append(s.answers, answer{sendTime: sendTime, policySequence: reply.Context.PolicySequence})
 			}
-			l.addPage(&reply.Page)
 			l.evaluate()
 			report(isExhaustive)
 		})

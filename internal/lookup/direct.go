@@ -172,8 +172,9 @@ func (s *directSearch) handleReply(from identity.Endpoint, reply *routing.Reply,
 		l.refusers[from.ID] = true
 	}
 	page := s.openPage(reply.Groups)
-	if page != nil {
-		l.addPage(page)
+	if page != nil && !l.addPage(page) {
+		state.received = nil // ask again
+		return
 	}
 	var epoch view.Epoch
 	if reply.IsCountable && !reply.IsRefused && !l.isRefused() && reply.Authoritative.Contains(s.position) && (previous == nil || previous.epoch == reply.Context.ViewEpoch) {

@@ -182,10 +182,16 @@ func (l *lookup) isClockTrusted() bool {
 		networkTime.Sub(l.Router.Now()).Abs() <= l.Router.Network.ClockTolerance
 }
 
-func (l *lookup) addPage(page *record.Page) {
+// addPage returns false if it cannot judge the expiries of page. The reply must
+// then count for nothing, since the clock may be corrected during the lookup.
+func (l *lookup) addPage(page *record.Page) bool {
+	if len(page.Claims) > 0 && !l.isClockTrusted() {
+		return false
+	}
 	if !l.isRefused() {
 		l.collector.addPage(page, l.Router.Now(), l.options.Limit)
 	}
+	return true
 }
 
 // isCurrent reports whether an answer still counts. It must be under the newest
@@ -265,12 +271,10 @@ func (l *lookup) evaluate() {
 		if isLate || len(records) >= l.options.Limit || l.isProven(proofExhaustive) || isHedged && l.isProven(proofAdequate) {
 			l.finish(Found, "")
 		}
+	case !l.isClockTrusted():
+		isExpired = isExpired || l.attempt > walkAttempt
 	case l.isProven(proofExhaustive):
-		if l.isClockTrusted() {
-			l.finish(NotFound, "")
-		} else if l.attempt >= walkAttempt {
-			l.finish(Unavailable, l.describe())
-		}
+		l.finish(NotFound, "")
 	}
 	if !l.isDone && isExpired {
 		l.finish(Unavailable, l.describe())

@@ -75,6 +75,7 @@ type Member struct {
 	isValidated bool
 	hasLeft     bool
 	isSettled   bool
+	isSuspended bool
 	leaseEnd    time.Duration
 	// fenceEpoch is the highest epoch of a successor that has copied from here.
 	fenceEpoch view.Epoch
@@ -189,6 +190,9 @@ func (m *Member) IsLeased() bool { return m.isValidated && m.config.Host.Uptime(
 // IsSettled is as in wire.Receipt.
 func (m *Member) IsSettled() bool { return m.isSettled }
 
+// SuspendAuthority sets whether reads that start from now on prove nothing.
+func (m *Member) SuspendAuthority(isSuspended bool) { m.isSuspended = isSuspended }
+
 // HasLeft reports whether the server has given up its membership.
 func (m *Member) HasLeft() bool { return m.hasLeft }
 
@@ -205,7 +209,11 @@ func (m *Member) NewSnapshot() Snapshot {
 	if !m.isValidated || m.hasLeft {
 		return Snapshot{}
 	}
-	return Snapshot{m.state.view, m.state.incarnation, m.keys.Subtract(m.deletingKeys), m.authoritative.Subtract(m.deletingKeys)}
+	snapshot := Snapshot{view: m.state.view, incarnation: m.state.incarnation, writable: m.keys.Subtract(m.deletingKeys)}
+	if !m.isSuspended {
+		snapshot.authoritative = m.authoritative.Subtract(m.deletingKeys)
+	}
+	return snapshot
 }
 
 // GetWritableKeys returns the keys for which a write may be acknowledged.

@@ -90,7 +90,7 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 			return
 		}
 		session := h.newSession(member.Endpoint, v, shared)
-		session.CanPush, session.NeedsSource = true, true
+		session.CanPush, session.NeedsSource, session.IsSkippedIfEmpty = true, true, goal.Intersect(shared).IsEmpty()
 		session.Reconcile(func(outcome Outcome) {
 			if source := outcome.Source; source != nil && source.Incarnation == member.Incarnation && outcome.Receipt.IsAcknowledged {
 				complete = append(complete, source.Coverage.GetKeys(coverage.Interval{Last: v.Epoch}).Intersect(shared))

@@ -34,6 +34,7 @@ type Holder struct {
 	catchUp catchUp
 	repair  repair
 	handoff handoff
+	shrink  shrink
 	// readLoad and writeLoad measure the requests that wait for the store.
 	readLoad, writeLoad int
 }
@@ -68,6 +69,7 @@ func NewHolder(config Config) *Holder {
 	h.repair.timer = host.NewTimer(h.Router, h.startRepair)
 	h.handoff.timer = host.NewTimer(h.Router, h.startHandoff)
 	h.repair.timer.Schedule(host.Jitter(h.Router, h.Router.Network.MembershipLease))
+	h.shrink.checkedView = h.Member.GetView()
 	h.Member.OnChange = h.handleViewChange
 	return h
 }
@@ -80,6 +82,9 @@ func (h *Holder) handleViewChange() {
 	h.Router.SyncNeighbors(h.version, v.Prefix, v.GetEndpoints())
 	h.catchUp.retryDelay = 0
 	h.catchUp.timer.Schedule(0)
+	h.checkShrink(v)
+	// A handoff is abandoned if the view changes, so it waits for a quiet lease.
+	h.handoff.timer.Stop()
 	h.handoff.timer.Schedule(h.Router.Network.MembershipLease)
 }
 

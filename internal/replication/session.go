@@ -59,6 +59,8 @@ type Session struct {
 	CanPush bool
 	// NeedsSource fences the server at View and asks for its coverage.
 	NeedsSource bool
+	// IsSkippedIfEmpty ends the session at once, unacknowledged, if Local is empty.
+	IsSkippedIfEmpty bool
 	// OnReply, if not nil, runs after each reply.
 	OnReply func()
 
@@ -104,7 +106,7 @@ func (s *Session) Reconcile(done func(Outcome)) {
 func (s *Session) start(done func(Outcome), transfer func()) {
 	s.outcome.Receipt = wire.Receipt{IsAcknowledged: true, IsSettled: true}
 	s.done = func(outcome Outcome) {
-		needsReceipt := s.Pull == nil && !s.NeedsSource && s.View != nil
+		needsReceipt := s.Pull == nil && s.View != nil
 		if needsReceipt && outcome.Err == nil && !outcome.Receipt.IsAcknowledged && s.received != nil && s.received.ViewEpoch < s.View.Epoch && s.handoverCount < maxHandoverCount {
 			s.handoverCount++
 			s.start(done, transfer)
@@ -176,6 +178,9 @@ func (s *Session) startRound() {
 			if err != nil {
 				return err
 			}
+			if isFirst && s.IsSkippedIfEmpty && ours.Digest.Count == 0 {
+				break
+			}
 			if isFirst || ours.Digest != part.Digest && (ours.Digest.Count > 0 || s.Pull != nil) {
 				parts = append(parts, ours)
 				localCount += ours.Digest.Count
@@ -203,7 +208,7 @@ func (s *Session) sendRound(parts []wire.Part, isFirst bool, recordCount int) {
 		NeedsSource:  s.NeedsSource,
 		Parts:        parts,
 	}
-	if s.NeedsSource && isFirst {
+	if s.NeedsSource && s.Pull != nil && isFirst { // a copier's sources rarely have its view yet
 		request.Context.View = s.View
 	}
 	timeout := GetTimeout(s.Router.Network.RequestTimeout, recordCount+len(s.Leases))

@@ -261,3 +261,21 @@ func TestRepairOfALargeStoreMovesOnlyTheDifference(t *testing.T) {
 		t.Errorf("the joiner has %d records, expected 3001", count)
 	}
 }
+
+func TestShrunkenKeyspaceDoesNotOmitTheLastHolder(t *testing.T) {
+	n := newNetwork(t, 14, 0, func(p *config.Parameters) { p.RepairInterval = time.Hour })
+	n.Run(2 * n.Config.MembershipLease) // past the first repair round
+	contents, holders := n.newContents(1), n.getServers()[:3]
+	provider := n.plant(contents[0], holders)
+	crash(holders[:2]...)
+	n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
+		if from == holders[2].Endpoint {
+			return 30 * time.Millisecond, true
+		}
+		return time.Millisecond, true
+	}
+	for end := n.Elapsed() + 2*n.Config.MembershipLease; n.Elapsed() < end; {
+		n.expectFound(contents, provider, n.oldClient)
+	}
+	n.expectAbsent(n.newContents(5))
+}

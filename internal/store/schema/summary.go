@@ -18,6 +18,8 @@ const (
 	// maxSummaryLeafSize is the most records that one change makes a reader scan
 	// again. The nodes take about 2 B per record.
 	maxSummaryLeafSize = 256
+	// maxMixedLeafSize applies at the edge of a reader's keys, where every call scans.
+	maxMixedLeafSize = 16
 	// maxSummaryDepth ends the splitting of a key that has many providers.
 	maxSummaryDepth = 64
 	// maxChangeCount bounds the changes that wait for a reader.
@@ -166,7 +168,7 @@ func (s *summarizer) visit(n *summaryNode, prefix keyspace.Prefix) {
 	case s.isValid(n) && (hasAllKeys && isWithin || n.summary.Count == 0):
 		s.total.Merge(n.summary)
 		return
-	case n.children == nil && s.visitLeaf(n, prefix):
+	case n.children == nil && s.visitLeaf(n, prefix, hasAllKeys):
 		return
 	case n.children == nil:
 		n.children = new([1 << summaryBitCount]summaryNode)
@@ -178,17 +180,21 @@ func (s *summarizer) visit(n *summaryNode, prefix keyspace.Prefix) {
 		merged.summary.Merge(child.summary)
 		merged.minCutoff, merged.maxCutoff = max(merged.minCutoff, child.minCutoff), min(merged.maxCutoff, child.maxCutoff)
 	}
-	if *n = merged; s.isValid(n) && n.summary.Count <= maxSummaryLeafSize/4 {
+	if *n = merged; s.isValid(n) && n.summary.Count <= maxMixedLeafSize/2 {
 		n.children = nil
 	}
 }
 
 // visitLeaf scans prefix and refreshes n, unless it has too many entries.
-func (s *summarizer) visitLeaf(n *summaryNode, prefix keyspace.Prefix) bool {
+func (s *summarizer) visitLeaf(n *summaryNode, prefix keyspace.Prefix, hasAllKeys bool) bool {
+	maxEntryCount := maxSummaryLeafSize
+	if !hasAllKeys {
+		maxEntryCount = maxMixedLeafSize
+	}
 	var selected record.Summary
 	leaf, entryCount := summaryNode{maxCutoff: math.MaxInt64}, 0
 	for key := range scanEntries(s.reader, record.NewPrefixRange(prefix)) {
-		if entryCount++; entryCount > maxSummaryLeafSize && prefix.Len() < maxSummaryDepth {
+		if entryCount++; entryCount > maxEntryCount && prefix.Len() < maxSummaryDepth {
 			return false
 		}
 		id := parseEntryKey(key)

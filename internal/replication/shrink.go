@@ -1,0 +1,56 @@
+package replication
+
+import (
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// shrink protects thinly held records in a keyspace that is smaller than a
+// replica set. Nobody replaces a removed member there and copies its keys, so a
+// record on 3 holders could be left on the 2 that an absence quorum may omit.
+type shrink struct {
+	// checkedView is the newest view whose removals have been made up for.
+	checkedView *view.View
+}
+
+// checkShrink withholds authority under v until the server has pulled from
+// enough members to include a holder of any record that had 3.
+func (h *Holder) checkShrink(v *view.View) {
+	removedCount := 0
+	if previous := h.shrink.checkedView; previous != nil && len(v.Members) < keyspace.ReplicaCount {
+		for i := range previous.Members {
+			if member := v.FindMember(previous.Members[i].Endpoint.ID); member == nil || member.Incarnation != previous.Members[i].Incarnation {
+				removedCount++
+			}
+		}
+	}
+	missingCount := len(v.Members) - 1 - max(config.MinHolderCount-1-removedCount, 0)
+	check := func() {
+		if h.Member.SuspendAuthority(missingCount > 0); missingCount <= 0 {
+			h.shrink.checkedView = v
+		}
+	}
+	if removedCount == 0 || h.Member.GetKeys().IsEmpty() {
+		missingCount = 0
+	}
+	var pull func(member *view.Member)
+	pull = func(member *view.Member) {
+		if h.Member.GetView() != v || missingCount <= 0 {
+			return
+		}
+		h.newPullSession(member.Endpoint, keyspace.FullSet()).Reconcile(func(outcome Outcome) {
+			if outcome.Err != nil {
+				h.Router.AfterFunc(h.Router.Network.RenewInterval, func() { pull(member) })
+			} else if missingCount--; h.Member.GetView() == v {
+				check()
+			}
+		})
+	}
+	check()
+	for i := range v.Members {
+		if v.Members[i].Endpoint.ID != h.self {
+			pull(&v.Members[i])
+		}
+	}
+}
