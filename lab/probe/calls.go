@@ -19,7 +19,7 @@ const responseAllowance = 5 * time.Second
 
 // computeCID depends on the origin, so that runs on one network share no content.
 func (s *session) computeCID(content history.Content) string {
-	return driver.ComputeCID(fmt.Appendf(nil, "probe %d %d", s.origin.Unix(), content))
+	return driver.ComputeCID(fmt.Appendf(nil, "%s %d", s.getRunName(), content))
 }
 
 // isDisconnected reports whether err means that the peer's process is not running.

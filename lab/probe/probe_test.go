@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -97,5 +98,10 @@ func TestVerifyAndCheckerDetectLostRecords(t *testing.T) {
 	err = runProbe(time.Minute, "lost.jsonl", "verify", "--readers=client-0", "load.jsonl")
 	if report := checkHistories(); err == nil || report.WrongAnswerCount == 0 {
 		t.Fatalf("expected lost records to fail verify and the checker, got error %v and report %+v", err, report)
+	}
+
+	origin = "1"
+	if err := runProbe(time.Minute, "other.jsonl", "verify", "--readers=client-0", "load.jsonl"); err == nil || !strings.Contains(err.Error(), "--origin") {
+		t.Errorf("expected an error about --origin for a history of another run, got %v", err)
 	}
 }

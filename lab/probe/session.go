@@ -79,7 +79,7 @@ func openSession(options sessionOptions) (*session, error) {
 	parameters := network.Parameters
 	s.recordEvent(0, history.Event{Header: &history.Header{
 		FormatVersion:       history.FormatVersion,
-		Scenario:            "probe",
+		Scenario:            s.getRunName(),
 		RecorderUncertainty: options.uncertainty,
 		RecoveryAllowance:   options.recoveryAllowance,
 		RecordLifetime:      parameters.RecordLifetime,
@@ -93,6 +93,9 @@ func openSession(options sessionOptions) (*session, error) {
 	}})
 	return s, nil
 }
+
+// getRunName differs between origins, so that histories of two runs cannot be merged.
+func (s *session) getRunName() string { return fmt.Sprintf("probe %d", s.origin.Unix()) }
 
 func (s *session) getTime() history.Time { return time.Since(s.origin) }
 

@@ -44,6 +44,9 @@ func (s *session) verifyRecords(ctx context.Context, paths, readerNames []string
 	if err != nil {
 		return err
 	}
+	if runName := events[0].Header.Scenario; runName != s.getRunName() {
+		return fmt.Errorf("the histories are of run %q, but --origin names %q", runName, s.getRunName())
+	}
 	records := listStoredRecords(events)
 	if len(records) == 0 || len(readers) == 0 {
 		return fmt.Errorf("%d STORED records and %d --readers, expected at least one of each", len(records), len(readers))
