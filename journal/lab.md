@@ -28,6 +28,10 @@ The load differs between the rows, so they do not isolate each change. Skipping 
 
 Each engine event is a barrier. Spreading 61,000 starts over distinct instants made a window every 2 ms, and the run used 3.4 cores of 22. With at most 128 steps in a spread it used about 10.
 
+The full run then passed in 24 min, with 10,300 s of CPU, 52 GB and 190 million datagrams. It got 7 cores on average, and 17 in a moment when the machine had them free. About half of the CPU goes to the first start and the first wave of upgrades. A run on an idle machine has not been timed.
+
+`faults.json` passes in the simulator, where the protocol alone costs 14 CPU-seconds per second of the run. On real sockets with about 10 cores it collapsed, without a wrong answer: leases expired and the network never left serve-both. The scenario was not made lighter.
+
 ## What the first seeds found
 
 | Symptom | Seeds of the first 500 | Cause |
@@ -36,6 +40,8 @@ Each engine event is a barrier. Spreading 61,000 starts over distinct instants m
 | `gate_not_met` | 50, 326 | Product: after an outage the census had counted no client yet, and read that as full adoption. |
 | `gate_not_met` | 315 | Census noise: an old client with 2 of its 3 servers reporting weighs 2/3, which matters among 7 clients. |
 | `expired_record` | 320 | Product: a slow reader trusted its clock after one equally slow responder. |
+| `gate_not_met` | 314 | Product, probably: a dwell streak survived 21 s without readings. |
+| `stored_record_reported_missing` | none; the runner's clock-skew test | Product: a record was discarded by a fast clock, which was corrected before the lookup ended. |
 | `unjustified_step_back` | 73, 137 | The governor steps back below F+3 upgraded servers, which the checker did not know. |
 | `unjustified_step_back` | 242 | Runner: a step back was recorded only when sent, and committed in the next phase. It is now recorded again when acknowledged. |
 | `missing_in_split` | 427 | Runner: servers in a downgrade handoff were recorded as stopped, so a record was planted on the 23rd and 27th closest. They now count as old servers. |
