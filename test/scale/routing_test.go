@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"slices"
 	"testing"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/lab/fleet"
 	"github.com/wayfern/wayfern/lab/fleet/fleettest"
 	"github.com/wayfern/wayfern/lab/world"
@@ -28,13 +26,8 @@ const (
 	minAccuracy = 0.999
 	// keysPerRecord is the ratio of walks to the records that each provider stores.
 	keysPerRecord = 10
-	// waveSize is the servers that join at once. Each makes hundreds of key
-	// agreements, so all at once they would time out waiting for the shared cores.
-	waveSize = 500
 	// clientCount is the clients of each version.
 	clientCount = 10
-	// maxServersPerProcess keeps a worker within 20,000 file descriptors.
-	maxServersPerProcess = 500
 )
 
 func TestMain(m *testing.M) {
@@ -118,21 +111,6 @@ func logCost(t *testing.T, network *fleettest.Network, stage string, start time.
 	t.Logf("%s at %.1f s: %.0f s of CPU, %d MB sent, %d MB resident", stage, time.Since(start).Seconds(), cost.CPUTime.Seconds(), cost.ByteCount/1e6, cost.ResidentBytes/1e6)
 }
 
-// startServers starts a wave once the servers of the previous one have leases and contacts.
-func startServers(t *testing.T, network *fleettest.Network, count int, upgradedShare float64, start time.Time) (servers []*fleet.Node) {
-	t.Helper()
-	for len(servers) < count {
-		size := min(waveSize, count-len(servers))
-		wave := network.StartNodes(t, config.RoleServer, size, int(upgradedShare*float64(size)))
-		fleettest.WaitForStatus(t, fleettest.Timeout, wave, func(status peer.Status) bool {
-			return !slices.ContainsFunc(status.Keyspaces, func(s peer.KeyspaceStatus) bool { return !s.IsLeased || s.ContactCount == 0 })
-		})
-		servers = append(servers, wave...)
-		logCost(t, network, fmt.Sprintf("%d servers joined", len(servers)), start)
-	}
-	return servers
-}
-
 func TestSparseKeyspace(t *testing.T) { testRouting(t, *serverCount, 0.05) }
 
 // At the default size, the upgraded servers of TestSparseKeyspace fit in one
@@ -141,9 +119,9 @@ func TestHalfUpgradedNetwork(t *testing.T) { testRouting(t, 240, 0.5) }
 
 func testRouting(t *testing.T, serverCount int, upgradedShare float64) {
 	start, timeout := time.Now(), fleettest.Timeout+time.Duration(serverCount)*50*time.Millisecond
-	processCount := max(runtime.GOMAXPROCS(0)/2, (serverCount+maxServersPerProcess-1)/maxServersPerProcess)
-	network := fleettest.NewNetwork(t, newParameters(serverCount), 3, processCount)
-	servers := startServers(t, network, serverCount, upgradedShare, start)
+	network := fleettest.NewNetwork(t, newParameters(serverCount), 3, fleettest.GetProcessCount(serverCount))
+	servers := network.StartInWaves(t, config.RoleServer, serverCount, upgradedShare)
+	logCost(t, network, "servers joined", start)
 	fleettest.WaitUntilReady(t, timeout, servers...)
 	logCost(t, network, "servers ready", start)
 	oldClients := network.StartNodes(t, config.RoleClient, clientCount, 0)

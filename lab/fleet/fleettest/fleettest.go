@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -29,6 +30,11 @@ const (
 	// verboseVariable is the environment variable that, if set, prints the logs of all nodes.
 	verboseVariable = "WAYFERN_TEST_VERBOSE"
 	pollInterval    = 200 * time.Millisecond
+	// waveSize is the peers that join at once. A server makes hundreds of key
+	// agreements, so all at once they would time out waiting for the shared cores.
+	waveSize = 500
+	// maxPeersPerProcess keeps a worker within 20,000 file descriptors.
+	maxPeersPerProcess = 500
 )
 
 // Network is a fleet that ends with its test.
@@ -48,6 +54,11 @@ func NewParameters() config.Parameters {
 // NewKeySeed returns the key of a node, which is the same in every run.
 func NewKeySeed(node world.NodeID) world.KeySeed {
 	return sha256.Sum256(fmt.Appendf(nil, "test node %d", node))
+}
+
+// GetProcessCount returns the number of workers for peerCount peers on this machine.
+func GetProcessCount(peerCount int) int {
+	return max(runtime.GOMAXPROCS(0)/2, (peerCount+maxPeersPerProcess-1)/maxPeersPerProcess)
 }
 
 // NewNetwork starts the coordinators of a fleet on this machine.
@@ -114,6 +125,24 @@ func (n *Network) StartNodes(t *testing.T, role config.Role, count, upgradedCoun
 	return nodes
 }
 
+// StartInWaves is StartNodes for many peers. It starts a wave once the peers of
+// the previous one have contacts and, if they are servers, leases.
+func (n *Network) StartInWaves(t *testing.T, role config.Role, count int, upgradedShare float64) (peers []*fleet.Node) {
+	t.Helper()
+	for len(peers) < count {
+		size := min(waveSize, count-len(peers))
+		wave := n.StartNodes(t, role, size, int(upgradedShare*float64(size)))
+		WaitForStatus(t, Timeout, wave, func(status peer.Status) bool {
+			return !slices.ContainsFunc(status.Keyspaces, func(s peer.KeyspaceStatus) bool {
+				return role == config.RoleServer && !s.IsLeased || s.ContactCount == 0
+			})
+		})
+		peers = append(peers, wave...)
+		t.Logf("%d of %d %ss have joined", len(peers), count, role)
+	}
+	return peers
+}
+
 // WaitUntil ends the test unless check returns nil within timeout.
 func WaitUntil(t *testing.T, timeout time.Duration, check func() error) {
 	t.Helper()
@@ -161,13 +190,21 @@ func NewContents(first, count int) (contents []world.Content) {
 // Store announces contents and expects STORED for each.
 func Store(t *testing.T, provider *fleet.Node, contents []world.Content) {
 	t.Helper()
+	RequireNoError(t, CheckAnnounce(provider, contents))
+}
+
+// CheckAnnounce announces contents, and fails unless each is STORED.
+func CheckAnnounce(provider *fleet.Node, contents []world.Content) error {
 	results, err := provider.Provide(contents, Timeout)
-	RequireNoError(t, err)
+	if err != nil {
+		return err
+	}
 	for index, content := range contents {
 		if !results[index].IsStored {
-			t.Fatalf("announce of content %d by node %d: expected STORED, got %+v", content, provider.Spec.ID, results[index])
+			return fmt.Errorf("announce of content %d by node %d: expected STORED, got %+v", content, provider.Spec.ID, results[index])
 		}
 	}
+	return nil
 }
 
 // CheckLookup fails unless reader finds exactly provider, with its addresses. A
