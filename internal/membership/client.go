@@ -10,6 +10,9 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
+// ErrNoCoordinator ends a call that no leader answered.
+var ErrNoCoordinator = errors.New("no coordinator could answer")
+
 // Client sends requests to the coordinators and remembers which one answers.
 type Client struct {
 	host      host.Host
@@ -44,7 +47,7 @@ func CallCoordinator[R wire.Message](client *Client, request wire.Message, timeo
 			}
 			client.index = next
 			if remainingCount == 0 {
-				done(reply, fmt.Errorf("no coordinator could answer: %w", err))
+				done(reply, fmt.Errorf("%w: %w", ErrNoCoordinator, err))
 				return
 			}
 			try(next, remainingCount-1)

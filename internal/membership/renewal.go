@@ -19,11 +19,16 @@ type renewal struct {
 	isFailing bool
 	// successTime is that of the last grant, or of the start.
 	successTime time.Duration
+	// readTime is when the server last served a reader, or 0.
+	readTime time.Duration
 }
 
 func (m *Member) getDisk() wire.Disk {
 	return wire.Disk{Keyspace: m.config.Keyspace, Incarnation: m.state.incarnation, Counter: m.state.counter}
 }
+
+// RecordRead notes that the server has served a reader from its store.
+func (m *Member) RecordRead() { m.renewal.readTime = m.config.Host.Uptime() }
 
 // checkHealth writes to the disk and reads through the server's own request
 // handler. A server that can do only one of them, or only answer probes, must
@@ -32,6 +37,11 @@ func (m *Member) checkHealth(done func(error)) {
 	m.saver.Save(func(err error) {
 		if err != nil {
 			done(fmt.Errorf("save the membership state: %w", err))
+			return
+		}
+		// Under overload a self-read would time out and expel a working server.
+		if readTime := m.renewal.readTime; readTime > 0 && m.config.Host.Uptime()-readTime < m.config.Network.RenewInterval {
+			done(nil)
 			return
 		}
 		query := wire.NewHealthQuery(m.config.Keyspace, m.position)
@@ -72,7 +82,10 @@ func (m *Member) renew() {
 				m.reincarnate()
 			}
 			if err != nil || m.fenceEpoch > m.state.knownEpoch {
-				delay = host.Jitter(m.config.Host, interval/5)
+				// Once the lease is lost, haste only adds to an overload.
+				if delay = host.Jitter(m.config.Host, interval/5); m.renewal.isFailing {
+					delay = host.Jitter(m.config.Host, interval)
+				}
 			}
 			m.finishRenewal(err, max(delay, 0))
 		})
@@ -156,7 +169,7 @@ func (m *Member) reincarnate() {
 }
 
 // Leave gives up the lease and asks coordinators to remove the server, which
-// remains a source for its successors.
+// remains a source for its successors. It retries until they answer or Rejoin runs.
 func (m *Member) Leave(isPermanent bool, done func(error)) {
 	m.hasLeft, m.isSettled = true, false
 	m.leaseEnd = min(m.leaseEnd, m.config.Host.Uptime())
@@ -165,24 +178,36 @@ func (m *Member) Leave(isPermanent bool, done func(error)) {
 	// The higher counter of any later renewal voids this request if it is delayed.
 	request := &wire.Leave{Disk: m.getDisk(), IsPermanent: isPermanent}
 	m.state.counter++
-	finish := func(reply *wire.LeaveReply, err error) {
-		if err == nil {
-			m.config.Directory.AddView(&reply.View)
+	attempt := m.renewal.attempt
+	var send func()
+	send = func() {
+		if attempt != m.renewal.attempt {
+			return
 		}
-		done(err)
+		CallCoordinator(m.config.Client, request, m.config.Network.RenewInterval, func(reply *wire.LeaveReply, err error) {
+			if errors.Is(err, ErrNoCoordinator) {
+				m.config.Host.AfterFunc(host.Jitter(m.config.Host, m.config.Network.RenewInterval/2), send)
+				return
+			}
+			if err == nil {
+				m.config.Directory.AddView(&reply.View)
+			}
+			done(err)
+		})
 	}
 	m.saver.Save(func(err error) {
 		if err != nil {
-			finish(nil, fmt.Errorf("save the membership state: %w", err))
+			done(fmt.Errorf("save the membership state: %w", err))
 			return
 		}
-		CallCoordinator(m.config.Client, request, m.config.Network.RenewInterval, finish)
+		send()
 	})
 }
 
 // Rejoin reverses Leave.
 func (m *Member) Rejoin() {
 	m.hasLeft = false
+	m.renewal.attempt++
 	m.renewal.timer.Schedule(0)
 	m.OnChange()
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/view"
@@ -25,6 +26,10 @@ type catchUp struct {
 	// pastViews are the views of the gaps filled so far. Their members may have
 	// caught up on older epochs since, after which the members of those delete.
 	pastViews []*view.View
+	// copied has the latest finished copy from each source, made in generation.
+	// One copy serves every older gap, of which there are many after an outage.
+	copied     map[identity.PeerID]*source
+	generation uint64
 }
 
 func (h *Holder) startCatchUp() {
@@ -33,15 +38,20 @@ func (h *Holder) startCatchUp() {
 	}
 	epoch, keys := h.Member.FindGap()
 	if keys.IsEmpty() {
-		h.catchUp.pastViews, h.catchUp.lastCopy = nil, nil
+		h.catchUp.pastViews, h.catchUp.lastCopy, h.catchUp.copied = nil, nil, nil
 		return
 	}
 	h.catchUp.isRunning = true
 	generation := h.Member.GetGeneration()
+	if h.catchUp.copied == nil || h.catchUp.generation != generation {
+		h.catchUp.copied, h.catchUp.generation = map[identity.PeerID]*source{}, generation
+	}
 	finish := func(added coverage.Map) {
 		h.catchUp.isRunning = false
 		if h.Member.Cover(generation, added); len(added) > 0 {
 			h.catchUp.retryDelay = 0
+		} else {
+			h.catchUp.copied = nil // the sources may cover more by now
 		}
 		h.catchUp.timer.Schedule(h.catchUp.retryDelay)
 		h.catchUp.retryDelay = min(max(2*h.catchUp.retryDelay, h.Router.GetHedgeDelay()), h.Router.Network.MembershipLease)
@@ -77,7 +87,7 @@ func addOwnEpochs(source *wire.Source, member *view.Member, past *view.View, las
 // startCopy copies keys from every server that may hold them.
 func (h *Holder) startCopy(history *wire.History, epoch view.Epoch, keys keyspace.Set, done func(coverage.Map)) {
 	past, current := &history.View, h.Member.GetView()
-	c := &copyRun{holder: h, history: history, epoch: epoch, keys: keys, view: current, done: done}
+	c := &copyRun{holder: h, history: history, epoch: epoch, keys: keys, view: current, copied: h.catchUp.copied, done: done}
 	// The current view comes first, since it has the newest addresses.
 	for _, v := range slices.Concat([]*view.View{current, past}, h.catchUp.pastViews) {
 		for i := range v.Members {

@@ -19,8 +19,10 @@ type source struct {
 	hasReplied bool
 	isFinished bool
 	// state is set once all its records in keys are durable here.
-	state   *wire.Source
-	covered coverage.Map
+	state *wire.Source
+	// fenceEpoch is the copier's epoch. The copy has the writes of all earlier ones.
+	fenceEpoch view.Epoch
+	covered    coverage.Map
 }
 
 // copyRun copies the keys of one gap. Sources start one at a time while they
@@ -31,6 +33,7 @@ type copyRun struct {
 	epoch   view.Epoch
 	keys    keyspace.Set
 	view    *view.View
+	copied  map[identity.PeerID]*source
 	done    func(coverage.Map)
 
 	sources       []*source
@@ -43,8 +46,38 @@ type copyRun struct {
 
 func (c *copyRun) start() {
 	c.timer = host.NewTimer(c.holder.Router, c.check)
+	var reused, fresh []*source
+	for _, s := range c.sources {
+		if earlier := c.copied[s.endpoint.ID]; earlier == nil || earlier.fenceEpoch <= c.epoch {
+			fresh = append(fresh, s)
+		} else if s.keys = s.keys.Union(earlier.keys); s.keys != earlier.keys {
+			fresh = append(fresh, s)
+		} else {
+			c.setState(s, earlier.state)
+			reused = append(reused, s)
+		}
+	}
+	c.sources, c.startedCount, c.finishedCount = append(reused, fresh...), len(reused), len(reused)
+	if len(reused) > 0 && c.isCovered(c.computeCoverage()) {
+		c.sources = reused
+	}
+	if c.finishedCount == len(c.sources) {
+		c.check()
+		return
+	}
 	c.timer.Schedule(c.holder.Router.GetHedgeDelay())
 	c.startSources(1)
+}
+
+func (c *copyRun) setState(s *source, state *wire.Source) {
+	if s.state, s.isFinished = state, true; state != nil {
+		past := &c.history.View
+		s.covered = addOwnEpochs(state, past.FindMember(s.endpoint.ID), past, c.epoch).Restrict(s.keys)
+	}
+}
+
+func (c *copyRun) isCovered(added coverage.Map) bool {
+	return added.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch}) == c.keys
 }
 
 func (c *copyRun) startSources(count int) {
@@ -52,7 +85,9 @@ func (c *copyRun) startSources(count int) {
 		s := c.sources[c.startedCount]
 		c.startedCount++
 		session := c.holder.newPullSession(s.endpoint, s.keys)
-		session.NeedsSource = true
+		if session.NeedsSource = true; session.View != nil {
+			s.fenceEpoch = session.View.Epoch
+		}
 		session.OnReply = func() { s.hasReplied = true }
 		session.Reconcile(func(outcome Outcome) { c.finishSource(s, outcome) })
 	}
@@ -60,10 +95,9 @@ func (c *copyRun) startSources(count int) {
 
 func (c *copyRun) finishSource(s *source, outcome Outcome) {
 	c.finishedCount++
-	s.isFinished, c.hasProgress = true, true
-	if s.state = outcome.Source; s.state != nil {
-		past := &c.history.View
-		s.covered = addOwnEpochs(s.state, past.FindMember(s.endpoint.ID), past, c.epoch).Restrict(s.keys)
+	c.hasProgress = true
+	if c.setState(s, outcome.Source); s.state != nil {
+		c.copied[s.endpoint.ID] = s
 	}
 	// Sources go on after the run is done, for the records that were never confirmed.
 	if outcome.Err == nil && outcome.TransferCount == 0 {
@@ -92,7 +126,7 @@ func (c *copyRun) check() {
 	isExhausted := c.finishedCount == len(c.sources) || !isTransferring && c.startedCount == len(c.sources) && c.holder.Member.GetView() != c.view
 	if c.hasProgress || isExhausted {
 		added := c.computeCoverage()
-		if c.hasProgress = false; isExhausted || added.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch}) == c.keys && c.startedCount == len(c.sources) {
+		if c.hasProgress = false; isExhausted || c.isCovered(added) && c.startedCount == len(c.sources) {
 			c.isDone = true
 			c.timer.Stop()
 			c.done(added)

@@ -135,6 +135,7 @@ func (h *Holder) startHandoff() {
 func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)) {
 	// The credential is the last view that listed the server, even if it has left already.
 	goal, isDone := h.Member.GetKeysIn(h.Member.GetCredential()), false
+	missingStep := "no coordinator confirmed the departure"
 	var cancelTimeout func()
 	finish := func(err error) {
 		if isDone {
@@ -147,7 +148,7 @@ func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)
 		done(err)
 	}
 	cancelTimeout = h.Router.AfterFunc(timeout, func() {
-		finish(fmt.Errorf("the successors in keyspace %d did not take over this server's records within %v", h.version, timeout))
+		finish(fmt.Errorf("keyspace %d: %s within %v", h.version, missingStep, timeout))
 	})
 	var startPass func()
 	startPass = func() {
@@ -172,6 +173,7 @@ func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)
 			finish(fmt.Errorf("leave keyspace %d: %w", h.version, err))
 			return
 		}
+		missingStep = "the successors did not take over this server's records"
 		startPass()
 	})
 }

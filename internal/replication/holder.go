@@ -36,13 +36,15 @@ type Holder struct {
 	handoff handoff
 	shrink  shrink
 	// readLoad and writeLoad measure the requests that wait for the store.
-	readLoad, writeLoad int
+	readLoad, writeLoad, reconcileLoad int
 }
 
 // Requests beyond about half a second of work are refused at once. Otherwise they
 // would all time out, be sent again, and keep catch-up waiting behind them.
 const (
 	maxReadLoad = 512
+	// maxReconcileLoad leaves a host's workers free for the lease's own disk write.
+	maxReconcileLoad = 24
 	// maxWriteLoad is in records, and a request counts as requestLoad more.
 	maxWriteLoad = 16 << 10
 	requestLoad  = 32

@@ -67,6 +67,9 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 			send(h.newStoreFailure(err))
 			return
 		}
+		if query.Prefix.Len() < keyspace.BitCount { // else it is a health query
+			h.Member.RecordRead()
+		}
 		reply.Authoritative = h.Member.GetAuthority(snapshot)
 		finish()
 	})

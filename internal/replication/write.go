@@ -137,6 +137,13 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 		send(failure)
 		return
 	}
+	load, cost, maxLoad := &h.reconcileLoad, 1, maxReconcileLoad
+	if len(request.Leases) > 0 {
+		load, cost, maxLoad = &h.writeLoad, requestLoad+len(request.Leases), maxWriteLoad
+	}
+	if send = Admit(load, cost, maxLoad, send); send == nil {
+		return
+	}
 	reply := &wire.ReconcileReply{IsCopying: h.isCopying()}
 	if request.NeedsSource {
 		if v := h.Router.Directory.AddView(request.Context.View); v != nil && v.Keyspace == h.version {
