@@ -93,8 +93,8 @@ func (x *faultIndex) hasClockSkew(peer history.Peer, span interval) bool {
 
 // findCutoff returns the start of the earliest fault that made holder useless
 // to reader during span.
-func (x *faultIndex) findCutoff(holder, reader history.Peer, span interval) (history.Time, bool) {
-	for _, f := range x.faults {
+func (c *checker) findCutoff(holder, reader history.Peer, span interval) (history.Time, bool) {
+	for _, f := range c.faults.faults {
 		if !f.effect.overlaps(span) || f.sides[holder] == 0 {
 			continue
 		}
@@ -102,10 +102,17 @@ func (x *faultIndex) findCutoff(holder, reader history.Peer, span interval) (his
 		case history.FaultPause, history.FaultMute, history.FaultBadReplies:
 			return f.start, true
 		case history.FaultPartition:
-			if f.sides[holder] != f.sides[reader] {
+			if f.sides[holder] != f.sides[reader] || c.isRejoining(f, holder, span) {
 				return f.start, true
 			}
 		}
 	}
 	return 0, false
+}
+
+// isRejoining reports whether span is within a lease after the end of a partition
+// that cost holder its membership. No quorum includes holder until it is listed again.
+func (c *checker) isRejoining(f *fault, holder history.Peer, span interval) bool {
+	lease, split := c.header.MembershipLease, topology{peers: c.peers, faults: []*fault{f}}
+	return f.end-f.start >= lease && span.overlaps(interval{f.end, f.end + lease}) && !split.reachesMajorityOf(holder, c.peers.coordinators)
 }

@@ -50,7 +50,7 @@ func (c *checker) classifyKeyspaceLoss(stored *record, keyspace history.Version,
 	lossTimes := make([]history.Time, len(known))
 	for i, seen := range known {
 		state, lostAt := c.classifyHolder(seen, keyspace, span)
-		if cutAt, isCut := c.faults.findCutoff(seen.peer, reader, span); isCut && state == holdersAvailable {
+		if cutAt, isCut := c.findCutoff(seen.peer, reader, span); isCut && state == holdersAvailable {
 			state, lostAt = holdersCutOff, cutAt
 		}
 		if state == holdersAvailable {

@@ -117,6 +117,26 @@ func TestExcusedMissesAreCountedApart(t *testing.T) {
 	}
 }
 
+func TestRejoiningHoldersExcuseOnlyAnUnconfirmedRecordBriefly(t *testing.T) {
+	for name, test := range map[string]struct {
+		outcome                history.Outcome
+		splitStart, missTime   float64
+		expectedViolationCount int
+	}{
+		"just after the heal":          {unconfirmed, 20, 41, 0},
+		"on their side before it":      {unconfirmed, 20, 30, 1},
+		"over a lease after it":        {unconfirmed, 20, 44, 1},
+		"after a split under a lease":  {unconfirmed, 39, 41, 1},
+		"confirmed record of the same": {stored, 20, 41, 1},
+	} {
+		b := newBuilder(serveBoth)
+		b.addRecord(test.outcome)
+		b.addSplit(test.splitStart, 40, 0, 1, 2, readerPeer)
+		b.addMiss(test.missTime)
+		assertEqual(t, name, Check(b.events).ViolationCount, test.expectedViolationCount)
+	}
+}
+
 func TestLatencyAndRendering(t *testing.T) {
 	b := newBuilder(serveBoth)
 	b.addAnnounce(10, stored)
