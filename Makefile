@@ -18,8 +18,14 @@ build-compare: build
 
 test: test-unit test-compare test-e2e
 
+# These packages run in virtual time on one goroutine, where the race detector
+# finds nothing and is ten times slower. Only the parallel simulator needs it.
+SEQUENTIAL := /(lab/(simulation|checker|runner|seeds)|internal/(migration|routing|roster))$$
+
 test-unit:
-	go test $(RACE_FLAG) -timeout 30m $$(go list ./... | grep -v '/wayfern/test/')
+	go test $(RACE_FLAG) -timeout 30m $$(go list ./... | grep -vE '/wayfern/test/|$(SEQUENTIAL)')
+	go test -timeout 30m $$(go list ./... | grep -E '$(SEQUENTIAL)')
+	go test $(RACE_FLAG) -run Shard ./lab/simulation ./lab/runner
 
 test-compare:
 	go test -C lab/kaddht -count=1 ./...
