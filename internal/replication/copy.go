@@ -57,7 +57,7 @@ func (c *copyRun) start() {
 			reused = append(reused, s)
 		}
 	}
-	c.sources, c.startedCount, c.finishedCount = append(reused, fresh...), len(reused), len(reused)
+	c.sources, c.startedCount, c.finishedCount = slices.Concat(reused, fresh), len(reused), len(reused)
 	if len(reused) > 0 && c.isCovered(c.computeCoverage()) {
 		c.sources = reused
 	}
