@@ -12,9 +12,6 @@ import (
 )
 
 const (
-	// refreshBackoffFactor gives a new peer 3 or 4 early refreshes. Doubling made
-	// them half of all requests during a rolling upgrade.
-	refreshBackoffFactor = 6
 	// maxProbeCount bounds the probes in flight.
 	maxProbeCount = 128
 	// idleProbeTickCount is the probe intervals for which a reply proves liveness.
@@ -35,7 +32,7 @@ const (
 
 type refresh struct {
 	timer *host.Timer
-	// interval grows up to RefreshInterval, so that a table built while the
+	// interval doubles up to RefreshInterval, so that a table built while the
 	// network was starting is soon completed.
 	interval         time.Duration
 	isRunning        bool
@@ -178,7 +175,7 @@ func (r *Router) startRefresh(s *space) {
 		if s.refresh.isWaitingForSeed && r.getSpace(keyspace.BaseVersion).table.getLiveCount() == 0 {
 			maxInterval = r.Network.ProbeInterval // cut off, as opposed to an unpopulated keyspace
 		}
-		s.refresh.interval = min(refreshBackoffFactor*max(s.refresh.interval, r.Network.ProbeInterval), maxInterval)
+		s.refresh.interval = min(2*max(s.refresh.interval, r.Network.ProbeInterval), maxInterval)
 		s.refresh.timer.Schedule(host.Jitter(r, s.refresh.interval))
 		r.OnRefresh()
 	}
