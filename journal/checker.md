@@ -64,3 +64,9 @@ The argument covers only a peer that could not have learned the policy, so the c
 Every rule has at least one pair of synthetic histories that differ in one value, on either side of the rule's boundary (`rules_test.go`). The replica set computation is compared with a sort by XOR distance. These tests do not show that the checker catches a real defect; that takes runs with a mechanism removed.
 
 `go test -run xxx -bench Check -benchtime 1x -count 3 ./lab/checker` judges 2 million unsorted lookups of 1 million records and allocates 1.36 GB. On a shared 32-core AMD EPYC guest it took 9.9, 14.3 and 17.5 s at a load average that reached 78, and 18.3, 21.5 and 28.2 s under the profiler at one that reached 383. It has not been timed on an idle machine. The largest single cost in the profile is map probes for records and content ids. The whole history and every record are held in memory, so 60 million records need a large machine, or a history restricted to a sample of the content ids.
+
+## Two more cases that are counted apart
+
+**Holders that are rejoining.** An unconfirmed renewal reached only a minority side, which was then declared crashed. 0.2 s after the heal its holders were reachable but not listed again, and the members said `NOT_FOUND`. This is the design's stated exception, lasting until the holders rejoin. `isRejoining` extends it by one lease after a partition that lasted a lease and kept the holder from the coordinators' majority, and only for a record that was never confirmed.
+
+**Steps after a long split.** Two of the first 1,500 seeds stepped on the wrong side of a gate. Both had 3 to 6 clients and a write grace of 2 s, and cut some clients off for 10 s or more. The governor retains a missing peer for L + G, after which it cannot be told from one that has left; retaining it for ever would block the migration on every client that was ever switched off. The checker now recomputes adoption without the peers that were cut off for L + G, and counts the step in `long_split_steps` only if that adoption justifies it.

@@ -38,11 +38,19 @@ func (c *checker) findStepViolation(from, to *policy, phaseStart history.Time) (
 	case gate <= 0 || len(c.migration.adoption) == 0 || c.migration.adoption[0].start > to.issued.end:
 		c.report.addProblem("policy %d changes the phase, but the history has no gate or no earlier adoption sample", to.Sequence)
 		return "", false
-	case forward:
-		return RuleGateNotMet, c.hasLowReading(gate, to.issued)
 	}
-	phase := interval{phaseStart - c.header.CensusDelay, to.issued.end}
-	return RuleUnjustifiedStepBack, !c.migration.findAdoptionBelow(gate+gateTolerance).overlaps(phase) && !c.lacksNewMembers(to.issued)
+	rule, isViolated := RuleGateNotMet, c.hasLowReading(gate, to.issued)
+	isJustified := func(adoption float64) bool { return adoption >= gate-gateTolerance }
+	if !forward {
+		phase := interval{phaseStart - c.header.CensusDelay, to.issued.end}
+		rule, isViolated = RuleUnjustifiedStepBack, !c.migration.findAdoptionBelow(gate+gateTolerance).overlaps(phase) && !c.lacksNewMembers(to.issued)
+		isJustified = func(adoption float64) bool { return adoption < gate+gateTolerance }
+	}
+	if isViolated && c.isLongSplitStep(to.issued, isJustified) {
+		c.report.LongSplitSteps.addExample("policy %d went from %s to %s at %v", to.Sequence, from.Phase, to.Phase, to.issued.end)
+		return "", false
+	}
+	return rule, isViolated
 }
 
 // lacksNewMembers reports whether a census reading at a step within issued may

@@ -29,6 +29,7 @@ func (r Report) String() string {
 	}
 	writeTally(&text, "stated exceptions (never confirmed, all holders cut off)", r.StatedExceptions)
 	writeTally(&text, "stale-policy cases (the peer could not have learned the installed policy)", r.StalePolicyCases)
+	writeTally(&text, "long-split steps (peers cut off for over L + G were no longer counted)", r.LongSplitSteps)
 	writeTally(&text, "uncovered losses (all holders destroyed)", r.UncoveredLosses)
 	writeTally(&text, "suspected losses", r.SuspectedLosses)
 	for _, change := range r.PhaseChanges {

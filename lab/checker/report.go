@@ -32,6 +32,9 @@ type Report struct {
 	// sent, under an earlier policy by a peer that could not have learned its
 	// successor. These are not violations.
 	StalePolicyCases Tally `json:"stale_policy_cases"`
+	// LongSplitSteps tallies phase steps that followed the adoption of the peers
+	// that had not been cut off for L + G. These are not violations.
+	LongSplitSteps Tally `json:"long_split_steps"`
 	// UncoveredLosses tallies, once each, the records whose holders were all
 	// destroyed faster than repair could act. These are not violations.
 	UncoveredLosses Tally `json:"uncovered_losses"`

@@ -236,6 +236,24 @@ var migrationCases = []ruleCase{
 		b.addAdoption(at, 0.5)
 		b.addPolicy(50, 2, preferNew)
 	}},
+	{"old peer cut off for less than L + G", RuleGateNotMet, serveBoth, 27.1, 27, func(b *builder, start float64) {
+		b.header.WriteGrace = 20 * time.Second
+		b.addStops(0, providerPeer, readerPeer) // leaves the servers' share
+		b.addAdoption(0, 0.5)
+		b.addServerStart(0, 0, history.V1, history.DiskKept)
+		b.addSplit(start, 60, 0)
+		b.addPolicy(50, 2, preferNew)
+	}},
+	{"too many old peers left after a long split", RuleGateNotMet, serveBoth, 20, 2, func(b *builder, oldCount float64) {
+		b.header.WriteGrace = 20 * time.Second
+		b.addStops(0, providerPeer, readerPeer) // leaves the servers' share
+		b.addAdoption(0, 0.5)
+		for _, peer := range listPeers(0, int(oldCount)) {
+			b.addServerStart(0, peer, history.V1, history.DiskKept)
+		}
+		b.addSplit(10, 60, 0)
+		b.addPolicy(50, 2, preferNew)
+	}},
 	{"step back above the gate", RuleUnjustifiedStepBack, preferNew, 0.721, 0.719, func(b *builder, share float64) {
 		b.addAdoption(0, share)
 		b.addPolicy(50, 2, serveBoth)

@@ -81,6 +81,9 @@ type Header struct {
 	NewOnlyGate   float64 `json:"new_only_gate,omitempty"`
 	// GateDwell is how long a gate must be met before a forward step.
 	GateDwell time.Duration `json:"gate_dwell,omitempty"`
+	// WriteGrace is G. The census stops counting a peer that is cut off for L + G.
+	// If it is zero, no step is excused for that reason.
+	WriteGrace time.Duration `json:"write_grace,omitempty"`
 	// CensusDelay bounds how far the measured adoption trails the true one.
 	CensusDelay time.Duration `json:"census_delay,omitempty"`
 	// MinMemberCount is F+3, the servers that v2 needs to confirm a write.

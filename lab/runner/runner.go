@@ -110,6 +110,7 @@ func (r *runner) newHeader() *history.Header {
 		RecoveryAllowance: cmp.Or(checks.RecoveryAllowance.Get(), 2*p.MembershipLease),
 		PreferNewGate:     p.PreferNewGate, NewOnlyGate: p.NewOnlyGate, GateDwell: p.Dwell, MinMemberCount: p.GetMinMemberCount(), PolicyDelay: p.MembershipLease + 2*p.HeartbeatInterval,
 		// A client joins, is counted over a few heartbeats, is reported with a renewal, and is then read.
+		WriteGrace:  p.WriteGrace,
 		CensusDelay: p.ProbeInterval + 4*p.HeartbeatInterval + p.MembershipLease + p.ReadingInterval,
 		Pacing:      checks.Pacing, SignedLeasesRecorded: true,
 	}

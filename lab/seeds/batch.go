@@ -38,6 +38,7 @@ type Summary struct {
 	LookupCount          int `json:"lookup_count"`
 	StatedExceptionCount int `json:"stated_exception_count"`
 	StalePolicyCount     int `json:"stale_policy_count"`
+	LongSplitStepCount   int `json:"long_split_step_count"`
 	UncoveredLossCount   int `json:"uncovered_loss_count"`
 	// CheckCounts has, by promise, the observations that could have violated it.
 	CheckCounts map[string]int `json:"check_counts"`
@@ -107,6 +108,7 @@ func (s *Summary) addReport(seed uint64, report *checker.Report) {
 	s.LookupCount += report.LookupCount
 	s.StatedExceptionCount += report.StatedExceptions.Count
 	s.StalePolicyCount += report.StalePolicyCases.Count
+	s.LongSplitStepCount += report.LongSplitSteps.Count
 	s.UncoveredLossCount += report.UncoveredLosses.Count
 	for _, promise := range report.Promises {
 		s.CheckCounts[promise.Name] += promise.CheckCount
