@@ -10,7 +10,7 @@ Figures for commit 3900ac6 are in `docs/performance.md`. Nothing was tuned here.
 - **`fullrt` drops private addresses**, with no option, so the worker removes 127/8 from `manet.Private4`.
 - **quic-go** is pinned to go-libp2p's version in the peer's module; with Wayfern's, `go mod tidy` fails.
 - **Failed:** an idle interval within seconds of the announces gives a negative cost per lookup (`lookup-crash.json`, `lookup-small.json`).
-- **Unexplained:** `fullrt` missed 14 of 3,563 stored lookups, the standard client none. A guess: it stops at 10 replies, and optimistic provide had missed those servers.
+- **Unexplained:** `fullrt` missed 12 of its 3,563 measured lookups of stored content, and 2 more in the warm-up streams, the standard client none. A guess: it stops at 10 replies, and optimistic provide had missed those servers.
 
 ## Where Wayfern's time and bytes go
 
