@@ -12,6 +12,10 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
+// maxInFlightCount is the new records that a source may yield just because writes
+// are arriving. Waiting for none kept the copy sequential under load.
+const maxInFlightCount = 64
+
 // source is a server that may hold some keys of a gap.
 type source struct {
 	endpoint   identity.Endpoint
@@ -100,7 +104,7 @@ func (c *copyRun) finishSource(s *source, outcome Outcome) {
 		c.copied[s.endpoint.ID] = s
 	}
 	// Sources go on after the run is done, for the records that were never confirmed.
-	if outcome.Err == nil && outcome.TransferCount == 0 {
+	if outcome.Err == nil && outcome.TransferCount <= maxInFlightCount {
 		c.startSources(len(c.sources))
 	} else {
 		c.startSources(1)

@@ -90,6 +90,7 @@ func (r *Records) expireProviders(providers []identity.PeerID, cutoff int64) err
 }
 
 func (r *Records) updateProviders(providers []identity.PeerID, getNextState func(*leaseSet) (providerState, leaseDifference)) error {
+	defer r.summaries.beginChange(&change{leased: providers})()
 	return r.database.Update(func(reader kv.Reader, batch *kv.Batch) {
 		stored := r.newLeaseReader(reader)
 		for _, provider := range providers {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"maps"
 	"slices"
 	"sync"
 
@@ -58,7 +59,7 @@ func encodeEntries(writer identity.PeerID, records []record.Record) []*encodedEn
 // covers one of the new entries.
 func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error) {
 	entries, leaseGroups := encodeEntries(writer, records), groupLeases(records, leases)
-	changed := &change{positions: make([]keyspace.Position, len(records))}
+	changed := &change{positions: make([]keyspace.Position, len(records)), leased: slices.Collect(maps.Keys(leaseGroups))}
 	for i := range records {
 		changed.positions[i] = records[i].Position
 	}

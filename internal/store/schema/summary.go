@@ -22,6 +22,8 @@ const (
 	maxMixedLeafSize = 16
 	// maxSummaryDepth ends the splitting of a key that has many providers.
 	maxSummaryDepth = 64
+	// maxCachedStateCount bounds the providers whose leases stay at hand between calls.
+	maxCachedStateCount = 4096
 	// maxChangeCount bounds the changes that wait for a reader.
 	maxChangeCount = 1024
 )
@@ -39,9 +41,13 @@ type summaryNode struct {
 type change struct {
 	positions []keyspace.Position
 	// providers have a new lease for entries that were stored before.
-	providers  []identity.PeerID
-	keys       keyspace.Set
-	isFinished bool
+	providers []identity.PeerID
+	// leased is all providers whose leases the write may change.
+	leased []identity.PeerID
+	keys   keyspace.Set
+	// hasAllLeases stands for every provider in leased.
+	hasAllLeases bool
+	isFinished   bool
 }
 
 // summaryCache is a tree of summaries by prefix. Writers only log their changes,
@@ -50,6 +56,8 @@ type change struct {
 type summaryCache struct {
 	treeMutex sync.Mutex
 	root      summaryNode
+	// states saves each call a lookup per provider. Changes invalidate it too.
+	states map[identity.PeerID]providerState
 	// expiredCutoff is the highest cutoff of any Expire.
 	expiredCutoff atomic.Int64
 
@@ -63,7 +71,7 @@ func (cache *summaryCache) beginChange(c *change) (finish func()) {
 	defer cache.changeMutex.Unlock()
 	if len(cache.changes) >= maxChangeCount {
 		cache.removeFinishedChanges()
-		cache.changes = append(cache.changes, &change{keys: keyspace.FullSet(), isFinished: true})
+		cache.changes = append(cache.changes, &change{keys: keyspace.FullSet(), hasAllLeases: true, isFinished: true})
 	}
 	cache.changes = append(cache.changes, c)
 	return func() { cache.editChange(func() { c.isFinished = true }) }
@@ -124,7 +132,12 @@ func (r *Records) Summarize(keys keyspace.Set, bounds record.Range, cutoff int64
 	changes := cache.takeChanges()
 	err = r.database.View(func(reader kv.Reader) {
 		for _, c := range changes {
-			cache.root.invalidateKeys(keyspace.Prefix{}, c.keys)
+			if cache.root.invalidateKeys(keyspace.Prefix{}, c.keys); c.hasAllLeases {
+				cache.states = nil
+			}
+			for _, provider := range c.leased {
+				delete(cache.states, provider)
+			}
 			for _, position := range c.positions {
 				cache.root.invalidatePosition(position)
 			}
@@ -135,11 +148,15 @@ func (r *Records) Summarize(keys keyspace.Set, bounds record.Range, cutoff int64
 			}
 		}
 		s := summarizer{reader: reader, leases: r.newLeaseReader(reader), keys: keys, bounds: bounds, cutoff: cutoff, expiredCutoff: cache.expiredCutoff.Load()}
+		if cache.states != nil && len(cache.states) < maxCachedStateCount {
+			s.leases.states = cache.states
+		}
+		cache.states = s.leases.states
 		s.visit(&cache.root, keyspace.Prefix{})
 		summary = s.total
 	})
 	if err != nil {
-		cache.root = summaryNode{}
+		cache.root, cache.states = summaryNode{}, nil
 	}
 	return summary, err
 }
