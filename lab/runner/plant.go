@@ -34,7 +34,7 @@ func (r *runner) plant(c *content) {
 }
 
 // findListedReplicas passes done servers that are certainly among the 20 closest
-// listed ones, which are those that promise 1 counts. Any server that has ever
+// listed ones, among which absence is proven. Any server that has ever
 // spoken the keyspace may still be listed.
 func (r *runner) findListedReplicas(c *content, version keyspace.Version, done func([]*node)) {
 	closest := r.findClosest(c.locate(version), keyspace.ReplicaCount, func(n *node) bool { return n.maxVersion >= version })

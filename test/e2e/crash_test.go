@@ -74,16 +74,25 @@ func TestRecordWithAllHoldersPausedIsNeverNotFound(t *testing.T) {
 	providers, readers := network.getClientPairs()
 	records := provideRecords(t, 1, providers[0]) // The old provider writes only v1.
 	network.runDevnet("stop", providers[0].Name)
-	holders := getReplicaSet(t, network.getPeers(roleServer), v1.Scheme{}, records[0].cid)
+	servers := network.getPeers(roleServer)
+	replicas := getReplicaSet(t, servers, v1.Scheme{}, records[0].cid)
+	// Repair may have put a further copy outside the replica set.
+	holders := servers.Filter(func(server devnet.Peer) bool {
+		return slices.Contains(replicas, server) || countEntries(t, oldVersion, server) > 0
+	})
+	others := servers.Filter(func(server devnet.Peer) bool { return !slices.Contains(holders, server) })
 	parameters, err := config.LoadNetwork(filepath.Join(network.Directory, config.NetworkFileName))
 	requireNoError(t, err)
 
 	network.sendSignal(syscall.SIGSTOP, holders...)
 	for deadline := time.Now().Add(4*parameters.MembershipLease + parameters.WriteGrace); time.Now().Before(deadline); {
 		for _, reader := range readers {
-			// Repair may have put a further copy outside the replica set before the pause.
+			// FOUND is correct only if repair made another copy just before the pause.
 			if answer := findCID(t, reader, records[0].cid, shortFindTimeout); answer.Outcome != lookup.Unavailable {
 				requireNoError(t, answer.Check(lookup.Found, providers[0]))
+				if countEntries(t, oldVersion, others...) == 0 {
+					t.Fatalf("%s found a record that only paused servers hold", reader.Name)
+				}
 			}
 		}
 	}

@@ -157,7 +157,14 @@ func failEachOperation(t *testing.T, writeErr error) {
 	for operationNumber := int64(1); ; operationNumber++ {
 		fileSystem := vfs.NewCrashableMem()
 		failingFS, hasFailed := newFailingFS(fileSystem, operationNumber, writeErr)
-		confirmedCount, err := writeUntilError(failingFS)
+		isChecked := false
+		confirmedCount, err := writeUntilError(failingFS, func(confirmedCount int) {
+			// A later flush would hide a Put that ignored the failure of its own log write.
+			if hasFailed() && !isChecked {
+				isChecked = true
+				checkRecovery(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), []int{confirmedCount})
+			}
+		})
 		if !hasFailed() {
 			storetest.RequireNoError(t, err)
 			return
@@ -171,7 +178,7 @@ func failEachOperation(t *testing.T, writeErr error) {
 	}
 }
 
-func writeUntilError(fileSystem vfs.FS) (confirmedCount int, err error) {
+func writeUntilError(fileSystem vfs.FS, onConfirmed func(confirmedCount int)) (confirmedCount int, err error) {
 	records, err := OpenRecordsOn(fileSystem, "/peer/records", v2.Scheme{}, store.Quota{})
 	if err != nil {
 		return 0, err
@@ -179,6 +186,7 @@ func writeUntilError(fileSystem vfs.FS) (confirmedCount int, err error) {
 	for confirmedCount < 6 && err == nil {
 		if err = putBatch(records, 0, confirmedCount); err == nil {
 			confirmedCount++
+			onConfirmed(confirmedCount)
 			err = records.database.current.pebble.Flush()
 		}
 	}
