@@ -70,3 +70,5 @@ Every rule has at least one pair of synthetic histories that differ in one value
 **Holders that are rejoining.** An unconfirmed renewal reached only a minority side, which was then declared crashed. 0.2 s after the heal its holders were reachable but not listed again, and the members said `NOT_FOUND`. This is the design's stated exception, lasting until the holders rejoin. `isRejoining` extends it by one lease after a partition that lasted a lease and kept the holder from the coordinators' majority, and only for a record that was never confirmed.
 
 **Steps after a long split.** Two of the first 1,500 seeds stepped on the wrong side of a gate. Both had 3 to 6 clients and a write grace of 2 s, and cut some clients off for 10 s or more. The governor retains a missing peer for L + G, after which it cannot be told from one that has left; retaining it for ever would block the migration on every client that was ever switched off. The checker now recomputes adoption without the peers that were cut off for L + G, and counts the step in `long_split_steps` only if that adoption justifies it.
+
+One seed was the checker's own error: two step-back commands were acknowledged before the first step, and it wanted a command within each phase. Two commands since the last forward step now justify two steps.

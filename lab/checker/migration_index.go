@@ -168,6 +168,19 @@ func (m *migrationIndex) findLastCommand(name history.Command, at history.Time) 
 	return farPast
 }
 
+// hasTwoStepBacks reports whether span has two step-back commands, which justify
+// two steps even if both precede the first. A command is recorded when it is sent
+// and may be again when it is acknowledged.
+func (m *migrationIndex) hasTwoStepBacks(span interval) bool {
+	eventCount := 0
+	for _, given := range m.commands {
+		if given.name == history.CommandStepBack && span.start <= given.at && given.at <= span.end {
+			eventCount++
+		}
+	}
+	return eventCount > 2
+}
+
 // findAdoptionBelow returns when true adoption was below share.
 func (m *migrationIndex) findAdoptionBelow(share float64) intervalSet {
 	var below []interval

@@ -6,6 +6,7 @@ import "github.com/wayfern/wayfern/lab/history"
 func (c *checker) judgePhaseChanges() {
 	policies := c.migration.policies
 	phaseStart := farPast + 1 // later than the result for a command that was never given
+	forwardStart := phaseStart
 	for i := 1; i < len(policies); i++ {
 		from, to := &policies[i-1], &policies[i]
 		if from.rank == to.rank {
@@ -13,10 +14,13 @@ func (c *checker) judgePhaseChanges() {
 		}
 		c.report.countChecks(promisePhases, 1)
 		c.report.PhaseChanges = append(c.report.PhaseChanges, PhaseChange{to.issued.end.Seconds(), from.Phase, to.Phase})
-		if rule, violated := c.findStepViolation(from, to, phaseStart); violated {
+		isQueued := to.rank < from.rank && c.migration.hasTwoStepBacks(interval{forwardStart, to.issued.end}) && from.rank-to.rank == 1
+		if rule, violated := c.findStepViolation(from, to, phaseStart); violated && !isQueued {
 			c.report.addViolation(rule, "policy %d went from %s to %s at %v", to.Sequence, from.Phase, to.Phase, to.issued.end)
 		}
-		phaseStart = to.issued.start
+		if phaseStart = to.issued.start; to.rank > from.rank {
+			forwardStart = phaseStart
+		}
 	}
 }
 

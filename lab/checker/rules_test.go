@@ -258,6 +258,14 @@ var migrationCases = []ruleCase{
 		b.addAdoption(0, share)
 		b.addPolicy(50, 2, serveBoth)
 	}},
+	{"second step back after one request", RuleUnjustifiedStepBack, newOnly, 2, 4, func(b *builder, eventCount float64) {
+		b.addAdoption(0, 1)
+		for i := range int(eventCount) {
+			b.addCommand(30+float64(i), history.CommandStepBack)
+		}
+		b.addPolicy(40, 2, preferNew)
+		b.addPolicy(50, 3, serveBoth)
+	}},
 	{"step back before the request", RuleUnjustifiedStepBack, preferNew, 50.1, 50, func(b *builder, at float64) {
 		b.addAdoption(0, 1)
 		b.addCommand(at, history.CommandStepBack)
