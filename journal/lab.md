@@ -30,7 +30,7 @@ Each engine event is a barrier. Spreading 61,000 starts over distinct instants m
 
 The full run then passed in 24 min, with 10,300 s of CPU, 52 GB and 190 million datagrams. It got 7 cores on average, and 17 in a moment when the machine had them free. About half of the CPU goes to the first start and the first wave of upgrades. A run on an idle machine has not been timed.
 
-`faults.json` passes in the simulator, where the protocol alone costs 14 CPU-seconds per second of the run. On real sockets with about 10 cores it collapsed, without a wrong answer: leases expired and the network never left serve-both. The scenario was not made lighter.
+`faults.json` passes in the simulator, where the protocol alone costs 14 CPU-seconds per second of the run. On real sockets with about 10 cores it collapsed, without a wrong answer: leases expired and the network never left serve-both. That file is now `simulated-faults.json`; `overload.md` and `test-changes.md` describe its replacement.
 
 ## What the first seeds found
 
