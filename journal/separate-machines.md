@@ -4,6 +4,8 @@ The question: do real partitions and real power loss, under load, ever lose a `S
 
 **Safety held: no wrong answer, and all 37,395 `STORED` records were found at the end. Liveness did not: at the higher of two loads the network never recovered from the loss of a third of its servers.**
 
+**Run 3 repeated run 1 after the first fixes (85a3654). Safety held again, with 34,841 of 34,841 records found. Announces now survive the loss of a third, but the network still collapses after the splits and recovers only when the load stops.**
+
 ## Promises to clients
 
 | Promise | Check | Run 1 | Run 2 |
@@ -69,6 +71,49 @@ Run 1's network was not ready for an upgrade, so this run started afresh. The lo
 
 A mistake of mine: run 1's histories were still in the directory that `verify` read, so it also asked for 29,845 CIDs that nobody had announced, and exited 1. Joining its history with the announces showed that those were exactly the misses, and that all 7,550 records of run 2 were found with the right provider. They are left out of the counts above. `verify` now refuses a history of another run.
 
+## Run 3: run 1 repeated at 85a3654
+
+Same machine sizes, load, fault plan and seed. Times are aligned with run 1's. The load ran unreduced until 61 s after the last fault.
+
+| Time, s | Fault | Result |
+|---|---|---|
+| 96-125 | none | p50/p99 of `NOT_FOUND`: 8/21 ms for old readers, 10/28 ms for new ones |
+| 126-163 | power loss of two random machines and one coordinator, in turn | 231 absent lookups `UNAVAILABLE` (run 1: 57); nothing else failed |
+| 181-216 | power loss of a third | 93 announces `UNCONFIRMED` in the first 5 s, then none until 331 s; absence recovered 25 s after the loss |
+| 216-246 | the third returns | **absence lost again**: 12% of absent lookups answered at 221-236 s; 47 of 60 servers ready at 243 s |
+| 246, 281, 294 | power loss of everything, for 4 s | 47 or 48 servers ready within 5 s of each start; at 322 s, 11 of the returned third had still not caught up; 48% of absent lookups answered at 321-331 s |
+| 331-376 | half and half | half of the announces confirmed in the split, 93% after it with p50 3-8 s; **no `NOT_FOUND` from 331 s to the end**; healthy servers expelled from 397 s |
+| 416-441 | half and half, reversed | after the heal, no server ready and under a quarter of announces confirmed until the load stopped |
+| 476-651 | the remaining four faults | no recovery between them; 42 members a minute after the last; cores saturated |
+| 712 | load stopped | 60 members after 12 s; 60 servers ready after 132 s, of which the final lookups took 63 s (run 1: 3 ready after 123 s) |
+
+| | Run 1 | Run 3 |
+|---|---|---|
+| Lookups, and those of stored records in a split | 199,735; 12,728 | 207,182; 13,793 |
+| Violations | 0 | 0 |
+| `STORED` records found at the end | 29,845 of 29,845 | 34,841 of 34,841 |
+| Inside faults: stored lookups `FOUND` | 98.8% | 98.6% |
+| Inside faults: absent lookups `NOT_FOUND` | 13.0% | 17.7% |
+| Inside faults: announces `STORED` | 31.7% | 46.8% |
+| `NOT_FOUND` within a minute of a heal | **missed** | **missed** |
+| Announces recover within two leases | **missed** | held after power loss, **missed** after the splits |
+
+**The checker prints `PASS`, which is no evidence of liveness.** The load ended 1 s after the last recovery allowance, so nearly the whole collapse counts as inside faults. Its recovery times for absence after the third and the first two total power losses (19, 21 and 0 s) are artifacts: the next power loss killed the lookups that would have timed out. It reports absence as not recovered for every later fault.
+
+One lookup returned `NOT_FOUND` 19 ms after its record's `STORED`, by two machines' clocks. That is within the checker's uncertainty of 100 ms. Measured after the run, the reader's clock was 42-54 ms ahead of the provider's, which puts the lookup before the confirmation. The three later lookups found the record.
+
+### Where the CPU went
+
+Shares of the CPU of one machine's five servers, over 6 s. The rows overlap.
+
+| | 262 s, not of the third | 312 s, of the third | 456 s, after both splits |
+|---|---|---|---|
+| Range summaries (`Records.Summarize`) | 33% | 32% | 13% |
+| Lease state (`leaseReader.getState`) | 22% | 25% | 20% |
+| Stores (`Holder.Store`) | 12% | 12% | 20% |
+
+Reads took 20% at 456 s. From the code, not tested by a fix: a write invalidates a summary leaf of up to 256 records, and each rescan repeats one Pebble `Get` per provider, since lease state is remembered only within a transaction. Catch-up also reconciles writes newer than its gap, which differ between any two servers under load.
+
 ## Spend
 
-21.2 core-hours: 55 cores for 23 minutes.
+Runs 1 and 2: 21.2 core-hours, 55 cores for 23 minutes. Run 3: 21.6 core-hours, of which about 9 were idle.
