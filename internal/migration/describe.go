@@ -115,7 +115,7 @@ func (g *governor) describeForwardWait(s *state, input *planInput, r *reading) s
 	case g.getMinPhaseTimeLeft(s, input) > 0:
 		return fmt.Sprintf("%s to last one dwell time, in %s", s.installed.phase, formatDuration(g.getMinPhaseTimeLeft(s, input)))
 	case g.getWarmUpTimeLeft(s) > 0:
-		return "the census to count clients again after an invalid reading, in " + formatDuration(g.getWarmUpTimeLeft(s))
+		return "the census to count clients again after an invalid reading or the return of many servers, in " + formatDuration(g.getWarmUpTimeLeft(s))
 	}
 	return "the next reading, which starts the step to " + next.String()
 }
