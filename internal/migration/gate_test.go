@@ -361,3 +361,16 @@ func TestV2IsRequiredOnlyWithEnoughMembers(t *testing.T) {
 	s.setVersion(s.servers[7:8], oldVersion)
 	s.runUntilPhase(ServeBoth, maxStepDelay)
 }
+
+func TestServersReturningFromALongSplitCauseNoStep(t *testing.T) {
+	s := newSimulation(t, 0, 40, 4, func(p *config.Parameters) { p.Dwell = time.Second })
+	s.setVersion(s.servers[:30], newVersion)
+	s.setVersion(s.clients[:2], newVersion)
+	s.runFor(30 * time.Second)
+	farSide := slices.Concat(s.servers[:20], s.clients[2:])
+	setOffline(farSide, true)
+	s.runFor(time.Minute) // beyond L + G, so the far side is forgotten
+	setOffline(farSide, false)
+	s.runFor(30 * time.Second)
+	s.expectPhases(ServeBoth)
+}
