@@ -89,9 +89,6 @@ func (c *copyRun) startSources(count int) {
 		s := c.sources[c.startedCount]
 		c.startedCount++
 		session := c.holder.newPullSession(s.endpoint, s.keys)
-		// Repair pauses during a copy. Without pushes the sources would stay unequal,
-		// and every copier would list all records of each of them.
-		session.CanPush = c.holder.Member.GetCredential() != nil
 		if session.NeedsSource = true; session.View != nil {
 			s.fenceEpoch = session.View.Epoch
 		}

@@ -86,9 +86,6 @@ type Outcome struct {
 	TransferCount int
 }
 
-// isCopy reports whether the session is part of a catch-up.
-func (s *Session) isCopy() bool { return s.NeedsSource && s.Pull != nil }
-
 // Stop ends the session without running its callback.
 func (s *Session) Stop() { s.isStopped = true }
 
@@ -211,7 +208,7 @@ func (s *Session) sendRound(parts []wire.Part, isFirst bool, recordCount int) {
 		NeedsSource:  s.NeedsSource,
 		Parts:        parts,
 	}
-	if s.isCopy() && isFirst { // a copier's sources rarely have its view yet
+	if s.NeedsSource && s.Pull != nil && isFirst { // a copier's sources rarely have its view yet
 		request.Context.View = s.View
 	}
 	timeout := GetTimeout(s.Router.Network.RequestTimeout, recordCount+len(s.Leases))
@@ -241,7 +238,7 @@ func (s *Session) handleParts(reply *wire.ReconcileReply) {
 		}
 	}
 	s.pending = append(inner, s.pending...) // depth first, so that few ranges are pending
-	if s.CanPush && len(s.Leases) == 0 && !s.isCopy() && reply.IsCopying && len(reply.Parts) > 0 {
+	if s.CanPush && len(s.Leases) == 0 && reply.IsCopying && len(reply.Parts) > 0 {
 		s.finish(errServerCopying)
 		return
 	}

@@ -101,11 +101,6 @@ func (s *Session) push(ranges []record.Range, remote expiries, next func()) {
 			Batch:      record.NewBatch(page),
 		}
 		host.Call(s.Router, s.Server, request, GetTimeout(s.Router.Network.RequestTimeout, len(page)), func(reply *wire.StoreReply, err error) {
-			if err != nil && s.isCopy() && !s.isStopped { // a copy is valid without its pushes
-				s.CanPush = false
-				next()
-				return
-			}
 			if !s.proceed(err) {
 				return
 			}

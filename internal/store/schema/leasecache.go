@@ -38,7 +38,7 @@ func (c *leaseCache) add(provider identity.PeerID, set *leaseSet) {
 	}
 	previous := c.sets[provider]
 	c.sets[provider] = [2]*leaseSet{set, previous[0]}
-	c.size += getTotalSize(set, previous[0]) - getTotalSize(previous[:]...)
+	c.size += set.size - getTotalSize(previous[1])
 	for evicted, sets := range c.sets { // a map's order is random
 		if c.size <= maxLeaseCacheSize {
 			break
@@ -50,11 +50,10 @@ func (c *leaseCache) add(provider identity.PeerID, set *leaseSet) {
 	}
 }
 
-// getTotalSize counts the largest of a provider's sets, which share most leases.
 func getTotalSize(sets ...*leaseSet) (size int) {
 	for _, set := range sets {
 		if set != nil {
-			size = max(size, set.size)
+			size += set.size
 		}
 	}
 	return size

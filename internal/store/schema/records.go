@@ -70,9 +70,7 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 		for provider, group := range leaseGroups {
 			state := stored.getState(provider)
 			if state.hasOrphans || slices.ContainsFunc(group, state.leases.isChangedBy) {
-				if renewal, _ := emptyLeaseSet.add(group); len(renewal.segments) > 0 {
-					r.summaries.editChange(func() { changed.renewals = append(changed.renewals, renewal) })
-				}
+				r.summaries.editChange(func() { changed.providers = append(changed.providers, provider) })
 			}
 			leases, difference := state.leases.add(group)
 			stored.setState(batch, provider, providerState{leases, state.hasOrphans}, difference)

@@ -40,8 +40,8 @@ type summaryNode struct {
 // change is what one write may alter.
 type change struct {
 	positions []keyspace.Position
-	// renewals are new leases that may cover entries that were stored before.
-	renewals []*leaseSet
+	// providers have a new lease for entries that were stored before.
+	providers []identity.PeerID
 	// leased is all providers whose leases the write may change.
 	leased []identity.PeerID
 	keys   keyspace.Set
@@ -141,11 +141,9 @@ func (r *Records) Summarize(keys keyspace.Set, bounds record.Range, cutoff int64
 			for _, position := range c.positions {
 				cache.root.invalidatePosition(position)
 			}
-			for _, leases := range c.renewals {
-				for key := range kv.ScanPrefix(reader, providerIndexTable.newKey(leases.segments[0].lease.Provider[:])) {
-					if id := parseIndexKey(key); leases.find(getClaimID(&id).Serial) != nil {
-						cache.root.invalidatePosition(getPosition(&id))
-					}
+			for _, provider := range c.providers {
+				for key := range kv.ScanPrefix(reader, providerIndexTable.newKey(provider[:])) {
+					cache.root.invalidatePosition(getPosition(new(parseIndexKey(key))))
 				}
 			}
 		}
