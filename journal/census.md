@@ -89,3 +89,7 @@ An unbounded pause was wrong too. A leader was paused for 21 s while nearly all 
 In the simulated development network, a step is installed 5.5 to 10.5 s after the last restart that its gate needs.
 
 `BenchmarkAdvance` with 60,000 servers, on a loaded 32-core AMD EPYC: 45 ms for a reading, once a minute, and 0.2 ms between readings. That is the worst case, a scan that finds no v2 member. The state is about 1 KB and changes only at readings and policies.
+
+## Servers that return from a long split
+
+Two of 7,000 seeds stepped forward at a true 67% against a gate of 70%. A split had outlasted L + G, so the far side was forgotten. At the heal its servers rejoined within a second and met the server gate, while its clients took three more seconds to be counted, and the dwell was 1 s. The census now warms up again when over a tenth of the reporting servers are new. Servers that return more gradually are not covered; a dwell of hours is.
