@@ -30,4 +30,15 @@ Routing upkeep was 1.8 of 3.2 million queries there, so I tried growing the refr
 
 ## Still open
 
+**The collapse is not fixed.** The repeat in `separate-machines.md` recovered from the loss of a third only in part, and not at all from the following split while the load lasted. Two changes followed it: summaries keep their lease states between calls, which was 22% of a server, and a copy goes parallel once a source yields 64 records or fewer, rather than none.
+
+My next guess was that catch-up only pulls and suspends repair, so that the sources never become equal and every copier lists all records of each of 40 sources. Commit 2882730 pushes during catch-up, invalidates only the serials that a renewal covers, and stops counting shared leases twice in the lease cache. I ran the first 255 s of the same fault plan on it, once, and read only readiness. 53 of 60 servers were ready 25 s after the last total restart, against 49 before, but only 20 to 37 after the third returned, against 46, and healthy servers were still expelled. That is no clear gain, so it is reverted. It cost about 7 core-hours.
+
+What I would try next:
+
+- A copy that excludes records whose lease was signed after the gap, so that its digests can match under load.
+- Leaves that list short hashes of ids, and fetch only the missing records.
+- One lease for many single announces. Each record now carries its own, which doubles the signature checks and fills the lease cache.
+- Lease renewals on a socket and goroutine that requests cannot delay.
+
 10,000 servers started at once on about 15 cores were not ready after 4 minutes; in waves of 500 they are. Failed renewals now back off once the lease is lost, but that start has not been repeated.
