@@ -49,3 +49,15 @@ The full run then passed in 24 min, with 10,300 s of CPU, 52 GB and 190 million 
 The first simulated run of `mass-loss.json` had 1 of 249 announces unconfirmed after two leases. It did not recur in three runs after changes to lookups and announces, and its cause is not known.
 
 Two later seeds reported `NOT_FOUND` for a record planted on 3 of its 20 closest *running* servers, with 2 cut off. The third was reachable but outside the replica set, because closer servers were down and still listed, or it was not listed again yet. The absence quorum counts listed servers, and an unlisted one can be in no quorum, so this is a stated limit of promise 1. The runner now plants only on leased servers that are certainly among the 20 closest listed ones. That narrows the test: it no longer exercises the limit.
+
+## The first 10,000 seeds
+
+`wayfern-lab seeds --first 1 --count 10000` at commit 7b39b10: 1,735,556 lookups, none with a wrong answer. Seven seeds violated a rule. Counted apart were 587 stated exceptions, 89 stale-policy cases, 5 steps after a long split and 1,597 losses of all holders.
+
+| Seeds | Rule | State |
+|---|---|---|
+| 4242, 4534 | `gate_not_met` | Fixed; see `census.md`. Both pass now. |
+| 6680, 6781, 7653, 9612 | `stored_with_too_few_holders` | Open. An announce was reported `STORED` with holders in v2 only, after a step back to prefer-new was installed. In the three that I looked at, the provider or servers were cut off or paused across the step. Servers acknowledge under their last policy for G, and v1 is not marked complete until H later, so old readers reach such a record through bridges; no lookup missed one. But promise 1 asks for every keyspace that the *current* phase requires. Either the checker should treat it as a stale-policy case, with an independent check of that change, or a write that skips a keyspace should need leased servers. |
+| 7726 | `gate_not_met` | Open. Adoption was above the gate at the step and for over 5 of the 6 s of dwell. Probably the checker's boundary ignores clock drift, or counts servers that rejoined after a failed downgrade as old. |
+
+904 seeds had an indefinite answer outside faults. Of six such seeds from another batch, two had a lookup during which the only record expired, and one had lost too many disks for a quorum. The rest are not diagnosed.
