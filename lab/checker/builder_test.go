@@ -103,6 +103,12 @@ func (b *builder) addCommand(at float64, name history.Command) {
 	b.add(at, history.Event{Operator: &history.Operator{Command: name}})
 }
 
+func (b *builder) addStepRequest(sent, acknowledged float64) {
+	request := &history.Operator{Command: history.CommandStepBack, ID: len(b.events)}
+	b.add(sent, history.Event{Operator: request})
+	b.add(acknowledged, history.Event{Operator: request})
+}
+
 func (b *builder) addLease(at, expiry float64, addresses ...string) {
 	b.add(at, history.Event{LeaseSigned: &history.LeaseSigned{Provider: providerPeer, Expiry: convertSeconds(expiry), Addresses: addresses}})
 }

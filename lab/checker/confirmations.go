@@ -97,13 +97,19 @@ func (c *checker) judgeHolderCounts(provider history.Peer, write interval, resul
 		return true
 	}
 	c.report.countChecks(promiseStored, len(result.Contents))
-	required := c.getRequiredKeyspaces(write)
 	// An old provider reaches v2 through bridges and cannot count its holders.
 	countsV2 := c.peers.isServing(provider, history.V2, write.start)
-	shortInV1 := required.contains(history.V1) && result.HoldersV1 < storedThreshold
-	shortInV2 := required.contains(history.V2) && countsV2 && result.HoldersV2 < storedThreshold
-	if !shortInV1 && !shortInV2 {
+	isSupported := func(required keyspaceSet) bool {
+		return (!required.contains(history.V1) || result.HoldersV1 >= storedThreshold) &&
+			(!required.contains(history.V2) || !countsV2 || result.HoldersV2 >= storedThreshold)
+	}
+	if isSupported(c.getRequiredKeyspaces(write)) {
 		return true
+	}
+	// The records are still owed to every reader that the newer policy serves.
+	if c.isStalePolicyCase(provider, write, func(p *policy) bool { return isSupported(p.required) }) {
+		c.report.StalePolicyCases.addExample("provider %d got STORED at %v with %d holders in v1 and %d in v2", provider, write.end, result.HoldersV1, result.HoldersV2)
+		return false
 	}
 	for _, id := range result.Contents {
 		c.report.WrongAnswerCount++

@@ -49,6 +49,18 @@ func (s intervalSet) overlaps(span interval) bool {
 	return index < len(s) && s[index].start <= span.end
 }
 
+// subtract returns the set without the interior of removed.
+func (s intervalSet) subtract(removed interval) (rest intervalSet) {
+	for _, member := range s {
+		for _, part := range [...]interval{{member.start, min(member.end, removed.start)}, {max(member.start, removed.end), member.end}} {
+			if part.start < part.end {
+				rest = append(rest, part)
+			}
+		}
+	}
+	return rest
+}
+
 // measureOutside returns the length of the part of span that is not in the set.
 func (s intervalSet) measureOutside(span interval) time.Duration {
 	length := span.end - span.start

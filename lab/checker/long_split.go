@@ -7,22 +7,51 @@ import (
 	"github.com/wayfern/wayfern/lab/history"
 )
 
-// isLongSplitStep reports whether a step within issued follows the adoption of
-// the peers that the census can still count. A peer that has been cut off for
-// longer than L + G is indistinguishable from one that has left.
-func (c *checker) isLongSplitStep(issued interval, isJustified func(adoption float64) bool) bool {
+// countableAdoption is adoption among the peers that the census can still count.
+// A peer that has been cut off for longer than L + G is indistinguishable from
+// one that has left.
+type countableAdoption struct {
+	interval
+	share float64
+}
+
+// listCountableAdoption returns the parts of the dwell time before a step within
+// issued in which the census may have omitted some peer.
+func (c *checker) listCountableAdoption(issued interval) (samples []countableAdoption) {
 	if c.header.WriteGrace == 0 {
-		return false
+		return nil
 	}
-	window := interval{issued.start - c.header.GateDwell - c.header.CensusDelay, issued.end}
-	return slices.ContainsFunc(c.listTopologies(window), func(t topology) bool {
-		// The census trails, so a fault that has just ended still counts at the step.
-		t.faults = slices.DeleteFunc(t.faults, func(f *fault) bool {
-			return min(f.end+c.header.CensusDelay, issued.end)-f.start < c.header.MembershipLease+c.header.WriteGrace
-		})
-		adoption, omittedCount := t.measureCountableAdoption()
-		return omittedCount > 0 && isJustified(adoption)
-	})
+	retention, delay := c.header.MembershipLease+c.header.WriteGrace, c.header.CensusDelay
+	// A fault affects the census from the end of the retention until a census delay after its own end.
+	trailing := &faultIndex{}
+	for _, f := range c.faults.faults {
+		if affected := (interval{f.start + retention, f.end + delay}); affected.start < affected.end {
+			trailing.faults = append(trailing.faults, &fault{interval: affected, kind: f.kind, sides: f.sides})
+		}
+	}
+	shifted := checker{peers: c.peers, faults: trailing}
+	for _, t := range shifted.listTopologies(interval{issued.start - c.header.GateDwell - delay, issued.end + 1}) {
+		if share, omittedCount := t.measureCountableAdoption(); omittedCount > 0 {
+			samples = append(samples, countableAdoption{t.interval, share})
+		}
+	}
+	return samples
+}
+
+// isLongSplitStep reports whether countable adoption justifies a step within
+// issued that true adoption does not.
+func (c *checker) isLongSplitStep(issued interval, gate float64, isForward bool) bool {
+	samples := c.listCountableAdoption(issued)
+	if !isForward {
+		return slices.ContainsFunc(samples, func(s countableAdoption) bool { return s.share < gate+gateTolerance })
+	}
+	low := c.migration.findAdoptionBelow(gate - gateTolerance)
+	for _, sample := range samples {
+		if sample.share >= gate-gateTolerance {
+			low = low.subtract(sample.interval)
+		}
+	}
+	return !c.hasLowReading(low, issued)
 }
 
 // measureCountableAdoption omits the running peers that are paused or cut off

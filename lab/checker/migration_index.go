@@ -64,6 +64,7 @@ type adoptionSample struct {
 type command struct {
 	at   history.Time
 	name history.Command
+	id   int
 }
 
 // migrationIndex holds the timelines of policies, adoption and operator commands.
@@ -89,7 +90,7 @@ func buildMigrationIndex(events []history.Event, header history.Header, report *
 			share := min(event.Adoption.ServerShare, event.Adoption.ClientShare)
 			index.adoption = append(index.adoption, adoptionSample{interval{event.Time, farFuture}, share})
 		case event.Operator != nil:
-			index.commands = append(index.commands, command{event.Time, event.Operator.Command})
+			index.commands = append(index.commands, command{event.Time, event.Operator.Command, event.Operator.ID})
 		}
 	}
 	if len(index.policies) == 0 {
@@ -166,19 +167,6 @@ func (m *migrationIndex) findLastCommand(name history.Command, at history.Time) 
 		}
 	}
 	return farPast
-}
-
-// hasTwoStepBacks reports whether span has two step-back commands, which justify
-// two steps even if both precede the first. A command is recorded when it is sent
-// and may be again when it is acknowledged.
-func (m *migrationIndex) hasTwoStepBacks(span interval) bool {
-	eventCount := 0
-	for _, given := range m.commands {
-		if given.name == history.CommandStepBack && span.start <= given.at && given.at <= span.end {
-			eventCount++
-		}
-	}
-	return eventCount > 2
 }
 
 // findAdoptionBelow returns when true adoption was below share.

@@ -1,12 +1,15 @@
 package checker
 
-import "github.com/wayfern/wayfern/lab/history"
+import (
+	"fmt"
+
+	"github.com/wayfern/wayfern/lab/history"
+)
 
 // judgePhaseChanges checks promise 3 for every policy that changes the phase.
 func (c *checker) judgePhaseChanges() {
-	policies := c.migration.policies
-	phaseStart := farPast + 1 // later than the result for a command that was never given
-	forwardStart := phaseStart
+	policies, requests := c.migration.policies, listStepRequests(c.migration.commands)
+	phaseStart := farPast
 	for i := 1; i < len(policies); i++ {
 		from, to := &policies[i-1], &policies[i]
 		if from.rank == to.rank {
@@ -14,47 +17,44 @@ func (c *checker) judgePhaseChanges() {
 		}
 		c.report.countChecks(promisePhases, 1)
 		c.report.PhaseChanges = append(c.report.PhaseChanges, PhaseChange{to.issued.end.Seconds(), from.Phase, to.Phase})
-		isQueued := to.rank < from.rank && c.migration.hasTwoStepBacks(interval{forwardStart, to.issued.end}) && from.rank-to.rank == 1
-		if rule, violated := c.findStepViolation(from, to, phaseStart); violated && !isQueued {
-			c.report.addViolation(rule, "policy %d went from %s to %s at %v", to.Sequence, from.Phase, to.Phase, to.issued.end)
+		description := fmt.Sprintf("policy %d went from %s to %s at %v", to.Sequence, from.Phase, to.Phase, to.issued.end)
+		isForward, gate := to.rank > from.rank, c.header.PreferNewGate
+		if from.Phase == history.NewOnly || to.Phase == history.NewOnly {
+			gate = c.header.NewOnlyGate
 		}
-		if phaseStart = to.issued.start; to.rank > from.rank {
-			forwardStart = phaseStart
+		isMeasured := gate > 0 && len(c.migration.adoption) > 0 && c.migration.adoption[0].start <= to.issued.end
+		rule := c.findStepViolation(to.issued, gate, isForward, phaseStart)
+		isLongSplit := rule != "" && rule != RuleHeldPhaseChanged && c.isLongSplitStep(to.issued, gate, isForward)
+		switch {
+		case max(to.rank-from.rank, from.rank-to.rank) > 1:
+			c.report.addViolation(RuleSkippedPhase, "%s", description)
+		case !isForward && requests.consume(to.issued, rule == "" || isLongSplit):
+		case !isMeasured && rule != RuleHeldPhaseChanged:
+			c.report.addProblem("policy %d changes the phase, but the history has no gate or no earlier adoption sample", to.Sequence)
+		case isLongSplit:
+			c.report.LongSplitSteps.addExample("%s", description)
+		case rule != "":
+			c.report.addViolation(rule, "%s", description)
+		}
+		if phaseStart = to.issued.start; isForward {
+			requests.dropBefore(phaseStart)
 		}
 	}
 }
 
-// findStepViolation judges the step out of a phase that began at phaseStart.
-func (c *checker) findStepViolation(from, to *policy, phaseStart history.Time) (Rule, bool) {
-	forward := to.rank > from.rank
-	gate := c.header.PreferNewGate
-	if from.Phase == history.NewOnly || to.Phase == history.NewOnly {
-		gate = c.header.NewOnlyGate
-	}
-	findLastCommand := c.migration.findLastCommand
+// findStepViolation judges an unrequested step within issued, out of a phase that
+// began at phaseStart. It returns "" if true adoption justifies the step.
+func (c *checker) findStepViolation(issued interval, gate float64, isForward bool, phaseStart history.Time) Rule {
+	m, phase := c.migration, interval{phaseStart - c.header.CensusDelay, issued.end}
 	switch {
-	case max(to.rank-from.rank, from.rank-to.rank) > 1:
-		return RuleSkippedPhase, true
-	case !forward && findLastCommand(history.CommandStepBack, to.issued.end) >= phaseStart:
-		return "", false
-	case findLastCommand(history.CommandHoldPhase, to.issued.start-1) > findLastCommand(history.CommandReleasePhase, to.issued.end):
-		return RuleHeldPhaseChanged, true
-	case gate <= 0 || len(c.migration.adoption) == 0 || c.migration.adoption[0].start > to.issued.end:
-		c.report.addProblem("policy %d changes the phase, but the history has no gate or no earlier adoption sample", to.Sequence)
-		return "", false
+	case m.findLastCommand(history.CommandHoldPhase, issued.start-1) > m.findLastCommand(history.CommandReleasePhase, issued.end):
+		return RuleHeldPhaseChanged
+	case isForward && c.hasLowReading(m.findAdoptionBelow(gate-gateTolerance), issued):
+		return RuleGateNotMet
+	case !isForward && !m.findAdoptionBelow(gate+gateTolerance).overlaps(phase) && !c.lacksNewMembers(issued):
+		return RuleUnjustifiedStepBack
 	}
-	rule, isViolated := RuleGateNotMet, c.hasLowReading(gate, to.issued)
-	isJustified := func(adoption float64) bool { return adoption >= gate-gateTolerance }
-	if !forward {
-		phase := interval{phaseStart - c.header.CensusDelay, to.issued.end}
-		rule, isViolated = RuleUnjustifiedStepBack, !c.migration.findAdoptionBelow(gate+gateTolerance).overlaps(phase) && !c.lacksNewMembers(to.issued)
-		isJustified = func(adoption float64) bool { return adoption < gate+gateTolerance }
-	}
-	if isViolated && c.isLongSplitStep(to.issued, isJustified) {
-		c.report.LongSplitSteps.addExample("policy %d went from %s to %s at %v", to.Sequence, from.Phase, to.Phase, to.issued.end)
-		return "", false
-	}
-	return rule, isViolated
+	return ""
 }
 
 // lacksNewMembers reports whether a census reading at a step within issued may
@@ -76,9 +76,9 @@ func (c *checker) lacksNewMembers(issued interval) bool {
 }
 
 // hasLowReading reports whether some census reading in the dwell time before the
-// step must have been below gate, whenever within issued the step was taken.
-func (c *checker) hasLowReading(gate float64, issued interval) bool {
-	for _, low := range c.migration.findAdoptionBelow(gate - gateTolerance) {
+// step must have fallen in lowAdoption, whenever within issued the step was taken.
+func (c *checker) hasLowReading(lowAdoption intervalSet, issued interval) bool {
+	for _, low := range lowAdoption {
 		// A reading trails the truth by up to the census delay.
 		firstReading := low.start + c.header.CensusDelay
 		if firstReading < low.end && firstReading <= issued.start && low.end > issued.end-c.header.GateDwell {

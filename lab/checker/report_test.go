@@ -210,3 +210,14 @@ func BenchmarkCheck(bench *testing.B) {
 		}
 	}
 }
+
+func TestCollapseInsideTheLastAllowanceMissesATarget(t *testing.T) {
+	for _, outcome := range []history.Outcome{history.NotFound, history.Unavailable} {
+		b := newBuilder(serveBoth)
+		b.addSplit(20, 30, 0)
+		b.addLookup(33, v2, outcome).Content = absentContent
+		if report := Check(b.events); report.Passed != (outcome == history.NotFound) {
+			t.Errorf("the last lookup was %s, and the report is\n%v", outcome, report)
+		}
+	}
+}

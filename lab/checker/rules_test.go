@@ -236,7 +236,7 @@ var migrationCases = []ruleCase{
 		b.addAdoption(at, 0.5)
 		b.addPolicy(50, 2, preferNew)
 	}},
-	{"old peer cut off for less than L + G", RuleGateNotMet, serveBoth, 27.1, 27, func(b *builder, start float64) {
+	{"old peer cut off for less than L + G and a dwell time", RuleGateNotMet, serveBoth, 17.1, 17, func(b *builder, start float64) {
 		b.header.WriteGrace = 20 * time.Second
 		b.addStops(0, providerPeer, readerPeer) // leaves the servers' share
 		b.addAdoption(0, 0.5)
@@ -258,11 +258,23 @@ var migrationCases = []ruleCase{
 		b.addAdoption(0, share)
 		b.addPolicy(50, 2, serveBoth)
 	}},
-	{"second step back after one request", RuleUnjustifiedStepBack, newOnly, 2, 4, func(b *builder, eventCount float64) {
+	{"second step back after one request", RuleUnjustifiedStepBack, newOnly, 1, 2, func(b *builder, count float64) {
 		b.addAdoption(0, 1)
-		for i := range int(eventCount) {
-			b.addCommand(30+float64(i), history.CommandStepBack)
+		for i := range int(count) {
+			b.addStepRequest(30+float64(i), 30.5+float64(i))
 		}
+		b.addPolicy(40, 2, preferNew)
+		b.addPolicy(50, 3, serveBoth)
+	}},
+	{"request that caused a step below the gate", RuleUnjustifiedStepBack, newOnly, 39.9, 40, func(b *builder, acknowledged float64) {
+		b.addAdoption(0, 0.8)
+		b.addStepRequest(39, acknowledged)
+		b.addPolicy(40, 2, preferNew)
+		b.addPolicy(50, 3, serveBoth)
+	}},
+	{"request before the last forward step", RuleUnjustifiedStepBack, serveBoth, 39.9, 40, func(b *builder, acknowledged float64) {
+		b.addAdoption(0, 1)
+		b.addStepRequest(39, acknowledged)
 		b.addPolicy(40, 2, preferNew)
 		b.addPolicy(50, 3, serveBoth)
 	}},

@@ -88,6 +88,16 @@ var stalePolicyCases = []ruleCase{
 		b.addStep(50, 3, preferNew)
 		b.addLookup(at, v1, history.VersionRefused)
 	}},
+	{"STORED after the time to learn", RuleFalseConfirmation, newOnly, 85.1, 85, func(b *builder, at float64) {
+		b.addSplit(40, 80, providerPeer, 0)
+		b.addStep(50, 2, preferNew)
+		b.addAnnounce(at, stored).HoldersV2 = 3
+	}},
+	{"STORED that no earlier policy permits", RuleFalseConfirmation, newOnly, 2, 3, func(b *builder, holderCount float64) {
+		b.addSplit(40, 80, providerPeer, 0)
+		b.addStep(50, 2, preferNew)
+		b.addAnnounce(70, stored).HoldersV2 = int(holderCount)
+	}},
 	{"multihash after a pause", RuleMultihashLeaked, newOnly, 85.1, 85, func(b *builder, at float64) {
 		b.addFault(40, 80, history.FaultPause, providerPeer)
 		b.addLeak(at, history.SiteNewPeerMessage)
@@ -113,5 +123,16 @@ func TestStalePolicyCasesAreCountedApart(t *testing.T) {
 		if valid.InsideFaults.AllLookups.Succeeded != 0 {
 			t.Errorf("%s: the stale-policy case counts as a successful lookup", test.name)
 		}
+	}
+}
+
+func TestRecordStoredUnderAStalePolicyIsOwedToOldReaders(t *testing.T) {
+	b := newBuilder(newOnly)
+	b.addSplit(40, 80, providerPeer, 0)
+	b.addStep(50, 2, preferNew)
+	b.addAnnounce(70, stored).HoldersV2 = 3
+	b.addLookup(100, v1, history.NotFound)
+	if report := Check(b.events); report.StalePolicyCases.Count != 1 || report.Promises[promiseStored].Violations[RuleStoredMissing] == nil {
+		t.Errorf("expected a stale-policy case and a missing record, got\n%v", report)
 	}
 }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -90,6 +91,21 @@ func (c *checker) summarizeStatistics() {
 		}
 	}
 	c.summarizeRecoveries()
+	c.judgeFinalRecovery()
+}
+
+// judgeFinalRecovery misses a target if the run does not show that the network
+// recovered from its last fault. A collapse would otherwise count as inside it.
+func (c *checker) judgeFinalRecovery() {
+	disturbance := c.faults.disturbance
+	if len(disturbance) == 0 || disturbance[len(disturbance)-1].end >= farFuture {
+		return
+	}
+	end, calls := disturbance[len(disturbance)-1].end, c.statistics.absentLookups
+	if last := len(calls) - 1; last >= 0 && !calls[last].succeeded && calls[last].start <= end {
+		c.report.MissedTargets = append(c.report.MissedTargets,
+			fmt.Sprintf("the last absent lookup failed, and none ran after the last fault's recovery allowance ended at %v", end))
+	}
 }
 
 // GetPercentile returns a nearest-rank percentile in milliseconds, or nil if it

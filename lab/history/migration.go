@@ -55,7 +55,10 @@ const (
 )
 
 // Operator is emitted just before a command is sent, except CommandHoldPhase,
-// which is emitted just after it is acknowledged.
+// which is emitted just after it is acknowledged. CommandStepBack is emitted at
+// both times.
 type Operator struct {
 	Command Command `json:"command"`
+	// ID is the same in both events of a command. With 0 there is only one.
+	ID int `json:"id,omitempty"`
 }

@@ -21,7 +21,8 @@ var commands = map[scenario.Action]struct {
 // because a command that timed out may have been committed.
 func (r *runner) execute(action scenario.Action, done func()) {
 	command := commands[action]
-	event := history.Event{Operator: &history.Operator{Command: command.name}}
+	r.commandCount++
+	event := history.Event{Operator: &history.Operator{Command: command.name, ID: r.commandCount}}
 	r.commands.enqueue(func(finish func()) {
 		if action != scenario.ActionHold {
 			r.record(event)

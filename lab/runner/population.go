@@ -158,7 +158,7 @@ func (r *runner) setRunning(n *node, isRunning bool) {
 	if isRunning {
 		change = 1
 	}
-	if counted.runningCount += change; n.version == world.NewVersion {
+	if counted.runningCount += change; n.version == world.NewVersion || n.isDowngrading {
 		counted.upgradedCount += change
 	}
 	if counted.getShare() != previousShare {

@@ -51,14 +51,15 @@ type runner struct {
 	loadStart history.Time
 	events    []history.Event
 
-	population population
-	links      linkState
-	groups     []*group
-	contents   contentState
-	monitor    monitor
-	probes     probeState
-	commands   operationQueue
-	faultCount int
+	population   population
+	links        linkState
+	groups       []*group
+	contents     contentState
+	monitor      monitor
+	probes       probeState
+	commands     operationQueue
+	commandCount int
+	faultCount   int
 
 	// openCalls has, by call number, what records a call in flight as aborted.
 	openCalls map[uint64]func()

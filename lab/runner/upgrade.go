@@ -3,6 +3,7 @@ package runner
 import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
@@ -53,25 +54,26 @@ func (r *runner) changeVersion(s *slot, version keyspace.Version, done func()) {
 }
 
 // stopForDowngrade records a server as an old one during its handoff, since it
-// leaves the new keyspace at once and goes on serving the old one.
+// leaves the new keyspace at once and goes on serving the old one. For adoption
+// it is upgraded until it stops, because the handoff may be refused.
 func (r *runner) stopForDowngrade(n *node, onStop, onRefusal func()) {
 	recordVersion := func(version keyspace.Version) {
-		r.recordStop(n, true)
+		r.record(history.Event{PeerStop: &history.PeerStop{Peer: n.getPeer(), Graceful: true}})
 		n.version = version
 		r.recordStart(n, world.DiskKept)
-		r.setRunning(n, true)
 	}
 	recordVersion(world.OldVersion)
 	n.isDowngrading = true
 	r.world.Stop(n.id, world.StopForDowngrade, func(err error) {
-		if n.isDowngrading = false; err == nil {
+		if err == nil {
 			r.recordStop(n, true)
+			n.isDowngrading = false
 			onStop()
 			return
 		}
 		r.addWarning("server %d stays upgraded: %v", n.id, err)
 		recordVersion(world.NewVersion)
-		n.slot.version = world.NewVersion
+		n.isDowngrading, n.slot.version = false, world.NewVersion
 		onRefusal()
 	})
 }
