@@ -72,3 +72,33 @@ Every rule has at least one pair of synthetic histories that differ in one value
 **Steps after a long split.** Two of the first 1,500 seeds stepped on the wrong side of a gate. Both had 3 to 6 clients and a write grace of 2 s, and cut some clients off for 10 s or more. The governor retains a missing peer for L + G, after which it cannot be told from one that has left; retaining it for ever would block the migration on every client that was ever switched off. The checker now recomputes adoption without the peers that were cut off for L + G, and counts the step in `long_split_steps` only if that adoption justifies it.
 
 One seed was the checker's own error: two step-back commands were acknowledged before the first step, and it wanted a command within each phase. Two commands since the last forward step now justify two steps.
+
+## STORED under a stale policy
+
+Four of the first 10,000 seeds reported `STORED` with holders in v2 only, after a step back to prefer-new was installed. In each, the provider and its replicas were cut off from the step. I looked for a change to the product first:
+
+| Option | Why not |
+|---|---|
+| Without leased acknowledgements, also write v1 | Every outage of the coordinators would send multihashes to servers in new-only, against promise 6. It also does not help the forward case, where v2 may be too small to confirm anything. |
+| A write that skips a keyspace needs leased servers | No announce would be confirmed in serve-both or new-only while the coordinators are down. The write grace G exists to allow that. |
+
+The design already pays for this case: H includes G, so no keyspace is marked complete while such a record can live. The record is in the same state as one confirmed a moment before the step. The checker therefore applies the stale-policy rule above to it, with the same proof that the provider had no source. The count is not a success, and the record stays owed to every reader that the newer policy serves (`TestRecordStoredUnderAStalePolicyIsOwedToOldReaders`). `TestRecordStoredUnderAStalePolicyIsFoundByOldReaders` builds the case on purpose.
+
+## Holders outside the replica set
+
+Promise 1 counts the 20 closest live servers, and the absence quorum counts the 20 closest listed ones. They differ in two ways.
+
+- A closer server is down but listed. While it stays down it uses up one of the quorum's two spare answers, so any 3 holders still include one that answers. Only its return opens a gap, until the outside holder's handoff.
+- A holder runs but is not listed. One that started a millisecond ago cannot be told from one that is off, so no reader can wait for it.
+
+I considered having replicas name recent outsiders for the reader to ask. It would lengthen every `NOT_FOUND` under churn and still miss the second case. The two seeds that showed the gap had written straight to the disk of a server that no writer would have chosen; the checker still reports it if a real announce produces it, and none has. So "live" is defined as listed, and `TestRecordOnAHolderOutsideTheReplicaSet` tests both halves of the first case.
+
+## Rules that were made stricter
+
+| Rule | Before | Now |
+|---|---|---|
+| Step-back commands | Three events since the last forward step excused any step back. | Each command has an id and justifies one step. |
+| A forward step after a long split | Countable adoption had to meet the gate at one instant. | It must for the whole dwell time. |
+| A collapse within the last allowance | `PASS` | A missed target, if the last absent lookup failed and none ran later. |
+
+Seed 7726 was the runner's error. It counted servers as old from the start of a downgrade, though they ran the new software throughout and their downgrades failed. They now count as upgraded until they stop.
