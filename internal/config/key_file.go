@@ -1,34 +1,101 @@
 package config
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
 
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
+const (
+	// TokenFileName is the file in a data directory with the token of the HTTP API.
+	TokenFileName = "api.token"
+	// minTokenLength is the length of a generated token, which has 128 random bits.
+	minTokenLength = 26
+)
+
 // LoadKey reads a private key in libp2p's protobuf encoding.
 func LoadKey(path string) (identity.Key, error) {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return identity.Key{}, err
-	}
-	key, err := identity.DecodeKey(data)
-	if err != nil {
-		return identity.Key{}, fmt.Errorf("%s: %w", path, err)
-	}
-	return key, nil
+	return parseFile(path, readPrivateFile, identity.DecodeKey)
+}
+
+// ImportKey reads the key of other software, in any form that identity.ImportKey
+// accepts. It leaves the file's permissions as they are.
+func ImportKey(path string) (identity.Key, error) {
+	return parseFile(path, os.ReadFile, identity.ImportKey)
 }
 
 // SaveKey writes key to a new file that only its owner can read. If path
 // exists, it fails with an error that wraps fs.ErrExist.
-func SaveKey(path string, key identity.Key) error {
+func SaveKey(path string, key identity.Key) error { return createPrivateFile(path, key.Encode()) }
+
+// LoadToken reads a token of the HTTP API.
+func LoadToken(path string) (string, error) { return parseFile(path, readPrivateFile, parseToken) }
+
+// LoadOrCreateToken returns the token of a data directory, which is random
+// unless the operator has written one.
+func LoadOrCreateToken(directory string) (string, error) {
+	path := filepath.Join(directory, TokenFileName)
+	// A crash during the first start can leave an empty file.
+	if info, err := os.Stat(path); err == nil && info.Size() == 0 {
+		if err := os.Remove(path); err != nil {
+			return "", err
+		}
+	}
+	token, err := LoadToken(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return token, err
+	}
+	token = rand.Text()
+	return token, createPrivateFile(path, []byte(token+"\n"))
+}
+
+func parseToken(data []byte) (string, error) {
+	token := strings.TrimSpace(strings.TrimPrefix(string(data), "\ufeff"))
+	if len(token) < minTokenLength || strings.ContainsFunc(token, func(r rune) bool { return r <= ' ' || r > '~' }) {
+		return "", fmt.Errorf("expected a token of at least %d printable ASCII characters without spaces", minTokenLength)
+	}
+	return token, nil
+}
+
+func parseFile[T any](path string, read func(string) ([]byte, error), parse func([]byte) (T, error)) (value T, err error) {
+	data, err := read(path)
+	if err != nil {
+		return value, err
+	}
+	if value, err = parse(data); err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return value, err
+}
+
+// readPrivateFile first revokes the access of other users, which a copy or a
+// restore may have granted. It refuses the file if that is not possible.
+func readPrivateFile(path string) ([]byte, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	if mode := info.Mode(); mode.IsRegular() && mode.Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+		if err := os.Chmod(path, mode.Perm()&0o700); err != nil {
+			return nil, fmt.Errorf("%s has mode %04o, expected 0600 so that only its owner can read it: %w", path, mode.Perm(), err)
+		}
+	}
+	return os.ReadFile(path)
+}
+
+func createPrivateFile(path string, data []byte) error {
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(key.Encode())
+	_, err = file.Write(data)
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}

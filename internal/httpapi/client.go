@@ -29,7 +29,12 @@ var httpClient = &http.Client{
 // Client calls /api/v1 of one process. It is safe for concurrent use. A refusal
 // by the process is an *Error. A timeout parameter of 0 selects the default of
 // the process; only the context bounds the wait for a process that hangs.
-type Client struct{ baseURL string }
+type Client struct {
+	// Token, if set, is sent as a bearer token. Write and admin calls to another
+	// host need it.
+	Token   string
+	baseURL string
+}
 
 // NewClient returns a client for a URL such as "http://127.0.0.1:4180". The
 // scheme may be omitted.
@@ -118,7 +123,7 @@ func formatTimeout(timeout time.Duration) string {
 
 // call sends body with POST, or uses GET if body is nil.
 func call[R any](ctx context.Context, c *Client, path string, body any) (result R, err error) {
-	request, err := newRequest(ctx, c.baseURL+path, body)
+	request, err := c.newRequest(ctx, path, body)
 	if err != nil {
 		return result, err
 	}
@@ -145,17 +150,24 @@ func call[R any](ctx context.Context, c *Client, path string, body any) (result 
 	return result, nil
 }
 
-func newRequest(ctx context.Context, target string, body any) (*http.Request, error) {
-	if body == nil {
-		return http.NewRequestWithContext(ctx, http.MethodGet, target, nil)
+func (c *Client) newRequest(ctx context.Context, path string, body any) (*http.Request, error) {
+	method, content := http.MethodGet, io.Reader(nil)
+	if body != nil {
+		encoded, err := json.Marshal(body)
+		if err != nil {
+			return nil, err
+		}
+		method, content = http.MethodPost, bytes.NewReader(encoded)
 	}
-	encoded, err := json.Marshal(body)
+	request, err := http.NewRequestWithContext(ctx, method, c.baseURL+path, content)
 	if err != nil {
 		return nil, err
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, target, bytes.NewReader(encoded))
-	if err == nil {
+	if body != nil {
 		request.Header.Set("Content-Type", jsonType)
 	}
-	return request, err
+	if c.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.Token)
+	}
+	return request, nil
 }

@@ -38,6 +38,7 @@ func (handle jsonHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func writeJSON(w http.ResponseWriter, statusCode int, body any) {
 	w.Header().Set("Content-Type", jsonType)
+	extendWriteDeadline(w)
 	w.WriteHeader(statusCode)
 	_ = json.NewEncoder(w).Encode(body) // fails only if the caller has disconnected
 }

@@ -19,6 +19,8 @@ const (
 	notFoundMaxAge = 15 * time.Second
 )
 
+const routingPath = "/routing/v1/"
+
 // streamLimit is the highest number of providers in an NDJSON response.
 const streamLimit = 1000
 

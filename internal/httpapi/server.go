@@ -4,10 +4,10 @@ import (
 	"context"
 	"log/slog"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
@@ -18,12 +18,6 @@ import (
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/wire"
-)
-
-const (
-	readHeaderTimeout = 10 * time.Second
-	idleTimeout       = 2 * time.Minute
-	maxHeaderSize     = 16 << 10
 )
 
 // Process is what the API needs from a process of any role.
@@ -59,6 +53,10 @@ type Config struct {
 	// Stop asks the process to exit. It must not block, and may be called twice.
 	Stop   func()
 	Logger *slog.Logger
+	// Token admits any caller to the admin routes. An empty one admits nobody.
+	Token string
+	// IsTokenRequired makes local programs need Token too.
+	IsTokenRequired bool
 }
 
 // api holds the handlers. Exactly one of peer and coordinator is set.
@@ -67,6 +65,8 @@ type api struct {
 	process     Process
 	peer        Peer
 	coordinator Coordinator
+	// requestCounts is the number of running requests of each access class.
+	requestCounts [accessClassCount]atomic.Int64
 }
 
 // NewPeerServer returns the HTTP server of a server or a client.
@@ -80,29 +80,15 @@ func NewCoordinatorServer(c Coordinator, config Config) *http.Server {
 }
 
 func (a *api) newServer() *http.Server {
-	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.HandlerFor(a.process.Registry(), promhttp.HandlerOpts{}))
-	mux.Handle("GET "+statusPath, jsonHandler(a.getStatus))
-	mux.Handle("GET "+networkPath, jsonHandler(a.getNetworkStatus))
-	mux.Handle("GET "+findPath+"{cid...}", a.requirePeer(jsonHandler(a.find)))
-	mux.Handle("POST "+commandPath, requireLocal(jsonHandler(a.executeCommand)))
-	mux.Handle("POST "+stopPath, requireLocal(jsonHandler(a.stop)))
-	mux.Handle("POST "+providePath, requireLocal(a.requirePeer(jsonHandler(a.provide))))
-	mux.Handle("POST "+withdrawPath, requireLocal(a.requirePeer(jsonHandler(a.withdraw))))
-	mux.Handle("POST "+prepareDowngradePath, requireLocal(a.requirePeer(jsonHandler(a.prepareDowngrade))))
-	mux.Handle("/routing/v1/", a.newRoutingHandler())
+	mux := a.newMux(a.getRoutes())
+	mux.Handle(routingPath, a.newRoutingHandler())
 	return &http.Server{
 		Handler:           mux,
 		ReadHeaderTimeout: readHeaderTimeout,
+		ReadTimeout:       readTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
+		ConnState:         newConnectionLimiter(maxRemoteConnectionCount),
 		ErrorLog:          slog.NewLogLogger(a.config.Logger.Handler(), slog.LevelWarn),
 	}
-}
-
-func (a *api) requirePeer(next http.Handler) http.Handler {
-	if a.peer != nil {
-		return next
-	}
-	return newErrorHandler(http.StatusNotImplemented, "a coordinator does not serve this request; use the API of a server or client")
 }

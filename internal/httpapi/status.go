@@ -4,10 +4,20 @@ import (
 	"net/http"
 	"os"
 
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
 )
+
+func (a *api) getStatusRoutes() []route {
+	return []route{
+		{"GET /metrics", accessMonitor, promhttp.HandlerFor(a.process.Registry(), promhttp.HandlerOpts{})},
+		{"GET " + statusPath, accessMonitor, jsonHandler(a.getStatus)},
+		{"GET " + networkPath, accessMonitor, jsonHandler(a.getNetworkStatus)},
+	}
+}
 
 func (a *api) getStatus(r *http.Request) (any, error) {
 	endpoint := a.process.Endpoint()

@@ -1,0 +1,62 @@
+package httpapi
+
+import (
+	"net/http"
+	"slices"
+)
+
+// accessClass says who may call a route. The zero value is the strictest.
+type accessClass int
+
+const (
+	// accessAdmin admits a local program other than a browser, and any caller
+	// with the token. It is for requests that change or profile the process.
+	accessAdmin accessClass = iota
+	// accessMonitor admits every caller. It is for status, metrics and health,
+	// which stay available when lookups are refused.
+	accessMonitor
+	// accessLookup admits every caller.
+	accessLookup
+	// accessSigned admits every caller, because the handler checks a signature.
+	accessSigned
+	accessClassCount
+)
+
+// route is an http.ServeMux pattern with its access class.
+type route struct {
+	pattern string
+	access  accessClass
+	handler http.Handler
+}
+
+// getRoutes returns every route outside /routing/v1.
+func (a *api) getRoutes() []route {
+	return slices.Concat(a.getStatusRoutes(), []route{
+		{"GET " + findPath + "{cid...}", accessLookup, a.requirePeer(jsonHandler(a.find))},
+		{"POST " + providePath, accessAdmin, a.requirePeer(jsonHandler(a.provide))},
+		{"POST " + withdrawPath, accessAdmin, a.requirePeer(jsonHandler(a.withdraw))},
+		{"POST " + commandPath, accessAdmin, jsonHandler(a.executeCommand)},
+		{"POST " + stopPath, accessAdmin, jsonHandler(a.stop)},
+		{"POST " + prepareDowngradePath, accessAdmin, a.requirePeer(jsonHandler(a.prepareDowngrade))},
+	})
+}
+
+// newMux serves routes behind the checks and limits of their access classes.
+func (a *api) newMux(routes []route) *http.ServeMux {
+	mux := http.NewServeMux()
+	for _, route := range routes {
+		handler := a.limitRequests(route.access, route.handler)
+		if route.access == accessAdmin {
+			handler = a.requireAdmin(handler)
+		}
+		mux.Handle(route.pattern, handler)
+	}
+	return mux
+}
+
+func (a *api) requirePeer(next http.Handler) http.Handler {
+	if a.peer != nil {
+		return next
+	}
+	return newErrorHandler(http.StatusNotImplemented, "a coordinator does not serve this request; use the API of a server or client")
+}
