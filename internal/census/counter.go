@@ -72,7 +72,7 @@ func (c *Counter) Record(now time.Duration, client identity.PeerID, address neti
 	if s != nil {
 		c.removeSession(client, s)
 	}
-	subnet := getSubnet(address)
+	subnet := GetSubnet(address)
 	subnetLimit := subnetSessionFactor * c.parameters.MaxClientsPerSubnet
 	if len(c.sessions) >= maxSessionCount || subnetLimit > 0 && c.subnetSizes[subnet] >= subnetLimit {
 		return
@@ -143,8 +143,8 @@ func (c *Counter) removeSession(client identity.PeerID, s *session) {
 	}
 }
 
-// getSubnet returns the /24 of an IPv4 address or the /48 of an IPv6 address.
-func getSubnet(address netip.Addr) netip.Prefix {
+// GetSubnet returns the /24 of an IPv4 address or the /48 of an IPv6 address.
+func GetSubnet(address netip.Addr) netip.Prefix {
 	address, bitCount := address.Unmap(), 48
 	if address.Is4() {
 		bitCount = 24

@@ -40,6 +40,8 @@ type Parameters struct {
 	// ChurnRate is the share of servers expected to crash in an hour. Far more
 	// expiries than that are a suspected split.
 	ChurnRate float64
+	// MaxServersPerSubnet caps the members of a keyspace in one /24 or /48. 0 is no cap.
+	MaxServersPerSubnet int
 
 	// RecordLifetime is the duration of a record lease.
 	RecordLifetime time.Duration
@@ -89,6 +91,7 @@ func NewProductionParameters() Parameters {
 		RequestTimeout:      3 * time.Second,
 		HeartbeatInterval:   time.Minute,
 		MaxClientsPerSubnet: 8,
+		MaxServersPerSubnet: 16,
 		PreferNewGate:       0.70,
 		NewOnlyGate:         0.95,
 		Dwell:               24 * time.Hour,
@@ -112,7 +115,7 @@ func NewDevelopmentParameters(recordLifetime time.Duration) Parameters {
 	p.ProbeInterval = time.Second
 	p.RequestTimeout = 2 * time.Second
 	p.HeartbeatInterval = time.Second
-	p.MaxClientsPerSubnet = 0
+	p.MaxClientsPerSubnet, p.MaxServersPerSubnet = 0, 0
 	p.Dwell = 3 * time.Second
 	p.ReadingInterval = time.Second
 	p.AwaitComplete = false

@@ -32,6 +32,7 @@ type parametersTable struct {
 	ProbeInterval       *duration `toml:"probe_interval"`
 	RequestTimeout      *duration `toml:"request_timeout"`
 	HeartbeatInterval   *duration `toml:"heartbeat_interval"`
+	MaxServersPerSubnet *int      `toml:"max_servers_per_subnet"`
 	MaxClientsPerSubnet *int      `toml:"max_clients_per_subnet"`
 	PreferNewGate       *float64  `toml:"prefer_new_gate"`
 	NewOnlyGate         *float64  `toml:"new_only_gate"`
@@ -63,6 +64,7 @@ func newNetworkFile(n *Network) *networkFile {
 			ProbeInterval:       &duration{&n.ProbeInterval},
 			RequestTimeout:      &duration{&n.RequestTimeout},
 			HeartbeatInterval:   &duration{&n.HeartbeatInterval},
+			MaxServersPerSubnet: &n.MaxServersPerSubnet,
 			MaxClientsPerSubnet: &n.MaxClientsPerSubnet,
 			PreferNewGate:       &n.PreferNewGate,
 			NewOnlyGate:         &n.NewOnlyGate,

@@ -34,6 +34,9 @@ type leader struct {
 	// removalCounts counts the removals in changes.
 	removalCounts [keyspace.MaxVersion + 1]int
 
+	// subnetSizes caches countSubnetMembers within an epoch, or is nil.
+	subnetSizes map[subnetKey]int
+
 	commands commandQueue
 	observer observer
 	signer   signer
@@ -140,7 +143,7 @@ func (l *leader) finishEpoch() {
 	l.applyTime = l.host.Uptime()
 	l.epochTimer.Schedule(l.network.EpochInterval)
 	applied := l.proposed
-	l.proposed = nil
+	l.proposed, l.subnetSizes = nil, nil
 	for _, c := range applied {
 		delete(l.changes, c.key)
 		if server := l.findServer(c.key); c.join != nil {

@@ -95,6 +95,10 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 	endpoint := identity.Endpoint{ID: id, Address: netip.AddrPortFrom(request.Address.Addr().Unmap().WithZone(""), request.Address.Port())}
 	pending := l.changes[key]
 	if pending == nil && (!server.IsListedWith(request.Disk.Incarnation) || server.GetEndpoint() != endpoint) {
+		if failure := l.admitToSubnet(key, endpoint.Address, isReachable); failure != nil {
+			reply(failure)
+			return
+		}
 		if !isReachable {
 			l.dialBack(endpoint, request, reply)
 			return
