@@ -31,7 +31,7 @@ type route struct {
 
 // getRoutes returns every route outside /routing/v1.
 func (a *api) getRoutes() []route {
-	return slices.Concat(a.getStatusRoutes(), []route{
+	routes := slices.Concat(a.getStatusRoutes(), []route{
 		{"GET " + findPath + "{cid...}", accessLookup, a.requirePeer(jsonHandler(a.find))},
 		{"POST " + providePath, accessAdmin, a.requirePeer(jsonHandler(a.provide))},
 		{"POST " + withdrawPath, accessAdmin, a.requirePeer(jsonHandler(a.withdraw))},
@@ -39,6 +39,13 @@ func (a *api) getRoutes() []route {
 		{"POST " + stopPath, accessAdmin, jsonHandler(a.stop)},
 		{"POST " + prepareDowngradePath, accessAdmin, a.requirePeer(jsonHandler(a.prepareDowngrade))},
 	})
+	for pattern, handler := range a.config.Public {
+		routes = append(routes, route{pattern, accessMonitor, handler})
+	}
+	for pattern, handler := range a.config.Admin {
+		routes = append(routes, route{pattern, accessAdmin, handler})
+	}
+	return routes
 }
 
 // newMux serves routes behind the checks and limits of their access classes.

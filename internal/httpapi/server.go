@@ -57,6 +57,9 @@ type Config struct {
 	Token string
 	// IsTokenRequired makes local programs need Token too.
 	IsTokenRequired bool
+	// Public and Admin map more http.ServeMux patterns to their handlers. Every
+	// caller may use the public ones, which must not change the process.
+	Public, Admin map[string]http.Handler
 }
 
 // api holds the handlers. Exactly one of peer and coordinator is set.

@@ -48,6 +48,8 @@ type Node struct {
 	peer     *peer.Peer
 	versions keyspace.Versions
 	metrics  *peerMetrics
+
+	reportedAddresses reportedAddresses
 }
 
 // Start opens the data directory and the socket, and begins to join the network.
@@ -85,7 +87,7 @@ func (n *Node) start(c Config) (err error) {
 	if c.Settings.Role == config.RoleServer {
 		peerConfig.Address = n.endpoint.Address
 	}
-	if peerConfig.ProviderAddresses, err = n.getProviderAddresses(c.Settings); err != nil {
+	if peerConfig.ProviderAddresses, err = n.loadProviderAddresses(c); err != nil {
 		return err
 	}
 	if err := n.openStores(c, &peerConfig); err != nil {
