@@ -1,10 +1,40 @@
 package record
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
 )
+
+// Item is what reconciliation needs to know about a record.
+type Item struct {
+	// Position is the first 64 bits of the record's position.
+	Position uint64
+	Expiry   int64
+	// Hash is the first 16 bytes of SHA-256 of the record's ID.
+	Hash [16]byte
+}
+
+// NewItem returns the item of the record with id and expiry.
+func NewItem(id *ID, expiry int64) Item {
+	hash := sha256.Sum256(id[:])
+	return Item{Position: binary.BigEndian.Uint64(id[:]), Expiry: expiry, Hash: [16]byte(hash[:])}
+}
+
+// hashWith returns SHA-256 of the item's hash and number.
+func (item *Item) hashWith(number uint64) [sha256.Size]byte {
+	var buffer [len(item.Hash) + 8]byte
+	binary.BigEndian.PutUint64(buffer[copy(buffer[:], item.Hash[:]):], number)
+	return sha256.Sum256(buffer[:])
+}
+
+// ComputeFingerprint returns a short name of the record. A random salt keeps
+// providers from constructing records whose fingerprints collide.
+func (item *Item) ComputeFingerprint(salt uint64) [8]byte {
+	hash := item.hashWith(salt)
+	return [8]byte(hash[:])
+}
 
 // Summary is the count of a set of records and the sum of their hashes, modulo
 // 2^256. Summaries of disjoint sets add up, so a store can cache them by range.
@@ -13,11 +43,9 @@ type Summary struct {
 	sum   [4]uint64
 }
 
-// Add includes the record with id and expiry.
-func (s *Summary) Add(id ID, expiry int64) {
-	var buffer [len(id) + 8]byte
-	binary.BigEndian.PutUint64(buffer[copy(buffer[:], id[:]):], uint64(expiry))
-	hash, added := sha256.Sum256(buffer[:]), Summary{Count: 1}
+// Add includes the record of item.
+func (s *Summary) Add(item Item) {
+	hash, added := item.hashWith(uint64(item.Expiry)), Summary{Count: 1}
 	for i := range added.sum {
 		added.sum[i] = binary.LittleEndian.Uint64(hash[8*i:])
 	}
@@ -41,4 +69,15 @@ func (s *Summary) ComputeHash() [16]byte {
 	}
 	hash := sha256.Sum256(buffer[:])
 	return [16]byte(hash[:])
+}
+
+// Intersect returns the IDs in both r and other, which must overlap.
+func (r Range) Intersect(other Range) Range {
+	if bytes.Compare(other.Lower, r.Lower) > 0 {
+		r.Lower = other.Lower
+	}
+	if len(r.Upper) == 0 || len(other.Upper) > 0 && bytes.Compare(other.Upper, r.Upper) < 0 {
+		r.Upper = other.Upper
+	}
+	return r
 }

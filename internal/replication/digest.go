@@ -35,9 +35,9 @@ func newStoreSelection(records store.Records, keys keyspace.Set, cutoff int64) S
 
 func (s Selection) addToSummary(summary *record.Summary, r *record.Record) {
 	if s.summarize == nil {
-		summary.Add(r.ID(), 0)
+		summary.Add(record.NewItem(new(r.ID()), 0))
 	} else {
-		summary.Add(r.ID(), r.Lease.Expiry)
+		summary.Add(record.NewItem(new(r.ID()), r.Lease.Expiry))
 	}
 }
 

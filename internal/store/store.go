@@ -48,6 +48,8 @@ type Records interface {
 	// Summarize returns the summary of what Scan would visit at the positions in
 	// keys, at a cost that follows the changes since earlier calls.
 	Summarize(keys keyspace.Set, bounds record.Range, cutoff int64) (record.Summary, error)
+	// ListItems returns the first maxCount of those records, in ascending order of ID.
+	ListItems(keys keyspace.Set, bounds record.Range, cutoff int64, maxCount int) ([]record.Item, error)
 	// Delete removes the entries whose position is in keys.
 	Delete(keys keyspace.Set) error
 	// Expire removes the leases and entries that a read with cutoff would skip.

@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/kv"
+	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
 // providerChunkSize is the number of providers that share the syncs of an Expire.
@@ -16,7 +17,7 @@ const providerChunkSize = 128
 // Delete implements store.Records. It is not atomic: a crash may leave some of
 // the entries.
 func (r *Records) Delete(keys keyspace.Set) error {
-	defer r.summaries.beginChange(&change{keys: keys})()
+	defer r.summaries.BeginChange(&summary.Change{Keys: keys})()
 	return r.deleteEntries(
 		func(reader kv.Reader) iter.Seq[record.ID] { return findEntries(reader, keys) },
 		func(*leaseReader, record.ClaimID) bool { return true },
@@ -47,7 +48,7 @@ func findEntries(reader kv.Reader, keys keyspace.Set) iter.Seq[record.ID] {
 func (r *Records) Expire(cutoff int64) error {
 	r.expireMutex.Lock()
 	defer r.expireMutex.Unlock()
-	r.summaries.expiredCutoff.Store(max(r.summaries.expiredCutoff.Load(), cutoff))
+	defer r.summaries.BeginChange(&summary.Change{ExpiredCutoff: cutoff})()
 	var providers []identity.PeerID
 	err := r.database.View(func(reader kv.Reader) {
 		for key, data := range kv.ScanPrefix(reader, providerTable.newKey()) {
@@ -90,7 +91,6 @@ func (r *Records) expireProviders(providers []identity.PeerID, cutoff int64) err
 }
 
 func (r *Records) updateProviders(providers []identity.PeerID, getNextState func(*leaseSet) (providerState, leaseDifference)) error {
-	defer r.summaries.beginChange(&change{leased: providers})()
 	return r.database.Update(func(reader kv.Reader, batch *kv.Batch) {
 		stored := r.newLeaseReader(reader)
 		for _, provider := range providers {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
-	"maps"
 	"slices"
 	"sync"
 
@@ -14,6 +13,7 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/kv"
+	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
 // Records implements store.Records. Every entry has a stored lease, unless its
@@ -22,7 +22,7 @@ type Records struct {
 	base
 	quota      store.Quota
 	leaseCache leaseCache
-	summaries  summaryCache
+	summaries  *summary.Index
 	// expireMutex keeps one Expire from clearing a hasOrphans that another has set.
 	expireMutex sync.Mutex
 }
@@ -32,6 +32,7 @@ var _ store.Records = (*Records)(nil)
 // OpenRecords returns the records in database. It reads one row.
 func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
 	r := &Records{quota: quota}
+	r.summaries = summary.NewIndex(r)
 	return r, r.open(database)
 }
 
@@ -59,18 +60,20 @@ func encodeEntries(writer identity.PeerID, records []record.Record) []*encodedEn
 // covers one of the new entries.
 func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error) {
 	entries, leaseGroups := encodeEntries(writer, records), groupLeases(records, leases)
-	changed := &change{positions: make([]keyspace.Position, len(records)), leased: slices.Collect(maps.Keys(leaseGroups))}
+	changed := &summary.Change{Positions: make([]keyspace.Position, len(records))}
 	for i := range records {
-		changed.positions[i] = records[i].Position
+		changed.Positions[i] = records[i].Position
 	}
-	defer r.summaries.beginChange(changed)()
+	defer r.summaries.BeginChange(changed)()
 	var quotaErr error
 	addedCount, err := r.updateCounted(func(reader kv.Reader, batch *kv.Batch) int {
 		stored := r.newLeaseReader(reader)
 		for provider, group := range leaseGroups {
 			state := stored.getState(provider)
-			if state.hasOrphans || slices.ContainsFunc(group, state.leases.isChangedBy) {
-				r.summaries.editChange(func() { changed.providers = append(changed.providers, provider) })
+			for _, lease := range group {
+				if state.hasOrphans || state.leases.isChangedBy(lease) {
+					r.summaries.AddRenewal(changed, lease.Lease)
+				}
 			}
 			leases, difference := state.leases.add(group)
 			stored.setState(batch, provider, providerState{leases, state.hasOrphans}, difference)

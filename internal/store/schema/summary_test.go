@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -12,17 +13,24 @@ import (
 	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
-// requireSummary compares Summarize with the records in bounds.
+// requireSummary compares Summarize and ListItems with the records in bounds.
 func requireSummary(t *testing.T, records store.Records, keys keyspace.Set, bounds record.Range, cutoff int64, inBounds []record.Record) {
 	t.Helper()
 	var expected record.Summary
+	var expectedItems []record.Item
 	for _, r := range inBounds {
 		if keys.Contains(r.Position) {
-			expected.Add(r.ID(), r.Lease.Expiry)
+			expectedItems = append(expectedItems, record.NewItem(new(r.ID()), r.Lease.Expiry))
+			expected.Add(expectedItems[len(expectedItems)-1])
 		}
 	}
 	if summary, err := records.Summarize(keys, bounds, cutoff); err != nil || summary != expected {
 		t.Fatalf("summary of %x at cutoff %d is %v with error %v, expected %v", bounds, cutoff, summary, err, expected)
+	}
+	for _, maxCount := range []int{len(expectedItems) + 1, len(expectedItems) / 2} {
+		if items, err := records.ListItems(keys, bounds, cutoff, maxCount); err != nil || !slices.Equal(items, expectedItems[:min(maxCount, len(expectedItems))]) {
+			t.Fatalf("%d items of %x at cutoff %d with error %v, expected the first %d of %d", len(items), bounds, cutoff, err, maxCount, len(expectedItems))
+		}
 	}
 }
 

@@ -1,0 +1,155 @@
+// Package summary keeps the counts and hashes of a store's records by prefix,
+// so that reconciliation reads only what has changed.
+package summary
+
+import (
+	"slices"
+	"sync"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+)
+
+const (
+	// maxChangeCount is the length of the log at which a writer applies it.
+	maxChangeCount = 256
+	// maxCachedItemCount bounds the cached items of one store to 4 MiB.
+	maxCachedItemCount = 1 << 17
+)
+
+// Source reads a store. A call sees every write that has returned. The ID that
+// visit gets is valid only during that visit.
+type Source interface {
+	// ScanExpiries visits, in ascending order, the entries in bounds that have a
+	// lease, with their latest expiry, until visit returns false.
+	ScanExpiries(bounds record.Range, visit func(id *record.ID, expiry int64) bool) error
+	// ScanProviderIDs visits all entries of provider, with or without a lease.
+	ScanProviderIDs(provider identity.PeerID, visit func(*record.ID)) error
+}
+
+// Change is what one write may alter.
+type Change struct {
+	// Positions and Keys are where entries are added or removed.
+	Positions []keyspace.Position
+	Keys      keyspace.Set
+	// ExpiredCutoff removes the entries that expire at or before it.
+	ExpiredCutoff int64
+
+	renewals   []*record.Lease
+	isFinished bool
+}
+
+// Index is a tree of summaries by prefix. Writers log their changes, so they
+// never wait for a reader. A change is applied by every reader from before its
+// write becomes visible until after it has ended, because a second writer of the
+// same entry can be acknowledged before the first has returned.
+type Index struct {
+	source Source
+
+	treeMutex sync.Mutex
+	tree      tree
+
+	changeMutex sync.Mutex
+	changes     []*Change
+}
+
+// NewIndex returns an empty index, which its readers fill from source.
+func NewIndex(source Source) *Index { return &Index{source: source} }
+
+// BeginChange logs change before its write starts. The caller runs finish after
+// the write has ended, outside any transaction, since finish may read the source.
+func (x *Index) BeginChange(change *Change) (finish func()) {
+	x.changeMutex.Lock()
+	defer x.changeMutex.Unlock()
+	x.changes = append(x.changes, change)
+	return func() {
+		x.changeMutex.Lock()
+		change.isFinished = true
+		isLogFull := len(x.changes) >= maxChangeCount
+		x.changeMutex.Unlock()
+		if isLogFull && x.treeMutex.TryLock() {
+			defer x.treeMutex.Unlock()
+			x.applyChanges()
+		}
+	}
+}
+
+// AddRenewal notes that the write of change stores a lease that may cover
+// entries which were stored before. It must run before the write is visible.
+func (x *Index) AddRenewal(change *Change, lease *record.Lease) {
+	x.changeMutex.Lock()
+	defer x.changeMutex.Unlock()
+	change.renewals = append(change.renewals, lease)
+}
+
+func (x *Index) takeChanges() (changes []Change) {
+	x.changeMutex.Lock()
+	defer x.changeMutex.Unlock()
+	for _, change := range x.changes {
+		changes = append(changes, *change)
+	}
+	x.changes = slices.DeleteFunc(x.changes, func(change *Change) bool { return change.isFinished })
+	return changes
+}
+
+// applyChanges invalidates the tree. The caller holds treeMutex.
+func (x *Index) applyChanges() {
+	changes, t := x.takeChanges(), &x.tree
+	if t.root == (node{}) {
+		return
+	}
+	renewals := map[identity.PeerID][]*record.Lease{}
+	for _, change := range changes {
+		t.invalidateKeys(&t.root, keyspace.Prefix{}, change.Keys)
+		if change.ExpiredCutoff > 0 {
+			t.invalidateExpired(&t.root, change.ExpiredCutoff)
+		}
+		for i := range change.Positions {
+			t.invalidatePosition(getWord(change.Positions[i][:]))
+		}
+		for _, lease := range change.renewals {
+			renewals[lease.Provider] = append(renewals[lease.Provider], lease)
+		}
+	}
+	for provider, leases := range renewals {
+		err := x.source.ScanProviderIDs(provider, func(id *record.ID) {
+			// Beyond a few leases, the search costs more than it saves.
+			if len(leases) > maxLeafSize || record.FindLease(leases, record.ClaimID{Provider: provider, Serial: getWord(id[len(id)-8:])}) != nil {
+				t.invalidatePosition(getWord(id[:]))
+			}
+		})
+		if err != nil { // the next read reports it
+			x.tree = tree{}
+			return
+		}
+	}
+}
+
+func (x *Index) run(q *query) error {
+	x.treeMutex.Lock()
+	defer x.treeMutex.Unlock()
+	x.applyChanges()
+	if x.tree.itemCount >= maxCachedItemCount {
+		x.tree.dropItems(&x.tree.root)
+	}
+	q.source, q.tree = x.source, &x.tree
+	if q.visit(&x.tree.root, keyspace.Prefix{}); q.err != nil {
+		x.tree = tree{}
+	}
+	return q.err
+}
+
+// Summarize implements store.Records.
+func (x *Index) Summarize(keys keyspace.Set, bounds record.Range, cutoff int64) (record.Summary, error) {
+	q := &query{keys: keys, bounds: bounds, cutoff: cutoff}
+	err := x.run(q)
+	return q.total, err
+}
+
+// ListItems implements store.Records.
+func (x *Index) ListItems(keys keyspace.Set, bounds record.Range, cutoff int64, maxCount int) ([]record.Item, error) {
+	q := &query{keys: keys, bounds: bounds, cutoff: cutoff, isListing: true, maxItemCount: maxCount}
+	err := x.run(q)
+	return q.items, err
+}

@@ -1,0 +1,154 @@
+package summary
+
+import (
+	"encoding/binary"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+)
+
+const (
+	// childBitCount is the bits of a position that select a node's child.
+	childBitCount = 2
+	childCount    = 1 << childBitCount
+	// maxLeafSize is the most records that one change makes a reader scan again.
+	// The nodes take about 3 B per record.
+	maxLeafSize = 64
+	// maxDepth is the bits of an item's position. It ends the splitting of a key
+	// that has many providers.
+	maxDepth = 64
+)
+
+// node caches the summary of a prefix. The zero value is an invalid leaf.
+type node struct {
+	summary record.Summary
+	// The summary is right for cutoffs from minCutoff to below maxCutoff.
+	minCutoff, maxCutoff int64
+	children             *[childCount]node
+	// items, if not nil, has all entries of a leaf, whatever their expiry.
+	items *[]record.Item
+}
+
+func (n *node) isValid(cutoff int64) bool { return n.minCutoff <= cutoff && cutoff < n.maxCutoff }
+
+// summarizeItems makes the leaf n valid for cutoff.
+func (n *node) summarizeItems(items []record.Item, cutoff int64) {
+	n.summary, n.minCutoff, n.maxCutoff = record.Summary{}, 0, math.MaxInt64
+	for _, item := range items {
+		if item.Expiry <= cutoff {
+			n.minCutoff = max(n.minCutoff, item.Expiry)
+		} else {
+			n.summary.Add(item)
+			n.maxCutoff = min(n.maxCutoff, item.Expiry)
+		}
+	}
+}
+
+// mergeChildren makes n valid for the cutoffs for which all its children are.
+func (n *node) mergeChildren() {
+	n.summary, n.minCutoff, n.maxCutoff = record.Summary{}, 0, math.MaxInt64
+	for i := range n.children {
+		child := &n.children[i]
+		n.summary.Merge(child.summary)
+		n.minCutoff, n.maxCutoff = max(n.minCutoff, child.minCutoff), min(n.maxCutoff, child.maxCutoff)
+	}
+}
+
+type tree struct {
+	root node
+	// itemCount is the number of items in all leaves.
+	itemCount int
+}
+
+// getWord returns the first 64 bits of data, padded with zeros.
+func getWord(data []byte) uint64 {
+	var word [8]byte
+	copy(word[:], data)
+	return binary.BigEndian.Uint64(word[:])
+}
+
+func getChildIndex(position uint64, depth int) int {
+	return int(position << depth >> (maxDepth - childBitCount))
+}
+
+func getChildPrefix(prefix keyspace.Prefix, index int) keyspace.Prefix {
+	return prefix.Child(index >> 1).Child(index & 1)
+}
+
+// build makes the subtree of the leaf n, which has no items yet, from all its
+// entries. Its leaves keep their items while the cache has room.
+func (t *tree) build(n *node, depth int, items []record.Item, cutoff int64) {
+	if len(items) <= maxLeafSize || depth == maxDepth {
+		if n.summarizeItems(items, cutoff); t.itemCount < maxCachedItemCount {
+			n.items = new(slices.Clone(items))
+			t.itemCount += len(items)
+		}
+		return
+	}
+	n.children = new([childCount]node)
+	for i := range n.children {
+		count := sort.Search(len(items), func(j int) bool { return getChildIndex(items[j].Position, depth) > i })
+		t.build(&n.children[i], depth+childBitCount, items[:count], cutoff)
+		items = items[count:]
+	}
+	n.mergeChildren()
+}
+
+func (t *tree) dropItems(n *node) {
+	if n.children == nil {
+		t.dropLeafItems(n)
+		return
+	}
+	for i := range n.children {
+		t.dropItems(&n.children[i])
+	}
+}
+
+func (t *tree) dropLeafItems(n *node) {
+	if n.items != nil {
+		t.itemCount -= len(*n.items)
+		n.items = nil
+	}
+}
+
+func (t *tree) invalidate(n *node) {
+	n.maxCutoff = 0
+	t.dropLeafItems(n)
+}
+
+func (t *tree) invalidatePosition(position uint64) {
+	for n, depth := &t.root, 0; ; depth += childBitCount {
+		if t.invalidate(n); n.children == nil {
+			return
+		}
+		n = &n.children[getChildIndex(position, depth)]
+	}
+}
+
+func (t *tree) invalidateKeys(n *node, prefix keyspace.Prefix, keys keyspace.Set) {
+	switch hasAny, hasAll := keys.Classify(prefix); {
+	case hasAll:
+		t.dropItems(n)
+		*n = node{}
+	case hasAny:
+		t.invalidate(n)
+		for i := 0; n.children != nil && i < childCount; i++ {
+			t.invalidateKeys(&n.children[i], getChildPrefix(prefix, i), keys)
+		}
+	}
+}
+
+// invalidateExpired invalidates the nodes that may have an entry that expires at
+// or before cutoff.
+func (t *tree) invalidateExpired(n *node, cutoff int64) {
+	if n.minCutoff == 0 && cutoff < n.maxCutoff {
+		return
+	}
+	t.invalidate(n)
+	for i := 0; n.children != nil && i < childCount; i++ {
+		t.invalidateExpired(&n.children[i], cutoff)
+	}
+}
