@@ -54,7 +54,7 @@ func (p *Provider) editCatalog(work func(now time.Time) error, done func(error))
 }
 
 func (p *Provider) signLeases(serials []record.SerialRange, now time.Time) (leases signedLeases) {
-	for chunk := range slices.Chunk(serials, record.MaxSerialRangeCount) {
+	for _, chunk := range record.SplitSerials(serials) {
 		p.counters.sequence = max(p.counters.sequence+1, getNanoseconds(now))
 		lease := &record.Lease{
 			Sequence:  p.counters.sequence,

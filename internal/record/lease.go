@@ -1,8 +1,9 @@
 package record
 
 import (
-	"math"
+	"cmp"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -10,26 +11,11 @@ import (
 )
 
 const (
-	// MaxSerialRangeCount keeps a lease small, since it travels in every reply.
-	// A provider with more ranges signs several leases.
-	MaxSerialRangeCount = 32
 	// MaxAddressCount is the highest number of multiaddrs in a lease.
 	MaxAddressCount = 16
 	// MaxAddressLength is the highest number of bytes in one of them.
 	MaxAddressLength = 256
 )
-
-// SerialRange is the serials from First to Last, inclusive.
-type SerialRange struct{ First, Last uint64 }
-
-// AppendSerial adds serial, which must exceed all serials in ranges, to ranges.
-func AppendSerial(ranges []SerialRange, serial uint64) []SerialRange {
-	if count := len(ranges); count > 0 && ranges[count-1].Last+1 == serial {
-		ranges[count-1].Last = serial
-		return ranges
-	}
-	return append(ranges, SerialRange{serial, serial})
-}
 
 // Lease is a provider's signed statement that its claims with these serials
 // are alive until Expiry. It is immutable once signed.
@@ -60,9 +46,7 @@ func (lease *Lease) GetExpiryTime() time.Time { return time.UnixMilli(lease.Expi
 
 // Covers reports whether the lease applies to the claim.
 func (lease *Lease) Covers(id ClaimID) bool {
-	return lease.Provider == id.Provider && slices.ContainsFunc(lease.Serials, func(r SerialRange) bool {
-		return r.First <= id.Serial && id.Serial <= r.Last
-	})
+	return lease.Provider == id.Provider && ContainsSerial(lease.Serials, id.Serial)
 }
 
 // Outlasts reports whether a holder prefers lease to other, which may be nil:
@@ -86,19 +70,7 @@ func (lease *Lease) codeSignedFields(c *codec.Codec) {
 	lease.Provider.Code(c)
 	codec.Uint(c, &lease.Sequence)
 	codec.Uint(c, &lease.Expiry)
-	var previous uint64
-	codec.SliceFunc(c, &lease.Serials, MaxSerialRangeCount, func(r *SerialRange) {
-		gap, span := r.First-previous, r.Last-r.First
-		codec.Uint(c, &gap)
-		codec.Uint(c, &span)
-		if c.IsDecoding() {
-			if gap > math.MaxUint64-previous || span > math.MaxUint64-previous-gap {
-				c.Fail("serial range overflows")
-			}
-			*r = SerialRange{previous + gap, previous + gap + span}
-		}
-		previous = r.Last
-	})
+	codeSerials(c, &lease.Serials)
 	codec.SliceFunc(c, &lease.Addresses, MaxAddressCount, func(address *[]byte) { codec.Bytes(c, address, MaxAddressLength) })
 }
 
@@ -108,20 +80,46 @@ func (lease *Lease) Code(c *codec.Codec) {
 	c.Fixed(lease.Signature[:])
 }
 
-// LeaseIndex finds the lease of a claim in a list of leases.
-type LeaseIndex map[identity.PeerID][]*Lease
+// indexedLease is a lease in a list that ascends by first serial.
+type indexedLease struct {
+	*Lease
+	// maxSerial is the highest serial of this lease and those before it.
+	maxSerial uint64
+}
 
-// NewLeaseIndex indexes leases by provider.
+// LeaseIndex finds the lease of a claim in a list of leases.
+type LeaseIndex map[identity.PeerID][]indexedLease
+
+// NewLeaseIndex indexes leases by provider and serial.
 func NewLeaseIndex(leases []*Lease) LeaseIndex {
 	index := LeaseIndex{}
 	for _, lease := range leases {
-		index[lease.Provider] = append(index[lease.Provider], lease)
+		if len(lease.Serials) > 0 {
+			index[lease.Provider] = append(index[lease.Provider], indexedLease{lease, lease.Serials[len(lease.Serials)-1].Last})
+		}
+	}
+	for _, list := range index {
+		slices.SortStableFunc(list, func(a, b indexedLease) int { return cmp.Compare(a.Serials[0].First, b.Serials[0].First) })
+		for i := 1; i < len(list); i++ {
+			list[i].maxSerial = max(list[i].maxSerial, list[i-1].maxSerial)
+		}
 	}
 	return index
 }
 
 // Find returns the covering lease that outlasts the others, or nil.
-func (index LeaseIndex) Find(id ClaimID) *Lease { return FindLease(index[id.Provider], id) }
+func (index LeaseIndex) Find(id ClaimID) (best *Lease) {
+	list := index[id.Provider]
+	for _, lease := range list[sort.Search(len(list), func(i int) bool { return list[i].maxSerial >= id.Serial }):] {
+		if lease.Serials[0].First > id.Serial {
+			break
+		}
+		if lease.Outlasts(best) && ContainsSerial(lease.Serials, id.Serial) {
+			best = lease.Lease
+		}
+	}
+	return best
+}
 
 // FindLease returns the lease that covers the claim and outlasts the others, or nil.
 func FindLease(leases []*Lease, id ClaimID) (best *Lease) {

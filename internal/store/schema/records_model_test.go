@@ -84,7 +84,7 @@ func (g *generator) drawLease() *record.Lease {
 	lease := &record.Lease{Provider: g.drawPeer(), Sequence: g.sequence, Expiry: g.now + g.Int64N(12)}
 	next := []uint64{0, math.MaxUint64 - 47}[g.IntN(2)] + g.Uint64N(16)
 	for range 1 + g.IntN(4) {
-		first := next + g.Uint64N(4) // may repeat the previous last serial, as the codec allows
+		first := next + 1 + g.Uint64N(3)
 		next = first + g.Uint64N(6)
 		lease.Serials = append(lease.Serials, record.SerialRange{First: first, Last: next})
 	}
