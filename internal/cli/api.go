@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -22,6 +25,10 @@ const (
 	RequestTimeout = 45 * time.Second
 	// probeInterval is the time between the status requests of watchProcess.
 	probeInterval = time.Second
+	// apiVariable is the default of --api, and also where serve listens.
+	apiVariable = config.VariablePrefix + "API"
+	// tokenFileVariable is the default of --api-token-file.
+	tokenFileVariable = config.VariablePrefix + "API_TOKEN_FILE"
 )
 
 // APIAction is the body of a command that calls a running process.
@@ -30,11 +37,20 @@ type APIAction func(command *cobra.Command, client *httpapi.Client, arguments []
 // NewAPICommand returns a command with the --api flag.
 func NewAPICommand(usage, summary string, validateArguments cobra.PositionalArgs, run APIAction) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary, Args: validateArguments}
-	baseURL := command.Flags().String("api", "http://"+config.NewPeer(config.RoleServer).API, "base `URL` of the HTTP API of a running process")
+	baseURL := command.Flags().String("api", "http://"+config.NewPeer(config.RoleServer).API, "base `URL` of the HTTP API of a running process (or "+apiVariable+")")
+	tokenPath := command.Flags().String("api-token-file", "", "copy of the process's "+config.TokenFileName+" `file`, for changes from another host (or "+tokenFileVariable+")")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if text := strings.TrimSpace(os.Getenv(apiVariable)); text != "" && !command.Flags().Changed("api") {
+			*baseURL = text
+		}
 		client, err := httpapi.NewClient(*baseURL)
 		if err != nil {
 			return markInvalidInput(err)
+		}
+		if path := cmp.Or(*tokenPath, os.Getenv(tokenFileVariable)); path != "" {
+			if client.Token, err = loadSecret(command, path, config.LoadToken); err != nil {
+				return err
+			}
 		}
 		return run(command, client, arguments)
 	}

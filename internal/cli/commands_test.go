@@ -37,7 +37,7 @@ func TestUsageErrorsExitWith2(t *testing.T) {
 		"no such file":                            {"provide", api, "--from-file", missing},
 		"is a directory":                          {"unprovide", api, "--from-file", t.TempDir()},
 		"--data-dir is required":                  {"serve"},
-		"is not initialized":                      {"coordinator", "--data-dir", missing},
+		"is not initialized":                      {"serve", "--data-dir", missing},
 		"set advertise":                           {"init", "--data-dir", missing},
 		`role is "relay"`:                         {"init", "--data-dir", missing, "--role=relay"},
 		"coordinators has 0 entries":              {"init", "network", "--output", missing},

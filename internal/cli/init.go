@@ -20,29 +20,29 @@ const roleOperator = "operator"
 // developmentRecordLifetime is the record lifetime of "init network --development".
 const developmentRecordLifetime = 10 * time.Minute
 
-func addDataDirectoryFlag(command *cobra.Command, directory *string) {
-	command.Flags().StringVar(directory, "data-dir", "", "data `directory` (required)")
-	command.PreRunE = func(*cobra.Command, []string) error {
-		if *directory == "" {
-			return errors.New("--data-dir is required")
-		}
-		return nil
-	}
-}
-
 func newInitCommand() *cobra.Command {
-	var directory, networkPath string
-	settings := config.NewPeer(config.RoleServer)
+	var networkPath, identityPath string
+	var flags *directoryFlags
 	command := &cobra.Command{
 		Use:   "init --data-dir D",
 		Short: "Create an identity and its data directory, and print the peer id",
 		Long: `Create an identity and its data directory, and print the peer id.
+The flags are written to config.toml. --role operator creates only a key.
 
 For a new network, create the coordinators and operators first, without --network.
 Pass their ids to "init network", and copy its file into each coordinator's directory.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			key := identity.GenerateKey()
+			directory, key, settings := flags.path, identity.GenerateKey(), config.NewPeer(config.RoleServer)
+			if err := settings.ApplyOverrides(flags.getOverrides()); err != nil {
+				return markInvalidInput(err)
+			}
+			if identityPath != "" {
+				var err error
+				if key, err = config.ImportKey(identityPath); err != nil {
+					return markInvalidInput(err)
+				}
+			}
 			if err := initDirectory(directory, networkPath, key, settings); err != nil {
 				return err
 			}
@@ -53,14 +53,9 @@ Pass their ids to "init network", and copy its file into each coordinator's dire
 			return err
 		},
 	}
-	addDataDirectoryFlag(command, &directory)
-	flags := command.Flags()
-	flags.StringVar((*string)(&settings.Role), "role", string(settings.Role), "server, client, coordinator or operator")
-	flags.StringVar(&networkPath, "network", "", "network `file` to copy into the directory")
-	flags.TextVar(&settings.Listen, "listen", settings.Listen, "UDP address (`IP:PORT`) of the protocol")
-	flags.TextVar(&settings.Advertise, "advertise", settings.Advertise, "where others reach this peer (`IP:PORT`), if that differs from --listen")
-	flags.StringVar(&settings.API, "api", settings.API, "TCP address (`HOST:PORT`) of the HTTP API")
-	flags.StringArrayVar(&settings.ProviderAddresses, "provider-address", nil, "`multiaddr` to put in this peer's records (repeatable)")
+	flags = addDirectoryFlags(command)
+	command.Flags().StringVar(&networkPath, "network", "", "network `file` to copy into the directory")
+	command.Flags().StringVar(&identityPath, "identity", "", "`file` with an existing libp2p Ed25519 key: a Kubo config, PEM or protobuf")
 	command.AddCommand(newInitNetworkCommand())
 	return command
 }

@@ -22,9 +22,9 @@ func NewOperatorCommand(name, summary string, unsigned *policy.Command) *cobra.C
 			if keyPath == "" {
 				return markInvalidInput(errors.New("--operator-key is required"))
 			}
-			key, err := config.LoadKey(keyPath)
+			key, err := loadSecret(command, keyPath, config.LoadKey)
 			if err != nil {
-				return markInvalidInput(err)
+				return err
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), RequestTimeout)
 			defer cancel()

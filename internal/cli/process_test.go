@@ -21,7 +21,7 @@ import (
 	"github.com/wayfern/wayfern/internal/node/nodetest"
 )
 
-// process is a running serve or coordinator command.
+// process is a running serve command.
 type process struct {
 	command *exec.Cmd
 	lines   *bufio.Scanner
@@ -29,9 +29,9 @@ type process struct {
 	apiURL  string
 }
 
-func startProcess(t *testing.T, name, directory string) *process {
+func startProcess(t *testing.T, directory string, flags ...string) *process {
 	t.Helper()
-	p := &process{command: exec.CommandContext(t.Context(), os.Args[0], name, "--data-dir", directory, "--log-level=debug")}
+	p := &process{command: exec.CommandContext(t.Context(), os.Args[0], append([]string{"serve", "--data-dir", directory, "--log-level=debug"}, flags...)...)}
 	p.command.Env = append(os.Environ(), mainVariable+"=1")
 	stderr, err := p.command.StderrPipe()
 	if err != nil {
@@ -99,8 +99,7 @@ func TestServerProvidesFindsAndLeavesOnSIGTERM(t *testing.T) {
 	network := nodetest.StartForTest(t)
 	directory, id := initServer(t, network.File)
 	expectRun(t, cli.ExitError, "already initialized", "init", "--data-dir", directory, "--role=client")
-	expectRun(t, cli.ExitUsage, "run the serve command", "coordinator", "--data-dir", directory)
-	server := startProcess(t, "serve", directory)
+	server := startProcess(t, directory)
 	expectRun(t, cli.ExitError, "in use by another process", "serve", "--data-dir", directory)
 	server.waitUntilReady(t)
 
@@ -129,7 +128,7 @@ func TestSecondSignalInterruptsTheHandoff(t *testing.T) {
 	t.Parallel()
 	network := nodetest.StartForTest(t)
 	directory, _ := initServer(t, network.File)
-	server := startProcess(t, "serve", directory)
+	server := startProcess(t, directory)
 	server.waitUntilReady(t)
 	// Without a coordinator the handoff lasts until its timeout.
 	if err := network.Coordinator.Close(); err != nil {
@@ -150,15 +149,14 @@ func TestOperatorCreatesAndControlsANetwork(t *testing.T) {
 	address, directory, operatorDirectory := conn.LocalAddr().String(), t.TempDir(), t.TempDir()
 	id := expectRun(t, 0, "copy the network file", "init", "--role=coordinator", "--data-dir", directory, "--listen", address, "--api=127.0.0.1:0")
 	operator := expectRun(t, 0, "", "init", "--role=operator", "--data-dir", operatorDirectory)
-	expectRun(t, cli.ExitUsage, "copy the network file", "coordinator", "--data-dir", directory)
+	expectRun(t, cli.ExitUsage, "copy the network file", "serve", "--data-dir", directory)
 	initNetwork := []string{"init", "network", "--development", "--coordinator", id + "@" + address, "--operator", operator, "--output", filepath.Join(directory, config.NetworkFileName)}
 	expectRun(t, 0, "", initNetwork...)
 	expectRun(t, cli.ExitError, "would be a different network", initNetwork...)
-	expectRun(t, cli.ExitUsage, "run the coordinator command", "serve", "--data-dir", directory)
 	if err := conn.Close(); err != nil {
 		t.Fatal(err)
 	}
-	coordinator := startProcess(t, "coordinator", directory)
+	coordinator := startProcess(t, directory)
 	coordinator.waitUntilReady(t)
 
 	api, key := "--api="+coordinator.apiURL, "--operator-key="+filepath.Join(operatorDirectory, config.KeyFileName)

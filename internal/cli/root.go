@@ -37,7 +37,7 @@ func NewRootCommand(program Program) *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
-		newInitCommand(), newServeCommand(program), newCoordinatorCommand(program),
+		newInitCommand(), newServeCommand(program), newConfigCommand(),
 		newProvideCommand(), newUnprovideCommand(), newFindCommand(), newStatusCommand(),
 		newMembershipCommand(), devnet.NewCommand(),
 	)

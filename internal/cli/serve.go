@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
 	"net/http"
 	"time"
@@ -14,86 +13,79 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/httpapi"
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/node"
 )
 
 // drainTimeout bounds the wait for the last HTTP responses of a stopped process.
 const drainTimeout = time.Second
 
-// daemon is the configuration of a process that runs until it is stopped.
+// daemon is a process that runs until it is stopped.
 type daemon struct {
-	directory string
-	key       identity.Key
-	network   *config.Network
-	settings  config.Peer
-	logger    *slog.Logger
-	api       httpapi.Config
+	directory
+	program Program
+	api     httpapi.Config
 	// stopRequested is closed when the API has handled a stop request.
 	stopRequested <-chan struct{}
 }
 
 func newServeCommand(program Program) *cobra.Command {
-	return newDaemonCommand(program, "serve", "Run a server or a client", func(ctx context.Context, d *daemon) error {
-		if d.settings.Role == config.RoleCoordinator {
-			return newExitError(ExitUsage, "%s belongs to a coordinator; run the coordinator command", d.directory)
-		}
-		n, err := node.Start(node.Config{
-			Network: d.network, Settings: d.settings, Key: d.key, DataDirectory: d.directory, Software: program.Software, Logger: d.logger,
-		})
-		if errors.Is(err, config.ErrNoAddress) {
-			return markInvalidInput(err)
-		}
-		if err != nil {
-			return err
-		}
-		return d.serve(ctx, n, httpapi.NewPeerServer(n, d.api), func() {
-			if err := n.Leave(context.WithoutCancel(ctx), httpapi.DefaultHandoffTimeout); err != nil {
-				d.logger.Warn("stopping without a complete handoff", "error", err)
-			}
-		})
-	})
-}
-
-func newCoordinatorCommand(program Program) *cobra.Command {
-	return newDaemonCommand(program, "coordinator", "Run a coordinator", func(ctx context.Context, d *daemon) error {
-		if d.settings.Role != config.RoleCoordinator {
-			return newExitError(ExitUsage, "%s belongs to a %s; run the serve command", d.directory, d.settings.Role)
-		}
-		coordinatorConfig := node.CoordinatorConfig{Network: d.network, Settings: d.settings, Key: d.key, DataDirectory: d.directory, Logger: d.logger}
-		if program.NewGovernor != nil {
-			coordinatorConfig.Governor = program.NewGovernor(&d.network.Parameters)
-		}
-		c, err := node.StartCoordinator(coordinatorConfig)
-		if err != nil {
-			return err
-		}
-		return d.serve(ctx, c, httpapi.NewCoordinatorServer(c, d.api), func() {})
-	})
-}
-
-func newDaemonCommand(program Program, name, summary string, run func(context.Context, *daemon) error) *cobra.Command {
-	var d daemon
-	var logLevel slog.Level
 	command := &cobra.Command{
-		Use:   name + " --data-dir D",
-		Short: summary,
-		Args:  cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) (err error) {
-			if d.key, d.network, d.settings, err = config.LoadDirectory(d.directory); err != nil {
-				return markInvalidInput(err)
-			}
-			d.logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel}))
-			stopContext, stop := context.WithCancel(context.Background())
-			defer stop()
-			d.stopRequested = stopContext.Done()
-			d.api = httpapi.Config{Role: d.settings.Role, Version: program.Software.Version(), NetworkID: d.network.ID, Stop: stop, Logger: d.logger}
-			return run(command.Context(), &d)
-		},
+		Use:   "serve --data-dir D",
+		Short: "Run a server, a client or a coordinator",
+		Long: `Run a server, a client or a coordinator.
+
+A flag overrides the environment variable WAYFERN_KEY, which overrides the key in config.toml.`,
+		Args: cobra.NoArgs,
 	}
-	addDataDirectoryFlag(command, &d.directory)
-	command.Flags().TextVar(&logLevel, "log-level", logLevel, "lowest `level` to log: debug, info, warn or error")
+	flags := addDirectoryFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		loaded, err := flags.loadDirectory(command.ErrOrStderr())
+		if err != nil {
+			return err
+		}
+		stopContext, stop := context.WithCancel(context.Background())
+		defer stop()
+		d := &daemon{directory: loaded, program: program, stopRequested: stopContext.Done()}
+		d.api = httpapi.Config{Role: d.settings.Role, Version: program.Software.Version(), NetworkID: d.network.ID, Stop: stop, Logger: d.logger}
+		d.api.IsTokenRequired = d.settings.IsAPITokenRequired
+		if d.api.Token, err = config.LoadOrCreateToken(d.path); err != nil {
+			return err
+		}
+		if d.settings.Role == config.RoleCoordinator {
+			return d.runCoordinator(command.Context())
+		}
+		return d.runPeer(command.Context())
+	}
 	return command
+}
+
+func (d *daemon) runPeer(ctx context.Context) error {
+	n, err := node.Start(node.Config{
+		Network: d.network, Settings: d.settings, Key: d.key, DataDirectory: d.path, Software: d.program.Software, Logger: d.logger,
+	})
+	if errors.Is(err, config.ErrNoAddress) {
+		return markInvalidInput(err)
+	}
+	if err != nil {
+		return err
+	}
+	return d.serve(ctx, n, httpapi.NewPeerServer(n, d.api), func() {
+		if err := n.Leave(context.WithoutCancel(ctx), httpapi.DefaultHandoffTimeout); err != nil {
+			d.logger.Warn("stopping without a complete handoff", "error", err)
+		}
+	})
+}
+
+func (d *daemon) runCoordinator(ctx context.Context) error {
+	coordinatorConfig := node.CoordinatorConfig{Network: d.network, Settings: d.settings, Key: d.key, DataDirectory: d.path, Logger: d.logger}
+	if d.program.NewGovernor != nil {
+		coordinatorConfig.Governor = d.program.NewGovernor(&d.network.Parameters)
+	}
+	c, err := node.StartCoordinator(coordinatorConfig)
+	if err != nil {
+		return err
+	}
+	return d.serve(ctx, c, httpapi.NewCoordinatorServer(c, d.api), func() {})
 }
 
 type closableProcess interface {

@@ -44,7 +44,7 @@ func InitDirectory(directory string, key identity.Key, network *Network, setting
 }
 
 // LoadDirectory reads the configuration files of a data directory.
-func LoadDirectory(directory string) (key identity.Key, network *Network, settings Peer, err error) {
+func LoadDirectory(directory string, overrides ...Override) (key identity.Key, network *Network, settings Peer, err error) {
 	if key, err = LoadKey(filepath.Join(directory, KeyFileName)); errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("data directory %s is not initialized; run the init command: %w", directory, err)
 	}
@@ -57,6 +57,6 @@ func LoadDirectory(directory string) (key identity.Key, network *Network, settin
 	if err != nil {
 		return key, nil, settings, err
 	}
-	settings, err = LoadPeer(filepath.Join(directory, PeerFileName))
+	settings, err = LoadPeer(filepath.Join(directory, PeerFileName), overrides...)
 	return key, network, settings, err
 }

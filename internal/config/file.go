@@ -92,11 +92,11 @@ func describeDecodeError(path string, err error) error {
 	return fmt.Errorf("%s:%d: %s", path, line, message)
 }
 
-// encodeFile replaces the file at path with document as TOML.
-func encodeFile(path string, document any) error {
-	data, err := toml.Marshal(document)
+// saveFile replaces the file at path with the encoding of value.
+func saveFile[T any](path string, encode func(T) ([]byte, error), value T) error {
+	data, err := encode(value)
 	if err != nil {
-		return fmt.Errorf("encode %s: %w", path, err)
+		return err
 	}
 	return os.WriteFile(path, data, 0o644) //nolint:gosec // neither file holds a secret
 }

@@ -13,5 +13,5 @@ func FuzzKeyFile(f *testing.F)     { codectest.FuzzFile(f, LoadKey, SaveKey, ide
 func FuzzPeerFile(f *testing.F) {
 	seed := NewPeer(RoleServer)
 	seed.ProviderAddresses = []string{"/ip4/127.0.0.1/udp/4100/quic-v1"}
-	codectest.FuzzFile(f, LoadPeer, SavePeer, seed)
+	codectest.FuzzFile(f, func(path string) (Peer, error) { return LoadPeer(path) }, SavePeer, seed)
 }

@@ -82,7 +82,7 @@ func readPrivateFile(path string) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if mode := info.Mode(); mode.IsRegular() && mode.Perm()&0o077 != 0 && runtime.GOOS != "windows" {
+	if mode := info.Mode(); isExposed(mode) {
 		if err := os.Chmod(path, mode.Perm()&0o700); err != nil {
 			return nil, fmt.Errorf("%s has mode %04o, expected 0600 so that only its owner can read it: %w", path, mode.Perm(), err)
 		}
@@ -100,4 +100,18 @@ func createPrivateFile(path string, data []byte) error {
 		return errors.Join(err, os.Remove(path))
 	}
 	return nil
+}
+
+// DescribeExposure returns a warning if users other than its owner have access
+// to the file at path, or else "". Loading a key or a token revokes that access.
+func DescribeExposure(path string) string {
+	info, err := os.Stat(path)
+	if err != nil || !isExposed(info.Mode()) {
+		return ""
+	}
+	return fmt.Sprintf("%s had mode %04o and is private now; replace it if another user may have read it", path, info.Mode().Perm())
+}
+
+func isExposed(mode fs.FileMode) bool {
+	return mode.IsRegular() && mode.Perm()&0o077 != 0 && runtime.GOOS != "windows"
 }

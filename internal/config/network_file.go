@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
@@ -100,13 +102,16 @@ func LoadNetwork(path string) (*Network, error) {
 }
 
 // SaveNetwork validates network and writes it to path.
-func SaveNetwork(path string, network *Network) error {
+func SaveNetwork(path string, network *Network) error { return saveFile(path, EncodeNetwork, network) }
+
+// EncodeNetwork validates network and returns it as TOML.
+func EncodeNetwork(network *Network) ([]byte, error) {
 	if err := network.Validate(); err != nil {
-		return err
+		return nil, err
 	}
 	file := newNetworkFile(network)
 	if network.ReannounceInterval != getDefaultReannounceInterval(network.RecordLifetime) {
 		file.Parameters.ReannounceInterval = &duration{&network.ReannounceInterval}
 	}
-	return encodeFile(path, file)
+	return toml.Marshal(file)
 }

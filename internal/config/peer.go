@@ -3,6 +3,7 @@ package config
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"net/netip"
 )
 
@@ -19,7 +20,14 @@ const (
 	RoleCoordinator Role = "coordinator"
 )
 
-// Peer is the settings of one process.
+// The values of Peer.LogFormat.
+const (
+	LogFormatText = "text"
+	LogFormatJSON = "json"
+)
+
+// Peer is the settings of one process. ListSettings derives a flag and an
+// environment variable from each field.
 type Peer struct {
 	Role Role `toml:"role" comment:"server, client or coordinator."`
 	// Listen is the UDP address of the protocol.
@@ -28,12 +36,17 @@ type Peer struct {
 	Advertise netip.AddrPort `toml:"advertise" comment:"Where others reach this peer, if that differs from listen."`
 	// API is the TCP address of the local HTTP API.
 	API string `toml:"api" comment:"The TCP address of the HTTP API."`
+	// IsAPITokenRequired makes programs on this host present the token too.
+	IsAPITokenRequired bool `toml:"api_token_required" comment:"Require api.token for changes from this host too."`
 	// ProviderAddresses are the multiaddrs in this peer's records. The default
 	// is the protocol's own address.
-	ProviderAddresses []string `toml:"provider_addresses" comment:"Multiaddrs in the records of this peer. The default is its UDP address."`
+	ProviderAddresses []string `toml:"provider_addresses" flag:"provider-address" comment:"Multiaddrs in the records of this peer. The default is its UDP address."`
 	// MaxEntries and MaxEntriesPerWriter are the quotas of each keyspace's store.
-	MaxEntries          int `toml:"max_entries" comment:"Quotas of the store of each keyspace. 0 is no limit."`
-	MaxEntriesPerWriter int `toml:"max_entries_per_writer"`
+	MaxEntries          int `toml:"max_entries" comment:"Quota of the store of each keyspace. 0 is no limit."`
+	MaxEntriesPerWriter int `toml:"max_entries_per_writer" comment:"Quota of one writer in each keyspace. 0 is no limit."`
+	// LogLevel and LogFormat apply to the serve command.
+	LogLevel  slog.Level `toml:"log_level" comment:"Lowest level to log: debug, info, warn or error."`
+	LogFormat string     `toml:"log_format" comment:"text or json."`
 }
 
 // NewPeer returns the default settings for role.
@@ -44,6 +57,7 @@ func NewPeer(role Role) Peer {
 		API:                 "127.0.0.1:4180",
 		MaxEntries:          16_000_000,
 		MaxEntriesPerWriter: 8_000_000,
+		LogFormat:           LogFormatText,
 	}
 }
 

@@ -8,10 +8,13 @@ import (
 	"io/fs"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
 )
 
 // pidFile is the path of a file that holds a process id. The process inherits
@@ -84,6 +87,7 @@ func (path pidFile) startProcess(ctx context.Context, logPath, binary string, ar
 	markDescriptorsCloseOnExec()
 	command := exec.Command(binary, arguments...)
 	command.Dir = "/"
+	command.Env = slices.DeleteFunc(os.Environ(), isPeerSpecificVariable)
 	command.Stdout, command.Stderr = logFile, logFile
 	command.ExtraFiles = []*os.File{lock}
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
@@ -95,6 +99,13 @@ func (path pidFile) startProcess(ctx context.Context, logPath, binary string, ar
 	}
 	go func() { _ = command.Wait() }() // Reaps the child if this process outlives it.
 	return err
+}
+
+// isPeerSpecificVariable reports whether an entry of the environment would give
+// every peer the same role or address. Users export WAYFERN_API for the commands.
+func isPeerSpecificVariable(entry string) bool {
+	overrides, _ := config.ParseEnvironment([]string{entry})
+	return len(overrides) > 0 && slices.Contains([]string{"role", "listen", "advertise", "api"}, overrides[0].Setting.Key)
 }
 
 // markDescriptorsCloseOnExec keeps the descriptors that this process inherited

@@ -134,11 +134,7 @@ func (d *Devnet) startPeer(ctx context.Context, peer peerState) error {
 	}) != nil {
 		return fmt.Errorf("port %d is not free: %w", peer.Port, portError)
 	}
-	subcommand := "serve"
-	if peer.Role == config.RoleCoordinator {
-		subcommand = "coordinator"
-	}
-	return d.getPIDFile(peer).startProcess(ctx, d.getLogPath(peer), binary, subcommand, "--data-dir", d.getDataDirectory(peer))
+	return d.getPIDFile(peer).startProcess(ctx, d.getLogPath(peer), binary, "serve", "--data-dir", d.getDataDirectory(peer))
 }
 
 func (d *Devnet) isRunning(peer peerState) bool { return d.getPIDFile(peer).isRunning() }

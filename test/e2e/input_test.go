@@ -154,6 +154,6 @@ func testMalformedConfiguration(t *testing.T, server devnet.Peer) {
 		}
 	}
 	checkExit(t, runCommand(t, newVersion, "serve", "--data-dir", t.TempDir()), 2, "not initialized")
-	checkExit(t, runCommand(t, newVersion, "coordinator", "--data-dir", server.DataDirectory), 2, "belongs to a server")
+	checkExit(t, runCommand(t, newVersion, "serve", "--role=coordinator", "--data-dir", server.DataDirectory), 1, "is not among the coordinators")
 	checkExit(t, runCommand(t, server.Version, "serve", "--data-dir", server.DataDirectory), 1, "")
 }
