@@ -4,8 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
@@ -21,40 +23,58 @@ type Validator struct {
 var ErrExpiryTooLate = errors.New("lease expires later than the record lifetime allows; check the clocks")
 
 // ValidateLease checks the signature and the expiry limit.
-func (v Validator) ValidateLease(lease *Lease) error {
-	if !lease.Verify(v.Network) {
-		return fmt.Errorf("lease %d of provider %s has an invalid signature", lease.Sequence, lease.Provider)
-	}
-	if lease.GetExpiryTime().After(v.MaxExpiry) {
-		return fmt.Errorf("provider %s: %w", lease.Provider, ErrExpiryTooLate)
-	}
-	return nil
+func (v Validator) ValidateLease(lease *Lease) error { return v.ValidateLeases([]*Lease{lease}) }
+
+// ValidateLeases checks the signatures and the expiry limit, and returns the first defect.
+func (v Validator) ValidateLeases(leases []*Lease) error {
+	_, defect := v.Validate(Batch{Leases: leases})
+	return defect
 }
 
-// Validate returns the valid records of batch, and the first defect of the
-// rest.
+// Validate returns the valid records of batch, and the first defect of the rest.
+// It checks all signatures at once, and one by one only if that fails.
 func (v Validator) Validate(batch Batch) (records []Record, defect error) {
+	messages := make([]identity.SignedMessage, 0, len(batch.Leases)+len(batch.Entries))
+	records, defect = v.filter(batch, func(message identity.SignedMessage) bool {
+		messages = append(messages, message)
+		return true
+	})
+	if identity.VerifyBatch(messages) {
+		return records, defect
+	}
+	return v.filter(batch, func(message identity.SignedMessage) bool {
+		return identity.VerifyBatch([]identity.SignedMessage{message})
+	})
+}
+
+// filter is Validate with isAuthentic as the check of each signature.
+func (v Validator) filter(batch Batch, isAuthentic func(identity.SignedMessage) bool) (records []Record, defect error) {
 	var leases []*Lease
 	for _, lease := range batch.Leases {
-		if err := v.ValidateLease(lease); err != nil {
-			defect = cmp.Or(defect, err)
-		} else {
+		preimage := v.Network.NewPreimage("lease", codec.Func(lease.codeSignedFields))
+		switch {
+		case !isAuthentic(identity.SignedMessage{Signer: lease.Provider, Preimage: preimage, Signature: lease.Signature}):
+			defect = cmp.Or(defect, fmt.Errorf("lease %d of provider %s has an invalid signature", lease.Sequence, lease.Provider))
+		case lease.GetExpiryTime().After(v.MaxExpiry):
+			defect = cmp.Or(defect, fmt.Errorf("provider %s: %w", lease.Provider, ErrExpiryTooLate))
+		default:
 			leases = append(leases, lease)
 		}
 	}
 	index := NewLeaseIndex(leases)
-	for _, entry := range batch.Entries {
-		position, tag, err := v.Scheme.ParseEntry(v.Network, &entry)
-		r := Record{Position: position, Entry: entry, Lease: index.Find(entry.Claim.ClaimID)}
-		switch {
+	records = slices.Grow(records, len(batch.Entries))
+	for i := range batch.Entries {
+		claim := &batch.Entries[i].Claim
+		position, tag, err := v.Scheme.ParseEntry(v.Network, &batch.Entries[i])
+		switch lease := index.Find(claim.ClaimID); {
 		case err != nil:
 			defect = cmp.Or(defect, err)
-		case r.Lease == nil:
-			defect = cmp.Or(defect, fmt.Errorf("claim %d of provider %s has no lease", entry.Claim.Serial, entry.Claim.Provider))
-		case !entry.Claim.VerifyTag(v.Network, tag):
-			defect = cmp.Or(defect, fmt.Errorf("claim %d of provider %s has an invalid signature", entry.Claim.Serial, entry.Claim.Provider))
+		case lease == nil:
+			defect = cmp.Or(defect, fmt.Errorf("claim %d of provider %s has no lease", claim.Serial, claim.Provider))
+		case !isAuthentic(identity.SignedMessage{Signer: claim.Provider, Preimage: claim.newPreimage(v.Network, tag), Signature: claim.Signature}):
+			defect = cmp.Or(defect, fmt.Errorf("claim %d of provider %s has an invalid signature", claim.Serial, claim.Provider))
 		default:
-			records = append(records, r)
+			records = append(records, Record{Position: position, Entry: batch.Entries[i], Lease: lease})
 		}
 	}
 	return records, defect
