@@ -45,6 +45,10 @@ type Records interface {
 	// ScanProvider is Scan for one provider, at a cost that follows that
 	// provider's records.
 	ScanProvider(provider identity.PeerID, bounds record.Range, cutoff int64, visit func(*record.Record) bool) error
+	// ScanProviderIDs visits the IDs in bounds of one provider's entries, with or
+	// without a lease, in ascending order. It reads only an index. An ID is valid
+	// only during its visit.
+	ScanProviderIDs(provider identity.PeerID, bounds record.Range, visit func(*record.ID) bool) error
 	// Summarize returns the summary of what Scan would visit at the positions in
 	// keys, at a cost that follows the changes since earlier calls.
 	Summarize(keys keyspace.Set, bounds record.Range, cutoff int64) (record.Summary, error)

@@ -55,6 +55,7 @@ func NewCluster(seed uint64, parameters config.Parameters, coordinatorCount int)
 
 func newEmptyCluster(seed uint64, parameters config.Parameters) *Cluster {
 	isCacheEnabled.Store(true)
+	identity.DisableBatching()
 	c := &Cluster{Network: virtual.NewNetwork(seed), Config: &config.Network{Parameters: parameters}}
 	c.keyOffset = c.Random().IntN(1 << 40)
 	c.operator = c.newNode(c.newKey(), config.RoleClient, 0)

@@ -141,8 +141,8 @@ func (r *Records) Scan(bounds record.Range, cutoff int64, visit func(*record.Rec
 	})
 }
 
-// ScanProvider implements store.Records.
-func (r *Records) ScanProvider(provider identity.PeerID, bounds record.Range, cutoff int64, visit func(*record.Record) bool) error {
+// scanIndex yields the IDs of a provider's entries in bounds. It reuses the ID.
+func scanIndex(reader kv.Reader, provider identity.PeerID, bounds record.Range) iter.Seq[*record.ID] {
 	// The index keys have another layout after the position, so only that part
 	// of bounds narrows the scan.
 	newBound := func(bound []byte) []byte {
@@ -152,17 +152,34 @@ func (r *Records) ScanProvider(provider identity.PeerID, bounds record.Range, cu
 	if len(bounds.Upper) == 0 || len(bounds.Upper) > providerOffset {
 		upper = kv.GetPrefixEnd(upper)
 	}
+	isExact := max(len(bounds.Lower), len(bounds.Upper)) <= providerOffset
+	return func(yield func(*record.ID) bool) {
+		var id record.ID
+		for key := range reader.Scan(newBound(bounds.Lower), upper) {
+			if id = parseIndexKey(key); (isExact || bounds.Contains(id)) && !yield(&id) {
+				return
+			}
+		}
+	}
+}
+
+// ScanProviderIDs implements store.Records.
+func (r *Records) ScanProviderIDs(provider identity.PeerID, bounds record.Range, visit func(*record.ID) bool) error {
+	return r.database.View(func(reader kv.Reader) { scanIndex(reader, provider, bounds)(visit) })
+}
+
+// ScanProvider implements store.Records.
+func (r *Records) ScanProvider(provider identity.PeerID, bounds record.Range, cutoff int64, visit func(*record.Record) bool) error {
 	return r.database.View(func(reader kv.Reader) {
 		leases := r.newLeaseReader(reader)
-		for key := range reader.Scan(newBound(bounds.Lower), upper) {
-			id := parseIndexKey(key)
-			lease := leases.findLease(getClaimID(&id))
-			if lease == nil || lease.Expiry <= cutoff || !bounds.Contains(id) {
+		for id := range scanIndex(reader, provider, bounds) {
+			lease := leases.findLease(getClaimID(id))
+			if lease == nil || lease.Expiry <= cutoff {
 				continue
 			}
-			row := newEntryRow(&id)
-			if row.Lease = lease; !getRow(reader, newEntryKey(&id), row) {
-				reader.Fail(fmt.Errorf("stored row %x is corrupt: it indexes no entry", key))
+			row := newEntryRow(id)
+			if row.Lease = lease; !getRow(reader, newEntryKey(id), row) {
+				reader.Fail(fmt.Errorf("stored row %x is corrupt: it indexes no entry", newIndexKey(id)))
 			} else if !visit(&row.Record) {
 				return
 			}

@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/kv"
@@ -27,17 +26,6 @@ func (r *Records) ScanExpiries(bounds record.Range, visit func(id *record.ID, ex
 			if lease := leases.findLease(getClaimID(&id)); lease != nil && !visit(&id, lease.Expiry) {
 				return
 			}
-		}
-	})
-}
-
-// ScanProviderIDs implements summary.Source.
-func (r *Records) ScanProviderIDs(provider identity.PeerID, visit func(*record.ID)) error {
-	return r.database.View(func(reader kv.Reader) {
-		var id record.ID
-		for key := range kv.ScanPrefix(reader, providerIndexTable.newKey(provider[:])) {
-			id = parseIndexKey(key)
-			visit(&id)
 		}
 	})
 }

@@ -24,8 +24,8 @@ type Source interface {
 	// ScanExpiries visits, in ascending order, the entries in bounds that have a
 	// lease, with their latest expiry, until visit returns false.
 	ScanExpiries(bounds record.Range, visit func(id *record.ID, expiry int64) bool) error
-	// ScanProviderIDs visits all entries of provider, with or without a lease.
-	ScanProviderIDs(provider identity.PeerID, visit func(*record.ID)) error
+	// ScanProviderIDs is as in store.Records.
+	ScanProviderIDs(provider identity.PeerID, bounds record.Range, visit func(*record.ID) bool) error
 }
 
 // Change is what one write may alter.
@@ -113,11 +113,12 @@ func (x *Index) applyChanges() {
 		}
 	}
 	for provider, leases := range renewals {
-		err := x.source.ScanProviderIDs(provider, func(id *record.ID) {
+		err := x.source.ScanProviderIDs(provider, record.Range{}, func(id *record.ID) bool {
 			// Beyond a few leases, the search costs more than it saves.
 			if len(leases) > maxLeafSize || record.FindLease(leases, record.ClaimID{Provider: provider, Serial: getWord(id[len(id)-8:])}) != nil {
 				t.invalidatePosition(getWord(id[:]))
 			}
+			return true
 		})
 		if err != nil { // the next read reports it
 			x.tree = tree{}
