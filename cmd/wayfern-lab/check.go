@@ -9,7 +9,7 @@ import (
 )
 
 func newCheckCommand() *cobra.Command {
-	var isJSON bool
+	var isJSON, hasTimeline bool
 	command := &cobra.Command{
 		Use:   "check HISTORY...",
 		Short: "Merge the history files of one run and check them against the promises",
@@ -20,9 +20,13 @@ func newCheckCommand() *cobra.Command {
 				return inputError{err}
 			}
 			report := checker.Check(events)
+			if hasTimeline {
+				command.PrintErrln(report.Timeline)
+			}
 			return printReport(command, report, isJSON, report.Passed)
 		},
 	}
 	cli.AddJSONFlag(command, &isJSON)
+	command.Flags().BoolVar(&hasTimeline, "timeline", false, "also print latency, success, adoption and usage for every 10 s, to standard error")
 	return command
 }

@@ -22,6 +22,7 @@ type runFlags struct {
 	seed                uint64
 	historyPath         string
 	fleet               fleet.Options
+	machines            shareFlags
 }
 
 func newRunCommand() *cobra.Command {
@@ -41,6 +42,7 @@ func newRunCommand() *cobra.Command {
 	set.StringVar(&flags.historyPath, "history", "", "write the history to `FILE`, compressed if it ends in .gz")
 	addFleetFlags(command, &flags.fleet, runtime.GOMAXPROCS(0))
 	set.BoolVar(&flags.fleet.IsVerbose, "verbose", false, "print the logs of all nodes, the coordinators' counts and the reason of each UNAVAILABLE")
+	flags.machines.addTo(command)
 	command.MarkFlagsMutuallyExclusive("simulate", "processes")
 	command.MarkFlagsMutuallyExclusive("simulate", "dir")
 	return command
@@ -70,13 +72,22 @@ func runScenario(command *cobra.Command, path string, flags *runFlags) error {
 	if command.Flags().Changed("seed") {
 		s.Seed = flags.seed
 	}
+	options := newRunOptions(command, flags)
+	if len(flags.machines.hosts) > 0 {
+		if options.Share, flags.fleet.Placement, err = flags.machines.resolve(command.Context(), s); err != nil {
+			return inputError{err}
+		}
+		if flags.historyPath == "" {
+			return inputError{errors.New("--hosts needs --history, since only the merged histories can be checked")}
+		}
+	}
 	var writer *history.Writer
 	if flags.historyPath != "" {
 		if writer, err = history.CreateFile(flags.historyPath); err != nil {
 			return inputError{err}
 		}
 	}
-	result, events, err := runner.Run(command.Context(), s, newRunOptions(command, flags))
+	result, events, err := runner.Run(command.Context(), s, options)
 	if writer != nil {
 		for _, event := range events {
 			writer.Record(event)
@@ -85,6 +96,13 @@ func runScenario(command *cobra.Command, path string, flags *runFlags) error {
 	}
 	if err != nil {
 		return err
+	}
+	if options.Share != nil {
+		for _, warning := range result.Warnings {
+			command.PrintErrln("Warning:", warning)
+		}
+		command.PrintErrf("Wrote %d events. Pass the histories of all machines to `wayfern-lab check`.\n", len(events))
+		return nil
 	}
 	return printReport(command, result, flags.isJSON, result.Passed)
 }

@@ -57,11 +57,13 @@ func Check(events []history.Event, options ...Option) Report {
 	c.statistics.latencies = map[latencyKey][]time.Duration{}
 	events = history.SortByTime(events)
 	if c.readHeader(events, options) {
+		c.judgeMachines(events)
 		c.buildIndexes(events)
 		c.judgeEvents(events)
 		c.judgePhaseChanges()
 		c.judgeStreaks()
 		c.summarizeStatistics()
+		c.summarizeTimeline(events)
 	}
 	c.report.setVerdict()
 	return *c.report
@@ -121,6 +123,10 @@ func (c *checker) applyEvent(event *history.Event) {
 	switch {
 	case event.AnnounceEnd != nil:
 		c.applyAnnounceEnd(event.Time, event.AnnounceEnd)
+	case event.BulkAnnounce != nil:
+		write := interval{event.BulkAnnounce.Start, event.Time}
+		c.countAnnounces(write, event.BulkAnnounce.StoredCount, true)
+		c.countAnnounces(write, event.BulkAnnounce.UnconfirmedCount, false)
 	case event.LeaseConfirmed != nil:
 		c.applyLeaseConfirmed(event.Time, event.LeaseConfirmed)
 	case event.Withdrawal != nil:

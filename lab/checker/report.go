@@ -49,6 +49,7 @@ type Report struct {
 	Latencies     []LatencySummary `json:"latencies"`
 	Recoveries    []Recovery       `json:"recoveries,omitempty"`
 	PhaseChanges  []PhaseChange    `json:"phase_changes,omitempty"`
+	Timeline      Timeline         `json:"timeline"`
 
 	EventCount int `json:"event_count"`
 	// LookupCount excludes the lookups counted in AbortedLookupCount.

@@ -221,3 +221,29 @@ func TestCollapseInsideTheLastAllowanceMissesATarget(t *testing.T) {
 		}
 	}
 }
+
+func TestMachinesMustFollowOneTimeline(t *testing.T) {
+	for digest, expectedCount := range map[uint64]int{7: 0, 8: 1} {
+		b := newBuilder(serveBoth)
+		b.header.MachineCount = 2
+		b.add(30, history.Event{Usage: &history.Usage{IsLast: true, PlanDigest: 7}})
+		b.add(30, history.Event{Usage: &history.Usage{Machine: 1, IsLast: true, PlanDigest: digest}})
+		assertEqual(t, "history problems", Check(b.events).HistoryProblems.Count, expectedCount)
+	}
+}
+
+func TestTimelineSumsTheMachines(t *testing.T) {
+	b := newBuilder(serveBoth)
+	b.addAnnounce(10, stored)
+	b.addHit(12, trackedExpiry)
+	b.addLookup(13, v2, history.Unavailable)
+	for machine := range 2 {
+		b.add(10, history.Event{Usage: &history.Usage{Machine: machine, CPUTime: convertSeconds(1)}})
+		b.add(20, history.Event{Usage: &history.Usage{Machine: machine, CPUTime: convertSeconds(6), SentBytes: 100, PeerCount: 3}})
+		b.add(21, history.Event{Usage: &history.Usage{Machine: machine, IsLast: true, ReadyTime: convertSeconds(float64(4 + machine))}})
+	}
+	timeline := Check(b.events).Timeline
+	assertEqual(t, "ready time", timeline.ReadySeconds, new(5.0))
+	assertEqual(t, "second bin", timeline.Bins[1], TimelineBin{StartSeconds: 10, Phase: serveBoth, Lookups: Rate{2, 1, 0.5}, Announces: Rate{1, 1, 1},
+		FoundP50: new(1000.0), PeerCount: 6, CoreCount: 1, BytesPerSecond: 20})
+}

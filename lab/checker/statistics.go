@@ -41,14 +41,19 @@ func (c *checker) getRates(insideFault bool) *Rates {
 }
 
 func (c *checker) countAnnounces(write interval, count int, succeeded bool) {
+	if count == 0 {
+		return
+	}
 	insideFault := c.faults.disturbance.overlaps(write.widen(c.header.RecorderUncertainty))
 	c.getRates(insideFault).Announces.addCalls(count, succeeded)
+	c.report.Timeline.getBin(write.start).Announces.addCalls(count, succeeded)
 	c.statistics.announces = append(c.statistics.announces, callResult{write.start, succeeded})
 }
 
 func (c *checker) countLookup(call lookup, expected expectation, succeeded, insideFault bool) {
 	rates, result := c.getRates(insideFault), callResult{call.Scheduled, succeeded}
 	rates.AllLookups.addCalls(1, succeeded)
+	c.report.Timeline.getBin(call.Scheduled).Lookups.addCalls(1, succeeded)
 	switch expected {
 	case expectFound:
 		rates.StoredLookups.addCalls(1, succeeded)
@@ -79,6 +84,8 @@ func (c *checker) addLatency(call lookup, expected expectation, succeeded, insid
 		latency = call.FirstProvider - call.Scheduled
 	}
 	c.statistics.latencies[key] = append(c.statistics.latencies[key], latency)
+	binned := c.report.Timeline.getBin(call.Scheduled).latencies
+	binned[key.outcome] = append(binned[key.outcome], latency)
 }
 
 func (c *checker) summarizeStatistics() {

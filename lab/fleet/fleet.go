@@ -5,6 +5,7 @@ package fleet
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"net/netip"
@@ -27,6 +28,9 @@ type Config struct {
 	// machine. 0 gives each peer its own, as every coordinator has. A server
 	// needs up to 30 file descriptors.
 	ProcessCount int
+	// CoordinatorAddresses, if not nil, makes the fleet a part of a network that
+	// other fleets with the same Config share.
+	CoordinatorAddresses []netip.AddrPort
 	// OperatorIP is where the machines reach this process. The default is 127.0.0.1.
 	OperatorIP netip.Addr
 	// HasProbes enables DrainProbes, which must then be called now and then.
@@ -50,11 +54,12 @@ type Fleet struct {
 	retirementMutex sync.RWMutex
 	retired         totals
 
-	mutex     sync.Mutex
-	isClosed  bool
-	processes map[slot]*process
-	links     worker.LinksUpdate
-	addresses map[world.NodeID]netip.AddrPort
+	mutex          sync.Mutex
+	isClosed       bool
+	processes      map[slot]*process
+	processIndexes map[world.NodeID]int
+	links          worker.LinksUpdate
+	addresses      map[world.NodeID]netip.AddrPort
 	// addressCounts has the number of addresses allocated on each machine.
 	addressCounts []int
 	runCount      int
@@ -75,17 +80,21 @@ func New(fleetConfig Config) (*Fleet, error) {
 	if !fleetConfig.OperatorIP.IsValid() {
 		fleetConfig.OperatorIP = netip.AddrFrom4([4]byte{127, 0, 0, 1})
 	}
-	operatorKey := identity.GenerateKey()
+	operatorKey := identity.NewKey(sha256.Sum256(fmt.Appendf(nil, "lab operator %s", fleetConfig.NetworkID)))
 	f := &Fleet{
-		Network:       &config.Network{ID: fleetConfig.NetworkID, Operators: []identity.PeerID{operatorKey.ID()}, Parameters: fleetConfig.Parameters},
-		config:        fleetConfig,
-		processes:     map[slot]*process{},
-		addresses:     map[world.NodeID]netip.AddrPort{},
-		addressCounts: make([]int, len(fleetConfig.Machines)),
+		Network:        &config.Network{ID: fleetConfig.NetworkID, Operators: []identity.PeerID{operatorKey.ID()}, Parameters: fleetConfig.Parameters},
+		config:         fleetConfig,
+		processes:      map[slot]*process{},
+		processIndexes: map[world.NodeID]int{},
+		addresses:      map[world.NodeID]netip.AddrPort{},
+		addressCounts:  make([]int, len(fleetConfig.Machines)),
 	}
 	f.failure, f.setFailure = context.WithCancelCause(context.Background())
 	for index, seed := range fleetConfig.Coordinators {
-		address, err := f.getAddress(world.NodeID(index), true)
+		if fleetConfig.CoordinatorAddresses != nil {
+			f.addresses[world.NodeID(index)] = fleetConfig.CoordinatorAddresses[index]
+		}
+		address, err := f.getAddress(world.NodeID(index), false)
 		if err != nil {
 			return nil, err
 		}
@@ -117,9 +126,16 @@ func (f *Fleet) Close() error {
 	return errors.Join(context.Cause(f.failure), f.Operator.Close())
 }
 
+// getSlot needs mutex.
 func (f *Fleet) getSlot(node world.NodeID) slot {
 	machine, index := int(node)%len(f.config.Machines), int(node)/len(f.config.Machines)
 	if processCount := f.config.ProcessCount; processCount > 0 && int(node) >= len(f.config.Coordinators) {
+		if _, isAssigned := f.processIndexes[node]; !isAssigned && f.config.CoordinatorAddresses != nil {
+			f.processIndexes[node] = len(f.processIndexes) // this fleet has only some of the ids
+		}
+		if assigned, isAssigned := f.processIndexes[node]; isAssigned {
+			index = assigned
+		}
 		return slot{machine, index % processCount}
 	}
 	return slot{machine, f.config.ProcessCount + index}

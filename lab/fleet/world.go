@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"errors"
+	"net/netip"
 	"os"
 	"time"
 
@@ -36,6 +37,15 @@ type Options struct {
 	IsVerbose    bool
 	// OmitsProbes saves the CPU time of the probes, and leaves DrainProbes empty.
 	OmitsProbes bool
+	// Placement is nil for a network on loopback.
+	Placement *Placement
+}
+
+// Placement is the addresses of a world that has only this machine's share of a network.
+type Placement struct {
+	// FirstAddress is that of the first peer. The others use the next ports.
+	FirstAddress netip.AddrPort
+	Coordinators []netip.AddrPort
 }
 
 // NewWorld returns a world without a running node. The executable must call ServeIfWorker.
@@ -46,8 +56,13 @@ func NewWorld(worldConfig world.Config, options Options) (*World, error) {
 	}
 	w := &World{scheduler: scheduler{wakeup: make(chan struct{}, 1)}, directory: directory, nodes: map[world.NodeID]*Node{}, leaderEpochs: map[*Node]view.Epoch{}}
 	machine, err := NewLocalMachine(directory)
-	if err == nil {
-		w.fleet, err = New(Config{Config: worldConfig, Machines: []Machine{machine}, ProcessCount: options.ProcessCount, HasProbes: !options.OmitsProbes, IsVerbose: options.IsVerbose})
+	fleetConfig := Config{Config: worldConfig, ProcessCount: options.ProcessCount, HasProbes: !options.OmitsProbes, IsVerbose: options.IsVerbose}
+	if placement := options.Placement; placement != nil {
+		machine.Addresses = AddressRange{First: placement.FirstAddress, SubnetCount: 1}
+		fleetConfig.CoordinatorAddresses, fleetConfig.OperatorIP = placement.Coordinators, placement.FirstAddress.Addr()
+	}
+	if fleetConfig.Machines = []Machine{machine}; err == nil {
+		w.fleet, err = New(fleetConfig)
 	}
 	if err != nil {
 		return nil, errors.Join(err, os.Remove(directory))

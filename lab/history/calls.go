@@ -50,6 +50,14 @@ type AnnounceResult struct {
 	Expiry Time `json:"expiry,omitempty"`
 }
 
+// BulkAnnounce is emitted just after an announce of ids that no other event names.
+type BulkAnnounce struct {
+	Provider         Peer `json:"provider"`
+	Start            Time `json:"start"`
+	StoredCount      int  `json:"stored,omitempty"`
+	UnconfirmedCount int  `json:"unconfirmed,omitempty"`
+}
+
 // Withdrawal is emitted just after a provider has withdrawn content ids. A
 // provider that only stops or goes offline has none.
 type Withdrawal struct {

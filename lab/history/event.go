@@ -36,6 +36,7 @@ type Event struct {
 	PeerStop        *PeerStop        `json:"peer_stop,omitempty"`
 	AnnounceStart   *AnnounceStart   `json:"announce_start,omitempty"`
 	AnnounceEnd     *AnnounceEnd     `json:"announce_end,omitempty"`
+	BulkAnnounce    *BulkAnnounce    `json:"bulk_announce,omitempty"`
 	Withdrawal      *Withdrawal      `json:"withdrawal,omitempty"`
 	LeaseSigned     *LeaseSigned     `json:"lease_signed,omitempty"`
 	LeaseConfirmed  *LeaseConfirmed  `json:"lease_confirmed,omitempty"`
@@ -51,6 +52,7 @@ type Event struct {
 	Holders         *Holders         `json:"holders,omitempty"`
 	PrivacyProbe    *PrivacyProbe    `json:"privacy_probe,omitempty"`
 	Traffic         *Traffic         `json:"traffic,omitempty"`
+	Usage           *Usage           `json:"usage,omitempty"`
 }
 
 // Header holds the settings of a run. Emit it once per file, first, at time 0.
@@ -60,6 +62,9 @@ type Header struct {
 	FormatVersion int    `json:"format_version"`
 	Scenario      string `json:"scenario,omitempty"`
 	Seed          uint64 `json:"seed,omitempty"`
+	// MachineCount is the number of machines that each end their history with a
+	// Usage. It is 0 in a run with one engine.
+	MachineCount int `json:"machine_count,omitempty"`
 	// RecorderUncertainty bounds the difference between the clocks of any two
 	// recorders of the run. It is 0 on one machine and in the simulator.
 	RecorderUncertainty time.Duration `json:"recorder_uncertainty,omitempty"`

@@ -65,3 +65,20 @@ type Traffic struct {
 	// Destinations counts distinct remote peers.
 	Destinations int `json:"destinations,omitempty"`
 }
+
+// Usage is what the nodes of one machine have used since the origin.
+type Usage struct {
+	Machine int `json:"machine,omitempty"`
+	// PeerCount and ResidentBytes are the running servers and clients, and the
+	// memory of all nodes, at the time of the event.
+	PeerCount     int           `json:"peers,omitempty"`
+	ResidentBytes int64         `json:"resident_bytes,omitempty"`
+	SentBytes     int64         `json:"sent_bytes,omitempty"`
+	CPUTime       time.Duration `json:"cpu,omitempty"`
+	// ReadyTime is when all peers of the machine were first ready, or 0.
+	ReadyTime Time `json:"ready,omitempty"`
+	// IsLast marks the end of the machine's history. PlanDigest then hashes the
+	// starts, stops and faults of the whole network, as this machine planned them.
+	IsLast     bool   `json:"last,omitempty"`
+	PlanDigest uint64 `json:"plan_digest,omitempty"`
+}

@@ -44,18 +44,23 @@ func (r *runner) sampleHolders(done func()) {
 			}
 		}
 	}
-	start := r.getTime()
+	start, round := r.getTime(), 0
+	if r.lockstep != nil { // the timeline cannot wait for a sample
+		r.holderRound++
+		r.world.AfterFunc(0, done)
+		round, done = r.holderRound, func() {}
+	}
 	r.world.GetCopies(queries, func(copies [][]world.Copy, err error) {
 		if !r.failOnError("sample the holders", err) {
 			for i, query := range queries {
-				r.recordHolders(start, contents[i], query, copies[i])
+				r.recordHolders(start, round, contents[i], query, copies[i])
 			}
 			done()
 		}
 	})
 }
 
-func (r *runner) recordHolders(start history.Time, c *content, query world.CopyQuery, copies []world.Copy) {
+func (r *runner) recordHolders(start history.Time, round int, c *content, query world.CopyQuery, copies []world.Copy) {
 	for _, provider := range c.providers {
 		list := newHolderList(c, provider, query.Keyspace)
 		// A holder keeps the longest lease of each of the provider's claims.
@@ -71,7 +76,9 @@ func (r *runner) recordHolders(start history.Time, c *content, query world.CopyQ
 				list.Holders, list.Expiry = append(list.Holders, history.Peer(server)), min(expiry, cmp.Or(list.Expiry, expiry))
 			}
 		}
-		r.record(history.Event{Holders: list})
+		if list.Round = round; len(list.Holders) > 0 || r.isObserver() {
+			r.record(history.Event{Holders: list})
+		}
 	}
 	if c.isStoredDuring(start, r.getTime()+r.parameters.ClockTolerance) && r.monitor.installed.Required.Contains(query.Keyspace) {
 		isMissing := slices.ContainsFunc(query.Servers[:min(len(query.Servers), keyspace.ReplicaCount)], func(server world.NodeID) bool {

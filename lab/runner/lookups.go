@@ -12,9 +12,14 @@ import (
 
 // startLookups schedules a Poisson stream, whatever becomes of earlier calls.
 func (r *runner) startLookups(load scenario.LookupLoad) {
+	if r.lockstep != nil {
+		if load.Rate *= float64(len(r.population.localSlots[load.Cohort])) / float64(len(r.getSlots(load.Cohort))); load.Rate == 0 {
+			return
+		}
+	}
 	var scheduleNext func(previous time.Duration)
 	scheduleNext = func(previous time.Duration) {
-		next := previous + scaleDuration(time.Second, r.random.ExpFloat64()/load.Rate)
+		next := previous + scaleDuration(time.Second, r.loadRandom.ExpFloat64()/load.Rate)
 		if next >= cmp.Or(load.Until, r.scenario.Duration).Get() {
 			return
 		}
@@ -36,14 +41,24 @@ func (r *runner) drawContent(load *scenario.LookupLoad) *content {
 	if load.Group != "" {
 		announced = r.findGroup(load.Group).announced
 	}
-	if len(announced) == 0 || r.random.Float64() < load.AbsentShare {
-		return &content{id: r.contents.allocateID()}
+	if len(announced) == 0 || r.loadRandom.Float64() < load.AbsentShare {
+		return &content{id: r.allocateAbsentID()}
 	}
-	return announced[drawZipf(r.random, min(len(announced), cmp.Or(load.TopCount, len(announced))), load.Zipf)]
+	return announced[drawZipf(r.loadRandom, min(len(announced), cmp.Or(load.TopCount, len(announced))), load.Zipf)]
+}
+
+// allocateAbsentID returns an id that no other lookup, on any machine, has used.
+func (r *runner) allocateAbsentID() world.Content {
+	share, id := r.options.Share, r.contents.allocateID()
+	if share == nil {
+		return id
+	}
+	r.contents.count += world.Content(share.MachineCount - 1)
+	return id + world.Content(share.Index)
 }
 
 func (r *runner) findFromCohort(load *scenario.LookupLoad, scheduled history.Time, c *content) {
-	if reader := r.drawAvailable(r.getSlots(load.Cohort)); reader != nil {
+	if reader := drawAvailable(r.loadRandom, r.population.localSlots[load.Cohort]); reader != nil {
 		r.find(reader, load, scheduled, c, func() {})
 	} else {
 		r.skippedLookupCount++
@@ -52,7 +67,7 @@ func (r *runner) findFromCohort(load *scenario.LookupLoad, scheduled history.Tim
 
 func (r *runner) findFromNewClient(load *scenario.LookupLoad, scheduled history.Time, c *content) {
 	cohort := r.findCohort(load.Cohort)
-	reader := r.newSlot(cohort, 1-r.random.Float64(), cohort.Upgraded.GetShare(r.getElapsed())).node
+	reader := r.newSlot(cohort, 1-r.loadRandom.Float64(), cohort.Upgraded.GetShare(r.getElapsed())).node
 	r.startNew(reader, func() {
 		r.find(reader, load, scheduled, c, func() { r.stop(reader, world.StopCrash, func(bool) {}) })
 	})

@@ -45,6 +45,9 @@ func (m *monitor) getRequiredKeyspaces() []keyspace.Version {
 
 func (r *runner) startMonitor() {
 	r.monitor = monitor{installed: policy.NewGenesis(), phases: []history.Phase{history.ServeBoth}}
+	if !r.isObserver() {
+		return
+	}
 	r.recordAt(0, history.Event{PolicyIssued: &history.PolicyIssued{Phase: history.ServeBoth}})
 	r.repeat(r.getPollInterval(), func() {
 		start := r.getTime()

@@ -37,7 +37,9 @@ type node struct {
 	// maxVersion is the highest version that the node has started with.
 	maxVersion keyspace.Version
 	// startTime is when the last start ended.
-	startTime   history.Time
+	startTime history.Time
+	// lastStart is the event of the last start.
+	lastStart   *history.PeerStart
 	addresses   []string
 	hasSnapshot bool
 
@@ -106,12 +108,12 @@ func (r *runner) startProcess(n *node, disk world.DiskMode, hasNewAddress bool, 
 	n.maxVersion = max(n.maxVersion, n.version)
 	n.endPauses()
 	r.applyLinks(func() {
-		start := r.recordStart(n, disk)
+		n.lastStart = r.recordStart(n, disk)
 		spec := world.NodeSpec{ID: n.id, Key: n.seed, Role: n.role, Version: n.version, HasNewAddress: hasNewAddress, Disk: disk, Conditions: n.conditions}
 		r.world.Start(spec, func(started world.Started, err error) {
 			if !r.failOnError(fmt.Sprintf("start %s %d", n.role, n.id), err) {
 				n.addresses, n.startTime = formatAddresses(started.ProviderAddresses), r.getTime()
-				start.Addresses = n.addresses
+				n.lastStart.Addresses = n.addresses
 				r.setRunning(n, true)
 				done()
 			}

@@ -20,6 +20,9 @@ var commands = map[scenario.Action]struct {
 // execute sends an operator's command after the earlier ones. It sends it once,
 // because a command that timed out may have been committed.
 func (r *runner) execute(action scenario.Action, done func()) {
+	if !r.isObserver() {
+		return
+	}
 	command := commands[action]
 	r.commandCount++
 	event := history.Event{Operator: &history.Operator{Command: command.name, ID: r.commandCount}}

@@ -1,6 +1,7 @@
 package runner
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/config"
@@ -20,15 +21,18 @@ type population struct {
 	nodes  []*node
 	byPeer map[identity.PeerID]*node
 	// slots has the slots of all cohorts, and cohortSlots those of each.
-	slots            []*slot
-	cohortSlots      map[string][]*slot
+	slots       []*slot
+	cohortSlots map[string][]*slot
+	// localSlots has the slots of this machine by cohort, and all under an empty name.
+	localSlots       map[string][]*slot
 	servers, clients tally
 }
 
 // slot is one member of a cohort. Its node changes when its id does.
 type slot struct {
-	cohort *scenario.Cohort
-	node   *node
+	cohort  *scenario.Cohort
+	node    *node
+	machine int
 	// threshold is the share from which the upgrade curve upgrades the slot.
 	threshold float64
 	// curveVersion is what the curve last asked for. The timeline may have
@@ -48,6 +52,7 @@ func (t tally) getShare() float64 {
 
 func (r *runner) createCoordinators() (seeds []world.KeySeed) {
 	r.population.byPeer, r.population.cohortSlots = map[identity.PeerID]*node{}, map[string][]*slot{}
+	r.population.localSlots = map[string][]*slot{}
 	r.initializeLinks()
 	for index := range r.scenario.GetCoordinatorCount() {
 		link := world.NodeLink{Region: index % max(len(r.scenario.Network.Regions), 1)}
@@ -102,6 +107,12 @@ func (r *runner) addSlots(cohort *scenario.Cohort, count int, upgradedShare floa
 		added = append(added, r.newSlot(cohort, (float64(rank)+0.5)/float64(count), upgradedShare))
 	}
 	p := &r.population
+	firstMachine, machineCount := r.getPeerMachines()
+	for index, s := range added {
+		if s.machine = firstMachine + (len(p.slots)+index)%machineCount; r.isLocal(s.node) {
+			p.localSlots[""], p.localSlots[cohort.Name] = append(p.localSlots[""], s), append(p.localSlots[cohort.Name], s)
+		}
+	}
 	p.slots, p.cohortSlots[cohort.Name] = append(p.slots, added...), append(p.cohortSlots[cohort.Name], added...)
 	return added
 }
@@ -119,13 +130,16 @@ func (r *runner) getSlots(cohortName string) []*slot {
 }
 
 // drawAvailable returns a random available node of slots, or nil if there is none.
-func (r *runner) drawAvailable(slots []*slot) *node {
+func drawAvailable(random *rand.Rand, slots []*slot) *node {
+	if len(slots) == 0 {
+		return nil
+	}
 	for range randomDrawCount {
-		if n := slots[r.random.IntN(len(slots))].node; n.isAvailable() {
+		if n := slots[random.IntN(len(slots))].node; n.isAvailable() {
 			return n
 		}
 	}
-	for _, index := range r.random.Perm(len(slots)) {
+	for _, index := range random.Perm(len(slots)) {
 		if n := slots[index].node; n.isAvailable() {
 			return n
 		}

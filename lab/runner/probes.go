@@ -30,7 +30,11 @@ type trafficSample struct {
 
 func (r *runner) startProbes() {
 	r.probes.binIndex = map[binKey]*trafficSample{}
-	r.repeat(trafficBin, func() { r.drainProbes(func() {}) })
+	interval := trafficBin
+	if r.lockstep != nil {
+		interval = usageInterval
+	}
+	r.repeat(interval, func() { r.drainProbes(func() {}) })
 }
 
 func (r *runner) drainProbes(done func()) {
@@ -40,6 +44,9 @@ func (r *runner) drainProbes(done func()) {
 		}
 		if report.IsIncomplete {
 			r.events[0].Header.SignedLeasesRecorded = false
+		}
+		if r.lockstep != nil {
+			report = r.summarizeProbes(report)
 		}
 		for _, lease := range report.Leases {
 			r.recordLease(lease)
@@ -55,6 +62,40 @@ func (r *runner) drainProbes(done func()) {
 		}
 		done()
 	})
+}
+
+// summarizeProbes keeps the history of one of several machines small. Each machine
+// sees only a part of a provider's traffic, and the same leases as the others. Of
+// the writes that new clients may send to the old keyspace, the last one stays.
+func (r *runner) summarizeProbes(report world.ProbeReport) world.ProbeReport {
+	summary := world.ProbeReport{InspectedCount: report.InspectedCount}
+	var lastWrite []world.Exposure
+	for _, exposure := range report.Exposures {
+		if exposure.Contents = exposure.Contents[:1]; !isOldWrite(exposure) {
+			summary.Exposures = append(summary.Exposures, exposure)
+		} else if r.isFromNewClient(exposure) && (lastWrite == nil || exposure.Time.After(lastWrite[0].Time)) {
+			lastWrite = []world.Exposure{exposure}
+		}
+	}
+	summary.Exposures = append(summary.Exposures, lastWrite...)
+	return summary
+}
+
+func isOldWrite(exposure world.Exposure) bool {
+	return exposure.Keyspace != world.NewVersion && exposure.IsWrite
+}
+
+// isFromNewClient excludes servers, whose writes may be repair, and clients that
+// have been upgraded since. Another machine restarts its client some time after the plan says so.
+func (r *runner) isFromNewClient(exposure world.Exposure) bool {
+	if exposure.From == world.Operator || int(exposure.From) >= len(r.population.nodes) {
+		return false
+	}
+	sender, sendTime := r.population.nodes[exposure.From], r.convertTime(exposure.Time)
+	if r.lockstep != nil {
+		sendTime -= r.parameters.RequestTimeout
+	}
+	return sender.role == config.RoleClient && sender.version == world.NewVersion && sendTime >= sender.versionTime
 }
 
 // recordLease times a lease at the earliest instant at which its provider's
@@ -77,16 +118,9 @@ func (r *runner) recordExposure(exposure world.Exposure) {
 	if exposure.Keyspace != world.NewVersion {
 		probe.Site, probe.Inspected = history.SiteNewPeerMessage, 1
 	}
-	if exposure.Keyspace != world.NewVersion && exposure.IsWrite {
-		// A server's write may be repair, and a client may have been upgraded since.
-		if exposure.From == world.Operator {
-			return
-		}
-		if sender := r.population.nodes[exposure.From]; sender.role != config.RoleClient || sender.version != world.NewVersion || at < sender.versionTime {
-			return
-		}
+	if !isOldWrite(exposure) || r.isFromNewClient(exposure) {
+		r.recordAt(at, history.Event{PrivacyProbe: probe})
 	}
-	r.recordAt(at, history.Event{PrivacyProbe: probe})
 }
 
 func (r *runner) addWrite(write world.Write) {

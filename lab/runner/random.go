@@ -40,6 +40,15 @@ func drawZipf(random *rand.Rand, count int, exponent float64) int {
 	return min(int(rank), count) - 1
 }
 
+// getZipfShare returns the probability that drawZipf returns less than index.
+func getZipfShare(index, count int, exponent float64) float64 {
+	rank, limit, power := float64(index+1), float64(count+1), 1-exponent
+	if math.Abs(power) < 1e-6 {
+		return math.Log(rank) / math.Log(limit)
+	}
+	return (math.Pow(rank, power) - 1) / (math.Pow(limit, power) - 1)
+}
+
 // drawSession returns a Lomax-distributed session length, or an exponential one
 // if shape is 0. With isResidual it returns what is left of a session that is in
 // progress, so that the rate of churn is the same from the start of a run.

@@ -73,6 +73,11 @@ func (r *runner) findGroup(name string) *group { return r.groups[r.scenario.Find
 func (r *runner) startRecords() {
 	for i := range r.scenario.Records {
 		g := &group{RecordGroup: &r.scenario.Records[i]}
+		if g.IsBackground {
+			r.groups = append(r.groups, g)
+			r.scheduleBackground(g.RecordGroup)
+			continue
+		}
 		for index := range g.Count {
 			g.contents = append(g.contents, &content{id: r.contents.allocateID(), group: g, isTracked: index < g.TrackedCount || g.PlantedHolderCount > 0})
 		}
@@ -117,7 +122,7 @@ func (r *runner) scheduleAnnounces(g *group) {
 			a.remainingCount++
 			r.runAt(r.drawStartTime(g), func() {
 				if !a.slot.node.isAvailable() {
-					substitute := r.drawAvailable(r.getSlots(g.Cohort))
+					substitute := drawAvailable(r.random, r.getSlots(g.Cohort))
 					if substitute == nil {
 						r.addWarning("no provider is running for an announce of the group %q", g.Name)
 						return
@@ -160,22 +165,32 @@ func (r *runner) recordAnnounceStart(provider *node, batch []*content) uint64 {
 		}
 	}
 	call := uint64(len(r.events))
-	r.record(history.Event{AnnounceStart: &history.AnnounceStart{Provider: provider.getPeer(), Call: call, Contents: convertContents(listContentIDs(batch))}})
+	if r.isLocal(provider) {
+		r.record(history.Event{AnnounceStart: &history.AnnounceStart{Provider: provider.getPeer(), Call: call, Contents: convertContents(listContentIDs(batch))}})
+	}
 	return call
 }
 
 func (r *runner) announce(provider *node, g *group, batch []*content, done func()) {
 	start, ids := r.getTime(), listContentIDs(batch)
 	end := &history.AnnounceEnd{Provider: provider.getPeer(), Call: r.recordAnnounceStart(provider, batch)}
+	if !r.isLocal(provider) {
+		r.runAfter(remoteAnnounceDelay, func() {
+			for _, c := range batch {
+				r.markAnnounced(c, 0)
+			}
+		})
+		return
+	}
 	abort := func() {
 		end.Results = []history.AnnounceResult{{Contents: convertContents(ids), Outcome: history.Aborted}}
 		r.record(history.Event{AnnounceEnd: end})
 	}
 	closeCall, race := r.openCall(abort), func() {}
-	if r.random.Float64() < g.RaceShare {
-		raced := batch[r.random.IntN(len(batch))]
+	if r.loadRandom.Float64() < g.RaceShare {
+		raced := batch[r.loadRandom.IntN(len(batch))]
 		race = func() { r.findFromCohort(&scenario.LookupLoad{}, r.getTime(), raced) }
-		r.runAfter(scaleDuration(maxRaceDelay, r.random.Float64()), race)
+		r.runAfter(scaleDuration(maxRaceDelay, r.loadRandom.Float64()), race)
 	}
 	r.world.Provide(provider.id, ids, g.Timeout.Get(), func(results []announce.Result, err error) {
 		if !closeCall() {

@@ -31,11 +31,14 @@ const (
 type Options struct {
 	// NewWorld creates the network, which Run closes.
 	NewWorld func(world.Config) (world.World, error)
-	// OnProgress, if not nil, gets a line now and then.
+	// OnProgress, if not nil, gets a line now and then, on the first machine only.
 	OnProgress func(line string)
 	// OnDetail, if not nil, gets the reason of each UNAVAILABLE lookup, and each
 	// change in the coordinators' counts.
 	OnDetail func(line string)
+	// Share, if not nil, limits the run to this machine's part, and must be valid.
+	// The result then has only Warnings and Cost.
+	Share *Share
 }
 
 // runner is the state of one run. All its methods run as callbacks of the world.
@@ -44,11 +47,16 @@ type runner struct {
 	options    Options
 	parameters config.Parameters
 	world      world.World
-	random     *rand.Rand
+	// lockstep is world on one of several machines, and nil otherwise.
+	lockstep *lockstepWorld
+	// random draws what all machines must agree on, and loadRandom the rest.
+	random, loadRandom *rand.Rand
 
 	// origin is time 0 of the history, and loadStart is time 0 of the scenario in it.
 	origin    time.Time
 	loadStart history.Time
+	// readyTime is when all peers of this machine were first ready, or 0.
+	readyTime history.Time
 	events    []history.Event
 
 	population   population
@@ -59,7 +67,9 @@ type runner struct {
 	probes       probeState
 	commands     operationQueue
 	commandCount int
-	faultCount   int
+	// holderRound counts the holder samples.
+	holderRound int
+	faultCount  int
 
 	// openCalls has, by call number, what records a call in flight as aborted.
 	openCalls map[uint64]func()
@@ -90,7 +100,10 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, [
 		return nil, nil, err
 	}
 	// Expiries and the times of other processes have no monotonic reading.
-	r.origin = r.world.Now().Round(0)
+	r.origin, r.loadRandom = r.world.Now().Round(0), r.random
+	if options.Share != nil {
+		r.joinShare(options.Share)
+	}
 	r.recordAt(0, history.Event{Header: r.newHeader()})
 	r.world.AfterFunc(0, r.startWarmUp)
 	r.repeat(r.getPollInterval(), func() { r.failOnError("run", ctx.Err()) })
@@ -100,12 +113,15 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, [
 	if err = errors.Join(r.err, err, r.world.Close()); err != nil {
 		return nil, r.events, err
 	}
+	if options.Share != nil {
+		return &Result{Warnings: r.warnings, Cost: r.cost}, r.events, nil
+	}
 	return r.newResult(), r.events, nil
 }
 
 func (r *runner) newHeader() *history.Header {
 	p, checks := &r.parameters, r.scenario.Checks
-	return &history.Header{
+	header := &history.Header{
 		FormatVersion: history.FormatVersion, Scenario: r.scenario.Name, Seed: r.scenario.Seed,
 		RecordLifetime: p.RecordLifetime, ClockTolerance: p.ClockTolerance, MembershipLease: p.MembershipLease, RepairWindow: p.RepairInterval,
 		RecoveryAllowance: cmp.Or(checks.RecoveryAllowance.Get(), 2*p.MembershipLease),
@@ -115,6 +131,10 @@ func (r *runner) newHeader() *history.Header {
 		CensusDelay: p.ProbeInterval + 4*p.HeartbeatInterval + p.MembershipLease + p.ReadingInterval,
 		Pacing:      checks.Pacing, SignedLeasesRecorded: true,
 	}
+	if share := r.options.Share; share != nil {
+		header.MachineCount, header.RecorderUncertainty, header.SignedLeasesRecorded = share.MachineCount, share.ClockUncertainty, false
+	}
+	return header
 }
 
 func (r *runner) startLoad() {
@@ -140,19 +160,17 @@ func (r *runner) startLoad() {
 
 // drain waits for the calls and the phase step in flight, and ends the run.
 func (r *runner) drain() {
-	isIdle := func() bool { return len(r.openCalls) == 0 && r.monitor.pendingPhase == "" }
-	r.waitUntil(drainTimeout, isIdle, func(bool) {
+	timeout, isIdle := drainTimeout, func() bool { return len(r.openCalls) == 0 && r.monitor.pendingPhase == "" }
+	if r.lockstep != nil {
+		timeout, isIdle = sharedDrainTime, func() bool { return false }
+	}
+	r.waitUntil(timeout, isIdle, func(bool) {
 		for _, call := range slices.Sorted(maps.Keys(r.openCalls)) {
 			r.openCalls[call]()
 		}
 		clear(r.openCalls)
 		r.recordPendingPolicy()
-		r.drainProbes(func() {
-			r.world.GetCost(func(cost world.Cost, err error) {
-				r.cost, r.isDone = cost, true
-				r.failOnError("read the cost", err)
-			})
-		})
+		r.sampleUsage(true, func() { r.drainProbes(func() { r.isDone = true }) })
 	})
 }
 
@@ -183,7 +201,7 @@ func (r *runner) addWarning(format string, arguments ...any) {
 }
 
 func (r *runner) reportProgress(format string, arguments ...any) {
-	if r.options.OnProgress != nil {
+	if r.options.OnProgress != nil && r.isObserver() {
 		r.options.OnProgress(r.formatLine(format, arguments...))
 	}
 }
@@ -202,8 +220,9 @@ func (r *runner) formatLine(format string, arguments ...any) string {
 func (r *runner) record(event history.Event) { r.recordAt(r.getTime(), event) }
 
 func (r *runner) recordAt(at history.Time, event history.Event) {
-	event.Time = max(at, 0)
-	r.events = append(r.events, event)
+	if event.Time = max(at, 0); r.isOwnEvent(&event) {
+		r.events = append(r.events, event)
+	}
 }
 
 func (r *runner) drawKeySeed() (seed world.KeySeed) {

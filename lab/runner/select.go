@@ -19,6 +19,9 @@ func (r *runner) selectNodes(selections []scenario.Selection, done func([][]*nod
 		host.ForEach(len(selections[side]), 1, func(index int, finish func()) {
 			selector := selections[side][index]
 			r.findCandidates(selector, func(n *node) bool { return !isSelected[n] && r.isMatch(n, selector) }, func(candidates []*node) {
+				if selector.MachineShare > 0 {
+					candidates = r.keepMachines(candidates, selector.MachineShare)
+				}
 				count := cmp.Or(selector.Count, len(candidates))
 				if selector.Share > 0 {
 					count = max(scenario.CountShare(selector.Share, len(candidates)), 1)
@@ -30,6 +33,13 @@ func (r *runner) selectNodes(selections []scenario.Selection, done func([][]*nod
 			})
 		}, finishSide)
 	}, func() { done(results) })
+}
+
+// keepMachines returns the peers that run on a random share of the machines.
+func (r *runner) keepMachines(peers []*node, share float64) []*node {
+	first, count := r.getPeerMachines()
+	ranks, keptCount := r.random.Perm(count), max(scenario.CountShare(share, count), 1)
+	return slices.DeleteFunc(peers, func(n *node) bool { return ranks[n.slot.machine-first] >= keptCount })
 }
 
 func (r *runner) isMatch(n *node, selector scenario.Selector) bool {

@@ -30,9 +30,15 @@ func (r *runner) startWarmUp() {
 	spread(r, coordinators, 0, r.startNew, func() {
 		r.startMonitor()
 		r.startProbes()
+		r.repeat(usageInterval, func() { r.sampleUsage(false, func() {}) })
 		spread(r, slots, r.scenario.JoinDuration.Get(), func(s *slot, finish func()) { r.startNew(s.node, finish) }, func() {
 			r.reportProgress("all peers have started")
-			r.waitUntilReady(func() { r.waitForStartPhase(r.startLoad) })
+			if r.lockstep == nil {
+				r.waitUntilReady(func() { r.waitForStartPhase(r.startLoad) })
+				return
+			}
+			r.waitUntilReady(func() {})
+			r.world.AfterFunc(r.getReadyTimeout(), r.startLoad)
 		})
 	})
 }
@@ -43,7 +49,7 @@ func (r *runner) getReadyTimeout() time.Duration {
 
 func (r *runner) waitUntilReady(done func()) {
 	var waiting []*node
-	for _, s := range r.population.slots {
+	for _, s := range r.population.localSlots[""] {
 		// Nobody can reach an outbound-only server, so it need never be ready.
 		if s.node.role == config.RoleClient || !s.node.link.IsOutboundOnly {
 			waiting = append(waiting, s.node)
@@ -59,7 +65,7 @@ func (r *runner) waitUntilReady(done func()) {
 		isPolling = len(waiting) > 0
 		spread(r, waiting, 0, func(n *node, finish func()) {
 			r.world.GetPeerStatus(n.id, func(status peer.Status, err error) {
-				if !r.failOnError(fmt.Sprintf("read the status of %s %d", n.role, n.id), err) && !status.IsReady {
+				if r.failOnCallError(fmt.Sprintf("read the status of %s %d", n.role, n.id), err); !status.IsReady {
 					remaining, lastStatus = append(remaining, n), status
 				}
 				finish()
@@ -68,12 +74,18 @@ func (r *runner) waitUntilReady(done func()) {
 		return !isPolling
 	}, func(isReady bool) {
 		if isReady || len(waiting) == 0 {
+			r.readyTime = r.getTime()
 			done()
 			return
 		}
 		last := waiting[len(waiting)-1]
-		r.failOnError("warm-up", fmt.Errorf("%d peers are not ready after ready_timeout (%v); %s %d has the keyspaces %+v",
-			len(waiting), r.getReadyTimeout(), last.role, last.id, lastStatus.Keyspaces))
+		err := fmt.Errorf("%d peers are not ready after ready_timeout (%v); %s %d has the keyspaces %+v",
+			len(waiting), r.getReadyTimeout(), last.role, last.id, lastStatus.Keyspaces)
+		if r.lockstep == nil {
+			r.failOnError("warm-up", err)
+		} else { // the other machines go on
+			r.addWarning("%v", err)
+		}
 	})
 }
 

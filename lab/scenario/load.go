@@ -37,6 +37,9 @@ type RecordGroup struct {
 	TrackedCount int `json:"tracked,omitempty"`
 	// RaceShare of the announces get one lookup while they run and one as they end.
 	RaceShare float64 `json:"race_share,omitempty"`
+	// IsBackground means that no lookup asks for the ids, and the history
+	// has only their counts.
+	IsBackground bool `json:"background,omitempty"`
 	// PlantedHolderCount, if not zero, writes each record directly to that many
 	// random servers of its closest 20 instead of announcing it, and tracks it.
 	PlantedHolderCount int `json:"planted_holders,omitempty"`

@@ -117,6 +117,8 @@ type Selector struct {
 	Region   string           `json:"region,omitempty"`
 	Version  keyspace.Version `json:"version,omitempty"`
 	IDPrefix string           `json:"id_prefix,omitempty"`
+	// MachineShare matches the peers on a random share of the machines.
+	MachineShare float64 `json:"machine_share,omitempty"`
 	// IsLeader matches the leading coordinator. Only the simulator knows it.
 	IsLeader bool `json:"leader,omitempty"`
 	// ClosestTo names a record group, and takes the Count servers closest to its

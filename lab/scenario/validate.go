@@ -175,6 +175,9 @@ func (v validator) checkGroup(index int) {
 		v.checkKeys(group, "a planted group", eventKeys{optional: []string{"name", "count", "at", "over", "planted_holders"}})
 		return
 	}
+	if group.IsBackground {
+		v.checkKeys(group, "a background group", eventKeys{optional: []string{"name", "count", "at", "over", "background", "cohort", "providers", "provider_skew", "batch_size", "timeout"}})
+	}
 	peerCount := v.checkPeerSource(group.Cohort)
 	requireRange(v, "providers", group.ProviderCount, 0, peerCount)
 	requireRange(v, "provider_skew", group.ProviderSkew, 0, maxExponent)
@@ -206,7 +209,7 @@ func (v validator) checkLookups(load LookupLoad) {
 	} else {
 		v.checkPeerSource(load.Cohort)
 	}
-	requireOption(v, "group", load.Group, v.listGroupNames()...)
+	requireOption(v, "group", load.Group, v.listObservedGroupNames()...)
 	v.requireShare("absent_share", load.AbsentShare)
 	v.require(len(v.Records) > 0 || load.AbsentShare == 1, "absent_share is %g, but records is empty; expected 1", load.AbsentShare)
 	requireRange(v, "zipf", load.Zipf, 0, maxExponent)
@@ -230,4 +233,9 @@ func (v validator) checkTarget(target Target) {
 	v.require(target.MinShare > 0 && target.MinShare <= 1, "min_share is %g, expected above 0 and at most 1", target.MinShare)
 	v.require(target.Metric != MetricReplicated || target.HasWindow(), "from is missing, which the metric %q needs", MetricReplicated)
 	v.requireWindow(target.GetFrom(), target.Until)
+}
+
+// listObservedGroupNames returns the groups whose ids lookups and selectors can name.
+func (v validator) listObservedGroupNames() []string {
+	return slices.DeleteFunc(v.listGroupNames(), func(name string) bool { return v.Records[v.FindGroup(name)].IsBackground })
 }
