@@ -61,7 +61,7 @@ type Config struct {
 	// Advertise is where others reach the peer, if that differs from Listen.
 	Advertise netip.AddrPort
 	// ProviderAddresses tell readers where to fetch the provided content. The
-	// default is the peer's own UDP address.
+	// default is those of [Peer.SetProviderAddresses], or the peer's UDP address.
 	ProviderAddresses []multiaddr.Multiaddr
 	// Logger never receives a CID or multihash. If it is nil, nothing is logged.
 	Logger *slog.Logger
@@ -133,6 +133,20 @@ func (c *Config) loadKey() (identity.Key, error) {
 
 // ID returns the id that this peer's records carry.
 func (p *Peer) ID() PeerID { return PeerID(p.node.Endpoint().ID.String()) }
+
+// SetProviderAddresses replaces the addresses in all of this peer's records, and
+// keeps them across restarts. Of more than 16 it prefers the public ones. It does
+// nothing if they are unchanged, if none can be dialed, or if
+// Config.ProviderAddresses is set.
+func (p *Peer) SetProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error {
+	return p.node.SetProviderAddresses(ctx, addresses)
+}
+
+// IsReady reports whether WaitUntilReady would return nil at once.
+func (p *Peer) IsReady(ctx context.Context) bool {
+	status, err := p.node.GetStatus(ctx)
+	return err == nil && status.IsReady
+}
 
 // WaitUntilReady returns once the peer has joined the network and, if it is a
 // server, has caught up. Earlier calls of Find and Provide are safe, but joining

@@ -16,14 +16,14 @@ import (
 // FuzzRequest checks that a request either succeeds or is refused as the
 // caller's error, and that a refused one reaches no write method.
 func FuzzRequest(f *testing.F) {
-	paths := []string{providePath, withdrawPath, stopPath, commandPath, prepareDowngradePath, findPath, "/routing/v1/providers/"}
+	paths := []string{providePath, withdrawPath, stopPath, commandPath, prepareDowngradePath, findPath, "/routing/v1/providers/", "/routing/v1/peers/"}
 	command, err := json.Marshal(commandRequest{codec.Encode(&policy.Command{Kind: policy.CommandWaive})})
 	if err != nil {
 		f.Fatal(err)
 	}
 	for index := range paths {
 		for _, body := range []string{`{"cids": ["` + testCID + `"]}`, `{"handoff": true}`, string(command)} {
-			f.Add(uint8(index), testCID, "timeout=10s", "application/json;q=0.5, "+ndjsonType, body)
+			f.Add(uint8(index), testCID, "timeout=10s&filter-addrs=tcp,!ip6&filter-protocols=unknown", "application/json;q=0.5, "+ndjsonType, body)
 		}
 	}
 	f.Fuzz(func(t *testing.T, pathIndex uint8, id, query, accept, body string) {

@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"testing"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/lookup"
 )
 
@@ -15,6 +16,8 @@ func TestWriteEndpointsRefuseAllButLocalPrograms(t *testing.T) {
 		"cross-origin":     func(r *http.Request) { r.Header.Set("Origin", "https://example.com") },
 		"same-origin page": func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "same-origin") },
 		"rebound name":     func(r *http.Request) { r.Host = "localhost.example.com:4180" },
+		"image in a page":  func(r *http.Request) { r.Host, r.Header["User-Agent"] = "0.0.0.0:4180", []string{"Mozilla/5.0"} },
+		"HTTP/1.0 proxy":   func(r *http.Request) { r.ProtoMinor = 0 },
 		"reverse proxy":    func(r *http.Request) { r.Header.Set("X-Forwarded-For", "192.0.2.1") },
 	} {
 		mock := newFinder(lookup.NotFound)
@@ -51,5 +54,51 @@ func TestWriteEndpointsAdmitLocalPrograms(t *testing.T) {
 		if response := serve(handler, request); response.Code != http.StatusOK {
 			t.Errorf("Host %s from %s = %d, expected 200", host, remoteAddress, response.Code)
 		}
+	}
+}
+
+func TestTokenAdmitsAnyCallerToAdminRoutes(t *testing.T) {
+	const local, remote = "127.0.0.1:1", "192.0.2.1:1"
+	for _, test := range []struct {
+		token                        string
+		isTokenRequired              bool
+		remoteAddress, authorization string
+		expected                     int
+	}{
+		{"secret", false, remote, "Bearer secret", 200},
+		{"secret", false, remote, "bearer secret", 200},
+		{"secret", false, remote, "", 403},
+		{"secret", false, remote, "Bearer secre", 401},
+		{"secret", false, remote, "Basic secret", 401},
+		{"", false, remote, "Bearer ", 401},
+		{"secret", false, local, "", 200},
+		{"secret", true, local, "", 403},
+		{"secret", true, local, "Bearer secret", 200},
+	} {
+		mock := &mockPeer{}
+		settings := mock.newConfig(config.RoleServer)
+		settings.Token, settings.IsTokenRequired = test.token, test.isTokenRequired
+		settings.Admin = map[string]http.Handler{"/admin": http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})}
+		for _, request := range []*http.Request{newLocalRequest(http.MethodPost, stopPath, ""), newLocalRequest(http.MethodGet, "/admin", "")} {
+			request.RemoteAddr = test.remoteAddress
+			request.Header.Set("Authorization", test.authorization)
+			if response := serve(NewPeerServer(mock, settings).Handler, request); response.Code != test.expected {
+				t.Errorf("%+v: %s = %d", test, request.URL.Path, response.Code)
+			}
+		}
+	}
+}
+
+func TestClientSendsItsToken(t *testing.T) {
+	mock := &mockPeer{}
+	settings := mock.newConfig(config.RoleServer)
+	settings.Token, settings.IsTokenRequired = "secret", true
+	client := startServer(t, NewPeerServer(mock, settings).Handler)
+	if err := client.Stop(t.Context(), false); err == nil || mock.stopCount.Load() != 0 {
+		t.Error("Stop without the token succeeded")
+	}
+	client.Token = "secret"
+	if err := client.Stop(t.Context(), false); err != nil {
+		t.Error(err)
 	}
 }

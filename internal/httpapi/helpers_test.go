@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"net/http"
@@ -36,6 +37,8 @@ type mockPeer struct {
 	find    func(context.Context, lookup.Options) lookup.Result
 	err     error
 	command policy.Command
+	// addresses is the argument of SetProviderAddresses.
+	addresses []multiaddr.Multiaddr
 
 	writeCount, leaveCount, stopCount atomic.Int64
 }
@@ -78,6 +81,12 @@ func (m *mockPeer) Provide(_ context.Context, multihashes [][]byte, _ time.Durat
 	return results, m.err
 }
 
+func (m *mockPeer) SetProviderAddresses(_ context.Context, addresses []multiaddr.Multiaddr) error {
+	m.addresses = addresses
+	m.writeCount.Add(1)
+	return m.err
+}
+
 func (m *mockPeer) Withdraw(_ context.Context, multihashes [][]byte) (int, error) {
 	m.writeCount.Add(1)
 	return len(multihashes), m.err
@@ -104,6 +113,7 @@ func (m *mockPeer) newHandler() http.Handler {
 // newFinder returns a peer whose lookups end with outcome.
 func newFinder(outcome lookup.Outcome, providers ...lookup.Provider) *mockPeer {
 	return &mockPeer{find: func(_ context.Context, options lookup.Options) lookup.Result {
+		providers := providers[:min(len(providers), cmp.Or(options.Limit, lookup.DefaultLimit))]
 		for _, provider := range providers {
 			if options.OnProvider != nil {
 				options.OnProvider(provider)

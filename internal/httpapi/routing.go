@@ -1,53 +1,48 @@
 package httpapi
 
 import (
-	"encoding/json"
-	"fmt"
-	"mime"
+	"bytes"
+	"cmp"
 	"net/http"
-	"strconv"
 	"strings"
-	"time"
 
-	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/wayfern/wayfern/internal/contentid"
 	"github.com/wayfern/wayfern/internal/lookup"
 )
 
-// The cache lifetimes that Delegated Routing V1 suggests.
 const (
-	foundMaxAge    = 5 * time.Minute
-	notFoundMaxAge = 15 * time.Second
+	routingPath = "/routing/v1/"
+	// jsonLimit is the highest number of records in a JSON response.
+	jsonLimit = 100
+	// searchLimit is the highest number of providers that one request examines.
+	searchLimit = 1000
 )
-
-const routingPath = "/routing/v1/"
-
-// streamLimit is the highest number of providers in an NDJSON response.
-const streamLimit = 1000
-
-// peerRecord is the "peer" schema of Delegated Routing V1.
-type peerRecord struct {
-	Schema string
-	ID     identity.PeerID
-	Addrs  []string
-}
-
-func newPeerRecord(provider lookup.Provider) peerRecord {
-	return peerRecord{Schema: "peer", ID: provider.ID, Addrs: formatAddresses(provider)}
-}
 
 // newRoutingHandler serves https://specs.ipfs.tech/routing/http-routing-v1/.
 func (a *api) newRoutingHandler() http.Handler {
-	mux := http.NewServeMux()
-	mux.Handle("GET /routing/v1/providers/{cid}", a.requirePeer(http.HandlerFunc(a.getProviders)))
+	provide := a.requirePeer(jsonHandler(a.acceptProvideCall))
+	mux := a.newMux([]route{
+		{"GET " + routingPath + "providers/{cid}", accessLookup, a.requirePeer(newRecordHandler("Providers", a.findProviders))},
+		{"GET " + routingPath + "peers/{id}", accessLookup, a.requirePeer(newRecordHandler("Peers", a.findPeer))},
+		{"PUT " + routingPath + "providers", accessSigned, provide},
+		{"PUT " + routingPath + "providers/{$}", accessSigned, provide},
+	})
+	const served = "GET /routing/v1/providers/{cid}, GET /routing/v1/peers/{peer-id} or PUT /routing/v1/providers"
 	for _, path := range []string{"providers", "providers/{cid}", "peers/{id}", "ipns/{name}", "dht/closest/peers/{key}"} {
-		mux.Handle("/routing/v1/"+path, newErrorHandler(http.StatusNotImplemented, "only GET /routing/v1/providers/{cid} is served"))
+		mux.Handle(routingPath+path, newErrorHandler(http.StatusNotImplemented, "this request is not served, expected "+served))
 	}
-	mux.Handle("/", newErrorHandler(http.StatusBadRequest, "unknown path, expected /routing/v1/providers/{cid}"))
+	mux.Handle("/", newErrorHandler(http.StatusBadRequest, "unknown path, expected "+served))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Access-Control-Allow-Origin", "*")
-		w.Header().Set("Access-Control-Allow-Methods", "GET, OPTIONS")
+		header := w.Header()
+		header.Set("Access-Control-Allow-Origin", "*")
+		header.Set("Access-Control-Allow-Methods", "GET, OPTIONS")
+		header.Set("Access-Control-Expose-Headers", "Retry-After")
 		if r.Method == http.MethodOptions {
-			w.Header().Set("Access-Control-Allow-Headers", "*")
+			header.Set("Access-Control-Allow-Headers", "*")
+			header.Set("Access-Control-Max-Age", "86400")
 			w.WriteHeader(http.StatusNoContent)
 			return
 		}
@@ -55,70 +50,81 @@ func (a *api) newRoutingHandler() http.Handler {
 	})
 }
 
-func (a *api) getProviders(w http.ResponseWriter, r *http.Request) {
-	w.Header().Set("Vary", "Accept")
-	isStream, isStarted := acceptsNDJSON(r), false
-	var options lookup.Options
-	if isStream {
-		options.Limit = streamLimit
-		options.OnProvider = func(provider lookup.Provider) {
-			if !isStarted {
-				isStarted = true
-				// The expiries of later providers are unknown, so no lifetime is safe.
-				setCacheHeaders(w, 0)
-				w.Header().Set("Content-Type", ndjsonType)
-			}
-			// A failed write cancels the context of the request, and so the lookup.
-			_ = json.NewEncoder(w).Encode(newPeerRecord(provider))
-			_ = http.NewResponseController(w).Flush()
+// findProviders passes the providers of the CID in the path to response.
+func (a *api) findProviders(r *http.Request, options lookup.Options, response *recordResponse) error {
+	id, err := contentid.Parse(r.PathValue("cid"))
+	if err != nil {
+		return err
+	}
+	options.Limit = jsonLimit
+	if response.isStream || response.filter.hasAddressFilter {
+		options.Limit = searchLimit
+	}
+	if response.isStream {
+		options.OnProvider = response.add
+	}
+	result, err := a.peer.Find(r.Context(), id.Hash(), options)
+	if err != nil {
+		return err
+	}
+	if !response.isStream {
+		for _, provider := range result.Providers {
+			response.add(provider)
 		}
 	}
-	result, err := a.lookUp(r, options)
+	return checkOutcome(result)
+}
+
+// findPeer passes the address record of the peer in the path to response. That
+// is the peer's own provider record for its peer id, which nobody else can sign.
+func (a *api) findPeer(r *http.Request, options lookup.Options, response *recordResponse) error {
+	key, err := parsePeerKey(r.PathValue("id"))
+	if err != nil {
+		return err
+	}
+	// The lookup runs to its end, because a later reply can have newer addresses.
+	options.Limit = searchLimit
+	result, err := a.peer.Find(r.Context(), key, options)
+	if err != nil {
+		return err
+	}
+	for _, provider := range result.Providers {
+		if bytes.Equal(provider.ID.Multihash(), key) {
+			response.add(provider)
+			return nil
+		}
+	}
+	if len(result.Providers) >= searchLimit {
+		return newError(http.StatusServiceUnavailable, "unavailable: the first %d records under this peer id are those of other peers", searchLimit)
+	}
+	return checkOutcome(result)
+}
+
+// parsePeerKey returns the multihash of a libp2p peer id of any key type.
+func parsePeerKey(text string) (key multihash.Multihash, err error) {
 	switch {
-	case isStarted:
-	case err != nil:
-		writeError(w, err)
-	case result.Outcome == lookup.VersionRefused:
-		writeError(w, newError(http.StatusUpgradeRequired, "version refused, so upgrade this peer: %s", result.Reason))
-	case result.Outcome != lookup.Found && result.Outcome != lookup.NotFound:
-		writeError(w, newError(http.StatusServiceUnavailable, "unavailable: %s", result.Reason))
-	case isStream:
-		setCacheHeaders(w, notFoundMaxAge)
-		w.Header().Set("Content-Type", ndjsonType)
+	case len(text) > contentid.MaxTextLength:
+	case strings.HasPrefix(text, "1") || strings.HasPrefix(text, "Qm"):
+		key, err = multihash.FromB58String(text)
 	default:
-		writeProviders(w, result.Providers)
-	}
-}
-
-func writeProviders(w http.ResponseWriter, providers []lookup.Provider) {
-	maxAge := foundMaxAge
-	if len(providers) == 0 {
-		maxAge = notFoundMaxAge
-	}
-	records := make([]peerRecord, len(providers))
-	for i, provider := range providers {
-		records[i] = newPeerRecord(provider)
-		maxAge = min(maxAge, time.Until(provider.Expiry))
-	}
-	setCacheHeaders(w, maxAge)
-	writeJSON(w, http.StatusOK, struct{ Providers []peerRecord }{records})
-}
-
-// setCacheHeaders forbids stale responses, which could outlive a record or hide
-// an UNAVAILABLE or a refusal.
-func setCacheHeaders(w http.ResponseWriter, maxAge time.Duration) {
-	w.Header().Set("Cache-Control", fmt.Sprintf("public, max-age=%d, must-revalidate", max(maxAge, 0)/time.Second))
-	w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
-}
-
-func acceptsNDJSON(r *http.Request) bool {
-	for _, header := range r.Header.Values("Accept") {
-		for element := range strings.SplitSeq(header, ",") {
-			if mediaType, parameters, _ := mime.ParseMediaType(element); mediaType == ndjsonType {
-				quality, err := strconv.ParseFloat(parameters["q"], 64)
-				return err != nil || quality > 0
-			}
+		var id cid.Cid
+		if id, err = cid.Decode(text); err == nil && id.Type() == cid.Libp2pKey {
+			key = id.Hash()
 		}
 	}
-	return false
+	if cmp.Or(err, contentid.ValidateMultihash(key)) != nil {
+		return nil, newError(http.StatusUnprocessableEntity, "invalid peer id %.120q, expected a base58 multihash or a CIDv1 with the libp2p-key codec", text)
+	}
+	return key, nil
+}
+
+// checkOutcome returns an error for the outcomes that an empty list would misreport.
+func checkOutcome(result lookup.Result) error {
+	switch result.Outcome {
+	case lookup.Found, lookup.NotFound:
+		return nil
+	case lookup.VersionRefused:
+		return newError(http.StatusUpgradeRequired, "version refused, so upgrade this peer: %s", result.Reason)
+	}
+	return newError(http.StatusServiceUnavailable, "unavailable: %s", result.Reason)
 }

@@ -3,12 +3,17 @@ package httpapi
 import (
 	"bufio"
 	"context"
+	"encoding/json"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
+	"github.com/ipfs/go-cid"
+
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 )
 
@@ -82,20 +87,115 @@ func TestRoutingFlushesTheFirstProviderAndStopsOnDisconnect(t *testing.T) {
 func TestRoutingAnswersOtherRequestsAsSpecified(t *testing.T) {
 	handler := newFinder(lookup.NotFound).newHandler()
 	for request, expected := range map[string]int{
-		"GET /routing/v1/providers/nonsense":  422,
-		"GET /routing/v1/providers/bafkqaaa":  422, // an empty digest
-		"GET /routing/v1/providers/":          400,
-		"GET /routing/v1/unknown":             400,
-		"GET " + providersPath + "?timeout=":  200,
-		"GET " + providersPath + "?timeout=5": 400,
-		"GET /routing/v1/peers/" + testCID:    501,
-		"PUT /routing/v1/providers":           501,
-		"DELETE " + providersPath:             501,
-		"OPTIONS " + providersPath:            204,
+		"GET /routing/v1/providers/nonsense":                                   422,
+		"GET /routing/v1/providers/bafkqaaa":                                   422, // an empty digest
+		"GET /routing/v1/providers/":                                           400,
+		"GET /routing/v1/unknown":                                              400,
+		"GET " + providersPath + "?timeout=":                                   200,
+		"GET " + providersPath + "?timeout=5":                                  400,
+		"GET /routing/v1/peers/" + testCID:                                     422, // not the libp2p-key codec
+		"GET /routing/v1/peers/1nonsense":                                      422,
+		"GET /routing/v1/peers/QmbWqxBEKC3P8tqsKc98xmWNzrzDtRLMiMPL8wBuTGsMnR": 200,
+		"POST /routing/v1/peers/" + testCID:                                    501,
+		"GET /routing/v1/ipns/" + testCID:                                      501,
+		"PUT /routing/v1/ipns/" + testCID:                                      501,
+		"GET /routing/v1/dht/closest/peers/" + testCID:                         501,
+		"PUT /routing/v1/providers":                                            400, // an empty body
+		"POST /routing/v1/providers":                                           501,
+		"DELETE " + providersPath:                                              501,
+		"OPTIONS " + providersPath:                                             204,
 	} {
 		method, path, _ := strings.Cut(request, " ")
-		if response := serve(handler, newLocalRequest(method, path, "")); response.Code != expected {
-			t.Errorf("%s = %d, expected %d", request, response.Code, expected)
+		if response := serve(handler, newLocalRequest(method, path, "")); response.Code != expected || response.Header().Get("Access-Control-Allow-Origin") != "*" {
+			t.Errorf("%s = %d %v, expected %d for every origin", request, response.Code, response.Header(), expected)
+		}
+	}
+}
+
+// fetchRecords requests path as JSON and as NDJSON, and returns both lists.
+func fetchRecords(t *testing.T, handler http.Handler, path string) (listed, streamed []peerRecord) {
+	t.Helper()
+	request := newLocalRequest(http.MethodGet, path, "")
+	response := serve(handler, request)
+	var body struct{ Providers, Peers []peerRecord }
+	if err := json.Unmarshal(response.Body.Bytes(), &body); err != nil || response.Code != http.StatusOK {
+		t.Fatalf("GET %s = %d %s", path, response.Code, response.Body)
+	}
+	request.Header.Set("Accept", ndjsonType)
+	for line := range strings.Lines(serve(handler, request).Body.String()) {
+		var record peerRecord
+		if err := json.Unmarshal([]byte(line), &record); err != nil {
+			t.Fatal(err)
+		}
+		streamed = append(streamed, record)
+	}
+	if strings.Contains(path, "/peers/") {
+		return body.Peers, streamed
+	}
+	return body.Providers, streamed
+}
+
+func TestRoutingFiltersRecords(t *testing.T) {
+	const tcp, quic, ip6 = "/ip4/127.0.0.1/tcp/1", "/ip4/127.0.0.1/udp/1/quic-v1", "/ip6/::1/tcp/1"
+	handler := newFinder(lookup.Found, newProvider(time.Hour, tcp, quic, ip6), newProvider(time.Hour)).newHandler()
+	all := [][]string{{tcp, quic, ip6}, {}}
+	for query, expected := range map[string][][]string{
+		"":                                           all,
+		"filter-addrs=&filter-protocols=":            all,
+		"filter-addrs=TCP":                           {{tcp, ip6}},
+		"filter-addrs=quic-v1%2Cip6":                 {{quic, ip6}},
+		"filter-addrs=!ip6,!quic-v1":                 {{tcp}},
+		"filter-addrs=tcp,!ip6,unknown":              {{tcp}, {}},
+		"filter-addrs=unknown":                       {{}},
+		"filter-addrs=quic,no-such-name":             nil,
+		"filter-protocols=transport-bitswap":         nil,
+		"filter-protocols=transport-bitswap,Unknown": all,
+		"filter-protocols=unknown&filter-addrs=udp":  {{quic}},
+	} {
+		listed, streamed := fetchRecords(t, handler, providersPath+"?"+query)
+		for _, records := range [][]peerRecord{listed, streamed} {
+			if !slices.EqualFunc(records, expected, func(record peerRecord, addresses []string) bool { return slices.Equal(record.Addrs, addresses) }) {
+				t.Errorf("%q returned %v, expected the addresses %v", query, records, expected)
+			}
+		}
+	}
+}
+
+func TestRoutingFiltersBeforeItLimits(t *testing.T) {
+	providers := slices.Repeat([]lookup.Provider{newProvider(time.Hour, "/ip4/127.0.0.1/tcp/1")}, 150)
+	handler := newFinder(lookup.Found, append(providers, newProvider(time.Hour, "/ip6/::1/tcp/1"))...).newHandler()
+	for query, expected := range map[string][2]int{"": {100, 151}, "filter-addrs=ip4": {100, 150}, "filter-addrs=ip6": {1, 1}} {
+		if listed, streamed := fetchRecords(t, handler, providersPath+"?"+query); len(listed) != expected[0] || len(streamed) != expected[1] {
+			t.Errorf("%q returned %d records as JSON and %d as NDJSON, expected %v", query, len(listed), len(streamed), expected)
+		}
+	}
+}
+
+func TestPeersReturnsOnlyThePeersOwnRecord(t *testing.T) {
+	own, other := newProvider(time.Hour, "/ip4/127.0.0.1/tcp/1"), newProvider(time.Hour, "/ip4/127.0.0.1/tcp/2")
+	other.ID = identity.NewKey([32]byte{2}).ID()
+	id := cid.NewCidV1(cid.Libp2pKey, own.ID.Multihash())
+	base36, _ := id.StringOfBase('k')
+	for _, text := range []string{own.ID.String(), id.String(), base36} {
+		listed, streamed := fetchRecords(t, newFinder(lookup.Found, other, own).newHandler(), "/routing/v1/peers/"+text)
+		if expected := fmt.Sprintf("[{peer %s [/ip4/127.0.0.1/tcp/1]}]", own.ID); fmt.Sprint(listed) != expected || fmt.Sprint(streamed) != expected {
+			t.Errorf("%s returned %v and %v, expected %s", text, listed, streamed, expected)
+		}
+	}
+	for _, test := range []struct {
+		peer       *mockPeer
+		statusCode int
+		body       string
+	}{
+		{newFinder(lookup.Found, other), 200, `{"Peers":[]}`},
+		{newFinder(lookup.NotFound), 200, `{"Peers":[]}`},
+		{newFinder(lookup.Found, slices.Repeat([]lookup.Provider{other}, searchLimit)...), 503, "other peers"},
+		{newFinder(lookup.Unavailable), 503, "unavailable"},
+		{newFinder(lookup.VersionRefused), 426, "upgrade"},
+	} {
+		response := serve(test.peer.newHandler(), newLocalRequest(http.MethodGet, "/routing/v1/peers/"+own.ID.String(), ""))
+		if response.Code != test.statusCode || !strings.Contains(response.Body.String(), test.body) {
+			t.Errorf("got %d %s, expected %d with %s", response.Code, response.Body, test.statusCode, test.body)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/multiformats/go-multiaddr"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wayfern/wayfern/internal/announce"
@@ -34,6 +35,7 @@ type Peer interface {
 	GetStatus(ctx context.Context) (peer.Status, error)
 	Find(ctx context.Context, multihash []byte, options lookup.Options) (lookup.Result, error)
 	Provide(ctx context.Context, multihashes [][]byte, timeout time.Duration) ([]announce.Result, error)
+	SetProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error
 	Withdraw(ctx context.Context, multihashes [][]byte) (int, error)
 	Leave(ctx context.Context, timeout time.Duration) error
 	PrepareDowngrade(ctx context.Context, timeout time.Duration) error
@@ -70,6 +72,8 @@ type api struct {
 	coordinator Coordinator
 	// requestCounts is the number of running requests of each access class.
 	requestCounts [accessClassCount]atomic.Int64
+	// hasAddressRecord is set once a provide call has stored the address record.
+	hasAddressRecord atomic.Bool
 }
 
 // NewPeerServer returns the HTTP server of a server or a client.

@@ -47,9 +47,10 @@ func (id PeerID) Position() keyspace.Position {
 // Compare orders peer ids by their public keys.
 func (id PeerID) Compare(other PeerID) int { return bytes.Compare(id[:], other[:]) }
 
-func (id PeerID) String() string {
-	return multihash.Multihash(append([]byte(peerIDHeader), id[:]...)).B58String()
-}
+// Multihash returns the binary form of the libp2p peer id.
+func (id PeerID) Multihash() multihash.Multihash { return append([]byte(peerIDHeader), id[:]...) }
+
+func (id PeerID) String() string { return id.Multihash().B58String() }
 
 // MarshalText implements encoding.TextMarshaler.
 func (id PeerID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }

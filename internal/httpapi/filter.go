@@ -1,0 +1,72 @@
+package httpapi
+
+import (
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/wayfern/wayfern/internal/lookup"
+)
+
+// unknownName selects providers without addresses, or without transfer protocols.
+const unknownName = "unknown"
+
+// recordFilter is the parameters filter-addrs and filter-protocols of IPIP-484.
+type recordFilter struct {
+	// hasAddressFilter is set if filter-addrs has an element.
+	hasAddressFilter bool
+	// included and excluded are multiaddr protocol names. included is nil if
+	// every address passes that excluded does not match.
+	included, excluded map[string]bool
+	// rejectsAll is set if filter-protocols lacks "unknown", since records name
+	// no transfer protocol.
+	rejectsAll bool
+}
+
+func parseFilter(query url.Values) (filter recordFilter) {
+	protocols := splitNames(query["filter-protocols"])
+	filter.rejectsAll = len(protocols) > 0 && !slices.Contains(protocols, unknownName)
+	for _, element := range splitNames(query["filter-addrs"]) {
+		filter.hasAddressFilter = true
+		names := &filter.included
+		name, isNegative := strings.CutPrefix(element, "!")
+		if isNegative {
+			names = &filter.excluded
+		}
+		if *names == nil {
+			*names = map[string]bool{}
+		}
+		(*names)[name] = true
+	}
+	return filter
+}
+
+// splitNames returns the elements of comma-separated lists, in lower case.
+func splitNames(lists []string) (names []string) {
+	for _, list := range lists {
+		names = append(names, strings.FieldsFunc(strings.ToLower(list), func(r rune) bool { return r == ',' || r == ' ' })...)
+	}
+	return names
+}
+
+// apply returns provider with only the addresses that pass, and whether it
+// belongs in the response.
+func (f *recordFilter) apply(provider lookup.Provider) (lookup.Provider, bool) {
+	if f.rejectsAll || !f.hasAddressFilter {
+		return provider, !f.rejectsAll
+	}
+	if len(provider.Addresses) == 0 {
+		return provider, f.included[unknownName]
+	}
+	provider.Addresses = slices.DeleteFunc(slices.Clone(provider.Addresses), func(encoded []byte) bool {
+		address := multiaddr.Cast(encoded)
+		return hasProtocol(address, f.excluded) || f.included != nil && !hasProtocol(address, f.included)
+	})
+	return provider, len(provider.Addresses) > 0
+}
+
+func hasProtocol(address multiaddr.Multiaddr, names map[string]bool) bool {
+	return slices.ContainsFunc(address, func(component multiaddr.Component) bool { return names[component.Protocol().Name] })
+}

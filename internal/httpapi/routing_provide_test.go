@@ -1,0 +1,119 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+var testKey = identity.NewKey([32]byte{1})
+
+func newProvidePayload(age time.Duration, key string) string {
+	return fmt.Sprintf(`{"Keys":[%q],"Timestamp":%d,"AdvisoryTTL":1,"ID":"%s","Addrs":["/ip4/127.0.0.1/tcp/1","/future-transport"]}`,
+		key, time.Now().Add(-age).UnixMilli(), testKey.ID())
+}
+
+func signProvideCall(key identity.Key, payload string) string {
+	hash := sha256.Sum256([]byte(payload))
+	signature := key.Sign(hash[:])
+	return fmt.Sprintf(`{"Providers":[{"Schema":"bitswap","Protocol":"transport-bitswap","Signature":"m%s","Payload":%s}]}`,
+		base64.RawStdEncoding.EncodeToString(signature[:]), payload)
+}
+
+// putProvideCall sends body from another host, without the token.
+func putProvideCall(handler http.Handler, body string) *httptest.ResponseRecorder {
+	request := newLocalRequest(http.MethodPut, "/routing/v1/providers/", body)
+	request.RemoteAddr = "192.0.2.1:1"
+	return serve(handler, request)
+}
+
+// storingPeer confirms every multihash.
+type storingPeer struct {
+	mockPeer
+	multihashCount int
+}
+
+func (p *storingPeer) Provide(_ context.Context, multihashes [][]byte, _ time.Duration) ([]announce.Result, error) {
+	p.multihashCount += len(multihashes)
+	results := make([]announce.Result, len(multihashes))
+	for i := range results {
+		results[i].IsStored, results[i].Expiry = true, time.Now().Add(time.Hour)
+	}
+	return results, nil
+}
+
+func TestProvideCallAnnouncesContentAndTheAddressRecordOnce(t *testing.T) {
+	peer := &storingPeer{}
+	handler := NewPeerServer(peer, peer.newConfig(config.RoleClient)).Handler
+	for _, expectedCount := range []int{2, 3} {
+		response := putProvideCall(handler, signProvideCall(testKey, newProvidePayload(0, testCID)))
+		var body provideCallResponse
+		if err := json.Unmarshal(response.Body.Bytes(), &body); err != nil || len(body.ProvideResults) != 1 || body.ProvideResults[0].AdvisoryTTL.Round(time.Hour) != time.Hour {
+			t.Fatalf("got %d %s, expected one result that lasts an hour", response.Code, response.Body)
+		}
+		if peer.multihashCount != expectedCount || fmt.Sprint(peer.addresses) != "[/ip4/127.0.0.1/tcp/1]" {
+			t.Errorf("announced %d multihashes at %v, expected %d at the valid address", peer.multihashCount, peer.addresses, expectedCount)
+		}
+	}
+}
+
+func TestProvideCallFailsIfARecordIsUnconfirmed(t *testing.T) {
+	response := putProvideCall((&mockPeer{}).newHandler(), signProvideCall(testKey, newProvidePayload(0, testCID)))
+	if response.Code != http.StatusServiceUnavailable || !strings.Contains(response.Body.String(), "1 of 2") {
+		t.Errorf("got %d %s, expected 503 for 1 of 2 records", response.Code, response.Body)
+	}
+}
+
+func TestRefusedProvideCallChangesNothing(t *testing.T) {
+	valid := signProvideCall(testKey, newProvidePayload(0, testCID))
+	for name, test := range map[string]struct {
+		body     string
+		expected int
+	}{
+		"another key":      {signProvideCall(identity.GenerateKey(), newProvidePayload(0, testCID)), 403},
+		"changed payload":  {strings.Replace(valid, "tcp/1", "tcp/2", 1), 403},
+		"no signature":     {strings.Replace(valid, "Signature", "Other", 1), 403},
+		"long signature":   {strings.Replace(valid, `"m`, `"z`+strings.Repeat("2", 900_000), 1), 403},
+		"old timestamp":    {signProvideCall(testKey, newProvidePayload(time.Hour, testCID)), 403},
+		"future timestamp": {signProvideCall(testKey, newProvidePayload(-time.Hour, testCID)), 403},
+		"invalid CID":      {signProvideCall(testKey, newProvidePayload(0, "nonsense")), 422},
+		"another schema":   {strings.Replace(valid, `"bitswap"`, `"peer"`, 1), 422},
+		"no record":        {"{}", 422},
+		"invalid payload":  {signProvideCall(testKey, "[]"), 400},
+		"truncated":        {valid[:len(valid)-1], 400},
+		"too large":        {valid + strings.Repeat(" ", maxProvideCallSize), 413},
+	} {
+		mock := &mockPeer{}
+		if response := putProvideCall(mock.newHandler(), test.body); response.Code != test.expected || mock.writeCount.Load() != 0 {
+			t.Errorf("%s: got %d %s and %d writes, expected %d and none", name, response.Code, response.Body, mock.writeCount.Load(), test.expected)
+		}
+	}
+}
+
+// FuzzProvideCall sends its input both as a body and as a signed payload.
+func FuzzProvideCall(f *testing.F) {
+	f.Add(newProvidePayload(0, testCID))
+	f.Add(signProvideCall(identity.NewKey([32]byte{2}), newProvidePayload(0, testCID)))
+	f.Fuzz(func(t *testing.T, text string) {
+		peer := &storingPeer{}
+		handler := NewPeerServer(peer, peer.newConfig(config.RoleClient)).Handler
+		if putProvideCall(handler, text).Code == http.StatusOK || peer.writeCount.Load() > 0 {
+			t.Fatal("a call without this peer's signature was accepted")
+		}
+		statusCode := putProvideCall(handler, signProvideCall(testKey, text)).Code
+		if statusCode >= http.StatusInternalServerError || (statusCode == http.StatusOK) != (peer.multihashCount > 0) {
+			t.Fatalf("the status is %d after %d announces", statusCode, peer.multihashCount)
+		}
+	})
+}

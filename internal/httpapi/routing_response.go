@@ -1,0 +1,117 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"mime"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/lookup"
+)
+
+// The cache lifetimes that Delegated Routing V1 suggests.
+const (
+	foundMaxAge    = 5 * time.Minute
+	notFoundMaxAge = 15 * time.Second
+)
+
+// peerRecord is the "peer" schema of Delegated Routing V1.
+type peerRecord struct {
+	Schema string
+	ID     string
+	Addrs  []string
+}
+
+// recordResponse filters records, and writes them as JSON or as an NDJSON stream.
+type recordResponse struct {
+	writer http.ResponseWriter
+	filter recordFilter
+	// isStarted is set once a stream has sent its status and first record.
+	isStream, isStarted bool
+	// records and maxAge are those of a JSON response.
+	records []peerRecord
+	maxAge  time.Duration
+}
+
+// newRecordHandler responds with the records that find adds. listName is their
+// field in a JSON response.
+func newRecordHandler(listName string, find func(*http.Request, lookup.Options, *recordResponse) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Header().Set("Vary", "Accept")
+		response := recordResponse{writer: w, filter: parseFilter(r.URL.Query()), isStream: acceptsNDJSON(r), records: []peerRecord{}, maxAge: foundMaxAge}
+		timeout, err := parseTimeout(r, lookup.DefaultTimeout)
+		if err == nil {
+			err = find(r, lookup.Options{Timeout: timeout}, &response)
+		}
+		response.finish(listName, err)
+	})
+}
+
+// add sends provider at once if the response is a stream.
+func (response *recordResponse) add(provider lookup.Provider) {
+	provider, isIncluded := response.filter.apply(provider)
+	if !isIncluded || len(response.records) == jsonLimit {
+		return
+	}
+	w, record := response.writer, peerRecord{Schema: "peer", ID: provider.ID.String(), Addrs: formatAddresses(provider)}
+	if !response.isStream {
+		response.records = append(response.records, record)
+		response.maxAge = min(response.maxAge, time.Until(provider.Expiry))
+		return
+	}
+	if !response.isStarted {
+		response.isStarted = true
+		// The expiries of later providers are unknown, so no lifetime is safe.
+		setCacheHeaders(w, 0)
+		w.Header().Set("Content-Type", ndjsonType)
+		// Otherwise nginx buffers the stream until it ends.
+		w.Header().Set("X-Accel-Buffering", "no")
+	}
+	extendWriteDeadline(w)
+	// A failed write cancels the context of the request, and so the lookup.
+	_ = json.NewEncoder(w).Encode(record)
+	_ = http.NewResponseController(w).Flush()
+}
+
+// finish sends whatever add has not. Until then the status is undecided.
+func (response *recordResponse) finish(listName string, err error) {
+	w := response.writer
+	if len(response.records) == 0 {
+		response.maxAge = notFoundMaxAge
+	}
+	switch {
+	case response.isStarted:
+		extendWriteDeadline(w)
+	case err != nil:
+		writeError(w, err)
+	case response.isStream:
+		extendWriteDeadline(w)
+		setCacheHeaders(w, response.maxAge)
+		w.Header().Set("Content-Type", ndjsonType)
+	default:
+		setCacheHeaders(w, response.maxAge)
+		writeJSON(w, http.StatusOK, map[string][]peerRecord{listName: response.records})
+	}
+}
+
+// setCacheHeaders forbids stale responses, which could outlive a record or hide
+// an UNAVAILABLE or a refusal.
+func setCacheHeaders(w http.ResponseWriter, maxAge time.Duration) {
+	w.Header().Set("Cache-Control", fmt.Sprintf("public, max-age=%d, must-revalidate", max(maxAge, 0)/time.Second))
+	w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
+}
+
+func acceptsNDJSON(r *http.Request) bool {
+	for _, header := range r.Header.Values("Accept") {
+		for element := range strings.SplitSeq(header, ",") {
+			if mediaType, parameters, _ := mime.ParseMediaType(element); mediaType == ndjsonType {
+				quality, err := strconv.ParseFloat(parameters["q"], 64)
+				return err != nil || quality > 0
+			}
+		}
+	}
+	return false
+}

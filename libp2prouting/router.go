@@ -1,0 +1,179 @@
+// Package libp2prouting adapts a Wayfern peer to the routing interfaces of
+// go-libp2p, for Bitswap, boxo's provider system and similar software. Programs
+// that do not import it link no libp2p code.
+//
+// FindProvidersAsync has no error result, so its caller cannot tell absent
+// content from a network that is unavailable or refuses this version. Set
+// [Config.OnLookupError] to log those, and call [wayfern.Peer.Find] wherever
+// "no providers" is cached or acted upon.
+package libp2prouting
+
+import (
+	"context"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/ipfs/go-cid"
+	"github.com/libp2p/go-libp2p/core/crypto"
+	"github.com/libp2p/go-libp2p/core/peer"
+	"github.com/libp2p/go-libp2p/core/routing"
+	"github.com/multiformats/go-multiaddr"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/wayfern/wayfern"
+	"github.com/wayfern/wayfern/internal/node"
+)
+
+// Errors to test for with [errors.Is].
+var (
+	// ErrUnavailable marks a lookup that proved neither a provider nor absence.
+	ErrUnavailable = errors.New("wayfern: unavailable")
+	// ErrVersionRefused marks a lookup that needs a newer version of Wayfern.
+	ErrVersionRefused = errors.New("wayfern: version refused")
+	// ErrUnconfirmed marks an announce with records that too few servers hold.
+	// The peer keeps retrying them.
+	ErrUnconfirmed = errors.New("wayfern: unconfirmed")
+)
+
+// Config has the optional settings of a Router.
+type Config struct {
+	// GetAddresses, such as the Addrs method of a libp2p host, is called before
+	// each announce. Its result replaces the addresses in all of the peer's records.
+	GetAddresses func() []multiaddr.Multiaddr
+	// OnLookupError gets the error that FindProvidersAsync cannot return, before
+	// the channel closes. It is not called once the lookup's context has ended.
+	OnLookupError func(cid.Cid, error)
+}
+
+// Router implements routing.ContentRouting, routing.PeerRouting, and the
+// ProvideManyRouter and ReadyAbleRouter of go-libp2p-routing-helpers. It is safe
+// for concurrent use.
+type Router struct {
+	peer   *wayfern.Peer
+	config Config
+	// hasAddressRecord is set once the record that FindPeer finds is stored.
+	hasAddressRecord atomic.Bool
+}
+
+var (
+	_ routing.ContentRouting = (*Router)(nil)
+	_ routing.PeerRouting    = (*Router)(nil)
+)
+
+// New returns a router for p, which the caller still closes. Records name the id
+// of p, so a provider must start p with its libp2p host's key: see [ConvertKey].
+func New(p *wayfern.Peer, config Config) *Router { return &Router{peer: p, config: config} }
+
+// ConvertKey returns key as a [wayfern.Config.PrivateKey] with the same peer id.
+func ConvertKey(key crypto.PrivKey) (ed25519.PrivateKey, error) {
+	if key == nil || key.Type() != crypto.Ed25519 {
+		return nil, fmt.Errorf("wayfern: key is a %T, expected an Ed25519 key", key)
+	}
+	return key.Raw()
+}
+
+// Ready reports whether the peer has joined the network.
+func (r *Router) Ready() bool { return r.peer.IsReady(context.Background()) }
+
+// Provide is ProvideMany for one CID. It does nothing unless shouldAnnounce is set.
+func (r *Router) Provide(ctx context.Context, id cid.Cid, shouldAnnounce bool) error {
+	if !shouldAnnounce {
+		return nil
+	}
+	return r.ProvideMany(ctx, []multihash.Multihash{id.Hash()})
+}
+
+// ProvideMany announces keys, and returns nil only if every record is stored. The
+// peer renews them until [wayfern.Peer.Withdraw], without further calls.
+func (r *Router) ProvideMany(ctx context.Context, keys []multihash.Multihash) error {
+	if r.config.GetAddresses != nil {
+		if err := r.peer.SetProviderAddresses(ctx, r.config.GetAddresses()); err != nil {
+			return err
+		}
+	}
+	ids := make([]cid.Cid, len(keys), len(keys)+1)
+	for i, key := range keys {
+		ids[i] = cid.NewCidV1(cid.Raw, key)
+	}
+	if !r.hasAddressRecord.Load() {
+		ids = append(ids, peer.ToCid(convertID(r.peer.ID())))
+	}
+	results, err := r.peer.Provide(ctx, ids...)
+	if err != nil {
+		return err
+	}
+	unconfirmedCount := 0
+	for _, result := range results {
+		if !result.IsStored {
+			unconfirmedCount++
+		}
+	}
+	if unconfirmedCount > 0 {
+		return fmt.Errorf("%w: %d of %d records", ErrUnconfirmed, unconfirmedCount, len(results))
+	}
+	r.hasAddressRecord.Store(true)
+	return nil
+}
+
+// FindProvidersAsync sends each provider as soon as it is verified, and at most
+// count of them. A count of 0 selects the highest limit, 10,000. The caller must
+// drain the channel or end ctx.
+func (r *Router) FindProvidersAsync(ctx context.Context, id cid.Cid, count int) <-chan peer.AddrInfo {
+	if count <= 0 || count > node.MaxLimit {
+		count = node.MaxLimit
+	}
+	providers := make(chan peer.AddrInfo)
+	go func() {
+		defer close(providers)
+		_, err := r.find(ctx, id, &wayfern.FindOptions{Limit: count, OnProvider: func(provider wayfern.Provider) {
+			select {
+			case providers <- peer.AddrInfo{ID: convertID(provider.ID), Addrs: provider.Addresses}:
+			case <-ctx.Done():
+			}
+		}})
+		if err != nil && ctx.Err() == nil && r.config.OnLookupError != nil {
+			r.config.OnLookupError(id, err)
+		}
+	}()
+	return providers
+}
+
+// FindPeer returns the addresses of a peer that has announced through a Router or
+// through an IPFS node's HTTP provide calls, or else routing.ErrNotFound.
+func (r *Router) FindPeer(ctx context.Context, id peer.ID) (peer.AddrInfo, error) {
+	if err := id.Validate(); err != nil {
+		return peer.AddrInfo{}, err
+	}
+	providers, err := r.find(ctx, cid.NewCidV1(cid.Libp2pKey, []byte(id)), &wayfern.FindOptions{Limit: node.MaxLimit})
+	if err != nil {
+		return peer.AddrInfo{}, err
+	}
+	for _, provider := range providers {
+		if convertID(provider.ID) == id {
+			return peer.AddrInfo{ID: id, Addrs: provider.Addresses}, nil
+		}
+	}
+	if len(providers) >= node.MaxLimit {
+		return peer.AddrInfo{}, fmt.Errorf("%w: the first %d records under this peer id are those of other peers", ErrUnavailable, node.MaxLimit)
+	}
+	return peer.AddrInfo{}, routing.ErrNotFound
+}
+
+// find returns an error for the outcomes that an empty list would misreport.
+func (r *Router) find(ctx context.Context, id cid.Cid, options *wayfern.FindOptions) ([]wayfern.Provider, error) {
+	result, err := r.peer.Find(ctx, id, options)
+	switch result.Outcome {
+	case wayfern.Unavailable:
+		err = fmt.Errorf("%w: %s", ErrUnavailable, result.Reason)
+	case wayfern.VersionRefused:
+		err = fmt.Errorf("%w: %s", ErrVersionRefused, result.Reason)
+	}
+	return result.Providers, err
+}
+
+func convertID(id wayfern.PeerID) peer.ID {
+	decoded, _ := peer.Decode(string(id)) // package wayfern returns only valid ids
+	return decoded
+}
