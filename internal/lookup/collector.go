@@ -16,6 +16,10 @@ type collector struct {
 	// records is in order of arrival, and has only Entry.Claim and Lease.
 	records []record.Record
 	indexes map[identity.PeerID]int
+	// emittedCount is the length of the prefix of records that emit has handled.
+	emittedCount int
+	// emitted keeps a provider that expires and is found again from being passed on twice.
+	emitted map[identity.PeerID]bool
 	// lastExpired is the authentic record that expired most recently, if Lease is set.
 	lastExpired record.Record
 	// Holders return the same records, so each signature is checked once.
@@ -28,6 +32,7 @@ func newCollector(network identity.NetworkID, multihash []byte) *collector {
 		network:     network,
 		multihash:   multihash,
 		indexes:     map[identity.PeerID]int{},
+		emitted:     map[identity.PeerID]bool{},
 		validClaims: map[record.Claim]bool{},
 		validLeases: map[string]bool{},
 	}
@@ -77,9 +82,37 @@ func (c *collector) addPage(page *record.Page, now time.Time, limit int) {
 	}
 }
 
-// getUnexpired returns the records that have not expired since they arrived.
-func (c *collector) getUnexpired(now time.Time) []record.Record {
-	return slices.DeleteFunc(slices.Clone(c.records), func(r record.Record) bool { return !r.Lease.GetExpiryTime().After(now) })
+// dropExpired removes the records that have expired since they arrived, and
+// reports whether there were any.
+func (c *collector) dropExpired(now time.Time) bool {
+	isExpired := func(r record.Record) bool { return !r.Lease.GetExpiryTime().After(now) }
+	if !slices.ContainsFunc(c.records, isExpired) {
+		return false
+	}
+	previous, emittedCount := c.records, c.emittedCount
+	c.records, c.emittedCount = nil, 0
+	clear(c.indexes)
+	for index, r := range previous {
+		if !isExpired(r) {
+			c.indexes[r.Lease.Provider], c.records = len(c.records), append(c.records, r)
+			if index < emittedCount {
+				c.emittedCount++
+			}
+		} else if r.Lease.Outlasts(c.lastExpired.Lease) {
+			c.lastExpired = r
+		}
+	}
+	return true
+}
+
+// emit passes each provider to onProvider, which may be nil, at most once.
+func (c *collector) emit(onProvider func(Provider)) {
+	for ; c.emittedCount < len(c.records); c.emittedCount++ {
+		if r := c.records[c.emittedCount]; onProvider != nil && !c.emitted[r.Lease.Provider] {
+			c.emitted[r.Lease.Provider] = true
+			onProvider(newProvider(r))
+		}
+	}
 }
 
 func newProvider(r record.Record) Provider {

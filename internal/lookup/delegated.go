@@ -37,14 +37,20 @@ func (s *delegatedSearch) start() {
 		// The policy is always attached, since a delegate may not know of a step back yet.
 		request := &wire.DelegatedRead{Context: router.Directory.NewContext(s.version, nil, &wire.Context{}), Read: *l.newRead()}
 		sendTime := router.Uptime()
-		l.requestCount++
+		l.recordRequest(TracedRequest{Server: delegate, Keyspace: s.version, HopCount: 1, IsDelegated: true})
 		host.Call(router, delegate, request, 2*router.Network.RequestTimeout, func(reply *wire.DelegatedReadReply, err error) {
+			traced := l.traceReply(delegate, s.version, err)
 			if err != nil || l.isDone {
 				report(false)
 				return
 			}
 			isCountable := router.Directory.Absorb(&reply.Context)
-			isExhaustive := l.addPage(&reply.Page) && isCountable && reply.IsExhaustive && !l.isRefused()
+			isExhaustive := l.addPage(&reply.Page, 1, traced) && isCountable && reply.IsExhaustive && !l.isRefused()
+			if traced != nil {
+				if traced.IsAuthoritative = isExhaustive; !isExhaustive {
+					traced.Reason = "the bridge has no absence quorum under the reader's policy"
+				}
+			}
 			if isExhaustive && delegation == s.delegation {
 				s.answers = append(s.answers, answer{sendTime: sendTime, policySequence: reply.Context.PolicySequence})
 			}

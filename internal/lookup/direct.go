@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -23,9 +24,12 @@ const (
 	walkAttempt = 3
 )
 
+var errNoReply = errors.New("the call timed out or was refused")
+
 // server is a search's exchange with one server.
 type server struct {
 	isWaiting bool
+	hopCount  int
 	// received is the context of its last reply, or nil.
 	received *wire.Context
 	// answerEpoch is the view of answer, or 0 if there is none.
@@ -47,6 +51,8 @@ type directSearch struct {
 	replicas []identity.Endpoint
 	servers  map[identity.Endpoint]*server
 	walk     *routing.Walk
+	// viewHopCount is that of the server that supplied view, or 0 if it was cached.
+	viewHopCount int
 	// nextIndex is where in replicas the next round of queries starts.
 	nextIndex int
 }
@@ -67,7 +73,7 @@ func (s *directSearch) stop() {
 
 func (s *directSearch) getServer(endpoint identity.Endpoint) *server {
 	if s.servers[endpoint] == nil {
-		s.servers[endpoint] = &server{}
+		s.servers[endpoint] = &server{hopCount: s.viewHopCount + 1}
 	}
 	return s.servers[endpoint]
 }
@@ -76,7 +82,10 @@ func (s *directSearch) startWalk() {
 	s.walk = s.router.StartWalk(routing.WalkOptions{
 		Version: s.scheme.Version(),
 		Target:  s.position,
-		OnSend:  s.prepareQuery,
+		OnSend: func(to identity.Endpoint, query *wire.Query) {
+			s.getServer(to).hopCount = s.walk.GetHopCount(to)
+			s.prepareQuery(to, query)
+		},
 		OnReply: func(from identity.Endpoint, reply *routing.Reply) { s.handleReply(from, reply, nil) },
 		OnDone: func(result routing.WalkResult) {
 			if len(result.Closest) == 0 && s.lookup.getPolicy().Populated.Contains(s.scheme.Version()) {
@@ -135,7 +144,7 @@ func (s *directSearch) askReplicas() {
 func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query) {
 	state := s.getServer(to)
 	state.isWaiting = true
-	s.lookup.requestCount++
+	s.lookup.recordRequest(TracedRequest{Server: to, Keyspace: s.scheme.Version(), HopCount: state.hopCount})
 	query.Context = s.router.Directory.NewContext(s.scheme.Version(), s.view, state.received)
 	if state.received != nil && state.received.ViewEpoch == 0 {
 		query.Context.View = nil // the server is in another region
@@ -164,15 +173,23 @@ func (s *directSearch) ask(to identity.Endpoint, previous *continuation) {
 func (s *directSearch) handleReply(from identity.Endpoint, reply *routing.Reply, previous *continuation) {
 	state, l := s.getServer(from), s.lookup
 	if state.isWaiting = false; reply == nil || l.isDone {
+		l.traceReply(from, s.scheme.Version(), errNoReply)
 		return
 	}
+	traced := l.traceReply(from, s.scheme.Version(), nil)
 	l.hasReply = true
 	state.received = &reply.Context
 	if reply.IsRefused && reply.IsLeased && reply.IsCountable {
 		l.refusers[from.ID] = true
 	}
 	page := s.openPage(reply.Groups)
-	if page != nil && !l.addPage(page) {
+	isUsable := page == nil || l.addPage(page, state.hopCount, traced)
+	if traced != nil {
+		traced.ContactCount, traced.HasView = len(reply.Contacts), reply.Context.View != nil
+		traced.Reason = s.describeReply(from, reply, page, isUsable)
+		traced.IsAuthoritative = traced.Reason == ""
+	}
+	if !isUsable {
 		state.received = nil // ask again
 		return
 	}
@@ -200,9 +217,13 @@ func (s *directSearch) handleReply(from identity.Endpoint, reply *routing.Reply,
 		}
 	case epoch != 0:
 		state.answerEpoch, state.answer = epoch, first
+		l.answerHopCount = max(l.answerHopCount, state.hopCount)
 	}
 	if l.evaluate(); l.isDone {
 		return
+	}
+	if s.view == nil {
+		s.viewHopCount = state.hopCount
 	}
 	if s.updateView(); hasRecovered {
 		s.askReplicas()

@@ -3,7 +3,6 @@ package lookup
 
 import (
 	"cmp"
-	"fmt"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
@@ -19,8 +18,6 @@ const (
 	// refusalQuorum is the leased servers that must agree with a refusing policy
 	// for it to be reported at once.
 	refusalQuorum = 3
-	// minClockCount keeps one server with the reader's own skew from vouching for it.
-	minClockCount = 3
 	// maxRetryDelay bounds the wait between attempts to complete a quorum.
 	maxRetryDelay = time.Second
 )
@@ -36,13 +33,6 @@ const (
 	// proofExhaustive is an absence quorum, which includes every record on 3 holders.
 	proofExhaustive
 )
-
-// answer is a server's authoritative and complete reply.
-type answer struct {
-	// sendTime is when its first request was sent.
-	sendTime       time.Duration
-	policySequence uint64
-}
 
 // search is a lookup's work in one keyspace.
 type search interface {
@@ -96,8 +86,12 @@ type lookup struct {
 	collector    *collector
 	hasReply     bool
 	refusers     map[identity.PeerID]bool
-	emittedCount int
 	requestCount int
+	// providerHopCount is that of the first provider's holder, and answerHopCount
+	// the highest of an authoritative answer.
+	providerHopCount, answerHopCount int
+	// trace is nil unless options.IsTraced.
+	trace *Trace
 
 	timer     *host.Timer
 	attempt   int
@@ -109,7 +103,7 @@ type lookup struct {
 
 func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *policy.Policy) *lookup {
 	options.Timeout, options.Limit = cmp.Or(options.Timeout, DefaultTimeout), cmp.Or(options.Limit, DefaultLimit)
-	return &lookup{
+	l := &lookup{
 		Finder:    f,
 		multihash: multihash,
 		options:   options,
@@ -118,6 +112,10 @@ func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *
 		refusers:  map[identity.PeerID]bool{},
 		startTime: f.Router.Uptime(),
 	}
+	if options.IsTraced {
+		l.trace = &Trace{}
+	}
+	return l
 }
 
 func (l *lookup) start() (cancel func()) {
@@ -136,6 +134,9 @@ func (l *lookup) stop() {
 		}
 	}
 }
+
+// hasProvider reports whether an unexpired record has been passed on.
+func (l *lookup) hasProvider() bool { return l.collector.emittedCount > 0 }
 
 func (l *lookup) isRefused() bool { return l.getPolicy().MinReadVersion > l.getVersion() }
 
@@ -174,43 +175,6 @@ func (l *lookup) handleTimer() {
 	}
 }
 
-// isClockTrusted reports whether the local clock, which judges expiry, is within
-// ε of the servers' median. Only a tiny network leaves it with too few servers.
-func (l *lookup) isClockTrusted() bool {
-	networkTime, serverCount := l.Router.GetNetworkTime()
-	return (serverCount >= minClockCount || l.attempt >= walkAttempt) &&
-		networkTime.Sub(l.Router.Now()).Abs() <= l.Router.Network.ClockTolerance
-}
-
-// addPage returns false if it cannot judge the expiries of page. The reply must
-// then count for nothing, since the clock may be corrected during the lookup.
-func (l *lookup) addPage(page *record.Page) bool {
-	if len(page.Claims) > 0 && !l.isClockTrusted() {
-		return false
-	}
-	if !l.isRefused() {
-		l.collector.addPage(page, l.Router.Now(), l.options.Limit)
-	}
-	return true
-}
-
-// isCurrent reports whether an answer still counts. It must be under the newest
-// policy. And a renewal can move a record between keyspaces: it arrives in one
-// after that answered, and expires in the other before that answers. So answers
-// of several keyspaces must be younger than the last expiry that was seen, and
-// than ε, for which holders still show an expired record.
-func (l *lookup) isCurrent(a answer) bool {
-	if a.policySequence != l.Router.Directory.GetPolicy().Sequence {
-		return false
-	}
-	p, age := l.getPolicy(), l.Router.Uptime()-a.sendTime
-	if p.Complete != 0 || l.emittedCount > 0 {
-		return true
-	}
-	expired := l.collector.lastExpired.Lease
-	return age <= l.Router.Network.ClockTolerance && (expired == nil || l.Router.Now().Sub(expired.GetExpiryTime()) >= age)
-}
-
 func (l *lookup) newRead() *wire.Read {
 	read := &wire.Read{ReaderVersion: l.getVersion()}
 	if read.ReaderVersion == keyspace.BaseVersion {
@@ -245,16 +209,15 @@ func (l *lookup) evaluate() {
 	if l.isDone {
 		return
 	}
+	l.dropExpired()
 	now, records := l.Router.Uptime(), l.collector.records
 	isFound := len(records) > 0 && l.isClockTrusted()
-	isRefused := l.emittedCount == 0 && l.isRefused()
+	isRefused := !l.hasProvider() && l.isRefused()
 	if l.answerTime == 0 && (isFound || isRefused && l.hasReply) {
 		l.answerTime = now
 	}
-	for ; isFound && !isRefused && l.emittedCount < len(records); l.emittedCount++ {
-		if l.options.OnProvider != nil {
-			l.options.OnProvider(newProvider(records[l.emittedCount]))
-		}
+	if isFound && !isRefused {
+		l.collector.emit(l.options.OnProvider)
 	}
 	// After the first answer, silent servers are awaited briefly if every
 	// confirmed record is in, and for half a request timeout otherwise.
@@ -264,58 +227,43 @@ func (l *lookup) evaluate() {
 	switch {
 	case isRefused:
 		if l.isRefusalConfirmed(isLate) {
-			l.finish(VersionRefused, fmt.Sprintf("the network serves only lookups of version %d or later, and this software is version %d: upgrade it (signed policy %d)",
-				l.getPolicy().MinReadVersion, l.getVersion(), l.getPolicy().Sequence))
+			l.finish(VersionRefused)
 		}
-	case l.emittedCount > 0:
+	case l.hasProvider():
 		if isLate || len(records) >= l.options.Limit || l.isProven(proofExhaustive) || isHedged && l.isProven(proofAdequate) {
-			l.finish(Found, "")
+			l.finish(Found)
 		}
 	case !l.isClockTrusted():
 		isExpired = isExpired || l.attempt > walkAttempt
 	case l.isProven(proofExhaustive):
-		l.finish(NotFound, "")
+		l.finish(NotFound)
 	}
 	if !l.isDone && isExpired {
-		l.finish(Unavailable, l.describe())
+		l.finish(Unavailable)
 	}
 	if !l.isDone {
 		l.startSearches()
 	}
 }
 
-func (l *lookup) describe() string {
-	switch {
-	case !l.hasReply:
-		return fmt.Sprintf("no server answered within %v", l.options.Timeout)
-	case l.isRefused():
-		return fmt.Sprintf("the last known policy serves only version %d or later, so upgrade this software; too few servers answered to confirm that it is current", l.getPolicy().MinReadVersion)
-	case !l.isClockTrusted():
-		return fmt.Sprintf("the local clock differs from that of most servers by more than %v", l.Router.Network.ClockTolerance)
-	}
-	reason := fmt.Sprintf("no provider was found, and absence could not be proven within %v", l.options.Timeout)
-	for _, version := range l.getPolicy().GetReadKeyspaces(l.getVersion()).List() {
-		if s := l.searches[version]; s != nil && s.getProof() != proofExhaustive {
-			reason += fmt.Sprintf("; keyspace %d: %s", version, s.describe())
-		}
-	}
-	return reason
-}
-
-func (l *lookup) finish(outcome Outcome, reason string) {
+func (l *lookup) finish(outcome Outcome) {
 	l.stop()
-	var records []record.Record
 	if outcome == Found && !l.isClockTrusted() {
-		outcome, reason = Unavailable, l.describe()
+		outcome = Unavailable
 	}
-	if outcome == Found {
-		if records = l.collector.getUnexpired(l.Router.Now()); len(records) == 0 {
-			outcome, reason = Unavailable, "every record expired during the lookup"
-		}
+	result := Result{Outcome: outcome, RequestCount: l.requestCount, HopCount: l.answerHopCount, Trace: l.trace}
+	var records []record.Record
+	switch outcome {
+	case Found:
+		records, result.HopCount = l.collector.records, l.providerHopCount
+	case Unavailable, VersionRefused:
+		result.Reason = l.describeOutcome(outcome)
 	}
-	result := Result{Outcome: outcome, Reason: reason, RequestCount: l.requestCount}
 	for _, r := range records {
 		result.Providers = append(result.Providers, newProvider(r))
+	}
+	if l.trace != nil {
+		l.trace.HopCount, l.trace.Duration, l.trace.Reason = result.HopCount, l.Router.Uptime()-l.startTime, l.describeOutcome(outcome)
 	}
 	l.done(result, records)
 }

@@ -38,6 +38,8 @@ type Options struct {
 	// OnProvider, if not nil, gets each provider as soon as it is verified. It
 	// runs as a callback of the host and must not block.
 	OnProvider func(Provider)
+	// IsTraced fills Result.Trace.
+	IsTraced bool
 }
 
 // The defaults of Options.
@@ -54,4 +56,10 @@ type Result struct {
 	Reason string
 	// RequestCount is the number of requests sent.
 	RequestCount int
+	// HopCount is the length of the referral chain to the holder of the first
+	// provider, or without one the longest chain to an authoritative answer. A
+	// server from the routing table or from a cached view is 1 hop away.
+	HopCount int
+	// Trace is nil unless Options.IsTraced.
+	Trace *Trace
 }

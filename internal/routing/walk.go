@@ -56,7 +56,7 @@ type Walk struct {
 	options WalkOptions
 	// candidates is in ascending order of distance.
 	candidates      []*candidate
-	known           map[identity.Endpoint]bool
+	known           map[identity.Endpoint]*candidate
 	minPrefixLength int
 	waitingCount    int
 	requestCount    int
@@ -67,7 +67,7 @@ type Walk struct {
 
 // StartWalk starts a walk from the routing table.
 func (r *Router) StartWalk(options WalkOptions) *Walk {
-	w := &Walk{router: r, options: options, known: map[identity.Endpoint]bool{}}
+	w := &Walk{router: r, options: options, known: map[identity.Endpoint]*candidate{}}
 	w.addEntries(options.Version, keyspace.ReplicaCount, true)
 	r.AfterFunc(0, w.advance)
 	return w
@@ -79,6 +79,9 @@ func (w *Walk) Stop() { w.isStopped = true }
 // IsRunning reports whether the walk has neither ended nor been stopped.
 func (w *Walk) IsRunning() bool { return !w.isStopped }
 
+// GetHopCount returns the length of the referral chain to a server that the walk asks.
+func (w *Walk) GetHopCount(server identity.Endpoint) int { return w.known[server].hopCount }
+
 func (w *Walk) addEntries(version keyspace.Version, count int, isLive bool) {
 	for _, e := range w.router.getSpace(version).table.findClosest(w.options.Target, count, isLive) {
 		w.add(e.contact.Endpoint, 1)
@@ -86,11 +89,11 @@ func (w *Walk) addEntries(version keyspace.Version, count int, isLive bool) {
 }
 
 func (w *Walk) add(endpoint identity.Endpoint, hopCount int) {
-	if w.known[endpoint] || endpoint.ID == w.router.config.Self.Endpoint.ID {
+	if w.known[endpoint] != nil || endpoint.ID == w.router.config.Self.Endpoint.ID {
 		return
 	}
-	w.known[endpoint] = true
 	added := &candidate{endpoint: endpoint, position: endpoint.ID.Position(), hopCount: hopCount}
+	w.known[endpoint] = added
 	index, _ := slices.BinarySearchFunc(w.candidates, added, func(a, b *candidate) int {
 		return w.options.Target.CompareDistance(&a.position, &b.position)
 	})

@@ -36,8 +36,14 @@ func (n *network) plantUntil(content []byte, holders []*simulation.Node, expiry 
 	n.t.Helper()
 	provider := n.AddPeer(config.RoleClient, oldVersion)
 	provider.Crash()
+	n.plantLease(provider, content, holders, 1, expiry)
+	return provider
+}
+
+func (n *network) plantLease(provider *simulation.Node, content []byte, holders []*simulation.Node, sequence uint64, expiry time.Time) {
+	n.t.Helper()
 	lease := &record.Lease{
-		Sequence: 1, Expiry: expiry.UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: 1}}, Addresses: [][]byte{provider.GetProviderAddress()},
+		Sequence: sequence, Expiry: expiry.UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: 1}}, Addresses: [][]byte{provider.GetProviderAddress()},
 	}
 	lease.Sign(n.Config.ID, provider.Key)
 	planted := record.NewRecord(simulation.GetScheme(oldVersion), n.Config.ID, content, record.NewClaim(n.Config.ID, provider.Key, 1, content), lease)
@@ -46,7 +52,6 @@ func (n *network) plantUntil(content []byte, holders []*simulation.Node, expiry 
 			n.t.Fatal(err)
 		}
 	}
-	return provider
 }
 
 func TestRecordsOutliveAllTheirHolders(t *testing.T) {

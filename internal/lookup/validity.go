@@ -1,0 +1,68 @@
+package lookup
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/record"
+)
+
+// minClockCount keeps one server with the reader's own skew from vouching for it.
+const minClockCount = 3
+
+// answer is a server's authoritative and complete reply.
+type answer struct {
+	// sendTime is when its first request was sent.
+	sendTime       time.Duration
+	policySequence uint64
+}
+
+// isClockTrusted reports whether the local clock, which judges expiry, is within
+// ε of the servers' median. Only a tiny network leaves it with too few servers.
+func (l *lookup) isClockTrusted() bool {
+	networkTime, serverCount := l.Router.GetNetworkTime()
+	return (serverCount >= minClockCount || l.attempt >= walkAttempt) &&
+		networkTime.Sub(l.Router.Now()).Abs() <= l.Router.Network.ClockTolerance
+}
+
+// addPage returns false if it cannot judge the expiries of page. The reply must
+// then count for nothing, since the clock may be corrected during the lookup.
+func (l *lookup) addPage(page *record.Page, hopCount int, traced *TracedRequest) bool {
+	isUsable, previousCount := len(page.Claims) == 0 || l.isClockTrusted(), len(l.collector.records)
+	if isUsable && !l.isRefused() {
+		l.collector.addPage(page, l.Router.Now(), l.options.Limit)
+	}
+	if previousCount == 0 && len(l.collector.records) > 0 {
+		l.providerHopCount = hopCount
+	}
+	if traced != nil {
+		traced.ClaimCount, traced.ProviderCount = len(page.Claims), len(l.collector.records)-previousCount
+	}
+	return isUsable
+}
+
+// isCurrent reports whether an answer still counts. It must be under the newest
+// policy. To prove absence it must also be younger than the last expiry that was
+// seen, because a renewal may have arrived between the answer and that expiry.
+// Without a complete keyspace, a renewal can also move a record: it arrives in
+// one keyspace after that answered, and expires in the other before that
+// answers. Holders show the expired record for ε, which then bounds the age.
+func (l *lookup) isCurrent(a answer) bool {
+	if a.policySequence != l.Router.Directory.GetPolicy().Sequence {
+		return false
+	}
+	if len(l.collector.records) > 0 {
+		return true
+	}
+	age, expired := l.Router.Uptime()-a.sendTime, l.collector.lastExpired.Lease
+	return (l.getPolicy().Complete != 0 || age <= l.Router.Network.ClockTolerance) &&
+		(expired == nil || l.Router.Now().Sub(expired.GetExpiryTime()) >= age)
+}
+
+// dropExpired discards the records that have expired since they arrived. If none
+// remains, the lookup starts over: it finds a renewal or proves absence.
+func (l *lookup) dropExpired() {
+	if l.collector.dropExpired(l.Router.Now()) && len(l.collector.records) == 0 {
+		l.answerTime = 0
+		l.timer.Schedule(0)
+	}
+}
