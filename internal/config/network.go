@@ -60,6 +60,11 @@ type Parameters struct {
 	HeartbeatInterval time.Duration
 	// MaxClientsPerSubnet caps what one /24 or /48 weighs at one server. 0 is no cap.
 	MaxClientsPerSubnet int
+	// MaxPeerRequestRate and MaxSubnetRequestRate cap the requests per second
+	// that one server takes from one address, and from one /24 or /48. Every 256
+	// bytes count as one more request. 0 is no cap.
+	MaxPeerRequestRate   int
+	MaxSubnetRequestRate int
 	// PreferNewGate and NewOnlyGate are the adoption that each phase needs.
 	PreferNewGate float64
 	NewOnlyGate   float64
@@ -76,27 +81,29 @@ type Parameters struct {
 // NewProductionParameters returns the defaults of a network file.
 func NewProductionParameters() Parameters {
 	return Parameters{
-		FaultCount:          5,
-		MembershipLease:     10 * time.Second,
-		RenewInterval:       3 * time.Second,
-		EpochInterval:       time.Second,
-		WriteGrace:          time.Hour,
-		ClockTolerance:      5 * time.Minute,
-		ChurnRate:           0.3,
-		RecordLifetime:      48 * time.Hour,
-		ReannounceInterval:  22 * time.Hour,
-		RepairInterval:      10 * time.Minute,
-		RefreshInterval:     30 * time.Minute,
-		ProbeInterval:       10 * time.Second,
-		RequestTimeout:      3 * time.Second,
-		HeartbeatInterval:   time.Minute,
-		MaxClientsPerSubnet: 8,
-		MaxServersPerSubnet: 16,
-		PreferNewGate:       0.70,
-		NewOnlyGate:         0.95,
-		Dwell:               24 * time.Hour,
-		ReadingInterval:     time.Minute,
-		AwaitComplete:       true,
+		FaultCount:           5,
+		MembershipLease:      10 * time.Second,
+		RenewInterval:        3 * time.Second,
+		EpochInterval:        time.Second,
+		WriteGrace:           time.Hour,
+		ClockTolerance:       5 * time.Minute,
+		ChurnRate:            0.3,
+		RecordLifetime:       48 * time.Hour,
+		ReannounceInterval:   22 * time.Hour,
+		RepairInterval:       10 * time.Minute,
+		RefreshInterval:      30 * time.Minute,
+		ProbeInterval:        10 * time.Second,
+		RequestTimeout:       3 * time.Second,
+		HeartbeatInterval:    time.Minute,
+		MaxClientsPerSubnet:  8,
+		MaxServersPerSubnet:  16,
+		MaxPeerRequestRate:   25_000,
+		MaxSubnetRequestRate: 50_000,
+		PreferNewGate:        0.70,
+		NewOnlyGate:          0.95,
+		Dwell:                24 * time.Hour,
+		ReadingInterval:      time.Minute,
+		AwaitComplete:        true,
 	}
 }
 
@@ -116,6 +123,7 @@ func NewDevelopmentParameters(recordLifetime time.Duration) Parameters {
 	p.RequestTimeout = 2 * time.Second
 	p.HeartbeatInterval = time.Second
 	p.MaxClientsPerSubnet, p.MaxServersPerSubnet = 0, 0
+	p.MaxPeerRequestRate, p.MaxSubnetRequestRate = 0, 0
 	p.Dwell = 3 * time.Second
 	p.ReadingInterval = time.Second
 	p.AwaitComplete = false

@@ -20,28 +20,30 @@ type networkFile struct {
 }
 
 type parametersTable struct {
-	FaultCount          *int      `toml:"fault_count"`
-	MembershipLease     *duration `toml:"membership_lease"`
-	RenewInterval       *duration `toml:"renew_interval"`
-	EpochInterval       *duration `toml:"epoch_interval"`
-	WriteGrace          *duration `toml:"write_grace"`
-	ClockTolerance      *duration `toml:"clock_tolerance"`
-	ChurnRate           *float64  `toml:"churn_rate"`
-	RecordLifetime      *duration `toml:"record_lifetime" comment:"Unless set, reannounce_interval is 22/48 of record_lifetime."`
-	ReannounceInterval  *duration `toml:"reannounce_interval,omitempty"`
-	RepairInterval      *duration `toml:"repair_interval"`
-	RefreshInterval     *duration `toml:"refresh_interval"`
-	ProbeInterval       *duration `toml:"probe_interval"`
-	RequestTimeout      *duration `toml:"request_timeout"`
-	HeartbeatInterval   *duration `toml:"heartbeat_interval"`
-	MaxServersPerSubnet *int      `toml:"max_servers_per_subnet"`
-	MaxClientsPerSubnet *int      `toml:"max_clients_per_subnet"`
-	PreferNewGate       *float64  `toml:"prefer_new_gate"`
-	NewOnlyGate         *float64  `toml:"new_only_gate"`
-	Dwell               *duration `toml:"dwell"`
-	ReadingInterval     *duration `toml:"reading_interval"`
-	AwaitComplete       *bool     `toml:"await_complete"`
-	StartHeld           *bool     `toml:"start_held"`
+	FaultCount           *int      `toml:"fault_count"`
+	MembershipLease      *duration `toml:"membership_lease"`
+	RenewInterval        *duration `toml:"renew_interval"`
+	EpochInterval        *duration `toml:"epoch_interval"`
+	WriteGrace           *duration `toml:"write_grace"`
+	ClockTolerance       *duration `toml:"clock_tolerance"`
+	ChurnRate            *float64  `toml:"churn_rate"`
+	RecordLifetime       *duration `toml:"record_lifetime" comment:"Unless set, reannounce_interval is 22/48 of record_lifetime."`
+	ReannounceInterval   *duration `toml:"reannounce_interval,omitempty"`
+	RepairInterval       *duration `toml:"repair_interval"`
+	RefreshInterval      *duration `toml:"refresh_interval"`
+	ProbeInterval        *duration `toml:"probe_interval"`
+	RequestTimeout       *duration `toml:"request_timeout"`
+	HeartbeatInterval    *duration `toml:"heartbeat_interval"`
+	MaxServersPerSubnet  *int      `toml:"max_servers_per_subnet"`
+	MaxClientsPerSubnet  *int      `toml:"max_clients_per_subnet"`
+	MaxPeerRequestRate   *int      `toml:"max_peer_request_rate"`
+	MaxSubnetRequestRate *int      `toml:"max_subnet_request_rate"`
+	PreferNewGate        *float64  `toml:"prefer_new_gate"`
+	NewOnlyGate          *float64  `toml:"new_only_gate"`
+	Dwell                *duration `toml:"dwell"`
+	ReadingInterval      *duration `toml:"reading_interval"`
+	AwaitComplete        *bool     `toml:"await_complete"`
+	StartHeld            *bool     `toml:"start_held"`
 }
 
 // newNetworkFile leaves ReannounceInterval nil, since its default is derived.
@@ -53,27 +55,29 @@ func newNetworkFile(n *Network) *networkFile {
 		Operators:     &n.Operators,
 		Bootstrap:     &n.Bootstrap,
 		Parameters: parametersTable{
-			FaultCount:          &n.FaultCount,
-			MembershipLease:     &duration{&n.MembershipLease},
-			RenewInterval:       &duration{&n.RenewInterval},
-			EpochInterval:       &duration{&n.EpochInterval},
-			WriteGrace:          &duration{&n.WriteGrace},
-			ClockTolerance:      &duration{&n.ClockTolerance},
-			ChurnRate:           &n.ChurnRate,
-			RecordLifetime:      &duration{&n.RecordLifetime},
-			RepairInterval:      &duration{&n.RepairInterval},
-			RefreshInterval:     &duration{&n.RefreshInterval},
-			ProbeInterval:       &duration{&n.ProbeInterval},
-			RequestTimeout:      &duration{&n.RequestTimeout},
-			HeartbeatInterval:   &duration{&n.HeartbeatInterval},
-			MaxServersPerSubnet: &n.MaxServersPerSubnet,
-			MaxClientsPerSubnet: &n.MaxClientsPerSubnet,
-			PreferNewGate:       &n.PreferNewGate,
-			NewOnlyGate:         &n.NewOnlyGate,
-			Dwell:               &duration{&n.Dwell},
-			ReadingInterval:     &duration{&n.ReadingInterval},
-			AwaitComplete:       &n.AwaitComplete,
-			StartHeld:           &n.StartHeld,
+			FaultCount:           &n.FaultCount,
+			MembershipLease:      &duration{&n.MembershipLease},
+			RenewInterval:        &duration{&n.RenewInterval},
+			EpochInterval:        &duration{&n.EpochInterval},
+			WriteGrace:           &duration{&n.WriteGrace},
+			ClockTolerance:       &duration{&n.ClockTolerance},
+			ChurnRate:            &n.ChurnRate,
+			RecordLifetime:       &duration{&n.RecordLifetime},
+			RepairInterval:       &duration{&n.RepairInterval},
+			RefreshInterval:      &duration{&n.RefreshInterval},
+			ProbeInterval:        &duration{&n.ProbeInterval},
+			RequestTimeout:       &duration{&n.RequestTimeout},
+			HeartbeatInterval:    &duration{&n.HeartbeatInterval},
+			MaxServersPerSubnet:  &n.MaxServersPerSubnet,
+			MaxClientsPerSubnet:  &n.MaxClientsPerSubnet,
+			MaxPeerRequestRate:   &n.MaxPeerRequestRate,
+			MaxSubnetRequestRate: &n.MaxSubnetRequestRate,
+			PreferNewGate:        &n.PreferNewGate,
+			NewOnlyGate:          &n.NewOnlyGate,
+			Dwell:                &duration{&n.Dwell},
+			ReadingInterval:      &duration{&n.ReadingInterval},
+			AwaitComplete:        &n.AwaitComplete,
+			StartHeld:            &n.StartHeld,
 		},
 	}
 }

@@ -13,30 +13,50 @@ import (
 
 // Call implements host.Host.
 func (l *Loop) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
-	options := transport.CallOptions{
+	id := l.applyPriority(getReplyLane(request))
+	complete := func(payload []byte, err error) {
+		reply, err := decodeReply(payload, err)
+		l.enqueueCallback(id, func() {
+			if finish := done; finish != nil {
+				done = nil
+				finish(reply, err)
+			}
+		}, true)
+	}
+	var cancelCall func()
+	var err error
+	if to.ID == l.id {
+		cancelCall = l.callSelf(to, request, timeout, complete)
+	} else if cancelCall, err = l.outbound.Call(to, wire.Encode(request), newCallOptions(request, timeout), complete); err != nil {
+		complete(nil, err)
+	}
+	return func() {
+		if done = nil; cancelCall != nil {
+			cancelCall()
+		}
+	}
+}
+
+func newCallOptions(request wire.Message, timeout time.Duration) transport.CallOptions {
+	return transport.CallOptions{
 		Timeout:           max(timeout, time.Nanosecond), // zero would select the default
 		Authenticated:     wire.IsAuthenticated(request),
 		ExpectedReplySize: wire.GetExpectedReplySize(request),
 	}
-	isCanceled := false
-	complete := func(payload []byte, err error) {
-		reply, err := decodeReply(payload, err)
-		l.Post(func() {
-			if !isCanceled {
-				done(reply, err)
-			}
-		})
-	}
-	cancelCall, err := l.transport.Call(to, wire.Encode(request), options, complete)
-	if err != nil {
-		complete(nil, err)
-	}
-	return func() {
-		isCanceled = true
-		if cancelCall != nil {
-			cancelCall()
-		}
-	}
+}
+
+// callSelf bypasses the socket, because a peer behind NAT may be unable to reach
+// its own address. complete may run twice.
+func (l *Loop) callSelf(self identity.Endpoint, request wire.Message, timeout time.Duration, complete func([]byte, error)) (cancel func()) {
+	cancel = l.AfterFunc(timeout, func() {
+		complete(nil, fmt.Errorf("%w: no reply from this peer within %s", transport.ErrTimeout, timeout))
+	})
+	local := transport.NewLocalRequest(self, wire.Encode(request), timeout, func(payload []byte) {
+		cancel()
+		complete(payload, nil)
+	})
+	l.admitRequest(local, l.applyPriority(getRequestLane(request, len(local.Payload))))
+	return cancel
 }
 
 // decodeReply converts the result of a transport call to that of host.Host.Call.

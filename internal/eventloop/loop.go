@@ -1,5 +1,5 @@
-// Package eventloop implements host.Host with a goroutine, a UDP transport and
-// the system clocks.
+// Package eventloop implements host.Host with goroutines, UDP transports and
+// the system clocks. It divides its time between kinds of work and sheds load.
 package eventloop
 
 import (
@@ -10,7 +10,6 @@ import (
 	"net"
 	"net/netip"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
@@ -19,10 +18,6 @@ import (
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
-// offloadWorkerCount exceeds the core count because most work waits for the
-// disk, and concurrent writes share one fsync.
-const offloadWorkerCount = 64
-
 // ErrClosed reports that the loop was closed.
 var ErrClosed = errors.New("event loop is closed")
 
@@ -30,109 +25,115 @@ var ErrClosed = errors.New("event loop is closed")
 type Config struct {
 	Key     identity.Key
 	Network identity.NetworkID
-	// Listen is the UDP address to bind. Port 0 selects a free port.
+	// Listen is the UDP address to bind. Port 0 selects a free port. Outbound
+	// calls use a second, free port of the same IP address.
 	Listen netip.AddrPort
-	// Conn, if set, replaces Listen. The loop closes it.
-	Conn net.PacketConn
+	// Conn, if set, replaces both sockets. The loop closes it.
+	Conn       net.PacketConn
+	RateLimits RateLimits
 	// Logger may be nil.
 	Logger *slog.Logger
 }
 
-// Loop runs the callbacks of one peer on one goroutine. The methods of
-// host.Host may be called only from those callbacks; all others are safe for
-// concurrent use.
+// Loop runs the callbacks of one peer, one at a time. The methods of host.Host
+// may be called only from those callbacks; all others are safe for concurrent use.
 type Loop struct {
-	transport *transport.Transport
-	logger    *slog.Logger
-	random    *rand.Rand
-	offloads  *workqueue.Queue
-	admission admission
+	id identity.PeerID
+	// inbound serves requests. outbound has its own socket, unless Config.Conn
+	// is set, so that replies never queue behind requests in the kernel. No
+	// outbound call then opens a NAT for inbound's port, so a dial-back to that
+	// port tests whether any peer can reach it.
+	inbound, outbound *transport.Transport
+	logger            *slog.Logger
 
-	mutex     sync.Mutex
-	callbacks []func()
-	isClosed  atomic.Bool
-	// wakeup holds a value whenever the loop may have missed a change of the fields above.
-	wakeup chan struct{}
-	done   chan struct{}
+	// Only the runner uses these fields.
+	random      *rand.Rand
+	currentLane laneID
+	hasPriority bool
+
+	mutex   sync.Mutex
+	handler host.Handler
+	lanes   [laneCount]lane
+	// virtualTime is that of the lane that ran last.
+	virtualTime  time.Duration
+	inlineBudget workqueue.InlineBudget
+	rates        rateLimiter
+	shed         ShedCounts
+	// hasRunner reports that a goroutine runs callbacks, or wakeup has a value.
+	hasRunner bool
+	isClosed  bool
+	wakeup    chan struct{}
+	done      chan struct{}
 }
 
 var _ host.Host = (*Loop)(nil)
 
-// Open binds the socket and starts the loop goroutine.
-func Open(config Config) (*Loop, error) {
-	t, err := transport.Open(transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn})
-	if err != nil {
-		return nil, err
-	}
+// Open binds the sockets and starts the loop goroutine.
+func Open(config Config) (_ *Loop, err error) {
 	l := &Loop{
-		transport: t,
-		logger:    config.Logger,
-		random:    rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
-		offloads:  workqueue.New(offloadWorkerCount, math.MaxInt),
-		wakeup:    make(chan struct{}, 1),
-		done:      make(chan struct{}),
+		id:     config.Key.ID(),
+		logger: config.Logger,
+		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		rates:  rateLimiter{limits: config.RateLimits},
+		wakeup: make(chan struct{}, 1),
+		done:   make(chan struct{}),
 	}
 	if l.logger == nil {
 		l.logger = slog.New(slog.DiscardHandler)
 	}
-	go l.runCallbacks()
+	transportConfig := transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn}
+	if l.inbound, err = transport.Open(transportConfig); err != nil {
+		return nil, err
+	}
+	if l.outbound = l.inbound; config.Conn == nil {
+		transportConfig.Listen = netip.AddrPortFrom(config.Listen.Addr(), 0)
+		if l.outbound, err = transport.Open(transportConfig); err != nil {
+			return nil, errors.Join(err, l.inbound.Close())
+		}
+	}
+	for id, limits := range getLaneLimits() {
+		newQueue := workqueue.New
+		if laneID(id) == laneRead {
+			newQueue = workqueue.NewResident
+		}
+		l.lanes[id] = lane{id: laneID(id), laneLimits: limits, workers: newQueue(limits.workerCount, math.MaxInt)}
+	}
+	go l.runGoroutine()
 	return l, nil
 }
 
-func (l *Loop) runCallbacks() {
-	defer close(l.done)
-	for !l.isClosed.Load() {
-		<-l.wakeup
-		l.mutex.Lock()
-		callbacks := l.callbacks
-		l.callbacks = nil
-		l.mutex.Unlock()
-		for _, callback := range callbacks {
-			if l.isClosed.Load() {
-				return
-			}
-			callback()
-		}
+// Post queues callback without blocking. Posted callbacks run in order, until
+// Close. Post returns false once the loop is closed.
+func (l *Loop) Post(callback func()) bool { return l.enqueueCallback(laneLocal, callback, false) }
+
+// Address returns the UDP address that serves requests.
+func (l *Loop) Address() netip.AddrPort { return l.inbound.Address() }
+
+// GetStatistics returns the sum of the sockets' counters.
+func (l *Loop) GetStatistics() transport.Statistics {
+	if l.outbound == l.inbound {
+		return l.inbound.GetStatistics()
 	}
+	return l.inbound.GetStatistics().Add(l.outbound.GetStatistics())
 }
-
-func (l *Loop) wakeLoop() {
-	select {
-	case l.wakeup <- struct{}{}:
-	default:
-	}
-}
-
-// Post queues callback without blocking. Callbacks run in the order of posting,
-// until Close. Post returns false once the loop is closed.
-func (l *Loop) Post(callback func()) bool {
-	if l.isClosed.Load() {
-		return false
-	}
-	l.mutex.Lock()
-	l.callbacks = append(l.callbacks, callback)
-	l.mutex.Unlock()
-	l.wakeLoop()
-	return true
-}
-
-// Address returns the bound UDP address.
-func (l *Loop) Address() netip.AddrPort { return l.transport.Address() }
-
-// GetStatistics returns the counters of the socket.
-func (l *Loop) GetStatistics() transport.Statistics { return l.transport.GetStatistics() }
 
 // Done returns a channel that is closed after the last callback has returned.
 func (l *Loop) Done() <-chan struct{} { return l.done }
 
 // Close waits for the running callback and for running Offload work, discards
-// what has not started, and closes the socket. A callback must not call it.
+// what has not started, and closes the sockets. A callback must not call it.
 func (l *Loop) Close() error {
-	l.isClosed.Store(true)
-	l.wakeLoop()
+	l.mutex.Lock()
+	if l.isClosed = true; !l.hasRunner {
+		l.hasRunner = true
+		l.wakeup <- struct{}{}
+	}
+	l.mutex.Unlock()
 	<-l.done
-	err := l.transport.Close()
-	l.offloads.Close()
+	err := errors.Join(l.inbound.Close(), l.outbound.Close())
+	for index := range l.lanes {
+		l.lanes[index].workers.Close()
+	}
 	return err
 }
 
@@ -145,28 +146,55 @@ func (*Loop) Uptime() time.Duration { return readUptime() }
 // Random implements host.Host.
 func (l *Loop) Random() *rand.Rand { return l.random }
 
+// SetPriority implements host.Host.
+func (l *Loop) SetPriority(hasPriority bool) (previous bool) {
+	previous, l.hasPriority = l.hasPriority, hasPriority
+	return previous
+}
+
+// applyPriority returns id, or laneControl during host.Prioritize's methods.
+func (l *Loop) applyPriority(id laneID) laneID {
+	if l.hasPriority {
+		return laneControl
+	}
+	return id
+}
+
 // AfterFunc implements host.Host.
 func (l *Loop) AfterFunc(delay time.Duration, callback func()) (cancel func()) {
+	id := l.applyPriority(laneLocal)
 	runUnlessCanceled := func() {
 		if callback != nil {
 			callback()
 		}
 	}
-	if delay <= 0 { // Post keeps immediate callbacks in order
-		l.Post(runUnlessCanceled)
+	if delay <= 0 { // the queue keeps immediate callbacks in order
+		l.enqueueCallback(id, runUnlessCanceled, false)
 		return func() { callback = nil }
 	}
-	timer := time.AfterFunc(delay, func() { l.Post(runUnlessCanceled) })
+	timer := time.AfterFunc(delay, func() { l.enqueueCallback(id, runUnlessCanceled, true) })
 	return func() {
 		timer.Stop()
 		callback = nil
 	}
 }
 
-// Offload implements host.Host.
+// Offload implements host.Host. The work stays in the lane of the running
+// callback, except that priority is never inherited: a grant can start a catch-up.
 func (l *Loop) Offload(work func(), done func()) {
-	l.offloads.Submit(func() {
+	id := l.currentLane
+	if id == laneControl {
+		id = laneLocal
+	}
+	target := &l.lanes[l.applyPriority(id)]
+	l.mutex.Lock()
+	target.offloadCount++
+	l.mutex.Unlock()
+	target.workers.Submit(func() {
 		work()
-		l.Post(done)
+		l.mutex.Lock()
+		target.offloadCount--
+		target.callbacks.Push(done)
+		l.startRunnerAndUnlock(true)
 	})
 }

@@ -77,8 +77,8 @@ func TestCallerIsProvenOnlyForAuthenticatedRequests(t *testing.T) {
 	}
 	loop, local := openLoop(t, handler)
 	_, remote := openLoop(t, handler)
-	for _, to := range []identity.Endpoint{remote, local} {
-		for request, expected := range map[wire.Message]host.Caller{&wire.GetStatus{}: {Address: local.Address}, &wire.Empty{}: host.Caller(local)} {
+	for to, source := range map[identity.Endpoint]netip.AddrPort{remote: loop.outbound.Address(), local: local.Address} {
+		for request, expected := range map[wire.Message]host.Caller{&wire.GetStatus{}: {Address: source}, &wire.Empty{}: {ID: local.ID, Address: source}} {
 			if err := callPeer(t, loop, to, request, testTimeout); err != nil {
 				t.Fatal(err)
 			}
@@ -124,7 +124,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		{wire.Encode(&wire.GetStatus{}), wire.FailureInternal, "too large"},
 	} {
 		results := make(chan error)
-		if _, err := client.transport.Call(server, test.payload, transport.CallOptions{Timeout: testTimeout}, func(payload []byte, err error) {
+		if _, err := client.outbound.Call(server, test.payload, transport.CallOptions{Timeout: testTimeout}, func(payload []byte, err error) {
 			_, err = decodeReply(payload, err)
 			results <- err
 		}); err != nil {
@@ -136,22 +136,19 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 
 func TestUnansweredRequestsAreShed(t *testing.T) {
 	var replies []func(wire.Message)
-	isFull := make(chan struct{})
+	dispatched := make(chan struct{})
 	loop, local := openLoop(t, func(_ host.Caller, _ wire.Message, reply func(wire.Message)) {
-		switch replies = append(replies, reply); {
-		case len(replies) == maxPendingRequestCount:
-			close(isFull)
-		case len(replies) > maxPendingRequestCount:
+		if replies = append(replies, reply); len(replies) > maxPendingRequestCount {
 			reply(&wire.Empty{})
+		} else {
+			dispatched <- struct{}{}
 		}
 	})
-	loop.Post(func() {
-		for range maxPendingRequestCount {
-			loop.Call(local, &wire.Empty{}, testTimeout, func(wire.Message, error) {})
-		}
-	})
-	<-isFull
-	checkFailure(t, callPeer(t, loop, local, &wire.Empty{}, testTimeout), wire.FailureBusy, "pending")
+	for range maxPendingRequestCount {
+		loop.Post(func() { loop.Call(local, &wire.Empty{}, testTimeout, func(wire.Message, error) {}) })
+		<-dispatched
+	}
+	checkFailure(t, callPeer(t, loop, local, &wire.Empty{}, testTimeout), wire.FailureBusy, "overloaded")
 	loop.Post(func() { replies[0](&wire.Empty{}) })
 	if err := callPeer(t, loop, local, &wire.Empty{}, testTimeout); err != nil {
 		t.Errorf("call after a reply freed capacity: %v", err)
@@ -192,7 +189,7 @@ func TestUptimeCoversTimerDelay(t *testing.T) {
 }
 
 func TestOffloadCompletesAllWork(t *testing.T) {
-	const workCount = 10 * offloadWorkerCount
+	const workCount = 1000
 	loop, _ := openLoop(t, nil)
 	sum := mustAwait(t, loop, func(done func(int)) {
 		sum := 0

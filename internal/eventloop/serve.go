@@ -1,81 +1,142 @@
 package eventloop
 
 import (
-	"sync"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/transport"
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
+// The limits of each lane on requests that are queued or unanswered.
 const (
 	// maxPendingRequestCount admits a lease renewal from each of 10,000 servers at once.
 	maxPendingRequestCount = 1 << 14
-	// maxPendingRequestBytes admits 16 requests of the maximum size.
-	maxPendingRequestBytes = 16 * transport.MaxPayloadSize
+	// maxPendingRequestBytes admits 4 requests of the maximum size.
+	maxPendingRequestBytes = 4 * transport.MaxPayloadSize
 )
 
-// admission counts the requests that are queued or unanswered.
-type admission struct {
-	mutex                   sync.Mutex
-	requestCount, byteCount int
+// Refusals are encoded once, because they are sent when CPU time is scarce.
+var (
+	overloadRefusal   = wire.Encode(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
+	expiryRefusal     = wire.Encode(wire.NewFailure(wire.FailureBusy, "the request timed out in the server's queue"))
+	peerRateRefusal   = wire.Encode(wire.NewFailure(wire.FailureBusy, "the caller exceeds max_peer_request_rate"))
+	subnetRateRefusal = wire.Encode(wire.NewFailure(wire.FailureBusy, "the caller's subnet exceeds max_subnet_request_rate"))
+)
+
+// ShedCounts counts the requests that did not reach the handler, by cause.
+type ShedCounts struct {
+	// Overloaded found their queue full or slow.
+	Overloaded uint64
+	// Expired were still queued when their caller timed out.
+	Expired uint64
+	// RateLimited exceeded the rate of their peer or subnet.
+	RateLimited uint64
 }
 
-func (a *admission) tryAcquire(size int) bool {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	if a.requestCount >= maxPendingRequestCount || a.byteCount+size > maxPendingRequestBytes {
-		return false
-	}
-	a.requestCount++
-	a.byteCount += size
-	return true
+// GetShedCounts returns the counts since Open.
+func (l *Loop) GetShedCounts() ShedCounts {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.shed
 }
 
-func (a *admission) release(size int) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.requestCount--
-	a.byteCount -= size
+// inboundRequest is an admitted request.
+type inboundRequest struct {
+	transport.Request
+	loop        *Loop
+	lane        *lane
+	message     wire.Message
+	arrivalTime time.Duration
+	size        int
+	isAnswered  bool
 }
 
 // SetHandler makes handler serve requests. Until then request packets are
 // dropped, and callers retransmit them.
 func (l *Loop) SetHandler(handler host.Handler) {
-	l.transport.SetHandler(func(request transport.Request) { l.admitRequest(handler, request) })
+	l.inbound.SetHandler(func(request transport.Request) {
+		l.admitRequest(request, getRequestLane(wire.PeekType(request.Payload), len(request.Payload)))
+	})
+	l.mutex.Lock()
+	l.handler = handler
+	l.startRunnerAndUnlock(false)
 }
 
 // admitRequest runs on a goroutine of the transport, so decoding and refusals
-// take no time from the loop.
-func (l *Loop) admitRequest(handler host.Handler, request transport.Request) {
-	size := len(request.Payload)
-	if !l.admission.tryAcquire(size) {
-		l.sendReply(request, wire.NewFailure(wire.FailureBusy, "too many requests are pending"))
+// take no time from the loop. It decodes only what it has capacity for.
+func (l *Loop) admitRequest(request transport.Request, id laneID) {
+	now := workqueue.ReadClock()
+	if refusal := l.reserveCapacity(&request, &l.lanes[id], now); refusal != nil {
+		_ = request.Reply(refusal) // the size is valid
 		return
 	}
-	isAnswered := false
-	reply := func(message wire.Message) {
-		if !isAnswered {
-			isAnswered = true
-			l.admission.release(size)
-			l.sendReply(request, message)
-		}
-	}
-	switch message, err := wire.Decode(request.Payload); {
+	admitted := &inboundRequest{Request: request, loop: l, lane: &l.lanes[id], arrivalTime: now, size: len(request.Payload)}
+	var err error
+	switch admitted.message, err = wire.Decode(request.Payload); {
 	case err != nil:
-		reply(wire.NewFailure(wire.FailureInvalid, "decode request: %v", err))
-	case !wire.IsAuthenticated(message):
-		l.Post(func() { handler.HandleRequest(host.Caller{Address: request.From.Address}, message, reply) })
-	case request.Authenticated:
-		l.Post(func() { handler.HandleRequest(host.Caller(request.From), message, reply) })
+		admitted.sendReply(wire.NewFailure(wire.FailureInvalid, "decode request: %v", err))
+	case wire.IsAuthenticated(admitted.message) && !request.Authenticated:
+		admitted.sendReply(wire.NewFailure(wire.FailureForbidden, "request %T needs an authenticated call", admitted.message))
 	default:
-		reply(wire.NewFailure(wire.FailureForbidden, "request %T needs an authenticated call", message))
+		admitted.Payload = nil
+		l.mutex.Lock()
+		admitted.lane.requests.Push(admitted)
+		l.startRunnerAndUnlock(true)
 	}
 }
 
-func (l *Loop) sendReply(request transport.Request, message wire.Message) {
-	if err := request.Reply(wire.Encode(message)); err != nil {
-		l.logger.Error("cannot send reply", "address", request.From.Address, "error", err)
-		l.sendReply(request, wire.NewFailure(wire.FailureInternal, "send reply %T: %v", message, err))
+// reserveCapacity counts request as pending, or returns an encoded refusal.
+func (l *Loop) reserveCapacity(request *transport.Request, target *lane, now time.Duration) (refusal []byte) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if refusal := l.rates.chargeRequest(request, target.id, now); refusal != nil {
+		l.shed.RateLimited++
+		return refusal
+	}
+	if !target.hasCapacity(len(request.Payload), now) {
+		l.shed.Overloaded++
+		return overloadRefusal
+	}
+	target.pendingCount++
+	target.pendingBytes += len(request.Payload)
+	return nil
+}
+
+// dispatch runs handler, unless the caller has timed out.
+func (r *inboundRequest) dispatch(handler host.Handler, now time.Duration) {
+	if now-r.arrivalTime > r.Timeout {
+		r.releaseCapacity()
+		r.loop.mutex.Lock()
+		r.loop.shed.Expired++
+		r.loop.mutex.Unlock()
+		_ = r.Reply(expiryRefusal) // the size is valid
+		return
+	}
+	caller := host.Caller{Address: r.From.Address}
+	if wire.IsAuthenticated(r.message) {
+		caller.ID = r.From.ID
+	}
+	handler.HandleRequest(caller, r.message, r.sendReply)
+}
+
+func (r *inboundRequest) releaseCapacity() {
+	r.loop.mutex.Lock()
+	defer r.loop.mutex.Unlock()
+	r.lane.pendingCount--
+	r.lane.pendingBytes -= r.size
+}
+
+// sendReply has an effect only the first time.
+func (r *inboundRequest) sendReply(message wire.Message) {
+	if r.isAnswered {
+		return
+	}
+	r.isAnswered = true
+	r.releaseCapacity()
+	if err := r.Reply(wire.Encode(message)); err != nil {
+		r.loop.logger.Error("cannot send reply", "address", r.From.Address, "error", err)
+		_ = r.Reply(wire.Encode(wire.NewFailure(wire.FailureInternal, "send reply %T: %v", message, err))) // the size is valid
 	}
 }

@@ -35,6 +35,9 @@ type Host interface {
 	// Offload runs work, which may block and must not touch the state machines,
 	// concurrently with callbacks and with other work. Then it runs done.
 	Offload(work func(), done func())
+	// SetPriority sets whether the three methods above behave as Prioritize
+	// describes. A callback must restore the previous value.
+	SetPriority(hasPriority bool) (previous bool)
 }
 
 // Caller is the origin of a request.

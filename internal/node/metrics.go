@@ -26,6 +26,7 @@ var (
 	sentPackets      = newDescription("network_sent_packets_total", "UDP packets sent.")
 	receivedPackets  = newDescription("network_received_packets_total", "UDP packets received.")
 	malformedPackets = newDescription("network_malformed_packets_total", "Received packets that failed parsing or authentication.")
+	shedRequests     = newDescription("requests_shed_total", "Requests that were refused before the handler.", "reason")
 
 	ready          = newDescription("ready", "1 if the peer is ready.")
 	policySequence = newDescription("policy_sequence", "Sequence number of the latest known policy.")
@@ -58,6 +59,10 @@ func (c transportCollector) Collect(metrics chan<- prometheus.Metric) {
 		malformedPackets: statistics.MalformedPackets,
 	} {
 		metrics <- prometheus.MustNewConstMetric(description, prometheus.CounterValue, float64(value))
+	}
+	shed := c.loop.GetShedCounts()
+	for reason, count := range map[string]uint64{"overloaded": shed.Overloaded, "expired": shed.Expired, "rate_limited": shed.RateLimited} {
+		metrics <- prometheus.MustNewConstMetric(shedRequests, prometheus.CounterValue, float64(count), reason)
 	}
 }
 

@@ -61,6 +61,7 @@ func (p *process) open(network *config.Network, settings config.Peer, directory 
 		p.resources = append(p.resources, lock)
 	}
 	loopConfig.Network, loopConfig.Listen = network.ID, settings.Listen
+	loopConfig.RateLimits = eventloop.RateLimits{Peer: network.MaxPeerRequestRate, Subnet: network.MaxSubnetRequestRate}
 	if p.loop, err = eventloop.Open(loopConfig); err != nil {
 		return fmt.Errorf("open the UDP socket: %w", err)
 	}

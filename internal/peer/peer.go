@@ -89,7 +89,7 @@ func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 			return fmt.Errorf("the server has no store for keyspace %d", version)
 		}
 		memberConfig := membership.Config{
-			Host: h, Network: config.Network, Directory: directory, Client: client, Self: p.Router.GetSelf().Endpoint,
+			Host: host.Prioritize(h), Network: config.Network, Directory: directory, Client: client, Self: p.Router.GetSelf().Endpoint,
 			Keyspace: version, Software: config.Software.Version(), State: records, Logger: config.Logger,
 		}
 		if version == keyspace.BaseVersion {

@@ -55,6 +55,8 @@ type inboundCall struct {
 	// timestamp is that of the latest last fragment, which arrived at arrivalTime.
 	timestamp   uint64
 	arrivalTime time.Time
+	// deadline is when the caller stops waiting, plus the one-way delay.
+	deadline time.Time
 
 	state   callState
 	request reassembly

@@ -60,11 +60,10 @@ type outboundCall struct {
 
 // client runs outbound calls.
 type client struct {
-	key         identity.Key
-	network     identity.NetworkID
-	socket      *socket
-	bulk        *bulkTransport
-	localServer *server
+	key     identity.Key
+	network identity.NetworkID
+	socket  *socket
+	bulk    *bulkTransport
 	// workers does public-key work and local calls. It holds each call at most once.
 	workers *workqueue.Queue
 
@@ -76,17 +75,16 @@ type client struct {
 	isClosed  bool
 }
 
-func newClient(config Config, socket *socket, bulk *bulkTransport, localServer *server) *client {
+func newClient(config Config, socket *socket, bulk *bulkTransport) *client {
 	return &client{
-		key:         config.Key,
-		network:     config.Network,
-		socket:      socket,
-		bulk:        bulk,
-		localServer: localServer,
-		workers:     workqueue.New(outboundWorkerCount, maxOutboundCallCount),
-		sessions:    newSessionCache[identity.Endpoint, outboundSession](outboundSessionLifetime),
-		calls:       map[*outboundCall]struct{}{},
-		sentCalls:   map[callID]*outboundCall{},
+		key:       config.Key,
+		network:   config.Network,
+		socket:    socket,
+		bulk:      bulk,
+		workers:   workqueue.New(outboundWorkerCount, maxOutboundCallCount),
+		sessions:  newSessionCache[identity.Endpoint, outboundSession](outboundSessionLifetime),
+		calls:     map[*outboundCall]struct{}{},
+		sentCalls: map[callID]*outboundCall{},
 	}
 }
 
@@ -109,12 +107,10 @@ func (c *client) addCall(call *outboundCall, now time.Time) error {
 	if len(c.calls) >= maxOutboundCallCount {
 		return fmt.Errorf("%w: the limit is %d", ErrTooManyCalls, maxOutboundCallCount)
 	}
-	if call.to.ID != c.key.ID() {
-		call.session = c.selectSession(call.to, now)
-		call.sequence = call.session.callCount
-		call.session.callCount++
-		call.message = buildMessage(call)
-	}
+	call.session = c.selectSession(call.to, now)
+	call.sequence = call.session.callCount
+	call.session.callCount++
+	call.message = buildMessage(call)
 	c.calls[call] = struct{}{}
 	call.timer = time.AfterFunc(math.MaxInt64, func() { c.handleTimeout(call) })
 	return nil

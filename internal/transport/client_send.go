@@ -3,8 +3,6 @@ package transport
 import (
 	"fmt"
 	"time"
-
-	"github.com/wayfern/wayfern/internal/identity"
 )
 
 // minRequestOverhead is a lower bound of the bytes of a request packet that are not its fragment.
@@ -40,7 +38,7 @@ func (c *client) transmit(call *outboundCall, excluded fragmentSet) {
 	}
 	call.restartTimer()
 	session := call.session
-	if session == nil || !session.hasKeys || (call.options.Authenticated && session.needsSignature()) {
+	if !session.hasKeys || (call.options.Authenticated && session.needsSignature()) {
 		if !call.isQueued {
 			call.isQueued = c.workers.Submit(func() { c.runQueuedCall(call, excluded) })
 		}
@@ -82,6 +80,7 @@ func (c *client) newRequestBody(call *outboundCall) requestBody {
 		sequence:        call.sequence,
 		token:           call.session.token,
 		timestamp:       call.timestamp,
+		timeout:         uint32(min(max(time.Until(call.deadline), 0), 24*time.Hour).Milliseconds() + 1),
 		isAuthenticated: call.options.Authenticated,
 		finishedCall:    call.session.takeFinishedCall(),
 		payloadSize:     len(call.payload),
@@ -122,10 +121,6 @@ func (c *client) handleTimeout(call *outboundCall) {
 
 // runQueuedCall does the part of a transmission that the caller's goroutine must not do.
 func (c *client) runQueuedCall(call *outboundCall, excluded fragmentSet) {
-	if call.session == nil {
-		c.dispatchLocalCall(call)
-		return
-	}
 	session := call.session
 	if err := session.agreeKeys(c.network, call.to.ID); err != nil {
 		c.finishCall(call, nil, fmt.Errorf("peer id %s is not a usable Ed25519 key: %w", call.to.ID, err))
@@ -144,31 +139,4 @@ func (c *client) runQueuedCall(call *outboundCall, excluded fragmentSet) {
 	call.isQueued = false
 	c.mutex.Unlock()
 	c.transmit(call, excluded)
-}
-
-// dispatchLocalCall bypasses the socket, because a peer behind NAT may be unable
-// to reach its own address. A dispatched call keeps isQueued, so it runs once.
-func (c *client) dispatchLocalCall(call *outboundCall) {
-	handler := c.localServer.getHandler()
-	if handler == nil {
-		c.mutex.Lock()
-		call.isQueued = false
-		c.mutex.Unlock()
-		return
-	}
-	request := Request{
-		From:          identity.Endpoint{Address: call.to.Address},
-		Authenticated: call.options.Authenticated,
-		Payload:       call.payload,
-		sendReply: func(reply []byte) {
-			// The replying goroutine must not run done, as with a remote call.
-			if c.removeCall(call) {
-				go call.done(reply, nil)
-			}
-		},
-	}
-	if request.Authenticated {
-		request.From.ID = call.to.ID
-	}
-	handler(request)
 }

@@ -67,7 +67,9 @@ type requestBody struct {
 	token    addressToken
 	// timestamp is the number of microseconds since the call's first
 	// transmission. A last fragment with a new, non-zero timestamp is a poll.
-	timestamp       uint64
+	timestamp uint64
+	// timeout is the number of milliseconds that the caller will still wait, rounded up.
+	timeout         uint32
 	isAuthenticated bool
 	proof           *identityProof
 	// receivedFragments are the reply fragments that the client holds.
@@ -85,6 +87,7 @@ func (b *requestBody) Code(c *codec.Codec) {
 	codec.Uint(c, &b.sequence)
 	c.Fixed(b.token[:])
 	codec.Uint(c, &b.timestamp)
+	codec.Uint(c, &b.timeout)
 	c.Flags(&b.isAuthenticated)
 	codec.Optional(c, &b.proof)
 	codec.Uint(c, &b.receivedFragments)

@@ -107,6 +107,7 @@ func (p *inboundPacket) respondStatelessly(kind responseKind) serverAction {
 func (call *inboundCall) recordPacket(packet *inboundPacket, now time.Time) bool {
 	call.address = packet.from // a new address has been validated
 	call.isValidated = call.isValidated || packet.isValidated
+	call.deadline = now.Add(time.Duration(packet.timeout) * time.Millisecond)
 	call.credit += amplificationFactor * packet.size
 	isPoll := packet.fragment.isLast() && packet.timestamp > call.timestamp
 	if isPoll || call.arrivalTime.IsZero() {
@@ -121,10 +122,12 @@ func (call *inboundCall) recordPacket(packet *inboundPacket, now time.Time) bool
 // dispatchCall moves a completely received call to stateHandling.
 func (s *server) dispatchCall(call *inboundCall, payload []byte, now time.Time) serverAction {
 	request := &Request{
-		From:          identity.Endpoint{Address: call.address},
-		Authenticated: call.isAuthenticated,
-		Payload:       payload,
-		sendReply:     func(reply []byte) { s.runAction(s.storeReply(call, reply)) },
+		From:               identity.Endpoint{Address: call.address},
+		Authenticated:      call.isAuthenticated,
+		IsAddressValidated: call.isValidated,
+		Timeout:            call.deadline.Sub(now),
+		Payload:            payload,
+		sendReply:          func(reply []byte) { s.runAction(s.storeReply(call, reply)) },
 	}
 	if call.isAuthenticated {
 		caller := call.key.session.caller.Load()

@@ -27,6 +27,14 @@ type Statistics struct {
 	MalformedPackets uint64
 }
 
+// Add returns the sum of s and other.
+func (s Statistics) Add(other Statistics) Statistics {
+	return Statistics{
+		s.SentBytes + other.SentBytes, s.ReceivedBytes + other.ReceivedBytes, s.SentPackets + other.SentPackets,
+		s.ReceivedPackets + other.ReceivedPackets, s.MalformedPackets + other.MalformedPackets,
+	}
+}
+
 // socket is a packet connection with counters.
 type socket struct {
 	conn net.PacketConn

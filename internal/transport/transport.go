@@ -65,10 +65,21 @@ type Request struct {
 	// Address may be spoofed.
 	From          identity.Endpoint
 	Authenticated bool
+	// IsAddressValidated reports that the caller receives packets at From.Address.
+	IsAddressValidated bool
+	// IsLocal marks a result of NewLocalRequest.
+	IsLocal bool
+	// Timeout is how much longer the caller waited when it sent the request.
+	Timeout time.Duration
 	// Payload must not be modified.
 	Payload []byte
 
 	sendReply func(payload []byte)
+}
+
+// NewLocalRequest returns a peer's authenticated request to itself.
+func NewLocalRequest(self identity.Endpoint, payload []byte, timeout time.Duration, sendReply func(payload []byte)) Request {
+	return Request{From: self, Authenticated: true, IsAddressValidated: true, IsLocal: true, Timeout: timeout, Payload: payload, sendReply: sendReply}
 }
 
 // Reply answers the request, from any goroutine and at any later time. Only the
@@ -112,7 +123,7 @@ func Open(config Config) (*Transport, error) {
 	}
 	t.bulk = newBulkTransport(config, t.socket)
 	t.server = newServer(acceptor, t.socket, t.bulk)
-	t.client = newClient(config, t.socket, t.bulk, t.server)
+	t.client = newClient(config, t.socket, t.bulk)
 	t.reader.Go(func() { t.socket.readPackets(t.handlePacket) })
 	return t, nil
 }

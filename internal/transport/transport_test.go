@@ -249,22 +249,10 @@ func TestCallBeforeHandlerIsSet(t *testing.T) {
 	client := openPeer(t)
 	server, endpoint := openTransport(t, Config{Key: identity.GenerateKey(), Network: testNetwork, Listen: loopbackIPv4})
 	payload := newPayload(3000, 100)
-	remote, local := startCall(client.Transport, endpoint, payload, CallOptions{}), startCall(server, endpoint, payload, CallOptions{})
+	remote := startCall(client.Transport, endpoint, payload, CallOptions{})
 	waitUntil(t, "the request arrives", func() bool { return server.GetStatistics().ReceivedPackets >= 3 })
 	server.SetHandler(replyToRequest)
 	checkResult(t, payload, <-remote)
-	checkResult(t, payload, <-local)
-}
-
-func TestLocalCallBypassesSocket(t *testing.T) {
-	peer := openPeer(t)
-	checkCall(t, peer.Transport, peer.endpoint, 60_000, 60_000, CallOptions{Authenticated: true})
-	if from := peer.getRequests()[0].From; from != peer.endpoint {
-		t.Errorf("request from %s, expected %s", from, peer.endpoint)
-	}
-	if statistics := peer.GetStatistics(); statistics != (Statistics{}) {
-		t.Errorf("statistics are %+v, expected zero", statistics)
-	}
 }
 
 func TestIPv6(t *testing.T) {

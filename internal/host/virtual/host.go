@@ -82,6 +82,9 @@ func (h *Host) Offload(work, done func()) {
 	})
 }
 
+// SetPriority implements host.Host. Nothing queues in virtual time.
+func (*Host) SetPriority(bool) bool { return false }
+
 // call is a request in flight. It is pending while its timeout is.
 type call struct {
 	caller  *Host

@@ -1,25 +1,42 @@
 // Package workqueue runs functions in FIFO order on a bounded number of
-// goroutines that exist only while there is work.
+// goroutines, and decides when a hand-off to another goroutine can be skipped.
 package workqueue
 
 import "sync"
 
-// Queue is a FIFO of functions. It is safe for concurrent use.
+// Queue is a FIFO of functions. Its goroutines exist only while there is work,
+// but for an optional resident one. It is safe for concurrent use.
 type Queue struct {
 	maxWorkerCount int
 	maxLength      int
+	// handoff passes a task to the resident worker, which exits when it is closed.
+	handoff chan func()
 
-	mutex       sync.Mutex
-	tasks       []func()
-	workerCount int
-	isClosed    bool
-	workers     sync.WaitGroup
+	mutex sync.Mutex
+	tasks FIFO[func()]
+	// busyCount excludes the resident worker while hasIdleWorker is set.
+	busyCount     int
+	hasIdleWorker bool
+	isClosed      bool
+	workers       sync.WaitGroup
 }
 
 // New returns a queue that runs at most maxWorkerCount functions at once and
 // holds at most maxLength more.
 func New(maxWorkerCount, maxLength int) *Queue {
 	return &Queue{maxWorkerCount: maxWorkerCount, maxLength: maxLength}
+}
+
+// NewResident is New with one goroutine that lives until Close. A frequent task
+// with deep calls then finds a stack that has grown already.
+func NewResident(maxWorkerCount, maxLength int) *Queue {
+	q := &Queue{maxWorkerCount: maxWorkerCount, maxLength: maxLength, handoff: make(chan func(), 1), hasIdleWorker: true}
+	q.workers.Go(func() {
+		for task := range q.handoff {
+			q.runWorker(task, true)
+		}
+	})
+	return q
 }
 
 // Submit schedules task without blocking. It returns false if the queue is
@@ -30,42 +47,53 @@ func (q *Queue) Submit(task func()) bool {
 	switch {
 	case q.isClosed:
 		return false
-	case q.workerCount < q.maxWorkerCount:
-		q.workerCount++
-		q.workers.Go(func() { q.runWorker(task) })
-	case len(q.tasks) < q.maxLength:
-		q.tasks = append(q.tasks, task)
+	case q.hasIdleWorker:
+		q.busyCount++
+		q.hasIdleWorker = false
+		q.handoff <- task
+	case q.busyCount < q.maxWorkerCount:
+		q.busyCount++
+		q.workers.Go(func() { q.runWorker(task, false) })
+	case q.tasks.Len() < q.maxLength:
+		q.tasks.Push(task)
 	default:
 		return false
 	}
 	return true
 }
 
-func (q *Queue) runWorker(task func()) {
-	for ; task != nil; task = q.takeTask() {
+// GetLength returns the number of functions that wait for a goroutine.
+func (q *Queue) GetLength() int {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.tasks.Len()
+}
+
+func (q *Queue) runWorker(task func(), isResident bool) {
+	for ; task != nil; task = q.takeTask(isResident) {
 		task()
 	}
 }
 
-// takeTask returns the next task, or nil if the calling worker must exit.
-func (q *Queue) takeTask() func() {
+// takeTask returns the next task, or nil if there is none.
+func (q *Queue) takeTask(isResident bool) func() {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if len(q.tasks) == 0 {
-		q.tasks = nil
-		q.workerCount--
-		return nil
+	if q.tasks.Len() > 0 {
+		return q.tasks.Pop()
 	}
-	task := q.tasks[0]
-	q.tasks[0] = nil
-	q.tasks = q.tasks[1:]
-	return task
+	q.busyCount--
+	q.hasIdleWorker = q.hasIdleWorker || isResident
+	return nil
 }
 
 // Close discards the functions that have not started and waits for the others.
 func (q *Queue) Close() {
 	q.mutex.Lock()
-	q.isClosed, q.tasks = true, nil
+	if !q.isClosed && q.handoff != nil {
+		close(q.handoff)
+	}
+	q.isClosed, q.tasks = true, FIFO[func()]{}
 	q.mutex.Unlock()
 	q.workers.Wait()
 }

@@ -30,7 +30,7 @@ func TestLimitsAndOrder(t *testing.T) {
 
 func TestCloseWaitsForRunningTasksOnly(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		queue, release := New(2, 10), make(chan struct{})
+		queue, release := NewResident(2, 10), make(chan struct{})
 		var finishedCount atomic.Int32
 		for range 5 {
 			queue.Submit(func() {
@@ -47,4 +47,40 @@ func TestCloseWaitsForRunningTasksOnly(t *testing.T) {
 			t.Errorf("%d tasks finished, expected 2 and a queue that refuses more", count)
 		}
 	})
+}
+
+func TestFIFOKeepsOrderAcrossGrowth(t *testing.T) {
+	var fifo FIFO[int]
+	pushedCount, poppedCount := 0, 0
+	for round := range 100 {
+		for range round {
+			fifo.Push(pushedCount)
+			pushedCount++
+		}
+		for fifo.Len() > (99-round)%7 {
+			if value := fifo.Pop(); value != poppedCount {
+				t.Fatalf("popped %d, expected %d", value, poppedCount)
+			}
+			poppedCount++
+		}
+	}
+	if poppedCount != pushedCount || fifo.buffer != nil {
+		t.Errorf("popped %d of %d and kept a buffer of %d", poppedCount, pushedCount, len(fifo.buffer))
+	}
+}
+
+func TestInlineBudgetIsAQuarterOfTheTime(t *testing.T) {
+	const step, stepCount = inlineBurst / 10, 10_000
+	var budget InlineBudget
+	inlineCount, now := 0, ReadClock()
+	for range stepCount {
+		if budget.IsAvailable(now) {
+			budget.Spend(now, now+step)
+			inlineCount++
+		}
+		now += step
+	}
+	if expected := stepCount / inlineShareInverse; inlineCount < expected || inlineCount > expected+20 {
+		t.Errorf("%d of %d steps ran inline, expected about %d", inlineCount, stepCount, expected)
+	}
 }

@@ -1,0 +1,135 @@
+package eventloop
+
+import (
+	"math"
+	"runtime"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// laneID names a kind of work that has its own queues, offload workers and
+// share of the loop's time.
+type laneID uint8
+
+const (
+	// laneControl is leases and consensus.
+	laneControl laneID = iota
+	// laneLocal is timers, calls of the API and replies to this peer's reads.
+	laneLocal
+	// laneBackground is replies to this peer's writes and reconciliations.
+	laneBackground
+	// The other lanes serve requests.
+	laneRead
+	laneWrite
+	laneBulkWrite
+	laneReconcile
+	laneCount
+)
+
+// maxSmallWriteSize separates writes that mostly wait for an fsync from those
+// that mostly check signatures.
+const maxSmallWriteSize = 2048
+
+type laneLimits struct {
+	// weight is the relative share of the loop's time when other lanes are busy too.
+	weight time.Duration
+	// workerCount bounds concurrent Offload work. Go's scheduler has no
+	// priorities, and each busy goroutine beyond the core count delays a
+	// runnable one by up to 10 ms, so CPU-bound lanes have few workers.
+	workerCount int
+	// offloadBacklog is the Offload work that may wait for a worker before the
+	// lane stops dispatching requests. Until its dispatch a request can be dropped.
+	offloadBacklog int
+	// A request is refused if more than minQueueLength wait and it would wait
+	// longer than maxQueueDelay.
+	minQueueLength int
+	maxQueueDelay  time.Duration
+}
+
+func getLaneLimits() [laneCount]laneLimits {
+	coreCount := runtime.GOMAXPROCS(0)
+	return [laneCount]laneLimits{
+		laneControl:    {8, 8, math.MaxInt32, maxPendingRequestCount, time.Second},
+		laneLocal:      {weight: 4, workerCount: max(8, coreCount)},
+		laneBackground: {weight: 1, workerCount: max(4, coreCount/2)},
+		laneRead:       {4, max(8, 2*coreCount), 64, 256, 100 * time.Millisecond},
+		laneWrite:      {2, 32, 16, 256, 500 * time.Millisecond},
+		laneBulkWrite:  {1, max(2, coreCount/2), 1, 32, time.Second},
+		laneReconcile:  {1, max(4, coreCount/2), 2, 64, time.Second},
+	}
+}
+
+func getRequestLane(request wire.Message, size int) laneID {
+	switch class := wire.GetClass(request); {
+	case class == wire.ClassControl:
+		return laneControl
+	case class == wire.ClassReconcile:
+		return laneReconcile
+	case class == wire.ClassRead:
+		return laneRead
+	case size <= maxSmallWriteSize:
+		return laneWrite
+	default:
+		return laneBulkWrite
+	}
+}
+
+func getReplyLane(request wire.Message) laneID {
+	switch wire.GetClass(request) {
+	case wire.ClassControl:
+		return laneControl
+	case wire.ClassRead:
+		return laneLocal
+	default:
+		return laneBackground
+	}
+}
+
+// lane is the state of one laneID. Loop.mutex guards all but the first three fields.
+type lane struct {
+	id laneID
+	laneLimits
+	workers *workqueue.Queue
+
+	// callbacks run before requests, because they finish admitted work.
+	callbacks workqueue.FIFO[func()]
+	requests  workqueue.FIFO[*inboundRequest]
+	// virtualTime is the loop time that the lane has used, divided by its weight.
+	virtualTime time.Duration
+	// offloadCount counts Offload work that is queued or running.
+	offloadCount int
+	// pendingCount and pendingBytes count requests that are queued or unanswered.
+	pendingCount, pendingBytes int
+	// serviceInterval is the smoothed time between dispatches while requests wait.
+	serviceInterval time.Duration
+	// dispatchTime is that of the last dispatch, or 0 if it emptied the queue.
+	dispatchTime time.Duration
+}
+
+func (n *lane) canDispatch() bool {
+	return n.requests.Len() > 0 && n.offloadCount < n.workerCount+n.offloadBacklog
+}
+
+// hasCapacity reports whether a request of size bytes may join the queue.
+func (n *lane) hasCapacity(size int, now time.Duration) bool {
+	if n.pendingCount >= maxPendingRequestCount || n.pendingBytes+size > maxPendingRequestBytes {
+		return false
+	}
+	length := n.requests.Len()
+	return length < n.minQueueLength ||
+		time.Duration(length)*n.serviceInterval < n.maxQueueDelay && now-n.requests.Peek().arrivalTime < 2*n.maxQueueDelay
+}
+
+func (n *lane) takeRequest(now time.Duration) *inboundRequest {
+	request := n.requests.Pop()
+	if n.dispatchTime != 0 {
+		// The upper bound keeps one suspension from dominating the mean.
+		n.serviceInterval += (min(now-n.dispatchTime, n.maxQueueDelay/8) - n.serviceInterval) / 64
+	}
+	if n.dispatchTime = now; n.requests.Len() == 0 {
+		n.dispatchTime = 0
+	}
+	return request
+}

@@ -1,0 +1,45 @@
+package wire
+
+import (
+	"encoding/binary"
+)
+
+// Class selects the queue of a request on a server. Each has a guaranteed share.
+type Class uint8
+
+// The classes of requests.
+const (
+	// ClassRead is lookups, probes and heartbeats.
+	ClassRead Class = iota
+	// ClassWrite is new records.
+	ClassWrite
+	// ClassReconcile is renewal of records, repair, catch-up and handoff.
+	ClassReconcile
+	// ClassControl is membership leases and consensus.
+	ClassControl
+)
+
+// GetClass depends only on the type of request, which may be a nil pointer.
+func GetClass(request Message) Class {
+	switch request.(type) {
+	case *Store, *DelegatedWrite:
+		return ClassWrite
+	case *Reconcile, *GetHistory:
+		return ClassReconcile
+	case *Renew, *Leave, *Consensus, *Execute:
+		return ClassControl
+	}
+	return ClassRead
+}
+
+// PeekType returns a nil pointer of the type of an encoded message, or nil if
+// the type is unknown. It lets a server refuse a request without decoding it.
+func PeekType(data []byte) Message {
+	if len(data) == 0 || data[0] != FormatVersion {
+		return nil
+	}
+	if number, length := binary.Uvarint(data[1:]); length > 0 && number < uint64(len(messageTypes)) {
+		return messageTypes[number]
+	}
+	return nil
+}
