@@ -13,8 +13,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/cli"
 	"github.com/wayfern/wayfern/internal/cli/migrationcli"
-	"github.com/wayfern/wayfern/internal/migration"
-	software "github.com/wayfern/wayfern/internal/software/v2"
 )
 
 const (
@@ -29,13 +27,9 @@ const mainVariable = "WAYFERN_TEST_RUN_MAIN"
 
 func TestMain(m *testing.M) {
 	if os.Getenv(mainVariable) != "" {
-		cli.Main(newProgram())
+		cli.Main(migrationcli.NewProgram())
 	}
 	os.Exit(m.Run())
-}
-
-func newProgram() cli.Program {
-	return cli.Program{Name: "wayfern", Software: software.NewSoftware(), NewGovernor: migration.NewGovernor, Commands: migrationcli.NewCommands()}
 }
 
 type output struct {
@@ -45,7 +39,7 @@ type output struct {
 
 func runWithInput(ctx context.Context, input io.Reader, arguments ...string) output {
 	var stdout, stderr strings.Builder
-	root := cli.NewRootCommand(newProgram())
+	root := cli.NewRootCommand(migrationcli.NewProgram())
 	root.SetArgs(append([]string{}, arguments...))
 	root.SetIn(input)
 	root.SetOut(&stdout)

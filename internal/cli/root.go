@@ -13,6 +13,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/devnet"
+	"github.com/wayfern/wayfern/internal/node"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
 )
@@ -23,6 +24,9 @@ type Program struct {
 	Software peer.Software
 	// NewGovernor is nil if the binary's coordinators never change the policy.
 	NewGovernor func(*config.Parameters) policy.Governor
+	// GovernorCollector and StatusPanel show the governor's state. They are nil without one.
+	GovernorCollector node.GovernorCollector
+	StatusPanel       []byte
 	// Commands are added to the common ones.
 	Commands []*cobra.Command
 }
@@ -45,7 +49,13 @@ func NewRootCommand(program Program) *cobra.Command {
 	return root
 }
 
+// releaseVersion is set by the linker in a release.
+var releaseVersion string
+
 func getBuildVersion() string {
+	if releaseVersion != "" {
+		return releaseVersion
+	}
 	if info, exists := debug.ReadBuildInfo(); exists && info.Main.Version != "" {
 		return info.Main.Version
 	}

@@ -8,12 +8,15 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/node"
+	"github.com/wayfern/wayfern/internal/statuspage"
+	"github.com/wayfern/wayfern/internal/survey"
 )
 
 // drainTimeout bounds the wait for the last HTTP responses of a stopped process.
@@ -69,8 +72,8 @@ func (d *daemon) runPeer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return d.serve(ctx, n, httpapi.NewPeerServer(n, d.api), func() {
-		if err := n.Leave(context.WithoutCancel(ctx), httpapi.DefaultHandoffTimeout); err != nil {
+	return d.serve(ctx, n, func(api httpapi.Config) *http.Server { return httpapi.NewPeerServer(n, api) }, func() {
+		if err := n.Leave(context.WithoutCancel(ctx), time.Duration(d.settings.HandoffTimeout)); err != nil {
 			d.logger.Warn("stopping without a complete handoff", "error", err)
 		}
 	})
@@ -80,27 +83,39 @@ func (d *daemon) runCoordinator(ctx context.Context) error {
 	coordinatorConfig := node.CoordinatorConfig{Network: d.network, Settings: d.settings, Key: d.key, DataDirectory: d.path, Logger: d.logger}
 	if d.program.NewGovernor != nil {
 		coordinatorConfig.Governor = d.program.NewGovernor(&d.network.Parameters)
+		coordinatorConfig.GovernorCollector = d.program.GovernorCollector
 	}
 	c, err := node.StartCoordinator(coordinatorConfig)
 	if err != nil {
 		return err
 	}
-	return d.serve(ctx, c, httpapi.NewCoordinatorServer(c, d.api), func() {})
+	return d.serve(ctx, c, func(api httpapi.Config) *http.Server { return httpapi.NewCoordinatorServer(c, api) }, func() {})
 }
 
 type closableProcess interface {
 	httpapi.Process
+	SurveyKeyspaces(context.Context) (survey.Result, error)
 	Close() error
 }
 
-// serve runs server until a stop request or the end of ctx, and closes process.
+// serve runs the API until a stop request or the end of ctx, and closes process.
 // At the end of ctx it calls handOff first.
-func (d *daemon) serve(ctx context.Context, process closableProcess, server *http.Server, handOff func()) error {
+func (d *daemon) serve(ctx context.Context, process closableProcess, newServer func(httpapi.Config) *http.Server, handOff func()) error {
 	listener, err := net.Listen("tcp", d.settings.API)
 	if err != nil {
 		return errors.Join(fmt.Errorf("open the HTTP API: %w", err), process.Close())
 	}
-	process.Registry().MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	process.Registry().MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "wayfern_build_info", Help: "Always 1.",
+			ConstLabels: prometheus.Labels{"version": getBuildVersion(), "protocol": fmt.Sprint(d.api.Version), "role": string(d.settings.Role)},
+		}, func() float64 { return 1 }))
+	recorder := statuspage.NewRecorder(process.Registry())
+	recorderContext, stopRecorder := context.WithCancel(ctx)
+	defer stopRecorder()
+	go recorder.Run(recorderContext)
+	d.api.Public = statuspage.NewRoutes(statuspage.Config{SurveyKeyspaces: process.SurveyKeyspaces, Recorder: recorder, Panel: d.program.StatusPanel})
+	server := newServer(d.api)
 	serveErrors := make(chan error, 1)
 	go func() { serveErrors <- server.Serve(listener) }()
 	d.logger.Info("started", "role", d.settings.Role, "version", d.api.Version, "endpoint", process.Endpoint(), "api", "http://"+listener.Addr().String())

@@ -1,10 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
+	"strings"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,13 +15,20 @@ import (
 	"github.com/wayfern/wayfern/internal/httpapi"
 )
 
+// readyPollInterval is the resolution of "status --wait".
+const readyPollInterval = 200 * time.Millisecond
+
 func newStatusCommand() *cobra.Command {
 	var isJSON bool
+	var waitTimeout time.Duration
 	command := NewAPICommand("status", "Describe a running server, client or coordinator", cobra.NoArgs,
 		func(command *cobra.Command, client *httpapi.Client, _ []string) error {
-			ctx, cancel := context.WithTimeout(command.Context(), RequestTimeout)
+			ctx, cancel := context.WithTimeout(command.Context(), cmp.Or(waitTimeout, RequestTimeout))
 			defer cancel()
 			status, err := client.GetStatus(ctx)
+			if waitTimeout > 0 && !status.IsReady {
+				status, err = waitUntilReady(ctx, client, status, err)
+			}
 			if err != nil {
 				return err
 			}
@@ -28,19 +38,44 @@ func newStatusCommand() *cobra.Command {
 			return writeStatus(command.OutOrStdout(), status)
 		})
 	AddJSONFlag(command, &isJSON)
+	command.Flags().Var((*positiveDuration)(&waitTimeout), "wait", "wait this long for the process to be ready, and exit with code 4 if it is not")
 	return command
+}
+
+// waitUntilReady polls after a first request that gave status or err. The process
+// need not be listening yet.
+func waitUntilReady(ctx context.Context, client *httpapi.Client, status httpapi.Status, err error) (httpapi.Status, error) {
+	for !status.IsReady {
+		cause := strings.Join(status.UnreadyReasons, "; ")
+		if err != nil {
+			cause = err.Error()
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(readyPollInterval):
+			status, err = client.GetStatus(ctx)
+		}
+		if ctx.Err() != nil && !status.IsReady {
+			return status, fmt.Errorf("not ready: %s: %w", cause, ctx.Err())
+		}
+	}
+	return status, nil
 }
 
 func writeStatus(output io.Writer, status httpapi.Status) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "role\t%s\nversion\t%d\npeer id\t%s\naddress\t%s\nnetwork\t%s\npid\t%d\nready\t%t\n",
 		status.Role, status.Version, status.PeerID, status.Address, status.NetworkID, status.PID, status.IsReady)
+	for _, reason := range status.UnreadyReasons {
+		fmt.Fprintf(table, "\t%s\n", escapeControlCharacters(reason))
+	}
 	if status.Role == config.RoleCoordinator {
 		fmt.Fprintf(table, "leader\t%t\n", status.IsLeader)
 		return table.Flush()
 	}
 	if p := status.Policy; p != nil {
-		fmt.Fprintf(table, "policy\t%d: readers need version %d, writes need keyspaces %v\n", p.Sequence, p.MinReadVersion, p.Required)
+		fmt.Fprintf(table, "policy\t%s: readers need version %d, writes need keyspaces %v\n",
+			strings.TrimSpace(fmt.Sprint(p.Sequence, " ", escapeControlCharacters(p.Extension))), p.MinReadVersion, p.Required)
 	}
 	fmt.Fprintf(table, "provided\t%d\n", status.ProvidedCount)
 	for _, space := range status.Keyspaces {

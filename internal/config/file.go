@@ -43,6 +43,20 @@ func (d *duration) UnmarshalText(text []byte) error {
 	return nil
 }
 
+// Duration is a time.Duration with a text form. The decoder takes a bare integer
+// as nanoseconds, which validation must reject.
+type Duration time.Duration
+
+func (d Duration) String() string { return time.Duration(d).String() }
+
+// MarshalText implements encoding.TextMarshaler.
+func (d Duration) MarshalText() ([]byte, error) { return duration{(*time.Duration)(&d)}.MarshalText() }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (d *Duration) UnmarshalText(text []byte) error {
+	return (&duration{(*time.Duration)(d)}).UnmarshalText(text)
+}
+
 // decodeFile decodes the TOML file at path over the defaults in document.
 func decodeFile(path string, document any) error {
 	data, err := os.ReadFile(path)

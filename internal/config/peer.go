@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"time"
 )
 
 // ErrNoAddress marks a server that does not know where others reach it.
@@ -44,9 +45,10 @@ type Peer struct {
 	// MaxEntries and MaxEntriesPerWriter are the quotas of each keyspace's store.
 	MaxEntries          int `toml:"max_entries" comment:"Quota of the store of each keyspace. 0 is no limit."`
 	MaxEntriesPerWriter int `toml:"max_entries_per_writer" comment:"Quota of one writer in each keyspace. 0 is no limit."`
-	// LogLevel and LogFormat apply to the serve command.
-	LogLevel  slog.Level `toml:"log_level" comment:"Lowest level to log: debug, info, warn or error."`
-	LogFormat string     `toml:"log_format" comment:"text or json."`
+	// HandoffTimeout, LogLevel and LogFormat apply to the serve command.
+	HandoffTimeout Duration   `toml:"handoff_timeout" comment:"How long a stopping server may take to pass its records on."`
+	LogLevel       slog.Level `toml:"log_level" comment:"Lowest level to log: debug, info, warn or error."`
+	LogFormat      string     `toml:"log_format" comment:"text or json."`
 }
 
 // NewPeer returns the default settings for role.
@@ -57,6 +59,7 @@ func NewPeer(role Role) Peer {
 		API:                 "127.0.0.1:4180",
 		MaxEntries:          16_000_000,
 		MaxEntriesPerWriter: 8_000_000,
+		HandoffTimeout:      Duration(5 * time.Second),
 		LogFormat:           LogFormatText,
 	}
 }

@@ -44,6 +44,8 @@ type Status struct {
 	// IsReady is peer.Status.IsReady. A coordinator is ready if it votes and
 	// knows a leader.
 	IsReady bool `json:"is_ready"`
+	// UnreadyReasons is empty if IsReady is set.
+	UnreadyReasons []string `json:"unready_reasons,omitempty"`
 	// IsLeader is set on the coordinator that leads.
 	IsLeader bool `json:"is_leader,omitempty"`
 	// Policy is the latest one that a server or client has seen.

@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"net/http"
 	"os"
 
@@ -12,14 +13,19 @@ import (
 )
 
 func (a *api) getStatusRoutes() []route {
-	return []route{
+	return append(a.getHealthRoutes(), []route{
 		{"GET /metrics", accessMonitor, promhttp.HandlerFor(a.process.Registry(), promhttp.HandlerOpts{})},
 		{"GET " + statusPath, accessMonitor, jsonHandler(a.getStatus)},
 		{"GET " + networkPath, accessMonitor, jsonHandler(a.getNetworkStatus)},
-	}
+	}...)
 }
 
-func (a *api) getStatus(r *http.Request) (any, error) {
+// NewJSONHandler responds with the result of handle as JSON, or with its error.
+func NewJSONHandler(handle func(*http.Request) (any, error)) http.Handler { return jsonHandler(handle) }
+
+func (a *api) getStatus(r *http.Request) (any, error) { return a.newStatus(r.Context()) }
+
+func (a *api) newStatus(ctx context.Context) (Status, error) {
 	endpoint := a.process.Endpoint()
 	status := Status{
 		Role:      a.config.Role,
@@ -31,18 +37,20 @@ func (a *api) getStatus(r *http.Request) (any, error) {
 		Keyspaces: []peer.KeyspaceStatus{},
 	}
 	if a.coordinator != nil {
-		snapshot, err := a.coordinator.GetStatus(r.Context())
+		snapshot, err := a.coordinator.GetStatus(ctx)
 		status.IsReady, status.IsLeader = snapshot.IsReady, snapshot.IsLeader
+		status.UnreadyReasons = listUnreadyReasons(&status)
 		return status, err
 	}
-	snapshot, err := a.peer.GetStatus(r.Context())
+	snapshot, err := a.peer.GetStatus(ctx)
 	if err != nil {
-		return nil, err
+		return status, err
 	}
 	status.IsReady = snapshot.IsReady
 	status.Policy = new(newPolicy(snapshot.Policy))
 	status.ProvidedCount = snapshot.ProvidedCount
 	status.Keyspaces = append(status.Keyspaces, snapshot.Keyspaces...)
+	status.UnreadyReasons = listUnreadyReasons(&status)
 	return status, nil
 }
 

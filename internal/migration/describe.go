@@ -21,6 +21,8 @@ func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
 		UnknownServerCount:  r.servers.getUnknownCount(),
 		ClientCount:         clients.getTotal(),
 		WaitingFor:          g.describeWait(s, input, r),
+		Thresholds:          map[Phase]float64{PreferNew: g.parameters.PreferNewGate, NewOnly: g.parameters.NewOnlyGate},
+		Timeline:            s.timeline.describePoints(input.now),
 	}
 	if s.target != phase || input.phase != phase {
 		status.PendingPhase = &s.target

@@ -81,6 +81,7 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 	s.serverHistory.addReading(r.servers.getKnownTally(), elapsed, g.getRetention())
 	s.lowClientHistory.addReading(r.clients.getLow(), elapsed, g.getRetention())
 	s.highClientHistory.addReading(r.clients.getHigh(), elapsed, g.getRetention())
+	s.timeline.addReading(observation.Epoch, s.installed.phase, r.low)
 	for phase := PreferNew; phase <= NewOnly; phase++ {
 		s.getGate(phase).addReading(g.parameters, phase, r, elapsed)
 	}

@@ -39,6 +39,7 @@ type state struct {
 	serverHistory peerHistory
 	// The client histories retain clientEstimate.getLow and getHigh.
 	lowClientHistory, highClientHistory peerHistory
+	timeline                            timeline
 }
 
 // decodeState returns the state of a new network if data is empty.
@@ -73,6 +74,7 @@ func (s *state) Code(c *codec.Codec) {
 	s.serverHistory.Code(c)
 	s.lowClientHistory.Code(c)
 	s.highClientHistory.Code(c)
+	codec.Slice(c, (*[]point)(&s.timeline), maxPointCount)
 }
 
 // getGate returns the gate into phase, which must not be ServeBoth.

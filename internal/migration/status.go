@@ -46,6 +46,10 @@ type Status struct {
 	Keyspaces []KeyspaceStatus `json:"keyspaces"`
 	// WaitingFor completes the sentence "The next step is waiting for".
 	WaitingFor string `json:"waiting_for"`
+	// Thresholds has the adoption that each later phase needs.
+	Thresholds map[Phase]float64 `json:"thresholds"`
+	// Timeline is the adoption since the network began, oldest first.
+	Timeline []PointStatus `json:"timeline"`
 }
 
 // GateStatus is the progress toward one step.

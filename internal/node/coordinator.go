@@ -26,6 +26,8 @@ type CoordinatorConfig struct {
 	DataDirectory string
 	// Governor is nil in the old software, which never changes the policy.
 	Governor policy.Governor
+	// GovernorCollector may be nil.
+	GovernorCollector GovernorCollector
 	// Logger may be nil.
 	Logger *slog.Logger
 	// Conn, if set, replaces Settings.Listen. The coordinator closes it, also if
@@ -80,6 +82,7 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	if err != nil {
 		return err
 	}
+	s.registry.MustRegister(coordinatorCollector{s, c.GovernorCollector})
 	s.loop.SetHandler(s.coordinator)
 	return nil
 }

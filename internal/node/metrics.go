@@ -84,19 +84,20 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	if err != nil {
 		return
 	}
-	setGauge := func(description *prometheus.Desc, value float64, labels ...string) {
-		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
-	}
-	setGauge(ready, convertFlag(status.IsReady))
-	setGauge(policySequence, float64(status.Policy.Sequence))
-	setGauge(providedCIDs, float64(status.ProvidedCount))
+	sendGauge(metrics, ready, convertFlag(status.IsReady))
+	sendGauge(metrics, policySequence, float64(status.Policy.Sequence))
+	sendGauge(metrics, providedCIDs, float64(status.ProvidedCount))
 	for _, space := range status.Keyspaces {
 		label := strconv.Itoa(int(space.Keyspace))
-		setGauge(storeEntries, float64(space.EntryCount), label)
-		setGauge(contacts, float64(space.ContactCount), label)
-		setGauge(leased, convertFlag(space.IsLeased), label)
-		setGauge(caughtUp, convertFlag(space.IsCaughtUp), label)
+		sendGauge(metrics, storeEntries, float64(space.EntryCount), label)
+		sendGauge(metrics, contacts, float64(space.ContactCount), label)
+		sendGauge(metrics, leased, convertFlag(space.IsLeased), label)
+		sendGauge(metrics, caughtUp, convertFlag(space.IsCaughtUp), label)
 	}
+}
+
+func sendGauge(metrics chan<- prometheus.Metric, description *prometheus.Desc, value float64, labels ...string) {
+	metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value, labels...)
 }
 
 func convertFlag(isSet bool) float64 {

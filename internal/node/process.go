@@ -35,6 +35,7 @@ type process struct {
 	registry *prometheus.Registry
 	// coordinators is used only on the loop.
 	coordinators *membership.Client
+	surveys      surveyCache
 	// resources are closed after the loop, in reverse order.
 	resources []io.Closer
 	closeOnce sync.Once

@@ -146,7 +146,7 @@ func (p *Peer) FindClosest(version keyspace.Version, target keyspace.Position, d
 
 // GetStatus returns a snapshot.
 func (p *Peer) GetStatus() Status {
-	status := Status{IsReady: p.Router.IsReady(), Policy: p.Router.Directory.GetPolicy(), ProvidedCount: p.config.Catalog.GetCount()}
+	status := Status{IsReady: p.Router.IsReady() && p.Router.IsConnected(), Policy: p.Router.Directory.GetPolicy(), ProvidedCount: p.config.Catalog.GetCount()}
 	for _, version := range p.Router.GetSelf().Versions.List() {
 		space := KeyspaceStatus{Keyspace: version, ContactCount: len(p.Router.GetLiveContacts(version, keyspace.Prefix{}))}
 		if holder := p.holders[version]; holder != nil {

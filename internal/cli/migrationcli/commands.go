@@ -13,10 +13,19 @@ import (
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
+	software "github.com/wayfern/wayfern/internal/software/v2"
 )
 
-// NewCommands returns the "migration" and "prepare-downgrade" commands.
-func NewCommands() []*cobra.Command {
+// NewProgram returns the new binary.
+func NewProgram() cli.Program {
+	return cli.Program{
+		Name: "wayfern", Software: software.NewSoftware(), Commands: newCommands(),
+		NewGovernor: migration.NewGovernor, GovernorCollector: collector{}, StatusPanel: statusPanel,
+	}
+}
+
+// newCommands returns the "migration" and "prepare-downgrade" commands.
+func newCommands() []*cobra.Command {
 	group := &cobra.Command{Use: "migration", Short: "Show or control the phase of the network"}
 	group.AddCommand(
 		newStatusCommand(),

@@ -1,0 +1,54 @@
+package migrationcli
+
+import (
+	_ "embed" // for statusPanel
+	"encoding/json"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/wayfern/wayfern/internal/migration"
+)
+
+// statusPanel is the script that draws the migration on the status page.
+//
+//go:embed panel.js
+var statusPanel []byte
+
+var (
+	phase          = prometheus.NewDesc("wayfern_migration_phase", "Installed phase: 0 is serve-both, 1 prefer-new and 2 new-only.", nil, nil)
+	adoption       = prometheus.NewDesc("wayfern_migration_adoption_ratio", "Adoption that decides forward steps.", nil, nil)
+	held           = prometheus.NewDesc("wayfern_migration_held", "1 if automatic steps are stopped.", nil, nil)
+	readingValid   = prometheus.NewDesc("wayfern_migration_reading_valid", "1 if the adoption counts toward the gates.", nil, nil)
+	stepBackMargin = prometheus.NewDesc("wayfern_migration_step_back_margin_ratio", "Adoption above the gate of the current phase; below 0, a step back is coming.", nil, nil)
+)
+
+// collector implements node.GovernorCollector.
+type collector struct{}
+
+// Describe implements node.GovernorCollector.
+func (collector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range []*prometheus.Desc{phase, adoption, held, readingValid, stepBackMargin} {
+		descriptions <- description
+	}
+}
+
+// CollectState implements node.GovernorCollector.
+func (collector) CollectState(description []byte, metrics chan<- prometheus.Metric) {
+	var status migration.Status
+	if json.Unmarshal(description, &status) != nil {
+		return // the leader has just changed to a coordinator without a governor
+	}
+	values := map[*prometheus.Desc]float64{phase: float64(status.Phase), adoption: status.Adoption, held: 0, readingValid: 0}
+	if status.Held {
+		values[held] = 1
+	}
+	if status.IsReadingValid {
+		values[readingValid] = 1
+	}
+	if gate := status.StepBackGate; gate != nil {
+		values[stepBackMargin] = status.StepBackAdoption - gate.Threshold
+	}
+	for description, value := range values {
+		metrics <- prometheus.MustNewConstMetric(description, prometheus.GaugeValue, value)
+	}
+}

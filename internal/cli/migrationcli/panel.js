@@ -1,0 +1,106 @@
+// @ts-check
+// The network panel of the new software. It is served beside the files of
+// internal/statuspage/assets, in place of their panel.js.
+
+import { drawChart } from "./chart.js";
+import { createElement, createFigures, createNotice, createTable, createTitle, formatCount, formatDuration, formatShare } from "./dom.js";
+
+/** @typedef {{phase: string, threshold: number, elapsed_seconds: number, dwell_seconds: number}} Gate */
+/** @typedef {{age_seconds: number, phase: string, server_share: number, client_share: number}} Point */
+
+/**
+ * The JSON of migration.Status.
+ * @typedef {object} Migration
+ * @property {string} phase
+ * @property {string} [pending_phase]
+ * @property {boolean} held
+ * @property {number} adoption
+ * @property {boolean} reading_valid
+ * @property {number} server_share
+ * @property {number} server_count
+ * @property {number} upgraded_server_count
+ * @property {number | null} client_share
+ * @property {number} client_count
+ * @property {Gate | null} next_gate
+ * @property {Gate | null} step_back_gate
+ * @property {{version: number, required: boolean, complete: boolean, complete_in_seconds?: number}[]} keyspaces
+ * @property {Record<string, number>} thresholds by phase
+ * @property {Point[]} timeline
+ * @property {string} waiting_for
+ */
+
+/** @typedef {{governor?: Migration, keyspaces: {keyspace: number, member_count: number, suspect_count: number}[]}} NetworkStatus */
+
+const phases = ["serve-both", "prefer-new", "new-only"];
+
+/**
+ * @param {Migration} migration
+ * @returns {HTMLElement}
+ */
+function drawBlocker({ waiting_for: reason, held, next_gate: nextGate, step_back_gate: stepBackGate, reading_valid: isValid }) {
+  const isSteppingBack = stepBackGate !== null && stepBackGate.elapsed_seconds > 0;
+  const health = isSteppingBack ? "failing" : held || !isValid ? "degraded" : nextGate ? "second" : "healthy";
+  return createNotice(health, createElement("strong", {}, "Waiting for "), reason);
+}
+
+/**
+ * @param {Migration} migration
+ * @param {NetworkStatus["keyspaces"]} counts
+ * @returns {HTMLElement}
+ */
+function drawSummary(migration, counts) {
+  const gate = migration.next_gate;
+  return createElement("div", {},
+    createTitle("Migration phase", migration.held && createElement("span", { class: "badge degraded" }, "held")),
+    createElement("ol", { class: "steps" }, ...phases.map((phase) =>
+      createElement("li", phase === migration.phase ? { "aria-current": "step" } : { class: phase === migration.pending_phase ? "pending" : "" }, phase))),
+    drawBlocker(migration),
+    createFigures([
+      ["Adoption", formatShare(migration.adoption), gate ? `needs ${formatShare(gate.threshold)} for ${formatDuration(gate.dwell_seconds)}` : "past every gate"],
+      ["Servers", formatShare(migration.server_share), `${formatCount(migration.upgraded_server_count)} of ${formatCount(migration.server_count)} upgraded`],
+      ["Clients", migration.client_share === null ? "none" : formatShare(migration.client_share), `${formatCount(migration.client_count)} online`],
+    ]),
+    createTable(["Keyspace", "Servers", "Suspected", "Writes", "Complete"], migration.keyspaces.map((space) => {
+      const count = counts.find(({ keyspace }) => keyspace === space.version);
+      const incomplete = space.complete_in_seconds === undefined ? "no" : `in ${formatDuration(space.complete_in_seconds)}`;
+      return [`v${space.version}`, formatCount(count?.member_count ?? 0), formatCount(count?.suspect_count ?? 0),
+        space.required ? "required" : "not required", space.complete ? "yes" : incomplete];
+    })));
+}
+
+/**
+ * @param {Migration} migration
+ * @returns {HTMLElement}
+ */
+function drawAdoption({ timeline, thresholds }) {
+  /** @type {(getShare: (point: Point) => number) => [number, number][]} */
+  const selectPoints = (getShare) => timeline.map((point) => [point.age_seconds, getShare(point)]);
+  const legend = createElement("ul", { class: "legend" },
+    ...Object.entries({ adoption: "first", servers: "second", clients: "third" }).map(([name, style]) => createElement("li", { class: style }, name)));
+  return createElement("div", {}, createTitle("Adoption over time", legend), drawChart({
+    description: "Adoption over time, with the gate of each phase",
+    width: 630,
+    height: 262,
+    spanSeconds: Math.max(10, timeline[0]?.age_seconds ?? 0),
+    ticks: [0, 0.25, 0.5, 0.75, 1],
+    formatValue: formatShare,
+    thresholds: Object.entries(thresholds).map(([phase, threshold]) => [threshold, `${phase} gate, ${formatShare(threshold)}`]),
+    events: timeline.filter((point, index) => point.phase !== timeline[index - 1]?.phase).map((point) => [point.age_seconds, point.phase]),
+    series: [
+      { style: "second thin", shape: "steps", points: selectPoints((point) => point.server_share) },
+      { style: "third thin", shape: "steps", points: selectPoints((point) => point.client_share) },
+      { style: "first", shape: "area", points: selectPoints((point) => Math.min(point.server_share, point.client_share)) },
+    ],
+  }));
+}
+
+/**
+ * @param {NetworkStatus} network
+ * @returns {Node[]}
+ */
+export function drawNetwork({ governor, keyspaces }) {
+  if (!governor) {
+    return [createTitle("Migration phase"), createNotice("degraded", "The leading coordinator runs wayfern-v1, which does not change phases. Upgrade the coordinators.")];
+  }
+  return [createElement("div", { class: "columns" }, drawSummary(governor, keyspaces), drawAdoption(governor))];
+}

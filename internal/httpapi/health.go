@@ -1,0 +1,75 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+)
+
+// healthTimeout is how long a healthy process may take to report its status.
+const healthTimeout = 5 * time.Second
+
+func (a *api) getHealthRoutes() []route {
+	return []route{
+		{"GET /healthz", accessMonitor, jsonHandler(a.checkHealth)},
+		{"GET /readyz", accessMonitor, jsonHandler(a.checkReadiness)},
+		{"GET /debug/pprof/", accessAdmin, http.HandlerFunc(pprof.Index)},
+		{"GET /debug/pprof/profile", accessAdmin, http.HandlerFunc(pprof.Profile)},
+		{"GET /debug/pprof/trace", accessAdmin, http.HandlerFunc(pprof.Trace)},
+	}
+}
+
+func (a *api) probeStatus(r *http.Request) (Status, error) {
+	ctx, cancel := context.WithTimeout(r.Context(), healthTimeout)
+	defer cancel()
+	status, err := a.newStatus(ctx)
+	if err != nil {
+		err = fmt.Errorf("the event loop does not respond: %w", err)
+	}
+	return status, err
+}
+
+// checkHealth fails only for a defect that a restart can repair, so never
+// because of other processes.
+func (a *api) checkHealth(r *http.Request) (any, error) {
+	_, err := a.probeStatus(r)
+	return struct{}{}, err
+}
+
+func (a *api) checkReadiness(r *http.Request) (any, error) {
+	status, err := a.probeStatus(r)
+	if err == nil && !status.IsReady {
+		err = fmt.Errorf("not ready: %s", strings.Join(status.UnreadyReasons, "; "))
+	}
+	return struct{}{}, err
+}
+
+// listUnreadyReasons returns at least one reason unless status is ready.
+func listUnreadyReasons(status *Status) (reasons []string) {
+	switch {
+	case status.IsReady:
+		return nil
+	case status.Role == config.RoleCoordinator:
+		return []string{"the coordinator knows no leader, or is catching up before it votes"}
+	}
+	for _, space := range status.Keyspaces {
+		switch {
+		case status.Role != config.RoleServer:
+		case !space.IsLeased:
+			reasons = append(reasons, fmt.Sprintf("no membership lease in keyspace v%d: the coordinators are unreachable, cannot reach this server, or refuse it", space.Keyspace))
+		case !space.IsSettled:
+			reasons = append(reasons, fmt.Sprintf("joining keyspace v%d, which takes one membership lease", space.Keyspace))
+		case !space.IsCaughtUp:
+			reasons = append(reasons, fmt.Sprintf("copying the records of its ranges in keyspace v%d", space.Keyspace))
+		}
+	}
+	if len(reasons) == 0 || status.Keyspaces[0].ContactCount == 0 {
+		reasons = append(reasons, "isolated: no server has answered lately")
+	}
+	return reasons
+}

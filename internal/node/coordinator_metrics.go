@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/prometheus/client_golang/prometheus"
+)
+
+var (
+	leading           = newDescription("coordinator_leader", "1 if this coordinator leads.")
+	memberCount       = newDescription("members", "Servers in the membership.", "keyspace")
+	suspectCount      = newDescription("suspects", "Servers that were lost in a suspected split.", "keyspace")
+	spareCount        = newDescription("spare_members", "Members beyond those that a required keyspace needs to confirm writes.", "keyspace")
+	coordinatorGauges = []*prometheus.Desc{ready, leading, memberCount, suspectCount, spareCount}
+)
+
+// GovernorCollector exports the JSON with which a governor describes its state.
+type GovernorCollector interface {
+	Describe(descriptions chan<- *prometheus.Desc)
+	CollectState(description []byte, metrics chan<- prometheus.Metric)
+}
+
+// coordinatorCollector exports a coordinator's state and, on the leader alone,
+// that of the network.
+type coordinatorCollector struct {
+	coordinator *Coordinator
+	// governor may be nil.
+	governor GovernorCollector
+}
+
+// Describe implements prometheus.Collector.
+func (c coordinatorCollector) Describe(descriptions chan<- *prometheus.Desc) {
+	for _, description := range coordinatorGauges {
+		descriptions <- description
+	}
+	if c.governor != nil {
+		c.governor.Describe(descriptions)
+	}
+}
+
+// Collect implements prometheus.Collector.
+func (c coordinatorCollector) Collect(metrics chan<- prometheus.Metric) {
+	ctx, cancel := context.WithTimeout(context.Background(), scrapeTimeout)
+	defer cancel()
+	status, err := c.coordinator.GetStatus(ctx)
+	if err != nil {
+		return
+	}
+	sendGauge(metrics, ready, convertFlag(status.IsReady))
+	sendGauge(metrics, leading, convertFlag(status.IsLeader))
+	if !status.IsLeader {
+		return
+	}
+	network, err := c.coordinator.GetNetworkStatus(ctx)
+	if err != nil {
+		return
+	}
+	for _, space := range network.Keyspaces {
+		label := strconv.Itoa(int(space.Keyspace))
+		sendGauge(metrics, memberCount, float64(space.MemberCount), label)
+		sendGauge(metrics, suspectCount, float64(space.SuspectCount), label)
+	}
+	for _, version := range network.InstalledPolicy.Required.List() {
+		count := -c.coordinator.network.GetMinMemberCount()
+		for _, space := range network.Keyspaces {
+			if space.Keyspace == version {
+				count += space.MemberCount
+			}
+		}
+		sendGauge(metrics, spareCount, float64(count), strconv.Itoa(int(version)))
+	}
+	if c.governor != nil {
+		c.governor.CollectState(network.Governor, metrics)
+	}
+}
