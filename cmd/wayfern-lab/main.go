@@ -14,10 +14,12 @@ import (
 
 	"github.com/wayfern/wayfern/internal/cli"
 	"github.com/wayfern/wayfern/lab/fleet"
+	"github.com/wayfern/wayfern/lab/replay"
 )
 
 func main() {
 	fleet.ServeIfWorker()
+	replay.ServeIfWorker()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 	os.Exit(cli.Execute(ctx, newRootCommand()))
@@ -25,7 +27,7 @@ func main() {
 
 func newRootCommand() *cobra.Command {
 	root := &cobra.Command{Use: "wayfern-lab", Short: "Break a Wayfern network and check its promises", SilenceErrors: true, SilenceUsage: true}
-	root.AddCommand(newRunCommand(), newCompareCommand(), newCheckCommand(), newSeedsCommand())
+	root.AddCommand(newRunCommand(), newCompareCommand(), newCheckCommand(), newCoordinatorsCommand(), newSeedsCommand())
 	return root
 }
 
