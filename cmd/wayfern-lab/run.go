@@ -20,6 +20,7 @@ import (
 type runFlags struct {
 	isJSON, isSimulated bool
 	seed                uint64
+	scale               float64
 	historyPath         string
 	fleet               fleet.Options
 	machines            shareFlags
@@ -39,6 +40,7 @@ func newRunCommand() *cobra.Command {
 	set := command.Flags()
 	set.BoolVar(&flags.isSimulated, "simulate", false, "run in virtual time instead of on real sockets and disks")
 	set.Uint64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
+	set.Float64Var(&flags.scale, "scale", 1, "multiply the peers, records and lookup rates by `FACTOR`")
 	set.StringVar(&flags.historyPath, "history", "", "write the history to `FILE`, compressed if it ends in .gz")
 	addFleetFlags(command, &flags.fleet, runtime.GOMAXPROCS(0))
 	set.BoolVar(&flags.fleet.IsVerbose, "verbose", false, "print the logs of all nodes, the coordinators' counts and the reason of each UNAVAILABLE")
@@ -71,6 +73,13 @@ func runScenario(command *cobra.Command, path string, flags *runFlags) error {
 	}
 	if command.Flags().Changed("seed") {
 		s.Seed = flags.seed
+	}
+	if !(flags.scale > 0) {
+		return inputError{fmt.Errorf("--scale is %g, expected more than 0", flags.scale)}
+	}
+	s.Scale(flags.scale)
+	if err := s.Validate(); err != nil {
+		return inputError{fmt.Errorf("with --scale %g: %w", flags.scale, err)}
 	}
 	options := newRunOptions(command, flags)
 	if len(flags.machines.hosts) > 0 {
