@@ -21,15 +21,14 @@ type catchUp struct {
 	timer      *host.Timer
 	retryDelay time.Duration
 	isRunning  bool
-	// lastCopy is the latest copy, or nil.
-	lastCopy *copyRun
+	// hasFailed means that the latest attempt added no coverage.
+	hasFailed bool
+	// run and copies are nil while there is no gap.
+	run    *copyRun
+	copies *copies
 	// pastViews are the views of the gaps filled so far. Their members may have
 	// caught up on older epochs since, after which the members of those delete.
 	pastViews []*view.View
-	// copied has the latest finished copy from each source, made in generation.
-	// One copy serves every older gap, of which there are many after an outage.
-	copied     map[identity.PeerID]*source
-	generation uint64
 }
 
 func (h *Holder) startCatchUp() {
@@ -38,20 +37,18 @@ func (h *Holder) startCatchUp() {
 	}
 	epoch, keys := h.Member.FindGap()
 	if keys.IsEmpty() {
-		h.catchUp.pastViews, h.catchUp.lastCopy, h.catchUp.copied = nil, nil, nil
+		h.catchUp.pastViews, h.catchUp.run, h.catchUp.copies = nil, nil, nil
 		return
 	}
 	h.catchUp.isRunning = true
 	generation := h.Member.GetGeneration()
-	if h.catchUp.copied == nil || h.catchUp.generation != generation {
-		h.catchUp.copied, h.catchUp.generation = map[identity.PeerID]*source{}, generation
+	if h.catchUp.copies == nil || h.catchUp.copies.generation != generation {
+		h.catchUp.copies = &copies{generation: generation, running: map[identity.PeerID]*sourceCopy{}, finished: map[identity.PeerID]*sourceCopy{}}
 	}
 	finish := func(added coverage.Map) {
-		h.catchUp.isRunning = false
+		h.catchUp.isRunning, h.catchUp.hasFailed = false, len(added) == 0
 		if h.Member.Cover(generation, added); len(added) > 0 {
 			h.catchUp.retryDelay = 0
-		} else {
-			h.catchUp.copied = nil // the sources may cover more by now
 		}
 		h.catchUp.timer.Schedule(h.catchUp.retryDelay)
 		h.catchUp.retryDelay = min(max(2*h.catchUp.retryDelay, h.Router.GetHedgeDelay()), h.Router.Network.MembershipLease)
@@ -87,7 +84,7 @@ func addOwnEpochs(source *wire.Source, member *view.Member, past *view.View, las
 // startCopy copies keys from every server that may hold them.
 func (h *Holder) startCopy(history *wire.History, epoch view.Epoch, keys keyspace.Set, done func(coverage.Map)) {
 	past, current := &history.View, h.Member.GetView()
-	c := &copyRun{holder: h, history: history, epoch: epoch, keys: keys, view: current, copied: h.catchUp.copied, done: done}
+	c := &copyRun{holder: h, history: history, epoch: epoch, keys: keys, view: current, copies: h.catchUp.copies, done: done}
 	// The current view comes first, since it has the newest addresses.
 	for _, v := range slices.Concat([]*view.View{current, past}, h.catchUp.pastViews) {
 		for i := range v.Members {
@@ -96,9 +93,9 @@ func (h *Holder) startCopy(history *wire.History, epoch view.Epoch, keys keyspac
 			if held.IsEmpty() || member.Endpoint.ID == h.self {
 				continue
 			}
-			index := slices.IndexFunc(c.sources, func(s *source) bool { return s.endpoint.ID == member.Endpoint.ID })
+			index := slices.IndexFunc(c.sources, func(s source) bool { return s.endpoint.ID == member.Endpoint.ID })
 			if index < 0 {
-				index, c.sources = len(c.sources), append(c.sources, &source{endpoint: member.Endpoint})
+				index, c.sources = len(c.sources), append(c.sources, source{endpoint: member.Endpoint})
 			}
 			c.sources[index].keys = c.sources[index].keys.Union(held)
 		}
@@ -108,13 +105,12 @@ func (h *Holder) startCopy(history *wire.History, epoch view.Epoch, keys keyspac
 		// The newest views are the likeliest to have live members.
 		h.catchUp.pastViews = append(h.catchUp.pastViews, past)[:min(len(h.catchUp.pastViews)+1, maxPastViewCount)]
 	}
-	h.catchUp.lastCopy = c
-	c.start()
+	h.catchUp.run = c
+	c.start(h.catchUp.hasFailed)
 }
 
 // isCopying reports whether catch-up is downloading, as opposed to waiting for
 // a coordinator or for silent sources.
 func (h *Holder) isCopying() bool {
-	c := h.catchUp.lastCopy
-	return c != nil && (c.startedCount < len(c.sources) || c.isTransferring())
+	return h.catchUp.copies != nil && h.catchUp.copies.isTransferring()
 }

@@ -12,132 +12,156 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// maxInFlightCount is the new records that a source may yield just because writes
-// are arriving. Waiting for none kept the copy sequential under load.
-const maxInFlightCount = 64
+// maxRunTimeoutCount is the request timeouts after which a run ends, so that
+// slow sources cannot delay the retry of failed ones. Its copies go on.
+const maxRunTimeoutCount = 2
 
 // source is a server that may hold some keys of a gap.
 type source struct {
-	endpoint   identity.Endpoint
-	keys       keyspace.Set
-	hasReplied bool
-	isFinished bool
-	// state is set once all its records in keys are durable here.
-	state *wire.Source
-	// fenceEpoch is the copier's epoch. The copy has the writes of all earlier ones.
-	fenceEpoch view.Epoch
-	covered    coverage.Map
+	endpoint identity.Endpoint
+	keys     keyspace.Set
 }
 
-// copyRun copies the keys of one gap. Sources start one at a time while they
-// still have new records, so that each record is downloaded about once.
+// sourceCopy is one pass over a source's records in keys.
+type sourceCopy struct {
+	keys keyspace.Set
+	// fenceEpoch is the copier's epoch. The copy has the writes of all earlier ones.
+	fenceEpoch view.Epoch
+	hasReplied bool
+	// state is set once all those records are durable here.
+	state *wire.Source
+}
+
+// serves reports whether c, which may be nil, has a source's writes of epoch to keys.
+func (c *sourceCopy) serves(keys keyspace.Set, epoch view.Epoch) bool {
+	return c != nil && c.fenceEpoch > epoch && keys.Subtract(c.keys).IsEmpty()
+}
+
+// copies is the latest copies from each source, made in one generation. A copy
+// serves every older gap, of which there are many after an outage.
+type copies struct {
+	generation        uint64
+	running, finished map[identity.PeerID]*sourceCopy
+}
+
+func (c *copies) isTransferring() bool {
+	for _, running := range c.running {
+		if running.hasReplied {
+			return true
+		}
+	}
+	return false
+}
+
+// copyRun is one attempt to cover the keys of one gap.
 type copyRun struct {
 	holder  *Holder
+	copies  *copies
 	history *wire.History
 	epoch   view.Epoch
 	keys    keyspace.Set
 	view    *view.View
-	copied  map[identity.PeerID]*source
+	sources []source
 	done    func(coverage.Map)
 
-	sources       []*source
-	startedCount  int
-	finishedCount int
-	timer         *host.Timer
-	hasProgress   bool
-	isDone        bool
+	timer, deadline *host.Timer
+	// added is the coverage of the copies that had finished at the last check.
+	added       coverage.Map
+	hasProgress bool
+	isDone      bool
 }
 
-func (c *copyRun) start() {
-	c.timer = host.NewTimer(c.holder.Router, c.check)
-	var reused, fresh []*source
+// start copies from the sources that no earlier copy stands for. With isRetry,
+// that includes those which did not cover the gap, since they may by now.
+func (c *copyRun) start(isRetry bool) {
+	router := c.holder.Router
+	c.timer, c.deadline = host.NewTimer(router, c.check), host.NewTimer(router, c.finish)
+	if c.added = c.computeCoverage(); c.isCovered(c.added, c.keys) {
+		c.finish()
+		return
+	}
 	for _, s := range c.sources {
-		if earlier := c.copied[s.endpoint.ID]; earlier == nil || earlier.fenceEpoch <= c.epoch {
-			fresh = append(fresh, s)
-		} else if s.keys = s.keys.Union(earlier.keys); s.keys != earlier.keys {
-			fresh = append(fresh, s)
-		} else {
-			c.setState(s, earlier.state)
-			reused = append(reused, s)
+		covered, isCopied := c.getCoverage(s)
+		if (!isCopied || isRetry && !c.isCovered(covered, s.keys)) && !c.copies.running[s.endpoint.ID].serves(s.keys, c.epoch) {
+			c.holder.startSourceCopy(c.copies, s)
 		}
 	}
-	c.sources, c.startedCount, c.finishedCount = slices.Concat(reused, fresh), len(reused), len(reused)
-	if len(reused) > 0 && c.isCovered(c.computeCoverage()) {
-		c.sources = reused
-	}
-	if c.finishedCount == len(c.sources) {
-		c.check()
-		return
-	}
-	c.timer.Schedule(c.holder.Router.GetHedgeDelay())
-	c.startSources(1)
+	c.timer.Schedule(router.GetHedgeDelay())
+	c.deadline.Schedule(maxRunTimeoutCount * router.Network.RequestTimeout)
 }
 
-func (c *copyRun) setState(s *source, state *wire.Source) {
-	if s.state, s.isFinished = state, true; state != nil {
-		past := &c.history.View
-		s.covered = addOwnEpochs(state, past.FindMember(s.endpoint.ID), past, c.epoch).Restrict(s.keys)
-	}
-}
-
-func (c *copyRun) isCovered(added coverage.Map) bool {
-	return added.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch}) == c.keys
-}
-
-func (c *copyRun) startSources(count int) {
-	for ; count > 0 && c.startedCount < len(c.sources); count-- {
-		s := c.sources[c.startedCount]
-		c.startedCount++
-		session := c.holder.newPullSession(s.endpoint, s.keys)
-		if session.NeedsSource = true; session.View != nil {
-			s.fenceEpoch = session.View.Epoch
+func (h *Holder) startSourceCopy(all *copies, s source) {
+	id := s.endpoint.ID
+	for _, earlier := range []*sourceCopy{all.finished[id], all.running[id]} {
+		if earlier != nil { // the new copy replaces it
+			s.keys = s.keys.Union(earlier.keys)
 		}
-		session.OnReply = func() { s.hasReplied = true }
-		session.Reconcile(func(outcome Outcome) { c.finishSource(s, outcome) })
+	}
+	session := h.newPullSession(s.endpoint, s.keys)
+	started := &sourceCopy{keys: s.keys, fenceEpoch: session.View.Epoch}
+	all.running[id], session.NeedsSource = started, true
+	session.OnReply = func() { started.hasReplied = true }
+	session.Reconcile(func(outcome Outcome) {
+		if all.running[id] == started {
+			delete(all.running, id)
+		}
+		if started.state = outcome.Source; started.state != nil && !all.finished[id].serves(started.keys, started.fenceEpoch) {
+			all.finished[id] = started
+		}
+		if run := h.catchUp.run; run != nil && !run.isDone {
+			run.handleCopyEnd()
+		} else if started.state != nil {
+			h.catchUp.timer.Schedule(h.Router.GetHedgeDelay())
+		}
+	})
+}
+
+func (c *copyRun) handleCopyEnd() {
+	if c.hasProgress = true; !c.isWaiting() {
+		c.finish()
 	}
 }
 
-func (c *copyRun) finishSource(s *source, outcome Outcome) {
-	c.finishedCount++
-	c.hasProgress = true
-	if c.setState(s, outcome.Source); s.state != nil {
-		c.copied[s.endpoint.ID] = s
-	}
-	// Sources go on after the run is done, for the records that were never confirmed.
-	if outcome.Err == nil && outcome.TransferCount <= maxInFlightCount {
-		c.startSources(len(c.sources))
-	} else {
-		c.startSources(1)
-	}
-	if c.finishedCount == len(c.sources) {
-		c.check()
+func (c *copyRun) isWaiting() bool {
+	return slices.ContainsFunc(c.sources, func(s source) bool { return c.copies.running[s.endpoint.ID] != nil })
+}
+
+func (c *copyRun) isCovered(covered coverage.Map, keys keyspace.Set) bool {
+	return covered.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch}) == keys
+}
+
+func (c *copyRun) updateCoverage() {
+	if c.hasProgress {
+		c.added, c.hasProgress = c.computeCoverage(), false
 	}
 }
 
-func (c *copyRun) isTransferring() bool {
-	return slices.ContainsFunc(c.sources, func(s *source) bool { return s.hasReplied && !s.isFinished })
-}
-
-// check ends the run if it has all that it can get without waiting for silent sources.
+// check ends the run if it has all that it can get without waiting for silent
+// sources. The other copies go on, for the records that were never confirmed.
 func (c *copyRun) check() {
-	if c.isDone {
-		return
+	c.updateCoverage()
+	if c.isCovered(c.added, c.keys) || !c.isWaiting() || !c.copies.isTransferring() && c.holder.Member.GetView() != c.view {
+		c.finish()
+	} else {
+		c.timer.Schedule(c.holder.Router.GetHedgeDelay())
 	}
-	isTransferring := c.isTransferring()
-	if !isTransferring {
-		c.startSources(1)
+}
+
+func (c *copyRun) finish() {
+	c.isDone = true
+	c.timer.Stop()
+	c.deadline.Stop()
+	c.updateCoverage()
+	c.done(c.added)
+}
+
+// getCoverage returns what the finished copy from s covers of its keys, if there is one.
+func (c *copyRun) getCoverage(s source) (covered coverage.Map, isCopied bool) {
+	finished, past := c.copies.finished[s.endpoint.ID], &c.history.View
+	if !finished.serves(s.keys, c.epoch) {
+		return nil, false
 	}
-	isExhausted := c.finishedCount == len(c.sources) || !isTransferring && c.startedCount == len(c.sources) && c.holder.Member.GetView() != c.view
-	if c.hasProgress || isExhausted {
-		added := c.computeCoverage()
-		if c.hasProgress = false; isExhausted || c.isCovered(added) && c.startedCount == len(c.sources) {
-			c.isDone = true
-			c.timer.Stop()
-			c.done(added)
-			return
-		}
-	}
-	c.timer.Schedule(c.holder.Router.GetHedgeDelay())
+	return addOwnEpochs(finished.state, past.FindMember(s.endpoint.ID), past, c.epoch).Restrict(s.keys), true
 }
 
 // computeCoverage returns the epochs that F+1 copied sources cover. It leaves
@@ -146,9 +170,12 @@ func (c *copyRun) computeCoverage() coverage.Map {
 	var covered []coverage.Map
 	copied := map[identity.PeerID]uint64{}
 	for _, s := range c.sources {
-		if s.state != nil {
-			covered, copied[s.endpoint.ID] = append(covered, s.covered), s.state.Incarnation
+		if sourceCoverage, isCopied := c.getCoverage(s); isCopied {
+			covered, copied[s.endpoint.ID] = append(covered, sourceCoverage), c.copies.finished[s.endpoint.ID].state.Incarnation
 		}
+	}
+	if len(covered) <= c.holder.Router.Network.FaultCount {
+		return nil
 	}
 	var uncopied []keyspace.Set
 	var stillListed keyspace.Set

@@ -16,6 +16,8 @@ import (
 type handoff struct {
 	timer     *host.Timer
 	isRunning bool
+	// heldKeys is where the server has been a replica since its last deletion.
+	heldKeys keyspace.Set
 }
 
 // transfer is one pass over the regions of some keys.
@@ -109,24 +111,35 @@ func (h *Holder) startHandoff() {
 	}
 	h.handoff.isRunning = true
 	v := h.Member.GetView()
-	t := &transfer{
-		holder:    h,
-		remaining: keyspace.FullSet().Subtract(h.Member.GetKeys()),
-		getQuorum: func(*view.View) int { return keyspace.ReplicaCount },
-	}
-	t.done = func(transferred keyspace.Set) {
+	h.transferForeignKeys(h.Member.GetKeys(), func(transferred keyspace.Set) {
 		if transferred.IsEmpty() || h.Member.GetView() != v || !isIdle() {
 			h.handoff.isRunning = false
 			return
 		}
+		h.handoff.heldKeys = h.Member.GetKeys()
 		h.Member.Drop(transferred, func() error { return h.Records.Delete(transferred) }, func(err error) {
 			if h.handoff.isRunning = false; err != nil {
 				h.Logger.Error("cannot delete records that were handed off", "keyspace", h.version, "error", err)
 			}
 			h.catchUp.timer.Schedule(0)
 		})
-	}
-	t.visitNextRegion()
+	})
+}
+
+// transferForeignKeys pushes the records outside ownKeys, and reports the keys
+// that a full replica set has. Former keys go apart from the rest, because their
+// digests equal those of the successors, who have far more records elsewhere.
+func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, done func(transferred keyspace.Set)) {
+	var total keyspace.Set
+	parts := []keyspace.Set{h.handoff.heldKeys, keyspace.FullSet().Subtract(h.handoff.heldKeys)}
+	host.ForEach(len(parts), len(parts), func(index int, finish func()) {
+		t := &transfer{holder: h, remaining: parts[index].Subtract(ownKeys), getQuorum: func(*view.View) int { return keyspace.ReplicaCount }}
+		t.done = func(transferred keyspace.Set) {
+			total = total.Union(transferred)
+			finish()
+		}
+		t.visitNextRegion()
+	}, func() { done(total) })
 }
 
 // Leave removes the server from the keyspace and waits until an absence quorum
@@ -134,7 +147,8 @@ func (h *Holder) startHandoff() {
 // member again.
 func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)) {
 	// The credential is the last view that listed the server, even if it has left already.
-	goal, isDone := h.Member.GetKeysIn(h.Member.GetCredential()), false
+	ownKeys := h.Member.GetKeysIn(h.Member.GetCredential())
+	goal, isDone := ownKeys, false
 	missingStep := "no coordinator confirmed the departure"
 	var cancelTimeout func()
 	finish := func(err error) {
@@ -155,16 +169,19 @@ func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)
 		if isDone {
 			return
 		}
-		t := &transfer{holder: h, remaining: keyspace.FullSet(), goal: goal}
+		t := &transfer{holder: h, remaining: goal, goal: goal}
 		t.getQuorum = func(v *view.View) int {
 			return min(v.GetReplicaCount(), h.Router.Network.GetAbsenceQuorum(v.GetReplicaCount()))
 		}
 		t.done = func(transferred keyspace.Set) {
-			if goal = goal.Subtract(transferred); goal.IsEmpty() {
-				finish(nil)
-			} else {
+			if goal = goal.Subtract(transferred); !goal.IsEmpty() {
 				h.Router.AfterFunc(2*h.Router.GetHedgeDelay(), startPass)
+				return
 			}
+			// The records outside its keys get a short attempt, since their replicas are others.
+			cancelTimeout()
+			cancelTimeout = h.Router.AfterFunc(h.Router.Network.RequestTimeout/2, func() { finish(nil) })
+			h.transferForeignKeys(ownKeys, func(keyspace.Set) { finish(nil) })
 		}
 		t.visitNextRegion()
 	}

@@ -29,12 +29,14 @@ type Config struct {
 // Holder is a server's copies in one keyspace.
 type Holder struct {
 	Config
-	version keyspace.Version
-	self    identity.PeerID
-	catchUp catchUp
-	repair  repair
-	handoff handoff
-	shrink  shrink
+	version     keyspace.Version
+	self        identity.PeerID
+	catchUp     catchUp
+	repair      repair
+	handoff     handoff
+	shrink      shrink
+	destination Destination
+	traffic     Traffic
 	// readLoad and writeLoad measure the requests that wait for the store.
 	readLoad, writeLoad, reconcileLoad int
 }
@@ -67,11 +69,13 @@ func Admit(load *int, cost, maxLoad int, send func(wire.Message)) func(wire.Mess
 // NewHolder returns a holder and schedules its upkeep.
 func NewHolder(config Config) *Holder {
 	h := &Holder{Config: config, version: config.Scheme.Version(), self: config.Router.GetSelf().Endpoint.ID}
+	h.destination = Destination{Scheme: h.Scheme, Records: h.Records}
 	h.catchUp.timer = host.NewTimer(h.Router, h.startCatchUp)
+	h.repair.isSessionRunning = map[identity.PeerID]bool{}
 	h.repair.timer = host.NewTimer(h.Router, h.startRepair)
 	h.handoff.timer = host.NewTimer(h.Router, h.startHandoff)
 	h.repair.timer.Schedule(host.Jitter(h.Router, h.Router.Network.MembershipLease))
-	h.shrink.checkedView = h.Member.GetView()
+	h.shrink.checkedView, h.handoff.heldKeys = h.Member.GetView(), h.Member.GetKeys()
 	h.Member.OnChange = h.handleViewChange
 	return h
 }
@@ -85,6 +89,7 @@ func (h *Holder) handleViewChange() {
 	h.catchUp.retryDelay = 0
 	h.catchUp.timer.Schedule(0)
 	h.checkShrink(v)
+	h.handoff.heldKeys = h.handoff.heldKeys.Union(h.Member.GetKeys())
 	// A handoff is abandoned if the view changes, so it waits for a quiet lease.
 	h.handoff.timer.Stop()
 	h.handoff.timer.Schedule(h.Router.Network.MembershipLease)
@@ -127,6 +132,7 @@ func (h *Holder) newSession(server identity.Endpoint, v *view.View, keys keyspac
 		Bounds:   record.NewPrefixRange(keys.GetEnclosingPrefix()),
 		Keys:     keys,
 		Cutoff:   cutoff,
+		Traffic:  &h.traffic,
 	}
 	if v == nil || v.FindMember(server.ID) == nil {
 		v = nil // the server may have another view, which does not list this one
@@ -138,6 +144,6 @@ func (h *Holder) newSession(server identity.Endpoint, v *view.View, keys keyspac
 // newPullSession is newSession that also stores what the server has.
 func (h *Holder) newPullSession(server identity.Endpoint, keys keyspace.Set) *Session {
 	session := h.newSession(server, h.Member.GetView(), keys)
-	session.Pull = &Destination{Scheme: h.Scheme, Records: h.Records}
+	session.Pull = &h.destination
 	return session
 }

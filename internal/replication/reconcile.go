@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
@@ -11,7 +13,13 @@ import (
 // a server in the routing table. Nobody else may list keys.
 func (h *Holder) checkReconcile(caller identity.PeerID, request *wire.Reconcile) *wire.Failure {
 	isRenewal := len(request.Leases) > 0
+	listedCount := 0
+	for i := range request.Parts {
+		listedCount += len(request.Parts[i].Records)
+	}
 	switch {
+	case listedCount > wire.MaxListedCount:
+		return wire.NewFailure(wire.FailureInvalid, "the request lists %d records, expected at most %d", listedCount, wire.MaxListedCount)
 	case isRenewal && !IsProviderOf(request.Leases[0].Provider, request.Leases):
 		return wire.NewFailure(wire.FailureInvalid, "the leases of a renewal must have one provider")
 	case isRenewal && request.NeedsSource:
@@ -54,7 +62,7 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 				return
 			}
 		}
-		reply.Parts, reply.Batch, err = answerParts(local, request)
+		err = answerParts(local, request, reply)
 	}, func() {
 		if err != nil {
 			send(h.newStoreFailure(err))
@@ -79,4 +87,80 @@ func (h *Holder) putLeases(writer identity.PeerID, validator record.Validator, l
 	}
 	_, err := h.Records.Put(writer, nil, leases)
 	return err
+}
+
+// answerParts compares the parts of request with the local records. It blocks.
+func answerParts(local Selection, request *wire.Reconcile, reply *wire.ReconcileReply) error {
+	var page []record.Record
+	var isMissing []bool
+	for index, part := range request.Parts {
+		if !part.IsListed {
+			digest, err := local.computeDigest(part.Range)
+			if err != nil {
+				return err
+			}
+			if digest != part.Digest {
+				reply.Differences = append(reply.Differences, wire.Difference{PartIndex: index, Digest: digest})
+			}
+			continue
+		}
+		if reply.IsTruncated { // the caller lists the remaining parts again
+			continue
+		}
+		// So many items that their unlisted ones overflow a page.
+		maxItemCount := len(part.Records) + wire.MaxListSize
+		items, err := local.listItems(part.Range, maxItemCount)
+		if err != nil {
+			return err
+		}
+		isNeeded, isListedMissing := compareList(items, part.Records, request)
+		if isMissing = append(isMissing, isListedMissing...); !request.NeedsRecords {
+			continue
+		}
+		if page, err = local.appendRecords(page, part.Range, items, isNeeded, pageSize+1); err != nil {
+			return err
+		}
+		if reply.IsTruncated = len(page) > pageSize; !reply.IsTruncated && len(items) == maxItemCount {
+			return wire.NewFailure(wire.FailureBusy, "records were removed while the server read them")
+		}
+	}
+	reply.Batch, reply.Missing = record.NewBatch(page[:min(len(page), pageSize)]), packBits(isMissing)
+	return nil
+}
+
+// compareList reports which of items the caller needs, and which of its listed
+// records this server needs.
+func compareList(items []record.Item, listed []wire.ListedRecord, request *wire.Reconcile) (isNeeded, isMissing []bool) {
+	indexes := make(map[[8]byte]int, len(listed))
+	for i := range listed {
+		indexes[listed[i].Fingerprint] = i
+	}
+	isNeeded, isMissing = make([]bool, len(items)), slices.Repeat([]bool{true}, len(listed))
+	for i := range items {
+		ours := newListedRecord(&items[i], request.Salt, request.Cutoff)
+		index, isListed := indexes[ours.Fingerprint]
+		if isNeeded[i] = !isListed || listed[index].Lifetime < ours.Lifetime; isListed {
+			isMissing[index] = ours.Lifetime < listed[index].Lifetime
+		}
+	}
+	return isNeeded, isMissing
+}
+
+func newListedRecord(item *record.Item, salt uint64, cutoff int64) wire.ListedRecord {
+	return wire.ListedRecord{Fingerprint: item.ComputeFingerprint(salt), Lifetime: max(item.Expiry-cutoff, 0)}
+}
+
+// packBits returns a bitmap without trailing zero bytes.
+func packBits(bits []bool) (bitmap []byte) {
+	for i, isSet := range bits {
+		if isSet {
+			bitmap = append(bitmap, make([]byte, i/8+1-len(bitmap))...)
+			bitmap[i/8] |= 1 << (i % 8)
+		}
+	}
+	return bitmap
+}
+
+func getBit(bitmap []byte, index int) bool {
+	return index/8 < len(bitmap) && bitmap[index/8]>>(index%8)&1 == 1
 }

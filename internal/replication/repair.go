@@ -13,6 +13,11 @@ const (
 	repairConcurrency = 4
 	// earlyRepairDivisor limits rounds that follow a change to 8 per RepairInterval.
 	earlyRepairDivisor = 8
+	// sampleCount is the random neighbors with which a round first compares each key.
+	sampleCount = 2
+	// maxRepairTimeoutCount is the request timeouts after which a round goes on
+	// without waiting for a session.
+	maxRepairTimeoutCount = 4
 )
 
 // repair reconciles with the closest live servers, members or not, so it needs
@@ -21,8 +26,10 @@ type repair struct {
 	timer     *host.Timer
 	startTime time.Duration
 	isRunning bool
-	// isRequested means that another round should follow the running one soon.
+	// isRequested means that a round with all neighbors should follow soon.
 	isRequested bool
+	// isSessionRunning has the neighbors whose sessions have not ended.
+	isSessionRunning map[identity.PeerID]bool
 }
 
 // HandleNeighborChange repairs early while there is no lease. With one, the
@@ -91,21 +98,73 @@ func (h *Holder) startRepair() {
 	if h.repair.isRunning {
 		return
 	}
+	isComplete := h.repair.isRequested
 	h.repair.isRunning, h.repair.isRequested, h.repair.startTime = true, false, h.Router.Uptime()
 	var neighbors []neighbor
 	if !h.Member.HasLeft() && !h.isCopying() {
 		neighbors = h.findNeighbors()
 	}
 	h.Router.Random().Shuffle(len(neighbors), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
+	sample, rest := selectSample(neighbors)
+	h.repairWith(sample, func(isEqual bool) {
+		if isEqual && !isComplete {
+			rest = nil
+		}
+		h.repairWith(rest, func(bool) { h.finishRepair() })
+	})
+}
+
+// selectSample takes the first sampleCount neighbors of each key. If only some
+// replicas have a record, then one of the 20 samples almost surely has a replica
+// of each kind, and that server goes on to all its neighbors.
+func selectSample(neighbors []neighbor) (sample, rest []neighbor) {
+	// covered[i] is the keys that more than i servers of the sample have.
+	var covered [sampleCount]keyspace.Set
+	for _, n := range neighbors {
+		if n.keys.Subtract(covered[sampleCount-1]).IsEmpty() {
+			rest = append(rest, n)
+			continue
+		}
+		for i := sampleCount - 1; i > 0; i-- {
+			covered[i] = covered[i].Union(covered[i-1].Intersect(n.keys))
+		}
+		sample, covered[0] = append(sample, n), covered[0].Union(n.keys)
+	}
+	return sample, rest
+}
+
+// repairWith reconciles with neighbors, and reports whether all had the same
+// records as this server.
+func (h *Holder) repairWith(neighbors []neighbor, done func(isEqual bool)) {
+	equalCount := 0
 	host.ForEach(len(neighbors), repairConcurrency, func(index int, finish func()) {
-		session := h.newPullSession(neighbors[index].endpoint, neighbors[index].keys)
+		n := neighbors[index]
+		if h.repair.isSessionRunning[n.endpoint.ID] {
+			finish()
+			return
+		}
+		h.repair.isSessionRunning[n.endpoint.ID] = true
+		isFinished := false
+		finishOnce := func() {
+			if !isFinished {
+				isFinished = true
+				finish()
+			}
+		}
+		cancelTimeout := h.Router.AfterFunc(maxRepairTimeoutCount*h.Router.Network.RequestTimeout, finishOnce)
+		session := h.newPullSession(n.endpoint, n.keys)
 		session.CanPush = h.Member.GetCredential() != nil // others pull from a server that was never listed
 		session.Reconcile(func(outcome Outcome) {
-			// A record that one neighbour lacked may be thinly held.
-			h.repair.isRequested = h.repair.isRequested || outcome.TransferCount > 0
-			finish()
+			delete(h.repair.isSessionRunning, n.endpoint.ID)
+			if outcome.PulledCount > 0 { // the neighbors before this one may lack those records too
+				h.requestRepair()
+			} else if outcome.Err == nil && outcome.PushedCount == 0 {
+				equalCount++
+			}
+			cancelTimeout()
+			finishOnce()
 		})
-	}, h.finishRepair)
+	}, func() { done(equalCount == len(neighbors)) })
 }
 
 func (h *Holder) finishRepair() {

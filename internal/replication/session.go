@@ -2,7 +2,7 @@ package replication
 
 import (
 	"errors"
-	"slices"
+	"fmt"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
@@ -15,16 +15,16 @@ import (
 )
 
 const (
-	// pushPageSize keeps the signature checks of one Store under 50 ms.
-	pushPageSize = 512
+	// pageSize keeps the signature checks of one request under 100 ms, and records
+	// with the largest leases within the transport's payload limit of 4 MiB.
+	pageSize = 512
 	// timePerRecord extends a timeout for a server that is busy verifying.
 	timePerRecord = 10 * time.Millisecond
-	// maxRoundCount, enough for the default quota, ends a session with a faulty server.
+	// maxRoundCount, enough for the default quota, ends a session with a server
+	// that makes up records.
 	maxRoundCount = 1 << 16
-	// maxPendingCount is 32 levels of full replies. A bisection of 2^32 records has 8.
-	maxPendingCount = 32 * wire.MaxRangeCount * wire.MaxSplitCount
-	// maxRemoteCount bounds how far the count that a server reports extends a timeout.
-	maxRemoteCount = 1 << 20
+	// maxBusyCount bounds the refused requests that a copy or a handoff repeats.
+	maxBusyCount = 8
 	// maxHandoverCount bounds the restarts that hand a server a newer view.
 	maxHandoverCount = 1
 )
@@ -61,14 +61,18 @@ type Session struct {
 	NeedsSource bool
 	// IsSkippedIfEmpty ends the session at once, unacknowledged, if Local is empty.
 	IsSkippedIfEmpty bool
+	// Traffic, if not nil, counts what the session moves.
+	Traffic *Traffic
 	// OnReply, if not nil, runs after each reply.
 	OnReply func()
 
 	done    func(Outcome)
 	outcome Outcome
 	// received is the context of the last reply.
-	received      *wire.Context
-	pending       []wire.Part
+	received *wire.Context
+	// pending is the ranges that differ, in ascending order.
+	pending       []difference
+	busyCount     int
 	roundCount    int
 	handoverCount int
 	isStopped     bool
@@ -82,8 +86,8 @@ type Outcome struct {
 	Receipt wire.Receipt
 	// Source is the server's coverage from before the transfer, or nil.
 	Source *wire.Source
-	// TransferCount is the number of records pushed or pulled.
-	TransferCount int
+	// PushedCount and PulledCount are numbers of records.
+	PushedCount, PulledCount int
 }
 
 // Stop ends the session without running its callback.
@@ -91,14 +95,27 @@ func (s *Session) Stop() { s.isStopped = true }
 
 // Push sends all local records without comparing first.
 func (s *Session) Push(done func(Outcome)) {
-	s.start(done, func() { s.push([]record.Range{s.Bounds}, nil, func() { s.finish(nil) }) })
+	s.start(done, func() { s.pushRanges([]record.Range{s.Bounds}, func() { s.finish(nil) }) })
 }
 
-// Reconcile bisects by digests and transfers only the differences.
+// Reconcile transfers only the differences. This side chooses every range, so
+// the number of rounds is bounded whatever the server answers, and each range
+// is compared once, so writes that arrive meanwhile cannot prolong the session.
 func (s *Session) Reconcile(done func(Outcome)) {
 	s.start(done, func() {
-		s.pending, s.roundCount = []wire.Part{{Range: s.Bounds}}, 0
-		s.startRound()
+		s.pending, s.roundCount = nil, 0
+		first := &round{}
+		s.offload(func() error {
+			digest, err := s.Local.computeDigest(s.Bounds)
+			first.addDigest(s.Bounds, digest)
+			return err
+		}, func() {
+			if s.IsSkippedIfEmpty && first.localCount == 0 {
+				s.finish(nil)
+			} else {
+				s.sendRound(first)
+			}
+		})
 	})
 }
 
@@ -118,6 +135,7 @@ func (s *Session) start(done func(Outcome), transfer func()) {
 }
 
 func (s *Session) finish(err error) {
+	s.releaseDownload()
 	if s.outcome.Err = err; err != nil || s.received == nil {
 		s.outcome.Receipt, s.outcome.Source = wire.Receipt{}, nil
 	}
@@ -152,52 +170,43 @@ func (s *Session) absorb(context *wire.Context, receipt wire.Receipt) {
 	}
 }
 
-// startRound sends the digests of the next pending ranges that still differ.
+func (s *Session) releaseDownload() {
+	if s.Pull != nil {
+		s.Pull.queue.release(s)
+	}
+}
+
+// startRound compares the next pending ranges that still differ.
 func (s *Session) startRound() {
-	if len(s.pending) == 0 {
+	switch {
+	case len(s.pending) == 0:
 		s.finish(nil)
 		return
-	}
-	if s.roundCount >= maxRoundCount || len(s.pending) > maxPendingCount {
-		s.finish(errors.New("the server keeps splitting ranges"))
+	case s.roundCount >= maxRoundCount:
+		s.finish(fmt.Errorf("the server still has more records after %d requests", maxRoundCount))
 		return
 	}
-	count, remoteCount := 0, 0
-	for count < min(len(s.pending), wire.MaxRangeCount) && remoteCount < record.MaxBatchSize {
-		remoteCount += min(s.pending[count].Digest.Count, maxRemoteCount)
-		count++
-	}
-	theirs, isFirst := slices.Clone(s.pending[:count]), s.roundCount == 0
-	s.pending = s.pending[count:]
-	s.roundCount++
-	var parts []wire.Part
-	localCount := 0
-	s.offload(func() error {
-		for _, part := range theirs {
-			ours, err := s.Local.describe(part.Range)
-			if err != nil {
-				return err
-			}
-			if isFirst && s.IsSkippedIfEmpty && ours.Digest.Count == 0 {
-				break
-			}
-			if isFirst || ours.Digest != part.Digest && (ours.Digest.Count > 0 || s.Pull != nil) {
-				parts = append(parts, ours)
-				localCount += ours.Digest.Count
-			}
-		}
-		return nil
-	}, func() {
-		if len(parts) == 0 {
-			s.startRound()
+	next := &round{salt: s.Router.Random().Uint64()}
+	s.offload(func() error { return next.plan(s) }, func() {
+		// The plan is out of date after a wait, since another session pulled meanwhile.
+		if next.deficit == 0 {
+			s.releaseDownload()
+		} else if !s.Pull.queue.acquire(s, s.startRound) {
 			return
 		}
-		// Digesting a record costs about a hundredth of verifying it.
-		s.sendRound(parts, isFirst, min(remoteCount, record.MaxBatchSize)+max(localCount, remoteCount)/100)
+		s.pending = s.pending[next.consumedCount:]
+		s.pushRanges(next.absentRanges, func() {
+			if len(next.parts) == 0 {
+				s.startRound()
+			} else {
+				s.sendRound(next)
+			}
+		})
 	})
 }
 
-func (s *Session) sendRound(parts []wire.Part, isFirst bool, recordCount int) {
+func (s *Session) sendRound(r *round) {
+	isFirst := s.roundCount == 0
 	request := &wire.Reconcile{
 		Context:      s.Router.Directory.NewContext(s.Keyspace, s.View, s.received),
 		Credential:   s.Credential,
@@ -206,61 +215,75 @@ func (s *Session) sendRound(parts []wire.Part, isFirst bool, recordCount int) {
 		Leases:       s.Leases,
 		NeedsRecords: s.Pull != nil,
 		NeedsSource:  s.NeedsSource,
-		Parts:        parts,
+		Salt:         r.salt,
+		Parts:        r.parts,
 	}
 	if s.NeedsSource && s.Pull != nil && isFirst { // a copier's sources rarely have its view yet
 		request.Context.View = s.View
 	}
-	timeout := GetTimeout(s.Router.Network.RequestTimeout, recordCount+len(s.Leases))
-	host.Call(s.Router, s.Server, request, timeout, func(reply *wire.ReconcileReply, err error) {
-		if !s.proceed(err) {
-			return
-		}
-		if isFirst {
+	// Digesting a record costs about a hundredth of verifying it.
+	recordCount := min(r.deficit, pageSize) + r.localCount/100 + len(s.Leases)
+	callServer(s, request, recordCount, func(reply *wire.ReconcileReply) {
+		if s.roundCount++; isFirst {
 			s.outcome.Source = reply.Source
 		} else if first := s.outcome.Source; first != nil && (reply.Source == nil || reply.Source.Generation != first.Generation) {
 			s.outcome.Source = nil
 		}
 		if s.absorb(&reply.Context, reply.Receipt); !s.isStopped {
-			s.handleParts(reply)
+			s.handleReply(r, reply)
 		}
 	})
 }
 
-func (s *Session) handleParts(reply *wire.ReconcileReply) {
-	var leaves []record.Range
-	var inner []wire.Part
-	for _, part := range reply.Parts {
-		if part.IsLeaf {
-			leaves = append(leaves, part.Range)
-		} else {
-			inner = append(inner, part)
-		}
+// callServer sends a request that moves recordCount records, and runs next
+// unless the session has failed or stopped.
+func callServer[R wire.Message](s *Session, request wire.Message, recordCount int, next func(R)) {
+	cancelRelease := func() {}
+	if s.Pull != nil && s.Pull.queue.holder == s { // a slow server must not hold up the others
+		cancelRelease = s.Router.AfterFunc(s.Router.Network.RequestTimeout/2, s.releaseDownload)
 	}
-	s.pending = append(inner, s.pending...) // depth first, so that few ranges are pending
-	if s.CanPush && len(s.Leases) == 0 && reply.IsCopying && len(reply.Parts) > 0 {
+	s.Traffic.addMessage(request)
+	host.Call(s.Router, s.Server, request, GetTimeout(s.Router.Network.RequestTimeout, recordCount), func(reply R, err error) {
+		cancelRelease()
+		failure, isFailure := errors.AsType[*wire.Failure](err)
+		if isFailure && failure.Reason == wire.FailureBusy && s.NeedsSource && s.busyCount < maxBusyCount {
+			s.busyCount++
+			s.Router.AfterFunc(host.Jitter(s.Router, s.Router.Network.RequestTimeout/8), func() { callServer(s, request, recordCount, next) })
+		} else if s.proceed(err) {
+			s.Traffic.addMessage(reply)
+			next(reply)
+		}
+	})
+}
+
+func (s *Session) handleReply(r *round, reply *wire.ReconcileReply) {
+	if s.CanPush && len(s.Leases) == 0 && reply.IsCopying && len(reply.Differences)+len(reply.Missing) > 0 {
 		s.finish(errServerCopying)
 		return
 	}
-	var remote expiries
-	pushLeaves := func() {
-		if s.CanPush {
-			s.push(leaves, remote, s.startRound)
-		} else {
-			s.startRound()
+	advance := func(last *record.ID) {
+		differences, err := r.findDifferences(reply, last)
+		if s.proceed(err) {
+			s.pending = append(differences, s.pending...) // depth first, so that few ranges are pending
+			s.pushMissing(r, reply.Missing, last, s.startRound)
 		}
 	}
 	if s.Pull == nil || len(reply.Batch.Entries) == 0 {
-		pushLeaves()
+		advance(nil)
 		return
 	}
-	pulledCount, validator := 0, NewValidator(s.Router, s.Pull.Scheme)
+	var pulled pulledPage
+	validator := NewValidator(s.Router, s.Pull.Scheme)
 	s.offload(func() (err error) {
-		remote = newExpiries(reply.Batch)
-		pulledCount, err = s.pull(leaves, reply.Batch, validator)
+		pulled, err = s.pull(r, reply.Batch, validator)
 		return err
 	}, func() {
-		s.outcome.TransferCount += pulledCount
-		pushLeaves()
+		s.outcome.PulledCount += pulled.storedCount
+		s.Traffic.addRecords(len(reply.Batch.Entries))
+		if reply.IsTruncated {
+			advance(&pulled.last)
+		} else {
+			advance(nil)
+		}
 	})
 }

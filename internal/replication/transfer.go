@@ -1,113 +1,123 @@
 package replication
 
 import (
+	"bytes"
 	"cmp"
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
 
-	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// Destination is where a session stores what it pulls.
+// Destination is where sessions store what they pull.
 type Destination struct {
 	Scheme  record.Scheme
 	Records store.Records
+	queue   downloadQueue
 }
 
-// entryID identifies an entry without the scheme that maps its key to a position.
-type entryID struct {
-	key   string
-	claim record.ClaimID
+// pulledPage is the result of storing one reply.
+type pulledPage struct {
+	storedCount int
+	last        record.ID
 }
 
-func newEntryID(entry *record.Entry) entryID { return entryID{string(entry.Key), entry.Claim.ClaimID} }
-
-// expiries holds the expiry of each entry of a batch.
-type expiries map[entryID]int64
-
-func newExpiries(batch record.Batch) expiries {
-	result, leases := expiries{}, record.NewLeaseIndex(batch.Leases)
-	for i := range batch.Entries {
-		if lease := leases.Find(batch.Entries[i].Claim.ClaimID); lease != nil {
-			result[newEntryID(&batch.Entries[i])] = lease.Expiry
-		}
-	}
-	return result
-}
-
-// pull stores the entries of batch that are missing or expire sooner here, and
-// returns their number. It blocks.
-func (s *Session) pull(leaves []record.Range, batch record.Batch, validator record.Validator) (int, error) {
-	missing := newExpiries(batch)
-	for _, leaf := range leaves {
-		if err := s.Local.scan(leaf, func(r *record.Record) bool {
-			if id := newEntryID(&r.Entry); missing[id] <= r.Lease.Expiry {
-				delete(missing, id)
-			}
-			return true
-		}); err != nil {
-			return 0, err
-		}
-	}
-	pulled := record.Batch{Leases: batch.Leases}
-	for _, entry := range batch.Entries {
-		if _, isMissing := missing[newEntryID(&entry)]; isMissing {
-			pulled.Entries = append(pulled.Entries, entry)
-		}
-	}
-	if len(pulled.Entries) == 0 {
-		return 0, nil
-	}
+// pull stores the records of batch, which answers the listed parts of r. It blocks.
+func (s *Session) pull(r *round, batch record.Batch, validator record.Validator) (pulled pulledPage, err error) {
 	// A defect ends the session, because a copy that skips an entry proves nothing.
-	records, defect := validator.Validate(pulled)
-	_, err := s.Pull.Records.Put(s.Server.ID, records, nil)
-	return len(records), cmp.Or(err, defect)
+	records, defect := validator.Validate(batch)
+	parts := r.parts
+	for i := range records {
+		id := records[i].ID()
+		for len(parts) > 0 && (!parts[0].IsListed || !parts[0].Range.Contains(id)) {
+			parts = parts[1:]
+		}
+		if len(parts) == 0 || i > 0 && bytes.Compare(id[:], pulled.last[:]) <= 0 {
+			return pulled, errors.New("the server's records are out of order or outside the listed ranges")
+		}
+		pulled.last = id
+	}
+	pulled.storedCount = len(records)
+	_, err = s.Pull.Records.Put(s.Server.ID, records, nil)
+	return pulled, cmp.Or(err, defect)
 }
 
-// push sends, a page at a time, the local records in ranges that are missing
-// from remote or expire sooner there. Then it runs next.
-func (s *Session) push(ranges []record.Range, remote expiries, next func()) {
+// pushMissing sends the listed records of r whose bits are set in missing, and
+// then runs next. The ranges after last, which may be nil, are listed again.
+func (s *Session) pushMissing(r *round, missing []byte, last *record.ID, next func()) {
+	if !s.CanPush || len(missing) == 0 {
+		next()
+		return
+	}
+	lastPosition := uint64(math.MaxUint64)
+	if last != nil {
+		lastPosition = binary.BigEndian.Uint64(last[:])
+	}
+	var records []record.Record
+	s.offload(func() (err error) {
+		offset := 0
+		for index, l := range r.lists {
+			isNeeded := make([]bool, len(l.items))
+			for i := range isNeeded {
+				isNeeded[i] = getBit(missing, offset+i) && l.items[i].Position <= lastPosition
+			}
+			if records, err = s.Local.appendRecords(records, r.parts[index].Range, l.items, isNeeded, wire.MaxListedCount); err != nil {
+				return err
+			}
+			offset += len(l.items)
+		}
+		return nil
+	}, func() { s.pushRecords(records, next) })
+}
+
+// pushRanges sends all local records in ranges, and then runs next.
+func (s *Session) pushRanges(ranges []record.Range, next func()) {
 	if len(ranges) == 0 {
 		next()
 		return
 	}
 	var page []record.Record
+	ranges = slices.Clone(ranges)
 	s.offload(func() error {
-		for len(ranges) > 0 {
+		for ; len(ranges) > 0; ranges = ranges[1:] {
 			isPageFull := false
 			if err := s.Local.scan(ranges[0], func(r *record.Record) bool {
-				if isPageFull = len(page) == pushPageSize; isPageFull {
+				if isPageFull = len(page) == pageSize; isPageFull {
 					id := r.ID()
 					ranges[0].Lower = id[:]
-				} else if remote[newEntryID(&r.Entry)] < r.Lease.Expiry {
+				} else {
 					page = append(page, *r)
 				}
 				return !isPageFull
 			}); err != nil || isPageFull {
 				return err
 			}
-			ranges = ranges[1:]
 		}
 		return nil
-	}, func() {
-		if len(page) == 0 {
-			next()
-			return
+	}, func() { s.pushRecords(page, func() { s.pushRanges(ranges, next) }) })
+}
+
+// pushRecords sends records a page at a time, and then runs next.
+func (s *Session) pushRecords(records []record.Record, next func()) {
+	if len(records) == 0 {
+		next()
+		return
+	}
+	page := records[:min(len(records), pageSize)]
+	request := &wire.Store{
+		Context:    s.Router.Directory.NewContext(s.Keyspace, s.View, s.received),
+		Credential: s.Credential,
+		Batch:      record.NewBatch(page),
+	}
+	callServer(s, request, len(page), func(reply *wire.StoreReply) {
+		s.outcome.PushedCount += len(page)
+		s.Traffic.addRecords(len(page))
+		if s.absorb(&reply.Context, reply.Receipt); !s.isStopped {
+			s.pushRecords(records[len(page):], next)
 		}
-		request := &wire.Store{
-			Context:    s.Router.Directory.NewContext(s.Keyspace, s.View, s.received),
-			Credential: s.Credential,
-			Batch:      record.NewBatch(page),
-		}
-		host.Call(s.Router, s.Server, request, GetTimeout(s.Router.Network.RequestTimeout, len(page)), func(reply *wire.StoreReply, err error) {
-			if !s.proceed(err) {
-				return
-			}
-			s.outcome.TransferCount += len(page)
-			if s.absorb(&reply.Context, reply.Receipt); !s.isStopped {
-				s.push(ranges, remote, next)
-			}
-		})
 	})
 }

@@ -9,36 +9,59 @@ import (
 )
 
 const (
-	// MaxRangeCount is the highest number of ranges in a Reconcile.
-	MaxRangeCount = 32
-	// MaxSplitCount is the highest number of parts that answer one range.
-	MaxSplitCount = 16
+	// MaxPartCount is the highest number of ranges in a Reconcile.
+	MaxPartCount = 256
+	// MaxListSize is the highest number of records that one part lists.
+	MaxListSize = 1024
+	// MaxListedCount is the highest number of records that all parts of a Reconcile list.
+	MaxListedCount = 4096
 	// MaxRenewalLeaseCount is the highest number of leases in a Reconcile.
 	MaxRenewalLeaseCount = record.MaxBatchSize
 )
 
-// Digest summarizes a set of records.
+// Digest summarizes a set of records. That of the empty set is the zero value.
 type Digest struct {
 	Count int
 	Hash  [16]byte
 }
 
-// Part describes the sender's records in a range.
+// Code implements codec.Value.
+func (m *Digest) Code(c *codec.Codec) {
+	if codec.Uint(c, &m.Count); m.Count > 0 {
+		c.Fixed(m.Hash[:])
+	}
+}
+
+// ListedRecord names a record that the caller has.
+type ListedRecord struct {
+	// Fingerprint is that of record.Item, with the request's Salt.
+	Fingerprint [8]byte
+	// Lifetime is the record's expiry minus the request's Cutoff.
+	Lifetime int64
+}
+
+// Code implements codec.Value.
+func (m *ListedRecord) Code(c *codec.Codec) {
+	c.Fixed(m.Fingerprint[:])
+	codec.Uint(c, &m.Lifetime)
+}
+
+// Part describes the caller's records in a range, by Records if IsListed is set
+// and by Digest otherwise.
 type Part struct {
-	Range record.Range
-	// IsLeaf, in a reply, ends the bisection of Range. Its records are in the
-	// reply's batch if the request asked for them.
-	IsLeaf bool
-	// Digest is absent from a leaf.
-	Digest Digest
+	Range    record.Range
+	IsListed bool
+	Digest   Digest
+	Records  []ListedRecord
 }
 
 // Code implements codec.Value.
 func (m *Part) Code(c *codec.Codec) {
 	m.Range.Code(c)
-	if c.Flags(&m.IsLeaf); !m.IsLeaf {
-		codec.Uint(c, &m.Digest.Count)
-		c.Fixed(m.Digest.Hash[:])
+	if c.Flags(&m.IsListed); m.IsListed {
+		codec.Slice(c, &m.Records, MaxListSize)
+	} else {
+		m.Digest.Code(c)
 	}
 }
 
@@ -53,11 +76,14 @@ type Reconcile struct {
 	// Leases makes the request a renewal. The server stores them, and selects
 	// only the records that they cover.
 	Leases []*record.Lease
-	// NeedsRecords asks for the records of each leaf.
+	// NeedsRecords asks for the records that the listed parts lack, or have with
+	// an earlier expiry.
 	NeedsRecords bool
 	// NeedsSource asks for the server's coverage of Keys.
 	NeedsSource bool
-	Parts       []Part
+	Salt        uint64
+	// Parts is ascending and disjoint.
+	Parts []Part
 }
 
 // Code implements codec.Value.
@@ -68,7 +94,8 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Cutoff)
 	codec.Pointers(c, &m.Leases, MaxRenewalLeaseCount)
 	c.Flags(&m.NeedsRecords, &m.NeedsSource)
-	codec.Slice(c, &m.Parts, MaxRangeCount)
+	codec.Uint(c, &m.Salt)
+	codec.Slice(c, &m.Parts, MaxPartCount)
 }
 
 // Source is what a server's records account for. The server adopted the
@@ -91,7 +118,19 @@ func (m *Source) Code(c *codec.Codec) {
 	m.Coverage.Code(c)
 }
 
-// ReconcileReply subdivides the ranges whose digests differ.
+// Difference is the server's digest of a part whose digest differs.
+type Difference struct {
+	PartIndex int
+	Digest    Digest
+}
+
+// Code implements codec.Value.
+func (m *Difference) Code(c *codec.Codec) {
+	codec.Uint(c, &m.PartIndex)
+	m.Digest.Code(c)
+}
+
+// ReconcileReply says how the server's records differ from the parts of a request.
 type ReconcileReply struct {
 	Context Context
 	Receipt Receipt
@@ -99,8 +138,15 @@ type ReconcileReply struct {
 	Source *Source
 	// IsCopying means that the server is pulling its keys, so a push would repeat that work.
 	IsCopying bool
-	Parts     []Part
-	Batch     record.Batch
+	// IsTruncated means that Batch omits the records after its last one.
+	IsTruncated bool
+	// Differences is in ascending order of PartIndex.
+	Differences []Difference
+	// Missing has a bit for each listed record of the request, lowest bit first.
+	// It is set if the server lacks the record, or has it with an earlier expiry.
+	Missing []byte
+	// Batch is in ascending order of ID.
+	Batch record.Batch
 }
 
 // Code implements codec.Value.
@@ -108,7 +154,8 @@ func (m *ReconcileReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Receipt.Code(c)
 	codec.Optional(c, &m.Source)
-	c.Flags(&m.IsCopying)
-	codec.Slice(c, &m.Parts, MaxRangeCount*MaxSplitCount)
+	c.Flags(&m.IsCopying, &m.IsTruncated)
+	codec.Slice(c, &m.Differences, MaxPartCount)
+	codec.Bytes(c, &m.Missing, MaxListedCount/8)
 	m.Batch.Code(c)
 }

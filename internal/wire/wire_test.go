@@ -76,8 +76,14 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 			value.Serials[i] = record.SerialRange{First: first, Last: previous}
 		}
 	case *Part:
-		if value.IsLeaf {
+		if value.IsListed {
 			value.Digest = Digest{}
+		} else {
+			value.Records = nil
+		}
+	case *Digest:
+		if value.Count == 0 {
+			*value = Digest{}
 		}
 	case *History:
 		value.Listed = nil

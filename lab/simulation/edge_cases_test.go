@@ -12,7 +12,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/replication"
 	"github.com/wayfern/wayfern/internal/transport"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -97,38 +96,6 @@ func TestBridgeRefusesRepeatedEntries(t *testing.T) {
 	request := &wire.DelegatedWrite{Context: wire.Context{Keyspace: newVersion}, Batch: record.NewBatch(slices.Repeat([]record.Record{repeated}, 600))}
 	if reply, err := n.sendRequest(provider, n.getServers()[0], request); err == nil {
 		t.Fatalf("expected a refusal, got %T", reply)
-	}
-}
-
-func TestSessionWithFaultyServerEnds(t *testing.T) {
-	for name, test := range map[string]struct {
-		parts []wire.Part
-		// replyCount is the number of requests that the server answers.
-		replyCount, maxRequestCount int
-	}{
-		"huge count, then no reply": {[]wire.Part{{Digest: wire.Digest{Count: 1 << 40}}}, 1, 2},
-		"endless splitting":         {make([]wire.Part, wire.MaxRangeCount*wire.MaxSplitCount), 200, 100},
-	} {
-		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 8, 0)
-			server, requestCount := n.getServers()[0], 0
-			server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
-				if _, isReconcile := request.(*wire.Reconcile); !isReconcile || caller.ID != n.oldClient.Key.ID() {
-					server.Peer.HandleRequest(caller, request, send)
-				} else if requestCount++; requestCount <= test.replyCount {
-					send(&wire.ReconcileReply{Context: wire.Context{Keyspace: oldVersion}, Parts: test.parts})
-				}
-			}))
-			session := &replication.Session{
-				Router: n.oldClient.Peer.Router, Server: server.Endpoint, Keyspace: oldVersion,
-				Local: replication.NewSelection(nil), Pull: &replication.Destination{},
-			}
-			var err error
-			session.Reconcile(func(outcome replication.Outcome) { err = outcome.Err })
-			if !n.RunUntil(3*time.Minute, func() bool { return err != nil }) || requestCount > test.maxRequestCount {
-				t.Fatalf("expected an error after at most %d requests, got %v after %d", test.maxRequestCount, err, requestCount)
-			}
-		})
 	}
 }
 

@@ -1,0 +1,157 @@
+package replication
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// maxSplitCount is the highest number of parts into which a round divides a range.
+	maxSplitCount = 16
+	// leafSize is the number of records whose list is about as long as the
+	// digests of a split and the list that would follow it.
+	leafSize = 24
+	// maxRemoteCount bounds a count that a server reports, so that sums cannot overflow.
+	maxRemoteCount = 1 << 30
+)
+
+// difference is a range in which the server had other records than this peer.
+type difference struct {
+	bounds record.Range
+	remote wire.Digest
+}
+
+// round is one request of a session.
+type round struct {
+	salt  uint64
+	parts []wire.Part
+	// lists has an element for each part. It is the zero value for a digest.
+	lists []list
+	// absentRanges is where the server has nothing, so that no comparison is needed.
+	absentRanges []record.Range
+	// consumedCount is the number of pending ranges that the round deals with.
+	consumedCount int
+	localCount    int
+	listedCount   int
+	// deficit is a lower bound of the records to pull in those ranges, and
+	// listedDeficit of those in the reply.
+	deficit, listedDeficit int
+}
+
+// list is the local side of a listed part.
+type list struct {
+	items       []record.Item
+	remoteCount int
+}
+
+func (r *round) addDigest(bounds record.Range, digest wire.Digest) {
+	r.parts, r.lists = append(r.parts, wire.Part{Range: bounds, Digest: digest}), append(r.lists, list{})
+	r.localCount += digest.Count
+}
+
+func (r *round) addList(d difference, items []record.Item, cutoff int64) {
+	part := wire.Part{Range: d.bounds, IsListed: true, Records: make([]wire.ListedRecord, len(items))}
+	for i := range items {
+		part.Records[i] = newListedRecord(&items[i], r.salt, cutoff)
+	}
+	r.parts, r.lists = append(r.parts, part), append(r.lists, list{items, d.remote.Count})
+	r.listedCount += len(items)
+}
+
+func (r *round) isFull() bool {
+	return len(r.parts)+maxSplitCount > wire.MaxPartCount || r.listedCount+wire.MaxListSize > wire.MaxListedCount || r.listedDeficit >= pageSize
+}
+
+// plan fills the round from the pending ranges of s. It blocks.
+func (r *round) plan(s *Session) error {
+	for ; r.consumedCount < len(s.pending) && !r.isFull(); r.consumedCount++ {
+		d := s.pending[r.consumedCount]
+		local, err := s.Local.computeDigest(d.bounds)
+		canPull, canPush := s.Pull != nil && d.remote.Count > 0, s.CanPush && local.Count > 0
+		switch {
+		case err != nil:
+		case local == d.remote || !canPull && !canPush:
+		case d.remote.Count == 0:
+			r.absentRanges = append(r.absentRanges, d.bounds)
+		default:
+			err = r.addComparison(s, d, local.Count)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// addComparison lists a range that is small or has a difference in most of its
+// leaves, and splits any other.
+func (r *round) addComparison(s *Session, d difference, localCount int) error {
+	deficit, surplus := d.remote.Count-localCount, localCount-d.remote.Count
+	isDense := max(localCount, d.remote.Count) <= wire.MaxListSize && max(deficit, surplus)*leafSize >= localCount
+	if deficit < 0 || s.Pull == nil {
+		deficit = 0
+	}
+	if r.deficit += deficit; localCount <= leafSize || isDense {
+		items, err := s.Local.listItems(d.bounds, wire.MaxListSize+1)
+		if err != nil || len(items) <= wire.MaxListSize { // writes may have arrived since the digest
+			r.addList(d, items, s.Cutoff)
+			r.listedDeficit += deficit
+			return err
+		}
+	}
+	partCount := 2
+	for partCount < maxSplitCount && partCount*leafSize/2 < localCount {
+		partCount *= 2
+	}
+	uppers, err := s.Local.split(d.bounds, localCount, partCount)
+	if err != nil {
+		return err
+	}
+	lower := d.bounds.Lower
+	for _, upper := range append(uppers, d.bounds.Upper) {
+		bounds := record.Range{Lower: lower, Upper: upper}
+		digest, err := s.Local.computeDigest(bounds)
+		if err != nil {
+			return err
+		}
+		r.addDigest(bounds, digest)
+		lower = upper
+	}
+	return nil
+}
+
+// findDifferences returns the ranges that still differ after reply, in ascending
+// order. last is the last record of a truncated reply, and nil otherwise.
+func (r *round) findDifferences(reply *wire.ReconcileReply, last *record.ID) (differences []difference, err error) {
+	if reply.IsTruncated && (last == nil || len(reply.Batch.Entries) < pageSize) {
+		return nil, fmt.Errorf("the server truncated its reply after %d records, expected %d", len(reply.Batch.Entries), pageSize)
+	}
+	// Otherwise inflated counts would make a round of every leaf.
+	if r.listedDeficit >= pageSize && len(reply.Batch.Entries) < pageSize/2 {
+		return nil, fmt.Errorf("the server sent %d records after it reported at least %d more", len(reply.Batch.Entries), r.listedDeficit)
+	}
+	remaining := reply.Differences
+	for index, part := range r.parts {
+		switch {
+		case !part.IsListed && len(remaining) > 0 && remaining[0].PartIndex == index:
+			remote := remaining[0].Digest
+			remote.Count = min(remote.Count, maxRemoteCount)
+			differences, remaining = append(differences, difference{part.Range, remote}), remaining[1:]
+		case !part.IsListed || last == nil:
+		case part.Range.Contains(*last):
+			rest := record.Range{Lower: slices.Concat(last[:], []byte{0}), Upper: part.Range.Upper}
+			differences = append(differences, difference{rest, wire.Digest{Count: max(r.lists[index].remoteCount-len(part.Records)-pageSize, 1)}})
+		case bytes.Compare(last[:], part.Range.Lower) < 0:
+			differences = append(differences, difference{part.Range, wire.Digest{Count: r.lists[index].remoteCount}})
+		}
+	}
+	if len(remaining) > 0 {
+		return nil, errors.New("the server's differences do not match the digests of the request")
+	}
+	return differences, nil
+}

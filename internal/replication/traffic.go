@@ -1,0 +1,27 @@
+package replication
+
+import "github.com/wayfern/wayfern/internal/wire"
+
+// Traffic is the totals of the repair, catch-up and handoff sessions that a
+// server has started. Sums over all servers count each byte once.
+type Traffic struct {
+	// ByteCount is the encoded requests and replies, without the transport's overhead.
+	ByteCount int64
+	// RecordCount is the records in them.
+	RecordCount int64
+}
+
+func (t *Traffic) addMessage(message wire.Message) {
+	if t != nil {
+		t.ByteCount += int64(len(wire.Encode(message)))
+	}
+}
+
+func (t *Traffic) addRecords(count int) {
+	if t != nil {
+		t.RecordCount += int64(count)
+	}
+}
+
+// GetTraffic returns the totals since the server started.
+func (h *Holder) GetTraffic() Traffic { return h.traffic }

@@ -1,0 +1,153 @@
+package simulation_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// transferCount is what servers have sent each other to reconcile.
+type transferCount struct{ requestCount, recordCount, byteCount int }
+
+// countTransfers counts the reconciliation and the pushes of servers from now on.
+func (n *network) countTransfers() *transferCount {
+	count, isServer := &transferCount{}, map[identity.PeerID]bool{}
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, encoded []byte) {
+		switch message := message.(type) {
+		case *wire.Reconcile:
+			isServer[from.ID] = true
+			count.requestCount++
+		case *wire.ReconcileReply:
+			count.recordCount += len(message.Batch.Entries)
+		case *wire.Store:
+			if !isServer[from.ID] {
+				return
+			}
+			count.recordCount += len(message.Batch.Entries)
+		default:
+			return
+		}
+		count.byteCount += len(encoded)
+	}
+	return count
+}
+
+// startWrites announces one new id each interval, until the test ends.
+func (n *network) startWrites(interval time.Duration) {
+	n.oldClient.Peer.Provide(n.newContents(1), 0, func([]announce.Result, error) {})
+	n.oldClient.Host.AfterFunc(interval, func() { n.startWrites(interval) })
+}
+
+func countEntries(servers []*simulation.Node) (count int) {
+	for _, server := range servers {
+		count += server.Disk.Stores[oldVersion].GetCount()
+	}
+	return count
+}
+
+// A third of the servers return with their disks while writes continue. Each has
+// 4,000 old records and lacks about 170.
+func TestCatchUpUnderWritesMovesOnlyTheDifference(t *testing.T) {
+	n := newNetwork(t, 30, 0, func(p *config.Parameters) { p.RepairInterval = time.Hour })
+	n.storeAndExit(oldVersion, 6000)
+	n.startWrites(25 * time.Millisecond)
+	returning := n.getServers()[:10]
+	crash(returning...)
+	n.Run(2 * n.Config.MembershipLease)
+	n.waitUntilReady()
+	count, heldCount, startTime := n.countTransfers(), countEntries(returning), n.Elapsed()
+	start(returning...)
+	n.waitUntilReady()
+	addedCount := countEntries(returning) - heldCount
+	t.Logf("ready after %v with %d new entries: %+v", n.Elapsed()-startTime, addedCount, *count)
+	if count.recordCount > addedCount || count.byteCount > 8<<20 {
+		t.Errorf("catch-up and handoff cost %+v, expected at most the %d new entries and 8 MiB", *count, addedCount)
+	}
+	n.expectAbsent([][]byte{simulation.NewContent(-1)})
+}
+
+// replaceReconcile makes answer serve the Reconcile requests that server gets.
+func replaceReconcile(server *simulation.Node, answer func(*wire.Reconcile, *wire.ReconcileReply) *wire.ReconcileReply) {
+	server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, message wire.Message, send func(wire.Message)) {
+		request, isReconcile := message.(*wire.Reconcile)
+		if !isReconcile {
+			server.Peer.HandleRequest(caller, message, send)
+			return
+		}
+		server.Peer.HandleRequest(caller, request, func(message wire.Message) {
+			if reply, isReply := message.(*wire.ReconcileReply); !isReply {
+				send(message)
+			} else if falsified := answer(request, new(*reply)); falsified != nil {
+				server.Host.AfterFunc(time.Second, func() { send(falsified) })
+			}
+		})
+	}))
+}
+
+func claimDifferences(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
+	reply.Differences = nil
+	for index, part := range request.Parts {
+		if !part.IsListed {
+			reply.Differences = append(reply.Differences, wire.Difference{PartIndex: index, Digest: wire.Digest{Count: 1 << 40}})
+		}
+	}
+	return reply
+}
+
+// Two of a joiner's sources are slow and faulty. The joiner catches up from the
+// others, and its sessions with those two end.
+func TestFaultySourcesCannotStallCatchUp(t *testing.T) {
+	var repeated record.Batch
+	for name, answer := range map[string]func(*wire.Reconcile, *wire.ReconcileReply) *wire.ReconcileReply{
+		"every range differs": claimDifferences,
+		"huge count, then no reply": func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
+			if len(request.Parts) > 1 || request.Parts[0].IsListed {
+				return nil
+			}
+			return claimDifferences(request, reply)
+		},
+		"pages of one record": func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
+			if request.Parts[0].IsListed {
+				reply.IsTruncated, reply.Batch.Entries = true, reply.Batch.Entries[:min(len(reply.Batch.Entries), 1)]
+			}
+			return claimDifferences(request, reply)
+		},
+		"the same page again": func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
+			if repeated.Entries == nil && reply.IsTruncated {
+				repeated = reply.Batch
+			}
+			if slices.ContainsFunc(request.Parts, func(part wire.Part) bool { return part.IsListed }) {
+				reply.IsTruncated, reply.Batch = true, repeated
+			}
+			return claimDifferences(request, reply)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 10, 0, func(p *config.Parameters) { p.RepairInterval = time.Hour })
+			n.storeAndExit(oldVersion, 1500)
+			n.Run(2 * n.Config.MembershipLease) // past the first repair round
+			requestCount := 0
+			for _, server := range n.getServers()[:2] {
+				replaceReconcile(server, func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
+					requestCount++
+					return answer(request, reply)
+				})
+			}
+			joiner := n.AddPeer(config.RoleServer, oldVersion)
+			if !n.WaitUntil(2*n.Config.MembershipLease, joiner.Peer.GetHolder(oldVersion).Member.IsCaughtUp) || countEntries([]*simulation.Node{joiner}) != 1500 {
+				t.Fatalf("the joiner has %d of 1500 records and status %+v", countEntries([]*simulation.Node{joiner}), joiner.Peer.GetStatus())
+			}
+			if n.Run(time.Minute); requestCount == 0 || requestCount > 40 {
+				t.Errorf("the faulty servers got %d requests, expected 1 to 40", requestCount)
+			}
+		})
+	}
+}
