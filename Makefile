@@ -6,7 +6,7 @@ LINT := .tools/golangci-lint-$(LINT_VERSION)/golangci-lint
 # The race detector needs cgo, which Go disables when there is no C compiler.
 RACE_FLAG ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 
-.PHONY: build build-compare test test-unit test-compare test-e2e lint demo clean
+.PHONY: build build-compare test test-unit test-compare test-e2e lint demo install release clean
 .NOTPARALLEL:
 
 build:
@@ -41,11 +41,33 @@ lint: $(LINT)
 	cd lab/kaddht && go vet ./... && ../../$(LINT) run
 
 demo: build
-	go build -o .tools/demo ./lab/demo
-	.tools/demo --bin-dir bin
+	bin/wayfern-lab demo
+
+# Static binaries without paths of the build machine. GOOS and GOARCH select the platform.
+VERSION ?= $(shell git describe --tags --match 'v[0-9]*' --always --dirty 2>/dev/null || echo unknown)
+RELEASE_BUILD = CGO_ENABLED=0 go build -trimpath -ldflags "-s -w -X github.com/wayfern/wayfern/internal/cli.releaseVersion=$(VERSION)"
+RELEASE_NAME = wayfern-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
+DIST ?= dist
+PREFIX ?= /usr/local
+
+install:
+	$(RELEASE_BUILD) -o "$(DESTDIR)$(PREFIX)/bin/" ./cmd/...
+
+release: STAGE = $(DIST)/$(RELEASE_NAME)
+release:
+	rm -rf "$(STAGE)"
+	$(RELEASE_BUILD) -o "$(STAGE)/bin/" ./cmd/...
+	cp -R README.md CHANGELOG.md LICENSE docs deploy "$(STAGE)/"
+	CGO_ENABLED=0 go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/... | sort -u | \
+		{ echo Go "$$(go env GOROOT)"; cat; } | while read -r module directory; do \
+			printf '\n==== %s ====\n\n' "$$module"; \
+			find "$$directory/" -maxdepth 1 -type f \( -iname 'licen[cs]e*' -o -iname 'copying*' -o -iname 'notice*' \) -exec cat {} +; \
+		done >"$(STAGE)/THIRD_PARTY_LICENSES"
+	tar -czf "$(STAGE).tar.gz" -C "$(DIST)" "$(RELEASE_NAME)"
+	rm -r "$(STAGE)"
 
 clean:
-	rm -rf bin .tools
+	rm -rf bin dist .tools
 
 $(LINT):
 	GOBIN="$(CURDIR)/$(dir $@)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/cli"
 	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/node/nodetest"
@@ -71,6 +73,27 @@ func TestFindEscapesControlCharacters(t *testing.T) {
 		return httpapi.FindResponse{Outcome: lookup.Found, Providers: []httpapi.Provider{{Addresses: []string{"/dns/a\nb"}}}}
 	})
 	expectRun(t, cli.ExitSuccess, `  /dns/a\nb`+"\n", "find", api, cidV0)
+}
+
+func TestTraceShowsEachRequestAndTheReason(t *testing.T) {
+	server := identity.Endpoint{ID: identity.NewKey([32]byte{1}).ID(), Address: netip.MustParseAddrPort("[::1]:4100")}
+	api := startMockAPI(t, func(*http.Request) any {
+		return httpapi.FindResponse{Outcome: lookup.Unavailable, Reason: "no\x1b[2J quorum", Trace: &lookup.Trace{
+			HopCount: 2, Duration: time.Second, Reason: "no\x1b[2J quorum", Requests: []lookup.TracedRequest{
+				{Server: server, Keyspace: 1, HopCount: 1, Status: lookup.StatusReplied, RoundTrip: 1500 * time.Microsecond, ContactCount: 20, HasView: true, Reason: "no lease"},
+				{Server: server, Keyspace: 1, HopCount: 2, Status: lookup.StatusFailed, SendTime: 2 * time.Millisecond, RoundTrip: time.Millisecond, Reason: "busy\n\tfound"},
+				{Server: server, Keyspace: 2, HopCount: 2, Status: lookup.StatusPending, SendTime: 3 * time.Millisecond, IsDelegated: true},
+			},
+		}}
+	})
+	expected := strings.ReplaceAll(`HOP  KEYSPACE   SENT    RTT     SERVER     ADDRESS     REPLY
+1    v1         0.0 ms  1.5 ms  *ID  [::1]:4100  no record, 20 contacts, the replica set; no proof: no lease
+2    v1         2.0 ms  1.0 ms  *ID  [::1]:4100  failed: busy\n\tfound
+2    v2 bridge  3.0 ms  -       *ID  [::1]:4100  none before the outcome
+unavailable after 1000.0 ms, 2 hops and 3 requests: no\x1b[2J quorum`, "ID", server.ID.String()[44:])
+	if stdout := expectRun(t, cli.ExitUnavailable, `wayfern: unavailable: no\x1b[2J quorum`, "find", api, "--trace", cidV0); stdout != expected {
+		t.Errorf("output:\n%s\nexpected:\n%s", stdout, expected)
+	}
 }
 
 func TestPeerThatHangsIsUnavailable(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 )
 
 func newFindCommand() *cobra.Command {
-	timeout, isJSON := lookup.DefaultTimeout, false
+	timeout, isJSON, isTraced := lookup.DefaultTimeout, false, false
 	command := NewAPICommand("find CID", "Find the providers of a content id", cobra.ExactArgs(1),
 		func(command *cobra.Command, client *httpapi.Client, arguments []string) error {
 			id, err := contentid.Parse(arguments[0])
@@ -23,7 +23,11 @@ func newFindCommand() *cobra.Command {
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), timeout+ResponseMargin)
 			defer cancel()
-			response, err := client.Find(ctx, id.String(), timeout)
+			find := client.Find
+			if isTraced {
+				find = client.TraceLookup
+			}
+			response, err := find(ctx, id.String(), timeout)
 			if err != nil {
 				// A peer that hangs or is stopping is one more cause of UNAVAILABLE.
 				if getExitCode(err) != ExitUnavailable {
@@ -35,7 +39,7 @@ func newFindCommand() *cobra.Command {
 			if isJSON {
 				err = PrintJSON(command, response)
 			} else {
-				_, err = fmt.Fprint(command.OutOrStdout(), formatProviders(response.Providers))
+				_, err = fmt.Fprint(command.OutOrStdout(), formatResponse(response))
 			}
 			if err != nil {
 				return err
@@ -43,13 +47,17 @@ func newFindCommand() *cobra.Command {
 			return getOutcomeError(response)
 		})
 	AddTimeoutFlag(command, &timeout, "how long to look before reporting unavailable")
+	command.Flags().BoolVar(&isTraced, "trace", false, "show each request, its reply and the reason for the outcome")
 	AddJSONFlag(command, &isJSON)
 	return command
 }
 
-func formatProviders(providers []httpapi.Provider) string {
+func formatResponse(response httpapi.FindResponse) string {
 	var text strings.Builder
-	for _, provider := range providers {
+	if response.Trace != nil {
+		text.WriteString(formatTrace(response.Outcome, response.Trace))
+	}
+	for _, provider := range response.Providers {
 		fmt.Fprintf(&text, "%s  expires %s\n", provider.ID, provider.ExpiresAt.Format(time.RFC3339))
 		for _, address := range provider.Addresses {
 			fmt.Fprintf(&text, "  %s\n", escapeControlCharacters(address))
@@ -71,9 +79,9 @@ func getOutcomeError(response httpapi.FindResponse) error {
 	case lookup.NotFound:
 		return newExitError(ExitNotFound, "not found: the network has no record for this content")
 	case lookup.Unavailable:
-		return newExitError(ExitUnavailable, "unavailable: %s", response.Reason)
+		return newExitError(ExitUnavailable, "unavailable: %s", escapeControlCharacters(response.Reason))
 	case lookup.VersionRefused:
-		return newExitError(ExitVersionRefused, "version refused: %s", response.Reason)
+		return newExitError(ExitVersionRefused, "version refused: %s", escapeControlCharacters(response.Reason))
 	}
 	return fmt.Errorf("the API returned the unknown outcome %q", response.Outcome)
 }

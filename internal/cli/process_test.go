@@ -11,7 +11,6 @@ import (
 	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/ipfs/go-cid"
 
@@ -77,12 +76,8 @@ func (p *process) expectExit(t *testing.T, expected int) {
 
 func (p *process) waitUntilReady(t *testing.T) {
 	t.Helper()
-	deadline := time.Now().Add(nodetest.ReadyTimeout)
-	for !strings.Contains(expectRun(t, 0, "", "status", "--json", "--api", p.apiURL), `"is_ready":true`) {
-		if t.Failed() || time.Now().After(deadline) {
-			t.Fatal("the process did not become ready")
-		}
-		time.Sleep(50 * time.Millisecond)
+	if expectRun(t, 0, `"is_ready":true`, "status", "--json", "--api", p.apiURL, "--wait", nodetest.ReadyTimeout.String()); t.Failed() {
+		t.FailNow()
 	}
 }
 
@@ -107,6 +102,9 @@ func TestServerProvidesFindsAndLeavesOnSIGTERM(t *testing.T) {
 	expectRun(t, 0, "stored 1, unconfirmed 0, invalid 0\nkeyspace v1: ", "provide", api, cidV0)
 	expectRun(t, 0, `"providers":[{"id":"`+id+`","addrs":["/dns/example.com/tcp/443/https"],"expires_at":"`, "find", api, "--json", cidV1)
 	expectRun(t, cli.ExitNotFound, "not found", "find", api, otherCID)
+	expectRun(t, 0, "1 record with 1 new provider", "find", api, "--trace", cidV1)
+	expectRun(t, cli.ExitNotFound, "proves absence", "find", api, "--trace", otherCID)
+	expectRun(t, cli.ExitNotFound, `"is_authoritative":true`, "find", api, "--trace", "--json", otherCID)
 	expectRun(t, 0, "leased true", "status", api)
 	expectRun(t, 0, `{"withdrawn":1,"not_provided":1,"invalid":0}`, "unprovide", api, "--json", cidV1, otherCID)
 	expectRun(t, 0, "ready to downgrade", "prepare-downgrade", api)

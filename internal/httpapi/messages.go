@@ -91,6 +91,8 @@ type FindResponse struct {
 	Providers []Provider `json:"providers"`
 	// Reason explains the outcomes "unavailable" and "version_refused".
 	Reason string `json:"reason,omitempty"`
+	// Trace is set for the query parameter trace=true.
+	Trace *lookup.Trace `json:"trace,omitempty"`
 }
 
 // Provider is a peer with a verified, unexpired record.

@@ -25,11 +25,11 @@ func (a *api) lookUp(r *http.Request, options lookup.Options) (lookup.Result, er
 }
 
 func (a *api) find(r *http.Request) (any, error) {
-	result, err := a.lookUp(r, lookup.Options{})
+	result, err := a.lookUp(r, lookup.Options{IsTraced: r.URL.Query().Get("trace") == "true"})
 	if err != nil {
 		return nil, err
 	}
-	response := FindResponse{CID: r.PathValue("cid"), Outcome: result.Outcome, Providers: []Provider{}, Reason: result.Reason}
+	response := FindResponse{CID: r.PathValue("cid"), Outcome: result.Outcome, Providers: []Provider{}, Reason: result.Reason, Trace: result.Trace}
 	for _, provider := range result.Providers {
 		response.Providers = append(response.Providers, Provider{ID: provider.ID, Addresses: formatAddresses(provider), ExpiresAt: provider.Expiry.UTC()})
 	}

@@ -1,9 +1,9 @@
-package main
+package demo
 
 import (
 	"context"
+	"embed"
 	"fmt"
-	"os"
 	"strings"
 	"time"
 
@@ -29,11 +29,16 @@ func describePeer(peer devnet.Peer) string {
 	return "new " + peer.Name
 }
 
-// provideFile announces the file at path, relative to the root of the repository.
+// sources are the files that the demo announces, so that it runs in any directory.
+//
+//go:embed *.go
+var sources embed.FS
+
+// provideFile announces the file at path in sources.
 func (d *demo) provideFile(ctx context.Context, provider devnet.Peer, path string) error {
-	data, err := os.ReadFile(path)
+	data, err := sources.ReadFile(path)
 	if err != nil {
-		return fmt.Errorf("the demo must run in the root of the repository: %w", err)
+		return err
 	}
 	file := content{name: path, cid: driver.ComputeCID(data), providers: devnet.Peers{provider}}
 	result, err := d.network.Binaries.Provide(ctx, provider, file.cid)

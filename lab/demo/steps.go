@@ -1,4 +1,4 @@
-package main
+package demo
 
 import (
 	"context"
@@ -35,7 +35,7 @@ func (d *demo) runSteps(ctx context.Context) error {
 		run   func(context.Context) error
 	}{
 		{"Start a network in which half of the peers run the old binary", d.startNetwork},
-		{"Announce files of this repository (times include starting the command)", d.provideFiles},
+		{"Announce the source files of this demo (times include starting the command)", d.provideFiles},
 		{"Find each file from an old and a new reader", d.findFiles},
 		{"Look up content that nobody provides", d.findAbsentContent},
 		{"Kill servers that hold a record, and find it again", d.killHolders},
@@ -71,20 +71,20 @@ func (d *demo) startNetwork(ctx context.Context) error {
 }
 
 func (d *demo) provideFiles(ctx context.Context) (err error) {
-	if err := d.provideFile(ctx, d.oldProvider, "go.mod"); err != nil {
+	if err := d.provideFile(ctx, d.oldProvider, "demo.go"); err != nil {
 		return err
 	}
 	// While there is only one record, any server with an entry holds that record.
 	if d.firstFileHolders, err = findHolders(ctx, d.servers); err != nil {
 		return err
 	}
-	if err := d.provideFile(ctx, d.oldProvider, "Makefile"); err != nil {
+	if err := d.provideFile(ctx, d.oldProvider, "display.go"); err != nil {
 		return err
 	}
-	if err := d.provideFile(ctx, d.newProvider, "go.sum"); err != nil {
+	if err := d.provideFile(ctx, d.newProvider, "progress.go"); err != nil {
 		return err
 	}
-	return d.provideFile(ctx, d.newProvider, ".golangci.yml")
+	return d.provideFile(ctx, d.newProvider, "records.go")
 }
 
 func (d *demo) findFiles(ctx context.Context) error {
@@ -123,7 +123,7 @@ func (d *demo) upgradeAll(ctx context.Context) error {
 }
 
 func (d *demo) showRefusal(ctx context.Context) error {
-	if err := d.provideFile(ctx, d.newProvider, ".ci/run"); err != nil {
+	if err := d.provideFile(ctx, d.newProvider, "steps.go"); err != nil {
 		return err
 	}
 	if err := d.showLookups(ctx, d.files, lookup.Found, d.newReader); err != nil {

@@ -1,0 +1,84 @@
+# Prometheus alert rules. They expect one network, scraped as job "wayfern".
+groups:
+  - name: wayfern-process
+    rules:
+      - alert: WayfernProcessDown
+        expr: up{job="wayfern"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. Read its log."
+      - alert: WayfernNotReady
+        expr: wayfern_ready == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is not ready. Its /readyz says why."
+      - alert: WayfernLookupsUnavailable
+        expr: >
+          sum by (instance) (rate(wayfern_lookups_total{outcome="unavailable"}[5m]))
+          / sum by (instance) (rate(wayfern_lookups_total[5m])) > 0.01
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Over 1% of the lookups of {{ $labels.instance }} are unavailable. Look at the keyspace map."
+      - alert: WayfernLookupsSlow
+        expr: >
+          histogram_quantile(0.99, sum by (instance, le)
+          (rate(wayfern_lookup_duration_seconds_bucket{outcome=~"found|not_found"}[5m]))) > 2
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 lookup of {{ $labels.instance }} takes over 2 s. Run wayfern find --trace."
+      - alert: WayfernVersionRefused
+        expr: rate(wayfern_lookups_total{outcome="version_refused"}[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The network no longer serves the software of {{ $labels.instance }}. Upgrade it."
+      - alert: WayfernRecordsAtRisk
+        expr: wayfern_provider_at_risk == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Records of {{ $labels.instance }} will lapse unless their renewal is confirmed soon."
+      - alert: WayfernAnnounceBacklog
+        expr: wayfern_provider_unconfirmed_cids > 0 and delta(wayfern_provider_unconfirmed_cids[10m]) >= 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "The announce backlog of {{ $labels.instance }} is not shrinking. Look at the keyspace map."
+
+  # Only the leading coordinator exports the network's state. max() keeps an alert
+  # firing when the leader changes.
+  - name: wayfern-network
+    rules:
+      - alert: WayfernNoLeader
+        expr: absent(wayfern_coordinator_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No coordinator leads, so absent content is unavailable. Restore a majority of them."
+      - alert: WayfernTooFewServers
+        expr: max by (keyspace) (wayfern_spare_members) < 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Keyspace v{{ $labels.keyspace }} has too few servers to confirm a write."
+      - alert: WayfernSuspectedSplit
+        expr: max(wayfern_suspects) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} servers vanished together. Heal the split, or run wayfern membership declare-crashed."
+      - alert: WayfernStepBackComing
+        expr: max(wayfern_migration_step_back_margin_ratio) < 0 and max(wayfern_migration_held) == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "Adoption is below the gate of the current phase, so the network will step back."
+      - alert: WayfernAdoptionUnknown
+        expr: max(wayfern_migration_reading_valid) == 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "Adoption cannot be measured, so the phase cannot change. Run wayfern migration status."

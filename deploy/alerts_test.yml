@@ -1,0 +1,50 @@
+# promtool test rules deploy/alerts_test.yml
+rule_files: [alerts.yml]
+tests:
+  - name: a healthy network has no alert
+    interval: 1m
+    input_series:
+      - {series: 'up{job="wayfern"}', values: 1x60}
+      - {series: wayfern_ready, values: 0 0 1x58}
+      - {series: 'wayfern_lookups_total{outcome="found"}', values: 0+1000x60}
+      - {series: 'wayfern_lookups_total{outcome="unavailable"}', values: 0+1x60}
+      - {series: 'wayfern_lookups_total{outcome="version_refused"}', values: 0x60}
+      - {series: 'wayfern_lookup_duration_seconds_bucket{outcome="found",le="1.024"}', values: 0+999x60}
+      - {series: 'wayfern_lookup_duration_seconds_bucket{outcome="found",le="4.096"}', values: 0+1000x60}
+      - {series: 'wayfern_lookup_duration_seconds_bucket{outcome="found",le="+Inf"}', values: 0+1000x60}
+      - {series: wayfern_provider_at_risk, values: 0x60}
+      - {series: wayfern_provider_unconfirmed_cids, values: 9000-100x60}
+      - {series: 'wayfern_coordinator_leader{instance="a"}', values: 1x29 0x30}
+      - {series: 'wayfern_coordinator_leader{instance="b"}', values: 0x29 1x30}
+      - {series: wayfern_spare_members, values: 0x60}
+      - {series: wayfern_suspects, values: 0x60}
+      - {series: wayfern_migration_step_back_margin_ratio, values: 0x60}
+      - {series: wayfern_migration_held, values: 0x60}
+      - {series: wayfern_migration_reading_valid, values: 1x29 0 1x29}
+    promql_expr_test:
+      - expr: max_over_time(ALERTS{alertstate="firing"}[1h])
+        eval_time: 1h
+        exp_samples: []
+  - name: every alert fires
+    interval: 1m
+    input_series:
+      - {series: 'up{job="wayfern"}', values: 0x60}
+      - {series: wayfern_ready, values: 0x60}
+      - {series: 'wayfern_lookups_total{outcome="found"}', values: 0+1000x60}
+      - {series: 'wayfern_lookups_total{outcome="unavailable"}', values: 0+20x60}
+      - {series: 'wayfern_lookups_total{outcome="version_refused"}', values: 0+1x60}
+      - {series: 'wayfern_lookup_duration_seconds_bucket{outcome="found",le="1.024"}', values: 0+900x60}
+      - {series: 'wayfern_lookup_duration_seconds_bucket{outcome="found",le="4.096"}', values: 0+1000x60}
+      - {series: 'wayfern_lookup_duration_seconds_bucket{outcome="found",le="+Inf"}', values: 0+1000x60}
+      - {series: wayfern_provider_at_risk, values: 1x60}
+      - {series: wayfern_provider_unconfirmed_cids, values: 5x60}
+      - {series: wayfern_coordinator_leader, values: 0x60}
+      - {series: wayfern_spare_members, values: -1x60}
+      - {series: wayfern_suspects, values: 4x60}
+      - {series: wayfern_migration_step_back_margin_ratio, values: -0.01x60}
+      - {series: wayfern_migration_held, values: 0x60}
+      - {series: wayfern_migration_reading_valid, values: 0x60}
+    promql_expr_test:
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 1h
+        exp_samples: [{value: 12}]
