@@ -8,11 +8,14 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"github.com/spf13/cobra"
 
 	"github.com/wayfern/wayfern/internal/cli"
 	"github.com/wayfern/wayfern/lab/compare"
+	"github.com/wayfern/wayfern/lab/compare/cdf"
+	"github.com/wayfern/wayfern/lab/compare/stages"
 	"github.com/wayfern/wayfern/lab/scenario"
 )
 
@@ -22,12 +25,18 @@ const (
 	peerModulePath = "lab/kaddht"
 	// coresPerWorker lets one busy gateway use several cores.
 	coresPerWorker = 4
+
+	// The values of --system.
+	bothSystems, wayfernSystem, peerSystem = "both", "wayfern", "kad-dht"
 )
 
 type compareFlags struct {
 	isJSON                 bool
 	seed                   uint64
 	recordPath, replayPath string
+	system, plotPath       string
+	stageNames             []string
+	idCount                int
 	options                compare.Options
 }
 
@@ -51,8 +60,14 @@ func newCompareCommand() *cobra.Command {
 	set.Uint64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
 	set.StringVar(&flags.recordPath, "record", "", "run only Wayfern, and write the run to `FILE`")
 	set.StringVar(&flags.replayPath, "replay", "", "run only go-libp2p-kad-dht, and compare it with the run in `FILE`")
+	set.StringVar(&flags.system, "system", bothSystems, "run only `NAME`: wayfern, or for a scenario with stages kad-dht")
+	set.BoolVar(&flags.options.IsSimulated, "simulate", false, "run only Wayfern, in virtual time")
+	set.StringVar(&flags.plotPath, "plot", "", "write the distributions of latency to `FILE`, as SVG")
+	set.StringSliceVar(&flags.stageNames, "stages", nil, "run only the stages with these `NAMES`")
+	set.IntVar(&flags.idCount, "ids", 0, "scale the ids of all stages down, so that none announces more than `COUNT`")
 	addFleetFlags(command, &flags.options.Fleet, max(1, runtime.GOMAXPROCS(0)/coresPerWorker))
-	command.MarkFlagsMutuallyExclusive("replay", "record")
+	command.MarkFlagsMutuallyExclusive("replay", "record", "system", "simulate")
+	command.MarkFlagsMutuallyExclusive("record", "plot")
 	command.MarkFlagsMutuallyExclusive("replay", "seed")
 	return command
 }
@@ -65,19 +80,29 @@ func runComparison(command *cobra.Command, arguments []string, flags *compareFla
 	if err != nil {
 		return inputError{err}
 	}
+	if command.Flags().Changed("seed") {
+		recording.Scenario.Seed = flags.seed
+	}
+	hasStages := len(recording.Scenario.Stages) > 0
+	if err := checkCompareFlags(command, flags.system, hasStages); err != nil {
+		return inputError{err}
+	}
 	options := flags.options
-	if flags.recordPath == "" {
+	if flags.recordPath == "" && flags.system != wayfernSystem && !options.IsSimulated {
 		workerPath, err := findPeerWorker(command)
 		if err != nil {
 			return err
 		}
 		options.PeerWorkerCommand = []string{workerPath}
 	}
+	if hasStages {
+		return runStages(command, recording.Scenario, flags, options.PeerWorkerCommand)
+	}
 	if flags.replayPath == "" {
-		if command.Flags().Changed("seed") {
-			recording.Scenario.Seed = flags.seed
+		if options.IsSimulated {
+			setGCPercent(200)
 		}
-		options.OnProgress = func(line string) { command.PrintErrln("wayfern", line) }
+		options.OnProgress = func(line string) { command.PrintErrln(wayfernSystem, line) }
 		if recording, err = compare.Record(command.Context(), recording.Scenario, options); err != nil {
 			return err
 		}
@@ -89,13 +114,36 @@ func runComparison(command *cobra.Command, arguments []string, flags *compareFla
 		}
 		return os.WriteFile(flags.recordPath, data, 0o600)
 	}
-	options.OnProgress = func(line string) { command.PrintErrln("kad-dht", line) }
-	peerRun, err := compare.Replay(command.Context(), recording, options)
-	if err != nil {
-		return err
+	peerRun := &compare.Run{}
+	if options.PeerWorkerCommand != nil {
+		options.OnProgress = func(line string) { command.PrintErrln(peerSystem, line) }
+		if peerRun, err = compare.Replay(command.Context(), recording, options); err != nil {
+			return err
+		}
 	}
 	report := compare.NewReport(recording, peerRun)
-	return printReport(command, report, flags.isJSON, report.HasPassed())
+	err = printReport(command, report, flags.isJSON, report.HasPassed())
+	if flags.plotPath != "" {
+		err = errors.Join(err, cdf.WriteFile(flags.plotPath, report))
+	}
+	return err
+}
+
+// checkCompareFlags rejects the flags that the kind of scenario does not use.
+func checkCompareFlags(command *cobra.Command, system string, hasStages bool) error {
+	kind, unused, systems := "without", []string{"stages", "ids"}, []string{bothSystems, wayfernSystem}
+	if hasStages {
+		kind, unused, systems = "with", []string{"record", "replay", "simulate", "plot"}, append(systems, peerSystem)
+	}
+	for _, name := range unused {
+		if command.Flags().Changed(name) {
+			return fmt.Errorf("--%s does not apply to a scenario %s stages", name, kind)
+		}
+	}
+	if !slices.Contains(systems, system) {
+		return fmt.Errorf("--system is %q, expected one of %q for a scenario %s stages", system, systems, kind)
+	}
+	return nil
 }
 
 // readComparisonInput returns the recording at replayPath, or else one that has only the scenario.
@@ -104,6 +152,9 @@ func readComparisonInput(arguments []string, replayPath string) (recording *comp
 	if replayPath == "" {
 		if recording.Scenario, err = scenario.Load(arguments[0]); err != nil {
 			return nil, err
+		}
+		if len(recording.Scenario.Stages) > 0 {
+			return recording, stages.Validate(recording.Scenario)
 		}
 		return recording, compare.Validate(recording.Scenario)
 	}

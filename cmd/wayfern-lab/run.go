@@ -68,6 +68,9 @@ func runScenario(command *cobra.Command, path string, flags *runFlags) error {
 	if err != nil {
 		return inputError{err}
 	}
+	if len(s.Stages) > 0 {
+		return inputError{fmt.Errorf("%s has stages, which only the command compare runs", path)}
+	}
 	if err := validateFleetFlags(flags.fleet); err != nil {
 		return err
 	}

@@ -2,7 +2,6 @@ package compare
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -21,22 +20,26 @@ const absenceQuorum = keyspace.ReplicaCount - 2
 func computeFloors(recording *Recording, samples []sample) []sample {
 	floors := slices.DeleteFunc(slices.Clone(samples), func(s sample) bool { return s.kind == kindAnnounce })
 	slices.SortFunc(floors, func(a, b sample) int { return cmp.Compare(a.start, b.start) })
-	running, events, scheme := map[history.Peer]*keyspace.Position{}, recording.Events, world.GetScheme(world.OldVersion)
+	// positions has that of each of running.
+	var running []history.Peer
+	var positions []keyspace.Position
+	events, scheme := recording.Events, world.GetScheme(world.OldVersion)
 	for i := range floors {
 		floor := &floors[i]
 		for ; len(events) > 0 && events[0].Time <= floor.start; events = events[1:] {
 			if start := events[0].PeerStart; start != nil && start.Role == history.RoleServer {
-				running[start.Peer] = new(recording.Keys[start.Peer].NewKey().ID().Position())
+				running, positions = append(running, start.Peer), append(positions, recording.Keys[start.Peer].NewKey().ID().Position())
 			} else if stop := events[0].PeerStop; stop != nil {
-				delete(running, stop.Peer)
+				if index := slices.Index(running, stop.Peer); index >= 0 {
+					running, positions = slices.Delete(running, index, index+1), slices.Delete(positions, index, index+1)
+				}
 			}
 		}
-		position := scheme.Locate(world.NewMultihash(world.Content(floor.content)))
-		servers := slices.SortedFunc(maps.Keys(running), func(a, b history.Peer) int { return position.CompareDistance(running[a], running[b]) })
 		var roundTrips []time.Duration
-		for _, server := range servers[:min(len(servers), keyspace.ReplicaCount)] {
-			roundTrips = append(roundTrips, 2*recording.Links.GetBaseDelay(world.Packet{From: world.NodeID(floor.caller), To: world.NodeID(server)}))
+		for _, index := range world.SelectClosest(scheme.Locate(world.NewMultihash(world.Content(floor.content))), positions) {
+			roundTrips = append(roundTrips, 2*recording.Links.GetBaseDelay(world.Packet{From: world.NodeID(floor.caller), To: world.NodeID(running[index])}))
 		}
+		floor.hopCount, floor.requestCount = 0, 0
 		slices.Sort(roundTrips)
 		if rank := map[callKind]int{kindFound: 1, kindNotFound: absenceQuorum}[floor.kind]; len(roundTrips) > 0 {
 			floor.latency = roundTrips[min(rank, len(roundTrips))-1]

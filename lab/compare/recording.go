@@ -8,12 +8,15 @@ import (
 	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/runner"
 	"github.com/wayfern/wayfern/lab/scenario"
+	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
 // Options controls both halves of a comparison.
 type Options struct {
 	Fleet fleet.Options
+	// IsSimulated runs Wayfern in virtual time, where the peer cannot follow.
+	IsSimulated bool
 	// PeerWorkerCommand starts the worker of the module lab/kaddht.
 	PeerWorkerCommand []string
 	// OnProgress gets a line now and then.
@@ -44,13 +47,15 @@ type Recording struct {
 func Record(ctx context.Context, s *scenario.Scenario, options Options) (*Recording, error) {
 	recording := &Recording{Scenario: s, Keys: map[history.Peer]world.KeySeed{}}
 	options.Fleet.OmitsProbes = true // their CPU time would count as Wayfern's
-	result, events, err := runner.Run(ctx, s, runner.Options{OnProgress: options.OnProgress, NewWorld: func(worldConfig world.Config) (world.World, error) {
-		inner, err := fleet.NewWorld(worldConfig, options.Fleet)
-		if err != nil {
+	options.Fleet.IsolatesLateClients = true
+	result, events, err := runner.Run(ctx, s, runner.Options{OnProgress: options.OnProgress, NewWorld: func(worldConfig world.Config) (inner world.World, err error) {
+		if options.IsSimulated {
+			inner = simulation.NewWorld(worldConfig, nil)
+		} else if inner, err = fleet.NewWorld(worldConfig, options.Fleet); err != nil {
 			return nil, err
 		}
 		recording.Config = worldConfig
-		w := &recordingWorld{World: inner, recording: recording, origin: inner.Now()}
+		w := &recordingWorld{World: inner, recording: recording, origin: inner.Now(), hasProbes: options.IsSimulated}
 		w.AfterFunc(0, w.sampleCost)
 		return w, nil
 	}})
@@ -78,6 +83,7 @@ type recordingWorld struct {
 	world.World
 	recording *Recording
 	origin    time.Time
+	hasProbes bool
 }
 
 // Start implements world.World.
@@ -92,8 +98,12 @@ func (w *recordingWorld) SetLinks(links *world.Links, done func(error)) {
 	w.World.SetLinks(links, done)
 }
 
-// DrainProbes implements world.World. It tells the checker that no lease is observed.
+// DrainProbes implements world.World. Without probes, it tells the checker that no lease is observed.
 func (w *recordingWorld) DrainProbes(done func(world.ProbeReport, error)) {
+	if w.hasProbes {
+		w.World.DrainProbes(done)
+		return
+	}
 	w.AfterFunc(0, func() { done(world.ProbeReport{IsIncomplete: true}, nil) })
 }
 

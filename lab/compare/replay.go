@@ -3,71 +3,88 @@ package compare
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
-	"os"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/lab/compare/peernet"
 	"github.com/wayfern/wayfern/lab/fleet"
 	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/runner"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
 // replay repeats the load of a recording on the peer, open-loop.
 type replay struct {
-	peerNetwork
-	starts map[history.Peer]*history.PeerStart
-	peers  map[identity.PeerID]history.Peer
-	origin time.Time
+	network   peernet.Network
+	recording *Recording
+	starts    map[history.Peer]*history.PeerStart
+	peers     map[identity.PeerID]history.Peer
+	origin    time.Time
 	// nodes belongs to the goroutine that dispatches events.
 	nodes    map[history.Peer]nodeFuture
 	recorder history.MemoryRecorder
 }
 
+// nodeFuture waits for the latest start or stop of a peer. Its node is nil after a stop.
+type nodeFuture func() (*fleet.Node, error)
+
+func newNodeFuture(operation func() (*fleet.Node, error)) nodeFuture {
+	return sync.OnceValues(operation)
+}
+
 // Replay runs the peer through the starts, stops, announces and lookups of recording.
 func Replay(ctx context.Context, recording *Recording, options Options) (run *Run, err error) {
-	directory, err := os.MkdirTemp(options.Fleet.ParentDirectory, "wayfern-compare-")
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
-	machine, err := fleet.NewLocalMachine(directory)
-	if err != nil {
-		return nil, err
-	}
-	machine.WorkerCommand = options.PeerWorkerCommand
-	workers, err := fleet.New(fleet.Config{Config: recording.Config, Machines: []fleet.Machine{machine}, ProcessCount: options.Fleet.ProcessCount})
-	if err != nil {
-		return nil, err
-	}
-	defer func() { err = errors.Join(err, workers.Close()) }()
-	if err := workers.SetLinks(&recording.Links); err != nil {
-		return nil, err
-	}
-	r := &replay{
-		peerNetwork: peerNetwork{fleet: workers, recording: recording, coreCount: machine.CoreCount},
-		starts:      recording.indexStarts(), peers: map[identity.PeerID]history.Peer{}, nodes: map[history.Peer]nodeFuture{},
-	}
+	r := &replay{recording: recording, starts: recording.indexStarts(), peers: map[identity.PeerID]history.Peer{}, nodes: map[history.Peer]nodeFuture{}}
 	for peer, key := range recording.Keys {
 		r.peers[key.NewKey().ID()] = peer
+	}
+	var members []runner.Member
+	for _, event := range recording.Events {
+		if event.PeerStart != nil && event.Time < recording.LoadStart {
+			members = append(members, r.newMember(event.PeerStart))
+		}
 	}
 	startTime := time.Now()
 	reportProgress := func(line string) {
 		options.OnProgress(fmt.Sprintf("%v: %s", time.Since(startTime).Round(100*time.Millisecond), line))
 	}
-	nodes, err := r.warmUp(ctx, reportProgress)
-	if err != nil {
-		return nil, err
+	err = fleet.WithLocalFleet(fleet.Config{Config: recording.Config}, options.Fleet, options.PeerWorkerCommand, func(workers *fleet.Fleet) error {
+		r.network = peernet.Network{Fleet: workers, Seed: recording.Config.Seed}
+		if err := workers.SetLinks(&recording.Links); err != nil {
+			return err
+		}
+		nodes, err := r.network.WarmUp(ctx, members, reportProgress)
+		if err != nil {
+			return err
+		}
+		for id, node := range nodes {
+			r.nodes[history.Peer(id)] = func() (*fleet.Node, error) { return node, nil }
+		}
+		reportProgress(fmt.Sprintf("replaying %v of load", recording.Scenario.Duration))
+		run, err = r.runLoad(ctx)
+		return err
+	})
+	return run, err
+}
+
+func (r *replay) newMember(start *history.PeerStart) runner.Member {
+	spec := world.NodeSpec{ID: world.NodeID(start.Peer), Key: r.recording.Keys[start.Peer], Role: config.Role(start.Role), Disk: world.DiskWiped}
+	if start.Disk == history.DiskKept {
+		spec.Disk = world.DiskKept
 	}
-	for peer, node := range nodes {
-		r.nodes[peer] = func() (*fleet.Node, error) { return node, nil }
-	}
-	reportProgress(fmt.Sprintf("replaying %v of load", recording.Scenario.Duration))
-	return r.runLoad(ctx)
+	return runner.Member{NodeSpec: spec, Cohort: start.Cohort}
+}
+
+func (r *replay) startNode(start *history.PeerStart) (*fleet.Node, error) {
+	member := r.newMember(start)
+	r.network.Fleet.IsolateLateClient(member.NodeSpec)
+	return r.network.StartNode(member)
 }
 
 func (r *replay) getTime() history.Time { return time.Now().Round(0).Sub(r.origin) }
@@ -97,7 +114,7 @@ func (r *replay) runLoad(parent context.Context) (*Run, error) {
 	group, ctx := errgroup.WithContext(parent)
 	group.Go(func() error {
 		for at := loadStart; at <= loadStart+r.recording.Scenario.Duration.Get() && r.waitUntilTime(ctx, at); at += costInterval {
-			cost, err := r.fleet.GetCost()
+			cost, err := r.network.Fleet.GetCost()
 			if err != nil {
 				return err
 			}

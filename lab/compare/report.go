@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/wayfern/wayfern/lab/compare/peernet"
 )
 
 // Report is the result of a comparison. A speedup is Row.P99Speedup, or nil without samples.
@@ -26,7 +28,7 @@ type Report struct {
 	CoreCount int    `json:"core_count"`
 }
 
-// NewReport judges both runs.
+// NewReport judges both runs. peerRun is empty if the peer did not run.
 func NewReport(recording *Recording, peerRun *Run) *Report {
 	wayfern, peer := judgeCalls(recording.Events), judgeCalls(peerRun.Events)
 	report := &Report{
@@ -42,7 +44,7 @@ func NewReport(recording *Recording, peerRun *Run) *Report {
 	}
 	report.FirstProviderP99Speedup = speedups[formatRowName(clientCohort, kindFound)]
 	report.NotFoundP99Speedup = speedups[formatRowName(clientCohort, kindNotFound)]
-	report.GatewayP99Speedup = speedups[formatRowName(gatewayCohort, kindFound)]
+	report.GatewayP99Speedup = speedups[formatRowName(peernet.GatewayCohort, kindFound)]
 	return report
 }
 
@@ -86,9 +88,10 @@ func (r *Report) String() string {
 	fmt.Fprintf(table, "first_provider_p99_speedup\t%s\nnot_found_p99_speedup\t%s\ngateway_p99_speedup\t%s\n",
 		formatSpeedup(r.FirstProviderP99Speedup), formatSpeedup(r.NotFoundP99Speedup), formatSpeedup(r.GatewayP99Speedup))
 	fmt.Fprintf(table, "wrong_answer_count\t%d\nviolation_count\t%d\npeer_wrong_answer_count\t%d\n", r.WrongAnswerCount, r.ViolationCount, r.PeerWrongAnswerCount)
-	fmt.Fprint(table, "\np50 / p99, ms\tcalls\tWayfern\tkad-dht\tfloor\tp99 speedup\n")
+	fmt.Fprint(table, "\np50 / p99, ms\tcalls\tWayfern\tkad-dht\tfloor\tp99 speedup\thops, mean / max\trequests\n")
 	for _, row := range r.Rows {
-		fmt.Fprintf(table, "%s\t%d\t%v\t%v\t%v\t%s\n", row.Name, row.Wayfern.Count, row.Wayfern, row.Peer, row.Floor, formatSpeedup(row.P99Speedup))
+		fmt.Fprintf(table, "%s\t%d\t%v\t%v\t%v\t%s\t%.2f / %d\t%.1f\n", row.Name, row.Wayfern.Count, row.Wayfern, row.Peer, row.Floor, formatSpeedup(row.P99Speedup),
+			row.Wayfern.MeanHopCount, row.Wayfern.MaxHopCount, row.Wayfern.MeanRequestCount)
 	}
 	fmt.Fprint(table, "\nwhole network\tadded per lookup\tupkeep per server\tbusy cores, mean / peak\tpeak memory\n")
 	fmt.Fprintf(table, "Wayfern\t%s\nkad-dht\t%s\n", r.Wayfern.formatCells(), r.Peer.formatCells())

@@ -17,6 +17,12 @@ type Latency struct {
 	P50         *float64 `json:"p50_ms"`
 	P90         *float64 `json:"p90_ms"`
 	P99         *float64 `json:"p99_ms"`
+	// MeanHopCount, MaxHopCount and MeanRequestCount are reported only by Wayfern's lookups.
+	MeanHopCount     float64 `json:"mean_hops,omitempty"`
+	MaxHopCount      int     `json:"max_hops,omitempty"`
+	MeanRequestCount float64 `json:"mean_requests,omitempty"`
+	// Sorted has every latency, for a plot.
+	Sorted []time.Duration `json:"-"`
 }
 
 // Row compares one class of calls.
@@ -86,10 +92,13 @@ func (c class) summarizeLatency(samples []sample) (summary Latency) {
 			if latencies = append(latencies, s.latency); s.latency == checker.InfiniteLatency {
 				summary.FailedCount++
 			}
+			summary.MeanHopCount, summary.MaxHopCount = summary.MeanHopCount+float64(s.hopCount), max(summary.MaxHopCount, s.hopCount)
+			summary.MeanRequestCount += float64(s.requestCount)
 		}
 	}
 	if summary.Count = len(latencies); summary.Count > 0 {
 		slices.Sort(latencies)
+		summary.Sorted, summary.MeanHopCount, summary.MeanRequestCount = latencies, summary.MeanHopCount/float64(summary.Count), summary.MeanRequestCount/float64(summary.Count)
 		summary.P50, summary.P90, summary.P99 = checker.GetPercentile(latencies, 500), checker.GetPercentile(latencies, 900), checker.GetPercentile(latencies, 990)
 	}
 	return summary

@@ -32,6 +32,8 @@ type sample struct {
 	latency time.Duration
 	// isWrong means a false answer, as opposed to none.
 	isWrong bool
+	// hopCount and requestCount are 0 if the system does not report them.
+	hopCount, requestCount int
 }
 
 // announcement is what a history says about one content id.
@@ -83,6 +85,7 @@ func judgeCalls(events []history.Event) (samples []sample) {
 func judgeLookup(event history.Event, announced *announcement) sample {
 	lookup := event.Lookup
 	judged := sample{kind: kindNotFound, start: lookup.Scheduled, caller: lookup.Reader, content: lookup.Content, latency: checker.InfiniteLatency}
+	judged.hopCount, judged.requestCount = lookup.HopCount, lookup.RequestCount
 	expected := history.NotFound
 	if announced != nil {
 		judged.kind, judged.provider, expected = kindFound, announced.providers[0], history.Found

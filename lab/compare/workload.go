@@ -16,14 +16,8 @@ import (
 	"github.com/wayfern/wayfern/lab/scenario"
 )
 
-// The cohorts whose names have a meaning in a comparison.
-const (
-	clientCohort      = "clients"
-	gatewayCohort     = "gateways"
-	warmGatewayCohort = "warm-gateways"
-)
-
-var clientKinds = map[string]ClientKind{gatewayCohort: FullTableClient, warmGatewayCohort: WarmFullTableClient}
+// clientCohort has the readers of the headline figures.
+const clientCohort = "clients"
 
 // window is a half-open interval of a history.
 type window struct{ start, end history.Time }

@@ -88,4 +88,11 @@ func addCost(total *world.Cost, cost world.Cost) {
 	total.ByteCount += cost.ByteCount
 	total.CPUTime += cost.CPUTime
 	total.ResidentBytes += cost.ResidentBytes
+	if len(cost.Messages) > 0 {
+		sums := maps.Clone(cost.Messages) // total may share its map
+		for name, previous := range total.Messages {
+			sums[name] = world.MessageCost{Count: sums[name].Count + previous.Count, ByteCount: sums[name].ByteCount + previous.ByteCount}
+		}
+		total.Messages = sums
+	}
 }

@@ -32,7 +32,7 @@ func (f *Fleet) NewCaller(key identity.Key) (*Caller, error) {
 		return nil, err
 	}
 	c := &Caller{network: f.Network, key: key}
-	if c.loop, err = eventloop.Open(eventloop.Config{Key: key, Network: f.Network.ID, Conn: conn}); err != nil {
+	if c.loop, err = eventloop.Open(eventloop.Config{Key: key, Network: f.Network.ID, Conn: conn.Select(f.config.IsUnshaped)}); err != nil {
 		return nil, err
 	}
 	c.loop.Post(func() { c.coordinators = membership.NewClient(c.loop, f.Network.Coordinators) })

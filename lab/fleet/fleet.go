@@ -37,6 +37,8 @@ type Config struct {
 	HasProbes bool
 	// IsVerbose writes the logs of all nodes to standard error.
 	IsVerbose bool
+	// IsUnshaped gives nodes plain sockets: no link model, and no byte counts.
+	IsUnshaped bool
 }
 
 // Fleet is a network of real nodes.
@@ -53,6 +55,8 @@ type Fleet struct {
 	// retirementMutex is held exclusively while totals move from a process to retired.
 	retirementMutex sync.RWMutex
 	retired         totals
+	// isolated has the world.NodeID of each peer with a process of its own.
+	isolated sync.Map
 
 	mutex          sync.Mutex
 	isClosed       bool
@@ -129,7 +133,8 @@ func (f *Fleet) Close() error {
 // getSlot needs mutex.
 func (f *Fleet) getSlot(node world.NodeID) slot {
 	machine, index := int(node)%len(f.config.Machines), int(node)/len(f.config.Machines)
-	if processCount := f.config.ProcessCount; processCount > 0 && int(node) >= len(f.config.Coordinators) {
+	_, isIsolated := f.isolated.Load(node)
+	if processCount := f.config.ProcessCount; processCount > 0 && !isIsolated && int(node) >= len(f.config.Coordinators) {
 		if _, isAssigned := f.processIndexes[node]; !isAssigned && f.config.CoordinatorAddresses != nil {
 			f.processIndexes[node] = len(f.processIndexes) // this fleet has only some of the ids
 		}
@@ -165,7 +170,7 @@ func (f *Fleet) acquireProcess(node world.NodeID) (*process, error) {
 	s := f.getSlot(node)
 	if f.processes[s] == nil {
 		machine := f.config.Machines[s.machine]
-		setup := worker.Setup{Network: f.Network, Seed: f.config.Seed, Directory: machine.Directory, Links: f.links, HasProbe: f.config.HasProbes, IsVerbose: f.config.IsVerbose}
+		setup := worker.Setup{Network: f.Network, Seed: f.config.Seed, Directory: machine.Directory, Links: f.links, HasProbe: f.config.HasProbes, IsVerbose: f.config.IsVerbose, IsUnshaped: f.config.IsUnshaped}
 		command := exec.Command(machine.WorkerCommand[0], machine.WorkerCommand[1:]...)
 		command.Stderr, command.Env = os.Stderr, append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", f.getThreadCount(machine, node)))
 		f.processes[s] = newProcess(s, command, setup, f.setFailure)

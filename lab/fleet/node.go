@@ -28,7 +28,10 @@ type Node struct {
 }
 
 // Start starts a node that is not running, without waiting until it is ready.
-func (f *Fleet) Start(spec world.NodeSpec) (*Node, error) {
+func (f *Fleet) Start(spec world.NodeSpec) (*Node, error) { return f.StartWithParameters(spec, nil) }
+
+// StartWithParameters is Start for a node whose own timers differ from the network's, unless parameters is nil.
+func (f *Fleet) StartWithParameters(spec world.NodeSpec, parameters *config.Parameters) (*Node, error) {
 	p, err := f.acquireProcess(spec.ID)
 	if err != nil {
 		return nil, err
@@ -39,7 +42,7 @@ func (f *Fleet) Start(spec world.NodeSpec) (*Node, error) {
 	n.run, n.Endpoint.ID = worker.Run{Node: spec.ID, Number: f.runCount}, spec.Key.NewKey().ID()
 	f.mutex.Unlock()
 	if n.Endpoint.Address, err = f.getAddress(spec.ID, spec.HasNewAddress && spec.Role != config.RoleCoordinator); err == nil {
-		n.Started, err = callNode[world.Started](n, "Start", worker.Start{Spec: spec, Address: n.Endpoint.Address})
+		n.Started, err = callNode[world.Started](n, "Start", worker.Start{Spec: spec, Address: n.Endpoint.Address, Parameters: parameters})
 	}
 	if err != nil {
 		n.release()

@@ -19,6 +19,7 @@ import (
 type World struct {
 	scheduler
 	fleet     *Fleet
+	options   Options
 	directory string
 	// nodes has the latest start of each node.
 	nodes map[world.NodeID]*Node
@@ -37,6 +38,8 @@ type Options struct {
 	IsVerbose    bool
 	// OmitsProbes saves the CPU time of the probes, and leaves DrainProbes empty.
 	OmitsProbes bool
+	// IsolatesLateClients applies Fleet.IsolateLateClient to every start.
+	IsolatesLateClients bool
 	// Placement is nil for a network on loopback.
 	Placement *Placement
 }
@@ -54,7 +57,7 @@ func NewWorld(worldConfig world.Config, options Options) (*World, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &World{scheduler: scheduler{wakeup: make(chan struct{}, 1)}, directory: directory, nodes: map[world.NodeID]*Node{}, leaderEpochs: map[*Node]view.Epoch{}}
+	w := &World{scheduler: scheduler{wakeup: make(chan struct{}, 1)}, options: options, directory: directory, nodes: map[world.NodeID]*Node{}, leaderEpochs: map[*Node]view.Epoch{}}
 	machine, err := NewLocalMachine(directory)
 	fleetConfig := Config{Config: worldConfig, ProcessCount: options.ProcessCount, HasProbes: !options.OmitsProbes, IsVerbose: options.IsVerbose}
 	if placement := options.Placement; placement != nil {
@@ -102,6 +105,9 @@ func (w *World) runActionOnNode(id world.NodeID, work func(*Node) error, done fu
 
 // Start implements world.World.
 func (w *World) Start(spec world.NodeSpec, done func(world.Started, error)) {
+	if w.options.IsolatesLateClients {
+		w.fleet.IsolateLateClient(spec)
+	}
 	runAsync(&w.scheduler, func() (*Node, error) { return w.fleet.Start(spec) }, func(node *Node, err error) {
 		if err != nil {
 			done(world.Started{}, err)

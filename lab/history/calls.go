@@ -100,6 +100,9 @@ type Lookup struct {
 	Content       Content `json:"content"`
 	// Outcome is Found, NotFound, Unavailable, VersionRefused or Aborted.
 	Outcome Outcome `json:"outcome"`
+	// HopCount and RequestCount are those of lookup.Result.
+	HopCount     int `json:"hops,omitempty"`
+	RequestCount int `json:"requests,omitempty"`
 	// Providers lists everything that was delivered to the caller.
 	Providers []ProviderRecord `json:"providers,omitempty"`
 }

@@ -4,11 +4,11 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"time"
 
-	"github.com/ipfs/go-datastore"
 	pebbleds "github.com/ipfs/go-ds-pebble"
 	dht "github.com/libp2p/go-libp2p-kad-dht"
 	"github.com/libp2p/go-libp2p-kad-dht/amino"
@@ -17,7 +17,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peerstore"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/lab/compare"
+	"github.com/wayfern/wayfern/lab/compare/peernet"
 )
 
 const (
@@ -25,9 +25,14 @@ const (
 	readyTimeout = 3 * time.Minute
 	// pollInterval is short, because it adds to the latency of a cold client.
 	pollInterval = 2 * time.Millisecond
+	// idleRefreshPeriod keeps the refreshes of nodes that started together out of a measurement.
+	idleRefreshPeriod = 24 * time.Hour
+	// steadyRefreshPeriod is twice the default period, because every second
+	// refresh finds its buckets slightly too young and skips them.
+	steadyRefreshPeriod = 20 * time.Minute
 )
 
-func (n *node) join(join compare.Join) error {
+func (n *node) join(join peernet.Join) error {
 	var contacts []peer.AddrInfo
 	for _, endpoint := range join.Contacts {
 		contact, err := convertEndpoint(endpoint)
@@ -40,8 +45,8 @@ func (n *node) join(join compare.Join) error {
 	if err != nil {
 		return err
 	}
-	n.closers = append(n.closers, store)
-	if n.host, err = newHost(n.spec.Key, n.conn, join.Kind != compare.WarmFullTableClient); err != nil {
+	n.store, n.closers = store, append(n.closers, store)
+	if n.host, err = newHost(n.spec.Key, n.socket, join.Kind != peernet.WarmFullTableClient); err != nil {
 		return err
 	}
 	n.closers = append(n.closers, n.host)
@@ -52,10 +57,10 @@ func (n *node) join(join compare.Join) error {
 		}
 		n.host.ConnManager().Protect(id, "warm-gateway")
 	}
-	if join.Kind == compare.StandardClient {
-		return n.startStandardDHT(store, contacts, join.IsSeeded)
+	if join.Kind == peernet.StandardClient {
+		return n.startStandardDHT(contacts, join)
 	}
-	return n.startFullTableClient(store, contacts)
+	return n.startFullTableClient(contacts)
 }
 
 func (n *node) warmUp() error {
@@ -75,10 +80,10 @@ func (n *node) waitUntil(description string, condition func() bool) error {
 	return nil
 }
 
-func (n *node) startFullTableClient(store datastore.Batching, contacts []peer.AddrInfo) error {
+func (n *node) startFullTableClient(contacts []peer.AddrInfo) error {
 	// The lab's addresses share a few /16 subnets, of which the filter admits 3 peers each.
 	client, err := fullrt.NewFullRT(n.host, amino.ProtocolPrefix, fullrt.WithIPDiversityFilterLimit(0),
-		fullrt.DHTOption(dht.Datastore(store), dht.BucketSize(amino.DefaultBucketSize), dht.BootstrapPeers(contacts...)))
+		fullrt.DHTOption(dht.Datastore(n.store), dht.BucketSize(amino.DefaultBucketSize), dht.BootstrapPeers(contacts...)))
 	if err != nil {
 		return err
 	}
@@ -86,18 +91,21 @@ func (n *node) startFullTableClient(store datastore.Batching, contacts []peer.Ad
 	return n.waitUntil("the first crawl", client.Ready)
 }
 
-func (n *node) startStandardDHT(store datastore.Batching, contacts []peer.AddrInfo, isSeeded bool) error {
+func (n *node) startStandardDHT(contacts []peer.AddrInfo, join peernet.Join) error {
 	mode := dht.ModeClient
 	if n.spec.Role == config.RoleServer {
 		mode = dht.ModeServer
 	}
-	router, err := dht.New(n.host, dht.Mode(mode), dht.Datastore(store), dht.EnableOptimisticProvide())
+	router, err := dht.New(n.host, dht.Mode(mode), dht.Datastore(n.store), dht.EnableOptimisticProvide(), dht.RoutingTableRefreshPeriod(idleRefreshPeriod))
 	if err != nil {
 		return err
 	}
-	n.router, n.closers = router, append(n.closers, router)
-	if isSeeded {
-		n.seedTable(router, contacts)
+	n.router, n.dht, n.closers = router, router, append(n.closers, router)
+	if join.HasSteadyRefresh {
+		go n.refreshSteadily()
+	}
+	if join.IsSeeded {
+		n.seedTable(contacts)
 		return nil
 	}
 	n.settle = func(ctx context.Context) error { return refreshTable(ctx, router) }
@@ -109,12 +117,11 @@ func (n *node) startStandardDHT(store datastore.Batching, contacts []peer.AddrIn
 // seedTable fills every bucket with live servers, which is the best state that
 // refreshes can reach. The warm-up then opens connections to some of them; with
 // the inbound ones, a node is between the watermarks.
-func (n *node) seedTable(router *dht.IpfsDHT, contacts []peer.AddrInfo) {
-	<-router.RefreshRoutingTable() //nolint:errcheck // the refresh at start must fail on the empty table, not walk the full one
+func (n *node) seedTable(contacts []peer.AddrInfo) {
+	<-n.dht.RefreshRoutingTable() //nolint:errcheck // the refresh at start must fail on the empty table, not walk the full one
 	var added []peer.AddrInfo
 	for _, contact := range contacts {
-		if isAdded, _ := router.RoutingTable().TryAddPeer(contact.ID, true, false); isAdded { // a full bucket is an error
-			n.host.Peerstore().AddAddrs(contact.ID, contact.Addrs, peerstore.RecentlyConnectedAddrTTL)
+		if n.addContact(contact) {
 			added = append(added, contact)
 		}
 	}
@@ -122,6 +129,26 @@ func (n *node) seedTable(router *dht.IpfsDHT, contacts []peer.AddrInfo) {
 	n.settle = func(ctx context.Context) error {
 		n.connectAll(ctx, neighbors)
 		return ctx.Err()
+	}
+}
+
+func (n *node) addContact(contact peer.AddrInfo) bool {
+	isAdded, _ := n.dht.RoutingTable().TryAddPeer(contact.ID, true, false) // a full bucket is an error
+	if isAdded {
+		n.host.Peerstore().AddAddrs(contact.ID, contact.Addrs, peerstore.RecentlyConnectedAddrTTL)
+	}
+	return isAdded
+}
+
+// refreshSteadily stands for the DHT's own timer, which all nodes that start together share.
+func (n *node) refreshSteadily() {
+	for delay := mathrand.N(steadyRefreshPeriod); ; delay = steadyRefreshPeriod {
+		select {
+		case <-time.After(delay):
+			n.dht.ForceRefresh()
+		case <-n.context.Done():
+			return
+		}
 	}
 }
 
@@ -137,7 +164,7 @@ func (n *node) connectAll(ctx context.Context, contacts []peer.AddrInfo) {
 // without which an announce is not optimistic.
 func refreshTable(ctx context.Context, router *dht.IpfsDHT) error {
 	<-router.RefreshRoutingTable() //nolint:errcheck // a bucket whose walk failed leaves the table usable
-	for _, err := router.NetworkSize(); err != nil; _, err = router.NetworkSize() {
+	for _, err := router.NetworkSize(); err != nil && router.RoutingTable().Size() >= amino.DefaultBucketSize; _, err = router.NetworkSize() {
 		if _, err := router.GetClosestPeers(ctx, rand.Text()); err != nil {
 			return fmt.Errorf("estimate the network's size: %w", err)
 		}

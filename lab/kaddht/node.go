@@ -5,10 +5,14 @@ import (
 	"context"
 	"errors"
 	"io"
+	"net"
 	"slices"
 	"time"
 
 	"github.com/ipfs/go-cid"
+	"github.com/ipfs/go-datastore"
+	dht "github.com/libp2p/go-libp2p-kad-dht"
+	"github.com/libp2p/go-libp2p-kad-dht/provider"
 	"github.com/libp2p/go-libp2p/core/host"
 	"github.com/libp2p/go-libp2p/core/routing"
 	"github.com/libp2p/go-libp2p/p2p/net/swarm"
@@ -16,6 +20,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/lab/fleet/link"
+	"github.com/wayfern/wayfern/lab/fleet/worker"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
@@ -24,17 +29,27 @@ type node struct {
 	spec      world.NodeSpec
 	directory string
 	conn      *link.Conn
+	// socket is conn, or the plain socket beneath it.
+	socket net.PacketConn
 	// context ends when the node stops.
 	context context.Context
 	cancel  context.CancelFunc
 
 	// join sets the fields below.
 	host   host.Host
+	store  datastore.Batching
 	router routing.ContentRouting
+	// dht is router on a standard node, and nil otherwise.
+	dht *dht.IpfsDHT
 	// settle is the part of warmUp that depends on the router.
 	settle func(context.Context) error
 	// closers is in order of creation.
 	closers []io.Closer
+
+	// sweeper starts with the first bulk call. providedCount is its count of keys at the end of the latest one.
+	sweeper       *provider.SweepingProvider
+	providedCount int64
+	readers       worker.ReaderPool
 }
 
 // stop closes the socket first unless isGraceful, so that no peer is told.
@@ -61,11 +76,11 @@ func newCID(content world.Content) cid.Cid { return cid.NewCidV1(cid.Raw, world.
 func (n *node) findProviders(content world.Content, options world.FindOptions) (result world.FindResult, err error) {
 	ctx, cancel := context.WithTimeout(n.context, cmp.Or(options.Timeout, lookup.DefaultTimeout))
 	defer cancel()
-	for provider := range n.router.FindProvidersAsync(ctx, newCID(content), cmp.Or(options.Limit, lookup.DefaultLimit)) {
+	for found := range n.router.FindProvidersAsync(ctx, newCID(content), cmp.Or(options.Limit, lookup.DefaultLimit)) {
 		if result.FirstProviderTime.IsZero() {
 			result.FirstProviderTime = time.Now()
 		}
-		id, err := identity.ParsePeerID(provider.ID.String())
+		id, err := identity.ParsePeerID(found.ID.String())
 		if err != nil {
 			return result, err
 		}

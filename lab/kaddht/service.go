@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"github.com/wayfern/wayfern/internal/announce"
-	"github.com/wayfern/wayfern/lab/compare"
+	"github.com/wayfern/wayfern/lab/compare/peernet"
 	"github.com/wayfern/wayfern/lab/fleet/worker"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -32,6 +32,7 @@ func (s *Service) Start(request worker.Request[worker.Start], _ *world.Started) 
 	if err != nil {
 		return fmt.Errorf("start node %d: %w", n.spec.ID, err)
 	}
+	n.socket = s.SelectSocket(n.conn)
 	n.context, n.cancel = context.WithCancel(context.Background())
 	s.nodes.Store(request.Run, n)
 	return nil
@@ -51,7 +52,7 @@ func (s *Service) runOnNode(run worker.Run, operation func(*node) error) error {
 }
 
 // Join creates the host and the DHT of a started node.
-func (s *Service) Join(request worker.Request[compare.Join], _ *worker.None) error {
+func (s *Service) Join(request worker.Request[peernet.Join], _ *worker.None) error {
 	return s.runOnNode(request.Run, func(n *node) error { return n.join(request.Argument) })
 }
 
@@ -87,5 +88,62 @@ func (s *Service) Provide(request worker.Request[worker.Provide], results *[]ann
 			*results = append(*results, announce.Result{IsStored: n.router.Provide(ctx, newCID(content), true) == nil})
 		}
 		return nil
+	})
+}
+
+// ProvideAll announces contents with the sweeping provider. It reports none as
+// unconfirmed, since servers acknowledge nothing.
+func (s *Service) ProvideAll(request worker.Request[[]world.Content], _ *int) error {
+	return s.runOnNode(request.Run, func(n *node) error { return n.provideAll(request.Argument) })
+}
+
+// Renew reprovides the keystore of a restarted node.
+func (s *Service) Renew(request worker.Request[worker.None], _ *worker.None) error {
+	return s.runOnNode(request.Run, (*node).renew)
+}
+
+// Withdraw removes contents from the keystore.
+func (s *Service) Withdraw(request worker.Request[[]world.Content], _ *int) error {
+	return s.runOnNode(request.Run, func(n *node) error {
+		if err := n.startSweeper(); err != nil {
+			return err
+		}
+		return n.sweeper.StopProviding(newMultihashes(request.Argument)...)
+	})
+}
+
+// GetCopies answers queries for the servers of this worker, without providers or expiries.
+func (s *Service) GetCopies(queries []world.CopyQuery, copies *[][]world.Copy) (err error) {
+	*copies = make([][]world.Copy, len(queries))
+	servers := map[world.NodeID]*node{}
+	for _, value := range s.nodes.Range {
+		servers[value.(*node).spec.ID] = value.(*node)
+	}
+	for index, query := range queries {
+		for _, server := range query.Servers {
+			if n := servers[server]; n != nil {
+				providers, err := n.dht.ProviderStore().GetProviders(n.context, world.NewMultihash(query.Content))
+				if err != nil {
+					return err
+				}
+				for range providers {
+					(*copies)[index] = append((*copies)[index], world.Copy{Server: server})
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// PadTable adds contacts that do not run to the routing table.
+func (s *Service) PadTable(request worker.Request[int], _ *worker.None) error {
+	return s.runOnNode(request.Run, func(n *node) error { return n.padTable(request.Argument) })
+}
+
+// SendQueries sends GET_PROVIDERS from plain sockets.
+func (s *Service) SendQueries(request worker.Request[worker.QueryLoad], counts *worker.QueryCounts) error {
+	return s.runOnNode(request.Run, func(n *node) (err error) {
+		*counts, err = n.readers.Run(n.context, &request.Argument, n.newReader)
+		return err
 	})
 }

@@ -83,6 +83,9 @@ func (r *runner) assignNode(s *slot) *node {
 		}
 		return regions[index].Weight
 	})
+	if cohort.HasEvenRegions {
+		region = len(r.population.nodes) % len(regions)
+	}
 	s.node = r.createNode(cohort.Role, cohort.IDPrefix, newNodeLink(region, cohort.Link))
 	s.node.slot = s
 	s.node.baseConditions = world.Conditions{
@@ -115,6 +118,13 @@ func (r *runner) addSlots(cohort *scenario.Cohort, count int, upgradedShare floa
 	}
 	p.slots, p.cohortSlots[cohort.Name] = append(p.slots, added...), append(p.cohortSlots[cohort.Name], added...)
 	return added
+}
+
+func (r *runner) addCohorts() {
+	for i := range r.scenario.Cohorts {
+		cohort := &r.scenario.Cohorts[i]
+		r.addSlots(cohort, cohort.Count, cohort.Upgraded.GetShare(0))
+	}
 }
 
 func (r *runner) findCohort(name string) *scenario.Cohort {

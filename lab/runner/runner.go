@@ -83,11 +83,11 @@ type runner struct {
 	err                error
 }
 
-// Run runs a valid scenario, unless ctx ends first. It returns the history so far with an error too.
-func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, []history.Event, error) {
+// newRunner returns a runner that has only the coordinators, and no world.
+func newRunner(s *scenario.Scenario, options Options) (*runner, world.Config, error) {
 	parameters, err := s.GetParameters()
 	if err != nil {
-		return nil, nil, err
+		return nil, world.Config{}, err
 	}
 	r := &runner{
 		scenario: s, options: options, parameters: parameters,
@@ -96,6 +96,15 @@ func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, [
 	worldConfig := world.Config{Seed: s.Seed, Parameters: parameters, Coordinators: r.createCoordinators(), PeerCount: s.GetPeerCount()}
 	networkSeed := r.drawKeySeed()
 	worldConfig.NetworkID = identity.NetworkID(networkSeed[:])
+	return r, worldConfig, nil
+}
+
+// Run runs a valid scenario, unless ctx ends first. It returns the history so far with an error too.
+func Run(ctx context.Context, s *scenario.Scenario, options Options) (*Result, []history.Event, error) {
+	r, worldConfig, err := newRunner(s, options)
+	if err != nil {
+		return nil, nil, err
+	}
 	if r.world, err = options.NewWorld(worldConfig); err != nil {
 		return nil, nil, err
 	}

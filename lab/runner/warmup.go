@@ -18,10 +18,7 @@ const readyLeaseCount = 40
 // startWarmUp starts all nodes, reaches the starting phase, and starts the load.
 func (r *runner) startWarmUp() {
 	coordinators := slices.Clone(r.population.nodes)
-	for i := range r.scenario.Cohorts {
-		cohort := &r.scenario.Cohorts[i]
-		r.addSlots(cohort, cohort.Count, cohort.Upgraded.GetShare(0))
-	}
+	r.addCohorts()
 	// Old peers start first, so that no partial population opens a gate.
 	slots := drawSubset(r.random, slices.Clone(r.population.slots), len(r.population.slots))
 	slices.SortStableFunc(slots, func(a, b *slot) int { return cmp.Compare(a.version, b.version) })

@@ -39,6 +39,8 @@ type Scenario struct {
 	Timeline []Event       `json:"timeline,omitempty"`
 	Checks   Checks        `json:"checks,omitzero"`
 	Targets  []Target      `json:"targets,omitempty"`
+	// Stages replace the load and the timeline in wayfern-lab compare.
+	Stages []Stage `json:"stages,omitempty"`
 	// ExpectedPhases, if not empty, is the exact sequence of installed phases.
 	ExpectedPhases []history.Phase `json:"expected_phases,omitempty"`
 }
@@ -69,6 +71,8 @@ type Cohort struct {
 	Count int         `json:"count"`
 	// Regions limits the cohort to these regions.
 	Regions []string `json:"regions,omitempty"`
+	// HasEvenRegions assigns all regions in turn, whatever their weights.
+	HasEvenRegions bool `json:"even_regions,omitempty"`
 	// Upgraded is the share on the new software over time. Empty is 0.
 	Upgraded Curve `json:"upgraded,omitempty"`
 	Link     Link  `json:"link,omitzero"`

@@ -62,6 +62,9 @@ func (s *Scenario) Validate() error {
 	for i, event := range s.Timeline {
 		v.enterElement("timeline", i).checkEvent(event)
 	}
+	for i := range s.Stages {
+		v.enterElement("stages", i).checkStage(i)
+	}
 	v.enterObject("checks").checkChecks()
 	for i, target := range s.Targets {
 		v.enterElement("targets", i).checkTarget(target)
@@ -106,6 +109,7 @@ func (v validator) checkCohort(index int, parameters *config.Parameters) {
 	v.requireName(v.listCohortNames(), index)
 	v.require(cohort.Role == config.RoleServer || cohort.Role == config.RoleClient, "role is %q, expected %q or %q", cohort.Role, config.RoleServer, config.RoleClient)
 	requireRange(v, "count", cohort.Count, 0, 1<<23)
+	v.require(!cohort.HasEvenRegions || len(cohort.Regions) == 0 && len(v.Network.Regions) > 0, "even_regions needs network.regions, and excludes regions")
 	for _, name := range cohort.Regions {
 		v.require(v.FindRegion(name) >= 0, "regions has %q, expected one of %q", name, v.listRegionNames())
 	}

@@ -76,7 +76,7 @@ func (s walkStatistics) String() string {
 // with the true closest servers.
 func measureWalks(t *testing.T, version keyspace.Version, servers, clients []*fleet.Node, targets []keyspace.Position) walkStatistics {
 	t.Helper()
-	index, isExact := fleettest.NewServerIndex(servers, version), make([]bool, len(targets))
+	index, isExact := fleet.NewServerIndex(servers, version), make([]bool, len(targets))
 	statistics := walkStatistics{hopCounts: make([]int, len(targets)), requestCounts: make([]int, len(targets))}
 	fleettest.RequireNoError(t, fleettest.ForEach(len(targets), func(i int) error {
 		result, err := clients[i%len(clients)].FindClosest(version, targets[i])

@@ -15,7 +15,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/lab/fleet"
@@ -224,34 +223,4 @@ func CheckLookup(reader *fleet.Node, content world.Content, provider *fleet.Node
 		err = fmt.Errorf("lookup of content %d by node %d (version %d): expected %s, got %+v", content, reader.Spec.ID, reader.Spec.Version, expected, result.Result)
 	}
 	return result, err
-}
-
-// ServerIndex finds the true closest servers of a keyspace.
-type ServerIndex struct {
-	servers   []*fleet.Node
-	positions []keyspace.Position
-}
-
-// NewServerIndex indexes those of servers that speak version.
-func NewServerIndex(servers []*fleet.Node, version keyspace.Version) *ServerIndex {
-	index := &ServerIndex{}
-	for _, server := range servers {
-		if server.Spec.Version >= version {
-			index.servers, index.positions = append(index.servers, server), append(index.positions, server.Endpoint.ID.Position())
-		}
-	}
-	return index
-}
-
-// FindClosest returns the keyspace.ReplicaCount servers closest to target, closest first.
-func (s *ServerIndex) FindClosest(target keyspace.Position) (closest []*fleet.Node) {
-	order := make([]int, len(s.servers))
-	for index := range order {
-		order[index] = index
-	}
-	slices.SortFunc(order, func(a, b int) int { return target.CompareDistance(&s.positions[a], &s.positions[b]) })
-	for _, index := range order[:min(len(order), keyspace.ReplicaCount)] {
-		closest = append(closest, s.servers[index])
-	}
-	return closest
 }

@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wayfern/wayfern/lab/world"
@@ -39,6 +40,8 @@ type Conn struct {
 	socket  *net.UDPConn
 	network *Network
 	node    world.NodeID
+	// traffic counts the payload bytes that the node has sent and received.
+	traffic *atomic.Int64
 	// sendTimes maps a netip.AddrPort to the time of the last packet to it. Only
 	// an outbound-only node keeps it.
 	sendTimes sync.Map
@@ -49,6 +52,14 @@ type Conn struct {
 	// delayed is in ascending order of dueTime.
 	delayed  []packet
 	deadline time.Time
+}
+
+// Select returns c, or the plain socket beneath it if isUnshaped. Only another plain socket can talk to that.
+func (c *Conn) Select(isUnshaped bool) net.PacketConn {
+	if isUnshaped {
+		return c.socket
+	}
+	return c
 }
 
 // SetReadBuffer lets the transport size the socket's buffer.
@@ -81,6 +92,7 @@ func (c *Conn) WriteTo(payload []byte, address net.Addr) (int, error) {
 	if _, err := c.socket.WriteToUDPAddrPort(append(data, payload...), to); err != nil {
 		return 0, err
 	}
+	c.traffic.Add(int64(len(payload)))
 	c.network.packetCount.Add(1)
 	c.network.byteCount.Add(int64(len(payload)))
 	return len(payload), nil
@@ -116,6 +128,7 @@ func (c *Conn) receivePacket() error {
 	if err != nil || size < headerSize {
 		return err
 	}
+	c.traffic.Add(int64(size - headerSize))
 	from, sender, now := unmap(from), world.NodeID(binary.BigEndian.Uint32(c.buffer[:])), time.Now()
 	if c.network.FindSender(from) != sender {
 		c.network.senders.Store(from, sender)

@@ -23,6 +23,8 @@ type Network struct {
 	packetCount, byteCount atomic.Int64
 	// senders maps a netip.AddrPort to the world.NodeID that sends from it.
 	senders sync.Map
+	// traffic maps a world.NodeID to an *atomic.Int64 that outlives its sockets.
+	traffic sync.Map
 }
 
 // NewNetwork returns a network without delay or loss.
@@ -40,6 +42,14 @@ func (n *Network) GetTotals() (packetCount, byteCount int64) {
 	return n.packetCount.Load(), n.byteCount.Load()
 }
 
+// GetTraffic returns the payload bytes that node has sent and received, lost ones included.
+func (n *Network) GetTraffic(node world.NodeID) int64 { return n.getTrafficCounter(node).Load() }
+
+func (n *Network) getTrafficCounter(node world.NodeID) *atomic.Int64 {
+	counter, _ := n.traffic.LoadOrStore(node, new(atomic.Int64))
+	return counter.(*atomic.Int64)
+}
+
 // FindSender returns the node that has sent from address, or world.Operator.
 func (n *Network) FindSender(address netip.AddrPort) world.NodeID {
 	if sender, isKnown := n.senders.Load(address); isKnown {
@@ -54,5 +64,5 @@ func (n *Network) Listen(node world.NodeID, address netip.AddrPort) (*Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	return &Conn{PacketConn: socket, socket: socket, network: n, node: node, random: rand.New(rand.NewPCG(n.seed, uint64(node)))}, nil
+	return &Conn{PacketConn: socket, socket: socket, network: n, node: node, traffic: n.getTrafficCounter(node), random: rand.New(rand.NewPCG(n.seed, uint64(node)))}, nil
 }

@@ -45,12 +45,17 @@ type instance struct {
 	injector   *faulty.Injector
 	loop       *eventloop.Loop
 	clock      clockHost
+	readers    ReaderPool
 	// pauseMutex keeps a pause from following the crash.
 	pauseMutex sync.Mutex
 }
 
 func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 	spec, network := start.Spec, s.setup.Network
+	if start.Parameters != nil {
+		network = new(*network)
+		network.Parameters = *start.Parameters
+	}
 	if err := validateConditions(spec.Conditions); err != nil {
 		return nil, err
 	}
@@ -68,16 +73,16 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 	if spec.Role == config.RoleCoordinator {
 		i.coordinator, err = node.StartCoordinator(node.CoordinatorConfig{
 			Network: network, Settings: settings, Key: spec.Key.NewKey(), DataDirectory: i.directory,
-			Governor: migration.NewGovernor(&network.Parameters), Logger: logger, Conn: i.conn, Hooks: hooks,
+			Governor: migration.NewGovernor(&network.Parameters), Logger: logger, Conn: s.SelectSocket(i.conn), Hooks: hooks,
 		})
 		i.process = i.coordinator
 		return i, err
 	}
 	i.peer, err = node.Start(node.Config{
 		Network: network, Settings: settings, Key: spec.Key.NewKey(), DataDirectory: i.directory,
-		Software: world.GetSoftware(spec.Version), Logger: logger, Conn: i.conn, Hooks: hooks,
+		Software: world.GetSoftware(spec.Version), Logger: logger, Conn: s.SelectSocket(i.conn), Hooks: hooks,
 		WrapHandler: func(handler host.Handler) host.Handler {
-			if handler = i.injector.WrapHandler(handler); s.setup.HasProbe {
+			if handler = (&meteredHandler{&s.meter, i.injector.WrapHandler(handler)}); s.setup.HasProbe {
 				return &probeHandler{service: s, node: run.Node, inner: handler}
 			}
 			return handler

@@ -3,6 +3,7 @@ package worker
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -35,6 +36,11 @@ func (s *Service) PrepareDisk(spec world.NodeSpec) (string, error) {
 // Listen binds the socket of a node, under the worker's link model.
 func (s *Service) Listen(start Start) (*link.Conn, error) {
 	return s.network.Listen(start.Spec.ID, start.Address)
+}
+
+// SelectSocket returns the socket that a node uses: conn, or the plain one beneath it.
+func (s *Service) SelectSocket(conn *link.Conn) net.PacketConn {
+	return conn.Select(s.setup.IsUnshaped)
 }
 
 // Start starts a node that is not running.

@@ -26,6 +26,8 @@ type Setup struct {
 	HasProbe bool
 	// IsVerbose writes the logs of nodes to standard error.
 	IsVerbose bool
+	// IsUnshaped gives nodes plain sockets.
+	IsUnshaped bool
 }
 
 // LinksUpdate replaces the link model, unless one with a higher Sequence has arrived.
@@ -50,6 +52,8 @@ type Request[T any] struct {
 type Start struct {
 	Spec    world.NodeSpec
 	Address netip.AddrPort
+	// Parameters, if not nil, replaces those of the network for this node.
+	Parameters *config.Parameters
 }
 
 // Find is the argument of Service.Find.

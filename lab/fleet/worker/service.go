@@ -21,6 +21,7 @@ type Service struct {
 	setup   Setup
 	network *link.Network
 	probe   world.Probe
+	meter   meter
 
 	mutex     sync.Mutex
 	instances map[world.NodeID]*instance
@@ -80,6 +81,7 @@ func (s *Service) GetCost(_ None, cost *world.Cost) error {
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		return err
 	}
+	cost.Messages = s.meter.getCosts()
 	cost.PacketCount, cost.ByteCount = s.network.GetTotals()
 	cost.CPUTime, cost.ResidentBytes = time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), readResidentBytes()
 	return nil

@@ -1,4 +1,4 @@
-package compare
+package peernet
 
 import "github.com/wayfern/wayfern/internal/identity"
 
@@ -9,6 +9,8 @@ const (
 	joinMethod = "Join"
 	// warmUpMethod returns once the node has the routing table and the connections of a settled one.
 	warmUpMethod = "WarmUp"
+	// padTableMethod takes a count of contacts that do not run, and adds them to the routing table.
+	padTableMethod = "PadTable"
 )
 
 // ClientKind selects the peer's implementation of a client.
@@ -24,6 +26,14 @@ const (
 	WarmFullTableClient
 )
 
+// The cohorts that do not use StandardClient.
+const (
+	GatewayCohort     = "gateways"
+	WarmGatewayCohort = "warm-gateways"
+)
+
+var clientKinds = map[string]ClientKind{GatewayCohort: FullTableClient, WarmGatewayCohort: WarmFullTableClient}
+
 // Join is the argument of the worker's method Join.
 type Join struct {
 	Kind ClientKind
@@ -34,4 +44,7 @@ type Join struct {
 	IsSeeded bool
 	// Protected are the peers whose connections the node never trims.
 	Protected []identity.PeerID
+	// HasSteadyRefresh makes the node refresh its table at a random phase, as in a
+	// network whose nodes did not start together. Otherwise it does so only at start.
+	HasSteadyRefresh bool
 }

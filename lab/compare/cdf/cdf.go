@@ -1,0 +1,105 @@
+// Package cdf plots the latencies of a comparison.
+package cdf
+
+import (
+	"bytes"
+	"errors"
+	"image/color"
+	"os"
+	"slices"
+	"strconv"
+	"time"
+
+	"gonum.org/v1/plot"
+	"gonum.org/v1/plot/plotter"
+	"gonum.org/v1/plot/vg"
+	"gonum.org/v1/plot/vg/draw"
+	"gonum.org/v1/plot/vg/vgsvg"
+
+	"github.com/wayfern/wayfern/lab/checker"
+	"github.com/wayfern/wayfern/lab/compare"
+)
+
+const (
+	panelSize = 3.4 * vg.Inch
+	// maxPointCount bounds the points of a curve, and so the size of the file.
+	maxPointCount = 200
+)
+
+var panelTitles = map[string]string{"clients/first_provider": "First provider", "clients/not_found": "Not found", "gateways/first_provider": "Gateway, first provider"}
+
+// WriteFile writes an SVG image with a panel for each headline row of report.
+func WriteFile(path string, report *compare.Report) error {
+	var panels []*plot.Plot
+	for _, row := range report.Rows {
+		if title := panelTitles[row.Name]; title != "" {
+			panel, err := newPanel(title, row)
+			if err != nil {
+				return err
+			}
+			panels = append(panels, panel)
+		}
+	}
+	if len(panels) == 0 {
+		return errors.New("the report has no lookups to plot")
+	}
+	image := vgsvg.New(panelSize*vg.Length(len(panels)), panelSize)
+	for index, canvas := range plot.Align([][]*plot.Plot{panels}, draw.Tiles{Rows: 1, Cols: len(panels)}, draw.New(image))[0] {
+		panels[index].Draw(canvas)
+	}
+	var data bytes.Buffer
+	if _, err := image.WriteTo(&data); err != nil {
+		return err
+	}
+	return os.WriteFile(path, data.Bytes(), 0o600)
+}
+
+func newPanel(title string, row compare.Row) (*plot.Plot, error) {
+	panel := plot.New()
+	panel.Title.Text, panel.X.Label.Text, panel.Y.Label.Text = title, "ms", "share of lookups"
+	panel.X.Scale, panel.X.Tick.Marker = plot.LogScale{}, plot.TickerFunc(listTicks)
+	panel.Add(plotter.NewGrid())
+	for _, curve := range []struct {
+		name    string
+		latency compare.Latency
+		color   color.RGBA
+	}{
+		{"floor", row.Floor, color.RGBA{110, 110, 110, 255}}, {"Wayfern", row.Wayfern, color.RGBA{0, 114, 178, 255}}, {"kad-dht", row.Peer, color.RGBA{213, 94, 0, 255}},
+	} {
+		points := listPoints(curve.latency.Sorted)
+		if len(points) == 0 {
+			continue
+		}
+		line, err := plotter.NewLine(points)
+		if err != nil {
+			return nil, err
+		}
+		line.Color, line.Width, line.StepStyle = curve.color, vg.Points(1.5), plotter.PostStep
+		panel.Add(line)
+		panel.Legend.Add(curve.name, line)
+	}
+	panel.X.Min, panel.X.Max, panel.Y.Min, panel.Y.Max = min(panel.X.Min, 10), 1.3*max(panel.X.Max, 100), 0, 1
+	return panel, nil
+}
+
+// listPoints returns the steps of a CDF, which stays below 1 by the share of failed calls.
+func listPoints(sorted []time.Duration) (points plotter.XYs) {
+	finiteCount, _ := slices.BinarySearch(sorted, checker.InfiniteLatency)
+	for index, latency := range sorted[:finiteCount] {
+		if index%(1+len(sorted)/maxPointCount) == 0 || index == finiteCount-1 {
+			points = append(points, plotter.XY{X: max(float64(latency)/float64(time.Millisecond), 1), Y: float64(index+1) / float64(len(sorted))})
+		}
+	}
+	return points
+}
+
+func listTicks(minimum, maximum float64) (ticks []plot.Tick) {
+	for decade := 1; float64(decade) <= maximum; decade *= 10 {
+		for _, value := range []int{decade, 3 * decade} {
+			if float64(value) >= minimum && float64(value) <= maximum {
+				ticks = append(ticks, plot.Tick{Value: float64(value), Label: strconv.Itoa(value)})
+			}
+		}
+	}
+	return ticks
+}

@@ -1,0 +1,167 @@
+package stages
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync/atomic"
+
+	"github.com/wayfern/wayfern/lab/fleet"
+	"github.com/wayfern/wayfern/lab/runner"
+	"github.com/wayfern/wayfern/lab/scenario"
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+// providerConcurrency is the providers of a cohort that work at once.
+const providerConcurrency = 16
+
+// addContents gives each provider count new contents.
+func (d *driver) addContents(providers []*fleet.Node, count int) (byProvider map[*fleet.Node][]world.Content, all []world.Content) {
+	byProvider = map[*fleet.Node][]world.Content{}
+	for _, provider := range providers {
+		byProvider[provider] = d.catalog.add(provider, count)
+		all = append(all, byProvider[provider]...)
+	}
+	return byProvider, all
+}
+
+func provideAll(ctx context.Context, providers []*fleet.Node, contents map[*fleet.Node][]world.Content, concurrency int) (int, error) {
+	var unconfirmedCount atomic.Int64
+	err := fleet.ForEach(ctx, providers, concurrency, func(provider *fleet.Node) error {
+		count, err := provider.ProvideAll(contents[provider])
+		unconfirmedCount.Add(int64(count))
+		return err
+	})
+	return int(unconfirmedCount.Load()), err
+}
+
+func (d *driver) runAnnounce(ctx context.Context, stage scenario.Stage) (Figures, error) {
+	providers, count := d.cohorts[stage.Cohort], stage.IDCount
+	if d.isPeer() {
+		count = cmp.Or(stage.PeerIDCount, count)
+	}
+	byProvider, contents := d.addContents(providers, count)
+	sample := drawSample(d.random, contents, sampleSize)
+	queries := d.listReplicaSets(sample)
+	// The lookups run throughout, so they are part of the baseline.
+	lookups := d.startStream(ctx, d.cohorts[stage.Readers], stage.Rate, d.catalog.stored, 0)
+	defer lookups.stop() //nolint:errcheck // the successful path checks it
+	calm, err := markWindow(func() error { return sleep(ctx, stage.Duration.Get()) })
+	if err != nil {
+		return nil, err
+	}
+	var busy window
+	var held holdings
+	var unconfirmedCount int
+	m, err := d.measureAddedUsage(ctx, func() (err error) {
+		busy, err = markWindow(func() (err error) {
+			unconfirmedCount, err = provideAll(ctx, providers, byProvider, providerConcurrency)
+			return err
+		})
+		return err
+	}, func() (err error) {
+		held, err = d.readHoldings(queries)
+		return err
+	})
+	if err = cmp.Or(err, lookups.stop()); err != nil {
+		return nil, err
+	}
+	idCount, placedCopiesPerID := float64(len(contents)), held.getCopiesPerID(d.system.listKeyspaces())
+	copiesPerID := placedCopiesPerID
+	if d.isPeer() {
+		if copiesPerID, err = d.countCopiesAnywhere(sample); err != nil {
+			return nil, err
+		}
+	}
+	figures := Figures{
+		{"ids", idCount}, {"unconfirmed_ids", float64(unconfirmedCount)}, {"copies_of_an_id", copiesPerID}, {"copies_on_closest_servers", placedCopiesPerID}, {"seconds", m.during.seconds},
+		{copiesPerSecond, idCount * copiesPerID / m.during.seconds}, {"cpu_us_per_copy", 1e6 * m.added.cpuSeconds / idCount / copiesPerID},
+	}.addCost(m, idCount)
+	if stage.Rate > 0 {
+		figures = figures.addSlowdown(lookups.listLatencies(calm, true), lookups.listLatencies(busy, true))
+	}
+	if unconfirmedCount > 0 {
+		return figures, nil
+	}
+	d.catalog.stored = append(d.catalog.stored, contents...)
+	return figures, d.checkLookups(ctx, providers[0], sample)
+}
+
+// runRenewal restarts the providers, because a day after the previous announce
+// they have no session or connection to most servers.
+func (d *driver) runRenewal(ctx context.Context, stage scenario.Stage) (Figures, error) {
+	providers := d.cohorts[stage.Cohort]
+	withdrawn, added := map[*fleet.Node][]world.Content{}, map[*fleet.Node][]world.Content{}
+	var allWithdrawn []world.Content
+	for _, provider := range providers {
+		withdrawn[provider] = d.catalog.withdraw(provider, stage.ChangedShare, d.random)
+		added[provider], allWithdrawn = d.catalog.add(provider, len(withdrawn[provider])), append(allWithdrawn, withdrawn[provider]...)
+	}
+	contents := d.catalog.listContents(providers)
+	if len(contents) == 0 {
+		return nil, errNoContent
+	}
+	sample := drawSample(d.random, contents, sampleSize)
+	kept, err := d.readHoldings(d.listReplicaSets(sample))
+	if err != nil {
+		return nil, err
+	}
+	lapsing, err := d.readHoldings(d.listReplicaSets(drawSample(d.random, allWithdrawn, sampleSize)))
+	if err != nil {
+		return nil, err
+	}
+	m, err := d.measureAddedUsage(ctx, func() error {
+		return fleet.ForEach(ctx, listIndexes(providers), providerConcurrency, func(index int) (err error) {
+			providers[index], err = d.renewCatalog(providers[index], withdrawn[providers[index]], added[providers[index]])
+			return err
+		})
+	}, func() error { return nil })
+	if err != nil {
+		return nil, err
+	}
+	if !d.isPeer() { // its servers do not tell expiries
+		if err := d.checkExpiries(stage.Name, kept, lapsing); err != nil {
+			return nil, err
+		}
+	}
+	return Figures{{"ids", float64(len(contents))}, {"seconds", m.during.seconds}}.addCost(m, float64(len(contents))), d.checkLookups(ctx, providers[0], sample)
+}
+
+// renewCatalog returns the restarted provider.
+func (d *driver) renewCatalog(provider *fleet.Node, withdrawn, added []world.Content) (*fleet.Node, error) {
+	if len(withdrawn) > 0 {
+		if _, err := provider.Withdraw(withdrawn); err != nil {
+			return nil, err
+		}
+	}
+	if err := provider.Stop(world.StopGraceful); err != nil {
+		return nil, err
+	}
+	member := runner.Member{NodeSpec: provider.Spec, Cohort: d.plan.Members[provider.Spec.ID].Cohort}
+	member.Disk = world.DiskKept
+	provider, err := d.system.start(member)
+	if err == nil {
+		err = provider.Renew()
+	}
+	if err == nil && len(added) > 0 {
+		_, err = provider.ProvideAll(added) // the samples show a failure
+	}
+	return provider, err
+}
+
+// checkExpiries requires a later expiry on a write quorum for each kept id, and on no server for a withdrawn one.
+func (d *driver) checkExpiries(stageName string, kept, lapsing holdings) error {
+	after, err := d.readHoldings(slices.Concat(kept.queries, lapsing.queries))
+	if err != nil {
+		return err
+	}
+	for index, count := range after.countRenewed(holdings{copies: slices.Concat(kept.copies, lapsing.copies)}) {
+		query := after.queries[index]
+		if quorum := len(query.Servers) - d.plan.Config.Parameters.FaultCount; index < len(kept.queries) && count < quorum {
+			d.addViolation("%s: content %d has %d renewed copies in keyspace %d, expected at least %d", stageName, query.Content, count, query.Keyspace, quorum)
+		} else if index >= len(kept.queries) && count > 0 {
+			d.addViolation("%s: withdrawn content %d has %d renewed copies in keyspace %d, expected 0", stageName, query.Content, count, query.Keyspace)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,84 @@
+package stages
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/wayfern/wayfern/lab/checker"
+)
+
+// The figures from which the report derives others.
+const (
+	copiesPerSecond         = "copies_per_second"
+	bytesPerID              = "bytes_per_id"
+	cpuPerID                = "cpu_us_per_id"
+	repairBytesPerRecordDay = "repair_bytes_per_record_day"
+	repairCPUPerRecordDay   = "repair_cpu_us_per_record_day"
+	idleBytesPerRecordDay   = "idle_bytes_per_record_day"
+	idleCPUPerRecordDay     = "idle_cpu_us_per_record_day"
+)
+
+const secondsPerDay = 24 * 60 * 60
+
+// Figure is one measured value. It is infinite or NaN if it has no finite value.
+type Figure struct {
+	Name  string
+	Value float64
+}
+
+// Figures is the result of one stage on one system.
+type Figures []Figure
+
+// get returns NaN for a missing figure.
+func (f Figures) get(name string) float64 {
+	if index := slices.IndexFunc(f, func(figure Figure) bool { return figure.Name == name }); index >= 0 {
+		return f[index].Value
+	}
+	return math.NaN()
+}
+
+func (f Figures) addCost(m measurement, idCount float64) Figures {
+	return append(f, Figure{bytesPerID, m.added.bytes / idCount}, Figure{cpuPerID, 1e6 * m.added.cpuSeconds / idCount},
+		Figure{"busy_cores", m.during.getCoreCount()}, Figure{"baseline_cores", m.baseline.cpuSeconds})
+}
+
+func getPercentile(sorted []time.Duration, perMille int) float64 {
+	if len(sorted) == 0 {
+		return math.NaN()
+	}
+	if milliseconds := checker.GetPercentile(sorted, perMille); milliseconds != nil {
+		return *milliseconds
+	}
+	return math.Inf(1)
+}
+
+func (f Figures) addLatencies(name string, sorted []time.Duration) Figures {
+	return append(f, Figure{name + "_lookups", float64(len(sorted))}, Figure{name + "_p50_ms", getPercentile(sorted, 500)}, Figure{name + "_p99_ms", getPercentile(sorted, 990)})
+}
+
+func (f Figures) addSlowdown(calm, busy []time.Duration) Figures {
+	return append(f.addLatencies("calm", calm).addLatencies("busy", busy), Figure{"busy_over_calm_p99", getPercentile(busy, 990) / getPercentile(calm, 990)})
+}
+
+// formatValue keeps at least three significant digits.
+func formatValue(value float64) string {
+	switch {
+	case math.IsNaN(value):
+		return "-"
+	case math.Abs(value) >= 100:
+		return strconv.FormatFloat(value, 'f', 0, 64)
+	}
+	return strconv.FormatFloat(value, 'g', 3, 64)
+}
+
+func (f Figures) String() string {
+	var parts []string
+	for _, figure := range f {
+		parts = append(parts, fmt.Sprintf("%s=%s", figure.Name, formatValue(figure.Value)))
+	}
+	return strings.Join(parts, " ")
+}

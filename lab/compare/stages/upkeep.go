@@ -1,0 +1,63 @@
+package stages
+
+import (
+	"cmp"
+	"context"
+	"strings"
+
+	"github.com/wayfern/wayfern/lab/fleet"
+	"github.com/wayfern/wayfern/lab/scenario"
+)
+
+// clientsPerServer is that of production.
+const clientsPerServer = 10
+
+// sumRepairMessages adds the calls with which servers compare and copy records.
+func sumRepairMessages(sizes map[string]float64) (total float64) {
+	for name, size := range sizes {
+		if strings.HasPrefix(name, "Reconcile") || name == "Store" {
+			total += size
+		}
+	}
+	return total
+}
+
+// runUpkeep measures the traffic that involves no client while the readers make
+// lookups, and the traffic of the cohort, which makes none. CPU time cannot be
+// divided like that, so it is measured first, without lookups.
+func (d *driver) runUpkeep(ctx context.Context, stage scenario.Stage) (Figures, error) {
+	idleClients, serverCount := d.cohorts[stage.Cohort], float64(len(d.servers))
+	idle, err := d.measureWindow(ctx, stage.Duration.Get())
+	if err != nil {
+		return nil, err
+	}
+	var allClients []*fleet.Node
+	for _, nodes := range d.cohorts {
+		allClients = append(allClients, nodes...)
+	}
+	lookups := d.startStream(ctx, d.cohorts[stage.Readers], stage.Rate, d.catalog.stored, absentShare)
+	var busy usage
+	var idleClientBytes, clientBytes float64
+	messages, err := d.measureMessages(func() (err error) {
+		idleClientBytes, err = d.measureTraffic(idleClients, func() (err error) {
+			clientBytes, err = d.measureTraffic(allClients, func() (err error) {
+				busy, err = d.measureWindow(ctx, stage.Duration.Get())
+				return err
+			})
+			return err
+		})
+		return err
+	})
+	if err = cmp.Or(err, lookups.stop()); err != nil {
+		return nil, err
+	}
+	d.reportProgress("%s: encoded bytes by request: %v", stage.Name, messages)
+	repairBytes, idleClientRate := sumRepairMessages(messages), idleClientBytes/busy.seconds/float64(len(idleClients))
+	upkeepRate := (busy.bytes - clientBytes - repairBytes) / busy.seconds / serverCount
+	return Figures{
+		{"lookup_rate_of_a_server", float64(len(lookups.samples)) / busy.seconds / serverCount}, {"busy_cores", busy.getCoreCount()},
+		{"upkeep_bytes_per_server_second", upkeepRate}, {"repair_bytes_per_server_second", repairBytes / busy.seconds / serverCount},
+		{"idle_bytes_per_client_second", idleClientRate}, {"upkeep_with_10_clients_bytes_per_server_second", upkeepRate + clientsPerServer*idleClientRate},
+		{"idle_cpu_ms_per_server_second", 1000 * idle.getCoreCount() / serverCount},
+	}, nil
+}

@@ -1,0 +1,129 @@
+package stages
+
+import (
+	"context"
+	"time"
+
+	"github.com/wayfern/wayfern/lab/fleet"
+	"github.com/wayfern/wayfern/lab/world"
+)
+
+const (
+	// quietWindow is one production renew_interval, so that each window has the same lease traffic.
+	quietWindow = 3 * time.Second
+	// maxTailWindowCount bounds the wait for the work that an operation leaves behind.
+	maxTailWindowCount = 6
+	// quietFactor is how far above the baseline a quiet window may be.
+	quietFactor = 1.25
+	// negligibleShare of an operation's own usage also makes a window quiet.
+	negligibleShare = 0.01
+)
+
+// snapshot is the totals of the whole network at one time.
+type snapshot struct {
+	world.Cost
+	time time.Time
+}
+
+// usage is what the whole network used during some seconds.
+type usage struct{ seconds, bytes, cpuSeconds float64 }
+
+func (d *driver) takeSnapshot() (snapshot, error) {
+	cost, err := d.fleet.GetCost()
+	return snapshot{cost, time.Now()}, err
+}
+
+func (s snapshot) getUsageSince(start snapshot) usage {
+	return usage{s.time.Sub(start.time).Seconds(), float64(s.ByteCount - start.ByteCount), (s.CPUTime - start.CPUTime).Seconds()}
+}
+
+func (u usage) getByteRate() float64  { return u.bytes / u.seconds }
+func (u usage) getCoreCount() float64 { return u.cpuSeconds / u.seconds }
+
+func (d *driver) measureUsage(operation func() error) (usage, error) {
+	start, err := d.takeSnapshot()
+	if err == nil {
+		err = operation()
+	}
+	if err != nil {
+		return usage{}, err
+	}
+	end, err := d.takeSnapshot()
+	return end.getUsageSince(start), err
+}
+
+func (d *driver) measureWindow(ctx context.Context, duration time.Duration) (usage, error) {
+	return d.measureUsage(func() error { return sleep(ctx, duration) })
+}
+
+// measurement is the cost of one operation.
+type measurement struct {
+	// during ends with the operation. added also has the work that it left behind, and excludes the baseline.
+	during, added usage
+	// baseline is one second of the network without the operation.
+	baseline usage
+}
+
+// measureAddedUsage runs operation, and then inspect, and waits until the network is as
+// quiet as before. The baseline is the lower of the rates before and after.
+func (d *driver) measureAddedUsage(ctx context.Context, operation, inspect func() error) (m measurement, err error) {
+	before, err := d.measureWindow(ctx, quietWindow)
+	if err != nil {
+		return m, err
+	}
+	var after usage
+	isQuiet := func(getRate func(usage) float64) bool {
+		return getRate(after) <= quietFactor*getRate(before) ||
+			(getRate(after)-getRate(before))*after.seconds <= negligibleShare*(getRate(m.during)-getRate(before))*m.during.seconds
+	}
+	total, err := d.measureUsage(func() (err error) {
+		if m.during, err = d.measureUsage(operation); err == nil {
+			err = inspect()
+		}
+		for count := 0; err == nil && count < maxTailWindowCount; count++ {
+			after, err = d.measureWindow(ctx, quietWindow)
+			if isQuiet(usage.getByteRate) && isQuiet(usage.getCoreCount) {
+				break
+			}
+		}
+		return err
+	})
+	m.baseline = usage{1, min(before.getByteRate(), after.getByteRate()), min(before.getCoreCount(), after.getCoreCount())}
+	m.added = usage{total.seconds, total.bytes - total.seconds*m.baseline.bytes, total.cpuSeconds - total.seconds*m.baseline.cpuSeconds}
+	return m, err
+}
+
+// measureTraffic returns the bytes that nodes send and receive during operation.
+func (d *driver) measureTraffic(nodes []*fleet.Node, operation func() error) (float64, error) {
+	ids := listIDs(nodes)
+	start, err := d.fleet.GetTraffic(ids)
+	if err == nil {
+		err = operation()
+	}
+	if err != nil {
+		return 0, err
+	}
+	end, err := d.fleet.GetTraffic(ids)
+	return float64(end - start), err
+}
+
+// measureMessages returns the encoded bytes of the calls served during operation, by request type.
+func (d *driver) measureMessages(operation func() error) (map[string]float64, error) {
+	start, err := d.takeSnapshot()
+	for _, step := range []func() error{func() error { return d.fleet.SetMetering(true) }, operation, func() error { return d.fleet.SetMetering(false) }} {
+		if err == nil {
+			err = step()
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	end, err := d.takeSnapshot()
+	sizes := map[string]float64{}
+	for name, cost := range end.Messages {
+		if size := cost.ByteCount - start.Messages[name].ByteCount; size > 0 {
+			sizes[name] = float64(size)
+		}
+	}
+	return sizes, err
+}
