@@ -74,3 +74,11 @@ func TestRequiredTokenComesFromItsFile(t *testing.T) {
 	expectRun(t, cli.ExitError, "token", "unprovide", api, cidV0)
 	expectRun(t, 0, `"not_provided":1`, "unprovide", api, "--json", "--api-token-file", filepath.Join(directory, config.TokenFileName), cidV0)
 }
+
+func TestServerCanBeConfiguredForIPv6AndPortForwarding(t *testing.T) {
+	directory := "--data-dir=" + initIsolatedServer(t)
+	expectRun(t, 0, "advertise = '[2001:db8::1]:4100'", "config", directory, "--listen=[::]:4100", "--advertise=[2001:db8::1]:4100", "--api=[::1]:4180")
+	expectRun(t, 0, "advertise = '192.0.2.1:14100'", "config", directory, "--listen=10.0.0.2:4100", "--advertise=192.0.2.1:14100")
+	expectRun(t, cli.ExitUsage, "set advertise", "config", directory, "--listen=[::]:4100")
+	expectRun(t, 0, "role = 'client'", "config", directory, "--listen=[::]:0", "--role=client")
+}

@@ -72,19 +72,19 @@ func decodeFile(path string, document any) error {
 		FormatVersion int `toml:"format_version"`
 	}{formatVersion}
 	if err := toml.Unmarshal(data, &header); err != nil {
-		return describeDecodeError(path, err)
+		return describeDecodeError(path, data, err)
 	}
 	if header.FormatVersion != formatVersion {
 		return fmt.Errorf("%s: format_version is %d, but this software reads only version %d", path, header.FormatVersion, formatVersion)
 	}
 	if err := toml.NewDecoder(bytes.NewReader(data)).DisallowUnknownFields().Decode(document); err != nil {
-		return describeDecodeError(path, err)
+		return describeDecodeError(path, data, err)
 	}
 	return nil
 }
 
 // describeDecodeError adds the path, line and key to an error of the decoder.
-func describeDecodeError(path string, err error) error {
+func describeDecodeError(path string, data []byte, err error) error {
 	if unknown, isUnknown := errors.AsType[*toml.StrictMissingError](err); isUnknown {
 		var defects []error
 		for _, defect := range unknown.Errors {
@@ -100,6 +100,10 @@ func describeDecodeError(path string, err error) error {
 	line, _ := defect.Position()
 	message := strings.TrimPrefix(defect.Error(), "toml: ")
 	message = goFieldPattern.ReplaceAllString(message, "a value of type $1")
+	// The decoder names only the first byte of a character such as a no-break space.
+	if lines := strings.Split(string(data), "\n"); line >= 1 && line <= len(lines) && strings.ContainsFunc(lines[line-1], func(r rune) bool { return r > '~' }) {
+		message += fmt.Sprintf("; the line has characters outside ASCII: %+.100q", strings.TrimRight(lines[line-1], "\r"))
+	}
 	if key := defect.Key(); len(key) > 0 {
 		message = strings.Join(key, ".") + ": " + message
 	}

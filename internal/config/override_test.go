@@ -66,3 +66,14 @@ func FuzzOverride(f *testing.F) {
 		}
 	})
 }
+
+func TestPeerFileErrorsNameTheirCause(t *testing.T) {
+	for content, expected := range map[string]string{
+		"role =\u00a0'server'": `"role =\u00a0'server'"`,
+		"handoff_timeout = 30": `with a unit such as "30s"`,
+	} {
+		if _, err := LoadPeer(writeFile(t, content)); err == nil || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q gave the error %v, expected %s", content, err, expected)
+		}
+	}
+}

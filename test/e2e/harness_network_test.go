@@ -44,11 +44,7 @@ type testNetwork struct {
 // failure. A test calls it once, since there may be only one slot.
 func newNetwork(t *testing.T) *testNetwork {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("starts a network of real processes")
-	}
-	networkSlots <- struct{}{}
-	t.Cleanup(func() { <-networkSlots })
+	t.Cleanup(acquireSlot(t))
 	network, err := workspace.NewNetwork()
 	requireNoError(t, err)
 	n := &testNetwork{Network: network, t: t}
@@ -75,7 +71,9 @@ func (n *testNetwork) tearDown() {
 		n.t.Error(err)
 		return
 	}
-	n.inspectLogs(status.Peers)
+	for _, peer := range status.Peers {
+		inspectLog(n.t, peer.Name, peer.LogFile)
+	}
 	if shouldKeepFiles {
 		n.t.Logf("data and logs: %s", n.Directory)
 	} else if err := os.RemoveAll(n.Directory); err != nil {
@@ -83,15 +81,13 @@ func (n *testNetwork) tearDown() {
 	}
 }
 
-// inspectLogs fails the test if a peer crashed, and prints the last warnings of a failed test.
-func (n *testNetwork) inspectLogs(peers devnet.Peers) {
-	for _, peer := range peers {
-		content, _ := os.ReadFile(peer.LogFile) // A peer that never started has none.
-		if match := stackTracePattern.FindIndex(content); match != nil {
-			n.t.Errorf("%s crashed:\n%.2000s", peer.Name, content[match[0]:])
-		} else if warnings := warningPattern.FindAllString(string(content), -1); n.t.Failed() && len(warnings) > 0 {
-			n.t.Logf("%s logged:\n%s", peer.Name, strings.Join(warnings[max(0, len(warnings)-maxLogLineCount):], "\n"))
-		}
+// inspectLog fails the test if a peer crashed, and prints the last warnings of a failed test.
+func inspectLog(t *testing.T, name, path string) {
+	content, _ := os.ReadFile(path) // A peer that never started has none.
+	if match := stackTracePattern.FindIndex(content); match != nil {
+		t.Errorf("%s crashed:\n%.2000s", name, content[match[0]:])
+	} else if warnings := warningPattern.FindAllString(string(content), -1); t.Failed() && len(warnings) > 0 {
+		t.Logf("%s logged:\n%s", name, strings.Join(warnings[max(0, len(warnings)-maxLogLineCount):], "\n"))
 	}
 }
 
