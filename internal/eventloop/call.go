@@ -38,11 +38,19 @@ func (l *Loop) Call(to identity.Endpoint, request wire.Message, timeout time.Dur
 }
 
 func newCallOptions(request wire.Message, timeout time.Duration) transport.CallOptions {
-	return transport.CallOptions{
+	options := transport.CallOptions{
+		Replayable:        wire.IsReplayable(request),
 		Timeout:           max(timeout, time.Nanosecond), // zero would select the default
 		Authenticated:     wire.IsAuthenticated(request),
 		ExpectedReplySize: wire.GetExpectedReplySize(request),
 	}
+	if options.Authenticated {
+		options.ExpectedReplySize = 0 // a write's reply is smaller than the write and its proof
+	}
+	if estimate, hasEstimate := request.(interface{ GetExpectedRoundTrip() time.Duration }); hasEstimate {
+		options.ExpectedRoundTrip = estimate.GetExpectedRoundTrip()
+	}
+	return options
 }
 
 // callSelf bypasses the socket, because a peer behind NAT may be unable to reach

@@ -99,6 +99,7 @@ func BenchmarkSmallCall(b *testing.B) {
 			}{
 				{"datagram", newDatagramCall(CallOptions{ExpectedReplySize: benchmarkReplySize})},
 				{"authenticated", newDatagramCall(CallOptions{Authenticated: true})},
+				{"replayable", newDatagramCall(CallOptions{Authenticated: true, Replayable: true, ExpectedReplySize: benchmarkReplySize})},
 				{"quic", newQUICCall},
 			} {
 				b.Run(fmt.Sprintf("rtt=%s/first=%t/%s", roundTrip, isFirstContact, protocol.name), func(b *testing.B) {

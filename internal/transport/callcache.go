@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"container/list"
 	"net/netip"
 	"time"
 )
@@ -44,16 +43,22 @@ type callKey struct {
 
 // inboundCall is the server's state for one call. server.mutex guards its mutable fields.
 type inboundCall struct {
+	server          *server
 	key             callKey
 	isAuthenticated bool
 	payloadSize     int
 
 	address     netip.AddrPort
 	isValidated bool
+	// token is that of address. isTokenKnown reports that the latest poll had it.
+	token        addressToken
+	isTokenKnown bool
 	// credit is the number of bytes that may be sent while address is not validated.
 	credit int
-	// timestamp is that of the latest last fragment, which arrived at arrivalTime.
-	timestamp   uint64
+	// timestamp is that of the latest poll, or else of the first packet, which
+	// arrived at arrivalTime.
+	hasPoll     bool
+	timestamp   uint32
 	arrivalTime time.Time
 	// deadline is when the caller stops waiting, plus the one-way delay.
 	deadline time.Time
@@ -67,37 +72,47 @@ type inboundCall struct {
 	cached cacheEntry
 }
 
-// cacheEntry records how a call is indexed. element is nil if it is not cached.
+// cacheEntry records how a call is indexed. It is zero if the call is not cached.
 type cacheEntry struct {
-	element *list.Element
-	state   callState
-	size    int
-	ticket  ticket
-	expiry  time.Time
+	older, newer *inboundCall
+	state        callState
+	size         int
+	ticket       ticket
+	expiry       time.Time
 }
+
+// callList is a doubly linked list of the calls in one state.
+type callList struct{ oldest, newest *inboundCall }
 
 // callCache holds inbound calls in one byte-bounded LRU list per state. The
 // zero value is empty.
 type callCache struct {
 	byKey    map[callKey]*inboundCall
 	byTicket map[ticket]*inboundCall
-	lists    [stateCount]list.List
+	lists    [stateCount]callList
 	sizes    [stateCount]int
 }
 
 // putCall inserts call, or refreshes it after a change.
 func (c *callCache) putCall(call *inboundCall, now time.Time) {
-	c.removeCall(call)
 	if c.byKey == nil {
 		c.byKey, c.byTicket = map[callKey]*inboundCall{}, map[ticket]*inboundCall{}
 	}
-	state, size := call.state, callOverhead+call.request.size+cap(call.reply)
-	for c.sizes[state]+size > cacheCapacities[state] && c.lists[state].Len() > 0 {
-		c.removeCall(c.getOldest(state))
+	if !c.unlinkCall(call) {
+		c.byKey[call.key] = call
 	}
-	call.cached = cacheEntry{c.lists[state].PushBack(call), state, size, call.ticket, now.Add(callRetention)}
-	c.sizes[state] += size
-	c.byKey[call.key] = call
+	list, size := &c.lists[call.state], callOverhead+call.request.size+cap(call.reply)
+	for c.sizes[call.state]+size > cacheCapacities[call.state] && list.oldest != nil {
+		c.removeCall(list.oldest)
+	}
+	call.cached = cacheEntry{list.newest, nil, call.state, size, call.ticket, now.Add(callRetention)}
+	if list.newest == nil {
+		list.oldest = call
+	} else {
+		list.newest.cached.newer = call
+	}
+	list.newest = call
+	c.sizes[call.state] += size
 	if call.ticket != (ticket{}) {
 		c.byTicket[call.ticket] = call
 	}
@@ -105,26 +120,41 @@ func (c *callCache) putCall(call *inboundCall, now time.Time) {
 
 // removeCall does nothing if call is nil or not cached.
 func (c *callCache) removeCall(call *inboundCall) {
-	if call == nil || call.cached.element == nil {
-		return
+	if call != nil && c.unlinkCall(call) {
+		delete(c.byKey, call.key)
 	}
-	c.lists[call.cached.state].Remove(call.cached.element)
-	c.sizes[call.cached.state] -= call.cached.size
-	delete(c.byKey, call.key)
-	delete(c.byTicket, call.cached.ticket)
-	call.cached = cacheEntry{}
 }
 
-func (c *callCache) getOldest(state callState) *inboundCall {
-	call, _ := c.lists[state].Front().Value.(*inboundCall)
-	return call
+// unlinkCall removes call from all but byKey, and reports whether it was cached.
+func (c *callCache) unlinkCall(call *inboundCall) bool {
+	entry := &call.cached
+	if entry.size == 0 {
+		return false
+	}
+	list := &c.lists[entry.state]
+	if entry.older == nil {
+		list.oldest = entry.newer
+	} else {
+		entry.older.cached.newer = entry.newer
+	}
+	if entry.newer == nil {
+		list.newest = entry.older
+	} else {
+		entry.newer.cached.older = entry.older
+	}
+	c.sizes[entry.state] -= entry.size
+	if entry.ticket != (ticket{}) {
+		delete(c.byTicket, entry.ticket)
+	}
+	*entry = cacheEntry{}
+	return true
 }
 
 // removeExpired reports whether any call remains.
 func (c *callCache) removeExpired(now time.Time) bool {
 	for state := range stateCount {
-		for c.lists[state].Len() > 0 && !now.Before(c.getOldest(state).cached.expiry) {
-			c.removeCall(c.getOldest(state))
+		for list := &c.lists[state]; list.oldest != nil && !now.Before(list.oldest.cached.expiry); {
+			c.removeCall(list.oldest)
 		}
 	}
 	if len(c.byKey) == 0 {

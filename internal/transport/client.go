@@ -8,14 +8,14 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
 const (
 	// maxOutboundCallCount bounds the memory of outstanding calls.
 	maxOutboundCallCount = 1 << 16
-	// outboundWorkerCount lets the first contacts of one lookup proceed in parallel.
-	outboundWorkerCount = 4
+	// ephemeralKeyLifetime lets the first contacts of a lookup or an announce
+	// share a key pair and a proof. The source address links them anyway.
+	ephemeralKeyLifetime = 10 * time.Second
 )
 
 // outboundCall is a call in progress. client.mutex guards its mutable fields.
@@ -25,25 +25,34 @@ type outboundCall struct {
 	options  CallOptions
 	done     func(reply []byte, err error)
 	deadline time.Time
-	// session is nil for a call to the local peer.
 	session  *outboundSession
 	sequence uint16
 	// message is what request fragments carry: the payload and padding.
 	message []byte
+	// unsentFragments go into the next flights.
+	unsentFragments fragmentSet
+	// acknowledgedFragments is all that the server has ever reported to hold.
+	acknowledgedFragments fragmentSet
+	// hasResponse reports that some packet of the call has reached the server.
+	hasResponse bool
+	// packetCount is the next counter of a request packet.
+	packetCount uint32
+	// sentToken is the token of the latest flight.
+	sentToken addressToken
 
 	// timer fires at the next retransmission or the deadline.
 	timer        *time.Timer
 	timeoutCount int
 	// retryCount counts the transmissions since the last timeout that did not wait for the timer.
 	retryCount int
-	// isQueued reports that the call is in client.workers.
-	isQueued bool
-	// startTime is the time of the first transmission, or zero.
+	// isAwaitingReorder reports that timer is set to the reorder delay.
+	isAwaitingReorder bool
+	// startTime is the time of the first transmission.
 	startTime time.Time
 	// timestamp is that of the latest transmission.
-	timestamp uint64
+	timestamp uint32
 	// minRetryTimestamp excludes kindRetry responses that were acted on already.
-	minRetryTimestamp uint64
+	minRetryTimestamp uint32
 	// lastErr is the latest failure of a socket write or a transfer.
 	lastErr error
 
@@ -64,54 +73,60 @@ type client struct {
 	network identity.NetworkID
 	socket  *socket
 	bulk    *bulkTransport
-	// workers does public-key work and local calls. It holds each call at most once.
-	workers *workqueue.Queue
 
 	mutex    sync.Mutex
 	sessions sessionCache[identity.Endpoint, outboundSession]
-	calls    map[*outboundCall]struct{}
-	// sentCalls indexes the calls that can receive a response.
-	sentCalls map[callID]*outboundCall
-	isClosed  bool
+	// ephemeral starts sessions until ephemeralExpiry. A second session with one
+	// of ephemeralServers would have the key of the first, and repeat its nonces.
+	ephemeral        *ephemeralKey
+	ephemeralExpiry  time.Time
+	ephemeralServers map[identity.PeerID]struct{}
+	calls            map[callID]*outboundCall
+	isClosed         bool
 }
 
 func newClient(config Config, socket *socket, bulk *bulkTransport) *client {
 	return &client{
-		key:       config.Key,
-		network:   config.Network,
-		socket:    socket,
-		bulk:      bulk,
-		workers:   workqueue.New(outboundWorkerCount, maxOutboundCallCount),
-		sessions:  newSessionCache[identity.Endpoint, outboundSession](outboundSessionLifetime),
-		calls:     map[*outboundCall]struct{}{},
-		sentCalls: map[callID]*outboundCall{},
+		key:      config.Key,
+		network:  config.Network,
+		socket:   socket,
+		bulk:     bulk,
+		sessions: newSessionCache[identity.Endpoint, outboundSession](maxOutboundSessionCount, outboundSessionLifetime),
+		calls:    map[callID]*outboundCall{},
 	}
 }
 
 func (c *client) startCall(to identity.Endpoint, payload []byte, options CallOptions, done func([]byte, error)) (cancel func(), err error) {
 	now := time.Now()
+	options.Replayable = options.Replayable && len(payload) <= maxDatagramRequestSize
 	call := &outboundCall{to: to, payload: payload, options: options, done: done, deadline: now.Add(options.Timeout)}
-	if err := c.addCall(call, now); err != nil {
+	c.mutex.Lock()
+	call.session = c.selectSession(to, now)
+	call.sequence = call.session.callCount
+	call.session.callCount++
+	c.mutex.Unlock()
+	if err := call.session.agreeKey(c.network, to.ID); err != nil {
+		return nil, fmt.Errorf("peer id %s is not a usable Ed25519 key: %w", to.ID, err)
+	}
+	c.mutex.Lock()
+	if err := c.addCall(call); err != nil {
+		c.mutex.Unlock()
 		return nil, err
 	}
-	c.transmit(call, 0)
+	c.transmitAndUnlock(call)
 	return func() { c.removeCall(call) }, nil
 }
 
-func (c *client) addCall(call *outboundCall, now time.Time) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (c *client) addCall(call *outboundCall) error {
 	if c.isClosed {
 		return ErrClosed
 	}
 	if len(c.calls) >= maxOutboundCallCount {
 		return fmt.Errorf("%w: the limit is %d", ErrTooManyCalls, maxOutboundCallCount)
 	}
-	call.session = c.selectSession(call.to, now)
-	call.sequence = call.session.callCount
-	call.session.callCount++
 	call.message = buildMessage(call)
-	c.calls[call] = struct{}{}
+	call.unsentFragments = call.getAllFragments()
+	c.calls[call.getID()] = call
 	call.timer = time.AfterFunc(math.MaxInt64, func() { c.handleTimeout(call) })
 	return nil
 }
@@ -123,7 +138,11 @@ func (c *client) selectSession(to identity.Endpoint, now time.Time) *outboundSes
 	if previous != nil && previous.callCount < maxSessionCallCount {
 		return previous
 	}
-	session := &outboundSession{}
+	if _, isUsed := c.ephemeralServers[to.ID]; isUsed || !now.Before(c.ephemeralExpiry) {
+		c.ephemeral, c.ephemeralExpiry, c.ephemeralServers = newEphemeralKey(), now.Add(ephemeralKeyLifetime), map[identity.PeerID]struct{}{}
+	}
+	c.ephemeralServers[to.ID] = struct{}{}
+	session := &outboundSession{id: (&sessionContext{c.network, to.ID, c.ephemeral.public}).computeID(), ephemeral: c.ephemeral}
 	if previous != nil {
 		session.rtt = previous.rtt
 	}
@@ -141,11 +160,8 @@ func (c *client) removeCall(call *outboundCall) bool {
 	call.isFinished = true
 	call.timer.Stop()
 	call.stopTransfer()
-	delete(c.calls, call)
-	if call.session != nil && !call.startTime.IsZero() {
-		delete(c.sentCalls, call.getID())
-		call.session.addFinishedCall(call.sequence)
-	}
+	delete(c.calls, call.getID())
+	call.session.addFinishedCall(call.sequence)
 	return true
 }
 
@@ -155,7 +171,7 @@ func (c *client) finishCall(call *outboundCall, reply []byte, err error) {
 	}
 }
 
-func (call *outboundCall) getID() callID { return newCallID(call.session.getID(), call.sequence) }
+func (call *outboundCall) getID() callID { return newCallID(call.session.id, call.sequence) }
 
 func (call *outboundCall) stopTransfer() {
 	if call.cancelTransfer != nil {
@@ -169,8 +185,7 @@ func (c *client) close() {
 	calls := c.calls
 	c.calls, c.isClosed = nil, true
 	c.mutex.Unlock()
-	for call := range calls {
+	for _, call := range calls {
 		c.finishCall(call, nil, ErrClosed)
 	}
-	c.workers.Close()
 }

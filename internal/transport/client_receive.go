@@ -5,50 +5,70 @@ import (
 	"time"
 )
 
-// maxRetryCount bounds the transmissions that a server can trigger between two timeouts.
+// maxRetryCount bounds the transmissions that a server can trigger between two
+// timeouts without progress.
 const maxRetryCount = 4
 
 // handlePacket processes a response packet and reports whether it is well-formed.
-func (c *client) handlePacket(packet []byte) bool {
-	if len(packet) < responseHeaderSize+sealOverhead {
-		return false
-	}
+func (c *client) handlePacket(header *packetHeader, packet []byte) bool {
 	c.mutex.Lock()
-	call := c.sentCalls[callID(packet[1:])]
+	call := c.calls[header.call]
+	if call != nil && header.packetType == shortResponseType {
+		header.token = call.sentToken
+	}
 	c.mutex.Unlock()
 	if call == nil {
 		return true // late or duplicate
 	}
 	var body responseBody
-	if !openPacket(&call.session.keys.response, packet, responseHeaderSize, &body) {
+	if header.token == (addressToken{}) || !openPacket(call.session.key.getAEAD(), header, packet, &body) {
 		return false
 	}
-	if action := c.applyResponse(call, &body); action != nil {
-		action()
+	c.mutex.Lock()
+	action := c.applyResponse(call, header, &body)
+	if action == actionTransmit {
+		c.transmitAndUnlock(call)
+		return true
+	}
+	reply := call.reply
+	c.mutex.Unlock()
+	switch action {
+	case actionComplete:
+		c.finishCall(call, reply.joinFragments(), nil)
+	case actionFail:
+		c.finishCall(call, nil, ErrReplyEvicted)
+	default:
 	}
 	return true
 }
 
-// applyResponse updates the call and returns what to do without the lock, or nil.
-func (c *client) applyResponse(call *outboundCall, body *responseBody) (action func()) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// clientAction is what a response calls for.
+type clientAction uint8
+
+const (
+	actionNone clientAction = iota
+	actionTransmit
+	actionComplete
+	actionFail
+)
+
+// applyResponse needs the lock.
+func (c *client) applyResponse(call *outboundCall, header *packetHeader, body *responseBody) clientAction {
 	if call.isFinished {
-		return nil
+		return actionNone
 	}
-	session := call.session
-	session.rtt.addSample(time.Since(call.startTime) - time.Duration(body.timestamp+body.delay)*time.Microsecond)
-	session.setToken(body.token)
-	if call.options.Authenticated && body.kind != kindRetry {
-		session.isProven, session.proof = true, nil
-	}
+	call.recordResponse(header, body)
 	switch body.kind {
 	case kindFragment:
-		return c.addReplyFragment(call, body)
+		return call.addReplyFragment(header.token, body)
 	case kindRetry:
+		if body.receivedFragments&call.getAllFragments()&^call.acknowledgedFragments != 0 {
+			call.acknowledgedFragments |= body.receivedFragments
+			call.timeoutCount, call.retryCount = 0, 0
+		}
 		if body.timestamp >= call.minRetryTimestamp && call.takeRetry() {
 			call.minRetryTimestamp = call.timestamp + 1
-			return func() { c.transmit(call, body.receivedFragments) }
+			return call.planRetry(body.receivedFragments)
 		}
 	case kindUpload, kindDownload:
 		if body.offer.ticket != call.ticket {
@@ -56,11 +76,46 @@ func (c *client) applyResponse(call *outboundCall, body *responseBody) (action f
 		}
 	case kindEvicted:
 		if !call.isDownloading {
-			return func() { c.finishCall(call, nil, ErrReplyEvicted) }
+			return actionFail
 		}
 	case kindPending:
+		if call.isAwaitingReorder && call.reply.count == 0 {
+			call.restartTimer()
+		}
 	}
-	return nil
+	return actionNone
+}
+
+// recordResponse updates what any response tells about the call and its session.
+func (call *outboundCall) recordResponse(header *packetHeader, body *responseBody) {
+	session, now := call.session, time.Now()
+	sample := now.Sub(call.startTime) - time.Duration(body.timestamp)*tick
+	// A read's sample includes the server's queue, so that polls do not add to an overload.
+	if call.options.Authenticated || body.kind != kindFragment {
+		sample -= time.Duration(body.delay) * tick
+	}
+	session.rtt.addSample(sample)
+	call.hasResponse, session.responseTime = true, now
+	if header.packetType == longResponseType {
+		session.setToken(header.token)
+	}
+	if body.kind != kindRetry {
+		call.unsentFragments = 0
+		session.isProven = session.isProven || call.options.Authenticated && header.token == session.token
+	}
+}
+
+// planRetry selects the next flight of a request of which the server holds received.
+func (call *outboundCall) planRetry(received fragmentSet) clientAction {
+	if received != 0 && call.unsentFragments&^received != 0 {
+		return actionTransmit // the rest of the previous flight may still arrive
+	}
+	call.unsentFragments = call.getAllFragments() &^ received
+	if received == 0 || call.unsentFragments == 0 {
+		return actionTransmit
+	}
+	call.awaitReorder()
+	return actionNone
 }
 
 // takeRetry reports whether the call may transmit before its timer fires.
@@ -69,21 +124,26 @@ func (call *outboundCall) takeRetry() bool {
 	return call.retryCount <= maxRetryCount
 }
 
-func (c *client) addReplyFragment(call *outboundCall, body *responseBody) (action func()) {
-	if body.token != call.replyToken {
+func (call *outboundCall) addReplyFragment(token addressToken, body *responseBody) clientAction {
+	if token != call.replyToken {
 		// Another session instance ran the handler again, so its reply may differ.
-		call.reply, call.replyToken = reassembly{}, body.token
+		call.reply, call.replyToken = reassembly{}, token
 	}
 	if !call.reply.addFragment(body.fragment) {
-		return nil
-	}
-	if call.reply.isComplete() {
-		reply := call.reply.joinFragments()
-		return func() { c.finishCall(call, reply, nil) }
+		return actionNone
 	}
 	call.timeoutCount = 0
-	call.restartTimer()
-	return nil
+	switch {
+	case call.reply.isComplete():
+		return actionComplete
+	case body.timestamp != call.timestamp:
+		call.restartTimer() // a later poll has asked for the rest already
+	case call.reply.received == newFragmentSet(maxFlightLength):
+		return actionTransmit
+	default:
+		call.awaitReorder()
+	}
+	return actionNone
 }
 
 // startTransfer replaces the call's transfer. Polls continue meanwhile: they keep
@@ -101,7 +161,8 @@ func (c *client) startTransfer(call *outboundCall, offer transferOffer, isDownlo
 		if err == nil && isDownload {
 			c.finishCall(call, reply, nil)
 		} else if c.recordTransferResult(ctx, call, err) {
-			c.transmit(call, allFragments)
+			c.mutex.Lock()
+			c.transmitAndUnlock(call)
 		}
 	})
 }

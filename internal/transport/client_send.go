@@ -2,11 +2,21 @@ package transport
 
 import (
 	"fmt"
+	"math"
+	"math/bits"
 	"time"
 )
 
-// minRequestOverhead is a lower bound of the bytes of a request packet that are not its fragment.
-const minRequestOverhead = requestHeaderSize + sealOverhead + len(addressToken{})
+const (
+	// minFirstRequestOverhead is a lower bound of the bytes of a long request
+	// packet that are not payload.
+	minFirstRequestOverhead = longRequestHeaderSize + tagSize + 9
+	// maxRepeatedFragmentCount is the longest request that a timeout sends
+	// again without asking the server what it lacks.
+	maxRepeatedFragmentCount = 2
+	// maxReportedTimeout keeps requestBody.timeout within its type.
+	maxReportedTimeout = 24 * time.Hour
+)
 
 // buildMessage returns the bytes that the call's request fragments carry. A
 // first flight is padded so that the expected reply fits the amplification limit.
@@ -14,12 +24,12 @@ func buildMessage(call *outboundCall) []byte {
 	if len(call.payload) > maxDatagramRequestSize {
 		return nil
 	}
-	if call.options.Authenticated || call.session.hasToken() {
+	if call.options.needsToken() || call.session.hasToken() {
 		return call.payload
 	}
-	replySize := min(call.options.ExpectedReplySize, maxDatagramReplySize)
+	replySize := min(call.options.ExpectedReplySize, maxFlightLength*replyFragmentSize)
 	replySize += countFragments(replySize, replyFragmentSize) * maxResponseOverhead
-	paddedSize := (replySize+amplificationFactor-1)/amplificationFactor - minRequestOverhead
+	paddedSize := (replySize+amplificationFactor-1)/amplificationFactor - minFirstRequestOverhead
 	if paddedSize <= len(call.payload) {
 		return call.payload
 	}
@@ -28,90 +38,104 @@ func buildMessage(call *outboundCall) []byte {
 	return message
 }
 
-// transmit sends the last request fragment and those not in excluded, and
-// restarts the timer. It defers to a worker if that needs public-key work.
-func (c *client) transmit(call *outboundCall, excluded fragmentSet) {
-	c.mutex.Lock()
-	if call.isFinished {
+func (o *CallOptions) needsToken() bool { return o.Authenticated && !o.Replayable }
+
+// getAllFragments returns none for a request that is uploaded.
+func (call *outboundCall) getAllFragments() fragmentSet {
+	if len(call.payload) > maxDatagramRequestSize {
+		return 0
+	}
+	return newFragmentSet(countFragments(len(call.message), requestFragmentSize))
+}
+
+// transmitAndUnlock sends a flight of unsent fragments, or else a poll without
+// one, and restarts the timer.
+func (c *client) transmitAndUnlock(call *outboundCall) {
+	// A call that has used up its nonces only waits for its deadline.
+	if call.isFinished || call.packetCount > math.MaxUint16-maxFlightLength {
 		c.mutex.Unlock()
 		return
 	}
-	call.restartTimer()
-	session := call.session
-	if !session.hasKeys || (call.options.Authenticated && session.needsSignature()) {
-		if !call.isQueued {
-			call.isQueued = c.workers.Submit(func() { c.runQueuedCall(call, excluded) })
-		}
-		c.mutex.Unlock()
-		return
+	session, fragments := call.session, call.unsentFragments.getFlight()
+	canRun := session.hasToken() || !call.options.needsToken()
+	if !canRun {
+		fragments = 0 // the server would discard them
 	}
-	body, proof := c.newRequestBody(call), session.proof
+	needsProof := call.options.Authenticated && canRun && !session.isProven
+	f := newFlight()
+	header := call.recordFlight(&f.request, fragments)
 	c.mutex.Unlock()
 
-	message := call.message
-	if !call.options.Authenticated {
-		proof = nil
-	} else if body.token == (addressToken{}) {
-		message = nil // the server discards fragments until it has issued a token
+	aead := session.key.getAEAD()
+	for ; !f.request.isPoll; header.counter++ {
+		if fragments != 0 {
+			f.request.fragment = getFragment(call.message, requestFragmentSize, fragments.takeFirst())
+		}
+		if f.request.isPoll = fragments == 0; f.request.isPoll && needsProof {
+			f.request.proof = session.ephemeral.getProof(c.network, c.key)
+		}
+		f.addPacket(aead, &header, &f.request)
 	}
-	excluded &^= 1 << (countFragments(len(message), requestFragmentSize) - 1)
-	aead := session.keys.request.newAEAD()
-	for _, body.fragment = range splitMessage(message, requestFragmentSize, excluded) {
-		if body.fragment.isLast() {
-			body.proof = proof
-		}
-		if err := c.socket.writePacket(sealPacket(aead, session.header[:], &body, len(body.fragment.data)), call.to.Address); err != nil {
-			c.mutex.Lock()
-			call.lastErr = err
-			c.mutex.Unlock()
-		}
+	if err := f.sendTo(c.socket, call.to.Address); err != nil {
+		c.mutex.Lock()
+		call.lastErr = err
+		c.mutex.Unlock()
 	}
 }
 
-// newRequestBody records a transmission and returns the fields that its packets share.
-func (c *client) newRequestBody(call *outboundCall) requestBody {
-	if call.startTime.IsZero() {
-		call.startTime = time.Now()
-		c.sentCalls[call.getID()] = call
+// recordFlight fills in the fields that the packets of a flight share, and
+// returns the header of the first.
+func (call *outboundCall) recordFlight(body *requestBody, fragments fragmentSet) packetHeader {
+	session, now := call.session, time.Now()
+	if call.packetCount == 0 {
+		call.startTime = now
 	} else {
-		call.timestamp = max(call.timestamp+1, uint64(time.Since(call.startTime).Microseconds()))
+		call.timestamp = max(call.timestamp+1, uint32(now.Sub(call.startTime)/tick))
 	}
-	body := requestBody{
-		sequence:        call.sequence,
-		token:           call.session.token,
-		timestamp:       call.timestamp,
-		timeout:         uint32(min(max(time.Until(call.deadline), 0), 24*time.Hour).Milliseconds() + 1),
+	*body = requestBody{
 		isAuthenticated: call.options.Authenticated,
-		finishedCall:    call.session.takeFinishedCall(),
+		isReplayable:    call.options.Replayable,
+		token:           session.token,
+		timestamp:       call.timestamp,
+		timeout:         uint32(min(max(call.deadline.Sub(now), 0), maxReportedTimeout).Milliseconds() + 1),
+		finishedCall:    session.takeFinishedCall(),
 		payloadSize:     len(call.payload),
 	}
 	if call.replyToken == body.token {
 		body.receivedFragments = call.reply.received
 	}
-	return body
+	header := packetHeader{packetType: shortRequestType, call: call.getID(), counter: call.packetCount}
+	if now.Sub(session.responseTime) > shortHeaderLifetime {
+		header.packetType, header.ephemeral = longRequestType, session.ephemeral.public
+	}
+	call.packetCount += uint32(max(1, bits.OnesCount64(uint64(fragments))))
+	call.unsentFragments &^= fragments
+	call.sentToken = body.token
+	call.restartTimer()
+	return header
 }
 
 func (call *outboundCall) restartTimer() {
-	var rtt rttEstimator
-	if call.session != nil {
-		rtt = call.session.rtt
-	}
-	call.timer.Reset(min(rtt.getTimeout(call.timeoutCount), time.Until(call.deadline)))
+	call.isAwaitingReorder = false
+	call.timer.Reset(min(call.session.rtt.getTimeout(&call.options, call.timeoutCount), time.Until(call.deadline)))
+}
+
+// awaitReorder transmits soon, unless the rest of a flight arrives first.
+func (call *outboundCall) awaitReorder() {
+	call.isAwaitingReorder = true
+	call.timer.Reset(min(call.session.rtt.getReorderDelay(), time.Until(call.deadline)))
 }
 
 func (c *client) handleTimeout(call *outboundCall) {
 	c.mutex.Lock()
-	call.timeoutCount++
-	call.retryCount = 0
-	lastErr, excluded := call.lastErr, allFragments
-	if call.startTime.IsZero() {
-		excluded = 0
-	}
-	c.mutex.Unlock()
-	if time.Now().Before(call.deadline) {
-		c.transmit(call, excluded)
+	if remaining := time.Until(call.deadline); remaining > 0 && !call.isFinished {
+		call.timer.Reset(remaining) // in case nothing is transmitted
+		call.recordTimeout()
+		c.transmitAndUnlock(call)
 		return
 	}
+	lastErr := call.lastErr
+	c.mutex.Unlock()
 	err := fmt.Errorf("%w: no reply from %s within %s", ErrTimeout, call.to.Address, call.options.Timeout)
 	if lastErr != nil {
 		err = fmt.Errorf("%w (last error: %s)", err, lastErr.Error())
@@ -119,24 +143,16 @@ func (c *client) handleTimeout(call *outboundCall) {
 	c.finishCall(call, nil, err)
 }
 
-// runQueuedCall does the part of a transmission that the caller's goroutine must not do.
-func (c *client) runQueuedCall(call *outboundCall, excluded fragmentSet) {
-	session := call.session
-	if err := session.agreeKeys(c.network, call.to.ID); err != nil {
-		c.finishCall(call, nil, fmt.Errorf("peer id %s is not a usable Ed25519 key: %w", call.to.ID, err))
+func (call *outboundCall) recordTimeout() {
+	if call.isAwaitingReorder {
 		return
 	}
-	c.mutex.Lock()
-	session.hasKeys = true
-	if token := session.token; call.options.Authenticated && session.needsSignature() {
-		c.mutex.Unlock()
-		signature := c.key.Sign(newProofPreimage(c.network, call.to.ID, *session.getID(), token))
-		c.mutex.Lock()
-		if session.token == token && !session.isProven {
-			session.proof = &identityProof{c.key.ID(), signature}
-		}
+	call.timeoutCount++
+	call.retryCount = 0
+	call.session.responseTime = time.Time{} // the server may have lost the session
+	// Without feedback, more than a short request could add to congestion.
+	call.unsentFragments = 0
+	if all := call.getAllFragments(); !call.hasResponse && !all.contains(maxRepeatedFragmentCount) {
+		call.unsentFragments = all
 	}
-	call.isQueued = false
-	c.mutex.Unlock()
-	c.transmit(call, excluded)
 }

@@ -2,20 +2,43 @@ package transport
 
 import (
 	"bytes"
+	"math/bits"
 
 	"github.com/wayfern/wayfern/internal/codec"
 )
 
-// maxFragmentCount is the width of a fragmentSet. A burst of this size is close
-// to QUIC's initial congestion window.
-const maxFragmentCount = 16
+const (
+	// maxFragmentCount is the width of a fragmentSet.
+	maxFragmentCount = 64
+	// maxFlightLength is the most packets that one side of a call sends per
+	// round trip. It equals quic-go's initial congestion window.
+	maxFlightLength = 32
+)
 
 // fragmentSet is a bitmap of fragment indexes.
-type fragmentSet uint16
+type fragmentSet uint64
 
 const allFragments = ^fragmentSet(0)
 
+// newFragmentSet returns the indexes below count.
+func newFragmentSet(count int) fragmentSet { return 1<<count - 1 }
+
 func (s fragmentSet) contains(index int) bool { return s>>index&1 == 1 }
+
+// getFlight returns the lowest maxFlightLength indexes.
+func (s fragmentSet) getFlight() fragmentSet {
+	for bits.OnesCount64(uint64(s)) > maxFlightLength {
+		s &^= 1 << (bits.Len64(uint64(s)) - 1)
+	}
+	return s
+}
+
+// takeFirst removes and returns the lowest index of a set that is not empty.
+func (s *fragmentSet) takeFirst() int {
+	index := bits.TrailingZeros64(uint64(*s))
+	*s &^= 1 << index
+	return index
+}
 
 // fragment is one of count parts of a message.
 type fragment struct {
@@ -32,53 +55,52 @@ func (f *fragment) code(c *codec.Codec, maxSize int) {
 	}
 }
 
-func (f *fragment) isLast() bool { return f.index == f.count-1 }
-
 // countFragments returns at least 1, because an empty message has one fragment.
 func countFragments(messageSize, fragmentSize int) int {
 	return max(1, (messageSize+fragmentSize-1)/fragmentSize)
 }
 
-// splitMessage returns the fragments of message that are not in excluded.
-func splitMessage(message []byte, fragmentSize int, excluded fragmentSet) []fragment {
-	count := countFragments(len(message), fragmentSize)
-	fragments := make([]fragment, 0, count)
-	for index := range count {
-		if start := index * fragmentSize; !excluded.contains(index) {
-			fragments = append(fragments, fragment{index, count, message[start:min(start+fragmentSize, len(message))]})
-		}
-	}
-	return fragments
+func getFragment(message []byte, fragmentSize, index int) fragment {
+	start := index * fragmentSize
+	return fragment{index, countFragments(len(message), fragmentSize), message[start:min(start+fragmentSize, len(message))]}
 }
 
 // reassembly collects the fragments of one message.
 type reassembly struct {
+	count int
+	// parts is used if count exceeds 1, and whole otherwise.
 	parts    [][]byte
+	whole    []byte
 	received fragmentSet
-	size     int
+	// size is the memory that the fragments take.
+	size int
 }
 
 // addFragment retains f and reports whether it is new and consistent with the others.
 func (r *reassembly) addFragment(f fragment) bool {
-	if r.parts == nil {
-		r.parts = make([][]byte, f.count)
+	if r.count == 0 {
+		if r.count = f.count; f.count > 1 {
+			r.parts, r.size = make([][]byte, f.count), 24*f.count
+		}
 	}
-	if f.count != len(r.parts) || r.received.contains(f.index) {
+	if f.count == 0 || f.count != r.count || r.received.contains(f.index) {
 		return false
 	}
-	r.parts[f.index] = f.data
+	if r.count == 1 {
+		r.whole = f.data
+	} else {
+		r.parts[f.index] = f.data
+	}
 	r.received |= 1 << f.index
 	r.size += len(f.data)
 	return true
 }
 
-func (r *reassembly) isComplete() bool {
-	return r.parts != nil && int(r.received) == 1<<len(r.parts)-1
-}
+func (r *reassembly) isComplete() bool { return r.count > 0 && r.received == newFragmentSet(r.count) }
 
 func (r *reassembly) joinFragments() []byte {
-	if len(r.parts) == 1 {
-		return r.parts[0]
+	if r.count == 1 {
+		return r.whole
 	}
 	return bytes.Join(r.parts, nil)
 }

@@ -13,10 +13,10 @@ import (
 // Outgoing packets are discarded.
 func FuzzHandlePacket(f *testing.F) {
 	half := fragment{count: 2, data: []byte("data")}
-	f.Add(codec.Encode(&requestBody{payloadSize: 8, fragment: half}), codec.Encode(&requestBody{timestamp: 1, payloadSize: 8, fragment: fragment{1, 2, half.data}}))
-	f.Add(codec.Encode(&requestBody{payloadSize: MaxPayloadSize, fragment: half}), []byte{0xc0, 0, 0, 0, 1})
-	f.Add(codec.Encode(&requestBody{isAuthenticated: true, proof: &identityProof{}, fragment: fragment{count: 1}}), []byte{requestPacketType})
-	f.Add(codec.Encode(&responseBody{fragment: half}), codec.Encode(&responseBody{kind: kindRetry, token: addressToken{1}}))
+	f.Add(codec.Encode(&requestBody{payloadSize: 8, fragment: half}), codec.Encode(&requestBody{isPoll: true, timestamp: 1, payloadSize: 8, fragment: fragment{1, 2, half.data}}))
+	f.Add(codec.Encode(&requestBody{isPoll: true, payloadSize: MaxPayloadSize, fragment: half}), []byte{0xc0, 0, 0, 0, 1})
+	f.Add(codec.Encode(&requestBody{isAuthenticated: true, isReplayable: true, isPoll: true, proof: &identityProof{}, fragment: fragment{count: 1}}), []byte{longRequestType})
+	f.Add(codec.Encode(&responseBody{fragment: half}), codec.Encode(&responseBody{kind: kindRetry, receivedFragments: 5}))
 	f.Add(codec.Encode(&responseBody{kind: kindDownload, offer: transferOffer{ticket: ticket{1}}}), codec.Encode(&responseBody{kind: kindEvicted}))
 	key, remoteID := identity.GenerateKey(), identity.GenerateKey().ID()
 	f.Fuzz(func(t *testing.T, first, second []byte) {
@@ -31,7 +31,7 @@ func FuzzHandlePacket(f *testing.F) {
 		session, _ := installSession(transport)
 		receivedBytes := 0
 		for _, input := range [][]byte{first, second} {
-			packet := sealRaw(&session.keys.request, session.header[:], input)
+			packet := sealRaw(&session.key, packetHeader{packetType: shortRequestType}, input)
 			receivedBytes += len(packet)
 			injectPackets(transport, local.Address, packet)
 		}
@@ -42,15 +42,15 @@ func FuzzHandlePacket(f *testing.F) {
 		remote := identity.Endpoint{ID: remoteID, Address: local.Address}
 		transport.client.sessions.addSession(remote, session, time.Now())
 		results := startCall(transport, remote, make([]byte, 3000), CallOptions{})
-		id := newCallID(session.getID(), 0)
+		header := packetHeader{packetType: longResponseType, token: addressToken{1}}
 		for _, input := range [][]byte{first, second} {
-			injectPackets(transport, local.Address, sealRaw(&session.keys.response, append([]byte{responsePacketType}, id[:]...), input), input)
+			injectPackets(transport, local.Address, sealRaw(&session.key, header, input), input)
 		}
 		_ = transport.Close()
 		<-results
 	})
 }
 
-func sealRaw(key *packetKey, header, plaintext []byte) []byte {
-	return sealPacket(key.newAEAD(), header, codec.Func(func(c *codec.Codec) { c.Fixed(plaintext) }), len(plaintext))
+func sealRaw(key *sessionKey, header packetHeader, plaintext []byte) []byte {
+	return sealPacket(key, header, codec.Func(func(c *codec.Codec) { c.Fixed(plaintext) }))
 }

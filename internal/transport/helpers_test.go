@@ -13,6 +13,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
@@ -205,11 +206,20 @@ func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
 // and waits until they are processed.
 func injectPackets(transport *Transport, address netip.AddrPort, packets ...[]byte) {
 	for _, packet := range packets {
-		transport.handlePacket(packet, address)
+		transport.handlePacket(slices.Clone(packet), address)
+		for !transport.server.agreements.workers.IsIdle() || !transport.server.proofs.workers.IsIdle() {
+			time.Sleep(50 * time.Microsecond)
+		}
 	}
-	for _, queue := range transport.server.handshakes {
-		processed := make(chan struct{})
-		queue.Submit(func() { close(processed) })
-		<-processed
-	}
+}
+
+// sealPacket returns one packet.
+func sealPacket(key *sessionKey, header packetHeader, body codec.Value) []byte {
+	var f flight
+	f.addPacket(key.getAEAD(), &header, body)
+	return f.buffer
+}
+
+func newRequestHeader(session *outboundSession, sequence uint16) packetHeader {
+	return packetHeader{packetType: longRequestType, call: newCallID(session.id, sequence), ephemeral: session.ephemeral.public}
 }

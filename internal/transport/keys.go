@@ -3,114 +3,123 @@ package transport
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/ecdh"
-	"crypto/hpke"
+	"crypto/hkdf"
+	"crypto/rand"
 	"crypto/sha256"
 	"crypto/sha512"
-	"fmt"
+	"errors"
+	"sync"
+	"sync/atomic"
 
 	"filippo.io/edwards25519"
+	"github.com/cloudflare/circl/dh/x25519"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
-// sessionID is the HPKE encapsulated key. Every request packet carries it, so
-// a server that has lost the session derives the keys again.
-type sessionID [32]byte
+// hotSessionUseCount is the number of uses after which a session keeps its
+// expanded key, which takes 1.3 kB and 0.4 µs to compute.
+const hotSessionUseCount = 128
 
-// sessionChecksum lets a server reject a packet for another server or network
-// without public-key work. It is not secret.
-type sessionChecksum [4]byte
+var errLowOrderPoint = errors.New("the public key has low order")
 
-// packetKey is an AES-128 key.
-type packetKey [16]byte
+// sessionID is a hash of the network, the server and the ephemeral key. It lets
+// a server reject a misdirected packet without public-key work.
+type sessionID [8]byte
 
-// newAEAD expands the key. Sessions do not cache the result, which is 50 times
-// larger. Nonces are random because a counter would repeat when a server
-// derives the keys of an evicted session again.
-func (k *packetKey) newAEAD() cipher.AEAD {
-	block, err := aes.NewCipher(k[:])
+// sessionKey is the AES-128-GCM key of both directions, whose nonces are disjoint.
+type sessionKey struct {
+	secret   [16]byte
+	useCount atomic.Uint32
+	expanded atomic.Pointer[cipher.AEAD]
+}
+
+func (k *sessionKey) getAEAD() cipher.AEAD {
+	if expanded := k.expanded.Load(); expanded != nil {
+		return *expanded
+	}
+	block, err := aes.NewCipher(k.secret[:])
 	if err != nil {
 		panic(err) // the key size is valid
 	}
-	aead, err := cipher.NewGCMWithRandomNonce(block)
+	aead, err := cipher.NewGCM(block)
 	if err != nil {
 		panic(err) // block is AES
+	}
+	if k.useCount.Add(1) >= hotSessionUseCount {
+		k.expanded.Store(new(aead))
 	}
 	return aead
 }
 
-type sessionKeys struct {
-	request, response packetKey
+// sessionContext is the public input of a key agreement.
+type sessionContext struct {
+	network   identity.NetworkID
+	server    identity.PeerID
+	ephemeral x25519.Key
 }
 
-func exportSessionKeys(export func(context string, length int) ([]byte, error)) (keys sessionKeys, err error) {
-	secret, err := export("packet keys", len(keys.request)+len(keys.response))
-	if err == nil {
-		keys = sessionKeys{packetKey(secret), packetKey(secret[len(keys.request):])}
-	}
-	return keys, err
-}
-
-// newSessionPreimage binds fields to domain, the network, the format version and the server.
-func newSessionPreimage(domain string, network identity.NetworkID, server identity.PeerID, fields ...[]byte) []byte {
-	return network.NewPreimage("transport/"+domain, codec.Func(func(c *codec.Codec) {
+func (s *sessionContext) newPreimage(domain string) []byte {
+	return s.network.NewPreimage(domain, codec.Func(func(c *codec.Codec) {
 		c.FormatVersion("transport", formatVersion)
-		server.Code(c)
-		for _, field := range fields {
-			c.Fixed(field)
-		}
+		s.server.Code(c)
+		c.Fixed(s.ephemeral[:])
 	}))
 }
 
-func computeChecksum(network identity.NetworkID, server identity.PeerID, id sessionID) sessionChecksum {
-	digest := sha256.Sum256(newSessionPreimage("checksum", network, server, id[:]))
-	return sessionChecksum(digest[:])
+func (s *sessionContext) computeID() sessionID {
+	digest := sha256.Sum256(s.newPreimage("transport/id"))
+	return sessionID(digest[:])
 }
 
-func newProofPreimage(network identity.NetworkID, server identity.PeerID, id sessionID, token addressToken) []byte {
-	return newSessionPreimage("proof", network, server, id[:], token[:])
+// deriveKey does one X25519 operation, with either side's private key and the
+// other side's public key.
+func (s *sessionContext) deriveKey(key *sessionKey, private, public *x25519.Key) error {
+	var shared x25519.Key
+	if !x25519.Shared(&shared, private, public) {
+		return errLowOrderPoint
+	}
+	secret, err := hkdf.Key(sha256.New, shared[:], nil, string(s.newPreimage("transport/key")), len(key.secret))
+	copy(key.secret[:], secret)
+	return err
 }
 
-// encapsulateKeys starts a session whose keys only server can derive.
-func encapsulateKeys(network identity.NetworkID, server identity.PeerID) (sessionID, sessionKeys, error) {
-	point, err := new(edwards25519.Point).SetBytes(server[:])
+func (s *sessionContext) deriveClientKey(key *sessionKey, private *x25519.Key) error {
+	point, err := new(edwards25519.Point).SetBytes(s.server[:])
 	if err != nil {
-		return sessionID{}, sessionKeys{}, err
+		return err
 	}
-	publicKey, err := hpke.DHKEM(ecdh.X25519()).NewPublicKey(point.BytesMontgomery())
-	if err != nil {
-		return sessionID{}, sessionKeys{}, err
-	}
-	id, sender, err := hpke.NewSender(publicKey, hpke.HKDFSHA256(), hpke.ExportOnly(), newSessionPreimage("session", network, server))
-	if err != nil {
-		return sessionID{}, sessionKeys{}, err
-	}
-	keys, err := exportSessionKeys(sender.Export)
-	return sessionID(id), keys, err
+	return s.deriveKey(key, private, (*x25519.Key)(point.BytesMontgomery()))
 }
 
-// keyAcceptor is the server's side of the key agreement.
-type keyAcceptor struct {
-	network    identity.NetworkID
-	id         identity.PeerID
-	privateKey hpke.PrivateKey
+// convertPrivateKey returns the X25519 form of key (RFC 8032, section 5.1.5).
+func convertPrivateKey(key identity.Key) x25519.Key {
+	digest := sha512.Sum512(key.Private().Seed())
+	return x25519.Key(digest[:])
 }
 
-func newKeyAcceptor(key identity.Key, network identity.NetworkID) (*keyAcceptor, error) {
-	scalar := sha512.Sum512(key.Private().Seed()) // RFC 8032, section 5.1.5
-	privateKey, err := hpke.DHKEM(ecdh.X25519()).NewPrivateKey(scalar[:32])
-	if err != nil {
-		return nil, fmt.Errorf("convert Ed25519 key to X25519: %w", err)
-	}
-	return &keyAcceptor{network, key.ID(), privateKey}, nil
+// ephemeralKey is a client's key pair for at most one session with each server.
+type ephemeralKey struct {
+	private, public x25519.Key
+	signing         sync.Once
+	proof           *identityProof
 }
 
-func (a *keyAcceptor) decapsulateKeys(id sessionID) (sessionKeys, error) {
-	recipient, err := hpke.NewRecipient(id[:], a.privateKey, hpke.HKDFSHA256(), hpke.ExportOnly(), newSessionPreimage("session", a.network, a.id))
-	if err != nil {
-		return sessionKeys{}, err
-	}
-	return exportSessionKeys(recipient.Export)
+func newEphemeralKey() *ephemeralKey {
+	k := &ephemeralKey{}
+	_, _ = rand.Read(k.private[:]) // never fails
+	x25519.KeyGen(&k.public, &k.private)
+	return k
+}
+
+// getProof signs on its first call. The proof names no server: a server that
+// receives it cannot use it elsewhere, because it lacks the private key.
+func (k *ephemeralKey) getProof(network identity.NetworkID, key identity.Key) *identityProof {
+	k.signing.Do(func() { k.proof = &identityProof{key.ID(), key.Sign(newProofPreimage(network, &k.public))} })
+	return k.proof
+}
+
+func newProofPreimage(network identity.NetworkID, ephemeral *x25519.Key) []byte {
+	return (&sessionContext{network: network, ephemeral: *ephemeral}).newPreimage("transport/proof")
 }

@@ -2,8 +2,12 @@ package transport
 
 import (
 	"errors"
+	"net/netip"
+	"sync/atomic"
 	"testing"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
 func TestCallCacheIsBoundedPerState(t *testing.T) {
@@ -28,8 +32,8 @@ func TestCallCacheIsBoundedPerState(t *testing.T) {
 }
 
 func TestSessionCacheIsBoundedAndExpires(t *testing.T) {
-	cache, now := newSessionCache[int, int](time.Minute), time.Now()
-	for key := range maxSessionCount + 1 {
+	cache, now := newSessionCache[int, int](10, time.Minute), time.Now()
+	for key := range 11 {
 		cache.addSession(key, &key, now)
 	}
 	if cache.getSession(0, now) != nil || cache.getSession(1, now) == nil || cache.getSession(1, now.Add(time.Minute)) != nil {
@@ -59,16 +63,41 @@ func TestConnectionPoolIsBounded(t *testing.T) {
 func TestRetransmitTimeout(t *testing.T) {
 	const roundTrip = 100 * time.Millisecond
 	var rtt rttEstimator
-	if rtt.addSample(-time.Second); rtt.getTimeout(0) != initialRetransmitTimeout {
-		t.Errorf("timeout without a valid sample is %s", rtt.getTimeout(0))
+	options := &CallOptions{}
+	if timeout := rtt.getTimeout(options, 0); timeout != initialRetransmitTimeout {
+		t.Errorf("timeout without a sample is %s", timeout)
+	}
+	if options.ExpectedRoundTrip = 40 * time.Millisecond; rtt.getTimeout(options, 0) != 70*time.Millisecond {
+		t.Errorf("timeout with an estimate of 40ms is %s, expected 70ms", rtt.getTimeout(options, 0))
 	}
 	for range 100 {
 		rtt.addSample(roundTrip)
 	}
-	const base = roundTrip + minRetransmitMargin
+	const base = roundTrip + anonymousRetransmitMargin
 	for timeoutCount, expected := range map[int]time.Duration{0: base, 2: 4 * base, 1000: maxRetransmitTimeout} {
-		if timeout := rtt.getTimeout(timeoutCount); timeout != expected {
+		if timeout := rtt.getTimeout(options, timeoutCount); timeout != expected {
 			t.Errorf("timeout after %d timeouts is %s, expected %s", timeoutCount, timeout, expected)
 		}
+	}
+}
+
+func TestHandshakeQueueIsBoundedPerSubnet(t *testing.T) {
+	release := make(chan struct{})
+	var processedCount atomic.Int64
+	queue := newHandshakeQueue(func([]byte, netip.AddrPort) { processedCount.Add(1) })
+	queue.workers = workqueue.New(1, maxQueuedPacketCount)
+	queue.workers.Submit(func() { <-release })
+	for subnet := range byte(2 * maxQueuedPacketCount / maxSubnetPacketCount) {
+		for index := range 2 * maxSubnetPacketCount {
+			queue.addPacket(sessionID{subnet}, nil, netip.AddrPortFrom(netip.AddrFrom4([4]byte{10, 0, subnet, byte(index)}), 1))
+		}
+		if expected := min(int(subnet+1)*maxSubnetPacketCount, maxQueuedPacketCount); queue.packetCount != expected {
+			t.Fatalf("%d packets from %d subnets are queued, expected %d", queue.packetCount, subnet+1, expected)
+		}
+	}
+	close(release)
+	waitUntil(t, "the queue is idle", queue.workers.IsIdle)
+	if processedCount.Load() != maxQueuedPacketCount || queue.sessions != nil {
+		t.Errorf("%d packets were processed and %d sessions remain", processedCount.Load(), len(queue.sessions))
 	}
 }

@@ -5,35 +5,44 @@ import "time"
 const (
 	// initialRetransmitTimeout exceeds most intercontinental round trips.
 	initialRetransmitTimeout = 350 * time.Millisecond
-	// minRetransmitMargin covers scheduling delays and a typical handler.
-	minRetransmitMargin = 50 * time.Millisecond
+	// The margins cover scheduling delays and a typical handler, which waits for
+	// an fsync if the call is authenticated.
+	anonymousRetransmitMargin     = 20 * time.Millisecond
+	authenticatedRetransmitMargin = 50 * time.Millisecond
+	// minReorderDelay is the shortest wait for a fragment that others have overtaken.
+	minReorderDelay = 15 * time.Millisecond
 	// maxRetransmitTimeout is far below callRetention, so polls keep a call cached.
 	maxRetransmitTimeout = 2 * time.Second
 )
 
-// rttEstimator smooths round-trip samples as in RFC 6298.
+// rttEstimator smooths round-trip samples as in RFC 6298, but starts with a
+// smaller deviation: most sessions have one sample, and an early poll is cheap.
 type rttEstimator struct {
 	mean, deviation time.Duration
 }
 
-// addSample ignores a sample that is not positive.
 func (e *rttEstimator) addSample(sample time.Duration) {
-	sample = min(sample, maxRetransmitTimeout)
-	switch {
-	case sample <= 0:
-	case e.mean == 0:
-		e.mean, e.deviation = sample, sample/2
-	default:
-		e.deviation += ((e.mean - sample).Abs() - e.deviation) / 4
-		e.mean += (sample - e.mean) / 8
+	if sample = min(max(sample, tick), maxRetransmitTimeout); e.mean == 0 {
+		e.mean, e.deviation = sample, sample/32
+		return
 	}
+	e.deviation += ((e.mean - sample).Abs() - e.deviation) / 4
+	e.mean += (sample - e.mean) / 8
 }
 
 // getTimeout returns the retransmission timeout after timeoutCount consecutive timeouts.
-func (e *rttEstimator) getTimeout(timeoutCount int) time.Duration {
-	timeout := initialRetransmitTimeout
+func (e *rttEstimator) getTimeout(options *CallOptions, timeoutCount int) time.Duration {
+	timeout, margin := initialRetransmitTimeout, anonymousRetransmitMargin
+	if options.Authenticated {
+		margin = authenticatedRetransmitMargin
+	}
 	if e.mean != 0 {
-		timeout = e.mean + max(4*e.deviation, minRetransmitMargin)
+		timeout = e.mean + max(4*e.deviation, margin)
+	} else if options.ExpectedRoundTrip > 0 {
+		timeout = options.ExpectedRoundTrip*5/4 + margin
 	}
 	return min(timeout<<min(timeoutCount, 8), maxRetransmitTimeout)
 }
+
+// getReorderDelay returns how long to wait for the rest of a flight.
+func (e *rttEstimator) getReorderDelay() time.Duration { return max(e.mean/8, minReorderDelay) }

@@ -11,17 +11,18 @@ import (
 )
 
 // captureFirstFlight returns the first transmission of a call, which is not delivered.
-func captureFirstFlight(t *testing.T, to identity.Endpoint, replySize, expectedReplySize int) [][]byte {
+func captureFirstFlight(t *testing.T, to identity.Endpoint, replySize int, options CallOptions) [][]byte {
 	t.Helper()
 	client := openPeer(t)
 	client.conn.setFilter(dropPacket)
-	startCall(client.Transport, to, newPayload(100, replySize), CallOptions{ExpectedReplySize: expectedReplySize})
+	startCall(client.Transport, to, newPayload(100, replySize), options)
 	waitUntil(t, "the client transmits", func() bool { return len(client.conn.getPackets()) > 0 })
 	_ = client.Close() // waits for the transmission
 	session := client.client.sessions.getSession(to, time.Now())
 	return slices.DeleteFunc(client.conn.getPackets(), func(packet []byte) bool {
 		var body requestBody
-		return !openPacket(&session.keys.request, packet, requestHeaderSize, &body) || body.timestamp != 0
+		header, _ := parseHeader(packet)
+		return !openPacket(session.key.getAEAD(), &header, slices.Clone(packet), &body) || body.timestamp != 0
 	})
 }
 
@@ -41,12 +42,11 @@ func TestWrongKeyOrNetworkIsRejected(t *testing.T) {
 		}
 		_ = client.Close()
 
-		// A correct checksum does not help: the keys depend on both values.
-		session := &outboundSession{}
-		_ = session.agreeKeys(test.network, test.id)
-		checksum := computeChecksum(testNetwork, server.endpoint.ID, *session.getID())
-		copy(session.header[requestHeaderSize-len(checksum):], checksum[:])
-		injectPackets(server.Transport, client.Address(), sealRequest(session, requestBody{}, newPayload(100, 100)))
+		// A correct session id does not help: the key depends on both values.
+		session := &outboundSession{ephemeral: newEphemeralKey()}
+		_ = session.agreeKey(test.network, test.id)
+		session.id = (&sessionContext{testNetwork, server.endpoint.ID, session.ephemeral.public}).computeID()
+		injectPackets(server.Transport, client.Address(), sealRequest(session, 0, requestBody{}, newPayload(100, 100)))
 	}
 	checkRequestCount(t, server, 0)
 	if count := server.GetStatistics().SentPackets; count != 0 {
@@ -56,7 +56,7 @@ func TestWrongKeyOrNetworkIsRejected(t *testing.T) {
 
 func TestQUICAuthenticatesServerAndTicket(t *testing.T) {
 	client, server := openPeer(t), openPeer(t)
-	checkCall(t, client.Transport, server.endpoint, 100, 60_000, CallOptions{})
+	checkCall(t, client.Transport, server.endpoint, 100, quicPayloadSize, CallOptions{})
 	if _, err := client.bulk.dialPeer(identity.Endpoint{ID: client.key.ID(), Address: server.Address()}); err == nil {
 		t.Error("dial succeeded with the wrong server key")
 	}
@@ -70,31 +70,84 @@ func TestQUICAuthenticatesServerAndTicket(t *testing.T) {
 }
 
 // sealRequest returns a request of one fragment.
-func sealRequest(session *outboundSession, body requestBody, payload []byte) []byte {
-	body.payloadSize, body.fragment = len(payload), fragment{count: 1, data: payload}
-	return sealPacket(session.keys.request.newAEAD(), session.header[:], &body, len(payload))
+func sealRequest(session *outboundSession, sequence uint16, body requestBody, payload []byte) []byte {
+	body.isPoll, body.payloadSize, body.fragment = true, len(payload), fragment{count: 1, data: payload}
+	return sealPacket(&session.key, newRequestHeader(session, sequence), &body)
 }
 
 func TestAuthenticatedCallNeedsValidProof(t *testing.T) {
+	for _, isReplayable := range []bool{false, true} {
+		client, server := openPeer(t), openPeer(t)
+		checkCall(t, client.Transport, server.endpoint, 100, 100, CallOptions{})
+		_ = client.Close()
+		session := client.client.sessions.getSession(server.endpoint, time.Now())
+		sendProof := func(proof *identityProof) {
+			body := requestBody{isAuthenticated: true, isReplayable: isReplayable, proof: proof}
+			if !isReplayable {
+				body.token = session.token
+			}
+			injectPackets(server.Transport, client.Address(), sealRequest(session, 1, body, newPayload(100, 100)))
+		}
+		valid := session.ephemeral.getProof(testNetwork, client.key)
+		sendProof(nil)
+		sendProof(&identityProof{identity.GenerateKey().ID(), valid.signature})
+		sendProof(newEphemeralKey().getProof(testNetwork, client.key)) // as another server would have received it
+		sendProof((&ephemeralKey{public: session.ephemeral.public}).getProof(identity.NetworkID{2}, client.key))
+		checkRequestCount(t, server, 1)
+		sendProof(valid)
+		checkRequestCount(t, server, 2)
+	}
+}
+
+func TestEphemeralKeyStartsOneSessionPerServer(t *testing.T) {
+	client, first, second := openPeer(t), openPeer(t).endpoint, openPeer(t).endpoint
+	now, moved := time.Now(), identity.Endpoint{ID: first.ID, Address: second.Address}
+	selectKey := func(to identity.Endpoint, elapsed time.Duration) *ephemeralKey {
+		return client.client.selectSession(to, now.Add(elapsed)).ephemeral
+	}
+	shared := selectKey(first, 0)
+	if selectKey(second, 0) != shared {
+		t.Error("two first contacts at once have different ephemeral keys")
+	}
+	replacement := selectKey(moved, 0)
+	if replacement == shared {
+		t.Error("a second session with one server has the key of the first")
+	}
+	if selectKey(client.endpoint, ephemeralKeyLifetime) == replacement {
+		t.Error("an expired ephemeral key started a session")
+	}
+}
+
+func TestNoncesAreUnique(t *testing.T) {
 	client, server := openPeer(t), openPeer(t)
-	checkCall(t, client.Transport, server.endpoint, 100, 100, CallOptions{})
-	_ = client.Close()
-	session := client.client.sessions.getSession(server.endpoint, time.Now())
-	id, token := client.key.ID(), session.token
-	signFor := func(server identity.PeerID, token addressToken) identity.Signature {
-		return client.key.Sign(newProofPreimage(testNetwork, server, *session.getID(), token))
+	var packets [][]byte
+	for range 3 {
+		for _, options := range callOptionSets {
+			checkCall(t, client.Transport, server.endpoint, 40_000, 40_000, options)
+		}
+		previous := server
+		server = server.restartAt(t, server.Address())
+		packets = append(packets, previous.conn.getPackets()...)
 	}
-	sendProof := func(proof *identityProof) {
-		body := requestBody{sequence: 1, token: token, isAuthenticated: true, proof: proof}
-		injectPackets(server.Transport, client.Address(), sealRequest(session, body, newPayload(100, 100)))
+	key, nonces := &client.client.sessions.getSession(server.endpoint, time.Now()).key, map[[12]byte]bool{}
+	var tokens []addressToken
+	for _, packet := range append(packets, client.conn.getPackets()...) {
+		header, _ := parseHeader(packet)
+		if header.packetType == longResponseType {
+			tokens = append(tokens, header.token)
+		}
+		for _, token := range tokens {
+			if candidate := header; header.packetType == shortResponseType {
+				if candidate.token = token; openPacket(key.getAEAD(), &candidate, slices.Clone(packet), &responseBody{}) {
+					header = candidate
+				}
+			}
+		}
+		if nonces[header.getNonce()] {
+			t.Fatalf("nonce %x was used twice", header.getNonce())
+		}
+		nonces[header.getNonce()] = true
 	}
-	sendProof(nil)
-	sendProof(&identityProof{identity.GenerateKey().ID(), signFor(server.endpoint.ID, token)})
-	sendProof(&identityProof{id, signFor(id, token)})
-	sendProof(&identityProof{id, signFor(server.endpoint.ID, addressToken{1})})
-	checkRequestCount(t, server, 1)
-	sendProof(&identityProof{id, signFor(server.endpoint.ID, token)})
-	checkRequestCount(t, server, 2)
 }
 
 func TestAuthenticatedCallIsNotReplayable(t *testing.T) {
@@ -118,31 +171,35 @@ func TestAuthenticatedCallIsNotReplayable(t *testing.T) {
 
 func TestReplayedFirstFlightGetsFreshNonce(t *testing.T) {
 	server, source := openPeer(t), convertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
-	packets := captureFirstFlight(t, server.endpoint, 100, 100)
-	var nonces [2][]byte
+	packets := captureFirstFlight(t, server.endpoint, 100, CallOptions{ExpectedReplySize: 100})
+	var nonces [2][12]byte
 	for index := range nonces {
 		server = server.restartAt(t, server.Address())
 		injectPackets(server.Transport, source, slices.Concat(packets, packets)...)
 		checkRequestCount(t, server, 1)
-		nonces[index] = server.conn.getPackets()[0][responseHeaderSize:][:12]
+		header, _ := parseHeader(server.conn.getPackets()[0])
+		nonces[index] = header.getNonce()
 	}
-	if bytes.Equal(nonces[0], nonces[1]) {
+	if nonces[0] == nonces[1] {
 		t.Errorf("restarted server reused nonce %x under the same key", nonces[0])
 	}
 }
 
+const maxFlightSize = maxFlightLength * replyFragmentSize
+
 func TestAmplificationLimit(t *testing.T) {
-	for _, replySize := range []int{0, 300, 1000, 4000, maxDatagramReplySize, 500_000} {
-		for _, expectedReplySize := range []int{0, replySize / 2, replySize} {
+	for _, replySize := range []int{0, 300, 1000, 4000, maxFlightSize, maxDatagramReplySize, 500_000} {
+		for index, expectedReplySize := range []int{0, replySize / 2, replySize, 0, replySize} {
+			options := CallOptions{ExpectedReplySize: expectedReplySize, Authenticated: index > 2, Replayable: true}
 			server, source := openPeer(t), convertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
-			packets := captureFirstFlight(t, server.endpoint, replySize, expectedReplySize)
+			packets := captureFirstFlight(t, server.endpoint, replySize, options)
 			for round := 1; round <= 3; round++ {
 				injectPackets(server.Transport, source, packets...)
 				sent, received := int(server.GetStatistics().SentBytes), round*len(bytes.Join(packets, nil))
 				if sent == 0 || sent > amplificationFactor*received {
 					t.Errorf("reply size %d, expected size %d: server sent %d bytes for %d", replySize, expectedReplySize, sent, received)
 				}
-				if replySize == expectedReplySize && replySize <= maxDatagramReplySize && sent < replySize {
+				if replySize == expectedReplySize && replySize <= maxFlightSize && sent < replySize {
 					t.Errorf("first flight padded for %d bytes got only %d", replySize, sent)
 				}
 			}
@@ -154,8 +211,8 @@ func TestTokenIsBoundToAddress(t *testing.T) {
 	server := openPeer(t)
 	owner, other := convertAddress(listenUDP(t, loopbackIPv4).LocalAddr()), convertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
 	session, inbound := installSession(server.Transport)
-	newPoll := func(timestamp uint64) []byte {
-		return sealRequest(session, requestBody{token: inbound.computeToken(owner), timestamp: timestamp}, newPayload(100, maxDatagramReplySize))
+	newPoll := func(timestamp uint32) []byte {
+		return sealRequest(session, 0, requestBody{token: inbound.computeToken(owner), timestamp: timestamp}, newPayload(100, maxFlightSize))
 	}
 	injectPackets(server.Transport, other, newPoll(0), newPoll(1))
 	limited := server.GetStatistics().SentBytes
@@ -164,7 +221,7 @@ func TestTokenIsBoundToAddress(t *testing.T) {
 	}
 	injectPackets(server.Transport, owner, newPoll(2), newPoll(2), newPoll(2))
 	injectPackets(server.Transport, other, newPoll(3))
-	if sent := server.GetStatistics().SentBytes - limited; sent < maxDatagramReplySize || sent >= 2*maxDatagramReplySize {
+	if sent := server.GetStatistics().SentBytes - limited; sent < uint64(maxFlightSize) || sent >= uint64(2*maxFlightSize) {
 		t.Errorf("server sent %d bytes for a poll and its replays, expected one reply", sent)
 	}
 	checkRequestCount(t, server, 1)
@@ -172,8 +229,8 @@ func TestTokenIsBoundToAddress(t *testing.T) {
 
 // installSession adds a session with zero keys to server, and returns both sides.
 func installSession(server *Transport) (*outboundSession, *inboundSession) {
-	session, inbound := &outboundSession{hasKeys: true}, &inboundSession{}
-	session.header[0] = requestPacketType
+	session, inbound := &outboundSession{ephemeral: &ephemeralKey{}}, &inboundSession{}
+	session.keyAgreement.Do(func() {})
 	server.server.mutex.Lock()
 	defer server.server.mutex.Unlock()
 	server.server.sessions.addSession(inbound.id, inbound, time.Now())
@@ -182,8 +239,8 @@ func installSession(server *Transport) (*outboundSession, *inboundSession) {
 
 func TestCorruptPacketsAreCounted(t *testing.T) {
 	server, source := openPeer(t), convertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
-	packet := captureFirstFlight(t, server.endpoint, 100, 100)[0]
-	corrupt := [][]byte{make([]byte, maxPacketSize+1), {responsePacketType}, {quicHeaderBits}}
+	packet := captureFirstFlight(t, server.endpoint, 100, CallOptions{})[0]
+	corrupt := [][]byte{make([]byte, maxPacketSize+1), {shortResponseType}, {quicHeaderBits}}
 	for index := range packet {
 		flipped := slices.Clone(packet)
 		flipped[index] ^= 0x10

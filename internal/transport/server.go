@@ -2,31 +2,26 @@ package transport
 
 import (
 	"net/netip"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/transport/workqueue"
-)
+	"github.com/cloudflare/circl/dh/x25519"
 
-const (
-	// handshakeQueueCount is the number of cores that a burst of first contacts can use.
-	handshakeQueueCount = 8
-	// maxHandshakeQueueLength lets the queues hold a first contact from each of 10,000 peers.
-	maxHandshakeQueueLength = 2048
+	"github.com/wayfern/wayfern/internal/identity"
 )
 
 // server runs inbound calls.
 type server struct {
-	acceptor *keyAcceptor
-	socket   *socket
-	bulk     *bulkTransport
-	handler  atomic.Value // of Handler
-	// handshakes process the packets that need public-key work, so that those
-	// do not delay established sessions. A session maps to one queue, whose
-	// single worker is the only goroutine that adds it or sets its caller.
-	handshakes [handshakeQueueCount]*workqueue.Queue
+	network    identity.NetworkID
+	id         identity.PeerID
+	privateKey x25519.Key
+	socket     *socket
+	bulk       *bulkTransport
+	handler    atomic.Value // of Handler
+	// Proofs have their own queue, so that a flood of first contacts does not
+	// keep a known peer from authenticating.
+	agreements, proofs *handshakeQueue
 
 	mutex    sync.Mutex
 	sessions sessionCache[sessionID, inboundSession]
@@ -36,16 +31,21 @@ type server struct {
 	isClosed    bool
 }
 
-func newServer(acceptor *keyAcceptor, socket *socket, bulk *bulkTransport) *server {
+func newServer(config Config, socket *socket, bulk *bulkTransport) *server {
 	s := &server{
-		acceptor: acceptor,
-		socket:   socket,
-		bulk:     bulk,
-		sessions: newSessionCache[sessionID, inboundSession](inboundSessionLifetime),
+		network:    config.Network,
+		id:         config.Key.ID(),
+		privateKey: convertPrivateKey(config.Key),
+		socket:     socket,
+		bulk:       bulk,
+		sessions:   newSessionCache[sessionID, inboundSession](maxInboundSessionCount, inboundSessionLifetime),
 	}
-	for index := range s.handshakes {
-		s.handshakes[index] = workqueue.New(1, maxHandshakeQueueLength)
+	processPacket := func(packet []byte, from netip.AddrPort) {
+		if !s.handleHandshakePacket(packet, from) {
+			socket.malformedPackets.Add(1)
+		}
 	}
+	s.agreements, s.proofs = newHandshakeQueue(processPacket), newHandshakeQueue(processPacket)
 	bulk.findTransfer = s.findTransfer
 	return s
 }
@@ -58,89 +58,111 @@ func (s *server) getHandler() Handler {
 // inboundPacket is a decrypted request packet.
 type inboundPacket struct {
 	requestBody
-	session *inboundSession
-	from    netip.AddrPort
-	size    int
-	// isValidated reports that the token is the one for session and from.
-	isValidated bool
+	key  callKey
+	from netip.AddrPort
+	size int
+	// expectedToken is the one for the session and from.
+	expectedToken addressToken
 }
 
-// handlePacket processes a request packet without public-key work, and reports
-// whether it is well-formed as far as that shows.
-func (s *server) handlePacket(packet []byte, from netip.AddrPort) bool {
-	if len(packet) < minRequestOverhead {
-		return false
-	}
+func (p *inboundPacket) isValidated() bool { return p.token == p.expectedToken }
+
+// needsValidation reports whether the packet's call must not run at its address yet.
+func (p *inboundPacket) needsValidation() bool {
+	return p.isAuthenticated && !p.isReplayable && !p.isValidated()
+}
+
+func (p *inboundPacket) hasUnverifiedProof() bool {
+	return p.proof != nil && !p.needsValidation() && p.key.session.caller.Load() == nil
+}
+
+// handlePacket processes a request packet, and reports whether it is well-formed
+// as far as that shows without public-key work.
+func (s *server) handlePacket(header *packetHeader, packet []byte, from netip.AddrPort) bool {
 	if s.getHandler() == nil {
 		return true
 	}
-	id := sessionID(packet[1:])
-	if session := s.getSession(id); session != nil {
-		request := openRequest(session, packet, from)
-		if request == nil || !request.hasUnverifiedProof() {
-			return request != nil && s.handleRequest(request)
-		}
-	} else if sessionChecksum(packet[1+len(id):]) != computeChecksum(s.acceptor.network, s.acceptor.id, id) {
+	id, now := sessionID(header.call[:]), time.Now()
+	session := s.getSession(id, now)
+	switch {
+	case session == nil && header.packetType == shortRequestType:
+		return true // the client's retransmission has a long header
+	case session == nil && id != (&sessionContext{s.network, s.id, header.ephemeral}).computeID():
 		return false
+	case session == nil:
+		s.agreements.addPacket(id, packet, from)
+		return true
 	}
-	retained := slices.Clone(packet)
-	s.handshakes[id[0]%handshakeQueueCount].Submit(func() { // if the queue is full, the client retransmits
-		if !s.handleHandshakePacket(retained, from) {
-			s.socket.malformedPackets.Add(1)
-		}
-	})
-	return true
+	var original [maxPacketSize]byte
+	mayHaveProof := session.caller.Load() == nil
+	if mayHaveProof {
+		copy(original[:], packet)
+	}
+	request := openRequest(session, header, packet, from)
+	if request != nil && mayHaveProof && request.hasUnverifiedProof() {
+		copy(packet, original[:])
+		s.proofs.addPacket(id, packet, from)
+		return true
+	}
+	return request != nil && s.handleRequest(request, now)
 }
 
 // handleHandshakePacket is handlePacket with key agreement and proof verification.
 func (s *server) handleHandshakePacket(packet []byte, from netip.AddrPort) bool {
-	id := sessionID(packet[1:])
-	session := s.getSession(id)
+	header, _ := parseHeader(packet) // handlePacket has checked it
+	id, now := sessionID(header.call[:]), time.Now()
+	session := s.getSession(id, now)
 	isNew := session == nil
 	if isNew {
-		keys, err := s.acceptor.decapsulateKeys(id)
-		if err != nil {
+		context := sessionContext{s.network, s.id, header.ephemeral}
+		session = newInboundSession(id, header.ephemeral)
+		if context.deriveKey(&session.key, &s.privateKey, &header.ephemeral) != nil {
 			return false
 		}
-		session = newInboundSession(id, keys)
 	}
-	request := openRequest(session, packet, from)
+	request := openRequest(session, &header, packet, from)
 	if request == nil {
 		return false
 	}
 	if isNew {
-		s.mutex.Lock()
-		s.sessions.addSession(id, session, time.Now())
-		s.mutex.Unlock()
+		session = s.addSession(session, now)
+		request.key.session, request.expectedToken = session, session.computeToken(from)
 	}
 	if request.hasUnverifiedProof() {
 		caller := request.proof.id
-		if !caller.Verify(newProofPreimage(s.acceptor.network, s.acceptor.id, id, request.token), request.proof.signature) {
+		if !caller.Verify(newProofPreimage(s.network, &session.ephemeral), request.proof.signature) {
 			return false
 		}
-		session.caller.Store(&caller)
+		session.caller.CompareAndSwap(nil, &caller)
 	}
-	return s.handleRequest(request)
+	return s.handleRequest(request, now)
 }
 
-func (s *server) getSession(id sessionID) *inboundSession {
+func (s *server) getSession(id sessionID, now time.Time) *inboundSession {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.sessions.getSession(id, time.Now())
+	return s.sessions.getSession(id, now)
+}
+
+// addSession returns session, or the instance that another goroutine added first.
+func (s *server) addSession(session *inboundSession, now time.Time) *inboundSession {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if existing := s.sessions.getSession(session.id, now); existing != nil {
+		return existing
+	}
+	s.sessions.addSession(session.id, session, now)
+	return session
 }
 
 // openRequest returns nil if packet is not authentic or not well-formed.
-func openRequest(session *inboundSession, packet []byte, from netip.AddrPort) *inboundPacket {
-	request := &inboundPacket{session: session, from: from, size: len(packet)}
-	if !openPacket(&session.keys.request, packet, requestHeaderSize, &request.requestBody) {
+func openRequest(session *inboundSession, header *packetHeader, packet []byte, from netip.AddrPort) *inboundPacket {
+	request := &inboundPacket{key: callKey{session, header.call.getSequence()}, from: from, size: len(packet)}
+	if !openPacket(session.key.getAEAD(), header, packet, &request.requestBody) {
 		return nil
 	}
-	request.isValidated = request.token == session.computeToken(from)
+	request.expectedToken = session.computeToken(from)
 	return request
-}
-
-func (p *inboundPacket) hasUnverifiedProof() bool {
-	return p.proof != nil && p.isValidated && p.session.caller.Load() == nil
 }
 
 // cacheCall inserts or refreshes call and schedules its expiry. It needs the lock.
@@ -165,9 +187,8 @@ func (s *server) expireCalls() {
 }
 
 func (s *server) close() {
-	for _, queue := range s.handshakes {
-		queue.Close()
-	}
+	s.agreements.workers.Close()
+	s.proofs.workers.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true

@@ -2,145 +2,120 @@ package transport
 
 import (
 	"crypto/rand"
-	"net/netip"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
-// serverAction is what the server does after it releases the lock.
-type serverAction struct {
-	// request goes to the handler, unless it is nil.
-	request *Request
-	// responses are sent to address for the call key.
-	responses []responseBody
-	key       callKey
-	address   netip.AddrPort
-}
-
-func (s *server) runAction(action serverAction) {
-	if handler := s.getHandler(); handler != nil && action.request != nil {
-		handler(*action.request)
-	}
-	if len(action.responses) == 0 {
-		return
-	}
-	session := action.key.session
-	id := newCallID(&session.id, action.key.sequence)
-	header := append([]byte{responsePacketType}, id[:]...)
-	aead, token := session.keys.response.newAEAD(), session.computeToken(action.address)
-	for i := range action.responses {
-		body := &action.responses[i]
-		body.token = token
-		// A failed write is a lost packet: the client polls.
-		_ = s.socket.writePacket(sealPacket(aead, header, body, len(body.fragment.data)), action.address)
-	}
-}
-
 // handleRequest advances the packet's call and reports whether the packet obeys the protocol.
-func (s *server) handleRequest(packet *inboundPacket) bool {
-	if packet.isAuthenticated && packet.isValidated && packet.fragment.isLast() && packet.session.caller.Load() == nil {
-		return false
-	}
+func (s *server) handleRequest(packet *inboundPacket, now time.Time) bool {
 	s.mutex.Lock()
-	action, isConsistent := s.applyRequest(packet, time.Now())
+	action, isConsistent := s.applyRequest(packet, now)
 	s.mutex.Unlock()
-	s.runAction(action)
+	s.runAction(&action)
 	return isConsistent
 }
 
 func (s *server) applyRequest(packet *inboundPacket, now time.Time) (action serverAction, isConsistent bool) {
+	session := packet.key.session
 	if packet.finishedCall != 0 {
-		s.calls.removeCall(s.calls.byKey[callKey{packet.session, packet.finishedCall - 1}])
+		s.calls.removeCall(s.calls.byKey[callKey{session, packet.finishedCall - 1}])
 	}
-	key := callKey{packet.session, packet.sequence}
-	call := s.calls.byKey[key]
+	call := s.calls.byKey[packet.key]
+	isUnproven := packet.isAuthenticated && packet.isPoll && session.caller.Load() == nil
 	switch {
-	case !packet.isValidated && (packet.isAuthenticated || (call != nil && call.address != packet.from)):
+	case packet.needsValidation() || !packet.isValidated() && (isUnproven || call != nil && call.address != packet.from):
 		return packet.respondStatelessly(kindRetry), true
-	case call == nil && packet.session.isDispatched(packet.sequence):
+	case isUnproven:
+		return serverAction{}, false
+	case call == nil && session.isDispatched(packet.key.sequence):
 		if packet.timestamp == 0 {
-			return serverAction{}, true // a duplicate of the first transmission
+			return serverAction{}, true // a duplicate of the first flight
 		}
 		return packet.respondStatelessly(kindEvicted), true
 	case call == nil:
-		call = &inboundCall{key: key, isAuthenticated: packet.isAuthenticated, payloadSize: packet.payloadSize}
+		call = &inboundCall{server: s, key: packet.key, isAuthenticated: packet.isAuthenticated, payloadSize: packet.payloadSize}
 	case call.isAuthenticated != packet.isAuthenticated || call.payloadSize != packet.payloadSize:
 		return serverAction{}, false
 	}
-	isPoll := call.recordPacket(packet, now)
+	isNewPoll := call.recordPacket(packet, now)
 	switch {
 	case call.state != stateReceiving:
 	case call.payloadSize > maxDatagramRequestSize:
-		if call.ticket == (ticket{}) {
-			call.ticket, isPoll = s.issueTicket(), true
+		if call.ticket == (ticket{}) && packet.isPoll {
+			call.ticket = s.issueTicket()
 		}
-	case call.request.addFragment(packet.fragment) && call.request.isComplete():
-		message := call.request.joinFragments()
-		if len(message) < call.payloadSize {
-			s.calls.removeCall(call)
-			return serverAction{}, false
+	default:
+		call.request.addFragment(packet.fragment)
+		if call.request.isComplete() && (!call.isAuthenticated || session.caller.Load() != nil) {
+			return s.completeRequest(call, call.hasPoll && !isNewPoll, now)
 		}
-		return s.dispatchCall(call, message[:call.payloadSize], now), true
 	}
 	s.cacheCall(call, now)
-	if !isPoll {
+	if !isNewPoll {
 		return serverAction{}, true
 	}
-	if !packet.isValidated {
+	if !packet.isValidated() {
 		packet.receivedFragments = 0 // they came from another session instance
 	}
-	return s.describeCall(call, packet.receivedFragments, now), true
-}
-
-// respondStatelessly answers a last fragment with one packet, which is within
-// the amplification limit of any request packet.
-func (p *inboundPacket) respondStatelessly(kind responseKind) serverAction {
-	if !p.fragment.isLast() {
-		return serverAction{}
-	}
-	return serverAction{responses: []responseBody{{kind: kind, timestamp: p.timestamp}}, key: callKey{p.session, p.sequence}, address: p.from}
+	return call.describeState(packet.receivedFragments, now), true
 }
 
 // recordPacket updates the call's address, credit and timestamp. It reports
-// whether packet is a poll, which a replayed packet is not.
+// whether packet is a poll that is neither a replay nor overtaken.
 func (call *inboundCall) recordPacket(packet *inboundPacket, now time.Time) bool {
-	call.address = packet.from // a new address has been validated
-	call.isValidated = call.isValidated || packet.isValidated
-	call.deadline = now.Add(time.Duration(packet.timeout) * time.Millisecond)
+	call.address, call.token = packet.from, packet.expectedToken // a new address has been validated
+	call.isValidated = call.isValidated || packet.isValidated()
 	call.credit += amplificationFactor * packet.size
-	isPoll := packet.fragment.isLast() && packet.timestamp > call.timestamp
-	if isPoll || call.arrivalTime.IsZero() {
-		call.arrivalTime = now
+	isNewPoll := packet.isPoll && (packet.timestamp > call.timestamp || !call.hasPoll)
+	if isNewPoll || call.arrivalTime.IsZero() {
+		call.arrivalTime, call.timestamp, call.hasPoll = now, packet.timestamp, isNewPoll
+		call.deadline = now.Add(time.Duration(packet.timeout) * time.Millisecond)
+		call.isTokenKnown = packet.isValidated()
 	}
-	if isPoll {
-		call.timestamp = packet.timestamp
-	}
-	return isPoll
+	return isNewPoll
 }
 
-// dispatchCall moves a completely received call to stateHandling.
+// completeRequest dispatches a call whose fragments have all arrived.
+func (s *server) completeRequest(call *inboundCall, isAfterPoll bool, now time.Time) (action serverAction, isConsistent bool) {
+	message := call.request.joinFragments()
+	if len(message) < call.payloadSize {
+		s.calls.removeCall(call)
+		return serverAction{}, false
+	}
+	dispatch := s.dispatchCall(call, message[:call.payloadSize], now)
+	if isAfterPoll && call.isAuthenticated {
+		// The poll overtook this fragment, so the client would send it again during an fsync.
+		action = call.describeState(0, now)
+	}
+	action.request = dispatch.request
+	return action, true
+}
+
+// dispatchCall moves a completely received call to stateHandling. An
+// authenticated call's session must have a caller.
 func (s *server) dispatchCall(call *inboundCall, payload []byte, now time.Time) serverAction {
-	request := &Request{
+	request := Request{
 		From:               identity.Endpoint{Address: call.address},
 		Authenticated:      call.isAuthenticated,
 		IsAddressValidated: call.isValidated,
 		Timeout:            call.deadline.Sub(now),
 		Payload:            payload,
-		sendReply:          func(reply []byte) { s.runAction(s.storeReply(call, reply)) },
+		replier:            call,
 	}
 	if call.isAuthenticated {
-		caller := call.key.session.caller.Load()
-		if caller == nil {
-			s.calls.removeCall(call) // an upload that was offered before any proof
-			return serverAction{}
-		}
-		request.From.ID = *caller
+		request.From.ID = *call.key.session.caller.Load()
 	}
 	call.key.session.markDispatched(call.key.sequence)
 	call.state, call.request, call.ticket = stateHandling, reassembly{}, ticket{}
 	s.cacheCall(call, now)
 	return serverAction{request: request}
+}
+
+// sendReply implements replier.
+func (call *inboundCall) sendReply(reply []byte) {
+	action := call.server.storeReply(call, reply)
+	call.server.runAction(&action)
 }
 
 func (s *server) storeReply(call *inboundCall, reply []byte) serverAction {
@@ -155,59 +130,7 @@ func (s *server) storeReply(call *inboundCall, reply []byte) serverAction {
 	}
 	now := time.Now()
 	s.cacheCall(call, now)
-	return s.describeCall(call, 0, now)
-}
-
-// describeCall returns the responses for the call's state, without the reply
-// fragments in excluded. If they exceed the amplification limit, it returns a
-// kindRetry, which makes the client validate its address.
-func (s *server) describeCall(call *inboundCall, excluded fragmentSet, now time.Time) serverAction {
-	body := responseBody{timestamp: call.timestamp, delay: uint64(now.Sub(call.arrivalTime).Microseconds())}
-	responses := s.buildResponses(call, body, excluded)
-	if !call.isValidated && !call.spendCredit(responses) {
-		body.kind, body.receivedFragments = kindRetry, allFragments
-		if responses = []responseBody{body}; !call.spendCredit(responses) {
-			responses = nil
-		}
-	}
-	return serverAction{responses: responses, key: call.key, address: call.address}
-}
-
-func (s *server) buildResponses(call *inboundCall, body responseBody, excluded fragmentSet) []responseBody {
-	switch {
-	case call.state == stateReplied:
-		fragments := splitMessage(call.reply, replyFragmentSize, excluded)
-		responses := make([]responseBody, 0, len(fragments))
-		for _, body.fragment = range fragments {
-			responses = append(responses, body)
-		}
-		return responses
-	case call.state == stateDownloadable:
-		body.kind, body.offer = kindDownload, transferOffer{call.ticket, s.bulk.bootID, len(call.reply)}
-	case call.state == stateHandling:
-		body.kind = kindPending
-	case call.payloadSize > maxDatagramRequestSize:
-		body.kind, body.offer = kindUpload, transferOffer{call.ticket, s.bulk.bootID, call.payloadSize}
-	default:
-		body.kind, body.receivedFragments = kindRetry, call.request.received
-	}
-	return []responseBody{body}
-}
-
-// spendCredit deducts an upper bound of the size of responses, if the credit covers it.
-func (call *inboundCall) spendCredit(responses []responseBody) bool {
-	size := 0
-	for i := range responses {
-		size += maxResponseOverhead + len(responses[i].fragment.data)
-		if responses[i].offer.payloadSize > 0 {
-			size += maxOfferSize
-		}
-	}
-	if size > call.credit {
-		return false
-	}
-	call.credit -= size
-	return true
+	return call.describeState(0, now)
 }
 
 func (s *server) issueTicket() (t ticket) {
@@ -228,7 +151,8 @@ func (s *server) findTransfer(t ticket) *inboundTransfer {
 		return &inboundTransfer{download: call.reply}
 	default:
 		return &inboundTransfer{uploadSize: call.payloadSize, acceptUpload: func(payload []byte) {
-			s.runAction(s.acceptUpload(t, payload))
+			action := s.acceptUpload(t, payload)
+			s.runAction(&action)
 		}}
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cloudflare/circl/dh/x25519"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/wayfern/wayfern/internal/identity"
@@ -20,8 +21,13 @@ const (
 	// inboundSessionLifetime bounds the age of an address token. It outlasts
 	// the calls of a client that rotates on time.
 	inboundSessionLifetime = 2 * outboundSessionLifetime
-	// maxSessionCount, per direction, holds 10,000 peers during a key rotation.
-	maxSessionCount = 1 << 15
+	// maxInboundSessionCount holds 10,000 peers during a key rotation.
+	maxInboundSessionCount = 1 << 15
+	// maxOutboundSessionCount lets a gateway stay warm with 60,000 servers.
+	maxOutboundSessionCount = 1 << 16
+	// shortHeaderLifetime is how long after a response a client assumes that the
+	// server still has the session. If it is wrong, it loses one retransmission.
+	shortHeaderLifetime = 5 * time.Minute
 	// maxFinishedCallCount bounds the calls that a session has yet to report as finished.
 	maxFinishedCallCount = 256
 )
@@ -38,8 +44,8 @@ type sessionEntry[V any] struct {
 	expiry  time.Time
 }
 
-func newSessionCache[K comparable, V any](lifetime time.Duration) sessionCache[K, V] {
-	entries, _ := simplelru.NewLRU[K, sessionEntry[V]](maxSessionCount, nil) // the size is positive
+func newSessionCache[K comparable, V any](maxCount int, lifetime time.Duration) sessionCache[K, V] {
+	entries, _ := simplelru.NewLRU[K, sessionEntry[V]](maxCount, nil) // the size is positive
 	return sessionCache[K, V]{lifetime, entries}
 }
 
@@ -60,49 +66,37 @@ func (c *sessionCache[K, V]) addSession(key K, session *V, now time.Time) {
 
 // outboundSession is a client's state for one endpoint. client.mutex guards it.
 type outboundSession struct {
-	// keyAgreement sets the next three fields, which are then constant.
+	id        sessionID
+	ephemeral *ephemeralKey
+	// keyAgreement sets the next two fields, which are then constant.
 	keyAgreement sync.Once
-	header       [requestHeaderSize]byte
-	keys         sessionKeys
+	key          sessionKey
 	keyErr       error
-	// hasKeys is set once those fields may be read.
-	hasKeys bool
 
+	// responseTime is that of the latest response, or zero after a timeout.
+	responseTime time.Time
 	// token is the latest from the server, or zero.
 	token addressToken
-	// isProven reports that the server has accepted a proof for token.
+	// isProven reports that the server instance that issued token has accepted a proof.
 	isProven bool
-	// proof is for token. It is nil before signing and once isProven is set.
-	proof *identityProof
 
 	callCount     uint16
 	finishedCalls []uint16
 	rtt           rttEstimator
 }
 
-func (s *outboundSession) getID() *sessionID { return (*sessionID)(s.header[1:]) }
-
 func (s *outboundSession) hasToken() bool { return s.token != addressToken{} }
-
-// needsSignature reports whether an authenticated call must wait for a proof.
-func (s *outboundSession) needsSignature() bool {
-	return s.hasToken() && !s.isProven && s.proof == nil
-}
 
 func (s *outboundSession) setToken(token addressToken) {
 	if token != s.token {
-		s.token, s.isProven, s.proof = token, false, nil
+		s.token, s.isProven = token, false
 	}
 }
 
-// agreeKeys does public-key work on its first call. It needs no lock.
-func (s *outboundSession) agreeKeys(network identity.NetworkID, server identity.PeerID) error {
+// agreeKey does public-key work on its first call. It needs no lock.
+func (s *outboundSession) agreeKey(network identity.NetworkID, server identity.PeerID) error {
 	s.keyAgreement.Do(func() {
-		id := s.getID()
-		*id, s.keys, s.keyErr = encapsulateKeys(network, server)
-		checksum := computeChecksum(network, server, *id)
-		s.header[0] = requestPacketType
-		copy(s.header[1+len(id):], checksum[:])
+		s.keyErr = (&sessionContext{network, server, s.ephemeral.public}).deriveClientKey(&s.key, &s.ephemeral.private)
 	})
 	return s.keyErr
 }
@@ -126,8 +120,11 @@ func (s *outboundSession) takeFinishedCall() uint16 {
 
 // inboundSession is one instance of a session on the server.
 type inboundSession struct {
-	id   sessionID
-	keys sessionKeys
+	id        sessionID
+	ephemeral x25519.Key
+	key       sessionKey
+	// responseCount is the next counter of a response packet.
+	responseCount atomic.Uint64
 	// tokenSecret distinguishes this instance from others with the same id,
 	// whose authenticated packets it therefore rejects.
 	tokenSecret [16]byte
@@ -138,8 +135,8 @@ type inboundSession struct {
 	dispatched []byte
 }
 
-func newInboundSession(id sessionID, keys sessionKeys) *inboundSession {
-	s := &inboundSession{id: id, keys: keys}
+func newInboundSession(id sessionID, ephemeral x25519.Key) *inboundSession {
+	s := &inboundSession{id: id, ephemeral: ephemeral}
 	_, _ = rand.Read(s.tokenSecret[:]) // never fails
 	return s
 }
@@ -150,6 +147,7 @@ func (s *inboundSession) computeToken(address netip.AddrPort) addressToken {
 	ip := address.Addr().As16()
 	preimage := append(append(make([]byte, 0, 34), s.tokenSecret[:]...), ip[:]...)
 	digest := sha256.Sum256(binary.BigEndian.AppendUint16(preimage, address.Port()))
+	digest[0] |= 0x80 // a zero token would give the nonce of a request
 	return addressToken(digest[:])
 }
 

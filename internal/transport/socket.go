@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 	"time"
 )
@@ -13,6 +14,8 @@ const (
 	// socketBufferSize holds a burst from several thousand peers. The kernel
 	// may grant less, and allocates only what is queued.
 	socketBufferSize = 8 << 20
+	// readBufferSize has an extra byte, which detects oversized packets.
+	readBufferSize = maxPacketSize + 1
 	// readErrorDelay prevents a busy loop on a persistent read error.
 	readErrorDelay = 10 * time.Millisecond
 )
@@ -42,6 +45,8 @@ type socket struct {
 	udpConn  *net.UDPConn
 	address  netip.AddrPort
 	isClosed atomic.Bool
+	// canSegment reports that the kernel splits one write into several packets.
+	canSegment atomic.Bool
 
 	sentBytes, receivedBytes     atomic.Uint64
 	sentPackets, receivedPackets atomic.Uint64
@@ -55,7 +60,8 @@ func openSocket(listen netip.AddrPort, conn net.PacketConn) (*socket, error) {
 			return nil, errors.New("transport configuration has neither Listen nor Conn")
 		}
 		network := "udp"
-		if listen.Addr().Unmap().Is4() {
+		// A socket without a fixed port makes calls, which may go to either family.
+		if ip := listen.Addr().Unmap(); ip.Is4() && (!ip.IsUnspecified() || listen.Port() != 0) {
 			network = "udp4"
 		}
 		var err error
@@ -64,7 +70,11 @@ func openSocket(listen netip.AddrPort, conn net.PacketConn) (*socket, error) {
 		}
 	}
 	s := &socket{conn: conn, address: convertAddress(conn.LocalAddr())}
+	if listen.Addr().IsUnspecified() {
+		s.address = netip.AddrPortFrom(listen.Addr(), s.address.Port())
+	}
 	s.udpConn, _ = conn.(*net.UDPConn)
+	s.canSegment.Store(s.udpConn != nil && s.supportsSegmentation())
 	if buffered, hasBuffers := conn.(interface {
 		SetReadBuffer(int) error
 		SetWriteBuffer(int) error
@@ -95,29 +105,52 @@ func convertAddress(address net.Addr) netip.AddrPort {
 
 // readPackets calls handle for each packet until the socket is closed.
 func (s *socket) readPackets(handle func(packet []byte, from netip.AddrPort)) {
-	buffer := make([]byte, maxPacketSize+1) // the extra byte detects oversized packets
+	read := s.readConnPackets
+	if s.udpConn != nil {
+		read = s.readUDPPackets
+	}
 	for {
-		size, from, err := s.readPacket(buffer)
-		switch {
-		case s.isClosed.Load() || errors.Is(err, net.ErrClosed):
-			return
-		case err != nil:
-			time.Sleep(readErrorDelay)
-		default:
+		err := read(func(packet []byte, from netip.AddrPort) {
 			s.receivedPackets.Add(1)
-			s.receivedBytes.Add(uint64(size))
-			handle(buffer[:size], from)
+			s.receivedBytes.Add(uint64(len(packet)))
+			handle(packet, from)
+		})
+		if s.isClosed.Load() || errors.Is(err, net.ErrClosed) {
+			return
 		}
+		time.Sleep(readErrorDelay)
 	}
 }
 
-func (s *socket) readPacket(buffer []byte) (int, netip.AddrPort, error) {
-	if s.udpConn != nil {
-		size, from, err := s.udpConn.ReadFromUDPAddrPort(buffer)
-		return size, unmapAddress(from), err
+// readConnPackets calls receive for each packet of conn, until an error.
+func (s *socket) readConnPackets(receive func(packet []byte, from netip.AddrPort)) error {
+	buffer := make([]byte, readBufferSize)
+	for {
+		size, from, err := s.conn.ReadFrom(buffer)
+		if err != nil || s.isClosed.Load() {
+			return err
+		}
+		receive(buffer[:size], convertAddress(from))
 	}
-	size, from, err := s.conn.ReadFrom(buffer)
-	return size, convertAddress(from), err
+}
+
+// writeSegments sends buffer as packets of segmentSize and a shorter last one.
+func (s *socket) writeSegments(buffer []byte, segmentSize int, to netip.AddrPort) error {
+	isOffloaded := len(buffer) > segmentSize && s.canSegment.Load()
+	if isOffloaded && s.offloadSegments(buffer, segmentSize, to) == nil {
+		s.sentPackets.Add(uint64(countFragments(len(buffer), segmentSize)))
+		s.sentBytes.Add(uint64(len(buffer)))
+		return nil
+	}
+	for packet := range slices.Chunk(buffer, segmentSize) {
+		if err := s.writePacket(packet, to); err != nil {
+			return err
+		}
+	}
+	if isOffloaded { // only segmentation failed, as on a device without checksum offload
+		s.canSegment.Store(false)
+	}
+	return nil
 }
 
 func (s *socket) writePacket(packet []byte, to netip.AddrPort) (err error) {

@@ -54,6 +54,12 @@ type CallOptions struct {
 	// Authenticated proves the caller's id and address to the handler and
 	// prevents replay. It costs one more round trip on first contact.
 	Authenticated bool
+	// Replayable saves that round trip for an idempotent authenticated call. The
+	// handler may then get a spoofed address, and a replay after a restart.
+	Replayable bool
+	// ExpectedRoundTrip, if not zero, times the first retransmission to a
+	// server that has not been measured.
+	ExpectedRoundTrip time.Duration
 	// ExpectedReplySize sizes the padding of a first flight, so that a reply
 	// of up to this many bytes needs no second round trip.
 	ExpectedReplySize int
@@ -61,8 +67,7 @@ type CallOptions struct {
 
 // Request is an inbound call.
 type Request struct {
-	// From is the caller. Unless Authenticated is set, its ID is zero and its
-	// Address may be spoofed.
+	// From is the caller. Unless Authenticated is set, its ID is zero.
 	From          identity.Endpoint
 	Authenticated bool
 	// IsAddressValidated reports that the caller receives packets at From.Address.
@@ -74,12 +79,18 @@ type Request struct {
 	// Payload must not be modified.
 	Payload []byte
 
-	sendReply func(payload []byte)
+	replier replier
 }
+
+type replier interface{ sendReply(payload []byte) }
+
+type replierFunc func(payload []byte)
+
+func (f replierFunc) sendReply(payload []byte) { f(payload) }
 
 // NewLocalRequest returns a peer's authenticated request to itself.
 func NewLocalRequest(self identity.Endpoint, payload []byte, timeout time.Duration, sendReply func(payload []byte)) Request {
-	return Request{From: self, Authenticated: true, IsAddressValidated: true, IsLocal: true, Timeout: timeout, Payload: payload, sendReply: sendReply}
+	return Request{From: self, Authenticated: true, IsAddressValidated: true, IsLocal: true, Timeout: timeout, Payload: payload, replier: replierFunc(sendReply)}
 }
 
 // Reply answers the request, from any goroutine and at any later time. Only the
@@ -88,7 +99,7 @@ func (r Request) Reply(payload []byte) error {
 	if err := checkPayloadSize(payload); err != nil {
 		return err
 	}
-	r.sendReply(payload)
+	r.replier.sendReply(payload)
 	return nil
 }
 
@@ -113,16 +124,13 @@ func Open(config Config) (*Transport, error) {
 	if config.Key.Private() == nil {
 		return nil, errors.New("transport configuration has no Key")
 	}
-	acceptor, err := newKeyAcceptor(config.Key, config.Network)
-	if err != nil {
-		return nil, err
-	}
+	var err error
 	t := &Transport{}
 	if t.socket, err = openSocket(config.Listen, config.Conn); err != nil {
 		return nil, err
 	}
 	t.bulk = newBulkTransport(config, t.socket)
-	t.server = newServer(acceptor, t.socket, t.bulk)
+	t.server = newServer(config, t.socket, t.bulk)
 	t.client = newClient(config, t.socket, t.bulk)
 	t.reader.Go(func() { t.socket.readPackets(t.handlePacket) })
 	return t, nil
@@ -138,8 +146,8 @@ func (t *Transport) SetHandler(handler Handler) { t.server.handler.Store(handler
 // GetStatistics returns the counters of the socket.
 func (t *Transport) GetStatistics() Statistics { return t.socket.getStatistics() }
 
-// Call starts a call without blocking or doing public-key work. payload must
-// not be modified afterwards.
+// Call starts a call without blocking. A first contact does about 50 µs of
+// public-key work. payload must not be modified afterwards.
 //
 // Unless Call returns an error or cancel is called first, done runs exactly
 // once, on another goroutine. It must not block or call Close.
@@ -170,17 +178,19 @@ func (t *Transport) Close() error {
 	return t.closeErr
 }
 
-// handlePacket demultiplexes one UDP payload, which it does not retain.
+// handlePacket demultiplexes one UDP payload, which it modifies but does not retain.
 func (t *Transport) handlePacket(packet []byte, from netip.AddrPort) {
 	isWellFormed := false
 	switch {
 	case len(packet) == 0 || len(packet) > maxPacketSize:
 	case packet[0]&quicHeaderBits != 0:
 		isWellFormed = t.bulk.handlePacket(packet, from)
-	case packet[0] == requestPacketType:
-		isWellFormed = t.server.handlePacket(packet, from)
-	case packet[0] == responsePacketType:
-		isWellFormed = t.client.handlePacket(packet)
+	default:
+		if header, isValid := parseHeader(packet); isValid && header.isRequest() {
+			isWellFormed = t.server.handlePacket(&header, packet, from)
+		} else if isValid {
+			isWellFormed = t.client.handlePacket(&header, packet)
+		}
 	}
 	if !isWellFormed {
 		t.socket.malformedPackets.Add(1)

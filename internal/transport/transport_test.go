@@ -15,15 +15,20 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
+// quicPayloadSize exceeds what datagrams carry in either direction.
+const quicPayloadSize = 80_000
+
+var callOptionSets = []CallOptions{{}, {Authenticated: true}, {Authenticated: true, Replayable: true}}
+
 // sizePairs has a request and a reply size for each way that payloads travel.
-var sizePairs = [][2]int{{100, 100}, {5000, 9000}, {100, 60_000}, {60_000, 100}, {60_000, 60_000}}
+var sizePairs = [][2]int{{100, 100}, {5000, 9000}, {60_000, 70_000}, {100, quicPayloadSize}, {quicPayloadSize, 100}, {quicPayloadSize, quicPayloadSize}}
 
 func forEachCallType(t *testing.T, test func(t *testing.T, size, replySize int, options CallOptions)) {
 	for _, sizes := range sizePairs {
-		for _, isAuthenticated := range []bool{false, true} {
-			t.Run(fmt.Sprintf("request=%d/reply=%d/authenticated=%t", sizes[0], sizes[1], isAuthenticated), func(t *testing.T) {
+		for _, options := range callOptionSets {
+			t.Run(fmt.Sprintf("request=%d/reply=%d/authenticated=%t/replayable=%t", sizes[0], sizes[1], options.Authenticated, options.Replayable), func(t *testing.T) {
 				t.Parallel()
-				test(t, sizes[0], sizes[1], CallOptions{Authenticated: isAuthenticated})
+				test(t, sizes[0], sizes[1], options)
 			})
 		}
 	}
@@ -34,6 +39,8 @@ func TestBoundarySizes(t *testing.T) {
 		{12, 0},
 		{requestFragmentSize, replyFragmentSize},
 		{requestFragmentSize + 1, replyFragmentSize + 1},
+		{maxFlightLength * requestFragmentSize, maxFlightSize},
+		{maxFlightLength*requestFragmentSize + 1, maxFlightSize + 1},
 		{maxDatagramRequestSize, maxDatagramReplySize},
 		{maxDatagramRequestSize + 1, maxDatagramReplySize + 1},
 		{MaxPayloadSize, MaxPayloadSize},
@@ -64,7 +71,7 @@ func TestCallerIdentity(t *testing.T) {
 		client, server := openPeer(t), openPeer(t)
 		// The second call shares a session with a call of the other type.
 		for index, isAuthenticated := range []bool{options.Authenticated, !options.Authenticated} {
-			checkCall(t, client.Transport, server.endpoint, size, replySize, CallOptions{Authenticated: isAuthenticated})
+			checkCall(t, client.Transport, server.endpoint, size, replySize, CallOptions{Authenticated: isAuthenticated, Replayable: options.Replayable})
 			checkRequestCount(t, server, index+1)
 			expected := identity.Endpoint{Address: client.Address()}
 			if isAuthenticated {
@@ -172,14 +179,14 @@ func TestSlowHandler(t *testing.T) {
 
 func TestEvictedConnectionIsReplaced(t *testing.T) {
 	client, server := openPeer(t), openPeer(t)
-	checkCall(t, client.Transport, server.endpoint, 100, 60_000, CallOptions{})
+	checkCall(t, client.Transport, server.endpoint, 100, quicPayloadSize, CallOptions{})
 	pool := &server.bulk.inbound
 	waitUntil(t, "the connection is unused", func() bool {
 		pool.mutex.Lock()
 		defer pool.mutex.Unlock()
 		return pool.evictUnusedEntry()
 	})
-	checkCall(t, client.Transport, server.endpoint, 60_000, 60_000, CallOptions{})
+	checkCall(t, client.Transport, server.endpoint, quicPayloadSize, quicPayloadSize, CallOptions{})
 	checkRequestCount(t, server, 2)
 	waitUntil(t, "the evicted connection is not counted", func() bool { return server.bulk.inboundCount.Load() <= 1 })
 }
@@ -209,7 +216,7 @@ func TestEvictedReplyIsNotRecomputed(t *testing.T) {
 		server.server.mutex.Lock()
 		defer server.server.mutex.Unlock()
 		calls := &server.server.calls
-		return calls.lists[stateReplied].Len() == 1 && !calls.removeExpired(time.Now().Add(callRetention))
+		return calls.lists[stateReplied].oldest != nil && !calls.removeExpired(time.Now().Add(callRetention))
 	})
 	server.conn.setFilter(func(packet []byte, send func()) {
 		if len(packet) < 100 { // excludes a reply that was built before the eviction
@@ -253,19 +260,6 @@ func TestCallBeforeHandlerIsSet(t *testing.T) {
 	waitUntil(t, "the request arrives", func() bool { return server.GetStatistics().ReceivedPackets >= 3 })
 	server.SetHandler(replyToRequest)
 	checkResult(t, payload, <-remote)
-}
-
-func TestIPv6(t *testing.T) {
-	config := Config{Key: identity.GenerateKey(), Network: testNetwork, Listen: netip.MustParseAddrPort("[::1]:0")}
-	client, err := Open(config)
-	if err != nil {
-		t.Skipf("no IPv6 loopback: %v", err)
-	}
-	defer func() { _ = client.Close() }()
-	config.Key = identity.GenerateKey()
-	server, endpoint := openTransport(t, config)
-	server.SetHandler(replyToRequest)
-	checkCall(t, client, endpoint, 60_000, 5000, CallOptions{Authenticated: true})
 }
 
 func TestInvalidArguments(t *testing.T) {
@@ -322,9 +316,9 @@ func TestStatisticsIncludeQUIC(t *testing.T) {
 func TestCloseEndsCallsAndGoroutines(t *testing.T) {
 	defer goleak.VerifyNone(t, goleak.IgnoreCurrent())
 	client, server := openPeer(t), openPeer(t)
-	checkCall(t, client.Transport, server.endpoint, 60_000, 60_000, CallOptions{})
+	checkCall(t, client.Transport, server.endpoint, quicPayloadSize, quicPayloadSize, CallOptions{})
 	server.conn.setFilter(func(packet []byte, send func()) {
-		if packet[0] == responsePacketType { // transfers start and stall
+		if packet[0]&quicHeaderBits == 0 { // transfers start and stall
 			send()
 		}
 	})

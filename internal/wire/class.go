@@ -32,6 +32,11 @@ func GetClass(request Message) Class {
 	return ClassRead
 }
 
+// IsReplayable reports whether an authenticated request may run in a first
+// flight, which saves a round trip. Its handler must not trust the caller's
+// address, and a second run at any later time must be harmless.
+func IsReplayable(request Message) bool { return GetClass(request) == ClassWrite }
+
 // PeekType returns a nil pointer of the type of an encoded message, or nil if
 // the type is unknown. It lets a server refuse a request without decoding it.
 func PeekType(data []byte) Message {

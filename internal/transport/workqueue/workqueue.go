@@ -69,6 +69,13 @@ func (q *Queue) GetLength() int {
 	return q.tasks.Len()
 }
 
+// IsIdle reports whether no function runs or waits.
+func (q *Queue) IsIdle() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return q.busyCount == 0
+}
+
 func (q *Queue) runWorker(task func(), isResident bool) {
 	for ; task != nil; task = q.takeTask(isResident) {
 		task()
