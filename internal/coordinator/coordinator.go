@@ -77,7 +77,7 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 	}
 	var err error
 	c.node, err = consensus.New(consensus.Config{
-		Host:            h,
+		Host:            host.Prioritize(h),
 		Index:           c.index,
 		Count:           count,
 		ElectionTimeout: c.network.RenewInterval,

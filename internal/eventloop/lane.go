@@ -1,7 +1,6 @@
 package eventloop
 
 import (
-	"math"
 	"runtime"
 	"time"
 
@@ -14,13 +13,14 @@ import (
 type laneID uint8
 
 const (
-	// laneControl is leases and consensus.
+	// laneControl is this peer's own lease, and consensus.
 	laneControl laneID = iota
 	// laneLocal is timers, calls of the API and replies to this peer's reads.
 	laneLocal
 	// laneBackground is replies to this peer's writes and reconciliations.
 	laneBackground
 	// The other lanes serve requests.
+	laneMembership
 	laneRead
 	laneWrite
 	laneBulkWrite
@@ -46,25 +46,31 @@ type laneLimits struct {
 	// longer than maxQueueDelay.
 	minQueueLength int
 	maxQueueDelay  time.Duration
+	// maxPendingCount bounds the requests that are queued or unanswered.
+	maxPendingCount int
 }
 
 func getLaneLimits() [laneCount]laneLimits {
 	coreCount := runtime.GOMAXPROCS(0)
 	return [laneCount]laneLimits{
-		laneControl:    {8, 8, math.MaxInt32, maxPendingRequestCount, time.Second},
+		laneControl:    {8, 8, 64, 1024, time.Second, 4096},
 		laneLocal:      {weight: 4, workerCount: max(8, coreCount)},
 		laneBackground: {weight: 1, workerCount: max(4, coreCount/2)},
-		laneRead:       {4, max(8, 2*coreCount), 64, 256, 100 * time.Millisecond},
-		laneWrite:      {2, 32, 16, 256, 500 * time.Millisecond},
-		laneBulkWrite:  {1, max(2, coreCount/2), 1, 32, time.Second},
-		laneReconcile:  {1, max(4, coreCount/2), 2, 64, time.Second},
+		// A leader holds each renewal for a round of consensus, and a join for an epoch.
+		laneMembership: {4, 8, 64, 4096, 500 * time.Millisecond, 1 << 16},
+		laneRead:       {4, max(8, 2*coreCount), 64, 256, 100 * time.Millisecond, 1 << 14},
+		laneWrite:      {2, 32, 16, 256, 500 * time.Millisecond, 4096},
+		laneBulkWrite:  {1, max(2, coreCount/2), 1, 32, time.Second, 4096},
+		laneReconcile:  {1, max(4, coreCount/2), 2, 64, time.Second, 4096},
 	}
 }
 
 func getRequestLane(request wire.Message, size int) laneID {
 	switch class := wire.GetClass(request); {
-	case class == wire.ClassControl:
+	case class == wire.ClassConsensus:
 		return laneControl
+	case class == wire.ClassMembership:
+		return laneMembership
 	case class == wire.ClassReconcile:
 		return laneReconcile
 	case class == wire.ClassRead:
@@ -78,7 +84,7 @@ func getRequestLane(request wire.Message, size int) laneID {
 
 func getReplyLane(request wire.Message) laneID {
 	switch wire.GetClass(request) {
-	case wire.ClassControl:
+	case wire.ClassConsensus, wire.ClassMembership:
 		return laneControl
 	case wire.ClassRead:
 		return laneLocal
@@ -114,7 +120,7 @@ func (n *lane) canDispatch() bool {
 
 // hasCapacity reports whether a request of size bytes may join the queue.
 func (n *lane) hasCapacity(size int, now time.Duration) bool {
-	if n.pendingCount >= maxPendingRequestCount || n.pendingBytes+size > maxPendingRequestBytes {
+	if n.pendingCount >= n.maxPendingCount || n.pendingBytes+size > maxPendingRequestBytes {
 		return false
 	}
 	length := n.requests.Len()

@@ -18,6 +18,9 @@ import (
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
+// maxCoordinatorSessionCount holds 60,000 servers during a key rotation, and clients.
+const maxCoordinatorSessionCount = 1 << 18
+
 // ErrClosed reports that the loop was closed.
 var ErrClosed = errors.New("event loop is closed")
 
@@ -31,6 +34,8 @@ type Config struct {
 	// Conn, if set, replaces both sockets. The loop closes it.
 	Conn       net.PacketConn
 	RateLimits RateLimits
+	// Coordinators is set if the loop runs one of them.
+	Coordinators identity.Committee
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -82,6 +87,10 @@ func Open(config Config) (_ *Loop, err error) {
 		l.logger = slog.New(slog.DiscardHandler)
 	}
 	transportConfig := transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn}
+	for _, coordinator := range config.Coordinators {
+		transportConfig.PreferredSources = append(transportConfig.PreferredSources, coordinator.Address.Addr().Unmap())
+		transportConfig.MaxInboundSessionCount = maxCoordinatorSessionCount
+	}
 	if l.inbound, err = transport.Open(transportConfig); err != nil {
 		return nil, err
 	}

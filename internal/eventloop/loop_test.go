@@ -135,6 +135,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 }
 
 func TestUnansweredRequestsAreShed(t *testing.T) {
+	maxPendingRequestCount := getLaneLimits()[laneRead].maxPendingCount
 	var replies []func(wire.Message)
 	dispatched := make(chan struct{})
 	loop, local := openLoop(t, func(_ host.Caller, _ wire.Message, reply func(wire.Message)) {

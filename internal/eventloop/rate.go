@@ -30,8 +30,9 @@ type rateKey struct {
 	// isValidated keeps packets with a forged source from using up the rate of
 	// its owner, who learns an address token from any reply.
 	isValidated bool
-	// isControl keeps the other requests of a subnet from blocking its leases.
-	isControl bool
+	// lane is laneRead for the whole data path. Leases and consensus count apart,
+	// so that other requests from their subnet cannot block them.
+	lane laneID
 }
 
 // rateLimiter counts requests in windows of one second.
@@ -50,7 +51,7 @@ func (r *rateLimiter) chargeRequest(request *transport.Request, id laneID, now t
 	if now >= r.windowEnd {
 		r.windowEnd, r.counts = now+time.Second, map[rateKey]int{}
 	}
-	peer := rateKey{address, request.IsAddressValidated, id == laneControl}
+	peer := rateKey{address, request.IsAddressValidated, min(id, laneRead)}
 	subnet := peer
 	subnet.source = netip.AddrPortFrom(census.GetSubnet(address.Addr()).Addr(), 0)
 	peerCount, subnetCount := r.counts[peer], r.counts[subnet]

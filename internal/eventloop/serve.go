@@ -9,13 +9,8 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// The limits of each lane on requests that are queued or unanswered.
-const (
-	// maxPendingRequestCount admits a lease renewal from each of 10,000 servers at once.
-	maxPendingRequestCount = 1 << 14
-	// maxPendingRequestBytes admits 4 requests of the maximum size.
-	maxPendingRequestBytes = 4 * transport.MaxPayloadSize
-)
+// maxPendingRequestBytes bounds the requests of a lane that are queued or unanswered.
+const maxPendingRequestBytes = 4 * transport.MaxPayloadSize
 
 // Refusals are encoded once, because they are sent when CPU time is scarce.
 var (

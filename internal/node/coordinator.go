@@ -64,7 +64,7 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	if c.DataDirectory == "" {
 		return errors.New("a coordinator needs a data directory")
 	}
-	if err := s.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{Key: c.Key, Conn: c.Conn, Logger: c.Logger}); err != nil {
+	if err := s.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{Coordinators: c.Network.Coordinators, Key: c.Key, Conn: c.Conn, Logger: c.Logger}); err != nil {
 		return err
 	}
 	s.endpoint = c.Network.Coordinators[index]

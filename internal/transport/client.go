@@ -3,11 +3,12 @@ package transport
 import (
 	"context"
 	"fmt"
-	"math"
+	"runtime"
 	"sync"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
 const (
@@ -73,9 +74,12 @@ type client struct {
 	network identity.NetworkID
 	socket  *socket
 	bulk    *bulkTransport
+	// workers does the key agreements that exceed inlineBudget.
+	workers *workqueue.Queue
 
-	mutex    sync.Mutex
-	sessions sessionCache[identity.Endpoint, outboundSession]
+	mutex        sync.Mutex
+	inlineBudget workqueue.InlineBudget
+	sessions     sessionCache[identity.Endpoint, outboundSession]
 	// ephemeral starts sessions until ephemeralExpiry. A second session with one
 	// of ephemeralServers would have the key of the first, and repeat its nonces.
 	ephemeral        *ephemeralKey
@@ -91,6 +95,7 @@ func newClient(config Config, socket *socket, bulk *bulkTransport) *client {
 		network:  config.Network,
 		socket:   socket,
 		bulk:     bulk,
+		workers:  workqueue.New(max(1, runtime.GOMAXPROCS(0)/2), maxOutboundCallCount),
 		sessions: newSessionCache[identity.Endpoint, outboundSession](maxOutboundSessionCount, outboundSessionLifetime),
 		calls:    map[callID]*outboundCall{},
 	}
@@ -104,17 +109,41 @@ func (c *client) startCall(to identity.Endpoint, payload []byte, options CallOpt
 	call.session = c.selectSession(to, now)
 	call.sequence = call.session.callCount
 	call.session.callCount++
-	c.mutex.Unlock()
-	if err := call.session.agreeKey(c.network, to.ID); err != nil {
-		return nil, fmt.Errorf("peer id %s is not a usable Ed25519 key: %w", to.ID, err)
-	}
-	c.mutex.Lock()
 	if err := c.addCall(call); err != nil {
 		c.mutex.Unlock()
 		return nil, err
 	}
-	c.transmitAndUnlock(call)
+	switch {
+	case call.session.hasKey.Load():
+		c.transmitAndUnlock(call)
+	case c.inlineBudget.IsAvailable(workqueue.ReadClock()):
+		c.mutex.Unlock()
+		if err := c.startFirstContact(call, true); err != nil && c.removeCall(call) {
+			return nil, err
+		}
+	default:
+		c.mutex.Unlock()
+		c.workers.Submit(func() { // if the queue is full, the call times out
+			if err := c.startFirstContact(call, false); err != nil {
+				c.finishCall(call, nil, err)
+			}
+		})
+	}
 	return func() { c.removeCall(call) }, nil
+}
+
+// startFirstContact agrees on the key of the call's session, and transmits.
+func (c *client) startFirstContact(call *outboundCall, isInline bool) error {
+	start := workqueue.ReadClock()
+	if err := call.session.agreeKey(c.network, call.to.ID); err != nil {
+		return fmt.Errorf("peer id %s is not a usable Ed25519 key: %w", call.to.ID, err)
+	}
+	c.mutex.Lock()
+	if isInline {
+		c.inlineBudget.Spend(start, workqueue.ReadClock())
+	}
+	c.transmitAndUnlock(call)
+	return nil
 }
 
 func (c *client) addCall(call *outboundCall) error {
@@ -127,7 +156,7 @@ func (c *client) addCall(call *outboundCall) error {
 	call.message = buildMessage(call)
 	call.unsentFragments = call.getAllFragments()
 	c.calls[call.getID()] = call
-	call.timer = time.AfterFunc(math.MaxInt64, func() { c.handleTimeout(call) })
+	call.timer = time.AfterFunc(time.Until(call.deadline), func() { c.handleTimeout(call) })
 	return nil
 }
 
@@ -188,4 +217,5 @@ func (c *client) close() {
 	for _, call := range calls {
 		c.finishCall(call, nil, ErrClosed)
 	}
+	c.workers.Close()
 }

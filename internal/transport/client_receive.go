@@ -13,7 +13,9 @@ const maxRetryCount = 4
 func (c *client) handlePacket(header *packetHeader, packet []byte) bool {
 	c.mutex.Lock()
 	call := c.calls[header.call]
-	if call != nil && header.packetType == shortResponseType {
+	if call != nil && call.packetCount == 0 {
+		call = nil // its session may have no key yet
+	} else if call != nil && header.packetType == shortResponseType {
 		header.token = call.sentToken
 	}
 	c.mutex.Unlock()

@@ -52,7 +52,7 @@ func (call *outboundCall) getAllFragments() fragmentSet {
 // one, and restarts the timer.
 func (c *client) transmitAndUnlock(call *outboundCall) {
 	// A call that has used up its nonces only waits for its deadline.
-	if call.isFinished || call.packetCount > math.MaxUint16-maxFlightLength {
+	if call.isFinished || !call.session.hasKey.Load() || call.packetCount > math.MaxUint16-maxFlightLength {
 		c.mutex.Unlock()
 		return
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
 // captureFirstFlight returns the first transmission of a call, which is not delivered.
@@ -116,6 +117,23 @@ func TestEphemeralKeyStartsOneSessionPerServer(t *testing.T) {
 	if selectKey(client.endpoint, ephemeralKeyLifetime) == replacement {
 		t.Error("an expired ephemeral key started a session")
 	}
+}
+
+func TestResponseBeforeKeyAgreementIsIgnored(t *testing.T) {
+	client, server := openPeer(t), openPeer(t)
+	release := make(chan struct{})
+	client.client.workers = workqueue.New(1, 1)
+	client.client.workers.Submit(func() { <-release })
+	for range 1000 {
+		client.client.inlineBudget.Spend(workqueue.ReadClock(), workqueue.ReadClock()+time.Second)
+	}
+	payload := newPayload(100, 100)
+	results := startCall(client.Transport, server.endpoint, payload, CallOptions{})
+	session := client.client.sessions.getSession(server.endpoint, time.Now())
+	header := packetHeader{packetType: longResponseType, call: newCallID(session.id, 0), token: addressToken{1}}
+	injectPackets(client.Transport, server.Address(), sealPacket(&sessionKey{}, header, &responseBody{fragment: fragment{count: 1}}))
+	close(release)
+	checkResult(t, payload, <-results)
 }
 
 func TestNoncesAreUnique(t *testing.T) {
@@ -230,7 +248,7 @@ func TestTokenIsBoundToAddress(t *testing.T) {
 // installSession adds a session with zero keys to server, and returns both sides.
 func installSession(server *Transport) (*outboundSession, *inboundSession) {
 	session, inbound := &outboundSession{ephemeral: &ephemeralKey{}}, &inboundSession{}
-	session.keyAgreement.Do(func() {})
+	session.hasKey.Store(true)
 	server.server.mutex.Lock()
 	defer server.server.mutex.Unlock()
 	server.server.sessions.addSession(inbound.id, inbound, time.Now())

@@ -1,7 +1,9 @@
 package transport
 
 import (
+	"cmp"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,7 +23,8 @@ type server struct {
 	handler    atomic.Value // of Handler
 	// Proofs have their own queue, so that a flood of first contacts does not
 	// keep a known peer from authenticating.
-	agreements, proofs *handshakeQueue
+	agreements, proofs, preferred *handshakeQueue
+	preferredSources              []netip.Addr
 
 	mutex    sync.Mutex
 	sessions sessionCache[sessionID, inboundSession]
@@ -38,14 +41,16 @@ func newServer(config Config, socket *socket, bulk *bulkTransport) *server {
 		privateKey: convertPrivateKey(config.Key),
 		socket:     socket,
 		bulk:       bulk,
-		sessions:   newSessionCache[sessionID, inboundSession](maxInboundSessionCount, inboundSessionLifetime),
+		sessions:   newSessionCache[sessionID, inboundSession](cmp.Or(config.MaxInboundSessionCount, defaultInboundSessionCount), inboundSessionLifetime),
+
+		preferredSources: config.PreferredSources,
 	}
 	processPacket := func(packet []byte, from netip.AddrPort) {
 		if !s.handleHandshakePacket(packet, from) {
 			socket.malformedPackets.Add(1)
 		}
 	}
-	s.agreements, s.proofs = newHandshakeQueue(processPacket), newHandshakeQueue(processPacket)
+	s.agreements, s.proofs, s.preferred = newHandshakeQueue(processPacket), newHandshakeQueue(processPacket), newHandshakeQueue(processPacket)
 	bulk.findTransfer = s.findTransfer
 	return s
 }
@@ -90,7 +95,7 @@ func (s *server) handlePacket(header *packetHeader, packet []byte, from netip.Ad
 	case session == nil && id != (&sessionContext{s.network, s.id, header.ephemeral}).computeID():
 		return false
 	case session == nil:
-		s.agreements.addPacket(id, packet, from)
+		s.selectQueue(s.agreements, from).addPacket(id, packet, from)
 		return true
 	}
 	var original [maxPacketSize]byte
@@ -101,10 +106,17 @@ func (s *server) handlePacket(header *packetHeader, packet []byte, from netip.Ad
 	request := openRequest(session, header, packet, from)
 	if request != nil && mayHaveProof && request.hasUnverifiedProof() {
 		copy(packet, original[:])
-		s.proofs.addPacket(id, packet, from)
+		s.selectQueue(s.proofs, from).addPacket(id, packet, from)
 		return true
 	}
 	return request != nil && s.handleRequest(request, now)
+}
+
+func (s *server) selectQueue(usual *handshakeQueue, from netip.AddrPort) *handshakeQueue {
+	if slices.Contains(s.preferredSources, from.Addr()) {
+		return s.preferred
+	}
+	return usual
 }
 
 // handleHandshakePacket is handlePacket with key agreement and proof verification.
@@ -189,6 +201,7 @@ func (s *server) expireCalls() {
 func (s *server) close() {
 	s.agreements.workers.Close()
 	s.proofs.workers.Close()
+	s.preferred.workers.Close()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true

@@ -21,8 +21,8 @@ const (
 	// inboundSessionLifetime bounds the age of an address token. It outlasts
 	// the calls of a client that rotates on time.
 	inboundSessionLifetime = 2 * outboundSessionLifetime
-	// maxInboundSessionCount holds 10,000 peers during a key rotation.
-	maxInboundSessionCount = 1 << 15
+	// defaultInboundSessionCount holds 10,000 peers during a key rotation.
+	defaultInboundSessionCount = 1 << 15
 	// maxOutboundSessionCount lets a gateway stay warm with 60,000 servers.
 	maxOutboundSessionCount = 1 << 16
 	// shortHeaderLifetime is how long after a response a client assumes that the
@@ -68,10 +68,11 @@ func (c *sessionCache[K, V]) addSession(key K, session *V, now time.Time) {
 type outboundSession struct {
 	id        sessionID
 	ephemeral *ephemeralKey
-	// keyAgreement sets the next two fields, which are then constant.
+	// keyAgreement sets the next three fields, which are then constant.
 	keyAgreement sync.Once
 	key          sessionKey
 	keyErr       error
+	hasKey       atomic.Bool
 
 	// responseTime is that of the latest response, or zero after a timeout.
 	responseTime time.Time
@@ -97,6 +98,7 @@ func (s *outboundSession) setToken(token addressToken) {
 func (s *outboundSession) agreeKey(network identity.NetworkID, server identity.PeerID) error {
 	s.keyAgreement.Do(func() {
 		s.keyErr = (&sessionContext{network, server, s.ephemeral.public}).deriveClientKey(&s.key, &s.ephemeral.private)
+		s.hasKey.Store(s.keyErr == nil)
 	})
 	return s.keyErr
 }

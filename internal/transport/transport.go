@@ -45,6 +45,10 @@ type Config struct {
 	// Conn, if set, replaces Listen. Its addresses must be *net.UDPAddr. The
 	// transport closes it.
 	Conn net.PacketConn
+	// MaxInboundSessionCount replaces the default of 32,768 unless it is 0.
+	MaxInboundSessionCount int
+	// PreferredSources have their own queue for public-key work.
+	PreferredSources []netip.Addr
 }
 
 // CallOptions are the options of one call.
@@ -146,8 +150,8 @@ func (t *Transport) SetHandler(handler Handler) { t.server.handler.Store(handler
 // GetStatistics returns the counters of the socket.
 func (t *Transport) GetStatistics() Statistics { return t.socket.getStatistics() }
 
-// Call starts a call without blocking. A first contact does about 50 µs of
-// public-key work. payload must not be modified afterwards.
+// Call starts a call without blocking. It does public-key work itself only
+// within a workqueue.InlineBudget. payload must not be modified afterwards.
 //
 // Unless Call returns an error or cancel is called first, done runs exactly
 // once, on another goroutine. It must not block or call Close.

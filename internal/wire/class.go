@@ -15,8 +15,10 @@ const (
 	ClassWrite
 	// ClassReconcile is renewal of records, repair, catch-up and handoff.
 	ClassReconcile
-	// ClassControl is membership leases and consensus.
-	ClassControl
+	// ClassMembership is the requests that change a lease or the roster.
+	ClassMembership
+	// ClassConsensus is the traffic between coordinators.
+	ClassConsensus
 )
 
 // GetClass depends only on the type of request, which may be a nil pointer.
@@ -26,8 +28,10 @@ func GetClass(request Message) Class {
 		return ClassWrite
 	case *Reconcile, *GetHistory:
 		return ClassReconcile
-	case *Renew, *Leave, *Consensus, *Execute:
-		return ClassControl
+	case *Renew, *Leave, *Execute:
+		return ClassMembership
+	case *Consensus:
+		return ClassConsensus
 	}
 	return ClassRead
 }
