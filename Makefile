@@ -6,7 +6,7 @@ LINT := .tools/golangci-lint-$(LINT_VERSION)/golangci-lint
 # The race detector needs cgo, which Go disables when there is no C compiler.
 RACE_FLAG ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 
-.PHONY: build build-compare test test-unit test-compare test-e2e lint demo install release clean
+.PHONY: build build-compare build-clients test test-unit test-compare test-e2e lint demo install release clean
 .NOTPARALLEL:
 
 build:
@@ -15,6 +15,14 @@ build:
 # The worker for `wayfern-lab compare` is a module of its own, with libp2p.
 build-compare: build
 	go build -C lab/kaddht -o ../../bin/wayfern-kaddht .
+
+# Kubo, boxo's client and Helia's client, for the tests in test/e2e/ipfs_test.go.
+build-clients: test/clients/helia/node_modules/.package-lock.json
+	go build -C test/clients -o ../../.tools/clients/ ./boxo github.com/ipfs/kubo/cmd/ipfs
+
+test/clients/helia/node_modules/.package-lock.json: test/clients/helia/package-lock.json
+	@command -v npm >/dev/null || { echo "The test of Helia's client needs Node.js 20 or later, with npm." >&2; exit 1; }
+	cd test/clients/helia && npm ci --ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel=error
 
 test: test-unit test-compare test-e2e
 

@@ -141,7 +141,7 @@ func parseKeys(keys []string) ([][]byte, error) {
 	for i, text := range keys {
 		id, err := contentid.Parse(text)
 		if err != nil {
-			return nil, fmt.Errorf("Keys[%d]: %w", i, err)
+			return nil, fmt.Errorf("element %d of Keys: %w", i, err)
 		}
 		multihashes[i] = id.Hash()
 	}

@@ -1,0 +1,157 @@
+// Command gateway measures the HTTP API against a development network of real
+// processes. It checks every answer, and sends its load open-loop.
+//
+// The overhead stage alternates Go and HTTP lookups on one peer in this process.
+// The throughput stage sends HTTP lookups to one wayfern process.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log"
+	"log/slog"
+	"net"
+	"net/netip"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/devnet"
+	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/node"
+	software "github.com/wayfern/wayfern/internal/software/v2"
+	"github.com/wayfern/wayfern/lab/driver"
+)
+
+const warmUpDuration = 2 * time.Second
+
+var (
+	binaryDirectory = flag.String("bin-dir", "bin", "`directory` with wayfern and wayfern-v1")
+	devnetFlags     = flag.String("devnet", "--servers 40 --upgraded 1 --hold", "flags of devnet up")
+	recordCount     = flag.Int("records", 50_000, "number of provided CIDs")
+	overheadRate    = flag.Int("overhead-rate", 1000, "lookups/s in the overhead stage; 0 skips it")
+	throughputRates = flag.String("rates", "5000,10000", "comma-separated lookups/s of the throughput stage")
+	duration        = flag.Duration("duration", 10*time.Second, "length of each measurement")
+	profilePath     = flag.String("profile", "", "`file` for the gateway's CPU profile at the last rate")
+)
+
+func main() {
+	flag.Parse()
+	if err := run(); err != nil {
+		log.Fatal(err)
+	}
+}
+
+func run() (err error) {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
+	defer stop()
+	binaries, err := filepath.Abs(*binaryDirectory)
+	if err != nil {
+		return err
+	}
+	workspace, err := driver.NewWorkspace(driver.Binaries(binaries), false)
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, workspace.Close()) }()
+	network, err := workspace.NewNetwork()
+	if err != nil {
+		return err
+	}
+	if _, err := network.RunDevnet(ctx, "up", append(strings.Fields(*devnetFlags), "--clients", "2", "--upgraded-clients", "1")...); err != nil {
+		return err
+	}
+	status, err := network.GetStatus(ctx)
+	if err != nil {
+		return err
+	}
+	clients := status.Peers.WithRole(config.RoleClient)
+	load, err := provideWorkload(ctx, clients[0], *recordCount)
+	if err != nil {
+		return err
+	}
+	if *overheadRate > 0 {
+		if err := measureOverhead(ctx, network, load); err != nil {
+			return err
+		}
+	}
+	return measureThroughput(ctx, clients[1], load)
+}
+
+func measureOverhead(ctx context.Context, network driver.Network, load *workload) error {
+	networkConfig, err := config.LoadNetwork(filepath.Join(network.Directory, config.NetworkFileName))
+	if err != nil {
+		return err
+	}
+	settings := config.NewPeer(config.RoleClient)
+	settings.Listen = netip.MustParseAddrPort("127.0.0.1:0")
+	peer, err := node.Start(node.Config{Network: networkConfig, Settings: settings, Key: identity.GenerateKey(), Software: software.NewSoftware()})
+	if err != nil {
+		return err
+	}
+	defer peer.Close()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	server := httpapi.NewPeerServer(peer, httpapi.Config{Logger: slog.Default()})
+	go func() { _ = server.Serve(listener) }() // a failure shows as failed lookups
+	defer server.Close()
+	url := "http://" + listener.Addr().String()
+	finders := []finder{newGoFinder(peer, false), newHTTPFinder(url, false), newGoFinder(peer, true), newHTTPFinder(url, true)}
+	load.run(ctx, *overheadRate, warmUpDuration, finders...)
+	results := load.run(ctx, *overheadRate, *duration, finders...)
+	for i, name := range []string{"Go, whole result", "HTTP, JSON", "Go, first provider", "HTTP, first NDJSON line"} {
+		fmt.Printf("overhead %d/s, %-24s %s\n", *overheadRate, name+":", &results[i])
+	}
+	return ctx.Err()
+}
+
+func measureThroughput(ctx context.Context, gateway devnet.Peer, load *workload) error {
+	find := newHTTPFinder(gateway.API, false)
+	load.run(ctx, 1000, warmUpDuration, find)
+	for text := range strings.FieldsFuncSeq(*throughputRates, func(r rune) bool { return r == ',' }) {
+		rate, err := strconv.Atoi(text)
+		if err != nil || rate <= 0 {
+			return fmt.Errorf("--rates has %q, expected a positive integer", text)
+		}
+		profileErrors := make(chan error, 1)
+		go func() { profileErrors <- saveProfile(ctx, gateway.API) }()
+		before, beforeErr := getCPUSeconds(ctx, gateway.API)
+		result := load.run(ctx, rate, *duration, find)[0]
+		after, afterErr := getCPUSeconds(ctx, gateway.API)
+		if err := errors.Join(beforeErr, afterErr, <-profileErrors); err != nil {
+			return err
+		}
+		fmt.Printf("throughput %d/s: %s; gateway CPU %.0f us/lookup\n", rate, &result, (after-before)*1e6/float64(rate)/duration.Seconds())
+	}
+	return ctx.Err()
+}
+
+func getCPUSeconds(ctx context.Context, url string) (float64, error) {
+	metrics, err := fetchBody(ctx, url+"/metrics")
+	if err != nil {
+		return 0, err
+	}
+	_, rest, _ := strings.Cut(string(metrics), "\nprocess_cpu_seconds_total ")
+	value, _, _ := strings.Cut(rest, "\n")
+	return strconv.ParseFloat(value, 64)
+}
+
+func saveProfile(ctx context.Context, url string) error {
+	if *profilePath == "" {
+		return nil
+	}
+	profile, err := fetchBody(ctx, fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", url, duration.Seconds()))
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(*profilePath, profile, 0o600)
+}

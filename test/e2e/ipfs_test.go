@@ -1,0 +1,107 @@
+package e2e
+
+import (
+	"bytes"
+	"crypto/rand"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/wayfern/wayfern/internal/devnet"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/migration"
+)
+
+func TestKuboFetchesAFileThroughWayfern(t *testing.T) {
+	prepareClients(t)
+	network := startNetwork(t, "--servers 8 --clients 0 --coordinators 1 --upgraded 1 --hold")
+	provider, reader := startKubo(network, oldVersion), startKubo(network, newVersion)
+
+	// The file has several blocks.
+	content, directory := make([]byte, 1<<20+1), t.TempDir()
+	_, _ = rand.Read(content)
+	original, fetched := filepath.Join(directory, "original"), filepath.Join(directory, "fetched")
+	requireNoError(t, os.WriteFile(original, content, 0o600))
+	id := provider.run("add", "--quieter", original)
+
+	// Kubo makes its provide calls in the background.
+	waitUntil(t, func() error {
+		if found := reader.run("routing", "findprovs", id); found != provider.peerID {
+			return fmt.Errorf("findprovs printed %q, expected %s", found, provider.peerID)
+		}
+		return nil
+	})
+	expected := provider.getListenAddress()
+	waitUntil(t, func() error {
+		if found, err := runProgram(newCommandContext(t), reader.getCommand("routing", "findpeer", provider.peerID)...); found != expected {
+			return fmt.Errorf("findpeer printed %q with error %w, expected %s", found, err, expected)
+		}
+		return nil
+	})
+	if peers := reader.run("swarm", "peers"); peers != "" {
+		t.Fatalf("the reader is connected to %s before it fetches, so it would not need a router", peers)
+	}
+	reader.run("get", "--output", fetched, id)
+	if actual, err := os.ReadFile(fetched); err != nil || !bytes.Equal(actual, content) {
+		t.Errorf("fetched %d bytes with error %v, which differ from the %d that were added", len(actual), err, len(content))
+	}
+	// This call fails unless Kubo can decode the response.
+	reader.run("routing", "provide", id)
+	if found := provider.run("routing", "findprovs", id); !strings.Contains(found, reader.peerID) {
+		t.Errorf("findprovs printed %q, expected the reader %s too", found, reader.peerID)
+	}
+}
+
+// routingRequest is the arguments of the programs in test/clients.
+type routingRequest struct{ endpoint, cid, addressFilter, protocolFilter string }
+
+// checkRoutingClients sends request with boxo's client and with Helia's. Each must
+// print expected or, if failureStatus is set, fail with that HTTP status.
+func checkRoutingClients(t *testing.T, reader devnet.Peer, request routingRequest, expected, failureStatus string) {
+	t.Helper()
+	for _, program := range [][]string{{"../../.tools/clients/boxo"}, {"node", "../clients/helia/client.js"}} {
+		output, err := runProgram(newCommandContext(t), append(program, reader.API, request.endpoint, request.cid, request.addressFilter, request.protocolFilter)...)
+		hasStatus := err != nil && (strings.Contains(err.Error(), "StatusCode="+failureStatus) || strings.Contains(err.Error(), "status code: "+failureStatus))
+		if output != expected || failureStatus == "" && err != nil || failureStatus != "" && !hasStatus {
+			t.Errorf("%q with %+v printed %q with error %v, expected %q and failure status %q", program, request, output, err, expected, failureStatus)
+		}
+	}
+}
+
+func TestBoxoAndHeliaClientsSeeAllFourOutcomes(t *testing.T) {
+	prepareClients(t)
+	network := startNetwork(t, "--servers 8 --clients 1 --coordinators 1 --upgraded 1")
+	const tcp, quic = " /ip4/127.0.0.1/tcp/4001", " /ip6/::1/udp/4001/quic-v1"
+	provider, peerID := startClient(network, newVersion, "--provider-address", tcp[1:], "--provider-address", quic[1:])
+	parsedID, err := identity.ParsePeerID(peerID)
+	requireNoError(t, err)
+	content, peerCID := newCID(), cid.NewCidV1(cid.Libp2pKey, parsedID.Multihash()).String()
+	provideCIDs(t, provider, content, peerCID)
+
+	reader := network.getPeers(roleClient)[0]
+	for request, expected := range map[routingRequest]string{
+		{"providers", content, "", ""}:                                                     peerID + tcp + quic,
+		{"providers", content, "quic-v1,ws", "unknown"}:                                    peerID + quic,
+		{"providers", content, "!ip6", ""}:                                                 peerID + tcp,
+		{"providers", content, "webrtc-direct", ""}:                                        "",
+		{"providers", content, "", "transport-bitswap"}:                                    "",
+		{"providers", newCID(), "", ""}:                                                    "",
+		{"peers", peerCID, "", ""}:                                                         peerID + tcp + quic,
+		{"peers", peerCID, "tcp", ""}:                                                      peerID + tcp,
+		{"peers", cid.NewCidV1(cid.Libp2pKey, reader.PeerID.Multihash()).String(), "", ""}: "",
+	} {
+		checkRoutingClients(t, reader, request, expected, "")
+	}
+
+	network.waitForPhase(migration.NewOnly.String())
+	network.runOperatorCommand("migration", "hold")
+	oldReader, _ := startClient(network, oldVersion)
+	checkRoutingClients(t, oldReader, routingRequest{endpoint: "providers", cid: content}, "", "426")
+
+	network.killPeers(network.getPeers(roleServer)...)
+	checkRoutingClients(t, reader, routingRequest{endpoint: "providers", cid: newCID()}, "", "503")
+}
