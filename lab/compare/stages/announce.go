@@ -155,13 +155,19 @@ func (d *driver) checkExpiries(stageName string, kept, lapsing holdings) error {
 	if err != nil {
 		return err
 	}
+	var staleCount, extendedCount int
 	for index, count := range after.countRenewed(holdings{copies: slices.Concat(kept.copies, lapsing.copies)}) {
-		query := after.queries[index]
-		if quorum := len(query.Servers) - d.plan.Config.Parameters.FaultCount; index < len(kept.queries) && count < quorum {
-			d.addViolation("%s: content %d has %d renewed copies in keyspace %d, expected at least %d", stageName, query.Content, count, query.Keyspace, quorum)
-		} else if index >= len(kept.queries) && count > 0 {
-			d.addViolation("%s: withdrawn content %d has %d renewed copies in keyspace %d, expected 0", stageName, query.Content, count, query.Keyspace)
+		if index >= len(kept.queries) {
+			extendedCount += count
+		} else if count < len(after.queries[index].Servers)-d.plan.Config.Parameters.FaultCount {
+			staleCount++
 		}
+	}
+	if staleCount > 0 {
+		d.addViolation("%s: %d of %d sampled replica sets have no write quorum with a later expiry, expected 0", stageName, staleCount, len(kept.queries))
+	}
+	if extendedCount > 0 {
+		d.addViolation("%s: %d copies of withdrawn ids have a later expiry, expected 0", stageName, extendedCount)
 	}
 	return nil
 }

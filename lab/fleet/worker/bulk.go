@@ -25,6 +25,7 @@ func (s *Service) ProvideAll(request Request[[]world.Content], unconfirmedCount 
 func (s *Service) Renew(request Request[None], _ *None) error {
 	const quietTime, maxQuietByteCount = 4 * time.Second, 2000
 	return s.runOnInstance(request.Run, func(i *instance) error {
+		time.Sleep(s.setup.Network.ProbeInterval) // the renewal starts within 1.25 of these
 		for i.context.Err() == nil {
 			previous := s.network.GetTraffic(request.Run.Node)
 			if time.Sleep(quietTime); s.network.GetTraffic(request.Run.Node)-previous < maxQuietByteCount {
