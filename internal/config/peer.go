@@ -45,6 +45,10 @@ type Peer struct {
 	// MaxEntries and MaxEntriesPerWriter are the quotas of each keyspace's store.
 	MaxEntries          int `toml:"max_entries" comment:"Quota of the store of each keyspace. 0 is no limit."`
 	MaxEntriesPerWriter int `toml:"max_entries_per_writer" comment:"Quota of one writer in each keyspace. 0 is no limit."`
+	// MaxEntriesPerKey, MaxLeaseBytes and MaxLeaseBytesPerProvider are as in store.Quota.
+	MaxEntriesPerKey         int `toml:"max_entries_per_key" comment:"Entries that one provider may write under one key. 0 is no limit."`
+	MaxLeaseBytes            int `toml:"max_lease_bytes" comment:"Quota of the record leases of each keyspace. 0 is no limit."`
+	MaxLeaseBytesPerProvider int `toml:"max_lease_bytes_per_provider" comment:"Quota of one provider's record leases in each keyspace. 0 is no limit."`
 	// HandoffTimeout, LogLevel and LogFormat apply to the serve command.
 	HandoffTimeout Duration   `toml:"handoff_timeout" comment:"How long a stopping server may take to pass its records on."`
 	LogLevel       slog.Level `toml:"log_level" comment:"Lowest level to log: debug, info, warn or error."`
@@ -54,13 +58,16 @@ type Peer struct {
 // NewPeer returns the default settings for role.
 func NewPeer(role Role) Peer {
 	return Peer{
-		Role:                role,
-		Listen:              netip.AddrPortFrom(netip.IPv4Unspecified(), 4100),
-		API:                 "127.0.0.1:4180",
-		MaxEntries:          16_000_000,
-		MaxEntriesPerWriter: 8_000_000,
-		HandoffTimeout:      Duration(5 * time.Second),
-		LogFormat:           LogFormatText,
+		Role:                     role,
+		Listen:                   netip.AddrPortFrom(netip.IPv4Unspecified(), 4100),
+		API:                      "127.0.0.1:4180",
+		MaxEntries:               16_000_000,
+		MaxEntriesPerWriter:      8_000_000,
+		MaxEntriesPerKey:         64,
+		MaxLeaseBytes:            1_000_000_000,
+		MaxLeaseBytesPerProvider: 64_000_000,
+		HandoffTimeout:           Duration(5 * time.Second),
+		LogFormat:                LogFormatText,
 	}
 }
 

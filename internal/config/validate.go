@@ -111,6 +111,9 @@ func (p Peer) Validate() error {
 	c.require(splitErr == nil && portErr == nil, `api is %q, expected HOST:PORT, such as "127.0.0.1:4180"`, p.API)
 	c.require(p.MaxEntries >= 0, "max_entries is %d, expected 0 (no limit) or more", p.MaxEntries)
 	c.require(p.MaxEntriesPerWriter >= 0, "max_entries_per_writer is %d, expected 0 (no limit) or more", p.MaxEntriesPerWriter)
+	c.require(p.MaxEntriesPerKey >= 0, "max_entries_per_key is %d, expected 0 (no limit) or more", p.MaxEntriesPerKey)
+	c.require(p.MaxLeaseBytes >= 0, "max_lease_bytes is %d, expected 0 (no limit) or more", p.MaxLeaseBytes)
+	c.require(p.MaxLeaseBytesPerProvider >= 0, "max_lease_bytes_per_provider is %d, expected 0 (no limit) or more", p.MaxLeaseBytesPerProvider)
 	c.require(time.Duration(p.HandoffTimeout) >= time.Millisecond && time.Duration(p.HandoffTimeout) <= maxDuration,
 		`handoff_timeout is %s, expected 1ms or more, as a string with a unit such as "30s"`, p.HandoffTimeout)
 	c.require(p.LogFormat == LogFormatText || p.LogFormat == LogFormatJSON, "log_format is %q, expected %q or %q", p.LogFormat, LogFormatText, LogFormatJSON)

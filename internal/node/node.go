@@ -127,7 +127,10 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 		return nil
 	}
 	peerConfig.Stores = map[keyspace.Version]store.Records{}
-	quota := store.Quota{MaxEntries: c.Settings.MaxEntries, MaxEntriesPerWriter: c.Settings.MaxEntriesPerWriter}
+	quota := store.Quota{
+		MaxEntries: c.Settings.MaxEntries, MaxEntriesPerWriter: c.Settings.MaxEntriesPerWriter, MaxEntriesPerKey: c.Settings.MaxEntriesPerKey,
+		MaxLeaseBytes: c.Settings.MaxLeaseBytes, MaxLeaseBytesPerProvider: c.Settings.MaxLeaseBytesPerProvider,
+	}
 	for _, scheme := range c.Software.Schemes {
 		records, err := disk.OpenRecordsOn(fileSystem, filepath.Join(c.DataDirectory, storeName, fmt.Sprintf("v%d", scheme.Version())), scheme, quota)
 		if err != nil {

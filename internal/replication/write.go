@@ -52,15 +52,10 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, send func(wire.M
 	var records []record.Record
 	var err error
 	h.Router.Offload(func() {
-		batch := request.Batch
-		if !isProvider { // several holders or bridges send the same records
-			records, batch = h.separateHeld(validator, batch)
-		}
-		added, defect := validator.Validate(batch)
-		if records = append(records, added...); defect != nil {
-			err = wire.NewFailure(wire.FailureInvalid, "%v", defect)
-		} else if len(added) > 0 {
-			_, err = h.Records.Put(caller.ID, added, nil)
+		if records, err = validator.Validate(request.Batch); err != nil {
+			err = wire.NewFailure(wire.FailureInvalid, "%v", err)
+		} else if len(records) > 0 {
+			_, err = h.Records.Put(caller.ID, records, nil)
 		}
 	}, func() {
 		if err != nil {
@@ -75,32 +70,6 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, send func(wire.M
 		}
 		send(reply)
 	})
-}
-
-// separateHeld returns the records of batch that are durable here with a lease at
-// least as long, and so need no signature check, and a batch of the rest. It blocks.
-func (h *Holder) separateHeld(validator record.Validator, batch record.Batch) (held []record.Record, rest record.Batch) {
-	leases := record.NewLeaseIndex(batch.Leases)
-	var missing []record.Record
-	for _, entry := range batch.Entries {
-		position, _, err := h.Scheme.ParseEntry(validator.Network, &entry)
-		sent := record.Record{Position: position, Entry: entry, Lease: leases.Find(entry.Claim.ClaimID)}
-		if err != nil || sent.Lease == nil {
-			return nil, batch // the validator names the defect
-		}
-		id, isHeld := sent.ID(), false
-		// After a failed scan the record is written again, which reports the error.
-		_ = h.Records.Scan(record.Range{Lower: id[:], Upper: append(id[:], 0)}, 0, func(r *record.Record) bool {
-			isHeld = r.Entry.Claim == entry.Claim && !sent.Lease.Outlasts(r.Lease)
-			return false
-		})
-		if isHeld {
-			held = append(held, sent)
-		} else {
-			missing = append(missing, sent)
-		}
-	}
-	return held, record.NewBatch(missing)
 }
 
 func getEnclosingPrefix(records []record.Record) (prefix keyspace.Prefix) {

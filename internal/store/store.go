@@ -14,10 +14,16 @@ import (
 // ErrQuota refuses a write that would exceed a quota. Nothing is evicted.
 var ErrQuota = errors.New("storage quota is full")
 
-// Quota limits the entries of one keyspace. Zero is no limit.
+// Quota limits the store of one keyspace. Zero is no limit.
 type Quota struct {
 	MaxEntries          int
 	MaxEntriesPerWriter int
+	// MaxEntriesPerKey limits the entries that a provider itself writes under one key.
+	MaxEntriesPerKey int
+	// MaxLeaseBytes limits all leases, and MaxLeaseBytesPerProvider a provider's
+	// when it writes them itself. The last quarter of each is kept for renewals.
+	MaxLeaseBytes            int
+	MaxLeaseBytesPerProvider int
 }
 
 // State is one small value that is replaced atomically.
@@ -38,10 +44,19 @@ type Records interface {
 	// Put adds the entries and leases of validated records, and more leases.
 	// An entry whose ID exists is left as it is. New entries count against
 	// the quota of writer; if they do not all fit, Put fails with ErrQuota and
-	// writes only the leases. It returns the number of new entries.
+	// writes only the leases. If those do not fit, it writes nothing. It returns
+	// the number of new entries.
 	Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error)
 	// Scan visits the records in bounds in ascending order of ID.
 	Scan(bounds record.Range, cutoff int64, visit func(*record.Record) bool) error
+	// ReadPages visits, for each position under prefix that has entries, a page of
+	// up to pageSize records, at most record.MaxPageSize. A page may be empty, and
+	// is valid only during its visit.
+	//
+	// If after is nil and the records do not fit, the page has those that expire
+	// last, and the rest follow from after = &ClaimID{}. Otherwise it has the claims
+	// above after in ascending order, which no renewal between pages changes.
+	ReadPages(prefix keyspace.Prefix, after *record.ClaimID, pageSize int, cutoff int64, visit func(page []record.Record, hasMore bool) bool) error
 	// ScanProvider is Scan for one provider, at a cost that follows that
 	// provider's records.
 	ScanProvider(provider identity.PeerID, bounds record.Range, cutoff int64, visit func(*record.Record) bool) error

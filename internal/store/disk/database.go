@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,7 +20,10 @@ import (
 type database struct {
 	directory string
 	pebble    *pebble.DB
+	split     pebble.Split
 	failure   *failure
+	// deletedCount is the rows deleted since opening or the last reclaim.
+	deletedCount atomic.Int64
 	// transactions counts the calls that Close waits for.
 	transactions sync.WaitGroup
 
@@ -34,6 +38,8 @@ type database struct {
 	// durableSequence is Pebble's sequence number of a recent durable update.
 	durableSequence uint64
 	isClosed        bool
+	// stopReclaim is set while a reclaim runs.
+	stopReclaim func()
 }
 
 type snapshot struct {
@@ -41,11 +47,13 @@ type snapshot struct {
 	referenceCount int
 }
 
-func openDatabase(fileSystem vfs.FS, directory, content string) (*database, error) {
+func openDatabase(fileSystem vfs.FS, directory, content string, tune tuning) (*database, error) {
 	d := &database{directory: directory, failure: &failure{}, latestCommit: make(chan struct{})}
 	close(d.latestCommit)
+	options := newOptions(fileSystem, d.failure, tune)
+	d.split = options.Comparer.Split
 	var err error
-	if d.pebble, err = pebble.Open(directory, newOptions(fileSystem, d.failure)); err != nil {
+	if d.pebble, err = pebble.Open(directory, options); err != nil {
 		return nil, d.describeError(err)
 	}
 	d.durable = d.newSnapshot()
@@ -98,7 +106,7 @@ func (d *database) View(read func(kv.Reader)) error {
 		durable.referenceCount++
 		d.mutex.Unlock()
 		defer d.releaseSnapshot(durable)
-		return runReader(durable, read)
+		return runReader(durable, d.split, read)
 	})
 }
 
@@ -117,17 +125,18 @@ func (d *database) applyUpdate(write func(kv.Reader, *kv.Batch)) (waitUntilDurab
 	d.updateMutex.Lock()
 	defer d.updateMutex.Unlock()
 	var mutations kv.Batch
-	if err := cmp.Or(runReader(d.pebble, func(reader kv.Reader) { write(reader, &mutations) }), d.failure.get()); err != nil {
+	if err := cmp.Or(runReader(d.pebble, d.split, func(reader kv.Reader) { write(reader, &mutations) }), d.failure.get()); err != nil {
 		return nil, err
 	}
 	previousCommit := d.latestCommit
 	if len(mutations) == 0 {
 		return func() { <-previousCommit }, nil
 	}
-	batch := d.pebble.NewBatch()
+	batch := d.pebble.NewBatchWithSize(getEncodedSize(mutations))
 	for _, mutation := range mutations {
 		if mutation.IsDeletion {
 			err = cmp.Or(err, batch.Delete(mutation.Key, nil))
+			d.deletedCount.Add(1)
 		} else {
 			err = cmp.Or(err, batch.Set(mutation.Key, mutation.Value, nil))
 		}
@@ -150,6 +159,15 @@ func (d *database) applyUpdate(write func(kv.Reader, *kv.Batch)) (waitUntilDurab
 	}, nil
 }
 
+func getEncodedSize(mutations kv.Batch) int {
+	const headerSize, mutationOverhead = 32, 5
+	size := headerSize
+	for i := range mutations {
+		size += mutationOverhead + len(mutations[i].Key) + len(mutations[i].Value)
+	}
+	return size
+}
+
 // publishSnapshot gives later views a snapshot whose sync has ended, unless it failed.
 func (d *database) publishSnapshot(synced *snapshot, sequence uint64) {
 	unused := synced
@@ -165,7 +183,9 @@ func (d *database) publishSnapshot(synced *snapshot, sequence uint64) {
 func (d *database) Close() error {
 	d.mutex.Lock()
 	wasClosed := d.isClosed
-	d.isClosed = true
+	if d.isClosed = true; d.stopReclaim != nil {
+		d.stopReclaim()
+	}
 	d.mutex.Unlock()
 	if wasClosed {
 		return nil

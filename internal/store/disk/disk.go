@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/schema"
@@ -36,7 +37,7 @@ func OpenRecords(directory string, scheme record.Scheme, quota store.Quota) (*Re
 
 // OpenRecordsOn is OpenRecords on fileSystem.
 func OpenRecordsOn(fileSystem vfs.FS, directory string, scheme record.Scheme, quota store.Quota) (*Records, error) {
-	database, err := openReopeningDatabase(fileSystem, directory, fmt.Sprintf("the records of keyspace v%d", scheme.Version()))
+	database, err := openReopeningDatabase(fileSystem, directory, fmt.Sprintf("the records of keyspace v%d", scheme.Version()), tuneForRecords)
 	if err != nil {
 		return nil, err
 	}
@@ -45,6 +46,27 @@ func OpenRecordsOn(fileSystem vfs.FS, directory string, scheme record.Scheme, qu
 		return nil, errors.Join(err, database.Close())
 	}
 	return &Records{Records: records, database: database}, nil
+}
+
+// Delete implements store.Records.
+func (r *Records) Delete(keys keyspace.Set) error {
+	defer r.startReclaim()
+	return r.Records.Delete(keys)
+}
+
+// Expire implements store.Records.
+func (r *Records) Expire(cutoff int64) error {
+	defer r.startReclaim()
+	return r.Records.Expire(cutoff)
+}
+
+// startReclaim frees the space of deleted entries, which have two rows each, once
+// they amount to a sixteenth of the live ones.
+func (r *Records) startReclaim() {
+	if current, err := r.database.acquire(); err == nil {
+		defer r.database.release()
+		current.startReclaim(2 * r.GetCount() / 16)
+	}
 }
 
 // Close waits for the calls in progress and releases the directory.

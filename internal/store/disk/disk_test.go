@@ -115,10 +115,11 @@ func TestCorruptTableFailsReads(t *testing.T) {
 	}
 	storetest.RequireNoError(t, errors.Join(records.database.current.pebble.Flush(), records.Close()))
 	paths, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
-	data, err := os.ReadFile(paths[0])
+	path := paths[1] // the first has the counters
+	data, err := os.ReadFile(path)
 	storetest.RequireNoError(t, err)
 	data[len(data)/4] ^= 1 // in a block of entries
-	storetest.RequireNoError(t, os.WriteFile(paths[0], data, 0o600))
+	storetest.RequireNoError(t, os.WriteFile(path, data, 0o600))
 	records, err = OpenRecords(directory, v2.Scheme{}, store.Quota{})
 	storetest.RequireNoError(t, err)
 	defer records.Close()

@@ -98,8 +98,7 @@ func TestReturnedWritesSurviveCrash(t *testing.T) {
 }
 
 func TestUnsyncedWriteIsNeitherReadNorConfirmed(t *testing.T) {
-	getFileCache() // the shared caches must be created outside the bubble
-	getBlockCache()
+	getFileCache() // the shared cache must be created outside the bubble
 	synctest.Test(t, func(t *testing.T) {
 		var isBlocking atomic.Bool
 		var syncCount, returnedCount atomic.Int64

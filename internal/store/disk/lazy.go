@@ -24,7 +24,9 @@ type lazyDatabase struct {
 }
 
 func openLazyDatabase(fileSystem vfs.FS, directory, content string) (*lazyDatabase, error) {
-	l := &lazyDatabase{open: func() (*reopeningDatabase, error) { return openReopeningDatabase(fileSystem, directory, content) }}
+	l := &lazyDatabase{open: func() (*reopeningDatabase, error) {
+		return openReopeningDatabase(fileSystem, directory, content, tuneForCatalog)
+	}}
 	_, err := fileSystem.Stat(directory)
 	_, err = l.getDatabase(!errors.Is(err, fs.ErrNotExist))
 	return l, err

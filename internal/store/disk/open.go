@@ -3,6 +3,7 @@ package disk
 import (
 	"io"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wayfern/wayfern/internal/store/kv"
@@ -18,7 +19,7 @@ type Database interface {
 // whose keys must start with an ASCII tilde. It refuses a directory that was
 // created with another content.
 func OpenDatabase(fileSystem vfs.FS, directory, content string) (Database, error) {
-	database, err := openReopeningDatabase(fileSystem, directory, content)
+	database, err := openReopeningDatabase(fileSystem, directory, content, func(*pebble.Options) {})
 	if err != nil {
 		return nil, err
 	}

@@ -7,17 +7,15 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wayfern/wayfern/internal/store/schema"
 )
 
 const (
-	// blockCacheSize is shared by a process's databases, and also pays for their memtables.
-	blockCacheSize = 128 << 20
 	// maxOpenTableCount bounds the descriptors that a process's databases cache.
 	maxOpenTableCount = 512
 	// fileCacheShardCount is small because each shard has a goroutine.
 	fileCacheShardCount = 2
-	// maxMemTableSize is reached by doubling from 256 KiB as memtables fill.
-	maxMemTableSize = 8 << 20
 	// bloomBitsPerKey gives about 1% of false positives.
 	bloomBitsPerKey = 10
 	// maxL0SublevelCount is high enough that no write waits for a compaction,
@@ -25,19 +23,36 @@ const (
 	maxL0SublevelCount = 1000
 )
 
-// The caches live as long as the process.
-var (
-	getBlockCache = sync.OnceValue(func() *pebble.Cache { return pebble.NewCache(blockCacheSize) })
-	getFileCache  = sync.OnceValue(func() *pebble.FileCache { return pebble.NewFileCache(fileCacheShardCount, maxOpenTableCount) })
-)
+// The file cache lives as long as the process.
+var getFileCache = sync.OnceValue(func() *pebble.FileCache { return pebble.NewFileCache(fileCacheShardCount, maxOpenTableCount) })
 
-func newOptions(fileSystem vfs.FS, failure *failure) *pebble.Options {
+// tuning adapts the options to one kind of store. A memtable reaches its size by
+// doubling from 256 KiB, and is charged to the block cache, which fills on demand.
+type tuning func(*pebble.Options)
+
+// tuneForCatalog suits hundreds of millions of random inserts.
+func tuneForCatalog(options *pebble.Options) {
+	options.CacheSize, options.MemTableSize = 128<<20, 32<<20
+	options.CompactionConcurrencyRange = func() (int, int) { return 2, 2 }
+}
+
+// tuneForRecords suits point reads within a small memory.
+func tuneForRecords(options *pebble.Options) {
+	options.CacheSize, options.MemTableSize = 12<<20, 4<<20
+	options.Levels[0].IndexBlockSize = 64 << 10 // one level of index per table
+	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
+		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, schema.GetTableGroupEnd(start), nil
+	}
+}
+
+func newOptions(fileSystem vfs.FS, failure *failure, tune tuning) *pebble.Options {
+	comparer := *pebble.DefaultComparer
+	comparer.Name, comparer.Split = "wayfern", schema.GetFilterPrefixLength
 	options := &pebble.Options{
 		FS:                    &failStopFS{FS: fileSystem, failure: failure},
 		FormatMajorVersion:    pebble.FormatWALSyncChunks, // tells a corrupt log from a torn one
-		Cache:                 getBlockCache(),
+		Comparer:              &comparer,
 		FileCache:             getFileCache(),
-		MemTableSize:          maxMemTableSize,
 		L0StopWritesThreshold: maxL0SublevelCount,
 		// Loading statistics retries without a pause if a table is unreadable.
 		DisableTableStats: true,
@@ -49,8 +64,9 @@ func newOptions(fileSystem vfs.FS, failure *failure) *pebble.Options {
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit it
 	// The default scheduler wakes every 100 ms to notice a higher concurrency
-	// limit. Here the limit is always 1, so this variant loses nothing.
+	// limit. Here the limit is constant, so this variant loses nothing.
 	options.Experimental.CompactionScheduler = compactionScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), failure}
+	tune(options)
 	return options
 }
 
@@ -84,5 +100,5 @@ func (l compactionLimit) GetAllowedWithoutPermission() int {
 	if l.failure.get() != nil {
 		return 0
 	}
-	return 1
+	return l.DBForCompaction.GetAllowedWithoutPermission()
 }

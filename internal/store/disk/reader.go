@@ -13,29 +13,43 @@ import (
 type reader struct {
 	kv.Status
 	source pebble.Reader
+	split  pebble.Split
 	// lookup serves every Get, so that ascending keys reuse the loaded blocks.
 	lookup *pebble.Iterator
+	// idle serves the next Scan within one filter prefix, for the same reason.
+	idle *pebble.Iterator
 }
 
-func runReader(source pebble.Reader, read func(kv.Reader)) error {
-	r := reader{source: source}
+func runReader(source pebble.Reader, split pebble.Split, read func(kv.Reader)) error {
+	r := reader{source: source, split: split}
 	read(&r)
-	if r.lookup != nil {
-		r.Fail(r.lookup.Close())
-	}
+	r.closeIterator(r.lookup)
+	r.closeIterator(r.idle)
 	return r.Err()
+}
+
+func (r *reader) closeIterator(iterator *pebble.Iterator) {
+	if iterator != nil {
+		r.Fail(iterator.Close())
+	}
+}
+
+// openIterator returns nil if it fails the reader.
+func (r *reader) openIterator(options pebble.IterOptions) *pebble.Iterator {
+	options.UseL6Filters = true
+	iterator, err := r.source.NewIter(&options)
+	r.Fail(err)
+	return iterator
 }
 
 func (r *reader) Get(key []byte) ([]byte, bool) {
 	if r.lookup == nil {
-		var err error
-		r.lookup, err = r.source.NewIter(&pebble.IterOptions{UseL6Filters: true})
-		r.Fail(err)
+		r.lookup = r.openIterator(pebble.IterOptions{})
 	}
 	if r.Err() != nil {
 		return nil, false
 	}
-	if !r.lookup.SeekPrefixGE(key) { // the default comparer's prefix is the whole key
+	if !r.lookup.SeekPrefixGE(key) || !bytes.Equal(r.lookup.Key(), key) {
 		r.Fail(r.lookup.Error())
 		return nil, false
 	}
@@ -46,20 +60,39 @@ func (r *reader) Get(key []byte) ([]byte, bool) {
 
 func (r *reader) Scan(lower, upper []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(key, value []byte) bool) {
-		if bytes.Compare(lower, upper) >= 0 {
-			return
-		}
-		iterator, err := r.source.NewIter(&pebble.IterOptions{LowerBound: lower, UpperBound: upper})
-		if err != nil {
-			r.Fail(err)
-			return
-		}
-		defer func() { r.Fail(iterator.Close()) }()
-		for isValid := iterator.First(); isValid; isValid = iterator.Next() {
-			value, err := iterator.ValueAndErr()
-			if r.Fail(err); r.Err() != nil || !yield(iterator.Key(), value) {
-				return
+		switch {
+		case r.Err() != nil || bytes.Compare(lower, upper) >= 0:
+		case bytes.Equal(r.split.Prefix(lower), r.split.Prefix(upper)):
+			r.scanPrefix(lower, upper, yield)
+		default:
+			if iterator := r.openIterator(pebble.IterOptions{LowerBound: lower, UpperBound: upper}); iterator != nil {
+				defer r.closeIterator(iterator)
+				r.yieldRows(iterator, iterator.First(), nil, yield)
 			}
 		}
 	}
+}
+
+// scanPrefix reads no table whose filter lacks the prefix that the bounds share.
+func (r *reader) scanPrefix(lower, upper []byte, yield func(key, value []byte) bool) {
+	iterator := r.idle
+	if r.idle = nil; iterator == nil {
+		iterator = r.openIterator(pebble.IterOptions{})
+	}
+	if iterator != nil {
+		r.yieldRows(iterator, iterator.SeekPrefixGE(lower), upper, yield)
+		r.closeIterator(r.idle) // of a nested Scan
+		r.idle = iterator
+	}
+}
+
+// yieldRows ends at upper, unless it is nil.
+func (r *reader) yieldRows(iterator *pebble.Iterator, isValid bool, upper []byte, yield func(key, value []byte) bool) {
+	for ; isValid && (upper == nil || bytes.Compare(iterator.Key(), upper) < 0); isValid = iterator.Next() {
+		value, err := iterator.ValueAndErr()
+		if r.Fail(err); r.Err() != nil || !yield(iterator.Key(), value) {
+			return
+		}
+	}
+	r.Fail(iterator.Error())
 }

@@ -31,8 +31,8 @@ type reopeningDatabase struct {
 	isClosed   bool
 }
 
-func openReopeningDatabase(fileSystem vfs.FS, directory, content string) (_ *reopeningDatabase, err error) {
-	r := &reopeningDatabase{open: func() (*database, error) { return openDatabase(fileSystem, directory, content) }}
+func openReopeningDatabase(fileSystem vfs.FS, directory, content string, tune tuning) (_ *reopeningDatabase, err error) {
+	r := &reopeningDatabase{open: func() (*database, error) { return openDatabase(fileSystem, directory, content, tune) }}
 	if r.current, err = r.open(); err != nil {
 		return nil, err
 	}

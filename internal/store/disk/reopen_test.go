@@ -21,8 +21,7 @@ import (
 // runAfterWriteError confirms one batch and has a second fail with writeErr, in
 // the operations that isFailing selects. It runs check once writes succeed again.
 func runAfterWriteError(t *testing.T, writeErr error, isFailing func(errorfs.OpKind) bool, check func(*testing.T, *vfs.MemFS, *Records)) {
-	getFileCache() // the shared caches must be created outside the bubble
-	getBlockCache()
+	getFileCache() // the shared cache must be created outside the bubble
 	synctest.Test(t, func(t *testing.T) {
 		var isInjecting atomic.Bool
 		fileSystem := vfs.NewCrashableMem()

@@ -2,25 +2,21 @@ package schema
 
 import (
 	"iter"
-	"slices"
 
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/kv"
 	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
-// providerChunkSize is the number of providers that share the syncs of an Expire.
-const providerChunkSize = 128
-
 // Delete implements store.Records. It is not atomic: a crash may leave some of
 // the entries.
 func (r *Records) Delete(keys keyspace.Set) error {
 	defer r.summaries.BeginChange(&summary.Change{Keys: keys})()
-	return r.deleteEntries(
-		func(reader kv.Reader) iter.Seq[record.ID] { return findEntries(reader, keys) },
-		func(*leaseReader, record.ClaimID) bool { return true },
+	defer r.rankings.invalidate()
+	return updateInChunks(r,
+		func(leases *leaseReader) iter.Seq[record.ID] { return findEntries(leases.Reader, keys) },
+		(*transaction).deleteEntry,
 	)
 }
 
@@ -43,111 +39,37 @@ func findEntries(reader kv.Reader, keys keyspace.Set) iter.Seq[record.ID] {
 	}
 }
 
-// Expire implements store.Records. It reads one row per provider, and the
-// entries of only those providers that have an expired lease.
-func (r *Records) Expire(cutoff int64) error {
-	r.expireMutex.Lock()
-	defer r.expireMutex.Unlock()
-	defer r.summaries.BeginChange(&summary.Change{ExpiredCutoff: cutoff})()
-	var providers []identity.PeerID
-	err := r.database.View(func(reader kv.Reader) {
-		for key, data := range kv.ScanPrefix(reader, providerTable.newKey()) {
-			var row providerRow
-			if decodeRow(reader, key, data, &row) && (row.hasOrphans || row.earliestExpiry <= cutoff) {
-				var provider identity.PeerID
-				copy(provider[:], key[1:])
-				providers = append(providers, provider)
+// updateInChunks finds candidates in a snapshot, which delays no write, and runs
+// write for chunkSize of them in each update. write must check its candidate again.
+func updateInChunks[T any](r *Records, findCandidates func(*leaseReader) iter.Seq[T], write func(*transaction, *T)) error {
+	return r.view(func(snapshot *leaseReader) {
+		var chunk []T
+		flush := func() {
+			if len(chunk) > 0 && snapshot.Err() == nil {
+				_, err := r.update(func(t *transaction) {
+					for i := range chunk {
+						write(t, &chunk[i])
+					}
+				})
+				snapshot.Fail(err)
+			}
+			chunk = chunk[:0]
+		}
+		for candidate := range findCandidates(snapshot) {
+			if chunk = append(chunk, candidate); len(chunk) == chunkSize {
+				flush()
 			}
 		}
-	})
-	if err != nil {
-		return err
-	}
-	for chunk := range slices.Chunk(providers, providerChunkSize) {
-		if err := r.expireProviders(chunk, cutoff); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-// expireProviders removes the leases first. A concurrent Put brings its own
-// lease, so the search for orphans that follows cannot miss one.
-func (r *Records) expireProviders(providers []identity.PeerID, cutoff int64) error {
-	err := r.updateProviders(providers, func(leases *leaseSet) (providerState, leaseDifference) {
-		remaining, difference := leases.removeExpired(cutoff)
-		return providerState{leases: remaining, hasOrphans: true}, difference
-	})
-	if err != nil {
-		return err
-	}
-	err = r.deleteEntries(func(reader kv.Reader) iter.Seq[record.ID] { return r.findOrphans(reader, providers) }, isOrphan)
-	if err != nil {
-		return err
-	}
-	return r.updateProviders(providers, func(leases *leaseSet) (providerState, leaseDifference) {
-		return providerState{leases: leases}, leaseDifference{}
+		flush()
 	})
 }
 
-func (r *Records) updateProviders(providers []identity.PeerID, getNextState func(*leaseSet) (providerState, leaseDifference)) error {
-	return r.database.Update(func(reader kv.Reader, batch *kv.Batch) {
-		stored := r.newLeaseReader(reader)
-		for _, provider := range providers {
-			next, difference := getNextState(stored.getState(provider).leases)
-			stored.setState(batch, provider, next, difference)
-		}
-	})
-}
-
-func isOrphan(leases *leaseReader, claim record.ClaimID) bool { return leases.findLease(claim) == nil }
-
-func (r *Records) findOrphans(reader kv.Reader, providers []identity.PeerID) iter.Seq[record.ID] {
-	return func(yield func(record.ID) bool) {
-		leases := r.newLeaseReader(reader)
-		for _, provider := range providers {
-			for key := range kv.ScanPrefix(reader, providerIndexTable.newKey(provider[:])) {
-				if id := parseIndexKey(key); isOrphan(leases, getClaimID(&id)) && !yield(id) {
-					return
-				}
-			}
-		}
+func (t *transaction) deleteEntry(id *record.ID) {
+	key := appendEntryKey(make([]byte, 0, idKeySize), id)
+	if data, exists := t.Get(key); exists {
+		value, _ := parseEntryValue(t.Reader, key, data)
+		t.addUsage(value.getWriter(id), usage{entryCount: -1})
+		t.batch.Delete(key)
+		t.batch.Delete(appendIndexKey(make([]byte, 0, idKeySize), id))
 	}
-}
-
-// deleteEntries finds candidates in a snapshot, which delays no write, and
-// deletes those for which isDeletable holds within the deleting update.
-func (r *Records) deleteEntries(findCandidates func(kv.Reader) iter.Seq[record.ID], isDeletable func(*leaseReader, record.ClaimID) bool) error {
-	return r.database.View(func(snapshot kv.Reader) {
-		var chunk []record.ID
-		for id := range findCandidates(snapshot) {
-			if chunk = append(chunk, id); len(chunk) == chunkSize {
-				snapshot.Fail(r.deleteChunk(chunk, isDeletable))
-				chunk = chunk[:0]
-			}
-		}
-		if len(chunk) > 0 && snapshot.Err() == nil {
-			snapshot.Fail(r.deleteChunk(chunk, isDeletable))
-		}
-	})
-}
-
-func (r *Records) deleteChunk(ids []record.ID, isDeletable func(*leaseReader, record.ClaimID) bool) error {
-	_, err := r.updateCounted(func(reader kv.Reader, batch *kv.Batch) (difference int) {
-		leases, writerDifferences := r.newLeaseReader(reader), map[identity.PeerID]int{}
-		for i := range ids {
-			row, key := newEntryRow(&ids[i]), newEntryKey(&ids[i])
-			if isDeletable(leases, row.Entry.Claim.ClaimID) && getRow(reader, key, row) {
-				batch.Delete(key)
-				batch.Delete(newIndexKey(&ids[i]))
-				writerDifferences[row.writer]--
-				difference--
-			}
-		}
-		for writer, writerDifference := range writerDifferences {
-			addToCounter(reader, batch, writerTable.newKey(writer[:]), writerDifference)
-		}
-		return difference
-	})
-	return err
 }

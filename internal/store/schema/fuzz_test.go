@@ -46,6 +46,9 @@ func FuzzRecordRows(f *testing.F) {
 		visit := func(*record.Record) bool { return true }
 		_ = records.Scan(record.Range{}, 0, visit)
 		_ = records.ScanProvider(providerID, record.Range{}, 0, visit)
+		for _, after := range []*record.ClaimID{nil, {Provider: providerID, Serial: 1}} {
+			_ = records.ReadPages(keyspace.Prefix{}, after, 1, 0, func([]record.Record, bool) bool { return true })
+		}
 		_, _ = records.Summarize(keyspace.FullSet(), record.Range{}, 0)
 		_, _ = records.Put(providerID, storetest.NewRecords(v1.Scheme{}, storetest.NewLease(providerID, 2, 3, 20)), nil)
 		_ = records.Expire(10)

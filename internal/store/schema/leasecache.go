@@ -1,60 +1,178 @@
 package schema
 
 import (
+	"math"
+	"slices"
+	"sort"
 	"sync"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
-// maxLeaseCacheSize holds about 30,000 providers with one lease each.
-const maxLeaseCacheSize = 32 << 20
+const (
+	// maxLeaseCacheSize holds about 6,000 leases.
+	maxLeaseCacheSize = 4 << 20
+	// stripeCount is the number of groups of providers whose changes are tracked apart.
+	stripeCount = 64
+)
 
-// leaseCache holds decoded lease sets. They are found by digest, so the cache
-// needs no invalidation and suits every snapshot.
-type leaseCache struct {
-	mutex sync.Mutex
-	// sets has each provider's two latest sets, because reads use the durable
-	// one while its successor is being synced.
-	sets map[identity.PeerID][2]*leaseSet
+// leaseRowSet holds decoded rows up to maxLeaseCacheSize. The zero value is empty.
+type leaseRowSet struct {
+	// rows is in ascending order for each provider.
+	rows map[identity.PeerID][]*leaseRow
 	size int
 }
 
-func (c *leaseCache) get(provider identity.PeerID, expected digest) *leaseSet {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, set := range c.sets[provider] {
-		if set != nil && set.digest == expected {
-			return set
+func getMemorySize(rows ...*leaseRow) (size int) {
+	const rowOverhead, leaseOverhead, rangeSize, addressOverhead = 150, 100, 16, 32
+	for _, row := range rows {
+		size += rowOverhead
+		for _, lease := range row.leases {
+			size += leaseOverhead + lease.encodedSize + rangeSize*cap(lease.Serials) + addressOverhead*len(lease.Addresses)
 		}
+	}
+	return size
+}
+
+// findRow returns the index of the first row that does not end before serial.
+func findRow(rows []*leaseRow, serial uint64) int {
+	return sort.Search(len(rows), func(i int) bool { return rows[i].Last >= serial })
+}
+
+// get returns the row that spans serial, or nil.
+func (set *leaseRowSet) get(provider identity.PeerID, serial uint64) *leaseRow {
+	rows := set.rows[provider]
+	if index := findRow(rows, serial); index < len(rows) && rows[index].First <= serial {
+		return rows[index]
 	}
 	return nil
 }
 
-func (c *leaseCache) add(provider identity.PeerID, set *leaseSet) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.sets == nil {
-		c.sets = map[identity.PeerID][2]*leaseSet{}
+// replace puts added in the place of the rows that overlap span.
+func (set *leaseRowSet) replace(provider identity.PeerID, span record.SerialRange, added ...*leaseRow) {
+	rows := set.rows[provider]
+	first := findRow(rows, span.First)
+	end := first + sort.Search(len(rows)-first, func(i int) bool { return rows[first+i].First > span.Last })
+	set.size += getMemorySize(added...) - getMemorySize(rows[first:end]...)
+	if rows = slices.Replace(rows, first, end, added...); len(rows) == 0 {
+		delete(set.rows, provider)
+		return
 	}
-	previous := c.sets[provider]
-	c.sets[provider] = [2]*leaseSet{set, previous[0]}
-	c.size += set.size - getTotalSize(previous[1])
-	for evicted, sets := range c.sets { // a map's order is random
-		if c.size <= maxLeaseCacheSize {
-			break
+	if set.rows == nil {
+		set.rows = map[identity.PeerID][]*leaseRow{}
+	}
+	set.rows[provider] = rows
+}
+
+// add evicts rows of random providers to make room for row.
+func (set *leaseRowSet) add(provider identity.PeerID, row *leaseRow) {
+	if maxSize := maxLeaseCacheSize - getMemorySize(row); set.size > maxSize {
+		for evicted, rows := range set.rows { // a map's order is random
+			// A provider with many rows loses an eighth of them.
+			if set.replace(evicted, record.SerialRange{Last: rows[len(rows)/8].Last}); set.size <= maxSize-maxLeaseCacheSize/256 {
+				break
+			}
 		}
-		if evicted != provider {
-			c.size -= getTotalSize(sets[:]...)
-			delete(c.sets, evicted)
-		}
+	}
+	set.replace(provider, row.SerialRange, row)
+}
+
+// leaseCache holds rows that are durable and that no write is changing. A write
+// evicts the rows that it replaces, and a transaction may add a row only if no
+// write to that provider's stripe has run since the transaction began.
+type leaseCache struct {
+	mutex sync.Mutex
+	set   leaseRowSet
+	// changeCount counts the changes that have ended.
+	changeCount uint64
+	stripes     [stripeCount]struct {
+		activeCount     int
+		lastChangeCount uint64
 	}
 }
 
-func getTotalSize(sets ...*leaseSet) (size int) {
-	for _, set := range sets {
-		if set != nil {
-			size += set.size
-		}
+func getStripeIndex(provider identity.PeerID) int { return int(provider[0]) % stripeCount }
+
+// beginChange must run before a change of the rows in span is visible, and
+// endChange after it is durable or has failed.
+func (c *leaseCache) beginChange(provider identity.PeerID, span record.SerialRange) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.stripes[getStripeIndex(provider)].activeCount++
+	c.set.replace(provider, span)
+}
+
+func (c *leaseCache) endChange(provider identity.PeerID) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.changeCount++
+	stripe := &c.stripes[getStripeIndex(provider)]
+	stripe.activeCount, stripe.lastChangeCount = stripe.activeCount-1, c.changeCount
+}
+
+func (c *leaseCache) get(provider identity.PeerID, serial uint64) *leaseRow {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.set.get(provider, serial)
+}
+
+// add caches a row that was read after changeCount changes, if it is still current.
+func (c *leaseCache) add(provider identity.PeerID, row *leaseRow, changeCount uint64) (isAdded bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if stripe := &c.stripes[getStripeIndex(provider)]; stripe.activeCount > 0 || stripe.lastChangeCount > changeCount {
+		return false
 	}
-	return size
+	c.set.add(provider, row)
+	return true
+}
+
+// leaseReader finds leases for one transaction. In a view it may find a lease
+// that became durable after the snapshot.
+type leaseReader struct {
+	// Reader is set once the transaction has begun.
+	kv.Reader
+	cache       *leaseCache
+	changeCount uint64
+	// uncached has the rows that the cache refused, and empty rows for gaps.
+	uncached leaseRowSet
+}
+
+// newLeaseReader must run before the transaction begins.
+func (c *leaseCache) newLeaseReader() *leaseReader {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return &leaseReader{cache: c, changeCount: c.changeCount}
+}
+
+// findLease returns the preferred lease of an entry, or nil.
+func (l *leaseReader) findLease(id *record.ID) *record.Lease {
+	claim := getClaimID(id)
+	row := l.cache.get(claim.Provider, claim.Serial)
+	if row == nil {
+		row = l.uncached.get(claim.Provider, claim.Serial)
+	}
+	if row == nil {
+		row = l.readRow(claim)
+	}
+	return row.find(claim.Serial)
+}
+
+// readRow returns the row that spans the claim, or an empty one for its gap.
+func (l *leaseReader) readRow(claim record.ClaimID) *leaseRow {
+	row := &leaseRow{SerialRange: record.SerialRange{First: claim.Serial, Last: math.MaxUint64}}
+	for key, data := range scanLeaseRows(l.Reader, claim.Provider, claim.Serial) {
+		if next := decodeLeaseRow(l.Reader, key, data); next != nil && next.First > claim.Serial {
+			row.Last = next.First - 1
+		} else if next != nil {
+			row = next
+		}
+		break
+	}
+	if len(row.leases) == 0 || !l.cache.add(claim.Provider, row, l.changeCount) {
+		l.uncached.add(claim.Provider, row)
+	}
+	return row
 }

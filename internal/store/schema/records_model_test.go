@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"maps"
 	"math"
@@ -45,7 +46,14 @@ func (m *recordsModel) put(writer identity.PeerID, records []record.Record, leas
 			writerCount++
 		}
 	}
-	if len(next) > m.quota.MaxEntries || writerCount > m.quota.MaxEntriesPerWriter {
+	ownCounts := map[keyspace.Position]int{}
+	for _, entry := range next {
+		if entry.writer == writer && entry.Entry.Claim.Provider == writer {
+			ownCounts[entry.Position]++
+		}
+	}
+	isKeyFull := slices.ContainsFunc(slices.Collect(maps.Values(ownCounts)), func(count int) bool { return count > m.quota.MaxEntriesPerKey })
+	if isKeyFull || len(next) > m.quota.MaxEntries || writerCount > m.quota.MaxEntriesPerWriter {
 		return 0, store.ErrQuota
 	}
 	m.entries = next
@@ -128,7 +136,7 @@ func TestRecordsMatchModel(t *testing.T) {
 	runOnBackends(t, func(t *testing.T, b backend) {
 		for seed := range uint64(4) {
 			g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), now: 10}
-			model := &recordsModel{quota: store.Quota{MaxEntries: 120, MaxEntriesPerWriter: 50}, entries: map[record.ID]modelEntry{}}
+			model := &recordsModel{quota: store.Quota{MaxEntries: 120, MaxEntriesPerWriter: 50, MaxEntriesPerKey: 4}, entries: map[record.ID]modelEntry{}}
 			open := b.newRecordsOpener(t, model.quota)
 			records := open()
 			for step := range 500 {
@@ -140,6 +148,7 @@ func TestRecordsMatchModel(t *testing.T) {
 					t.Fatalf("seed %d, step %d: count is %d, expected %d", seed, step, records.GetCount(), len(model.entries))
 				}
 				compareRandomScans(t, g, model, records)
+				compareRandomPages(t, g, model, records)
 			}
 		}
 	})
@@ -187,4 +196,47 @@ func compareRandomScans(t *testing.T, g *generator, model *recordsModel, records
 	compare("Scan", records.Scan(bounds, cutoff, visit), expected)
 	expected = slices.DeleteFunc(expected, func(r record.Record) bool { return r.Entry.Claim.Provider != provider })
 	compare("ScanProvider", records.ScanProvider(provider, bounds, cutoff, visit), expected)
+	var ids, expectedIDs []record.ID
+	for _, r := range model.scan(bounds, 0) {
+		if r.Entry.Claim.Provider == provider {
+			expectedIDs = append(expectedIDs, r.ID())
+		}
+	}
+	err := records.ScanProviderIDs(provider, bounds, func(id *record.ID) bool { ids = append(ids, *id); return true })
+	if err != nil || !slices.Equal(ids, expectedIDs) {
+		t.Fatalf("ScanProviderIDs of %x returned %d IDs and error %v, which differ from the %d expected", bounds, len(ids), err, len(expectedIDs))
+	}
+}
+
+// getExpectedPages returns the non-empty pages of live, which is in ascending order.
+func getExpectedPages(live []record.Record, after *record.ClaimID, pageSize int) (pages []page) {
+	live = slices.DeleteFunc(live, func(r record.Record) bool { return after != nil && r.Entry.Claim.Compare(*after) <= 0 })
+	for _, r := range live {
+		if len(pages) == 0 || pages[len(pages)-1].records[0].Position != r.Position {
+			pages = append(pages, page{})
+		}
+		pages[len(pages)-1].records = append(pages[len(pages)-1].records, r)
+	}
+	for i, p := range pages {
+		if len(p.records) > pageSize {
+			if after == nil {
+				slices.SortStableFunc(p.records, func(a, b record.Record) int { return cmp.Compare(b.Lease.Expiry, a.Lease.Expiry) })
+			}
+			pages[i] = page{p.records[:pageSize], true}
+		}
+	}
+	return pages
+}
+
+func compareRandomPages(t *testing.T, g *generator, model *recordsModel, records store.Records) {
+	all, prefix, cutoff, pageSize := model.scan(record.Range{}, 0), keyspace.Prefix{}, g.now-2+g.Int64N(8), 1+g.IntN(12)
+	var after *record.ClaimID
+	if len(all) > 0 {
+		prefix = keyspace.NewPrefix(all[g.IntN(len(all))].Position, []int{0, 1, 3, 64, keyspace.BitCount}[g.IntN(5)])
+		after = []*record.ClaimID{nil, nil, {}, &all[g.IntN(len(all))].Entry.Claim.ClaimID}[g.IntN(4)]
+	}
+	expected := getExpectedPages(model.scan(record.NewPrefixRange(prefix), cutoff), after, pageSize)
+	if found := readPages(t, records, prefix, after, pageSize, cutoff); !reflect.DeepEqual(found, expected) {
+		t.Fatalf("the %d pages of %d under %s after %v at cutoff %d differ from the %d expected", len(found), pageSize, prefix, after, cutoff, len(expected))
+	}
 }

@@ -1,9 +1,12 @@
 package schema_test
 
 import (
+	"bytes"
 	"errors"
+	"runtime"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -32,13 +35,23 @@ func requireCount(t *testing.T, records store.Records, expected int) {
 	}
 }
 
-func countRows(t *testing.T, database kv.Database, prefix string) (rowCount int) {
+func countRows(t *testing.T, database kv.Database) (rowCount int) {
 	storetest.RequireNoError(t, database.View(func(reader kv.Reader) {
-		for range reader.Scan([]byte(prefix), []byte(prefix+"\xff\xff")) {
+		for range reader.Scan(nil, []byte{0xff}) {
 			rowCount++
 		}
 	}))
 	return rowCount
+}
+
+// countLeases counts the copies of provider's id, with which each stored lease starts.
+func countLeases(t *testing.T, database kv.Database) (leaseCount int) {
+	storetest.RequireNoError(t, database.View(func(reader kv.Reader) {
+		for _, value := range kv.ScanPrefix(reader, []byte("l")) {
+			leaseCount += bytes.Count(value, provider[:])
+		}
+	}))
+	return leaseCount
 }
 
 func openRecords(t *testing.T, database kv.Database) *schema.Records {
@@ -63,12 +76,12 @@ func TestDominatedLeasesAreDroppedAndExpireLeavesNoRow(t *testing.T) {
 		{storetest.NewLease(provider, 0, 2999, 22), 1},
 	} {
 		putLease(t, records, step.lease)
-		if count := countRows(t, database, "l"); count != step.expectedCount {
+		if count := countLeases(t, database); count != step.expectedCount {
 			t.Fatalf("%d leases are stored after %+v, expected %d", count, step.lease.Serials, step.expectedCount)
 		}
 	}
 	storetest.RequireNoError(t, records.Expire(22))
-	if count := countRows(t, database, ""); count != 0 {
+	if count := countRows(t, database); count != 0 {
 		t.Fatalf("%d rows remain", count)
 	}
 }
@@ -90,7 +103,7 @@ func (d *interruptedDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
 	return d.Database.Update(write)
 }
 
-// An Expire of 1,500 entries has four updates: leases, two chunks and the provider's row.
+// An Expire of 1,500 entries has four updates: leases, two chunks and the orphans' row.
 const expiredCount, expireUpdateCount = 1500, 4
 
 func TestExpireKeepsRecordsRenewedBetweenItsUpdates(t *testing.T) {
@@ -117,7 +130,7 @@ func TestExpireResumesAfterInterruption(t *testing.T) {
 			t.Fatalf("Expire returned %v, expected the error of update %d", err, updateNumber)
 		}
 		storetest.RequireNoError(t, openRecords(t, database).Expire(10))
-		if count := countRows(t, database, ""); count != 0 {
+		if count := countRows(t, database); count != 0 {
 			t.Fatalf("%d rows remain after a failure of update %d", count, updateNumber)
 		}
 	}
@@ -160,16 +173,53 @@ func TestConcurrentPutsRespectQuota(t *testing.T) {
 	})
 }
 
+// Each lease has every 40th serial, so a row per serial would repeat it 100 times.
+func TestInterleavedLeasesAreStoredAtMostTwice(t *testing.T) {
+	const leaseCount, rangeCount = 40, 100
+	database := kv.NewMemory()
+	records := openRecords(t, database)
+	for i := range uint64(leaseCount) {
+		lease := &record.Lease{Provider: provider, Sequence: i, Expiry: 10}
+		for serial := i; serial < leaseCount*rangeCount; serial += leaseCount {
+			lease.Serials = record.AppendSerial(lease.Serials, serial)
+		}
+		putLease(t, records, lease)
+	}
+	if requireCount(t, records, leaseCount); countLeases(t, database) > 2*leaseCount {
+		t.Fatalf("%d copies of %d leases are stored", countLeases(t, database), leaseCount)
+	}
+}
+
+// A reader that overlaps a renewal must not leave the old lease in the cache.
+func TestReadAfterRenewalSeesItsLease(t *testing.T) {
+	runOnBackends(t, func(t *testing.T, b backend) {
+		records, isDone := b.newRecordsOpener(t, store.Quota{})(), atomic.Bool{}
+		var group sync.WaitGroup
+		defer group.Wait()
+		defer isDone.Store(true)
+		group.Go(func() {
+			for ; !isDone.Load(); runtime.Gosched() {
+				_ = records.Scan(record.Range{}, 0, func(*record.Record) bool { return true })
+			}
+		})
+		for expiry := int64(1); expiry <= 200; expiry++ {
+			if putLease(t, records, storetest.NewLease(provider, 1, 3, expiry)); len(storetest.ScanAll(t, records, expiry-1)) != 3 {
+				t.Fatalf("a read after the renewal until %d has an older lease", expiry)
+			}
+		}
+	})
+}
+
 func TestPutRefusesEntryWithoutLease(t *testing.T) {
 	database := kv.NewMemory()
 	uncovered := storetest.NewRecord(v2.Scheme{}, storetest.NewLease(provider, 1, 1, 10), 2, 0)
-	if _, err := openRecords(t, database).Put(provider, []record.Record{uncovered}, nil); err == nil || countRows(t, database, "") != 0 {
-		t.Fatalf("Put returned %v and wrote %d rows, expected an error and none", err, countRows(t, database, ""))
+	if _, err := openRecords(t, database).Put(provider, []record.Record{uncovered}, nil); err == nil || countRows(t, database) != 0 {
+		t.Fatalf("Put returned %v and wrote %d rows, expected an error and none", err, countRows(t, database))
 	}
 }
 
 func TestCorruptRowFailsScan(t *testing.T) {
-	for _, prefix := range []string{"e", "l", "p"} {
+	for _, prefix := range []string{"e", "l"} {
 		database := kv.NewMemory()
 		putLease(t, openRecords(t, database), storetest.NewLease(provider, 1, 1, 10))
 		storetest.RequireNoError(t, database.Update(func(reader kv.Reader, batch *kv.Batch) {

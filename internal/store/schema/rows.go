@@ -25,8 +25,9 @@ const (
 	entryTable         table = 'e'
 	providerIndexTable table = 'i'
 	leaseTable         table = 'l'
-	providerTable      table = 'p'
-	writerTable        table = 'w'
+	leaseSizeTable     table = 'd'
+	orphanTable        table = 'o'
+	usageTable         table = 'w'
 	// Catalog.
 	itemTable          table = 'n'
 	lastItemTable      table = 'a'
@@ -61,6 +62,14 @@ func decodeNumberKey(reader kv.Reader, key []byte) uint64 {
 	var number [8]byte
 	decodeRow(reader, key, key[1:], codec.Func(func(c *codec.Codec) { c.Fixed(number[:]) }))
 	return binary.BigEndian.Uint64(number[:])
+}
+
+// checkKeySize reports whether key has the expected size, and fails reader if not.
+func checkKeySize(reader kv.Reader, key []byte, expected int) bool {
+	if len(key) != expected {
+		reader.Fail(fmt.Errorf("stored row %x is corrupt: its key has %d bytes, expected %d", key, len(key), expected))
+	}
+	return len(key) == expected
 }
 
 // decodeRow reports whether data decodes into value, and fails reader if not.

@@ -1,0 +1,119 @@
+package schema
+
+import (
+	"bytes"
+	"encoding/binary"
+	"iter"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store/kv"
+	"github.com/wayfern/wayfern/internal/store/summary"
+)
+
+// orphanSpan spans the serials of a provider whose leases were removed, and whose
+// entries may remain.
+type orphanSpan record.SerialRange
+
+func (span *orphanSpan) Code(c *codec.Codec) {
+	codec.Uint(c, &span.First)
+	codec.Uint(c, &span.Last)
+}
+
+// Expire implements store.Records. It reads the start of each row of leases, and
+// the index of only those providers that have an expired lease.
+//
+// It removes the leases first. A concurrent Put brings its own lease, so the
+// search for orphans that follows cannot miss one.
+func (r *Records) Expire(cutoff int64) error {
+	r.expireMutex.Lock()
+	defer r.expireMutex.Unlock()
+	defer r.summaries.BeginChange(&summary.Change{ExpiredCutoff: cutoff})()
+	if err := r.expireLeases(cutoff); err != nil {
+		return err
+	}
+	err := updateInChunks(r, findOrphans, func(t *transaction, id *record.ID) {
+		if t.findLease(id) == nil {
+			t.deleteEntry(id)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	return updateInChunks(r,
+		func(leases *leaseReader) iter.Seq[[]byte] {
+			return findKeys(leases.Reader, orphanTable, func([]byte) bool { return true })
+		},
+		func(t *transaction, key *[]byte) { t.batch.Delete(*key) },
+	)
+}
+
+// findKeys yields the keys in a table whose value is selected.
+func findKeys(reader kv.Reader, t table, isSelected func(value []byte) bool) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for key, value := range kv.ScanPrefix(reader, t.newKey()) {
+			if isSelected(value) && !yield(bytes.Clone(key)) {
+				return
+			}
+		}
+	}
+}
+
+// expireLeases removes the leases that end at or before cutoff. Their serials
+// have no later lease, or it would have been preferred.
+func (r *Records) expireLeases(cutoff int64) error {
+	findExpired := func(leases *leaseReader) iter.Seq[[]byte] {
+		return findKeys(leases.Reader, leaseTable, func(value []byte) bool {
+			earliestExpiry, _ := binary.Uvarint(value)
+			return int64(earliestExpiry) <= cutoff
+		})
+	}
+	// The rows arrive in ascending order, so one provider's span is open at a time.
+	var orphanKey []byte
+	var span orphanSpan
+	defer func() {
+		if orphanKey != nil {
+			r.rankings.invalidate()
+		}
+	}()
+	return updateInChunks(r, findExpired, func(t *transaction, key *[]byte) {
+		data, exists := t.Get(*key)
+		if !exists {
+			return
+		}
+		row := decodeLeaseRow(t.Reader, *key, data)
+		if row == nil {
+			return
+		}
+		provider, _ := parseLeaseKey(t.Reader, *key)
+		edit := leaseEdit{provider: provider, removed: []*leaseRow{row}}
+		if remaining := slices.DeleteFunc(slices.Clone(row.leases), func(lease *storedLease) bool { return lease.Expiry <= cutoff }); len(remaining) > 0 {
+			edit.added = []*leaseRow{{row.SerialRange, remaining}}
+		}
+		t.applyLeaseEdit(&edit)
+		if nextKey := orphanTable.newKey(provider[:]); !bytes.Equal(nextKey, orphanKey) {
+			orphanKey, span = nextKey, orphanSpan(row.SerialRange)
+			getRow(t.Reader, orphanKey, &span)
+		}
+		span = orphanSpan{min(span.First, row.First), max(span.Last, row.Last)}
+		t.batch.Set(orphanKey, codec.Append(nil, &span))
+	})
+}
+
+func findOrphans(leases *leaseReader) iter.Seq[record.ID] {
+	return func(yield func(record.ID) bool) {
+		for key, data := range kv.ScanPrefix(leases.Reader, orphanTable.newKey()) {
+			var span orphanSpan
+			if !checkKeySize(leases.Reader, key, 1+len(identity.PeerID{})) || !decodeRow(leases.Reader, key, data, &span) {
+				return
+			}
+			for id := range scanIndex(leases.Reader, identity.PeerID(key[1:]), record.Range{}) {
+				if serial := getClaimID(id).Serial; span.First <= serial && serial <= span.Last && leases.findLease(id) == nil && !yield(*id) {
+					return
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package schema
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+)
+
+// pageBuffer is the records of one page, and the bytes of their keys and tags.
+type pageBuffer struct {
+	records []record.Record
+	fields  []byte
+}
+
+var pageBuffers = sync.Pool{New: func() any { return &pageBuffer{} }}
+
+// pageReader is one call of ReadPages.
+type pageReader struct {
+	*leaseReader
+	*pageBuffer
+	rankings *rankingCache
+	// changeCount is that of rankings before the snapshot.
+	changeCount uint64
+	after       *record.ClaimID
+	pageSize    int
+	cutoff      int64
+	visit       func(page []record.Record, hasMore bool) bool
+}
+
+// ReadPages implements store.Records.
+func (r *Records) ReadPages(prefix keyspace.Prefix, after *record.ClaimID, pageSize int, cutoff int64, visit func(page []record.Record, hasMore bool) bool) error {
+	p := pageReader{rankings: &r.rankings, changeCount: r.rankings.getChangeCount(), after: after, pageSize: pageSize, cutoff: cutoff, visit: visit}
+	p.pageBuffer, _ = pageBuffers.Get().(*pageBuffer)
+	defer pageBuffers.Put(p.pageBuffer)
+	first, last := prefix.First(), prefix.Last()
+	return r.view(func(leases *leaseReader) {
+		p.leaseReader, p.records, p.fields = leases, p.records[:0], p.fields[:0]
+		// Unlike a successor, this upper bound keeps one position within one filter prefix.
+		for lower, upper := entryTable.newKey(first[:]), newPositionEnd(last); lower != nil; {
+			lower = p.readUntilSeek(lower, upper)
+		}
+	})
+}
+
+// newPositionEnd returns a key above all entries of position, and below the next position's.
+func newPositionEnd(position keyspace.Position) []byte {
+	return entryTable.newKey(position[:], maxKeySuffix)
+}
+
+// readUntilSeek visits pages from lower on. It returns the key at which to go
+// on after skipping entries, or nil at the end.
+func (p *pageReader) readUntilSeek(lower, upper []byte) (next []byte) {
+	var position keyspace.Position
+	// A seek past p.after continues its position.
+	hasPosition := len(lower) == idKeySize+1 && lower[idKeySize] == 0
+	copy(position[:], lower[1:])
+	for key, data := range p.Scan(lower, upper) {
+		id := parseEntryKey(key)
+		if hasPosition && !bytes.Equal(id[:providerOffset], position[:]) && !p.finishPage(p.records, false) {
+			return nil
+		}
+		position, hasPosition = getPosition(&id), true
+		if p.after != nil && getClaimID(&id).Compare(*p.after) <= 0 && checkKeySize(p.Reader, key, idKeySize) {
+			return append(appendEntryKey(nil, new(record.NewID(position, *p.after))), 0)
+		}
+		lease := p.findLease(&id)
+		if lease == nil || lease.Expiry <= p.cutoff {
+			continue
+		}
+		if len(p.records) == p.pageSize {
+			page := p.records
+			if p.after == nil {
+				page = p.rankings.getFreshest(p.leaseReader, p.changeCount, position, p.pageSize)
+				page = slices.DeleteFunc(page, func(r record.Record) bool { return r.Lease.Expiry <= p.cutoff })
+			}
+			if !checkKeySize(p.Reader, key, idKeySize) || !p.finishPage(page, true) {
+				return nil
+			}
+			return newPositionEnd(position)
+		}
+		if value, isValid := parseEntryValue(p.Reader, key, data); isValid {
+			p.records = append(p.records, value.newRecord(&id, lease, &p.fields))
+		}
+	}
+	if hasPosition {
+		p.finishPage(p.records, false)
+	}
+	return nil
+}
+
+func (p *pageReader) finishPage(page []record.Record, hasMore bool) (isContinued bool) {
+	p.records, p.fields = p.records[:0], p.fields[:0]
+	return p.Err() == nil && p.visit(page, hasMore)
+}

@@ -1,0 +1,156 @@
+package schema
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/summary"
+)
+
+// pendingEntry is a record of a Put.
+type pendingEntry struct {
+	id     record.ID
+	record *record.Record
+}
+
+// splitRuns yields the longest runs of values that belong with their first one.
+func splitRuns[T any](values []T, isSameRun func(first, other *T) bool) iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for first, end := 0, 1; first < len(values); end++ {
+			if end == len(values) || !isSameRun(&values[first], &values[end]) {
+				if !yield(values[first:end]) {
+					return
+				}
+				first = end
+			}
+		}
+	}
+}
+
+// sortEntries returns the first record of each ID, in ascending order.
+func sortEntries(records []record.Record) ([]*pendingEntry, error) {
+	entries, sorted := make([]pendingEntry, len(records)), make([]*pendingEntry, len(records))
+	for i := range records {
+		r := &records[i]
+		if r.Lease == nil || !r.Lease.Covers(r.Entry.Claim.ClaimID) {
+			return nil, fmt.Errorf("claim %d of provider %s has no lease", r.Entry.Claim.Serial, r.Entry.Claim.Provider)
+		}
+		entries[i], sorted[i] = pendingEntry{r.ID(), r}, &entries[i]
+	}
+	slices.SortStableFunc(sorted, func(a, b *pendingEntry) int { return bytes.Compare(a.id[:], b.id[:]) })
+	return slices.CompactFunc(sorted, func(a, b *pendingEntry) bool { return a.id == b.id }), nil
+}
+
+// Put implements store.Records. It fails, and writes nothing, if a record's lease
+// does not cover it.
+func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error) {
+	entries, err := sortEntries(records)
+	if err != nil {
+		return 0, err
+	}
+	leaseGroups, change := groupLeases(records, leases), &summary.Change{Positions: make([]keyspace.Position, len(records))}
+	for i := range records {
+		change.Positions[i] = records[i].Position
+	}
+	defer r.summaries.BeginChange(change)()
+	defer r.rankings.logChanges(leaseGroups)
+	var quotaErr error
+	addedCount, err := r.update(func(t *transaction) {
+		var edits []leaseEdit
+		for _, group := range leaseGroups {
+			edits = t.planLeaseEdits(edits, group)
+		}
+		if quotaErr = t.checkLeaseQuota(r.quota, writer, edits); quotaErr != nil {
+			return
+		}
+		for i := range edits {
+			t.applyLeaseEdit(&edits[i])
+			r.logRenewals(t, change, &edits[i])
+		}
+		added, keyErr := t.selectNewEntries(r.quota, writer, entries)
+		if quotaErr = cmp.Or(keyErr, t.checkEntryQuota(r.quota, writer, len(added))); quotaErr == nil {
+			t.writeEntries(writer, added)
+		}
+	})
+	return addedCount, cmp.Or(err, quotaErr)
+}
+
+// logRenewals tells the summaries of the leases that may change the expiry of a
+// stored entry.
+func (r *Records) logRenewals(t *transaction, change *summary.Change, edit *leaseEdit) {
+	isLogged := map[digest]bool{}
+	if _, hasOrphans := t.Get(orphanTable.newKey(edit.provider[:])); !hasOrphans {
+		if len(edit.removed) == 0 {
+			return
+		}
+		for _, row := range edit.removed {
+			for _, lease := range row.leases {
+				isLogged[lease.digest] = true
+			}
+		}
+	}
+	for _, row := range edit.added {
+		for _, lease := range row.leases {
+			if !isLogged[lease.digest] {
+				isLogged[lease.digest] = true
+				r.summaries.AddRenewal(change, &lease.Lease)
+			}
+		}
+	}
+}
+
+// selectNewEntries returns the entries that are not stored. It fails if they give
+// a provider too many entries of its own writing under one key.
+func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID, entries []*pendingEntry) ([]*pendingEntry, error) {
+	added := make([]*pendingEntry, 0, len(entries))
+	var upper []byte
+	for run := range splitRuns(entries, func(a, b **pendingEntry) bool { return bytes.Equal((*a).id[:serialOffset], (*b).id[:serialOffset]) }) {
+		upper = append(append(append(upper[:0], byte(entryTable)), run[0].id[:serialOffset]...), maxKeySuffix[:9]...)
+		isOwn, ownCount, previousCount := run[0].record.Entry.Claim.Provider == writer, 0, len(added)
+		for key, data := range t.Scan(upper[:1+serialOffset], upper) {
+			for ; len(run) > 0 && bytes.Compare(run[0].id[:], key[1:]) <= 0; run = run[1:] {
+				if !bytes.Equal(run[0].id[:], key[1:]) {
+					added = append(added, run[0])
+				}
+			}
+			if value, _ := parseEntryValue(t.Reader, key, data); len(value.writer) == 0 {
+				ownCount++
+			}
+		}
+		if added = append(added, run...); isOwn {
+			if err := checkLimit(len(added)-previousCount, quota.MaxEntriesPerKey, "entries per key and provider", func() int { return ownCount }); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return added, nil
+}
+
+// writeEntries adds each table's rows in ascending order, which a backend inserts fastest.
+func (t *transaction) writeEntries(writer identity.PeerID, entries []*pendingEntry) {
+	const typicalValueSize = 136
+	buffer := make([]byte, 0, len(entries)*(2*idKeySize+typicalValueSize))
+	take := func(appended []byte) []byte {
+		buffer = appended[len(appended):]
+		return slices.Clip(appended)
+	}
+	*t.batch = slices.Grow(*t.batch, 2*len(entries)+4)
+	for _, entry := range entries {
+		key := take(appendEntryKey(buffer, &entry.id))
+		t.batch.Set(key, take(appendEntryValue(buffer, entry.record, &writer)))
+	}
+	slices.SortStableFunc(entries, func(a, b *pendingEntry) int {
+		return bytes.Compare(a.id[providerOffset:serialOffset], b.id[providerOffset:serialOffset])
+	})
+	for _, entry := range entries {
+		t.batch.Set(take(appendIndexKey(buffer, &entry.id)), nil)
+	}
+	t.addUsage(writer, usage{entryCount: len(entries)})
+}

@@ -1,0 +1,155 @@
+package schema
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+)
+
+const (
+	// maxRankingCount bounds the cached rankings, of about 40 kB each.
+	maxRankingCount = 32
+	// changeLogSize is the number of changes after which an unread ranking is built anew.
+	changeLogSize = 4096
+)
+
+// ranking is the records with the latest expiry at one position. Expiries only
+// grow, so a ranking follows writes by reading the entries of their providers.
+type ranking struct {
+	mutex sync.Mutex
+	// records has up to record.MaxPageSize, in the order of compareFreshness.
+	records []*record.Record
+	// changeCount is the number of changes that records reflects, if it has any.
+	changeCount uint64
+	// entryCount, as of the last scan, measures the cost of building it anew.
+	entryCount atomic.Int64
+}
+
+func compareFreshness(a *record.Record, expiry int64, claim record.ClaimID) int {
+	return cmp.Or(cmp.Compare(expiry, a.Lease.Expiry), a.Entry.Claim.Compare(claim))
+}
+
+// scan merges the records whose ID starts with prefix, and returns their number.
+func (k *ranking) scan(leases *leaseReader, prefix []byte) (count int64) {
+	leases.scanRecords(record.Range{Lower: prefix, Upper: slices.Concat(prefix, maxKeySuffix)}, -1, func(id *record.ID, lease *record.Lease, value entryValue) bool {
+		count++
+		claim := getClaimID(id)
+		index, _ := slices.BinarySearchFunc(k.records, claim, func(r *record.Record, claim record.ClaimID) int { return compareFreshness(r, lease.Expiry, claim) })
+		previousIndex := slices.IndexFunc(k.records, func(r *record.Record) bool { return r.Entry.Claim.ClaimID == claim })
+		if previousIndex >= 0 && !k.records[previousIndex].Lease.Outlasts(lease) {
+			k.records = slices.Delete(k.records, previousIndex, previousIndex+1)
+		} else if previousIndex >= 0 || index == record.MaxPageSize {
+			return true
+		}
+		k.records = slices.Insert(k.records[:min(len(k.records), record.MaxPageSize-1)], index, value.newRetainedRecord(id, lease))
+		return true
+	})
+	return count
+}
+
+// rankingCache holds the rankings of the positions with the most entries.
+type rankingCache struct {
+	mutex    sync.Mutex
+	rankings map[keyspace.Position]*ranking
+	// log has the provider of change n at n % changeLogSize, from firstLogged to
+	// below changeCount. It is nil until the first ranking.
+	log                      *[changeLogSize]identity.PeerID
+	firstLogged, changeCount uint64
+}
+
+func (c *rankingCache) getChangeCount() uint64 {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.changeCount
+}
+
+// logChanges must run after a Put of these leases is durable, and before it returns.
+func (c *rankingCache) logChanges(leaseGroups [][]*storedLease) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for _, group := range leaseGroups {
+		if c.log != nil {
+			c.log[c.changeCount%changeLogSize] = group[0].Provider
+		} else {
+			c.firstLogged = c.changeCount + 1
+		}
+		c.changeCount++
+	}
+}
+
+// invalidate must run after records were removed.
+func (c *rankingCache) invalidate() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.changeCount++
+	c.firstLogged = c.changeCount
+}
+
+// getChanges returns the providers of the changes from first to below end.
+func (c *rankingCache) getChanges(first, end uint64) (providers []identity.PeerID, isLogged bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if first < c.firstLogged || c.changeCount-first > changeLogSize {
+		return nil, false
+	}
+	for ; first < end; first++ {
+		providers = append(providers, c.log[first%changeLogSize])
+	}
+	return providers, true
+}
+
+func (c *rankingCache) getRanking(position keyspace.Position) *ranking {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.log == nil {
+		c.log, c.rankings = new([changeLogSize]identity.PeerID), map[keyspace.Position]*ranking{}
+	}
+	if c.rankings[position] == nil {
+		if len(c.rankings) == maxRankingCount {
+			delete(c.rankings, c.findSmallest())
+		}
+		c.rankings[position] = &ranking{}
+	}
+	return c.rankings[position]
+}
+
+func (c *rankingCache) findSmallest() (smallest keyspace.Position) {
+	var minimum *ranking
+	for position, k := range c.rankings {
+		if minimum == nil || k.entryCount.Load() < minimum.entryCount.Load() {
+			smallest, minimum = position, k
+		}
+	}
+	return smallest
+}
+
+// getFreshest returns the count records at position that expire last. The
+// snapshot of leases must have the first changeCount changes.
+func (c *rankingCache) getFreshest(leases *leaseReader, changeCount uint64, position keyspace.Position, count int) []record.Record {
+	k := c.getRanking(position)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	if len(k.records) == 0 || k.changeCount < changeCount {
+		if providers, isLogged := c.getChanges(k.changeCount, changeCount); isLogged && len(k.records) > 0 && int64(len(providers)) < k.entryCount.Load() {
+			for _, provider := range providers {
+				k.scan(leases, slices.Concat(position[:], provider[:]))
+			}
+		} else {
+			k.records = nil
+			k.entryCount.Store(k.scan(leases, position[:]))
+		}
+		if k.changeCount = changeCount; leases.Err() != nil {
+			k.records = nil
+		}
+	}
+	page := make([]record.Record, min(count, len(k.records)))
+	for i := range page {
+		page[i] = *k.records[i]
+	}
+	return page
+}

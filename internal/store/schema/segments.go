@@ -1,0 +1,90 @@
+package schema
+
+import (
+	"bytes"
+	"crypto/sha256"
+	"math"
+
+	"github.com/wayfern/wayfern/internal/record"
+)
+
+// digest identifies a lease by content.
+type digest [16]byte
+
+type storedLease struct {
+	record.Lease
+	digest      digest
+	encodedSize int
+}
+
+func (lease *storedLease) setEncoding(encoded []byte) {
+	hash := sha256.Sum256(encoded)
+	lease.digest, lease.encodedSize = digest(hash[:]), len(encoded)
+}
+
+func (lease *storedLease) getLastSerial() uint64 { return lease.Serials[len(lease.Serials)-1].Last }
+
+// isPreferredTo extends Outlasts to a total order, so that the order of arrival
+// does not matter even if a provider reuses a sequence number.
+func (lease *storedLease) isPreferredTo(other *storedLease) bool {
+	return lease.Outlasts(&other.Lease) || !other.Outlasts(&lease.Lease) && bytes.Compare(lease.digest[:], other.digest[:]) > 0
+}
+
+// segment is consecutive serials that have the same preferred lease.
+type segment struct {
+	record.SerialRange
+	lease *storedLease
+}
+
+// mergeSegments gives each serial of two ascending, disjoint lists its
+// preferred lease.
+func mergeSegments(left, right []segment) []segment {
+	merged := make([]segment, 0, len(left)+len(right))
+	var next uint64 // every lower serial is merged
+	for {
+		for len(left) > 0 && left[0].Last < next {
+			left = left[1:]
+		}
+		for len(right) > 0 && right[0].Last < next {
+			right = right[1:]
+		}
+		if len(right) > 0 && (len(left) == 0 || startsBefore(&right[0], &left[0], next)) {
+			left, right = right, left
+		}
+		if len(left) == 0 {
+			return merged
+		}
+		part := left[0]
+		part.First = max(part.First, next)
+		if len(right) > 0 && right[0].First > part.First {
+			part.Last = min(part.Last, right[0].First-1)
+		} else if len(right) > 0 {
+			part.Last = min(part.Last, right[0].Last)
+		}
+		if last := len(merged) - 1; last >= 0 && merged[last].lease == part.lease && merged[last].Last+1 == part.First {
+			merged[last].Last = part.Last
+		} else {
+			merged = append(merged, part)
+		}
+		if part.Last == math.MaxUint64 {
+			return merged
+		}
+		next = part.Last + 1
+	}
+}
+
+// startsBefore orders segments by their first serial from next onwards, and
+// then by preference.
+func startsBefore(a, b *segment, next uint64) bool {
+	firstA, firstB := max(a.First, next), max(b.First, next)
+	return firstA < firstB || firstA == firstB && a.lease.isPreferredTo(b.lease)
+}
+
+// sortSegments is a merge sort of segments that may overlap.
+func sortSegments(segments []segment) []segment {
+	if len(segments) <= 1 {
+		return segments
+	}
+	middle := len(segments) / 2
+	return mergeSegments(sortSegments(segments[:middle]), sortSegments(segments[middle:]))
+}

@@ -1,0 +1,85 @@
+package schema
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/store/kv"
+)
+
+// usage is the entries that a peer has written and the bytes of the leases that
+// it has signed, or a difference of these.
+type usage struct{ entryCount, leaseSize int }
+
+func (u *usage) Code(c *codec.Codec) {
+	codec.Uint(c, &u.entryCount)
+	codec.Uint(c, &u.leaseSize)
+}
+
+func (u *usage) add(other usage) {
+	u.entryCount, u.leaseSize = u.entryCount+other.entryCount, u.leaseSize+other.leaseSize
+}
+
+func getUsage(reader kv.Reader, peer identity.PeerID) (stored usage) {
+	getRow(reader, usageTable.newKey(peer[:]), &stored)
+	return stored
+}
+
+// transaction is one update of the records. Its reads do not see its batch.
+type transaction struct {
+	*leaseReader
+	batch            *kv.Batch
+	usageDifferences map[identity.PeerID]usage
+	// changedProviders has an element for each leaseCache.beginChange.
+	changedProviders []identity.PeerID
+}
+
+func (t *transaction) addUsage(peer identity.PeerID, difference usage) {
+	difference.add(t.usageDifferences[peer])
+	t.usageDifferences[peer] = difference
+}
+
+// writeUsage returns the difference in the number of entries.
+func (t *transaction) writeUsage() int {
+	var total usage
+	for _, peer := range slices.SortedFunc(maps.Keys(t.usageDifferences), identity.PeerID.Compare) {
+		next := t.usageDifferences[peer]
+		if next == (usage{}) {
+			continue
+		}
+		total.add(next)
+		if next.add(getUsage(t.Reader, peer)); next == (usage{}) {
+			t.batch.Delete(usageTable.newKey(peer[:]))
+		} else {
+			t.batch.Set(usageTable.newKey(peer[:]), codec.Append(nil, &next))
+		}
+	}
+	addToCounter(t.Reader, t.batch, leaseSizeTable.newKey(), total.leaseSize)
+	return total.entryCount
+}
+
+// update runs write as one update, and returns the difference in the number of entries.
+func (r *Records) update(write func(*transaction)) (int, error) {
+	t := &transaction{leaseReader: r.leaseCache.newLeaseReader(), usageDifferences: map[identity.PeerID]usage{}}
+	defer func() {
+		for _, provider := range t.changedProviders {
+			r.leaseCache.endChange(provider)
+		}
+	}()
+	return r.updateCounted(func(reader kv.Reader, batch *kv.Batch) int {
+		t.Reader, t.batch = reader, batch
+		write(t)
+		return t.writeUsage()
+	})
+}
+
+// view runs read on a snapshot.
+func (r *Records) view(read func(*leaseReader)) error {
+	leases := r.leaseCache.newLeaseReader()
+	return r.database.View(func(reader kv.Reader) {
+		leases.Reader = reader
+		read(leases)
+	})
+}
