@@ -20,6 +20,8 @@ const (
 	refusalQuorum = 3
 	// maxRetryDelay bounds the wait between attempts to complete a quorum.
 	maxRetryDelay = time.Second
+	// prefetchDelay lets a lookup that a near replica ends leave other keyspaces alone.
+	prefetchDelay = 50 * time.Millisecond
 )
 
 // proof is how much of a keyspace's stored records a search has seen.
@@ -82,8 +84,10 @@ type lookup struct {
 	getPolicy func() *policy.Policy
 	done      func(Result, []record.Record)
 
-	searches     [keyspace.MaxVersion + 1]search
-	collector    *collector
+	searches  [keyspace.MaxVersion + 1]search
+	collector *collector
+	// pages has the pages received so far, which digests can name.
+	pages        map[record.PageHash]*record.Page
 	hasReply     bool
 	refusers     map[identity.PeerID]bool
 	requestCount int
@@ -93,9 +97,9 @@ type lookup struct {
 	// trace is nil unless options.IsTraced.
 	trace *Trace
 
-	timer     *host.Timer
-	attempt   int
-	startTime time.Duration
+	timer, prefetchTimer *host.Timer
+	attempt              int
+	startTime            time.Duration
 	// answerTime is when the first provider or refusal arrived, or 0.
 	answerTime time.Duration
 	isDone     bool
@@ -109,6 +113,7 @@ func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *
 		options:   options,
 		getPolicy: getPolicy,
 		collector: newCollector(f.Router.Network.ID, multihash),
+		pages:     map[record.PageHash]*record.Page{},
 		refusers:  map[identity.PeerID]bool{},
 		startTime: f.Router.Uptime(),
 	}
@@ -121,6 +126,8 @@ func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *
 func (l *lookup) start() (cancel func()) {
 	l.timer = host.NewTimer(l.Router, l.handleTimer)
 	l.timer.Schedule(min(l.Router.GetHedgeDelay(), l.options.Timeout))
+	l.prefetchTimer = host.NewTimer(l.Router, l.startSearches)
+	l.prefetchTimer.Schedule(prefetchDelay)
 	l.startSearches()
 	return l.stop
 }
@@ -128,6 +135,7 @@ func (l *lookup) start() (cancel func()) {
 func (l *lookup) stop() {
 	l.isDone = true
 	l.timer.Stop()
+	l.prefetchTimer.Stop()
 	for _, s := range l.searches {
 		if s != nil {
 			s.stop()
@@ -140,22 +148,42 @@ func (l *lookup) hasProvider() bool { return l.collector.emittedCount > 0 }
 
 func (l *lookup) isRefused() bool { return l.getPolicy().MinReadVersion > l.getVersion() }
 
-// startSearches starts in the reader's own keyspace. If writes need that
-// keyspace, the others wait for a hedge delay or its proof of absence.
+// isPreferring reports whether the reader's own keyspace is read first, which it is if writes need it.
+func (l *lookup) isPreferring() bool { return l.getPolicy().Required.Contains(l.getVersion()) }
+
+// isFirstReadOver reports whether the preferred keyspace has failed to end the lookup at once.
+func (l *lookup) isFirstReadOver() bool {
+	own, isStarted := l.searches[l.getVersion()].(*directSearch)
+	return l.attempt > 0 || isStarted && l.isPreferring() && own.hasReplicaReply()
+}
+
+// startSearches starts in the reader's own keyspace. If that is preferred, the others
+// are read once a replica has answered there or a hedge delay has passed. Their
+// views, which reveal only the region, are fetched meanwhile.
 func (l *lookup) startSearches() {
-	p, own := l.getPolicy(), l.getVersion()
-	versions := p.GetReadKeyspaces(own)
-	isPreferred := p.Required.Contains(own) && l.attempt == 0 && (l.searches[own] == nil || l.searches[own].getProof() == proofNone)
-	if isPreferred || l.isRefused() {
+	own := l.getVersion()
+	versions := l.getPolicy().GetReadKeyspaces(own)
+	if l.isRefused() {
 		versions = keyspace.NewVersions(own)
 	}
-	for _, version := range versions.List() {
-		switch {
-		case l.searches[version] != nil:
-		case version <= own:
-			l.searches[version] = startDirectSearch(l, l.Schemes[version-keyspace.BaseVersion])
-		default:
-			l.searches[version] = startDelegatedSearch(l, version)
+	for version := keyspace.BaseVersion; version <= keyspace.MaxVersion; version++ {
+		direct, _ := l.searches[version].(*directSearch)
+		if !versions.Contains(version) || l.searches[version] != nil && (direct == nil || direct.isReading) {
+			continue
+		}
+		isDue := version == own || !l.isPreferring() || l.isFirstReadOver()
+		if version > own {
+			if isDue {
+				l.searches[version] = startDelegatedSearch(l, version)
+			}
+			continue
+		}
+		if direct == nil && (isDue || l.Router.Uptime() >= l.startTime+prefetchDelay) {
+			direct = newDirectSearch(l, l.Schemes[version-keyspace.BaseVersion])
+			l.searches[version] = direct
+		}
+		if isDue {
+			direct.startReading()
 		}
 	}
 }

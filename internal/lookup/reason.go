@@ -50,7 +50,7 @@ func (l *lookup) describeUnavailable() string {
 }
 
 // describeReply says why a reply is not authoritative, or returns "".
-func (s *directSearch) describeReply(from identity.Endpoint, reply *routing.Reply, page *record.Page, isUsable bool) string {
+func (s *directSearch) describeReply(from identity.Endpoint, reply *routing.Reply, page *record.Page, isMissing, isUsable bool) string {
 	v := s.router.Directory.FindView(s.scheme.Version(), s.position)
 	isReplica := v != nil && slices.ContainsFunc(v.SelectReplicas(s.position), func(index int) bool { return v.Members[index].Endpoint == from })
 	switch {
@@ -68,6 +68,8 @@ func (s *directSearch) describeReply(from identity.Endpoint, reply *routing.Repl
 		return "the server has an older view"
 	case reply.Context.PolicySequence < s.router.Directory.GetPolicy().Sequence:
 		return "the server has an older policy"
+	case isMissing:
+		return "the reply has the digest of an unseen page, which is fetched next"
 	case page == nil && reply.IsTruncated:
 		return "the reply is truncated"
 	case page != nil && page.HasMore:

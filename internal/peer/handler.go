@@ -52,20 +52,12 @@ func (p *Peer) acceptContext(context *wire.Context, send func(wire.Message)) *re
 func (p *Peer) handleQuery(caller host.Caller, query *wire.Query, send func(wire.Message)) {
 	router, version := p.Router, query.Context.Keyspace
 	router.Directory.Absorb(&query.Context)
-	// The address check keeps a query from directing probes at a third party.
-	if sender := query.Sender; sender != nil && sender.Endpoint.Address.Addr() == caller.Address.Addr().Unmap() {
-		router.Offer(*sender)
-	}
 	reply := &wire.QueryReply{
 		Context:   router.Directory.NewContext(version, nil, &query.Context),
-		Versions:  router.GetSelf().Versions,
-		Time:      router.Now().UnixMilli(),
 		IsLeased:  p.holders[keyspace.BaseVersion].Member.IsLeased(),
 		IsRefused: query.Read != nil && query.Read.ReaderVersion < router.Directory.GetPolicy().MinReadVersion,
 	}
-	if query.NeedsContacts {
-		reply.Contacts = router.FindContacts(version, query.Prefix)
-	}
+	router.AnswerQuery(caller.Address, query, reply)
 	if holder := p.holders[version]; holder != nil {
 		holder.Answer(query, reply, send)
 	} else {

@@ -40,6 +40,8 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 	finish := func() {
 		if reply.Context = h.NewReplyContext(&query.Context, query.Prefix); !query.NeedsView {
 			reply.Context.View = nil
+		} else if reply.Context.View != nil {
+			reply.MemberRoundTrips = h.Router.GetMemberRoundTrips(reply.Context.View)
 		}
 		reply.PrefixLength = h.suggestPrefixLength()
 		send(reply)
@@ -61,7 +63,7 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 	snapshot, cutoff, network := h.Member.NewSnapshot(), h.Router.GetRetentionCutoff(), h.Router.Network.ID
 	var err error
 	h.Router.Offload(func() {
-		reply.Groups, reply.IsTruncated, err = h.readGroups(network, prefix, query.Read.After, pageSize, cutoff)
+		err = h.readPages(network, prefix, query.Read, pageSize, cutoff, reply)
 	}, func() {
 		if err != nil {
 			send(h.newStoreFailure(err))
@@ -70,20 +72,37 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 		if query.Prefix.Len() < keyspace.BitCount { // else it is a health query
 			h.Member.RecordRead()
 		}
-		reply.Authoritative = h.Member.GetAuthority(snapshot)
+		reply.Authoritative = narrowAuthority(h.Member.GetAuthority(snapshot), prefix)
 		finish()
 	})
 }
 
-// readGroups seals one page for each position under prefix. It blocks.
-func (h *Holder) readGroups(network identity.NetworkID, prefix keyspace.Prefix, after *record.ClaimID, pageSize int, cutoff int64) (groups []record.Group, isTruncated bool, err error) {
+// narrowAuthority returns a small set that equals keys under prefix.
+func narrowAuthority(keys keyspace.Set, prefix keyspace.Prefix) keyspace.Set {
+	switch hasAny, hasAll := keys.Classify(prefix); {
+	case hasAll:
+		return keyspace.FullSet()
+	case hasAny:
+		return keys.Intersect(prefix.Set())
+	}
+	return keyspace.Set{}
+}
+
+// readPages adds to reply a group or a digest for each position under prefix. It blocks.
+func (h *Holder) readPages(network identity.NetworkID, prefix keyspace.Prefix, read *wire.Read, pageSize int, cutoff int64, reply *wire.QueryReply) (err error) {
 	var page []record.Record
-	size := 0
+	size, after := 0, read.After
 	seal := func(hasMore bool) {
-		if len(page) > 0 {
-			groups = append(groups, h.Scheme.Seal(network, page[0].Position, codec.Encode(record.NewPage(page, hasMore))))
-			size, page = size+len(groups[len(groups)-1]), page[:0]
+		if len(page) == 0 {
+			return
 		}
+		position, encoded := page[0].Position, codec.Encode(record.NewPage(page, hasMore))
+		if read.NeedsDigests {
+			reply.Digests = append(reply.Digests, record.PageDigest{Label: record.NewPageLabel(network, position), Hash: record.HashPage(network, encoded)})
+		} else {
+			reply.Groups = append(reply.Groups, h.Scheme.Seal(network, position, encoded))
+		}
+		size, page = size+len(encoded), page[:0]
 	}
 	bounds := record.NewPrefixRange(prefix)
 	for isSeeking, seekCount := true, 0; isSeeking && err == nil; seekCount++ {
@@ -92,7 +111,7 @@ func (h *Holder) readGroups(network identity.NetworkID, prefix keyspace.Prefix, 
 			if len(page) > 0 && r.Position != page[0].Position {
 				seal(false)
 			}
-			if isTruncated = len(groups) == wire.MaxGroupCount || size >= maxReplySize || seekCount > maxSeekCount; isTruncated {
+			if reply.IsTruncated = len(reply.Groups)+len(reply.Digests) == wire.MaxGroupCount || size >= maxReplySize || seekCount > maxSeekCount; reply.IsTruncated {
 				return false
 			}
 			if after != nil && r.Entry.Claim.Compare(*after) <= 0 {
@@ -111,5 +130,5 @@ func (h *Holder) readGroups(network identity.NetworkID, prefix keyspace.Prefix, 
 		})
 	}
 	seal(false)
-	return groups, isTruncated, err
+	return err
 }

@@ -106,17 +106,15 @@ func (n *testNetwork) addClient() *testPeer {
 }
 
 // HandleRequest is the routing part of a server's handler.
-func (p *testPeer) HandleRequest(_ host.Caller, request wire.Message, send func(wire.Message)) {
+func (p *testPeer) HandleRequest(caller host.Caller, request wire.Message, send func(wire.Message)) {
 	query := request.(*wire.Query)
 	if p.ignores != nil && p.ignores(query) {
 		return
 	}
-	if query.Sender != nil {
-		p.Offer(*query.Sender)
-	}
-	reply := &wire.QueryReply{Context: query.Context, Versions: p.GetSelf().Versions, PrefixLength: bits.Len(uint(len(p.network.servers)))}
-	if query.NeedsContacts {
-		reply.Contacts = p.FindContacts(query.Context.Keyspace, query.Prefix)
+	serverCount := len(p.network.servers)
+	reply := &wire.QueryReply{Context: query.Context, PrefixLength: bits.Len(uint(serverCount))}
+	if p.AnswerQuery(caller.Address, query, reply); query.Context.Keyspace == oldVersion {
+		reply.ServerCount = serverCount
 	}
 	if p.edit != nil {
 		p.edit(reply)

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,10 +29,11 @@ func (r *Router) Revalidate(version keyspace.Version, position keyspace.Position
 	cached := r.Directory.FindView(version, position)
 	var walk *Walk
 	walk = r.StartWalk(WalkOptions{
-		Version: version,
-		Target:  position,
-		OnSend:  func(_ identity.Endpoint, query *wire.Query) { query.NeedsView = true },
-		OnReply: func(identity.Endpoint, *Reply) {
+		Version:    version,
+		Target:     position,
+		Approaches: cached == nil,
+		OnSend:     func(to identity.Endpoint, query *wire.Query) { query.NeedsView = walk.MayBeInRegion(to) },
+		OnReply: func(identity.Endpoint, *wire.Query, *Reply) {
 			if v := r.Directory.FindView(version, position); v != cached && walk.IsRunning() {
 				walk.Stop()
 				done(v, nil)
@@ -44,6 +46,28 @@ func (r *Router) Revalidate(version keyspace.Version, position keyspace.Position
 			done(r.Directory.FindView(version, position), result.Closest)
 		},
 	})
+}
+
+// IsOutgrown reports whether the keyspace has grown so much since v that its region has probably split.
+func (r *Router) IsOutgrown(v *view.View) bool {
+	s := r.getSpace(v.Keyspace)
+	return len(s.serverCounts) > 0 && r.getServerCount(s) > 2*v.EstimateServerCount()
+}
+
+// SortReplicas returns the replica set of position in v, nearest first. Those of
+// about equal round trip come in random order, which spreads a popular key's load.
+func (r *Router) SortReplicas(v *view.View, position keyspace.Position) []identity.Endpoint {
+	indexes, scores := v.SelectReplicas(position), make([]time.Duration, len(v.Members))
+	for _, index := range indexes {
+		roundTrip, _ := r.EstimateRoundTrip(v.Members[index].Endpoint)
+		scores[index] = roundTrip + time.Duration(r.Random().Int64N(int64(minRoundTripGain/2)))
+	}
+	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(scores[a], scores[b]) })
+	replicas := make([]identity.Endpoint, len(indexes))
+	for i, index := range indexes {
+		replicas[i] = v.Members[index].Endpoint
+	}
+	return replicas
 }
 
 // RankServers returns the replica set of position in v, which may be nil,

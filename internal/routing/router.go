@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -19,10 +20,10 @@ const (
 	defaultPrefixLength = 8
 	// maxSuggestedPrefixLength is 8 keys out of 2^51, and hides 208 bits.
 	maxSuggestedPrefixLength = 48
-	// minHedgeDelay keeps scheduling noise from causing extra requests.
-	minHedgeDelay = 50 * time.Millisecond
-	// initialRoundTrip is a typical wide-area round trip.
-	initialRoundTrip = 100 * time.Millisecond
+	// maxServerCount bounds a server's estimate.
+	maxServerCount = 1 << 30
+	// initialGroupsSize is the expected size of the groups in a reply until there are samples.
+	initialGroupsSize = 1000
 	// evictionFailureCount ends the probing of a contact, once others answer.
 	evictionFailureCount = 5
 )
@@ -41,10 +42,13 @@ type Config struct {
 
 // space is a router's state for one keyspace.
 type space struct {
-	version     keyspace.Version
-	table       *table
-	suggestions samples[int]
-	refresh     refresh
+	version      keyspace.Version
+	table        *table
+	suggestions  samples[int]
+	serverCounts samples[int]
+	// groupsSize is the smoothed size of the groups in a reply.
+	groupsSize int
+	refresh    refresh
 }
 
 // Router owns a peer's routing tables. It is a host.Host whose calls keep the
@@ -62,11 +66,14 @@ type Router struct {
 	config   Config
 	position keyspace.Position
 	// spaces has every keyspace seen in a contact, spoken here or not.
-	spaces  []*space
-	probing map[identity.Endpoint]bool
-	// roundTrip and deviation are smoothed over all servers.
-	roundTrip, deviation time.Duration
-	replyTime            time.Duration
+	spaces    []*space
+	probing   map[identity.Endpoint]bool
+	latencies latencies
+	replyTime time.Duration
+	// tickCount counts the runs of maintain.
+	tickCount int
+	// parkedWalks wait for the first contact.
+	parkedWalks []*Walk
 	// clockOrigins are servers' wall clocks when this peer's uptime was 0, in Unix milliseconds.
 	clockOrigins samples[int64]
 }
@@ -82,7 +89,7 @@ func NewRouter(routerConfig Config) *Router {
 		config:           routerConfig,
 		position:         routerConfig.Self.Endpoint.ID.Position(),
 		probing:          map[identity.Endpoint]bool{},
-		roundTrip:        initialRoundTrip,
+		latencies:        newLatencies(),
 	}
 	r.AfterFunc(0, r.maintain)
 	return r
@@ -99,7 +106,7 @@ func (r *Router) getSpace(version keyspace.Version) *space {
 			return s
 		}
 	}
-	s := &space{version: version, table: newTable(r.position, r.isServer())}
+	s := &space{version: version, table: newTable(r.position, r.isServer()), groupsSize: initialGroupsSize}
 	s.refresh.timer = host.NewTimer(r.Host, func() { r.startRefresh(s) })
 	r.spaces = append(r.spaces, s)
 	return s
@@ -144,77 +151,30 @@ func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*R
 	if r.isServer() && query.Read == nil {
 		query.Sender = &r.config.Self
 	}
-	sendTime := r.Uptime()
+	s, sendTime := r.getSpace(query.Context.Keyspace), r.Uptime()
+	query.ExpectedGroupsSize = s.groupsSize
+	if e, isKnown := r.latencies.get(to); isKnown && e.getRoundTrip() < r.Network.RequestTimeout {
+		if query.ExpectedRoundTrip = e.getRoundTrip(); !e.isMeasured {
+			query.ExpectedRoundTrip += query.ExpectedRoundTrip / 2
+		}
+	}
 	host.Call(r, to, query, r.Network.RequestTimeout, func(message *wire.QueryReply, err error) {
 		if err != nil {
+			r.latencies.set(to, r.Network.RequestTimeout, true)
 			done(nil)
 			return
 		}
 		reply := &Reply{QueryReply: message, Query: query, RoundTrip: r.Uptime() - sendTime}
-		r.recordSuccess(identity.Contact{Endpoint: to, Versions: message.Versions}, reply.RoundTrip)
 		reply.IsCountable = r.Directory.Absorb(&message.Context) && message.Context.Keyspace == query.Context.Keyspace
-		if s := r.getSpace(query.Context.Keyspace); message.PrefixLength > 0 {
-			s.suggestions.add(to.ID, min(message.PrefixLength, maxSuggestedPrefixLength))
+		s.recordSizes(reply, to.ID)
+		if to.ID != r.config.Self.Endpoint.ID {
+			roundTrip := r.latencies.addSample(to, reply.RoundTrip)
+			r.recordSuccess(identity.Contact{Endpoint: to, Versions: message.Versions}, roundTrip)
+			r.recordHints(reply, roundTrip)
 		}
 		r.recordClock(reply, to.ID)
 		done(reply)
 	})
-}
-
-// GetHedgeDelay returns the wait after which few replies still arrive.
-func (r *Router) GetHedgeDelay() time.Duration {
-	return min(max(r.roundTrip+3*r.deviation, minHedgeDelay), r.Network.RequestTimeout/2)
-}
-
-func (r *Router) recordSuccess(contact identity.Contact, roundTrip time.Duration) {
-	id := contact.Endpoint.ID
-	if id == r.config.Self.Endpoint.ID {
-		return
-	}
-	r.replyTime = r.Uptime()
-	r.deviation += ((roundTrip - r.roundTrip).Abs() - r.deviation) / 8
-	r.roundTrip += (roundTrip - r.roundTrip) / 8
-	for _, version := range contact.Versions.List() {
-		r.getSpace(version)
-	}
-	for _, s := range r.spaces {
-		switch e := s.table.entries[id]; {
-		case !contact.Versions.Contains(s.version):
-			if e != nil {
-				s.table.remove(e)
-				r.notifyChange(s, e)
-			}
-		case e != nil:
-			wasLive := e.isLive()
-			e.contact, e.checkTime, e.failureCount = contact, r.Uptime(), 0
-			if e.roundTrip += (roundTrip - e.roundTrip) / 4; !wasLive {
-				r.notifyChange(s, e)
-			}
-		default:
-			if e = (&entry{contact: contact, position: id.Position(), roundTrip: roundTrip, checkTime: r.Uptime()}); s.table.add(e) {
-				r.notifyChange(s, e)
-			}
-		}
-	}
-}
-
-func (r *Router) recordFailure(endpoint identity.Endpoint, sendTime time.Duration) {
-	for _, s := range r.spaces {
-		// Calls that overlap in time count as one failure.
-		e := s.table.entries[endpoint.ID]
-		if e == nil || e.contact.Endpoint != endpoint || e.checkTime > sendTime {
-			continue
-		}
-		e.checkTime = r.Uptime()
-		switch e.failureCount++; {
-		case e.isLive():
-			r.probe(endpoint)
-		case e.failureCount == deadFailureCount:
-			r.notifyChange(s, e)
-		case e.failureCount >= evictionFailureCount && r.replyTime > sendTime:
-			s.table.remove(e)
-		}
-	}
 }
 
 func (r *Router) notifyChange(s *space, changed *entry) {
@@ -234,37 +194,44 @@ func (r *Router) GetNeighborhood(version keyspace.Version) keyspace.Prefix {
 
 // GetLiveContacts returns the live contacts under prefix.
 func (r *Router) GetLiveContacts(version keyspace.Version, prefix keyspace.Prefix) (endpoints []identity.Endpoint) {
-	for _, bucket := range r.getSpace(version).table.buckets {
-		for _, e := range bucket {
-			if e.isLive() && prefix.Contains(e.position) {
-				endpoints = append(endpoints, e.contact.Endpoint)
-			}
+	for e := range r.getSpace(version).table.listEntries() {
+		if e.isLive() && prefix.Contains(e.position) {
+			endpoints = append(endpoints, e.contact.Endpoint)
 		}
 	}
 	return endpoints
 }
 
-// HasContact reports whether the routing table of version has id.
+// HasContact reports whether the routing table of version has id, and it has answered this peer.
 func (r *Router) HasContact(version keyspace.Version, id identity.PeerID) bool {
-	return r.getSpace(version).table.entries[id] != nil
+	e := r.getSpace(version).table.entries[id]
+	return e != nil && !e.isReferral
 }
 
 // IsDead reports whether the endpoint has stopped answering.
 func (r *Router) IsDead(version keyspace.Version, endpoint identity.Endpoint) bool {
 	e := r.getSpace(version).table.entries[endpoint.ID]
-	return e != nil && e.contact.Endpoint == endpoint && !e.isLive()
+	return e != nil && e.contact.Endpoint == endpoint && e.isDead()
 }
 
-// FindContacts answers a query: the ReplicaCount live contacts closest to
-// prefix, and those that prefix is too short to rank against the last of them.
-func (r *Router) FindContacts(version keyspace.Version, prefix keyspace.Prefix) []identity.Contact {
-	closest := r.getSpace(version).table.findClosest(prefix.First(), wire.MaxContactCount, true)
-	contacts := make([]identity.Contact, 0, len(closest))
-	for i, e := range closest {
-		if i >= keyspace.ReplicaCount && e.position.CountCommonBits(&closest[i-1].position) < prefix.Len() {
-			break
-		}
-		contacts = append(contacts, e.contact)
+// findOwnView returns the view of a server's region if that lists it, or nil.
+func (r *Router) findOwnView(version keyspace.Version) *view.View {
+	if v := r.Directory.FindView(version, r.position); v != nil && v.FindMember(r.config.Self.Endpoint.ID) != nil {
+		return v
 	}
-	return contacts
+	return nil
+}
+
+// getServerCount estimates the servers of a keyspace, or returns 0.
+func (r *Router) getServerCount(s *space) int {
+	if v := r.findOwnView(s.version); v != nil {
+		return v.EstimateServerCount()
+	}
+	if len(s.serverCounts) > 0 {
+		return s.serverCounts.getMedian()
+	}
+	if s.version != keyspace.BaseVersion {
+		return r.getServerCount(r.getSpace(keyspace.BaseVersion))
+	}
+	return 0
 }

@@ -2,7 +2,6 @@ package routing
 
 import (
 	"iter"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -14,24 +13,34 @@ const (
 	// A client spreads 256 contacts evenly over the keyspace.
 	clientBucketBitCount = 6
 	clientBucketSize     = 4
+	// maxReferralCount leaves each of its buckets a slot that no false referral can take.
+	maxReferralCount = clientBucketSize - 1
 	// neighborhoodBucketSize lets a server know everyone it may share a key with.
 	neighborhoodBucketSize = 128
 	// deadFailureCount is above 1 so that one lost exchange evicts nobody.
 	deadFailureCount = 2
-	// minRoundTripGain keeps measurement noise from replacing contacts.
-	minRoundTripGain = 10 * time.Millisecond
 )
 
-// entry is a server that has answered at least once.
+// entry is a server that has answered at least once, or else a referral.
 type entry struct {
 	contact      identity.Contact
 	position     keyspace.Position
 	roundTrip    time.Duration
 	checkTime    time.Duration
 	failureCount int
+	// isReferral means that it has answered only the server that named it. Only
+	// clients, which pass on no contacts, keep referrals, and drop one at its first failure.
+	isReferral bool
 }
 
-func (e *entry) isLive() bool { return e.failureCount < deadFailureCount }
+func (e *entry) isLive() bool { return !e.isReferral && !e.isDead() }
+
+func (e *entry) isDead() bool { return e.failureCount >= deadFailureCount }
+
+func (e *entry) isAnswered() bool { return !e.isReferral }
+
+// isResponsive reports whether no call has failed since the last reply.
+func (e *entry) isResponsive() bool { return e.failureCount == 0 }
 
 // table is the routing table of one keyspace. A dead entry stays until it is
 // replaced, so that a peer that was cut off can find its way back.
@@ -105,21 +114,17 @@ func (t *table) getCapacity(index int) int {
 	return keyspace.ReplicaCount
 }
 
-// getSparseBuckets returns the prefixes of the buckets that have room, emptiest
-// first and otherwise in random order.
-func (t *table) getSparseBuckets(random *rand.Rand) (prefixes []keyspace.Prefix) {
-	bucketCount := 1 << clientBucketBitCount
-	if t.isServer {
-		bucketCount = t.getNeighborhoodDepth() + 1
-	}
-	indexes := random.Perm(bucketCount)
-	slices.SortStableFunc(indexes, func(a, b int) int { return countLive(t.getBucket(a)) - countLive(t.getBucket(b)) })
-	for _, index := range indexes {
-		if countLive(t.getBucket(index)) < t.getCapacity(index) {
-			prefixes = append(prefixes, t.getBucketPrefix(index))
+// listEntries yields every entry, in a reproducible order.
+func (t *table) listEntries() iter.Seq[*entry] {
+	return func(yield func(*entry) bool) {
+		for _, bucket := range t.buckets {
+			for _, e := range bucket {
+				if !yield(e) {
+					return
+				}
+			}
 		}
 	}
-	return prefixes
 }
 
 func (t *table) hasRoom(position keyspace.Position) bool {
@@ -137,12 +142,12 @@ func findWorst(bucket []*entry) *entry {
 	})
 }
 
-// add inserts a new entry if there is room or it is twice as fast as the worst.
+// add inserts a new entry if there is room or it is much faster than the worst.
 func (t *table) add(added *entry) bool {
 	index := t.getBucketIndex(added.position)
 	if bucket := t.getBucket(index); len(bucket) >= t.getCapacity(index) {
 		worst := findWorst(bucket)
-		if worst.isLive() && 2*added.roundTrip+minRoundTripGain > worst.roundTrip {
+		if !worst.isDead() && !isFaster(added.roundTrip, worst.roundTrip) {
 			return false
 		}
 		t.remove(worst)
@@ -153,6 +158,27 @@ func (t *table) add(added *entry) bool {
 	t.buckets[index] = append(t.buckets[index], added)
 	t.entries[added.contact.Endpoint.ID] = added
 	return true
+}
+
+// addReferral inserts a referral that the table lacks. It may replace an entry that
+// is slower, or that has not been confirmed since staleTime.
+func (t *table) addReferral(added *entry, staleTime time.Duration) {
+	bucket := t.getBucket(t.getBucketIndex(added.position))
+	rivals := slices.DeleteFunc(slices.Clone(bucket), func(e *entry) bool { return !e.isReferral })
+	if len(rivals) < maxReferralCount {
+		if rivals = bucket; len(bucket) < clientBucketSize {
+			t.add(added)
+			return
+		}
+	}
+	worst := findWorst(rivals)
+	if index := slices.IndexFunc(rivals, func(e *entry) bool { return e.checkTime < staleTime }); index >= 0 {
+		worst = rivals[index]
+	} else if !worst.isDead() && !isFaster(added.roundTrip, worst.roundTrip) {
+		return
+	}
+	t.remove(worst)
+	t.add(added)
 }
 
 func (t *table) remove(removed *entry) {
@@ -197,13 +223,13 @@ func (t *table) orderBuckets(target keyspace.Position) iter.Seq[[]*entry] {
 	}
 }
 
-// findClosest returns up to count live or dead entries, closest to target first.
-func (t *table) findClosest(target keyspace.Position, count int, isLive bool) []*entry {
+// findClosest returns up to count entries that match, closest to target first.
+func (t *table) findClosest(target keyspace.Position, count int, matches func(*entry) bool) []*entry {
 	closest := make([]*entry, 0, count+keyspace.ReplicaCount)
 	for bucket := range t.orderBuckets(target) {
 		sortedCount := len(closest)
 		for _, e := range bucket {
-			if e.isLive() == isLive {
+			if matches(e) {
 				closest = append(closest, e)
 			}
 		}
@@ -213,16 +239,4 @@ func (t *table) findClosest(target keyspace.Position, count int, isLive bool) []
 		}
 	}
 	return closest
-}
-
-// findLeastRecent returns the entry that has gone unchecked the longest, or nil.
-func (t *table) findLeastRecent() (oldest *entry) {
-	for _, bucket := range t.buckets {
-		for _, e := range bucket {
-			if oldest == nil || e.checkTime < oldest.checkTime {
-				oldest = e
-			}
-		}
-	}
-	return oldest
 }

@@ -33,8 +33,8 @@ func sortByDistance(entries []*entry, target keyspace.Position) {
 func TestClientTableSpreadsEvenly(t *testing.T) {
 	random, table := rand.New(rand.NewPCG(1, 1)), newTable(keyspace.Position{}, false)
 	fillTable(table, random, 10_000)
-	if len(table.entries) != 256 || len(table.getSparseBuckets(random)) != 0 {
-		t.Fatalf("got %d entries and %d sparse buckets, expected 256 and 0", len(table.entries), len(table.getSparseBuckets(random)))
+	if len(table.entries) != 256 {
+		t.Fatalf("got %d entries, expected 256", len(table.entries))
 	}
 	for index, bucket := range table.buckets {
 		if slices.ContainsFunc(bucket, func(e *entry) bool { return !table.getBucketPrefix(index).Contains(e.position) }) {
@@ -78,7 +78,7 @@ func checkFindClosest(t *testing.T, table *table, random *rand.Rand) {
 		target, count, isLive := keyspace.NewRandomPosition(random, keyspace.NewPrefix(table.self, random.IntN(12))), 1+random.IntN(80), random.IntN(2) == 0
 		expected := slices.DeleteFunc(slices.Clone(entries), func(e *entry) bool { return e.isLive() != isLive })
 		sortByDistance(expected, target)
-		if !slices.Equal(table.findClosest(target, count, isLive), expected[:min(count, len(expected))]) {
+		if !slices.Equal(table.findClosest(target, count, func(e *entry) bool { return e.isLive() == isLive }), expected[:min(count, len(expected))]) {
 			t.Fatalf("the %d closest to %s with isLive=%t differ from the sorted entries", count, target, isLive)
 		}
 	}
@@ -90,8 +90,8 @@ func TestFullBucketReplacesOnlyDeadOrMuchSlowerEntry(t *testing.T) {
 		roundTrip    time.Duration
 		isReplaced   bool
 	}{
-		"slightly faster":        {0, 60 * time.Millisecond, false},
-		"three times as fast":    {0, 33 * time.Millisecond, true},
+		"slightly faster":        {0, 75 * time.Millisecond, false},
+		"twice as fast":          {0, 50 * time.Millisecond, true},
 		"one failure":            {1, 100 * time.Millisecond, false},
 		"dead, by a slower peer": {deadFailureCount, time.Second, true},
 	} {
@@ -115,6 +115,6 @@ func BenchmarkFindClosest(b *testing.B) {
 	table := newTable(keyspace.Position{}, true)
 	fillTable(table, random, 60_000)
 	for b.Loop() {
-		table.findClosest(keyspace.NewRandomPosition(random, keyspace.NewPrefix(table.self, random.IntN(12))), wire.MaxContactCount, true)
+		table.findClosest(keyspace.NewRandomPosition(random, keyspace.NewPrefix(table.self, random.IntN(12))), wire.MaxContactCount, (*entry).isLive)
 	}
 }

@@ -16,28 +16,24 @@ const (
 	maxProbeCount = 128
 	// idleProbeTickCount is the probe intervals for which a reply proves liveness.
 	idleProbeTickCount = 6
-	// samplesPerQuery is small so that a bucket's contacts come from several
-	// random targets and spread over its range.
-	samplesPerQuery = 4
-	// maxFillPassCount is enough passes to fill an empty bucket.
-	maxFillPassCount = 8
-	fillConcurrency  = 4
-	// clientFillCount is the buckets that a client fills in one refresh. Most
-	// sessions are short, and each contact costs both ends a key agreement, so a
-	// client's table grows with its uptime and its lookups.
-	clientFillCount = 4
+	// refreshGrowthFactor multiplies the interval after each refresh.
+	refreshGrowthFactor = 3
 	// maxSeedCount bounds the configured and saved servers asked at once.
 	maxSeedCount = 8
 )
 
 type refresh struct {
 	timer *host.Timer
-	// interval doubles up to RefreshInterval, so that a table built while the
+	// interval grows up to RefreshInterval, so that a table built while the
 	// network was starting is soon completed.
 	interval         time.Duration
 	isRunning        bool
 	isWaitingForSeed bool
 	hasWalked        bool
+	// isFull makes the next refresh seed and walk, however complete the table seems.
+	isFull bool
+	// segments is unused on a server.
+	segments [segmentCount]segment
 }
 
 // getActiveVersions returns the keyspaces whose tables are kept full: those
@@ -71,10 +67,46 @@ func (r *Router) maintain() {
 	}
 	for _, s := range r.spaces {
 		s.table.trim()
-		if e := s.table.findLeastRecent(); e != nil && r.Uptime()-e.checkTime > idleProbeTickCount*r.Network.ProbeInterval {
-			e.checkTime = r.Uptime()
-			r.probe(e.contact.Endpoint)
+	}
+	if r.tickCount++; r.isServer() {
+		r.probeLeastRecent((*entry).isAnswered)
+	} else {
+		r.maintainClient()
+	}
+}
+
+// maintainClient renews one segment of one table in every idle period. Referrals
+// replace most liveness probes, since the servers that name them make those.
+func (r *Router) maintainClient() {
+	versions := r.getActiveVersions().List()
+	if r.tickCount%idleProbeTickCount == 0 {
+		turn := r.tickCount / idleProbeTickCount
+		r.getSpace(versions[turn%len(versions)]).refresh.segments[turn/len(versions)%segmentCount].sourceCost = 0
+		r.probeLeastRecent((*entry).isDead)
+	} else if r.Uptime()-r.replyTime > idleProbeTickCount*r.Network.ProbeInterval {
+		r.probeLeastRecent((*entry).isAnswered)
+	}
+	for _, version := range versions {
+		if s := r.getSpace(version); s.refresh.hasWalked && !s.refresh.isRunning {
+			r.fill(s, 1, func() {})
 		}
+	}
+}
+
+// probeLeastRecent probes the matching entry of any table that has gone unchecked
+// the longest, if that is more than an idle period.
+func (r *Router) probeLeastRecent(matches func(*entry) bool) {
+	var oldest *entry
+	for _, s := range r.spaces {
+		for e := range s.table.listEntries() {
+			if matches(e) && (oldest == nil || e.checkTime < oldest.checkTime) {
+				oldest = e
+			}
+		}
+	}
+	if oldest != nil && r.Uptime()-oldest.checkTime > idleProbeTickCount*r.Network.ProbeInterval {
+		oldest.checkTime = r.Uptime()
+		r.probe(oldest.contact.Endpoint)
 	}
 }
 
@@ -136,7 +168,9 @@ func (r *Router) SyncNeighbors(version keyspace.Version, prefix keyspace.Prefix,
 
 // Reseed starts a refresh soon, because a walk found nobody.
 func (r *Router) Reseed(version keyspace.Version) {
-	r.getSpace(version).refresh.timer.Schedule(r.Network.ProbeInterval / 4)
+	s := r.getSpace(version)
+	s.refresh.isFull = true
+	s.refresh.timer.Schedule(r.Network.ProbeInterval / 4)
 }
 
 // seed probes configured and saved servers, and some that a coordinator names.
@@ -157,8 +191,9 @@ func (r *Router) seed(version keyspace.Version) {
 	})
 }
 
-// startRefresh walks to the peer's own position, then fills sparse buckets. A
-// client has no neighbourhood, so it walks only until it has enough contacts.
+// startRefresh fills the table. It first seeds if the table is small, and walks to
+// the peer's own position unless a view names a server's neighbors. It does both
+// once per RefreshInterval, which joins the sides of a long partition.
 func (r *Router) startRefresh(s *space) {
 	if s.refresh.isRunning {
 		return
@@ -167,20 +202,25 @@ func (r *Router) startRefresh(s *space) {
 		s.refresh.interval, s.refresh.isWaitingForSeed = 0, false
 		return
 	}
-	s.refresh.isRunning = true
-	r.seed(s.version)
+	isSmall := len(s.table.findClosest(r.position, keyspace.ReplicaCount, (*entry).isResponsive)) < keyspace.ReplicaCount || s.table.getLiveCount() == 0
+	isFull := isSmall || s.refresh.isFull || s.refresh.interval == r.Network.RefreshInterval
+	s.refresh.isRunning, s.refresh.isFull = true, false
+	if isFull {
+		r.seed(s.version)
+	}
 	finish := func() {
 		s.refresh.isRunning, s.refresh.isWaitingForSeed = false, s.table.getLiveCount() == 0
 		maxInterval := r.Network.RefreshInterval
 		if s.refresh.isWaitingForSeed && r.getSpace(keyspace.BaseVersion).table.getLiveCount() == 0 {
 			maxInterval = r.Network.ProbeInterval // cut off, as opposed to an unpopulated keyspace
 		}
-		s.refresh.interval = min(2*max(s.refresh.interval, r.Network.ProbeInterval), maxInterval)
+		s.refresh.interval = min(refreshGrowthFactor*max(s.refresh.interval, r.Network.ProbeInterval), maxInterval)
 		s.refresh.timer.Schedule(host.Jitter(r, s.refresh.interval))
 		r.OnRefresh()
 	}
-	if !r.isServer() && s.refresh.hasWalked && s.table.getLiveCount() >= keyspace.ReplicaCount {
-		r.fillBuckets(s, maxFillPassCount, finish)
+	needsWalk := isSmall || !s.refresh.hasWalked || r.isServer() && (isFull || r.findOwnView(s.version) == nil)
+	if !needsWalk {
+		r.fill(s, maxFillPassCount, finish)
 		return
 	}
 	r.StartWalk(WalkOptions{Version: s.version, Target: r.position, OnDone: func(result WalkResult) {
@@ -192,44 +232,6 @@ func (r *Router) startRefresh(s *space) {
 			finish() // the walk has asked everyone
 			return
 		}
-		r.fillBuckets(s, maxFillPassCount, finish)
+		r.fill(s, maxFillPassCount, finish)
 	}})
-}
-
-// fillBuckets asks for contacts at a random target in each sparse bucket, and
-// repeats while that yields new ones. A client asks once, for its emptiest buckets.
-func (r *Router) fillBuckets(s *space, passCount int, done func()) {
-	prefixes, hasProgress := s.table.getSparseBuckets(r.Random()), false
-	if !r.isServer() {
-		prefixes, passCount = prefixes[:min(len(prefixes), clientFillCount)], 1
-	}
-	host.ForEach(len(prefixes), fillConcurrency, func(index int, finish func()) {
-		target := keyspace.NewRandomPosition(r.Random(), prefixes[index])
-		closest := s.table.findClosest(target, 1, true)
-		if len(closest) == 0 {
-			finish()
-			return
-		}
-		query := r.NewQuery(s.version, target)
-		query.Prefix, query.NeedsContacts = keyspace.NewPrefix(target, maxSuggestedPrefixLength), true
-		r.SendQuery(closest[0].contact.Endpoint, query, func(reply *Reply) {
-			defer finish()
-			if reply == nil {
-				return
-			}
-			sampleCount := 0
-			for _, i := range r.Random().Perm(len(reply.Contacts)) {
-				if sampleCount < samplesPerQuery && r.Offer(reply.Contacts[i]) {
-					sampleCount++
-					hasProgress = true
-				}
-			}
-		})
-	}, func() {
-		if !hasProgress || passCount == 1 {
-			done()
-			return
-		}
-		r.AfterFunc(r.GetHedgeDelay(), func() { r.fillBuckets(s, passCount-1, done) })
-	})
 }

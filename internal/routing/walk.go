@@ -1,6 +1,8 @@
 package routing
 
 import (
+	"math"
+	"math/bits"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/identity"
@@ -24,10 +26,15 @@ type WalkOptions struct {
 	// WaitsForSlow makes the walk wait for a reply or a timeout from each of
 	// the closest servers, instead of passing over those slower than the hedge delay.
 	WaitsForSlow bool
+	// Approaches makes the walk first head for the nearest replica, in the least
+	// time, for a caller that stops it there. If it is not stopped, it becomes exact.
+	Approaches bool
+	// WaitsForSeed makes the walk of a peer that has just started wait for its first contact.
+	WaitsForSeed bool
 	// OnSend may add to each query before it is sent.
 	OnSend func(identity.Endpoint, *wire.Query)
 	// OnReply gets each reply, or nil for a failure, even after the walk has ended.
-	OnReply func(identity.Endpoint, *Reply)
+	OnReply func(identity.Endpoint, *wire.Query, *Reply)
 	// OnDone runs in a later callback, unless the walk is stopped first.
 	OnDone func(WalkResult)
 }
@@ -63,14 +70,30 @@ type Walk struct {
 	isStopped       bool
 	// fallbacks are asked when the live contacts lead nowhere.
 	hasUsedFallbacks bool
+	// approach is nil once the walk is exact.
+	approach *approach
 }
 
 // StartWalk starts a walk from the routing table.
 func (r *Router) StartWalk(options WalkOptions) *Walk {
 	w := &Walk{router: r, options: options, known: map[identity.Endpoint]*candidate{}}
-	w.addEntries(options.Version, keyspace.ReplicaCount, true)
-	r.AfterFunc(0, w.advance)
+	if options.WaitsForSeed && r.replyTime == 0 {
+		r.parkedWalks = append(slices.DeleteFunc(r.parkedWalks, func(parked *Walk) bool { return parked.isStopped }), w)
+	} else {
+		r.AfterFunc(0, w.start)
+	}
 	return w
+}
+
+func (w *Walk) start() {
+	version := w.options.Version
+	if serverCount := w.router.getServerCount(w.router.getSpace(version)); w.options.Approaches && serverCount > 0 {
+		w.approach = &approach{serverCount: serverCount, closestRank: math.Inf(1)}
+		w.addEntries(version, approachCandidateCount, (*entry).isResponsive)
+	} else {
+		w.addEntries(version, keyspace.ReplicaCount, (*entry).isLive)
+	}
+	w.advance()
 }
 
 // Stop sends no more queries.
@@ -82,8 +105,8 @@ func (w *Walk) IsRunning() bool { return !w.isStopped }
 // GetHopCount returns the length of the referral chain to a server that the walk asks.
 func (w *Walk) GetHopCount(server identity.Endpoint) int { return w.known[server].hopCount }
 
-func (w *Walk) addEntries(version keyspace.Version, count int, isLive bool) {
-	for _, e := range w.router.getSpace(version).table.findClosest(w.options.Target, count, isLive) {
+func (w *Walk) addEntries(version keyspace.Version, count int, matches func(*entry) bool) {
+	for _, e := range w.router.getSpace(version).table.findClosest(w.options.Target, count, matches) {
 		w.add(e.contact.Endpoint, 1)
 	}
 }
@@ -104,6 +127,12 @@ func (w *Walk) add(endpoint identity.Endpoint, hopCount int) {
 func (w *Walk) advance() {
 	if w.isStopped {
 		return
+	}
+	if w.approach != nil {
+		if w.advanceApproach() {
+			return
+		}
+		w.endApproach()
 	}
 	limit, viableCount, repliedCount, slowCount := concurrency, 0, 0, 0
 	for _, c := range w.candidates {
@@ -130,9 +159,9 @@ func (w *Walk) advance() {
 	case repliedCount == 0 && !w.hasUsedFallbacks:
 		// Any server keeps contacts of the keyspaces that it does not speak.
 		w.hasUsedFallbacks = true
-		w.addEntries(w.options.Version, keyspace.ReplicaCount, false)
-		w.addEntries(w.options.Version, wire.MaxContactCount, true)
-		w.addEntries(keyspace.BaseVersion, concurrency, true)
+		w.addEntries(w.options.Version, keyspace.ReplicaCount, func(e *entry) bool { return !e.isLive() })
+		w.addEntries(w.options.Version, wire.MaxContactCount, (*entry).isLive)
+		w.addEntries(keyspace.BaseVersion, concurrency, (*entry).isLive)
 		w.advance()
 	case slowCount == 0 || repliedCount > 0 && !w.options.WaitsForSlow:
 		w.finish()
@@ -144,12 +173,20 @@ func (w *Walk) send(c *candidate) {
 	query := r.NewQuery(options.Version, options.Target)
 	query.Prefix = keyspace.NewPrefix(options.Target, max(query.Prefix.Len(), w.minPrefixLength))
 	query.NeedsContacts = true
+	hedgeDelay := r.GetHedgeDelay()
+	if w.approach != nil {
+		query.Selection, hedgeDelay = wire.SelectNextHops, r.GetOverdueDelay(c.endpoint)
+	}
 	if options.OnSend != nil {
 		options.OnSend(c.endpoint, query)
 	}
+	if w.approach != nil && query.Read == nil {
+		// Routing needs only the bits that tell servers apart.
+		query.Prefix = keyspace.NewPrefix(options.Target, min(query.Prefix.Len(), bits.Len(uint(w.approach.serverCount))+1))
+	}
 	w.setState(c, stateWaiting)
 	w.requestCount++
-	cancelHedge := r.AfterFunc(r.GetHedgeDelay(), func() {
+	cancelHedge := r.AfterFunc(hedgeDelay, func() {
 		w.setState(c, stateSlow)
 		w.advance()
 	})
@@ -157,10 +194,13 @@ func (w *Walk) send(c *candidate) {
 		cancelHedge()
 		w.setState(c, stateExcluded)
 		if reply != nil {
-			w.handleReply(c, query.Prefix, reply)
+			w.handleReply(c, reply)
+		}
+		if w.approach != nil {
+			w.recordApproachReply(c, c.state == stateReplied)
 		}
 		if options.OnReply != nil {
-			options.OnReply(c.endpoint, reply)
+			options.OnReply(c.endpoint, query, reply)
 		}
 		w.advance()
 	})
@@ -175,12 +215,15 @@ func (w *Walk) setState(c *candidate, state candidateState) {
 	}
 }
 
-func (w *Walk) handleReply(c *candidate, prefix keyspace.Prefix, reply *Reply) {
+func (w *Walk) handleReply(c *candidate, reply *Reply) {
+	prefix := reply.Query.Prefix
 	for _, contact := range reply.Contacts {
 		w.add(contact.Endpoint, c.hopCount+1)
 	}
 	switch {
 	case !reply.Versions.Contains(w.options.Version):
+	case reply.Query.Selection == wire.SelectNextHops && w.approach == nil:
+		c.state = stateNew // a late reply to the approach
 	case len(reply.Contacts) == wire.MaxContactCount && prefix.Len() < maxSuggestedPrefixLength:
 		w.minPrefixLength = max(w.minPrefixLength, prefix.Len()+prefixExtension)
 		c.state = stateNew

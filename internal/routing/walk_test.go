@@ -73,7 +73,7 @@ func TestWalkEndsWhenServersInventContacts(t *testing.T) {
 	for _, server := range n.servers {
 		server.edit = func(reply *wire.QueryReply) {
 			for len(reply.Contacts) < wire.MaxContactCount-1 {
-				reply.Contacts = append(reply.Contacts, identity.Contact{Endpoint: n.newEndpoint(keyspace.Prefix{}), Versions: reply.Versions})
+				reply.Contacts = append(reply.Contacts, wire.Referral{Contact: identity.Contact{Endpoint: n.newEndpoint(keyspace.Prefix{}), Versions: reply.Versions}})
 			}
 		}
 	}
@@ -93,7 +93,7 @@ func TestStoppedWalkSendsNothingMore(t *testing.T) {
 	walk = n.addClient().StartWalk(WalkOptions{
 		Version: oldVersion,
 		OnSend:  func(identity.Endpoint, *wire.Query) { sentCount++ },
-		OnReply: func(identity.Endpoint, *Reply) { walk.Stop() },
+		OnReply: func(identity.Endpoint, *wire.Query, *Reply) { walk.Stop() },
 		OnDone:  func(WalkResult) { t.Error("a stopped walk called OnDone") },
 	})
 	if n.Run(settleTime); sentCount != concurrency {

@@ -127,6 +127,9 @@ func (v *View) SelectReplicas(key keyspace.Position) []int {
 // GetReplicaCount returns the size of every replica set in the region.
 func (v *View) GetReplicaCount() int { return min(len(v.Members), keyspace.ReplicaCount) }
 
+// EstimateServerCount extrapolates the size of the keyspace from that of the region.
+func (v *View) EstimateServerCount() int { return len(v.Members) << min(v.Prefix.Len(), 32) }
+
 // GetPositions returns the node ids of the members.
 func (v *View) GetPositions() []keyspace.Position {
 	positions := make([]keyspace.Position, len(v.Members))

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"math"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -16,6 +17,8 @@ const (
 	MaxGroupCount = 48
 	// MaxContactCount leaves room for the contacts that a prefix cannot rank.
 	MaxContactCount = 2 * keyspace.ReplicaCount
+	// NearestContactCount is the highest number of contacts for SelectNearest.
+	NearestContactCount = 24
 )
 
 // Context starts every request and reply of the data path. It names the
@@ -46,6 +49,8 @@ type Read struct {
 	Multihash []byte
 	// After skips the claims of each position up to and including this one.
 	After *record.ClaimID
+	// NeedsDigests asks for a PageDigest in place of each group.
+	NeedsDigests bool
 }
 
 // Code implements codec.Value.
@@ -53,7 +58,47 @@ func (m *Read) Code(c *codec.Codec) {
 	m.ReaderVersion.Code(c)
 	codec.Bytes(c, &m.Multihash, record.MaxMultihashLength)
 	codec.Optional(c, &m.After)
+	c.Flags(&m.NeedsDigests)
 }
+
+// RoundTrip is a server's measured round trip to another, in milliseconds. 0 is unknown.
+type RoundTrip uint16
+
+// NewRoundTrip rounds duration up.
+func NewRoundTrip(duration time.Duration) RoundTrip {
+	return RoundTrip(min(duration.Milliseconds()+1, math.MaxUint16))
+}
+
+// Duration reverses NewRoundTrip.
+func (r RoundTrip) Duration() time.Duration { return time.Duration(r) * time.Millisecond }
+
+// Code implements codec.Value.
+func (r *RoundTrip) Code(c *codec.Codec) { codec.Uint(c, r) }
+
+// Referral is a contact that has answered the server that names it.
+type Referral struct {
+	identity.Contact
+	RoundTrip RoundTrip
+}
+
+// Code implements codec.Value.
+func (m *Referral) Code(c *codec.Codec) {
+	m.Contact.Code(c)
+	m.RoundTrip.Code(c)
+}
+
+// ContactSelection says which contacts a query needs.
+type ContactSelection uint8
+
+// The selections. A server treats an unknown one as SelectClosest.
+const (
+	// SelectClosest is the contacts closest to the prefix.
+	SelectClosest ContactSelection = iota
+	// SelectNextHops is a few contacts that lead to a replica in the least time.
+	SelectNextHops
+	// SelectNearest is the fastest contacts under the prefix, spread over it.
+	SelectNearest
+)
 
 // Query is one hop of a walk. With nothing asked for, it is a liveness probe.
 type Query struct {
@@ -63,7 +108,15 @@ type Query struct {
 	Sender        *identity.Contact
 	NeedsContacts bool
 	NeedsView     bool
-	Read          *Read
+	Selection     ContactSelection
+	// MaxRoundTrip limits SelectNearest, unless it is 0.
+	MaxRoundTrip RoundTrip
+	Read         *Read
+
+	// ExpectedRoundTrip and ExpectedGroupsSize are the sender's estimates for its
+	// own transport, or 0. They are not encoded.
+	ExpectedRoundTrip  time.Duration
+	ExpectedGroupsSize int
 }
 
 // Code implements codec.Value.
@@ -72,7 +125,41 @@ func (m *Query) Code(c *codec.Codec) {
 	m.Prefix.Code(c)
 	codec.Optional(c, &m.Sender)
 	c.Flags(&m.NeedsContacts, &m.NeedsView)
+	codec.Uint(c, &m.Selection)
+	m.MaxRoundTrip.Code(c)
 	codec.Optional(c, &m.Read)
+}
+
+// GetExpectedRoundTrip returns ExpectedRoundTrip.
+func (m *Query) GetExpectedRoundTrip() time.Duration { return m.ExpectedRoundTrip }
+
+// GetExpectedReplySize estimates the encoded reply to an anonymous request, so
+// that the transport can pad a first request enough to be answered at once.
+func GetExpectedReplySize(request Message) int {
+	const headerSize, contactSize, viewSize, pageSize, digestsSize, nextHopCount = 50, 44, 2400, 400, 200, 6
+	query, isQuery := request.(*Query)
+	if !isQuery {
+		return MaxContactCount * contactSize
+	}
+	size := headerSize
+	switch {
+	case !query.NeedsContacts:
+	case query.Selection == SelectNextHops:
+		size += nextHopCount * contactSize
+	default:
+		size += NearestContactCount * contactSize
+	}
+	if query.NeedsView && query.Context.ViewEpoch == 0 {
+		size += viewSize
+	}
+	switch {
+	case query.Read == nil:
+	case query.Read.NeedsDigests:
+		size += digestsSize
+	default:
+		size += pageSize + min(query.ExpectedGroupsSize*3/2, MaxGroupCount*pageSize/4)
+	}
+	return size
 }
 
 // NewHealthQuery returns a query that makes a server read its store at position.
@@ -95,7 +182,11 @@ type QueryReply struct {
 	// PrefixLength is the server's estimate of a prefix that matches 8 keys
 	// and still routes. It is 0 if the server has none.
 	PrefixLength int
-	Contacts     []identity.Contact
+	// ServerCount is its estimate of the servers in the keyspace, or 0.
+	ServerCount int
+	Contacts    []Referral
+	// MemberRoundTrips is empty, or has one for each member of the view in Context.
+	MemberRoundTrips []RoundTrip
 	// IsLeased means that the server's policy is at most one lease old.
 	IsLeased bool
 	// IsRefused means that the server's policy does not serve the reader.
@@ -103,9 +194,12 @@ type QueryReply struct {
 	// IsTruncated means that the prefix has more positions than Groups.
 	IsTruncated bool
 	// Authoritative is the keys for which a missing group proves absence from
-	// this server, under the view in Context, unless IsTruncated.
+	// this server, under the view in Context, unless IsTruncated. It says
+	// nothing about keys that the query did not ask for.
 	Authoritative keyspace.Set
 	Groups        []record.Group
+	// Digests replaces Groups if the read asks for that.
+	Digests []record.PageDigest
 }
 
 // Code implements codec.Value.
@@ -114,10 +208,13 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	m.Versions.Code(c)
 	codec.Uint(c, &m.Time)
 	codec.Uint(c, &m.PrefixLength)
+	codec.Uint(c, &m.ServerCount)
 	codec.Slice(c, &m.Contacts, MaxContactCount)
+	codec.Slice(c, &m.MemberRoundTrips, view.MaxMemberCount)
 	c.Flags(&m.IsLeased, &m.IsRefused, &m.IsTruncated)
 	m.Authoritative.Code(c)
 	codec.Slice(c, &m.Groups, MaxGroupCount)
+	codec.Slice(c, &m.Digests, MaxGroupCount)
 }
 
 // Heartbeat tells a server that a client is online.

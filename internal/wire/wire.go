@@ -94,27 +94,6 @@ func IsAuthenticated(request Message) bool {
 	return true
 }
 
-// GetExpectedReplySize estimates the encoded reply to an anonymous request, so
-// that the transport can pad a first request enough to be answered at once.
-func GetExpectedReplySize(request Message) int {
-	const contactsSize, viewSize, recordsSize = 900, 2200, 500
-	query, isQuery := request.(*Query)
-	if !isQuery {
-		return 2 * contactsSize
-	}
-	size := 100
-	if query.NeedsContacts {
-		size += contactsSize
-	}
-	if query.NeedsView && query.Context.ViewEpoch == 0 {
-		size += viewSize
-	}
-	if query.Read != nil {
-		size += recordsSize
-	}
-	return size
-}
-
 // FailureCode classifies a Failure.
 type FailureCode uint8
 

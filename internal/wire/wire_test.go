@@ -85,6 +85,8 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		if value.Count == 0 {
 			*value = Digest{}
 		}
+	case *Query:
+		value.ExpectedRoundTrip, value.ExpectedGroupsSize = 0, 0 // not encoded
 	case *History:
 		value.Listed = nil
 		for range value.View.Members {

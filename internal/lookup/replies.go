@@ -1,0 +1,160 @@
+package lookup
+
+import (
+	"errors"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// prefixExtension is the bits added after a truncated reply.
+	prefixExtension = 2
+	// maxPrefixLength keeps most of the position secret from a server that
+	// reports truncation falsely.
+	maxPrefixLength = 64
+	// maxKnownPageCount bounds the pages that a lookup keeps for digests to name.
+	maxKnownPageCount = 64
+)
+
+var errNoReply = errors.New("the call timed out or was refused")
+
+// continuation is where a server's previous page ended.
+type continuation struct {
+	after record.ClaimID
+	// epoch is the view under which all earlier pages were authoritative, or 0.
+	epoch view.Epoch
+	// answer is that of the first page.
+	answer answer
+}
+
+func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, reply *routing.Reply, previous *continuation) {
+	state, l := s.getServer(from), s.lookup
+	if l.isDone {
+		return
+	}
+	if query.NeedsView {
+		s.viewRequests.Remove(from)
+	}
+	if query.Read != nil {
+		state.isWaiting = false
+		if s.reads.Remove(from); state.isFetching {
+			state.isFetching = false
+			s.fetchCount--
+		}
+	}
+	if reply == nil {
+		l.traceReply(from, s.scheme.Version(), errNoReply)
+		l.evaluate()
+		s.advance()
+		return
+	}
+	traced := l.traceReply(from, s.scheme.Version(), nil)
+	if l.hasReply = true; traced != nil {
+		traced.ContactCount, traced.HasView, traced.Reason = len(reply.Contacts), reply.Context.View != nil, "the request was for the route or the view only"
+	}
+	if s.view == nil {
+		s.viewHopCount = state.hopCount
+	}
+	if s.updateView(); !query.NeedsView && reply.Context.ViewEpoch != 0 {
+		s.viewSources = append(s.viewSources, viewSource{from, reply.Context.ViewEpoch})
+	}
+	if query.Read != nil {
+		s.handleRead(from, reply, previous, traced)
+	}
+	l.evaluate()
+	s.advance()
+}
+
+func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, previous *continuation, traced *TracedRequest) {
+	state, l := s.getServer(from), s.lookup
+	if reply.IsRefused && reply.IsLeased && reply.IsCountable {
+		l.refusers[from.ID] = true
+	}
+	page, isMissing := s.findPage(reply)
+	isUsable := page == nil || l.addPage(page, state.hopCount, traced)
+	if traced != nil {
+		traced.Reason = s.describeReply(from, reply, page, isMissing, isUsable)
+		traced.IsAuthoritative = traced.Reason == ""
+	}
+	if isMissing || !isUsable {
+		if state.received, state.needsPages = nil, true; isMissing {
+			state.isFetching = true
+			s.fetchCount++
+			s.read(from, nil, false)
+		}
+		return
+	}
+	state.received = &reply.Context
+	var epoch view.Epoch
+	if reply.IsCountable && !reply.IsRefused && !l.isRefused() && reply.Authoritative.Contains(s.position) && (previous == nil || previous.epoch == reply.Context.ViewEpoch) {
+		epoch = reply.Context.ViewEpoch
+	}
+	first := answer{sendTime: s.router.Uptime() - reply.RoundTrip, policySequence: reply.Context.PolicySequence}
+	if previous != nil {
+		first = previous.answer
+	}
+	if state.isBlocker && epoch != 0 {
+		s.hasAskedAll = false // it has recovered, so the other blockers may have too
+	}
+	state.isBlocker = !reply.Authoritative.Contains(s.position)
+	switch {
+	case page == nil && reply.IsTruncated:
+		state.minPrefixLength = reply.Query.Prefix.Len() + prefixExtension
+		if state.minPrefixLength <= maxPrefixLength {
+			s.read(from, previous, reply.Query.Read.NeedsDigests)
+		} else {
+			state.minPrefixLength = 0
+		}
+	case page != nil && page.HasMore && len(page.Claims) > 0:
+		if len(l.collector.records) < l.options.Limit {
+			s.read(from, &continuation{after: page.Claims[len(page.Claims)-1].ClaimID, epoch: epoch, answer: first}, false)
+		}
+	case epoch != 0:
+		state.answerEpoch, state.answer, s.hasAuthority = epoch, first, true
+		if l.answerHopCount = max(l.answerHopCount, state.hopCount); s.walk != nil && s.walk.IsApproaching() {
+			s.walk.Stop() // this server has the view
+		}
+	}
+	// A replica with an older view or policy is handed the newer one, once, without delay.
+	isBehind := s.view != nil && reply.Context.ViewEpoch != 0 &&
+		(reply.Context.ViewEpoch < s.view.Epoch || reply.Context.PolicySequence < s.router.Directory.GetPolicy().Sequence)
+	if sent := &reply.Query.Context; isBehind && !state.isWaiting && sent.View == nil && sent.Policy == nil && len(l.collector.records) < l.options.Limit {
+		s.read(from, nil, true)
+	}
+}
+
+// findPage returns the server's page of the searched position, or nil. isMissing
+// means that the reply has only the digest of a page that the lookup has not seen.
+func (s *directSearch) findPage(reply *routing.Reply) (page *record.Page, isMissing bool) {
+	network, known := s.router.Network.ID, s.lookup.pages
+	if len(reply.Digests) > 0 && reply.Query.Read.NeedsDigests {
+		label := record.NewPageLabel(network, s.position)
+		for _, digest := range reply.Digests {
+			if digest.Label == label {
+				// A second match is a collision of labels, which only the groups resolve.
+				if page != nil || known[digest.Hash] == nil {
+					return nil, true
+				}
+				page = known[digest.Hash]
+			}
+		}
+		if page != nil {
+			return page, false
+		}
+	}
+	for _, group := range reply.Groups {
+		page = &record.Page{}
+		if data, isMatch := s.scheme.Open(network, s.position, group); isMatch && codec.Decode(data, page) == nil {
+			if len(known) < maxKnownPageCount {
+				known[record.HashPage(network, data)] = page
+			}
+			return page, false
+		}
+	}
+	return nil, false
+}

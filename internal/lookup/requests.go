@@ -1,0 +1,139 @@
+package lookup
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// explorationCount is the replicas of unknown round trip that are tried while no near one is known.
+const explorationCount = 4
+
+// advance sends the requests that are due. It runs after each reply, and when one is overdue.
+func (s *directSearch) advance() {
+	if s.lookup.isDone {
+		return
+	}
+	if s.isReading && len(s.replicas) > 0 && !s.hasAskedAll {
+		hasReplicaReply := s.hasReplicaReply()
+		if !hasReplicaReply {
+			s.askNearest()
+		}
+		if s.canProve() && (hasReplicaReply || s.lookup.isFirstReadOver()) {
+			s.askReplicas()
+		}
+	}
+	s.fetchView()
+	if delay, exists := s.reads.GetNextOverdueDelay(s.router); exists && !s.hasAskedAll {
+		s.timer.Schedule(delay)
+	}
+	if delay, exists := s.viewRequests.GetNextOverdueDelay(s.router); exists && len(s.viewSources) > 0 {
+		s.timer.Schedule(delay)
+	}
+}
+
+// askNearest races the nearest replicas.
+func (s *directSearch) askNearest() {
+	// A walk also reads servers that turn out to be no replicas.
+	s.reads.RemoveFunc(func(server identity.Endpoint) bool { return !slices.Contains(s.replicas, server) })
+	remainingCount := explorationCount
+	if roundTrip, isKnown := s.router.EstimateRoundTrip(s.replicas[0]); isKnown && s.router.IsNear(roundTrip) {
+		remainingCount = 0
+	}
+	for _, endpoint := range s.replicas {
+		roundTrip, isKnown := s.router.EstimateRoundTrip(endpoint)
+		if !isKnown {
+			remainingCount--
+		}
+		if state := s.servers[endpoint]; (state == nil || !state.wasRead) && (!isKnown && remainingCount >= 0 || s.reads.CountRivals(s.router, roundTrip) < routing.RaceWidth) {
+			s.read(endpoint, nil, false)
+		}
+	}
+}
+
+// askReplicas asks the replicas that have no current answer. While enough of them
+// lack authority to prevent a quorum, it asks only that many again: servers that
+// are catching up must not also serve every lookup again and again.
+func (s *directSearch) askReplicas() {
+	s.hasAskedAll = s.view != nil
+	blockerCount, pollCount := 0, config.MinHolderCount
+	for _, endpoint := range s.replicas {
+		if state := s.getServer(endpoint); state.isBlocker {
+			if blockerCount++; state.isWaiting {
+				pollCount--
+			}
+		}
+	}
+	isBlocked := blockerCount >= config.MinHolderCount
+	for range s.replicas {
+		endpoint := s.replicas[s.nextIndex%len(s.replicas)]
+		s.nextIndex++
+		switch state := s.servers[endpoint]; {
+		case state.isWaiting || s.hasAnswered(state):
+		case !isBlocked || state.received == nil:
+			s.read(endpoint, nil, true)
+		case state.isBlocker && pollCount > 0:
+			pollCount--
+			s.read(endpoint, nil, true)
+		}
+	}
+	s.nextIndex += config.MinHolderCount // the next poll starts at other blockers
+}
+
+// isBestViewSource reports whether no other request should bring the view as soon
+// as one to server. A view is larger than all else in a reply.
+func (s *directSearch) isBestViewSource(server identity.Endpoint) bool {
+	roundTrip, _ := s.router.EstimateRoundTrip(server)
+	return s.viewRequests.CountRivals(s.router, roundTrip) == 0
+}
+
+// fetchView asks a server that has announced a newer view for it.
+func (s *directSearch) fetchView() {
+	s.viewSources = slices.DeleteFunc(s.viewSources, func(source viewSource) bool {
+		if s.view != nil && source.epoch <= s.view.Epoch {
+			return true
+		}
+		if !s.isBestViewSource(source.endpoint) {
+			return false
+		}
+		s.send(source.endpoint, s.router.NewQuery(s.scheme.Version(), s.position), true, nil)
+		return true
+	})
+}
+
+// read sends a read, for digests if those may be enough.
+func (s *directSearch) read(to identity.Endpoint, previous *continuation, prefersDigests bool) {
+	query := s.router.NewQuery(s.scheme.Version(), s.position)
+	query.Read = s.lookup.newRead()
+	if query.Read.NeedsDigests = prefersDigests && !s.getServer(to).needsPages; previous != nil {
+		query.Read.After = &previous.after
+	}
+	s.send(to, query, s.isBestViewSource(to), previous)
+}
+
+func (s *directSearch) send(to identity.Endpoint, query *wire.Query, needsView bool, previous *continuation) {
+	s.prepareQuery(to, query, needsView)
+	s.router.SendQuery(to, query, func(reply *routing.Reply) { s.handleReply(to, query, reply, previous) })
+}
+
+func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query, needsView bool) {
+	state := s.getServer(to)
+	s.lookup.recordRequest(TracedRequest{Server: to, Keyspace: s.scheme.Version(), HopCount: state.hopCount})
+	query.Context = s.router.Directory.NewContext(s.scheme.Version(), s.view, state.received)
+	if state.received != nil && state.received.ViewEpoch == 0 {
+		query.Context.View = nil // the server is in another region
+	}
+	roundTrip, _ := s.router.EstimateRoundTrip(to)
+	if query.NeedsView = needsView; needsView {
+		s.viewRequests.Add(s.router, to, roundTrip)
+	}
+	if query.Read != nil {
+		state.isWaiting, state.wasRead = true, true
+		query.Prefix = keyspace.NewPrefix(s.position, max(query.Prefix.Len(), state.minPrefixLength))
+		s.reads.Add(s.router, to, roundTrip)
+	}
+}

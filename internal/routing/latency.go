@@ -1,0 +1,148 @@
+package routing
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// minHedgeDelay keeps scheduling noise from causing extra requests.
+	minHedgeDelay = 50 * time.Millisecond
+	// initialRoundTrip is a typical wide-area round trip.
+	initialRoundTrip = 100 * time.Millisecond
+	// maxHintError is the largest uncertainty with which a hint is still used.
+	maxHintError = 60 * time.Millisecond
+	// minRoundTripGain keeps measurement noise from changing a choice.
+	minRoundTripGain = 10 * time.Millisecond
+	// maxGenerationSize holds every server of a network of 60,000.
+	maxGenerationSize = 1 << 16
+)
+
+// estimate is the round trip to one server.
+type estimate struct {
+	microseconds uint32
+	// isMeasured is false for a value that follows from another server's hint.
+	isMeasured bool
+}
+
+func (e estimate) getRoundTrip() time.Duration {
+	return time.Duration(e.microseconds) * time.Microsecond
+}
+
+// latencies is what a peer knows about round trips.
+type latencies struct {
+	// current replaces previous when it is full, which evicts the servers that
+	// have had no update for a generation.
+	current, previous map[uint64]estimate
+	// mean and deviation are smoothed over all servers.
+	mean, deviation time.Duration
+	// lateness is the smoothed excess of a sample over its server's estimate.
+	lateness time.Duration
+	// minimum follows the lowest recent samples.
+	minimum time.Duration
+}
+
+func newLatencies() latencies {
+	return latencies{current: map[uint64]estimate{}, mean: initialRoundTrip, minimum: initialRoundTrip}
+}
+
+// getLatencyKey includes the address, so that a false one cannot discredit a server.
+func getLatencyKey(server identity.Endpoint) uint64 {
+	ip := server.Address.Addr().As16()
+	return binary.LittleEndian.Uint64(server.ID[:]) ^ binary.LittleEndian.Uint64(ip[:]) ^ binary.LittleEndian.Uint64(ip[8:]) ^ uint64(server.Address.Port())
+}
+
+func (l *latencies) get(server identity.Endpoint) (estimate, bool) {
+	key := getLatencyKey(server)
+	e, isKnown := l.current[key]
+	if !isKnown {
+		e, isKnown = l.previous[key]
+	}
+	return e, isKnown
+}
+
+func (l *latencies) set(server identity.Endpoint, roundTrip time.Duration, isMeasured bool) {
+	if len(l.current) >= maxGenerationSize {
+		l.current, l.previous = map[uint64]estimate{}, l.current
+	}
+	l.current[getLatencyKey(server)] = estimate{uint32(min(roundTrip.Microseconds(), math.MaxUint32)), isMeasured}
+}
+
+// addSample returns the new estimate. It falls at once and rises slowly, because
+// retransmissions and queues only ever add to a round trip.
+func (l *latencies) addSample(server identity.Endpoint, sample time.Duration) time.Duration {
+	l.deviation += ((sample - l.mean).Abs() - l.deviation) / 8
+	l.mean += (sample - l.mean) / 8
+	l.minimum = min(sample, l.minimum+l.minimum/256+time.Microsecond)
+	if old, _ := l.get(server); old.isMeasured {
+		excess := max(sample-old.getRoundTrip(), 0)
+		l.lateness += (excess - l.lateness) / 32
+		sample -= excess - excess/8
+	}
+	l.set(server, sample, true)
+	return sample
+}
+
+// interpretHint returns the round trip to server, given that to a responder and
+// the responder's hint. The true value lies between their difference and their
+// sum, so the result is reliable only if one of them is small.
+func (l *latencies) interpretHint(server identity.Endpoint, responder time.Duration, hint wire.RoundTrip) (roundTrip time.Duration, isReliable bool) {
+	if e, _ := l.get(server); e.isMeasured {
+		return e.getRoundTrip(), true
+	}
+	if hint == 0 {
+		return max(responder, l.mean), false
+	}
+	return time.Duration(math.Hypot(float64(responder), float64(hint.Duration()))), min(responder, hint.Duration()) <= maxHintError
+}
+
+func (l *latencies) addHint(server identity.Endpoint, responder time.Duration, hint wire.RoundTrip) {
+	if old, _ := l.get(server); !old.isMeasured {
+		if roundTrip, isReliable := l.interpretHint(server, responder, hint); isReliable {
+			l.set(server, roundTrip, false)
+		}
+	}
+}
+
+// newHint returns the measured round trip to server, or 0.
+func (l *latencies) newHint(server identity.Endpoint) wire.RoundTrip {
+	if e, _ := l.get(server); e.isMeasured {
+		return wire.NewRoundTrip(e.getRoundTrip())
+	}
+	return 0
+}
+
+// isFaster reports whether a is enough below b to be worth a change.
+func isFaster(a, b time.Duration) bool { return a+a/4+minRoundTripGain < b }
+
+// EstimateRoundTrip returns the round trip to server, or else the mean of all
+// servers and false. After a timeout or a refusal it is the request timeout and false.
+func (r *Router) EstimateRoundTrip(server identity.Endpoint) (roundTrip time.Duration, isKnown bool) {
+	if e, isKnown := r.latencies.get(server); isKnown {
+		return e.getRoundTrip(), e.getRoundTrip() < r.Network.RequestTimeout
+	}
+	return r.latencies.mean, false
+}
+
+// IsNear reports whether no server is known to be much faster than roundTrip.
+func (r *Router) IsNear(roundTrip time.Duration) bool {
+	return !isFaster(r.latencies.minimum*3/2, roundTrip)
+}
+
+// GetHedgeDelay returns the wait after which few replies of any server still arrive.
+func (r *Router) GetHedgeDelay() time.Duration {
+	return min(max(r.latencies.mean+3*r.latencies.deviation, minHedgeDelay), r.Network.RequestTimeout/2)
+}
+
+// GetOverdueDelay returns the wait after which the reply of server is probably lost.
+func (r *Router) GetOverdueDelay(server identity.Endpoint) time.Duration {
+	roundTrip, isKnown := r.EstimateRoundTrip(server)
+	if !isKnown {
+		return r.GetHedgeDelay()
+	}
+	return min(roundTrip+roundTrip/4+2*minRoundTripGain+3*r.latencies.lateness, r.Network.RequestTimeout/2)
+}

@@ -1,0 +1,57 @@
+package routing
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+// RaceWidth is the requests that race, so that one lost packet or dead server costs no time.
+const RaceWidth = 2
+
+// Race is the outstanding requests of which only the first reply matters.
+type Race struct{ entrants []entrant }
+
+type entrant struct {
+	server identity.Endpoint
+	// finishTime is when it should lead to a result, and overdueTime when it stops counting.
+	finishTime, overdueTime time.Duration
+}
+
+// Add enters a request to server, sent now, that should lead to a result after cost.
+func (race *Race) Add(r *Router, server identity.Endpoint, cost time.Duration) {
+	race.entrants = append(race.entrants, entrant{server, r.Uptime() + cost, r.Uptime() + r.GetOverdueDelay(server)})
+}
+
+// Remove takes out the requests to server.
+func (race *Race) Remove(server identity.Endpoint) {
+	race.RemoveFunc(func(other identity.Endpoint) bool { return other == server })
+}
+
+// RemoveFunc takes out the requests to the servers that match.
+func (race *Race) RemoveFunc(matches func(identity.Endpoint) bool) {
+	race.entrants = slices.DeleteFunc(race.entrants, func(e entrant) bool { return matches(e.server) })
+}
+
+// CountRivals returns how many requests are not overdue, and should finish about
+// as early as one that is sent now and takes cost.
+func (race *Race) CountRivals(r *Router, cost time.Duration) (count int) {
+	now := r.Uptime()
+	for _, e := range race.entrants {
+		if now < e.overdueTime && !isFaster(cost, e.finishTime-now) {
+			count++
+		}
+	}
+	return count
+}
+
+// GetNextOverdueDelay returns the time until another request is overdue, or false.
+func (race *Race) GetNextOverdueDelay(r *Router) (delay time.Duration, exists bool) {
+	for _, e := range race.entrants {
+		if remaining := e.overdueTime - r.Uptime(); remaining > 0 && (!exists || remaining < delay) {
+			delay, exists = remaining, true
+		}
+	}
+	return delay, exists
+}
