@@ -22,3 +22,5 @@ The client with the old file kept finding the record after the last step because
 ## A full disk
 
 The coordinators' log had its own Pebble database, without the record stores' handling of write errors, and needed a restart after a full disk. It now uses their database, which reopens itself. A write that failed may prove durable after reopening. That is harmless here, because the only next write is the retry of the same record under the same key.
+
+A run on a full 8 MiB tmpfs recovered within 5 s of freeing the space, and showed another defect: `/readyz` answered 200 throughout, because Raft's state still named a leader. A coordinator whose write is being retried is now not ready.

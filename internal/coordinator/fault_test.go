@@ -164,8 +164,14 @@ func TestLeaderWithFailingDiskIsReplacedAndRecovers(t *testing.T) {
 	c.startAll()
 	storage.isFailing = true
 	c.waitUntil(2*time.Second, "another leader", func() bool { return c.coordinators[1].leader != nil || c.coordinators[2].leader != nil })
+	if c.coordinators[0].GetStatus().IsReady {
+		t.Error("the coordinator is ready although it cannot write")
+	}
 	storage.isFailing = false
 	c.world.Run(2 * time.Second)
+	if !c.coordinators[0].GetStatus().IsReady {
+		t.Error("the coordinator is not ready although it can write again")
+	}
 	c.assertConverged()
 }
 

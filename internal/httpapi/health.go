@@ -55,7 +55,7 @@ func listUnreadyReasons(status *Status) (reasons []string) {
 	case status.IsReady:
 		return nil
 	case status.Role == config.RoleCoordinator:
-		return []string{"the coordinator knows no leader, or is catching up before it votes"}
+		return []string{"the coordinator knows no leader, is catching up before it votes, or cannot write its disk"}
 	}
 	for _, space := range status.Keyspaces {
 		switch {

@@ -96,6 +96,8 @@ func getLastIndex(raftLog *raft.MemoryStorage) uint64 {
 // writer is the state of the writes to the storage, which run one at a time.
 type writer struct {
 	isWriting bool
+	// isRetrying means that the last attempt of the write in progress failed.
+	isRetrying bool
 	// needsCheckpoint makes the next write replace all records.
 	needsCheckpoint bool
 	checkpointSize  int
@@ -176,7 +178,7 @@ func (n *Node) writeRecord(r *record, isCheckpoint bool, done func()) {
 		data := codec.Encode(r)
 		size, err = len(data), write(data)
 	}, func() {
-		if err != nil {
+		if n.writer.isRetrying = err != nil; n.writer.isRetrying {
 			n.config.Logger.Error("cannot write the coordinator's storage; retrying", "error", err)
 			n.config.Host.AfterFunc(n.config.ElectionTimeout, func() { n.writeRecord(r, isCheckpoint, done) })
 			return
