@@ -1,4 +1,5 @@
-# Every target does its own set-up and needs only Go and make.
+# Every target does its own set-up and needs only Go and make. The test of
+# Helia's client also needs Node.js.
 
 LINT_VERSION := v2.15.0
 LINT := .tools/golangci-lint-$(LINT_VERSION)/golangci-lint
@@ -6,7 +7,7 @@ LINT := .tools/golangci-lint-$(LINT_VERSION)/golangci-lint
 # The race detector needs cgo, which Go disables when there is no C compiler.
 RACE_FLAG ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 
-.PHONY: build build-compare build-clients test test-unit test-compare test-e2e lint demo install release clean
+.PHONY: build build-compare build-clients test test-unit test-simulated test-compare test-e2e lint demo install release clean
 .NOTPARALLEL:
 
 build:
@@ -24,29 +25,42 @@ test/clients/helia/node_modules/.package-lock.json: test/clients/helia/package-l
 	@command -v npm >/dev/null || { echo "The test of Helia's client needs Node.js 20 or later, with npm." >&2; exit 1; }
 	cd test/clients/helia && npm ci --ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel=error
 
-test: test-unit test-compare test-e2e
+# The real-time stages run one at a time, because their peers must renew leases.
+# They mostly wait, so with enough cores the stages that only compute run beside
+# them, at the lowest priority.
+REAL_TIME_STAGES := test-unit test-compare test-e2e
+COMPUTE_STAGES = build-clients test-simulated $(EXTRA_STAGES)
+CORE_COUNT ?= $(shell nproc 2>/dev/null || getconf _NPROCESSORS_ONLN)
+
+test:
+	@if [ $(CORE_COUNT) -lt 16 ]; then exec $(MAKE) $(COMPUTE_STAGES) $(REAL_TIME_STAGES); fi; \
+	nice -n 19 $(MAKE) $(COMPUTE_STAGES) & \
+	$(MAKE) $(REAL_TIME_STAGES); exit_code=$$?; \
+	wait $$! && exit $$exit_code
 
 # These packages run in virtual time on one goroutine, where the race detector
 # finds nothing and is ten times slower. Only the parallel simulator needs it.
-SEQUENTIAL := /(lab/(simulation|checker|runner|seeds)|internal/(migration|routing|roster))$$
+SIMULATED := /(lab/(simulation|checker|runner|seeds)|internal/(migration|routing|roster)|test/mutation)$$
 
 test-unit:
-	go test $(RACE_FLAG) -timeout 30m $$(go list ./... | grep -vE '/wayfern/test/|$(SEQUENTIAL)')
-	go test -timeout 30m $$(go list ./... | grep -E '$(SEQUENTIAL)')
-	go test $(RACE_FLAG) -run Shard ./lab/simulation ./lab/runner
+	go test $(RACE_FLAG) -timeout 30m $$(go list ./... | grep -vE '/wayfern/test/|$(SIMULATED)')
+
+# -count=1: the test cache does not track the binaries that some tests build.
+test-simulated:
+	go test -count=1 -timeout 60m $$(go list ./... | grep -E '$(SIMULATED)')
+	go test $(RACE_FLAG) -timeout 30m -run Shard ./lab/simulation ./lab/runner
 
 test-compare:
 	go test -C lab/kaddht -count=1 ./...
 
-# -count=1: the test cache does not track the binaries that these tests build.
-# -p 1: each package fills the machine with processes that must renew leases.
+# -p 1: each package fills the machine with processes.
 test-e2e:
-	go test -count=1 -p 1 -timeout 60m ./test/...
+	go test -count=1 -p 1 -timeout 60m $$(go list ./test/... | grep -vE '$(SIMULATED)')
 
 lint: $(LINT)
-	go vet ./...
-	$(LINT) run
-	cd lab/kaddht && go vet ./... && ../../$(LINT) run
+	for module in . lab/kaddht test/clients; do \
+		(cd $$module && go vet ./... && "$(CURDIR)/$(LINT)" run) || exit_code=1; \
+	done; exit $${exit_code:-0}
 
 demo: build
 	bin/wayfern-lab demo
@@ -75,7 +89,7 @@ release:
 	rm -r "$(STAGE)"
 
 clean:
-	rm -rf bin dist .tools
+	rm -rf bin dist .tools test/clients/helia/node_modules
 
 $(LINT):
 	GOBIN="$(CURDIR)/$(dir $@)" go install github.com/golangci/golangci-lint/v2/cmd/golangci-lint@$(LINT_VERSION)
