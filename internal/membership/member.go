@@ -76,6 +76,7 @@ type Member struct {
 	hasLeft     bool
 	isSettled   bool
 	isSuspended bool
+	startTime   time.Duration
 	leaseEnd    time.Duration
 	// fenceEpoch is the highest epoch of a successor that has copied from here.
 	fenceEpoch view.Epoch
@@ -93,7 +94,7 @@ type Member struct {
 // NewMember loads the saved state, which blocks, and schedules the first renewal.
 func NewMember(memberConfig Config) (*Member, error) {
 	h := memberConfig.Host
-	m := &Member{config: memberConfig, position: memberConfig.Self.ID.Position(), generation: h.Random().Uint64(), OnChange: func() {}}
+	m := &Member{config: memberConfig, position: memberConfig.Self.ID.Position(), generation: h.Random().Uint64(), startTime: h.Uptime(), OnChange: func() {}}
 	m.saver = store.NewSaver(h.Offload, memberConfig.State, func() []byte { return codec.Encode(&m.state) })
 	m.renewal = renewal{timer: host.NewTimer(h, m.renew), successTime: h.Uptime()}
 	m.state.incarnation = h.Random().Uint64()
@@ -186,6 +187,12 @@ func (m *Member) GetKeys() keyspace.Set { return m.keys }
 
 // IsLeased reports whether the server holds its lease now.
 func (m *Member) IsLeased() bool { return m.isValidated && m.config.Host.Uptime() < m.leaseEnd }
+
+// IsCutOff reports whether the server has no lease, and has been running for
+// long enough to get one.
+func (m *Member) IsCutOff() bool {
+	return !m.IsLeased() && m.config.Host.Uptime()-m.startTime >= m.config.Network.MembershipLease
+}
 
 // IsSettled is as in wire.Receipt.
 func (m *Member) IsSettled() bool { return m.isSettled }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -16,8 +17,13 @@ import (
 type handoff struct {
 	timer     *host.Timer
 	isRunning bool
-	// heldKeys is where the server has been a replica since its last deletion.
-	heldKeys keyspace.Set
+	startTime time.Duration
+	// extraDelay grows while attempts leave records behind.
+	extraDelay time.Duration
+	// formerKeys is where the server has been a replica and may still have records.
+	formerKeys keyspace.Set
+	// recentKeys is where it has been one since the latest attempt started.
+	recentKeys keyspace.Set
 }
 
 // transfer is one pass over the regions of some keys.
@@ -28,7 +34,12 @@ type transfer struct {
 	remaining keyspace.Set
 	goal      keyspace.Set
 	// getQuorum returns the replicas that must be caught up and have the records.
-	getQuorum   func(*view.View) int
+	getQuorum func(*view.View) int
+	// isSampled compares each key with only MinHolderCount of them. That suits former
+	// keys, which the others have copied or have held all along.
+	isSampled bool
+	// hasRecords means that some region was visited.
+	hasRecords  bool
 	transferred keyspace.Set
 	done        func(transferred keyspace.Set)
 }
@@ -53,6 +64,7 @@ func (t *transfer) visitNextRegion() {
 			t.done(t.transferred)
 			return
 		}
+		t.hasRecords = true
 		h.Router.Resolve(h.version, position, func(v *view.View, _ []identity.Endpoint) {
 			if v == nil {
 				t.done(t.transferred)
@@ -84,15 +96,23 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 			t.visitNextRegion()
 		}
 	}
-	host.ForEach(len(v.Members), len(v.Members), func(index int, finish func()) {
+	var replicas []neighbor
+	for _, index := range h.Router.Random().Perm(len(v.Members)) {
 		member := &v.Members[index]
-		shared := v.GetKeys(member).Intersect(keys)
-		if shared.IsEmpty() || member.Endpoint.ID == h.self {
-			finish()
-			return
+		if shared := v.GetKeys(member).Intersect(keys); !shared.IsEmpty() && member.Endpoint.ID != h.self {
+			replicas = append(replicas, neighbor{member.Endpoint, shared})
 		}
+	}
+	comparedCount := len(replicas)
+	if t.isSampled {
+		sample, rest := selectSample(replicas, config.MinHolderCount)
+		replicas, comparedCount = append(sample, rest...), len(sample)
+	}
+	host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
+		member, shared := v.FindMember(replicas[index].endpoint.ID), replicas[index].keys
 		session := h.newSession(member.Endpoint, v, shared)
 		session.CanPush, session.NeedsSource, session.IsSkippedIfEmpty = true, true, goal.Intersect(shared).IsEmpty()
+		session.IsProbe = index >= comparedCount
 		session.Reconcile(func(outcome Outcome) {
 			if source := outcome.Source; source != nil && source.Incarnation == member.Incarnation && outcome.Receipt.IsAcknowledged {
 				complete = append(complete, source.Coverage.GetKeys(coverage.Interval{Last: v.Epoch}).Intersect(shared))
@@ -109,14 +129,22 @@ func (h *Holder) startHandoff() {
 	if h.handoff.isRunning || !isIdle() || h.Records.GetCount() == 0 {
 		return
 	}
-	h.handoff.isRunning = true
-	v := h.Member.GetView()
-	h.transferForeignKeys(h.Member.GetKeys(), func(transferred keyspace.Set) {
-		if transferred.IsEmpty() || h.Member.GetView() != v || !isIdle() {
+	h.handoff.isRunning, h.handoff.startTime, h.handoff.recentKeys = true, h.Router.Uptime(), h.Member.GetKeys()
+	generation, network := h.Member.GetGeneration(), h.Router.Network
+	h.transferForeignKeys(h.Member.GetKeys(), func(transferred keyspace.Set, hasRecords bool) {
+		// The server may have acknowledged writes to recentKeys since the comparison.
+		transferred = transferred.Subtract(h.handoff.recentKeys)
+		if hasRecords { // the next attempt finds out whether any are left
+			h.handoff.extraDelay = min(2*h.handoff.extraDelay+network.MembershipLease, network.RepairInterval/2)
+			h.handoff.timer.Schedule(network.MembershipLease + h.handoff.extraDelay)
+		} else {
+			h.handoff.formerKeys, h.handoff.extraDelay = h.handoff.recentKeys, 0
+		}
+		if transferred.IsEmpty() || h.Member.GetGeneration() != generation || !isIdle() {
 			h.handoff.isRunning = false
 			return
 		}
-		h.handoff.heldKeys = h.Member.GetKeys()
+		h.handoff.formerKeys = h.handoff.formerKeys.Subtract(transferred)
 		h.Member.Drop(transferred, func() error { return h.Records.Delete(transferred) }, func(err error) {
 			if h.handoff.isRunning = false; err != nil {
 				h.Logger.Error("cannot delete records that were handed off", "keyspace", h.version, "error", err)
@@ -126,20 +154,31 @@ func (h *Holder) startHandoff() {
 	})
 }
 
+// postponeHandoff runs after a view change. Successors need time to catch up, so
+// a handoff waits until the view has been unchanged for at least a lease.
+func (h *Holder) postponeHandoff() {
+	keys := h.Member.GetKeys()
+	h.handoff.formerKeys, h.handoff.recentKeys = h.handoff.formerKeys.Union(keys), h.handoff.recentKeys.Union(keys)
+	h.handoff.timer.Stop()
+	h.handoff.timer.Schedule(h.Router.Network.MembershipLease + h.handoff.extraDelay)
+}
+
 // transferForeignKeys pushes the records outside ownKeys, and reports the keys
 // that a full replica set has. Former keys go apart from the rest, because their
 // digests equal those of the successors, who have far more records elsewhere.
-func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, done func(transferred keyspace.Set)) {
+func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, done func(transferred keyspace.Set, hasRecords bool)) {
 	var total keyspace.Set
-	parts := []keyspace.Set{h.handoff.heldKeys, keyspace.FullSet().Subtract(h.handoff.heldKeys)}
+	hasRecords := false
+	parts := []keyspace.Set{h.handoff.formerKeys, keyspace.FullSet().Subtract(h.handoff.formerKeys)}
 	host.ForEach(len(parts), len(parts), func(index int, finish func()) {
-		t := &transfer{holder: h, remaining: parts[index].Subtract(ownKeys), getQuorum: func(*view.View) int { return keyspace.ReplicaCount }}
+		t := &transfer{holder: h, remaining: parts[index].Subtract(ownKeys), isSampled: index == 0}
+		t.getQuorum = func(*view.View) int { return keyspace.ReplicaCount }
 		t.done = func(transferred keyspace.Set) {
-			total = total.Union(transferred)
+			total, hasRecords = total.Union(transferred), hasRecords || t.hasRecords
 			finish()
 		}
 		t.visitNextRegion()
-	}, func() { done(total) })
+	}, func() { done(total, hasRecords) })
 }
 
 // Leave removes the server from the keyspace and waits until an absence quorum
@@ -181,7 +220,7 @@ func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)
 			// The records outside its keys get a short attempt, since their replicas are others.
 			cancelTimeout()
 			cancelTimeout = h.Router.AfterFunc(h.Router.Network.RequestTimeout/2, func() { finish(nil) })
-			h.transferForeignKeys(ownKeys, func(keyspace.Set) { finish(nil) })
+			h.transferForeignKeys(ownKeys, func(keyspace.Set, bool) { finish(nil) })
 		}
 		t.visitNextRegion()
 	}

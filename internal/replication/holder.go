@@ -74,8 +74,8 @@ func NewHolder(config Config) *Holder {
 	h.repair.isSessionRunning = map[identity.PeerID]bool{}
 	h.repair.timer = host.NewTimer(h.Router, h.startRepair)
 	h.handoff.timer = host.NewTimer(h.Router, h.startHandoff)
-	h.repair.timer.Schedule(host.Jitter(h.Router, h.Router.Network.MembershipLease))
-	h.shrink.checkedView, h.handoff.heldKeys = h.Member.GetView(), h.Member.GetKeys()
+	h.repair.timer.Schedule(host.Jitter(h.Router, h.Router.Network.MembershipLease*4/3)) // after the first lease, or its failure
+	h.shrink.checkedView, h.handoff.formerKeys = h.Member.GetView(), h.Member.GetKeys()
 	h.Member.OnChange = h.handleViewChange
 	return h
 }
@@ -89,10 +89,7 @@ func (h *Holder) handleViewChange() {
 	h.catchUp.retryDelay = 0
 	h.catchUp.timer.Schedule(0)
 	h.checkShrink(v)
-	h.handoff.heldKeys = h.handoff.heldKeys.Union(h.Member.GetKeys())
-	// A handoff is abandoned if the view changes, so it waits for a quiet lease.
-	h.handoff.timer.Stop()
-	h.handoff.timer.Schedule(h.Router.Network.MembershipLease)
+	h.postponeHandoff()
 }
 
 // NewValidator returns the checks for records of scheme that arrive now.
@@ -134,6 +131,7 @@ func (h *Holder) newSession(server identity.Endpoint, v *view.View, keys keyspac
 		Cutoff:   cutoff,
 		Traffic:  &h.traffic,
 	}
+	session.needsCredential = !h.Router.HasContact(h.version, server.ID) // then it hardly knows this server
 	if v == nil || v.FindMember(server.ID) == nil {
 		v = nil // the server may have another view, which does not list this one
 	}

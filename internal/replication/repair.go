@@ -13,8 +13,10 @@ const (
 	repairConcurrency = 4
 	// earlyRepairDivisor limits rounds that follow a change to 8 per RepairInterval.
 	earlyRepairDivisor = 8
-	// sampleCount is the random neighbors with which a round first compares each key.
-	sampleCount = 2
+	// repairSampleCount is the random neighbors with which a round first compares
+	// each key. If only some replicas have a record, one of their 40 comparisons
+	// almost surely shows it, and that server goes on to all its neighbors.
+	repairSampleCount = 2
 	// maxRepairTimeoutCount is the request timeouts after which a round goes on
 	// without waiting for a session.
 	maxRepairTimeoutCount = 4
@@ -35,7 +37,7 @@ type repair struct {
 // HandleNeighborChange repairs early while there is no lease. With one, the
 // change reaches the view, and catch-up moves the records.
 func (h *Holder) HandleNeighborChange() {
-	if !h.Member.IsLeased() {
+	if h.Member.IsCutOff() {
 		h.requestRepair()
 	}
 }
@@ -56,12 +58,12 @@ type neighbor struct {
 // members or as the closest live servers.
 func (h *Holder) findNeighbors() (neighbors []neighbor) {
 	prefix, v := h.Router.GetNeighborhood(h.version), h.Member.GetView()
-	if v != nil && v.Prefix.Len() < prefix.Len() {
+	if v != nil && (v.Prefix.Len() < prefix.Len() || !h.Member.IsCutOff()) {
 		prefix = v.Prefix
 	}
 	// Without a lease the view may be stale, so the table decides whether the keys
 	// of a sparse sibling spill over.
-	for length := 0; length < prefix.Len() && !h.Member.IsLeased(); length++ {
+	for length := 0; length < prefix.Len() && h.Member.IsCutOff(); length++ {
 		if sibling := keyspace.NewPrefix(prefix.First().FlipBit(length), length+1); len(h.Router.GetLiveContacts(h.version, sibling)) < keyspace.ReplicaCount {
 			prefix = keyspace.NewPrefix(prefix.First(), length)
 		}
@@ -105,7 +107,7 @@ func (h *Holder) startRepair() {
 		neighbors = h.findNeighbors()
 	}
 	h.Router.Random().Shuffle(len(neighbors), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
-	sample, rest := selectSample(neighbors)
+	sample, rest := selectSample(neighbors, repairSampleCount)
 	h.repairWith(sample, func(isEqual bool) {
 		if isEqual && !isComplete {
 			rest = nil
@@ -114,18 +116,16 @@ func (h *Holder) startRepair() {
 	})
 }
 
-// selectSample takes the first sampleCount neighbors of each key. If only some
-// replicas have a record, then one of the 20 samples almost surely has a replica
-// of each kind, and that server goes on to all its neighbors.
-func selectSample(neighbors []neighbor) (sample, rest []neighbor) {
+// selectSample takes the first count neighbors of each key.
+func selectSample(neighbors []neighbor, count int) (sample, rest []neighbor) {
 	// covered[i] is the keys that more than i servers of the sample have.
-	var covered [sampleCount]keyspace.Set
+	covered := make([]keyspace.Set, count)
 	for _, n := range neighbors {
-		if n.keys.Subtract(covered[sampleCount-1]).IsEmpty() {
+		if n.keys.Subtract(covered[count-1]).IsEmpty() {
 			rest = append(rest, n)
 			continue
 		}
-		for i := sampleCount - 1; i > 0; i-- {
+		for i := count - 1; i > 0; i-- {
 			covered[i] = covered[i].Union(covered[i-1].Intersect(n.keys))
 		}
 		sample, covered[0] = append(sample, n), covered[0].Union(n.keys)
@@ -179,6 +179,6 @@ func (h *Holder) finishRepair() {
 		if h.repair.isRequested {
 			h.requestRepair()
 		}
-		h.handoff.timer.Schedule(0)
+		h.handoff.timer.Schedule(max(h.handoff.startTime+h.Router.Network.RepairInterval/2-h.Router.Uptime(), 0))
 	})
 }

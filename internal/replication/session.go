@@ -59,6 +59,8 @@ type Session struct {
 	CanPush bool
 	// NeedsSource fences the server at View and asks for its coverage.
 	NeedsSource bool
+	// IsProbe asks only for the receipt and the coverage, and compares nothing.
+	IsProbe bool
 	// IsSkippedIfEmpty ends the session at once, unacknowledged, if Local is empty.
 	IsSkippedIfEmpty bool
 	// Traffic, if not nil, counts what the session moves.
@@ -76,6 +78,8 @@ type Session struct {
 	roundCount    int
 	handoverCount int
 	isStopped     bool
+	// needsCredential means that the server may not have this peer in its routing table.
+	needsCredential bool
 }
 
 // Outcome is the end of a session.
@@ -110,9 +114,12 @@ func (s *Session) Reconcile(done func(Outcome)) {
 			first.addDigest(s.Bounds, digest)
 			return err
 		}, func() {
-			if s.IsSkippedIfEmpty && first.localCount == 0 {
+			switch {
+			case s.IsSkippedIfEmpty && first.localCount == 0:
 				s.finish(nil)
-			} else {
+			case s.IsProbe:
+				s.sendRound(&round{})
+			default:
 				s.sendRound(first)
 			}
 		})
@@ -209,7 +216,6 @@ func (s *Session) sendRound(r *round) {
 	isFirst := s.roundCount == 0
 	request := &wire.Reconcile{
 		Context:      s.Router.Directory.NewContext(s.Keyspace, s.View, s.received),
-		Credential:   s.Credential,
 		Keys:         s.Keys,
 		Cutoff:       s.Cutoff,
 		Leases:       s.Leases,
@@ -218,12 +224,17 @@ func (s *Session) sendRound(r *round) {
 		Salt:         r.salt,
 		Parts:        r.parts,
 	}
-	if s.NeedsSource && s.Pull != nil && isFirst { // a copier's sources rarely have its view yet
-		request.Context.View = s.View
+	if s.needsCredential || len(s.Leases) > 0 {
+		request.Credential = s.Credential
 	}
 	// Digesting a record costs about a hundredth of verifying it.
 	recordCount := min(r.deficit, pageSize) + r.localCount/100 + len(s.Leases)
 	callServer(s, request, recordCount, func(reply *wire.ReconcileReply) {
+		if isFirst && s.NeedsSource && s.View != nil && reply.Source == nil && s.received == nil && reply.Context.ViewEpoch < s.View.Epoch {
+			s.received = &reply.Context // so that the request has the view that fences the server
+			s.sendRound(r)
+			return
+		}
 		if s.roundCount++; isFirst {
 			s.outcome.Source = reply.Source
 		} else if first := s.outcome.Source; first != nil && (reply.Source == nil || reply.Source.Generation != first.Generation) {
@@ -246,10 +257,16 @@ func callServer[R wire.Message](s *Session, request wire.Message, recordCount in
 	host.Call(s.Router, s.Server, request, GetTimeout(s.Router.Network.RequestTimeout, recordCount), func(reply R, err error) {
 		cancelRelease()
 		failure, isFailure := errors.AsType[*wire.Failure](err)
-		if isFailure && failure.Reason == wire.FailureBusy && s.NeedsSource && s.busyCount < maxBusyCount {
+		reconcile, isReconcile := request.(*wire.Reconcile)
+		switch {
+		case isFailure && failure.Reason == wire.FailureForbidden && isReconcile && reconcile.Credential == nil && s.Credential != nil:
+			repeated := *reconcile
+			repeated.Credential, s.needsCredential = s.Credential, true
+			callServer(s, &repeated, recordCount, next)
+		case isFailure && failure.Reason == wire.FailureBusy && s.NeedsSource && s.busyCount < maxBusyCount:
 			s.busyCount++
 			s.Router.AfterFunc(host.Jitter(s.Router, s.Router.Network.RequestTimeout/8), func() { callServer(s, request, recordCount, next) })
-		} else if s.proceed(err) {
+		case s.proceed(err):
 			s.Traffic.addMessage(reply)
 			next(reply)
 		}
