@@ -26,7 +26,7 @@ func (c *checker) listCountableAdoption(issued interval) (samples []countableAdo
 	trailing := &faultIndex{}
 	for _, f := range c.faults.faults {
 		if affected := (interval{f.start + retention, f.end + delay}); affected.start < affected.end {
-			trailing.faults = append(trailing.faults, &fault{interval: affected, kind: f.kind, sides: f.sides})
+			trailing.faults = append(trailing.faults, &fault{interval: affected, effect: f.effect, kind: f.kind, sides: f.sides})
 		}
 	}
 	shifted := checker{peers: c.peers, faults: trailing}

@@ -102,6 +102,11 @@ var stalePolicyCases = []ruleCase{
 		b.addFault(40, 80, history.FaultPause, providerPeer)
 		b.addLeak(at, history.SiteNewPeerMessage)
 	}},
+	{"multihash after a restart that ended the pause", RuleMultihashLeaked, newOnly, 45, 39, func(b *builder, at float64) {
+		b.addProviderStart(at, history.DiskKept)
+		b.addFault(40, 80, history.FaultPause, providerPeer)
+		b.addLeak(70, history.SiteNewPeerMessage)
+	}},
 	{"multihash in a v2 message on the minority side", RuleMultihashLeaked, newOnly, 0, 1, func(b *builder, site float64) {
 		b.addSplit(40, 80, providerPeer, 0)
 		b.addLeak(70, []history.ProbeSite{history.SiteV2Message, history.SiteNewPeerMessage}[int(site)])

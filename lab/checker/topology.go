@@ -59,9 +59,12 @@ func (t *topology) hasFault(peer history.Peer, kinds ...history.FaultKind) bool 
 	return slices.ContainsFunc(t.faults, func(f *fault) bool { return f.sides[peer] != 0 && slices.Contains(kinds, f.kind) })
 }
 
-// isActive reports whether peer is running and not paused.
+// isActive reports whether peer is running and not paused. A restart ends a pause.
 func (t *topology) isActive(peer history.Peer) bool {
-	return t.peers.findSession(peer, t.start) != nil && !t.hasFault(peer, history.FaultPause)
+	run := t.peers.findSession(peer, t.start)
+	return run != nil && !slices.ContainsFunc(t.faults, func(f *fault) bool {
+		return f.kind == history.FaultPause && f.sides[peer] != 0 && run.start <= f.effect.start
+	})
 }
 
 // isConnected reports whether no partition drops a request or a reply between a and b.
