@@ -40,6 +40,9 @@ type Parameters struct {
 	// ChurnRate is the share of servers expected to crash in an hour. Far more
 	// expiries than that are a suspected split.
 	ChurnRate float64
+	// ShardThreshold is the number of servers above which the followers among the
+	// coordinators share their renewals.
+	ShardThreshold int
 	// MaxServersPerSubnet caps the members of a keyspace in one /24 or /48. 0 is no cap.
 	MaxServersPerSubnet int
 
@@ -96,6 +99,7 @@ func NewProductionParameters() Parameters {
 		RequestTimeout:       3 * time.Second,
 		HeartbeatInterval:    time.Minute,
 		MaxClientsPerSubnet:  8,
+		ShardThreshold:       2000,
 		MaxServersPerSubnet:  16,
 		MaxPeerRequestRate:   25_000,
 		MaxSubnetRequestRate: 50_000,

@@ -34,6 +34,7 @@ type parametersTable struct {
 	ProbeInterval        *duration `toml:"probe_interval"`
 	RequestTimeout       *duration `toml:"request_timeout"`
 	HeartbeatInterval    *duration `toml:"heartbeat_interval"`
+	ShardThreshold       *int      `toml:"shard_threshold"`
 	MaxServersPerSubnet  *int      `toml:"max_servers_per_subnet"`
 	MaxClientsPerSubnet  *int      `toml:"max_clients_per_subnet"`
 	MaxPeerRequestRate   *int      `toml:"max_peer_request_rate"`
@@ -68,6 +69,7 @@ func newNetworkFile(n *Network) *networkFile {
 			ProbeInterval:        &duration{&n.ProbeInterval},
 			RequestTimeout:       &duration{&n.RequestTimeout},
 			HeartbeatInterval:    &duration{&n.HeartbeatInterval},
+			ShardThreshold:       &n.ShardThreshold,
 			MaxServersPerSubnet:  &n.MaxServersPerSubnet,
 			MaxClientsPerSubnet:  &n.MaxClientsPerSubnet,
 			MaxPeerRequestRate:   &n.MaxPeerRequestRate,

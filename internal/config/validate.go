@@ -88,6 +88,7 @@ func (p *Parameters) checkParameters(c *checker) {
 	maxFaultCount := keyspace.ReplicaCount - MinHolderCount
 	c.require(p.FaultCount >= 0 && p.FaultCount <= maxFaultCount, "fault_count is %d, expected 0 to %d", p.FaultCount, maxFaultCount)
 	c.require(p.ChurnRate >= 0 && p.ChurnRate <= 3600, "churn_rate is %g, expected a share of servers per hour from 0 to 3600", p.ChurnRate)
+	c.require(p.ShardThreshold >= 0, "shard_threshold is %d, expected 0 or more", p.ShardThreshold)
 	c.require(p.MaxServersPerSubnet >= 0, "max_servers_per_subnet is %d, expected 0 (no cap) or more", p.MaxServersPerSubnet)
 	c.require(p.MaxPeerRequestRate >= 0, "max_peer_request_rate is %d, expected 0 (no cap) or more", p.MaxPeerRequestRate)
 	c.require(p.MaxSubnetRequestRate >= 0, "max_subnet_request_rate is %d, expected 0 (no cap) or more", p.MaxSubnetRequestRate)

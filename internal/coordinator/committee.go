@@ -12,6 +12,7 @@ import (
 const (
 	serviceRaft byte = iota + 1
 	serviceSigning
+	serviceRelay
 )
 
 func (c *Coordinator) callService(index int, service byte, payload []byte, timeout time.Duration, done func([]byte, error)) {
@@ -41,6 +42,8 @@ func (c *Coordinator) handleConsensus(caller identity.PeerID, payload []byte, re
 		}
 	case len(payload) > 0 && payload[0] == serviceSigning:
 		c.handleSigning(payload[1:], reply)
+	case len(payload) > 0 && payload[0] == serviceRelay:
+		c.handleRelay(payload[1:], reply)
 	default:
 		reply(wire.NewFailure(wire.FailureInvalid, "the consensus payload names no known service"))
 	}

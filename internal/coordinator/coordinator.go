@@ -56,6 +56,7 @@ type Coordinator struct {
 	leader *leader
 	// delayedSignings wait for this coordinator to apply their epoch.
 	delayedSignings []*delayedSigning
+	relay           relay
 }
 
 // New loads the storage, which blocks, and starts the coordinator. It must be
@@ -75,6 +76,7 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 	if c.index = c.findCoordinator(c.key.ID()); c.index < 0 {
 		return nil, fmt.Errorf("peer id %s is not one of the %d coordinators in the network file", c.key.ID(), count)
 	}
+	c.relay.timer = host.NewTimer(h, c.forwardRenewals)
 	var err error
 	c.node, err = consensus.New(consensus.Config{
 		Host:            host.Prioritize(h),
@@ -121,7 +123,7 @@ func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, re
 	case *wire.GetHistory:
 		reply(c.getHistory(request))
 	case *wire.Renew:
-		c.runOnLeader(checkRenew(request), reply, func(l *leader) { l.renew(caller.ID, request, false, reply) })
+		c.handleRenew(caller.ID, request, reply)
 	case *wire.Leave:
 		c.runOnLeader(checkKeyspace(request.Disk.Keyspace), reply, func(l *leader) { l.leave(caller.ID, request, reply) })
 	case *wire.Execute:

@@ -34,6 +34,8 @@ type leader struct {
 	// removalCounts counts the removals in changes.
 	removalCounts [keyspace.MaxVersion + 1]int
 
+	// shards has the coordinators that take renewals, in the order of their key ranges.
+	shards []int
 	// subnetSizes caches countSubnetMembers within an epoch, or is nil.
 	subnetSizes map[subnetKey]int
 
@@ -73,6 +75,7 @@ func newLeader(c *Coordinator) *leader {
 		signer:       signer{cache: map[subject]*certification{}},
 	}
 	l.holdExpiries()
+	l.updateShards()
 	l.signer.timer = host.NewTimer(c.host, l.requestSignatures)
 	l.epochTimer = host.NewTimer(c.host, l.proposeEpoch)
 	l.epochTimer.Schedule(c.network.EpochInterval)
@@ -122,6 +125,7 @@ func (l *leader) proposeEpoch() {
 	base := l.roster.GetEpoch()
 	entry := &roster.Entry{Base: base, Epoch: base + view.Epoch(max(1, (l.host.Uptime()-l.applyTime).Milliseconds()))}
 	l.proposed, l.queued = l.queued, nil
+	l.updateShards()
 	changes := l.scanLeases()
 	for _, c := range l.proposed {
 		target := &changes[c.key.keyspace]

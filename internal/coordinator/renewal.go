@@ -62,20 +62,30 @@ func (l *leader) checkCounter(server *roster.Server, disk wire.Disk) *wire.Failu
 	return nil
 }
 
-// dialBack continues a join only if the server answers at its address. A member
-// that nobody can reach would count against every quorum of its keys.
-func (l *leader) dialBack(endpoint identity.Endpoint, request *wire.Renew, reply func(wire.Message)) {
+func (c *Coordinator) handleRenew(id identity.PeerID, request *wire.Renew, reply func(wire.Message)) {
+	if failure := checkRenew(request); failure != nil || c.leader != nil || !c.isSharded() {
+		c.runOnLeader(failure, reply, func(l *leader) { l.renew(id, request, false, reply) })
+		return
+	}
+	// The server gives up on this coordinator after RenewInterval.
+	c.relayRenewal(&relayedRenewal{id: id, request: *request, deadline: c.host.Uptime() + c.network.RenewInterval*3/4, reply: reply})
+}
+
+// getListedEndpoint drops zones and IPv4 mappings, as the encoding does.
+func getListedEndpoint(id identity.PeerID, request *wire.Renew) identity.Endpoint {
+	return identity.Endpoint{ID: id, Address: netip.AddrPortFrom(request.Address.Addr().Unmap().WithZone(""), request.Address.Port())}
+}
+
+// isListedAs reports whether request needs no change of server, which may be nil.
+func isListedAs(server *roster.Server, endpoint identity.Endpoint, request *wire.Renew) bool {
+	return server.IsListedWith(request.Disk.Incarnation) && server.GetEndpoint() == endpoint
+}
+
+// dialBack tells done whether the server answers at its address. A member that
+// nobody can reach would count against every quorum of its keys.
+func (c *Coordinator) dialBack(endpoint identity.Endpoint, request *wire.Renew, done func(isReachable bool)) {
 	query := wire.NewHealthQuery(request.Disk.Keyspace, endpoint.ID.Position())
-	l.host.Call(endpoint, query, l.network.RenewInterval*3/4, func(_ wire.Message, err error) {
-		switch {
-		case l.leader != l:
-			reply(l.newRedirect())
-		case errors.Is(err, host.ErrTimeout):
-			reply(wire.NewFailure(wire.FailureRefused, "the server does not answer at its advertised address %s", endpoint.Address))
-		default:
-			l.renew(endpoint.ID, request, true, reply)
-		}
-	})
+	c.host.Call(endpoint, query, c.network.RenewInterval*3/4, func(_ wire.Message, err error) { done(!errors.Is(err, host.ErrTimeout)) })
 }
 
 // renew grants a lease, after listing the server if needed. isReachable means
@@ -91,16 +101,23 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 		reply(failure)
 		return
 	}
-	// The encoding drops zones and IPv4 mappings, so the listed address has neither.
-	endpoint := identity.Endpoint{ID: id, Address: netip.AddrPortFrom(request.Address.Addr().Unmap().WithZone(""), request.Address.Port())}
-	pending := l.changes[key]
-	if pending == nil && (!server.IsListedWith(request.Disk.Incarnation) || server.GetEndpoint() != endpoint) {
+	endpoint, pending := getListedEndpoint(id, request), l.changes[key]
+	if pending == nil && !isListedAs(server, endpoint, request) {
 		if failure := l.admitToSubnet(key, endpoint.Address, isReachable); failure != nil {
 			reply(failure)
 			return
 		}
 		if !isReachable {
-			l.dialBack(endpoint, request, reply)
+			l.dialBack(endpoint, request, func(isReachable bool) {
+				switch {
+				case l.leader != l:
+					reply(l.newRedirect())
+				case !isReachable:
+					reply(wire.NewFailure(wire.FailureRefused, "the server does not answer at its advertised address %s", endpoint.Address))
+				default:
+					l.renew(id, request, true, reply)
+				}
+			})
 			return
 		}
 		pending = l.queueChange(key, &roster.Join{Endpoint: endpoint, Incarnation: request.Disk.Incarnation, Counter: request.Disk.Counter})
@@ -128,6 +145,8 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew, reply fu
 		Horizon:   l.roster.GetEpoch().Subtract(l.network.GetHorizon()),
 		Waivers:   l.roster.GetWaivers(viewID.Prefix),
 		IsSettled: l.roster.IsSettled(server.GetJoinEpoch()),
+
+		CoordinatorIndex: l.findShard(server.GetPosition()),
 	}
 	var needed []*certification
 	if request.ViewEpoch != viewID.Epoch {

@@ -13,16 +13,22 @@ import (
 // ErrNoCoordinator ends a call that no leader answered.
 var ErrNoCoordinator = errors.New("no coordinator could answer")
 
+// avoidedTimeoutCount keeps a server that cannot reach the coordinator of its shard
+// from spending a timeout on it in every renewal.
+const avoidedTimeoutCount = 10
+
 // Client sends requests to the coordinators and remembers which one answers.
 type Client struct {
 	host      host.Host
 	committee identity.Committee
 	index     int
+	// avoidedUntil has, for each coordinator, when a grant may name it again after a timeout.
+	avoidedUntil []time.Duration
 }
 
 // NewClient returns a client that starts at a random coordinator.
 func NewClient(h host.Host, committee identity.Committee) *Client {
-	return &Client{host: h, committee: committee, index: h.Random().IntN(len(committee))}
+	return &Client{host: h, committee: committee, index: h.Random().IntN(len(committee)), avoidedUntil: make([]time.Duration, len(committee))}
 }
 
 // CallCoordinator follows redirects and tries each coordinator about once,
@@ -36,8 +42,14 @@ func CallCoordinator[R wire.Message](client *Client, request wire.Message, timeo
 			failure, isFailure := errors.AsType[*wire.Failure](err)
 			if isExpected || isFailure && failure.Reason != wire.FailureBusy {
 				client.index = index
+				if grant, isGrant := message.(*wire.Grant); isGrant && client.host.Uptime() >= client.avoidedUntil[grant.CoordinatorIndex%count] {
+					client.index = grant.CoordinatorIndex % count
+				}
 				done(reply, err)
 				return
+			}
+			if errors.Is(err, host.ErrTimeout) {
+				client.avoidedUntil[index] = client.host.Uptime() + avoidedTimeoutCount*timeout
 			}
 			next := (index + 1) % count
 			if redirect, isRedirect := message.(*wire.Redirect); isRedirect {

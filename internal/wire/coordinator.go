@@ -67,6 +67,8 @@ type Grant struct {
 	// IsSettled means that every lease granted before the caller was listed
 	// has expired.
 	IsSettled bool
+	// CoordinatorIndex is where, in the network file, to send the next renewal.
+	CoordinatorIndex int
 	// View and Policy are certified, and nil if the caller named the current one.
 	View   *view.View
 	Policy *policy.Policy
@@ -78,6 +80,7 @@ func (m *Grant) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Horizon)
 	codec.Slice(c, &m.Waivers, policy.MaxWaiverCount)
 	c.Flags(&m.IsSettled)
+	codec.Uint(c, &m.CoordinatorIndex)
 	codec.Optional(c, &m.View)
 	codec.Optional(c, &m.Policy)
 }

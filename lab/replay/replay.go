@@ -132,7 +132,7 @@ func (r *replay) startWorkers(directory string) error {
 	loaded := *network
 	loaded.RenewInterval = time.Duration(float64(network.RenewInterval) / r.LoadFactor)
 	for remaining := r.ServerCount; remaining > 0; remaining -= serversPerWorker {
-		j := job{Network: &loaded, ServerCount: min(remaining, serversPerWorker), JoinDuration: r.JoinDuration, ChurnRate: network.ChurnRate}
+		j := job{Network: &loaded, ServerCount: min(remaining, serversPerWorker), JoinDuration: r.JoinDuration, LoadFactor: r.LoadFactor}
 		if err := r.startWorker(&r.servers, j, 2); err != nil {
 			return err
 		}

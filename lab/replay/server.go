@@ -33,21 +33,22 @@ func (c *counts) add(other counts) {
 // server is the membership side of an upgraded server, with its own key and socket.
 type server struct {
 	*eventloop.Loop
-	network *config.Network
-	members []*membership.Member
+	network    *config.Network
+	loadFactor float64
+	members    []*membership.Member
 
 	mutex     sync.Mutex
 	counts    counts
 	leaseEnds [world.NewVersion + 1]time.Time
 }
 
-func startServer(network *config.Network) (*server, error) {
+func startServer(network *config.Network, loadFactor float64) (*server, error) {
 	key := identity.GenerateKey()
 	loop, err := eventloop.Open(eventloop.Config{Key: key, Network: network.ID, Listen: netip.AddrPortFrom(drawLoopbackAddress(), 0)})
 	if err != nil {
 		return nil, err
 	}
-	s := &server{Loop: loop, network: network}
+	s := &server{Loop: loop, network: network, loadFactor: loadFactor}
 	loop.Post(func() {
 		directory, client := membership.NewDirectory(network), membership.NewClient(s, network.Coordinators)
 		for version := keyspace.BaseVersion; version <= world.NewVersion; version++ {
@@ -72,10 +73,10 @@ func (*server) HandleRequest(_ host.Caller, request wire.Message, reply func(wir
 	}
 }
 
-// Call counts the grants.
+// Call counts the grants. The load factor shortens the time between renewals, but no timeout.
 func (s *server) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
 	sendTime := time.Now()
-	return s.Loop.Call(to, request, timeout, func(reply wire.Message, err error) {
+	return s.Loop.Call(to, request, time.Duration(s.loadFactor*float64(timeout)), func(reply wire.Message, err error) {
 		if _, isGrant := reply.(*wire.Grant); isGrant {
 			s.recordGrant(request.(*wire.Renew).Disk.Keyspace, sendTime)
 		}

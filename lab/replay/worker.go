@@ -35,8 +35,8 @@ type job struct {
 
 	ServerCount  int
 	JoinDuration time.Duration
-	// ChurnRate is the share of the servers that are replaced in an hour.
-	ChurnRate float64
+	// LoadFactor is already applied to the RenewInterval and ChurnRate of Network.
+	LoadFactor float64
 }
 
 // report is a worker's state, once per reportInterval.
@@ -116,7 +116,7 @@ func runServers(j job) error {
 		}
 		progress := min(1, float64(time.Since(startTime))/float64(max(j.JoinDuration, 1)))
 		if len(servers) == j.ServerCount {
-			owedCrashCount += j.ChurnRate * reportInterval.Hours() * float64(j.ServerCount)
+			owedCrashCount += j.Network.ChurnRate * reportInterval.Hours() * float64(j.ServerCount)
 		}
 		for ; owedCrashCount >= 1 && len(servers) > 0; owedCrashCount-- {
 			index := rand.IntN(len(servers))
@@ -126,7 +126,7 @@ func runServers(j job) error {
 			servers = slices.Delete(servers, index, index+1)
 		}
 		for len(servers) < int(progress*float64(j.ServerCount)) {
-			added, err := startServer(j.Network)
+			added, err := startServer(j.Network, j.LoadFactor)
 			if err != nil {
 				return r, err
 			}

@@ -82,6 +82,9 @@ func (g *generator) drawParameters() {
 	p.Set("dwell", newDuration(drawOption(g, 1.0, 3, 6)))
 	p.Set("await_complete", g.drawChance(0.25))
 	p.Set("fault_count", drawOption(g, 5, 5, 5, 2))
+	if g.scenario.Seed%4 == 3 {
+		p.Set("shard_threshold", 0)
+	}
 	g.scenario.Parameters = p
 }
 

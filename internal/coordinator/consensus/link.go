@@ -26,6 +26,8 @@ type peer struct {
 	// hasReplied means that it has answered a call of this process, and
 	// isWitness that it knew of a history then.
 	hasReplied, isWitness bool
+	// replyTime is when it last answered, if hasReplied.
+	replyTime time.Duration
 	// isSendingChunks allows one message of several chunks at a time.
 	isSendingChunks bool
 	// received is the chunks so far of the message with transferID.
@@ -72,6 +74,12 @@ func (n *Node) checkHeader(index int, h *header) error {
 	return nil
 }
 
+// IsResponsive reports whether the coordinator with index has answered this node
+// within half an election timeout. A leader calls each on every tick.
+func (n *Node) IsResponsive(index int) bool {
+	return n.peers[index].hasReplied && n.config.Host.Uptime()-n.peers[index].replyTime < n.config.ElectionTimeout/2
+}
+
 func (n *Node) greetPeers() {
 	for index := range n.peers {
 		if index != n.config.Index {
@@ -94,6 +102,7 @@ func (n *Node) sendChunk(index int, k *chunk, done func(error)) {
 		if err == nil && !n.hasFailed {
 			n.acceptHeader(index, &reply)
 			n.peers[index].hasReplied, n.peers[index].isWitness = true, reply.hasHistory
+			n.peers[index].replyTime = n.config.Host.Uptime()
 			n.advanceRecovery()
 		}
 		done(err)
