@@ -4,6 +4,7 @@ import (
 	"runtime"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/transport"
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -43,7 +44,7 @@ type laneLimits struct {
 	// lane stops dispatching requests. Until its dispatch a request can be dropped.
 	offloadBacklog int
 	// A request is refused if more than minQueueLength wait and it would wait
-	// longer than maxQueueDelay.
+	// longer than maxQueueDelay or half of its timeout.
 	minQueueLength int
 	maxQueueDelay  time.Duration
 	// maxPendingCount bounds the requests that are queued or unanswered.
@@ -118,14 +119,14 @@ func (n *lane) canDispatch() bool {
 	return n.requests.Len() > 0 && n.offloadCount < n.workerCount+n.offloadBacklog
 }
 
-// hasCapacity reports whether a request of size bytes may join the queue.
-func (n *lane) hasCapacity(size int, now time.Duration) bool {
-	if n.pendingCount >= n.maxPendingCount || n.pendingBytes+size > maxPendingRequestBytes {
+// hasCapacity reports whether request may join the queue.
+func (n *lane) hasCapacity(request *transport.Request, now time.Duration) bool {
+	if n.pendingCount >= n.maxPendingCount || n.pendingBytes+len(request.Payload) > maxPendingRequestBytes {
 		return false
 	}
-	length := n.requests.Len()
+	length, maxDelay := n.requests.Len(), min(n.maxQueueDelay, request.Timeout/2)
 	return length < n.minQueueLength ||
-		time.Duration(length)*n.serviceInterval < n.maxQueueDelay && now-n.requests.Peek().arrivalTime < 2*n.maxQueueDelay
+		time.Duration(length)*n.serviceInterval < maxDelay && now-n.requests.Peek().arrivalTime < 2*n.maxQueueDelay
 }
 
 func (n *lane) takeRequest(now time.Duration) *inboundRequest {

@@ -90,7 +90,7 @@ func (l *Loop) reserveCapacity(request *transport.Request, target *lane, now tim
 		l.shed.RateLimited++
 		return refusal
 	}
-	if !target.hasCapacity(len(request.Payload), now) {
+	if !target.hasCapacity(request, now) {
 		l.shed.Overloaded++
 		return overloadRefusal
 	}

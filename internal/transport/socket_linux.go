@@ -3,7 +3,6 @@ package transport
 import (
 	"encoding/binary"
 	"net/netip"
-	"runtime"
 	"strconv"
 	"sync"
 	"unsafe"
@@ -76,8 +75,6 @@ func (s *socket) readUDPPackets(receive func(packet []byte, from netip.AddrPort)
 			if count < readBatchLength {
 				return false // the socket was empty, so the poller reports any later packet
 			}
-			// Without a free core, a flood would leave no time for admitted requests.
-			runtime.Gosched()
 		}
 		return true
 	})

@@ -2,7 +2,16 @@
 // goroutines, and decides when a hand-off to another goroutine can be skipped.
 package workqueue
 
-import "sync"
+import (
+	"runtime"
+	"sync"
+	"time"
+)
+
+// timeSlice is how long Go's scheduler lets a goroutine run. The workers of a
+// queue share one, so that without a free core a busy queue delays the reader of
+// a socket no more than a single goroutine would.
+const timeSlice = 10 * time.Millisecond
 
 // Queue is a FIFO of functions. Its goroutines exist only while there is work,
 // but for an optional resident one. It is safe for concurrent use.
@@ -77,8 +86,15 @@ func (q *Queue) IsIdle() bool {
 }
 
 func (q *Queue) runWorker(task func(), isResident bool) {
-	for ; task != nil; task = q.takeTask(isResident) {
+	for start := ReadClock(); ; {
 		task()
+		if task = q.takeTask(isResident); task == nil {
+			return
+		}
+		if ReadClock()-start > timeSlice/time.Duration(q.maxWorkerCount) {
+			runtime.Gosched()
+			start = ReadClock()
+		}
 	}
 }
 
