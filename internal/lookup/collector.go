@@ -22,34 +22,16 @@ type collector struct {
 	emitted map[identity.PeerID]bool
 	// lastExpired is the authentic record that expired most recently, if Lease is set.
 	lastExpired record.Record
-	// Holders return the same records, so each signature is checked once.
-	validClaims map[record.Claim]bool
-	validLeases map[string]bool
+	signatures  *signatureCache
 }
 
-func newCollector(network identity.NetworkID, multihash []byte) *collector {
-	return &collector{
-		network:     network,
-		multihash:   multihash,
-		indexes:     map[identity.PeerID]int{},
-		emitted:     map[identity.PeerID]bool{},
-		validClaims: map[record.Claim]bool{},
-		validLeases: map[string]bool{},
-	}
-}
-
-func checkOnce[K comparable](results map[K]bool, key K, check func() bool) bool {
-	isValid, isKnown := results[key]
-	if !isKnown {
-		isValid = check()
-		results[key] = isValid
-	}
-	return isValid
+func newCollector(network identity.NetworkID, multihash []byte, signatures *signatureCache) *collector {
+	return &collector{network: network, multihash: multihash, signatures: signatures, indexes: map[identity.PeerID]int{}, emitted: map[identity.PeerID]bool{}}
 }
 
 func (c *collector) isAuthentic(claim record.Claim, lease *record.Lease) bool {
-	return checkOnce(c.validClaims, claim, func() bool { return claim.Verify(c.network, c.multihash) }) &&
-		checkOnce(c.validLeases, string(codec.Encode(lease)), func() bool { return lease.Verify(c.network) })
+	return c.signatures.check(append(codec.Append([]byte("claim"), &claim), c.multihash...), func() bool { return claim.Verify(c.network, c.multihash) }) &&
+		c.signatures.check(codec.Append([]byte("lease"), lease), func() bool { return lease.Verify(c.network) })
 }
 
 // addPage discards every claim that is forged, for other content, or without an

@@ -51,12 +51,21 @@ type Finder struct {
 	Router *routing.Router
 	// Schemes is the keyspaces spoken here, in ascending order.
 	Schemes []record.Scheme
+
+	// batches has the running and waiting lookups of each key, oldest first.
+	batches    map[batchKey][]*batch
+	signatures signatureCache
 }
 
 func (f *Finder) getVersion() keyspace.Version { return f.Schemes[len(f.Schemes)-1].Version() }
 
-// Find looks up multihash as the policy prescribes.
+// Find looks up multihash as the policy prescribes. Concurrent calls may share the
+// slices of their result, which they must not modify.
 func (f *Finder) Find(multihash []byte, options Options, done func(Result)) (cancel func()) {
+	options.Timeout, options.Limit = cmp.Or(options.Timeout, DefaultTimeout), cmp.Or(options.Limit, DefaultLimit)
+	if !options.IsTraced {
+		return f.findShared(multihash, options, done)
+	}
 	l := f.newLookup(multihash, options, f.Router.Directory.GetPolicy)
 	l.done = func(result Result, _ []record.Record) { done(result) }
 	return l.start()
@@ -106,13 +115,12 @@ type lookup struct {
 }
 
 func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *policy.Policy) *lookup {
-	options.Timeout, options.Limit = cmp.Or(options.Timeout, DefaultTimeout), cmp.Or(options.Limit, DefaultLimit)
 	l := &lookup{
 		Finder:    f,
 		multihash: multihash,
 		options:   options,
 		getPolicy: getPolicy,
-		collector: newCollector(f.Router.Network.ID, multihash),
+		collector: newCollector(f.Router.Network.ID, multihash, &f.signatures),
 		pages:     map[record.PageHash]*record.Page{},
 		refusers:  map[identity.PeerID]bool{},
 		startTime: f.Router.Uptime(),

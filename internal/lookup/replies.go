@@ -112,7 +112,12 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		}
 	case page != nil && page.HasMore && len(page.Claims) > 0:
 		if len(l.collector.records) < l.options.Limit {
-			s.read(from, &continuation{after: page.Claims[len(page.Claims)-1].ClaimID, epoch: epoch, answer: first}, false)
+			// A first page has the claims that expire last. All follow in order of id.
+			next := &continuation{epoch: epoch, answer: first}
+			if previous != nil {
+				next.after = page.Claims[len(page.Claims)-1].ClaimID
+			}
+			s.read(from, next, false)
 		}
 	case epoch != 0:
 		state.answerEpoch, state.answer, s.hasAuthority = epoch, first, true

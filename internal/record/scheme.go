@@ -35,7 +35,8 @@ func NewRecord(scheme Scheme, network identity.NetworkID, multihash []byte, clai
 // MaxPageSize is the highest number of claims in a page.
 const MaxPageSize = 64
 
-// Page is claims of one position, in ascending order of ID, with their leases.
+// Page is claims of one position, with their leases. A page that continues
+// another is in ascending order of ID.
 type Page struct {
 	Claims []Claim
 	Leases []*Lease

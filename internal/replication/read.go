@@ -2,7 +2,6 @@ package replication
 
 import (
 	"math"
-	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -18,8 +17,8 @@ const (
 	firstPageSize = 16
 	// maxReplySize bounds the groups of a reply, but for the last one.
 	maxReplySize = 64 << 10
-	// maxSeekCount bounds the work of a read that skips claims, which yields no groups.
-	maxSeekCount = 2 * wire.MaxGroupCount
+	// maxVisitCount bounds the work of a read among positions that yield no groups.
+	maxVisitCount = 2 * wire.MaxGroupCount
 )
 
 // suggestPrefixLength estimates wire.QueryReply.PrefixLength from this server's
@@ -89,46 +88,20 @@ func narrowAuthority(keys keyspace.Set, prefix keyspace.Prefix) keyspace.Set {
 }
 
 // readPages adds to reply a group or a digest for each position under prefix. It blocks.
-func (h *Holder) readPages(network identity.NetworkID, prefix keyspace.Prefix, read *wire.Read, pageSize int, cutoff int64, reply *wire.QueryReply) (err error) {
-	var page []record.Record
-	size, after := 0, read.After
-	seal := func(hasMore bool) {
-		if len(page) == 0 {
-			return
+func (h *Holder) readPages(network identity.NetworkID, prefix keyspace.Prefix, read *wire.Read, pageSize int, cutoff int64, reply *wire.QueryReply) error {
+	size, visitCount := 0, 0
+	return h.Records.ReadPages(prefix, read.After, pageSize, cutoff, func(page []record.Record, hasMore bool) bool {
+		visitCount++
+		reply.IsTruncated = len(reply.Groups)+len(reply.Digests) == wire.MaxGroupCount || size >= maxReplySize || visitCount > maxVisitCount
+		if reply.IsTruncated || len(page) == 0 {
+			return !reply.IsTruncated
 		}
 		position, encoded := page[0].Position, codec.Encode(record.NewPage(page, hasMore))
-		if read.NeedsDigests {
+		if size += len(encoded); read.NeedsDigests {
 			reply.Digests = append(reply.Digests, record.PageDigest{Label: record.NewPageLabel(network, position), Hash: record.HashPage(network, encoded)})
 		} else {
 			reply.Groups = append(reply.Groups, h.Scheme.Seal(network, position, encoded))
 		}
-		size, page = size+len(encoded), page[:0]
-	}
-	bounds := record.NewPrefixRange(prefix)
-	for isSeeking, seekCount := true, 0; isSeeking && err == nil; seekCount++ {
-		isSeeking = false
-		err = h.Records.Scan(bounds, cutoff, func(r *record.Record) bool {
-			if len(page) > 0 && r.Position != page[0].Position {
-				seal(false)
-			}
-			if reply.IsTruncated = len(reply.Groups)+len(reply.Digests) == wire.MaxGroupCount || size >= maxReplySize || seekCount > maxSeekCount; reply.IsTruncated {
-				return false
-			}
-			if after != nil && r.Entry.Claim.Compare(*after) <= 0 {
-				id := record.NewID(r.Position, *after)
-				bounds.Lower, isSeeking = slices.Concat(id[:], []byte{0}), true
-				return false
-			}
-			if len(page) == pageSize {
-				seal(true)
-				next, exists := keyspace.NewPrefix(r.Position, keyspace.BitCount).Successor()
-				bounds.Lower, isSeeking = next[:], exists && prefix.Contains(next)
-				return false
-			}
-			page = append(page, *r)
-			return true
-		})
-	}
-	seal(false)
-	return err
+		return true
+	})
 }

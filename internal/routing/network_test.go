@@ -52,8 +52,14 @@ func ignoreAll(*wire.Query) bool { return true }
 
 // newTestNetwork starts serverCount servers, of which every upgradeStride-th is upgraded.
 func newTestNetwork(t *testing.T, serverCount, upgradeStride int) *testNetwork {
+	return newLinkedNetwork(t, serverCount, upgradeStride, nil)
+}
+
+// newLinkedNetwork is newTestNetwork with the delays of link, unless that is nil.
+func newLinkedNetwork(t *testing.T, serverCount, upgradeStride int, link func(from, to identity.Endpoint) (time.Duration, bool)) *testNetwork {
 	t.Parallel()
 	n := &testNetwork{Network: virtual.NewNetwork(1), t: t, config: &config.Network{Parameters: config.NewProductionParameters()}}
+	n.Link = link
 	n.config.Coordinators = identity.Committee{n.newEndpoint(keyspace.Prefix{})}
 	for index := range serverCount {
 		version := oldVersion

@@ -119,3 +119,20 @@ func TestClientFillsItsTableFromFewServers(t *testing.T) {
 		t.Errorf("the table has %d entries, expected at least 128", count)
 	}
 }
+
+func TestIdleUpkeepIsBounded(t *testing.T) {
+	n := newTestNetwork(t, 100, 2)
+	client := n.addClient()
+	n.Run(n.config.RefreshInterval)
+	totalCount, clientCount := 0, 0
+	n.Observe = func(from, to identity.Endpoint, _ wire.Message, encoded []byte) {
+		if totalCount += len(encoded); from == client.endpoint || to == client.endpoint {
+			clientCount += len(encoded)
+		}
+	}
+	n.Run(n.config.RefreshInterval)
+	seconds := int(n.config.RefreshInterval.Seconds())
+	if serverRate, clientRate := totalCount/seconds/len(n.servers), clientCount/seconds; serverRate > 40 || clientRate > 30 {
+		t.Errorf("the payloads of upkeep are %d B/s per server and %d B/s per client, expected at most 40 and 30", serverRate, clientRate)
+	}
+}

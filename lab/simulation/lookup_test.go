@@ -8,7 +8,10 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
@@ -85,5 +88,146 @@ func TestLookupIsDefiniteWhenItsOnlyRecordExpires(t *testing.T) {
 				t.Errorf("got %s (%s) after %d streamed providers, expected %s after 1", result.Outcome, result.Reason, emittedCount, expected)
 			}
 		})
+	}
+}
+
+// observeReads counts the reads that reader sends from now on, by keyspace.
+func (n *network) observeReads(reader *simulation.Node) (pageCounts, digestCounts map[keyspace.Version]int) {
+	pageCounts, digestCounts = map[keyspace.Version]int{}, map[keyspace.Version]int{}
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if query, isQuery := message.(*wire.Query); !isQuery || from != reader.Endpoint || query.Read == nil {
+			return
+		} else if query.Read.NeedsDigests {
+			digestCounts[query.Context.Keyspace]++
+		} else {
+			pageCounts[query.Context.Keyspace]++
+		}
+	}
+	return pageCounts, digestCounts
+}
+
+// setReaderDelays makes the one-way delay between reader and near 5 ms, and to the other servers 100 ms.
+func (n *network) setReaderDelays(reader *simulation.Node, near []*simulation.Node) {
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		isNear := slices.ContainsFunc(near, func(server *simulation.Node) bool { return server.Endpoint == from || server.Endpoint == to })
+		if (from == reader.Endpoint || to == reader.Endpoint) && !isNear {
+			return 100 * time.Millisecond, true
+		}
+		return 5 * time.Millisecond, true
+	}
+}
+
+func TestFirstProviderComesFromTheNearestReplicas(t *testing.T) {
+	n := newNetwork(t, 20, 0)
+	contents, near := n.store(n.oldClient, 3), n.getServers()[11:14]
+	reader := n.AddPeer(config.RoleClient, oldVersion)
+	n.setReaderDelays(reader, near)
+	n.waitUntilReady()
+	n.Run(time.Second)
+	for index, content := range contents {
+		// Each of the near replicas but the last is lost in turn.
+		crash(near[:index]...)
+		start := n.Elapsed()
+		result := n.findWithOptions(reader, content, lookup.Options{Limit: 1})
+		if elapsed := n.Elapsed() - start; result.Outcome != lookup.Found || elapsed >= 100*time.Millisecond || result.RequestCount > 2+index {
+			t.Errorf("with %d near replicas down, got %s after %v and %d requests, expected it from a near one in at most %d", index, result.Outcome, elapsed, result.RequestCount, 2+index)
+		}
+	}
+}
+
+func TestOnlyTheNearestReplicasSendPages(t *testing.T) {
+	n := newNetwork(t, 20, 0)
+	stored := n.store(n.oldClient, 1)
+	n.Run(time.Second)
+	pageCounts, digestCounts := n.observeReads(n.oldClient)
+	n.expectFound(stored, n.oldClient, n.oldClient)
+	n.expectAbsent(n.newContents(1), n.oldClient)
+	if pageCounts[oldVersion] != 2*routing.RaceWidth || digestCounts[oldVersion] != 2*(keyspace.ReplicaCount-routing.RaceWidth) {
+		t.Errorf("two lookups asked for %d pages and %d digests, expected %d pages each and digests from the other replicas", pageCounts[oldVersion], digestCounts[oldVersion], routing.RaceWidth)
+	}
+}
+
+func TestDigestOfOneHolderPreventsNotFound(t *testing.T) {
+	n := newNetwork(t, 20, 0)
+	servers, reader := n.getServers(), n.AddPeer(config.RoleClient, oldVersion)
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		// The holder is asked for a digest, which arrives before the quorum. Its page arrives after it.
+		switch index := slices.IndexFunc(servers, func(s *simulation.Node) bool { return s.Endpoint == from }); {
+		case to != reader.Endpoint || index < 2:
+			return time.Millisecond, true
+		case index == 2:
+			return 70 * time.Millisecond, true
+		}
+		return 100 * time.Millisecond, true
+	}
+	n.waitUntilReady()
+	contents := n.newContents(1)
+	n.expectFound(contents, n.plant(contents[0], servers[2:3]), reader)
+}
+
+func TestPreferNewReadsTheOldKeyspaceOnlyAfterAMiss(t *testing.T) {
+	n := newNetwork(t, 20, 16)
+	n.oldClient.Crash()
+	n.waitForPhase("prefer-new")
+	n.Run(n.Config.HeartbeatInterval)
+	stored := n.store(n.newClient, 1)[0]
+	pageCounts, digestCounts := n.observeReads(n.newClient)
+	if result := n.findWithOptions(n.newClient, stored, lookup.Options{Limit: 1}); result.Outcome != lookup.Found || pageCounts[oldVersion]+digestCounts[oldVersion] > 0 {
+		t.Fatalf("got %s after %v and %v reads, expected FOUND and none in keyspace 1", result.Outcome, pageCounts, digestCounts)
+	}
+	start := n.Elapsed()
+	n.expectAbsent(n.newContents(1), n.newClient)
+	if elapsed := n.Elapsed() - start; elapsed >= n.newClient.Peer.Router.GetHedgeDelay() || digestCounts[newVersion] > 0 {
+		t.Errorf("NOT_FOUND took %v and %d digests of keyspace 2, expected less than a hedge delay and none", elapsed, digestCounts[newVersion])
+	}
+}
+
+func TestCrowdOfCallsSharesLookups(t *testing.T) {
+	const callCount = 1000
+	n := newNetwork(t, 20, 0)
+	stored := n.store(n.oldClient, 1)[0]
+	for _, c := range []struct {
+		content  []byte
+		limit    int
+		expected lookup.Outcome
+	}{{stored, 1, lookup.Found}, {stored, 0, lookup.Found}, {n.newContents(1)[0], 0, lookup.NotFound}} {
+		doneCount, requestCount := 0, 0
+		for index := range callCount {
+			streamedCount := 0
+			options := lookup.Options{Limit: c.limit, OnProvider: func(lookup.Provider) { streamedCount++ }}
+			cancel := n.oldClient.Peer.Find(c.content, options, func(result lookup.Result) {
+				if doneCount++; index%2 == 0 || result.Outcome != c.expected || streamedCount != len(result.Providers) {
+					t.Errorf("call %d got %s after %d streamed providers, expected %s for odd calls only", index, result.Outcome, streamedCount, c.expected)
+				}
+				requestCount += result.RequestCount
+			})
+			if index%2 == 0 {
+				cancel()
+			}
+			n.Run(20 * time.Microsecond)
+		}
+		if n.Run(time.Second); doneCount != callCount/2 || requestCount > 6*keyspace.ReplicaCount {
+			t.Errorf("%d calls ended %s after %d requests, expected %d after at most %d", doneCount, c.expected, requestCount, callCount/2, 6*keyspace.ReplicaCount)
+		}
+	}
+}
+
+func TestCallNeverSharesAnAbsenceThatIsOlderThanItself(t *testing.T) {
+	n := newNetwork(t, 20, 0)
+	content := n.newContents(1)[0]
+	n.expectAbsent([][]byte{content}, n.oldClient)
+	// Replies are slow, so the first lookup is still running when the record is stored.
+	n.Link = func(_, to identity.Endpoint) (time.Duration, bool) {
+		if to == n.oldClient.Endpoint {
+			return 20 * time.Millisecond, true
+		}
+		return 100 * time.Microsecond, true
+	}
+	var first lookup.Result
+	n.oldClient.Peer.Find(content, lookup.Options{}, func(result lookup.Result) { first = result })
+	n.Run(25 * time.Millisecond)
+	n.plant(content, n.getServers())
+	if second := n.oldClient.Find(content); first.Outcome != lookup.NotFound || second.Outcome != lookup.Found {
+		t.Errorf("got %q and %q, expected NOT_FOUND before the write and FOUND after it", first.Outcome, second.Outcome)
 	}
 }
