@@ -2,9 +2,12 @@ package wayfern
 
 import (
 	"context"
+	"iter"
 	"time"
 
 	"github.com/ipfs/go-cid"
+
+	"github.com/wayfern/wayfern/internal/announce"
 )
 
 // ProvideResult is the end of announcing one CID.
@@ -35,6 +38,45 @@ func (p *Peer) Provide(ctx context.Context, ids ...cid.Cid) ([]ProvideResult, er
 		}
 	}
 	return results, err
+}
+
+// ProvideProgress is the state of a ProvideStream or a Renew.
+type ProvideProgress struct {
+	// AcceptedCount is the distinct ids that are saved, and will be announced even
+	// after a restart. DuplicateCount is the repetitions that were skipped.
+	AcceptedCount, DuplicateCount int
+	// ProcessedCount is the accepted ids that have been sent.
+	ProcessedCount int
+	// StoredCount and UnconfirmedCount add up to AcceptedCount at the end.
+	StoredCount, UnconfirmedCount int
+}
+
+func newProvideProgress(p announce.Progress) ProvideProgress {
+	return ProvideProgress{p.AcceptedCount, p.DuplicateCount, p.ProcessedCount, p.StoredCount, p.UnconfirmedCount}
+}
+
+// ProvideStream is Provide for any number of ids, in bounded memory. It saves them
+// and sweeps them by key prefix when ids ends or pauses. onProgress, which may be
+// nil, runs on another goroutine.
+//
+// An error from ids, or an invalid id, ends the input. The earlier ids are
+// announced, and then the error is returned. Accepted ids stay provided after any error.
+func (p *Peer) ProvideStream(ctx context.Context, ids iter.Seq2[cid.Cid, error], onProgress func(ProvideProgress)) (ProvideProgress, error) {
+	progress, err := p.node.ProvideStream(ctx, func(yield func([]byte, error) bool) {
+		ids(func(id cid.Cid, err error) bool { return yield(id.Hash(), err) })
+	}, 0, func(progress announce.Progress) {
+		if onProgress != nil {
+			onProgress(newProvideProgress(progress))
+		}
+	})
+	return newProvideProgress(progress), err
+}
+
+// Renew announces everything that the peer provides again, now. A running peer
+// renews its records without it, spread over the re-announce interval.
+func (p *Peer) Renew(ctx context.Context) (ProvideProgress, error) {
+	progress, err := p.node.Renew(ctx)
+	return newProvideProgress(progress), err
 }
 
 // Withdraw stops renewing the records of ids, and returns how many of them were

@@ -5,28 +5,23 @@ import (
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/store"
-	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // minBestEffortWaitFactor is the hedge delays that an announce waits for a
 // keyspace that is not required, which may need a walk first.
 const minBestEffortWaitFactor = 5
 
-// announcement writes some items in every keyspace that the policy names. The
-// result counts only writes that began under the newest policy, because the
-// holders of a keyspace that was not required may have left since.
+// announcement runs a write in every keyspace that the policy names. The result
+// counts only writes that began under the newest policy, because the holders of
+// a keyspace that was not required may have left since.
 type announcement struct {
 	provider *Provider
-	items    []store.Provided
-	leases   signedLeases
-	timeout  time.Duration
-	// isRenewal means that holders may have the records already.
-	isRenewal bool
-	// done reports the results, and release ends the use of the network.
+	// write runs its done in a later callback. With isRepeat it replaces its
+	// earlier result for the keyspace.
+	write func(version keyspace.Version, isRepeat bool, done func())
+	// done reports the results, and release, if not nil, ends the use of the network.
 	done, release func()
 
-	placements        [keyspace.MaxVersion + 1][]wire.Placement
 	started, finished keyspace.Versions
 	// sequences has the policy under which each keyspace's write began.
 	sequences [keyspace.MaxVersion + 1]uint64
@@ -60,38 +55,16 @@ func (a *announcement) advance(hasWaited bool) {
 	default:
 		a.timer.Schedule(max(minBestEffortWaitFactor*p.Router.GetHedgeDelay(), p.Router.Uptime()-a.startTime))
 	}
-	if a.isDone && a.finished == a.started {
+	if a.isDone && a.finished == a.started && a.release != nil {
 		a.release()
 	}
 }
 
 func (a *announcement) startWrite(version keyspace.Version, sequence uint64) {
-	only, isRepeat := keyspace.NewVersions(version), a.isRenewal || a.started.Contains(version)
+	only, isRepeat := keyspace.NewVersions(version), a.started.Contains(version)
 	a.started, a.finished, a.sequences[version] = a.started|only, a.finished&^only, sequence
-	a.placements[version] = a.provider.write(version, a.items, a.leases, isRepeat, a.timeout, func() {
+	a.write(version, isRepeat, func() {
 		a.finished |= only
 		a.advance(false)
 	})
-}
-
-func (a *announcement) getUnconfirmed() (multihashes [][]byte) {
-	for offset, item := range a.items {
-		if !a.getResult(offset).IsStored {
-			multihashes = append(multihashes, item.Multihash)
-		}
-	}
-	return multihashes
-}
-
-func (a *announcement) getResult(offset int) Result {
-	result := Result{Expiry: a.leases[0].GetExpiryTime()}
-	var confirmed keyspace.Versions
-	for _, version := range a.started.List() {
-		placement := a.placements[version][offset]
-		if result.HolderCounts[version] = placement.HolderCount; placement.IsConfirmed {
-			confirmed |= keyspace.NewVersions(version)
-		}
-	}
-	result.IsStored = confirmed.ContainsAll(a.provider.Router.Directory.GetPolicy().Required)
-	return result
 }

@@ -1,9 +1,9 @@
 package announce
 
 import (
+	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
@@ -13,21 +13,34 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// maxBlindRepeatCount is the number of records up to which a retry resends them
-// instead of comparing digests.
-const maxBlindRepeatCount = 16
+const (
+	// maxStoreSize keeps a Store, with a view and a credential, in datagrams.
+	maxStoreSize = 56_000
+	// maxEntryOverhead is the encoding of an entry without its key and tag.
+	maxEntryOverhead = 108
+	// minAttemptDuration lets all replicas on a fast network count as holders.
+	minAttemptDuration = 50 * time.Millisecond
+)
 
-// tally counts the servers that answered for one record in one attempt.
-type tally struct{ holderCount, acknowledgedCount, settledCount int }
+// cell is the records of an attempt that have one replica set.
+type cell struct {
+	indexes []int
+	digest  wire.CellDigest
+	tally
+	isConfirmed bool
+}
 
-// regionAttempt sends records of one region to their replicas, under one view.
-// Each server answers once, so no acknowledgement can count twice.
+// regionAttempt sends records of one region to their replicas. Each server
+// answers once for a cell, so no acknowledgement can count twice.
 type regionAttempt struct {
+	round
 	write   *Write
 	indexes []int
-	// view is nil if no server has one. Nothing is confirmed then.
-	view     *view.View
-	isRepeat bool
+	// leases, if not nil, are sent first, and the records only of cells that differ.
+	leases []*record.Lease
+	// canPush is false while differences are only being counted. Repair removes
+	// those that leave a quorum.
+	canPush bool
 	// number counts the attempts for these records, from 1.
 	number int
 	// settled has the settled servers that acknowledged them under view, in this
@@ -35,154 +48,185 @@ type regionAttempt struct {
 	settled map[identity.PeerID]bool
 	done    func()
 
-	tallies        []tally
-	sessions       []*replication.Session
-	confirmedCount int
-	finishedCount  int
-	startTime      time.Duration
-	timer          *host.Timer
-	isDone         bool
-	// isAcknowledged means that some server acknowledged the write under view.
+	// shares has the cells of each server.
+	shares                                  [][]*cell
+	unconfirmedCount                        int
+	serverCount, startedCount, runningCount int
+	startTime                               time.Duration
+	timer                                   *host.Timer
+	// isAcknowledged means that some server acknowledged a request under view.
 	isAcknowledged bool
+	hasDifference  bool
+	// isLong means that some server needs more than one Store.
+	isLong bool
 }
 
-func (a *regionAttempt) start(closest []identity.Endpoint) {
-	w := a.write
-	a.tallies, a.startTime, a.timer = make([]tally, len(a.indexes)), w.Router.Uptime(), host.NewTimer(w.Router, a.finish)
-	servers := closest
-	if a.view != nil {
-		servers = a.view.GetEndpoints()
+// divide fills shares for serverCount servers. It may run outside the host's callbacks.
+func (a *regionAttempt) divide(serverCount int) {
+	a.shares = make([][]*cell, serverCount)
+	if a.view == nil {
+		a.shares, a.unconfirmedCount = slices.Repeat([][]*cell{{{indexes: a.indexes}}}, serverCount), 1
+		return
 	}
-	// shares has, for each server, offsets into a.indexes.
-	shares := make([][]int, len(servers))
-	for offset, index := range a.indexes {
-		if a.view == nil {
-			for i := range servers {
-				shares[i] = append(shares[i], offset)
+	var cells []*cell
+	finder := replication.NewCellFinder(a.view)
+	for _, index := range a.indexes {
+		r := &a.write.Records[index]
+		number := finder.Find(&r.Position)
+		if number == len(cells) {
+			cells = append(cells, &cell{digest: wire.CellDigest{Cell: finder.Cells[number].ID}})
+			for _, i := range finder.Cells[number].Replicas {
+				a.shares[i] = append(a.shares[i], cells[number])
 			}
-			continue
 		}
-		for _, i := range a.view.SelectReplicas(w.Records[index].Position) {
-			shares[i] = append(shares[i], offset)
+		if cells[number].indexes = append(cells[number].indexes, index); a.leases != nil {
+			cells[number].digest.Add(r.Position, r.Entry.Claim.Serial)
 		}
 	}
+	a.unconfirmedCount = len(cells)
+}
+
+// start spaces the first requests to servers evenly over spread.
+func (a *regionAttempt) start(servers []identity.Endpoint, spread time.Duration) {
+	a.startTime, a.timer, a.onReply = a.router.Uptime(), host.NewTimer(a.router, a.finish), a.stopIfSuperseded
+	var asked []int
 	var skipped []identity.Endpoint
-	for i, share := range shares {
+	for i, share := range a.shares {
 		if a.settled[servers[i].ID] {
 			skipped = append(skipped, servers[i])
 			a.addReceipt(share, wire.Receipt{IsAcknowledged: true, IsSettled: true})
 		} else if len(share) > 0 {
-			a.send(i, servers[i], share)
+			asked = append(asked, i)
 		}
 	}
-	if len(a.sessions) == 0 {
+	a.serverCount, a.runningCount = len(asked), len(asked)
+	for rank, i := range asked {
+		if spread == 0 {
+			a.send(servers[i], a.shares[i])
+		} else {
+			a.router.AfterFunc(spread*time.Duration(rank)/time.Duration(len(asked)), func() { a.send(servers[i], a.shares[i]) })
+		}
+	}
+	if len(asked) == 0 {
 		a.timer.Schedule(0)
 	}
 	if len(skipped) > 0 { // the others may be dead, and then cannot report their own removal
-		query := w.Router.NewQuery(w.Keyspace, w.Records[a.indexes[0]].Position)
+		query := a.router.NewQuery(a.keyspace, a.position)
 		query.NeedsView = true
-		w.Router.SendQuery(skipped[w.Router.Random().IntN(len(skipped))], query, func(*routing.Reply) { a.stopIfSuperseded() })
+		a.router.SendQuery(skipped[a.router.Random().IntN(len(skipped))], query, func(*routing.Reply) { a.stopIfSuperseded() })
 	}
 }
 
-func (a *regionAttempt) send(serverIndex int, server identity.Endpoint, share []int) {
-	w := a.write
-	records := make([]record.Record, len(share))
-	for i, offset := range share {
-		records[i] = w.Records[a.indexes[offset]]
+func (a *regionAttempt) send(server identity.Endpoint, share []*cell) {
+	e, records := a.newExchange(server), a.write.Records
+	if a.startedCount++; a.leases == nil {
+		a.push(e, share)
+		return
 	}
-	first, last := records[0].ID(), records[len(records)-1].ID()
-	session := &replication.Session{
-		Router:   w.Router,
-		Server:   server,
-		View:     a.view,
-		Keyspace: w.Keyspace,
-		Local:    replication.NewSelection(records),
-		Bounds:   record.Range{Lower: first[:], Upper: append(last[:], 0)},
-		CanPush:  true,
-		OnReply:  a.stopIfSuperseded,
-	}
-	if w.GetCredential != nil {
-		session.Credential = w.GetCredential(a.view)
-	}
-	a.sessions = append(a.sessions, session)
-	done := func(outcome replication.Outcome) { a.count(server.ID, share, outcome) }
-	if leases := record.CollectLeases(records); a.isRepeat && a.view != nil && len(leases) <= wire.MaxRenewalLeaseCount {
-		session.Leases, session.Keys = leases, a.view.GetKeys(&a.view.Members[serverIndex])
-		session.Cutoff = w.Router.GetRetentionCutoff()
-		session.Reconcile(done)
-	} else {
-		session.Push(done)
-	}
+	bounds := record.NewOffsetRange(record.GetOffset(a.position), record.GetOffset(records[a.indexes[len(a.indexes)-1]].Position))
+	e.extend(wire.Extend{Bounds: bounds, Leases: a.leases}, len(a.indexes), func(digests []wire.CellDigest, err error) {
+		if err != nil {
+			a.finishServer()
+			return
+		}
+		var equal, different []*cell
+		for _, c := range share {
+			// Without a view there is nothing to compare, and the leases were the point.
+			if slices.Contains(digests, c.digest) || a.view == nil && len(digests) > 0 {
+				equal = append(equal, c)
+			} else {
+				different = append(different, c)
+			}
+		}
+		a.addReceipt(equal, e.receipt)
+		if a.hasDifference = a.hasDifference || len(different) > 0; len(different) == 0 || a.canPush {
+			a.push(e, different)
+		} else {
+			a.finishServer()
+		}
+	})
 }
 
-// isSuperseded reports whether a newer view of the region is known.
-func (a *regionAttempt) isSuperseded() bool {
-	w := a.write
-	newest := w.Router.Directory.FindView(w.Keyspace, w.Records[a.indexes[0]].Position)
-	return newest != nil && (a.view == nil || newest.Epoch > a.view.Epoch)
+// push sends the records of cells, one Store at a time.
+func (a *regionAttempt) push(e *exchange, cells []*cell) {
+	var credential *view.View
+	if a.write.GetCredential != nil {
+		credential = a.write.GetCredential(a.view)
+	}
+	cellIndex, offset := 0, 0
+	var sendNext func([]wire.CellDigest, error)
+	sendNext = func(_ []wire.CellDigest, err error) {
+		if err != nil || cellIndex == len(cells) {
+			if err == nil {
+				a.settled[e.server.ID] = e.receipt.IsSettled
+				a.addReceipt(cells, e.receipt)
+			}
+			a.finishServer()
+			return
+		}
+		var indexes []int
+		var leases []*record.Lease
+		size := 0
+		for cellIndex < len(cells) && size < maxStoreSize && len(indexes) < record.MaxBatchSize {
+			index := cells[cellIndex].indexes[offset]
+			r := &a.write.Records[index]
+			if indexes, size = append(indexes, index), size+maxEntryOverhead+len(r.Entry.Key)+len(r.Entry.Tag); !slices.Contains(leases, r.Lease) {
+				leases, size = append(leases, r.Lease), size+getLeaseSize(r.Lease)
+			}
+			if offset++; offset == len(cells[cellIndex].indexes) {
+				cellIndex, offset = cellIndex+1, 0
+			}
+		}
+		a.isLong, a.write.hasPushed = a.isLong || cellIndex < len(cells), true
+		e.send(&request{size: size, recordCount: len(indexes), done: sendNext, newMessage: func(context wire.Context) wire.Message {
+			entries := make([]record.Entry, len(indexes))
+			for i, index := range indexes {
+				entries[i] = a.write.Records[index].Entry
+			}
+			return &wire.Store{Context: context, Credential: credential, Batch: record.Batch{Entries: entries, Leases: leases}}
+		}})
+	}
+	sendNext(nil, nil)
 }
 
 func (a *regionAttempt) stopIfSuperseded() {
-	if a.isDone || a.confirmedCount == len(a.indexes) || !a.isSuperseded() {
-		return
+	if !a.isStopped && a.unconfirmedCount > 0 && a.isSuperseded() {
+		a.isStopped = true
+		a.timer.Schedule(0)
 	}
-	for _, session := range a.sessions {
-		session.Stop()
-	}
-	a.timer.Schedule(0)
 }
 
-// isConfirmed needs all but F replicas. Three of them must be settled, because
-// any absence quorum under an older view, whose leases may still run, then
-// includes one of them.
-func (a *regionAttempt) isConfirmed(t tally) bool {
-	network := a.write.Router.Network
-	return a.view != nil && len(a.view.Members) >= network.GetMinMemberCount() &&
-		t.acknowledgedCount >= a.view.GetReplicaCount()-network.FaultCount && t.settledCount >= config.MinHolderCount
-}
-
-func (a *regionAttempt) addReceipt(share []int, receipt wire.Receipt) {
+func (a *regionAttempt) addReceipt(cells []*cell, receipt wire.Receipt) {
 	a.isAcknowledged = a.isAcknowledged || receipt.IsAcknowledged
-	for _, offset := range share {
-		t, placement := &a.tallies[offset], &a.write.placements[a.indexes[offset]]
-		t.holderCount++
-		if receipt.IsAcknowledged {
-			t.acknowledgedCount++
+	for _, c := range cells {
+		if c.add(receipt); !c.isConfirmed && a.isConfirmed(c.tally) {
+			c.isConfirmed = true
+			a.unconfirmedCount--
 		}
-		if receipt.IsSettled {
-			t.settledCount++
-		}
-		placement.HolderCount = max(placement.HolderCount, t.holderCount)
-		if !placement.IsConfirmed && a.isConfirmed(*t) {
-			placement.IsConfirmed = true
-			a.confirmedCount++
+		for _, index := range c.indexes {
+			placement := &a.write.placements[index]
+			*placement = wire.Placement{HolderCount: max(placement.HolderCount, c.holderCount), IsConfirmed: c.isConfirmed}
 		}
 	}
 }
 
-func (a *regionAttempt) count(server identity.PeerID, share []int, outcome replication.Outcome) {
-	if a.isDone {
-		return
-	}
-	if a.finishedCount++; outcome.Err == nil {
-		a.settled[server] = outcome.Receipt.IsSettled
-		a.addReceipt(share, outcome.Receipt)
-	}
-	switch router := a.write.Router; {
-	case a.finishedCount == len(a.sessions):
+func (a *regionAttempt) finishServer() {
+	elapsed := a.router.Uptime() - a.startTime
+	switch a.runningCount--; {
+	case a.runningCount == 0:
 		a.finish()
-	case a.confirmedCount == len(a.indexes):
-		// The other replicas still get the records. A short wait makes the holder
-		// count accurate and keeps a bulk write from outrunning them.
-		a.timer.Schedule(max(router.GetHedgeDelay(), (router.Uptime()-a.startTime)/2))
+	case a.unconfirmedCount > 0 || a.startedCount < a.serverCount:
+	case a.isLong || a.write.throttle.isFull():
+		// The other replicas get time to catch up. Repair brings them the rest.
+		a.timer.Schedule(max(a.router.GetHedgeDelay(), elapsed/2))
+	default:
+		// Their only request has been sent.
+		a.timer.Schedule(max(minAttemptDuration-elapsed, 0))
 	}
 }
 
 func (a *regionAttempt) finish() {
-	if !a.isDone {
-		a.isDone = true
-		a.timer.Stop()
-		a.done()
-	}
+	a.isStopped = true
+	a.timer.Stop()
+	a.done()
 }

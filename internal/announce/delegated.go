@@ -1,7 +1,6 @@
 package announce
 
 import (
-	"math/bits"
 	"slices"
 	"time"
 
@@ -16,9 +15,10 @@ import (
 )
 
 const (
-	// A batch is in random order for the delegate's keyspace. maxDelegatedRegionCount
-	// is how many regions the delegate can write within a request timeout.
-	maxDelegatedRegionCount = 16
+	// A batch is in random order for the delegate's keyspace, where each record may
+	// cost a walk. Beyond maxFullBatchRegionCount regions, batches are small.
+	maxFullBatchRegionCount = 64
+	smallBatchSize          = 16
 	// Batches of a few records are bound by round trips, and full ones by CPU.
 	smallBatchConcurrency = 8
 	fullBatchConcurrency  = 2
@@ -29,14 +29,13 @@ const (
 )
 
 // startDelegatedWrite has servers of a later version convert base-keyspace
-// records and write them in theirs. Its results are like those of Write.Start.
-func startDelegatedWrite(router *routing.Router, version keyspace.Version, records []record.Record, timeout time.Duration, done func()) []wire.Placement {
-	placements := make([]wire.Placement, len(records))
+// records and write them in theirs. It updates placements until done runs.
+func startDelegatedWrite(router *routing.Router, version keyspace.Version, records []record.Record, placements []wire.Placement, timeout time.Duration, done func()) {
 	deadline := router.Uptime() + timeout
 	sendBatches := func(v *view.View, _ []identity.Endpoint) {
 		batchSize, concurrency := record.MaxBatchSize, fullBatchConcurrency
-		if v != nil && v.Prefix.Len() >= bits.Len(maxDelegatedRegionCount) {
-			batchSize, concurrency = maxDelegatedRegionCount, smallBatchConcurrency
+		if getRegionCount(v) > maxFullBatchRegionCount {
+			batchSize, concurrency = smallBatchSize, smallBatchConcurrency
 		}
 		host.ForEach((len(records)+batchSize-1)/batchSize, concurrency, func(index int, finish func()) {
 			first, end := index*batchSize, min((index+1)*batchSize, len(records))
@@ -51,13 +50,20 @@ func startDelegatedWrite(router *routing.Router, version keyspace.Version, recor
 		}, done)
 	}
 	router.AfterFunc(0, func() {
-		if len(records) <= maxDelegatedRegionCount {
+		if len(records) <= smallBatchSize {
 			sendBatches(nil, nil)
 		} else {
 			router.Resolve(version, records[0].Position, sendBatches)
 		}
 	})
-	return placements
+}
+
+// getRegionCount estimates the regions of a keyspace from one view, which may be nil.
+func getRegionCount(v *view.View) int {
+	if v == nil {
+		return 1
+	}
+	return 1 << min(v.Prefix.Len(), 20)
 }
 
 // delegateBatch confirms a record once wire.DelegateCount delegates have each

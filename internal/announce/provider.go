@@ -2,7 +2,6 @@
 package announce
 
 import (
-	"cmp"
 	"fmt"
 	"log/slog"
 	"time"
@@ -13,7 +12,6 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/store"
-	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // Config is what a Provider is made of.
@@ -25,32 +23,47 @@ type Config struct {
 	Catalog store.Catalog
 	// Addresses are the binary multiaddrs in the leases.
 	Addresses [][]byte
-	Logger    *slog.Logger
+	// MaxRate limits bulk requests, in bytes per second. 0 is no limit.
+	MaxRate int
+	Logger  *slog.Logger
 }
 
 // Provider owns a peer's catalog.
 type Provider struct {
 	Config
-	counters counters
+	signer signer
 	// edits is the catalog edits that have not finished. The first is running.
-	edits   []func()
-	queue   queue
-	retries retries
-	renewal renewal
+	edits []func()
+	// lastSerial is at least every serial that a finished edit has added.
+	lastSerial uint64
+	pending    map[*pendingSet]bool
+	throttle   *throttle
+	isIndexing [keyspace.MaxVersion + 1]bool
+	queue      queue
+	backlog    backlog
+	// rotations renews the catalog in each keyspace that the policy names.
+	rotations             [keyspace.MaxVersion + 1]*rotation
+	saveTimer, checkTimer *host.Timer
+	nextWarningTime       time.Duration
 }
 
-// NewProvider loads the counters, which blocks. A catalog that is not empty is
-// renewed at once, since the addresses may have changed and leases may be ending.
+// NewProvider loads the saved state, which blocks, and resumes from it.
 func NewProvider(config Config) (*Provider, error) {
-	p := &Provider{Config: config}
-	if err := store.Load(config.Catalog, &p.counters); err != nil {
+	var saved savedState
+	if err := store.Load(config.Catalog, &saved); err != nil {
 		return nil, fmt.Errorf("load the provider state: %w", err)
 	}
-	p.counters.serial = max(p.counters.serial, getNanoseconds(p.Router.Now()))
-	p.renewal.timer = host.NewTimer(p.Router, p.startRenewal)
-	p.retries.timer = host.NewTimer(p.Router, p.startRetries)
+	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, throttle: newThrottle(config.Router, config.MaxRate)}
+	saved.serial = max(saved.serial, getNanoseconds(p.Router.Now()), 1)
+	p.signer, p.lastSerial = signer{counters: saved.counters, network: p.Router.Network, key: p.Key, addresses: p.Addresses}, saved.serial-1
+	p.saveTimer, p.checkTimer = host.NewTimer(p.Router, p.saveState), host.NewTimer(p.Router, p.checkRotations)
+	p.backlog = backlog{timer: host.NewTimer(p.Router, p.startBacklog), listed: p.track(pendingSet{}), unlisted: p.track(pendingSet{})}
 	if config.Catalog.GetCount() > 0 {
-		p.scheduleRenewal(false, 0)
+		p.resumeRotations(&saved)
+		p.addUnlisted(saved.pending)
+		if saved.addressHash != hashAddresses(p.Addresses) {
+			p.addCatalogToBacklog()
+		}
 	}
 	return p, nil
 }
@@ -66,19 +79,9 @@ func (p *Provider) getScheme(version keyspace.Version) record.Scheme {
 	return p.Schemes[version-keyspace.BaseVersion]
 }
 
-// write stores items in one keyspace. Its results are like those of Write.Start.
-func (p *Provider) write(version keyspace.Version, items []store.Provided, leases signedLeases, isRenewal bool, timeout time.Duration, done func()) []wire.Placement {
-	records := make([]record.Record, len(items))
-	for i, item := range items {
-		records[i] = record.NewRecord(p.getScheme(version), p.Router.Network.ID, item.Multihash, item.Claim, leases.find(item.Claim.ClaimID))
-	}
-	if version > p.getVersion() {
-		return startDelegatedWrite(p.Router, version, records, timeout, done)
-	}
-	write := &Write{Router: p.Router, Keyspace: version, Records: records, IsRenewal: isRenewal, Timeout: timeout}
-	write.IsBestEffort = !p.Router.Directory.GetPolicy().Required.Contains(version)
-	write.IsEnabled = func() bool { return p.isWritten(version) }
-	return write.Start(done)
+// isRequired reports whether the newest policy needs version to confirm a write.
+func (p *Provider) isRequired(version keyspace.Version) bool {
+	return p.Router.Directory.GetPolicy().Required.Contains(version)
 }
 
 // isWritten reports whether the newest policy has this provider write version.
@@ -93,7 +96,7 @@ func (p *Provider) Provide(multihashes [][]byte, timeout time.Duration, done fun
 		p.Router.AfterFunc(0, func() { done(nil, checkCallSize(len(multihashes))) })
 		return
 	}
-	p.queue.calls = append(p.queue.calls, call{multihashes, cmp.Or(timeout, DefaultTimeout), done})
+	p.queue.calls = append(p.queue.calls, call{multihashes, getTimeout(timeout), done})
 	p.startWaitingCalls()
 }
 
@@ -108,7 +111,7 @@ func checkCallSize(count int) error {
 // done gets how many were in the catalog.
 func (p *Provider) Withdraw(multihashes [][]byte, done func(int, error)) {
 	removedCount := 0
-	p.editCatalog(func(time.Time) (err error) {
+	p.editCatalog(func(*edit) (err error) {
 		if err = checkCallSize(len(multihashes)); err == nil {
 			removedCount, err = p.Catalog.Remove(multihashes)
 		}

@@ -3,17 +3,10 @@ package announce
 import (
 	"fmt"
 	"time"
-
-	"github.com/wayfern/wayfern/internal/host"
 )
 
-const (
-	// maxAnnounceCount bounds the announces in flight.
-	maxAnnounceCount = 64
-	// maxRetryCount bounds the unconfirmed ids in memory. Beyond it, the whole
-	// catalog is renewed instead.
-	maxRetryCount = 1 << 16
-)
+// maxAnnounceCount bounds the announces in flight.
+const maxAnnounceCount = 64
 
 // call is one Provide.
 type call struct {
@@ -61,97 +54,51 @@ func (p *Provider) startWaitingCalls() {
 }
 
 func (p *Provider) announceCalls(calls []call, list multihashList) {
-	a := &announcement{provider: p, timeout: calls[0].timeout}
-	a.release = func() {
+	release := func() {
 		p.queue.runningCount--
 		p.startWaitingCalls()
 	}
-	a.done = func() {
-		p.scheduleRenewal(p.addRetries(a.getUnconfirmed()), p.Router.Uptime()-a.startTime)
-		for _, c := range calls {
-			results := make([]Result, len(c.multihashes))
-			for i, multihash := range c.multihashes {
-				results[i] = a.getResult(list.indexes[string(multihash)])
+	var b batch
+	pending := p.trackAddition(len(list.items))
+	report := func(results []Result) {
+		for i, item := range b.items {
+			if !results[i].IsStored {
+				p.addUnconfirmed(item, 0)
 			}
-			c.done(results, nil)
+		}
+		p.untrack(pending)
+		for _, c := range calls {
+			callResults := make([]Result, len(c.multihashes))
+			for i, multihash := range c.multihashes {
+				callResults[i] = results[list.indexes[string(multihash)]]
+			}
+			c.done(callResults, nil)
 		}
 	}
-	p.editCatalog(func(now time.Time) (err error) {
-		a.items, a.leases, err = p.leaseItems(list.items, true, now)
+	p.editCatalog(func(e *edit) error {
+		e.reserveSerials(len(list.items))
+		serials, firstNewSerial, err := p.addItems(e, list.items)
+		if err == nil {
+			b, err = p.leaseItems(e, list.items, serials, firstNewSerial)
+		}
 		return err
 	}, func(err error) {
 		if err == nil {
-			a.start()
+			p.announceBatch(b, writeOptions{timeout: calls[0].timeout}, report, release)
 			return
 		}
-		a.release()
+		p.addUnlisted(*pending)
+		p.untrack(pending)
+		release()
 		for _, c := range calls {
 			c.done(nil, fmt.Errorf("add to the catalog: %w", err))
 		}
 	})
 }
 
-// retries holds the ids whose last announce or renewal was not confirmed.
-type retries struct {
-	list      multihashList
-	timer     *host.Timer
-	delay     time.Duration
-	isRunning bool
-}
-
-// addRetries reports whether there was room for multihashes.
-func (p *Provider) addRetries(multihashes [][]byte) bool {
-	r := &p.retries
-	if len(r.list.items)+len(multihashes) > maxRetryCount {
-		return false
-	}
-	for _, multihash := range multihashes {
-		r.list.add(multihash)
-	}
-	if len(r.list.items) > 0 && !r.isRunning {
-		r.timer.Schedule(p.jitterRetryDelay(r.delay))
-	}
-	return true
-}
-
-// startRetries announces the unconfirmed ids that have not been withdrawn.
-func (p *Provider) startRetries() {
-	r, multihashes := &p.retries, p.retries.list.items
-	r.isRunning, r.list = true, multihashList{}
-	finish := func(unconfirmed [][]byte) {
-		r.isRunning, r.delay = false, p.backOff(r.delay, len(unconfirmed) == 0)
-		if !p.addRetries(unconfirmed) {
-			p.scheduleRenewal(false, 0)
-		}
-	}
-	a := &announcement{provider: p, timeout: DefaultTimeout, isRenewal: true, release: func() {}}
-	a.done = func() { finish(a.getUnconfirmed()) }
-	p.editCatalog(func(now time.Time) (err error) {
-		a.items, a.leases, err = p.leaseItems(multihashes, false, now)
-		return err
-	}, func(err error) {
-		switch {
-		case err != nil:
-			p.Logger.Error("cannot sign leases for unconfirmed records", "error", err)
-			finish(multihashes)
-		case len(a.items) == 0:
-			finish(nil)
-		default:
-			a.start()
-		}
-	})
-}
-
-// backOff returns the delay before the next retry, and warns of a failure.
-func (p *Provider) backOff(delay time.Duration, isConfirmed bool) time.Duration {
-	if isConfirmed {
-		return 0
-	}
-	p.Logger.Warn("some records were not renewed; retrying before they expire", "provided_count", p.Catalog.GetCount())
-	return min(2*max(delay, p.Router.Network.ProbeInterval), p.Router.Network.ReannounceInterval)
-}
-
-func (p *Provider) jitterRetryDelay(delay time.Duration) time.Duration {
-	network := p.Router.Network
-	return host.Jitter(p.Router, min(max(delay, network.ProbeInterval), network.ReannounceInterval/retryDivisor))
+// trackAddition precedes an edit that adds up to count ids, so that they are
+// announced even after a crash.
+func (p *Provider) trackAddition(count int) *pendingSet {
+	p.startRotations()
+	return p.track(pendingSet{firstSerial: p.lastSerial + 1, count: count})
 }

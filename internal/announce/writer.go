@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -12,8 +13,25 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// regionConcurrency bounds a write to about 160 requests in flight.
-const regionConcurrency = 4
+const (
+	// regionConcurrency bounds a write to about 160 requests in flight.
+	regionConcurrency = 4
+	// maxBlindRepeatCount is the number of records up to which a retry resends them
+	// instead of comparing digests.
+	maxBlindRepeatCount = 16
+	// maxInlineCount is the number of records whose hashes are cheaper than an Offload.
+	maxInlineCount = 256
+)
+
+// runForRecords runs work, whose cost follows recordCount, and then done.
+func runForRecords(h host.Host, recordCount int, work, done func()) {
+	if recordCount > maxInlineCount {
+		h.Offload(work, done)
+		return
+	}
+	work()
+	done()
+}
 
 // Write stores records in one keyspace that the peer speaks, region by region.
 type Write struct {
@@ -21,32 +39,54 @@ type Write struct {
 	Keyspace keyspace.Version
 	// Records must have one provider and distinct IDs.
 	Records []record.Record
-	// IsRenewal compares digests first, since holders should have the records.
-	IsRenewal bool
 	// Timeout ends the retries when no record has been confirmed for this long.
 	Timeout time.Duration
-	// IsBestEffort allows retries only until the peer has reached the network.
-	IsBestEffort bool
-	// IsEnabled, if not nil, ends the write as soon as it returns false.
-	IsEnabled func() bool
 	// GetCredential, if not nil, returns the credential for the members of a view.
 	GetCredential func(*view.View) *view.View
 
+	// The following fields are set only by the provider of Records.
+	// leases is those of Records. It lets a retry compare digests first.
+	leases []*record.Lease
+	// isRenewal compares digests from the start, since holders should have the records.
+	isRenewal bool
+	// isBestEffort allows retries only until the peer has reached the network.
+	isBestEffort bool
+	// isEnabled ends the write as soon as it returns false.
+	isEnabled func() bool
+	// sign completes the entries at indexes, which a renewal seldom needs.
+	sign     func(indexes []int, done func())
+	throttle *throttle
+	// spread is the time over which a region's first requests are sent.
+	spread time.Duration
+
 	placements []wire.Placement
 	deadline   time.Duration
+	hasPushed  bool
 }
 
 // Start begins the write. The result has one placement per record, and keeps
 // being updated until done runs, in a later callback.
 func (w *Write) Start(done func()) []wire.Placement {
-	w.placements, w.deadline = make([]wire.Placement, len(w.Records)), w.Router.Uptime()+w.Timeout
-	indexes := make([]int, len(w.Records))
+	if w.placements == nil {
+		w.placements = make([]wire.Placement, len(w.Records))
+	}
+	w.deadline = w.Router.Uptime() + w.spread + w.Timeout
+	var indexes []int
+	runForRecords(w.Router, len(w.Records), func() {
+		indexes = newIndexes(len(w.Records))
+		slices.SortFunc(indexes, func(a, b int) int { return w.Records[a].Position.Compare(w.Records[b].Position) })
+	}, func() {
+		w.Router.AfterFunc(0, func() { w.sweep(indexes, &regionAttempt{}, done) })
+	})
+	return w.placements
+}
+
+func newIndexes(count int) []int {
+	indexes := make([]int, count)
 	for i := range indexes {
 		indexes[i] = i
 	}
-	slices.SortFunc(indexes, func(a, b int) int { return record.CompareRecords(w.Records[a], w.Records[b]) })
-	w.Router.AfterFunc(0, func() { w.sweep(indexes, &regionAttempt{}, done) })
-	return w.placements
+	return indexes
 }
 
 // sweep writes the records at indexes, which ascend by position. previous is
@@ -67,7 +107,7 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 		isResolving = true
 		first := w.Records[indexes[0]].Position
 		w.resolve(first, func(v *view.View, closest []identity.Endpoint) {
-			if w.IsEnabled != nil && !w.IsEnabled() {
+			if w.isEnabled != nil && !w.isEnabled() {
 				indexes, isResolving = nil, false
 				advance()
 				return
@@ -121,34 +161,54 @@ func getSharedPrefix(position keyspace.Position, v *view.View, closest []identit
 
 // writeRegion makes one attempt, and sweeps again over what is not confirmed.
 // done runs in a later callback.
-func (w *Write) writeRegion(indexes []int, v *view.View, closest []identity.Endpoint, previous *regionAttempt, done func()) {
-	a := &regionAttempt{write: w, indexes: indexes, view: v, number: previous.number + 1, settled: map[identity.PeerID]bool{}}
-	a.isRepeat = w.IsRenewal || previous.number > 0 && len(indexes) > maxBlindRepeatCount
-	if v != nil && v == previous.view {
-		a.settled = previous.settled
+func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endpoint, previous *regionAttempt, done func()) {
+	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, settled: map[identity.PeerID]bool{}, canPush: true}
+	a.round = round{router: w.Router, throttle: w.throttle, keyspace: w.Keyspace, position: w.Records[indexes[0]].Position, view: v, busyTimeout: w.Timeout}
+	if (w.isRenewal || previous.number > 0 && len(indexes) > maxBlindRepeatCount) && len(w.leases) <= wire.MaxExtendLeaseCount {
+		a.leases, a.canPush = w.leases, !w.isRenewal || previous.hasDifference
 	}
-	a.done = func() {
-		remaining := slices.DeleteFunc(slices.Clone(indexes), func(index int) bool { return w.placements[index].IsConfirmed })
-		if len(remaining) < len(indexes) {
-			w.deadline = w.Router.Uptime() + w.Timeout
-		}
-		retry := func() { w.sweep(remaining, a, done) }
-		isTooSmall := v != nil && len(v.Members) < w.Router.Network.GetMinMemberCount() && a.isAcknowledged
-		// The members of a stale view may be gone, or in other regions, whose views
-		// do not replace it. A walk finds the present one.
-		if v != nil && !a.isAcknowledged && !a.isSuperseded() {
-			w.Router.Revalidate(w.Keyspace, w.Records[indexes[0]].Position, func(*view.View, []identity.Endpoint) {})
-		}
-		switch {
-		case len(remaining) == 0 || w.Router.Uptime() >= w.deadline:
-			done()
-		case (v != nil || len(a.sessions) > 0) && a.isSuperseded():
-			retry()
-		case isTooSmall || w.IsBestEffort && w.Router.IsConnected():
-			done()
-		default:
-			w.Router.AfterFunc(min(w.Router.GetHedgeDelay()<<min(previous.number, 8), w.Router.Network.RenewInterval), retry)
+	if v != nil {
+		if servers = v.GetEndpoints(); v == previous.view {
+			a.settled = previous.settled
 		}
 	}
-	a.start(closest)
+	a.done = func() { w.retryRegion(a, done) }
+	start := func() {
+		runForRecords(w.Router, len(indexes), func() { a.divide(len(servers)) }, func() {
+			if a.number == 1 {
+				a.start(servers, w.spread)
+			} else {
+				a.start(servers, 0)
+			}
+		})
+	}
+	if a.canPush && w.sign != nil && len(servers) > 0 {
+		w.sign(indexes, start)
+	} else {
+		start()
+	}
+}
+
+func (w *Write) retryRegion(a *regionAttempt, done func()) {
+	remaining := slices.DeleteFunc(slices.Clone(a.indexes), func(index int) bool { return w.placements[index].IsConfirmed })
+	if len(remaining) < len(a.indexes) {
+		w.deadline = w.Router.Uptime() + w.Timeout
+	}
+	retry := func() { w.sweep(remaining, a, done) }
+	isTooSmall := a.view != nil && len(a.view.Members) < w.Router.Network.GetMinMemberCount() && a.isAcknowledged
+	a.revalidate(a.isAcknowledged)
+	switch {
+	case len(remaining) == 0:
+		done()
+	case a.hasDifference && !a.canPush:
+		retry()
+	case w.Router.Uptime() >= w.deadline:
+		done()
+	case (a.view != nil || a.serverCount > 0) && a.isSuperseded():
+		retry()
+	case isTooSmall || w.isBestEffort && w.Router.IsConnected():
+		done()
+	default:
+		w.Router.AfterFunc(getRetryDelay(w.Router, a.number-1), retry)
+	}
 }

@@ -1,7 +1,6 @@
 package cli_test
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
@@ -12,10 +11,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/cli"
+	"github.com/wayfern/wayfern/internal/contentid"
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/node/nodetest"
 )
@@ -107,51 +107,51 @@ func TestPeerThatHangsIsUnavailable(t *testing.T) {
 	expectRun(t, cli.ExitUnavailable, `{"stored":0,"unconfirmed":1,`, "provide", api, "--json", "--timeout=1ms", cidV0)
 }
 
-// startMockProvider confirms every CID but otherCID, and passes on each request.
-func startMockProvider(t *testing.T) (apiFlag string, batches chan []string) {
-	batches = make(chan []string, 100)
+// startMockProvider confirms every content id but otherCID, and passes on each line of a list.
+func startMockProvider(t *testing.T) (apiFlag string, lines chan string) {
+	lines = make(chan string, 2*httpapi.MaxCIDCount)
 	return startMockAPI(t, func(r *http.Request) any {
-		var request struct{ CIDs []string }
-		var response httpapi.ProvideResponse
-		if json.NewDecoder(r.Body).Decode(&request) != nil {
-			return httpapi.Status{}
-		}
-		for _, id := range request.CIDs {
-			result := httpapi.ProvideResult{CID: id, IsStored: true, HolderCounts: map[keyspace.Version]int{1: 15, 2: 8}}
-			if id == otherCID {
-				result.IsStored, result.HolderCounts = false, map[keyspace.Version]int{2: 8}
+		response, seen := httpapi.ProvideProgress{IsFinal: true}, map[string]bool{}
+		for id, err := range contentid.ReadList(r.Body) {
+			if err != nil || seen[string(id.Hash())] {
+				continue
 			}
-			response.Results = append(response.Results, result)
+			seen[string(id.Hash())] = true
+			if lines <- id.String(); id.String() == otherCID {
+				response.Unconfirmed, response.UnconfirmedCIDs = 1, []string{otherCID}
+				response.Holders = []httpapi.HolderRange{{Keyspace: 1, Max: 15}, {Keyspace: 2, Min: 8, Max: 8}}
+			}
 		}
-		batches <- request.CIDs
+		response.Accepted, response.Processed, response.Stored = len(seen), len(seen), len(seen)-response.Unconfirmed
 		return response
-	}), batches
+	}), lines
 }
 
 func TestProvideAnnouncesTheGoodLinesOnce(t *testing.T) {
-	api, batches := startMockProvider(t)
+	api, lines := startMockProvider(t)
 	path := writeFile(t, "\ufeff# list\r\n/ipfs/"+cidV0+"\r\nnonsense\r\n"+strings.ToUpper(cidV1)+"\r\n\r\n "+otherCID)
 	stdout := expectRun(t, cli.ExitUsage, path+`: line 3: invalid CID "nonsense"`, "provide", api, "--json", "--from-file", path)
 	expected := `{"stored":1,"unconfirmed":1,"invalid":1,"holders":[{"keyspace":1,"min":0,"max":15},{"keyspace":2,"min":8,"max":8}],"unconfirmed_cids":["` + otherCID + `"]}`
 	if stdout != expected {
 		t.Errorf("output = %s, expected %s", stdout, expected)
 	}
-	if batch := <-batches; !slices.Equal(batch, []string{cidV0, otherCID}) {
+	if batch := []string{<-lines, <-lines}; !slices.Equal(batch, []string{cidV0, otherCID}) {
 		t.Errorf("announced %v", batch)
 	}
 	expectRun(t, cli.ExitUnavailable, "stored 1, unconfirmed 1, invalid 0\nkeyspace v1: 0 to 15 holders\nkeyspace v2: 8 holders\n", "provide", api, cidV1, otherCID)
 	expectRun(t, cli.ExitSuccess, `{"stored":0,"unconfirmed":0,"invalid":0,"holders":[],"unconfirmed_cids":[]}`, "provide", api, "--json", "--from-file=-")
+	expectRun(t, cli.ExitSuccess, "\r["+strings.Repeat("#", 30)+"] 100%  saved 1, announced 1\n", "provide", api, "--progress", cidV0)
 	expectRun(t, cli.ExitSuccess, "warning: standard input has no CIDs", "provide", api, "--from-file=-")
 }
 
 func TestProvideStreamsStandardInput(t *testing.T) {
-	api, batches := startMockProvider(t)
+	api, lines := startMockProvider(t)
 	reader, writer := io.Pipe()
 	go func() {
 		defer writer.Close()
 		fmt.Fprintln(writer, cidV0)
 		select {
-		case <-batches:
+		case <-lines:
 		case <-time.After(time.Minute):
 			t.Error("nothing was announced before the end of the input")
 		}
@@ -163,5 +163,20 @@ func TestProvideStreamsStandardInput(t *testing.T) {
 	result := runWithInput(t.Context(), reader, "provide", api, "--from-file", "-")
 	if expected := fmt.Sprintf("stored %d,", httpapi.MaxCIDCount+2); result.exitCode != 0 || !strings.HasPrefix(result.stdout, expected) {
 		t.Errorf("provide = %+v, expected %q", result, expected)
+	}
+}
+
+func TestUnprovideCountsDuplicatesOnce(t *testing.T) {
+	api := startMockAPI(t, func(*http.Request) any { return map[string]int{"withdrawn": 1} })
+	expectRun(t, cli.ExitSuccess, "withdrawn 1, not provided 1, invalid 0", "unprovide", api, cidV0, cidV1, otherCID, otherCID)
+}
+
+func TestProvideStatusFailsWhenRecordsAreAtRisk(t *testing.T) {
+	for isAtRisk, exitCode := range map[bool]int{false: cli.ExitSuccess, true: cli.ExitUnavailable} {
+		api := startMockAPI(t, func(*http.Request) any {
+			return httpapi.Status{ProvidedCount: 9, Provider: announce.Status{UnconfirmedCount: 2, EarliestExpiry: time.Unix(60, 0).UTC(), IsAtRisk: isAtRisk}}
+		})
+		expectRun(t, exitCode, "earliest expiry  1970-01-01T00:01:00Z (0s left)", "provide", "status", api)
+		expectRun(t, exitCode, `{"provided_count":9,"unconfirmed_count":2,`, "provide", "status", api, "--json")
 	}
 }

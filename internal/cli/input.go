@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"iter"
 	"os"
 	"time"
@@ -15,13 +16,20 @@ import (
 	"github.com/wayfern/wayfern/internal/httpapi"
 )
 
-// batchDelay is how long a partial batch waits for more input from a slow pipe.
-const batchDelay = 500 * time.Millisecond
+const (
+	// batchDelay is how long a partial batch waits for more input from a slow pipe.
+	batchDelay = 200 * time.Millisecond
+	// maxRememberedCount bounds the memory for recognizing duplicates.
+	maxRememberedCount = 1 << 21
+)
 
 // cidInput is the CIDs that a command takes as arguments or from a list.
 type cidInput struct {
 	path         string
 	invalidCount int
+	// distinctCount counts a duplicate again if its first occurrence came after
+	// maxRememberedCount others.
+	distinctCount int
 }
 
 // parsedCID is a CID or the reason why an argument or line is not one.
@@ -49,9 +57,9 @@ func (in *cidInput) getInvalidError() error {
 	return newExitError(ExitUsage, "invalid CIDs skipped: %d", in.invalidCount)
 }
 
-// forEachBatch passes each distinct content id to send once, in batches that fit
-// one request. It reports and counts the invalid ones.
-func (in *cidInput) forEachBatch(command *cobra.Command, arguments []string, send func(cids []string) error) error {
+// forEachBatch passes the content ids to send, in batches that fit one
+// request. It reports and counts the invalid ones.
+func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, arguments []string, send func(ids []cid.Cid) error) error {
 	source, sourceName := parseArguments(arguments), "arguments"
 	if in.path == "-" {
 		source, sourceName = contentid.ReadList(command.InOrStdin()), "standard input"
@@ -63,18 +71,13 @@ func (in *cidInput) forEachBatch(command *cobra.Command, arguments []string, sen
 		defer file.Close()
 		source, sourceName = contentid.ReadList(file), in.path
 	}
-	ctx, cancel := context.WithCancel(command.Context())
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	items, seen := readAhead(ctx, source), map[string]bool{}
-	for {
-		received, err := receiveBatch(ctx, items)
-		if len(received) == 0 {
-			if err == nil && len(seen)+in.invalidCount == 0 {
-				command.PrintErrf("warning: %s has no CIDs\n", sourceName)
-			}
-			return err
-		}
-		var batch []string
+	items, seen, seed := readAhead(ctx, source), map[uint64]struct{}{}, maphash.MakeSeed()
+	for isOpen := true; isOpen; {
+		var received []parsedCID
+		var batch []cid.Cid
+		received, isOpen = contentid.ReceiveBatch(ctx, items, httpapi.MaxCIDCount, batchDelay)
 		for _, item := range received {
 			switch {
 			case errors.Is(item.err, contentid.ErrInvalid):
@@ -82,36 +85,34 @@ func (in *cidInput) forEachBatch(command *cobra.Command, arguments []string, sen
 				command.PrintErrf("%s: %v\n", sourceName, item.err)
 			case item.err != nil:
 				return newExitError(ExitUsage, "%s: %w", sourceName, item.err)
-			case !seen[string(item.id.Hash())]:
-				seen[string(item.id.Hash())] = true
-				batch = append(batch, item.id.String())
+			default:
+				batch = append(batch, item.id)
+				hash := maphash.Bytes(seed, item.id.Hash())
+				if _, isSeen := seen[hash]; !isSeen {
+					if in.distinctCount++; len(seen) < maxRememberedCount {
+						seen[hash] = struct{}{}
+					}
+				}
 			}
 		}
-		if err := send(batch); err != nil {
-			return err
+		if len(batch) > 0 {
+			if err := send(batch); err != nil {
+				return err
+			}
 		}
 	}
+	if ctx.Err() == nil && in.distinctCount+in.invalidCount == 0 {
+		command.PrintErrf("warning: %s has no CIDs\n", sourceName)
+	}
+	return context.Cause(ctx)
 }
 
-// receiveBatch returns up to httpapi.MaxCIDCount items, and none at the end.
-func receiveBatch(ctx context.Context, items <-chan parsedCID) (batch []parsedCID, err error) {
-	var flush <-chan time.Time
-	for len(batch) < httpapi.MaxCIDCount {
-		select {
-		case item, isOpen := <-items:
-			if !isOpen {
-				return batch, ctx.Err()
-			}
-			if batch = append(batch, item); len(batch) == 1 {
-				flush = time.After(batchDelay)
-			}
-		case <-flush:
-			return batch, nil
-		case <-ctx.Done():
-			return nil, ctx.Err()
-		}
+func formatCIDs(ids []cid.Cid) []string {
+	texts := make([]string, len(ids))
+	for i, id := range ids {
+		texts[i] = id.String()
 	}
-	return batch, nil
+	return texts
 }
 
 func parseArguments(arguments []string) iter.Seq2[cid.Cid, error] {

@@ -2,61 +2,31 @@ package cli
 
 import (
 	"cmp"
+	"context"
 	"fmt"
-	"maps"
-	"slices"
+	"io"
 	"strings"
+	"sync"
+	"time"
 
+	"github.com/ipfs/go-cid"
 	"github.com/spf13/cobra"
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/httpapi"
-	"github.com/wayfern/wayfern/internal/keyspace"
 )
+
+// maxSpellingCount is the leading CIDs whose version and codec the output repeats.
+const maxSpellingCount = 1 << 16
 
 // provideSummary is the output of the provide command.
 type provideSummary struct {
-	Stored      int `json:"stored"`
-	Unconfirmed int `json:"unconfirmed"`
-	Invalid     int `json:"invalid"`
-	// Holders has the keyspaces in which any record has a holder.
-	Holders         []holderRange `json:"holders"`
-	UnconfirmedCIDs []string      `json:"unconfirmed_cids"`
-	// ranges has every keyspace.
-	ranges map[keyspace.Version]holderRange
-}
-
-// holderRange is the fewest and the most holders of any record in one keyspace.
-type holderRange struct {
-	Keyspace keyspace.Version `json:"keyspace"`
-	Min      int              `json:"min"`
-	Max      int              `json:"max"`
-}
-
-func (s *provideSummary) add(result httpapi.ProvideResult) {
-	if result.IsStored {
-		s.Stored++
-	} else {
-		s.Unconfirmed++
-		s.UnconfirmedCIDs = append(s.UnconfirmedCIDs, result.CID)
-	}
-	for version := keyspace.BaseVersion; version <= keyspace.MaxVersion; version++ {
-		count := result.HolderCounts[version]
-		r, exists := s.ranges[version]
-		if !exists {
-			r.Min = count
-		}
-		s.ranges[version] = holderRange{Keyspace: version, Min: min(r.Min, count), Max: max(r.Max, count)}
-	}
-}
-
-func (s *provideSummary) finish(invalidCount int) {
-	s.Invalid = invalidCount
-	for _, version := range slices.Sorted(maps.Keys(s.ranges)) {
-		if r := s.ranges[version]; r.Max > 0 {
-			s.Holders = append(s.Holders, r)
-		}
-	}
+	Stored      int                   `json:"stored"`
+	Unconfirmed int                   `json:"unconfirmed"`
+	Invalid     int                   `json:"invalid"`
+	Holders     []httpapi.HolderRange `json:"holders"`
+	// UnconfirmedCIDs has at most announce.MaxSampleCount.
+	UnconfirmedCIDs []string `json:"unconfirmed_cids"`
 }
 
 func (s *provideSummary) format() string {
@@ -72,42 +42,86 @@ func (s *provideSummary) format() string {
 	return text.String()
 }
 
+// provideCommand is the flags of the provide command.
+type provideCommand struct {
+	input               cidInput
+	timeout             time.Duration
+	isJSON, hasProgress bool
+}
+
 func newProvideCommand() *cobra.Command {
-	var input cidInput
-	timeout, isJSON := announce.DefaultTimeout, false
-	command := NewAPICommand("provide (CID... | --from-file FILE)", "Announce that the peer provides content ids", input.validateArguments,
-		func(command *cobra.Command, client *httpapi.Client, arguments []string) error {
-			summary := provideSummary{Holders: []holderRange{}, UnconfirmedCIDs: []string{}, ranges: map[keyspace.Version]holderRange{}}
-			ctx, cancel := watchProcess(command.Context(), client, timeout+ResponseMargin)
-			defer cancel()
-			sendErr := input.forEachBatch(command, arguments, func(cids []string) error {
-				response, err := client.Provide(ctx, cids, timeout)
-				for _, result := range response.Results {
-					summary.add(result)
-				}
-				for _, cid := range cids[min(len(response.Results), len(cids)):] {
-					summary.add(httpapi.ProvideResult{CID: cid})
-				}
-				return err
-			})
-			if sendErr != nil && summary.Stored == 0 && getExitCode(sendErr) != ExitUnavailable {
-				return sendErr
-			}
-			summary.finish(input.invalidCount)
-			var err error
-			if isJSON {
-				err = PrintJSON(command, summary)
-			} else {
-				_, err = fmt.Fprint(command.OutOrStdout(), summary.format())
-			}
-			var unconfirmedErr error
-			if summary.Unconfirmed > 0 {
-				unconfirmedErr = newExitError(ExitUnavailable, "too few servers confirmed %d of the records; the peer keeps retrying them", summary.Unconfirmed)
-			}
-			return cmp.Or(sendErr, err, input.getInvalidError(), unconfirmedErr)
-		})
-	input.addFlag(command)
-	AddTimeoutFlag(command, &timeout, "how long to try to confirm each batch of records")
-	AddJSONFlag(command, &isJSON)
+	p := &provideCommand{timeout: announce.DefaultTimeout}
+	command := NewAPICommand("provide (CID... | --from-file FILE)", "Announce that the peer provides content ids", p.input.validateArguments, p.run)
+	p.input.addFlag(command)
+	AddTimeoutFlag(command, &p.timeout, "how long to try to confirm each batch of records")
+	AddJSONFlag(command, &p.isJSON)
+	command.Flags().BoolVar(&p.hasProgress, "progress", false, "show a progress bar on standard error (default: for a list, if that is a terminal)")
+	command.AddCommand(newProvideStatusCommand())
 	return command
+}
+
+func (p *provideCommand) run(command *cobra.Command, client *httpapi.Client, arguments []string) error {
+	if !command.Flags().Changed("progress") {
+		p.hasProgress = p.input.path != "" && isTerminal(command.ErrOrStderr())
+	}
+	summary, sendErr := p.send(command, client, arguments)
+	if sendErr != nil && summary.Stored == 0 && getExitCode(sendErr) != ExitUnavailable {
+		return sendErr
+	}
+	var err, unconfirmedErr error
+	if p.isJSON {
+		err = PrintJSON(command, summary)
+	} else {
+		_, err = fmt.Fprint(command.OutOrStdout(), summary.format())
+	}
+	if summary.Unconfirmed > 0 {
+		unconfirmedErr = newExitError(ExitUnavailable, "too few servers confirmed %d of the records; the peer keeps retrying them", summary.Unconfirmed)
+	}
+	return cmp.Or(sendErr, err, p.input.getInvalidError(), unconfirmedErr)
+}
+
+// send streams the valid CIDs to the peer, in one request that begins with the first.
+func (p *provideCommand) send(command *cobra.Command, client *httpapi.Client, arguments []string) (provideSummary, error) {
+	ctx, cancel := watchProcess(command.Context(), client, p.timeout+ResponseMargin)
+	defer cancel()
+	bar := progressBar{output: io.Discard}
+	if p.hasProgress {
+		bar.output = command.ErrOrStderr()
+	}
+	var last httpapi.ProvideProgress
+	var requestErr error
+	var request sync.WaitGroup
+	reader, writer := io.Pipe()
+	// The HTTP client does not return while it is reading the body.
+	defer context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })()
+	spellings := map[string]cid.Cid{}
+	inputErr := p.input.forEachBatch(ctx, command, arguments, func(ids []cid.Cid) error {
+		if len(spellings) == 0 {
+			request.Go(func() {
+				defer cancel()
+				last, requestErr = client.ProvideList(ctx, reader, p.timeout, bar.draw)
+			})
+		}
+		for _, id := range ids {
+			if _, exists := spellings[string(id.Hash())]; !exists && len(spellings) < maxSpellingCount {
+				spellings[string(id.Hash())] = id
+			}
+		}
+		_, err := io.WriteString(writer, strings.Join(formatCIDs(ids), "\n")+"\n")
+		return err
+	})
+	_ = writer.Close() // always nil
+	request.Wait()
+	bar.finish()
+
+	summary := provideSummary{Stored: last.Stored, Unconfirmed: last.Unconfirmed, Invalid: p.input.invalidCount, UnconfirmedCIDs: []string{}}
+	if summary.Holders = append([]httpapi.HolderRange{}, last.Holders...); requestErr != nil {
+		summary.Unconfirmed = max(p.input.distinctCount-last.Stored, 0)
+	}
+	for _, text := range last.UnconfirmedCIDs {
+		if id, err := cid.Decode(text); err == nil {
+			summary.UnconfirmedCIDs = append(summary.UnconfirmedCIDs, cmp.Or(spellings[string(id.Hash())], id).String())
+		}
+	}
+	return summary, cmp.Or(requestErr, inputErr)
 }

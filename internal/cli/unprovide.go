@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/ipfs/go-cid"
 	"github.com/spf13/cobra"
 
 	"github.com/wayfern/wayfern/internal/httpapi"
@@ -24,15 +25,15 @@ func newUnprovideCommand() *cobra.Command {
 			var summary unprovideSummary
 			ctx, cancel := watchProcess(command.Context(), client, RequestTimeout)
 			defer cancel()
-			err := input.forEachBatch(command, arguments, func(cids []string) error {
-				withdrawnCount, err := client.Withdraw(ctx, cids)
+			err := input.forEachBatch(ctx, command, arguments, func(ids []cid.Cid) error {
+				withdrawnCount, err := client.Withdraw(ctx, formatCIDs(ids))
 				summary.Withdrawn += withdrawnCount
-				summary.NotProvided += len(cids) - withdrawnCount
 				return err
 			})
 			if err != nil {
 				return err
 			}
+			summary.NotProvided = max(input.distinctCount-summary.Withdrawn, 0)
 			if summary.Invalid = input.invalidCount; isJSON {
 				err = PrintJSON(command, summary)
 			} else {

@@ -110,6 +110,7 @@ func (p Peer) Validate() error {
 	_, port, splitErr := net.SplitHostPort(p.API)
 	_, portErr := strconv.ParseUint(port, 10, 16)
 	c.require(splitErr == nil && portErr == nil, `api is %q, expected HOST:PORT, such as "127.0.0.1:4180"`, p.API)
+	c.require(p.MaxAnnounceRate >= 0, "max_announce_rate is %d, expected 0 (no limit) or more", p.MaxAnnounceRate)
 	c.require(p.MaxEntries >= 0, "max_entries is %d, expected 0 (no limit) or more", p.MaxEntries)
 	c.require(p.MaxEntriesPerWriter >= 0, "max_entries_per_writer is %d, expected 0 (no limit) or more", p.MaxEntriesPerWriter)
 	c.require(p.MaxEntriesPerKey >= 0, "max_entries_per_key is %d, expected 0 (no limit) or more", p.MaxEntriesPerKey)

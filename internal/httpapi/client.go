@@ -127,27 +127,37 @@ func call[R any](ctx context.Context, c *Client, path string, body any) (result 
 	if err != nil {
 		return result, err
 	}
-	response, err := httpClient.Do(request)
+	response, err := c.send(request)
 	if err != nil {
-		// The cause is unwrapped because the URL may contain a CID.
-		return result, fmt.Errorf("no response from the API at %s: %w", c.baseURL, errors.Unwrap(err))
+		return result, err
 	}
 	defer response.Body.Close()
 	data, err := io.ReadAll(io.LimitReader(response.Body, maxResponseSize))
 	if err != nil {
 		return result, fmt.Errorf("read the response of the API at %s: %w", c.baseURL, err)
 	}
-	if response.StatusCode != http.StatusOK {
-		failure := &Error{StatusCode: response.StatusCode}
-		if json.Unmarshal(data, failure) != nil || failure.Message == "" {
-			return result, fmt.Errorf("%s is not a Wayfern API: it answered %s", c.baseURL, response.Status)
-		}
-		return result, failure
-	}
 	if err := json.Unmarshal(data, &result); err != nil {
 		return result, fmt.Errorf("%s is not a Wayfern API: %w", c.baseURL, err)
 	}
 	return result, nil
+}
+
+// send returns only a response with status 200.
+func (c *Client) send(request *http.Request) (*http.Response, error) {
+	response, err := httpClient.Do(request)
+	if err != nil {
+		// The cause is unwrapped because the URL may contain a CID.
+		return nil, fmt.Errorf("no response from the API at %s: %w", c.baseURL, errors.Unwrap(err))
+	}
+	if response.StatusCode == http.StatusOK {
+		return response, nil
+	}
+	defer response.Body.Close()
+	failure := &Error{StatusCode: response.StatusCode}
+	if json.NewDecoder(io.LimitReader(response.Body, maxResponseSize)).Decode(failure) != nil || failure.Message == "" {
+		return nil, fmt.Errorf("%s is not a Wayfern API: it answered %s", c.baseURL, response.Status)
+	}
+	return nil, failure
 }
 
 func (c *Client) newRequest(ctx context.Context, path string, body any) (*http.Request, error) {

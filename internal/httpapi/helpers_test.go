@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"iter"
 	"log/slog"
 	"net/http"
 	"net/http/httptest"
@@ -79,6 +80,22 @@ func (m *mockPeer) Provide(_ context.Context, multihashes [][]byte, _ time.Durat
 		results[i].IsStored, results[i].HolderCounts[2] = true, 17
 	}
 	return results, m.err
+}
+
+// ProvideStream reports each multihash, and confirms all but the first.
+func (m *mockPeer) ProvideStream(_ context.Context, multihashes iter.Seq2[[]byte, error], _ time.Duration, onProgress func(announce.Progress)) (progress announce.Progress, _ error) {
+	m.writeCount.Add(1)
+	for multihash, err := range multihashes {
+		if err != nil {
+			return progress, err
+		}
+		if progress.AcceptedCount++; progress.AcceptedCount == 1 {
+			progress.UnconfirmedCount, progress.UnconfirmedSample = 1, [][]byte{multihash}
+		}
+		progress.StoredCount, progress.Holders[2].Max = progress.AcceptedCount-1, 17
+		onProgress(progress)
+	}
+	return progress, m.err
 }
 
 func (m *mockPeer) SetProviderAddresses(_ context.Context, addresses []multiaddr.Multiaddr) error {

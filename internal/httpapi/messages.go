@@ -51,6 +51,7 @@ type Status struct {
 	// Policy is the latest one that a server or client has seen.
 	Policy        *Policy               `json:"policy,omitempty"`
 	ProvidedCount int                   `json:"provided_count"`
+	Provider      announce.Status       `json:"provider"`
 	Keyspaces     []peer.KeyspaceStatus `json:"keyspaces"`
 }
 

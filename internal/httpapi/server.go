@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"iter"
 	"log/slog"
 	"net/http"
 	"sync/atomic"
@@ -36,6 +37,7 @@ type Peer interface {
 	Find(ctx context.Context, multihash []byte, options lookup.Options) (lookup.Result, error)
 	Provide(ctx context.Context, multihashes [][]byte, timeout time.Duration) ([]announce.Result, error)
 	SetProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error
+	ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, error)
 	Withdraw(ctx context.Context, multihashes [][]byte) (int, error)
 	Leave(ctx context.Context, timeout time.Duration) error
 	PrepareDowngrade(ctx context.Context, timeout time.Duration) error

@@ -48,7 +48,7 @@ func (a *api) newStatus(ctx context.Context) (Status, error) {
 	}
 	status.IsReady = snapshot.IsReady
 	status.Policy = new(newPolicy(snapshot.Policy))
-	status.ProvidedCount = snapshot.ProvidedCount
+	status.ProvidedCount, status.Provider = snapshot.ProvidedCount, snapshot.Provider
 	status.Keyspaces = append(status.Keyspaces, snapshot.Keyspaces...)
 	status.UnreadyReasons = listUnreadyReasons(&status)
 	return status, nil

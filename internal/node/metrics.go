@@ -28,13 +28,17 @@ var (
 	malformedPackets = newDescription("network_malformed_packets_total", "Received packets that failed parsing or authentication.")
 	shedRequests     = newDescription("requests_shed_total", "Requests that were refused before the handler.", "reason")
 
-	ready          = newDescription("ready", "1 if the peer is ready.")
-	policySequence = newDescription("policy_sequence", "Sequence number of the latest known policy.")
-	providedCIDs   = newDescription("provided_cids", "Content ids that this peer provides.")
-	storeEntries   = newDescription("store_entries", "Entries in the store.", "keyspace")
-	contacts       = newDescription("routing_contacts", "Live contacts in the routing table.", "keyspace")
-	leased         = newDescription("membership_leased", "1 if the server holds a membership lease.", "keyspace")
-	caughtUp       = newDescription("membership_caught_up", "1 if the server covers every epoch for all its keys.", "keyspace")
+	ready           = newDescription("ready", "1 if the peer is ready.")
+	policySequence  = newDescription("policy_sequence", "Sequence number of the latest known policy.")
+	providedCIDs    = newDescription("provided_cids", "Content ids that this peer provides.")
+	unconfirmedCIDs = newDescription("provider_unconfirmed_cids", "Upper bound of the content ids that are being announced or retried.")
+	earliestExpiry  = newDescription("provider_earliest_expiry_seconds", "Lower bound of the time until a record of this peer lapses.")
+	atRisk          = newDescription("provider_at_risk", "1 if a renewal has failed or is too slow.")
+	renewalLag      = newDescription("provider_renewal_lag_seconds", "How far the renewal is behind its schedule.")
+	storeEntries    = newDescription("store_entries", "Entries in the store.", "keyspace")
+	contacts        = newDescription("routing_contacts", "Live contacts in the routing table.", "keyspace")
+	leased          = newDescription("membership_leased", "1 if the server holds a membership lease.", "keyspace")
+	caughtUp        = newDescription("membership_caught_up", "1 if the server covers every epoch for all its keys.", "keyspace")
 
 	// From 250 µs to 16 s.
 	latencyBuckets = prometheus.ExponentialBuckets(250e-6, 2, 17)
@@ -71,7 +75,7 @@ type statusCollector struct{ node *Node }
 
 // Describe implements prometheus.Collector.
 func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{ready, policySequence, providedCIDs, storeEntries, contacts, leased, caughtUp} {
+	for _, description := range []*prometheus.Desc{ready, policySequence, providedCIDs, unconfirmedCIDs, earliestExpiry, atRisk, renewalLag, storeEntries, contacts, leased, caughtUp} {
 		descriptions <- description
 	}
 }
@@ -87,6 +91,12 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(metrics, ready, convertFlag(status.IsReady))
 	sendGauge(metrics, policySequence, float64(status.Policy.Sequence))
 	sendGauge(metrics, providedCIDs, float64(status.ProvidedCount))
+	sendGauge(metrics, unconfirmedCIDs, float64(status.Provider.UnconfirmedCount))
+	sendGauge(metrics, atRisk, convertFlag(status.Provider.IsAtRisk))
+	sendGauge(metrics, renewalLag, status.Provider.RenewalLag.Seconds())
+	if expiry := status.Provider.EarliestExpiry; !expiry.IsZero() {
+		sendGauge(metrics, earliestExpiry, time.Until(expiry).Seconds())
+	}
 	for _, space := range status.Keyspaces {
 		label := strconv.Itoa(int(space.Keyspace))
 		sendGauge(metrics, storeEntries, float64(space.EntryCount), label)

@@ -83,7 +83,7 @@ func (n *Node) start(c Config) (err error) {
 	for _, scheme := range c.Software.Schemes {
 		n.versions |= keyspace.NewVersions(scheme.Version())
 	}
-	peerConfig := peer.Config{Network: c.Network, Software: c.Software, Key: c.Key, Logger: n.logger}
+	peerConfig := peer.Config{Network: c.Network, Software: c.Software, Key: c.Key, MaxAnnounceRate: c.Settings.MaxAnnounceRate, Logger: n.logger}
 	if c.Settings.Role == config.RoleServer {
 		peerConfig.Address = n.endpoint.Address
 	}

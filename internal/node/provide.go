@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -17,10 +18,7 @@ import (
 // With an error, Provide returns the results of the leading multihashes that
 // finished. Others may be in the catalog already, and then stay provided.
 func (n *Node) Provide(ctx context.Context, multihashes [][]byte, timeout time.Duration) ([]announce.Result, error) {
-	if timeout < 0 {
-		return nil, fmt.Errorf("timeout is %s, expected 0 or more", timeout)
-	}
-	if err := validateMultihashes(multihashes); err != nil {
+	if err := cmp.Or(checkTimeout(timeout), validateMultihashes(multihashes)); err != nil {
 		return nil, err
 	}
 	results := make([]announce.Result, 0, len(multihashes))
@@ -62,6 +60,13 @@ func validateMultihashes(multihashes [][]byte) error {
 		if err := contentid.ValidateMultihash(multihash); err != nil {
 			return fmt.Errorf("index %d: %w", index, err)
 		}
+	}
+	return nil
+}
+
+func checkTimeout(timeout time.Duration) error {
+	if timeout < 0 {
+		return fmt.Errorf("timeout is %s, expected 0 or more", timeout)
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/netip"
 
+	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -39,7 +40,9 @@ type Config struct {
 	State store.State
 	// ProviderAddresses are the binary multiaddrs in this peer's records.
 	ProviderAddresses [][]byte
-	Logger            *slog.Logger
+	// MaxAnnounceRate is announce.Config.MaxRate.
+	MaxAnnounceRate int
+	Logger          *slog.Logger
 }
 
 // KeyspaceStatus is a peer's state in one keyspace. A client has only Keyspace
@@ -66,4 +69,5 @@ type Status struct {
 	Policy        *policy.Policy   `json:"-"`
 	Keyspaces     []KeyspaceStatus `json:"keyspaces"`
 	ProvidedCount int              `json:"provided_count"`
+	Provider      announce.Status  `json:"provider"`
 }

@@ -20,6 +20,10 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			holder.Store(caller, request, send)
 		}
+	case *wire.Extend:
+		if holder := p.acceptContext(&request.Context, send); holder != nil {
+			holder.Extend(caller, request, send)
+		}
 	case *wire.Reconcile:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			holder.Reconcile(caller, request, send)

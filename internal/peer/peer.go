@@ -66,7 +66,8 @@ func New(h host.Host, config Config) (*Peer, error) {
 	}
 	var err error
 	p.provider, err = announce.NewProvider(announce.Config{
-		Router: p.Router, Schemes: config.Software.Schemes, Key: config.Key, Catalog: config.Catalog, Addresses: config.ProviderAddresses, Logger: config.Logger,
+		Router: p.Router, Schemes: config.Software.Schemes, Key: config.Key, Catalog: config.Catalog,
+		Addresses: config.ProviderAddresses, MaxRate: config.MaxAnnounceRate, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -121,6 +122,9 @@ func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 // GetHolder returns a server's holder of a keyspace, or nil.
 func (p *Peer) GetHolder(version keyspace.Version) *replication.Holder { return p.holders[version] }
 
+// GetProvider returns the owner of the catalog.
+func (p *Peer) GetProvider() *announce.Provider { return p.provider }
+
 // Find looks up the providers of a valid multihash.
 func (p *Peer) Find(multihash []byte, options lookup.Options, done func(lookup.Result)) (cancel func()) {
 	p.heartbeat.lookupCount++
@@ -147,6 +151,7 @@ func (p *Peer) FindClosest(version keyspace.Version, target keyspace.Position, d
 // GetStatus returns a snapshot.
 func (p *Peer) GetStatus() Status {
 	status := Status{IsReady: p.Router.IsReady() && p.Router.IsConnected(), Policy: p.Router.Directory.GetPolicy(), ProvidedCount: p.config.Catalog.GetCount()}
+	status.Provider = p.provider.GetStatus()
 	for _, version := range p.Router.GetSelf().Versions.List() {
 		space := KeyspaceStatus{Keyspace: version, ContactCount: len(p.Router.GetLiveContacts(version, keyspace.Prefix{}))}
 		if holder := p.holders[version]; holder != nil {

@@ -77,29 +77,3 @@ type Records interface {
 	// GetCount returns the number of entries without blocking.
 	GetCount() int
 }
-
-// Provided is one content id that a peer provides.
-type Provided struct {
-	Multihash []byte
-	Claim     record.Claim
-}
-
-// Catalog is the content that a peer provides.
-type Catalog interface {
-	State
-	// Get returns the claim of each multihash, or nil where there is none.
-	Get(multihashes [][]byte) ([]*record.Claim, error)
-	// Add stores items that are not in the catalog, and state as SaveState
-	// does, atomically.
-	Add(items []Provided, state []byte) error
-	// Remove deletes the multihashes and returns how many were present.
-	Remove(multihashes [][]byte) (int, error)
-	// Scan visits the items whose position under scheme is from start onwards,
-	// in ascending order of position. The catalog may have been written by
-	// software that lacks scheme.
-	Scan(scheme record.Scheme, start keyspace.Position, visit func(Provided) bool) error
-	// GetSerials returns the serials of all items as maximal ascending ranges.
-	GetSerials() ([]record.SerialRange, error)
-	// GetCount returns the number of items without blocking.
-	GetCount() int
-}

@@ -11,9 +11,9 @@ type Class uint8
 const (
 	// ClassRead is lookups, probes and heartbeats.
 	ClassRead Class = iota
-	// ClassWrite is new records.
+	// ClassWrite is new records and their renewal.
 	ClassWrite
-	// ClassReconcile is renewal of records, repair, catch-up and handoff.
+	// ClassReconcile is repair, catch-up and handoff.
 	ClassReconcile
 	// ClassMembership is the requests that change a lease or the roster.
 	ClassMembership
@@ -24,7 +24,7 @@ const (
 // GetClass depends only on the type of request, which may be a nil pointer.
 func GetClass(request Message) Class {
 	switch request.(type) {
-	case *Store, *DelegatedWrite:
+	case *Store, *Extend, *DelegatedWrite:
 		return ClassWrite
 	case *Reconcile, *GetHistory:
 		return ClassReconcile

@@ -33,6 +33,8 @@ var messageTypes = [...]Message{
 	12: (*DelegatedWriteReply)(nil),
 	13: (*Heartbeat)(nil),
 	14: (*HeartbeatReply)(nil),
+	15: (*Extend)(nil),
+	16: (*ExtendReply)(nil),
 	20: (*Renew)(nil),
 	21: (*Grant)(nil),
 	22: (*Leave)(nil),

@@ -82,8 +82,12 @@ func (w *catalogWrapper) SaveState(state []byte) error {
 	return w.injector.runWrite(func() error { return w.Catalog.SaveState(state) })
 }
 
-func (w *catalogWrapper) Add(items []store.Provided, state []byte) error {
-	return w.injector.runWrite(func() error { return w.Catalog.Add(items, state) })
+func (w *catalogWrapper) Add(multihashes [][]byte, firstSerial uint64, state []byte) (serials []uint64, err error) {
+	err = w.injector.runWrite(func() (err error) {
+		serials, err = w.Catalog.Add(multihashes, firstSerial, state)
+		return err
+	})
+	return serials, err
 }
 
 func (w *catalogWrapper) Remove(multihashes [][]byte) (removedCount int, err error) {

@@ -178,9 +178,10 @@ func TestFullDiskFailsEveryWrite(t *testing.T) {
 		s.SetDiskFull(expected != nil)
 		_, putErr := records.Put(s.endpoint.ID, []record.Record{s.stored}, nil)
 		_, removeErr := catalog.Remove(nil)
+		_, addErr := catalog.Add(nil, 1, []byte{1})
 		for index, err := range []error{
 			putErr, records.SaveState([]byte{1}), records.Delete(keyspace.Set{}), records.Expire(0),
-			removeErr, catalog.SaveState([]byte{1}), catalog.Add(nil, []byte{1}), s.stores.State.SaveState([]byte{1}),
+			removeErr, catalog.SaveState([]byte{1}), addErr, s.stores.State.SaveState([]byte{1}),
 		} {
 			if !errors.Is(err, expected) {
 				t.Errorf("write %d: got error %v, expected %v", index, err, expected)

@@ -150,11 +150,11 @@ func TestCopyOfLargestLeasesFitsTransport(t *testing.T) {
 
 func TestUnconfirmedRecordInterruptsPacedRenewal(t *testing.T) {
 	n := newNetwork(t, 8, 0)
-	n.store(n.oldClient, 4100) // two pages, a quarter of the interval apart
+	n.store(n.oldClient, 4100)
 	isRenewing := false
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
-		_, isReconcile := message.(*wire.Reconcile)
-		isRenewing = isRenewing || isReconcile && from == n.oldClient.Endpoint
+		_, isExtend := message.(*wire.Extend)
+		isRenewing = isRenewing || isExtend && from == n.oldClient.Endpoint
 	}
 	if !n.RunUntil(n.Config.ReannounceInterval, func() bool { return isRenewing }) {
 		t.Fatal("the renewal did not start")

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -21,7 +22,7 @@ func TestLookupWithoutAuthorityPollsFewServers(t *testing.T) {
 }
 
 func TestUnconfirmedRecordIsRetriedWithoutTheCatalog(t *testing.T) {
-	n := newNetwork(t, 25, 0)
+	n := newNetwork(t, 25, 0, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 48*time.Hour, 22*time.Hour })
 	n.store(n.oldClient, 100)
 	n.Partition(n.getServers()[:20])
 	contents := n.newContents(1)
@@ -29,8 +30,11 @@ func TestUnconfirmedRecordIsRetriedWithoutTheCatalog(t *testing.T) {
 		t.Fatalf("expected UNCONFIRMED, got %+v, %v", results, err)
 	}
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
-		if request, isReconcile := message.(*wire.Reconcile); isReconcile && from == n.oldClient.Endpoint && request.Parts[0].Digest.Count > 1 {
-			t.Fatalf("the provider renewed %d records", request.Parts[0].Digest.Count)
+		if _, isExtend := message.(*wire.Extend); isExtend && from == n.oldClient.Endpoint {
+			t.Fatal("the provider renewed its catalog")
+		}
+		if request, isStore := message.(*wire.Store); isStore && from == n.oldClient.Endpoint && len(request.Batch.Entries) > 1 {
+			t.Fatalf("the provider sent %d records", len(request.Batch.Entries))
 		}
 	}
 	n.Heal()

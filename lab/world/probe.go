@@ -91,8 +91,12 @@ func (p *Probe) Observe(o Observation) {
 		version = message.Context.Keyspace
 	case *wire.Store:
 		version, leases = message.Context.Keyspace, message.Batch.Leases
-	case *wire.Reconcile:
+	case *wire.Extend:
 		version, leases = message.Context.Keyspace, message.Leases
+	case *wire.ExtendReply:
+		version = message.Context.Keyspace
+	case *wire.Reconcile:
+		version = message.Context.Keyspace
 	case *wire.ReconcileReply:
 		version = message.Context.Keyspace
 	case *wire.DelegatedWrite: // carries records of the old keyspace

@@ -25,10 +25,10 @@ var mutations = []mutation{
 	{"fencing", "stale-writers", checker.RuleStoredMissing, []replacement{
 		{"internal/membership/member.go", "s.view.Epoch == epoch && m.fenceEpoch <= m.state.knownEpoch", "true"},
 		{"internal/replication/write.go", "!snapshot.GetWritableKeys().Contains(r.Position)", "false"},
-		{"internal/announce/attempt.go", "a.view == nil || newest.Epoch > a.view.Epoch", "a.view == nil"},
+		{"internal/announce/exchange.go", "r.view == nil || newest.Epoch > r.view.Epoch", "r.view == nil"},
 	}},
 	{"settled acknowledgements", "displaced-leases", checker.RuleMissingInSplit, []replacement{
-		{"internal/announce/attempt.go", "t.settledCount >= config.MinHolderCount", "t.settledCount >= 0*config.MinHolderCount"},
+		{"internal/announce/exchange.go", "t.settledCount >= config.MinHolderCount", "t.settledCount >= 0*config.MinHolderCount"},
 	}},
 	{"repair", "thin-record", checker.RuleUnderReplicated, []replacement{
 		{"internal/replication/repair.go", "neighbors = h.findNeighbors()", "neighbors = nil"},

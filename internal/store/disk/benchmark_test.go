@@ -2,11 +2,9 @@ package disk
 
 import (
 	"os"
-	"path/filepath"
 	"runtime"
 	"testing"
 
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
 	"github.com/wayfern/wayfern/internal/store"
@@ -18,33 +16,6 @@ func openBenchmarkRecords(b *testing.B, scheme record.Scheme) *Records {
 	storetest.RequireNoError(b, err)
 	b.Cleanup(func() { storetest.RequireNoError(b, records.Close()) })
 	return records
-}
-
-func BenchmarkCatalog(b *testing.B) {
-	const itemCount, addSize = 1_000_000, 4000
-	for b.Loop() {
-		catalog, err := OpenCatalog(filepath.Join(b.TempDir(), "catalog"))
-		storetest.RequireNoError(b, err)
-		start, items := b.Elapsed(), make([]store.Provided, addSize)
-		reportStep := func(unit string) {
-			b.ReportMetric(float64(b.Elapsed()-start)/itemCount, unit)
-			start = b.Elapsed()
-		}
-		for i := range itemCount {
-			if items[i%addSize] = storetest.NewItem(storetest.NewPeerID(0), uint64(i), i); i%addSize == addSize-1 {
-				storetest.RequireNoError(b, catalog.Add(items, nil))
-			}
-		}
-		reportStep("add-ns/item")
-		for _, unit := range []string{"index-and-scan-ns/item", "scan-ns/item"} {
-			count := 0
-			if err := catalog.Scan(v2.Scheme{}, keyspace.Position{}, func(store.Provided) bool { count++; return true }); err != nil || count != itemCount {
-				b.Fatalf("visited %d items with error %v", count, err)
-			}
-			reportStep(unit)
-		}
-		storetest.RequireNoError(b, catalog.Close())
-	}
 }
 
 // BenchmarkOpenIdle opens b.N stores at once: run it with -benchtime=300x.

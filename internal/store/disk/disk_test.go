@@ -11,7 +11,6 @@ import (
 
 	"go.uber.org/goleak"
 
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
@@ -77,8 +76,8 @@ func TestCatalogCreatesDirectoryAtFirstWrite(t *testing.T) {
 	storetest.RequireNoError(t, err)
 	defer catalog.Close()
 	_, removeErr := catalog.Remove([][]byte{{1}})
-	_, serialsErr := catalog.GetSerials()
-	storetest.RequireNoError(t, errors.Join(removeErr, serialsErr, catalog.Scan(v2.Scheme{}, keyspace.Position{}, nil)))
+	_, indexErr := catalog.UpdateIndex(v2.Scheme{})
+	storetest.RequireNoError(t, errors.Join(removeErr, indexErr, catalog.Scan(v2.Scheme{}, 0, nil)))
 	if _, err := os.Stat(directory); !errors.Is(err, fs.ErrNotExist) {
 		t.Fatalf("Stat returned %v before the first write", err)
 	}

@@ -5,14 +5,17 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/record"
+	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
-// Catalog implements store.Catalog. It numbers its items in the order of their
-// addition. No two items may have the same serial.
+// baseScheme is known to all software, so its index is always current and also
+// finds an item by multihash.
+var baseScheme record.Scheme = v1.Scheme{}
+
+// Catalog implements store.Catalog.
 type Catalog struct{ base }
 
 var _ store.Catalog = (*Catalog)(nil)
@@ -24,95 +27,100 @@ func OpenCatalog(database kv.Database) (*Catalog, error) {
 	return c, c.open(database)
 }
 
-type itemRow store.Provided
+func newItemKey(serial uint64) []byte { return itemTable.newKey(encodeKeyPart(serial)) }
 
-func (row *itemRow) Code(c *codec.Codec) {
-	codec.Bytes(c, &row.Multihash, record.MaxMultihashLength)
-	row.Claim.Code(c)
+// keyList is the base index keys of some multihashes.
+type keyList struct {
+	keys [][]byte
+	// order is the indexes of keys by ascending key, which is faster to look up
+	// and to insert. Of equal keys the first comes first.
+	order []int
 }
 
-func newItemKey(number uint64) []byte { return itemTable.newKey(encodeKeyPart(number)) }
+func newKeyList(multihashes [][]byte) keyList {
+	list := keyList{make([][]byte, len(multihashes)), make([]int, len(multihashes))}
+	for i, multihash := range multihashes {
+		list.keys[i], list.order[i] = newPositionKey(baseScheme, multihash), i
+	}
+	slices.SortFunc(list.order, func(a, b int) int {
+		if order := bytes.Compare(list.keys[a], list.keys[b]); order != 0 {
+			return order
+		}
+		return a - b
+	})
+	return list
+}
 
-// findItem returns the item of multihash and its number, or nil.
-func findItem(reader kv.Reader, multihash []byte) (*itemRow, uint64) {
-	if number := getCounter(reader, multihashTable.newKey(multihash)); number > 0 {
-		if row := new(itemRow); getRow(reader, newItemKey(number), row) {
-			return row, number
+// findSerials returns the serial of each key, or 0, and the index of its first occurrence.
+func (list keyList) findSerials(reader kv.Reader) (serials []uint64, firstIndexes []int) {
+	serials, firstIndexes = make([]uint64, len(list.keys)), make([]int, len(list.keys))
+	for rank, i := range list.order {
+		if previous := list.order[max(rank-1, 0)]; rank > 0 && bytes.Equal(list.keys[previous], list.keys[i]) {
+			serials[i], firstIndexes[i] = serials[previous], firstIndexes[previous]
+		} else {
+			serials[i], firstIndexes[i] = getCounter(reader, list.keys[i]), i
 		}
 	}
-	return nil, 0
+	return serials, firstIndexes
 }
 
 // Get implements store.Catalog.
-func (c *Catalog) Get(multihashes [][]byte) ([]*record.Claim, error) {
-	claims := make([]*record.Claim, len(multihashes))
-	err := c.database.View(func(reader kv.Reader) {
+func (c *Catalog) Get(multihashes [][]byte) (serials []uint64, err error) {
+	list := newKeyList(multihashes)
+	err = c.database.View(func(reader kv.Reader) { serials, _ = list.findSerials(reader) })
+	return serials, err
+}
+
+// Add implements store.Catalog. Serials follow the order of multihashes, so that
+// withdrawing the oldest content leaves no gaps.
+func (c *Catalog) Add(multihashes [][]byte, firstSerial uint64, state []byte) (serials []uint64, err error) {
+	for _, multihash := range multihashes {
+		if len(multihash) > record.MaxMultihashLength {
+			return nil, fmt.Errorf("multihash has %d bytes, expected at most %d", len(multihash), record.MaxMultihashLength)
+		}
+	}
+	list := newKeyList(multihashes)
+	_, err = c.updateCounted(func(reader kv.Reader, batch *kv.Batch) int {
+		var firstIndexes []int
+		serials, firstIndexes = list.findSerials(reader)
+		next, bitmaps := firstSerial, serialEditor{}
 		for i, multihash := range multihashes {
-			if row, _ := findItem(reader, multihash); row != nil {
-				claims[i] = &row.Claim
+			if serials[i] = serials[firstIndexes[i]]; serials[i] == 0 {
+				serials[i] = next
+				next++
+				batch.Set(newItemKey(serials[i]), bytes.Clone(multihash))
+				bitmaps.setPresence(reader, serials[i], true)
 			}
 		}
-	})
-	return claims, err
-}
-
-// Add implements store.Catalog. It skips an item whose multihash is present.
-func (c *Catalog) Add(items []store.Provided, state []byte) error {
-	for _, item := range items {
-		if err := checkMultihash(item.Multihash); err != nil {
-			return err
-		}
-	}
-	// Ascending keys are faster to look up and to insert.
-	items = slices.Clone(items)
-	slices.SortStableFunc(items, func(a, b store.Provided) int { return bytes.Compare(a.Multihash, b.Multihash) })
-	items = slices.CompactFunc(items, func(a, b store.Provided) bool { return bytes.Equal(a.Multihash, b.Multihash) })
-	_, err := c.updateCounted(func(reader kv.Reader, batch *kv.Batch) (addedCount int) {
-		number, serials := getCounter(reader, lastItemTable.newKey()), serialEditor{}
-		for _, item := range items {
-			key := multihashTable.newKey(item.Multihash)
-			if _, exists := reader.Get(key); exists {
-				continue
+		for _, i := range list.order {
+			if firstIndexes[i] == i && serials[i] >= firstSerial {
+				setCounter(batch, list.keys[i], serials[i])
 			}
-			addedCount++
-			number++
-			setCounter(batch, key, number)
-			batch.Set(newItemKey(number), codec.Encode((*itemRow)(&item)))
-			serials.setPresence(reader, item.Claim.Serial, true)
 		}
-		setCounter(batch, lastItemTable.newKey(), number)
-		serials.writeRows(batch)
+		bitmaps.writeRows(batch)
 		setState(batch, state)
-		return addedCount
+		return int(next - firstSerial)
 	})
-	return err
-}
-
-// checkMultihash refuses an item that would not decode again.
-func checkMultihash(multihash []byte) error {
-	if len(multihash) > record.MaxMultihashLength {
-		return fmt.Errorf("multihash has %d bytes, expected at most %d", len(multihash), record.MaxMultihashLength)
-	}
-	return nil
+	return serials, err
 }
 
 // Remove implements store.Catalog.
 func (c *Catalog) Remove(multihashes [][]byte) (int, error) {
-	difference, err := c.updateCounted(func(reader kv.Reader, batch *kv.Batch) int {
-		cursors, serials, isRemoved := getCursors(reader), serialEditor{}, map[uint64]bool{}
-		for _, multihash := range multihashes {
-			row, number := findItem(reader, multihash)
-			if row == nil || isRemoved[number] {
-				continue
+	list := newKeyList(multihashes)
+	difference, err := c.updateCounted(func(reader kv.Reader, batch *kv.Batch) (difference int) {
+		serials, firstIndexes := list.findSerials(reader)
+		cursors, bitmaps := getCursors(reader), serialEditor{}
+		for i, serial := range serials {
+			if serial != 0 && firstIndexes[i] == i {
+				difference--
+				batch.Delete(list.keys[i])
+				batch.Delete(newItemKey(serial))
+				bitmaps.setPresence(reader, serial, false)
+				cursors.recordRemoval(batch, multihashes[i], serial)
 			}
-			isRemoved[number] = true
-			batch.Delete(multihashTable.newKey(multihash))
-			batch.Delete(newItemKey(number))
-			serials.setPresence(reader, row.Claim.Serial, false)
-			cursors.recordRemoval(batch, multihash, number)
 		}
-		serials.writeRows(batch)
-		return -len(isRemoved)
+		bitmaps.writeRows(batch)
+		return difference
 	})
 	return -difference, err
 }

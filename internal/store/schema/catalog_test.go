@@ -1,13 +1,14 @@
 package schema_test
 
 import (
+	"bytes"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"reflect"
 	"slices"
 	"testing"
 
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
@@ -16,90 +17,114 @@ import (
 	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
-// catalogModel is the naive implementation of store.Catalog, by multihash.
-type catalogModel map[string]store.Provided
+func newMultihashes(contentIndexes ...int) (multihashes [][]byte) {
+	for _, index := range contentIndexes {
+		multihashes = append(multihashes, storetest.NewItem(storetest.NewPeerID(0), 0, index).Multihash)
+	}
+	return multihashes
+}
 
-func (m catalogModel) add(t *testing.T, catalog store.Catalog, items []store.Provided) {
-	state := []byte{byte(len(items))}
-	storetest.RequireNoError(t, catalog.Add(items, state))
-	for _, item := range items {
-		if _, exists := m[string(item.Multihash)]; !exists {
-			m[string(item.Multihash)] = item
+// catalogModel is the naive implementation of store.Catalog.
+type catalogModel struct {
+	serials    map[string]uint64
+	lastSerial uint64
+}
+
+func (m *catalogModel) checkSerials(t *testing.T, multihashes [][]byte, serials []uint64, err error) {
+	t.Helper()
+	storetest.RequireNoError(t, err)
+	for i, multihash := range multihashes {
+		if expected := m.serials[string(multihash)]; serials[i] != expected {
+			t.Fatalf("multihash %d has serial %d, expected %d", i, serials[i], expected)
 		}
 	}
+}
+
+func (m *catalogModel) add(t *testing.T, catalog store.Catalog, multihashes [][]byte) {
+	state := []byte{byte(len(multihashes))}
+	serials, err := catalog.Add(multihashes, m.lastSerial+1, state)
+	for _, multihash := range multihashes {
+		if m.serials[string(multihash)] == 0 {
+			m.lastSerial++
+			m.serials[string(multihash)] = m.lastSerial
+		}
+	}
+	m.checkSerials(t, multihashes, serials, err)
 	if loaded, err := catalog.LoadState(); err != nil || !slices.Equal(loaded, state) {
 		t.Fatalf("state is %v, error %v, expected %v", loaded, err, state)
 	}
 }
 
-func (m catalogModel) remove(t *testing.T, catalog store.Catalog, items []store.Provided) {
-	var multihashes [][]byte
-	for _, item := range items {
-		multihashes = append(multihashes, item.Multihash)
-	}
-	claims, err := catalog.Get(multihashes)
-	storetest.RequireNoError(t, err)
-	for i, claim := range claims {
-		if expected, exists := m[string(multihashes[i])]; exists != (claim != nil) || exists && *claim != expected.Claim {
-			t.Fatalf("Get returned %v, expected %v", claim, expected)
-		}
-	}
-	previousCount := len(m)
+func (m *catalogModel) remove(t *testing.T, catalog store.Catalog, multihashes [][]byte) {
+	serials, err := catalog.Get(multihashes)
+	m.checkSerials(t, multihashes, serials, err)
+	previousCount := len(m.serials)
 	for _, multihash := range multihashes {
-		delete(m, string(multihash))
+		delete(m.serials, string(multihash))
 	}
-	if count, err := catalog.Remove(multihashes); err != nil || count != previousCount-len(m) {
-		t.Fatalf("Remove returned %d, %v, expected %d", count, err, previousCount-len(m))
+	if count, err := catalog.Remove(multihashes); err != nil || count != previousCount-len(m.serials) {
+		t.Fatalf("Remove returned %d, %v, expected %d", count, err, previousCount-len(m.serials))
 	}
 }
 
-func (m catalogModel) compare(t *testing.T, catalog store.Catalog, scheme record.Scheme, start keyspace.Position, limit int) {
-	byPosition := map[keyspace.Position]store.Provided{}
-	var serials []uint64
-	for _, item := range m {
-		byPosition[scheme.Locate(item.Multihash)], serials = item, append(serials, item.Claim.Serial)
+func (m *catalogModel) compareItems(t *testing.T, catalog store.Catalog, scheme record.Scheme, start uint64, limit int) {
+	byOffset := map[uint64]store.Provided{}
+	for multihash, serial := range m.serials {
+		byOffset[record.GetOffset(scheme.Locate([]byte(multihash)))] = store.Provided{Multihash: []byte(multihash), Serial: serial}
 	}
 	var found, expected []store.Provided
-	for _, position := range slices.SortedFunc(maps.Keys(byPosition), keyspace.Position.Compare) {
-		if position.Compare(start) >= 0 && len(expected) < limit {
-			expected = append(expected, byPosition[position])
+	for _, offset := range slices.Sorted(maps.Keys(byOffset)) {
+		if offset >= start && len(expected) < limit {
+			expected = append(expected, byOffset[offset])
 		}
 	}
-	err := catalog.Scan(scheme, start, func(item store.Provided) bool { found = append(found, item); return len(found) < limit })
-	if err != nil || !reflect.DeepEqual(found, expected) || catalog.GetCount() != len(m) {
-		t.Fatalf("Scan returned %d of %d items and error %v, which differ from the expected %d of %d", len(found), catalog.GetCount(), err, len(expected), len(m))
+	for isCurrent, err := false, error(nil); !isCurrent; {
+		isCurrent, err = catalog.UpdateIndex(scheme)
+		storetest.RequireNoError(t, err)
 	}
-	slices.Sort(serials)
-	var expectedRanges []record.SerialRange
-	for _, serial := range serials {
-		expectedRanges = record.AppendSerial(expectedRanges, serial)
+	err := catalog.Scan(scheme, start, func(offset uint64, item store.Provided) bool {
+		found = append(found, store.Provided{Multihash: bytes.Clone(item.Multihash), Serial: item.Serial})
+		return byOffset[offset].Serial == item.Serial && len(found) < limit
+	})
+	if err != nil || !reflect.DeepEqual(found, expected) || catalog.GetCount() != len(m.serials) {
+		t.Fatalf("Scan returned %d of %d items and error %v, which differ from the expected %d of %d", len(found), catalog.GetCount(), err, len(expected), len(m.serials))
 	}
-	if ranges, err := catalog.GetSerials(); err != nil || !slices.Equal(ranges, expectedRanges) {
-		t.Fatalf("GetSerials returned %v, %v, expected %v", ranges, err, expectedRanges)
+}
+
+func (m *catalogModel) compareSerials(t *testing.T, catalog store.Catalog, bounds record.SerialRange) {
+	var found, expected []record.SerialRange
+	for _, serial := range slices.Sorted(maps.Values(m.serials)) {
+		if bounds.First <= serial && serial <= bounds.Last {
+			expected = record.AppendSerial(expected, serial)
+		}
+	}
+	err := catalog.ScanSerials(bounds, func(r record.SerialRange) bool { found = append(found, r); return true })
+	if err != nil || !slices.Equal(found, expected) {
+		t.Fatalf("ScanSerials(%v) returned %v, %v, expected %v", bounds, found, err, expected)
 	}
 }
 
 func TestCatalogMatchesModel(t *testing.T) {
 	runOnBackends(t, func(t *testing.T, b backend) {
-		random, open, model := rand.New(rand.NewPCG(1, 0)), b.newCatalogOpener(t), catalogModel{}
-		catalog, serial := open(), uint64(0)
+		random, open, model := rand.New(rand.NewPCG(1, 0)), b.newCatalogOpener(t), &catalogModel{serials: map[string]uint64{}}
+		catalog := open()
 		for range 1000 {
-			items := make([]store.Provided, random.IntN(20))
-			for i := range items {
-				serial += 1 + uint64(random.IntN(100)/99*3000)
-				items[i] = storetest.NewItem(provider, serial, random.IntN(100))
+			var multihashes [][]byte
+			for range random.IntN(20) {
+				multihashes = append(multihashes, newMultihashes(random.IntN(100))...)
 			}
+			model.lastSerial += uint64(random.IntN(10) / 9 * 3000)
 			switch choice := random.IntN(100); {
 			case choice == 0:
 				catalog = open()
 			case choice < 40:
-				model.add(t, catalog, items)
+				model.add(t, catalog, multihashes)
 			case choice < 70:
-				model.remove(t, catalog, items)
+				model.remove(t, catalog, multihashes)
 			default:
-				scheme := []record.Scheme{v1.Scheme{}, v2.Scheme{}}[choice%2]
-				start := scheme.Locate(storetest.NewItem(provider, 0, random.IntN(100)).Multihash)
-				model.compare(t, catalog, scheme, start, 1+random.IntN(80))
+				model.compareItems(t, catalog, []record.Scheme{v1.Scheme{}, v2.Scheme{}}[choice%2], random.Uint64(), 1+random.IntN(80))
+				model.compareSerials(t, catalog, record.SerialRange{Last: math.MaxUint64})
+				model.compareSerials(t, catalog, record.SerialRange{First: model.lastSerial - random.Uint64N(50), Last: model.lastSerial - random.Uint64N(9)})
 			}
 		}
 	})
@@ -107,21 +132,20 @@ func TestCatalogMatchesModel(t *testing.T) {
 
 func TestCatalogIndexCatchesUpInSeveralChunks(t *testing.T) {
 	runOnBackends(t, func(t *testing.T, b backend) {
-		open, model, items := b.newCatalogOpener(t), catalogModel{}, make([]store.Provided, 20_000)
-		for i := range items {
-			items[i] = storetest.NewItem(provider, uint64(i), i)
-		}
-		model.add(t, open(), items)
-		model.compare(t, open(), v2.Scheme{}, keyspace.Position{}, len(items))
-		model.remove(t, open(), items[:15_000])
-		model.add(t, open(), items[:10_000])
-		model.compare(t, open(), v2.Scheme{}, keyspace.Position{}, len(items))
+		open, model := b.newCatalogOpener(t), &catalogModel{serials: map[string]uint64{}}
+		multihashes := newMultihashes(rand.New(rand.NewPCG(1, 0)).Perm(20_000)...)
+		model.add(t, open(), multihashes)
+		model.compareItems(t, open(), v2.Scheme{}, 0, len(multihashes))
+		model.remove(t, open(), multihashes[:15_000])
+		model.add(t, open(), multihashes[:10_000])
+		model.compareItems(t, open(), v2.Scheme{}, 0, len(multihashes))
+		model.compareSerials(t, open(), record.SerialRange{Last: math.MaxUint64})
 	})
 }
 
 func TestCatalogRefusesOversizedMultihash(t *testing.T) {
 	catalog := memory.NewCatalog()
-	if err := catalog.Add([]store.Provided{{Multihash: make([]byte, record.MaxMultihashLength+1)}}, nil); err == nil || catalog.GetCount() != 0 {
+	if _, err := catalog.Add([][]byte{make([]byte, record.MaxMultihashLength+1)}, 1, nil); err == nil || catalog.GetCount() != 0 {
 		t.Fatalf("Add returned %v and stored %d items", err, catalog.GetCount())
 	}
 }

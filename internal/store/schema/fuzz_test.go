@@ -57,25 +57,25 @@ func FuzzRecordRows(f *testing.F) {
 }
 
 func FuzzCatalogRows(f *testing.F) {
-	database, visit := kv.NewMemory(), func(store.Provided) bool { return true }
-	var items []store.Provided
-	for index := range 4 {
-		items = append(items, storetest.NewItem(storetest.NewPeerID(0), uint64(index), index))
-	}
+	database, multihashes := kv.NewMemory(), newMultihashes(0, 1, 2, 3)
 	catalog, err := schema.OpenCatalog(database)
-	storetest.RequireNoError(f, errors.Join(err, catalog.Add(items[:3], []byte("state")), catalog.Scan(v1.Scheme{}, keyspace.Position{}, visit)))
-	_, err = catalog.Remove([][]byte{items[0].Multihash})
 	storetest.RequireNoError(f, err)
+	_, addErr := catalog.Add(multihashes[:3], 1, []byte("state"))
+	_, indexErr := catalog.UpdateIndex(v2.Scheme{})
+	_, removeErr := catalog.Remove(multihashes[:1])
+	storetest.RequireNoError(f, errors.Join(addErr, indexErr, removeErr))
 	fuzzRows(f, database, "a catalog", func(damaged kv.Database) {
 		catalog, err := schema.OpenCatalog(damaged)
 		if err != nil {
 			return
 		}
-		_, _ = catalog.Get([][]byte{items[1].Multihash})
-		_, _ = catalog.GetSerials()
-		_ = catalog.Add(items[2:], nil)
-		_, _ = catalog.Remove([][]byte{items[1].Multihash})
-		_ = catalog.Scan(v1.Scheme{}, keyspace.Position{}, visit)
-		_ = catalog.Scan(v2.Scheme{}, keyspace.Position{}, visit)
+		_, _ = catalog.Get(multihashes)
+		_ = catalog.ScanSerials(record.SerialRange{Last: 1 << 63}, func(record.SerialRange) bool { return true })
+		_, _ = catalog.Add(multihashes[2:], 4, nil)
+		_, _ = catalog.Remove(multihashes[1:2])
+		for _, scheme := range []record.Scheme{v1.Scheme{}, v2.Scheme{}} {
+			_, _ = catalog.UpdateIndex(scheme)
+			_ = catalog.Scan(scheme, 0, func(uint64, store.Provided) bool { return true })
+		}
 	})
 }

@@ -2,6 +2,9 @@ package schema
 
 import (
 	"bytes"
+	"encoding/binary"
+	"fmt"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -9,14 +12,23 @@ import (
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
-// A catalog has one position index per scheme. Add and Remove know no scheme,
-// so an index catches up when it is scanned: first with the removals that were
-// recorded for it, then with the items above its cursor.
+// A catalog has one position index per scheme. Add and Remove know only the base
+// scheme, so UpdateIndex brings another index up to date: first with the removals
+// that were recorded for it, then with the items above its cursor.
 
-// indexChunkSize is larger than chunkSize because an item needs no lookup.
-const indexChunkSize = 8 * chunkSize
+const (
+	// indexChunkSize bounds how long UpdateIndex delays other writes.
+	indexChunkSize = 1 << 14
+	// An index key is the table, the version, the offset and the multihash.
+	offsetStart, multihashStart = 2, 10
+)
 
-// cursors has, by keyspace version, the highest item number in each index.
+func newPositionKey(scheme record.Scheme, multihash []byte) []byte {
+	position := scheme.Locate(multihash)
+	return positionIndexTable.newKey([]byte{byte(scheme.Version())}, position[:multihashStart-offsetStart], multihash)
+}
+
+// cursors has, by keyspace version, the highest serial in each index.
 type cursors [keyspace.MaxVersion + 1]uint64
 
 func getCursors(reader kv.Reader) (result cursors) {
@@ -27,9 +39,9 @@ func getCursors(reader kv.Reader) (result cursors) {
 }
 
 // recordRemoval leaves a note for each index that has the item.
-func (c *cursors) recordRemoval(batch *kv.Batch, multihash []byte, number uint64) {
+func (c *cursors) recordRemoval(batch *kv.Batch, multihash []byte, serial uint64) {
 	for version, cursor := range c {
-		if number <= cursor {
+		if serial <= cursor {
 			batch.Set(removalTable.newKey([]byte{byte(version)}, multihash), nil)
 		}
 	}
@@ -38,48 +50,48 @@ func (c *cursors) recordRemoval(batch *kv.Batch, multihash []byte, number uint64
 // advanceIndex does one chunk of catching up, and reports whether it was the last.
 func advanceIndex(reader kv.Reader, batch *kv.Batch, scheme record.Scheme) bool {
 	version := []byte{byte(scheme.Version())}
-	newPositionKey := func(multihash []byte) []byte {
-		position := scheme.Locate(multihash)
-		return positionIndexTable.newKey(version, position[:])
-	}
 	removalPrefix := removalTable.newKey(version)
 	for key := range kv.ScanPrefix(reader, removalPrefix) {
-		batch.Delete(newPositionKey(key[len(removalPrefix):]))
+		batch.Delete(newPositionKey(scheme, key[len(removalPrefix):]))
 		if batch.Delete(bytes.Clone(key)); len(*batch) >= indexChunkSize {
 			return false
 		}
 	}
-	cursorKey, lastNumber := cursorTable.newKey(version), uint64(0)
-	for key, data := range reader.Scan(newItemKey(getCounter(reader, cursorKey)+1), kv.GetPrefixEnd(itemTable.newKey())) {
-		var row itemRow
-		if !decodeRow(reader, key, data, &row) {
-			break
-		}
-		lastNumber = decodeNumberKey(reader, key)
-		if batch.Set(newPositionKey(row.Multihash), bytes.Clone(data)); len(*batch) >= indexChunkSize {
+	cursorKey, lastSerial := cursorTable.newKey(version), uint64(0)
+	var added kv.Batch
+	for key, multihash := range reader.Scan(newItemKey(getCounter(reader, cursorKey)+1), kv.GetPrefixEnd(itemTable.newKey())) {
+		lastSerial = decodeNumberKey(reader, key)
+		if setCounter(&added, newPositionKey(scheme, multihash), lastSerial); len(added) == indexChunkSize {
 			break
 		}
 	}
-	isLast := len(*batch) < indexChunkSize
-	if lastNumber > 0 {
-		setCounter(batch, cursorKey, lastNumber)
+	slices.SortFunc(added, func(a, b kv.Mutation) int { return bytes.Compare(a.Key, b.Key) })
+	if *batch = append(*batch, added...); lastSerial > 0 {
+		setCounter(batch, cursorKey, lastSerial)
 	}
-	return isLast
+	return len(added) < indexChunkSize
 }
 
-// Scan implements store.Catalog. It first indexes the changes since the
-// previous Scan with scheme, and so may write.
-func (c *Catalog) Scan(scheme record.Scheme, start keyspace.Position, visit func(store.Provided) bool) error {
-	for isCurrent := false; !isCurrent; {
-		if err := c.database.Update(func(reader kv.Reader, batch *kv.Batch) { isCurrent = advanceIndex(reader, batch, scheme) }); err != nil {
-			return err
-		}
+// UpdateIndex implements store.Catalog.
+func (c *Catalog) UpdateIndex(scheme record.Scheme) (isCurrent bool, err error) {
+	if scheme.Version() == baseScheme.Version() {
+		return true, nil
 	}
-	version := []byte{byte(scheme.Version())}
+	err = c.database.Update(func(reader kv.Reader, batch *kv.Batch) { isCurrent = advanceIndex(reader, batch, scheme) })
+	return isCurrent, err
+}
+
+// Scan implements store.Catalog.
+func (c *Catalog) Scan(scheme record.Scheme, start uint64, visit func(uint64, store.Provided) bool) error {
+	prefix := positionIndexTable.newKey([]byte{byte(scheme.Version())})
 	return c.database.View(func(reader kv.Reader) {
-		for key, data := range reader.Scan(positionIndexTable.newKey(version, start[:]), kv.GetPrefixEnd(positionIndexTable.newKey(version))) {
-			var row itemRow
-			if !decodeRow(reader, key, data, &row) || !visit(store.Provided(row)) {
+		for key, data := range reader.Scan(slices.Concat(prefix, encodeKeyPart(start)), kv.GetPrefixEnd(prefix)) {
+			serial, length := binary.Uvarint(data)
+			if length != len(data) || serial == 0 || len(key) < multihashStart {
+				reader.Fail(fmt.Errorf("stored row %x is corrupt: expected an offset and a serial", key))
+				return
+			}
+			if !visit(binary.BigEndian.Uint64(key[offsetStart:]), store.Provided{Multihash: key[multihashStart:], Serial: serial}) {
 				return
 			}
 		}

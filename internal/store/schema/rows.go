@@ -30,8 +30,6 @@ const (
 	usageTable         table = 'w'
 	// Catalog.
 	itemTable          table = 'n'
-	lastItemTable      table = 'a'
-	multihashTable     table = 'm'
 	serialTable        table = 'b'
 	positionIndexTable table = 'x'
 	cursorTable        table = 'u'

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"encoding/binary"
 	"math/bits"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -44,19 +45,34 @@ func (e serialEditor) writeRows(batch *kv.Batch) {
 	}
 }
 
-// GetSerials implements store.Catalog.
-func (c *Catalog) GetSerials() (ranges []record.SerialRange, err error) {
-	err = c.database.View(func(reader kv.Reader) {
-		for key, data := range kv.ScanPrefix(reader, serialTable.newKey()) {
+// ScanSerials implements store.Catalog. It handles 64 serials at a time.
+func (c *Catalog) ScanSerials(bounds record.SerialRange, visit func(record.SerialRange) bool) error {
+	lower := serialTable.newKey(encodeKeyPart(bounds.First - bounds.First%serialsPerRow))
+	upper := serialTable.newKey(encodeKeyPart(bounds.Last), []byte{0})
+	return c.database.View(func(reader kv.Reader) {
+		var open record.SerialRange // no serial is 0
+		visitOpen := func() bool {
+			clipped := record.SerialRange{First: max(open.First, bounds.First), Last: min(open.Last, bounds.Last)}
+			return open.First == 0 || clipped.First > clipped.Last || visit(clipped)
+		}
+		for key, data := range reader.Scan(lower, upper) {
 			var bitmap serialBitmap
 			decodeRow(reader, key, data, &bitmap)
-			first := decodeNumberKey(reader, key)
-			for i, remaining := range bitmap {
-				for ; remaining != 0; remaining &= remaining - 1 {
-					ranges = record.AppendSerial(ranges, first+uint64(8*i+bits.TrailingZeros8(remaining)))
+			rowStart := decodeNumberKey(reader, key)
+			for i := 0; i < len(bitmap); i += 8 {
+				for word := binary.LittleEndian.Uint64(bitmap[i:]); word != 0; word &= word + word&-word {
+					start := bits.TrailingZeros64(word)
+					first := rowStart + uint64(8*i+start)
+					if open.First == 0 || first != open.Last+1 {
+						if !visitOpen() {
+							return
+						}
+						open.First = first
+					}
+					open.Last = first + uint64(bits.TrailingZeros64(^(word >> start))) - 1
 				}
 			}
 		}
+		visitOpen()
 	})
-	return ranges, err
 }

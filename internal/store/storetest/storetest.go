@@ -16,11 +16,17 @@ func NewPeerID(index int) identity.PeerID {
 	return sha256.Sum256(binary.AppendVarint([]byte("peer"), int64(index)))
 }
 
+// Item is a multihash and its claim.
+type Item struct {
+	Multihash []byte
+	Claim     record.Claim
+}
+
 // NewItem returns the claim of provider for the content that is derived from
 // contentIndex. Its signature is as incompressible as a real one, but invalid.
-func NewItem(provider identity.PeerID, serial uint64, contentIndex int) store.Provided {
+func NewItem(provider identity.PeerID, serial uint64, contentIndex int) Item {
 	hash := sha256.Sum256(binary.AppendVarint(nil, int64(contentIndex)))
-	item := store.Provided{Multihash: append([]byte{0x12, 0x20}, hash[:]...)}
+	item := Item{Multihash: append([]byte{0x12, 0x20}, hash[:]...)}
 	item.Claim.ClaimID = record.ClaimID{Provider: provider, Serial: serial}
 	first := sha256.Sum256(binary.AppendUvarint(hash[:], serial))
 	second := sha256.Sum256(first[:])

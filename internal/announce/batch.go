@@ -1,0 +1,127 @@
+package announce
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// signChunkSize is about 40 ms of signing, and signConcurrency bounds its cores.
+	signChunkSize   = 2048
+	signConcurrency = 4
+)
+
+// batch is distinct items in memory, and leases that cover them.
+type batch struct {
+	items  []store.Provided
+	leases []*record.Lease
+}
+
+// writeOptions says how a batch is written.
+type writeOptions struct {
+	// isRenewal means that holders may have the records already.
+	isRenewal       bool
+	timeout, spread time.Duration
+}
+
+// write stores a batch in one keyspace. The result has one placement per item,
+// and keeps being updated until done runs, in a later callback. done learns
+// whether any record was sent.
+func (p *Provider) write(version keyspace.Version, b batch, options writeOptions, done func(hasPushed bool)) []wire.Placement {
+	scheme, network, provider := p.getScheme(version), p.Router.Network.ID, p.Key.ID()
+	records, placements := make([]record.Record, len(b.items)), make([]wire.Placement, len(b.items))
+	sign := func(indexes []int, done func()) {
+		chunks := slices.Collect(slices.Chunk(indexes, signChunkSize))
+		host.ForEach(len(chunks), signConcurrency, func(number int, finish func()) {
+			runForRecords(p.Router, maxInlineCount/4*len(chunks[number]), func() {
+				for _, index := range chunks[number] {
+					if item, entry := b.items[index], &records[index].Entry; entry.Key == nil {
+						*entry = scheme.NewEntry(network, item.Multihash, record.NewClaim(network, p.Key, item.Serial, item.Multihash))
+					}
+				}
+			}, finish)
+		}, done)
+	}
+	runForRecords(p.Router, len(records), func() {
+		leases := record.NewLeaseIndex(b.leases)
+		for i, item := range b.items {
+			id := record.ClaimID{Provider: provider, Serial: item.Serial}
+			records[i] = record.Record{Position: scheme.Locate(item.Multihash), Entry: record.Entry{Claim: record.Claim{ClaimID: id}}, Lease: leases.Find(id)}
+		}
+	}, func() {
+		if version > p.getVersion() {
+			sign(newIndexes(len(records)), func() {
+				startDelegatedWrite(p.Router, version, records, placements, options.timeout, func() { done(true) })
+			})
+			return
+		}
+		w := &Write{
+			Router: p.Router, Keyspace: version, Records: records, Timeout: options.timeout,
+			leases: b.leases, isRenewal: options.isRenewal, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) },
+			sign: sign, throttle: p.throttle, spread: options.spread, placements: placements,
+		}
+		w.Start(func() { done(w.hasPushed) })
+	})
+	return placements
+}
+
+// announceBatch writes a batch in every keyspace, and passes one result per item
+// to done. release is as in announcement.
+func (p *Provider) announceBatch(b batch, options writeOptions, done func([]Result), release func()) {
+	var placements [keyspace.MaxVersion + 1][]wire.Placement
+	a := &announcement{provider: p, release: release}
+	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
+		placements[version] = p.write(version, b, writeOptions{isRenewal: options.isRenewal || isRepeat, timeout: options.timeout}, func(bool) { done() })
+	}
+	a.done = func() {
+		results, leases := make([]Result, len(b.items)), record.NewLeaseIndex(b.leases)
+		versions, required := a.started.List(), p.Router.Directory.GetPolicy().Required
+		for i, item := range b.items {
+			var confirmed keyspace.Versions
+			for _, version := range versions {
+				if results[i].HolderCounts[version] = placements[version][i].HolderCount; placements[version][i].IsConfirmed {
+					confirmed |= keyspace.NewVersions(version)
+				}
+			}
+			results[i].IsStored = confirmed.ContainsAll(required)
+			results[i].Expiry = leases.Find(record.ClaimID{Provider: p.Key.ID(), Serial: item.Serial}).GetExpiryTime()
+		}
+		done(results)
+	}
+	a.start()
+}
+
+// announceProvided announces those of the distinct multihashes that are still in
+// the catalog, and visits their results.
+func (p *Provider) announceProvided(multihashes [][]byte, options writeOptions, visit func(index int, item store.Provided, result Result), done func(error)) {
+	var b batch
+	var serials []uint64
+	p.editCatalog(func(e *edit) (err error) {
+		if serials, err = p.Catalog.Get(multihashes); err == nil {
+			b, err = p.leaseItems(e, multihashes, serials, math.MaxUint64)
+		}
+		return err
+	}, func(err error) {
+		if err != nil || len(b.items) == 0 {
+			done(err)
+			return
+		}
+		p.announceBatch(b, options, func(results []Result) {
+			next := 0
+			for index, serial := range serials {
+				if serial != 0 {
+					visit(index, b.items[next], results[next])
+					next++
+				}
+			}
+			done(nil)
+		}, nil)
+	})
+}

@@ -1,0 +1,180 @@
+package announce
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/replication"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// digestsPerRecord is how many records a server digests in the time that it stores one.
+const digestsPerRecord = 100
+
+// round is requests to the servers of one region, under one view.
+type round struct {
+	router   *routing.Router
+	throttle *throttle
+	keyspace keyspace.Version
+	// position is a key of the region.
+	position keyspace.Position
+	// view is nil if no server has one. Nothing is confirmed then.
+	view *view.View
+	// busyTimeout bounds the wait for a server that refuses a request as busy.
+	busyTimeout time.Duration
+	// onReply runs after each reply, and may set isStopped.
+	onReply   func()
+	isStopped bool
+}
+
+// isSuperseded reports whether a newer view of the region is known.
+func (r *round) isSuperseded() bool {
+	newest := r.router.Directory.FindView(r.keyspace, r.position)
+	return newest != nil && (r.view == nil || newest.Epoch > r.view.Epoch)
+}
+
+// revalidate follows a round. The members of a stale view may be gone, or in other
+// regions, whose views do not replace it. A walk finds the present one.
+func (r *round) revalidate(isAcknowledged bool) {
+	if r.view != nil && !isAcknowledged && !r.isSuperseded() {
+		r.router.Revalidate(r.keyspace, r.position, func(*view.View, []identity.Endpoint) {})
+	}
+}
+
+// tally counts the servers that have some records, in one round.
+type tally struct{ holderCount, acknowledgedCount, settledCount int }
+
+func (t *tally) add(receipt wire.Receipt) {
+	t.holderCount++
+	if receipt.IsAcknowledged {
+		t.acknowledgedCount++
+	}
+	if receipt.IsSettled {
+		t.settledCount++
+	}
+}
+
+// isConfirmed needs all but F replicas. Three of them must be settled, because
+// any absence quorum under an older view, whose leases may still run, then
+// includes one of them.
+func (r *round) isConfirmed(t tally) bool {
+	network := r.router.Network
+	return r.view != nil && len(r.view.Members) >= network.GetMinMemberCount() &&
+		t.acknowledgedCount >= r.view.GetReplicaCount()-network.FaultCount && t.settledCount >= config.MinHolderCount
+}
+
+// getRetryDelay returns the wait after failureCount earlier failures.
+func getRetryDelay(router *routing.Router, failureCount int) time.Duration {
+	return min(router.GetHedgeDelay()<<min(failureCount, 8), router.Network.RenewInterval)
+}
+
+// exchange is a round's requests to one server, one at a time.
+type exchange struct {
+	*round
+	server identity.Endpoint
+	// receipt holds for every request so far.
+	receipt wire.Receipt
+	// received is the context of the last reply.
+	received      *wire.Context
+	hasHandedOver bool
+}
+
+func (r *round) newExchange(server identity.Endpoint) *exchange {
+	return &exchange{round: r, server: server, receipt: wire.Receipt{IsAcknowledged: true, IsSettled: true}}
+}
+
+// request is one Store or Extend.
+type request struct {
+	// size estimates the encoding, and recordCount the server's work.
+	size, recordCount int
+	newMessage        func(wire.Context) wire.Message
+	// done gets the cells of an ExtendReply. It does not run once the round has stopped.
+	done      func([]wire.CellDigest, error)
+	busyCount int
+	deadline  time.Duration
+}
+
+// extend sends leases, which cover about recordCount records of the server.
+func (e *exchange) extend(message wire.Extend, recordCount int, done func([]wire.CellDigest, error)) {
+	r := &request{recordCount: recordCount/digestsPerRecord + len(message.Leases), done: done}
+	for _, lease := range message.Leases {
+		r.size += getLeaseSize(lease)
+	}
+	r.newMessage = func(context wire.Context) wire.Message {
+		sent := message
+		sent.Context = context
+		return &sent
+	}
+	e.send(r)
+}
+
+// getLeaseSize bounds the encoding of lease, unless its ranges are unusually far apart.
+func getLeaseSize(lease *record.Lease) int {
+	size := 128 + 3*len(lease.Serials)
+	for _, address := range lease.Addresses {
+		size += 2 + len(address)
+	}
+	return size
+}
+
+func (e *exchange) send(r *request) {
+	e.throttle.submit(throttledRequest{r.size, func(finish func(isBusy bool)) bool {
+		if e.isStopped {
+			return false
+		}
+		message := r.newMessage(e.router.Directory.NewContext(e.keyspace, e.view, e.received))
+		e.router.Call(e.server, message, replication.GetTimeout(e.router.Network.RequestTimeout, r.recordCount), func(reply wire.Message, err error) {
+			failure, isFailure := errors.AsType[*wire.Failure](err)
+			isBusy := isFailure && failure.Reason == wire.FailureBusy
+			if finish(isBusy); r.busyCount == 0 {
+				r.deadline = e.router.Uptime() + e.busyTimeout
+			}
+			switch {
+			case e.isStopped:
+			case isBusy && e.router.Uptime() < r.deadline:
+				r.busyCount++
+				e.router.AfterFunc(host.Jitter(e.router, getRetryDelay(e.router, r.busyCount)), func() { e.send(r) })
+			case err != nil:
+				r.done(nil, err)
+			default:
+				e.handleReply(r, reply)
+			}
+		})
+		return true
+	}})
+}
+
+func (e *exchange) handleReply(r *request, message wire.Message) {
+	var receipt wire.Receipt
+	var cells []wire.CellDigest
+	switch reply := message.(type) {
+	case *wire.StoreReply:
+		e.received, receipt = &reply.Context, reply.Receipt
+	case *wire.ExtendReply:
+		e.received, receipt, cells = &reply.Context, reply.Receipt, reply.Cells
+	default:
+		r.done(nil, fmt.Errorf("peer %s answered a write with %T", e.server.ID, message))
+		return
+	}
+	isCountable := e.router.Directory.Absorb(e.received) && e.received.Keyspace == e.keyspace
+	if e.onReply(); e.isStopped {
+		return
+	}
+	// The next context carries the view that the server lacked.
+	if !receipt.IsAcknowledged && e.view != nil && e.received.ViewEpoch < e.view.Epoch && !e.hasHandedOver {
+		e.hasHandedOver = true
+		e.send(r)
+		return
+	}
+	e.receipt.IsAcknowledged = e.receipt.IsAcknowledged && receipt.IsAcknowledged && isCountable
+	e.receipt.IsSettled = e.receipt.IsSettled && receipt.IsSettled && e.receipt.IsAcknowledged
+	r.done(cells, nil)
+}

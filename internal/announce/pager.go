@@ -1,0 +1,158 @@
+package announce
+
+import (
+	"math"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// maxPageSize bounds the items in memory. Up to it, a server gets one batch.
+const maxPageSize = 1 << 16
+
+// allSerials selects the whole catalog.
+var allSerials = record.SerialRange{First: 1, Last: math.MaxUint64}
+
+// page is the selected items whose offsets are from first to last, in one region.
+type page struct {
+	batch
+	first, last uint64
+	expiry      int64
+}
+
+// pager reads the catalog in the order of one keyspace.
+type pager struct {
+	provider *Provider
+	version  keyspace.Version
+	// serials selects the items. It is ascending and disjoint.
+	serials []record.SerialRange
+
+	// indexedSerial is the last serial that the index had at the last seek.
+	indexedSerial uint64
+	// The next page reuses these while they are recent.
+	expiry int64
+	ranges []record.SerialRange
+	leases []*record.Lease
+}
+
+// seek finds the first selected item from start onwards.
+func (g *pager) seek(start uint64, done func(offset uint64, exists bool, err error)) {
+	p, scheme := g.provider, g.provider.getScheme(g.version)
+	var offset uint64
+	var isCurrent, exists bool
+	var err error
+	g.indexedSerial = p.lastSerial
+	p.Router.Offload(func() {
+		if isCurrent, err = p.Catalog.UpdateIndex(scheme); isCurrent && err == nil {
+			err = p.Catalog.Scan(scheme, start, func(itemOffset uint64, item store.Provided) bool {
+				offset, exists = itemOffset, record.ContainsSerial(g.serials, item.Serial)
+				return !exists
+			})
+		}
+	}, func() {
+		if isCurrent || err != nil {
+			done(offset, exists, err)
+		} else {
+			g.seek(start, done)
+		}
+	})
+}
+
+// load returns up to about maxCount items from first, the result of a seek, to
+// the end of its region. The page may be empty.
+func (g *pager) load(first uint64, maxCount int, done func(*page, error)) {
+	p, result := g.provider, &page{first: first, last: math.MaxUint64}
+	read := func(v *view.View, _ []identity.Endpoint) {
+		if v != nil {
+			result.last = record.GetOffset(v.Prefix.Last())
+		}
+		// The expiry is fixed before the catalog is read, so an id that is withdrawn
+		// meanwhile gets none later than a lifetime after its withdrawal.
+		if now := p.Router.Now(); !isReusable(p.Router.Network, now, g.expiry) {
+			g.expiry, g.leases = getExpiry(p.Router.Network, now), nil
+		}
+		result.expiry = g.expiry
+		var ranges []record.SerialRange
+		var err error
+		p.Router.Offload(func() {
+			if err = g.readItems(result, maxCount); err == nil && len(result.items) > 0 {
+				ranges, err = g.selectRanges(result)
+			}
+		}, func() {
+			if err != nil || len(result.items) == 0 {
+				done(result, err)
+				return
+			}
+			p.editCatalog(func(e *edit) error { return g.sign(e, result, ranges) }, func(err error) { done(result, err) })
+		})
+	}
+	if g.version > p.getVersion() { // the order of the catalog is not that of the keyspace
+		read(nil, nil)
+	} else {
+		p.Router.Resolve(g.version, record.GetFirstPosition(first), read)
+	}
+}
+
+// readItems blocks.
+func (g *pager) readItems(result *page, maxCount int) error {
+	var arena []byte
+	var previousOffset uint64
+	return g.provider.Catalog.Scan(g.provider.getScheme(g.version), result.first, func(offset uint64, item store.Provided) bool {
+		if len(result.items) >= maxCount && offset > previousOffset {
+			result.last = min(result.last, offset-1)
+		}
+		if offset <= result.last && item.Serial <= g.indexedSerial && record.ContainsSerial(g.serials, item.Serial) {
+			if cap(arena)-len(arena) < len(item.Multihash) {
+				arena = make([]byte, 0, min(2*cap(arena)+record.MaxMultihashLength, 1<<16))
+			}
+			arena = append(arena, item.Multihash...)
+			item.Multihash = slices.Clip(arena[len(arena)-len(item.Multihash):])
+			result.items, previousOffset = append(result.items, item), offset
+		}
+		return offset <= result.last
+	})
+}
+
+// selectRanges returns the catalog's serial ranges that have an item of the page.
+// An unbroken catalog has one, and the most fragmented one per item, so a server
+// never pays for gaps outside its region. It drops withdrawn items, and blocks.
+func (g *pager) selectRanges(result *page) (ranges []record.SerialRange, err error) {
+	serials := make([]uint64, len(result.items))
+	for i, item := range result.items {
+		serials[i] = item.Serial
+	}
+	slices.Sort(serials)
+	for _, bounds := range g.serials {
+		bounds.Last = min(bounds.Last, g.indexedSerial)
+		err := g.provider.Catalog.ScanSerials(bounds, func(r record.SerialRange) bool {
+			for len(serials) > 0 && serials[0] < r.First {
+				serials = serials[1:]
+			}
+			if len(serials) > 0 && serials[0] <= r.Last {
+				ranges = append(ranges, r)
+			}
+			return len(serials) > 0
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	result.items = slices.DeleteFunc(result.items, func(item store.Provided) bool { return !record.ContainsSerial(ranges, item.Serial) })
+	return ranges, nil
+}
+
+func (g *pager) sign(e *edit, result *page, ranges []record.SerialRange) error {
+	if g.leases == nil || !slices.Equal(ranges, g.ranges) || hashAddresses(g.leases[0].Addresses) != e.state.addressHash {
+		leases := e.signLeases(ranges, result.expiry)
+		if err := g.provider.Catalog.SaveState(e.encodeState()); err != nil {
+			return err
+		}
+		g.ranges, g.leases = ranges, leases
+	}
+	result.leases = g.leases
+	return nil
+}

@@ -1,0 +1,223 @@
+package announce
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// freshDivisor is the part of the interval in which new records need no renewal.
+	freshDivisor = 16
+	// resumeDivisor spreads providers that start together over this part of the interval.
+	resumeDivisor = 8
+	// auditDivisor is the part of the interval that a regular audit takes.
+	auditDivisor = 4
+	// maxSpread bounds the time in which a region's holders have different leases,
+	// and repairDivisor does so as a part of the repair interval.
+	maxSpread     = 10 * time.Second
+	repairDivisor = 8
+	// While records must be sent, a page is what is due in resendSlot, and at least minResendPageSize.
+	resendSlot        = time.Second
+	minResendPageSize = 64
+)
+
+// rotation renews the catalog in one keyspace, a page at a time, evenly over the
+// re-announce interval. What is not confirmed goes to the backlog.
+type rotation struct {
+	schedule
+	pager
+	timer *host.Timer
+	// dueTime is that of the page that is awaited or under way, or 0.
+	dueTime int64
+	// isResending means that holders lacked records of the last page.
+	isResending bool
+}
+
+func (p *Provider) addRotation(version keyspace.Version, s schedule) {
+	r := &rotation{schedule: s, pager: pager{provider: p, version: version, serials: []record.SerialRange{allSerials}}, isResending: s.resendCount > 0}
+	r.timer, p.rotations[version] = host.NewTimer(p.Router, r.step), r
+	r.timer.Schedule(p.Router.Network.ReannounceInterval / bucketCount / bucketCount)
+	p.checkTimer.Schedule(host.Jitter(p.Router, p.Router.Network.ReannounceInterval/bucketCount))
+}
+
+// startRotations adds the missing rotations. They start at a random offset, which
+// keeps providers from synchronizing.
+func (p *Provider) startRotations() {
+	network, now := p.Router.Network, p.Router.Now()
+	var s *schedule
+	for _, version := range p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).List() {
+		if p.rotations[version] != nil {
+			continue
+		}
+		if s == nil {
+			s = &schedule{cursor: p.Router.Random().Uint64(), cursorTime: now.UnixMilli()}
+			s.setExpiries(getExpiry(network, now.Add(-network.RecordLifetime/reuseDivisor)))
+			if p.Catalog.GetCount() == 0 {
+				s.freshUntil = now.Add(network.ReannounceInterval / freshDivisor).UnixMilli()
+			} else {
+				s.resendCount = bucketCount + 1
+			}
+		}
+		p.addRotation(version, *s)
+	}
+}
+
+// resumeRotations continues the saved schedules. The time that the peer was
+// stopped is not made up for, unless records would lapse.
+func (p *Provider) resumeRotations(saved *savedState) {
+	delay := time.Duration(p.Router.Random().Float64() * float64(p.Router.Network.ReannounceInterval/resumeDivisor))
+	now := p.Router.Now()
+	for index, s := range saved.schedules {
+		if s == nil {
+			continue
+		}
+		version := keyspace.Version(index)
+		if version > keyspace.BaseVersion && saved.software != p.getVersion() { // the catalog has another order
+			s.setExpiries(s.getEarliestExpiry())
+		}
+		if s.cursorTime < now.UnixMilli() {
+			s.cursorTime = now.Add(delay).UnixMilli()
+		}
+		p.addRotation(version, *s)
+	}
+	p.startRotations()
+}
+
+// checkRotations follows the policy, and warns of records that may lapse.
+func (p *Provider) checkRotations() {
+	if p.Catalog.GetCount() > 0 {
+		p.startRotations()
+		p.warnIfAtRisk()
+	}
+	if slices.ContainsFunc(p.rotations[:], func(r *rotation) bool { return r != nil }) {
+		p.checkTimer.Schedule(host.Jitter(p.Router, p.Router.Network.ReannounceInterval/bucketCount))
+	}
+}
+
+// recordFullRenewal notes that every item lasts until expiry or is in the backlog.
+func (r *rotation) recordFullRenewal(expiry int64) {
+	network := r.provider.Router.Network
+	r.setExpiries(expiry)
+	r.freshUntil, r.resendCount = expiry+(network.ReannounceInterval/freshDivisor-network.RecordLifetime).Milliseconds(), 0
+	r.provider.scheduleSave()
+}
+
+func (r *rotation) step() {
+	p := r.provider
+	if !p.isWritten(r.version) || p.Catalog.GetCount() == 0 && p.getPending().firstSerial == 0 {
+		p.rotations[r.version] = nil
+		p.scheduleSave()
+		p.checkTimer.Schedule(0)
+		return
+	}
+	r.cursorTime = min(r.cursorTime, p.Router.Now().Add(p.Router.Network.ReannounceInterval).UnixMilli()) // the clock may have been set back
+	if r.version > p.getVersion() && r.resendCount == 0 && p.isAuditCheaper(r.version, p.Catalog.GetCount()) {
+		r.stepAudit()
+	} else {
+		r.seekPage(r.cursor)
+	}
+}
+
+// wait reports whether dueTime is in the future, and then schedules the next step.
+func (r *rotation) wait(dueTime int64) bool {
+	router := r.provider.Router
+	r.dueTime = dueTime
+	delay := time.Duration(dueTime-router.Now().UnixMilli()) * time.Millisecond
+	if delay > 0 { // the wall clock may jump
+		r.timer.Schedule(min(delay, router.Network.ReannounceInterval/freshDivisor))
+	}
+	return delay > 0
+}
+
+func (r *rotation) retryLater(err error) {
+	if err != nil {
+		r.provider.Logger.Error("cannot read the catalog or sign its leases", "error", err)
+	}
+	r.timer.Schedule(r.provider.Router.Network.ProbeInterval)
+}
+
+func (r *rotation) seekPage(start uint64) {
+	network := r.provider.Router.Network
+	r.seek(start, func(offset uint64, exists bool, err error) {
+		switch {
+		case err == nil && !exists && start > 0:
+			r.seekPage(0)
+		case err != nil || !exists:
+			r.retryLater(err)
+		case !r.wait(r.getDueTime(network, offset)):
+			pageSize := maxPageSize
+			if r.isResending || r.version > r.provider.getVersion() {
+				pageSize = min(max(int(float64(r.provider.Catalog.GetCount())*resendSlot.Seconds()/network.ReannounceInterval.Seconds()), minResendPageSize), pageSize)
+			}
+			r.load(offset, pageSize, r.renewPage)
+		}
+	})
+}
+
+func (r *rotation) renewPage(loaded *page, err error) {
+	if err != nil {
+		r.retryLater(err)
+		return
+	}
+	p, network, now := r.provider, r.provider.Router.Network, r.provider.Router.Now().UnixMilli()
+	previous, isFresh := r.schedule, now < r.freshUntil
+	// A page that is late delays the next ones, beyond a small tolerance for timers.
+	startTime := max(r.dueTime, now-(network.ReannounceInterval/freshDivisor).Milliseconds())
+	next := previous
+	next.advance(loaded.last, loaded.expiry)
+	slot := time.Duration(getFraction(loaded.first, loaded.last) * next.getLapDuration(network, startTime) * float64(time.Millisecond))
+	finish := func(expiry int64) {
+		r.advance(loaded.last, expiry)
+		r.cursorTime = startTime + slot.Milliseconds()
+		p.scheduleSave()
+		r.timer.Schedule(0)
+	}
+	if isFresh {
+		finish(0)
+		return
+	}
+	options := writeOptions{isRenewal: true, timeout: DefaultTimeout, spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
+	var placements []wire.Placement
+	placements = p.write(r.version, loaded.batch, options, func(hasPushed bool) {
+		confirmedExpiry := previous.getEarliestExpiry()
+		for i, item := range loaded.items {
+			if !placements[i].IsConfirmed && p.isRequired(r.version) {
+				p.addUnconfirmed(item, confirmedExpiry)
+			}
+		}
+		r.isResending = hasPushed
+		finish(loaded.expiry)
+	})
+}
+
+// stepAudit renews a keyspace of a later version without its bridges.
+func (r *rotation) stepAudit() {
+	p, network, now := r.provider, r.provider.Router.Network, r.provider.Router.Now()
+	if now.UnixMilli() < r.freshUntil {
+		delay := time.Duration(p.Router.Random().Float64() * float64(network.ReannounceInterval-network.ReannounceInterval/freshDivisor))
+		r.cursorTime, r.freshUntil = r.freshUntil+delay.Milliseconds(), 0
+	}
+	if r.wait(min(r.cursorTime, r.getEarliestExpiry()-getMargin(network).Milliseconds())) {
+		return
+	}
+	s := &sweep{provider: p, serials: allSerials, timeout: DefaultTimeout, confirmedExpiry: r.getEarliestExpiry()}
+	spread := min(network.ReannounceInterval/auditDivisor, (time.UnixMilli(s.confirmedExpiry).Sub(now)-getMargin(network))/2)
+	s.audit(r.version, max(spread, 0), func(missing []record.SerialRange) {
+		if len(missing) > 0 && missing[0].First == allSerials.First {
+			r.cursorTime, r.resendCount = p.Router.Now().UnixMilli(), bucketCount+1
+			r.timer.Schedule(0)
+			return
+		}
+		s.writePages(r.version, missing, true, func() {
+			r.setExpiries(getExpiry(network, now))
+			r.cursorTime = now.Add(network.ReannounceInterval).UnixMilli()
+			p.scheduleSave()
+			r.timer.Schedule(0)
+		})
+	})
+}

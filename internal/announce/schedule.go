@@ -1,0 +1,104 @@
+package announce
+
+import (
+	"math"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
+)
+
+const (
+	// bucketBitCount is the leading bits of an offset that share a known expiry.
+	bucketBitCount = 6
+	bucketCount    = 1 << bucketBitCount
+)
+
+// schedule is the durable position of a cursor that passes all offsets of a
+// keyspace once per re-announce interval. Times are in Unix milliseconds.
+type schedule struct {
+	cursor uint64
+	// cursorTime is when an item at cursor is due.
+	cursorTime int64
+	// expiries has, for each bucket, at most the expiry of any of its items that
+	// is not in the backlog. openExpiry is the same for the passed part of the
+	// cursor's bucket, or 0.
+	expiries   [bucketCount]int64
+	openExpiry int64
+	// freshUntil skips earlier pages, whose items were all announced just now.
+	freshUntil int64
+	// resendCount is the buckets that must be passed before holders can be
+	// expected to have the records.
+	resendCount int
+}
+
+func (s *schedule) Code(c *codec.Codec) {
+	codec.Uint(c, &s.cursor)
+	codec.Uint(c, &s.cursorTime)
+	for i := range s.expiries {
+		codec.Uint(c, &s.expiries[i])
+	}
+	codec.Uint(c, &s.openExpiry)
+	codec.Uint(c, &s.freshUntil)
+	codec.Uint(c, &s.resendCount)
+}
+
+func getBucket(offset uint64) int { return int(offset >> (64 - bucketBitCount)) }
+
+// getFraction returns the share of the keyspace from one offset up to another, with wraparound.
+func getFraction(from, to uint64) float64 { return math.Ldexp(float64(to-from), -64) }
+
+// getMargin returns how long before its expiry a record is renewed at the latest.
+func getMargin(network *config.Network) time.Duration {
+	return (network.RecordLifetime - network.ReannounceInterval) / 2
+}
+
+func (s *schedule) setExpiries(expiry int64) {
+	for i := range s.expiries {
+		s.expiries[i] = expiry
+	}
+	s.openExpiry = expiry
+}
+
+func (s *schedule) getEarliestExpiry() (earliest int64) {
+	for _, expiry := range s.expiries {
+		earliest = getEarlier(earliest, expiry)
+	}
+	return earliest
+}
+
+// getLapDuration returns the milliseconds for a lap at the lowest speed that,
+// from the cursor at startTime, reaches every bucket with a margin.
+func (s *schedule) getLapDuration(network *config.Network, startTime int64) float64 {
+	duration := float64(network.ReannounceInterval.Milliseconds())
+	for step := range bucketCount {
+		deadline := s.expiries[(getBucket(s.cursor)+step)%bucketCount] - getMargin(network).Milliseconds()
+		duration = min(duration, float64(deadline-startTime)*bucketCount/float64(step+1))
+	}
+	return max(duration, 0)
+}
+
+// getDueTime returns when the next item, which is at offset, is due.
+func (s *schedule) getDueTime(network *config.Network, offset uint64) int64 {
+	dueTime := s.cursorTime + int64(getFraction(s.cursor, offset)*float64(network.ReannounceInterval.Milliseconds()))
+	return min(dueTime, s.expiries[getBucket(offset)]-getMargin(network).Milliseconds())
+}
+
+// advance moves the cursor past last, with wraparound. The items that it passes
+// now last until expiry; 0 leaves their expiries as they are.
+func (s *schedule) advance(last uint64, expiry int64) {
+	if last < s.cursor {
+		s.advance(math.MaxUint64, expiry)
+	}
+	for bucket := getBucket(s.cursor); bucket <= getBucket(last); bucket++ {
+		if expiry == 0 {
+			s.openExpiry = getEarlier(s.openExpiry, s.expiries[bucket])
+		} else {
+			s.openExpiry = getEarlier(s.openExpiry, expiry)
+		}
+		if bucket < getBucket(last) || getBucket(last+1) != bucket {
+			s.expiries[bucket], s.openExpiry, s.resendCount = s.openExpiry, 0, max(s.resendCount-1, 0)
+		}
+	}
+	s.cursor = last + 1
+}

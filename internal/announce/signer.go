@@ -1,0 +1,82 @@
+package announce
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+)
+
+const (
+	// reuseDivisor makes an expiry serve for this part of the record lifetime, so
+	// that servers verify and store few leases.
+	reuseDivisor = 100
+	// sharedSerialCount is the serials that a shared lease covers.
+	sharedSerialCount = 1 << 16
+)
+
+// signer signs a provider's leases. Only edits use it.
+type signer struct {
+	counters
+	network   *config.Network
+	key       identity.Key
+	addresses [][]byte
+	// shared covers serials that were unused when it was signed. It gives life to
+	// no other content, since a record needs a claim too.
+	shared *record.Lease
+}
+
+func getExpiry(network *config.Network, now time.Time) int64 {
+	return now.Add(network.RecordLifetime).UnixMilli()
+}
+
+// isReusable reports whether expiry is about what a new lease would have.
+func isReusable(network *config.Network, now time.Time, expiry int64) bool {
+	age := time.Duration(getExpiry(network, now)-expiry) * time.Millisecond
+	return expiry != 0 && age >= 0 && age < network.RecordLifetime/reuseDivisor
+}
+
+// signLeases covers serials. They must have been in the catalog, or unused, at
+// some time at or after the one that expiry was computed from.
+func (e *edit) signLeases(serials []record.SerialRange, expiry int64) (leases []*record.Lease) {
+	for _, list := range record.SplitSerials(serials) {
+		e.sequence = max(e.sequence+1, getNanoseconds(e.now))
+		lease := &record.Lease{Sequence: e.sequence, Expiry: expiry, Serials: list, Addresses: e.addresses}
+		lease.Sign(e.network.ID, e.key)
+		leases = append(leases, lease)
+	}
+	return leases
+}
+
+// reserveSerials makes the shared lease cover the next count serials.
+func (e *edit) reserveSerials(count int) {
+	if e.shared == nil || !isReusable(e.network, e.now, e.shared.Expiry) || e.serial+uint64(count) > e.shared.Serials[0].Last {
+		e.shared = e.signLeases([]record.SerialRange{{First: e.serial, Last: e.serial + sharedSerialCount}}, getExpiry(e.network, e.now))[0]
+	}
+}
+
+// leaseItems returns the multihashes that have a serial. Those from
+// firstNewSerial on get the shared lease, and the others new leases.
+func (p *Provider) leaseItems(e *edit, multihashes [][]byte, serials []uint64, firstNewSerial uint64) (b batch, err error) {
+	var ranges []record.SerialRange
+	for _, serial := range slices.Sorted(slices.Values(serials)) {
+		if serial >= firstNewSerial {
+			b.leases = []*record.Lease{e.shared}
+		} else if serial != 0 {
+			ranges = record.AppendSerial(ranges, serial)
+		}
+	}
+	for i, serial := range serials {
+		if serial != 0 {
+			b.items = append(b.items, store.Provided{Multihash: multihashes[i], Serial: serial})
+		}
+	}
+	if len(ranges) == 0 {
+		return b, nil
+	}
+	b.leases = append(b.leases, e.signLeases(ranges, getExpiry(e.network, e.now))...)
+	return b, p.Catalog.SaveState(e.encodeState())
+}

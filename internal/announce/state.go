@@ -1,0 +1,138 @@
+package announce
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/keyspace"
+)
+
+// counters are the next serial and the last lease sequence. They restart from the
+// clock's nanoseconds, which they cannot overtake, so a wiped or restored disk
+// reuses none; the saved values cover a clock that was set back.
+type counters struct{ serial, sequence uint64 }
+
+func getNanoseconds(now time.Time) uint64 { return uint64(max(now.UnixNano(), 0)) }
+
+// pendingSet describes ids that are not known to be stored.
+type pendingSet struct {
+	// firstSerial is at most their lowest serial, or 0 if there are none.
+	firstSerial uint64
+	// count is at least their number.
+	count int
+	// expiry is the earliest that was confirmed for any of them, in Unix
+	// milliseconds, or 0 if they are all new.
+	expiry int64
+}
+
+// getEarlier returns the lower value, where 0 stands for none.
+func getEarlier[T int64 | uint64](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+func (s *pendingSet) merge(other pendingSet) {
+	*s = pendingSet{getEarlier(s.firstSerial, other.firstSerial), s.count + other.count, getEarlier(s.expiry, other.expiry)}
+}
+
+// track includes set in the saved state and the status, until untrack.
+func (p *Provider) track(set pendingSet) *pendingSet {
+	p.pending[&set] = true
+	return &set
+}
+
+func (p *Provider) untrack(set *pendingSet) {
+	delete(p.pending, set)
+	p.scheduleSave()
+}
+
+func (p *Provider) getPending() (total pendingSet) {
+	for set := range p.pending {
+		total.merge(*set)
+	}
+	return total
+}
+
+// savedState lets a provider resume after a restart. It is saved with every
+// addition and lease, and soon after any other change.
+type savedState struct {
+	counters
+	// software and addressHash are those under which the rest holds.
+	software    keyspace.Version
+	addressHash [8]byte
+	pending     pendingSet
+	schedules   [keyspace.MaxVersion + 1]*schedule
+}
+
+func (s *savedState) Code(c *codec.Codec) {
+	c.FormatVersion("provider state", 2)
+	codec.Uint(c, &s.serial)
+	codec.Uint(c, &s.sequence)
+	s.software.Code(c)
+	c.Fixed(s.addressHash[:])
+	codec.Uint(c, &s.pending.firstSerial)
+	codec.Uint(c, &s.pending.count)
+	codec.Uint(c, &s.pending.expiry)
+	for version := range s.schedules {
+		codec.Optional(c, &s.schedules[version])
+	}
+}
+
+// edit is the provider as work that changes the catalog, or signs, sees it.
+type edit struct {
+	*signer
+	now   time.Time
+	state savedState
+}
+
+// encodeState returns the state to save, with the counters as they are now.
+func (e *edit) encodeState() []byte {
+	e.state.counters = e.counters
+	return codec.Encode(&e.state)
+}
+
+// editCatalog offloads work after all earlier edits.
+func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
+	p.edits = append(p.edits, func() {
+		e := &edit{signer: &p.signer, now: p.Router.Now()}
+		e.state = savedState{software: p.getVersion(), addressHash: hashAddresses(p.signer.addresses), pending: p.getPending()}
+		for version, r := range p.rotations {
+			if r != nil {
+				e.state.schedules[version] = new(r.schedule)
+			}
+		}
+		var err error
+		p.Router.Offload(func() { err = work(e) }, func() {
+			p.lastSerial = p.signer.serial - 1
+			done(err)
+			if p.edits[0], p.edits = nil, p.edits[1:]; len(p.edits) > 0 {
+				p.edits[0]()
+			}
+		})
+	})
+	if len(p.edits) == 1 {
+		p.edits[0]()
+	}
+}
+
+// scheduleSave saves progress, whose loss would only repeat work.
+func (p *Provider) scheduleSave() { p.saveTimer.Schedule(p.Router.Network.ProbeInterval) }
+
+func (p *Provider) saveState() {
+	p.editCatalog(func(e *edit) error { return p.Catalog.SaveState(e.encodeState()) }, func(err error) {
+		if err != nil {
+			p.Logger.Error("cannot save the provider state", "error", err)
+		}
+	})
+}
+
+// addItems returns the serial of each multihash, and the first that is new.
+func (p *Provider) addItems(e *edit, multihashes [][]byte) (serials []uint64, firstNewSerial uint64, err error) {
+	firstNewSerial = e.serial
+	e.serial += uint64(len(multihashes)) // a failed write may prove durable
+	if serials, err = p.Catalog.Add(multihashes, firstNewSerial, e.encodeState()); err == nil {
+		e.serial = firstNewSerial
+		for _, serial := range serials {
+			e.serial = max(e.serial, serial+1)
+		}
+	}
+	return serials, firstNewSerial, err
+}

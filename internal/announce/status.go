@@ -1,0 +1,53 @@
+package announce
+
+import "time"
+
+// Status is a snapshot of a provider.
+type Status struct {
+	// UnconfirmedCount is at least the ids that are being announced or retried.
+	UnconfirmedCount int `json:"unconfirmed_count"`
+	// EarliestExpiry is at most the time until which every stored record is
+	// confirmed. It is zero if nothing is provided.
+	EarliestExpiry time.Time `json:"earliest_expiry,omitzero"`
+	// RenewalLag is how far the renewal is behind its schedule.
+	RenewalLag time.Duration `json:"renewal_lag_ns"`
+	// IsAtRisk means that a renewal has failed and is being retried, or that
+	// renewal is so slow that records are past their last safe time for it.
+	IsAtRisk bool `json:"is_at_risk"`
+}
+
+// getEarliestExpiry returns Status.EarliestExpiry in Unix milliseconds, or 0.
+func (p *Provider) getEarliestExpiry() int64 {
+	expiry := p.getPending().expiry
+	for _, r := range p.rotations {
+		if r != nil && p.isRequired(r.version) {
+			expiry = getEarlier(expiry, r.getEarliestExpiry())
+		}
+	}
+	return expiry
+}
+
+// GetStatus returns a snapshot.
+func (p *Provider) GetStatus() Status {
+	pending, now, count := p.getPending(), p.Router.Now(), p.Catalog.GetCount()
+	status := Status{UnconfirmedCount: min(pending.count, count)}
+	if expiry := p.getEarliestExpiry(); count > 0 && expiry != 0 {
+		status.EarliestExpiry = time.UnixMilli(expiry).UTC()
+		// A rotation that hurries reaches a record at the margin, so the warning comes a little later.
+		status.IsAtRisk = pending.expiry != 0 || status.EarliestExpiry.Sub(now) < getMargin(p.Router.Network)*7/8
+	}
+	for _, r := range p.rotations {
+		if r != nil && r.dueTime != 0 && count > 0 {
+			status.RenewalLag = max(status.RenewalLag, now.Sub(time.UnixMilli(r.dueTime)))
+		}
+	}
+	return status
+}
+
+func (p *Provider) warnIfAtRisk() {
+	if status := p.GetStatus(); status.IsAtRisk && p.Router.Uptime() >= p.nextWarningTime {
+		p.nextWarningTime = p.Router.Uptime() + p.Router.Network.ReannounceInterval/retryDivisor
+		p.Logger.Warn("records lapse unless their renewal succeeds in time",
+			"earliest_expiry", status.EarliestExpiry, "unconfirmed_count", status.UnconfirmedCount, "renewal_lag", status.RenewalLag)
+	}
+}

@@ -1,0 +1,205 @@
+package announce
+
+import (
+	"bytes"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// delegatedPageSize is a few batches for the bridges.
+const delegatedPageSize = 4 * record.MaxBatchSize
+
+// sweep announces the catalog's items within serials, as fast as the throttle
+// allows. What is not confirmed goes to the backlog.
+type sweep struct {
+	provider *Provider
+	serials  record.SerialRange
+	// members, if not nil, is the items that count in the results.
+	members   serialSet
+	isRenewal bool
+	timeout   time.Duration
+	// confirmedExpiry is the earliest that was confirmed for an item before, or 0.
+	confirmedExpiry int64
+	// onProgress, if not nil, runs after each page.
+	onProgress func()
+
+	passes [keyspace.MaxVersion + 1]*pass
+	// failures has some members that a required keyspace did not confirm.
+	failures []store.Provided
+}
+
+// pass is a sweep in one keyspace.
+type pass struct {
+	confirmed      serialSet
+	processedCount int
+	holders        HolderRange
+}
+
+// start runs the sweep in every keyspace that the policy names.
+func (s *sweep) start(done func()) {
+	p := s.provider
+	expiry := getExpiry(p.Router.Network, p.Router.Now())
+	a := &announcement{provider: p, done: done}
+	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
+		s.passes[version] = &pass{confirmed: serialSet{}}
+		finish := func() {
+			if r := p.rotations[version]; r != nil && s.serials == allSerials && p.isWritten(version) {
+				r.recordFullRenewal(expiry)
+			}
+			done()
+		}
+		if isRenewal := s.isRenewal || isRepeat; isRenewal && version > p.getVersion() {
+			s.audit(version, 0, func(missing []record.SerialRange) { s.writePages(version, missing, true, finish) })
+		} else {
+			s.writePages(version, []record.SerialRange{s.serials}, isRenewal, finish)
+		}
+	}
+	a.start()
+}
+
+// audit renews what a keyspace of a later version holds, and passes on the
+// serials that must go through bridges.
+func (s *sweep) audit(version keyspace.Version, spread time.Duration, done func(missing []record.SerialRange)) {
+	a := &audit{provider: s.provider, version: version, timeout: s.timeout, spread: spread, onUnreachable: s.addToBacklog}
+	if pass := s.passes[version]; pass != nil {
+		a.onConfirmed = func(ranges []record.SerialRange, holders HolderRange) {
+			pass.holders.merge(holders)
+			for serial := range allInRanges(ranges) {
+				if s.isMember(serial) && pass.confirmed.add(serial) {
+					pass.processedCount++
+				}
+			}
+		}
+	}
+	a.start(s.serials, done)
+}
+
+func (s *sweep) isMember(serial uint64) bool { return s.members == nil || s.members.contains(serial) }
+
+// addToBacklog gives up on all items from firstSerial on.
+func (s *sweep) addToBacklog(firstSerial uint64) {
+	s.provider.addUnlisted(pendingSet{firstSerial: firstSerial, count: s.provider.Catalog.GetCount(), expiry: s.confirmedExpiry})
+}
+
+// writePages loads a page while earlier ones are written, with bounded memory.
+func (s *sweep) writePages(version keyspace.Version, serials []record.SerialRange, isRenewal bool, done func()) {
+	p, pageSize := s.provider, maxPageSize
+	if version > p.getVersion() {
+		pageSize = delegatedPageSize
+	}
+	g := &pager{provider: p, version: version, serials: serials}
+	cursor, isAtEnd, isLoading := uint64(0), len(serials) == 0, false
+	runningCount, itemCount := 0, 0
+	var advance func()
+	writePage := func(loaded *page, err error) {
+		if isLoading = false; err != nil {
+			p.Logger.Error("cannot read the catalog or sign its leases", "error", err)
+			s.addToBacklog(serials[0].First)
+		}
+		if isAtEnd = err != nil || loaded == nil || loaded.last == math.MaxUint64; !isAtEnd {
+			cursor = loaded.last + 1
+		}
+		if err == nil && loaded != nil {
+			runningCount, itemCount = runningCount+1, itemCount+len(loaded.items)
+			var placements []wire.Placement
+			placements = p.write(version, loaded.batch, writeOptions{isRenewal: isRenewal, timeout: s.timeout}, func(bool) {
+				runningCount, itemCount = runningCount-1, itemCount-len(loaded.items)
+				s.count(version, loaded.items, placements)
+				advance()
+			})
+		}
+		advance()
+	}
+	advance = func() {
+		switch {
+		case isLoading:
+		case isAtEnd || !p.isWritten(version): // a keyspace that the policy has dropped gets no more pages
+			if runningCount == 0 {
+				p.Router.AfterFunc(0, done)
+			}
+		case runningCount < regionConcurrency && itemCount <= pageSize:
+			isLoading = true
+			g.seek(cursor, func(offset uint64, exists bool, err error) {
+				if err != nil || !exists {
+					writePage(nil, err)
+				} else {
+					g.load(offset, pageSize, writePage)
+				}
+			})
+		}
+	}
+	advance()
+}
+
+func (s *sweep) count(version keyspace.Version, items []store.Provided, placements []wire.Placement) {
+	pass, isRequired := s.passes[version], s.provider.isRequired(version)
+	for i, item := range items {
+		isFailure := !placements[i].IsConfirmed && isRequired
+		if isFailure {
+			s.provider.addUnconfirmed(item, s.confirmedExpiry)
+		}
+		if pass == nil || !s.isMember(item.Serial) {
+			continue
+		}
+		pass.processedCount++
+		pass.holders.merge(newHolderRange(placements[i].HolderCount))
+		if placements[i].IsConfirmed {
+			pass.confirmed.add(item.Serial)
+		} else if isFailure && len(s.failures) < MaxSampleCount && !slices.ContainsFunc(s.failures, func(f store.Provided) bool { return f.Serial == item.Serial }) {
+			s.failures = append(s.failures, store.Provided{Multihash: bytes.Clone(item.Multihash), Serial: item.Serial})
+		}
+	}
+	if s.onProgress != nil {
+		s.onProgress()
+	}
+}
+
+// getProcessedCount returns the members that the slowest required keyspace has passed.
+func (s *sweep) getProcessedCount() int {
+	count := math.MaxInt
+	for _, version := range s.provider.Router.Directory.GetPolicy().Required.List() {
+		if s.passes[version] == nil {
+			return 0
+		}
+		count = min(count, s.passes[version].processedCount)
+	}
+	return count
+}
+
+// addResults adds the finished sweep, which had memberCount members, to progress.
+func (s *sweep) addResults(progress *Progress, memberCount int) {
+	var confirmed []serialSet
+	for _, version := range s.provider.Router.Directory.GetPolicy().Required.List() {
+		confirmed = append(confirmed, s.passes[version].confirmed)
+	}
+	storedCount := min(countCommon(confirmed), memberCount)
+	progress.StoredCount += storedCount
+	progress.UnconfirmedCount += memberCount - storedCount
+	for version, pass := range s.passes {
+		if pass != nil {
+			progress.Holders[version].merge(pass.holders)
+		}
+	}
+	for _, item := range s.failures {
+		if slices.ContainsFunc(confirmed, func(set serialSet) bool { return !set.contains(item.Serial) }) {
+			progress.addSample(item.Multihash)
+		}
+	}
+}
+
+// Renew announces the whole catalog now, without pacing.
+func (p *Provider) Renew(timeout time.Duration, done func(Progress)) {
+	progress := Progress{AcceptedCount: p.Catalog.GetCount()}
+	s := &sweep{provider: p, serials: allSerials, isRenewal: true, timeout: getTimeout(timeout), confirmedExpiry: p.getEarliestExpiry()}
+	s.start(func() {
+		s.addResults(&progress, progress.AcceptedCount)
+		progress.ProcessedCount = progress.AcceptedCount
+		done(progress)
+	})
+}

@@ -1,0 +1,136 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/ipfs/go-cid"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/contentid"
+	"github.com/wayfern/wayfern/internal/keyspace"
+)
+
+const (
+	provideListPath = "/api/v1/provide-list"
+	// progressInterval is the least time between two lines of progress.
+	progressInterval = 200 * time.Millisecond
+	// maxLineErrorCount bounds ProvideProgress.LineErrors.
+	maxLineErrorCount = 100
+)
+
+// ProvideProgress is one line of the response to a list of CIDs. The counts are
+// as in announce.Progress.
+type ProvideProgress struct {
+	Accepted    int `json:"accepted"`
+	Duplicate   int `json:"duplicate"`
+	Processed   int `json:"processed"`
+	Stored      int `json:"stored"`
+	Unconfirmed int `json:"unconfirmed"`
+	// IsFinal marks the last line. Only that has the following fields.
+	IsFinal bool `json:"is_final,omitempty"`
+	Invalid int  `json:"invalid,omitempty"`
+	// LineErrors and UnconfirmedCIDs are samples. The CIDs are version 1, with the raw codec.
+	LineErrors      []string `json:"line_errors,omitempty"`
+	UnconfirmedCIDs []string `json:"unconfirmed_cids,omitempty"`
+	// Holders has the keyspaces in which any record has a holder.
+	Holders []HolderRange `json:"holders,omitempty"`
+	Error   string        `json:"error,omitempty"`
+}
+
+// HolderRange is the fewest and the most holders of any record in one keyspace.
+type HolderRange struct {
+	Keyspace keyspace.Version `json:"keyspace"`
+	Min      int              `json:"min"`
+	Max      int              `json:"max"`
+}
+
+func newProvideProgress(p announce.Progress) ProvideProgress {
+	return ProvideProgress{Accepted: p.AcceptedCount, Duplicate: p.DuplicateCount, Processed: p.ProcessedCount, Stored: p.StoredCount, Unconfirmed: p.UnconfirmedCount}
+}
+
+// provideList reads a list of any length while it writes lines of progress.
+func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
+	controller := http.NewResponseController(w)
+	timeout, err := parseTimeout(r, announce.DefaultTimeout)
+	if err == nil {
+		err = errors.Join(controller.EnableFullDuplex(), controller.SetReadDeadline(time.Time{}))
+	}
+	if err != nil {
+		writeError(w, err)
+		return
+	}
+	w.Header().Set("Content-Type", ndjsonType)
+	w.Header().Set("Cache-Control", "no-store")
+	var writeTime time.Time
+	writeLine := func(line ProvideProgress) {
+		extendWriteDeadline(w)
+		// These fail only if the caller has disconnected, which cancels the request.
+		_, _, writeTime = json.NewEncoder(w).Encode(line), controller.Flush(), time.Now()
+	}
+	var lineErrors []string
+	invalidCount := 0
+	progress, err := a.peer.ProvideStream(r.Context(), func(yield func([]byte, error) bool) {
+		contentid.ReadList(r.Body)(func(id cid.Cid, err error) bool {
+			if errors.Is(err, contentid.ErrInvalid) {
+				if invalidCount++; len(lineErrors) < maxLineErrorCount {
+					lineErrors = append(lineErrors, err.Error())
+				}
+				return true
+			}
+			if err != nil {
+				return yield(nil, err)
+			}
+			return yield(id.Hash(), nil)
+		})
+	}, timeout, func(progress announce.Progress) {
+		if time.Since(writeTime) >= progressInterval || progress.ProcessedCount == progress.AcceptedCount {
+			writeLine(newProvideProgress(progress))
+		}
+	})
+	line := newProvideProgress(progress)
+	if line.IsFinal, line.Invalid, line.LineErrors = true, invalidCount, lineErrors; err != nil {
+		line.Error = err.Error()
+	}
+	for _, multihash := range progress.UnconfirmedSample {
+		line.UnconfirmedCIDs = append(line.UnconfirmedCIDs, cid.NewCidV1(cid.Raw, multihash).String())
+	}
+	for version, holders := range progress.Holders {
+		if holders.Max > 0 {
+			line.Holders = append(line.Holders, HolderRange{Keyspace: keyspace.Version(version), Min: holders.Min, Max: holders.Max})
+		}
+	}
+	writeLine(line)
+}
+
+// ProvideList announces a list with one CID per line, allowing timeout for each
+// region. It returns the last line of the response, also after an error.
+func (c *Client) ProvideList(ctx context.Context, list io.Reader, timeout time.Duration, onProgress func(ProvideProgress)) (last ProvideProgress, err error) {
+	request, err := c.newRequest(ctx, provideListPath+formatTimeout(timeout), nil)
+	if err != nil {
+		return last, err
+	}
+	request.Method, request.Body = http.MethodPost, io.NopCloser(list)
+	request.Header.Set("Content-Type", "text/plain; charset=utf-8")
+	response, err := c.send(request)
+	if err != nil {
+		return last, err
+	}
+	defer response.Body.Close()
+	for decoder := json.NewDecoder(response.Body); !last.IsFinal; onProgress(last) {
+		var line ProvideProgress
+		if err := decoder.Decode(&line); err != nil {
+			return last, fmt.Errorf("read the response of the API at %s: %w", c.baseURL, err)
+		}
+		last = line
+	}
+	if last.Error != "" {
+		return last, &Error{StatusCode: http.StatusServiceUnavailable, Message: last.Error}
+	}
+	return last, nil
+}

@@ -1,0 +1,127 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"iter"
+	"sync"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/contentid"
+)
+
+// What a stream has delivered is announced once it delivers fewer than
+// minStreamCount ids within streamDelay. Until then ids only go to the catalog.
+const (
+	streamDelay    = 500 * time.Millisecond
+	minStreamCount = 1024
+)
+
+// ProvideStream adds any number of multihashes to the catalog and announces them,
+// in bounded memory. It iterates on the caller's goroutine. onProgress, which may
+// be nil, runs on another one and misses states while it blocks.
+//
+// An error or an invalid multihash ends the input. The earlier ones are announced,
+// and then the error is returned. Accepted ids stay provided after any error.
+func (n *Node) ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, error) {
+	if err := checkTimeout(timeout); err != nil {
+		return announce.Progress{}, err
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	items, updates := make(chan []byte, announce.MaxCallSize), make(chan announce.Progress, 1)
+	var workers sync.WaitGroup
+	var progress announce.Progress
+	var announceErr error
+	workers.Go(func() {
+		defer cancel()
+		progress, announceErr = n.announceStream(ctx, items, timeout, updates)
+	})
+	workers.Go(func() {
+		for onProgress != nil && ctx.Err() == nil {
+			select {
+			case update := <-updates:
+				onProgress(update)
+			case <-ctx.Done():
+			}
+		}
+	})
+	inputErr := sendMultihashes(ctx, multihashes, items)
+	workers.Wait()
+	n.metrics.stored.Add(float64(progress.StoredCount))
+	n.metrics.unconfirmed.Add(float64(progress.UnconfirmedCount))
+	return progress, cmp.Or(announceErr, inputErr)
+}
+
+func sendMultihashes(ctx context.Context, multihashes iter.Seq2[[]byte, error], items chan<- []byte) error {
+	defer close(items)
+	index := 0
+	for multihash, err := range multihashes {
+		if err != nil {
+			return err
+		}
+		if err := contentid.ValidateMultihash(multihash); err != nil {
+			return fmt.Errorf("index %d: %w", index, err)
+		}
+		select {
+		case items <- bytes.Clone(multihash):
+			index++
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// announceStream keeps the latest progress in updates. After an error it returns
+// the last complete result.
+func (n *Node) announceStream(ctx context.Context, items <-chan []byte, timeout time.Duration, updates chan announce.Progress) (progress announce.Progress, err error) {
+	bulk, err := evaluate(ctx, &n.process, func() (*announce.Bulk, error) {
+		return n.peer.GetProvider().NewBulk(timeout, func(update announce.Progress) {
+			select {
+			case <-updates:
+			default:
+			}
+			updates <- update // only the loop sends
+		}), nil
+	})
+	if err != nil {
+		return progress, err
+	}
+	defer n.loop.Post(bulk.Close)
+	for hasAdded, isOpen := false, true; isOpen; {
+		var batch [][]byte
+		if batch, isOpen = contentid.ReceiveBatch(ctx, items, announce.MaxCallSize, streamDelay); len(batch) > 0 {
+			hasAdded = true
+			_, err = await(ctx, &n.process, func(done func(struct{}, error)) func() {
+				bulk.Add(batch, func(err error) { done(struct{}{}, err) })
+				return nil
+			})
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return progress, err
+		}
+		if hasAdded && (len(batch) < minStreamCount || !isOpen) {
+			flushed, err := await(ctx, &n.process, func(done func(announce.Progress, error)) func() {
+				bulk.Flush(done)
+				return nil
+			})
+			if err != nil {
+				return progress, err
+			}
+			progress, hasAdded = flushed, false
+		}
+	}
+	return progress, nil
+}
+
+// Renew announces the whole catalog now, without pacing. Cancelling ctx ends only the wait.
+func (n *Node) Renew(ctx context.Context) (announce.Progress, error) {
+	return await(ctx, &n.process, func(done func(announce.Progress, error)) func() {
+		n.peer.GetProvider().Renew(0, func(progress announce.Progress) { done(progress, nil) })
+		return nil
+	})
+}

@@ -1,0 +1,82 @@
+package replication
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// extendLoad is the load of an Extend's index scan, in written records.
+const extendLoad = 256
+
+// Extend stores a provider's leases, and describes its entries that they cover.
+func (h *Holder) Extend(caller host.Caller, request *wire.Extend, send func(wire.Message)) {
+	if !IsProviderOf(caller.ID, request.Leases) {
+		send(wire.NewFailure(wire.FailureForbidden, "only the provider may extend its records"))
+		return
+	}
+	if send = Admit(&h.writeLoad, extendLoad+len(request.Leases), maxWriteLoad, send); send == nil {
+		return
+	}
+	v, snapshot, validator := h.Member.GetView(), h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)
+	reply := &wire.ExtendReply{}
+	var err error
+	h.Router.Offload(func() {
+		// The leases come first, so that no entry expires after it was counted.
+		var isStored bool
+		if isStored, err = h.storeLeases(caller.ID, validator, request); isStored && v != nil {
+			reply.Cells, err = h.digestCells(caller.ID, request, v, snapshot.GetWritableKeys())
+		}
+	}, func() {
+		if err != nil {
+			send(h.newStoreFailure(err))
+			return
+		}
+		var first keyspace.Position
+		copy(first[:], request.Bounds.Lower)
+		reply.Context = h.NewReplyContext(&request.Context, keyspace.NewPrefix(first, keyspace.BitCount))
+		reply.Receipt = h.Member.NewReceipt(snapshot, request.Context.ViewEpoch)
+		send(reply)
+	})
+}
+
+// storeLeases stores nothing for a provider without entries in the request's
+// bounds, since leases alone count against no quota. It blocks.
+func (h *Holder) storeLeases(provider identity.PeerID, validator record.Validator, request *wire.Extend) (isStored bool, err error) {
+	hasEntries := false
+	if err := h.Records.ScanProviderIDs(provider, request.Bounds, func(*record.ID) bool { hasEntries = true; return false }); err != nil || !hasEntries {
+		return false, err
+	}
+	if err := validator.ValidateLeases(request.Leases); err != nil {
+		return false, wire.NewFailure(wire.FailureInvalid, "%v", err)
+	}
+	_, err = h.Records.Put(provider, nil, request.Leases)
+	return err == nil, err
+}
+
+// digestCells reads only the provider's index. It blocks.
+func (h *Holder) digestCells(provider identity.PeerID, request *wire.Extend, v *view.View, keys keyspace.Set) (digests []wire.CellDigest, err error) {
+	finder, leases := NewCellFinder(v), record.NewLeaseIndex(request.Leases)
+	err = h.Records.ScanProviderIDs(provider, request.Bounds, func(id *record.ID) bool {
+		position, serial := keyspace.Position(id[:]), binary.BigEndian.Uint64(id[len(id)-8:])
+		if !keys.Contains(position) || leases.Find(record.ClaimID{Provider: provider, Serial: serial}) == nil {
+			return true
+		}
+		index := finder.Find(&position)
+		if index == len(digests) {
+			digests = append(digests, wire.CellDigest{Cell: finder.Cells[index].ID})
+		}
+		if request.IsBlind {
+			position = keyspace.Position{}
+		}
+		digests[index].Add(position, serial)
+		return true
+	})
+	return slices.Clip(digests[:min(len(digests), wire.MaxCellCount)]), err
+}

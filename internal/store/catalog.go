@@ -1,0 +1,35 @@
+package store
+
+import "github.com/wayfern/wayfern/internal/record"
+
+// Provided is one content id that a peer provides. Its claim is not stored,
+// because signing is deterministic.
+type Provided struct {
+	Multihash []byte
+	Serial    uint64
+}
+
+// Catalog is the content that a peer provides. No serial is 0.
+type Catalog interface {
+	State
+	// Get returns the serial of each multihash, or 0 where there is none.
+	Get(multihashes [][]byte) ([]uint64, error)
+	// Add returns the serial of each multihash. The absent ones get consecutive
+	// serials from firstSerial, which must exceed every serial ever added. It
+	// saves state as SaveState does, atomically.
+	Add(multihashes [][]byte, firstSerial uint64, state []byte) ([]uint64, error)
+	// Remove deletes the multihashes and returns how many were present.
+	Remove(multihashes [][]byte) (int, error)
+	// UpdateIndex applies a bounded number of earlier changes to the order of
+	// scheme, and reports whether none is left. The catalog may have been written
+	// by software that lacks scheme.
+	UpdateIndex(scheme record.Scheme) (isCurrent bool, err error)
+	// Scan visits the items in the index of scheme in ascending order of offset,
+	// from start onwards. An offset is the first 8 bytes of a position. The
+	// multihash is valid only during the visit.
+	Scan(scheme record.Scheme, start uint64, visit func(offset uint64, item Provided) bool) error
+	// ScanSerials visits the serials within bounds as maximal ascending ranges.
+	ScanSerials(bounds record.SerialRange, visit func(record.SerialRange) bool) error
+	// GetCount returns the number of items without blocking.
+	GetCount() int
+}

@@ -1,0 +1,90 @@
+package wire
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+)
+
+const (
+	// MaxExtendLeaseCount keeps an Extend within the transport's payload limit.
+	MaxExtendLeaseCount = 768
+	// MaxCellCount is far above the replica sets that one server belongs to.
+	MaxCellCount = 1 << 14
+)
+
+// Extend gives a server the caller's new leases, and asks what they cover there.
+type Extend struct {
+	Context Context
+	Bounds  record.Range
+	// IsBlind leaves positions out of the digests, for a provider that cannot
+	// compute them.
+	IsBlind bool
+	Leases  []*record.Lease
+}
+
+// Code implements codec.Value.
+func (m *Extend) Code(c *codec.Codec) {
+	m.Context.Code(c)
+	m.Bounds.Code(c)
+	c.Flags(&m.IsBlind)
+	codec.Pointers(c, &m.Leases, MaxExtendLeaseCount)
+}
+
+// ClaimDigest is the count of a set of one provider's claims and the sum of their
+// hashes, modulo 2^128. Digests of disjoint sets add up.
+type ClaimDigest struct {
+	Count int
+	Sum   [16]byte
+}
+
+// Add includes the claim with serial at position, which is zero in a blind digest.
+func (d *ClaimDigest) Add(position keyspace.Position, serial uint64) {
+	var preimage [len(position) + 8]byte
+	binary.BigEndian.PutUint64(preimage[copy(preimage[:], position[:]):], serial)
+	hash := sha256.Sum256(preimage[:])
+	d.Merge(ClaimDigest{Count: 1, Sum: [16]byte(hash[:])})
+}
+
+// Merge includes the claims of other.
+func (d *ClaimDigest) Merge(other ClaimDigest) {
+	d.Count += other.Count
+	var word, carry uint64
+	for i := 0; i < len(d.Sum); i += 8 {
+		word, carry = bits.Add64(binary.LittleEndian.Uint64(d.Sum[i:]), binary.LittleEndian.Uint64(other.Sum[i:]), carry)
+		binary.LittleEndian.PutUint64(d.Sum[i:], word)
+	}
+}
+
+// CellDigest describes the covered claims of the keys that have one replica set.
+type CellDigest struct {
+	// Cell is a hash of the replica set.
+	Cell [4]byte
+	ClaimDigest
+}
+
+// Code implements codec.Value.
+func (m *CellDigest) Code(c *codec.Codec) {
+	c.Fixed(m.Cell[:])
+	codec.Uint(c, &m.Count)
+	c.Fixed(m.Sum[:])
+}
+
+// ExtendReply says that the leases of an Extend are durable, unless Cells is empty.
+type ExtendReply struct {
+	Context Context
+	Receipt Receipt
+	// Cells omits the empty cells, and those of which the server is no replica.
+	Cells []CellDigest
+}
+
+// Code implements codec.Value.
+func (m *ExtendReply) Code(c *codec.Codec) {
+	m.Context.Code(c)
+	m.Receipt.Code(c)
+	codec.Slice(c, &m.Cells, MaxCellCount)
+}
