@@ -131,8 +131,10 @@ func (r *replay) startWorkers(directory string) error {
 	}
 	loaded := *network
 	loaded.RenewInterval = time.Duration(float64(network.RenewInterval) / r.LoadFactor)
-	for remaining := r.ServerCount; remaining > 0; remaining -= serversPerWorker {
-		j := job{Network: &loaded, ServerCount: min(remaining, serversPerWorker), JoinDuration: r.JoinDuration, LoadFactor: r.LoadFactor}
+	workerCount := (r.ServerCount + serversPerWorker - 1) / serversPerWorker
+	for index := range workerCount {
+		j := job{Network: &loaded, ServerCount: (r.ServerCount + index) / workerCount, JoinDuration: r.JoinDuration, LoadFactor: r.LoadFactor}
+		j.FirstShare, j.EndShare = float64(index)/float64(workerCount), float64(index+1)/float64(workerCount)
 		if err := r.startWorker(&r.servers, j, 2); err != nil {
 			return err
 		}

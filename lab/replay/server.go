@@ -42,8 +42,7 @@ type server struct {
 	leaseEnds [world.NewVersion + 1]time.Time
 }
 
-func startServer(network *config.Network, loadFactor float64) (*server, error) {
-	key := identity.GenerateKey()
+func startServer(network *config.Network, key identity.Key, loadFactor float64) (*server, error) {
 	loop, err := eventloop.Open(eventloop.Config{Key: key, Network: network.ID, Listen: netip.AddrPortFrom(drawLoopbackAddress(), 0)})
 	if err != nil {
 		return nil, err

@@ -2,6 +2,7 @@ package replay
 
 import (
 	"context"
+	"encoding/binary"
 	"encoding/gob"
 	"fmt"
 	"io"
@@ -14,8 +15,10 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/node"
+	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
@@ -33,8 +36,10 @@ type job struct {
 	Address       netip.AddrPort
 	DataDirectory string
 
-	ServerCount  int
-	JoinDuration time.Duration
+	ServerCount int
+	// The servers have positions from FirstShare to EndShare of the keyspace.
+	FirstShare, EndShare float64
+	JoinDuration         time.Duration
 	// LoadFactor is already applied to the RenewInterval and ChurnRate of Network.
 	LoadFactor float64
 }
@@ -105,6 +110,8 @@ func runCoordinator(j job) error {
 // runServers starts the servers over the join duration. From then on it replaces
 // random ones, which fall silent as in a crash.
 func runServers(j job) error {
+	// The servers of a worker are neighbours, so they verify each view only once.
+	simulation.EnableSignatureCache()
 	var servers []*server
 	startTime, owedCrashCount := time.Now(), rand.Float64()
 	return sendReports(func() (r report, err error) {
@@ -126,7 +133,7 @@ func runServers(j job) error {
 			servers = slices.Delete(servers, index, index+1)
 		}
 		for len(servers) < int(progress*float64(j.ServerCount)) {
-			added, err := startServer(j.Network, j.LoadFactor)
+			added, err := startServer(j.Network, j.drawKey(), j.LoadFactor)
 			if err != nil {
 				return r, err
 			}
@@ -134,6 +141,16 @@ func runServers(j job) error {
 		}
 		return r, nil
 	})
+}
+
+func (j job) drawKey() identity.Key {
+	for {
+		key := identity.GenerateKey()
+		position := key.ID().Position()
+		if share := float64(binary.BigEndian.Uint32(position[:])) / (1 << 32); j.FirstShare <= share && share < j.EndShare {
+			return key
+		}
+	}
 }
 
 // drawLoopbackAddress spreads servers over many subnets, as on the Internet, where
