@@ -2,6 +2,7 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
@@ -106,7 +107,7 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 	comparedCount := len(replicas)
 	if t.isSampled {
 		sample, rest := selectSample(replicas, config.MinHolderCount)
-		replicas, comparedCount = append(sample, rest...), len(sample)
+		replicas, comparedCount = slices.Concat(sample, rest), len(sample)
 	}
 	host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
 		member, shared := v.FindMember(replicas[index].endpoint.ID), replicas[index].keys
