@@ -123,7 +123,7 @@ func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, re
 	case *wire.GetHistory:
 		reply(c.getHistory(request))
 	case *wire.Renew:
-		c.handleRenew(caller.ID, request, reply)
+		c.handleRenewals(caller.ID, request, reply)
 	case *wire.Leave:
 		c.runOnLeader(checkKeyspace(request.Disk.Keyspace), reply, func(l *leader) { l.leave(caller.ID, request, reply) })
 	case *wire.Execute:

@@ -24,6 +24,8 @@ type Client struct {
 	index     int
 	// avoidedUntil has, for each coordinator, when a grant may name it again after a timeout.
 	avoidedUntil []time.Duration
+	// members is the server's keyspaces, which renew together.
+	members []*Member
 }
 
 // NewClient returns a client that starts at a random coordinator.

@@ -102,6 +102,7 @@ func NewMember(memberConfig Config) (*Member, error) {
 		return nil, fmt.Errorf("load the membership state of keyspace %d: %w", memberConfig.Keyspace, err)
 	}
 	m.setView(m.state.view)
+	memberConfig.Client.members = append(memberConfig.Client.members, m)
 	m.renewal.timer.Schedule(0)
 	return m, nil
 }

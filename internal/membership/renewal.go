@@ -15,6 +15,8 @@ type renewal struct {
 	// attempt rises to discard the renewal in progress.
 	attempt   int
 	isRunning bool
+	// hasFailed is about the latest attempt.
+	hasFailed bool
 	// isFailing limits the log to one line for each run of failures.
 	isFailing bool
 	// successTime is that of the last grant, or of the start.
@@ -55,11 +57,9 @@ func (m *Member) checkHealth(done func(error)) {
 	})
 }
 
-func (m *Member) renew() {
-	if m.hasLeft || m.renewal.isRunning {
-		return
-	}
+func (m *Member) startRenewal(send renewalSender) {
 	m.renewal.isRunning = true
+	m.renewal.timer.Stop()
 	attempt, interval := m.renewal.attempt, m.config.Network.RenewInterval
 	m.checkHealth(func(err error) {
 		if attempt != m.renewal.attempt {
@@ -70,14 +70,14 @@ func (m *Member) renew() {
 			return
 		}
 		request, sendTime := m.newRenew(), m.config.Host.Uptime()
-		CallCoordinator(m.config.Client, request, interval, func(grant *wire.Grant, err error) {
+		send(request, func(grant *wire.Grant, err error) {
 			if attempt != m.renewal.attempt {
 				return
 			}
 			if err == nil {
 				err = m.acceptGrant(request, grant, sendTime)
 			}
-			delay := host.Jitter(m.config.Host, interval*4/5) - (m.config.Host.Uptime() - sendTime)
+			delay := interval*7/8 + host.Jitter(m.config.Host, interval/10) - (m.config.Host.Uptime() - sendTime)
 			if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure && failure.Reason == wire.FailureStaleDisk {
 				m.reincarnate()
 			}
@@ -119,7 +119,7 @@ func (m *Member) finishRenewal(err error, delay time.Duration) {
 	} else if err == nil && m.renewal.isFailing {
 		m.config.Logger.Info("renewed the membership lease", "keyspace", m.config.Keyspace)
 	}
-	m.renewal.isRunning, m.renewal.isFailing = false, isFailing
+	m.renewal.isRunning, m.renewal.hasFailed, m.renewal.isFailing = false, err != nil, isFailing
 	m.renewal.timer.Schedule(delay)
 }
 

@@ -42,6 +42,20 @@ type Renew struct {
 	PolicySequence uint64
 	// Report is sent in the base keyspace only.
 	Report census.Report
+	// Companion, if not nil, renews the lease of another keyspace as well.
+	Companion *CompanionRenewal
+}
+
+// CompanionRenewal has the fields of a Renew that differ between keyspaces.
+type CompanionRenewal struct {
+	Disk      Disk
+	ViewEpoch view.Epoch
+}
+
+// Code implements codec.Value.
+func (m *CompanionRenewal) Code(c *codec.Codec) {
+	m.Disk.Code(c)
+	codec.Uint(c, &m.ViewEpoch)
 }
 
 // Code implements codec.Value.
@@ -52,6 +66,7 @@ func (m *Renew) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ViewEpoch)
 	codec.Uint(c, &m.PolicySequence)
 	m.Report.Code(c)
+	codec.Optional(c, &m.Companion)
 }
 
 // Grant is a lease, timed from when the Renew was sent. It reflects every
@@ -72,10 +87,24 @@ type Grant struct {
 	// View and Policy are certified, and nil if the caller named the current one.
 	View   *view.View
 	Policy *policy.Policy
+	// Companion answers that of the Renew. It is nil if that lease was refused,
+	// and has no companion itself.
+	Companion *Grant
 }
 
 // Code implements codec.Value.
 func (m *Grant) Code(c *codec.Codec) {
+	m.codeLease(c)
+	hasCompanion := m.Companion != nil
+	if c.Flags(&hasCompanion); hasCompanion {
+		if c.IsDecoding() {
+			m.Companion = &Grant{}
+		}
+		m.Companion.codeLease(c)
+	}
+}
+
+func (m *Grant) codeLease(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Horizon)
 	codec.Slice(c, &m.Waivers, policy.MaxWaiverCount)

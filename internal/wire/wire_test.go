@@ -81,6 +81,10 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		} else {
 			value.Records = nil
 		}
+	case *Grant:
+		if value.Companion != nil {
+			value.Companion.Companion = nil
+		}
 	case *Digest:
 		if value.Count == 0 {
 			*value = Digest{}
