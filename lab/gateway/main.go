@@ -30,7 +30,10 @@ import (
 	"github.com/wayfern/wayfern/lab/driver"
 )
 
-const warmUpDuration = 2 * time.Second
+const (
+	warmUpRate     = 200
+	warmUpDuration = 2 * time.Second
+)
 
 var (
 	binaryDirectory = flag.String("bin-dir", "bin", "`directory` with wayfern and wayfern-v1")
@@ -116,7 +119,7 @@ func measureOverhead(ctx context.Context, network driver.Network, load *workload
 
 func measureThroughput(ctx context.Context, gateway devnet.Peer, load *workload) error {
 	find := newHTTPFinder(gateway.API, false)
-	load.run(ctx, 1000, warmUpDuration, find)
+	load.run(ctx, warmUpRate, warmUpDuration, find)
 	for text := range strings.FieldsFuncSeq(*throughputRates, func(r rune) bool { return r == ',' }) {
 		rate, err := strconv.Atoi(text)
 		if err != nil || rate <= 0 {
