@@ -62,9 +62,7 @@ func (n *Node) Find(ctx context.Context, multihash []byte, options lookup.Option
 
 func (n *Node) runLookup(ctx context.Context, multihash []byte, options lookup.Options) (lookup.Result, error) {
 	start := time.Now()
-	result, err := await(ctx, &n.process, func(done func(lookup.Result, error)) func() {
-		return n.peer.Find(multihash, options, func(result lookup.Result) { done(result, nil) })
-	})
+	result, err := n.readers.selectReader().runLookup(ctx, multihash, options)
 	if err != nil {
 		return result, err
 	}

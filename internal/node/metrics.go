@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/wayfern/wayfern/internal/announce"
-	"github.com/wayfern/wayfern/internal/eventloop"
 	"github.com/wayfern/wayfern/internal/lookup"
 )
 
@@ -45,7 +44,7 @@ var (
 )
 
 // transportCollector exports the counters of the socket.
-type transportCollector struct{ loop *eventloop.Loop }
+type transportCollector struct{ *process }
 
 // Describe implements prometheus.Collector.
 func (c transportCollector) Describe(descriptions chan<- *prometheus.Desc) {
@@ -55,6 +54,9 @@ func (c transportCollector) Describe(descriptions chan<- *prometheus.Desc) {
 // Collect implements prometheus.Collector.
 func (c transportCollector) Collect(metrics chan<- prometheus.Metric) {
 	statistics := c.loop.GetStatistics()
+	if c.getAddedStatistics != nil {
+		statistics = statistics.Add(c.getAddedStatistics())
+	}
 	for description, value := range map[*prometheus.Desc]uint64{
 		sentBytes:        statistics.SentBytes,
 		receivedBytes:    statistics.ReceivedBytes,

@@ -39,6 +39,8 @@ type Config struct {
 	// WrapHandler, if set, intercepts the requests that the node serves.
 	WrapHandler func(host.Handler) host.Handler
 	Hooks       Hooks
+	// MaxReaderCount bounds the event loops that run lookups. The default is half of the cores.
+	MaxReaderCount int
 }
 
 // Node is a running server or client.
@@ -49,6 +51,7 @@ type Node struct {
 	versions keyspace.Versions
 	metrics  *peerMetrics
 
+	readers           *readerPool
 	reportedAddresses reportedAddresses
 }
 
@@ -100,6 +103,8 @@ func (n *Node) start(c Config) (err error) {
 	if err != nil {
 		return err
 	}
+	n.readers = newReaderPool(n, c)
+	n.resources, n.getAddedStatistics = append(n.resources, n.readers), n.readers.getAddedStatistics
 	n.metrics = newPeerMetrics(n)
 	var handler host.Handler = n.peer
 	if c.WrapHandler != nil {

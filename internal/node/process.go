@@ -20,6 +20,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/transport"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -33,6 +34,8 @@ type process struct {
 	logger   *slog.Logger
 	loop     *eventloop.Loop
 	registry *prometheus.Registry
+	// getAddedStatistics, if set, returns the traffic of sockets other than the loop's.
+	getAddedStatistics func() transport.Statistics
 	// coordinators is used only on the loop.
 	coordinators *membership.Client
 	surveys      surveyCache
@@ -68,7 +71,7 @@ func (p *process) open(network *config.Network, settings config.Peer, directory 
 	}
 	p.loop.Post(func() { p.coordinators = membership.NewClient(p.loop, network.Coordinators) })
 	p.registry = prometheus.NewRegistry()
-	p.registry.MustRegister(transportCollector{p.loop})
+	p.registry.MustRegister(transportCollector{p})
 	return nil
 }
 

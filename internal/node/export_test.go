@@ -1,0 +1,18 @@
+package node
+
+// MaxQueuedLookupCount is for the tests of overload.
+const MaxQueuedLookupCount = maxQueuedLookupCount
+
+// BlockLoop occupies the node's own loop until release is called.
+func (n *Node) BlockLoop() (release func()) {
+	blocked, released := make(chan struct{}), make(chan struct{})
+	n.loop.Post(func() {
+		close(blocked)
+		<-released
+	})
+	<-blocked
+	return func() { close(released) }
+}
+
+// GetAddedReaderCount returns the number of loops that the lookup rate has started.
+func (n *Node) GetAddedReaderCount() int { return len(n.readers.getAddedReaders()) }

@@ -1,0 +1,161 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net/netip"
+	"runtime"
+	"sync"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/eventloop"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/transport"
+)
+
+const (
+	// rateInterval is the period over which the pool measures the lookup rate.
+	rateInterval = 100 * time.Millisecond
+	// lookupsPerReader is 200 a second, which keep a loop less than a third busy.
+	lookupsPerReader = 20
+	// maxDefaultReaderCount bounds the sockets and routing tables of a large machine.
+	maxDefaultReaderCount = 32
+	// readerStartTimeout bounds the bootstrap of a reader, and is the pause after a failure.
+	readerStartTimeout = 10 * time.Second
+)
+
+// readerPool spreads lookups over event loops. A lookup sends 20 to 40 requests,
+// so one loop serves about a thousand a second. Under load the pool adds loops
+// with their own sockets and routing tables, and keeps them until Close.
+type readerPool struct {
+	node     *Node
+	settings config.Peer
+	maxCount int
+	// cancel ends the goroutines of starters.
+	ctx      context.Context
+	cancel   func()
+	starters sync.WaitGroup
+
+	mutex sync.Mutex
+	// readers begins with that of the node's own loop.
+	readers       []*reader
+	startingCount int
+	// activeCount is the readers that the lookup rate calls for.
+	activeCount int
+	// intervalCount is the lookups since intervalStart. unreportedCount is those
+	// on added loops that the peer has not been told about.
+	intervalStart   time.Time
+	intervalCount   int
+	unreportedCount uint64
+}
+
+func newReaderPool(n *Node, c Config) *readerPool {
+	p := &readerPool{node: n, settings: c.Settings, readers: []*reader{newReader(&n.process, n.peer.Find)}, activeCount: 1}
+	p.settings.Listen = netip.AddrPortFrom(c.Settings.Listen.Addr(), 0)
+	// Each loop needs about one more core for its socket and its callers.
+	p.maxCount = cmp.Or(c.MaxReaderCount, min(runtime.GOMAXPROCS(0)/2, maxDefaultReaderCount))
+	if c.Conn != nil || c.Hooks.WrapHost != nil {
+		p.maxCount = 1 // an added loop would bypass them
+	}
+	p.ctx, p.cancel = context.WithCancel(context.Background())
+	return p
+}
+
+// selectReader returns the least busy of the active readers.
+func (p *readerPool) selectReader() *reader {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if elapsed := time.Since(p.intervalStart); elapsed >= rateInterval && p.ctx.Err() == nil {
+		p.finishInterval(elapsed)
+	}
+	p.intervalCount++
+	selected := p.readers[0]
+	for _, other := range p.readers[1:min(p.activeCount, len(p.readers))] {
+		if other.lookupCount.Load() < selected.lookupCount.Load() {
+			selected = other
+		}
+	}
+	if selected != p.readers[0] {
+		p.unreportedCount++
+	}
+	return selected
+}
+
+func (p *readerPool) finishInterval(elapsed time.Duration) {
+	p.activeCount = max(min(p.intervalCount/int(elapsed/rateInterval)/lookupsPerReader+1, p.maxCount), 1)
+	p.intervalStart, p.intervalCount = time.Now(), 0
+	if count := p.unreportedCount; count > 0 {
+		p.unreportedCount = 0
+		p.node.loop.Post(func() { p.node.peer.CountLookups(count) })
+	}
+	for ; len(p.readers)+p.startingCount < p.activeCount; p.startingCount++ {
+		p.starters.Go(p.addReader)
+	}
+}
+
+func (p *readerPool) addReader() {
+	ctx, cancel := context.WithTimeout(p.ctx, readerStartTimeout)
+	defer cancel()
+	added, err := p.startReader(ctx)
+	if err != nil {
+		p.node.logger.Debug("cannot add an event loop for lookups", "error", err)
+		<-ctx.Done()
+	}
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.startingCount--; err == nil {
+		p.readers = append(p.readers, added)
+	}
+}
+
+// startReader returns a reader whose routing table is bootstrapped.
+func (p *readerPool) startReader(ctx context.Context) (*reader, error) {
+	n, added, key := p.node, &process{}, identity.GenerateKey()
+	newFinder, err := evaluate(ctx, &n.process, func() (func(host.Host, identity.PeerID) *lookup.Finder, error) { return n.peer.NewFinderFactory(), nil })
+	if err != nil {
+		return nil, err
+	}
+	if err := added.open(n.network, p.settings, "", eventloop.Config{Key: key, Logger: n.logger}); err != nil {
+		return nil, added.abortStart(err, nil)
+	}
+	finder, err := evaluate(ctx, added, func() (*lookup.Finder, error) { return newFinder(added.loop, key.ID()), nil })
+	for isReady := false; err == nil && !isReady; {
+		time.Sleep(readyPollInterval)
+		isReady, err = evaluate(ctx, added, func() (bool, error) { return finder.Router.IsReady(), nil })
+	}
+	if err != nil {
+		return nil, added.abortStart(err, nil)
+	}
+	return newReader(added, finder.Find), nil
+}
+
+// getAddedReaders returns the readers other than that of the node's own loop.
+func (p *readerPool) getAddedReaders() []*reader {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.readers[1:]
+}
+
+// getAddedStatistics returns the traffic of the added loops.
+func (p *readerPool) getAddedStatistics() (sum transport.Statistics) {
+	for _, added := range p.getAddedReaders() {
+		sum = sum.Add(added.process.loop.GetStatistics())
+	}
+	return sum
+}
+
+// Close stops the added loops.
+func (p *readerPool) Close() (err error) {
+	p.mutex.Lock()
+	p.cancel()
+	p.mutex.Unlock()
+	p.starters.Wait()
+	for _, added := range p.getAddedReaders() {
+		err = errors.Join(err, added.process.Close())
+	}
+	return err
+}

@@ -1,0 +1,29 @@
+package peer
+
+import (
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/routing"
+)
+
+// NewFinderFactory returns a function that starts a finder on another host, from
+// this peer's present policy and contacts. The finder shares no state with the
+// peer, and is not part of the census.
+func (p *Peer) NewFinderFactory() func(host.Host, identity.PeerID) *lookup.Finder {
+	network, schemes, versions := p.config.Network, p.config.Software.Schemes, p.Router.GetSelf().Versions
+	policy, contacts := p.Router.Directory.GetPolicy(), p.Router.GetLiveContacts(keyspace.BaseVersion, keyspace.Prefix{})
+	return func(h host.Host, id identity.PeerID) *lookup.Finder {
+		directory := membership.NewDirectory(network)
+		directory.AddPolicy(policy)
+		return &lookup.Finder{Schemes: schemes, Router: routing.NewRouter(routing.Config{
+			Host: h, Network: network, Directory: directory, Client: membership.NewClient(h, network.Coordinators),
+			Self: identity.Contact{Endpoint: identity.Endpoint{ID: id}, Versions: versions}, SavedContacts: contacts[:min(len(contacts), maxSavedContactCount)],
+		})}
+	}
+}
+
+// CountLookups adds lookups that such finders ran to this peer's next heartbeat.
+func (p *Peer) CountLookups(count uint64) { p.heartbeat.lookupCount += count }
