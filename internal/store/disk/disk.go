@@ -11,7 +11,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/schema"
@@ -28,6 +27,7 @@ var (
 type Records struct {
 	*schema.Records
 	database *reopeningDatabase
+	bulk     bulkState
 }
 
 // OpenRecords opens or creates the records of the keyspace of scheme.
@@ -48,29 +48,11 @@ func OpenRecordsOn(fileSystem vfs.FS, directory string, scheme record.Scheme, qu
 	return &Records{Records: records, database: database}, nil
 }
 
-// Delete implements store.Records.
-func (r *Records) Delete(keys keyspace.Set) error {
-	defer r.startReclaim()
-	return r.Records.Delete(keys)
-}
-
-// Expire implements store.Records.
-func (r *Records) Expire(cutoff int64) error {
-	defer r.startReclaim()
-	return r.Records.Expire(cutoff)
-}
-
-// startReclaim frees the space of deleted entries, which have two rows each, once
-// they amount to a sixteenth of the live ones.
-func (r *Records) startReclaim() {
-	if current, err := r.database.acquire(); err == nil {
-		defer r.database.release()
-		current.startReclaim(2 * r.GetCount() / 16)
-	}
-}
-
 // Close waits for the calls in progress and releases the directory.
-func (r *Records) Close() error { return r.database.Close() }
+func (r *Records) Close() error {
+	r.bulk.stopTimer()
+	return r.database.Close()
+}
 
 // Catalog implements store.Catalog.
 type Catalog struct {

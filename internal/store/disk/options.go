@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wayfern/wayfern/internal/store/schema"
@@ -39,7 +40,12 @@ func tuneForCatalog(options *pebble.Options) {
 // tuneForRecords suits point reads within a small memory.
 func tuneForRecords(options *pebble.Options) {
 	options.CacheSize, options.MemTableSize = 12<<20, 4<<20
+	options.LBaseMaxBytes = 8 << 20             // which each flush rewrites
 	options.Levels[0].IndexBlockSize = 64 << 10 // one level of index per table
+	// Entries are incompressible and stay raw; leases and the index shrink.
+	compression := *sstable.SnappyCompression
+	compression.MinReductionPercent, compression.OtherBlocks = 5, sstable.NoCompression.OtherBlocks
+	options.Levels[0].Compression = func() *sstable.CompressionProfile { return &compression }
 	options.Experimental.SpanPolicyFunc = func(start []byte) (pebble.SpanPolicy, []byte, error) {
 		return pebble.SpanPolicy{DisableValueSeparationBySuffix: true}, schema.GetTableGroupEnd(start), nil
 	}
@@ -51,6 +57,7 @@ func newOptions(fileSystem vfs.FS, failure *failure, tune tuning) *pebble.Option
 	options := &pebble.Options{
 		FS:                    &failStopFS{FS: fileSystem, failure: failure},
 		FormatMajorVersion:    pebble.FormatWALSyncChunks, // tells a corrupt log from a torn one
+		Cleaner:               deletingCleaner{},
 		Comparer:              &comparer,
 		FileCache:             getFileCache(),
 		L0StopWritesThreshold: maxL0SublevelCount,
@@ -69,6 +76,16 @@ func newOptions(fileSystem vfs.FS, failure *failure, tune tuning) *pebble.Option
 	tune(options)
 	return options
 }
+
+// deletingCleaner has the methods of DeleteCleaner, and the unexported marker by
+// which ArchiveCleaner keeps Pebble from holding three old logs for reuse. Those
+// would take 10 MB of each store.
+type deletingCleaner struct {
+	pebble.DeleteCleaner
+	archiveMarker
+}
+
+type archiveMarker struct{ pebble.ArchiveCleaner }
 
 // logger discards Pebble's messages, and turns a fatal one into a failure.
 type logger struct{ failure *failure }

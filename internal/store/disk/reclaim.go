@@ -3,8 +3,14 @@ package disk
 import (
 	"bytes"
 	"context"
+	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
 )
 
 const (
@@ -12,16 +18,85 @@ const (
 	minReclaimedRowCount = 4096
 	// reclaimedTableCount is the tables of one step, which bounds the extra disk
 	// space and how long other compactions wait.
-	reclaimedTableCount = 4
+	reclaimedTableCount = 2
+	// A bulk load is at least minBulkEntryCount entries, in writes of at least
+	// minBulkPutSize. It has ended after bulkIdleTime without such a write.
+	minBulkEntryCount = 100_000
+	minBulkPutSize    = 64
+	bulkIdleTime      = time.Second
 )
 
+// bulkState tracks a bulk load.
+type bulkState struct {
+	mutex      sync.Mutex
+	addedCount int
+	timer      *time.Timer
+}
+
+func (b *bulkState) stopTimer() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.timer != nil {
+		b.timer.Stop()
+	}
+}
+
+// Put implements store.Records. Once a bulk load has added half of the entries,
+// the store is compacted to one level, so that a read loads one block.
+func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error) {
+	addedCount, err := r.Records.Put(writer, records, leases)
+	if addedCount < minBulkPutSize {
+		return addedCount, err
+	}
+	b := &r.bulk
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.addedCount += addedCount; b.addedCount >= max(minBulkEntryCount, r.GetCount()/2) {
+		if b.timer == nil {
+			b.timer = time.AfterFunc(bulkIdleTime, r.finishBulkLoad)
+		}
+		b.timer.Reset(bulkIdleTime)
+	}
+	return addedCount, err
+}
+
+func (r *Records) finishBulkLoad() {
+	r.startReclaim(0)
+	r.bulk.mutex.Lock()
+	defer r.bulk.mutex.Unlock()
+	r.bulk.addedCount = 0
+}
+
+// Delete implements store.Records.
+func (r *Records) Delete(keys keyspace.Set) error {
+	defer r.reclaimDeleted()
+	return r.Records.Delete(keys)
+}
+
+// Expire implements store.Records.
+func (r *Records) Expire(cutoff int64) error {
+	defer r.reclaimDeleted()
+	return r.Records.Expire(cutoff)
+}
+
+// reclaimDeleted frees the space of deleted entries, which have two rows each, once
+// they amount to a sixteenth of the live ones. Pebble alone would keep them until
+// later writes push their tombstones to the last level.
+func (r *Records) reclaimDeleted() { r.startReclaim(max(2*r.GetCount()/16, minReclaimedRowCount)) }
+
+func (r *Records) startReclaim(minDeletedCount int) {
+	if current, err := r.database.acquire(); err == nil {
+		defer r.database.release()
+		current.startReclaim(minDeletedCount)
+	}
+}
+
 // startReclaim compacts the whole database in the background, if at least
-// minDeletedCount rows were deleted since it last did. Pebble alone would keep
-// them until later writes push their tombstones to the last level.
+// minDeletedCount rows were deleted since it last did.
 func (d *database) startReclaim(minDeletedCount int) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if d.isClosed || d.stopReclaim != nil || d.deletedCount.Load() < int64(max(minDeletedCount, minReclaimedRowCount)) {
+	if d.isClosed || d.stopReclaim != nil || d.deletedCount.Load() < int64(minDeletedCount) {
 		return
 	}
 	d.deletedCount.Store(0)

@@ -18,7 +18,12 @@ func waitUntilCompacted(records *Records) {
 		defer d.mutex.Unlock()
 		return d.stopReclaim != nil || metrics.Compact.NumInProgress+metrics.Flush.NumInProgress > 0
 	}
-	for isBusy(records.database.current) {
+	isLoading := func(b *bulkState) bool {
+		b.mutex.Lock()
+		defer b.mutex.Unlock()
+		return b.addedCount >= max(minBulkEntryCount, records.GetCount()/2)
+	}
+	for isLoading(&records.bulk) || isBusy(records.database.current) {
 		time.Sleep(5 * time.Millisecond)
 	}
 }

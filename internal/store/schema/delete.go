@@ -4,7 +4,6 @@ import (
 	"iter"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/kv"
 	"github.com/wayfern/wayfern/internal/store/summary"
 )
@@ -15,19 +14,19 @@ func (r *Records) Delete(keys keyspace.Set) error {
 	defer r.summaries.BeginChange(&summary.Change{Keys: keys})()
 	defer r.rankings.invalidate()
 	return updateInChunks(r,
-		func(leases *leaseReader) iter.Seq[record.ID] { return findEntries(leases.Reader, keys) },
+		func(leases *leaseReader) iter.Seq[entryID] { return findEntries(leases.Reader, keys) },
 		(*transaction).deleteEntry,
 	)
 }
 
 // findEntries yields the entries whose position is in keys, and seeks past the others.
-func findEntries(reader kv.Reader, keys keyspace.Set) iter.Seq[record.ID] {
-	return func(yield func(record.ID) bool) {
+func findEntries(reader kv.Reader, keys keyspace.Set) iter.Seq[entryID] {
+	return func(yield func(entryID) bool) {
 		for start, hasMore := keys.FindNext(keyspace.Position{}); hasMore; {
 			hasMore = false
 			for key := range reader.Scan(entryTable.newKey(start[:]), kv.GetPrefixEnd(entryTable.newKey())) {
 				id := parseEntryKey(key)
-				if position := getPosition(&id); !keys.Contains(position) {
+				if position := id.getPosition(); !keys.Contains(position) {
 					start, hasMore = keys.FindNext(position)
 					break
 				}
@@ -64,12 +63,12 @@ func updateInChunks[T any](r *Records, findCandidates func(*leaseReader) iter.Se
 	})
 }
 
-func (t *transaction) deleteEntry(id *record.ID) {
-	key := appendEntryKey(make([]byte, 0, idKeySize), id)
+func (t *transaction) deleteEntry(id *entryID) {
+	key := appendEntryKey(make([]byte, 0, entryKeySize), id)
 	if data, exists := t.Get(key); exists {
 		value, _ := parseEntryValue(t.Reader, key, data)
 		t.addUsage(value.getWriter(id), usage{entryCount: -1})
 		t.batch.Delete(key)
-		t.batch.Delete(appendIndexKey(make([]byte, 0, idKeySize), id))
+		t.batch.Delete(appendIndexKey(make([]byte, 0, entryKeySize), id))
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/kv"
 	"github.com/wayfern/wayfern/internal/store/summary"
@@ -34,7 +33,7 @@ func (r *Records) Expire(cutoff int64) error {
 	if err := r.expireLeases(cutoff); err != nil {
 		return err
 	}
-	err := updateInChunks(r, findOrphans, func(t *transaction, id *record.ID) {
+	err := updateInChunks(r, findOrphans, func(t *transaction, id *entryID) {
 		if t.findLease(id) == nil {
 			t.deleteEntry(id)
 		}
@@ -102,15 +101,15 @@ func (r *Records) expireLeases(cutoff int64) error {
 	})
 }
 
-func findOrphans(leases *leaseReader) iter.Seq[record.ID] {
-	return func(yield func(record.ID) bool) {
+func findOrphans(leases *leaseReader) iter.Seq[entryID] {
+	return func(yield func(entryID) bool) {
 		for key, data := range kv.ScanPrefix(leases.Reader, orphanTable.newKey()) {
 			var span orphanSpan
-			if !checkKeySize(leases.Reader, key, 1+len(identity.PeerID{})) || !decodeRow(leases.Reader, key, data, &span) {
+			if !checkKeySize(leases.Reader, key, 1+len(providerKey{})) || !decodeRow(leases.Reader, key, data, &span) {
 				return
 			}
-			for id := range scanIndex(leases.Reader, identity.PeerID(key[1:]), record.Range{}) {
-				if serial := getClaimID(id).Serial; span.First <= serial && serial <= span.Last && leases.findLease(id) == nil && !yield(*id) {
+			for id := range scanIndex(leases.Reader, providerKey(key[1:]), record.Range{}) {
+				if serial := id.getSerial(); span.First <= serial && serial <= span.Last && leases.findLease(id) == nil && !yield(*id) {
 					return
 				}
 			}

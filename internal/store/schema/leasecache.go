@@ -6,7 +6,6 @@ import (
 	"sort"
 	"sync"
 
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
@@ -21,7 +20,7 @@ const (
 // leaseRowSet holds decoded rows up to maxLeaseCacheSize. The zero value is empty.
 type leaseRowSet struct {
 	// rows is in ascending order for each provider.
-	rows map[identity.PeerID][]*leaseRow
+	rows map[providerKey][]*leaseRow
 	size int
 }
 
@@ -42,7 +41,7 @@ func findRow(rows []*leaseRow, serial uint64) int {
 }
 
 // get returns the row that spans serial, or nil.
-func (set *leaseRowSet) get(provider identity.PeerID, serial uint64) *leaseRow {
+func (set *leaseRowSet) get(provider providerKey, serial uint64) *leaseRow {
 	rows := set.rows[provider]
 	if index := findRow(rows, serial); index < len(rows) && rows[index].First <= serial {
 		return rows[index]
@@ -51,7 +50,7 @@ func (set *leaseRowSet) get(provider identity.PeerID, serial uint64) *leaseRow {
 }
 
 // replace puts added in the place of the rows that overlap span.
-func (set *leaseRowSet) replace(provider identity.PeerID, span record.SerialRange, added ...*leaseRow) {
+func (set *leaseRowSet) replace(provider providerKey, span record.SerialRange, added ...*leaseRow) {
 	rows := set.rows[provider]
 	first := findRow(rows, span.First)
 	end := first + sort.Search(len(rows)-first, func(i int) bool { return rows[first+i].First > span.Last })
@@ -61,13 +60,13 @@ func (set *leaseRowSet) replace(provider identity.PeerID, span record.SerialRang
 		return
 	}
 	if set.rows == nil {
-		set.rows = map[identity.PeerID][]*leaseRow{}
+		set.rows = map[providerKey][]*leaseRow{}
 	}
 	set.rows[provider] = rows
 }
 
 // add evicts rows of random providers to make room for row.
-func (set *leaseRowSet) add(provider identity.PeerID, row *leaseRow) {
+func (set *leaseRowSet) add(provider providerKey, row *leaseRow) {
 	if maxSize := maxLeaseCacheSize - getMemorySize(row); set.size > maxSize {
 		for evicted, rows := range set.rows { // a map's order is random
 			// A provider with many rows loses an eighth of them.
@@ -93,18 +92,18 @@ type leaseCache struct {
 	}
 }
 
-func getStripeIndex(provider identity.PeerID) int { return int(provider[0]) % stripeCount }
+func getStripeIndex(provider providerKey) int { return int(provider[0]) % stripeCount }
 
 // beginChange must run before a change of the rows in span is visible, and
 // endChange after it is durable or has failed.
-func (c *leaseCache) beginChange(provider identity.PeerID, span record.SerialRange) {
+func (c *leaseCache) beginChange(provider providerKey, span record.SerialRange) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.stripes[getStripeIndex(provider)].activeCount++
 	c.set.replace(provider, span)
 }
 
-func (c *leaseCache) endChange(provider identity.PeerID) {
+func (c *leaseCache) endChange(provider providerKey) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.changeCount++
@@ -112,14 +111,14 @@ func (c *leaseCache) endChange(provider identity.PeerID) {
 	stripe.activeCount, stripe.lastChangeCount = stripe.activeCount-1, c.changeCount
 }
 
-func (c *leaseCache) get(provider identity.PeerID, serial uint64) *leaseRow {
+func (c *leaseCache) get(provider providerKey, serial uint64) *leaseRow {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.set.get(provider, serial)
 }
 
 // add caches a row that was read after changeCount changes, if it is still current.
-func (c *leaseCache) add(provider identity.PeerID, row *leaseRow, changeCount uint64) (isAdded bool) {
+func (c *leaseCache) add(provider providerKey, row *leaseRow, changeCount uint64) (isAdded bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if stripe := &c.stripes[getStripeIndex(provider)]; stripe.activeCount > 0 || stripe.lastChangeCount > changeCount {
@@ -148,31 +147,31 @@ func (c *leaseCache) newLeaseReader() *leaseReader {
 }
 
 // findLease returns the preferred lease of an entry, or nil.
-func (l *leaseReader) findLease(id *record.ID) *record.Lease {
-	claim := getClaimID(id)
-	row := l.cache.get(claim.Provider, claim.Serial)
+func (l *leaseReader) findLease(id *entryID) *record.Lease {
+	provider, serial := id.getProvider(), id.getSerial()
+	row := l.cache.get(provider, serial)
 	if row == nil {
-		row = l.uncached.get(claim.Provider, claim.Serial)
+		row = l.uncached.get(provider, serial)
 	}
 	if row == nil {
-		row = l.readRow(claim)
+		row = l.readRow(provider, serial)
 	}
-	return row.find(claim.Serial)
+	return row.find(serial)
 }
 
-// readRow returns the row that spans the claim, or an empty one for its gap.
-func (l *leaseReader) readRow(claim record.ClaimID) *leaseRow {
-	row := &leaseRow{SerialRange: record.SerialRange{First: claim.Serial, Last: math.MaxUint64}}
-	for key, data := range scanLeaseRows(l.Reader, claim.Provider, claim.Serial) {
-		if next := decodeLeaseRow(l.Reader, key, data); next != nil && next.First > claim.Serial {
+// readRow returns the row that spans serial, or an empty one for its gap.
+func (l *leaseReader) readRow(provider providerKey, serial uint64) *leaseRow {
+	row := &leaseRow{SerialRange: record.SerialRange{First: serial, Last: math.MaxUint64}}
+	for key, data := range scanLeaseRows(l.Reader, provider, serial) {
+		if next := decodeLeaseRow(l.Reader, key, data); next != nil && next.First > serial {
 			row.Last = next.First - 1
 		} else if next != nil {
 			row = next
 		}
 		break
 	}
-	if len(row.leases) == 0 || !l.cache.add(claim.Provider, row, l.changeCount) {
-		l.uncached.add(claim.Provider, row)
+	if len(row.leases) == 0 || !l.cache.add(provider, row, l.changeCount) {
+		l.uncached.add(provider, row)
 	}
 	return row
 }

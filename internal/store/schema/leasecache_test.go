@@ -15,7 +15,7 @@ func TestLeaseCacheEvictsDownToItsLimit(t *testing.T) {
 	for _, rowsPerProvider := range []int{1, 3, 500} {
 		var cache leaseCache
 		for i := range 500 {
-			provider, row := storetest.NewPeerID(i/rowsPerProvider), newTestRow(uint64(i), maxLeaseRowSize)
+			provider, row := newProviderKey(storetest.NewPeerID(i/rowsPerProvider)), newTestRow(uint64(i), maxLeaseRowSize)
 			cache.add(provider, row, 0)
 			retainedSize := 0
 			for _, rows := range cache.set.rows {
@@ -30,7 +30,7 @@ func TestLeaseCacheEvictsDownToItsLimit(t *testing.T) {
 
 func TestLeaseCacheRefusesRowsReadBeforeAChangeEnded(t *testing.T) {
 	var cache leaseCache
-	provider, row := storetest.NewPeerID(0), newTestRow(1, 100)
+	provider, row := newProviderKey(storetest.NewPeerID(0)), newTestRow(1, 100)
 	before := cache.newLeaseReader()
 	cache.add(provider, row, before.changeCount)
 	cache.beginChange(provider, row.SerialRange)

@@ -5,13 +5,12 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 )
 
 // leaseEdit replaces consecutive rows of one provider, both in ascending order.
 type leaseEdit struct {
-	provider       identity.PeerID
+	provider       providerKey
 	removed, added []*leaseRow
 }
 
@@ -53,7 +52,7 @@ func groupLeases(records []record.Record, leases []*record.Lease) (groups [][]*s
 // cost follows the rows that they overlap. A lease that is preferred for no
 // serial is dropped.
 func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*storedLease) []leaseEdit {
-	provider, pool := leases[0].Provider, leasePool{}
+	provider, pool := newProviderKey(leases[0].Provider), leasePool{}
 	var added []segment
 	for _, lease := range leases {
 		if row := t.cache.get(provider, lease.Serials[0].First); row == nil || !row.hasAllOf(lease) {
@@ -78,7 +77,7 @@ func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*storedLease) [
 // readOverlappedRows returns consecutive rows, and the count of segments that are
 // to be merged with them. No other row lies between these segments, and no later
 // segment overlaps these rows.
-func (t *transaction) readOverlappedRows(provider identity.PeerID, segments []segment) (rows []*leaseRow, count int) {
+func (t *transaction) readOverlappedRows(provider providerKey, segments []segment) (rows []*leaseRow, count int) {
 	// Rewriting a few rows between two segments saves storing their lease twice.
 	const maxSkippedCount = 16
 	neededCount := 0
@@ -119,5 +118,5 @@ func (t *transaction) applyLeaseEdit(edit *leaseEdit) {
 	for _, row := range edit.added {
 		t.batch.Set(newLeaseKey(edit.provider, row.Last), codec.Encode(row))
 	}
-	t.addUsage(edit.provider, usage{leaseSize: edit.getGrowth()})
+	t.addUsage(account(edit.provider[:]), usage{leaseSize: edit.getGrowth()})
 }

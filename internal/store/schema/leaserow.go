@@ -8,13 +8,12 @@ import (
 	"sort"
 
 	"github.com/wayfern/wayfern/internal/codec"
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
 const (
-	leaseKeySize = 1 + len(identity.PeerID{}) + 8
+	leaseKeySize = 1 + len(providerKey{}) + 8
 	// maxLeaseRowSize bounds what one lookup decodes, but for the row's last lease.
 	maxLeaseRowSize = 64 << 10
 )
@@ -28,20 +27,20 @@ type leaseRow struct {
 	leases []*storedLease
 }
 
-func newLeaseKey(provider identity.PeerID, lastSerial uint64) []byte {
+func newLeaseKey(provider providerKey, lastSerial uint64) []byte {
 	return binary.BigEndian.AppendUint64(append(append(make([]byte, 0, leaseKeySize), byte(leaseTable)), provider[:]...), lastSerial)
 }
 
 // parseLeaseKey fails reader for a key of another length.
-func parseLeaseKey(reader kv.Reader, key []byte) (provider identity.PeerID, lastSerial uint64) {
+func parseLeaseKey(reader kv.Reader, key []byte) (provider providerKey, lastSerial uint64) {
 	if checkKeySize(reader, key, leaseKeySize) {
-		return identity.PeerID(key[1:]), binary.BigEndian.Uint64(key[leaseKeySize-8:])
+		return providerKey(key[1:]), binary.BigEndian.Uint64(key[leaseKeySize-8:])
 	}
 	return provider, 0
 }
 
 // scanLeaseRows yields the rows of provider that do not end before serial.
-func scanLeaseRows(reader kv.Reader, provider identity.PeerID, serial uint64) iter.Seq2[[]byte, []byte] {
+func scanLeaseRows(reader kv.Reader, provider providerKey, serial uint64) iter.Seq2[[]byte, []byte] {
 	return reader.Scan(newLeaseKey(provider, serial), leaseTable.newKey(provider[:], maxKeySuffix[:9]))
 }
 

@@ -55,16 +55,18 @@ func newPositionEnd(position keyspace.Position) []byte {
 func (p *pageReader) readUntilSeek(lower, upper []byte) (next []byte) {
 	var position keyspace.Position
 	// A seek past p.after continues its position.
-	hasPosition := len(lower) == idKeySize+1 && lower[idKeySize] == 0
+	hasPosition := len(lower) == entryKeySize+1 && lower[entryKeySize] == 0
 	copy(position[:], lower[1:])
 	for key, data := range p.Scan(lower, upper) {
 		id := parseEntryKey(key)
-		if hasPosition && !bytes.Equal(id[:providerOffset], position[:]) && !p.finishPage(p.records, false) {
+		if hasPosition && !bytes.Equal(id[:positionSize], position[:]) && !p.finishPage(p.records, false) {
 			return nil
 		}
-		position, hasPosition = getPosition(&id), true
-		if p.after != nil && getClaimID(&id).Compare(*p.after) <= 0 && checkKeySize(p.Reader, key, idKeySize) {
-			return append(appendEntryKey(nil, new(record.NewID(position, *p.after))), 0)
+		position, hasPosition = id.getPosition(), true
+		if p.after != nil {
+			if last := newEntryID(position, *p.after); bytes.Compare(id[:], last[:]) <= 0 && checkKeySize(p.Reader, key, entryKeySize) {
+				return append(appendEntryKey(nil, &last), 0)
+			}
 		}
 		lease := p.findLease(&id)
 		if lease == nil || lease.Expiry <= p.cutoff {
@@ -76,7 +78,7 @@ func (p *pageReader) readUntilSeek(lower, upper []byte) (next []byte) {
 				page = p.rankings.getFreshest(p.leaseReader, p.changeCount, position, p.pageSize)
 				page = slices.DeleteFunc(page, func(r record.Record) bool { return r.Lease.Expiry <= p.cutoff })
 			}
-			if !checkKeySize(p.Reader, key, idKeySize) || !p.finishPage(page, true) {
+			if !checkKeySize(p.Reader, key, entryKeySize) || !p.finishPage(page, true) {
 				return nil
 			}
 			return newPositionEnd(position)

@@ -16,7 +16,7 @@ import (
 
 // pendingEntry is a record of a Put.
 type pendingEntry struct {
-	id     record.ID
+	id     entryID
 	record *record.Record
 }
 
@@ -42,7 +42,7 @@ func sortEntries(records []record.Record) ([]*pendingEntry, error) {
 		if r.Lease == nil || !r.Lease.Covers(r.Entry.Claim.ClaimID) {
 			return nil, fmt.Errorf("claim %d of provider %s has no lease", r.Entry.Claim.Serial, r.Entry.Claim.Provider)
 		}
-		entries[i], sorted[i] = pendingEntry{r.ID(), r}, &entries[i]
+		entries[i], sorted[i] = pendingEntry{newEntryID(r.Position, r.Entry.Claim.ClaimID), r}, &entries[i]
 	}
 	slices.SortStableFunc(sorted, func(a, b *pendingEntry) int { return bytes.Compare(a.id[:], b.id[:]) })
 	return slices.CompactFunc(sorted, func(a, b *pendingEntry) bool { return a.id == b.id }), nil
@@ -135,8 +135,8 @@ func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID
 
 // writeEntries adds each table's rows in ascending order, which a backend inserts fastest.
 func (t *transaction) writeEntries(writer identity.PeerID, entries []*pendingEntry) {
-	const typicalValueSize = 136
-	buffer := make([]byte, 0, len(entries)*(2*idKeySize+typicalValueSize))
+	const typicalValueSize = 108
+	buffer := make([]byte, 0, len(entries)*(2*entryKeySize+typicalValueSize))
 	take := func(appended []byte) []byte {
 		buffer = appended[len(appended):]
 		return slices.Clip(appended)
@@ -147,10 +147,10 @@ func (t *transaction) writeEntries(writer identity.PeerID, entries []*pendingEnt
 		t.batch.Set(key, take(appendEntryValue(buffer, entry.record, &writer)))
 	}
 	slices.SortStableFunc(entries, func(a, b *pendingEntry) int {
-		return bytes.Compare(a.id[providerOffset:serialOffset], b.id[providerOffset:serialOffset])
+		return bytes.Compare(a.id[positionSize:serialOffset], b.id[positionSize:serialOffset])
 	})
 	for _, entry := range entries {
 		t.batch.Set(take(appendIndexKey(buffer, &entry.id)), nil)
 	}
-	t.addUsage(writer, usage{entryCount: len(entries)})
+	t.addUsage(account(writer[:]), usage{entryCount: len(entries)})
 }

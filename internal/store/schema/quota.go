@@ -26,7 +26,7 @@ func (t *transaction) checkEntryQuota(quota store.Quota, writer identity.PeerID,
 	if err := checkLimit(addedCount, quota.MaxEntries, "entries", func() int { return int(getCounter(t.Reader, countTable.newKey())) }); err != nil {
 		return err
 	}
-	return checkLimit(addedCount, quota.MaxEntriesPerWriter, "entries per writer", func() int { return getUsage(t.Reader, writer).entryCount })
+	return checkLimit(addedCount, quota.MaxEntriesPerWriter, "entries per writer", func() int { return getUsage(t.Reader, account(writer[:])).entryCount })
 }
 
 // checkLeaseQuota keeps the last quarter of each limit for edits that overlap
@@ -37,7 +37,7 @@ func (t *transaction) checkLeaseQuota(quota store.Quota, writer identity.PeerID,
 	growth, ownGrowth, isRenewal := 0, 0, false
 	for i := range edits {
 		editGrowth := edits[i].getGrowth()
-		if growth += editGrowth; edits[i].provider == writer {
+		if growth += editGrowth; edits[i].provider == newProviderKey(writer) {
 			ownGrowth += editGrowth
 		}
 		isRenewal = isRenewal || len(edits[i].removed) > 0
@@ -54,5 +54,5 @@ func (t *transaction) checkLeaseQuota(quota store.Quota, writer identity.PeerID,
 	if err := checkLimit(growth, getLimit(quota.MaxLeaseBytes), "bytes of leases", func() int { return int(getCounter(t.Reader, leaseSizeTable.newKey())) }); err != nil {
 		return err
 	}
-	return checkLimit(ownGrowth, getLimit(quota.MaxLeaseBytesPerProvider), "bytes of leases per provider", func() int { return getUsage(t.Reader, writer).leaseSize })
+	return checkLimit(ownGrowth, getLimit(quota.MaxLeaseBytesPerProvider), "bytes of leases per provider", func() int { return getUsage(t.Reader, account(writer[:])).leaseSize })
 }

@@ -6,7 +6,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 )
@@ -34,11 +33,11 @@ func compareFreshness(a *record.Record, expiry int64, claim record.ClaimID) int 
 	return cmp.Or(cmp.Compare(expiry, a.Lease.Expiry), a.Entry.Claim.Compare(claim))
 }
 
-// scan merges the records whose ID starts with prefix, and returns their number.
+// scan merges the records whose entryID starts with prefix, and returns their number.
 func (k *ranking) scan(leases *leaseReader, prefix []byte) (count int64) {
-	leases.scanRecords(record.Range{Lower: prefix, Upper: slices.Concat(prefix, maxKeySuffix)}, -1, func(id *record.ID, lease *record.Lease, value entryValue) bool {
+	leases.scanEntries(entryTable.newKey(prefix), entryTable.newKey(prefix, maxKeySuffix), -1, func(id *entryID, lease *record.Lease, value entryValue) bool {
 		count++
-		claim := getClaimID(id)
+		claim := record.ClaimID{Provider: lease.Provider, Serial: id.getSerial()}
 		index, _ := slices.BinarySearchFunc(k.records, claim, func(r *record.Record, claim record.ClaimID) int { return compareFreshness(r, lease.Expiry, claim) })
 		previousIndex := slices.IndexFunc(k.records, func(r *record.Record) bool { return r.Entry.Claim.ClaimID == claim })
 		if previousIndex >= 0 && !k.records[previousIndex].Lease.Outlasts(lease) {
@@ -58,7 +57,7 @@ type rankingCache struct {
 	rankings map[keyspace.Position]*ranking
 	// log has the provider of change n at n % changeLogSize, from firstLogged to
 	// below changeCount. It is nil until the first ranking.
-	log                      *[changeLogSize]identity.PeerID
+	log                      *[changeLogSize]providerKey
 	firstLogged, changeCount uint64
 }
 
@@ -74,7 +73,7 @@ func (c *rankingCache) logChanges(leaseGroups [][]*storedLease) {
 	defer c.mutex.Unlock()
 	for _, group := range leaseGroups {
 		if c.log != nil {
-			c.log[c.changeCount%changeLogSize] = group[0].Provider
+			c.log[c.changeCount%changeLogSize] = newProviderKey(group[0].Provider)
 		} else {
 			c.firstLogged = c.changeCount + 1
 		}
@@ -91,7 +90,7 @@ func (c *rankingCache) invalidate() {
 }
 
 // getChanges returns the providers of the changes from first to below end.
-func (c *rankingCache) getChanges(first, end uint64) (providers []identity.PeerID, isLogged bool) {
+func (c *rankingCache) getChanges(first, end uint64) (providers []providerKey, isLogged bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if first < c.firstLogged || c.changeCount-first > changeLogSize {
@@ -107,7 +106,7 @@ func (c *rankingCache) getRanking(position keyspace.Position) *ranking {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.log == nil {
-		c.log, c.rankings = new([changeLogSize]identity.PeerID), map[keyspace.Position]*ranking{}
+		c.log, c.rankings = new([changeLogSize]providerKey), map[keyspace.Position]*ranking{}
 	}
 	if c.rankings[position] == nil {
 		if len(c.rankings) == maxRankingCount {

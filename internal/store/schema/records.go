@@ -33,10 +33,10 @@ func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
 	return r, r.open(database)
 }
 
-// scanRecords visits the records in bounds that expire after cutoff.
-func (l *leaseReader) scanRecords(bounds record.Range, cutoff int64, visit func(*record.ID, *record.Lease, entryValue) bool) {
-	var id record.ID
-	for key, data := range scanEntries(l.Reader, bounds) {
+// scanEntries visits the entries from the key lower to below upper that expire after cutoff.
+func (l *leaseReader) scanEntries(lower, upper []byte, cutoff int64, visit func(*entryID, *record.Lease, entryValue) bool) {
+	var id entryID
+	for key, data := range l.Scan(lower, upper) {
 		id = parseEntryKey(key)
 		if lease := l.findLease(&id); lease != nil && lease.Expiry > cutoff {
 			if value, isValid := parseEntryValue(l.Reader, key, data); !isValid || !visit(&id, lease, value) {
@@ -46,33 +46,50 @@ func (l *leaseReader) scanRecords(bounds record.Range, cutoff int64, visit func(
 	}
 }
 
+// scanRange is scanEntries of bounds in a snapshot of its own.
+func (r *Records) scanRange(bounds record.Range, cutoff int64, visit func(*entryID, *record.Lease, entryValue) bool) error {
+	lower, upper, isExact := newKeyBounds(entryTable.newKey(), bounds, sharedIDSize)
+	return r.view(func(leases *leaseReader) {
+		leases.scanEntries(lower, upper, cutoff, func(id *entryID, lease *record.Lease, value entryValue) bool {
+			return !isExact && !bounds.Contains(id.expand(lease.Provider)) || visit(id, lease, value)
+		})
+	})
+}
+
 // Scan implements store.Records.
 func (r *Records) Scan(bounds record.Range, cutoff int64, visit func(*record.Record) bool) error {
-	return r.view(func(leases *leaseReader) {
-		leases.scanRecords(bounds, cutoff, func(id *record.ID, lease *record.Lease, value entryValue) bool {
-			return visit(value.newRetainedRecord(id, lease))
-		})
+	return r.scanRange(bounds, cutoff, func(id *entryID, lease *record.Lease, value entryValue) bool {
+		return visit(value.newRetainedRecord(id, lease))
 	})
 }
 
 // ScanExpiries implements summary.Source.
 func (r *Records) ScanExpiries(bounds record.Range, visit func(id *record.ID, expiry int64) bool) error {
-	return r.view(func(leases *leaseReader) {
-		leases.scanRecords(bounds, -1, func(id *record.ID, lease *record.Lease, _ entryValue) bool { return visit(id, lease.Expiry) })
+	var whole record.ID
+	return r.scanRange(bounds, -1, func(id *entryID, lease *record.Lease, _ entryValue) bool {
+		whole = id.expand(lease.Provider)
+		return visit(&whole, lease.Expiry)
 	})
 }
 
 // ScanProviderIDs implements store.Records.
 func (r *Records) ScanProviderIDs(provider identity.PeerID, bounds record.Range, visit func(*record.ID) bool) error {
-	return r.database.View(func(reader kv.Reader) { scanIndex(reader, provider, bounds)(visit) })
+	return r.database.View(func(reader kv.Reader) {
+		var whole record.ID
+		for id := range scanIndex(reader, newProviderKey(provider), bounds) {
+			if whole = id.expand(provider); bounds.Contains(whole) && !visit(&whole) {
+				return
+			}
+		}
+	})
 }
 
 // ScanProvider implements store.Records.
 func (r *Records) ScanProvider(provider identity.PeerID, bounds record.Range, cutoff int64, visit func(*record.Record) bool) error {
 	return r.view(func(leases *leaseReader) {
-		for id := range scanIndex(leases.Reader, provider, bounds) {
+		for id := range scanIndex(leases.Reader, newProviderKey(provider), bounds) {
 			lease := leases.findLease(id)
-			if lease == nil || lease.Expiry <= cutoff {
+			if lease == nil || lease.Expiry <= cutoff || !bounds.Contains(id.expand(provider)) {
 				continue
 			}
 			key := appendEntryKey(nil, id)

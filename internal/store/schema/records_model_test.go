@@ -42,7 +42,7 @@ func (m *recordsModel) put(writer identity.PeerID, records []record.Record, leas
 	}
 	addedCount, writerCount := len(next)-len(m.entries), 0
 	for _, entry := range next {
-		if entry.writer == writer {
+		if bytes.Equal(entry.writer[:8], writer[:8]) { // such writers share a quota
 			writerCount++
 		}
 	}
@@ -85,7 +85,13 @@ type generator struct {
 	sequence uint64
 }
 
-func (g *generator) drawPeer() identity.PeerID { return storetest.NewPeerID(g.IntN(3)) }
+// drawPeer returns one of three peers, of which two have a key and its negation.
+func (g *generator) drawPeer() identity.PeerID {
+	index := g.IntN(3)
+	peer := storetest.NewPeerID(index / 2)
+	peer[len(peer)-1] ^= byte(index % 2 << 7)
+	return peer
+}
 
 func (g *generator) drawLease() *record.Lease {
 	g.sequence++
@@ -122,7 +128,7 @@ func (g *generator) drawBound(records []record.Record) []byte {
 		return nil
 	}
 	id := records[g.IntN(len(records))].ID()
-	return append(id[:], 0)[:[]int{1, 31, 32, 33, 64, 65, 72, 73}[g.IntN(8)]]
+	return append(id[:], 0)[:[]int{1, 31, 32, 33, 47, 48, 64, 65, 72, 73}[g.IntN(10)]]
 }
 
 func (g *generator) drawKeys() (keys keyspace.Set) {

@@ -1,13 +1,17 @@
 package schema
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
+
+// account is the start of a peer's id, under which its usage is counted. Sharing
+// another peer's account, and so its quota, takes about 2^64 generated keys.
+type account [8]byte
 
 // usage is the entries that a peer has written and the bytes of the leases that
 // it has signed, or a difference of these.
@@ -22,7 +26,7 @@ func (u *usage) add(other usage) {
 	u.entryCount, u.leaseSize = u.entryCount+other.entryCount, u.leaseSize+other.leaseSize
 }
 
-func getUsage(reader kv.Reader, peer identity.PeerID) (stored usage) {
+func getUsage(reader kv.Reader, peer account) (stored usage) {
 	getRow(reader, usageTable.newKey(peer[:]), &stored)
 	return stored
 }
@@ -31,12 +35,12 @@ func getUsage(reader kv.Reader, peer identity.PeerID) (stored usage) {
 type transaction struct {
 	*leaseReader
 	batch            *kv.Batch
-	usageDifferences map[identity.PeerID]usage
+	usageDifferences map[account]usage
 	// changedProviders has an element for each leaseCache.beginChange.
-	changedProviders []identity.PeerID
+	changedProviders []providerKey
 }
 
-func (t *transaction) addUsage(peer identity.PeerID, difference usage) {
+func (t *transaction) addUsage(peer account, difference usage) {
 	difference.add(t.usageDifferences[peer])
 	t.usageDifferences[peer] = difference
 }
@@ -44,7 +48,7 @@ func (t *transaction) addUsage(peer identity.PeerID, difference usage) {
 // writeUsage returns the difference in the number of entries.
 func (t *transaction) writeUsage() int {
 	var total usage
-	for _, peer := range slices.SortedFunc(maps.Keys(t.usageDifferences), identity.PeerID.Compare) {
+	for _, peer := range slices.SortedFunc(maps.Keys(t.usageDifferences), func(a, b account) int { return bytes.Compare(a[:], b[:]) }) {
 		next := t.usageDifferences[peer]
 		if next == (usage{}) {
 			continue
@@ -62,7 +66,7 @@ func (t *transaction) writeUsage() int {
 
 // update runs write as one update, and returns the difference in the number of entries.
 func (r *Records) update(write func(*transaction)) (int, error) {
-	t := &transaction{leaseReader: r.leaseCache.newLeaseReader(), usageDifferences: map[identity.PeerID]usage{}}
+	t := &transaction{leaseReader: r.leaseCache.newLeaseReader(), usageDifferences: map[account]usage{}}
 	defer func() {
 		for _, provider := range t.changedProviders {
 			r.leaseCache.endChange(provider)
