@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/base64"
 	"encoding/hex"
-	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -13,13 +12,15 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multibase"
 	"github.com/multiformats/go-multihash"
 
 	"github.com/wayfern/wayfern/internal/devnet"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/store/disk"
+	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
 // listContentForms returns byte strings whose presence would reveal the multihash of id.
@@ -80,18 +81,13 @@ func readFiles(t *testing.T, root string) map[string][]byte {
 // the bytes of its files, they are not compressed.
 func readStoreRows(t *testing.T, server devnet.Peer, version keyspace.Version) (rows []byte) {
 	t.Helper()
-	database, err := pebble.Open(getStoreDirectory(server, version), &pebble.Options{ReadOnly: true, Logger: quietLogger{pebble.DefaultLogger}})
+	database, err := disk.OpenDatabase(vfs.Default, getStoreDirectory(server, version), fmt.Sprintf("the records of keyspace v%d", version))
 	requireNoError(t, err)
 	defer database.Close()
-	iterator, err := database.NewIter(nil)
-	requireNoError(t, err)
-	for iterator.First(); iterator.Valid(); iterator.Next() {
-		rows = append(append(rows, iterator.Key()...), iterator.Value()...)
-	}
-	requireNoError(t, errors.Join(iterator.Error(), iterator.Close()))
+	requireNoError(t, database.View(func(reader kv.Reader) {
+		for key, value := range reader.Scan(nil, []byte{0xff}) {
+			rows = append(append(rows, key...), value...)
+		}
+	}))
 	return rows
 }
-
-type quietLogger struct{ pebble.Logger }
-
-func (quietLogger) Infof(string, ...any) {}

@@ -1,0 +1,130 @@
+package e2e
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"os"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/devnet"
+	"github.com/wayfern/wayfern/internal/record"
+	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
+	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/disk"
+	"github.com/wayfern/wayfern/internal/store/storetest"
+	"github.com/wayfern/wayfern/lab/driver"
+)
+
+// BenchmarkServerFootprint reports the memory, disk and restart time of server
+// processes that hold 1.33 million copies each. All figures are the worst server's.
+func BenchmarkServerFootprint(b *testing.B) {
+	const lookupCount, announceCount, repairTime = 10_000, 10_000, 20 * time.Second
+	for b.Loop() {
+		network, err := workspace.NewNetwork()
+		storetest.RequireNoError(b, err)
+		runDevnet := func(subcommand string, arguments ...string) (servers, clients devnet.Peers, duration time.Duration) {
+			result, err := network.RunDevnet(b.Context(), subcommand, arguments...)
+			status, statusErr := network.GetStatus(b.Context())
+			storetest.RequireNoError(b, errors.Join(err, statusErr))
+			return status.Peers.WithRole(roleServer), status.Peers.WithRole(roleClient), result.Duration
+		}
+		servers, _, _ := runDevnet("up", "--servers=8", "--clients=1", "--coordinators=1", "--upgraded=1", "--record-lifetime=2h", "--hold")
+		time.Sleep(repairTime)
+		reportMemory(b, servers, "VmRSS", "empty-RSS-MB")
+		runDevnet("down")
+		fillServers(b, servers)
+		_, clients, _ := runDevnet("up")
+		cids := newCIDs(announceCount)
+		result, err := workspace.Binaries.Provide(b.Context(), clients[0], cids...)
+		storetest.RequireNoError(b, errors.Join(err, result.CheckProvideCounts(driver.ProvideCounts{Stored: announceCount})))
+		client := clients[0].NewClient()
+		for _, id := range cids[:lookupCount] {
+			if response, err := client.Find(b.Context(), id, 10*time.Second); err != nil || len(response.Providers) != 1 {
+				b.Fatalf("the lookup of %s returned %+v, %v", id, response, err)
+			}
+		}
+		time.Sleep(repairTime)
+		reportMemory(b, getServers(b, network), "VmRSS", "RSS-MB")
+		reportMemory(b, getServers(b, network), "VmHWM", "peak-RSS-MB")
+		var size int64
+		for _, server := range servers {
+			size = max(size, storetest.GetDirectorySize(b, server.DataDirectory))
+		}
+		b.ReportMetric(float64(size)/1e6, "disk-MB")
+		crashed := getServers(b, network)[0]
+		storetest.RequireNoError(b, syscall.Kill(crashed.PID, syscall.SIGKILL))
+		for getServers(b, network)[0].PID != 0 {
+			time.Sleep(time.Millisecond)
+		}
+		_, _, duration := runDevnet("start", crashed.Name)
+		b.ReportMetric(duration.Seconds(), "restart-s")
+		runDevnet("down")
+	}
+}
+
+func getServers(b *testing.B, network driver.Network) devnet.Peers {
+	status, err := network.GetStatus(b.Context())
+	storetest.RequireNoError(b, err)
+	return status.Peers.WithRole(roleServer)
+}
+
+// reportMemory reports the highest value of a field of /proc/PID/status.
+func reportMemory(b *testing.B, servers devnet.Peers, field, unit string) {
+	maxKibibytes := 0
+	for _, server := range servers {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", server.PID))
+		_, rest, _ := bytes.Cut(status, []byte(field+":"))
+		var kibibytes int
+		_, scanErr := fmt.Sscan(string(rest), &kibibytes)
+		storetest.RequireNoError(b, errors.Join(err, scanErr))
+		maxKibibytes = max(maxKibibytes, kibibytes)
+	}
+	b.ReportMetric(float64(maxKibibytes)*1024/1e6, unit)
+}
+
+// fillServers gives each stopped server a copy of one full store per keyspace,
+// with the state of its own.
+func fillServers(b *testing.B, servers devnet.Peers) {
+	schemes := []record.Scheme{v1.Scheme{}, v2.Scheme{}}
+	templates, errs := []string{b.TempDir(), b.TempDir()}, make([]error, len(schemes))
+	var group sync.WaitGroup
+	for i, scheme := range schemes {
+		group.Go(func() {
+			errs[i] = useRecords(templates[i], scheme, func(records *disk.Records) error {
+				for _, batch := range storetest.NewProductionServer(scheme, time.Now().Add(time.Hour).UnixMilli()).NewBatches() {
+					if _, err := records.Put(batch.Writer, batch.Records, nil); err != nil {
+						return err
+					}
+				}
+				return nil
+			})
+		})
+	}
+	group.Wait()
+	storetest.RequireNoError(b, errors.Join(errs...))
+	for _, server := range servers {
+		for i, scheme := range schemes {
+			var state []byte
+			directory := getStoreDirectory(server, scheme.Version())
+			storetest.RequireNoError(b, errors.Join(
+				useRecords(directory, scheme, func(records *disk.Records) (err error) { state, err = records.LoadState(); return err }),
+				os.RemoveAll(directory),
+				os.CopyFS(directory, os.DirFS(templates[i])),
+				useRecords(directory, scheme, func(records *disk.Records) error { return records.SaveState(state) }),
+			))
+		}
+	}
+}
+
+func useRecords(directory string, scheme record.Scheme, use func(*disk.Records) error) error {
+	records, err := disk.OpenRecords(directory, scheme, store.Quota{})
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(records), records.Close())
+}
