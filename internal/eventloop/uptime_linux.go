@@ -3,6 +3,7 @@ package eventloop
 import (
 	"fmt"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -11,8 +12,9 @@ import (
 // which would extend a lease.
 func readUptime() time.Duration {
 	var now unix.Timespec
-	if err := unix.ClockGettime(unix.CLOCK_BOOTTIME, &now); err != nil {
-		panic(fmt.Errorf("read CLOCK_BOOTTIME: %w", err)) // every kernel that Go supports has it
+	// unix.ClockGettime would wake the runtime's monitor thread; see package udp.
+	if _, _, errno := unix.RawSyscall(unix.SYS_CLOCK_GETTIME, unix.CLOCK_BOOTTIME, uintptr(unsafe.Pointer(&now)), 0); errno != 0 { //nolint:gosec // the layout is that of the kernel
+		panic(fmt.Errorf("read CLOCK_BOOTTIME: %w", errno)) // every kernel that Go supports has it
 	}
 	return time.Duration(now.Nano())
 }

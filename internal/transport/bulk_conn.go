@@ -48,7 +48,7 @@ func (c *quicPacketConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 
 // WriteTo treats a failed write as a lost packet, because quic-go would close the connection.
 func (c *quicPacketConn) WriteTo(packet []byte, to net.Addr) (int, error) {
-	_ = c.socket.writePacket(packet, convertAddress(to))
+	_ = c.socket.writeSegments(packet, len(packet), convertAddress(to))
 	return len(packet), nil
 }
 

@@ -33,7 +33,7 @@ func openNATProxy(t *testing.T, client, server *testPeer) (*natProxy, identity.E
 
 func (p *natProxy) forwardPackets(conn *net.UDPConn, send func([]byte)) {
 	p.goroutines.Go(func() {
-		buffer := make([]byte, readBufferSize)
+		buffer := make([]byte, maxPacketSize)
 		for size, err := conn.Read(buffer); err == nil; size, err = conn.Read(buffer) {
 			send(buffer[:size])
 		}

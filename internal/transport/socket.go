@@ -8,14 +8,14 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/transport/udp"
 )
 
 const (
 	// socketBufferSize holds a burst from several thousand peers. The kernel
 	// may grant less, and allocates only what is queued.
 	socketBufferSize = 8 << 20
-	// readBufferSize has an extra byte, which detects oversized packets.
-	readBufferSize = maxPacketSize + 1
 	// readErrorDelay prevents a busy loop on a persistent read error.
 	readErrorDelay = 10 * time.Millisecond
 )
@@ -41,12 +41,10 @@ func (s Statistics) Add(other Statistics) Statistics {
 // socket is a packet connection with counters.
 type socket struct {
 	conn net.PacketConn
-	// udpConn is conn if that is a plain UDP socket, whose netip methods do not allocate.
-	udpConn  *net.UDPConn
+	// udpConn wraps conn if that is a plain UDP socket.
+	udpConn  *udp.Conn
 	address  netip.AddrPort
 	isClosed atomic.Bool
-	// canSegment reports that the kernel splits one write into several packets.
-	canSegment atomic.Bool
 
 	sentBytes, receivedBytes     atomic.Uint64
 	sentPackets, receivedPackets atomic.Uint64
@@ -73,8 +71,9 @@ func openSocket(listen netip.AddrPort, conn net.PacketConn) (*socket, error) {
 	if listen.Addr().IsUnspecified() {
 		s.address = netip.AddrPortFrom(listen.Addr(), s.address.Port())
 	}
-	s.udpConn, _ = conn.(*net.UDPConn)
-	s.canSegment.Store(s.udpConn != nil && s.supportsSegmentation())
+	if plain, isPlain := conn.(*net.UDPConn); isPlain {
+		s.udpConn = udp.New(plain)
+	}
 	if buffered, hasBuffers := conn.(interface {
 		SetReadBuffer(int) error
 		SetWriteBuffer(int) error
@@ -107,13 +106,14 @@ func convertAddress(address net.Addr) netip.AddrPort {
 func (s *socket) readPackets(handle func(packet []byte, from netip.AddrPort)) {
 	read := s.readConnPackets
 	if s.udpConn != nil {
-		read = s.readUDPPackets
+		read = s.udpConn.ReadPackets
 	}
 	for {
-		err := read(func(packet []byte, from netip.AddrPort) {
+		err := read(func(packet []byte, from netip.AddrPort) bool {
 			s.receivedPackets.Add(1)
 			s.receivedBytes.Add(uint64(len(packet)))
 			handle(packet, from)
+			return !s.isClosed.Load()
 		})
 		if s.isClosed.Load() || errors.Is(err, net.ErrClosed) {
 			return
@@ -122,46 +122,32 @@ func (s *socket) readPackets(handle func(packet []byte, from netip.AddrPort)) {
 	}
 }
 
-// readConnPackets calls receive for each packet of conn, until an error.
-func (s *socket) readConnPackets(receive func(packet []byte, from netip.AddrPort)) error {
-	buffer := make([]byte, readBufferSize)
+// readConnPackets is udp.Conn.ReadPackets for any other conn.
+func (s *socket) readConnPackets(receive udp.Receiver) error {
+	buffer := make([]byte, maxPacketSize+1) // the extra byte detects oversized packets
 	for {
 		size, from, err := s.conn.ReadFrom(buffer)
-		if err != nil || s.isClosed.Load() {
+		if err != nil || !receive(buffer[:size], convertAddress(from)) {
 			return err
 		}
-		receive(buffer[:size], convertAddress(from))
 	}
 }
 
 // writeSegments sends buffer as packets of segmentSize and a shorter last one.
-func (s *socket) writeSegments(buffer []byte, segmentSize int, to netip.AddrPort) error {
-	isOffloaded := len(buffer) > segmentSize && s.canSegment.Load()
-	if isOffloaded && s.offloadSegments(buffer, segmentSize, to) == nil {
-		s.sentPackets.Add(uint64(countFragments(len(buffer), segmentSize)))
-		s.sentBytes.Add(uint64(len(buffer)))
-		return nil
-	}
-	for packet := range slices.Chunk(buffer, segmentSize) {
-		if err := s.writePacket(packet, to); err != nil {
-			return err
+func (s *socket) writeSegments(buffer []byte, segmentSize int, to netip.AddrPort) (err error) {
+	if s.udpConn != nil {
+		err = s.udpConn.WriteSegments(buffer, segmentSize, to)
+	} else {
+		address := net.UDPAddrFromAddrPort(to)
+		for packet := range slices.Chunk(buffer, segmentSize) {
+			if _, err = s.conn.WriteTo(packet, address); err != nil {
+				break
+			}
 		}
 	}
-	if isOffloaded { // only segmentation failed, as on a device without checksum offload
-		s.canSegment.Store(false)
-	}
-	return nil
-}
-
-func (s *socket) writePacket(packet []byte, to netip.AddrPort) (err error) {
-	if s.udpConn != nil {
-		_, err = s.udpConn.WriteToUDPAddrPort(packet, to)
-	} else {
-		_, err = s.conn.WriteTo(packet, net.UDPAddrFromAddrPort(to))
-	}
 	if err == nil {
-		s.sentPackets.Add(1)
-		s.sentBytes.Add(uint64(len(packet)))
+		s.sentPackets.Add(uint64(countFragments(len(buffer), segmentSize)))
+		s.sentBytes.Add(uint64(len(buffer)))
 	}
 	return err
 }
