@@ -13,13 +13,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/transport/udp"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
 const (
 	headerSize = 4
-	// maxPacketSize exceeds the transport's limit, so that it still sees oversized packets.
-	maxPacketSize = 1500
 	// mappingLifetime is how long a NAT admits replies from an address.
 	mappingLifetime = 30 * time.Second
 )
@@ -38,6 +37,7 @@ type Conn struct {
 	Gate Gate
 
 	socket  *net.UDPConn
+	udp     *udp.Conn
 	network *Network
 	node    world.NodeID
 	// traffic counts the payload bytes that the node has sent and received.
@@ -48,7 +48,6 @@ type Conn struct {
 
 	// The fields below belong to the reader.
 	random *rand.Rand
-	buffer [maxPacketSize]byte
 	// delayed is in ascending order of dueTime.
 	delayed  []packet
 	deadline time.Time
@@ -88,8 +87,8 @@ func (c *Conn) WriteTo(payload []byte, address net.Addr) (int, error) {
 	if nodes := c.network.links.Load().Nodes; c.node >= 0 && int(c.node) < len(nodes) && nodes[c.node].IsOutboundOnly {
 		c.sendTimes.Store(to, time.Now())
 	}
-	data := binary.BigEndian.AppendUint32(make([]byte, 0, maxPacketSize), uint32(c.node))
-	if _, err := c.socket.WriteToUDPAddrPort(append(data, payload...), to); err != nil {
+	data := binary.BigEndian.AppendUint32(make([]byte, 0, headerSize+len(payload)), uint32(c.node))
+	if err := c.udp.WriteSegments(append(data, payload...), headerSize+len(payload), to); err != nil {
 		return 0, err
 	}
 	c.traffic.Add(int64(len(payload)))
@@ -101,7 +100,7 @@ func (c *Conn) WriteTo(payload []byte, address net.Addr) (int, error) {
 // ReadFrom implements net.PacketConn.
 func (c *Conn) ReadFrom(payload []byte) (int, net.Addr, error) {
 	for len(c.delayed) == 0 || time.Until(c.delayed[0].dueTime) > 0 {
-		if err := c.receivePacket(); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
+		if err := c.receivePackets(); err != nil && !errors.Is(err, os.ErrDeadlineExceeded) {
 			return 0, nil, err
 		}
 	}
@@ -111,9 +110,8 @@ func (c *Conn) ReadFrom(payload []byte) (int, net.Addr, error) {
 	return copy(payload, next.payload), net.UDPAddrFromAddrPort(next.from), nil
 }
 
-// receivePacket waits for a packet, at most until the next one is due, and
-// queues it unless the link drops it.
-func (c *Conn) receivePacket() error {
+// receivePackets waits for packets, at most until the next one is due.
+func (c *Conn) receivePackets() error {
 	var deadline time.Time
 	if len(c.delayed) > 0 {
 		deadline = c.delayed[0].dueTime
@@ -124,21 +122,27 @@ func (c *Conn) receivePacket() error {
 		}
 		c.deadline = deadline
 	}
-	size, from, err := c.socket.ReadFromUDPAddrPort(c.buffer[:])
-	if err != nil || size < headerSize {
-		return err
-	}
+	return c.udp.ReadPackets(func(data []byte, from netip.AddrPort) bool {
+		if len(data) >= headerSize {
+			c.delayPacket(data, from)
+		}
+		return false
+	})
+}
+
+// delayPacket queues a packet unless the link drops it.
+func (c *Conn) delayPacket(data []byte, from netip.AddrPort) {
+	size := len(data)
 	c.traffic.Add(int64(size - headerSize))
-	from, sender, now := unmap(from), world.NodeID(binary.BigEndian.Uint32(c.buffer[:])), time.Now()
+	sender, now := world.NodeID(binary.BigEndian.Uint32(data)), time.Now()
 	if c.network.FindSender(from) != sender {
 		c.network.senders.Store(from, sender)
 	}
 	sendTime, hasSent := c.sendTimes.Load(from)
 	description := world.Packet{From: sender, To: c.node, Size: size - headerSize, IsSolicited: hasSent && now.Sub(sendTime.(time.Time)) < mappingLifetime}
 	if delay, isDelivered := c.network.links.Load().Evaluate(description, c.random); isDelivered {
-		added := packet{payload: bytes.Clone(c.buffer[headerSize:size]), from: from, dueTime: now.Add(delay)}
+		added := packet{payload: bytes.Clone(data[headerSize:]), from: from, dueTime: now.Add(delay)}
 		index, _ := slices.BinarySearchFunc(c.delayed, added.dueTime, func(p packet, dueTime time.Time) int { return p.dueTime.Compare(dueTime) })
 		c.delayed = slices.Insert(c.delayed, index, added)
 	}
-	return nil
 }

@@ -32,7 +32,7 @@ func send(t *testing.T, from, to *Conn, payload string) {
 
 func expectPacket(t *testing.T, to, from *Conn, expected string) {
 	t.Helper()
-	buffer := make([]byte, maxPacketSize)
+	buffer := make([]byte, 1500)
 	size, address, err := to.ReadFrom(buffer)
 	if err != nil || string(buffer[:size]) != expected || address.String() != from.LocalAddr().String() {
 		t.Fatalf("got %q from %v and error %v, expected %q from %v", buffer[:size], address, err, expected, from.LocalAddr())
