@@ -54,8 +54,10 @@ func (d *driver) runUpkeep(ctx context.Context, stage scenario.Stage) (Figures, 
 	d.reportProgress("%s: encoded bytes by request: %v", stage.Name, messages)
 	repairBytes, idleClientRate := sumRepairMessages(messages), idleClientBytes/busy.seconds/float64(len(idleClients))
 	upkeepRate := (busy.bytes - clientBytes - repairBytes) / busy.seconds / serverCount
+	lookupCount := float64(len(lookups.samples))
 	return Figures{
-		{"lookup_rate_of_a_server", float64(len(lookups.samples)) / busy.seconds / serverCount}, {"busy_cores", busy.getCoreCount()},
+		{"lookup_rate_of_a_server", lookupCount / busy.seconds / serverCount}, {"busy_cores", busy.getCoreCount()},
+		{"bytes_per_lookup", (busy.bytes - idle.getByteRate()*busy.seconds) / lookupCount}, {"cpu_ms_per_lookup", 1000 * (busy.cpuSeconds - idle.getCoreCount()*busy.seconds) / lookupCount},
 		{"upkeep_bytes_per_server_second", upkeepRate}, {"repair_bytes_per_server_second", repairBytes / busy.seconds / serverCount},
 		{"idle_bytes_per_client_second", idleClientRate}, {"upkeep_with_10_clients_bytes_per_server_second", upkeepRate + clientsPerServer*idleClientRate},
 		{"idle_cpu_ms_per_server_second", 1000 * idle.getCoreCount() / serverCount},
