@@ -89,7 +89,7 @@ func (n *Node) ProvideAll(contents []world.Content) (int, error) {
 	return callNode[int](n, "ProvideAll", contents)
 }
 
-// Renew returns once a restarted node has announced its whole catalog again.
+// Renew returns once the node has announced its whole catalog again.
 func (n *Node) Renew() error { return notifyNode(n, "Renew", worker.None{}) }
 
 // SendQueries sends single reads from the node's process to one server.

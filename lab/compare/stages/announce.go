@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"github.com/wayfern/wayfern/lab/fleet"
-	"github.com/wayfern/wayfern/lab/runner"
 	"github.com/wayfern/wayfern/lab/scenario"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -87,10 +86,16 @@ func (d *driver) runAnnounce(ctx context.Context, stage scenario.Stage) (Figures
 	return figures, d.checkLookups(ctx, providers[0], sample)
 }
 
-// runRenewal restarts the providers, because a day after the previous announce
+// runRenewal first restarts the providers, because a day after the previous announce
 // they have no session or connection to most servers.
 func (d *driver) runRenewal(ctx context.Context, stage scenario.Stage) (Figures, error) {
 	providers := d.cohorts[stage.Cohort]
+	if err := fleet.ForEach(ctx, listIndexes(providers), startConcurrency, func(index int) (err error) {
+		providers[index], err = d.restart(ctx, providers[index])
+		return err
+	}); err != nil {
+		return nil, err
+	}
 	withdrawn, added := map[*fleet.Node][]world.Content{}, map[*fleet.Node][]world.Content{}
 	var allWithdrawn []world.Content
 	for _, provider := range providers {
@@ -111,9 +116,8 @@ func (d *driver) runRenewal(ctx context.Context, stage scenario.Stage) (Figures,
 		return nil, err
 	}
 	m, err := d.measureAddedUsage(ctx, func() error {
-		return fleet.ForEach(ctx, listIndexes(providers), providerConcurrency, func(index int) (err error) {
-			providers[index], err = d.renewCatalog(providers[index], withdrawn[providers[index]], added[providers[index]])
-			return err
+		return fleet.ForEach(ctx, providers, providerConcurrency, func(provider *fleet.Node) error {
+			return renewCatalog(provider, withdrawn[provider], added[provider])
 		})
 	}, func() error { return nil })
 	if err != nil {
@@ -127,26 +131,31 @@ func (d *driver) runRenewal(ctx context.Context, stage scenario.Stage) (Figures,
 	return Figures{{"ids", float64(len(contents))}, {"seconds", m.during.seconds}}.addCost(m, float64(len(contents))), d.checkLookups(ctx, providers[0], sample)
 }
 
-// renewCatalog returns the restarted provider.
-func (d *driver) renewCatalog(provider *fleet.Node, withdrawn, added []world.Content) (*fleet.Node, error) {
-	if len(withdrawn) > 0 {
-		if _, err := provider.Withdraw(withdrawn); err != nil {
-			return nil, err
-		}
-	}
-	if err := provider.Stop(world.StopGraceful); err != nil {
+// restart returns the next start of a client, once it has settled.
+func (d *driver) restart(ctx context.Context, node *fleet.Node) (*fleet.Node, error) {
+	if err := node.Stop(world.StopGraceful); err != nil {
 		return nil, err
 	}
-	member := runner.Member{NodeSpec: provider.Spec, Cohort: d.plan.Members[provider.Spec.ID].Cohort}
+	member := d.plan.Members[node.Spec.ID]
 	member.Disk = world.DiskKept
-	provider, err := d.system.start(member)
+	node, err := d.system.start(member)
+	if err != nil {
+		return nil, err
+	}
+	return node, d.system.settle(ctx, node)
+}
+
+func renewCatalog(provider *fleet.Node, withdrawn, added []world.Content) (err error) {
+	if len(withdrawn) > 0 {
+		_, err = provider.Withdraw(withdrawn)
+	}
 	if err == nil {
 		err = provider.Renew()
 	}
 	if err == nil && len(added) > 0 {
 		_, err = provider.ProvideAll(added) // the samples show a failure
 	}
-	return provider, err
+	return err
 }
 
 // checkExpiries requires a later expiry on a write quorum for each kept id, and on no server for a withdrawn one.
