@@ -17,6 +17,9 @@ type heartbeat struct {
 }
 
 func (p *Peer) sendHeartbeats() {
+	if holder := p.holders[keyspace.BaseVersion]; holder != nil && holder.Member.GetCredential() != nil {
+		return // the membership counts this server
+	}
 	router, position := p.Router, p.config.Key.ID().Position()
 	v := router.Directory.FindView(keyspace.BaseVersion, position)
 	if v == nil {

@@ -33,7 +33,7 @@ type Peer struct {
 	holders  [keyspace.MaxVersion + 1]*replication.Holder
 	counter  *census.Counter
 	delegate host.Handler
-	// heartbeat is unused on a server.
+	// heartbeat is unused on a listed server.
 	heartbeat heartbeat
 }
 
@@ -113,6 +113,8 @@ func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 			holder.HandleNeighborChange()
 		}
 	}
+	// A server that is not listed by then, as when it cannot be dialled, counts as a client.
+	h.AfterFunc(2*config.Network.MembershipLease, p.sendHeartbeats)
 	if config.Software.NewDelegate != nil {
 		p.delegate = config.Software.NewDelegate(p)
 	}

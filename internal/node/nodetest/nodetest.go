@@ -43,13 +43,16 @@ type Network struct {
 }
 
 // Start returns a network that is ready.
-func Start() (*Network, error) {
+func Start() (*Network, error) { return StartAt(NewSettings(config.RoleServer).Listen.Addr()) }
+
+// StartAt is Start on the loopback address ip.
+func StartAt(ip netip.Addr) (*Network, error) {
 	directory, err := os.MkdirTemp("", "wayfern-nodetest-")
 	if err != nil {
 		return nil, err
 	}
 	n := &Network{directory: directory, File: filepath.Join(directory, config.NetworkFileName), OperatorKey: identity.GenerateKey()}
-	if err := n.start(); err != nil {
+	if err := n.start(netip.AddrPortFrom(ip, 0)); err != nil {
 		return nil, errors.Join(err, n.Close())
 	}
 	return n, nil
@@ -70,8 +73,10 @@ func StartForTest(t testing.TB) *Network {
 	return n
 }
 
-func (n *Network) start() error {
+func (n *Network) start(listen netip.AddrPort) error {
 	settings, key := NewSettings(config.RoleCoordinator), identity.GenerateKey()
+	serverSettings := NewSettings(config.RoleServer)
+	settings.Listen, serverSettings.Listen = listen, listen
 	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(settings.Listen))
 	if err != nil {
 		return err
@@ -88,7 +93,7 @@ func (n *Network) start() error {
 	n.running = append(n.running, n.Coordinator)
 	for index := range ServerCount {
 		server, err := node.Start(node.Config{
-			Network: n.Config, Settings: NewSettings(config.RoleServer), Key: identity.GenerateKey(),
+			Network: n.Config, Settings: serverSettings, Key: identity.GenerateKey(),
 			DataDirectory: filepath.Join(n.directory, fmt.Sprint("server-", index)), Software: software.NewSoftware(),
 		})
 		if err != nil {
