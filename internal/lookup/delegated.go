@@ -37,9 +37,9 @@ func (s *delegatedSearch) start() {
 		// The policy is always attached, since a delegate may not know of a step back yet.
 		request := &wire.DelegatedRead{Context: router.Directory.NewContext(s.version, nil, &wire.Context{}), Read: *l.newRead()}
 		sendTime := router.Uptime()
-		l.recordRequest(TracedRequest{Server: delegate, Keyspace: s.version, HopCount: 1, IsDelegated: true})
+		l.recordRequest(request, TracedRequest{Server: delegate, Keyspace: s.version, HopCount: 1, IsDelegated: true})
 		host.Call(router, delegate, request, 2*router.Network.RequestTimeout, func(reply *wire.DelegatedReadReply, err error) {
-			traced := l.traceReply(delegate, s.version, err)
+			traced := l.traceReply(request, err)
 			if err != nil || l.isDone {
 				report(false)
 				return

@@ -79,7 +79,8 @@ type viewSource struct {
 func newDirectSearch(l *lookup, scheme record.Scheme) *directSearch {
 	s := &directSearch{lookup: l, router: l.Router, scheme: scheme, position: scheme.Locate(l.multihash), servers: map[identity.Endpoint]*server{}}
 	s.timer = host.NewTimer(s.router, s.advance)
-	if s.updateView(); len(s.replicas) == 0 || s.router.IsOutgrown(s.view) {
+	// A near server may know a near replica among those of unknown round trip.
+	if s.updateView(); len(s.replicas) == 0 || s.router.IsOutgrown(s.view) || s.needsExploration() {
 		s.startWalk(true)
 	}
 	return s
@@ -117,10 +118,14 @@ func (s *directSearch) startWalk(approaches bool) {
 		OnSend: func(to identity.Endpoint, query *wire.Query) {
 			s.getServer(to).hopCount = s.walk.GetHopCount(to)
 			mayBeInRegion := s.walk.MayBeInRegion(to)
+			needsView := mayBeInRegion && (!s.walk.IsApproaching() || s.needsViewEarly()) && s.isBestViewSource(to)
 			if s.isReading && (mayBeInRegion || s.lookup.isRefused()) {
 				query.Read = s.lookup.newRead()
 			}
-			s.prepareQuery(to, query, mayBeInRegion && s.isBestViewSource(to))
+			// A view takes several packets, and the loss of one must not delay a page.
+			if s.prepareQuery(to, query, needsView && query.Read == nil); needsView && query.Read != nil {
+				s.requestView(to)
+			}
 		},
 		OnReply: func(from identity.Endpoint, query *wire.Query, reply *routing.Reply) {
 			s.handleReply(from, query, reply, nil)

@@ -22,6 +22,11 @@ const (
 	maxRetryDelay = time.Second
 	// prefetchDelay lets a lookup that a near replica ends leave other keyspaces alone.
 	prefetchDelay = 50 * time.Millisecond
+	// firstReadDelay is how long only the nearest replicas of the preferred keyspace
+	// are read: two near hops.
+	firstReadDelay = 2 * prefetchDelay
+	// busyInterval is the mean time between lookups below which caching views pays.
+	busyInterval = time.Second
 )
 
 // proof is how much of a keyspace's stored records a search has seen.
@@ -55,6 +60,8 @@ type Finder struct {
 	// batches has the running and waiting lookups of each key, oldest first.
 	batches    map[batchKey][]*batch
 	signatures signatureCache
+	// interval is the smoothed time between lookups, of which the last began at lastStartTime.
+	interval, lastStartTime time.Duration
 }
 
 func (f *Finder) getVersion() keyspace.Version { return f.Schemes[len(f.Schemes)-1].Version() }
@@ -103,12 +110,12 @@ type lookup struct {
 	// providerHopCount is that of the first provider's holder, and answerHopCount
 	// the highest of an authoritative answer.
 	providerHopCount, answerHopCount int
-	// trace is nil unless options.IsTraced.
-	trace *Trace
+	// tracer is nil unless options.IsTraced.
+	tracer *tracer
 
-	timer, prefetchTimer *host.Timer
-	attempt              int
-	startTime            time.Duration
+	timer, preferenceTimer *host.Timer
+	attempt                int
+	startTime              time.Duration
 	// answerTime is when the first provider or refusal arrived, or 0.
 	answerTime time.Duration
 	isDone     bool
@@ -125,8 +132,11 @@ func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *
 		refusers:  map[identity.PeerID]bool{},
 		startTime: f.Router.Uptime(),
 	}
+	f.interval = cmp.Or(f.interval, 2*busyInterval)
+	f.interval += (min(l.startTime-f.lastStartTime, 4*busyInterval) - f.interval) / 8
+	f.lastStartTime = l.startTime
 	if options.IsTraced {
-		l.trace = &Trace{}
+		l.tracer = &tracer{indexes: map[wire.Message]int{}}
 	}
 	return l
 }
@@ -134,8 +144,7 @@ func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *
 func (l *lookup) start() (cancel func()) {
 	l.timer = host.NewTimer(l.Router, l.handleTimer)
 	l.timer.Schedule(min(l.Router.GetHedgeDelay(), l.options.Timeout))
-	l.prefetchTimer = host.NewTimer(l.Router, l.startSearches)
-	l.prefetchTimer.Schedule(prefetchDelay)
+	l.preferenceTimer = host.NewTimer(l.Router, l.startSearches)
 	l.startSearches()
 	return l.stop
 }
@@ -143,7 +152,7 @@ func (l *lookup) start() (cancel func()) {
 func (l *lookup) stop() {
 	l.isDone = true
 	l.timer.Stop()
-	l.prefetchTimer.Stop()
+	l.preferenceTimer.Stop()
 	for _, s := range l.searches {
 		if s != nil {
 			s.stop()
@@ -159,17 +168,17 @@ func (l *lookup) isRefused() bool { return l.getPolicy().MinReadVersion > l.getV
 // isPreferring reports whether the reader's own keyspace is read first, which it is if writes need it.
 func (l *lookup) isPreferring() bool { return l.getPolicy().Required.Contains(l.getVersion()) }
 
-// isFirstReadOver reports whether the preferred keyspace has failed to end the lookup at once.
+// isFirstReadOver reports whether the first reads have failed to end the lookup at once.
 func (l *lookup) isFirstReadOver() bool {
 	own, isStarted := l.searches[l.getVersion()].(*directSearch)
-	return l.attempt > 0 || isStarted && l.isPreferring() && own.hasReplicaReply()
+	return l.attempt > 0 || l.Router.Uptime() >= l.startTime+firstReadDelay || isStarted && l.isPreferring() && own.hasReplicaReply()
 }
 
 // startSearches starts in the reader's own keyspace. If that is preferred, the others
-// are read once a replica has answered there or a hedge delay has passed. Their
+// are read once a replica has answered there or firstReadDelay has passed. Their
 // views, which reveal only the region, are fetched meanwhile.
 func (l *lookup) startSearches() {
-	own := l.getVersion()
+	own, age := l.getVersion(), l.Router.Uptime()-l.startTime
 	versions := l.getPolicy().GetReadKeyspaces(own)
 	if l.isRefused() {
 		versions = keyspace.NewVersions(own)
@@ -186,12 +195,16 @@ func (l *lookup) startSearches() {
 			}
 			continue
 		}
-		if direct == nil && (isDue || l.Router.Uptime() >= l.startTime+prefetchDelay) {
+		if direct == nil && (isDue || age >= prefetchDelay) {
 			direct = newDirectSearch(l, l.Schemes[version-keyspace.BaseVersion])
 			l.searches[version] = direct
 		}
 		if isDue {
 			direct.startReading()
+		} else if direct == nil {
+			l.preferenceTimer.Schedule(prefetchDelay - age)
+		} else {
+			l.preferenceTimer.Schedule(firstReadDelay - age)
 		}
 	}
 }
@@ -287,7 +300,7 @@ func (l *lookup) finish(outcome Outcome) {
 	if outcome == Found && !l.isClockTrusted() {
 		outcome = Unavailable
 	}
-	result := Result{Outcome: outcome, RequestCount: l.requestCount, HopCount: l.answerHopCount, Trace: l.trace}
+	result := Result{Outcome: outcome, RequestCount: l.requestCount, HopCount: l.answerHopCount}
 	var records []record.Record
 	switch outcome {
 	case Found:
@@ -298,8 +311,8 @@ func (l *lookup) finish(outcome Outcome) {
 	for _, r := range records {
 		result.Providers = append(result.Providers, newProvider(r))
 	}
-	if l.trace != nil {
-		l.trace.HopCount, l.trace.Duration, l.trace.Reason = result.HopCount, l.Router.Uptime()-l.startTime, l.describeOutcome(outcome)
+	if l.tracer != nil {
+		result.Trace = &Trace{HopCount: result.HopCount, Duration: l.Router.Uptime() - l.startTime, Reason: l.describeOutcome(outcome), Requests: l.tracer.Requests}
 	}
 	l.done(result, records)
 }

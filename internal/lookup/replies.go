@@ -48,12 +48,12 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 		}
 	}
 	if reply == nil {
-		l.traceReply(from, s.scheme.Version(), errNoReply)
+		l.traceReply(query, errNoReply)
 		l.evaluate()
 		s.advance()
 		return
 	}
-	traced := l.traceReply(from, s.scheme.Version(), nil)
+	traced := l.traceReply(query, nil)
 	if l.hasReply = true; traced != nil {
 		traced.ContactCount, traced.HasView, traced.Reason = len(reply.Contacts), reply.Context.View != nil, "the request was for the route or the view only"
 	}
@@ -62,6 +62,9 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 	}
 	if s.updateView(); !query.NeedsView && reply.Context.ViewEpoch != 0 {
 		s.viewSources = append(s.viewSources, viewSource{from, reply.Context.ViewEpoch})
+	}
+	if s.walk == nil && reply.Context.ViewEpoch == 0 && !s.hasAuthority {
+		s.startWalk(true) // the region of the cached view has split
 	}
 	if query.Read != nil {
 		s.handleRead(from, reply, previous, traced)

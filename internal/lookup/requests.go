@@ -25,6 +25,8 @@ func (s *directSearch) advance() {
 		}
 		if s.canProve() && (hasReplicaReply || s.lookup.isFirstReadOver()) {
 			s.askReplicas()
+		} else if s.canProve() {
+			s.timer.Schedule(s.lookup.startTime + firstReadDelay - s.router.Uptime())
 		}
 	}
 	s.fetchView()
@@ -36,13 +38,26 @@ func (s *directSearch) advance() {
 	}
 }
 
+// needsExploration reports whether no replica is known to be near, and many are of unknown round trip.
+func (s *directSearch) needsExploration() bool {
+	unknownCount := 0
+	for _, endpoint := range s.replicas {
+		if roundTrip, isKnown := s.router.EstimateRoundTrip(endpoint); !isKnown {
+			unknownCount++
+		} else if s.router.IsNear(roundTrip) {
+			return false
+		}
+	}
+	return unknownCount > routing.RaceWidth
+}
+
 // askNearest races the nearest replicas.
 func (s *directSearch) askNearest() {
 	// A walk also reads servers that turn out to be no replicas.
 	s.reads.RemoveFunc(func(server identity.Endpoint) bool { return !slices.Contains(s.replicas, server) })
-	remainingCount := explorationCount
-	if roundTrip, isKnown := s.router.EstimateRoundTrip(s.replicas[0]); isKnown && s.router.IsNear(roundTrip) {
-		remainingCount = 0
+	remainingCount := 0
+	if s.needsExploration() {
+		remainingCount = explorationCount
 	}
 	for _, endpoint := range s.replicas {
 		roundTrip, isKnown := s.router.EstimateRoundTrip(endpoint)
@@ -84,6 +99,16 @@ func (s *directSearch) askReplicas() {
 	s.nextIndex += config.MinHolderCount // the next poll starts at other blockers
 }
 
+// needsViewEarly reports whether the view is worth its bytes before any replica has
+// replied: for the quorum, for the later lookups of a busy reader, or to replace a stale one.
+func (s *directSearch) needsViewEarly() bool {
+	return s.canProve() || s.lookup.interval < busyInterval || s.view != nil || s.lookup.attempt > 0
+}
+
+func (s *directSearch) requestView(from identity.Endpoint) {
+	s.send(from, s.router.NewViewQuery(s.scheme.Version(), s.position), true, nil)
+}
+
 // isBestViewSource reports whether no other request should bring the view as soon
 // as one to server. A view is larger than all else in a reply.
 func (s *directSearch) isBestViewSource(server identity.Endpoint) bool {
@@ -97,10 +122,10 @@ func (s *directSearch) fetchView() {
 		if s.view != nil && source.epoch <= s.view.Epoch {
 			return true
 		}
-		if !s.isBestViewSource(source.endpoint) {
+		if !s.needsViewEarly() || !s.isBestViewSource(source.endpoint) {
 			return false
 		}
-		s.send(source.endpoint, s.router.NewQuery(s.scheme.Version(), s.position), true, nil)
+		s.requestView(source.endpoint)
 		return true
 	})
 }
@@ -112,7 +137,7 @@ func (s *directSearch) read(to identity.Endpoint, previous *continuation, prefer
 	if query.Read.NeedsDigests = prefersDigests && !s.getServer(to).needsPages; previous != nil {
 		query.Read.After = &previous.after
 	}
-	s.send(to, query, s.isBestViewSource(to), previous)
+	s.send(to, query, false, previous)
 }
 
 func (s *directSearch) send(to identity.Endpoint, query *wire.Query, needsView bool, previous *continuation) {
@@ -122,7 +147,7 @@ func (s *directSearch) send(to identity.Endpoint, query *wire.Query, needsView b
 
 func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query, needsView bool) {
 	state := s.getServer(to)
-	s.lookup.recordRequest(TracedRequest{Server: to, Keyspace: s.scheme.Version(), HopCount: state.hopCount})
+	s.lookup.recordRequest(query, TracedRequest{Server: to, Keyspace: s.scheme.Version(), HopCount: state.hopCount})
 	query.Context = s.router.Directory.NewContext(s.scheme.Version(), s.view, state.received)
 	if state.received != nil && state.received.ViewEpoch == 0 {
 		query.Context.View = nil // the server is in another region

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // RequestStatus is the state of a request when its lookup ended.
@@ -57,30 +58,31 @@ type Trace struct {
 	Requests []TracedRequest `json:"requests"`
 }
 
+// tracer builds a Trace.
+type tracer struct {
+	Trace
+	// indexes locates each request in Requests.
+	indexes map[wire.Message]int
+}
+
 // recordRequest counts a request, and traces it if tracing is on.
-func (l *lookup) recordRequest(request TracedRequest) {
-	if l.requestCount++; l.trace != nil {
+func (l *lookup) recordRequest(message wire.Message, request TracedRequest) {
+	if l.requestCount++; l.tracer != nil {
 		request.SendTime, request.Status = l.Router.Uptime()-l.startTime, StatusPending
-		l.trace.Requests = append(l.trace.Requests, request)
+		l.tracer.indexes[message], l.tracer.Requests = len(l.tracer.Requests), append(l.tracer.Requests, request)
 	}
 }
 
-// traceReply ends the oldest pending request to server, which failed unless err
-// is nil. It returns that request, or nil if tracing is off.
-func (l *lookup) traceReply(server identity.Endpoint, version keyspace.Version, err error) *TracedRequest {
-	if l.trace == nil || l.isDone {
+// traceReply ends a request, which failed unless err is nil. It returns its entry,
+// which is valid until the next request, or nil if tracing is off.
+func (l *lookup) traceReply(message wire.Message, err error) *TracedRequest {
+	if l.tracer == nil || l.isDone {
 		return nil
 	}
-	for index := range l.trace.Requests {
-		request := &l.trace.Requests[index]
-		if request.Status != StatusPending || request.Server != server || request.Keyspace != version {
-			continue
-		}
-		request.Status, request.RoundTrip = StatusReplied, l.Router.Uptime()-l.startTime-request.SendTime
-		if err != nil {
-			request.Status, request.Reason = StatusFailed, err.Error()
-		}
-		return request
+	request := &l.tracer.Requests[l.tracer.indexes[message]]
+	request.Status, request.RoundTrip = StatusReplied, l.Router.Uptime()-l.startTime-request.SendTime
+	if err != nil {
+		request.Status, request.Reason = StatusFailed, err.Error()
 	}
-	return nil
+	return request
 }

@@ -50,8 +50,9 @@ func estimateCost(roundTrip time.Duration, rank float64) time.Duration {
 type approach struct {
 	serverCount int
 	// all has every request, and replicas those to likely replicas.
-	all, replicas  Race
-	closestRank    float64
+	all, replicas Race
+	// closest is the closest candidate that has replied, or nil.
+	closest        *candidate
 	fruitlessCount int
 }
 
@@ -74,7 +75,7 @@ func (w *Walk) findCheapest(maxRank float64) (cheapest *candidate, minCost time.
 	a := w.approach
 	for _, c := range w.candidates {
 		rank := w.getRank(c)
-		if rank > maxRank || rank >= a.closestRank && (rank > likelyRank || a.fruitlessCount >= maxFruitlessCount) {
+		if rank > maxRank || a.closest != nil && rank >= w.getRank(a.closest) && (rank > likelyRank || a.fruitlessCount >= maxFruitlessCount) {
 			break
 		}
 		if c.state != stateNew {
@@ -117,13 +118,18 @@ func (w *Walk) advanceApproach() bool {
 }
 
 func (w *Walk) recordApproachReply(c *candidate, hasReplied bool) {
-	a, rank := w.approach, w.getRank(c)
+	a := w.approach
 	a.all.Remove(c.endpoint)
 	a.replicas.Remove(c.endpoint)
-	if hasReplied {
-		if a.closestRank = min(a.closestRank, rank); rank <= likelyRank {
-			a.fruitlessCount++
-		}
+	if !hasReplied {
+		return
+	}
+	a.serverCount = w.router.getServerCount(w.router.getSpace(w.options.Version))
+	if a.closest == nil || w.getRank(c) < w.getRank(a.closest) {
+		a.closest = c
+	}
+	if w.getRank(c) <= likelyRank {
+		a.fruitlessCount++
 	}
 }
 

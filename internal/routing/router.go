@@ -4,6 +4,7 @@ package routing
 
 import (
 	"errors"
+	"math/bits"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
@@ -20,6 +21,8 @@ const (
 	defaultPrefixLength = 8
 	// maxSuggestedPrefixLength is 8 keys out of 2^51, and hides 208 bits.
 	maxSuggestedPrefixLength = 48
+	// serverCountSampleCount is small because a stale estimate costs as much time as a false one.
+	serverCountSampleCount = 3
 	// maxServerCount bounds a server's estimate.
 	maxServerCount = 1 << 30
 	// initialGroupsSize is the expected size of the groups in a reply until there are samples.
@@ -145,6 +148,19 @@ func (r *Router) NewQuery(version keyspace.Version, target keyspace.Position) *w
 	}
 }
 
+// NewViewQuery is NewQuery without a read, which needs only the bits that tell servers apart.
+func (r *Router) NewViewQuery(version keyspace.Version, target keyspace.Position) *wire.Query {
+	query := r.NewQuery(version, target)
+	r.shortenPrefix(query)
+	return query
+}
+
+func (r *Router) shortenPrefix(query *wire.Query) {
+	if serverCount := r.getServerCount(r.getSpace(query.Context.Keyspace)); serverCount > 0 {
+		query.Prefix = keyspace.NewPrefix(query.Prefix.First(), min(query.Prefix.Len(), bits.Len(uint(serverCount))+1))
+	}
+}
+
 // SendQuery sends query, learns from the reply, and passes it on. The reply is
 // nil if the call failed.
 func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*Reply)) {
@@ -228,7 +244,7 @@ func (r *Router) getServerCount(s *space) int {
 		return v.EstimateServerCount()
 	}
 	if len(s.serverCounts) > 0 {
-		return s.serverCounts.getMedian()
+		return s.serverCounts[max(len(s.serverCounts)-serverCountSampleCount, 0):].getMedian()
 	}
 	if s.version != keyspace.BaseVersion {
 		return r.getServerCount(r.getSpace(keyspace.BaseVersion))

@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 	"time"
@@ -239,4 +240,16 @@ func (t *table) findClosest(target keyspace.Position, count int, matches func(*e
 		}
 	}
 	return closest
+}
+
+// findFastest returns up to count responsive entries, fastest first.
+func (t *table) findFastest(count int) (fastest []*entry) {
+	for e := range t.listEntries() {
+		if e.isResponsive() && (len(fastest) < count || e.roundTrip < fastest[count-1].roundTrip) {
+			index, _ := slices.BinarySearchFunc(fastest, e, func(a, b *entry) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+			fastest = slices.Insert(fastest, index, e)
+			fastest = fastest[:min(len(fastest), count)]
+		}
+	}
+	return fastest
 }

@@ -1,8 +1,6 @@
 package routing
 
 import (
-	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/identity"
@@ -88,8 +86,12 @@ func (r *Router) StartWalk(options WalkOptions) *Walk {
 func (w *Walk) start() {
 	version := w.options.Version
 	if serverCount := w.router.getServerCount(w.router.getSpace(version)); w.options.Approaches && serverCount > 0 {
-		w.approach = &approach{serverCount: serverCount, closestRank: math.Inf(1)}
+		w.approach = &approach{serverCount: serverCount}
 		w.addEntries(version, approachCandidateCount, (*entry).isResponsive)
+		// Any near server is better than none.
+		for _, e := range w.router.getSpace(version).table.findFastest(RaceWidth) {
+			w.add(e.contact.Endpoint, 1)
+		}
 	} else {
 		w.addEntries(version, keyspace.ReplicaCount, (*entry).isLive)
 	}
@@ -181,8 +183,7 @@ func (w *Walk) send(c *candidate) {
 		options.OnSend(c.endpoint, query)
 	}
 	if w.approach != nil && query.Read == nil {
-		// Routing needs only the bits that tell servers apart.
-		query.Prefix = keyspace.NewPrefix(options.Target, min(query.Prefix.Len(), bits.Len(uint(w.approach.serverCount))+1))
+		r.shortenPrefix(query)
 	}
 	w.setState(c, stateWaiting)
 	w.requestCount++

@@ -136,7 +136,7 @@ func (m *Query) GetExpectedRoundTrip() time.Duration { return m.ExpectedRoundTri
 // GetExpectedReplySize estimates the encoded reply to an anonymous request, so
 // that the transport can pad a first request enough to be answered at once.
 func GetExpectedReplySize(request Message) int {
-	const headerSize, contactSize, viewSize, pageSize, digestsSize, nextHopCount = 50, 44, 2400, 400, 200, 6
+	const headerSize, contactSize, viewSize, pageSize, digestsSize, nextHopCount = 50, 44, 3000, 400, 200, 6
 	query, isQuery := request.(*Query)
 	if !isQuery {
 		return MaxContactCount * contactSize
