@@ -77,7 +77,10 @@ func writeStatus(output io.Writer, status httpapi.Status) error {
 		fmt.Fprintf(table, "policy\t%s: readers need version %d, writes need keyspaces %v\n",
 			strings.TrimSpace(fmt.Sprint(p.Sequence, " ", escapeControlCharacters(p.Extension))), p.MinReadVersion, p.Required)
 	}
-	fmt.Fprintf(table, "provided\t%d\n", status.ProvidedCount)
+	fmt.Fprintf(table, "provided\t%d, with a backlog of at most %d\n", status.ProvidedCount, status.Provider.UnconfirmedCount)
+	if status.Provider.IsAtRisk {
+		fmt.Fprintln(table, "\trecords will lapse unless their renewal is confirmed soon")
+	}
 	for _, space := range status.Keyspaces {
 		fmt.Fprintf(table, "keyspace v%d\t%d contacts", space.Keyspace, space.ContactCount)
 		if status.Role == config.RoleServer {

@@ -3,7 +3,9 @@ package e2e
 import (
 	"fmt"
 	"net/http"
+	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -54,4 +56,67 @@ func TestAlertRulesFireAsSpecified(t *testing.T) {
 	t.Parallel()
 	requireTools(t, "promtool")
 	runTool(t, filepath.Join(repositoryRoot, "deploy"), "promtool", "test", "rules", "alerts_test.yml")
+}
+
+var (
+	selectorPattern = regexp.MustCompile(`(wayfern_\w+)(?:\{(\w+)=~?"([^"]*)"\})?`)
+	groupingPattern = regexp.MustCompile(`by \(keyspace\) \((\w+)`)
+)
+
+// checkAlertMetrics reports each selector of the alert rules that matches no
+// series in exposition.
+func checkAlertMetrics(t *testing.T, exposition string) {
+	t.Helper()
+	rules, err := os.ReadFile(filepath.Join(repositoryRoot, "deploy", "alerts.yml"))
+	requireNoError(t, err)
+	var patterns []string
+	for _, match := range selectorPattern.FindAllStringSubmatch(string(rules), -1) {
+		if match[2] == "" {
+			patterns = append(patterns, match[1]+`[{ ]`)
+			continue
+		}
+		for value := range strings.SplitSeq(match[3], "|") {
+			patterns = append(patterns, fmt.Sprintf(`%s\{.*%s="%s"`, match[1], match[2], value))
+		}
+	}
+	for _, match := range groupingPattern.FindAllStringSubmatch(string(rules), -1) {
+		patterns = append(patterns, match[1]+`\{keyspace=`)
+	}
+	if len(patterns) < 10 {
+		t.Errorf("the alert rules have only the selectors %q", patterns)
+	}
+	for _, pattern := range patterns {
+		if !regexp.MustCompile(`(?m)^` + pattern).MatchString(exposition) {
+			t.Errorf("no process exports %s", pattern)
+		}
+	}
+}
+
+func TestStatusPageAndMetricsDescribeTheNetwork(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, "--servers 12 --upgraded 0.75 --upgraded-clients 0.75 --coordinators 1")
+	clients, servers := network.getPeers(roleClient), network.getPeers(roleServer)
+	newClient, oldClient, coordinator := clients[0], clients[3], network.getPeers(roleCoordinator)[0]
+	network.waitForPhase(devnet.PhasePreferNew)
+	requireFound(t, provideRecords(t, 7, newClient), newClient)
+	requireNotFound(t, newCID(), newClient)
+	waitForResponse(t, coordinator, "/metrics", http.StatusOK, "wayfern_migration_adoption_ratio 0.75")
+	checkAlertMetrics(t, fetchPath(t, coordinator, "/metrics").body+fetchPath(t, newClient, "/metrics").body+fetchPath(t, servers[0], "/metrics").body)
+
+	waitForPage(t, newClient.API, newClient.PeerID.String(), `>ready<`, `aria-current="step">prefer-new<`, `Waiting for </strong>more servers to upgrade`,
+		`>9 of 12 upgraded<`, `>new-only gate, 95%<`, `class="series first" d="M[\d.,HV]+"`, `v2 coverage: all ranges healthy`,
+		`>found</span></td><td>7</td><td>[\d.]+ m?s<`, `>not found</span></td><td>1<`, `Provided</dt><dd>7<`, `Backlog</dt><dd>0<`)
+	waitForPage(t, coordinator.API, `leading coordinator`, `aria-current="step">prefer-new<`, `v1 replicas: all ranges healthy`, `id="lookups" hidden`)
+	waitForPage(t, oldClient.API, `Servers in v2</dt><dd>9<`, `writes need v1 and v2`, `v2 replicas: all ranges healthy`)
+	if script := fetchPath(t, oldClient, "/status/panel.js").body; strings.Contains(script, devnet.PhasePreferNew) {
+		t.Error("the old software serves the script that draws phases")
+	}
+
+	// Without the coordinator, the replica sets keep these servers.
+	network.killPeers(append(servers[:5:5], coordinator)...)
+	waitForPage(t, newClient.API, `Not updated: no coordinator could answer`, `last known replica sets`,
+		`v1 replicas: 64 of 64 ranges degraded`, `7 of 12 replicas answer`, `v1 coverage: 64 of 64 cannot prove absence`)
+	network.killPeers(servers[5])
+	runCommand(t, newVersion, "provide", "--api", newClient.API, "--timeout", "1s", newCID(), newCID())
+	waitForPage(t, newClient.API, `v1 replicas: 64 of 64 cannot confirm writes`, `Backlog</dt><dd>2<`)
 }

@@ -43,6 +43,24 @@ func renderPage(t *testing.T, url string) string {
 	return string(document)
 }
 
+// waitForPage waits until the document at url matches every pattern.
+func waitForPage(t *testing.T, url string, patterns ...string) {
+	t.Helper()
+	var document string
+	waitUntil(t, func() error {
+		document = renderPage(t, url)
+		for _, pattern := range patterns {
+			if !regexp.MustCompile(pattern).MatchString(document) {
+				return fmt.Errorf("the page does not match %s:\n%s", pattern, regexp.MustCompile(`<span class="\w+" title=.*?</span>`).ReplaceAllString(document, ""))
+			}
+		}
+		return nil
+	})
+	if strings.Contains(document, "NaN") || strings.Contains(document, "undefined") {
+		t.Errorf("the page has a missing value:\n%s", document)
+	}
+}
+
 func TestStatusPageShowsPeersTextAsText(t *testing.T) {
 	t.Parallel()
 	const markup = `"><img id=injected src=x><script>document.write(1)</script>`

@@ -63,7 +63,7 @@ export function drawAnnounces(activity) {
     ...activity.is_at_risk ? [createNotice("failing", "Records will lapse unless their renewal is confirmed soon.")] : [],
     createFigures([
       ["Provided", formatCount(activity.provided_count), "content ids"],
-      ["Backlog", formatCount(counts[counts.length - 1]), "not yet confirmed"],
+      ["Backlog", formatCount(counts[counts.length - 1]), "at most, to be confirmed"],
       ["Peak", formatCount(peak), "of the backlog"],
     ]),
     drawChart({
