@@ -30,6 +30,7 @@ func requireNoError(t *testing.T, err error) {
 }
 
 func TestBothSystemsAnswerTheSameLookups(t *testing.T) {
+	t.Parallel()
 	s, err := scenario.Load("../scenarios/lookup-small.json")
 	requireNoError(t, err)
 	executable, err := os.Executable()

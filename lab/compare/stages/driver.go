@@ -73,7 +73,7 @@ func RunSystem(ctx context.Context, s *scenario.Scenario, options Options) (*Run
 	}
 	d := &driver{scenario: s, options: options, plan: plan, random: rand.New(rand.NewPCG(s.Seed, 0)), startTime: time.Now(), cohorts: map[string][]*fleet.Node{}}
 	run := &Run{}
-	fleetConfig := fleet.Config{Config: plan.Config, IsUnshaped: hasAction(s, scenario.StageAnswer, nil)}
+	fleetConfig := fleet.Config{Config: plan.Config, IsUnshaped: hasAction(s, scenario.StageAnswer)}
 	err = fleet.WithLocalFleet(fleetConfig, options.Fleet, options.PeerWorkerCommand, func(f *fleet.Fleet) error {
 		if d.fleet, d.system = f, (&wayfernSystem{d}); d.isPeer() {
 			d.system = newPeerSystem(d)
@@ -102,9 +102,9 @@ func (d *driver) warmUp(ctx context.Context) (err error) {
 		return err
 	}
 	members := slices.DeleteFunc(slices.Clone(d.plan.Members), func(member runner.Member) bool {
-		return member.Role == config.RoleClient || hasAction(d.scenario, scenario.StageChurn, func(stage scenario.Stage) bool { return stage.Cohort == member.Cohort })
+		return member.Role == config.RoleClient || isReplacement(d.scenario, member.Cohort)
 	})
-	if hasAction(d.scenario, scenario.StageAnswer, nil) {
+	if hasAction(d.scenario, scenario.StageAnswer) {
 		for _, member := range members {
 			d.fleet.Isolate(member.ID)
 		}

@@ -5,11 +5,16 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/lab/scenario"
 )
 
-// minScaledIDCount keeps Narrow from shrinking a small provider.
-const minScaledIDCount = 1000
+const (
+	// minScaledIDCount keeps Narrow from shrinking a small provider.
+	minScaledIDCount = 1000
+	// maxRunIDCount bounds the memory of the catalog, at about 50 bytes an id.
+	maxRunIDCount = 100_000_000
+)
 
 // Validate reports the parts of a valid scenario that its stages would ignore.
 func Validate(s *scenario.Scenario) error {
@@ -22,16 +27,34 @@ func Validate(s *scenario.Scenario) error {
 			defects = append(defects, fmt.Errorf("cohorts[%d]: stages excludes churn and more than 1 point in upgraded", i))
 		}
 	}
+	idCount, firstServerCount := 0, 0
+	for _, cohort := range s.Cohorts {
+		if cohort.Role == config.RoleServer && !isReplacement(s, cohort.Name) {
+			firstServerCount += cohort.Count
+		}
+	}
 	for i, stage := range s.Stages {
+		memberCount := s.Cohorts[s.FindCohort(stage.Cohort)].Count
+		if idCount += max(stage.IDCount, stage.PeerIDCount) * memberCount; stage.Action == scenario.StageChurn && memberCount >= firstServerCount {
+			defects = append(defects, fmt.Errorf("stages[%d].cohort has as many servers as the rest of the network, %d, or more", i, firstServerCount))
+		}
 		if stage.Action == scenario.StageAnswer && len(s.Network.Regions) > 0 {
 			defects = append(defects, fmt.Errorf("stages[%d]: the action answer uses plain sockets, and excludes network.regions", i))
 		}
 	}
+	if idCount > maxRunIDCount {
+		defects = append(defects, fmt.Errorf("the providers announce %d ids in all stages, expected at most %d", idCount, maxRunIDCount))
+	}
 	return errors.Join(defects...)
 }
 
-func hasAction(s *scenario.Scenario, action scenario.StageAction, isMatch func(scenario.Stage) bool) bool {
-	return slices.ContainsFunc(s.Stages, func(stage scenario.Stage) bool { return stage.Action == action && (isMatch == nil || isMatch(stage)) })
+// isReplacement reports whether cohort joins only in a stage with the action churn.
+func isReplacement(s *scenario.Scenario, cohort string) bool {
+	return slices.ContainsFunc(s.Stages, func(stage scenario.Stage) bool { return stage.Action == scenario.StageChurn && stage.Cohort == cohort })
+}
+
+func hasAction(s *scenario.Scenario, action scenario.StageAction) bool {
+	return slices.ContainsFunc(s.Stages, func(stage scenario.Stage) bool { return stage.Action == action })
 }
 
 // Narrow keeps only the stages in names, unless that is empty, and scales all

@@ -32,7 +32,7 @@ type peerSystem struct {
 }
 
 func newPeerSystem(d *driver) *peerSystem {
-	return &peerSystem{d, peernet.Network{Fleet: d.fleet, Seed: d.scenario.Seed, HasSteadyRefresh: hasAction(d.scenario, scenario.StageUpkeep, nil)}}
+	return &peerSystem{d, peernet.Network{Fleet: d.fleet, Seed: d.scenario.Seed, HasSteadyRefresh: hasAction(d.scenario, scenario.StageUpkeep)}}
 }
 
 func (s *peerSystem) warmUp(ctx context.Context, members []runner.Member) ([]*fleet.Node, error) {
