@@ -2,7 +2,7 @@
 //
 // The scenario engine runs Wayfern. The starts, stops, announces and lookups in
 // its history are then replayed on the peer, at the same times and with the
-// same keys and links. docs/performance.md describes the method.
+// same keys and links. docs/benchmarks.md describes the method.
 package compare
 
 import (
