@@ -121,6 +121,37 @@ func BenchmarkSmallCall(b *testing.B) {
 	}
 }
 
+// BenchmarkContactMemory reports what both ends hold after one call.
+func BenchmarkContactMemory(b *testing.B) {
+	const serverCount = 100
+	for name, newCall := range map[string]newCallFunc{"datagram": newDatagramCall(CallOptions{ExpectedReplySize: benchmarkReplySize}), "quic": newQUICCall} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				client, _ := openBenchmarkPeer(b, 0)
+				calls := make([]func(bool), serverCount)
+				for index := range calls {
+					server, to := openBenchmarkPeer(b, 0)
+					calls[index] = newCall(b, client, server, to)
+				}
+				before := measureMemory()
+				for _, call := range calls {
+					call(true)
+				}
+				b.ReportMetric((measureMemory()-before)/serverCount, "B/contact")
+			}
+		})
+	}
+}
+
+// measureMemory returns the live heap and the goroutines' stacks.
+func measureMemory() float64 {
+	var statistics runtime.MemStats
+	runtime.GC()
+	runtime.GC() // empties the pools
+	runtime.ReadMemStats(&statistics)
+	return float64(statistics.HeapAlloc + statistics.StackInuse)
+}
+
 func BenchmarkLargeReply(b *testing.B) {
 	client, _ := openBenchmarkPeer(b, 0)
 	_, to := openBenchmarkPeer(b, 0)
@@ -161,19 +192,13 @@ func BenchmarkFirstContactBurst(b *testing.B) {
 // BenchmarkIdleMemory reports what a full mesh retains once its cached calls have expired.
 func BenchmarkIdleMemory(b *testing.B) {
 	const peerCount = 300
-	measureHeap := func() float64 {
-		var statistics runtime.MemStats
-		runtime.GC()
-		runtime.ReadMemStats(&statistics)
-		return float64(statistics.HeapAlloc)
-	}
 	for b.Loop() {
-		initialHeap, initialGoroutineCount := measureHeap(), runtime.NumGoroutine()
+		initialHeap, initialGoroutineCount := measureMemory(), runtime.NumGoroutine()
 		peers, endpoints := make([]*Transport, peerCount), make([]identity.Endpoint, peerCount)
 		for index := range peers {
 			peers[index], endpoints[index] = openBenchmarkPeer(b, 0)
 		}
-		openHeap := measureHeap()
+		openHeap := measureMemory()
 		var callers sync.WaitGroup
 		for _, peer := range peers {
 			callers.Go(func() {
@@ -185,7 +210,7 @@ func BenchmarkIdleMemory(b *testing.B) {
 		callers.Wait()
 		time.Sleep(2 * callRetention)
 		b.ReportMetric((openHeap-initialHeap)/peerCount, "B/transport")
-		b.ReportMetric((measureHeap()-openHeap)/(peerCount*(peerCount-1)), "B/session-pair")
+		b.ReportMetric((measureMemory()-openHeap)/(peerCount*(peerCount-1)), "B/session-pair")
 		b.ReportMetric(float64(runtime.NumGoroutine()-initialGoroutineCount)/peerCount, "goroutines/transport")
 	}
 }
