@@ -51,7 +51,8 @@ func newServer(config Config, socket *socket, bulk *bulkTransport) *server {
 		}
 	}
 	s.agreements, s.proofs, s.preferred = newHandshakeQueue(processPacket), newHandshakeQueue(processPacket), newHandshakeQueue(processPacket)
-	bulk.findTransfer = s.findTransfer
+	bulk.findTransfer, bulk.serveRead = s.findTransfer, s.serveQUICRead
+	bulk.hasIssuedTicket.Store(usesQUICReads)
 	return s
 }
 
