@@ -32,7 +32,6 @@ type bulkTransport struct {
 	bootID  uint64
 	// findTransfer returns the transfer that a ticket authorizes, or nil.
 	findTransfer func(ticket) *inboundTransfer
-	serveRead    func(*quic.Stream, *quic.Conn) bool
 	// hasIssuedTicket reports that inbound connections are expected.
 	hasIssuedTicket atomic.Bool
 	listenOnce      sync.Once
@@ -63,13 +62,9 @@ func newBulkTransport(config Config, socket *socket) *bulkTransport {
 }
 
 func newQUICConfig() *quic.Config {
-	idleTimeout := quicIdleTimeout
-	if usesQUICReads {
-		idleTimeout = 5 * time.Minute // only the pool's size ends a connection
-	}
 	return &quic.Config{
 		Versions:                []quic.Version{quic.Version1},
-		MaxIdleTimeout:          idleTimeout,
+		MaxIdleTimeout:          quicIdleTimeout,
 		MaxIncomingStreams:      maxStreamCount,
 		MaxIncomingUniStreams:   -1,
 		InitialPacketSize:       maxPacketSize,

@@ -48,9 +48,6 @@ func (b *bulkTransport) runTransfer(ctx context.Context, to identity.Endpoint, o
 	if err := writeStream(stream, offer.ticket[:], upload); err != nil {
 		return nil, err
 	}
-	if downloadSize < 0 {
-		return io.ReadAll(io.LimitReader(stream, MaxPayloadSize))
-	}
 	return readStream(stream, downloadSize)
 }
 

@@ -87,11 +87,6 @@ func (b *bulkTransport) serveStream(entry *poolEntry, stream *quic.Stream) bool 
 	if _, err := io.ReadFull(stream, t[:]); err != nil {
 		return false
 	}
-	if usesQUICReads && t == (ticket{}) {
-		b.inbound.addUsers(entry, 1)
-		defer b.inbound.addUsers(entry, -1)
-		return b.serveRead(stream, entry.conn)
-	}
 	transfer := b.findTransfer(t)
 	if transfer == nil {
 		return false

@@ -51,8 +51,7 @@ func newServer(config Config, socket *socket, bulk *bulkTransport) *server {
 		}
 	}
 	s.agreements, s.proofs, s.preferred = newHandshakeQueue(processPacket), newHandshakeQueue(processPacket), newHandshakeQueue(processPacket)
-	bulk.findTransfer, bulk.serveRead = s.findTransfer, s.serveQUICRead
-	bulk.hasIssuedTicket.Store(usesQUICReads)
+	bulk.findTransfer = s.findTransfer
 	return s
 }
 

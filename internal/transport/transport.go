@@ -166,9 +166,6 @@ func (t *Transport) Call(to identity.Endpoint, payload []byte, options CallOptio
 	if options.Timeout == 0 {
 		options.Timeout = DefaultTimeout
 	}
-	if usesQUICReads && !options.Authenticated {
-		return t.bulk.startQUICRead(to, payload, options.Timeout, done), nil
-	}
 	return t.client.startCall(to, payload, options, done)
 }
 
