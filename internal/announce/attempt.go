@@ -16,6 +16,8 @@ import (
 const (
 	// maxStoreSize keeps a Store, with a view and a credential, in datagrams.
 	maxStoreSize = 56_000
+	// storeConcurrency keeps a distant server as busy as a near one.
+	storeConcurrency = 4
 	// maxEntryOverhead is the encoding of an entry without its key and tag.
 	maxEntryOverhead = 108
 	// minAttemptDuration lets all replicas on a fast network count as holders.
@@ -147,46 +149,66 @@ func (a *regionAttempt) send(server identity.Endpoint, share []*cell) {
 	})
 }
 
-// push sends the records of cells, one Store at a time.
+// push sends the records of cells, with up to storeConcurrency requests in flight.
 func (a *regionAttempt) push(e *exchange, cells []*cell) {
 	var credential *view.View
 	if a.write.GetCredential != nil {
 		credential = a.write.GetCredential(a.view)
 	}
-	cellIndex, offset := 0, 0
-	var sendNext func([]wire.CellDigest, error)
-	sendNext = func(_ []wire.CellDigest, err error) {
-		if err != nil || cellIndex == len(cells) {
-			if err == nil {
-				a.settled[e.server.ID] = e.receipt.IsSettled
-				a.addReceipt(cells, e.receipt)
-			}
-			a.finishServer()
+	cursor, runningCount, hasFailed := cellCursor{cells: cells}, 0, false
+	var sendMore func()
+	finishRequest := func(_ []wire.CellDigest, err error) {
+		if runningCount--; hasFailed {
 			return
 		}
-		var indexes []int
-		var leases []*record.Lease
-		size := 0
-		for cellIndex < len(cells) && size < maxStoreSize && len(indexes) < record.MaxBatchSize {
-			index := cells[cellIndex].indexes[offset]
-			r := &a.write.Records[index]
-			if indexes, size = append(indexes, index), size+maxEntryOverhead+len(r.Entry.Key)+len(r.Entry.Tag); !slices.Contains(leases, r.Lease) {
-				leases, size = append(leases, r.Lease), size+getLeaseSize(r.Lease)
-			}
-			if offset++; offset == len(cells[cellIndex].indexes) {
-				cellIndex, offset = cellIndex+1, 0
-			}
+		if hasFailed = err != nil; hasFailed {
+			a.finishServer()
+		} else {
+			sendMore()
 		}
-		a.isLong, a.write.hasPushed = a.isLong || cellIndex < len(cells), true
-		e.send(&request{size: size, recordCount: len(indexes), done: sendNext, newMessage: func(context wire.Context) wire.Message {
-			entries := make([]record.Entry, len(indexes))
-			for i, index := range indexes {
-				entries[i] = a.write.Records[index].Entry
-			}
-			return &wire.Store{Context: context, Credential: credential, Batch: record.Batch{Entries: entries, Leases: leases}}
-		}})
 	}
-	sendNext(nil, nil)
+	sendMore = func() {
+		if runningCount == 0 && len(cursor.cells) == 0 {
+			a.settled[e.server.ID] = e.receipt.IsSettled
+			a.addReceipt(cells, e.receipt)
+			a.finishServer()
+		}
+		// The first reply shows that the server is alive and has room.
+		for len(cursor.cells) > 0 && (runningCount == 0 || e.received != nil && runningCount < storeConcurrency) {
+			indexes, leases, size := cursor.takeBatch(a.write.Records)
+			a.isLong, a.write.hasPushed = a.isLong || len(cursor.cells) > 0, true
+			runningCount++
+			e.send(&request{size: size, recordCount: len(indexes), done: finishRequest, newMessage: func(context wire.Context) wire.Message {
+				entries := make([]record.Entry, len(indexes))
+				for i, index := range indexes {
+					entries[i] = a.write.Records[index].Entry
+				}
+				return &wire.Store{Context: context, Credential: credential, Batch: record.Batch{Entries: entries, Leases: leases}}
+			}})
+		}
+	}
+	sendMore()
+}
+
+// cellCursor is the records of cells, from offset in the first.
+type cellCursor struct {
+	cells  []*cell
+	offset int
+}
+
+// takeBatch removes the records of one Store, and returns its estimated size.
+func (c *cellCursor) takeBatch(records []record.Record) (indexes []int, leases []*record.Lease, size int) {
+	for len(c.cells) > 0 && size < maxStoreSize && len(indexes) < record.MaxBatchSize {
+		index := c.cells[0].indexes[c.offset]
+		r := &records[index]
+		if indexes, size = append(indexes, index), size+maxEntryOverhead+len(r.Entry.Key)+len(r.Entry.Tag); !slices.Contains(leases, r.Lease) {
+			leases, size = append(leases, r.Lease), size+getLeaseSize(r.Lease)
+		}
+		if c.offset++; c.offset == len(c.cells[0].indexes) {
+			c.cells, c.offset = c.cells[1:], 0
+		}
+	}
+	return indexes, leases, size
 }
 
 func (a *regionAttempt) stopIfSuperseded() {

@@ -15,7 +15,7 @@ import (
 const (
 	// signChunkSize is about 40 ms of signing, and signConcurrency bounds its cores.
 	signChunkSize   = 2048
-	signConcurrency = 4
+	signConcurrency = 2
 )
 
 // batch is distinct items in memory, and leases that cover them.

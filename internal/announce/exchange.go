@@ -76,15 +76,14 @@ func getRetryDelay(router *routing.Router, failureCount int) time.Duration {
 	return min(router.GetHedgeDelay()<<min(failureCount, 8), router.Network.RenewInterval)
 }
 
-// exchange is a round's requests to one server, one at a time.
+// exchange is a round's requests to one server.
 type exchange struct {
 	*round
 	server identity.Endpoint
 	// receipt holds for every request so far.
 	receipt wire.Receipt
 	// received is the context of the last reply.
-	received      *wire.Context
-	hasHandedOver bool
+	received *wire.Context
 }
 
 func (r *round) newExchange(server identity.Endpoint) *exchange {
@@ -97,9 +96,10 @@ type request struct {
 	size, recordCount int
 	newMessage        func(wire.Context) wire.Message
 	// done gets the cells of an ExtendReply. It does not run once the round has stopped.
-	done      func([]wire.CellDigest, error)
-	busyCount int
-	deadline  time.Duration
+	done          func([]wire.CellDigest, error)
+	busyCount     int
+	hasHandedOver bool
+	deadline      time.Duration
 }
 
 // extend sends leases, which cover about recordCount records of the server.
@@ -126,7 +126,7 @@ func getLeaseSize(lease *record.Lease) int {
 }
 
 func (e *exchange) send(r *request) {
-	e.throttle.submit(throttledRequest{r.size, func(finish func(isBusy bool)) bool {
+	e.throttle.submit(throttledRequest{e.server, r.size, func(finish func(isBusy bool)) bool {
 		if e.isStopped {
 			return false
 		}
@@ -169,8 +169,8 @@ func (e *exchange) handleReply(r *request, message wire.Message) {
 		return
 	}
 	// The next context carries the view that the server lacked.
-	if !receipt.IsAcknowledged && e.view != nil && e.received.ViewEpoch < e.view.Epoch && !e.hasHandedOver {
-		e.hasHandedOver = true
+	if !receipt.IsAcknowledged && e.view != nil && e.received.ViewEpoch < e.view.Epoch && !r.hasHandedOver {
+		r.hasHandedOver = true
 		e.send(r)
 		return
 	}

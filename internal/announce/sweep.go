@@ -92,6 +92,8 @@ func (s *sweep) writePages(version keyspace.Version, serials []record.SerialRang
 	p, pageSize := s.provider, maxPageSize
 	if version > p.getVersion() {
 		pageSize = delegatedPageSize
+	} else if !isRenewal { // signed records take more memory, and many requests anyway
+		pageSize /= 2
 	}
 	g := &pager{provider: p, version: version, serials: serials}
 	cursor, isAtEnd, isLoading := uint64(0), len(serials) == 0, false
@@ -123,7 +125,7 @@ func (s *sweep) writePages(version keyspace.Version, serials []record.SerialRang
 			if runningCount == 0 {
 				p.Router.AfterFunc(0, done)
 			}
-		case runningCount < regionConcurrency && itemCount <= pageSize:
+		case runningCount < regionConcurrency && itemCount <= min(2*pageSize, maxPageSize):
 			isLoading = true
 			g.seek(cursor, func(offset uint64, exists bool, err error) {
 				if err != nil || !exists {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/routing"
 )
 
@@ -31,7 +32,8 @@ type throttle struct {
 }
 
 type throttledRequest struct {
-	size int
+	server identity.Endpoint
+	size   int
 	// send returns false if it sent nothing. Otherwise it must call finish once.
 	send func(finish func(isBusy bool)) bool
 }
@@ -82,8 +84,9 @@ func (t *throttle) send(request throttledRequest) {
 	if !request.send(func(isBusy bool) { release(!isBusy) }) {
 		return
 	}
-	// A late request leaves the window, so that silent servers cannot fill it.
-	promptDelay := queueDelay + min(t.router.GetHedgeDelay(), t.router.Network.RequestTimeout/8)
+	// A late request leaves the window, so that silent servers cannot fill it. A
+	// prompt one may need a second round trip for a lost packet.
+	promptDelay := queueDelay + min(2*t.router.GetOverdueDelay(request.server), t.router.Network.RequestTimeout/4)
 	cancel, t.usedSize = t.router.AfterFunc(promptDelay, func() { release(false) }), t.usedSize+request.size
 	if t.maxRate > 0 {
 		t.nextSendTime = max(t.nextSendTime, t.router.Uptime()-queueDelay) + time.Duration(request.size)*time.Second/time.Duration(t.maxRate)

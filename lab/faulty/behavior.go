@@ -19,7 +19,7 @@ const (
 	// ForgedClaims returns claims with invalid signatures under authentic leases.
 	ForgedClaims Behavior = "forged_claims"
 	// ForgedLeases returns authentic claims under leases with a changed
-	// sequence, expiry and address.
+	// sequence and address, half of them with a changed expiry too.
 	ForgedLeases Behavior = "forged_leases"
 	// ExpiredRecords returns authentic records whose leases have expired.
 	ExpiredRecords Behavior = "expired_records"

@@ -78,7 +78,11 @@ func (f forger) forgeRecords(t *target, serial uint64) []record.Record {
 		records = append(records, stored...)
 		for index := range records {
 			lease := *records[index].Lease
-			lease.Sequence, lease.Expiry, lease.Addresses = lease.Sequence+sequenceLead, max(lease.Expiry+1, expiry.UnixMilli()), [][]byte{forgedAddress}
+			lease.Sequence, lease.Addresses = lease.Sequence+sequenceLead, [][]byte{forgedAddress}
+			// The checker reports a forged address only under an expiry that was signed.
+			if lease.Expiry = max(lease.Expiry, expiry.UnixMilli()); records[index].Entry.Claim.Serial%2 == 0 {
+				lease.Expiry++
+			}
 			records[index].Lease = &lease
 		}
 	case ExpiredRecords:

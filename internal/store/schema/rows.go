@@ -79,10 +79,11 @@ func decodeRow(reader kv.Reader, key, data []byte, value codec.Value) bool {
 	return err == nil
 }
 
-// getRow reports whether key exists and decodes into value.
-func getRow(reader kv.Reader, key []byte, value codec.Value) bool {
-	data, exists := reader.Get(key)
-	return exists && decodeRow(reader, key, data, value)
+// getRow decodes the row of key into value, and leaves value as it is if there is none.
+func getRow(reader kv.Reader, key []byte, value codec.Value) {
+	if data, exists := reader.Get(key); exists {
+		decodeRow(reader, key, data, value)
+	}
 }
 
 // counter is a row that is absent while it is 0.
