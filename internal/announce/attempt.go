@@ -211,8 +211,10 @@ func (c *cellCursor) takeBatch(records []record.Record) (indexes []int, leases [
 	return indexes, leases, size
 }
 
+// stopIfSuperseded lets a long attempt finish, or frequent view changes would keep
+// it at its first records. The next one then needs only digests.
 func (a *regionAttempt) stopIfSuperseded() {
-	if !a.isStopped && a.unconfirmedCount > 0 && a.isSuperseded() {
+	if !a.isStopped && !a.isLong && a.unconfirmedCount > 0 && a.isSuperseded() {
 		a.isStopped = true
 		a.timer.Schedule(0)
 	}

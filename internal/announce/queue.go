@@ -5,8 +5,11 @@ import (
 	"time"
 )
 
-// maxAnnounceCount bounds the announces in flight.
-const maxAnnounceCount = 64
+// No announce starts while this many, or this many ids, are in flight.
+const (
+	maxAnnounceCount  = 64
+	maxRunningIDCount = 4 * MaxCallSize
+)
 
 // call is one Provide.
 type call struct {
@@ -18,8 +21,8 @@ type call struct {
 // queue holds the calls that wait for an announce to end. They are then
 // announced together, so the cost per id falls as the load rises.
 type queue struct {
-	calls        []call
-	runningCount int
+	calls                        []call
+	runningCount, runningIDCount int
 }
 
 // multihashList is distinct multihashes in order of arrival.
@@ -38,7 +41,7 @@ func (l *multihashList) add(multihash []byte) {
 }
 
 func (p *Provider) startWaitingCalls() {
-	for q := &p.queue; q.runningCount < maxAnnounceCount && len(q.calls) > 0; {
+	for q := &p.queue; q.runningCount < maxAnnounceCount && q.runningIDCount < maxRunningIDCount && len(q.calls) > 0; {
 		var list multihashList
 		count := 0
 		for ; count < len(q.calls) && q.calls[count].timeout == q.calls[0].timeout && len(list.items)+len(q.calls[count].multihashes) <= MaxCallSize; count++ {
@@ -48,14 +51,14 @@ func (p *Provider) startWaitingCalls() {
 		}
 		calls := q.calls[:count:count]
 		q.calls = append([]call(nil), q.calls[count:]...)
-		q.runningCount++
+		q.runningCount, q.runningIDCount = q.runningCount+1, q.runningIDCount+len(list.items)
 		p.announceCalls(calls, list)
 	}
 }
 
 func (p *Provider) announceCalls(calls []call, list multihashList) {
 	release := func() {
-		p.queue.runningCount--
+		p.queue.runningCount, p.queue.runningIDCount = p.queue.runningCount-1, p.queue.runningIDCount-len(list.items)
 		p.startWaitingCalls()
 	}
 	var b batch

@@ -19,6 +19,8 @@ const (
 	// maxBlindRepeatCount is the number of records up to which a retry resends them
 	// instead of comparing digests.
 	maxBlindRepeatCount = 16
+	// maxLongAttemptCount is the attempts whose transfers do not count towards Timeout.
+	maxLongAttemptCount = 2
 	// maxInlineCount is the number of records whose hashes are cheaper than an Offload.
 	maxInlineCount = 256
 )
@@ -191,7 +193,7 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 
 func (w *Write) retryRegion(a *regionAttempt, done func()) {
 	remaining := slices.DeleteFunc(slices.Clone(a.indexes), func(index int) bool { return w.placements[index].IsConfirmed })
-	if len(remaining) < len(a.indexes) {
+	if len(remaining) < len(a.indexes) || a.isLong && a.number <= maxLongAttemptCount {
 		w.deadline = w.Router.Uptime() + w.Timeout
 	}
 	retry := func() { w.sweep(remaining, a, done) }
