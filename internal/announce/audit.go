@@ -67,6 +67,11 @@ func (p *Provider) isAuditCheaper(version keyspace.Version, recordCount int) boo
 	return recordCount > p.getCheckCost(version, 1)
 }
 
+// isSearchCheaper reports whether bisecting for missingCount records beats sending all recordCount.
+func (p *Provider) isSearchCheaper(version keyspace.Version, missingCount, recordCount int) bool {
+	return recordCount > missingCount*searchCheckCount*max(p.getCheckCost(version, 1), 1)
+}
+
 // start checks the catalog's serials within bounds. done gets those that must go
 // through bridges, which is bounds itself if a search for them is not worthwhile.
 func (a *audit) start(bounds record.SerialRange, done func(missing []record.SerialRange)) {
@@ -115,7 +120,7 @@ func (a *audit) check(bounds record.SerialRange, done func()) {
 			}
 		case c.isIncomplete:
 			a.onUnreachable(ranges[0].First)
-		case expected.Count > missingCount*searchCheckCount*max(p.getCheckCost(a.version, 1), 1):
+		case p.isSearchCheaper(a.version, missingCount, expected.Count):
 			a.check(record.SerialRange{First: bounds.First, Last: middle - 1}, func() { a.check(record.SerialRange{First: middle, Last: bounds.Last}, finish) })
 			return
 		default:

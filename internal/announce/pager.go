@@ -21,6 +21,8 @@ var allSerials = record.SerialRange{First: 1, Last: math.MaxUint64}
 type page struct {
 	batch
 	first, last uint64
+	// regionStart is the first offset of the region.
+	regionStart uint64
 	expiry      int64
 }
 
@@ -68,7 +70,7 @@ func (g *pager) load(first uint64, maxCount int, done func(*page, error)) {
 	p, result := g.provider, &page{first: first, last: math.MaxUint64}
 	read := func(v *view.View, _ []identity.Endpoint) {
 		if v != nil {
-			result.last = record.GetOffset(v.Prefix.Last())
+			result.regionStart, result.last = record.GetOffset(v.Prefix.First()), record.GetOffset(v.Prefix.Last())
 		}
 		// The expiry is fixed before the catalog is read, so an id that is withdrawn
 		// meanwhile gets none later than a lifetime after its withdrawal.

@@ -13,8 +13,9 @@ import (
 const (
 	// freshDivisor is the part of the interval in which new records need no renewal.
 	freshDivisor = 16
-	// resumeDivisor spreads providers that start together over this part of the interval.
-	resumeDivisor = 8
+	// resumeFactor spreads the overdue pages of providers that start together over
+	// this multiple of their delay, which adds about half to their usual traffic.
+	resumeFactor = 4
 	// auditDivisor is the part of the interval that a regular audit takes.
 	auditDivisor = 4
 	// maxSpread bounds the time in which a region's holders have different leases,
@@ -36,13 +37,16 @@ type rotation struct {
 	dueTime int64
 	// isResending means that holders lacked records of the last page.
 	isResending bool
+	// isResuming is set until the first due time after a restart is known.
+	isResuming bool
 }
 
-func (p *Provider) addRotation(version keyspace.Version, s schedule) {
+func (p *Provider) addRotation(version keyspace.Version, s schedule) *rotation {
 	r := &rotation{schedule: s, pager: pager{provider: p, version: version, serials: []record.SerialRange{allSerials}}, isResending: s.resendCount > 0}
 	r.timer, p.rotations[version] = host.NewTimer(p.Router, r.step), r
 	r.timer.Schedule(p.Router.Network.ReannounceInterval / bucketCount / bucketCount)
 	p.checkTimer.Schedule(host.Jitter(p.Router, p.Router.Network.ReannounceInterval/bucketCount))
+	return r
 }
 
 // startRotations adds the missing rotations. They start at a random offset, which
@@ -59,19 +63,15 @@ func (p *Provider) startRotations() {
 			s.setExpiries(getExpiry(network, now.Add(-network.RecordLifetime/reuseDivisor)))
 			if p.Catalog.GetCount() == 0 {
 				s.freshUntil = now.Add(network.ReannounceInterval / freshDivisor).UnixMilli()
-			} else {
-				s.resendCount = bucketCount + 1
 			}
 		}
-		p.addRotation(version, *s)
+		p.addRotation(version, *s).isResending = s.freshUntil == 0
 	}
 }
 
 // resumeRotations continues the saved schedules. The time that the peer was
 // stopped is not made up for, unless records would lapse.
 func (p *Provider) resumeRotations(saved *savedState) {
-	delay := time.Duration(p.Router.Random().Float64() * float64(p.Router.Network.ReannounceInterval/resumeDivisor))
-	now := p.Router.Now()
 	for index, s := range saved.schedules {
 		if s == nil {
 			continue
@@ -80,10 +80,7 @@ func (p *Provider) resumeRotations(saved *savedState) {
 		if version > keyspace.BaseVersion && saved.software != p.getVersion() { // the catalog has another order
 			s.setExpiries(s.getEarliestExpiry())
 		}
-		if s.cursorTime < now.UnixMilli() {
-			s.cursorTime = now.Add(delay).UnixMilli()
-		}
-		p.addRotation(version, *s)
+		p.addRotation(version, *s).isResuming = true
 	}
 	p.startRotations()
 }
@@ -126,8 +123,13 @@ func (r *rotation) step() {
 // wait reports whether dueTime is in the future, and then schedules the next step.
 func (r *rotation) wait(dueTime int64) bool {
 	router := r.provider.Router
-	r.dueTime = dueTime
-	delay := time.Duration(dueTime-router.Now().UnixMilli()) * time.Millisecond
+	now := router.Now().UnixMilli()
+	if slack := r.getEarliestExpiry() - getMargin(router.Network).Milliseconds() - now; r.isResuming && dueTime < now {
+		shift := now - dueTime + router.Random().Int64N(max(min(resumeFactor*(now-dueTime), slack/2), 1))
+		r.cursorTime, dueTime = r.cursorTime+shift, dueTime+shift
+	}
+	r.dueTime, r.isResuming = dueTime, false
+	delay := time.Duration(dueTime-now) * time.Millisecond
 	if delay > 0 { // the wall clock may jump
 		r.timer.Schedule(min(delay, router.Network.ReannounceInterval/freshDivisor))
 	}
@@ -165,7 +167,11 @@ func (r *rotation) renewPage(loaded *page, err error) {
 		return
 	}
 	p, network, now := r.provider, r.provider.Router.Network, r.provider.Router.Now().UnixMilli()
-	previous, isFresh := r.schedule, now < r.freshUntil
+	// The region in which the cursor started is renewed whole when the cursor returns.
+	previous, isFresh := r.schedule, now < r.freshUntil || r.freshUntil != 0 && loaded.regionStart < r.cursor && r.cursor <= loaded.first
+	if now >= r.freshUntil {
+		r.freshUntil = 0
+	}
 	// A page that is late delays the next ones, beyond a small tolerance for timers.
 	startTime := max(r.dueTime, now-(network.ReannounceInterval/freshDivisor).Milliseconds())
 	next := previous
@@ -202,11 +208,20 @@ func (r *rotation) stepAudit() {
 		delay := time.Duration(p.Router.Random().Float64() * float64(network.ReannounceInterval-network.ReannounceInterval/freshDivisor))
 		r.cursorTime, r.freshUntil = r.freshUntil+delay.Milliseconds(), 0
 	}
-	if r.wait(min(r.cursorTime, r.getEarliestExpiry()-getMargin(network).Milliseconds())) {
+	deadline := r.getEarliestExpiry() - getMargin(network).Milliseconds()
+	if r.wait(min(r.cursorTime, deadline)) {
+		return
+	}
+	// Many ids that are still being announced would look lost.
+	if now.UnixMilli() < deadline && !p.isSearchCheaper(r.version, p.getPending().count, p.Catalog.GetCount()) {
+		r.retryLater(nil)
 		return
 	}
 	s := &sweep{provider: p, serials: allSerials, timeout: DefaultTimeout, confirmedExpiry: r.getEarliestExpiry()}
 	spread := min(network.ReannounceInterval/auditDivisor, (time.UnixMilli(s.confirmedExpiry).Sub(now)-getMargin(network))/2)
+	if r.isResending { // the keyspace is new, and probably lacks the records
+		spread, r.isResending = 0, false
+	}
 	s.audit(r.version, max(spread, 0), func(missing []record.SerialRange) {
 		if len(missing) > 0 && missing[0].First == allSerials.First {
 			r.cursorTime, r.resendCount = p.Router.Now().UnixMilli(), bucketCount+1

@@ -25,7 +25,8 @@ type schedule struct {
 	// cursor's bucket, or 0.
 	expiries   [bucketCount]int64
 	openExpiry int64
-	// freshUntil skips earlier pages, whose items were all announced just now.
+	// freshUntil skips earlier pages, whose items were all announced just now. It
+	// is 0 once the cursor has passed a page after that.
 	freshUntil int64
 	// resendCount is the buckets that must be passed before holders can be
 	// expected to have the records.

@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
@@ -13,7 +14,7 @@ const (
 	minWindow = 128 << 10
 	maxWindow = 16 << 20
 	// maxUnthrottledSize lets a single announce pass a bulk transfer.
-	maxUnthrottledSize = 1000
+	maxUnthrottledSize = 2000
 	// queueDelay is the delay that a bulk transfer may add to the median request.
 	queueDelay = 100 * time.Millisecond
 )
@@ -26,9 +27,11 @@ type throttle struct {
 	maxRate int
 
 	window, usedSize int
-	waiting          []throttledRequest
-	nextSendTime     time.Duration
-	timer            *host.Timer
+	// flights is in order of sending.
+	flights      []*flight
+	waiting      []throttledRequest
+	nextSendTime time.Duration
+	timer        *host.Timer
 }
 
 type throttledRequest struct {
@@ -66,31 +69,64 @@ func (t *throttle) sendWaiting() {
 	}
 }
 
+// flight is a request in the window.
+type flight struct {
+	size int
+	// isOvertaken means that a later request has its reply, so this one has left the link.
+	isLate, isOvertaken bool
+	timer               *host.Timer
+}
+
 func (t *throttle) send(request throttledRequest) {
-	var cancel func()
-	release := func(isPrompt bool) {
-		if cancel == nil {
-			return
-		}
-		cancel()
-		cancel, t.usedSize = nil, t.usedSize-request.size
-		if !isPrompt {
-			t.window = max(t.window-request.size, minWindow)
-		} else if len(t.waiting) > 0 {
-			t.window = min(t.window+request.size, maxWindow)
-		}
-		t.sendWaiting()
-	}
-	if !request.send(func(isBusy bool) { release(!isBusy) }) {
+	f := &flight{size: request.size}
+	if !request.send(func(isBusy bool) { t.finish(f, isBusy) }) {
 		return
 	}
-	// A late request leaves the window, so that silent servers cannot fill it. A
-	// prompt one may need a second round trip for a lost packet.
-	promptDelay := queueDelay + min(2*t.router.GetOverdueDelay(request.server), t.router.Network.RequestTimeout/4)
-	cancel, t.usedSize = t.router.AfterFunc(promptDelay, func() { release(false) }), t.usedSize+request.size
+	requestTimeout := t.router.Network.RequestTimeout
+	f.timer = host.NewTimer(t.router, func() {
+		if f.isLate || f.isOvertaken { // silent servers must not fill the window
+			t.remove(f)
+		} else {
+			f.timer.Schedule(requestTimeout / 4)
+		}
+		t.markLate(f)
+		t.sendWaiting()
+	})
+	// A prompt request may need a second round trip for a lost packet.
+	f.timer.Schedule(queueDelay + min(2*t.router.GetOverdueDelay(request.server), requestTimeout/4))
+	t.flights, t.usedSize = append(t.flights, f), t.usedSize+f.size
 	if t.maxRate > 0 {
-		t.nextSendTime = max(t.nextSendTime, t.router.Uptime()-queueDelay) + time.Duration(request.size)*time.Second/time.Duration(t.maxRate)
+		t.nextSendTime = max(t.nextSendTime, t.router.Uptime()-queueDelay) + time.Duration(f.size)*time.Second/time.Duration(t.maxRate)
 	}
+}
+
+func (t *throttle) markLate(f *flight) {
+	if !f.isLate {
+		f.isLate, t.window = true, max(t.window-f.size, minWindow)
+	}
+}
+
+func (t *throttle) remove(f *flight) {
+	f.timer.Stop()
+	t.flights, t.usedSize = slices.DeleteFunc(t.flights, func(other *flight) bool { return other == f }), t.usedSize-f.size
+}
+
+func (t *throttle) finish(f *flight, isBusy bool) {
+	index := slices.Index(t.flights, f)
+	if index < 0 {
+		return
+	}
+	for _, earlier := range slices.Clone(t.flights[:index]) {
+		if earlier.isOvertaken = true; earlier.isLate {
+			t.remove(earlier)
+		}
+	}
+	if t.remove(f); isBusy {
+		t.markLate(f)
+	} else if !f.isLate && len(t.waiting) > 0 {
+		t.window = min(t.window+f.size, maxWindow)
+	}
+	t.sendWaiting()
 }
 
 // isFull reports whether a request is waiting.

@@ -33,7 +33,7 @@ type tuning func(*pebble.Options)
 
 // tuneForCatalog suits hundreds of millions of random inserts.
 func tuneForCatalog(options *pebble.Options) {
-	options.CacheSize, options.MemTableSize = 64<<20, 16<<20
+	options.CacheSize, options.MemTableSize = 48<<20, 16<<20
 	options.CompactionConcurrencyRange = func() (int, int) { return 2, 2 }
 }
 
