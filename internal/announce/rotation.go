@@ -60,7 +60,7 @@ func (p *Provider) startRotations() {
 		}
 		if s == nil {
 			s = &schedule{cursor: p.Router.Random().Uint64(), cursorTime: now.UnixMilli()}
-			s.setExpiries(getExpiry(network, now.Add(-network.RecordLifetime/reuseDivisor)))
+			s.setExpiries(getExpiry(network, now.Add(-network.ReannounceInterval/reuseDivisor)))
 			if p.Catalog.GetCount() == 0 {
 				s.freshUntil = now.Add(network.ReannounceInterval / freshDivisor).UnixMilli()
 			}

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// reuseDivisor makes an expiry serve for this part of the record lifetime, so
-	// that servers verify and store few leases.
-	reuseDivisor = 100
+	// reuseDivisor makes an expiry serve for this part of the re-announce interval,
+	// so that servers verify and store few leases.
+	reuseDivisor = 48
 	// sharedSerialCount is the serials that a shared lease covers.
 	sharedSerialCount = 1 << 16
 )
@@ -36,7 +36,7 @@ func getExpiry(network *config.Network, now time.Time) int64 {
 // isReusable reports whether expiry is about what a new lease would have.
 func isReusable(network *config.Network, now time.Time, expiry int64) bool {
 	age := time.Duration(getExpiry(network, now)-expiry) * time.Millisecond
-	return expiry != 0 && age >= 0 && age < network.RecordLifetime/reuseDivisor
+	return expiry != 0 && age >= 0 && age < network.ReannounceInterval/reuseDivisor
 }
 
 // signLeases covers serials. They must have been in the catalog, or unused, at
