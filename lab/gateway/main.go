@@ -30,10 +30,7 @@ import (
 	"github.com/wayfern/wayfern/lab/driver"
 )
 
-const (
-	warmUpRate     = 200
-	warmUpDuration = 2 * time.Second
-)
+const warmUpDuration = time.Second
 
 var (
 	binaryDirectory = flag.String("bin-dir", "bin", "`directory` with wayfern and wayfern-v1")
@@ -68,7 +65,7 @@ func run() (err error) {
 	if err != nil {
 		return err
 	}
-	if _, err := network.RunDevnet(ctx, "up", append(strings.Fields(*devnetFlags), "--clients", "2", "--upgraded-clients", "1")...); err != nil {
+	if err := startNetwork(ctx, network); err != nil {
 		return err
 	}
 	status, err := network.GetStatus(ctx)
@@ -86,6 +83,20 @@ func run() (err error) {
 		}
 	}
 	return measureThroughput(ctx, clients[1], load)
+}
+
+// startNetwork starts the servers with one thread each, as if each had one core
+// of its own, and then two clients with the default.
+func startNetwork(ctx context.Context, network driver.Network) error {
+	if err := os.Setenv("GOMAXPROCS", "1"); err != nil {
+		return err
+	}
+	_, err := network.RunDevnet(ctx, "up", append(strings.Fields(*devnetFlags), "--clients", "0")...)
+	if err := errors.Join(err, os.Unsetenv("GOMAXPROCS")); err != nil {
+		return err
+	}
+	_, err = network.RunDevnet(ctx, "add", "--clients", "2")
+	return err
 }
 
 func measureOverhead(ctx context.Context, network driver.Network, load *workload) error {
@@ -112,19 +123,19 @@ func measureOverhead(ctx context.Context, network driver.Network, load *workload
 	load.run(ctx, *overheadRate, warmUpDuration, finders...)
 	results := load.run(ctx, *overheadRate, *duration, finders...)
 	for i, name := range []string{"Go, whole result", "HTTP, JSON", "Go, first provider", "HTTP, first NDJSON line"} {
-		fmt.Printf("overhead %d/s, %-24s %s\n", *overheadRate, name+":", &results[i])
+		fmt.Printf("overhead %d/s, %s: %s\n", *overheadRate, name, &results[i])
 	}
 	return ctx.Err()
 }
 
 func measureThroughput(ctx context.Context, gateway devnet.Peer, load *workload) error {
 	find := newHTTPFinder(gateway.API, false)
-	load.run(ctx, warmUpRate, warmUpDuration, find)
 	for text := range strings.FieldsFuncSeq(*throughputRates, func(r rune) bool { return r == ',' }) {
 		rate, err := strconv.Atoi(text)
 		if err != nil || rate <= 0 {
 			return fmt.Errorf("--rates has %q, expected a positive integer", text)
 		}
+		load.run(ctx, rate, warmUpDuration, find)
 		profileErrors := make(chan error, 1)
 		go func() { profileErrors <- saveProfile(ctx, gateway.API) }()
 		before, beforeErr := getCPUSeconds(ctx, gateway.API)
