@@ -56,7 +56,7 @@ func ExampleRouter_ProvideMany() {
 		panic(err)
 	}
 	defer peer.Close()
-	keys := make([]multihash.Multihash, 100)
+	keys := make([]multihash.Multihash, 1000)
 	for i := range keys {
 		keys[i], _ = multihash.Sum(fmt.Append(nil, "block ", i), multihash.SHA2_256, -1)
 	}

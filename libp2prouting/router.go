@@ -13,6 +13,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/ipfs/go-cid"
@@ -25,6 +26,9 @@ import (
 	"github.com/wayfern/wayfern"
 	"github.com/wayfern/wayfern/internal/node"
 )
+
+// minStreamSize is the number of keys from which a sweep by key prefix is used.
+const minStreamSize = 1000
 
 // Errors to test for with [errors.Is].
 var (
@@ -93,28 +97,42 @@ func (r *Router) ProvideMany(ctx context.Context, keys []multihash.Multihash) er
 			return err
 		}
 	}
-	ids := make([]cid.Cid, len(keys), len(keys)+1)
-	for i, key := range keys {
-		ids[i] = cid.NewCidV1(cid.Raw, key)
-	}
 	if !r.hasAddressRecord.Load() {
-		ids = append(ids, peer.ToCid(convertID(r.peer.ID())))
+		keys = append(slices.Clip(keys), []byte(convertID(r.peer.ID())))
 	}
-	results, err := r.peer.Provide(ctx, ids...)
+	unconfirmedCount, err := r.announce(ctx, keys)
 	if err != nil {
 		return err
 	}
-	unconfirmedCount := 0
+	if unconfirmedCount > 0 {
+		return fmt.Errorf("%w: %d of %d records", ErrUnconfirmed, unconfirmedCount, len(keys))
+	}
+	r.hasAddressRecord.Store(true)
+	return nil
+}
+
+func (r *Router) announce(ctx context.Context, keys []multihash.Multihash) (unconfirmedCount int, err error) {
+	if len(keys) >= minStreamSize {
+		progress, err := r.peer.ProvideStream(ctx, func(yield func(cid.Cid, error) bool) {
+			for _, key := range keys {
+				if !yield(cid.NewCidV1(cid.Raw, key), nil) {
+					return
+				}
+			}
+		}, nil)
+		return progress.UnconfirmedCount, err
+	}
+	ids := make([]cid.Cid, len(keys))
+	for i, key := range keys {
+		ids[i] = cid.NewCidV1(cid.Raw, key)
+	}
+	results, err := r.peer.Provide(ctx, ids...)
 	for _, result := range results {
 		if !result.IsStored {
 			unconfirmedCount++
 		}
 	}
-	if unconfirmedCount > 0 {
-		return fmt.Errorf("%w: %d of %d records", ErrUnconfirmed, unconfirmedCount, len(results))
-	}
-	r.hasAddressRecord.Store(true)
-	return nil
+	return unconfirmedCount, err
 }
 
 // FindProvidersAsync sends each provider as soon as it is verified, and at most

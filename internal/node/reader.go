@@ -22,8 +22,8 @@ type reader struct {
 	find func(multihash []byte, options lookup.Options, done func(lookup.Result)) (cancel func())
 	// slots has an element for each lookup that is in the loop's queue.
 	slots chan struct{}
-	// lookupCount is the lookups that are waiting or running.
-	lookupCount atomic.Int64
+	// ballast is never accessed. See ballastSize.
+	ballast []byte
 }
 
 func newReader(p *process, find func([]byte, lookup.Options, func(lookup.Result)) func()) *reader {
@@ -33,8 +33,6 @@ func newReader(p *process, find func([]byte, lookup.Options, func(lookup.Result)
 // runLookup counts the wait for a slot toward options.Timeout, and gives up after
 // half of it, so that the lookups which do start have time to finish.
 func (r *reader) runLookup(ctx context.Context, multihash []byte, options lookup.Options) (lookup.Result, error) {
-	r.lookupCount.Add(1)
-	defer r.lookupCount.Add(-1)
 	select {
 	case r.slots <- struct{}{}:
 	default:

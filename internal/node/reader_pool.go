@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"hash/maphash"
 	"net/netip"
 	"runtime"
 	"sync"
@@ -24,6 +25,9 @@ const (
 	lookupsPerReader = 20
 	// maxDefaultReaderCount bounds the sockets and routing tables of a large machine.
 	maxDefaultReaderCount = 32
+	// ballastSize is how much each added reader raises the heap size at which the
+	// garbage collector starts. Unlike GOGC, it leaves an idle process alone.
+	ballastSize = 16 << 20
 	// readerStartTimeout bounds the bootstrap of a reader, and is the pause after a failure.
 	readerStartTimeout = 10 * time.Second
 )
@@ -35,6 +39,7 @@ type readerPool struct {
 	node     *Node
 	settings config.Peer
 	maxCount int
+	seed     maphash.Seed
 	// cancel ends the goroutines of starters.
 	ctx      context.Context
 	cancel   func()
@@ -54,7 +59,7 @@ type readerPool struct {
 }
 
 func newReaderPool(n *Node, c Config) *readerPool {
-	p := &readerPool{node: n, settings: c.Settings, readers: []*reader{newReader(&n.process, n.peer.Find)}, activeCount: 1}
+	p := &readerPool{node: n, settings: c.Settings, readers: []*reader{newReader(&n.process, n.peer.Find)}, activeCount: 1, seed: maphash.MakeSeed()}
 	p.settings.Listen = netip.AddrPortFrom(c.Settings.Listen.Addr(), 0)
 	// Each loop needs about one more core for its socket and its callers.
 	p.maxCount = cmp.Or(c.MaxReaderCount, min(runtime.GOMAXPROCS(0)/2, maxDefaultReaderCount))
@@ -65,24 +70,21 @@ func newReaderPool(n *Node, c Config) *readerPool {
 	return p
 }
 
-// selectReader returns the least busy of the active readers.
-func (p *readerPool) selectReader() *reader {
+// selectReader returns one of the active readers. Lookups of one multihash get
+// the same one, so that they share their requests.
+func (p *readerPool) selectReader(multihash []byte) *reader {
+	hash := maphash.Bytes(p.seed, multihash)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if elapsed := time.Since(p.intervalStart); elapsed >= rateInterval && p.ctx.Err() == nil {
 		p.finishInterval(elapsed)
 	}
 	p.intervalCount++
-	selected := p.readers[0]
-	for _, other := range p.readers[1:min(p.activeCount, len(p.readers))] {
-		if other.lookupCount.Load() < selected.lookupCount.Load() {
-			selected = other
-		}
-	}
-	if selected != p.readers[0] {
+	index := hash % uint64(min(p.activeCount, len(p.readers)))
+	if index > 0 {
 		p.unreportedCount++
 	}
-	return selected
+	return p.readers[index]
 }
 
 func (p *readerPool) finishInterval(elapsed time.Duration) {
@@ -130,7 +132,9 @@ func (p *readerPool) startReader(ctx context.Context) (*reader, error) {
 	if err != nil {
 		return nil, added.abortStart(err, nil)
 	}
-	return newReader(added, finder.Find), nil
+	r := newReader(added, finder.Find)
+	r.ballast = make([]byte, ballastSize)
+	return r, nil
 }
 
 // getAddedReaders returns the readers other than that of the node's own loop.

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"go.uber.org/goleak"
 
+	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -46,8 +48,12 @@ func TestAddedLoopsAnswerLookupsAndStopWithTheNode(t *testing.T) {
 	existing := goleak.IgnoreCurrent()
 	sharedCache := goleak.IgnoreTopFunction("github.com/cockroachdb/pebble/v2/internal/genericcache.(*shard[...]).releaseLoop")
 	t.Cleanup(func() { goleak.VerifyNone(t, existing, sharedCache) })
-	network, provided := nodetest.StartForTest(t), nodetest.NewCID("provided").Hash()
-	if results, err := network.Servers[0].Provide(t.Context(), [][]byte{provided}, nodetest.ReadyTimeout); err != nil || !results[0].IsStored {
+	network, provided := nodetest.StartForTest(t), make([][]byte, 50)
+	for i := range provided {
+		provided[i] = nodetest.NewCID(fmt.Sprint("provided ", i)).Hash()
+	}
+	results, err := network.Servers[0].Provide(t.Context(), provided, nodetest.ReadyTimeout)
+	if err != nil || slices.ContainsFunc(results, func(result announce.Result) bool { return !result.IsStored }) {
 		t.Fatalf("Provide = %+v, %v", results, err)
 	}
 	gateway := startGateway(t, network.Config, 3)
@@ -64,7 +70,7 @@ func TestAddedLoopsAnswerLookupsAndStopWithTheNode(t *testing.T) {
 	for index, deadline := 0, time.After(nodetest.ReadyTimeout); answerCount < 20; {
 		select {
 		case <-time.After(20 * time.Millisecond):
-			multihash, expected := provided, lookup.Found
+			multihash, expected := provided[index%len(provided)], lookup.Found
 			if index++; index%2 == 0 {
 				multihash, expected = nodetest.NewCID(fmt.Sprint(index)).Hash(), lookup.NotFound
 			}
