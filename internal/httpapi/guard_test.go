@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/http"
+	"strings"
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/config"
@@ -100,5 +101,14 @@ func TestClientSendsItsToken(t *testing.T) {
 	client.Token = "secret"
 	if err := client.Stop(t.Context(), false); err != nil {
 		t.Error(err)
+	}
+}
+
+func TestOnlyGetRoutesAreOpenToEveryCaller(t *testing.T) {
+	mock := &mockPeer{}
+	for _, route := range (&api{process: mock, peer: mock}).getRoutes() {
+		if route.access != accessAdmin && !strings.HasPrefix(route.pattern, "GET ") {
+			t.Errorf("%q has access class %d, expected accessAdmin", route.pattern, route.access)
+		}
 	}
 }

@@ -36,7 +36,7 @@ var (
 	binaryDirectory = flag.String("bin-dir", "bin", "`directory` with wayfern and wayfern-v1")
 	devnetFlags     = flag.String("devnet", "--servers 40 --upgraded 1 --hold", "flags of devnet up")
 	recordCount     = flag.Int("records", 50_000, "number of provided CIDs")
-	overheadRate    = flag.Int("overhead-rate", 1000, "lookups/s in the overhead stage; 0 skips it")
+	overheadRate    = flag.Int("overhead-rate", 400, "lookups/s in the overhead stage; 0 skips it")
 	throughputRates = flag.String("rates", "5000,10000", "comma-separated lookups/s of the throughput stage")
 	duration        = flag.Duration("duration", 10*time.Second, "length of each measurement")
 	profilePath     = flag.String("profile", "", "`file` for the gateway's CPU profile at the last rate")
@@ -115,16 +115,19 @@ func measureOverhead(ctx context.Context, network driver.Network, load *workload
 	if err != nil {
 		return err
 	}
-	server := httpapi.NewPeerServer(peer, httpapi.Config{Logger: slog.Default()})
+	timed := &timedPeer{Node: peer}
+	server := httpapi.NewPeerServer(timed, httpapi.Config{Logger: slog.Default()})
 	go func() { _ = server.Serve(listener) }() // a failure shows as failed lookups
 	defer server.Close()
 	url := "http://" + listener.Addr().String()
-	finders := []finder{newGoFinder(peer, false), newHTTPFinder(url, false), newGoFinder(peer, true), newHTTPFinder(url, true)}
+	finders := []finder{newGoFinder(peer, false), timed.wrapFinder(newHTTPFinder(url, false)), newGoFinder(peer, true), timed.wrapFinder(newHTTPFinder(url, true))}
 	load.run(ctx, *overheadRate, warmUpDuration, finders...)
+	timed.addedTimes = nil
 	results := load.run(ctx, *overheadRate, *duration, finders...)
 	for i, name := range []string{"Go, whole result", "HTTP, JSON", "Go, first provider", "HTTP, first NDJSON line"} {
 		fmt.Printf("overhead %d/s, %s: %s\n", *overheadRate, name, &results[i])
 	}
+	fmt.Printf("overhead %d/s, added by HTTP to each lookup: %s\n", *overheadRate, formatQuantiles(timed.addedTimes))
 	return ctx.Err()
 }
 

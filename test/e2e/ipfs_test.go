@@ -12,6 +12,7 @@ import (
 	"github.com/ipfs/go-cid"
 
 	"github.com/wayfern/wayfern/internal/devnet"
+	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/migration"
 )
@@ -53,6 +54,16 @@ func TestKuboFetchesAFileThroughWayfern(t *testing.T) {
 	reader.run("routing", "provide", id)
 	if found := provider.run("routing", "findprovs", id); !strings.Contains(found, reader.peerID) {
 		t.Errorf("findprovs printed %q, expected the reader %s too", found, reader.peerID)
+	}
+
+	// The reader has not pinned the file, so garbage collection removes it.
+	removedList := filepath.Join(directory, "removed")
+	requireNoError(t, os.WriteFile(removedList, []byte(reader.run("repo", "gc", "--quiet")), 0o600))
+	checkExit(t, runCommand(t, newVersion, "unprovide", "--api", reader.router.API, "--from-file", removedList), 0, "")
+	client, err := httpapi.NewClient(reader.router.API)
+	requireNoError(t, err)
+	if count, err := client.Withdraw(newCommandContext(t), []string{id}); err != nil || count != 0 {
+		t.Errorf("Withdraw = %d, %v, expected that the file was withdrawn already", count, err)
 	}
 }
 
