@@ -12,10 +12,10 @@ import (
 )
 
 const (
-	// weightSize is the bytes of a signature's random weight. A batch with an
-	// invalid signature passes with probability 2^-64, and each attempt costs its
+	// weightBitCount is the size of a signature's random weight. A batch with an
+	// invalid signature passes with probability 2^-40, and each attempt costs its
 	// sender a request, since the weights are secret.
-	weightSize = 8
+	weightBitCount = 40
 	// minBucketPointCount is where sumByBuckets becomes faster than the library.
 	minBucketPointCount = 32
 )
@@ -54,8 +54,7 @@ func VerifyBatch(messages []SignedMessage) bool {
 // checkEquation reports whether 8 * sum(z * (R + k*A - S*B)) is the identity, for
 // a random weight z per signature. The terms of one signer's key A are merged.
 func checkEquation(messages []SignedMessage) bool {
-	weights := make([]byte, weightSize*len(messages))
-	_, _ = rand.Read(weights) // never fails
+	weights := newWeights(len(messages))
 	scalars, points := []*edwards25519.Scalar{edwards25519.NewScalar()}, []*edwards25519.Point{edwards25519.NewGeneratorPoint()}
 	commitments, signerScalars := make([]edwards25519.Point, len(messages)), map[PeerID]*edwards25519.Scalar{}
 	var buffer []byte
@@ -80,7 +79,7 @@ func checkEquation(messages []SignedMessage) bool {
 		buffer = append(append(append(buffer[:0], message.Signature[:32]...), message.Signer[:]...), message.Preimage...)
 		hash := sha512.Sum512(buffer)
 		_, _ = challenge.SetUniformBytes(hash[:]) // fails only for another length
-		setWeight(&weight, weights, i)
+		setWeight(&weight, weights[i])
 		scalars[0].MultiplyAdd(&weight, &response, scalars[0])
 		signerScalar.MultiplyAdd(&weight, &challenge, signerScalar)
 	}
@@ -91,33 +90,42 @@ func checkEquation(messages []SignedMessage) bool {
 	} else {
 		scalars, points = slices.Grow(scalars, len(messages)), slices.Grow(points, len(messages))
 		for i := range commitments {
-			scalars, points = append(scalars, setWeight(new(edwards25519.Scalar), weights, i)), append(points, &commitments[i])
+			scalars, points = append(scalars, setWeight(new(edwards25519.Scalar), weights[i])), append(points, &commitments[i])
 		}
 	}
 	sum.Add(sum, edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(scalars, points))
 	return sum.MultByCofactor(sum).Equal(edwards25519.NewIdentityPoint()) == 1
 }
 
-func setWeight(scalar *edwards25519.Scalar, weights []byte, index int) *edwards25519.Scalar {
+func newWeights(count int) []uint64 {
+	random, weights := make([]byte, 8*count), make([]uint64, count)
+	_, _ = rand.Read(random) // never fails
+	for i := range weights {
+		weights[i] = binary.LittleEndian.Uint64(random[8*i:]) % (1 << weightBitCount)
+	}
+	return weights
+}
+
+func setWeight(scalar *edwards25519.Scalar, weight uint64) *edwards25519.Scalar {
 	var encoded [32]byte
-	copy(encoded[:weightSize], weights[index*weightSize:])
+	binary.LittleEndian.PutUint64(encoded[:], weight)
 	_, _ = scalar.SetCanonicalBytes(encoded[:]) // a weight is below the group order
 	return scalar
 }
 
 // sumByBuckets returns the weighted sum of points by Pippenger's method: for each
 // digit position of the weights, it adds every point to the bucket of its digit.
-func sumByBuckets(weights []byte, points []edwards25519.Point) *edwards25519.Point {
+func sumByBuckets(weights []uint64, points []edwards25519.Point) *edwards25519.Point {
 	digitBitCount := min(bits.Len(uint(len(points)))-3, 8)
 	buckets, isUsed := make([]edwards25519.Point, 1<<digitBitCount), make([]bool, 1<<digitBitCount)
 	sum := edwards25519.NewIdentityPoint()
-	for shift := (8*weightSize - 1) / digitBitCount * digitBitCount; shift >= 0; shift -= digitBitCount {
+	for shift := (weightBitCount - 1) / digitBitCount * digitBitCount; shift >= 0; shift -= digitBitCount {
 		for range digitBitCount {
 			sum.Double(sum)
 		}
 		clear(isUsed)
 		for i := range points {
-			switch digit := binary.LittleEndian.Uint64(weights[i*weightSize:]) >> shift % uint64(len(buckets)); {
+			switch digit := weights[i] >> shift % uint64(len(buckets)); {
 			case digit == 0:
 			case isUsed[digit]:
 				buckets[digit].Add(&buckets[digit], &points[i])

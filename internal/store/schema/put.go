@@ -111,10 +111,15 @@ func (r *Records) logRenewals(t *transaction, change *summary.Change, edit *leas
 func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID, entries []*pendingEntry) ([]*pendingEntry, error) {
 	added := make([]*pendingEntry, 0, len(entries))
 	var upper []byte
+	isRangeEmpty := t.isRangeEmpty(entries)
 	for run := range splitRuns(entries, func(a, b **pendingEntry) bool { return bytes.Equal((*a).id[:serialOffset], (*b).id[:serialOffset]) }) {
 		upper = append(append(append(upper[:0], byte(entryTable)), run[0].id[:serialOffset]...), maxKeySuffix[:9]...)
 		isOwn, ownCount, previousCount := run[0].record.Entry.Claim.Provider == writer, 0, len(added)
-		for key, data := range t.Scan(upper[:1+serialOffset], upper) {
+		lower := upper[:1+serialOffset]
+		if isRangeEmpty {
+			lower = upper
+		}
+		for key, data := range t.Scan(lower, upper) {
 			for ; len(run) > 0 && bytes.Compare(run[0].id[:], key[1:]) <= 0; run = run[1:] {
 				if !bytes.Equal(run[0].id[:], key[1:]) {
 					added = append(added, run[0])
@@ -131,6 +136,19 @@ func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID
 		}
 	}
 	return added, nil
+}
+
+// isRangeEmpty reports whether entries are many and no stored entry lies among
+// them, as when a range is copied. One seek then saves a lookup for each.
+func (t *transaction) isRangeEmpty(entries []*pendingEntry) bool {
+	const minEntryCount = 16
+	if len(entries) < minEntryCount {
+		return false
+	}
+	for range t.Scan(entryTable.newKey(entries[0].id[:serialOffset]), entryTable.newKey(entries[len(entries)-1].id[:serialOffset], maxKeySuffix)) {
+		return false
+	}
+	return true
 }
 
 // writeEntries adds each table's rows in ascending order, which a backend inserts fastest.
