@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/heap"
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/node"
 	"github.com/wayfern/wayfern/internal/statuspage"
@@ -63,6 +64,9 @@ A flag overrides the environment variable WAYFERN_KEY, which overrides the key i
 }
 
 func (d *daemon) runPeer(ctx context.Context) error {
+	if d.settings.Role == config.RoleServer {
+		heap.Limit(ctx)
+	}
 	n, err := node.Start(node.Config{
 		Network: d.network, Settings: d.settings, Key: d.key, DataDirectory: d.path, Software: d.program.Software, Logger: d.logger,
 	})

@@ -1,0 +1,53 @@
+// Package heap keeps the memory of a server process close to its live data.
+package heap
+
+import (
+	"context"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// minGarbageSize bounds how often a heap of caches is collected. A smaller heap
+	// may double, as it does by default.
+	minGarbageSize = 12 << 20
+	// minGCPercent is the growth that a large heap is allowed between collections.
+	minGCPercent = 30
+	// adjustInterval is how soon the collector follows a change of the live heap.
+	adjustInterval = 2 * time.Second
+)
+
+// Limit configures the C allocator and, unless GOGC is set, paces the garbage
+// collector until ctx ends. It affects the whole process, so only a command may
+// call it, before it opens a store.
+func Limit(ctx context.Context) {
+	configureAllocator()
+	if os.Getenv("GOGC") == "" {
+		go paceCollector(ctx)
+	}
+}
+
+func paceCollector(ctx context.Context) {
+	ticker := time.NewTicker(adjustInterval)
+	defer ticker.Stop()
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	for percent := getGCPercent(0); ; {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		metrics.Read(samples)
+		if next := getGCPercent(samples[0].Value.Uint64()); next != percent {
+			percent = next
+			debug.SetGCPercent(percent)
+		}
+	}
+}
+
+// getGCPercent returns a multiple of 10, since each change stops the world briefly.
+func getGCPercent(liveSize uint64) int {
+	return max(int(10*minGarbageSize/max(liveSize, minGarbageSize))*10, minGCPercent)
+}
