@@ -53,6 +53,19 @@ func (m Map) Add(keys keyspace.Set, interval Interval) Map {
 	return result.appendCell(keys, Epochs{interval})
 }
 
+// Merge returns what m or other covers.
+func (m Map) Merge(other Map) Map {
+	if len(m) == 0 {
+		return other
+	}
+	for _, cell := range other {
+		for _, interval := range cell.Epochs {
+			m = m.Add(cell.Keys, interval)
+		}
+	}
+	return m
+}
+
 // Restrict returns the part of m that is about keys.
 func (m Map) Restrict(keys keyspace.Set) (result Map) {
 	for _, cell := range m {

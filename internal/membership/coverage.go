@@ -30,6 +30,17 @@ func (m *Member) FindGap() (view.Epoch, keyspace.Set) {
 	return m.state.coverage.FindNewestGap(m.keys, m.state.knownEpoch)
 }
 
+// GetCoveredKeys returns the keys for which the server accounts for some
+// epoch whose writes may be unexpired.
+func (m *Member) GetCoveredKeys() (keys keyspace.Set) {
+	for _, cell := range m.state.coverage {
+		if count := len(cell.Epochs); count > 0 && cell.Epochs[count-1].Last > m.horizon {
+			keys = keys.Union(cell.Keys)
+		}
+	}
+	return keys
+}
+
 // CanCopy reports whether a copy that starts now can add coverage.
 func (m *Member) CanCopy() bool { return m.isValidated && !m.hasLeft && m.deletingKeys.IsEmpty() }
 
@@ -42,16 +53,9 @@ func (m *Member) IsCaughtUp() bool {
 // Cover adds coverage whose records are durable. It has no effect if the
 // generation has changed since the copy began.
 func (m *Member) Cover(generation uint64, added coverage.Map) {
-	if generation != m.generation {
-		return
+	if generation == m.generation {
+		m.setCoverage(m.state.coverage.Merge(added))
 	}
-	covered := m.state.coverage
-	for _, cell := range added {
-		for _, interval := range cell.Epochs {
-			covered = covered.Add(cell.Keys, interval)
-		}
-	}
-	m.setCoverage(covered)
 }
 
 // Drop durably forgets the coverage of keys, of which the server is not a

@@ -81,6 +81,8 @@ type Member struct {
 	// fenceEpoch is the highest epoch of a successor that has copied from here.
 	fenceEpoch view.Epoch
 	generation uint64
+	// horizon is that of the latest grant.
+	horizon view.Epoch
 
 	// credential is the newest view that lists the server, or nil.
 	credential *view.View

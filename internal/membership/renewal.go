@@ -143,7 +143,7 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 	m.isValidated, m.leaseEnd = true, sendTime+m.config.Network.MembershipLease
 	m.state.counter++
 	if m.state.view.Epoch == grantedEpoch { // otherwise a peer handed over a newer view meanwhile
-		m.isSettled = grant.IsSettled
+		m.isSettled, m.horizon = grant.IsSettled, grant.Horizon
 		region := m.state.view.Prefix.Set()
 		m.state.coverage = m.state.coverage.Add(region, coverage.Interval{Last: grant.Horizon}).Trim(grant.Horizon)
 		for _, waiver := range grant.Waivers {

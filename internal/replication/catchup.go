@@ -37,14 +37,19 @@ func (h *Holder) startCatchUp() {
 	}
 	epoch, keys := h.Member.FindGap()
 	if keys.IsEmpty() {
+		if c := h.catchUp.copies; c != nil && h.Router.Uptime()-c.startTime > h.Router.Network.MembershipLease/5 {
+			h.Logger.Info("caught up", "keyspace", h.version, "duration", (h.Router.Uptime() - c.startTime).Round(time.Millisecond),
+				"attempt_count", c.attemptCount, "copy_count", c.startedCount, "failed_copy_count", c.failedCount, "request_count", c.requestCount, "record_count", c.pulledCount)
+		}
 		h.catchUp.pastViews, h.catchUp.run, h.catchUp.copies = nil, nil, nil
 		return
 	}
 	h.catchUp.isRunning = true
 	generation := h.Member.GetGeneration()
 	if h.catchUp.copies == nil || h.catchUp.copies.generation != generation {
-		h.catchUp.copies = &copies{generation: generation, running: map[identity.PeerID]*sourceCopy{}, finished: map[identity.PeerID]*sourceCopy{}}
+		h.catchUp.copies = &copies{generation: generation, startTime: h.Router.Uptime(), running: map[identity.PeerID][]*sourceCopy{}, finished: map[identity.PeerID][]*sourceCopy{}}
 	}
+	h.catchUp.copies.attemptCount++
 	finish := func(added coverage.Map) {
 		h.catchUp.isRunning, h.catchUp.hasFailed = false, len(added) == 0
 		if h.Member.Cover(generation, added); len(added) > 0 {

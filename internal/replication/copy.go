@@ -2,6 +2,7 @@ package replication
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/coverage"
@@ -27,26 +28,36 @@ type sourceCopy struct {
 	keys keyspace.Set
 	// fenceEpoch is the copier's epoch. The copy has the writes of all earlier ones.
 	fenceEpoch view.Epoch
-	hasReplied bool
+	// session is nil once the copy has ended.
+	session *session
 	// state is set once all those records are durable here.
 	state *wire.Source
 }
 
-// serves reports whether c, which may be nil, has a source's writes of epoch to keys.
-func (c *sourceCopy) serves(keys keyspace.Set, epoch view.Epoch) bool {
-	return c != nil && c.fenceEpoch > epoch && keys.Subtract(c.keys).IsEmpty()
+// getCopiedKeys returns the keys for which copies have a source's writes of epoch.
+func getCopiedKeys(copies []*sourceCopy, epoch view.Epoch) (keys keyspace.Set) {
+	for _, c := range copies {
+		if c.fenceEpoch > epoch {
+			keys = keys.Union(c.keys)
+		}
+	}
+	return keys
 }
 
-// copies is the latest copies from each source, made in one generation. A copy
+// copies is the copies from each source, made in one generation. A copy
 // serves every older gap, of which there are many after an outage.
 type copies struct {
 	generation        uint64
-	running, finished map[identity.PeerID]*sourceCopy
+	running, finished map[identity.PeerID][]*sourceCopy
+
+	// The other fields are for the log.
+	startTime                                                          time.Duration
+	attemptCount, startedCount, failedCount, requestCount, pulledCount int
 }
 
 func (c *copies) isTransferring() bool {
 	for _, running := range c.running {
-		if running.hasReplied {
+		if slices.ContainsFunc(running, func(c *sourceCopy) bool { return c.session.received != nil }) {
 			return true
 		}
 	}
@@ -81,8 +92,12 @@ func (c *copyRun) start(isRetry bool) {
 		return
 	}
 	for _, s := range c.sources {
-		covered, isCopied := c.getCoverage(s)
-		if (!isCopied || isRetry && !c.isCovered(covered, s.keys)) && !c.copies.running[s.endpoint.ID].serves(s.keys, c.epoch) {
+		if covered, isCopied := c.getCoverage(s); isCopied && isRetry {
+			s.keys = s.keys.Subtract(covered.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch}))
+		} else {
+			s.keys = s.keys.Subtract(getCopiedKeys(c.copies.finished[s.endpoint.ID], c.epoch))
+		}
+		if s.keys = s.keys.Subtract(getCopiedKeys(c.copies.running[s.endpoint.ID], c.epoch)); !s.keys.IsEmpty() {
 			c.holder.startSourceCopy(c.copies, s)
 		}
 	}
@@ -92,21 +107,22 @@ func (c *copyRun) start(isRetry bool) {
 
 func (h *Holder) startSourceCopy(all *copies, s source) {
 	id := s.endpoint.ID
-	for _, earlier := range []*sourceCopy{all.finished[id], all.running[id]} {
-		if earlier != nil { // the new copy replaces it
-			s.keys = s.keys.Union(earlier.keys)
-		}
-	}
 	session := h.newPullSession(s.endpoint, s.keys)
-	started := &sourceCopy{keys: s.keys, fenceEpoch: session.View.Epoch}
-	all.running[id], session.NeedsSource = started, true
-	session.OnReply = func() { started.hasReplied = true }
-	session.Reconcile(func(outcome Outcome) {
-		if all.running[id] == started {
-			delete(all.running, id)
+	started := &sourceCopy{keys: s.keys, fenceEpoch: session.view.Epoch, session: session}
+	all.running[id], session.needsSource = append(all.running[id], started), true
+	all.startedCount++
+	session.start(func(result outcome) {
+		if all.requestCount, all.pulledCount = all.requestCount+session.roundCount, all.pulledCount+result.pulledCount; result.source == nil {
+			all.failedCount++
+			h.Logger.Debug("cannot copy from a source", "keyspace", h.version, "source", id, "error", result.err)
 		}
-		if started.state = outcome.Source; started.state != nil && !all.finished[id].serves(started.keys, started.fenceEpoch) {
-			all.finished[id] = started
+		started.session, started.state = nil, result.source
+		all.running[id] = slices.DeleteFunc(all.running[id], func(c *sourceCopy) bool { return c == started })
+		if started.state != nil {
+			// The copies of one source add up only if they are of one disk.
+			all.finished[id] = append(slices.DeleteFunc(all.finished[id], func(c *sourceCopy) bool {
+				return c.state.Incarnation != started.state.Incarnation || c.fenceEpoch <= started.fenceEpoch && c.keys.Subtract(started.keys).IsEmpty()
+			}), started)
 		}
 		if run := h.catchUp.run; run != nil && !run.isDone {
 			run.handleCopyEnd()
@@ -123,7 +139,7 @@ func (c *copyRun) handleCopyEnd() {
 }
 
 func (c *copyRun) isWaiting() bool {
-	return slices.ContainsFunc(c.sources, func(s source) bool { return c.copies.running[s.endpoint.ID] != nil })
+	return slices.ContainsFunc(c.sources, func(s source) bool { return len(c.copies.running[s.endpoint.ID]) > 0 })
 }
 
 func (c *copyRun) isCovered(covered coverage.Map, keys keyspace.Set) bool {
@@ -155,13 +171,18 @@ func (c *copyRun) finish() {
 	c.done(c.added)
 }
 
-// getCoverage returns what the finished copy from s covers of its keys, if there is one.
+// getCoverage returns what the finished copies from s cover, if they have all its keys.
 func (c *copyRun) getCoverage(s source) (covered coverage.Map, isCopied bool) {
 	finished, past := c.copies.finished[s.endpoint.ID], &c.history.View
-	if !finished.serves(s.keys, c.epoch) {
+	if !s.keys.Subtract(getCopiedKeys(finished, c.epoch)).IsEmpty() {
 		return nil, false
 	}
-	return addOwnEpochs(finished.state, past.FindMember(s.endpoint.ID), past, c.epoch).Restrict(s.keys), true
+	for _, part := range finished {
+		if keys := part.keys.Intersect(s.keys); part.fenceEpoch > c.epoch && !keys.IsEmpty() {
+			covered = covered.Merge(addOwnEpochs(part.state, past.FindMember(s.endpoint.ID), past, c.epoch).Restrict(keys))
+		}
+	}
+	return covered, true
 }
 
 // computeCoverage returns the epochs that F+1 copied sources cover. It leaves
@@ -171,7 +192,7 @@ func (c *copyRun) computeCoverage() coverage.Map {
 	copied := map[identity.PeerID]uint64{}
 	for _, s := range c.sources {
 		if sourceCoverage, isCopied := c.getCoverage(s); isCopied {
-			covered, copied[s.endpoint.ID] = append(covered, sourceCoverage), c.copies.finished[s.endpoint.ID].state.Incarnation
+			covered, copied[s.endpoint.ID] = append(covered, sourceCoverage), c.copies.finished[s.endpoint.ID][0].state.Incarnation
 		}
 	}
 	if len(covered) <= c.holder.Router.Network.FaultCount {

@@ -2,7 +2,6 @@ package replication
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
@@ -21,9 +20,7 @@ type handoff struct {
 	startTime time.Duration
 	// extraDelay grows while attempts leave records behind.
 	extraDelay time.Duration
-	// formerKeys is where the server has been a replica and may still have records.
-	formerKeys keyspace.Set
-	// recentKeys is where it has been one since the latest attempt started.
+	// recentKeys is where the server has been a replica since the latest attempt started.
 	recentKeys keyspace.Set
 }
 
@@ -36,9 +33,11 @@ type transfer struct {
 	goal      keyspace.Set
 	// getQuorum returns the replicas that must be caught up and have the records.
 	getQuorum func(*view.View) int
-	// isSampled compares each key with only MinHolderCount of them. That suits former
-	// keys, which the others have copied or have held all along.
-	isSampled bool
+	// sampleCount is the random replicas with which each key is compared first.
+	sampleCount int
+	// probesRest asks the other replicas only whether they have caught up. Without
+	// it, they are compared too if the sample lacked a record or failed.
+	probesRest bool
 	// hasRecords means that some region was visited.
 	hasRecords  bool
 	transferred keyspace.Set
@@ -51,11 +50,11 @@ func (t *transfer) visitNextRegion() {
 	if goal := t.goal.Intersect(t.remaining); !goal.IsEmpty() {
 		position, exists = goal.First(), true
 	}
-	scan := newStoreScanner(h.Records, t.remaining, h.Router.GetRetentionCutoff())
+	local := selection{h.Records, t.remaining, h.Router.GetRetentionCutoff()}
 	h.Router.Offload(func() {
 		if !exists {
 			// A failed scan only postpones the handoff; repair reports the error.
-			_ = scan(record.Range{}, func(r *record.Record) bool {
+			_ = local.scan(record.Range{}, func(r *record.Record) bool {
 				position, exists = r.Position, true
 				return false
 			})
@@ -104,24 +103,32 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 			replicas = append(replicas, neighbor{member.Endpoint, shared})
 		}
 	}
-	comparedCount := len(replicas)
-	if t.isSampled {
-		sample, rest := selectSample(replicas, config.MinHolderCount)
-		replicas, comparedCount = slices.Concat(sample, rest), len(sample)
+	sample, rest := selectSample(replicas, t.sampleCount)
+	isSampleEqual := true
+	visitAll := func(replicas []neighbor, isProbe bool, done func()) {
+		host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
+			member, shared := v.FindMember(replicas[index].endpoint.ID), replicas[index].keys
+			s := h.newSession(member.Endpoint, v, shared)
+			s.canPush, s.needsSource, s.isProbe, s.isSkippedIfEmpty = true, true, isProbe, goal.Intersect(shared).IsEmpty()
+			s.start(func(result outcome) {
+				source := result.source
+				isComplete := source != nil && source.Incarnation == member.Incarnation && result.isAcknowledged
+				if isComplete {
+					complete = append(complete, source.Coverage.GetKeys(coverage.Interval{Last: v.Epoch}).Intersect(shared))
+					check(false)
+				}
+				isSkipped := result.err == nil && s.received == nil
+				isSampleEqual = isSampleEqual && (isSkipped || isComplete && result.pushedCount == 0)
+				finish()
+			})
+		}, done)
 	}
-	host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
-		member, shared := v.FindMember(replicas[index].endpoint.ID), replicas[index].keys
-		session := h.newSession(member.Endpoint, v, shared)
-		session.CanPush, session.NeedsSource, session.IsSkippedIfEmpty = true, true, goal.Intersect(shared).IsEmpty()
-		session.IsProbe = index >= comparedCount
-		session.Reconcile(func(outcome Outcome) {
-			if source := outcome.Source; source != nil && source.Incarnation == member.Incarnation && outcome.Receipt.IsAcknowledged {
-				complete = append(complete, source.Coverage.GetKeys(coverage.Interval{Last: v.Epoch}).Intersect(shared))
-				check(false)
-			}
-			finish()
-		})
-	}, func() { check(true) })
+	visitAll(sample, false, func() {
+		if isSampleEqual && !t.probesRest {
+			rest = nil
+		}
+		visitAll(rest, t.probesRest, func() { check(true) })
+	})
 }
 
 // startHandoff deletes the records that a full replica set has taken over.
@@ -139,13 +146,12 @@ func (h *Holder) startHandoff() {
 			h.handoff.extraDelay = min(2*h.handoff.extraDelay+network.MembershipLease, network.RepairInterval/2)
 			h.handoff.timer.Schedule(network.MembershipLease + h.handoff.extraDelay)
 		} else {
-			h.handoff.formerKeys, h.handoff.extraDelay = h.handoff.recentKeys, 0
+			h.handoff.extraDelay = 0
 		}
 		if transferred.IsEmpty() || h.Member.GetGeneration() != generation || !isIdle() {
 			h.handoff.isRunning = false
 			return
 		}
-		h.handoff.formerKeys = h.handoff.formerKeys.Subtract(transferred)
 		h.Member.Drop(transferred, func() error { return h.Records.Delete(transferred) }, func(err error) {
 			if h.handoff.isRunning = false; err != nil {
 				h.Logger.Error("cannot delete records that were handed off", "keyspace", h.version, "error", err)
@@ -158,22 +164,26 @@ func (h *Holder) startHandoff() {
 // postponeHandoff runs after a view change. Successors need time to catch up, so
 // a handoff waits until the view has been unchanged for at least a lease.
 func (h *Holder) postponeHandoff() {
-	keys := h.Member.GetKeys()
-	h.handoff.formerKeys, h.handoff.recentKeys = h.handoff.formerKeys.Union(keys), h.handoff.recentKeys.Union(keys)
+	h.handoff.recentKeys = h.handoff.recentKeys.Union(h.Member.GetKeys())
 	h.handoff.timer.Stop()
 	h.handoff.timer.Schedule(h.Router.Network.MembershipLease + h.handoff.extraDelay)
 }
 
 // transferForeignKeys pushes the records outside ownKeys, and reports the keys
-// that a full replica set has. Former keys go apart from the rest, because their
-// digests equal those of the successors, who have far more records elsewhere.
+// that the server may delete.
 func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, done func(transferred keyspace.Set, hasRecords bool)) {
 	var total keyspace.Set
-	hasRecords := false
-	parts := []keyspace.Set{h.handoff.formerKeys, keyspace.FullSet().Subtract(h.handoff.formerKeys)}
-	host.ForEach(len(parts), len(parts), func(index int, finish func()) {
-		t := &transfer{holder: h, remaining: parts[index].Subtract(ownKeys), isSampled: index == 0}
-		t.getQuorum = func(*view.View) int { return keyspace.ReplicaCount }
+	hasRecords, formerKeys, strayQuorum := false, h.Member.GetCoveredKeys(), h.Router.Network.FaultCount+1
+	transfers := []*transfer{
+		// The server is a source of its former keys until all successors have caught
+		// up. They have copied its records, so comparing with a few is enough.
+		{remaining: formerKeys, sampleCount: config.MinHolderCount, probesRest: true, getQuorum: func(*view.View) int { return keyspace.ReplicaCount }},
+		// It vouches for no other record. Those come from writers with a stale view or none.
+		{remaining: keyspace.FullSet().Subtract(formerKeys), sampleCount: strayQuorum, getQuorum: func(*view.View) int { return strayQuorum }},
+	}
+	host.ForEach(len(transfers), len(transfers), func(index int, finish func()) {
+		t := transfers[index]
+		t.holder, t.remaining = h, t.remaining.Subtract(ownKeys)
 		t.done = func(transferred keyspace.Set) {
 			total, hasRecords = total.Union(transferred), hasRecords || t.hasRecords
 			finish()
@@ -209,7 +219,7 @@ func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)
 		if isDone {
 			return
 		}
-		t := &transfer{holder: h, remaining: goal, goal: goal}
+		t := &transfer{holder: h, remaining: goal, goal: goal, sampleCount: keyspace.ReplicaCount}
 		t.getQuorum = func(v *view.View) int {
 			return min(v.GetReplicaCount(), h.Router.Network.GetAbsenceQuorum(v.GetReplicaCount()))
 		}

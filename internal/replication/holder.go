@@ -29,14 +29,14 @@ type Config struct {
 // Holder is a server's copies in one keyspace.
 type Holder struct {
 	Config
-	version     keyspace.Version
-	self        identity.PeerID
-	catchUp     catchUp
-	repair      repair
-	handoff     handoff
-	shrink      shrink
-	destination Destination
-	traffic     Traffic
+	version   keyspace.Version
+	self      identity.PeerID
+	catchUp   catchUp
+	repair    repair
+	handoff   handoff
+	shrink    shrink
+	downloads downloadQueue
+	traffic   Traffic
 	// readLoad and writeLoad measure the requests that wait for the store.
 	readLoad, writeLoad, reconcileLoad int
 }
@@ -69,13 +69,12 @@ func Admit(load *int, cost, maxLoad int, send func(wire.Message)) func(wire.Mess
 // NewHolder returns a holder and schedules its upkeep.
 func NewHolder(config Config) *Holder {
 	h := &Holder{Config: config, version: config.Scheme.Version(), self: config.Router.GetSelf().Endpoint.ID}
-	h.destination = Destination{Scheme: h.Scheme, Records: h.Records}
 	h.catchUp.timer = host.NewTimer(h.Router, h.startCatchUp)
 	h.repair.isSessionRunning = map[identity.PeerID]bool{}
 	h.repair.timer = host.NewTimer(h.Router, h.startRepair)
 	h.handoff.timer = host.NewTimer(h.Router, h.startHandoff)
 	h.repair.timer.Schedule(host.Jitter(h.Router, h.Router.Network.MembershipLease*4/3)) // after the first lease, or its failure
-	h.shrink.checkedView, h.handoff.formerKeys = h.Member.GetView(), h.Member.GetKeys()
+	h.shrink.checkedView = h.Member.GetView()
 	h.Member.OnChange = h.handleViewChange
 	return h
 }
@@ -115,33 +114,4 @@ func (h *Holder) GetCredential(target *view.View) *view.View {
 		return nil
 	}
 	return h.Member.GetCredential()
-}
-
-// newSession returns a session with server about the stored records in keys.
-func (h *Holder) newSession(server identity.Endpoint, v *view.View, keys keyspace.Set) *Session {
-	cutoff := h.Router.GetRetentionCutoff()
-	session := &Session{
-		Router:   h.Router,
-		Server:   server,
-		View:     v,
-		Keyspace: h.version,
-		Local:    newStoreSelection(h.Records, keys, cutoff),
-		Bounds:   record.NewPrefixRange(keys.GetEnclosingPrefix()),
-		Keys:     keys,
-		Cutoff:   cutoff,
-		Traffic:  &h.traffic,
-	}
-	session.needsCredential = !h.Router.HasContact(h.version, server.ID) // then it hardly knows this server
-	if v == nil || v.FindMember(server.ID) == nil {
-		v = nil // the server may have another view, which does not list this one
-	}
-	session.Credential = h.GetCredential(v)
-	return session
-}
-
-// newPullSession is newSession that also stores what the server has.
-func (h *Holder) newPullSession(server identity.Endpoint, keys keyspace.Set) *Session {
-	session := h.newSession(server, h.Member.GetView(), keys)
-	session.Pull = &h.destination
-	return session
 }

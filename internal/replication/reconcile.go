@@ -9,10 +9,9 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// checkReconcile admits a provider's renewal, and any request of a member or of
-// a server in the routing table. Nobody else may list keys.
+// checkReconcile admits members and the servers in the routing table. Nobody else
+// may list keys.
 func (h *Holder) checkReconcile(caller identity.PeerID, request *wire.Reconcile) *wire.Failure {
-	isRenewal := len(request.Leases) > 0
 	listedCount := 0
 	for i := range request.Parts {
 		listedCount += len(request.Parts[i].Records)
@@ -20,29 +19,19 @@ func (h *Holder) checkReconcile(caller identity.PeerID, request *wire.Reconcile)
 	switch {
 	case listedCount > wire.MaxListedCount:
 		return wire.NewFailure(wire.FailureInvalid, "the request lists %d records, expected at most %d", listedCount, wire.MaxListedCount)
-	case isRenewal && !IsProviderOf(request.Leases[0].Provider, request.Leases):
-		return wire.NewFailure(wire.FailureInvalid, "the leases of a renewal must have one provider")
-	case isRenewal && request.NeedsSource:
-		return wire.NewFailure(wire.FailureInvalid, "a renewal cannot fence this server")
-	case isRenewal && request.Leases[0].Provider == caller:
-	case !isRenewal && h.Router.HasContact(h.version, caller):
-	case !h.isMember(caller, request.Credential):
-		return wire.NewFailure(wire.FailureForbidden, "only the provider or a known server may reconcile")
+	case !h.Router.HasContact(h.version, caller) && !h.isMember(caller, request.Credential):
+		return wire.NewFailure(wire.FailureForbidden, "only a known server may reconcile")
 	}
 	return nil
 }
 
-// Reconcile answers one round of a Session.
+// Reconcile answers one round of a session.
 func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send func(wire.Message)) {
 	if failure := h.checkReconcile(caller.ID, request); failure != nil {
 		send(failure)
 		return
 	}
-	load, cost, maxLoad := &h.reconcileLoad, 1, maxReconcileLoad
-	if len(request.Leases) > 0 {
-		load, cost, maxLoad = &h.writeLoad, requestLoad+len(request.Leases), maxWriteLoad
-	}
-	if send = Admit(load, cost, maxLoad, send); send == nil {
+	if send = Admit(&h.reconcileLoad, 1, maxReconcileLoad, send); send == nil {
 		return
 	}
 	reply := &wire.ReconcileReply{IsCopying: h.isCopying()}
@@ -52,18 +41,9 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 		}
 		reply.Source = h.Member.NewSource(request.Keys, request.Context.ViewEpoch)
 	}
-	snapshot, validator := h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)
+	snapshot := h.Member.NewSnapshot()
 	var err error
-	h.Router.Offload(func() {
-		local := newStoreSelection(h.Records, request.Keys, request.Cutoff)
-		if len(request.Leases) > 0 {
-			local = Selection{scan: newRenewalScanner(h.Records, request.Keys, request.Cutoff, request.Leases)}
-			if err = h.putLeases(caller.ID, validator, request.Leases); err != nil {
-				return
-			}
-		}
-		err = answerParts(local, request, reply)
-	}, func() {
+	h.Router.Offload(func() { err = answerParts(selection{h.Records, request.Keys, request.Cutoff}, request, reply) }, func() {
 		if err != nil {
 			send(h.newStoreFailure(err))
 			return
@@ -79,18 +59,8 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 	})
 }
 
-func (h *Holder) putLeases(writer identity.PeerID, validator record.Validator, leases []*record.Lease) error {
-	for _, lease := range leases {
-		if err := validator.ValidateLease(lease); err != nil {
-			return wire.NewFailure(wire.FailureInvalid, "%v", err)
-		}
-	}
-	_, err := h.Records.Put(writer, nil, leases)
-	return err
-}
-
 // answerParts compares the parts of request with the local records. It blocks.
-func answerParts(local Selection, request *wire.Reconcile, reply *wire.ReconcileReply) error {
+func answerParts(local selection, request *wire.Reconcile, reply *wire.ReconcileReply) error {
 	var page []record.Record
 	var isMissing []bool
 	for index, part := range request.Parts {
@@ -147,7 +117,7 @@ func compareList(items []record.Item, listed []wire.ListedRecord, request *wire.
 }
 
 func newListedRecord(item *record.Item, salt uint64, cutoff int64) wire.ListedRecord {
-	return wire.ListedRecord{Fingerprint: item.ComputeFingerprint(salt), Lifetime: max(item.Expiry-cutoff, 0)}
+	return wire.ListedRecord{Fingerprint: item.ComputeFingerprint(salt), Lifetime: item.Expiry - cutoff}
 }
 
 // packBits returns a bitmap without trailing zero bytes.

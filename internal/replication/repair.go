@@ -153,12 +153,12 @@ func (h *Holder) repairWith(neighbors []neighbor, done func(isEqual bool)) {
 		}
 		cancelTimeout := h.Router.AfterFunc(maxRepairTimeoutCount*h.Router.Network.RequestTimeout, finishOnce)
 		session := h.newPullSession(n.endpoint, n.keys)
-		session.CanPush = h.Member.GetCredential() != nil // others pull from a server that was never listed
-		session.Reconcile(func(outcome Outcome) {
+		session.canPush = h.Member.GetCredential() != nil // others pull from a server that was never listed
+		session.start(func(result outcome) {
 			delete(h.repair.isSessionRunning, n.endpoint.ID)
-			if outcome.PulledCount > 0 { // the neighbors before this one may lack those records too
+			if result.pulledCount > 0 { // the neighbors before this one may lack those records too
 				h.requestRepair()
-			} else if outcome.Err == nil && outcome.PushedCount == 0 {
+			} else if result.err == nil && result.pushedCount == 0 {
 				equalCount++
 			}
 			cancelTimeout()

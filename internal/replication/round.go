@@ -68,11 +68,11 @@ func (r *round) isFull() bool {
 }
 
 // plan fills the round from the pending ranges of s. It blocks.
-func (r *round) plan(s *Session) error {
+func (r *round) plan(s *session) error {
 	for ; r.consumedCount < len(s.pending) && !r.isFull(); r.consumedCount++ {
 		d := s.pending[r.consumedCount]
-		local, err := s.Local.computeDigest(d.bounds)
-		canPull, canPush := s.Pull != nil && d.remote.Count > 0, s.CanPush && local.Count > 0
+		local, err := s.local.computeDigest(d.bounds)
+		canPull, canPush := s.canPull && d.remote.Count > 0, s.canPush && local.Count > 0
 		switch {
 		case err != nil:
 		case local == d.remote || !canPull && !canPush:
@@ -90,16 +90,16 @@ func (r *round) plan(s *Session) error {
 
 // addComparison lists a range that is small or has a difference in most of its
 // leaves, and splits any other.
-func (r *round) addComparison(s *Session, d difference, localCount int) error {
+func (r *round) addComparison(s *session, d difference, localCount int) error {
 	deficit, surplus := d.remote.Count-localCount, localCount-d.remote.Count
 	isDense := max(localCount, d.remote.Count) <= wire.MaxListSize && max(deficit, surplus)*leafSize >= localCount
-	if deficit < 0 || s.Pull == nil {
+	if deficit < 0 || !s.canPull {
 		deficit = 0
 	}
 	if r.deficit += deficit; localCount <= leafSize || isDense {
-		items, err := s.Local.listItems(d.bounds, wire.MaxListSize+1)
+		items, err := s.local.listItems(d.bounds, wire.MaxListSize+1)
 		if err != nil || len(items) <= wire.MaxListSize { // writes may have arrived since the digest
-			r.addList(d, items, s.Cutoff)
+			r.addList(d, items, s.local.cutoff)
 			r.listedDeficit += deficit
 			return err
 		}
@@ -108,14 +108,14 @@ func (r *round) addComparison(s *Session, d difference, localCount int) error {
 	for partCount < maxSplitCount && partCount*leafSize/2 < localCount {
 		partCount *= 2
 	}
-	uppers, err := s.Local.split(d.bounds, localCount, partCount)
+	uppers, err := s.local.split(d.bounds, localCount, partCount)
 	if err != nil {
 		return err
 	}
 	lower := d.bounds.Lower
 	for _, upper := range append(uppers, d.bounds.Upper) {
 		bounds := record.Range{Lower: lower, Upper: upper}
-		digest, err := s.Local.computeDigest(bounds)
+		digest, err := s.local.computeDigest(bounds)
 		if err != nil {
 			return err
 		}

@@ -12,55 +12,51 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// maxSkippedCount is the run of unneeded items after which a seek is cheaper
+// maxSkippedCount is the run of unneeded records after which a seek is cheaper
 // than reading on.
-const maxSkippedCount = 8
+const maxSkippedCount = 16
 
-// Selection is the records that one side of a session compares. Its methods block.
-type Selection struct {
-	scan scanner
-	// records is nil in a renewal. Its items omit the expiries, since its leases
-	// are in the request; elsewhere they make a missed renewal a difference.
+// selection is the stored records in keys that expire after cutoff. Its methods block.
+type selection struct {
 	records store.Records
 	keys    keyspace.Set
 	cutoff  int64
 }
 
-// NewSelection selects a writer's own records, in ascending order of ID.
-func NewSelection(records []record.Record) Selection {
-	return Selection{scan: newSliceScanner(records)}
-}
-
-// newStoreSelection selects the stored records in keys that expire after cutoff.
-func newStoreSelection(records store.Records, keys keyspace.Set, cutoff int64) Selection {
-	return Selection{scan: newStoreScanner(records, keys, cutoff), records: records, keys: keys, cutoff: cutoff}
-}
-
-func (s Selection) computeDigest(bounds record.Range) (digest wire.Digest, err error) {
-	var summary record.Summary
-	if s.records != nil {
-		summary, err = s.records.Summarize(s.keys, bounds, s.cutoff)
-	} else {
-		err = s.scan(bounds, func(r *record.Record) bool {
-			summary.Add(record.NewItem(new(r.ID()), 0))
-			return true
+// scan visits the records in bounds in ascending order of ID, until visit returns false.
+func (s selection) scan(bounds record.Range, visit func(*record.Record) bool) error {
+	for hasMore := !s.keys.IsEmpty(); hasMore; {
+		hasMore = false
+		missCount := 0
+		err := s.records.Scan(bounds, s.cutoff, func(r *record.Record) bool {
+			if s.keys.Contains(r.Position) {
+				missCount = 0
+				return visit(r)
+			}
+			if missCount++; missCount < maxSkippedCount {
+				return true
+			}
+			next, exists := s.keys.FindNext(r.Position)
+			bounds.Lower, hasMore = next[:], exists && bounds.Contains(record.NewID(next, record.ClaimID{}))
+			return false
 		})
+		if err != nil {
+			return err
+		}
 	}
+	return nil
+}
+
+func (s selection) computeDigest(bounds record.Range) (digest wire.Digest, err error) {
+	summary, err := s.records.Summarize(s.keys, bounds, s.cutoff)
 	if summary.Count > 0 {
 		digest = wire.Digest{Count: summary.Count, Hash: summary.ComputeHash()}
 	}
 	return digest, err
 }
 
-func (s Selection) listItems(bounds record.Range, maxCount int) (items []record.Item, err error) {
-	if s.records != nil {
-		return s.records.ListItems(s.keys, bounds, s.cutoff, maxCount)
-	}
-	err = s.scan(bounds, func(r *record.Record) bool {
-		items = append(items, record.NewItem(new(r.ID()), 0))
-		return len(items) < maxCount
-	})
-	return items, err
+func (s selection) listItems(bounds record.Range, maxCount int) ([]record.Item, error) {
+	return s.records.ListItems(s.keys, bounds, s.cutoff, maxCount)
 }
 
 // newBound returns the lowest ID whose first 64 bits are word.
@@ -70,7 +66,7 @@ func newBound(word uint64) []byte {
 
 // appendRecords adds the records of the needed ones of items, which were listed
 // in bounds, until page has maxCount records.
-func (s Selection) appendRecords(page []record.Record, bounds record.Range, items []record.Item, isNeeded []bool, maxCount int) ([]record.Record, error) {
+func (s selection) appendRecords(page []record.Record, bounds record.Range, items []record.Item, isNeeded []bool, maxCount int) ([]record.Record, error) {
 	for index := 0; index < len(items) && len(page) < maxCount; index++ {
 		if !isNeeded[index] {
 			continue
@@ -97,14 +93,14 @@ func (s Selection) appendRecords(page []record.Record, bounds record.Range, item
 }
 
 // split returns the bounds between partCount parts of a range that has
-// recordCount records. A store's range is divided by position, which cached
+// recordCount records. It divides by position, which cached
 // summaries answer without a scan.
-func (s Selection) split(whole record.Range, recordCount, partCount int) (bounds [][]byte, err error) {
+func (s selection) split(whole record.Range, recordCount, partCount int) (bounds [][]byte, err error) {
 	getWord := func(bound []byte) uint64 {
 		return binary.BigEndian.Uint64(append(slices.Clip(bound), make([]byte, 8)...))
 	}
 	first, last := getWord(whole.Lower), getWord(whole.Upper)-1 // an empty Upper wraps around
-	if s.records == nil || last < first || last-first < maxSplitCount || len(whole.Upper) > 0 && last == math.MaxUint64 {
+	if last < first || last-first < maxSplitCount || len(whole.Upper) > 0 && last == math.MaxUint64 {
 		return s.splitByCount(whole, recordCount/partCount+1, partCount)
 	}
 	step := (last-first-uint64(partCount-1))/uint64(partCount) + 1
@@ -116,7 +112,7 @@ func (s Selection) split(whole record.Range, recordCount, partCount int) (bounds
 
 // splitByCount makes parts of partSize records, which also works within one key
 // that has many providers.
-func (s Selection) splitByCount(whole record.Range, partSize, partCount int) (bounds [][]byte, err error) {
+func (s selection) splitByCount(whole record.Range, partSize, partCount int) (bounds [][]byte, err error) {
 	var previous record.ID
 	count := 0
 	err = s.scan(whole, func(r *record.Record) bool {

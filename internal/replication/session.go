@@ -9,7 +9,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -25,8 +24,6 @@ const (
 	maxRoundCount = 1 << 16
 	// maxBusyCount bounds the refused requests that a copy or a handoff repeats.
 	maxBusyCount = 8
-	// maxHandoverCount bounds the restarts that hand a server a newer view.
-	maxHandoverCount = 1
 )
 
 // errServerCopying postpones a repair or a handoff that would duplicate the server's catch-up.
@@ -37,120 +34,95 @@ func GetTimeout(requestTimeout time.Duration, recordCount int) time.Duration {
 	return requestTimeout + time.Duration(recordCount)*timePerRecord
 }
 
-// Session transfers records between this peer and one server. Announcing,
-// renewal, repair, catch-up and handoff are all sessions.
-type Session struct {
-	Router *routing.Router
-	Server identity.Endpoint
-	// View, which may be nil, is the view whose epoch the requests name.
-	View       *view.View
-	Keyspace   keyspace.Version
-	Credential *view.View
-	// Local is this peer's records within Bounds.
-	Local  Selection
-	Bounds record.Range
-	// Keys, Cutoff and Leases select the server's records, as in wire.Reconcile.
-	Keys   keyspace.Set
-	Cutoff int64
-	Leases []*record.Lease
-	// Pull, if not nil, gets the records that Local lacks.
-	Pull *Destination
-	// CanPush sends the server the records that it lacks.
-	CanPush bool
-	// NeedsSource fences the server at View and asks for its coverage.
-	NeedsSource bool
-	// IsProbe asks only for the receipt and the coverage, and compares nothing.
-	IsProbe bool
-	// IsSkippedIfEmpty ends the session at once, unacknowledged, if Local is empty.
-	IsSkippedIfEmpty bool
-	// Traffic, if not nil, counts what the session moves.
-	Traffic *Traffic
-	// OnReply, if not nil, runs after each reply.
-	OnReply func()
-
-	done    func(Outcome)
-	outcome Outcome
-	// received is the context of the last reply.
-	received *wire.Context
-	// pending is the ranges that differ, in ascending order.
-	pending       []difference
-	busyCount     int
-	roundCount    int
-	handoverCount int
-	isStopped     bool
+// session reconciles the records in some keys with one server. Repair, catch-up
+// and handoff are all sessions.
+type session struct {
+	*Holder
+	server identity.Endpoint
+	// view, which may be nil, is the view whose epoch the requests name.
+	view       *view.View
+	credential *view.View
+	local      selection
+	// canPull and canPush allow the records that one side lacks to move to it.
+	canPull, canPush bool
+	// needsSource fences the server at view and asks for its coverage.
+	needsSource bool
+	// isProbe asks only for the receipt and the coverage, and compares nothing.
+	isProbe bool
+	// isSkippedIfEmpty ends the session at once, unacknowledged, if local is empty.
+	isSkippedIfEmpty bool
 	// needsCredential means that the server may not have this peer in its routing table.
 	needsCredential bool
+
+	done    func(outcome)
+	outcome outcome
+	// received is the context of the last reply, or nil before the first.
+	received *wire.Context
+	// pending is the ranges that differ, in ascending order.
+	pending               []difference
+	roundCount, busyCount int
 }
 
-// Outcome is the end of a session.
-type Outcome struct {
-	// Err is nil if the transfer is complete and durable.
-	Err error
-	// Receipt holds for every request of the session.
-	Receipt wire.Receipt
-	// Source is the server's coverage from before the transfer, or nil.
-	Source *wire.Source
-	// PushedCount and PulledCount are numbers of records.
-	PushedCount, PulledCount int
+// outcome is the end of a session.
+type outcome struct {
+	// err is nil if the transfer is complete and durable.
+	err error
+	// isAcknowledged means that the server acknowledged every request in the epoch of view.
+	isAcknowledged bool
+	// source is the server's coverage from before the transfer, or nil.
+	source                   *wire.Source
+	pushedCount, pulledCount int
 }
 
-// Stop ends the session without running its callback.
-func (s *Session) Stop() { s.isStopped = true }
-
-// Push sends all local records without comparing first.
-func (s *Session) Push(done func(Outcome)) {
-	s.start(done, func() { s.pushRanges([]record.Range{s.Bounds}, func() { s.finish(nil) }) })
+// newSession returns a session with server about the stored records in keys.
+func (h *Holder) newSession(server identity.Endpoint, v *view.View, keys keyspace.Set) *session {
+	s := &session{Holder: h, server: server, view: v, local: selection{h.Records, keys, h.Router.GetRetentionCutoff()}}
+	if v == nil || v.FindMember(server.ID) == nil {
+		v = nil // the server may have another view, which does not list this one
+	}
+	s.credential, s.needsCredential = h.GetCredential(v), !h.Router.HasContact(h.version, server.ID)
+	return s
 }
 
-// Reconcile transfers only the differences. This side chooses every range, so
-// the number of rounds is bounded whatever the server answers, and each range
-// is compared once, so writes that arrive meanwhile cannot prolong the session.
-func (s *Session) Reconcile(done func(Outcome)) {
-	s.start(done, func() {
-		s.pending, s.roundCount = nil, 0
-		first := &round{}
-		s.offload(func() error {
-			digest, err := s.Local.computeDigest(s.Bounds)
-			first.addDigest(s.Bounds, digest)
-			return err
-		}, func() {
-			switch {
-			case s.IsSkippedIfEmpty && first.localCount == 0:
-				s.finish(nil)
-			case s.IsProbe:
-				s.sendRound(&round{})
-			default:
-				s.sendRound(first)
-			}
-		})
+// newPullSession is newSession that also stores what the server has.
+func (h *Holder) newPullSession(server identity.Endpoint, keys keyspace.Set) *session {
+	s := h.newSession(server, h.Member.GetView(), keys)
+	s.canPull = true
+	return s
+}
+
+// start transfers only the differences. This side chooses every range, so the
+// number of rounds is bounded whatever the server answers, and each range is
+// compared once, so writes that arrive meanwhile cannot prolong the session.
+func (s *session) start(done func(outcome)) {
+	s.done, s.outcome.isAcknowledged = done, true
+	first, bounds := &round{}, record.NewPrefixRange(s.local.keys.GetEnclosingPrefix())
+	s.offload(func() error {
+		digest, err := s.local.computeDigest(bounds)
+		first.addDigest(bounds, digest)
+		return err
+	}, func() {
+		switch {
+		case s.isSkippedIfEmpty && first.localCount == 0:
+			s.finish(nil)
+		case s.isProbe:
+			s.sendRound(&round{})
+		default:
+			s.sendRound(first)
+		}
 	})
 }
 
-// start runs transfer, and once more if the server's view was too old to acknowledge it.
-func (s *Session) start(done func(Outcome), transfer func()) {
-	s.outcome.Receipt = wire.Receipt{IsAcknowledged: true, IsSettled: true}
-	s.done = func(outcome Outcome) {
-		needsReceipt := s.Pull == nil && s.View != nil
-		if needsReceipt && outcome.Err == nil && !outcome.Receipt.IsAcknowledged && s.received != nil && s.received.ViewEpoch < s.View.Epoch && s.handoverCount < maxHandoverCount {
-			s.handoverCount++
-			s.start(done, transfer)
-			return
-		}
-		done(outcome)
-	}
-	transfer()
-}
-
-func (s *Session) finish(err error) {
+func (s *session) finish(err error) {
 	s.releaseDownload()
-	if s.outcome.Err = err; err != nil || s.received == nil {
-		s.outcome.Receipt, s.outcome.Source = wire.Receipt{}, nil
+	if s.outcome.err = err; err != nil || s.received == nil {
+		s.outcome.isAcknowledged, s.outcome.source = false, nil
 	}
 	s.done(s.outcome)
 }
 
-// offload runs work, then next unless the session has failed or stopped.
-func (s *Session) offload(work func() error, next func()) {
+// offload runs work, and then next unless work has failed.
+func (s *session) offload(work func() error, next func()) {
 	var err error
 	s.Router.Offload(func() { err = work() }, func() {
 		if s.proceed(err) {
@@ -159,32 +131,22 @@ func (s *Session) offload(work func() error, next func()) {
 	})
 }
 
-func (s *Session) proceed(err error) bool {
-	if !s.isStopped && err != nil {
+func (s *session) proceed(err error) bool {
+	if err != nil {
 		s.finish(err)
 	}
-	return !s.isStopped && err == nil
+	return err == nil
 }
 
-func (s *Session) absorb(context *wire.Context, receipt wire.Receipt) {
-	isCountable := s.Router.Directory.Absorb(context) && context.Keyspace == s.Keyspace
-	s.received = context
-	total := &s.outcome.Receipt
-	total.IsAcknowledged = total.IsAcknowledged && receipt.IsAcknowledged && isCountable
-	total.IsSettled = total.IsSettled && receipt.IsSettled && total.IsAcknowledged
-	if s.OnReply != nil {
-		s.OnReply()
-	}
+func (s *session) absorb(context *wire.Context, receipt wire.Receipt) {
+	isCountable := s.Router.Directory.Absorb(context) && context.Keyspace == s.version
+	s.received, s.outcome.isAcknowledged = context, s.outcome.isAcknowledged && receipt.IsAcknowledged && isCountable
 }
 
-func (s *Session) releaseDownload() {
-	if s.Pull != nil {
-		s.Pull.queue.release(s)
-	}
-}
+func (s *session) releaseDownload() { s.downloads.release(s) }
 
 // startRound compares the next pending ranges that still differ.
-func (s *Session) startRound() {
+func (s *session) startRound() {
 	switch {
 	case len(s.pending) == 0:
 		s.finish(nil)
@@ -196,9 +158,9 @@ func (s *Session) startRound() {
 	next := &round{salt: s.Router.Random().Uint64()}
 	s.offload(func() error { return next.plan(s) }, func() {
 		// The plan is out of date after a wait, since another session pulled meanwhile.
-		if next.deficit == 0 {
+		if next.deficit < minQueuedCount {
 			s.releaseDownload()
-		} else if !s.Pull.queue.acquire(s, s.startRound) {
+		} else if !s.downloads.acquire(s, s.startRound) {
 			return
 		}
 		s.pending = s.pending[next.consumedCount:]
@@ -212,69 +174,70 @@ func (s *Session) startRound() {
 	})
 }
 
-func (s *Session) sendRound(r *round) {
+func (s *session) sendRound(r *round) {
 	isFirst := s.roundCount == 0
 	request := &wire.Reconcile{
-		Context:      s.Router.Directory.NewContext(s.Keyspace, s.View, s.received),
-		Keys:         s.Keys,
-		Cutoff:       s.Cutoff,
-		Leases:       s.Leases,
-		NeedsRecords: s.Pull != nil,
-		NeedsSource:  s.NeedsSource,
+		Context:      s.Router.Directory.NewContext(s.version, s.view, s.received),
+		Keys:         s.local.keys,
+		Cutoff:       s.local.cutoff,
+		NeedsRecords: s.canPull,
+		NeedsSource:  s.needsSource,
 		Salt:         r.salt,
 		Parts:        r.parts,
 	}
-	if s.needsCredential || len(s.Leases) > 0 {
-		request.Credential = s.Credential
+	if s.needsCredential {
+		request.Credential = s.credential
 	}
 	// Digesting a record costs about a hundredth of verifying it.
-	recordCount := min(r.deficit, pageSize) + r.localCount/100 + len(s.Leases)
+	recordCount := min(r.deficit, pageSize) + r.localCount/100
 	callServer(s, request, recordCount, func(reply *wire.ReconcileReply) {
-		if isFirst && s.NeedsSource && s.View != nil && reply.Source == nil && s.received == nil && reply.Context.ViewEpoch < s.View.Epoch {
-			s.received = &reply.Context // so that the request has the view that fences the server
+		// A server needs the view to be fenced by it, or to acknowledge under it.
+		isRefused := reply.Source == nil || !s.canPull && !reply.Receipt.IsAcknowledged
+		if s.received == nil && s.needsSource && isRefused && reply.Context.ViewEpoch < s.view.Epoch {
+			s.received = &reply.Context // so that the next context has the view
 			s.sendRound(r)
 			return
 		}
 		if s.roundCount++; isFirst {
-			s.outcome.Source = reply.Source
-		} else if first := s.outcome.Source; first != nil && (reply.Source == nil || reply.Source.Generation != first.Generation) {
-			s.outcome.Source = nil
+			s.outcome.source = reply.Source
+		} else if first := s.outcome.source; first != nil && (reply.Source == nil || reply.Source.Generation != first.Generation) {
+			s.outcome.source = nil
 		}
-		if s.absorb(&reply.Context, reply.Receipt); !s.isStopped {
-			s.handleReply(r, reply)
-		}
+		s.absorb(&reply.Context, reply.Receipt)
+		s.handleReply(r, reply)
 	})
 }
 
 // callServer sends a request that moves recordCount records, and runs next
-// unless the session has failed or stopped.
-func callServer[R wire.Message](s *Session, request wire.Message, recordCount int, next func(R)) {
+// unless the session has failed.
+func callServer[R wire.Message](s *session, request wire.Message, recordCount int, next func(R)) {
 	cancelRelease := func() {}
-	if s.Pull != nil && s.Pull.queue.holder == s { // a slow server must not hold up the others
+	if s.downloads.holder == s { // a slow server must not hold up the others
 		cancelRelease = s.Router.AfterFunc(s.Router.Network.RequestTimeout/2, s.releaseDownload)
 	}
-	s.Traffic.addMessage(request)
-	host.Call(s.Router, s.Server, request, GetTimeout(s.Router.Network.RequestTimeout, recordCount), func(reply R, err error) {
+	s.traffic.addMessage(request)
+	host.Call(s.Router, s.server, request, GetTimeout(s.Router.Network.RequestTimeout, recordCount), func(reply R, err error) {
 		cancelRelease()
 		failure, isFailure := errors.AsType[*wire.Failure](err)
 		reconcile, isReconcile := request.(*wire.Reconcile)
 		switch {
-		case isFailure && failure.Reason == wire.FailureForbidden && isReconcile && reconcile.Credential == nil && s.Credential != nil:
+		case isFailure && failure.Reason == wire.FailureForbidden && isReconcile && reconcile.Credential == nil && s.credential != nil:
 			repeated := *reconcile
-			repeated.Credential, s.needsCredential = s.Credential, true
+			repeated.Credential, s.needsCredential = s.credential, true
 			callServer(s, &repeated, recordCount, next)
-		case isFailure && failure.Reason == wire.FailureBusy && s.NeedsSource && s.busyCount < maxBusyCount:
+		case isFailure && failure.Reason == wire.FailureBusy && s.needsSource && s.busyCount < maxBusyCount:
 			s.busyCount++
+			s.releaseDownload()
 			s.Router.AfterFunc(host.Jitter(s.Router, s.Router.Network.RequestTimeout/8), func() { callServer(s, request, recordCount, next) })
 		case s.proceed(err):
-			s.Traffic.addMessage(reply)
+			s.traffic.addMessage(reply)
 			next(reply)
 		}
 	})
 }
 
-func (s *Session) handleReply(r *round, reply *wire.ReconcileReply) {
-	if s.CanPush && len(s.Leases) == 0 && reply.IsCopying && len(reply.Differences)+len(reply.Missing) > 0 {
+func (s *session) handleReply(r *round, reply *wire.ReconcileReply) {
+	if s.canPush && reply.IsCopying && len(reply.Differences)+len(reply.Missing) > 0 {
 		s.finish(errServerCopying)
 		return
 	}
@@ -285,18 +248,18 @@ func (s *Session) handleReply(r *round, reply *wire.ReconcileReply) {
 			s.pushMissing(r, reply.Missing, last, s.startRound)
 		}
 	}
-	if s.Pull == nil || len(reply.Batch.Entries) == 0 {
+	if !s.canPull || len(reply.Batch.Entries) == 0 {
 		advance(nil)
 		return
 	}
 	var pulled pulledPage
-	validator := NewValidator(s.Router, s.Pull.Scheme)
+	validator := NewValidator(s.Router, s.Scheme)
 	s.offload(func() (err error) {
 		pulled, err = s.pull(r, reply.Batch, validator)
 		return err
 	}, func() {
-		s.outcome.PulledCount += pulled.storedCount
-		s.Traffic.addRecords(len(reply.Batch.Entries))
+		s.outcome.pulledCount += pulled.storedCount
+		s.traffic.RecordCount += int64(len(reply.Batch.Entries))
 		if reply.IsTruncated {
 			advance(&pulled.last)
 		} else {

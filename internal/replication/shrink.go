@@ -39,8 +39,8 @@ func (h *Holder) checkShrink(v *view.View) {
 		if h.Member.GetView() != v || missingCount <= 0 {
 			return
 		}
-		h.newPullSession(member.Endpoint, keyspace.FullSet()).Reconcile(func(outcome Outcome) {
-			if outcome.Err != nil {
+		h.newPullSession(member.Endpoint, keyspace.FullSet()).start(func(result outcome) {
+			if result.err != nil {
 				h.Router.AfterFunc(h.Router.Network.RenewInterval, func() { pull(member) })
 			} else if missingCount--; h.Member.GetView() == v {
 				check()

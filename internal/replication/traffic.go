@@ -11,17 +11,7 @@ type Traffic struct {
 	RecordCount int64
 }
 
-func (t *Traffic) addMessage(message wire.Message) {
-	if t != nil {
-		t.ByteCount += int64(len(wire.Encode(message)))
-	}
-}
-
-func (t *Traffic) addRecords(count int) {
-	if t != nil {
-		t.RecordCount += int64(count)
-	}
-}
+func (t *Traffic) addMessage(message wire.Message) { t.ByteCount += int64(len(wire.Encode(message))) }
 
 // GetTraffic returns the totals since the server started.
 func (h *Holder) GetTraffic() Traffic { return h.traffic }

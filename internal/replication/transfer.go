@@ -9,16 +9,8 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
-
-// Destination is where sessions store what they pull.
-type Destination struct {
-	Scheme  record.Scheme
-	Records store.Records
-	queue   downloadQueue
-}
 
 // pulledPage is the result of storing one reply.
 type pulledPage struct {
@@ -27,7 +19,7 @@ type pulledPage struct {
 }
 
 // pull stores the records of batch, which answers the listed parts of r. It blocks.
-func (s *Session) pull(r *round, batch record.Batch, validator record.Validator) (pulled pulledPage, err error) {
+func (s *session) pull(r *round, batch record.Batch, validator record.Validator) (pulled pulledPage, err error) {
 	// A defect ends the session, because a copy that skips an entry proves nothing.
 	records, defect := validator.Validate(batch)
 	parts := r.parts
@@ -42,14 +34,14 @@ func (s *Session) pull(r *round, batch record.Batch, validator record.Validator)
 		pulled.last = id
 	}
 	pulled.storedCount = len(records)
-	_, err = s.Pull.Records.Put(s.Server.ID, records, nil)
+	_, err = s.Records.Put(s.server.ID, records, nil)
 	return pulled, cmp.Or(err, defect)
 }
 
 // pushMissing sends the listed records of r whose bits are set in missing, and
 // then runs next. The ranges after last, which may be nil, are listed again.
-func (s *Session) pushMissing(r *round, missing []byte, last *record.ID, next func()) {
-	if !s.CanPush || len(missing) == 0 {
+func (s *session) pushMissing(r *round, missing []byte, last *record.ID, next func()) {
+	if !s.canPush || len(missing) == 0 {
 		next()
 		return
 	}
@@ -65,7 +57,7 @@ func (s *Session) pushMissing(r *round, missing []byte, last *record.ID, next fu
 			for i := range isNeeded {
 				isNeeded[i] = getBit(missing, offset+i) && l.items[i].Position <= lastPosition
 			}
-			if records, err = s.Local.appendRecords(records, r.parts[index].Range, l.items, isNeeded, wire.MaxListedCount); err != nil {
+			if records, err = s.local.appendRecords(records, r.parts[index].Range, l.items, isNeeded, wire.MaxListedCount); err != nil {
 				return err
 			}
 			offset += len(l.items)
@@ -75,7 +67,7 @@ func (s *Session) pushMissing(r *round, missing []byte, last *record.ID, next fu
 }
 
 // pushRanges sends all local records in ranges, and then runs next.
-func (s *Session) pushRanges(ranges []record.Range, next func()) {
+func (s *session) pushRanges(ranges []record.Range, next func()) {
 	if len(ranges) == 0 {
 		next()
 		return
@@ -85,7 +77,7 @@ func (s *Session) pushRanges(ranges []record.Range, next func()) {
 	s.offload(func() error {
 		for ; len(ranges) > 0; ranges = ranges[1:] {
 			isPageFull := false
-			if err := s.Local.scan(ranges[0], func(r *record.Record) bool {
+			if err := s.local.scan(ranges[0], func(r *record.Record) bool {
 				if isPageFull = len(page) == pageSize; isPageFull {
 					id := r.ID()
 					ranges[0].Lower = id[:]
@@ -102,22 +94,21 @@ func (s *Session) pushRanges(ranges []record.Range, next func()) {
 }
 
 // pushRecords sends records a page at a time, and then runs next.
-func (s *Session) pushRecords(records []record.Record, next func()) {
+func (s *session) pushRecords(records []record.Record, next func()) {
 	if len(records) == 0 {
 		next()
 		return
 	}
 	page := records[:min(len(records), pageSize)]
 	request := &wire.Store{
-		Context:    s.Router.Directory.NewContext(s.Keyspace, s.View, s.received),
-		Credential: s.Credential,
+		Context:    s.Router.Directory.NewContext(s.version, s.view, s.received),
+		Credential: s.credential,
 		Batch:      record.NewBatch(page),
 	}
 	callServer(s, request, len(page), func(reply *wire.StoreReply) {
-		s.outcome.PushedCount += len(page)
-		s.Traffic.addRecords(len(page))
-		if s.absorb(&reply.Context, reply.Receipt); !s.isStopped {
-			s.pushRecords(records[len(page):], next)
-		}
+		s.outcome.pushedCount += len(page)
+		s.traffic.RecordCount += int64(len(page))
+		s.absorb(&reply.Context, reply.Receipt)
+		s.pushRecords(records[len(page):], next)
 	})
 }

@@ -15,8 +15,6 @@ const (
 	MaxListSize = 1024
 	// MaxListedCount is the highest number of records that all parts of a Reconcile list.
 	MaxListedCount = 4096
-	// MaxRenewalLeaseCount is the highest number of leases in a Reconcile.
-	MaxRenewalLeaseCount = record.MaxBatchSize
 )
 
 // Digest summarizes a set of records. That of the empty set is the zero value.
@@ -73,9 +71,6 @@ type Reconcile struct {
 	// Keys and Cutoff select the records: position in Keys, expiry after Cutoff.
 	Keys   keyspace.Set
 	Cutoff int64
-	// Leases makes the request a renewal. The server stores them, and selects
-	// only the records that they cover.
-	Leases []*record.Lease
 	// NeedsRecords asks for the records that the listed parts lack, or have with
 	// an earlier expiry.
 	NeedsRecords bool
@@ -92,7 +87,6 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Credential)
 	m.Keys.Code(c)
 	codec.Uint(c, &m.Cutoff)
-	codec.Pointers(c, &m.Leases, MaxRenewalLeaseCount)
 	c.Flags(&m.NeedsRecords, &m.NeedsSource)
 	codec.Uint(c, &m.Salt)
 	codec.Slice(c, &m.Parts, MaxPartCount)

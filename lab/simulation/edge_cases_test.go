@@ -110,16 +110,6 @@ func TestReadThatSkipsEveryClaimIsTruncated(t *testing.T) {
 	}
 }
 
-func TestRenewalCannotFenceServer(t *testing.T) {
-	n := newNetwork(t, 8, 0)
-	lease := &record.Lease{Sequence: 1, Expiry: n.Now().Add(time.Minute).UnixMilli()}
-	lease.Sign(n.Config.ID, n.oldClient.Key)
-	request := &wire.Reconcile{Context: wire.Context{Keyspace: oldVersion}, Leases: []*record.Lease{lease}, NeedsSource: true}
-	if reply, err := n.sendRequest(n.oldClient, n.getServers()[0], request); err == nil {
-		t.Fatalf("expected a refusal, got %+v", reply)
-	}
-}
-
 func TestCopyOfLargestLeasesFitsTransport(t *testing.T) {
 	n := newNetwork(t, 8, 0)
 	key, source := n.oldClient.Key, n.getServers()[0]

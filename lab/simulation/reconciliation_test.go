@@ -68,8 +68,8 @@ func TestCatchUpUnderWritesMovesOnlyTheDifference(t *testing.T) {
 	n.waitUntilReady()
 	addedCount := countEntries(returning) - heldCount
 	t.Logf("ready after %v with %d new entries: %+v", n.Elapsed()-startTime, addedCount, *count)
-	if count.recordCount > addedCount || count.byteCount > 8<<20 {
-		t.Errorf("catch-up and handoff cost %+v, expected at most the %d new entries and 8 MiB", *count, addedCount)
+	if count.recordCount > addedCount || count.byteCount > 3<<20 {
+		t.Errorf("catch-up and handoff cost %+v, expected at most the %d new entries and 3 MiB", *count, addedCount)
 	}
 	n.expectAbsent([][]byte{simulation.NewContent(-1)})
 }

@@ -52,8 +52,8 @@ func (w *write) newStore() *wire.Store {
 	return &wire.Store{Context: wire.Context{Keyspace: w.version}, Credential: w.credential, Batch: record.Batch{Entries: []record.Entry{w.entry}, Leases: []*record.Lease{w.lease}}}
 }
 
-func (w *write) newRenewal() *wire.Reconcile {
-	return &wire.Reconcile{Context: wire.Context{Keyspace: w.version}, Credential: w.credential, Keys: keyspace.FullSet(), Leases: []*record.Lease{w.lease}}
+func (w *write) newRenewal() *wire.Extend {
+	return &wire.Extend{Context: wire.Context{Keyspace: w.version}, Leases: []*record.Lease{w.lease}}
 }
 
 // send expects a failure with reason, or success if reason is 0. It returns the
@@ -134,7 +134,10 @@ func TestServersRefuseInvalidWrites(t *testing.T) {
 			w.send(t, network, server, w.newStore(), 0)
 			expected := w.lease.GetExpiryTime()
 			w.signLease(w.network.RecordLifetime)
-			if c.change(w); c.reason == 0 {
+			if c.change(w); w.writer.ID() == w.member.ID() { // members pass leases on only with records
+				c.reason = wire.FailureForbidden
+			}
+			if c.reason == 0 {
 				expected = w.lease.GetExpiryTime()
 			}
 			if copies := w.send(t, network, server, w.newRenewal(), c.reason); len(copies) != 1 || !copies[0].Expiry.Equal(expected) {

@@ -1,0 +1,87 @@
+package simulation_test
+
+import (
+	"flag"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+var (
+	churnRecordCount = flag.Int("churn-records", 6000, "the records of TestRepairTrafficUnderChurn")
+	churnEventCount  = flag.Int("churn-events", 2, "the joins and crashes of TestRepairTrafficUnderChurn")
+)
+
+// Servers alternately join and crash at 30% an hour, with the production repair
+// interval, while the store grows by a fifth an hour.
+func TestRepairTrafficUnderChurn(t *testing.T) {
+	const serverCount = 30
+	n := newNetwork(t, serverCount, 0, func(p *config.Parameters) {
+		*p = config.NewProductionParameters()
+		p.MaxServersPerSubnet, p.StartHeld = 0, true
+	})
+	var contents [][]byte
+	for len(contents) < *churnRecordCount {
+		stored, _ := n.storeAndExit(oldVersion, 3000)
+		contents = append(contents, stored...)
+	}
+	n.startWrites(5 * time.Hour / time.Duration(len(contents)))
+	entrySize := len(codec.Encode(&n.getReplicas(oldVersion, contents[0])[0].GetRecords(oldVersion, contents[0])[0].Entry))
+	count, movedCount := n.countTransfers(), 0
+	for event := range *churnEventCount {
+		// Each record of the server that comes or goes needs one new copy.
+		server := n.getServers()[n.Random().IntN(serverCount)]
+		if event%2 == 0 {
+			server = n.AddPeer(config.RoleServer, oldVersion)
+			n.Run(time.Minute)
+		}
+		if movedCount += countEntries([]*simulation.Node{server}); event%2 == 1 {
+			server.Crash()
+			n.Run(time.Minute)
+		}
+		n.Run(time.Hour*10/3/serverCount/2 - time.Minute)
+	}
+	ratio := float64(count.byteCount) / float64(movedCount*entrySize)
+	t.Logf("%d copies of %d B had to move; repair cost %+v, %.2f times their bytes", movedCount, entrySize, *count, ratio)
+	if ratio > 1.5 {
+		t.Errorf("repair cost %.2f times the bytes of the moved copies, expected at most 1.5", ratio)
+	}
+	n.expectHolders(oldVersion, contents[:500])
+}
+
+// The disks return with the withdrawn records and their old leases, before and
+// after those have expired.
+func TestWithdrawnRecordLapsesDespiteStaleDisks(t *testing.T) {
+	n := newNetwork(t, 25, 25, useShortLifetime)
+	contents := n.store(n.newClient, 40)
+	withdrawn, kept := contents[:20], contents[20:]
+	n.Run(time.Second)
+	servers, disks := n.getServers()[:4], []simulation.Disk{}
+	for _, server := range servers {
+		disks = append(disks, server.Disk.Clone())
+	}
+	expiry := n.getReplicas(oldVersion, withdrawn[0])[0].GetRecords(oldVersion, withdrawn[0])[0].Lease.GetExpiryTime()
+	simulation.Await(n.Cluster, func(done func(int)) { n.newClient.Peer.Withdraw(withdrawn, func(count int, _ error) { done(count) }) })
+	for index, server := range servers {
+		n.Run(n.Config.RecordLifetime / 3)
+		server.Crash()
+		server.Disk = disks[index]
+		server.Start()
+		n.waitUntilReady()
+		for _, holder := range n.getServers() {
+			for _, content := range withdrawn {
+				records := slices.Concat(holder.GetRecords(oldVersion, content), holder.GetRecords(newVersion, content))
+				if slices.ContainsFunc(records, func(r record.Record) bool { return r.Lease.GetExpiryTime().After(expiry) }) {
+					t.Fatalf("%s has a withdrawn record that expires after %v", holder.Name, expiry)
+				}
+			}
+		}
+	}
+	n.expectAbsent(withdrawn)
+	n.expectFound(kept, n.newClient)
+}
