@@ -81,3 +81,9 @@ func (r Range) Intersect(other Range) Range {
 	}
 	return r
 }
+
+// NewWordRange returns the IDs whose first 64 bits are from first to last, inclusive.
+func NewWordRange(first, last uint64) Range {
+	newBound := func(word uint64) []byte { return bytes.TrimRight(binary.BigEndian.AppendUint64(nil, word), "\x00") }
+	return Range{Lower: newBound(first), Upper: newBound(last + 1)} // an overflow is unbounded
+}

@@ -63,9 +63,10 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 func answerParts(local selection, request *wire.Reconcile, reply *wire.ReconcileReply) error {
 	var page []record.Record
 	var isMissing []bool
+	summaries := local.newSummaryReader()
 	for index, part := range request.Parts {
 		if !part.IsListed {
-			digest, err := local.computeDigest(part.Range)
+			digest, err := computeDigest(summaries, part.Range)
 			if err != nil {
 				return err
 			}
@@ -79,7 +80,7 @@ func answerParts(local selection, request *wire.Reconcile, reply *wire.Reconcile
 		}
 		// So many items that their unlisted ones overflow a page.
 		maxItemCount := len(part.Records) + wire.MaxListSize
-		items, err := local.listItems(part.Range, maxItemCount)
+		items, err := summaries.ListItems(part.Range, maxItemCount)
 		if err != nil {
 			return err
 		}

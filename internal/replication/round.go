@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store/summary"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -69,9 +70,10 @@ func (r *round) isFull() bool {
 
 // plan fills the round from the pending ranges of s. It blocks.
 func (r *round) plan(s *session) error {
+	summaries := s.local.newSummaryReader()
 	for ; r.consumedCount < len(s.pending) && !r.isFull(); r.consumedCount++ {
 		d := s.pending[r.consumedCount]
-		local, err := s.local.computeDigest(d.bounds)
+		local, err := computeDigest(summaries, d.bounds)
 		canPull, canPush := s.canPull && d.remote.Count > 0, s.canPush && local.Count > 0
 		switch {
 		case err != nil:
@@ -79,7 +81,7 @@ func (r *round) plan(s *session) error {
 		case d.remote.Count == 0:
 			r.absentRanges = append(r.absentRanges, d.bounds)
 		default:
-			err = r.addComparison(s, d, local.Count)
+			err = r.addComparison(s, summaries, d, local.Count)
 		}
 		if err != nil {
 			return err
@@ -90,14 +92,14 @@ func (r *round) plan(s *session) error {
 
 // addComparison lists a range that is small or has a difference in most of its
 // leaves, and splits any other.
-func (r *round) addComparison(s *session, d difference, localCount int) error {
+func (r *round) addComparison(s *session, summaries *summary.Reader, d difference, localCount int) error {
 	deficit, surplus := d.remote.Count-localCount, localCount-d.remote.Count
 	isDense := max(localCount, d.remote.Count) <= wire.MaxListSize && max(deficit, surplus)*leafSize >= localCount
 	if deficit < 0 || !s.canPull {
 		deficit = 0
 	}
 	if r.deficit += deficit; localCount <= leafSize || isDense {
-		items, err := s.local.listItems(d.bounds, wire.MaxListSize+1)
+		items, err := summaries.ListItems(d.bounds, wire.MaxListSize+1)
 		if err != nil || len(items) <= wire.MaxListSize { // writes may have arrived since the digest
 			r.addList(d, items, s.local.cutoff)
 			r.listedDeficit += deficit
@@ -115,7 +117,7 @@ func (r *round) addComparison(s *session, d difference, localCount int) error {
 	lower := d.bounds.Lower
 	for _, upper := range append(uppers, d.bounds.Upper) {
 		bounds := record.Range{Lower: lower, Upper: upper}
-		digest, err := s.local.computeDigest(bounds)
+		digest, err := computeDigest(summaries, bounds)
 		if err != nil {
 			return err
 		}

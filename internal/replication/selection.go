@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/summary"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -47,21 +48,16 @@ func (s selection) scan(bounds record.Range, visit func(*record.Record) bool) er
 	return nil
 }
 
-func (s selection) computeDigest(bounds record.Range) (digest wire.Digest, err error) {
-	summary, err := s.records.Summarize(s.keys, bounds, s.cutoff)
-	if summary.Count > 0 {
-		digest = wire.Digest{Count: summary.Count, Hash: summary.ComputeHash()}
+func (s selection) newSummaryReader() *summary.Reader {
+	return s.records.NewSummaryReader(s.keys, s.cutoff)
+}
+
+func computeDigest(summaries *summary.Reader, bounds record.Range) (digest wire.Digest, err error) {
+	total, err := summaries.Summarize(bounds)
+	if total.Count > 0 {
+		digest = wire.Digest{Count: total.Count, Hash: total.ComputeHash()}
 	}
 	return digest, err
-}
-
-func (s selection) listItems(bounds record.Range, maxCount int) ([]record.Item, error) {
-	return s.records.ListItems(s.keys, bounds, s.cutoff, maxCount)
-}
-
-// newBound returns the lowest ID whose first 64 bits are word.
-func newBound(word uint64) []byte {
-	return bytes.TrimRight(binary.BigEndian.AppendUint64(nil, word), "\x00")
 }
 
 // appendRecords adds the records of the needed ones of items, which were listed
@@ -77,7 +73,7 @@ func (s selection) appendRecords(page []record.Record, bounds record.Range, item
 				index, hashes[items[i].Hash] = i, true
 			}
 		}
-		run := record.Range{Lower: newBound(items[first].Position), Upper: newBound(items[index].Position + 1)} // 0 is unbounded
+		run := record.NewWordRange(items[first].Position, items[index].Position)
 		remainingCount := len(hashes)
 		err := s.scan(bounds.Intersect(run), func(r *record.Record) bool {
 			if hashes[record.NewItem(new(r.ID()), 0).Hash] {
@@ -105,7 +101,7 @@ func (s selection) split(whole record.Range, recordCount, partCount int) (bounds
 	}
 	step := (last-first-uint64(partCount-1))/uint64(partCount) + 1
 	for i := 1; i < partCount; i++ {
-		bounds = append(bounds, newBound(first+uint64(i)*step))
+		bounds = append(bounds, record.NewWordRange(first+uint64(i)*step, last).Lower)
 	}
 	return bounds, nil
 }

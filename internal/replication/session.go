@@ -98,7 +98,7 @@ func (s *session) start(done func(outcome)) {
 	s.done, s.outcome.isAcknowledged = done, true
 	first, bounds := &round{}, record.NewPrefixRange(s.local.keys.GetEnclosingPrefix())
 	s.offload(func() error {
-		digest, err := s.local.computeDigest(bounds)
+		digest, err := computeDigest(s.local.newSummaryReader(), bounds)
 		first.addDigest(bounds, digest)
 		return err
 	}, func() {

@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
 // ErrQuota refuses a write that would exceed a quota. Nothing is evicted.
@@ -64,11 +65,9 @@ type Records interface {
 	// without a lease, in ascending order. It reads only an index. An ID is valid
 	// only during its visit.
 	ScanProviderIDs(provider identity.PeerID, bounds record.Range, visit func(*record.ID) bool) error
-	// Summarize returns the summary of what Scan would visit at the positions in
-	// keys, at a cost that follows the changes since earlier calls.
-	Summarize(keys keyspace.Set, bounds record.Range, cutoff int64) (record.Summary, error)
-	// ListItems returns the first maxCount of those records, in ascending order of ID.
-	ListItems(keys keyspace.Set, bounds record.Range, cutoff int64, maxCount int) ([]record.Item, error)
+	// NewSummaryReader reads the hashes of what Scan would visit at the positions
+	// in keys, at a cost that follows the changes since earlier readers.
+	NewSummaryReader(keys keyspace.Set, cutoff int64) *summary.Reader
 	// Delete removes the entries whose position is in keys.
 	Delete(keys keyspace.Set) error
 	// Expire removes the leases and entries that a read with cutoff would skip.

@@ -48,7 +48,7 @@ func runAfterWriteError(t *testing.T, writeErr error, isFailing func(errorfs.OpK
 
 func requireConsistentCounts(t *testing.T, records *Records) {
 	t.Helper()
-	summary, err := records.Summarize(keyspace.FullSet(), record.Range{}, 0)
+	summary, err := records.NewSummaryReader(keyspace.FullSet(), 0).Summarize(record.Range{})
 	storetest.RequireNoError(t, err)
 	if count := len(storetest.ScanAll(t, records, 0)); count < batchSize || records.GetCount() != count || summary.Count != count {
 		t.Fatalf("%d records were read, %d counted and %d summarized, expected equal counts of at least %d", count, records.GetCount(), summary.Count, batchSize)

@@ -49,7 +49,7 @@ func FuzzRecordRows(f *testing.F) {
 		for _, after := range []*record.ClaimID{nil, {Provider: providerID, Serial: 1}} {
 			_ = records.ReadPages(keyspace.Prefix{}, after, 1, 0, func([]record.Record, bool) bool { return true })
 		}
-		_, _ = records.Summarize(keyspace.FullSet(), record.Range{}, 0)
+		_, _ = records.NewSummaryReader(keyspace.FullSet(), 0).Summarize(record.Range{})
 		_, _ = records.Put(providerID, storetest.NewRecords(v1.Scheme{}, storetest.NewLease(providerID, 2, 3, 20)), nil)
 		_ = records.Expire(10)
 		_ = records.Delete(keyspace.Prefix{}.Child(1).Set())

@@ -102,12 +102,7 @@ func (r *Records) ScanProvider(provider identity.PeerID, bounds record.Range, cu
 	})
 }
 
-// Summarize implements store.Records.
-func (r *Records) Summarize(keys keyspace.Set, bounds record.Range, cutoff int64) (record.Summary, error) {
-	return r.summaries.Summarize(keys, bounds, cutoff)
-}
-
-// ListItems implements store.Records.
-func (r *Records) ListItems(keys keyspace.Set, bounds record.Range, cutoff int64, maxCount int) ([]record.Item, error) {
-	return r.summaries.ListItems(keys, bounds, cutoff, maxCount)
+// NewSummaryReader implements store.Records.
+func (r *Records) NewSummaryReader(keys keyspace.Set, cutoff int64) *summary.Reader {
+	return r.summaries.NewReader(keys, cutoff)
 }

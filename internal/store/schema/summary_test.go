@@ -24,11 +24,11 @@ func requireSummary(t *testing.T, records store.Records, keys keyspace.Set, boun
 			expected.Add(expectedItems[len(expectedItems)-1])
 		}
 	}
-	if summary, err := records.Summarize(keys, bounds, cutoff); err != nil || summary != expected {
+	if summary, err := records.NewSummaryReader(keys, cutoff).Summarize(bounds); err != nil || summary != expected {
 		t.Fatalf("summary of %x at cutoff %d is %v with error %v, expected %v", bounds, cutoff, summary, err, expected)
 	}
 	for _, maxCount := range []int{len(expectedItems) + 1, len(expectedItems) / 2} {
-		if items, err := records.ListItems(keys, bounds, cutoff, maxCount); err != nil || !slices.Equal(items, expectedItems[:min(maxCount, len(expectedItems))]) {
+		if items, err := records.NewSummaryReader(keys, cutoff).ListItems(bounds, maxCount); err != nil || !slices.Equal(items, expectedItems[:min(maxCount, len(expectedItems))]) {
 			t.Fatalf("%d items of %x at cutoff %d with error %v, expected the first %d of %d", len(items), bounds, cutoff, err, maxCount, len(expectedItems))
 		}
 	}

@@ -101,7 +101,7 @@ func (x *Index) applyChanges() {
 	}
 	renewals := map[identity.PeerID][]*record.Lease{}
 	for _, change := range changes {
-		t.invalidateKeys(&t.root, keyspace.Prefix{}, change.Keys)
+		t.invalidateKeys(&t.root, span{}, change.Keys)
 		if change.ExpiredCutoff > 0 {
 			t.invalidateExpired(&t.root, change.ExpiredCutoff)
 		}
@@ -127,30 +127,51 @@ func (x *Index) applyChanges() {
 	}
 }
 
-func (x *Index) run(q *query) error {
+// Reader reads the records in some keys that expire after a cutoff. It sees at
+// least the writes that were visible when its first call started. It may block,
+// and is not safe for concurrent use.
+type Reader struct {
+	index  *Index
+	keys   keyspace.Set
+	cutoff int64
+	// isCurrent saves later calls from scanning again what unfinished writes touch.
+	isCurrent bool
+}
+
+// NewReader implements store.Records.
+func (x *Index) NewReader(keys keyspace.Set, cutoff int64) *Reader {
+	return &Reader{index: x, keys: keys, cutoff: cutoff}
+}
+
+func (r *Reader) run(q *query) error {
+	x := r.index
 	x.treeMutex.Lock()
 	defer x.treeMutex.Unlock()
-	x.applyChanges()
+	if !r.isCurrent {
+		x.applyChanges()
+		r.isCurrent = true
+	}
 	if x.tree.itemCount >= maxCachedItemCount {
 		x.tree.dropItems(&x.tree.root)
 	}
-	q.source, q.tree = x.source, &x.tree
-	if q.visit(&x.tree.root, keyspace.Prefix{}); q.err != nil {
+	q.source, q.tree, q.keys, q.cutoff = x.source, &x.tree, r.keys, r.cutoff
+	q.lower, q.upper = getWord(q.bounds.Lower), getWord(q.bounds.Upper)
+	if q.visit(&x.tree.root, span{}); q.err != nil {
 		x.tree = tree{}
 	}
 	return q.err
 }
 
-// Summarize implements store.Records.
-func (x *Index) Summarize(keys keyspace.Set, bounds record.Range, cutoff int64) (record.Summary, error) {
-	q := &query{keys: keys, bounds: bounds, cutoff: cutoff}
-	err := x.run(q)
+// Summarize returns the summary of the records in bounds.
+func (r *Reader) Summarize(bounds record.Range) (record.Summary, error) {
+	q := query{bounds: bounds}
+	err := r.run(&q)
 	return q.total, err
 }
 
-// ListItems implements store.Records.
-func (x *Index) ListItems(keys keyspace.Set, bounds record.Range, cutoff int64, maxCount int) ([]record.Item, error) {
-	q := &query{keys: keys, bounds: bounds, cutoff: cutoff, isListing: true, maxItemCount: maxCount}
-	err := x.run(q)
+// ListItems returns the first maxCount records in bounds, in ascending order of ID.
+func (r *Reader) ListItems(bounds record.Range, maxCount int) ([]record.Item, error) {
+	q := query{bounds: bounds, isListing: true, maxItemCount: maxCount}
+	err := r.run(&q)
 	return q.items, err
 }

@@ -1,8 +1,6 @@
 package summary
 
 import (
-	"encoding/binary"
-
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 )
@@ -16,7 +14,9 @@ type query struct {
 	tree   *tree
 	keys   keyspace.Set
 	bounds record.Range
-	cutoff int64
+	// lower and upper are the first 64 bits of the bounds.
+	lower, upper uint64
+	cutoff       int64
 	// isListing collects up to maxItemCount items instead of total.
 	isListing    bool
 	maxItemCount int
@@ -38,18 +38,27 @@ func (q *query) add(item record.Item) {
 	}
 }
 
+// classifyBounds reports whether the bounds may have an ID whose first 64 bits
+// are from first to last, and whether they certainly have all.
+func (q *query) classifyBounds(first, last uint64) (overlaps, isWithin bool) {
+	const wordSize = 8
+	isUnbounded := len(q.bounds.Upper) == 0
+	return last >= q.lower && (isUnbounded || first < q.upper || first == q.upper && len(q.bounds.Upper) > wordSize),
+		(first > q.lower || first == q.lower && len(q.bounds.Lower) <= wordSize) && (isUnbounded || last < q.upper)
+}
+
 // visit adds the selected records under prefix to the result.
-func (q *query) visit(n *node, prefix keyspace.Prefix) {
-	hasAnyKey, hasAllKeys := q.keys.Classify(prefix)
+func (q *query) visit(n *node, prefix span) {
+	hasAnyKey, hasAllKeys := q.keys.ClassifyWord(prefix.first, prefix.depth)
 	if !hasAnyKey || q.isDone() {
 		return
 	}
-	overlaps, isWithin := q.bounds.Classify(record.NewPrefixRange(prefix))
+	overlaps, isWithin := q.classifyBounds(prefix.first, prefix.getLast())
 	if !overlaps {
 		return
 	}
 	isWhole := hasAllKeys && isWithin
-	if prefix.Len() == maxDepth && !isWhole {
+	if prefix.depth == maxDepth && !isWhole {
 		q.scanSelected(prefix)
 		return
 	}
@@ -62,7 +71,7 @@ func (q *query) visit(n *node, prefix keyspace.Prefix) {
 		q.total.Merge(n.summary)
 	case n.children != nil:
 		for i := range n.children {
-			q.visit(&n.children[i], getChildPrefix(prefix, i))
+			q.visit(&n.children[i], prefix.getChild(i))
 		}
 		if n.mergeChildren(); n.isValid(0) && n.summary.Count <= maxLeafSize/childCount {
 			q.tree.dropItems(n)
@@ -74,7 +83,7 @@ func (q *query) visit(n *node, prefix keyspace.Prefix) {
 }
 
 // refreshLeaf makes n valid, or gives it children.
-func (q *query) refreshLeaf(n *node, prefix keyspace.Prefix) {
+func (q *query) refreshLeaf(n *node, prefix span) {
 	if n.items != nil {
 		if !n.isValid(q.cutoff) {
 			n.summarizeItems(*n.items, q.cutoff)
@@ -83,15 +92,15 @@ func (q *query) refreshLeaf(n *node, prefix keyspace.Prefix) {
 	}
 	var items []record.Item
 	isTooLarge := false
-	q.err = q.source.ScanExpiries(record.NewPrefixRange(prefix), func(id *record.ID, expiry int64) bool {
+	q.err = q.source.ScanExpiries(prefix.getRange(), func(id *record.ID, expiry int64) bool {
 		items = append(items, record.NewItem(id, expiry))
-		isTooLarge = len(items) > maxScanSize && prefix.Len() < maxDepth
+		isTooLarge = len(items) > maxScanSize && prefix.depth < maxDepth
 		return !isTooLarge
 	})
 	if isTooLarge {
 		*n = node{children: new([childCount]node)}
 	} else {
-		q.tree.build(n, prefix.Len(), items, q.cutoff)
+		q.tree.build(n, prefix.depth, items, q.cutoff)
 	}
 }
 
@@ -100,19 +109,14 @@ func (q *query) refreshLeaf(n *node, prefix keyspace.Prefix) {
 func (q *query) addCached(items []record.Item, isWhole bool) bool {
 	selected := items
 	if !isWhole {
-		selected = make([]record.Item, 0, maxLeafSize)
-		lower, upper := getWord(q.bounds.Lower), getWord(q.bounds.Upper)
-		hasUpper := len(q.bounds.Upper) > 0
+		var buffer [maxLeafSize]record.Item
+		selected = buffer[:0]
 		for _, item := range items {
-			if item.Position == lower && len(q.bounds.Lower) > 8 || item.Position == upper && len(q.bounds.Upper) > 8 {
-				return false
-			}
-			if item.Position < lower || hasUpper && item.Position >= upper {
+			overlaps, isWithin := q.classifyBounds(item.Position, item.Position)
+			if !overlaps {
 				continue
 			}
-			var position keyspace.Position
-			binary.BigEndian.PutUint64(position[:], item.Position)
-			if hasAny, hasAll := q.keys.Classify(keyspace.NewPrefix(position, maxDepth)); hasAll {
+			if hasAny, hasAll := q.keys.ClassifyWord(item.Position, maxDepth); hasAll && isWithin {
 				selected = append(selected, item)
 			} else if hasAny {
 				return false
@@ -126,11 +130,11 @@ func (q *query) addCached(items []record.Item, isWhole bool) bool {
 }
 
 // scanSelected adds the selected records under prefix from the source.
-func (q *query) scanSelected(prefix keyspace.Prefix) {
+func (q *query) scanSelected(prefix span) {
 	if q.isDone() {
 		return
 	}
-	q.err = q.source.ScanExpiries(q.bounds.Intersect(record.NewPrefixRange(prefix)), func(id *record.ID, expiry int64) bool {
+	q.err = q.source.ScanExpiries(q.bounds.Intersect(prefix.getRange()), func(id *record.ID, expiry int64) bool {
 		if q.keys.Contains(keyspace.Position(id[:])) {
 			q.add(record.NewItem(id, expiry))
 		}

@@ -74,9 +74,19 @@ func getChildIndex(position uint64, depth int) int {
 	return int(position << depth >> (maxDepth - childBitCount))
 }
 
-func getChildPrefix(prefix keyspace.Prefix, index int) keyspace.Prefix {
-	return prefix.Child(index >> 1).Child(index & 1)
+// span is the positions whose highest depth bits are those of first.
+type span struct {
+	first uint64
+	depth int
 }
+
+func (s span) getChild(index int) span {
+	return span{s.first | uint64(index)<<(maxDepth-childBitCount-s.depth), s.depth + childBitCount}
+}
+
+func (s span) getLast() uint64 { return s.first | math.MaxUint64>>s.depth }
+
+func (s span) getRange() record.Range { return record.NewWordRange(s.first, s.getLast()) }
 
 // build makes the subtree of the leaf n, which has no items yet, from all its
 // entries. Its leaves keep their items while the cache has room.
@@ -128,15 +138,15 @@ func (t *tree) invalidatePosition(position uint64) {
 	}
 }
 
-func (t *tree) invalidateKeys(n *node, prefix keyspace.Prefix, keys keyspace.Set) {
-	switch hasAny, hasAll := keys.Classify(prefix); {
+func (t *tree) invalidateKeys(n *node, prefix span, keys keyspace.Set) {
+	switch hasAny, hasAll := keys.ClassifyWord(prefix.first, prefix.depth); {
 	case hasAll:
 		t.dropItems(n)
 		*n = node{}
 	case hasAny:
 		t.invalidate(n)
 		for i := 0; n.children != nil && i < childCount; i++ {
-			t.invalidateKeys(&n.children[i], getChildPrefix(prefix, i), keys)
+			t.invalidateKeys(&n.children[i], prefix.getChild(i), keys)
 		}
 	}
 }
