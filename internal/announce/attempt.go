@@ -18,8 +18,8 @@ const (
 	maxStoreSize = 56_000
 	// storeConcurrency keeps a distant server as busy as a near one.
 	storeConcurrency = 4
-	// maxEntryOverhead is the encoding of an entry without its key and tag.
-	maxEntryOverhead = 108
+	// maxEntryOverhead is the encoding of an entry without its key, tag and provider.
+	maxEntryOverhead = 77
 	// minAttemptDuration lets all replicas on a fast network count as holders.
 	minAttemptDuration = 50 * time.Millisecond
 )

@@ -22,7 +22,7 @@ const (
 	// range. A record takes about bridgedRecordSize through three bridges.
 	extendSize        = 1000
 	rangeSize         = 3
-	bridgedRecordSize = wire.DelegateCount * keyspace.ReplicaCount * 150
+	bridgedRecordSize = wire.DelegateCount * keyspace.ReplicaCount * 120
 	// searchCheckCount is about the checks that a search for one missing record takes.
 	searchCheckCount = 16
 )

@@ -23,7 +23,7 @@ func TestWriteEndpointsRefuseAllButLocalPrograms(t *testing.T) {
 	} {
 		mock := newFinder(lookup.NotFound)
 		handler := mock.newHandler()
-		for _, path := range []string{providePath, withdrawPath, stopPath, prepareDowngradePath, commandPath} {
+		for _, path := range []string{providePath, provideListPath, withdrawPath, stopPath, prepareDowngradePath, commandPath} {
 			request := newLocalRequest(http.MethodPost, path, "")
 			change(request)
 			if response := serve(handler, request); response.Code != http.StatusForbidden {

@@ -19,11 +19,26 @@ type Entry struct {
 	Claim Claim
 }
 
-// Code implements codec.Value.
-func (entry *Entry) Code(c *codec.Codec) {
+// Code implements codec.Value, as for the first entry of a batch.
+func (entry *Entry) Code(c *codec.Codec) { entry.codeAfter(c, ClaimID{}) }
+
+// codeAfter omits the provider if previous has the same, and codes the serial as
+// a signed difference from that of previous, with the sign in the lowest bit.
+func (entry *Entry) codeAfter(c *codec.Codec, previous ClaimID) {
 	codec.Bytes(c, &entry.Key, MaxMultihashLength)
 	codec.Bytes(c, &entry.Tag, len(Tag{}))
-	entry.Claim.Code(c)
+	id := entry.Claim.ClaimID
+	hasProvider, difference := id.Provider != previous.Provider, int64(id.Serial-previous.Serial)
+	if c.Flags(&hasProvider); hasProvider {
+		id.Provider.Code(c)
+	} else {
+		id.Provider = previous.Provider
+	}
+	encoded := uint64(difference<<1 ^ difference>>63)
+	if codec.Uint(c, &encoded); c.IsDecoding() {
+		entry.Claim.ClaimID = ClaimID{id.Provider, previous.Serial + (encoded>>1 ^ -(encoded & 1))}
+	}
+	c.Fixed(entry.Claim.Signature[:])
 }
 
 // Record is an entry with its position and its longest lease.
@@ -115,6 +130,10 @@ func CompareRecords(a, b Record) int {
 
 // Code implements codec.Value.
 func (batch *Batch) Code(c *codec.Codec) {
-	codec.Slice(c, &batch.Entries, MaxBatchSize)
+	var previous ClaimID
+	codec.SliceFunc(c, &batch.Entries, MaxBatchSize, func(entry *Entry) {
+		entry.codeAfter(c, previous)
+		previous = entry.Claim.ClaimID
+	})
 	codec.Pointers(c, &batch.Leases, MaxBatchSize)
 }
