@@ -199,11 +199,12 @@ func (l *lookup) startSearches() {
 			direct = newDirectSearch(l, l.Schemes[version-keyspace.BaseVersion])
 			l.searches[version] = direct
 		}
-		if isDue {
+		switch {
+		case isDue:
 			direct.startReading()
-		} else if direct == nil {
+		case direct == nil:
 			l.preferenceTimer.Schedule(prefetchDelay - age)
-		} else {
+		default:
 			l.preferenceTimer.Schedule(firstReadDelay - age)
 		}
 	}

@@ -20,10 +20,11 @@ func (s *directSearch) advance() {
 	}
 	if s.isReading && len(s.replicas) > 0 && !s.hasAskedAll {
 		hasReplicaReply := s.hasReplicaReply()
+		isWide := s.canProve() && (hasReplicaReply || s.lookup.isFirstReadOver())
 		if !hasReplicaReply {
-			s.askNearest()
+			s.askNearest(isWide)
 		}
-		if s.canProve() && (hasReplicaReply || s.lookup.isFirstReadOver()) {
+		if isWide {
 			s.askReplicas()
 		} else if s.canProve() {
 			s.timer.Schedule(s.lookup.startTime + firstReadDelay - s.router.Uptime())
@@ -51,12 +52,15 @@ func (s *directSearch) needsExploration() bool {
 	return unknownCount > routing.RaceWidth
 }
 
-// askNearest races the nearest replicas.
-func (s *directSearch) askNearest() {
+// askNearest races the nearest replicas for their pages. If isWide, all others are
+// about to be asked for digests, so one is enough.
+func (s *directSearch) askNearest(isWide bool) {
 	// A walk also reads servers that turn out to be no replicas.
 	s.reads.RemoveFunc(func(server identity.Endpoint) bool { return !slices.Contains(s.replicas, server) })
-	remainingCount := 0
-	if s.needsExploration() {
+	width, remainingCount := routing.RaceWidth, 0
+	if isWide {
+		width = 1
+	} else if s.needsExploration() {
 		remainingCount = explorationCount
 	}
 	for _, endpoint := range s.replicas {
@@ -64,7 +68,7 @@ func (s *directSearch) askNearest() {
 		if !isKnown {
 			remainingCount--
 		}
-		if state := s.servers[endpoint]; (state == nil || !state.wasRead) && (!isKnown && remainingCount >= 0 || s.reads.CountRivals(s.router, roundTrip) < routing.RaceWidth) {
+		if state := s.servers[endpoint]; (state == nil || !state.wasRead) && (!isKnown && remainingCount >= 0 || s.reads.CountRivals(s.router, roundTrip) < width) {
 			s.read(endpoint, nil, false)
 		}
 	}

@@ -20,6 +20,8 @@ const (
 	refreshGrowthFactor = 3
 	// maxSeedCount bounds the configured and saved servers asked at once.
 	maxSeedCount = 8
+	// routineSeedCount is enough to notice the other side of a healed partition.
+	routineSeedCount = 2
 )
 
 type refresh struct {
@@ -30,8 +32,8 @@ type refresh struct {
 	isRunning        bool
 	isWaitingForSeed bool
 	hasWalked        bool
-	// isFull makes the next refresh seed and walk, however complete the table seems.
-	isFull bool
+	// needsSeeds makes the next refresh seed and walk, however complete the table seems.
+	needsSeeds bool
 	// segments is unused on a server.
 	segments [segmentCount]segment
 }
@@ -169,14 +171,14 @@ func (r *Router) SyncNeighbors(version keyspace.Version, prefix keyspace.Prefix,
 // Reseed starts a refresh soon, because a walk found nobody.
 func (r *Router) Reseed(version keyspace.Version) {
 	s := r.getSpace(version)
-	s.refresh.isFull = true
+	s.refresh.needsSeeds = true
 	s.refresh.timer.Schedule(r.Network.ProbeInterval / 4)
 }
 
-// seed probes configured and saved servers, and some that a coordinator names.
-func (r *Router) seed(version keyspace.Version) {
+// seed probes up to count each of configured servers, saved ones, and those that a coordinator names.
+func (r *Router) seed(version keyspace.Version, count int) {
 	offer := func(endpoints []identity.Endpoint, versions keyspace.Versions) {
-		for _, index := range r.Random().Perm(len(endpoints))[:min(len(endpoints), maxSeedCount)] {
+		for _, index := range r.Random().Perm(len(endpoints))[:min(len(endpoints), count)] {
 			r.Offer(identity.Contact{Endpoint: endpoints[index], Versions: versions})
 		}
 	}
@@ -203,11 +205,13 @@ func (r *Router) startRefresh(s *space) {
 		return
 	}
 	isSmall := len(s.table.findClosest(r.position, keyspace.ReplicaCount, (*entry).isResponsive)) < keyspace.ReplicaCount || s.table.getLiveCount() == 0
-	isFull := isSmall || s.refresh.isFull || s.refresh.interval == r.Network.RefreshInterval
-	s.refresh.isRunning, s.refresh.isFull = true, false
-	if isFull {
-		r.seed(s.version)
+	isFull := isSmall || s.refresh.needsSeeds || s.refresh.interval == r.Network.RefreshInterval
+	if isSmall || s.refresh.needsSeeds {
+		r.seed(s.version, maxSeedCount)
+	} else if isFull {
+		r.seed(s.version, routineSeedCount)
 	}
+	s.refresh.isRunning, s.refresh.needsSeeds = true, false
 	finish := func() {
 		s.refresh.isRunning, s.refresh.isWaitingForSeed = false, s.table.getLiveCount() == 0
 		maxInterval := r.Network.RefreshInterval
