@@ -34,6 +34,8 @@ type refresh struct {
 	hasWalked        bool
 	// needsSeeds makes the next refresh seed and walk, however complete the table seems.
 	needsSeeds bool
+	// walkServerCount is the highest size of the base keyspace at any walk.
+	walkServerCount int
 	// segments is unused on a server.
 	segments [segmentCount]segment
 }
@@ -88,8 +90,17 @@ func (r *Router) maintainClient() {
 	} else if r.Uptime()-r.replyTime > idleProbeTickCount*r.Network.ProbeInterval {
 		r.probeLeastRecent((*entry).isAnswered)
 	}
+	// Heartbeats keep this view current.
+	v := r.Directory.FindView(keyspace.BaseVersion, r.position)
 	for _, version := range versions {
-		if s := r.getSpace(version); s.refresh.hasWalked && !s.refresh.isRunning {
+		switch s := r.getSpace(version); {
+		case !s.refresh.hasWalked || s.refresh.isRunning:
+		case v != nil && v.EstimateServerCount() > 2*max(s.refresh.walkServerCount, keyspace.ReplicaCount):
+			// The table comes from a much smaller network, which may have had no near server.
+			s.refresh.needsSeeds, s.refresh.segments = true, [segmentCount]segment{}
+			r.startRefresh(s)
+			s.refresh.walkServerCount = v.EstimateServerCount()
+		default:
 			r.fill(s, 1, func() {})
 		}
 	}
@@ -206,7 +217,9 @@ func (r *Router) startRefresh(s *space) {
 	}
 	isSmall := len(s.table.findClosest(r.position, keyspace.ReplicaCount, (*entry).isResponsive)) < keyspace.ReplicaCount || s.table.getLiveCount() == 0
 	isFull := isSmall || s.refresh.needsSeeds || s.refresh.interval == r.Network.RefreshInterval
-	if isSmall || s.refresh.needsSeeds {
+	needsWalk := isSmall || s.refresh.needsSeeds || !s.refresh.hasWalked || r.isServer() && (isFull || r.findOwnView(s.version) == nil)
+	// Seeds are random servers, so they also find a first near one.
+	if isSmall || s.refresh.needsSeeds || r.latencies.minimum > hopCost {
 		r.seed(s.version, maxSeedCount)
 	} else if isFull {
 		r.seed(s.version, routineSeedCount)
@@ -222,7 +235,6 @@ func (r *Router) startRefresh(s *space) {
 		s.refresh.timer.Schedule(host.Jitter(r, s.refresh.interval))
 		r.OnRefresh()
 	}
-	needsWalk := isSmall || !s.refresh.hasWalked || r.isServer() && (isFull || r.findOwnView(s.version) == nil)
 	if !needsWalk {
 		r.fill(s, maxFillPassCount, finish)
 		return
@@ -231,6 +243,7 @@ func (r *Router) startRefresh(s *space) {
 		if len(result.Closest) == 0 && s.table.getLiveCount() > 0 {
 			s.refresh.timer.Schedule(r.GetHedgeDelay()) // a seed answered during the walk
 		}
+		s.refresh.walkServerCount = max(s.refresh.walkServerCount, r.getServerCount(r.getSpace(keyspace.BaseVersion)))
 		s.refresh.hasWalked = s.refresh.hasWalked || len(result.Closest) > 0
 		if len(result.Closest) < keyspace.ReplicaCount {
 			finish() // the walk has asked everyone
