@@ -60,6 +60,7 @@ type Finder struct {
 	// batches has the running and waiting lookups of each key, oldest first.
 	batches    map[batchKey][]*batch
 	signatures signatureCache
+	digester   *record.PageDigester
 	// interval is the smoothed time between lookups, of which the last began at lastStartTime.
 	interval, lastStartTime time.Duration
 }
@@ -132,7 +133,9 @@ func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *
 		refusers:  map[identity.PeerID]bool{},
 		startTime: f.Router.Uptime(),
 	}
-	f.interval = cmp.Or(f.interval, 2*busyInterval)
+	if f.digester == nil { // the first lookup
+		f.digester, f.interval = record.NewPageDigester(f.Router.Network.ID), 2*busyInterval
+	}
 	f.interval += (min(l.startTime-f.lastStartTime, 4*busyInterval) - f.interval) / 8
 	f.lastStartTime = l.startTime
 	if options.IsTraced {

@@ -141,7 +141,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 func (s *directSearch) findPage(reply *routing.Reply) (page *record.Page, isMissing bool) {
 	network, known := s.router.Network.ID, s.lookup.pages
 	if len(reply.Digests) > 0 && reply.Query.Read.NeedsDigests {
-		label := record.NewPageLabel(network, s.position)
+		label := s.lookup.digester.ComputeLabel(s.position)
 		for _, digest := range reply.Digests {
 			if digest.Label == label {
 				// A second match is a collision of labels, which only the groups resolve.
@@ -159,7 +159,7 @@ func (s *directSearch) findPage(reply *routing.Reply) (page *record.Page, isMiss
 		page = &record.Page{}
 		if data, isMatch := s.scheme.Open(network, s.position, group); isMatch && codec.Decode(data, page) == nil {
 			if len(known) < maxKnownPageCount {
-				known[record.HashPage(network, data)] = page
+				known[s.lookup.digester.ComputeHash(data)] = page
 			}
 			return page, false
 		}

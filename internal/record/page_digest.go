@@ -22,15 +22,34 @@ type PageDigest struct {
 	Hash  PageHash
 }
 
-// NewPageLabel returns the label of position.
-func NewPageLabel(network identity.NetworkID, position keyspace.Position) PageLabel {
-	hash := sha256.Sum256(network.NewPreimage("page-label", codec.Func(func(c *codec.Codec) { c.Fixed(position[:]) })))
+// PageDigester computes labels and hashes without allocating. It is not safe for concurrent use.
+type PageDigester struct {
+	// label and hash are preimages that lack their value.
+	label, hash []byte
+}
+
+// NewPageDigester returns a digester for network.
+func NewPageDigester(network identity.NetworkID) *PageDigester {
+	empty := codec.Func(func(*codec.Codec) {})
+	return &PageDigester{network.NewPreimage("page-label", empty), network.NewPreimage("page", empty)}
+}
+
+// hashAfter hashes prefix and value, and keeps the capacity that they need in prefix.
+func hashAfter(prefix *[]byte, value []byte) [sha256.Size]byte {
+	preimage := append(*prefix, value...)
+	*prefix = preimage[:len(*prefix)]
+	return sha256.Sum256(preimage)
+}
+
+// ComputeLabel returns the label of position.
+func (d *PageDigester) ComputeLabel(position keyspace.Position) PageLabel {
+	hash := hashAfter(&d.label, position[:])
 	return PageLabel(hash[:])
 }
 
-// HashPage returns the hash of an encoded Page.
-func HashPage(network identity.NetworkID, page []byte) PageHash {
-	hash := sha256.Sum256(network.NewPreimage("page", codec.Func(func(c *codec.Codec) { c.Fixed(page) })))
+// ComputeHash returns the hash of an encoded Page.
+func (d *PageDigester) ComputeHash(page []byte) PageHash {
+	hash := hashAfter(&d.hash, page)
 	return PageHash(hash[:])
 }
 

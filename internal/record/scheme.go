@@ -2,6 +2,7 @@ package record
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -21,7 +22,7 @@ type Scheme interface {
 	// ParseEntry returns the position of entry and the tag that its claim must
 	// have signed. It fails with ErrCrossScheme for an entry of another form.
 	ParseEntry(network identity.NetworkID, entry *Entry) (keyspace.Position, Tag, error)
-	// Seal packs the encoded Page of one position for a reply.
+	// Seal packs the encoded Page of one position for a reply. It does not retain page.
 	Seal(network identity.NetworkID, position keyspace.Position, page []byte) Group
 	// Open reverses Seal. It returns false for a group of another position.
 	Open(network identity.NetworkID, position keyspace.Position, group Group) ([]byte, bool)
@@ -46,11 +47,21 @@ type Page struct {
 
 // NewPage packs at most MaxPageSize records of one position.
 func NewPage(records []Record, hasMore bool) *Page {
-	page := &Page{Leases: CollectLeases(records), HasMore: hasMore}
+	page := &Page{}
+	page.Fill(records, hasMore)
+	return page
+}
+
+// Fill is NewPage that reuses the slices of page.
+func (page *Page) Fill(records []Record, hasMore bool) {
+	page.Claims, page.Leases, page.HasMore = page.Claims[:0], page.Leases[:0], hasMore
 	for i := range records {
+		lease := records[i].Lease
+		if !slices.ContainsFunc(page.Leases, func(other *Lease) bool { return other.Sequence == lease.Sequence && other.Provider == lease.Provider }) {
+			page.Leases = append(page.Leases, lease)
+		}
 		page.Claims = append(page.Claims, records[i].Entry.Claim)
 	}
-	return page
 }
 
 // Code implements codec.Value.

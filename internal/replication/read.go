@@ -15,6 +15,8 @@ const (
 	anonymityKeyCount = 8
 	// firstPageSize keeps a popular key from inflating the replies for its neighbours.
 	firstPageSize = 16
+	// typicalPageSize is in bytes, for one provider.
+	typicalPageSize = 512
 	// maxReplySize bounds the groups of a reply, but for the last one.
 	maxReplySize = 64 << 10
 	// maxVisitCount bounds the work of a read among positions that yield no groups.
@@ -89,18 +91,28 @@ func narrowAuthority(keys keyspace.Set, prefix keyspace.Prefix) keyspace.Set {
 
 // readPages adds to reply a group or a digest for each position under prefix. It blocks.
 func (h *Holder) readPages(network identity.NetworkID, prefix keyspace.Prefix, read *wire.Read, pageSize int, cutoff int64, reply *wire.QueryReply) error {
-	size, visitCount := 0, 0
-	return h.Records.ReadPages(prefix, read.After, pageSize, cutoff, func(page []record.Record, hasMore bool) bool {
+	var (
+		page     record.Page
+		digester *record.PageDigester
+	)
+	if read.NeedsDigests {
+		digester, reply.Digests = record.NewPageDigester(network), make([]record.PageDigest, 0, 2*anonymityKeyCount)
+	} else {
+		reply.Groups = make([]record.Group, 0, 2*anonymityKeyCount)
+	}
+	size, visitCount, encoded := 0, 0, make([]byte, 0, typicalPageSize)
+	return h.Records.ReadPages(prefix, read.After, pageSize, cutoff, func(records []record.Record, hasMore bool) bool {
 		visitCount++
 		reply.IsTruncated = len(reply.Groups)+len(reply.Digests) == wire.MaxGroupCount || size >= maxReplySize || visitCount > maxVisitCount
-		if reply.IsTruncated || len(page) == 0 {
+		if reply.IsTruncated || len(records) == 0 {
 			return !reply.IsTruncated
 		}
-		position, encoded := page[0].Position, codec.Encode(record.NewPage(page, hasMore))
+		page.Fill(records, hasMore)
+		encoded = codec.Append(encoded[:0], &page)
 		if size += len(encoded); read.NeedsDigests {
-			reply.Digests = append(reply.Digests, record.PageDigest{Label: record.NewPageLabel(network, position), Hash: record.HashPage(network, encoded)})
+			reply.Digests = append(reply.Digests, record.PageDigest{Label: digester.ComputeLabel(records[0].Position), Hash: digester.ComputeHash(encoded)})
 		} else {
-			reply.Groups = append(reply.Groups, h.Scheme.Seal(network, position, encoded))
+			reply.Groups = append(reply.Groups, h.Scheme.Seal(network, records[0].Position, encoded))
 		}
 		return true
 	})

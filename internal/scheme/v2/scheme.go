@@ -2,10 +2,12 @@
 package v2
 
 import (
-	"crypto/aes"
 	"crypto/cipher"
+	"crypto/rand"
 	"crypto/sha256"
 	"fmt"
+
+	"golang.org/x/crypto/chacha20poly1305"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -41,21 +43,26 @@ func (Scheme) ParseEntry(_ identity.NetworkID, entry *record.Entry) (keyspace.Po
 	return keyspace.Position(entry.Key), record.Tag(entry.Tag), nil
 }
 
-// newCipher derives the cipher that only a peer with the whole HASH2 can use.
+// newCipher derives the cipher that only a peer with the whole HASH2 can use. Each
+// key seals one page of a reply, so the cipher is one without a key schedule.
 func newCipher(network identity.NetworkID, position keyspace.Position) cipher.AEAD {
 	key := sha256.Sum256(network.NewPreimage("page-key", codec.Func(func(c *codec.Codec) { c.Fixed(position[:]) })))
-	block, _ := aes.NewCipher(key[:])              // a 32-byte key is always valid
-	aead, _ := cipher.NewGCMWithRandomNonce(block) // and so is an AES block
+	aead, _ := chacha20poly1305.New(key[:]) // a 32-byte key is always valid
 	return aead
 }
 
-// Seal encrypts the page.
+// Seal encrypts the page under a random nonce.
 func (Scheme) Seal(network identity.NetworkID, position keyspace.Position, page []byte) record.Group {
-	return newCipher(network, position).Seal(nil, nil, page, nil) //nolint:gosec // the cipher generates a random nonce
+	nonce := make([]byte, chacha20poly1305.NonceSize, chacha20poly1305.NonceSize+len(page)+chacha20poly1305.Overhead)
+	rand.Read(nonce)
+	return newCipher(network, position).Seal(nonce, nonce, page, nil)
 }
 
 // Open decrypts the page.
 func (Scheme) Open(network identity.NetworkID, position keyspace.Position, group record.Group) ([]byte, bool) {
-	page, err := newCipher(network, position).Open(nil, nil, group, nil)
+	if len(group) < chacha20poly1305.NonceSize {
+		return nil, false
+	}
+	page, err := newCipher(network, position).Open(nil, group[:chacha20poly1305.NonceSize], group[chacha20poly1305.NonceSize:], nil)
 	return page, err == nil
 }
