@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"iter"
+	"math"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -21,15 +22,32 @@ func (span *orphanSpan) Code(c *codec.Codec) {
 	codec.Uint(c, &span.Last)
 }
 
-// Expire implements store.Records. It reads the start of each row of leases, and
-// the index of only those providers that have an expired lease.
-//
-// It removes the leases first. A concurrent Put brings its own lease, so the
-// search for orphans that follows cannot miss one.
+// Expire implements store.Records. If a lease may have expired, it reads the start
+// of each row of leases, and the index of the providers that have an expired one.
 func (r *Records) Expire(cutoff int64) error {
 	r.expireMutex.Lock()
 	defer r.expireMutex.Unlock()
+	if cutoff < r.earliestExpiry.Load() {
+		return nil
+	}
 	defer r.summaries.BeginChange(&summary.Change{ExpiredCutoff: cutoff})()
+	r.earliestExpiry.Store(math.MaxInt64)
+	err := r.removeExpired(cutoff)
+	if err != nil {
+		r.earliestExpiry.Store(0)
+	}
+	return err
+}
+
+func (r *Records) lowerEarliestExpiry(expiry int64) {
+	for previous := r.earliestExpiry.Load(); expiry < previous && !r.earliestExpiry.CompareAndSwap(previous, expiry); {
+		previous = r.earliestExpiry.Load()
+	}
+}
+
+// removeExpired removes the leases first. A concurrent Put brings its own lease, so
+// the search for orphans that follows cannot miss one.
+func (r *Records) removeExpired(cutoff int64) error {
 	if err := r.expireLeases(cutoff); err != nil {
 		return err
 	}
@@ -66,7 +84,11 @@ func (r *Records) expireLeases(cutoff int64) error {
 	findExpired := func(leases *leaseReader) iter.Seq[[]byte] {
 		return findKeys(leases.Reader, leaseTable, func(value []byte) bool {
 			earliestExpiry, _ := binary.Uvarint(value)
-			return int64(earliestExpiry) <= cutoff
+			isExpired := int64(earliestExpiry) <= cutoff
+			if !isExpired {
+				r.lowerEarliestExpiry(int64(earliestExpiry))
+			}
+			return isExpired
 		})
 	}
 	// The rows arrive in ascending order, so one provider's span is open at a time.

@@ -117,6 +117,7 @@ func (t *transaction) applyLeaseEdit(edit *leaseEdit) {
 	}
 	for _, row := range edit.added {
 		t.batch.Set(newLeaseKey(edit.provider, row.Last), codec.Encode(row))
+		t.earliestExpiry = min(t.earliestExpiry, row.getEarliestExpiry())
 	}
 	t.addUsage(account(edit.provider[:]), usage{leaseSize: edit.getGrowth()})
 }

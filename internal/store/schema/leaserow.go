@@ -44,11 +44,13 @@ func scanLeaseRows(reader kv.Reader, provider providerKey, serial uint64) iter.S
 	return reader.Scan(newLeaseKey(provider, serial), leaseTable.newKey(provider[:], maxKeySuffix[:9]))
 }
 
+func (row *leaseRow) getEarliestExpiry() int64 { return row.leases[len(row.leases)-1].Expiry }
+
 // Code starts with the earliest expiry, which is all that Expire reads of most rows.
 func (row *leaseRow) Code(c *codec.Codec) {
 	var earliestExpiry int64
 	if c.IsEncoding() {
-		earliestExpiry = row.leases[len(row.leases)-1].Expiry
+		earliestExpiry = row.getEarliestExpiry()
 	}
 	span := row.Last - row.First
 	codec.Uint(c, &earliestExpiry)

@@ -3,6 +3,7 @@ package schema
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -22,6 +23,9 @@ type Records struct {
 	summaries  *summary.Index
 	// expireMutex keeps one Expire from deleting a row of orphanTable that another has set.
 	expireMutex sync.Mutex
+	// earliestExpiry is at most that of any lease whose write has returned. It is 0
+	// until an Expire has succeeded.
+	earliestExpiry atomic.Int64
 }
 
 var _ store.Records = (*Records)(nil)

@@ -3,6 +3,7 @@ package schema
 import (
 	"bytes"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -38,6 +39,8 @@ type transaction struct {
 	usageDifferences map[account]usage
 	// changedProviders has an element for each leaseCache.beginChange.
 	changedProviders []providerKey
+	// earliestExpiry is that of the leases in the batch.
+	earliestExpiry int64
 }
 
 func (t *transaction) addUsage(peer account, difference usage) {
@@ -66,8 +69,9 @@ func (t *transaction) writeUsage() int {
 
 // update runs write as one update, and returns the difference in the number of entries.
 func (r *Records) update(write func(*transaction)) (int, error) {
-	t := &transaction{leaseReader: r.leaseCache.newLeaseReader(), usageDifferences: map[account]usage{}}
+	t := &transaction{leaseReader: r.leaseCache.newLeaseReader(), usageDifferences: map[account]usage{}, earliestExpiry: math.MaxInt64}
 	defer func() {
+		r.lowerEarliestExpiry(t.earliestExpiry)
 		for _, provider := range t.changedProviders {
 			r.leaseCache.endChange(provider)
 		}
