@@ -3,6 +3,7 @@ package main
 
 import (
 	"github.com/wayfern/wayfern/internal/cli"
+	_ "github.com/wayfern/wayfern/internal/heap/onearena" // bounds the memory of the block cache
 	software "github.com/wayfern/wayfern/internal/software/v1"
 )
 

@@ -19,11 +19,9 @@ const (
 	adjustInterval = 2 * time.Second
 )
 
-// Limit configures the C allocator and, unless GOGC is set, paces the garbage
-// collector until ctx ends. It affects the whole process, so only a command may
-// call it, before it opens a store.
+// Limit paces the garbage collector until ctx ends, unless GOGC is set. It affects
+// the whole process, so only a command may call it.
 func Limit(ctx context.Context) {
-	configureAllocator()
 	if os.Getenv("GOGC") == "" {
 		go paceCollector(ctx)
 	}

@@ -101,6 +101,7 @@ func fillServers(b *testing.B, servers devnet.Peers) {
 						return err
 					}
 				}
+				time.Sleep(10 * time.Second) // for the compaction that follows a bulk load
 				return nil
 			})
 		})

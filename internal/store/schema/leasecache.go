@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// maxLeaseCacheSize holds about 6,000 leases.
-	maxLeaseCacheSize = 4 << 20
+	// maxLeaseCacheSize holds about 5,000 leases.
+	maxLeaseCacheSize = 3 << 20
 	// stripeCount is the number of groups of providers whose changes are tracked apart.
 	stripeCount = 64
 )

@@ -14,8 +14,8 @@ import (
 const (
 	// maxChangeCount is the length of the log at which a writer applies it.
 	maxChangeCount = 256
-	// maxCachedItemCount bounds the cached items of one store to 4 MiB.
-	maxCachedItemCount = 1 << 17
+	// maxCachedItemCount bounds the cached items of one store to 2 MiB.
+	maxCachedItemCount = 1 << 16
 )
 
 // Source reads a store. A call sees every write that has returned. The ID that
