@@ -35,6 +35,7 @@ const warmUpDuration = time.Second
 var (
 	binaryDirectory = flag.String("bin-dir", "bin", "`directory` with wayfern and wayfern-v1")
 	devnetFlags     = flag.String("devnet", "--servers 40 --upgraded 1 --hold", "flags of devnet up")
+	clientVersion   = flag.String("client-version", "2", "software of the provider and the gateway: 1 reads one keyspace, and 2 reads both")
 	recordCount     = flag.Int("records", 50_000, "number of provided CIDs")
 	overheadRate    = flag.Int("overhead-rate", 400, "lookups/s in the overhead stage; 0 skips it")
 	throughputRates = flag.String("rates", "5000,10000", "comma-separated lookups/s of the throughput stage")
@@ -95,7 +96,7 @@ func startNetwork(ctx context.Context, network driver.Network) error {
 	if err := errors.Join(err, os.Unsetenv("GOMAXPROCS")); err != nil {
 		return err
 	}
-	_, err = network.RunDevnet(ctx, "add", "--clients", "2")
+	_, err = network.RunDevnet(ctx, "add", "--clients", "2", "--version", *clientVersion)
 	return err
 }
 
