@@ -74,6 +74,8 @@ func (l *Loop) admitRequest(request transport.Request, id laneID) {
 		admitted.sendReply(wire.NewFailure(wire.FailureInvalid, "decode request: %v", err))
 	case wire.IsAuthenticated(admitted.message) && !request.Authenticated:
 		admitted.sendReply(wire.NewFailure(wire.FailureForbidden, "request %T needs an authenticated call", admitted.message))
+	case wire.IsAuthenticated(admitted.message) && !request.IsAddressValidated && !wire.IsReplayable(admitted.message):
+		admitted.sendReply(wire.NewFailure(wire.FailureForbidden, "request %T needs a validated address", admitted.message))
 	default:
 		admitted.Payload = nil
 		l.mutex.Lock()

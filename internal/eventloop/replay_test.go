@@ -1,0 +1,31 @@
+package eventloop
+
+import (
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/transport"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// The caller sets CallOptions.Replayable, and the census weighs a heartbeat by
+// the subnet of its source address.
+func TestOnlyReplayableRequestsRunBeforeAddressValidation(t *testing.T) {
+	for _, request := range []wire.Message{&wire.Store{Context: wire.Context{Keyspace: 1}}, &wire.Heartbeat{Context: wire.Context{Keyspace: 1}, Version: 1}} {
+		client, _ := openLoop(t, nil)
+		_, server := openLoop(t, func(_ host.Caller, _ wire.Message, reply func(wire.Message)) { reply(&wire.Empty{}) })
+		results := make(chan error)
+		options := transport.CallOptions{Timeout: testTimeout, Authenticated: true, Replayable: true}
+		if _, err := client.outbound.Call(server, wire.Encode(request), options, func(payload []byte, err error) {
+			_, err = decodeReply(payload, err)
+			results <- err
+		}); err != nil {
+			t.Fatal(err)
+		}
+		if err := <-results; !wire.IsReplayable(request) {
+			checkFailure(t, err, wire.FailureForbidden, "validated address")
+		} else if err != nil {
+			t.Errorf("%T: %v", request, err)
+		}
+	}
+}
