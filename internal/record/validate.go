@@ -42,9 +42,7 @@ func (v Validator) Validate(batch Batch) (records []Record, defect error) {
 	if identity.VerifyBatch(messages) {
 		return records, defect
 	}
-	return v.filter(batch, func(message identity.SignedMessage) bool {
-		return identity.VerifyBatch([]identity.SignedMessage{message})
-	})
+	return v.filter(batch, verifySignature)
 }
 
 // filter is Validate with isAuthentic as the check of each signature.
