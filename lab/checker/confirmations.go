@@ -107,7 +107,7 @@ func (c *checker) judgeHolderCounts(provider history.Peer, write interval, resul
 		return true
 	}
 	// The records are still owed to every reader that the newer policy serves.
-	if c.isStalePolicyCase(provider, write, func(p *policy) bool { return isSupported(p.required) }) {
+	if c.isStalePolicyCase(provider, write, func(p *policy) bool { return isSupported(p.required) && c.isWithinWriteGrace(p, write) }) {
 		c.report.StalePolicyCases.addExample("provider %d got STORED at %v with %d holders in v1 and %d in v2", provider, write.end, result.HoldersV1, result.HoldersV2)
 		return false
 	}
@@ -150,4 +150,11 @@ func (c *checker) applyPeerStart(at history.Time, start *history.PeerStart) {
 			forgotten.markDropped(at - 1)
 		}
 	}
+}
+
+// isWithinWriteGrace reports whether servers that know only stale may acknowledge
+// write. Their leases ended before its successor was installed.
+func (c *checker) isWithinWriteGrace(stale *policy, write interval) bool {
+	maxDrift := (c.header.MembershipLease + c.header.WriteGrace) / 20
+	return c.header.WriteGrace == 0 || write.start-c.header.WriteGrace-maxDrift <= stale.inForce.end
 }

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"testing"
+	"time"
 
 	"github.com/wayfern/wayfern/lab/history"
 )
@@ -89,6 +90,12 @@ var stalePolicyCases = []ruleCase{
 		b.addLookup(at, v1, history.VersionRefused)
 	}},
 	{"STORED after the time to learn", RuleFalseConfirmation, newOnly, 85.1, 85, func(b *builder, at float64) {
+		b.addSplit(40, 80, providerPeer, 0)
+		b.addStep(50, 2, preferNew)
+		b.addAnnounce(at, stored).HoldersV2 = 3
+	}},
+	{"STORED after the write grace", RuleFalseConfirmation, newOnly, 74.2, 74.1, func(b *builder, at float64) {
+		b.header.WriteGrace = 20 * time.Second
 		b.addSplit(40, 80, providerPeer, 0)
 		b.addStep(50, 2, preferNew)
 		b.addAnnounce(at, stored).HoldersV2 = 3
