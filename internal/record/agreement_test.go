@@ -13,7 +13,7 @@ import (
 )
 
 // signWithSmallOrderPoint returns a signature that only the cofactored equation accepts.
-func signWithSmallOrderPoint(t *testing.T, preimage func(identity.PeerID) []byte) (identity.PeerID, identity.Signature) {
+func signWithSmallOrderPoint(t *testing.T, preimage func(identity.PeerID) []byte) identity.Signature {
 	newScalar := func(data ...[]byte) *edwards25519.Scalar {
 		hash := sha512.Sum512(slices.Concat(data...))
 		scalar, _ := edwards25519.NewScalar().SetUniformBytes(hash[:])
@@ -27,14 +27,14 @@ func signWithSmallOrderPoint(t *testing.T, preimage func(identity.PeerID) []byte
 	signer := identity.PeerID(new(edwards25519.Point).ScalarBaseMult(secret).Bytes())
 	commitment := new(edwards25519.Point).Add(new(edwards25519.Point).ScalarBaseMult(nonce), orderFourPoint).Bytes()
 	response := edwards25519.NewScalar().MultiplyAdd(newScalar(commitment, signer[:], preimage(signer)), secret, nonce)
-	return signer, identity.Signature(slices.Concat(commitment, response.Bytes()))
+	return identity.Signature(slices.Concat(commitment, response.Bytes()))
 }
 
 // A record that holders acknowledge must not be discarded by readers.
 func TestReadersAcceptTheSignaturesThatHoldersAccept(t *testing.T) {
 	network, multihash := identity.NetworkID{1}, []byte("multihash")
 	lease := &Lease{Sequence: 1, Expiry: 1, Serials: []SerialRange{{First: 1, Last: 1}}}
-	_, lease.Signature = signWithSmallOrderPoint(t, func(signer identity.PeerID) []byte {
+	lease.Signature = signWithSmallOrderPoint(t, func(signer identity.PeerID) []byte {
 		lease.Provider = signer
 		return network.NewPreimage("lease", codec.Func(lease.codeSignedFields))
 	})
@@ -42,7 +42,7 @@ func TestReadersAcceptTheSignaturesThatHoldersAccept(t *testing.T) {
 		t.Errorf("a holder returns %v for the lease and a reader %t, expected nil and true", err, lease.Verify(network))
 	}
 	claim := Claim{ClaimID: ClaimID{Provider: lease.Provider, Serial: 1}}
-	_, claim.Signature = signWithSmallOrderPoint(t, func(identity.PeerID) []byte { return claim.newPreimage(network, claim.ComputeTag(network, multihash)) })
+	claim.Signature = signWithSmallOrderPoint(t, func(identity.PeerID) []byte { return claim.newPreimage(network, claim.ComputeTag(network, multihash)) })
 	if !claim.Verify(network, multihash) || claim.Verify(network, []byte("other")) {
 		t.Error("expected a reader to accept the claim for its multihash only")
 	}
