@@ -1,6 +1,6 @@
 # Comparing with go-libp2p-kad-dht
 
-Figures for commit 3900ac6 are in `docs/performance.md`. Nothing was tuned here.
+Current figures are in `docs/performance.md`, and the method in `docs/benchmarks.md`. Nothing was tuned here.
 
 ## Decisions
 
@@ -12,7 +12,22 @@ Figures for commit 3900ac6 are in `docs/performance.md`. Nothing was tuned here.
 - **Failed:** an idle interval within seconds of the announces gives a negative cost per lookup (`lookup-crash.json`, `lookup-small.json`).
 - **Unexplained:** `fullrt` missed 12 of its 3,563 measured lookups of stored content, and 2 more in the warm-up streams, the standard client none. A guess: it stops at 10 replies, and optimistic provide had missed those servers.
 
-## Where Wayfern's time and bytes go
+## Stages
+
+A bulk announce takes as long as it takes, and the next measurement needs a quiet network, so a timeline does not fit. Replaying a history with a million ids would also put them all through the checker. One blocking driver therefore runs both systems, on the population that the engine would draw.
+
+- **The peer's sweep misplaces copies.** The first run counted 10 copies per id on the closest 20 servers, and some lookups of swept ids failed. My guess was that the harness stopped waiting too early. Counting on all servers gave 20, with 11 to 14.5 on the closest. In v0.43.1, `RegionsFromPeers` returns the subtrie of a region's peers, while the trie of its keys starts at bit 0, and `AllocateToKClosest` walks both from their roots. I read that and did not patch it to confirm. The peer gets credit for all 20.
+- **Failed: detecting the end of a renewal by silence.** A restarted provider waited 10 s before it renewed, so the stage ended first and reported 12 B per id. The check of sampled expiries caught it: 0 of 400 replica sets were renewed. The stage now calls `Node.Renew`.
+- **Restart before a renewal.** A day after an announce no session is left, and the peer's connection manager has trimmed its connections within a minute. Warm sessions would have favoured Wayfern.
+- **Failed: waiting until the network is within 25% of its baseline.** On a busy machine that ran into the 30 s limit. A window now also counts as quiet if it adds under 1% of the operation.
+- **Refreshes.** Nodes that start together refresh together, after 10 or 30 minutes. In the peer, every second tick finds its buckets a few seconds too young and skips them, so its steady rate is one full refresh in 20 minutes. The harness omits the walk to its own id at the other tick, and its pings, which favours it.
+- **Upkeep on 300 servers.** At 0.67 lookups/s per server, 1,000 of the peer's servers would need 75 cores.
+- **Density matters.** `lookup.json` has 600 records, so a prefix matches no other key. With 8 keys to a prefix, a lookup cost 64 kB at 955913e, against about 6 kB. `upkeep.json` reports the dense case.
+- **Capacity** is the best step's answers per CPU second, not the last sustained rate: steps of 1.5 are too coarse, and a lightly loaded Go process spends most of its time waking up (2,200/s at 2,000 reads/s against 4,100/s saturated, for the peer).
+- **The peer's size estimate** never arrives with fewer than 20 servers, which hung the warm-up of `capacity.json`.
+- **The simulator has no hot spot.** 3,000 servers take 150 CPU seconds, most of it in the join, and no function has more than 8% of it.
+
+## Where Wayfern's time and bytes went at 3900ac6
 
 Counts are differences between runs of `lookup.json` under `run --simulate --json`, without churn. Causes are inferred, not tested.
 
