@@ -76,8 +76,11 @@ func (*server) HandleRequest(_ host.Caller, request wire.Message, reply func(wir
 func (s *server) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
 	sendTime := time.Now()
 	return s.Loop.Call(to, request, time.Duration(s.loadFactor*float64(timeout)), func(reply wire.Message, err error) {
-		if _, isGrant := reply.(*wire.Grant); isGrant {
-			s.recordGrant(request.(*wire.Renew).Disk.Keyspace, sendTime)
+		if grant, isGrant := reply.(*wire.Grant); isGrant {
+			renewal := request.(*wire.Renew)
+			if s.recordGrant(renewal.Disk.Keyspace, sendTime); grant.Companion != nil {
+				s.recordGrant(renewal.Companion.Disk.Keyspace, sendTime)
+			}
 		}
 		done(reply, err)
 	})
