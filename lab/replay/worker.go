@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -26,6 +27,7 @@ const (
 	// workerArgument is the only argument of a worker process.
 	workerArgument = "replay-worker"
 	reportInterval = time.Second
+	serverNiceness = 15
 )
 
 // job is what a worker runs: a coordinator if DataDirectory is set, or else servers.
@@ -110,6 +112,10 @@ func runCoordinator(j job) error {
 // runServers starts the servers over the join duration. From then on it replaces
 // random ones, which fall silent as in a crash.
 func runServers(j job) error {
+	// Coordinators would have machines of their own. A process group names all threads.
+	if err := errors.Join(syscall.Setpgid(0, 0), syscall.Setpriority(syscall.PRIO_PGRP, 0, serverNiceness)); err != nil {
+		return fmt.Errorf("lower the priority of the servers: %w", err)
+	}
 	// The servers of a worker are neighbours, so they verify each view only once.
 	simulation.EnableSignatureCache()
 	var servers []*server
