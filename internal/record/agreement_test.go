@@ -38,7 +38,7 @@ func TestReadersAcceptTheSignaturesThatHoldersAccept(t *testing.T) {
 		lease.Provider = signer
 		return network.NewPreimage("lease", codec.Func(lease.codeSignedFields))
 	})
-	if err := (Validator{Network: network, MaxExpiry: time.UnixMilli(1)}).ValidateLease(lease); err != nil || !lease.Verify(network) {
+	if err := (Validator{Network: network, MaxExpiry: time.UnixMilli(1)}).ValidateLeases([]*Lease{lease}); err != nil || !lease.Verify(network) {
 		t.Errorf("a holder returns %v for the lease and a reader %t, expected nil and true", err, lease.Verify(network))
 	}
 	claim := Claim{ClaimID: ClaimID{Provider: lease.Provider, Serial: 1}}

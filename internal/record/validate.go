@@ -22,9 +22,6 @@ type Validator struct {
 // ErrExpiryTooLate marks an authentic lease that ends after MaxExpiry.
 var ErrExpiryTooLate = errors.New("lease expires later than the record lifetime allows; check the clocks")
 
-// ValidateLease checks the signature and the expiry limit.
-func (v Validator) ValidateLease(lease *Lease) error { return v.ValidateLeases([]*Lease{lease}) }
-
 // ValidateLeases checks the signatures and the expiry limit, and returns the first defect.
 func (v Validator) ValidateLeases(leases []*Lease) error {
 	_, defect := v.Validate(Batch{Leases: leases})

@@ -58,9 +58,6 @@ type Records interface {
 	// last, and the rest follow from after = &ClaimID{}. Otherwise it has the claims
 	// above after in ascending order, which no renewal between pages changes.
 	ReadPages(prefix keyspace.Prefix, after *record.ClaimID, pageSize int, cutoff int64, visit func(page []record.Record, hasMore bool) bool) error
-	// ScanProvider is Scan for one provider, at a cost that follows that
-	// provider's records.
-	ScanProvider(provider identity.PeerID, bounds record.Range, cutoff int64, visit func(*record.Record) bool) error
 	// ScanProviderIDs visits the IDs in bounds of one provider's entries, with or
 	// without a lease, in ascending order. It reads only an index. An ID is valid
 	// only during its visit.

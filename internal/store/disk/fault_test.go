@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -40,17 +41,25 @@ func putBatch(records *Records, providerIndex, batchIndex int) error {
 func checkRecovery(t *testing.T, fileSystem vfs.FS, confirmedCounts []int) {
 	t.Helper()
 	records, totalCount := openTestRecords(t, fileSystem, store.Quota{}), 0
-	batchCounts := make([]int, len(confirmedCounts))
+	batchCounts, isReadable := make([]int, len(confirmedCounts)), map[record.ID]bool{}
+	for _, r := range storetest.ScanAll(t, records, 0) {
+		isReadable[r.ID()] = true
+	}
 	for i, confirmedCount := range confirmedCounts {
 		count := 0
-		storetest.RequireNoError(t, records.ScanProvider(storetest.NewPeerID(i), record.Range{}, 0, func(*record.Record) bool { count++; return true }))
+		storetest.RequireNoError(t, records.ScanProviderIDs(storetest.NewPeerID(i), record.Range{}, func(id *record.ID) bool {
+			if count++; !isReadable[*id] {
+				t.Errorf("the index has %x, which lacks its entry or its lease", *id)
+			}
+			return true
+		}))
 		if count < confirmedCount*batchSize || count%batchSize != 0 {
 			t.Fatalf("provider %d has %d entries after %d confirmed batches of %d", i, count, confirmedCount, batchSize)
 		}
 		batchCounts[i], totalCount = count/batchSize, totalCount+count
 	}
-	if records.GetCount() != totalCount {
-		t.Fatalf("count is %d, expected %d", records.GetCount(), totalCount)
+	if records.GetCount() != totalCount || len(isReadable) != totalCount {
+		t.Fatalf("%d entries are counted and %d readable, expected %d", records.GetCount(), len(isReadable), totalCount)
 	}
 	storetest.RequireNoError(t, records.Close())
 	records = openTestRecords(t, fileSystem, store.Quota{MaxEntriesPerWriter: (batchCounts[0] + 1) * batchSize})
@@ -148,12 +157,19 @@ func newFailingFS(fileSystem vfs.FS, operationNumber int64, writeErr error) (_ v
 // compactions and manifest updates.
 func TestWriteErrorAtAnyOperationIsReturnedAndLosesNothing(t *testing.T) {
 	t.Parallel()
-	failEachOperation(t, syscall.EIO)
-	failEachOperation(t, syscall.ENOSPC)
+	const shardCount = 4
+	for _, writeErr := range []error{syscall.EIO, syscall.ENOSPC} {
+		for shardIndex := range int64(shardCount) {
+			t.Run(fmt.Sprintf("%v/%d", writeErr, shardIndex), func(t *testing.T) {
+				t.Parallel()
+				failEachOperation(t, writeErr, 1+shardIndex, shardCount)
+			})
+		}
+	}
 }
 
-func failEachOperation(t *testing.T, writeErr error) {
-	for operationNumber := int64(1); ; operationNumber++ {
+func failEachOperation(t *testing.T, writeErr error, firstNumber, step int64) {
+	for operationNumber := firstNumber; ; operationNumber += step {
 		fileSystem := vfs.NewCrashableMem()
 		failingFS, hasFailed := newFailingFS(fileSystem, operationNumber, writeErr)
 		isChecked := false

@@ -1,9 +1,16 @@
 package disk
 
 import (
+	"errors"
 	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/wayfern/wayfern/internal/record"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
@@ -60,6 +67,36 @@ func TestDiskStaysLevelOverCyclesAndEmptiesOnExpiry(t *testing.T) {
 	}
 	if storetest.RequireNoError(t, records.Expire(cycleCount)); getTableSize(records) > 4096 {
 		t.Fatalf("tables take %d bytes after all entries expired", getTableSize(records))
+	}
+}
+
+// A compaction that a failure has stopped must not keep Close waiting.
+func TestWriteErrorDuringReclaimLosesNothing(t *testing.T) {
+	t.Parallel()
+	const entryCount = minReclaimedRowCount
+	fileSystem, isInjecting := vfs.NewCrashableMem(), atomic.Bool{}
+	records := openTestRecords(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if isInjecting.Load() && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") {
+			return syscall.EIO
+		}
+		return nil
+	})), store.Quota{})
+	runCycle(t, records, 0, entryCount)
+	storetest.RequireNoError(t, records.database.current.pebble.Flush())
+	renewal := storetest.NewLease(storetest.NewPeerID(0), 0, entryCount/2-1, 2)
+	_, err := records.Put(renewal.Provider, nil, []*record.Lease{renewal})
+	storetest.RequireNoError(t, errors.Join(err, records.Records.Expire(1)))
+	isInjecting.Store(true)
+	for records.reclaimDeleted(); records.database.current.failure.get() == nil; {
+		time.Sleep(time.Millisecond)
+	}
+	if err := records.Close(); !errors.Is(err, syscall.EIO) {
+		t.Fatalf("Close returned %v, expected EIO", err)
+	}
+	records = openTestRecords(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), store.Quota{})
+	defer records.Close()
+	if count := len(storetest.ScanAll(t, records, 0)); count != entryCount/2 || records.GetCount() != count {
+		t.Fatalf("%d entries are readable and %d counted, expected %d", count, records.GetCount(), entryCount/2)
 	}
 }
 

@@ -45,7 +45,7 @@ func FuzzRecordRows(f *testing.F) {
 		}
 		visit := func(*record.Record) bool { return true }
 		_ = records.Scan(record.Range{}, 0, visit)
-		_ = records.ScanProvider(providerID, record.Range{}, 0, visit)
+		_ = records.ScanProviderIDs(providerID, record.Range{}, func(*record.ID) bool { return true })
 		for _, after := range []*record.ClaimID{nil, {Provider: providerID, Serial: 1}} {
 			_ = records.ReadPages(keyspace.Prefix{}, after, 1, 0, func([]record.Record, bool) bool { return true })
 		}

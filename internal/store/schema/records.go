@@ -1,7 +1,6 @@
 package schema
 
 import (
-	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -82,24 +81,6 @@ func (r *Records) ScanProviderIDs(provider identity.PeerID, bounds record.Range,
 		var whole record.ID
 		for id := range scanIndex(reader, newProviderKey(provider), bounds) {
 			if whole = id.expand(provider); bounds.Contains(whole) && !visit(&whole) {
-				return
-			}
-		}
-	})
-}
-
-// ScanProvider implements store.Records.
-func (r *Records) ScanProvider(provider identity.PeerID, bounds record.Range, cutoff int64, visit func(*record.Record) bool) error {
-	return r.view(func(leases *leaseReader) {
-		for id := range scanIndex(leases.Reader, newProviderKey(provider), bounds) {
-			lease := leases.findLease(id)
-			if lease == nil || lease.Expiry <= cutoff || !bounds.Contains(id.expand(provider)) {
-				continue
-			}
-			key := appendEntryKey(nil, id)
-			if data, exists := leases.Get(key); !exists {
-				leases.Fail(fmt.Errorf("stored row %x is corrupt: it indexes no entry", appendIndexKey(nil, id)))
-			} else if value, isValid := parseEntryValue(leases.Reader, key, data); !isValid || !visit(value.newRetainedRecord(id, lease)) {
 				return
 			}
 		}

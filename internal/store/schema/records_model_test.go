@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"reflect"
 	"slices"
+	"strconv"
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/identity"
@@ -141,21 +142,24 @@ func (g *generator) drawKeys() (keys keyspace.Set) {
 func TestRecordsMatchModel(t *testing.T) {
 	runOnBackends(t, func(t *testing.T, b backend) {
 		for seed := range uint64(4) {
-			g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), now: 10}
-			model := &recordsModel{quota: store.Quota{MaxEntries: 120, MaxEntriesPerWriter: 50, MaxEntriesPerKey: 4}, entries: map[record.ID]modelEntry{}}
-			open := b.newRecordsOpener(t, model.quota)
-			records := open()
-			for step := range 500 {
-				if g.IntN(100) == 0 {
-					records = open()
+			t.Run(strconv.FormatUint(seed, 10), func(t *testing.T) {
+				t.Parallel()
+				g := &generator{Rand: rand.New(rand.NewPCG(seed, 0)), now: 10}
+				model := &recordsModel{quota: store.Quota{MaxEntries: 120, MaxEntriesPerWriter: 50, MaxEntriesPerKey: 4}, entries: map[record.ID]modelEntry{}}
+				open := b.newRecordsOpener(t, model.quota)
+				records := open()
+				for step := range 500 {
+					if g.IntN(100) == 0 {
+						records = open()
+					}
+					applyRandomWrite(t, g, model, records)
+					if records.GetCount() != len(model.entries) {
+						t.Fatalf("seed %d, step %d: count is %d, expected %d", seed, step, records.GetCount(), len(model.entries))
+					}
+					compareRandomScans(t, g, model, records)
+					compareRandomPages(t, g, model, records)
 				}
-				applyRandomWrite(t, g, model, records)
-				if records.GetCount() != len(model.entries) {
-					t.Fatalf("seed %d, step %d: count is %d, expected %d", seed, step, records.GetCount(), len(model.entries))
-				}
-				compareRandomScans(t, g, model, records)
-				compareRandomPages(t, g, model, records)
-			}
+			})
 		}
 	})
 }
@@ -191,17 +195,11 @@ func compareRandomScans(t *testing.T, g *generator, model *recordsModel, records
 	var found []record.Record
 	limit := 1 + g.IntN(150)
 	visit := func(r *record.Record) bool { found = append(found, *r); return len(found) < limit }
-	compare := func(name string, err error, expected []record.Record) {
-		expected = expected[:min(len(expected), limit)]
-		if err != nil || !slices.EqualFunc(found, expected, func(a, b record.Record) bool { return reflect.DeepEqual(a, b) }) {
-			t.Fatalf("%s of %x at cutoff %d returned %d records and error %v, which differ from the %d expected", name, bounds, cutoff, len(found), err, len(expected))
-		}
-		found = nil
-	}
 	expected, provider := model.scan(bounds, cutoff), g.drawPeer()
-	compare("Scan", records.Scan(bounds, cutoff, visit), expected)
-	expected = slices.DeleteFunc(expected, func(r record.Record) bool { return r.Entry.Claim.Provider != provider })
-	compare("ScanProvider", records.ScanProvider(provider, bounds, cutoff, visit), expected)
+	expected = expected[:min(len(expected), limit)]
+	if err := records.Scan(bounds, cutoff, visit); err != nil || !slices.EqualFunc(found, expected, func(a, b record.Record) bool { return reflect.DeepEqual(a, b) }) {
+		t.Fatalf("Scan of %x at cutoff %d returned %d records and error %v, which differ from the %d expected", bounds, cutoff, len(found), err, len(expected))
+	}
 	var ids, expectedIDs []record.ID
 	for _, r := range model.scan(bounds, 0) {
 		if r.Entry.Claim.Provider == provider {
