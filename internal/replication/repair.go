@@ -28,8 +28,9 @@ type repair struct {
 	timer     *host.Timer
 	startTime time.Duration
 	isRunning bool
-	// isRequested means that a round with all neighbors should follow soon.
-	isRequested bool
+	// isRequested means that the next round should start soon, and isComplete that
+	// it should go on to all neighbors whatever its sample shows.
+	isRequested, isComplete bool
 	// isSessionRunning has the neighbors whose sessions have not ended.
 	isSessionRunning map[identity.PeerID]bool
 }
@@ -100,7 +101,8 @@ func (h *Holder) startRepair() {
 	if h.repair.isRunning {
 		return
 	}
-	isComplete := h.repair.isRequested
+	isComplete := h.repair.isRequested || h.repair.isComplete
+	h.repair.isComplete = false
 	h.repair.isRunning, h.repair.isRequested, h.repair.startTime = true, false, h.Router.Uptime()
 	var neighbors []neighbor
 	if !h.Member.HasLeft() && !h.isCopying() {
@@ -157,7 +159,8 @@ func (h *Holder) repairWith(neighbors []neighbor, done func(isEqual bool)) {
 		session.start(func(result outcome) {
 			delete(h.repair.isSessionRunning, n.endpoint.ID)
 			if result.pulledCount > 0 { // the neighbors before this one may lack those records too
-				h.requestRepair()
+				h.repair.isComplete = true
+				h.HandleNeighborChange()
 			} else if result.err == nil && result.pushedCount == 0 {
 				equalCount++
 			}
