@@ -50,7 +50,7 @@ type Parameters struct {
 	RecordLifetime time.Duration
 	// ReannounceInterval is the time between a provider's renewals.
 	ReannounceInterval time.Duration
-	// RepairInterval is the longest time between reconciliations of two holders.
+	// RepairInterval is the longest time between a server's repair rounds.
 	RepairInterval time.Duration
 	// RefreshInterval is the time between routing table refreshes.
 	RefreshInterval time.Duration

@@ -37,6 +37,8 @@ var (
 	storeEntries    = newDescription("store_entries", "Entries in the store.", "keyspace")
 	contacts        = newDescription("routing_contacts", "Live contacts in the routing table.", "keyspace")
 	leased          = newDescription("membership_leased", "1 if the server holds a membership lease.", "keyspace")
+	repairBytes     = newDescription("repair_bytes_total", "Message bytes of the repair, catch-up and handoff sessions that the server started.", "keyspace")
+	repairRecords   = newDescription("repair_records_total", "Records that those sessions moved.", "keyspace")
 	caughtUp        = newDescription("membership_caught_up", "1 if the server covers every epoch for all its keys.", "keyspace")
 
 	// From 250 µs to 16 s.
@@ -77,7 +79,7 @@ type statusCollector struct{ node *Node }
 
 // Describe implements prometheus.Collector.
 func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{ready, policySequence, providedCIDs, unconfirmedCIDs, earliestExpiry, atRisk, renewalLag, storeEntries, contacts, leased, caughtUp} {
+	for _, description := range []*prometheus.Desc{ready, policySequence, providedCIDs, unconfirmedCIDs, earliestExpiry, atRisk, renewalLag, storeEntries, contacts, leased, caughtUp, repairBytes, repairRecords} {
 		descriptions <- description
 	}
 }
@@ -105,6 +107,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(metrics, contacts, float64(space.ContactCount), label)
 		sendGauge(metrics, leased, convertFlag(space.IsLeased), label)
 		sendGauge(metrics, caughtUp, convertFlag(space.IsCaughtUp), label)
+		metrics <- prometheus.MustNewConstMetric(repairBytes, prometheus.CounterValue, float64(space.RepairByteCount), label)
+		metrics <- prometheus.MustNewConstMetric(repairRecords, prometheus.CounterValue, float64(space.RepairRecordCount), label)
 	}
 }
 

@@ -59,6 +59,9 @@ type KeyspaceStatus struct {
 	IsSettled   bool       `json:"is_settled"`
 	// IsCaughtUp means that the server covers every epoch for all its keys.
 	IsCaughtUp bool `json:"is_caught_up"`
+	// RepairByteCount and RepairRecordCount are as in replication.Traffic.
+	RepairByteCount   int64 `json:"repair_byte_count"`
+	RepairRecordCount int64 `json:"repair_record_count"`
 }
 
 // Status is a snapshot of a peer.

@@ -80,13 +80,6 @@ func (r Range) Contains(id ID) bool {
 	return bytes.Compare(r.Lower, id[:]) <= 0 && (len(r.Upper) == 0 || bytes.Compare(id[:], r.Upper) < 0)
 }
 
-// Classify reports whether r may have an ID of other, and whether it certainly has all.
-func (r Range) Classify(other Range) (overlaps, containsAll bool) {
-	isBelow := func(lower, upper []byte) bool { return len(upper) == 0 || bytes.Compare(lower, upper) < 0 }
-	return isBelow(r.Lower, other.Upper) && isBelow(other.Lower, r.Upper),
-		bytes.Compare(r.Lower, other.Lower) <= 0 && (len(r.Upper) == 0 || !isBelow(r.Upper, other.Upper))
-}
-
 // Code implements codec.Value.
 func (r *Range) Code(c *codec.Codec) {
 	codec.Bytes(c, &r.Lower, len(ID{})+1)
