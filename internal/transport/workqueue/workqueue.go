@@ -18,16 +18,20 @@ const timeSlice = 10 * time.Millisecond
 type Queue struct {
 	maxWorkerCount int
 	maxLength      int
-	// handoff passes a task to the resident worker, which exits when it is closed.
-	handoff chan func()
+	// wakeup starts the resident worker, which exits when it is closed.
+	wakeup chan struct{}
 
 	mutex sync.Mutex
 	tasks FIFO[func()]
-	// busyCount excludes the resident worker while hasIdleWorker is set.
-	busyCount     int
-	hasIdleWorker bool
-	isClosed      bool
-	workers       sync.WaitGroup
+	// runningCount counts the tasks that have started and not returned.
+	runningCount int
+	// hasStartingWorker reports that a worker is about to take its first task.
+	// It then starts the next, so workers multiply only if cores are free or
+	// tasks block.
+	hasStartingWorker bool
+	isResidentIdle    bool
+	isClosed          bool
+	workers           sync.WaitGroup
 }
 
 // New returns a queue that runs at most maxWorkerCount functions at once and
@@ -39,10 +43,10 @@ func New(maxWorkerCount, maxLength int) *Queue {
 // NewResident is New with one goroutine that lives until Close. A frequent task
 // with deep calls then finds a stack that has grown already.
 func NewResident(maxWorkerCount, maxLength int) *Queue {
-	q := &Queue{maxWorkerCount: maxWorkerCount, maxLength: maxLength, handoff: make(chan func(), 1), hasIdleWorker: true}
+	q := &Queue{maxWorkerCount: maxWorkerCount, maxLength: maxLength, wakeup: make(chan struct{}, 1), isResidentIdle: true}
 	q.workers.Go(func() {
-		for task := range q.handoff {
-			q.runWorker(task, true)
+		for range q.wakeup {
+			q.runWorker(true)
 		}
 	})
 	return q
@@ -53,25 +57,15 @@ func NewResident(maxWorkerCount, maxLength int) *Queue {
 func (q *Queue) Submit(task func()) bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	switch {
-	case q.isClosed:
-		return false
-	case q.hasIdleWorker:
-		q.busyCount++
-		q.hasIdleWorker = false
-		q.handoff <- task
-	case q.busyCount < q.maxWorkerCount:
-		q.busyCount++
-		q.workers.Go(func() { q.runWorker(task, false) })
-	case q.tasks.Len() < q.maxLength:
-		q.tasks.Push(task)
-	default:
+	if q.isClosed || q.tasks.Len()+q.runningCount-q.maxWorkerCount >= q.maxLength {
 		return false
 	}
+	q.tasks.Push(task)
+	q.startWorker()
 	return true
 }
 
-// GetLength returns the number of functions that wait for a goroutine.
+// GetLength returns the number of functions that have not started.
 func (q *Queue) GetLength() int {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
@@ -82,39 +76,46 @@ func (q *Queue) GetLength() int {
 func (q *Queue) IsIdle() bool {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return q.busyCount == 0
+	return q.runningCount == 0 && q.tasks.Len() == 0
 }
 
-func (q *Queue) runWorker(task func(), isResident bool) {
-	for start := ReadClock(); ; {
+// startWorker needs the lock.
+func (q *Queue) startWorker() {
+	if q.hasStartingWorker || q.tasks.Len() == 0 || q.runningCount >= q.maxWorkerCount {
+		return
+	}
+	if q.hasStartingWorker = true; q.isResidentIdle {
+		q.isResidentIdle = false
+		q.wakeup <- struct{}{}
+	} else {
+		q.workers.Go(func() { q.runWorker(false) })
+	}
+}
+
+func (q *Queue) runWorker(isResident bool) {
+	start := ReadClock()
+	q.mutex.Lock()
+	for q.hasStartingWorker = false; q.tasks.Len() > 0; q.runningCount-- {
+		task := q.tasks.Pop()
+		q.runningCount++
+		q.startWorker()
+		q.mutex.Unlock()
 		task()
-		if task = q.takeTask(isResident); task == nil {
-			return
-		}
-		if ReadClock()-start > timeSlice/time.Duration(q.maxWorkerCount) {
+		if ReadClock()-start > timeSlice/time.Duration(q.maxWorkerCount) && q.GetLength() > 0 {
 			runtime.Gosched()
 			start = ReadClock()
 		}
+		q.mutex.Lock()
 	}
-}
-
-// takeTask returns the next task, or nil if there is none.
-func (q *Queue) takeTask(isResident bool) func() {
-	q.mutex.Lock()
-	defer q.mutex.Unlock()
-	if q.tasks.Len() > 0 {
-		return q.tasks.Pop()
-	}
-	q.busyCount--
-	q.hasIdleWorker = q.hasIdleWorker || isResident
-	return nil
+	q.isResidentIdle = q.isResidentIdle || isResident
+	q.mutex.Unlock()
 }
 
 // Close discards the functions that have not started and waits for the others.
 func (q *Queue) Close() {
 	q.mutex.Lock()
-	if !q.isClosed && q.handoff != nil {
-		close(q.handoff)
+	if !q.isClosed && q.wakeup != nil {
+		close(q.wakeup)
 	}
 	q.isClosed, q.tasks = true, FIFO[func()]{}
 	q.mutex.Unlock()

@@ -38,6 +38,7 @@ func TestCloseWaitsForRunningTasksOnly(t *testing.T) {
 				finishedCount.Add(1)
 			})
 		}
+		synctest.Wait()
 		go func() {
 			synctest.Wait()
 			close(release)
