@@ -6,6 +6,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
 // quicQueueLength buffers 1.2 MB. A packet beyond it is a loss that QUIC recovers.
@@ -23,10 +25,16 @@ type quicPacketConn struct {
 	packets   chan queuedPacket
 	closed    chan struct{}
 	closeOnce sync.Once
+
+	// flusher sends pending. What quic-go writes until it runs shares a system call.
+	flusher        *workqueue.Queue
+	mutex          sync.Mutex
+	pending        *flight
+	pendingAddress netip.AddrPort
 }
 
 func newQUICPacketConn(socket *socket) *quicPacketConn {
-	return &quicPacketConn{socket: socket, packets: make(chan queuedPacket, quicQueueLength), closed: make(chan struct{})}
+	return &quicPacketConn{socket: socket, packets: make(chan queuedPacket, quicQueueLength), closed: make(chan struct{}), flusher: workqueue.NewResident(1, 1)}
 }
 
 func (c *quicPacketConn) enqueuePacket(packet []byte, from netip.AddrPort) {
@@ -48,13 +56,36 @@ func (c *quicPacketConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 
 // WriteTo treats a failed write as a lost packet, because quic-go would close the connection.
 func (c *quicPacketConn) WriteTo(packet []byte, to net.Addr) (int, error) {
-	_ = c.socket.writeSegments(packet, len(packet), convertAddress(to))
+	address := convertAddress(to)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.pending != nil && (c.pendingAddress != address || len(c.pending.sizes) == maxFlightLength) {
+		c.sendPending()
+	}
+	if c.pending == nil {
+		c.pending, c.pendingAddress = newFlight(), address
+		c.flusher.Submit(func() { // if the queue is full, a flush has yet to start
+			c.mutex.Lock()
+			defer c.mutex.Unlock()
+			c.sendPending()
+		})
+	}
+	c.pending.buffer, c.pending.sizes = append(c.pending.buffer, packet...), append(c.pending.sizes, len(packet))
 	return len(packet), nil
+}
+
+// sendPending needs the lock.
+func (c *quicPacketConn) sendPending() {
+	if c.pending != nil {
+		_ = c.pending.sendTo(c.socket, c.pendingAddress) // see WriteTo
+		c.pending = nil
+	}
 }
 
 // Close ends reads and leaves the socket open.
 func (c *quicPacketConn) Close() error {
 	c.closeOnce.Do(func() { close(c.closed) })
+	c.flusher.Close()
 	return nil
 }
 

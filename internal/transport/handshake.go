@@ -20,6 +20,8 @@ const (
 	// maxHandshakeDelay is below initialRetransmitTimeout. Later the client has
 	// sent the packet again, or has asked another server.
 	maxHandshakeDelay = 300 * time.Millisecond
+	// minStaleBacklog is the waiting sessions above which late packets are dropped.
+	minStaleBacklog = 32
 )
 
 // handshakeQueue processes the packets that need public-key work, so that they
@@ -74,7 +76,7 @@ func (q *handshakeQueue) addPacket(id sessionID, packet []byte, from netip.AddrP
 func (q *handshakeQueue) processSession(id sessionID, arrivalTime time.Duration) {
 	packets := q.takePackets(id)
 	// After a stall with no backlog, the work is still worth doing.
-	if workqueue.ReadClock()-arrivalTime > maxHandshakeDelay && q.workers.GetLength() > maxFlightLength {
+	if workqueue.ReadClock()-arrivalTime > maxHandshakeDelay && q.workers.GetLength() > minStaleBacklog {
 		return
 	}
 	for _, packet := range packets {
