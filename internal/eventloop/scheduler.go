@@ -60,6 +60,7 @@ func (l *Loop) runCallbacks(isInline bool) {
 			return
 		}
 		if isInline && !l.inlineBudget.IsAvailable(start) {
+			workqueue.WakeMonitor()
 			break
 		}
 		l.runNext(next, start)

@@ -12,7 +12,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -22,26 +21,11 @@ import (
 
 // The socket never blocks, so system calls bypass Go's scheduler. An ordinary
 // one wakes the runtime's monitor thread, which then polls every 20 µs and takes
-// a quarter of a lightly loaded server's CPU time. But only that thread preempts
-// goroutines and polls sockets while all cores are busy, so a write of the
-// process is an ordinary one after monitorWakeCount others and monitorWakeInterval.
-const (
-	monitorWakeCount    = 64
-	monitorWakeInterval = 100 * time.Millisecond
-)
+// a quarter of a lightly loaded server's CPU time. Every monitorWakeCount-th
+// write of the process counts as a sign of load; see workqueue.WakeMonitor.
+const monitorWakeCount = 64
 
-var (
-	writeCount      atomic.Uint32
-	monitorWakeTime atomic.Int64
-)
-
-func shouldWakeMonitor() bool {
-	if writeCount.Add(1)%monitorWakeCount != 0 {
-		return false
-	}
-	now, last := workqueue.ReadClock(), monitorWakeTime.Load()
-	return now-time.Duration(last) > monitorWakeInterval && monitorWakeTime.CompareAndSwap(last, int64(now))
-}
+var writeCount atomic.Uint32
 
 // readBatchLength is the most packets that one system call reads.
 const readBatchLength = 32
@@ -160,11 +144,7 @@ var writePool = sync.Pool{New: func() any {
 	w.control.header.SetLen(unix.CmsgLen(2))
 	w.header = unix.Msghdr{Name: &w.destination[0], Namelen: unix.SizeofSockaddrInet6, Iov: &w.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&w.control))} //nolint:gosec // the layout is that of the kernel
 	w.send = func(descriptor uintptr) bool {
-		if shouldWakeMonitor() {
-			_, _, w.errno = unix.Syscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&w.header)), 0) //nolint:gosec // as above
-		} else {
-			_, _, w.errno = unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&w.header)), 0) //nolint:gosec // as above
-		}
+		_, _, w.errno = unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&w.header)), 0) //nolint:gosec // as above
 		return w.errno != unix.EAGAIN
 	}
 	return w
@@ -180,6 +160,9 @@ func (c *Conn) write(buffer []byte, segmentSize int, to netip.AddrPort) error {
 			}
 		}
 		return nil
+	}
+	if writeCount.Add(1)%monitorWakeCount == 0 {
+		workqueue.WakeMonitor()
 	}
 	w, _ := writePool.Get().(*writeCall)
 	defer writePool.Put(w)

@@ -102,6 +102,7 @@ func (q *Queue) runWorker(isResident bool) {
 		q.mutex.Unlock()
 		task()
 		if ReadClock()-start > timeSlice/time.Duration(q.maxWorkerCount) && q.GetLength() > 0 {
+			WakeMonitor()
 			runtime.Gosched()
 			start = ReadClock()
 		}
