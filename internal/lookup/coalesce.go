@@ -106,6 +106,7 @@ func (b *batch) emit(provider Provider) {
 func (b *batch) handleResult(result Result) {
 	ended, router := []*batch{b}, b.finder.Router
 	if len(result.Providers) >= b.key.limit && router.Uptime()-b.lookup.startTime <= router.GetHedgeDelay() {
+		b.finder.addHot(hotKey{b.key.multihash, b.key.limit}, result.Providers, b.lookup.startTime)
 		for _, other := range b.finder.batches[b.key] {
 			if other != b && (other.lookup == nil || len(other.lookup.collector.emitted) == 0) {
 				ended = append(ended, other)

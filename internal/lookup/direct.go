@@ -205,7 +205,7 @@ func (s *directSearch) retry(attempt int) {
 	repliedCount, _ := s.countReplicas()
 	s.askReplicas()
 	// The cached view may be stale, or a record may be on servers that are not members.
-	if (s.walk == nil || !s.walk.IsRunning()) && (repliedCount == 0 && (s.view == nil || attempt >= wideAttempt) || attempt == walkAttempt) {
+	if (s.walk == nil || !s.walk.IsRunning()) && (repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt) || attempt == walkAttempt) {
 		s.startWalk(false)
 	}
 }

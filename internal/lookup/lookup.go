@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/hashicorp/golang-lru/v2/simplelru"
+
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -59,6 +61,7 @@ type Finder struct {
 
 	// batches has the running and waiting lookups of each key, oldest first.
 	batches    map[batchKey][]*batch
+	hot        *simplelru.LRU[hotKey, hotEntry]
 	signatures signatureCache
 	digester   *record.PageDigester
 	// interval is the smoothed time between lookups, of which the last began at lastStartTime.
@@ -72,7 +75,7 @@ func (f *Finder) getVersion() keyspace.Version { return f.Schemes[len(f.Schemes)
 func (f *Finder) Find(multihash []byte, options Options, done func(Result)) (cancel func()) {
 	options.Timeout, options.Limit = cmp.Or(options.Timeout, DefaultTimeout), cmp.Or(options.Limit, DefaultLimit)
 	if !options.IsTraced {
-		return f.findShared(multihash, options, done)
+		return f.findPopular(multihash, options, done)
 	}
 	l := f.newLookup(multihash, options, f.Router.Directory.GetPolicy)
 	l.done = func(result Result, _ []record.Record) { done(result) }

@@ -58,7 +58,8 @@ type Result struct {
 	RequestCount int
 	// HopCount is the length of the referral chain to the holder of the first
 	// provider, or without one the longest chain to an authoritative answer. A
-	// server from the routing table or from a cached view is 1 hop away.
+	// server from the routing table or from a cached view is 1 hop away. It is 0 for
+	// the cached providers of a hot key.
 	HopCount int
 	// Trace is nil unless Options.IsTraced.
 	Trace *Trace

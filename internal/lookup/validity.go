@@ -19,9 +19,13 @@ type answer struct {
 // isClockTrusted reports whether the local clock, which judges expiry, is within
 // ε of the servers' median. Only a tiny network leaves it with too few servers.
 func (l *lookup) isClockTrusted() bool {
-	networkTime, serverCount := l.Router.GetNetworkTime()
-	return (serverCount >= minClockCount || l.attempt >= walkAttempt) &&
-		networkTime.Sub(l.Router.Now()).Abs() <= l.Router.Network.ClockTolerance
+	_, serverCount := l.Router.GetNetworkTime()
+	return (serverCount >= minClockCount || l.attempt >= walkAttempt) && l.isClockWithinTolerance()
+}
+
+func (f *Finder) isClockWithinTolerance() bool {
+	networkTime, _ := f.Router.GetNetworkTime()
+	return networkTime.Sub(f.Router.Now()).Abs() <= f.Router.Network.ClockTolerance
 }
 
 // addPage returns false if it cannot judge the expiries of page. The reply must

@@ -87,8 +87,8 @@ func TestInventedReferralsNeitherFillATableNorStopAWalk(t *testing.T) {
 	}
 }
 
-func TestEstimateIgnoresOneRetransmissionAndAnyHint(t *testing.T) {
-	l, server := newLatencies(), identity.Endpoint{ID: identity.PeerID{1}}
+func TestEstimatePrefersPlausibleMeasurementsToHints(t *testing.T) {
+	l, server := newLatencies(3*time.Second), identity.Endpoint{ID: identity.PeerID{1}}
 	if l.addHint(server, 200*time.Millisecond, wire.NewRoundTrip(200*time.Millisecond)); len(l.current) > 0 {
 		t.Error("a far responder's hint about a server far from it was stored")
 	}
@@ -96,9 +96,20 @@ func TestEstimateIgnoresOneRetransmissionAndAnyHint(t *testing.T) {
 	if estimate := l.addSample(server, 200*time.Millisecond); estimate != 60*time.Millisecond {
 		t.Errorf("one slow reply made the estimate %v, expected 60ms", estimate)
 	}
-	l.addSample(server, 30*time.Millisecond)
-	l.addHint(server, time.Millisecond, 1)
-	if e, _ := l.get(server); e.getRoundTrip() != 30*time.Millisecond {
-		t.Errorf("the estimate is %v, expected the last sample of 30ms", e.getRoundTrip())
+	l.addSample(server, 50*time.Millisecond)
+	if estimate := l.addHint(server, 20*time.Millisecond, 20); estimate != 50*time.Millisecond {
+		t.Errorf("the estimate is %v after a hint that permits 40ms, expected the last sample of 50ms", estimate)
+	}
+	if estimate := l.addHint(server, 3*time.Millisecond, 4); estimate != 5*time.Millisecond {
+		t.Errorf("the estimate is %v after a hint that permits only 7ms, expected 5ms", estimate)
+	}
+	l.addSample(server, 50*time.Millisecond)
+	if estimate := l.addHint(server, 3*time.Millisecond, 4); estimate != 50*time.Millisecond {
+		t.Errorf("the estimate is %v after a second sample and the same hint, expected 50ms", estimate)
+	}
+	server.ID[0]++
+	l.addFailure(server, true)
+	if estimate := l.addHint(server, 3*time.Millisecond, 4); estimate != l.timeout {
+		t.Errorf("the estimate is %v after a timeout and a hint, expected %v", estimate, l.timeout)
 	}
 }

@@ -126,7 +126,11 @@ func (r *Router) fillBucket(s *space, index int, done func(isImproved bool)) {
 		for i := 0; reply != nil && i < len(reply.Contacts) && probeCount < len(slots); i++ {
 			referral := &reply.Contacts[i]
 			roundTrip, _ := r.latencies.interpretHint(referral.Endpoint, source.roundTrip, referral.RoundTrip)
-			if s.table.entries[referral.Endpoint.ID] == nil && isFaster(roundTrip, slots[probeCount]) && r.probe(referral.Endpoint) {
+			if e := s.table.entries[referral.Endpoint.ID]; e != nil {
+				if isFaster(roundTrip, e.roundTrip) {
+					r.probe(e.contact.Endpoint) // its measurement was inflated
+				}
+			} else if isFaster(roundTrip, slots[probeCount]) && r.probe(referral.Endpoint) {
 				probeCount++
 			}
 		}

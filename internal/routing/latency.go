@@ -27,6 +27,9 @@ type estimate struct {
 	microseconds uint32
 	// isMeasured is false for a value that follows from another server's hint.
 	isMeasured bool
+	// wasOverruled means that a hint has replaced a measurement, which happens only
+	// once, since some paths are slower than a detour.
+	wasOverruled bool
 }
 
 func (e estimate) getRoundTrip() time.Duration {
@@ -44,10 +47,12 @@ type latencies struct {
 	lateness time.Duration
 	// minimum follows the lowest recent samples.
 	minimum time.Duration
+	// timeout is the estimate of a server whose last call timed out.
+	timeout time.Duration
 }
 
-func newLatencies() latencies {
-	return latencies{current: map[uint64]estimate{}, mean: initialRoundTrip, minimum: initialRoundTrip}
+func newLatencies(timeout time.Duration) latencies {
+	return latencies{current: map[uint64]estimate{}, mean: initialRoundTrip, minimum: initialRoundTrip, timeout: timeout}
 }
 
 // getLatencyKey includes the address, so that a false one cannot discredit a server.
@@ -66,10 +71,11 @@ func (l *latencies) get(server identity.Endpoint) (estimate, bool) {
 }
 
 func (l *latencies) set(server identity.Endpoint, roundTrip time.Duration, isMeasured bool) {
+	old, _ := l.get(server)
 	if len(l.current) >= maxGenerationSize {
 		l.current, l.previous = map[uint64]estimate{}, l.current
 	}
-	l.current[getLatencyKey(server)] = estimate{uint32(min(roundTrip.Microseconds(), math.MaxUint32)), isMeasured}
+	l.current[getLatencyKey(server)] = estimate{uint32(min(roundTrip.Microseconds(), math.MaxUint32)), isMeasured, old.wasOverruled || old.isMeasured && !isMeasured}
 }
 
 // addSample returns the new estimate. It falls at once and rises slowly, because
@@ -89,22 +95,34 @@ func (l *latencies) addSample(server identity.Endpoint, sample time.Duration) ti
 
 // interpretHint returns the round trip to server, given that to a responder and
 // the responder's hint. The true value lies between their difference and their
-// sum, so the result is reliable only if one of them is small.
-func (l *latencies) interpretHint(server identity.Endpoint, responder time.Duration, hint wire.RoundTrip) (roundTrip time.Duration, isReliable bool) {
-	if e, _ := l.get(server); e.isMeasured {
-		return e.getRoundTrip(), true
+// sum, so the result is reliable only if one of them is small. A measurement
+// stands unless it is far above the sum, as after a retransmission or an overload.
+func (l *latencies) interpretHint(server identity.Endpoint, responder time.Duration, hint wire.RoundTrip) (roundTrip time.Duration, isFromHint bool) {
+	isReliable := hint != 0 && min(responder, hint.Duration()) <= maxHintError
+	if e, _ := l.get(server); e.isMeasured && (!isReliable || e.wasOverruled || e.getRoundTrip() >= l.timeout || !isFaster(responder+hint.Duration(), e.getRoundTrip())) {
+		return e.getRoundTrip(), false
 	}
 	if hint == 0 {
 		return max(responder, l.mean), false
 	}
-	return time.Duration(math.Hypot(float64(responder), float64(hint.Duration()))), min(responder, hint.Duration()) <= maxHintError
+	return time.Duration(math.Hypot(float64(responder), float64(hint.Duration()))), isReliable
 }
 
-func (l *latencies) addHint(server identity.Endpoint, responder time.Duration, hint wire.RoundTrip) {
-	if old, _ := l.get(server); !old.isMeasured {
-		if roundTrip, isReliable := l.interpretHint(server, responder, hint); isReliable {
-			l.set(server, roundTrip, false)
-		}
+// addHint stores a reliable result of interpretHint, and returns any.
+func (l *latencies) addHint(server identity.Endpoint, responder time.Duration, hint wire.RoundTrip) time.Duration {
+	roundTrip, isFromHint := l.interpretHint(server, responder, hint)
+	if isFromHint {
+		l.set(server, roundTrip, false)
+	}
+	return roundTrip
+}
+
+// addFailure makes other servers preferable until the next sample.
+func (l *latencies) addFailure(server identity.Endpoint, isTimeout bool) {
+	if e, _ := l.get(server); isTimeout {
+		l.set(server, l.timeout, true)
+	} else {
+		l.set(server, min(2*e.getRoundTrip()+hopCost, l.timeout), true)
 	}
 }
 
@@ -120,7 +138,7 @@ func (l *latencies) newHint(server identity.Endpoint) wire.RoundTrip {
 func isFaster(a, b time.Duration) bool { return a+a/4+minRoundTripGain < b }
 
 // EstimateRoundTrip returns the round trip to server, or else the mean of all
-// servers and false. After a timeout or a refusal it is the request timeout and false.
+// servers and false. After a timeout it is the request timeout and false.
 func (r *Router) EstimateRoundTrip(server identity.Endpoint) (roundTrip time.Duration, isKnown bool) {
 	if e, isKnown := r.latencies.get(server); isKnown {
 		return e.getRoundTrip(), e.getRoundTrip() < r.Network.RequestTimeout
@@ -142,7 +160,7 @@ func (r *Router) GetHedgeDelay() time.Duration {
 func (r *Router) GetOverdueDelay(server identity.Endpoint) time.Duration {
 	roundTrip, isKnown := r.EstimateRoundTrip(server)
 	if !isKnown {
-		return r.GetHedgeDelay()
+		roundTrip = r.latencies.mean
 	}
 	return min(roundTrip+roundTrip/4+2*minRoundTripGain+3*r.latencies.lateness, r.Network.RequestTimeout/2)
 }

@@ -35,9 +35,21 @@ func (r *Router) recordHints(reply *Reply, responder time.Duration) {
 		return // it measures the contacts that it keeps
 	}
 	for _, referral := range reply.Contacts {
-		r.latencies.addHint(referral.Endpoint, responder, referral.RoundTrip)
-		if roundTrip, _ := r.latencies.interpretHint(referral.Endpoint, responder, referral.RoundTrip); !r.isServer() && roundTrip < r.Network.RequestTimeout {
+		if roundTrip := r.latencies.addHint(referral.Endpoint, responder, referral.RoundTrip); !r.isServer() && roundTrip < r.Network.RequestTimeout {
 			r.addReferral(referral.Contact, roundTrip)
+		}
+	}
+}
+
+// recordUpperBound lowers an estimate to the duration of a call, which includes the server's work.
+func (r *Router) recordUpperBound(server identity.Endpoint, duration time.Duration) {
+	if e, isKnown := r.latencies.get(server); !isKnown || e.getRoundTrip() <= duration {
+		return
+	}
+	r.latencies.set(server, duration, true)
+	for _, s := range r.spaces {
+		if e := s.table.entries[server.ID]; e != nil && e.contact.Endpoint == server {
+			e.roundTrip = duration
 		}
 	}
 }
@@ -51,6 +63,8 @@ func (r *Router) addReferral(contact identity.Contact, roundTrip time.Duration) 
 			s.table.addReferral(added, r.Uptime()-r.Network.RefreshInterval)
 		case e.isReferral:
 			e.contact, e.roundTrip, e.checkTime = contact, min(e.roundTrip, roundTrip), r.Uptime()
+		case e.contact.Endpoint == contact.Endpoint:
+			e.roundTrip = min(e.roundTrip, roundTrip)
 		}
 	}
 }

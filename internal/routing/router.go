@@ -92,7 +92,7 @@ func NewRouter(routerConfig Config) *Router {
 		config:           routerConfig,
 		position:         routerConfig.Self.Endpoint.ID.Position(),
 		probing:          map[identity.Endpoint]bool{},
-		latencies:        newLatencies(),
+		latencies:        newLatencies(routerConfig.Network.RequestTimeout),
 	}
 	r.AfterFunc(0, r.maintain)
 	return r
@@ -121,6 +121,8 @@ func (r *Router) Call(to identity.Endpoint, request wire.Message, timeout time.D
 	return r.Host.Call(to, request, timeout, func(reply wire.Message, err error) {
 		if errors.Is(err, host.ErrTimeout) {
 			r.recordFailure(to, sendTime)
+		} else if _, isQuery := request.(*wire.Query); err == nil && !isQuery {
+			r.recordUpperBound(to, r.Uptime()-sendTime)
 		}
 		done(reply, err)
 	})
@@ -176,7 +178,7 @@ func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*R
 	}
 	host.Call(r, to, query, r.Network.RequestTimeout, func(message *wire.QueryReply, err error) {
 		if err != nil {
-			r.latencies.set(to, r.Network.RequestTimeout, true)
+			r.latencies.addFailure(to, errors.Is(err, host.ErrTimeout))
 			done(nil)
 			return
 		}

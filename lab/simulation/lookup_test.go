@@ -106,11 +106,14 @@ func (n *network) observeReads(reader *simulation.Node) (pageCounts, digestCount
 	return pageCounts, digestCounts
 }
 
-// setReaderDelays makes the one-way delay between reader and near 5 ms, and to the other servers 100 ms.
-func (n *network) setReaderDelays(reader *simulation.Node, near []*simulation.Node) {
+// setSiteDelays puts nodes at one site and all others at another. The one-way delay
+// is 5 ms within a site and 100 ms between them.
+func (n *network) setSiteDelays(nodes []*simulation.Node) {
+	isAtSite := func(endpoint identity.Endpoint) bool {
+		return slices.ContainsFunc(nodes, func(node *simulation.Node) bool { return node.Endpoint == endpoint })
+	}
 	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
-		isNear := slices.ContainsFunc(near, func(server *simulation.Node) bool { return server.Endpoint == from || server.Endpoint == to })
-		if (from == reader.Endpoint || to == reader.Endpoint) && !isNear {
+		if isAtSite(from) != isAtSite(to) {
 			return 100 * time.Millisecond, true
 		}
 		return 5 * time.Millisecond, true
@@ -118,11 +121,14 @@ func (n *network) setReaderDelays(reader *simulation.Node, near []*simulation.No
 }
 
 func TestFirstProviderComesFromTheNearestReplicas(t *testing.T) {
-	n := newNetwork(t, 20, 0)
-	contents, near := n.store(n.oldClient, 3), n.getServers()[11:14]
-	reader := n.AddPeer(config.RoleClient, oldVersion)
-	n.setReaderDelays(reader, near)
+	n := newNetwork(t, 17, 0)
+	var site []*simulation.Node
+	for _, role := range []config.Role{config.RoleServer, config.RoleServer, config.RoleServer, config.RoleClient} {
+		site = append(site, n.AddPeer(role, oldVersion))
+	}
+	n.setSiteDelays(site)
 	n.waitUntilReady()
+	contents, near, reader := n.store(n.oldClient, 3), site[:3], site[3]
 	n.Run(time.Second)
 	for index, content := range contents {
 		// Each of the near replicas but the last is lost in turn.
@@ -229,5 +235,31 @@ func TestCallNeverSharesAnAbsenceThatIsOlderThanItself(t *testing.T) {
 	n.plant(content, n.getServers())
 	if second := n.oldClient.Find(content); first.Outcome != lookup.NotFound || second.Outcome != lookup.Found {
 		t.Errorf("got %q and %q, expected NOT_FOUND before the write and FOUND after it", first.Outcome, second.Outcome)
+	}
+}
+
+func TestHotKeyIsCachedOnlyBrieflyAndUntilItsExpiry(t *testing.T) {
+	n := newNetwork(t, 20, 0)
+	content, lifetime := n.newContents(1)[0], 2*time.Second
+	expiry := n.Now().Add(lifetime).Truncate(time.Millisecond)
+	n.plantUntil(content, n.getServers(), expiry)
+	cachedCount, lookupCount := 0, 0
+	for end := expiry.Add(100 * time.Millisecond); n.Now().Before(end); n.Run(time.Millisecond) {
+		result := n.findWithOptions(n.oldClient, content, lookup.Options{Limit: 1})
+		if isExpired := !n.Now().Before(expiry); isExpired != (result.Outcome == lookup.NotFound) {
+			t.Fatalf("got %s at %v after the expiry", result.Outcome, n.Now().Sub(expiry))
+		}
+		switch {
+		case result.RequestCount == 0 && result.Outcome != lookup.Found:
+			t.Fatalf("%s came from the cache", result.Outcome)
+		case result.RequestCount == 0:
+			cachedCount++
+		case result.Outcome == lookup.Found:
+			lookupCount++
+		}
+	}
+	// Three lookups make the key hot, and one follows every third of a second.
+	if cachedCount < 1000 || lookupCount < 7 || lookupCount > 9 {
+		t.Errorf("%d calls were answered from the cache and %d by a lookup, expected at least 1000, and 7 to 9", cachedCount, lookupCount)
 	}
 }
