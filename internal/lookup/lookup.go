@@ -188,6 +188,8 @@ func (l *lookup) startSearches() {
 	versions := l.getPolicy().GetReadKeyspaces(own)
 	if l.isRefused() {
 		versions = keyspace.NewVersions(own)
+	} else if !l.getPolicy().Populated.Contains(own) && l.Router.IsEmpty(own) {
+		versions &^= keyspace.NewVersions(own) // refreshes find its first server
 	}
 	for version := keyspace.BaseVersion; version <= keyspace.MaxVersion; version++ {
 		direct, _ := l.searches[version].(*directSearch)

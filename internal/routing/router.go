@@ -226,6 +226,11 @@ func (r *Router) HasContact(version keyspace.Version, id identity.PeerID) bool {
 	return e != nil && !e.isReferral
 }
 
+// IsEmpty reports whether no server of version is known.
+func (r *Router) IsEmpty(version keyspace.Version) bool {
+	return len(r.getSpace(version).table.entries) == 0 && r.Directory.FindView(version, r.position) == nil
+}
+
 // IsDead reports whether the endpoint has stopped answering.
 func (r *Router) IsDead(version keyspace.Version, endpoint identity.Endpoint) bool {
 	e := r.getSpace(version).table.entries[endpoint.ID]

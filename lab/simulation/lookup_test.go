@@ -263,3 +263,11 @@ func TestHotKeyIsCachedOnlyBrieflyAndUntilItsExpiry(t *testing.T) {
 		t.Errorf("%d calls were answered from the cache and %d by a lookup, expected at least 1000, and 7 to 9", cachedCount, lookupCount)
 	}
 }
+
+func TestNewReaderSkipsAKeyspaceWithoutServers(t *testing.T) {
+	n := newNetwork(t, 20, 0)
+	result := n.findWithOptions(n.newClient, n.newContents(1)[0], lookup.Options{IsTraced: true})
+	if count := countRequests(result.Trace, func(r lookup.TracedRequest) bool { return r.Keyspace == newVersion }); result.Outcome != lookup.NotFound || count > 0 {
+		t.Errorf("got %s after %d requests in keyspace 2, expected NOT_FOUND after none", result.Outcome, count)
+	}
+}
