@@ -1,0 +1,32 @@
+# Serving IPFS software
+
+## Peer routing
+
+Delegated Routing V1 has a peers endpoint, and Wayfern has only provider records.
+
+| Option | Verdict |
+|---|---|
+| Walk to the peer's node id | Finds only servers, and gives their UDP address, which libp2p cannot dial. |
+| Cache the addresses of providers that the gateway has seen | The answer depends on the gateway, and repeats what the caller already had. |
+| A new record type | New messages, storage and repair for one endpoint. |
+| The peer's own provider record for its peer id | Chosen. It is signed, replicated, repaired and migrated like any record. |
+
+Anyone can announce under another peer's id, so readers keep only the record whose provider is that peer, and answer 503 if 1,000 others fill the result. A peer publishes the record with its first provide call, so that one with no libp2p node pays nothing.
+
+## Addresses
+
+Kubo knows its addresses only at run time, and sends them with each provide call. They are saved in `addresses.state`. Otherwise a restarted peer would renew every record with its own UDP address, until Kubo's next call up to 22 hours later.
+
+## Provide calls never expire
+
+A call has an advisory lifetime, and Kubo sends no withdrawal. Withdrawing after that lifetime needs a deadline per CID, and a rule for CIDs that were also provided by hand. Without the rule it would drop records that a user asked to keep, which is worse than a stale record. It is not built, and `docs/ipfs.md` gives the command that withdraws what Kubo's garbage collection removes.
+
+## Admin access
+
+`wayfern provide --api URL CID` must work with no other flag, so local programs need no token by default. The first guard recognized a browser by `Origin` and `Sec-Fetch-Site`. That is enough for POST, but a browser need not send either with a GET to `http://0.0.0.0`, which matters for pprof. The guard now also refuses a `Mozilla/` user agent. This is tested with those headers, not with a browser.
+
+## Modules
+
+The adapter is in the root module, because a nested module with a `replace` directive cannot be installed. It raises a few indirect requirements, and a test checks that no binary links libp2p.
+
+Kubo is built with go-libp2p v0.50.0 and the root module has v0.52.0, so `test/clients` is a module that does not import Wayfern. Its cold build took 5 min 45 s of CPU. Both tests ran in a network namespace with only loopback, where the kernel counted no packet without a route.
