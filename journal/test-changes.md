@@ -1,6 +1,69 @@
 # Are the changed fault tests as strict as before?
 
-A model that wrote none of these changes judged them from the history, up to commit 2e9df24. No scenario or end-to-end test was run for this entry, so the times under faults.json are computed from the files.
+A model that wrote none of these changes judged them from the history, in two reviews. The newer one comes first.
+
+## Commits 0492ee1 to cd2532a
+
+The verdicts come from the diffs, the checker's tests and single simulator tests. No scenario or end-to-end test was run for them.
+
+| Change | Commit | As strict? |
+|---|---|---|
+| Checker: `STORED` under a stale policy is counted apart | ed1466c | **No**; unavoidable, and narrowed here |
+| "Live" means listed | 940b74d | **No**; a stated limit, with the checker unchanged |
+| Checker: step-back commands have ids | ed1466c | Stricter |
+| Checker: the dwell after a long split | ed1466c | Stricter forward, the same back |
+| Checker: a restart ends a pause | e6051eb | Yes |
+| Runner: a downgrading server is upgraded until it stops | ed1466c | Yes; the old value was wrong |
+| `TestRenewalCannotFenceServer` removed; renewal cases moved to `Extend` | 8fda1e3, 23c3da3 | No; strict again here |
+| `TestSessionWithFaultyServerEnds` replaced | b0602f8 | Yes |
+| Runs on several machines | 13e1c24 | A new mode that checks less |
+| Unit tests that followed a product change | several | Yes, with the exceptions below |
+
+### STORED under a stale policy
+
+The argument in `checker.md` is sound. A provider and its replicas that hear nothing cannot tell an outage of the coordinators from a step that they missed, and the write grace G requires a confirmation in the first case. Its two rejected options do break promise 6 and the write grace. There is a third: call a policy installed only L + G after it is issued, when no server can acknowledge under its predecessor. That keeps the letter of promise 1 by definition and changes no answer. It also delays each step by an hour, or by 23 s in a development network, where a step must follow its gate within 15 s. So the product cannot keep the letter and the rest of the design.
+
+The argument depends on G, since H includes G and no more. The rule did not: it excused a stale confirmation however long after the step, so a server that ignored the write grace would have passed. It now applies only until G after the successor is installed, plus 5% of L + G for clock drift ("STORED after the write grace" in `stale_policy_test.go`). The record stays owed to every reader, and the case is not a success.
+
+### "Live" means listed
+
+This weakens promise 1 for records that were never reported `STORED`. The arithmetic for a closer server that is down holds: with d such servers, at least 3 - d holders are in the set and at most 2 - d others may stay silent. A holder that has just started cannot be waited for by any design. What remains is the time from a closer server's return to the handoff. `TestRecordOnAHolderOutsideTheReplicaSet` bounds it by 2 L and asserts nothing within it. The runner still plants only on listed replicas, so clean seeds say nothing about this case. The checker still uses the promise's own definition.
+
+### The other checker rules
+
+- **Step-back commands.** Three events used to excuse every step back until the next forward step. Each command now excuses one. A command that is unacknowledged when a step with another reason happens stays available for a second step; the history cannot show which step it caused.
+- **Long splits.** Countable adoption must meet the gate throughout the dwell, and the test's boundary moved by exactly one dwell time. A step back still needs one instant only, as it does for true adoption. `lacksNewMembers` is as wide as the first review found it.
+- **A restart ends a pause.** The runner does resume a node that it restarts. An active peer has fewer excuses than a paused one: it can learn a policy and counts as a member.
+- **Downgrades.** The server reports the new software in its v1 renewals until it stops, so the census counts it as upgraded. The change moves the reference value to that, in both directions, and no tolerance changed.
+
+### Removed and replaced tests
+
+- **Reconcile by a non-member.** The removed test and the renewal cases of `TestServersRefuseInvalidWrites` were the only ones in which a non-member sent `Reconcile`. Afterwards nothing tested that a client can neither list records nor fence a server. `TestClientCannotReconcile` does.
+- **Faulty sources.** `TestFaultySourcesCannotStallCatchUp` has four faults instead of two, bounds the requests, and also requires every record.
+- **`TestUnconfirmedRecordIsRetriedWithoutTheCatalog`** uses the production lifetime, because paced renewal would start within the test. In exchange it forbids any renewal.
+- **Forged leases** keep a signed expiry in half of the cases, so the checker's address rule is exercised too.
+- **Transport.** A proof is no longer bound to a server or a token, so those two cases became "another session" and "another network". Amplification is tested for more call types; a reply in one round trip is required only up to one flight. Nothing tested that only writes may use the replayable flight, and the server did not enforce it (below).
+- **Routing.** The replacement thresholds follow the new rule, on both sides. "The table doubles over time" became "at least 128 entries at once". The assertion on sparse buckets went with that function; the loop over every bucket remains.
+- The scheme vectors moved to `schemetest`, IPv6 to `TestAddressFamilies`, and local calls to the event loop's tests. `lookup.json` gained load.
+
+### Runs on several machines
+
+They record no signed leases and no provider traffic, keep one content id per privacy probe, and give a warning for an incomplete warm-up. Background records are counted but never looked up. Such a run does not test pacing or the rule against unsigned expiries, and does not replace a run on one machine.
+
+### Defects that no test had found
+
+| Defect | Test |
+|---|---|
+| The caller chose whether a request might run before address validation. A heartbeat could claim any subnet, which defeats the census's cap. | `TestOnlyReplayableRequestsRunBeforeAddressValidation` |
+| Holders accepted signatures with a small-order component and readers did not. Only the signer can make one. | `TestReadersAcceptTheSignaturesThatHoldersAccept` |
+| After 64 withdrawals and announces of one id, its key quota refused every batch that had it, and the other ids stayed missing. | open |
+| One faulty server could copy an old provider's claims to wrong v2 positions. The blind audit then matched, the records were never converted, and new readers got `NOT_FOUND` once v2 was complete. | open |
+
+The simulator's stores have no quotas unless a test sets them, so no seed exercises the default ones.
+
+## Commits up to 2e9df24
+
+No scenario or end-to-end test was run for this entry, so the times under faults.json are computed from the files.
 
 | Change | Commit | As strict? |
 |---|---|---|
@@ -15,7 +78,7 @@ A model that wrote none of these changes judged them from the history, up to com
 | Write errors under `ENOSPC` | 39b9634 | No; strict again here |
 | Elections for 4 s instead of 60 s | a513d6a | Yes, for the new rule |
 
-## faults.json
+### faults.json
 
 Peers, churn, links, faults, seed, targets and phases are the same. It still meets the letter of its requirement: 500 servers and 1,000 clients, under 5 minutes, churn, splits and crashes across both cutovers and a step back, 99.9% outside faults. But the load and timers of a failing test were changed, and more than load was lost.
 
@@ -30,7 +93,7 @@ Peers, churn, links, faults, seed, targets and phases are the same. It still mee
 
 `simulated-faults.json` keeps all of this, but CPU is free in the simulator, and neither `make test` nor CI runs it. The saturation of 32 cores is therefore an open result about the product, not a fault of the test. Report the two files as two results. The first two rows could be restored at little load, by holding adoption under 70% until 26 s and shortening the lifetime. That needs a run on an idle machine, so it is not done here.
 
-## The checker
+### The checker
 
 Each change turns a violation into something else, so none is as strict. None excuses `NOT_FOUND` for a record within its confirmed expiry.
 
@@ -39,16 +102,16 @@ Each change turns a violation into something else, so none is as strict. None ex
 - **The step back below F+3** is a correct rule that the checker lacked. But `lacksNewMembers` accepts one instant within the census delay, and omits servers that are cut off. The governor needs three readings and counts suspected servers as upgraded. A wrong step back during a short split that leaves under F+3 v2 servers with the majority would pass. `TestSplitCausesNoStep` tests splits on the governor alone.
 - **`long_split.go`** excuses a step only if the adoption of the peers not cut off for L + G justifies it. It too accepts any one instant, so for such a step the dwell is unchecked.
 
-## Planting
+### Planting
 
 Promise 1 counts the 20 closest *live* servers. Two seeds gave `NOT_FOUND` for a record that met it, and the runner was changed instead of the product. No longer tested: a holder that is live but unlisted, or displaced by dead servers that are still listed. This is a second departure from the promise, now in the README's limits, and a clean batch of seeds does not cover it. Records reported `STORED` are unaffected. The checker is unchanged, and still reports the case if a real announce produces it. A record that cannot be planted gives only a warning, though `three-holders.json` would then miss its targets.
 
-## End-to-end tests
+### End-to-end tests
 
 - **Replacement.** The same records, readers, timeout and exact provider are required at the first attempt. Overlap adds load, and leaves repair less time between batches.
 - **Paused holders.** A correct `FOUND` must be accepted, and `NOT_FOUND` still fails. But one copy outside the replica set made the whole test vacuous. It now pauses every server that has the entry, and accepts `FOUND` only if a running server has one. This edit is compiled, but has not been run.
 
-## Unit tests
+### Unit tests
 
 - **Write errors.** The `EIO` pass keeps the former assertion. The `ENOSPC` pass accepted success after a failure of any operation, so a `Put` that ignored its own failed log write could pass once the next flush had saved the batch. The test now simulates a crash straight after the first `Put` that succeeds after the failure.
 - **Elections.** The product's rule changed: a gap over 8 s, with development timers, restarts the dwell. So the 60 s expectation was wrong. The exact comparison of `elapsed_seconds` remains, and `TestLongGapBetweenValidReadingsRestartsTheDwell` covers a 20 s gap. The boundary itself is untested. The same commit shortened the blackout in `TestEmptyCensusAfterABlackoutCausesNoStep` from 10 s to 5 s. That is right, since a restarted dwell would otherwise hide the guard under test.
