@@ -2,48 +2,56 @@ package replication
 
 import "time"
 
-// minQueuedCount is the missing records from which a session waits for its turn.
-// Under load every source has a few that this server is about to receive, and
-// taking turns for those would make all rounds of all sessions sequential.
-const minQueuedCount = 32
+// maxDownloadLoad bounds the missing records that sessions ask for at the same
+// time, unless one session does. Under load every source has a few that this
+// server is about to receive, and taking turns for those would make all rounds
+// of all sessions sequential.
+const maxDownloadLoad = 64
 
-// downloadQueue lets one session of a store at a time pull the records that it
-// knows to be missing. The others then find their ranges equal, so each record
-// is downloaded and verified about once, and recovery takes at most one core.
+// downloadQueue lets the sessions of a store take turns to pull the records that
+// they know to be missing. Later ones then find their ranges equal, so each record
+// is downloaded and verified about once, and recovery takes about one core.
 type downloadQueue struct {
-	holder    *session
-	startTime time.Duration
-	waiters   []downloadWaiter
+	// load is the sum of the tickets that sessions hold.
+	load    int
+	waiters []downloadWaiter
+}
+
+// downloadTicket is a session's share of the queue. The zero value is none.
+type downloadTicket struct {
+	load     int
+	deadline time.Duration
 }
 
 type downloadWaiter struct {
 	session *session
-	resume  func()
+	load    int
 }
 
-// acquire reports whether s may pull now. If not, resume runs once it may. A
-// session that has held the queue for a request timeout goes to its end.
-func (q *downloadQueue) acquire(s *session, resume func()) bool {
-	now := s.Router.Uptime()
-	if q.holder == nil {
-		q.holder, q.startTime = s, now
+// acquire reports whether s may pull deficit records now. If not, its next round
+// starts once it may. After a request timeout, a session gives way to the waiters.
+func (q *downloadQueue) acquire(s *session, deficit int) bool {
+	load := min(deficit, maxDownloadLoad)
+	hasPriority := len(q.waiters) == 0 || s.ticket.load > 0 && s.Router.Uptime() < s.ticket.deadline
+	isGranted := load == 0 || hasPriority && q.load-s.ticket.load+load <= maxDownloadLoad
+	if !isGranted {
+		q.waiters, load = append(q.waiters, downloadWaiter{s, load}), 0
 	}
-	if q.holder == s && (len(q.waiters) == 0 || now-q.startTime < s.Router.Network.RequestTimeout) {
-		return true
-	}
-	q.waiters = append(q.waiters, downloadWaiter{s, resume})
-	q.release(s)
-	return false
-}
-
-// release has no effect unless s holds the queue.
-func (q *downloadQueue) release(s *session) {
-	if q.holder != s {
-		return
-	}
-	if q.holder = nil; len(q.waiters) > 0 {
+	q.setLoad(s, load)
+	for len(q.waiters) > 0 && q.load+q.waiters[0].load <= maxDownloadLoad {
 		next := q.waiters[0]
-		q.holder, q.startTime, q.waiters = next.session, s.Router.Uptime(), q.waiters[1:]
-		next.resume()
+		q.waiters = q.waiters[1:]
+		q.setLoad(next.session, next.load)
+		next.session.startRound()
 	}
+	return isGranted
+}
+
+func (q *downloadQueue) release(s *session) { q.acquire(s, 0) }
+
+func (q *downloadQueue) setLoad(s *session, load int) {
+	if s.ticket.load == 0 {
+		s.ticket.deadline = s.Router.Uptime() + s.Router.Network.RequestTimeout
+	}
+	q.load, s.ticket.load = q.load-s.ticket.load+load, load
 }

@@ -54,6 +54,7 @@ type session struct {
 	// needsCredential means that the server may not have this peer in its routing table.
 	needsCredential bool
 
+	ticket  downloadTicket
 	done    func(outcome)
 	outcome outcome
 	// received is the context of the last reply, or nil before the first.
@@ -158,9 +159,7 @@ func (s *session) startRound() {
 	next := &round{salt: s.Router.Random().Uint64()}
 	s.offload(func() error { return next.plan(s) }, func() {
 		// The plan is out of date after a wait, since another session pulled meanwhile.
-		if next.deficit < minQueuedCount {
-			s.releaseDownload()
-		} else if !s.downloads.acquire(s, s.startRound) {
+		if !s.downloads.acquire(s, next.deficit) {
 			return
 		}
 		s.pending = s.pending[next.consumedCount:]
@@ -212,7 +211,7 @@ func (s *session) sendRound(r *round) {
 // unless the session has failed.
 func callServer[R wire.Message](s *session, request wire.Message, recordCount int, next func(R)) {
 	cancelRelease := func() {}
-	if s.downloads.holder == s { // a slow server must not hold up the others
+	if s.ticket.load > 0 { // a slow server must not hold up the others
 		cancelRelease = s.Router.AfterFunc(s.Router.Network.RequestTimeout/2, s.releaseDownload)
 	}
 	s.traffic.addMessage(request)
