@@ -2,6 +2,8 @@
 
 The stores need two backends (simulation and disk), reads of durable data only, errors instead of crashes on a full disk, and 300 idle instances per process. All figures come from a shared 32-vCPU virtual machine that other tests were loading. Options marked "not built" were rejected by reasoning or by reading Pebble v2.1.7's source, not by measurement.
 
+`store-layout.md` has what later replaced the lease cache, the expiry rows and the shared block cache.
+
 ## One logic over a key-value interface
 
 `schema` has all the logic, and `kv.Database` has two methods. Simulations therefore run the code that production runs. The memory backend is a copy-on-write B-tree, which gives snapshots and `Clone` in constant time.

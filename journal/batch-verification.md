@@ -1,0 +1,23 @@
+# Verifying claims on holders
+
+A holder spent 70 µs on each claim's signature, and the goal for a whole written copy was 10-15 µs. The design allows a holder to trust its writer, since readers verify.
+
+| Option | Verdict |
+|---|---|
+| Verify nothing, and settle conflicts when they occur | Not built. A forged entry has the id of the true one, so every digest would have to include signatures, and forgeries would spread by repair. |
+| Trust only the provider's own writes | Not built. A provider could then store invalid claims that other holders refuse, and a copy that skips an entry gives no coverage. It would block catch-up. |
+| **Verify each request as one batch** | Chosen. Nothing stored is forged, and repair and bridges gain too. |
+
+Signatures of one provider share a key, so its terms merge. What remains per signature is decompressing a point (5 µs) and adding it with a random weight. Times are µs per signature, from single runs on a loaded machine:
+
+| Sum | 16 | 32 | 95 | 400 | 1,024 |
+|---|---|---|---|---|---|
+| The library's multiplication, 64-bit weights | 21 | | 15 | | |
+| Buckets, first digit size | | | 11 | 12 | 11 |
+| Buckets, digits one bit longer | | 14 | | 8.6 | 7.7 |
+
+With 200 signers in 400 signatures it is 22 µs. Weights were then cut from 64 to 40 bits, which removes three eighths of the additions; the load hid the gain in a single run. The weights are secret, so a forger needs about 10^12 requests for one success, and readers would still discard it.
+
+A batch cannot use the standard library's equation. A signer can add a point of small order to its own signature, which then passes or fails depending on the weights. One holder would store what the next refuses, and repair would never end. All checks of records therefore multiply by the cofactor, for single signatures too.
+
+Holders used to look up each record from a member, to skip the check of those they had. The lookup now costs as much as the check, and is gone.

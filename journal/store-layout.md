@@ -1,0 +1,74 @@
+# Layout and memory of the record store
+
+The goals for a server with 1.33 million copies were 100 MB of memory, 300 MB of disk, 10 µs for a read and 10-15 µs for a written copy. The store missed them all, and its leases had helped to keep an overloaded network down (`separate-machines.md`).
+
+The benchmark holds 665,000 entries per keyspace. Ten providers have half, and 50,000 small ones with a lease each have the rest, written by 24 neighbours as repair would. Unless marked idle, figures are single runs of CPU time on a 32-vCPU machine with a load average of 20-90, and vary by a third.
+
+## Leases
+
+A provider's leases were one immutable set, cached whole and copied by each write. Once the sets outgrew the cache, every access decoded and sorted all of them: 40,000 single announces by 4 providers took **12.9 ms** of CPU each. A smaller cache, which the memory goal needs, would have reached that cliff sooner.
+
+| Option | Verdict |
+|---|---|
+| The lease inside each entry | Not built. It saves a seek per small provider, but adds about 200 B to half of the entries, and a renewal rewrites them. |
+| A row per range of serials | Not built. Random withdrawals make one range per entry, so a renewal would write a row per copy. |
+| **Rows over disjoint spans, each with the leases that win in it** | Chosen. The same announces take 0.33 ms, fsync and read included. |
+
+A lease that spans rows is stored in each. My first rule ended a row once half of its bytes belonged to leases that had ended, which should at most double the size. A test with 40 interleaved leases found 820 copies: a lease counted as ended at the edge of the rows being rewritten, so every write split off another tail. A lease now ends only at its own last serial, and a rewrite includes up to 16 rows between two that it overlaps.
+
+The cache holds rows. Keying it by a digest in the provider's row had cost a `Get` per read. Now a write evicts what it replaces, and a reader may add a row only if no write to that group of providers overlapped its transaction.
+
+The price is paid with many small providers. Their leases fitted the old 32 MiB cache and do not fit 3 MiB, so a full scan went from 4.5 to 10 µs per entry. A second cache of expiries alone (not built) would take 3.7 MB per store, and would not help in production, where a small provider has about one entry on a server.
+
+## Disk
+
+Bytes per copy in v2, with a goal of 225 over both keyspaces; v1 takes 18 more.
+
+| Step | Entries | Index | Leases and counts | Logs | Total |
+|---|---|---|---|---|---|
+| Before | | | | | 296 |
+| Lease rows, compacted | 183 | 47 | 17 | 19 | 265 |
+| 16 bytes of the provider in keys, 8 of the writer, columnar blocks | 150 | 47 | 19 | 19 | 235 |
+| No recycled logs | 150 | 47 | 19 | 0 | 216 |
+
+Wrong guess: that Snappy would remove the repeated ids of large providers. It gives up on blocks that are mostly signatures.
+
+A near miss: I first meant to keep a key's first 16 bytes. A key and its negation differ only in the last bit, and whoever has one can sign for both, so that collision is free. The provider key therefore includes the last byte, and the model test uses such a pair.
+
+Not built: 8 bytes of the position and a hash of the rest in the index would save 16 B more, but renewal digests would have to be defined on that form.
+
+Pebble frees deleted rows only when later writes push their tombstones down, and its own trigger needs table statistics, which are off because they retry a read error without a pause. The store therefore compacts itself. A whole pass costs 3 µs per entry, so a threshold of a sixteenth costs about 50 µs per deleted entry at worst, and far less when a large provider's records lapse together.
+
+## Reads
+
+One change at a time, in µs, with only the ten large providers, before the shorter keys and without a final compaction:
+
+| Change | Hit | Miss | Prefix | Fill, per copy |
+|---|---|---|---|---|
+| Old store, 128 MiB cache | 34 | 19 | 68 | 23 |
+| New store, 12 MiB cache, filters on a position's first 8 bytes | 20 | 8.0 | 29 | 31 |
+| Row blocks instead of columnar | 23 | 9.4 | 32 | 28 |
+| and MinLZ | 22 | 10 | 32 | 28 |
+| and no compression | 21 | 9.9 | 32 | 27 |
+| and 2 KiB blocks | 18 | 9.5 | 33 | 30 |
+| and 4 sublevels in level 0 | 29 | 12 | 49 | 23 |
+
+No option matters much; the number of levels does. Compacting to one level after a bulk load gave 16, 6.2 and 18-21. Of such a prefix read, 27% is the `pread` system call, 25% the rest of loading a block and 13% this package. Pooling iterators could save 5% and was not built. Reaching 10 µs needs the data in memory, or a store other than Pebble.
+
+## Memory
+
+| Step | Resident, MB |
+|---|---|
+| A cache of 12 MiB per store instead of 128 shared | 183 |
+| `mallopt` called from Go, a paced collector, 2 MiB memtables | 152 |
+| `mallopt` in a C constructor | 88, peak 105 |
+| The same without cgo | 103, peak 115 |
+| Smaller caches and blocks that fit a 4 KiB size class, without cgo | 80, peak 99 |
+
+Of the first figure, 95 MB was `malloc` holding a 24 MB cache, because glibc gives each thread an arena. `MALLOC_ARENA_MAX=1` alone gave 102 MB. Calling `mallopt` from Go did little, since the runtime's threads had their arenas already. Between 21 and 25 MB of every figure is pages of the executable, which all peers on a host share.
+
+A memtable of 2 MiB instead of 4 costs 1-1.4 µs per written copy. It saves twice its size, because Pebble keeps a spare.
+
+## Fresh providers first
+
+An index by expiry would make every renewal rewrite entries. Paging by expiry is also unsafe: a claim that is renewed between two pages moves ahead of the cursor and is missed. So only the first page is ranked, from memory, and the others are complete and in order of id.
