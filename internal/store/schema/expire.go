@@ -94,11 +94,7 @@ func (r *Records) expireLeases(cutoff int64) error {
 	// The rows arrive in ascending order, so one provider's span is open at a time.
 	var orphanKey []byte
 	var span orphanSpan
-	defer func() {
-		if orphanKey != nil {
-			r.rankings.invalidate()
-		}
-	}()
+	defer r.rankings.removeExpired(cutoff)
 	return updateInChunks(r, findExpired, func(t *transaction, key *[]byte) {
 		data, exists := t.Get(*key)
 		if !exists {

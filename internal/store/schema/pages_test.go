@@ -65,6 +65,8 @@ func TestFirstPageOfPopularKeyHasTheLatestRenewals(t *testing.T) {
 		requireFreshest("renewals and new providers")
 		putPopularKey(t, records, 0, providerCount, func(i int) int64 { return int64(10_000 - i) })
 		requireFreshest("more changes than the log holds")
+		storetest.RequireNoError(t, records.Expire(9000))
+		requireFreshest("after older records expired")
 		storetest.RequireNoError(t, records.Delete(keyspace.FullSet()))
 		putPopularKey(t, records, -200, -100, func(int) int64 { return 5 })
 		requireFreshest("after a deletion")

@@ -2,6 +2,7 @@ package schema
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -81,7 +82,21 @@ func (c *rankingCache) logChanges(leaseGroups [][]*storedLease) {
 	}
 }
 
-// invalidate must run after records were removed.
+// removeExpired keeps the rankings that lose no record to an Expire with cutoff.
+func (c *rankingCache) removeExpired(cutoff int64) {
+	c.mutex.Lock()
+	rankings := slices.Collect(maps.Values(c.rankings))
+	c.mutex.Unlock()
+	for _, k := range rankings {
+		k.mutex.Lock()
+		if len(k.records) > 0 && k.records[len(k.records)-1].Lease.Expiry <= cutoff {
+			k.records = nil
+		}
+		k.mutex.Unlock()
+	}
+}
+
+// invalidate must run after live records were removed.
 func (c *rankingCache) invalidate() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
