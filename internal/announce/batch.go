@@ -1,7 +1,6 @@
 package announce
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -105,7 +104,7 @@ func (p *Provider) announceProvided(multihashes [][]byte, options writeOptions, 
 	var serials []uint64
 	p.editCatalog(func(e *edit) (err error) {
 		if serials, err = p.Catalog.Get(multihashes); err == nil {
-			b, err = p.leaseItems(e, multihashes, serials, math.MaxUint64)
+			b, err = p.leaseItems(e, multihashes, serials)
 		}
 		return err
 	}, func(err error) {

@@ -79,10 +79,9 @@ func (p *Provider) announceCalls(calls []call, list multihashList) {
 		}
 	}
 	p.editCatalog(func(e *edit) error {
-		e.reserveSerials(len(list.items))
-		serials, firstNewSerial, err := p.addItems(e, list.items)
+		serials, _, err := p.addItems(e, list.items)
 		if err == nil {
-			b, err = p.leaseItems(e, list.items, serials, firstNewSerial)
+			b, err = p.leaseItems(e, list.items, serials)
 		}
 		return err
 	}, func(err error) {

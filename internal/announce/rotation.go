@@ -64,6 +64,12 @@ func (p *Provider) startRotations() {
 			if p.Catalog.GetCount() == 0 {
 				s.freshUntil = now.Add(network.ReannounceInterval / freshDivisor).UnixMilli()
 			}
+			// The new keyspace must have the records before they lapse in the one that it may replace.
+			for _, r := range p.rotations {
+				if r != nil {
+					s.setExpiries(min(s.getEarliestExpiry(), r.getEarliestExpiry()))
+				}
+			}
 		}
 		p.addRotation(version, *s).isResending = s.freshUntil == 0
 	}
@@ -107,9 +113,11 @@ func (r *rotation) recordFullRenewal(expiry int64) {
 func (r *rotation) step() {
 	p := r.provider
 	if !p.isWritten(r.version) || p.Catalog.GetCount() == 0 && p.getPending().firstSerial == 0 {
+		if p.Catalog.GetCount() > 0 {
+			p.startRotations()
+		}
 		p.rotations[r.version] = nil
 		p.scheduleSave()
-		p.checkTimer.Schedule(0)
 		return
 	}
 	r.cursorTime = min(r.cursorTime, p.Router.Now().Add(p.Router.Network.ReannounceInterval).UnixMilli()) // the clock may have been set back

@@ -58,12 +58,13 @@ func (e *edit) reserveSerials(count int) {
 	}
 }
 
-// leaseItems returns the multihashes that have a serial. Those from
-// firstNewSerial on get the shared lease, and the others new leases.
-func (p *Provider) leaseItems(e *edit, multihashes [][]byte, serials []uint64, firstNewSerial uint64) (b batch, err error) {
+// leaseItems returns the multihashes that have a serial. They get the shared lease
+// where it applies, and otherwise new leases.
+func (p *Provider) leaseItems(e *edit, multihashes [][]byte, serials []uint64) (b batch, err error) {
 	var ranges []record.SerialRange
+	canShare := e.shared != nil && isReusable(e.network, e.now, e.shared.Expiry)
 	for _, serial := range slices.Sorted(slices.Values(serials)) {
-		if serial >= firstNewSerial {
+		if canShare && record.ContainsSerial(e.shared.Serials, serial) {
 			b.leases = []*record.Lease{e.shared}
 		} else if serial != 0 {
 			ranges = record.AppendSerial(ranges, serial)

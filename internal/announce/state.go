@@ -126,6 +126,7 @@ func (p *Provider) saveState() {
 
 // addItems returns the serial of each multihash, and the first that is new.
 func (p *Provider) addItems(e *edit, multihashes [][]byte) (serials []uint64, firstNewSerial uint64, err error) {
+	e.reserveSerials(len(multihashes))
 	firstNewSerial = e.serial
 	e.serial += uint64(len(multihashes)) // a failed write may prove durable
 	if serials, err = p.Catalog.Add(multihashes, firstNewSerial, e.encodeState()); err == nil {

@@ -45,6 +45,9 @@ type pass struct {
 func (s *sweep) start(done func()) {
 	p := s.provider
 	expiry := getExpiry(p.Router.Network, p.Router.Now())
+	if s.serials == allSerials { // what fails leaves the rotations' account for the backlog's
+		s.confirmedExpiry = p.getEarliestExpiry()
+	}
 	a := &announcement{provider: p, done: done}
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
 		s.passes[version] = &pass{confirmed: serialSet{}}
@@ -198,7 +201,7 @@ func (s *sweep) addResults(progress *Progress, memberCount int) {
 // Renew announces the whole catalog now, without pacing.
 func (p *Provider) Renew(timeout time.Duration, done func(Progress)) {
 	progress := Progress{AcceptedCount: p.Catalog.GetCount()}
-	s := &sweep{provider: p, serials: allSerials, isRenewal: true, timeout: getTimeout(timeout), confirmedExpiry: p.getEarliestExpiry()}
+	s := &sweep{provider: p, serials: allSerials, isRenewal: true, timeout: getTimeout(timeout)}
 	s.start(func() {
 		s.addResults(&progress, progress.AcceptedCount)
 		progress.ProcessedCount = progress.AcceptedCount

@@ -306,6 +306,27 @@ func TestStatusShowsAFailedRenewalLongBeforeTheExpiry(t *testing.T) {
 	}
 }
 
+func TestStatusShowsARenewalThatIsTooSlow(t *testing.T) {
+	n := newNetwork(t, 8, 0, useShortLifetime)
+	n.store(n.oldClient, 50)
+	delayRequests(n.getServers(), n.oldClient, time.Hour)
+	n.Config.RequestTimeout = time.Hour // so that no renewal fails
+	n.WaitUntil(n.Config.RecordLifetime, func() bool { return n.oldClient.Peer.GetStatus().Provider.IsAtRisk })
+	if status := n.oldClient.Peer.GetStatus().Provider; !status.IsAtRisk || status.UnconfirmedCount > 0 || status.RenewalLag == 0 || status.EarliestExpiry.Sub(n.Now()) < n.Config.RecordLifetime/5 {
+		t.Fatalf("the status at %v is %+v", n.Now(), status)
+	}
+}
+
+func TestProviderThatMissedTheMigrationRenewsInTheNewKeyspaceAtOnce(t *testing.T) {
+	n := newNetwork(t, 8, 8, useShortLifetime)
+	contents := n.store(n.oldClient, 500)
+	n.oldClient.Crash()
+	n.Run(n.Config.RecordLifetime)
+	n.moveToNewOnly()
+	n.Run(5 * time.Second)
+	n.expectHolders(newVersion, contents)
+}
+
 func TestProviderThatWasOfflineRenewsBeforeRecordsLapse(t *testing.T) {
 	n := newNetwork(t, 45, 0, useShortLifetime)
 	contents := n.store(n.oldClient, 100)
