@@ -50,6 +50,8 @@ type regionAttempt struct {
 	settled map[identity.PeerID]bool
 	done    func()
 
+	// refusalCounts has the servers that count for a record's cell but refused the record.
+	refusalCounts map[int]int
 	// shares has the cells of each server.
 	shares                                  [][]*cell
 	unconfirmedCount                        int
@@ -91,6 +93,7 @@ func (a *regionAttempt) divide(serverCount int) {
 // start spaces the first requests to servers evenly over spread.
 func (a *regionAttempt) start(servers []identity.Endpoint, spread time.Duration) {
 	a.startTime, a.timer, a.onReply = a.router.Uptime(), host.NewTimer(a.router, a.finish), a.stopIfSuperseded
+	a.refusalCounts = map[int]int{}
 	var asked []int
 	var skipped []identity.Endpoint
 	for i, share := range a.shares {
@@ -156,35 +159,53 @@ func (a *regionAttempt) push(e *exchange, cells []*cell) {
 		credential = a.write.GetCredential(a.view)
 	}
 	cursor, runningCount, hasFailed := cellCursor{cells: cells}, 0, false
+	var refused []int
 	var sendMore func()
-	finishRequest := func(_ []wire.CellDigest, err error) {
-		if runningCount--; hasFailed {
-			return
-		}
-		if hasFailed = err != nil; hasFailed {
-			a.finishServer()
-		} else {
+	var sendBatch func(indexes []int, leases []*record.Lease, size int)
+	sendBatch = func(indexes []int, leases []*record.Lease, size int) {
+		runningCount++
+		e.send(&request{size: size, recordCount: len(indexes), newMessage: func(context wire.Context) wire.Message {
+			entries := make([]record.Entry, len(indexes))
+			for i, index := range indexes {
+				entries[i] = a.write.Records[index].Entry
+			}
+			return &wire.Store{Context: context, Credential: credential, Batch: record.Batch{Entries: entries, Leases: leases}}
+		}, done: func(_ []wire.CellDigest, err error) {
+			switch runningCount--; {
+			case hasFailed:
+				return
+			case isFailure(err, wire.FailureKeyQuota) && len(indexes) > 1: // one full key must not block the others
+				sendBatch(indexes[:len(indexes)/2], leases, size/2)
+				sendBatch(indexes[len(indexes)/2:], leases, size/2)
+			case isFailure(err, wire.FailureKeyQuota):
+				refused = append(refused, indexes[0])
+			case err != nil:
+				hasFailed = true
+				a.finishServer()
+				return
+			}
 			sendMore()
-		}
+		}})
 	}
 	sendMore = func() {
 		if runningCount == 0 && len(cursor.cells) == 0 {
-			a.settled[e.server.ID] = e.receipt.IsSettled
-			a.addReceipt(cells, e.receipt)
+			for _, index := range refused {
+				a.refusalCounts[index]++
+			}
+			// A server that stored nothing has given no receipt.
+			if e.received != nil {
+				a.settled[e.server.ID] = e.receipt.IsSettled && len(refused) == 0
+				a.addReceipt(cells, e.receipt)
+			} else {
+				a.addReceipt(cells, wire.Receipt{})
+			}
 			a.finishServer()
 		}
 		// The first reply shows that the server is alive and has room.
 		for len(cursor.cells) > 0 && (runningCount == 0 || e.received != nil && runningCount < storeConcurrency) {
 			indexes, leases, size := cursor.takeBatch(a.write.Records)
 			a.isLong, a.write.hasPushed = a.isLong || len(cursor.cells) > 0, true
-			runningCount++
-			e.send(&request{size: size, recordCount: len(indexes), done: finishRequest, newMessage: func(context wire.Context) wire.Message {
-				entries := make([]record.Entry, len(indexes))
-				for i, index := range indexes {
-					entries[i] = a.write.Records[index].Entry
-				}
-				return &wire.Store{Context: context, Credential: credential, Batch: record.Batch{Entries: entries, Leases: leases}}
-			}})
+			sendBatch(indexes, leases, size)
 		}
 	}
 	sendMore()
@@ -228,8 +249,11 @@ func (a *regionAttempt) addReceipt(cells []*cell, receipt wire.Receipt) {
 			a.unconfirmedCount--
 		}
 		for _, index := range c.indexes {
-			placement := &a.write.placements[index]
-			*placement = wire.Placement{HolderCount: max(placement.HolderCount, c.holderCount), IsConfirmed: c.isConfirmed}
+			placement, holderCount, isConfirmed := &a.write.placements[index], c.holderCount, c.isConfirmed
+			if count := a.refusalCounts[index]; count > 0 {
+				holderCount, isConfirmed = holderCount-count, a.isConfirmed(tally{acknowledgedCount: c.acknowledgedCount - count, settledCount: c.settledCount - count})
+			}
+			*placement = wire.Placement{HolderCount: max(placement.HolderCount, holderCount), IsConfirmed: placement.IsConfirmed || isConfirmed}
 		}
 	}
 }

@@ -125,6 +125,11 @@ func getLeaseSize(lease *record.Lease) int {
 	return size
 }
 
+func isFailure(err error, reason wire.FailureCode) bool {
+	failure, isFailure := errors.AsType[*wire.Failure](err)
+	return isFailure && failure.Reason == reason
+}
+
 func (e *exchange) send(r *request) {
 	e.throttle.submit(throttledRequest{e.server, r.size, func(finish func(isBusy bool)) bool {
 		if e.isStopped {
@@ -132,8 +137,7 @@ func (e *exchange) send(r *request) {
 		}
 		message := r.newMessage(e.router.Directory.NewContext(e.keyspace, e.view, e.received))
 		e.router.Call(e.server, message, replication.GetTimeout(e.router.Network.RequestTimeout, r.recordCount), func(reply wire.Message, err error) {
-			failure, isFailure := errors.AsType[*wire.Failure](err)
-			isBusy := isFailure && failure.Reason == wire.FailureBusy
+			isBusy := isFailure(err, wire.FailureBusy)
 			if finish(isBusy); r.busyCount == 0 {
 				r.deadline = e.router.Uptime() + e.busyTimeout
 			}

@@ -31,6 +31,9 @@ func (h *Holder) newStoreFailure(err error) *wire.Failure {
 	if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure {
 		return failure
 	}
+	if errors.Is(err, store.ErrKeyQuota) {
+		return wire.NewFailure(wire.FailureKeyQuota, "%v", err)
+	}
 	if errors.Is(err, store.ErrQuota) {
 		return wire.NewFailure(wire.FailureQuota, "%v", err)
 	}

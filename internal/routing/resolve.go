@@ -73,14 +73,22 @@ func (r *Router) SortReplicas(v *view.View, position keyspace.Position) []identi
 // RankServers returns the replica set of position in v, which may be nil,
 // followed by the others of closest. Servers that stopped answering come last.
 func (r *Router) RankServers(version keyspace.Version, position keyspace.Position, v *view.View, closest []identity.Endpoint) []identity.Endpoint {
-	var live, dead []identity.Endpoint
+	var replicas []identity.Endpoint
 	if v != nil {
 		for _, index := range v.SelectReplicas(position) {
-			if endpoint := v.Members[index].Endpoint; r.IsDead(version, endpoint) {
-				dead = append(dead, endpoint)
-			} else {
-				live = append(live, endpoint)
-			}
+			replicas = append(replicas, v.Members[index].Endpoint)
+		}
+	}
+	return r.moveDeadLast(version, replicas, closest)
+}
+
+func (r *Router) moveDeadLast(version keyspace.Version, replicas, closest []identity.Endpoint) []identity.Endpoint {
+	var live, dead []identity.Endpoint
+	for _, endpoint := range replicas {
+		if r.IsDead(version, endpoint) {
+			dead = append(dead, endpoint)
+		} else {
+			live = append(live, endpoint)
 		}
 	}
 	for _, endpoint := range closest {
@@ -91,7 +99,7 @@ func (r *Router) RankServers(version keyspace.Version, position keyspace.Positio
 	return append(live, dead...)
 }
 
-// Delegation has the closest responsive servers of a keyspace each do a task,
+// Delegation has the responsive replicas of a key, nearest first, each do a task,
 // until wire.DelegateCount of them have succeeded or it is stopped.
 type Delegation struct {
 	router   *Router
@@ -127,7 +135,11 @@ func (d *Delegation) Stop() {
 }
 
 func (d *Delegation) enqueue(v *view.View, closest []identity.Endpoint) {
-	d.isResolving, d.queue = false, d.router.RankServers(d.version, d.position, v, closest)
+	var replicas []identity.Endpoint
+	if v != nil {
+		replicas = d.router.SortReplicas(v, d.position)
+	}
+	d.isResolving, d.queue = false, d.router.moveDeadLast(d.version, replicas, closest)
 	d.advance()
 }
 

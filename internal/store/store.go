@@ -15,6 +15,9 @@ import (
 // ErrQuota refuses a write that would exceed a quota. Nothing is evicted.
 var ErrQuota = errors.New("storage quota is full")
 
+// ErrKeyQuota accompanies ErrQuota if only some keys of the write are full.
+var ErrKeyQuota = errors.New("a key is full")
+
 // Quota limits the store of one keyspace. Zero is no limit.
 type Quota struct {
 	MaxEntries          int

@@ -117,6 +117,8 @@ const (
 	FailureStaleDisk
 	// FailureRefused is a valid request that would break a guarantee.
 	FailureRefused
+	// FailureKeyQuota is a write with a key that has too many entries of its provider.
+	FailureKeyQuota
 )
 
 const maxFailureLength = 1024

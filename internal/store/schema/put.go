@@ -131,7 +131,7 @@ func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID
 		}
 		if added = append(added, run...); isOwn {
 			if err := checkLimit(len(added)-previousCount, quota.MaxEntriesPerKey, "entries per key and provider", func() int { return ownCount }); err != nil {
-				return nil, err
+				return nil, fmt.Errorf("%w: %w", store.ErrKeyQuota, err)
 			}
 		}
 	}
