@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,6 +21,8 @@ const (
 	storeConcurrency = 4
 	// maxEntryOverhead is the encoding of an entry without its key, tag and provider.
 	maxEntryOverhead = 77
+	// maxStragglerFactor bounds an attempt, as a multiple of the time that its quorum took.
+	maxStragglerFactor = 3
 	// minAttemptDuration lets all replicas on a fast network count as holders.
 	minAttemptDuration = 50 * time.Millisecond
 )
@@ -56,7 +59,7 @@ type regionAttempt struct {
 	shares                                  [][]*cell
 	unconfirmedCount                        int
 	serverCount, startedCount, runningCount int
-	startTime                               time.Duration
+	startTime, quorumDuration               time.Duration
 	timer                                   *host.Timer
 	// isAcknowledged means that some server acknowledged a request under view.
 	isAcknowledged bool
@@ -185,6 +188,7 @@ func (a *regionAttempt) push(e *exchange, cells []*cell) {
 				return
 			}
 			sendMore()
+			a.scheduleEnd()
 		}})
 	}
 	sendMore = func() {
@@ -259,14 +263,25 @@ func (a *regionAttempt) addReceipt(cells []*cell, receipt wire.Receipt) {
 }
 
 func (a *regionAttempt) finishServer() {
-	elapsed := a.router.Uptime() - a.startTime
-	switch a.runningCount--; {
-	case a.runningCount == 0:
+	if a.runningCount--; a.runningCount == 0 {
 		a.finish()
-	case a.unconfirmedCount > 0 || a.startedCount < a.serverCount:
+	} else {
+		a.scheduleEnd()
+	}
+}
+
+// scheduleEnd follows each reply, and ends the attempt soon after its quorum.
+func (a *regionAttempt) scheduleEnd() {
+	elapsed := a.router.Uptime() - a.startTime
+	switch {
+	case a.isStopped || a.unconfirmedCount > 0 || a.startedCount < a.serverCount:
 	case a.isLong || a.write.throttle.isFull():
-		// The other replicas get time to catch up. Repair brings them the rest.
-		a.timer.Schedule(max(a.router.GetHedgeDelay(), elapsed/2))
+		// The other replicas may have larger shares, and go on while they make
+		// progress. Repair brings the slowest the rest.
+		a.quorumDuration = cmp.Or(a.quorumDuration, elapsed)
+		idleTimeout := max(queueDelay+2*a.router.GetHedgeDelay(), a.quorumDuration/2)
+		a.timer.Stop()
+		a.timer.Schedule(max(idleTimeout+min(maxStragglerFactor*a.quorumDuration-elapsed, 0), 0))
 	default:
 		// Their only request has been sent.
 		a.timer.Schedule(max(minAttemptDuration-elapsed, 0))
