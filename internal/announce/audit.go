@@ -29,15 +29,15 @@ const (
 
 // audit renews a keyspace whose positions the provider cannot compute. It sends
 // the leases to every server, and adds up the digests of the cells on which a
-// quorum agrees. If that equals the digest of its serials, every record is confirmed.
+// quorum agrees. If that equals the digest of its serials, every record is confirmed,
+// provided that rotation.canAudit holds.
 type audit struct {
 	provider        *Provider
 	version         keyspace.Version
 	timeout, spread time.Duration
-	// onConfirmed may be nil. onUnreachable gets the first serial of records about
-	// which nothing is known.
+	// onConfirmed may be nil. onUnreachable runs if nothing is learned about some records.
 	onConfirmed   func([]record.SerialRange, HolderRange)
-	onUnreachable func(firstSerial uint64)
+	onUnreachable func()
 
 	missing []record.SerialRange
 }
@@ -119,7 +119,7 @@ func (a *audit) check(bounds record.SerialRange, done func()) {
 				a.onConfirmed(ranges, c.holders)
 			}
 		case c.isIncomplete:
-			a.onUnreachable(ranges[0].First)
+			a.onUnreachable()
 		case p.isSearchCheaper(a.version, missingCount, expected.Count):
 			a.check(record.SerialRange{First: bounds.First, Last: middle - 1}, func() { a.check(record.SerialRange{First: middle, Last: bounds.Last}, finish) })
 			return
@@ -139,7 +139,7 @@ func (a *audit) check(bounds record.SerialRange, done func()) {
 	}, func() {
 		switch {
 		case err != nil:
-			a.fail(bounds, err, finish)
+			a.fail(err, finish)
 		case expected.Count == 0:
 			finish()
 		case expected.Count <= p.getCheckCost(a.version, len(ranges)):
@@ -153,7 +153,7 @@ func (a *audit) check(bounds record.SerialRange, done func()) {
 				return p.Catalog.SaveState(e.encodeState())
 			}, func(err error) {
 				if err != nil {
-					a.fail(bounds, err, finish)
+					a.fail(err, finish)
 				} else {
 					c.startRegion(0)
 				}
@@ -162,9 +162,9 @@ func (a *audit) check(bounds record.SerialRange, done func()) {
 	})
 }
 
-func (a *audit) fail(bounds record.SerialRange, err error, done func()) {
+func (a *audit) fail(err error, done func()) {
 	a.provider.Logger.Error("cannot read the catalog or sign its leases", "error", err)
-	a.onUnreachable(bounds.First)
+	a.onUnreachable()
 	done()
 }
 

@@ -37,6 +37,8 @@ type rotation struct {
 	dueTime int64
 	// isResending means that holders lacked records of the last page.
 	isResending bool
+	// hasFailed means that the last audit did not reach every region.
+	hasFailed bool
 	// isResuming is set until the first due time after a restart is known.
 	isResuming bool
 }
@@ -71,7 +73,9 @@ func (p *Provider) startRotations() {
 				}
 			}
 		}
-		p.addRotation(version, *s).isResending = s.freshUntil == 0
+		if r := p.addRotation(version, *s); s.freshUntil == 0 {
+			r.startResending()
+		}
 	}
 }
 
@@ -83,10 +87,11 @@ func (p *Provider) resumeRotations(saved *savedState) {
 			continue
 		}
 		version := keyspace.Version(index)
-		if version > keyspace.BaseVersion && saved.software != p.getVersion() { // the catalog has another order
-			s.setExpiries(s.getEarliestExpiry())
+		r := p.addRotation(version, *s)
+		if r.isResuming = true; version > keyspace.BaseVersion && saved.software != p.getVersion() { // the catalog has another order
+			r.setExpiries(r.getEarliestExpiry())
+			r.startResending()
 		}
-		p.addRotation(version, *s).isResuming = true
 	}
 	p.startRotations()
 }
@@ -102,10 +107,35 @@ func (p *Provider) checkRotations() {
 	}
 }
 
+// startResending begins a lap that sends the records themselves to bridges.
+func (r *rotation) startResending() {
+	r.resendCount, r.freshUntil, r.isResending, r.hasFailed = bucketCount+1, 0, true, false
+	r.cursorTime = min(r.cursorTime, r.provider.Router.Now().UnixMilli())
+	r.provider.scheduleSave()
+}
+
+// canAudit reports whether bridges have confirmed every item that is not pending,
+// and none has lapsed since. An audit cannot tell such a record from a claim that
+// a faulty server has copied to a wrong position. r may be nil.
+func (r *rotation) canAudit() bool {
+	return r != nil && r.version > r.provider.getVersion() && r.resendCount == 0 && r.getEarliestExpiry() > r.provider.Router.Now().UnixMilli()
+}
+
+// noteSkippedKeyspaces follows a write, whose items may be missing from the
+// keyspaces that the policy has dropped and may name again.
+func (p *Provider) noteSkippedKeyspaces() {
+	for _, r := range p.rotations {
+		if r != nil && !p.isWritten(r.version) {
+			r.startResending()
+		}
+	}
+}
+
 // recordFullRenewal notes that every item lasts until expiry or is in the backlog.
 func (r *rotation) recordFullRenewal(expiry int64) {
 	network := r.provider.Router.Network
 	r.setExpiries(expiry)
+	r.hasFailed = false
 	r.freshUntil, r.resendCount = expiry+(network.ReannounceInterval/freshDivisor-network.RecordLifetime).Milliseconds(), 0
 	r.provider.scheduleSave()
 }
@@ -121,7 +151,10 @@ func (r *rotation) step() {
 		return
 	}
 	r.cursorTime = min(r.cursorTime, p.Router.Now().Add(p.Router.Network.ReannounceInterval).UnixMilli()) // the clock may have been set back
-	if r.version > p.getVersion() && r.resendCount == 0 && p.isAuditCheaper(r.version, p.Catalog.GetCount()) {
+	if r.resendCount == 0 && r.getEarliestExpiry() <= p.Router.Now().UnixMilli() && r.version > p.getVersion() {
+		r.startResending()
+	}
+	if r.canAudit() && p.isAuditCheaper(r.version, p.Catalog.GetCount()) {
 		r.stepAudit()
 	} else {
 		r.seekPage(r.cursor)
@@ -206,6 +239,7 @@ func (r *rotation) renewPage(loaded *page, err error) {
 		}
 		r.isResending = hasPushed
 		finish(loaded.expiry)
+		p.noteSkippedKeyspaces()
 	})
 }
 
@@ -227,18 +261,20 @@ func (r *rotation) stepAudit() {
 	}
 	s := &sweep{provider: p, serials: allSerials, timeout: DefaultTimeout, confirmedExpiry: r.getEarliestExpiry()}
 	spread := min(network.ReannounceInterval/auditDivisor, (time.UnixMilli(s.confirmedExpiry).Sub(now)-getMargin(network))/2)
-	if r.isResending { // the keyspace is new, and probably lacks the records
-		spread, r.isResending = 0, false
-	}
-	s.audit(r.version, max(spread, 0), func(missing []record.SerialRange) {
+	s.audit(r.version, allSerials, max(spread, 0), func(missing []record.SerialRange) {
 		if len(missing) > 0 && missing[0].First == allSerials.First {
-			r.cursorTime, r.resendCount = p.Router.Now().UnixMilli(), bucketCount+1
+			r.startResending()
 			r.timer.Schedule(0)
 			return
 		}
 		s.writePages(r.version, missing, true, func() {
+			if r.hasFailed = s.isIncomplete; r.hasFailed {
+				r.timer.Schedule(host.Jitter(p.Router, network.ReannounceInterval/retryDivisor))
+				return
+			}
 			r.setExpiries(getExpiry(network, now))
 			r.cursorTime = now.Add(network.ReannounceInterval).UnixMilli()
+			p.noteSkippedKeyspaces()
 			p.scheduleSave()
 			r.timer.Schedule(0)
 		})

@@ -38,6 +38,7 @@ func (p *Provider) GetStatus() Status {
 	}
 	for _, r := range p.rotations {
 		if r != nil && r.dueTime != 0 && count > 0 {
+			status.IsAtRisk = status.IsAtRisk || r.hasFailed
 			status.RenewalLag = max(status.RenewalLag, now.Sub(time.UnixMilli(r.dueTime)))
 		}
 	}

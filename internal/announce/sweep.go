@@ -30,6 +30,8 @@ type sweep struct {
 	onProgress func()
 
 	passes [keyspace.MaxVersion + 1]*pass
+	// isIncomplete means that an audit could not tell whether some items are stored.
+	isIncomplete bool
 	// failures has some members that a required keyspace did not confirm.
 	failures []store.Provided
 }
@@ -52,24 +54,34 @@ func (s *sweep) start(done func()) {
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
 		s.passes[version] = &pass{confirmed: serialSet{}}
 		finish := func() {
-			if r := p.rotations[version]; r != nil && s.serials == allSerials && p.isWritten(version) {
+			if r := p.rotations[version]; r != nil && s.serials == allSerials && !s.isIncomplete && p.isWritten(version) {
 				r.recordFullRenewal(expiry)
 			}
 			done()
 		}
-		if isRenewal := s.isRenewal || isRepeat; isRenewal && version > p.getVersion() {
-			s.audit(version, 0, func(missing []record.SerialRange) { s.writePages(version, missing, true, finish) })
-		} else {
-			s.writePages(version, []record.SerialRange{s.serials}, isRenewal, finish)
+		isRenewal, audited := s.isRenewal || isRepeat, s.serials
+		if pending := p.getPending().firstSerial; pending != 0 {
+			audited.Last = min(audited.Last, pending-1)
 		}
+		if !isRenewal || !p.rotations[version].canAudit() || audited.Last < audited.First {
+			s.writePages(version, []record.SerialRange{s.serials}, isRenewal, finish)
+			return
+		}
+		audited.Last = min(audited.Last, p.lastSerial)
+		s.audit(version, audited, 0, func(missing []record.SerialRange) {
+			if audited.Last < s.serials.Last {
+				missing = append(missing, record.SerialRange{First: audited.Last + 1, Last: s.serials.Last})
+			}
+			s.writePages(version, missing, true, finish)
+		})
 	}
 	a.start()
 }
 
 // audit renews what a keyspace of a later version holds, and passes on the
 // serials that must go through bridges.
-func (s *sweep) audit(version keyspace.Version, spread time.Duration, done func(missing []record.SerialRange)) {
-	a := &audit{provider: s.provider, version: version, timeout: s.timeout, spread: spread, onUnreachable: s.addToBacklog}
+func (s *sweep) audit(version keyspace.Version, serials record.SerialRange, spread time.Duration, done func(missing []record.SerialRange)) {
+	a := &audit{provider: s.provider, version: version, timeout: s.timeout, spread: spread, onUnreachable: func() { s.isIncomplete = true }}
 	if pass := s.passes[version]; pass != nil {
 		a.onConfirmed = func(ranges []record.SerialRange, holders HolderRange) {
 			pass.holders.merge(holders)
@@ -80,15 +92,10 @@ func (s *sweep) audit(version keyspace.Version, spread time.Duration, done func(
 			}
 		}
 	}
-	a.start(s.serials, done)
+	a.start(serials, done)
 }
 
 func (s *sweep) isMember(serial uint64) bool { return s.members == nil || s.members.contains(serial) }
-
-// addToBacklog gives up on all items from firstSerial on.
-func (s *sweep) addToBacklog(firstSerial uint64) {
-	s.provider.addUnlisted(pendingSet{firstSerial: firstSerial, count: s.provider.Catalog.GetCount(), expiry: s.confirmedExpiry})
-}
 
 // writePages loads a page while earlier ones are written, with bounded memory.
 func (s *sweep) writePages(version keyspace.Version, serials []record.SerialRange, isRenewal bool, done func()) {
@@ -105,7 +112,7 @@ func (s *sweep) writePages(version keyspace.Version, serials []record.SerialRang
 	writePage := func(loaded *page, err error) {
 		if isLoading = false; err != nil {
 			p.Logger.Error("cannot read the catalog or sign its leases", "error", err)
-			s.addToBacklog(serials[0].First)
+			p.addUnlisted(pendingSet{firstSerial: serials[0].First, count: p.Catalog.GetCount(), expiry: s.confirmedExpiry})
 		}
 		if isAtEnd = err != nil || loaded == nil || loaded.last == math.MaxUint64; !isAtEnd {
 			cursor = loaded.last + 1

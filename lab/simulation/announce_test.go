@@ -224,6 +224,7 @@ func TestSingleAnnouncesShareALease(t *testing.T) {
 func TestOldProviderRenewsWithoutResendingItsClaims(t *testing.T) {
 	n := newNetwork(t, 45, 45, useShortLifetime)
 	n.moveToNewOnly()
+	n.Run(2 * time.Second) // the client learns the policy
 	contents := n.store(n.oldClient, 1000)
 	withdrawn, kept := contents[500:510], slices.Concat(contents[:500], contents[510:])
 	n.withdraw(n.oldClient, withdrawn)
