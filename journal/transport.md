@@ -1,41 +1,91 @@
-# Transport: HPKE datagrams, with QUIC for large payloads
+# Transport: datagrams, with QUIC for large payloads
 
 ## Problem
 
-A lookup is a chain of small calls, mostly to peers that it has never contacted, so first-contact latency adds up in the p99. A simulation keeps 300 peers with 300 sessions each in one process, so a session must be small and own no goroutine. Repair moves up to 4 MiB, which needs congestion control.
+A lookup is a chain of small calls, mostly to peers that it has never contacted, so first-contact latency adds up in the p99, and handshakes add up in its CPU time. A simulation keeps 300 peers with 300 sessions each in one process, so a session must be small and own no goroutine. Repair moves up to 4 MiB, which needs congestion control.
+
+Figures with three values or a range are alternating runs on an idle 32-core EPYC VM. Those marked "busy" are from a shared one with a load average above 50, where everything takes up to twice as long.
 
 ## Datagrams against QUIC alone
 
-`BenchmarkSmallCall`: 100 B request, 2,000 B reply, loopback, three alternating runs, shared 32-core EPYC VM. Time is for both ends on one core.
+Commit `34fac96` has both: `WAYFERN_QUIC_READS=1` sends every anonymous call on a QUIC stream, with up to 256 connections in each direction that stay open for 5 minutes. `e392c95` removes it. The scenario is `lookup.json` cut to 300 servers, 100 clients and 10 providers, with 1,000 lookups in 10 s. Totals include about 65 s of warm-up.
 
-| | Datagram, anonymous | Datagram, authenticated | QUIC stream |
-|---|---|---|---|
-| First contact, time | 423, 421, 353 µs | 646, 578, 578 µs | 1,384, 1,446, 1,275 µs |
-| First contact at 50 ms RTT | 51 ms | 103 ms | 104 ms |
-| First contact, bytes / packets | 2,839 / 3 | 2,524 / 5 | 6,046 / 10 |
-| Warm, time | 62, 64, 56 µs | 60, 66, 56 µs | 146, 132, 121 µs |
-| Warm, bytes / packets | 2,293 / 3 | 2,293 / 3 | 2,270 / 6 |
+| | QUIC alone | Datagrams |
+|---|---|---|
+| First provider, new readers, p50 / p99 ms | 56/440, 55/581, 54/427 | 34/144, 34/143, 35/144 |
+| Not found, p50 / p99 ms | 747/1,508, 742/1,338, 726/1,388 | 287/441, 287/542, 287/473 |
+| CPU seconds | 431, 361, 343 | 129, 126, 121 |
+| MB sent | 673, 557, 558 | 75, 76, 76 |
+| Resident GB | 9.6, 9.1, 9.1 | 2.2, 2.2, 2.2 |
 
-Datagrams save a round trip for reads, about 70% of the first-contact time and half of the warm time. They save no warm payload bytes, and allocate more when warm (23 kB against 17 kB, including the test's payloads). The QUIC baseline has no client certificate and no resumption, and runs through our demultiplexer without GSO. It stays in `benchmark_test.go`.
+One call alone (`BenchmarkSmallCall`, `BenchmarkContactMemory`):
 
-## Decisions
+| | QUIC alone | Datagrams |
+|---|---|---|
+| First contact at 50 ms RTT | 104–105 ms | 51–52 ms |
+| First contact, both ends on one core | 1,164–1,240 µs | 192–220 µs |
+| First contact, bytes / packets | 6,046 / 10 | 2,798 / 3 |
+| Warm, both ends on one core | 122–132 µs | 41–43 µs |
+| Warm, bytes / packets | 2,270 / 6 | 2,225 / 3 |
+| Memory of both ends | 91–93 kB | 7–8 kB |
 
-Only the comparison above and the burst below were measured both ways. The rest are reasoned.
+Datagrams stay. The comparison is somewhat unfair to QUIC: it has no session resumption, the lookup's hedging was tuned for one round trip, and a busy server asks for a Retry. Resumption would not help a true first contact. The single-call baseline remains in `benchmark_test.go`.
+
+## The handshake
+
+The first version used `crypto/hpke`, with a key pair for each session: three X25519 operations per first contact, and a signature for each session instance.
+
+| Change | Gain by itself (busy) |
+|---|---|
+| circl's X25519 for the standard library's | 52 µs against 80 µs; a key pair 33 µs against 81 µs |
+| One ephemeral key for 10 s | the key pair, for all but one of a lookup's contacts |
+| One HKDF call for HPKE's key schedule | not timed alone; a first contact went from 299 to 108 allocations |
+| The proof signs the ephemeral key, not the server and token | one signature per 10 s instead of one per server |
+| Writes of records in the first flight | 51 ms against 102 ms at 50 ms RTT |
+
+Together, from `0492ee1` to `e392c95`, a server's first contact went from 123–136 µs to 86–103 µs, and both ends from 264–403 µs to 192–220 µs. That benchmark makes a new ephemeral key each time.
+
+A second session with one server under one ephemeral key would repeat nonces, so the client then starts a new key. While I moved excess key agreements to workers, a response sealed with the all-zero key would have been accepted by a call that still waited for its key; `TestResponseBeforeKeyAgreementIsIgnored` covers it.
+
+Not built:
+
+- circl's Ed25519 verified in 91 µs against 96 µs (busy), which is no gain.
+- Static-static authentication would replace a verification by an X25519 operation, saving about 25 µs once per session, but a stolen server key could then pose as any caller.
+- Resumption tickets help only a client that returns after the server has evicted it and before its own 30 min have passed. At 20 first contacts a second, a server's table already lasts 27 min.
+
+**Wrong guess: the handshake dominates a lookup's CPU time.** In a profile of 400 servers under 100 lookups/s after these changes, key agreement was 4%, and all handling of first contacts under 10%. Go's scheduler and its monitor thread were 41%, most of it context switches. A server that sleeps between requests pays about 170 µs for an answer that costs a saturated one under 20 µs.
+
+## Wake-ups and system calls
+
+| Change | Gain by itself |
+|---|---|
+| Socket calls bypass the scheduler, so they do not wake its monitor thread | idle answers 250–355 µs to 208–214 µs (busy, two runs). The monitor thread was 28% of a lab worker during warm-up, and 17% afterwards under lookups. |
+| Uptime from the vDSO | the system call was 9% of a gateway's profile |
+| Workers start one at a time, and the monitor thread is woken at most every 100 ms | saturated answers 26 µs to 22 µs (busy, two runs) |
+| The reader runs key agreements and the loop itself, within a quarter of its time | not timed alone. A first contact has 1 hand-off on the server instead of 4. |
+| Consecutive QUIC packets share a write | 55–59 MB/s to 75–78 MB/s (busy, two runs) |
+
+The last row repairs a regression: at `e392c95` a 4 MiB reply moved at 33–38 MB/s, against 54–73 MB/s before. I did not find which change caused it.
+
+In a saturated server about 40% of the time is `sendmsg`, which on loopback includes the receiver's side. The system call's own entry is about 5%, so I left `sendmmsg`. Running a read's disk work on the reader would remove the last hand-off, but a stalled disk would then stop the socket.
+
+## Bytes
+
+Headers went from 81 B to about 43 B for a request in an established session, and from 54 B to about 36 B for a response. Counters replaced the random nonces, and the ephemeral key is sent only when the server may lack the session. The price is one retransmission timeout when a server restarts within 5 min of the last response.
+
+A page of 512 records is about 60 kB, so every server of a bulk announce used to cost a QUIC connection. With 64 fragments and segmentation offload, such a request takes 833–1,109 µs against 3,021–3,765 µs on first contact, and 306–443 µs against 819–977 µs when warm. A window shared by all calls would collapse under 1% random loss, so each call has only its own limit of 32 packets a round trip.
+
+## Other decisions
+
+These are reasoned, not measured.
 
 - **QUIC moves payloads; it does not carry calls.** The first plan sent a large call on its own stream. That needs a second implementation of at-most-once, caller authentication and restart detection. A client that waits for a slow handler sends nothing that triggers a stateless reset, and quic-go ignores packets of 42 B or less, such as a keep-alive. With tickets, any transfer can be retried safely, and a boot id replaces stale connections. The cost is one round trip per large request.
 - **No TLS client certificate.** It would identify an anonymous reader whose reply happens to be large. The ticket already ties the stream to the call.
-- **The encapsulated key is in every request.** 32 B per packet removes the "unknown session" reset, which could not have been authenticated.
-- **Random nonces.** A counter repeats when a server derives the same keys again. The cost is 12 B per packet.
-- **Sessions hold keys, not ciphers.** An expanded AES-GCM key is about 0.8 kB, and a session pair needs four. A pair now takes 865 B, or 78 MB for a mesh of 300 peers. Key expansion was 4% of the CPU profile of the burst benchmark.
+- **No "unknown session" reset**, which could not be authenticated. A retransmission carries the ephemeral key instead.
+- **Sessions hold keys, not ciphers**, until their 128th use. An expanded AES-GCM key takes 1.3 kB and 0.5 µs (busy).
 - **A bitmap instead of a replay window.** A slow call can be thousands of sequence numbers behind. Rotating after 16,384 calls bounds the bitmap to 2 KiB.
-- **Own demultiplexer.** In quic-go v0.66.0, `ReadNonQUICPacket` has a queue of 32 and drops the rest (read in its source), which is two fragmented replies. Reading the socket ourselves also lets quic-go start lazily. It loses GSO, batched reads and path MTU discovery: a 4 MiB reply moves at 66–80 MB/s.
+- **Own demultiplexer.** In quic-go v0.66.0, `ReadNonQUICPacket` has a queue of 32 and drops the rest (read in its source). Reading the socket ourselves also lets quic-go start lazily. It loses path MTU discovery.
 
 ## Wrong guess: the burst is bound by the handshake worker
 
-10,000 simultaneous authenticated first contacts took 3.52, 3.38 and 3.43 s with one handshake worker. Eight queues, selected by session id, gave 3.21, 2.79 and 2.87 s, and 3.40, 3.02 and 3.01 s under the profiler: far from 8 times faster. The server's socket dropped 4,300 to 9,700 of about 32,000 packets (`rmem_max` was 4 MiB), and a call that loses three in a row waits 2.45 s in backoff. The probable cause is that the 400 client workers of the benchmark share a scheduler with the server's one reader. Clients in other processes are not measured yet.
-
-The eight queues stay, because the profile shows about 0.4 ms of handshake work per contact under this load, which alone would take one worker 4 s.
-
-## Not tried
-
-`recvmmsg`, `sendmmsg` and GSO; pooled packet buffers; a cache of expanded keys for busy sessions.
+In the first version, 10,000 simultaneous authenticated first contacts took 3.52, 3.38 and 3.43 s with one handshake worker (busy). Eight queues gave 3.21, 2.79 and 2.87 s: far from 8 times faster. The server's socket dropped 4,300 to 9,700 of about 32,000 packets, and a call that loses three in a row waits 2.45 s in backoff. On the idle machine that version takes 1.0–1.1 s, and `e392c95` takes 1.2–1.3 s. The benchmark starts its calls from one goroutine, which now makes their key pairs; I did not confirm that this is the cause.

@@ -1,0 +1,45 @@
+# Lanes: keeping leases and catch-up alive under overload
+
+## Problem
+
+Healthy servers were expelled under load (`overload.md`). A renewal passed through five queues that requests also filled: the socket, the handshake queues, the event loop, the 64 offload workers, and Go's run queue. Refusals came only inside the handlers, after all of them.
+
+## Design
+
+| Queue | Change |
+|---|---|
+| Socket | Outbound calls have a second socket. It also makes the coordinators' dial-back a real test, since a server's renewals no longer open its NAT for the port that is dialled. |
+| Handshakes | Key agreements, proofs and a coordinator's peers have separate queues, with a share per subnet. |
+| Event loop | Weighted fair queueing on measured time. With strict priority, a flood of requests of the top class would starve all others. |
+| Offload | Workers per lane. Requests wait before the handler, where they can still be dropped; `Offload` promises that its work runs. |
+| Go's run queue | Few workers in CPU-bound lanes, and one time slice for all workers of a lane. |
+
+I first planned to let every timer and call inherit the lane of its callback. A grant starts a catch-up, which would then have run at the lease's priority for ever. Priority is therefore explicit (`host.Prioritize`), and only offloaded work inherits, and never priority.
+
+Refusing when the oldest request is late oscillates: at 10 times the capacity, 100 ms admit a second of work. A lane instead multiplies its length by its measured service interval.
+
+## Measurements
+
+`BenchmarkOverload`: a server with one thread is offered 10 times its capacity for 4 s, with 100 other requests a second beside it and a timeout of 1 s. The handler only spends CPU time, so the old commit lacks the limits that its real handlers had. Three alternating runs on an idle 32-core EPYC VM.
+
+| | `0492ee1` | `e392c95` |
+|---|---|---|
+| Reads: goodput | 25, 20, 22% | 29, 40, 35% |
+| Reconciliation beside them, p50 / p99 ms | over half unanswered | 95/806, 35/124, 54/226 |
+| Writes: goodput | 10, 11, 20% | 93, 93, 93% |
+| Reads beside them, p50 / p99 ms | over half unanswered | 27/47, 25/136, 31/262 |
+| Slowest read in the next second | unanswered in 5 of 6 | at most 8 ms |
+
+Read goodput is low because 45,000 refusals a second take most of the thread. Not answering would be cheaper, but each caller would then retransmit.
+
+## Failed: yielding after each batch
+
+To leave time for admitted work, commit `42495e5` had the socket's reader yield after every 32 packets. On one thread it then waited a full slice for each busy worker, the kernel's queue grew past every timeout, and no request of any lane was answered after the first second. The benchmark was written only afterwards and found it at once. Now the reader drains the socket and the workers yield (`04ed4a1`).
+
+## Raft behind renewals
+
+At first renewals and Raft shared the control lane. A leader of many thousand servers gets far more of the former, so renewals have their own lane.
+
+## Not done
+
+A socket for each inbound lane, and dropping packets by their kernel timestamp before decrypting them.
