@@ -12,7 +12,7 @@ import (
 const (
 	// minWindow and maxWindow bound the bytes of the requests in flight.
 	minWindow = 128 << 10
-	maxWindow = 16 << 20
+	maxWindow = 32 << 20
 	// maxUnthrottledSize lets a single announce pass a bulk transfer.
 	maxUnthrottledSize = 2000
 	// queueDelay is the delay that a bulk transfer may add to the median request.
