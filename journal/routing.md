@@ -25,3 +25,5 @@ Accuracy needed no tuning.
 **`findClosest` visits buckets in order of distance and stops early.** It used to insert every entry into a sorted list, and was 32% of the CPU of the routing tests. `BenchmarkFindClosest`, three alternating runs: 19.7, 16.9 and 22.2 µs before; 3.4, 4.0 and 3.4 µs after.
 
 **Clients fill their tables gradually.** `lab/scenarios/faults.json` saturated 20 cores. Counting calls by caller in the simulator showed that filling client tables was 20,300 of 29,000 requests a second while clients joined, and 12,100 of 23,000 in the next 15 s. A client probed up to 256 contacts in each keyspace at every start, and asked again for each of up to 64 sparse buckets at every refresh. It now fills 4 buckets a refresh, and walks to its own position only while it has under 20 contacts. Runs 5 and 6 show no cost in hops, but each of those clients makes 1,000 walks, which fill its table. The hops of a client's first few lookups were not measured, and should be higher than before.
+
+[lookup-latency.md](lookup-latency.md) replaced this filling with referrals.

@@ -187,7 +187,7 @@ func (r *Router) Reseed(version keyspace.Version) {
 }
 
 // seed probes up to count each of configured servers, saved ones, and those that a coordinator names.
-func (r *Router) seed(version keyspace.Version, count int) {
+func (r *Router) seed(version keyspace.Version, count int, onNoCoordinator func()) {
 	offer := func(endpoints []identity.Endpoint, versions keyspace.Versions) {
 		for _, index := range r.Random().Perm(len(endpoints))[:min(len(endpoints), count)] {
 			r.Offer(identity.Contact{Endpoint: endpoints[index], Versions: versions})
@@ -200,13 +200,16 @@ func (r *Router) seed(version keyspace.Version, count int) {
 	membership.CallCoordinator(r.config.Client, &wire.GetSeeds{Keyspace: version}, r.Network.RequestTimeout, func(seeds *wire.Seeds, err error) {
 		if err == nil {
 			offer(seeds.Servers, keyspace.NewVersions(version))
+		} else {
+			onNoCoordinator()
 		}
 	})
 }
 
 // startRefresh fills the table. It first seeds if the table is small, and walks to
-// the peer's own position unless a view names a server's neighbors. It does both
-// once per RefreshInterval, which joins the sides of a long partition.
+// the peer's own position unless a view names a server's neighbors. Once per
+// RefreshInterval it seeds anyway, which joins the sides of a long partition, and a
+// server walks if no coordinator answers, since its view may then be stale.
 func (r *Router) startRefresh(s *space) {
 	if s.refresh.isRunning {
 		return
@@ -216,13 +219,17 @@ func (r *Router) startRefresh(s *space) {
 		return
 	}
 	isSmall := len(s.table.findClosest(r.position, keyspace.ReplicaCount, (*entry).isResponsive)) < keyspace.ReplicaCount || s.table.getLiveCount() == 0
-	isFull := isSmall || s.refresh.needsSeeds || s.refresh.interval == r.Network.RefreshInterval
-	needsWalk := isSmall || s.refresh.needsSeeds || !s.refresh.hasWalked || r.isServer() && (isFull || r.findOwnView(s.version) == nil)
+	needsWalk := isSmall || s.refresh.needsSeeds || !s.refresh.hasWalked || r.isServer() && r.findOwnView(s.version) == nil
+	walkWithoutView := func() {
+		if r.isServer() && !needsWalk {
+			r.StartWalk(WalkOptions{Version: s.version, Target: r.position})
+		}
+	}
 	// Seeds are random servers, so they also find a first near one.
 	if isSmall || s.refresh.needsSeeds || r.latencies.minimum > hopCost {
-		r.seed(s.version, maxSeedCount)
-	} else if isFull {
-		r.seed(s.version, routineSeedCount)
+		r.seed(s.version, maxSeedCount, walkWithoutView)
+	} else if s.refresh.interval == r.Network.RefreshInterval {
+		r.seed(s.version, routineSeedCount, walkWithoutView)
 	}
 	s.refresh.isRunning, s.refresh.needsSeeds = true, false
 	finish := func() {

@@ -21,13 +21,14 @@ func (p *testPeer) sendQueries(to *testPeer, count int) {
 	p.network.Run(3 * p.Network.RequestTimeout)
 }
 
+// An outbound-only server looks the same to others. It must not be a referral either.
 func TestMuteServerEntersNoTable(t *testing.T) {
 	n := newTestNetwork(t, 30, 1)
 	mute := n.addServer(newVersion, keyspace.Prefix{})
 	mute.ignores = ignoreAll
 	n.Run(settleTime)
 	for _, p := range append(n.servers, n.addClient()) {
-		if p.HasContact(oldVersion, mute.endpoint.ID) || p.HasContact(newVersion, mute.endpoint.ID) {
+		if slices.ContainsFunc(p.spaces, func(s *space) bool { return s.table.entries[mute.endpoint.ID] != nil }) {
 			t.Fatalf("%s has a server that sends queries but answers none", p.endpoint)
 		}
 	}

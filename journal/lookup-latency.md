@@ -1,0 +1,100 @@
+# Lookups near the floor
+
+## Problem
+
+At 1,000 servers the first provider's p99 was 243 ms against a floor of 85 to 140, and `NOT_FOUND` took 800 ms against 320. A lookup sent 8 or 36 requests. The simulator gave the same latencies as real sockets, so the time was round trips and timers:
+
+- The walk asked the 3 closest contacts by XOR, whatever their round trips.
+- A new reader waited for an absence quorum in v2, which proves nothing while v2 is incomplete, or for a hedge delay, before it asked v1.
+- Every reply had 20 contacts, and often a 1.7 kB view. Every replica sent the pages of all 8 keys under the prefix.
+
+## Method
+
+`lookup.json` in the simulator, about 1,000 client lookups of each kind per run. Bytes are the queries and replies of lookups, plus 50 B each, without padding or handshakes. The simulator is deterministic, but a p99 rests on 10 lookups, and that of `NOT_FOUND` moves by about 50 ms with any change.
+
+| Seeds 1, 2, 3 | First provider p99 | `NOT_FOUND` p99 | Requests, found and absent | Bytes |
+|---|---|---|---|---|
+| before (`f0e8bac`) | 241, 241, 242 | 774, 782, 778 | 8.3 to 8.6, 35 to 36 | about 16,000, by difference from idle |
+| first version (`8f0f98e`) | 143, 188, 142 | 474, 538, 519 | 2.7, 23.5 | 5,000 to 5,200 |
+| `41e28da` | 141, 143, 142 | 443, 521, 539 | 2.9 to 3.3, 24 to 25 | 4,400 to 4,500 |
+| floor | 85, 140, 140 | 330, 300, 330 | | |
+
+## What each part gains
+
+Each row changes one thing in `41e28da`. Seed 2, times in ms.
+
+| Variant | First provider p50 / p90 / p99 | `NOT_FOUND` p50 / p99 | Requests when found | Bytes |
+|---|---|---|---|---|
+| as committed | 36 / 62 / 143 | 284 / 521 | 3.3 | 4,448 |
+| no hints | 37 / 137 / 211 | 295 / 572 | 6.0 | 5,046 |
+| no referrals in clients' tables | 63 / 103 / 189 | 305 / 522 | 6.3 | 5,410 |
+| 1 request in a race | 37 / 80 / 153 | 284 / 502 | 2.4 | 3,764 |
+| 3 requests in a race | 36 / 52 / 142 | 283 / 493 | 4.5 | 5,109 |
+| all replicas as soon as there is a view | 36 / 62 / 142 | 279 / 522 | 7.1 | 4,862 |
+| pages instead of digests | 36 / 63 / 142 | 283 / 523 | 3.3 | 5,060 |
+| every request asks for the view | 36 / 62 / 143 | 278 / 493 | 3.4 | 5,805 |
+| no early fetch of the v1 view | 36 / 62 / 142 | 284 / 585 | 2.5 | 4,332 |
+| v1 and v2 read at once | 36 / 52 / 141 | 254 / 461 | 4.9 | 5,217 |
+
+- Reading the nearest replicas first delays `NOT_FOUND` by 5 ms at the median. I had expected a whole near round trip, but most lookups have to fetch the view first anyway.
+- Reading both keyspaces at once is 30 ms faster for `NOT_FOUND`. It loses because it shows v1 servers, which know the multihashes, the prefix of every lookup.
+- This scenario has 600 records, so digests gain little in it. At 8 keys a prefix a reply is 170 B instead of 2,300 to 2,500 (`BenchmarkAnswer`).
+- The variants differ from the commit by one line each, and were not committed.
+
+## Choices
+
+**Hints, not network coordinates.** Coordinates need steady traffic to converge, and go stale in tables that are rarely probed, which conflicts with the upkeep target. A hint is a measurement, and is useful from a client's first near reply. I did not build coordinates, because hints already reach the floor. Their limit is a reader that knows no near server.
+
+**Referrals.** Probing 256 contacts in two keyspaces costs a client about 400 key agreements per session. Referrals fill the same table with 8 to 24 queries a keyspace. Three of 4 slots at most keeps a lying source from taking a bucket.
+
+**A digest hashes the page.** A label alone would make every holder of a found key send its page in a second round trip. The hash has 12 bytes: with 4, a faulty replica could forge a page that collides with the true one, and turn every honest digest into an absence.
+
+**A found lookup below its limit still asks all 20 replicas of one keyspace.** F+1 would include every confirmed record, but could miss a second provider that is on 3 holders.
+
+**Hot keys.** Sharing a running lookup would give a `NOT_FOUND` that is older than the call, so calls share the next one. That does little for 400 readers at 50 calls a second each: `flash-crowd.json` still cost 884 B a call. Hence the cache of results that reach the limit.
+
+## Mistakes
+
+- The first digests let a quorum end the lookup while one holder's page was still being fetched. `TestRecordOnAHolderOutsideTheReplicaSet` got `NOT_FOUND`. A pending fetch now blocks the proof.
+- The view rode on the best candidate's read. That reply has 3 packets, so the request that mattered most was the one most often lost. It has its own request now.
+- The number of servers was the median of 9 replies. Clients that had joined a small network took every contact for a replica. It is the median of 3 now.
+- A renewed record could be missed: an answer from before a renewal counted after the old lease had expired. The rule that answers must be younger than the last expiry applied only without a complete keyspace. I found this by reading, and it applies always now.
+
+## Real sockets
+
+`lookup.json` with only its client stream, seed 1, on 12 cores of a busy 32-core VM, one run each.
+
+| Change | First provider p99 | `NOT_FOUND` p99 |
+|---|---|---|
+| `8f0f98e`, whole scenario | 241 | 652 |
+| `41e28da` | 224 | 557 |
+| a client starts over when the network has doubled, and seeds until it knows a near server | 183 | 590 |
+| hints and other calls lower an inflated round trip; a refusal is no timeout; unknown servers are overdue sooner (`5e421ec`) | 144 | 526 |
+
+Traces of the slow lookups showed clients with no near contact, and the same few servers in all of them: real clients had built their tables while the network was tiny. That the burst of joins also inflates first samples is a guess, which the last row supports but does not separate from its other changes.
+
+## Larger networks
+
+Simulated, seed 1, at `33b5674`. These scenarios set `probe_interval` to 5 minutes, so servers still have the tables that they built when they joined.
+
+| Scenario | First provider p50 / p99 | Floor | Hops, mean / max | `NOT_FOUND` p50 / p99 | Floor | Bytes |
+|---|---|---|---|---|---|---|
+| `lookup-20000.json` | 64 / 190 | 35 / 140 | 1.87 / 4 | 324 / 569 | 210 / 330 | 5,960 |
+
+## Upkeep
+
+Members no longer walk to their own position, since views name their neighbours. One probe per interval serves all tables, a full bucket of near contacts sends no query, and refreshes triple instead of doubling.
+
+One simulated hour of 300 servers and 60 clients with production timers and 30% churn: routing queries and replies were 29 to 51 B/s per server in each 5 minutes after the first 10, joins included. While members still walked once per `refresh_interval` it was 30 to 75. All traffic was about 370 B/s, so the rest is leases, heartbeats, Raft and repair after churn.
+
+`simulated-faults.json` sent 1.94 million queries instead of 3.2 million, lookups included.
+
+## Answering
+
+`BenchmarkAnswer`, three alternating runs on a busy machine, in µs for 8 keys. Reusing buffers, and ChaCha20-Poly1305 in place of AES-GCM with a key schedule per page, went in together.
+
+| | Before | After |
+|---|---|---|
+| v1 pages | 85, 40, 42 | 34, 38, 25 |
+| v2 pages | 89, 77, 72 | 52, 49, 37 |
+| v2 digests | 51, 46, 53 | 21, 19, 19 |
