@@ -59,11 +59,11 @@ func listClasses(recording *Recording) (classes []class) {
 			all := class{formatRowName(cohort.Name, kind), func(s sample) bool { return s.kind == kind && starts[s.caller].Cohort == cohort.Name }}
 			calm := class{all.name, func(s sample) bool { return all.contains(s) && measured.contains(s.start) }}
 			classes = append(classes, calm, all.narrow("after_crash", func(s sample) bool { return s.start >= crashTime }))
+			if kind == kindFound && !isColdCohort(recording.Scenario, cohort.Name) {
+				classes = append(classes, calm.narrow("unpopular", func(s sample) bool { return s.isFirstRequest }))
+			}
 			if cohort.Name != clientCohort {
 				continue
-			}
-			if kind == kindFound {
-				classes = append(classes, calm.narrow("unpopular", func(s sample) bool { return s.isFirstRequest }))
 			}
 			for _, reader := range versions {
 				byReader := calm.narrow(fmt.Sprintf("reader_v%d", reader), func(s sample) bool { return starts[s.caller].Version == reader })

@@ -26,7 +26,7 @@ type sample struct {
 	content history.Content
 	// provider is the first peer that announced the content of a kindFound.
 	provider history.Peer
-	// isFirstRequest means that no earlier lookup asked for the content.
+	// isFirstRequest means that no earlier lookup by the same reader asked for the content, so none of its caches has it.
 	isFirstRequest bool
 	// latency is checker.InfiniteLatency without the right answer.
 	latency time.Duration
@@ -68,15 +68,19 @@ func judgeCalls(events []history.Event) (samples []sample) {
 		}
 	}
 	slices.SortFunc(lookups, func(a, b history.Event) int { return cmp.Compare(a.Lookup.Scheduled, b.Lookup.Scheduled) })
-	isRequested := map[history.Content]bool{}
+	type request struct {
+		reader  history.Peer
+		content history.Content
+	}
+	isRequested := map[request]bool{}
 	for _, event := range lookups {
 		content := event.Lookup.Content
 		if announced := announcements[content]; announced == nil || announced.endTime != 0 && announced.endTime <= event.Lookup.Scheduled {
 			judged := judgeLookup(event, announced)
-			judged.isFirstRequest = !isRequested[content]
+			judged.isFirstRequest = !isRequested[request{event.Lookup.Reader, content}]
 			samples = append(samples, judged)
 		}
-		isRequested[content] = true
+		isRequested[request{event.Lookup.Reader, content}] = true
 	}
 	return samples
 }
