@@ -19,7 +19,7 @@ Sending the records themselves costs about 4,800 B an id.
 
 I expected bitmaps to win at 50%. They lose because a server pays for every serial of a block to learn about the few that it holds. What matters is that a lease must exclude every withdrawn serial but need only include those of its region; all others are free. By itself that gains 1.3 to 14 times at 1,000 servers and 14 to 27 times at 60,000. Packing by itself gains 2.7 times at 1%.
 
-The price is about 130 B more in a reply for a record of a fragmented catalog than with 32 ranges. I took 128 because 32 misses the target of 214 B an id once 1% of additions (about 50 B) and a second cycle of withdrawals are counted, and makes servers verify and store four times the leases.
+The price is about 130 B more in a reply for a record of a fragmented catalog than with 32 ranges. I took 128 because 32 would, by my estimate, miss the target of 214 B an id once 1% of additions (about 50 B) and a second cycle of withdrawals are counted, and makes servers verify and store four times the leases.
 
 Not built:
 
