@@ -27,3 +27,6 @@ Measured on an otherwise idle 32-core AMD EPYC machine, alternately, three runs 
 | idle while empty, cores | 0.56, 0.55, 0.51 | 0.56, 0.58, 0.52 |
 
 What remains is about 210 µs per copy. A holder checks each claim's signature (70 µs), and a repair round that overlaps the announce moves and checks records that are about to arrive anyway.
+
+
+Later, the tree got leaves of 64 entries that cache their hashes, and its log of changes stopped invalidating everything after 1,024 writes. `reconciliation.md` has the reasons.

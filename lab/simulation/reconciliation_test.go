@@ -63,13 +63,23 @@ func TestCatchUpUnderWritesMovesOnlyTheDifference(t *testing.T) {
 	crash(returning...)
 	n.Run(2 * n.Config.MembershipLease)
 	n.waitUntilReady()
-	count, heldCount, startTime := n.countTransfers(), countEntries(returning), n.Elapsed()
+	count, startTime := n.countTransfers(), n.Elapsed()
 	start(returning...)
-	n.waitUntilReady()
-	addedCount := countEntries(returning) - heldCount
+	// A server that rejoins before the others holds more keys for a while, and hands them off again.
+	addedCount, heldCounts := 0, make([]int, len(returning))
+	for i := range returning {
+		heldCounts[i] = countEntries(returning[i : i+1])
+	}
+	isReady := n.WaitUntil(2*n.Config.MembershipLease, func() bool {
+		for i, previous := range heldCounts {
+			heldCounts[i] = countEntries(returning[i : i+1])
+			addedCount += max(heldCounts[i]-previous, 0)
+		}
+		return n.IsReady()
+	})
 	t.Logf("ready after %v with %d new entries: %+v", n.Elapsed()-startTime, addedCount, *count)
-	if count.recordCount > addedCount || count.byteCount > 3<<20 {
-		t.Errorf("catch-up and handoff cost %+v, expected at most the %d new entries and 3 MiB", *count, addedCount)
+	if maxByteCount := 5<<19 + 200*addedCount; !isReady || count.recordCount > addedCount || count.byteCount > maxByteCount {
+		t.Errorf("catch-up and handoff cost %+v (ready: %t), expected at most the %d new entries and %d bytes", *count, isReady, addedCount, maxByteCount)
 	}
 	n.expectAbsent([][]byte{simulation.NewContent(-1)})
 }
