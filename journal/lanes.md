@@ -30,6 +30,8 @@ Refusing when the oldest request is late oscillates: at 10 times the capacity, 1
 | Reads beside them, p50 / p99 ms | over half unanswered | 27/47, 25/136, 31/262 |
 | Slowest read in the next second | unanswered in 5 of 6 | at most 8 ms |
 
+At `cd2532a`, workers start one at a time and a backlog wakes the runtime's monitor thread. Reads beside writes then took 14/43, 14/44 and 14/44 ms, with a write goodput of 96–97%. Reconciliation beside reads took 28/103, 133/627 and 178 ms/unanswered: the reader is saturated there, so the socket's queue is shared again.
+
 Read goodput is low because 45,000 refusals a second take most of the thread. Not answering would be cheaper, but each caller would then retransmit.
 
 ## Failed: yielding after each batch

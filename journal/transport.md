@@ -61,11 +61,13 @@ Not built:
 |---|---|
 | Socket calls bypass the scheduler, so they do not wake its monitor thread | idle answers 250–355 µs to 208–214 µs (busy, two runs). The monitor thread was 28% of a lab worker during warm-up, and 17% afterwards under lookups. |
 | Uptime from the vDSO | the system call was 9% of a gateway's profile |
-| Workers start one at a time, and the monitor thread is woken at most every 100 ms | saturated answers 26 µs to 22 µs (busy, two runs) |
+| Workers start one at a time, and the monitor thread is woken at most every 100 ms | saturated answers 26 µs to 22 µs (busy, two runs), but nothing on the idle machine: 16.4–18.8 µs against 16.5–18.7 µs |
 | The reader runs key agreements and the loop itself, within a quarter of its time | not timed alone. A first contact has 1 hand-off on the server instead of 4. |
 | Consecutive QUIC packets share a write | 55–59 MB/s to 75–78 MB/s (busy, two runs) |
 
-The last row repairs a regression: at `e392c95` a 4 MiB reply moved at 33–38 MB/s, against 54–73 MB/s before. I did not find which change caused it.
+Altogether a saturated server's warm answer went from 28–29 µs at `0492ee1` to 17–19 µs at `cd2532a`. The goal was 10 µs, which would leave 8 µs for the store.
+
+QUIC's throughput has mixed results. On the idle machine, one 4 MiB reply on a new connection moved at 54–73 MB/s at `0492ee1`, 33–50 MB/s at `e392c95` and 38–49 MB/s at `cd2532a`. On 12 reserved cores of the busy machine the order is reversed: 41–52 MB/s before and 67–75 MB/s now, and over 20 replies 78–81 against 108–141 MB/s. I did not find the cause. Ordinary system calls were slower there (99–122 MB/s).
 
 In a saturated server about 40% of the time is `sendmsg`, which on loopback includes the receiver's side. The system call's own entry is about 5%, so I left `sendmmsg`. Running a read's disk work on the reader would remove the last hand-off, but a stalled disk would then stop the socket.
 
