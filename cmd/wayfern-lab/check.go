@@ -5,11 +5,13 @@ import (
 
 	"github.com/wayfern/wayfern/internal/cli"
 	"github.com/wayfern/wayfern/lab/checker"
+	"github.com/wayfern/wayfern/lab/figure"
 	"github.com/wayfern/wayfern/lab/history"
 )
 
 func newCheckCommand() *cobra.Command {
 	var isJSON, hasTimeline bool
+	var plotPath string
 	command := &cobra.Command{
 		Use:   "check HISTORY...",
 		Short: "Merge the history files of one run and check them against the promises",
@@ -23,10 +25,16 @@ func newCheckCommand() *cobra.Command {
 			if hasTimeline {
 				command.PrintErrln(report.Timeline)
 			}
+			if plotPath != "" {
+				if err := figure.WriteTimeline(plotPath, report.Timeline.Bins); err != nil {
+					return err
+				}
+			}
 			return printReport(command, report, isJSON, report.Passed)
 		},
 	}
 	cli.AddJSONFlag(command, &isJSON)
 	command.Flags().BoolVar(&hasTimeline, "timeline", false, "also print latency, success, adoption and usage for every 10 s, to standard error")
+	command.Flags().StringVar(&plotPath, "plot", "", "write latency, success and adoption over time to the SVG `FILE`")
 	return command
 }

@@ -51,7 +51,10 @@ func TestRunWritesAHistoryThatCheckJudgesAlike(t *testing.T) {
 			t.Parallel()
 			historyPath := filepath.Join(t.TempDir(), "history.jsonl.gz")
 			runOutput, _ := runCommand(t, cli.ExitSuccess, "run", writeScenario(t, ""), mode, "--json", "--seed=9", "--history", historyPath)
-			checkOutput, _ := runCommand(t, cli.ExitSuccess, "check", historyPath, "--json")
+			checkOutput, _ := runCommand(t, cli.ExitSuccess, "check", historyPath, "--json", "--plot", historyPath+".svg")
+			if image, err := os.ReadFile(historyPath + ".svg"); !strings.Contains(string(image), "first provider") {
+				t.Errorf("the plot has no latency curve, or failed with %v", err)
+			}
 			var result runner.Result
 			var report checker.Report
 			if json.Unmarshal(runOutput, &result) != nil || json.Unmarshal(checkOutput, &report) != nil || result.Seed != 9 || !reflect.DeepEqual(result.Check, report) {

@@ -53,7 +53,9 @@ func (c *checker) countAnnounces(write interval, count int, succeeded bool) {
 func (c *checker) countLookup(call lookup, expected expectation, succeeded, insideFault bool) {
 	rates, result := c.getRates(insideFault), callResult{call.Scheduled, succeeded}
 	rates.AllLookups.addCalls(1, succeeded)
-	c.report.Timeline.getBin(call.Scheduled).Lookups.addCalls(1, succeeded)
+	bin := c.report.Timeline.getBin(call.Scheduled)
+	bin.Lookups.addCalls(1, succeeded)
+	bin.HopCount += call.HopCount
 	switch expected {
 	case expectFound:
 		rates.StoredLookups.addCalls(1, succeeded)

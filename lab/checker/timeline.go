@@ -38,6 +38,8 @@ type TimelineBin struct {
 	FoundP99    *float64 `json:"found_p99_ms"`
 	NotFoundP50 *float64 `json:"not_found_p50_ms"`
 	NotFoundP99 *float64 `json:"not_found_p99_ms"`
+	// HopCount is the sum over Lookups.
+	HopCount int `json:"hops"`
 	// The usage is that of all machines.
 	PeerCount      int     `json:"peers"`
 	CoreCount      float64 `json:"cores"`
@@ -122,11 +124,11 @@ func (t Timeline) String() string {
 		return strings.Join(parts, "/")
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	_, _ = fmt.Fprintln(table, "s\tphase\tadoption\tfault\tlookups\tfailed\tfound ms\tnot found ms\tannounced\tfailed\tpeers\tcores\tMB/s\tMB") // a strings.Builder never fails
+	_, _ = fmt.Fprintln(table, "s\tphase\tadoption\tfault\tlookups\tfailed\tfound ms\tnot found ms\thops\tannounced\tfailed\tpeers\tcores\tMB/s\tMB") // a strings.Builder never fails
 	for _, bin := range t.Bins {
-		_, _ = fmt.Fprintf(table, "%.0f\t%s\t%.3f\t%t\t%d\t%d\t%s\t%s\t%d\t%d\t%d\t%.1f\t%.2f\t%d\n", bin.StartSeconds, bin.Phase, bin.Adoption, bin.IsInFault,
+		_, _ = fmt.Fprintf(table, "%.0f\t%s\t%.3f\t%t\t%d\t%d\t%s\t%s\t%.2f\t%d\t%d\t%d\t%.1f\t%.2f\t%d\n", bin.StartSeconds, bin.Phase, bin.Adoption, bin.IsInFault,
 			bin.Lookups.Total, bin.Lookups.Total-bin.Lookups.Succeeded, formatPair(bin.FoundP50, bin.FoundP99), formatPair(bin.NotFoundP50, bin.NotFoundP99),
-			bin.Announces.Total, bin.Announces.Total-bin.Announces.Succeeded, bin.PeerCount, bin.CoreCount, bin.BytesPerSecond/1e6, bin.ResidentBytes/1e6)
+			float64(bin.HopCount)/float64(max(bin.Lookups.Total, 1)), bin.Announces.Total, bin.Announces.Total-bin.Announces.Succeeded, bin.PeerCount, bin.CoreCount, bin.BytesPerSecond/1e6, bin.ResidentBytes/1e6)
 	}
 	_ = table.Flush()
 	return text.String()

@@ -2,10 +2,8 @@
 package cdf
 
 import (
-	"bytes"
 	"errors"
 	"image/color"
-	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -13,11 +11,10 @@ import (
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
-	"gonum.org/v1/plot/vg/draw"
-	"gonum.org/v1/plot/vg/vgsvg"
 
 	"github.com/wayfern/wayfern/lab/checker"
 	"github.com/wayfern/wayfern/lab/compare"
+	"github.com/wayfern/wayfern/lab/figure"
 )
 
 const (
@@ -43,15 +40,7 @@ func WriteFile(path string, report *compare.Report) error {
 	if len(panels) == 0 {
 		return errors.New("the report has no lookups to plot")
 	}
-	image := vgsvg.New(panelSize*vg.Length(len(panels)), panelSize)
-	for index, canvas := range plot.Align([][]*plot.Plot{panels}, draw.Tiles{Rows: 1, Cols: len(panels)}, draw.New(image))[0] {
-		panels[index].Draw(canvas)
-	}
-	var data bytes.Buffer
-	if _, err := image.WriteTo(&data); err != nil {
-		return err
-	}
-	return os.WriteFile(path, data.Bytes(), 0o600)
+	return figure.WriteGrid(path, [][]*plot.Plot{panels}, panelSize, panelSize)
 }
 
 func newPanel(title string, row compare.Row) (*plot.Plot, error) {
