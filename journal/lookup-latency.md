@@ -51,7 +51,7 @@ Each row changes one thing in `41e28da`. Seed 2, times in ms.
 
 **A found lookup below its limit still asks all 20 replicas of one keyspace.** F+1 would include every confirmed record, but could miss a second provider that is on 3 holders.
 
-**Hot keys.** Sharing a running lookup would give a `NOT_FOUND` that is older than the call, so calls share the next one. That does little for 400 readers at 50 calls a second each: `flash-crowd.json` still cost 884 B a call. Hence the cache of results that reach the limit.
+**Hot keys.** Sharing a running lookup would give a `NOT_FOUND` that is older than the call, so calls share the next one. That does little for 400 readers at 50 calls a second each: `flash-crowd.json` still cost 884 B a call. Hence the cache of results that reach the limit. With it (`ba5f3ac`, one run on 12 cores) a call cost 102 B, and other keys' p99 was 141 ms against 143 when calm; without it (`f249743`) the cores were saturated and that p99 was 748 ms.
 
 ## Mistakes
 
@@ -80,6 +80,7 @@ Simulated, seed 1, at `33b5674`. These scenarios set `probe_interval` to 5 minut
 | Scenario | First provider p50 / p99 | Floor | Hops, mean / max | `NOT_FOUND` p50 / p99 | Floor | Bytes |
 |---|---|---|---|---|---|---|
 | `lookup-20000.json` | 64 / 190 | 35 / 140 | 1.87 / 4 | 324 / 569 | 210 / 330 | 5,960 |
+| `lookup-60000.json` | 73 / 215 | 35 / 140 | 2.14 / 5 | 334 / 616 | 210 / 330 | 6,357 |
 
 ## Upkeep
 
