@@ -74,6 +74,10 @@ func measureResources(recording *Recording, run *Run) (resources Resources) {
 		}
 	}
 	idleRate := computeRate(selectCosts(run.Costs, getIdleWindow(s, loadStart)))
+	// Work that follows the warm-up or the announces can outlast the first window.
+	if after := computeRate(selectCosts(run.Costs, getFinalIdleWindow(s, loadStart))); after != (Usage{}) {
+		idleRate = Usage{min(idleRate.Bytes, after.Bytes), min(idleRate.CPUMilliseconds, after.CPUMilliseconds)}
+	}
 	resources.Upkeep = idleRate.divide(float64(serverCount))
 	if lookupCount > 0 {
 		resources.PerLookup = computeRate(selectCosts(run.Costs, busy)).subtract(idleRate).divide(float64(lookupCount) / (busy.end - busy.start).Seconds())

@@ -69,6 +69,15 @@ func getIdleWindow(s *scenario.Scenario, loadStart history.Time) window {
 	return window{loadStart + (announceEnd+lookupStart)/2, loadStart + lookupStart}
 }
 
+// getFinalIdleWindow returns the last three quarters of the time after all lookups, which may be empty.
+func getFinalIdleWindow(s *scenario.Scenario, loadStart history.Time) window {
+	var lookupEnd scenario.Duration
+	for _, load := range s.Lookups {
+		lookupEnd = max(lookupEnd, cmp.Or(load.Until, s.Duration))
+	}
+	return window{loadStart + (lookupEnd + (s.Duration-lookupEnd)/4).Get(), loadStart + s.Duration.Get()}
+}
+
 // getCrashTime returns the time of the first event of the timeline, or the end of the load.
 func getCrashTime(s *scenario.Scenario, loadStart history.Time) history.Time {
 	first := s.Duration
