@@ -42,7 +42,7 @@ p50 / p99 in ms, for `lookup.json` in the simulator, seeds 1 and 2:
 | the three bridges closest to the key | 226/335, 224/371 | 492/811, 461/1,126 |
 | the three nearest of the key's 20 replicas (449f614) | 223/336, 225/371 | 310/576, 286/817 |
 
-Before, real sockets gave 618/1,156 and 1,193/1,972. That includes gains in the transport and the walk. My part was to return at the quorum instead of a hedge delay later. The three nearest servers of all would be faster still, but one operator could then be all three for every key of a provider.
+On real sockets, seed 1 gave 618/1,156 and 1,193/1,972 before, and 232/388 and 341/1,275 at ba5f3ac. That includes gains in the transport and the walk. My part was to return at the quorum instead of a hedge delay later. The three nearest servers of all would be faster still, but one operator could then be all three for every key of a provider.
 
 ## The catalog
 
@@ -50,6 +50,20 @@ It stores no signatures, which makes it 155 B an id instead of an estimated 530,
 
 Peak memory still rises from 381 MiB at 5 million ids to 461 MiB at 50 million. Four sets of one bit an id account for about 50 MiB of that, with the collector's headroom. Run-length sets would remove two of them.
 
+## On 1,000 servers
+
+One run of `announce.json --ids 500000` on 12 saturated cores, just after 61673f4:
+
+| Stage | Bytes an id | CPU | Other |
+|---|---|---|---|
+| first announce | 4,780 | 25.8 µs a copy | 305,000 copies/s; lookup p99 twice that of calm |
+| unchanged renewal | 3.8 | 35 µs an id | |
+| 1% withdrawn and 1% added | 132 | 177 µs an id | |
+| first bridged announce, 10,000 ids | 26,100 | 13.9 ms an id | |
+| its renewal | below the noise of upkeep | 317 µs an id | 71 B and 187 µs with 2,000 ids on 100 servers |
+
 ## Still open
+
+An old provider's single announce misses 700 ms at p99. Asking a fourth bridge sooner should help, but it adds load exactly when bridges are slow, so I left it.
 
 Small providers miss their targets: 19 kB and 23 ms an id for a renewal after a restart, against 13 kB and 10 ms. With 100 ids on 1,000 servers, nearly every copy is a first contact with its own key agreement, signature checks and fsync. One request for both keyspaces would save about a third of them.
