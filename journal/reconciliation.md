@@ -31,13 +31,14 @@ Repair first compares each key with two random neighbours, and with all only aft
 
 - **One download at a time, always.** It made each record travel once in the simulator, where CPU is free. On real machines every source has a few records that are still on their way to the copier, so every round of every session took its turn: 236 requests in 15 s locally, and 80 s to catch up after one split on separate machines (run 4 in `separate-machines.md`).
 - **No queue below 32 records.** That removed the delay, but each of 25 sources could then send the same 31. Now sessions share the queue while they lack at most 64 records together.
-- **Summaries are cheap once cached.** They were 27% of all CPU after a heal. A write is applied by every reader until it has ended, and a request makes up to 256 calls, so each call scanned the leaves of every unfinished write again. A request now applies them once. This and the previous change went into run 5 together.
+- **Summaries are cheap once cached.** They were 27% of all CPU after a heal. A write is applied by every reader until it has ended, and a request makes up to 256 calls, so each call scanned the leaves of every unfinished write again. A request now applies them once. This and the previous change went into run 5 together, along with other work on announces.
 - **Handoff digests match.** They covered every key outside the server's own, where successors have far more records, so they never did. Former keys now go apart from stray records.
 - **Six cores reproduce the collapse.** They were saturated before the first fault, which shows nothing about recovery. Twelve cores showed the slow catch-up.
 
 ## Still open
 
 - A write invalidates a leaf of up to 64 entries, and the next comparison scans it. With 50 servers taking 4,200 ids a second in bulk on 12 shared cores, while 20 of them upgraded and 5 failed, that was 26% of the CPU. Every announce was confirmed, but `NOT_FOUND` took 54 s to return. Adding a new entry's hash in place would remove it. That needs readers to wait for unfinished writes, and a leaf to know whether it was loaded before one.
+- Upkeep in `upkeep.json` is 348 B/s per server, against a goal of 200, in one run on a busy machine at 61673f4. Repair is 1.5 B/s of payload on top of that. I did not measure the renewals' share; one renewal of about 200 B every 2.9 s would be 70 B/s.
 - A copy goes on after the server has lost its keys to a later view.
 - Each lease renewal still has one fsync per keyspace. Skipping it for an unchanged store would delay the detection of a full disk, and gains nothing at 17 writes a second.
 - `shrink.go` keeps its own loop. It counts members instead of covering epochs, so it shares only the session with catch-up.

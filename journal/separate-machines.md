@@ -6,6 +6,8 @@ The question: do real partitions and real power loss, under load, ever lose a `S
 
 **Run 3 repeated run 1 after the first fixes (85a3654). Safety held again, with 34,841 of 34,841 records found. Announces now survive the loss of a third, but the network still collapses after the splits and recovers only when the load stops.**
 
+**Runs 5 and 6 repeated it after the redesign in `reconciliation.md`, and passed: `NOT_FOUND` was back within 2.4 s of the end of every fault, and announces at once.**
+
 ## Promises to clients
 
 | Promise | Check | Run 1 | Run 2 |
@@ -114,6 +116,28 @@ Shares of the CPU of one machine's five servers, over 6 s. The rows overlap.
 
 Reads took 20% at 456 s. From the code, not tested by a fix: a write invalidates a summary leaf of up to 256 records, and each rescan repeats one Pebble `Get` per provider, since lease state is remembered only within a transaction. Catch-up also reconciles writes newer than its gap, which differ between any two servers under load.
 
+## Runs 4 to 6: run 1 repeated after the redesign
+
+Same machine sizes, load, fault plan and seed, with no limit on servers per subnet. The load ran unreduced until 150 s after the last fault, so 90 s of it are outside every recovery allowance. The model that wrote the redesign ran these, so they are no independent check.
+
+| | Run 4 (6c5e4c9) | Run 5 (2dd3daf) | Run 6 (61673f4) |
+|---|---|---|---|
+| Lookups, the final ones included; violations | 279,588; 0 | 280,900; 0 | 280,949; 0 |
+| `STORED` records found at the end | 75,679 of 75,679 | 76,838 of 76,838 | 76,871 of 76,871 |
+| Outside faults: lookups and announces | 100% | 100% | 100% |
+| Inside faults: stored lookups `FOUND` | 99.3% | 99.1% | 99.2% |
+| Inside faults: absent lookups `NOT_FOUND` | 65.9% | 79.5% | 79.2% |
+| Inside faults: announces `STORED` | 91.3% | 93.0% | 93.1% |
+| Longest recovery of `NOT_FOUND` | **missed**: about 68 s after the second split, with the third in between | 2.1 s | 2.4 s |
+| Longest recovery of announces | **missed**: 35 s | 0 s | 0 s |
+| Catch-ups over 2 s: median, longest | about 80 s at most, from readiness | 4.7 s, 11.2 s | 4.3 s, 12.1 s |
+
+Polled every 3 s, the member counts fell only by the servers that a fault had hit. Recovery is timed by a call's scheduled start, and a call may wait up to 10 s, so 0 s means that none failed after the fault's end.
+
+These runs do not isolate the redesign. The same commits have request classes in the event loop, batched signature checks, a new store layout and, from run 5 on, shared leases and a new announce path.
+
+In each run, 4 to 6 lookups returned `NOT_FOUND` 1 to 31 ms after their record's `STORED` by two machines' clocks. That is within the checker's uncertainty of 100 ms; I did not measure the clocks.
+
 ## Spend
 
-Runs 1 and 2: 21.2 core-hours, 55 cores for 23 minutes. Run 3: 21.6 core-hours, of which about 9 were idle.
+Runs 1 and 2: 21.2 core-hours, 55 cores for 23 minutes. Run 3: 21.6 core-hours, of which about 9 were idle. Runs 4 to 6: 41 core-hours.
