@@ -2,7 +2,7 @@
 
 A model that wrote none of these changes judged them from the history, in two reviews. The newer one comes first.
 
-## Commits 0492ee1 to cd2532a
+## Commits 0492ee1 to 67aabd6
 
 The verdicts come from the diffs, the checker's tests and single simulator tests. No scenario or end-to-end test was run for them.
 
@@ -16,6 +16,7 @@ The verdicts come from the diffs, the checker's tests and single simulator tests
 | Runner: a downgrading server is upgraded until it stops | ed1466c | Yes; the old value was wrong |
 | `TestRenewalCannotFenceServer` removed; renewal cases moved to `Extend` | 8fda1e3, 23c3da3 | No; strict again here |
 | `TestSessionWithFaultyServerEnds` replaced | b0602f8 | Yes |
+| `TestCatchUpUnderWritesMovesOnlyTheDifference` changed after it failed | 353c167 | No; the byte limit is restored here |
 | Runs on several machines | 13e1c24 | A new mode that checks less |
 | Unit tests that followed a product change | several | Yes, with the exceptions below |
 
@@ -41,10 +42,12 @@ This weakens promise 1 for records that were never reported `STORED`. The arithm
 - **Reconcile by a non-member.** The removed test and the renewal cases of `TestServersRefuseInvalidWrites` were the only ones in which a non-member sent `Reconcile`. Afterwards nothing tested that a client can neither list records nor fence a server. `TestClientCannotReconcile` does.
 - **Faulty sources.** `TestFaultySourcesCannotStallCatchUp` has four faults instead of two, bounds the requests, and also requires every record.
 - **`TestUnconfirmedRecordIsRetriedWithoutTheCatalog`** uses the production lifetime, because paced renewal would start within the test. In exchange it forbids any renewal.
+- **Catch-up under writes** failed at ea37db0, and passed unchanged after 498ade6. It then began to count every entry that a returning server adds, not the net gain. That is looser but right, since a server that rejoins first holds more keys for a while. Its limit of 3 MiB was also made to grow with that count. No run needed this (2.8 MB when it failed, 1.8 MB now), so the limit is 3 MiB again.
+- **`TestOldProviderRenewsWithoutResendingItsClaims`** waits until the provider has the policy. One that announces earlier now resends its claims once, which the fix of the audit requires. The test bounds a cost, not an answer.
 - **Forged leases** keep a signed expiry in half of the cases, so the checker's address rule is exercised too.
 - **Transport.** A proof is no longer bound to a server or a token, so those two cases became "another session" and "another network". Amplification is tested for more call types; a reply in one round trip is required only up to one flight. Nothing tested that only writes may use the replayable flight, and the server did not enforce it (below).
 - **Routing.** The replacement thresholds follow the new rule, on both sides. "The table doubles over time" became "at least 128 entries at once". The assertion on sparse buckets went with that function; the loop over every bucket remains.
-- The scheme vectors moved to `schemetest`, IPv6 to `TestAddressFamilies`, and local calls to the event loop's tests. `lookup.json` gained load.
+- The scheme vectors moved to `schemetest`, IPv6 to `TestAddressFamilies`, and local calls to the event loop's tests. `lookup.json` gained load. `lookup-20000.json`, a benchmark, joins its servers over 5 minutes instead of 3.
 
 ### Runs on several machines
 
@@ -52,12 +55,14 @@ They record no signed leases and no provider traffic, keep one content id per pr
 
 ### Defects that no test had found
 
+All four are fixed, and each test failed before its fix.
+
 | Defect | Test |
 |---|---|
 | The caller chose whether a request might run before address validation. A heartbeat could claim any subnet, which defeats the census's cap. | `TestOnlyReplayableRequestsRunBeforeAddressValidation` |
 | Holders accepted signatures with a small-order component and readers did not. Only the signer can make one. | `TestReadersAcceptTheSignaturesThatHoldersAccept` |
-| After 64 withdrawals and announces of one id, its key quota refused every batch that had it, and the other ids stayed missing. | open |
-| One faulty server could copy an old provider's claims to wrong v2 positions. The blind audit then matched, the records were never converted, and new readers got `NOT_FOUND` once v2 was complete. | open |
+| After 64 withdrawals and announces of one id, its key quota refused every batch that had it, and the other ids stayed missing. | `TestIDBeyondItsKeyQuotaDoesNotBlockOtherIDs` |
+| One faulty server could copy an old provider's claims to wrong v2 positions. The blind audit then matched, the records were never converted, and new readers got `NOT_FOUND` once v2 was complete. | `TestMisplacedClaimsDoNotPassAnAudit` |
 
 The simulator's stores have no quotas unless a test sets them, so no seed exercises the default ones.
 

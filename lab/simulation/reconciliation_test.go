@@ -78,7 +78,7 @@ func TestCatchUpUnderWritesMovesOnlyTheDifference(t *testing.T) {
 		return n.IsReady()
 	})
 	t.Logf("ready after %v with %d new entries: %+v", n.Elapsed()-startTime, addedCount, *count)
-	if maxByteCount := 5<<19 + 200*addedCount; !isReady || count.recordCount > addedCount || count.byteCount > maxByteCount {
+	if maxByteCount := 3 << 20; !isReady || count.recordCount > addedCount || count.byteCount > maxByteCount {
 		t.Errorf("catch-up and handoff cost %+v (ready: %t), expected at most the %d new entries and %d bytes", *count, isReady, addedCount, maxByteCount)
 	}
 	n.expectAbsent([][]byte{simulation.NewContent(-1)})
