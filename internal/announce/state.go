@@ -41,7 +41,10 @@ func (p *Provider) track(set pendingSet) *pendingSet {
 
 func (p *Provider) untrack(set *pendingSet) {
 	delete(p.pending, set)
-	p.scheduleSave()
+	// A restart before the save would repeat the announce, in full through bridges.
+	if p.scheduleSave(); set.count > maxBlindRepeatCount {
+		p.saveTimer.Schedule(0)
+	}
 }
 
 func (p *Provider) getPending() (total pendingSet) {

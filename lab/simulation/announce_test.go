@@ -228,6 +228,9 @@ func TestOldProviderRenewsWithoutResendingItsClaims(t *testing.T) {
 	contents := n.store(n.oldClient, 1000)
 	withdrawn, kept := contents[500:510], slices.Concat(contents[:500], contents[510:])
 	n.withdraw(n.oldClient, withdrawn)
+	n.Run(100 * time.Millisecond)
+	n.oldClient.Crash()
+	n.oldClient.Start()
 	crash(n.getServers()[:2]...)
 	traffic := n.observeWrites(n.oldClient)
 	if n.Run(2 * n.Config.RecordLifetime); traffic.bridgedCount > 0 {
