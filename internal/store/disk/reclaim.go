@@ -30,7 +30,8 @@ const (
 type bulkState struct {
 	mutex      sync.Mutex
 	addedCount int
-	timer      *time.Timer
+	// timer is set from when the load is large enough until it has ended.
+	timer *time.Timer
 }
 
 func (b *bulkState) stopTimer() {
@@ -64,7 +65,10 @@ func (r *Records) finishBulkLoad() {
 	r.startReclaim(0)
 	r.bulk.mutex.Lock()
 	defer r.bulk.mutex.Unlock()
-	r.bulk.addedCount = 0
+	if r.bulk.timer != nil {
+		r.bulk.timer.Stop() // a Put may have restarted it meanwhile
+	}
+	r.bulk.addedCount, r.bulk.timer = 0, nil
 }
 
 // Delete implements store.Records.

@@ -28,7 +28,7 @@ func waitUntilCompacted(records *Records) {
 	isLoading := func(b *bulkState) bool {
 		b.mutex.Lock()
 		defer b.mutex.Unlock()
-		return b.addedCount >= max(minBulkEntryCount, records.GetCount()/2)
+		return b.timer != nil
 	}
 	for isLoading(&records.bulk) || isBusy(records.database.current) {
 		time.Sleep(5 * time.Millisecond)
