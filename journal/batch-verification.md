@@ -20,4 +20,6 @@ With 200 signers in 400 signatures it is 22 µs. Weights were then cut from 64 t
 
 A batch cannot use the standard library's equation. A signer can add a point of small order to its own signature, which then passes or fails depending on the weights. One holder would store what the next refuses, and repair would never end. All checks of records therefore multiply by the cofactor, for single signatures too.
 
+A whole copy now takes 17-20 µs on an idle machine, about half of it for the signature. Trusting the provider is what could reach 10 µs.
+
 Holders used to look up each record from a member, to skip the check of those they had. The lookup now costs as much as the check, and is gone.

@@ -12,7 +12,7 @@ A provider's leases were one immutable set, cached whole and copied by each writ
 |---|---|
 | The lease inside each entry | Not built. It saves a seek per small provider, but adds about 200 B to half of the entries, and a renewal rewrites them. |
 | A row per range of serials | Not built. Random withdrawals make one range per entry, so a renewal would write a row per copy. |
-| **Rows over disjoint spans, each with the leases that win in it** | Chosen. The same announces take 0.33 ms, fsync and read included. |
+| **Rows over disjoint spans, each with the leases that win in it** | Chosen. The same announces take 0.25 ms, fsync and read included. |
 
 A lease that spans rows is stored in each. My first rule ended a row once half of its bytes belonged to leases that had ended, which should at most double the size. A test with 40 interleaved leases found 820 copies: a lease counted as ended at the edge of the rows being rewritten, so every write split off another tail. A lease now ends only at its own last serial, and a rewrite includes up to 16 rows between two that it overlaps.
 
@@ -68,6 +68,22 @@ No option matters much; the number of levels does. Compacting to one level after
 Of the first figure, 95 MB was `malloc` holding a 24 MB cache, because glibc gives each thread an arena. `MALLOC_ARENA_MAX=1` alone gave 102 MB. Calling `mallopt` from Go did little, since the runtime's threads had their arenas already. Between 21 and 25 MB of every figure is pages of the executable, which all peers on a host share.
 
 A memtable of 2 MiB instead of 4 costs 1-1.4 µs per written copy. It saves twice its size, because Pebble keeps a spare.
+
+## Result
+
+On an idle machine, alternately, medians of three runs in µs of CPU. "Before" is the old store with the new benchmark.
+
+| | Full server, before | after | Large providers, before | after |
+|---|---|---|---|---|
+| Hit | 47 | 26 | 43 | 15 |
+| Miss | 19 | 5.6 | 19 | 6.0 |
+| Prefix | 127 | 100 | 59 | 17 |
+| Scan, per entry | 2.6 | 8.0 | 1.1 | 0.9 |
+| Fill, per entry | 34 | 40 | 20 | 25 |
+| Renewal from the index, per entry | 0.54 | 0.54 | 0.63 | 0.58 |
+| Disk, B per entry | 296 | 215 | 241 | 195 |
+
+The smaller caches made a random fill and a scan of small providers slower, and the fill now includes the final compaction. With small providers, three quarters of a prefix read is the seeks for about five leases. Storing a small provider's lease with its entry is the next thing to try, if the disk allows.
 
 ## Fresh providers first
 
