@@ -73,6 +73,8 @@ Each row changes one thing in `41e28da`. Seed 2, times in ms.
 
 Traces of the slow lookups showed clients with no near contact, and the same few servers in all of them: real clients had built their tables while the network was tiny. That the burst of joins also inflates first samples is a guess, which the last row supports but does not separate from its other changes.
 
+At `ba5f3ac`, seeds 2 and 3 gave 190 and 145 ms, and 540 and 543 ms for `NOT_FOUND`. I did not trace seed 2. In the simulator the lookups near 190 ms were South American readers that needed a local hop before a North American replica; they are close to 1% of all, so the p99 falls on either side of that step.
+
 ## Larger networks
 
 Simulated, seed 1, at `33b5674`. These scenarios set `probe_interval` to 5 minutes, so servers still have the tables that they built when they joined.
@@ -81,6 +83,7 @@ Simulated, seed 1, at `33b5674`. These scenarios set `probe_interval` to 5 minut
 |---|---|---|---|---|---|---|
 | `lookup-20000.json` | 64 / 190 | 35 / 140 | 1.87 / 4 | 324 / 569 | 210 / 330 | 5,960 |
 | `lookup-60000.json` | 73 / 215 | 35 / 140 | 2.14 / 5 | 334 / 616 | 210 / 330 | 6,357 |
+| `lookup-60000-sparse.json` | 63 / 246 | 35 / 140 | 1.80 / 5 | 304 / 659 | 210 / 330 | 6,564 |
 
 ## Upkeep
 
