@@ -72,6 +72,14 @@ func TestInfiniteP99IsNoSpeedup(t *testing.T) {
 	}
 }
 
+func TestPercentilesOmitFailedCalls(t *testing.T) {
+	all := class{"all", func(sample) bool { return true }}
+	percentiles := all.summarizeLatency([]sample{{latency: time.Second}, {latency: checker.InfiniteLatency}}).Percentiles
+	if len(percentiles) != 50 || percentiles[49] != 1000 {
+		t.Errorf("got %v, expected 1,000 ms up to p50 and nothing above", percentiles)
+	}
+}
+
 func TestFloorUsesRunningServers(t *testing.T) {
 	// Node 0 reads. Server n has an RTT of 2n ms, and server 1 stops at time 5.
 	recording := &Recording{Keys: map[history.Peer]world.KeySeed{}, Links: world.Links{Nodes: []world.NodeLink{{}}}}

@@ -2,6 +2,7 @@ package compare
 
 import (
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -21,8 +22,8 @@ type Latency struct {
 	MeanHopCount     float64 `json:"mean_hops,omitempty"`
 	MaxHopCount      int     `json:"max_hops,omitempty"`
 	MeanRequestCount float64 `json:"mean_requests,omitempty"`
-	// Sorted has every latency, for a plot.
-	Sorted []time.Duration `json:"-"`
+	// Percentiles has p1 to p100, rounded, but for the infinite ones.
+	Percentiles []int `json:"percentiles_ms,omitempty"`
 }
 
 // Row compares one class of calls.
@@ -98,7 +99,12 @@ func (c class) summarizeLatency(samples []sample) (summary Latency) {
 	}
 	if summary.Count = len(latencies); summary.Count > 0 {
 		slices.Sort(latencies)
-		summary.Sorted, summary.MeanHopCount, summary.MeanRequestCount = latencies, summary.MeanHopCount/float64(summary.Count), summary.MeanRequestCount/float64(summary.Count)
+		for perMille := 10; perMille <= 1000; perMille += 10 {
+			if milliseconds := checker.GetPercentile(latencies, perMille); milliseconds != nil {
+				summary.Percentiles = append(summary.Percentiles, int(math.Round(*milliseconds)))
+			}
+		}
+		summary.MeanHopCount, summary.MeanRequestCount = summary.MeanHopCount/float64(summary.Count), summary.MeanRequestCount/float64(summary.Count)
 		summary.P50, summary.P90, summary.P99 = checker.GetPercentile(latencies, 500), checker.GetPercentile(latencies, 900), checker.GetPercentile(latencies, 990)
 	}
 	return summary

@@ -4,24 +4,17 @@ package cdf
 import (
 	"errors"
 	"image/color"
-	"slices"
 	"strconv"
-	"time"
 
 	"gonum.org/v1/plot"
 	"gonum.org/v1/plot/plotter"
 	"gonum.org/v1/plot/vg"
 
-	"github.com/wayfern/wayfern/lab/checker"
 	"github.com/wayfern/wayfern/lab/compare"
 	"github.com/wayfern/wayfern/lab/figure"
 )
 
-const (
-	panelSize = 3.4 * vg.Inch
-	// maxPointCount bounds the points of a curve, and so the size of the file.
-	maxPointCount = 200
-)
+const panelSize = 3.4 * vg.Inch
 
 var panelTitles = map[string]string{"clients/first_provider": "First provider", "clients/not_found": "Not found", "gateways/first_provider": "Gateway, first provider"}
 
@@ -55,7 +48,7 @@ func newPanel(title string, row compare.Row) (*plot.Plot, error) {
 	}{
 		{"floor", row.Floor, color.RGBA{110, 110, 110, 255}}, {"Wayfern", row.Wayfern, color.RGBA{0, 114, 178, 255}}, {"kad-dht", row.Peer, color.RGBA{213, 94, 0, 255}},
 	} {
-		points := listPoints(curve.latency.Sorted)
+		points := listPoints(curve.latency.Percentiles)
 		if len(points) == 0 {
 			continue
 		}
@@ -72,12 +65,9 @@ func newPanel(title string, row compare.Row) (*plot.Plot, error) {
 }
 
 // listPoints returns the steps of a CDF, which stays below 1 by the share of failed calls.
-func listPoints(sorted []time.Duration) (points plotter.XYs) {
-	finiteCount, _ := slices.BinarySearch(sorted, checker.InfiniteLatency)
-	for index, latency := range sorted[:finiteCount] {
-		if index%(1+len(sorted)/maxPointCount) == 0 || index == finiteCount-1 {
-			points = append(points, plotter.XY{X: max(float64(latency)/float64(time.Millisecond), 1), Y: float64(index+1) / float64(len(sorted))})
-		}
+func listPoints(percentiles []int) (points plotter.XYs) {
+	for index, milliseconds := range percentiles {
+		points = append(points, plotter.XY{X: float64(max(milliseconds, 1)), Y: float64(index+1) / 100})
 	}
 	return points
 }

@@ -3,25 +3,25 @@ package cdf
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
-	"time"
 
-	"github.com/wayfern/wayfern/lab/checker"
 	"github.com/wayfern/wayfern/lab/compare"
 )
 
-var latencies = []time.Duration{20 * time.Millisecond, 40 * time.Millisecond, time.Second, checker.InfiniteLatency}
+// percentiles are those of calls of which a quarter failed.
+var percentiles = slices.Repeat([]int{40}, 75)
 
 func TestFailedCallsKeepTheCurveBelowOne(t *testing.T) {
-	if points := listPoints(latencies); len(points) != 3 || points[2].X != 1000 || points[2].Y != 0.75 {
-		t.Errorf("got %v, expected 3 points that end at 1,000 ms and 0.75", points)
+	if points := listPoints(percentiles); len(points) != 75 || points[74].X != 40 || points[74].Y != 0.75 {
+		t.Errorf("got %v, expected 75 points that end at 40 ms and 0.75", points)
 	}
 }
 
 func TestImageHasOnlyTheSystemsThatRan(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "latency.svg")
-	if err := WriteFile(path, &compare.Report{Rows: []compare.Row{{Name: "clients/not_found", Wayfern: compare.Latency{Sorted: latencies}}}}); err != nil {
+	if err := WriteFile(path, &compare.Report{Rows: []compare.Row{{Name: "clients/not_found", Wayfern: compare.Latency{Percentiles: percentiles}}}}); err != nil {
 		t.Fatal(err)
 	}
 	data, err := os.ReadFile(path)
