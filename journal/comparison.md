@@ -25,6 +25,9 @@ A bulk announce takes as long as it takes, and the next measurement needs a quie
 - **Density matters.** `lookup.json` has 600 records, so a prefix matches no other key. With 8 keys to a prefix, a lookup cost 64 kB at 955913e, against about 6 kB. `upkeep.json` reports the dense case.
 - **Capacity** is the best step's answers per CPU second, not the last sustained rate: steps of 1.5 are too coarse, and a lightly loaded Go process spends most of its time waking up (2,200/s at 2,000 reads/s against 4,100/s saturated, for the peer).
 - **The peer's size estimate** never arrives with fewer than 20 servers, which hung the warm-up of `capacity.json`.
+- **Failed: 20,000 real servers joining in 150 s.** The join saturated 32 cores, took 320 s, 12,000 CPU seconds and 172 million datagrams, and the run had not reached prefer-new at 520 s. The scenario now joins in 5 minutes, with a lease of 40 s.
+- **The cost of a lookup in `lookup.json`** came out as 1.5 kB where the simulator counted 4.2 kB by message: once lookups were cheap, work left over from the warm-up inflated the idle window. The lower of the windows before and after is now used. Lookups there add a fraction of a core to a noisy idle core, so `upkeep.json` has the better CPU figure.
+- **`unpopular` is by reader.** Readers now cache a hot key for a second, so the row counts each reader's first request of an id, and gateways have one too.
 - **The simulator has no hot spot.** 3,000 servers take 150 CPU seconds, most of it in the join, and no function has more than 8% of it.
 
 ## Where Wayfern's time and bytes went at 3900ac6
