@@ -14,7 +14,10 @@ import (
 	"github.com/wayfern/wayfern/lab/figure"
 )
 
-const panelSize = 3.4 * vg.Inch
+const (
+	panelSize = 3.4 * vg.Inch
+	padding   = 4 * vg.Millimeter
+)
 
 var panelTitles = map[string]string{"clients/first_provider": "First provider", "clients/not_found": "Not found", "gateways/first_provider": "Gateway, first provider"}
 
@@ -40,6 +43,7 @@ func newPanel(title string, row compare.Row) (*plot.Plot, error) {
 	panel := plot.New()
 	panel.Title.Text, panel.X.Label.Text, panel.Y.Label.Text = title, "ms", "share of lookups"
 	panel.X.Scale, panel.X.Tick.Marker = plot.LogScale{}, plot.TickerFunc(listTicks)
+	panel.Legend.Padding, panel.Legend.ThumbnailWidth = vg.Millimeter, padding
 	panel.Add(plotter.NewGrid())
 	for _, curve := range []struct {
 		name    string
