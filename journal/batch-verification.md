@@ -1,6 +1,6 @@
 # Verifying claims on holders
 
-A holder spent 70 µs on each claim's signature, and the goal for a whole written copy was 10-15 µs. The design allows a holder to trust its writer, since readers verify.
+A holder spent 70 µs on each claim's signature, and the goal for a whole written copy was 10-15 µs. The initial design allows a holder to trust its writer, since readers verify.
 
 | Option | Verdict |
 |---|---|

@@ -67,7 +67,7 @@ Every rule has at least one pair of synthetic histories that differ in one value
 
 ## Two more cases that are counted apart
 
-**Holders that are rejoining.** An unconfirmed renewal reached only a minority side, which was then declared crashed. 0.2 s after the heal its holders were reachable but not listed again, and the members said `NOT_FOUND`. This is the design's stated exception, lasting until the holders rejoin. `isRejoining` extends it by one lease after a partition that lasted a lease and kept the holder from the coordinators' majority, and only for a record that was never confirmed.
+**Holders that are rejoining.** An unconfirmed renewal reached only a minority side, which was then declared crashed. 0.2 s after the heal its holders were reachable but not listed again, and the members said `NOT_FOUND`. This is the initial design's stated exception, lasting until the holders rejoin. `isRejoining` extends it by one lease after a partition that lasted a lease and kept the holder from the coordinators' majority, and only for a record that was never confirmed.
 
 **Steps after a long split.** Two of the first 1,500 seeds stepped on the wrong side of a gate. Both had 3 to 6 clients and a write grace of 2 s, and cut some clients off for 10 s or more. The governor retains a missing peer for L + G, after which it cannot be told from one that has left; retaining it for ever would block the migration on every client that was ever switched off. The checker now recomputes adoption without the peers that were cut off for L + G, and counts the step in `long_split_steps` only if that adoption justifies it.
 
@@ -82,7 +82,7 @@ Four of the first 10,000 seeds reported `STORED` with holders in v2 only, after 
 | Without leased acknowledgements, also write v1 | Every outage of the coordinators would send multihashes to servers in new-only, against promise 6. It also does not help the forward case, where v2 may be too small to confirm anything. |
 | A write that skips a keyspace needs leased servers | No announce would be confirmed in serve-both or new-only while the coordinators are down. The write grace G exists to allow that. |
 
-The design already pays for this case: H includes G, so no keyspace is marked complete while such a record can live. The record is in the same state as one confirmed a moment before the step. The checker therefore applies the stale-policy rule above to it, with the same proof that the provider had no source. The count is not a success, and the record stays owed to every reader that the newer policy serves (`TestRecordStoredUnderAStalePolicyIsOwedToOldReaders`). `TestRecordStoredUnderAStalePolicyIsFoundByOldReaders` builds the case on purpose.
+The initial design already pays for this case: H includes G, so no keyspace is marked complete while such a record can live. The record is in the same state as one confirmed a moment before the step. The checker therefore applies the stale-policy rule above to it, with the same proof that the provider had no source. The count is not a success, and the record stays owed to every reader that the newer policy serves (`TestRecordStoredUnderAStalePolicyIsOwedToOldReaders`). `TestRecordStoredUnderAStalePolicyIsFoundByOldReaders` builds the case on purpose.
 
 ## Holders outside the replica set
 

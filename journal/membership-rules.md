@@ -49,7 +49,7 @@ The horizon, settling and policy installation all need the age of an epoch. Wall
 
 A server renews separately in v1 and v2, with a separate incarnation in each store. That doubles the renewals of an upgraded server. In return an upgrade is a join, a downgrade is a leave, an unannounced swap of binaries is an expiry, and wiping one store resets one keyspace, all with no code of their own.
 
-## Stricter than the design
+## Stricter than the initial design
 
-- A write is acknowledged, and an answer counted, only under exactly the caller's view, although the design allows any epoch with the same replica set. A joiner's catch-up hands the new view to all its neighbours within a round trip, so the window is short.
-- All three bridges make the quorum write. The design has one write and two check. Checking is a lookup per record, which costs more than an idempotent batch write and adds a round.
+- A write is acknowledged, and an answer counted, only under exactly the caller's view, although the initial design allows any epoch with the same replica set. A joiner's catch-up hands the new view to all its neighbours within a round trip, so the window is short.
+- All three bridges make the quorum write. The initial design has one write and two check. Checking is a lookup per record, which costs more than an idempotent batch write and adds a round.

@@ -32,7 +32,7 @@ Routing upkeep was 1.8 of 3.2 million queries there, so I tried growing the refr
 
 **They did not fix the collapse; the redesign in `reconciliation.md` did.** The repeat in `separate-machines.md` recovered from the loss of a third only in part, and not at all from the following split while the load lasted. Two changes followed it: summaries keep their lease states between calls, which was 22% of a server, and a copy goes parallel once a source yields 64 records or fewer, rather than none.
 
-My next guess was that catch-up only pulls and suspends repair, so that the sources never become equal and every copier lists all records of each of 40 sources. Commit 2882730 pushes during catch-up, invalidates only the serials that a renewal covers, and stops counting shared leases twice in the lease cache. I ran the first 255 s of the same fault plan on it, once, and read only readiness. 53 of 60 servers were ready 25 s after the last total restart, against 49 before, but only 20 to 37 after the third returned, against 46, and healthy servers were still expelled. That is no clear gain, so it is reverted. It cost about 7 core-hours.
+My next guess was that catch-up only pulls and suspends repair, so that the sources never become equal and every copier lists all records of each of 40 sources. Commit 2882730 pushes during catch-up, invalidates only the serials that a renewal covers, and stops counting shared leases twice in the lease cache. I ran the first 255 s of the same fault plan on it, once, and read only readiness. 53 of 60 servers were ready 25 s after the last total restart, against 49 before, but only 20 to 37 after the third returned, against 46, and healthy servers were still expelled. That is no clear gain, so it is reverted.
 
 What I planned to try next, of which all but the first were then built:
 

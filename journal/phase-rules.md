@@ -2,7 +2,7 @@
 
 ## Problem
 
-Peers change policy at different times, and a cut-off side confirms writes under an old policy for G. The design's rules for this were reasoned, not modelled. A mistake is a stored record reported `NOT_FOUND`, or one that a served reader cannot reach.
+Peers change policy at different times, and a cut-off side confirms writes under an old policy for G. The initial design's rules for this were reasoned, not modelled. A mistake is a stored record reported `NOT_FOUND`, or one that a served reader cannot reach.
 
 ## Structure
 

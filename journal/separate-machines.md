@@ -1,6 +1,6 @@
 # Power loss and partitions on separate machines
 
-The question: do real partitions and real power loss, under load, ever lose a `STORED` record or give a wrong answer? The check was written by a model that did not write the product, from the design and the docs, against commit 8acf352.
+The question: do real partitions and real power loss, under load, ever lose a `STORED` record or give a wrong answer? The check was written by a model that did not write the product, from the initial design and the docs, against commit 8acf352.
 
 **Safety held: no wrong answer, and all 37,395 `STORED` records were found at the end. Liveness did not: at the higher of two loads the network never recovered from the loss of a third of its servers.**
 
@@ -137,7 +137,3 @@ Polled every 3 s, the member counts fell only by the servers that a fault had hi
 These runs do not isolate the redesign. The same commits have request classes in the event loop, batched signature checks, a new store layout and, from run 5 on, shared leases and a new announce path.
 
 In each run, 4 to 6 lookups returned `NOT_FOUND` 1 to 31 ms after their record's `STORED` by two machines' clocks. That is within the checker's uncertainty of 100 ms; I did not measure the clocks.
-
-## Spend
-
-Runs 1 and 2: 21.2 core-hours, 55 cores for 23 minutes. Run 3: 21.6 core-hours, of which about 9 were idle. Runs 4 to 6: 41 core-hours.

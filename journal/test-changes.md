@@ -22,7 +22,7 @@ The verdicts come from the diffs, the checker's tests and single simulator tests
 
 ### STORED under a stale policy
 
-The argument in `checker.md` is sound. A provider and its replicas that hear nothing cannot tell an outage of the coordinators from a step that they missed, and the write grace G requires a confirmation in the first case. Its two rejected options do break promise 6 and the write grace. There is a third: call a policy installed only L + G after it is issued, when no server can acknowledge under its predecessor. That keeps the letter of promise 1 by definition and changes no answer. It also delays each step by an hour, or by 23 s in a development network, where a step must follow its gate within 15 s. So the product cannot keep the letter and the rest of the design.
+The argument in `checker.md` is sound. A provider and its replicas that hear nothing cannot tell an outage of the coordinators from a step that they missed, and the write grace G requires a confirmation in the first case. Its two rejected options do break promise 6 and the write grace. There is a third: call a policy installed only L + G after it is issued, when no server can acknowledge under its predecessor. That keeps the letter of promise 1 by definition and changes no answer. It also delays each step by an hour, or by 23 s in a development network, where a step must follow its gate within 15 s. So the product cannot keep the letter and the rest of the initial design.
 
 The argument depends on G, since H includes G and no more. The rule did not: it excused a stale confirmation however long after the step, so a server that ignored the write grace would have passed. It now applies only until G after the successor is installed, plus 5% of L + G for clock drift ("STORED after the write grace" in `stale_policy_test.go`). The record stays owed to every reader, and the case is not a success.
 
