@@ -61,3 +61,14 @@ Two later seeds reported `NOT_FOUND` for a record planted on 3 of its 20 closest
 | 7726 | `gate_not_met` | Open. Adoption was above the gate at the step and for over 5 of the 6 s of dwell. Probably the checker's boundary ignores clock drift, or counts servers that rejoined after a failed downgrade as old. |
 
 904 seeds had an indefinite answer outside faults. Of six such seeds from another batch, two had a lookup during which the only record expired, and one had lost too many disks for a quorum. The rest are not diagnosed.
+
+## The second 10,000 seeds
+
+At 4bb3274, after the rewrite of reconciliation, renewal, the store and lookups: 1.73 million lookups, and two seeds with a violation. Both were fixed in the product.
+
+| Seed | Rule | Cause | Change |
+|---|---|---|---|
+| 6470 | `missing_in_split` | A never-confirmed record had 3 holders in v2 and lost all its holders in v1, under the first policy of new-only. That policy still requires v1, so a step back marked v1 complete again at once, and an old reader missed the record. By the phase's definition it was stored. | A mark's timer now also restarts under a *phase* that skips the keyspace. A reversal within that one policy therefore costs a horizon of bridged reads, as a later one always did. `TestReversalBetweenTwoPolicies…` expects the cleared mark, and the model's state counts in `phase-rules.md` predate this. |
+| 9540 | `gate_not_met` | The only old client of three took a new id. The first was gone from the census before it could be retained, and the second not counted yet, for two readings; the dwell was 1 s. | A forward dwell lasts at least two heartbeats and a renewal. That is the dwell of a development network already. Retaining a client after one reading was rejected, since a client that is briefly counted twice would then block a step for L + G. |
+
+Seed 102 failed on an intermediate commit through the checker, which took a paused server for paused after its restart.

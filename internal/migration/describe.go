@@ -27,12 +27,11 @@ func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
 	if s.target != phase || input.phase != phase {
 		status.PendingPhase = &s.target
 	}
-	dwellSeconds := g.parameters.Dwell.Seconds()
 	if next := phase + 1; phase < NewOnly {
-		status.NextGate = &GateStatus{next, getThreshold(g.parameters, next), s.getGate(next).above.duration.Seconds(), dwellSeconds}
+		status.NextGate = &GateStatus{next, getThreshold(g.parameters, next), s.getGate(next).above.duration.Seconds(), g.getForwardDwell().Seconds()}
 	}
 	if phase > ServeBoth {
-		status.StepBackGate = &GateStatus{phase - 1, getThreshold(g.parameters, phase), s.getGate(phase).below.duration.Seconds(), dwellSeconds}
+		status.StepBackGate = &GateStatus{phase - 1, getThreshold(g.parameters, phase), s.getGate(phase).below.duration.Seconds(), g.parameters.Dwell.Seconds()}
 	}
 	for version := oldVersion; version <= newVersion; version++ {
 		keyspace := KeyspaceStatus{
@@ -110,8 +109,8 @@ func (g *governor) describeForwardWait(s *state, input *planInput, r *reading) s
 			formatDuration(g.getRetention()))
 	case r.servers.upgraded < minCount:
 		return fmt.Sprintf("more servers in v2: it has %d, and needs %d to confirm a write", r.servers.upgraded, minCount)
-	case !s.getGate(next).isOpen(g.parameters.Dwell):
-		return fmt.Sprintf("adoption to stay at or above %s for another %s", goal, formatDuration(g.parameters.Dwell-s.getGate(next).above.duration))
+	case !s.getGate(next).isOpen(g.getForwardDwell()):
+		return fmt.Sprintf("adoption to stay at or above %s for another %s", goal, formatDuration(g.getForwardDwell()-s.getGate(next).above.duration))
 	case g.isAwaitingComplete(s):
 		return "v2 to hold every stored record, in " + formatDuration(s.planner.getTimer(newVersion).deadline.Since(input.now))
 	case g.getMinPhaseTimeLeft(s, input) > 0:

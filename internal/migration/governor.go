@@ -108,10 +108,17 @@ func (g *governor) chooseTarget(s *state, input *planInput) Phase {
 		return s.target
 	case phase > ServeBoth && s.getGate(phase).isStepBackDue(dwell):
 		return phase - 1
-	case phase < NewOnly && s.getGate(phase+1).isOpen(dwell) && !g.isAwaitingComplete(s) && g.getWarmUpTimeLeft(s) == 0:
+	case phase < NewOnly && s.getGate(phase+1).isOpen(g.getForwardDwell()) && !g.isAwaitingComplete(s) && g.getWarmUpTimeLeft(s) == 0:
 		return phase + 1
 	}
 	return phase
+}
+
+// getForwardDwell returns how long a gate must be met. An old client that takes a
+// new identity is missing from the census for up to two heartbeats and a renewal,
+// so a shorter dwell could pass in that gap.
+func (g *governor) getForwardDwell() time.Duration {
+	return max(g.parameters.Dwell, 2*g.parameters.HeartbeatInterval+g.parameters.RenewInterval)
 }
 
 // getMinPhaseTimeLeft returns the time until the installed phase has lasted one dwell time.

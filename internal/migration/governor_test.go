@@ -51,7 +51,8 @@ func TestPoliciesOfAMigrationAndTwoStepsBack(t *testing.T) {
 	s.expectPolicies(8, "serve-both read 1 required [1] complete [1]")
 }
 
-func TestReversalBetweenTwoPoliciesRestoresTheMark(t *testing.T) {
+// A record on 3 holders in v2 alone is stored from the first policy of new-only on.
+func TestReversalBetweenTwoPoliciesLeavesTheMarkCleared(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4)
 	s.upgradeAll()
 	for len(s.policies) < 3 && s.now < time.Minute {
@@ -62,7 +63,7 @@ func TestReversalBetweenTwoPoliciesRestoresTheMark(t *testing.T) {
 	}
 	s.executeCommand(policy.CommandStepBack)
 	s.runFor(maxStepDelay)
-	s.expectPolicies(2, "new-only read 2 required [1 2] complete []", "prefer-new read 1 required [1 2] complete [1]")
+	s.expectPolicies(2, "new-only read 2 required [1 2] complete []", "prefer-new read 1 required [1 2] complete []")
 }
 
 func TestPlannerKeepsV1WhileV2HasTooFewMembers(t *testing.T) {

@@ -193,7 +193,7 @@ func (m *model) updateTimers(s *modelState) {
 	input.isInstalled = input.isInstalled || !m.hasRule(ruleTimerFromInstall)
 	input.canConfirmNew = input.canConfirmNew || !m.hasRule(ruleTimerNeedsMembers)
 	if !m.hasRule(ruleContinuousTimer) {
-		input.latest.Required = input.latest.Populated
+		input.latest.Required, input.phase = input.latest.Populated, PreferNew
 	}
 	p.updateTimers(input)
 	s.setPlanner(p)

@@ -57,7 +57,9 @@ func (p *planner) updateTimers(input *planInput) {
 	for version := oldVersion; version <= newVersion; version++ {
 		timer := p.getTimer(version)
 		// Below F+3 members, the holders of v2 records may have left for good.
-		mayLackRecords := !input.latest.Required.Contains(version) || version == newVersion && !input.canConfirmNew
+		// And a record counts as stored by what its phase requires, even while the
+		// phase's first policy requires more.
+		mayLackRecords := !(input.latest.Required & input.phase.getRequired()).Contains(version) || version == newVersion && !input.canConfirmNew
 		if mayLackRecords {
 			*timer = markTimer{}
 		} else if input.isInstalled && !timer.isRunning {
