@@ -96,6 +96,11 @@ func (p *Provider) Provide(multihashes [][]byte, timeout time.Duration, done fun
 		p.Router.AfterFunc(0, func() { done(nil, checkCallSize(len(multihashes))) })
 		return
 	}
+	if p.queue.waitingIDCount+len(multihashes) > maxWaitingIDCount {
+		p.Router.AfterFunc(0, func() { done(nil, ErrQueueFull) })
+		return
+	}
+	p.queue.waitingIDCount += len(multihashes)
 	p.queue.calls = append(p.queue.calls, call{multihashes, getTimeout(timeout), done})
 	p.startWaitingCalls()
 }

@@ -11,6 +11,12 @@ const (
 	maxRunningIDCount = 4 * MaxCallSize
 )
 
+// maxWaitingIDCount bounds the memory of calls that wait, cancelled ones included.
+const maxWaitingIDCount = 16 * MaxCallSize
+
+// ErrQueueFull refuses a call, which has then changed nothing.
+var ErrQueueFull = fmt.Errorf("the announce queue is at its limit of %d ids; retry later, or stream the ids", maxWaitingIDCount)
+
 // call is one Provide.
 type call struct {
 	multihashes [][]byte
@@ -23,6 +29,7 @@ type call struct {
 type queue struct {
 	calls                        []call
 	runningCount, runningIDCount int
+	waitingIDCount               int
 }
 
 // multihashList is distinct multihashes in order of arrival.
@@ -45,6 +52,7 @@ func (p *Provider) startWaitingCalls() {
 		var list multihashList
 		count := 0
 		for ; count < len(q.calls) && q.calls[count].timeout == q.calls[0].timeout && len(list.items)+len(q.calls[count].multihashes) <= MaxCallSize; count++ {
+			q.waitingIDCount -= len(q.calls[count].multihashes)
 			for _, multihash := range q.calls[count].multihashes {
 				list.add(multihash)
 			}

@@ -173,7 +173,7 @@ func (h *Holder) postponeHandoff() {
 // that the server may delete.
 func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, done func(transferred keyspace.Set, hasRecords bool)) {
 	var total keyspace.Set
-	hasRecords, formerKeys, strayQuorum := false, h.Member.GetCoveredKeys(), h.Router.Network.FaultCount+1
+	hasRecords, formerKeys, strayQuorum := false, h.Member.GetCoveredKeys(), max(h.Router.Network.FaultCount+1, config.MinHolderCount)
 	transfers := []*transfer{
 		// The server is a source of its former keys until all successors have caught
 		// up. They have copied its records, so comparing with a few is enough.

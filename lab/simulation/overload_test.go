@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -60,5 +61,23 @@ func TestWaitingAnnouncesAreSentTogether(t *testing.T) {
 	}
 	if n.Run(5 * time.Second); storedCount != callCount || requestCount > 2*callCount {
 		t.Errorf("%d of %d calls were stored with %d requests, expected all with at most %d", storedCount, callCount, requestCount, 2*callCount)
+	}
+}
+
+func TestAnnounceBeyondTheQueueLimitIsRefused(t *testing.T) {
+	n := newNetwork(t, 10, 0)
+	contents, refusedCount := n.newContents(announce.MaxCallSize), 0
+	provider := n.oldClient
+	provider.Host.AfterFunc(0, func() {
+		for range 22 { // 4 calls run and 16 wait
+			provider.Peer.Provide(contents, 0, func(_ []announce.Result, err error) {
+				if errors.Is(err, announce.ErrQueueFull) {
+					refusedCount++
+				}
+			})
+		}
+	})
+	if n.Run(time.Microsecond); refusedCount != 2 {
+		t.Errorf("%d calls were refused, expected 2", refusedCount)
 	}
 }

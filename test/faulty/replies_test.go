@@ -142,8 +142,7 @@ func (f *fixture) testBehavior(t *testing.T, behavior faulty.Behavior) {
 	keepsAuthority := slices.Contains([]faulty.Behavior{faulty.ForgedClaims, faulty.ForgedLeases, faulty.ExpiredRecords, faulty.WrongContent, faulty.CrossScheme}, behavior)
 	f.restoreServers(t)
 	readers := f.startClients(t)
-	initialCount, err := f.servers[0].GetFalseReplyCount()
-	fleettest.RequireNoError(t, err)
+	initialCount := f.countFalseReplies(t)
 	f.setBehavior(t, f.servers[:toleratedCount], behavior)
 	f.checkLookups(t, readers, true)
 
@@ -157,9 +156,20 @@ func (f *fixture) testBehavior(t *testing.T, behavior faulty.Behavior) {
 			t.Errorf("node %d: expected a policy that serves old readers, got %+v and error %v", reader.Spec.ID, status.Policy, err)
 		}
 	}
-	if count, err := f.servers[0].GetFalseReplyCount(); err != nil || count == initialCount {
-		t.Errorf("expected a faulty server to have falsified replies, got none and error %v", err)
+	if f.countFalseReplies(t) == initialCount {
+		t.Error("expected the faulty servers to have falsified replies, got none")
 	}
+}
+
+// countFalseReplies sums over all servers, because readers ask only a few for contacts.
+func (f *fixture) countFalseReplies(t *testing.T) (total int) {
+	t.Helper()
+	for _, server := range f.servers {
+		count, err := server.GetFalseReplyCount()
+		fleettest.RequireNoError(t, err)
+		total += count
+	}
+	return total
 }
 
 func TestReadersFindOnlyAuthenticRecordsAmongFaultyReplicas(t *testing.T) {
