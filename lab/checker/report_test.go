@@ -247,3 +247,10 @@ func TestTimelineSumsTheMachines(t *testing.T) {
 	assertEqual(t, "second bin", timeline.Bins[1], TimelineBin{StartSeconds: 10, Phase: serveBoth, Lookups: Rate{2, 1, 0.5}, Announces: Rate{1, 1, 1},
 		FoundP50: new(1000.0), PeerCount: 6, CoreCount: 1, BytesPerSecond: 20})
 }
+
+func TestHoldThatNeverEndsMissesATarget(t *testing.T) {
+	b := newBuilder(serveBoth)
+	b.add(20, history.Event{HoldStart: &history.Hold{ID: 1}})
+	b.addLookup(300, v2, history.Unavailable).Content = absentContent
+	assertEqual(t, "missed targets", len(Check(b.events).MissedTargets), 1)
+}

@@ -2,7 +2,6 @@ package checker
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"sort"
 	"time"
@@ -107,13 +106,13 @@ func (c *checker) summarizeStatistics() {
 // recovered from its last fault. A collapse would otherwise count as inside it.
 func (c *checker) judgeFinalRecovery() {
 	disturbance := c.faults.disturbance
-	if len(disturbance) == 0 || disturbance[len(disturbance)-1].end >= farFuture {
+	if len(disturbance) == 0 || slices.ContainsFunc(c.faults.faults, func(f *fault) bool { return f.end == farFuture }) {
 		return
 	}
 	end, calls := disturbance[len(disturbance)-1].end, c.statistics.absentLookups
 	if last := len(calls) - 1; last >= 0 && !calls[last].succeeded && calls[last].start <= end {
 		c.report.MissedTargets = append(c.report.MissedTargets,
-			fmt.Sprintf("the last absent lookup failed, and none ran after the last fault's recovery allowance ended at %v", end))
+			"the last absent lookup failed, and none ran after the last fault's recovery allowance and the last hold")
 	}
 }
 

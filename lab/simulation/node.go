@@ -43,6 +43,8 @@ type Node struct {
 	Key      identity.Key
 	Endpoint identity.Endpoint
 	Disk     Disk
+	// MaxAnnounceRate is that of peer.Config, from the next start on.
+	MaxAnnounceRate int
 	// Faults of a peer outlast its restarts.
 	Faults *faulty.Injector
 
@@ -95,7 +97,7 @@ func (n *Node) startOnHost(h host.Host, logger *slog.Logger) (handler host.Handl
 func (n *Node) newPeerConfig(logger *slog.Logger) peer.Config {
 	peerConfig := peer.Config{
 		Network: n.cluster.Config, Software: world.GetSoftware(n.Version), Key: n.Key, Catalog: n.Disk.Catalog, State: n.Disk.State,
-		ProviderAddresses: [][]byte{n.GetProviderAddress()}, Logger: logger,
+		ProviderAddresses: [][]byte{n.GetProviderAddress()}, MaxAnnounceRate: n.MaxAnnounceRate, Logger: logger,
 	}
 	if n.Role == config.RoleServer {
 		peerConfig.Address, peerConfig.Stores = n.Endpoint.Address, map[keyspace.Version]store.Records{}

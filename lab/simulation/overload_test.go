@@ -81,3 +81,23 @@ func TestAnnounceBeyondTheQueueLimitIsRefused(t *testing.T) {
 		t.Errorf("%d calls were refused, expected 2", refusedCount)
 	}
 }
+
+func TestMaxAnnounceRateBoundsABulkAnnounce(t *testing.T) {
+	const maxRate = 1 << 20
+	n := newNetwork(t, 20, 0)
+	provider := n.oldClient
+	provider.Crash()
+	provider.MaxAnnounceRate = maxRate
+	provider.Start()
+	n.waitUntilReady()
+	byteCount, startTime := 0, n.Elapsed()
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, data []byte) {
+		if _, isStore := message.(*wire.Store); isStore && from.ID == provider.Key.ID() {
+			byteCount += len(data)
+		}
+	}
+	n.store(provider, 3000)
+	if rate := float64(byteCount) / (n.Elapsed() - startTime).Seconds(); rate < 0.7*maxRate || rate > 1.1*maxRate {
+		t.Errorf("the provider sent %d bytes at %.0f B/s, expected about %d B/s", byteCount, rate, maxRate)
+	}
+}
