@@ -17,3 +17,14 @@ What went wrong on the way:
 - With the threshold at 0 by mistake, the random-fault test found a follower that was cut off just after a request. Its dial-back failed, and it refused a healthy server for good. A follower now redirects to the leader instead. A quarter of the simulator's seeds run with the threshold at 0.
 - Two followers that fail together cost some servers two timeouts, which is nearly a lease. So the loss of a shard holds expiries, as an election does.
 - The replay's own servers were the first bottleneck, because every join makes 30 of them verify a view. A worker now runs neighbours, which share the verification.
+
+## Replays so far
+
+| Servers, load factor | Cores | Result |
+|---|---|---|
+| 9,000, 1; one leader | 12 | 7,700 grants/s on 0.8 cores; no lapse, also after the crash |
+| 18,000, 3; shards | 12, saturated | 39,000 grants/s on 0.6 to 0.7 cores each, with a mean delay of 0.6 s; about 5,000 lapses while joining, none after |
+| 60,000, 1; joint renewals | 12 | Collapsed at 18,000 members, 13 s into the joins |
+| The same, with the servers at a lower priority | 20 and 16, shared with other work | Stalled at 13,000 to 28,000 |
+
+In the stalled runs no relayed batch failed, the kernel dropped no packet, the leader stayed, and no coordinator used more than 1.1 cores. The workers stopped reporting, so they were probably starved, but that is not shown. Repeat it on an idle machine first. Two things to try then: send only a view's id and certificate from the leader to a shard, since views are most of a batch during joins; and make a server poll less often while its join waits for an epoch, which was a fifth of the workers' CPU.
