@@ -24,15 +24,10 @@ const (
 	maxRoundCount = 1 << 16
 	// maxBusyCount bounds the refused requests that a copy or a handoff repeats.
 	maxBusyCount = 8
-	// maxTimeoutCount bounds the consecutive timeouts after which a copy repeats a request.
-	maxTimeoutCount = 2
 )
 
 // errServerCopying postpones a repair or a handoff that would duplicate the server's catch-up.
 var errServerCopying = errors.New("the server is catching up")
-
-// errViewChanged ends a session whose result counts only under its view.
-var errViewChanged = errors.New("the view has changed since the session started")
 
 // GetTimeout returns the timeout of a request that moves recordCount records.
 func GetTimeout(requestTimeout time.Duration, recordCount int) time.Duration {
@@ -56,8 +51,6 @@ type session struct {
 	isProbe bool
 	// isSkippedIfEmpty ends the session at once, unacknowledged, if local is empty.
 	isSkippedIfEmpty bool
-	// isTiedToView ends the session before its next round once the member has another view.
-	isTiedToView bool
 	// needsCredential means that the server may not have this peer in its routing table.
 	needsCredential bool
 
@@ -69,8 +62,6 @@ type session struct {
 	// pending is the ranges that differ, in ascending order.
 	pending               []difference
 	roundCount, busyCount int
-	// timeoutCount is the timeouts since the last reply.
-	timeoutCount int
 }
 
 // outcome is the end of a session.
@@ -107,7 +98,7 @@ func (h *Holder) newPullSession(server identity.Endpoint, keys keyspace.Set) *se
 func (s *session) start(done func(outcome)) {
 	s.done, s.outcome.isAcknowledged = done, true
 	first, bounds := &round{}, record.NewPrefixRange(s.local.keys.GetEnclosingPrefix())
-	s.readSummaries(func() error {
+	s.offload(func() error {
 		digest, err := computeDigest(s.local.newSummaryReader(), bounds)
 		first.addDigest(bounds, digest)
 		return err
@@ -141,21 +132,6 @@ func (s *session) offload(work func() error, next func()) {
 	})
 }
 
-// readSummaries is offload for work that reads the summary index.
-func (s *session) readSummaries(work func() error, next func()) {
-	s.summaryReads.submitTask(func(finish func()) {
-		var err error
-		if s.isTiedToView && s.Member.GetView() != s.view {
-			work = func() error { return errViewChanged }
-		}
-		s.Router.Offload(func() { err = work() }, func() {
-			if finish(); s.proceed(err) {
-				next()
-			}
-		})
-	})
-}
-
 func (s *session) proceed(err error) bool {
 	if err != nil {
 		s.finish(err)
@@ -181,7 +157,7 @@ func (s *session) startRound() {
 		return
 	}
 	next := &round{salt: s.Router.Random().Uint64()}
-	s.readSummaries(func() error { return next.plan(s) }, func() {
+	s.offload(func() error { return next.plan(s) }, func() {
 		// The plan is out of date after a wait, since another session pulled meanwhile.
 		if !s.downloads.acquire(s, next.deficit) {
 			return
@@ -252,12 +228,7 @@ func callServer[R wire.Message](s *session, request wire.Message, recordCount in
 			s.busyCount++
 			s.releaseDownload()
 			s.Router.AfterFunc(host.Jitter(s.Router, s.Router.Network.RequestTimeout/8), func() { callServer(s, request, recordCount, next) })
-		case errors.Is(err, host.ErrTimeout) && s.needsSource && s.canPull && s.received != nil && s.timeoutCount < maxTimeoutCount:
-			// A new session would compare all ranges again, and add to the server's load.
-			s.timeoutCount++
-			callServer(s, request, recordCount+pageSize, next)
 		case s.proceed(err):
-			s.timeoutCount = 0
 			s.traffic.addMessage(reply)
 			next(reply)
 		}
