@@ -33,7 +33,7 @@ With 30 servers and cause 1 removed, catch-up still does not finish in time.
 
 ## Attempts
 
-The changes are on the branch `catchup`: "Keep summary reads from blocking a server's reads" and "Repeat a copy's request after a timeout".
+The changes are commits 871ca2c (summary reads) and d70bf25 (repeated requests). Both are reverted on main, because they came after the last promise check and the first changes when summaries are invalidated. Restore 871ca2c first, and review it.
 
 | Code | Servers | Leases lost to the health query | `NOT_FOUND` after the split |
 |---|---|---|---|
