@@ -30,6 +30,16 @@ A bulk announce takes as long as it takes, and the next measurement needs a quie
 - **`unpopular` is by reader.** Readers now cache a hot key for a second, so the row counts each reader's first request of an id, and gateways have one too.
 - **The simulator has no hot spot.** 3,000 servers take 150 CPU seconds, most of it in the join, and no function has more than 8% of it.
 
+## The figures of 36f4089
+
+- **Failed again: 20,000 real servers.** With the slower join, the network was ready at 425 s after about 8,000 CPU seconds. The 50 s of load should have ended at 475 s, but there was no report when the run was killed at 566 s. A guess: the report follows the shutdown and the removal of 20,000 directories.
+- **Invalid runs.** The mass crash (586 against 188 ms) and pacing on 1,000 servers (1.67; its two phase steps took 269 s) ran while other jobs overloaded the machine. Both need repeating.
+- **One of three capacity runs failed**: the server, still overloaded from the warm stage, refused the first-contact readers. The stage now waits 3 s first; that was not rerun.
+- **Old providers' single announces** fell from 1,200 to 340 ms at p50, and rose from 2.0 to 1.9-2.9 s at p99. Not investigated.
+- **The peer's upkeep** was 1,519 B/s on 12 saturated cores and 782 B/s on 20. The lower figure is reported.
+- **The peer's small renewal** was 147 kB an id, with its bootstrap included then. Its first announce, 132 kB, stands for it.
+- The peer's bulk figures, its later stages included, had its restart inside the renewal, which adds under 1%.
+
 ## Where Wayfern's time and bytes went at 3900ac6
 
 Counts are differences between runs of `lookup.json` under `run --simulate --json`, without churn. Causes are inferred, not tested.

@@ -33,6 +33,10 @@ func (d *driver) runAnswers(ctx context.Context, stage scenario.Stage) (_ Figure
 	if len(d.catalog.stored) == 0 {
 		return nil, errNoContent
 	}
+	// The server refuses new readers until it has recovered from an earlier stage.
+	if err := sleep(ctx, quietWindow); err != nil {
+		return nil, err
+	}
 	server := slices.MaxFunc(d.servers, func(a, b *fleet.Node) int { return int(a.Spec.Version) - int(b.Spec.Version) })
 	if err = server.SetThreadCount(1); err == nil && d.isPeer() {
 		err = peernet.PadTable(server, paddedContactCount)
