@@ -72,3 +72,9 @@ At 4bb3274, after the rewrite of reconciliation, renewal, the store and lookups:
 | 9540 | `gate_not_met` | The only old client of three took a new id. The first was gone from the census before it could be retained, and the second not counted yet, for two readings; the dwell was 1 s. | A forward dwell lasts at least two heartbeats and a renewal. That is the dwell of a development network already. Retaining a client after one reading was rejected, since a client that is briefly counted twice would then block a step for L + G. |
 
 Seed 102 failed on an intermediate commit through the checker, which took a paused server for paused after its restart.
+
+At 15db5d2 the same 10,000 seeds have no violation. 638 have an indefinite answer outside faults, against 904 before. Of 15 such seeds that I read at 940b74d, 5 had only a record that expired during its lookup, which is now answered. Others had lost most of their disks or were a few servers above the smallest quorum; about half are not diagnosed.
+
+## faults.json is the original again
+
+The file that saturated 32 cores, kept as `simulated-faults.json`, passes unchanged on real sockets at 86ba558 on the idle machine, with 3,900 s of CPU. It replaces the lightened one, so v2 is sparse at the start and the first cutover follows a split again. On about 17 cores of the busy machine, at 15db5d2, it collapsed from 60 s on, without a wrong answer.
