@@ -57,3 +57,7 @@ Counts are differences between runs of `lookup.json` under `run --simulate --jso
 - **Old providers** announce in twice the time of new ones, because bridges make the second write.
 - **Bytes:** real nodes use 25 to 31 kB a lookup and the simulator 15 kB. Padding, handshakes and repair under churn are not separated.
 - A crash of 10% of servers started a suspected-split hold. Absent lookups were not measured then.
+
+## Two runs that were repeated
+
+The first runs of `lookup-crash.json` and of the pacing stage on 1,000 servers coincided with an overload of the machine, in which an fsync took 1.2 s. Both missed: 3.1 times the calm p99, and a peak of 1.67 times the mean. Repeated unchanged at f1c84af, side by side on 16 cores each of the otherwise idle machine, they gave 1.16 and 1.01. An old provider's announce had a p99 of 4.7 s in that crash run, from 62 samples, against 0.46 s for a new provider's. That tail is not diagnosed.
