@@ -30,3 +30,7 @@ A call has an advisory lifetime, and Kubo sends no withdrawal. Withdrawing after
 The adapter is in the root module, because a nested module with a `replace` directive cannot be installed. It raises a few indirect requirements, and a test checks that no binary links libp2p.
 
 Kubo is built with go-libp2p v0.50.0 and the root module has v0.52.0, so `test/clients` is a module that does not import Wayfern. Its cold build took 5 min 45 s of CPU. Both tests ran in a network namespace with only loopback, where the kernel counted no packet without a route.
+
+## Replayed provide calls
+
+A captured call was valid for 5 minutes, so it could restore older addresses or a withdrawn id. Refusing every call that is older than the newest would break Kubo, whose workers send concurrently. An older call therefore still announces its keys, and only the newest sets addresses. A withdrawal or a restart refuses all timestamps up to the newest. A set of seen signatures was rejected: it would have to be saved too, and grows with the rate. The cost is one small fsync per call.

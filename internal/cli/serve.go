@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"path/filepath"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -17,11 +18,15 @@ import (
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/node"
 	"github.com/wayfern/wayfern/internal/statuspage"
+	"github.com/wayfern/wayfern/internal/store/disk"
 	"github.com/wayfern/wayfern/internal/survey"
 )
 
 // drainTimeout bounds the wait for the last HTTP responses of a stopped process.
 const drainTimeout = time.Second
+
+// provideCallStateName is the file of httpapi.Config.ProvideCallState.
+const provideCallStateName = "provide-call.state"
 
 // daemon is a process that runs until it is stopped.
 type daemon struct {
@@ -76,6 +81,7 @@ func (d *daemon) runPeer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	d.api.ProvideCallState = disk.NewStateFile(filepath.Join(d.path, provideCallStateName))
 	return d.serve(ctx, n, func(api httpapi.Config) *http.Server { return httpapi.NewPeerServer(n, api) }, func() {
 		if err := n.Leave(context.WithoutCancel(ctx), time.Duration(d.settings.HandoffTimeout)); err != nil {
 			d.logger.Warn("stopping without a complete handoff", "error", err)

@@ -108,6 +108,7 @@ func (a *api) withdraw(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
+	a.provideOrder.close()
 	withdrawnCount, err := a.peer.Withdraw(r.Context(), multihashes)
 	return withdrawResponse{Withdrawn: withdrawnCount}, err
 }

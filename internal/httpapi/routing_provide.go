@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"context"
 	"crypto/sha256"
 	"encoding/json"
 	"fmt"
@@ -18,7 +19,7 @@ import (
 const (
 	// maxProvideCallSize admits about 16,000 CIDs. Kubo sends 100 at a time.
 	maxProvideCallSize = 1 << 20
-	// maxProvideCallAge bounds how long a captured call can be replayed.
+	// maxProvideCallAge bounds the delay of a call, and the skew of its signer's clock.
 	maxProvideCallAge = 5 * time.Minute
 	bitswapSchema     = "bitswap"
 	bitswapProtocol   = "transport-bitswap"
@@ -72,7 +73,9 @@ func (a *api) acceptProvideCall(r *http.Request) (any, error) {
 			addresses = append(addresses, address)
 		}
 	}
-	if err := a.peer.SetProviderAddresses(r.Context(), addresses); err != nil {
+	// A caller that disconnects must not consume the Timestamp without its addresses.
+	setAddresses := func() error { return a.peer.SetProviderAddresses(context.WithoutCancel(r.Context()), addresses) }
+	if err := a.provideOrder.admit(payload.Timestamp, setAddresses); err != nil {
 		return nil, err
 	}
 	// The record for the peer id itself is what GET /routing/v1/peers finds.

@@ -19,6 +19,7 @@ import (
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -61,6 +62,8 @@ type Config struct {
 	Token string
 	// IsTokenRequired makes local programs need Token too.
 	IsTokenRequired bool
+	// ProvideCallState keeps provide calls from being replayed after a restart. It may be nil.
+	ProvideCallState store.State
 	// Public and Admin map more http.ServeMux patterns to their handlers. Every
 	// caller may use the public ones, which must not change the process.
 	Public, Admin map[string]http.Handler
@@ -76,11 +79,16 @@ type api struct {
 	requestCounts [accessClassCount]atomic.Int64
 	// hasAddressRecord is set once a provide call has stored the address record.
 	hasAddressRecord atomic.Bool
+	provideOrder     provideOrder
 }
 
 // NewPeerServer returns the HTTP server of a server or a client.
 func NewPeerServer(p Peer, config Config) *http.Server {
-	return (&api{config: config, process: p, peer: p}).newServer()
+	a := &api{config: config, process: p, peer: p}
+	if err := a.provideOrder.load(config.ProvideCallState); err != nil {
+		config.Logger.Warn("ignoring the saved Timestamp of the latest provide call", "error", err)
+	}
+	return a.newServer()
 }
 
 // NewCoordinatorServer returns the HTTP server of a coordinator.

@@ -1,0 +1,77 @@
+package httpapi
+
+import (
+	"fmt"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/memory"
+)
+
+func newProvideCallWithPort(age time.Duration, port int) string {
+	return signProvideCall(testKey, strings.Replace(newProvidePayload(age, testCID), "tcp/1", fmt.Sprint("tcp/", port), 1))
+}
+
+func newHandlerWithState(peer *storingPeer, state store.State) http.Handler {
+	settings := peer.newConfig(config.RoleClient)
+	settings.ProvideCallState = state
+	return NewPeerServer(peer, settings).Handler
+}
+
+func TestReplayedProvideCallUndoesNothing(t *testing.T) {
+	peer, state := &storingPeer{}, memory.NewState()
+	handler := newHandlerWithState(peer, state)
+	expectResult := func(name, call string, expectedStatus, expectedPort int) {
+		t.Helper()
+		previousCount := peer.multihashCount
+		statusCode := putProvideCall(handler, call).Code
+		if statusCode != expectedStatus || (peer.multihashCount > previousCount) != (expectedStatus == http.StatusOK) ||
+			fmt.Sprint(peer.addresses) != fmt.Sprintf("[/ip4/127.0.0.1/tcp/%d]", expectedPort) {
+			t.Errorf("%s: got %d, %d announces and %v, expected %d and port %d", name, statusCode, peer.multihashCount-previousCount, peer.addresses, expectedStatus, expectedPort)
+		}
+	}
+	first, second, third := newProvideCallWithPort(3*time.Minute, 1), newProvideCallWithPort(2*time.Minute, 2), newProvideCallWithPort(time.Minute, 3)
+	expectResult("first call", first, http.StatusOK, 1)
+	expectResult("second call", second, http.StatusOK, 2)
+	expectResult("replayed or reordered call", first, http.StatusOK, 2)
+
+	handler = newHandlerWithState(peer, state)
+	expectResult("replay after a restart", first, http.StatusForbidden, 2)
+	expectResult("new call after a restart", third, http.StatusOK, 3)
+
+	if response := serve(handler, newLocalRequest(http.MethodPost, withdrawPath, `{"cids":["`+testCID+`"]}`)); response.Code != http.StatusOK {
+		t.Fatalf("withdraw: got %d %s", response.Code, response.Body)
+	}
+	expectResult("replay after a withdrawal", third, http.StatusForbidden, 3)
+	expectResult("new call after a withdrawal", newProvideCallWithPort(0, 4), http.StatusOK, 4)
+}
+
+func TestProvideCallIsAdmittedAfterTheClockIsSetBack(t *testing.T) {
+	peer, state := &storingPeer{}, memory.NewState()
+	if err := state.SaveState(codec.Encode(&provideOrder{newestTimestamp: time.Now().Add(time.Hour).UnixMilli()})); err != nil {
+		t.Fatal(err)
+	}
+	if response := putProvideCall(newHandlerWithState(peer, state), newProvideCallWithPort(0, 1)); response.Code != http.StatusOK || len(peer.addresses) != 1 {
+		t.Errorf("got %d %s and addresses %v, expected 200 and one address", response.Code, response.Body, peer.addresses)
+	}
+}
+
+// FuzzProvideCallState starts a server from any saved state.
+func FuzzProvideCallState(f *testing.F) {
+	f.Add(codec.Encode(&provideOrder{newestTimestamp: 1}))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		state := memory.NewState()
+		if err := state.SaveState(data); err != nil {
+			t.Fatal(err)
+		}
+		statusCode := putProvideCall(newHandlerWithState(&storingPeer{}, state), newProvideCallWithPort(0, 1)).Code
+		if statusCode != http.StatusOK && statusCode != http.StatusForbidden {
+			t.Fatalf("the status is %d, expected 200 or 403", statusCode)
+		}
+	})
+}
