@@ -107,7 +107,7 @@ func (r *Records) expireLeases(cutoff int64) error {
 		provider, _ := parseLeaseKey(t.Reader, *key)
 		edit := leaseEdit{provider: provider, removed: []*leaseRow{row}}
 		if remaining := slices.DeleteFunc(slices.Clone(row.leases), func(lease *storedLease) bool { return lease.Expiry <= cutoff }); len(remaining) > 0 {
-			edit.added = []*leaseRow{{row.SerialRange, remaining}}
+			edit.added = []*leaseRow{{SerialRange: row.SerialRange, leases: remaining}}
 		}
 		t.applyLeaseEdit(&edit)
 		if nextKey := orphanTable.newKey(provider[:]); !bytes.Equal(nextKey, orphanKey) {

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"hash/maphash"
 	"math"
 	"slices"
 	"sort"
@@ -78,9 +79,11 @@ func (set *leaseRowSet) add(provider providerKey, row *leaseRow) {
 	set.replace(provider, row.SerialRange, row)
 }
 
-// leaseCache holds rows that are durable and that no write is changing. A write
-// evicts the rows that it replaces, and a transaction may add a row only if no
-// write to that provider's stripe has run since the transaction began.
+// leaseCache holds decoded rows. A current row is durable and no write is changing
+// it. A write evicts the rows that it replaces, and a row that a transaction adds
+// is current only if no write to that provider's stripe has run since the
+// transaction began. Other rows serve only a transaction that has read their
+// encoding, so a slow fsync costs readers a seek but no decoding.
 type leaseCache struct {
 	mutex sync.Mutex
 	set   leaseRowSet
@@ -111,21 +114,47 @@ func (c *leaseCache) endChange(provider providerKey) {
 	stripe.activeCount, stripe.lastChangeCount = stripe.activeCount-1, c.changeCount
 }
 
+// get returns the current row that spans serial, or nil.
 func (c *leaseCache) get(provider providerKey, serial uint64) *leaseRow {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.set.get(provider, serial)
+	if row := c.set.get(provider, serial); row != nil && row.isCurrent {
+		return row
+	}
+	return nil
 }
 
-// add caches a row that was read after changeCount changes, if it is still current.
-func (c *leaseCache) add(provider providerKey, row *leaseRow, changeCount uint64) (isAdded bool) {
+// rowHashSeed is secret, so no provider can make two rows with one hash.
+var rowHashSeed = maphash.MakeSeed()
+
+// decodeRow is decodeLeaseRow, but returns a cached row that has this encoding.
+func (c *leaseCache) decodeRow(reader kv.Reader, key, data []byte) *leaseRow {
+	provider, lastSerial := parseLeaseKey(reader, key)
+	c.mutex.Lock()
+	row := c.set.get(provider, lastSerial)
+	c.mutex.Unlock()
+	hash := maphash.Bytes(rowHashSeed, data)
+	if row == nil || row.Last != lastSerial || row.encodingHash != hash {
+		if row = decodeLeaseRow(reader, key, data); row != nil {
+			row.encodingHash = hash
+		}
+	}
+	return row
+}
+
+// add caches a row that was read after changeCount changes.
+func (c *leaseCache) add(provider providerKey, row *leaseRow, changeCount uint64) (isCurrent bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if stripe := &c.stripes[getStripeIndex(provider)]; stripe.activeCount > 0 || stripe.lastChangeCount > changeCount {
-		return false
+	stripe := &c.stripes[getStripeIndex(provider)]
+	isCurrent = stripe.activeCount == 0 && stripe.lastChangeCount <= changeCount
+	if c.set.get(provider, row.Last) == row {
+		row.isCurrent = row.isCurrent || isCurrent
+	} else {
+		row.isCurrent = isCurrent
+		c.set.add(provider, row)
 	}
-	c.set.add(provider, row)
-	return true
+	return row.isCurrent
 }
 
 // leaseReader finds leases for one transaction. In a view it may find a lease
@@ -135,7 +164,7 @@ type leaseReader struct {
 	kv.Reader
 	cache       *leaseCache
 	changeCount uint64
-	// uncached has the rows that the cache refused, and empty rows for gaps.
+	// uncached has the rows that are not current in the cache, and empty rows for gaps.
 	uncached leaseRowSet
 }
 
@@ -163,7 +192,7 @@ func (l *leaseReader) findLease(id *entryID) *record.Lease {
 func (l *leaseReader) readRow(provider providerKey, serial uint64) *leaseRow {
 	row := &leaseRow{SerialRange: record.SerialRange{First: serial, Last: math.MaxUint64}}
 	for key, data := range scanLeaseRows(l.Reader, provider, serial) {
-		if next := decodeLeaseRow(l.Reader, key, data); next != nil && next.First > serial {
+		if next := l.cache.decodeRow(l.Reader, key, data); next != nil && next.First > serial {
 			row.Last = next.First - 1
 		} else if next != nil {
 			row = next

@@ -1,14 +1,18 @@
 package schema
 
 import (
+	"math"
 	"testing"
 
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/kv"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
 func newTestRow(serial uint64, size int) *leaseRow {
-	return &leaseRow{record.SerialRange{First: serial, Last: serial}, []*storedLease{{encodedSize: size}}}
+	return &leaseRow{SerialRange: record.SerialRange{First: serial, Last: serial}, leases: []*storedLease{{encodedSize: size}}}
 }
 
 func TestLeaseCacheEvictsDownToItsLimit(t *testing.T) {
@@ -44,5 +48,55 @@ func TestLeaseCacheRefusesRowsReadBeforeAChangeEnded(t *testing.T) {
 	}
 	if !cache.add(provider, row, cache.newLeaseReader().changeCount) {
 		t.Fatal("the cache refused a row that was read after the change")
+	}
+}
+
+// newChangingStore returns a store of rowCount fragmented leases of one provider, to
+// which a write is waiting for its fsync, and a function that finds a serial's lease.
+func newChangingStore(t testing.TB, rowCount uint64) (records *Records, findLease func(serial uint64) *record.Lease) {
+	records, err := OpenRecords(kv.NewMemory(), store.Quota{})
+	storetest.RequireNoError(t, err)
+	provider := storetest.NewPeerID(0)
+	var leases []*record.Lease
+	for index := range rowCount {
+		lease := &record.Lease{Provider: provider, Expiry: 1}
+		for offset := uint64(0); offset < 256; offset += 2 {
+			lease.Serials = record.AppendSerial(lease.Serials, 256*index+offset)
+		}
+		leases = append(leases, lease)
+	}
+	_, err = records.Put(provider, nil, leases)
+	storetest.RequireNoError(t, err)
+	records.leaseCache.beginChange(newProviderKey(provider), record.SerialRange{Last: math.MaxUint64})
+	return records, func(serial uint64) (lease *record.Lease) {
+		id := newEntryID(keyspace.Position{}, record.ClaimID{Provider: provider, Serial: serial})
+		storetest.RequireNoError(t, records.view(func(reader *leaseReader) { lease = reader.findLease(&id) }))
+		return lease
+	}
+}
+
+func TestRowIsDecodedOnceWhileAWriteIsPendingAndAgainWhenItChanges(t *testing.T) {
+	records, findLease := newChangingStore(t, 2)
+	first := findLease(2)
+	if first == nil || findLease(2) != first {
+		t.Fatal("two views decoded one row twice")
+	}
+	renewed := *first
+	renewed.Expiry++
+	_, err := records.Put(first.Provider, nil, []*record.Lease{&renewed})
+	storetest.RequireNoError(t, err)
+	// A view from before the write puts the previous row back.
+	stale := &leaseRow{SerialRange: record.SerialRange{Last: 254}, leases: []*storedLease{{Lease: *first}}}
+	records.leaseCache.add(newProviderKey(first.Provider), stale, 0)
+	if expiry := findLease(2).Expiry; expiry != renewed.Expiry {
+		t.Fatalf("the expiry is %d, expected %d", expiry, renewed.Expiry)
+	}
+}
+
+func BenchmarkFindLeaseWhileAWriteIsPending(b *testing.B) {
+	const rowCount = 100
+	_, findLease := newChangingStore(b, rowCount)
+	for index := uint64(0); b.Loop(); index++ {
+		findLease(index % rowCount * 256)
 	}
 }

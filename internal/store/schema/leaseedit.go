@@ -82,11 +82,7 @@ func (t *transaction) readOverlappedRows(provider providerKey, segments []segmen
 	const maxSkippedCount = 16
 	neededCount := 0
 	for key, data := range scanLeaseRows(t.Reader, provider, segments[0].First) {
-		_, lastSerial := parseLeaseKey(t.Reader, key)
-		row := t.cache.get(provider, lastSerial)
-		if row == nil {
-			row = decodeLeaseRow(t.Reader, key, data)
-		}
+		row := t.cache.decodeRow(t.Reader, key, data)
 		if row == nil {
 			break
 		}

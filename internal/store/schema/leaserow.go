@@ -25,6 +25,10 @@ type leaseRow struct {
 	record.SerialRange
 	// leases is in descending order of preference.
 	leases []*storedLease
+	// encodingHash is set by leaseCache.decodeRow.
+	encodingHash uint64
+	// isCurrent is mutable, and belongs to the leaseCache and its mutex.
+	isCurrent bool
 }
 
 func newLeaseKey(provider providerKey, lastSerial uint64) []byte {
