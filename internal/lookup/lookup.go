@@ -63,9 +63,9 @@ type Finder struct {
 	batches    map[batchKey][]*batch
 	hot        *simplelru.LRU[hotKey, hotEntry]
 	signatures signatureCache
-	digester   *record.PageDigester
 	// interval is the smoothed time between lookups, of which the last began at lastStartTime.
 	interval, lastStartTime time.Duration
+	hasStarted              bool
 }
 
 func (f *Finder) getVersion() keyspace.Version { return f.Schemes[len(f.Schemes)-1].Version() }
@@ -107,7 +107,7 @@ type lookup struct {
 	searches  [keyspace.MaxVersion + 1]search
 	collector *collector
 	// pages has the pages received so far, which digests can name.
-	pages        map[record.PageHash]*record.Page
+	pages        knownPages
 	hasReply     bool
 	refusers     map[identity.PeerID]bool
 	requestCount int
@@ -132,12 +132,11 @@ func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *
 		options:   options,
 		getPolicy: getPolicy,
 		collector: newCollector(f.Router.Network.ID, multihash, &f.signatures),
-		pages:     map[record.PageHash]*record.Page{},
 		refusers:  map[identity.PeerID]bool{},
 		startTime: f.Router.Uptime(),
 	}
-	if f.digester == nil { // the first lookup
-		f.digester, f.interval = record.NewPageDigester(f.Router.Network.ID), 2*busyInterval
+	if !f.hasStarted {
+		f.hasStarted, f.interval = true, 2*busyInterval
 	}
 	f.interval += (min(l.startTime-f.lastStartTime, 4*busyInterval) - f.interval) / 8
 	f.lastStartTime = l.startTime

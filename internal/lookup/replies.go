@@ -3,7 +3,6 @@ package lookup
 import (
 	"errors"
 
-	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
@@ -17,8 +16,6 @@ const (
 	// maxPrefixLength keeps most of the position secret from a server that
 	// reports truncation falsely.
 	maxPrefixLength = 64
-	// maxKnownPageCount bounds the pages that a lookup keeps for digests to name.
-	maxKnownPageCount = 64
 )
 
 var errNoReply = errors.New("the call timed out or was refused")
@@ -134,35 +131,4 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 	if sent := &reply.Query.Context; isBehind && !state.isWaiting && sent.View == nil && sent.Policy == nil && len(l.collector.records) < l.options.Limit {
 		s.read(from, nil, true)
 	}
-}
-
-// findPage returns the server's page of the searched position, or nil. isMissing
-// means that the reply has only the digest of a page that the lookup has not seen.
-func (s *directSearch) findPage(reply *routing.Reply) (page *record.Page, isMissing bool) {
-	network, known := s.router.Network.ID, s.lookup.pages
-	if len(reply.Digests) > 0 && reply.Query.Read.NeedsDigests {
-		label := s.lookup.digester.ComputeLabel(s.position)
-		for _, digest := range reply.Digests {
-			if digest.Label == label {
-				// A second match is a collision of labels, which only the groups resolve.
-				if page != nil || known[digest.Hash] == nil {
-					return nil, true
-				}
-				page = known[digest.Hash]
-			}
-		}
-		if page != nil {
-			return page, false
-		}
-	}
-	for _, group := range reply.Groups {
-		page = &record.Page{}
-		if data, isMatch := s.scheme.Open(network, s.position, group); isMatch && codec.Decode(data, page) == nil {
-			if len(known) < maxKnownPageCount {
-				known[s.lookup.digester.ComputeHash(data)] = page
-			}
-			return page, false
-		}
-	}
-	return nil, false
 }

@@ -6,6 +6,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -161,7 +162,9 @@ func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query, nee
 		s.viewRequests.Add(s.router, to, roundTrip)
 	}
 	if query.Read != nil {
-		state.isWaiting, state.wasRead = true, true
+		if state.isWaiting, state.wasRead = true, true; query.Read.NeedsDigests {
+			query.Read.Salt = record.NewPageSalt()
+		}
 		query.Prefix = keyspace.NewPrefix(s.position, max(query.Prefix.Len(), state.minPrefixLength))
 		s.reads.Add(s.router, to, roundTrip)
 	}

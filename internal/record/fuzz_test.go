@@ -25,7 +25,11 @@ func newSignedRecord(scheme record.Scheme) record.Record {
 }
 
 func FuzzPage(f *testing.F) {
-	codectest.FuzzRoundTrip(f, record.NewPage([]record.Record{newSignedRecord(v1.Scheme{})}, true))
+	page := record.NewPage([]record.Record{newSignedRecord(v1.Scheme{})}, true)
+	withoutLease := page.Claims[0]
+	withoutLease.Serial += 100
+	page.Claims = append(page.Claims, withoutLease)
+	codectest.FuzzRoundTrip(f, page)
 }
 
 // FuzzValidateBatch covers the entry parsers of both schemes. The fuzzer cannot

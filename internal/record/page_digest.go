@@ -1,6 +1,7 @@
 package record
 
 import (
+	"crypto/rand"
 	"crypto/sha256"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -8,12 +9,30 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 )
 
-// PageLabel tells apart the positions under one prefix without revealing them.
-type PageLabel [4]byte
+// PageLabel tells apart the positions under one prefix. A collision costs the
+// reader a read of the groups.
+type PageLabel [2]byte
 
-// PageHash identifies an encoded Page, in any keyspace. It is long enough that a
-// server cannot forge a page with the hash of another.
-type PageHash [12]byte
+// GetPageLabel returns the last bytes of position.
+func GetPageLabel(position keyspace.Position) PageLabel {
+	return PageLabel(position[len(position)-len(PageLabel{}):])
+}
+
+// PageSalt is a secret between a reader and one server. Another server therefore
+// cannot forge a page with the PageHash of that server's page.
+type PageSalt [4]byte
+
+// NewPageSalt returns an unpredictable salt.
+func NewPageSalt() (salt PageSalt) {
+	rand.Read(salt[:])
+	return salt
+}
+
+// Code implements codec.Value.
+func (salt *PageSalt) Code(c *codec.Codec) { c.Fixed(salt[:]) }
+
+// PageHash identifies an encoded Page under one salt, in any keyspace.
+type PageHash [4]byte
 
 // PageDigest stands for a Group in a reply. A reader that has the page with this
 // hash, or whose key has another label, needs no more.
@@ -22,39 +41,27 @@ type PageDigest struct {
 	Hash  PageHash
 }
 
-// PageDigester computes labels and hashes without allocating. It is not safe for concurrent use.
-type PageDigester struct {
-	// label and hash are preimages that lack their value.
-	label, hash []byte
-}
-
-// NewPageDigester returns a digester for network.
-func NewPageDigester(network identity.NetworkID) *PageDigester {
-	empty := codec.Func(func(*codec.Codec) {})
-	return &PageDigester{network.NewPreimage("page-label", empty), network.NewPreimage("page", empty)}
-}
-
-// hashAfter hashes prefix and value, and keeps the capacity that they need in prefix.
-func hashAfter(prefix *[]byte, value []byte) [sha256.Size]byte {
-	preimage := append(*prefix, value...)
-	*prefix = preimage[:len(*prefix)]
-	return sha256.Sum256(preimage)
-}
-
-// ComputeLabel returns the label of position.
-func (d *PageDigester) ComputeLabel(position keyspace.Position) PageLabel {
-	hash := hashAfter(&d.label, position[:])
-	return PageLabel(hash[:])
-}
-
-// ComputeHash returns the hash of an encoded Page.
-func (d *PageDigester) ComputeHash(page []byte) PageHash {
-	hash := hashAfter(&d.hash, page)
-	return PageHash(hash[:])
-}
-
 // Code implements codec.Value.
 func (digest *PageDigest) Code(c *codec.Codec) {
 	c.Fixed(digest.Label[:])
 	c.Fixed(digest.Hash[:])
+}
+
+// PageHasher computes the hashes of one salt. It is not safe for concurrent use.
+type PageHasher struct {
+	// prefix is the preimage without the page.
+	prefix []byte
+}
+
+// NewPageHasher returns a hasher for network and salt.
+func NewPageHasher(network identity.NetworkID, salt PageSalt) PageHasher {
+	return PageHasher{network.NewPreimage("page", &salt)}
+}
+
+// ComputeHash returns the hash of an encoded Page.
+func (h *PageHasher) ComputeHash(page []byte) PageHash {
+	preimage := append(h.prefix, page...)
+	h.prefix = preimage[:len(h.prefix)] // keeps the capacity
+	hash := sha256.Sum256(preimage)
+	return PageHash(hash[:])
 }

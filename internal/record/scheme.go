@@ -66,9 +66,30 @@ func (page *Page) Fill(records []Record, hasMore bool) {
 
 // Code implements codec.Value.
 func (page *Page) Code(c *codec.Codec) {
-	codec.Slice(c, &page.Claims, MaxPageSize)
 	codec.Pointers(c, &page.Leases, MaxPageSize)
+	codec.SliceFunc(c, &page.Claims, MaxPageSize, func(claim *Claim) { page.codeClaim(c, claim) })
 	c.Flags(&page.HasMore)
+}
+
+// codeClaim names the claim's provider and serial by a lease of the page, if one covers it.
+func (page *Page) codeClaim(c *codec.Codec, claim *Claim) {
+	leaseNumber := 0
+	if c.IsEncoding() {
+		leaseNumber = 1 + slices.IndexFunc(page.Leases, func(lease *Lease) bool { return lease.Covers(claim.ClaimID) })
+	}
+	switch codec.Uint(c, &leaseNumber); {
+	case leaseNumber == 0:
+		claim.Code(c)
+	case leaseNumber > len(page.Leases) || len(page.Leases[leaseNumber-1].Serials) == 0:
+		c.Fail("a claim names lease %d of %d, expected a lease with serials", leaseNumber, len(page.Leases))
+	default:
+		lease := page.Leases[leaseNumber-1]
+		offset := claim.Serial - lease.Serials[0].First
+		if codec.Uint(c, &offset); c.IsDecoding() {
+			claim.ClaimID = ClaimID{lease.Provider, lease.Serials[0].First + offset}
+		}
+		c.Fixed(claim.Signature[:])
+	}
 }
 
 // Group is a sealed Page. Its format belongs to the scheme.

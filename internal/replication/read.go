@@ -92,11 +92,11 @@ func narrowAuthority(keys keyspace.Set, prefix keyspace.Prefix) keyspace.Set {
 // readPages adds to reply a group or a digest for each position under prefix. It blocks.
 func (h *Holder) readPages(network identity.NetworkID, prefix keyspace.Prefix, read *wire.Read, pageSize int, cutoff int64, reply *wire.QueryReply) error {
 	var (
-		page     record.Page
-		digester *record.PageDigester
+		page   record.Page
+		hasher record.PageHasher
 	)
 	if read.NeedsDigests {
-		digester, reply.Digests = record.NewPageDigester(network), make([]record.PageDigest, 0, 2*anonymityKeyCount)
+		hasher, reply.Digests = record.NewPageHasher(network, read.Salt), make([]record.PageDigest, 0, 2*anonymityKeyCount)
 	} else {
 		reply.Groups = make([]record.Group, 0, 2*anonymityKeyCount)
 	}
@@ -110,7 +110,7 @@ func (h *Holder) readPages(network identity.NetworkID, prefix keyspace.Prefix, r
 		page.Fill(records, hasMore)
 		encoded = codec.Append(encoded[:0], &page)
 		if size += len(encoded); read.NeedsDigests {
-			reply.Digests = append(reply.Digests, record.PageDigest{Label: digester.ComputeLabel(records[0].Position), Hash: digester.ComputeHash(encoded)})
+			reply.Digests = append(reply.Digests, record.PageDigest{Label: record.GetPageLabel(records[0].Position), Hash: hasher.ComputeHash(encoded)})
 		} else {
 			reply.Groups = append(reply.Groups, h.Scheme.Seal(network, records[0].Position, encoded))
 		}

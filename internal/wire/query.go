@@ -51,6 +51,8 @@ type Read struct {
 	After *record.ClaimID
 	// NeedsDigests asks for a PageDigest in place of each group.
 	NeedsDigests bool
+	// Salt is that of the digests. It must be new for each server.
+	Salt record.PageSalt
 }
 
 // Code implements codec.Value.
@@ -58,7 +60,9 @@ func (m *Read) Code(c *codec.Codec) {
 	m.ReaderVersion.Code(c)
 	codec.Bytes(c, &m.Multihash, record.MaxMultihashLength)
 	codec.Optional(c, &m.After)
-	c.Flags(&m.NeedsDigests)
+	if c.Flags(&m.NeedsDigests); m.NeedsDigests {
+		m.Salt.Code(c)
+	}
 }
 
 // RoundTrip is a server's measured round trip to another, in milliseconds. 0 is unknown.
@@ -136,7 +140,7 @@ func (m *Query) GetExpectedRoundTrip() time.Duration { return m.ExpectedRoundTri
 // GetExpectedReplySize estimates the encoded reply to an anonymous request, so
 // that the transport can pad a first request enough to be answered at once.
 func GetExpectedReplySize(request Message) int {
-	const headerSize, contactSize, viewSize, pageSize, digestsSize, nextHopCount = 50, 44, 3000, 400, 200, 6
+	const headerSize, contactSize, viewSize, pageSize, digestsSize, nextHopCount = 50, 44, 3000, 400, 100, 6
 	query, isQuery := request.(*Query)
 	if !isQuery {
 		return MaxContactCount * contactSize

@@ -89,6 +89,10 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		if value.Count == 0 {
 			*value = Digest{}
 		}
+	case *Read:
+		if !value.NeedsDigests {
+			value.Salt = record.PageSalt{}
+		}
 	case *Query:
 		value.ExpectedRoundTrip, value.ExpectedGroupsSize = 0, 0 // not encoded
 	case *History:

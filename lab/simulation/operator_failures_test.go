@@ -201,7 +201,7 @@ func TestReplyForKeyWith30000ProvidersIsOnePage(t *testing.T) {
 	read := &wire.Read{ReaderVersion: oldVersion, Multihash: records[0].Entry.Key}
 	reply, err := n.sendRequest(n.oldClient, server, &wire.Query{Context: wire.Context{Keyspace: oldVersion}, Read: read})
 	storetest.RequireNoError(t, err)
-	const minRecordSize, maxRecordSize = 200, 300
+	const minRecordSize, maxRecordSize = 160, 200 // a record has an id and two signatures
 	if size := len(wire.Encode(reply)); size < record.MaxPageSize*minRecordSize || size > record.MaxPageSize*maxRecordSize {
 		t.Errorf("the reply has %d bytes, expected one page of %d records", size, record.MaxPageSize)
 	}
