@@ -25,6 +25,20 @@ type renewal struct {
 	readTime time.Duration
 }
 
+// DrawRenewalPeriod returns the time from a granted request to the next: at most interval.
+func DrawRenewalPeriod(h host.Host, interval time.Duration) time.Duration {
+	return interval*7/8 + host.Jitter(h, interval/10)
+}
+
+// DrawRetryDelay returns the delay after a failed renewal. It is longer if
+// isLeaseLost, because frequent retries then only add to an overload.
+func DrawRetryDelay(h host.Host, interval time.Duration, isLeaseLost bool) time.Duration {
+	if isLeaseLost {
+		return host.Jitter(h, interval)
+	}
+	return host.Jitter(h, interval/5)
+}
+
 func (m *Member) getDisk() wire.Disk {
 	return wire.Disk{Keyspace: m.config.Keyspace, Incarnation: m.state.incarnation, Counter: m.state.counter}
 }
@@ -77,15 +91,12 @@ func (m *Member) startRenewal(send renewalSender) {
 			if err == nil {
 				err = m.acceptGrant(request, grant, sendTime)
 			}
-			delay := interval*7/8 + host.Jitter(m.config.Host, interval/10) - (m.config.Host.Uptime() - sendTime)
+			delay := DrawRenewalPeriod(m.config.Host, interval) - (m.config.Host.Uptime() - sendTime)
 			if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure && failure.Reason == wire.FailureStaleDisk {
 				m.reincarnate()
 			}
 			if err != nil || m.fenceEpoch > m.state.knownEpoch {
-				// Once the lease is lost, haste only adds to an overload.
-				if delay = host.Jitter(m.config.Host, interval/5); m.renewal.isFailing {
-					delay = host.Jitter(m.config.Host, interval)
-				}
+				delay = DrawRetryDelay(m.config.Host, interval, m.renewal.isFailing)
 			}
 			m.finishRenewal(err, max(delay, 0))
 		})

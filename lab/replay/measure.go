@@ -8,19 +8,17 @@ import (
 	"time"
 )
 
-func (r *replay) measure() (*Result, error) {
+func (r *replay) measure() (result *Result, err error) {
 	result, startTime := &Result{}, time.Now()
-	for float64(r.countLeased()) < minLeasedShare*float64(r.ServerCount) {
-		if _, err := r.collectCounts(reportInterval); err != nil {
-			return nil, err
-		}
-		if elapsed := time.Since(startTime); elapsed > r.JoinDuration+joinLeaseCount*r.Parameters.MembershipLease {
-			return nil, fmt.Errorf("only %d of %d servers have their leases after %v", r.countLeased(), r.ServerCount, elapsed.Round(time.Second))
-		}
+	hasJoined := func() bool { return float64(r.countLeased()) >= minLeasedShare*float64(r.ServerCount) }
+	if result.Join, err = r.measureStage(r.JoinDuration+joinLeaseCount*r.Parameters.MembershipLease, hasJoined); err != nil {
+		return nil, err
 	}
-	result.JoinSeconds = time.Since(startTime).Seconds()
-	var err error
-	if result.Steady, err = r.measureStage(); err != nil {
+	if result.JoinSeconds = time.Since(startTime).Seconds(); !hasJoined() {
+		return nil, fmt.Errorf("only %d of %d servers have their leases after %.0f s: %v", r.countLeased(), r.ServerCount, result.JoinSeconds, result.Join)
+	}
+	stageDuration, isNeverDone := stageLeaseCount*r.Parameters.MembershipLease, func() bool { return false }
+	if result.Steady, err = r.measureStage(stageDuration, isNeverDone); err != nil {
 		return nil, err
 	}
 	index := slices.IndexFunc(r.coordinators, func(w *worker) bool { return w.last.IsLeader })
@@ -31,8 +29,8 @@ func (r *replay) measure() (*Result, error) {
 	if err := r.coordinators[index].command.Process.Kill(); err != nil {
 		return nil, err
 	}
-	result.LeaderCrash, err = r.measureStage()
-	result.Passed = result.Steady.LapseCount+result.LeaderCrash.LapseCount == 0
+	result.LeaderCrash, err = r.measureStage(stageDuration, isNeverDone)
+	result.Passed = result.Join.LapseCount+result.Steady.LapseCount+result.LeaderCrash.LapseCount == 0 && hasJoined()
 	return result, err
 }
 
@@ -43,14 +41,15 @@ func (r *replay) countLeased() (count int) {
 	return count
 }
 
-func (r *replay) measureStage() (stage Stage, err error) {
+// measureStage measures for maxDuration, or until isDone returns true.
+func (r *replay) measureStage(maxDuration time.Duration, isDone func() bool) (stage Stage, err error) {
 	var total counts
-	var cpuTimes []time.Duration
-	for _, w := range r.coordinators {
-		cpuTimes = append(cpuTimes, w.last.CPUTime)
+	cpuTimes := map[*worker]time.Duration{}
+	for _, w := range slices.Concat(r.coordinators, r.servers) {
+		cpuTimes[w] = w.last.CPUTime
 	}
 	startTime := time.Now()
-	for time.Since(startTime) < 3*r.Parameters.MembershipLease {
+	for time.Since(startTime) < maxDuration && !isDone() {
 		collected, err := r.collectCounts(reportInterval)
 		if err != nil {
 			return stage, err
@@ -62,8 +61,11 @@ func (r *replay) measureStage() (stage Stage, err error) {
 		GrantsPerSecond: float64(total.GrantCount) / seconds, LapseCount: total.LapseCount,
 		MeanDelayMilliseconds: 1000 * total.TotalDelay.Seconds() / float64(max(total.GrantCount, 1)), MaxDelayMilliseconds: 1000 * total.MaxDelay.Seconds(),
 	}
-	for index, w := range r.coordinators {
-		stage.CoreCounts = append(stage.CoreCounts, (w.last.CPUTime-cpuTimes[index]).Seconds()/seconds)
+	for _, w := range r.coordinators {
+		stage.CoreCounts = append(stage.CoreCounts, (w.last.CPUTime-cpuTimes[w]).Seconds()/seconds)
+	}
+	for _, w := range r.servers {
+		stage.ServerCoreCount += (w.last.CPUTime - cpuTimes[w]).Seconds() / seconds
 	}
 	slices.Sort(stage.CoreCounts)
 	slices.Reverse(stage.CoreCounts)

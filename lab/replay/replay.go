@@ -1,6 +1,6 @@
 // Package replay loads real coordinators with the renewals and churn of many
 // servers, over real sockets, and crashes their leader under that load. Each
-// server is the product's membership code with a key and a socket of its own.
+// server has a key and sockets of its own.
 package replay
 
 import (
@@ -30,6 +30,8 @@ const (
 	minLeasedShare = 0.99
 	// joinLeaseCount bounds the wait for the last joins, in leases.
 	joinLeaseCount = 12
+	// stageLeaseCount is the duration of each later stage, in leases.
+	stageLeaseCount = 3
 )
 
 // Config describes one replay.
@@ -44,7 +46,7 @@ type Config struct {
 	OnProgress func(line string)
 }
 
-// Stage is the load during three leases.
+// Stage is the load during the joins, or during three leases.
 type Stage struct {
 	GrantsPerSecond       float64 `json:"grants_per_second"`
 	MeanDelayMilliseconds float64 `json:"mean_delay_ms"`
@@ -54,24 +56,27 @@ type Stage struct {
 	LapseCount int `json:"lapse_count"`
 	// CoreCounts has the CPU use of each coordinator, highest first.
 	CoreCounts []float64 `json:"coordinator_cores"`
+	// ServerCoreCount is the CPU use of all replayed servers.
+	ServerCoreCount float64 `json:"server_cores"`
 }
 
 // Result is the outcome of a replay.
 type Result struct {
-	// Passed means that no lease lapsed once the servers had joined.
+	// Passed means that no lease lapsed in any stage.
 	Passed      bool    `json:"passed"`
 	JoinSeconds float64 `json:"join_s"`
+	Join        Stage   `json:"join"`
 	Steady      Stage   `json:"steady"`
 	LeaderCrash Stage   `json:"leader_crash"`
 }
 
 func (s Stage) String() string {
-	return fmt.Sprintf("%.0f grants/s, delay %.1f ms on average and %.0f ms at most, %d lapsed leases, coordinator cores %.1f",
-		s.GrantsPerSecond, s.MeanDelayMilliseconds, s.MaxDelayMilliseconds, s.LapseCount, s.CoreCounts)
+	return fmt.Sprintf("%.0f grants/s, delay %.1f ms on average and %.0f ms at most, %d lapsed leases, coordinator cores %.1f, server cores %.1f",
+		s.GrantsPerSecond, s.MeanDelayMilliseconds, s.MaxDelayMilliseconds, s.LapseCount, s.CoreCounts, s.ServerCoreCount)
 }
 
 func (r *Result) String() string {
-	return fmt.Sprintf("The servers had joined after %.0f s.\nSteady: %v\nAfter a crash of the leader: %v\n", r.JoinSeconds, r.Steady, r.LeaderCrash)
+	return fmt.Sprintf("The servers had joined after %.0f s.\nWhile joining: %v\nSteady: %v\nAfter a crash of the leader: %v\n", r.JoinSeconds, r.Join, r.Steady, r.LeaderCrash)
 }
 
 type worker struct {
@@ -129,12 +134,9 @@ func (r *replay) startWorkers(directory string) error {
 			return err
 		}
 	}
-	loaded := *network
-	loaded.RenewInterval = time.Duration(float64(network.RenewInterval) / r.LoadFactor)
 	workerCount := (r.ServerCount + serversPerWorker - 1) / serversPerWorker
 	for index := range workerCount {
-		j := job{Network: &loaded, ServerCount: (r.ServerCount + index) / workerCount, JoinDuration: r.JoinDuration, LoadFactor: r.LoadFactor}
-		j.FirstShare, j.EndShare = float64(index)/float64(workerCount), float64(index+1)/float64(workerCount)
+		j := job{Network: network, ServerCount: (r.ServerCount + index) / workerCount, JoinDuration: r.JoinDuration, LoadFactor: r.LoadFactor}
 		if err := r.startWorker(&r.servers, j, 2); err != nil {
 			return err
 		}

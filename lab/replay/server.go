@@ -1,18 +1,18 @@
 package replay
 
 import (
-	"log/slog"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/census"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/eventloop"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
-	"github.com/wayfern/wayfern/internal/store/memory"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -30,12 +30,26 @@ func (c *counts) add(other counts) {
 	c.TotalDelay, c.MaxDelay = c.TotalDelay+other.TotalDelay, max(c.MaxDelay, other.MaxDelay)
 }
 
-// server is the membership side of an upgraded server, with its own key and socket.
+// censusReport is that of a server with 30 clients, half of them upgraded.
+var censusReport = census.Report{
+	{Version: world.OldVersion, Clients: 15 * census.ClientWeight, Lookups: 1000},
+	{Version: world.NewVersion, Clients: 15 * census.ClientWeight, Lookups: 1000},
+}
+
+// server sends the renewals of an upgraded server from its own key and sockets.
+// It shares the product's schedule and choice of a coordinator. It verifies no
+// view and has no disk, which would cost several times the coordinators' work.
 type server struct {
 	*eventloop.Loop
 	network    *config.Network
 	loadFactor float64
-	members    []*membership.Member
+
+	// Only the loop uses these fields.
+	client *membership.Client
+	// leases has the next request of each keyspace.
+	leases         [world.NewVersion]wire.CompanionRenewal
+	policySequence uint64
+	grantTime      time.Time
 
 	mutex     sync.Mutex
 	counts    counts
@@ -47,23 +61,63 @@ func startServer(network *config.Network, key identity.Key, loadFactor float64) 
 	if err != nil {
 		return nil, err
 	}
-	s := &server{Loop: loop, network: network, loadFactor: loadFactor}
+	s := &server{Loop: loop, network: network, loadFactor: loadFactor, grantTime: time.Now()}
+	loop.SetHandler(s)
 	loop.Post(func() {
-		directory, client := membership.NewDirectory(network), membership.NewClient(s, network.Coordinators)
-		for version := keyspace.BaseVersion; version <= world.NewVersion; version++ {
-			// An empty state always loads.
-			member, _ := membership.NewMember(membership.Config{
-				Host: s, Network: network, Directory: directory, Client: client, Self: identity.Endpoint{ID: key.ID(), Address: loop.Address()},
-				Keyspace: version, Software: world.NewVersion, State: memory.NewState(), Logger: slog.New(slog.DiscardHandler),
-			})
-			s.members = append(s.members, member)
+		s.client = membership.NewClient(s, network.Coordinators)
+		for index := range s.leases {
+			s.leases[index].Disk = wire.Disk{Keyspace: keyspace.BaseVersion + keyspace.Version(index), Incarnation: s.Random().Uint64()} //nolint:gosec // 0 or 1
 		}
-		loop.SetHandler(s)
+		// A worker starts its servers in bursts.
+		s.AfterFunc(rand.N(reportInterval), func() { s.renewLeases(false) })
 	})
 	return s, nil
 }
 
-// HandleRequest answers the health queries of the server itself and of the leader.
+// renewLeases sends one request for both keyspaces if isJoint, and else one for
+// each, as a server does at its start and after a failure.
+func (s *server) renewLeases(isJoint bool) {
+	requests := []*wire.Renew{s.newRenew(s.leases[0]), s.newRenew(s.leases[1])}
+	if requests[0].Report = censusReport; isJoint {
+		requests[0].Companion, requests = new(s.leases[1]), requests[:1]
+	}
+	sendTime, grantCount := time.Now(), 0
+	host.ForEach(len(requests), len(requests), func(index int, finish func()) {
+		// The load factor shortens the time between renewals, but no timeout.
+		membership.CallCoordinator(s.client, requests[index], s.network.RenewInterval, func(grant *wire.Grant, _ error) {
+			for ; grant != nil; grant, index = grant.Companion, index+1 {
+				s.acceptGrant(&s.leases[index], grant, sendTime)
+				grantCount++
+			}
+			finish()
+		})
+	}, func() {
+		isGranted := grantCount == len(s.leases)
+		delay := time.Duration(float64(membership.DrawRenewalPeriod(s, s.network.RenewInterval))/s.loadFactor) - time.Since(sendTime)
+		if !isGranted {
+			delay = membership.DrawRetryDelay(s, s.network.RenewInterval, time.Since(s.grantTime) >= s.network.MembershipLease)
+		}
+		s.AfterFunc(delay, func() { s.renewLeases(isGranted) })
+	})
+}
+
+func (s *server) newRenew(lease wire.CompanionRenewal) *wire.Renew {
+	return &wire.Renew{Disk: lease.Disk, Address: s.Address(), Software: world.NewVersion, ViewEpoch: lease.ViewEpoch, PolicySequence: s.policySequence}
+}
+
+func (s *server) acceptGrant(lease *wire.CompanionRenewal, grant *wire.Grant, sendTime time.Time) {
+	lease.Disk.Counter++
+	if grant.View != nil {
+		lease.ViewEpoch = grant.View.Epoch
+	}
+	if grant.Policy != nil {
+		s.policySequence = grant.Policy.Sequence
+	}
+	s.grantTime = time.Now()
+	s.recordGrant(lease.Disk.Keyspace, sendTime)
+}
+
+// HandleRequest answers the health queries of the coordinators.
 func (*server) HandleRequest(_ host.Caller, request wire.Message, reply func(wire.Message)) {
 	if query, isQuery := request.(*wire.Query); isQuery {
 		reply(&wire.QueryReply{Context: wire.Context{Keyspace: query.Context.Keyspace}})
@@ -72,24 +126,7 @@ func (*server) HandleRequest(_ host.Caller, request wire.Message, reply func(wir
 	}
 }
 
-// Call counts the grants. The load factor shortens the time between renewals, but no timeout.
-func (s *server) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
-	sendTime := time.Now()
-	return s.Loop.Call(to, request, time.Duration(s.loadFactor*float64(timeout)), func(reply wire.Message, err error) {
-		if grant, isGrant := reply.(*wire.Grant); isGrant {
-			renewal := request.(*wire.Renew)
-			if s.recordGrant(renewal.Disk.Keyspace, sendTime); grant.Companion != nil {
-				s.recordGrant(renewal.Companion.Disk.Keyspace, sendTime)
-			}
-		}
-		done(reply, err)
-	})
-}
-
 func (s *server) recordGrant(version keyspace.Version, sendTime time.Time) {
-	for _, member := range s.members {
-		member.RecordRead() // as on a server with readers, which needs no query of its own
-	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	delay := time.Since(sendTime)

@@ -2,7 +2,6 @@ package replay
 
 import (
 	"context"
-	"encoding/binary"
 	"encoding/gob"
 	"errors"
 	"fmt"
@@ -19,7 +18,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/node"
-	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
@@ -38,11 +36,9 @@ type job struct {
 	Address       netip.AddrPort
 	DataDirectory string
 
-	ServerCount int
-	// The servers have positions from FirstShare to EndShare of the keyspace.
-	FirstShare, EndShare float64
-	JoinDuration         time.Duration
-	// LoadFactor is already applied to the RenewInterval and ChurnRate of Network.
+	ServerCount  int
+	JoinDuration time.Duration
+	// LoadFactor is already applied to the ChurnRate of Network.
 	LoadFactor float64
 }
 
@@ -79,8 +75,10 @@ func ServeIfWorker() {
 func sendReports(newReport func() (report, error)) error {
 	encoder := gob.NewEncoder(os.Stdout)
 	for range time.Tick(reportInterval) {
+		var usage syscall.Rusage
 		r, err := newReport()
-		if err == nil {
+		if err = errors.Join(err, syscall.Getrusage(syscall.RUSAGE_SELF, &usage)); err == nil {
+			r.CPUTime = time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 			err = encoder.Encode(r)
 		}
 		if err != nil {
@@ -100,12 +98,8 @@ func runCoordinator(j job) error {
 		return err
 	}
 	return sendReports(func() (report, error) {
-		var usage syscall.Rusage
-		if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
-			return report{}, err
-		}
 		status, err := coordinator.GetStatus(context.Background())
-		return report{IsLeader: status.IsLeader, CPUTime: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}, err
+		return report{IsLeader: status.IsLeader}, err
 	})
 }
 
@@ -116,8 +110,6 @@ func runServers(j job) error {
 	if err := errors.Join(syscall.Setpgid(0, 0), syscall.Setpriority(syscall.PRIO_PGRP, 0, serverNiceness)); err != nil {
 		return fmt.Errorf("lower the priority of the servers: %w", err)
 	}
-	// The servers of a worker are neighbours, so they verify each view only once.
-	simulation.EnableSignatureCache()
 	var servers []*server
 	startTime, owedCrashCount := time.Now(), rand.Float64()
 	return sendReports(func() (r report, err error) {
@@ -139,7 +131,7 @@ func runServers(j job) error {
 			servers = slices.Delete(servers, index, index+1)
 		}
 		for len(servers) < int(progress*float64(j.ServerCount)) {
-			added, err := startServer(j.Network, j.drawKey(), j.LoadFactor)
+			added, err := startServer(j.Network, identity.GenerateKey(), j.LoadFactor)
 			if err != nil {
 				return r, err
 			}
@@ -147,16 +139,6 @@ func runServers(j job) error {
 		}
 		return r, nil
 	})
-}
-
-func (j job) drawKey() identity.Key {
-	for {
-		key := identity.GenerateKey()
-		position := key.ID().Position()
-		if share := float64(binary.BigEndian.Uint32(position[:])) / (1 << 32); j.FirstShare <= share && share < j.EndShare {
-			return key
-		}
-	}
 }
 
 // drawLoopbackAddress spreads servers over many subnets, as on the Internet, where
