@@ -12,7 +12,8 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// signer collects and caches the leader's certificates.
+// signer collects and caches the certificates of this coordinator's replies. Any
+// coordinator may do so, because a signature only attests committed state.
 type signer struct {
 	// cache has the latest certification of each policy and of each prefix. The
 	// epoch in its keys is 0, so that a region's next view evicts the last.
@@ -43,107 +44,124 @@ func (c *certification) finish(isCertified bool) {
 	}
 }
 
-// certifyView starts to certify a current view, unless that has been done.
-func (l *leader) certifyView(id view.ID) *certification {
-	return l.certify(subject{viewID: id}, func(c *certification) {
-		c.view = l.findView(id)
-		c.certificate, c.preimage = &c.view.Certificate, c.view.NewPreimage(l.network.ID)
-	})
-}
-
-// certifyPolicy is certifyView for one of the last two policies.
-func (l *leader) certifyPolicy(p policy.Policy) *certification {
-	return l.certify(subject{isPolicy: true, policySequence: p.Sequence}, func(c *certification) {
-		c.policy = new(p)
-		c.certificate, c.preimage = &c.policy.Certificate, p.NewPreimage(l.network.ID)
-		c.isCertified = p.Sequence == 0
-	})
-}
-
-func (l *leader) certify(s subject, fill func(*certification)) *certification {
+// certify starts to certify s, which exists in epoch, unless that has been done.
+func (c *Coordinator) certify(s subject, epoch view.Epoch) *certification {
 	key := s
 	key.viewID.Epoch = 0
-	if cached := l.signer.cache[key]; cached != nil && cached.subject == s && !cached.hasFailed {
+	if cached := c.signer.cache[key]; cached != nil && cached.subject == s && !cached.hasFailed {
 		return cached
 	}
-	c := &certification{subject: s}
-	l.signer.cache[key] = c
-	if fill(c); !c.isCertified {
-		l.addEndorsement(c, l.index, l.key.Sign(c.preimage))
-	}
-	if !c.isCertified {
-		l.signer.queued = append(l.signer.queued, c)
-		l.signer.timer.Schedule(0)
-	}
-	return c
-}
-
-func (l *leader) addEndorsement(c *certification, index int, signature identity.Signature) {
-	*c.certificate = append(*c.certificate, identity.Endorsement{Index: index, Signature: signature})
-	if len(*c.certificate) == l.network.Coordinators.GetMajority() {
-		slices.SortFunc(*c.certificate, func(a, b identity.Endorsement) int { return cmp.Compare(a.Index, b.Index) })
-		c.finish(true)
-	}
-}
-
-func (l *leader) requestSignatures() {
-	queued := l.signer.queued
-	l.signer.queued = nil
-	for batch := range slices.Chunk(queued, maxSubjectCount) {
-		request := signingRequest{epoch: l.roster.GetEpoch()}
-		for _, c := range batch {
-			request.subjects = append(request.subjects, c.subject)
+	started := &certification{subject: s}
+	c.signer.cache[key] = started
+	// A server whose shard lags must have time to ask another coordinator.
+	c.awaitEpoch(epoch, c.network.RenewInterval/4, func(isApplied bool) {
+		switch {
+		case !isApplied || !c.loadSubject(started):
+			started.finish(false)
+		case s.isPolicy && s.policySequence == 0:
+			started.finish(true) // every peer knows the genesis policy
+		default:
+			c.signer.queued = append(c.signer.queued, started)
+			c.signer.timer.Schedule(0)
 		}
-		payload, count := codec.Encode(&request), len(l.network.Coordinators)
+	})
+	return started
+}
+
+// loadSubject fills in the content of target, and reports whether this coordinator's roster has it.
+func (c *Coordinator) loadSubject(target *certification) bool {
+	if target.subject.isPolicy {
+		found, isKnown := c.roster.FindPolicy(target.subject.policySequence)
+		target.policy, target.certificate, target.preimage = &found, &found.Certificate, found.NewPreimage(c.network.ID)
+		return isKnown
+	}
+	id := target.subject.viewID
+	found := c.roster.GetMembership(id.Keyspace).FindView(id.Prefix.First(), id.Epoch)
+	if found == nil || found.ID != id {
+		return false
+	}
+	target.view, target.certificate, target.preimage = found, &found.Certificate, found.NewPreimage(c.network.ID)
+	return true
+}
+
+func (c *Coordinator) requestSignatures() {
+	queued := c.signer.queued
+	c.signer.queued = nil
+	for batch := range slices.Chunk(queued, maxSubjectCount) {
+		request, preimages := signingRequest{epoch: c.roster.GetEpoch()}, make([][]byte, len(batch))
+		for i, target := range batch {
+			request.subjects, preimages[i] = append(request.subjects, target.subject), target.preimage
+		}
+		payload, count := codec.Encode(&request), len(c.network.Coordinators)
 		host.ForEach(count, count, func(index int, finish func()) {
-			if index == l.index {
-				finish()
-				return
-			}
-			l.callService(index, serviceSigning, payload, l.network.RenewInterval, func(reply []byte, err error) {
-				if err == nil {
-					l.acceptSignatures(batch, index, reply)
+			accept := func(signatures signingReply) {
+				for i, signature := range signatures {
+					c.addEndorsement(batch[i], index, signature)
 				}
 				finish()
+			}
+			if index == c.index {
+				c.signPreimages(preimages, accept)
+				return
+			}
+			c.callService(index, serviceSigning, payload, c.network.RenewInterval, func(reply []byte, err error) {
+				if err == nil && slices.ContainsFunc(batch, isUncertified) {
+					c.verifySignatures(preimages, index, reply, accept)
+				} else {
+					finish()
+				}
 			})
 		}, func() {
-			for _, c := range batch {
-				if !c.isCertified {
-					c.finish(false)
+			for _, target := range batch {
+				if isUncertified(target) {
+					target.finish(false)
 				}
 			}
 		})
 	}
 }
 
-func (l *leader) acceptSignatures(batch []*certification, index int, reply []byte) {
+func isUncertified(target *certification) bool { return !target.isCertified }
+
+// verifySignatures passes done the signatures in the reply of the coordinator
+// with index, or nil unless it has a valid one for each of preimages.
+func (c *Coordinator) verifySignatures(preimages [][]byte, index int, reply []byte, done func(signingReply)) {
 	var signatures signingReply
-	isValid := codec.Decode(reply, &signatures) == nil && len(signatures) == len(batch)
-	for i := 0; isValid && i < len(batch); i++ {
-		if c := batch[i]; !c.isCertified {
-			if isValid = l.network.Coordinators[index].ID.Verify(c.preimage, signatures[i]); isValid {
-				l.addEndorsement(c, index, signatures[i])
-			}
-		}
+	isValid := codec.Decode(reply, &signatures) == nil && len(signatures) == len(preimages)
+	messages := make([]identity.SignedMessage, len(preimages))
+	for i := 0; isValid && i < len(messages); i++ {
+		messages[i] = identity.SignedMessage{Signer: c.network.Coordinators[index].ID, Preimage: preimages[i], Signature: signatures[i]}
 	}
-	if !isValid {
-		l.logger.Error("a coordinator's signatures do not match this leader's state", "coordinator_index", index)
+	c.host.Offload(func() { isValid = isValid && identity.VerifyBatch(messages) }, func() {
+		if !isValid {
+			c.logger.Error("a coordinator's signatures do not match this coordinator's state", "coordinator_index", index)
+			signatures = nil
+		}
+		done(signatures)
+	})
+}
+
+func (c *Coordinator) addEndorsement(target *certification, index int, signature identity.Signature) {
+	if target.isCertified {
+		return
+	}
+	*target.certificate = append(*target.certificate, identity.Endorsement{Index: index, Signature: signature})
+	if len(*target.certificate) == c.network.Coordinators.GetMajority() {
+		slices.SortFunc(*target.certificate, func(a, b identity.Endorsement) int { return cmp.Compare(a.Index, b.Index) })
+		target.finish(true)
 	}
 }
 
-// replyWhenCertified replies with the result of newReply once all of needed are
-// certified, if this coordinator still leads.
-func (l *leader) replyWhenCertified(needed []*certification, reply func(wire.Message), newReply func() wire.Message) {
+// replyWhenCertified replies with the result of newReply once all of needed are certified.
+func replyWhenCertified(needed []*certification, reply func(wire.Message), newReply func() wire.Message) {
 	switch {
-	case l.leader != l:
-		reply(l.newRedirect())
 	case len(needed) == 0:
 		reply(newReply())
 	case needed[0].isCertified:
-		l.replyWhenCertified(needed[1:], reply, newReply)
+		replyWhenCertified(needed[1:], reply, newReply)
 	case needed[0].hasFailed:
 		reply(wire.NewFailure(wire.FailureBusy, "a majority of the coordinators did not sign in time"))
 	default:
-		needed[0].waiters = append(needed[0].waiters, func() { l.replyWhenCertified(needed, reply, newReply) })
+		needed[0].waiters = append(needed[0].waiters, func() { replyWhenCertified(needed, reply, newReply) })
 	}
 }

@@ -54,9 +54,10 @@ type Coordinator struct {
 	roster *roster.Roster
 	// leader is nil unless this coordinator leads.
 	leader *leader
-	// delayedSignings wait for this coordinator to apply their epoch.
-	delayedSignings []*delayedSigning
-	relay           relay
+
+	epochWaiters []*epochWaiter
+	signer       signer
+	relay        relay
 }
 
 // New loads the storage, which blocks, and starts the coordinator. It must be
@@ -77,6 +78,7 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 		return nil, fmt.Errorf("peer id %s is not one of the %d coordinators in the network file", c.key.ID(), count)
 	}
 	c.relay.timer = host.NewTimer(h, c.forwardRenewals)
+	c.signer = signer{cache: map[subject]*certification{}, timer: host.NewTimer(h, c.requestSignatures)}
 	var err error
 	c.node, err = consensus.New(consensus.Config{
 		Host:            host.Prioritize(h),

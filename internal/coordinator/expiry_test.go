@@ -41,8 +41,8 @@ func TestNoGrantWhileRemovalIsProposed(t *testing.T) {
 	var reply wire.Message
 	l.renew(s.endpoint.ID, s.newRenew(), true, func(message wire.Message) { reply = message })
 	c.waitUntil(time.Second, "a reply", func() bool { return reply != nil })
-	if grant := reply.(*wire.Grant); grant.IsSettled || s.getListing().GetJoinEpoch() == joinEpoch || grant.View.Epoch != s.getListing().GetJoinEpoch() {
-		t.Fatalf("got %+v, expected the grant of a new listing", grant)
+	if d := reply.(*decision); d.grant.IsSettled || s.getListing().GetJoinEpoch() == joinEpoch || d.needed[0].viewID.Epoch != s.getListing().GetJoinEpoch() {
+		t.Fatalf("got %+v, expected the grant of a new listing", d)
 	}
 }
 

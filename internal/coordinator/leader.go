@@ -34,14 +34,13 @@ type leader struct {
 	// removalCounts counts the removals in changes.
 	removalCounts [keyspace.MaxVersion + 1]int
 
-	// shards has the coordinators that take renewals, in the order of their key ranges.
+	// shards has the coordinators that take renewals.
 	shards []int
 	// subnetSizes caches countSubnetMembers within an epoch, or is nil.
 	subnetSizes map[subnetKey]int
 
 	commands commandQueue
 	observer observer
-	signer   signer
 }
 
 type serverKey struct {
@@ -72,11 +71,9 @@ func newLeader(c *Coordinator) *leader {
 		scanTime:     now,
 		leases:       map[*roster.Server]*lease{},
 		changes:      map[serverKey]*change{},
-		signer:       signer{cache: map[subject]*certification{}},
 	}
 	l.holdExpiries()
 	l.updateShards()
-	l.signer.timer = host.NewTimer(c.host, l.requestSignatures)
 	l.epochTimer = host.NewTimer(c.host, l.proposeEpoch)
 	l.epochTimer.Schedule(c.network.EpochInterval)
 	return l

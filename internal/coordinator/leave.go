@@ -26,8 +26,8 @@ func (l *leader) leave(id identity.PeerID, request *wire.Leave, reply func(wire.
 		pending.await(reply, func() { l.leave(id, request, reply) })
 		return
 	}
-	certified := l.certifyView(l.roster.GetMembership(key.keyspace).GetViewID(id.Position()))
-	l.replyWhenCertified([]*certification{certified}, reply, func() wire.Message { return &wire.LeaveReply{View: *certified.view} })
+	certified := l.certify(subject{viewID: l.roster.GetMembership(key.keyspace).GetViewID(id.Position())}, l.roster.GetEpoch())
+	replyWhenCertified([]*certification{certified}, reply, func() wire.Message { return &wire.LeaveReply{View: *certified.view} })
 }
 
 // checkRemainingMembers counts the removals that are not applied yet as done.

@@ -27,7 +27,7 @@ func (m *machine) Apply(data []byte) error {
 	if err := applyProposal(m.roster, data); err != nil {
 		return err
 	}
-	(*Coordinator)(m).resumeSignings()
+	(*Coordinator)(m).resumeEpochWaiters()
 	if m.leader != nil {
 		m.leader.finishEpoch()
 	}
@@ -49,7 +49,7 @@ func (m *machine) Restore(snapshot []byte) error {
 	restored, err := m.decodeSnapshot(snapshot)
 	if err == nil {
 		m.roster = restored
-		(*Coordinator)(m).resumeSignings()
+		(*Coordinator)(m).resumeEpochWaiters()
 	}
 	return err
 }

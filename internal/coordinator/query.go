@@ -56,8 +56,8 @@ func (l *leader) reportStatus(reply func(wire.Message)) {
 			status.Keyspaces = append(status.Keyspaces, counts)
 		}
 	}
-	installed := l.certifyPolicy(l.roster.GetInstalledPolicy())
-	l.replyWhenCertified([]*certification{installed}, reply, func() wire.Message {
+	installed := l.certify(subject{isPolicy: true, policySequence: l.roster.GetInstalledPolicy().Sequence}, status.Epoch)
+	replyWhenCertified([]*certification{installed}, reply, func() wire.Message {
 		status.InstalledPolicy = *installed.policy
 		return status
 	})

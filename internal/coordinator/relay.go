@@ -12,14 +12,12 @@ import (
 )
 
 const (
-	// maxRelayedCount keeps a batch without views within a few dozen datagrams.
+	// maxRelayedCount keeps a batch within a few dozen datagrams.
 	maxRelayedCount = 256
 	// A batch leaves at most 200 times per RenewInterval, and an unanswered renewal
 	// is forwarded again 10 times as rarely.
 	batchesPerInterval = 200
 	retriesPerInterval = 20
-	// maxGrantSize bounds one encoded reply.
-	maxGrantSize = 1 << 16
 )
 
 // relayedRenewal is a server's request on its way from a follower to the leader.
@@ -47,15 +45,13 @@ func (r *relayRequest) Code(c *codec.Codec) {
 	codec.Pointers(c, (*[]*relayedRenewal)(r), maxRelayedCount)
 }
 
-// relayReply has the encoded reply to each renewal, or nothing for one that waits for an epoch.
-type relayReply [][]byte
+// relayReply has a decision for each renewal.
+type relayReply []decision
 
-func (r *relayReply) Code(c *codec.Codec) {
-	codec.SliceFunc(c, (*[][]byte)(r), maxRelayedCount, func(reply *[]byte) { codec.Bytes(c, reply, maxGrantSize) })
-}
+func (r *relayReply) Code(c *codec.Codec) { codec.Slice(c, (*[]decision)(r), maxRelayedCount) }
 
 // relay is a follower's part in the renewals of its shard: it holds the servers'
-// sessions, dials new ones back, and leaves the leader only the decisions.
+// sessions, dials new ones back, certifies their views, and leaves the leader only the decisions.
 type relay struct {
 	queued []*relayedRenewal
 	timer  *host.Timer
@@ -113,8 +109,8 @@ func (c *Coordinator) deliverReplies(batch []*relayedRenewal, payload []byte) {
 	}
 	var unanswered []*relayedRenewal
 	for index, r := range batch {
-		if reply, err := wire.Decode(replies[index]); err == nil {
-			r.reply(reply)
+		if decided := &replies[index]; decided.grant != nil || decided.failure != nil {
+			c.sendDecision(decided, r.reply)
 		} else {
 			unanswered = append(unanswered, r)
 		}
@@ -128,8 +124,8 @@ func (c *Coordinator) deliverReplies(batch []*relayedRenewal, payload []byte) {
 	}
 }
 
-// handleRelay serves a batch as the leader. Joins wait for an epoch, so it replies
-// without them once the other renewals have had time for their signatures.
+// handleRelay serves a batch as the leader. It replies without deciding the
+// renewals that wait for an epoch, so that they delay no other.
 func (c *Coordinator) handleRelay(payload []byte, reply func(wire.Message)) {
 	var batch relayRequest
 	if err := codec.Decode(payload, &batch); err != nil {
@@ -137,30 +133,20 @@ func (c *Coordinator) handleRelay(payload []byte, reply func(wire.Message)) {
 		return
 	}
 	c.runOnLeader(nil, reply, func(l *leader) {
-		replies, remainingCount, isSent := make(relayReply, len(batch)), len(batch), false
-		send := func() {
-			if !isSent {
-				isSent = true
-				reply(&wire.Consensus{Payload: codec.Encode(&replies)})
-			}
-		}
+		replies := make(relayReply, len(batch))
 		for index, r := range batch {
-			answer := func(message wire.Message) {
-				if _, isRedirect := message.(*wire.Redirect); !isSent && !isRedirect {
-					replies[index] = wire.Encode(message)
-				}
-				if remainingCount--; remainingCount == 0 {
-					send()
-				}
+			if replies[index].failure = checkRenew(&r.request); replies[index].failure != nil {
+				continue
 			}
-			if failure := checkRenew(&r.request); failure != nil {
-				answer(failure)
-			} else {
-				l.renew(r.id, &r.request, r.isReachable, answer)
-			}
+			l.renew(r.id, &r.request, r.isReachable, func(message wire.Message) { // a later call has no effect
+				switch message := message.(type) {
+				case *decision:
+					replies[index] = *message
+				case *wire.Failure:
+					replies[index].failure = message
+				}
+			})
 		}
-		if !isSent {
-			c.host.AfterFunc(c.network.RenewInterval/retriesPerInterval, send)
-		}
+		reply(&wire.Consensus{Payload: codec.Encode(&replies)})
 	})
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/codec/codectest"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -82,4 +83,7 @@ func FuzzRelayRequest(f *testing.F) {
 	codectest.FuzzRoundTrip(f, &relayRequest{{request: request, isReachable: true}})
 }
 
-func FuzzRelayReply(f *testing.F) { codectest.FuzzRoundTrip(f, &relayReply{{1, 2}, {3}}) }
+func FuzzRelayReply(f *testing.F) {
+	granted := decision{grant: &wire.Grant{Epoch: 9}, needed: []subject{{isPolicy: true, policySequence: 1}, {viewID: view.ID{Keyspace: 2, Epoch: 7}}}}
+	codectest.FuzzRoundTrip(f, &relayReply{granted, {failure: wire.NewFailure(wire.FailureRefused, "refused")}, {}})
+}

@@ -64,7 +64,15 @@ func (l *leader) checkCounter(server *roster.Server, disk wire.Disk) *wire.Failu
 
 func (c *Coordinator) handleRenew(id identity.PeerID, request *wire.Renew, reply func(wire.Message)) {
 	if failure := checkRenew(request); failure != nil || c.leader != nil || !c.isSharded() {
-		c.runOnLeader(failure, reply, func(l *leader) { l.renew(id, request, false, reply) })
+		c.runOnLeader(failure, reply, func(l *leader) {
+			l.renew(id, request, false, func(message wire.Message) {
+				if decided, isDecision := message.(*decision); isDecision {
+					c.sendDecision(decided, reply)
+				} else {
+					reply(message)
+				}
+			})
+		})
 		return
 	}
 	// The server gives up on this coordinator after RenewInterval.
@@ -82,14 +90,22 @@ func isListedAs(server *roster.Server, endpoint identity.Endpoint, request *wire
 }
 
 // dialBack tells done whether the server answers at its address. A member that
-// nobody can reach would count against every quorum of its keys.
+// nobody can reach would count against every quorum of its keys. A second query
+// follows after half of the timeout, so that one lost call refuses no server.
 func (c *Coordinator) dialBack(endpoint identity.Endpoint, request *wire.Renew, done func(isReachable bool)) {
-	query := wire.NewHealthQuery(request.Disk.Keyspace, endpoint.ID.Position())
-	c.host.Call(endpoint, query, c.network.RenewInterval*3/4, func(_ wire.Message, err error) { done(!errors.Is(err, host.ErrTimeout)) })
+	query, timeout := wire.NewHealthQuery(request.Disk.Keyspace, endpoint.ID.Position()), c.network.RenewInterval*3/4
+	var cancelFirst, cancelSecond func()
+	finish := func(_ wire.Message, err error) {
+		cancelFirst()
+		cancelSecond()
+		done(!errors.Is(err, host.ErrTimeout))
+	}
+	cancelFirst = c.host.Call(endpoint, query, timeout, finish)
+	cancelSecond = c.host.AfterFunc(timeout/2, func() { cancelSecond = c.host.Call(endpoint, query, timeout/2, finish) })
 }
 
 // renew grants a lease, after listing the server if needed. isReachable means
-// that it has answered dialBack.
+// that it has answered dialBack. reply gets a *decision in place of a *wire.Grant.
 func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool, reply func(wire.Message)) {
 	if epoch := l.roster.GetEpoch(); request.ViewEpoch > epoch {
 		reply(wire.NewFailure(wire.FailureRefused, "the caller has a view of epoch %d, but the current epoch is %d: the coordinators have lost their history, and the network needs a new id", request.ViewEpoch, epoch))
@@ -112,8 +128,10 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 				switch {
 				case l.leader != l:
 					reply(l.newRedirect())
-				case !isReachable:
-					reply(wire.NewFailure(wire.FailureRefused, "the server does not answer at its advertised address %s", endpoint.Address))
+				case !isReachable: // this leader may be the one that is cut off
+					l.runOnLeader(nil, reply, func(*leader) {
+						reply(wire.NewFailure(wire.FailureRefused, "the server does not answer at its advertised address %s", endpoint.Address))
+					})
 				default:
 					l.renew(id, request, true, reply)
 				}
@@ -126,12 +144,12 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 		pending.await(reply, func() { l.renew(id, request, isReachable, reply) })
 		return
 	}
-	l.grantLease(server, request, reply)
+	reply(l.grantLease(server, request))
 }
 
 // grantLease fixes the grant's content now, so that it describes one epoch
 // however long the signatures take.
-func (l *leader) grantLease(server *roster.Server, request *wire.Renew, reply func(wire.Message)) {
+func (l *leader) grantLease(server *roster.Server, request *wire.Renew) *decision {
 	granted, now := l.getLease(server), l.host.Uptime()
 	if l.isOverdue(granted, now) {
 		granted.streakStart = now
@@ -148,20 +166,12 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew, reply fu
 
 		CoordinatorIndex: l.findShard(server.GetPosition()),
 	}
-	var needed []*certification
+	decided := &decision{grant: grant}
 	if request.ViewEpoch != viewID.Epoch {
-		certified := l.certifyView(viewID)
-		grant.View, needed = certified.view, append(needed, certified)
+		decided.needed = append(decided.needed, subject{viewID: viewID})
 	}
-	if current := l.roster.GetPolicy(); request.PolicySequence != current.Sequence {
-		certified := l.certifyPolicy(current)
-		grant.Policy, needed = certified.policy, append(needed, certified)
+	if sequence := l.roster.GetPolicy().Sequence; request.PolicySequence != sequence {
+		decided.needed = append(decided.needed, subject{isPolicy: true, policySequence: sequence})
 	}
-	l.replyWhenCertified(needed, reply, func() wire.Message {
-		if l.leases[server] != granted || l.changes[serverKey{request.Disk.Keyspace, server.GetEndpoint().ID}] != nil {
-			return wire.NewFailure(wire.FailureBusy, "the caller's listing changed while its view was being signed")
-		}
-		granted.renewalTime = l.host.Uptime()
-		return grant
-	})
+	return decided
 }

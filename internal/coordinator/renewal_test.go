@@ -155,14 +155,21 @@ func TestFollowerSignsOnlyAppliedState(t *testing.T) {
 	c := newCluster(t, 3, 1)
 	c.world.Run(c.network.EpochInterval)
 	follower, current := c.coordinators[c.getFollowerIndex(1)], c.servers[0].view.ID
-	if _, isSigned := follower.signSubjects([]subject{{viewID: current}}).(*wire.Consensus); !isSigned {
+	isSigned := func(s subject) bool {
+		var reply wire.Message
+		follower.signSubjects([]subject{s}, func(message wire.Message) { reply = message })
+		c.waitUntil(c.network.RenewInterval, "a reply", func() bool { return reply != nil })
+		_, hasSignatures := reply.(*wire.Consensus)
+		return hasSignatures
+	}
+	if !isSigned(subject{viewID: current}) {
 		t.Fatal("the follower did not sign the current view")
 	}
 	future, otherPrefix := current, current
 	future.Epoch += 1 << 20
 	otherPrefix.Prefix = current.Prefix.Child(0)
 	for _, s := range []subject{{viewID: future}, {viewID: otherPrefix}, {isPolicy: true, policySequence: 1}} {
-		if _, isSigned := follower.signSubjects([]subject{s}).(*wire.Consensus); isSigned {
+		if isSigned(s) {
 			t.Errorf("the follower signed %+v", s)
 		}
 	}

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -33,7 +34,13 @@ func (l *leader) updateShards() {
 	l.shards = shards
 }
 
-// findShard returns the coordinator that takes the renewals of the server at position.
+// findShard returns the coordinator that takes the renewals of the server at
+// position. Each has an equal range of the keyspace, and the shards divide the
+// ranges of the others, so a change of the shards moves few servers.
 func (l *leader) findShard(position keyspace.Position) int {
-	return l.shards[int(binary.BigEndian.Uint16(position[:]))*len(l.shards)>>16]
+	scaled := int(binary.BigEndian.Uint16(position[:])) * len(l.network.Coordinators)
+	if owner := scaled >> 16; slices.Contains(l.shards, owner) {
+		return owner
+	}
+	return l.shards[(scaled&math.MaxUint16)*len(l.shards)>>16]
 }

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -13,7 +14,7 @@ import (
 const maxSubjectCount = 256
 
 // subject names a view or a policy to sign. The request has no content, so a
-// follower can sign only what it has applied itself.
+// coordinator can sign only what it has applied itself.
 type subject struct {
 	isPolicy       bool
 	policySequence uint64
@@ -46,68 +47,75 @@ func (r *signingReply) Code(c *codec.Codec) {
 	codec.SliceFunc(c, (*[]identity.Signature)(r), maxSubjectCount, func(signature *identity.Signature) { c.Fixed(signature[:]) })
 }
 
-// delayedSigning is a request that overtook the commit of its epoch.
-type delayedSigning struct {
-	request     signingRequest
-	reply       func(wire.Message)
+// epochWaiter is work that overtook this coordinator's commit of epoch.
+type epochWaiter struct {
+	epoch       view.Epoch
+	done        func(isApplied bool)
 	cancelTimer func()
 }
 
+// awaitEpoch runs done, possibly at once, when epoch is applied or timeout has passed.
+func (c *Coordinator) awaitEpoch(epoch view.Epoch, timeout time.Duration, done func(isApplied bool)) {
+	if epoch <= c.roster.GetEpoch() {
+		done(true)
+		return
+	}
+	waiter := &epochWaiter{epoch: epoch, done: done}
+	waiter.cancelTimer = c.host.AfterFunc(timeout, func() {
+		c.epochWaiters = slices.DeleteFunc(c.epochWaiters, func(other *epochWaiter) bool { return other == waiter })
+		done(false)
+	})
+	c.epochWaiters = append(c.epochWaiters, waiter)
+}
+
+// resumeEpochWaiters runs the waiters whose epoch has been applied.
+func (c *Coordinator) resumeEpochWaiters() {
+	waiters := c.epochWaiters
+	c.epochWaiters = nil
+	for _, waiter := range waiters {
+		if waiter.epoch > c.roster.GetEpoch() {
+			c.epochWaiters = append(c.epochWaiters, waiter)
+		} else {
+			waiter.cancelTimer()
+			waiter.done(true)
+		}
+	}
+}
+
 func (c *Coordinator) handleSigning(payload []byte, reply func(wire.Message)) {
-	delayed := &delayedSigning{reply: reply}
-	if err := codec.Decode(payload, &delayed.request); err != nil {
+	var request signingRequest
+	if err := codec.Decode(payload, &request); err != nil {
 		reply(wire.NewFailure(wire.FailureInvalid, "%v", err))
 		return
 	}
-	delayed.cancelTimer = c.host.AfterFunc(c.network.RenewInterval, func() {
-		c.delayedSignings = slices.DeleteFunc(c.delayedSignings, func(other *delayedSigning) bool { return other == delayed })
-		reply(wire.NewFailure(wire.FailureBusy, "coordinator %d has not applied epoch %d", c.index, delayed.request.epoch))
-	})
-	c.delayedSignings = append(c.delayedSignings, delayed)
-	c.resumeSignings()
-}
-
-// resumeSignings answers the requests whose epoch has been applied.
-func (c *Coordinator) resumeSignings() {
-	c.delayedSignings = slices.DeleteFunc(c.delayedSignings, func(delayed *delayedSigning) bool {
-		if delayed.request.epoch > c.roster.GetEpoch() {
-			return false
+	c.awaitEpoch(request.epoch, c.network.RenewInterval, func(isApplied bool) {
+		if isApplied {
+			c.signSubjects(request.subjects, reply)
+		} else {
+			reply(wire.NewFailure(wire.FailureBusy, "coordinator %d has not applied epoch %d", c.index, request.epoch))
 		}
-		delayed.cancelTimer()
-		delayed.reply(c.signSubjects(delayed.request.subjects))
-		return true
 	})
 }
 
-func (c *Coordinator) signSubjects(subjects []subject) wire.Message {
-	signatures := make(signingReply, len(subjects))
+func (c *Coordinator) signSubjects(subjects []subject, reply func(wire.Message)) {
+	preimages := make([][]byte, len(subjects))
 	for i, s := range subjects {
-		preimage := c.findPreimage(s)
-		if preimage == nil {
-			return wire.NewFailure(wire.FailureRefused, "coordinator %d has not applied subject %d of the request", c.index, i)
+		loaded := certification{subject: s}
+		if !c.loadSubject(&loaded) {
+			reply(wire.NewFailure(wire.FailureRefused, "coordinator %d has not applied subject %d of the request", c.index, i))
+			return
 		}
-		signatures[i] = c.key.Sign(preimage)
+		preimages[i] = loaded.preimage
 	}
-	return &wire.Consensus{Payload: codec.Encode(&signatures)}
+	c.signPreimages(preimages, func(signatures signingReply) { reply(&wire.Consensus{Payload: codec.Encode(&signatures)}) })
 }
 
-// findPreimage returns nil unless the subject is in this coordinator's roster.
-func (c *Coordinator) findPreimage(s subject) []byte {
-	if s.isPolicy {
-		if found, isKnown := c.roster.FindPolicy(s.policySequence); isKnown {
-			return found.NewPreimage(c.network.ID)
+// signPreimages signs outside the loop, because a wave of joins changes thousands of views a second.
+func (c *Coordinator) signPreimages(preimages [][]byte, done func(signingReply)) {
+	signatures := make(signingReply, len(preimages))
+	c.host.Offload(func() {
+		for i, preimage := range preimages {
+			signatures[i] = c.key.Sign(preimage)
 		}
-	} else if found := c.findView(s.viewID); found != nil {
-		return found.NewPreimage(c.network.ID)
-	}
-	return nil
-}
-
-// findView returns the view with id, without a certificate, or nil.
-func (c *Coordinator) findView(id view.ID) *view.View {
-	found := c.roster.GetMembership(id.Keyspace).FindView(id.Prefix.First(), id.Epoch)
-	if found == nil || found.ID != id {
-		return nil
-	}
-	return found
+	}, func() { done(signatures) })
 }
