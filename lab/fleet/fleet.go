@@ -171,6 +171,7 @@ func (f *Fleet) acquireProcess(node world.NodeID) (*process, error) {
 	if f.processes[s] == nil {
 		machine := f.config.Machines[s.machine]
 		setup := worker.Setup{Network: f.Network, Seed: f.config.Seed, Directory: machine.Directory, Links: f.links, HasProbe: f.config.HasProbes, IsVerbose: f.config.IsVerbose, IsUnshaped: f.config.IsUnshaped}
+		setup.IsCoordinator = int(node) < len(f.config.Coordinators)
 		command := exec.Command(machine.WorkerCommand[0], machine.WorkerCommand[1:]...)
 		command.Stderr, command.Env = os.Stderr, append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", f.getThreadCount(machine, node)))
 		f.processes[s] = newProcess(s, command, setup, f.setFailure)
@@ -182,10 +183,10 @@ func (f *Fleet) acquireProcess(node world.NodeID) (*process, error) {
 // getThreadCount keeps the workers of a machine from each starting a scheduler
 // and a garbage collector for all its cores.
 func (f *Fleet) getThreadCount(machine Machine, node world.NodeID) int {
-	const minThreadCount = 2
+	const minThreadCount, maxCoordinatorThreadCount = 2, 8
 	switch {
 	case int(node) < len(f.config.Coordinators):
-		return max(minThreadCount, machine.CoreCount/4)
+		return min(max(minThreadCount, machine.CoreCount), maxCoordinatorThreadCount)
 	case f.config.ProcessCount == 0:
 		return minThreadCount
 	}

@@ -1,22 +1,43 @@
 package fleet
 
 import (
+	"cmp"
+	"container/heap"
 	"context"
 	"slices"
-	"sort"
 	"sync"
 	"time"
 )
 
 type timer struct {
 	deadline time.Time
+	// number orders equal deadlines.
+	number   uint64
 	callback func()
+}
+
+// timerHeap implements heap.Interface, with the earliest timer first.
+type timerHeap []*timer
+
+func (h timerHeap) Len() int      { return len(h) }
+func (h timerHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
+func (h *timerHeap) Push(t any)   { *h = append(*h, t.(*timer)) }
+
+func (h timerHeap) Less(i, j int) bool {
+	return cmp.Or(h[i].deadline.Compare(h[j].deadline), cmp.Compare(h[i].number, h[j].number)) < 0
+}
+
+func (h *timerHeap) Pop() any {
+	last := (*h)[len(*h)-1]
+	*h = slices.Delete(*h, len(*h)-1, len(*h))
+	return last
 }
 
 // scheduler runs timers and the completions of blocking work on one goroutine.
 type scheduler struct {
-	// timers is in ascending order of deadline, and belongs to that goroutine.
-	timers []timer
+	// timers and timerCount belong to that goroutine.
+	timers     timerHeap
+	timerCount uint64
 	// wakeup holds a value whenever run may have missed a completion.
 	wakeup chan struct{}
 
@@ -26,9 +47,8 @@ type scheduler struct {
 
 // AfterFunc implements world.World.
 func (s *scheduler) AfterFunc(delay time.Duration, callback func()) {
-	deadline := time.Now().Add(max(delay, 0))
-	index := sort.Search(len(s.timers), func(index int) bool { return s.timers[index].deadline.After(deadline) })
-	s.timers = slices.Insert(s.timers, index, timer{deadline, callback})
+	s.timerCount++
+	heap.Push(&s.timers, &timer{time.Now().Add(max(delay, 0)), s.timerCount, callback})
 }
 
 // runAsync runs work on a goroutine of its own, and then done as a callback.
@@ -67,7 +87,7 @@ func (s *scheduler) waitForCallback(ctx context.Context) func() {
 		if len(s.timers) > 0 {
 			next := s.timers[0]
 			if time.Until(next.deadline) <= 0 {
-				s.timers[0], s.timers = timer{}, s.timers[1:]
+				heap.Pop(&s.timers)
 				return next.callback
 			}
 			due = time.After(time.Until(next.deadline))

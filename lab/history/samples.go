@@ -66,6 +66,25 @@ type Traffic struct {
 	Destinations int `json:"destinations,omitempty"`
 }
 
+// UsageShares are parts of the sent bytes and of the CPU time of all nodes.
+type UsageShares struct {
+	// CoordinatorBytes and CoordinatorCPUTime are those of the coordinators.
+	CoordinatorBytes   int64         `json:"coordinator_bytes,omitempty"`
+	CoordinatorCPUTime time.Duration `json:"coordinator_cpu,omitempty"`
+	// WriteBytes is the requests and replies of writes, and ClientCallBytes those
+	// of the other calls that clients make. Only the simulator counts them.
+	WriteBytes      int64 `json:"write_bytes,omitempty"`
+	ClientCallBytes int64 `json:"client_call_bytes,omitempty"`
+}
+
+// Add adds other to s.
+func (s *UsageShares) Add(other UsageShares) {
+	s.CoordinatorBytes += other.CoordinatorBytes
+	s.CoordinatorCPUTime += other.CoordinatorCPUTime
+	s.WriteBytes += other.WriteBytes
+	s.ClientCallBytes += other.ClientCallBytes
+}
+
 // Usage is what the nodes of one machine have used since the origin.
 type Usage struct {
 	Machine int `json:"machine,omitempty"`
@@ -75,6 +94,7 @@ type Usage struct {
 	ResidentBytes int64         `json:"resident_bytes,omitempty"`
 	SentBytes     int64         `json:"sent_bytes,omitempty"`
 	CPUTime       time.Duration `json:"cpu,omitempty"`
+	UsageShares
 	// ReadyTime is when all peers of the machine were first ready, or 0.
 	ReadyTime Time `json:"ready,omitempty"`
 	// IsLast marks the end of the machine's history. PlanDigest then hashes the

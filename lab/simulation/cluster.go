@@ -54,7 +54,7 @@ func NewCluster(seed uint64, parameters config.Parameters, coordinatorCount int)
 }
 
 func newEmptyCluster(seed uint64, parameters config.Parameters) *Cluster {
-	EnableSignatureCache()
+	isCacheEnabled.Store(true)
 	identity.DisableBatching()
 	c := &Cluster{Network: virtual.NewNetwork(seed), Config: &config.Network{Parameters: parameters}}
 	c.keyOffset = c.Random().IntN(1 << 40)

@@ -27,9 +27,6 @@ var verifications signatureCache
 // isCacheEnabled keeps real nodes in the same binary at their real cost.
 var isCacheEnabled atomic.Bool
 
-// EnableSignatureCache memoizes verification for all peers of the process.
-func EnableSignatureCache() { isCacheEnabled.Store(true) }
-
 func init() { identity.WrapVerifier(verifications.wrap) }
 
 func (c *signatureCache) wrap(inner identity.Verifier) identity.Verifier {

@@ -3,6 +3,9 @@ package simulation
 import (
 	"reflect"
 
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
@@ -10,6 +13,7 @@ import (
 type traffic struct {
 	probe                  world.Probe
 	packetCount, byteCount int64
+	shares                 history.UsageShares
 	messages               map[reflect.Type]*world.MessageCost
 }
 
@@ -26,6 +30,21 @@ func (t *traffic) observe(observation world.Observation) {
 	total.Count++
 	total.ByteCount += int64(len(observation.Encoded))
 	t.probe.Observe(observation)
+}
+
+// countPackets counts the datagrams that sent lacks.
+func (t *traffic) countPackets(sent *transfer) {
+	byteCount := int64(sent.missingCount * sent.packet.Size)
+	t.packetCount += int64(sent.missingCount)
+	t.byteCount += byteCount
+	if sent.sender.node.Role == config.RoleCoordinator {
+		t.shares.CoordinatorBytes += byteCount
+	}
+	if sent.class == wire.ClassWrite {
+		t.shares.WriteBytes += byteCount
+	} else if sent.caller.node.Role == config.RoleClient {
+		t.shares.ClientCallBytes += byteCount
+	}
 }
 
 // DrainProbes implements world.World.
@@ -45,6 +64,7 @@ func (w *World) GetCost(done func(world.Cost, error)) {
 	for _, s := range w.scheduler.shards {
 		cost.PacketCount += s.packetCount
 		cost.ByteCount += s.byteCount
+		cost.UsageShares.Add(s.shares)
 		for messageType, added := range s.messages {
 			total := cost.Messages[messageType.Elem().Name()]
 			cost.Messages[messageType.Elem().Name()] = world.MessageCost{Count: total.Count + added.Count, ByteCount: total.ByteCount + added.ByteCount}

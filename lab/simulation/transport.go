@@ -46,6 +46,7 @@ type call struct {
 	caller *linkedHost
 	to     identity.Endpoint
 	server *worldNode
+	class  wire.Class
 	// deadline is the true time of the timeout.
 	deadline      time.Duration
 	cancelTimeout func()
@@ -67,7 +68,7 @@ type transfer struct {
 
 // Call implements host.Host.
 func (h *linkedHost) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
-	c := &call{caller: h, to: to, server: h.world.addresses[to.Address], deadline: h.node.shard.Elapsed() + timeout, done: done}
+	c := &call{caller: h, to: to, server: h.world.addresses[to.Address], class: wire.GetClass(request), deadline: h.node.shard.Elapsed() + timeout, done: done}
 	c.cancelTimeout = h.AfterFunc(timeout, func() { c.finish(nil, host.ErrTimeout) })
 	if c.server != nil && h.node.linked == h {
 		if h.world.isOutboundOnly(h.node.id) {
@@ -102,8 +103,7 @@ func (h *linkedHost) send(c *call, to *worldNode, message wire.Message, isReply 
 // transmit sends the missing datagrams. It runs on the sender's shard.
 func (t *transfer) transmit() {
 	links, s := t.sender.world.links, t.sender.node.shard
-	s.packetCount += int64(t.missingCount)
-	s.byteCount += int64(t.missingCount * t.packet.Size)
+	s.countPackets(t)
 	var slowest time.Duration
 	queueing := time.Duration(t.missingCount-1) * links.GetSerializationTime(t.packet)
 	for range t.missingCount {

@@ -13,6 +13,7 @@ import (
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/history"
 )
 
 // ErrStopped ends a call on a node that is not running, or that stops before
@@ -136,6 +137,7 @@ type Cost struct {
 	CPUTime time.Duration `json:"cpu_nanoseconds,omitempty"`
 	// ResidentBytes is the current memory of those processes.
 	ResidentBytes int64 `json:"resident_bytes,omitempty"`
+	history.UsageShares
 	// Messages has the totals of each message type, without retransmissions.
 	Messages map[string]MessageCost `json:"messages,omitempty"`
 }

@@ -28,6 +28,8 @@ type Setup struct {
 	IsVerbose bool
 	// IsUnshaped gives nodes plain sockets.
 	IsUnshaped bool
+	// IsCoordinator means that the worker runs one coordinator and no peer.
+	IsCoordinator bool
 }
 
 // LinksUpdate replaces the link model, unless one with a higher Sequence has arrived.

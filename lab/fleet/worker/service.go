@@ -84,6 +84,9 @@ func (s *Service) GetCost(_ None, cost *world.Cost) error {
 	cost.Messages = s.meter.getCosts()
 	cost.PacketCount, cost.ByteCount = s.network.GetTotals()
 	cost.CPUTime, cost.ResidentBytes = time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), readResidentBytes()
+	if s.setup.IsCoordinator {
+		cost.CoordinatorBytes, cost.CoordinatorCPUTime = cost.ByteCount, cost.CPUTime
+	}
 	return nil
 }
 
