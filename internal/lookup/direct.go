@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -21,6 +22,7 @@ const (
 
 // server is a search's exchange with one server.
 type server struct {
+	endpoint identity.Endpoint
 	// isWaiting means that a read is in flight, and wasRead that one has been sent.
 	isWaiting, wasRead bool
 	hopCount           int
@@ -55,9 +57,10 @@ type directSearch struct {
 	// viewSources have announced a view without sending it.
 	viewSources []viewSource
 	// replicas is in ascending order of round trip.
-	replicas []identity.Endpoint
-	servers  map[identity.Endpoint]*server
-	walk     *routing.Walk
+	replicas []*server
+	// servers includes replicas. A list of this length is faster than a map.
+	servers []*server
+	walk    *routing.Walk
 	// reads races the reads of pages, and viewRequests those that ask for the view.
 	reads, viewRequests routing.Race
 	timer               *host.Timer
@@ -77,7 +80,7 @@ type viewSource struct {
 }
 
 func newDirectSearch(l *lookup, scheme record.Scheme) *directSearch {
-	s := &directSearch{lookup: l, router: l.Router, scheme: scheme, position: scheme.Locate(l.multihash), servers: map[identity.Endpoint]*server{}}
+	s := &directSearch{lookup: l, router: l.Router, scheme: scheme, position: scheme.Locate(l.multihash)}
 	s.timer = host.NewTimer(s.router, s.advance)
 	// A near server may know a near replica among those of unknown round trip.
 	if s.updateView(); len(s.replicas) == 0 || s.router.IsOutgrown(s.view) || s.needsExploration() {
@@ -103,10 +106,14 @@ func (s *directSearch) stop() {
 }
 
 func (s *directSearch) getServer(endpoint identity.Endpoint) *server {
-	if s.servers[endpoint] == nil {
-		s.servers[endpoint] = &server{hopCount: s.viewHopCount + 1}
+	for _, state := range s.servers {
+		if state.endpoint.ID[0] == endpoint.ID[0] && state.endpoint == endpoint {
+			return state
+		}
 	}
-	return s.servers[endpoint]
+	state := &server{endpoint: endpoint, hopCount: s.viewHopCount + 1}
+	s.servers = append(s.servers, state)
+	return state
 }
 
 func (s *directSearch) startWalk(approaches bool) {
@@ -145,7 +152,12 @@ func (s *directSearch) updateView() {
 		return
 	}
 	s.stopWalk()
-	s.view, s.replicas, s.hasAskedAll, s.nextIndex = v, s.router.SortReplicas(v, s.position), false, 0
+	endpoints := s.router.SortReplicas(v, s.position)
+	s.view, s.replicas, s.hasAskedAll, s.nextIndex = v, make([]*server, len(endpoints)), false, 0
+	s.servers = slices.Grow(s.servers, len(endpoints))
+	for i, endpoint := range endpoints {
+		s.replicas[i] = s.getServer(endpoint)
+	}
 }
 
 func (s *directSearch) hasAnswered(state *server) bool {
@@ -155,8 +167,8 @@ func (s *directSearch) hasAnswered(state *server) bool {
 // countReplicas returns how many replicas have replied, and how many of those
 // with authority under the present view.
 func (s *directSearch) countReplicas() (repliedCount, answerCount int) {
-	for _, endpoint := range s.replicas {
-		if state := s.servers[endpoint]; state != nil && state.received != nil {
+	for _, state := range s.replicas {
+		if state.received != nil {
 			if repliedCount++; s.hasAnswered(state) {
 				answerCount++
 			}

@@ -183,7 +183,7 @@ func (l *lookup) isFirstReadOver() bool {
 // are read once a replica has answered there or firstReadDelay has passed. Their
 // views, which reveal only the region, are fetched meanwhile.
 func (l *lookup) startSearches() {
-	own, age := l.getVersion(), l.Router.Uptime()-l.startTime
+	own := l.getVersion()
 	versions := l.getPolicy().GetReadKeyspaces(own)
 	if l.isRefused() {
 		versions = keyspace.NewVersions(own)
@@ -202,6 +202,7 @@ func (l *lookup) startSearches() {
 			}
 			continue
 		}
+		age := l.Router.Uptime() - l.startTime
 		if direct == nil && (isDue || age >= prefetchDelay) {
 			direct = newDirectSearch(l, l.Schemes[version-keyspace.BaseVersion])
 			l.searches[version] = direct
@@ -268,7 +269,7 @@ func (l *lookup) evaluate() {
 	}
 	l.dropExpired()
 	now, records := l.Router.Uptime(), l.collector.records
-	isFound := len(records) > 0 && l.isClockTrusted()
+	isFound := len(records) > l.collector.emittedCount && l.isClockTrusted()
 	isRefused := !l.hasProvider() && l.isRefused()
 	if l.answerTime == 0 && (isFound || isRefused && l.hasReply) {
 		l.answerTime = now
@@ -290,10 +291,10 @@ func (l *lookup) evaluate() {
 		if isLate || len(records) >= l.options.Limit || l.isProven(proofExhaustive) || isHedged && l.isProven(proofAdequate) {
 			l.finish(Found)
 		}
-	case !l.isClockTrusted():
-		isExpired = isExpired || l.attempt > walkAttempt
-	case l.isProven(proofExhaustive):
+	case l.isProven(proofExhaustive) && l.isClockTrusted():
 		l.finish(NotFound)
+	case l.attempt > walkAttempt && !l.isClockTrusted():
+		isExpired = true
 	}
 	if !l.isDone && isExpired {
 		l.finish(Unavailable)

@@ -57,7 +57,7 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 	if s.view == nil {
 		s.viewHopCount = state.hopCount
 	}
-	if s.updateView(); !query.NeedsView && reply.Context.ViewEpoch != 0 {
+	if s.updateView(); !query.NeedsView && reply.Context.ViewEpoch != 0 && (s.view == nil || reply.Context.ViewEpoch > s.view.Epoch) {
 		s.viewSources = append(s.viewSources, viewSource{from, reply.Context.ViewEpoch})
 	}
 	if s.walk == nil && reply.Context.ViewEpoch == 0 && !s.hasAuthority {
@@ -94,7 +94,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 	if reply.IsCountable && !reply.IsRefused && !l.isRefused() && reply.Authoritative.Contains(s.position) && (previous == nil || previous.epoch == reply.Context.ViewEpoch) {
 		epoch = reply.Context.ViewEpoch
 	}
-	first := answer{sendTime: s.router.Uptime() - reply.RoundTrip, policySequence: reply.Context.PolicySequence}
+	first := answer{sendTime: reply.SendTime, policySequence: reply.Context.PolicySequence}
 	if previous != nil {
 		first = previous.answer
 	}

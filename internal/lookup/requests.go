@@ -32,10 +32,16 @@ func (s *directSearch) advance() {
 		}
 	}
 	s.fetchView()
-	if delay, exists := s.reads.GetNextOverdueDelay(s.router); exists && !s.hasAskedAll {
-		s.timer.Schedule(delay)
+	if !s.hasAskedAll {
+		s.awaitOverdue(&s.reads)
 	}
-	if delay, exists := s.viewRequests.GetNextOverdueDelay(s.router); exists && len(s.viewSources) > 0 {
+	if len(s.viewSources) > 0 {
+		s.awaitOverdue(&s.viewRequests)
+	}
+}
+
+func (s *directSearch) awaitOverdue(race *routing.Race) {
+	if delay, exists := race.GetNextOverdueDelay(s.router); exists {
 		s.timer.Schedule(delay)
 	}
 }
@@ -43,8 +49,8 @@ func (s *directSearch) advance() {
 // needsExploration reports whether no replica is known to be near, and many are of unknown round trip.
 func (s *directSearch) needsExploration() bool {
 	unknownCount := 0
-	for _, endpoint := range s.replicas {
-		if roundTrip, isKnown := s.router.EstimateRoundTrip(endpoint); !isKnown {
+	for _, state := range s.replicas {
+		if roundTrip, isKnown := s.router.EstimateRoundTrip(state.endpoint); !isKnown {
 			unknownCount++
 		} else if s.router.IsNear(roundTrip) {
 			return false
@@ -57,20 +63,23 @@ func (s *directSearch) needsExploration() bool {
 // about to be asked for digests, so one is enough.
 func (s *directSearch) askNearest(isWide bool) {
 	// A walk also reads servers that turn out to be no replicas.
-	s.reads.RemoveFunc(func(server identity.Endpoint) bool { return !slices.Contains(s.replicas, server) })
+	s.reads.RemoveFunc(func(endpoint identity.Endpoint) bool { return !slices.Contains(s.replicas, s.getServer(endpoint)) })
 	width, remainingCount := routing.RaceWidth, 0
 	if isWide {
 		width = 1
 	} else if s.needsExploration() {
 		remainingCount = explorationCount
 	}
-	for _, endpoint := range s.replicas {
-		roundTrip, isKnown := s.router.EstimateRoundTrip(endpoint)
+	for _, state := range s.replicas {
+		if remainingCount <= 0 && s.reads.CountRivals(s.router, 0) >= width {
+			return
+		}
+		roundTrip, isKnown := s.router.EstimateRoundTrip(state.endpoint)
 		if !isKnown {
 			remainingCount--
 		}
-		if state := s.servers[endpoint]; (state == nil || !state.wasRead) && (!isKnown && remainingCount >= 0 || s.reads.CountRivals(s.router, roundTrip) < width) {
-			s.read(endpoint, nil, false)
+		if !state.wasRead && (!isKnown && remainingCount >= 0 || s.reads.CountRivals(s.router, roundTrip) < width) {
+			s.read(state.endpoint, nil, false)
 		}
 	}
 }
@@ -81,8 +90,8 @@ func (s *directSearch) askNearest(isWide bool) {
 func (s *directSearch) askReplicas() {
 	s.hasAskedAll = s.view != nil
 	blockerCount, pollCount := 0, config.MinHolderCount
-	for _, endpoint := range s.replicas {
-		if state := s.getServer(endpoint); state.isBlocker {
+	for _, state := range s.replicas {
+		if state.isBlocker {
 			if blockerCount++; state.isWaiting {
 				pollCount--
 			}
@@ -90,15 +99,15 @@ func (s *directSearch) askReplicas() {
 	}
 	isBlocked := blockerCount >= config.MinHolderCount
 	for range s.replicas {
-		endpoint := s.replicas[s.nextIndex%len(s.replicas)]
+		state := s.replicas[s.nextIndex%len(s.replicas)]
 		s.nextIndex++
-		switch state := s.servers[endpoint]; {
+		switch {
 		case state.isWaiting || s.hasAnswered(state):
 		case !isBlocked || state.received == nil:
-			s.read(endpoint, nil, true)
+			s.read(state.endpoint, nil, true)
 		case state.isBlocker && pollCount > 0:
 			pollCount--
-			s.read(endpoint, nil, true)
+			s.read(state.endpoint, nil, true)
 		}
 	}
 	s.nextIndex += config.MinHolderCount // the next poll starts at other blockers
@@ -157,15 +166,18 @@ func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query, nee
 	if state.received != nil && state.received.ViewEpoch == 0 {
 		query.Context.View = nil // the server is in another region
 	}
-	roundTrip, _ := s.router.EstimateRoundTrip(to)
 	if query.NeedsView = needsView; needsView {
-		s.viewRequests.Add(s.router, to, roundTrip)
+		s.viewRequests.AddDirect(s.router, to)
 	}
 	if query.Read != nil {
 		if state.isWaiting, state.wasRead = true, true; query.Read.NeedsDigests {
 			query.Read.Salt = record.NewPageSalt()
 		}
-		query.Prefix = keyspace.NewPrefix(s.position, max(query.Prefix.Len(), state.minPrefixLength))
-		s.reads.Add(s.router, to, roundTrip)
+		if state.minPrefixLength > query.Prefix.Len() {
+			query.Prefix = keyspace.NewPrefix(s.position, state.minPrefixLength)
+		}
+		if !s.hasAskedAll { // else no read is left to time
+			s.reads.AddDirect(s.router, to)
+		}
 	}
 }

@@ -19,8 +19,7 @@ type answer struct {
 // isClockTrusted reports whether the local clock, which judges expiry, is within
 // ε of the servers' median. Only a tiny network leaves it with too few servers.
 func (l *lookup) isClockTrusted() bool {
-	_, serverCount := l.Router.GetNetworkTime()
-	return (serverCount >= minClockCount || l.attempt >= walkAttempt) && l.isClockWithinTolerance()
+	return (l.Router.GetClockSampleCount() >= minClockCount || l.attempt >= walkAttempt) && l.isClockWithinTolerance()
 }
 
 func (f *Finder) isClockWithinTolerance() bool {
@@ -54,10 +53,11 @@ func (l *lookup) isCurrent(a answer) bool {
 	if a.policySequence != l.Router.Directory.GetPolicy().Sequence {
 		return false
 	}
-	if len(l.collector.records) > 0 {
+	expired := l.collector.lastExpired.Lease
+	if len(l.collector.records) > 0 || expired == nil && l.getPolicy().Complete != 0 {
 		return true
 	}
-	age, expired := l.Router.Uptime()-a.sendTime, l.collector.lastExpired.Lease
+	age := l.Router.Uptime() - a.sendTime
 	return (l.getPolicy().Complete != 0 || age <= l.Router.Network.ClockTolerance) &&
 		(expired == nil || l.Router.Now().Sub(expired.GetExpiryTime()) >= age)
 }
@@ -65,7 +65,7 @@ func (l *lookup) isCurrent(a answer) bool {
 // dropExpired discards the records that have expired since they arrived. If none
 // remains, the lookup starts over: it finds a renewal or proves absence.
 func (l *lookup) dropExpired() {
-	if l.collector.dropExpired(l.Router.Now()) && len(l.collector.records) == 0 {
+	if len(l.collector.records) > 0 && l.collector.dropExpired(l.Router.Now()) && len(l.collector.records) == 0 {
 		l.answerTime = 0
 		l.timer.Schedule(0)
 	}

@@ -10,9 +10,12 @@ import (
 func (r *Router) recordClock(reply *Reply, server identity.PeerID) {
 	// A slow reply, such as one that waited out a pause, says little about the time.
 	if server != r.config.Self.Endpoint.ID && reply.RoundTrip <= r.Network.ClockTolerance {
-		r.clockOrigins.add(server, reply.Time-(r.Uptime()-reply.RoundTrip/2).Milliseconds())
+		r.clockOrigins.add(server, reply.Time-(reply.SendTime+reply.RoundTrip/2).Milliseconds())
 	}
 }
+
+// GetClockSampleCount returns the number of servers that GetNetworkTime rests on.
+func (r *Router) GetClockSampleCount() int { return len(r.clockOrigins) }
 
 // GetNetworkTime returns the median clock of the servers that replied last, and
 // their number. With none it returns the local time.

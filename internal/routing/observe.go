@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -69,13 +70,14 @@ func (r *Router) addReferral(contact identity.Contact, roundTrip time.Duration) 
 	}
 }
 
-func (r *Router) recordSuccess(contact identity.Contact, roundTrip time.Duration) {
+func (r *Router) recordSuccess(contact identity.Contact, roundTrip, now time.Duration) {
 	id := contact.Endpoint.ID
-	r.replyTime = r.Uptime()
-	for _, version := range contact.Versions.List() {
-		r.getSpace(version)
+	r.replyTime = now
+	for version := keyspace.BaseVersion; version <= keyspace.MaxVersion; version++ {
+		if contact.Versions.Contains(version) {
+			r.getSpace(version)
+		}
 	}
-	position := id.Position()
 	for _, s := range r.spaces {
 		switch e := s.table.entries[id]; {
 		case !contact.Versions.Contains(s.version):
@@ -85,11 +87,11 @@ func (r *Router) recordSuccess(contact identity.Contact, roundTrip time.Duration
 			}
 		case e != nil:
 			wasLive := e.isLive()
-			if *e = (entry{contact: contact, position: position, roundTrip: roundTrip, checkTime: r.Uptime()}); !wasLive {
+			if *e = (entry{contact: contact, position: e.position, roundTrip: roundTrip, checkTime: now}); !wasLive {
 				r.notifyChange(s, e)
 			}
 		default:
-			if e = (&entry{contact: contact, position: position, roundTrip: roundTrip, checkTime: r.Uptime()}); s.table.add(e) {
+			if e = (&entry{contact: contact, position: id.Position(), roundTrip: roundTrip, checkTime: now}); s.table.add(e) {
 				r.notifyChange(s, e)
 			}
 		}

@@ -21,7 +21,14 @@ type entrant struct {
 
 // Add enters a request to server, sent now, that should lead to a result after cost.
 func (race *Race) Add(r *Router, server identity.Endpoint, cost time.Duration) {
-	race.entrants = append(race.entrants, entrant{server, r.Uptime() + cost, r.Uptime() + r.GetOverdueDelay(server)})
+	now := r.Uptime()
+	race.entrants = append(race.entrants, entrant{server, now + cost, now + r.GetOverdueDelay(server)})
+}
+
+// AddDirect is Add for a request whose reply is the result.
+func (race *Race) AddDirect(r *Router, server identity.Endpoint) {
+	roundTrip, _ := r.EstimateRoundTrip(server)
+	race.Add(r, server, roundTrip)
 }
 
 // Remove takes out the requests to server.
@@ -48,8 +55,9 @@ func (race *Race) CountRivals(r *Router, cost time.Duration) (count int) {
 
 // GetNextOverdueDelay returns the time until another request is overdue, or false.
 func (race *Race) GetNextOverdueDelay(r *Router) (delay time.Duration, exists bool) {
+	now := r.Uptime()
 	for _, e := range race.entrants {
-		if remaining := e.overdueTime - r.Uptime(); remaining > 0 && (!exists || remaining < delay) {
+		if remaining := e.overdueTime - now; remaining > 0 && (!exists || remaining < delay) {
 			delay, exists = remaining, true
 		}
 	}

@@ -132,8 +132,8 @@ func (r *Router) Call(to identity.Endpoint, request wire.Message, timeout time.D
 type Reply struct {
 	*wire.QueryReply
 	// Query is what was asked.
-	Query     *wire.Query
-	RoundTrip time.Duration
+	Query               *wire.Query
+	SendTime, RoundTrip time.Duration
 	// IsCountable means that the reply is for the keyspace asked, under a known policy.
 	IsCountable bool
 }
@@ -176,18 +176,22 @@ func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*R
 			query.ExpectedRoundTrip += query.ExpectedRoundTrip / 2
 		}
 	}
-	host.Call(r, to, query, r.Network.RequestTimeout, func(message *wire.QueryReply, err error) {
+	host.Call(r.Host, to, query, r.Network.RequestTimeout, func(message *wire.QueryReply, err error) {
 		if err != nil {
-			r.latencies.addFailure(to, errors.Is(err, host.ErrTimeout))
+			isTimeout := errors.Is(err, host.ErrTimeout)
+			if isTimeout {
+				r.recordFailure(to, sendTime)
+			}
+			r.latencies.addFailure(to, isTimeout)
 			done(nil)
 			return
 		}
-		reply := &Reply{QueryReply: message, Query: query, RoundTrip: r.Uptime() - sendTime}
+		reply := &Reply{QueryReply: message, Query: query, SendTime: sendTime, RoundTrip: r.Uptime() - sendTime}
 		reply.IsCountable = r.Directory.Absorb(&message.Context) && message.Context.Keyspace == query.Context.Keyspace
 		s.recordSizes(reply, to.ID)
 		if to.ID != r.config.Self.Endpoint.ID {
 			roundTrip := r.latencies.addSample(to, reply.RoundTrip)
-			r.recordSuccess(identity.Contact{Endpoint: to, Versions: message.Versions}, roundTrip)
+			r.recordSuccess(identity.Contact{Endpoint: to, Versions: message.Versions}, roundTrip, sendTime+reply.RoundTrip)
 			r.recordHints(reply, roundTrip)
 		}
 		r.recordClock(reply, to.ID)

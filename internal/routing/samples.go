@@ -2,6 +2,7 @@ package routing
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/identity"
@@ -11,16 +12,22 @@ import (
 const sampleCount = 9
 
 type sample[T cmp.Ordered] struct {
-	server identity.PeerID
+	// server is the first bytes of a peer id.
+	server uint64
 	value  T
 }
 
 // samples is the latest value of each of the servers that reported most recently.
 type samples[T cmp.Ordered] []sample[T]
 
-func (s *samples[T]) add(server identity.PeerID, value T) {
-	others := slices.DeleteFunc(*s, func(old sample[T]) bool { return old.server == server })
-	*s = append(slices.Delete(others, 0, max(len(others)+1-sampleCount, 0)), sample[T]{server, value})
+func (s *samples[T]) add(id identity.PeerID, value T) {
+	added := sample[T]{binary.LittleEndian.Uint64(id[:]), value}
+	if index := slices.IndexFunc(*s, func(old sample[T]) bool { return old.server == added.server }); index >= 0 {
+		*s = slices.Delete(*s, index, index+1)
+	} else if len(*s) == sampleCount {
+		*s = slices.Delete(*s, 0, 1)
+	}
+	*s = append(*s, added)
 }
 
 // getMedian returns the lower median of samples that are not empty.
