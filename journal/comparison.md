@@ -61,3 +61,7 @@ Counts are differences between runs of `lookup.json` under `run --simulate --jso
 ## Two runs that were repeated
 
 The first runs of `lookup-crash.json` and of the pacing stage on 1,000 servers coincided with an overload of the machine, in which an fsync took 1.2 s. Both missed: 3.1 times the calm p99, and a peak of 1.67 times the mean. Repeated unchanged at f1c84af, side by side on 16 cores each of the otherwise idle machine, they gave 1.16 and 1.01. An old provider's announce had a p99 of 4.7 s in that crash run, from 62 samples, against 0.46 s for a new provider's. That tail is not diagnosed.
+
+## The missing report of 20,000 servers
+
+The report follows the removal of the disks, 15 files and directories a node. Removing 1,220 nodes' directories took 3.9 s one after another on ext4, 1.5 s with 32 or 256 at a time, and 0.25 s on tmpfs. With other jobs on the disk, the shutdown of 1,200 nodes took 22 s. So 20,000 needed between 1 and 6 minutes, and the run was not stuck. Removal is now concurrent and has a progress line. The documented command uses tmpfs, at 160 kB a node.

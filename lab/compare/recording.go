@@ -55,7 +55,7 @@ func Record(ctx context.Context, s *scenario.Scenario, options Options) (*Record
 			return nil, err
 		}
 		recording.Config = worldConfig
-		w := &recordingWorld{World: inner, recording: recording, origin: inner.Now(), hasProbes: options.IsSimulated}
+		w := &recordingWorld{World: inner, recording: recording, origin: inner.Now(), hasProbes: options.IsSimulated, onProgress: options.OnProgress}
 		w.AfterFunc(0, w.sampleCost)
 		return w, nil
 	}})
@@ -84,6 +84,16 @@ type recordingWorld struct {
 	recording *Recording
 	origin    time.Time
 	hasProbes bool
+	// onProgress may be nil.
+	onProgress func(line string)
+}
+
+// Close implements world.World. It takes a minute with 20,000 nodes on a disk.
+func (w *recordingWorld) Close() error {
+	if w.onProgress != nil {
+		w.onProgress("stopping the nodes and removing their disks")
+	}
+	return w.World.Close()
 }
 
 // Start implements world.World.

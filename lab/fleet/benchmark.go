@@ -19,7 +19,7 @@ func WithLocalFleet(fleetConfig Config, options Options, workerCommand []string,
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, os.RemoveAll(directory)) }()
+	defer func() { err = errors.Join(err, removeDisks(directory)) }()
 	machine, err := NewLocalMachine(directory)
 	if err != nil {
 		return err

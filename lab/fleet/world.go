@@ -77,7 +77,7 @@ func NewWorld(worldConfig world.Config, options Options) (*World, error) {
 func (w *World) Run(isDone func() bool) error { return w.run(w.fleet.failure, isDone) }
 
 // Close implements world.World.
-func (w *World) Close() error { return errors.Join(w.fleet.Close(), os.RemoveAll(w.directory)) }
+func (w *World) Close() error { return errors.Join(w.fleet.Close(), removeDisks(w.directory)) }
 
 // Now implements world.World.
 func (*World) Now() time.Time { return time.Now().Round(0) } // without the monotonic reading, like the times from workers
