@@ -90,6 +90,7 @@ func (d *daemon) runPeer(ctx context.Context) error {
 }
 
 func (d *daemon) runCoordinator(ctx context.Context) error {
+	heap.Relax()
 	coordinatorConfig := node.CoordinatorConfig{Network: d.network, Settings: d.settings, Key: d.key, DataDirectory: d.path, Logger: d.logger}
 	if d.program.NewGovernor != nil {
 		coordinatorConfig.Governor = d.program.NewGovernor(&d.network.Parameters)

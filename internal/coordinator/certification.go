@@ -104,13 +104,25 @@ func (c *Coordinator) requestSignatures() {
 				c.signPreimages(preimages, accept)
 				return
 			}
-			c.callService(index, serviceSigning, payload, c.network.RenewInterval, func(reply []byte, err error) {
-				if err == nil && slices.ContainsFunc(batch, isUncertified) {
-					c.verifySignatures(preimages, index, reply, accept)
-				} else {
+			send := func() {
+				if !slices.ContainsFunc(batch, isUncertified) {
 					finish()
+					return
 				}
-			})
+				c.callService(index, serviceSigning, payload, c.network.RenewInterval, func(reply []byte, err error) {
+					if err == nil && slices.ContainsFunc(batch, isUncertified) {
+						c.verifySignatures(preimages, index, reply, accept)
+					} else {
+						finish()
+					}
+				})
+			}
+			// The leader's loop is the one that does not scale, so it signs only if the followers are late.
+			if leaderIndex, hasLeader := c.node.FindLeader(); hasLeader && index == leaderIndex {
+				c.host.AfterFunc(c.network.RenewInterval/retriesPerInterval, send)
+			} else {
+				send()
+			}
 		}, func() {
 			for _, target := range batch {
 				if isUncertified(target) {

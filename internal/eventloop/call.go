@@ -11,6 +11,10 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
+// membershipTimeoutDivisor gives the share of a renewal's timeout for which it
+// awaits the leader and a quorum without polling. Polls would triple its packets.
+const membershipTimeoutDivisor = 6
+
 // Call implements host.Host.
 func (l *Loop) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
 	id := l.applyPriority(getReplyLane(request))
@@ -46,6 +50,9 @@ func newCallOptions(request wire.Message, timeout time.Duration) transport.CallO
 	}
 	if options.Authenticated {
 		options.ExpectedReplySize = 0 // a write's reply is smaller than the write and its proof
+	}
+	if wire.GetClass(request) == wire.ClassMembership {
+		options.ExpectedHandlingTime = timeout / membershipTimeoutDivisor
 	}
 	if estimate, hasEstimate := request.(interface{ GetExpectedRoundTrip() time.Duration }); hasEstimate {
 		options.ExpectedRoundTrip = estimate.GetExpectedRoundTrip()

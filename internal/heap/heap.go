@@ -1,4 +1,4 @@
-// Package heap keeps the memory of a server process close to its live data.
+// Package heap sets how much memory a process trades for less garbage collection.
 package heap
 
 import (
@@ -14,7 +14,8 @@ const (
 	// may double, as it does by default.
 	minGarbageSize = 12 << 20
 	// minGCPercent is the growth that a large heap is allowed between collections.
-	minGCPercent = 30
+	minGCPercent     = 30
+	relaxedGCPercent = 200
 	// adjustInterval is how soon the collector follows a change of the live heap.
 	adjustInterval = 2 * time.Second
 )
@@ -24,6 +25,14 @@ const (
 func Limit(ctx context.Context) {
 	if os.Getenv("GOGC") == "" {
 		go paceCollector(ctx)
+	}
+}
+
+// Relax lets the heap of a coordinator triple between collections, unless GOGC is
+// set. Renewals make much garbage, and the roster is small but slow to scan.
+func Relax() {
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(relaxedGCPercent)
 	}
 }
 

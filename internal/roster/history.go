@@ -25,8 +25,8 @@ func (m *Membership) getLastSpan(prefix keyspace.Prefix) *span {
 
 // GetViewID names the current view of the region that contains position.
 func (m *Membership) GetViewID(position keyspace.Position) view.ID {
-	prefix := m.FindRegion(position).prefix
-	return view.ID{Keyspace: m.version, Prefix: prefix, Epoch: m.getLastSpan(prefix).first}
+	r := m.FindRegion(position)
+	return view.ID{Keyspace: m.version, Prefix: r.prefix, Epoch: r.viewEpoch}
 }
 
 // FindView returns the view that contained position in an applied epoch,

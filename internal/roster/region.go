@@ -18,8 +18,10 @@ type Region struct {
 	prefix      keyspace.Prefix
 	memberCount int
 	// children is nil in a leaf, and servers is nil in any other node.
-	children []*Region
+	children *[2]Region
 	servers  []*Server
+	// viewEpoch is that of the current view of a leaf.
+	viewEpoch view.Epoch
 	// isDirty means that a server under prefix changed in the epoch being applied.
 	isDirty bool
 }
@@ -34,7 +36,7 @@ func (r *Region) getChild(position *keyspace.Position) *Region {
 	if r.children == nil {
 		return nil
 	}
-	return r.children[position.Bit(r.prefix.Len())]
+	return &r.children[position.Bit(r.prefix.Len())]
 }
 
 func (r *Region) visitLeaves(visit func(*Region) bool) bool {
@@ -66,7 +68,7 @@ func newRegion(prefix keyspace.Prefix, servers []*Server) *Region {
 	}
 	middle := sort.Search(len(servers), func(i int) bool { return servers[i].position.Bit(prefix.Len()) == 1 })
 	if lowCount := countMembers(servers[:middle]); min(lowCount, r.memberCount-lowCount) >= keyspace.ReplicaCount {
-		r.children = []*Region{newRegion(prefix.Child(0), servers[:middle]), newRegion(prefix.Child(1), servers[middle:])}
+		r.children = &[2]Region{*newRegion(prefix.Child(0), servers[:middle]), *newRegion(prefix.Child(1), servers[middle:])}
 		r.servers = nil
 	}
 	return r
@@ -111,8 +113,8 @@ func (m *Membership) rebuildDirty(r *Region, epoch view.Epoch) {
 	}
 	r.isDirty = false
 	if r.children != nil && min(r.children[0].memberCount, r.children[1].memberCount) >= keyspace.ReplicaCount {
-		m.rebuildDirty(r.children[0], epoch)
-		m.rebuildDirty(r.children[1], epoch)
+		m.rebuildDirty(&r.children[0], epoch)
+		m.rebuildDirty(&r.children[1], epoch)
 		return
 	}
 	var previous view.Epoch
@@ -124,6 +126,7 @@ func (m *Membership) rebuildDirty(r *Region, epoch view.Epoch) {
 	}
 	*r = *buildRegion(r.prefix, servers)
 	for leaf := range r.getLeaves() {
+		leaf.viewEpoch = epoch
 		m.spans[leaf.prefix] = append(m.spans[leaf.prefix], span{first: epoch, previous: previous})
 	}
 }
@@ -146,10 +149,10 @@ func (m *Membership) SampleMembers(random *rand.Rand, maxCount int) []identity.E
 	for len(sample) < min(maxCount, m.root.memberCount) {
 		r := m.root
 		for r.children != nil {
-			if low := r.children[0]; random.IntN(r.memberCount) < low.memberCount {
+			if low := &r.children[0]; random.IntN(r.memberCount) < low.memberCount {
 				r = low
 			} else {
-				r = r.children[1]
+				r = &r.children[1]
 			}
 		}
 		if server := r.servers[random.IntN(len(r.servers))]; server.IsMember() && !slices.Contains(sample, server.endpoint) {

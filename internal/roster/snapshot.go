@@ -114,6 +114,8 @@ func (m *Membership) codeSpans(c *codec.Codec) {
 	for region := range m.GetRegions() {
 		if len(m.spans[region.prefix]) == 0 || m.getLastSpan(region.prefix).end != 0 {
 			c.Fail("region %s of keyspace %d has no current view", region.prefix, m.version)
+			return
 		}
+		region.viewEpoch = m.getLastSpan(region.prefix).first
 	}
 }

@@ -67,6 +67,9 @@ func TestRetransmitTimeout(t *testing.T) {
 	if timeout := rtt.getTimeout(options, 0); timeout != initialRetransmitTimeout {
 		t.Errorf("timeout without a sample is %s", timeout)
 	}
+	if timeout := rtt.getTimeout(&CallOptions{ExpectedHandlingTime: time.Second}, 1); timeout != time.Second+2*initialRetransmitTimeout {
+		t.Errorf("the second timeout is %v, expected ExpectedHandlingTime once and the initial timeout twice", timeout)
+	}
 	if options.ExpectedRoundTrip = 40 * time.Millisecond; rtt.getTimeout(options, 0) != 70*time.Millisecond {
 		t.Errorf("timeout with an estimate of 40ms is %s, expected 70ms", rtt.getTimeout(options, 0))
 	}

@@ -41,7 +41,7 @@ func (e *rttEstimator) getTimeout(options *CallOptions, timeoutCount int) time.D
 	} else if options.ExpectedRoundTrip > 0 {
 		timeout = options.ExpectedRoundTrip*5/4 + margin
 	}
-	return min(timeout<<min(timeoutCount, 8), maxRetransmitTimeout)
+	return min(timeout<<min(timeoutCount, 8)+options.ExpectedHandlingTime, maxRetransmitTimeout)
 }
 
 // getReorderDelay returns how long to wait for the rest of a flight.

@@ -64,6 +64,8 @@ type CallOptions struct {
 	// ExpectedRoundTrip, if not zero, times the first retransmission to a
 	// server that has not been measured.
 	ExpectedRoundTrip time.Duration
+	// ExpectedHandlingTime is added to every retransmission timeout.
+	ExpectedHandlingTime time.Duration
 	// ExpectedReplySize sizes the padding of a first flight, so that a reply
 	// of up to this many bytes needs no second round trip.
 	ExpectedReplySize int

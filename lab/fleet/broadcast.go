@@ -87,7 +87,7 @@ func addCost(total *world.Cost, cost world.Cost) {
 	total.PacketCount += cost.PacketCount
 	total.ByteCount += cost.ByteCount
 	total.CPUTime += cost.CPUTime
-	total.UsageShares.Add(cost.UsageShares)
+	total.AddShares(cost.UsageShares)
 	total.ResidentBytes += cost.ResidentBytes
 	if len(cost.Messages) > 0 {
 		sums := maps.Clone(cost.Messages) // total may share its map

@@ -77,8 +77,8 @@ type UsageShares struct {
 	ClientCallBytes int64 `json:"client_call_bytes,omitempty"`
 }
 
-// Add adds other to s.
-func (s *UsageShares) Add(other UsageShares) {
+// AddShares adds other to s.
+func (s *UsageShares) AddShares(other UsageShares) {
 	s.CoordinatorBytes += other.CoordinatorBytes
 	s.CoordinatorCPUTime += other.CoordinatorCPUTime
 	s.WriteBytes += other.WriteBytes

@@ -66,7 +66,7 @@ func startServer(network *config.Network, key identity.Key, loadFactor float64) 
 	loop.Post(func() {
 		s.client = membership.NewClient(s, network.Coordinators)
 		for index := range s.leases {
-			s.leases[index].Disk = wire.Disk{Keyspace: keyspace.BaseVersion + keyspace.Version(index), Incarnation: s.Random().Uint64()} //nolint:gosec // 0 or 1
+			s.leases[index].Disk = wire.Disk{Keyspace: keyspace.BaseVersion + keyspace.Version(index), Incarnation: s.Random().Uint64()}
 		}
 		// A worker starts its servers in bursts.
 		s.AfterFunc(rand.N(reportInterval), func() { s.renewLeases(false) })

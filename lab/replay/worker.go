@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/heap"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/node"
@@ -62,6 +63,7 @@ func ServeIfWorker() {
 		_, _ = io.Copy(io.Discard, os.Stdin) // an error also means that the parent has ended
 		os.Exit(0)
 	}()
+	heap.Relax()
 	if err == nil && j.DataDirectory != "" {
 		err = runCoordinator(j)
 	} else if err == nil {

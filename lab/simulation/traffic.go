@@ -64,7 +64,7 @@ func (w *World) GetCost(done func(world.Cost, error)) {
 	for _, s := range w.scheduler.shards {
 		cost.PacketCount += s.packetCount
 		cost.ByteCount += s.byteCount
-		cost.UsageShares.Add(s.shares)
+		cost.AddShares(s.shares)
 		for messageType, added := range s.messages {
 			total := cost.Messages[messageType.Elem().Name()]
 			cost.Messages[messageType.Elem().Name()] = world.MessageCost{Count: total.Count + added.Count, ByteCount: total.ByteCount + added.ByteCount}

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/heap"
 	"github.com/wayfern/wayfern/lab/fleet/link"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -55,6 +56,9 @@ func Serve(service any, input io.Reader, output io.WriteCloser) error {
 func (s *Service) SetUp(setup Setup, _ *None) error {
 	s.setup, s.network = setup, link.NewNetwork(setup.Seed)
 	s.network.SetLinks(&setup.Links.Links)
+	if setup.IsCoordinator {
+		heap.Relax()
+	}
 	return nil
 }
 
