@@ -22,6 +22,9 @@ const (
 	// Batches of a few records are bound by round trips, and full ones by CPU.
 	smallBatchConcurrency = 8
 	fullBatchConcurrency  = 2
+	// spareDelegateCount keeps one crashed delegate or lost packet from delaying an
+	// announce of one small batch (journal/bridged-announces.md).
+	spareDelegateCount = 1
 	// delegatedHedgeFactor allows for the walk and the write that a delegate makes.
 	delegatedHedgeFactor = 8
 	// delegatedHedgePerRecord allows for a delegate's and the holders' signature checks.
@@ -32,7 +35,7 @@ const (
 // records and write them in theirs. It updates placements until done runs.
 func startDelegatedWrite(router *routing.Router, version keyspace.Version, records []record.Record, placements []wire.Placement, timeout time.Duration, done func()) {
 	deadline := router.Uptime() + timeout
-	sendBatches := func(v *view.View, _ []identity.Endpoint) {
+	sendBatches := func(v *view.View, spareCount int) {
 		batchSize, concurrency := record.MaxBatchSize, fullBatchConcurrency
 		if getRegionCount(v) > maxFullBatchRegionCount {
 			batchSize, concurrency = smallBatchSize, smallBatchConcurrency
@@ -41,7 +44,7 @@ func startDelegatedWrite(router *routing.Router, version keyspace.Version, recor
 			first, end := index*batchSize, min((index+1)*batchSize, len(records))
 			// Every batch is sent, or the same records would miss every renewal.
 			batchTimeout := max(deadline-router.Uptime(), min(timeout, router.Network.RequestTimeout))
-			delegateBatch(router, version, records[first:end], placements[first:end], batchTimeout, func() {
+			delegateBatch(router, version, records[first:end], placements[first:end], spareCount, batchTimeout, func() {
 				if slices.ContainsFunc(placements[first:end], func(p wire.Placement) bool { return p.IsConfirmed }) {
 					deadline = router.Uptime() + timeout
 				}
@@ -51,9 +54,9 @@ func startDelegatedWrite(router *routing.Router, version keyspace.Version, recor
 	}
 	router.AfterFunc(0, func() {
 		if len(records) <= smallBatchSize {
-			sendBatches(nil, nil)
+			sendBatches(nil, spareDelegateCount)
 		} else {
-			router.Resolve(version, records[0].Position, sendBatches)
+			router.Resolve(version, records[0].Position, func(v *view.View, _ []identity.Endpoint) { sendBatches(v, 0) })
 		}
 	})
 }
@@ -68,7 +71,7 @@ func getRegionCount(v *view.View) int {
 
 // delegateBatch confirms a record once wire.DelegateCount delegates have each
 // had it confirmed, so that one faulty delegate cannot lose it.
-func delegateBatch(router *routing.Router, version keyspace.Version, records []record.Record, placements []wire.Placement, timeout time.Duration, done func()) {
+func delegateBatch(router *routing.Router, version keyspace.Version, records []record.Record, placements []wire.Placement, spareCount int, timeout time.Duration, done func()) {
 	batch := record.NewBatch(records)
 	confirmers := make([][]identity.PeerID, len(records))
 	var delegation *routing.Delegation
@@ -110,4 +113,5 @@ func delegateBatch(router *routing.Router, version keyspace.Version, records []r
 	}
 	hedgeDelay := delegatedHedgeFactor*router.GetHedgeDelay() + time.Duration(len(records))*delegatedHedgePerRecord
 	delegation = router.StartDelegation(version, records[0].Position, hedgeDelay, try)
+	delegation.SpareCount = spareCount
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/view"
@@ -97,80 +96,4 @@ func (r *Router) moveDeadLast(version keyspace.Version, replicas, closest []iden
 		}
 	}
 	return append(live, dead...)
-}
-
-// Delegation has the responsive replicas of a key, nearest first, each do a task,
-// until wire.DelegateCount of them have succeeded or it is stopped.
-type Delegation struct {
-	router   *Router
-	version  keyspace.Version
-	position keyspace.Position
-	// try asks one server and reports whether it succeeded.
-	try        func(identity.Endpoint, func(isSuccess bool))
-	hedgeDelay time.Duration
-	timer      *host.Timer
-
-	queue []identity.Endpoint
-	// claimed has the servers that are working or have succeeded.
-	claimed      map[identity.PeerID]bool
-	successCount int
-	// hedgeCount is the number of additional servers asked because others are slow.
-	hedgeCount  int
-	isResolving bool
-	isStopped   bool
-}
-
-// StartDelegation starts a Delegation. One more server is asked after each hedgeDelay.
-func (r *Router) StartDelegation(version keyspace.Version, position keyspace.Position, hedgeDelay time.Duration, try func(identity.Endpoint, func(isSuccess bool))) *Delegation {
-	d := &Delegation{router: r, version: version, position: position, try: try, hedgeDelay: hedgeDelay, claimed: map[identity.PeerID]bool{}, isResolving: true}
-	d.timer = host.NewTimer(r, d.hedge)
-	r.AfterFunc(0, func() { r.Resolve(version, position, d.enqueue) })
-	return d
-}
-
-// Stop asks no more servers.
-func (d *Delegation) Stop() {
-	d.isStopped = true
-	d.timer.Stop()
-}
-
-func (d *Delegation) enqueue(v *view.View, closest []identity.Endpoint) {
-	var replicas []identity.Endpoint
-	if v != nil {
-		replicas = d.router.SortReplicas(v, d.position)
-	}
-	d.isResolving, d.queue = false, d.router.moveDeadLast(d.version, replicas, closest)
-	d.advance()
-}
-
-func (d *Delegation) hedge() {
-	d.hedgeCount = min(d.hedgeCount+1, 2*wire.DelegateCount)
-	if !d.isResolving && (len(d.queue) == 0 || d.hedgeCount == wire.DelegateCount) {
-		d.isResolving = true
-		d.router.Revalidate(d.version, d.position, d.enqueue)
-	}
-	d.advance()
-}
-
-func (d *Delegation) advance() {
-	if d.isStopped || d.successCount >= wire.DelegateCount {
-		d.Stop()
-		return
-	}
-	d.timer.Schedule(d.hedgeDelay)
-	for len(d.queue) > 0 && len(d.claimed) < wire.DelegateCount+d.hedgeCount {
-		endpoint := d.queue[0]
-		if d.queue = d.queue[1:]; d.claimed[endpoint.ID] {
-			continue
-		}
-		d.claimed[endpoint.ID] = true
-		d.try(endpoint, func(isSuccess bool) {
-			if isSuccess {
-				d.successCount++
-			} else {
-				delete(d.claimed, endpoint.ID)
-			}
-			d.advance()
-		})
-	}
 }
