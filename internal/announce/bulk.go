@@ -9,7 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/store"
 )
 
-// Bulk announces any number of ids with about a bit of memory for each. They go
+// Bulk announces any number of ids in bounded memory. They go
 // to the catalog first, and Flush sweeps them by key prefix. Its owner makes one
 // call at a time, apart from Close.
 type Bulk struct {

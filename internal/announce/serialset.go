@@ -1,23 +1,38 @@
 package announce
 
-import "math/bits"
+import (
+	"math"
+	"math/bits"
+)
 
 const serialsPerBlock = 4096
 
-// serialSet takes about a bit for each of many consecutive serials.
-type serialSet map[uint64]*[serialsPerBlock / 64]uint64
+type serialBlock [serialsPerBlock / 64]uint64
+
+// fullBlock stands for every block that has all its serials. It never changes.
+var fullBlock = func() (block serialBlock) {
+	for i := range block {
+		block[i] = math.MaxUint64
+	}
+	return block
+}()
+
+// serialSet takes about a bit for each serial, and next to nothing for long runs.
+type serialSet map[uint64]*serialBlock
 
 // add reports whether serial is new.
 func (s serialSet) add(serial uint64) bool {
 	if s.contains(serial) {
 		return false
 	}
-	block := s[serial/serialsPerBlock]
-	if block == nil {
-		block = new([serialsPerBlock / 64]uint64)
-		s[serial/serialsPerBlock] = block
+	number := serial / serialsPerBlock
+	if s[number] == nil {
+		s[number] = new(serialBlock)
 	}
-	block[serial%serialsPerBlock/64] |= 1 << (serial % 64)
+	word := &s[number][serial%serialsPerBlock/64]
+	if *word |= 1 << (serial % 64); *word == math.MaxUint64 && *s[number] == fullBlock {
+		s[number] = &fullBlock
+	}
 	return true
 }
 
@@ -26,22 +41,19 @@ func (s serialSet) contains(serial uint64) bool {
 	return block != nil && block[serial%serialsPerBlock/64]>>(serial%64)&1 == 1
 }
 
-// countCommon returns the number of serials that are in all sets, of which there is at least one.
-func countCommon(sets []serialSet) (count int) {
-	for number, block := range sets[0] {
-		common := *block
-		for _, set := range sets[1:] {
-			other := set[number]
-			if other == nil {
-				clear(common[:])
-				break
+// countUnion returns the number of serials that are in any of sets.
+func countUnion(sets []serialSet) (count int) {
+	for index, set := range sets {
+		for number, block := range set {
+			added := *block
+			for _, earlier := range sets[:index] {
+				for i := 0; earlier[number] != nil && i < len(added); i++ {
+					added[i] &^= earlier[number][i]
+				}
 			}
-			for i := range common {
-				common[i] &= other[i]
+			for _, word := range added {
+				count += bits.OnesCount64(word)
 			}
-		}
-		for _, word := range common {
-			count += bits.OnesCount64(word)
 		}
 	}
 	return count

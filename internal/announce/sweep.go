@@ -36,11 +36,15 @@ type sweep struct {
 	failures []store.Provided
 }
 
-// pass is a sweep in one keyspace.
+// pass is a sweep in one keyspace. Pages confirm serials in random order, so it
+// only counts those, and its memory does not grow while all goes well.
 type pass struct {
-	confirmed      serialSet
-	processedCount int
-	holders        HolderRange
+	// audited has the members that an audit confirmed, and failed those that a page
+	// did not confirm while the keyspace was required.
+	audited, failed serialSet
+	// accountedCount is the processed members that are confirmed or in failed.
+	processedCount, accountedCount int
+	holders                        HolderRange
 }
 
 // start runs the sweep in every keyspace that the policy names.
@@ -52,7 +56,7 @@ func (s *sweep) start(done func()) {
 	}
 	a := &announcement{provider: p, done: done}
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
-		s.passes[version] = &pass{confirmed: serialSet{}}
+		s.passes[version] = &pass{audited: serialSet{}, failed: serialSet{}}
 		finish := func() {
 			if r := p.rotations[version]; r != nil && s.serials == allSerials && !s.isIncomplete && p.isWritten(version) {
 				r.recordFullRenewal(expiry)
@@ -86,8 +90,9 @@ func (s *sweep) audit(version keyspace.Version, serials record.SerialRange, spre
 		a.onConfirmed = func(ranges []record.SerialRange, holders HolderRange) {
 			pass.holders.merge(holders)
 			for serial := range allInRanges(ranges) {
-				if s.isMember(serial) && pass.confirmed.add(serial) {
+				if s.isMember(serial) && pass.audited.add(serial) {
 					pass.processedCount++
+					pass.accountedCount++
 				}
 			}
 		}
@@ -156,14 +161,15 @@ func (s *sweep) count(version keyspace.Version, items []store.Provided, placemen
 		if isFailure {
 			s.provider.addUnconfirmed(item, s.confirmedExpiry)
 		}
-		if pass == nil || !s.isMember(item.Serial) {
+		if pass == nil || !s.isMember(item.Serial) || pass.audited.contains(item.Serial) {
 			continue
 		}
 		pass.processedCount++
 		pass.holders.merge(newHolderRange(placements[i].HolderCount))
-		if placements[i].IsConfirmed {
-			pass.confirmed.add(item.Serial)
-		} else if isFailure && len(s.failures) < MaxSampleCount && !slices.ContainsFunc(s.failures, func(f store.Provided) bool { return f.Serial == item.Serial }) {
+		if placements[i].IsConfirmed || isFailure && pass.failed.add(item.Serial) {
+			pass.accountedCount++
+		}
+		if isFailure && len(s.failures) < MaxSampleCount && !slices.ContainsFunc(s.failures, func(f store.Provided) bool { return f.Serial == item.Serial }) {
 			s.failures = append(s.failures, store.Provided{Multihash: bytes.Clone(item.Multihash), Serial: item.Serial})
 		}
 	}
@@ -185,12 +191,16 @@ func (s *sweep) getProcessedCount() int {
 }
 
 // addResults adds the finished sweep, which had memberCount members, to progress.
+// A member that was withdrawn meanwhile counts as unconfirmed in each keyspace that
+// skipped it, so the stored count can be too low but never too high.
 func (s *sweep) addResults(progress *Progress, memberCount int) {
-	var confirmed []serialSet
+	var failed []serialSet
+	storedCount := memberCount
 	for _, version := range s.provider.Router.Directory.GetPolicy().Required.List() {
-		confirmed = append(confirmed, s.passes[version].confirmed)
+		failed = append(failed, s.passes[version].failed)
+		storedCount -= max(memberCount-s.passes[version].accountedCount, 0)
 	}
-	storedCount := min(countCommon(confirmed), memberCount)
+	storedCount = max(storedCount-countUnion(failed), 0)
 	progress.StoredCount += storedCount
 	progress.UnconfirmedCount += memberCount - storedCount
 	for version, pass := range s.passes {
@@ -199,7 +209,7 @@ func (s *sweep) addResults(progress *Progress, memberCount int) {
 		}
 	}
 	for _, item := range s.failures {
-		if slices.ContainsFunc(confirmed, func(set serialSet) bool { return !set.contains(item.Serial) }) {
+		if slices.ContainsFunc(failed, func(set serialSet) bool { return set.contains(item.Serial) }) {
 			progress.addSample(item.Multihash)
 		}
 	}
