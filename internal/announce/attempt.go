@@ -2,6 +2,7 @@ package announce
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -164,8 +165,8 @@ func (a *regionAttempt) push(e *exchange, cells []*cell) {
 	cursor, runningCount, hasFailed := cellCursor{cells: cells}, 0, false
 	var refused []int
 	var sendMore func()
-	var sendBatch func(indexes []int, leases []*record.Lease, size int)
-	sendBatch = func(indexes []int, leases []*record.Lease, size int) {
+	var sendBatch func(indexes []int, leases []*record.Lease, size int, isRemainder bool)
+	sendBatch = func(indexes []int, leases []*record.Lease, size int, isRemainder bool) {
 		runningCount++
 		e.send(&request{size: size, recordCount: len(indexes), newMessage: func(context wire.Context) wire.Message {
 			entries := make([]record.Entry, len(indexes))
@@ -177,11 +178,19 @@ func (a *regionAttempt) push(e *exchange, cells []*cell) {
 			switch runningCount--; {
 			case hasFailed:
 				return
-			case isFailure(err, wire.FailureKeyQuota) && len(indexes) > 1: // one full key must not block the others
-				sendBatch(indexes[:len(indexes)/2], leases, size/2)
-				sendBatch(indexes[len(indexes)/2:], leases, size/2)
-			case isFailure(err, wire.FailureKeyQuota):
-				refused = append(refused, indexes[0])
+			case isFailure(err, wire.FailureKeyQuota) && !isRemainder: // a full key must not block the others
+				var remainder []int
+				failure, _ := errors.AsType[*wire.Failure](err)
+				for i, index := range indexes {
+					if slices.Contains(failure.EntryIndexes, i) {
+						refused = append(refused, index)
+					} else {
+						remainder = append(remainder, index)
+					}
+				}
+				if len(remainder) > 0 {
+					sendBatch(remainder, leases, size, true)
+				}
 			case err != nil:
 				hasFailed = true
 				a.finishServer()
@@ -209,7 +218,7 @@ func (a *regionAttempt) push(e *exchange, cells []*cell) {
 		for len(cursor.cells) > 0 && (runningCount == 0 || e.received != nil && runningCount < storeConcurrency) {
 			indexes, leases, size := cursor.takeBatch(a.write.Records)
 			a.isLong, a.write.hasPushed = a.isLong || len(cursor.cells) > 0, true
-			sendBatch(indexes, leases, size)
+			sendBatch(indexes, leases, size, false)
 		}
 	}
 	sendMore()

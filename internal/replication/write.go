@@ -31,14 +31,22 @@ func (h *Holder) newStoreFailure(err error) *wire.Failure {
 	if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure {
 		return failure
 	}
-	if errors.Is(err, store.ErrKeyQuota) {
-		return wire.NewFailure(wire.FailureKeyQuota, "%v", err)
-	}
 	if errors.Is(err, store.ErrQuota) {
 		return wire.NewFailure(wire.FailureQuota, "%v", err)
 	}
 	h.Logger.Error("the record store failed", "keyspace", h.version, "error", err)
 	return wire.NewFailure(wire.FailureInternal, "the record store of keyspace %d failed", h.version)
+}
+
+// newKeyQuotaFailure lists the records whose keys are full.
+func newKeyQuotaFailure(full *store.KeyQuotaError, records []record.Record) *wire.Failure {
+	failure := wire.NewFailure(wire.FailureKeyQuota, "%v", full)
+	for index := range records {
+		if _, isFull := slices.BinarySearchFunc(full.Positions, records[index].Position, keyspace.Position.Compare); isFull {
+			failure.EntryIndexes = append(failure.EntryIndexes, index)
+		}
+	}
+	return failure
 }
 
 // Store makes all records of request durable, or none of them.
@@ -59,6 +67,9 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, send func(wire.M
 			err = wire.NewFailure(wire.FailureInvalid, "%v", err)
 		} else if len(records) > 0 {
 			_, err = h.Records.Put(caller.ID, records, nil)
+		}
+		if full, isKeyQuota := errors.AsType[*store.KeyQuotaError](err); isKeyQuota {
+			err = newKeyQuotaFailure(full, records)
 		}
 	}, func() {
 		if err != nil {

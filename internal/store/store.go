@@ -15,8 +15,16 @@ import (
 // ErrQuota refuses a write that would exceed a quota. Nothing is evicted.
 var ErrQuota = errors.New("storage quota is full")
 
-// ErrKeyQuota accompanies ErrQuota if only some keys of the write are full.
-var ErrKeyQuota = errors.New("a key is full")
+// KeyQuotaError is an ErrQuota for a write of which only some keys are full.
+type KeyQuotaError struct {
+	// Positions is those keys, in ascending order.
+	Positions []keyspace.Position
+	// Cause describes one of them.
+	Cause error
+}
+
+func (e *KeyQuotaError) Error() string { return "a key is full: " + e.Cause.Error() }
+func (e *KeyQuotaError) Unwrap() error { return e.Cause }
 
 // Quota limits the store of one keyspace. Zero is no limit.
 type Quota struct {

@@ -7,6 +7,7 @@ import (
 	"reflect"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/record"
 )
 
 // FormatVersion starts every message.
@@ -127,6 +128,8 @@ const maxFailureLength = 1024
 type Failure struct {
 	Reason FailureCode
 	Detail string
+	// EntryIndexes is the entries of a Store whose keys are full, with FailureKeyQuota.
+	EntryIndexes []int
 }
 
 // NewFailure formats a Failure.
@@ -142,6 +145,7 @@ func (m *Failure) Error() string { return fmt.Sprintf("request refused: %q", m.D
 func (m *Failure) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Reason)
 	c.String(&m.Detail, maxFailureLength)
+	codec.SliceFunc(c, &m.EntryIndexes, record.MaxBatchSize, func(index *int) { codec.Uint(c, index) })
 }
 
 // Empty is a reply without content.

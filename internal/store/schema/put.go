@@ -111,11 +111,12 @@ func (r *Records) logRenewals(t *transaction, change *summary.Change, edit *leas
 func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID, entries []*pendingEntry) ([]*pendingEntry, error) {
 	added := make([]*pendingEntry, 0, len(entries))
 	var upper []byte
+	var full store.KeyQuotaError
 	isRangeEmpty := t.isRangeEmpty(entries)
 	for run := range splitRuns(entries, func(a, b **pendingEntry) bool { return bytes.Equal((*a).id[:serialOffset], (*b).id[:serialOffset]) }) {
 		upper = append(append(append(upper[:0], byte(entryTable)), run[0].id[:serialOffset]...), maxKeySuffix[:9]...)
 		isOwn, ownCount, previousCount := run[0].record.Entry.Claim.Provider == writer, 0, len(added)
-		lower := upper[:1+serialOffset]
+		lower, position := upper[:1+serialOffset], run[0].record.Position
 		if isRangeEmpty {
 			lower = upper
 		}
@@ -131,9 +132,12 @@ func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID
 		}
 		if added = append(added, run...); isOwn {
 			if err := checkLimit(len(added)-previousCount, quota.MaxEntriesPerKey, "entries per key and provider", func() int { return ownCount }); err != nil {
-				return nil, fmt.Errorf("%w: %w", store.ErrKeyQuota, err)
+				full.Positions, full.Cause = append(full.Positions, position), err
 			}
 		}
+	}
+	if full.Cause != nil {
+		return nil, new(full)
 	}
 	return added, nil
 }
