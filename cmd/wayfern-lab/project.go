@@ -1,0 +1,52 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wayfern/wayfern/internal/cli"
+	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/projection"
+)
+
+func newProjectCommand() *cobra.Command {
+	var isJSON bool
+	command := &cobra.Command{
+		Use:   "project MEASURED SIMULATED LARGE",
+		Short: "Compare the histories of a real and a simulated run, and project a larger simulation to production",
+		Long: "MEASURED and SIMULATED are histories of one scenario, on real sockets and with --simulate. LARGE is that of a simulation\n" +
+			"with more servers. A quoted pattern such as 'history-*.jsonl.gz' names the histories of several machines.",
+		Args: cobra.ExactArgs(3),
+		RunE: func(command *cobra.Command, patterns []string) error {
+			summaries := make([]projection.Summary, len(patterns))
+			for index, pattern := range patterns {
+				var err error
+				if summaries[index], err = summarizeFiles(pattern); err != nil {
+					return inputError{fmt.Errorf("%s: %w", pattern, err)}
+				}
+			}
+			report, err := projection.NewReport(summaries[0], summaries[1], summaries[2])
+			if err != nil {
+				return inputError{err}
+			}
+			return printReport(command, report, isJSON, true)
+		},
+	}
+	cli.AddJSONFlag(command, &isJSON)
+	return command
+}
+
+// summarizeFiles takes pattern as a path if it matches no file.
+func summarizeFiles(pattern string) (projection.Summary, error) {
+	paths, err := filepath.Glob(pattern)
+	if err != nil || len(paths) == 0 {
+		paths = []string{pattern}
+	}
+	events, err := history.MergeFiles(paths...)
+	if err != nil {
+		return projection.Summary{}, err
+	}
+	return projection.Summarize(events)
+}
