@@ -55,14 +55,16 @@ func (r *relayReply) Code(c *codec.Codec) { codec.Slice(c, (*[]decision)(r), max
 type relay struct {
 	queued []*relayedRenewal
 	timer  *host.Timer
+	// leaderIndex is where the last batch was sent.
+	leaderIndex int
 }
 
 func (c *Coordinator) relayRenewal(r *relayedRenewal) {
 	endpoint := getListedEndpoint(r.id, &r.request)
 	switch server := c.roster.GetMembership(r.request.Disk.Keyspace).FindServer(r.id); {
 	case c.host.Uptime() >= r.deadline:
-		r.reply(wire.NewFailure(wire.FailureBusy, "coordinator %d got no decision from a leader in time", c.index))
-	case !r.isReachable && !isListedAs(server, endpoint, &r.request):
+		r.reply(c.newRelayTimeout())
+	case !r.isReachable && (r.request.NeedsDialBack || !isListedAs(server, endpoint, &r.request)):
 		c.dialBack(endpoint, &r.request, func(isReachable bool) {
 			if r.isReachable = isReachable; isReachable {
 				c.queueRenewal(r)
@@ -73,6 +75,16 @@ func (c *Coordinator) relayRenewal(r *relayedRenewal) {
 	default:
 		c.queueRenewal(r)
 	}
+}
+
+// newRelayTimeout answers a renewal that no leader has decided. After FailureBusy
+// a server tries the next coordinator, which must not be the leader that fell
+// silent: a timeout there would use up most of the rest of its lease.
+func (c *Coordinator) newRelayTimeout() wire.Message {
+	if count := len(c.network.Coordinators); c.relay.leaderIndex == (c.index+1)%count {
+		return &wire.Redirect{LeaderIndex: (c.index + 2) % count}
+	}
+	return wire.NewFailure(wire.FailureBusy, "coordinator %d got no decision from a leader in time", c.index)
 }
 
 func (c *Coordinator) queueRenewal(r *relayedRenewal) {
@@ -96,6 +108,7 @@ func (c *Coordinator) forwardRenewals() {
 				done(cmp.Or(answered, &wire.Consensus{}).Payload, nil)
 			})
 		default:
+			c.relay.leaderIndex = index
 			c.callService(index, serviceRelay, payload, c.network.RenewInterval/2, done)
 		}
 	}

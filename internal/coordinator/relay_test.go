@@ -1,10 +1,13 @@
 package coordinator
 
 import (
+	"math"
 	"net/netip"
 	"testing"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/codec/codectest"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -76,6 +79,62 @@ func TestShardGrantsNothingWithoutAQuorum(t *testing.T) {
 	}
 	_, err := callOne[*wire.Grant](c.servers[0], shard, c.servers[0].newRenew())
 	assertFailure(t, err, wire.FailureBusy)
+}
+
+func TestShardSendsNoServerToASilentLeader(t *testing.T) {
+	c := newShardedCluster(t)
+	shard, expectedIndex, victims := c.getFollowerIndex(4), c.getFollowerIndex(1), []int{c.getLeaderIndex(), c.getFollowerIndex(2), c.getFollowerIndex(3)}
+	stopServers(c.servers)
+	for _, index := range victims {
+		c.crash(index)
+	}
+	redirect, err := callOne[*wire.Redirect](c.servers[0], shard, c.servers[0].newRenew())
+	if assertNoError(t, err); redirect.LeaderIndex != expectedIndex {
+		t.Errorf("the shard named coordinator %d, expected %d", redirect.LeaderIndex, expectedIndex)
+	}
+}
+
+func TestLeaderChangeMovesFewServers(t *testing.T) {
+	c := newShardedCluster(t)
+	l, movedCount := c.coordinators[c.getLeaderIndex()].leader, 0
+	for prefix := range 256 {
+		l.shards = []int{1, 2, 3, 4}
+		before := l.findShard(keyspace.Position{byte(prefix)})
+		if l.shards = []int{1, 2, 3}; l.findShard(keyspace.Position{byte(prefix)}) != before {
+			movedCount++
+		}
+	}
+	if movedCount > 256/3 {
+		t.Errorf("%d of 256 prefixes moved when one of 4 shards was lost, expected at most a third", movedCount)
+	}
+}
+
+func TestSilentMemberIsDialledBack(t *testing.T) {
+	for name, newCluster := range map[string]func(*testing.T) *cluster{
+		"leader": func(t *testing.T) *cluster { return newCluster(t, 3, 10) },
+		"shard":  newShardedCluster,
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newCluster(t)
+			s, queryCount, lostCount, isQuery := c.servers[0], 0, 1, false
+			c.world.Observe = func(_, to identity.Endpoint, message wire.Message, _ []byte) {
+				if _, isQuery = message.(*wire.Query); isQuery && to == s.endpoint {
+					queryCount++
+				}
+			}
+			c.world.Link = func(_, _ identity.Endpoint) (time.Duration, bool) {
+				return time.Millisecond, !isQuery || queryCount > lostCount
+			}
+			request := s.newRenew()
+			request.Disk.Counter, request.NeedsDialBack, s.isStopped = request.Disk.Counter+1, true, true
+			if _, err := callLeader[*wire.Grant](s, request); err != nil || queryCount != 2 {
+				t.Fatalf("after one lost query got %v and %d queries, expected a grant and 2", err, queryCount)
+			}
+			lostCount = math.MaxInt
+			_, err := callLeader[*wire.Grant](s, request)
+			assertFailure(t, err, wire.FailureRefused)
+		})
+	}
 }
 
 func FuzzRelayRequest(f *testing.F) {

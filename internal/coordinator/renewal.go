@@ -118,7 +118,7 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 		return
 	}
 	endpoint, pending := getListedEndpoint(id, request), l.changes[key]
-	if pending == nil && !isListedAs(server, endpoint, request) {
+	if pending == nil && (request.NeedsDialBack && !isReachable || !isListedAs(server, endpoint, request)) {
 		if failure := l.admitToSubnet(key, endpoint.Address, isReachable); failure != nil {
 			reply(failure)
 			return

@@ -26,11 +26,26 @@ type Client struct {
 	avoidedUntil []time.Duration
 	// members is the server's keyspaces, which renew together.
 	members []*Member
+	// hasRequest means that another peer has reached this server since requestTime.
+	hasRequest  bool
+	requestTime time.Duration
 }
 
 // NewClient returns a client that starts at a random coordinator.
 func NewClient(h host.Host, committee identity.Committee) *Client {
-	return &Client{host: h, committee: committee, index: h.Random().IntN(len(committee)), avoidedUntil: make([]time.Duration, len(committee))}
+	count := len(committee)
+	return &Client{host: h, committee: committee, index: h.Random().IntN(count), avoidedUntil: make([]time.Duration, count), requestTime: h.Uptime()}
+}
+
+// RecordRequest notes that another peer has reached this server.
+func (c *Client) RecordRequest() { c.hasRequest = true }
+
+// measureSilence returns the time since the last request, rounded down to calls of this method.
+func (c *Client) measureSilence() time.Duration {
+	if c.hasRequest {
+		c.hasRequest, c.requestTime = false, c.host.Uptime()
+	}
+	return c.host.Uptime() - c.requestTime
 }
 
 // CallCoordinator follows redirects and tries each coordinator about once,

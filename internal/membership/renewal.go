@@ -10,6 +10,10 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
+// silentProbeCount is the probe intervals without any request after which a server
+// has the coordinators test its address. Their query ends the silence.
+const silentProbeCount = 6
+
 type renewal struct {
 	timer *host.Timer
 	// attempt rises to discard the renewal in progress.
@@ -109,6 +113,7 @@ func (m *Member) newRenew() *wire.Renew {
 		Address:        m.config.Self.Address,
 		Software:       m.config.Software,
 		PolicySequence: m.config.Directory.GetPolicy().Sequence,
+		NeedsDialBack:  m.config.Client.measureSilence() > silentProbeCount*m.config.Network.ProbeInterval,
 	}
 	if m.state.view != nil {
 		request.ViewEpoch = m.state.view.Epoch

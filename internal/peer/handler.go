@@ -13,6 +13,9 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		send(wire.NewFailure(wire.FailureUnsupported, "this peer is a client"))
 		return
 	}
+	if caller.Address != p.config.Address {
+		p.coordinators.RecordRequest()
+	}
 	switch request := request.(type) {
 	case *wire.Query:
 		p.handleQuery(caller, request, send)

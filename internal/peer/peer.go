@@ -29,10 +29,11 @@ type Peer struct {
 	config   Config
 	provider *announce.Provider
 	saver    *store.Saver
-	// holders, counter and delegate are nil on a client.
-	holders  [keyspace.MaxVersion + 1]*replication.Holder
-	counter  *census.Counter
-	delegate host.Handler
+	// holders, coordinators, counter and delegate are nil on a client.
+	holders      [keyspace.MaxVersion + 1]*replication.Holder
+	coordinators *membership.Client
+	counter      *census.Counter
+	delegate     host.Handler
 	// heartbeat is unused on a listed server.
 	heartbeat heartbeat
 }
@@ -82,7 +83,7 @@ func New(h host.Host, config Config) (*Peer, error) {
 
 func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 	config, directory := &p.config, p.Router.Directory
-	p.counter = census.NewCounter(&config.Network.Parameters)
+	p.coordinators, p.counter = client, census.NewCounter(&config.Network.Parameters)
 	for _, scheme := range config.Software.Schemes {
 		version := scheme.Version()
 		records := config.Stores[version]

@@ -42,6 +42,9 @@ type Renew struct {
 	PolicySequence uint64
 	// Report is sent in the base keyspace only.
 	Report census.Report
+	// NeedsDialBack means that the caller has received no request for a long time.
+	// It then gets a lease only if it answers at Address, as for a new listing.
+	NeedsDialBack bool
 	// Companion, if not nil, renews the lease of another keyspace as well.
 	Companion *CompanionRenewal
 }
@@ -66,7 +69,13 @@ func (m *Renew) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ViewEpoch)
 	codec.Uint(c, &m.PolicySequence)
 	m.Report.Code(c)
-	codec.Optional(c, &m.Companion)
+	hasCompanion := m.Companion != nil
+	if c.Flags(&hasCompanion, &m.NeedsDialBack); hasCompanion {
+		if c.IsDecoding() {
+			m.Companion = &CompanionRenewal{}
+		}
+		m.Companion.Code(c)
+	}
 }
 
 // Grant is a lease, timed from when the Renew was sent. It reflects every

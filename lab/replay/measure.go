@@ -59,7 +59,7 @@ func (r *replay) measureStage(maxDuration time.Duration, isDone func() bool) (st
 	seconds := time.Since(startTime).Seconds()
 	stage = Stage{
 		GrantsPerSecond: float64(total.GrantCount) / seconds, LapseCount: total.LapseCount,
-		MeanDelayMilliseconds: 1000 * total.TotalDelay.Seconds() / float64(max(total.GrantCount, 1)), MaxDelayMilliseconds: 1000 * total.MaxDelay.Seconds(),
+		MeanDelayMilliseconds: 1000 * total.TotalDelay.Seconds() / float64(max(total.GrantCount, 1)), MaxLeaseAgeSeconds: total.MaxLeaseAge.Seconds(),
 	}
 	for _, w := range r.coordinators {
 		stage.CoreCounts = append(stage.CoreCounts, (w.last.CPUTime-cpuTimes[w]).Seconds()/seconds)
@@ -87,7 +87,7 @@ func (r *replay) collectCounts(duration time.Duration) (total counts, err error)
 			return total, context.Cause(r.ctx)
 		case <-end:
 			if r.OnProgress != nil {
-				r.OnProgress(fmt.Sprintf("%d servers are leased; %d grants, the slowest in %v; %d lapses", r.countLeased(), total.GrantCount, total.MaxDelay.Round(time.Millisecond), total.LapseCount))
+				r.OnProgress(fmt.Sprintf("%d servers are leased; %d grants, the oldest lease %v; %d lapses", r.countLeased(), total.GrantCount, total.MaxLeaseAge.Round(time.Millisecond), total.LapseCount))
 			}
 			return total, nil
 		}

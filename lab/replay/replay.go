@@ -50,7 +50,8 @@ type Config struct {
 type Stage struct {
 	GrantsPerSecond       float64 `json:"grants_per_second"`
 	MeanDelayMilliseconds float64 `json:"mean_delay_ms"`
-	MaxDelayMilliseconds  float64 `json:"max_delay_ms"`
+	// MaxLeaseAgeSeconds is the age of the oldest lease when its renewal was granted.
+	MaxLeaseAgeSeconds float64 `json:"max_lease_age_s"`
 	// LapseCount counts the leases of running servers that ended before their renewal.
 	// Coordinators remove a server only after such a lapse.
 	LapseCount int `json:"lapse_count"`
@@ -71,8 +72,8 @@ type Result struct {
 }
 
 func (s Stage) String() string {
-	return fmt.Sprintf("%.0f grants/s, delay %.1f ms on average and %.0f ms at most, %d lapsed leases, coordinator cores %.1f, server cores %.1f",
-		s.GrantsPerSecond, s.MeanDelayMilliseconds, s.MaxDelayMilliseconds, s.LapseCount, s.CoreCounts, s.ServerCoreCount)
+	return fmt.Sprintf("%.0f grants/s, mean delay %.0f ms, oldest lease %.1f s, %d lapsed leases, coordinator cores %.1f, server cores %.1f",
+		s.GrantsPerSecond, s.MeanDelayMilliseconds, s.MaxLeaseAgeSeconds, s.LapseCount, s.CoreCounts, s.ServerCoreCount)
 }
 
 func (r *Result) String() string {

@@ -21,13 +21,15 @@ import (
 type counts struct {
 	GrantCount int
 	// LapseCount counts the grants that arrived after the previous lease had ended.
-	LapseCount           int
-	TotalDelay, MaxDelay time.Duration
+	LapseCount int
+	TotalDelay time.Duration
+	// MaxLeaseAge is the age of the oldest lease when its renewal was granted.
+	MaxLeaseAge time.Duration
 }
 
 func (c *counts) add(other counts) {
 	c.GrantCount, c.LapseCount = c.GrantCount+other.GrantCount, c.LapseCount+other.LapseCount
-	c.TotalDelay, c.MaxDelay = c.TotalDelay+other.TotalDelay, max(c.MaxDelay, other.MaxDelay)
+	c.TotalDelay, c.MaxLeaseAge = c.TotalDelay+other.TotalDelay, max(c.MaxLeaseAge, other.MaxLeaseAge)
 }
 
 // censusReport is that of a server with 30 clients, half of them upgraded.
@@ -129,10 +131,11 @@ func (*server) HandleRequest(_ host.Caller, request wire.Message, reply func(wir
 func (s *server) recordGrant(version keyspace.Version, sendTime time.Time) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	delay := time.Since(sendTime)
-	granted := counts{GrantCount: 1, TotalDelay: delay, MaxDelay: delay}
-	if end := s.leaseEnds[version]; !end.IsZero() && time.Now().After(end) {
-		granted.LapseCount = 1
+	granted := counts{GrantCount: 1, TotalDelay: time.Since(sendTime)}
+	if end := s.leaseEnds[version]; !end.IsZero() {
+		if granted.MaxLeaseAge = s.network.MembershipLease + time.Since(end); granted.MaxLeaseAge > s.network.MembershipLease {
+			granted.LapseCount = 1
+		}
 	}
 	s.counts.add(granted)
 	s.leaseEnds[version] = sendTime.Add(s.network.MembershipLease)
