@@ -37,6 +37,8 @@ type Holder struct {
 	shrink    shrink
 	downloads downloadQueue
 	traffic   Traffic
+	// summaryReads is for the sessions that this server starts.
+	summaryReads summaryQueue
 	// readLoad and writeLoad measure the requests that wait for the store.
 	readLoad, writeLoad, reconcileLoad int
 }

@@ -29,6 +29,9 @@ const (
 // errServerCopying postpones a repair or a handoff that would duplicate the server's catch-up.
 var errServerCopying = errors.New("the server is catching up")
 
+// errViewChanged ends a session whose result counts only under its view.
+var errViewChanged = errors.New("the view has changed since the session started")
+
 // GetTimeout returns the timeout of a request that moves recordCount records.
 func GetTimeout(requestTimeout time.Duration, recordCount int) time.Duration {
 	return requestTimeout + time.Duration(recordCount)*timePerRecord
@@ -51,6 +54,8 @@ type session struct {
 	isProbe bool
 	// isSkippedIfEmpty ends the session at once, unacknowledged, if local is empty.
 	isSkippedIfEmpty bool
+	// isTiedToView ends the session before its next round once the member has another view.
+	isTiedToView bool
 	// needsCredential means that the server may not have this peer in its routing table.
 	needsCredential bool
 
@@ -98,7 +103,7 @@ func (h *Holder) newPullSession(server identity.Endpoint, keys keyspace.Set) *se
 func (s *session) start(done func(outcome)) {
 	s.done, s.outcome.isAcknowledged = done, true
 	first, bounds := &round{}, record.NewPrefixRange(s.local.keys.GetEnclosingPrefix())
-	s.offload(func() error {
+	s.readSummaries(func() error {
 		digest, err := computeDigest(s.local.newSummaryReader(), bounds)
 		first.addDigest(bounds, digest)
 		return err
@@ -132,6 +137,21 @@ func (s *session) offload(work func() error, next func()) {
 	})
 }
 
+// readSummaries is offload for work that reads the summary index.
+func (s *session) readSummaries(work func() error, next func()) {
+	s.summaryReads.submitTask(func(finish func()) {
+		var err error
+		if s.isTiedToView && s.Member.GetView() != s.view {
+			work = func() error { return errViewChanged }
+		}
+		s.Router.Offload(func() { err = work() }, func() {
+			if finish(); s.proceed(err) {
+				next()
+			}
+		})
+	})
+}
+
 func (s *session) proceed(err error) bool {
 	if err != nil {
 		s.finish(err)
@@ -157,7 +177,7 @@ func (s *session) startRound() {
 		return
 	}
 	next := &round{salt: s.Router.Random().Uint64()}
-	s.offload(func() error { return next.plan(s) }, func() {
+	s.readSummaries(func() error { return next.plan(s) }, func() {
 		// The plan is out of date after a wait, since another session pulled meanwhile.
 		if !s.downloads.acquire(s, next.deficit) {
 			return

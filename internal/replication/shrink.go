@@ -12,11 +12,17 @@ import (
 type shrink struct {
 	// checkedView is the newest view whose removals have been made up for.
 	checkedView *view.View
+	// startedView is that of the latest check. A grant reports its view twice.
+	startedView *view.View
 }
 
 // checkShrink withholds authority under v until the server has pulled from
 // enough members to include a holder of any record that had 3.
 func (h *Holder) checkShrink(v *view.View) {
+	if h.shrink.startedView == v {
+		return
+	}
+	h.shrink.startedView = v
 	removedCount := 0
 	if previous := h.shrink.checkedView; previous != nil && len(v.Members) < keyspace.ReplicaCount {
 		for i := range previous.Members {
@@ -39,7 +45,9 @@ func (h *Holder) checkShrink(v *view.View) {
 		if h.Member.GetView() != v || missingCount <= 0 {
 			return
 		}
-		h.newPullSession(member.Endpoint, keyspace.FullSet()).start(func(result outcome) {
+		session := h.newPullSession(member.Endpoint, keyspace.FullSet())
+		session.isTiedToView = true // the next view starts its own sessions
+		session.start(func(result outcome) {
 			if result.err != nil {
 				h.Router.AfterFunc(h.Router.Network.RenewInterval, func() { pull(member) })
 			} else if missingCount--; h.Member.GetView() == v {

@@ -161,3 +161,47 @@ func TestFaultySourcesCannotStallCatchUp(t *testing.T) {
 		})
 	}
 }
+
+// A keyspace of under 20 servers loses a member, so each pulls from all others.
+// The view changes again before one source replies that its records differ.
+func TestShrinkSessionsEndWithTheirView(t *testing.T) {
+	n := newNetwork(t, 10, 0, func(p *config.Parameters) { p.RepairInterval = time.Hour })
+	n.storeAndExit(oldVersion, 1500)
+	n.Run(2 * n.Config.MembershipLease) // past the first repair round
+	servers := n.getServers()
+	source, puller := servers[0], servers[1]
+	member := puller.Peer.GetHolder(oldVersion).Member
+	var heldRequest *wire.Reconcile
+	var sendDifferences func()
+	staleCount := 0
+	source.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, message wire.Message, send func(wire.Message)) {
+		request, isReconcile := message.(*wire.Reconcile)
+		if isReconcile && caller.ID == puller.Peer.Router.GetSelf().Endpoint.ID {
+			if heldRequest == nil {
+				heldRequest = request
+				source.Peer.HandleRequest(caller, request, func(reply wire.Message) {
+					sendDifferences = func() { send(claimDifferences(request, reply.(*wire.ReconcileReply))) }
+				})
+				return
+			}
+			if request.Context.ViewEpoch == heldRequest.Context.ViewEpoch {
+				staleCount++
+			}
+		}
+		source.Peer.HandleRequest(caller, message, send)
+	}))
+	crash(servers[9])
+	if !n.WaitUntil(3*n.Config.MembershipLease, func() bool { return sendDifferences != nil }) {
+		t.Fatal("the source got no Reconcile after a member was removed")
+	}
+	n.AddPeer(config.RoleServer, oldVersion)
+	if !n.WaitUntil(n.Config.RequestTimeout, func() bool { return member.GetView().Epoch > heldRequest.Context.ViewEpoch }) {
+		t.Fatal("the view did not change before the held request timed out")
+	}
+	sendDifferences()
+	if n.Run(n.Config.MembershipLease); staleCount > 0 {
+		t.Errorf("the source got %d more requests of epoch %d, expected none", staleCount, heldRequest.Context.ViewEpoch)
+	}
+	n.waitUntilReady()
+	n.expectAbsent([][]byte{simulation.NewContent(-1)})
+}

@@ -55,10 +55,7 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 	if err != nil {
 		return 0, err
 	}
-	leaseGroups, change := groupLeases(records, leases), &summary.Change{Positions: make([]keyspace.Position, len(records))}
-	for i := range records {
-		change.Positions[i] = records[i].Position
-	}
+	leaseGroups, change := groupLeases(records, leases), &summary.Change{}
 	defer r.summaries.BeginChange(change)()
 	defer r.rankings.logChanges(leaseGroups)
 	var quotaErr error
@@ -76,10 +73,21 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 		}
 		added, keyErr := t.selectNewEntries(r.quota, writer, entries)
 		if quotaErr = cmp.Or(keyErr, t.checkEntryQuota(r.quota, writer, len(added))); quotaErr == nil {
+			r.logAdditions(change, added)
 			t.writeEntries(writer, added)
 		}
 	})
 	return addedCount, cmp.Or(err, quotaErr)
+}
+
+// logAdditions tells the summaries of new entries. A duplicate invalidates nothing,
+// since its first writer's change stays in the log until that write is visible.
+func (r *Records) logAdditions(change *summary.Change, added []*pendingEntry) {
+	positions := make([]keyspace.Position, len(added))
+	for i, entry := range added {
+		positions[i] = entry.record.Position
+	}
+	r.summaries.AddPositions(change, positions)
 }
 
 // logRenewals tells the summaries of the leases that may change the expiry of a

@@ -83,6 +83,14 @@ func (x *Index) AddRenewal(change *Change, lease *record.Lease) {
 	change.renewals = append(change.renewals, lease)
 }
 
+// AddPositions notes that the write of change adds entries at positions. It must
+// run before the write is visible.
+func (x *Index) AddPositions(change *Change, positions []keyspace.Position) {
+	x.changeMutex.Lock()
+	defer x.changeMutex.Unlock()
+	change.Positions = append(change.Positions, positions...)
+}
+
 func (x *Index) takeChanges() (changes []Change) {
 	x.changeMutex.Lock()
 	defer x.changeMutex.Unlock()
