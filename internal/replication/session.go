@@ -24,6 +24,8 @@ const (
 	maxRoundCount = 1 << 16
 	// maxBusyCount bounds the refused requests that a copy or a handoff repeats.
 	maxBusyCount = 8
+	// maxTimeoutCount bounds the consecutive timeouts after which a copy repeats a request.
+	maxTimeoutCount = 2
 )
 
 // errServerCopying postpones a repair or a handoff that would duplicate the server's catch-up.
@@ -67,6 +69,8 @@ type session struct {
 	// pending is the ranges that differ, in ascending order.
 	pending               []difference
 	roundCount, busyCount int
+	// timeoutCount is the timeouts since the last reply.
+	timeoutCount int
 }
 
 // outcome is the end of a session.
@@ -248,7 +252,12 @@ func callServer[R wire.Message](s *session, request wire.Message, recordCount in
 			s.busyCount++
 			s.releaseDownload()
 			s.Router.AfterFunc(host.Jitter(s.Router, s.Router.Network.RequestTimeout/8), func() { callServer(s, request, recordCount, next) })
+		case errors.Is(err, host.ErrTimeout) && s.needsSource && s.canPull && s.received != nil && s.timeoutCount < maxTimeoutCount:
+			// A new session would compare all ranges again, and add to the server's load.
+			s.timeoutCount++
+			callServer(s, request, recordCount+pageSize, next)
 		case s.proceed(err):
+			s.timeoutCount = 0
 			s.traffic.addMessage(reply)
 			next(reply)
 		}

@@ -205,3 +205,29 @@ func TestShrinkSessionsEndWithTheirView(t *testing.T) {
 	n.waitUntilReady()
 	n.expectAbsent([][]byte{simulation.NewContent(-1)})
 }
+
+// One request in the middle of a joiner's copy gets no reply.
+func TestCopyRepeatsARequestAfterATimeout(t *testing.T) {
+	n := newNetwork(t, 10, 0, func(p *config.Parameters) { p.RepairInterval = time.Hour })
+	n.storeAndExit(oldVersion, 1500)
+	var dropped *wire.Reconcile
+	repeatCount := 0
+	for _, server := range n.getServers() {
+		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, message wire.Message, send func(wire.Message)) {
+			if request, isReconcile := message.(*wire.Reconcile); isReconcile && request.NeedsSource && request.Salt != 0 {
+				if dropped == nil {
+					dropped = request
+					return
+				}
+				if request.Salt == dropped.Salt {
+					repeatCount++
+				}
+			}
+			server.Peer.HandleRequest(caller, message, send)
+		}))
+	}
+	joiner := n.AddPeer(config.RoleServer, oldVersion)
+	if n.Run(time.Minute); repeatCount != 1 || !joiner.Peer.GetHolder(oldVersion).Member.IsCaughtUp() {
+		t.Errorf("the dropped request was repeated %d times and the joiner's status is %+v, expected 1 repeat and a finished catch-up", repeatCount, joiner.Peer.GetStatus())
+	}
+}
