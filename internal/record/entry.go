@@ -58,6 +58,11 @@ func NewID(position keyspace.Position, claim ClaimID) (id ID) {
 	return id
 }
 
+// GetClaimID returns the provider and the serial.
+func (id *ID) GetClaimID() ClaimID {
+	return ClaimID{Provider: identity.PeerID(id[len(keyspace.Position{}):]), Serial: binary.BigEndian.Uint64(id[len(id)-8:])}
+}
+
 // ID returns the record's identifier.
 func (r *Record) ID() ID { return NewID(r.Position, r.Entry.Claim.ClaimID) }
 

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"encoding/binary"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/host"
@@ -64,8 +63,8 @@ func (h *Holder) storeLeases(provider identity.PeerID, validator record.Validato
 func (h *Holder) digestCells(provider identity.PeerID, request *wire.Extend, v *view.View, keys keyspace.Set) (digests []wire.CellDigest, err error) {
 	finder, leases := NewCellFinder(v), record.NewLeaseIndex(request.Leases)
 	err = h.Records.ScanProviderIDs(provider, request.Bounds, func(id *record.ID) bool {
-		position, serial := keyspace.Position(id[:]), binary.BigEndian.Uint64(id[len(id)-8:])
-		if !keys.Contains(position) || leases.Find(record.ClaimID{Provider: provider, Serial: serial}) == nil {
+		position, claim := keyspace.Position(id[:]), id.GetClaimID()
+		if !keys.Contains(position) || leases.Find(claim) == nil {
 			return true
 		}
 		index := finder.Find(&position)
@@ -75,7 +74,7 @@ func (h *Holder) digestCells(provider identity.PeerID, request *wire.Extend, v *
 		if request.IsBlind {
 			position = keyspace.Position{}
 		}
-		digests[index].Add(position, serial)
+		digests[index].Add(position, claim.Serial)
 		return true
 	})
 	return slices.Clip(digests[:min(len(digests), wire.MaxCellCount)]), err

@@ -11,7 +11,9 @@ import (
 // Delete implements store.Records. It is not atomic: a crash may leave some of
 // the entries.
 func (r *Records) Delete(keys keyspace.Set) error {
-	defer r.summaries.BeginChange(&summary.Change{Keys: keys})()
+	change := &summary.Change{Keys: keys}
+	r.summaries.BeginChange(change)
+	defer r.summaries.FinishChange(change, nil)
 	defer r.rankings.invalidate()
 	return updateInChunks(r,
 		func(leases *leaseReader) iter.Seq[entryID] { return findEntries(leases.Reader, keys) },

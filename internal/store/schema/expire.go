@@ -30,7 +30,9 @@ func (r *Records) Expire(cutoff int64) error {
 	if cutoff < r.earliestExpiry.Load() {
 		return nil
 	}
-	defer r.summaries.BeginChange(&summary.Change{ExpiredCutoff: cutoff})()
+	change := &summary.Change{ExpiredCutoff: cutoff}
+	r.summaries.BeginChange(change)
+	defer r.summaries.FinishChange(change, nil)
 	r.earliestExpiry.Store(math.MaxInt64)
 	err := r.removeExpired(cutoff)
 	if err != nil {

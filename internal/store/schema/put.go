@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/summary"
@@ -56,7 +55,7 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 		return 0, err
 	}
 	leaseGroups, change := groupLeases(records, leases), &summary.Change{}
-	defer r.summaries.BeginChange(change)()
+	r.summaries.BeginChange(change)
 	defer r.rankings.logChanges(leaseGroups)
 	var quotaErr error
 	addedCount, err := r.update(func(t *transaction) {
@@ -77,17 +76,18 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 			t.writeEntries(writer, added)
 		}
 	})
+	r.summaries.FinishChange(change, err)
 	return addedCount, cmp.Or(err, quotaErr)
 }
 
-// logAdditions tells the summaries of new entries. A duplicate invalidates nothing,
+// logAdditions tells the summaries of new entries. A duplicate changes nothing,
 // since its first writer's change stays in the log until that write is visible.
 func (r *Records) logAdditions(change *summary.Change, added []*pendingEntry) {
-	positions := make([]keyspace.Position, len(added))
+	ids := make([]record.ID, len(added))
 	for i, entry := range added {
-		positions[i] = entry.record.Position
+		ids[i] = entry.record.ID()
 	}
-	r.summaries.AddPositions(change, positions)
+	r.summaries.SetAdditions(change, ids)
 }
 
 // logRenewals tells the summaries of the leases that may change the expiry of a

@@ -75,6 +75,18 @@ func (r *Records) ScanExpiries(bounds record.Range, visit func(id *record.ID, ex
 	})
 }
 
+// ReadExpiries implements summary.Source.
+func (r *Records) ReadExpiries(ids []record.ID, visit func(index int, expiry int64)) error {
+	return r.view(func(leases *leaseReader) {
+		for index := range ids {
+			id := newEntryID(keyspace.Position(ids[index][:]), ids[index].GetClaimID())
+			if lease := leases.findLease(&id); lease != nil {
+				visit(index, lease.Expiry)
+			}
+		}
+	})
+}
+
 // ScanProviderIDs implements store.Records.
 func (r *Records) ScanProviderIDs(provider identity.PeerID, bounds record.Range, visit func(*record.ID) bool) error {
 	return r.database.View(func(reader kv.Reader) {

@@ -3,6 +3,7 @@
 package summary
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -11,12 +12,8 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 )
 
-const (
-	// maxChangeCount is the length of the log at which a writer applies it.
-	maxChangeCount = 256
-	// maxCachedItemCount bounds the cached items of one store to 2 MiB.
-	maxCachedItemCount = 1 << 16
-)
+// maxCachedItemCount bounds the cached items of one store to 2 MiB.
+const maxCachedItemCount = 1 << 16
 
 // Source reads a store. A call sees every write that has returned. The ID that
 // visit gets is valid only during that visit.
@@ -24,115 +21,104 @@ type Source interface {
 	// ScanExpiries visits, in ascending order, the entries in bounds that have a
 	// lease, with their latest expiry, until visit returns false.
 	ScanExpiries(bounds record.Range, visit func(id *record.ID, expiry int64) bool) error
+	// ReadExpiries visits those of the stored entries ids that have a lease, with
+	// their index in ids and their latest expiry.
+	ReadExpiries(ids []record.ID, visit func(index int, expiry int64)) error
 	// ScanProviderIDs is as in store.Records.
 	ScanProviderIDs(provider identity.PeerID, bounds record.Range, visit func(*record.ID) bool) error
 }
 
-// Change is what one write may alter.
-type Change struct {
-	// Positions and Keys are where entries are added or removed.
-	Positions []keyspace.Position
-	Keys      keyspace.Set
-	// ExpiredCutoff removes the entries that expire at or before it.
-	ExpiredCutoff int64
-
-	renewals   []*record.Lease
-	isFinished bool
-}
-
 // Index is a tree of summaries by prefix. Writers log their changes, so they
-// never wait for a reader. A change is applied by every reader from before its
-// write becomes visible until after it has ended, because a second writer of the
-// same entry can be acknowledged before the first has returned.
+// never wait for a reader. The new entries of a finished write are added in place.
+// Any other change invalidates its leaves, for every reader from before its write
+// becomes visible until after it has ended, because a second writer of the same
+// entry can be acknowledged before the first has returned.
 type Index struct {
 	source Source
+	log    changeLog
 
 	treeMutex sync.Mutex
 	tree      tree
-
-	changeMutex sync.Mutex
-	changes     []*Change
 }
 
 // NewIndex returns an empty index, which its readers fill from source.
 func NewIndex(source Source) *Index { return &Index{source: source} }
 
-// BeginChange logs change before its write starts. The caller runs finish after
-// the write has ended, outside any transaction, since finish may read the source.
-func (x *Index) BeginChange(change *Change) (finish func()) {
-	x.changeMutex.Lock()
-	defer x.changeMutex.Unlock()
-	x.changes = append(x.changes, change)
-	return func() {
-		x.changeMutex.Lock()
-		change.isFinished = true
-		isLogFull := len(x.changes) >= maxChangeCount
-		x.changeMutex.Unlock()
-		if isLogFull && x.treeMutex.TryLock() {
-			defer x.treeMutex.Unlock()
-			x.applyChanges()
-		}
+// BeginChange logs change before its write starts.
+func (x *Index) BeginChange(change *Change) { x.log.beginChange(change) }
+
+// FinishChange must follow BeginChange once the write has ended with err, outside
+// any transaction, since it may read the source.
+func (x *Index) FinishChange(change *Change, err error) {
+	if x.log.finishChange(change, err != nil) && x.treeMutex.TryLock() {
+		defer x.treeMutex.Unlock()
+		x.applyChanges()
 	}
 }
 
 // AddRenewal notes that the write of change stores a lease that may cover
 // entries which were stored before. It must run before the write is visible.
-func (x *Index) AddRenewal(change *Change, lease *record.Lease) {
-	x.changeMutex.Lock()
-	defer x.changeMutex.Unlock()
-	change.renewals = append(change.renewals, lease)
-}
+func (x *Index) AddRenewal(change *Change, lease *record.Lease) { x.log.addRenewal(change, lease) }
 
-// AddPositions notes that the write of change adds entries at positions. It must
-// run before the write is visible.
-func (x *Index) AddPositions(change *Change, positions []keyspace.Position) {
-	x.changeMutex.Lock()
-	defer x.changeMutex.Unlock()
-	change.Positions = append(change.Positions, positions...)
-}
+// SetAdditions notes the entries, in ascending order, that the write of change adds
+// atomically and the store did not have. It must run before the write is visible.
+func (x *Index) SetAdditions(change *Change, ids []record.ID) { x.log.setAdditions(change, ids) }
 
-func (x *Index) takeChanges() (changes []Change) {
-	x.changeMutex.Lock()
-	defer x.changeMutex.Unlock()
-	for _, change := range x.changes {
-		changes = append(changes, *change)
-	}
-	x.changes = slices.DeleteFunc(x.changes, func(change *Change) bool { return change.isFinished })
-	return changes
-}
-
-// applyChanges invalidates the tree. The caller holds treeMutex.
+// applyChanges updates the tree. The caller holds treeMutex.
 func (x *Index) applyChanges() {
-	changes, t := x.takeChanges(), &x.tree
+	changes, t := x.log.takeChanges(), &x.tree
 	if t.root == (node{}) {
 		return
 	}
+	var err error
 	renewals := map[identity.PeerID][]*record.Lease{}
+	for i := range changes {
+		err = cmp.Or(err, x.applyAdditions(&changes[i]))
+	}
 	for _, change := range changes {
 		t.invalidateKeys(&t.root, span{}, change.Keys)
 		if change.ExpiredCutoff > 0 {
 			t.invalidateExpired(&t.root, change.ExpiredCutoff)
-		}
-		for i := range change.Positions {
-			t.invalidatePosition(getWord(change.Positions[i][:]))
 		}
 		for _, lease := range change.renewals {
 			renewals[lease.Provider] = append(renewals[lease.Provider], lease)
 		}
 	}
 	for provider, leases := range renewals {
-		err := x.source.ScanProviderIDs(provider, record.Range{}, func(id *record.ID) bool {
+		err = cmp.Or(err, x.source.ScanProviderIDs(provider, record.Range{}, func(id *record.ID) bool {
 			// Beyond a few leases, the search costs more than it saves.
-			if len(leases) > maxLeafSize || record.FindLease(leases, record.ClaimID{Provider: provider, Serial: getWord(id[len(id)-8:])}) != nil {
+			if len(leases) > maxLeafSize || record.FindLease(leases, id.GetClaimID()) != nil {
 				t.invalidatePosition(getWord(id[:]))
 			}
 			return true
-		})
-		if err != nil { // the next read reports it
-			x.tree = tree{}
-			return
-		}
+		}))
 	}
+	if err != nil { // the next read reports it
+		x.tree = tree{}
+	}
+}
+
+func (x *Index) applyAdditions(change *Change) (err error) {
+	ids, needsScan := change.additions, change.isUncertain
+	switch {
+	case len(ids) == 0 || needsScan:
+	case change.isFinished:
+		return x.source.ReadExpiries(ids, func(index int, expiry int64) {
+			if !change.isScanned[index] {
+				x.tree.addItem(record.NewItem(&ids[index], expiry))
+			}
+		})
+	default: // a write that is not visible yet changes nothing
+		bounds := record.Range{Lower: ids[0][:], Upper: slices.Concat(ids[0][:], []byte{0})}
+		err = x.source.ScanExpiries(bounds, func(*record.ID, int64) bool {
+			needsScan = true
+			return false
+		})
+	}
+	for i := 0; needsScan && i < len(ids); i++ {
+		x.tree.invalidatePosition(getWord(ids[i][:]))
+	}
+	return err
 }
 
 // Reader reads the records in some keys that expire after a cutoff. It sees at
@@ -162,7 +148,7 @@ func (r *Reader) run(q *query) error {
 	if x.tree.itemCount >= maxCachedItemCount {
 		x.tree.dropItems(&x.tree.root)
 	}
-	q.source, q.tree, q.keys, q.cutoff = x.source, &x.tree, r.keys, r.cutoff
+	q.source, q.log, q.tree, q.keys, q.cutoff = x.source, &x.log, &x.tree, r.keys, r.cutoff
 	q.lower, q.upper = getWord(q.bounds.Lower), getWord(q.bounds.Upper)
 	if q.visit(&x.tree.root, span{}); q.err != nil {
 		x.tree = tree{}

@@ -11,6 +11,7 @@ const maxScanSize = 4096
 // query is one read of the tree, which refreshes the nodes that it needs.
 type query struct {
 	source Source
+	log    *changeLog
 	tree   *tree
 	keys   keyspace.Set
 	bounds record.Range
@@ -100,6 +101,7 @@ func (q *query) refreshLeaf(n *node, prefix span) {
 	if isTooLarge {
 		*n = node{children: new([childCount]node)}
 	} else {
+		q.log.markScanned(prefix, items)
 		q.tree.build(n, prefix.depth, items, q.cutoff)
 	}
 }

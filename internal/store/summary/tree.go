@@ -107,6 +107,41 @@ func (t *tree) build(n *node, depth int, items []record.Item, cutoff int64) {
 	n.mergeChildren()
 }
 
+// findItem returns the index of the first of items that is not below position.
+func findItem(items []record.Item, position uint64) int {
+	return sort.Search(len(items), func(i int) bool { return items[i].Position >= position })
+}
+
+// addItem includes a new entry in the nodes above it. A leaf that overflows is
+// invalidated, so that the next scan splits it.
+func (t *tree) addItem(item record.Item) {
+	var added record.Summary
+	added.Add(item)
+	n, depth := &t.root, 0
+	for ; ; n, depth = &n.children[getChildIndex(item.Position, depth)], depth+childBitCount {
+		if item.Expiry > n.minCutoff {
+			n.summary.Merge(added)
+			n.maxCutoff = min(n.maxCutoff, item.Expiry)
+		}
+		if n.children == nil {
+			break
+		}
+	}
+	if n.summary.Count > maxLeafSize && depth < maxDepth {
+		t.invalidate(n)
+	}
+	if n.items == nil {
+		return
+	}
+	// The order within one position is not in the items.
+	if index := findItem(*n.items, item.Position); index < len(*n.items) && (*n.items)[index].Position == item.Position {
+		t.dropLeafItems(n)
+	} else {
+		*n.items = slices.Insert(*n.items, index, item)
+		t.itemCount++
+	}
+}
+
 func (t *tree) dropItems(n *node) {
 	if n.children == nil {
 		t.dropLeafItems(n)
