@@ -35,9 +35,10 @@ type transfer struct {
 	getQuorum func(*view.View) int
 	// sampleCount is the random replicas with which each key is compared first.
 	sampleCount int
-	// probesRest asks the other replicas only whether they have caught up. Without
-	// it, they are compared too if the sample lacked a record or failed.
-	probesRest bool
+	// probesFirst asks all replicas whether they have caught up, and compares only
+	// the keys for which the quorum has, and only with the sample. Without it, the
+	// other replicas are compared too if the sample lacked a record or failed.
+	probesFirst bool
 	// hasRecords means that some region was visited.
 	hasRecords  bool
 	transferred keyspace.Set
@@ -82,29 +83,18 @@ func (t *transfer) visitNextRegion() {
 func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspace.Position) {
 	h := t.holder
 	var complete []keyspace.Set
-	isDone, goal := false, t.goal.Intersect(keys)
+	isDone, goal, quorum := false, t.goal.Intersect(keys), t.getQuorum(v)
 	check := func(isLast bool) {
-		if isDone || !isLast && (goal.IsEmpty() || len(complete) < t.getQuorum(v)) {
+		if isDone || !isLast && (goal.IsEmpty() || len(complete) < quorum) {
 			return
 		}
-		transferred := keyspace.SelectAtLeast(t.getQuorum(v), complete).Intersect(keys)
+		transferred := keyspace.SelectAtLeast(quorum, complete).Intersect(keys)
 		if isDone = isLast || goal.Subtract(transferred).IsEmpty(); isDone {
-			if len(complete) == 0 {
-				h.Router.Revalidate(h.version, position, func(*view.View, []identity.Endpoint) {})
-			}
 			t.transferred = t.transferred.Union(transferred)
 			t.visitNextRegion()
 		}
 	}
-	var replicas []neighbor
-	for _, index := range h.Router.Random().Perm(len(v.Members)) {
-		member := &v.Members[index]
-		if shared := v.GetKeys(member).Intersect(keys); !shared.IsEmpty() && member.Endpoint.ID != h.self {
-			replicas = append(replicas, neighbor{member.Endpoint, shared})
-		}
-	}
-	sample, rest := selectSample(replicas, t.sampleCount)
-	isSampleEqual := true
+	isSampleEqual, hasReply := true, false
 	visitAll := func(replicas []neighbor, isProbe bool, done func()) {
 		host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
 			member, shared := v.FindMember(replicas[index].endpoint.ID), replicas[index].keys
@@ -113,7 +103,7 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 			s.start(func(result outcome) {
 				source := result.source
 				isComplete := source != nil && source.Incarnation == member.Incarnation && result.isAcknowledged
-				if isComplete {
+				if hasReply = hasReply || isComplete; isComplete {
 					complete = append(complete, source.Coverage.GetKeys(coverage.Interval{Last: v.Epoch}).Intersect(shared))
 					check(false)
 				}
@@ -123,12 +113,43 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 			})
 		}, done)
 	}
-	visitAll(sample, false, func() {
-		if isSampleEqual && !t.probesRest {
-			rest = nil
+	finish := func() {
+		if !hasReply {
+			h.Router.Revalidate(h.version, position, func(*view.View, []identity.Endpoint) {})
 		}
-		visitAll(rest, t.probesRest, func() { check(true) })
+		check(true)
+	}
+	compare := func() {
+		sample, rest := selectSample(h.listReplicas(v, keys), t.sampleCount)
+		visitAll(sample, false, func() {
+			if isSampleEqual || t.probesFirst {
+				rest = nil
+			}
+			visitAll(rest, false, finish)
+		})
+	}
+	if !t.probesFirst {
+		compare()
+		return
+	}
+	// A comparison lists every record here once the replicas have newer ones, so
+	// it is worth its cost only if a deletion can follow.
+	visitAll(h.listReplicas(v, keys), true, func() {
+		keys = keyspace.SelectAtLeast(quorum, complete).Intersect(keys)
+		complete, quorum = nil, t.sampleCount
+		compare()
 	})
+}
+
+// listReplicas returns the other members of v that hold some of keys, in random order.
+func (h *Holder) listReplicas(v *view.View, keys keyspace.Set) (replicas []neighbor) {
+	for _, index := range h.Router.Random().Perm(len(v.Members)) {
+		member := &v.Members[index]
+		if shared := v.GetKeys(member).Intersect(keys); !shared.IsEmpty() && member.Endpoint.ID != h.self {
+			replicas = append(replicas, neighbor{member.Endpoint, shared})
+		}
+	}
+	return replicas
 }
 
 // startHandoff deletes the records that a full replica set has taken over.
@@ -177,7 +198,7 @@ func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, done func(transferred
 	transfers := []*transfer{
 		// The server is a source of its former keys until all successors have caught
 		// up. They have copied its records, so comparing with a few is enough.
-		{remaining: formerKeys, sampleCount: config.MinHolderCount, probesRest: true, getQuorum: func(*view.View) int { return keyspace.ReplicaCount }},
+		{remaining: formerKeys, sampleCount: config.MinHolderCount, probesFirst: true, getQuorum: func(*view.View) int { return keyspace.ReplicaCount }},
 		// It vouches for no other record. Those come from writers with a stale view or none.
 		{remaining: keyspace.FullSet().Subtract(formerKeys), sampleCount: strayQuorum, getQuorum: func(*view.View) int { return strayQuorum }},
 	}
