@@ -39,6 +39,7 @@ type Holder struct {
 	traffic   Traffic
 	// summaryReads is for the sessions that this server starts.
 	summaryReads summaryQueue
+	trimTimer    *host.Timer
 	// readLoad and writeLoad measure the requests that wait for the store.
 	readLoad, writeLoad, reconcileLoad int
 }
@@ -74,6 +75,7 @@ func NewHolder(config Config) *Holder {
 	h.catchUp.timer = host.NewTimer(h.Router, h.startCatchUp)
 	h.repair.isSessionRunning = map[identity.PeerID]bool{}
 	h.repair.timer = host.NewTimer(h.Router, h.startRepair)
+	h.trimTimer = host.NewTimer(h.Router, h.trimSummaries)
 	h.handoff.timer = host.NewTimer(h.Router, h.startHandoff)
 	h.repair.timer.Schedule(host.Jitter(h.Router, h.Router.Network.MembershipLease*4/3)) // after the first lease, or its failure
 	h.shrink.checkedView = h.Member.GetView()

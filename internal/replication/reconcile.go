@@ -41,6 +41,7 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 		}
 		reply.Source = h.Member.NewSource(request.Keys, request.Context.ViewEpoch)
 	}
+	h.trimTimer.Schedule(trimInterval)
 	snapshot := h.Member.NewSnapshot()
 	var err error
 	h.Router.Offload(func() { err = answerParts(selection{h.Records, request.Keys, request.Cutoff}, request, reply) }, func() {

@@ -144,6 +144,7 @@ func (s *session) offload(work func() error, next func()) {
 // readSummaries is offload for work that reads the summary index.
 func (s *session) readSummaries(work func() error, next func()) {
 	s.summaryReads.submitTask(func(finish func()) {
+		s.trimTimer.Schedule(trimInterval)
 		var err error
 		if s.isTiedToView && s.Member.GetView() != s.view {
 			work = func() error { return errViewChanged }
@@ -244,9 +245,11 @@ func callServer[R wire.Message](s *session, request wire.Message, recordCount in
 		failure, isFailure := errors.AsType[*wire.Failure](err)
 		reconcile, isReconcile := request.(*wire.Reconcile)
 		switch {
-		case isFailure && failure.Reason == wire.FailureForbidden && isReconcile && reconcile.Credential == nil && s.credential != nil:
+		case isFailure && failure.Reason == wire.FailureForbidden && isReconcile && reconcile.Credential == nil && s.Member.GetCredential() != nil:
+			// The server may not have the view that lists both yet.
+			s.credential, s.needsCredential = s.Member.GetCredential(), true
 			repeated := *reconcile
-			repeated.Credential, s.needsCredential = s.credential, true
+			repeated.Credential = s.credential
 			callServer(s, &repeated, recordCount, next)
 		case isFailure && failure.Reason == wire.FailureBusy && s.needsSource && s.busyCount < maxBusyCount:
 			s.busyCount++

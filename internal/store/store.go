@@ -76,6 +76,9 @@ type Records interface {
 	// NewSummaryReader reads the hashes of what Scan would visit at the positions
 	// in keys, at a cost that follows the changes since earlier readers.
 	NewSummaryReader(keys keyspace.Set, cutoff int64) *summary.Reader
+	// TrimSummaries frees what summary readers have cached but not used since the
+	// previous call, and reports whether a later call could free more.
+	TrimSummaries() bool
 	// Delete removes the entries whose position is in keys.
 	Delete(keys keyspace.Set) error
 	// Expire removes the leases and entries that a read with cutoff would skip.

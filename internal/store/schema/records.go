@@ -103,3 +103,6 @@ func (r *Records) ScanProviderIDs(provider identity.PeerID, bounds record.Range,
 func (r *Records) NewSummaryReader(keys keyspace.Set, cutoff int64) *summary.Reader {
 	return r.summaries.NewReader(keys, cutoff)
 }
+
+// TrimSummaries implements store.Records.
+func (r *Records) TrimSummaries() bool { return r.summaries.TrimItems() }

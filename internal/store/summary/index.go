@@ -12,8 +12,9 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 )
 
-// maxCachedItemCount bounds the cached items of one store to 2 MiB.
-const maxCachedItemCount = 1 << 16
+// maxCachedItemCount bounds the cached items of one store to about 40 MB. Only
+// comparisons of stores that differ everywhere come near it, and TrimItems frees it.
+const maxCachedItemCount = 1 << 20
 
 // Source reads a store. A call sees every write that has returned. The ID that
 // visit gets is valid only during that visit.
@@ -63,6 +64,15 @@ func (x *Index) AddRenewal(change *Change, lease *record.Lease) { x.log.addRenew
 // SetAdditions notes the entries, in ascending order, that the write of change adds
 // atomically and the store did not have. It must run before the write is visible.
 func (x *Index) SetAdditions(change *Change, ids []record.ID) { x.log.setAdditions(change, ids) }
+
+// TrimItems frees the cached items that no reader has used since the previous
+// call, and reports whether any remain. It may block.
+func (x *Index) TrimItems() (hasItems bool) {
+	x.treeMutex.Lock()
+	defer x.treeMutex.Unlock()
+	x.tree.trimItems(&x.tree.root)
+	return x.tree.itemCount > 0
+}
 
 // applyChanges updates the tree. The caller holds treeMutex.
 func (x *Index) applyChanges() {
@@ -144,9 +154,6 @@ func (r *Reader) run(q *query) error {
 	if !r.isCurrent {
 		x.applyChanges()
 		r.isCurrent = true
-	}
-	if x.tree.itemCount >= maxCachedItemCount {
-		x.tree.dropItems(&x.tree.root)
 	}
 	q.source, q.log, q.tree, q.keys, q.cutoff = x.source, &x.log, &x.tree, r.keys, r.cutoff
 	q.lower, q.upper = getWord(q.bounds.Lower), getWord(q.bounds.Upper)

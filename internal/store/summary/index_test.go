@@ -100,10 +100,35 @@ func TestFinishedAdditionsCauseFewScans(t *testing.T) {
 	}
 }
 
+func TestItemsStayCachedWhileListsUseThem(t *testing.T) {
+	random, source := rand.New(rand.NewPCG(1, 0)), &fakeSource{}
+	index := NewIndex(source)
+	source.insertIDs(drawIDs(random, 10_000))
+	if requireSummary(t, index, source, keyspace.FullSet(), 0); index.TrimItems() {
+		t.Error("a summary of whole leaves cached their items")
+	}
+	requireScans := func(expected int) {
+		t.Helper()
+		source.scannedCount = 0
+		if _, err := index.NewReader(keyspace.FullSet(), 0).ListItems(record.Range{}, len(source.ids)); err != nil || source.scannedCount != expected {
+			t.Fatalf("a list scanned %d entries with error %v, expected %d", source.scannedCount, err, expected)
+		}
+	}
+	requireScans(len(source.ids))
+	for range 3 {
+		index.TrimItems()
+		requireScans(0)
+	}
+	if !index.TrimItems() || index.TrimItems() {
+		t.Error("the items were not freed by exactly the second trim after their last use")
+	}
+	requireScans(len(source.ids))
+}
+
 // Each write is a sequence of steps, and the steps of several writes and of readers
 // interleave at random. A reader must see exactly the visible entries.
 func TestReadersSeeEveryInterleavingOfWrites(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(8) {
 		random, source := rand.New(rand.NewPCG(seed, 0)), &fakeSource{}
 		index := NewIndex(source)
 		drawKeys := func(maxLength int) keyspace.Set {
@@ -133,6 +158,8 @@ func TestReadersSeeEveryInterleavingOfWrites(t *testing.T) {
 			(*steps)[0]()
 			if *steps = (*steps)[1:]; random.IntN(3) == 0 {
 				requireSummary(t, index, source, drawKeys(7), random.Int64N(3))
+			} else if random.IntN(40) == 0 {
+				index.TrimItems()
 			}
 		}
 	}

@@ -65,7 +65,7 @@ func (q *query) visit(n *node, prefix span) {
 	}
 	isSummaryEnough := func() bool { return n.isValid(q.cutoff) && (n.summary.Count == 0 || isWhole && !q.isListing) }
 	if n.children == nil && !isSummaryEnough() {
-		q.refreshLeaf(n, prefix)
+		q.refreshLeaf(n, prefix, q.isListing || !isWhole)
 	}
 	switch {
 	case isSummaryEnough():
@@ -80,11 +80,14 @@ func (q *query) visit(n *node, prefix span) {
 		}
 	case n.items == nil || !q.addCached(*n.items, isWhole):
 		q.scanSelected(prefix)
+	default:
+		n.isUsed = true
 	}
 }
 
-// refreshLeaf makes n valid, or gives it children.
-func (q *query) refreshLeaf(n *node, prefix span) {
+// refreshLeaf makes n valid, or gives it children. With needsItems, it caches its
+// items if there is room.
+func (q *query) refreshLeaf(n *node, prefix span, needsItems bool) {
 	if n.items != nil {
 		if !n.isValid(q.cutoff) {
 			n.summarizeItems(*n.items, q.cutoff)
@@ -102,7 +105,7 @@ func (q *query) refreshLeaf(n *node, prefix span) {
 		*n = node{children: new([childCount]node)}
 	} else {
 		q.log.markScanned(prefix, items)
-		q.tree.build(n, prefix.depth, items, q.cutoff)
+		q.tree.build(n, prefix.depth, items, q.cutoff, needsItems && q.tree.itemCount < maxCachedItemCount)
 	}
 }
 

@@ -17,6 +17,8 @@ const (
 	// maxLeafSize is the most records that one change makes a reader scan again.
 	// The nodes take about 3 B per record.
 	maxLeafSize = 64
+	// growthItemCount is the room that a full list of items gains.
+	growthItemCount = 8
 	// maxDepth is the bits of an item's position. It ends the splitting of a key
 	// that has many providers.
 	maxDepth = 64
@@ -30,6 +32,8 @@ type node struct {
 	children             *[childCount]node
 	// items, if not nil, has all entries of a leaf, whatever their expiry.
 	items *[]record.Item
+	// isUsed means that a reader has used items since the last trim.
+	isUsed bool
 }
 
 func (n *node) isValid(cutoff int64) bool { return n.minCutoff <= cutoff && cutoff < n.maxCutoff }
@@ -89,11 +93,11 @@ func (s span) getLast() uint64 { return s.first | math.MaxUint64>>s.depth }
 func (s span) getRange() record.Range { return record.NewWordRange(s.first, s.getLast()) }
 
 // build makes the subtree of the leaf n, which has no items yet, from all its
-// entries. Its leaves keep their items while the cache has room.
-func (t *tree) build(n *node, depth int, items []record.Item, cutoff int64) {
+// entries. With keepsItems, its leaves keep them.
+func (t *tree) build(n *node, depth int, items []record.Item, cutoff int64, keepsItems bool) {
 	if len(items) <= maxLeafSize || depth == maxDepth {
-		if n.summarizeItems(items, cutoff); t.itemCount < maxCachedItemCount {
-			n.items = new(slices.Clone(items))
+		if n.summarizeItems(items, cutoff); keepsItems {
+			n.items, n.isUsed = new(slices.Clone(items)), true
 			t.itemCount += len(items)
 		}
 		return
@@ -101,7 +105,7 @@ func (t *tree) build(n *node, depth int, items []record.Item, cutoff int64) {
 	n.children = new([childCount]node)
 	for i := range n.children {
 		count := sort.Search(len(items), func(j int) bool { return getChildIndex(items[j].Position, depth) > i })
-		t.build(&n.children[i], depth+childBitCount, items[:count], cutoff)
+		t.build(&n.children[i], depth+childBitCount, items[:count], cutoff, keepsItems)
 		items = items[count:]
 	}
 	n.mergeChildren()
@@ -113,7 +117,7 @@ func findItem(items []record.Item, position uint64) int {
 }
 
 // addItem includes a new entry in the nodes above it. A leaf that overflows is
-// invalidated, so that the next scan splits it.
+// split, or else invalidated, so that the next scan splits it.
 func (t *tree) addItem(item record.Item) {
 	var added record.Summary
 	added.Add(item)
@@ -127,19 +131,44 @@ func (t *tree) addItem(item record.Item) {
 			break
 		}
 	}
-	if n.summary.Count > maxLeafSize && depth < maxDepth {
+	t.insertItem(n, item)
+	switch {
+	case n.summary.Count <= maxLeafSize || depth == maxDepth:
+	case n.items == nil:
 		t.invalidate(n)
+	default:
+		items := *n.items
+		t.dropLeafItems(n)
+		t.build(n, depth, items, n.minCutoff, true)
 	}
-	if n.items == nil {
+}
+
+func (t *tree) insertItem(leaf *node, item record.Item) {
+	if leaf.items == nil {
 		return
 	}
+	items := *leaf.items
+	index := findItem(items, item.Position)
 	// The order within one position is not in the items.
-	if index := findItem(*n.items, item.Position); index < len(*n.items) && (*n.items)[index].Position == item.Position {
-		t.dropLeafItems(n)
-	} else {
-		*n.items = slices.Insert(*n.items, index, item)
-		t.itemCount++
+	if index < len(items) && items[index].Position == item.Position || t.itemCount >= maxCachedItemCount {
+		t.dropLeafItems(leaf)
+		return
 	}
+	if len(items) == cap(items) { // append would double the size
+		items = append(make([]record.Item, 0, len(items)+growthItemCount), items...)
+	}
+	*leaf.items = slices.Insert(items, index, item)
+	t.itemCount++
+}
+
+func (t *tree) trimItems(n *node) {
+	for i := 0; n.children != nil && i < childCount && t.itemCount > 0; i++ {
+		t.trimItems(&n.children[i])
+	}
+	if !n.isUsed {
+		t.dropLeafItems(n)
+	}
+	n.isUsed = false
 }
 
 func (t *tree) dropItems(n *node) {

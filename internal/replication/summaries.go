@@ -1,5 +1,20 @@
 package replication
 
+import "time"
+
+// trimInterval is how long the items that one comparison has read stay cached for
+// the next, at least. It spans the sessions of a catch-up with all its sources.
+const trimInterval = 20 * time.Second
+
+func (h *Holder) trimSummaries() {
+	hasItems := false
+	h.Router.Offload(func() { hasItems = h.Records.TrimSummaries() }, func() {
+		if hasItems {
+			h.trimTimer.Schedule(trimInterval)
+		}
+	})
+}
+
 // summaryQueue runs the summary reads of a store's sessions one at a time, in
 // FIFO order. They would serialize on the summary index's mutex anyway, but each
 // would block an offload worker meanwhile. Those workers belong to the callback
