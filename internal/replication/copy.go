@@ -25,7 +25,8 @@ type source struct {
 
 // sourceCopy is one pass over a source's records in keys.
 type sourceCopy struct {
-	keys keyspace.Set
+	// local is that of the session, whose keys may shrink until it ends.
+	local *selection
 	// fenceEpoch is the copier's epoch. The copy has the writes of all earlier ones.
 	fenceEpoch view.Epoch
 	// session is nil once the copy has ended.
@@ -38,7 +39,7 @@ type sourceCopy struct {
 func getCopiedKeys(copies []*sourceCopy, epoch view.Epoch) (keys keyspace.Set) {
 	for _, c := range copies {
 		if c.fenceEpoch > epoch {
-			keys = keys.Union(c.keys)
+			keys = keys.Union(c.local.keys)
 		}
 	}
 	return keys
@@ -108,8 +109,8 @@ func (c *copyRun) start(isRetry bool) {
 func (h *Holder) startSourceCopy(all *copies, s source) {
 	id := s.endpoint.ID
 	session := h.newPullSession(s.endpoint, s.keys)
-	started := &sourceCopy{keys: s.keys, fenceEpoch: session.view.Epoch, session: session}
-	all.running[id], session.needsSource = append(all.running[id], started), true
+	started := &sourceCopy{local: &session.local, fenceEpoch: session.view.Epoch, session: session}
+	all.running[id], session.needsSource, session.isTiedToKeys = append(all.running[id], started), true, true
 	all.startedCount++
 	session.start(func(result outcome) {
 		if all.requestCount, all.pulledCount = all.requestCount+session.roundCount, all.pulledCount+result.pulledCount; result.source == nil {
@@ -121,7 +122,7 @@ func (h *Holder) startSourceCopy(all *copies, s source) {
 		if started.state != nil {
 			// The copies of one source add up only if they are of one disk.
 			all.finished[id] = append(slices.DeleteFunc(all.finished[id], func(c *sourceCopy) bool {
-				return c.state.Incarnation != started.state.Incarnation || c.fenceEpoch <= started.fenceEpoch && c.keys.Subtract(started.keys).IsEmpty()
+				return c.state.Incarnation != started.state.Incarnation || c.fenceEpoch <= started.fenceEpoch && c.local.keys.Subtract(started.local.keys).IsEmpty()
 			}), started)
 		}
 		if run := h.catchUp.run; run != nil && !run.isDone {
@@ -178,7 +179,7 @@ func (c *copyRun) getCoverage(s source) (covered coverage.Map, isCopied bool) {
 		return nil, false
 	}
 	for _, part := range finished {
-		if keys := part.keys.Intersect(s.keys); part.fenceEpoch > c.epoch && !keys.IsEmpty() {
+		if keys := part.local.keys.Intersect(s.keys); part.fenceEpoch > c.epoch && !keys.IsEmpty() {
 			covered = covered.Merge(addOwnEpochs(part.state, past.FindMember(s.endpoint.ID), past, c.epoch).Restrict(keys))
 		}
 	}

@@ -8,6 +8,11 @@ import "time"
 // of all sessions sequential.
 const maxDownloadLoad = 64
 
+// comparisonsPerLoad is the compared records that count as one missing record, so
+// that about three full requests are in flight. A request to every source at once
+// would only queue there, time out and be repeated.
+const comparisonsPerLoad = 200
+
 // downloadQueue lets the sessions of a store take turns to pull the records that
 // they know to be missing. Later ones then find their ranges equal, so each record
 // is downloaded and verified about once, and recovery takes about one core.
@@ -28,10 +33,10 @@ type downloadWaiter struct {
 	load    int
 }
 
-// acquire reports whether s may pull deficit records now. If not, its next round
+// acquire reports whether s may send a round of load now. If not, its next round
 // starts once it may. After a request timeout, a session gives way to the waiters.
-func (q *downloadQueue) acquire(s *session, deficit int) bool {
-	load := min(deficit, maxDownloadLoad)
+func (q *downloadQueue) acquire(s *session, load int) bool {
+	load = min(load, maxDownloadLoad)
 	hasPriority := len(q.waiters) == 0 || s.ticket.load > 0 && s.Router.Uptime() < s.ticket.deadline
 	isGranted := load == 0 || hasPriority && q.load-s.ticket.load+load <= maxDownloadLoad
 	if !isGranted {

@@ -25,6 +25,8 @@ const (
 type difference struct {
 	bounds record.Range
 	remote wire.Digest
+	// isStale means that remote is about other keys than the session has now.
+	isStale bool
 }
 
 // round is one request of a session.
@@ -68,6 +70,11 @@ func (r *round) isFull() bool {
 	return len(r.parts)+maxSplitCount > wire.MaxPartCount || r.listedCount+wire.MaxListSize > wire.MaxListedCount || r.listedDeficit >= pageSize
 }
 
+// getLoad returns the round's share of the download queue.
+func (r *round) getLoad() int {
+	return r.deficit + (r.listedCount+len(r.parts)*leafSize/2)/comparisonsPerLoad
+}
+
 // plan fills the round from the pending ranges of s. It blocks.
 func (r *round) plan(s *session) error {
 	summaries := s.local.newSummaryReader()
@@ -77,6 +84,8 @@ func (r *round) plan(s *session) error {
 		canPull, canPush := s.canPull && d.remote.Count > 0, s.canPush && local.Count > 0
 		switch {
 		case err != nil:
+		case d.isStale:
+			r.addDigest(d.bounds, local)
 		case local == d.remote || !canPull && !canPush:
 		case d.remote.Count == 0:
 			r.absentRanges = append(r.absentRanges, d.bounds)
@@ -143,13 +152,13 @@ func (r *round) findDifferences(reply *wire.ReconcileReply, last *record.ID) (di
 		case !part.IsListed && len(remaining) > 0 && remaining[0].PartIndex == index:
 			remote := remaining[0].Digest
 			remote.Count = min(remote.Count, maxRemoteCount)
-			differences, remaining = append(differences, difference{part.Range, remote}), remaining[1:]
+			differences, remaining = append(differences, difference{bounds: part.Range, remote: remote}), remaining[1:]
 		case !part.IsListed || last == nil:
 		case part.Range.Contains(*last):
 			rest := record.Range{Lower: slices.Concat(last[:], []byte{0}), Upper: part.Range.Upper}
-			differences = append(differences, difference{rest, wire.Digest{Count: max(r.lists[index].remoteCount-len(part.Records)-pageSize, 1)}})
+			differences = append(differences, difference{bounds: rest, remote: wire.Digest{Count: max(r.lists[index].remoteCount-len(part.Records)-pageSize, 1)}})
 		case bytes.Compare(last[:], part.Range.Lower) < 0:
-			differences = append(differences, difference{part.Range, wire.Digest{Count: r.lists[index].remoteCount}})
+			differences = append(differences, difference{bounds: part.Range, remote: wire.Digest{Count: r.lists[index].remoteCount}})
 		}
 	}
 	if len(remaining) > 0 {

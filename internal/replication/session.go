@@ -22,8 +22,9 @@ const (
 	// maxRoundCount, enough for the default quota, ends a session with a server
 	// that makes up records.
 	maxRoundCount = 1 << 16
-	// maxBusyCount bounds the refused requests that a copy or a handoff repeats.
-	maxBusyCount = 8
+	// maxBusyCount bounds the consecutive refusals after which a copy or a handoff
+	// repeats a request. The delay doubles from an eighth of a request timeout to two.
+	maxBusyCount, maxBusyDoublingCount = 8, 4
 	// maxTimeoutCount bounds the consecutive timeouts after which a copy repeats a request.
 	maxTimeoutCount = 2
 )
@@ -58,6 +59,8 @@ type session struct {
 	isSkippedIfEmpty bool
 	// isTiedToView ends the session before its next round once the member has another view.
 	isTiedToView bool
+	// isTiedToKeys removes from local, before each round, the keys that the member has lost.
+	isTiedToKeys bool
 	// needsCredential means that the server may not have this peer in its routing table.
 	needsCredential bool
 
@@ -67,10 +70,10 @@ type session struct {
 	// received is the context of the last reply, or nil before the first.
 	received *wire.Context
 	// pending is the ranges that differ, in ascending order.
-	pending               []difference
-	roundCount, busyCount int
-	// timeoutCount is the timeouts since the last reply.
-	timeoutCount int
+	pending    []difference
+	roundCount int
+	// busyCount and timeoutCount are the failures since the last reply.
+	busyCount, timeoutCount int
 }
 
 // outcome is the end of a session.
@@ -173,8 +176,11 @@ func (s *session) releaseDownload() { s.downloads.release(s) }
 
 // startRound compares the next pending ranges that still differ.
 func (s *session) startRound() {
+	if s.isTiedToKeys && len(s.pending) > 0 {
+		s.dropLostKeys()
+	}
 	switch {
-	case len(s.pending) == 0:
+	case len(s.pending) == 0 || s.local.keys.IsEmpty():
 		s.finish(nil)
 		return
 	case s.roundCount >= maxRoundCount:
@@ -184,7 +190,7 @@ func (s *session) startRound() {
 	next := &round{salt: s.Router.Random().Uint64()}
 	s.readSummaries(func() error { return next.plan(s) }, func() {
 		// The plan is out of date after a wait, since another session pulled meanwhile.
-		if !s.downloads.acquire(s, next.deficit) {
+		if !s.downloads.acquire(s, next.getLoad()) {
 			return
 		}
 		s.pending = s.pending[next.consumedCount:]
@@ -196,6 +202,16 @@ func (s *session) startRound() {
 			}
 		})
 	})
+}
+
+// dropLostKeys saves a download of the keys that others have taken over, as the
+// far side of a split does when it returns.
+func (s *session) dropLostKeys() {
+	keys := s.local.keys.Intersect(s.Member.GetKeys())
+	for i := 0; keys != s.local.keys && i < len(s.pending); i++ {
+		s.pending[i].isStale = true
+	}
+	s.local.keys = keys
 }
 
 func (s *session) sendRound(r *round) {
@@ -252,15 +268,16 @@ func callServer[R wire.Message](s *session, request wire.Message, recordCount in
 			repeated.Credential = s.credential
 			callServer(s, &repeated, recordCount, next)
 		case isFailure && failure.Reason == wire.FailureBusy && s.needsSource && s.busyCount < maxBusyCount:
+			delay := s.Router.Network.RequestTimeout / 8 << min(s.busyCount, maxBusyDoublingCount)
 			s.busyCount++
 			s.releaseDownload()
-			s.Router.AfterFunc(host.Jitter(s.Router, s.Router.Network.RequestTimeout/8), func() { callServer(s, request, recordCount, next) })
+			s.Router.AfterFunc(host.Jitter(s.Router, delay), func() { callServer(s, request, recordCount, next) })
 		case errors.Is(err, host.ErrTimeout) && s.needsSource && s.canPull && s.received != nil && s.timeoutCount < maxTimeoutCount:
 			// A new session would compare all ranges again, and add to the server's load.
 			s.timeoutCount++
 			callServer(s, request, recordCount+pageSize, next)
 		case s.proceed(err):
-			s.timeoutCount = 0
+			s.busyCount, s.timeoutCount = 0, 0
 			s.traffic.addMessage(reply)
 			next(reply)
 		}
