@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -26,26 +27,58 @@ type Codec struct {
 	buffer   []byte
 	decoding bool
 	err      error
+	// scratch is the buffer that Encode reuses.
+	scratch []byte
+}
+
+// maxScratchSize bounds the buffer that an idle Codec keeps.
+const maxScratchSize = 64 << 10
+
+// codecPool avoids an allocation per call, since a Codec escapes through Value.Code.
+var codecPool = sync.Pool{New: func() any { return &Codec{} }}
+
+func acquireCodec() *Codec {
+	c, _ := codecPool.Get().(*Codec)
+	return c
+}
+
+// release returns the buffer and the error of c, which must not be used again.
+func (c *Codec) release() ([]byte, error) {
+	buffer, err := c.buffer, c.err
+	c.buffer, c.decoding, c.err = nil, false, nil
+	codecPool.Put(c)
+	return buffer, err
 }
 
 // Append appends the encoding of value to buffer.
 func Append(buffer []byte, value Value) []byte {
-	c := Codec{buffer: buffer}
-	value.Code(&c)
-	return c.buffer
+	c := acquireCodec()
+	c.buffer = buffer
+	value.Code(c)
+	buffer, _ = c.release() // an encoder has no error
+	return buffer
 }
 
-// Encode returns the encoding of value.
-func Encode(value Value) []byte { return Append(make([]byte, 0, 256), value) }
+// Encode returns the encoding of value. Up to maxScratchSize it allocates once.
+func Encode(value Value) []byte {
+	c := acquireCodec()
+	c.buffer = c.scratch[:0]
+	if value.Code(c); cap(c.buffer) <= maxScratchSize {
+		c.scratch, c.buffer = c.buffer, append([]byte{}, c.buffer...)
+	}
+	encoded, _ := c.release() // an encoder has no error
+	return encoded
+}
 
 // Decode fills the zero value from all of data. The value does not alias data.
 func Decode(data []byte, value Value) error {
-	c := Codec{buffer: data, decoding: true}
-	value.Code(&c)
-	if len(c.buffer) > 0 {
+	c := acquireCodec()
+	c.buffer, c.decoding = data, true
+	if value.Code(c); len(c.buffer) > 0 {
 		c.Fail("%d trailing bytes", len(c.buffer))
 	}
-	return c.err
+	_, err := c.release()
+	return err
 }
 
 // Func adapts a layout function to Value.
@@ -153,9 +186,15 @@ func (c *Codec) String(value *string, maxLength int) {
 	}
 }
 
+// maxPreallocatedCount keeps a false count from allocating much more than the input.
+const maxPreallocatedCount = 16
+
 // SliceFunc codes a count and that many elements of at least one byte each.
 func SliceFunc[T any](c *Codec, values *[]T, maxCount int, codeElement func(*T)) {
 	count := c.codeLength(len(*values), maxCount)
+	if c.decoding {
+		*values = slices.Grow(*values, min(count, maxPreallocatedCount))
+	}
 	for i := 0; i < count && c.err == nil; i++ {
 		if c.decoding {
 			var element T

@@ -60,8 +60,9 @@ func NewPageHasher(network identity.NetworkID, salt PageSalt) PageHasher {
 
 // ComputeHash returns the hash of an encoded Page.
 func (h *PageHasher) ComputeHash(page []byte) PageHash {
-	preimage := append(h.prefix, page...)
-	h.prefix = preimage[:len(h.prefix)] // keeps the capacity
-	hash := sha256.Sum256(preimage)
+	prefixLength := len(h.prefix)
+	h.prefix = append(h.prefix, page...)
+	hash := sha256.Sum256(h.prefix)
+	h.prefix = h.prefix[:prefixLength]
 	return PageHash(hash[:])
 }

@@ -9,7 +9,6 @@ import (
 
 	"golang.org/x/crypto/chacha20poly1305"
 
-	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -46,7 +45,7 @@ func (Scheme) ParseEntry(_ identity.NetworkID, entry *record.Entry) (keyspace.Po
 // newCipher derives the cipher that only a peer with the whole HASH2 can use. Each
 // key seals one page of a reply, so the cipher is one without a key schedule.
 func newCipher(network identity.NetworkID, position keyspace.Position) cipher.AEAD {
-	key := sha256.Sum256(network.NewPreimage("page-key", codec.Func(func(c *codec.Codec) { c.Fixed(position[:]) })))
+	key := network.ComputeHash("page-key", position[:])
 	aead, _ := chacha20poly1305.New(key[:]) // a 32-byte key is always valid
 	return aead
 }
