@@ -2,6 +2,7 @@ package replication
 
 import (
 	"math"
+	"sync"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -15,8 +16,6 @@ const (
 	anonymityKeyCount = 8
 	// firstPageSize keeps a popular key from inflating the replies for its neighbours.
 	firstPageSize = 16
-	// typicalPageSize is in bytes, for one provider.
-	typicalPageSize = 512
 	// maxReplySize bounds the groups of a reply, but for the last one.
 	maxReplySize = 64 << 10
 	// maxVisitCount bounds the work of a read among positions that yield no groups.
@@ -89,26 +88,43 @@ func narrowAuthority(keys keyspace.Set, prefix keyspace.Prefix) keyspace.Set {
 	return keyspace.Set{}
 }
 
+// pageEncoder is the buffers of one read.
+type pageEncoder struct {
+	page    record.Page
+	encoded []byte
+}
+
+var pageEncoders = sync.Pool{New: func() any { return &pageEncoder{} }}
+
+// encode returns bytes that are valid until the next call.
+func (e *pageEncoder) encode(records []record.Record, hasMore bool) []byte {
+	e.page.Fill(records, hasMore)
+	e.encoded = codec.Append(e.encoded[:0], &e.page)
+	return e.encoded
+}
+
 // readPages adds to reply a group or a digest for each position under prefix. It blocks.
 func (h *Holder) readPages(network identity.NetworkID, prefix keyspace.Prefix, read *wire.Read, pageSize int, cutoff int64, reply *wire.QueryReply) error {
-	var (
-		page   record.Page
-		hasher record.PageHasher
-	)
-	if read.NeedsDigests {
-		hasher, reply.Digests = record.NewPageHasher(network, read.Salt), make([]record.PageDigest, 0, 2*anonymityKeyCount)
-	} else {
-		reply.Groups = make([]record.Group, 0, 2*anonymityKeyCount)
+	encoder, _ := pageEncoders.Get().(*pageEncoder)
+	defer pageEncoders.Put(encoder)
+	var hasher record.PageHasher
+	expectedCount := 2 * anonymityKeyCount
+	if prefix.Len() == keyspace.BitCount {
+		expectedCount = 1
 	}
-	size, visitCount, encoded := 0, 0, make([]byte, 0, typicalPageSize)
+	if read.NeedsDigests {
+		hasher, reply.Digests = record.NewPageHasher(network, read.Salt), make([]record.PageDigest, 0, expectedCount)
+	} else {
+		reply.Groups = make([]record.Group, 0, expectedCount)
+	}
+	size, visitCount := 0, 0
 	return h.Records.ReadPages(prefix, read.After, pageSize, cutoff, func(records []record.Record, hasMore bool) bool {
 		visitCount++
 		reply.IsTruncated = len(reply.Groups)+len(reply.Digests) == wire.MaxGroupCount || size >= maxReplySize || visitCount > maxVisitCount
 		if reply.IsTruncated || len(records) == 0 {
 			return !reply.IsTruncated
 		}
-		page.Fill(records, hasMore)
-		encoded = codec.Append(encoded[:0], &page)
+		encoded := encoder.encode(records, hasMore)
 		if size += len(encoded); read.NeedsDigests {
 			reply.Digests = append(reply.Digests, record.PageDigest{Label: record.GetPageLabel(records[0].Position), Hash: hasher.ComputeHash(encoded)})
 		} else {

@@ -34,7 +34,7 @@ var stageKeys = map[StageAction]eventKeys{
 	StageLookups:    {required: []string{"rate", "duration"}},
 	StageFlashCrowd: {required: []string{"crowd_rate", "readers", "rate", "duration"}},
 	StageUpkeep:     {required: []string{"readers", "rate", "duration"}},
-	StageAnswer:     {required: []string{"rate", "duration"}, optional: []string{"first_contact"}},
+	StageAnswer:     {required: []string{"rate", "duration"}, optional: []string{"first_contact", "plain_key"}},
 }
 
 // Stage is one measurement of wayfern-lab compare. It starts when the previous one has ended.
@@ -58,6 +58,8 @@ type Stage struct {
 	CrowdRate      float64  `json:"crowd_rate,omitempty"`
 	Duration       Duration `json:"duration,omitempty"`
 	IsFirstContact bool     `json:"first_contact,omitempty"`
+	// IsPlainKey sends an old reader's read of one multihash in place of a prefix read.
+	IsPlainKey bool `json:"plain_key,omitempty"`
 }
 
 func (v validator) checkStage(index int) {

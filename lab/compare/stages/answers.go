@@ -66,7 +66,7 @@ func (d *driver) runAnswerStep(ctx context.Context, stage scenario.Stage, server
 	readers := d.cohorts[stage.Cohort]
 	loads := map[*fleet.Node]worker.QueryLoad{}
 	for _, reader := range readers {
-		load := worker.QueryLoad{Server: server.Endpoint, Duration: stage.Duration.Get(), IsFirstContact: stage.IsFirstContact}
+		load := worker.QueryLoad{Server: server.Endpoint, Duration: stage.Duration.Get(), IsFirstContact: stage.IsFirstContact, IsPlainKey: stage.IsPlainKey}
 		for float64(len(load.Contents)*len(readers)) < rate*load.Duration.Seconds() {
 			content, provider := firstAbsentContent+world.Content(d.random.Int32()), identity.PeerID{}
 			if d.random.Float64() >= absentShare {
@@ -79,7 +79,7 @@ func (d *driver) runAnswerStep(ctx context.Context, stage scenario.Stage, server
 	}
 	// An empty load opens the sessions of the readers, outside the measurement.
 	if err := fleet.ForEach(ctx, readers, len(readers), func(reader *fleet.Node) error {
-		_, err := reader.SendQueries(worker.QueryLoad{Server: server.Endpoint, IsFirstContact: stage.IsFirstContact})
+		_, err := reader.SendQueries(worker.QueryLoad{Server: server.Endpoint, IsFirstContact: stage.IsFirstContact, IsPlainKey: stage.IsPlainKey})
 		return err
 	}); err != nil {
 		return step, err

@@ -60,6 +60,6 @@ func (d *driver) runUpkeep(ctx context.Context, stage scenario.Stage) (Figures, 
 		{"bytes_per_lookup", (busy.bytes - idle.getByteRate()*busy.seconds) / lookupCount}, {"cpu_ms_per_lookup", 1000 * (busy.cpuSeconds - idle.getCoreCount()*busy.seconds) / lookupCount},
 		{"upkeep_bytes_per_server_second", upkeepRate}, {"repair_bytes_per_server_second", repairBytes / busy.seconds / serverCount},
 		{"idle_bytes_per_client_second", idleClientRate}, {"upkeep_with_10_clients_bytes_per_server_second", upkeepRate + clientsPerServer*idleClientRate},
-		{"idle_cpu_ms_per_server_second", 1000 * idle.getCoreCount() / serverCount},
+		{"idle_bytes_per_server_second", idle.getByteRate() / serverCount}, {"idle_cpu_ms_per_server_second", 1000 * idle.getCoreCount() / serverCount},
 	}, nil
 }

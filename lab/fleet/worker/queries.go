@@ -28,6 +28,8 @@ type QueryLoad struct {
 	Duration  time.Duration
 	// IsFirstContact sends each query without a session or a connection.
 	IsFirstContact bool
+	// IsPlainKey sends the multihash, as kad-dht always does.
+	IsPlainKey bool
 }
 
 // QueryCounts is the result of a QueryLoad. The other queries got no answer in time.
@@ -36,25 +38,26 @@ type QueryCounts struct{ CorrectCount, WrongCount int }
 // Reader asks one server for the providers of content.
 type Reader func(ctx context.Context, content world.Content) ([]identity.PeerID, error)
 
+// readerKind is the fields of a QueryLoad that its readers depend on.
+type readerKind struct{ isFirstContact, isPlainKey bool }
+
 // ReaderPool keeps the readers of a node, and so their sessions, from one load to the next.
-type ReaderPool struct {
-	// readers is by QueryLoad.IsFirstContact.
-	readers map[bool][]Reader
-}
+type ReaderPool struct{ readers map[readerKind][]Reader }
 
 // Run creates the readers that are missing, and sends load. All loads must name one server.
 func (p *ReaderPool) Run(ctx context.Context, load *QueryLoad, newReader func(*QueryLoad) (Reader, error)) (QueryCounts, error) {
 	if p.readers == nil {
-		p.readers = map[bool][]Reader{}
+		p.readers = map[readerKind][]Reader{}
 	}
-	for len(p.readers[load.IsFirstContact]) < readerCount {
+	kind := readerKind{load.IsFirstContact, load.IsPlainKey}
+	for len(p.readers[kind]) < readerCount {
 		reader, err := newReader(load)
 		if err != nil {
 			return QueryCounts{}, err
 		}
-		p.readers[load.IsFirstContact] = append(p.readers[load.IsFirstContact], reader)
+		p.readers[kind] = append(p.readers[kind], reader)
 	}
-	return load.send(ctx, p.readers[load.IsFirstContact]), nil
+	return load.send(ctx, p.readers[kind]), nil
 }
 
 // send is open-loop: the wait for one of readers counts towards QueryTimeout.

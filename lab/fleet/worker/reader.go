@@ -18,11 +18,12 @@ import (
 
 var errNoProof = errors.New("the reply has neither the key nor a proof of its absence")
 
-// serverReader sends the prefix reads of a new reader that knows the server's view.
+// serverReader sends the reads of a reader that knows the server's view.
 type serverReader struct {
-	network identity.NetworkID
-	server  identity.Endpoint
-	address netip.Addr
+	network    identity.NetworkID
+	server     identity.Endpoint
+	address    netip.Addr
+	isPlainKey bool
 	// first has the server's first reply in each keyspace.
 	first [keyspace.MaxVersion + 1]*wire.QueryReply
 }
@@ -42,14 +43,18 @@ func (r *serverReader) send(ctx context.Context, loop *eventloop.Loop, query *wi
 	return received.reply, cmp.Or(err, received.err)
 }
 
-// read asks v1 and v2 in turn, each for stored and for absent content.
+// read asks v1 and v2 in turn for a prefix, or v1 for a plain key.
 func (r *serverReader) read(ctx context.Context, loop *eventloop.Loop, content world.Content) (providers []identity.PeerID, err error) {
 	version, multihash := world.OldVersion+keyspace.Version(content%2), world.NewMultihash(content)
+	read := &wire.Read{ReaderVersion: world.NewVersion}
+	if r.isPlainKey {
+		version, read = world.OldVersion, &wire.Read{ReaderVersion: world.OldVersion, Multihash: multihash}
+	}
 	scheme, first := world.GetScheme(version), r.first[version]
 	position := scheme.Locate(multihash)
 	reply, err := r.send(ctx, loop, &wire.Query{
 		Context: wire.Context{Keyspace: version, ViewEpoch: first.Context.ViewEpoch, PolicySequence: first.Context.PolicySequence},
-		Prefix:  keyspace.NewPrefix(position, first.PrefixLength), NeedsView: true, Read: &wire.Read{ReaderVersion: world.NewVersion},
+		Prefix:  keyspace.NewPrefix(position, first.PrefixLength), NeedsView: true, Read: read,
 	})
 	if err != nil {
 		return nil, err
@@ -69,7 +74,7 @@ func (r *serverReader) read(ctx context.Context, loop *eventloop.Loop, content w
 }
 
 func (s *Service) newReader(i *instance, load *QueryLoad) (Reader, error) {
-	r := &serverReader{network: s.setup.Network.ID, server: load.Server, address: i.loop.Address().Addr()}
+	r := &serverReader{network: s.setup.Network.ID, server: load.Server, address: i.loop.Address().Addr(), isPlainKey: load.IsPlainKey}
 	loop, err := r.openLoop()
 	if err != nil {
 		return nil, err
