@@ -181,7 +181,10 @@ func (l *Loop) AfterFunc(delay time.Duration, callback func()) (cancel func()) {
 		l.enqueueCallback(id, runUnlessCanceled, false)
 		return func() { callback = nil }
 	}
-	timer := time.AfterFunc(delay, func() { l.enqueueCallback(id, runUnlessCanceled, true) })
+	timer := time.AfterFunc(delay, func() {
+		workqueue.GrowStack()
+		l.enqueueCallback(id, runUnlessCanceled, true)
+	})
 	return func() {
 		timer.Stop()
 		callback = nil

@@ -17,7 +17,7 @@ type Prefix struct {
 // NewPrefix returns the first length bits of position.
 func NewPrefix(position Position, length int) Prefix {
 	prefix := Prefix{length: length}
-	for i := range position {
+	if i := copy(prefix.first[:min(max(length, 0)/8, len(position))], position[:]); i < len(position) {
 		prefix.first[i] = position[i] & prefix.getMask(i)
 	}
 	return prefix

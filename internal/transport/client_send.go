@@ -5,6 +5,8 @@ import (
 	"math"
 	"math/bits"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
 const (
@@ -127,6 +129,7 @@ func (call *outboundCall) awaitReorder() {
 }
 
 func (c *client) handleTimeout(call *outboundCall) {
+	workqueue.GrowStack()
 	c.mutex.Lock()
 	if remaining := time.Until(call.deadline); remaining > 0 && !call.isFinished {
 		call.timer.Reset(remaining) // in case nothing is transmitted

@@ -93,6 +93,7 @@ func (q *Queue) startWorker() {
 }
 
 func (q *Queue) runWorker(isResident bool) {
+	GrowStack()
 	start := ReadClock()
 	q.mutex.Lock()
 	for q.hasStartingWorker = false; q.tasks.Len() > 0; q.runningCount-- {
