@@ -71,6 +71,7 @@ A flag overrides the environment variable WAYFERN_KEY, which overrides the key i
 func (d *daemon) runPeer(ctx context.Context) error {
 	if d.settings.Role == config.RoleServer {
 		heap.Limit(ctx)
+		heap.ReleaseStartupMemory(ctx)
 	}
 	n, err := node.Start(node.Config{
 		Network: d.network, Settings: d.settings, Key: d.key, DataDirectory: d.path, Software: d.program.Software, Logger: d.logger,
