@@ -43,6 +43,9 @@ type latencies struct {
 	current, previous map[uint64]estimate
 	// mean and deviation are smoothed over all servers.
 	mean, deviation time.Duration
+	// unknownMean is smoothed over the servers that had no estimate. It exceeds mean,
+	// because a peer prefers near servers among those that it knows.
+	unknownMean time.Duration
 	// lateness is the smoothed excess of a sample over its server's estimate.
 	lateness time.Duration
 	// minimum follows the lowest recent samples.
@@ -52,7 +55,7 @@ type latencies struct {
 }
 
 func newLatencies(timeout time.Duration) latencies {
-	return latencies{current: map[uint64]estimate{}, mean: initialRoundTrip, minimum: initialRoundTrip, timeout: timeout}
+	return latencies{current: map[uint64]estimate{}, mean: initialRoundTrip, unknownMean: initialRoundTrip, minimum: initialRoundTrip, timeout: timeout}
 }
 
 // getLatencyKey includes the address, so that a false one cannot discredit a server.
@@ -84,7 +87,9 @@ func (l *latencies) addSample(server identity.Endpoint, sample time.Duration) ti
 	l.deviation += ((sample - l.mean).Abs() - l.deviation) / 8
 	l.mean += (sample - l.mean) / 8
 	l.minimum = min(sample, l.minimum+l.minimum/256+time.Microsecond)
-	if old, _ := l.get(server); old.isMeasured {
+	if old, isKnown := l.get(server); !isKnown {
+		l.unknownMean += (sample - l.unknownMean) / 8
+	} else if old.isMeasured {
 		excess := max(sample-old.getRoundTrip(), 0)
 		l.lateness += (excess - l.lateness) / 32
 		sample -= excess - excess/8
@@ -137,13 +142,13 @@ func (l *latencies) newHint(server identity.Endpoint) wire.RoundTrip {
 // isFaster reports whether a is enough below b to be worth a change.
 func isFaster(a, b time.Duration) bool { return a+a/4+minRoundTripGain < b }
 
-// EstimateRoundTrip returns the round trip to server, or else the mean of all
-// servers and false. After a timeout it is the request timeout and false.
+// EstimateRoundTrip returns the round trip to server, or else what an unknown
+// server is expected to take, and false. After a timeout it is the request timeout and false.
 func (r *Router) EstimateRoundTrip(server identity.Endpoint) (roundTrip time.Duration, isKnown bool) {
 	if e, isKnown := r.latencies.get(server); isKnown {
 		return e.getRoundTrip(), e.getRoundTrip() < r.Network.RequestTimeout
 	}
-	return r.latencies.mean, false
+	return max(r.latencies.mean, r.latencies.unknownMean), false
 }
 
 // IsNear reports whether no server is known to be much faster than roundTrip.
