@@ -1,5 +1,5 @@
 // Command gateway measures the HTTP API against a development network of real
-// processes. It checks every answer, and sends its load open-loop.
+// processes, or against a running network. It checks every answer, and sends its load open-loop.
 //
 // The overhead stage alternates Go and HTTP lookups on one peer in this process.
 // The throughput stage sends HTTP lookups to one wayfern process.
@@ -17,20 +17,16 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
-	"strconv"
 	"strings"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/devnet"
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/node"
 	software "github.com/wayfern/wayfern/internal/software/v2"
 	"github.com/wayfern/wayfern/lab/driver"
 )
-
-const warmUpDuration = time.Second
 
 var (
 	binaryDirectory = flag.String("bin-dir", "bin", "`directory` with wayfern and wayfern-v1")
@@ -40,6 +36,9 @@ var (
 	overheadRate    = flag.Int("overhead-rate", 400, "lookups/s in the overhead stage; 0 skips it")
 	throughputRates = flag.String("rates", "5000,10000", "comma-separated lookups/s of the throughput stage")
 	duration        = flag.Duration("duration", 10*time.Second, "length of each measurement")
+	warmUpDuration  = flag.Duration("warm-up", 2*time.Second, "load before each measurement")
+	gatewayURL      = flag.String("gateway", "", "`URL` of a running peer's API: runs only the throughput stage there, and starts no network")
+	providerURL     = flag.String("provider", "http://127.0.0.1:4180", "with --gateway, the API `URL` of a running peer on this host, which announces the records")
 	profilePath     = flag.String("profile", "", "`file` for the gateway's CPU profile at the last rate")
 )
 
@@ -53,6 +52,13 @@ func main() {
 func run() (err error) {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt)
 	defer stop()
+	if *gatewayURL != "" {
+		load, err := provideWorkload(ctx, *providerURL, *recordCount)
+		if err != nil {
+			return err
+		}
+		return measureThroughput(ctx, *gatewayURL, nil, load)
+	}
 	binaries, err := filepath.Abs(*binaryDirectory)
 	if err != nil {
 		return err
@@ -74,7 +80,7 @@ func run() (err error) {
 		return err
 	}
 	clients := status.Peers.WithRole(config.RoleClient)
-	load, err := provideWorkload(ctx, clients[0], *recordCount)
+	load, err := provideWorkload(ctx, clients[0].API, *recordCount)
 	if err != nil {
 		return err
 	}
@@ -83,7 +89,11 @@ func run() (err error) {
 			return err
 		}
 	}
-	return measureThroughput(ctx, clients[1], load)
+	var serverURLs []string
+	for _, server := range status.Peers.WithRole(config.RoleServer) {
+		serverURLs = append(serverURLs, server.API)
+	}
+	return measureThroughput(ctx, clients[1].API, serverURLs, load)
 }
 
 // startNetwork starts the servers with one thread each, as if each had one core
@@ -122,7 +132,7 @@ func measureOverhead(ctx context.Context, network driver.Network, load *workload
 	defer server.Close()
 	url := "http://" + listener.Addr().String()
 	finders := []finder{newGoFinder(peer, false), timed.wrapFinder(newHTTPFinder(url, false)), newGoFinder(peer, true), timed.wrapFinder(newHTTPFinder(url, true))}
-	load.run(ctx, *overheadRate, warmUpDuration, finders...)
+	load.run(ctx, *overheadRate, *warmUpDuration, finders...)
 	timed.addedTimes = nil
 	results := load.run(ctx, *overheadRate, *duration, finders...)
 	for i, name := range []string{"Go, whole result", "HTTP, JSON", "Go, first provider", "HTTP, first NDJSON line"} {
@@ -130,46 +140,4 @@ func measureOverhead(ctx context.Context, network driver.Network, load *workload
 	}
 	fmt.Printf("overhead %d/s, added by HTTP to each lookup: %s\n", *overheadRate, formatQuantiles(timed.addedTimes))
 	return ctx.Err()
-}
-
-func measureThroughput(ctx context.Context, gateway devnet.Peer, load *workload) error {
-	find := newHTTPFinder(gateway.API, false)
-	for text := range strings.FieldsFuncSeq(*throughputRates, func(r rune) bool { return r == ',' }) {
-		rate, err := strconv.Atoi(text)
-		if err != nil || rate <= 0 {
-			return fmt.Errorf("--rates has %q, expected a positive integer", text)
-		}
-		load.run(ctx, rate, warmUpDuration, find)
-		profileErrors := make(chan error, 1)
-		go func() { profileErrors <- saveProfile(ctx, gateway.API) }()
-		before, beforeErr := getCPUSeconds(ctx, gateway.API)
-		result := load.run(ctx, rate, *duration, find)[0]
-		after, afterErr := getCPUSeconds(ctx, gateway.API)
-		if err := errors.Join(beforeErr, afterErr, <-profileErrors); err != nil {
-			return err
-		}
-		fmt.Printf("throughput %d/s: %s; gateway CPU %.0f us/lookup\n", rate, &result, (after-before)*1e6/float64(rate)/duration.Seconds())
-	}
-	return ctx.Err()
-}
-
-func getCPUSeconds(ctx context.Context, url string) (float64, error) {
-	metrics, err := fetchBody(ctx, url+"/metrics")
-	if err != nil {
-		return 0, err
-	}
-	_, rest, _ := strings.Cut(string(metrics), "\nprocess_cpu_seconds_total ")
-	value, _, _ := strings.Cut(rest, "\n")
-	return strconv.ParseFloat(value, 64)
-}
-
-func saveProfile(ctx context.Context, url string) error {
-	if *profilePath == "" {
-		return nil
-	}
-	profile, err := fetchBody(ctx, fmt.Sprintf("%s/debug/pprof/profile?seconds=%.0f", url, duration.Seconds()))
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(*profilePath, profile, 0o600)
 }

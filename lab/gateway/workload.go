@@ -14,7 +14,6 @@ import (
 	"github.com/ipfs/go-cid"
 	"golang.org/x/sys/unix"
 
-	"github.com/wayfern/wayfern/internal/devnet"
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/lab/driver"
 )
@@ -29,17 +28,21 @@ type workload struct {
 
 func newRandomCID() string { return driver.ComputeCID([]byte(cryptorand.Text())) }
 
-func provideWorkload(ctx context.Context, provider devnet.Peer, count int) (*workload, error) {
+func provideWorkload(ctx context.Context, providerURL string, count int) (*workload, error) {
 	if count < 1 {
 		return nil, fmt.Errorf("--records is %d, expected at least 1", count)
+	}
+	client, err := httpapi.NewClient(providerURL)
+	if err != nil {
+		return nil, err
+	}
+	provider, err := client.GetStatus(ctx)
+	if err != nil {
+		return nil, err
 	}
 	w := &workload{provider: provider.PeerID.String(), popularity: rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 8, uint64(count-1))}
 	for range count {
 		w.provided = append(w.provided, newRandomCID())
-	}
-	client, err := httpapi.NewClient(provider.API)
-	if err != nil {
-		return nil, err
 	}
 	response, err := client.Provide(ctx, w.provided, time.Minute)
 	if err == nil && response.Stored != count {
