@@ -66,6 +66,8 @@ type Finder struct {
 	// interval is the smoothed time between lookups, of which the last began at lastStartTime.
 	interval, lastStartTime time.Duration
 	hasStarted              bool
+	// fallbackCount is what remains of fallbackMemoryCount.
+	fallbackCount int
 }
 
 func (f *Finder) getVersion() keyspace.Version { return f.Schemes[len(f.Schemes)-1].Version() }
@@ -139,7 +141,7 @@ func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *
 		f.hasStarted, f.interval = true, 2*busyInterval
 	}
 	f.interval += (min(l.startTime-f.lastStartTime, 4*busyInterval) - f.interval) / 8
-	f.lastStartTime = l.startTime
+	f.lastStartTime, f.fallbackCount = l.startTime, max(f.fallbackCount-1, 0)
 	if options.IsTraced {
 		l.tracer = &tracer{indexes: map[wire.Message]int{}}
 	}

@@ -76,7 +76,11 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		l.refusers[from.ID] = true
 	}
 	page, isMissing := s.findPage(reply)
+	previousCount := len(l.collector.records)
 	isUsable := page == nil || l.addPage(page, state.hopCount, traced)
+	if previousCount == 0 && len(l.collector.records) > 0 && s.isFallback() {
+		l.fallbackCount = fallbackMemoryCount
+	}
 	if traced != nil {
 		traced.Reason = s.describeReply(from, reply, page, isMissing, isUsable)
 		traced.IsAuthoritative = traced.Reason == ""

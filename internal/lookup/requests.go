@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -11,8 +12,16 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// explorationCount is the replicas of unknown round trip that are tried while no near one is known.
-const explorationCount = 4
+const (
+	// explorationCount is the replicas of unknown round trip that are tried while no near one is known.
+	explorationCount = 4
+	// maxSerialReadTime is below a round trip to another continent, which sets the p99
+	// of lookups anyway. Two reads that take less in series are not sent in parallel.
+	maxSerialReadTime = 120 * time.Millisecond
+	// fallbackMemoryCount is the lookups for which a reader expects records that only
+	// another keyspace has, after it found one.
+	fallbackMemoryCount = 64
+)
 
 // advance sends the requests that are due. It runs after each reply, and when one is overdue.
 func (s *directSearch) advance() {
@@ -22,7 +31,7 @@ func (s *directSearch) advance() {
 	if s.isReading && len(s.replicas) > 0 && !s.hasAskedAll {
 		hasReplicaReply := s.hasReplicaReply()
 		isWide := s.canProve() && (hasReplicaReply || s.lookup.isFirstReadOver())
-		if !hasReplicaReply {
+		if !hasReplicaReply && !(isWide && s.prefersDigests()) {
 			s.askNearest(isWide)
 		}
 		if isWide {
@@ -59,13 +68,34 @@ func (s *directSearch) needsExploration() bool {
 	return unknownCount > routing.RaceWidth
 }
 
+// hasNearReplicas reports whether a read of the second replica can wait until that
+// of the first is overdue.
+func (s *directSearch) hasNearReplicas() bool {
+	if len(s.replicas) < routing.RaceWidth {
+		return false
+	}
+	roundTrip, isKnown := s.router.EstimateRoundTrip(s.replicas[1].endpoint)
+	return isKnown && s.router.GetOverdueDelay(s.replicas[0].endpoint)+roundTrip <= maxSerialReadTime
+}
+
+// prefersDigests reports whether a page is unlikely to be needed, and quick to fetch if it is.
+func (s *directSearch) prefersDigests() bool {
+	return s.isFallback() && s.lookup.fallbackCount == 0 && s.hasNearReplicas()
+}
+
+// isFallback reports whether the preferred keyspace is another, and has answered with authority.
+func (s *directSearch) isFallback() bool {
+	own, isStarted := s.lookup.searches[s.lookup.getVersion()].(*directSearch)
+	return isStarted && own != s && own.hasAuthority && s.lookup.isPreferring()
+}
+
 // askNearest races the nearest replicas for their pages. If isWide, all others are
 // about to be asked for digests, so one is enough.
 func (s *directSearch) askNearest(isWide bool) {
 	// A walk also reads servers that turn out to be no replicas.
 	s.reads.RemoveFunc(func(endpoint identity.Endpoint) bool { return !slices.Contains(s.replicas, s.getServer(endpoint)) })
 	width, remainingCount := routing.RaceWidth, 0
-	if isWide {
+	if isWide || s.hasNearReplicas() {
 		width = 1
 	} else if s.needsExploration() {
 		remainingCount = explorationCount
