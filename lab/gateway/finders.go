@@ -15,7 +15,7 @@ import (
 	"github.com/wayfern/wayfern/internal/node"
 )
 
-var httpClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8192, DisableCompression: true}}
+var standardTransport = &http.Transport{MaxIdleConnsPerHost: 8192, DisableCompression: true}
 
 // finder looks id up. It returns the peer ids of the providers, and when it had
 // the answer: the first provider if it streams, or else the whole result.
@@ -44,13 +44,13 @@ func newGoFinder(peer *node.Node, isStream bool) finder {
 	}
 }
 
-func newHTTPFinder(url string, isStream bool) finder {
+func newHTTPFinder(transport http.RoundTripper, url string, isStream bool) finder {
 	return func(ctx context.Context, id cid.Cid) (providers []string, answerTime time.Time, err error) {
 		accept := "application/json"
 		if isStream {
 			accept = "application/x-ndjson"
 		}
-		body, err := openBody(ctx, url+"/routing/v1/providers/"+id.String(), accept)
+		body, err := openBody(ctx, transport, url+"/routing/v1/providers/"+id.String(), accept)
 		if err != nil {
 			return nil, answerTime, err
 		}
@@ -81,13 +81,13 @@ func newHTTPFinder(url string, isStream bool) finder {
 }
 
 // openBody returns the body of a response with status 200.
-func openBody(ctx context.Context, url, accept string) (io.ReadCloser, error) {
+func openBody(ctx context.Context, transport http.RoundTripper, url, accept string) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
 	}
 	request.Header.Set("Accept", accept)
-	response, err := httpClient.Do(request)
+	response, err := transport.RoundTrip(request)
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +100,7 @@ func openBody(ctx context.Context, url, accept string) (io.ReadCloser, error) {
 }
 
 func fetchBody(ctx context.Context, url string) ([]byte, error) {
-	body, err := openBody(ctx, url, "*/*")
+	body, err := openBody(ctx, standardTransport, url, "*/*")
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	"log"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/netip"
 	"os"
 	"os/signal"
@@ -131,13 +132,21 @@ func measureOverhead(ctx context.Context, network driver.Network, load *workload
 	go func() { _ = server.Serve(listener) }() // a failure shows as failed lookups
 	defer server.Close()
 	url := "http://" + listener.Addr().String()
-	finders := []finder{newGoFinder(peer, false), timed.wrapFinder(newHTTPFinder(url, false)), newGoFinder(peer, true), timed.wrapFinder(newHTTPFinder(url, true))}
-	load.run(ctx, *overheadRate, *warmUpDuration, finders...)
-	timed.addedTimes = nil
-	results := load.run(ctx, *overheadRate, *duration, finders...)
-	for i, name := range []string{"Go, whole result", "HTTP, JSON", "Go, first provider", "HTTP, first NDJSON line"} {
-		fmt.Printf("overhead %d/s, %s: %s\n", *overheadRate, name, &results[i])
+	for _, client := range []struct {
+		name      string
+		transport http.RoundTripper
+	}{{"http.Transport", standardTransport}, {"a direct client", &directTransport{}}} {
+		finders := []finder{
+			newGoFinder(peer, false), timed.wrapFinder(newHTTPFinder(client.transport, url, false)),
+			newGoFinder(peer, true), timed.wrapFinder(newHTTPFinder(client.transport, url, true)),
+		}
+		load.run(ctx, *overheadRate, *warmUpDuration, finders...)
+		timed.addedTimes = nil
+		results := load.run(ctx, *overheadRate, *duration, finders...)
+		for i, name := range []string{"Go, whole result", "HTTP, JSON", "Go, first provider", "HTTP, first NDJSON line"} {
+			fmt.Printf("overhead %d/s, %s: %s\n", *overheadRate, name, &results[i])
+		}
+		fmt.Printf("overhead %d/s, added by HTTP to each lookup with %s: %s\n", *overheadRate, client.name, formatQuantiles(timed.addedTimes))
 	}
-	fmt.Printf("overhead %d/s, added by HTTP to each lookup: %s\n", *overheadRate, formatQuantiles(timed.addedTimes))
 	return ctx.Err()
 }

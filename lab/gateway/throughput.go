@@ -19,7 +19,7 @@ type usage struct {
 }
 
 func measureThroughput(ctx context.Context, gatewayURL string, serverURLs []string, load *workload) error {
-	find := newHTTPFinder(gatewayURL, false)
+	find := newHTTPFinder(&directTransport{}, gatewayURL, false)
 	for text := range strings.FieldsFuncSeq(*throughputRates, func(r rune) bool { return r == ',' }) {
 		rate, err := strconv.Atoi(text)
 		if err != nil || rate <= 0 {
