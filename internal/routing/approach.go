@@ -89,6 +89,15 @@ func (w *Walk) findCheapest(maxRank float64) (cheapest *candidate, minCost time.
 	return cheapest, minCost
 }
 
+// getExtraWidth widens a race of dear candidates. Those set the p99 of lookups, and
+// one that turns out to be no replica costs another long round trip.
+func getExtraWidth(cost time.Duration) int {
+	if cost > 2*hopCost {
+		return 1
+	}
+	return 0
+}
+
 // advanceApproach keeps the RaceWidth cheapest candidates in flight. A near server
 // may know no better one, so it adds the cheapest likely replica, or else the
 // closest candidate, unless that is two hops dearer. It returns false when there
@@ -101,8 +110,8 @@ func (w *Walk) advanceApproach() bool {
 	}
 	for w.requestCount < maxApproachRequestCount {
 		c, cost := w.findCheapest(math.Inf(1))
-		if c != nil && a.all.CountRivals(r, cost) >= RaceWidth {
-			if c, cost = w.findCheapest(replicaRank); a.replicas.CountRivals(r, cost) > 0 || a.all.CountRivals(r, cost-2*hopCost) > 0 {
+		if c != nil && a.all.CountRivals(r, cost) >= RaceWidth+getExtraWidth(cost) {
+			if c, cost = w.findCheapest(replicaRank); a.replicas.CountRivals(r, cost) > getExtraWidth(cost) || a.all.CountRivals(r, cost-2*hopCost) > 0 {
 				break
 			}
 		}
