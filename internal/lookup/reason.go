@@ -3,6 +3,7 @@ package lookup
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
@@ -40,13 +41,13 @@ func (l *lookup) describeSearches(isExhaustive bool) (text string) {
 func (l *lookup) describeUnavailable() string {
 	switch {
 	case !l.hasReply:
-		return fmt.Sprintf("no server answered within %v", l.options.Timeout)
+		return fmt.Sprintf("no server answered within %v", l.options.Timeout.Round(time.Millisecond))
 	case l.isRefused():
 		return fmt.Sprintf("the last known policy serves only version %d or later, so upgrade this software; too few servers answered to confirm that it is current", l.getPolicy().MinReadVersion)
 	case !l.isClockTrusted():
 		return fmt.Sprintf("the local clock differs from that of most servers by more than %v", l.Router.Network.ClockTolerance)
 	}
-	return fmt.Sprintf("no provider was found, and absence could not be proven within %v", l.options.Timeout) + l.describeSearches(false)
+	return fmt.Sprintf("no provider was found, and absence could not be proven within %v", l.options.Timeout.Round(time.Millisecond)) + l.describeSearches(false)
 }
 
 // describeReply says why a reply is not authoritative, or returns "".

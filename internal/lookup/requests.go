@@ -31,12 +31,13 @@ func (s *directSearch) advance() {
 	if s.isReading && len(s.replicas) > 0 && !s.hasAskedAll {
 		hasReplicaReply := s.hasReplicaReply()
 		isWide := s.canProve() && (hasReplicaReply || s.lookup.isFirstReadOver())
-		if !hasReplicaReply && !(isWide && s.prefersDigests()) {
+		if !hasReplicaReply && (!isWide || !s.prefersDigests()) {
 			s.askNearest(isWide)
 		}
-		if isWide {
+		switch {
+		case isWide && (s.lookup.recentLeases == nil || !s.askAdequate()):
 			s.askReplicas()
-		} else if s.canProve() {
+		case !isWide && s.canProve():
 			s.timer.Schedule(s.lookup.startTime + firstReadDelay - s.router.Uptime())
 		}
 	}
@@ -112,6 +113,20 @@ func (s *directSearch) askNearest(isWide bool) {
 			s.read(state.endpoint, nil, false)
 		}
 	}
+}
+
+// askAdequate asks the nearest replicas until F+1 have answered or are about to. It
+// returns false if there is nothing to wait for.
+func (s *directSearch) askAdequate() bool {
+	_, answerCount := s.countReplicas()
+	waitingCount := s.reads.CountRivals(s.router, s.router.Network.RequestTimeout)
+	for _, state := range s.replicas {
+		if !state.wasRead && answerCount+waitingCount <= s.router.Network.FaultCount {
+			s.read(state.endpoint, nil, true)
+			waitingCount++
+		}
+	}
+	return waitingCount > 0
 }
 
 // askReplicas asks the replicas that have no current answer. While enough of them

@@ -113,3 +113,16 @@ func TestEstimatePrefersPlausibleMeasurementsToHints(t *testing.T) {
 		t.Errorf("the estimate is %v after a timeout and a hint, expected %v", estimate, l.timeout)
 	}
 }
+
+func TestUnknownServerIsEstimatedFromOtherUnknownOnes(t *testing.T) {
+	r := &Router{latencies: newLatencies(3 * time.Second)}
+	for index := range 30 {
+		r.latencies.addSample(identity.Endpoint{ID: identity.PeerID{1, byte(index)}}, remoteRoundTrip)
+	}
+	for range 100 {
+		r.latencies.addSample(identity.Endpoint{ID: identity.PeerID{2}}, localRoundTrip)
+	}
+	if estimate, isKnown := r.EstimateRoundTrip(identity.Endpoint{ID: identity.PeerID{3}}); isKnown || estimate < remoteRoundTrip*3/4 {
+		t.Errorf("the estimate is %v (known: %t) after many samples of one near server, expected about %v", estimate, isKnown, remoteRoundTrip)
+	}
+}

@@ -142,14 +142,21 @@ func TestFirstProviderComesFromTheNearestReplicas(t *testing.T) {
 }
 
 func TestOnlyTheNearestReplicasSendPages(t *testing.T) {
-	n := newNetwork(t, 20, 0)
-	stored := n.store(n.oldClient, 1)
-	n.Run(time.Second)
-	pageCounts, digestCounts := n.observeReads(n.oldClient)
-	n.expectFound(stored, n.oldClient, n.oldClient)
-	n.expectAbsent(n.newContents(1), n.oldClient)
-	if pageCounts[oldVersion] != 2*routing.RaceWidth || digestCounts[oldVersion] != 2*(keyspace.ReplicaCount-routing.RaceWidth) {
-		t.Errorf("two lookups asked for %d pages and %d digests, expected %d pages each and digests from the other replicas", pageCounts[oldVersion], digestCounts[oldVersion], routing.RaceWidth)
+	for delay, expectedCount := range map[time.Duration]int{5 * time.Millisecond: 1, 35 * time.Millisecond: routing.RaceWidth} {
+		t.Run(delay.String(), func(t *testing.T) {
+			n := newNetwork(t, 20, 0)
+			n.Link = func(_, _ identity.Endpoint) (time.Duration, bool) { return delay, true }
+			stored := n.store(n.oldClient, 1)
+			for range 30 { // the estimates of round trips rise slowly
+				n.expectAbsent(n.newContents(1), n.oldClient)
+			}
+			pageCounts, digestCounts := n.observeReads(n.oldClient)
+			n.expectFound(stored, n.oldClient, n.oldClient)
+			n.expectAbsent(n.newContents(1), n.oldClient)
+			if pageCounts[oldVersion] != 2*expectedCount || digestCounts[oldVersion] != 2*(keyspace.ReplicaCount-expectedCount) {
+				t.Errorf("two lookups asked for %d pages and %d digests, expected %d pages each and digests from the other replicas", pageCounts[oldVersion], digestCounts[oldVersion], expectedCount)
+			}
+		})
 	}
 }
 
