@@ -45,10 +45,19 @@ func (pages knownPages) findByHash(hasher record.PageHasher, hash record.PageHas
 	return nil
 }
 
+// expectsNoPage reports whether a replica has answered with authority and no server
+// has sent a page. Hashes would then name nothing, and cost each server its leases.
+func (s *directSearch) expectsNoPage() bool {
+	return len(s.lookup.pages) == 0 && s.fetchCount == 0 && (s.hasAuthority || s.isFallback() && s.lookup.fallbackCount == 0)
+}
+
 // findPage returns the server's page of the searched position, or nil. isMissing
 // means that the reply has only the digest of a page that the lookup has not seen.
 func (s *directSearch) findPage(reply *routing.Reply) (page *record.Page, isMissing bool) {
 	network, read, label := s.router.Network.ID, reply.Query.Read, record.GetPageLabel(s.position)
+	if read.NeedsDigests && slices.Contains(reply.Labels, label) {
+		return nil, true
+	}
 	for _, digest := range reply.Digests {
 		// In a truncated reply, the only match could be that of another position.
 		if !read.NeedsDigests || reply.IsTruncated || digest.Label != label {

@@ -216,7 +216,7 @@ func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query, nee
 	}
 	if query.Read != nil {
 		if state.isWaiting, state.wasRead = true, true; query.Read.NeedsDigests {
-			query.Read.Salt = record.NewPageSalt()
+			query.Read.OmitsHashes, query.Read.Salt = s.expectsNoPage(), record.NewPageSalt()
 		}
 		if state.minPrefixLength > query.Prefix.Len() {
 			query.Prefix = keyspace.NewPrefix(s.position, state.minPrefixLength)

@@ -18,6 +18,9 @@ func GetPageLabel(position keyspace.Position) PageLabel {
 	return PageLabel(position[len(position)-len(PageLabel{}):])
 }
 
+// Code implements codec.Value.
+func (label *PageLabel) Code(c *codec.Codec) { c.Fixed(label[:]) }
+
 // PageSalt is a secret between a reader and one server. Another server therefore
 // cannot forge a page with the PageHash of that server's page.
 type PageSalt [4]byte
@@ -43,7 +46,7 @@ type PageDigest struct {
 
 // Code implements codec.Value.
 func (digest *PageDigest) Code(c *codec.Codec) {
-	c.Fixed(digest.Label[:])
+	digest.Label.Code(c)
 	c.Fixed(digest.Hash[:])
 }
 

@@ -63,7 +63,11 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 	snapshot, cutoff, network := h.Member.NewSnapshot(), h.Router.GetRetentionCutoff(), h.Router.Network.ID
 	var err error
 	h.Router.Offload(func() {
-		err = h.readPages(network, prefix, query.Read, pageSize, cutoff, reply)
+		if query.Read.NeedsDigests && query.Read.OmitsHashes {
+			err = h.readLabels(prefix, reply)
+		} else {
+			err = h.readPages(network, prefix, query.Read, pageSize, cutoff, reply)
+		}
 	}, func() {
 		if err != nil {
 			send(h.newStoreFailure(err))
@@ -86,6 +90,17 @@ func narrowAuthority(keys keyspace.Set, prefix keyspace.Prefix) keyspace.Set {
 		return keys.Intersect(prefix.Set())
 	}
 	return keyspace.Set{}
+}
+
+// readLabels adds to reply a label for each position under prefix. It blocks.
+func (h *Holder) readLabels(prefix keyspace.Prefix, reply *wire.QueryReply) error {
+	reply.Labels = make([]record.PageLabel, 0, 2*anonymityKeyCount)
+	return h.Records.ScanPositions(prefix, func(position keyspace.Position) bool {
+		if reply.IsTruncated = len(reply.Labels) == wire.MaxGroupCount; !reply.IsTruncated {
+			reply.Labels = append(reply.Labels, record.GetPageLabel(position))
+		}
+		return !reply.IsTruncated
+	})
 }
 
 // pageEncoder is the buffers of one read.

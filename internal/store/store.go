@@ -69,6 +69,9 @@ type Records interface {
 	// last, and the rest follow from after = &ClaimID{}. Otherwise it has the claims
 	// above after in ascending order, which no renewal between pages changes.
 	ReadPages(prefix keyspace.Prefix, after *record.ClaimID, pageSize int, cutoff int64, visit func(page []record.Record, hasMore bool) bool) error
+	// ScanPositions visits the positions under prefix that have entries, with or
+	// without a lease, in ascending order. It reads no lease.
+	ScanPositions(prefix keyspace.Prefix, visit func(keyspace.Position) bool) error
 	// ScanProviderIDs visits the IDs in bounds of one provider's entries, with or
 	// without a lease, in ascending order. It reads only an index. An ID is valid
 	// only during its visit.

@@ -51,7 +51,9 @@ type Read struct {
 	After *record.ClaimID
 	// NeedsDigests asks for a PageDigest in place of each group.
 	NeedsDigests bool
-	// Salt is that of the digests. It must be new for each server.
+	// OmitsHashes reduces the digests to their labels, for a reader that has no page.
+	OmitsHashes bool
+	// Salt is that of the hashes. It must be new for each server.
 	Salt record.PageSalt
 }
 
@@ -60,10 +62,13 @@ func (m *Read) Code(c *codec.Codec) {
 	m.ReaderVersion.Code(c)
 	codec.Bytes(c, &m.Multihash, record.MaxMultihashLength)
 	codec.Optional(c, &m.After)
-	if c.Flags(&m.NeedsDigests); m.NeedsDigests {
+	if c.Flags(&m.NeedsDigests, &m.OmitsHashes); m.NeedsHashes() {
 		m.Salt.Code(c)
 	}
 }
+
+// NeedsHashes reports whether the reply has Digests, as opposed to Labels or Groups.
+func (m *Read) NeedsHashes() bool { return m.NeedsDigests && !m.OmitsHashes }
 
 // RoundTrip is a server's measured round trip to another, in milliseconds. 0 is unknown.
 type RoundTrip uint16
@@ -202,8 +207,10 @@ type QueryReply struct {
 	// nothing about keys that the query did not ask for.
 	Authoritative keyspace.Set
 	Groups        []record.Group
-	// Digests replaces Groups if the read asks for that.
+	// Digests or Labels replaces Groups if the read asks for that. Labels also has
+	// the positions whose records have all expired.
 	Digests []record.PageDigest
+	Labels  []record.PageLabel
 }
 
 // Code implements codec.Value.
@@ -219,6 +226,7 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	m.Authoritative.Code(c)
 	codec.Slice(c, &m.Groups, MaxGroupCount)
 	codec.Slice(c, &m.Digests, MaxGroupCount)
+	codec.Slice(c, &m.Labels, MaxGroupCount)
 }
 
 // Heartbeat tells a server that a client is online.

@@ -90,7 +90,7 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 			*value = Digest{}
 		}
 	case *Read:
-		if !value.NeedsDigests {
+		if !value.NeedsHashes() {
 			value.Salt = record.PageSalt{}
 		}
 	case *Query:

@@ -121,6 +121,15 @@ func benchmarkReads(b *testing.B, records *Records, positions []keyspace.Positio
 			})
 		})
 	}
+	b.Run("PrefixPositions", func(b *testing.B) {
+		reportLoopCPU(b, records, "read", func() int {
+			count, prefix := 0, keyspace.NewPrefix(positions[rand.IntN(len(positions))], eightKeyPrefixLength)
+			if err := records.ScanPositions(prefix, func(keyspace.Position) bool { count++; return true }); err != nil || count == 0 {
+				b.Fatalf("read %d positions under %s, error %v", count, prefix, err)
+			}
+			return 1
+		})
+	})
 	b.Run("Scan", func(b *testing.B) {
 		reportLoopCPU(b, records, "copy", func() (count int) {
 			storetest.RequireNoError(b, records.Scan(record.Range{}, 0, func(*record.Record) bool { count++; return true }))

@@ -47,6 +47,7 @@ func FuzzRecordRows(f *testing.F) {
 		_ = records.Scan(record.Range{}, 0, visit)
 		_ = records.ScanProviderIDs(providerID, record.Range{}, func(*record.ID) bool { return true })
 		for _, after := range []*record.ClaimID{nil, {Provider: providerID, Serial: 1}} {
+			_ = records.ScanPositions(keyspace.Prefix{}, func(keyspace.Position) bool { return true })
 			_ = records.ReadPages(keyspace.Prefix{}, after, 1, 0, func([]record.Record, bool) bool { return true })
 		}
 		_, _ = records.NewSummaryReader(keyspace.FullSet(), 0).Summarize(record.Range{})
