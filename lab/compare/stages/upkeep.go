@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"strings"
+	"time"
 
 	"github.com/wayfern/wayfern/lab/fleet"
 	"github.com/wayfern/wayfern/lab/scenario"
@@ -22,28 +23,34 @@ func sumRepairMessages(sizes map[string]float64) (total float64) {
 	return total
 }
 
+// measureWindowWithTraffic also returns the bytes that nodes send and receive in the window.
+func (d *driver) measureWindowWithTraffic(ctx context.Context, duration time.Duration, nodes []*fleet.Node) (window usage, byteCount float64, err error) {
+	byteCount, err = d.measureTraffic(nodes, func() (err error) {
+		window, err = d.measureWindow(ctx, duration)
+		return err
+	})
+	return window, byteCount, err
+}
+
 // runUpkeep measures the traffic that involves no client while the readers make
 // lookups, and the traffic of the cohort, which makes none. CPU time cannot be
 // divided like that, so it is measured first, without lookups.
 func (d *driver) runUpkeep(ctx context.Context, stage scenario.Stage) (Figures, error) {
 	idleClients, serverCount := d.cohorts[stage.Cohort], float64(len(d.servers))
-	idle, err := d.measureWindow(ctx, stage.Duration.Get())
-	if err != nil {
-		return nil, err
-	}
 	var allClients []*fleet.Node
 	for _, nodes := range d.cohorts {
 		allClients = append(allClients, nodes...)
+	}
+	idle, clientBytesWhileIdle, err := d.measureWindowWithTraffic(ctx, stage.Duration.Get(), allClients)
+	if err != nil {
+		return nil, err
 	}
 	lookups := d.startStream(ctx, d.cohorts[stage.Readers], stage.Rate, d.catalog.stored, absentShare)
 	var busy usage
 	var idleClientBytes, clientBytes float64
 	messages, err := d.measureMessages(func() (err error) {
 		idleClientBytes, err = d.measureTraffic(idleClients, func() (err error) {
-			clientBytes, err = d.measureTraffic(allClients, func() (err error) {
-				busy, err = d.measureWindow(ctx, stage.Duration.Get())
-				return err
-			})
+			busy, clientBytes, err = d.measureWindowWithTraffic(ctx, stage.Duration.Get(), allClients)
 			return err
 		})
 		return err
@@ -60,6 +67,6 @@ func (d *driver) runUpkeep(ctx context.Context, stage scenario.Stage) (Figures, 
 		{"bytes_per_lookup", (busy.bytes - idle.getByteRate()*busy.seconds) / lookupCount}, {"cpu_ms_per_lookup", 1000 * (busy.cpuSeconds - idle.getCoreCount()*busy.seconds) / lookupCount},
 		{"upkeep_bytes_per_server_second", upkeepRate}, {"repair_bytes_per_server_second", repairBytes / busy.seconds / serverCount},
 		{"idle_bytes_per_client_second", idleClientRate}, {"upkeep_with_10_clients_bytes_per_server_second", upkeepRate + clientsPerServer*idleClientRate},
-		{"idle_bytes_per_server_second", idle.getByteRate() / serverCount}, {"idle_cpu_ms_per_server_second", 1000 * idle.getCoreCount() / serverCount},
+		{"idle_bytes_per_server_second", (idle.bytes - clientBytesWhileIdle) / idle.seconds / serverCount}, {"idle_cpu_ms_per_server_second", 1000 * idle.getCoreCount() / serverCount},
 	}, nil
 }
