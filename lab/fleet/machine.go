@@ -29,8 +29,12 @@ type AddressRange struct {
 	SubnetCount int
 }
 
+// portSpread is the number of ports among which subnets alternate. For a packet to
+// a stopped node, Linux scans all sockets with that port, whatever their address.
+const portSpread = 2048
+
 func (r AddressRange) getAddress(index int) (netip.AddrPort, error) {
-	ip, port := r.First.Addr(), int(r.First.Port())+index/r.SubnetCount
+	ip, port := r.First.Addr(), int(r.First.Port())+index/r.SubnetCount+index%r.SubnetCount%portSpread
 	if port > math.MaxUint16 {
 		return netip.AddrPort{}, fmt.Errorf("the address range from %s has no address with index %d", r.First, index)
 	}
