@@ -51,11 +51,7 @@ func BenchmarkServerFootprint(b *testing.B) {
 		time.Sleep(repairTime)
 		reportMemory(b, getServers(b, network), "VmRSS", "RSS-MB")
 		reportMemory(b, getServers(b, network), "VmHWM", "peak-RSS-MB")
-		var size int64
-		for _, server := range servers {
-			size = max(size, storetest.GetDirectorySize(b, server.DataDirectory))
-		}
-		b.ReportMetric(float64(size)/1e6, "disk-MB")
+		reportDiskSize(b, servers, "disk-MB")
 		crashed := getServers(b, network)[0]
 		storetest.RequireNoError(b, syscall.Kill(crashed.PID, syscall.SIGKILL))
 		for getServers(b, network)[0].PID != 0 {
@@ -71,6 +67,15 @@ func getServers(b *testing.B, network driver.Network) devnet.Peers {
 	status, err := network.GetStatus(b.Context())
 	storetest.RequireNoError(b, err)
 	return status.Peers.WithRole(roleServer)
+}
+
+// reportDiskSize reports the largest data directory.
+func reportDiskSize(b *testing.B, servers devnet.Peers, unit string) {
+	var size int64
+	for _, server := range servers {
+		size = max(size, storetest.GetDirectorySize(b, server.DataDirectory))
+	}
+	b.ReportMetric(float64(size)/1e6, unit)
 }
 
 // reportMemory reports the highest value of a field of /proc/PID/status.
