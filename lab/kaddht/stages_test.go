@@ -13,11 +13,11 @@ const stagedScenario = `{
   "name": "stages", "duration": "5m", "coordinators": 1, "start_phase": "prefer-new", "parameters": {"dwell": "1s"},
   "cohorts": [
     {"name": "servers", "role": "server", "count": 12, "upgraded": [{"at": "0s", "share": 1}]},
-    {"name": "provider", "role": "client", "count": 1, "upgraded": [{"at": "0s", "share": 1}]}
+    {"name": "provider", "role": "client", "count": 2, "upgraded": [{"at": "0s", "share": 1}]}
   ],
   "stages": [
-    {"name": "first_announce", "action": "announce", "cohort": "provider", "ids": 2000},
-    {"name": "reannounce", "action": "renew", "cohort": "provider", "changed_share": 0.01}
+    {"name": "first_announce", "action": "announce", "cohort": "provider", "ids": 1000, "wave_size": 2, "peer_providers": 1},
+    {"name": "reannounce", "action": "renew", "cohort": "provider", "changed_share": 0.01, "wave_size": 2, "peer_providers": 1}
   ]
 }`
 

@@ -27,8 +27,8 @@ const (
 
 // stageKeys lists the keys of each action, besides those that all have.
 var stageKeys = map[StageAction]eventKeys{
-	StageAnnounce:   {required: []string{"ids"}, optional: []string{"peer_ids", "readers", "rate", "duration"}},
-	StageRenew:      {optional: []string{"changed_share"}},
+	StageAnnounce:   {required: []string{"ids"}, optional: []string{"peer_ids", "readers", "rate", "duration", "wave_size", "peer_providers"}},
+	StageRenew:      {optional: []string{"changed_share", "wave_size", "peer_providers"}},
 	StagePace:       {required: []string{"ids", "duration"}},
 	StageChurn:      {required: []string{"duration"}},
 	StageLookups:    {required: []string{"rate", "duration"}},
@@ -49,6 +49,10 @@ type Stage struct {
 	// replaces it on go-libp2p-kad-dht.
 	IDCount     int `json:"ids,omitempty"`
 	PeerIDCount int `json:"peer_ids,omitempty"`
+	// WaveSize, if not zero, is the providers that run at a time. PeerProviderCount,
+	// if not zero, is the sample of them that go-libp2p-kad-dht runs.
+	WaveSize          int `json:"wave_size,omitempty"`
+	PeerProviderCount int `json:"peer_providers,omitempty"`
 	// ChangedShare of each provider's ids is withdrawn, and as many are added.
 	ChangedShare float64 `json:"changed_share,omitempty"`
 	// Readers is the cohort that makes Rate lookups per second beside Cohort.
@@ -80,6 +84,9 @@ func (v validator) checkStage(index int) {
 	requireCohort("readers", stage.Readers, config.RoleClient)
 	requireRange(v, "ids", stage.IDCount, 0, maxCount/len(v.Stages))
 	requireRange(v, "peer_ids", stage.PeerIDCount, 0, maxCount/len(v.Stages))
+	requireRange(v, "wave_size", stage.WaveSize, 0, maxCount)
+	requireRange(v, "peer_providers", stage.PeerProviderCount, 0, maxCount)
+	v.require(stage.PeerProviderCount == 0 || stage.WaveSize > 0, "peer_providers needs wave_size")
 	v.requireShare("changed_share", stage.ChangedShare)
 	requireRange(v, "rate", stage.Rate, 0, maxStageRate)
 	requireRange(v, "crowd_rate", stage.CrowdRate, 0, maxStageRate)

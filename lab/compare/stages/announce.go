@@ -3,6 +3,7 @@ package stages
 import (
 	"cmp"
 	"context"
+	"runtime"
 	"slices"
 	"sync/atomic"
 
@@ -11,8 +12,12 @@ import (
 	"github.com/wayfern/wayfern/lab/world"
 )
 
-// providerConcurrency is the providers of a cohort that work at once.
-const providerConcurrency = 16
+// getProviderConcurrency returns the providers of a cohort that work at once. A
+// small one keeps about half a core of the network busy.
+func getProviderConcurrency(stage scenario.Stage) int {
+	const defaultCount = 16
+	return cmp.Or(min(stage.WaveSize, 3*runtime.GOMAXPROCS(0)/2), defaultCount)
+}
 
 // addContents gives each provider count new contents.
 func (d *driver) addContents(providers []*fleet.Node, count int) (byProvider map[*fleet.Node][]world.Content, all []world.Content) {
@@ -54,7 +59,7 @@ func (d *driver) runAnnounce(ctx context.Context, stage scenario.Stage) (Figures
 	var unconfirmedCount int
 	m, err := d.measureAddedUsage(ctx, func() (err error) {
 		busy, err = markWindow(func() (err error) {
-			unconfirmedCount, err = provideAll(ctx, providers, byProvider, providerConcurrency)
+			unconfirmedCount, err = provideAll(ctx, providers, byProvider, getProviderConcurrency(stage))
 			return err
 		})
 		return err
@@ -73,7 +78,7 @@ func (d *driver) runAnnounce(ctx context.Context, stage scenario.Stage) (Figures
 		}
 	}
 	figures := Figures{
-		{"ids", idCount}, {"unconfirmed_ids", float64(unconfirmedCount)}, {"copies_of_an_id", copiesPerID}, {"copies_on_closest_servers", placedCopiesPerID}, {"seconds", m.during.seconds},
+		{idCountFigure, idCount}, {unconfirmedCountFigure, float64(unconfirmedCount)}, {"copies_of_an_id", copiesPerID}, {"copies_on_closest_servers", placedCopiesPerID}, {secondsFigure, m.during.seconds},
 		{copiesPerSecond, idCount * copiesPerID / m.during.seconds}, {"cpu_us_per_copy", 1e6 * m.added.cpuSeconds / idCount / copiesPerID},
 	}.addCost(m, idCount)
 	if stage.Rate > 0 {
@@ -116,7 +121,7 @@ func (d *driver) runRenewal(ctx context.Context, stage scenario.Stage) (Figures,
 		return nil, err
 	}
 	m, err := d.measureAddedUsage(ctx, func() error {
-		return fleet.ForEach(ctx, providers, providerConcurrency, func(provider *fleet.Node) error {
+		return fleet.ForEach(ctx, providers, getProviderConcurrency(stage), func(provider *fleet.Node) error {
 			return renewCatalog(provider, withdrawn[provider], added[provider])
 		})
 	}, func() error { return nil })
@@ -128,7 +133,7 @@ func (d *driver) runRenewal(ctx context.Context, stage scenario.Stage) (Figures,
 			return nil, err
 		}
 	}
-	return Figures{{"ids", float64(len(contents))}, {"seconds", m.during.seconds}}.addCost(m, float64(len(contents))), d.checkLookups(ctx, providers[0], sample)
+	return Figures{{idCountFigure, float64(len(contents))}, {secondsFigure, m.during.seconds}}.addCost(m, float64(len(contents))), d.checkLookups(ctx, providers[0], sample)
 }
 
 // restart returns the next start of a client, once it has settled.

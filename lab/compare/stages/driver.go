@@ -116,31 +116,46 @@ func (d *driver) warmUp(ctx context.Context) (err error) {
 }
 
 func (d *driver) runStages(ctx context.Context, run *Run) error {
-	actions := map[scenario.StageAction]func(context.Context, scenario.Stage) (Figures, error){
-		scenario.StageAnnounce: d.runAnnounce, scenario.StageRenew: d.runRenewal, scenario.StagePace: d.runPacing, scenario.StageChurn: d.runChurn,
-		scenario.StageLookups: d.runLookups, scenario.StageFlashCrowd: d.runFlashCrowd, scenario.StageUpkeep: d.runUpkeep, scenario.StageAnswer: d.runAnswers,
-	}
 	for _, stage := range d.scenario.Stages {
 		if d.isPeer() && (stage.IsWayfernOnly || stage.Action == scenario.StagePace || stage.Action == scenario.StageChurn) {
 			continue
 		}
 		d.reportProgress("stage %s", stage.Name)
-		ctx, cancel := context.WithTimeout(ctx, d.scenario.Duration.Get())
 		var figures Figures
-		err := d.startCohort(ctx, stage.Readers)
-		if err == nil && stage.Action != scenario.StageChurn {
-			err = d.startCohort(ctx, stage.Cohort)
+		var err error
+		if stage.WaveSize > 0 {
+			figures, err = d.runInWaves(ctx, stage)
+		} else {
+			figures, err = d.runStage(ctx, stage, d.listMembers(stage.Cohort))
 		}
-		if err == nil {
-			figures, err = awaitFigures(ctx, func() (Figures, error) { return actions[stage.Action](ctx, stage) })
-		}
-		if cancel(); err != nil {
+		if err != nil {
 			return fmt.Errorf("stage %s: %w", stage.Name, err)
 		}
 		d.reportProgress("%s: %v", stage.Name, figures)
 		run.Stages = append(run.Stages, StageResult{stage.Name, figures})
 	}
 	return nil
+}
+
+// runStage has members act as the stage's cohort.
+func (d *driver) runStage(ctx context.Context, stage scenario.Stage, members []runner.Member) (Figures, error) {
+	actions := map[scenario.StageAction]func(context.Context, scenario.Stage) (Figures, error){
+		scenario.StageAnnounce: d.runAnnounce, scenario.StageRenew: d.runRenewal, scenario.StagePace: d.runPacing, scenario.StageChurn: d.runChurn,
+		scenario.StageLookups: d.runLookups, scenario.StageFlashCrowd: d.runFlashCrowd, scenario.StageUpkeep: d.runUpkeep, scenario.StageAnswer: d.runAnswers,
+	}
+	ctx, cancel := context.WithTimeout(ctx, d.scenario.Duration.Get())
+	defer cancel()
+	var err error
+	if stage.Readers != "" {
+		err = d.startCohort(ctx, d.listMembers(stage.Readers))
+	}
+	if err == nil && stage.Action != scenario.StageChurn {
+		err = d.startCohort(ctx, members)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return awaitFigures(ctx, func() (Figures, error) { return actions[stage.Action](ctx, stage) })
 }
 
 // awaitFigures returns when ctx ends even if run waits for a worker, which the end of the fleet then releases.
@@ -164,16 +179,16 @@ func (d *driver) listMembers(cohort string) []runner.Member {
 	return slices.DeleteFunc(slices.Clone(d.plan.Members), func(member runner.Member) bool { return member.Cohort != cohort })
 }
 
-// startCohort starts and settles a cohort of clients, unless it runs or name is empty.
-func (d *driver) startCohort(ctx context.Context, name string) error {
-	if name == "" || d.cohorts[name] != nil {
+// startCohort starts and settles consecutive clients of one cohort, unless that runs.
+func (d *driver) startCohort(ctx context.Context, members []runner.Member) error {
+	if len(members) == 0 || d.cohorts[members[0].Cohort] != nil {
 		return nil
 	}
-	members := d.listMembers(name)
 	nodes := make([]*fleet.Node, len(members))
-	d.cohorts[name] = nodes
+	d.cohorts[members[0].Cohort] = nodes
+	isIsolated := len(d.listMembers(members[0].Cohort)) <= maxIsolatedCount
 	return fleet.ForEach(ctx, members, startConcurrency, func(member runner.Member) error {
-		if len(members) <= maxIsolatedCount {
+		if isIsolated {
 			d.fleet.Isolate(member.ID)
 		}
 		node, err := d.system.start(member)

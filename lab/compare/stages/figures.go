@@ -13,6 +13,10 @@ import (
 
 // The figures from which the report derives others.
 const (
+	providerCountFigure     = "providers"
+	idCountFigure           = "ids"
+	unconfirmedCountFigure  = "unconfirmed_ids"
+	secondsFigure           = "seconds"
 	copiesPerSecond         = "copies_per_second"
 	bytesPerID              = "bytes_per_id"
 	cpuPerID                = "cpu_us_per_id"

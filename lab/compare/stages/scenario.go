@@ -38,6 +38,11 @@ func Validate(s *scenario.Scenario) error {
 		if idCount += max(stage.IDCount, stage.PeerIDCount) * memberCount; stage.Action == scenario.StageChurn && memberCount >= firstServerCount {
 			defects = append(defects, fmt.Errorf("stages[%d].cohort has as many servers as the rest of the network, %d, or more", i, firstServerCount))
 		}
+		if stage.WaveSize > 0 && slices.ContainsFunc(s.Stages, func(other scenario.Stage) bool {
+			return other.Readers == stage.Cohort || other.Cohort == stage.Cohort && other.WaveSize == 0
+		}) {
+			defects = append(defects, fmt.Errorf("stages[%d].wave_size is set, but another use of the cohort %q needs all of it running", i, stage.Cohort))
+		}
 		if stage.Action == scenario.StageAnswer && len(s.Network.Regions) > 0 {
 			defects = append(defects, fmt.Errorf("stages[%d]: the action answer uses plain sockets, and excludes network.regions", i))
 		}

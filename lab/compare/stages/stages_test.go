@@ -22,7 +22,7 @@ func loadScenario(t *testing.T, name string) *scenario.Scenario {
 }
 
 func TestValidateAcceptsOnlyScenariosWithoutTimedLoad(t *testing.T) {
-	for _, name := range []string{"announce", "announce-small", "capacity", "upkeep", "flash-crowd"} {
+	for _, name := range []string{"announce", "announce-small", "small-providers", "capacity", "upkeep", "flash-crowd"} {
 		if err := Validate(loadScenario(t, name)); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
@@ -40,6 +40,7 @@ func TestInvalidStageIsNamed(t *testing.T) {
 		`stages[0].cohort is "servers"`:           {Action: scenario.StageRenew, Cohort: "servers"},
 		"stages[0].readers, rate and duration":    {Action: scenario.StageAnnounce, Cohort: "provider", IDCount: 1, Rate: 1},
 		"ids in all stages, expected at most":     {Action: scenario.StageAnnounce, Cohort: "small-providers", IDCount: 20_000_000},
+		"stages[0].wave_size is set, but":         {Action: scenario.StageRenew, Cohort: "provider", WaveSize: 1},
 		"stages[0].cohort has as many servers as": {Action: scenario.StageChurn, Cohort: "servers", Duration: 1},
 	} {
 		s := loadScenario(t, "announce")
@@ -115,5 +116,14 @@ func TestConcentratedIntervalsKeepTheRateOfTheNetwork(t *testing.T) {
 	}
 	if expected := nodeCount / interval.Minutes(); math.Abs(runsPerMinute-expected) > 1e-9 {
 		t.Errorf("got %g runs a minute, expected %g", runsPerMinute, expected)
+	}
+}
+
+func TestWavesAddUpCountsAndAverageCosts(t *testing.T) {
+	newWave := func(providerCount, byteCount float64) Figures {
+		return Figures{{providerCountFigure, providerCount}, {idCountFigure, 100 * providerCount}, {bytesPerID, byteCount}}
+	}
+	if merged, expected := mergeWaves([]Figures{newWave(3, 10), newWave(1, 50)}), newWave(4, 20); !slices.Equal(merged, expected) {
+		t.Errorf("got %v, expected %v", merged, expected)
 	}
 }
