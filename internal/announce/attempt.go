@@ -19,7 +19,7 @@ const (
 	// maxStoreSize keeps a Store, with a view and a credential, in datagrams.
 	maxStoreSize = 56_000
 	// storeConcurrency keeps a distant server as busy as a near one.
-	storeConcurrency = 4
+	storeConcurrency = 8
 	// maxEntryOverhead is the encoding of an entry without its key, tag and provider.
 	maxEntryOverhead = 77
 	// maxStragglerFactor bounds an attempt, as a multiple of the time that its quorum took.

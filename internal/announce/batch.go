@@ -14,7 +14,7 @@ import (
 const (
 	// signChunkSize is about 40 ms of signing, and signConcurrency bounds its cores.
 	signChunkSize   = 2048
-	signConcurrency = 2
+	signConcurrency = 4
 )
 
 // batch is distinct items in memory, and leases that cover them.
