@@ -22,6 +22,8 @@ const (
 	storeConcurrency = 8
 	// maxEntryOverhead is the encoding of an entry without its key, tag and provider.
 	maxEntryOverhead = 77
+	// checkedEntrySize is the encoding of an entry of a Check.
+	checkedEntrySize = 41
 	// maxStragglerFactor bounds an attempt, as a multiple of the time that its quorum took.
 	maxStragglerFactor = 3
 	// minAttemptDuration lets all replicas on a fast network count as holders.
@@ -127,11 +129,47 @@ func (a *regionAttempt) start(servers []identity.Endpoint, spread time.Duration)
 }
 
 func (a *regionAttempt) send(server identity.Endpoint, share []*cell) {
-	e, records := a.newExchange(server), a.write.Records
-	if a.startedCount++; a.leases == nil {
+	e := a.newExchange(server)
+	switch a.startedCount++; {
+	case a.write.IsWritten:
+		a.check(e, share)
+	case a.leases != nil:
+		a.extend(e, share)
+	default:
 		a.push(e, share)
-		return
 	}
+}
+
+// check has a server acknowledge its share without the records, unless it lacks some.
+func (a *regionAttempt) check(e *exchange, share []*cell) {
+	var message wire.Check
+	for _, c := range share {
+		for _, index := range c.indexes {
+			r := &a.write.Records[index]
+			message.Provider, message.MinExpiry = r.Lease.Provider, max(message.MinExpiry, r.Lease.Expiry)
+			message.Entries = append(message.Entries, wire.CheckedEntry{Position: r.Position, Serial: r.Entry.Claim.Serial})
+		}
+	}
+	e.send(&request{size: checkedEntrySize * len(message.Entries), recordCount: len(message.Entries), newMessage: func(context wire.Context) wire.Message {
+		sent := message
+		sent.Context = context
+		return &sent
+	}, done: func(_ []wire.CellDigest, err error) {
+		switch {
+		case isFailure(err, wire.FailureRefused):
+			a.push(e, share)
+		case err != nil:
+			a.finishServer()
+		default:
+			a.addReceipt(share, e.receipt)
+			a.push(e, nil)
+		}
+	}})
+}
+
+// extend sends the leases, and then the records of the cells whose digests differ.
+func (a *regionAttempt) extend(e *exchange, share []*cell) {
+	records := a.write.Records
 	bounds := record.NewOffsetRange(record.GetOffset(a.position), record.GetOffset(records[a.indexes[len(a.indexes)-1]].Position))
 	e.extend(wire.Extend{Bounds: bounds, Leases: a.leases}, len(a.indexes), func(digests []wire.CellDigest, err error) {
 		if err != nil {

@@ -20,8 +20,8 @@ const (
 	maxFullBatchRegionCount = 64
 	smallBatchSize          = 16
 	// Batches of a few records are bound by round trips, and full ones by CPU.
-	smallBatchConcurrency = 8
-	fullBatchConcurrency  = 2
+	smallBatchConcurrency = 16
+	fullBatchConcurrency  = 4
 	// spareDelegateCount keeps one crashed delegate or lost packet from delaying an
 	// announce of one small batch (journal/bridged-announces.md).
 	spareDelegateCount = 1
@@ -70,7 +70,8 @@ func getRegionCount(v *view.View) int {
 }
 
 // delegateBatch confirms a record once wire.DelegateCount delegates have each
-// had it confirmed, so that one faulty delegate cannot lose it.
+// had it confirmed, so that one faulty delegate cannot lose it. With spares, all
+// delegates write at once, which is faster. Without, one writes and the others check.
 func delegateBatch(router *routing.Router, version keyspace.Version, records []record.Record, placements []wire.Placement, spareCount int, timeout time.Duration, done func()) {
 	batch := record.NewBatch(records)
 	confirmers := make([][]identity.PeerID, len(records))
@@ -88,8 +89,9 @@ func delegateBatch(router *routing.Router, version keyspace.Version, records []r
 	}
 	timer = host.NewTimer(router, finish)
 	timer.Schedule(timeout)
-	try := func(delegate identity.Endpoint, report func(isSuccess bool)) {
-		request := &wire.DelegatedWrite{Context: router.Directory.NewContext(version, nil, nil), Batch: batch}
+	isWritten := false
+	send := func(delegate identity.Endpoint, report func(isSuccess bool)) {
+		request := &wire.DelegatedWrite{Context: router.Directory.NewContext(version, nil, nil), IsWritten: isWritten, Batch: batch}
 		timeout := replication.GetTimeout(3*router.Network.RequestTimeout, len(records))
 		host.Call(router, delegate, request, timeout, func(reply *wire.DelegatedWriteReply, err error) {
 			if isDone || err != nil || !router.Directory.Absorb(&reply.Context) || len(reply.Placements) != len(records) {
@@ -105,13 +107,42 @@ func delegateBatch(router *routing.Router, version keyspace.Version, records []r
 				placements[i].HolderCount = max(placements[i].HolderCount, min(placement.HolderCount, keyspace.ReplicaCount))
 				placements[i].IsConfirmed = len(confirmers[i]) >= wire.DelegateCount
 			}
-			if isConfirmed() {
+			if isWritten = isWritten || isSuccess; isConfirmed() {
 				finish()
 			}
 			report(isSuccess)
 		})
 	}
+	if spareCount == 0 {
+		send = delayAfterFirst(send, func() bool { return isDone })
+	}
 	hedgeDelay := delegatedHedgeFactor*router.GetHedgeDelay() + time.Duration(len(records))*delegatedHedgePerRecord
-	delegation = router.StartDelegation(version, records[0].Position, hedgeDelay, try)
+	delegation = router.StartDelegation(version, records[0].Position, hedgeDelay, send)
 	delegation.SpareCount = spareCount
+}
+
+// delayAfterFirst returns a send that makes the second and third delegates wait
+// until the first has answered or is late, so that they only check its write.
+func delayAfterFirst(send func(identity.Endpoint, func(bool)), isDone func() bool) func(identity.Endpoint, func(bool)) {
+	var waiting []func()
+	askedCount, isReleased := 0, false
+	release := func() {
+		for isReleased = true; len(waiting) > 0 && !isDone(); waiting = waiting[1:] {
+			waiting[0]()
+		}
+	}
+	return func(delegate identity.Endpoint, report func(isSuccess bool)) {
+		switch askedCount++; {
+		case askedCount == 1:
+			send(delegate, func(isSuccess bool) {
+				release()
+				report(isSuccess)
+			})
+		case askedCount <= wire.DelegateCount && !isReleased:
+			waiting = append(waiting, func() { send(delegate, report) })
+		default:
+			release()
+			send(delegate, report)
+		}
+	}
 }

@@ -90,7 +90,7 @@ func (r *round) newExchange(server identity.Endpoint) *exchange {
 	return &exchange{round: r, server: server, receipt: wire.Receipt{IsAcknowledged: true, IsSettled: true}}
 }
 
-// request is one Store or Extend.
+// request is one Store, Check or Extend.
 type request struct {
 	// size estimates the encoding, and recordCount the server's work.
 	size, recordCount int

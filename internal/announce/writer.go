@@ -45,6 +45,9 @@ type Write struct {
 	Timeout time.Duration
 	// GetCredential, if not nil, returns the credential for the members of a view.
 	GetCredential func(*view.View) *view.View
+	// IsWritten means that another peer has written Records, of which there are at
+	// most record.MaxBatchSize. Only the servers that lack some then get them.
+	IsWritten bool
 
 	// The following fields are set only by the provider of Records.
 	// leases is those of Records. It lets a retry compare digests first.

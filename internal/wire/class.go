@@ -24,7 +24,7 @@ const (
 // GetClass depends only on the type of request, which may be a nil pointer.
 func GetClass(request Message) Class {
 	switch request.(type) {
-	case *Store, *Extend, *DelegatedWrite:
+	case *Store, *Check, *Extend, *DelegatedWrite:
 		return ClassWrite
 	case *Reconcile, *GetHistory:
 		return ClassReconcile

@@ -40,12 +40,16 @@ func (m *DelegatedReadReply) Code(c *codec.Codec) {
 // base-keyspace records and write them in the keyspace of Context.
 type DelegatedWrite struct {
 	Context Context
-	Batch   record.Batch
+	// IsWritten means that another delegate has written the batch, so the holders
+	// should be checked first.
+	IsWritten bool
+	Batch     record.Batch
 }
 
 // Code implements codec.Value.
 func (m *DelegatedWrite) Code(c *codec.Codec) {
 	m.Context.Code(c)
+	c.Flags(&m.IsWritten)
 	m.Batch.Code(c)
 }
 

@@ -36,6 +36,7 @@ var messageTypes = [...]Message{
 	14: (*HeartbeatReply)(nil),
 	15: (*Extend)(nil),
 	16: (*ExtendReply)(nil),
+	17: (*Check)(nil),
 	20: (*Renew)(nil),
 	21: (*Grant)(nil),
 	22: (*Leave)(nil),

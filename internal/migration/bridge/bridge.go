@@ -111,6 +111,7 @@ func (b *bridge) write(caller host.Caller, request *wire.DelegatedWrite, send fu
 			Records:       records,
 			Timeout:       router.Network.RequestTimeout,
 			GetCredential: holder.GetCredential,
+			IsWritten:     request.IsWritten,
 		}
 		reply := &wire.DelegatedWriteReply{}
 		reply.Placements = write.Start(func() {
