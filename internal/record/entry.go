@@ -19,7 +19,7 @@ type Entry struct {
 	Claim Claim
 }
 
-// Code implements codec.Value, as for the first entry of a batch.
+// Code implements codec.Value, as for the first entry of a batch without a lease.
 func (entry *Entry) Code(c *codec.Codec) { entry.codeAfter(c, ClaimID{}) }
 
 // codeAfter omits the provider if previous has the same, and codes the serial as
@@ -126,12 +126,15 @@ func CompareRecords(a, b Record) int {
 	return cmp.Or(a.Position.Compare(b.Position), a.Entry.Claim.Compare(b.Entry.Claim.ClaimID))
 }
 
-// Code implements codec.Value.
+// Code implements codec.Value. The first entry is relative to the first lease.
 func (batch *Batch) Code(c *codec.Codec) {
 	var previous ClaimID
+	codec.Pointers(c, &batch.Leases, MaxBatchSize)
+	if len(batch.Leases) > 0 && batch.Leases[0] != nil && len(batch.Leases[0].Serials) > 0 {
+		previous = ClaimID{batch.Leases[0].Provider, batch.Leases[0].Serials[0].First}
+	}
 	codec.SliceFunc(c, &batch.Entries, MaxBatchSize, func(entry *Entry) {
 		entry.codeAfter(c, previous)
 		previous = entry.Claim.ClaimID
 	})
-	codec.Pointers(c, &batch.Leases, MaxBatchSize)
 }
