@@ -95,7 +95,7 @@ func (g *pager) load(first uint64, maxCount int, done func(*page, error)) {
 	if g.version > p.getVersion() { // the order of the catalog is not that of the keyspace
 		read(nil, nil)
 	} else {
-		p.Router.Resolve(g.version, record.GetFirstPosition(first), read)
+		p.Router.ResolveSerially(g.version, record.GetFirstPosition(first), read)
 	}
 }
 

@@ -19,6 +19,8 @@ const (
 	// maxBlindRepeatCount is the number of records up to which a retry resends them
 	// instead of comparing digests.
 	maxBlindRepeatCount = 16
+	// maxUrgentCount is the number of records up to which latency matters more than bytes.
+	maxUrgentCount = 16
 	// maxLongAttemptCount is the attempts whose transfers do not count towards Timeout.
 	maxLongAttemptCount = 2
 	// maxInlineCount is the number of records whose hashes are cheaper than an Offload.
@@ -139,16 +141,19 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 // network lately asks first, because its policy may since have stopped it from
 // revealing multihashes to the old keyspace.
 func (w *Write) resolve(position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
-	if w.Router.IsConnected() {
+	switch {
+	case !w.Router.IsConnected():
+		w.Router.Revalidate(w.Keyspace, position, func(v *view.View, closest []identity.Endpoint) {
+			if !w.Router.IsConnected() {
+				v = nil
+			}
+			done(v, closest)
+		})
+	case len(w.Records) > maxUrgentCount:
+		w.Router.ResolveSerially(w.Keyspace, position, done)
+	default:
 		w.Router.Resolve(w.Keyspace, position, done)
-		return
 	}
-	w.Router.Revalidate(w.Keyspace, position, func(v *view.View, closest []identity.Endpoint) {
-		if !w.Router.IsConnected() {
-			v = nil
-		}
-		done(v, closest)
-	})
 }
 
 // getSharedPrefix returns the keys around position that can be written together:

@@ -108,7 +108,7 @@ func (w *Walk) advanceApproach() bool {
 	if len(w.candidates) > 0 {
 		replicaRank = max(replicaRank, w.getRank(w.candidates[0]))
 	}
-	for w.requestCount < maxApproachRequestCount {
+	for w.requestCount < maxApproachRequestCount && (!w.options.IsSerial || w.waitingCount == 0) {
 		c, cost := w.findCheapest(math.Inf(1))
 		if c != nil && a.all.CountRivals(r, cost) >= RaceWidth+getExtraWidth(cost) {
 			if c, cost = w.findCheapest(replicaRank); a.replicas.CountRivals(r, cost) > getExtraWidth(cost) || a.all.CountRivals(r, cost-2*hopCost) > 0 {

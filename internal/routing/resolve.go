@@ -14,23 +14,38 @@ import (
 // Resolve passes the cached view of position to done, possibly before it
 // returns. Without one it acts as Revalidate.
 func (r *Router) Resolve(version keyspace.Version, position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
+	r.resolve(version, position, false, done)
+}
+
+// ResolveSerially is Resolve for a caller that needs many views. It asks one server
+// at a time, which can take longer but fetches each view once.
+func (r *Router) ResolveSerially(version keyspace.Version, position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
+	r.resolve(version, position, true, done)
+}
+
+func (r *Router) resolve(version keyspace.Version, position keyspace.Position, isSerial bool, done func(*view.View, []identity.Endpoint)) {
 	if v := r.Directory.FindView(version, position); v != nil {
 		done(v, nil)
 		return
 	}
-	r.Revalidate(version, position, done)
+	r.walkToView(version, position, isSerial, done)
 }
 
 // Revalidate walks to position until a server has a newer view than the cached
 // one. done gets the newest view, which may be nil, and the closest live
 // servers if the walk ran to its end.
 func (r *Router) Revalidate(version keyspace.Version, position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
+	r.walkToView(version, position, false, done)
+}
+
+func (r *Router) walkToView(version keyspace.Version, position keyspace.Position, isSerial bool, done func(*view.View, []identity.Endpoint)) {
 	cached := r.Directory.FindView(version, position)
 	var walk *Walk
 	walk = r.StartWalk(WalkOptions{
 		Version:    version,
 		Target:     position,
 		Approaches: cached == nil,
+		IsSerial:   isSerial,
 		OnSend:     func(to identity.Endpoint, query *wire.Query) { query.NeedsView = walk.MayBeInRegion(to) },
 		OnReply: func(identity.Endpoint, *wire.Query, *Reply) {
 			if v := r.Directory.FindView(version, position); v != cached && walk.IsRunning() {

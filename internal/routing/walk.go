@@ -27,6 +27,8 @@ type WalkOptions struct {
 	// Approaches makes the walk first head for the nearest replica, in the least
 	// time, for a caller that stops it there. If it is not stopped, it becomes exact.
 	Approaches bool
+	// IsSerial makes the approach send a request only when all others are overdue.
+	IsSerial bool
 	// WaitsForSeed makes the walk of a peer that has just started wait for its first contact.
 	WaitsForSeed bool
 	// OnSend may add to each query before it is sent.
