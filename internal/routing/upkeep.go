@@ -219,9 +219,10 @@ func (r *Router) startRefresh(s *space) {
 		return
 	}
 	isSmall := len(s.table.findClosest(r.position, keyspace.ReplicaCount, (*entry).isResponsive)) < keyspace.ReplicaCount || s.table.getLiveCount() == 0
-	needsWalk := isSmall || s.refresh.needsSeeds || !s.refresh.hasWalked || r.isServer() && r.findOwnView(s.version) == nil
+	hasNeighbors := r.isServer() && r.config.Self.Versions.Contains(s.version)
+	needsWalk := isSmall || s.refresh.needsSeeds || !s.refresh.hasWalked || hasNeighbors && r.findOwnView(s.version) == nil
 	walkWithoutView := func() {
-		if r.isServer() && !needsWalk {
+		if hasNeighbors && !needsWalk {
 			r.StartWalk(WalkOptions{Version: s.version, Target: r.position})
 		}
 	}
