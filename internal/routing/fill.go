@@ -101,8 +101,13 @@ func (r *Router) fillSegment(s *space, index int, done func(isImproved bool)) {
 }
 
 // fillBucket probes the contacts of a source for which a server's bucket has room,
-// or that should be much faster than its slowest entries.
+// or that should be much faster than its slowest entries. It skips a full bucket
+// whose last fill gained nothing, until the network has grown by half.
 func (r *Router) fillBucket(s *space, index int, done func(isImproved bool)) {
+	if count, isSettled := s.refresh.settledCounts[index]; isSettled && 2*r.getServerCount(s) <= 3*count && countLive(s.table.getBucket(index)) >= keyspace.ReplicaCount {
+		done(false)
+		return
+	}
 	// Each probe is made for one of these: a free or dead slot, or a live entry.
 	slots := make([]time.Duration, s.table.getCapacity(index)-min(countLive(s.table.getBucket(index)), s.table.getCapacity(index)))
 	for i := range slots {
@@ -133,6 +138,9 @@ func (r *Router) fillBucket(s *space, index int, done func(isImproved bool)) {
 			} else if isFaster(roundTrip, slots[probeCount]) && r.probe(referral.Endpoint) {
 				probeCount++
 			}
+		}
+		if reply != nil && probeCount == 0 {
+			s.refresh.settledCounts[index] = r.getServerCount(s)
 		}
 		done(probeCount > 0)
 	})

@@ -38,6 +38,9 @@ type refresh struct {
 	walkServerCount int
 	// segments is unused on a server.
 	segments [segmentCount]segment
+	// settledCounts has, for each bucket of a server whose last fill gained nothing,
+	// the number of servers then. It is cleared once per RefreshInterval.
+	settledCounts map[int]int
 }
 
 // getActiveVersions returns the keyspaces whose tables are kept full: those
@@ -231,6 +234,9 @@ func (r *Router) startRefresh(s *space) {
 		r.seed(s.version, maxSeedCount, walkWithoutView)
 	} else if s.refresh.interval == r.Network.RefreshInterval {
 		r.seed(s.version, routineSeedCount, walkWithoutView)
+	}
+	if s.refresh.settledCounts == nil || needsWalk || s.refresh.interval == r.Network.RefreshInterval {
+		s.refresh.settledCounts = map[int]int{}
 	}
 	s.refresh.isRunning, s.refresh.needsSeeds = true, false
 	finish := func() {
