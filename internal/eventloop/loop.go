@@ -31,9 +31,10 @@ type Config struct {
 	// Listen is the UDP address to bind. Port 0 selects a free port. Outbound
 	// calls use a second, free port of the same IP address.
 	Listen netip.AddrPort
-	// Conn, if set, replaces both sockets. The loop closes it.
-	Conn       net.PacketConn
-	RateLimits RateLimits
+	// Conn, if set, replaces the socket of Listen, and also that of outbound calls
+	// unless OutboundConn is set. The loop closes both.
+	Conn, OutboundConn net.PacketConn
+	RateLimits         RateLimits
 	// Coordinators is set if the loop runs one of them.
 	Coordinators identity.Committee
 	// Logger may be nil.
@@ -45,7 +46,7 @@ type Config struct {
 type Loop struct {
 	id identity.PeerID
 	// inbound serves requests. outbound has its own socket, unless Config.Conn
-	// is set, so that replies never queue behind requests in the kernel. No
+	// alone is set, so that replies never queue behind requests in the kernel. No
 	// outbound call then opens a NAT for inbound's port, so a dial-back to that
 	// port tests whether any peer can reach it.
 	inbound, outbound *transport.Transport
@@ -94,8 +95,8 @@ func Open(config Config) (_ *Loop, err error) {
 	if l.inbound, err = transport.Open(transportConfig); err != nil {
 		return nil, err
 	}
-	if l.outbound = l.inbound; config.Conn == nil {
-		transportConfig.Listen = netip.AddrPortFrom(config.Listen.Addr(), 0)
+	if l.outbound = l.inbound; config.Conn == nil || config.OutboundConn != nil {
+		transportConfig.Listen, transportConfig.Conn = netip.AddrPortFrom(config.Listen.Addr(), 0), config.OutboundConn
 		if l.outbound, err = transport.Open(transportConfig); err != nil {
 			return nil, errors.Join(err, l.inbound.Close())
 		}

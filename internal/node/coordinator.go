@@ -30,10 +30,9 @@ type CoordinatorConfig struct {
 	GovernorCollector GovernorCollector
 	// Logger may be nil.
 	Logger *slog.Logger
-	// Conn, if set, replaces Settings.Listen. The coordinator closes it, also if
-	// StartCoordinator fails.
-	Conn  net.PacketConn
-	Hooks Hooks
+	// Conn and OutboundConn are as in Config.
+	Conn, OutboundConn net.PacketConn
+	Hooks              Hooks
 }
 
 // Coordinator is a running coordinator.
@@ -48,7 +47,7 @@ type Coordinator struct {
 func StartCoordinator(c CoordinatorConfig) (*Coordinator, error) {
 	started := &Coordinator{}
 	if err := started.start(c); err != nil {
-		return nil, started.abortStart(err, c.Conn)
+		return nil, started.abortStart(err, c.Conn, c.OutboundConn)
 	}
 	return started, nil
 }
@@ -64,7 +63,7 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	if c.DataDirectory == "" {
 		return errors.New("a coordinator needs a data directory")
 	}
-	if err := s.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{Coordinators: c.Network.Coordinators, Key: c.Key, Conn: c.Conn, Logger: c.Logger}); err != nil {
+	if err := s.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{Coordinators: c.Network.Coordinators, Key: c.Key, Conn: c.Conn, OutboundConn: c.OutboundConn, Logger: c.Logger}); err != nil {
 		return err
 	}
 	s.endpoint = c.Network.Coordinators[index]

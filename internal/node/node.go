@@ -34,8 +34,9 @@ type Config struct {
 	Software      peer.Software
 	// Logger may be nil.
 	Logger *slog.Logger
-	// Conn, if set, replaces Settings.Listen. The node closes it, also if Start fails.
-	Conn net.PacketConn
+	// Conn and OutboundConn are as in eventloop.Config, and replace Settings.Listen.
+	// The node closes them, also if Start fails.
+	Conn, OutboundConn net.PacketConn
 	// WrapHandler, if set, intercepts the requests that the node serves.
 	WrapHandler func(host.Handler) host.Handler
 	Hooks       Hooks
@@ -60,7 +61,7 @@ type Node struct {
 func Start(c Config) (*Node, error) {
 	n := &Node{}
 	if err := n.start(c); err != nil {
-		return nil, n.abortStart(err, c.Conn)
+		return nil, n.abortStart(err, c.Conn, c.OutboundConn)
 	}
 	return n, nil
 }
@@ -77,7 +78,7 @@ func (n *Node) start(c Config) (err error) {
 	case len(c.Software.Schemes) == 0:
 		return errors.New("the field Software has no scheme")
 	}
-	if err := n.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{Key: c.Key, Conn: c.Conn, Logger: c.Logger}); err != nil {
+	if err := n.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{Key: c.Key, Conn: c.Conn, OutboundConn: c.OutboundConn, Logger: c.Logger}); err != nil {
 		return err
 	}
 	if n.endpoint.Address, err = c.Settings.GetAdvertisedAddress(n.loop.Address()); err != nil {

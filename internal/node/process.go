@@ -76,9 +76,11 @@ func (p *process) open(network *config.Network, settings config.Peer, directory 
 }
 
 // abortStart releases what a start that failed with err has opened or was given.
-func (p *process) abortStart(err error, conn net.PacketConn) error {
-	if p.loop == nil && conn != nil {
-		err = errors.Join(err, conn.Close())
+func (p *process) abortStart(err error, conns ...net.PacketConn) error {
+	for _, conn := range conns {
+		if p.loop == nil && conn != nil {
+			err = errors.Join(err, conn.Close())
+		}
 	}
 	return errors.Join(err, p.Close())
 }

@@ -34,7 +34,7 @@ type packet struct {
 type Conn struct {
 	net.PacketConn
 	// Gate suspends reads and writes. The kernel queues what arrives meanwhile.
-	Gate Gate
+	Gate *Gate
 
 	socket  *net.UDPConn
 	udp     *udp.Conn
@@ -59,6 +59,15 @@ func (c *Conn) Select(isUnshaped bool) net.PacketConn {
 		return c.socket
 	}
 	return c
+}
+
+// ListenOutbound binds a free port of the same node, which shares the gate of c.
+func (c *Conn) ListenOutbound() (*Conn, error) {
+	outbound, err := c.network.Listen(c.node, netip.AddrPortFrom(unmap(c.socket.LocalAddr().(*net.UDPAddr).AddrPort()).Addr(), 0))
+	if err == nil {
+		outbound.Gate, outbound.random = c.Gate, rand.New(rand.NewPCG(^c.network.seed, uint64(c.node)))
+	}
+	return outbound, err
 }
 
 // SetReadBuffer lets the transport size the socket's buffer.

@@ -65,5 +65,5 @@ func (n *Network) Listen(node world.NodeID, address netip.AddrPort) (*Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	return &Conn{PacketConn: socket, socket: socket, udp: udp.New(socket), network: n, node: node, traffic: n.getTrafficCounter(node), random: rand.New(rand.NewPCG(n.seed, uint64(node)))}, nil
+	return &Conn{PacketConn: socket, Gate: &Gate{}, socket: socket, udp: udp.New(socket), network: n, node: node, traffic: n.getTrafficCounter(node), random: rand.New(rand.NewPCG(n.seed, uint64(node)))}, nil
 }

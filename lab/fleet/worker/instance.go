@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
+	"net"
 	"os"
 	"sync"
 
@@ -40,12 +41,13 @@ type instance struct {
 	stores            map[keyspace.Version]store.Records
 	providerAddresses [][]byte
 
-	conn       *link.Conn
-	fileSystem *crashfs.FS
-	injector   *faulty.Injector
-	loop       *eventloop.Loop
-	clock      clockHost
-	readers    ReaderPool
+	// outbound is nil on a client, which serves nothing on conn.
+	conn, outbound *link.Conn
+	fileSystem     *crashfs.FS
+	injector       *faulty.Injector
+	loop           *eventloop.Loop
+	clock          clockHost
+	readers        ReaderPool
 	// pauseMutex keeps a pause from following the crash.
 	pauseMutex sync.Mutex
 }
@@ -63,6 +65,13 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 	if i.conn, err = s.Listen(start); err != nil {
 		return nil, err
 	}
+	var outbound net.PacketConn
+	if spec.Role != config.RoleClient {
+		if i.outbound, err = i.conn.ListenOutbound(); err != nil {
+			return nil, errors.Join(err, i.conn.Close())
+		}
+		outbound = s.SelectSocket(i.outbound)
+	}
 	i.context, i.cancel = context.WithCancel(context.Background())
 	settings, hooks := config.NewPeer(spec.Role), i.newHooks(spec.Conditions)
 	settings.Listen = start.Address
@@ -73,14 +82,14 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 	if spec.Role == config.RoleCoordinator {
 		i.coordinator, err = node.StartCoordinator(node.CoordinatorConfig{
 			Network: network, Settings: settings, Key: spec.Key.NewKey(), DataDirectory: i.directory,
-			Governor: migration.NewGovernor(&network.Parameters), Logger: logger, Conn: s.SelectSocket(i.conn), Hooks: hooks,
+			Governor: migration.NewGovernor(&network.Parameters), Logger: logger, Conn: s.SelectSocket(i.conn), OutboundConn: outbound, Hooks: hooks,
 		})
 		i.process = i.coordinator
 		return i, err
 	}
 	i.peer, err = node.Start(node.Config{
 		Network: network, Settings: settings, Key: spec.Key.NewKey(), DataDirectory: i.directory,
-		Software: world.GetSoftware(spec.Version), Logger: logger, Conn: s.SelectSocket(i.conn), Hooks: hooks,
+		Software: world.GetSoftware(spec.Version), Logger: logger, Conn: s.SelectSocket(i.conn), OutboundConn: outbound, Hooks: hooks,
 		WrapHandler: func(handler host.Handler) host.Handler {
 			if handler = (&meteredHandler{&s.meter, i.injector.WrapHandler(handler)}); s.setup.HasProbe {
 				return &probeHandler{service: s, node: run.Node, inner: handler}
@@ -136,13 +145,16 @@ func (i *instance) setConditions(conditions world.Conditions) error {
 	return nil
 }
 
-// crash closes the socket and then copies the data directory. The copy replaces
+// crash closes the sockets and then copies the data directory. The copy replaces
 // the directory afterwards, so nothing that the node does while it closes
 // reaches the network or the disk.
 func (i *instance) crash(dropsUnsynced bool) error {
 	i.pauseMutex.Lock()
 	i.cancel()
 	err := i.conn.Close()
+	if i.outbound != nil {
+		err = errors.Join(err, i.outbound.Close())
+	}
 	i.pauseMutex.Unlock()
 	image := i.directory + ".crash"
 	err = errors.Join(err, i.fileSystem.Copy(i.directory, image, dropsUnsynced))
