@@ -16,6 +16,9 @@ import (
 // comparisons of stores that differ everywhere come near it, and TrimItems frees it.
 const maxCachedItemCount = 1 << 20
 
+// maxRenewedCount bounds the IDs that one provider's renewal holds in memory.
+const maxRenewedCount = 1 << 16
+
 // Source reads a store. A call sees every write that has returned. The ID that
 // visit gets is valid only during that visit.
 type Source interface {
@@ -31,7 +34,7 @@ type Source interface {
 
 // Index is a tree of summaries by prefix. Writers log their changes, so they
 // never wait for a reader. The new entries of a finished write are added in place.
-// Any other change invalidates its leaves, for every reader from before its write
+// Any other change invalidates its leaves or renews their items, for every reader from before its write
 // becomes visible until after it has ended, because a second writer of the same
 // entry can be acknowledged before the first has returned.
 type Index struct {
@@ -95,17 +98,32 @@ func (x *Index) applyChanges() {
 		}
 	}
 	for provider, leases := range renewals {
-		err = cmp.Or(err, x.source.ScanProviderIDs(provider, record.Range{}, func(id *record.ID) bool {
-			// Beyond a few leases, the search costs more than it saves.
-			if len(leases) > maxLeafSize || record.FindLease(leases, id.GetClaimID()) != nil {
-				t.invalidatePosition(getWord(id[:]))
-			}
-			return true
-		}))
+		err = cmp.Or(err, x.applyRenewals(provider, leases))
 	}
 	if err != nil { // the next read reports it
 		x.tree = tree{}
 	}
+}
+
+// applyRenewals gives the cached items that leases cover their present expiry, and
+// invalidates the leaves that have no items.
+func (x *Index) applyRenewals(provider identity.PeerID, leases []*record.Lease) error {
+	var cached []record.ID
+	err := x.source.ScanProviderIDs(provider, record.Range{}, func(id *record.ID) bool {
+		// Beyond a few leases, the search costs more than it saves.
+		if len(leases) <= maxLeafSize && record.FindLease(leases, id.GetClaimID()) == nil {
+			return true
+		}
+		if leaf := x.tree.invalidateSummaries(getWord(id[:])); leaf.items != nil && len(cached) < maxRenewedCount {
+			cached = append(cached, *id)
+		} else {
+			x.tree.dropLeafItems(leaf)
+		}
+		return true
+	})
+	return cmp.Or(err, x.source.ReadExpiries(cached, func(index int, expiry int64) {
+		x.tree.replaceItem(record.NewItem(&cached[index], expiry))
+	}))
 }
 
 func (x *Index) applyAdditions(change *Change) (err error) {

@@ -193,12 +193,28 @@ func (t *tree) invalidate(n *node) {
 	t.dropLeafItems(n)
 }
 
-func (t *tree) invalidatePosition(position uint64) {
+func (t *tree) invalidatePosition(position uint64) { t.dropLeafItems(t.invalidateSummaries(position)) }
+
+// invalidateSummaries invalidates the nodes of position, and returns its leaf, which keeps its items.
+func (t *tree) invalidateSummaries(position uint64) *node {
 	for n, depth := &t.root, 0; ; depth += childBitCount {
-		if t.invalidate(n); n.children == nil {
-			return
+		if n.maxCutoff = 0; n.children == nil {
+			return n
 		}
 		n = &n.children[getChildIndex(position, depth)]
+	}
+}
+
+// replaceItem changes the expiry of a cached item. Its leaf loses its items if it lacks this one.
+func (t *tree) replaceItem(item record.Item) {
+	leaf := t.invalidateSummaries(item.Position)
+	if leaf.items == nil {
+		return
+	}
+	if index := slices.IndexFunc(*leaf.items, func(other record.Item) bool { return other.Hash == item.Hash }); index >= 0 {
+		(*leaf.items)[index] = item
+	} else {
+		t.dropLeafItems(leaf)
 	}
 }
 
