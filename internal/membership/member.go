@@ -109,6 +109,12 @@ func NewMember(memberConfig Config) (*Member, error) {
 	return m, nil
 }
 
+// PostponeJoin cancels the first renewal, which Join schedules again.
+func (m *Member) PostponeJoin() { m.renewal.timer.Stop() }
+
+// Join reverses PostponeJoin.
+func (m *Member) Join() { m.renewal.timer.Schedule(0) }
+
 func (m *Member) isListedIn(v *view.View) bool {
 	self := v.FindMember(m.config.Self.ID)
 	return self != nil && self.Incarnation == m.state.incarnation

@@ -114,8 +114,8 @@ func (h *Holder) startCopy(history *wire.History, epoch view.Epoch, keys keyspac
 	c.start(h.catchUp.hasFailed)
 }
 
-// isCopying reports whether catch-up is downloading, as opposed to waiting for
+// isCopying reports whether a preload or catch-up is downloading, as opposed to waiting for
 // a coordinator or for silent sources.
 func (h *Holder) isCopying() bool {
-	return h.catchUp.copies != nil && h.catchUp.copies.isTransferring()
+	return h.preload.isRunning || h.catchUp.copies != nil && h.catchUp.copies.isTransferring()
 }

@@ -31,6 +31,7 @@ type Holder struct {
 	Config
 	version   keyspace.Version
 	self      identity.PeerID
+	preload   preload
 	catchUp   catchUp
 	repair    repair
 	handoff   handoff
@@ -80,6 +81,9 @@ func NewHolder(config Config) *Holder {
 	h.repair.timer.Schedule(host.Jitter(h.Router, h.Router.Network.MembershipLease*4/3)) // after the first lease, or its failure
 	h.shrink.checkedView = h.Member.GetView()
 	h.Member.OnChange = h.handleViewChange
+	if h.Member.GetKeys().IsEmpty() {
+		h.startPreload()
+	}
 	return h
 }
 
@@ -88,6 +92,7 @@ func (h *Holder) handleViewChange() {
 	if v == nil {
 		return
 	}
+	h.finishPreload()
 	h.Router.SyncNeighbors(h.version, v.Prefix, v.GetEndpoints())
 	h.catchUp.retryDelay = 0
 	h.catchUp.timer.Schedule(0)

@@ -113,6 +113,8 @@ func (h *Holder) startRepair() {
 	h.repairWith(sample, func(isEqual bool) {
 		if isEqual && !isComplete {
 			rest = nil
+		} else if h.repair.isComplete { // one of the sample may lack what the other has sent
+			rest = append(rest, sample...)
 		}
 		h.repairWith(rest, func(bool) { h.finishRepair() })
 	})

@@ -146,7 +146,8 @@ func TestUnconfirmedRecordInterruptsPacedRenewal(t *testing.T) {
 		_, isExtend := message.(*wire.Extend)
 		isRenewing = isRenewing || isExtend && from == n.oldClient.Endpoint
 	}
-	if !n.RunUntil(n.Config.ReannounceInterval, func() bool { return isRenewing }) {
+	// A page that is due in the first sixteenth of the interval waits for the next lap.
+	if !n.RunUntil(n.Config.ReannounceInterval*17/16, func() bool { return isRenewing }) {
 		t.Fatal("the renewal did not start")
 	}
 	n.Run(time.Second)

@@ -231,3 +231,52 @@ func TestCopyRepeatsARequestAfterATimeout(t *testing.T) {
 		t.Errorf("the dropped request was repeated %d times and the joiner's status is %+v, expected 1 repeat and a finished catch-up", repeatCount, joiner.Peer.GetStatus())
 	}
 }
+
+// Three servers join 20 that hold 6,000 records each. Were they listed first, no
+// absence quorum would remain during their downloads.
+func TestServersDownloadLargeStoresBeforeTheyJoin(t *testing.T) {
+	const recordCount = 6000
+	n := newNetwork(t, 20, 0, func(p *config.Parameters) { p.RepairInterval = time.Hour })
+	n.storeAndExit(oldVersion, recordCount)
+	var joiners []*simulation.Node
+	for range 3 {
+		joiners = append(joiners, n.AddPeer(config.RoleServer, oldVersion))
+	}
+	countsAtJoin := map[*simulation.Node]int{}
+	if !n.WaitUntil(time.Minute, func() bool {
+		for _, joiner := range joiners {
+			if _, isKnown := countsAtJoin[joiner]; !isKnown && joiner.Peer.GetHolder(oldVersion).Member.IsLeased() {
+				countsAtJoin[joiner] = countEntries([]*simulation.Node{joiner})
+			}
+		}
+		return len(countsAtJoin) == len(joiners)
+	}) {
+		t.Fatalf("%d of %d servers joined", len(countsAtJoin), len(joiners))
+	}
+	for _, count := range countsAtJoin {
+		if count < recordCount/2 {
+			t.Errorf("a server joined with %d entries, expected most of %d", count, recordCount)
+		}
+	}
+	n.waitUntilReady()
+	n.expectAbsent([][]byte{simulation.NewContent(-1)})
+}
+
+func TestServerJoinsIfNoSourceAnswersItsPreload(t *testing.T) {
+	n := newNetwork(t, 10, 0, func(p *config.Parameters) { p.RepairInterval = time.Hour })
+	n.storeAndExit(oldVersion, 6000)
+	droppedCount := 0
+	for _, server := range n.getServers() {
+		replaceReconcile(server, func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
+			if request.NeedsSource {
+				return reply
+			}
+			droppedCount++
+			return nil
+		})
+	}
+	member := n.AddPeer(config.RoleServer, oldVersion).Peer.GetHolder(oldVersion).Member
+	if !n.WaitUntil(2*time.Minute, member.IsCaughtUp) || droppedCount == 0 {
+		t.Errorf("the server is caught up: %t, after %d dropped requests; expected true, after some", member.IsCaughtUp(), droppedCount)
+	}
+}
