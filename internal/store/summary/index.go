@@ -114,10 +114,10 @@ func (x *Index) applyRenewals(provider identity.PeerID, leases []*record.Lease) 
 		if len(leases) <= maxLeafSize && record.FindLease(leases, id.GetClaimID()) == nil {
 			return true
 		}
-		if leaf := x.tree.invalidateSummaries(getWord(id[:])); leaf.items != nil && len(cached) < maxRenewedCount {
+		if position := getWord(id[:]); x.tree.findLeaf(position).items != nil && len(cached) < maxRenewedCount {
 			cached = append(cached, *id)
 		} else {
-			x.tree.dropLeafItems(leaf)
+			x.tree.invalidatePosition(position)
 		}
 		return true
 	})

@@ -65,7 +65,8 @@ func (q *query) visit(n *node, prefix span) {
 	}
 	isSummaryEnough := func() bool { return n.isValid(q.cutoff) && (n.summary.Count == 0 || isWhole && !q.isListing) }
 	if n.children == nil && !isSummaryEnough() {
-		q.refreshLeaf(n, prefix, q.isListing || !isWhole)
+		// A leaf that has changed is likely to change again soon.
+		q.refreshLeaf(n, prefix, q.isListing || !isWhole || n.summary.Count > 0)
 	}
 	switch {
 	case isSummaryEnough():

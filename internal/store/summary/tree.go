@@ -205,16 +205,26 @@ func (t *tree) invalidateSummaries(position uint64) *node {
 	}
 }
 
-// replaceItem changes the expiry of a cached item. Its leaf loses its items if it lacks this one.
-func (t *tree) replaceItem(item record.Item) {
-	leaf := t.invalidateSummaries(item.Position)
-	if leaf.items == nil {
-		return
+func (t *tree) findLeaf(position uint64) *node {
+	n := &t.root
+	for depth := 0; n.children != nil; depth += childBitCount {
+		n = &n.children[getChildIndex(position, depth)]
 	}
-	if index := slices.IndexFunc(*leaf.items, func(other record.Item) bool { return other.Hash == item.Hash }); index >= 0 {
-		(*leaf.items)[index] = item
-	} else {
-		t.dropLeafItems(leaf)
+	return n
+}
+
+// replaceItem changes the expiry of a cached item, or else invalidates its position.
+func (t *tree) replaceItem(item record.Item) {
+	var items []record.Item
+	if leaf := t.findLeaf(item.Position); leaf.items != nil {
+		items, leaf.isUsed = *leaf.items, true
+	}
+	switch index := slices.IndexFunc(items, func(other record.Item) bool { return other.Hash == item.Hash }); {
+	case index < 0:
+		t.invalidatePosition(item.Position)
+	case items[index] != item:
+		items[index] = item
+		t.invalidateSummaries(item.Position)
 	}
 }
 
