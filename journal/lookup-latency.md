@@ -102,3 +102,37 @@ One simulated hour of 300 servers and 60 clients with production timers and 30% 
 | v1 pages | 85, 40, 42 | 34, 38, 25 |
 | v2 pages | 89, 77, 72 | 52, 49, 37 |
 | v2 digests | 51, 46, 53 | 21, 19, 19 |
+
+## The tail on real sockets
+
+Real runs had a p99 of 155 to 193 ms where the simulator had 142. In traces of the 23 lookups above 150 ms in one run of seed 2, on a busy machine, a recurring case was two requests to servers without an estimate. They were taken for 60 to 100 ms, the mean of all samples, and were 180 to 225 ms away. That mean is low because most samples come from servers chosen for being near. The two filled the race and kept a near hop out.
+
+| Change | Measured on | Before | After |
+|---|---|---|---|
+| An unknown server is estimated from other unknown ones (`0853db9`) | simulator, 1,000 servers, seed 2 | 143 ms | 143 ms; its clients seldom meet one |
+| One more request in a race above 120 ms (`a7f558c`) | simulator, 20,000 servers at 5%, 5,321 lookups | 234 ms, 9.2 requests | 212 ms, 10.0 requests |
+| Both, with the page changes below (`d8cb050`) | real sockets, `lookup.json` with only its client stream, at 100 lookups/s, seeds 2 and 3, 16 cores | 189 and 186 ms in the whole scenario, at 50 lookups/s | 144 and 143 ms |
+
+The last row also has twice the lookups per client, which warms their tables, so it overstates the gain.
+
+**Old readers at 5% upgraded.** Their p99 stays at 1.6 times that of new readers of new content: 224 to 235 against 142 ms at 20,000 servers. The cause is the size of the keyspace, 1.95 hops among 20,000 servers against 1.17 among 1,000. A new reader of an old provider's content walks v1 too, and takes 195 to 258 ms. The slow lookups are South American readers: one or two local hops of 46 ms, then 140 ms to the nearest replica. Only a larger table than 256 entries would remove a hop.
+
+## Pages in dense stores
+
+A page read returns about 8 keys' pages, 2 kB, and a read of digests about 120 B. In the simulator, with 300 servers, 10,000 records and 200 lookups/s, two changes together (`d025f5d`) cut a lookup from 7.2 to 5.9 kB. The first provider's p99 went from 141 to 142 ms, and the median of `NOT_FOUND` from 253 to 254 ms.
+
+- The second page read waits until the first is overdue, if both are near. A lost packet then costs up to 120 ms instead of nothing. That is below the p99 of a worldwide network, but would raise the p99 of a lossy regional one.
+- After a miss in v2, v1 is asked only for digests. A record that only v1 has then costs one more near round trip, and a page from each near holder. So a reader that has needed v1 asks for a page in its next 64 lookups.
+
+## Refreshes of young servers
+
+Routing bytes per server and second, in the simulator with 1,000 servers, by time since the first join. Each column adds one change.
+
+| Seconds | Before | An old server does not walk v2 at each refresh | Full buckets that gained nothing are skipped (`53e0291`) |
+|---|---|---|---|
+| 30 to 60 | 230 | 230 | 153 |
+| 90 to 120 | 344 | 191 | 107 |
+| 120 to 150 | 86 | 87 | 33 |
+| 180 to 210 | 138 | 38 | 26 |
+
+The first provider's p99 stayed at 142 ms. At 20,000 servers and 5% it went from 212 to 218 ms, and the mean hops from 1.71 to 1.73. The report's own idle figure could not show the gain: it gave 168, 195 and 444 B/s for the three, probably because repair falls into its short windows.

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// recentLifetime bounds how long a repeated lookup can miss a provider whose
-	// announce was not confirmed. It never misses a confirmed one.
+	// recentLifetime bounds how long repeated lookups can omit a new provider that none
+	// of F+1 replicas holds. One of them holds any write confirmed under their view.
 	recentLifetime = time.Second
 	// recentCacheSize is above the keys that one event loop finds in recentLifetime.
 	recentCacheSize = 2048
