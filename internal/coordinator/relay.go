@@ -57,6 +57,8 @@ type relay struct {
 	timer  *host.Timer
 	// leaderIndex is where the last batch was sent.
 	leaderIndex int
+	// electionEnd is when an election that began after the last answered batch should have ended.
+	electionEnd time.Duration
 }
 
 func (c *Coordinator) relayRenewal(r *relayedRenewal) {
@@ -77,11 +79,15 @@ func (c *Coordinator) relayRenewal(r *relayedRenewal) {
 	}
 }
 
-// newRelayTimeout answers a renewal that no leader has decided. After FailureBusy
-// a server tries the next coordinator, which must not be the leader that fell
-// silent: a timeout there would use up most of the rest of its lease.
+// newRelayTimeout answers a renewal that no leader has decided. While an election
+// may still be running, the server should ask here again: all servers would
+// otherwise make first contact with other coordinators at once. After FailureBusy
+// it tries the next coordinator, which must not be the leader that fell silent.
 func (c *Coordinator) newRelayTimeout() wire.Message {
-	if count := len(c.network.Coordinators); c.relay.leaderIndex == (c.index+1)%count {
+	switch count := len(c.network.Coordinators); {
+	case c.host.Uptime() < c.relay.electionEnd:
+		return &wire.Redirect{LeaderIndex: c.index}
+	case c.relay.leaderIndex == (c.index+1)%count:
 		return &wire.Redirect{LeaderIndex: (c.index + 2) % count}
 	}
 	return wire.NewFailure(wire.FailureBusy, "coordinator %d got no decision from a leader in time", c.index)
@@ -119,6 +125,8 @@ func (c *Coordinator) deliverReplies(batch []*relayedRenewal, payload []byte) {
 	var replies relayReply
 	if codec.Decode(payload, &replies) != nil || len(replies) != len(batch) {
 		replies = make(relayReply, len(batch))
+	} else {
+		c.relay.electionEnd = c.host.Uptime() + c.network.RenewInterval*7/6
 	}
 	var unanswered []*relayedRenewal
 	for index, r := range batch {

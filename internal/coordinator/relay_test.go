@@ -77,6 +77,9 @@ func TestShardGrantsNothingWithoutAQuorum(t *testing.T) {
 	for _, index := range victims {
 		c.crash(index)
 	}
+	if redirect, err := callOne[*wire.Redirect](c.servers[0], shard, c.servers[0].newRenew()); err != nil || redirect.LeaderIndex != shard {
+		t.Fatalf("within the time of an election got %+v and %v, expected a redirect to shard %d itself", redirect, err, shard)
+	}
 	_, err := callOne[*wire.Grant](c.servers[0], shard, c.servers[0].newRenew())
 	assertFailure(t, err, wire.FailureBusy)
 }
@@ -88,6 +91,7 @@ func TestShardSendsNoServerToASilentLeader(t *testing.T) {
 	for _, index := range victims {
 		c.crash(index)
 	}
+	c.world.Run(c.network.RenewInterval)
 	redirect, err := callOne[*wire.Redirect](c.servers[0], shard, c.servers[0].newRenew())
 	if assertNoError(t, err); redirect.LeaderIndex != expectedIndex {
 		t.Errorf("the shard named coordinator %d, expected %d", redirect.LeaderIndex, expectedIndex)

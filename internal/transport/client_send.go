@@ -119,7 +119,11 @@ func (call *outboundCall) recordFlight(body *requestBody, fragments fragmentSet)
 
 func (call *outboundCall) restartTimer() {
 	call.isAwaitingReorder = false
-	call.timer.Reset(min(call.session.rtt.getTimeout(&call.options, call.timeoutCount), time.Until(call.deadline)))
+	options := call.options
+	if !call.session.isProven {
+		options.ExpectedHandlingTime = 0 // a busy server drops handshakes
+	}
+	call.timer.Reset(min(call.session.rtt.getTimeout(&options, call.timeoutCount), time.Until(call.deadline)))
 }
 
 // awaitReorder transmits soon, unless the rest of a flight arrives first.

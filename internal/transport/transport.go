@@ -64,7 +64,7 @@ type CallOptions struct {
 	// ExpectedRoundTrip, if not zero, times the first retransmission to a
 	// server that has not been measured.
 	ExpectedRoundTrip time.Duration
-	// ExpectedHandlingTime is added to every retransmission timeout.
+	// ExpectedHandlingTime is added to the retransmission timeouts of a proven session.
 	ExpectedHandlingTime time.Duration
 	// ExpectedReplySize sizes the padding of a first flight, so that a reply
 	// of up to this many bytes needs no second round trip.
