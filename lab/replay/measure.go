@@ -87,7 +87,7 @@ func (r *replay) collectCounts(duration time.Duration) (total counts, err error)
 			return total, context.Cause(r.ctx)
 		case <-end:
 			if r.OnProgress != nil {
-				r.OnProgress(fmt.Sprintf("%d servers are leased; %d grants, the oldest lease %v; %d lapses", r.countLeased(), total.GrantCount, total.MaxLeaseAge.Round(time.Millisecond), total.LapseCount))
+				r.OnProgress(fmt.Sprintf("%d servers are leased; %d grants, the oldest lease %v; %d timeouts; %d lapses", r.countLeased(), total.GrantCount, total.MaxLeaseAge.Round(time.Millisecond), total.TimeoutCount, total.LapseCount))
 			}
 			return total, nil
 		}

@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"errors"
 	"math/rand/v2"
 	"net/netip"
 	"sync"
@@ -20,6 +21,8 @@ import (
 // counts is what the servers of a worker have seen since its last report.
 type counts struct {
 	GrantCount int
+	// TimeoutCount counts the calls of leased servers that no coordinator answered.
+	TimeoutCount int
 	// LapseCount counts the grants that arrived after the previous lease had ended.
 	LapseCount int
 	TotalDelay time.Duration
@@ -29,6 +32,7 @@ type counts struct {
 
 func (c *counts) add(other counts) {
 	c.GrantCount, c.LapseCount = c.GrantCount+other.GrantCount, c.LapseCount+other.LapseCount
+	c.TimeoutCount += other.TimeoutCount
 	c.TotalDelay, c.MaxLeaseAge = c.TotalDelay+other.TotalDelay, max(c.MaxLeaseAge, other.MaxLeaseAge)
 }
 
@@ -126,6 +130,18 @@ func (*server) HandleRequest(_ host.Caller, request wire.Message, reply func(wir
 	} else {
 		reply(wire.NewFailure(wire.FailureUnsupported, "a replayed server does not serve %T", request))
 	}
+}
+
+// Call counts timeouts.
+func (s *server) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+	return s.Loop.Call(to, request, timeout, func(reply wire.Message, err error) {
+		if errors.Is(err, host.ErrTimeout) && s.leases[0].Disk.Counter > 0 {
+			s.mutex.Lock()
+			s.counts.TimeoutCount++
+			s.mutex.Unlock()
+		}
+		done(reply, err)
+	})
 }
 
 func (s *server) recordGrant(version keyspace.Version, sendTime time.Time) {
