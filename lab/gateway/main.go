@@ -29,6 +29,8 @@ import (
 	"github.com/wayfern/wayfern/lab/driver"
 )
 
+const emptyPath = "/empty"
+
 var (
 	binaryDirectory = flag.String("bin-dir", "bin", "`directory` with wayfern and wayfern-v1")
 	devnetFlags     = flag.String("devnet", "--servers 40 --upgraded 1 --hold", "flags of devnet up")
@@ -128,7 +130,9 @@ func measureOverhead(ctx context.Context, network driver.Network, load *workload
 		return err
 	}
 	timed := &timedPeer{Node: peer}
-	server := httpapi.NewPeerServer(timed, httpapi.Config{Logger: slog.Default()})
+	server := httpapi.NewPeerServer(timed, httpapi.Config{
+		Logger: slog.Default(), Public: map[string]http.Handler{"GET " + emptyPath: http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})},
+	})
 	go func() { _ = server.Serve(listener) }() // a failure shows as failed lookups
 	defer server.Close()
 	url := "http://" + listener.Addr().String()
@@ -139,14 +143,16 @@ func measureOverhead(ctx context.Context, network driver.Network, load *workload
 		finders := []finder{
 			newGoFinder(peer, false), timed.wrapFinder(newHTTPFinder(client.transport, url, false)),
 			newGoFinder(peer, true), timed.wrapFinder(newHTTPFinder(client.transport, url, true)),
+			timed.newControlFinder(client.transport, url+emptyPath),
 		}
 		load.run(ctx, *overheadRate, *warmUpDuration, finders...)
-		timed.addedTimes = nil
+		timed.addedTimes, timed.emptyTimes = nil, nil
 		results := load.run(ctx, *overheadRate, *duration, finders...)
 		for i, name := range []string{"Go, whole result", "HTTP, JSON", "Go, first provider", "HTTP, first NDJSON line"} {
 			fmt.Printf("overhead %d/s, %s: %s\n", *overheadRate, name, &results[i])
 		}
-		fmt.Printf("overhead %d/s, added by HTTP to each lookup with %s: %s\n", *overheadRate, client.name, formatQuantiles(timed.addedTimes))
+		fmt.Printf("overhead %d/s, added by HTTP to each lookup with %s: %s; an empty handler takes %s\n",
+			*overheadRate, client.name, formatQuantiles(timed.addedTimes), formatQuantiles(timed.emptyTimes))
 	}
 	return ctx.Err()
 }

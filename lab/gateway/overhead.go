@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"net/http"
 	"sync"
 	"time"
 
@@ -20,8 +21,8 @@ type timedPeer struct {
 	waits sync.Map
 
 	mutex sync.Mutex
-	// addedTimes is in milliseconds.
-	addedTimes []float64
+	// addedTimes and emptyTimes are in milliseconds.
+	addedTimes, emptyTimes []float64
 }
 
 // Find implements httpapi.Peer.
@@ -49,5 +50,26 @@ func (p *timedPeer) wrapFinder(find finder) finder {
 			p.addedTimes = append(p.addedTimes, (answerTime.Sub(startTime)-wait.(time.Duration)).Seconds()*1000)
 		}
 		return providers, answerTime, err
+	}
+}
+
+// newControlFinder times a request to url, whose handler does nothing, before a Go
+// lookup. That is the part of the added time that any HTTP API has on this machine.
+func (p *timedPeer) newControlFinder(transport http.RoundTripper, url string) finder {
+	find := newGoFinder(p.Node, false)
+	return func(ctx context.Context, id cid.Cid) ([]string, time.Time, error) {
+		startTime := time.Now()
+		body, err := openBody(ctx, transport, url, "*/*")
+		if err == nil {
+			err = body.Close()
+		}
+		if err != nil {
+			return nil, time.Time{}, err
+		}
+		elapsed := time.Since(startTime)
+		p.mutex.Lock()
+		p.emptyTimes = append(p.emptyTimes, elapsed.Seconds()*1000)
+		p.mutex.Unlock()
+		return find(ctx, id)
 	}
 }
