@@ -67,6 +67,10 @@ func (d *driver) runAnnounce(ctx context.Context, stage scenario.Stage) (Figures
 		held, err = d.readHoldings(queries)
 		return err
 	})
+	var after window // tells the effect of fuller stores from that of the load
+	if err == nil {
+		after, err = markWindow(func() error { return sleep(ctx, stage.Duration.Get()) })
+	}
 	if err = cmp.Or(err, lookups.stop()); err != nil {
 		return nil, err
 	}
@@ -82,7 +86,7 @@ func (d *driver) runAnnounce(ctx context.Context, stage scenario.Stage) (Figures
 		{copiesPerSecond, idCount * copiesPerID / m.during.seconds}, {"cpu_us_per_copy", 1e6 * m.added.cpuSeconds / idCount / copiesPerID},
 	}.addCost(m, idCount)
 	if stage.Rate > 0 {
-		figures = figures.addSlowdown(lookups.listLatencies(calm, true), lookups.listLatencies(busy, true))
+		figures = figures.addSlowdown(lookups.listLatencies(calm, true), lookups.listLatencies(busy, true)).addLatencies("after", lookups.listLatencies(after, true))
 	}
 	if unconfirmedCount > 0 {
 		return figures, nil
