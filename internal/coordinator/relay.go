@@ -55,8 +55,6 @@ func (r *relayReply) Code(c *codec.Codec) { codec.Slice(c, (*[]decision)(r), max
 type relay struct {
 	queued []*relayedRenewal
 	timer  *host.Timer
-	// leaderIndex is where the last batch was sent.
-	leaderIndex int
 	// electionEnd is when an election that began after the last answered batch should have ended.
 	electionEnd time.Duration
 }
@@ -81,14 +79,10 @@ func (c *Coordinator) relayRenewal(r *relayedRenewal) {
 
 // newRelayTimeout answers a renewal that no leader has decided. While an election
 // may still be running, the server should ask here again: all servers would
-// otherwise make first contact with other coordinators at once. After FailureBusy
-// it tries the next coordinator, which must not be the leader that fell silent.
+// otherwise make first contact with other coordinators at once.
 func (c *Coordinator) newRelayTimeout() wire.Message {
-	switch count := len(c.network.Coordinators); {
-	case c.host.Uptime() < c.relay.electionEnd:
+	if c.host.Uptime() < c.relay.electionEnd {
 		return &wire.Redirect{LeaderIndex: c.index}
-	case c.relay.leaderIndex == (c.index+1)%count:
-		return &wire.Redirect{LeaderIndex: (c.index + 2) % count}
 	}
 	return wire.NewFailure(wire.FailureBusy, "coordinator %d got no decision from a leader in time", c.index)
 }
@@ -114,7 +108,6 @@ func (c *Coordinator) forwardRenewals() {
 				done(cmp.Or(answered, &wire.Consensus{}).Payload, nil)
 			})
 		default:
-			c.relay.leaderIndex = index
 			c.callService(index, serviceRelay, payload, c.network.RenewInterval/2, done)
 		}
 	}

@@ -84,18 +84,19 @@ func TestShardGrantsNothingWithoutAQuorum(t *testing.T) {
 	assertFailure(t, err, wire.FailureBusy)
 }
 
-func TestShardSendsNoServerToASilentLeader(t *testing.T) {
+func TestServerTriesTheOtherShardsBeforeTheLeader(t *testing.T) {
 	c := newShardedCluster(t)
-	shard, expectedIndex, victims := c.getFollowerIndex(4), c.getFollowerIndex(1), []int{c.getLeaderIndex(), c.getFollowerIndex(2), c.getFollowerIndex(3)}
-	stopServers(c.servers)
-	for _, index := range victims {
-		c.crash(index)
+	leader, shard := c.network.Coordinators[c.getLeaderIndex()], c.getFollowerIndex(4)
+	if counts := c.countShards(); counts[shard] == 0 {
+		t.Fatalf("the servers of each coordinator are %v, expected some for the one before the leader", counts)
 	}
-	c.world.Run(c.network.RenewInterval)
-	redirect, err := callOne[*wire.Redirect](c.servers[0], shard, c.servers[0].newRenew())
-	if assertNoError(t, err); redirect.LeaderIndex != expectedIndex {
-		t.Errorf("the shard named coordinator %d, expected %d", redirect.LeaderIndex, expectedIndex)
+	c.world.Observe = func(from, to identity.Endpoint, message wire.Message, _ []byte) {
+		if _, isRenewal := message.(*wire.Renew); isRenewal && to == leader {
+			t.Errorf("server %s asked the leader while three shards were running", from.Address)
+		}
 	}
+	c.crash(shard)
+	c.assertNoRemoval(2 * c.network.MembershipLease)
 }
 
 func TestLeaderChangeMovesFewServers(t *testing.T) {

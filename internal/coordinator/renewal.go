@@ -166,6 +166,9 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew) *decisio
 
 		CoordinatorIndex: l.findShard(server.GetPosition()),
 	}
+	for _, index := range l.shards {
+		grant.Shards |= 1 << index
+	}
 	decided := &decision{grant: grant}
 	if request.ViewEpoch != viewID.Epoch {
 		decided.needed = append(decided.needed, subject{viewID: viewID})

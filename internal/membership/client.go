@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
@@ -22,6 +23,9 @@ type Client struct {
 	host      host.Host
 	committee identity.Committee
 	index     int
+	// answeredIndex gave the last reply, and shards is that of the last grant.
+	answeredIndex int
+	shards        uint16
 	// avoidedUntil has, for each coordinator, when a grant may name it again after a timeout.
 	avoidedUntil []time.Duration
 	// members is the server's keyspaces, which renew together.
@@ -33,8 +37,8 @@ type Client struct {
 
 // NewClient returns a client that starts at a random coordinator.
 func NewClient(h host.Host, committee identity.Committee) *Client {
-	count := len(committee)
-	return &Client{host: h, committee: committee, index: h.Random().IntN(count), avoidedUntil: make([]time.Duration, count), requestTime: h.Uptime()}
+	index := h.Random().IntN(len(committee))
+	return &Client{host: h, committee: committee, index: index, answeredIndex: index, avoidedUntil: make([]time.Duration, len(committee)), requestTime: h.Uptime()}
 }
 
 // RecordRequest notes that another peer has reached this server.
@@ -48,27 +52,52 @@ func (c *Client) measureSilence() time.Duration {
 	return c.host.Uptime() - c.requestTime
 }
 
+func (c *Client) isAvoided(index int) bool { return c.host.Uptime() < c.avoidedUntil[index] }
+
+// recordReply selects the coordinator of the next call, after index has answered with reply.
+func (c *Client) recordReply(index int, reply wire.Message) {
+	c.index, c.answeredIndex = index, index
+	if grant, isGrant := reply.(*wire.Grant); isGrant {
+		if c.shards = grant.Shards; !c.isAvoided(grant.CoordinatorIndex % len(c.committee)) {
+			c.index = grant.CoordinatorIndex % len(c.committee)
+		}
+	}
+}
+
+// selectAlternative returns whom to ask after index has failed. Among those outside
+// the bitmap tried, it prefers the one that answered last, which has a session, and
+// then the shards. That spares a lease the timeout at a coordinator that has crashed.
+func (c *Client) selectAlternative(index int, tried uint16) int {
+	count := len(c.committee)
+	for _, preferred := range []uint16{1 << c.answeredIndex, c.shards, math.MaxUint16} {
+		for offset := range count {
+			if next := (index + offset) % count; preferred&^tried&(1<<next) != 0 && !c.isAvoided(next) {
+				return next
+			}
+		}
+	}
+	return (index + 1) % count
+}
+
 // CallCoordinator follows redirects and tries each coordinator about once,
 // allowing timeout for each attempt.
 func CallCoordinator[R wire.Message](client *Client, request wire.Message, timeout time.Duration, done func(R, error)) {
-	count := len(client.committee)
+	count, tried := len(client.committee), uint16(0)
 	var try func(index, remainingCount int)
 	try = func(index, remainingCount int) {
 		client.host.Call(client.committee[index], request, timeout, func(message wire.Message, err error) {
 			reply, isExpected := message.(R)
 			failure, isFailure := errors.AsType[*wire.Failure](err)
 			if isExpected || isFailure && failure.Reason != wire.FailureBusy {
-				client.index = index
-				if grant, isGrant := message.(*wire.Grant); isGrant && client.host.Uptime() >= client.avoidedUntil[grant.CoordinatorIndex%count] {
-					client.index = grant.CoordinatorIndex % count
-				}
+				client.recordReply(index, message)
 				done(reply, err)
 				return
 			}
 			if errors.Is(err, host.ErrTimeout) {
 				client.avoidedUntil[index] = client.host.Uptime() + avoidedTimeoutCount*timeout
 			}
-			next := (index + 1) % count
+			tried |= 1 << index
+			next := client.selectAlternative(index, tried)
 			if redirect, isRedirect := message.(*wire.Redirect); isRedirect {
 				next, err = redirect.LeaderIndex%count, errors.New("the leader is changing")
 			} else if err == nil {

@@ -93,6 +93,9 @@ type Grant struct {
 	IsSettled bool
 	// CoordinatorIndex is where, in the network file, to send the next renewal.
 	CoordinatorIndex int
+	// Shards has bit i set if coordinator i takes renewals, and so is worth trying
+	// if that one fails.
+	Shards uint16
 	// View and Policy are certified, and nil if the caller named the current one.
 	View   *view.View
 	Policy *policy.Policy
@@ -119,6 +122,7 @@ func (m *Grant) codeLease(c *codec.Codec) {
 	codec.Slice(c, &m.Waivers, policy.MaxWaiverCount)
 	c.Flags(&m.IsSettled)
 	codec.Uint(c, &m.CoordinatorIndex)
+	codec.Uint(c, &m.Shards)
 	codec.Optional(c, &m.View)
 	codec.Optional(c, &m.Policy)
 }
