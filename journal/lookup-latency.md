@@ -117,6 +117,8 @@ The last row also has twice the lookups per client, which warms their tables, so
 
 **Old readers at 5% upgraded.** Their p99 stays at 1.6 times that of new readers of new content: 224 to 235 against 142 ms at 20,000 servers. The cause is the size of the keyspace, 1.95 hops among 20,000 servers against 1.17 among 1,000. A new reader of an old provider's content walks v1 too, and takes 195 to 258 ms. The slow lookups are South American readers: one or two local hops of 46 ms, then 140 ms to the nearest replica. Only a larger table than 256 entries would remove a hop.
 
+At `326731a`, `lookup-60000-sparse.json` gave 63/216 ms over all readers, against 63/246 before. New readers of new content had a p99 of 154 ms and old readers 330 ms, the third slowest of 233 lookups. With 400 clients, 60% of them old, and 5,525 lookups of stored content, the two were 188 and 285 ms, a ratio of 1.52. In traces above 285 ms, a local hop often named no closer local server, and a distant non-replica cost another 140 ms. Servers in this scenario keep the tables of their join, which probably contributes. I changed nothing more.
+
 ## Pages in dense stores
 
 A page read returns about 8 keys' pages, 2 kB, and a read of digests about 120 B. In the simulator, with 300 servers, 10,000 records and 200 lookups/s, two changes together (`d025f5d`) cut a lookup from 7.2 to 5.9 kB. The first provider's p99 went from 141 to 142 ms, and the median of `NOT_FOUND` from 253 to 254 ms.
