@@ -54,14 +54,14 @@ Counted by kind of request at `1f8cb7e`, 1.9 reads of pages were 70% of a lookup
 | Change | Bytes per lookup (busy) |
 |---|---|
 | Before | 8,310 |
-| Digests of 6 B for 16, and pages that name a claim's provider by its lease (`1f8cb7e`) | 6,705 |
+| Digests of 6 B for 16, and pages that name a claim's provider by its lease (`1f8cb7e`; windows of 30 s) | 6,705 |
 | One read of pages where the replicas are near (`d025f5d`), and labels alone | 4,949 |
 
 A hash needed 12 bytes so that a faulty replica could not forge a page that collides with the true one. With a salt that only the reader and one server know, 4 bytes leave it a chance of 2^-32 for each page and server.
 
 My first design had the reader send one hash of all the digests that it had seen, and an equal replica answer with a flag. I dropped it on paper: in prefer-new a new reader asks all v1 replicas at once, before it has seen any.
 
-Short labels collide, so I checked what a collision can do. An absent key costs one more round trip in 1 of 6,500 lookups. There was also an older fault: in a truncated reply, the only digest with the reader's label could be a neighbour's, whose page a faulty replica had sent as the reader's. The reply then counted as complete. Digests of a truncated reply are now ignored. I found this by reading, and it has no test.
+Short labels collide, so I checked what a collision can do. An absent key costs one more round trip in 1 of 6,500 lookups. There was also an older fault: in a truncated reply, the only digest with the reader's label could be a neighbour's, whose page a faulty replica had sent as the reader's. The reply then counted as complete. Digests of a truncated reply are now ignored. I found this by reading; `TestDigestNamesAKnownPageOnlyWithoutAmbiguity` covers it.
 
 One table of leases for a whole reply would save about a sixth with 10 providers. I left it, since it shows every reader who provides under a prefix.
 
