@@ -18,7 +18,7 @@ import (
 const (
 	// minPreloadCount is the records that a member downloads in about two seconds.
 	minPreloadCount = 8 * pageSize
-	// maxPreloadPassCount ends a preload that cannot keep up with the writes.
+	// maxPreloadPassCount ends a preload whose sources keep failing.
 	maxPreloadPassCount = 4
 	// preloadSeedCount is the members that are asked for the size of their stores.
 	preloadSeedCount = 3
@@ -33,6 +33,8 @@ type preload struct {
 	deadline  *host.Timer
 	isRunning bool
 	passCount int
+	// pulledCount is that of the last pass without a failure, or 0.
+	pulledCount int
 }
 
 // startPreload joins at once unless a random member has a large store.
@@ -124,9 +126,14 @@ func (h *Holder) pullFutureKeys(v *view.View) {
 			finish()
 		})
 	}, func() {
-		if hasFailed || pulledCount >= minPreloadCount {
+		// A pass leaves behind the writes that arrive during it.
+		switch p := &h.preload; {
+		case hasFailed:
 			h.startPreloadPass()
-		} else {
+		case pulledCount >= minPreloadCount && (p.pulledCount == 0 || pulledCount < p.pulledCount/4):
+			p.pulledCount = pulledCount
+			h.startPreloadPass()
+		default:
 			h.finishPreload()
 		}
 	})

@@ -56,6 +56,9 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 		if reply.Source != nil && reply.Source.Generation != h.Member.GetGeneration() {
 			reply.Source = nil
 		}
+		if request.NeedsSource && request.NeedsRecords {
+			h.noteMissing(caller.ID, reply.Missing)
+		}
 		send(reply)
 	})
 }

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"math/bits"
 	"slices"
 	"time"
 
@@ -33,6 +34,26 @@ type repair struct {
 	isRequested, isComplete bool
 	// isSessionRunning has the neighbors whose sessions have not ended.
 	isSessionRunning map[identity.PeerID]bool
+	// missingCount is the records that copiers have listed and this server lacked,
+	// since it last pulled from one. isPulling means that it does now.
+	missingCount int
+	isPulling    bool
+}
+
+// noteMissing pulls from a copier whose lists show that this server lacks many
+// records. Until it has them, every other copier lists those ranges in full too.
+func (h *Holder) noteMissing(copier identity.PeerID, missing []byte) {
+	r, v := &h.repair, h.Member.GetView()
+	for _, mask := range missing {
+		r.missingCount += bits.OnesCount8(mask)
+	}
+	if r.missingCount < pageSize || r.isPulling || v == nil || v.FindMember(copier) == nil || h.isCopying() {
+		return
+	}
+	member := v.FindMember(copier)
+	session := h.newPullSession(member.Endpoint, v.GetKeys(member).Intersect(h.Member.GetKeys()))
+	r.isPulling, session.isTiedToKeys = true, true
+	session.start(func(outcome) { r.isPulling, r.missingCount = false, 0 })
 }
 
 // HandleNeighborChange repairs early while there is no lease. With one, the
