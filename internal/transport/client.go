@@ -27,6 +27,8 @@ type outboundCall struct {
 	done     func(reply []byte, err error)
 	deadline time.Time
 	session  *outboundSession
+	// lateness is the client's.
+	lateness *latenessEstimator
 	sequence uint16
 	// message is what request fragments carry: the payload and padding.
 	message []byte
@@ -79,6 +81,7 @@ type client struct {
 
 	mutex        sync.Mutex
 	inlineBudget workqueue.InlineBudget
+	lateness     latenessEstimator
 	sessions     sessionCache[identity.Endpoint, outboundSession]
 	// ephemeral starts sessions until ephemeralExpiry. A second session with one
 	// of ephemeralServers would have the key of the first, and repeat its nonces.
@@ -104,7 +107,7 @@ func newClient(config Config, socket *socket, bulk *bulkTransport) *client {
 func (c *client) startCall(to identity.Endpoint, payload []byte, options CallOptions, done func([]byte, error)) (cancel func(), err error) {
 	now := time.Now()
 	options.Replayable = options.Replayable && len(payload) <= maxDatagramRequestSize
-	call := &outboundCall{to: to, payload: payload, options: options, done: done, deadline: now.Add(options.Timeout)}
+	call := &outboundCall{to: to, payload: payload, options: options, done: done, lateness: &c.lateness, deadline: now.Add(options.Timeout)}
 	c.mutex.Lock()
 	call.session = c.selectSession(to, now)
 	call.sequence = call.session.callCount

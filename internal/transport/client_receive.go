@@ -96,6 +96,7 @@ func (call *outboundCall) recordResponse(header *packetHeader, body *responseBod
 	if call.options.Authenticated || body.kind != kindFragment {
 		sample -= time.Duration(body.delay) * tick
 	}
+	call.lateness.addSample(sample, session.rtt.getTimeout(&call.options, 0))
 	session.rtt.addSample(sample)
 	call.hasResponse, session.responseTime = true, now
 	if header.packetType == longResponseType {

@@ -123,7 +123,7 @@ func (call *outboundCall) restartTimer() {
 	if !call.session.isProven {
 		options.ExpectedHandlingTime = 0 // a busy server drops handshakes
 	}
-	call.timer.Reset(min(call.session.rtt.getTimeout(&options, call.timeoutCount), time.Until(call.deadline)))
+	call.timer.Reset(min(call.lateness.extendTimeout(call.session.rtt.getTimeout(&options, call.timeoutCount)), time.Until(call.deadline)))
 }
 
 // awaitReorder transmits soon, unless the rest of a flight arrives first.

@@ -46,3 +46,20 @@ func (e *rttEstimator) getTimeout(options *CallOptions, timeoutCount int) time.D
 
 // getReorderDelay returns how long to wait for the rest of a flight.
 func (e *rttEstimator) getReorderDelay() time.Duration { return max(e.mean/8, minReorderDelay) }
+
+// latenessEstimator is the mean time by which responses, from any server, came after
+// their retransmission timeout. Most sessions have too few samples to show an
+// overload, in which each early retransmission adds to the delay that caused it. A
+// lost packet or a dead server gives no sample, and so delays no other call.
+type latenessEstimator struct{ mean time.Duration }
+
+func (e *latenessEstimator) addSample(sample, timeout time.Duration) {
+	// The bound keeps one slow server from delaying the calls to all others.
+	lateness := min(max(sample-timeout, 0), 4*e.mean+anonymousRetransmitMargin)
+	e.mean += (lateness - e.mean) / 16
+}
+
+// extendTimeout adds a margin for the present lateness.
+func (e *latenessEstimator) extendTimeout(timeout time.Duration) time.Duration {
+	return min(timeout+2*e.mean, maxRetransmitTimeout)
+}
