@@ -80,7 +80,7 @@ One table of leases for a whole reply would save about a sixth with 10 providers
 
 That window has Wayfern's start and its repair, and none of kad-dht's refreshes, so it is no measure of steady upkeep. `upkeep.json` sets repair apart and gives both systems their refreshes. It led to three changes elsewhere: old servers walked v2 in every refresh (`f824495`), settled buckets were filled again (`53e0291`), and a renewal polled while it waited for the leader (`08e05f6`).
 
-The unshortened `upkeep.json` at `947f443`, before the first two, gave 282 B/s under load against 792 for kad-dht, and 1.24 ms/s idle against 6.2. The peer's idle window there had 1,523 B/s, more than under load, so it probably includes the end of its clients' bootstrap. Its 2.0 to 2.1 ms/s in `lookup.json` is the safer figure.
+The unshortened `upkeep.json` at `947f443`, before the first two, gave 282 B/s under load against 792 for kad-dht, and 1.24 ms/s idle against 6.2. The peer's idle window there had 1,523 B/s, more than under load, so it probably includes the end of its clients' bootstrap. Its 2.0 to 2.1 ms/s in `lookup.json` is the safer figure. With all three changes (`13e2ee5`, busy), upkeep was 168 B/s both idle and under load, idle CPU 1.08 ms/s, and a lookup 4,663 B and 5.65 ms. kad-dht's lookup, on 16 reserved cores, was 62,832 B and 46.8 ms.
 
 Idle CPU time has no large part left: Go's scheduler is 26% of the profile, and the two fsyncs of each renewal 17%. Saving the disk's counter only after a write would remove those, but a full or rolled-back disk would be noticed later.
 
