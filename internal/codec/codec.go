@@ -195,8 +195,11 @@ func SliceFunc[T any](c *Codec, values *[]T, maxCount int, codeElement func(*T))
 	if c.decoding {
 		*values = slices.Grow(*values, min(count, maxPreallocatedCount))
 	}
-	for i := 0; i < count && c.err == nil; i++ {
+	for i, startSize := 0, len(c.buffer); i < count && c.err == nil; i++ {
 		if c.decoding {
+			if i > 0 && i == cap(*values) { // as many as the input can hold, at the size of those so far
+				*values = slices.Grow(*values, min(count-i, i*len(c.buffer)/max(startSize-len(c.buffer), i)+i))
+			}
 			var element T
 			*values = append(*values, element)
 		}

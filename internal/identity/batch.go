@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"math/bits"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"filippo.io/edwards25519"
@@ -51,12 +52,17 @@ func VerifyBatch(messages []SignedMessage) bool {
 	return true
 }
 
+var commitmentPool = sync.Pool{New: func() any { return new([]edwards25519.Point) }}
+
 // checkEquation reports whether 8 * sum(z * (R + k*A - S*B)) is the identity, for
 // a random weight z per signature. The terms of one signer's key A are merged.
 func checkEquation(messages []SignedMessage) bool {
 	weights := newWeights(len(messages))
 	scalars, points := []*edwards25519.Scalar{edwards25519.NewScalar()}, []*edwards25519.Point{edwards25519.NewGeneratorPoint()}
-	commitments, signerScalars := make([]edwards25519.Point, len(messages)), map[PeerID]*edwards25519.Scalar{}
+	pooled, _ := commitmentPool.Get().(*[]edwards25519.Point)
+	defer commitmentPool.Put(pooled)
+	*pooled = slices.Grow((*pooled)[:0], len(messages))
+	commitments, signerScalars := (*pooled)[:len(messages)], map[PeerID]*edwards25519.Scalar{}
 	var buffer []byte
 	for i := range messages {
 		message := &messages[i]

@@ -91,15 +91,16 @@ func (id *NetworkID) UnmarshalText(text []byte) error {
 // NewPreimage returns "wayfern/", domain, a zero byte, the network id and the
 // encoding of value: the input of every signature and network-specific hash.
 func (id NetworkID) NewPreimage(domain string, value codec.Value) []byte {
-	return codec.Append(id.appendDomain(make([]byte, 0, 160), domain), value)
+	return codec.Append(id.AppendDomain(make([]byte, 0, 160), domain), value)
 }
 
 // ComputeHash is SHA-256 of the preimage of value. It allocates only for a long value.
 func (id NetworkID) ComputeHash(domain string, value []byte) [sha256.Size]byte {
-	return sha256.Sum256(append(id.appendDomain(make([]byte, 0, 128), domain), value...))
+	return sha256.Sum256(append(id.AppendDomain(make([]byte, 0, 128), domain), value...))
 }
 
-func (id NetworkID) appendDomain(buffer []byte, domain string) []byte {
+// AppendDomain appends the start of every preimage of domain.
+func (id NetworkID) AppendDomain(buffer []byte, domain string) []byte {
 	return append(append(append(append(buffer, "wayfern/"...), domain...), 0), id[:]...)
 }
 

@@ -42,7 +42,9 @@ func TestReadersAcceptTheSignaturesThatHoldersAccept(t *testing.T) {
 		t.Errorf("a holder returns %v for the lease and a reader %t, expected nil and true", err, lease.Verify(network))
 	}
 	claim := Claim{ClaimID: ClaimID{Provider: lease.Provider, Serial: 1}}
-	claim.Signature = signWithSmallOrderPoint(t, func(identity.PeerID) []byte { return claim.newPreimage(network, claim.ComputeTag(network, multihash)) })
+	claim.Signature = signWithSmallOrderPoint(t, func(identity.PeerID) []byte {
+		return claim.appendPreimage(nil, network, claim.ComputeTag(network, multihash))
+	})
 	if !claim.Verify(network, multihash) || claim.Verify(network, []byte("other")) {
 		t.Error("expected a reader to accept the claim for its multihash only")
 	}

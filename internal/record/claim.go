@@ -4,7 +4,8 @@ package record
 
 import (
 	"cmp"
-	"crypto/sha256"
+	"encoding/binary"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -35,18 +36,16 @@ func (id ClaimID) Compare(other ClaimID) int {
 
 // ComputeTag returns the tag of this claim for multihash.
 func (id ClaimID) ComputeTag(network identity.NetworkID, multihash []byte) Tag {
-	hash := sha256.Sum256(network.NewPreimage("tag", codec.Func(func(c *codec.Codec) {
-		id.Code(c)
-		c.Fixed(multihash)
-	})))
+	value := binary.AppendUvarint(append(make([]byte, 0, 80), id.Provider[:]...), id.Serial)
+	hash := network.ComputeHash("tag", append(value, multihash...))
 	return Tag(hash[:])
 }
 
-func (id ClaimID) newPreimage(network identity.NetworkID, tag Tag) []byte {
-	return network.NewPreimage("claim", codec.Func(func(c *codec.Codec) {
-		codec.Uint(c, &id.Serial)
-		c.Fixed(tag[:])
-	}))
+// appendPreimage appends what the claim's signature covers. It avoids the codec,
+// which would allocate for every copy that a holder verifies.
+func (id ClaimID) appendPreimage(buffer []byte, network identity.NetworkID, tag Tag) []byte {
+	const maxSize = 80
+	return append(binary.AppendUvarint(network.AppendDomain(slices.Grow(buffer, maxSize), "claim"), id.Serial), tag[:]...)
 }
 
 // Claim is a provider's signed statement that it has some content. It is the
@@ -59,7 +58,7 @@ type Claim struct {
 // NewClaim signs a claim for multihash.
 func NewClaim(network identity.NetworkID, key identity.Key, serial uint64, multihash []byte) Claim {
 	id := ClaimID{Provider: key.ID(), Serial: serial}
-	return Claim{ClaimID: id, Signature: key.Sign(id.newPreimage(network, id.ComputeTag(network, multihash)))}
+	return Claim{ClaimID: id, Signature: key.Sign(id.appendPreimage(nil, network, id.ComputeTag(network, multihash)))}
 }
 
 // verifySignature accepts exactly the signatures that a holder's batch check does.
@@ -69,7 +68,7 @@ func verifySignature(message identity.SignedMessage) bool {
 
 // VerifyTag reports whether the provider signed this claim for tag.
 func (claim *Claim) VerifyTag(network identity.NetworkID, tag Tag) bool {
-	return verifySignature(identity.SignedMessage{Signer: claim.Provider, Preimage: claim.newPreimage(network, tag), Signature: claim.Signature})
+	return verifySignature(identity.SignedMessage{Signer: claim.Provider, Preimage: claim.appendPreimage(nil, network, tag), Signature: claim.Signature})
 }
 
 // Verify reports whether the provider signed this claim for multihash.

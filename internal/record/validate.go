@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -19,6 +20,14 @@ type Validator struct {
 	MaxExpiry time.Time
 }
 
+// messageBuffers is the signed messages of one batch.
+type messageBuffers struct {
+	messages  []identity.SignedMessage
+	preimages []byte
+}
+
+var messagePool = sync.Pool{New: func() any { return &messageBuffers{} }}
+
 // ErrExpiryTooLate marks an authentic lease that ends after MaxExpiry.
 var ErrExpiryTooLate = errors.New("lease expires later than the record lifetime allows; check the clocks")
 
@@ -31,18 +40,24 @@ func (v Validator) ValidateLeases(leases []*Lease) error {
 // Validate returns the valid records of batch, and the first defect of the rest.
 // It checks all signatures at once, and one by one only if that fails.
 func (v Validator) Validate(batch Batch) (records []Record, defect error) {
-	messages := make([]identity.SignedMessage, 0, len(batch.Leases)+len(batch.Entries))
+	buffers, _ := messagePool.Get().(*messageBuffers)
+	defer messagePool.Put(buffers)
+	buffers.messages, buffers.preimages = buffers.messages[:0], buffers.preimages[:0]
 	records, defect = v.filter(batch, func(message identity.SignedMessage) bool {
-		messages = append(messages, message)
+		start := len(buffers.preimages)
+		buffers.preimages = append(buffers.preimages, message.Preimage...)
+		message.Preimage = buffers.preimages[start:]
+		buffers.messages = append(buffers.messages, message)
 		return true
 	})
-	if identity.VerifyBatch(messages) {
+	if identity.VerifyBatch(buffers.messages) {
 		return records, defect
 	}
 	return v.filter(batch, verifySignature)
 }
 
-// filter is Validate with isAuthentic as the check of each signature.
+// filter is Validate with isAuthentic as the check of each signature. A message's
+// preimage is valid only during its check.
 func (v Validator) filter(batch Batch, isAuthentic func(identity.SignedMessage) bool) (records []Record, defect error) {
 	var leases []*Lease
 	for _, lease := range batch.Leases {
@@ -58,15 +73,17 @@ func (v Validator) filter(batch Batch, isAuthentic func(identity.SignedMessage) 
 	}
 	index := NewLeaseIndex(leases)
 	records = slices.Grow(records, len(batch.Entries))
+	var preimage []byte
 	for i := range batch.Entries {
 		claim := &batch.Entries[i].Claim
 		position, tag, err := v.Scheme.ParseEntry(v.Network, &batch.Entries[i])
+		preimage = claim.appendPreimage(preimage[:0], v.Network, tag)
 		switch lease := index.Find(claim.ClaimID); {
 		case err != nil:
 			defect = cmp.Or(defect, err)
 		case lease == nil:
 			defect = cmp.Or(defect, fmt.Errorf("claim %d of provider %s has no lease", claim.Serial, claim.Provider))
-		case !isAuthentic(identity.SignedMessage{Signer: claim.Provider, Preimage: claim.newPreimage(v.Network, tag), Signature: claim.Signature}):
+		case !isAuthentic(identity.SignedMessage{Signer: claim.Provider, Preimage: preimage, Signature: claim.Signature}):
 			defect = cmp.Or(defect, fmt.Errorf("claim %d of provider %s has an invalid signature", claim.Serial, claim.Provider))
 		default:
 			records = append(records, Record{Position: position, Entry: batch.Entries[i], Lease: lease})
