@@ -1,6 +1,10 @@
 package replication
 
-import "time"
+import (
+	"slices"
+	"sort"
+	"time"
+)
 
 // maxDownloadLoad bounds the missing records that sessions ask for at the same
 // time, unless one session does. Under load every source has a few that this
@@ -40,7 +44,9 @@ func (q *downloadQueue) acquire(s *session, load int) bool {
 	hasPriority := len(q.waiters) == 0 || s.ticket.load > 0 && s.Router.Uptime() < s.ticket.deadline
 	isGranted := load == 0 || hasPriority && q.load-s.ticket.load+load <= maxDownloadLoad
 	if !isGranted {
-		q.waiters, load = append(q.waiters, downloadWaiter{s, load}), 0
+		// Short sessions go first, since a quorum need not wait for the longest.
+		index := sort.Search(len(q.waiters), func(i int) bool { return q.waiters[i].session.roundCount > s.roundCount })
+		q.waiters, load = slices.Insert(q.waiters, index, downloadWaiter{s, load}), 0
 	}
 	q.setLoad(s, load)
 	for len(q.waiters) > 0 && q.load+q.waiters[0].load <= maxDownloadLoad {

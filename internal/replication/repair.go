@@ -131,13 +131,17 @@ func (h *Holder) startRepair() {
 	}
 	h.Router.Random().Shuffle(len(neighbors), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
 	sample, rest := selectSample(neighbors, repairSampleCount)
-	h.repairWith(sample, func(isEqual bool) {
+	// On the small side of a split each server is a replica of several times its
+	// keys. Those transfers must not go on after the heal.
+	wasCutOff := h.Member.IsCutOff()
+	isObsolete := func() bool { return wasCutOff && !h.Member.IsCutOff() }
+	h.repairWith(sample, isObsolete, func(isEqual bool) {
 		if isEqual && !isComplete {
 			rest = nil
 		} else if h.repair.isComplete { // one of the sample may lack what the other has sent
 			rest = append(rest, sample...)
 		}
-		h.repairWith(rest, func(bool) { h.finishRepair() })
+		h.repairWith(rest, isObsolete, func(bool) { h.finishRepair() })
 	})
 }
 
@@ -160,11 +164,11 @@ func selectSample(neighbors []neighbor, count int) (sample, rest []neighbor) {
 
 // repairWith reconciles with neighbors, and reports whether all had the same
 // records as this server.
-func (h *Holder) repairWith(neighbors []neighbor, done func(isEqual bool)) {
+func (h *Holder) repairWith(neighbors []neighbor, isObsolete func() bool, done func(isEqual bool)) {
 	equalCount := 0
 	host.ForEach(len(neighbors), repairConcurrency, func(index int, finish func()) {
 		n := neighbors[index]
-		if h.repair.isSessionRunning[n.endpoint.ID] {
+		if h.repair.isSessionRunning[n.endpoint.ID] || isObsolete() {
 			finish()
 			return
 		}
@@ -178,6 +182,7 @@ func (h *Holder) repairWith(neighbors []neighbor, done func(isEqual bool)) {
 		}
 		cancelTimeout := h.Router.AfterFunc(maxRepairTimeoutCount*h.Router.Network.RequestTimeout, finishOnce)
 		session := h.newPullSession(n.endpoint, n.keys)
+		session.isObsolete = isObsolete
 		session.canPush = h.Member.GetCredential() != nil // others pull from a server that was never listed
 		session.start(func(result outcome) {
 			delete(h.repair.isSessionRunning, n.endpoint.ID)

@@ -17,6 +17,8 @@ const (
 	// leafSize is the number of records whose list is about as long as the
 	// digests of a split and the list that would follow it.
 	leafSize = 24
+	// listedPerRecord is how many listed records cost as much as a pulled one.
+	listedPerRecord = 32
 	// maxRemoteCount bounds a count that a server reports, so that sums cannot overflow.
 	maxRemoteCount = 1 << 30
 )
@@ -106,6 +108,14 @@ func (r *round) addComparison(s *session, summaries *summary.Reader, d differenc
 	isDense := max(localCount, d.remote.Count) <= wire.MaxListSize && max(deficit, surplus)*leafSize >= localCount
 	if deficit < 0 || !s.canPull {
 		deficit = 0
+	}
+	// A server that held these keys only briefly, as during a split, has a few recent
+	// records. Pulling them all costs less than listing the local ones.
+	isRemoteSparse := !s.canPush && d.remote.Count*listedPerRecord < localCount
+	if isRemoteSparse && d.remote.Count <= pageSize {
+		r.addList(d, nil, s.local.cutoff)
+		r.deficit, r.listedDeficit = r.deficit+d.remote.Count/listedPerRecord, r.listedDeficit+d.remote.Count
+		return nil
 	}
 	if r.deficit += deficit; localCount <= leafSize || isDense {
 		items, err := summaries.ListItems(d.bounds, wire.MaxListSize+1)

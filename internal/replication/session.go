@@ -32,8 +32,8 @@ const (
 // errServerCopying postpones a repair or a handoff that would duplicate the server's catch-up.
 var errServerCopying = errors.New("the server is catching up")
 
-// errViewChanged ends a session whose result counts only under its view.
-var errViewChanged = errors.New("the view has changed since the session started")
+// errObsolete ends a session whose isObsolete has returned true.
+var errObsolete = errors.New("the membership has changed since the session started")
 
 // GetTimeout returns the timeout of a request that moves recordCount records.
 func GetTimeout(requestTimeout time.Duration, recordCount int) time.Duration {
@@ -57,8 +57,8 @@ type session struct {
 	isProbe bool
 	// isSkippedIfEmpty ends the session at once, unacknowledged, if local is empty.
 	isSkippedIfEmpty bool
-	// isTiedToView ends the session before its next round once the member has another view.
-	isTiedToView bool
+	// isObsolete, if not nil, ends the session before its next step once it returns true.
+	isObsolete func() bool
 	// isTiedToKeys removes from local, before each round, the keys that the member has lost.
 	isTiedToKeys bool
 	// needsCredential means that the server may not have this peer in its routing table.
@@ -149,9 +149,6 @@ func (s *session) readSummaries(work func() error, next func()) {
 	s.summaryReads.submitTask(func(finish func()) {
 		s.trimTimer.Schedule(trimInterval)
 		var err error
-		if s.isTiedToView && s.Member.GetView() != s.view {
-			work = func() error { return errViewChanged }
-		}
 		s.Router.Offload(func() { err = work() }, func() {
 			if finish(); s.proceed(err) {
 				next()
@@ -161,6 +158,9 @@ func (s *session) readSummaries(work func() error, next func()) {
 }
 
 func (s *session) proceed(err error) bool {
+	if err == nil && s.isObsolete != nil && s.isObsolete() {
+		err = errObsolete
+	}
 	if err != nil {
 		s.finish(err)
 	}

@@ -46,7 +46,7 @@ func (h *Holder) checkShrink(v *view.View) {
 			return
 		}
 		session := h.newPullSession(member.Endpoint, keyspace.FullSet())
-		session.isTiedToView = true // the next view starts its own sessions
+		session.isObsolete = func() bool { return h.Member.GetView() != v } // the next view starts its own sessions
 		session.start(func(result outcome) {
 			if result.err != nil {
 				h.Router.AfterFunc(h.Router.Network.RenewInterval, func() { pull(member) })

@@ -99,6 +99,7 @@ func (s *session) pushRecords(records []record.Record, next func()) {
 		next()
 		return
 	}
+	s.releaseDownload() // a push may take minutes
 	page := records[:min(len(records), pageSize)]
 	request := &wire.Store{
 		Context:    s.Router.Directory.NewContext(s.version, s.view, s.received),
