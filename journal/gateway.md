@@ -56,3 +56,9 @@ Three alternating runs of 5 s on an idle machine. `d8cb050` also has cheaper cod
 ## The time that HTTP adds
 
 I guessed that garbage collection made the tail. With `GOGC=off` the p99 was 1.2 to 1.6 ms, against 1.0 to 1.2 ms with it, in two runs each on 16 cores. A client without `http.Transport`'s goroutines saves about 0.06 ms at the median. The benchmark now also times a handler that does nothing, through the same client.
+
+That handler takes 0.19 to 0.30 ms at the median and 0.4 to 2.6 ms at p99, depending on the host's load. The API's own handlers add 0.10 to 0.14 ms to the median, so trimming them cannot bring the p99 under 1 ms on a host where the empty one is above it.
+
+## A contended host
+
+The repeat at `d2b0f0b`, with 10 s a rate, met a host that kept the virtual CPUs waiting for 79 to 142 s in each run, against 2 to 26 s before. At 10,000/s, 17 to 25% failed, and 43 to 48% at `77a199e`. At 5,000/s the p99 was 16 to 122 ms, against 0.3 to 2.5 s. The gateway's CPU time per lookup was 1.3 to 1.4 ms against 1.7 to 1.9. These runs do not show whether `d2b0f0b` holds 10,000/s on a quiet host, nor whether `d8cb050` holds it for longer than 5 s.
