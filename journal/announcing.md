@@ -48,7 +48,9 @@ On real sockets, seed 1 gave 618/1,156 and 1,193/1,972 before, and 232/388 and 3
 
 It stores no signatures, which makes it 155 B an id instead of an estimated 530, and costs a second signature (25 µs) for the second keyspace. With a 128 MiB block cache and pages of 65,536 signed records, 2 million ids peaked at 486 MiB. Half of each gave 375 MiB, even with the cache on the Go heap.
 
-Peak memory still rises from 381 MiB at 5 million ids to 461 MiB at 50 million. Four sets of one bit an id account for about 50 MiB of that, with the collector's headroom. Run-length sets would remove two of them.
+Peak memory then rose from 381 MiB at 5 million ids to 461 MiB at 50 million. Four sets had one bit an id. Two hold runs, so a full block is now shared. The other two filled in random order, so a pass now counts what it confirmed and lists only failures. The price is that an id withdrawn in mid-sweep is subtracted once for each keyspace.
+
+That gave 363 and 427 MiB, and 381 MiB at 20 million: less of a gain than I expected. Heap profiles show nothing that follows the number of ids. The block cache is full at 50 million (63 against 52 MB), and the peak is the highest of many more collections.
 
 ## On 1,000 servers
 
@@ -62,8 +64,53 @@ One run of `announce.json --ids 500000` on 12 saturated cores, just after 61673f
 | first bridged announce, 10,000 ids | 26,100 | 13.9 ms an id | |
 | its renewal | below the noise of upkeep | 317 µs an id | 71 B and 187 µs with 2,000 ids on 100 servers |
 
-## Still open
+## The pace of a first million
 
-An old provider's single announce misses 700 ms at p99. Asking a fourth bridge sooner should help, but it adds load exactly when bridges are slow, so I left it.
+It took 119 s on an idle machine, with 9 of 32 cores busy. I logged the window every 3 s. With 4 requests in flight to a server, the window often had nothing waiting, and the rate moved between 25 and 60 MB/s: a page lasts as long as its most distant quorum member, and a request of 56 kB takes two round trips. With 8, requests waited for the window and 16 cores were saturated at 60 MB/s. 16, or requests of 31 kB, gave no more there. Signing also got 4 workers a page instead of 2; I did not measure that apart.
 
-Small providers miss their targets: 19 kB and 23 ms an id for a renewal after a restart, against 13 kB and 10 ms. With 100 ids on 1,000 servers, nearly every copy is a first contact with its own key agreement, signature checks and fsync. One request for both keyspaces would save about a third of them.
+| Three runs at f1927bf, idle machine | Time | Copies/s | CPU a copy | Lookup p99 before, during, after |
+|---|---|---|---|---|
+| 1, with 159 s of CPU wait on the host | 93.8 s | 426,000 | 32.3 µs | 143, 153, 143 ms |
+| 2 | 83.1 s | 481,000 | 27.9 µs | 143, 148, 143 ms |
+| 3 | 83.1 s | 482,000 | 28.2 µs | 143, 154, 143 ms |
+
+The 119 s and 26.6 µs are one earlier run, not an alternating one. The earlier p99 ratio of 1.33 came from 600 calm lookups with a p99 of 88 ms; two runs on a busy machine had 144 and 158 ms. The calm window is now twice as long, and I claim no gain in latency.
+
+CPU a copy was then just at its target. Presizing decoded lists and reusing the buffers of verification took a holder from 2,120 to 1,295 B allocated a copy, and `BenchmarkIngest` from 10.6-11.3 to 9.8-10.9 µs, which is within the noise of that busy machine.
+
+What remains: 12 s to fill the catalog before the first request, and about 10 µs a packet on the provider's socket, since the lab's sockets have no segmentation offload.
+
+## Small providers
+
+100 ids make 4,000 copies, which is about 1,550 requests to 970 servers. None uses QUIC, which was the first guess.
+
+| Change | Bytes an id |
+|---|---|
+| before | 13,600 to 14,000 |
+| each view from one server instead of a race, and the first entry coded relative to its lease | 11,500 to 11,700 |
+
+The second is 39 B a request, so about 600 B an id; the rest is the first. A provider takes about a third longer.
+
+CPU an id is 7.4 to 9.7 ms with the stores in tmpfs, and 20 to 22 ms on ext4, against a target of 10.6. So fsyncs, with the thread switches around them, take 11 to 13 ms, more than the target by themselves. In tmpfs, a fifth is the check of claims and leases, 15% key agreement and its proof, and 13% the store.
+
+| Option | Verdict |
+|---|---|
+| Write the log into zeroed blocks | Tried on plain files: 142 against 157 µs of CPU for an fsync. Not built. |
+| One request for both keyspaces | Not built. It would still make two fsyncs, and save an estimated 11 to 15%. |
+| Acknowledge without an fsync, as kad-dht does | It would meet the target and break promise 1. |
+
+### 10,000 providers
+
+`small-providers.json` runs them in waves of 500. Its one run, at 1456ae6, did not finish. It had 12 cores that other jobs used too, and its stores in tmpfs.
+
+| Providers | Bytes an id | CPU an id | Unconfirmed |
+|---|---|---|---|
+| 1 to 3,500 | 12,500 to 14,000 | 10.0 to 12.9 ms | 0 |
+| to 4,500 | 13,600, 13,800 | 12.8, 13.7 ms | 0 |
+| to 5,000 | 17,600 | 16.3 ms | 0 |
+
+The eleventh wave had not ended after 17 minutes. The cores were saturated, and the workers had 92 GB, or 92 MB a server, which nearly filled the machine. Another job had taken a third of the cores just before, and the first repair rounds had begun. A stack dump showed providers' retries (`Extend`) and reconciliation waiting for the stores' locks. So the overload sustained itself; I do not know whether an idle machine would enter it.
+
+## Full keys
+
+Bisecting a refused batch took up to two requests an entry. The refusal now lists the full keys, and the rest is sent once more. Storing the rest at once would save that request, but repair and handoff rely on a `Store` being all or nothing.

@@ -22,6 +22,8 @@ Each row is 2,410 announces in the simulator, with the network of `lookup.json` 
 | four bridges from the start | 260 / 530 |
 | **both** | 261 / 530 |
 
+On real sockets, the 735 announces above went from 312 / 976 to 287 / 569 ms, one run each; other changes to routing and the transport landed in between.
+
 The spare bridge costs a third more v2 writes for a single announce, so only calls of up to 16 ids have it. The early replacement adds nothing at this p99, but it handles two silent bridges, bulk batches and bridged reads. Three bridges must still confirm.
 
 ## One write and two checks

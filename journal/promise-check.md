@@ -49,7 +49,7 @@ The first run on `15db5d2` had the same workload, and shared its cores and disk 
 
 Renewals failed for longer than the lifetime, so 1,029 lookups got `NOT_FOUND` for ids that were still provided. None came before a confirmed expiry or the status's earliest expiry, and for 1,010 the provider's last status was "at risk". The run never reached serve-both again. The table is from its unchanged repeat; a rehearsal at `2fbafdc` passed too.
 
-At the end the network alone filled its 8 cores, and an fsync on the machine took 1.2 s, against 1 ms once the network was killed. In 5 s profiles of three servers, `leaseReader.findLease` had 7 to 39% of the CPU and `computeDigest` 22 to 25%. One likely loop, not proven and not fixed: the lease cache admits no row of a provider while one of its writes awaits an fsync, so slow fsyncs make reads decode fragmented leases again. The workload also reaches 8 cores during a step back in a healthy run, so it has no headroom.
+At the end the network alone filled its 8 cores, and an fsync on the machine took 1.2 s, against 1 ms once the network was killed. In 5 s profiles of three servers, `leaseReader.findLease` had 7 to 39% of the CPU and `computeDigest` 22 to 25%. One likely loop, not proven, and since removed (`store-layout.md`): the lease cache admitted no row of a provider while one of its writes awaited an fsync, so slow fsyncs made reads decode fragmented leases again. The workload also reaches 8 cores during a step back in a healthy run, so it has no headroom.
 
 ## Not tested
 

@@ -88,3 +88,9 @@ The smaller caches made a random fill and a scan of small providers slower, and 
 ## Fresh providers first
 
 An index by expiry would make every renewal rewrite entries. Paging by expiry is also unsafe: a claim that is renewed between two pages moves ahead of the cursor and is missed. So only the first page is ranked, from memory, and the others are complete and in order of id.
+
+## Lease rows during a slow fsync
+
+The cache admitted no row of a provider, or of the others in its stripe, while one of their writes awaited its fsync. Each read then decoded its rows again, which took 7 to 39% of the CPU in one overloaded run.
+
+Such a row now stays in the cache, marked as not current. A transaction seeks the row in its own snapshot, and uses the decoded one if the hashes of the encodings are equal. That needs no new argument about which snapshot may see which lease, as keeping the old rows until the fsync ends would. For a row of one lease with 128 ranges, `BenchmarkFindLeaseWhileAWriteIsPending` went from 7.1 to 1.4 µs. I did not repeat the overloaded run.
