@@ -73,3 +73,27 @@ func TestCachedSummariesFollowEveryChange(t *testing.T) {
 		requireSummary(t, records, keyspace.FullSet(), record.Range{}, cutoff, scan(record.Range{}, cutoff))
 	}
 }
+
+// No summary is read between the write of an entry, its expiry, and a new lease for its serial.
+func TestSummariesOmitAnEntryThatExpiredBeforeTheyAddedIt(t *testing.T) {
+	for name, isWrittenAgain := range map[string]bool{"lease only": false, "entry and lease": true} {
+		t.Run(name, func(t *testing.T) {
+			const cutoff = 20
+			records, provider := memory.NewRecords(store.Quota{}), storetest.NewPeerID(0)
+			put := func(batch []record.Record, leases ...*record.Lease) {
+				_, err := records.Put(provider, batch, leases)
+				storetest.RequireNoError(t, err)
+			}
+			put(storetest.NewRecords(v2.Scheme{}, storetest.NewLease(provider, 1, 5, 100)))
+			requireSummary(t, records, keyspace.FullSet(), record.Range{}, 0, storetest.ScanAll(t, records, 0))
+			put(storetest.NewRecords(v2.Scheme{}, storetest.NewLease(provider, 6, 6, cutoff)))
+			storetest.RequireNoError(t, records.Expire(cutoff))
+			if renewed := storetest.NewLease(provider, 6, 6, 100); isWrittenAgain {
+				put(storetest.NewRecords(v2.Scheme{}, renewed))
+			} else {
+				put(nil, renewed)
+			}
+			requireSummary(t, records, keyspace.FullSet(), record.Range{}, cutoff, storetest.ScanAll(t, records, cutoff))
+		})
+	}
+}

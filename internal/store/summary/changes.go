@@ -69,16 +69,21 @@ func (l *changeLog) setAdditions(change *Change, ids []record.ID) {
 	l.additionCount += len(ids)
 }
 
+func (l *changeLog) hasRemoval() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.ContainsFunc(l.changes, (*Change).isRemoval)
+}
+
 // takeChanges returns copies of all changes, and removes the finished ones.
 func (l *changeLog) takeChanges() (changes []Change) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	// A removal may take an entry whose write has yet to finish.
+	// A removal may have taken a new entry, which a later lease or write then covers again.
 	hasRemoval := slices.ContainsFunc(l.changes, (*Change).isRemoval)
 	l.additionCount = 0
 	for _, change := range l.changes {
-		if !change.isFinished {
-			change.isUncertain = change.isUncertain || hasRemoval
+		if change.isUncertain = change.isUncertain || hasRemoval; !change.isFinished {
 			l.additionCount += len(change.additions)
 		}
 		changes = append(changes, *change)

@@ -121,9 +121,19 @@ func (x *Index) applyRenewals(provider identity.PeerID, leases []*record.Lease) 
 		}
 		return true
 	})
-	return cmp.Or(err, x.source.ReadExpiries(cached, func(index int, expiry int64) {
+	return cmp.Or(err, x.readExpiries(cached, func(index int, expiry int64) {
 		x.tree.replaceItem(record.NewItem(&cached[index], expiry))
 	}))
+}
+
+// readExpiries is Source.ReadExpiries, which reads only leases. If a removal has
+// begun, the entries may be gone, so it invalidates their leaves afterwards.
+func (x *Index) readExpiries(ids []record.ID, visit func(index int, expiry int64)) error {
+	err := x.source.ReadExpiries(ids, visit)
+	if x.log.hasRemoval() {
+		x.tree.invalidateIDs(ids)
+	}
+	return err
 }
 
 func (x *Index) applyAdditions(change *Change) (err error) {
@@ -131,7 +141,7 @@ func (x *Index) applyAdditions(change *Change) (err error) {
 	switch {
 	case len(ids) == 0 || needsScan:
 	case change.isFinished:
-		return x.source.ReadExpiries(ids, func(index int, expiry int64) {
+		return x.readExpiries(ids, func(index int, expiry int64) {
 			if !change.isScanned[index] {
 				x.tree.addItem(record.NewItem(&ids[index], expiry))
 			}
@@ -143,8 +153,8 @@ func (x *Index) applyAdditions(change *Change) (err error) {
 			return false
 		})
 	}
-	for i := 0; needsScan && i < len(ids); i++ {
-		x.tree.invalidatePosition(getWord(ids[i][:]))
+	if needsScan {
+		x.tree.invalidateIDs(ids)
 	}
 	return err
 }

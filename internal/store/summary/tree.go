@@ -195,6 +195,12 @@ func (t *tree) invalidate(n *node) {
 
 func (t *tree) invalidatePosition(position uint64) { t.dropLeafItems(t.invalidateSummaries(position)) }
 
+func (t *tree) invalidateIDs(ids []record.ID) {
+	for i := range ids {
+		t.invalidatePosition(getWord(ids[i][:]))
+	}
+}
+
 // invalidateSummaries invalidates the nodes of position, and returns its leaf, which keeps its items.
 func (t *tree) invalidateSummaries(position uint64) *node {
 	for n, depth := &t.root, 0; ; depth += childBitCount {
