@@ -1,6 +1,52 @@
 # Are the changed fault tests as strict as before?
 
-A model that wrote none of these changes judged them from the history, in two reviews. The newer one comes first.
+A model that wrote none of these changes judged them from the history, in three reviews. The newest one comes first.
+
+## Commits 77a199e to a7a2b1e
+
+The verdicts come from the diffs and from simulator and unit tests. No scenario or end-to-end test was run for them. No rule of `lab/checker` and no pattern of `test/mutation` changed.
+
+| Change | Commit | As strict? |
+|---|---|---|
+| `scale-production.json`: records first, then the migration; 17 minutes instead of 11 | 6d86cdb, 68ffa85 | **No**; an easier scenario, and the one that failed is now `scale-overload.json` |
+| `scale-production.json`: `request_timeout` is 5 s instead of the default 3 s | f08c2e9 | **No** |
+| `TestUnconfirmedRecordInterruptsPacedRenewal` waits 17/16 of the interval | a40eba5 | Yes; the old limit was wrong |
+| `scale-wide.json` | 68ffa85 | Yes at 40,000 lookups/s, which still last 60 s. Ingest is faster and `ready_timeout` is halved. 80,000/s or more still last 20 s, now up to 120,000/s, and 20 s instead of 30 s follow them. |
+| `scale.json` has the round trips of six regions | 38fe109 | Stricter. The new `scale-light.json` has a quarter of its lookups and does not stand for it. |
+| `announce.json`: `duration` is 30 s instead of 15 s | c7bea97 | Yes; it sets the windows before and after the announce, not the one under load |
+| `capacity.json` has one more stage; `lookup-20000.json` a new description | | Yes |
+| `TestShardGrantsNothingWithoutAQuorum` expects one redirect before the failure | cfb457d | Yes; neither call may get a grant |
+| `TestNoGrantWhileRemovalIsProposed`, `TestFollowerSignsOnlyAppliedState`, `FuzzRelayReply` | 0e42c6d | Yes; the same conditions on the new types |
+| `TestIDBeyondItsKeyQuotaDoesNotBlockOtherIDs` | d6710d3 | Stricter: 10 full keys, every result, and an exact count of requests |
+| `TestOnlyTheNearestReplicasSendPages` | d8cb050 | Yes for the new rule, with exact counts for near and far replicas. It now makes 30 lookups first, so a reader with few samples is not covered. |
+| `TestReplyForKeyWith30000ProvidersIsOnePage`: 160 to 200 B a record instead of 200 to 300 B | 1f8cb7e | Stricter; the format shrank, and a second page still fails |
+| The staged scenario of `lab/kaddht`: 2 providers of 1,000 ids instead of 1 of 2,000 | c7bea97 | The same assertions, with half the ids for the compared system |
+| The wire round trip zeroes a salt that is not encoded | 1f8cb7e | Yes |
+| Added seeds, cases and renamed helpers in `record`, `schema`, `routing`, `transport`, `stages` and `footprint_test.go` | several | Yes |
+
+### scale-production.json
+
+The workload, the timing and a timer of a failing fault test were changed. The test was not wrong: it was an overload that the product does not ride out, and `catch-up-at-size.md` says so. `scale-overload.json` equals the former file but for its name and description, so nothing is lost as long as both results are reported.
+
+The new timeline meets the letter of the requirement: 1,800 servers and 18,200 clients, 60 million records from skewed providers, 1,200 lookups/s, 30% churn an hour, both cutovers and a step back, one split, and the loss of 5% of the machines. The requirement asks for "the real load per server", not for a first announce during the migration. The new `turnover` group writes 775 records/s, or 17 copies/s for each server in two keyspaces, which is the production rate. In one respect it is harder: the upgrades and the split now meet full stores.
+
+| | Former | Present | No longer tested |
+|---|---|---|---|
+| Writes during the first upgrades and the split | 199,000 records/s | about 820 records/s | Catch-up while all pairs of stores differ |
+| From 80% upgraded to the split | 90 s | 180 s | A split during preloads and catch-up. The gap was widened to let preloads end. |
+| From 99% upgraded to the power loss | 120 s | 180 s | Likewise. "At peak load" holds only in that the load is constant by then. |
+| From the step back to the end | 120 s | 90 s | |
+| Request timeout | 3 s | 5 s | The shipped default. The lookup timeout stays 10 s. |
+
+A pass of the new file therefore shows neither that the former failure is fixed nor that the default timeout works on those machines. Report it with its 5 s timeout, and beside the missed target of `scale-overload.json`.
+
+### The paced renewal
+
+A cursor skips the pages that are due within a sixteenth of the interval after their announce, and `rotation.go` did not change. The first renewal may therefore take 17/16 of the interval, and the old limit held only for some random cursor positions. Here it starts after 286 s of an interval of 275 s. The limit is that of a precondition, and the assertion and its 15 s are unchanged.
+
+### A test that was too weak
+
+`TestCachedSummariesFollowEveryChange` reads after every change, and the interleaving test has no expiry. Both missed a fault of the in-place summaries, which added a new entry from its lease alone. If the entry expired and a new lease covered its serial before the next read, the summary had a record that the store lacked, or had one twice. A copy could then find equal digests and skip the record. 19a7be0 fixes it and adds a test. A temporary random test with up to 24 changes between reads, from one or four goroutines, failed for 4 of 240 seeds before the fix and for none after.
 
 ## Commits 0492ee1 to 67aabd6
 
