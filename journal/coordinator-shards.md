@@ -18,7 +18,7 @@ What went wrong on the way:
 - Two followers that fail together cost some servers two timeouts, which is nearly a lease. So the loss of a shard holds expiries, as an election does.
 - The replay's own servers were the first bottleneck, because every join makes 30 of them verify a view. A worker now runs neighbours, which share the verification.
 
-## Replays so far
+## First replays
 
 | Servers, load factor | Cores | Result |
 |---|---|---|
@@ -27,4 +27,44 @@ What went wrong on the way:
 | 60,000, 1; joint renewals | 12 | Collapsed at 18,000 members, 13 s into the joins |
 | The same, with the servers at a lower priority | 20 and 16, shared with other work | Stalled at 13,000 to 28,000 |
 
-In the stalled runs no relayed batch failed, the kernel dropped no packet, the leader stayed, and no coordinator used more than 1.1 cores. The workers stopped reporting, so they were probably starved, but that is not shown. Repeat it on an idle machine first. Two things to try then: send only a view's id and certificate from the leader to a shard, since views are most of a batch during joins; and make a server poll less often while its join waits for an epoch, which was a fifth of the workers' CPU.
+In the stalled runs no relayed batch failed, the kernel dropped no packet, the leader stayed, and no coordinator used more than 1.1 cores. We guessed that the replayed servers were starved.
+
+## Reaching 60,000
+
+That guess was wrong, or at most half of it. A replayed server now only sends renewals, with the product's schedule and failover, and verifies no view. 60,000 of them take 6 cores. The coordinators still collapsed, also on an idle machine.
+
+Every row is `--servers 60000 --load-factor 3`, with the joins spread over a minute at that load too. A lease ends at an age of 10 s.
+
+| Commit | Change | Machine | Result |
+|---|---|---|---|
+| 3fe4b49 | Cheap replayed servers | 32 idle cores, 3 runs | First lapse at 20,500, 25,000 and 29,200 members |
+| 0e42c6d | Shards build and certify views; the leader answers a batch at once | 16 shared cores | First lapse at 48,600; all had joined later |
+| 08e05f6 | No polls while a renewal waits; the leader signs last; less garbage collection | 16 shared cores | Passed; the slowest renewal after the crash took 8.8 s |
+| 5a635a4 | A shard redirects past a silent leader | 32 idle cores, 3 runs | Two passed with an oldest lease of 9.1 and 8.7 s. **One lapsed 14 leases** after the crash, while the host withheld 150 CPU seconds |
+| 40e6bf9 | Servers stay at their shard through an election | 16 shared cores | Passed; 8.5 s |
+| 5d2e65a | Failover to the last coordinator that answered, then among the shards | 16 shared cores | Passed; 7.2 s |
+BENCHROW
+The changes within one row were not timed apart.
+
+- **Views.** During the joins nearly every grant has a view of 1.7 kB. The leader encoded each, and the shard decoded and encoded it again. A decision now names the view. That is as safe as before: the leader fixes the grant's content after its confirmation, others sign only what they have applied, and the time until the reply is like a delay in the network.
+- **Batches.** The leader held a batch for 150 ms if any join in it waited for an epoch. With churn, that was most batches.
+- **Polls.** The transport polls after 50 ms and then doubles. A renewal that took 400 ms cost four round trips, so delay made load. A renewal now allows a sixth of its timeout for the leader. Applying that to handshakes too was a mistake, since a busy shard drops those.
+- **The crash.** An election takes up to 2.4 s, and a shard held a renewal for 2.25 s. Then it sent the server on, and the handshakes of all those servers met the new leader. Some timed out, and the next coordinator in the file was the crashed one: 0.9 + 2.25 + 3 + 3 s. A first fix had the shard redirect past the silent leader (33c6575). It did not cover timeouts, so grants now list the shards.
+
+The changed order of random draws made the random-fault test refuse a healthy server in two seeds: one lost dial-back was enough. A second query now follows the first, and a leader confirms itself before it refuses.
+
+## The ceiling, and why there is still one log
+
+At 5d2e65a, one run each on 16 shared cores, all with 60,000 servers:
+
+| Load factor | Grants/s | Cores per shard; leader | After the crash, with 3 shards |
+|---|---|---|---|
+| 1 | 41,000 | 0.4; 0.4 | 0.7 cores per shard, oldest lease 5.0 s |
+| 3 | 123,000 | 0.9; 0.7 | 1.3 cores, 7.2 s |
+| 5, joins over 2 min | 206,000, at a mean delay of 163 ms | 1.2; 1.0 | Saturated at about 130,000 grants/s on 1.6 cores each; 14 lapses |
+
+One leader decided 206,000 leases a second, five times the need, and the log had one entry a second. What gave way was the shards, at about 45,000 grants a second each, while the leader used 0.9 cores. Their time goes to the servers' packets, which a Raft group per prefix would have to handle too. So one log stays. More coordinators, or a second socket and loop per shard, should raise the ceiling; neither was measured. The leader's own ceiling was not reached. By a profile it spends about 3.7 µs of its loop on a grant, which would put it near 250,000 a second.
+
+## Members that become unreachable
+
+A server's health check bypasses its socket, and coordinators dialled it only when it joined. A member whose inbound port closed later renewed for ever, and counted against its quorums. Dialling every member regularly would add idle traffic. Instead a server that has had no request for 6 probe intervals says so in its renewal, and gets the lease only after a dial-back.

@@ -1,0 +1,27 @@
+# 20,000 peers on one machine
+
+Problem: `scale.json` had never run. All runs are single ones on a 32-core AMD EPYC guest that other jobs shared, so the cores listed are an upper bound of what a run got.
+
+| Commit | Scenario | Cores | Result |
+|---|---|---|---|
+| 77a199e | `--scale 0.2`, no link delays | 16 | Passed. 5 cores while joining, 9 at the peak, 7 GB. Five times that is more than the machine has. |
+| 33c6575 | `--scale 0.5` | 16 | Ready at 76 s. Collapsed 15 s after the lookups and the upgrades began. |
+| 8966a8a | The same, with the port fix | 16 | Collapsed at the same moment. Restarts resumed after a minute, but the run did not recover. |
+| 2a8d514 | A quarter of the lookups, start within 1 min | about 17 | Collapsed 50 s into the start. |
+| 8d060ec | `scale-light.json`: that load, start within 2 min | 24 | Passed. Ready at 137 s; 33,309 lookups and 105,999 ids, all definite and right. 14 cores while joining, 18 at the peak, 27 GB. |
+
+The last run had its disks on tmpfs, because other jobs saturated the disk's fsync. `scale.json` itself has not run whole. Its load is four to five times the light one, and its start twice as fast, so it should need 35 to 40 cores.
+
+## One port for all nodes
+
+In the first collapse, 25% of the CPU time was in the kernel's `__udp4_lib_lookup`. Every node had its own loopback address but the same port. A packet to a bound address is found by a hash of both. A packet to a stopped node falls back to the list of all sockets on that port, 9,153 of them. Nodes now alternate among 2,048 ports, and the function left the profile.
+
+Wrong guess: that this caused the collapse. It only deepened it; the load exceeded the cores either way.
+
+## What the profiles show
+
+No function of the membership, the census or the fleet is above a few percent. The coordinators took 0.27 cores in all. A peer's start costs about 50 ms and 110 kB, mostly first contacts that fill its tables.
+
+Once the cores are exhausted, the overload sustains itself: retransmissions were 26% and 41% of all CPU time in the two profiles, and peers that had lost their contacts spent 7% on seeding.
+
+Two changes were made by reading, and were not timed. The engine's timers were a sorted slice with 20,000 elements, and are now a heap. A coordinator's worker had a quarter of the machine's cores, which is 2 threads on a dedicated machine of 8.
