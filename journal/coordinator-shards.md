@@ -43,7 +43,11 @@ Every row is `--servers 60000 --load-factor 3`, with the joins spread over a min
 | 5a635a4 | A shard redirects past a silent leader | 32 idle cores, 3 runs | Two passed with an oldest lease of 9.1 and 8.7 s. **One lapsed 14 leases** after the crash, while the host withheld 150 CPU seconds |
 | 40e6bf9 | Servers stay at their shard through an election | 16 shared cores | Passed; 8.5 s |
 | 5d2e65a | Failover to the last coordinator that answered, then among the shards | 16 shared cores | Passed; 7.2 s |
-BENCHROW
+| bc7de40 | No change of the coordinators | 16 shared cores, 2 runs | Passed; 5.4 and 5.5 s |
+| f08c2e9 | The same, alternated with 3fe4b49, which lapsed at 26,500 to 28,200 | 32 idle cores, 3 runs | All passed; 6.6, 7.2 and 7.1 s. At the end of the joins the oldest lease was 6.4, 6.7 and **9.6 s** |
+
+The thinnest margin is now the end of the joins, not the crash. There the shards send two views with most of 120,000 grants a second. Sending only a view's changes is the next thing to try.
+
 The changes within one row were not timed apart.
 
 - **Views.** During the joins nearly every grant has a view of 1.7 kB. The leader encoded each, and the shard decoded and encoded it again. A decision now names the view. That is as safe as before: the leader fixes the grant's content after its confirmation, others sign only what they have applied, and the time until the reply is like a delay in the network.

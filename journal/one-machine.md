@@ -9,8 +9,9 @@ Problem: `scale.json` had never run. All runs are single ones on a 32-core AMD E
 | 8966a8a | The same, with the port fix | 16 | Collapsed at the same moment. Restarts resumed after a minute, but the run did not recover. |
 | 2a8d514 | A quarter of the lookups, start within 1 min | about 17 | Collapsed 50 s into the start. |
 | 8d060ec | `scale-light.json`: that load, start within 2 min | 24 | Passed. Ready at 137 s; 33,309 lookups and 105,999 ids, all definite and right. 14 cores while joining, 18 at the peak, 27 GB. |
+| bc7de40 | `--scale 0.3` | 16 | Passed. Ready at 77 s; 58,021 lookups, all definite and right. 9 cores while joining, 13 at the peak, 11 GB. |
 
-The last run had its disks on tmpfs, because other jobs saturated the disk's fsync. `scale.json` itself has not run whole. Its load is four to five times the light one, and its start twice as fast, so it should need 35 to 40 cores.
+All but the first run had their disks on tmpfs, because other jobs saturated the disk's fsync. `scale.json` itself has not run whole. By the last row, it should need about 30 cores for its start and 42 at its peak.
 
 ## One port for all nodes
 
