@@ -33,7 +33,7 @@ With 30 servers and cause 1 removed, catch-up still does not finish in time.
 
 ## Attempts
 
-The changes are commits 871ca2c (summary reads) and d70bf25 (repeated requests). Both are reverted on main, because they came after the last promise check and the first changes when summaries are invalidated. Restore 871ca2c first, and review it.
+The changes are commits 871ca2c (summary reads) and d70bf25 (repeated requests). They were reverted until they could be reviewed, and restored as 051c48e and d0bc19f.
 
 | Code | Servers | Leases lost to the health query | `NOT_FOUND` after the split |
 |---|---|---|---|
@@ -50,10 +50,40 @@ The runs of B are judged from the logged `UNAVAILABLE` answers. Their histories 
 - **The lease's fsync waits behind ingest.** It took 40 to 180 ms on average.
 - **Pages are downloaded many times.** The store grew by at least 79% of the records that copies pulled in the runs of A and B, concurrent writes included.
 
-## Next
+## Second round
 
-1. Add a new entry's hash to its leaf in place, so that a write causes no scan. `reconciliation.md` lists what that needs.
-2. Size a copy's first timeout by the source's store, or let the source answer "busy" while its index is stale.
-3. Copy from one source first, and compare with the others afterwards.
-4. Give sessions a lane of their own, and keep the health query out of the read queue.
-5. Profile the run on 100 machines.
+The same scenario, now `scale-overload.json`, at `--scale 0.03`: 54 servers on 30 one-core machines, with a warm-up of 30 s, so the split lasts from 270 s to 295 s. Temporary code again counted requests and scans and took profiles. Each row adds to the one before and is one run, so differences of a fifth mean nothing. A window is 30 s, in which the machines leave the peers about 450 CPU seconds.
+
+| Change | What it did | What then led |
+|---|---|---|
+| The two restored commits | | Leaf scans, 131 to 148 s a window. A third of the requests were handoffs. |
+| New entries are added to summaries in place; a handoff probes first | Scans 96 s. Copies that timed out during the first upgrades fell from 730 to 95 a minute. | After the heal, 6,100 copies a minute started and 306 finished. 34,000 requests were refused as busy. |
+| Items stay cached while comparisons use them | Not measured alone; the machines stayed saturated. | |
+| About three long lists in flight; busy retries back off; a copy drops lost keys | No timeout worth counting before the split. | Healthy servers lost their leases for as long as the run lasted. |
+| The lab's servers get the product's second socket | Lost leases after the heal fell from dozens to 1 or 2. | Renewals caused scans of 95 million entries in 90 s. Half of all written records were duplicates. |
+| Renewals change cached items in place; one bridge writes and two check | Scans 48 to 56 s. | Lists: 280 to 600 MB a minute, to pull 1% of what they named. `NOT_FOUND` had not returned at the end, at 690 s. |
+| A server preloads before it joins | The same as without it in this scenario, but prefer-new came at 605 s instead of 221 s, since preloads could not keep up with the writes. | |
+| A source pulls from a copier whose lists show missing records | `NOT_FOUND` returned between 570 s and 630 s, after the bulk writes had ended. | |
+
+So the overload no longer sustains itself, but it lasts about five minutes beyond the split. While providers write at 260 times the production rate into saturated machines, every server misses some batches, all pairs of stores differ everywhere, and promise 1 makes a joiner compare with 18 of them. `scale-production.json` therefore announces first and migrates afterwards.
+
+### The lab had one socket
+
+`/proc/net/udp` showed 15,000 drops on a server's socket and none elsewhere. The product calls from a second socket precisely so that grants do not queue behind requests (`lanes.md`), but the lab passed in one shaped socket for both. Every earlier collapse in the lab had this handicap.
+
+### A regression of my own
+
+With the calmer timeline on 100 machines, no lookup failed outside the split, but a quarter of absent lookups stayed `UNAVAILABLE` after it. Logging each attempt showed a download queue with a load of 3 and 39 waiters, unchanged for a minute. I had made comparisons take a ticket, and a repair kept its ticket while it pushed. The pushes came from the small side of the split: there each server is a replica of three times its keys, and its sessions went on after the heal, with 700 MB in one window. Now a push releases the ticket, and such a repair ends when the lease returns.
+
+The same log showed that successors during a split are nearly empty sources, for which a returning server listed its whole store. It now pulls their few records instead.
+
+### Why preload
+
+A download takes one round trip for 512 records. I computed, and did not measure, that 660,000 records then take 150 to 260 s across regions. At 30% churn an hour, 1.7% of all replicas would be catching up, and 0.55% of all sets would have three such and no absence quorum, against a target of 0.1%. No benchmark showed this, because those with real round trips have small stores. Pipelining would shorten the download, but not on a busy core. A preload removes the dependence, needs no new safety rule, and makes the server share count working support. Its cost is that a wave of upgrades counts 70 to 130 s later on these machines, and that each joiner copies for the membership that it saw, which in a fast wave is up to twice its final keys.
+
+### Options that I did not build
+
+- **Compare only records older than the fence.** Expiry is the only age that both sides agree on, and renewals and clock tolerance blur it.
+- **All items in memory, always.** 42 MB of a budget of 100 MB, for a case that is rare in production.
+- **Defer catch-up during a suspected split.** It would save the copies of a short split, and delay recovery from a real mass crash.
+- **A sequence number in the database for exact in-place updates.** A failed write may prove durable after a reopen, so the index instead marks the additions that a scan has seen.

@@ -37,8 +37,8 @@ Repair first compares each key with two random neighbours, and with all only aft
 
 ## Still open
 
-- A write invalidates a leaf of up to 64 entries, and the next comparison scans it. With 50 servers taking 4,200 ids a second in bulk on 12 shared cores, while 20 of them upgraded and 5 failed, that was 26% of the CPU. Every announce was confirmed, but `NOT_FOUND` took 54 s to return. Adding a new entry's hash in place would remove it. That needs readers to wait for unfinished writes, and a leaf to know whether it was loaded before one.
+`catch-up-at-size.md` continues with full stores.
+
 - Upkeep in `upkeep.json` is 348 B/s per server, against a goal of 200, in one run on a busy machine at 61673f4. Repair is 1.5 B/s of payload on top of that. I did not measure the renewals' share; one renewal of about 200 B every 2.9 s would be 70 B/s.
-- A copy goes on after the server has lost its keys to a later view.
 - Each lease renewal still has one fsync per keyspace. Skipping it for an unchanged store would delay the detection of a full disk, and gains nothing at 17 writes a second.
 - `shrink.go` keeps its own loop. It counts members instead of covering epochs, so it shares only the session with catch-up.

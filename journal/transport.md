@@ -91,3 +91,9 @@ These are reasoned, not measured.
 ## Wrong guess: the burst is bound by the handshake worker
 
 In the first version, 10,000 simultaneous authenticated first contacts took 3.52, 3.38 and 3.43 s with one handshake worker (busy). Eight queues gave 3.21, 2.79 and 2.87 s: far from 8 times faster. The server's socket dropped 4,300 to 9,700 of about 32,000 packets, and a call that loses three in a row waits 2.45 s in backoff. On the idle machine that version takes 1.0–1.1 s, and `e392c95` takes 1.2–1.3 s. The benchmark starts its calls from one goroutine, which now makes their key pairs; I did not confirm that this is the cause.
+
+## Retransmissions under overload
+
+On 2,000 servers across 12 machines, 8,000 lookups a second instead of 4,000 raised the traffic from 21 to 239 MB/s, and it took 30 s to fall again. On one machine, timeouts were 26 to 41% of the CPU of an overloaded network. With a round trip of 2 ms the first timeout is 23 ms, so a reply that takes a second has been asked for six times. A session's own estimate cannot help, since most sessions are first contacts.
+
+A budget of retransmissions, as in gRPC, was my first idea. A dead server would use it up, and recovery from ordinary loss would then be slow. The client instead keeps the mean time by which responses came after their timeouts, which loss and dead servers do not raise. `many-machines.md` has the next overload run; the change was not measured alone.
