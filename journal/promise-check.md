@@ -56,3 +56,77 @@ At the end the network alone filled its 8 cores, and an fsync on the machine too
 Real partitions, packet loss, power loss, clock skew, full disks, forged records, pacing, multihashes on the wire, address changes, `PUT /routing/v1/providers`, address records, more than two regions and production timers. The API does not show whether a renewal went by digest, audit or bridge, only that the record stayed alive.
 
 A `provide --from-file` whose peer is killed exits with code 1, not 4; the manual allows either reading.
+
+# Second check, at `98568dc`
+
+Another model that wrote none of Wayfern extended the first check's scripts to preloading, checked bridge writes, label reads, short digests, repeated lookups and signed provide calls. Each run was made once, with up to six networks at a time on one 32-core machine. The main run had its data on disk, and the others in tmpfs.
+
+No run lost a record, returned a wrong provider, or had a `NOT_FOUND` before a confirmed expiry. There are two findings.
+
+## Findings
+
+**A replayed provide call can undo a concurrent withdrawal.** `http-api.md` says that a replayed call changes nothing. In 300 trials an id was withdrawn amid 9 to 16 replays of its call. In 150 of them a second withdrawal followed: the first always answered `{"withdrawn": 1}`, but 16 ids were provided again. Of the other 150 ids, 18 were still found after a whole lifetime. From the code, `acceptProvideCall` calls `Provide` after `provideOrder.admit` has released its mutex, so a withdrawal can run between the two. A replay sent after the withdrawal has answered is refused.
+
+**A repeated lookup is an exception to promise 1.** A second provider on exactly 3 holders is stored by that promise's definition, although its announce is `UNCONFIRMED`. Repeated lookups were `FOUND` without it in 590 of 8,973 cases, for 185 of 200 ids, and at most 0.96 s after its announce began. A reader's first lookup always had it, and a provider reported `STORED` was never omitted. `guarantees.md` describes this correctly under promise 2, but promise 1 says without exception that every reader can find the record, and the README's limits omit it.
+
+## Main run
+
+The faults were those of the first check, and 7 servers were added, 4 in serve-both and 3 in new-only. The network grew from 48 to 55 servers and ran for 341 s with a record lifetime of 40 s. In each sample, stores had 12,685 to 37,711 entries in a keyspace, and the logs show 44 preloads on 34 servers. The steps came at an adoption of 77%, 96%, 79% and 64%.
+
+The load was 200 open-loop lookups/s, 9 single announces/s and five lists of 1,500 to 40,000 ids, three of them interrupted by a kill. Each second also had one batch of 17 to 150 ids, mostly from an old provider, and 4 ids that a second provider announced amid repeated lookups. 80% of the batches were withdrawn at once, so that no renewal could hide an incomplete write. There were 86,135 ids and 109,690 lookups. Of those, 416 were `UNAVAILABLE`, and 706 failed because their reader was down.
+
+| Promise | Checks | Failed |
+|---|---|---|
+| 1: `STORED` has 15 holders; in each required keyspace | 29,051; 1,722 | 0 |
+| 1, 5: no `NOT_FOUND` before the confirmed expiry; in a list's first lifetime | 35,451; 3,272 | 0 |
+| 1: the same for an old provider's batches; for a new reader around new-only | 11,741; 1,025 | 0 |
+| 1: found right after `STORED`; amid loops of lookups | 11,221; 1,835 | 0 |
+| 1: a repeated lookup lists both `STORED` providers; no other | 3,864; 6,590 | 0 |
+| Renewed for up to 8 lifetimes: new provider; old; upgraded and downgraded | 6,559; 5,366; 7,109 | 0 |
+| No lapse before the status's earliest expiry | 30,001 | 0 |
+| Saved ids are announced after the provider is killed | 2,342 | 0 |
+| 2: right provider and address; unexpired; absent content is not found | 71,086; 55,635; 14,283 | 0 |
+| A withdrawn id is not extended; has lapsed after one lifetime | 20,172; 9,395 | 0 |
+| A withdrawn id is found until the status's expiry; until one seen by that reader version under that policy | 8,234; 10,267 | 0 |
+| A withdrawn id is found until the latest expiry that any reader saw, which the manual no longer promises | 17,613 | 37 |
+| 3: one phase for each step; the policy sequence never decreases | 4; 641 | 0 |
+| 3: stored in new-only, found by an old reader after the step back; withdrawn before the step | 135; 282 | 0 |
+| 4: an old reader is not served in new-only; not refused otherwise; a new one never | 3,152; 44,686; 57,621 | 0 |
+| 6: no multihash in v2 stores or logs (the v1 stores had 240 matches) | 24 ids | 0 |
+| Status codes; `Cache-Control`; exit codes of `find` | 85,435; 22,681; 868 | 0 |
+| 99.9% outside faults and the 5 s after each: lookups; announce calls | 50,482; 2,650 | 0 |
+
+The first check's collapse and its 103 late failures did not recur. This run had 32 cores instead of 8, so it does not show that their causes are gone.
+
+## Targeted runs
+
+Each had 20 servers. In two, one for each keyspace, `max_entries` filled first 5 and then 17 stores of 3,400 entries or more. That kept later records on exactly 15 or 3 holders, despite repair. A first lookup of a stored id sent 20 packets in v1 and 40 in new-only, and a repeated one 7 and 26, so the repeated path did run.
+
+| Case | Checks | Failed |
+|---|---|---|
+| A second provider on 15 holders is listed: repeated lookups; a reader's first | 10,377; 200 | 0 |
+| A second provider on 3 holders is listed: repeated lookups; a reader's first | 8,973; 200 | **590**; 0 |
+| Label reads: the only provider, on 3 holders, is found | 1,800 | 0 |
+| 300 pairs of ids with equal labels and 12 equal leading bits: each has its own provider or none; other absent ids | 1,200; 2,000 | 0 |
+| An old provider's bridged batch is `STORED` with 20 or 15 stores that grew by its size, and `UNCONFIRMED` with 3; it is found | 400 ids; 800 | 0 |
+| Bridged batches of 3,000 ids, with 5 servers killed (during the call in 3 of 6): all `STORED`, and each of the 15 other stores grew by 3,000; found | 6; 1,200 | 0 |
+| All 20 servers replaced in four rounds, 5 killed during each round's preloads, no record renewed: found meanwhile; every id afterwards, by an old and a new reader | 10,885; 48,644 | 0 |
+| 18 stale or wiped holders, the other two paused: no `NOT_FOUND`; found afterwards | 1,200; 800 | 0 |
+| Provide calls to an old and a new peer: replays after a newer call, a withdrawal and a kill; another peer; a changed, old or future `Timestamp` | 38 | 0 |
+| An id withdrawn amid replays stays withdrawn | 300 | **34** |
+
+## Controls
+
+With 2% of the main run's record corrupted, 35 of the 37 checks reported failures. Of the other two, one judges phases, which were not corrupted, and one has 135 cases; its variant for withdrawn ids did fail.
+
+A build with three mechanisms removed ran the v1 quota run and the replays:
+
+| Removed | Failures reported |
+|---|---|
+| Fetching a page whose label is listed | 769 of 900 lookups of a record on 3 holders, and 65 of 200 on 15, were `NOT_FOUND` |
+| Waiting for F+1 answers in a repeated lookup | 447 of 5,659 omitted a `STORED` provider |
+| Ordering provide calls | 14 of the 38 checks; 148 of 150 withdrawn ids were still found |
+
+## Not tested
+
+Promise 7, real partitions, packet loss, power loss, clock skew, full disks, forged records, a lying bridge, multihashes on the wire, address records, the hot-key cache, a joining server that is killed during its preload, more than two regions and production timers. The API does not show whether a bridge wrote or checked a batch, only the resulting copies. No collision of a digest's salted hash was forced.
