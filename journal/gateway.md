@@ -62,3 +62,9 @@ That handler takes 0.19 to 0.30 ms at the median and 0.4 to 2.6 ms at p99, depen
 ## A contended host
 
 The repeat at `d2b0f0b`, with 10 s a rate, met a host that kept the virtual CPUs waiting for 79 to 142 s in each run, against 2 to 26 s before. At 10,000/s, 17 to 25% failed, and 43 to 48% at `77a199e`. At 5,000/s the p99 was 16 to 122 ms, against 0.3 to 2.5 s. The gateway's CPU time per lookup was 1.3 to 1.4 ms against 1.7 to 1.9. These runs do not show whether `d2b0f0b` holds 10,000/s on a quiet host, nor whether `d8cb050` holds it for longer than 5 s.
+
+## The repeated lookup was removed
+
+`d8cb050` let a lookup end after F+1 answers if they had every lease that an absence quorum had listed within the last second (`internal/lookup/recent.go`, still present at `74a291b`). It cut the benchmark's packets from 21.0 to about 17 a lookup, and the figures above for `d8cb050` and `d2b0f0b` include it. Its share of the CPU time and latency was not measured by itself.
+
+The [independent check](promise-check.md#targeted-runs) found that 590 of 8,973 repeated lookups omitted a second provider that was on exactly 3 holders, for up to 1 s after its announce. Promise 1 says that every reader can find such a record, and a default setting may not make an exception to it. So every lookup below its limit asks all replicas again.

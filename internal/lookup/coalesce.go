@@ -81,7 +81,6 @@ func (b *batch) start() {
 	f := b.finder
 	timeout := b.key.timeout - min(f.Router.Uptime()-b.createTime, b.key.timeout/spacingDivisor)
 	b.lookup = f.newLookup([]byte(b.key.multihash), Options{Timeout: timeout, Limit: b.key.limit, OnProvider: b.emit}, f.Router.Directory.GetPolicy)
-	b.lookup.recentLeases = b.lookup.findRecent()
 	b.lookup.done = func(result Result, _ []record.Record) { b.handleResult(result) }
 	b.stop = b.lookup.start()
 }
@@ -106,7 +105,6 @@ func (b *batch) emit(provider Provider) {
 // need also ends the other batches of the key: no later answer could add to it.
 func (b *batch) handleResult(result Result) {
 	ended, router := []*batch{b}, b.finder.Router
-	b.lookup.addRecent()
 	if len(result.Providers) >= b.key.limit && router.Uptime()-b.lookup.startTime <= router.GetHedgeDelay() {
 		b.finder.addHot(hotKey{b.key.multihash, b.key.limit}, result.Providers, b.lookup.startTime)
 		for _, other := range b.finder.batches[b.key] {

@@ -62,7 +62,6 @@ type Finder struct {
 	// batches has the running and waiting lookups of each key, oldest first.
 	batches    map[batchKey][]*batch
 	hot        *simplelru.LRU[hotKey, hotEntry]
-	recent     *simplelru.LRU[string, recentEntry]
 	signatures signatureCache
 	// interval is the smoothed time between lookups, of which the last began at lastStartTime.
 	interval, lastStartTime time.Duration
@@ -109,8 +108,6 @@ type lookup struct {
 
 	searches  [keyspace.MaxVersion + 1]search
 	collector *collector
-	// recentLeases, unless nil, are those of a recent exhaustive lookup of the key.
-	recentLeases []leaseID
 	// pages has the pages received so far, which digests can name.
 	pages        knownPages
 	hasReply     bool
@@ -293,7 +290,7 @@ func (l *lookup) evaluate() {
 			l.finish(VersionRefused)
 		}
 	case l.hasProvider():
-		if isLate || len(records) >= l.options.Limit || l.isProven(proofExhaustive) || (isHedged || l.hasRecentLeases()) && l.isProven(proofAdequate) {
+		if isLate || len(records) >= l.options.Limit || l.isProven(proofExhaustive) || isHedged && l.isProven(proofAdequate) {
 			l.finish(Found)
 		}
 	case l.isProven(proofExhaustive) && l.isClockTrusted():

@@ -34,10 +34,9 @@ func (s *directSearch) advance() {
 		if !hasReplicaReply && (!isWide || !s.prefersDigests()) {
 			s.askNearest(isWide)
 		}
-		switch {
-		case isWide && (s.lookup.recentLeases == nil || !s.askAdequate()):
+		if isWide {
 			s.askReplicas()
-		case !isWide && s.canProve():
+		} else if s.canProve() {
 			s.timer.Schedule(s.lookup.startTime + firstReadDelay - s.router.Uptime())
 		}
 	}
@@ -113,20 +112,6 @@ func (s *directSearch) askNearest(isWide bool) {
 			s.read(state.endpoint, nil, false)
 		}
 	}
-}
-
-// askAdequate asks the nearest replicas until F+1 have answered or are about to. It
-// returns false if there is nothing to wait for.
-func (s *directSearch) askAdequate() bool {
-	_, answerCount := s.countReplicas()
-	waitingCount := s.reads.CountRivals(s.router, s.router.Network.RequestTimeout)
-	for _, state := range s.replicas {
-		if !state.wasRead && answerCount+waitingCount <= s.router.Network.FaultCount {
-			s.read(state.endpoint, nil, true)
-			waitingCount++
-		}
-	}
-	return waitingCount > 0
 }
 
 // askReplicas asks the replicas that have no current answer. While enough of them

@@ -40,45 +40,13 @@ func (n *network) expectProviderCount(reader *simulation.Node, content []byte, e
 	}
 }
 
-func TestRepeatedLookupAsksFewReplicasAndFindsEveryConfirmedProvider(t *testing.T) {
-	n, servers, reader := newRankedNetwork(t)
-	content, faultCount := n.newContents(1)[0], n.Config.FaultCount
-	n.plant(content, servers)
-	n.expectProviderCount(reader, content, 1, keyspace.ReplicaCount)
-	n.expectProviderCount(reader, content, 1, faultCount+1)
-	// A confirmed write can miss the F nearest replicas.
-	n.plant(content, servers[faultCount:])
-	n.expectProviderCount(reader, content, 2, keyspace.ReplicaCount)
-}
-
-func TestRepeatedLookupFindsAProviderOnThreeDistantHolders(t *testing.T) {
-	n, servers, reader := newRankedNetwork(t)
-	contents := n.newContents(2)
-	n.plant(contents[0], servers)
-	n.plant(contents[0], servers[10:13])
-	for range 2 {
-		n.expectProviderCount(reader, contents[0], 2, maxReadCount)
-	}
-
-	// Lookups that ask few replicas do not extend the time for which they may.
-	n.plant(contents[1], servers)
-	start := n.Elapsed()
-	n.expectProviderCount(reader, contents[1], 1, keyspace.ReplicaCount)
-	n.Run(start + 900*time.Millisecond - n.Elapsed())
-	n.expectProviderCount(reader, contents[1], 1, n.Config.FaultCount+1)
-	n.plant(contents[1], servers[10:13])
-	n.Run(start + 1001*time.Millisecond - n.Elapsed())
-	n.expectProviderCount(reader, contents[1], 2, maxReadCount)
-}
-
-func TestRepeatedLookupAsksAllReplicasOnceItsProviderHasExpired(t *testing.T) {
+func TestEveryLookupFindsANewProviderOnThreeDistantHolders(t *testing.T) {
 	n, servers, reader := newRankedNetwork(t)
 	content := n.newContents(1)[0]
-	n.plantUntil(content, servers, n.Now().Add(400*time.Millisecond))
+	n.plant(content, servers)
 	n.expectProviderCount(reader, content, 1, keyspace.ReplicaCount)
-	n.Run(400 * time.Millisecond)
 	n.plant(content, servers[10:13])
-	n.expectProviderCount(reader, content, 1, maxReadCount)
+	n.expectProviderCount(reader, content, 2, maxReadCount)
 }
 
 func TestPreferNewFetchesOldPagesOnlyAfterItHasNeededOne(t *testing.T) {
