@@ -130,3 +130,9 @@ A build with three mechanisms removed ran the v1 quota run and the replays:
 ## Not tested
 
 Promise 7, real partitions, packet loss, power loss, clock skew, full disks, forged records, a lying bridge, multihashes on the wire, address records, the hot-key cache, a joining server that is killed during its preload, more than two regions and production timers. The API does not show whether a bridge wrote or checked a batch, only the resulting copies. No collision of a digest's salted hash was forced.
+
+## Fixes
+
+The shortcut for repeated lookups [was removed](gateway.md#the-repeated-lookup-was-removed).
+
+A replayed call could undo a withdrawal because it reached the provider after its admission had released the mutex. It is now queued under that mutex, and waits for its results outside it. A withdrawal could also overtake a call in the announce queue, and now follows it.

@@ -101,7 +101,7 @@ func (p *Provider) Provide(multihashes [][]byte, timeout time.Duration, done fun
 		return
 	}
 	p.queue.waitingIDCount += len(multihashes)
-	p.queue.calls = append(p.queue.calls, call{multihashes, getTimeout(timeout), done})
+	p.queue.calls = append(p.queue.calls, call{multihashes: multihashes, timeout: getTimeout(timeout), done: done})
 	p.startWaitingCalls()
 }
 
@@ -113,8 +113,17 @@ func checkCallSize(count int) error {
 }
 
 // Withdraw leaves multihashes out of later leases, so that their records lapse.
-// done gets how many were in the catalog.
+// done gets how many were in the catalog. It takes effect after every earlier
+// Provide of one of multihashes, even if that call is still in the queue.
 func (p *Provider) Withdraw(multihashes [][]byte, done func(int, error)) {
+	if c := p.queue.findLastCall(multihashes); c != nil {
+		c.withdrawals = append(c.withdrawals, func() { p.removeItems(multihashes, done) })
+		return
+	}
+	p.removeItems(multihashes, done)
+}
+
+func (p *Provider) removeItems(multihashes [][]byte, done func(int, error)) {
 	removedCount := 0
 	p.editCatalog(func(*edit) (err error) {
 		if err = checkCallSize(len(multihashes)); err == nil {

@@ -2,6 +2,7 @@ package announce
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -22,6 +23,8 @@ type call struct {
 	multihashes [][]byte
 	timeout     time.Duration
 	done        func([]Result, error)
+	// withdrawals start the catalog edits that must follow the edit of this call.
+	withdrawals []func()
 }
 
 // queue holds the calls that wait for an announce to end. They are then
@@ -30,6 +33,25 @@ type queue struct {
 	calls                        []call
 	runningCount, runningIDCount int
 	waitingIDCount               int
+}
+
+// findLastCall returns the last waiting call that has one of multihashes, or nil.
+func (q *queue) findLastCall(multihashes [][]byte) *call {
+	if len(q.calls) == 0 {
+		return nil
+	}
+	var list multihashList
+	for _, multihash := range multihashes {
+		list.add(multihash)
+	}
+	for index, c := range slices.Backward(q.calls) {
+		for _, multihash := range c.multihashes {
+			if _, exists := list.indexes[string(multihash)]; exists {
+				return &q.calls[index]
+			}
+		}
+	}
+	return nil
 }
 
 // multihashList is distinct multihashes in order of arrival.
@@ -50,8 +72,11 @@ func (l *multihashList) add(multihash []byte) {
 func (p *Provider) startWaitingCalls() {
 	for q := &p.queue; q.runningCount < maxAnnounceCount && q.runningIDCount < maxRunningIDCount && len(q.calls) > 0; {
 		var list multihashList
+		var withdrawals []func()
 		count := 0
-		for ; count < len(q.calls) && q.calls[count].timeout == q.calls[0].timeout && len(list.items)+len(q.calls[count].multihashes) <= MaxCallSize; count++ {
+		// A call with withdrawals ends the batch, so that they do not undo later calls.
+		for ; len(withdrawals) == 0 && count < len(q.calls) && q.calls[count].timeout == q.calls[0].timeout && len(list.items)+len(q.calls[count].multihashes) <= MaxCallSize; count++ {
+			withdrawals = q.calls[count].withdrawals
 			q.waitingIDCount -= len(q.calls[count].multihashes)
 			for _, multihash := range q.calls[count].multihashes {
 				list.add(multihash)
@@ -61,6 +86,9 @@ func (p *Provider) startWaitingCalls() {
 		q.calls = append([]call(nil), q.calls[count:]...)
 		q.runningCount, q.runningIDCount = q.runningCount+1, q.runningIDCount+len(list.items)
 		p.announceCalls(calls, list)
+		for _, withdraw := range withdrawals {
+			withdraw()
+		}
 	}
 }
 

@@ -82,6 +82,11 @@ func (m *mockPeer) Provide(_ context.Context, multihashes [][]byte, _ time.Durat
 	return results, m.err
 }
 
+func (m *mockPeer) StartProvide(ctx context.Context, multihashes [][]byte) (func() ([]announce.Result, error), error) {
+	results, err := m.Provide(ctx, multihashes, 0)
+	return func() ([]announce.Result, error) { return results, err }, nil
+}
+
 // ProvideStream reports each multihash, and confirms all but the first.
 func (m *mockPeer) ProvideStream(_ context.Context, multihashes iter.Seq2[[]byte, error], _ time.Duration, onProgress func(announce.Progress)) (progress announce.Progress, _ error) {
 	m.writeCount.Add(1)

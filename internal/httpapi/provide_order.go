@@ -45,8 +45,10 @@ func (o *provideOrder) close() {
 
 // admit runs setAddresses if timestamp is the highest so far. An older call is
 // admitted without it, because a signer's concurrent calls arrive in any order.
+// Every admitted call runs startProvide before close can return, so startProvide
+// must not wait for the network.
 // The caller must have checked timestamp against maxProvideCallAge.
-func (o *provideOrder) admit(timestamp int64, setAddresses func() error) error {
+func (o *provideOrder) admit(timestamp int64, setAddresses, startProvide func() error) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.newestTimestamp-timestamp > 2*maxProvideCallAge.Milliseconds() {
@@ -56,12 +58,15 @@ func (o *provideOrder) admit(timestamp int64, setAddresses func() error) error {
 		return newError(http.StatusForbidden, "Timestamp is %d, expected more than %d, that of a call before the latest withdrawal or restart; sign the call again", timestamp, o.closedTimestamp)
 	}
 	if timestamp <= o.newestTimestamp {
-		return nil
+		return startProvide()
 	}
 	if o.newestTimestamp = timestamp; o.state != nil {
 		if err := o.state.SaveState(codec.Encode(o)); err != nil {
 			return fmt.Errorf("save the Timestamp of the provide call: %w", err)
 		}
 	}
-	return setAddresses()
+	if err := setAddresses(); err != nil {
+		return err
+	}
+	return startProvide()
 }

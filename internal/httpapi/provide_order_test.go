@@ -1,12 +1,15 @@
 package httpapi
 
 import (
+	"context"
 	"fmt"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/store"
@@ -49,6 +52,49 @@ func TestReplayedProvideCallUndoesNothing(t *testing.T) {
 	}
 	expectResult("replay after a withdrawal", third, http.StatusForbidden, 3)
 	expectResult("new call after a withdrawal", newProvideCallWithPort(0, 4), http.StatusOK, 4)
+}
+
+// blockingPeer has a catalog of one id. Its announces end after a withdrawal.
+type blockingPeer struct {
+	storingPeer
+	admitted, withdrawn chan struct{}
+	isProvided          atomic.Bool
+}
+
+func (p *blockingPeer) StartProvide(ctx context.Context, multihashes [][]byte) (func() ([]announce.Result, error), error) {
+	close(p.admitted)
+	select { // an unordered withdrawal runs during this delay
+	case <-p.withdrawn:
+	case <-time.After(200 * time.Millisecond):
+	}
+	p.isProvided.Store(true)
+	wait, err := p.storingPeer.StartProvide(ctx, multihashes)
+	return func() ([]announce.Result, error) {
+		select {
+		case <-p.withdrawn:
+			return wait()
+		case <-time.After(30 * time.Second):
+			return nil, context.DeadlineExceeded
+		}
+	}, err
+}
+
+func (p *blockingPeer) Withdraw(context.Context, [][]byte) (int, error) {
+	p.isProvided.Store(false)
+	close(p.withdrawn)
+	return 1, nil
+}
+
+func TestWithdrawalFollowsAnAdmittedCallWithoutWaitingForItsAnnounce(t *testing.T) {
+	peer := &blockingPeer{admitted: make(chan struct{}), withdrawn: make(chan struct{})}
+	handler := NewPeerServer(peer, peer.newConfig(config.RoleClient)).Handler
+	statusCodes := make(chan int)
+	go func() { statusCodes <- putProvideCall(handler, newProvideCallWithPort(0, 1)).Code }()
+	<-peer.admitted
+	response := serve(handler, newLocalRequest(http.MethodPost, withdrawPath, `{"cids":["`+testCID+`"]}`))
+	if statusCode := <-statusCodes; statusCode != http.StatusOK || response.Code != http.StatusOK || peer.isProvided.Load() {
+		t.Errorf("provide got %d, withdraw got %d and isProvided is %t, expected 200, 200 and false", statusCode, response.Code, peer.isProvided.Load())
+	}
 }
 
 func TestProvideCallIsAdmittedAfterTheClockIsSetBack(t *testing.T) {

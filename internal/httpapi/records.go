@@ -109,6 +109,8 @@ func (a *api) withdraw(r *http.Request) (any, error) {
 		return nil, err
 	}
 	a.provideOrder.close()
+	// A call that is first admitted during Withdraw may precede it in the catalog.
+	defer a.provideOrder.close()
 	withdrawnCount, err := a.peer.Withdraw(r.Context(), multihashes)
 	return withdrawResponse{Withdrawn: withdrawnCount}, err
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multibase"
 
+	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/contentid"
 	"github.com/wayfern/wayfern/internal/identity"
 )
@@ -75,14 +76,19 @@ func (a *api) acceptProvideCall(r *http.Request) (any, error) {
 	}
 	// A caller that disconnects must not consume the Timestamp without its addresses.
 	setAddresses := func() error { return a.peer.SetProviderAddresses(context.WithoutCancel(r.Context()), addresses) }
-	if err := a.provideOrder.admit(payload.Timestamp, setAddresses); err != nil {
-		return nil, err
-	}
 	// The record for the peer id itself is what GET /routing/v1/peers finds.
 	if !a.hasAddressRecord.Load() || len(multihashes) == 0 {
 		multihashes = append(multihashes, self.Multihash())
 	}
-	results, err := a.peer.Provide(r.Context(), multihashes, 0)
+	var waitForResults func() ([]announce.Result, error)
+	startProvide := func() (err error) {
+		waitForResults, err = a.peer.StartProvide(r.Context(), multihashes)
+		return err
+	}
+	if err := a.provideOrder.admit(payload.Timestamp, setAddresses, startProvide); err != nil {
+		return nil, err
+	}
+	results, err := waitForResults()
 	if err != nil {
 		return nil, err
 	}

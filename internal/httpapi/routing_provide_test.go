@@ -44,13 +44,13 @@ type storingPeer struct {
 	multihashCount int
 }
 
-func (p *storingPeer) Provide(_ context.Context, multihashes [][]byte, _ time.Duration) ([]announce.Result, error) {
+func (p *storingPeer) StartProvide(_ context.Context, multihashes [][]byte) (func() ([]announce.Result, error), error) {
 	p.multihashCount += len(multihashes)
 	results := make([]announce.Result, len(multihashes))
 	for i := range results {
 		results[i].IsStored, results[i].Expiry = true, time.Now().Add(time.Hour)
 	}
-	return results, nil
+	return func() ([]announce.Result, error) { return results, nil }, nil
 }
 
 func TestProvideCallAnnouncesContentAndTheAddressRecordOnce(t *testing.T) {

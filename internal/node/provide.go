@@ -36,6 +36,53 @@ func (n *Node) Provide(ctx context.Context, multihashes [][]byte, timeout time.D
 	return results, nil
 }
 
+// StartProvide is Provide with the default timeout, in two steps. It queues all
+// multihashes without waiting for the network, and any later Withdraw takes effect
+// after them. wait returns their results.
+func (n *Node) StartProvide(ctx context.Context, multihashes [][]byte) (wait func() ([]announce.Result, error), err error) {
+	if err := validateMultihashes(multihashes); err != nil {
+		return nil, err
+	}
+	// Only the loop accesses these variables until remainingCount is 0.
+	var (
+		results        = make([]announce.Result, len(multihashes))
+		remainingCount = len(multihashes)
+		firstErr       error
+		onResult       = func() {}
+	)
+	// Without cancellation, this cannot return before the loop has queued the calls.
+	_, err = evaluate(context.WithoutCancel(ctx), &n.process, func() (struct{}, error) {
+		for start := 0; start < len(multihashes); start += announce.MaxCallSize {
+			chunk := multihashes[start:min(start+announce.MaxCallSize, len(multihashes))]
+			n.peer.Provide(chunk, 0, func(chunkResults []announce.Result, err error) {
+				copy(results[start:], chunkResults)
+				remainingCount, firstErr = remainingCount-len(chunk), cmp.Or(firstErr, err)
+				onResult()
+			})
+		}
+		return struct{}{}, nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	return func() ([]announce.Result, error) {
+		completeResults, err := await(ctx, &n.process, func(done func([]announce.Result, error)) func() {
+			onResult = func() {
+				if remainingCount == 0 {
+					done(results, firstErr)
+				}
+			}
+			onResult()
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+		n.metrics.observeAnnounces(completeResults)
+		return completeResults, nil
+	}, nil
+}
+
 // Withdraw removes any number of multihashes from the catalog, and returns how
 // many were in it. Their records lapse at their last signed expiry.
 func (n *Node) Withdraw(ctx context.Context, multihashes [][]byte) (withdrawnCount int, err error) {
