@@ -65,3 +65,25 @@ The first runs of `lookup-crash.json` and of the pacing stage on 1,000 servers c
 ## The missing report of 20,000 servers
 
 The report follows the removal of the disks, 15 files and directories a node. Removing 1,220 nodes' directories took 3.9 s one after another on ext4, 1.5 s with 32 or 256 at a time, and 0.25 s on tmpfs. With other jobs on the disk, the shutdown of 1,200 nodes took 22 s. So 20,000 needed between 1 and 6 minutes, and the run was not stuck. Removal is now concurrent and has a progress line. The documented command uses tmpfs, at 160 kB a node.
+
+## The figures of 98568dc
+
+Each run was made once, in this order, and none was repeated. All exited with 0, without a wrong answer from Wayfern. "Steal" is the share of CPU time that the host withheld, from `vmstat` every 5 s. The runs of `lookup.json` are in `baseline.md`.
+
+| Run | Wall time | Result | Steal |
+|---|---|---|---|
+| `lookup-20000.json`, 64 processes, tmpfs | 490 s, ready at 431 s | First provider 67/191 ms, not found 330/569 ms; the simulator had 64/190 and 324/569 at 33b5674. A lookup added 14.9 kB, against 6.0 kB of messages there. | 1 to 10% under load |
+| `lab/gateway`, 10,000/s, three times | 45 s each | No failure; p99 42, 319 and 706 ms | up to 2, 6 and 9% |
+| `scale.json`, tmpfs | 264 s | Passed with 192,919 lookups, all answered. The 32 cores were saturated for a minute after the cutover, when the first provider's p99 was 1.5 to 2.2 s. | up to 9% while joining, then about 0 |
+| `announce.json`, stages `catalog`, `warm_up`, `first_announce`, `reannounce` and `churn` | 684 s | Below | Wayfern up to 3%; the peer 10 to 29% |
+| `upkeep.json` | 585 s | Below | up to 16% in Wayfern's loaded window |
+
+- **The third attempt at 20,000 real servers gave its report.** On tmpfs the shutdown took under 10 s.
+- **The speedup of the first million, 3.05, is overstated.** The peer took 116 s under steal, and 98 s in its earlier run, which gives 2.6.
+- **CPU a copy missed, at 1.72,** although Wayfern's fell from 28 to 23.3 µs. The peer's fell from 56.5 to 40.0 µs. Its baseline, which is subtracted and includes the readers' lookups, was 7.4 of its 14.3 busy cores; its renewal, the same work over a baseline of 3.3 cores, took 49.8 µs a copy. So the figure is about as uncertain as the miss.
+- **Lookups during the million missed, at 1.51:** a p99 of 88 ms before, 133 during and 91 after. Doubling the calm window did not remove the two values of the calm p99. They are probably the floor's steps, 85 and 140 ms; the stage reports no floor, and I did not trace it.
+- **Repair** fell from 1.64 to 1.30 times the moved bytes, and from 275 to 60 ms a record and day. Not separated by change.
+- **CPU per lookup in dense stores missed, at 5.0:** 9.9 ms, against 4.2 to 4.8 ms at 53e0291 and 5.65 ms at 13e2ee5. The lab used 2.5 cores in that window and the machine 3 to 7, so other jobs ran too. No run has yet excluded a regression.
+- **The peer's upkeep under load** was 1,351 B/s, against 782 and 792 before. Its idle window had 1,517 B/s and its idle clients 1,393 B/s, which probably include the end of their bootstrap, so neither is reported.
+- **The gateway's runs include the repeated lookup** that 3fc6845 removed (`gateway.md`). One run without it, at 5764979, had no failure and a p99 of 588 ms. The other runs were not repeated after that commit.
+- **Not run at this commit:** `capacity.json`, `flash-crowd.json`, `lookup-crash.json`, `small-providers.json`, the simulated networks, the other stages of `announce.json`, and `--plot`.
