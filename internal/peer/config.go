@@ -57,6 +57,8 @@ type KeyspaceStatus struct {
 	MemberCount int        `json:"member_count"`
 	IsLeased    bool       `json:"is_leased"`
 	IsSettled   bool       `json:"is_settled"`
+	// IsPreloading means that the server downloads records before it asks for a lease.
+	IsPreloading bool `json:"is_preloading,omitempty"`
 	// IsCaughtUp means that the server covers every epoch for all its keys.
 	IsCaughtUp bool `json:"is_caught_up"`
 	// RepairByteCount and RepairRecordCount are as in replication.Traffic.

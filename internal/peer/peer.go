@@ -160,6 +160,7 @@ func (p *Peer) GetStatus() Status {
 		if holder := p.holders[version]; holder != nil {
 			member := holder.Member
 			space.EntryCount, space.IsLeased, space.IsSettled, space.IsCaughtUp = holder.Records.GetCount(), member.IsLeased(), member.IsSettled(), member.IsCaughtUp()
+			space.IsPreloading = holder.IsPreloading()
 			space.RepairByteCount, space.RepairRecordCount = holder.GetTraffic().ByteCount, holder.GetTraffic().RecordCount
 			if v := member.GetView(); v != nil {
 				space.ViewEpoch, space.MemberCount = v.Epoch, len(v.Members)

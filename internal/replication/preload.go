@@ -37,6 +37,9 @@ type preload struct {
 	pulledCount int
 }
 
+// IsPreloading reports whether the server has postponed its join for a download.
+func (h *Holder) IsPreloading() bool { return h.preload.isRunning && h.preload.passCount > 0 }
+
 // startPreload joins at once unless a random member has a large store.
 func (h *Holder) startPreload() {
 	p, network := &h.preload, h.Router.Network

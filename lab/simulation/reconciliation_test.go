@@ -242,6 +242,9 @@ func TestServersDownloadLargeStoresBeforeTheyJoin(t *testing.T) {
 	for range 3 {
 		joiners = append(joiners, n.AddPeer(config.RoleServer, oldVersion))
 	}
+	if !n.WaitUntil(n.Config.RequestTimeout, func() bool { return joiners[0].Peer.GetStatus().Keyspaces[0].IsPreloading }) {
+		t.Error("the status of a joiner does not show its preload")
+	}
 	countsAtJoin := map[*simulation.Node]int{}
 	if !n.WaitUntil(time.Minute, func() bool {
 		for _, joiner := range joiners {
