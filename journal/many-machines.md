@@ -19,3 +19,19 @@ Planned time fits the checker's ordering rule for free: a start, a stop or a fau
 | 4bb3274 | 100 | The same, but it was lost from the first wave of upgrades on. The machines stayed saturated and sent about 100 MB/s for 8 minutes after bulk writes had nearly stopped, which is several times the stores. |
 
 The checker printed `PASS` for the second run, because its hold never ended and so everything was inside a fault. That now misses a target. `catch-up-at-size.md` continues with the cause.
+
+## 1,000 machines
+
+`docs/scale.md` has the figures of the run at 98568dc: no violation, and a collapse. What I knew beforehand was that 100 machines carried the same load per server without a failed lookup until the split.
+
+- **What differed.** Every machine talks to all others: a provider's batch goes to every region, and 20 peers share a machine. The tunnel process had 234 MB on one machine, against 8 MB among 60. About 190 machines had missing, full or silent links 90 s into the load. Of the sampled failures then, most said that only 16 to 18 of 20 replicas had replied.
+- **What is ours.** Once the upgrades began, machines were saturated and stayed so. Servers in v1 fell from 1,795 to 1,606, partly by the power loss, and coordinators declared 88 suspected splits. In the last minutes readers got no reply from any replica. The coordinators' machine was 80% idle when I looked, at 3.5 minutes. I took no profile, so I do not know what the 600 MB/s were. Preloads, backlog retries, walks after timeouts and retransmissions are the candidates.
+- **The step back** came on schedule while the network was in prefer-new, so it went to serve-both.
+- **A wrong decision.** I skipped a trial on 300 machines to save time and budget. It would have shown the links' behaviour for a tenth of the cost.
+- **Fetch every history.** With 11 of 101 missing, the checker reports records of the missing providers as never announced: 3,080 false violations in one trial, beside its note that histories are missing.
+
+Next: reproduce with 5% of the links cut at random on 100 machines, and count bytes by request type. Nothing bounds a peer's total rate of walks and retries, which the next run shows too.
+
+## 20,000 servers
+
+At 0.1 of `scale-wide.json` on 96 cores, before the retransmission backoff, 8,000 lookups/s saturated the machines and the traffic rose from 21 to 239 MB/s. At full size on 984 cores with the backoff, it rose from 370 to 2,340 MB/s under three times the load, and was still 1,400 MB/s 10 to 20 s later at a tenth of the load. The runs are too different to credit the backoff with anything, and it has not removed the feedback. I had estimated 1,600 cores for p99 within twice its calm value, and could afford 992.
