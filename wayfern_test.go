@@ -16,6 +16,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/node/nodetest"
+	"github.com/wayfern/wayfern/internal/quorum"
 )
 
 var loopback = netip.MustParseAddrPort("127.0.0.1:0")
@@ -53,7 +54,7 @@ func TestServerKeepsItsIdentityAndContent(t *testing.T) {
 	c := wayfern.Config{NetworkFile: nodetest.StartForTest(t).File, DataDirectory: filepath.Join(t.TempDir(), "data"), IsServer: true}
 	first, ids := startPeer(t, c), []cid.Cid{nodetest.NewCID("a"), nodetest.NewCID("b")}
 	results, err := first.Provide(t.Context(), ids...)
-	if err != nil || len(results) != 2 || results[1].CID != ids[1] || !results[1].IsStored || results[1].V1HolderCount < config.MinHolderCount {
+	if err != nil || len(results) != 2 || results[1].CID != ids[1] || !results[1].IsStored || results[1].V1HolderCount < quorum.MinHolderCount {
 		t.Fatalf("Provide = %+v, %v", results, err)
 	}
 	if err := errors.Join(first.Leave(t.Context(), time.Minute), first.Close()); err != nil {

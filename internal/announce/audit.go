@@ -6,10 +6,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -304,7 +304,7 @@ func (r *auditRound) isComplete() bool {
 		}
 	}
 	for cell, count := range holderCounts {
-		if count >= config.MinHolderCount && !slices.Contains(confirmed, cell) {
+		if count >= quorum.MinHolderCount && !slices.Contains(confirmed, cell) {
 			return false
 		}
 	}

@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -62,13 +61,8 @@ func (t *tally) add(receipt wire.Receipt) {
 	}
 }
 
-// isConfirmed needs all but F replicas. Three of them must be settled, because
-// any absence quorum under an older view, whose leases may still run, then
-// includes one of them.
 func (r *round) isConfirmed(t tally) bool {
-	network := r.router.Network
-	return r.view != nil && len(r.view.Members) >= network.GetMinMemberCount() &&
-		t.acknowledgedCount >= r.view.GetReplicaCount()-network.FaultCount && t.settledCount >= config.MinHolderCount
+	return r.view != nil && r.router.Network.GetQuorums().IsConfirmed(r.view.GetReplicaCount(), t.acknowledgedCount, t.settledCount)
 }
 
 // getRetryDelay returns the wait after failureCount earlier failures.

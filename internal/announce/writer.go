@@ -205,7 +205,7 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 		w.deadline = w.Router.Uptime() + w.Timeout
 	}
 	retry := func() { w.sweep(remaining, a, done) }
-	isTooSmall := a.view != nil && len(a.view.Members) < w.Router.Network.GetMinMemberCount() && a.isAcknowledged
+	isTooSmall := a.view != nil && len(a.view.Members) < w.Router.Network.GetQuorums().GetMinMemberCount() && a.isAcknowledged
 	a.revalidate(a.isAcknowledged)
 	switch {
 	case len(remaining) == 0:

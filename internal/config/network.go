@@ -5,11 +5,8 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/quorum"
 )
-
-// MinHolderCount is the number of holders at which a record counts as stored.
-// An absence quorum omits one server fewer than this.
-const MinHolderCount = 3
 
 // Network is the network file: what all peers of a network must agree on.
 type Network struct {
@@ -144,14 +141,8 @@ func (p *Parameters) GetHorizon() time.Duration {
 // It allows for 5% of clock-rate drift.
 func (p *Parameters) GetLeaseBound() time.Duration { return p.MembershipLease + p.MembershipLease/20 }
 
-// GetMinMemberCount returns F+3: a keyspace with fewer members confirms nothing.
-func (p *Parameters) GetMinMemberCount() int { return p.FaultCount + MinHolderCount }
-
-// GetAbsenceQuorum returns the authoritative answers that prove absence from a
-// replica set of replicaCount servers.
-func (p *Parameters) GetAbsenceQuorum(replicaCount int) int {
-	return max(p.FaultCount+1, replicaCount-(MinHolderCount-1))
-}
+// GetQuorums returns the quorum sizes of the network.
+func (p *Parameters) GetQuorums() quorum.Rules { return quorum.Rules{FaultCount: p.FaultCount} }
 
 // GetRetentionCutoff returns the expiry, in Unix milliseconds, at or before
 // which holders no longer keep a record.

@@ -11,7 +11,7 @@ import (
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/record"
 )
 
@@ -85,8 +85,7 @@ func (p *Parameters) checkParameters(c *checker) {
 		"reannounce_interval (%s) must be less than record_lifetime (%s), or records expire between renewals", p.ReannounceInterval, p.RecordLifetime)
 	c.require(p.ClockTolerance < p.RecordLifetime,
 		"clock_tolerance (%s) must be less than record_lifetime (%s), or a new record can look expired", p.ClockTolerance, p.RecordLifetime)
-	maxFaultCount := keyspace.ReplicaCount - MinHolderCount
-	c.require(p.FaultCount >= 0 && p.FaultCount <= maxFaultCount, "fault_count is %d, expected 0 to %d", p.FaultCount, maxFaultCount)
+	c.require(p.FaultCount >= 0 && p.FaultCount <= quorum.MaxFaultCount, "fault_count is %d, expected 0 to %d", p.FaultCount, quorum.MaxFaultCount)
 	c.require(p.ChurnRate >= 0 && p.ChurnRate <= 3600, "churn_rate is %g, expected a share of servers per hour from 0 to 3600", p.ChurnRate)
 	c.require(p.ShardThreshold >= 0, "shard_threshold is %d, expected 0 or more", p.ShardThreshold)
 	c.require(p.MaxServersPerSubnet >= 0, "max_servers_per_subnet is %d, expected 0 (no cap) or more", p.MaxServersPerSubnet)

@@ -205,8 +205,8 @@ func TestConcurrentLeavesKeepMinimumAndMakeNoSuspects(t *testing.T) {
 		})
 	}
 	c.world.Run(time.Second)
-	c.assertCounts(1, c.network.GetMinMemberCount(), 0)
-	if len(leavers) != 20-c.network.GetMinMemberCount() {
+	c.assertCounts(1, c.network.GetQuorums().GetMinMemberCount(), 0)
+	if len(leavers) != 20-c.network.GetQuorums().GetMinMemberCount() {
 		t.Fatalf("%d leaves succeeded", len(leavers))
 	}
 	_, err := leavers[0].leave(false)

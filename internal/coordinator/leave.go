@@ -32,7 +32,7 @@ func (l *leader) leave(id identity.PeerID, request *wire.Leave, reply func(wire.
 
 // checkRemainingMembers counts the removals that are not applied yet as done.
 func (l *leader) checkRemainingMembers(request *wire.Leave) *wire.Failure {
-	version, minCount := request.Disk.Keyspace, l.network.GetMinMemberCount()
+	version, minCount := request.Disk.Keyspace, l.network.GetQuorums().GetMinMemberCount()
 	remainingCount := l.roster.GetMembership(version).GetMemberCount() - l.removalCounts[version] - 1
 	switch {
 	case remainingCount >= minCount:

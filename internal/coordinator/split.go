@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/roster"
 )
 
@@ -42,7 +43,7 @@ func isCoincident(parameters *config.Parameters, silences []time.Duration, membe
 // serverCount servers within window. Fewer than 3 losses are never unlikely.
 func computeLossProbability(parameters *config.Parameters, lossCount, serverCount int, window time.Duration) float64 {
 	mean, count := parameters.ChurnRate*window.Hours()*float64(serverCount), float64(lossCount)
-	if lossCount < config.MinHolderCount || count <= mean {
+	if lossCount < quorum.MinHolderCount || count <= mean {
 		return 1
 	}
 	// A geometric series bounds the Poisson tail from above.

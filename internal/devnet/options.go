@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/quorum"
 )
 
 const (
@@ -42,7 +43,7 @@ func NewOptions() Options {
 
 func (o Options) validate() error {
 	for _, err := range []error{
-		validateCount("--servers", o.ServerCount, config.MinHolderCount, maxPeerCount),
+		validateCount("--servers", o.ServerCount, quorum.MinHolderCount, maxPeerCount),
 		validateCount("--clients", o.ClientCount, 0, maxPeerCount),
 		validateCount("--coordinators", o.CoordinatorCount, 1, identity.MaxCommitteeSize),
 		validateShare("--upgraded", o.UpgradedServerShare),
@@ -62,7 +63,7 @@ func (o Options) validate() error {
 // members to confirm a write.
 func (o Options) getParameters() config.Parameters {
 	parameters := config.NewDevelopmentParameters(o.RecordLifetime)
-	parameters.FaultCount = min(parameters.FaultCount, o.ServerCount-config.MinHolderCount)
+	parameters.FaultCount = min(parameters.FaultCount, o.ServerCount-quorum.MinHolderCount)
 	parameters.StartHeld = o.IsHeld
 	return parameters
 }

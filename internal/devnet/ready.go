@@ -81,9 +81,9 @@ func (d *Devnet) waitIfQuorate(ctx context.Context, current *state, peers []peer
 	running := filterPeers(current.Peers, d.isRunning)
 	coordinatorCount := len(filterByRole(running, config.RoleCoordinator))
 	serverCount := len(filterByRole(running, config.RoleServer))
-	if coordinatorCount < network.Coordinators.GetMajority() || serverCount < network.GetMinMemberCount() {
+	if coordinatorCount < network.Coordinators.GetMajority() || serverCount < network.GetQuorums().GetMinMemberCount() {
 		d.printProgress("warning: not waiting for readiness: it needs %d coordinators and %d servers, but %d and %d are running",
-			network.Coordinators.GetMajority(), network.GetMinMemberCount(), coordinatorCount, serverCount)
+			network.Coordinators.GetMajority(), network.GetQuorums().GetMinMemberCount(), coordinatorCount, serverCount)
 		return nil
 	}
 	return d.waitUntilReady(ctx, peers, timeout)

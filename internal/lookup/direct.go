@@ -187,12 +187,12 @@ func (s *directSearch) hasReplicaReply() bool {
 }
 
 func (s *directSearch) getProof() proof {
-	quorum := s.router.Network.GetAbsenceQuorum(len(s.replicas))
+	quorum := s.router.Network.GetQuorums().GetAbsenceQuorum(len(s.replicas))
 	switch repliedCount, answerCount := s.countReplicas(); {
 	case s.fetchCount > 0: // a record on one holder is still found
 	case answerCount >= quorum:
 		return proofExhaustive
-	case answerCount > s.router.Network.FaultCount || repliedCount >= quorum:
+	case answerCount >= s.router.Network.GetQuorums().GetSourceQuorum() || repliedCount >= quorum:
 		return proofAdequate
 	}
 	return proofNone
@@ -228,5 +228,5 @@ func (s *directSearch) describe() string {
 	}
 	repliedCount, answerCount := s.countReplicas()
 	return fmt.Sprintf("%d of %d replicas replied, %d of them with authority, and %d are needed",
-		repliedCount, len(s.replicas), answerCount, s.router.Network.GetAbsenceQuorum(len(s.replicas)))
+		repliedCount, len(s.replicas), answerCount, s.router.Network.GetQuorums().GetAbsenceQuorum(len(s.replicas)))
 }

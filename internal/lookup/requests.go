@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -119,7 +119,7 @@ func (s *directSearch) askNearest(isWide bool) {
 // are catching up must not also serve every lookup again and again.
 func (s *directSearch) askReplicas() {
 	s.hasAskedAll = s.view != nil
-	blockerCount, pollCount := 0, config.MinHolderCount
+	blockerCount, pollCount := 0, quorum.MinHolderCount
 	for _, state := range s.replicas {
 		if state.isBlocker {
 			if blockerCount++; state.isWaiting {
@@ -127,7 +127,7 @@ func (s *directSearch) askReplicas() {
 			}
 		}
 	}
-	isBlocked := blockerCount >= config.MinHolderCount
+	isBlocked := blockerCount >= quorum.MinHolderCount
 	for range s.replicas {
 		state := s.replicas[s.nextIndex%len(s.replicas)]
 		s.nextIndex++
@@ -140,7 +140,7 @@ func (s *directSearch) askReplicas() {
 			s.read(state.endpoint, nil, true)
 		}
 	}
-	s.nextIndex += config.MinHolderCount // the next poll starts at other blockers
+	s.nextIndex += quorum.MinHolderCount // the next poll starts at other blockers
 }
 
 // needsViewEarly reports whether the view is worth its bytes before any replica has

@@ -12,6 +12,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -131,7 +132,7 @@ func (m *Member) GetKeysIn(v *view.View) keyspace.Set {
 func (m *Member) setView(v *view.View) {
 	m.state.view, m.keys, m.suspectKeys = v, m.GetKeysIn(v), keyspace.Set{}
 	if v != nil {
-		m.suspectKeys = v.GetSuspectKeys(config.MinHolderCount)
+		m.suspectKeys = v.GetSuspectKeys(quorum.MinHolderCount)
 		m.extendView(v.Epoch)
 	}
 	if !m.keys.IsEmpty() {

@@ -63,7 +63,7 @@ func (g *governor) describeWait(s *state, input *planInput, r *reading) string {
 			s.target, formatDuration(g.parameters.GetLeaseBound()))
 	case s.isHeld && phase > ServeBoth && !input.canConfirmNew:
 		return fmt.Sprintf("an operator to run `wayfern migration step-back` or `resume`: the phase is held, "+
-			"and no write is confirmed while v2 has fewer than %d servers", g.parameters.GetMinMemberCount())
+			"and no write is confirmed while v2 has fewer than %d servers", g.parameters.GetQuorums().GetMinMemberCount())
 	case s.isHeld:
 		return "an operator to run `wayfern migration resume`: the phase is held"
 	case r.invalidReason != "":
@@ -85,7 +85,7 @@ func (g *governor) describeStepBackWait(s *state, input *planInput) string {
 	}
 	recovery := "adoption to return to " + formatShare(getThreshold(g.parameters, phase))
 	if !input.canConfirmNew {
-		recovery = fmt.Sprintf("v2 to return to %d servers", g.parameters.GetMinMemberCount())
+		recovery = fmt.Sprintf("v2 to return to %d servers", g.parameters.GetQuorums().GetMinMemberCount())
 	}
 	return fmt.Sprintf("%s; otherwise the network steps back to %s in %s",
 		recovery, phase-1, formatDuration(max(timeLeft, g.getMinPhaseTimeLeft(s, input))))
@@ -93,7 +93,7 @@ func (g *governor) describeStepBackWait(s *state, input *planInput) string {
 
 func (g *governor) describeForwardWait(s *state, input *planInput, r *reading) string {
 	next := s.installed.phase + 1
-	threshold, minCount := getThreshold(g.parameters, next), g.parameters.GetMinMemberCount()
+	threshold, minCount := getThreshold(g.parameters, next), g.parameters.GetQuorums().GetMinMemberCount()
 	goal := formatShare(threshold)
 	serverShare, clientShare := r.servers.getShare(r.servers.upgraded), r.clients.getLow().getShare()
 	switch {

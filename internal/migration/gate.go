@@ -57,7 +57,7 @@ func meetsThreshold(share, threshold float64) bool { return share >= threshold-s
 
 // addReading records a valid reading that covers the duration elapsed.
 func (g *gate) addReading(parameters *config.Parameters, phase Phase, r *reading, elapsed time.Duration) {
-	threshold, minCount := getThreshold(parameters, phase), parameters.GetMinMemberCount()
+	threshold, minCount := getThreshold(parameters, phase), parameters.GetQuorums().GetMinMemberCount()
 	high := r.high.getAdoption()
 	isBelow := !meetsThreshold(high, threshold)
 	cannotConfirm := r.servers.getMaxNewCount() < minCount

@@ -33,7 +33,7 @@ func (g *governor) loadState(data []byte, observation *policy.Observation) (*sta
 		latest:        observation.Policy,
 		phase:         phase,
 		isInstalled:   observation.IsInstalled,
-		canConfirmNew: hasNewMembers(observation.Servers, g.parameters.GetMinMemberCount()),
+		canConfirmNew: hasNewMembers(observation.Servers, g.parameters.GetQuorums().GetMinMemberCount()),
 	}
 	s.observePolicy(input)
 	return s, input, nil

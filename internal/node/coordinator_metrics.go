@@ -62,7 +62,7 @@ func (c coordinatorCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(metrics, suspectCount, float64(space.SuspectCount), label)
 	}
 	for _, version := range network.InstalledPolicy.Required.List() {
-		count := -c.coordinator.network.GetMinMemberCount()
+		count := -c.coordinator.network.GetQuorums().GetMinMemberCount()
 		for _, space := range network.Keyspaces {
 			if space.Keyspace == version {
 				count += space.MemberCount

@@ -67,7 +67,7 @@ func (h *Holder) startCatchUp() {
 		past := &history.View
 		keys = keys.Intersect(past.Prefix.Set())
 		interval := coverage.Interval{First: past.Epoch, Last: epoch}
-		if len(past.Members) < h.Router.Network.GetMinMemberCount() {
+		if len(past.Members) < h.Router.Network.GetQuorums().GetMinMemberCount() {
 			finish(coverage.Map{}.Add(keys, interval)) // nothing was confirmed then
 		} else if own := addOwnEpochs(h.Member.NewSource(keyspace.Set{}, 0), past.FindMember(h.self), past, epoch).Restrict(keys); len(own) > 0 {
 			finish(own) // this server was a replica, but never saw the view

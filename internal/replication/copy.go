@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -196,7 +196,7 @@ func (c *copyRun) computeCoverage() coverage.Map {
 			covered, copied[s.endpoint.ID] = append(covered, sourceCoverage), c.copies.finished[s.endpoint.ID][0].state.Incarnation
 		}
 	}
-	if len(covered) <= c.holder.Router.Network.FaultCount {
+	if len(covered) < c.holder.Router.Network.GetQuorums().GetSourceQuorum() {
 		return nil
 	}
 	var uncopied []keyspace.Set
@@ -211,6 +211,6 @@ func (c *copyRun) computeCoverage() coverage.Map {
 			stillListed = stillListed.Union(uncopied[len(uncopied)-1])
 		}
 	}
-	blocked := keyspace.SelectAtLeast(config.MinHolderCount, uncopied).Intersect(stillListed)
-	return coverage.SelectQuorum(covered, c.holder.Router.Network.FaultCount+1, c.keys.Subtract(blocked), c.epoch)
+	blocked := keyspace.SelectAtLeast(quorum.MinHolderCount, uncopied).Intersect(stillListed)
+	return coverage.SelectQuorum(covered, c.holder.Router.Network.GetQuorums().GetSourceQuorum(), c.keys.Subtract(blocked), c.epoch)
 }

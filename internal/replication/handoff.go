@@ -4,11 +4,11 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/view"
 )
@@ -194,11 +194,11 @@ func (h *Holder) postponeHandoff() {
 // that the server may delete.
 func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, done func(transferred keyspace.Set, hasRecords bool)) {
 	var total keyspace.Set
-	hasRecords, formerKeys, strayQuorum := false, h.Member.GetCoveredKeys(), max(h.Router.Network.FaultCount+1, config.MinHolderCount)
+	hasRecords, formerKeys, strayQuorum := false, h.Member.GetCoveredKeys(), h.Router.Network.GetQuorums().GetStrayQuorum()
 	transfers := []*transfer{
 		// The server is a source of its former keys until all successors have caught
 		// up. They have copied its records, so comparing with a few is enough.
-		{remaining: formerKeys, sampleCount: config.MinHolderCount, probesFirst: true, getQuorum: func(*view.View) int { return keyspace.ReplicaCount }},
+		{remaining: formerKeys, sampleCount: quorum.MinHolderCount, probesFirst: true, getQuorum: func(*view.View) int { return keyspace.ReplicaCount }},
 		// It vouches for no other record. Those come from writers with a stale view or none.
 		{remaining: keyspace.FullSet().Subtract(formerKeys), sampleCount: strayQuorum, getQuorum: func(*view.View) int { return strayQuorum }},
 	}
@@ -242,7 +242,7 @@ func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)
 		}
 		t := &transfer{holder: h, remaining: goal, goal: goal, sampleCount: keyspace.ReplicaCount}
 		t.getQuorum = func(v *view.View) int {
-			return min(v.GetReplicaCount(), h.Router.Network.GetAbsenceQuorum(v.GetReplicaCount()))
+			return min(v.GetReplicaCount(), h.Router.Network.GetQuorums().GetAbsenceQuorum(v.GetReplicaCount()))
 		}
 		t.done = func(transferred keyspace.Set) {
 			if goal = goal.Subtract(transferred); !goal.IsEmpty() {

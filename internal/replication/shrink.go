@@ -1,8 +1,8 @@
 package replication
 
 import (
-	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -31,7 +31,7 @@ func (h *Holder) checkShrink(v *view.View) {
 			}
 		}
 	}
-	missingCount := len(v.Members) - 1 - max(config.MinHolderCount-1-removedCount, 0)
+	missingCount := quorum.GetSurvivorQuorum(len(v.Members), removedCount) - 1 // this server is one
 	check := func() {
 		if h.Member.SuspendAuthority(missingCount > 0); missingCount <= 0 {
 			h.shrink.checkedView = v

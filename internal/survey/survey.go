@@ -162,11 +162,11 @@ func (s *Surveyor) queryReplicas(samples []sample, done func(Keyspace)) {
 		p := s.Parameters
 		for i := range surveyed.Cells {
 			cell := &surveyed.Cells[i]
-			cell.Replicas = rateHealth(cell.LiveCount, cell.ReplicaCount, cell.ReplicaCount-p.FaultCount)
-			if cell.ReplicaCount < p.GetMinMemberCount() {
+			cell.Replicas = rateHealth(cell.LiveCount, cell.ReplicaCount, p.GetQuorums().GetWriteQuorum(cell.ReplicaCount))
+			if cell.ReplicaCount < p.GetQuorums().GetMinMemberCount() {
 				cell.Replicas = Failing
 			}
-			cell.Coverage = rateHealth(cell.AuthoritativeCount, cell.ReplicaCount, p.GetAbsenceQuorum(cell.ReplicaCount))
+			cell.Coverage = rateHealth(cell.AuthoritativeCount, cell.ReplicaCount, p.GetQuorums().GetAbsenceQuorum(cell.ReplicaCount))
 		}
 		done(surveyed)
 	})

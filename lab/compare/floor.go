@@ -6,12 +6,13 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
 // absenceQuorum is the replicas whose answers prove that a key is absent.
-const absenceQuorum = keyspace.ReplicaCount - 2
+const absenceQuorum = keyspace.ReplicaCount - quorum.SpareCount
 
 // computeFloors returns the lookups among samples with the least latency that
 // the links permit: the RTT to the nearest of the key's 20 closest running

@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/peer"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -74,7 +75,7 @@ func (r *runner) writePlanted(c *content, versions []keyspace.Version, holdersBy
 				list.Holders, list.Expiry, list.Planted = listPeers(holders), expiry, true
 				r.record(history.Event{Holders: list})
 			}
-			if err != nil || len(holders) < config.MinHolderCount {
+			if err != nil || len(holders) < quorum.MinHolderCount {
 				storedExpiry = 0
 			}
 			finish()

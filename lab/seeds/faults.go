@@ -5,6 +5,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/lab/faulty"
 	"github.com/wayfern/wayfern/lab/scenario"
 )
@@ -166,7 +167,7 @@ func (g *generator) addCommand(event scenario.Event) {
 func (g *generator) addPlantedRecord(event scenario.Event) {
 	s := g.scenario
 	name := fmt.Sprintf("%s-%d", plantedPrefix, len(s.Records))
-	s.Records = append(s.Records, scenario.RecordGroup{Name: name, Count: 1, At: event.At - newDuration(0.01), PlantedHolderCount: config.MinHolderCount})
+	s.Records = append(s.Records, scenario.RecordGroup{Name: name, Count: 1, At: event.At - newDuration(0.01), PlantedHolderCount: quorum.MinHolderCount})
 	s.Lookups = append(s.Lookups, scenario.LookupLoad{Rate: 1, Group: name, From: event.At, Until: event.At + newDuration(15), Timeout: newDuration(4)})
 	holders := scenario.Selection{{HoldersOf: name, Count: drawOption(g, 2, 2, 3)}}
 	if event.Action = drawOption(g, scenario.ActionCrash, scenario.ActionPartition); event.Action == scenario.ActionCrash {

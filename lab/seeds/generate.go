@@ -157,7 +157,7 @@ func (g *generator) drawCohorts() {
 			s.Cohorts[i].MaxClockOffset, s.Cohorts[i].MaxClockDrift = scenario.Duration(parameters.ClockTolerance*2/5), 0.02
 		}
 	}
-	if curve[0].Share == 1 && serverCount >= parameters.GetMinMemberCount() && g.drawChance(0.5) {
+	if curve[0].Share == 1 && serverCount >= parameters.GetQuorums().GetMinMemberCount() && g.drawChance(0.5) {
 		s.StartPhase = history.PreferNew
 	}
 }

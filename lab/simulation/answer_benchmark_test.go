@@ -19,7 +19,7 @@ func BenchmarkAnswer(b *testing.B) {
 	parameters := config.NewDevelopmentParameters(time.Hour)
 	parameters.StartHeld = true
 	c := simulation.NewCluster(1, parameters, 1)
-	for range parameters.GetMinMemberCount() {
+	for range parameters.GetQuorums().GetMinMemberCount() {
 		c.AddPeer(config.RoleServer, newVersion)
 	}
 	c.WaitUntil(time.Minute, c.IsReady)

@@ -149,7 +149,7 @@ func (n *network) expectCompleteSweeps() {
 	contents := n.newContents(100)
 	results, err := n.oldClient.Provide(contents...)
 	for _, result := range results {
-		if expected := len(n.getServers()) >= n.Config.GetMinMemberCount(); result.IsStored != expected {
+		if expected := len(n.getServers()) >= n.Config.GetQuorums().GetMinMemberCount(); result.IsStored != expected {
 			n.t.Fatalf("IsStored is %t, expected %t", result.IsStored, expected)
 		}
 	}

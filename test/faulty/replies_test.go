@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/lab/faulty"
 	"github.com/wayfern/wayfern/lab/fleet"
 	"github.com/wayfern/wayfern/lab/fleet/fleettest"
@@ -20,7 +21,7 @@ const (
 	// contentCount is the contents of each kind.
 	contentCount = 4
 	// toleratedCount is the replicas that an absence quorum may omit.
-	toleratedCount = config.MinHolderCount - 1
+	toleratedCount = quorum.SpareCount
 	// majorityCount is 60% of a replica set.
 	majorityCount = 12
 	// shortTimeout bounds a lookup that is allowed to end UNAVAILABLE.

@@ -28,7 +28,7 @@ var mutations = []mutation{
 		{"internal/announce/exchange.go", "r.view == nil || newest.Epoch > r.view.Epoch", "r.view == nil"},
 	}},
 	{"settled acknowledgements", "displaced-leases", checker.RuleMissingInSplit, []replacement{
-		{"internal/announce/exchange.go", "t.settledCount >= config.MinHolderCount", "t.settledCount >= 0*config.MinHolderCount"},
+		{"internal/quorum/quorum.go", "settledCount >= MinHolderCount", "settledCount >= 0"},
 	}},
 	{"repair", "thin-record", checker.RuleUnderReplicated, []replacement{
 		{"internal/replication/repair.go", "neighbors = h.findNeighbors()", "neighbors = nil"},
