@@ -1,0 +1,3 @@
+// Package storedformat tests that the data directories of each released stored
+// format open whole in the current code.
+package storedformat
