@@ -1,0 +1,36 @@
+package flow
+
+import "time"
+
+// Budget pays for retries, hedges and other extra requests from what first attempts
+// earn, so that they add a bounded share to the load. It starts full.
+type Budget struct {
+	// Share is what a first attempt of cost 1 earns.
+	Share float64
+	// Rate is what a second earns, so that a peer without first attempts still recovers.
+	Rate float64
+	// Burst is the most that can be saved.
+	Burst float64
+
+	// deficit is Burst minus the balance at updateTime.
+	deficit    float64
+	updateTime time.Duration
+}
+
+// Earn records first attempts of that cost.
+func (b *Budget) Earn(cost int) { b.deficit = max(b.deficit-b.Share*float64(cost), 0) }
+
+// CanSpend reports whether the balance covers cost at now, which is a monotonic time.
+func (b *Budget) CanSpend(cost int, now time.Duration) bool {
+	b.deficit, b.updateTime = max(b.deficit-b.Rate*(now-b.updateTime).Seconds(), 0), now
+	return b.deficit+float64(cost) <= b.Burst
+}
+
+// TrySpend takes cost from the balance if that covers it.
+func (b *Budget) TrySpend(cost int, now time.Duration) bool {
+	if !b.CanSpend(cost, now) {
+		return false
+	}
+	b.deficit += float64(cost)
+	return true
+}
