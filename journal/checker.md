@@ -102,3 +102,15 @@ I considered having replicas name recent outsiders for the reader to ask. It wou
 | A collapse within the last allowance | `PASS` | A missed target, if the last absent lookup failed and none ran later. |
 
 Seed 7726 was the runner's error. It counted servers as old from the start of a downgrade, though they ran the new software throughout and their downgrades failed. They now count as upgraded until they stop.
+
+## A hold is not a fault
+
+The checker counted every call during a suspected-split hold as inside a fault. A hold is the product's own decision, so an overload that cost some leases excused itself: one run without an injected fault lost 56% of its lookups and was reported at 99.6%.
+
+| Option | Verdict |
+|---|---|
+| No hold excuses anything | Rejected: after a mass crash, the design requires `UNAVAILABLE` for G in the affected ranges. |
+| Coordinators report their suspects, and those keys are excused | Rejected: a false suspicion would still excuse itself. |
+| The checker derives the keys from the injected stops | Chosen. A failed lookup records its key's positions. It is excused if 3 of the key's replicas stopped within 3 L of an injected fault that overlaps the hold, and have not returned. |
+
+A hold no longer excuses announces, stored content with an available holder, or slow repair. The report prints the whole-run share before any other.

@@ -18,14 +18,14 @@ type fault struct {
 // faultIndex answers what was wrong with the network when.
 type faultIndex struct {
 	faults      []*fault    // sorted by start
-	disturbance intervalSet // the effects of all faults, and the holds
+	disturbance intervalSet // the effects of all faults
+	holds       intervalSet
 	splits      intervalSet // the effects of partitions
 }
 
 func buildFaultIndex(events []history.Event, header history.Header, report *Report) *faultIndex {
-	index := &faultIndex{}
+	index := &faultIndex{holds: listHolds(events, header, report)}
 	faults := map[int]*fault{}
-	holds := map[int]interval{}
 	for i := range events {
 		switch event := &events[i]; {
 		case event.FaultStart != nil:
@@ -42,23 +42,9 @@ func buildFaultIndex(events []history.Event, header history.Header, report *Repo
 			} else {
 				report.addProblem("fault %d ends at %v without a start", event.FaultEnd.ID, event.Time)
 			}
-		case event.HoldStart != nil:
-			if _, started := holds[event.HoldStart.ID]; !started {
-				holds[event.HoldStart.ID] = interval{event.Time, farFuture}
-			}
-		case event.HoldEnd != nil:
-			if hold, started := holds[event.HoldEnd.ID]; started {
-				// Servers learn of the end with their next lease renewal.
-				holds[event.HoldEnd.ID] = interval{hold.start, event.Time + header.MembershipLease}
-			} else {
-				report.addProblem("hold %d ends at %v without a start", event.HoldEnd.ID, event.Time)
-			}
 		}
 	}
 	var disturbance, splits []interval
-	for _, hold := range holds {
-		disturbance = append(disturbance, hold)
-	}
 	for _, f := range index.faults {
 		f.effect = interval{f.start, f.end + header.RecoveryAllowance}
 		disturbance = append(disturbance, f.effect)

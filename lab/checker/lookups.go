@@ -76,13 +76,15 @@ func (c *checker) judgeLookup(call lookup) {
 		return
 	}
 	c.report.LookupCount++
-	insideFault := c.faults.disturbance.overlaps(call.span)
+	// A hold withholds only absence, so it excuses no miss of a record with an available holder.
+	isFindable := expected == expectFound && excuse == holdersAvailable
+	insideFault := c.faults.disturbance.overlaps(call.span) || !isFindable && c.isHeldAfterFault(call)
 	succeeded := !wrong && !isStale && excuse == holdersAvailable && call.Outcome != history.Unavailable
 	c.addLatency(call, expected, succeeded, insideFault)
 	if excuse != holdersDestroyed {
 		c.countLookup(call, expected, succeeded, insideFault)
 	}
-	c.updateStreak(call, expected == expectFound && call.Outcome == history.Unavailable && !insideFault && excuse == holdersAvailable)
+	c.updateStreak(call, isFindable && call.Outcome == history.Unavailable && !insideFault)
 }
 
 func (c *checker) getExpectation(call lookup, readerTime interval, policies policyView) expectation {

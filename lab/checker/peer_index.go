@@ -113,6 +113,11 @@ func (p *peerIndex) isServing(peer history.Peer, keyspace history.Version, at hi
 
 // findReplicaSet returns the closest live servers of keyspace, nearest first.
 func (p *peerIndex) findReplicaSet(key position, keyspace history.Version, at history.Time) []history.Peer {
+	return p.findClosest(key, func(peer history.Peer) bool { return p.isServing(peer, keyspace, at) })
+}
+
+// findClosest returns the replicaCount eligible servers closest to key, nearest first.
+func (p *peerIndex) findClosest(key position, isEligible func(history.Peer) bool) []history.Peer {
 	closest := make([]history.Peer, 0, replicaCount)
 	// The sorted list is an implicit binary trie. Descending into the half that
 	// shares the key's bit first visits the servers in XOR order.
@@ -123,7 +128,7 @@ func (p *peerIndex) findReplicaSet(key position, keyspace history.Version, at hi
 		}
 		if len(servers) <= 1 || bit == 8*len(key) {
 			for _, candidate := range servers {
-				if len(closest) < replicaCount && p.isServing(candidate.peer, keyspace, at) {
+				if len(closest) < replicaCount && isEligible(candidate.peer) {
 					closest = append(closest, candidate.peer)
 				}
 			}

@@ -18,6 +18,7 @@ func (r Report) String() string {
 	}
 	fmt.Fprintf(&text, "%s: %d violations, %d wrong answers in %d lookups (%d more aborted), %d events\n",
 		verdict, r.ViolationCount, r.WrongAnswerCount, r.LookupCount, r.AbortedLookupCount, r.EventCount)
+	fmt.Fprintf(&text, "whole run: %v of lookups answered correctly, %v of announces STORED\n", r.WholeRun.AllLookups, r.WholeRun.Announces)
 	for _, target := range r.MissedTargets {
 		fmt.Fprintf(&text, "missed target: %s\n", target)
 	}
@@ -50,10 +51,10 @@ func (r Report) writeTables(table io.Writer) {
 		}
 		fmt.Fprintf(table, "%d %s\t%d\t%s\n", promise.Number, promise.Name, promise.CheckCount, violations)
 	}
-	fmt.Fprintln(table, "\nsuccess\toutside faults\tinside faults")
-	inside := r.InsideFaults.listRates()
+	fmt.Fprintln(table, "\nsuccess\twhole run\toutside faults\tinside faults")
+	whole, inside := r.WholeRun.listRates(), r.InsideFaults.listRates()
 	for i, outside := range r.OutsideFaults.listRates() {
-		fmt.Fprintf(table, "%s\t%v\t%v\n", outside.name, outside.Rate, inside[i].Rate)
+		fmt.Fprintf(table, "%s\t%v\t%v\t%v\n", outside.name, whole[i].Rate, outside.Rate, inside[i].Rate)
 	}
 	fmt.Fprintln(table, "\nlatency, ms\treader\tscope\tcount\tp50\tp90\tp99\tp99.9\tmax")
 	for _, latency := range r.Latencies {

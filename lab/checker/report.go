@@ -42,8 +42,9 @@ type Report struct {
 	// were UNAVAILABLE, but too few or too close together for RuleRecordLost.
 	SuspectedLosses Tally `json:"suspected_losses"`
 
-	// OutsideFaults and InsideFaults split the calls by whether they overlap a
-	// fault, its recovery allowance or a suspected-split hold.
+	// WholeRun counts every call, and InsideFaults those that overlap an injected
+	// fault or its recovery allowance, or that failed on a key held after such a fault.
+	WholeRun      Rates            `json:"whole_run"`
 	OutsideFaults Rates            `json:"outside_faults"`
 	InsideFaults  Rates            `json:"inside_faults"`
 	Latencies     []LatencySummary `json:"latencies"`
@@ -190,6 +191,22 @@ func (r *Rate) addCalls(count int, succeeded bool) {
 	r.Share = float64(r.Succeeded) / float64(r.Total)
 }
 
+func (r Rate) add(other Rate) Rate {
+	r.addCalls(other.Succeeded, true)
+	r.addCalls(other.Total-other.Succeeded, false)
+	return r
+}
+
+func (r Rates) add(other Rates) Rates {
+	return Rates{
+		StoredLookups:  r.StoredLookups.add(other.StoredLookups),
+		AbsentLookups:  r.AbsentLookups.add(other.AbsentLookups),
+		Announces:      r.Announces.add(other.Announces),
+		RefusedLookups: r.RefusedLookups.add(other.RefusedLookups),
+		AllLookups:     r.AllLookups.add(other.AllLookups),
+	}
+}
+
 type namedRate struct {
 	name string
 	Rate
@@ -209,7 +226,7 @@ func (r *Report) setVerdict() {
 	if r.LookupCount == 0 {
 		r.addProblem("the history has no lookups")
 	} else if r.OutsideFaults.AllLookups.Total == 0 {
-		r.MissedTargets = append(r.MissedTargets, "no lookup ran outside faults and holds")
+		r.MissedTargets = append(r.MissedTargets, "no lookup ran outside faults")
 	}
 	for _, rate := range r.OutsideFaults.listRates() {
 		if rate.Total > 0 && rate.Share < successTarget {

@@ -33,7 +33,7 @@ func TestUnfitHistoriesDoNotPass(t *testing.T) {
 		},
 		"no lifetime":            func(b *builder) { b.header.RecordLifetime = 0 },
 		"only lookups in faults": func(b *builder) { b.addFault(0, 9, history.FaultPause) },
-		"only lookups in a hold": func(b *builder) { b.add(0, history.Event{HoldStart: &history.Hold{}}) },
+		"hold end alone":         func(b *builder) { b.add(5, history.Event{HoldEnd: &history.Hold{}}) },
 		"unknown outcome":        func(b *builder) { b.addLookup(5, v2, "other") },
 		"stored without expiry":  func(b *builder) { b.addAnnounce(5, stored).Expiry = 0 },
 		"step without adoption":  func(b *builder) { b.addPolicy(5, 2, preferNew) },
@@ -69,8 +69,9 @@ func TestRatesSeparateFaultsAndHolds(t *testing.T) {
 	b.addAnnounce(25, unconfirmed)
 	b.addLookup(34, v2, history.Unavailable)
 	b.addHit(37, trackedExpiry)
-	b.add(50, history.Event{HoldStart: &history.Hold{ID: 1}})
-	b.addLookup(55, v2, history.Unavailable).Content = absentContent
+	b.addStops(25, 3, 4, 5)
+	b.add(30, history.Event{HoldStart: &history.Hold{ID: 1}})
+	b.addAbsentFailure(55, 0)
 	b.add(60, history.Event{HoldEnd: &history.Hold{ID: 1}})
 	b.addLookup(70, v2, history.Aborted)
 	b.addMiss(700) // every lease has expired
@@ -81,6 +82,8 @@ func TestRatesSeparateFaultsAndHolds(t *testing.T) {
 		Rates{StoredLookups: Rate{1, 1, 1}, AbsentLookups: Rate{2, 2, 1}, Announces: Rate{1, 1, 1}, AllLookups: Rate{4, 4, 1}})
 	assertEqual(t, "rates inside faults", report.InsideFaults,
 		Rates{StoredLookups: Rate{Total: 1}, AbsentLookups: Rate{Total: 1}, Announces: Rate{Total: 1}, AllLookups: Rate{Total: 2}})
+	assertEqual(t, "rates of the whole run", report.WholeRun,
+		Rates{StoredLookups: Rate{2, 1, 0.5}, AbsentLookups: Rate{3, 2, 2.0 / 3}, Announces: Rate{2, 1, 0.5}, AllLookups: Rate{6, 4, 2.0 / 3}})
 	recovery := report.Recoveries[0]
 	assertEqual(t, "recovery", []string{recovery.StoredLookups.String(), recovery.Announces.String()}, []string{"7.0 s", "no calls"})
 	assertEqual(t, "verdict with a shorter allowance", Check(b.events, WithRecoveryAllowance(3*time.Second)).Passed, false)
@@ -250,7 +253,8 @@ func TestTimelineSumsTheMachines(t *testing.T) {
 
 func TestHoldThatNeverEndsMissesATarget(t *testing.T) {
 	b := newBuilder(serveBoth)
+	b.addCrash(18, 0, 1, 2)
 	b.add(20, history.Event{HoldStart: &history.Hold{ID: 1}})
-	b.addLookup(300, v2, history.Unavailable).Content = absentContent
+	b.addAbsentFailure(300, 0)
 	assertEqual(t, "missed targets", len(Check(b.events).MissedTargets), 1)
 }

@@ -29,7 +29,9 @@ type latencyKey struct {
 // statistics holds the per-call values that the report summarizes.
 type statistics struct {
 	storedLookups, absentLookups, announces []callResult
-	latencies                               map[latencyKey][]time.Duration
+	// lastUnexcusedAbsence is the start of the last absent lookup outside faults.
+	lastUnexcusedAbsence history.Time
+	latencies            map[latencyKey][]time.Duration
 }
 
 func (c *checker) getRates(insideFault bool) *Rates {
@@ -62,6 +64,9 @@ func (c *checker) countLookup(call lookup, expected expectation, succeeded, insi
 	case expectNotFound:
 		rates.AbsentLookups.addCalls(1, succeeded)
 		c.statistics.absentLookups = append(c.statistics.absentLookups, result)
+		if !insideFault {
+			c.statistics.lastUnexcusedAbsence = call.Scheduled
+		}
 	case expectRefusal:
 		rates.RefusedLookups.addCalls(1, succeeded)
 	}
@@ -98,6 +103,7 @@ func (c *checker) summarizeStatistics() {
 			c.summarizeLatencies(LatencySummary{Outcome: outcome, ReaderVersion: version, OutsideFaultsOnly: true}, outside)
 		}
 	}
+	c.report.WholeRun = c.report.OutsideFaults.add(c.report.InsideFaults)
 	c.summarizeRecoveries()
 	c.judgeFinalRecovery()
 }
@@ -110,9 +116,9 @@ func (c *checker) judgeFinalRecovery() {
 		return
 	}
 	end, calls := disturbance[len(disturbance)-1].end, c.statistics.absentLookups
-	if last := len(calls) - 1; last >= 0 && !calls[last].succeeded && calls[last].start <= end {
+	if last := len(calls) - 1; last >= 0 && !calls[last].succeeded && c.statistics.lastUnexcusedAbsence <= end {
 		c.report.MissedTargets = append(c.report.MissedTargets,
-			"the last absent lookup failed, and none ran after the last fault's recovery allowance and the last hold")
+			"the last absent lookup failed, and none ran outside holds after the last fault's recovery allowance")
 	}
 }
 

@@ -29,7 +29,7 @@ type TimelineBin struct {
 	StartSeconds float64       `json:"start_s"`
 	Phase        history.Phase `json:"phase"`
 	Adoption     float64       `json:"adoption"`
-	// IsInFault means that the bin overlaps a fault, its allowance or a hold.
+	// IsInFault means that the bin overlaps an injected fault or its allowance.
 	IsInFault bool `json:"in_fault"`
 	Lookups   Rate `json:"lookups"`
 	Announces Rate `json:"announces"`

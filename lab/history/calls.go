@@ -103,6 +103,9 @@ type Lookup struct {
 	// HopCount and RequestCount are those of lookup.Result.
 	HopCount     int `json:"hops,omitempty"`
 	RequestCount int `json:"requests,omitempty"`
+	// Positions has the key's position in v1 and in v2, as 64 hex digits. It is needed
+	// only with Unavailable, which no hold excuses without it.
+	Positions []string `json:"positions,omitempty"`
 	// Providers lists everything that was delivered to the caller.
 	Providers []ProviderRecord `json:"providers,omitempty"`
 }

@@ -9,9 +9,12 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/ipfs/go-cid"
+
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/lab/driver"
 	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/world"
 )
 
 // responseAllowance is how long after a call's timeout a peer may take to respond.
@@ -70,6 +73,9 @@ func (s *session) findContent(ctx context.Context, reader *peer, content history
 		lookup.Outcome = history.Unavailable
 	default:
 		lookup.Outcome = history.Outcome(response.Outcome)
+	}
+	if lookup.Outcome == history.Unavailable {
+		lookup.Positions = world.ListPositions(cid.MustParse(s.computeCID(content)).Hash())
 	}
 	for _, provider := range response.Providers {
 		// IndexFunc returns -1, which is history.UnknownPeer, for an unlisted id.

@@ -56,7 +56,7 @@ func Summarize(events []history.Event) (Summary, error) {
 		return Summary{}, err
 	}
 	s.countPeers(events)
-	s.addUsage(events, report.OutsideFaults.Announces.Total+report.InsideFaults.Announces.Total)
+	s.addUsage(events, report.WholeRun.Announces.Total)
 	return s, nil
 }
 

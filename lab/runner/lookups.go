@@ -97,6 +97,9 @@ func (r *runner) recordLookup(event *history.Lookup, c *content, result world.Fi
 	if event.Outcome = history.Outcome(result.Outcome); !result.FirstProviderTime.IsZero() {
 		event.FirstProvider = r.convertTime(result.FirstProviderTime)
 	}
+	if event.Outcome == history.Unavailable {
+		event.Positions = world.ListPositions(world.NewMultihash(c.id))
+	}
 	for _, provider := range result.Providers {
 		returned := history.ProviderRecord{Provider: history.UnknownPeer, Expiry: r.convertTime(provider.Expiry), Addresses: formatAddresses(provider.Addresses)}
 		if known := r.population.byPeer[provider.ID]; known != nil {

@@ -31,6 +31,11 @@ func GetScheme(version keyspace.Version) record.Scheme {
 	return GetSoftware(version).Schemes[version-1]
 }
 
+// ListPositions returns the positions of multihash, as history.Lookup records them.
+func ListPositions(multihash []byte) []string {
+	return []string{GetScheme(OldVersion).Locate(multihash).String(), GetScheme(NewVersion).Locate(multihash).String()}
+}
+
 // CopyQuery asks which of Servers hold records of Content.
 type CopyQuery struct {
 	Content  Content
