@@ -245,6 +245,6 @@ func (c *Codec) FormatVersion(name string, supported uint64) {
 	version := supported
 	Uint(c, &version)
 	if version != supported {
-		c.Fail("%s has format version %d, but only version %d is supported", name, version, supported)
+		c.Refuse("%s has format version %d, but only version %d is supported", name, version, supported)
 	}
 }

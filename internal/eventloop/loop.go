@@ -65,6 +65,8 @@ type Loop struct {
 	inlineBudget workqueue.InlineBudget
 	rates        rateLimiter
 	shed         ShedCounts
+	// incompatibleCaller is kept apart, because anyone can send a request.
+	incompatibleServer, incompatibleCaller incompatibility
 	// hasRunner reports that a goroutine runs callbacks, or wakeup has a value.
 	hasRunner bool
 	isClosed  bool

@@ -119,7 +119,9 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 		reason  wire.FailureCode
 		detail  string
 	}{
-		{[]byte{99, 1}, wire.FailureInvalid, "format version 99"},
+		{[]byte{99, 1}, wire.FailureUnsupported, "format version 99"},
+		{[]byte{wire.FormatVersion, 127}, wire.FailureUnsupported, "message type 127"},
+		{[]byte{wire.FormatVersion, 1}, wire.FailureInvalid, "truncated"},
 		{wire.Encode(&wire.Empty{}), wire.FailureForbidden, "authenticated"},
 		{wire.Encode(&wire.GetStatus{}), wire.FailureInternal, "too large"},
 	} {
@@ -131,6 +133,17 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 			t.Fatal(err)
 		}
 		checkFailure(t, <-results, test.reason, test.detail)
+	}
+}
+
+func TestReplyInAnotherFormatIsReported(t *testing.T) {
+	client, _ := openLoop(t, nil)
+	server, endpoint := openLoop(t, nil)
+	server.inbound.SetHandler(func(request transport.Request) { _ = request.Reply([]byte{1, 1, 1, 0, 0}) })
+	for _, err := range []error{callPeer(t, client, endpoint, &wire.GetStatus{}, testTimeout), client.GetIncompatibility()} {
+		if err == nil || !strings.Contains(err.Error(), "format version 1, but only version 2") {
+			t.Errorf("error is %v, expected one that names both format versions", err)
+		}
 	}
 }
 

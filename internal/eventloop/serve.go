@@ -1,8 +1,10 @@
 package eventloop
 
 import (
+	"errors"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/transport"
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
@@ -70,6 +72,9 @@ func (l *Loop) admitRequest(request transport.Request, id laneID) {
 	admitted := &inboundRequest{Request: request, loop: l, lane: &l.lanes[id], arrivalTime: now, size: len(request.Payload)}
 	var err error
 	switch admitted.message, err = wire.Decode(request.Payload); {
+	case errors.Is(err, codec.ErrUnsupported):
+		l.recordIncompatibility(&l.incompatibleCaller, request.From.Address, err)
+		admitted.sendReply(wire.NewFailure(wire.FailureUnsupported, "decode request: %v", err))
 	case err != nil:
 		admitted.sendReply(wire.NewFailure(wire.FailureInvalid, "decode request: %v", err))
 	case wire.IsAuthenticated(admitted.message) && !request.Authenticated:

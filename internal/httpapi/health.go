@@ -49,6 +49,15 @@ func (a *api) checkReadiness(r *http.Request) (any, error) {
 	return struct{}{}, err
 }
 
+// explainUnreadiness puts an incompatible release first, since it causes the other reasons.
+func (a *api) explainUnreadiness(status *Status) []string {
+	reasons := listUnreadyReasons(status)
+	if err := a.process.GetIncompatibility(); err != nil && !status.IsReady {
+		return append([]string{err.Error()}, reasons...)
+	}
+	return reasons
+}
+
 // listUnreadyReasons returns at least one reason unless status is ready.
 func listUnreadyReasons(status *Status) (reasons []string) {
 	switch {

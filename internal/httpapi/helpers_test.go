@@ -45,6 +45,7 @@ type mockPeer struct {
 }
 
 func (*mockPeer) Endpoint() identity.Endpoint    { return testEndpoint }
+func (*mockPeer) GetIncompatibility() error      { return nil }
 func (*mockPeer) Registry() *prometheus.Registry { return prometheus.NewRegistry() }
 
 // mockCoordinator implements Coordinator.

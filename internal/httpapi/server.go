@@ -26,6 +26,7 @@ import (
 // Process is what the API needs from a process of any role.
 type Process interface {
 	Endpoint() identity.Endpoint
+	GetIncompatibility() error
 	Registry() *prometheus.Registry
 	GetNetworkStatus(ctx context.Context) (*wire.NetworkStatus, error)
 	ExecuteCommand(ctx context.Context, command policy.Command) error

@@ -39,7 +39,7 @@ func (a *api) newStatus(ctx context.Context) (Status, error) {
 	if a.coordinator != nil {
 		snapshot, err := a.coordinator.GetStatus(ctx)
 		status.IsReady, status.IsLeader = snapshot.IsReady, snapshot.IsLeader
-		status.UnreadyReasons = listUnreadyReasons(&status)
+		status.UnreadyReasons = a.explainUnreadiness(&status)
 		return status, err
 	}
 	snapshot, err := a.peer.GetStatus(ctx)
@@ -50,7 +50,7 @@ func (a *api) newStatus(ctx context.Context) (Status, error) {
 	status.Policy = new(newPolicy(snapshot.Policy))
 	status.ProvidedCount, status.Provider = snapshot.ProvidedCount, snapshot.Provider
 	status.Keyspaces = append(status.Keyspaces, snapshot.Keyspaces...)
-	status.UnreadyReasons = listUnreadyReasons(&status)
+	status.UnreadyReasons = a.explainUnreadiness(&status)
 	return status, nil
 }
 

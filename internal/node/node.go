@@ -157,6 +157,9 @@ func (n *Node) GetStatus(ctx context.Context) (peer.Status, error) {
 func (n *Node) WaitUntilReady(ctx context.Context) error {
 	for {
 		if status, err := n.GetStatus(ctx); err != nil || status.IsReady {
+			if cause := n.GetIncompatibility(); err != nil && cause != nil {
+				return fmt.Errorf("%w: %w", err, cause)
+			}
 			return err
 		}
 		time.Sleep(readyPollInterval)

@@ -147,3 +147,6 @@ func callCoordinator[R wire.Message](ctx context.Context, p *process, request wi
 		return nil
 	})
 }
+
+// GetIncompatibility is eventloop.Loop.GetIncompatibility.
+func (p *process) GetIncompatibility() error { return p.loop.GetIncompatibility() }

@@ -61,15 +61,21 @@ type sessionContext struct {
 }
 
 func (s *sessionContext) newPreimage(domain string) []byte {
+	return s.newVersionPreimage(domain, formatVersion)
+}
+
+func (s *sessionContext) newVersionPreimage(domain string, version byte) []byte {
 	return s.network.NewPreimage(domain, codec.Func(func(c *codec.Codec) {
-		c.FormatVersion("transport", formatVersion)
+		c.FormatVersion("transport", uint64(version))
 		s.server.Code(c)
 		c.Fixed(s.ephemeral[:])
 	}))
 }
 
-func (s *sessionContext) computeID() sessionID {
-	digest := sha256.Sum256(s.newPreimage("transport/id"))
+func (s *sessionContext) computeID() sessionID { return s.computeVersionID(formatVersion) }
+
+func (s *sessionContext) computeVersionID(version byte) sessionID {
+	digest := sha256.Sum256(s.newVersionPreimage("transport/id", version))
 	return sessionID(digest[:])
 }
 

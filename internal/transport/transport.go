@@ -191,6 +191,10 @@ func (t *Transport) handlePacket(packet []byte, from netip.AddrPort) {
 	case len(packet) == 0 || len(packet) > maxPacketSize:
 	case packet[0]&quicHeaderBits != 0:
 		isWellFormed = t.bulk.handlePacket(packet, from)
+	case packet[0] == versionRefusalType:
+		isWellFormed = t.client.handleVersionRefusal(packet, from)
+	case isForeignRequest(packet):
+		t.server.refuseVersion(packet, from)
 	default:
 		if header, isValid := parseHeader(packet); isValid && header.isRequest() {
 			isWellFormed = t.server.handlePacket(&header, packet, from)

@@ -10,8 +10,9 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 )
 
-// FormatVersion starts every message.
-const FormatVersion = 1
+// FormatVersion starts every message. A new field needs no new version: it is a
+// codec.Extension at the end of its message.
+const FormatVersion = 2
 
 // Message is a request or a reply.
 type Message interface {
@@ -79,13 +80,14 @@ func (e *envelope) Code(c *codec.Codec) {
 	number := typeNumbers[reflect.TypeOf(e.message)]
 	codec.Uint(c, &number)
 	if number >= len(messageTypes) || messageTypes[number] == nil {
-		c.Fail("unknown message type %d", number)
+		c.Refuse("unknown message type %d", number)
 		return
 	}
 	if e.message == nil {
 		e.message, _ = reflect.New(reflect.TypeOf(messageTypes[number]).Elem()).Interface().(Message)
 	}
 	e.message.Code(c)
+	c.SkipExtensions()
 }
 
 // IsAuthenticated reports whether request needs a proven caller and replay

@@ -125,7 +125,7 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 }
 
 func TestDecodeRejectsMalformedMessages(t *testing.T) {
-	inputs := [][]byte{{FormatVersion + 1, 2}, {FormatVersion, 0}, {FormatVersion, 19}, {FormatVersion, 127}, Encode(&History{View: view.View{ID: view.ID{Keyspace: 1}}, Listed: []bool{true}})}
+	inputs := [][]byte{{FormatVersion + 1, 2}, {FormatVersion, 0}, {FormatVersion - 1, 2}, {FormatVersion, 127}, Encode(&History{View: view.View{ID: view.ID{Keyspace: 1}}, Listed: []bool{true}})}
 	for _, message := range drawMessages(2) {
 		encoded := Encode(message)
 		for length := range encoded {
@@ -136,6 +136,21 @@ func TestDecodeRejectsMalformedMessages(t *testing.T) {
 	for _, data := range inputs {
 		if message, err := Decode(data); message != nil || !errors.Is(err, codec.ErrMalformed) {
 			t.Fatalf("%x decoded as %T, error %v", data, message, err)
+		}
+	}
+}
+
+func TestMessagesOfALaterReleaseAreDecodedOrRefused(t *testing.T) {
+	inputs := [][]byte{{FormatVersion + 1, 2}, {FormatVersion, 127}}
+	for _, message := range drawMessages(2) {
+		if decoded, err := Decode(append(Encode(message), 100, 2, 7, 7)); err != nil || !reflect.DeepEqual(decoded, message) {
+			t.Errorf("%T with an optional extension decoded as %+v, error %v", message, decoded, err)
+		}
+		inputs = append(inputs, append(Encode(message), 101, 2, 7, 7))
+	}
+	for _, data := range inputs {
+		if _, err := Decode(data); !errors.Is(err, codec.ErrUnsupported) {
+			t.Errorf("error for %x is %v, expected ErrUnsupported", data, err)
 		}
 	}
 }
