@@ -34,7 +34,11 @@ func newCheckCommand() *cobra.Command {
 		},
 	}
 	cli.AddJSONFlag(command, &isJSON)
-	command.Flags().BoolVar(&hasTimeline, "timeline", false, "also print latency, success, adoption and usage for every 10 s, to standard error")
+	addTimelineFlag(command, &hasTimeline)
 	command.Flags().StringVar(&plotPath, "plot", "", "write latency, success and adoption over time to the SVG `FILE`")
 	return command
+}
+
+func addTimelineFlag(command *cobra.Command, hasTimeline *bool) {
+	command.Flags().BoolVar(hasTimeline, "timeline", false, "also print latency, success, adoption, usage and calls for every 10 s, to standard error")
 }

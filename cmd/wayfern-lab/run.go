@@ -18,12 +18,12 @@ import (
 )
 
 type runFlags struct {
-	isJSON, isSimulated bool
-	seed                uint64
-	scale               float64
-	historyPath         string
-	fleet               fleet.Options
-	machines            shareFlags
+	isJSON, isSimulated, hasTimeline bool
+	seed                             uint64
+	scale                            float64
+	historyPath                      string
+	fleet                            fleet.Options
+	machines                         shareFlags
 }
 
 func newRunCommand() *cobra.Command {
@@ -39,6 +39,7 @@ func newRunCommand() *cobra.Command {
 	cli.AddJSONFlag(command, &flags.isJSON)
 	set := command.Flags()
 	set.BoolVar(&flags.isSimulated, "simulate", false, "run in virtual time instead of on real sockets and disks")
+	addTimelineFlag(command, &flags.hasTimeline)
 	set.Uint64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
 	set.Float64Var(&flags.scale, "scale", 1, "multiply the peers, records and lookup rates by `FACTOR`")
 	set.StringVar(&flags.historyPath, "history", "", "write the history to `FILE`, compressed if it ends in .gz")
@@ -115,6 +116,9 @@ func runScenario(command *cobra.Command, path string, flags *runFlags) error {
 		}
 		command.PrintErrf("Wrote %d events. Pass the histories of all machines to `wayfern-lab check`.\n", len(events))
 		return nil
+	}
+	if flags.hasTimeline {
+		command.PrintErrln(result.Check.Timeline)
 	}
 	return printReport(command, result, flags.isJSON, result.Passed)
 }

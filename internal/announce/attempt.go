@@ -211,7 +211,7 @@ func (a *regionAttempt) push(e *exchange, cells []*cell) {
 			for i, index := range indexes {
 				entries[i] = a.write.Records[index].Entry
 			}
-			return &wire.Store{Context: context, Credential: credential, Batch: record.Batch{Entries: entries, Leases: leases}}
+			return &wire.Store{Context: context, Credential: credential, Batch: record.Batch{Entries: entries, Leases: leases}, Purpose: a.write.getPurpose()}
 		}, done: func(_ []wire.CellDigest, err error) {
 			switch runningCount--; {
 			case hasFailed:

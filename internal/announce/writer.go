@@ -71,6 +71,17 @@ type Write struct {
 	hasPushed  bool
 }
 
+func (w *Write) getPurpose() wire.Purpose {
+	switch {
+	case w.GetCredential != nil:
+		return wire.PurposeBridge
+	case w.isRenewal:
+		return wire.PurposeRenewal
+	default:
+		return wire.PurposeAnnounce
+	}
+}
+
 // Start begins the write. The result has one placement per record, and keeps
 // being updated until done runs, in a later callback.
 func (w *Write) Start(done func()) []wire.Placement {

@@ -3,6 +3,7 @@
 package eventloop
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"math"
@@ -12,6 +13,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/transport"
@@ -37,6 +39,8 @@ type Config struct {
 	RateLimits         RateLimits
 	// Coordinators is set if the loop runs one of them.
 	Coordinators identity.Committee
+	// Calls, if not nil, counts the outbound calls. Loops may share it.
+	Calls *callstats.Table
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -51,6 +55,7 @@ type Loop struct {
 	// port tests whether any peer can reach it.
 	inbound, outbound *transport.Transport
 	logger            *slog.Logger
+	calls             *callstats.Table
 
 	// Only the runner uses these fields.
 	random      *rand.Rand
@@ -81,6 +86,7 @@ func Open(config Config) (_ *Loop, err error) {
 	l := &Loop{
 		id:     config.Key.ID(),
 		logger: config.Logger,
+		calls:  cmp.Or(config.Calls, &callstats.Table{}),
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		rates:  rateLimiter{limits: config.RateLimits},
 		wakeup: make(chan struct{}, 1),

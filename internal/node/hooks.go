@@ -5,6 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/internal/eventloop"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/peer"
@@ -18,6 +19,8 @@ type Hooks struct {
 	WrapHost func(*eventloop.Loop) host.Host
 	// WrapStores may replace the opened stores of a peer.
 	WrapStores func(*peer.Config)
+	// Calls replaces the counters of outbound calls, so that processes can share them.
+	Calls *callstats.Table
 }
 
 func (h Hooks) getFileSystem() vfs.FS { return cmp.Or(h.FileSystem, vfs.Default) }

@@ -78,7 +78,7 @@ func (n *Node) start(c Config) (err error) {
 	case len(c.Software.Schemes) == 0:
 		return errors.New("the field Software has no scheme")
 	}
-	if err := n.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{Key: c.Key, Conn: c.Conn, OutboundConn: c.OutboundConn, Logger: c.Logger}); err != nil {
+	if err := n.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{Key: c.Key, Conn: c.Conn, OutboundConn: c.OutboundConn, Calls: c.Hooks.Calls, Logger: c.Logger}); err != nil {
 		return err
 	}
 	if n.endpoint.Address, err = c.Settings.GetAdvertisedAddress(n.loop.Address()); err != nil {

@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -131,6 +132,9 @@ func TestConcurrentCallersFindWhatIsProvided(t *testing.T) {
 			if !strings.Contains(metrics, "\nwayfern_"+line+"\n") {
 				t.Errorf("metrics lack %q:\n%s", line, metrics)
 			}
+		}
+		if n == provider && !regexp.MustCompile(`\nwayfern_calls_total\{purpose="announce",request="Store"\} [1-9]`).MatchString(metrics) {
+			t.Errorf("metrics count no announce call:\n%s", metrics)
 		}
 		if !strings.Contains(metrics, "\nwayfern_network_sent_bytes_total ") || strings.Contains(metrics, "sent_bytes_total 0\n") {
 			t.Errorf("metrics count no sent bytes:\n%s", metrics)

@@ -15,6 +15,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/eventloop"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -34,6 +35,7 @@ type process struct {
 	logger   *slog.Logger
 	loop     *eventloop.Loop
 	registry *prometheus.Registry
+	calls    *callstats.Table
 	// getAddedStatistics, if set, returns the traffic of sockets other than the loop's.
 	getAddedStatistics func() transport.Statistics
 	// coordinators is used only on the loop.
@@ -64,14 +66,15 @@ func (p *process) open(network *config.Network, settings config.Peer, directory 
 		}
 		p.resources = append(p.resources, lock)
 	}
-	loopConfig.Network, loopConfig.Listen = network.ID, settings.Listen
+	p.calls = cmp.Or(loopConfig.Calls, &callstats.Table{})
+	loopConfig.Network, loopConfig.Listen, loopConfig.Calls = network.ID, settings.Listen, p.calls
 	loopConfig.RateLimits = eventloop.RateLimits{Peer: network.MaxPeerRequestRate, Subnet: network.MaxSubnetRequestRate}
 	if p.loop, err = eventloop.Open(loopConfig); err != nil {
 		return fmt.Errorf("open the UDP socket: %w", err)
 	}
 	p.loop.Post(func() { p.coordinators = membership.NewClient(p.loop, network.Coordinators) })
 	p.registry = prometheus.NewRegistry()
-	p.registry.MustRegister(transportCollector{p})
+	p.registry.MustRegister(transportCollector{p}, callCollector{p.calls})
 	return nil
 }
 

@@ -108,7 +108,7 @@ func (c *copyRun) start(isRetry bool) {
 
 func (h *Holder) startSourceCopy(all *copies, s source) {
 	id := s.endpoint.ID
-	session := h.newPullSession(s.endpoint, s.keys)
+	session := h.newPullSession(wire.PurposeCatchUp, s.endpoint, s.keys)
 	started := &sourceCopy{local: &session.local, fenceEpoch: session.view.Epoch, session: session}
 	all.running[id], session.needsSource, session.isTiedToKeys = append(all.running[id], started), true, true
 	all.startedCount++

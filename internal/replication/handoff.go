@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // handoff passes on the records of which the server is no longer a replica.
@@ -98,7 +99,7 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 	visitAll := func(replicas []neighbor, isProbe bool, done func()) {
 		host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
 			member, shared := v.FindMember(replicas[index].endpoint.ID), replicas[index].keys
-			s := h.newSession(member.Endpoint, v, shared)
+			s := h.newSession(wire.PurposeHandoff, member.Endpoint, v, shared)
 			s.canPush, s.needsSource, s.isProbe, s.isSkippedIfEmpty = true, true, isProbe, goal.Intersect(shared).IsEmpty()
 			s.start(func(result outcome) {
 				source := result.source

@@ -124,7 +124,7 @@ func (h *Holder) pullFutureKeys(v *view.View) {
 	host.ForEach(len(sources), repairConcurrency, func(index int, finish func()) {
 		keys := sources[index].keys.Subtract(assigned)
 		assigned = assigned.Union(keys)
-		h.newPullSession(sources[index].endpoint, keys).start(func(result outcome) {
+		h.newPullSession(wire.PurposePreload, sources[index].endpoint, keys).start(func(result outcome) {
 			pulledCount, hasFailed = pulledCount+result.pulledCount, hasFailed || result.err != nil
 			finish()
 		})

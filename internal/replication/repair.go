@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const (
@@ -51,7 +52,7 @@ func (h *Holder) noteMissing(copier identity.PeerID, missing []byte) {
 		return
 	}
 	member := v.FindMember(copier)
-	session := h.newPullSession(member.Endpoint, v.GetKeys(member).Intersect(h.Member.GetKeys()))
+	session := h.newPullSession(wire.PurposeRepair, member.Endpoint, v.GetKeys(member).Intersect(h.Member.GetKeys()))
 	r.isPulling, session.isTiedToKeys = true, true
 	session.start(func(outcome) { r.isPulling, r.missingCount = false, 0 })
 }
@@ -181,7 +182,7 @@ func (h *Holder) repairWith(neighbors []neighbor, isObsolete func() bool, done f
 			}
 		}
 		cancelTimeout := h.Router.AfterFunc(maxRepairTimeoutCount*h.Router.Network.RequestTimeout, finishOnce)
-		session := h.newPullSession(n.endpoint, n.keys)
+		session := h.newPullSession(wire.PurposeRepair, n.endpoint, n.keys)
 		session.isObsolete = isObsolete
 		session.canPush = h.Member.GetCredential() != nil // others pull from a server that was never listed
 		session.start(func(result outcome) {

@@ -44,7 +44,8 @@ func GetTimeout(requestTimeout time.Duration, recordCount int) time.Duration {
 // and handoff are all sessions.
 type session struct {
 	*Holder
-	server identity.Endpoint
+	purpose wire.Purpose
+	server  identity.Endpoint
 	// view, which may be nil, is the view whose epoch the requests name.
 	view       *view.View
 	credential *view.View
@@ -88,8 +89,8 @@ type outcome struct {
 }
 
 // newSession returns a session with server about the stored records in keys.
-func (h *Holder) newSession(server identity.Endpoint, v *view.View, keys keyspace.Set) *session {
-	s := &session{Holder: h, server: server, view: v, local: selection{h.Records, keys, h.Router.GetRetentionCutoff()}}
+func (h *Holder) newSession(purpose wire.Purpose, server identity.Endpoint, v *view.View, keys keyspace.Set) *session {
+	s := &session{Holder: h, purpose: purpose, server: server, view: v, local: selection{h.Records, keys, h.Router.GetRetentionCutoff()}}
 	if v == nil || v.FindMember(server.ID) == nil {
 		v = nil // the server may have another view, which does not list this one
 	}
@@ -98,8 +99,8 @@ func (h *Holder) newSession(server identity.Endpoint, v *view.View, keys keyspac
 }
 
 // newPullSession is newSession that also stores what the server has.
-func (h *Holder) newPullSession(server identity.Endpoint, keys keyspace.Set) *session {
-	s := h.newSession(server, h.Member.GetView(), keys)
+func (h *Holder) newPullSession(purpose wire.Purpose, server identity.Endpoint, keys keyspace.Set) *session {
+	s := h.newSession(purpose, server, h.Member.GetView(), keys)
 	s.canPull = true
 	return s
 }
@@ -224,6 +225,7 @@ func (s *session) sendRound(r *round) {
 		NeedsSource:  s.needsSource,
 		Salt:         r.salt,
 		Parts:        r.parts,
+		Purpose:      s.purpose,
 	}
 	if s.needsCredential {
 		request.Credential = s.credential

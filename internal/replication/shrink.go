@@ -4,6 +4,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // shrink protects thinly held records in a keyspace that is smaller than a
@@ -45,7 +46,7 @@ func (h *Holder) checkShrink(v *view.View) {
 		if h.Member.GetView() != v || missingCount <= 0 {
 			return
 		}
-		session := h.newPullSession(member.Endpoint, keyspace.FullSet())
+		session := h.newPullSession(wire.PurposeCatchUp, member.Endpoint, keyspace.FullSet())
 		session.isObsolete = func() bool { return h.Member.GetView() != v } // the next view starts its own sessions
 		session.start(func(result outcome) {
 			if result.err != nil {

@@ -105,6 +105,7 @@ func (s *session) pushRecords(records []record.Record, next func()) {
 		Context:    s.Router.Directory.NewContext(s.version, s.view, s.received),
 		Credential: s.credential,
 		Batch:      record.NewBatch(page),
+		Purpose:    s.purpose,
 	}
 	callServer(s, request, len(page), func(reply *wire.StoreReply) {
 		s.outcome.pushedCount += len(page)

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/netip"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
@@ -69,6 +70,8 @@ type CallOptions struct {
 	// ExpectedReplySize sizes the padding of a first flight, so that a reply
 	// of up to this many bytes needs no second round trip.
 	ExpectedReplySize int
+	// Retransmissions, if not nil, counts the flights sent after a retransmission timeout.
+	Retransmissions *atomic.Int64
 }
 
 // Request is an inbound call.

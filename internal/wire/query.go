@@ -126,6 +126,8 @@ type Query struct {
 	// own transport, or 0. They are not encoded.
 	ExpectedRoundTrip  time.Duration
 	ExpectedGroupsSize int
+	// Purpose may be empty, and is not encoded.
+	Purpose Purpose
 }
 
 // Code implements codec.Value.
@@ -178,6 +180,7 @@ func NewHealthQuery(version keyspace.Version, position keyspace.Position) *Query
 		Context: Context{Keyspace: version, PolicySequence: math.MaxUint64},
 		Prefix:  keyspace.NewPrefix(position, keyspace.BitCount),
 		Read:    &Read{ReaderVersion: keyspace.MaxVersion},
+		Purpose: PurposeHealth,
 	}
 }
 

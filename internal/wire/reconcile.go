@@ -79,6 +79,8 @@ type Reconcile struct {
 	Salt        uint64
 	// Parts is ascending and disjoint.
 	Parts []Part
+	// Purpose is not encoded.
+	Purpose Purpose
 }
 
 // Code implements codec.Value.

@@ -95,6 +95,8 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		}
 	case *Query:
 		value.ExpectedRoundTrip, value.ExpectedGroupsSize = 0, 0 // not encoded
+	case *Purpose:
+		*value = "" // not encoded
 	case *History:
 		value.Listed = nil
 		for range value.View.Members {

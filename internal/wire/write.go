@@ -15,6 +15,8 @@ type Store struct {
 	// provider nor in the server's own view needs it.
 	Credential *view.View
 	Batch      record.Batch
+	// Purpose is not encoded.
+	Purpose Purpose
 }
 
 // Code implements codec.Value.

@@ -11,6 +11,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/callstats"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/history"
 )
 
@@ -240,15 +242,19 @@ func TestTimelineSumsTheMachines(t *testing.T) {
 	b.addAnnounce(10, stored)
 	b.addHit(12, trackedExpiry)
 	b.addLookup(13, v2, history.Unavailable)
+	newCalls := func(count int64) callstats.Totals {
+		return callstats.Totals{{Request: "Query", Purpose: wire.PurposeRead}: {Calls: 10 * count, Refusals: count}}
+	}
 	for machine := range 2 {
-		b.add(10, history.Event{Usage: &history.Usage{Machine: machine, CPUTime: convertSeconds(1)}})
-		b.add(20, history.Event{Usage: &history.Usage{Machine: machine, CPUTime: convertSeconds(6), SentBytes: 100, PeerCount: 3}})
-		b.add(21, history.Event{Usage: &history.Usage{Machine: machine, IsLast: true, ReadyTime: convertSeconds(float64(4 + machine))}})
+		b.add(10, history.Event{Usage: &history.Usage{Machine: machine, CPUTime: convertSeconds(1), Calls: newCalls(1)}})
+		b.add(20, history.Event{Usage: &history.Usage{Machine: machine, CPUTime: convertSeconds(6), SentBytes: 100, PeerCount: 3, Calls: newCalls(4)}})
+		b.add(21, history.Event{Usage: &history.Usage{Machine: machine, IsLast: true, ReadyTime: convertSeconds(float64(4 + machine)), Calls: newCalls(5)}})
 	}
 	timeline := Check(b.events).Timeline
 	assertEqual(t, "ready time", timeline.ReadySeconds, new(5.0))
 	assertEqual(t, "second bin", timeline.Bins[1], TimelineBin{StartSeconds: 10, Phase: serveBoth, Lookups: Rate{2, 1, 0.5}, Announces: Rate{1, 1, 1},
-		FoundP50: new(1000.0), PeerCount: 6, CoreCount: 1, BytesPerSecond: 20})
+		FoundP50: new(1000.0), PeerCount: 6, CoreCount: 1, BytesPerSecond: 20, Calls: newCalls(6)})
+	assertEqual(t, "calls of the run", timeline.Calls, newCalls(10))
 }
 
 func TestHoldThatNeverEndsMissesATarget(t *testing.T) {

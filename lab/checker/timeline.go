@@ -7,6 +7,7 @@ import (
 	"text/tabwriter"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/lab/history"
 )
 
@@ -22,6 +23,8 @@ type Timeline struct {
 	// ReadySeconds is when the last machine had all its peers ready, or nil if one never had.
 	ReadySeconds *float64      `json:"ready_s"`
 	Bins         []TimelineBin `json:"bins"`
+	// Calls is the calls between nodes in the whole run, on all machines.
+	Calls callstats.Totals `json:"calls,omitempty"`
 }
 
 // TimelineBin has the calls that were scheduled in 10 s, and the state at its end.
@@ -41,10 +44,11 @@ type TimelineBin struct {
 	// HopCount is the sum over Lookups.
 	HopCount int `json:"hops"`
 	// The usage is that of all machines.
-	PeerCount      int     `json:"peers"`
-	CoreCount      float64 `json:"cores"`
-	BytesPerSecond float64 `json:"sent_bytes_per_second"`
-	ResidentBytes  int64   `json:"resident_bytes"`
+	PeerCount      int              `json:"peers"`
+	CoreCount      float64          `json:"cores"`
+	BytesPerSecond float64          `json:"sent_bytes_per_second"`
+	ResidentBytes  int64            `json:"resident_bytes"`
+	Calls          callstats.Totals `json:"calls,omitempty"`
 
 	latencies map[history.Outcome][]time.Duration
 }
@@ -71,10 +75,14 @@ func (t *Timeline) addUsage(events []history.Event) {
 		} else if last != nil {
 			bin := t.getBin((last.Time + events[i].Time) / 2)
 			bin.PeerCount, bin.ResidentBytes = bin.PeerCount+usage.PeerCount, bin.ResidentBytes+usage.ResidentBytes
+			bin.Calls = bin.Calls.Add(usage.Calls.Subtract(last.Usage.Calls))
 			bin.CoreCount += (usage.CPUTime - last.Usage.CPUTime).Seconds() / timelineBin.Seconds()
 			bin.BytesPerSecond += float64(usage.SentBytes-last.Usage.SentBytes) / timelineBin.Seconds()
 		}
 		previous[usage.Machine] = &events[i]
+	}
+	for _, last := range previous {
+		t.Calls = t.Calls.Add(last.Usage.Calls)
 	}
 	if isReady && readyTime > 0 {
 		t.ReadySeconds = new(readyTime.Seconds())
@@ -124,12 +132,15 @@ func (t Timeline) String() string {
 		return strings.Join(parts, "/")
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	_, _ = fmt.Fprintln(table, "s\tphase\tadoption\tfault\tlookups\tfailed\tfound ms\tnot found ms\thops\tannounced\tfailed\tpeers\tcores\tMB/s\tMB") // a strings.Builder never fails
+	_, _ = fmt.Fprintln(table, "s\tphase\tadoption\tfault\tlookups\tfailed\tfound ms\tnot found ms\thops\tannounced\tfailed\tpeers\tcores\tMB/s\tMB\tcalls\tretransmissions\ttimeouts\trefusals") // a strings.Builder never fails
 	for _, bin := range t.Bins {
-		_, _ = fmt.Fprintf(table, "%.0f\t%s\t%.3f\t%t\t%d\t%d\t%s\t%s\t%.2f\t%d\t%d\t%d\t%.1f\t%.2f\t%d\n", bin.StartSeconds, bin.Phase, bin.Adoption, bin.IsInFault,
+		calls := bin.Calls.Sum()
+		_, _ = fmt.Fprintf(table, "%.0f\t%s\t%.3f\t%t\t%d\t%d\t%s\t%s\t%.2f\t%d\t%d\t%d\t%.1f\t%.2f\t%d\t%d\t%d\t%d\t%d\n", bin.StartSeconds, bin.Phase, bin.Adoption, bin.IsInFault,
 			bin.Lookups.Total, bin.Lookups.Total-bin.Lookups.Succeeded, formatPair(bin.FoundP50, bin.FoundP99), formatPair(bin.NotFoundP50, bin.NotFoundP99),
-			float64(bin.HopCount)/float64(max(bin.Lookups.Total, 1)), bin.Announces.Total, bin.Announces.Total-bin.Announces.Succeeded, bin.PeerCount, bin.CoreCount, bin.BytesPerSecond/1e6, bin.ResidentBytes/1e6)
+			float64(bin.HopCount)/float64(max(bin.Lookups.Total, 1)), bin.Announces.Total, bin.Announces.Total-bin.Announces.Succeeded, bin.PeerCount, bin.CoreCount, bin.BytesPerSecond/1e6, bin.ResidentBytes/1e6,
+			calls.Calls, calls.Retransmissions, calls.Timeouts, calls.Refusals)
 	}
+	t.writeCallBins(table)
 	_ = table.Flush()
 	return text.String()
 }

@@ -62,9 +62,6 @@ func (f *Fleet) IsolateLateClient(spec world.NodeSpec) {
 	}
 }
 
-// SetMetering turns on or off the counting of Cost.Messages in the running workers.
-func (f *Fleet) SetMetering(isOn bool) error { return f.notifyWorkers("SetMetering", isOn) }
-
 // GetTraffic returns the UDP payload bytes that nodes have sent and received in the running workers.
 func (f *Fleet) GetTraffic(nodes []world.NodeID) (byteCount int64, err error) {
 	f.retirementMutex.RLock()

@@ -89,11 +89,5 @@ func addCost(total *world.Cost, cost world.Cost) {
 	total.CPUTime += cost.CPUTime
 	total.AddShares(cost.UsageShares)
 	total.ResidentBytes += cost.ResidentBytes
-	if len(cost.Messages) > 0 {
-		sums := maps.Clone(cost.Messages) // total may share its map
-		for name, previous := range total.Messages {
-			sums[name] = world.MessageCost{Count: sums[name].Count + previous.Count, ByteCount: sums[name].ByteCount + previous.ByteCount}
-		}
-		total.Messages = sums
-	}
+	total.Calls = total.Calls.Add(cost.Calls)
 }

@@ -1,6 +1,10 @@
 package history
 
-import "time"
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/callstats"
+)
 
 // Holders lists the running servers whose disks hold one record in one
 // keyspace. Emit it for tracked records, periodically and just before each
@@ -95,6 +99,7 @@ type Usage struct {
 	SentBytes     int64         `json:"sent_bytes,omitempty"`
 	CPUTime       time.Duration `json:"cpu,omitempty"`
 	UsageShares
+	Calls callstats.Totals `json:"calls,omitempty"`
 	// ReadyTime is when all peers of the machine were first ready, or 0.
 	ReadyTime Time `json:"ready,omitempty"`
 	// IsLast marks the end of the machine's history. PlanDigest then hashes the

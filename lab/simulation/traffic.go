@@ -1,8 +1,6 @@
 package simulation
 
 import (
-	"reflect"
-
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/history"
@@ -14,22 +12,6 @@ type traffic struct {
 	probe                  world.Probe
 	packetCount, byteCount int64
 	shares                 history.UsageShares
-	messages               map[reflect.Type]*world.MessageCost
-}
-
-func (t *traffic) observe(observation world.Observation) {
-	messageType := reflect.TypeOf(observation.Message)
-	total := t.messages[messageType]
-	if total == nil {
-		if t.messages == nil {
-			t.messages = map[reflect.Type]*world.MessageCost{}
-		}
-		total = &world.MessageCost{}
-		t.messages[messageType] = total
-	}
-	total.Count++
-	total.ByteCount += int64(len(observation.Encoded))
-	t.probe.Observe(observation)
 }
 
 // countPackets counts the datagrams that sent lacks.
@@ -60,15 +42,12 @@ func (w *World) DrainProbes(done func(world.ProbeReport, error)) {
 
 // GetCost implements world.World.
 func (w *World) GetCost(done func(world.Cost, error)) {
-	cost := world.Cost{Messages: map[string]world.MessageCost{}}
+	var cost world.Cost
 	for _, s := range w.scheduler.shards {
 		cost.PacketCount += s.packetCount
 		cost.ByteCount += s.byteCount
 		cost.AddShares(s.shares)
-		for messageType, added := range s.messages {
-			total := cost.Messages[messageType.Elem().Name()]
-			cost.Messages[messageType.Elem().Name()] = world.MessageCost{Count: total.Count + added.Count, ByteCount: total.ByteCount + added.ByteCount}
-		}
+		cost.Calls = cost.Calls.Add(s.Calls.GetTotals())
 	}
 	w.AfterFunc(0, func() { done(cost, nil) })
 }

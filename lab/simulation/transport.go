@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -50,6 +51,7 @@ type call struct {
 	// deadline is the true time of the timeout.
 	deadline      time.Duration
 	cancelTimeout func()
+	counters      *callstats.Row
 	// done is nil once the call has ended.
 	done func(wire.Message, error)
 }
@@ -69,31 +71,38 @@ type transfer struct {
 // Call implements host.Host.
 func (h *linkedHost) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
 	c := &call{caller: h, to: to, server: h.world.addresses[to.Address], class: wire.GetClass(request), deadline: h.node.shard.Elapsed() + timeout, done: done}
-	c.cancelTimeout = h.AfterFunc(timeout, func() { c.finish(nil, host.ErrTimeout) })
+	c.cancelTimeout = h.AfterFunc(timeout, func() { c.finish(nil, 0, host.ErrTimeout) })
+	encoded := wire.Encode(request)
+	c.counters = h.node.shard.Calls.CountCall(request, len(encoded))
 	if c.server != nil && h.node.linked == h {
 		if h.world.isOutboundOnly(h.node.id) {
 			h.sendTimes[c.server.id] = h.node.shard.Elapsed()
 		}
-		h.send(c, c.server, request, false)
+		h.send(c, c.server, request, encoded, false)
 	}
 	return c.cancel
 }
 
 func (c *call) cancel() {
-	c.cancelTimeout()
-	c.done = nil
+	if c.done != nil {
+		c.cancelTimeout()
+		c.done = nil
+		c.counters.CountCancellation()
+	}
 }
 
-func (c *call) finish(reply wire.Message, err error) {
+func (c *call) finish(reply wire.Message, replySize int, err error) {
 	if done := c.done; done != nil {
-		c.cancel()
+		c.cancelTimeout()
+		c.done = nil
+		c.counters.CountResult(replySize, err)
 		done(reply, err)
 	}
 }
 
-func (h *linkedHost) send(c *call, to *worldNode, message wire.Message, isReply bool) {
-	encoded, s := wire.Encode(message), h.node.shard
-	s.observe(world.Observation{Time: s.Now(), From: h.node.id, To: to.id, Sender: h.Endpoint().ID, Message: message, Encoded: encoded})
+func (h *linkedHost) send(c *call, to *worldNode, message wire.Message, encoded []byte, isReply bool) {
+	s := h.node.shard
+	s.probe.Observe(world.Observation{Time: s.Now(), From: h.node.id, To: to.id, Sender: h.Endpoint().ID, Message: message, Encoded: encoded})
 	count := len(encoded)/(maxDatagramSize-datagramOverhead) + 1
 	// The receiver's shard decides whether a request is solicited.
 	packet := world.Packet{From: h.node.id, To: to.id, Size: len(encoded)/count + datagramOverhead, IsSolicited: true}
@@ -116,6 +125,7 @@ func (t *transfer) transmit() {
 		if timeout, isInTime := t.getNextTimeout(s); isInTime {
 			t.sender.AfterFunc(timeout, func() {
 				if t.isReply || t.done != nil {
+					t.counters.Retransmissions.Add(1)
 					t.transmit()
 				}
 			})
@@ -164,7 +174,7 @@ func (t *transfer) deliverRequest() {
 		server.runWhenAwake(func() { server.serve(t.call, t.decode()) })
 	} else if timeout, isInTime := t.getNextTimeout(s); isInTime {
 		s.AfterFunc(timeout, func() {
-			if !t.sender.world.links.IsBlocked(t.packet) {
+			if t.counters.Retransmissions.Add(1); !t.sender.world.links.IsBlocked(t.packet) {
 				t.deliverRequest()
 			}
 		})
@@ -190,7 +200,7 @@ func (h *linkedHost) serve(c *call, request wire.Message) {
 			panic(fmt.Sprintf("%s replied twice to %T", h.node.Name, request))
 		}
 		if hasReplied = true; h.node.linked == h {
-			h.send(c, c.caller.node, reply, true)
+			h.send(c, c.caller.node, reply, wire.Encode(reply), true)
 		}
 	})
 }
@@ -198,8 +208,8 @@ func (h *linkedHost) serve(c *call, request wire.Message) {
 func (t *transfer) deliverReply() {
 	reply := t.decode()
 	if failure, isFailure := reply.(*wire.Failure); isFailure {
-		t.finish(nil, failure)
+		t.finish(nil, len(t.encoded), failure)
 	} else {
-		t.finish(reply, nil)
+		t.finish(reply, len(t.encoded), nil)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -138,12 +139,6 @@ type Cost struct {
 	// ResidentBytes is the current memory of those processes.
 	ResidentBytes int64 `json:"resident_bytes,omitempty"`
 	history.UsageShares
-	// Messages has the totals of each message type, without retransmissions.
-	Messages map[string]MessageCost `json:"messages,omitempty"`
-}
-
-// MessageCost is the number and the encoded size of some messages.
-type MessageCost struct {
-	Count     int64 `json:"count"`
-	ByteCount int64 `json:"byte_count"`
+	// Calls has the outbound calls by request type and purpose. A result has them in its timeline.
+	Calls callstats.Totals `json:"-"`
 }

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -87,23 +88,33 @@ func (*Host) SetPriority(bool) bool { return false }
 
 // call is a request in flight. It is pending while its timeout is.
 type call struct {
-	caller  *Host
-	to      identity.Endpoint
-	timeout *event
-	done    func(wire.Message, error)
+	caller   *Host
+	to       identity.Endpoint
+	timeout  *event
+	counters *callstats.Row
+	done     func(wire.Message, error)
 }
 
 // Call implements host.Host. A request that is lost, or for which no host has
 // both the id and the address when it arrives, ends with host.ErrTimeout.
 func (h *Host) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
 	c := &call{caller: h, to: to, done: done}
-	c.timeout = h.startTimer(timeout, func() { c.finish(nil, host.ErrTimeout) })
-	if !h.isCrashed {
-		if received, delay, isDelivered := h.network.transmit(h.endpoint, to, request); isDelivered {
-			h.network.schedule(nil, delay, func() { c.deliverRequest(received) })
-		}
+	c.timeout = h.startTimer(timeout, func() { c.finish(nil, 0, host.ErrTimeout) })
+	if h.isCrashed {
+		return c.timeout.cancel
 	}
-	return c.timeout.cancel
+	received, size, delay, isDelivered := h.network.transmit(h.endpoint, to, request)
+	if c.counters = h.network.Calls.CountCall(request, size); isDelivered {
+		h.network.schedule(nil, delay, func() { c.deliverRequest(received) })
+	}
+	return c.cancel
+}
+
+func (c *call) cancel() {
+	if c.timeout.callback != nil {
+		c.timeout.cancel()
+		c.counters.CountCancellation()
+	}
 }
 
 func (c *call) deliverRequest(request wire.Message) {
@@ -140,22 +151,23 @@ func (c *call) serveRequest(server *Host, request wire.Message) {
 }
 
 func (c *call) sendReply(message wire.Message) {
-	received, delay, isDelivered := c.caller.network.transmit(c.to, c.caller.endpoint, message)
+	received, size, delay, isDelivered := c.caller.network.transmit(c.to, c.caller.endpoint, message)
 	if !isDelivered {
 		return
 	}
 	c.caller.network.schedule(c.caller, delay, func() {
 		if failure, isFailure := received.(*wire.Failure); isFailure {
-			c.finish(nil, failure)
+			c.finish(nil, size, failure)
 		} else {
-			c.finish(received, nil)
+			c.finish(received, size, nil)
 		}
 	})
 }
 
-func (c *call) finish(reply wire.Message, err error) {
+func (c *call) finish(reply wire.Message, replySize int, err error) {
 	if c.timeout.callback != nil {
 		c.timeout.cancel()
+		c.counters.CountResult(replySize, err)
 		c.done(reply, err)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -27,6 +28,8 @@ type Network struct {
 	// DiskDelay returns the time from an Offload call to its done callback. The
 	// work runs at a random moment in between. If nil, it is up to 2 ms.
 	DiskDelay func() time.Duration
+	// Calls counts the calls of all hosts.
+	Calls callstats.Table
 
 	random   *rand.Rand
 	elapsed  time.Duration
@@ -132,8 +135,8 @@ func (n *Network) drawDiskDelay() time.Duration {
 	return n.drawDuration(2 * time.Millisecond)
 }
 
-// transmit returns the receiver's copy of message and the link's decision.
-func (n *Network) transmit(from, to identity.Endpoint, message wire.Message) (received wire.Message, delay time.Duration, isDelivered bool) {
+// transmit returns the receiver's copy of message, its encoded size and the link's decision.
+func (n *Network) transmit(from, to identity.Endpoint, message wire.Message) (received wire.Message, size int, delay time.Duration, isDelivered bool) {
 	encoded := wire.Encode(message)
 	received, err := wire.Decode(encoded)
 	if err != nil {
@@ -143,8 +146,8 @@ func (n *Network) transmit(from, to identity.Endpoint, message wire.Message) (re
 		n.Observe(from, to, message, encoded)
 	}
 	if n.Link == nil {
-		return received, time.Millisecond + n.drawDuration(4*time.Millisecond), true
+		return received, len(encoded), time.Millisecond + n.drawDuration(4*time.Millisecond), true
 	}
 	delay, isDelivered = n.Link(from, to)
-	return received, delay, isDelivered
+	return received, len(encoded), delay, isDelivered
 }

@@ -3,9 +3,10 @@ package stages
 import (
 	"cmp"
 	"context"
-	"strings"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/callstats"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/fleet"
 	"github.com/wayfern/wayfern/lab/scenario"
 )
@@ -13,14 +14,9 @@ import (
 // clientsPerServer is that of production.
 const clientsPerServer = 10
 
-// sumRepairMessages adds the calls with which servers compare and copy records.
-func sumRepairMessages(sizes map[string]float64) (total float64) {
-	for name, size := range sizes {
-		if strings.HasPrefix(name, "Reconcile") || name == "Store" {
-			total += size
-		}
-	}
-	return total
+// sumRepairBytes adds the calls with which servers compare and copy records.
+func sumRepairBytes(calls callstats.Totals) float64 {
+	return float64(calls.Sum(wire.PurposeRepair, wire.PurposePreload, wire.PurposeCatchUp, wire.PurposeHandoff).GetByteCount())
 }
 
 // measureWindowWithTraffic also returns the bytes that nodes send and receive in the window.
@@ -48,7 +44,7 @@ func (d *driver) runUpkeep(ctx context.Context, stage scenario.Stage) (Figures, 
 	lookups := d.startStream(ctx, d.cohorts[stage.Readers], stage.Rate, d.catalog.stored, absentShare)
 	var busy usage
 	var idleClientBytes, clientBytes float64
-	messages, err := d.measureMessages(func() (err error) {
+	calls, err := d.measureCalls(func() (err error) {
 		idleClientBytes, err = d.measureTraffic(idleClients, func() (err error) {
 			busy, clientBytes, err = d.measureWindowWithTraffic(ctx, stage.Duration.Get(), allClients)
 			return err
@@ -58,8 +54,8 @@ func (d *driver) runUpkeep(ctx context.Context, stage scenario.Stage) (Figures, 
 	if err = cmp.Or(err, lookups.stop()); err != nil {
 		return nil, err
 	}
-	d.reportProgress("%s: encoded bytes by request: %v", stage.Name, messages)
-	repairBytes, idleClientRate := sumRepairMessages(messages), idleClientBytes/busy.seconds/float64(len(idleClients))
+	d.reportProgress("%s: calls by request and purpose: %+v", stage.Name, calls)
+	repairBytes, idleClientRate := sumRepairBytes(calls), idleClientBytes/busy.seconds/float64(len(idleClients))
 	upkeepRate := (busy.bytes - clientBytes - repairBytes) / busy.seconds / serverCount
 	lookupCount := float64(len(lookups.samples))
 	return Figures{

@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/lab/fleet"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -107,23 +108,15 @@ func (d *driver) measureTraffic(nodes []*fleet.Node, operation func() error) (fl
 	return float64(end - start), err
 }
 
-// measureMessages returns the encoded bytes of the calls served during operation, by request type.
-func (d *driver) measureMessages(operation func() error) (map[string]float64, error) {
+// measureCalls returns the calls that were made during operation.
+func (d *driver) measureCalls(operation func() error) (callstats.Totals, error) {
 	start, err := d.takeSnapshot()
-	for _, step := range []func() error{func() error { return d.fleet.SetMetering(true) }, operation, func() error { return d.fleet.SetMetering(false) }} {
-		if err == nil {
-			err = step()
-		}
+	if err == nil {
+		err = operation()
 	}
 	if err != nil {
 		return nil, err
 	}
 	end, err := d.takeSnapshot()
-	sizes := map[string]float64{}
-	for name, cost := range end.Messages {
-		if size := cost.ByteCount - start.Messages[name].ByteCount; size > 0 {
-			sizes[name] = float64(size)
-		}
-	}
-	return sizes, err
+	return end.Calls.Subtract(start.Calls), err
 }

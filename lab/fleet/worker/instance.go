@@ -74,7 +74,7 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 	}
 	i.context, i.cancel = context.WithCancel(context.Background())
 	settings, hooks := config.NewPeer(spec.Role), i.newHooks(spec.Conditions)
-	settings.Listen = start.Address
+	settings.Listen, hooks.Calls = start.Address, &s.calls
 	var logger *slog.Logger
 	if s.setup.IsVerbose {
 		logger = slog.New(slog.NewTextHandler(os.Stderr, nil)).With("node", run.Node)
@@ -91,7 +91,7 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 		Network: network, Settings: settings, Key: spec.Key.NewKey(), DataDirectory: i.directory,
 		Software: world.GetSoftware(spec.Version), Logger: logger, Conn: s.SelectSocket(i.conn), OutboundConn: outbound, Hooks: hooks,
 		WrapHandler: func(handler host.Handler) host.Handler {
-			if handler = (&meteredHandler{&s.meter, i.injector.WrapHandler(handler)}); s.setup.HasProbe {
+			if handler = i.injector.WrapHandler(handler); s.setup.HasProbe {
 				return &probeHandler{service: s, node: run.Node, inner: handler}
 			}
 			return handler

@@ -11,6 +11,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/internal/heap"
 	"github.com/wayfern/wayfern/lab/fleet/link"
 	"github.com/wayfern/wayfern/lab/world"
@@ -22,7 +23,7 @@ type Service struct {
 	setup   Setup
 	network *link.Network
 	probe   world.Probe
-	meter   meter
+	calls   callstats.Table
 
 	mutex     sync.Mutex
 	instances map[world.NodeID]*instance
@@ -85,11 +86,19 @@ func (s *Service) GetCost(_ None, cost *world.Cost) error {
 	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
 		return err
 	}
-	cost.Messages = s.meter.getCosts()
+	cost.Calls = s.calls.GetTotals()
 	cost.PacketCount, cost.ByteCount = s.network.GetTotals()
 	cost.CPUTime, cost.ResidentBytes = time.Duration(usage.Utime.Nano()+usage.Stime.Nano()), readResidentBytes()
 	if s.setup.IsCoordinator {
 		cost.CoordinatorBytes, cost.CoordinatorCPUTime = cost.ByteCount, cost.CPUTime
+	}
+	return nil
+}
+
+// GetTraffic returns the bytes that nodes have sent and received in this worker.
+func (s *Service) GetTraffic(nodes []world.NodeID, byteCount *int64) error {
+	for _, node := range nodes {
+		*byteCount += s.network.GetTraffic(node)
 	}
 	return nil
 }
