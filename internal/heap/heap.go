@@ -15,6 +15,7 @@ const (
 	minGarbageSize = 12 << 20
 	// minGCPercent is the growth that a large heap is allowed between collections.
 	minGCPercent     = 30
+	defaultGCPercent = 100
 	relaxedGCPercent = 200
 	// adjustInterval is how soon the collector follows a change of the live heap.
 	adjustInterval = 2 * time.Second
@@ -22,9 +23,13 @@ const (
 
 // Limit paces the garbage collector until ctx ends, unless GOGC is set. It affects
 // the whole process, so only a command may call it.
-func Limit(ctx context.Context) {
+func Limit(ctx context.Context) { LimitShared(ctx, func() int { return 1 }) }
+
+// LimitShared is Limit for a process that runs getServerCount servers. Each gets
+// the garbage that it would in a process of its own. Without one, Go's default applies.
+func LimitShared(ctx context.Context, getServerCount func() int) {
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx)
+		go paceCollector(ctx, getServerCount)
 	}
 }
 
@@ -36,18 +41,18 @@ func Relax() {
 	}
 }
 
-func paceCollector(ctx context.Context) {
+func paceCollector(ctx context.Context, getServerCount func() int) {
 	ticker := time.NewTicker(adjustInterval)
 	defer ticker.Stop()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent := getGCPercent(0); ; {
+	for percent := getGCPercent(0, 0); ; {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
 		metrics.Read(samples)
-		if next := getGCPercent(samples[0].Value.Uint64()); next != percent {
+		if next := getGCPercent(samples[0].Value.Uint64(), getServerCount()); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
@@ -55,6 +60,9 @@ func paceCollector(ctx context.Context) {
 }
 
 // getGCPercent returns a multiple of 10, since each change stops the world briefly.
-func getGCPercent(liveSize uint64) int {
-	return max(int(10*minGarbageSize/max(liveSize, minGarbageSize))*10, minGCPercent)
+func getGCPercent(liveSize uint64, serverCount int) int {
+	if serverCount == 0 {
+		return defaultGCPercent
+	}
+	return max(int(10*minGarbageSize/max(liveSize/uint64(serverCount), minGarbageSize))*10, minGCPercent)
 }

@@ -12,9 +12,6 @@ const startupDuration = 5 * time.Second
 // ReleaseStartupMemory returns to the system, once, the memory that only the
 // start of the process needed, unless ctx ends first. It does not block.
 func ReleaseStartupMemory(ctx context.Context) {
-	timer := time.AfterFunc(startupDuration, func() {
-		debug.FreeOSMemory()
-		unmapCleanPages()
-	})
+	timer := time.AfterFunc(startupDuration, debug.FreeOSMemory)
 	context.AfterFunc(ctx, func() { timer.Stop() })
 }

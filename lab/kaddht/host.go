@@ -66,6 +66,8 @@ func newHost(seed world.KeySeed, conn net.PacketConn, hasConnectionLimits bool) 
 		libp2p.QUICReuse(quicreuse.NewConnManager, quicreuse.OverrideListenUDP(listen),
 			quicreuse.OverrideSourceIPSelector(func() (quicreuse.SourceIPSelector, error) { return sourceSelector{local.IP}, nil })),
 		libp2p.ConnectionManager(manager), libp2p.ResourceManager(&network.NullResourceManager{}),
+		// With QUIC alone, a few dials to crashed servers would make the detector block all dials.
+		libp2p.UDPBlackHoleSuccessCounter(nil), libp2p.IPv6BlackHoleSuccessCounter(nil),
 		libp2p.DisableRelay(), libp2p.DisableMetrics(),
 	)
 }

@@ -35,6 +35,7 @@ func BenchmarkServerFootprint(b *testing.B) {
 		}
 		servers, _, _ := runDevnet("up", "--servers=8", "--clients=1", "--coordinators=1", "--upgraded=1", "--record-lifetime=2h", "--hold")
 		time.Sleep(repairTime)
+		reportMemory(b, servers, "RssAnon", "empty-anonymous-MB")
 		reportMemory(b, servers, "VmRSS", "empty-RSS-MB")
 		runDevnet("down")
 		fillServers(b, servers)
@@ -49,6 +50,7 @@ func BenchmarkServerFootprint(b *testing.B) {
 			}
 		}
 		time.Sleep(repairTime)
+		reportMemory(b, getServers(b, network), "RssAnon", "anonymous-MB")
 		reportMemory(b, getServers(b, network), "VmRSS", "RSS-MB")
 		reportMemory(b, getServers(b, network), "VmHWM", "peak-RSS-MB")
 		reportDiskSize(b, servers, "disk-MB")

@@ -83,7 +83,7 @@ func (d *driver) runAnnounce(ctx context.Context, stage scenario.Stage) (Figures
 	}
 	figures := Figures{
 		{idCountFigure, idCount}, {unconfirmedCountFigure, float64(unconfirmedCount)}, {"copies_of_an_id", copiesPerID}, {"copies_on_closest_servers", placedCopiesPerID}, {secondsFigure, m.during.seconds},
-		{copiesPerSecond, idCount * copiesPerID / m.during.seconds}, {"cpu_us_per_copy", 1e6 * m.added.cpuSeconds / idCount / copiesPerID},
+		{idsPerSecond, (idCount - float64(unconfirmedCount)) / m.during.seconds}, {"copies_per_second", idCount * copiesPerID / m.during.seconds}, {"cpu_us_per_copy", 1e6 * m.added.cpuSeconds / idCount / copiesPerID},
 	}.addCost(m, idCount)
 	if stage.Rate > 0 {
 		figures = figures.addSlowdown(lookups.listLatencies(calm, true), lookups.listLatencies(busy, true)).addLatencies("after", lookups.listLatencies(after, true))

@@ -17,7 +17,7 @@ const (
 	idCountFigure           = "ids"
 	unconfirmedCountFigure  = "unconfirmed_ids"
 	secondsFigure           = "seconds"
-	copiesPerSecond         = "copies_per_second"
+	idsPerSecond            = "ids_per_second"
 	bytesPerID              = "bytes_per_id"
 	cpuPerID                = "cpu_us_per_id"
 	repairBytesPerRecordDay = "repair_bytes_per_record_day"

@@ -81,7 +81,7 @@ func newRow(stage, figure string, wayfern, peer float64) Row {
 
 // Report is the result of a comparison.
 type Report struct {
-	// FirstAnnounceSpeedup is the gain in copies per second.
+	// FirstAnnounceSpeedup is the gain in ids per second. Copies would count each keyspace.
 	FirstAnnounceSpeedup     Number `json:"first_announce_speedup"`
 	ReannounceBytesReduction Number `json:"reannounce_bytes_reduction"`
 	// WrongAnswerCount is Wayfern's false answers, and Violations its other broken promises.
@@ -111,7 +111,7 @@ func NewReport(s *scenario.Scenario, wayfern, peer *Run) *Report {
 	getGain := func(stage, figure string) Number {
 		return newRow(stage, figure, wayfern.getFigures(stage).get(figure), peer.getFigures(stage).get(figure)).Gain
 	}
-	report.FirstAnnounceSpeedup, report.ReannounceBytesReduction = getGain(firstAnnounceStage, copiesPerSecond), getGain(reannounceStage, bytesPerID)
+	report.FirstAnnounceSpeedup, report.ReannounceBytesReduction = getGain(firstAnnounceStage, idsPerSecond), getGain(reannounceStage, bytesPerID)
 	return report
 }
 

@@ -70,8 +70,8 @@ func TestNarrowSelectsAndScalesStages(t *testing.T) {
 }
 
 func TestReportDividesInFavourOfTheBetterSystem(t *testing.T) {
-	newRun := func(copyRate, renewalBytes float64) *Run {
-		return &Run{Stages: []StageResult{{firstAnnounceStage, Figures{{copiesPerSecond, copyRate}}}, {reannounceStage, Figures{{bytesPerID, renewalBytes}}}}}
+	newRun := func(idRate, renewalBytes float64) *Run {
+		return &Run{Stages: []StageResult{{firstAnnounceStage, Figures{{idsPerSecond, idRate}, {"copies_per_second", 1}}}, {reannounceStage, Figures{{bytesPerID, renewalBytes}}}}}
 	}
 	for expected, peer := range map[string]*Run{
 		`"first_announce_speedup":3,"reannounce_bytes_reduction":50,`:      newRun(100, 2000),

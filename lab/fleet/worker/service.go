@@ -3,6 +3,7 @@
 package worker
 
 import (
+	"context"
 	"fmt"
 	"io"
 	"net/rpc"
@@ -59,8 +60,21 @@ func (s *Service) SetUp(setup Setup, _ *None) error {
 	s.network.SetLinks(&setup.Links.Links)
 	if setup.IsCoordinator {
 		heap.Relax()
+	} else {
+		heap.LimitShared(context.Background(), s.countServers)
 	}
 	return nil
+}
+
+func (s *Service) countServers() (count int) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, i := range s.instances {
+		if len(i.stores) > 0 {
+			count++
+		}
+	}
+	return count
 }
 
 // SetLinks replaces the link model of all nodes.
