@@ -10,10 +10,11 @@ import (
 
 // linkState is the link model, and how much of it the world has.
 type linkState struct {
-	// model has no partitions. Its Nodes are only appended to, or replaced.
+	// model has no partitions or cuts. Its Nodes are only appended to, or replaced.
 	model      world.Links
 	partitions []*world.Partition
 	slowLinks  []*slowLink
+	cuts       []*scenario.Event
 	// isChanged means that the world has not been sent the latest model.
 	isChanged, isSending bool
 	// waiters run once the world has the latest model.
@@ -33,6 +34,11 @@ func newNodeLink(region int, link scenario.Link) world.NodeLink {
 func (r *runner) initializeLinks() {
 	network := r.scenario.Network
 	r.links.model = world.Links{Jitter: network.Jitter.Get(), Loss: network.Loss, MaxPacketSize: network.MaxPacketSize}
+	for i := range r.scenario.Timeline {
+		if event := &r.scenario.Timeline[i]; isColdCut(event) {
+			r.links.cuts = append(r.links.cuts, event)
+		}
+	}
 	for _, region := range network.Regions {
 		var row []time.Duration
 		for _, milliseconds := range region.RTTMilliseconds {
@@ -86,6 +92,7 @@ func (r *runner) applyLinks(done func()) {
 		return
 	}
 	model := l.model
+	model.Cuts = r.listCuts()
 	for _, partition := range l.partitions {
 		model.Partitions = append(model.Partitions, *partition)
 	}

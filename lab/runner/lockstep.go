@@ -132,7 +132,7 @@ func (w *lockstepWorld) SetLinks(links *world.Links, done func(error)) {
 	previous, isDeferred := w.links, w.links != w.sentLinks
 	w.links = links
 	switch {
-	case previous == nil || len(previous.Nodes) == len(links.Nodes) || len(previous.Partitions) != len(links.Partitions):
+	case previous == nil || len(previous.Nodes) == len(links.Nodes) || len(previous.Partitions) != len(links.Partitions) || len(previous.Cuts) != len(links.Cuts):
 		w.sendLinks()
 	case !isDeferred:
 		w.World.AfterFunc(linkUpdateInterval, w.sendLinks)

@@ -72,6 +72,19 @@ func TestEachFaultTakesEffectAndIsUndone(t *testing.T) {
 	}
 }
 
+func TestCutLinksExcuseNoFailure(t *testing.T) {
+	for name, members := range map[string]string{"both ways": ``, "one way": `, "one_way": true`} {
+		t.Run(name, func(t *testing.T) {
+			result, events := runScenario(t, newScenario(t, `, "timeline": [{"at": "2s", "duration": "2s", "action": "cut_links", "share": 1`+members+`}],
+				"targets": [{"metric": "found", "min_share": 1, "from": "2s", "until": "3s"}, {"metric": "found", "min_share": 1, "from": "8s"}]`))
+			during, after := result.Targets[0], result.Targets[1]
+			if during.Measured.Total == 0 || during.Measured.Succeeded > 0 || !after.IsMet || countEvents(events, func(event history.Event) bool { return event.FaultStart != nil }) > 0 {
+				t.Errorf("expected no success during the cut, no failure after it, and no recorded fault:\n%v", result)
+			}
+		})
+	}
+}
+
 func TestFullDisksConfirmNothing(t *testing.T) {
 	result, _ := runScenario(t, newScenario(t, `, "timeline": [{"at": "0s", "action": "full_disk", "select": [{"role": "server"}]}],
 		"targets": [{"metric": "stored", "min_share": 1, "from": "0s"}]`))

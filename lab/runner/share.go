@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
-	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/scenario"
 )
@@ -89,14 +88,7 @@ func (r *runner) getPeerMachines() (first, count int) {
 }
 
 func (r *runner) isLocal(n *node) bool {
-	share := r.options.Share
-	switch {
-	case share == nil:
-		return true
-	case n.role == config.RoleCoordinator:
-		return share.GetCoordinatorMachine(int(n.id)) == share.Index
-	}
-	return n.slot.machine == share.Index
+	return r.options.Share == nil || r.getMachine(n) == r.options.Share.Index
 }
 
 // isObserver reports whether this machine records what concerns the whole network.

@@ -21,6 +21,10 @@ func (r *runner) scheduleEvent(index int) {
 		r.runAt(event.At.Get(), func() { r.execute(event.Action, func() {}) })
 		return
 	}
+	if event.Action == scenario.ActionCutLinks {
+		r.scheduleCut(event)
+		return
+	}
 	selections := event.Sides
 	if event.Action != scenario.ActionPartition {
 		selections = []scenario.Selection{event.Select}

@@ -28,6 +28,7 @@ const (
 // The actions on the network.
 const (
 	ActionPartition Action = "partition"
+	ActionCutLinks  Action = "cut_links"
 	ActionJoin      Action = "join"
 )
 
@@ -81,6 +82,12 @@ type Event struct {
 	// FlapInterval is the time between cuts and heals during Duration.
 	FlapInterval Duration `json:"flap_interval,omitempty"`
 
+	// Share is the pairs of nodes that ActionCutLinks cuts, or of machines if IsPerMachine.
+	Share        float64 `json:"share,omitempty"`
+	IsPerMachine bool    `json:"machines,omitempty"`
+	// IsOneWay cuts one direction of each pair.
+	IsOneWay bool `json:"one_way,omitempty"`
+
 	// Cohort gains Count peers by ActionJoin.
 	Cohort string `json:"cohort,omitempty"`
 	Count  int    `json:"count,omitempty"`
@@ -101,6 +108,7 @@ var (
 		ActionSlowLink:   {[]string{"select", "link"}, []string{"duration"}},
 		ActionUpgrade:    versionKeys, ActionDowngrade: versionKeys,
 		ActionPartition: {[]string{"sides"}, []string{"duration", "drop", "flap_interval"}},
+		ActionCutLinks:  {[]string{"share"}, []string{"duration", "machines", "one_way"}},
 		ActionJoin:      {[]string{"cohort", "count"}, []string{"over"}},
 		ActionHold:      {}, ActionResume: {}, ActionStepBack: {}, ActionDeclareCrashed: {}, ActionWaive: {},
 	}

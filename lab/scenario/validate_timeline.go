@@ -51,6 +51,7 @@ func (v validator) checkEvent(event Event) {
 	requireOption(v, "drop", event.Drop, DropBoth, DropOutbound, DropInbound)
 	v.require(event.FlapInterval == 0 || event.FlapInterval >= Duration(time.Millisecond) && event.FlapInterval < event.Duration,
 		"flap_interval is %s, expected at least 1ms and less than duration (%s)", event.FlapInterval, event.Duration)
+	v.requireShare("share", event.Share)
 	requireOption(v, "cohort", event.Cohort, v.listCohortNames()...)
 	requireRange(v, "count", event.Count, 0, 1<<20)
 	for i, selector := range event.Select {

@@ -20,6 +20,7 @@ type Links struct {
 	Nodes []NodeLink
 	// Partitions all apply at once.
 	Partitions []Partition
+	Cuts       []Cut
 }
 
 // NodeLink is the access link of one node. It applies in both directions.
@@ -74,6 +75,11 @@ func (l *Links) Evaluate(packet Packet, random *rand.Rand) (delay time.Duration,
 func (l *Links) IsBlocked(packet Packet) bool {
 	if l.MaxPacketSize > 0 && packet.Size > l.MaxPacketSize || !packet.IsSolicited && getElement(l.Nodes, packet.To).IsOutboundOnly {
 		return true
+	}
+	for i := range l.Cuts {
+		if l.Cuts[i].isBlocked(packet) {
+			return true
+		}
 	}
 	for _, partition := range l.Partitions {
 		from, to := getElement(partition.Sides, packet.From), getElement(partition.Sides, packet.To)
