@@ -34,8 +34,8 @@ type Parameters struct {
 	WriteGrace time.Duration
 	// ClockTolerance is ε: the largest difference between two clocks.
 	ClockTolerance time.Duration
-	// ChurnRate is the share of servers expected to crash in an hour. Far more
-	// expiries than that are a suspected split.
+	// ChurnRate is the share of servers expected to crash in an hour. Coordinators
+	// follow a measured rate of up to four times that; far more is a suspected split.
 	ChurnRate float64
 	// ShardThreshold is the number of servers above which the followers among the
 	// coordinators share their renewals.

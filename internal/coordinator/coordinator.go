@@ -52,6 +52,7 @@ type Coordinator struct {
 
 	node   *consensus.Node
 	roster *roster.Roster
+	churn  churnMeter
 	// leader is nil unless this coordinator leads.
 	leader *leader
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/roster"
 )
@@ -16,12 +17,12 @@ type silentMember struct {
 }
 
 // getOverdueSilence returns the silence that shows that a renewal was missed.
-func (l *leader) getOverdueSilence() time.Duration {
-	return max(l.network.MembershipLease/2, l.network.RenewInterval*3/2)
+func getOverdueSilence(parameters *config.Parameters) time.Duration {
+	return max(parameters.MembershipLease/2, parameters.RenewInterval*3/2)
 }
 
 func (l *leader) isOverdue(held *lease, now time.Duration) bool {
-	return now-held.renewalTime > l.getOverdueSilence()
+	return now-held.renewalTime > getOverdueSilence(&l.network.Parameters)
 }
 
 // holdExpiries gives every member the time of a lease to renew.

@@ -180,8 +180,9 @@ func TestChurnThresholds(t *testing.T) {
 	for _, test := range []struct {
 		parameters             *config.Parameters
 		serverCount, lossCount int
-	}{{&noChurn, 40, 3}, {&development, 40, 4}, {&production, 30, 4}, {&production, 60_000, 158}} {
-		if !exceedsChurn(test.parameters, test.lossCount, test.serverCount) || exceedsChurn(test.parameters, test.lossCount-1, test.serverCount) {
+	}{{&noChurn, 40, 3}, {&development, 40, 4}, {&production, 30, 5}, {&production, 60_000, 347}} {
+		detector := splitDetector{test.parameters, test.parameters.ChurnRate}
+		if !detector.exceedsChurn(test.lossCount, test.serverCount) || detector.exceedsChurn(test.lossCount-1, test.serverCount) {
 			t.Errorf("the threshold for %d servers is not %d", test.serverCount, test.lossCount)
 		}
 	}

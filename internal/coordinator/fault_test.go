@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -173,6 +174,46 @@ func TestLeaderWithFailingDiskIsReplacedAndRecovers(t *testing.T) {
 		t.Error("the coordinator is not ready although it can write again")
 	}
 	c.assertConverged()
+}
+
+// newFailingCluster returns a sharded cluster, and the storage of its last coordinator.
+func newFailingCluster(t *testing.T, coordinatorCount, serverCount int) (*cluster, *failingStorage) {
+	c, storage := newStoppedCluster(t, 1, coordinatorCount), &failingStorage{Storage: NewMemoryStorage()}
+	c.network.ShardThreshold, c.storages[coordinatorCount-1] = serverCount/2, storage
+	c.startAll()
+	c.addServers(serverCount)
+	c.world.Run(c.network.MembershipLease)
+	return c, storage
+}
+
+func TestCoordinatorWithFailingDiskQueuesNothing(t *testing.T) {
+	for _, coordinatorCount := range []int{1, 3} {
+		c, storage := newFailingCluster(t, coordinatorCount, 10)
+		storage.isFailing = true
+		c.world.Run(5 * time.Minute)
+		messageCounts := map[time.Duration]int{}
+		c.world.Observe = func(from, _ identity.Endpoint, _ wire.Message, _ []byte) {
+			if from.ID == c.network.Coordinators[coordinatorCount-1].ID {
+				messageCounts[c.world.Elapsed()]++
+			}
+		}
+		storage.isFailing = false
+		c.world.Run(10 * time.Second)
+		if burst := slices.Max(slices.Collect(maps.Values(messageCounts))); burst > 3*len(c.servers) {
+			t.Errorf("one of %d coordinators sent %d messages at once when it could write again", coordinatorCount, burst)
+		}
+		c.waitUntilReady()
+		c.waitUntilLeased(c.servers)
+	}
+}
+
+func TestFollowerWithFailingDiskLosesItsShard(t *testing.T) {
+	c, storage := newFailingCluster(t, 5, 100)
+	storage.isFailing = true
+	c.assertNever(time.Minute, "lapsed lease", func() bool { return slices.ContainsFunc(c.servers, func(s *testServer) bool { return !s.isLeased() }) })
+	if shards := c.coordinators[c.getLeaderIndex()].leader.shards; slices.Contains(shards, 4) {
+		t.Errorf("the shards are %v, expected none on coordinator 4", shards)
+	}
 }
 
 func TestNewRejectsForeignKeyAndStorage(t *testing.T) {

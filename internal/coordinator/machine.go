@@ -8,12 +8,12 @@ import (
 // machine is the Coordinator as a consensus.Machine.
 type machine Coordinator
 
-func applyProposal(r *roster.Roster, data []byte) error {
-	var entry roster.Entry
-	if err := codec.Decode(data, &entry); err != nil {
-		return err
+func applyProposal(r *roster.Roster, data []byte) (*roster.Entry, error) {
+	entry := &roster.Entry{}
+	if err := codec.Decode(data, entry); err != nil {
+		return nil, err
 	}
-	return r.Apply(&entry)
+	return entry, r.Apply(entry)
 }
 
 func (m *machine) decodeSnapshot(snapshot []byte) (*roster.Roster, error) {
@@ -24,9 +24,11 @@ func (m *machine) decodeSnapshot(snapshot []byte) (*roster.Roster, error) {
 }
 
 func (m *machine) Apply(data []byte) error {
-	if err := applyProposal(m.roster, data); err != nil {
+	entry, err := applyProposal(m.roster, data)
+	if err != nil {
 		return err
 	}
+	m.churn.addEntry(&m.network.Parameters, m.roster, entry)
 	(*Coordinator)(m).resumeEpochWaiters()
 	if m.leader != nil {
 		m.leader.finishEpoch()
@@ -37,7 +39,7 @@ func (m *machine) Apply(data []byte) error {
 func (m *machine) Replay(snapshot []byte, proposals [][]byte) ([]byte, error) {
 	replayed, err := m.decodeSnapshot(snapshot)
 	for i := 0; err == nil && i < len(proposals); i++ {
-		err = applyProposal(replayed, proposals[i])
+		_, err = applyProposal(replayed, proposals[i])
 	}
 	if err != nil {
 		return nil, err

@@ -159,6 +159,9 @@ func (n *Node) HandlePayload(index int, payload []byte) ([]byte, error) {
 	if err := n.checkHeader(index, &k.header); err != nil {
 		return nil, err
 	}
+	if len(k.data) > 0 && n.isStalled() {
+		return nil, errors.New("this coordinator cannot write its storage")
+	}
 	if n.acceptHeader(index, &k.header) && n.IsVerified() && len(k.data) > 0 {
 		data, err := n.peers[index].assemble(&k)
 		if err == nil && k.isLast {

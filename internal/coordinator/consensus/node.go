@@ -173,5 +173,5 @@ func (n *Node) IsVerified() bool { return n.recovery.isVerified && !n.hasFailed 
 
 // IsVoter reports whether this node counts towards a quorum.
 func (n *Node) IsVoter() bool {
-	return n.IsVerified() && !n.writer.isRetrying && slices.Contains(n.membership.GetVoters(), n.id)
+	return n.IsVerified() && !n.isStalled() && slices.Contains(n.membership.GetVoters(), n.id)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -96,6 +97,8 @@ func getLastIndex(raftLog *raft.MemoryStorage) uint64 {
 // writer is the state of the writes to the storage, which run one at a time.
 type writer struct {
 	isWriting bool
+	// startTime is when the write in progress was first attempted.
+	startTime time.Duration
 	// isRetrying means that the last attempt of the write in progress failed.
 	isRetrying bool
 	// needsCheckpoint makes the next write replace all records.
@@ -109,6 +112,13 @@ func (w *writer) countRecord(size int, isCheckpoint bool) {
 	if w.logSize += size; isCheckpoint {
 		w.checkpointSize, w.logSize = size, 0
 	}
+}
+
+// isStalled reports whether the write in progress has failed or outlasted an election
+// timeout. Raft's output waits for that write, so a stalled node must take no input.
+func (n *Node) isStalled() bool {
+	w := &n.writer
+	return w.isRetrying || w.isWriting && n.config.Host.Uptime()-w.startTime > n.config.ElectionTimeout
 }
 
 func (n *Node) load() error {
@@ -160,7 +170,7 @@ func (n *Node) persist(ready *raft.Ready, done func()) error {
 	}
 	r.id, r.hasHistory, r.counters = n.id, n.recovery.hasHistory || getLastIndex(n.log) > 0, slices.Clone(n.recovery.counters)
 	r.counters[n.config.Index] = n.recovery.counter
-	n.writer.isWriting, n.writer.needsCheckpoint = true, false
+	n.writer.isWriting, n.writer.startTime, n.writer.needsCheckpoint = true, n.config.Host.Uptime(), false
 	n.writeRecord(r, isCheckpoint, done)
 	return nil
 }

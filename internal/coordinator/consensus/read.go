@@ -30,9 +30,13 @@ func (r *reads) getContext() []byte { return binary.AppendUvarint(nil, r.roundNu
 
 // ConfirmLeadership runs done(true) once a quorum has confirmed this leader in
 // a round that began after this call, and all entries committed before that
-// round are applied. It runs done(false) if the node is deposed first. It may
-// be called only while the machine is leading.
+// round are applied. It runs done(false) if the node is deposed first or
+// cannot write. It may be called only while the machine is leading.
 func (n *Node) ConfirmLeadership(done func(isConfirmed bool)) {
+	if n.isStalled() { // nobody deposes the only coordinator of a network
+		n.config.Host.AfterFunc(0, func() { done(false) })
+		return
+	}
 	n.reads.waiting = append(n.reads.waiting, done)
 	n.scheduleReadRound()
 }

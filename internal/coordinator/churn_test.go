@@ -1,0 +1,275 @@
+package coordinator
+
+import (
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host/virtual"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/roster"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+var isFullSoak = flag.Bool("full-soak", false, "run TestChurnIsNoSplit at four rates, with default parameters, for at least 48 simulated hours")
+
+const (
+	soakServerCount = 60_000
+	maxHeldShare    = 0.0005
+	upgradedVersion = keyspace.BaseVersion + 1
+)
+
+// churnModel drives a leader's expiry decisions, its roster and its governor with
+// modelled renewals of upgraded servers, so that days take minutes.
+type churnModel struct {
+	t      *testing.T
+	world  *virtual.Network
+	leader *leader
+	random *rand.Rand
+	// crashRate is the share of servers that a new identity replaces in an hour.
+	crashRate float64
+	nextCrash time.Duration
+	running   []identity.PeerID
+	joins     []roster.Join
+	// silent has the servers that no longer renew and are still listed.
+	silent []silentServer
+}
+
+type silentServer struct {
+	id          identity.PeerID
+	renewalTime time.Duration
+}
+
+func newChurnModel(t *testing.T, parameters config.Parameters, crashRate float64) *churnModel {
+	m := &churnModel{t: t, world: virtual.NewNetwork(1), random: rand.New(rand.NewPCG(1, 2)), crashRate: crashRate}
+	network := &config.Network{Parameters: parameters}
+	m.leader = &leader{leases: map[*roster.Server]*lease{}, changes: map[serverKey]*change{}, Coordinator: &Coordinator{
+		host: m.world.AddHost(virtual.NewEndpoint(virtual.NewKey(0), 0)), network: network, logger: slog.New(slog.DiscardHandler),
+		roster: roster.New(&network.Parameters), governor: migration.NewGovernor(&network.Parameters),
+	}}
+	for range soakServerCount {
+		m.running = append(m.running, m.addJoin())
+	}
+	m.advanceEpoch()
+	return m
+}
+
+func (m *churnModel) getBase() *roster.Membership {
+	return m.leader.roster.GetMembership(keyspace.BaseVersion)
+}
+
+func (m *churnModel) drawPosition() (position keyspace.Position) {
+	for i := 0; i < len(position); i += 8 {
+		binary.BigEndian.PutUint64(position[i:], m.random.Uint64())
+	}
+	return position
+}
+
+func (m *churnModel) addJoin() identity.PeerID {
+	id := identity.PeerID(m.drawPosition())
+	m.joins = append(m.joins, roster.Join{Endpoint: identity.Endpoint{ID: id, Address: netip.AddrPortFrom(netip.AddrFrom4([4]byte(id[:4])), 4100)}, Incarnation: 1})
+	return id
+}
+
+// replaceServer silences running[index] from stopTime on, and starts another server.
+func (m *churnModel) replaceServer(index int, stopTime time.Duration) {
+	age := time.Duration(m.random.Float64() * float64(m.leader.network.RenewInterval))
+	m.silent = append(m.silent, silentServer{m.running[index], stopTime - age})
+	m.running[index] = m.addJoin()
+}
+
+// cutOff silences servers at one instant, and runs until they are removed.
+func (m *churnModel) cutOff(servers []*roster.Server) {
+	isCutOff := map[identity.PeerID]bool{}
+	for _, server := range servers {
+		isCutOff[server.GetEndpoint().ID] = true
+	}
+	for index, id := range m.running {
+		if isCutOff[id] {
+			m.replaceServer(index, m.world.Elapsed())
+		}
+	}
+	m.run(2 * m.leader.network.MembershipLease)
+}
+
+func (m *churnModel) run(duration time.Duration) {
+	for end := m.world.Elapsed() + duration; m.world.Elapsed() < end; {
+		for m.nextCrash < m.world.Elapsed() {
+			if index := m.random.IntN(len(m.running)); m.getBase().FindServer(m.running[index]).IsMember() {
+				m.replaceServer(index, m.nextCrash)
+			}
+			m.nextCrash += time.Duration(m.random.ExpFloat64() * float64(time.Hour) / (m.crashRate * soakServerCount))
+		}
+		m.advanceEpoch()
+	}
+}
+
+// advanceEpoch stands for proposeEpoch and Apply, without their passes over all members.
+func (m *churnModel) advanceEpoch() {
+	l := m.leader
+	m.world.Run(l.network.EpochInterval)
+	l.scanTime = m.world.Elapsed()
+	entry := &roster.Entry{Base: l.roster.GetEpoch(), Epoch: view.Epoch(l.scanTime.Milliseconds())}
+	var overdue []silentMember
+	m.silent = slices.DeleteFunc(m.silent, func(s silentServer) bool { return !m.getBase().FindServer(s.id).IsMember() })
+	for _, s := range m.silent {
+		if silence := l.scanTime - s.renewalTime; silence > getOverdueSilence(&l.network.Parameters) {
+			overdue = append(overdue, silentMember{m.getBase().FindServer(s.id), silence})
+		}
+	}
+	changes := roster.Changes{Keyspace: keyspace.BaseVersion, Joins: m.joins}
+	l.expireMembers(m.getBase(), overdue, &changes)
+	upgraded := changes // both keyspaces have the same members, and so the same decisions
+	upgraded.Keyspace = upgradedVersion
+	entry.Changes, m.joins, l.proposed = []roster.Changes{changes, upgraded}, nil, nil
+	clear(l.changes)
+	if l.scanTime%l.network.ReadingInterval == 0 {
+		m.governEntry(entry)
+	}
+	assertNoError(m.t, l.roster.Apply(entry))
+	l.churn.addEntry(&l.network.Parameters, l.roster, entry)
+}
+
+func (m *churnModel) governEntry(entry *roster.Entry) {
+	l := m.leader
+	renewed := &lease{renewalTime: l.scanTime, hasRenewed: true, software: upgradedVersion}
+	for _, id := range m.running {
+		l.leases[m.getBase().FindServer(id)] = renewed
+	}
+	for _, s := range m.silent {
+		l.leases[m.getBase().FindServer(s.id)] = &lease{renewalTime: s.renewalTime, hasRenewed: true, software: upgradedVersion}
+	}
+	l.govern(entry)
+	clear(l.leases)
+}
+
+func (m *churnModel) isNewOnly() bool {
+	phase, err := migration.GetPhase(new(m.leader.roster.GetInstalledPolicy()))
+	assertNoError(m.t, err)
+	return phase == migration.NewOnly
+}
+
+func (m *churnModel) getHeldKeys(position keyspace.Position) keyspace.Set {
+	return m.getBase().FindView(position, m.leader.roster.GetEpoch()).GetSuspectKeys(quorum.MinHolderCount)
+}
+
+// measureHeldShare samples the share of keys that cannot prove absence.
+func (m *churnModel) measureHeldShare() float64 {
+	const sampleCount = 100_000
+	heldCount, heldKeys := 0, map[*roster.Region]keyspace.Set{}
+	for range sampleCount {
+		position := m.drawPosition()
+		region := m.getBase().FindRegion(position)
+		if len(region.GetServers())-region.GetMemberCount() < quorum.MinHolderCount {
+			continue
+		}
+		if _, isKnown := heldKeys[region]; !isKnown {
+			heldKeys[region] = m.getHeldKeys(position)
+		}
+		if heldKeys[region].Contains(position) {
+			heldCount++
+		}
+	}
+	return float64(heldCount) / sampleCount
+}
+
+// listReplicas returns the replicas of key that are still renewing.
+func (m *churnModel) listReplicas(key keyspace.Position) (replicas []*roster.Server) {
+	current := m.getBase().FindView(key, m.leader.roster.GetEpoch())
+	for _, index := range current.SelectReplicas(key) {
+		if id := current.Members[index].Endpoint.ID; slices.Contains(m.running, id) {
+			replicas = append(replicas, m.getBase().FindServer(id))
+		}
+	}
+	return replicas
+}
+
+func (m *churnModel) assertSplitsAreNoticed() {
+	replicaCounts := []int{keyspace.ReplicaCount, quorum.MinHolderCount + 1}
+	if m.crashRate <= m.leader.network.ChurnRate {
+		replicaCounts = append(replicaCounts, quorum.MinHolderCount)
+	}
+	for _, count := range replicaCounts {
+		key := m.drawPosition()
+		replicas := m.listReplicas(key)
+		if m.cutOff(replicas[:min(count, len(replicas))]); !m.getHeldKeys(key).Contains(key) {
+			m.t.Errorf("a key is not held after a split of %d of its replicas", count)
+		}
+	}
+	var side []*roster.Server
+	for _, id := range m.running[:soakServerCount/100] {
+		side = append(side, m.getBase().FindServer(id))
+	}
+	m.cutOff(side)
+	if missed := slices.DeleteFunc(side, (*roster.Server).IsSuspect); len(missed) > 0 {
+		m.t.Errorf("%d servers are not suspects after a split of 1%% of all servers", len(missed))
+	}
+}
+
+func TestChurnIsNoSplit(t *testing.T) {
+	const sampleInterval = 10 * time.Minute
+	parameters, crashRates, minDuration, timeout := config.NewProductionParameters(), []float64{0.15, 0.3, 0.45, 0.6}, 48*time.Hour, 96*time.Hour
+	if !*isFullSoak {
+		parameters.Dwell, parameters.ReadingInterval, parameters.AwaitComplete = 10*time.Minute, 5*time.Minute, false
+		crashRates, minDuration, timeout = []float64{0.3, 0.6}, time.Hour, time.Hour
+	}
+	for _, crashRate := range crashRates {
+		t.Run(fmt.Sprint(crashRate), func(t *testing.T) {
+			t.Parallel()
+			m := newChurnModel(t, parameters, crashRate)
+			var shares []float64
+			var shareSum float64
+			var maxSuspectCount int
+			for m.world.Elapsed() < minDuration || !m.isNewOnly() {
+				if m.world.Elapsed() >= timeout {
+					t.Fatalf("new-only is not installed after %v, with %d suspects", timeout, m.getBase().GetSuspectCount())
+				}
+				m.run(sampleInterval)
+				share := m.measureHeldShare()
+				shares, shareSum, maxSuspectCount = append(shares, share), shareSum+share, max(maxSuspectCount, m.getBase().GetSuspectCount())
+			}
+			mean := shareSum / float64(len(shares))
+			t.Logf("after %v: %.4f%% of keys held on average and %.4f%% at most; at most %d suspects", m.world.Elapsed(), 100*mean, 100*slices.Max(shares), maxSuspectCount)
+			if mean >= maxHeldShare {
+				t.Errorf("%.4f%% of keys were held, expected under %.2f%%", 100*mean, 100*maxHeldShare)
+			}
+			m.assertSplitsAreNoticed()
+		})
+	}
+}
+
+func TestChurnMeterFollowsChurnAndIgnoresSplits(t *testing.T) {
+	parameters := config.NewProductionParameters()
+	r := newChurnModel(t, parameters, 0).leader.roster
+	window := roster.GetExpiryWindow(&parameters)
+	var meter churnMeter
+	for _, step := range []struct {
+		name                        string
+		windowCount                 int
+		crashRate, minRate, maxRate float64
+	}{
+		{"calm", churnSampleCount, 0.15, 0.3, 0.3},
+		{"a split", 3, 50, 0.3, 0.3},
+		{"more churn", churnSampleCount, 0.6, 0.55, 0.6},
+		{"splits in every window", churnSampleCount, 50, 1.2, 1.2},
+		{"calm again", churnSampleCount, 0, 0.3, 0.3},
+	} {
+		expiries := make([]identity.PeerID, int(step.crashRate*window.Hours()*soakServerCount))
+		for range step.windowCount {
+			meter.addEntry(&parameters, r, &roster.Entry{Epoch: view.Epoch(window.Milliseconds()), Changes: []roster.Changes{{Keyspace: keyspace.BaseVersion, Expiries: expiries}}})
+		}
+		if rate := meter.getRate(&parameters); rate < step.minRate || rate > step.maxRate {
+			t.Errorf("the rate after %s is %g, expected %g to %g", step.name, rate, step.minRate, step.maxRate)
+		}
+	}
+}
