@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -148,7 +149,7 @@ func (g *pager) selectRanges(result *page) (ranges []record.SerialRange, err err
 }
 
 func (g *pager) sign(e *edit, result *page, ranges []record.SerialRange) error {
-	if g.leases == nil || !slices.Equal(ranges, g.ranges) || hashAddresses(g.leases[0].Addresses) != e.state.addressHash {
+	if g.leases == nil || !slices.Equal(ranges, g.ranges) || !slices.EqualFunc(g.leases[0].Addresses, e.addresses, bytes.Equal) {
 		leases := e.signLeases(ranges, result.expiry)
 		if err := g.provider.Catalog.SaveState(e.encodeState()); err != nil {
 			return err

@@ -61,7 +61,7 @@ func NewProvider(config Config) (*Provider, error) {
 	if config.Catalog.GetCount() > 0 {
 		p.resumeRotations(&saved)
 		p.addUnlisted(saved.pending)
-		if saved.addressHash != hashAddresses(p.Addresses) {
+		if !p.isCurrentOrigin(saved.originHash) {
 			p.addCatalogToBacklog()
 		}
 	}

@@ -58,11 +58,11 @@ func (p *Provider) getPending() (total pendingSet) {
 // addition and lease, and soon after any other change.
 type savedState struct {
 	counters
-	// software and addressHash are those under which the rest holds.
-	software    keyspace.Version
-	addressHash [8]byte
-	pending     pendingSet
-	schedules   [keyspace.MaxVersion + 1]*schedule
+	// software and originHash are those under which the rest holds.
+	software   keyspace.Version
+	originHash [8]byte
+	pending    pendingSet
+	schedules  [keyspace.MaxVersion + 1]*schedule
 }
 
 func (s *savedState) Code(c *codec.Codec) {
@@ -70,7 +70,7 @@ func (s *savedState) Code(c *codec.Codec) {
 	codec.Uint(c, &s.serial)
 	codec.Uint(c, &s.sequence)
 	s.software.Code(c)
-	c.Fixed(s.addressHash[:])
+	c.Fixed(s.originHash[:])
 	codec.Uint(c, &s.pending.firstSerial)
 	codec.Uint(c, &s.pending.count)
 	codec.Uint(c, &s.pending.expiry)
@@ -96,7 +96,7 @@ func (e *edit) encodeState() []byte {
 func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 	p.edits = append(p.edits, func() {
 		e := &edit{signer: &p.signer, now: p.Router.Now()}
-		e.state = savedState{software: p.getVersion(), addressHash: hashAddresses(p.signer.addresses), pending: p.getPending()}
+		e.state = savedState{software: p.getVersion(), originHash: p.hashOrigin(), pending: p.getPending()}
 		for version, r := range p.rotations {
 			if r != nil {
 				e.state.schedules[version] = new(r.schedule)

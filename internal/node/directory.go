@@ -11,6 +11,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/disk"
 )
 
@@ -50,16 +51,19 @@ func claimDirectory(directory string, id identity.PeerID, network identity.Netwo
 // checkOwner refuses a replaced key or network file: the stored claims, votes
 // and coverage hold only for the peer and network that wrote them.
 func checkOwner(directory, owner string) error {
-	file := disk.NewStateFile(filepath.Join(directory, ownerName))
-	saved, err := file.LoadState()
-	switch {
-	case err != nil:
-		return err
-	case saved == nil:
-		return file.SaveState([]byte(owner))
-	case string(saved) != owner:
-		return fmt.Errorf("data directory %s has the data of %s, not %s; restore its key and network file, or delete everything in it but %s, %s and %s",
-			directory, saved, owner, config.KeyFileName, config.NetworkFileName, config.PeerFileName)
+	previous, err := claimOwnerFile(disk.NewStateFile(filepath.Join(directory, ownerName)), owner)
+	if err == nil && previous != "" && previous != owner {
+		err = fmt.Errorf("data directory %s has the data of %s, not %s; restore its key and network file, or delete everything in it but %s, %s and %s",
+			directory, previous, owner, config.KeyFileName, config.NetworkFileName, config.PeerFileName)
 	}
-	return nil
+	return err
+}
+
+// claimOwnerFile returns the owner that file names. If it names none, it saves owner.
+func claimOwnerFile(file store.State, owner string) (previous string, err error) {
+	saved, err := file.LoadState()
+	if err == nil && saved == nil {
+		err = file.SaveState([]byte(owner))
+	}
+	return string(saved), err
 }

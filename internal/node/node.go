@@ -123,7 +123,7 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 		return nil
 	}
 	fileSystem := c.Hooks.getFileSystem()
-	catalog, err := disk.OpenCatalogOn(fileSystem, filepath.Join(c.DataDirectory, catalogName))
+	catalog, err := n.openCatalog(fileSystem, filepath.Join(c.DataDirectory, catalogName))
 	if err != nil {
 		return fmt.Errorf("open the catalog: %w", err)
 	}
@@ -138,7 +138,9 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 		MaxLeaseBytes: c.Settings.MaxLeaseBytes, MaxLeaseBytesPerProvider: c.Settings.MaxLeaseBytesPerProvider,
 	}
 	for _, scheme := range c.Software.Schemes {
-		records, err := disk.OpenRecordsOn(fileSystem, filepath.Join(c.DataDirectory, storeName, fmt.Sprintf("v%d", scheme.Version())), scheme, quota)
+		records, err := disk.RecoverRecords(fileSystem, filepath.Join(c.DataDirectory, storeName, fmt.Sprintf("v%d", scheme.Version())), scheme, quota, func(damage error) {
+			n.logger.Error("the store is damaged; rejoining as a new incarnation", "keyspace", scheme.Version(), "error", damage)
+		})
 		if err != nil {
 			return fmt.Errorf("open the store of keyspace %d: %w", scheme.Version(), err)
 		}

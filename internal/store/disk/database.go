@@ -22,6 +22,7 @@ type database struct {
 	pebble    *pebble.DB
 	split     pebble.Split
 	failure   *failure
+	watermark *watermark
 	// deletedCount is the rows deleted since opening or the last reclaim.
 	deletedCount atomic.Int64
 	// transactions counts the calls that Close waits for.
@@ -32,12 +33,14 @@ type database struct {
 	updateMutex sync.Mutex
 	// latestCommit is closed once every applied batch is published or has failed.
 	latestCommit chan struct{}
+	// updateNumber is that of the last applied update.
+	updateNumber uint64
+	// repair is added to the first update, which it makes non-empty.
+	repair kv.Batch
 
-	mutex   sync.Mutex // guards the fields below and snapshot.referenceCount
-	durable *snapshot
-	// durableSequence is Pebble's sequence number of a recent durable update.
-	durableSequence uint64
-	isClosed        bool
+	mutex    sync.Mutex // guards the fields below and snapshot.referenceCount
+	durable  *snapshot
+	isClosed bool
 	// stopReclaim is set while a reclaim runs.
 	stopReclaim func()
 }
@@ -47,21 +50,71 @@ type snapshot struct {
 	referenceCount int
 }
 
-func openDatabase(fileSystem vfs.FS, directory, content string, tune tuning) (*database, error) {
-	d := &database{directory: directory, failure: &failure{}, latestCommit: make(chan struct{})}
+// databaseConfig describes a database to open.
+type databaseConfig struct {
+	fileSystem         vfs.FS
+	directory, content string
+	tune               tuning
+	// onTruncation, if set, lets a database that has lost only its latest updates
+	// open. It gets the cause, and adds the mutations that must become durable before
+	// the loss is forgotten.
+	onTruncation func(cause error, repair *kv.Batch)
+}
+
+// openDatabase fails with ErrDamaged unless the files have the update with
+// durableNumber, which may be 0, and that of their watermark.
+func openDatabase(config databaseConfig, durableNumber uint64) (*database, error) {
+	d := &database{directory: config.directory, failure: &failure{}, watermark: &watermark{}, latestCommit: make(chan struct{})}
 	close(d.latestCommit)
-	options := newOptions(fileSystem, d.failure, tune)
-	d.split = options.Comparer.Split
-	var err error
-	if d.pebble, err = pebble.Open(directory, options); err != nil {
-		return nil, d.describeError(err)
+	if err := d.openFiles(config, durableNumber); err != nil {
+		return nil, classifyOpenError(d.describeError(err))
 	}
 	d.durable = d.newSnapshot()
-	if err := schema.CheckFormat(d, content); err != nil {
+	err := schema.CheckFormat(d, config.content) // an update, so it applies d.repair
+	if err == nil {
+		_ = d.watermark.raise(d.updateNumber) // it has no file yet
+		err = d.describeError(d.watermark.open(config.fileSystem, config.directory))
+	}
+	if err != nil {
 		_ = d.Close() // it could only repeat err
-		return nil, err
+		return nil, classifyOpenError(err)
 	}
 	return d, nil
+}
+
+func (d *database) openFiles(config databaseConfig, durableNumber uint64) error {
+	savedNumber, err := readWatermark(config.fileSystem, config.directory)
+	if durableNumber = max(durableNumber, savedNumber); err == nil && durableNumber > 0 {
+		err = verifyFiles(config.fileSystem, config.directory, config.tune, durableNumber)
+	}
+	if errors.Is(err, errTruncated) && config.onTruncation != nil {
+		config.onTruncation(d.describeError(err), &d.repair)
+	} else if err != nil {
+		return err
+	}
+	options := newOptions(config.fileSystem, d.failure, d.watermark, config.tune)
+	d.split = options.Comparer.Split
+	if d.pebble, err = pebble.Open(config.directory, options); err != nil {
+		return err
+	}
+	var numbers []uint64
+	if err = d.failure.get(); err == nil {
+		numbers, err = readUpdateNumbers(d.pebble, d.split)
+	}
+	if err != nil {
+		return errors.Join(err, d.pebble.Close())
+	}
+	if len(numbers) == 0 { // the first release did not number its updates
+		numbers = []uint64{0}
+		d.repair.Delete(schema.NewUpdateKey(0))
+	}
+	d.updateNumber = max(numbers[len(numbers)-1], durableNumber)
+	for _, number := range numbers {
+		if number != d.updateNumber {
+			d.repair.Delete(schema.NewUpdateKey(number))
+		}
+	}
+	return nil
 }
 
 // describeError returns the failure of the database, or else err, with the
@@ -128,11 +181,14 @@ func (d *database) applyUpdate(write func(kv.Reader, *kv.Batch)) (waitUntilDurab
 	if err := cmp.Or(runReader(d.pebble, d.split, func(reader kv.Reader) { write(reader, &mutations) }), d.failure.get()); err != nil {
 		return nil, err
 	}
-	previousCommit := d.latestCommit
-	if len(mutations) == 0 {
+	previousCommit, number := d.latestCommit, d.updateNumber+1
+	if mutations = append(mutations, d.repair...); len(mutations) == 0 {
 		return func() { <-previousCommit }, nil
 	}
+	mutations.Set(schema.NewUpdateKey(number), nil)
 	batch := d.pebble.NewBatchWithSize(getEncodedSize(mutations))
+	// Unlike a plain tombstone, this one vanishes together with its row in a flush.
+	err = batch.SingleDelete(schema.NewUpdateKey(d.updateNumber), nil)
 	for _, mutation := range mutations {
 		if mutation.IsDeletion {
 			err = cmp.Or(err, batch.Delete(mutation.Key, nil))
@@ -148,19 +204,19 @@ func (d *database) applyUpdate(write func(kv.Reader, *kv.Batch)) (waitUntilDurab
 		return nil, errors.Join(err, batch.Close())
 	}
 	applied, commit := d.newSnapshot(), make(chan struct{})
-	d.latestCommit = commit
+	d.latestCommit, d.updateNumber, d.repair = commit, number, nil
 	return func() {
 		defer close(commit)
 		d.failure.set(batch.SyncWait())
-		sequence := uint64(batch.SeqNum()) // 0 for a batch above half a memtable
 		d.failure.set(batch.Close())
 		<-previousCommit
-		d.publishSnapshot(applied, sequence)
+		_ = d.failure.runWrite(func() error { return d.watermark.raise(number) })
+		d.publishSnapshot(applied)
 	}, nil
 }
 
 func getEncodedSize(mutations kv.Batch) int {
-	const headerSize, mutationOverhead = 32, 5
+	const headerSize, mutationOverhead = 48, 5 // the header includes the deletion of an update's row
 	size := headerSize
 	for i := range mutations {
 		size += mutationOverhead + len(mutations[i].Key) + len(mutations[i].Value)
@@ -169,11 +225,11 @@ func getEncodedSize(mutations kv.Batch) int {
 }
 
 // publishSnapshot gives later views a snapshot whose sync has ended, unless it failed.
-func (d *database) publishSnapshot(synced *snapshot, sequence uint64) {
+func (d *database) publishSnapshot(synced *snapshot) {
 	unused := synced
 	d.mutex.Lock()
 	if d.failure.get() == nil {
-		unused, d.durable, d.durableSequence = d.durable, synced, max(d.durableSequence, sequence)
+		unused, d.durable = d.durable, synced
 	}
 	d.mutex.Unlock()
 	d.releaseSnapshot(unused)
@@ -192,5 +248,5 @@ func (d *database) Close() error {
 	}
 	d.transactions.Wait()
 	d.releaseSnapshot(d.durable)
-	return d.describeError(d.pebble.Close())
+	return d.describeError(errors.Join(d.pebble.Close(), d.watermark.close()))
 }

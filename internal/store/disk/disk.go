@@ -1,8 +1,8 @@
 // Package disk implements the stores on Pebble and in plain files.
 //
 // After an I/O error, every method of a database returns that error until it is
-// opened again. Its files are then as after a crash. If the disk was full, the
-// database reopens itself once there is space.
+// opened again. Its files are then as after a crash. After a lack of space,
+// descriptors or memory, the database reopens itself.
 package disk
 
 import (
@@ -13,6 +13,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/kv"
 	"github.com/wayfern/wayfern/internal/store/schema"
 )
 
@@ -30,20 +31,36 @@ type Records struct {
 	bulk     bulkState
 }
 
-// OpenRecords opens or creates the records of the keyspace of scheme.
+// OpenRecords opens or creates the records of the keyspace of scheme. It fails with ErrDamaged.
 func OpenRecords(directory string, scheme record.Scheme, quota store.Quota) (*Records, error) {
 	return OpenRecordsOn(vfs.Default, directory, scheme, quota)
 }
 
 // OpenRecordsOn is OpenRecords on fileSystem.
 func OpenRecordsOn(fileSystem vfs.FS, directory string, scheme record.Scheme, quota store.Quota) (*Records, error) {
-	database, err := openReopeningDatabase(fileSystem, directory, fmt.Sprintf("the records of keyspace v%d", scheme.Version()), tuneForRecords)
+	return openRecords(databaseConfig{fileSystem: fileSystem, directory: directory}, scheme, quota)
+}
+
+// RecoverRecords is OpenRecordsOn, except that a damaged store opens without its
+// state, which makes its server a new incarnation. It keeps its records if only the
+// latest updates are lost, and is otherwise empty. onDamage gets the cause.
+func RecoverRecords(fileSystem vfs.FS, directory string, scheme record.Scheme, quota store.Quota, onDamage func(error)) (*Records, error) {
+	config := databaseConfig{fileSystem: fileSystem, directory: directory, onTruncation: func(cause error, repair *kv.Batch) {
+		onDamage(cause)
+		schema.DeleteState(repair)
+	}}
+	return OpenOrReplace(fileSystem, directory, onDamage, func() (*Records, error) { return openRecords(config, scheme, quota) })
+}
+
+func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota) (*Records, error) {
+	config.content, config.tune = fmt.Sprintf("the records of keyspace v%d", scheme.Version()), tuneForRecords
+	database, err := openReopeningDatabase(config)
 	if err != nil {
 		return nil, err
 	}
 	records, err := schema.OpenRecords(database, quota)
 	if err != nil {
-		return nil, errors.Join(err, database.Close())
+		return nil, errors.Join(classifyOpenError(err), database.Close())
 	}
 	return &Records{Records: records, database: database}, nil
 }
@@ -53,29 +70,3 @@ func (r *Records) Close() error {
 	r.bulk.stopTimer()
 	return r.database.Close()
 }
-
-// Catalog implements store.Catalog.
-type Catalog struct {
-	*schema.Catalog
-	database *lazyDatabase
-}
-
-// OpenCatalog opens a catalog. If directory does not exist, the first write
-// creates and locks it.
-func OpenCatalog(directory string) (*Catalog, error) { return OpenCatalogOn(vfs.Default, directory) }
-
-// OpenCatalogOn is OpenCatalog on fileSystem.
-func OpenCatalogOn(fileSystem vfs.FS, directory string) (*Catalog, error) {
-	database, err := openLazyDatabase(fileSystem, directory, "a catalog")
-	if err != nil {
-		return nil, err
-	}
-	catalog, err := schema.OpenCatalog(database)
-	if err != nil {
-		return nil, errors.Join(err, database.Close())
-	}
-	return &Catalog{Catalog: catalog, database: database}, nil
-}
-
-// Close waits for the calls in progress and releases the directory.
-func (c *Catalog) Close() error { return c.database.Close() }

@@ -185,7 +185,7 @@ func failEachOperation(t *testing.T, writeErr error, firstNumber, step int64) {
 			return
 		}
 		// If only background work ran out of space, the next call reopens the store.
-		if isRecovered := err == nil && isOutOfSpace(writeErr); !errors.Is(err, writeErr) && !isRecovered {
+		if isRecovered := err == nil && isTransient(writeErr); !errors.Is(err, writeErr) && !isRecovered {
 			t.Fatalf("failure of operation %d ended with %v, expected %v", operationNumber, err, writeErr)
 		}
 		checkRecovery(t, fileSystem.CrashClone(vfs.CrashCloneCfg{}), []int{confirmedCount})

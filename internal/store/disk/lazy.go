@@ -23,10 +23,8 @@ type lazyDatabase struct {
 	isClosed bool
 }
 
-func openLazyDatabase(fileSystem vfs.FS, directory, content string) (*lazyDatabase, error) {
-	l := &lazyDatabase{open: func() (*reopeningDatabase, error) {
-		return openReopeningDatabase(fileSystem, directory, content, tuneForCatalog)
-	}}
+func openLazyDatabase(fileSystem vfs.FS, directory string, open func() (*reopeningDatabase, error)) (*lazyDatabase, error) {
+	l := &lazyDatabase{open: open}
 	_, err := fileSystem.Stat(directory)
 	_, err = l.getDatabase(!errors.Is(err, fs.ErrNotExist))
 	return l, err

@@ -17,9 +17,9 @@ type Database interface {
 
 // OpenDatabase opens or creates a database for a caller with its own schema,
 // whose keys must start with an ASCII tilde. It refuses a directory that was
-// created with another content.
+// created with another content, and fails with ErrDamaged; see OpenOrReplace.
 func OpenDatabase(fileSystem vfs.FS, directory, content string) (Database, error) {
-	database, err := openReopeningDatabase(fileSystem, directory, content, func(*pebble.Options) {})
+	database, err := openReopeningDatabase(databaseConfig{fileSystem: fileSystem, directory: directory, content: content, tune: func(*pebble.Options) {}})
 	if err != nil {
 		return nil, err
 	}

@@ -54,7 +54,7 @@ func tuneForRecords(options *pebble.Options) {
 	}
 }
 
-func newOptions(fileSystem vfs.FS, failure *failure, tune tuning) *pebble.Options {
+func newOptions(fileSystem vfs.FS, failure *failure, mark *watermark, tune tuning) *pebble.Options {
 	comparer := *pebble.DefaultComparer
 	comparer.Name, comparer.Split = "wayfern", schema.GetFilterPrefixLength
 	options := &pebble.Options{
@@ -69,7 +69,12 @@ func newOptions(fileSystem vfs.FS, failure *failure, tune tuning) *pebble.Option
 		Logger:            logger{failure},
 		EventListener: &pebble.EventListener{
 			BackgroundError: failure.set,
-			DataCorruption:  func(info pebble.DataCorruptionInfo) { failure.set(info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				if failure.get() == nil { // after a failure, Pebble misses the tables that were discarded
+					_ = mark.raise(corruptWatermark) // after an error, a later read finds the table again
+				}
+				failure.set(info.Details)
+			},
 		},
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit it

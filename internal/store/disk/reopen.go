@@ -3,12 +3,10 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
@@ -16,10 +14,10 @@ import (
 // reopenInterval bounds the log replays on a disk that stays full.
 const reopenInterval = time.Second
 
-// reopeningDatabase is a kv.Database that replaces a database that failed for
-// lack of space. As after a crash, an update that failed may then prove durable.
+// reopeningDatabase is a kv.Database that replaces a database that failed with
+// a transient error. As after a crash, an update that failed may then prove durable.
 type reopeningDatabase struct {
-	open func() (*database, error)
+	config databaseConfig
 
 	mutex   sync.Mutex
 	current *database
@@ -31,23 +29,26 @@ type reopeningDatabase struct {
 	isClosed   bool
 }
 
-func openReopeningDatabase(fileSystem vfs.FS, directory, content string, tune tuning) (_ *reopeningDatabase, err error) {
-	r := &reopeningDatabase{open: func() (*database, error) { return openDatabase(fileSystem, directory, content, tune) }}
-	if r.current, err = r.open(); err != nil {
+func openReopeningDatabase(config databaseConfig) (_ *reopeningDatabase, err error) {
+	r := &reopeningDatabase{config: config}
+	if r.current, err = openDatabase(config, 0); err != nil {
 		return nil, err
 	}
+	r.config.onTruncation = nil // a running peer still vouches for every durable update
 	return r, nil
 }
 
-func isOutOfSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+// isTransient reports a lack of space, descriptors or memory, which damages no file.
+func isTransient(err error) bool {
+	return slices.ContainsFunc([]error{syscall.ENOSPC, syscall.EDQUOT, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM},
+		func(transient error) bool { return errors.Is(err, transient) })
 }
 
 // acquire returns the database for one transaction. Unless it fails, release must follow.
 func (r *reopeningDatabase) acquire() (*database, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isOutOfSpace(r.current.failure.get()) && !r.isClosed && r.activeCount == 0 && time.Since(r.reopenTime) >= reopenInterval {
+	if isTransient(r.current.failure.get()) && !r.isClosed && r.activeCount == 0 && time.Since(r.reopenTime) >= reopenInterval {
 		r.reopenErr = r.reopen()
 		r.reopenTime = time.Now()
 	}
@@ -66,29 +67,14 @@ func (r *reopeningDatabase) release() {
 
 func (r *reopeningDatabase) reopen() error {
 	_ = r.current.Close() // it repeats the failure
-	reopened, err := r.open()
-	if err != nil {
-		return err
+	reopened, err := openDatabase(r.config, r.current.watermark.get())
+	if errors.Is(err, ErrDamaged) { // as when files were deleted to free space
+		return fmt.Errorf("%w; restart the peer", err)
 	}
-	if err := reopened.checkSequence(r.current.durableSequence); err != nil {
-		_ = reopened.Close() // it could only repeat err
-		return err
+	if err == nil {
+		r.current = reopened
 	}
-	r.current = reopened
-	return nil
-}
-
-// checkSequence fails if the files lack the update with durableSequence, as when
-// some were deleted to free space. The running peer still vouches for that update.
-func (d *database) checkSequence(durableSequence uint64) error {
-	batch := d.pebble.NewBatch()
-	defer batch.Close()
-	err := errors.Join(batch.LogData(nil, nil), batch.Commit(pebble.Sync))
-	if next := uint64(batch.SeqNum()); err == nil && next <= durableSequence {
-		err = fmt.Errorf("the files end before durable update %d; restart the peer", durableSequence)
-	}
-	d.durableSequence = durableSequence
-	return d.describeError(err)
+	return err
 }
 
 func (r *reopeningDatabase) View(read func(kv.Reader)) error {

@@ -60,12 +60,7 @@ func (s *stateFile) LoadState() ([]byte, error) {
 }
 
 func (s *stateFile) readFile() ([]byte, error) {
-	file, err := s.fileSystem.Open(s.path)
-	if err != nil {
-		return nil, err
-	}
-	defer file.Close()
-	data, err := io.ReadAll(file)
+	data, err := readFile(s.fileSystem, s.path)
 	if err != nil {
 		return nil, err
 	}
@@ -101,7 +96,20 @@ func (s *stateFile) replaceFile(data []byte) error {
 	if err = s.fileSystem.Rename(temporaryPath, s.path); err != nil {
 		return err
 	}
-	directory, err := s.fileSystem.OpenDir(s.fileSystem.PathDir(s.path))
+	return syncDirectory(s.fileSystem, s.fileSystem.PathDir(s.path))
+}
+
+func readFile(fileSystem vfs.FS, path string) ([]byte, error) {
+	file, err := fileSystem.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+func syncDirectory(fileSystem vfs.FS, path string) error {
+	directory, err := fileSystem.OpenDir(path)
 	if err != nil {
 		return err
 	}

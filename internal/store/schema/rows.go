@@ -21,6 +21,7 @@ const (
 	formatTable table = 'f'
 	stateTable  table = 's'
 	countTable  table = 'c'
+	updateTable table = 'a'
 	// Records.
 	entryTable         table = 'e'
 	providerIndexTable table = 'i'

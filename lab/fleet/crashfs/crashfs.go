@@ -18,8 +18,8 @@ type fileState struct {
 	isClosed atomic.Bool
 }
 
-// FS implements vfs.FS on the operating system's files. They must be append-only.
-// Files that existed before it count as durable.
+// FS implements vfs.FS on the operating system's files. Those from Create must
+// be append-only. Files that existed before it count as durable.
 type FS struct {
 	vfs.FS
 	// mutex is held shared to append, and exclusively to change files or to copy.
@@ -41,6 +41,29 @@ func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, erro
 	state := &fileState{}
 	f.files[filepath.Clean(name)] = state
 	return &file{File: created, fileSystem: f, state: state}, nil
+}
+
+// OpenReadWrite implements vfs.FS for a small file that is overwritten in place.
+// Each write counts as durable, since the kernel may write it back at any time.
+func (f *FS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	opened, err := f.FS.OpenReadWrite(name, category, options...)
+	if err != nil {
+		return nil, err
+	}
+	return &overwrittenFile{File: opened, fileSystem: f}, nil
+}
+
+type overwrittenFile struct {
+	vfs.File
+	fileSystem *FS
+}
+
+func (f *overwrittenFile) WriteAt(data []byte, offset int64) (int, error) {
+	f.fileSystem.mutex.RLock()
+	defer f.fileSystem.mutex.RUnlock()
+	return f.File.WriteAt(data, offset)
 }
 
 // ReuseForWrite creates a new file, as vfs.FS permits, so that no file is overwritten.

@@ -1,0 +1,56 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wayfern/wayfern/internal/store/schema"
+)
+
+// Catalog implements store.Catalog.
+type Catalog struct {
+	*schema.Catalog
+	database *lazyDatabase
+}
+
+// OpenCatalog opens a catalog. If directory does not exist, the first write
+// creates and locks it. It fails with ErrDamaged, since a catalog has no replica.
+func OpenCatalog(directory string) (*Catalog, error) {
+	return OpenCatalogOn(vfs.Default, directory, func() error { return nil })
+}
+
+// OpenCatalogOn is OpenCatalog on fileSystem. It runs checkDirectory once directory
+// exists and before the catalog is first read or written there, and fails with its error.
+func OpenCatalogOn(fileSystem vfs.FS, directory string, checkDirectory func() error) (*Catalog, error) {
+	database, err := openLazyDatabase(fileSystem, directory, func() (*reopeningDatabase, error) {
+		opened, err := openReopeningDatabase(databaseConfig{fileSystem: fileSystem, directory: directory, content: "a catalog", tune: tuneForCatalog})
+		if err != nil {
+			return nil, err
+		}
+		if err := checkDirectory(); err != nil {
+			return nil, errors.Join(err, opened.Close())
+		}
+		return opened, nil
+	})
+	if err != nil {
+		return nil, addRemedy(err, fileSystem, directory)
+	}
+	catalog, err := schema.OpenCatalog(database)
+	if err != nil {
+		return nil, errors.Join(addRemedy(classifyOpenError(err), fileSystem, directory), database.Close())
+	}
+	return &Catalog{Catalog: catalog, database: database}, nil
+}
+
+func addRemedy(err error, fileSystem vfs.FS, directory string) error {
+	if !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return fmt.Errorf("%w; restore %s from a backup, or delete it and provide every CID again; to start with the CIDs that are still readable, delete %s",
+		err, directory, fileSystem.PathJoin(directory, WatermarkName))
+}
+
+// Close waits for the calls in progress and releases the directory.
+func (c *Catalog) Close() error { return c.database.Close() }

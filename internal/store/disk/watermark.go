@@ -1,0 +1,125 @@
+package disk
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io/fs"
+	"math"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wayfern/wayfern/internal/store/kv"
+	"github.com/wayfern/wayfern/internal/store/schema"
+)
+
+// Pebble takes a corrupt or missing end of its log for a torn write, and does not
+// notice a missing log. So updates are numbered. Each one adds a row with its number
+// and deletes its predecessor's: a gap leaves two rows, and a lost end leaves a
+// number below the watermark.
+
+// WatermarkName is the file in a database's directory that has the number of a
+// recent durable update. Without it, a database opens with whatever its files hold.
+const WatermarkName = "WATERMARK"
+
+// corruptWatermark means that a read has found a corrupt table.
+const corruptWatermark = math.MaxUint64
+
+// watermark is written after an update's sync, and itself synced only by close. A
+// loss of power can thus leave it too low, but never too high.
+type watermark struct {
+	mutex sync.Mutex
+	// file is nil while the database is not open.
+	file   vfs.File
+	number uint64
+}
+
+func encodeWatermark(number uint64) []byte {
+	return appendChecksum(binary.BigEndian.AppendUint64(nil, number))
+}
+
+// readWatermark returns 0 if the file is missing or invalid, as after a crash during its creation.
+func readWatermark(fileSystem vfs.FS, directory string) (uint64, error) {
+	data, err := readFile(fileSystem, fileSystem.PathJoin(directory, WatermarkName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return 0, err
+	}
+	var number uint64
+	if _, err := binary.Decode(data, binary.BigEndian, &number); err == nil && bytes.HasPrefix(data, encodeWatermark(number)) {
+		return number, nil
+	}
+	return 0, nil
+}
+
+// open writes the highest number that raise has been given.
+func (w *watermark) open(fileSystem vfs.FS, directory string) error {
+	file, err := fileSystem.OpenReadWrite(fileSystem.PathJoin(directory, WatermarkName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	w.mutex.Lock()
+	w.file = file
+	w.mutex.Unlock()
+	return w.raise(0)
+}
+
+// raise takes the number of a durable update, or corruptWatermark.
+func (w *watermark) raise(number uint64) error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.number = max(w.number, number); w.file == nil {
+		return nil
+	}
+	_, err := w.file.WriteAt(encodeWatermark(w.number), 0)
+	return err
+}
+
+func (w *watermark) get() uint64 {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.number
+}
+
+func (w *watermark) close() error {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	file := w.file
+	if w.file = nil; file == nil {
+		return nil
+	}
+	return errors.Join(file.Sync(), file.Close())
+}
+
+// readUpdateNumbers returns the numbers that have a row, in ascending order.
+func readUpdateNumbers(database *pebble.DB, split pebble.Split) (numbers []uint64, err error) {
+	err = runReader(database, split, func(reader kv.Reader) { numbers = schema.ReadUpdateNumbers(reader) })
+	return numbers, err
+}
+
+// verifyFiles fails with ErrDamaged unless the files have every update up to
+// durableNumber. It opens them read-only, because Pebble deletes a log that it has
+// replayed, and with it whatever follows a corrupt record.
+func verifyFiles(fileSystem vfs.FS, directory string, tune tuning, durableNumber uint64) error {
+	if durableNumber == corruptWatermark {
+		return fmt.Errorf("%w: an earlier read has found a corrupt table", ErrDamaged)
+	}
+	options := newOptions(fileSystem, &failure{}, &watermark{}, tune)
+	options.ReadOnly = true
+	database, err := pebble.Open(directory, options)
+	if err != nil {
+		return err
+	}
+	numbers, err := readUpdateNumbers(database, options.Comparer.Split)
+	switch err = errors.Join(err, database.Close()); {
+	case err != nil:
+		return err
+	case len(numbers) > 1:
+		return fmt.Errorf("%w: the updates that follow number %d are lost", ErrDamaged, numbers[0])
+	case len(numbers) == 0 || numbers[0] < durableNumber:
+		return fmt.Errorf("%w: the last one has number %d, expected %d", errTruncated, append(numbers, 0)[0], durableNumber)
+	}
+	return nil
+}
