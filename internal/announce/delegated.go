@@ -15,13 +15,11 @@ import (
 )
 
 const (
-	// A batch is in random order for the delegate's keyspace, where each record may
-	// cost a walk. Beyond maxFullBatchRegionCount regions, batches are small.
-	maxFullBatchRegionCount = 64
-	smallBatchSize          = 16
-	// Batches of a few records are bound by round trips, and full ones by CPU.
-	smallBatchConcurrency = 16
-	fullBatchConcurrency  = 4
+	// A batch is in random order for the delegate's keyspace, so it grows by
+	// record.MaxBatchSize for every regionsPerBatch regions, and the delegate sorts it.
+	regionsPerBatch  = 4
+	smallBatchSize   = 16
+	batchConcurrency = 4
 	// spareDelegateCount keeps one crashed delegate or lost packet from delaying an
 	// announce of one small batch (journal/bridged-announces.md).
 	spareDelegateCount = 1
@@ -36,11 +34,8 @@ const (
 func startDelegatedWrite(router *routing.Router, version keyspace.Version, records []record.Record, placements []wire.Placement, timeout time.Duration, done func()) {
 	deadline := router.Uptime() + timeout
 	sendBatches := func(v *view.View, spareCount int) {
-		batchSize, concurrency := record.MaxBatchSize, fullBatchConcurrency
-		if getRegionCount(v) > maxFullBatchRegionCount {
-			batchSize, concurrency = smallBatchSize, smallBatchConcurrency
-		}
-		host.ForEach((len(records)+batchSize-1)/batchSize, concurrency, func(index int, finish func()) {
+		batchSize := min(max(getRegionCount(v)/regionsPerBatch, 1)*record.MaxBatchSize, wire.MaxDelegatedCount)
+		host.ForEach((len(records)+batchSize-1)/batchSize, batchConcurrency, func(index int, finish func()) {
 			first, end := index*batchSize, min((index+1)*batchSize, len(records))
 			// Every batch is sent, or the same records would miss every renewal.
 			batchTimeout := max(deadline-router.Uptime(), min(timeout, router.Network.RequestTimeout))
@@ -73,7 +68,10 @@ func getRegionCount(v *view.View) int {
 // had it confirmed, so that one faulty delegate cannot lose it. With spares, all
 // delegates write at once, which is faster. Without, one writes and the others check.
 func delegateBatch(router *routing.Router, version keyspace.Version, records []record.Record, placements []wire.Placement, spareCount int, timeout time.Duration, done func()) {
-	batch := record.NewBatch(records)
+	var batches []record.Batch
+	for chunk := range slices.Chunk(records, record.MaxBatchSize) {
+		batches = append(batches, record.NewBatch(chunk))
+	}
 	confirmers := make([][]identity.PeerID, len(records))
 	var delegation *routing.Delegation
 	var timer *host.Timer
@@ -91,7 +89,7 @@ func delegateBatch(router *routing.Router, version keyspace.Version, records []r
 	timer.Schedule(timeout)
 	isWritten := false
 	send := func(delegate identity.Endpoint, report func(isSuccess bool)) {
-		request := &wire.DelegatedWrite{Context: router.Directory.NewContext(version, nil, nil), IsWritten: isWritten, Batch: batch}
+		request := &wire.DelegatedWrite{Context: router.Directory.NewContext(version, nil, nil), IsWritten: isWritten, Batch: batches[0], More: batches[1:]}
 		timeout := replication.GetTimeout(3*router.Network.RequestTimeout, len(records))
 		host.Call(router, delegate, request, timeout, func(reply *wire.DelegatedWriteReply, err error) {
 			if isDone || err != nil || !router.Directory.Absorb(&reply.Context) || len(reply.Placements) != len(records) {

@@ -13,7 +13,7 @@ import (
 )
 
 // delegatedPageSize is a few batches for the bridges.
-const delegatedPageSize = 4 * record.MaxBatchSize
+const delegatedPageSize = wire.MaxDelegatedCount
 
 // sweep announces the catalog's items within serials, as fast as the throttle
 // allows. What is not confirmed goes to the backlog.

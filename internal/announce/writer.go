@@ -16,6 +16,8 @@ import (
 const (
 	// regionConcurrency bounds a write to about 160 requests in flight.
 	regionConcurrency = 4
+	// delegatedRegionConcurrency is that of a delegate, whose requests are small.
+	delegatedRegionConcurrency = 32
 	// maxBlindRepeatCount is the number of records up to which a retry resends them
 	// instead of comparing digests.
 	maxBlindRepeatCount = 16
@@ -94,9 +96,25 @@ func (w *Write) Start(done func()) []wire.Placement {
 		indexes = newIndexes(len(w.Records))
 		slices.SortFunc(indexes, func(a, b int) int { return w.Records[a].Position.Compare(w.Records[b].Position) })
 	}, func() {
-		w.Router.AfterFunc(0, func() { w.sweep(indexes, &regionAttempt{}, done) })
+		w.Router.AfterFunc(0, func() { w.prefetchViews(func() { w.sweep(indexes, &regionAttempt{}, done) }) })
 	})
 	return w.placements
+}
+
+// prefetchViews lets a delegate walk to all regions of a large batch in parallel.
+func (w *Write) prefetchViews(done func()) {
+	if w.throttle != nil || len(w.Records) <= record.MaxBatchSize {
+		done()
+		return
+	}
+	count := getRegionCount(w.Router.Directory.FindView(w.Keyspace, w.Router.GetSelf().Endpoint.ID.Position()))
+	host.ForEach(count, delegatedRegionConcurrency, func(index int, finish func()) {
+		position := record.GetFirstPosition(uint64(index) * (^uint64(0)/uint64(count) + 1))
+		w.Router.ResolveSerially(w.Keyspace, position, func(*view.View, []identity.Endpoint) { finish() })
+	}, func() {
+		w.deadline = w.Router.Uptime() + w.Timeout
+		done()
+	})
 }
 
 func newIndexes(count int) []int {
@@ -113,7 +131,7 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 	runningCount, isResolving := 0, false
 	var advance func()
 	advance = func() {
-		if isResolving || runningCount == regionConcurrency {
+		if isResolving || runningCount == regionConcurrency && w.throttle != nil || runningCount == delegatedRegionConcurrency {
 			return
 		}
 		if len(indexes) == 0 {

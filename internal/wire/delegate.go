@@ -44,13 +44,19 @@ type DelegatedWrite struct {
 	// should be checked first.
 	IsWritten bool
 	Batch     record.Batch
+	// More continues Batch, so that a delegate has many records for each region.
+	More []record.Batch
 }
+
+// MaxDelegatedCount is the highest number of entries in a DelegatedWrite.
+const MaxDelegatedCount = 16 * record.MaxBatchSize
 
 // Code implements codec.Value.
 func (m *DelegatedWrite) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	c.Flags(&m.IsWritten)
 	m.Batch.Code(c)
+	codec.Slice(c, &m.More, MaxDelegatedCount/record.MaxBatchSize-1)
 }
 
 // Placement is the result of writing one record in one keyspace.
@@ -75,5 +81,5 @@ type DelegatedWriteReply struct {
 // Code implements codec.Value.
 func (m *DelegatedWriteReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
-	codec.Slice(c, &m.Placements, record.MaxBatchSize)
+	codec.Slice(c, &m.Placements, MaxDelegatedCount)
 }

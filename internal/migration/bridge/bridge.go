@@ -4,6 +4,7 @@ package bridge
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/multiformats/go-multihash"
 
@@ -82,7 +83,11 @@ func (b *bridge) read(request *wire.DelegatedRead, send func(wire.Message)) {
 // write converts records without the provider: the claim's one signature covers
 // a tag that anyone with the multihash can compute.
 func (b *bridge) write(caller host.Caller, request *wire.DelegatedWrite, send func(wire.Message)) {
-	if !replication.IsProviderOf(caller.ID, request.Batch.Leases) {
+	batch := request.Batch
+	for _, more := range request.More {
+		batch = record.Batch{Entries: slices.Concat(batch.Entries, more.Entries), Leases: slices.Concat(batch.Leases, more.Leases)}
+	}
+	if !replication.IsProviderOf(caller.ID, batch.Leases) {
 		send(wire.NewFailure(wire.FailureForbidden, "only the provider may delegate a write"))
 		return
 	}
@@ -91,7 +96,7 @@ func (b *bridge) write(caller host.Caller, request *wire.DelegatedWrite, send fu
 	var records []record.Record
 	var err error
 	router.Offload(func() {
-		records, err = validator.Validate(request.Batch)
+		records, err = validator.Validate(batch)
 		isSeen := map[record.ID]bool{}
 		for i, r := range records {
 			if isSeen[r.ID()] {
