@@ -11,19 +11,16 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/replication"
 	"github.com/wayfern/wayfern/internal/routing"
-	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const (
-	// maxStoreSize keeps a Store, with a view and a credential, in datagrams.
+	// maxStoreSize keeps a Store, with a view, in datagrams.
 	maxStoreSize = 56_000
 	// storeConcurrency keeps a distant server as busy as a near one.
 	storeConcurrency = 8
 	// maxEntryOverhead is the encoding of an entry without its key, tag and provider.
 	maxEntryOverhead = 77
-	// checkedEntrySize is the encoding of an entry of a Check.
-	checkedEntrySize = 41
 	// maxStragglerFactor bounds an attempt, as a multiple of the time that its quorum took.
 	maxStragglerFactor = 3
 	// minAttemptDuration lets all replicas on a fast network count as holders.
@@ -130,41 +127,11 @@ func (a *regionAttempt) start(servers []identity.Endpoint, spread time.Duration)
 
 func (a *regionAttempt) send(server identity.Endpoint, share []*cell) {
 	e := a.newExchange(server)
-	switch a.startedCount++; {
-	case a.write.IsWritten:
-		a.check(e, share)
-	case a.leases != nil:
+	if a.startedCount++; a.leases != nil {
 		a.extend(e, share)
-	default:
+	} else {
 		a.push(e, share)
 	}
-}
-
-// check has a server acknowledge its share without the records, unless it lacks some.
-func (a *regionAttempt) check(e *exchange, share []*cell) {
-	var message wire.Check
-	for _, c := range share {
-		for _, index := range c.indexes {
-			r := &a.write.Records[index]
-			message.Provider, message.MinExpiry = r.Lease.Provider, max(message.MinExpiry, r.Lease.Expiry)
-			message.Entries = append(message.Entries, wire.CheckedEntry{Position: r.Position, Serial: r.Entry.Claim.Serial})
-		}
-	}
-	e.send(&request{size: checkedEntrySize * len(message.Entries), recordCount: len(message.Entries), newMessage: func(context wire.Context) wire.Message {
-		sent := message
-		sent.Context = context
-		return &sent
-	}, done: func(_ []wire.CellDigest, err error) {
-		switch {
-		case isFailure(err, wire.FailureRefused):
-			a.push(e, share)
-		case err != nil:
-			a.finishServer()
-		default:
-			a.addReceipt(share, e.receipt)
-			a.push(e, nil)
-		}
-	}})
 }
 
 // extend sends the leases, and then the records of the cells whose digests differ.
@@ -196,10 +163,6 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 
 // push sends the records of cells, with up to storeConcurrency requests in flight.
 func (a *regionAttempt) push(e *exchange, cells []*cell) {
-	var credential *view.View
-	if a.write.GetCredential != nil {
-		credential = a.write.GetCredential(a.view)
-	}
 	cursor, runningCount, hasFailed := cellCursor{cells: cells}, 0, false
 	var refused []int
 	var sendMore func()
@@ -211,7 +174,7 @@ func (a *regionAttempt) push(e *exchange, cells []*cell) {
 			for i, index := range indexes {
 				entries[i] = a.write.Records[index].Entry
 			}
-			return &wire.Store{Context: context, Credential: credential, Batch: record.Batch{Entries: entries, Leases: leases}, Purpose: a.write.getPurpose()}
+			return &wire.Store{Context: context, Batch: record.Batch{Entries: entries, Leases: leases}, Purpose: a.write.getPurpose()}
 		}, done: func(_ []wire.CellDigest, err error) {
 			switch runningCount--; {
 			case hasFailed:
@@ -300,11 +263,11 @@ func (a *regionAttempt) addReceipt(cells []*cell, receipt wire.Receipt) {
 			a.unconfirmedCount--
 		}
 		for _, index := range c.indexes {
-			placement, holderCount, isConfirmed := &a.write.placements[index], c.holderCount, c.isConfirmed
+			result, holderCount, isConfirmed := &a.write.placements[index], c.holderCount, c.isConfirmed
 			if count := a.refusalCounts[index]; count > 0 {
 				holderCount, isConfirmed = holderCount-count, a.isConfirmed(tally{acknowledgedCount: c.acknowledgedCount - count, settledCount: c.settledCount - count})
 			}
-			*placement = wire.Placement{HolderCount: max(placement.HolderCount, holderCount), IsConfirmed: placement.IsConfirmed || isConfirmed}
+			*result = placement{HolderCount: max(result.HolderCount, holderCount), IsConfirmed: result.IsConfirmed || isConfirmed}
 		}
 	}
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
-	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const (
@@ -33,16 +32,33 @@ type writeOptions struct {
 // write stores a batch in one keyspace. The result has one placement per item,
 // and keeps being updated until done runs, in a later callback. done learns
 // whether any record was sent.
-func (p *Provider) write(version keyspace.Version, b batch, options writeOptions, done func(hasPushed bool)) []wire.Placement {
-	scheme, network, provider := p.getScheme(version), p.Router.Network.ID, p.Key.ID()
-	records, placements := make([]record.Record, len(b.items)), make([]wire.Placement, len(b.items))
+func (p *Provider) write(version keyspace.Version, b batch, options writeOptions, done func(hasPushed bool)) []placement {
+	placements := make([]placement, len(b.items))
+	if c := p.getConverter(version); c != nil && len(b.items) > 0 && b.items[0].Conversion == nil {
+		b.items = slices.Clone(b.items) // other keyspaces share them
+		c.convert(b.items, options.timeout, func(err error) {
+			if err != nil {
+				p.Router.AfterFunc(0, func() { done(false) })
+			} else {
+				p.startWrite(version, b, options, placements, done)
+			}
+		})
+	} else {
+		p.startWrite(version, b, options, placements, done)
+	}
+	return placements
+}
+
+// startWrite is write for items that have their conversion, if they need one.
+func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOptions, placements []placement, done func(hasPushed bool)) {
+	network, provider, records := p.Router.Network.ID, p.Key.ID(), make([]record.Record, len(b.items))
 	sign := func(indexes []int, done func()) {
 		chunks := slices.Collect(slices.Chunk(indexes, signChunkSize))
 		host.ForEach(len(chunks), signConcurrency, func(number int, finish func()) {
 			runForRecords(p.Router, maxInlineCount/4*len(chunks[number]), func() {
 				for _, index := range chunks[number] {
 					if item, entry := b.items[index], &records[index].Entry; entry.Key == nil {
-						*entry = scheme.NewEntry(network, item.Multihash, record.NewClaim(network, p.Key, item.Serial, item.Multihash))
+						*entry = p.newEntry(version, item, record.NewClaim(network, p.Key, item.Serial, item.Multihash))
 					}
 				}
 			}, finish)
@@ -52,15 +68,9 @@ func (p *Provider) write(version keyspace.Version, b batch, options writeOptions
 		leases := record.NewLeaseIndex(b.leases)
 		for i, item := range b.items {
 			id := record.ClaimID{Provider: provider, Serial: item.Serial}
-			records[i] = record.Record{Position: scheme.Locate(item.Multihash), Entry: record.Entry{Claim: record.Claim{ClaimID: id}}, Lease: leases.Find(id)}
+			records[i] = record.Record{Position: p.locateItem(version, item), Entry: record.Entry{Claim: record.Claim{ClaimID: id}}, Lease: leases.Find(id)}
 		}
 	}, func() {
-		if version > p.getVersion() {
-			sign(newIndexes(len(records)), func() {
-				startDelegatedWrite(p.Router, version, records, placements, options.timeout, func() { done(true) })
-			})
-			return
-		}
 		w := &Write{
 			Router: p.Router, Keyspace: version, Records: records, Timeout: options.timeout,
 			leases: b.leases, isRenewal: options.isRenewal, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) },
@@ -68,13 +78,12 @@ func (p *Provider) write(version keyspace.Version, b batch, options writeOptions
 		}
 		w.Start(func() { done(w.hasPushed) })
 	})
-	return placements
 }
 
 // announceBatch writes a batch in every keyspace, and passes one result per item
 // to done. release is as in announcement.
 func (p *Provider) announceBatch(b batch, options writeOptions, done func([]Result), release func()) {
-	var placements [keyspace.MaxVersion + 1][]wire.Placement
+	var placements [keyspace.MaxVersion + 1][]placement
 	a := &announcement{provider: p, release: release}
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
 		placements[version] = p.write(version, b, writeOptions{isRenewal: options.isRenewal || isRepeat, timeout: options.timeout}, func(bool) { done() })

@@ -98,11 +98,11 @@ func (b *Bulk) classify(multihashes [][]byte, serials []uint64, firstNewSerial u
 
 // updateIndexes indexes earlier additions in the background, so that a sweep need not wait.
 func (p *Provider) updateIndexes() {
-	for _, scheme := range p.Schemes[1:] {
-		if !p.isIndexing[scheme.Version()] {
-			p.isIndexing[scheme.Version()] = true
+	for _, version := range p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).List() {
+		if version != keyspace.BaseVersion && !p.isIndexing[version] {
+			p.isIndexing[version] = true
 			// A sweep repeats the call, and reports its error.
-			p.Router.Offload(func() { _, _ = p.Catalog.UpdateIndex(scheme) }, func() { p.isIndexing[scheme.Version()] = false })
+			p.readIndex(version, func() error { return nil }, func(error) { p.isIndexing[version] = false })
 		}
 	}
 }

@@ -31,8 +31,8 @@ type page struct {
 type pager struct {
 	provider *Provider
 	version  keyspace.Version
-	// serials selects the items. It is ascending and disjoint.
-	serials []record.SerialRange
+	// serials selects the items.
+	serials record.SerialRange
 
 	// indexedSerial is the last serial that the index had at the last seek.
 	indexedSerial uint64
@@ -42,27 +42,22 @@ type pager struct {
 	leases []*record.Lease
 }
 
+func (g *pager) isSelected(item store.Provided) bool {
+	return g.serials.First <= item.Serial && item.Serial <= g.serials.Last
+}
+
 // seek finds the first selected item from start onwards.
 func (g *pager) seek(start uint64, done func(offset uint64, exists bool, err error)) {
-	p, scheme := g.provider, g.provider.getScheme(g.version)
-	var offset uint64
-	var isCurrent, exists bool
-	var err error
+	p := g.provider
 	g.indexedSerial = p.lastSerial
-	p.Router.Offload(func() {
-		if isCurrent, err = p.Catalog.UpdateIndex(scheme); isCurrent && err == nil {
-			err = p.Catalog.Scan(scheme, start, func(itemOffset uint64, item store.Provided) bool {
-				offset, exists = itemOffset, record.ContainsSerial(g.serials, item.Serial)
-				return !exists
-			})
-		}
-	}, func() {
-		if isCurrent || err != nil {
-			done(offset, exists, err)
-		} else {
-			g.seek(start, done)
-		}
-	})
+	var offset uint64
+	var exists bool
+	p.readIndex(g.version, func() error {
+		return p.scanIndex(g.version, start, func(itemOffset uint64, item store.Provided) bool {
+			offset, exists = itemOffset, g.isSelected(item)
+			return !exists
+		})
+	}, func(err error) { done(offset, exists, err) })
 }
 
 // load returns up to about maxCount items from first, the result of a seek, to
@@ -93,22 +88,18 @@ func (g *pager) load(first uint64, maxCount int, done func(*page, error)) {
 			p.editCatalog(func(e *edit) error { return g.sign(e, result, ranges) }, func(err error) { done(result, err) })
 		})
 	}
-	if g.version > p.getVersion() { // the order of the catalog is not that of the keyspace
-		read(nil, nil)
-	} else {
-		p.Router.ResolveSerially(g.version, record.GetFirstPosition(first), read)
-	}
+	p.Router.ResolveSerially(g.version, record.GetFirstPosition(first), read)
 }
 
 // readItems blocks.
 func (g *pager) readItems(result *page, maxCount int) error {
 	var arena []byte
 	var previousOffset uint64
-	return g.provider.Catalog.Scan(g.provider.getScheme(g.version), result.first, func(offset uint64, item store.Provided) bool {
+	return g.provider.scanIndex(g.version, result.first, func(offset uint64, item store.Provided) bool {
 		if len(result.items) >= maxCount && offset > previousOffset {
 			result.last = min(result.last, offset-1)
 		}
-		if offset <= result.last && item.Serial <= g.indexedSerial && record.ContainsSerial(g.serials, item.Serial) {
+		if offset <= result.last && item.Serial <= g.indexedSerial && g.isSelected(item) {
 			if cap(arena)-len(arena) < len(item.Multihash) {
 				arena = make([]byte, 0, min(2*cap(arena)+record.MaxMultihashLength, 1<<16))
 			}
@@ -129,20 +120,18 @@ func (g *pager) selectRanges(result *page) (ranges []record.SerialRange, err err
 		serials[i] = item.Serial
 	}
 	slices.Sort(serials)
-	for _, bounds := range g.serials {
-		bounds.Last = min(bounds.Last, g.indexedSerial)
-		err := g.provider.Catalog.ScanSerials(bounds, func(r record.SerialRange) bool {
-			for len(serials) > 0 && serials[0] < r.First {
-				serials = serials[1:]
-			}
-			if len(serials) > 0 && serials[0] <= r.Last {
-				ranges = append(ranges, r)
-			}
-			return len(serials) > 0
-		})
-		if err != nil {
-			return nil, err
+	bounds := record.SerialRange{First: g.serials.First, Last: min(g.serials.Last, g.indexedSerial)}
+	err = g.provider.Catalog.ScanSerials(bounds, func(r record.SerialRange) bool {
+		for len(serials) > 0 && serials[0] < r.First {
+			serials = serials[1:]
 		}
+		if len(serials) > 0 && serials[0] <= r.Last {
+			ranges = append(ranges, r)
+		}
+		return len(serials) > 0
+	})
+	if err != nil {
+		return nil, err
 	}
 	result.items = slices.DeleteFunc(result.items, func(item store.Provided) bool { return !record.ContainsSerial(ranges, item.Serial) })
 	return ranges, nil

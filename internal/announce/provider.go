@@ -39,6 +39,7 @@ type Provider struct {
 	pending    map[*pendingSet]bool
 	throttle   *throttle
 	isIndexing [keyspace.MaxVersion + 1]bool
+	converters [keyspace.MaxVersion + 1]*converter
 	queue      queue
 	backlog    backlog
 	// rotations renews the catalog in each keyspace that the policy names.
@@ -69,15 +70,6 @@ func NewProvider(config Config) (*Provider, error) {
 }
 
 func (p *Provider) getVersion() keyspace.Version { return p.Schemes[len(p.Schemes)-1].Version() }
-
-// getScheme returns the form in which this peer sends records for a keyspace:
-// that keyspace's own, or the base form for its delegates.
-func (p *Provider) getScheme(version keyspace.Version) record.Scheme {
-	if version > p.getVersion() {
-		version = keyspace.BaseVersion
-	}
-	return p.Schemes[version-keyspace.BaseVersion]
-}
 
 // isRequired reports whether the newest policy needs version to confirm a write.
 func (p *Provider) isRequired(version keyspace.Version) bool {

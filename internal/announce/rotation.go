@@ -6,8 +6,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const (
@@ -16,8 +14,6 @@ const (
 	// resumeFactor spreads the overdue pages of providers that start together over
 	// this multiple of their delay, which adds about half to their usual traffic.
 	resumeFactor = 4
-	// auditDivisor is the part of the interval that a regular audit takes.
-	auditDivisor = 4
 	// maxSpread bounds the time in which a region's holders have different leases,
 	// and repairDivisor does so as a part of the repair interval.
 	maxSpread     = 10 * time.Second
@@ -37,14 +33,14 @@ type rotation struct {
 	dueTime int64
 	// isResending means that holders lacked records of the last page.
 	isResending bool
-	// hasFailed means that the last audit did not reach every region.
+	// hasFailed means that the last page could not be prepared.
 	hasFailed bool
 	// isResuming is set until the first due time after a restart is known.
 	isResuming bool
 }
 
 func (p *Provider) addRotation(version keyspace.Version, s schedule) *rotation {
-	r := &rotation{schedule: s, pager: pager{provider: p, version: version, serials: []record.SerialRange{allSerials}}, isResending: s.resendCount > 0}
+	r := &rotation{schedule: s, pager: pager{provider: p, version: version, serials: allSerials}, isResending: s.resendCount > 0}
 	r.timer, p.rotations[version] = host.NewTimer(p.Router, r.step), r
 	r.timer.Schedule(p.Router.Network.ReannounceInterval / bucketCount / bucketCount)
 	p.checkTimer.Schedule(host.Jitter(p.Router, p.Router.Network.ReannounceInterval/bucketCount))
@@ -88,7 +84,7 @@ func (p *Provider) resumeRotations(saved *savedState) {
 		}
 		version := keyspace.Version(index)
 		r := p.addRotation(version, *s)
-		if r.isResuming = true; version > keyspace.BaseVersion && saved.software != p.getVersion() { // the catalog has another order
+		if r.isResuming = true; version > saved.orderedVersion { // the buckets are of another order
 			r.setExpiries(r.getEarliestExpiry())
 			r.startResending()
 		}
@@ -107,18 +103,11 @@ func (p *Provider) checkRotations() {
 	}
 }
 
-// startResending begins a lap that sends the records themselves to bridges.
+// startResending begins a lap that expects holders to lack the records.
 func (r *rotation) startResending() {
 	r.resendCount, r.freshUntil, r.isResending, r.hasFailed = bucketCount+1, 0, true, false
 	r.cursorTime = min(r.cursorTime, r.provider.Router.Now().UnixMilli())
 	r.provider.scheduleSave()
-}
-
-// canAudit reports whether bridges have confirmed every item that is not pending,
-// and none has lapsed since. An audit cannot tell such a record from a claim that
-// a faulty server has copied to a wrong position. r may be nil.
-func (r *rotation) canAudit() bool {
-	return r != nil && r.version > r.provider.getVersion() && r.resendCount == 0 && r.getEarliestExpiry() > r.provider.Router.Now().UnixMilli()
 }
 
 // noteSkippedKeyspaces follows a write, whose items may be missing from the
@@ -151,14 +140,7 @@ func (r *rotation) step() {
 		return
 	}
 	r.cursorTime = min(r.cursorTime, p.Router.Now().Add(p.Router.Network.ReannounceInterval).UnixMilli()) // the clock may have been set back
-	if r.resendCount == 0 && r.getEarliestExpiry() <= p.Router.Now().UnixMilli() && r.version > p.getVersion() {
-		r.startResending()
-	}
-	if r.canAudit() && p.isAuditCheaper(r.version, p.Catalog.GetCount()) {
-		r.stepAudit()
-	} else {
-		r.seekPage(r.cursor)
-	}
+	r.seekPage(r.cursor)
 }
 
 // wait reports whether dueTime is in the future, and then schedules the next step.
@@ -178,8 +160,8 @@ func (r *rotation) wait(dueTime int64) bool {
 }
 
 func (r *rotation) retryLater(err error) {
-	if err != nil {
-		r.provider.Logger.Error("cannot read the catalog or sign its leases", "error", err)
+	if r.hasFailed = err != nil; r.hasFailed {
+		r.provider.Logger.Error("cannot prepare a page of the catalog", "error", err)
 	}
 	r.timer.Schedule(r.provider.Router.Network.ProbeInterval)
 }
@@ -187,15 +169,17 @@ func (r *rotation) retryLater(err error) {
 func (r *rotation) seekPage(start uint64) {
 	network := r.provider.Router.Network
 	r.seek(start, func(offset uint64, exists bool, err error) {
-		switch {
+		switch r.hasFailed = r.hasFailed && err != nil; {
 		case err == nil && !exists && start > 0:
 			r.seekPage(0)
 		case err != nil || !exists:
 			r.retryLater(err)
 		case !r.wait(r.getDueTime(network, offset)):
 			pageSize := maxPageSize
-			if r.isResending || r.version > r.provider.getVersion() {
-				pageSize = min(max(int(float64(r.provider.Catalog.GetCount())*resendSlot.Seconds()/network.ReannounceInterval.Seconds()), minResendPageSize), pageSize)
+			if r.isResending {
+				// A page can take longer than resendSlot, so the next one also has what became due meanwhile.
+				slot := resendSlot + r.provider.Router.Now().Sub(time.UnixMilli(r.dueTime))
+				pageSize = min(max(int(float64(r.provider.Catalog.GetCount())*slot.Seconds()/network.ReannounceInterval.Seconds()), minResendPageSize), pageSize)
 			}
 			r.load(offset, pageSize, r.renewPage)
 		}
@@ -229,7 +213,7 @@ func (r *rotation) renewPage(loaded *page, err error) {
 		return
 	}
 	options := writeOptions{isRenewal: true, timeout: DefaultTimeout, spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
-	var placements []wire.Placement
+	var placements []placement
 	placements = p.write(r.version, loaded.batch, options, func(hasPushed bool) {
 		confirmedExpiry := previous.getEarliestExpiry()
 		for i, item := range loaded.items {
@@ -240,43 +224,5 @@ func (r *rotation) renewPage(loaded *page, err error) {
 		r.isResending = hasPushed
 		finish(loaded.expiry)
 		p.noteSkippedKeyspaces()
-	})
-}
-
-// stepAudit renews a keyspace of a later version without its bridges.
-func (r *rotation) stepAudit() {
-	p, network, now := r.provider, r.provider.Router.Network, r.provider.Router.Now()
-	if now.UnixMilli() < r.freshUntil {
-		delay := time.Duration(p.Router.Random().Float64() * float64(network.ReannounceInterval-network.ReannounceInterval/freshDivisor))
-		r.cursorTime, r.freshUntil = r.freshUntil+delay.Milliseconds(), 0
-	}
-	deadline := r.getEarliestExpiry() - getMargin(network).Milliseconds()
-	if r.wait(min(r.cursorTime, deadline)) {
-		return
-	}
-	// Many ids that are still being announced would look lost.
-	if now.UnixMilli() < deadline && !p.isSearchCheaper(r.version, p.getPending().count, p.Catalog.GetCount()) {
-		r.retryLater(nil)
-		return
-	}
-	s := &sweep{provider: p, serials: allSerials, timeout: DefaultTimeout, confirmedExpiry: r.getEarliestExpiry()}
-	spread := min(network.ReannounceInterval/auditDivisor, (time.UnixMilli(s.confirmedExpiry).Sub(now)-getMargin(network))/2)
-	s.audit(r.version, allSerials, max(spread, 0), func(missing []record.SerialRange) {
-		if len(missing) > 0 && missing[0].First == allSerials.First {
-			r.startResending()
-			r.timer.Schedule(0)
-			return
-		}
-		s.writePages(r.version, missing, true, func() {
-			if r.hasFailed = s.isIncomplete; r.hasFailed {
-				r.timer.Schedule(host.Jitter(p.Router, network.ReannounceInterval/retryDivisor))
-				return
-			}
-			r.setExpiries(getExpiry(network, now))
-			r.cursorTime = now.Add(network.ReannounceInterval).UnixMilli()
-			p.noteSkippedKeyspaces()
-			p.scheduleSave()
-			r.timer.Schedule(0)
-		})
 	})
 }

@@ -41,7 +41,7 @@ func (p *Provider) track(set pendingSet) *pendingSet {
 
 func (p *Provider) untrack(set *pendingSet) {
 	delete(p.pending, set)
-	// A restart before the save would repeat the announce, in full through bridges.
+	// A restart before the save would repeat the announce.
 	if p.scheduleSave(); set.count > maxBlindRepeatCount {
 		p.saveTimer.Schedule(0)
 	}
@@ -58,8 +58,10 @@ func (p *Provider) getPending() (total pendingSet) {
 // addition and lease, and soon after any other change.
 type savedState struct {
 	counters
-	// software and originHash are those under which the rest holds.
-	software   keyspace.Version
+	// orderedVersion is the last keyspace whose schedule follows its own positions.
+	// Software without a converter used those of the base keyspace for later ones.
+	orderedVersion keyspace.Version
+	// originHash is that under which the rest holds.
 	originHash [8]byte
 	pending    pendingSet
 	schedules  [keyspace.MaxVersion + 1]*schedule
@@ -69,7 +71,7 @@ func (s *savedState) Code(c *codec.Codec) {
 	c.FormatVersion("provider state", 2)
 	codec.Uint(c, &s.serial)
 	codec.Uint(c, &s.sequence)
-	s.software.Code(c)
+	s.orderedVersion.Code(c)
 	c.Fixed(s.originHash[:])
 	codec.Uint(c, &s.pending.firstSerial)
 	codec.Uint(c, &s.pending.count)
@@ -96,7 +98,7 @@ func (e *edit) encodeState() []byte {
 func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 	p.edits = append(p.edits, func() {
 		e := &edit{signer: &p.signer, now: p.Router.Now()}
-		e.state = savedState{software: p.getVersion(), originHash: p.hashOrigin(), pending: p.getPending()}
+		e.state = savedState{orderedVersion: keyspace.MaxVersion, originHash: p.hashOrigin(), pending: p.getPending()}
 		for version, r := range p.rotations {
 			if r != nil {
 				e.state.schedules[version] = new(r.schedule)

@@ -37,8 +37,8 @@ func (p *Provider) GetStatus() Status {
 		status.IsAtRisk = pending.expiry != 0 || status.EarliestExpiry.Sub(now) < getMargin(p.Router.Network)*7/8
 	}
 	for _, r := range p.rotations {
+		status.IsAtRisk = status.IsAtRisk || r != nil && r.hasFailed && count > 0
 		if r != nil && r.dueTime != 0 && count > 0 {
-			status.IsAtRisk = status.IsAtRisk || r.hasFailed
 			status.RenewalLag = max(status.RenewalLag, now.Sub(time.UnixMilli(r.dueTime)))
 		}
 	}

@@ -9,11 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
-	"github.com/wayfern/wayfern/internal/wire"
 )
-
-// delegatedPageSize is a few batches for the bridges.
-const delegatedPageSize = wire.MaxDelegatedCount
 
 // sweep announces the catalog's items within serials, as fast as the throttle
 // allows. What is not confirmed goes to the backlog.
@@ -30,8 +26,6 @@ type sweep struct {
 	onProgress func()
 
 	passes [keyspace.MaxVersion + 1]*pass
-	// isIncomplete means that an audit could not tell whether some items are stored.
-	isIncomplete bool
 	// failures has some members that a required keyspace did not confirm.
 	failures []store.Provided
 }
@@ -39,9 +33,8 @@ type sweep struct {
 // pass is a sweep in one keyspace. Pages confirm serials in random order, so it
 // only counts those, and its memory does not grow while all goes well.
 type pass struct {
-	// audited has the members that an audit confirmed, and failed those that a page
-	// did not confirm while the keyspace was required.
-	audited, failed serialSet
+	// failed has the members that a page did not confirm while the keyspace was required.
+	failed serialSet
 	// accountedCount is the processed members that are confirmed or in failed.
 	processedCount, accountedCount int
 	holders                        HolderRange
@@ -56,75 +49,40 @@ func (s *sweep) start(done func()) {
 	}
 	a := &announcement{provider: p, done: done}
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
-		s.passes[version] = &pass{audited: serialSet{}, failed: serialSet{}}
-		finish := func() {
-			if r := p.rotations[version]; r != nil && s.serials == allSerials && !s.isIncomplete && p.isWritten(version) {
+		s.passes[version] = &pass{failed: serialSet{}}
+		s.writePages(version, s.isRenewal || isRepeat, func() {
+			if r := p.rotations[version]; r != nil && s.serials == allSerials && p.isWritten(version) {
 				r.recordFullRenewal(expiry)
 			}
 			done()
-		}
-		isRenewal, audited := s.isRenewal || isRepeat, s.serials
-		if pending := p.getPending().firstSerial; pending != 0 {
-			audited.Last = min(audited.Last, pending-1)
-		}
-		if !isRenewal || !p.rotations[version].canAudit() || audited.Last < audited.First {
-			s.writePages(version, []record.SerialRange{s.serials}, isRenewal, finish)
-			return
-		}
-		audited.Last = min(audited.Last, p.lastSerial)
-		s.audit(version, audited, 0, func(missing []record.SerialRange) {
-			if audited.Last < s.serials.Last {
-				missing = append(missing, record.SerialRange{First: audited.Last + 1, Last: s.serials.Last})
-			}
-			s.writePages(version, missing, true, finish)
 		})
 	}
 	a.start()
 }
 
-// audit renews what a keyspace of a later version holds, and passes on the
-// serials that must go through bridges.
-func (s *sweep) audit(version keyspace.Version, serials record.SerialRange, spread time.Duration, done func(missing []record.SerialRange)) {
-	a := &audit{provider: s.provider, version: version, timeout: s.timeout, spread: spread, onUnreachable: func() { s.isIncomplete = true }}
-	if pass := s.passes[version]; pass != nil {
-		a.onConfirmed = func(ranges []record.SerialRange, holders HolderRange) {
-			pass.holders.merge(holders)
-			for serial := range allInRanges(ranges) {
-				if s.isMember(serial) && pass.audited.add(serial) {
-					pass.processedCount++
-					pass.accountedCount++
-				}
-			}
-		}
-	}
-	a.start(serials, done)
-}
-
 func (s *sweep) isMember(serial uint64) bool { return s.members == nil || s.members.contains(serial) }
 
 // writePages loads a page while earlier ones are written, with bounded memory.
-func (s *sweep) writePages(version keyspace.Version, serials []record.SerialRange, isRenewal bool, done func()) {
+func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()) {
 	p, pageSize := s.provider, maxPageSize
-	if version > p.getVersion() {
-		pageSize = delegatedPageSize
-	} else if !isRenewal { // signed records take more memory, and many requests anyway
+	if !isRenewal { // signed records take more memory, and many requests anyway
 		pageSize /= 2
 	}
-	g := &pager{provider: p, version: version, serials: serials}
-	cursor, isAtEnd, isLoading := uint64(0), len(serials) == 0, false
+	g := &pager{provider: p, version: version, serials: s.serials}
+	cursor, isAtEnd, isLoading := uint64(0), false, false
 	runningCount, itemCount := 0, 0
 	var advance func()
 	writePage := func(loaded *page, err error) {
 		if isLoading = false; err != nil {
-			p.Logger.Error("cannot read the catalog or sign its leases", "error", err)
-			p.addUnlisted(pendingSet{firstSerial: serials[0].First, count: p.Catalog.GetCount(), expiry: s.confirmedExpiry})
+			p.Logger.Error("cannot prepare a page of the catalog", "error", err)
+			p.addUnlisted(pendingSet{firstSerial: s.serials.First, count: p.Catalog.GetCount(), expiry: s.confirmedExpiry})
 		}
 		if isAtEnd = err != nil || loaded == nil || loaded.last == math.MaxUint64; !isAtEnd {
 			cursor = loaded.last + 1
 		}
 		if err == nil && loaded != nil {
 			runningCount, itemCount = runningCount+1, itemCount+len(loaded.items)
-			var placements []wire.Placement
+			var placements []placement
 			placements = p.write(version, loaded.batch, writeOptions{isRenewal: isRenewal, timeout: s.timeout}, func(bool) {
 				runningCount, itemCount = runningCount-1, itemCount-len(loaded.items)
 				s.count(version, loaded.items, placements)
@@ -154,14 +112,14 @@ func (s *sweep) writePages(version keyspace.Version, serials []record.SerialRang
 	advance()
 }
 
-func (s *sweep) count(version keyspace.Version, items []store.Provided, placements []wire.Placement) {
+func (s *sweep) count(version keyspace.Version, items []store.Provided, placements []placement) {
 	pass, isRequired := s.passes[version], s.provider.isRequired(version)
 	for i, item := range items {
 		isFailure := !placements[i].IsConfirmed && isRequired
 		if isFailure {
 			s.provider.addUnconfirmed(item, s.confirmedExpiry)
 		}
-		if pass == nil || !s.isMember(item.Serial) || pass.audited.contains(item.Serial) {
+		if !s.isMember(item.Serial) {
 			continue
 		}
 		pass.processedCount++

@@ -47,9 +47,9 @@ func newThrottle(router *routing.Router, maxRate int) *throttle {
 	return t
 }
 
-// submit sends request when there is room. A nil throttle sends it at once.
+// submit sends request when there is room.
 func (t *throttle) submit(request throttledRequest) {
-	if t == nil || request.size <= maxUnthrottledSize {
+	if request.size <= maxUnthrottledSize {
 		request.send(func(bool) {})
 		return
 	}
@@ -130,4 +130,4 @@ func (t *throttle) finish(f *flight, isBusy bool) {
 }
 
 // isFull reports whether a request is waiting.
-func (t *throttle) isFull() bool { return t != nil && len(t.waiting) > 0 }
+func (t *throttle) isFull() bool { return len(t.waiting) > 0 }

@@ -16,8 +16,6 @@ import (
 const (
 	// regionConcurrency bounds a write to about 160 requests in flight.
 	regionConcurrency = 4
-	// delegatedRegionConcurrency is that of a delegate, whose requests are small.
-	delegatedRegionConcurrency = 32
 	// maxBlindRepeatCount is the number of records up to which a retry resends them
 	// instead of comparing digests.
 	maxBlindRepeatCount = 16
@@ -39,7 +37,14 @@ func runForRecords(h host.Host, recordCount int, work, done func()) {
 	done()
 }
 
-// Write stores records in one keyspace that the peer speaks, region by region.
+// placement is the result of writing one record in one keyspace.
+type placement struct {
+	// HolderCount is the number of servers that made the record durable.
+	HolderCount int
+	IsConfirmed bool
+}
+
+// Write stores records in one keyspace, region by region.
 type Write struct {
 	Router   *routing.Router
 	Keyspace keyspace.Version
@@ -47,13 +52,6 @@ type Write struct {
 	Records []record.Record
 	// Timeout ends the retries when no record has been confirmed for this long.
 	Timeout time.Duration
-	// GetCredential, if not nil, returns the credential for the members of a view.
-	GetCredential func(*view.View) *view.View
-	// IsWritten means that another peer has written Records, of which there are at
-	// most record.MaxBatchSize. Only the servers that lack some then get them.
-	IsWritten bool
-
-	// The following fields are set only by the provider of Records.
 	// leases is those of Records. It lets a retry compare digests first.
 	leases []*record.Lease
 	// isRenewal compares digests from the start, since holders should have the records.
@@ -68,52 +66,28 @@ type Write struct {
 	// spread is the time over which a region's first requests are sent.
 	spread time.Duration
 
-	placements []wire.Placement
+	// placements has one result per record, and is updated until the write ends.
+	placements []placement
 	deadline   time.Duration
 	hasPushed  bool
 }
 
 func (w *Write) getPurpose() wire.Purpose {
-	switch {
-	case w.GetCredential != nil:
-		return wire.PurposeBridge
-	case w.isRenewal:
+	if w.isRenewal {
 		return wire.PurposeRenewal
-	default:
-		return wire.PurposeAnnounce
 	}
+	return wire.PurposeAnnounce
 }
 
-// Start begins the write. The result has one placement per record, and keeps
-// being updated until done runs, in a later callback.
-func (w *Write) Start(done func()) []wire.Placement {
-	if w.placements == nil {
-		w.placements = make([]wire.Placement, len(w.Records))
-	}
+// Start begins the write. done runs in a later callback.
+func (w *Write) Start(done func()) {
 	w.deadline = w.Router.Uptime() + w.spread + w.Timeout
 	var indexes []int
 	runForRecords(w.Router, len(w.Records), func() {
 		indexes = newIndexes(len(w.Records))
 		slices.SortFunc(indexes, func(a, b int) int { return w.Records[a].Position.Compare(w.Records[b].Position) })
 	}, func() {
-		w.Router.AfterFunc(0, func() { w.prefetchViews(func() { w.sweep(indexes, &regionAttempt{}, done) }) })
-	})
-	return w.placements
-}
-
-// prefetchViews lets a delegate walk to all regions of a large batch in parallel.
-func (w *Write) prefetchViews(done func()) {
-	if w.throttle != nil || len(w.Records) <= record.MaxBatchSize {
-		done()
-		return
-	}
-	count := getRegionCount(w.Router.Directory.FindView(w.Keyspace, w.Router.GetSelf().Endpoint.ID.Position()))
-	host.ForEach(count, delegatedRegionConcurrency, func(index int, finish func()) {
-		position := record.GetFirstPosition(uint64(index) * (^uint64(0)/uint64(count) + 1))
-		w.Router.ResolveSerially(w.Keyspace, position, func(*view.View, []identity.Endpoint) { finish() })
-	}, func() {
-		w.deadline = w.Router.Uptime() + w.Timeout
-		done()
+		w.Router.AfterFunc(0, func() { w.sweep(indexes, &regionAttempt{}, done) })
 	})
 }
 
@@ -131,7 +105,7 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 	runningCount, isResolving := 0, false
 	var advance func()
 	advance = func() {
-		if isResolving || runningCount == regionConcurrency && w.throttle != nil || runningCount == delegatedRegionConcurrency {
+		if isResolving || runningCount == regionConcurrency {
 			return
 		}
 		if len(indexes) == 0 {
@@ -143,7 +117,7 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 		isResolving = true
 		first := w.Records[indexes[0]].Position
 		w.resolve(first, func(v *view.View, closest []identity.Endpoint) {
-			if w.isEnabled != nil && !w.isEnabled() {
+			if !w.isEnabled() {
 				indexes, isResolving = nil, false
 				advance()
 				return
@@ -221,7 +195,7 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 			}
 		})
 	}
-	if a.canPush && w.sign != nil && len(servers) > 0 {
+	if a.canPush && len(servers) > 0 {
 		w.sign(indexes, start)
 	} else {
 		start()

@@ -54,7 +54,7 @@ func runBenchmarkServer() {
 		switch request.(type) {
 		case *wire.Query:
 			work = readWork
-		case *wire.DelegatedWrite, *wire.Store:
+		case *wire.Store:
 			work = bulkWriteWork
 		}
 		loop.Offload(func() { spendCPUTime(work) }, func() { reply(benchmarkReply) })

@@ -23,10 +23,6 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			holder.Store(caller, request, send)
 		}
-	case *wire.Check:
-		if holder := p.acceptContext(&request.Context, send); holder != nil {
-			holder.Check(request, send)
-		}
 	case *wire.Extend:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			holder.Extend(caller, request, send)

@@ -71,9 +71,6 @@ func (h *Holder) digestCells(provider identity.PeerID, request *wire.Extend, v *
 		if index == len(digests) {
 			digests = append(digests, wire.CellDigest{Cell: finder.Cells[index].ID})
 		}
-		if request.IsBlind {
-			position = keyspace.Position{}
-		}
 		digests[index].Add(position, claim.Serial)
 		return true
 	})

@@ -81,39 +81,7 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, send func(wire.M
 	})
 }
 
-// Check acknowledges records as Store would, if all are durable already. Like a
-// read, it is open to anyone who knows their positions.
-func (h *Holder) Check(request *wire.Check, send func(wire.Message)) {
-	if send = Admit(&h.writeLoad, requestLoad+len(request.Entries), maxWriteLoad, send); send == nil {
-		return
-	}
-	snapshot := h.Member.NewSnapshot()
-	var records []record.Record
-	var err error
-	h.Router.Offload(func() {
-		for index, entry := range request.Entries {
-			id := record.NewID(entry.Position, record.ClaimID{Provider: request.Provider, Serial: entry.Serial})
-			err = h.Records.Scan(record.Range{Lower: id[:], Upper: append(id[:], 0)}, request.MinExpiry-1, func(r *record.Record) bool {
-				records = append(records, *r)
-				return false
-			})
-			if err == nil && len(records) == index {
-				err = wire.NewFailure(wire.FailureRefused, "the entry at index %d is missing or expires earlier", index)
-			}
-			if err != nil {
-				return
-			}
-		}
-	}, func() {
-		if err != nil {
-			send(h.newStoreFailure(err))
-		} else {
-			send(h.newStoreReply(&request.Context, snapshot, records))
-		}
-	})
-}
-
-// newStoreReply answers a request whose records became durable, or were read, after snapshot.
+// newStoreReply answers a request whose records became durable after snapshot.
 func (h *Holder) newStoreReply(request *wire.Context, snapshot membership.Snapshot, records []record.Record) *wire.StoreReply {
 	reply := &wire.StoreReply{Context: h.NewReplyContext(request, getEnclosingPrefix(records))}
 	if slices.ContainsFunc(records, func(r record.Record) bool { return !snapshot.GetWritableKeys().Contains(r.Position) }) {

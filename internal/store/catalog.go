@@ -1,12 +1,17 @@
 package store
 
-import "github.com/wayfern/wayfern/internal/record"
+import (
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+)
 
 // Provided is one content id that a peer provides. Its claim is not stored,
 // because signing is deterministic.
 type Provided struct {
 	Multihash []byte
 	Serial    uint64
+	// Conversion is set only for a keyspace whose scheme the software lacks.
+	Conversion *record.Conversion
 }
 
 // Catalog is the content that a peer provides. No serial is 0.
@@ -28,6 +33,14 @@ type Catalog interface {
 	// from start onwards. An offset is the first 8 bytes of a position. The
 	// multihash is valid only during the visit.
 	Scan(scheme record.Scheme, start uint64, visit func(offset uint64, item Provided) bool) error
+	// ListUnconverted returns, by ascending serial, up to maxCount items after the
+	// last one that AddConversions was given for version.
+	ListUnconverted(version keyspace.Version, maxCount int) ([]Provided, error)
+	// AddConversions takes a result of ListUnconverted, with every Conversion set.
+	// It skips the items that were removed meanwhile.
+	AddConversions(version keyspace.Version, items []Provided) error
+	// ScanConverted is Scan for the items that have a conversion for version.
+	ScanConverted(version keyspace.Version, start uint64, visit func(offset uint64, item Provided) bool) error
 	// ScanSerials visits the serials within bounds as maximal ascending ranges.
 	ScanSerials(bounds record.SerialRange, visit func(record.SerialRange) bool) error
 	// GetCount returns the number of items without blocking.

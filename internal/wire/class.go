@@ -24,7 +24,7 @@ const (
 // GetClass depends only on the type of request, which may be a nil pointer.
 func GetClass(request Message) Class {
 	switch request.(type) {
-	case *Store, *Check, *Extend, *DelegatedWrite:
+	case *Store, *Extend, *Convert:
 		return ClassWrite
 	case *Reconcile, *GetHistory:
 		return ClassReconcile

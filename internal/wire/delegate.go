@@ -36,50 +36,36 @@ func (m *DelegatedReadReply) Code(c *codec.Codec) {
 	m.Page.Code(c)
 }
 
-// DelegatedWrite asks a server of a later version to convert the caller's own
-// base-keyspace records and write them in the keyspace of Context.
-type DelegatedWrite struct {
+// Convert asks a server of a later version for the form in which the keyspace of
+// Context holds the caller's own claims.
+type Convert struct {
 	Context Context
-	// IsWritten means that another delegate has written the batch, so the holders
-	// should be checked first.
-	IsWritten bool
-	Batch     record.Batch
-	// More continues Batch, so that a delegate has many records for each region.
-	More []record.Batch
+	Entries []ConvertedEntry
 }
 
-// MaxDelegatedCount is the highest number of entries in a DelegatedWrite.
-const MaxDelegatedCount = 16 * record.MaxBatchSize
+// ConvertedEntry is the content of one claim of a Convert.
+type ConvertedEntry struct {
+	Serial    uint64
+	Multihash []byte
+}
 
 // Code implements codec.Value.
-func (m *DelegatedWrite) Code(c *codec.Codec) {
+func (m *Convert) Code(c *codec.Codec) {
 	m.Context.Code(c)
-	c.Flags(&m.IsWritten)
-	m.Batch.Code(c)
-	codec.Slice(c, &m.More, MaxDelegatedCount/record.MaxBatchSize-1)
+	codec.SliceFunc(c, &m.Entries, record.MaxBatchSize, func(entry *ConvertedEntry) {
+		codec.Uint(c, &entry.Serial)
+		codec.Bytes(c, &entry.Multihash, record.MaxMultihashLength)
+	})
 }
 
-// Placement is the result of writing one record in one keyspace.
-type Placement struct {
-	// HolderCount is the number of servers that made the record durable.
-	HolderCount int
-	IsConfirmed bool
-}
-
-// Code implements codec.Value.
-func (m *Placement) Code(c *codec.Codec) {
-	codec.Uint(c, &m.HolderCount)
-	c.Flags(&m.IsConfirmed)
-}
-
-// DelegatedWriteReply has one placement for each entry of a DelegatedWrite.
-type DelegatedWriteReply struct {
-	Context    Context
-	Placements []Placement
+// ConvertReply has one conversion for each entry of a Convert.
+type ConvertReply struct {
+	Context     Context
+	Conversions []record.Conversion
 }
 
 // Code implements codec.Value.
-func (m *DelegatedWriteReply) Code(c *codec.Codec) {
+func (m *ConvertReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
-	codec.Slice(c, &m.Placements, MaxDelegatedCount)
+	codec.Slice(c, &m.Conversions, record.MaxBatchSize)
 }

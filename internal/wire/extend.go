@@ -21,9 +21,6 @@ const (
 type Extend struct {
 	Context Context
 	Bounds  record.Range
-	// IsBlind leaves positions out of the digests, for a provider that cannot
-	// compute them.
-	IsBlind bool
 	Leases  []*record.Lease
 }
 
@@ -31,31 +28,25 @@ type Extend struct {
 func (m *Extend) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Bounds.Code(c)
-	c.Flags(&m.IsBlind)
 	codec.Pointers(c, &m.Leases, MaxExtendLeaseCount)
 }
 
 // ClaimDigest is the count of a set of one provider's claims and the sum of their
-// hashes, modulo 2^128. Digests of disjoint sets add up.
+// hashes, modulo 2^128.
 type ClaimDigest struct {
 	Count int
 	Sum   [16]byte
 }
 
-// Add includes the claim with serial at position, which is zero in a blind digest.
+// Add includes the claim with serial at position.
 func (d *ClaimDigest) Add(position keyspace.Position, serial uint64) {
 	var preimage [len(position) + 8]byte
 	binary.BigEndian.PutUint64(preimage[copy(preimage[:], position[:]):], serial)
 	hash := sha256.Sum256(preimage[:])
-	d.Merge(ClaimDigest{Count: 1, Sum: [16]byte(hash[:])})
-}
-
-// Merge includes the claims of other.
-func (d *ClaimDigest) Merge(other ClaimDigest) {
-	d.Count += other.Count
+	d.Count++
 	var word, carry uint64
 	for i := 0; i < len(d.Sum); i += 8 {
-		word, carry = bits.Add64(binary.LittleEndian.Uint64(d.Sum[i:]), binary.LittleEndian.Uint64(other.Sum[i:]), carry)
+		word, carry = bits.Add64(binary.LittleEndian.Uint64(d.Sum[i:]), binary.LittleEndian.Uint64(hash[i:]), carry)
 		binary.LittleEndian.PutUint64(d.Sum[i:], word)
 	}
 }

@@ -35,6 +35,8 @@ func GetPurpose(request Message) Purpose {
 		purpose = request.Purpose
 	case *DelegatedRead:
 		purpose = PurposeRead
+	case *Convert:
+		purpose = PurposeBridge
 	case *Extend:
 		purpose = PurposeRenewal
 	case *Heartbeat:

@@ -2,8 +2,6 @@ package wire
 
 import (
 	"github.com/wayfern/wayfern/internal/codec"
-	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/view"
 )
@@ -26,33 +24,6 @@ func (m *Store) Code(c *codec.Codec) {
 	m.Batch.Code(c)
 }
 
-// Check asks a server to acknowledge records that another peer has written. It
-// gets a StoreReply if the server holds them all, and FailureRefused if not.
-type Check struct {
-	Context  Context
-	Provider identity.PeerID
-	// MinExpiry is in Unix milliseconds. A record that expires earlier is missing.
-	MinExpiry int64
-	Entries   []CheckedEntry
-}
-
-// CheckedEntry identifies a record of a Check's provider.
-type CheckedEntry struct {
-	Position keyspace.Position
-	Serial   uint64
-}
-
-// Code implements codec.Value.
-func (m *Check) Code(c *codec.Codec) {
-	m.Context.Code(c)
-	m.Provider.Code(c)
-	codec.Uint(c, &m.MinExpiry)
-	codec.SliceFunc(c, &m.Entries, record.MaxBatchSize, func(entry *CheckedEntry) {
-		c.Fixed(entry.Position[:])
-		codec.Uint(c, &entry.Serial)
-	})
-}
-
 // Receipt says what a durable write counts for.
 type Receipt struct {
 	// IsAcknowledged means that the write counts in the epoch that it named.
@@ -64,7 +35,7 @@ type Receipt struct {
 // Code implements codec.Value.
 func (m *Receipt) Code(c *codec.Codec) { c.Flags(&m.IsAcknowledged, &m.IsSettled) }
 
-// StoreReply says that all records of a Store or a Check are durable.
+// StoreReply says that all records of a Store are durable.
 type StoreReply struct {
 	Context Context
 	Receipt Receipt

@@ -20,7 +20,7 @@ import (
 
 // writeTraffic counts the writes that providers send.
 type writeTraffic struct {
-	entryCount, bridgedCount, extendCount, byteCount int
+	entryCount, convertedCount, extendCount, byteCount int
 	leases                                           map[record.LeaseID]bool
 	// byteCounts has the bytes of each second of virtual time.
 	byteCounts map[int]int
@@ -41,8 +41,8 @@ func (n *network) observeWrites(providers ...*simulation.Node) *writeTraffic {
 			for _, lease := range request.Batch.Leases {
 				traffic.leases[lease.ID()] = true
 			}
-		case *wire.DelegatedWrite:
-			traffic.bridgedCount += len(request.Batch.Entries)
+		case *wire.Convert:
+			traffic.convertedCount += len(request.Entries)
 		case *wire.Extend:
 			traffic.extendCount++
 		default:
@@ -233,8 +233,8 @@ func TestOldProviderRenewsWithoutResendingItsClaims(t *testing.T) {
 	n.oldClient.Start()
 	crash(n.getServers()[:2]...)
 	traffic := n.observeWrites(n.oldClient)
-	if n.Run(2 * n.Config.RecordLifetime); traffic.bridgedCount > 0 {
-		t.Errorf("the provider sent %d claims to bridges", traffic.bridgedCount)
+	if n.Run(2 * n.Config.RecordLifetime); traffic.entryCount > 0 || traffic.convertedCount > wire.DelegateCount*len(kept) {
+		t.Errorf("the provider sent %d claims and had %d ids converted, expected none, and each id once", traffic.entryCount, traffic.convertedCount)
 	}
 	n.expectHolders(newVersion, kept)
 	if status := n.oldClient.Peer.GetStatus().Provider; len(n.GetHolders(newVersion, withdrawn[0])) > 0 || status.IsAtRisk {
@@ -242,8 +242,9 @@ func TestOldProviderRenewsWithoutResendingItsClaims(t *testing.T) {
 	}
 
 	n.deleteEverywhere(newVersion, kept[123])
-	if n.renew(n.oldClient); traffic.bridgedCount > wire.DelegateCount*len(kept)/10 {
-		t.Errorf("the provider sent %d claims to bridges for one lost record", traffic.bridgedCount)
+	traffic = n.observeWrites(n.oldClient)
+	if n.renew(n.oldClient); traffic.entryCount > keyspace.ReplicaCount*len(kept)/10 || traffic.convertedCount > 0 {
+		t.Errorf("the provider sent %d claims and had %d ids converted for one lost record", traffic.entryCount, traffic.convertedCount)
 	}
 	n.expectFound(kept[123:124], n.oldClient, n.newClient)
 

@@ -1,15 +1,19 @@
 package simulation_test
 
 import (
+	"cmp"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
 )
 
 func TestSilentBridgesDelayASingleAnnounceLittle(t *testing.T) {
@@ -25,7 +29,7 @@ func TestSilentBridgesDelayASingleAnnounceLittle(t *testing.T) {
 	for silentCount, maxRoundTripCount := range []time.Duration{3, 3, 6} {
 		silent = map[identity.Endpoint]bool{}
 		n.Observe = func(_, to identity.Endpoint, message wire.Message, _ []byte) {
-			if _, isDelegated := message.(*wire.DelegatedWrite); isDelegated && len(silent) < silentCount {
+			if _, isDelegated := message.(*wire.Convert); isDelegated && len(silent) < silentCount {
 				silent[to] = true
 			}
 		}
@@ -37,50 +41,146 @@ func TestSilentBridgesDelayASingleAnnounceLittle(t *testing.T) {
 	}
 }
 
-func TestOneBridgeWritesABatchAndTwoCheckIt(t *testing.T) {
-	const idCount = 100
-	n := newNetwork(t, 24, 24)
+func TestOldProviderConvertsEachIDOnceAndWritesItItself(t *testing.T) {
+	n := newNetwork(t, 8, 8, useProductionLifetime)
 	n.moveToNewOnly()
 	n.Run(2 * time.Second) // the client learns the policy
-	storedCount, checkedCount := 0, 0
-	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
-		switch request := message.(type) {
-		case *wire.Store:
-			storedCount += len(request.Batch.Entries)
-		case *wire.Check:
-			checkedCount += len(request.Entries)
-		}
+	contents, traffic := n.newContents(announce.MaxCallSize+100), n.observeWrites(n.oldClient)
+	if progress := n.provideInBulk(n.oldClient, contents); progress.StoredCount != len(contents) {
+		t.Fatalf("%d of %d ids were stored", progress.StoredCount, len(contents))
 	}
-	n.expectHolders(newVersion, n.store(n.oldClient, idCount))
-	if copyCount := idCount * keyspace.ReplicaCount; storedCount != copyCount || checkedCount != 2*copyCount {
-		t.Errorf("bridges sent %d entries and checked %d, expected %d and twice as many", storedCount, checkedCount, copyCount)
+	n.oldClient.Crash()
+	n.oldClient.Start()
+	n.Run(2 * time.Second)
+	n.renew(n.oldClient)
+	if traffic.entryCount != 8*len(contents) || traffic.convertedCount != wire.DelegateCount*len(contents) {
+		t.Errorf("the provider sent %d entries and had %d ids converted, expected %d and %d", traffic.entryCount, traffic.convertedCount, 8*len(contents), wire.DelegateCount*len(contents))
+	}
+	n.expectFound([][]byte{contents[0], contents[len(contents)-1]}, n.oldClient, n.newClient)
+}
+
+// editConversions makes servers pass each of their replies to a Convert through edit.
+func editConversions(servers []*simulation.Node, edit func(server *simulation.Node, reply *wire.ConvertReply)) {
+	for _, server := range servers {
+		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			server.Peer.HandleRequest(caller, request, func(message wire.Message) {
+				if reply, isConversion := message.(*wire.ConvertReply); isConversion {
+					edit(server, reply)
+				}
+				send(message)
+			})
+		}))
 	}
 }
 
-// The first bridge reports a write that the holders lack, wholly or only its lease.
-func TestCheckingBridgesWriteWhatTheFirstDidNot(t *testing.T) {
+// The first two bridges that are asked return the same wrong reply.
+func TestTwoFaultyBridgesMisplaceNoRecord(t *testing.T) {
 	n := newNetwork(t, 24, 24)
 	n.moveToNewOnly()
 	n.Run(2 * time.Second) // the client learns the policy
+	for _, corrupt := range []func(*wire.ConvertReply){
+		func(reply *wire.ConvertReply) { reply.Conversions[len(reply.Conversions)-1].Position[31] ^= 1 },
+		func(reply *wire.ConvertReply) { reply.Conversions[0].Key = make([]byte, len(keyspace.Position{})) },
+		func(reply *wire.ConvertReply) { reply.Conversions[0].Tag = nil },
+		func(reply *wire.ConvertReply) { reply.Conversions = reply.Conversions[1:] },
+	} {
+		faulty := map[*simulation.Node]bool{}
+		editConversions(n.getServers(), func(server *simulation.Node, reply *wire.ConvertReply) {
+			if len(faulty) < wire.DelegateCount-1 || faulty[server] {
+				faulty[server] = true
+				corrupt(reply)
+			}
+		})
+		n.expectFound(slices.Concat(n.store(n.oldClient, 1), n.store(n.oldClient, 30)), n.oldClient, n.newClient)
+	}
+}
+
+func TestRecordIsUnconfirmedUntilBridgesAgree(t *testing.T) {
+	n := newNetwork(t, 8, 8, useProductionLifetime)
+	n.moveToNewOnly()
+	n.Run(2 * time.Second) // the client learns the policy
+	isFaulty := true
+	editConversions(n.getServers()[wire.DelegateCount-1:], func(server *simulation.Node, reply *wire.ConvertReply) {
+		if isFaulty {
+			reply.Conversions[0].Position = server.Key.ID().Position()
+		}
+	})
+	single, bulk := n.newContents(1), n.newContents(announce.MaxCallSize+1)
+	if results, err := n.oldClient.Provide(single...); err != nil || results[0].IsStored {
+		t.Fatalf("expected UNCONFIRMED, got %+v and error %v", results, err)
+	}
+	if progress := n.provideInBulk(n.oldClient, bulk); progress.StoredCount != 0 || progress.UnconfirmedCount != len(bulk) {
+		t.Fatalf("%d ids were stored and %d unconfirmed, expected 0 and %d", progress.StoredCount, progress.UnconfirmedCount, len(bulk))
+	}
+	isFaulty = false
+	if !n.WaitUntil(2*time.Minute, func() bool { return n.oldClient.Peer.GetStatus().Provider.UnconfirmedCount == 0 }) {
+		t.Fatal("the backlog did not drain")
+	}
+	n.expectFound([][]byte{single[0], bulk[0], bulk[len(bulk)-1]}, n.oldClient, n.newClient)
+}
+
+// The region of the first bridges is silent to every Convert.
+func TestSilentRegionOfBridgesBlocksNoAnnounce(t *testing.T) {
+	n := newNetwork(t, 100, 100)
+	n.moveToNewOnly()
+	n.Run(2 * time.Second) // the client learns the policy
+	var region *keyspace.Prefix
 	for _, server := range n.getServers() {
 		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
-			write, isWrite := request.(*wire.DelegatedWrite)
-			if !isWrite || write.IsWritten {
-				server.Peer.HandleRequest(caller, request, send)
-				return
+			if _, isConvert := request.(*wire.Convert); isConvert {
+				region = cmp.Or(region, &server.Peer.GetHolder(newVersion).Member.GetView().Prefix)
+				if region.Contains(server.Key.ID().Position()) {
+					return
+				}
 			}
-			confirmed := wire.Placement{HolderCount: keyspace.ReplicaCount, IsConfirmed: true}
-			send(&wire.DelegatedWriteReply{Context: write.Context, Placements: slices.Repeat([]wire.Placement{confirmed}, len(write.Batch.Entries))})
+			server.Peer.HandleRequest(caller, request, send)
 		}))
 	}
-	contents := n.store(n.oldClient, 100)
+	n.expectHolders(newVersion, n.store(n.oldClient, 2*record.MaxBatchSize+2))
+}
+
+// A page takes three round trips of 600 ms, which is longer than its share of the interval.
+func TestNewKeyspaceIsFilledWithinOneIntervalOverSlowLinks(t *testing.T) {
+	n := newNetwork(t, 8, 8, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 10*time.Minute, time.Minute })
+	for range 4 { // so that adoption reaches the gate
+		n.AddPeer(config.RoleClient, newVersion)
+	}
+	contents := n.store(n.oldClient, 4000)
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		if from == n.oldClient.Endpoint || to == n.oldClient.Endpoint {
+			return 300 * time.Millisecond, true
+		}
+		return time.Millisecond, true
+	}
+	n.waitForPhase("prefer-new")
+	n.Run(n.Config.ReannounceInterval * 5 / 4)
 	n.expectHolders(newVersion, contents)
-	n.Run(n.Config.ReannounceInterval / 24) // beyond the reuse of a lease
-	results, err := n.oldClient.Provide(contents...)
-	if err != nil || !results[0].IsStored {
-		t.Fatalf("expected STORED, got %+v and error %v", results, err)
+}
+
+// One faulty server copies an old provider's claims from its v1 store to wrong
+// positions in v2. They must not pass for the converted records.
+func TestMisplacedClaimsDoNotPassARenewal(t *testing.T) {
+	n := newNetwork(t, 10, 10, useShortLifetime)
+	provider, faulty := n.oldClient, n.getServers()[0]
+	contents := n.store(provider, 40)
+	var misplaced []record.Record
+	if err := faulty.Disk.Stores[oldVersion].Scan(record.Range{}, 0, func(r *record.Record) bool {
+		converted := record.NewRecord(simulation.GetScheme(newVersion), n.Config.ID, r.Entry.Key, r.Entry.Claim, r.Lease)
+		position := keyspace.Position(converted.Entry.Key).FlipBit(keyspace.BitCount - 1)
+		converted.Entry.Key = position[:]
+		misplaced = append(misplaced, converted)
+		return true
+	}); err != nil || len(misplaced) != len(contents) {
+		t.Fatalf("the server has %d of %d records, and error %v", len(misplaced), len(contents), err)
 	}
-	if found := n.expectOutcome(n.newClient, contents[0], lookup.Found); !found.Providers[0].Expiry.Equal(results[0].Expiry) {
-		t.Errorf("the record expires at %v, expected the confirmed %v", found.Providers[0].Expiry, results[0].Expiry)
+	for _, server := range n.getServers()[1:] {
+		if _, err := n.sendRequest(faulty, server, &wire.Store{Context: wire.Context{Keyspace: newVersion}, Batch: record.NewBatch(misplaced)}); err != nil {
+			t.Fatal(err)
+		}
 	}
+	provider.Crash()
+	n.waitForPhase("prefer-new")
+	provider.Start()
+	n.Run(n.Config.GetHorizon() + n.Config.ReannounceInterval)
+	n.expectFound(contents, provider, n.newClient)
 }

@@ -56,49 +56,6 @@ func TestWriterReplacesViewWhoseLiveMembersAreInAnotherRegion(t *testing.T) {
 	}
 }
 
-func TestUnconfirmedDelegatedBatchDoesNotBlockLaterBatches(t *testing.T) {
-	n := newNetwork(t, 9, 9)
-	n.moveToNewOnly()
-	// These bridges confirm all but the first record of a batch, as if one region were down.
-	for _, server := range n.getServers() {
-		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
-			write, isWrite := request.(*wire.DelegatedWrite)
-			if !isWrite {
-				server.Peer.HandleRequest(caller, request, send)
-				return
-			}
-			placements := slices.Repeat([]wire.Placement{{HolderCount: 9, IsConfirmed: true}}, len(write.Batch.Entries))
-			placements[0].IsConfirmed = false
-			server.Host.AfterFunc(n.Config.RequestTimeout, func() { send(&wire.DelegatedWriteReply{Context: write.Context, Placements: placements}) })
-		}))
-	}
-	n.Run(2 * time.Second) // the client learns the policy
-	results, err := n.oldClient.Provide(n.newContents(2*record.MaxBatchSize + 2)...)
-	if err != nil || !results[1].IsStored || !results[len(results)-1].IsStored {
-		t.Fatalf("expected STORED in the first and the third batch, got %+v, %+v, %v", results[1], results[len(results)-1], err)
-	}
-}
-
-func TestBridgeRefusesRepeatedEntries(t *testing.T) {
-	n := newNetwork(t, 8, 8)
-	provider, content := n.oldClient, n.newContents(1)[0]
-	lease := &record.Lease{Sequence: 1, Expiry: n.Now().Add(time.Minute).UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: 1}}}
-	lease.Sign(n.Config.ID, provider.Key)
-	repeated := record.NewRecord(simulation.GetScheme(oldVersion), n.Config.ID, content, record.NewClaim(n.Config.ID, provider.Key, 1, content), lease)
-	storeCount := 0
-	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
-		if _, isStore := message.(*wire.Store); isStore {
-			if storeCount++; storeCount > 40 {
-				t.Fatal("the bridge keeps sending the same page")
-			}
-		}
-	}
-	request := &wire.DelegatedWrite{Context: wire.Context{Keyspace: newVersion}, Batch: record.NewBatch(slices.Repeat([]record.Record{repeated}, 600))}
-	if reply, err := n.sendRequest(provider, n.getServers()[0], request); err == nil {
-		t.Fatalf("expected a refusal, got %T", reply)
-	}
-}
-
 func TestReadThatSkipsEveryClaimIsTruncated(t *testing.T) {
 	n := newNetwork(t, 8, 0)
 	n.store(n.oldClient, 300)

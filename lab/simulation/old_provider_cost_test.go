@@ -22,16 +22,10 @@ type providerCost struct {
 	byteCount int
 }
 
-// measureCost counts the writes of all peers, their replies, and all other
-// messages of provider. It omits the walks of bridges.
+// measureCost counts the messages from and to provider. Servers send none on its behalf.
 func (n *network) measureCost(provider *simulation.Node, operation func()) (cost providerCost) {
-	n.Observe = func(from, to identity.Endpoint, message wire.Message, encoded []byte) {
-		isCounted := wire.GetClass(message) == wire.ClassWrite || from == provider.Endpoint || to == provider.Endpoint
-		switch message.(type) {
-		case *wire.StoreReply, *wire.ExtendReply:
-			isCounted = true
-		}
-		if isCounted {
+	n.Observe = func(from, to identity.Endpoint, _ wire.Message, encoded []byte) {
+		if from == provider.Endpoint || to == provider.Endpoint {
 			cost.byteCount += len(encoded)
 		}
 	}
@@ -68,11 +62,13 @@ func TestOldProviderCostsAboutAsMuchAsANewOne(t *testing.T) {
 				t.Fatalf("%d of %d ids were stored", progress.StoredCount, len(contents))
 			}
 		})
+		// Ids that needed no sweep are converted again for the catalog's index.
+		first.byteCount += n.measureCost(provider, func() { n.renew(provider) }).byteCount
 		for _, index := range n.Random().Perm(len(contents))[:len(contents)/10] {
 			n.withdraw(provider, contents[index:index+1])
 		}
 		renewal = n.measureCost(provider, func() { n.renew(provider) })
-		t.Logf("version %d: first announce %v and %d B an id; renewal after 10%% withdrawals %v and %d B an id",
+		t.Logf("version %d: first announce %v, and %d B an id with one renewal; renewal after 10%% withdrawals %v and %d B an id",
 			provider.Version, first.duration, first.byteCount/len(contents), renewal.duration, renewal.byteCount/len(contents))
 		return first, renewal
 	}

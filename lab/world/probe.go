@@ -93,21 +93,22 @@ func (p *Probe) Observe(o Observation) {
 		version, leases = message.Context.Keyspace, message.Batch.Leases
 	case *wire.Extend:
 		version, leases = message.Context.Keyspace, message.Leases
-	case *wire.Check:
-		version = message.Context.Keyspace
 	case *wire.ExtendReply:
 		version = message.Context.Keyspace
 	case *wire.Reconcile:
 		version = message.Context.Keyspace
 	case *wire.ReconcileReply:
 		version = message.Context.Keyspace
-	case *wire.DelegatedWrite: // carries records of the old keyspace
-		version, leases = OldVersion, message.Batch.Leases
+	case *wire.Convert: // discloses multihashes, as a write of the old keyspace does
+		version = OldVersion
+	case *wire.ConvertReply:
+		version = message.Context.Keyspace
 	default:
 		return
 	}
 	// A server that repairs may send its own lease among those of others.
-	isWrite := len(leases) > 0 && !slices.ContainsFunc(leases, func(lease *record.Lease) bool { return lease.Provider != o.Sender })
+	_, isConvert := o.Message.(*wire.Convert)
+	isWrite := isConvert || len(leases) > 0 && !slices.ContainsFunc(leases, func(lease *record.Lease) bool { return lease.Provider != o.Sender })
 	if version != NewVersion && !isNewRead && !isWrite {
 		return
 	}

@@ -37,10 +37,7 @@ var mutations = []mutation{
 		{"internal/migration/bridge/bridge.go", "b.peer.Finder.FindIn(request.Context.Keyspace, request.Read.Multihash, router.Network.RequestTimeout, finish)", "finish(&record.Page{}, true)"},
 	}},
 	{"bridged writes", "step-back", checker.RuleStoredMissing, []replacement{
-		{"internal/migration/bridge/bridge.go", "reply.Placements = write.Start(func() {", `for range write.Records {
-			reply.Placements = append(reply.Placements, wire.Placement{HolderCount: keyspace.ReplicaCount, IsConfirmed: true})
-		}
-		router.AfterFunc(0, func() {`},
+		{"internal/migration/bridge/bridge.go", "router.Network.ID, entry.Multihash, id))", "router.Network.ID, entry.Multihash, id))\nreply.Conversions[len(reply.Conversions)-1].Position[0] ^= 1"},
 	}},
 	{"claim signature", "forged-replies", checker.RuleForgedProvider, []replacement{
 		{"internal/lookup/collector.go", "claim.Verify(c.network, c.multihash)", "true"},

@@ -1,14 +1,10 @@
-// Package bridge lets an upgraded server read and write the new keyspace on
-// behalf of old peers, which cannot compute its keys.
+// Package bridge lets an upgraded server read the new keyspace, and convert claims
+// for it, on behalf of old peers, which cannot compute its keys.
 package bridge
 
 import (
-	"fmt"
-	"slices"
-
 	"github.com/multiformats/go-multihash"
 
-	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/peer"
@@ -17,16 +13,13 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-const (
-	// maxReadCount and maxWriteCount bound the work that old peers can start
-	// here. A refused caller asks the next closest bridge.
-	maxReadCount  = 256
-	maxWriteCount = 64
-)
+// maxReadCount bounds the lookups that old peers can start here. A refused caller
+// asks the next closest bridge.
+const maxReadCount = 256
 
 type bridge struct {
-	peer                  *peer.Peer
-	readCount, writeCount int
+	peer      *peer.Peer
+	readCount int
 }
 
 // New returns a server's handler of delegated requests.
@@ -35,27 +28,30 @@ func New(p *peer.Peer) host.Handler { return &bridge{peer: p} }
 func (b *bridge) HandleRequest(caller host.Caller, request wire.Message, send func(wire.Message)) {
 	switch request := request.(type) {
 	case *wire.DelegatedRead:
-		if finish := b.admit(&request.Context, &b.readCount, maxReadCount, send); finish != nil {
+		if !b.acceptContext(&request.Context, send) {
+			return
+		}
+		if finish := replication.Admit(&b.readCount, 1, maxReadCount, send); finish != nil {
 			b.read(request, finish)
 		}
-	case *wire.DelegatedWrite:
-		if finish := b.admit(&request.Context, &b.writeCount, maxWriteCount, send); finish != nil {
-			b.write(caller, request, finish)
+	case *wire.Convert:
+		if b.acceptContext(&request.Context, send) {
+			b.convert(caller, request, send)
 		}
 	default:
 		send(wire.NewFailure(wire.FailureUnsupported, "this server does not serve %T", request))
 	}
 }
 
-// admit refuses the request, or counts it until the returned function replies.
-func (b *bridge) admit(context *wire.Context, count *int, limit int, send func(wire.Message)) func(wire.Message) {
+// acceptContext refuses a request for a keyspace to which this server is no bridge.
+func (b *bridge) acceptContext(context *wire.Context, send func(wire.Message)) bool {
 	b.peer.Router.Directory.Absorb(context)
 	holder := b.peer.GetHolder(context.Keyspace)
 	if holder == nil || context.Keyspace == keyspace.BaseVersion || holder.Member.HasLeft() {
 		send(wire.NewFailure(wire.FailureUnsupported, "this server is no bridge to keyspace %d", context.Keyspace))
-		return nil
+		return false
 	}
-	return replication.Admit(count, 1, limit, send)
+	return true
 }
 
 func (b *bridge) read(request *wire.DelegatedRead, send func(wire.Message)) {
@@ -80,48 +76,14 @@ func (b *bridge) read(request *wire.DelegatedRead, send func(wire.Message)) {
 	b.peer.Finder.FindIn(request.Context.Keyspace, request.Read.Multihash, router.Network.RequestTimeout, finish)
 }
 
-// write converts records without the provider: the claim's one signature covers
-// a tag that anyone with the multihash can compute.
-func (b *bridge) write(caller host.Caller, request *wire.DelegatedWrite, send func(wire.Message)) {
-	batch := request.Batch
-	for _, more := range request.More {
-		batch = record.Batch{Entries: slices.Concat(batch.Entries, more.Entries), Leases: slices.Concat(batch.Leases, more.Leases)}
+// convert needs no signature, since a conversion follows from the multihash and
+// the claim's id alone. It takes about a microsecond an entry.
+func (b *bridge) convert(caller host.Caller, request *wire.Convert, send func(wire.Message)) {
+	router, scheme := b.peer.Router, b.peer.GetHolder(request.Context.Keyspace).Scheme
+	reply := &wire.ConvertReply{Context: router.Directory.NewContext(request.Context.Keyspace, nil, &request.Context)}
+	for _, entry := range request.Entries {
+		id := record.ClaimID{Provider: caller.ID, Serial: entry.Serial}
+		reply.Conversions = append(reply.Conversions, record.NewConversion(scheme, router.Network.ID, entry.Multihash, id))
 	}
-	if !replication.IsProviderOf(caller.ID, batch.Leases) {
-		send(wire.NewFailure(wire.FailureForbidden, "only the provider may delegate a write"))
-		return
-	}
-	router, holder := b.peer.Router, b.peer.GetHolder(request.Context.Keyspace)
-	validator := replication.NewValidator(router, b.peer.GetHolder(keyspace.BaseVersion).Scheme)
-	var records []record.Record
-	var err error
-	router.Offload(func() {
-		records, err = validator.Validate(batch)
-		isSeen := map[record.ID]bool{}
-		for i, r := range records {
-			if isSeen[r.ID()] {
-				err = fmt.Errorf("claim %d occurs more than once in the batch", r.Entry.Claim.Serial)
-			}
-			isSeen[r.ID()] = true
-			records[i] = record.NewRecord(holder.Scheme, validator.Network, r.Entry.Key, r.Entry.Claim, r.Lease)
-		}
-	}, func() {
-		if err != nil {
-			send(wire.NewFailure(wire.FailureInvalid, "%v", err))
-			return
-		}
-		write := &announce.Write{
-			Router:        router,
-			Keyspace:      request.Context.Keyspace,
-			Records:       records,
-			Timeout:       router.Network.RequestTimeout,
-			GetCredential: holder.GetCredential,
-			IsWritten:     request.IsWritten,
-		}
-		reply := &wire.DelegatedWriteReply{}
-		reply.Placements = write.Start(func() {
-			reply.Context = router.Directory.NewContext(request.Context.Keyspace, nil, &request.Context)
-			send(reply)
-		})
-	})
+	send(reply)
 }

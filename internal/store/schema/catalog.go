@@ -109,7 +109,7 @@ func (c *Catalog) Remove(multihashes [][]byte) (int, error) {
 	list := newKeyList(multihashes)
 	difference, err := c.updateCounted(func(reader kv.Reader, batch *kv.Batch) (difference int) {
 		serials, firstIndexes := list.findSerials(reader)
-		cursors, bitmaps := getCursors(reader), serialEditor{}
+		cursors, conversionCursors, bitmaps := getCursors(reader, cursorTable), getCursors(reader, conversionCursorTable), serialEditor{}
 		for i, serial := range serials {
 			if serial != 0 && firstIndexes[i] == i {
 				difference--
@@ -117,6 +117,7 @@ func (c *Catalog) Remove(multihashes [][]byte) (int, error) {
 				batch.Delete(newItemKey(serial))
 				bitmaps.setPresence(reader, serial, false)
 				cursors.recordRemoval(batch, multihashes[i], serial)
+				conversionCursors.removeConversions(reader, batch, serial)
 			}
 		}
 		bitmaps.writeRows(batch)

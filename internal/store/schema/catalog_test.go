@@ -9,6 +9,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
@@ -91,6 +92,40 @@ func (m *catalogModel) compareItems(t *testing.T, catalog store.Catalog, scheme 
 	}
 }
 
+// compareConversions converts all items, and removes multihashes during the first conversion.
+func (m *catalogModel) compareConversions(t *testing.T, catalog store.Catalog, start uint64, multihashes [][]byte) {
+	scheme := v2.Scheme{}
+	convert := func(item store.Provided) store.Provided {
+		item.Conversion = new(record.NewConversion(scheme, identity.NetworkID{}, item.Multihash, record.ClaimID{Serial: item.Serial}))
+		return item
+	}
+	for ; ; multihashes = nil {
+		items, err := catalog.ListUnconverted(scheme.Version(), 7)
+		if storetest.RequireNoError(t, err); len(items) == 0 {
+			break
+		}
+		for i := range items {
+			items[i] = convert(items[i])
+		}
+		m.remove(t, catalog, multihashes)
+		storetest.RequireNoError(t, catalog.AddConversions(scheme.Version(), items))
+	}
+	var found, expected []store.Provided
+	for multihash, serial := range m.serials {
+		if item := convert(store.Provided{Multihash: []byte(multihash), Serial: serial}); record.GetOffset(item.Conversion.Position) >= start {
+			expected = append(expected, item)
+		}
+	}
+	slices.SortFunc(expected, func(a, b store.Provided) int { return a.Conversion.Position.Compare(b.Conversion.Position) })
+	err := catalog.ScanConverted(scheme.Version(), start, func(offset uint64, item store.Provided) bool {
+		found = append(found, item)
+		return offset == record.GetOffset(item.Conversion.Position)
+	})
+	if err != nil || !reflect.DeepEqual(found, expected) {
+		t.Fatalf("ScanConverted returned %d items and error %v, which differ from the expected %d", len(found), err, len(expected))
+	}
+}
+
 func (m *catalogModel) compareSerials(t *testing.T, catalog store.Catalog, bounds record.SerialRange) {
 	var found, expected []record.SerialRange
 	for _, serial := range slices.Sorted(maps.Values(m.serials)) {
@@ -121,6 +156,8 @@ func TestCatalogMatchesModel(t *testing.T) {
 				model.add(t, catalog, multihashes)
 			case choice < 70:
 				model.remove(t, catalog, multihashes)
+			case choice < 80:
+				model.compareConversions(t, catalog, random.Uint64(), multihashes)
 			default:
 				model.compareItems(t, catalog, []record.Scheme{v1.Scheme{}, v2.Scheme{}}[choice%2], random.Uint64(), 1+random.IntN(80))
 				model.compareSerials(t, catalog, record.SerialRange{Last: math.MaxUint64})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -31,9 +32,9 @@ func newPositionKey(scheme record.Scheme, multihash []byte) []byte {
 // cursors has, by keyspace version, the highest serial in each index.
 type cursors [keyspace.MaxVersion + 1]uint64
 
-func getCursors(reader kv.Reader) (result cursors) {
+func getCursors(reader kv.Reader, t table) (result cursors) {
 	for version := range result {
-		result[version] = getCounter(reader, cursorTable.newKey([]byte{byte(version)}))
+		result[version] = getCounter(reader, t.newKey([]byte{byte(version)}))
 	}
 	return result
 }
@@ -45,6 +46,23 @@ func (c *cursors) recordRemoval(batch *kv.Batch, multihash []byte, serial uint64
 			batch.Set(removalTable.newKey([]byte{byte(version)}, multihash), nil)
 		}
 	}
+}
+
+// scanItemsAfter yields the serials above cursor, and their multihashes.
+func scanItemsAfter(reader kv.Reader, cursor uint64) iter.Seq2[uint64, []byte] {
+	return func(yield func(uint64, []byte) bool) {
+		for key, multihash := range reader.Scan(newItemKey(cursor+1), kv.GetPrefixEnd(itemTable.newKey())) {
+			if !yield(decodeNumberKey(reader, key), multihash) {
+				return
+			}
+		}
+	}
+}
+
+// appendSorted appends added by ascending key, which is faster to insert.
+func appendSorted(batch *kv.Batch, added kv.Batch) {
+	slices.SortFunc(added, func(a, b kv.Mutation) int { return bytes.Compare(a.Key, b.Key) })
+	*batch = append(*batch, added...)
 }
 
 // advanceIndex does one chunk of catching up, and reports whether it was the last.
@@ -59,14 +77,13 @@ func advanceIndex(reader kv.Reader, batch *kv.Batch, scheme record.Scheme) bool 
 	}
 	cursorKey, lastSerial := cursorTable.newKey(version), uint64(0)
 	var added kv.Batch
-	for key, multihash := range reader.Scan(newItemKey(getCounter(reader, cursorKey)+1), kv.GetPrefixEnd(itemTable.newKey())) {
-		lastSerial = decodeNumberKey(reader, key)
+	for serial, multihash := range scanItemsAfter(reader, getCounter(reader, cursorKey)) {
+		lastSerial = serial
 		if setCounter(&added, newPositionKey(scheme, multihash), lastSerial); len(added) == indexChunkSize {
 			break
 		}
 	}
-	slices.SortFunc(added, func(a, b kv.Mutation) int { return bytes.Compare(a.Key, b.Key) })
-	if *batch = append(*batch, added...); lastSerial > 0 {
+	if appendSorted(batch, added); lastSerial > 0 {
 		setCounter(batch, cursorKey, lastSerial)
 	}
 	return len(added) < indexChunkSize

@@ -35,6 +35,10 @@ const (
 	positionIndexTable table = 'x'
 	cursorTable        table = 'u'
 	removalTable       table = 'r'
+	// Catalog, for a keyspace whose scheme the software lacks.
+	conversionTable       table = 'v'
+	offsetTable           table = 't'
+	conversionCursorTable table = 'k'
 )
 
 // chunkSize is the highest number of rows that a long operation handles in one

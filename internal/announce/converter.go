@@ -1,0 +1,171 @@
+package announce
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/replication"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// conversionConcurrency is the batches of one update of the catalog's index.
+	conversionConcurrency = 16
+	conversionChunkSize   = conversionConcurrency * record.MaxBatchSize
+	// maxDelegatedCount is the ids after which other delegates are chosen, so
+	// that no operator converts a whole large catalog.
+	maxDelegatedCount = 8 * conversionChunkSize
+	// convertedEntryOverhead is the encoding of a wire.ConvertedEntry without its multihash.
+	convertedEntryOverhead = 10
+	// spareDelegateCount keeps one crashed delegate or lost packet from delaying an
+	// announce of up to maxUrgentCount ids (journal/bridged-announces.md).
+	spareDelegateCount = 1
+	// conversionHedgeFactor is the hedge delays after which one more delegate is asked.
+	conversionHedgeFactor = 4
+)
+
+var errUnconverted = errors.New("too few servers of a later version agreed on the conversion of some ids")
+
+// converter gets the conversions for a keyspace whose scheme the peer lacks. One
+// counts once wire.DelegateCount delegates have returned it, because the provider
+// cannot tell a wrong position, at which no reader would find the record.
+type converter struct {
+	provider *Provider
+	version  keyspace.Version
+	// position selects the delegates for the next remainingCount ids. It is
+	// random, so that no server can choose an id to become one of them.
+	position       keyspace.Position
+	remainingCount int
+	// updates is the calls of updateIndex that have not finished. The first is running.
+	updates []func()
+}
+
+// getConverter returns nil if the peer has the scheme of version.
+func (p *Provider) getConverter(version keyspace.Version) *converter {
+	if version > p.getVersion() && p.converters[version] == nil {
+		p.converters[version] = &converter{provider: p, version: version}
+	}
+	return p.converters[version]
+}
+
+// updateIndex is Catalog.UpdateIndex for the order of the conversions.
+func (c *converter) updateIndex(done func(isCurrent bool, err error)) {
+	p := c.provider
+	var items []store.Provided
+	var err error
+	finish := func() {
+		done(err == nil && len(items) < conversionChunkSize, err)
+		if c.updates[0], c.updates = nil, c.updates[1:]; len(c.updates) > 0 {
+			c.updates[0]()
+		}
+	}
+	c.updates = append(c.updates, func() {
+		p.Router.Offload(func() { items, err = p.Catalog.ListUnconverted(c.version, conversionChunkSize) }, func() {
+			c.convert(items, DefaultTimeout, func(conversionErr error) {
+				if err = errors.Join(err, conversionErr); err != nil || len(items) == 0 {
+					finish()
+				} else {
+					p.Router.Offload(func() { err = p.Catalog.AddConversions(c.version, items) }, finish)
+				}
+			})
+		})
+	})
+	if len(c.updates) == 1 {
+		c.updates[0]()
+	}
+}
+
+// convert sets the Conversion of items. It fails once no batch has been converted for timeout.
+func (c *converter) convert(items []store.Provided, timeout time.Duration, done func(error)) {
+	router, batches := c.provider.Router, slices.Collect(slices.Chunk(items, record.MaxBatchSize))
+	deadline := router.Uptime() + timeout
+	var err error
+	var tryBatch func(index int, finish func())
+	tryBatch = func(index int, finish func()) {
+		if router.Uptime() >= deadline || !c.provider.isWritten(c.version) {
+			err = errUnconverted
+			finish()
+			return
+		}
+		if c.remainingCount <= 0 {
+			c.position, c.remainingCount = keyspace.NewRandomPosition(router.Random(), keyspace.Prefix{}), maxDelegatedCount
+		}
+		position := c.position
+		c.remainingCount -= len(batches[index])
+		c.convertBatch(batches[index], min(deadline-router.Uptime(), 2*router.Network.RequestTimeout), func(isConverted bool) {
+			if isConverted {
+				deadline = router.Uptime() + timeout
+				finish()
+				return
+			}
+			if c.position == position { // its region may be down
+				c.remainingCount = 0
+			}
+			tryBatch(index, finish)
+		})
+	}
+	host.ForEach(len(batches), conversionConcurrency, tryBatch, func() { done(err) })
+}
+
+// convertBatch asks the delegates of c.position until enough of them agree, or for timeout.
+func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, done func(isConverted bool)) {
+	router := c.provider.Router
+	entries, size := make([]wire.ConvertedEntry, len(items)), 0
+	for i, item := range items {
+		entries[i], size = wire.ConvertedEntry{Serial: item.Serial, Multihash: item.Multihash}, size+convertedEntryOverhead+len(item.Multihash)
+	}
+	// voters has the delegates that returned each encoded list of conversions.
+	voters, firstVote, isDone := map[string][]identity.PeerID{}, "", false
+	var delegation *routing.Delegation
+	var timer *host.Timer
+	finish := func(isConverted bool) {
+		isDone = true
+		timer.Stop()
+		delegation.Stop()
+		done(isConverted)
+	}
+	// countVote reports whether conversions equal the first reply. The Delegation
+	// thus goes on while a faulty reply keeps the others from agreeing with it.
+	countVote := func(delegate identity.PeerID, conversions []record.Conversion) bool {
+		vote := string(codec.Encode(codec.Func(func(c *codec.Codec) { codec.Slice(c, &conversions, record.MaxBatchSize) })))
+		if firstVote = cmp.Or(firstVote, vote); !slices.Contains(voters[vote], delegate) {
+			voters[vote] = append(voters[vote], delegate)
+		}
+		if len(voters[vote]) == wire.DelegateCount {
+			for i := range items {
+				items[i].Conversion = &conversions[i]
+			}
+			finish(true)
+		}
+		return vote == firstVote
+	}
+	timer = host.NewTimer(router, func() { finish(false) })
+	timer.Schedule(timeout)
+	delegation = router.StartDelegation(c.version, c.position, conversionHedgeFactor*router.GetHedgeDelay(), func(delegate identity.Endpoint, report func(isSuccess bool)) {
+		c.provider.throttle.submit(throttledRequest{delegate, size, func(release func(isBusy bool)) bool {
+			if isDone {
+				return false
+			}
+			request := &wire.Convert{Context: router.Directory.NewContext(c.version, nil, nil), Entries: entries}
+			host.Call(router, delegate, request, replication.GetTimeout(router.Network.RequestTimeout, len(items)), func(reply *wire.ConvertReply, err error) {
+				if release(isFailure(err, wire.FailureBusy)); err == nil {
+					router.Directory.Absorb(&reply.Context)
+				}
+				report(!isDone && err == nil && len(reply.Conversions) == len(items) && countVote(delegate.ID, reply.Conversions))
+			})
+			return true
+		}})
+	})
+	if len(items) <= maxUrgentCount {
+		delegation.SpareCount = spareDelegateCount
+	}
+}

@@ -1,0 +1,92 @@
+package schema
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/kv"
+)
+
+// Software that lacks the scheme of a keyspace orders its items by conversions.
+// A row of conversionTable has the version, the offset and the serial as its key.
+// offsetTable finds it by version and serial, and conversionCursorTable has the
+// highest converted serial of each version.
+
+func newConversionKey(version keyspace.Version, offset, serial uint64) []byte {
+	return conversionTable.newKey([]byte{byte(version)}, encodeKeyPart(offset), encodeKeyPart(serial))
+}
+
+func newOffsetKey(version keyspace.Version, serial uint64) []byte {
+	return offsetTable.newKey([]byte{byte(version)}, encodeKeyPart(serial))
+}
+
+// convertedRow is the value of a row of conversionTable.
+type convertedRow store.Provided
+
+func (row *convertedRow) Code(c *codec.Codec) {
+	codec.Bytes(c, &row.Multihash, record.MaxMultihashLength)
+	row.Conversion.Code(c)
+}
+
+// removeConversions deletes the conversions of an item. c has the cursors of conversionCursorTable.
+func (c *cursors) removeConversions(reader kv.Reader, batch *kv.Batch, serial uint64) {
+	for index, cursor := range c {
+		if version := keyspace.Version(index); serial <= cursor {
+			key := newOffsetKey(version, serial)
+			batch.Delete(newConversionKey(version, getCounter(reader, key), serial))
+			batch.Delete(key)
+		}
+	}
+}
+
+// ListUnconverted implements store.Catalog.
+func (c *Catalog) ListUnconverted(version keyspace.Version, maxCount int) (items []store.Provided, err error) {
+	err = c.database.View(func(reader kv.Reader) {
+		for serial, multihash := range scanItemsAfter(reader, getCursors(reader, conversionCursorTable)[version]) {
+			if items = append(items, store.Provided{Multihash: bytes.Clone(multihash), Serial: serial}); len(items) == maxCount {
+				return
+			}
+		}
+	})
+	return items, err
+}
+
+// AddConversions implements store.Catalog.
+func (c *Catalog) AddConversions(version keyspace.Version, items []store.Provided) error {
+	if len(items) == 0 {
+		return nil
+	}
+	return c.database.Update(func(reader kv.Reader, batch *kv.Batch) {
+		var added kv.Batch
+		for _, item := range items {
+			if _, exists := reader.Get(newItemKey(item.Serial)); exists {
+				offset := record.GetOffset(item.Conversion.Position)
+				added.Set(newConversionKey(version, offset, item.Serial), codec.Encode((*convertedRow)(&item)))
+				setCounter(batch, newOffsetKey(version, item.Serial), offset)
+			}
+		}
+		appendSorted(batch, added)
+		setCounter(batch, conversionCursorTable.newKey([]byte{byte(version)}), items[len(items)-1].Serial)
+	})
+}
+
+// ScanConverted implements store.Catalog.
+func (c *Catalog) ScanConverted(version keyspace.Version, start uint64, visit func(uint64, store.Provided) bool) error {
+	lower := newConversionKey(version, start, 0)
+	return c.database.View(func(reader kv.Reader) {
+		for key, data := range reader.Scan(lower, kv.GetPrefixEnd(lower[:offsetStart])) {
+			row := convertedRow{Conversion: &record.Conversion{}}
+			if !checkKeySize(reader, key, len(lower)) || !decodeRow(reader, key, data, &row) {
+				return
+			}
+			row.Serial = binary.BigEndian.Uint64(key[len(key)-8:])
+			if !visit(record.GetOffset(row.Conversion.Position), store.Provided(row)) {
+				return
+			}
+		}
+	})
+}
