@@ -1,7 +1,6 @@
 package eventloop
 
 import (
-	"runtime"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/transport"
@@ -51,8 +50,7 @@ type laneLimits struct {
 	maxPendingCount int
 }
 
-func getLaneLimits() [laneCount]laneLimits {
-	coreCount := runtime.GOMAXPROCS(0)
+func getLaneLimits(coreCount int) [laneCount]laneLimits {
 	return [laneCount]laneLimits{
 		laneControl:    {8, 8, 64, 1024, time.Second, 4096},
 		laneLocal:      {weight: 4, workerCount: max(8, coreCount)},
@@ -98,7 +96,7 @@ func getReplyLane(request wire.Message) laneID {
 type lane struct {
 	id laneID
 	laneLimits
-	workers *workqueue.Queue
+	workers Workers
 
 	// callbacks run before requests, because they finish admitted work.
 	callbacks workqueue.FIFO[func()]

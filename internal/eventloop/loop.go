@@ -6,7 +6,6 @@ import (
 	"cmp"
 	"errors"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -54,8 +53,11 @@ type Loop struct {
 	// outbound call then opens a NAT for inbound's port, so a dial-back to that
 	// port tests whether any peer can reach it.
 	inbound, outbound *transport.Transport
-	logger            *slog.Logger
-	calls             *callstats.Table
+	driver            Driver
+	// wakeOwner replaces the runner of a Stepped loop.
+	wakeOwner func()
+	logger    *slog.Logger
+	calls     *callstats.Table
 
 	// Only the runner uses these fields.
 	random      *rand.Rand
@@ -109,13 +111,7 @@ func Open(config Config) (_ *Loop, err error) {
 			return nil, errors.Join(err, l.inbound.Close())
 		}
 	}
-	for id, limits := range getLaneLimits() {
-		newQueue := workqueue.New
-		if laneID(id) == laneRead {
-			newQueue = workqueue.NewResident
-		}
-		l.lanes[id] = lane{id: laneID(id), laneLimits: limits, workers: newQueue(limits.workerCount, math.MaxInt)}
-	}
+	l.setDriver(systemDriver{l.outbound})
 	go l.runGoroutine()
 	return l, nil
 }
@@ -190,12 +186,9 @@ func (l *Loop) AfterFunc(delay time.Duration, callback func()) (cancel func()) {
 		l.enqueueCallback(id, runUnlessCanceled, false)
 		return func() { callback = nil }
 	}
-	timer := time.AfterFunc(delay, func() {
-		workqueue.GrowStack()
-		l.enqueueCallback(id, runUnlessCanceled, true)
-	})
+	cancelTimer := l.driver.StartTimer(delay, func() { l.enqueueCallback(id, runUnlessCanceled, true) })
 	return func() {
-		timer.Stop()
+		cancelTimer()
 		callback = nil
 	}
 }

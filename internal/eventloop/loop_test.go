@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/netip"
+	"runtime"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -127,7 +128,7 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	} {
 		results := make(chan error)
 		if _, err := client.outbound.Call(server, test.payload, transport.CallOptions{Timeout: testTimeout}, func(payload []byte, err error) {
-			_, err = decodeReply(payload, err)
+			_, err = DecodeReply(payload, err)
 			results <- err
 		}); err != nil {
 			t.Fatal(err)
@@ -148,7 +149,7 @@ func TestReplyInAnotherFormatIsReported(t *testing.T) {
 }
 
 func TestUnansweredRequestsAreShed(t *testing.T) {
-	maxPendingRequestCount := getLaneLimits()[laneRead].maxPendingCount
+	maxPendingRequestCount := getLaneLimits(runtime.GOMAXPROCS(0))[laneRead].maxPendingCount
 	var replies []func(wire.Message)
 	dispatched := make(chan struct{})
 	loop, local := openLoop(t, func(_ host.Caller, _ wire.Message, reply func(wire.Message)) {

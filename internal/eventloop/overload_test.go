@@ -185,7 +185,7 @@ func TestRateLimits(t *testing.T) {
 		request := transport.Request{From: identity.Endpoint{Address: netip.MustParseAddrPort(address)}, Payload: make([]byte, size), IsAddressValidated: isValidated}
 		for ; count < 100; count++ {
 			if refusal := limiter.chargeRequest(&request, id, now); refusal != nil {
-				_, lastErr = decodeReply(refusal, nil)
+				_, lastErr = DecodeReply(refusal, nil)
 				break
 			}
 		}

@@ -17,7 +17,7 @@ func TestOnlyReplayableRequestsRunBeforeAddressValidation(t *testing.T) {
 		results := make(chan error)
 		options := transport.CallOptions{Timeout: testTimeout, Authenticated: true, Replayable: true}
 		if _, err := client.outbound.Call(server, wire.Encode(request), options, func(payload []byte, err error) {
-			_, err = decodeReply(payload, err)
+			_, err = DecodeReply(payload, err)
 			results <- err
 		}); err != nil {
 			t.Fatal(err)

@@ -26,6 +26,8 @@ func (l *Loop) enqueueCallback(id laneID, callback func(), mayRunInline bool) bo
 // startRunnerAndUnlock makes sure that one goroutine, the runner, runs what is queued.
 func (l *Loop) startRunnerAndUnlock(mayRunInline bool) {
 	switch {
+	case l.wakeOwner != nil:
+		l.wakeOwner()
 	case l.hasRunner || l.isClosed:
 	case mayRunInline:
 		l.hasRunner = true
@@ -53,7 +55,7 @@ func (l *Loop) runGoroutine() {
 // its role to runGoroutine once its budget is spent or the loop is closed. The
 // caller must hold the lock, which is released during each callback.
 func (l *Loop) runCallbacks(isInline bool) {
-	for start := workqueue.ReadClock(); !l.isClosed; {
+	for start := l.driver.ReadClock(); !l.isClosed; {
 		next := l.selectLane()
 		if next == nil {
 			l.hasRunner = false
@@ -63,9 +65,7 @@ func (l *Loop) runCallbacks(isInline bool) {
 			workqueue.WakeMonitor()
 			break
 		}
-		l.runNext(next, start)
-		end := workqueue.ReadClock()
-		next.virtualTime += min((end-start)/next.weight+1, maxLaneDebt)
+		end := l.runAndCharge(next, start)
 		if isInline {
 			l.inlineBudget.Spend(start, end)
 		}
@@ -93,6 +93,14 @@ func (l *Loop) selectLane() (selected *lane) {
 		l.virtualTime = selected.virtualTime
 	}
 	return selected
+}
+
+// runAndCharge runs the next callback of a lane, and adds its time to the lane's share.
+func (l *Loop) runAndCharge(next *lane, start time.Duration) (end time.Duration) {
+	l.runNext(next, start)
+	end = l.driver.ReadClock()
+	next.virtualTime += min((end-start)/next.weight+1, maxLaneDebt)
+	return end
 }
 
 func (l *Loop) runNext(next *lane, now time.Duration) {

@@ -7,7 +7,6 @@ import (
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/transport"
-	"github.com/wayfern/wayfern/internal/transport/workqueue"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -53,18 +52,20 @@ type inboundRequest struct {
 // SetHandler makes handler serve requests. Until then request packets are
 // dropped, and callers retransmit them.
 func (l *Loop) SetHandler(handler host.Handler) {
-	l.inbound.SetHandler(func(request transport.Request) {
-		l.admitRequest(request, getRequestLane(wire.PeekType(request.Payload), len(request.Payload)))
-	})
+	l.inbound.SetHandler(l.receiveRequest)
 	l.mutex.Lock()
 	l.handler = handler
 	l.startRunnerAndUnlock(false)
 }
 
+func (l *Loop) receiveRequest(request transport.Request) {
+	l.admitRequest(request, getRequestLane(wire.PeekType(request.Payload), len(request.Payload)))
+}
+
 // admitRequest runs on a goroutine of the transport, so decoding and refusals
 // take no time from the loop. It decodes only what it has capacity for.
 func (l *Loop) admitRequest(request transport.Request, id laneID) {
-	now := workqueue.ReadClock()
+	now := l.driver.ReadClock()
 	if refusal := l.reserveCapacity(&request, &l.lanes[id], now); refusal != nil {
 		_ = request.Reply(refusal) // the size is valid
 		return

@@ -110,6 +110,9 @@ func (r *runner) startProcess(n *node, disk world.DiskMode, hasNewAddress bool, 
 	r.applyLinks(func() {
 		n.lastStart = r.recordStart(n, disk)
 		spec := world.NodeSpec{ID: n.id, Key: n.seed, Role: n.role, Version: n.version, HasNewAddress: hasNewAddress, Disk: disk, Conditions: n.conditions}
+		if n.slot != nil {
+			spec.Machine = n.slot.machine
+		}
 		r.world.Start(spec, func(started world.Started, err error) {
 			if !r.failOnError(fmt.Sprintf("start %s %d", n.role, n.id), err) {
 				n.addresses, n.startTime = formatAddresses(started.ProviderAddresses), r.getTime()

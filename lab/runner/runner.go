@@ -93,7 +93,7 @@ func newRunner(s *scenario.Scenario, options Options) (*runner, world.Config, er
 		scenario: s, options: options, parameters: parameters,
 		random: rand.New(rand.NewPCG(s.Seed, 0x72756e6e6572)), openCalls: map[uint64]func(){},
 	}
-	worldConfig := world.Config{Seed: s.Seed, Parameters: parameters, Coordinators: r.createCoordinators(), PeerCount: s.GetPeerCount()}
+	worldConfig := world.Config{Seed: s.Seed, Parameters: parameters, Coordinators: r.createCoordinators(), PeerCount: s.GetPeerCount(), Machines: s.Machines.GetModel()}
 	networkSeed := r.drawKeySeed()
 	worldConfig.NetworkID = identity.NetworkID(networkSeed[:])
 	return r, worldConfig, nil

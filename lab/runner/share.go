@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// peersPerMachine groups the peers of a run on one machine for machine_share.
-	peersPerMachine = 20
 	// remoteAnnounceDelay is when lookups start to ask for an id that another machine announces.
 	remoteAnnounceDelay = 5 * time.Second
 	// sharedDrainTime keeps the peers of all machines running until every call has ended.
@@ -84,7 +82,7 @@ func (r *runner) getPeerMachines() (first, count int) {
 	if share := r.options.Share; share != nil {
 		return share.DedicatedCount, share.MachineCount - share.DedicatedCount
 	}
-	return 0, max(r.scenario.GetPeerCount()/peersPerMachine, 1)
+	return 0, r.scenario.GetMachineCount()
 }
 
 func (r *runner) isLocal(n *node) bool {

@@ -33,6 +33,7 @@ type Scenario struct {
 	StartPhase history.Phase `json:"start_phase,omitempty"`
 
 	Network  Network       `json:"network,omitzero"`
+	Machines *Machines     `json:"machines,omitempty"`
 	Cohorts  []Cohort      `json:"cohorts"`
 	Records  []RecordGroup `json:"records,omitempty"`
 	Lookups  []LookupLoad  `json:"lookups,omitempty"`

@@ -48,6 +48,7 @@ func (s *Scenario) Validate() error {
 		v.require(slices.Contains(phases, phase), "expected_phases has %q, expected one of %q", phase, phases)
 	}
 	v.enterObject("network").checkNetwork()
+	v.enterObject("machines").checkMachines()
 	for i := range s.Cohorts {
 		v.enterElement("cohorts", i).checkCohort(i, &parameters)
 	}

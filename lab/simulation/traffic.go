@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"time"
+
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/history"
@@ -11,13 +13,14 @@ import (
 type traffic struct {
 	probe                  world.Probe
 	packetCount, byteCount int64
-	shares                 history.UsageShares
+	// cpuTime is that of the shard's machines.
+	cpuTime time.Duration
+	shares  history.UsageShares
 }
 
-// countPackets counts the datagrams that sent lacks.
-func (t *traffic) countPackets(sent *transfer) {
-	byteCount := int64(sent.missingCount * sent.packet.Size)
-	t.packetCount += int64(sent.missingCount)
+func (t *traffic) countPackets(sent *flight) {
+	byteCount := int64(sent.sentCount * sent.packet.Size)
+	t.packetCount += int64(sent.sentCount)
 	t.byteCount += byteCount
 	if sent.sender.node.Role == config.RoleCoordinator {
 		t.shares.CoordinatorBytes += byteCount
@@ -46,6 +49,7 @@ func (w *World) GetCost(done func(world.Cost, error)) {
 	for _, s := range w.scheduler.shards {
 		cost.PacketCount += s.packetCount
 		cost.ByteCount += s.byteCount
+		cost.CPUTime += s.cpuTime
 		cost.AddShares(s.shares)
 		cost.Calls = cost.Calls.Add(s.Calls.GetTotals())
 	}

@@ -39,6 +39,9 @@ type World struct {
 	addresses map[netip.AddrPort]*worldNode
 	// faultyNodes has the nodes whose behavior is not correct.
 	faultyNodes map[*worldNode]bool
+	// machineModel is nil if CPU time is unlimited.
+	machineModel *world.Machines
+	machines     map[int]*machine
 }
 
 var (
@@ -58,6 +61,7 @@ func NewWorld(worldConfig world.Config, logger *slog.Logger) *World {
 	w := &World{
 		cluster: c, scheduler: newScheduler(c.Network, shardCount), logger: logger, links: &world.Links{},
 		nodes: map[world.NodeID]*worldNode{}, addresses: map[netip.AddrPort]*worldNode{}, faultyNodes: map[*worldNode]bool{},
+		machineModel: worldConfig.Machines, machines: map[int]*machine{},
 	}
 	for index, seed := range worldConfig.Coordinators {
 		w.addNode(world.NodeID(index), c.addCoordinator(seed.NewKey()))

@@ -20,7 +20,7 @@ func callPeer[T any](w *World, id world.NodeID, start func(finish func(T, error)
 	deliver := func(result T, err error) { w.report(n, func() { done(result, err) }) }
 	abort := func() { deliver(*new(T), world.ErrStopped) }
 	pending := n.calls.PushBack(abort)
-	n.Host.AfterFunc(0, func() {
+	n.linked.post(func() {
 		start(func(result T, err error) {
 			if n.calls.Remove(pending); pending.Value == nil {
 				panic("simulation: " + n.Name + " ended a call twice")

@@ -17,6 +17,8 @@ type worldNode struct {
 	*Node
 	id    world.NodeID
 	shard *shard
+	// machine is nil if the node has unlimited CPU time.
+	machine *machine
 	// linked wraps Node.Host, and is nil when that is.
 	linked     *linkedHost
 	snapshot   *Disk
@@ -36,9 +38,23 @@ func (w *World) addNode(id world.NodeID, node *Node) *worldNode {
 	return n
 }
 
+// assignMachine puts a peer on the machine with index, if the world has machines.
+func (w *World) assignMachine(n *worldNode, index int) {
+	if w.machineModel == nil {
+		return
+	}
+	if w.machines[index] == nil {
+		w.machines[index] = newMachine(*w.machineModel, w.selectShard(world.NodeID(len(w.cluster.Coordinators)+index)))
+	}
+	n.machine, n.shard = w.machines[index], w.machines[index].shard
+}
+
 func (w *World) addHost(n *worldNode) {
 	n.Host, n.startTime = n.shard.AddHost(n.Endpoint), n.shard.Elapsed()
 	n.linked = &linkedHost{Host: n.Host, world: w, node: n, sendTimes: map[world.NodeID]time.Duration{}}
+	if n.machine != nil {
+		n.linked.process = newProcess(n.linked)
+	}
 }
 
 // getOpenStore returns nil unless n is a running server of the keyspace.
@@ -54,6 +70,7 @@ func (w *World) Start(spec world.NodeSpec, done func(world.Started, error)) {
 	n := w.nodes[spec.ID]
 	if n == nil {
 		n = w.addNode(spec.ID, w.cluster.newNode(spec.Key.NewKey(), spec.Role, spec.Version))
+		w.assignMachine(n, spec.Machine)
 	} else if spec.HasNewAddress {
 		n.Endpoint = w.cluster.newEndpoint(n.Key)
 		w.addresses[n.Endpoint.Address] = n
@@ -71,7 +88,7 @@ func (w *World) Start(spec world.NodeSpec, done func(world.Started, error)) {
 	if w.logger != nil {
 		logger = slog.New(elapsedHandler{w.logger.Handler(), n.shard.Network})
 	}
-	n.linked.handler = n.startOnHost(n.linked, logger)
+	n.linked.handler = n.startOnHost(n.linked.getHost(), logger)
 	started := world.Started{ProviderAddresses: [][]byte{n.GetProviderAddress()}}
 	w.AfterFunc(0, func() { done(started, nil) })
 }

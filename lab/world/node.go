@@ -47,6 +47,8 @@ type NodeSpec struct {
 	Disk          DiskMode
 	// Conditions apply from the first instruction. IsPaused is false.
 	Conditions Conditions
+	// Machine is the index of a peer's machine in a simulation. It never changes.
+	Machine int
 }
 
 // Started describes a running node.

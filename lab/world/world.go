@@ -35,6 +35,8 @@ type Config struct {
 	Coordinators []KeySeed
 	// PeerCount is the number of servers and clients that start first.
 	PeerCount int
+	// Machines, if not nil, limits the CPU time and the links of simulated peers.
+	Machines *Machines
 }
 
 // World is a running network. It is single-threaded: Run calls every callback

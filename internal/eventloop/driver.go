@@ -1,0 +1,60 @@
+package eventloop
+
+import (
+	"math"
+	"runtime"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport"
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
+)
+
+// Driver is the outbound socket, the monotonic clock and the goroutines of a loop.
+// The loop's scheduling and shedding must use no others, because the simulator
+// runs them in virtual time.
+type Driver interface {
+	// Call is transport.Transport.Call.
+	Call(to identity.Endpoint, payload []byte, options transport.CallOptions, done func([]byte, error)) (cancel func(), err error)
+	ReadClock() time.Duration
+	// StartTimer runs callback after delay, outside the loop.
+	StartTimer(delay time.Duration, callback func()) (cancel func())
+	GetCoreCount() int
+	// NewWorkers returns the workers of a lane. isResident is as in workqueue.NewResident.
+	NewWorkers(count int, isResident bool) Workers
+}
+
+// Workers runs offloaded work, as workqueue.Queue does.
+type Workers interface {
+	Submit(task func()) bool
+	Close()
+}
+
+// systemDriver is the Driver of a real process.
+type systemDriver struct{ *transport.Transport }
+
+func (systemDriver) ReadClock() time.Duration { return workqueue.ReadClock() }
+
+func (systemDriver) StartTimer(delay time.Duration, callback func()) (cancel func()) {
+	timer := time.AfterFunc(delay, func() {
+		workqueue.GrowStack()
+		callback()
+	})
+	return func() { timer.Stop() }
+}
+
+func (systemDriver) GetCoreCount() int { return runtime.GOMAXPROCS(0) }
+
+func (systemDriver) NewWorkers(count int, isResident bool) Workers {
+	if isResident {
+		return workqueue.NewResident(count, math.MaxInt)
+	}
+	return workqueue.New(count, math.MaxInt)
+}
+
+func (l *Loop) setDriver(driver Driver) {
+	l.driver = driver
+	for id, limits := range getLaneLimits(driver.GetCoreCount()) {
+		l.lanes[id] = lane{id: laneID(id), laneLimits: limits, workers: driver.NewWorkers(limits.workerCount, laneID(id) == laneRead)}
+	}
+}

@@ -1,0 +1,37 @@
+package transport
+
+import "time"
+
+// RetransmissionModel is the client's retransmission policy for a caller that
+// models the packets, as the simulator does. Server identifies a session. The zero
+// value is ready.
+type RetransmissionModel[Server comparable] struct {
+	lateness latenessEstimator
+	sessions map[Server]rttEstimator
+}
+
+// StartCall reports whether a new call is the first contact with server.
+func (m *RetransmissionModel[Server]) StartCall(server Server) (isFirstContact bool) {
+	if _, isKnown := m.sessions[server]; isKnown {
+		return false
+	}
+	if m.sessions == nil {
+		m.sessions = map[Server]rttEstimator{}
+	}
+	m.sessions[server] = rttEstimator{}
+	return true
+}
+
+// GetTimeout returns the retransmission timeout after timeoutCount consecutive timeouts.
+func (m *RetransmissionModel[Server]) GetTimeout(server Server, options *CallOptions, timeoutCount int) time.Duration {
+	rtt := m.sessions[server]
+	return m.lateness.extendTimeout(rtt.getTimeout(options, timeoutCount))
+}
+
+// AddSample records the round trip of a response.
+func (m *RetransmissionModel[Server]) AddSample(server Server, options *CallOptions, sample time.Duration) {
+	rtt := m.sessions[server]
+	m.lateness.addSample(sample, rtt.getTimeout(options, 0))
+	rtt.addSample(sample)
+	m.sessions[server] = rtt
+}

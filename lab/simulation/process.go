@@ -1,0 +1,173 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/eventloop"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// CPU times on a core of speed 1. journal/simulated-capacity.md has their sources.
+const (
+	// handshakeTime is a key agreement, at each end of a first contact.
+	handshakeTime = 70 * time.Microsecond
+	// callbackTime is a callback of the event loop or a timer.
+	callbackTime = 8 * time.Microsecond
+	// storeAccessTime is offloaded work, apart from the records that it receives.
+	storeAccessTime = 25 * time.Microsecond
+	// recordByteTime verifies and stores one byte of a write or a reconciliation.
+	recordByteTime = 200 * time.Nanosecond
+)
+
+const (
+	// fsyncDelay is the wait of offloaded work outside the lane of reads.
+	fsyncDelay = time.Millisecond
+	// socketCapacity is the datagrams in a socket's buffer of 4 MiB.
+	socketCapacity = 4096
+)
+
+// process is a node's real event loop, with its lanes and its shedding, on the
+// cores of a machine. It implements host.Host.
+type process struct {
+	eventloop.Stepped
+	linked *linkedHost
+	// inbound has requests, and outbound has responses.
+	inbound, outbound socket
+	timers            *jobQueue
+	// recordTime is the work for the message of the running callback. The next Offload is charged with it.
+	recordTime time.Duration
+}
+
+// socket is a receive buffer and the goroutine that reads it.
+type socket struct {
+	reader      *jobQueue
+	packetCount int
+}
+
+func newProcess(h *linkedHost) *process {
+	m := h.node.machine
+	p := &process{linked: h, inbound: socket{reader: m.newJobQueue(h)}, outbound: socket{reader: m.newJobQueue(h)}, timers: m.newJobQueue(h)}
+	runner := m.newThread(h, func() bool {
+		p.recordTime = 0
+		m.charge(callbackTime)
+		return p.Step()
+	})
+	p.Stepped = eventloop.NewStepped(h.Endpoint().ID, driver{p}, &h.node.shard.Calls, p, func() { m.wake(runner) })
+	return p
+}
+
+// Now implements host.Host.
+func (p *process) Now() time.Time { return p.linked.Now() }
+
+// Uptime implements host.Host.
+func (p *process) Uptime() time.Duration { return p.linked.Uptime() }
+
+// Random implements host.Host.
+func (p *process) Random() *rand.Rand { return p.linked.Random() }
+
+// HandleRequest implements host.Handler.
+func (p *process) HandleRequest(caller host.Caller, request wire.Message, send func(wire.Message)) {
+	h := p.linked
+	p.expectRecords(request, request)
+	h.handler.HandleRequest(caller, request, func(reply wire.Message) {
+		h.observe(h.world.addresses[caller.Address], reply, wire.Encode(reply))
+		send(reply)
+	})
+}
+
+// Call implements host.Host.
+func (p *process) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+	return p.Stepped.Call(to, request, timeout, func(reply wire.Message, err error) {
+		if err == nil {
+			p.expectRecords(request, reply)
+		}
+		done(reply, err)
+	})
+}
+
+// expectRecords sets recordTime for received, which is request or its reply.
+func (p *process) expectRecords(request, received wire.Message) {
+	if class := wire.GetClass(request); class == wire.ClassWrite || class == wire.ClassReconcile {
+		p.recordTime = time.Duration(len(wire.Encode(received))) * recordByteTime
+	}
+}
+
+func (p *process) receive(f *flight) {
+	s, m := &p.inbound, p.linked.node.machine
+	if f.isResponse {
+		s = &p.outbound
+	}
+	if f.arrivedCount = min(f.arrivedCount, socketCapacity-s.packetCount); f.arrivedCount == 0 {
+		return
+	}
+	s.packetCount += f.arrivedCount
+	s.reader.push(func() {
+		s.packetCount -= f.arrivedCount
+		m.charge(m.getPacketTime(f.arrivedCount))
+		f.handle()
+	})
+}
+
+func (p *process) startTimer(delay time.Duration, callback func()) (cancel func()) {
+	cancelTimer := p.linked.AfterFunc(delay, func() {
+		p.timers.push(func() {
+			if callback != nil {
+				p.linked.charge(callbackTime)
+				callback()
+			}
+		})
+	})
+	return func() {
+		cancelTimer()
+		callback = nil
+	}
+}
+
+// driver implements eventloop.Driver.
+type driver struct{ *process }
+
+func (d driver) Call(to identity.Endpoint, payload []byte, options transport.CallOptions, done func([]byte, error)) (cancel func(), err error) {
+	return d.linked.startCall(to, decodeMessage(payload), payload, options, done), nil
+}
+
+func (d driver) ReadClock() time.Duration { return d.linked.getTrueTime() }
+
+func (d driver) StartTimer(delay time.Duration, callback func()) (cancel func()) {
+	return d.startTimer(delay, callback)
+}
+
+func (d driver) GetCoreCount() int { return d.linked.node.machine.CoreCount }
+
+func (d driver) NewWorkers(_ int, isResident bool) eventloop.Workers {
+	return &workers{process: d.process, queue: d.linked.node.machine.newJobQueue(d.linked), waitsForDisk: !isResident}
+}
+
+// workers is the workers of a lane, which share one time slice as the real ones do.
+type workers struct {
+	process      *process
+	queue        *jobQueue
+	waitsForDisk bool
+}
+
+// Submit implements eventloop.Workers.
+func (w *workers) Submit(task func()) bool {
+	h, cpuTime := w.process.linked, storeAccessTime+w.process.recordTime
+	for w.process.recordTime = 0; cpuTime > timeSlice; cpuTime -= timeSlice {
+		w.queue.push(func() { h.charge(timeSlice) })
+	}
+	w.queue.push(func() {
+		if h.charge(cpuTime); w.waitsForDisk {
+			h.AfterFunc(h.node.machine.jobTime+fsyncDelay, task)
+		} else {
+			task()
+		}
+	})
+	return true
+}
+
+// Close implements eventloop.Workers.
+func (*workers) Close() {}

@@ -1,0 +1,14 @@
+package world
+
+import "time"
+
+// Machines describes each of the machines that the peers of a simulation share.
+type Machines struct {
+	CoreCount int
+	// Speed divides all CPU times. The cores of docs/performance.md have 1.
+	Speed float64
+	// PacketTime is the CPU time to send a datagram, and also to receive one.
+	PacketTime time.Duration
+	// BytesPerSecond limits the machine's link in each direction. Zero is no limit.
+	BytesPerSecond float64
+}
