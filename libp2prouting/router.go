@@ -13,7 +13,6 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 
 	"github.com/ipfs/go-cid"
@@ -24,6 +23,8 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/wayfern/wayfern"
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/contentid"
 	"github.com/wayfern/wayfern/internal/node"
 )
 
@@ -91,48 +92,73 @@ func (r *Router) Provide(ctx context.Context, id cid.Cid, shouldAnnounce bool) e
 
 // ProvideMany announces keys, and returns nil only if every record is stored. The
 // peer renews them until [wayfern.Peer.Withdraw], without further calls.
+//
+// An invalid key costs no other key its announce. It ends in [wayfern.ErrInvalidCID]
+// unless it is an identity multihash, which contains its content and needs no provider.
 func (r *Router) ProvideMany(ctx context.Context, keys []multihash.Multihash) error {
 	if r.config.GetAddresses != nil {
 		if err := r.peer.SetProviderAddresses(ctx, r.config.GetAddresses()); err != nil {
 			return err
 		}
 	}
+	keys, invalidErr := selectValidKeys(keys)
 	if !r.hasAddressRecord.Load() {
-		keys = append(slices.Clip(keys), []byte(convertID(r.peer.ID())))
+		keys = append(keys, []byte(convertID(r.peer.ID())))
 	}
 	unconfirmedCount, err := r.announce(ctx, keys)
-	if err != nil {
-		return err
+	if err == nil && unconfirmedCount > 0 {
+		err = fmt.Errorf("%w: %d of %d records", ErrUnconfirmed, unconfirmedCount, len(keys))
 	}
-	if unconfirmedCount > 0 {
-		return fmt.Errorf("%w: %d of %d records", ErrUnconfirmed, unconfirmedCount, len(keys))
+	if err == nil {
+		r.hasAddressRecord.Store(true)
 	}
-	r.hasAddressRecord.Store(true)
-	return nil
+	return errors.Join(err, invalidErr)
+}
+
+// selectValidKeys returns a new slice, and an error for the first key that it skips
+// other than an identity multihash.
+func selectValidKeys(keys []multihash.Multihash) (valid []multihash.Multihash, firstErr error) {
+	valid = make([]multihash.Multihash, 0, len(keys)+1)
+	for index, key := range keys {
+		err := contentid.ValidateMultihash(key)
+		if err == nil {
+			valid = append(valid, key)
+		} else if decoded, decodeErr := multihash.Decode(key); firstErr == nil && (decodeErr != nil || decoded.Code != multihash.IDENTITY) {
+			firstErr = fmt.Errorf("wayfern: skipped the key at index %d: %w", index, err)
+		}
+	}
+	return valid, firstErr
 }
 
 func (r *Router) announce(ctx context.Context, keys []multihash.Multihash) (unconfirmedCount int, err error) {
 	if len(keys) >= minStreamSize {
-		progress, err := r.peer.ProvideStream(ctx, func(yield func(cid.Cid, error) bool) {
-			for _, key := range keys {
-				if !yield(cid.NewCidV1(cid.Raw, key), nil) {
-					return
-				}
-			}
-		}, nil)
-		return progress.UnconfirmedCount, err
+		return r.announceStream(ctx, keys)
 	}
 	ids := make([]cid.Cid, len(keys))
 	for i, key := range keys {
 		ids[i] = cid.NewCidV1(cid.Raw, key)
 	}
 	results, err := r.peer.Provide(ctx, ids...)
+	if errors.Is(err, announce.ErrQueueFull) {
+		return r.announceStream(ctx, keys)
+	}
 	for _, result := range results {
 		if !result.IsStored {
 			unconfirmedCount++
 		}
 	}
 	return unconfirmedCount, err
+}
+
+func (r *Router) announceStream(ctx context.Context, keys []multihash.Multihash) (unconfirmedCount int, err error) {
+	progress, err := r.peer.ProvideStream(ctx, func(yield func(cid.Cid, error) bool) {
+		for _, key := range keys {
+			if !yield(cid.NewCidV1(cid.Raw, key), nil) {
+				return
+			}
+		}
+	}, nil)
+	return progress.UnconfirmedCount, err
 }
 
 // FindProvidersAsync sends each provider as soon as it is verified, and at most

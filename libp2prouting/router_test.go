@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/libp2p/go-libp2p/core/peer"
 	"github.com/libp2p/go-libp2p/core/routing"
 	"github.com/multiformats/go-multiaddr"
+	"github.com/multiformats/go-multihash"
 
 	"github.com/wayfern/wayfern"
 	"github.com/wayfern/wayfern/internal/config"
@@ -91,6 +93,33 @@ func TestRouterFindsProvidersAndPeers(t *testing.T) {
 	countProviders(providers) // returns only if the channel closes
 	if !reader.Ready() {
 		t.Error("a router that has finished lookups is not ready")
+	}
+}
+
+func TestProvideManyAnnouncesTheKeysAroundAnInvalidOne(t *testing.T) {
+	t.Parallel()
+	router, _ := startRouter(t, networkFile, libp2prouting.Config{})
+	emptyInline, truncated := cid.MustParse("bafkqaaa").Hash(), nodetest.NewCID("a").Hash()[:5]
+	for _, test := range []struct {
+		validCount  int
+		invalid     multihash.Multihash
+		expectedErr error
+	}{{2, emptyInline, nil}, {2, truncated, wayfern.ErrInvalidCID}, {1200, emptyInline, nil}} {
+		var keys []multihash.Multihash
+		for range test.validCount {
+			keys = append(keys, nodetest.NewCID(rand.Text()).Hash())
+		}
+		if err := router.ProvideMany(t.Context(), slices.Insert(slices.Clone(keys), 1, test.invalid)); !errors.Is(err, test.expectedErr) {
+			t.Errorf("ProvideMany with key %x = %v, expected %v", test.invalid, err, test.expectedErr)
+		}
+		for _, key := range []multihash.Multihash{keys[0], keys[len(keys)-1]} {
+			if count := countProviders(router.FindProvidersAsync(t.Context(), cid.NewCidV1(cid.Raw, key), 0)); count != 1 {
+				t.Errorf("a key beside %x has %d providers, expected 1", test.invalid, count)
+			}
+		}
+	}
+	if err := router.Provide(t.Context(), cid.MustParse("bafkqaaa"), true); err != nil {
+		t.Errorf("Provide of an empty inline file = %v", err)
 	}
 }
 

@@ -127,6 +127,15 @@ func startMockProvider(t *testing.T) (apiFlag string, lines chan string) {
 	}), lines
 }
 
+func TestProvideReadsEveryFile(t *testing.T) {
+	api, lines := startMockProvider(t)
+	first, second := writeFile(t, cidV0), writeFile(t, "nonsense\n"+otherCID)
+	expectRun(t, cli.ExitUsage, second+`: line 1: invalid CID "nonsense"`, "provide", api, "--from-file", first, "--from-file", second)
+	if batch := []string{<-lines, <-lines}; !slices.Equal(batch, []string{cidV0, otherCID}) {
+		t.Errorf("announced %v", batch)
+	}
+}
+
 func TestProvideAnnouncesTheGoodLinesOnce(t *testing.T) {
 	api, lines := startMockProvider(t)
 	path := writeFile(t, "\ufeff# list\r\n/ipfs/"+cidV0+"\r\nnonsense\r\n"+strings.ToUpper(cidV1)+"\r\n\r\n "+otherCID)

@@ -25,7 +25,7 @@ const (
 
 // cidInput is the CIDs that a command takes as arguments or from a list.
 type cidInput struct {
-	path         string
+	paths        []string
 	invalidCount int
 	// distinctCount counts a duplicate again if its first occurrence came after
 	// maxRememberedCount others.
@@ -39,11 +39,11 @@ type parsedCID struct {
 }
 
 func (in *cidInput) addFlag(command *cobra.Command) {
-	command.Flags().StringVar(&in.path, "from-file", "", "read one CID per line from `file`, or from standard input if it is -")
+	command.Flags().StringArrayVar(&in.paths, "from-file", nil, "read one CID per line from `file`, or from standard input if it is - (repeatable)")
 }
 
 func (in *cidInput) validateArguments(_ *cobra.Command, arguments []string) error {
-	if (in.path == "") == (len(arguments) == 0) {
+	if (len(in.paths) == 0) == (len(arguments) == 0) {
 		return errors.New("expected either CID arguments or --from-file")
 	}
 	return nil
@@ -60,20 +60,26 @@ func (in *cidInput) getInvalidError() error {
 // forEachBatch passes the content ids to send, in batches that fit one
 // request. It reports and counts the invalid ones.
 func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, arguments []string, send func(ids []cid.Cid) error) error {
-	source, sourceName := parseArguments(arguments), "arguments"
-	if in.path == "-" {
-		source, sourceName = contentid.ReadList(command.InOrStdin()), "standard input"
-	} else if in.path != "" {
-		file, err := os.Open(in.path)
+	var sources []cidSource
+	if len(arguments) > 0 {
+		sources = append(sources, cidSource{"arguments", parseArguments(arguments)})
+	}
+	// Every file is opened first, so that a wrong path changes nothing.
+	for _, path := range in.paths {
+		if path == "-" {
+			sources = append(sources, cidSource{"standard input", contentid.ReadList(command.InOrStdin())})
+			continue
+		}
+		file, err := os.Open(path)
 		if err != nil {
 			return markInvalidInput(err)
 		}
 		defer file.Close()
-		source, sourceName = contentid.ReadList(file), in.path
+		sources = append(sources, cidSource{path, contentid.ReadList(file)})
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	items, seen, seed := readAhead(ctx, source), map[uint64]struct{}{}, maphash.MakeSeed()
+	items, seen, seed := readAhead(ctx, concatenateSources(sources)), map[uint64]struct{}{}, maphash.MakeSeed()
 	for isOpen := true; isOpen; {
 		var received []parsedCID
 		var batch []cid.Cid
@@ -82,9 +88,9 @@ func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, ar
 			switch {
 			case errors.Is(item.err, contentid.ErrInvalid):
 				in.invalidCount++
-				command.PrintErrf("%s: %v\n", sourceName, item.err)
+				command.PrintErrln(item.err)
 			case item.err != nil:
-				return newExitError(ExitUsage, "%s: %w", sourceName, item.err)
+				return newExitError(ExitUsage, "%w", item.err)
 			default:
 				batch = append(batch, item.id)
 				hash := maphash.Bytes(seed, item.id.Hash())
@@ -102,9 +108,33 @@ func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, ar
 		}
 	}
 	if ctx.Err() == nil && in.distinctCount+in.invalidCount == 0 {
-		command.PrintErrf("warning: %s has no CIDs\n", sourceName)
+		for _, source := range sources {
+			command.PrintErrf("warning: %s has no CIDs\n", source.name)
+		}
 	}
 	return context.Cause(ctx)
+}
+
+// cidSource is the arguments or one list.
+type cidSource struct {
+	name string
+	ids  iter.Seq2[cid.Cid, error]
+}
+
+// concatenateSources puts the name of its source before each error.
+func concatenateSources(sources []cidSource) iter.Seq2[cid.Cid, error] {
+	return func(yield func(cid.Cid, error) bool) {
+		for _, source := range sources {
+			for id, err := range source.ids {
+				if err != nil {
+					err = fmt.Errorf("%s: %w", source.name, err)
+				}
+				if !yield(id, err) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func formatCIDs(ids []cid.Cid) []string {

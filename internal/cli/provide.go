@@ -62,7 +62,7 @@ func newProvideCommand() *cobra.Command {
 
 func (p *provideCommand) run(command *cobra.Command, client *httpapi.Client, arguments []string) error {
 	if !command.Flags().Changed("progress") {
-		p.hasProgress = p.input.path != "" && isTerminal(command.ErrOrStderr())
+		p.hasProgress = len(p.input.paths) > 0 && isTerminal(command.ErrOrStderr())
 	}
 	summary, sendErr := p.send(command, client, arguments)
 	if sendErr != nil && summary.Stored == 0 && getExitCode(sendErr) != ExitUnavailable {

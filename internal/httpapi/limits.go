@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"math"
 	"net"
 	"net/http"
 	"sync/atomic"
@@ -27,8 +28,8 @@ var maxRequestCounts = [accessClassCount]int64{
 	accessMonitor: 256,
 	// 10,000 lookups/s that take 0.8 s on average.
 	accessLookup: 8192,
-	// Bodies are buffered before their signatures can be checked.
-	accessSigned: 64,
+	// Provide calls wait instead; see maxUnverifiedCallCount.
+	accessSigned: math.MaxInt64,
 }
 
 // limitRequests refuses a request at once if its access class is at its limit.

@@ -4,7 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding/json"
-	"fmt"
+	"errors"
 	"io"
 	"net/http"
 	"time"
@@ -22,8 +22,13 @@ const (
 	maxProvideCallSize = 1 << 20
 	// maxProvideCallAge bounds the delay of a call, and the skew of its signer's clock.
 	maxProvideCallAge = 5 * time.Minute
-	bitswapSchema     = "bitswap"
-	bitswapProtocol   = "transport-bitswap"
+	// maxUnverifiedCallCount bounds the bodies that are buffered before their
+	// signatures can be checked. Further calls wait.
+	maxUnverifiedCallCount = 64
+	// queueRetryDelay is the time between attempts to enter a full announce queue.
+	queueRetryDelay = 100 * time.Millisecond
+	bitswapSchema   = "bitswap"
+	bitswapProtocol = "transport-bitswap"
 )
 
 // provideCall is the body of PUT /routing/v1/providers, as boxo's client sends it.
@@ -51,22 +56,25 @@ type provideCallResponse struct {
 
 type provideCallResult struct {
 	Schema, Protocol string
-	// AdvisoryTTL is the time until the first of the confirmed records expires.
+	// AdvisoryTTL is the time until the first record expires, or 0 if one is unconfirmed.
 	AdvisoryTTL time.Duration
+	// UnconfirmedCount is the records that the peer keeps retrying, and InvalidCount
+	// the keys that it has skipped.
+	UnconfirmedCount, InvalidCount int
 }
 
 // acceptProvideCall announces the content and addresses of an IPFS node that has
-// the same key as this peer. It succeeds only if every record is stored.
+// the same key as this peer. It succeeds once the valid keys are in the catalog, and
+// waits instead of refusing: after any other status than 200, Kubo drops the rest of
+// its keys until its next reprovide, which is 22 hours later.
 func (a *api) acceptProvideCall(r *http.Request) (any, error) {
 	self := a.peer.Endpoint().ID
-	payload, err := readProvideCall(r, self)
+	payload, err := a.readInTurn(r, self)
 	if err != nil {
 		return nil, err
 	}
-	multihashes, err := parseKeys(payload.Keys)
-	if err != nil {
-		return nil, err
-	}
+	multihashes := parseValidKeys(payload.Keys)
+	result := provideCallResult{Schema: bitswapSchema, Protocol: bitswapProtocol, InvalidCount: len(payload.Keys) - len(multihashes)}
 	var addresses []multiaddr.Multiaddr
 	for _, text := range payload.Addrs {
 		// A newer node may have transports that this version cannot encode.
@@ -85,25 +93,41 @@ func (a *api) acceptProvideCall(r *http.Request) (any, error) {
 		waitForResults, err = a.peer.StartProvide(r.Context(), multihashes)
 		return err
 	}
-	if err := a.provideOrder.admit(payload.Timestamp, setAddresses, startProvide); err != nil {
-		return nil, err
+	var results []announce.Result
+	for {
+		if err = a.provideOrder.admit(payload.Timestamp, setAddresses, startProvide); err == nil {
+			results, err = waitForResults()
+		}
+		if !errors.Is(err, announce.ErrQueueFull) || r.Context().Err() != nil {
+			break
+		}
+		time.Sleep(queueRetryDelay)
 	}
-	results, err := waitForResults()
 	if err != nil {
 		return nil, err
 	}
-	unconfirmedCount, lifetime := 0, time.Until(results[0].Expiry)
-	for _, result := range results {
-		if !result.IsStored {
-			unconfirmedCount++
+	result.AdvisoryTTL = time.Until(results[0].Expiry)
+	for _, announced := range results {
+		if result.AdvisoryTTL = max(min(result.AdvisoryTTL, time.Until(announced.Expiry)), 0); !announced.IsStored {
+			result.UnconfirmedCount++
+			result.AdvisoryTTL = 0
 		}
-		lifetime = min(lifetime, time.Until(result.Expiry))
 	}
-	if unconfirmedCount > 0 {
-		return nil, newError(http.StatusServiceUnavailable, "%d of %d records are unconfirmed; this peer keeps retrying them", unconfirmedCount, len(results))
+	if result.UnconfirmedCount == 0 {
+		a.hasAddressRecord.Store(true)
 	}
-	a.hasAddressRecord.Store(true)
-	return provideCallResponse{[]provideCallResult{{bitswapSchema, bitswapProtocol, lifetime}}}, nil
+	return provideCallResponse{[]provideCallResult{result}}, nil
+}
+
+// readInTurn is readProvideCall once fewer than maxUnverifiedCallCount are running.
+func (a *api) readInTurn(r *http.Request, signer identity.PeerID) (providePayload, error) {
+	select {
+	case a.unverifiedCalls <- struct{}{}:
+		defer func() { <-a.unverifiedCalls }()
+		return readProvideCall(r, signer)
+	case <-r.Context().Done():
+		return providePayload{}, r.Context().Err()
+	}
 }
 
 // readProvideCall returns the payload of r if signer has signed it recently.
@@ -145,14 +169,12 @@ func (s *signedProvide) isSignedBy(signer identity.PeerID) bool {
 	return err == nil && len(signature) == len(identity.Signature{}) && signer.Verify(hash[:], identity.Signature(signature))
 }
 
-func parseKeys(keys []string) ([][]byte, error) {
-	multihashes := make([][]byte, len(keys))
-	for i, text := range keys {
-		id, err := contentid.Parse(text)
-		if err != nil {
-			return nil, fmt.Errorf("element %d of Keys: %w", i, err)
+// parseValidKeys skips what no record can name, such as the CID of an empty inline file.
+func parseValidKeys(keys []string) (multihashes [][]byte) {
+	for _, text := range keys {
+		if id, err := contentid.Parse(text); err == nil {
+			multihashes = append(multihashes, id.Hash())
 		}
-		multihashes[i] = id.Hash()
 	}
-	return multihashes, nil
+	return multihashes
 }

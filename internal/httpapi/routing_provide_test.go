@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -68,11 +69,68 @@ func TestProvideCallAnnouncesContentAndTheAddressRecordOnce(t *testing.T) {
 	}
 }
 
-func TestProvideCallFailsIfARecordIsUnconfirmed(t *testing.T) {
-	response := putProvideCall((&mockPeer{}).newHandler(), signProvideCall(testKey, newProvidePayload(0, testCID)))
-	if response.Code != http.StatusServiceUnavailable || !strings.Contains(response.Body.String(), "1 of 2") {
-		t.Errorf("got %d %s, expected 503 for 1 of 2 records", response.Code, response.Body)
+func decodeProvideResult(t *testing.T, response *httptest.ResponseRecorder) provideCallResult {
+	t.Helper()
+	var body provideCallResponse
+	if err := json.Unmarshal(response.Body.Bytes(), &body); err != nil || response.Code != http.StatusOK || len(body.ProvideResults) != 1 {
+		t.Errorf("got %d %s, expected 200 with one result", response.Code, response.Body)
+		return provideCallResult{}
 	}
+	return body.ProvideResults[0]
+}
+
+func TestProvideCallReportsAnUnconfirmedRecordWithoutFailing(t *testing.T) {
+	result := decodeProvideResult(t, putProvideCall((&mockPeer{}).newHandler(), signProvideCall(testKey, newProvidePayload(0, testCID))))
+	if result.UnconfirmedCount != 1 || result.AdvisoryTTL != 0 {
+		t.Errorf("got %+v, expected 1 unconfirmed record and no lifetime", result)
+	}
+}
+
+func TestProvideCallSkipsInvalidKeys(t *testing.T) {
+	peer := &storingPeer{}
+	payload := strings.Replace(newProvidePayload(0, testCID), `"Keys":[`, `"Keys":["bafkqaaa","nonsense",`, 1)
+	result := decodeProvideResult(t, putProvideCall(NewPeerServer(peer, peer.newConfig(config.RoleClient)).Handler, signProvideCall(testKey, payload)))
+	if result.InvalidCount != 2 || result.UnconfirmedCount != 0 || peer.multihashCount != 2 {
+		t.Errorf("got %+v after %d announces, expected 2 invalid keys, and the valid one and the address record announced", result, peer.multihashCount)
+	}
+}
+
+// congestedPeer has a full queue at first, and then confirms nothing until release is closed.
+type congestedPeer struct {
+	storingPeer
+	refusalCount int
+	queued       sync.WaitGroup
+	release      chan struct{}
+}
+
+func (p *congestedPeer) StartProvide(ctx context.Context, multihashes [][]byte) (func() ([]announce.Result, error), error) {
+	if p.refusalCount--; p.refusalCount >= 0 {
+		return func() ([]announce.Result, error) { return nil, announce.ErrQueueFull }, nil
+	}
+	wait, err := p.storingPeer.StartProvide(ctx, multihashes)
+	p.queued.Done()
+	return func() ([]announce.Result, error) {
+		<-p.release
+		return wait()
+	}, err
+}
+
+func TestProvideCallsWaitInsteadOfBeingRefused(t *testing.T) {
+	const callCount = 3 * maxUnverifiedCallCount
+	peer := &congestedPeer{refusalCount: callCount / 2, release: make(chan struct{})}
+	handler, call := NewPeerServer(peer, peer.newConfig(config.RoleClient)).Handler, signProvideCall(testKey, newProvidePayload(0, testCID))
+	var calls sync.WaitGroup
+	peer.queued.Add(callCount)
+	for range callCount {
+		calls.Go(func() {
+			if decodeProvideResult(t, putProvideCall(handler, call)).AdvisoryTTL == 0 {
+				peer.queued.Done() // the test has failed, and must not wait for this call
+			}
+		})
+	}
+	peer.queued.Wait()
+	close(peer.release)
+	calls.Wait()
 }
 
 func TestRefusedProvideCallChangesNothing(t *testing.T) {
@@ -87,7 +145,6 @@ func TestRefusedProvideCallChangesNothing(t *testing.T) {
 		"long signature":   {strings.Replace(valid, `"m`, `"z`+strings.Repeat("2", 900_000), 1), 403},
 		"old timestamp":    {signProvideCall(testKey, newProvidePayload(time.Hour, testCID)), 403},
 		"future timestamp": {signProvideCall(testKey, newProvidePayload(-time.Hour, testCID)), 403},
-		"invalid CID":      {signProvideCall(testKey, newProvidePayload(0, "nonsense")), 422},
 		"another schema":   {strings.Replace(valid, `"bitswap"`, `"peer"`, 1), 422},
 		"no record":        {"{}", 422},
 		"invalid payload":  {signProvideCall(testKey, "[]"), 400},

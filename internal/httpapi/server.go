@@ -82,11 +82,13 @@ type api struct {
 	// hasAddressRecord is set once a provide call has stored the address record.
 	hasAddressRecord atomic.Bool
 	provideOrder     provideOrder
+	// unverifiedCalls has an element for each provide call whose body is being read.
+	unverifiedCalls chan struct{}
 }
 
 // NewPeerServer returns the HTTP server of a server or a client.
 func NewPeerServer(p Peer, config Config) *http.Server {
-	a := &api{config: config, process: p, peer: p}
+	a := &api{config: config, process: p, peer: p, unverifiedCalls: make(chan struct{}, maxUnverifiedCallCount)}
 	if err := a.provideOrder.load(config.ProvideCallState); err != nil {
 		config.Logger.Warn("ignoring the saved Timestamp of the latest provide call", "error", err)
 	}

@@ -114,6 +114,14 @@ type kuboNode struct {
 }
 
 func startKubo(network *testNetwork, version keyspace.Version) *kuboNode {
+	network.t.Helper()
+	k := initKubo(network, version)
+	k.startDaemon()
+	return k
+}
+
+// initKubo creates the repository and starts its router.
+func initKubo(network *testNetwork, version keyspace.Version) *kuboNode {
 	t := network.t
 	t.Helper()
 	k := &kuboNode{t: t, repository: t.TempDir()}
@@ -124,8 +132,12 @@ func startKubo(network *testNetwork, version keyspace.Version) *kuboNode {
 	k.run("config", "--json", "Routing", fmt.Sprintf(kuboRouting, k.router.API))
 	k.run("config", "--json", "HTTPRetrieval.Enabled", "false")
 	k.run("config", "AutoNAT.ServiceMode", "disabled")
-	startDaemon(t, regexp.MustCompile("Daemon is ready"), k.getCommand("daemon")...)
 	return k
+}
+
+func (k *kuboNode) startDaemon() {
+	k.t.Helper()
+	startDaemon(k.t, regexp.MustCompile("Daemon is ready"), k.getCommand("daemon")...)
 }
 
 func (k *kuboNode) getCommand(arguments ...string) []string {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -64,6 +65,31 @@ func TestKuboFetchesAFileThroughWayfern(t *testing.T) {
 	requireNoError(t, err)
 	if count, err := client.Withdraw(newCommandContext(t), []string{id}); err != nil || count != 0 {
 		t.Errorf("Withdraw = %d, %v, expected that the file was withdrawn already", count, err)
+	}
+}
+
+// Kubo ends its run at the first call that fails. Here one key is an empty inline
+// file, and more calls run at once than a peer reads bodies.
+func TestKuboReprovidesEveryUsableKey(t *testing.T) {
+	prepareClients(t)
+	const fileCount = 900
+	network := startNetwork(t, "--servers 8 --clients 0 --coordinators 1 --upgraded 1 --hold")
+	provider, directory := initKubo(network, newVersion), t.TempDir()
+	for index := range fileCount {
+		requireNoError(t, os.WriteFile(filepath.Join(directory, fmt.Sprint(index)), fmt.Appendf(nil, "%0100d", index), 0o600))
+	}
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "empty"), nil, 0o600))
+	root := provider.run("add", "--offline", "--recursive", "--quieter", "--inline", "--cid-version", "1", directory)
+	provider.run("config", "Provide.Strategy", "pinned")
+	routing := strings.Replace(fmt.Sprintf(kuboRouting, provider.router.API), `"Endpoint"`, `"MaxProvideBatchSize": 3, "MaxProvideConcurrency": 200, "Endpoint"`, 1)
+	provider.run("config", "--json", "Routing", routing)
+	provider.startDaemon()
+	provider.run("routing", "reprovide")
+	client, err := httpapi.NewClient(provider.router.API)
+	requireNoError(t, err)
+	usable := slices.DeleteFunc(strings.Fields(provider.run("refs", root)), func(id string) bool { return id == "bafkqaaa" })
+	if count, err := client.Withdraw(newCommandContext(t), usable); err != nil || count != fileCount {
+		t.Errorf("the catalog had %d of the files, with error %v, expected %d", count, err, fileCount)
 	}
 }
 
