@@ -14,6 +14,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/policy"
+	relaying "github.com/wayfern/wayfern/internal/relay"
 	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -42,7 +43,9 @@ type Status struct {
 
 // Coordinator is one member of the committee. It implements host.Handler.
 type Coordinator struct {
-	host     host.Host
+	host host.Host
+	// relays is host, which routes calls around broken links.
+	relays   *relaying.Host
 	network  *config.Network
 	key      identity.Key
 	governor policy.Governor
@@ -67,7 +70,9 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 	if config.Network == nil || config.Storage == nil {
 		return nil, errors.New("a coordinator needs Config.Network and Config.Storage")
 	}
-	c := &Coordinator{host: h, network: config.Network, key: config.Key, governor: config.Governor, logger: config.Logger}
+	relays := relaying.NewHost(h, config.Network, config.Key.ID())
+	c := &Coordinator{host: relays, relays: relays, network: config.Network, key: config.Key, governor: config.Governor, logger: config.Logger}
+	relays.Topology = (*topology)(c)
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)
 	}
@@ -116,6 +121,9 @@ func (c *Coordinator) GetStatus() Status {
 func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, reply func(wire.Message)) {
 	if wire.IsAuthenticated(request) && caller.ID == (identity.PeerID{}) {
 		reply(wire.NewFailure(wire.FailureForbidden, "%T needs an authenticated caller", request))
+		return
+	}
+	if c.relays.ServeRequest(caller, request, reply) {
 		return
 	}
 	switch request := request.(type) {

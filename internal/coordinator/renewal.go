@@ -1,12 +1,10 @@
 package coordinator
 
 import (
-	"errors"
 	"net/netip"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/census"
-	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/roster"
@@ -87,21 +85,6 @@ func getListedEndpoint(id identity.PeerID, request *wire.Renew) identity.Endpoin
 // isListedAs reports whether request needs no change of server, which may be nil.
 func isListedAs(server *roster.Server, endpoint identity.Endpoint, request *wire.Renew) bool {
 	return server.IsListedWith(request.Disk.Incarnation) && server.GetEndpoint() == endpoint
-}
-
-// dialBack tells done whether the server answers at its address. A member that
-// nobody can reach would count against every quorum of its keys. A second query
-// follows after half of the timeout, so that one lost call refuses no server.
-func (c *Coordinator) dialBack(endpoint identity.Endpoint, request *wire.Renew, done func(isReachable bool)) {
-	query, timeout := wire.NewHealthQuery(request.Disk.Keyspace, endpoint.ID.Position()), c.network.RenewInterval*3/4
-	var cancelFirst, cancelSecond func()
-	finish := func(_ wire.Message, err error) {
-		cancelFirst()
-		cancelSecond()
-		done(!errors.Is(err, host.ErrTimeout))
-	}
-	cancelFirst = c.host.Call(endpoint, query, timeout, finish)
-	cancelSecond = c.host.AfterFunc(timeout/2, func() { cancelSecond = c.host.Call(endpoint, query, timeout/2, finish) })
 }
 
 // renew grants a lease, after listing the server if needed. isReachable means

@@ -21,6 +21,7 @@ const (
 	laneBackground
 	// The other lanes serve requests.
 	laneMembership
+	laneRelay
 	laneRead
 	laneWrite
 	laneBulkWrite
@@ -57,10 +58,12 @@ func getLaneLimits(coreCount int) [laneCount]laneLimits {
 		laneBackground: {weight: 1, workerCount: max(4, coreCount/2)},
 		// A leader holds each renewal for a round of consensus, and a join for an epoch.
 		laneMembership: {4, 8, 64, 4096, 500 * time.Millisecond, 1 << 16},
-		laneRead:       {4, max(8, 2*coreCount), 64, 256, 100 * time.Millisecond, 1 << 14},
-		laneWrite:      {2, 32, 16, 256, 500 * time.Millisecond, 4096},
-		laneBulkWrite:  {1, max(2, coreCount/2), 1, 32, time.Second, 4096},
-		laneReconcile:  {1, max(4, coreCount/2), 2, 64, time.Second, 4096},
+		// A relay holds each request until its target has answered.
+		laneRelay:     {2, max(2, coreCount/2), 64, 256, 100 * time.Millisecond, 1 << 14},
+		laneRead:      {4, max(8, 2*coreCount), 64, 256, 100 * time.Millisecond, 1 << 14},
+		laneWrite:     {2, 32, 16, 256, 500 * time.Millisecond, 4096},
+		laneBulkWrite: {1, max(2, coreCount/2), 1, 32, time.Second, 4096},
+		laneReconcile: {1, max(4, coreCount/2), 2, 64, time.Second, 4096},
 	}
 }
 
@@ -70,6 +73,8 @@ func getRequestLane(request wire.Message, size int) laneID {
 		return laneControl
 	case class == wire.ClassMembership:
 		return laneMembership
+	case class == wire.ClassRelay:
+		return laneRelay
 	case class == wire.ClassReconcile:
 		return laneReconcile
 	case class == wire.ClassRead:
@@ -85,7 +90,7 @@ func getReplyLane(request wire.Message) laneID {
 	switch wire.GetClass(request) {
 	case wire.ClassConsensus, wire.ClassMembership:
 		return laneControl
-	case wire.ClassRead:
+	case wire.ClassRead, wire.ClassRelay:
 		return laneLocal
 	default:
 		return laneBackground

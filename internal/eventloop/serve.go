@@ -80,7 +80,7 @@ func (l *Loop) admitRequest(request transport.Request, id laneID) {
 		admitted.sendReply(wire.NewFailure(wire.FailureInvalid, "decode request: %v", err))
 	case wire.IsAuthenticated(admitted.message) && !request.Authenticated:
 		admitted.sendReply(wire.NewFailure(wire.FailureForbidden, "request %T needs an authenticated call", admitted.message))
-	case wire.IsAuthenticated(admitted.message) && !request.IsAddressValidated && !wire.IsReplayable(admitted.message):
+	case wire.NeedsValidatedAddress(admitted.message) && !request.IsAddressValidated:
 		admitted.sendReply(wire.NewFailure(wire.FailureForbidden, "request %T needs a validated address", admitted.message))
 	default:
 		admitted.Payload = nil
@@ -117,7 +117,7 @@ func (r *inboundRequest) dispatch(handler host.Handler, now time.Duration) {
 		_ = r.Reply(expiryRefusal) // the size is valid
 		return
 	}
-	caller := host.Caller{Address: r.From.Address}
+	caller := host.Caller{Address: r.From.Address, IsRelayed: r.IsRelayed}
 	if wire.IsAuthenticated(r.message) {
 		caller.ID = r.From.ID
 	}

@@ -30,7 +30,7 @@ type Host interface {
 	// Call sends request and runs done exactly once, unless cancel is called
 	// first. A *wire.Failure reply arrives as the error. The request must not
 	// change afterwards. It reaches the handler once, or again if the server
-	// restarts during the call, so every request is idempotent.
+	// restarts during the call or it is also relayed, so every request is idempotent.
 	Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func())
 	// Offload runs work, which may block and must not touch the state machines,
 	// concurrently with callbacks and with other work. Then it runs done.
@@ -38,6 +38,7 @@ type Host interface {
 	// SetPriority sets whether the three methods above behave as Prioritize
 	// describes. A callback must restore the previous value.
 	SetPriority(hasPriority bool) (previous bool)
+	Sealer
 }
 
 // Caller is the origin of a request.
@@ -45,6 +46,8 @@ type Caller struct {
 	// ID is proven if wire.IsAuthenticated(request), and zero otherwise.
 	ID      identity.PeerID
 	Address netip.AddrPort
+	// IsRelayed means that a relay carried the request, and attests Address.
+	IsRelayed bool
 }
 
 // Handler serves requests as a callback of the host.

@@ -21,6 +21,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/relay"
 	"github.com/wayfern/wayfern/internal/transport"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -72,7 +73,9 @@ func (p *process) open(network *config.Network, settings config.Peer, directory 
 	if p.loop, err = eventloop.Open(loopConfig); err != nil {
 		return fmt.Errorf("open the UDP socket: %w", err)
 	}
-	p.loop.Post(func() { p.coordinators = membership.NewClient(p.loop, network.Coordinators) })
+	p.loop.Post(func() {
+		p.coordinators = membership.NewClient(relay.NewHost(p.loop, network, loopConfig.Key.ID()), network.Coordinators)
+	})
 	p.registry = prometheus.NewRegistry()
 	p.registry.MustRegister(transportCollector{p}, callCollector{p.calls})
 	return nil

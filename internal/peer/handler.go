@@ -13,7 +13,10 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		send(wire.NewFailure(wire.FailureUnsupported, "this peer is a client"))
 		return
 	}
-	if caller.Address != p.config.Address {
+	if p.relays.ServeRequest(caller, request, send) {
+		return
+	}
+	if caller.Address != p.config.Address && !caller.IsRelayed {
 		p.coordinators.RecordRequest()
 	}
 	switch request := request.(type) {

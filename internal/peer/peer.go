@@ -14,6 +14,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/relay"
 	"github.com/wayfern/wayfern/internal/replication"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/store"
@@ -27,6 +28,7 @@ type Peer struct {
 	Finder *lookup.Finder
 
 	config   Config
+	relays   *relay.Host
 	provider *announce.Provider
 	saver    *store.Saver
 	// holders, coordinators, counter and delegate are nil on a client.
@@ -49,14 +51,17 @@ func New(h host.Host, config Config) (*Peer, error) {
 		config.Logger.Warn("ignoring the saved policy and contacts", "error", err)
 		saved = savedState{}
 	}
+	relays := relay.NewHost(h, config.Network, config.Key.ID())
+	h = relays
 	directory, client := membership.NewDirectory(config.Network), membership.NewClient(h, config.Network.Coordinators)
 	directory.AddPolicy(saved.policy)
 	self := identity.Contact{Endpoint: identity.Endpoint{ID: config.Key.ID(), Address: config.Address}}
 	for _, scheme := range config.Software.Schemes {
 		self.Versions |= keyspace.NewVersions(scheme.Version())
 	}
-	p := &Peer{config: config}
+	p := &Peer{relays: relays, config: config}
 	p.Router = routing.NewRouter(routing.Config{Host: h, Network: config.Network, Directory: directory, Client: client, Self: self, SavedContacts: saved.contacts})
+	relays.Topology = p.Router
 	p.Finder = &lookup.Finder{Router: p.Router, Schemes: config.Software.Schemes}
 	p.saver = store.NewSaver(h.Offload, config.State, p.encodeState)
 	p.Router.OnRefresh = p.saveState

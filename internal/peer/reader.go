@@ -6,6 +6,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/relay"
 	"github.com/wayfern/wayfern/internal/routing"
 )
 
@@ -18,10 +19,13 @@ func (p *Peer) NewFinderFactory() func(host.Host, identity.PeerID) *lookup.Finde
 	return func(h host.Host, id identity.PeerID) *lookup.Finder {
 		directory := membership.NewDirectory(network)
 		directory.AddPolicy(policy)
-		return &lookup.Finder{Schemes: schemes, Router: routing.NewRouter(routing.Config{
-			Host: h, Network: network, Directory: directory, Client: membership.NewClient(h, network.Coordinators),
+		relays := relay.NewHost(h, network, id)
+		router := routing.NewRouter(routing.Config{
+			Host: relays, Network: network, Directory: directory, Client: membership.NewClient(relays, network.Coordinators),
 			Self: identity.Contact{Endpoint: identity.Endpoint{ID: id}, Versions: versions}, SavedContacts: contacts[:min(len(contacts), maxSavedContactCount)],
-		})}
+		})
+		relays.Topology = router
+		return &lookup.Finder{Schemes: schemes, Router: router}
 	}
 }
 

@@ -46,7 +46,9 @@ type addressToken [8]byte
 // packetHeader is the associated data of a packet, and determines its nonce.
 type packetHeader struct {
 	packetType byte
-	call       callID
+	// isSealed adds sealedBit to the encoded type.
+	isSealed bool
+	call     callID
 	// counter numbers the request packets of a call, or the response packets
 	// of a session instance.
 	counter uint32
@@ -63,7 +65,11 @@ func (h *packetHeader) getSize() int {
 }
 
 func (h *packetHeader) appendTo(buffer []byte) []byte {
-	buffer = append(append(buffer, h.packetType), h.call[:]...)
+	first := h.packetType
+	if h.isSealed {
+		first |= sealedBit
+	}
+	buffer = append(append(buffer, first), h.call[:]...)
 	if h.isRequest() {
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(h.counter))
 	} else {
@@ -79,8 +85,10 @@ func (h *packetHeader) appendTo(buffer []byte) []byte {
 }
 
 // parseHeader reports whether packet has a known type and room for a tag.
-func parseHeader(packet []byte) (h packetHeader, isValid bool) {
-	if h.packetType = packet[0]; h.packetType&^3 != shortRequestType || len(packet) < h.getSize()+tagSize {
+func parseHeader(packet []byte) (packetHeader, bool) { return parseHeaderAs(packet, packet[0]) }
+
+func parseHeaderAs(packet []byte, packetType byte) (h packetHeader, isValid bool) {
+	if h.packetType = packetType; h.packetType&^3 != shortRequestType || len(packet) < h.getSize()+tagSize {
 		return h, false
 	}
 	rest := packet[1+copy(h.call[:], packet[1:]) : h.getSize()]

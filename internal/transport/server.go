@@ -10,6 +10,7 @@ import (
 
 	"github.com/cloudflare/circl/dh/x25519"
 
+	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
@@ -122,32 +123,46 @@ func (s *server) selectQueue(usual *handshakeQueue, from netip.AddrPort) *handsh
 // handleHandshakePacket is handlePacket with key agreement and proof verification.
 func (s *server) handleHandshakePacket(packet []byte, from netip.AddrPort) bool {
 	header, _ := parseHeader(packet) // handlePacket has checked it
-	id, now := sessionID(header.call[:]), time.Now()
+	request, now := &inboundPacket{from: from, size: len(packet)}, time.Now()
+	session := s.openHandshake(&header, packet, &request.requestBody, now)
+	if session == nil {
+		return false
+	}
+	request.key, request.expectedToken = callKey{session, header.call.getSequence()}, session.computeToken(from)
+	if request.hasUnverifiedProof() && !s.acceptProof(session, request.proof) {
+		return false
+	}
+	return s.handleRequest(request, now)
+}
+
+// openHandshake decrypts a request into body and returns its session, which it
+// creates if needed. It returns nil if the request is not authentic.
+func (s *server) openHandshake(header *packetHeader, packet []byte, body codec.Value, now time.Time) *inboundSession {
+	id := sessionID(header.call[:])
 	session := s.getSession(id, now)
 	isNew := session == nil
 	if isNew {
 		context := sessionContext{s.network, s.id, header.ephemeral}
 		session = newInboundSession(id, header.ephemeral)
-		if context.deriveKey(&session.key, &s.privateKey, &header.ephemeral) != nil {
-			return false
+		if id != context.computeID() || context.deriveKey(&session.key, &s.privateKey, &header.ephemeral) != nil {
+			return nil
 		}
 	}
-	request := openRequest(session, &header, packet, from)
-	if request == nil {
-		return false
+	switch {
+	case !openPacket(session.key.getAEAD(), header, packet, body):
+		return nil
+	case isNew:
+		return s.addSession(session, now)
 	}
-	if isNew {
-		session = s.addSession(session, now)
-		request.key.session, request.expectedToken = session, session.computeToken(from)
+	return session
+}
+
+// acceptProof reports whether session has a caller, or proof gives it one.
+func (s *server) acceptProof(session *inboundSession, proof *identityProof) bool {
+	if session.caller.Load() == nil && proof.id.Verify(newProofPreimage(s.network, &session.ephemeral), proof.signature) {
+		session.caller.CompareAndSwap(nil, new(proof.id))
 	}
-	if request.hasUnverifiedProof() {
-		caller := request.proof.id
-		if !caller.Verify(newProofPreimage(s.network, &session.ephemeral), request.proof.signature) {
-			return false
-		}
-		session.caller.CompareAndSwap(nil, &caller)
-	}
-	return s.handleRequest(request, now)
+	return session.caller.Load() != nil
 }
 
 func (s *server) getSession(id sessionID, now time.Time) *inboundSession {

@@ -78,6 +78,8 @@ type outboundSession struct {
 	responseTime time.Time
 	// token is the latest from the server, or zero.
 	token addressToken
+	// sealedToken is the latest from a sealed reply, or zero.
+	sealedToken addressToken
 	// isProven reports that the server instance that issued token has accepted a proof.
 	isProven bool
 

@@ -62,6 +62,8 @@ type CallOptions struct {
 	// Replayable saves that round trip for an idempotent authenticated call. The
 	// handler may then get a spoofed address, and a replay after a restart.
 	Replayable bool
+	// ValidatesAddress makes an anonymous call obtain an address token first.
+	ValidatesAddress bool
 	// ExpectedRoundTrip, if not zero, times the first retransmission to a
 	// server that has not been measured.
 	ExpectedRoundTrip time.Duration
@@ -81,6 +83,8 @@ type Request struct {
 	Authenticated bool
 	// IsAddressValidated reports that the caller receives packets at From.Address.
 	IsAddressValidated bool
+	// IsRelayed marks a request from ServeSealed.
+	IsRelayed bool
 	// IsLocal marks a result of NewLocalRequest.
 	IsLocal bool
 	// Timeout is how much longer the caller waited when it sent the request.

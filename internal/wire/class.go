@@ -19,6 +19,8 @@ const (
 	ClassMembership
 	// ClassConsensus is the traffic between coordinators.
 	ClassConsensus
+	// ClassRelay is sealed requests, and the tests of links.
+	ClassRelay
 )
 
 // GetClass depends only on the type of request, which may be a nil pointer.
@@ -32,6 +34,8 @@ func GetClass(request Message) Class {
 		return ClassMembership
 	case *Consensus:
 		return ClassConsensus
+	case *Relay, *Relayed, *Ping, *DialBack:
+		return ClassRelay
 	}
 	return ClassRead
 }
@@ -39,7 +43,10 @@ func GetClass(request Message) Class {
 // IsReplayable reports whether an authenticated request may run in a first
 // flight, which saves a round trip. Its handler must not trust the caller's
 // address, and a second run at any later time must be harmless.
-func IsReplayable(request Message) bool { return GetClass(request) == ClassWrite }
+func IsReplayable(request Message) bool {
+	_, isRelayed := request.(*Relayed)
+	return isRelayed || GetClass(request) == ClassWrite
+}
 
 // PeekType returns a nil pointer of the type of an encoded message, or nil if
 // the type is unknown. It lets a server refuse a request without decoding it.

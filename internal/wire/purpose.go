@@ -20,6 +20,7 @@ const (
 	PurposeHandoff   Purpose = "handoff"
 	PurposeControl   Purpose = "control"
 	PurposeConsensus Purpose = "consensus"
+	PurposeRelay     Purpose = "relay"
 )
 
 // GetPurpose returns the purpose that the sender has set in request, or else
@@ -50,6 +51,8 @@ func GetPurpose(request Message) Purpose {
 		return PurposeAnnounce
 	case ClassReconcile:
 		return PurposeCatchUp
+	case ClassRelay:
+		return PurposeRelay
 	case ClassConsensus:
 		return PurposeConsensus
 	default:

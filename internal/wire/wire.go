@@ -50,6 +50,11 @@ var messageTypes = [...]Message{
 	30: (*Execute)(nil),
 	31: (*Redirect)(nil),
 	32: (*Consensus)(nil),
+	60: (*Relay)(nil),
+	61: (*Relayed)(nil),
+	62: (*RelayReply)(nil),
+	63: (*Ping)(nil),
+	64: (*DialBack)(nil),
 }
 
 var typeNumbers = func() map[reflect.Type]int {
@@ -93,7 +98,7 @@ func (e *envelope) Code(c *codec.Codec) {
 // protection. All other requests are anonymous reads.
 func IsAuthenticated(request Message) bool {
 	switch request.(type) {
-	case *Query, *DelegatedRead, *GetSeeds, *GetStatus:
+	case *Query, *DelegatedRead, *GetSeeds, *GetStatus, *Relay, *Ping:
 		return false
 	}
 	return true

@@ -105,7 +105,7 @@ func (h *linkedHost) serve(from *worldNode, request transport.Request) {
 		return
 	}
 	message, hasReplied := decodeMessage(request.Payload), false
-	h.handler.HandleRequest(host.Caller{ID: request.From.ID, Address: request.From.Address}, message, func(reply wire.Message) {
+	h.handler.HandleRequest(host.Caller{ID: request.From.ID, Address: request.From.Address, IsRelayed: request.IsRelayed}, message, func(reply wire.Message) {
 		if hasReplied {
 			panic(fmt.Sprintf("%s replied twice to %T", h.node.Name, message))
 		}

@@ -37,8 +37,10 @@ func TestTraceListsEveryRequestAndExplainsTheOutcome(t *testing.T) {
 	// One replica is down, and one has lost its lease.
 	replicas := n.getReplicas(oldVersion, absent)
 	crash(replicas[0])
+	isRelayed := false
+	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) { _, isRelayed = message.(*wire.Relay) }
 	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
-		isCut := from == replicas[1].Endpoint && slices.Contains(n.Config.Coordinators, to)
+		isCut := from == replicas[1].Endpoint && (isRelayed || slices.Contains(n.Config.Coordinators, to))
 		return time.Millisecond, !isCut
 	}
 	n.Run(n.Config.MembershipLease)

@@ -49,7 +49,7 @@ func TestCallCopiesMessagesAndAuthenticates(t *testing.T) {
 		t.Fatalf("reply is %v, error %v, expected a copy of the request", reply, err)
 	}
 	_, err := runCall(t, client, server.Endpoint(), &wire.GetStatus{})
-	if expected := []host.Caller{host.Caller(client.Endpoint()), {Address: client.Endpoint().Address}}; err != nil || !slices.Equal(handler.callers, expected) {
+	if expected := []host.Caller{(host.Caller{ID: client.Endpoint().ID, Address: client.Endpoint().Address}), {Address: client.Endpoint().Address}}; err != nil || !slices.Equal(handler.callers, expected) {
 		t.Fatalf("callers are %v, error %v, expected %v", handler.callers, err, expected)
 	}
 	reply, err := runCall(t, server, client.Endpoint(), request)

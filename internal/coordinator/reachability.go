@@ -1,0 +1,74 @@
+package coordinator
+
+import (
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	relaying "github.com/wayfern/wayfern/internal/relay"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// dialerCount is the other peers that dial a server which does not answer the coordinator.
+const dialerCount = 3
+
+// dialBack tells done whether the server answers a direct call at its address. A
+// member that nobody can reach would count against every quorum of its keys. One
+// lost call or one broken link must refuse no server, so after a quarter of the
+// timeout other members dial too, and after half of it a second query follows.
+func (c *Coordinator) dialBack(endpoint identity.Endpoint, request *wire.Renew, done func(isReachable bool)) {
+	query, timeout, direct := wire.NewHealthQuery(request.Disk.Keyspace, endpoint.ID.Position()), c.network.RenewInterval*3/4, c.relays.Host
+	var cancels []func()
+	finish := func(_ wire.Message, err error) {
+		for _, cancel := range cancels {
+			cancel()
+		}
+		done(!errors.Is(err, host.ErrTimeout))
+	}
+	askDialers := func() {
+		for _, dialer := range c.selectDialers(endpoint.ID) {
+			cancels = append(cancels, host.Call(direct, dialer, &wire.DialBack{Target: endpoint, Query: *query}, timeout, func(_ *wire.Empty, err error) {
+				if err == nil {
+					finish(nil, nil)
+				}
+			}))
+		}
+	}
+	cancels = append(cancels, direct.Call(endpoint, query, timeout, finish), direct.AfterFunc(timeout/4, askDialers),
+		direct.AfterFunc(timeout/2, func() { cancels = append(cancels, direct.Call(endpoint, query, timeout/2, finish)) }))
+}
+
+// selectDialers returns random members, or other coordinators while there are too few.
+func (c *Coordinator) selectDialers(target identity.PeerID) []identity.Endpoint {
+	members := c.roster.GetMembership(keyspace.BaseVersion).SampleMembers(c.host.Random(), dialerCount+1)
+	dialers := slices.DeleteFunc(slices.Concat(members, c.network.Coordinators), func(dialer identity.Endpoint) bool {
+		return dialer.ID == target || dialer.ID == c.network.Coordinators[c.index].ID
+	})
+	return dialers[:min(len(dialers), dialerCount)]
+}
+
+// topology implements relay.Topology with the roster.
+type topology Coordinator
+
+func (t *topology) FindListed(id identity.PeerID) (identity.Endpoint, bool) {
+	if server := t.roster.GetMembership(keyspace.BaseVersion).FindServer(id); server.IsMember() {
+		return server.GetEndpoint(), true
+	}
+	return identity.Endpoint{}, false
+}
+
+// ListRelays ranks members behind the other coordinators, which have sessions with each other.
+func (t *topology) ListRelays(_ identity.Endpoint, _ bool, random *rand.Rand) (candidates []relaying.Candidate) {
+	for _, member := range t.roster.GetMembership(keyspace.BaseVersion).SampleMembers(random, dialerCount) {
+		candidates = append(candidates, relaying.Candidate{Endpoint: member, Cost: t.network.RenewInterval / 4})
+	}
+	return candidates
+}
+
+func (t *topology) GetSilenceDelay(identity.Endpoint) time.Duration {
+	return t.network.RenewInterval / 8
+}

@@ -1,0 +1,38 @@
+package eventloop
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// Seal implements host.Host.
+func (l *Loop) Seal(to identity.Endpoint, request wire.Message, timeout time.Duration) ([]byte, func([]byte) (wire.Message, error), error) {
+	sealed, open, err := l.outbound.Seal(to, wire.Encode(request), NewCallOptions(request, timeout))
+	return sealed, func(sealedReply []byte) (wire.Message, error) {
+		switch payload, err := open(slices.Clone(sealedReply)); {
+		case errors.Is(err, transport.ErrSealAgain):
+			return nil, host.ErrSealAgain
+		case err != nil:
+			return nil, host.ErrNotAuthentic
+		default:
+			return DecodeReply(payload, nil)
+		}
+	}, err
+}
+
+// ServeSealed implements host.Host. The request enters the lane of its own class.
+func (l *Loop) ServeSealed(origin netip.AddrPort, sealed []byte, reply func([]byte)) {
+	id := l.applyPriority(laneRelay)
+	l.Offload(func() {
+		l.inbound.ServeSealed(origin, slices.Clone(sealed), func(sealedReply []byte) {
+			l.enqueueCallback(id, func() { reply(sealedReply) }, false)
+		})
+	}, func() {})
+}

@@ -1,0 +1,55 @@
+package relay
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/flow"
+)
+
+// An answered call earns 1. An attempt through a new relay costs attemptCost, and
+// successCost if it is answered. So attempts add at most half to the answered
+// calls, and a sixth where silence means overload or dead servers.
+const (
+	attemptCost = 6
+	successCost = 2
+	// idleAttemptCount is the attempts that an idle peer can make at once.
+	idleAttemptCount = 6
+)
+
+// budget limits the attempts through new relays. Calls on a remembered route are free.
+type budget struct {
+	flow.Budget
+	// The calls answered in this period and the previous one raise Burst, since
+	// the calls of a burst become overdue together.
+	period, periodEnd    time.Duration
+	count, previousCount int
+}
+
+// newBudget returns a budget that also earns attemptCount attempts in each period.
+func newBudget(period time.Duration, attemptCount int) budget {
+	return budget{Budget: flow.Budget{Share: 1, Rate: float64(attemptCount*attemptCost) / period.Seconds()}, period: period}
+}
+
+func (b *budget) advancePeriod(now time.Duration) {
+	if now < b.periodEnd {
+		return
+	}
+	if b.previousCount = b.count; now >= b.periodEnd+b.period {
+		b.previousCount = 0
+	}
+	b.count, b.periodEnd = 0, now+b.period
+}
+
+func (b *budget) recordAnswer(now time.Duration) {
+	b.advancePeriod(now)
+	b.count++
+	b.Earn(1)
+}
+
+func (b *budget) tryAttempt(now time.Duration) bool {
+	b.advancePeriod(now)
+	b.Burst = float64(idleAttemptCount*attemptCost + b.count + b.previousCount)
+	return b.TrySpend(attemptCost, now)
+}
+
+func (b *budget) recordSuccess() { b.Earn(attemptCost - successCost) }

@@ -1,0 +1,223 @@
+package relay
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// maxRelayCount is the relays that one call tries. With 15% of the links
+	// broken, each fails in 15% to 28% of the cases.
+	maxRelayCount = 4
+	// handlingDivisor gives the share of a timeout that a handler may take before its route is tested.
+	handlingDivisor = 6
+)
+
+// call is one request, on one or more paths. A request that is small and answered
+// at once is itself sent on new paths. Any other waits for such a call, a Ping, to
+// find a path, so that a slow or dead server is not sent a large request again.
+type call struct {
+	*Host
+	// inner has the call's priority.
+	inner    host.Host
+	to       identity.Endpoint
+	request  wire.Message
+	deadline time.Duration
+	// done is nil once the call has ended.
+	done func(wire.Message, error)
+	// paths has the relays on which the request was sent, and direct.
+	paths       []identity.Endpoint
+	cancels     []func()
+	cancelTimer func()
+	// newRelayCount counts the paths that the budget has paid for.
+	newRelayCount int
+
+	firstPath   [1]identity.Endpoint
+	firstCancel [1]func()
+}
+
+// isAnswer reports whether the result err of a call came from its target.
+func isAnswer(err error) bool {
+	_, isFailure := errors.AsType[*wire.Failure](err)
+	return err == nil || isFailure
+}
+
+func isPrompt(request wire.Message) bool {
+	switch request.(type) {
+	case *wire.Query, *wire.Ping:
+		return true
+	}
+	return false
+}
+
+// Call implements host.Host. A request that is sent on two paths may reach the handler twice.
+func (h *Host) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+	if to.ID == h.self {
+		return h.Host.Call(to, request, timeout, done)
+	}
+	return h.startCall(h.selectHost(request), to, request, timeout, done).cancel
+}
+
+func (h *Host) startCall(inner host.Host, to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) *call {
+	c := &call{Host: h, inner: inner, to: to, request: request, deadline: h.Uptime() + timeout, done: done, cancelTimer: func() {}}
+	c.paths, c.cancels = c.firstPath[:0], c.firstCancel[:0]
+	relay := h.getRelay(to)
+	if relay != direct { // a direct call reports its own timeout
+		h.recheckLink(to)
+		c.cancels = append(c.cancels, inner.AfterFunc(timeout, func() {
+			c.handleTimeout(fmt.Errorf("%w: %s has not answered through the relay %s within %s", host.ErrTimeout, to.Address, relay.Address, timeout))
+		}))
+	}
+	c.send(relay, timeout, false)
+	return c
+}
+
+func (c *call) cancel() {
+	c.done = nil
+	c.cancelTimer()
+	for _, cancel := range c.cancels {
+		cancel()
+	}
+}
+
+func (c *call) finish(reply wire.Message, err error) {
+	if done := c.done; done != nil {
+		c.cancel()
+		done(reply, err)
+	}
+}
+
+func (c *call) handleTimeout(err error) {
+	if c.newRelayCount > 0 {
+		c.recordSilence(c.to)
+	}
+	c.finish(nil, err)
+}
+
+func (c *call) getRemaining() time.Duration { return c.deadline - c.Uptime() }
+
+func (c *call) scheduleCheck(delay time.Duration) {
+	if c.cancelTimer(); delay < c.getRemaining() {
+		c.cancelTimer = c.inner.AfterFunc(delay, c.handleSilence)
+	}
+}
+
+// send adds a path, and waits for as long as its reply should take.
+func (c *call) send(relay identity.Endpoint, timeout time.Duration, isPaid bool) {
+	c.paths = append(c.paths, relay)
+	delay := c.getPathDelay(c.to, relay)
+	if !isPrompt(c.request) {
+		delay += min(timeout, c.network.RenewInterval) / handlingDivisor
+	}
+	if c.scheduleCheck(delay); relay != direct {
+		c.sendSealed(relay, timeout, isPaid, true)
+		return
+	}
+	c.cancels = append(c.cancels, c.inner.Call(c.to, c.request, timeout, func(reply wire.Message, err error) {
+		if errors.Is(err, host.ErrTimeout) {
+			c.handleTimeout(err)
+			return
+		}
+		if isAnswer(err) {
+			c.recordReply(c.to, direct)
+		}
+		c.finish(reply, err)
+	}))
+}
+
+func (c *call) sendSealed(relay identity.Endpoint, timeout time.Duration, isPaid, canRepeat bool) {
+	sealed, open, err := c.inner.Seal(c.to, c.request, c.getRemaining())
+	if err != nil {
+		c.handleRelayFailure(relay)
+		return
+	}
+	request := &wire.Relay{Target: c.to, Timeout: uint32(timeout.Milliseconds()), Sealed: sealed}
+	c.cancels = append(c.cancels, host.Call(c.inner, relay, request, timeout+c.getSilenceDelay(relay), func(carried *wire.RelayReply, err error) {
+		if err != nil {
+			c.handleRelayFailure(relay)
+			return
+		}
+		switch reply, err := open(carried.Sealed); {
+		case errors.Is(err, host.ErrSealAgain) && canRepeat:
+			c.sendSealed(relay, min(timeout, max(c.getRemaining(), 0)), isPaid, false)
+		case errors.Is(err, host.ErrSealAgain) || errors.Is(err, host.ErrNotAuthentic):
+			c.handleRelayFailure(relay)
+		default:
+			if c.recordReply(c.to, relay); isPaid {
+				c.getBudget(c.to).recordSuccess()
+			}
+			c.finish(reply, err)
+		}
+	}))
+}
+
+// handleRelayFailure moves on at once, unless a later path is being awaited.
+func (c *call) handleRelayFailure(relay identity.Endpoint) {
+	if c.forgetRelay(c.to, relay); relay == c.paths[len(c.paths)-1] {
+		c.scheduleCheck(0)
+	}
+}
+
+// handleSilence runs when the reply on the latest path is overdue, or will not come.
+func (c *call) handleSilence() {
+	switch relay := c.getRelay(c.to); {
+	case !slices.Contains(c.paths, relay): // another call has found it, or the remembered relay has failed
+		c.send(relay, c.getRemaining(), false)
+	case isPrompt(c.request):
+		c.tryNewPath()
+	case c.canRelay(c.to):
+		c.awaitSearch()
+	case !slices.Contains(c.paths, direct):
+		c.send(direct, c.getRemaining(), false)
+	}
+}
+
+func (c *call) tryNewPath() {
+	if !slices.Contains(c.paths, direct) {
+		c.send(direct, c.getRemaining(), false)
+	}
+	if r, exists := c.routes.Peek(c.to); exists && c.Uptime() < r.retryTime || c.newRelayCount == maxRelayCount {
+		return
+	}
+	if _, isQuery := c.request.(*wire.Query); isQuery && !c.isListed(c.to) {
+		return // a walk has other next hops
+	}
+	switch relay, isFound := c.selectRelay(c.to, c.paths); {
+	case !isFound:
+	case c.getBudget(c.to).tryAttempt(c.Uptime()):
+		c.getRoute(c.to) // marks the target as a poor relay until it answers
+		c.newRelayCount++
+		c.send(relay.Endpoint, min(c.getAttemptTimeout(c.to, relay.Endpoint), c.getRemaining()), true)
+	default: // other attempts may succeed meanwhile
+		c.scheduleCheck(max(c.getSilenceDelay(c.to), c.network.RequestTimeout/16))
+	}
+}
+
+// awaitSearch sends the request on the path on which a Ping is answered, if that is
+// new. The calls to one target share the Ping, which outlasts those with a short timeout.
+func (c *call) awaitSearch() {
+	h, to := c.Host, c.to
+	waiting, isRunning := h.searches[to]
+	if h.searches[to] = append(waiting, c); isRunning {
+		return
+	}
+	h.startCall(c.inner, to, &wire.Ping{}, h.network.RequestTimeout, func(_ wire.Message, err error) {
+		waiting := h.searches[to]
+		delete(h.searches, to)
+		for _, c := range waiting {
+			switch relay := h.getRelay(to); {
+			case c.done == nil || c.getRemaining() <= 0:
+			case !slices.Contains(c.paths, relay):
+				c.send(relay, c.getRemaining(), false)
+			case !isAnswer(err):
+				c.scheduleCheck(h.network.RequestTimeout)
+			}
+		}
+	})
+}

@@ -1,0 +1,140 @@
+package relay
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// maxRecheckInterval bounds how long a used route outlasts the repair of its link.
+	maxRecheckInterval = 5 * time.Minute
+	// costJitter spreads the load over relays that are about equally near.
+	costJitter = 20 * time.Millisecond
+	// sharedHostCost is added for an IP address that is known to have a broken link.
+	sharedHostCost = time.Second
+)
+
+// direct is the relay of a call that uses none.
+var direct identity.Endpoint
+
+// route is what is known about a target that has not answered directly.
+type route struct {
+	// relay has carried the latest reply, or is direct if none is known to work.
+	relay identity.Endpoint
+	// recheckTime is when the next use of relay also pings the target directly.
+	recheckTime  time.Duration
+	recheckCount int
+	// No new relay is tried before retryTime, after failureCount calls that no relay helped.
+	retryTime    time.Duration
+	failureCount int
+}
+
+func (h *Host) getRoute(target identity.Endpoint) *route {
+	r, exists := h.routes.Get(target)
+	if !exists {
+		r = &route{}
+		h.routes.Add(target, r)
+	}
+	return r
+}
+
+// getRelay returns the remembered relay of target, or direct.
+func (h *Host) getRelay(target identity.Endpoint) identity.Endpoint {
+	if r, exists := h.routes.Get(target); exists {
+		return r.relay
+	}
+	return direct
+}
+
+// recordReply notes that target has answered through relay.
+func (h *Host) recordReply(target, relay identity.Endpoint) {
+	if h.getBudget(target).recordAnswer(h.Uptime()); relay == direct {
+		h.routes.Remove(target)
+		return
+	}
+	r := h.getRoute(target)
+	r.relay, r.retryTime, r.failureCount = relay, 0, 0
+}
+
+func (h *Host) forgetRelay(target, relay identity.Endpoint) {
+	if r, exists := h.routes.Peek(target); exists && r.relay == relay {
+		r.relay = direct
+	}
+}
+
+// recordSilence notes that target has answered through no relay, so it is probably down or overloaded.
+func (h *Host) recordSilence(target identity.Endpoint) {
+	if r, now := h.getRoute(target), h.Uptime(); r.relay == direct && now >= r.retryTime {
+		r.retryTime = now + flow.GetBackoff(h.network.RenewInterval/4, 2*h.network.RenewInterval, r.failureCount)
+		r.failureCount++
+	}
+}
+
+// recheckLink pings target directly if that is due. The first recheck is at the
+// first use of a route, because one lost packet may have caused it.
+func (h *Host) recheckLink(target identity.Endpoint) {
+	r, now := h.getRoute(target), h.Uptime()
+	if now < r.recheckTime {
+		return
+	}
+	r.recheckTime = now + flow.GetBackoff(h.network.RequestTimeout, maxRecheckInterval, r.recheckCount)
+	r.recheckCount++
+	h.Host.Call(target, &wire.Ping{}, h.getAttemptTimeout(target, direct), func(_ wire.Message, err error) {
+		if isAnswer(err) {
+			h.recordReply(target, direct)
+		}
+	})
+}
+
+func (h *Host) canRelay(target identity.Endpoint) bool {
+	return h.isCoordinator(target.ID) || h.Topology != nil && len(h.Topology.ListRelays(target, false, h.random)) > 0
+}
+
+// selectRelay returns about the nearest candidate that is not among tried.
+func (h *Host) selectRelay(target identity.Endpoint, tried []identity.Endpoint) (best Candidate, isFound bool) {
+	var candidates []Candidate
+	isCoordinator := h.isCoordinator(target.ID)
+	if h.Topology != nil {
+		candidates = h.Topology.ListRelays(target, isCoordinator, h.random)
+	}
+	if isCoordinator { // they have little time to spare, but are all that a new network has
+		for _, coordinator := range h.network.Coordinators {
+			candidates = append(candidates, Candidate{coordinator, h.network.RenewInterval / 8})
+		}
+	}
+	for _, candidate := range candidates {
+		endpoint := candidate.Endpoint
+		if endpoint.ID == h.self || endpoint.ID == target.ID || slices.Contains(tried, endpoint) {
+			continue
+		}
+		candidate.Cost += time.Duration(h.random.Int64N(int64(costJitter)))
+		hasSameHost := func(other identity.Endpoint) bool { return other.Address.Addr() == endpoint.Address.Addr() }
+		if hasSameHost(target) || slices.ContainsFunc(tried, hasSameHost) {
+			candidate.Cost += sharedHostCost
+		}
+		if h.routes.Contains(endpoint) {
+			candidate.Cost += 2 * sharedHostCost
+		}
+		if !isFound || candidate.Cost < best.Cost {
+			best, isFound = candidate, true
+		}
+	}
+	return best, isFound
+}
+
+// getPathDelay returns the wait after which a prompt reply through relay is overdue.
+func (h *Host) getPathDelay(target, relay identity.Endpoint) time.Duration {
+	if relay == direct {
+		return h.getSilenceDelay(target)
+	}
+	return h.getSilenceDelay(target) + h.getSilenceDelay(relay)
+}
+
+// getAttemptTimeout is short, because each hop retransmits to a dead target until then.
+func (h *Host) getAttemptTimeout(target, relay identity.Endpoint) time.Duration {
+	return max(2*h.getPathDelay(target, relay), h.network.RequestTimeout/4)
+}

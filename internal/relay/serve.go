@@ -1,0 +1,113 @@
+package relay
+
+import (
+	"errors"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// maxForwardTimeout bounds how long a caller can make a relay hold a request.
+	maxForwardTimeout = time.Minute
+	// The limits of a load leave room in the host's queue for the other one.
+	maxPendingCount = 4096
+	maxPendingBytes = 6 << 20
+)
+
+// load is the sealed requests that await their reply here.
+type load struct{ count, size int }
+
+// reserve returns reply with the release of the capacity, or refuses the request and returns nil.
+func (l *load) reserve(size int, reply func(wire.Message)) func(wire.Message) {
+	if l.count >= maxPendingCount || l.size+size > maxPendingBytes {
+		reply(wire.NewFailure(wire.FailureBusy, "%d relayed requests of %d bytes are pending", l.count, l.size))
+		return nil
+	}
+	l.count, l.size = l.count+1, l.size+size
+	return func(message wire.Message) {
+		l.count, l.size = l.count-1, l.size-size
+		reply(message)
+	}
+}
+
+// ServeRequest is host.Handler for the messages of relaying. It returns false for any other request.
+func (h *Host) ServeRequest(caller host.Caller, request wire.Message, reply func(wire.Message)) bool {
+	if wire.GetClass(request) != wire.ClassRelay {
+		return false
+	}
+	if _, isPing := request.(*wire.Ping); isPing {
+		reply(&wire.Empty{})
+		return true
+	}
+	if caller.IsRelayed {
+		reply(wire.NewFailure(wire.FailureForbidden, "%T cannot be relayed", request))
+		return true
+	}
+	switch request := request.(type) {
+	case *wire.Relay:
+		h.forwardRequest(caller, request, reply)
+	case *wire.Relayed:
+		h.acceptRequest(caller, request, reply)
+	case *wire.DialBack:
+		h.dialBack(caller, request, reply)
+	default:
+		return false
+	}
+	return true
+}
+
+// forwardRequest makes one direct attempt. Only the caller retries.
+func (h *Host) forwardRequest(caller host.Caller, request *wire.Relay, reply func(wire.Message)) {
+	target, inner, pending := request.Target, h.Host, &h.load
+	if h.isCoordinator(target.ID) {
+		inner, pending = host.Prioritize(inner), &h.controlLoad
+	}
+	switch r, hasRoute := h.routes.Peek(target); {
+	case target.ID == h.self || !h.isListed(target) || h.isCoordinator(h.self) && !h.isCoordinator(target.ID):
+		reply(wire.NewFailure(wire.FailureForbidden, "this peer does not relay to %s", target))
+	case hasRoute && (r.relay != direct && r.recheckCount > 1 || h.Uptime() < r.retryTime):
+		reply(wire.NewFailure(wire.FailureRefused, "the relay has no direct link to %s", target))
+	default:
+		if reply = pending.reserve(len(request.Sealed), reply); reply == nil {
+			return
+		}
+		host.Call(inner, target, &wire.Relayed{Origin: caller.Address, Sealed: request.Sealed}, min(request.GetTimeout(), maxForwardTimeout), func(carried *wire.RelayReply, err error) {
+			if err != nil {
+				reply(wire.NewFailure(wire.FailureRefused, "relay to %s: %v", target.Address, err))
+			} else {
+				reply(carried)
+			}
+		})
+	}
+}
+
+// acceptRequest trusts only a listed relay's word about the caller's address.
+func (h *Host) acceptRequest(relay host.Caller, request *wire.Relayed, reply func(wire.Message)) {
+	if _, isListed := h.findListed(relay.ID); !isListed {
+		reply(wire.NewFailure(wire.FailureForbidden, "the relay %s is not known to be listed", relay.ID))
+	} else if reply = h.load.reserve(len(request.Sealed), reply); reply != nil {
+		h.ServeSealed(request.Origin, request.Sealed, func(sealed []byte) {
+			if sealed == nil {
+				reply(wire.NewFailure(wire.FailureInvalid, "the sealed request is not authentic, or is a replay"))
+			} else {
+				reply(&wire.RelayReply{Sealed: sealed})
+			}
+		})
+	}
+}
+
+func (h *Host) dialBack(caller host.Caller, request *wire.DialBack, reply func(wire.Message)) {
+	if !h.isCoordinator(caller.ID) {
+		reply(wire.NewFailure(wire.FailureForbidden, "peer %s is not a coordinator", caller.ID))
+		return
+	}
+	host.Prioritize(h.Host).Call(request.Target, &request.Query, h.network.RenewInterval/2, func(_ wire.Message, err error) {
+		if errors.Is(err, host.ErrTimeout) {
+			reply(wire.NewFailure(wire.FailureRefused, "%s does not answer", request.Target.Address))
+		} else {
+			reply(&wire.Empty{})
+		}
+	})
+}

@@ -1,0 +1,88 @@
+package routing
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/relay"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+const (
+	// coordinatorRelayCount is the nearest contacts that may relay to a coordinator.
+	coordinatorRelayCount = 16
+	// neighborRelayCount is the closest contacts that may relay to a server whose view is unknown.
+	neighborRelayCount = 6
+)
+
+var _ relay.Topology = (*Router)(nil)
+
+// findListingView returns a current view that lists id, or nil.
+func (r *Router) findListingView(id identity.PeerID) *view.View {
+	position := id.Position()
+	for _, s := range r.spaces {
+		if v := r.Directory.FindView(s.version, position); v != nil && v.FindMember(id) != nil {
+			return v
+		}
+	}
+	return nil
+}
+
+// FindListed implements relay.Topology.
+func (r *Router) FindListed(id identity.PeerID) (identity.Endpoint, bool) {
+	if v := r.findListingView(id); v != nil {
+		return v.FindMember(id).Endpoint, true
+	}
+	return identity.Endpoint{}, false
+}
+
+// ListRelays implements relay.Topology. The members of one view know each other.
+func (r *Router) ListRelays(target identity.Endpoint, isCoordinator bool, _ *rand.Rand) (candidates []relay.Candidate) {
+	var endpoints []identity.Endpoint
+	if isCoordinator {
+		for _, e := range r.getSpace(keyspace.BaseVersion).table.findFastest(coordinatorRelayCount) {
+			endpoints = append(endpoints, e.contact.Endpoint)
+		}
+		if len(endpoints) == 0 {
+			endpoints = slices.Concat(r.Network.Bootstrap, r.config.SavedContacts)
+		}
+	} else if v := r.findListingView(target.ID); v != nil {
+		endpoints = v.GetEndpoints()
+	} else {
+		endpoints = r.findNeighbors(target.ID.Position())
+	}
+	for _, endpoint := range endpoints {
+		cost, _ := r.EstimateRoundTrip(endpoint)
+		if e, _ := r.latencies.get(endpoint); !e.isMeasured {
+			cost += initialRoundTrip // it needs a handshake, and may be unreachable too
+		}
+		candidates = append(candidates, relay.Candidate{Endpoint: endpoint, Cost: cost})
+	}
+	return candidates
+}
+
+// findNeighbors returns the contacts that are probably in the region of position, if that is
+// next to a server's own. Its sources of catch-up may be there since their region has split.
+func (r *Router) findNeighbors(position keyspace.Position) (endpoints []identity.Endpoint) {
+	for _, s := range r.spaces {
+		if own := r.findOwnView(s.version); own != nil && !own.Prefix.Contains(position) {
+			for _, e := range s.table.findClosest(position, neighborRelayCount, (*entry).isResponsive) {
+				if e.position.CountCommonBits(&position) >= own.Prefix.Len() {
+					endpoints = append(endpoints, e.contact.Endpoint)
+				}
+			}
+		}
+	}
+	return endpoints
+}
+
+// GetSilenceDelay implements relay.Topology.
+func (r *Router) GetSilenceDelay(target identity.Endpoint) time.Duration {
+	if e, _ := r.latencies.get(target); e.isMeasured && e.getRoundTrip() < r.Network.RequestTimeout {
+		return r.GetOverdueDelay(target)
+	}
+	return max(r.GetOverdueDelay(target), r.GetHedgeDelay())
+}

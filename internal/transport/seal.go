@@ -1,0 +1,150 @@
+package transport
+
+import (
+	"errors"
+	"math"
+	"net/netip"
+	"sync"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+// A sealed message is one packet of any size with a long header, which a relay
+// carries as a payload. This bit in the associated data keeps the relay from
+// passing it off as a datagram, or a datagram as a sealed message.
+const sealedBit = 0x80
+
+var (
+	// ErrSealAgain reports that a sealed request lacked the token that its reply brought.
+	ErrSealAgain = errors.New("the sealed request lacked the server's token")
+	// ErrNotAuthentic reports a sealed reply that does not answer the request.
+	ErrNotAuthentic = errors.New("the sealed reply is not authentic")
+)
+
+// sealedRequest is the plaintext of a sealed request.
+type sealedRequest struct {
+	// requestBody is a poll without a fragment.
+	requestBody
+	payload []byte
+}
+
+// Code implements codec.Value.
+func (b *sealedRequest) Code(c *codec.Codec) {
+	b.requestBody.Code(c)
+	codec.Bytes(c, &b.payload, MaxPayloadSize)
+}
+
+// sealedReply is the plaintext of a sealed reply.
+type sealedReply struct {
+	needsToken bool
+	payload    []byte
+}
+
+// Code implements codec.Value.
+func (b *sealedReply) Code(c *codec.Codec) {
+	c.Flags(&b.needsToken)
+	codec.Bytes(c, &b.payload, MaxPayloadSize)
+}
+
+func sealMessage(key *sessionKey, header packetHeader, body codec.Value) []byte {
+	var f flight
+	header.isSealed = true
+	f.addPacket(key.getAEAD(), &header, body)
+	return f.buffer
+}
+
+func parseSealedHeader(sealed []byte, packetType byte) (header packetHeader, isValid bool) {
+	if len(sealed) == 0 || sealed[0] != packetType|sealedBit {
+		return header, false
+	}
+	return parseHeaderAs(sealed, packetType)
+}
+
+// Seal returns a request for Transport.ServeSealed of to, in the session of direct
+// calls. It may do a key agreement. open modifies its argument.
+func (t *Transport) Seal(to identity.Endpoint, payload []byte, options CallOptions) (sealed []byte, open func(sealed []byte) ([]byte, error), err error) {
+	if err := checkPayloadSize(payload); err != nil {
+		return nil, nil, err
+	}
+	c := t.client
+	to.Address = unmapAddress(to.Address)
+	c.mutex.Lock()
+	session := c.selectSession(to, time.Now())
+	header := packetHeader{packetType: longRequestType, call: newCallID(session.id, session.callCount), ephemeral: session.ephemeral.public}
+	request := sealedRequest{requestBody{
+		isAuthenticated: options.Authenticated, isReplayable: options.Replayable, isPoll: true, token: session.sealedToken,
+		timeout: convertTimeout(options.Timeout), payloadSize: len(payload),
+	}, payload}
+	session.callCount++
+	c.mutex.Unlock()
+	if err := session.agreeKey(c.network, to.ID); err != nil {
+		return nil, nil, err
+	}
+	if options.Authenticated {
+		request.proof = session.ephemeral.getProof(c.network, c.key)
+	}
+	return sealMessage(&session.key, header, &request), func(sealed []byte) ([]byte, error) {
+		var reply sealedReply
+		response, isValid := parseSealedHeader(sealed, longResponseType)
+		if !isValid || response.call != header.call || !openPacket(session.key.getAEAD(), &response, sealed, &reply) {
+			return nil, ErrNotAuthentic
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if session.sealedToken = response.token; reply.needsToken {
+			return nil, ErrSealAgain
+		}
+		return reply.payload, nil
+	}, nil
+}
+
+// ServeSealed passes a result of Seal to the handler, as a request from the validated
+// address origin. It may do public-key work, and modifies sealed. reply runs at
+// most once, on any goroutine. It gets nil for a request that is invalid or a replay.
+func (t *Transport) ServeSealed(origin netip.AddrPort, sealed []byte, reply func(sealed []byte)) {
+	s, handler := t.server, t.server.getHandler()
+	var body sealedRequest
+	header, isValid := parseSealedHeader(sealed, longRequestType)
+	if !isValid || handler == nil {
+		reply(nil)
+		return
+	}
+	session := s.openHandshake(&header, sealed, &body, time.Now())
+	if session == nil || body.isAuthenticated && (body.proof == nil || !s.acceptProof(session, body.proof)) {
+		reply(nil)
+		return
+	}
+	// The token is that of no address, so that a relay's word validates no datagram.
+	token := session.computeToken(netip.AddrPort{})
+	respond := func(response *sealedReply) {
+		if end := session.responseCount.Add(1); end > math.MaxUint32 {
+			reply(nil) // the instance has used up its nonces
+		} else {
+			reply(sealMessage(&session.key, packetHeader{packetType: longResponseType, call: header.call, counter: uint32(end - 1), token: token}, response))
+		}
+	}
+	if body.isAuthenticated && !body.isReplayable && body.token != token {
+		respond(&sealedReply{needsToken: true})
+		return
+	}
+	s.mutex.Lock()
+	isReplay := session.isDispatched(header.call.getSequence())
+	session.markDispatched(header.call.getSequence())
+	s.mutex.Unlock()
+	if isReplay {
+		reply(nil)
+		return
+	}
+	var replied sync.Once
+	request := Request{
+		From: identity.Endpoint{Address: origin}, Authenticated: body.isAuthenticated, IsAddressValidated: true, IsRelayed: true,
+		Timeout: time.Duration(body.timeout) * time.Millisecond, Payload: body.payload,
+		replier: replierFunc(func(payload []byte) { replied.Do(func() { respond(&sealedReply{payload: payload}) }) }),
+	}
+	if body.isAuthenticated {
+		request.From.ID = *session.caller.Load()
+	}
+	handler(request)
+}
