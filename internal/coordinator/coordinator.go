@@ -26,6 +26,8 @@ type Config struct {
 	// Key must belong to one of Network.Coordinators.
 	Key     identity.Key
 	Storage Storage
+	// HasLostHistory means that Storage is empty because it replaces a damaged one.
+	HasLostHistory bool
 	// Governor may be nil, and then the policy never changes.
 	Governor policy.Governor
 	// Logger may be nil.
@@ -92,6 +94,7 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 		Count:           count,
 		ElectionTimeout: c.network.RenewInterval,
 		Storage:         config.Storage,
+		HasLostHistory:  config.HasLostHistory,
 		Machine:         (*machine)(c),
 		Call:            c.callRaft,
 		Logger:          c.logger,

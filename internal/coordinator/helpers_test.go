@@ -84,8 +84,13 @@ func (c *cluster) startAll() {
 // start starts or restarts a coordinator on its storage.
 func (c *cluster) start(index int) {
 	c.t.Helper()
+	c.startWith(index, false)
+}
+
+func (c *cluster) startWith(index int, hasLostHistory bool) {
+	c.t.Helper()
 	h := c.world.AddHost(c.network.Coordinators[index])
-	coordinator, err := New(h, Config{Network: c.network, Key: virtual.NewKey(index), Storage: c.storages[index], Governor: c.governor})
+	coordinator, err := New(h, Config{Network: c.network, Key: virtual.NewKey(index), Storage: c.storages[index], HasLostHistory: hasLostHistory, Governor: c.governor})
 	if err != nil {
 		c.t.Fatal(err)
 	}

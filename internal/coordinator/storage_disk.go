@@ -39,6 +39,21 @@ func OpenStorageOn(fileSystem vfs.FS, directory string) (*DiskStorage, error) {
 	return s, nil
 }
 
+// RecoverStorage is OpenStorageOn for one of coordinatorCount coordinators. If the
+// database is damaged or has lost durable writes, it passes the cause to onDamage and
+// returns an empty one, unless the other coordinators are no majority that could refill it.
+func RecoverStorage(fileSystem vfs.FS, directory string, coordinatorCount int, onDamage func(error)) (*DiskStorage, error) {
+	open := func() (*DiskStorage, error) { return OpenStorageOn(fileSystem, directory) }
+	if coordinatorCount-1 > coordinatorCount/2 {
+		return disk.OpenOrReplace(fileSystem, directory, onDamage, open)
+	}
+	storage, err := open()
+	if errors.Is(err, disk.ErrDamaged) {
+		err = fmt.Errorf("%w; fewer than 3 coordinators cannot restore it, so the network needs a new id", err)
+	}
+	return storage, err
+}
+
 func newRecordKey(sequence uint64) []byte {
 	return binary.BigEndian.AppendUint64([]byte(recordPrefix), sequence)
 }

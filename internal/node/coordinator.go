@@ -70,13 +70,17 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	if bound := s.loop.Address(); bound.Port() != s.endpoint.Address.Port() && !c.Settings.Advertise.IsValid() {
 		s.logger.Warn("listen has another port than this coordinator has in the network file", "listen", bound, "expected", s.endpoint.Address)
 	}
-	storage, err := coordinator.OpenStorageOn(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, raftName))
+	hasLostHistory := false
+	storage, err := coordinator.RecoverStorage(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, raftName), len(c.Network.Coordinators), func(damage error) {
+		hasLostHistory = true
+		s.logger.Error("the Raft log is damaged; returning as a new incarnation that catches up before it votes", "error", damage)
+	})
 	if err != nil {
 		return fmt.Errorf("open the Raft log: %w", err)
 	}
 	s.resources = append(s.resources, storage)
 	s.coordinator, err = evaluate(context.Background(), &s.process, func() (*coordinator.Coordinator, error) {
-		return coordinator.New(c.Hooks.getHost(s.loop), coordinator.Config{Network: c.Network, Key: c.Key, Storage: storage, Governor: c.Governor, Logger: s.logger})
+		return coordinator.New(c.Hooks.getHost(s.loop), coordinator.Config{Network: c.Network, Key: c.Key, Storage: storage, HasLostHistory: hasLostHistory, Governor: c.Governor, Logger: s.logger})
 	})
 	if err != nil {
 		return err

@@ -52,7 +52,9 @@ type Config struct {
 	// ElectionTimeout is about the longest time to replace a crashed leader.
 	ElectionTimeout time.Duration
 	Storage         Storage
-	Machine         Machine
+	// HasLostHistory keeps a node whose damaged storage was emptied from founding a network.
+	HasLostHistory bool
+	Machine        Machine
 	// Call delivers payload to HandlePayload of another coordinator, and runs
 	// done with the result, as Host.Call does.
 	Call   func(index int, payload []byte, timeout time.Duration, done func([]byte, error))
@@ -89,7 +91,7 @@ func New(config Config) (*Node, error) {
 	n := &Node{config: config, peers: make([]peer, config.Count)}
 	n.readyTimer = host.NewTimer(config.Host, n.processReady)
 	n.reads.timer = host.NewTimer(config.Host, n.startReadRound)
-	n.recovery = recovery{counters: make([]uint64, config.Count), startTime: config.Host.Uptime()}
+	n.recovery = recovery{counters: make([]uint64, config.Count), hasHistory: config.HasLostHistory, startTime: config.Host.Uptime()}
 	n.election.reportTime = config.Host.Uptime()
 	if err := n.load(); err != nil {
 		return nil, fmt.Errorf("load the coordinator's storage: %w", err)

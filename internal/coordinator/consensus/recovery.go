@@ -203,7 +203,7 @@ func (n *Node) explainMissingLeader() string {
 	case !n.recovery.hasHistory:
 		return "a new network starts only when all its coordinators are running"
 	case getLastIndex(n.log) == 0:
-		return "this disk was wiped or rolled back, and only a majority of coordinators with intact disks can restore it"
+		return "this disk was wiped, damaged or rolled back, and only a majority of coordinators with intact disks can restore it"
 	}
 	return "a majority of the coordinators is unreachable or has lost its disks"
 }
