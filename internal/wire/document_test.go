@@ -2,16 +2,15 @@ package wire
 
 import (
 	"crypto/sha256"
-	"encoding/hex"
 	"fmt"
 	"net/netip"
 	"os"
 	"reflect"
 	"regexp"
-	"strings"
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/codec/vectortest"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
@@ -21,30 +20,18 @@ import (
 	"github.com/wayfern/wayfern/internal/view"
 )
 
+const documentPath = "../../docs/wire-format.md"
+
 func readDocument(t *testing.T) string {
-	document, err := os.ReadFile("../../docs/wire-format.md")
+	document, err := os.ReadFile(documentPath)
 	if err != nil {
 		t.Fatal(err)
 	}
 	return string(document)
 }
 
-// readVectors returns the lines "NAME = HEX" of the document. A value may
-// contain spaces and continue on indented lines.
-func readVectors(t *testing.T) map[string][]byte {
-	vectors := map[string][]byte{}
-	for _, match := range regexp.MustCompile(`(?m)^([a-z0-9-]+) += ([0-9a-f ]+(?:\n +[0-9a-f ]+)*)$`).FindAllStringSubmatch(readDocument(t), -1) {
-		value, err := hex.DecodeString(strings.Join(strings.Fields(match[2]), ""))
-		if err != nil {
-			t.Fatalf("vector %s: %v", match[1], err)
-		}
-		vectors[match[1]] = value
-	}
-	return vectors
-}
-
 func TestDocumentedVectors(t *testing.T) {
-	vectors := readVectors(t)
+	vectors := vectortest.Read(t, documentPath)
 	network, key, multihash := identity.NetworkID(vectors["network"]), identity.NewKey([32]byte(vectors["seed"])), vectors["multihash"]
 	id, claim := key.ID(), record.NewClaim(network, key, 300, multihash)
 	nodeID, tag, position1, position2 := id.Position(), claim.ComputeTag(network, multihash), v1.Scheme{}.Locate(multihash), v2.Scheme{}.Locate(multihash)
@@ -57,10 +44,7 @@ func TestDocumentedVectors(t *testing.T) {
 	context := Context{Keyspace: 2, ViewEpoch: 1000, PolicySequence: 3}
 	emptyPage, _ := v2.Scheme{}.Open(network, position2, vectors["v2-group"])
 	pageKey := sha256.Sum256(network.NewPreimage("page-key", codec.Func(func(c *codec.Codec) { c.Fixed(position2[:]) })))
-	for _, input := range []string{"network", "seed", "multihash", "v2-group"} {
-		delete(vectors, input)
-	}
-	for name, actual := range map[string][]byte{
+	vectors.Check(t, []string{"network", "seed", "multihash", "v2-group"}, vectortest.Vectors{
 		"peer-id":         id[:],
 		"node-id":         nodeID[:],
 		"v1-position":     position1[:],
@@ -80,15 +64,7 @@ func TestDocumentedVectors(t *testing.T) {
 		"query-reply":     Encode(&QueryReply{Context: context, Versions: 3, Time: lease.Expiry, PrefixLength: 12, IsLeased: true, Authoritative: keyspace.FullSet()}),
 		"store":           Encode(&Store{Context: context, Batch: record.Batch{Entries: []record.Entry{v2.Scheme{}.NewEntry(network, multihash, claim)}, Leases: []*record.Lease{lease}}}),
 		"store-reply":     Encode(&StoreReply{Context: context, Receipt: Receipt{IsAcknowledged: true}}),
-	} {
-		if expected, exists := vectors[name]; !exists || string(actual) != string(expected) {
-			t.Errorf("%s = %x, but the document has %x", name, actual, expected)
-		}
-		delete(vectors, name)
-	}
-	for name := range vectors {
-		t.Errorf("vector %s is not checked", name)
-	}
+	})
 }
 
 func TestDocumentListsEveryMessageAndField(t *testing.T) {

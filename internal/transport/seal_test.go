@@ -1,0 +1,91 @@
+package transport
+
+import (
+	"bytes"
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+)
+
+var attestedOrigin = netip.MustParseAddrPort("192.0.2.1:4100")
+
+func mustSeal(t *testing.T, client, server *testPeer, payload []byte, options CallOptions) ([]byte, func([]byte) ([]byte, error)) {
+	t.Helper()
+	sealed, open, err := client.Seal(server.endpoint, payload, options)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return sealed, open
+}
+
+// serveSealed relies on a handler that replies before it returns.
+func serveSealed(server *testPeer, sealed []byte) (reply []byte) {
+	server.ServeSealed(attestedOrigin, slices.Clone(sealed), func(sealed []byte) { reply = sealed })
+	return reply
+}
+
+func TestRelayCanNeitherReadNorChangeACall(t *testing.T) {
+	client, server, other := openPeer(t), openPeer(t), openPeer(t)
+	payload, options := newPayload(40, 40), CallOptions{Authenticated: true, Replayable: true}
+	sealed, open := mustSeal(t, client, server, payload, options)
+	for index := range sealed {
+		changed := slices.Clone(sealed)
+		if changed[index] ^= 1; serveSealed(server, changed) != nil || serveSealed(server, sealed[:index]) != nil {
+			t.Fatalf("the request was accepted with byte %d changed or cut off", index)
+		}
+	}
+	if serveSealed(other, sealed) != nil {
+		t.Fatal("another server accepted the request")
+	}
+	reply := serveSealed(server, sealed)
+	if bytes.Contains(sealed, payload) || bytes.Contains(sealed, client.endpoint.ID[:]) || bytes.Contains(reply, computeReply(payload)) {
+		t.Error("a sealed message has a payload or the caller's id in plain form")
+	}
+	otherSealed, _ := mustSeal(t, client, server, payload, options)
+	forgeries := [][]byte{nil, sealed, serveSealed(server, otherSealed)}
+	for index := range reply {
+		forgeries = append(forgeries, slices.Clone(reply))
+		forgeries[len(forgeries)-1][index] ^= 1
+	}
+	for _, forged := range forgeries {
+		if _, err := open(forged); !errors.Is(err, ErrNotAuthentic) {
+			t.Fatalf("error for the forged reply %x is %v, expected ErrNotAuthentic", forged, err)
+		}
+	}
+	opened, err := open(reply)
+	checkResult(t, payload, callResult{opened, err})
+	if request := server.getRequests()[0]; request.From.ID != client.endpoint.ID || request.From.Address != attestedOrigin || !request.IsRelayed {
+		t.Errorf("the handler got %+v, expected the caller's id and the attested address", request)
+	}
+}
+
+func TestRelayCannotReplayACall(t *testing.T) {
+	client, server := openPeer(t), openPeer(t)
+	payload, options := newPayload(12, 1), CallOptions{Authenticated: true}
+	sealed, open := mustSeal(t, client, server, payload, options)
+	if _, err := open(serveSealed(server, sealed)); !errors.Is(err, ErrSealAgain) {
+		t.Fatalf("error without a token is %v, expected ErrSealAgain", err)
+	}
+	sealed, open = mustSeal(t, client, server, payload, options)
+	reply, err := open(serveSealed(server, sealed))
+	checkResult(t, payload, callResult{reply, err})
+	serveSealed(server, sealed)
+	injectPackets(server.Transport, client.endpoint.Address, append([]byte{longRequestType}, sealed[1:]...))
+	checkRequestCount(t, server, 1)
+	restarted := server.restartAt(t, server.endpoint.Address)
+	serveSealed(restarted, sealed)
+	checkRequestCount(t, restarted, 0)
+}
+
+func TestSealedCallValidatesNoDatagram(t *testing.T) {
+	client, server := openPeer(t), openPeer(t)
+	sealed, open := mustSeal(t, client, server, newPayload(12, 1), CallOptions{})
+	server.ServeSealed(client.endpoint.Address, sealed, func(reply []byte) { _, _ = open(reply) })
+	session := client.client.sessions.entries.Values()[0].session
+	session.token = session.sealedToken
+	checkCall(t, client.Transport, server.endpoint, 12, 1, CallOptions{})
+	if request := server.getRequests()[1]; request.IsAddressValidated {
+		t.Error("the token of a sealed reply validated the attested address for a datagram")
+	}
+}
