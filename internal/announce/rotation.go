@@ -11,9 +11,6 @@ import (
 const (
 	// freshDivisor is the part of the interval in which new records need no renewal.
 	freshDivisor = 16
-	// resumeFactor spreads the overdue pages of providers that start together over
-	// this multiple of their delay, which adds about half to their usual traffic.
-	resumeFactor = 4
 	// maxSpread bounds the time in which a region's holders have different leases,
 	// and repairDivisor does so as a part of the repair interval.
 	maxSpread     = 10 * time.Second
@@ -35,8 +32,6 @@ type rotation struct {
 	isResending bool
 	// hasFailed means that the last page could not be prepared.
 	hasFailed bool
-	// isResuming is set until the first due time after a restart is known.
-	isResuming bool
 }
 
 func (p *Provider) addRotation(version keyspace.Version, s schedule) *rotation {
@@ -60,7 +55,7 @@ func (p *Provider) startRotations() {
 			s = &schedule{cursor: p.Router.Random().Uint64(), cursorTime: now.UnixMilli()}
 			s.setExpiries(getExpiry(network, now.Add(-network.ReannounceInterval/reuseDivisor)))
 			if p.Catalog.GetCount() == 0 {
-				s.freshUntil = now.Add(network.ReannounceInterval / freshDivisor).UnixMilli()
+				s.postponeLap(network, now)
 			}
 			// The new keyspace must have the records before they lapse in the one that it may replace.
 			for _, r := range p.rotations {
@@ -75,8 +70,8 @@ func (p *Provider) startRotations() {
 	}
 }
 
-// resumeRotations continues the saved schedules. The time that the peer was
-// stopped is not made up for, unless records would lapse.
+// resumeRotations continues the saved schedules. The cursor is at the oldest
+// page, so those that became overdue meanwhile are renewed first, without a pause.
 func (p *Provider) resumeRotations(saved *savedState) {
 	for index, s := range saved.schedules {
 		if s == nil {
@@ -84,7 +79,7 @@ func (p *Provider) resumeRotations(saved *savedState) {
 		}
 		version := keyspace.Version(index)
 		r := p.addRotation(version, *s)
-		if r.isResuming = true; version > saved.orderedVersion { // the buckets are of another order
+		if version > saved.orderedVersion { // the buckets are of another order
 			r.setExpiries(r.getEarliestExpiry())
 			r.startResending()
 		}
@@ -124,8 +119,8 @@ func (p *Provider) noteSkippedKeyspaces() {
 func (r *rotation) recordFullRenewal(expiry int64) {
 	network := r.provider.Router.Network
 	r.setExpiries(expiry)
-	r.hasFailed = false
-	r.freshUntil, r.resendCount = expiry+(network.ReannounceInterval/freshDivisor-network.RecordLifetime).Milliseconds(), 0
+	r.hasFailed, r.resendCount = false, 0
+	r.postponeLap(network, time.UnixMilli(expiry).Add(-network.RecordLifetime))
 	r.provider.scheduleSave()
 }
 
@@ -147,11 +142,7 @@ func (r *rotation) step() {
 func (r *rotation) wait(dueTime int64) bool {
 	router := r.provider.Router
 	now := router.Now().UnixMilli()
-	if slack := r.getEarliestExpiry() - getMargin(router.Network).Milliseconds() - now; r.isResuming && dueTime < now {
-		shift := now - dueTime + router.Random().Int64N(max(min(resumeFactor*(now-dueTime), slack/2), 1))
-		r.cursorTime, dueTime = r.cursorTime+shift, dueTime+shift
-	}
-	r.dueTime, r.isResuming = dueTime, false
+	r.dueTime = dueTime
 	delay := time.Duration(dueTime-now) * time.Millisecond
 	if delay > 0 { // the wall clock may jump
 		r.timer.Schedule(min(delay, router.Network.ReannounceInterval/freshDivisor))
@@ -187,29 +178,36 @@ func (r *rotation) seekPage(start uint64) {
 }
 
 func (r *rotation) renewPage(loaded *page, err error) {
-	if err != nil {
+	switch {
+	case err != nil:
 		r.retryLater(err)
-		return
+	case r.freshUntil != 0 && loaded.regionStart < r.cursor && r.cursor <= loaded.first:
+		// If items of the region precede the start of the lap, the region is renewed whole when the cursor returns.
+		r.seek(loaded.regionStart, func(offset uint64, exists bool, _ error) { r.passPage(loaded, exists && offset < r.cursor) })
+	default:
+		r.passPage(loaded, false)
 	}
+}
+
+func (r *rotation) passPage(loaded *page, isSkipped bool) {
 	p, network, now := r.provider, r.provider.Router.Network, r.provider.Router.Now().UnixMilli()
-	// The region in which the cursor started is renewed whole when the cursor returns.
-	previous, isFresh := r.schedule, now < r.freshUntil || r.freshUntil != 0 && loaded.regionStart < r.cursor && r.cursor <= loaded.first
-	if now >= r.freshUntil {
-		r.freshUntil = 0
+	previous, expiry := r.schedule, loaded.expiry
+	if r.freshUntil = 0; isSkipped {
+		expiry = 0
 	}
 	// A page that is late delays the next ones, beyond a small tolerance for timers.
 	startTime := max(r.dueTime, now-(network.ReannounceInterval/freshDivisor).Milliseconds())
 	next := previous
-	next.advance(loaded.last, loaded.expiry)
+	next.advance(loaded.last, expiry)
 	slot := time.Duration(getFraction(loaded.first, loaded.last) * next.getLapDuration(network, startTime) * float64(time.Millisecond))
-	finish := func(expiry int64) {
+	finish := func() {
 		r.advance(loaded.last, expiry)
 		r.cursorTime = startTime + slot.Milliseconds()
 		p.scheduleSave()
 		r.timer.Schedule(0)
 	}
-	if isFresh {
-		finish(0)
+	if isSkipped {
+		finish()
 		return
 	}
 	options := writeOptions{isRenewal: true, timeout: DefaultTimeout, spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
@@ -222,7 +220,7 @@ func (r *rotation) renewPage(loaded *page, err error) {
 			}
 		}
 		r.isResending = hasPushed
-		finish(loaded.expiry)
+		finish()
 		p.noteSkippedKeyspaces()
 	})
 }

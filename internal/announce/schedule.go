@@ -25,8 +25,8 @@ type schedule struct {
 	// cursor's bucket, or 0.
 	expiries   [bucketCount]int64
 	openExpiry int64
-	// freshUntil skips earlier pages, whose items were all announced just now. It
-	// is 0 once the cursor has passed a page after that.
+	// freshUntil is the start of a lap whose items were all announced just before.
+	// It is 0 once the cursor has passed a page.
 	freshUntil int64
 	// resendCount is the buckets that must be passed before holders can be
 	// expected to have the records.
@@ -49,9 +49,25 @@ func getBucket(offset uint64) int { return int(offset >> (64 - bucketBitCount)) 
 // getFraction returns the share of the keyspace from one offset up to another, with wraparound.
 func getFraction(from, to uint64) float64 { return math.Ldexp(float64(to-from), -64) }
 
-// getMargin returns how long before its expiry a record is renewed at the latest.
+// getMargin returns how long before its expiry a record that is still not renewed is at risk.
 func getMargin(network *config.Network) time.Duration {
 	return (network.RecordLifetime - network.ReannounceInterval) / 2
+}
+
+// getDeadline returns when items that last until expiry are overdue. Until then,
+// they outlast an outage of the lifetime minus the re-announce interval. A lap that
+// fills a keyspace has inherited one early expiry for all items, and stays paced.
+func (s *schedule) getDeadline(network *config.Network, expiry int64) int64 {
+	if s.resendCount > 0 {
+		return expiry - getMargin(network).Milliseconds()
+	}
+	return expiry - (network.RecordLifetime - network.ReannounceInterval).Milliseconds()
+}
+
+// postponeLap starts a lap after the time in which items that were announced at announceTime need no renewal.
+func (s *schedule) postponeLap(network *config.Network, announceTime time.Time) {
+	s.freshUntil = announceTime.Add(network.ReannounceInterval / freshDivisor).UnixMilli()
+	s.cursorTime = s.freshUntil
 }
 
 func (s *schedule) setExpiries(expiry int64) {
@@ -69,20 +85,26 @@ func (s *schedule) getEarliestExpiry() (earliest int64) {
 }
 
 // getLapDuration returns the milliseconds for a lap at the lowest speed that,
-// from the cursor at startTime, reaches every bucket with a margin.
+// from the cursor at startTime, passes every bucket by its deadline. It is 0 while
+// one is overdue.
 func (s *schedule) getLapDuration(network *config.Network, startTime int64) float64 {
 	duration := float64(network.ReannounceInterval.Milliseconds())
+	passedShare := getFraction(0, s.cursor<<bucketBitCount) // of the cursor's bucket
 	for step := range bucketCount {
-		deadline := s.expiries[(getBucket(s.cursor)+step)%bucketCount] - getMargin(network).Milliseconds()
-		duration = min(duration, float64(deadline-startTime)*bucketCount/float64(step+1))
+		deadline := s.getDeadline(network, s.expiries[(getBucket(s.cursor)+step)%bucketCount])
+		duration = min(duration, float64(deadline-startTime)*bucketCount/max(float64(step+1)-passedShare, 0x1p-53))
 	}
 	return max(duration, 0)
 }
 
 // getDueTime returns when the next item, which is at offset, is due.
 func (s *schedule) getDueTime(network *config.Network, offset uint64) int64 {
-	dueTime := s.cursorTime + int64(getFraction(s.cursor, offset)*float64(network.ReannounceInterval.Milliseconds()))
-	return min(dueTime, s.expiries[getBucket(offset)]-getMargin(network).Milliseconds())
+	lapDuration := float64(network.ReannounceInterval.Milliseconds())
+	if s.freshUntil != 0 { // all buckets have one deadline, at which no cursors must pile up
+		lapDuration = s.getLapDuration(network, s.cursorTime)
+	}
+	dueTime := s.cursorTime + int64(getFraction(s.cursor, offset)*lapDuration)
+	return min(dueTime, s.getDeadline(network, s.expiries[getBucket(offset)]))
 }
 
 // advance moves the cursor past last, with wraparound. The items that it passes
