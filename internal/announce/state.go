@@ -97,6 +97,7 @@ func (e *edit) encodeState() []byte {
 // editCatalog offloads work after all earlier edits.
 func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 	p.edits = append(p.edits, func() {
+		p.signer.network = new(*p.Router.Network) // a revision may change the parameters during work
 		e := &edit{signer: &p.signer, now: p.Router.Now()}
 		e.state = savedState{orderedVersion: keyspace.MaxVersion, originHash: p.hashOrigin(), pending: p.getPending()}
 		for version, r := range p.rotations {

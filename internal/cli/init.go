@@ -87,7 +87,7 @@ func newInitNetworkCommand() *cobra.Command {
 		isDevelopment                      bool
 	)
 	command := &cobra.Command{
-		Use:   "network --coordinator PEER_ID@IP:PORT...",
+		Use:   "network --coordinator PEER_ID@HOST:PORT...",
 		Short: "Write the file of a new network, and print the network id",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -96,9 +96,11 @@ func newInitNetworkCommand() *cobra.Command {
 				network.Parameters = config.NewDevelopmentParameters(developmentRecordLifetime)
 			}
 			var errs [3]error
-			network.Coordinators, errs[0] = parseAll("--coordinator", coordinators, identity.ParseEndpoint)
+			var namedCoordinators, namedBootstrap []config.NamedEndpoint
+			namedCoordinators, errs[0] = parseAll("--coordinator", coordinators, config.ParseNamedEndpoint)
 			network.Operators, errs[1] = parseAll("--operator", operators, identity.ParsePeerID)
-			network.Bootstrap, errs[2] = parseAll("--bootstrap", bootstrap, identity.ParseEndpoint)
+			namedBootstrap, errs[2] = parseAll("--bootstrap", bootstrap, config.ParseNamedEndpoint)
+			network.Coordinators, network.Bootstrap = network.AddHostNames(namedCoordinators), network.AddHostNames(namedBootstrap)
 			if err := errors.Join(errs[:]...); err != nil {
 				return markInvalidInput(err)
 			}
@@ -117,9 +119,9 @@ func newInitNetworkCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&path, "output", config.NetworkFileName, "`file` to create")
-	flags.StringSliceVar(&coordinators, "coordinator", nil, "a coordinator, as `PEER_ID@IP:PORT` (repeatable; at least one)")
+	flags.StringSliceVar(&coordinators, "coordinator", nil, "a coordinator, as `PEER_ID@HOST:PORT` (repeatable; at least one)")
 	flags.StringSliceVar(&operators, "operator", nil, "`PEER_ID` of a key that may sign commands (repeatable)")
-	flags.StringSliceVar(&bootstrap, "bootstrap", nil, "a server to ask first, as `PEER_ID@IP:PORT` (repeatable)")
+	flags.StringSliceVar(&bootstrap, "bootstrap", nil, "a server to ask first, as `PEER_ID@HOST:PORT` (repeatable)")
 	flags.BoolVar(&isDevelopment, "development", false, "use the short timers of a development network")
 	return command
 }

@@ -9,16 +9,48 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 )
 
-// NewOperatorCommand returns a command that signs *unsigned with an operator key
-// and has a running process relay it. The key stays in this process.
-func NewOperatorCommand(name, summary string, unsigned *policy.Command) *cobra.Command {
+// operator signs commands and has a running process relay them. The key stays in this process.
+type operator struct {
+	client *httpapi.Client
+	key    identity.Key
+}
+
+// execute returns the sequence of the committed command.
+func (o *operator) execute(ctx context.Context, command policy.Command) (uint64, error) {
+	ctx, cancel := context.WithTimeout(ctx, RequestTimeout)
+	defer cancel()
+	status, err := o.client.GetStatus(ctx)
+	if err != nil {
+		return 0, err
+	}
+	network, err := o.client.GetNetworkStatus(ctx)
+	if err != nil {
+		return 0, err
+	}
+	command.Sequence = network.CommandSequence + 1
+	command.Sign(status.NetworkID, o.key)
+	return command.Sequence, o.client.ExecuteCommand(ctx, command)
+}
+
+// executeAndReport prints that the command is committed.
+func (o *operator) executeAndReport(command *cobra.Command, unsigned policy.Command) error {
+	sequence, err := o.execute(command.Context(), unsigned)
+	if err == nil {
+		_, err = fmt.Fprintf(command.OutOrStdout(), "%s: committed as command %d\n", command.Name(), sequence)
+	}
+	return err
+}
+
+// newSigningCommand returns a command that needs an operator's key.
+func newSigningCommand(usage, summary string, checkArguments cobra.PositionalArgs, run func(*cobra.Command, *operator, []string) error) *cobra.Command {
 	var keyPath string
-	command := NewAPICommand(name+" --operator-key FILE", summary, cobra.NoArgs,
-		func(command *cobra.Command, client *httpapi.Client, _ []string) error {
+	command := NewAPICommand(usage+" --operator-key FILE", summary, checkArguments,
+		func(command *cobra.Command, client *httpapi.Client, arguments []string) error {
 			if keyPath == "" {
 				return markInvalidInput(errors.New("--operator-key is required"))
 			}
@@ -26,27 +58,17 @@ func NewOperatorCommand(name, summary string, unsigned *policy.Command) *cobra.C
 			if err != nil {
 				return err
 			}
-			ctx, cancel := context.WithTimeout(command.Context(), RequestTimeout)
-			defer cancel()
-			status, err := client.GetStatus(ctx)
-			if err != nil {
-				return err
-			}
-			network, err := client.GetNetworkStatus(ctx)
-			if err != nil {
-				return err
-			}
-			signed := *unsigned
-			signed.Sequence = network.CommandSequence + 1
-			signed.Sign(status.NetworkID, key)
-			if err := client.ExecuteCommand(ctx, signed); err != nil {
-				return err
-			}
-			_, err = fmt.Fprintf(command.OutOrStdout(), "%s: committed as command %d\n", name, signed.Sequence)
-			return err
+			return run(command, &operator{client, key}, arguments)
 		})
 	command.Flags().StringVar(&keyPath, "operator-key", "", "private key `file` of an operator in the network file (required)")
 	return command
+}
+
+// NewOperatorCommand returns a command that signs *unsigned with an operator key and has it committed.
+func NewOperatorCommand(name, summary string, unsigned *policy.Command) *cobra.Command {
+	return newSigningCommand(name, summary, cobra.NoArgs, func(command *cobra.Command, o *operator, _ []string) error {
+		return o.executeAndReport(command, *unsigned)
+	})
 }
 
 func newMembershipCommand() *cobra.Command {

@@ -13,12 +13,14 @@ import (
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/membership"
 )
 
 // provideStatus is the output of "provide status".
 type provideStatus struct {
 	ProvidedCount int `json:"provided_count"`
 	announce.Status
+	Configuration membership.ConfigurationStatus `json:"configuration"`
 }
 
 func newProvideStatusCommand() *cobra.Command {
@@ -34,11 +36,14 @@ func newProvideStatusCommand() *cobra.Command {
 			if process.Role == config.RoleCoordinator {
 				return newExitError(ExitUsage, "a coordinator provides nothing; use the API of a server or client")
 			}
-			status := provideStatus{process.ProvidedCount, process.Provider}
+			status := provideStatus{process.ProvidedCount, process.Provider, process.Configuration}
 			if isJSON {
 				err = PrintJSON(command, status)
 			} else {
 				err = status.write(command.OutOrStdout())
+			}
+			if conflict := status.Configuration.Conflict; conflict != "" {
+				return cmp.Or(err, newExitError(ExitUnavailable, "nothing can be announced or renewed: %s", conflict))
 			}
 			if status.IsAtRisk {
 				return cmp.Or(err, newExitError(ExitUnavailable, "renewal has failed or is too slow; records may lapse from %s", status.EarliestExpiry.Format(time.RFC3339)))
@@ -56,5 +61,8 @@ func (s *provideStatus) write(output io.Writer) error {
 		fmt.Fprintf(table, "earliest expiry\t%s (%s left)\n", s.EarliestExpiry.Format(time.RFC3339), max(time.Until(s.EarliestExpiry), 0).Round(time.Second))
 	}
 	fmt.Fprintf(table, "renewal lag\t%s\nat risk\t%t\n", s.RenewalLag.Round(time.Second), s.IsAtRisk)
+	if len(s.Configuration.Overrides) > 0 {
+		writeConfiguration(table, s.Configuration)
+	}
 	return table.Flush()
 }

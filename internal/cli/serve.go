@@ -93,10 +93,7 @@ func (d *daemon) runPeer(ctx context.Context) error {
 func (d *daemon) runCoordinator(ctx context.Context) error {
 	heap.Relax()
 	coordinatorConfig := node.CoordinatorConfig{Network: d.network, Settings: d.settings, Key: d.key, DataDirectory: d.path, Logger: d.logger}
-	if d.program.NewGovernor != nil {
-		coordinatorConfig.Governor = d.program.NewGovernor(&d.network.Parameters)
-		coordinatorConfig.GovernorCollector = d.program.GovernorCollector
-	}
+	coordinatorConfig.NewGovernor, coordinatorConfig.GovernorCollector = d.program.NewGovernor, d.program.GovernorCollector
 	c, err := node.StartCoordinator(coordinatorConfig)
 	if err != nil {
 		return err

@@ -13,6 +13,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/membership"
 )
 
 // readyPollInterval is the resolution of "status --wait".
@@ -69,6 +70,7 @@ func writeStatus(output io.Writer, status httpapi.Status) error {
 	for _, reason := range status.UnreadyReasons {
 		fmt.Fprintf(table, "\t%s\n", escapeControlCharacters(reason))
 	}
+	writeConfiguration(table, status.Configuration)
 	if status.Role == config.RoleCoordinator {
 		fmt.Fprintf(table, "leader\t%t\n", status.IsLeader)
 		return table.Flush()
@@ -90,4 +92,11 @@ func writeStatus(output io.Writer, status httpapi.Status) error {
 		fmt.Fprintln(table)
 	}
 	return table.Flush()
+}
+
+func writeConfiguration(table io.Writer, status membership.ConfigurationStatus) {
+	fmt.Fprintf(table, "configuration\trevision %d\n", status.Revision)
+	for _, override := range status.Overrides {
+		fmt.Fprintf(table, "\t%s\n", escapeControlCharacters(override))
+	}
 }

@@ -2,21 +2,43 @@
 package config
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/quorum"
 )
 
-// Network is the network file: what all peers of a network must agree on.
+// Network is the network file, or what a Revision makes of it.
 type Network struct {
-	ID           identity.NetworkID
+	ID identity.NetworkID
+	// Revision is the sequence of the revision that this is, or 0 for a new network's file.
+	Revision     uint64
 	Coordinators identity.Committee
 	// Operators may sign commands.
 	Operators []identity.PeerID
 	// Bootstrap lists servers to ask first. Coordinators are the fallback.
 	Bootstrap []identity.Endpoint
+	// HostNames has the coordinators and bootstrap servers that are given by name.
+	// Their addresses are invalid until they are resolved.
+	HostNames map[identity.PeerID]HostName
+	// RetainedExpiry is Retention.Expiry.
+	RetainedExpiry int64
 	Parameters
+}
+
+// Clone returns a copy that shares nothing that can change.
+func (n *Network) Clone() *Network {
+	clone := *n
+	clone.Coordinators, clone.Bootstrap, clone.HostNames = slices.Clone(n.Coordinators), slices.Clone(n.Bootstrap), maps.Clone(n.HostNames)
+	return &clone
+}
+
+// GetMaxExpiry returns the latest expiry that a server accepts now. That includes
+// the records of a longer lifetime that a revision has ended.
+func (n *Network) GetMaxExpiry(now time.Time) time.Time {
+	return time.UnixMilli(max(now.Add(n.RecordLifetime+n.ClockTolerance).UnixMilli(), n.RetainedExpiry))
 }
 
 // Parameters holds every timer, gate and size of the protocol.

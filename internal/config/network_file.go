@@ -9,14 +9,15 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
-// networkFile is the TOML form of a Network. Its fields point into one.
+// networkFile is the TOML form of a Network. Its pointers point into one.
 type networkFile struct {
-	FormatVersion int                  `toml:"format_version"`
-	ID            *identity.NetworkID  `toml:"id" comment:"Separates the signatures of this network from all others."`
-	Coordinators  *identity.Committee  `toml:"coordinators,multiline" comment:"PEER_ID@IP:PORT, in the same order on every peer."`
-	Operators     *[]identity.PeerID   `toml:"operators,multiline" comment:"Peer ids that may sign commands."`
-	Bootstrap     *[]identity.Endpoint `toml:"bootstrap,multiline" comment:"Servers to ask first. Coordinators are the fallback."`
-	Parameters    parametersTable      `toml:"parameters"`
+	FormatVersion int                 `toml:"format_version"`
+	ID            *identity.NetworkID `toml:"id" comment:"Separates the signatures of this network from all others."`
+	Revision      uint64              `toml:"revision,omitempty" comment:"The revision of a running network that this file was written from."`
+	Coordinators  []NamedEndpoint     `toml:"coordinators,multiline" comment:"PEER_ID@HOST:PORT, in the same order on every peer."`
+	Operators     *[]identity.PeerID  `toml:"operators,multiline" comment:"Peer ids that may sign commands."`
+	Bootstrap     []NamedEndpoint     `toml:"bootstrap,multiline" comment:"Servers to ask first. Coordinators are the fallback."`
+	Parameters    parametersTable     `toml:"parameters"`
 }
 
 type parametersTable struct {
@@ -52,9 +53,10 @@ func newNetworkFile(n *Network) *networkFile {
 	return &networkFile{
 		FormatVersion: formatVersion,
 		ID:            &n.ID,
-		Coordinators:  &n.Coordinators,
+		Revision:      n.Revision,
+		Coordinators:  n.NameEndpoints(n.Coordinators),
 		Operators:     &n.Operators,
-		Bootstrap:     &n.Bootstrap,
+		Bootstrap:     n.NameEndpoints(n.Bootstrap),
 		Parameters: parametersTable{
 			FaultCount:           &n.FaultCount,
 			MembershipLease:      &duration{&n.MembershipLease},
@@ -97,6 +99,7 @@ func LoadNetwork(path string) (*Network, error) {
 	if err := decodeFile(path, file); err != nil {
 		return nil, err
 	}
+	network.Revision, network.Coordinators, network.Bootstrap = file.Revision, network.AddHostNames(file.Coordinators), network.AddHostNames(file.Bootstrap)
 	network.ReannounceInterval = getDefaultReannounceInterval(network.RecordLifetime)
 	if interval := file.Parameters.ReannounceInterval; interval != nil {
 		network.ReannounceInterval = *interval.target

@@ -106,6 +106,12 @@ func parseValue(target reflect.Value, text string) error {
 			return fmt.Errorf("expected an integer of at most %d bits", target.Type().Bits())
 		}
 		target.SetInt(number)
+	case target.CanFloat():
+		number, err := strconv.ParseFloat(text, 64)
+		if err != nil {
+			return fmt.Errorf("expected a number such as %g", 0.95)
+		}
+		target.SetFloat(number)
 	case target.Kind() == reflect.Slice:
 		return parseList(target, text)
 	default:

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/multiformats/go-multiaddr"
@@ -33,22 +34,31 @@ func (c *checker) requireReachable(name string, address netip.AddrPort) {
 		"%s has address %s, expected a unicast IP address and a port other than 0", name, address)
 }
 
+// requireAddress returns the HOST:PORT of named.
+func (c *checker) requireAddress(role string, named NamedEndpoint) string {
+	id, address, _ := strings.Cut(named.String(), "@")
+	if named.HostName.Name == "" {
+		c.requireReachable(role+" "+id, named.Endpoint.Address)
+	}
+	return address
+}
+
 // Validate reports every impossible value or combination, by its key in the file.
 func (n *Network) Validate() error {
 	var c checker
 	c.require(n.ID != identity.NetworkID{}, "id is missing or zero, expected 32 random hexadecimal digits")
 	c.require(len(n.Coordinators) >= 1 && len(n.Coordinators) <= identity.MaxCommitteeSize,
 		"coordinators has %d entries, expected 1 to %d", len(n.Coordinators), identity.MaxCommitteeSize)
-	seenIDs, seenAddresses := map[identity.PeerID]bool{}, map[netip.AddrPort]bool{}
-	for _, endpoint := range n.Coordinators {
-		c.requireReachable("coordinator "+endpoint.ID.String(), endpoint.Address)
+	seenIDs, seenAddresses := map[identity.PeerID]bool{}, map[string]bool{}
+	for _, named := range n.NameEndpoints(n.Coordinators) {
+		endpoint, address := named.Endpoint, c.requireAddress("coordinator", named)
 		c.require(!seenIDs[endpoint.ID], "coordinators repeats peer id %s", endpoint.ID)
-		c.require(!seenAddresses[endpoint.Address], "coordinators repeats address %s", endpoint.Address)
-		seenIDs[endpoint.ID], seenAddresses[endpoint.Address] = true, true
+		c.require(!seenAddresses[address], "coordinators repeats address %s", address)
+		seenIDs[endpoint.ID], seenAddresses[address] = true, true
 	}
-	for _, endpoint := range n.Bootstrap {
-		c.requireReachable("bootstrap server "+endpoint.ID.String(), endpoint.Address)
-		c.require(!seenIDs[endpoint.ID], "bootstrap lists coordinator %s, expected only servers", endpoint.ID)
+	for _, named := range n.NameEndpoints(n.Bootstrap) {
+		c.requireAddress("bootstrap server", named)
+		c.require(!seenIDs[named.Endpoint.ID], "bootstrap lists coordinator %s, expected only servers", named.Endpoint.ID)
 	}
 	n.checkParameters(&c)
 	return errors.Join(c.defects...)

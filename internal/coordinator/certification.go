@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/policy"
@@ -23,12 +24,13 @@ type signer struct {
 	timer  *host.Timer
 }
 
-// certification is a view or a policy, which must not be shared until it is certified.
+// certification is a view, a policy or a revision, which must not be shared until it is certified.
 type certification struct {
-	subject subject
-	view    *view.View
-	policy  *policy.Policy
-	// certificate points into view or policy.
+	subject  subject
+	view     *view.View
+	policy   *policy.Policy
+	revision *config.Revision
+	// certificate points into view, policy or revision.
 	certificate *identity.Certificate
 	preimage    []byte
 
@@ -74,6 +76,15 @@ func (c *Coordinator) loadSubject(target *certification) bool {
 		found, isKnown := c.roster.FindPolicy(target.subject.policySequence)
 		target.policy, target.certificate, target.preimage = &found, &found.Certificate, found.NewPreimage(c.network.ID)
 		return isKnown
+	}
+	if epoch := target.subject.proposalEpoch; epoch != 0 {
+		proposal, proposalEpoch := c.roster.GetProposal()
+		if proposal == nil || proposalEpoch != epoch {
+			return false
+		}
+		target.revision = new(*proposal)
+		target.certificate, target.preimage = &target.revision.Certificate, proposal.NewPreimage(c.network.ID)
+		return true
 	}
 	id := target.subject.viewID
 	found := c.roster.GetMembership(id.Keyspace).FindView(id.Prefix.First(), id.Epoch)
@@ -154,7 +165,7 @@ func (c *Coordinator) verifySignatures(preimages [][]byte, index int, reply []by
 }
 
 func (c *Coordinator) addEndorsement(target *certification, index int, signature identity.Signature) {
-	if target.isCertified {
+	if target.isCertified || !c.canEndorse(target.revision, index) || index == c.index && c.isReplaced() {
 		return
 	}
 	*target.certificate = append(*target.certificate, identity.Endorsement{Index: index, Signature: signature})

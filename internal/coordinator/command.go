@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -35,7 +36,7 @@ func (q *commandQueue) replyToAll(message wire.Message) {
 }
 
 func isGovernorCommand(kind policy.CommandKind) bool {
-	return kind != policy.CommandDeclareCrashed && kind != policy.CommandWaive
+	return kind != policy.CommandDeclareCrashed && kind != policy.CommandWaive && kind != policy.CommandConfigure
 }
 
 func (c *Coordinator) checkCommand(command *policy.Command) *wire.Failure {
@@ -55,14 +56,18 @@ func (l *leader) queueCommand(command *policy.Command, reply func(wire.Message))
 }
 
 // takeCommand returns the first queued command that is accepted, or nil, and
-// the governor's state after it. It refuses the commands before that one.
-func (l *leader) takeCommand() (*policy.Command, []byte) {
+// the governor's state after it. It refuses the commands before that one, and
+// adds to entry the revision that the command proposes.
+func (l *leader) takeCommand(entry *roster.Entry) (*policy.Command, []byte) {
 	for q := &l.commands; len(q.queued) > 0; {
 		pending, state := q.queued[0], l.roster.GetGovernorState()
 		q.queued = q.queued[1:]
 		err := l.roster.CheckCommand(pending.command)
 		if err == nil && isGovernorCommand(pending.command.Kind) {
 			state, err = l.governor.Execute(slices.Clone(state), l.observe(), pending.command.Kind)
+		}
+		if err == nil && pending.command.Kind == policy.CommandConfigure {
+			entry.Reconfiguration, err = l.proposeChange(pending.command.Change)
 		}
 		if err == nil {
 			l.logger.Info("running an operator's command", "kind", pending.command.Kind, "prefix", pending.command.Prefix, "operator", pending.command.Operator)

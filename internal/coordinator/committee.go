@@ -16,6 +16,10 @@ const (
 )
 
 func (c *Coordinator) callService(index int, service byte, payload []byte, timeout time.Duration, done func([]byte, error)) {
+	if c.isReplaced() { // its disk counter must not compete with that of its successor
+		c.host.AfterFunc(timeout, func() { done(nil, host.ErrTimeout) })
+		return
+	}
 	request := &wire.Consensus{Payload: append([]byte{service}, payload...)}
 	host.Call(c.host, c.network.Coordinators[index], request, timeout, func(reply *wire.Consensus, err error) {
 		if err != nil {

@@ -13,6 +13,7 @@ import (
 	"github.com/wayfern/wayfern/internal/coordinator/consensus"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
 	relaying "github.com/wayfern/wayfern/internal/relay"
 	"github.com/wayfern/wayfern/internal/roster"
@@ -22,6 +23,7 @@ import (
 
 // Config is what a Coordinator is made of.
 type Config struct {
+	// Network starts as the network file. The coordinator keeps it at the latest revision.
 	Network *config.Network
 	// Key must belong to one of Network.Coordinators.
 	Key     identity.Key
@@ -30,6 +32,8 @@ type Config struct {
 	HasLostHistory bool
 	// Governor may be nil, and then the policy never changes.
 	Governor policy.Governor
+	// OnRevision, if not nil, runs after Network has changed.
+	OnRevision func()
 	// Logger may be nil.
 	Logger *slog.Logger
 }
@@ -41,6 +45,9 @@ type Status struct {
 	IsReady bool `json:"is_ready"`
 	// Epoch is the last epoch that it has applied.
 	Epoch view.Epoch `json:"epoch"`
+	// IsReplaced means that a revision has given its index to another key.
+	IsReplaced    bool                           `json:"is_replaced,omitempty"`
+	Configuration membership.ConfigurationStatus `json:"configuration"`
 }
 
 // Coordinator is one member of the committee. It implements host.Handler.
@@ -54,6 +61,9 @@ type Coordinator struct {
 	logger   *slog.Logger
 	// index is this coordinator's index in the committee.
 	index int
+
+	configuration *membership.Configuration
+	onRevision    func()
 
 	node   *consensus.Node
 	roster *roster.Roster
@@ -87,6 +97,8 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 	}
 	c.relay.timer = host.NewTimer(h, c.forwardRenewals)
 	c.signer = signer{cache: map[subject]*certification{}, timer: host.NewTimer(h, c.requestSignatures)}
+	c.configuration, c.onRevision = membership.NewConfiguration(c.network), config.OnRevision
+	c.configuration.Logger, c.configuration.OnChange = c.logger, c.applyRevision
 	var err error
 	c.node, err = consensus.New(consensus.Config{
 		Host:            host.Prioritize(h),
@@ -102,6 +114,7 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 	if err != nil {
 		return nil, err
 	}
+	h.AfterFunc(c.network.RenewInterval, c.pollRevisions)
 	return c, nil
 }
 
@@ -112,18 +125,29 @@ func (c *Coordinator) findCoordinator(id identity.PeerID) int {
 
 // GetStatus must be called as a callback of the host.
 func (c *Coordinator) GetStatus() Status {
-	leaderIndex, hasLeader := c.node.FindLeader()
 	return Status{
 		IsLeader: c.leader != nil,
-		IsReady:  hasLeader && c.node.IsVoter() && (leaderIndex != c.index || c.leader != nil),
+		IsReady:  c.isReady(),
 		Epoch:    c.roster.GetEpoch(),
+
+		IsReplaced:    c.isReplaced(),
+		Configuration: c.configuration.GetStatus(),
 	}
+}
+
+func (c *Coordinator) isReady() bool {
+	leaderIndex, hasLeader := c.node.FindLeader()
+	return hasLeader && c.node.IsVoter() && (leaderIndex != c.index || c.leader != nil) && !c.isReplaced()
 }
 
 // HandleRequest implements host.Handler.
 func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, reply func(wire.Message)) {
 	if wire.IsAuthenticated(request) && caller.ID == (identity.PeerID{}) {
 		reply(wire.NewFailure(wire.FailureForbidden, "%T needs an authenticated caller", request))
+		return
+	}
+	if _, isGetUpdate := request.(*wire.GetUpdate); c.isReplaced() && !isGetUpdate {
+		reply(wire.NewFailure(wire.FailureBusy, "coordinator %d has been replaced", c.index))
 		return
 	}
 	if c.relays.ServeRequest(caller, request, reply) {
@@ -137,7 +161,9 @@ func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, re
 	case *wire.GetHistory:
 		reply(c.getHistory(request))
 	case *wire.Renew:
-		c.handleRenewals(caller.ID, request, reply)
+		c.handleRenewals(caller.ID, request, c.attachRevisions(request, reply))
+	case *wire.GetUpdate:
+		reply(new(c.configuration.NewUpdate(request.Sequence)))
 	case *wire.Leave:
 		c.runOnLeader(checkKeyspace(request.Disk.Keyspace), reply, func(l *leader) { l.leave(caller.ID, request, reply) })
 	case *wire.Execute:

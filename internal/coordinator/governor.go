@@ -63,7 +63,7 @@ func addStatus(observed *policy.Server, version keyspace.Version, server *roster
 // govern adds the next command and the governor's decision to entry.
 func (l *leader) govern(entry *roster.Entry) {
 	var state []byte
-	entry.Command, state = l.takeCommand()
+	entry.Command, state = l.takeCommand(entry)
 	if l.governor != nil {
 		state, entry.Policy = l.advanceGovernor(state)
 	}

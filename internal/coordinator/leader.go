@@ -133,7 +133,9 @@ func (l *leader) proposeEpoch() {
 		}
 	}
 	entry.Changes = slices.DeleteFunc(changes, func(c roster.Changes) bool { return c.IsEmpty() })
-	l.govern(entry)
+	if l.govern(entry); entry.Reconfiguration == nil {
+		entry.Reconfiguration = l.advanceRevisions()
+	}
 	if err := l.node.Propose(codec.Encode(entry)); err != nil {
 		l.logger.Debug("deposed before proposing an epoch", "epoch", entry.Epoch, "error", err)
 	}
@@ -160,6 +162,9 @@ func (l *leader) finishEpoch() {
 		}
 	}
 	l.commands.finishProposed()
+	if l.findProposal() != nil {
+		l.certifyProposal() // in time for the next epoch
+	}
 }
 
 func (l *leader) findServer(key serverKey) *roster.Server {

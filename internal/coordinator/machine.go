@@ -17,10 +17,11 @@ func applyProposal(r *roster.Roster, data []byte) (*roster.Entry, error) {
 }
 
 func (m *machine) decodeSnapshot(snapshot []byte) (*roster.Roster, error) {
+	parameters := &m.configuration.GetChain().GetFile().Parameters // Replay must not read the live ones
 	if len(snapshot) == 0 {
-		return roster.New(&m.network.Parameters), nil
+		return roster.New(parameters), nil
 	}
-	return roster.Decode(&m.network.Parameters, snapshot)
+	return roster.Decode(parameters, snapshot)
 }
 
 func (m *machine) Apply(data []byte) error {
@@ -28,6 +29,7 @@ func (m *machine) Apply(data []byte) error {
 	if err != nil {
 		return err
 	}
+	m.configuration.Adopt(m.roster.GetRevisions())
 	m.churn.addEntry(&m.network.Parameters, m.roster, entry)
 	(*Coordinator)(m).resumeEpochWaiters()
 	if m.leader != nil {
@@ -51,6 +53,7 @@ func (m *machine) Restore(snapshot []byte) error {
 	restored, err := m.decodeSnapshot(snapshot)
 	if err == nil {
 		m.roster = restored
+		m.configuration.Adopt(restored.GetRevisions())
 		(*Coordinator)(m).resumeEpochWaiters()
 	}
 	return err

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -96,7 +97,7 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 	}
 	key := serverKey{request.Disk.Keyspace, id}
 	server := l.findServer(key)
-	if failure := l.checkCounter(server, request.Disk); failure != nil {
+	if failure := cmp.Or(l.checkDuplicate(getListedEndpoint(id, request), request.Disk), l.checkCounter(server, request.Disk)); failure != nil {
 		reply(failure)
 		return
 	}
@@ -143,7 +144,8 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew) *decisio
 	viewID := l.roster.GetMembership(request.Disk.Keyspace).GetViewID(server.GetPosition())
 	grant := &wire.Grant{
 		Epoch:     l.roster.GetEpoch(),
-		Horizon:   l.roster.GetEpoch().Subtract(l.network.GetHorizon()),
+		Horizon:   l.roster.GetHorizon(),
+		Update:    wire.Update{Sequence: l.roster.GetRevisions().GetSequence()},
 		Waivers:   l.roster.GetWaivers(viewID.Prefix),
 		IsSettled: l.roster.IsSettled(server.GetJoinEpoch()),
 

@@ -13,18 +13,24 @@ import (
 // maxSubjectCount keeps one request to about 10 ms of signing.
 const maxSubjectCount = 256
 
-// subject names a view or a policy to sign. The request has no content, so a
+// subject names a view, a policy or a proposed revision to sign. The request has no content, so a
 // coordinator can sign only what it has applied itself.
 type subject struct {
 	isPolicy       bool
 	policySequence uint64
 	viewID         view.ID
+	// proposalEpoch, unless it is 0, names the revision that was proposed then.
+	proposalEpoch view.Epoch
 }
 
 func (s *subject) Code(c *codec.Codec) {
-	if c.Flags(&s.isPolicy); s.isPolicy {
+	isProposal := s.proposalEpoch != 0
+	switch c.Flags(&s.isPolicy, &isProposal); {
+	case s.isPolicy:
 		codec.Uint(c, &s.policySequence)
-	} else {
+	case isProposal:
+		codec.Uint(c, &s.proposalEpoch)
+	default:
 		s.viewID.Code(c)
 	}
 }

@@ -20,6 +20,7 @@ func TestMembersPerSubnetAreLimited(t *testing.T) {
 		s.changeAddress()
 		membership.CallCoordinator(s.client, s.newRenew(), c.network.RenewInterval, func(_ *wire.Grant, err error) {
 			if err == nil {
+				s.disk.Counter++ // as after every grant
 				admitted = append(admitted, s)
 				return
 			}

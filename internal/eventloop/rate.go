@@ -74,3 +74,6 @@ func (r *rateLimiter) setCount(key rateKey, previous, cost int) {
 		r.counts[key] = previous + cost
 	}
 }
+
+// SetRateLimits replaces Config.RateLimits. It must be called as a callback.
+func (l *Loop) SetRateLimits(limits RateLimits) { l.rates.limits = limits }

@@ -86,6 +86,13 @@ func (t *Timer) Schedule(delay time.Duration) {
 	})
 }
 
+// Expedite moves the scheduled run, if any, to now.
+func (t *Timer) Expedite() {
+	if t.cancel != nil {
+		t.Schedule(0)
+	}
+}
+
 // Stop cancels the scheduled run, if any.
 func (t *Timer) Stop() {
 	if t.cancel != nil {

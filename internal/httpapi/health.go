@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -63,6 +64,10 @@ func listUnreadyReasons(status *Status) (reasons []string) {
 	switch {
 	case status.IsReady:
 		return nil
+	case status.IsReplaced:
+		return []string{"another coordinator has replaced this one; stop it"}
+	case status.Configuration.Conflict != "":
+		return []string{status.Configuration.Conflict}
 	case status.Role == config.RoleCoordinator:
 		return []string{"the coordinator knows no leader, is catching up before it votes, or cannot write its disk"}
 	}
@@ -72,7 +77,7 @@ func listUnreadyReasons(status *Status) (reasons []string) {
 		case space.IsPreloading:
 			reasons = append(reasons, fmt.Sprintf("downloading records before it joins keyspace v%d", space.Keyspace))
 		case !space.IsLeased:
-			reasons = append(reasons, fmt.Sprintf("no membership lease in keyspace v%d: the coordinators are unreachable, cannot reach this server, or refuse it", space.Keyspace))
+			reasons = append(reasons, fmt.Sprintf("no membership lease in keyspace v%d: %s", space.Keyspace, cmp.Or(space.LeaseError, "no coordinator has answered yet")))
 		case !space.IsSettled:
 			reasons = append(reasons, fmt.Sprintf("joining keyspace v%d, which takes one membership lease", space.Keyspace))
 		case !space.IsCaughtUp:

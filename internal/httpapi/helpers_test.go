@@ -178,3 +178,7 @@ func serve(handler http.Handler, request *http.Request) *httptest.ResponseRecord
 	handler.ServeHTTP(recorder, request)
 	return recorder
 }
+
+func (*mockPeer) GetConfiguration(context.Context) (*config.Network, error) {
+	return nil, context.Canceled
+}

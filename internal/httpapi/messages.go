@@ -12,6 +12,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/view"
 )
@@ -48,6 +49,9 @@ type Status struct {
 	UnreadyReasons []string `json:"unready_reasons,omitempty"`
 	// IsLeader is set on the coordinator that leads.
 	IsLeader bool `json:"is_leader,omitempty"`
+	// IsReplaced is set on a coordinator whose index a revision has given to another key.
+	IsReplaced    bool                           `json:"is_replaced,omitempty"`
+	Configuration membership.ConfigurationStatus `json:"configuration"`
 	// Policy is the latest one that a server or client has seen.
 	Policy        *Policy               `json:"policy,omitempty"`
 	ProvidedCount int                   `json:"provided_count"`

@@ -29,6 +29,7 @@ type Process interface {
 	GetIncompatibility() error
 	Registry() *prometheus.Registry
 	GetNetworkStatus(ctx context.Context) (*wire.NetworkStatus, error)
+	GetConfiguration(ctx context.Context) (*config.Network, error)
 	ExecuteCommand(ctx context.Context, command policy.Command) error
 }
 

@@ -17,6 +17,7 @@ func (a *api) getStatusRoutes() []route {
 		{"GET /metrics", accessMonitor, promhttp.HandlerFor(a.process.Registry(), promhttp.HandlerOpts{})},
 		{"GET " + statusPath, accessMonitor, jsonHandler(a.getStatus)},
 		{"GET " + networkPath, accessMonitor, jsonHandler(a.getNetworkStatus)},
+		{"GET " + configurationPath, accessMonitor, jsonHandler(a.getConfiguration)},
 	}...)
 }
 
@@ -39,6 +40,7 @@ func (a *api) newStatus(ctx context.Context) (Status, error) {
 	if a.coordinator != nil {
 		snapshot, err := a.coordinator.GetStatus(ctx)
 		status.IsReady, status.IsLeader = snapshot.IsReady, snapshot.IsLeader
+		status.IsReplaced, status.Configuration = snapshot.IsReplaced, snapshot.Configuration
 		status.UnreadyReasons = a.explainUnreadiness(&status)
 		return status, err
 	}
@@ -46,7 +48,7 @@ func (a *api) newStatus(ctx context.Context) (Status, error) {
 	if err != nil {
 		return status, err
 	}
-	status.IsReady = snapshot.IsReady
+	status.IsReady, status.Configuration = snapshot.IsReady, snapshot.Configuration
 	status.Policy = new(newPolicy(snapshot.Policy))
 	status.ProvidedCount, status.Provider = snapshot.ProvidedCount, snapshot.Provider
 	status.Keyspaces = append(status.Keyspaces, snapshot.Keyspaces...)

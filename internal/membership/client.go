@@ -35,7 +35,8 @@ type Client struct {
 	requestTime time.Duration
 }
 
-// NewClient returns a client that starts at a random coordinator.
+// NewClient returns a client that starts at a random coordinator. It sees
+// later changes of the elements of committee.
 func NewClient(h host.Host, committee identity.Committee) *Client {
 	index := h.Random().IntN(len(committee))
 	return &Client{host: h, committee: committee, index: index, answeredIndex: index, avoidedUntil: make([]time.Duration, len(committee)), requestTime: h.Uptime()}

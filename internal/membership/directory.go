@@ -23,19 +23,52 @@ type Directory struct {
 	// OnView and OnPolicy, if not nil, run after a newer one is added.
 	OnView   func(*view.View)
 	OnPolicy func()
+	// OnRevision, if not nil, runs after Configuration has changed the network.
+	OnRevision    func()
+	Configuration *Configuration
 
 	network *config.Network
 	policy  *policy.Policy
-	views   map[regionID]*view.View
+	// needsCertificate means that a replaced key has signed policy, so that others cannot verify it.
+	needsCertificate bool
+	views            map[regionID]*view.View
 	// regions is the keys of views, oldest first.
 	regions []regionID
 	// maxPrefixLength bounds the search for the view of a position.
 	maxPrefixLength int
 }
 
-// NewDirectory returns a directory with the genesis policy and no views.
+// NewDirectory returns a directory with the genesis policy and no views. It
+// takes over network, as NewConfiguration does.
 func NewDirectory(network *config.Network) *Directory {
-	return &Directory{network: network, policy: policy.NewGenesis(), views: map[regionID]*view.View{}}
+	d := &Directory{Configuration: NewConfiguration(network), network: network, policy: policy.NewGenesis(), views: map[regionID]*view.View{}}
+	d.Configuration.OnChange = func() {
+		d.RestorePolicy(d.policy)
+		if d.OnRevision != nil {
+			d.OnRevision()
+		}
+	}
+	return d
+}
+
+// RestorePolicy adopts a policy, which may be nil, that this process has verified
+// before, possibly under other coordinators.
+func (d *Directory) RestorePolicy(p *policy.Policy) {
+	if p != nil && p.Sequence > 0 {
+		d.policy, d.needsCertificate = p, !d.isCertified(p)
+	}
+}
+
+func (d *Directory) isCertified(p *policy.Policy) bool {
+	return d.network.Coordinators.Verify(p.NewPreimage(d.network.ID), p.Certificate) == nil
+}
+
+// getCertifiedSequence returns the sequence of the policy, or 0 if it needs a new certificate.
+func (d *Directory) getCertifiedSequence() uint64 {
+	if d.needsCertificate {
+		return 0
+	}
+	return d.policy.Sequence
 }
 
 // GetPolicy returns the newest policy.
@@ -43,10 +76,10 @@ func (d *Directory) GetPolicy() *policy.Policy { return d.policy }
 
 // AddPolicy adopts a policy, which may be nil, if it is newer and certified.
 func (d *Directory) AddPolicy(p *policy.Policy) {
-	if p == nil || p.Sequence <= d.policy.Sequence || d.network.Coordinators.Verify(p.NewPreimage(d.network.ID), p.Certificate) != nil {
+	if p == nil || p.Sequence < d.policy.Sequence || p.Sequence <= d.getCertifiedSequence() || !d.isCertified(p) {
 		return
 	}
-	d.policy = p
+	d.policy, d.needsCertificate = p, false
 	if d.OnPolicy != nil {
 		d.OnPolicy()
 	}
@@ -95,17 +128,22 @@ func (d *Directory) AddView(v *view.View) *view.View {
 }
 
 // Absorb adopts what a received context carries. It reports whether the
-// sender's policy is known now; if not, its reply must count for nothing.
+// sender's policy and revision are known now; if not, its reply must count for nothing.
 func (d *Directory) Absorb(context *wire.Context) bool {
+	isRevisionKnown := d.Configuration.Absorb(&context.Update)
 	d.AddPolicy(context.Policy)
 	d.AddView(context.View)
-	return context.PolicySequence <= d.policy.Sequence
+	return isRevisionKnown && context.PolicySequence <= d.policy.Sequence
 }
 
 // NewContext names v, which may be nil, and the policy. Given the last context
 // received from the other side, it carries those of them that are newer.
 func (d *Directory) NewContext(version keyspace.Version, v *view.View, received *wire.Context) wire.Context {
 	context := wire.Context{Keyspace: version, PolicySequence: d.policy.Sequence}
+	context.Update.Sequence = d.Configuration.GetSequence()
+	if received != nil && received.Keyspace != 0 { // an empty context asks only for the view and the policy
+		context.Update = d.Configuration.NewUpdate(received.Update.Sequence)
+	}
 	if received != nil && received.PolicySequence < d.policy.Sequence {
 		context.Policy = d.policy
 	}

@@ -79,6 +79,8 @@ type Member struct {
 	isSuspended bool
 	startTime   time.Duration
 	leaseEnd    time.Duration
+	// writeGrace is that of the latest grant's revision.
+	writeGrace time.Duration
 	// fenceEpoch is the highest epoch of a successor that has copied from here.
 	fenceEpoch view.Epoch
 	generation uint64
@@ -253,6 +255,6 @@ func (m *Member) GetAuthority(s Snapshot) keyspace.Set {
 // is now durable. A successor that fences later will copy the write.
 func (m *Member) NewReceipt(s Snapshot, epoch view.Epoch) wire.Receipt {
 	isAcknowledged := m.isCurrent(s) && s.view.Epoch == epoch && m.fenceEpoch <= m.state.knownEpoch &&
-		m.config.Host.Uptime() < m.leaseEnd+m.config.Network.WriteGrace
+		m.config.Host.Uptime() < m.leaseEnd+m.writeGrace
 	return wire.Receipt{IsAcknowledged: isAcknowledged, IsSettled: isAcknowledged && m.isSettled}
 }

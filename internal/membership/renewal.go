@@ -21,6 +21,8 @@ type renewal struct {
 	isRunning bool
 	// hasFailed is about the latest attempt.
 	hasFailed bool
+	// err is that of the latest attempt.
+	err error
 	// isFailing limits the log to one line for each run of failures.
 	isFailing bool
 	// successTime is that of the last grant, or of the start.
@@ -109,11 +111,12 @@ func (m *Member) startRenewal(send renewalSender) {
 
 func (m *Member) newRenew() *wire.Renew {
 	request := &wire.Renew{
-		Disk:           m.getDisk(),
-		Address:        m.config.Self.Address,
-		Software:       m.config.Software,
-		PolicySequence: m.config.Directory.GetPolicy().Sequence,
-		NeedsDialBack:  m.config.Client.measureSilence() > silentProbeCount*m.config.Network.ProbeInterval,
+		Disk:             m.getDisk(),
+		Address:          m.config.Self.Address,
+		Software:         m.config.Software,
+		PolicySequence:   m.config.Directory.getCertifiedSequence(),
+		RevisionSequence: m.config.Directory.Configuration.GetSequence(),
+		NeedsDialBack:    m.config.Client.measureSilence() > silentProbeCount*m.config.Network.ProbeInterval,
 	}
 	if m.state.view != nil {
 		request.ViewEpoch = m.state.view.Epoch
@@ -136,11 +139,18 @@ func (m *Member) finishRenewal(err error, delay time.Duration) {
 		m.config.Logger.Info("renewed the membership lease", "keyspace", m.config.Keyspace)
 	}
 	m.renewal.isRunning, m.renewal.hasFailed, m.renewal.isFailing = false, err != nil, isFailing
+	m.renewal.err = err
 	m.renewal.timer.Schedule(delay)
 }
 
+// GetRenewalError returns why the latest renewal failed, or nil.
+func (m *Member) GetRenewalError() error { return m.renewal.err }
+
 func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime time.Duration) error {
 	directory, previous, wasValidated := m.config.Directory, m.state.view, m.isValidated
+	if directory.Configuration.Absorb(&grant.Update); grant.Update.Sequence != directory.Configuration.GetSequence() {
+		return fmt.Errorf("the grant has revision %d of the network's configuration, and this server has %d", grant.Update.Sequence, directory.Configuration.GetSequence())
+	}
 	if directory.AddPolicy(grant.Policy); grant.Policy != nil && grant.Policy.Sequence > directory.GetPolicy().Sequence {
 		return errors.New("the grant's policy is not certified")
 	}
@@ -156,7 +166,7 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 	if m.state.view == nil {
 		return errors.New("the grant has no view of this server's region")
 	}
-	m.isValidated, m.leaseEnd = true, sendTime+m.config.Network.MembershipLease
+	m.isValidated, m.leaseEnd, m.writeGrace = true, sendTime+m.config.Network.MembershipLease, m.config.Network.WriteGrace
 	m.state.counter++
 	if m.state.view.Epoch == grantedEpoch { // otherwise a peer handed over a newer view meanwhile
 		m.isSettled, m.horizon = grant.IsSettled, grant.Horizon

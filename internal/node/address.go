@@ -17,7 +17,7 @@ func (n *Node) getProviderAddresses(settings config.Peer) ([][]byte, error) {
 	ip, port := n.endpoint.Address.Addr(), n.endpoint.Address.Port()
 	if ip.IsUnspecified() {
 		var err error
-		if ip, err = getSourceIP(n.network.Coordinators[0].Address); err != nil {
+		if ip, err = getSourceIP(n.getCoordinators()[0].Address); err != nil {
 			n.logger.Warn("records will have no address; set advertise or provider_addresses", "error", err)
 			return nil, nil
 		}

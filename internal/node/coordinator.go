@@ -24,8 +24,8 @@ type CoordinatorConfig struct {
 	Key identity.Key
 	// DataDirectory is created if needed.
 	DataDirectory string
-	// Governor is nil in the old software, which never changes the policy.
-	Governor policy.Governor
+	// NewGovernor is nil in the old software, which never changes the policy.
+	NewGovernor func(*config.Parameters) policy.Governor
 	// GovernorCollector may be nil.
 	GovernorCollector GovernorCollector
 	// Logger may be nil.
@@ -45,7 +45,7 @@ type Coordinator struct {
 // StartCoordinator opens the data directory and the socket, and joins the other
 // coordinators. It does not wait for a leader.
 func StartCoordinator(c CoordinatorConfig) (*Coordinator, error) {
-	started := &Coordinator{}
+	started := &Coordinator{process: process{hooks: c.Hooks}}
 	if err := started.start(c); err != nil {
 		return nil, started.abortStart(err, c.Conn, c.OutboundConn)
 	}
@@ -58,7 +58,7 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	}
 	index := slices.IndexFunc(c.Network.Coordinators, func(endpoint identity.Endpoint) bool { return endpoint.ID == c.Key.ID() })
 	if index < 0 {
-		return fmt.Errorf("peer %s is not among the coordinators in the network file", c.Key.ID())
+		return fmt.Errorf(`peer %s is not among the coordinators in the network file; a replacement needs the file that "network show" prints after "network replace-coordinator"`, c.Key.ID())
 	}
 	if c.DataDirectory == "" {
 		return errors.New("a coordinator needs a data directory")
@@ -66,8 +66,8 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	if err := s.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{Coordinators: c.Network.Coordinators, Key: c.Key, Conn: c.Conn, OutboundConn: c.OutboundConn, Calls: c.Hooks.Calls, Logger: c.Logger}); err != nil {
 		return err
 	}
-	s.endpoint = c.Network.Coordinators[index]
-	if bound := s.loop.Address(); bound.Port() != s.endpoint.Address.Port() && !c.Settings.Advertise.IsValid() {
+	s.endpoint = s.getCoordinators()[index]
+	if bound := s.loop.Address(); s.endpoint.Address.IsValid() && bound.Port() != s.endpoint.Address.Port() && !c.Settings.Advertise.IsValid() {
 		s.logger.Warn("listen has another port than this coordinator has in the network file", "listen", bound, "expected", s.endpoint.Address)
 	}
 	hasLostHistory := false
@@ -80,11 +80,16 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	}
 	s.resources = append(s.resources, storage)
 	s.coordinator, err = evaluate(context.Background(), &s.process, func() (*coordinator.Coordinator, error) {
-		return coordinator.New(c.Hooks.getHost(s.loop), coordinator.Config{Network: c.Network, Key: c.Key, Storage: storage, HasLostHistory: hasLostHistory, Governor: c.Governor, Logger: s.logger})
+		coordinatorConfig := coordinator.Config{Network: s.live, OnRevision: s.applyRevision, Key: c.Key, Storage: storage, HasLostHistory: hasLostHistory, Logger: s.logger}
+		if c.NewGovernor != nil {
+			coordinatorConfig.Governor = c.NewGovernor(&s.live.Parameters)
+		}
+		return coordinator.New(s.host, coordinatorConfig)
 	})
 	if err != nil {
 		return err
 	}
+	s.configuration = s.coordinator.GetConfiguration()
 	s.registry.MustRegister(coordinatorCollector{s, c.GovernorCollector})
 	s.loop.SetHandler(s.coordinator)
 	return nil

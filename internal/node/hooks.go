@@ -2,6 +2,8 @@ package node
 
 import (
 	"cmp"
+	"context"
+	"net/netip"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -17,6 +19,8 @@ type Hooks struct {
 	FileSystem vfs.FS
 	// WrapHost returns the host that the state machines run on.
 	WrapHost func(*eventloop.Loop) host.Host
+	// LookupHost replaces the operating system's resolver.
+	LookupHost func(ctx context.Context, name string) ([]netip.Addr, error)
 	// WrapStores may replace the opened stores of a peer.
 	WrapStores func(*peer.Config)
 	// Calls replaces the counters of outbound calls, so that processes can share them.

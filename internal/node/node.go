@@ -59,7 +59,7 @@ type Node struct {
 // Start opens the data directory and the socket, and begins to join the network.
 // It does not wait until the node is ready.
 func Start(c Config) (*Node, error) {
-	n := &Node{}
+	n := &Node{process: process{hooks: c.Hooks}}
 	if err := n.start(c); err != nil {
 		return nil, n.abortStart(err, c.Conn, c.OutboundConn)
 	}
@@ -87,7 +87,7 @@ func (n *Node) start(c Config) (err error) {
 	for _, scheme := range c.Software.Schemes {
 		n.versions |= keyspace.NewVersions(scheme.Version())
 	}
-	peerConfig := peer.Config{Network: c.Network, Software: c.Software, Key: c.Key, MaxAnnounceRate: c.Settings.MaxAnnounceRate, Logger: n.logger}
+	peerConfig := peer.Config{Network: n.live, OnRevision: n.applyRevision, Software: c.Software, Key: c.Key, MaxAnnounceRate: c.Settings.MaxAnnounceRate, Logger: n.logger}
 	if c.Settings.Role == config.RoleServer {
 		peerConfig.Address = n.endpoint.Address
 	}
@@ -100,10 +100,11 @@ func (n *Node) start(c Config) (err error) {
 	if c.Hooks.WrapStores != nil {
 		c.Hooks.WrapStores(&peerConfig)
 	}
-	n.peer, err = evaluate(context.Background(), &n.process, func() (*peer.Peer, error) { return peer.New(c.Hooks.getHost(n.loop), peerConfig) })
+	n.peer, err = evaluate(context.Background(), &n.process, func() (*peer.Peer, error) { return peer.New(n.host, peerConfig) })
 	if err != nil {
 		return err
 	}
+	n.configuration = n.peer.Router.Directory.Configuration
 	n.readers = newReaderPool(n, c)
 	n.resources, n.getAddedStatistics = append(n.resources, n.readers), n.readers.getAddedStatistics
 	n.metrics = newPeerMetrics(n)

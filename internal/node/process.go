@@ -21,7 +21,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
-	"github.com/wayfern/wayfern/internal/relay"
 	"github.com/wayfern/wayfern/internal/transport"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -31,12 +30,18 @@ var ErrClosed = errors.New("the peer has stopped")
 
 // process is what a Node and a Coordinator have in common.
 type process struct {
-	network  *config.Network
-	endpoint identity.Endpoint
-	logger   *slog.Logger
-	loop     *eventloop.Loop
-	registry *prometheus.Registry
-	calls    *callstats.Table
+	// network is the network file, and live what the latest revision makes of it.
+	// live and host are used only on the loop.
+	network, live *config.Network
+	host          *membership.Resolver
+	// configuration is nil on an added loop for lookups.
+	configuration *membership.Configuration
+	hooks         Hooks
+	endpoint      identity.Endpoint
+	logger        *slog.Logger
+	loop          *eventloop.Loop
+	registry      *prometheus.Registry
+	calls         *callstats.Table
 	// getAddedStatistics, if set, returns the traffic of sockets other than the loop's.
 	getAddedStatistics func() transport.Statistics
 	// coordinators is used only on the loop.
@@ -58,7 +63,7 @@ func validateConfig(network *config.Network, settings config.Peer, key identity.
 // open locks directory, unless it is empty, and starts the loop. The caller must
 // call abortStart after an error.
 func (p *process) open(network *config.Network, settings config.Peer, directory string, loopConfig eventloop.Config) (err error) {
-	p.network, p.endpoint.ID = network, loopConfig.Key.ID()
+	p.network, p.live, p.endpoint.ID = network, network.Clone(), loopConfig.Key.ID()
 	p.logger = cmp.Or(loopConfig.Logger, slog.New(slog.DiscardHandler))
 	if directory != "" {
 		lock, err := claimDirectory(directory, p.endpoint.ID, network.ID)
@@ -69,16 +74,13 @@ func (p *process) open(network *config.Network, settings config.Peer, directory 
 	}
 	p.calls = cmp.Or(loopConfig.Calls, &callstats.Table{})
 	loopConfig.Network, loopConfig.Listen, loopConfig.Calls = network.ID, settings.Listen, p.calls
-	loopConfig.RateLimits = eventloop.RateLimits{Peer: network.MaxPeerRequestRate, Subnet: network.MaxSubnetRequestRate}
+	loopConfig.RateLimits = getRateLimits(network)
 	if p.loop, err = eventloop.Open(loopConfig); err != nil {
 		return fmt.Errorf("open the UDP socket: %w", err)
 	}
-	p.loop.Post(func() {
-		p.coordinators = membership.NewClient(relay.NewHost(p.loop, network, loopConfig.Key.ID()), network.Coordinators)
-	})
 	p.registry = prometheus.NewRegistry()
 	p.registry.MustRegister(transportCollector{p}, callCollector{p.calls})
-	return nil
+	return p.startResolver()
 }
 
 // abortStart releases what a start that failed with err has opened or was given.
@@ -149,7 +151,7 @@ func evaluate[T any](ctx context.Context, p *process, function func() (T, error)
 
 func callCoordinator[R wire.Message](ctx context.Context, p *process, request wire.Message) (R, error) {
 	return await(ctx, p, func(done func(R, error)) func() {
-		membership.CallCoordinator(p.coordinators, request, p.network.RequestTimeout, done)
+		membership.CallCoordinator(p.coordinators, request, p.live.RequestTimeout, done)
 		return nil
 	})
 }

@@ -116,15 +116,17 @@ func (p *readerPool) addReader() {
 
 // startReader returns a reader whose routing table is bootstrapped.
 func (p *readerPool) startReader(ctx context.Context) (*reader, error) {
-	n, added, key := p.node, &process{}, identity.GenerateKey()
-	newFinder, err := evaluate(ctx, &n.process, func() (func(host.Host, identity.PeerID) *lookup.Finder, error) { return n.peer.NewFinderFactory(), nil })
+	n, added, key := p.node, &process{hooks: Hooks{LookupHost: p.node.hooks.LookupHost}}, identity.GenerateKey()
+	newFinder, err := evaluate(ctx, &n.process, func() (func(host.Host, *config.Network, identity.PeerID) *lookup.Finder, error) {
+		return n.peer.NewFinderFactory(), nil
+	})
 	if err != nil {
 		return nil, err
 	}
 	if err := added.open(n.network, p.settings, "", eventloop.Config{Key: key, Calls: n.calls, Logger: n.logger}); err != nil {
 		return nil, added.abortStart(err, nil)
 	}
-	finder, err := evaluate(ctx, added, func() (*lookup.Finder, error) { return newFinder(added.loop, key.ID()), nil })
+	finder, err := evaluate(ctx, added, func() (*lookup.Finder, error) { return newFinder(added.host, added.live, key.ID()), nil })
 	for isReady := false; err == nil && !isReady; {
 		time.Sleep(readyPollInterval)
 		isReady, err = evaluate(ctx, added, func() (bool, error) { return finder.Router.IsReady(), nil })

@@ -43,7 +43,7 @@ func (p *process) SurveyKeyspaces(ctx context.Context) (survey.Result, error) {
 func (p *process) startSurveyIfDue() *surveyRun {
 	c := &p.surveys
 	if c.surveyor == nil {
-		c.surveyor = &survey.Surveyor{Host: p.loop, Client: p.coordinators, Parameters: &p.network.Parameters}
+		c.surveyor = &survey.Surveyor{Host: p.loop, Client: p.coordinators, Parameters: &p.live.Parameters}
 	}
 	if c.latest == nil || c.latest.endTime != 0 && p.loop.Uptime()-c.latest.endTime >= surveyLifetime {
 		run := &surveyRun{finished: make(chan struct{})}

@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
@@ -28,9 +29,12 @@ func (s Software) Version() keyspace.Version { return s.Schemes[len(s.Schemes)-1
 
 // Config is what a peer is made of.
 type Config struct {
-	Network  *config.Network
-	Software Software
-	Key      identity.Key
+	// Network starts as the network file. The peer keeps it at the latest revision.
+	Network *config.Network
+	// OnRevision, if not nil, runs after Network has changed.
+	OnRevision func()
+	Software   Software
+	Key        identity.Key
 	// Address is where others reach a server. A client leaves it zero.
 	Address netip.AddrPort
 	// Stores has a server's store for each scheme. A client leaves it empty.
@@ -57,6 +61,8 @@ type KeyspaceStatus struct {
 	MemberCount int        `json:"member_count"`
 	IsLeased    bool       `json:"is_leased"`
 	IsSettled   bool       `json:"is_settled"`
+	// LeaseError says why a server without a lease did not get one.
+	LeaseError string `json:"lease_error,omitempty"`
 	// IsPreloading means that the server downloads records before it asks for a lease.
 	IsPreloading bool `json:"is_preloading,omitempty"`
 	// IsCaughtUp means that the server covers every epoch for all its keys.
@@ -70,9 +76,10 @@ type KeyspaceStatus struct {
 type Status struct {
 	// IsReady means that the routing tables are bootstrapped and, on a server,
 	// that it is leased, settled and caught up in every keyspace.
-	IsReady       bool             `json:"is_ready"`
-	Policy        *policy.Policy   `json:"-"`
-	Keyspaces     []KeyspaceStatus `json:"keyspaces"`
-	ProvidedCount int              `json:"provided_count"`
-	Provider      announce.Status  `json:"provider"`
+	IsReady       bool                           `json:"is_ready"`
+	Policy        *policy.Policy                 `json:"-"`
+	Keyspaces     []KeyspaceStatus               `json:"keyspaces"`
+	ProvidedCount int                            `json:"provided_count"`
+	Provider      announce.Status                `json:"provider"`
+	Configuration membership.ConfigurationStatus `json:"configuration"`
 }

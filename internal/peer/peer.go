@@ -19,6 +19,7 @@ import (
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // Peer is a server or a client.
@@ -53,8 +54,13 @@ func New(h host.Host, config Config) (*Peer, error) {
 	}
 	relays := relay.NewHost(h, config.Network, config.Key.ID())
 	h = relays
-	directory, client := membership.NewDirectory(config.Network), membership.NewClient(h, config.Network.Coordinators)
-	directory.AddPolicy(saved.policy)
+	directory := membership.NewDirectory(config.Network)
+	directory.Configuration.Logger, directory.OnRevision = config.Logger, config.OnRevision
+	if saved.revisions != nil {
+		directory.Configuration.Absorb(&wire.Update{Revisions: *saved.revisions})
+	}
+	directory.RestorePolicy(saved.policy)
+	client := membership.NewClient(h, config.Network.Coordinators)
 	self := identity.Contact{Endpoint: identity.Endpoint{ID: config.Key.ID(), Address: config.Address}}
 	for _, scheme := range config.Software.Schemes {
 		self.Versions |= keyspace.NewVersions(scheme.Version())
@@ -77,6 +83,21 @@ func New(h host.Host, config Config) (*Peer, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	followed := directory.Configuration.GetChain().GetFile().Parameters
+	followParameters := func() {
+		if live := config.Network.Parameters; live.RecordLifetime != followed.RecordLifetime || live.ReannounceInterval != followed.ReannounceInterval {
+			followed = live
+			p.provider.FollowParameters()
+		}
+	}
+	followParameters()
+	directory.OnRevision = func() {
+		p.saveState()
+		followParameters()
+		if config.OnRevision != nil {
+			config.OnRevision()
+		}
 	}
 	if len(config.Stores) == 0 {
 		h.AfterFunc(0, p.sendHeartbeats)
@@ -159,13 +180,22 @@ func (p *Peer) FindClosest(version keyspace.Version, target keyspace.Position, d
 // GetStatus returns a snapshot.
 func (p *Peer) GetStatus() Status {
 	status := Status{IsReady: p.Router.IsReady() && p.Router.IsConnected(), Policy: p.Router.Directory.GetPolicy(), ProvidedCount: p.config.Catalog.GetCount()}
-	status.Provider = p.provider.GetStatus()
+	status.Provider, status.Configuration = p.provider.GetStatus(), p.Router.Directory.Configuration.GetStatus()
+	if holder := p.holders[keyspace.BaseVersion]; holder != nil && holder.Member.IsLeased() {
+		status.Configuration.Conflict = "" // the grant has shown that those who disagree are wrong
+	}
+	if status.Configuration.Conflict != "" {
+		status.IsReady, status.Provider.IsAtRisk = false, status.ProvidedCount > 0
+	}
 	for _, version := range p.Router.GetSelf().Versions.List() {
 		space := KeyspaceStatus{Keyspace: version, ContactCount: len(p.Router.GetLiveContacts(version, keyspace.Prefix{}))}
 		if holder := p.holders[version]; holder != nil {
 			member := holder.Member
 			space.EntryCount, space.IsLeased, space.IsSettled, space.IsCaughtUp = holder.Records.GetCount(), member.IsLeased(), member.IsSettled(), member.IsCaughtUp()
 			space.IsPreloading = holder.IsPreloading()
+			if err := member.GetRenewalError(); err != nil && !space.IsLeased {
+				space.LeaseError = err.Error()
+			}
 			space.RepairByteCount, space.RepairRecordCount = holder.GetTraffic().ByteCount, holder.GetTraffic().RecordCount
 			if v := member.GetView(); v != nil {
 				space.ViewEpoch, space.MemberCount = v.Epoch, len(v.Members)

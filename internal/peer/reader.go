@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -11,14 +12,15 @@ import (
 )
 
 // NewFinderFactory returns a function that starts a finder on another host, from
-// this peer's present policy and contacts. The finder shares no state with the
-// peer, and is not part of the census.
-func (p *Peer) NewFinderFactory() func(host.Host, identity.PeerID) *lookup.Finder {
-	network, schemes, versions := p.config.Network, p.config.Software.Schemes, p.Router.GetSelf().Versions
+// this peer's present revision, policy and contacts, and a copy of the network file.
+// The finder shares no state with the peer, and is not part of the census.
+func (p *Peer) NewFinderFactory() func(host.Host, *config.Network, identity.PeerID) *lookup.Finder {
+	revisions, schemes, versions := p.Router.Directory.Configuration.GetChain().GetRevisions(), p.config.Software.Schemes, p.Router.GetSelf().Versions
 	policy, contacts := p.Router.Directory.GetPolicy(), p.Router.GetLiveContacts(keyspace.BaseVersion, keyspace.Prefix{})
-	return func(h host.Host, id identity.PeerID) *lookup.Finder {
+	return func(h host.Host, network *config.Network, id identity.PeerID) *lookup.Finder {
 		directory := membership.NewDirectory(network)
-		directory.AddPolicy(policy)
+		directory.Configuration.Adopt(revisions)
+		directory.RestorePolicy(policy)
 		relays := relay.NewHost(h, network, id)
 		router := routing.NewRouter(routing.Config{
 			Host: relays, Network: network, Directory: directory, Client: membership.NewClient(relays, network.Coordinators),

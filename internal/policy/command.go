@@ -2,6 +2,7 @@ package policy
 
 import (
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/view"
@@ -24,6 +25,9 @@ const (
 	// CommandStepBack returns to the previous phase.
 	CommandStepBack
 )
+
+// CommandConfigure proposes a revision of the network's configuration.
+const CommandConfigure CommandKind = 16
 
 // MaxWaiverCount is the highest number of waivers in a grant.
 const MaxWaiverCount = 64
@@ -50,6 +54,8 @@ type Command struct {
 	Sequence  uint64
 	Operator  identity.PeerID
 	Signature identity.Signature
+	// Change is set only, and always, with CommandConfigure.
+	Change *config.Change
 }
 
 func (command *Command) codeSignedFields(c *codec.Codec) {
@@ -57,6 +63,12 @@ func (command *Command) codeSignedFields(c *codec.Codec) {
 	command.Prefix.Code(c)
 	codec.Uint(c, &command.Sequence)
 	command.Operator.Code(c)
+	if command.Kind == CommandConfigure {
+		if !c.IsEncoding() {
+			command.Change = &config.Change{}
+		}
+		command.Change.Code(c)
+	}
 }
 
 // Code implements codec.Value.

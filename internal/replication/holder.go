@@ -103,7 +103,7 @@ func (h *Holder) handleViewChange() {
 // NewValidator returns the checks for records of scheme that arrive now.
 func NewValidator(router *routing.Router, scheme record.Scheme) record.Validator {
 	network := router.Network
-	return record.Validator{Scheme: scheme, Network: network.ID, MaxExpiry: router.Now().Add(network.RecordLifetime + network.ClockTolerance)}
+	return record.Validator{Scheme: scheme, Network: network.ID, MaxExpiry: network.GetMaxExpiry(router.Now())}
 }
 
 // NewReplyContext answers a request's context with the server's view, if its

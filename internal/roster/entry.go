@@ -27,6 +27,8 @@ type Entry struct {
 	GovernorState    []byte
 	// Policy is the next policy, or nil.
 	Policy *policy.Policy
+	// Reconfiguration is nil in most epochs.
+	Reconfiguration *Reconfiguration
 }
 
 // Code implements codec.Value.
@@ -39,6 +41,7 @@ func (e *Entry) Code(c *codec.Codec) {
 	c.Flags(&e.HasGovernorState)
 	codec.Bytes(c, &e.GovernorState, unbounded)
 	codec.Optional(c, &e.Policy)
+	codec.Extension(c, configurationExtension, &e.Reconfiguration)
 }
 
 // Changes is the decisions for one keyspace. They apply in the order of the fields.

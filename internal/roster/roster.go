@@ -33,9 +33,10 @@ type Roster struct {
 	governorState  []byte
 
 	commandSequence uint64
+	configuration   configuration
 }
 
-// New returns the state of epoch 0.
+// New returns the state of epoch 0. parameters apply until the first revision.
 func New(parameters *config.Parameters) *Roster {
 	r := &Roster{parameters: parameters, policy: *policy.NewGenesis(), previousPolicy: *policy.NewGenesis()}
 	for i := range r.memberships {
@@ -62,6 +63,9 @@ func (r *Roster) Apply(entry *Entry) error {
 	if entry.Command != nil {
 		r.applyCommand(entry.Command)
 	}
+	if entry.Reconfiguration != nil {
+		r.applyReconfiguration(entry.Reconfiguration)
+	}
 	if entry.HasGovernorState {
 		r.governorState = entry.GovernorState
 	}
@@ -85,6 +89,9 @@ func (r *Roster) checkEntry(entry *Entry) error {
 		if err := r.CheckCommand(entry.Command); err != nil {
 			return err
 		}
+	}
+	if err := r.checkReconfiguration(entry.Reconfiguration); err != nil {
+		return err
 	}
 	if entry.Policy != nil {
 		return r.CheckPolicy(entry.Policy)

@@ -39,6 +39,7 @@ func (r *Roster) code(c *codec.Codec) {
 		membership.codeServers(c, r.epoch)
 		membership.codeSpans(c)
 	}
+	r.codeConfiguration(c)
 }
 
 func (m *Membership) codeServers(c *codec.Codec, epoch view.Epoch) {

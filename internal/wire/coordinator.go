@@ -37,9 +37,10 @@ type Renew struct {
 	Address netip.AddrPort
 	// Software is the caller's software version.
 	Software keyspace.Version
-	// ViewEpoch and PolicySequence name what the caller has.
-	ViewEpoch      view.Epoch
-	PolicySequence uint64
+	// ViewEpoch, PolicySequence and RevisionSequence name what the caller has.
+	ViewEpoch        view.Epoch
+	PolicySequence   uint64
+	RevisionSequence uint64
 	// Report is sent in the base keyspace only.
 	Report census.Report
 	// NeedsDialBack means that the caller has received no request for a long time.
@@ -68,6 +69,7 @@ func (m *Renew) Code(c *codec.Codec) {
 	m.Software.Code(c)
 	codec.Uint(c, &m.ViewEpoch)
 	codec.Uint(c, &m.PolicySequence)
+	codec.Uint(c, &m.RevisionSequence)
 	m.Report.Code(c)
 	hasCompanion := m.Companion != nil
 	if c.Flags(&hasCompanion, &m.NeedsDialBack); hasCompanion {
@@ -99,6 +101,8 @@ type Grant struct {
 	// View and Policy are certified, and nil if the caller named the current one.
 	View   *view.View
 	Policy *policy.Policy
+	// Update names the revision whose parameters the lease has.
+	Update Update
 	// Companion answers that of the Renew. It is nil if that lease was refused,
 	// and has no companion itself.
 	Companion *Grant
@@ -125,6 +129,7 @@ func (m *Grant) codeLease(c *codec.Codec) {
 	codec.Uint(c, &m.Shards)
 	codec.Optional(c, &m.View)
 	codec.Optional(c, &m.Policy)
+	m.Update.Code(c)
 }
 
 // Leave asks the leader to remove the caller, which has given up its lease. It

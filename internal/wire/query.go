@@ -30,6 +30,7 @@ type Context struct {
 	PolicySequence uint64
 	View           *view.View
 	Policy         *policy.Policy
+	Update         Update
 }
 
 // Code implements codec.Value.
@@ -39,6 +40,7 @@ func (m *Context) Code(c *codec.Codec) {
 	codec.Uint(c, &m.PolicySequence)
 	codec.Optional(c, &m.View)
 	codec.Optional(c, &m.Policy)
+	m.Update.Code(c)
 }
 
 // Read is the part of a Query that asks for records.

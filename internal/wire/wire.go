@@ -50,6 +50,8 @@ var messageTypes = [...]Message{
 	30: (*Execute)(nil),
 	31: (*Redirect)(nil),
 	32: (*Consensus)(nil),
+	52: (*GetUpdate)(nil),
+	53: (*Update)(nil),
 	60: (*Relay)(nil),
 	61: (*Relayed)(nil),
 	62: (*RelayReply)(nil),
@@ -98,7 +100,7 @@ func (e *envelope) Code(c *codec.Codec) {
 // protection. All other requests are anonymous reads.
 func IsAuthenticated(request Message) bool {
 	switch request.(type) {
-	case *Query, *DelegatedRead, *GetSeeds, *GetStatus, *Relay, *Ping:
+	case *Query, *DelegatedRead, *GetSeeds, *GetStatus, *GetUpdate, *Relay, *Ping:
 		return false
 	}
 	return true

@@ -11,7 +11,10 @@ import (
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/view"
 )
@@ -80,6 +83,22 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 			value.Digest = Digest{}
 		} else {
 			value.Records = nil
+		}
+	case *config.NamedEndpoint:
+		if value.HostName.Name == "" {
+			value.HostName.Port = 0
+		} else {
+			value.Endpoint.Address = netip.AddrPort{}
+		}
+	case *config.Change:
+		if value.Replacement == nil {
+			value.Replaced = identity.PeerID{}
+		}
+	case *policy.Command:
+		if value.Change != nil {
+			value.Kind = policy.CommandConfigure
+		} else if value.Kind == policy.CommandConfigure {
+			value.Kind = policy.CommandHold
 		}
 	case *Grant:
 		if value.Companion != nil {
@@ -162,7 +181,7 @@ func TestOnlyReadsAreAnonymous(t *testing.T) {
 	for _, message := range slices.DeleteFunc(drawMessages(1), IsAuthenticated) {
 		names = append(names, reflect.TypeOf(message).Elem().Name())
 	}
-	if !slices.Equal(names, []string{"Query", "DelegatedRead", "GetSeeds", "GetStatus", "Relay", "Ping"}) {
+	if !slices.Equal(names, []string{"Query", "DelegatedRead", "GetSeeds", "GetStatus", "GetUpdate", "Relay", "Ping"}) {
 		t.Fatalf("the anonymous requests are %v", names)
 	}
 }

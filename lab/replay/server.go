@@ -53,9 +53,10 @@ type server struct {
 	// Only the loop uses these fields.
 	client *membership.Client
 	// leases has the next request of each keyspace.
-	leases         [world.NewVersion]wire.CompanionRenewal
-	policySequence uint64
-	grantTime      time.Time
+	leases           [world.NewVersion]wire.CompanionRenewal
+	revisionSequence uint64
+	policySequence   uint64
+	grantTime        time.Time
 
 	mutex     sync.Mutex
 	counts    counts
@@ -108,7 +109,7 @@ func (s *server) renewLeases(isJoint bool) {
 }
 
 func (s *server) newRenew(lease wire.CompanionRenewal) *wire.Renew {
-	return &wire.Renew{Disk: lease.Disk, Address: s.Address(), Software: world.NewVersion, ViewEpoch: lease.ViewEpoch, PolicySequence: s.policySequence}
+	return &wire.Renew{Disk: lease.Disk, Address: s.Address(), Software: world.NewVersion, ViewEpoch: lease.ViewEpoch, PolicySequence: s.policySequence, RevisionSequence: s.revisionSequence}
 }
 
 func (s *server) acceptGrant(lease *wire.CompanionRenewal, grant *wire.Grant, sendTime time.Time) {
@@ -119,7 +120,7 @@ func (s *server) acceptGrant(lease *wire.CompanionRenewal, grant *wire.Grant, se
 	if grant.Policy != nil {
 		s.policySequence = grant.Policy.Sequence
 	}
-	s.grantTime = time.Now()
+	s.grantTime, s.revisionSequence = time.Now(), grant.Update.Sequence
 	s.recordGrant(lease.Disk.Keyspace, sendTime)
 }
 

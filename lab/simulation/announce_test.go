@@ -21,7 +21,7 @@ import (
 // writeTraffic counts the writes that providers send.
 type writeTraffic struct {
 	entryCount, convertedCount, extendCount, byteCount int
-	leases                                           map[record.LeaseID]bool
+	leases                                             map[record.LeaseID]bool
 	// byteCounts has the bytes of each second of virtual time.
 	byteCounts map[int]int
 }
@@ -315,7 +315,7 @@ func TestStatusShowsARenewalThatIsTooSlow(t *testing.T) {
 	n := newNetwork(t, 8, 0, useShortLifetime)
 	n.store(n.oldClient, 50)
 	delayRequests(n.getServers(), n.oldClient, time.Hour)
-	n.Config.RequestTimeout = time.Hour // so that no renewal fails
+	n.oldClient.Peer.Router.Network.RequestTimeout = time.Hour // so that no renewal fails
 	n.WaitUntil(n.Config.RecordLifetime, func() bool { return n.oldClient.Peer.GetStatus().Provider.IsAtRisk })
 	if status := n.oldClient.Peer.GetStatus().Provider; !status.IsAtRisk || status.UnconfirmedCount > 0 || status.RenewalLag == 0 || status.EarliestExpiry.Sub(n.Now()) < n.Config.RecordLifetime/5 {
 		t.Fatalf("the status at %v is %+v", n.Now(), status)

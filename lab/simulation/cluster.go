@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -28,7 +29,9 @@ type Cluster struct {
 	*virtual.Network
 	Config *config.Network
 	// Logger, if not nil, gets the logs of nodes started afterwards.
-	Logger       *slog.Logger
+	Logger *slog.Logger
+	// LookupHost, if not nil, resolves the host names of nodes started afterwards.
+	LookupHost   func(name string) ([]netip.Addr, error)
 	Coordinators []*Node
 	// Peers is every server and client ever added.
 	Peers []*Node
@@ -56,7 +59,7 @@ func NewCluster(seed uint64, parameters config.Parameters, coordinatorCount int)
 func newEmptyCluster(seed uint64, parameters config.Parameters) *Cluster {
 	isCacheEnabled.Store(true)
 	identity.DisableBatching()
-	c := &Cluster{Network: virtual.NewNetwork(seed), Config: &config.Network{Parameters: parameters}}
+	c := &Cluster{Network: virtual.NewNetwork(seed), Config: &config.Network{ID: identity.NetworkID{1}, Parameters: parameters}}
 	c.keyOffset = c.Random().IntN(1 << 40)
 	c.operator = c.newNode(c.newKey(), config.RoleClient, 0)
 	c.Config.Operators = []identity.PeerID{c.operator.Key.ID()}
@@ -150,12 +153,17 @@ func (c *Cluster) requestStatus(done func(*wire.NetworkStatus, error)) {
 }
 
 func (c *Cluster) sendCommand(kind policy.CommandKind, done func(error)) {
+	c.signAndSend(policy.Command{Kind: kind}, done)
+}
+
+func (c *Cluster) signAndSend(command policy.Command, done func(error)) {
 	c.requestStatus(func(status *wire.NetworkStatus, err error) {
 		if err != nil {
 			done(err)
 			return
 		}
-		request := &wire.Execute{Command: policy.Command{Kind: kind, Sequence: status.CommandSequence + 1}}
+		command.Sequence = status.CommandSequence + 1
+		request := &wire.Execute{Command: command}
 		request.Command.Sign(c.Config.ID, c.operator.Key)
 		membership.CallCoordinator(c.observer, request, c.Config.RequestTimeout, func(_ *wire.Empty, err error) { done(err) })
 	})

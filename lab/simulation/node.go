@@ -45,6 +45,8 @@ type Node struct {
 	Disk     Disk
 	// MaxAnnounceRate is that of peer.Config, from the next start on.
 	MaxAnnounceRate int
+	// NetworkFile, if not nil, replaces the cluster's from the next start on.
+	NetworkFile *config.Network
 	// Faults of a peer outlast its restarts.
 	Faults *faulty.Injector
 
@@ -77,15 +79,18 @@ func (n *Node) Start() {
 
 // startOnHost starts the state machines. logger may be nil.
 func (n *Node) startOnHost(h host.Host, logger *slog.Logger) (handler host.Handler) {
-	network := n.cluster.Config
+	network := cmp.Or(n.NetworkFile, n.cluster.Config).Clone()
 	logger = cmp.Or(logger, slog.New(slog.DiscardHandler)).With("node", n.Name)
+	if n.cluster.LookupHost != nil {
+		h = n.cluster.newResolver(h, network, logger)
+	}
 	var err error
 	if n.Role == config.RoleCoordinator {
 		governor := migration.NewGovernor(&network.Parameters)
 		n.Coordinator, err = coordinator.New(h, coordinator.Config{Network: network, Key: n.Key, Storage: n.Disk.Raft, Governor: governor, Logger: logger})
 		handler = n.Coordinator
 	} else {
-		n.Peer, err = peer.New(n.Faults.WrapHost(h), n.newPeerConfig(logger))
+		n.Peer, err = peer.New(n.Faults.WrapHost(h), n.newPeerConfig(network, logger))
 		handler = n.Faults.WrapHandler(n.Peer)
 	}
 	if err != nil {
@@ -94,9 +99,9 @@ func (n *Node) startOnHost(h host.Host, logger *slog.Logger) (handler host.Handl
 	return handler
 }
 
-func (n *Node) newPeerConfig(logger *slog.Logger) peer.Config {
+func (n *Node) newPeerConfig(network *config.Network, logger *slog.Logger) peer.Config {
 	peerConfig := peer.Config{
-		Network: n.cluster.Config, Software: world.GetSoftware(n.Version), Key: n.Key, Catalog: n.Disk.Catalog, State: n.Disk.State,
+		Network: network, Software: world.GetSoftware(n.Version), Key: n.Key, Catalog: n.Disk.Catalog, State: n.Disk.State,
 		ProviderAddresses: [][]byte{n.GetProviderAddress()}, MaxAnnounceRate: n.MaxAnnounceRate, Logger: logger,
 	}
 	if n.Role == config.RoleServer {

@@ -23,8 +23,7 @@ wayfern init --role client --data-dir stale --network network.toml --listen 0.0.
 wayfern serve --data-dir stale 2>stale.log &
 wayfern status --api 127.0.0.1:4280 --wait 2m
 while sleep 0.5; do
-  if [ -e is-replaced ]; then reader=stale; else reader=client; fi
-  wayfern find --json --api 127.0.0.1:4280 "$cid" | sed "s/^/$reader /" || true
+  wayfern find --json --api 127.0.0.1:4280 "$cid" | sed "s/^/client /" || true
   ssh "root@${hosts[4]}" wayfern find --json --api 127.0.0.1:4181 "$cid" | sed "s/^/server /" || true
 done >>lookups.txt 2>/dev/null &
 `
@@ -55,9 +54,6 @@ func followDeploymentGuide(t *testing.T, archive string, hasShortTimers bool) {
 	requireNoError(t, err)
 	script := "set -x\n"
 	for _, block := range shellBlockPattern.FindAllStringSubmatch(string(guide), -1) {
-		if strings.Contains(block[1], `start_coordinator "$new_host"`) {
-			script += "touch is-replaced\n"
-		}
 		if script += block[1]; strings.Contains(block[1], `wayfern provide "$cid"`) {
 			script += "set +x" + readerScript + "set -x\n"
 			if hasShortTimers {
@@ -85,7 +81,7 @@ func followDeploymentGuide(t *testing.T, archive string, hasShortTimers bool) {
 	}
 	t.Logf("lookups by reader and outcome: %v", counts)
 	if counts["client found"] == 0 || counts["server found"] == 0 || counts["client unavailable"] > 0 || strings.Contains(string(lookups), "not_found") {
-		t.Error("expected the record never to be missing, and the client to find it until the new coordinator starts")
+		t.Error("expected the record never to be missing, and the client with the first network file always to find it")
 	}
 }
 

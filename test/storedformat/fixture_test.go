@@ -148,7 +148,7 @@ func (f *fixture) startCoordinator(t *testing.T, name string) {
 	storetest.RequireNoError(t, err)
 	started, err := node.StartCoordinator(node.CoordinatorConfig{
 		Network: network, Settings: settings, Key: key, DataDirectory: directory,
-		Governor: migration.NewGovernor(&network.Parameters), Conn: f.openConn(t, settings.Listen), Hooks: f.newHooks(),
+		NewGovernor: migration.NewGovernor, Conn: f.openConn(t, settings.Listen), Hooks: f.newHooks(),
 	})
 	storetest.RequireNoError(t, err)
 	t.Cleanup(func() { storetest.RequireNoError(t, started.Close()) })

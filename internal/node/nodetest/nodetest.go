@@ -85,7 +85,7 @@ func (n *Network) start(listen netip.AddrPort) error {
 	n.Config.Operators = []identity.PeerID{n.OperatorKey.ID()}
 	n.Coordinator, err = node.StartCoordinator(node.CoordinatorConfig{
 		Network: n.Config, Settings: settings, Key: key, Conn: conn,
-		DataDirectory: filepath.Join(n.directory, "coordinator"), Governor: migration.NewGovernor(&n.Config.Parameters),
+		DataDirectory: filepath.Join(n.directory, "coordinator"), NewGovernor: migration.NewGovernor,
 	})
 	if err != nil {
 		return err

@@ -1,0 +1,22 @@
+package announce
+
+// FollowParameters adapts the renewal schedules to a new record lifetime or
+// re-announce interval. After a shorter lifetime, a record that is announced from
+// now on expires before the older ones that a schedule knows of.
+func (p *Provider) FollowParameters() {
+	now := p.Router.Now()
+	limit := getExpiry(p.Router.Network, now)
+	for _, r := range p.rotations {
+		if r == nil {
+			continue
+		}
+		for i, expiry := range r.expiries {
+			if expiry > limit {
+				r.expiries[i], r.freshUntil, r.cursorTime = limit, 0, min(r.cursorTime, now.UnixMilli())
+			}
+		}
+		r.openExpiry = min(r.openExpiry, limit)
+		r.timer.Expedite()
+	}
+	p.checkTimer.Expedite()
+}

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/policy"
+)
+
+// revisionTimeout is far above the two epochs that a revision takes.
+const revisionTimeout = time.Minute
+
+func newNetworkCommand() *cobra.Command {
+	command := &cobra.Command{Use: "network", Short: "Show or change the configuration of a running network"}
+	command.AddCommand(
+		newNetworkShowCommand(),
+		newChangeCommand("set KEY=VALUE...", "Change parameters on every peer", cobra.MinimumNArgs(1), parseParameterChange),
+		newChangeCommand("replace-coordinator OLD_PEER_ID PEER_ID@HOST:PORT", "Give a coordinator another key or address", cobra.ExactArgs(2), parseReplacement),
+	)
+	return command
+}
+
+func newNetworkShowCommand() *cobra.Command {
+	var isJSON bool
+	command := NewAPICommand("show", "Print the configuration in force, as a network file", cobra.NoArgs,
+		func(command *cobra.Command, client *httpapi.Client, _ []string) error {
+			ctx, cancel := context.WithTimeout(command.Context(), RequestTimeout)
+			defer cancel()
+			configuration, err := client.GetConfiguration(ctx)
+			switch {
+			case err != nil:
+				return err
+			case configuration.Revision == 0:
+				return newExitError(ExitUnavailable, "the process has no signed configuration yet; see its status")
+			case isJSON:
+				return PrintJSON(command, configuration)
+			}
+			_, err = fmt.Fprint(command.OutOrStdout(), configuration.File)
+			return err
+		})
+	AddJSONFlag(command, &isJSON)
+	return command
+}
+
+func parseParameterChange(arguments []string) (*config.Change, error) {
+	parameters, err := parseAll("argument", arguments, config.ParseParameter)
+	return &config.Change{Parameters: parameters}, err
+}
+
+func parseReplacement(arguments []string) (*config.Change, error) {
+	replaced, replacedErr := identity.ParsePeerID(arguments[0])
+	replacement, err := config.ParseNamedEndpoint(arguments[1])
+	return &config.Change{Replaced: replaced, Replacement: &replacement}, errors.Join(replacedErr, err)
+}
+
+// newChangeCommand returns a command that ends once its change is in force.
+func newChangeCommand(usage, summary string, checkArguments cobra.PositionalArgs, parse func([]string) (*config.Change, error)) *cobra.Command {
+	return newSigningCommand(usage, summary, checkArguments, func(command *cobra.Command, o *operator, arguments []string) error {
+		change, err := parse(arguments)
+		if err != nil {
+			return markInvalidInput(err)
+		}
+		ctx, cancel := context.WithTimeout(command.Context(), revisionTimeout)
+		defer cancel()
+		before, err := o.client.GetConfiguration(ctx)
+		if err != nil {
+			return err
+		}
+		if _, err := o.execute(ctx, policy.Command{Kind: policy.CommandConfigure, Change: change}); err != nil {
+			return err
+		}
+		after := before
+		for ; err == nil && after.Revision <= before.Revision; after, err = o.client.GetConfiguration(ctx) {
+			time.Sleep(readyPollInterval)
+		}
+		if err != nil {
+			return fmt.Errorf(`the change is committed, but not yet signed by a majority of the coordinators; check it with "network show": %w`, err)
+		}
+		_, err = fmt.Fprintf(command.OutOrStdout(), "revision %d is in force: %s\n", after.Revision, change)
+		return err
+	})
+}

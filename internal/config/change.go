@@ -1,0 +1,104 @@
+package config
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+// minReplaceableCount is the smallest committee whose majority can do without one member.
+const minReplaceableCount = 3
+
+// Change is an operator's edit of a running network.
+type Change struct {
+	Parameters []Parameter
+	// Replacement, if not nil, takes the index of the coordinator Replaced.
+	Replacement *NamedEndpoint
+	Replaced    identity.PeerID
+}
+
+// Code implements codec.Value.
+func (change *Change) Code(c *codec.Codec) {
+	codec.Slice(c, &change.Parameters, maxParameterCount)
+	if codec.Optional(c, &change.Replacement); change.Replacement != nil {
+		change.Replaced.Code(c)
+	}
+}
+
+func (change *Change) String() string {
+	var parts []string
+	for _, parameter := range change.Parameters {
+		parts = append(parts, parameter.String())
+	}
+	if change.Replacement != nil {
+		parts = append(parts, fmt.Sprintf("%s replaces coordinator %s", change.Replacement, change.Replaced))
+	}
+	return strings.Join(parts, ", ")
+}
+
+// Apply returns the successor of current, which must take effect within delay after now.
+func (change *Change) Apply(current *Revision, file *Network, now time.Time, delay time.Duration) (*Revision, error) {
+	before, err := current.Override(file)
+	if err != nil {
+		return nil, err
+	}
+	next := current.NewSuccessor()
+	if err := errors.Join(change.setParameters(next), change.replaceCoordinator(next)); err != nil {
+		return nil, err
+	}
+	after, err := next.Override(file)
+	if err != nil {
+		return nil, err
+	}
+	if err := after.Validate(); err != nil {
+		return nil, err
+	}
+	promised := Retention{RecordLifetime: before.RecordLifetime, MembershipLease: before.MembershipLease, WriteGrace: before.WriteGrace, ClockTolerance: before.ClockTolerance}
+	if promised.Widen(after.Parameters) != after.Parameters {
+		// A server accepts records under the old parameters until its write grace ends.
+		promised.RecordLifetime = delay + before.GetHorizon()
+		widest := promised.Widen(current.Retained.Widen(Parameters{}))
+		next.Retained = Retention{
+			RecordLifetime: widest.RecordLifetime, MembershipLease: widest.MembershipLease, WriteGrace: widest.WriteGrace, ClockTolerance: widest.ClockTolerance,
+			Expiry: max(current.Retained.Expiry, now.Add(promised.RecordLifetime).UnixMilli()),
+		}
+	}
+	return next, nil
+}
+
+func (change *Change) setParameters(next *Revision) error {
+	for index, parameter := range change.Parameters {
+		switch err := new(Network).setParameter(parameter); {
+		case err != nil:
+			return err
+		case containsKey(change.Parameters[:index], parameter.Key):
+			return fmt.Errorf("%s is set twice", parameter.Key)
+		case parameter.Key == "fault_count":
+			return errors.New("fault_count is fixed for the life of a network, because the quorums of stored records depend on it")
+		case strings.HasPrefix(parameter.Key, "start_"):
+			return fmt.Errorf("%s applies only to a new network", parameter.Key)
+		}
+		next.Parameters = append(slices.DeleteFunc(next.Parameters, func(p Parameter) bool { return p.Key == parameter.Key }), parameter)
+	}
+	return nil
+}
+
+func (change *Change) replaceCoordinator(next *Revision) error {
+	if change.Replacement == nil {
+		return nil
+	}
+	index := slices.IndexFunc(next.Coordinators, func(e NamedEndpoint) bool { return e.Endpoint.ID == change.Replaced })
+	if index < 0 {
+		return fmt.Errorf("peer id %s is not a coordinator of this network", change.Replaced)
+	}
+	next.Coordinators[index], next.ReplacesKey = *change.Replacement, change.Replacement.Endpoint.ID != change.Replaced
+	if count := len(next.Coordinators); next.ReplacesKey && count < minReplaceableCount {
+		return fmt.Errorf("replacing a key needs %d coordinators, and this network has %d; move the key and the raft directory, and change only the address", minReplaceableCount, count)
+	}
+	return nil
+}

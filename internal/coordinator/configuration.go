@@ -1,0 +1,139 @@
+package coordinator
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/roster"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// proposalLeaseCount is the lease bounds within which a proposed revision takes effect, or lapses.
+const proposalLeaseCount = 4
+
+// GetConfiguration must be called as a callback of the host.
+func (c *Coordinator) GetConfiguration() *membership.Configuration { return c.configuration }
+
+// applyRevision follows a change of the live configuration.
+func (c *Coordinator) applyRevision() {
+	latest := c.configuration.GetChain().GetRevisions().GetLatest()
+	c.network.Parameters = latest.Retained.Widen(c.network.Parameters)
+	clear(c.signer.cache) // a certificate may have a replaced key
+	if c.node != nil {
+		c.node.SetElectionTimeout(c.network.RenewInterval)
+	}
+	if c.isReplaced() {
+		c.logger.Error("another coordinator has replaced this one; stop it", "revision", latest.Sequence)
+	}
+	if c.onRevision != nil {
+		c.onRevision()
+	}
+}
+
+func (c *Coordinator) isReplaced() bool { return c.findCoordinator(c.key.ID()) != c.index }
+
+// pollRevisions lets a coordinator that has missed a replacement recognize the new
+// one, which may be the leader, and tells a replaced one so.
+func (c *Coordinator) pollRevisions() {
+	c.host.AfterFunc(c.network.RenewInterval, c.pollRevisions)
+	if c.isReplaced() || c.isReady() {
+		return
+	}
+	for index, other := range c.network.Coordinators {
+		if index == c.index {
+			continue
+		}
+		host.Call(c.host, other, &wire.GetUpdate{Sequence: c.configuration.GetSequence()}, c.network.RenewInterval, func(update *wire.Update, err error) {
+			if err == nil {
+				c.configuration.Absorb(update)
+			}
+		})
+	}
+}
+
+// attachRevisions adds to a grant the revisions that its server lacks.
+func (c *Coordinator) attachRevisions(request *wire.Renew, reply func(wire.Message)) func(wire.Message) {
+	return func(message wire.Message) {
+		if grant, isGrant := message.(*wire.Grant); isGrant && request.RevisionSequence < grant.Update.Sequence {
+			grant.Update.Revisions = c.configuration.NewUpdate(request.RevisionSequence).Revisions
+		}
+		reply(message)
+	}
+}
+
+func (l *leader) getProposalTimeout() time.Duration {
+	return proposalLeaseCount * l.network.GetLeaseBound()
+}
+
+// findProposal returns the proposed revision, unless there is none or it has lapsed.
+func (l *leader) findProposal() *config.Revision {
+	proposal, epoch := l.roster.GetProposal()
+	if proposal == nil || l.roster.GetEpoch().Since(epoch) >= l.getProposalTimeout()/2 {
+		return nil
+	}
+	// Epochs stand still without a leader, while servers go on accepting records.
+	if latest := l.roster.GetRevisions().GetLatest(); latest != nil && proposal.Retained.Expiry > latest.Retained.Expiry &&
+		l.host.Now().Add(l.configuration.GetChain().GetNetwork().GetHorizon()).UnixMilli() > proposal.Retained.Expiry {
+		return nil
+	}
+	return proposal
+}
+
+// proposeChange returns the step that starts an operator's change.
+func (l *leader) proposeChange(change *config.Change) (*roster.Reconfiguration, error) {
+	revisions := l.roster.GetRevisions()
+	if len(revisions) == 0 || l.findProposal() != nil {
+		return nil, errors.New("the coordinators are still signing the previous revision; try again in a few seconds")
+	}
+	next, err := change.Apply(revisions.GetLatest(), l.configuration.GetChain().GetFile(), l.host.Now(), l.getProposalTimeout())
+	if err != nil {
+		return nil, err
+	}
+	if next.ReplacesKey && len(revisions) >= config.MaxRevisionCount-1 {
+		return nil, fmt.Errorf("the network has replaced %d keys, which is the limit", len(revisions))
+	}
+	responsiveCount := 0
+	for index := range next.Coordinators {
+		if l.canEndorse(next, index) && (index == l.index || l.node.IsResponsive(index)) {
+			responsiveCount++
+		}
+	}
+	if majority := l.network.Coordinators.GetMajority(); responsiveCount < majority {
+		return nil, fmt.Errorf("the change needs %d running coordinators beside a replaced one, and %d answer", majority, responsiveCount)
+	}
+	return &roster.Reconfiguration{Proposal: next}, nil
+}
+
+// canEndorse reports whether the coordinator with index keeps its key in revision, which may be nil.
+func (c *Coordinator) canEndorse(revision *config.Revision, index int) bool {
+	return revision == nil || revision.Coordinators[index].Endpoint.ID == c.network.Coordinators[index].ID
+}
+
+// advanceRevisions returns the next step that needs no operator, or nil.
+func (l *leader) advanceRevisions() *roster.Reconfiguration {
+	latest := l.roster.GetRevisions().GetLatest()
+	switch {
+	case l.findProposal() != nil:
+		if signed := l.certifyProposal(); signed.isCertified {
+			return &roster.Reconfiguration{Certificate: slices.Clone(*signed.certificate)}
+		}
+	case latest == nil:
+		return &roster.Reconfiguration{Proposal: config.NewFirstRevision(l.configuration.GetChain().GetFile())}
+	case latest.Retained != config.Retention{} && l.roster.GetHorizon() > l.roster.GetRevisionEpoch():
+		next := latest.NewSuccessor()
+		next.Retained = config.Retention{}
+		return &roster.Reconfiguration{Proposal: next}
+	}
+	return nil
+}
+
+// certifyProposal starts to certify the proposed revision, unless that has been done.
+func (l *leader) certifyProposal() *certification {
+	_, epoch := l.roster.GetProposal()
+	return l.certify(subject{proposalEpoch: epoch}, epoch)
+}

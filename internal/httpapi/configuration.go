@@ -1,0 +1,38 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/wayfern/wayfern/internal/config"
+)
+
+const configurationPath = "/api/v1/network/configuration"
+
+// Configuration is the configuration in force, as one process knows it.
+type Configuration struct {
+	// Revision is 0 until the process has heard from the network.
+	Revision     uint64                 `json:"revision"`
+	Coordinators []config.NamedEndpoint `json:"coordinators"`
+	Parameters   map[string]string      `json:"parameters"`
+	// File is a network file for new peers and coordinators.
+	File string `json:"file"`
+}
+
+func (a *api) getConfiguration(r *http.Request) (any, error) {
+	network, err := a.process.GetConfiguration(r.Context())
+	if err != nil {
+		return nil, err
+	}
+	file, err := config.EncodeNetwork(network)
+	response := Configuration{Revision: network.Revision, Coordinators: network.NameEndpoints(network.Coordinators), Parameters: map[string]string{}, File: string(file)}
+	for _, parameter := range network.ListParameters() {
+		response.Parameters[parameter.Key] = parameter.Value
+	}
+	return response, err
+}
+
+// GetConfiguration returns the configuration in force.
+func (c *Client) GetConfiguration(ctx context.Context) (Configuration, error) {
+	return call[Configuration](ctx, c, configurationPath, nil)
+}

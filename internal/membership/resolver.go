@@ -1,0 +1,103 @@
+package membership
+
+import (
+	"fmt"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// LookupFunc resolves a host name without blocking, and runs done as a later callback of the host.
+type LookupFunc func(name string, done func([]netip.Addr, error))
+
+// Resolver is a host that keeps the addresses of the named coordinators and
+// bootstrap servers in a live configuration. It resolves a name again when a call
+// to it gets no reply.
+type Resolver struct {
+	host.Host
+	live   *config.Network
+	lookup LookupFunc
+	logger *slog.Logger
+	states map[config.HostName]*resolution
+}
+
+type resolution struct {
+	isRunning bool
+	// nextTime is the earliest time of the next lookup.
+	nextTime time.Duration
+	// err is that of the last lookup.
+	err error
+}
+
+// NewResolver returns a resolver for the names in live, none of which it has resolved.
+func NewResolver(h host.Host, live *config.Network, lookup LookupFunc, logger *slog.Logger) *Resolver {
+	return &Resolver{Host: h, live: live, lookup: lookup, logger: logger, states: map[config.HostName]*resolution{}}
+}
+
+// ResolveAll runs done once every name without an address has been tried.
+func (r *Resolver) ResolveAll(done func()) {
+	endpoints := slices.DeleteFunc(slices.Concat(r.live.Coordinators, r.live.Bootstrap), func(e identity.Endpoint) bool { return e.Address.IsValid() })
+	host.ForEach(len(endpoints), len(endpoints), func(index int, finish func()) { r.resolve(endpoints[index], finish) }, done)
+}
+
+// Call implements host.Host.
+func (r *Resolver) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+	name, hasName := r.live.HostNames[to.ID]
+	switch {
+	case !hasName:
+		return r.Host.Call(to, request, timeout, done)
+	case !to.Address.IsValid():
+		r.resolve(to, func() {})
+		return r.AfterFunc(0, func() { done(nil, fmt.Errorf("host name %s has not been resolved", name.Name)) })
+	}
+	return r.Host.Call(to, request, timeout, func(reply wire.Message, err error) {
+		if _, isRefusal := err.(*wire.Failure); err != nil && !isRefusal { //nolint:errorlint // a host does not wrap a reply
+			r.resolve(to, func() {})
+		}
+		done(reply, err)
+	})
+}
+
+// resolve replaces the address of failed with the next one of its name, if it has a name.
+func (r *Resolver) resolve(failed identity.Endpoint, done func()) {
+	name, hasName := r.live.HostNames[failed.ID]
+	if hasName && r.states[name] == nil {
+		r.states[name] = &resolution{}
+	}
+	state := r.states[name]
+	if !hasName || state.isRunning || r.Uptime() < state.nextTime {
+		done()
+		return
+	}
+	state.isRunning = true
+	r.lookup(name.Name, func(ips []netip.Addr, err error) {
+		defer done()
+		if err != nil && state.err == nil {
+			r.logger.Warn("cannot resolve a host name of the network", "name", name.Name, "error", err)
+		}
+		*state = resolution{nextTime: r.Uptime() + r.live.RenewInterval, err: err}
+		if len(ips) > 0 && r.live.HostNames[failed.ID] == name {
+			r.setAddress(failed, name, ips)
+		}
+	})
+}
+
+func (r *Resolver) setAddress(failed identity.Endpoint, name config.HostName, ips []netip.Addr) {
+	for i := range ips {
+		ips[i] = ips[i].Unmap()
+	}
+	slices.SortFunc(ips, netip.Addr.Compare) // IPv4 first, and the same order in every answer
+	next := netip.AddrPortFrom(ips[(slices.Index(ips, failed.Address.Addr())+1)%len(ips)], name.Port)
+	for _, endpoints := range [][]identity.Endpoint{r.live.Coordinators, r.live.Bootstrap} {
+		if index := slices.Index(endpoints, failed); index >= 0 && next != failed.Address {
+			endpoints[index].Address = next
+			r.logger.Info("resolved a host name of the network", "name", name.Name, "address", next)
+		}
+	}
+}

@@ -1,0 +1,340 @@
+package simulation_test
+
+import (
+	"bytes"
+	"errors"
+	"log/slog"
+	"net/netip"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host/virtual"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+func newChange(t *testing.T, assignments ...string) (change config.Change) {
+	t.Helper()
+	for _, assignment := range assignments {
+		parameter, err := config.ParseParameter(assignment)
+		if err != nil {
+			t.Fatal(err)
+		}
+		change.Parameters = append(change.Parameters, parameter)
+	}
+	return change
+}
+
+// getLiveNetwork returns the configuration in force at a running server.
+func (n *network) getLiveNetwork() *config.Network {
+	return n.getServers()[0].Peer.Router.Directory.Configuration.GetChain().GetNetwork()
+}
+
+// configure commits change, and waits until every running peer has its revision.
+func (n *network) configure(change config.Change) {
+	n.t.Helper()
+	expected := n.getLiveNetwork().Revision + 1
+	if err := n.Configure(change); err != nil {
+		n.t.Fatal(err)
+	}
+	if !n.WaitUntil(10*time.Second, func() bool {
+		return !slices.ContainsFunc(n.Peers, func(node *simulation.Node) bool {
+			return node.Peer != nil && node.Peer.GetStatus().Configuration.Revision != expected
+		})
+	}) {
+		n.t.Fatalf("revision %d has not reached every peer", expected)
+	}
+}
+
+// replaceServers adds as many servers as are running, and then retires the old ones one by one.
+func (n *network) replaceServers() {
+	n.t.Helper()
+	retired := n.getServers()
+	for range retired {
+		n.AddPeer(config.RoleServer, newVersion)
+	}
+	n.waitUntilReady()
+	for _, server := range retired {
+		n.stop(server)
+	}
+	n.waitUntilReady()
+}
+
+func (n *network) replaceCoordinator(index int) (replaced *simulation.Node) {
+	n.t.Helper()
+	replaced, replacement := n.Coordinators[index], n.NewCoordinator()
+	n.configure(config.Change{Replaced: replaced.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: replacement.Endpoint}})
+	replacement.NetworkFile, n.Coordinators[index] = n.getLiveNetwork(), replacement
+	replacement.Start()
+	n.SetObservedCoordinators(replacement.NetworkFile)
+	if !n.WaitUntil(20*time.Second, func() bool { return replacement.Coordinator.GetStatus().IsReady }) {
+		n.t.Fatalf("the replacement of coordinator %d has the status %+v", index, replacement.Coordinator.GetStatus())
+	}
+	return replaced
+}
+
+func TestEditedLifetimeInEveryFileStrandsNoRecord(t *testing.T) {
+	n := newNetwork(t, 10, 10, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 48*time.Hour, 22*time.Hour })
+	contents := n.store(n.newClient, 200)
+	var logs bytes.Buffer
+	n.Logger = slog.New(slog.NewTextHandler(&logs, nil))
+	n.Config.RecordLifetime, n.Config.ReannounceInterval = 24*time.Hour, 11*time.Hour
+	for _, node := range slices.Concat(n.Coordinators, n.Peers) {
+		node.Crash()
+		node.Start()
+		n.Run(2 * time.Second)
+	}
+	n.replaceServers()
+	n.expectFound(contents, n.newClient)
+
+	const expected = "record_lifetime is 48h in the network, not 24h as in the network file"
+	for _, overrides := range [][]string{
+		n.newClient.Peer.GetStatus().Configuration.Overrides, n.getServers()[0].Peer.GetStatus().Configuration.Overrides, n.Coordinators[0].Coordinator.GetStatus().Configuration.Overrides,
+	} {
+		if !slices.Contains(overrides, expected) {
+			t.Errorf("overrides are %q, expected %q", overrides, expected)
+		}
+	}
+	if count := strings.Count(logs.String(), expected); count < len(n.Coordinators)+len(n.Peers) {
+		t.Errorf("%d log lines name the difference, expected one of each of %d processes", count, len(n.Coordinators)+len(n.Peers))
+	}
+}
+
+func TestShorterLifetimeStrandsNoRecord(t *testing.T) {
+	n := newNetwork(t, 10, 10)
+	provider := n.AddPeer(config.RoleClient, newVersion)
+	n.waitUntilReady()
+	contents, renewed, storeTime := n.store(provider, 200), n.store(n.oldClient, 20), n.Elapsed()
+	provider.Crash()
+	n.configure(newChange(t, "record_lifetime=1m"))
+	renewed = append(renewed, n.store(n.oldClient, 20)...)
+
+	// By now the epoch of the writes is beyond the horizon of the new lifetime.
+	n.Run(3 * time.Minute)
+	n.replaceServers()
+	n.Run(storeTime + recordLifetime - time.Minute - n.Elapsed())
+	n.expectFound(contents, provider)
+	n.expectFound(renewed, n.oldClient)
+	n.expectAbsent(n.newContents(5))
+
+	if !n.WaitUntil(5*time.Minute, func() bool { return n.getLiveNetwork().RetainedExpiry == 0 }) {
+		t.Error("the coordinators never ended the retention of the old lifetime")
+	}
+	n.expectAbsent(contents[:5])
+	n.expectFound(renewed, n.oldClient)
+	if status := n.oldClient.Peer.GetStatus().Provider; status.IsAtRisk || status.UnconfirmedCount > 0 {
+		t.Errorf("the provider's status is %+v", status)
+	}
+}
+
+func TestLongerLifetimeNeedsNoPrunedHistory(t *testing.T) {
+	n := newNetwork(t, 10, 10, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 24*time.Second, 11*time.Second })
+	contents := n.store(n.newClient, 20)
+	n.stop(n.getServers()[0])
+	n.Run(90 * time.Second)
+	n.configure(newChange(t, "record_lifetime=1h"))
+	n.Run(30 * time.Second)
+	provider := n.newClient
+	provider.Crash()
+	n.replaceServers()
+	n.Run(time.Minute)
+	n.expectFound(contents, provider, n.oldClient)
+	n.expectAbsent(n.newContents(5), n.oldClient)
+}
+
+func TestShorterLeaseOutlastsTheLeasesAlreadyGranted(t *testing.T) {
+	n := newNetwork(t, 10, 0, func(p *config.Parameters) { p.MembershipLease = 20 * time.Second })
+	isolated := n.getServers()[9]
+	n.Partition([]*simulation.Node{isolated})
+	if err := n.Configure(newChange(t, "membership_lease=3s")); err != nil {
+		t.Fatal(err)
+	}
+	if !n.WaitUntil(time.Minute, func() bool { return n.getServers()[0].Peer.GetStatus().Keyspaces[0].MemberCount == 9 }) {
+		t.Fatal("the isolated server was never removed")
+	}
+	if n.getLiveNetwork().MembershipLease != 3*time.Second || isolated.Peer.GetStatus().Keyspaces[0].IsLeased {
+		t.Errorf("under a lease of %v, a removed server has the status %+v", n.getLiveNetwork().MembershipLease, isolated.Peer.GetStatus())
+	}
+}
+
+func TestImpossibleChangesAreRefused(t *testing.T) {
+	n := newNetwork(t, 8, 0)
+	replacement := &config.NamedEndpoint{Endpoint: n.NewCoordinator().Endpoint}
+	n.Coordinators[0].Crash()
+	n.Run(5 * time.Second)
+	for _, c := range []struct {
+		change   config.Change
+		expected string
+	}{
+		{newChange(t, "fault_count=4"), "fault_count is fixed"},
+		{newChange(t, "start_held=false"), "only to a new network"},
+		{newChange(t, "dwell=1s", "dwell=2s"), "dwell is set twice"},
+		{newChange(t, "renew_interval=1m"), "must be less than membership_lease"},
+		{config.Change{Replaced: n.oldClient.Key.ID(), Replacement: replacement}, "is not a coordinator"},
+		{config.Change{Replaced: n.Coordinators[0].Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: n.Coordinators[1].Endpoint}}, "repeats peer id"},
+		{config.Change{Replaced: n.Coordinators[1].Key.ID(), Replacement: replacement}, "needs 2 running coordinators"},
+	} {
+		if err := n.Configure(c.change); err == nil || !strings.Contains(err.Error(), c.expected) {
+			t.Errorf("%s: the error is %v, expected %q", &c.change, err, c.expected)
+		}
+	}
+}
+
+func TestPeersFollowTheReplacementOfEveryCoordinator(t *testing.T) {
+	n := newNetwork(t, 12, 12)
+	if err := n.Execute(policy.CommandResume); err != nil {
+		t.Fatal(err)
+	}
+	n.oldClient.Crash()
+	if !n.WaitUntil(time.Minute, func() bool { return n.newClient.Peer.GetStatus().Policy.MinReadVersion == newVersion }) {
+		t.Fatal("the network did not reach new-only")
+	}
+	n.Run(10 * time.Second)
+	provider, offlineServer := n.AddPeer(config.RoleClient, newVersion), n.getServers()[11]
+	n.waitUntilReady()
+	contents := n.store(provider, 20)
+	n.stop(offlineServer)
+	n.newClient.Crash()
+
+	n.Coordinators[0].Crash()
+	n.Run(5 * time.Second)
+	n.replaceCoordinator(0)
+	n.configure(newChange(t, "dwell=1h"))
+	for index := 1; index < len(n.Coordinators); index++ { // these go on running
+		replaced := n.replaceCoordinator(index)
+		n.expectAbsent(n.newContents(3), provider)
+		if n.Run(5 * time.Second); !replaced.Coordinator.GetStatus().IsReplaced || replaced.Coordinator.GetStatus().IsReady {
+			t.Errorf("replaced coordinator %d has the status %+v", index, replaced.Coordinator.GetStatus())
+		}
+		replaced.Crash()
+	}
+
+	// None of the coordinators in the first network file is left.
+	start(offlineServer, n.newClient)
+	n.Config.Bootstrap = []identity.Endpoint{n.getServers()[0].Endpoint}
+	fromFirstFile := n.AddPeer(config.RoleClient, newVersion)
+	n.Config = n.getLiveNetwork()
+	fromLastFile := n.AddPeer(config.RoleClient, newVersion)
+	n.waitUntilReady()
+	n.expectFound(contents, provider, n.newClient, fromFirstFile, fromLastFile)
+	n.expectAbsent(n.newContents(5), n.newClient, fromFirstFile, fromLastFile)
+	n.store(fromFirstFile, 5)
+	if revisions := offlineServer.Peer.Router.Directory.Configuration.GetChain().GetRevisions(); len(revisions) != 3 || revisions.GetSequence() != 5 {
+		t.Errorf("the chain has %d revisions up to %d, expected the 3 replacements up to 5", len(revisions), revisions.GetSequence())
+	}
+}
+
+func TestCoordinatorThatMissedAReplacementFollowsTheNewLeader(t *testing.T) {
+	t.Parallel()
+	n := &network{Cluster: simulation.NewCluster(1, config.NewDevelopmentParameters(recordLifetime), 5), t: t}
+	for range 8 {
+		n.AddPeer(config.RoleServer, oldVersion)
+	}
+	n.waitUntilReady()
+	late := n.Coordinators[4]
+	late.Crash()
+	n.replaceCoordinator(0).Crash()
+	for attempt := 0; !n.Coordinators[0].Coordinator.GetStatus().IsLeader; attempt++ {
+		if attempt == 50 {
+			t.Fatal("the replacement was never elected")
+		}
+		for _, other := range n.Coordinators[1:4] {
+			if other.Coordinator.GetStatus().IsLeader {
+				other.Crash()
+				other.Start()
+			}
+		}
+		n.Run(3 * time.Second)
+	}
+	if late.Start(); !n.WaitUntil(10*time.Second, func() bool { return late.Coordinator.GetStatus().IsReady }) {
+		t.Errorf("the status is %+v", late.Coordinator.GetStatus())
+	}
+}
+
+func TestPeerWithForeignCoordinatorsSaysSo(t *testing.T) {
+	n := newNetwork(t, 8, 0)
+	n.store(n.oldClient, 1)
+	n.oldClient.Crash()
+	n.oldClient.NetworkFile = n.Config.Clone()
+	for index := range 2 {
+		n.oldClient.NetworkFile.Coordinators[index].ID = virtual.NewKey(index).ID()
+	}
+	n.oldClient.Start()
+	n.Run(10 * time.Second)
+	if status := n.oldClient.Peer.GetStatus(); status.IsReady || !status.Provider.IsAtRisk || !strings.Contains(status.Configuration.Conflict, "network show") {
+		t.Errorf("the status is %+v", status)
+	}
+}
+
+func TestHostNamesAreResolvedAgainAfterAFailure(t *testing.T) {
+	n := newNetwork(t, 8, 0)
+	addresses := map[string]netip.Addr{}
+	n.LookupHost = func(name string) ([]netip.Addr, error) {
+		if ip, exists := addresses[name]; exists {
+			return []netip.Addr{ip}, nil
+		}
+		return nil, errors.New("no such host")
+	}
+	for _, node := range slices.Concat(n.Coordinators, n.Peers) {
+		node.Crash()
+		node.Start()
+	}
+	n.waitUntilReady()
+	for _, node := range n.Coordinators {
+		addresses[node.Name+".test"] = node.Endpoint.Address.Addr()
+		named := &config.NamedEndpoint{Endpoint: identity.Endpoint{ID: node.Key.ID()}, HostName: config.HostName{Name: node.Name + ".test", Port: node.Endpoint.Address.Port()}}
+		n.configure(config.Change{Replaced: node.Key.ID(), Replacement: named})
+		n.Run(2 * time.Second)
+	}
+	for _, node := range n.Coordinators {
+		node.Crash()
+		node.Endpoint.Address = n.NewCoordinator().Endpoint.Address
+		addresses[node.Name+".test"] = node.Endpoint.Address.Addr()
+		node.Start()
+	}
+	n.Run(15 * time.Second)
+	n.waitUntilReady()
+	n.expectAbsent(n.newContents(3))
+
+	// A bootstrap server's name appears only after the client has started.
+	crash(n.Coordinators...)
+	bootstrap := n.getServers()[0].Endpoint
+	n.Config.Bootstrap = n.Config.AddHostNames([]config.NamedEndpoint{{Endpoint: identity.Endpoint{ID: bootstrap.ID}, HostName: config.HostName{Name: "bootstrap.test", Port: bootstrap.Address.Port()}}})
+	client := n.AddPeer(config.RoleClient, oldVersion)
+	n.Run(5 * time.Second)
+	addresses["bootstrap.test"] = bootstrap.Address.Addr()
+	if !n.WaitUntil(15*time.Second, func() bool { return client.Peer.GetStatus().IsReady }) {
+		t.Errorf("the client's status is %+v", client.Peer.GetStatus())
+	}
+}
+
+func TestSecondServerWithAKeySaysWhyItCannotServe(t *testing.T) {
+	for name, hasCopiedDisk := range map[string]bool{"empty disk": false, "copied disk": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 10, 10)
+			first, second := n.getServers()[0], n.AddPeer(config.RoleServer, newVersion)
+			n.stop(second)
+			second.WipeDisk()
+			if second.Key, second.Endpoint.ID = first.Key, first.Key.ID(); hasCopiedDisk {
+				second.Disk = first.Disk.Clone()
+			}
+			second.Start()
+			if n.WaitUntil(30*time.Second, func() bool { return !first.Peer.GetStatus().IsReady }) {
+				t.Fatalf("the first server's status is %+v", first.Peer.GetStatus())
+			}
+			n.expectFound(n.store(n.newClient, 20), n.newClient)
+			n.expectAbsent(n.newContents(20))
+			for _, space := range second.Peer.GetStatus().Keyspaces {
+				if space.IsLeased || !strings.Contains(space.LeaseError, "another server with this key is renewing its lease at "+first.Endpoint.Address.String()) {
+					t.Errorf("the second server's status is %+v", space)
+				}
+			}
+			first.Crash()
+			n.waitUntilReady()
+		})
+	}
+}
