@@ -76,6 +76,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Adoption is below the gate of the current phase, so the network will step back."
+      - alert: WayfernV1WritesNeeded
+        expr: max(wayfern_migration_v1_resume_needed) == 1
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "v2 is losing its servers while v1 writes are stopped. Upgrade servers, or run wayfern migration resume-v1-writes."
       - alert: WayfernAdoptionUnknown
         expr: max(wayfern_migration_reading_valid) == 0
         for: 15m

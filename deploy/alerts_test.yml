@@ -20,6 +20,7 @@ tests:
       - {series: wayfern_suspects, values: 0x60}
       - {series: wayfern_migration_step_back_margin_ratio, values: 0x60}
       - {series: wayfern_migration_held, values: 0x60}
+      - {series: wayfern_migration_v1_resume_needed, values: 0x29 1 0x29}
       - {series: wayfern_migration_reading_valid, values: 1x29 0 1x29}
     promql_expr_test:
       - expr: max_over_time(ALERTS{alertstate="firing"}[1h])
@@ -43,8 +44,9 @@ tests:
       - {series: wayfern_suspects, values: 4x60}
       - {series: wayfern_migration_step_back_margin_ratio, values: -0.01x60}
       - {series: wayfern_migration_held, values: 0x60}
+      - {series: wayfern_migration_v1_resume_needed, values: 1x60}
       - {series: wayfern_migration_reading_valid, values: 0x60}
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{value: 12}]
+        exp_samples: [{value: 13}]

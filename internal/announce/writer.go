@@ -67,9 +67,9 @@ type Write struct {
 	spread time.Duration
 
 	// placements has one result per record, and is updated until the write ends.
-	placements []placement
-	deadline   time.Duration
-	hasPushed  bool
+	placements          []placement
+	startTime, deadline time.Duration
+	hasPushed           bool
 }
 
 func (w *Write) getPurpose() wire.Purpose {
@@ -81,7 +81,8 @@ func (w *Write) getPurpose() wire.Purpose {
 
 // Start begins the write. done runs in a later callback.
 func (w *Write) Start(done func()) {
-	w.deadline = w.Router.Uptime() + w.spread + w.Timeout
+	w.startTime = w.Router.Uptime()
+	w.deadline = w.startTime + w.spread + w.Timeout
 	var indexes []int
 	runForRecords(w.Router, len(w.Records), func() {
 		indexes = newIndexes(len(w.Records))
@@ -140,11 +141,18 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 	advance()
 }
 
-// resolve finds the servers of position. A peer that has not heard from the
-// network lately asks first, because its policy may since have stopped it from
-// revealing multihashes to the old keyspace.
+// resolve finds the servers of position. A write to the base keyspace checks the
+// policy first, because a newer one may forbid it to reveal multihashes there.
 func (w *Write) resolve(position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
 	switch {
+	case w.Keyspace == keyspace.BaseVersion && !w.Router.IsPolicyChecked(w.startTime):
+		w.Router.CheckPolicy(position, func(isChecked bool) {
+			if isChecked {
+				w.resolve(position, done)
+			} else {
+				done(nil, nil)
+			}
+		})
 	case !w.Router.IsConnected():
 		w.Router.Revalidate(w.Keyspace, position, func(v *view.View, closest []identity.Endpoint) {
 			if !w.Router.IsConnected() {

@@ -84,7 +84,7 @@ func newInitNetworkCommand() *cobra.Command {
 	var (
 		path                               string
 		coordinators, operators, bootstrap []string
-		isDevelopment                      bool
+		isDevelopment, isNewOnly           bool
 	)
 	command := &cobra.Command{
 		Use:   "network --coordinator PEER_ID@HOST:PORT...",
@@ -95,6 +95,7 @@ func newInitNetworkCommand() *cobra.Command {
 			if isDevelopment {
 				network.Parameters = config.NewDevelopmentParameters(developmentRecordLifetime)
 			}
+			network.StartNewOnly = isNewOnly
 			var errs [3]error
 			var namedCoordinators, namedBootstrap []config.NamedEndpoint
 			namedCoordinators, errs[0] = parseAll("--coordinator", coordinators, config.ParseNamedEndpoint)
@@ -122,6 +123,7 @@ func newInitNetworkCommand() *cobra.Command {
 	flags.StringSliceVar(&coordinators, "coordinator", nil, "a coordinator, as `PEER_ID@HOST:PORT` (repeatable; at least one)")
 	flags.StringSliceVar(&operators, "operator", nil, "`PEER_ID` of a key that may sign commands (repeatable)")
 	flags.StringSliceVar(&bootstrap, "bootstrap", nil, "a server to ask first, as `PEER_ID@HOST:PORT` (repeatable)")
+	flags.BoolVar(&isNewOnly, "new-only", false, "start in the new-only phase, in which no multihash is ever written to v1")
 	flags.BoolVar(&isDevelopment, "development", false, "use the short timers of a development network")
 	return command
 }

@@ -98,6 +98,8 @@ type Parameters struct {
 	AwaitComplete bool
 	// StartHeld starts the network as if an operator had held the phase.
 	StartHeld bool
+	// StartNewOnly starts a new network in new-only. It has no effect on an existing one.
+	StartNewOnly bool
 }
 
 // NewProductionParameters returns the defaults of a network file.
@@ -165,6 +167,12 @@ func (p *Parameters) GetLeaseBound() time.Duration { return p.MembershipLease + 
 
 // GetQuorums returns the quorum sizes of the network.
 func (p *Parameters) GetQuorums() quorum.Rules { return quorum.Rules{FaultCount: p.FaultCount} }
+
+// GetMaxPolicyAge returns how long a provider relies on a policy that a leased
+// server has confirmed. Heartbeats confirm it more often.
+func (p *Parameters) GetMaxPolicyAge() time.Duration {
+	return max(p.MembershipLease, 2*p.HeartbeatInterval)
+}
 
 // GetRetentionCutoff returns the expiry, in Unix milliseconds, at or before
 // which holders no longer keep a record.

@@ -46,6 +46,7 @@ type parametersTable struct {
 	ReadingInterval      *duration `toml:"reading_interval"`
 	AwaitComplete        *bool     `toml:"await_complete"`
 	StartHeld            *bool     `toml:"start_held"`
+	StartNewOnly         *bool     `toml:"start_new_only"`
 }
 
 // newNetworkFile leaves ReannounceInterval nil, since its default is derived.
@@ -82,6 +83,7 @@ func newNetworkFile(n *Network) *networkFile {
 			ReadingInterval:      &duration{&n.ReadingInterval},
 			AwaitComplete:        &n.AwaitComplete,
 			StartHeld:            &n.StartHeld,
+			StartNewOnly:         &n.StartNewOnly,
 		},
 	}
 }

@@ -64,7 +64,7 @@ func (l *leader) takeCommand(entry *roster.Entry) (*policy.Command, []byte) {
 		q.queued = q.queued[1:]
 		err := l.roster.CheckCommand(pending.command)
 		if err == nil && isGovernorCommand(pending.command.Kind) {
-			state, err = l.governor.Execute(slices.Clone(state), l.observe(), pending.command.Kind)
+			state, err = l.governor.Execute(slices.Clone(state), l.observe(), pending.command)
 		}
 		if err == nil && pending.command.Kind == policy.CommandConfigure {
 			entry.Reconfiguration, err = l.proposeChange(pending.command.Change)

@@ -88,6 +88,9 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 	if c.logger == nil {
 		c.logger = slog.New(slog.DiscardHandler)
 	}
+	if c.network.StartNewOnly && c.governor == nil {
+		return nil, errors.New("the network file sets start_new_only, which this software cannot honor; run the coordinator with wayfern")
+	}
 	count := len(c.network.Coordinators)
 	if count > identity.MaxCommitteeSize {
 		return nil, fmt.Errorf("the network has %d coordinators, but at most %d are supported", count, identity.MaxCommitteeSize)

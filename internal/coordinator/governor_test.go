@@ -31,8 +31,8 @@ func (g *eagerGovernor) Advance(state []byte, observation *policy.Observation) (
 	return append(state, 'p'), &next, nil
 }
 
-func (*eagerGovernor) Execute(state []byte, _ *policy.Observation, kind policy.CommandKind) ([]byte, error) {
-	if kind != policy.CommandHold {
+func (*eagerGovernor) Execute(state []byte, _ *policy.Observation, command *policy.Command) ([]byte, error) {
+	if command.Kind != policy.CommandHold {
 		return nil, errors.New("only a hold is possible")
 	}
 	return append(state, 'h'), nil

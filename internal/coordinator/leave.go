@@ -39,6 +39,10 @@ func (l *leader) checkRemainingMembers(request *wire.Leave) *wire.Failure {
 		return nil
 	case !request.IsPermanent:
 		return wire.NewFailure(wire.FailureRefused, "keyspace v%d would be left with %d servers, but needs %d to confirm writes", version, remainingCount, minCount)
+	case l.roster.GetPolicy().Required == keyspace.NewVersions(version) && version != keyspace.BaseVersion:
+		return wire.NewFailure(wire.FailureRefused,
+			"the downgrade would strand records that exist only in keyspace v%d: it would be left with %d servers but needs %d, and providers write no other keyspace until an operator runs `wayfern migration resume-v1-writes`",
+			version, remainingCount, minCount)
 	case l.roster.GetPolicy().Complete&^keyspace.NewVersions(version) == 0:
 		return wire.NewFailure(wire.FailureRefused,
 			"the downgrade would strand records that exist only in keyspace v%d: it would be left with %d servers but needs %d, and no other keyspace holds every record",

@@ -59,6 +59,9 @@ func newUpCommand() *cobra.Command {
 	options := NewOptions()
 	command := newSubcommand("up --dir D", "Create a network, or restart its stopped peers, and wait until it is ready", cobra.NoArgs,
 		func(ctx context.Context, command *cobra.Command, network *Devnet, _ []string) error {
+			if options.IsNewOnly && !command.Flags().Changed("upgraded") {
+				options.UpgradedServerShare = 1
+			}
 			if !command.Flags().Changed("upgraded-clients") {
 				options.UpgradedClientShare = options.UpgradedServerShare
 			}
@@ -85,7 +88,8 @@ func newUpCommand() *cobra.Command {
 	flags.Float64Var(&options.UpgradedServerShare, "upgraded", options.UpgradedServerShare, "share of servers and of clients on the new binary")
 	flags.Float64Var(&options.UpgradedClientShare, "upgraded-clients", 0, "share of clients on the new binary (default: --upgraded)")
 	flags.DurationVar(&options.RecordLifetime, "record-lifetime", options.RecordLifetime, "how long a record lives unless it is re-announced")
-	flags.BoolVar(&options.IsHeld, "hold", false, `stay in serve-both until "migration resume"`)
+	flags.BoolVar(&options.IsHeld, "hold", false, `stay in the first phase until "migration resume"`)
+	flags.BoolVar(&options.IsNewOnly, "new-only", false, "start in new-only; --upgraded then defaults to 1")
 	return command
 }
 

@@ -25,8 +25,10 @@ type Options struct {
 	UpgradedServerShare float64
 	UpgradedClientShare float64
 	RecordLifetime      time.Duration
-	// IsHeld keeps the network in serve-both until an operator resumes the migration.
+	// IsHeld keeps the network in its first phase until an operator resumes the migration.
 	IsHeld bool
+	// IsNewOnly starts the network in new-only instead of serve-both.
+	IsNewOnly bool
 }
 
 // NewOptions returns the defaults of "devnet up".
@@ -53,6 +55,10 @@ func (o Options) validate() error {
 			return err
 		}
 	}
+	parameters := o.getParameters()
+	if count, minCount := roundShare(o.UpgradedServerShare, o.ServerCount), parameters.GetQuorums().GetMinMemberCount(); o.IsNewOnly && count < minCount {
+		return newUsageError("--new-only needs %d upgraded servers, but --upgraded %v gives %d", minCount, o.UpgradedServerShare, count)
+	}
 	if o.RecordLifetime < minRecordLifetime {
 		return newUsageError("--record-lifetime is %v, expected at least %v", o.RecordLifetime, minRecordLifetime)
 	}
@@ -64,7 +70,7 @@ func (o Options) validate() error {
 func (o Options) getParameters() config.Parameters {
 	parameters := config.NewDevelopmentParameters(o.RecordLifetime)
 	parameters.FaultCount = min(parameters.FaultCount, o.ServerCount-quorum.MinHolderCount)
-	parameters.StartHeld = o.IsHeld
+	parameters.StartHeld, parameters.StartNewOnly = o.IsHeld, o.IsNewOnly
 	return parameters
 }
 

@@ -32,7 +32,7 @@ func (d *Devnet) resolvePhase(ctx context.Context, current *state) string {
 	if latest == nil {
 		latest = fetchLatestPolicy(ctx, running, &saved)
 	}
-	if latest.Sequence > saved.Sequence {
+	if latest.Sequence > saved.Sequence || latest.Sequence == saved.Sequence && latest.Extension != saved.Extension {
 		if content, err := json.Marshal(latest); err == nil {
 			_ = replaceFile(d.getPolicyPath(), content) // Only a cache.
 		}
@@ -40,7 +40,8 @@ func (d *Devnet) resolvePhase(ctx context.Context, current *state) string {
 	return cmp.Or(latest.Extension, PhaseServeBoth)
 }
 
-// fetchInstalledPolicy returns the first answer of any of coordinators, or nil.
+// fetchInstalledPolicy returns the first answer of any of coordinators, or nil. Its
+// extension is the governor's phase, which says new-only one policy earlier.
 func fetchInstalledPolicy(ctx context.Context, coordinators []peerState) *httpapi.Policy {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
@@ -48,6 +49,8 @@ func fetchInstalledPolicy(ctx context.Context, coordinators []peerState) *httpap
 	_, _ = runForEach(coordinators, func(coordinator peerState) error {
 		status, err := newAPIClient(coordinator.getAPIURL()).GetNetworkStatus(ctx)
 		if err == nil {
+			governor := struct{ Phase *string }{&status.InstalledPolicy.Extension}
+			_ = json.Unmarshal(status.Governor, &governor) // The old software has no governor.
 			policies <- &status.InstalledPolicy
 			cancel()
 		}

@@ -6,7 +6,7 @@ import (
 )
 
 func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
-	phase, clients := s.installed.phase, r.clients.getLow()
+	phase, clients := s.getReportedPhase(input.now), r.clients.getLow()
 	status := Status{
 		Phase:               phase,
 		Held:                s.isHeld,
@@ -20,11 +20,12 @@ func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
 		UpgradedServerCount: r.servers.upgraded,
 		UnknownServerCount:  r.servers.getUnknownCount(),
 		ClientCount:         clients.getTotal(),
+		OldWrites:           g.describeOldWrites(s, input, r.servers),
 		WaitingFor:          g.describeWait(s, input, r),
 		Thresholds:          map[Phase]float64{PreferNew: g.parameters.PreferNewGate, NewOnly: g.parameters.NewOnlyGate},
 		Timeline:            s.timeline.describePoints(input.now),
 	}
-	if s.target != phase || input.phase != phase {
+	if s.target != phase || input.phase != phase || s.installed.phase != phase {
 		status.PendingPhase = &s.target
 	}
 	if next := phase + 1; phase < NewOnly {
@@ -39,7 +40,7 @@ func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
 			Required: s.installed.required.Contains(version),
 			Complete: s.installed.complete.Contains(version),
 		}
-		if timer := s.planner.getTimer(version); timer.isRunning && !keyspace.Complete && input.phase.getRequired().Contains(version) {
+		if timer := s.planner.getTimer(version); timer.isRunning && !keyspace.Complete && input.getRequired(input.phase).Contains(version) {
 			keyspace.CompleteInSeconds = new(timer.deadline.Since(input.now).Seconds())
 		}
 		status.Keyspaces = append(status.Keyspaces, keyspace)
@@ -61,6 +62,11 @@ func (g *governor) describeWait(s *state, input *planInput, r *reading) string {
 	case s.target != phase || input.phase != phase || s.installed.required != input.latest.Required:
 		return fmt.Sprintf("every server to learn the policy of %s, which takes up to %s",
 			s.target, formatDuration(g.parameters.GetLeaseBound()))
+	case s.getReportedPhase(input.now) != phase && input.isOldStopped():
+		return "every provider to learn that v1 writes have stopped, in " + formatDuration(s.planner.noticeTimer.deadline.Since(input.now))
+	case input.isOldStopped() && !input.canConfirmNew:
+		return fmt.Sprintf("v2 to reach %d servers, or an operator to step back to %s and run `%s`: until then no write is confirmed",
+			g.parameters.GetQuorums().GetMinMemberCount(), ServeBoth, ResumeCommand)
 	case s.isHeld && phase > ServeBoth && !input.canConfirmNew:
 		return fmt.Sprintf("an operator to run `wayfern migration step-back` or `resume`: the phase is held, "+
 			"and no write is confirmed while v2 has fewer than %d servers", g.parameters.GetQuorums().GetMinMemberCount())
@@ -70,6 +76,8 @@ func (g *governor) describeWait(s *state, input *planInput, r *reading) string {
 		return "a valid reading: " + r.invalidReason
 	case phase > ServeBoth && s.getGate(phase).below.count+s.getGate(phase).farBelow.count > 0:
 		return g.describeStepBackWait(s, input)
+	case s.getReportedPhase(input.now) != phase:
+		return fmt.Sprintf("v2 to have %d servers, so that v1 writes can stop", g.parameters.GetQuorums().GetMinMemberCount())
 	case phase == NewOnly:
 		return fmt.Sprintf("nothing: %s is the last phase", phase)
 	}

@@ -60,7 +60,8 @@ func (g *gate) addReading(parameters *config.Parameters, phase Phase, r *reading
 	threshold, minCount := getThreshold(parameters, phase), parameters.GetQuorums().GetMinMemberCount()
 	high := r.high.getAdoption()
 	isBelow := !meetsThreshold(high, threshold)
-	cannotConfirm := r.servers.getMaxNewCount() < minCount
+	// A step back gains nothing if v1 is as short of servers, as when a network starts.
+	cannotConfirm := r.servers.getMaxNewCount() < min(minCount, r.servers.total)
 	g.above.update(meetsThreshold(r.low.getAdoption(), threshold) && r.servers.upgraded >= minCount, elapsed)
 	g.below.update(isBelow, elapsed)
 	g.farBelow.update(meetsThreshold(threshold-fastStepBackMargin, high) || cannotConfirm, elapsed)

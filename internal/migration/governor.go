@@ -30,6 +30,7 @@ func (g *governor) loadState(data []byte, observation *policy.Observation) (*sta
 		now: observation.Epoch,
 		// The committed epoch can precede the installation by up to one lease.
 		horizon:       g.parameters.GetHorizon() + g.parameters.GetLeaseBound(),
+		maxPolicyAge:  g.parameters.GetMaxPolicyAge() + g.parameters.GetMaxPolicyAge()/20, // for clock-rate drift
 		latest:        observation.Policy,
 		phase:         phase,
 		isInstalled:   observation.IsInstalled,
@@ -46,12 +47,17 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 	if err != nil {
 		return nil, nil, err
 	}
+	if g.parameters.StartNewOnly && observation.Epoch == 0 {
+		first := s.startNewOnly()
+		return codec.Encode(s), first, nil
+	}
 	if input.now.Since(s.readingEpoch) >= g.parameters.ReadingInterval {
 		if g.recordReading(s, observation); s.isReadingValid {
 			s.target = g.chooseTarget(s, input)
 		}
 	}
-	return codec.Encode(s), s.planner.planPolicy(input, s.target), nil
+	next := s.planner.planPolicy(input, s.target)
+	return codec.Encode(s), next, nil
 }
 
 func (g *governor) recordReading(s *state, observation *policy.Observation) {
@@ -81,7 +87,7 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 	s.serverHistory.addReading(r.servers.getKnownTally(), elapsed, g.getRetention())
 	s.lowClientHistory.addReading(r.clients.getLow(), elapsed, g.getRetention())
 	s.highClientHistory.addReading(r.clients.getHigh(), elapsed, g.getRetention())
-	s.timeline.addReading(observation.Epoch, s.installed.phase, r.low)
+	s.timeline.addReading(observation.Epoch, s.getReportedPhase(observation.Epoch), r.low)
 	for phase := PreferNew; phase <= NewOnly; phase++ {
 		s.getGate(phase).addReading(g.parameters, phase, r, elapsed)
 	}
@@ -139,12 +145,12 @@ func (g *governor) isAwaitingComplete(s *state) bool {
 }
 
 // Execute implements policy.Governor.
-func (g *governor) Execute(data []byte, observation *policy.Observation, kind policy.CommandKind) ([]byte, error) {
-	s, _, err := g.loadState(data, observation)
+func (g *governor) Execute(data []byte, observation *policy.Observation, command *policy.Command) ([]byte, error) {
+	s, input, err := g.loadState(data, observation)
 	if err != nil {
 		return nil, err
 	}
-	switch kind {
+	switch command.Kind {
 	case policy.CommandHold:
 		s.isHeld = true
 	case policy.CommandResume:
@@ -155,8 +161,13 @@ func (g *governor) Execute(data []byte, observation *policy.Observation, kind po
 		}
 		s.target--
 		s.isHeld = true // otherwise an open gate would undo the step
+	case policy.CommandResumeOldWrites:
+		err = s.requestResume(input)
 	default:
-		return nil, fmt.Errorf("command kind %d is not a migration command", kind)
+		err = fmt.Errorf("command kind %d is not a migration command", command.Kind)
+	}
+	if err != nil {
+		return nil, err
 	}
 	return codec.Encode(s), nil
 }

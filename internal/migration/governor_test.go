@@ -37,18 +37,20 @@ func TestPoliciesOfAMigrationAndTwoStepsBack(t *testing.T) {
 	s.runFor(30 * time.Second)
 	s.expectPolicies(2,
 		"prefer-new read 1 required [1 2] complete [1 2]",
-		"new-only read 2 required [1 2] complete [2]",
+		"prefer-new read 2 required [1 2] complete [2]",
+		"prefer-new read 2 required [2] complete [2]",
 		"new-only read 2 required [2] complete [2]")
 
 	s.executeCommand(policy.CommandStepBack)
 	s.executeCommand(policy.CommandStepBack)
+	s.executeCommand(policy.CommandResumeOldWrites)
 	s.runFor(horizon)
-	s.expectPolicies(5,
-		"prefer-new read 1 required [1 2] complete [2]",
+	s.expectPolicies(6,
+		"prefer-new read 1 required [2] complete [2]",
 		"serve-both read 1 required [1 2] complete []",
 		"serve-both read 1 required [1] complete []")
 	s.runFor(maxStepDelay)
-	s.expectPolicies(8, "serve-both read 1 required [1] complete [1]")
+	s.expectPolicies(9, "serve-both read 1 required [1] complete [1]")
 }
 
 // A record on 3 holders in v2 alone is stored from the first policy of new-only on.
@@ -63,7 +65,7 @@ func TestReversalBetweenTwoPoliciesLeavesTheMarkCleared(t *testing.T) {
 	}
 	s.executeCommand(policy.CommandStepBack)
 	s.runFor(maxStepDelay)
-	s.expectPolicies(2, "new-only read 2 required [1 2] complete []", "prefer-new read 1 required [1 2] complete []")
+	s.expectPolicies(2, "prefer-new read 2 required [1 2] complete []", "prefer-new read 1 required [1 2] complete []")
 }
 
 func TestPlannerKeepsV1WhileV2HasTooFewMembers(t *testing.T) {
@@ -110,7 +112,7 @@ func TestStepBackHoldsThePhase(t *testing.T) {
 func TestInvalidInputIsRejected(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4)
 	for _, kind := range []policy.CommandKind{policy.CommandStepBack, policy.CommandWaive, 99} {
-		if _, err := s.governor.Execute(s.state, s.newObservation(), kind); err == nil {
+		if _, err := s.governor.Execute(s.state, s.newObservation(), &policy.Command{Kind: kind}); err == nil {
 			t.Errorf("Execute accepted command kind %d in serve-both", kind)
 		}
 	}

@@ -35,7 +35,7 @@ func (m *model) searchExhaustively() searchResult {
 		s := &states[index]
 		result.stateCount++
 		result.policies[s.policies[s.latestIndex]] = true
-		if result.violation = s.findViolation(); result.violation != "" {
+		if result.violation = m.findViolation(s); result.violation != "" {
 			for ; index > 0; index = int(parents[index]) {
 				transitions = m.appendTransitions(transitions[:0], &states[parents[index]])
 				step := slices.IndexFunc(transitions, func(t transition) bool { return t.state == states[index] })
@@ -62,7 +62,7 @@ func (m *model) searchRandomly(random *rand.Rand, stepCount int) (result searchR
 		transitions = m.appendTransitions(transitions[:0], &s)
 		path = append(path, transitions[random.IntN(len(transitions))])
 		s = path[len(path)-1].state
-		result.violation = s.findViolation()
+		result.violation = m.findViolation(&s)
 	}
 	for i := 0; i < len(path) && result.violation != ""; i++ {
 		result.trace = append(result.trace, path[i].String())
@@ -80,6 +80,7 @@ func TestModelHasNoViolationWithinBounds(t *testing.T) {
 		{lifetimeTicks: 2, graceTicks: 1, policyCount: 2},
 		{lifetimeTicks: 1, graceTicks: 1, policyCount: 3},
 		{lifetimeTicks: 2, graceTicks: 0, policyCount: 2, hasRenewals: true, isReduced: true},
+		{lifetimeTicks: 2, graceTicks: 1, policyCount: 2, startsNewOnly: true},
 	}
 	if *hasLargeBounds {
 		models = []model{
@@ -97,7 +98,7 @@ func TestModelHasNoViolationWithinBounds(t *testing.T) {
 			}
 			t.Logf("%d states, %d policies", result.stateCount, len(result.policies))
 			// journal/phase-rules.md lists them. Fewer means that the search misses steps.
-			if expected := 13; !m.isReduced && len(result.policies) != expected {
+			if expected := map[bool]int{false: 19, true: 21}[m.startsNewOnly]; !m.isReduced && len(result.policies) != expected {
 				t.Errorf("reached %d distinct policies, expected %d: %v", len(result.policies), expected, result.policies)
 			}
 		})
@@ -136,6 +137,8 @@ func TestModelFindsViolationWithoutEachRule(t *testing.T) {
 		ruleTimerNeedsMembers, rulePopulated, ruleServeOnStepBack, ruleLeaveNeedsOther, ruleLeaveNeedsNoMark,
 		ruleWriteSequence, ruleReadSequence, ruleAbsenceNeedsLease, ruleBridgeRelaysPolicy, ruleRefusalNeedsReply,
 		ruleAdoptDropsWrites, ruleAdoptDropsAbsences, ruleExpiryDuringLookup,
+		ruleResumeNeedsCommand, ruleCommandLapses, ruleResumeAfterStepBack, ruleStoppedIsIncomplete,
+		ruleReportAfterStop, ruleReportAfterNotice, ruleCheckEachWrite,
 	} {
 		t.Run(string(removedRule), func(t *testing.T) {
 			t.Parallel()

@@ -18,6 +18,9 @@ import (
 // these or with the genesis policy, and adopt a later one at any moment, so a reply with a newer policy is an
 // adoption followed by a reply. The target phase may change before every policy.
 //
+// A new provider sends multihashes under a superseded policy for as long as it is
+// acknowledged, unless that policy makes it check with a leased server first.
+//
 // Times count down and policies are indexed from the oldest that still matters,
 // so the state space is finite although executions are not.
 
@@ -25,24 +28,31 @@ import (
 type rule string
 
 const (
-	ruleClearBeforeSkip    rule = "a mark is cleared one policy before writes skip its keyspace"
-	ruleAwaitInstalled     rule = "a policy follows only an installed one"
-	ruleTimerFromInstall   rule = "the mark timer starts at installation"
-	ruleHorizonHasGrace    rule = "the horizon includes the write grace"
-	ruleContinuousTimer    rule = "the mark timer restarts after a policy that skips the keyspace"
-	ruleTimerNeedsMembers  rule = "the mark timer restarts when v2 has too few members"
-	rulePopulated          rule = "a keyspace stays populated"
-	ruleServeOnStepBack    rule = "the first policy of a step back serves old readers"
-	ruleLeaveNeedsOther    rule = "the last members leave only if another keyspace is complete"
-	ruleLeaveNeedsNoMark   rule = "the last members leave only if their keyspace is not marked complete"
-	ruleWriteSequence      rule = "an acknowledgement counts only up to the writer's policy"
-	ruleReadSequence       rule = "an absence counts only up to the reader's policy"
-	ruleAbsenceNeedsLease  rule = "an absence needs leased servers"
-	ruleBridgeRelaysPolicy rule = "a bridge replies with its newest policy"
-	ruleRefusalNeedsReply  rule = "a reader asks servers before it reports a refusal"
-	ruleAdoptDropsWrites   rule = "adopting a policy discards the confirmations so far"
-	ruleAdoptDropsAbsences rule = "adopting a policy discards the absences so far"
-	ruleExpiryDuringLookup rule = "a record that expired during the lookup is no absence"
+	ruleClearBeforeSkip     rule = "a mark is cleared one policy before writes skip its keyspace"
+	ruleAwaitInstalled      rule = "a policy follows only an installed one"
+	ruleTimerFromInstall    rule = "the mark timer starts at installation"
+	ruleHorizonHasGrace     rule = "the horizon includes the write grace"
+	ruleContinuousTimer     rule = "the mark timer restarts after a policy that skips the keyspace"
+	ruleTimerNeedsMembers   rule = "the mark timer restarts when v2 has too few members"
+	rulePopulated           rule = "a keyspace stays populated"
+	ruleServeOnStepBack     rule = "the first policy of a step back serves old readers"
+	ruleLeaveNeedsOther     rule = "the last members leave only if another keyspace is complete"
+	ruleLeaveNeedsNoMark    rule = "the last members leave only if their keyspace is not marked complete"
+	ruleWriteSequence       rule = "an acknowledgement counts only up to the writer's policy"
+	ruleReadSequence        rule = "an absence counts only up to the reader's policy"
+	ruleAbsenceNeedsLease   rule = "an absence needs leased servers"
+	ruleBridgeRelaysPolicy  rule = "a bridge replies with its newest policy"
+	ruleRefusalNeedsReply   rule = "a reader asks servers before it reports a refusal"
+	ruleAdoptDropsWrites    rule = "adopting a policy discards the confirmations so far"
+	ruleAdoptDropsAbsences  rule = "adopting a policy discards the absences so far"
+	ruleExpiryDuringLookup  rule = "a record that expired during the lookup is no absence"
+	ruleResumeNeedsCommand  rule = "v1 writes resume only on a command"
+	ruleCommandLapses       rule = "a return to new-only cancels the command"
+	ruleResumeAfterStepBack rule = "v1 writes resume only after the step back is installed"
+	ruleStoppedIsIncomplete rule = "v1 is not complete while its writes are stopped"
+	ruleReportAfterStop     rule = "new-only is reported only once a policy without v1 is installed"
+	ruleReportAfterNotice   rule = "new-only is reported only once providers' policy checks have lapsed"
+	ruleCheckEachWrite      rule = "under a policy that refuses old readers, each v1 write checks the policy"
 )
 
 const maxModelPolicyCount = 12
@@ -55,14 +65,15 @@ type model struct {
 	// hasRenewals allows writes after the first confirmed one, also during a lookup.
 	hasRenewals bool
 	// isReduced allows only old callers, and keeps v2's members once it has them.
-	isReduced   bool
-	removedRule rule
+	isReduced     bool
+	startsNewOnly bool
+	removedRule   rule
 }
 
 func (m *model) hasRule(r rule) bool { return m.removedRule != r }
 
 type modelPolicy struct {
-	phase                         Phase
+	phase, reportedPhase          Phase
 	minReadVersion                keyspace.Version
 	required, complete, populated keyspace.Versions
 	// graceLeft counts down once the next policy is installed.
@@ -76,12 +87,15 @@ func newModelPolicy(p *policy.Policy) modelPolicy {
 	if err != nil {
 		panic(err)
 	}
-	return modelPolicy{phase: phase, minReadVersion: p.MinReadVersion, required: p.Required, complete: p.Complete, populated: p.Populated}
+	reportedPhase, _ := GetReportedPhase(p)
+	return modelPolicy{phase: phase, reportedPhase: reportedPhase, minReadVersion: p.MinReadVersion, required: p.Required, complete: p.Complete, populated: p.Populated}
 }
 
 func (p modelPolicy) getPolicy() *policy.Policy {
-	return &policy.Policy{MinReadVersion: p.minReadVersion, Required: p.required, Complete: p.complete, Populated: p.populated}
+	return &policy.Policy{MinReadVersion: p.minReadVersion, Required: p.required, Complete: p.complete, Populated: p.populated, Extension: modelExtensions[p.reportedPhase]}
 }
+
+var modelExtensions = [...][]byte{[]byte(ServeBoth.String()), []byte(PreferNew.String()), []byte(NewOnly.String())}
 
 // modelCall is a write or a lookup in progress, if version is not 0.
 type modelCall struct {
@@ -105,11 +119,15 @@ const (
 type modelState struct {
 	policies                    [maxModelPolicyCount]modelPolicy
 	installedIndex, latestIndex int8
-	timers                      [newVersion]struct {
+	// timers has those of the keyspaces, and then the notice timer.
+	timers [newVersion + 1]struct {
 		isRunning bool
 		ticksLeft int8
 	}
-	membership newMembership
+	// isResumeRequested is the planner's, and hasResumeCommand what an operator has
+	// really allowed since the last policy of new-only.
+	isResumeRequested, hasResumeCommand bool
+	membership                          newMembership
 	// gapLeft is how long v2 lacks the coverage to prove absence after its members left.
 	gapLeft int8
 
@@ -128,7 +146,7 @@ type modelState struct {
 	expired keyspace.Versions
 	// isStale means that the reader's policy was superseded before the lookup began.
 	isStale bool
-	// wrongAnswer describes how a lookup ended, if that breaks an invariant.
+	// wrongAnswer describes how a lookup ended or a policy was issued, if that breaks an invariant.
 	wrongAnswer wrongAnswer
 }
 
@@ -138,12 +156,14 @@ const (
 	wrongNotFound wrongAnswer = iota + 1
 	wrongPhaseRefusal
 	wrongStaleRefusal
+	wrongResume
 )
 
 var wrongAnswerTexts = [...]string{
 	wrongNotFound:     "a stored record is NOT_FOUND",
 	wrongPhaseRefusal: "a reader is refused outside new-only",
 	wrongStaleRefusal: "a reader that is not cut off is refused under a superseded policy",
+	wrongResume:       "v1 writes resume without a command",
 }
 
 // transition is a successor state and the action that leads to it.
@@ -157,20 +177,27 @@ func (m *model) newInitialState() modelState {
 	s := modelState{membership: membersUnlisted}
 	s.policies[0] = genesisModelPolicy
 	s.setPlanner(newPlanner())
+	if m.startsNewOnly {
+		first, p := newNewOnlyStart()
+		s.policies[0] = newModelPolicy(first)
+		s.setPlanner(p)
+	}
 	return s
 }
 
 func (s *modelState) getPlanner() (p planner) {
-	for i, timer := range s.timers {
-		p.timers[i] = markTimer{isRunning: timer.isRunning, deadline: view.Epoch(timer.ticksLeft)}
+	for i, timer := range [...]*policyTimer{&p.timers[0], &p.timers[1], &p.noticeTimer} {
+		*timer = policyTimer{isRunning: s.timers[i].isRunning, deadline: view.Epoch(s.timers[i].ticksLeft)}
 	}
+	p.isResumeRequested = s.isResumeRequested
 	return p
 }
 
 func (s *modelState) setPlanner(p planner) {
-	for i, timer := range p.timers {
+	for i, timer := range [...]policyTimer{p.timers[0], p.timers[1], p.noticeTimer} {
 		s.timers[i].isRunning, s.timers[i].ticksLeft = timer.isRunning, int8(timer.deadline)
 	}
+	s.isResumeRequested = p.isResumeRequested
 }
 
 func (m *model) newPlanInput(s *modelState) *planInput {
@@ -178,7 +205,12 @@ func (m *model) newPlanInput(s *modelState) *planInput {
 	if m.hasRule(ruleHorizonHasGrace) {
 		horizon += m.graceTicks
 	}
+	maxPolicyAge := m.graceTicks + 1
+	if !m.hasRule(ruleReportAfterNotice) {
+		maxPolicyAge = 0
+	}
 	return &planInput{
+		maxPolicyAge:  time.Duration(maxPolicyAge) * time.Millisecond,
 		horizon:       time.Duration(horizon) * time.Millisecond,
 		latest:        latest.getPolicy(),
 		phase:         latest.phase,
@@ -192,27 +224,38 @@ func (m *model) updateTimers(s *modelState) {
 	input, p := m.newPlanInput(s), s.getPlanner()
 	input.isInstalled = input.isInstalled || !m.hasRule(ruleTimerFromInstall)
 	input.canConfirmNew = input.canConfirmNew || !m.hasRule(ruleTimerNeedsMembers)
-	if !m.hasRule(ruleContinuousTimer) {
-		input.latest.Required, input.phase = input.latest.Populated, PreferNew
-	}
 	p.updateTimers(input)
+	if !m.hasRule(ruleContinuousTimer) {
+		continued := s.getPlanner()
+		input.latest.Required, input.phase = input.latest.Populated, PreferNew
+		continued.updateTimers(input)
+		p.timers = continued.timers
+	}
 	s.setPlanner(p)
 }
 
-func (m *model) planPolicy(s *modelState, target Phase) *policy.Policy {
+// planPolicy returns the next policy, if any, and the planner that commits with it.
+func (m *model) planPolicy(s *modelState, target Phase) (*policy.Policy, planner) {
 	input, p := m.newPlanInput(s), s.getPlanner()
 	input.isInstalled = input.isInstalled || !m.hasRule(ruleAwaitInstalled)
+	p.isResumeRequested = p.isResumeRequested || !m.hasRule(ruleResumeNeedsCommand) && input.isOldStopped()
 	next := p.planPolicy(input, target)
 	switch {
 	case next == nil:
 	case !m.hasRule(ruleClearBeforeSkip):
-		next.Required = newModelPolicy(next).phase.getRequired()
+		next.Required &= input.getRequired(newModelPolicy(next).phase)
+	case !m.hasRule(ruleCommandLapses):
+		p.isResumeRequested = s.isResumeRequested && !next.Required.Contains(oldVersion)
+	case !m.hasRule(ruleResumeAfterStepBack) && p.isResumeRequested:
+		next.Required, p.isResumeRequested = next.Required|keyspace.NewVersions(oldVersion), false
+	case !m.hasRule(ruleStoppedIsIncomplete) && input.isOldStopped() && newModelPolicy(next).phase < NewOnly && !next.Required.Contains(oldVersion):
+		next.Complete |= keyspace.NewVersions(oldVersion)
+	case !m.hasRule(ruleReportAfterStop) && !next.Required.Contains(oldVersion) && newModelPolicy(next).phase == NewOnly && p.noticeTimer.hasExpired(0):
+		next.Extension = modelExtensions[NewOnly]
 	case !m.hasRule(rulePopulated):
 		next.Populated = next.Required
-	case !m.hasRule(ruleServeOnStepBack):
-		next.MinReadVersion = max(next.MinReadVersion, input.latest.MinReadVersion)
 	}
-	return next
+	return next, p
 }
 
 // appendTransitions appends every successor of s.
@@ -239,7 +282,7 @@ func (s *modelState) tick() {
 			s.expired |= keyspace.NewVersions(version)
 		}
 	}
-	for _, ticks := range []*int8{&s.timers[0].ticksLeft, &s.timers[1].ticksLeft, &s.copyLeft[0], &s.copyLeft[1], &s.storedLeft, &s.leaseLeft, &s.gapLeft, &s.lookupTicksLeft} {
+	for _, ticks := range []*int8{&s.timers[0].ticksLeft, &s.timers[1].ticksLeft, &s.timers[2].ticksLeft, &s.copyLeft[0], &s.copyLeft[1], &s.storedLeft, &s.leaseLeft, &s.gapLeft, &s.lookupTicksLeft} {
 		*ticks = max(0, *ticks-1)
 	}
 	for i := range s.installedIndex {
@@ -279,11 +322,25 @@ func (m *model) addCoordinatorActions(s *modelState, add addAction) {
 			m.updateTimers(next)
 		})
 	}
+	isStopped := !s.policies[s.latestIndex].required.Contains(oldVersion)
+	if isStopped && !s.hasResumeCommand {
+		add("an operator resumes v1 writes", 0, func(next *modelState) { next.isResumeRequested, next.hasResumeCommand = true, true })
+	}
 	for target := ServeBoth; target <= NewOnly && s.latestIndex+1 < m.policyCount; target++ {
-		if planned := m.planPolicy(s, target); planned != nil {
+		if planned, p := m.planPolicy(s, target); planned != nil {
 			add("issue a policy toward "+phaseNames[target], 0, func(next *modelState) {
+				isOldWritten := planned.Required.Contains(oldVersion)
+				if isStopped && isOldWritten && !s.hasResumeCommand {
+					next.wrongAnswer = wrongResume
+				}
+				next.hasResumeCommand = s.hasResumeCommand && !isOldWritten && planned.MinReadVersion == oldVersion
+				next.setPlanner(p)
 				next.latestIndex++
-				next.policies[next.latestIndex] = newModelPolicy(planned)
+				issued := newModelPolicy(planned)
+				if !m.hasRule(ruleServeOnStepBack) {
+					issued.minReadVersion = max(issued.minReadVersion, s.policies[s.latestIndex].minReadVersion)
+				}
+				next.policies[next.latestIndex] = issued
 				m.updateTimers(next)
 			})
 		}
@@ -421,10 +478,27 @@ func (m *model) addLookupActions(s *modelState, add addAction) {
 	}
 }
 
+// isMultihashSent reports whether a new provider that reaches leased servers may
+// begin to write v1 in s.
+func (m *model) isMultihashSent(s *modelState) bool {
+	for index, p := range s.policies[:s.latestIndex+1] {
+		isUsed := index >= int(s.installedIndex) || p.minReadVersion == oldVersion || !m.hasRule(ruleCheckEachWrite)
+		if isUsed && p.getPolicy().GetWriteKeyspaces(newVersion).Contains(oldVersion) {
+			return true
+		}
+	}
+	return false
+}
+
 // findViolation returns the invariant that s breaks, or "".
-func (s *modelState) findViolation() string {
+func (m *model) findViolation(s *modelState) string {
+	installed, p := s.policies[s.installedIndex], s.getPlanner()
+	isReported := p.getReportedPhase(installed.phase, installed.required, 0) == NewOnly
+	if (isReported || installed.reportedPhase == NewOnly || s.policies[s.latestIndex].reportedPhase == NewOnly) && m.isMultihashSent(s) {
+		return "a provider writes v1 while a status says new-only"
+	}
 	if s.storedLeft == 0 {
-		return ""
+		return wrongAnswerTexts[s.wrongAnswer]
 	}
 	for _, current := range s.policies[s.installedIndex : s.latestIndex+1] {
 		for reader := current.minReadVersion; reader <= newVersion; reader++ {

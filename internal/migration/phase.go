@@ -31,8 +31,18 @@ const (
 
 var phaseNames = [...]string{ServeBoth: "serve-both", PreferNew: "prefer-new", NewOnly: "new-only"}
 
-// GetPhase returns the phase that p names. The genesis policy names ServeBoth.
+// GetPhase returns the phase whose rules p has.
 func GetPhase(p *policy.Policy) (Phase, error) {
+	phase, err := GetReportedPhase(p)
+	if p.MinReadVersion == NewOnly.getMinReadVersion() {
+		phase = NewOnly
+	}
+	return phase, err
+}
+
+// GetReportedPhase returns the phase that p names for statuses. A policy names NewOnly
+// only once providers have stopped writing v1. The genesis policy names ServeBoth.
+func GetReportedPhase(p *policy.Policy) (Phase, error) {
 	phase := ServeBoth
 	if len(p.Extension) == 0 {
 		return phase, nil

@@ -14,7 +14,10 @@ type planInput struct {
 	now view.Epoch
 	// horizon is how long installed policies must require a keyspace before its mark is set.
 	horizon time.Duration
-	// latest is the latest committed policy, which names phase.
+	// maxPolicyAge is how long a provider may write v1 under a superseded policy
+	// that serves old readers.
+	maxPolicyAge time.Duration
+	// latest is the latest committed policy, which has the rules of phase.
 	latest      *policy.Policy
 	phase       Phase
 	isInstalled bool
@@ -22,66 +25,112 @@ type planInput struct {
 	canConfirmNew bool
 }
 
-// markTimer measures how long installed policies have required one keyspace.
-type markTimer struct {
-	isRunning bool
-	// deadline is the epoch from which the keyspace is complete.
-	deadline view.Epoch
+// isOldStopped reports whether the latest policy has providers skip v1.
+func (input *planInput) isOldStopped() bool { return !input.latest.Required.Contains(oldVersion) }
+
+// getRequired returns the keyspaces that a step to phase ends by requiring, unless
+// an operator resumes v1 writes.
+func (input *planInput) getRequired(phase Phase) keyspace.Versions {
+	if input.isOldStopped() {
+		return NewOnly.getRequired()
+	}
+	return phase.getRequired()
 }
+
+// policyTimer measures how long installed policies have met one condition.
+type policyTimer struct {
+	isRunning bool
+	deadline  view.Epoch
+}
+
+// update stops the timer unless the latest policy meets the condition, and starts
+// it for duration once such a policy is installed.
+func (t *policyTimer) update(input *planInput, isMet bool, duration time.Duration) {
+	if !isMet {
+		*t = policyTimer{}
+	} else if input.isInstalled && !t.isRunning {
+		*t = policyTimer{isRunning: true, deadline: input.now + view.Epoch(duration.Milliseconds())}
+	}
+}
+
+func (t *policyTimer) hasExpired(now view.Epoch) bool { return t.isRunning && now >= t.deadline }
+
+// Code implements codec.Value.
+func (t *policyTimer) Code(c *codec.Codec) {
+	c.Flags(&t.isRunning)
+	codec.Uint(c, &t.deadline)
+}
+
+// expiredTimer is a timer whose condition has held since the network began.
+var expiredTimer = policyTimer{isRunning: true}
 
 // planner chooses policies. It is safe for every sequence of target phases, so
 // no gate or command can cause a wrong answer. See journal/phase-rules.md.
 type planner struct {
-	timers [newVersion]markTimer
+	// timers expire when their keyspaces hold every stored record.
+	timers [newVersion]policyTimer
+	// noticeTimer expires when every provider that reaches a leased server either
+	// skips v1 or checks the policy before each write there.
+	noticeTimer policyTimer
+	// isResumeRequested means that an operator has allowed the next policy to resume v1 writes.
+	isResumeRequested bool
 }
 
 // newPlanner returns the planner of the genesis policy, under which v1 is complete.
 func newPlanner() planner {
 	var p planner
-	p.getTimer(oldVersion).isRunning = true
+	*p.getTimer(oldVersion) = expiredTimer
 	return p
 }
 
-func (p *planner) getTimer(version keyspace.Version) *markTimer { return &p.timers[version-1] }
-
-// Code implements codec.Value.
-func (p *planner) Code(c *codec.Codec) {
-	for i := range p.timers {
-		c.Flags(&p.timers[i].isRunning)
-		codec.Uint(c, &p.timers[i].deadline)
-	}
+// newNewOnlyStart returns the policy that replaces genesis in a network that starts
+// in new-only, and its planner. No server may have had a lease under genesis.
+func newNewOnlyStart() (*policy.Policy, planner) {
+	only, p := NewOnly.getRequired(), planner{noticeTimer: expiredTimer}
+	*p.getTimer(newVersion) = expiredTimer
+	return &policy.Policy{Sequence: 1, MinReadVersion: newVersion, Required: only, Complete: only, Populated: only, Extension: []byte(NewOnly.String())}, p
 }
+
+func (p *planner) getTimer(version keyspace.Version) *policyTimer { return &p.timers[version-1] }
 
 // updateTimers must see every policy and every membership list.
 func (p *planner) updateTimers(input *planInput) {
-	for version := oldVersion; version <= newVersion; version++ {
-		timer := p.getTimer(version)
-		// Below F+3 members, the holders of v2 records may have left for good.
-		// And a record counts as stored by what its phase requires, even while the
-		// phase's first policy requires more.
-		mayLackRecords := !(input.latest.Required & input.phase.getRequired()).Contains(version) || version == newVersion && !input.canConfirmNew
-		if mayLackRecords {
-			*timer = markTimer{}
-		} else if input.isInstalled && !timer.isRunning {
-			*timer = markTimer{isRunning: true, deadline: input.now + view.Epoch(input.horizon.Milliseconds())}
-		}
-	}
+	// A record counts as stored by what its phase requires, even while the phase's
+	// first policy requires more.
+	required := input.latest.Required & input.getRequired(input.phase)
+	p.getTimer(oldVersion).update(input, required.Contains(oldVersion), input.horizon)
+	// Below F+3 members, the holders of v2 records may have left for good, unless no
+	// other keyspace has ever had records.
+	hasHolders := input.canConfirmNew || !input.latest.Populated.Contains(oldVersion)
+	p.getTimer(newVersion).update(input, required.Contains(newVersion) && hasHolders, input.horizon)
+	p.noticeTimer.update(input, input.phase == NewOnly || input.isOldStopped(), input.maxPolicyAge)
 }
 
-// getEligibleKeyspaces returns the keyspaces that may be marked complete at now.
-func (p *planner) getEligibleKeyspaces(now view.Epoch) keyspace.Versions {
+// getEligibleKeyspaces returns the keyspaces that may be marked complete.
+func (p *planner) getEligibleKeyspaces(input *planInput) keyspace.Versions {
 	var eligible keyspace.Versions
 	for version := oldVersion; version <= newVersion; version++ {
-		if timer := p.getTimer(version); timer.isRunning && now >= timer.deadline {
+		if p.getTimer(version).hasExpired(input.now) {
 			eligible |= keyspace.NewVersions(version)
 		}
 	}
 	return eligible
 }
 
+// getReportedPhase returns the name for the rules of phase while the installed policy
+// requires installedRequired. Only a network that hides new multihashes is in new-only.
+func (p *planner) getReportedPhase(phase Phase, installedRequired keyspace.Versions, now view.Epoch) Phase {
+	if phase == NewOnly && (installedRequired.Contains(oldVersion) || !p.noticeTimer.hasExpired(now)) {
+		return PreferNew
+	}
+	return phase
+}
+
 // planPolicy returns the successor of input.latest on the way to target, or nil
-// if none is due. It must follow updateTimers with the same input.
+// if none is due. It must follow updateTimers with the same input, and the planner
+// must be committed with its result.
 func (p *planner) planPolicy(input *planInput, target Phase) *policy.Policy {
+	p.isResumeRequested = p.isResumeRequested && target < NewOnly
 	if !input.isInstalled {
 		return nil
 	}
@@ -91,14 +140,21 @@ func (p *planner) planPolicy(input *planInput, target Phase) *policy.Policy {
 	} else if target > phase && input.canConfirmNew {
 		phase++
 	}
+	goal := input.getRequired(phase)
+	// Statuses name the installed policy, so v1 writes resume only after a step back.
+	if p.isResumeRequested && input.phase < NewOnly {
+		goal, p.isResumeRequested = phase.getRequired(), false
+	}
 	// Readers use the marks of latest until its successor is installed, so the
 	// successor must require those keyspaces even if it clears their marks.
-	required := phase.getRequired() | latest.Complete
+	required := goal | latest.Complete
 	if !input.canConfirmNew {
 		required |= latest.Required & keyspace.NewVersions(oldVersion)
 	}
-	complete := phase.getRequired() & p.getEligibleKeyspaces(input.now)
-	if phase == input.phase && required == latest.Required && complete == latest.Complete {
+	complete := goal & p.getEligibleKeyspaces(input)
+	reported := p.getReportedPhase(phase, latest.Required, input.now)
+	latestReported, _ := GetReportedPhase(latest) // input.phase comes from the same text
+	if phase == input.phase && reported == latestReported && required == latest.Required && complete == latest.Complete {
 		return nil
 	}
 	return &policy.Policy{
@@ -107,6 +163,6 @@ func (p *planner) planPolicy(input *planInput, target Phase) *policy.Policy {
 		Required:       required,
 		Complete:       complete,
 		Populated:      latest.Populated | required,
-		Extension:      []byte(phase.String()),
+		Extension:      []byte(reported.String()),
 	}
 }

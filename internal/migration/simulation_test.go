@@ -237,7 +237,7 @@ func (s *simulation) upgradeAll() {
 
 func (s *simulation) executeCommand(kind policy.CommandKind) {
 	s.t.Helper()
-	state, err := s.governor.Execute(s.state, s.newObservation(), kind)
+	state, err := s.governor.Execute(s.state, s.newObservation(), &policy.Command{Kind: kind})
 	if err != nil {
 		s.t.Fatalf("Execute(%d): %v", kind, err)
 	}

@@ -6,12 +6,14 @@ import (
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
-const stateFormatVersion = 1
+const stateFormatVersion = 2
 
 // installedPolicy summarizes the latest installed policy.
 type installedPolicy struct {
@@ -27,6 +29,8 @@ type state struct {
 	isHeld    bool
 	installed installedPolicy
 	planner   planner
+	// waivedProviders do not delay the mark of v2.
+	waivedProviders []identity.PeerID
 
 	readingEpoch   view.Epoch
 	isReadingValid bool
@@ -57,14 +61,19 @@ func decodeState(parameters *config.Parameters, data []byte) (*state, error) {
 
 // Code implements codec.Value.
 func (s *state) Code(c *codec.Codec) {
-	c.FormatVersion("migration state", stateFormatVersion)
+	formatVersion := stateFormatVersion
+	if codec.Uint(c, &formatVersion); formatVersion < 1 || formatVersion > stateFormatVersion {
+		c.Fail("migration state has format version %d, but only versions 1 to %d are supported", formatVersion, stateFormatVersion)
+	}
 	s.target.Code(c)
 	c.Flags(&s.isHeld, &s.isReadingValid)
 	s.installed.phase.Code(c)
 	s.installed.required.Code(c)
 	s.installed.complete.Code(c)
 	codec.Uint(c, &s.installed.phaseEpoch)
-	s.planner.Code(c)
+	for i := range s.planner.timers {
+		s.planner.timers[i].Code(c)
+	}
 	codec.Uint(c, &s.readingEpoch)
 	codec.Uint(c, &s.validEpoch)
 	codec.Uint(c, &s.validDuration)
@@ -75,6 +84,26 @@ func (s *state) Code(c *codec.Codec) {
 	s.lowClientHistory.Code(c)
 	s.highClientHistory.Code(c)
 	codec.Slice(c, (*[]point)(&s.timeline), maxPointCount)
+	if formatVersion > 1 {
+		s.planner.noticeTimer.Code(c)
+		c.Flags(&s.planner.isResumeRequested)
+		codec.Slice(c, &s.waivedProviders, wire.MaxWaivedProviderCount)
+	} else if !s.installed.required.Contains(oldVersion) {
+		s.planner.noticeTimer = expiredTimer
+	}
+}
+
+// startNewOnly returns the first policy of a network that starts in new-only.
+func (s *state) startNewOnly() *policy.Policy {
+	var first *policy.Policy
+	first, s.planner = newNewOnlyStart()
+	s.target, s.installed = NewOnly, installedPolicy{phase: NewOnly, required: first.Required, complete: first.Complete}
+	return first
+}
+
+// getReportedPhase returns the phase that statuses show at now.
+func (s *state) getReportedPhase(now view.Epoch) Phase {
+	return s.planner.getReportedPhase(s.installed.phase, s.installed.required, now)
 }
 
 // getGate returns the gate into phase, which must not be ServeBoth.

@@ -9,7 +9,8 @@ import (
 // Status is the state of the migration for operators. Shares are those of the
 // new software, from 0 to 1.
 type Status struct {
-	// Phase is that of the installed policy.
+	// Phase is that of the installed policy. It is NewOnly only once new providers
+	// have stopped writing v1.
 	Phase Phase `json:"phase"`
 	// PendingPhase is the target of a step that is not installed yet.
 	PendingPhase *Phase `json:"pending_phase,omitempty"`
@@ -44,6 +45,8 @@ type Status struct {
 	StepBackGate *GateStatus `json:"step_back_gate"`
 	// Keyspaces describes v1 and v2 under the installed policy.
 	Keyspaces []KeyspaceStatus `json:"keyspaces"`
+	// OldWrites is nil while providers write v1.
+	OldWrites *OldWritesStatus `json:"v1_writes_stopped"`
 	// WaitingFor completes the sentence "The next step is waiting for".
 	WaitingFor string `json:"waiting_for"`
 	// Thresholds has the adoption that each later phase needs.
@@ -99,6 +102,9 @@ func (s Status) Format() string {
 	}
 	for _, keyspace := range s.Keyspaces {
 		addLine(fmt.Sprintf("Keyspace v%d", keyspace.Version), "%s", keyspace.formatMarks())
+	}
+	if s.OldWrites != nil {
+		addLine("v1 writes", "%s", s.OldWrites.Description)
 	}
 	addLine("Waiting for", "%s", s.WaitingFor)
 	return strings.Join(lines, "")

@@ -37,7 +37,8 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 	case *wire.Heartbeat:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			p.counter.Record(p.Router.Uptime(), caller.ID, caller.Address.Addr(), request.Version, request.LookupCount)
-			send(&wire.HeartbeatReply{Context: holder.NewReplyContext(&request.Context, keyspace.NewPrefix(caller.ID.Position(), keyspace.BitCount))})
+			context := holder.NewReplyContext(&request.Context, keyspace.NewPrefix(caller.ID.Position(), keyspace.BitCount))
+			send(&wire.HeartbeatReply{Context: context, IsLeased: holder.Member.IsLeased()})
 		}
 	default:
 		if p.delegate == nil {

@@ -32,11 +32,11 @@ func (p *Peer) sendHeartbeats() {
 	p.heartbeat.lookupCount = 0
 	servers := router.RankServers(keyspace.BaseVersion, position, v, nil)
 	servers = servers[:min(len(servers), census.ServerCount)]
-	failureCount := 0
+	failureCount, sendTime := 0, router.Uptime()
 	for _, server := range servers {
 		host.Call(router, server, request, router.Network.RequestTimeout, func(reply *wire.HeartbeatReply, err error) {
-			if err == nil {
-				router.Directory.Absorb(&reply.Context)
+			if err == nil && router.Directory.Absorb(&reply.Context) && reply.IsLeased {
+				router.RecordPolicyCheck(sendTime)
 			}
 			// A server with no view of this position has moved to another region.
 			if err != nil || reply.Context.ViewEpoch == 0 {

@@ -24,6 +24,11 @@ const (
 	CommandResume
 	// CommandStepBack returns to the previous phase.
 	CommandStepBack
+	// CommandResumeOldWrites lets providers write the base keyspace again after a
+	// step back, which discloses every multihash that they provide.
+	CommandResumeOldWrites
+	// CommandWaiveProvider lets a keyspace become complete without the records of Provider.
+	CommandWaiveProvider
 )
 
 // CommandConfigure proposes a revision of the network's configuration.
@@ -49,6 +54,8 @@ func (waiver *Waiver) Code(c *codec.Codec) {
 type Command struct {
 	Kind   CommandKind
 	Prefix keyspace.Prefix
+	// Provider is encoded only with CommandWaiveProvider.
+	Provider identity.PeerID
 	// Sequence must be one above that of the last accepted command, so that a
 	// command cannot be replayed.
 	Sequence  uint64
@@ -61,6 +68,9 @@ type Command struct {
 func (command *Command) codeSignedFields(c *codec.Codec) {
 	codec.Uint(c, &command.Kind)
 	command.Prefix.Code(c)
+	if command.Kind == CommandWaiveProvider {
+		command.Provider.Code(c)
+	}
 	codec.Uint(c, &command.Sequence)
 	command.Operator.Code(c)
 	if command.Kind == CommandConfigure {

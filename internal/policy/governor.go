@@ -48,7 +48,7 @@ type Governor interface {
 	// observation.IsInstalled, possibly the next policy. Both commit together.
 	Advance(state []byte, observation *Observation) ([]byte, *Policy, error)
 	// Execute runs an operator's verified command and returns the new state.
-	Execute(state []byte, observation *Observation, kind CommandKind) ([]byte, error)
+	Execute(state []byte, observation *Observation, command *Command) ([]byte, error)
 	// Describe returns the status for operators, as JSON.
 	Describe(state []byte, observation *Observation) ([]byte, error)
 }

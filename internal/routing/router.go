@@ -73,6 +73,9 @@ type Router struct {
 	probing   map[identity.Endpoint]bool
 	latencies latencies
 	replyTime time.Duration
+	// policyCheckTime is the latest argument of RecordPolicyCheck, if hasCheckedPolicy is set.
+	policyCheckTime  time.Duration
+	hasCheckedPolicy bool
 	// tickCount counts the runs of maintain.
 	tickCount int
 	// parkedWalks wait for the first contact.
@@ -188,6 +191,9 @@ func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		}
 		reply := &Reply{QueryReply: message, Query: query, SendTime: sendTime, RoundTrip: r.Uptime() - sendTime}
 		reply.IsCountable = r.Directory.Absorb(&message.Context) && message.Context.Keyspace == query.Context.Keyspace
+		if reply.IsCountable && reply.IsLeased {
+			r.RecordPolicyCheck(sendTime)
+		}
 		s.recordSizes(reply, to.ID)
 		if to.ID != r.config.Self.Endpoint.ID {
 			roundTrip := r.latencies.addSample(to, reply.RoundTrip)

@@ -251,7 +251,14 @@ func (m *Heartbeat) Code(c *codec.Codec) {
 }
 
 // HeartbeatReply answers a Heartbeat.
-type HeartbeatReply struct{ Context Context }
+type HeartbeatReply struct {
+	Context Context
+	// IsLeased is as in QueryReply.
+	IsLeased bool
+}
 
 // Code implements codec.Value.
-func (m *HeartbeatReply) Code(c *codec.Codec) { m.Context.Code(c) }
+func (m *HeartbeatReply) Code(c *codec.Codec) {
+	m.Context.Code(c)
+	c.Flags(&m.IsLeased)
+}

@@ -97,8 +97,11 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 	case *policy.Command:
 		if value.Change != nil {
 			value.Kind = policy.CommandConfigure
-		} else if value.Kind == policy.CommandConfigure {
-			value.Kind = policy.CommandHold
+		} else if value.Kind == policy.CommandConfigure || value.Kind%2 == 0 {
+			value.Kind = policy.CommandWaiveProvider
+		}
+		if value.Kind != policy.CommandWaiveProvider {
+			value.Provider = identity.PeerID{}
 		}
 	case *Grant:
 		if value.Companion != nil {

@@ -44,6 +44,7 @@ type checker struct {
 	migration *migrationIndex
 	providers *providerIndex
 	samples   *sampleIndex
+	hiding    *hidingIndex
 
 	// State of the sweep in judgeEvents.
 	statistics statistics
@@ -61,6 +62,7 @@ func Check(events []history.Event, options ...Option) Report {
 		c.buildIndexes(events)
 		c.judgeEvents(events)
 		c.judgePhaseChanges()
+		c.judgeV1Writes()
 		c.judgeStreaks()
 		c.summarizeStatistics()
 		c.summarizeTimeline(events)
@@ -93,6 +95,7 @@ func (c *checker) buildIndexes(events []history.Event) {
 	c.migration = buildMigrationIndex(events, c.header, c.report)
 	c.providers = buildProviderIndex(events, c.report)
 	c.samples = buildSampleIndex(events)
+	c.hiding = buildHidingIndex(events)
 }
 
 // judgeEvents sweeps the history once. It judges each lookup at its scheduled

@@ -47,7 +47,7 @@ func (p *policy) refusesOldReaders() bool { return p.Phase == history.NewOnly }
 
 func (p *policy) servesOldReaders() bool { return !p.refusesOldReaders() }
 
-func (p *policy) permitsMultihash() bool { return !p.private }
+func (p *policy) permitsMultihash() bool { return !p.private && !p.V1Stopped }
 
 // policyView summarizes the policies that could be in force during a span.
 type policyView struct {
@@ -109,8 +109,8 @@ func buildMigrationIndex(events []history.Event, header history.Header, report *
 			}
 		}
 		// The policy that enters new-only still has v1 written; the next drops it.
-		current.private = current.Phase == history.NewOnly && current.V2Complete &&
-			(i == 0 || index.policies[i-1].Phase == history.NewOnly)
+		current.private = current.V2Complete &&
+			(current.V1Stopped || current.Phase == history.NewOnly && (i == 0 || index.policies[i-1].Phase == history.NewOnly))
 	}
 	return index
 }
@@ -123,6 +123,9 @@ func (m *migrationIndex) addPolicy(at history.Time, issued *history.PolicyIssued
 	}
 	if slices.ContainsFunc(m.policies, func(p policy) bool { return p.Sequence == issued.Sequence }) {
 		return
+	}
+	if issued.V1Stopped {
+		definition.required = onlyV2
 	}
 	earliest := at - issued.ObservationDelay
 	m.policies = append(m.policies, policy{PolicyIssued: issued, issued: interval{earliest, at},

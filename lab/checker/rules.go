@@ -49,6 +49,11 @@ const (
 	RuleHeldPhaseChanged Rule = "held_phase_changed"
 	// RuleMissingAfterStepBack is NOT_FOUND for a record stored before a step back.
 	RuleMissingAfterStepBack Rule = "missing_after_step_back"
+	// RuleV1StoppedEarly is a policy that stops v1 writes outside new-only.
+	RuleV1StoppedEarly Rule = "v1_stopped_early"
+	// RuleV1CompleteEarly is v1 marked complete while its writes are stopped, or
+	// within a record lifetime of their resumption.
+	RuleV1CompleteEarly Rule = "v1_complete_early"
 )
 
 // Promise 4, Refusal.
@@ -69,8 +74,12 @@ const (
 	// or the recovery from one.
 	RuleMissingInSplit Rule = "missing_in_split"
 	// RuleMultihashLeaked is a multihash in a v2 message or store, or in a new
-	// peer's own message in new-only with v2 complete.
+	// peer's own message while v1 writes are stopped, if v2 is complete or the
+	// content was first announced after a status said new-only.
 	RuleMultihashLeaked Rule = "multihash_leaked"
+	// RuleV1ResumedWithoutCommand is a policy that resumes v1 writes without an
+	// operator's command since they stopped.
+	RuleV1ResumedWithoutCommand Rule = "v1_resumed_without_command"
 	// RulePacingExceeded is a traffic sample above a limit of the header.
 	RulePacingExceeded Rule = "pacing_exceeded"
 )
@@ -96,9 +105,9 @@ var promiseDefinitions = [...]struct {
 	promiseAuthentic: {"Authentic", []Rule{RuleEmptyFound, RuleForgedProvider, RuleExpiredRecord,
 		RuleUnsignedExpiry, RuleOutlivedWithdrawal, RuleForgedAddress}},
 	promisePhases: {"Phases", []Rule{RuleSkippedPhase, RuleGateNotMet, RuleUnjustifiedStepBack,
-		RuleHeldPhaseChanged, RuleMissingAfterStepBack}},
+		RuleHeldPhaseChanged, RuleMissingAfterStepBack, RuleV1StoppedEarly, RuleV1CompleteEarly}},
 	promiseRefusal: {"Refusal", []Rule{RuleWrongRefusal, RuleSilentEmptyAnswer, RuleOldReaderServed}},
 	promiseSplits:  {"Splits", []Rule{RuleMissingInSplit}},
-	promisePrivacy: {"Privacy", []Rule{RuleMultihashLeaked}},
+	promisePrivacy: {"Privacy", []Rule{RuleMultihashLeaked, RuleV1ResumedWithoutCommand}},
 	promisePacing:  {"Pacing", []Rule{RulePacingExceeded}},
 }

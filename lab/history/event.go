@@ -43,6 +43,7 @@ type Event struct {
 	Lookup          *Lookup          `json:"lookup,omitempty"`
 	PolicyIssued    *PolicyIssued    `json:"policy_issued,omitempty"`
 	PolicyInstalled *PolicyInstalled `json:"policy_installed,omitempty"`
+	NewOnlyReported *NewOnlyReported `json:"new_only_reported,omitempty"`
 	Adoption        *Adoption        `json:"adoption,omitempty"`
 	Operator        *Operator        `json:"operator,omitempty"`
 	FaultStart      *FaultStart      `json:"fault_start,omitempty"`

@@ -20,6 +20,9 @@ type PolicyIssued struct {
 	// Phase is NewOnly for every policy that refuses old readers.
 	Phase      Phase `json:"phase"`
 	V2Complete bool  `json:"v2_complete,omitempty"`
+	V1Complete bool  `json:"v1_complete,omitempty"`
+	// V1Stopped means that v2 is the only required keyspace, whatever the phase.
+	V1Stopped bool `json:"v1_stopped,omitempty"`
 	// ObservationDelay bounds how long before Event.Time a peer could have had
 	// the policy: the time since the start of the previous poll, or 0.
 	ObservationDelay time.Duration `json:"observation_delay,omitempty"`
@@ -31,6 +34,9 @@ type PolicyIssued struct {
 type PolicyInstalled struct {
 	Sequence uint64 `json:"sequence"`
 }
+
+// NewOnlyReported is emitted when a status begins to say new-only, or later.
+type NewOnlyReported struct{}
 
 // Adoption is the true share of running peers on the new software, from the
 // runner's own knowledge of the whole network. Emit it once the network has
@@ -47,11 +53,12 @@ type Command string
 
 // The operator commands.
 const (
-	CommandHoldPhase    Command = "hold_phase"
-	CommandReleasePhase Command = "release_phase"
-	CommandStepBack     Command = "step_back"
-	CommandDeclareCrash Command = "declare_crash"
-	CommandWaiveLoss    Command = "waive_loss"
+	CommandHoldPhase      Command = "hold_phase"
+	CommandReleasePhase   Command = "release_phase"
+	CommandStepBack       Command = "step_back"
+	CommandResumeV1Writes Command = "resume_v1_writes"
+	CommandDeclareCrash   Command = "declare_crash"
+	CommandWaiveLoss      Command = "waive_loss"
 )
 
 // Operator is emitted just before a command is sent, except CommandHoldPhase,

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/lab/history"
 )
 
@@ -116,8 +117,11 @@ func (w *watcher) recordPolicy(network *httpapi.NetworkStatus, pollStart history
 	if installed := network.InstalledPolicy; w.policy == nil || installed.Sequence > w.policy.Sequence {
 		now := w.getTime()
 		w.policy = &history.PolicyIssued{Sequence: installed.Sequence, Phase: history.ServeBoth,
-			V2Complete: slices.Contains(installed.Complete, int(history.V2)), ObservationDelay: now - w.beforeStep}
-		if installed.Extension != "" {
+			V2Complete: slices.Contains(installed.Complete, int(history.V2)), V1Complete: slices.Contains(installed.Complete, int(history.V1)),
+			V1Stopped: !slices.Contains(installed.Required, int(history.V1)), ObservationDelay: now - w.beforeStep}
+		if installed.MinReadVersion > keyspace.BaseVersion {
+			w.policy.Phase = history.NewOnly
+		} else if installed.Extension != "" {
 			w.policy.Phase = history.Phase(installed.Extension)
 		}
 		w.recordEvent(now, history.Event{PolicyIssued: w.policy})

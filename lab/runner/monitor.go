@@ -27,28 +27,40 @@ type monitor struct {
 	// pendingPhase is the target of a step in progress, first seen at pendingTime.
 	pendingPhase history.Phase
 	pendingTime  history.Time
-	holdCount    int
-	isInHold     bool
+	// isResuming means that v1 writes are about to resume, and beforeResume is the start
+	// of the latest poll that showed them stopped for good.
+	isResuming   bool
+	beforeResume history.Time
+	// isNewOnlyReported is true while the status says new-only.
+	isNewOnlyReported bool
+	holdCount         int
+	isInHold          bool
 }
 
 func (m *monitor) getPhase() history.Phase { return m.phases[len(m.phases)-1] }
 
 func (m *monitor) hasReached(phase history.Phase) bool { return slices.Contains(m.phases, phase) }
 
+func (m *monitor) isOldStopped() bool { return !m.installed.Required.Contains(world.OldVersion) }
+
 // getRequiredKeyspaces returns the keyspaces that a write may need now.
 func (m *monitor) getRequiredKeyspaces() []keyspace.Version {
-	if m.pendingPhase != "" {
+	if m.isResuming || m.pendingPhase != "" && !m.isOldStopped() {
 		return []keyspace.Version{world.OldVersion, world.NewVersion}
 	}
 	return m.installed.Required.List()
 }
 
 func (r *runner) startMonitor() {
-	r.monitor = monitor{installed: policy.NewGenesis(), phases: []history.Phase{history.ServeBoth}}
+	first := &history.PolicyIssued{Phase: history.ServeBoth}
+	if r.parameters.StartNewOnly {
+		first = &history.PolicyIssued{Phase: history.NewOnly, V2Complete: true, V1Stopped: true}
+	}
+	r.monitor = monitor{installed: policy.NewGenesis(), phases: []history.Phase{first.Phase}}
 	if !r.isObserver() {
 		return
 	}
-	r.recordAt(0, history.Event{PolicyIssued: &history.PolicyIssued{Phase: history.ServeBoth}})
+	r.recordAt(0, history.Event{PolicyIssued: first})
 	r.repeat(r.getPollInterval(), func() {
 		start := r.getTime()
 		r.world.GetNetworkStatus(func(status *wire.NetworkStatus, err error) {
@@ -73,6 +85,13 @@ func (r *runner) handleStatus(start history.Time, status *wire.NetworkStatus) {
 	if status.InstalledPolicy.Sequence > m.installed.Sequence {
 		r.recordInstalledPolicy(&status.InstalledPolicy, history.Phase(phase.String()))
 	}
+	if m.isResuming = governor.OldWrites != nil && governor.OldWrites.IsResuming; governor.OldWrites != nil && !m.isResuming {
+		m.beforeResume = start
+	}
+	if governor.Phase == migration.NewOnly && !m.isNewOnlyReported {
+		r.record(history.Event{NewOnlyReported: &history.NewOnlyReported{}})
+	}
+	m.isNewOnlyReported = governor.Phase == migration.NewOnly
 	if governor.PendingPhase == nil {
 		m.pendingPhase, m.beforeStep = "", start
 	} else if pending := history.Phase(governor.PendingPhase.String()); pending != m.pendingPhase {
@@ -96,6 +115,10 @@ func (r *runner) handleStatus(start history.Time, status *wire.NetworkStatus) {
 func (r *runner) recordInstalledPolicy(installed *policy.Policy, phase history.Phase) {
 	m := &r.monitor
 	earliest, latest := m.beforeSuccessor, r.getTime()
+	isOldStopped := !installed.Required.Contains(world.OldVersion)
+	if m.isOldStopped() && !isOldStopped {
+		earliest = max(earliest, m.beforeResume)
+	}
 	if phase != m.getPhase() {
 		earliest = max(earliest, m.beforeStep)
 		// A forward step is issued in the epoch that makes it pending.
@@ -105,16 +128,25 @@ func (r *runner) recordInstalledPolicy(installed *policy.Policy, phase history.P
 		m.phases = append(m.phases, phase)
 	}
 	r.recordAt(latest, history.Event{PolicyIssued: &history.PolicyIssued{
-		Sequence: installed.Sequence, Phase: phase, V2Complete: installed.Complete.Contains(world.NewVersion), ObservationDelay: latest - earliest,
+		Sequence: installed.Sequence, Phase: phase, V2Complete: installed.Complete.Contains(world.NewVersion),
+		V1Complete: installed.Complete.Contains(world.OldVersion), V1Stopped: isOldStopped, ObservationDelay: latest - earliest,
 	}})
 	r.record(history.Event{PolicyInstalled: &history.PolicyInstalled{Sequence: installed.Sequence}})
 	r.reportProgress("policy %d is installed: %s, required %v, complete %v", installed.Sequence, phase, installed.Required.List(), installed.Complete.List())
 	m.installed, m.beforeSuccessor = installed, m.pollStart
 }
 
-// recordPendingPolicy records a step that the run ends before installing.
+// recordPendingPolicy records a step or a resumption that the run ends before installing.
 func (r *runner) recordPendingPolicy() {
-	if m := &r.monitor; m.pendingPhase != "" {
-		r.record(history.Event{PolicyIssued: &history.PolicyIssued{Sequence: m.installed.Sequence + 1, Phase: m.pendingPhase, ObservationDelay: r.getTime() - m.beforeStep}})
+	m := &r.monitor
+	sequence, phase := m.installed.Sequence+1, m.getPhase()
+	if m.pendingPhase != "" {
+		r.record(history.Event{PolicyIssued: &history.PolicyIssued{
+			Sequence: sequence, Phase: m.pendingPhase, V1Stopped: m.isOldStopped(), ObservationDelay: r.getTime() - m.beforeStep,
+		}})
+		sequence, phase = sequence+1, m.pendingPhase
+	}
+	if m.isResuming {
+		r.record(history.Event{PolicyIssued: &history.PolicyIssued{Sequence: sequence, Phase: phase, ObservationDelay: r.getTime() - m.beforeResume}})
 	}
 }

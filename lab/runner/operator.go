@@ -13,6 +13,7 @@ var commands = map[scenario.Action]struct {
 	scenario.ActionHold:           {policy.CommandHold, history.CommandHoldPhase},
 	scenario.ActionResume:         {policy.CommandResume, history.CommandReleasePhase},
 	scenario.ActionStepBack:       {policy.CommandStepBack, history.CommandStepBack},
+	scenario.ActionResumeV1Writes: {policy.CommandResumeOldWrites, history.CommandResumeV1Writes},
 	scenario.ActionDeclareCrashed: {policy.CommandDeclareCrashed, history.CommandDeclareCrash},
 	scenario.ActionWaive:          {policy.CommandWaive, history.CommandWaiveLoss},
 }
@@ -41,4 +42,18 @@ func (r *runner) execute(action scenario.Action, done func()) {
 			finish()
 		})
 	}, done)
+}
+
+// resumeV1Writes sends that command once the network has stepped back from new-only
+// with v1 writes stopped, which may never happen.
+func (r *runner) resumeV1Writes() {
+	m := &r.monitor
+	isDue := func() bool {
+		return m.isOldStopped() && m.getPhase() != history.NewOnly && m.pendingPhase != history.NewOnly
+	}
+	r.waitUntil(r.scenario.Duration.Get(), isDue, func(isMet bool) {
+		if isMet {
+			r.execute(scenario.ActionResumeV1Writes, func() {})
+		}
+	})
 }

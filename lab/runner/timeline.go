@@ -17,6 +17,10 @@ var stopModes = map[scenario.Action]world.StopMode{
 
 func (r *runner) scheduleEvent(index int) {
 	event := &r.scenario.Timeline[index]
+	if event.Action == scenario.ActionResumeV1Writes {
+		r.runAt(event.At.Get(), r.resumeV1Writes)
+		return
+	}
 	if _, isCommand := commands[event.Action]; isCommand {
 		r.runAt(event.At.Get(), func() { r.execute(event.Action, func() {}) })
 		return

@@ -37,6 +37,7 @@ const (
 	ActionHold           Action = "hold"
 	ActionResume         Action = "resume"
 	ActionStepBack       Action = "step_back"
+	ActionResumeV1Writes Action = "resume_v1_writes"
 	ActionDeclareCrashed Action = "declare_crashed"
 	ActionWaive          Action = "waive"
 )
@@ -110,7 +111,7 @@ var (
 		ActionPartition: {[]string{"sides"}, []string{"duration", "drop", "flap_interval"}},
 		ActionCutLinks:  {[]string{"share"}, []string{"duration", "machines", "one_way"}},
 		ActionJoin:      {[]string{"cohort", "count"}, []string{"over"}},
-		ActionHold:      {}, ActionResume: {}, ActionStepBack: {}, ActionDeclareCrashed: {}, ActionWaive: {},
+		ActionHold:      {}, ActionResume: {}, ActionStepBack: {}, ActionResumeV1Writes: {}, ActionDeclareCrashed: {}, ActionWaive: {},
 	}
 )
 

@@ -49,6 +49,10 @@ func Generate(seed uint64) *scenario.Scenario {
 	g.drawCohorts()
 	g.drawLoad()
 	g.drawTimeline()
+	// In half of the seeds, an operator resumes v1 writes after the first step back from new-only.
+	if seed/4%2 == 1 {
+		g.addEvent(scenario.Event{Action: scenario.ActionResumeV1Writes})
+	}
 	slices.SortStableFunc(g.scenario.Timeline, func(a, b scenario.Event) int { return int(a.At - b.At) })
 	return g.scenario
 }

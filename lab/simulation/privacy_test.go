@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -10,6 +11,8 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -80,4 +83,109 @@ func TestNoMessageHasTheMultihashOnceNewKeyspaceIsComplete(t *testing.T) {
 		n.Run(n.Config.RecordLifetime)
 		n.expectFound(contents, n.newClient, n.newClient)
 	})
+}
+
+// Production heartbeats are rarer than lease renewals, so idle clients learn a policy late.
+func TestIdleProvidersHideIDsOnceAnyStatusSaysNewOnly(t *testing.T) {
+	n := newNetwork(t, 22, 22, func(p *config.Parameters) { p.HeartbeatInterval, p.ProbeInterval = 20*time.Second, 10*time.Second })
+	n.oldClient.Crash()
+	var providers []*simulation.Node
+	for range 20 {
+		providers = append(providers, n.AddPeer(config.RoleClient, newVersion))
+		n.store(providers[len(providers)-1], 1)
+		n.Run(time.Second)
+	}
+	n.execute(policy.CommandResume)
+	n.Run(n.Config.WriteGrace)
+	// This provider misses every heartbeat from the last one in prefer-new on.
+	cutOff := providers[0]
+	if !n.WaitUntil(10*time.Minute, func() bool {
+		return n.getServers()[0].Peer.GetStatus().Policy.MinReadVersion == newVersion
+	}) {
+		t.Fatal("the network did not refuse old readers")
+	}
+	n.Partition([]*simulation.Node{cutOff})
+	n.waitForReportedPhase(migration.NewOnly)
+	n.Heal()
+	if counts := n.countExposures(func() {
+		for _, provider := range providers {
+			n.store(provider, 1)
+		}
+	}); len(counts) > 0 {
+		t.Errorf("messages with a multihash: %v", counts)
+	}
+}
+
+func (n *network) waitForReportedPhase(phase migration.Phase) {
+	n.t.Helper()
+	var status migration.Status
+	if !n.WaitUntil(2*time.Minute, func() bool {
+		network, err := n.GetStatus()
+		return err == nil && json.Unmarshal(network.Governor, &status) == nil && status.Phase == phase
+	}) {
+		n.t.Fatalf("the status does not say %s:\n%s", phase, status.Format())
+	}
+}
+
+func TestNetworkThatStartsInNewOnlyNeverSeesAMultihash(t *testing.T) {
+	t.Parallel()
+	parameters := config.NewDevelopmentParameters(recordLifetime)
+	parameters.StartNewOnly = true
+	n := &network{Cluster: simulation.NewCluster(1, parameters, 3), t: t}
+	if counts := n.countExposures(func() {
+		// The servers start more slowly than the governor would step back.
+		for range 10 {
+			n.AddPeer(config.RoleServer, newVersion)
+			n.Run(2 * time.Second)
+		}
+		provider := n.AddPeer(config.RoleClient, newVersion)
+		n.expectFound(n.store(provider, 5), provider, provider)
+		n.expectAbsent(n.newContents(5), provider)
+	}); len(counts) > 0 {
+		t.Errorf("messages with a multihash: %v", counts)
+	}
+	only := keyspace.NewVersions(newVersion)
+	status, err := n.GetStatus()
+	if err != nil {
+		t.Fatal(err)
+	}
+	if p := status.InstalledPolicy; p.Sequence != 1 || p.Required != only || p.Complete != only || p.Populated != only {
+		t.Errorf("the installed policy is %+v, expected the first, with v2 alone", p)
+	}
+
+	// One old client in two causes a step back, and is served through bridges.
+	provider := n.AddPeer(config.RoleClient, newVersion)
+	contents, oldReader := n.store(provider, 5), n.AddPeer(config.RoleClient, oldVersion)
+	n.waitForReportedPhase(migration.PreferNew)
+	n.expectFound(contents, provider, oldReader)
+	n.expectAbsent(n.newContents(5), oldReader)
+}
+
+func TestV1WritesResumeOnlyOnCommand(t *testing.T) {
+	n := newNetwork(t, 22, 22, useShortLifetime)
+	n.moveToNewOnly()
+	n.oldClient.Crash()
+	var contents [][]byte
+	if counts := n.countExposures(func() {
+		contents = n.store(n.newClient, 5)
+		n.execute(policy.CommandStepBack)
+		n.execute(policy.CommandStepBack)
+		n.waitForReportedPhase(migration.ServeBoth)
+		contents = append(contents, n.store(n.newClient, 5)...)
+		n.Run(2 * n.Config.GetHorizon())
+	}); len(counts) > 0 {
+		t.Errorf("messages with a multihash: %v", counts)
+	}
+	n.oldClient.Start()
+	n.expectFound(contents, n.newClient)
+	n.expectAbsent(n.newContents(5))
+
+	n.execute(policy.CommandResumeOldWrites)
+	for deadline := n.Elapsed() + n.Config.GetHorizon() + 5*n.Config.MembershipLease; n.Elapsed() < deadline; n.Run(2 * time.Second) {
+		n.expectFound(contents, n.newClient)
+	}
+	n.expectHolders(oldVersion, contents)
+	n.runAll(n.getServers(), (*simulation.Node).Downgrade)
+	n.waitUntilReady()
+	n.expectFound(contents, n.newClient)
 }

@@ -25,7 +25,7 @@ func TestMigrationEndsWithNoMultihashOnServers(t *testing.T) {
 
 	control := provideRecords(t, 1, clients[0])[0]
 	network.runDevnet("down")
-	if len(findExposures(t, network, control.cid)) == 0 {
+	if len(findExposures(t, network, control)) == 0 {
 		t.Fatal("the scan does not see the multihash of a record of serve-both")
 	}
 	network.runDevnet("up")
@@ -51,13 +51,13 @@ func TestMigrationEndsWithNoMultihashOnServers(t *testing.T) {
 	w.stop()
 	network.runDevnet("down")
 
-	if exposures := findExposures(t, network, absentCID); len(exposures) > 0 {
+	if exposures := findExposures(t, network, storedRecord{cid: absentCID}); len(exposures) > 0 {
 		t.Errorf("the multihash of a lookup is in %v", exposures)
 	}
 	// Churn spares the first server.
 	newRows := readStoreRows(t, network.getPeers(roleServer)[0], newVersion)
 	for _, secret := range secrets {
-		if exposures := findExposures(t, network, secret.cid); len(exposures) > 0 {
+		if exposures := findExposures(t, network, secret); len(exposures) > 0 {
 			t.Errorf("the multihash of a record of %s is in %v", secret.provider.Name, exposures)
 		}
 		if hash2 := (v2.Scheme{}).Locate(decodeCID(t, secret.cid).Hash()); !bytes.Contains(newRows, hash2[:]) {
@@ -88,10 +88,13 @@ func startAndProvide(w *workload, client devnet.Peer) storedRecord {
 }
 
 // findExposures returns the files, logs and stores of the stopped servers and
-// coordinators of network that reveal the multihash of id.
-func findExposures(t *testing.T, network *testNetwork, id string) (locations []string) {
+// coordinators of network that reveal the multihash of any of records.
+func findExposures(t *testing.T, network *testNetwork, records ...storedRecord) (locations []string) {
 	t.Helper()
-	forms := listContentForms(t, id)
+	var forms [][]byte
+	for _, r := range records {
+		forms = append(forms, listContentForms(t, r.cid)...)
+	}
 	for _, peer := range slices.Concat(network.getPeers(roleServer), network.getPeers(roleCoordinator)) {
 		contents := readFiles(t, peer.DataDirectory)
 		maps.Copy(contents, readFiles(t, peer.LogFile))
@@ -105,4 +108,66 @@ func findExposures(t *testing.T, network *testNetwork, id string) (locations []s
 		}
 	}
 	return locations
+}
+
+func TestForcedStepBackDisclosesNothingUntilTheCommand(t *testing.T) {
+	t.Parallel()
+	const lifetime = 15 * time.Second
+	network := startNetwork(t, "--servers 10 --clients 2 --upgraded 1 --record-lifetime "+lifetime.String())
+	provider := network.getPeers(roleClient)[0]
+	waitForPhase := func(phase string) {
+		t.Helper()
+		waitUntil(t, func() error {
+			if actual := network.getStatus().Phase; actual != phase {
+				return fmt.Errorf("the phase is %s, expected %s", actual, phase)
+			}
+			return nil
+		})
+	}
+	waitForPhase(devnet.PhaseNewOnly)
+	secrets := provideRecords(t, 20, provider)
+
+	network.runDevnet("add", "--clients=1", "--version=1")
+	oldReader := network.getPeers(roleClient)[2]
+	waitForPhase(devnet.PhaseServeBoth)
+	secrets = append(secrets, provideRecords(t, 20, provider)...)
+	time.Sleep(lifetime) // every record is renewed
+	requireFound(t, secrets, oldReader)
+	requireNotFound(t, newCID(), oldReader)
+	waitForStatusOutput(t, oldReader, nil, "Keyspace v1: not required, incomplete", "v1 writes: stopped until an operator runs `"+migration.ResumeCommand)
+	checkExit(t, runSignedCommand(t, provider, network.getStatus().OperatorKey, "migration", "resume-v1-writes"), 2, "plain form")
+	network.runDevnet("down")
+	if exposures := findExposures(t, network, secrets...); len(exposures) > 0 {
+		t.Fatalf("multihashes are in %v", exposures)
+	}
+
+	network.runDevnet("up")
+	network.runOperatorCommand("migration", "resume-v1-writes", "--disclose-multihashes")
+	waitUntil(t, func() error {
+		if count := countEntries(t, oldVersion, network.getPeers(roleServer)[0]); count < len(secrets) {
+			return fmt.Errorf("a v1 store has %d entries, expected %d", count, len(secrets))
+		}
+		return nil
+	})
+	requireFound(t, secrets, network.getPeer(oldReader.Name))
+	network.runDevnet("down")
+	if len(findExposures(t, network, secrets[0])) == 0 {
+		t.Error("the scan does not see a multihash after v1 writes have resumed")
+	}
+}
+
+func TestDevnetStartsInNewOnly(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, "--servers 8 --clients 2 --new-only")
+	if phase := network.getStatus().Phase; phase != devnet.PhaseNewOnly {
+		t.Fatalf("the phase is %s, expected %s", phase, devnet.PhaseNewOnly)
+	}
+	clients := network.getPeers(roleClient)
+	secrets := provideRecords(t, 5, clients[0])
+	requireFound(t, secrets, clients[1])
+	requireNotFound(t, newCID(), clients[1])
+	network.runDevnet("down")
+	if exposures := findExposures(t, network, secrets...); len(exposures) > 0 {
+		t.Errorf("multihashes are in %v", exposures)
+	}
 }

@@ -32,8 +32,28 @@ func newCommands() []*cobra.Command {
 		cli.NewOperatorCommand("hold", "Stop automatic phase steps", &policy.Command{Kind: policy.CommandHold}),
 		cli.NewOperatorCommand("resume", "Allow automatic phase steps again", &policy.Command{Kind: policy.CommandResume}),
 		cli.NewOperatorCommand("step-back", "Return to the previous phase", &policy.Command{Kind: policy.CommandStepBack}),
+		newResumeOldWritesCommand(),
 	)
 	return []*cobra.Command{group, newPrepareDowngradeCommand()}
+}
+
+// disclosure says what resume-v1-writes costs.
+const disclosure = `Every provider then sends the multihash of everything that it provides to the v1
+servers, which store it in plain form. That includes all content announced while v1
+writes were stopped. It cannot be undone.`
+
+func newResumeOldWritesCommand() *cobra.Command {
+	command := cli.NewOperatorCommand("resume-v1-writes", "Have providers write version 1 again after a step back, which discloses their multihashes",
+		&policy.Command{Kind: policy.CommandResumeOldWrites})
+	command.Long = "Have providers write version 1 again after a step back from new-only.\n\n" + disclosure
+	isAccepted := command.Flags().Bool("disclose-multihashes", false, "accept that servers learn every provided multihash (required)")
+	command.PreRunE = func(*cobra.Command, []string) error {
+		if !*isAccepted {
+			return errors.New("--disclose-multihashes is required. " + disclosure)
+		}
+		return nil
+	}
+	return command
 }
 
 func newStatusCommand() *cobra.Command {

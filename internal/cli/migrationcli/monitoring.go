@@ -19,6 +19,8 @@ var (
 	adoption       = prometheus.NewDesc("wayfern_migration_adoption_ratio", "Adoption that decides forward steps.", nil, nil)
 	held           = prometheus.NewDesc("wayfern_migration_held", "1 if automatic steps are stopped.", nil, nil)
 	readingValid   = prometheus.NewDesc("wayfern_migration_reading_valid", "1 if the adoption counts toward the gates.", nil, nil)
+	oldStopped     = prometheus.NewDesc("wayfern_migration_v1_writes_stopped", "1 if providers skip v1.", nil, nil)
+	resumeNeeded   = prometheus.NewDesc("wayfern_migration_v1_resume_needed", "1 if v2 is losing its servers while providers skip v1.", nil, nil)
 	stepBackMargin = prometheus.NewDesc("wayfern_migration_step_back_margin_ratio", "Adoption above the gate of the current phase; below 0, a step back is coming.", nil, nil)
 )
 
@@ -27,7 +29,7 @@ type collector struct{}
 
 // Describe implements node.GovernorCollector.
 func (collector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{phase, adoption, held, readingValid, stepBackMargin} {
+	for _, description := range []*prometheus.Desc{phase, adoption, held, readingValid, oldStopped, resumeNeeded, stepBackMargin} {
 		descriptions <- description
 	}
 }
@@ -38,12 +40,14 @@ func (collector) CollectState(description []byte, metrics chan<- prometheus.Metr
 	if json.Unmarshal(description, &status) != nil {
 		return // the leader has just changed to a coordinator without a governor
 	}
-	values := map[*prometheus.Desc]float64{phase: float64(status.Phase), adoption: status.Adoption, held: 0, readingValid: 0}
-	if status.Held {
-		values[held] = 1
-	}
-	if status.IsReadingValid {
-		values[readingValid] = 1
+	values := map[*prometheus.Desc]float64{phase: float64(status.Phase), adoption: status.Adoption}
+	for description, isSet := range map[*prometheus.Desc]bool{
+		held: status.Held, readingValid: status.IsReadingValid,
+		oldStopped: status.OldWrites != nil, resumeNeeded: status.OldWrites != nil && status.OldWrites.IsResumeNeeded,
+	} {
+		if values[description] = 0; isSet {
+			values[description] = 1
+		}
 	}
 	if gate := status.StepBackGate; gate != nil {
 		values[stepBackMargin] = status.StepBackAdoption - gate.Threshold

@@ -26,6 +26,7 @@ import { createElement, createFigures, createNotice, createTable, createTitle, f
  * @property {{version: number, required: boolean, complete: boolean, complete_in_seconds?: number}[]} keyspaces
  * @property {Record<string, number>} thresholds by phase
  * @property {Point[]} timeline
+ * @property {{resume_needed: boolean, description: string} | null} v1_writes_stopped
  * @property {string} waiting_for
  */
 
@@ -49,12 +50,14 @@ function drawBlocker({ waiting_for: reason, held, next_gate: nextGate, step_back
  * @returns {HTMLElement}
  */
 function drawSummary(migration, counts) {
-  const gate = migration.next_gate;
+  const { next_gate: gate, v1_writes_stopped: stopped } = migration;
   return createElement("div", {},
     createTitle("Migration phase", migration.held && createElement("span", { class: "badge degraded" }, "held")),
     createElement("ol", { class: "steps" }, ...phases.map((phase) =>
       createElement("li", phase === migration.phase ? { "aria-current": "step" } : { class: phase === migration.pending_phase ? "pending" : "" }, phase))),
     drawBlocker(migration),
+    stopped !== null && (stopped.resume_needed || migration.phase !== "new-only") &&
+      createNotice(stopped.resume_needed ? "failing" : "second", createElement("strong", {}, "v1 writes are "), stopped.description),
     createFigures([
       ["Adoption", formatShare(migration.adoption), gate ? `needs ${formatShare(gate.threshold)} for ${formatDuration(gate.dwell_seconds)}` : "past every gate"],
       ["Servers", formatShare(migration.server_share), `${formatCount(migration.upgraded_server_count)} of ${formatCount(migration.server_count)} upgraded`],

@@ -1,0 +1,62 @@
+package migration
+
+import (
+	"errors"
+	"fmt"
+)
+
+// ResumeCommand is the command line that resumes v1 writes.
+const ResumeCommand = "wayfern migration resume-v1-writes"
+
+// OldWritesStatus describes a network whose providers no longer write v1.
+type OldWritesStatus struct {
+	// IsResumeNeeded means that v2 is losing its servers, so that writes will fail
+	// unless servers are upgraded or an operator resumes v1 writes.
+	IsResumeNeeded bool `json:"resume_needed"`
+	// IsResuming means that an operator has done so, and the policy is not installed yet.
+	IsResuming bool `json:"resuming"`
+	// Description completes the sentence "v1 writes are".
+	Description string `json:"description"`
+}
+
+// requestResume runs policy.CommandResumeOldWrites.
+func (s *state) requestResume(input *planInput) error {
+	switch {
+	case !input.isOldStopped():
+		return errors.New("cannot resume v1 writes: they have not stopped")
+	case s.target == NewOnly:
+		return fmt.Errorf("cannot resume v1 writes in %s: run `wayfern migration step-back` first", NewOnly)
+	}
+	s.planner.isResumeRequested = true
+	return nil
+}
+
+// isResumeNeeded reports whether servers return to the old software in numbers that
+// endanger v2. Clients do not count: anyone can start them, and bridges serve them.
+func (g *governor) isResumeNeeded(servers serverCounts) bool {
+	newCount := servers.getMaxNewCount()
+	return newCount < servers.total &&
+		(!meetsThreshold(servers.getShare(newCount), g.parameters.PreferNewGate) || newCount < 2*g.parameters.GetQuorums().GetMinMemberCount())
+}
+
+// describeOldWrites returns nil while the installed policy requires v1.
+func (g *governor) describeOldWrites(s *state, input *planInput, servers serverCounts) *OldWritesStatus {
+	if s.installed.required.Contains(oldVersion) {
+		return nil
+	}
+	status := &OldWritesStatus{IsResuming: s.planner.isResumeRequested || !input.isOldStopped()}
+	status.IsResumeNeeded = !status.IsResuming && g.isResumeNeeded(servers)
+	switch {
+	case status.IsResuming:
+		status.Description = "resuming on an operator's command"
+	case status.IsResumeNeeded:
+		status.Description = fmt.Sprintf("stopped, and need an operator: v2 has %d of %d servers and confirms no write with fewer than %d. "+
+			"Upgrade servers, or run `%s` once the network has stepped back",
+			servers.getMaxNewCount(), servers.total, g.parameters.GetQuorums().GetMinMemberCount(), ResumeCommand)
+	case s.installed.phase == NewOnly:
+		status.Description = "stopped"
+	default:
+		status.Description = fmt.Sprintf("stopped until an operator runs `%s`; bridges serve old readers", ResumeCommand)
+	}
+	return status
+}

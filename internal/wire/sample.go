@@ -1,0 +1,4 @@
+package wire
+
+// MaxWaivedProviderCount bounds the providers that a sample skips.
+const MaxWaivedProviderCount = 256
