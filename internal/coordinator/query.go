@@ -33,7 +33,10 @@ func (c *Coordinator) getHistory(request *wire.GetHistory) wire.Message {
 		return wire.NewFailure(wire.FailureRefused, "epoch %d has been pruned; the history starts at epoch %d", request.Epoch, floor)
 	}
 	membership := c.roster.GetMembership(request.Keyspace)
-	history := &wire.History{View: *membership.FindView(request.Position, request.Epoch)}
+	history := &wire.History{View: *membership.FindView(request.Position, request.Epoch), LastEpoch: c.roster.GetEpoch()}
+	if end := membership.FindViewEnd(request.Position, request.Epoch); end != 0 {
+		history.LastEpoch = end - 1
+	}
 	for i := range history.View.Members {
 		member := &history.View.Members[i]
 		server := membership.FindServer(member.Endpoint.ID)

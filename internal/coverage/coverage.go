@@ -3,6 +3,7 @@
 package coverage
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -94,6 +95,39 @@ func (m Map) GetKeys(interval Interval) (keys keyspace.Set) {
 		}
 	}
 	return keys
+}
+
+// FindEpochs returns the covered epochs of position.
+func (m Map) FindEpochs(position keyspace.Position) Epochs {
+	for _, cell := range m {
+		if cell.Keys.Contains(position) {
+			return cell.Epochs
+		}
+	}
+	return nil
+}
+
+// Gap is the keys for which Epoch is not covered and the next one is.
+type Gap struct {
+	Keys  keyspace.Set
+	Epoch view.Epoch
+}
+
+// ListGaps returns the gaps of m, newest first.
+func (m Map) ListGaps() (gaps []Gap) {
+	for _, cell := range m {
+		for _, interval := range cell.Epochs {
+			if interval.First == 0 {
+				continue
+			}
+			index, exists := slices.BinarySearchFunc(gaps, interval.First-1, func(gap Gap, epoch view.Epoch) int { return cmp.Compare(epoch, gap.Epoch) })
+			if !exists {
+				gaps = slices.Insert(gaps, index, Gap{Epoch: interval.First - 1})
+			}
+			gaps[index].Keys = gaps[index].Keys.Union(cell.Keys)
+		}
+	}
+	return gaps
 }
 
 // FindNewestGap returns the highest epoch, up to last, that is not covered for

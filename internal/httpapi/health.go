@@ -74,8 +74,6 @@ func listUnreadyReasons(status *Status) (reasons []string) {
 	for _, space := range status.Keyspaces {
 		switch {
 		case status.Role != config.RoleServer:
-		case space.IsPreloading:
-			reasons = append(reasons, fmt.Sprintf("downloading records before it joins keyspace v%d", space.Keyspace))
 		case !space.IsLeased:
 			reasons = append(reasons, fmt.Sprintf("no membership lease in keyspace v%d: %s", space.Keyspace, cmp.Or(space.LeaseError, "no coordinator has answered yet")))
 		case !space.IsSettled:

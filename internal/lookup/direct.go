@@ -7,6 +7,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/view"
@@ -28,11 +29,15 @@ type server struct {
 	hopCount           int
 	// received is the context of its last reply to a read, or nil.
 	received *wire.Context
-	// answerEpoch is the view of answer, or 0 if there is none.
-	answerEpoch     view.Epoch
-	answer          answer
+	// evidence is that of its last complete read that had any.
+	evidence evidence
+	// witness is evidence in the terms of the view of witnessEpoch, or empty if that is 0.
+	witness      quorum.Witness
+	witnessEpoch view.Epoch
+	// sourceEpoch is the view under which it has been asked as a source, or 0.
+	sourceEpoch     view.Epoch
 	minPrefixLength int
-	// isBlocker means that its last reply had no authority.
+	// isBlocker means that its last reply had no authority, not even a conditional one.
 	isBlocker bool
 	// needsPages means that it has a page which the lookup lacks.
 	needsPages bool
@@ -68,6 +73,8 @@ type directSearch struct {
 	fetchCount int
 	// hasAuthority means that some server has replied with authority.
 	hasAuthority bool
+	// gaps caches the result of judgeGaps, or is nil.
+	gaps *quorum.Evidence
 	// hasAskedAll means that every replica of view has been asked.
 	hasAskedAll bool
 	// nextIndex is where in replicas the next round of queries starts.
@@ -154,22 +161,19 @@ func (s *directSearch) updateView() {
 	s.stopWalk()
 	endpoints := s.router.SortReplicas(v, s.position)
 	s.view, s.replicas, s.hasAskedAll, s.nextIndex = v, make([]*server, len(endpoints)), false, 0
-	s.servers = slices.Grow(s.servers, len(endpoints))
+	s.servers, s.gaps = slices.Grow(s.servers, len(endpoints)), nil
 	for i, endpoint := range endpoints {
 		s.replicas[i] = s.getServer(endpoint)
 	}
 }
 
-func (s *directSearch) hasAnswered(state *server) bool {
-	return state.answerEpoch == s.view.Epoch && s.lookup.isCurrent(state.answer)
-}
-
 // countReplicas returns how many replicas have replied, and how many of those
-// with authority under the present view.
+// count towards the absence quorum.
 func (s *directSearch) countReplicas() (repliedCount, answerCount int) {
+	gaps := s.judgeGaps()
 	for _, state := range s.replicas {
 		if state.received != nil {
-			if repliedCount++; s.hasAnswered(state) {
+			if repliedCount++; s.isCounted(state, gaps) {
 				answerCount++
 			}
 		}
@@ -216,6 +220,7 @@ func (s *directSearch) retry(attempt int) {
 	}
 	repliedCount, _ := s.countReplicas()
 	s.askReplicas()
+	s.retrySources()
 	// The cached view may be stale, or a record may be on servers that are not members.
 	if (s.walk == nil || !s.walk.IsRunning()) && (repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt) || attempt == walkAttempt) {
 		s.startWalk(false)

@@ -6,7 +6,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
-	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -23,10 +22,8 @@ var errNoReply = errors.New("the call timed out or was refused")
 // continuation is where a server's previous page ended.
 type continuation struct {
 	after record.ClaimID
-	// epoch is the view under which all earlier pages were authoritative, or 0.
-	epoch view.Epoch
-	// answer is that of the first page.
-	answer answer
+	// evidence is that of all earlier pages.
+	evidence evidence
 }
 
 func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, reply *routing.Reply, previous *continuation) {
@@ -94,18 +91,11 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		return
 	}
 	state.received = &reply.Context
-	var epoch view.Epoch
-	if reply.IsCountable && !reply.IsRefused && !l.isRefused() && reply.Authoritative.Contains(s.position) && (previous == nil || previous.epoch == reply.Context.ViewEpoch) {
-		epoch = reply.Context.ViewEpoch
-	}
-	first := answer{sendTime: reply.SendTime, policySequence: reply.Context.PolicySequence}
-	if previous != nil {
-		first = previous.answer
-	}
-	if state.isBlocker && epoch != 0 {
+	judged := s.newEvidence(reply, previous)
+	if state.isBlocker && judged.isReplica {
 		s.hasAskedAll = false // it has recovered, so the other blockers may have too
 	}
-	state.isBlocker = !reply.Authoritative.Contains(s.position)
+	state.isBlocker = !reply.Authoritative.Contains(s.position) && (reply.Standing == nil || !reply.Standing.Conditional.Contains(s.position))
 	switch {
 	case page == nil && reply.IsTruncated:
 		state.minPrefixLength = reply.Query.Prefix.Len() + prefixExtension
@@ -117,14 +107,17 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 	case page != nil && page.HasMore && len(page.Claims) > 0:
 		if len(l.collector.records) < l.options.Limit {
 			// A first page has the claims that expire last. All follow in order of id.
-			next := &continuation{epoch: epoch, answer: first}
+			next := &continuation{evidence: judged}
 			if previous != nil {
 				next.after = page.Claims[len(page.Claims)-1].ClaimID
 			}
 			s.read(from, next, false)
 		}
-	case epoch != 0:
-		state.answerEpoch, state.answer, s.hasAuthority = epoch, first, true
+	case judged.standing != nil:
+		s.setEvidence(state, judged)
+	case judged.isReplica:
+		s.setEvidence(state, judged)
+		s.hasAuthority = true
 		if l.answerHopCount = max(l.answerHopCount, state.hopCount); s.walk != nil && s.walk.IsApproaching() {
 			s.walk.Stop() // this server has the view
 		}

@@ -40,6 +40,7 @@ func (s *directSearch) advance() {
 			s.timer.Schedule(s.lookup.startTime + firstReadDelay - s.router.Uptime())
 		}
 	}
+	s.askSources()
 	s.fetchView()
 	if !s.hasAskedAll {
 		s.awaitOverdue(&s.reads)

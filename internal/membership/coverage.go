@@ -1,6 +1,8 @@
 package membership
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/view"
@@ -21,6 +23,38 @@ func (m *Member) NewSource(keys keyspace.Set, epoch view.Epoch) *wire.Source {
 		Generation:  m.generation,
 		Floor:       m.state.floor,
 		Coverage:    m.state.coverage.Restrict(keys),
+	}
+}
+
+// GetCoverage returns what the disk has covered throughout a read that began at s
+// and has now ended. It needs no lease, and fences nothing.
+func (m *Member) GetCoverage(s Snapshot) (incarnation uint64, covered coverage.Map) {
+	if s.generation != m.generation {
+		return 0, nil
+	}
+	return s.incarnation, s.coverage
+}
+
+// GetHorizon returns the highest epoch whose writes are known to have expired.
+func (m *Member) GetHorizon() view.Epoch { return m.horizon }
+
+// ListGaps returns the gaps after the horizon, newest first, in present and former keys.
+func (m *Member) ListGaps() []coverage.Gap {
+	return slices.DeleteFunc(m.state.coverage.ListGaps(), func(gap coverage.Gap) bool { return gap.Epoch < m.horizon })
+}
+
+// CoverPastView adds the coverage that needs no copy, of a view that was in force
+// through lastEpoch: where this disk was a replica, and where nothing was confirmed.
+func (m *Member) CoverPastView(past *view.View, lastEpoch view.Epoch) {
+	lastEpoch = min(lastEpoch, m.state.knownEpoch)
+	m.setCoverage(m.state.coverage.Add(m.GetKeysIn(past), coverage.Interval{First: max(past.Epoch, m.state.floor), Last: lastEpoch}))
+	if len(past.Members) >= m.config.Network.GetQuorums().GetMinMemberCount() {
+		return
+	}
+	for _, gap := range m.ListGaps() {
+		if gap.Epoch <= lastEpoch {
+			m.setCoverage(m.state.coverage.Add(gap.Keys.Intersect(past.Prefix.Set()), coverage.Interval{First: past.Epoch, Last: gap.Epoch}))
+		}
 	}
 }
 

@@ -87,6 +87,9 @@ type Member struct {
 	// horizon is that of the latest grant.
 	horizon view.Epoch
 
+	// previous is the view before state.view, or nil. It was in force through previousEpoch.
+	previous      *view.View
+	previousEpoch view.Epoch
 	// credential is the newest view that lists the server, or nil.
 	credential *view.View
 	// keys is where the server is a replica under state.view.
@@ -111,12 +114,6 @@ func NewMember(memberConfig Config) (*Member, error) {
 	m.renewal.timer.Schedule(0)
 	return m, nil
 }
-
-// PostponeJoin cancels the first renewal, which Join schedules again.
-func (m *Member) PostponeJoin() { m.renewal.timer.Stop() }
-
-// Join reverses PostponeJoin.
-func (m *Member) Join() { m.renewal.timer.Schedule(0) }
 
 func (m *Member) isListedIn(v *view.View) bool {
 	self := v.FindMember(m.config.Self.ID)
@@ -176,6 +173,7 @@ func (m *Member) adopt(v *view.View) bool {
 		m.extendView(v.Epoch - 1)
 	}
 	m.isSettled = m.isSettled && isSuccessor && m.isListedIn(v)
+	m.previous, m.previousEpoch = old, m.state.knownEpoch
 	m.setView(v)
 	return true
 }
@@ -190,6 +188,10 @@ func (m *Member) Fence(v *view.View) {
 
 // GetView returns the newest view of the server's region, or nil.
 func (m *Member) GetView() *view.View { return m.state.view }
+
+// GetPreviousView returns the view that the server had before, or nil, and the last
+// epoch in which that is known to have been in force.
+func (m *Member) GetPreviousView() (*view.View, view.Epoch) { return m.previous, m.previousEpoch }
 
 // GetCredential returns the newest view that lists the server, or nil.
 func (m *Member) GetCredential() *view.View { return m.credential }
@@ -221,16 +223,26 @@ type Snapshot struct {
 	incarnation   uint64
 	writable      keyspace.Set
 	authoritative keyspace.Set
+	// conditional would be authoritative if the server had no gaps.
+	conditional keyspace.Set
+	coverage    coverage.Map
+	generation  uint64
 }
 
 // NewSnapshot must be called before the store operation starts.
 func (m *Member) NewSnapshot() Snapshot {
-	if !m.isValidated || m.hasLeft {
+	if !m.isValidated {
 		return Snapshot{}
 	}
-	snapshot := Snapshot{view: m.state.view, incarnation: m.state.incarnation, writable: m.keys.Subtract(m.deletingKeys)}
-	if !m.isSuspended {
-		snapshot.authoritative = m.authoritative.Subtract(m.deletingKeys)
+	snapshot := Snapshot{incarnation: m.state.incarnation, coverage: m.state.coverage, generation: m.generation}
+	if !m.deletingKeys.IsEmpty() {
+		snapshot.coverage = snapshot.coverage.Restrict(keyspace.FullSet().Subtract(m.deletingKeys))
+	}
+	if m.hasLeft {
+		return snapshot
+	}
+	if snapshot.view, snapshot.writable = m.state.view, m.keys.Subtract(m.deletingKeys); !m.isSuspended {
+		snapshot.authoritative, snapshot.conditional = m.authoritative.Subtract(m.deletingKeys), snapshot.writable.Subtract(m.suspectKeys)
 	}
 	return snapshot
 }
@@ -249,6 +261,13 @@ func (m *Member) GetAuthority(s Snapshot) keyspace.Set {
 		return keyspace.Set{}
 	}
 	return s.authoritative
+}
+
+// GetConditionalKeys returns the keys for which that read proves absence if the
+// reader closes the server's gaps.
+func (m *Member) GetConditionalKeys(s Snapshot) keyspace.Set {
+	s.authoritative = s.conditional
+	return m.GetAuthority(s)
 }
 
 // NewReceipt judges a write of writable keys that named epoch, began at s and

@@ -188,7 +188,7 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 func (m *Member) reincarnate() {
 	m.config.Logger.Warn("the disk is older than the last renewal; rejoining without coverage", "keyspace", m.config.Keyspace)
 	m.state = durableState{incarnation: m.config.Host.Random().Uint64()}
-	m.isValidated, m.isSettled = false, false
+	m.isValidated, m.isSettled, m.previous = false, false, nil
 	m.generation++
 	m.setView(nil)
 	m.setCoverage(nil)

@@ -63,8 +63,6 @@ type KeyspaceStatus struct {
 	IsSettled   bool       `json:"is_settled"`
 	// LeaseError says why a server without a lease did not get one.
 	LeaseError string `json:"lease_error,omitempty"`
-	// IsPreloading means that the server downloads records before it asks for a lease.
-	IsPreloading bool `json:"is_preloading,omitempty"`
 	// IsCaughtUp means that the server covers every epoch for all its keys.
 	IsCaughtUp bool `json:"is_caught_up"`
 	// RepairByteCount and RepairRecordCount are as in replication.Traffic.

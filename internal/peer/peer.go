@@ -192,7 +192,6 @@ func (p *Peer) GetStatus() Status {
 		if holder := p.holders[version]; holder != nil {
 			member := holder.Member
 			space.EntryCount, space.IsLeased, space.IsSettled, space.IsCaughtUp = holder.Records.GetCount(), member.IsLeased(), member.IsSettled(), member.IsCaughtUp()
-			space.IsPreloading = holder.IsPreloading()
 			if err := member.GetRenewalError(); err != nil && !space.IsLeased {
 				space.LeaseError = err.Error()
 			}

@@ -44,6 +44,9 @@ func (h *Holder) startCatchUp() {
 		h.catchUp.pastViews, h.catchUp.run, h.catchUp.copies = nil, nil, nil
 		return
 	}
+	if keys = keys.Subtract(h.history.subtractDescribed(coverage.Gap{Keys: keys, Epoch: epoch})); keys.IsEmpty() {
+		return // the gap may need no copy; fetchPastView schedules the next attempt
+	}
 	h.catchUp.isRunning = true
 	generation := h.Member.GetGeneration()
 	if h.catchUp.copies == nil || h.catchUp.copies.generation != generation {
@@ -54,6 +57,7 @@ func (h *Holder) startCatchUp() {
 		h.catchUp.isRunning, h.catchUp.hasFailed = false, len(added) == 0
 		if h.Member.Cover(generation, added); len(added) > 0 {
 			h.catchUp.retryDelay = 0
+			h.updateHistory()
 		}
 		h.catchUp.timer.Schedule(h.catchUp.retryDelay)
 		h.catchUp.retryDelay = min(max(2*h.catchUp.retryDelay, h.Router.GetHedgeDelay()), h.Router.Network.MembershipLease)
@@ -64,16 +68,7 @@ func (h *Holder) startCatchUp() {
 			finish(nil)
 			return
 		}
-		past := &history.View
-		keys = keys.Intersect(past.Prefix.Set())
-		interval := coverage.Interval{First: past.Epoch, Last: epoch}
-		if len(past.Members) < h.Router.Network.GetQuorums().GetMinMemberCount() {
-			finish(coverage.Map{}.Add(keys, interval)) // nothing was confirmed then
-		} else if own := addOwnEpochs(h.Member.NewSource(keyspace.Set{}, 0), past.FindMember(h.self), past, epoch).Restrict(keys); len(own) > 0 {
-			finish(own) // this server was a replica, but never saw the view
-		} else {
-			h.startCopy(history, epoch, keys, finish)
-		}
+		h.startCopy(history, epoch, keys.Intersect(history.View.Prefix.Set()), finish)
 	})
 }
 
@@ -114,8 +109,8 @@ func (h *Holder) startCopy(history *wire.History, epoch view.Epoch, keys keyspac
 	c.start(h.catchUp.hasFailed)
 }
 
-// isCopying reports whether a preload or catch-up is downloading, as opposed to waiting for
-// a coordinator or for silent sources.
+// isCopying reports whether catch-up is downloading, as opposed to waiting for a
+// coordinator or for silent sources.
 func (h *Holder) isCopying() bool {
-	return h.preload.isRunning || h.catchUp.copies != nil && h.catchUp.copies.isTransferring()
+	return h.catchUp.copies != nil && h.catchUp.copies.isTransferring()
 }

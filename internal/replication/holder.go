@@ -31,7 +31,7 @@ type Holder struct {
 	Config
 	version   keyspace.Version
 	self      identity.PeerID
-	preload   preload
+	history   history
 	catchUp   catchUp
 	repair    repair
 	handoff   handoff
@@ -73,6 +73,7 @@ func Admit(load *int, cost, maxLoad int, send func(wire.Message)) func(wire.Mess
 // NewHolder returns a holder and schedules its upkeep.
 func NewHolder(config Config) *Holder {
 	h := &Holder{Config: config, version: config.Scheme.Version(), self: config.Router.GetSelf().Endpoint.ID}
+	h.history.timer = host.NewTimer(h.Router, h.updateHistory)
 	h.catchUp.timer = host.NewTimer(h.Router, h.startCatchUp)
 	h.repair.isSessionRunning = map[identity.PeerID]bool{}
 	h.repair.timer = host.NewTimer(h.Router, h.startRepair)
@@ -81,9 +82,6 @@ func NewHolder(config Config) *Holder {
 	h.repair.timer.Schedule(host.Jitter(h.Router, h.Router.Network.MembershipLease*4/3)) // after the first lease, or its failure
 	h.shrink.checkedView = h.Member.GetView()
 	h.Member.OnChange = h.handleViewChange
-	if h.Member.GetKeys().IsEmpty() {
-		h.startPreload()
-	}
 	return h
 }
 
@@ -92,7 +90,7 @@ func (h *Holder) handleViewChange() {
 	if v == nil {
 		return
 	}
-	h.finishPreload()
+	h.recordPreviousView()
 	h.Router.SyncNeighbors(h.version, v.Prefix, v.GetEndpoints())
 	h.catchUp.retryDelay = 0
 	h.catchUp.timer.Schedule(0)

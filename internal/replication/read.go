@@ -76,13 +76,14 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 		if query.Prefix.Len() < keyspace.BitCount { // else it is a health query
 			h.Member.RecordRead()
 		}
-		reply.Authoritative = narrowAuthority(h.Member.GetAuthority(snapshot), prefix)
+		reply.Authoritative = narrowKeys(h.Member.GetAuthority(snapshot), prefix)
+		reply.Standing = h.newStanding(query, prefix, snapshot, reply.Authoritative)
 		finish()
 	})
 }
 
-// narrowAuthority returns a small set that equals keys under prefix.
-func narrowAuthority(keys keyspace.Set, prefix keyspace.Prefix) keyspace.Set {
+// narrowKeys returns a small set that equals keys under prefix.
+func narrowKeys(keys keyspace.Set, prefix keyspace.Prefix) keyspace.Set {
 	switch hasAny, hasAll := keys.Classify(prefix); {
 	case hasAll:
 		return keyspace.FullSet()

@@ -99,7 +99,7 @@ func answerParts(local selection, request *wire.Reconcile, reply *wire.Reconcile
 			return wire.NewFailure(wire.FailureBusy, "records were removed while the server read them")
 		}
 	}
-	reply.Batch, reply.Missing = record.NewBatch(page[:min(len(page), pageSize)]), packBits(isMissing)
+	reply.Batch, reply.Missing = record.NewBatch(page[:min(len(page), pageSize)]), wire.PackBits(isMissing)
 	return nil
 }
 
@@ -123,19 +123,4 @@ func compareList(items []record.Item, listed []wire.ListedRecord, request *wire.
 
 func newListedRecord(item *record.Item, salt uint64, cutoff int64) wire.ListedRecord {
 	return wire.ListedRecord{Fingerprint: item.ComputeFingerprint(salt), Lifetime: item.Expiry - cutoff}
-}
-
-// packBits returns a bitmap without trailing zero bytes.
-func packBits(bits []bool) (bitmap []byte) {
-	for i, isSet := range bits {
-		if isSet {
-			bitmap = append(bitmap, make([]byte, i/8+1-len(bitmap))...)
-			bitmap[i/8] |= 1 << (i % 8)
-		}
-	}
-	return bitmap
-}
-
-func getBit(bitmap []byte, index int) bool {
-	return index/8 < len(bitmap) && bitmap[index/8]>>(index%8)&1 == 1
 }

@@ -55,7 +55,7 @@ func (s *session) pushMissing(r *round, missing []byte, last *record.ID, next fu
 		for index, l := range r.lists {
 			isNeeded := make([]bool, len(l.items))
 			for i := range isNeeded {
-				isNeeded[i] = getBit(missing, offset+i) && l.items[i].Position <= lastPosition
+				isNeeded[i] = wire.GetBit(missing, offset+i) && l.items[i].Position <= lastPosition
 			}
 			if records, err = s.local.appendRecords(records, r.parts[index].Range, l.items, isNeeded, wire.MaxListedCount); err != nil {
 				return err

@@ -32,15 +32,28 @@ func (m *Membership) GetViewID(position keyspace.Position) view.ID {
 // FindView returns the view that contained position in an applied epoch,
 // without a certificate. It returns nil if that view has been pruned.
 func (m *Membership) FindView(position keyspace.Position, epoch view.Epoch) *view.View {
+	if prefix, s, exists := m.findSpan(position, epoch); exists {
+		return m.buildView(prefix, s)
+	}
+	return nil
+}
+
+// FindViewEnd returns the first epoch of the successors of that view, or 0 if it has none.
+func (m *Membership) FindViewEnd(position keyspace.Position, epoch view.Epoch) view.Epoch {
+	_, s, _ := m.findSpan(position, epoch)
+	return s.end
+}
+
+func (m *Membership) findSpan(position keyspace.Position, epoch view.Epoch) (keyspace.Prefix, span, bool) {
 	for length := range keyspace.BitCount {
 		prefix := keyspace.NewPrefix(position, length)
 		spans := m.spans[prefix]
 		i := sort.Search(len(spans), func(i int) bool { return spans[i].first > epoch }) - 1
 		if i >= 0 && (spans[i].end == 0 || epoch < spans[i].end) {
-			return m.buildView(prefix, spans[i])
+			return prefix, spans[i], true
 		}
 	}
-	return nil
+	return keyspace.Prefix{}, span{}, false
 }
 
 func (m *Membership) buildView(prefix keyspace.Prefix, s span) *view.View {

@@ -171,9 +171,10 @@ func (m *GetHistory) Code(c *codec.Codec) {
 // History answers GetHistory. Before a keyspace had members, its view is the
 // whole keyspace with Epoch 0.
 type History struct {
-	// View was in force from View.Epoch through the requested epoch. It has no
-	// certificate, and its members have their latest known addresses.
-	View view.View
+	// View was in force from View.Epoch through LastEpoch, at least the requested
+	// one. It has no certificate, and its members have their latest known addresses.
+	View      view.View
+	LastEpoch view.Epoch
 	// Listed has, for each member, whether that incarnation is listed now.
 	Listed []bool
 }
@@ -181,6 +182,7 @@ type History struct {
 // Code implements codec.Value.
 func (m *History) Code(c *codec.Codec) {
 	m.View.Code(c)
+	codec.Uint(c, &m.LastEpoch)
 	codec.SliceFunc(c, &m.Listed, view.MaxMemberCount, func(isListed *bool) { c.Flags(isListed) })
 	if len(m.Listed) != len(m.View.Members) {
 		c.Fail("history has %d flags for %d members", len(m.Listed), len(m.View.Members))

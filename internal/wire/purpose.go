@@ -15,7 +15,6 @@ const (
 	PurposeRenewal   Purpose = "renewal"
 	PurposeBridge    Purpose = "bridge"
 	PurposeRepair    Purpose = "repair"
-	PurposePreload   Purpose = "preload"
 	PurposeCatchUp   Purpose = "catch-up"
 	PurposeHandoff   Purpose = "handoff"
 	PurposeControl   Purpose = "control"

@@ -211,7 +211,9 @@ type QueryReply struct {
 	// this server, under the view in Context, unless IsTruncated. It says
 	// nothing about keys that the query did not ask for.
 	Authoritative keyspace.Set
-	Groups        []record.Group
+	// Standing is nil unless the server covers some epoch of the other keys.
+	Standing *Standing
+	Groups   []record.Group
 	// Digests or Labels replaces Groups if the read asks for that. Labels also has
 	// the positions whose records have all expired.
 	Digests []record.PageDigest
@@ -229,6 +231,7 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	codec.Slice(c, &m.MemberRoundTrips, view.MaxMemberCount)
 	c.Flags(&m.IsLeased, &m.IsRefused, &m.IsTruncated)
 	m.Authoritative.Code(c)
+	codec.Optional(c, &m.Standing)
 	codec.Slice(c, &m.Groups, MaxGroupCount)
 	codec.Slice(c, &m.Digests, MaxGroupCount)
 	codec.Slice(c, &m.Labels, MaxGroupCount)

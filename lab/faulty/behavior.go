@@ -16,6 +16,8 @@ const (
 	Mute Behavior = "mute"
 	// PingOnly answers liveness probes, and is mute otherwise.
 	PingOnly Behavior = "ping_only"
+	// StalledCopies is mute to reconciliation, so no copy from this server ends.
+	StalledCopies Behavior = "stalled_copies"
 	// ForgedClaims returns claims with invalid signatures under authentic leases.
 	ForgedClaims Behavior = "forged_claims"
 	// ForgedLeases returns authentic claims under leases with a changed
@@ -60,7 +62,7 @@ func ListReplyBehaviors() []Behavior {
 
 // ListBehaviors returns every behavior but Honest.
 func ListBehaviors() []Behavior {
-	return append(ListReplyBehaviors(), BadReplies, Mute, PingOnly, FalseCensus, FalseOldCensus)
+	return append(ListReplyBehaviors(), BadReplies, Mute, PingOnly, StalledCopies, FalseCensus, FalseOldCensus)
 }
 
 // Validate fails for an unknown behavior.

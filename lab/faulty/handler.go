@@ -35,10 +35,11 @@ func isProbe(request wire.Message) bool {
 
 // HandleRequest implements host.Handler.
 func (h *handler) HandleRequest(caller host.Caller, request wire.Message, send func(wire.Message)) {
+	_, isReconcile := request.(*wire.Reconcile)
 	switch behavior := h.GetBehavior(); {
 	case behavior == Honest:
 		h.inner.HandleRequest(caller, request, send)
-	case behavior == Mute, behavior == PingOnly && !isProbe(request):
+	case behavior == Mute, behavior == PingOnly && !isProbe(request), behavior == StalledCopies && isReconcile:
 		h.falseReplyCount.Add(1)
 		h.host.AfterFunc(muteDelay, func() { send(wire.NewFailure(wire.FailureBusy, "the server is mute")) })
 	default:
@@ -117,7 +118,7 @@ func (h *handler) falsify(f forger, request, reply wire.Message, send func(wire.
 }
 
 func refuseRead(reply *wire.QueryReply) {
-	reply.IsRefused, reply.IsLeased, reply.Groups, reply.Authoritative = true, true, nil, keyspace.Set{}
+	reply.IsRefused, reply.IsLeased, reply.Groups, reply.Authoritative, reply.Standing = true, true, nil, keyspace.Set{}, nil
 }
 
 // falsifyRead gives each key that the reader may be asking for a page of invalid
@@ -138,7 +139,7 @@ func (h *handler) falsifyRead(f forger, query *wire.Query, reply *wire.QueryRepl
 		for _, t := range targets {
 			honest := f.removePage(scheme, t.position, reply)
 			if honest != nil && (!keepsValid || !canPrecede(honest)) {
-				honest, reply.Authoritative = nil, reply.Authoritative.Subtract(keyspace.NewPrefix(t.position, keyspace.BitCount).Set())
+				honest, reply.Standing, reply.Authoritative = nil, nil, reply.Authoritative.Subtract(keyspace.NewPrefix(t.position, keyspace.BitCount).Set())
 			}
 			sealer := scheme
 			if f.behavior == CrossScheme {

@@ -89,7 +89,12 @@ func (c *Cluster) newNode(key identity.Key, role config.Role, version keyspace.V
 
 // AddPeer starts a server or a client.
 func (c *Cluster) AddPeer(role config.Role, version keyspace.Version) *Node {
-	node := c.newNode(c.newKey(), role, version)
+	return c.AddPeerWithKey(role, version, c.newKey())
+}
+
+// AddPeerWithKey is AddPeer for a chosen node id.
+func (c *Cluster) AddPeerWithKey(role config.Role, version keyspace.Version, key identity.Key) *Node {
+	node := c.newNode(key, role, version)
 	c.Peers = append(c.Peers, node)
 	node.Start()
 	return node

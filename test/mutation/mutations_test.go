@@ -21,6 +21,12 @@ var mutations = []mutation{
 	{"coverage", "cut-off-holders", checker.RuleMissingInSplit, []replacement{
 		{"internal/membership/member.go", "covered.GetKeys(coverage.Interval{Last: m.state.knownEpoch}).Intersect(m.keys)", "m.keys"},
 	}},
+	{"the gaps of replicas", "cut-off-holders", checker.RuleMissingInSplit, []replacement{
+		{"internal/lookup/evidence.go", "state.evidence.isAuthoritative() || ", "state.evidence.isReplica || "},
+	}},
+	{"the source quorum", "cut-off-holders", checker.RuleMissingInSplit, []replacement{
+		{"internal/quorum/evidence.go", "shortfall.CompleteCount >= e.GetSourceQuorum()", "true"},
+	}},
 	// The server's two checks and the writer's retry each suffice in this scenario.
 	{"fencing", "stale-writers", checker.RuleStoredMissing, []replacement{
 		{"internal/membership/member.go", "s.view.Epoch == epoch && m.fenceEpoch <= m.state.knownEpoch", "true"},

@@ -16,7 +16,7 @@ const clientsPerServer = 10
 
 // sumRepairBytes adds the calls with which servers compare and copy records.
 func sumRepairBytes(calls callstats.Totals) float64 {
-	return float64(calls.Sum(wire.PurposeRepair, wire.PurposePreload, wire.PurposeCatchUp, wire.PurposeHandoff).GetByteCount())
+	return float64(calls.Sum(wire.PurposeRepair, wire.PurposeCatchUp, wire.PurposeHandoff).GetByteCount())
 }
 
 // measureWindowWithTraffic also returns the bytes that nodes send and receive in the window.

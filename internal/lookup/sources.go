@@ -1,0 +1,57 @@
+package lookup
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/quorum"
+)
+
+// askSources reads the sources of open gaps that are no replicas, once for each view.
+// It does not wait until the quorum is known to need them, which would add a round trip
+// to the slowest replica's. Removed servers are mostly dead, so it asks them late.
+func (s *directSearch) askSources() {
+	gaps := s.judgeGaps()
+	if gaps == nil || !s.hasAskedAll {
+		return
+	}
+	for _, shortfall := range gaps.Shortfalls {
+		needsRemoved := s.lookup.attempt >= wideAttempt || shortfall.SourceCount-shortfall.RemovedCount < gaps.GetSourceQuorum()
+		for _, source := range shortfall.Unanswered {
+			if !source.IsListed && !needsRemoved || slices.Contains(gaps.Replicas, source.Witness) {
+				continue
+			}
+			state := s.servers[slices.IndexFunc(s.servers, func(state *server) bool { return &state.witness == source.Witness })]
+			if !state.isWaiting && state.sourceEpoch != s.view.Epoch {
+				state.sourceEpoch = s.view.Epoch
+				s.read(state.endpoint, nil, true)
+			}
+		}
+	}
+}
+
+// retrySources asks the missing sources again, the replicas that named no sources,
+// and a few others whose gaps are open, which may have caught up.
+func (s *directSearch) retrySources() {
+	gaps := s.judgeGaps()
+	if gaps == nil {
+		return
+	}
+	for _, state := range s.servers {
+		state.sourceEpoch = 0
+	}
+	s.askSources()
+	pollCount := 0
+	if s.lookup.attempt >= wideAttempt {
+		pollCount = quorum.MinHolderCount
+	}
+	for _, index := range s.router.Random().Perm(len(s.replicas)) {
+		state := s.replicas[index]
+		if state.isWaiting || !s.hasAnswered(state) || s.isCounted(state, gaps) {
+			continue
+		}
+		if spans := state.witness.Spans; spans[len(spans)-1].Sources == nil || pollCount > 0 {
+			pollCount--
+			s.read(state.endpoint, nil, true)
+		}
+	}
+}

@@ -1,0 +1,117 @@
+package quorum
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// Witness is one server's part in a read of one key.
+type Witness struct {
+	Incarnation uint64
+	// Spans is the epochs that the server covered throughout its read, which began
+	// after the call. It is empty until the server has replied.
+	Spans []Span
+}
+
+// Span is the covered epochs from First to Last. A gap precedes it unless First is 0.
+type Span struct {
+	First, Last view.Epoch
+	// Sources is the replica set of epoch First-1, or nil if the server named none.
+	// Its witnesses are distinct.
+	Sources []Source
+}
+
+// Source is a replica of the last epoch of a gap.
+type Source struct {
+	Witness *Witness
+	// Incarnation is the server's in that epoch.
+	Incarnation uint64
+	// IsListed is false only if the reader's view shows that this incarnation is no member.
+	IsListed bool
+}
+
+func (w *Witness) findSpan(epoch view.Epoch) *Span {
+	for i := range w.Spans {
+		if span := &w.Spans[i]; span.First <= epoch && epoch <= span.Last {
+			return span
+		}
+	}
+	return nil
+}
+
+// Shortfall is why the sources of a gap do not close it.
+type Shortfall struct {
+	// SourceCount is the gap's sources, of which RemovedCount are no longer listed.
+	SourceCount, RemovedCount int
+	// CompleteCount is the servers that are complete through the gap.
+	CompleteCount int
+	// Unanswered is the sources whose replies could raise CompleteCount.
+	Unanswered []Source
+}
+
+// Evidence judges the replies of one read, which must not change meanwhile. It does
+// for one key what a copy does for a range: a server with a gap counts once the
+// reader has read the servers from which it would copy.
+type Evidence struct {
+	Rules
+	// Replicas is the replica set in the reader's view.
+	Replicas []*Witness
+	// Shortfalls has an element for each gap that IsComplete has found open.
+	Shortfalls []Shortfall
+
+	isClosed map[*Span]bool
+}
+
+// IsComplete reports whether the read has seen all that witness would hold if it
+// covered every epoch up to epoch.
+func (e *Evidence) IsComplete(witness *Witness, epoch view.Epoch) bool {
+	span := witness.findSpan(epoch)
+	if span == nil || span.First == 0 {
+		return span != nil
+	}
+	isClosed, isKnown := e.isClosed[span]
+	if !isKnown {
+		if isClosed = e.closeGap(span); e.isClosed == nil {
+			e.isClosed = map[*Span]bool{}
+		}
+		e.isClosed[span] = isClosed
+	}
+	return isClosed
+}
+
+// closeGap reports whether the gap before span is closed. Only sources that are
+// complete themselves count, and their gaps are older, so newcomers cannot vouch for
+// each other. F+1 of them have every confirmed write. All but 2, or else all that are
+// still listed, include a holder of every record on 3 holders.
+func (e *Evidence) closeGap(span *Span) bool {
+	epoch, shortfall := span.First-1, Shortfall{SourceCount: len(span.Sources)}
+	missingCount, isListedMissing := 0, false
+	for _, source := range span.Sources {
+		isComplete := e.IsComplete(source.Witness, epoch)
+		if isComplete {
+			shortfall.CompleteCount++
+		} else if own := source.Witness.findSpan(epoch); own == nil || own.Sources == nil {
+			shortfall.Unanswered = append(shortfall.Unanswered, source)
+		}
+		if !isComplete || source.Witness.Incarnation != source.Incarnation {
+			missingCount, isListedMissing = missingCount+1, isListedMissing || source.IsListed
+		}
+		if !source.IsListed {
+			shortfall.RemovedCount++
+		}
+	}
+	for _, replica := range e.Replicas { // a later replica may have copied the epoch
+		if shortfall.CompleteCount < e.GetSourceQuorum() &&
+			!slices.ContainsFunc(span.Sources, func(s Source) bool { return s.Witness == replica }) && e.IsComplete(replica, epoch) {
+			shortfall.CompleteCount++
+		}
+	}
+	hasConfirmedWrites := shortfall.CompleteCount >= e.GetSourceQuorum()
+	hasThinRecords := len(span.Sources) > 0 && (missingCount <= SpareCount || !isListedMissing)
+	if !hasConfirmedWrites || !hasThinRecords {
+		e.Shortfalls = append(e.Shortfalls, shortfall)
+		return false
+	}
+	return true
+}

@@ -1,0 +1,118 @@
+package replication
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// pastView is a view that was in force through lastEpoch.
+type pastView struct {
+	*view.View
+	lastEpoch view.Epoch
+	// memberKeys has the keys of each member, once a read has needed them.
+	memberKeys []keyspace.Set
+}
+
+func (p *pastView) containsEpoch(epoch view.Epoch) bool {
+	return p.Epoch <= epoch && epoch <= p.lastEpoch
+}
+
+// history has the view in which each gap of the server's coverage ends, so that
+// its replies can name the gap's sources. It also fills the gaps that need no copy.
+// Lookups wait for it, so it never waits for a copy.
+type history struct {
+	views []*pastView
+	// previous is the latest result of Member.GetPreviousView.
+	previous *view.View
+	// skipped is epochs whose views the server never saw, and which may list it.
+	skipped    []coverage.Interval
+	timer      *host.Timer
+	retryDelay time.Duration
+	isFetching bool
+}
+
+// recordPreviousView runs after a view change. It spares a promoted server the
+// call to a coordinator.
+func (h *Holder) recordPreviousView() {
+	if previous, lastEpoch := h.Member.GetPreviousView(); previous != nil && previous != h.history.previous {
+		h.history.previous = previous
+		if epoch := h.Member.GetView().Epoch; lastEpoch+1 < epoch && previous.FindMember(h.self) != nil {
+			h.history.skipped = append(h.history.skipped, coverage.Interval{First: lastEpoch + 1, Last: epoch - 1})
+		}
+		h.addPastView(&pastView{View: previous, lastEpoch: lastEpoch})
+	}
+	h.history.retryDelay = 0
+	h.updateHistory()
+}
+
+func (h *Holder) addPastView(past *pastView) {
+	h.history.views = append(h.history.views, past)
+	h.Member.CoverPastView(past.View, past.lastEpoch)
+}
+
+// subtractDescribed returns the keys of gap whose view is unknown.
+func (s *history) subtractDescribed(gap coverage.Gap) keyspace.Set {
+	for _, past := range s.views {
+		if past.containsEpoch(gap.Epoch) {
+			gap.Keys = gap.Keys.Subtract(past.Prefix.Set())
+		}
+	}
+	return gap.Keys
+}
+
+// updateHistory fetches the views that are missing, one at a time, and forgets those
+// that no gap needs.
+func (h *Holder) updateHistory() {
+	s, gaps := &h.history, h.Member.ListGaps()
+	s.views = slices.DeleteFunc(s.views, func(past *pastView) bool {
+		return !slices.ContainsFunc(gaps, func(gap coverage.Gap) bool {
+			hasAny, _ := gap.Keys.Classify(past.Prefix)
+			return hasAny && past.containsEpoch(gap.Epoch)
+		})
+	})
+	if s.isFetching {
+		return
+	}
+	for _, gap := range gaps {
+		if keys := s.subtractDescribed(gap); !keys.IsEmpty() {
+			h.fetchPastView(keys.First(), gap.Epoch, func(*pastView) {})
+			return
+		}
+	}
+	// A server that was cut off stayed a replica until its removal, and a successor's gap ends there.
+	s.skipped = slices.DeleteFunc(s.skipped, func(epochs coverage.Interval) bool {
+		return epochs.First > epochs.Last || epochs.First <= h.Member.GetHorizon()
+	})
+	if len(s.skipped) > 0 {
+		h.fetchPastView(h.self.Position(), s.skipped[0].First, func(past *pastView) {
+			if s.skipped[0].First = past.lastEpoch + 1; past.FindMember(h.self) == nil {
+				s.skipped = s.skipped[1:]
+			}
+		})
+	}
+}
+
+func (h *Holder) fetchPastView(position keyspace.Position, epoch view.Epoch, onSuccess func(*pastView)) {
+	s, request := &h.history, &wire.GetHistory{Keyspace: h.version, Position: position, Epoch: epoch}
+	s.isFetching = true
+	membership.CallCoordinator(h.Client, request, h.Router.Network.RenewInterval, func(reply *wire.History, err error) {
+		if s.isFetching = false; err != nil {
+			s.retryDelay = min(max(2*s.retryDelay, h.Router.GetHedgeDelay()), h.Router.Network.RenewInterval)
+			s.timer.Schedule(s.retryDelay)
+			return
+		}
+		past := &pastView{View: &reply.View, lastEpoch: reply.LastEpoch}
+		s.retryDelay = 0
+		onSuccess(past)
+		h.addPastView(past)
+		h.updateHistory()
+		h.catchUp.timer.Schedule(0)
+	})
+}
