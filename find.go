@@ -43,7 +43,8 @@ type FindOptions struct {
 	// is 100.
 	Limit int
 	// OnProvider, if not nil, gets each provider as soon as it is verified. It
-	// runs on the goroutine that called Find, and may block.
+	// runs on the goroutine that called Find, and may block. A later reply can have
+	// newer addresses, which only the result has.
 	OnProvider func(Provider)
 }
 
@@ -52,6 +53,9 @@ type FindResult struct {
 	Outcome Outcome
 	// Providers is empty unless Outcome is Found.
 	Providers []Provider
+	// IsPartial marks a Found that ended at the limit, or before a quorum of servers
+	// had answered. It may lack stored providers, or their newest addresses.
+	IsPartial bool
 	// Reason explains Unavailable and VersionRefused to a user.
 	Reason string
 }
@@ -68,7 +72,7 @@ func (p *Peer) Find(ctx context.Context, id cid.Cid, options *FindOptions) (Find
 		}
 	}
 	found, err := p.node.Find(ctx, id.Hash(), lookupOptions)
-	result := FindResult{Outcome: Outcome(found.Outcome), Reason: found.Reason}
+	result := FindResult{Outcome: Outcome(found.Outcome), IsPartial: found.IsPartial, Reason: found.Reason}
 	for _, provider := range found.Providers {
 		result.Providers = append(result.Providers, newProvider(provider))
 	}

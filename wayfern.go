@@ -142,6 +142,13 @@ func (p *Peer) SetProviderAddresses(ctx context.Context, addresses []multiaddr.M
 	return p.node.SetProviderAddresses(ctx, addresses)
 }
 
+// FollowProviderAddresses passes the result of getAddresses, such as the Addrs
+// method of a libp2p host, to [Peer.SetProviderAddresses] every 10 seconds by
+// default. It calls getAddresses on another goroutine, until [Peer.Close].
+func (p *Peer) FollowProviderAddresses(getAddresses func() []multiaddr.Multiaddr) {
+	p.node.FollowProviderAddresses(getAddresses)
+}
+
 // IsReady reports whether WaitUntilReady would return nil at once.
 func (p *Peer) IsReady(ctx context.Context) bool {
 	status, err := p.node.GetStatus(ctx)

@@ -13,6 +13,7 @@ import (
 	"crypto/ed25519"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 
 	"github.com/ipfs/go-cid"
@@ -44,8 +45,9 @@ var (
 
 // Config has the optional settings of a Router.
 type Config struct {
-	// GetAddresses, such as the Addrs method of a libp2p host, is called before
-	// each announce. Its result replaces the addresses in all of the peer's records.
+	// GetAddresses, such as the Addrs method of a libp2p host, is called before each
+	// announce, and periodically on another goroutine. Its result replaces the
+	// addresses in all of the peer's records.
 	GetAddresses func() []multiaddr.Multiaddr
 	// OnLookupError gets the error that FindProvidersAsync cannot return, before
 	// the channel closes. It is not called once the lookup's context has ended.
@@ -69,7 +71,12 @@ var (
 
 // New returns a router for p, which the caller still closes. Records name the id
 // of p, so a provider must start p with its libp2p host's key: see [ConvertKey].
-func New(p *wayfern.Peer, config Config) *Router { return &Router{peer: p, config: config} }
+func New(p *wayfern.Peer, config Config) *Router {
+	if config.GetAddresses != nil {
+		p.FollowProviderAddresses(config.GetAddresses)
+	}
+	return &Router{peer: p, config: config}
+}
 
 // ConvertKey returns key as a [wayfern.Config.PrivateKey] with the same peer id.
 func ConvertKey(key crypto.PrivKey) (ed25519.PrivateKey, error) {
@@ -162,8 +169,8 @@ func (r *Router) announceStream(ctx context.Context, keys []multihash.Multihash)
 }
 
 // FindProvidersAsync sends each provider as soon as it is verified, and at most
-// count of them. A count of 0 selects the highest limit, 10,000. The caller must
-// drain the channel or end ctx.
+// count of them. A count of 0 selects the highest limit, 10,000. A provider whose
+// newer addresses arrive later is sent again. The caller must drain the channel or end ctx.
 func (r *Router) FindProvidersAsync(ctx context.Context, id cid.Cid, count int) <-chan peer.AddrInfo {
 	if count <= 0 || count > node.MaxLimit {
 		count = node.MaxLimit
@@ -171,12 +178,21 @@ func (r *Router) FindProvidersAsync(ctx context.Context, id cid.Cid, count int) 
 	providers := make(chan peer.AddrInfo)
 	go func() {
 		defer close(providers)
-		_, err := r.find(ctx, id, &wayfern.FindOptions{Limit: count, OnProvider: func(provider wayfern.Provider) {
+		sent := map[wayfern.PeerID][]multiaddr.Multiaddr{}
+		send := func(provider wayfern.Provider) {
+			if previous, isSent := sent[provider.ID]; isSent && slices.EqualFunc(previous, provider.Addresses, multiaddr.Multiaddr.Equal) {
+				return
+			}
+			sent[provider.ID] = slices.Clone(provider.Addresses) // the receiver may modify its slice
 			select {
 			case providers <- peer.AddrInfo{ID: convertID(provider.ID), Addrs: provider.Addresses}:
 			case <-ctx.Done():
 			}
-		}})
+		}
+		found, err := r.find(ctx, id, &wayfern.FindOptions{Limit: count, OnProvider: send})
+		for _, provider := range found {
+			send(provider)
+		}
 		if err != nil && ctx.Err() == nil && r.config.OnLookupError != nil {
 			r.config.OnLookupError(id, err)
 		}

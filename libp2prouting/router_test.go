@@ -4,12 +4,15 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"net/netip"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -120,6 +123,28 @@ func TestProvideManyAnnouncesTheKeysAroundAnInvalidOne(t *testing.T) {
 	}
 	if err := router.Provide(t.Context(), cid.MustParse("bafkqaaa"), true); err != nil {
 		t.Errorf("Provide of an empty inline file = %v", err)
+	}
+}
+
+func TestRecordsFollowTheHostsAddressesWithoutAnAnnounce(t *testing.T) {
+	t.Parallel()
+	var port atomic.Int64
+	getAddresses := func() []multiaddr.Multiaddr {
+		return []multiaddr.Multiaddr{multiaddr.StringCast(fmt.Sprint("/ip4/127.0.0.1/tcp/", 4001+port.Load()))}
+	}
+	router, id := startRouter(t, networkFile, libp2prouting.Config{GetAddresses: getAddresses})
+	if err := router.Provide(t.Context(), nodetest.NewCID(rand.Text()), true); err != nil {
+		t.Fatal(err)
+	}
+	port.Add(1)
+	for deadline := time.Now().Add(nodetest.ReadyTimeout); ; time.Sleep(50 * time.Millisecond) {
+		found, err := router.FindPeer(t.Context(), id)
+		if slices.EqualFunc(found.Addrs, getAddresses(), multiaddr.Multiaddr.Equal) {
+			return
+		}
+		if time.Now().After(deadline) {
+			t.Fatalf("FindPeer = %v, %v, expected %v", found, err, getAddresses())
+		}
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
@@ -16,6 +17,11 @@ const (
 	reuseDivisor = 48
 	// sharedSerialCount is the serials that a shared lease covers.
 	sharedSerialCount = 1 << 16
+	// Holders rank the providers of a key by expiry, so a new id gets a new lease,
+	// up to freshLeaseBurst at once and freshLeaseCount per re-announce interval.
+	// With one address, that many leases take about 600 kB on a server.
+	freshLeaseBurst = 8
+	freshLeaseCount = 4096
 )
 
 // signer signs a provider's leases. Only edits use it.
@@ -27,6 +33,8 @@ type signer struct {
 	// shared covers serials that were unused when it was signed. It gives life to
 	// no other content, since a record needs a claim too.
 	shared *record.Lease
+	// freshLeases pays for replacing shared while it is reusable.
+	freshLeases flow.Budget
 }
 
 func getExpiry(network *config.Network, now time.Time) int64 {
@@ -53,7 +61,9 @@ func (e *edit) signLeases(serials []record.SerialRange, expiry int64) (leases []
 
 // reserveSerials makes the shared lease cover the next count serials.
 func (e *edit) reserveSerials(count int) {
-	if e.shared == nil || !isReusable(e.network, e.now, e.shared.Expiry) || e.serial+uint64(count) > e.shared.Serials[0].Last {
+	e.freshLeases.Burst, e.freshLeases.Rate = freshLeaseBurst, freshLeaseCount/e.network.ReannounceInterval.Seconds()
+	if e.shared == nil || !isReusable(e.network, e.now, e.shared.Expiry) || e.serial+uint64(count) > e.shared.Serials[0].Last ||
+		e.shared.Expiry < getExpiry(e.network, e.now) && e.freshLeases.TrySpend(1, e.uptime) {
 		e.shared = e.signLeases([]record.SerialRange{{First: e.serial, Last: e.serial + sharedSerialCount}}, getExpiry(e.network, e.now))[0]
 	}
 }

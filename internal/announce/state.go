@@ -84,8 +84,9 @@ func (s *savedState) Code(c *codec.Codec) {
 // edit is the provider as work that changes the catalog, or signs, sees it.
 type edit struct {
 	*signer
-	now   time.Time
-	state savedState
+	now    time.Time
+	uptime time.Duration
+	state  savedState
 }
 
 // encodeState returns the state to save, with the counters as they are now.
@@ -98,7 +99,7 @@ func (e *edit) encodeState() []byte {
 func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 	p.edits = append(p.edits, func() {
 		p.signer.network = new(*p.Router.Network) // a revision may change the parameters during work
-		e := &edit{signer: &p.signer, now: p.Router.Now()}
+		e := &edit{signer: &p.signer, now: p.Router.Now(), uptime: p.Router.Uptime()}
 		e.state = savedState{orderedVersion: keyspace.MaxVersion, originHash: p.hashOrigin(), pending: p.getPending()}
 		for version, r := range p.rotations {
 			if r != nil {

@@ -68,6 +68,14 @@ func TestFindExitsWithItsOutcome(t *testing.T) {
 	}
 }
 
+func TestFindSaysThatAListMayBePartial(t *testing.T) {
+	api := startMockAPI(t, func(*http.Request) any {
+		return httpapi.FindResponse{Outcome: lookup.Found, Providers: []httpapi.Provider{{}}, IsPartial: true}
+	})
+	expectRun(t, cli.ExitSuccess, "warning: the list may be partial", "find", api, cidV0)
+	expectRun(t, cli.ExitSuccess, `"partial":true`, "find", api, "--json", cidV0)
+}
+
 func TestFindEscapesControlCharacters(t *testing.T) {
 	api := startMockAPI(t, func(*http.Request) any {
 		return httpapi.FindResponse{Outcome: lookup.Found, Providers: []httpapi.Provider{{Addresses: []string{"/dns/a\nb"}}}}

@@ -44,6 +44,9 @@ func newFindCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if response.IsPartial && !isJSON {
+				command.PrintErrln("warning: the list may be partial: the lookup ended at its limit, or before a quorum of servers had answered")
+			}
 			return getOutcomeError(response)
 		})
 	AddTimeoutFlag(command, &timeout, "how long to look before reporting unavailable")

@@ -147,7 +147,7 @@ func newFinder(outcome lookup.Outcome, providers ...lookup.Provider) *mockPeer {
 }
 
 func newProvider(lifetime time.Duration, addresses ...string) lookup.Provider {
-	provider := lookup.Provider{ID: testEndpoint.ID, Expiry: time.Now().Add(lifetime)}
+	provider := lookup.Provider{ID: identity.GenerateKey().ID(), Expiry: time.Now().Add(lifetime)}
 	for _, address := range addresses {
 		provider.Addresses = append(provider.Addresses, multiaddr.StringCast(address).Bytes())
 	}

@@ -94,6 +94,8 @@ type FindResponse struct {
 	Outcome lookup.Outcome `json:"outcome"`
 	// Providers is never nil.
 	Providers []Provider `json:"providers"`
+	// IsPartial is as in lookup.Result.
+	IsPartial bool `json:"partial,omitempty"`
 	// Reason explains the outcomes "unavailable" and "version_refused".
 	Reason string `json:"reason,omitempty"`
 	// Trace is set for the query parameter trace=true.

@@ -29,7 +29,7 @@ func (a *api) find(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	response := FindResponse{CID: r.PathValue("cid"), Outcome: result.Outcome, Providers: []Provider{}, Reason: result.Reason, Trace: result.Trace}
+	response := FindResponse{CID: r.PathValue("cid"), Outcome: result.Outcome, Providers: []Provider{}, IsPartial: result.IsPartial, Reason: result.Reason, Trace: result.Trace}
 	for _, provider := range result.Providers {
 		response.Providers = append(response.Providers, Provider{ID: provider.ID, Addresses: formatAddresses(provider), ExpiresAt: provider.Expiry.UTC()})
 	}

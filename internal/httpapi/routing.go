@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"net/http"
+	"slices"
 	"strings"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multihash"
 
 	"github.com/wayfern/wayfern/internal/contentid"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 )
 
@@ -39,7 +41,7 @@ func (a *api) newRoutingHandler() http.Handler {
 		header := w.Header()
 		header.Set("Access-Control-Allow-Origin", "*")
 		header.Set("Access-Control-Allow-Methods", "GET, OPTIONS")
-		header.Set("Access-Control-Expose-Headers", "Retry-After")
+		header.Set("Access-Control-Expose-Headers", "Retry-After, "+partialHeader)
 		if r.Method == http.MethodOptions {
 			header.Set("Access-Control-Allow-Headers", "*")
 			header.Set("Access-Control-Max-Age", "86400")
@@ -60,18 +62,24 @@ func (a *api) findProviders(r *http.Request, options lookup.Options, response *r
 	if response.isStream || response.filter.hasAddressFilter {
 		options.Limit = searchLimit
 	}
+	// A stream repeats a provider at its end if a later reply had newer addresses.
+	streamed := map[identity.PeerID][][]byte{}
 	if response.isStream {
-		options.OnProvider = response.add
+		options.OnProvider = func(provider lookup.Provider) {
+			streamed[provider.ID] = provider.Addresses
+			response.add(provider)
+		}
 	}
 	result, err := a.peer.Find(r.Context(), id.Hash(), options)
 	if err != nil {
 		return err
 	}
-	if !response.isStream {
-		for _, provider := range result.Providers {
+	for _, provider := range result.Providers {
+		if addresses, isStreamed := streamed[provider.ID]; !isStreamed || !slices.EqualFunc(addresses, provider.Addresses, bytes.Equal) {
 			response.add(provider)
 		}
 	}
+	response.markIfPartial(result, options.Limit)
 	return checkOutcome(result)
 }
 
@@ -88,6 +96,7 @@ func (a *api) findPeer(r *http.Request, options lookup.Options, response *record
 	if err != nil {
 		return err
 	}
+	response.markIfPartial(result, options.Limit)
 	for _, provider := range result.Providers {
 		if bytes.Equal(provider.ID.Multihash(), key) {
 			response.add(provider)

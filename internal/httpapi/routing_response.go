@@ -18,6 +18,10 @@ const (
 	notFoundMaxAge = 15 * time.Second
 )
 
+// partialHeader is "true" for a list that may lack providers or their newest
+// addresses. A stream that has started sends it as a trailer.
+const partialHeader = "Wayfern-Partial"
+
 // peerRecord is the "peer" schema of Delegated Routing V1.
 type peerRecord struct {
 	Schema string
@@ -34,6 +38,8 @@ type recordResponse struct {
 	// records and maxAge are those of a JSON response.
 	records []peerRecord
 	maxAge  time.Duration
+	// hasNoQuorum means that a repeated lookup may find more.
+	hasNoQuorum bool
 }
 
 // newRecordHandler responds with the records that find adds. listName is their
@@ -67,6 +73,9 @@ func (response *recordResponse) add(provider lookup.Provider) {
 		// The expiries of later providers are unknown, so no lifetime is safe.
 		setCacheHeaders(w, 0)
 		w.Header().Set("Content-Type", ndjsonType)
+		if w.Header().Get(partialHeader) == "" {
+			w.Header().Set("Trailer", partialHeader)
+		}
 		// Otherwise nginx buffers the stream until it ends.
 		w.Header().Set("X-Accel-Buffering", "no")
 	}
@@ -76,10 +85,20 @@ func (response *recordResponse) add(provider lookup.Provider) {
 	_ = http.NewResponseController(w).Flush()
 }
 
+// markIfPartial also keeps a list that lacked its quorum out of caches.
+func (response *recordResponse) markIfPartial(result lookup.Result, limit int) {
+	if result.IsPartial {
+		response.writer.Header().Set(partialHeader, "true")
+		response.hasNoQuorum = len(result.Providers) < limit
+	}
+}
+
 // finish sends whatever add has not. Until then the status is undecided.
 func (response *recordResponse) finish(listName string, err error) {
 	w := response.writer
-	if len(response.records) == 0 {
+	if response.hasNoQuorum {
+		response.maxAge = 0
+	} else if len(response.records) == 0 {
 		response.maxAge = notFoundMaxAge
 	}
 	switch {

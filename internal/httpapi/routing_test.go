@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"slices"
 	"strings"
@@ -45,6 +46,57 @@ func TestRoutingMapsEveryOutcome(t *testing.T) {
 		if response.Code != test.status || response.Body.String() != test.body || header.Get("Content-Type") != test.contentType ||
 			!strings.Contains(header.Get("Cache-Control"), test.cache) || header.Get("Vary") != "Accept" || header.Get("Access-Control-Allow-Origin") != "*" {
 			t.Errorf("got %d %v %q, expected %+v", response.Code, header, response.Body, test)
+		}
+	}
+}
+
+func TestStreamRepeatsAProviderWithNewerAddresses(t *testing.T) {
+	old, unchanged := newProvider(time.Hour, "/ip4/127.0.0.1/tcp/1"), newProvider(time.Hour, "/ip4/127.0.0.1/tcp/2")
+	current := newProvider(time.Hour, "/ip4/127.0.0.1/udp/3")
+	current.ID = old.ID
+	handler := (&mockPeer{find: func(_ context.Context, options lookup.Options) lookup.Result {
+		options.OnProvider(old)
+		options.OnProvider(unchanged)
+		return lookup.Result{Outcome: lookup.Found, Providers: []lookup.Provider{current, unchanged}}
+	}}).newHandler()
+	for query, expected := range map[string][]string{"": {"tcp/1", "tcp/2", "udp/3"}, "?filter-addrs=udp": {"udp/3"}} {
+		request := newLocalRequest(http.MethodGet, providersPath+query, "")
+		request.Header.Set("Accept", ndjsonType)
+		if lines := strings.Fields(serve(handler, request).Body.String()); !slices.EqualFunc(lines, expected, strings.Contains) {
+			t.Errorf("query %q gave %q, expected lines with %q", query, lines, expected)
+		}
+	}
+}
+
+func TestPartialListIsMarkedAndNotCached(t *testing.T) {
+	for _, isPartial := range []bool{false, true} {
+		found := newFinder(lookup.Found, newProvider(time.Hour))
+		baseURL := startServer(t, (&mockPeer{find: func(ctx context.Context, options lookup.Options) lookup.Result {
+			result := found.find(ctx, options)
+			result.IsPartial = isPartial
+			return result
+		}}).newHandler()).baseURL
+		get := func(path, accept string) (header, trailer http.Header, body []byte) {
+			request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, baseURL+path, nil)
+			request.Header.Set("Accept", accept)
+			response, err := httpClient.Do(request)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer response.Body.Close()
+			body, _ = io.ReadAll(response.Body)
+			return response.Header, response.Trailer, body
+		}
+		header, _, _ := get(providersPath, jsonType)
+		_, trailer, _ := get(providersPath, ndjsonType)
+		_, _, body := get(findPath+testCID, jsonType)
+		for name, isMarked := range map[string]bool{
+			"header": header.Get(partialHeader) == "true", "cache lifetime": strings.Contains(header.Get("Cache-Control"), "max-age=0,"),
+			"trailer": trailer.Get(partialHeader) == "true", "field": strings.Contains(string(body), `"partial":true`),
+		} {
+			if isMarked != isPartial {
+				t.Errorf("the %s says partial=%t, expected %t", name, isMarked, isPartial)
+			}
 		}
 	}
 }

@@ -82,7 +82,7 @@ func (f *Finder) findPopular(multihash []byte, options Options, done func(Result
 		for i := 0; i < len(providers) && options.OnProvider != nil; i++ {
 			options.OnProvider(providers[i])
 		}
-		done(Result{Outcome: Found, Providers: providers})
+		done(Result{Outcome: Found, Providers: providers, IsPartial: true})
 	})
 	return func() { cancel() }
 }

@@ -316,6 +316,7 @@ func (l *lookup) finish(outcome Outcome) {
 	switch outcome {
 	case Found:
 		records, result.HopCount = l.collector.records, l.providerHopCount
+		result.IsPartial = !l.hasEveryConfirmedRecord()
 	case Unavailable, VersionRefused:
 		result.Reason = l.describeOutcome(outcome)
 	}

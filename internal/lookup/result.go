@@ -36,7 +36,7 @@ type Options struct {
 	// Limit ends the lookup at this many providers. It is DefaultLimit if zero.
 	Limit int
 	// OnProvider, if not nil, gets each provider as soon as it is verified. It
-	// runs as a callback of the host and must not block.
+	// runs as a callback of the host and must not block. Result may have newer addresses.
 	OnProvider func(Provider)
 	// IsTraced fills Result.Trace.
 	IsTraced bool
@@ -52,6 +52,9 @@ const (
 type Result struct {
 	Outcome   Outcome
 	Providers []Provider
+	// IsPartial marks a Found that ended at its limit or without a quorum. It may
+	// lack stored providers, or their newest addresses.
+	IsPartial bool
 	// Reason explains Unavailable and VersionRefused to a user.
 	Reason string
 	// RequestCount is the number of requests sent.

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 
@@ -8,6 +9,8 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 )
+
+var errNoRoute = errors.New("this host has no route to the network")
 
 // getProviderAddresses returns the binary multiaddrs for this peer's records.
 func (n *Node) getProviderAddresses(settings config.Peer) ([][]byte, error) {
@@ -17,9 +20,8 @@ func (n *Node) getProviderAddresses(settings config.Peer) ([][]byte, error) {
 	ip, port := n.endpoint.Address.Addr(), n.endpoint.Address.Port()
 	if ip.IsUnspecified() {
 		var err error
-		if ip, err = getSourceIP(n.getCoordinators()[0].Address); err != nil {
-			n.logger.Warn("records will have no address; set advertise or provider_addresses", "error", err)
-			return nil, nil
+		if ip, err = n.hooks.getSourceIP(n.getCoordinators()[0].Address); err != nil {
+			return nil, errors.Join(errNoRoute, err)
 		}
 	}
 	address, err := manet.FromNetAddr(&net.UDPAddr{IP: ip.AsSlice(), Port: int(port)})

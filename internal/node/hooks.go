@@ -25,6 +25,8 @@ type Hooks struct {
 	WrapStores func(*peer.Config)
 	// Calls replaces the counters of outbound calls, so that processes can share them.
 	Calls *callstats.Table
+	// GetSourceIP replaces the kernel's choice of the local address for a destination.
+	GetSourceIP func(netip.AddrPort) (netip.Addr, error)
 }
 
 func (h Hooks) getFileSystem() vfs.FS { return cmp.Or(h.FileSystem, vfs.Default) }
@@ -34,4 +36,11 @@ func (h Hooks) getHost(loop *eventloop.Loop) host.Host {
 		return loop
 	}
 	return h.WrapHost(loop)
+}
+
+func (h Hooks) getSourceIP(destination netip.AddrPort) (netip.Addr, error) {
+	if h.GetSourceIP == nil {
+		return getSourceIP(destination)
+	}
+	return h.GetSourceIP(destination)
 }

@@ -54,6 +54,7 @@ type Node struct {
 
 	readers           *readerPool
 	reportedAddresses reportedAddresses
+	addressWatcher    addressWatcher
 }
 
 // Start opens the data directory and the socket, and begins to join the network.
@@ -108,6 +109,7 @@ func (n *Node) start(c Config) (err error) {
 	n.readers = newReaderPool(n, c)
 	n.resources, n.getAddedStatistics = append(n.resources, n.readers), n.readers.getAddedStatistics
 	n.metrics = newPeerMetrics(n)
+	n.startAddressWatcher(c.Settings, c.Network.ProbeInterval, peerConfig.ProviderAddresses)
 	var handler host.Handler = n.peer
 	if c.WrapHandler != nil {
 		handler = c.WrapHandler(handler)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"path/filepath"
 	"slices"
@@ -54,7 +55,12 @@ func (n *Node) loadProviderAddresses(c Config) ([][]byte, error) {
 		}
 		reported.list = nil
 	}
-	return n.getProviderAddresses(c.Settings)
+	addresses, err := n.getProviderAddresses(c.Settings)
+	if errors.Is(err, errNoRoute) {
+		n.logger.Warn("records will have no address until there is a route; set advertise or provider_addresses", "error", err)
+		return nil, nil
+	}
+	return addresses, err
 }
 
 // SetProviderAddresses puts the current addresses of the software that serves
@@ -72,13 +78,18 @@ func (n *Node) SetProviderAddresses(ctx context.Context, addresses []multiaddr.M
 	if err := reported.state.SaveState(codec.Encode(&list)); err != nil {
 		return fmt.Errorf("save the provider addresses: %w", err)
 	}
-	_, err := await(ctx, &n.process, func(done func(struct{}, error)) func() {
-		n.peer.SetProviderAddresses(list, func() { done(struct{}{}, nil) })
-		return nil
-	})
+	err := n.replaceAddresses(ctx, list)
 	if err == nil {
 		reported.list = list
 	}
+	return err
+}
+
+func (n *Node) replaceAddresses(ctx context.Context, addresses [][]byte) error {
+	_, err := await(ctx, &n.process, func(done func(struct{}, error)) func() {
+		n.peer.SetProviderAddresses(addresses, func() { done(struct{}{}, nil) })
+		return nil
+	})
 	return err
 }
 

@@ -3,7 +3,10 @@ package node_test
 import (
 	"bytes"
 	"fmt"
+	"net/netip"
 	"slices"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -79,5 +82,29 @@ func TestReportedAddressesReachEveryRecordAndSurviveARestart(t *testing.T) {
 	}
 	if provide("configured"); !hasAddresses("configured", multiaddr.StringCast(c.Settings.ProviderAddresses[0])) {
 		t.Error("reported addresses replaced the configured one")
+	}
+}
+
+func TestDefaultAddressFollowsTheLocalAddress(t *testing.T) {
+	t.Parallel()
+	network, multihashes := nodetest.StartForTest(t), newMultihashes("content", 1)
+	var lastByte atomic.Uint32 // 0 stands for a host without a route
+	c := newConfig(t, network.Config, config.RoleClient)
+	c.Settings.Listen = netip.MustParseAddrPort("0.0.0.0:0")
+	c.Hooks.GetSourceIP = func(netip.AddrPort) (netip.Addr, error) {
+		if value := lastByte.Load(); value != 0 {
+			return netip.AddrFrom4([4]byte{127, 0, 0, byte(value)}), nil
+		}
+		return netip.Addr{}, syscall.ENETUNREACH
+	}
+	provider := startNode(t, c)
+	provideAll(t, provider, multihashes)
+	for _, value := range []uint32{2, 3} {
+		lastByte.Store(value)
+		expected := multiaddr.StringCast(fmt.Sprintf("/ip4/127.0.0.%d/udp/%d", value, provider.Endpoint().Address.Port()))
+		waitUntil(t, "the record has "+expected.String(), func() bool {
+			result, err := network.Servers[0].Find(t.Context(), multihashes[0], lookup.Options{})
+			return err == nil && len(result.Providers) == 1 && slices.EqualFunc(result.Providers[0].Addresses, [][]byte{expected.Bytes()}, bytes.Equal)
+		})
 	}
 }

@@ -208,16 +208,21 @@ func TestWithdrawnRecordsLapseEvenOnAStaleDisk(t *testing.T) {
 	n.expectHolders(newVersion, kept)
 }
 
-func TestSingleAnnouncesShareALease(t *testing.T) {
-	n := newNetwork(t, 8, 0)
+func TestBurstOfSingleAnnouncesSharesLeases(t *testing.T) {
+	const maxLeaseCount = 1 + 8 // the first, and the burst of new ones
+	n := newNetwork(t, 8, 0, useProductionLifetime)
 	traffic := n.observeWrites(n.oldClient)
-	for range 10 {
+	for range 100 {
 		n.store(n.oldClient, 1)
 	}
 	n.expectAbsent(n.newContents(1))
-	n.Run(n.Config.RecordLifetime / 100)
-	if n.store(n.oldClient, 1); len(traffic.leases) != 2 {
-		t.Errorf("announces in two windows had %d leases, expected 2", len(traffic.leases))
+	if len(traffic.leases) > maxLeaseCount {
+		t.Errorf("100 announces in a row had %d leases, expected at most %d", len(traffic.leases), maxLeaseCount)
+	}
+	previousCount := len(traffic.leases)
+	n.Run(20 * time.Second)
+	if n.store(n.oldClient, 1); len(traffic.leases) != previousCount+1 {
+		t.Errorf("an announce after a pause added %d leases, expected 1", len(traffic.leases)-previousCount)
 	}
 }
 
