@@ -23,3 +23,18 @@ A batch cannot use the standard library's equation. A signer can add a point of 
 A whole copy now takes 17-20 µs on an idle machine, about half of it for the signature. Trusting the provider is what could reach 10 µs.
 
 Holders used to look up each record from a member, to skip the check of those they had. The lookup now costs as much as the check, and is gone.
+
+## 128-bit weights and one rule
+
+The 40 bits had no measured gain, and certificates from other coordinators pass through the same batch, so the weights now have the usual 128. That does have a cost. These are µs per signature in three alternating runs on one core of a loaded machine:
+
+| Signatures; signers | 40 bits | 128 bits |
+|---|---|---|
+| 1; 1 | 56, 44, 60 | 58, 62, 57 |
+| 16; 1 | 10.8, 9.9, 13.1 | 14.8, 16.5, 15.8 |
+| 400; 1 | 5.9, 7.6, 6.4 | 9.0, 10.6, 9.5 |
+| 400; 200 | 15.2, 11.8, 12.4 | 16.9, 18.1, 18.1 |
+
+So a bulk copy costs about 3 µs more. Buckets now win from 64 to 96 points instead of 32.
+
+Records used the cofactored equation, while certificates, commands and transport proofs used the standard library's, and coordinators checked in a batch the endorsements that peers then checked singly. A single check now evaluates the cofactored equation itself; decoding R replaces the library's encoding of its result. Keys of small order, for which anyone can sign any message, are rejected.

@@ -17,7 +17,7 @@ import (
 )
 
 func newProvideCallWithPort(age time.Duration, port int) string {
-	return signProvideCall(testKey, strings.Replace(newProvidePayload(age, testCID), "tcp/1", fmt.Sprint("tcp/", port), 1))
+	return signProvideCall(testKey, strings.Replace(newProvidePayload(age), "tcp/1", fmt.Sprint("tcp/", port), 1))
 }
 
 func newHandlerWithState(peer *storingPeer, state store.State) http.Handler {

@@ -20,9 +20,9 @@ import (
 
 var testKey = identity.NewKey([32]byte{1})
 
-func newProvidePayload(age time.Duration, key string) string {
+func newProvidePayload(age time.Duration) string {
 	return fmt.Sprintf(`{"Keys":[%q],"Timestamp":%d,"AdvisoryTTL":1,"ID":"%s","Addrs":["/ip4/127.0.0.1/tcp/1","/future-transport"]}`,
-		key, time.Now().Add(-age).UnixMilli(), testKey.ID())
+		testCID, time.Now().Add(-age).UnixMilli(), testKey.ID())
 }
 
 func signProvideCall(key identity.Key, payload string) string {
@@ -58,7 +58,7 @@ func TestProvideCallAnnouncesContentAndTheAddressRecordOnce(t *testing.T) {
 	peer := &storingPeer{}
 	handler := NewPeerServer(peer, peer.newConfig(config.RoleClient)).Handler
 	for _, expectedCount := range []int{2, 3} {
-		response := putProvideCall(handler, signProvideCall(testKey, newProvidePayload(0, testCID)))
+		response := putProvideCall(handler, signProvideCall(testKey, newProvidePayload(0)))
 		var body provideCallResponse
 		if err := json.Unmarshal(response.Body.Bytes(), &body); err != nil || len(body.ProvideResults) != 1 || body.ProvideResults[0].AdvisoryTTL.Round(time.Hour) != time.Hour {
 			t.Fatalf("got %d %s, expected one result that lasts an hour", response.Code, response.Body)
@@ -80,7 +80,7 @@ func decodeProvideResult(t *testing.T, response *httptest.ResponseRecorder) prov
 }
 
 func TestProvideCallReportsAnUnconfirmedRecordWithoutFailing(t *testing.T) {
-	result := decodeProvideResult(t, putProvideCall((&mockPeer{}).newHandler(), signProvideCall(testKey, newProvidePayload(0, testCID))))
+	result := decodeProvideResult(t, putProvideCall((&mockPeer{}).newHandler(), signProvideCall(testKey, newProvidePayload(0))))
 	if result.UnconfirmedCount != 1 || result.AdvisoryTTL != 0 {
 		t.Errorf("got %+v, expected 1 unconfirmed record and no lifetime", result)
 	}
@@ -88,7 +88,7 @@ func TestProvideCallReportsAnUnconfirmedRecordWithoutFailing(t *testing.T) {
 
 func TestProvideCallSkipsInvalidKeys(t *testing.T) {
 	peer := &storingPeer{}
-	payload := strings.Replace(newProvidePayload(0, testCID), `"Keys":[`, `"Keys":["bafkqaaa","nonsense",`, 1)
+	payload := strings.Replace(newProvidePayload(0), `"Keys":[`, `"Keys":["bafkqaaa","nonsense",`, 1)
 	result := decodeProvideResult(t, putProvideCall(NewPeerServer(peer, peer.newConfig(config.RoleClient)).Handler, signProvideCall(testKey, payload)))
 	if result.InvalidCount != 2 || result.UnconfirmedCount != 0 || peer.multihashCount != 2 {
 		t.Errorf("got %+v after %d announces, expected 2 invalid keys, and the valid one and the address record announced", result, peer.multihashCount)
@@ -118,7 +118,7 @@ func (p *congestedPeer) StartProvide(ctx context.Context, multihashes [][]byte) 
 func TestProvideCallsWaitInsteadOfBeingRefused(t *testing.T) {
 	const callCount = 3 * maxUnverifiedCallCount
 	peer := &congestedPeer{refusalCount: callCount / 2, release: make(chan struct{})}
-	handler, call := NewPeerServer(peer, peer.newConfig(config.RoleClient)).Handler, signProvideCall(testKey, newProvidePayload(0, testCID))
+	handler, call := NewPeerServer(peer, peer.newConfig(config.RoleClient)).Handler, signProvideCall(testKey, newProvidePayload(0))
 	var calls sync.WaitGroup
 	peer.queued.Add(callCount)
 	for range callCount {
@@ -134,17 +134,17 @@ func TestProvideCallsWaitInsteadOfBeingRefused(t *testing.T) {
 }
 
 func TestRefusedProvideCallChangesNothing(t *testing.T) {
-	valid := signProvideCall(testKey, newProvidePayload(0, testCID))
+	valid := signProvideCall(testKey, newProvidePayload(0))
 	for name, test := range map[string]struct {
 		body     string
 		expected int
 	}{
-		"another key":      {signProvideCall(identity.GenerateKey(), newProvidePayload(0, testCID)), 403},
+		"another key":      {signProvideCall(identity.GenerateKey(), newProvidePayload(0)), 403},
 		"changed payload":  {strings.Replace(valid, "tcp/1", "tcp/2", 1), 403},
 		"no signature":     {strings.Replace(valid, "Signature", "Other", 1), 403},
 		"long signature":   {strings.Replace(valid, `"m`, `"z`+strings.Repeat("2", 900_000), 1), 403},
-		"old timestamp":    {signProvideCall(testKey, newProvidePayload(time.Hour, testCID)), 403},
-		"future timestamp": {signProvideCall(testKey, newProvidePayload(-time.Hour, testCID)), 403},
+		"old timestamp":    {signProvideCall(testKey, newProvidePayload(time.Hour)), 403},
+		"future timestamp": {signProvideCall(testKey, newProvidePayload(-time.Hour)), 403},
 		"another schema":   {strings.Replace(valid, `"bitswap"`, `"peer"`, 1), 422},
 		"no record":        {"{}", 422},
 		"invalid payload":  {signProvideCall(testKey, "[]"), 400},
@@ -160,8 +160,8 @@ func TestRefusedProvideCallChangesNothing(t *testing.T) {
 
 // FuzzProvideCall sends its input both as a body and as a signed payload.
 func FuzzProvideCall(f *testing.F) {
-	f.Add(newProvidePayload(0, testCID))
-	f.Add(signProvideCall(identity.NewKey([32]byte{2}), newProvidePayload(0, testCID)))
+	f.Add(newProvidePayload(0))
+	f.Add(signProvideCall(identity.NewKey([32]byte{2}), newProvidePayload(0)))
 	f.Fuzz(func(t *testing.T, text string) {
 		peer := &storingPeer{}
 		handler := NewPeerServer(peer, peer.newConfig(config.RoleClient)).Handler

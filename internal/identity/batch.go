@@ -2,7 +2,6 @@ package identity
 
 import (
 	"crypto/rand"
-	"crypto/sha512"
 	"encoding/binary"
 	"math/bits"
 	"slices"
@@ -14,11 +13,10 @@ import (
 
 const (
 	// weightBitCount is the size of a signature's random weight. A batch with an
-	// invalid signature passes with probability 2^-40, and each attempt costs its
-	// sender a request, since the weights are secret.
-	weightBitCount = 40
+	// invalid signature passes with probability 2^-128.
+	weightBitCount = 128
 	// minBucketPointCount is where sumByBuckets becomes faster than the library.
-	minBucketPointCount = 32
+	minBucketPointCount = 64
 )
 
 var isBatchingDisabled atomic.Bool
@@ -34,22 +32,16 @@ type SignedMessage struct {
 	Signature Signature
 }
 
-// VerifyBatch reports whether all signatures are valid, at a fraction of the
-// cost of PeerID.Verify if they have few signers.
-//
-// It checks the cofactored Ed25519 equation, the only one whose result is the
-// same in every batch. That accepts all that PeerID.Verify does, and also
-// signatures to which the signer itself added a point of small order.
+// Verify is PeerID.Verify.
+func (m SignedMessage) Verify() bool { return m.Signer.Verify(m.Preimage, m.Signature) }
+
+// VerifyBatch reports whether PeerID.Verify accepts all signatures, at a fraction
+// of its cost if they have few signers.
 func VerifyBatch(messages []SignedMessage) bool {
 	if len(messages) > 1 && !isBatchingDisabled.Load() {
 		return checkEquation(messages)
 	}
-	for i, message := range messages {
-		if !message.Signer.Verify(message.Preimage, message.Signature) && !checkEquation(messages[i:i+1]) {
-			return false
-		}
-	}
-	return true
+	return !slices.ContainsFunc(messages, func(message SignedMessage) bool { return !message.Verify() })
 }
 
 var commitmentPool = sync.Pool{New: func() any { return new([]edwards25519.Point) }}
@@ -63,31 +55,25 @@ func checkEquation(messages []SignedMessage) bool {
 	defer commitmentPool.Put(pooled)
 	*pooled = slices.Grow((*pooled)[:0], len(messages))
 	commitments, signerScalars := (*pooled)[:len(messages)], map[PeerID]*edwards25519.Scalar{}
-	var buffer []byte
 	for i := range messages {
 		message := &messages[i]
 		signerScalar := signerScalars[message.Signer]
 		if signerScalar == nil {
-			key, err := new(edwards25519.Point).SetBytes(message.Signer[:])
-			if err != nil {
+			key := message.Signer.decodePoint()
+			if key == nil {
 				return false
 			}
 			signerScalar = edwards25519.NewScalar()
 			signerScalars[message.Signer], scalars, points = signerScalar, append(scalars, signerScalar), append(points, key)
 		}
-		var response, challenge, weight edwards25519.Scalar
-		if _, err := commitments[i].SetBytes(message.Signature[:32]); err != nil {
+		var terms signatureTerms
+		if !terms.decode(message) {
 			return false
 		}
-		if _, err := response.SetCanonicalBytes(message.Signature[32:]); err != nil {
-			return false
-		}
-		buffer = append(append(append(buffer[:0], message.Signature[:32]...), message.Signer[:]...), message.Preimage...)
-		hash := sha512.Sum512(buffer)
-		_, _ = challenge.SetUniformBytes(hash[:]) // fails only for another length
-		setWeight(&weight, weights[i])
-		scalars[0].MultiplyAdd(&weight, &response, scalars[0])
-		signerScalar.MultiplyAdd(&weight, &challenge, signerScalar)
+		commitments[i] = terms.commitment
+		factor := weights[i].setScalar(new(edwards25519.Scalar))
+		scalars[0].MultiplyAdd(factor, &terms.response, scalars[0])
+		signerScalar.MultiplyAdd(factor, &terms.challenge, signerScalar)
 	}
 	scalars[0].Negate(scalars[0])
 	sum := edwards25519.NewIdentityPoint()
@@ -96,32 +82,38 @@ func checkEquation(messages []SignedMessage) bool {
 	} else {
 		scalars, points = slices.Grow(scalars, len(messages)), slices.Grow(points, len(messages))
 		for i := range commitments {
-			scalars, points = append(scalars, setWeight(new(edwards25519.Scalar), weights[i])), append(points, &commitments[i])
+			scalars, points = append(scalars, weights[i].setScalar(new(edwards25519.Scalar))), append(points, &commitments[i])
 		}
 	}
-	sum.Add(sum, edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(scalars, points))
-	return sum.MultByCofactor(sum).Equal(edwards25519.NewIdentityPoint()) == 1
+	return hasSmallOrder(sum.Add(sum, edwards25519.NewIdentityPoint().VarTimeMultiScalarMult(scalars, points)))
 }
 
-func newWeights(count int) []uint64 {
-	random, weights := make([]byte, 8*count), make([]uint64, count)
+// weight is a little-endian scalar below 2^weightBitCount.
+type weight [32]byte
+
+func newWeights(count int) []weight {
+	const size = weightBitCount / 8
+	random, weights := make([]byte, size*count), make([]weight, count)
 	_, _ = rand.Read(random) // never fails
 	for i := range weights {
-		weights[i] = binary.LittleEndian.Uint64(random[8*i:]) % (1 << weightBitCount)
+		copy(weights[i][:size], random[size*i:])
 	}
 	return weights
 }
 
-func setWeight(scalar *edwards25519.Scalar, weight uint64) *edwards25519.Scalar {
-	var encoded [32]byte
-	binary.LittleEndian.PutUint64(encoded[:], weight)
-	_, _ = scalar.SetCanonicalBytes(encoded[:]) // a weight is below the group order
+func (w *weight) setScalar(scalar *edwards25519.Scalar) *edwards25519.Scalar {
+	_, _ = scalar.SetCanonicalBytes(w[:]) // a weight is below the group order
 	return scalar
+}
+
+// getDigit returns at most 8 bits, from bit shift upwards.
+func (w *weight) getDigit(shift, bitCount int) uint16 {
+	return binary.LittleEndian.Uint16(w[shift/8:]) >> (shift % 8) % (1 << bitCount)
 }
 
 // sumByBuckets returns the weighted sum of points by Pippenger's method: for each
 // digit position of the weights, it adds every point to the bucket of its digit.
-func sumByBuckets(weights []uint64, points []edwards25519.Point) *edwards25519.Point {
+func sumByBuckets(weights []weight, points []edwards25519.Point) *edwards25519.Point {
 	digitBitCount := min(bits.Len(uint(len(points)))-3, 8)
 	buckets, isUsed := make([]edwards25519.Point, 1<<digitBitCount), make([]bool, 1<<digitBitCount)
 	sum := edwards25519.NewIdentityPoint()
@@ -131,7 +123,7 @@ func sumByBuckets(weights []uint64, points []edwards25519.Point) *edwards25519.P
 		}
 		clear(isUsed)
 		for i := range points {
-			switch digit := weights[i] >> shift % uint64(len(buckets)); {
+			switch digit := weights[i].getDigit(shift, digitBitCount); {
 			case digit == 0:
 			case isUsed[digit]:
 				buckets[digit].Add(&buckets[digit], &points[i])

@@ -1,8 +1,10 @@
 package identity
 
 import (
+	"crypto/ed25519"
 	"crypto/sha512"
 	"encoding/binary"
+	"encoding/hex"
 	"fmt"
 	"slices"
 	"testing"
@@ -76,13 +78,69 @@ func TestSignatureWithSmallOrderComponentHasOneResultInAllBatches(t *testing.T) 
 	message := SignedMessage{Signer: PeerID(new(edwards25519.Point).ScalarBaseMult(secret).Bytes()), Preimage: []byte("preimage")}
 	response := edwards25519.NewScalar().MultiplyAdd(newScalar(commitment, message.Signer[:], message.Preimage), secret, nonce)
 	message.Signature = Signature(slices.Concat(commitment, response.Bytes()))
-	if message.Signer.Verify(message.Preimage, message.Signature) {
+	if ed25519.Verify(message.Signer[:], message.Preimage, message.Signature[:]) {
 		t.Fatal("the signature has no component of small order")
+	}
+	if !message.Verify() {
+		t.Error("PeerID.Verify refuses the signature")
 	}
 	for _, otherCount := range []int{0, 1, 2, 3, 4, 5, 6, 7, minBucketPointCount} {
 		if !VerifyBatch(append(newSignedMessages(otherCount, 1), message)) {
 			t.Errorf("the signature failed beside %d others", otherCount)
 		}
+	}
+}
+
+// For such a key, the identity and a zero response satisfy the cofactored equation for every message.
+func TestSmallOrderKeysSignNothing(t *testing.T) {
+	orderEightKey, _ := hex.DecodeString("c7176a703d4dd84fba3c0b760d10670f2a2053fa2c39ccc64ec7fd7792ac037a")
+	generator, err := new(edwards25519.Point).SetBytes(orderEightKey)
+	if err != nil {
+		t.Fatal(err)
+	}
+	var keys []PeerID
+	for point := edwards25519.NewIdentityPoint(); len(keys) < 8; point.Add(point, generator) {
+		keys = append(keys, PeerID(point.Bytes()))
+	}
+	for _, lowestByte := range []byte{0xed, 0xee} { // the non-canonical encodings of y = 0 and y = 1
+		keys = append(keys, PeerID(slices.Concat([]byte{lowestByte}, slices.Repeat([]byte{0xff}, 30), []byte{0x7f})))
+	}
+	others := newSignedMessages(minBucketPointCount, 1)
+	for _, key := range keys {
+		for range 2 { // with either sign bit
+			key[len(key)-1] ^= 0x80
+			message := SignedMessage{Signer: key, Preimage: []byte("preimage"), Signature: Signature{1}}
+			for _, otherCount := range []int{0, 1, len(others)} {
+				if VerifyBatch(append(slices.Clone(others[:otherCount]), message)) {
+					t.Errorf("a signature of key %x passed beside %d others", key[:], otherCount)
+				}
+			}
+		}
+	}
+}
+
+func TestVerifyAgreesWithTheStandardLibraryOnOrdinaryKeys(t *testing.T) {
+	message := newSignedMessages(1, 1)[0]
+	for bitIndex := range 8 * len(message.Signature) {
+		changed := message
+		changed.Signature[bitIndex/8] ^= 1 << (bitIndex % 8)
+		for _, m := range []SignedMessage{message, changed} {
+			if expected := ed25519.Verify(m.Signer[:], m.Preimage, m.Signature[:]); m.Verify() != expected {
+				t.Fatalf("Verify of %x is not %t", m.Signature, expected)
+			}
+		}
+	}
+}
+
+func TestWeightsHave128RandomBits(t *testing.T) {
+	var union weight
+	for _, w := range newWeights(100) {
+		for i := range w {
+			union[i] |= w[i]
+		}
+	}
+	if expected := weight(append(slices.Repeat([]byte{0xff}, 16), make([]byte, 16)...)); union != expected {
+		t.Errorf("the union of 100 weights is %x, expected %x", union, expected)
 	}
 }
 

@@ -61,14 +61,9 @@ func NewClaim(network identity.NetworkID, key identity.Key, serial uint64, multi
 	return Claim{ClaimID: id, Signature: key.Sign(id.appendPreimage(nil, network, id.ComputeTag(network, multihash)))}
 }
 
-// verifySignature accepts exactly the signatures that a holder's batch check does.
-func verifySignature(message identity.SignedMessage) bool {
-	return identity.VerifyBatch([]identity.SignedMessage{message})
-}
-
 // VerifyTag reports whether the provider signed this claim for tag.
 func (claim *Claim) VerifyTag(network identity.NetworkID, tag Tag) bool {
-	return verifySignature(identity.SignedMessage{Signer: claim.Provider, Preimage: claim.appendPreimage(nil, network, tag), Signature: claim.Signature})
+	return claim.Provider.Verify(claim.appendPreimage(nil, network, tag), claim.Signature)
 }
 
 // Verify reports whether the provider signed this claim for multihash.

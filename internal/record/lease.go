@@ -63,7 +63,7 @@ func (lease *Lease) Sign(network identity.NetworkID, key identity.Key) {
 
 // Verify reports whether the provider signed the lease. It ignores the time.
 func (lease *Lease) Verify(network identity.NetworkID) bool {
-	return verifySignature(identity.SignedMessage{Signer: lease.Provider, Preimage: network.NewPreimage("lease", codec.Func(lease.codeSignedFields)), Signature: lease.Signature})
+	return lease.Provider.Verify(network.NewPreimage("lease", codec.Func(lease.codeSignedFields)), lease.Signature)
 }
 
 func (lease *Lease) codeSignedFields(c *codec.Codec) {

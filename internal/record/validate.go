@@ -53,7 +53,7 @@ func (v Validator) Validate(batch Batch) (records []Record, defect error) {
 	if identity.VerifyBatch(buffers.messages) {
 		return records, defect
 	}
-	return v.filter(batch, verifySignature)
+	return v.filter(batch, identity.SignedMessage.Verify)
 }
 
 // filter is Validate with isAuthentic as the check of each signature. A message's
