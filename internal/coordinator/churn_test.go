@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -19,6 +20,7 @@ import (
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
 var isFullSoak = flag.Bool("full-soak", false, "run TestChurnIsNoSplit at four rates, with default parameters, for at least 48 simulated hours")
@@ -50,13 +52,21 @@ type silentServer struct {
 	renewalTime time.Duration
 }
 
+// emptyStoreHost answers the governor's samples for servers without records.
+type emptyStoreHost struct{ host.Host }
+
+func (h emptyStoreHost) Call(_ identity.Endpoint, _ wire.Message, _ time.Duration, done func(wire.Message, error)) (cancel func()) {
+	return h.AfterFunc(0, func() { done(&wire.SampleReply{}, nil) })
+}
+
 func newChurnModel(t *testing.T, parameters config.Parameters, crashRate float64) *churnModel {
 	m := &churnModel{t: t, world: virtual.NewNetwork(1), random: rand.New(rand.NewPCG(1, 2)), crashRate: crashRate}
 	network := &config.Network{Parameters: parameters}
 	m.leader = &leader{leases: map[*roster.Server]*lease{}, changes: map[serverKey]*change{}, Coordinator: &Coordinator{
-		host: m.world.AddHost(virtual.NewEndpoint(virtual.NewKey(0), 0)), network: network, logger: slog.New(slog.DiscardHandler),
+		host: emptyStoreHost{m.world.AddHost(virtual.NewEndpoint(virtual.NewKey(0), 0))}, network: network, logger: slog.New(slog.DiscardHandler),
 		roster: roster.New(&network.Parameters), governor: migration.NewGovernor(&network.Parameters),
 	}}
+	m.leader.governor = m.leader.newTermGovernor()
 	for range soakServerCount {
 		m.running = append(m.running, m.addJoin())
 	}

@@ -5,11 +5,26 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/view"
 )
+
+// ActiveGovernor is a governor that also asks servers for measurements.
+type ActiveGovernor interface {
+	// Lead returns the governor of one term of leadership, which may keep what it
+	// measures. It starts calls through h only from Advance.
+	Lead(h host.Host) policy.Governor
+}
+
+func (c *Coordinator) newTermGovernor() policy.Governor {
+	if active, isActive := c.governor.(ActiveGovernor); isActive {
+		return active.Lead(c.host)
+	}
+	return c.governor
+}
 
 // observer holds what the leader reuses between calls of the governor.
 type observer struct {

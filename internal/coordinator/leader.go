@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -41,6 +42,8 @@ type leader struct {
 
 	commands commandQueue
 	observer observer
+	// governor replaces that of the Coordinator for this term.
+	governor policy.Governor
 }
 
 type serverKey struct {
@@ -65,6 +68,7 @@ type change struct {
 func newLeader(c *Coordinator) *leader {
 	now := c.host.Uptime()
 	l := &leader{
+		governor:     c.newTermGovernor(),
 		Coordinator:  c,
 		electionTime: now,
 		applyTime:    now,

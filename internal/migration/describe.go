@@ -3,6 +3,8 @@ package migration
 import (
 	"fmt"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
 )
 
 func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
@@ -20,6 +22,8 @@ func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
 		UpgradedServerCount: r.servers.upgraded,
 		UnknownServerCount:  r.servers.getUnknownCount(),
 		ClientCount:         clients.getTotal(),
+		Sample:              g.getSampleStatus(),
+		WaivedProviders:     append([]identity.PeerID{}, s.waivedProviders...),
 		OldWrites:           g.describeOldWrites(s, input, r.servers),
 		WaitingFor:          g.describeWait(s, input, r),
 		Thresholds:          map[Phase]float64{PreferNew: g.parameters.PreferNewGate, NewOnly: g.parameters.NewOnlyGate},
@@ -120,7 +124,7 @@ func (g *governor) describeForwardWait(s *state, input *planInput, r *reading) s
 	case !s.getGate(next).isOpen(g.getForwardDwell()):
 		return fmt.Sprintf("adoption to stay at or above %s for another %s", goal, formatDuration(g.getForwardDwell()-s.getGate(next).above.duration))
 	case g.isAwaitingComplete(s):
-		return "v2 to hold every stored record, in " + formatDuration(s.planner.getTimer(newVersion).deadline.Since(input.now))
+		return g.describeMarkWait(s, input)
 	case g.getMinPhaseTimeLeft(s, input) > 0:
 		return fmt.Sprintf("%s to last one dwell time, in %s", s.installed.phase, formatDuration(g.getMinPhaseTimeLeft(s, input)))
 	case g.getWarmUpTimeLeft(s) > 0:

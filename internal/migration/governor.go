@@ -10,11 +10,17 @@ import (
 	"github.com/wayfern/wayfern/internal/policy"
 )
 
-type governor struct{ parameters *config.Parameters }
+type governor struct {
+	parameters *config.Parameters
+	// sampler is nil unless Lead has returned the governor. v2 is never marked complete without it.
+	sampler sampler
+}
 
 // NewGovernor returns the governor of the migration from v1 to v2. Its Describe
 // method returns a Status.
-func NewGovernor(parameters *config.Parameters) policy.Governor { return &governor{parameters} }
+func NewGovernor(parameters *config.Parameters) policy.Governor {
+	return &governor{parameters: parameters}
+}
 
 // loadState decodes data and applies the policy and membership of observation.
 func (g *governor) loadState(data []byte, observation *policy.Observation) (*state, *planInput, error) {
@@ -56,6 +62,7 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 			s.target = g.chooseTarget(s, input)
 		}
 	}
+	g.advanceSample(s, input, observation)
 	next := s.planner.planPolicy(input, s.target)
 	return codec.Encode(s), next, nil
 }
@@ -163,6 +170,8 @@ func (g *governor) Execute(data []byte, observation *policy.Observation, command
 		s.isHeld = true // otherwise an open gate would undo the step
 	case policy.CommandResumeOldWrites:
 		err = s.requestResume(input)
+	case policy.CommandWaiveProvider:
+		err = s.waiveProvider(input, command.Provider)
 	default:
 		err = fmt.Errorf("command kind %d is not a migration command", command.Kind)
 	}

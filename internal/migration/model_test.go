@@ -16,7 +16,8 @@ import (
 // installed one on. A cut-off server acknowledges writes under an older policy
 // for graceTicks after the next one is installed. A caller may start with any of
 // these or with the genesis policy, and adopt a later one at any moment, so a reply with a newer policy is an
-// adoption followed by a reply. The target phase may change before every policy.
+// adoption followed by a reply. The target phase, and whether a sample has
+// passed, may change before every policy.
 //
 // A new provider sends multihashes under a superseded policy for as long as it is
 // acknowledged, unless that policy makes it check with a leased server first.
@@ -235,8 +236,9 @@ func (m *model) updateTimers(s *modelState) {
 }
 
 // planPolicy returns the next policy, if any, and the planner that commits with it.
-func (m *model) planPolicy(s *modelState, target Phase) (*policy.Policy, planner) {
+func (m *model) planPolicy(s *modelState, target Phase, hasSamplePassed bool) (*policy.Policy, planner) {
 	input, p := m.newPlanInput(s), s.getPlanner()
+	input.hasSamplePassed = hasSamplePassed
 	input.isInstalled = input.isInstalled || !m.hasRule(ruleAwaitInstalled)
 	p.isResumeRequested = p.isResumeRequested || !m.hasRule(ruleResumeNeedsCommand) && input.isOldStopped()
 	next := p.planPolicy(input, target)
@@ -326,8 +328,9 @@ func (m *model) addCoordinatorActions(s *modelState, add addAction) {
 	if isStopped && !s.hasResumeCommand {
 		add("an operator resumes v1 writes", 0, func(next *modelState) { next.isResumeRequested, next.hasResumeCommand = true, true })
 	}
-	for target := ServeBoth; target <= NewOnly && s.latestIndex+1 < m.policyCount; target++ {
-		if planned, p := m.planPolicy(s, target); planned != nil {
+	for choice := Phase(0); choice < 2*(NewOnly+1) && s.latestIndex+1 < m.policyCount; choice++ {
+		target, hasSamplePassed := choice/2, choice%2 == 0
+		if planned, p := m.planPolicy(s, target, hasSamplePassed); planned != nil {
 			add("issue a policy toward "+phaseNames[target], 0, func(next *modelState) {
 				isOldWritten := planned.Required.Contains(oldVersion)
 				if isStopped && isOldWritten && !s.hasResumeCommand {

@@ -23,6 +23,8 @@ type planInput struct {
 	isInstalled bool
 	// canConfirmNew means that v2 has at least F+3 members.
 	canConfirmNew bool
+	// hasSamplePassed means that v2 has had every record of a sample of v1 since its timer expired.
+	hasSamplePassed bool
 }
 
 // isOldStopped reports whether the latest policy has providers skip v1.
@@ -113,6 +115,11 @@ func (p *planner) getEligibleKeyspaces(input *planInput) keyspace.Versions {
 		if p.getTimer(version).hasExpired(input.now) {
 			eligible |= keyspace.NewVersions(version)
 		}
+	}
+	// The timer speaks only for stored records. A provider that cannot reach v2 has
+	// unconfirmed ones, which readers find in v1 until the mark is set.
+	if !input.hasSamplePassed && !input.latest.Complete.Contains(newVersion) {
+		eligible &^= keyspace.NewVersions(newVersion)
 	}
 	return eligible
 }

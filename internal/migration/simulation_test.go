@@ -44,6 +44,7 @@ type simulation struct {
 	random     *rand.Rand
 	parameters config.Parameters
 	governor   policy.Governor
+	sampler    fakeSampler
 
 	servers, clients []*simulatedPeer
 
@@ -74,7 +75,7 @@ func newSimulation(t *testing.T, seed uint64, serverCount, clientCount int, opti
 	for _, option := range options {
 		option(&s.parameters)
 	}
-	s.governor = NewGovernor(&s.parameters)
+	s.governor = &governor{parameters: &s.parameters, sampler: &s.sampler}
 	s.servers, s.clients = newPeers(s.random, serverCount), newPeers(s.random, clientCount)
 	s.setVersion(s.servers, oldVersion)
 	s.runFor(10 * time.Second)

@@ -4,6 +4,9 @@ import (
 	"fmt"
 	"strings"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/migration/completeness"
 )
 
 // Status is the state of the migration for operators. Shares are those of the
@@ -45,6 +48,10 @@ type Status struct {
 	StepBackGate *GateStatus `json:"step_back_gate"`
 	// Keyspaces describes v1 and v2 under the installed policy.
 	Keyspaces []KeyspaceStatus `json:"keyspaces"`
+	// Sample is nil unless v2 is on its way to complete and a sample has been taken.
+	Sample *completeness.Status `json:"sample"`
+	// WaivedProviders are left out of samples.
+	WaivedProviders []identity.PeerID `json:"waived_providers"`
 	// OldWrites is nil while providers write v1.
 	OldWrites *OldWritesStatus `json:"v1_writes_stopped"`
 	// WaitingFor completes the sentence "The next step is waiting for".
@@ -70,8 +77,14 @@ type KeyspaceStatus struct {
 	Version  int  `json:"version"`
 	Required bool `json:"required"`
 	Complete bool `json:"complete"`
-	// CompleteInSeconds is the time until the mark is issued, or nil if none is due.
+	// CompleteInSeconds is the time until the mark is due, or nil if none is. That
+	// of v2 then waits for a sample.
 	CompleteInSeconds *float64 `json:"complete_in_seconds,omitempty"`
+}
+
+// IsAwaitingSample reports whether only a sample without a miss keeps the keyspace from being complete.
+func (k KeyspaceStatus) IsAwaitingSample() bool {
+	return k.Version == int(newVersion) && k.CompleteInSeconds != nil && *k.CompleteInSeconds == 0
 }
 
 // Format renders the status as lines for a terminal, each ending in a newline.
@@ -102,6 +115,15 @@ func (s Status) Format() string {
 	}
 	for _, keyspace := range s.Keyspaces {
 		addLine(fmt.Sprintf("Keyspace v%d", keyspace.Version), "%s", keyspace.formatMarks())
+	}
+	if s.Sample != nil {
+		addLine("Sample", "%s", formatSample(s.Sample))
+		if len(s.Sample.BlockingProviders) > 0 {
+			addLine("Blocking", "%s", formatBlockingProviders(s.Sample))
+		}
+	}
+	for _, provider := range s.WaivedProviders {
+		addLine("Waived", "%s", provider)
 	}
 	if s.OldWrites != nil {
 		addLine("v1 writes", "%s", s.OldWrites.Description)
@@ -144,6 +166,8 @@ func (k KeyspaceStatus) formatMarks() string {
 	switch {
 	case k.Complete:
 		return text + ", complete"
+	case k.IsAwaitingSample():
+		return text + ", complete after a sample without a miss"
 	case k.CompleteInSeconds != nil:
 		return text + ", complete in " + formatSeconds(*k.CompleteInSeconds)
 	}

@@ -41,8 +41,8 @@ type Observation struct {
 }
 
 // Governor decides the policies. It runs on the Raft leader, which replicates
-// its state as opaque bytes, empty at first. Implementations do no I/O and keep
-// nothing between calls. Coordinators without one never change the policy.
+// its state as opaque bytes, empty at first. Nothing else outlasts a term of
+// leadership. Coordinators without one never change the policy.
 type Governor interface {
 	// Advance runs once per epoch. It returns the new state and, only if
 	// observation.IsInstalled, possibly the next policy. Both commit together.

@@ -28,7 +28,7 @@ func GetClass(request Message) Class {
 	switch request.(type) {
 	case *Store, *Extend, *Convert:
 		return ClassWrite
-	case *Reconcile, *GetHistory:
+	case *Reconcile, *Sample, *Presence, *GetHistory:
 		return ClassReconcile
 	case *Renew, *Leave, *Execute:
 		return ClassMembership

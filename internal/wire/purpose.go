@@ -11,6 +11,7 @@ const (
 	PurposeProbe     Purpose = "probe"
 	PurposeHealth    Purpose = "health"
 	PurposeCensus    Purpose = "census"
+	PurposeSample    Purpose = "sample"
 	PurposeAnnounce  Purpose = "announce"
 	PurposeRenewal   Purpose = "renewal"
 	PurposeBridge    Purpose = "bridge"
@@ -39,6 +40,8 @@ func GetPurpose(request Message) Purpose {
 		purpose = PurposeBridge
 	case *Extend:
 		purpose = PurposeRenewal
+	case *Sample, *Presence:
+		purpose = PurposeSample
 	case *Heartbeat:
 		purpose = PurposeCensus
 	}

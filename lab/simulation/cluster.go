@@ -187,7 +187,12 @@ func (c *Cluster) GetStatus() (status *wire.NetworkStatus, err error) {
 
 // Execute runs an operator's command on the whole keyspace.
 func (c *Cluster) Execute(kind policy.CommandKind) error {
-	return Await(c, func(done func(error)) { c.sendCommand(kind, done) })
+	return c.ExecuteCommand(policy.Command{Kind: kind})
+}
+
+// ExecuteCommand signs and runs an operator's command.
+func (c *Cluster) ExecuteCommand(command policy.Command) error {
+	return Await(c, func(done func(error)) { c.signAndSend(command, done) })
 }
 
 // NewContent returns the multihash that stands for content number index.

@@ -22,9 +22,7 @@ func (c *Cluster) newResolver(h host.Host, live *config.Network, logger *slog.Lo
 
 // Configure runs an operator's change. Its revision takes effect some epochs later.
 func (c *Cluster) Configure(change config.Change) error {
-	return Await(c, func(done func(error)) {
-		c.signAndSend(policy.Command{Kind: policy.CommandConfigure, Change: &change}, done)
-	})
+	return c.ExecuteCommand(policy.Command{Kind: policy.CommandConfigure, Change: &change})
 }
 
 // NewCoordinator returns a coordinator that is not running and that no revision lists yet.

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
@@ -8,6 +9,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -24,6 +26,30 @@ func (n *network) waitForPhase(phase string) {
 		n.t.Fatalf("the network did not reach %s: %s", phase, status.Governor)
 	}
 	n.execute(policy.CommandHold)
+}
+
+func (n *network) getMigrationStatus() (status migration.Status) {
+	n.t.Helper()
+	network, err := n.GetStatus()
+	if err == nil {
+		err = json.Unmarshal(network.Governor, &status)
+	}
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return status
+}
+
+func (n *network) waitForStatus(description string, timeout time.Duration, isExpected func(migration.Status) bool) {
+	n.t.Helper()
+	if !n.WaitUntil(timeout, func() bool { return isExpected(n.getMigrationStatus()) }) {
+		n.t.Fatalf("expected %s:\n%s", description, n.getMigrationStatus().Format())
+	}
+}
+
+func (n *network) waitForReportedPhase(phase migration.Phase) {
+	n.t.Helper()
+	n.waitForStatus(phase.String(), 2*time.Minute, func(s migration.Status) bool { return s.Phase == phase })
 }
 
 func (n *network) execute(kind policy.CommandKind) {

@@ -2,7 +2,6 @@ package simulation_test
 
 import (
 	"bytes"
-	"encoding/json"
 	"fmt"
 	"slices"
 	"testing"
@@ -113,17 +112,6 @@ func TestIdleProvidersHideIDsOnceAnyStatusSaysNewOnly(t *testing.T) {
 		}
 	}); len(counts) > 0 {
 		t.Errorf("messages with a multihash: %v", counts)
-	}
-}
-
-func (n *network) waitForReportedPhase(phase migration.Phase) {
-	n.t.Helper()
-	var status migration.Status
-	if !n.WaitUntil(2*time.Minute, func() bool {
-		network, err := n.GetStatus()
-		return err == nil && json.Unmarshal(network.Governor, &status) == nil && status.Phase == phase
-	}) {
-		n.t.Fatalf("the status does not say %s:\n%s", phase, status.Format())
 	}
 }
 

@@ -197,3 +197,30 @@ func waitForStatusOutput(t *testing.T, relay devnet.Peer, fields map[string]any,
 		return nil
 	})
 }
+
+func TestSampleNamesAProviderThatCanBeWaived(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, "--servers 10 --clients 2 --upgraded 0.8 --upgraded-clients 0.5 --hold --record-lifetime 1h")
+	clients := network.getPeers(roleClient)
+	// In serve-both, only the new provider writes v2.
+	provideRecords(t, 300, clients[0])
+	provideRecords(t, 100, clients[1])
+	network.runDevnet("stop", clients[1].Name)
+	network.runOperatorCommand("migration", "resume")
+	waitForStatusOutput(t, clients[0], nil, "v2 lacks 25.0000% of 400 unexpired v1 records", fmt.Sprintf("Blocking: %s (100 missing)", clients[1].PeerID))
+	var metrics string
+	for _, coordinator := range network.getPeers(roleCoordinator) {
+		metrics += fetchPath(t, coordinator, "/metrics").body
+	}
+	for _, expected := range []string{"wayfern_migration_v2_missing_ratio 0.25", "wayfern_migration_blocking_providers 1"} {
+		if !strings.Contains(metrics, expected) {
+			t.Errorf("no coordinator has the metric %q", expected)
+		}
+	}
+
+	operatorKey := network.getStatus().OperatorKey
+	checkExit(t, runSignedCommand(t, clients[0], operatorKey, "migration", "waive-provider"), 2, "provider")
+	checkWrongKeyIsRefused(network, "migration", "waive-provider", "--provider", clients[1].PeerID.String())
+	network.runOperatorCommand("migration", "waive-provider", "--provider", clients[1].PeerID.String())
+	waitForStatusOutput(t, clients[0], nil, "v2 lacks 0.0000% of 300 unexpired v1 records", "Waived: "+clients[1].PeerID.String())
+}

@@ -115,21 +115,12 @@ func TestForcedStepBackDisclosesNothingUntilTheCommand(t *testing.T) {
 	const lifetime = 15 * time.Second
 	network := startNetwork(t, "--servers 10 --clients 2 --upgraded 1 --record-lifetime "+lifetime.String())
 	provider := network.getPeers(roleClient)[0]
-	waitForPhase := func(phase string) {
-		t.Helper()
-		waitUntil(t, func() error {
-			if actual := network.getStatus().Phase; actual != phase {
-				return fmt.Errorf("the phase is %s, expected %s", actual, phase)
-			}
-			return nil
-		})
-	}
-	waitForPhase(devnet.PhaseNewOnly)
+	network.waitForPhase(devnet.PhaseNewOnly)
 	secrets := provideRecords(t, 20, provider)
 
 	network.runDevnet("add", "--clients=1", "--version=1")
 	oldReader := network.getPeers(roleClient)[2]
-	waitForPhase(devnet.PhaseServeBoth)
+	network.waitForPhase(devnet.PhaseServeBoth)
 	secrets = append(secrets, provideRecords(t, 20, provider)...)
 	time.Sleep(lifetime) // every record is renewed
 	requireFound(t, secrets, oldReader)

@@ -104,11 +104,11 @@ func TestMigrationStepsBackTwiceAndForwardAgain(t *testing.T) {
 	w.requirePhases(migration.NewOnly, migration.PreferNew, migration.ServeBoth, migration.PreferNew, migration.NewOnly)
 }
 
-// checkOnlyNewKeyspaceIsRequired returns nil once peer has the policy that drops v1 writes.
+// checkOnlyNewKeyspaceIsRequired returns nil once peer has the policy of new-only, which drops v1 writes.
 func checkOnlyNewKeyspaceIsRequired(t *testing.T, peer devnet.Peer) error {
 	t.Helper()
-	if policy := getPeerStatus(t, peer).Policy; !slices.Equal(policy.Required, []int{int(newVersion)}) {
-		return fmt.Errorf("%s has the policy %+v, expected only v2 to be required", peer.Name, policy)
+	if policy := getPeerStatus(t, peer).Policy; !slices.Equal(policy.Required, []int{int(newVersion)}) || policy.Extension != migration.NewOnly.String() {
+		return fmt.Errorf("%s has the policy %+v, expected new-only with only v2 required", peer.Name, policy)
 	}
 	return nil
 }

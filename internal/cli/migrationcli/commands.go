@@ -11,6 +11,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/cli"
 	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
 	software "github.com/wayfern/wayfern/internal/software/v2"
@@ -33,6 +34,7 @@ func newCommands() []*cobra.Command {
 		cli.NewOperatorCommand("resume", "Allow automatic phase steps again", &policy.Command{Kind: policy.CommandResume}),
 		cli.NewOperatorCommand("step-back", "Return to the previous phase", &policy.Command{Kind: policy.CommandStepBack}),
 		newResumeOldWritesCommand(),
+		newWaiveProviderCommand(),
 	)
 	return []*cobra.Command{group, newPrepareDowngradeCommand()}
 }
@@ -53,6 +55,22 @@ func newResumeOldWritesCommand() *cobra.Command {
 		}
 		return nil
 	}
+	return command
+}
+
+func newWaiveProviderCommand() *cobra.Command {
+	unsigned := &policy.Command{Kind: policy.CommandWaiveProvider}
+	command := cli.NewOperatorCommand("waive-provider", "Let version 2 become complete without a provider's records", unsigned)
+	command.Long = `Let version 2 become complete without the records of a provider that the status names
+as blocking. Readers will then get "not found" for those of its records that only v1 has.`
+	command.Flags().Func("provider", "`PEER_ID` of the provider (required)", func(text string) (err error) {
+		if unsigned.Provider != (identity.PeerID{}) {
+			return errors.New("one command waives one provider")
+		}
+		unsigned.Provider, err = identity.ParsePeerID(text)
+		return err
+	})
+	_ = command.MarkFlagRequired("provider") // The flag exists.
 	return command
 }
 

@@ -27,6 +27,7 @@ import { createElement, createFigures, createNotice, createTable, createTitle, f
  * @property {Record<string, number>} thresholds by phase
  * @property {Point[]} timeline
  * @property {{resume_needed: boolean, description: string} | null} v1_writes_stopped
+ * @property {{checked_count: number, missing_share: number, blocking_providers: {id: string, missing_count: number}[]} | null} sample
  * @property {string} waiting_for
  */
 
@@ -50,7 +51,7 @@ function drawBlocker({ waiting_for: reason, held, next_gate: nextGate, step_back
  * @returns {HTMLElement}
  */
 function drawSummary(migration, counts) {
-  const { next_gate: gate, v1_writes_stopped: stopped } = migration;
+  const { next_gate: gate, v1_writes_stopped: stopped, sample } = migration;
   return createElement("div", {},
     createTitle("Migration phase", migration.held && createElement("span", { class: "badge degraded" }, "held")),
     createElement("ol", { class: "steps" }, ...phases.map((phase) =>
@@ -65,10 +66,15 @@ function drawSummary(migration, counts) {
     ]),
     createTable(["Keyspace", "Servers", "Suspected", "Writes", "Complete"], migration.keyspaces.map((space) => {
       const count = counts.find(({ keyspace }) => keyspace === space.version);
-      const incomplete = space.complete_in_seconds === undefined ? "no" : `in ${formatDuration(space.complete_in_seconds)}`;
+      const incomplete = space.complete_in_seconds === undefined ? "no" :
+        space.version === 2 && space.complete_in_seconds === 0 ? "after a sample" : `in ${formatDuration(space.complete_in_seconds)}`;
       return [`v${space.version}`, formatCount(count?.member_count ?? 0), formatCount(count?.suspect_count ?? 0),
         space.required ? "required" : "not required", space.complete ? "yes" : incomplete];
-    })));
+    })),
+    sample !== null && createNotice(sample.blocking_providers.length > 0 ? "degraded" : "healthy",
+      `v2 lacks ${(100 * sample.missing_share).toFixed(4)}% of ${formatCount(sample.checked_count)} sampled v1 records`),
+    sample !== null && sample.blocking_providers.length > 0 &&
+      createTable(["Blocking provider", "Missing"], sample.blocking_providers.slice(0, 5).map(({ id, missing_count: count }) => [id, formatCount(count)])));
 }
 
 /**

@@ -2,7 +2,9 @@
 package v2
 
 import (
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/migration/bridge"
+	"github.com/wayfern/wayfern/internal/migration/completeness"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/record"
 	schemev1 "github.com/wayfern/wayfern/internal/scheme/v1"
@@ -11,5 +13,7 @@ import (
 
 // NewSoftware returns what wayfern and the public Go API run.
 func NewSoftware() peer.Software {
-	return peer.Software{Schemes: []record.Scheme{schemev1.Scheme{}, schemev2.Scheme{}}, NewDelegate: bridge.New}
+	return peer.Software{Schemes: []record.Scheme{schemev1.Scheme{}, schemev2.Scheme{}}, NewDelegate: newDelegate}
 }
+
+func newDelegate(p *peer.Peer) host.Handler { return completeness.NewHandler(p, bridge.New(p)) }

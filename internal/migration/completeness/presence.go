@@ -1,0 +1,92 @@
+package completeness
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// walkConcurrency and presenceConcurrency bound the requests of one sample in flight.
+	walkConcurrency     = 16
+	presenceConcurrency = 64
+)
+
+// presenceCheck looks for keys in v2. It asks one replica of each key at a time, until one
+// has it or F+1 have been asked, of which one has every confirmed record.
+type presenceCheck struct {
+	router *routing.Router
+	keys   []wire.ProviderKey
+	views  []*view.View
+	asked  [][]identity.Endpoint
+	isHeld []bool
+}
+
+// checkPresence passes to done whether some replica has each of keys. One that cannot
+// be reached has none, which can delay the mark but never hasten it.
+func checkPresence(router *routing.Router, keys []wire.ProviderKey, done func(isHeld []bool)) {
+	p := &presenceCheck{router: router, keys: keys, views: make([]*view.View, len(keys)), asked: make([][]identity.Endpoint, len(keys)), isHeld: make([]bool, len(keys))}
+	host.ForEach(len(keys), walkConcurrency, func(index int, finish func()) {
+		router.ResolveSerially(newVersion, keys[index].Position, func(v *view.View, _ []identity.Endpoint) {
+			p.views[index] = v
+			finish()
+		})
+	}, func() { p.checkMissing(router.Network.GetQuorums().GetSourceQuorum(), func() { done(p.isHeld) }) })
+}
+
+// checkMissing makes up to passCount passes over the keys that no replica has shown.
+func (p *presenceCheck) checkMissing(passCount int, done func()) {
+	var servers []identity.Endpoint
+	indexes := map[identity.Endpoint][]int{}
+	for index := 0; index < len(p.keys) && passCount > 0; index++ {
+		if server, exists := p.selectReplica(index); exists {
+			if indexes[server] = append(indexes[server], index); len(indexes[server]) == 1 {
+				servers = append(servers, server)
+			}
+		}
+	}
+	if len(servers) == 0 {
+		done()
+		return
+	}
+	host.ForEach(len(servers), presenceConcurrency, func(number int, finish func()) {
+		p.askServer(servers[number], indexes[servers[number]], finish)
+	}, func() { p.checkMissing(passCount-1, done) })
+}
+
+// selectReplica returns the next replica to ask for a missing key, from the newest view
+// that replies have brought.
+func (p *presenceCheck) selectReplica(index int) (server identity.Endpoint, exists bool) {
+	if p.isHeld[index] {
+		return server, false
+	}
+	position := p.keys[index].Position
+	p.views[index] = cmp.Or(p.router.Directory.FindView(newVersion, position), p.views[index])
+	for _, replica := range p.router.RankServers(newVersion, position, p.views[index], nil) {
+		if !slices.Contains(p.asked[index], replica) {
+			p.asked[index] = append(p.asked[index], replica)
+			return replica, true
+		}
+	}
+	return server, false
+}
+
+func (p *presenceCheck) askServer(server identity.Endpoint, indexes []int, done func()) {
+	request := &wire.Presence{Context: p.router.Directory.NewContext(newVersion, p.views[indexes[0]], nil)}
+	for _, index := range indexes {
+		request.Keys = append(request.Keys, p.keys[index])
+	}
+	host.Call(p.router, server, request, p.router.Network.RequestTimeout, func(reply *wire.PresenceReply, err error) {
+		if err == nil && p.router.Directory.Absorb(&reply.Context) && len(reply.IsHeld) == len(indexes) {
+			for i, index := range indexes {
+				p.isHeld[index] = reply.IsHeld[i]
+			}
+		}
+		done()
+	})
+}

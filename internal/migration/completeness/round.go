@@ -1,0 +1,148 @@
+package completeness
+
+import (
+	"bytes"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// DecidingCount present records without a miss show, with 95% confidence, that
+	// v2 lacks under one record in 100,000.
+	DecidingCount = 300_000
+	// previewCount is the size of the rounds that only inform operators.
+	previewCount = 10_000
+	// maxRangeCount spreads a deciding round over about as many servers as it has requests.
+	maxRangeCount = 1024
+	// maxMissCount is more misses than writes in flight and departed providers explain.
+	maxMissCount = 4096
+)
+
+// task is a range that is still to be read, or a miss to be checked again.
+type task struct {
+	bounds record.Range
+	// miss is nil for a range.
+	miss         *wire.Miss
+	attemptCount int
+	dueTime      time.Duration
+	isRunning    bool
+}
+
+// round is one sample. Positions are hashes, so the records that follow random
+// positions are a uniform sample, and reading on ends with all records.
+//
+// A deciding round follows each miss until it has settled. It was a write in flight if
+// v2 gains the record. It was abandoned if its renewal becomes overdue, as for an
+// unconfirmed record whose provider has gone. It fails the round if its provider
+// renews it in v1 alone.
+type round struct {
+	isDeciding      bool
+	waivedProviders []identity.PeerID
+
+	ranges, misses               []*task
+	presentCount, abandonedCount int
+	hasFailed                    bool
+	// updateTime is that of the last reply.
+	updateTime time.Duration
+}
+
+// newRound divides v1 at random offsets.
+func newRound(random *rand.Rand, input Input) *round {
+	r := &round{isDeciding: input.IsDue, waivedProviders: slices.Clone(input.WaivedProviders)}
+	offsets := []uint64{0}
+	for range min(len(input.Servers)/2, maxRangeCount) {
+		offsets = append(offsets, random.Uint64())
+	}
+	slices.Sort(offsets)
+	offsets = slices.Compact(offsets)
+	for _, index := range random.Perm(len(offsets)) {
+		last := uint64(math.MaxUint64)
+		if index+1 < len(offsets) {
+			last = offsets[index+1] - 1
+		}
+		r.ranges = append(r.ranges, &task{bounds: record.NewOffsetRange(offsets[index], last)})
+	}
+	return r
+}
+
+func (r *round) getCheckedCount() int { return r.presentCount + r.abandonedCount + len(r.misses) }
+
+// hasResult reports whether the round has read enough records.
+func (r *round) hasResult() bool {
+	return r.hasFailed || len(r.ranges) == 0 || r.presentCount >= DecidingCount || !r.isDeciding && r.getCheckedCount() >= previewCount
+}
+
+func (r *round) hasPassed() bool {
+	return r.isDeciding && !r.hasFailed && r.hasResult() && len(r.misses) == 0
+}
+
+func (r *round) isOver() bool { return r.hasFailed || r.hasPassed() || !r.isDeciding && r.hasResult() }
+
+// takeTask returns a due task, or nil. Ranges take turns.
+func (r *round) takeTask(now time.Duration) *task {
+	tasks := r.ranges
+	if r.isOver() {
+		return nil
+	} else if r.hasResult() {
+		tasks = r.misses
+	}
+	index := slices.IndexFunc(tasks, func(t *task) bool { return !t.isRunning && t.dueTime <= now })
+	if index < 0 {
+		return nil
+	}
+	t := tasks[index]
+	copy(tasks[index:], tasks[index+1:])
+	tasks[len(tasks)-1], t.isRunning = t, true
+	return t
+}
+
+func (t *task) postpone(dueTime time.Duration) {
+	t.attemptCount, t.dueTime, t.isRunning = t.attemptCount+1, dueTime, false
+}
+
+// isValidReply keeps a faulty server from inflating the sample or stalling a range.
+func isValidReply(reply *wire.SampleReply, bounds record.Range) bool {
+	return max(reply.PresentCount, reply.AbandonedCount) <= wire.MaxSampleCount &&
+		(len(reply.Next) == 0 || bytes.Compare(bounds.Lower, reply.Next) < 0 && (len(bounds.Upper) == 0 || bytes.Compare(reply.Next, bounds.Upper) < 0))
+}
+
+// finishTask applies a reply that arrived at now. Misses are due again at retryTime.
+func (r *round) finishTask(t *task, reply *wire.SampleReply, now, retryTime time.Duration) {
+	if r.isOver() {
+		return
+	}
+	r.updateTime = now
+	if t.miss != nil {
+		r.settleMiss(t, reply, retryTime)
+		return
+	}
+	r.presentCount, r.abandonedCount = r.presentCount+reply.PresentCount, r.abandonedCount+reply.AbandonedCount
+	for _, miss := range reply.Misses {
+		r.misses = append(r.misses, &task{bounds: getRange(miss.Key), miss: &miss, dueTime: retryTime})
+	}
+	r.hasFailed = r.isDeciding && len(r.misses) > maxMissCount
+	if t.bounds.Lower, t.attemptCount, t.isRunning = reply.Next, 0, false; len(reply.Next) == 0 {
+		r.ranges = slices.DeleteFunc(r.ranges, func(other *task) bool { return other == t })
+	}
+}
+
+func (r *round) settleMiss(t *task, reply *wire.SampleReply, retryTime time.Duration) {
+	if len(reply.Misses) > 0 {
+		// Several records of a key and a provider share a task's bounds.
+		r.hasFailed = !slices.ContainsFunc(reply.Misses, func(miss wire.Miss) bool { return miss.Expiry <= t.miss.Expiry })
+		t.postpone(retryTime)
+		return
+	}
+	if reply.PresentCount > 0 {
+		r.presentCount++
+	} else {
+		r.abandonedCount++
+	}
+	r.misses = slices.DeleteFunc(r.misses, func(other *task) bool { return other == t })
+}

@@ -1,0 +1,105 @@
+package simulation_test
+
+import (
+	"bytes"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/host/virtual"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// writeOnlyV1 puts records of contents on their v1 replicas with a new lease, as a
+// provider does that cannot reach v2.
+func (n *network) writeOnlyV1(key identity.Key, contents [][]byte) {
+	n.t.Helper()
+	lease := &record.Lease{
+		Sequence: uint64(n.Elapsed()), Expiry: n.Now().Add(n.Config.RecordLifetime).UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: uint64(len(contents))}},
+	}
+	lease.Sign(n.Config.ID, key)
+	for i, content := range contents {
+		r := record.NewRecord(simulation.GetScheme(oldVersion), n.Config.ID, content, record.NewClaim(n.Config.ID, key, uint64(i+1), content), lease)
+		for _, replica := range n.getReplicas(oldVersion, content) {
+			if _, err := replica.Disk.Stores[oldVersion].Put(key.ID(), []record.Record{r}, nil); err != nil {
+				n.t.Fatal(err)
+			}
+		}
+	}
+}
+
+func TestProviderThatMissesV2BlocksTheMarkUntilWaived(t *testing.T) {
+	const storedCount, missingCount = 600, 5
+	n := newNetwork(t, 50, 40, useShortLifetime)
+	stored := append(n.store(n.oldClient, storedCount/2), n.store(n.newClient, storedCount/2)...)
+	n.oldClient.Crash()
+	n.waitForPhase("prefer-new")
+	n.oldClient.Start()
+	key, missing := virtual.NewKey(9999), n.newContents(missingCount)
+	n.Observe = func(_, _ identity.Endpoint, message wire.Message, encoded []byte) {
+		if _, isReply := message.(*wire.SampleReply); !isReply && wire.GetPurpose(message) != wire.PurposeSample {
+			return
+		}
+		for _, content := range append(missing, stored[0], stored[storedCount-1]) {
+			if bytes.Contains(encoded, content[2:]) {
+				t.Errorf("a %T has a multihash", message)
+			}
+		}
+	}
+	for end := n.Elapsed() + 2*n.Config.GetHorizon(); n.Elapsed() < end; n.Run(n.Config.ReannounceInterval) {
+		n.writeOnlyV1(key, missing)
+	}
+	n.writeOnlyV1(key, missing)
+	n.Run(n.Config.ReannounceInterval / 2)
+	status := n.getMigrationStatus()
+	if sample := status.Sample; status.Keyspaces[1].Complete || sample.CheckedCount != storedCount+missingCount || sample.MissingCount != missingCount ||
+		!sample.IsExhaustive || len(sample.BlockingProviders) != 1 || sample.BlockingProviders[0].ID != key.ID() {
+		t.Fatalf("expected provider %s to block the mark with %d of %d records:\n%s", key.ID(), missingCount, storedCount+missingCount, status.Format())
+	}
+	if providers := n.newClient.Find(missing[0]).Providers; len(providers) != 1 {
+		t.Errorf("a new reader found %v, expected the provider that is only in v1", providers)
+	}
+
+	n.writeOnlyV1(key, missing)
+	if err := n.ExecuteCommand(policy.Command{Kind: policy.CommandWaiveProvider, Provider: key.ID()}); err != nil {
+		t.Fatal(err)
+	}
+	n.waitForStatus("v2 to be complete", n.Config.ReannounceInterval, func(s migration.Status) bool { return s.Keyspaces[1].Complete })
+}
+
+func TestUnconfirmedRecordOfDepartedProviderOnlyDelaysTheMark(t *testing.T) {
+	n := newNetwork(t, 22, 20, useShortLifetime)
+	n.store(n.newClient, 5)
+	n.oldClient.Crash()
+	n.waitForPhase("prefer-new")
+	n.Run(n.Config.GetHorizon() - time.Second)
+	writeTime := n.Elapsed()
+	// Providers keep leaving such records, so v1 is never free of them.
+	providerCount := 0
+	n.waitForStatus("v2 to be complete", n.Config.RecordLifetime, func(s migration.Status) bool {
+		if n.Elapsed() >= writeTime+time.Duration(providerCount)*time.Second {
+			providerCount++
+			n.writeOnlyV1(virtual.NewKey(9000+providerCount), n.newContents(1))
+		}
+		return s.Keyspaces[1].Complete
+	})
+	if delay := n.Elapsed() - writeTime; delay < n.Config.ReannounceInterval {
+		t.Errorf("v2 was complete %v after a record that it lacks was written, before that was due for renewal", delay)
+	}
+}
+
+func TestOnlyCoordinatorsRequestSamples(t *testing.T) {
+	n := newNetwork(t, 8, 8)
+	err := simulation.Await(n.Cluster, func(done func(error)) {
+		host.Call(n.newClient.Peer.Router, n.getServers()[0].Endpoint, &wire.Sample{Keyspace: newVersion}, time.Second, func(_ *wire.SampleReply, err error) { done(err) })
+	})
+	if failure, isFailure := errors.AsType[*wire.Failure](err); !isFailure || failure.Reason != wire.FailureForbidden {
+		t.Errorf("a client's request returned %v, expected it to be forbidden", err)
+	}
+}
