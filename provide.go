@@ -62,14 +62,48 @@ func newProvideProgress(p announce.Progress) ProvideProgress {
 // An error from ids, or an invalid id, ends the input. The earlier ids are
 // announced, and then the error is returned. Accepted ids stay provided after any error.
 func (p *Peer) ProvideStream(ctx context.Context, ids iter.Seq2[cid.Cid, error], onProgress func(ProvideProgress)) (ProvideProgress, error) {
-	progress, err := p.node.ProvideStream(ctx, func(yield func([]byte, error) bool) {
+	progress, err := p.node.ProvideStream(ctx, streamMultihashes(ids), 0, adaptProgress(onProgress))
+	return newProvideProgress(progress), err
+}
+
+// ReplaceProvided makes the peer provide exactly ids. It is ProvideStream, after
+// which it withdraws every other id and returns their number. It withdraws nothing
+// after an error, and treats an empty sequence as one.
+func (p *Peer) ReplaceProvided(ctx context.Context, ids iter.Seq2[cid.Cid, error], onProgress func(ProvideProgress)) (ProvideProgress, int, error) {
+	progress, withdrawnCount, err := p.node.ReplaceProvided(ctx, streamMultihashes(ids), 0, adaptProgress(onProgress))
+	return newProvideProgress(progress), withdrawnCount, err
+}
+
+// ListProvided yields the ids that the peer provides, in no meaningful order. The
+// peer keeps only multihashes, so each is a CIDv1 with the raw codec. An error ends the sequence.
+func (p *Peer) ListProvided(ctx context.Context) iter.Seq2[cid.Cid, error] {
+	return func(yield func(cid.Cid, error) bool) {
+		for part, err := range p.node.ListProvided(ctx) {
+			if err != nil {
+				yield(cid.Undef, err)
+				return
+			}
+			for _, multihash := range part {
+				if !yield(cid.NewCidV1(cid.Raw, multihash), nil) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func streamMultihashes(ids iter.Seq2[cid.Cid, error]) iter.Seq2[[]byte, error] {
+	return func(yield func([]byte, error) bool) {
 		ids(func(id cid.Cid, err error) bool { return yield(id.Hash(), err) })
-	}, 0, func(progress announce.Progress) {
+	}
+}
+
+func adaptProgress(onProgress func(ProvideProgress)) func(announce.Progress) {
+	return func(progress announce.Progress) {
 		if onProgress != nil {
 			onProgress(newProvideProgress(progress))
 		}
-	})
-	return newProvideProgress(progress), err
+	}
 }
 
 // Renew announces everything that the peer provides again, now. A running peer

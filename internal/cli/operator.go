@@ -10,7 +10,6 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 )
 
@@ -69,26 +68,4 @@ func NewOperatorCommand(name, summary string, unsigned *policy.Command) *cobra.C
 	return newSigningCommand(name, summary, cobra.NoArgs, func(command *cobra.Command, o *operator, _ []string) error {
 		return o.executeAndReport(command, *unsigned)
 	})
-}
-
-func newMembershipCommand() *cobra.Command {
-	command := &cobra.Command{Use: "membership", Short: "Resolve a suspected split or a loss of servers"}
-	command.AddCommand(
-		newPrefixCommand("declare-crashed", "Declare that the servers lost in a suspected split have crashed", policy.CommandDeclareCrashed),
-		newPrefixCommand("waive", "Give up the records of key ranges that have lost too many holders", policy.CommandWaive),
-	)
-	return command
-}
-
-func newPrefixCommand(name, summary string, kind policy.CommandKind) *cobra.Command {
-	unsigned := &policy.Command{Kind: kind}
-	command := NewOperatorCommand(name, summary, unsigned)
-	command.Flags().Func("prefix", "apply only to positions that start with these `BITS` (default: the whole keyspace)", func(text string) (err error) {
-		if text == "" { // an unset shell variable must not select the whole keyspace
-			return errors.New(`expected binary digits, or "*" for the whole keyspace`)
-		}
-		unsigned.Prefix, err = keyspace.ParsePrefix(text)
-		return err
-	})
-	return command
 }

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/ipfs/go-cid"
 
@@ -148,7 +149,8 @@ func TestOperatorCreatesAndControlsANetwork(t *testing.T) {
 	id := expectRun(t, 0, "copy the network file", "init", "--role=coordinator", "--data-dir", directory, "--listen", address, "--api=127.0.0.1:0")
 	operator := expectRun(t, 0, "", "init", "--role=operator", "--data-dir", operatorDirectory)
 	expectRun(t, cli.ExitUsage, "copy the network file", "serve", "--data-dir", directory)
-	initNetwork := []string{"init", "network", "--development", "--coordinator", id + "@" + address, "--operator", operator, "--output", filepath.Join(directory, config.NetworkFileName)}
+	namedAddress := strings.Replace(address, "127.0.0.1", "localhost", 1)
+	initNetwork := []string{"init", "network", "--development", "--coordinator", id + "@" + namedAddress, "--operator", operator, "--output", filepath.Join(directory, config.NetworkFileName)}
 	expectRun(t, 0, "", initNetwork...)
 	expectRun(t, cli.ExitError, "would be a different network", initNetwork...)
 	if err := conn.Close(); err != nil {
@@ -165,8 +167,22 @@ func TestOperatorCreatesAndControlsANetwork(t *testing.T) {
 	expectRun(t, 0, `"held":false`, "migration", "status", "--json", api)
 	expectRun(t, 0, "serve-both", "migration", "status", api)
 	expectRun(t, cli.ExitError, "serve-both", "migration", "step-back", api, key)
-	expectRun(t, 0, "committed as command 3", "membership", "declare-crashed", api, key, "--prefix=01")
-	expectRun(t, 0, "committed as command 4", "membership", "waive", api, key)
+	expectRun(t, 0, "committed as command 3", "membership", "declare-crashed", api, key, "--yes", "--prefix=01")
+	expectRun(t, 0, "committed as command 4", "membership", "waive", api, key, "--yes")
+	expectRun(t, cli.ExitUsage, "Prefix 01* is 25% of all keys, and has 0 suspected servers", "membership", "declare-crashed", api, key, "--prefix=01")
+	expectRun(t, cli.ExitUsage, "a script passes --yes", "membership", "waive", api, key)
+	if result := runWithInput(t.Context(), strings.NewReader("yes\n"), "membership", "waive", api, key); !strings.Contains(result.stdout, "committed as command 5") || !strings.Contains(result.stderr, "64 of its 64 sampled ranges") {
+		t.Errorf("a confirmed waive = %+v", result)
+	}
+	expectRun(t, 0, id+"  "+namedAddress+"  leader\n\nservers: 0 active", "membership", "list", api)
+	expectRun(t, cli.ExitUsage, `unknown parameter "dwel"`, "network", "set", api, key, "dwel=1h")
+	expectRun(t, cli.ExitError, "must not exceed new_only_gate", "network", "set", api, key, "new_only_gate=0.5")
+	expectRun(t, 0, "revision 2 is in force: dwell=1h", "network", "set", api, key, "dwell=1h")
+	expectRun(t, 0, `"dwell_seconds":3600`, "migration", "status", "--json", api)
+	expectRun(t, 0, "dwell is 1h in the network, not 3s as in the network file", "status", api)
+	if shown, err := config.LoadNetwork(writeFile(t, expectRun(t, 0, namedAddress, "network", "show", api))); err != nil || shown.Revision != 2 || shown.Dwell != time.Hour {
+		t.Errorf("network show printed %+v, error %v", shown, err)
+	}
 	expectRun(t, cli.ExitError, "use the API of a server or client", "find", api, cidV0)
 
 	client, _ := httpapi.NewClient(coordinator.apiURL)
@@ -174,4 +190,9 @@ func TestOperatorCreatesAndControlsANetwork(t *testing.T) {
 		t.Fatal(err)
 	}
 	coordinator.expectExit(t, 0)
+	for _, expected := range []string{"command=hold", `refused an operator's command" command=step-back`, "command=declare-crashed", "prefix=01*", `change="dwell=1h"`} {
+		if !strings.Contains(coordinator.log.String(), expected) {
+			t.Errorf("the log lacks %s:\n%s", expected, &coordinator.log)
+		}
+	}
 }

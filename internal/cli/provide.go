@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -25,6 +26,8 @@ type provideSummary struct {
 	Unconfirmed int                   `json:"unconfirmed"`
 	Invalid     int                   `json:"invalid"`
 	Holders     []httpapi.HolderRange `json:"holders"`
+	// Withdrawn is set with --replace.
+	Withdrawn *int `json:"withdrawn,omitempty"`
 	// UnconfirmedCIDs has at most announce.MaxSampleCount.
 	UnconfirmedCIDs []string `json:"unconfirmed_cids"`
 }
@@ -32,6 +35,9 @@ type provideSummary struct {
 func (s *provideSummary) format() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "stored %d, unconfirmed %d, invalid %d\n", s.Stored, s.Unconfirmed, s.Invalid)
+	if s.Withdrawn != nil {
+		fmt.Fprintf(&text, "withdrawn %d\n", *s.Withdrawn)
+	}
 	for _, r := range s.Holders {
 		fmt.Fprintf(&text, "keyspace v%d: %d", r.Keyspace, r.Min)
 		if r.Max > r.Min {
@@ -44,9 +50,9 @@ func (s *provideSummary) format() string {
 
 // provideCommand is the flags of the provide command.
 type provideCommand struct {
-	input               cidInput
-	timeout             time.Duration
-	isJSON, hasProgress bool
+	input                              cidInput
+	timeout                            time.Duration
+	isJSON, hasProgress, isReplacement bool
 }
 
 func newProvideCommand() *cobra.Command {
@@ -56,8 +62,18 @@ func newProvideCommand() *cobra.Command {
 	AddTimeoutFlag(command, &p.timeout, "how long to try to confirm each batch of records")
 	AddJSONFlag(command, &p.isJSON)
 	command.Flags().BoolVar(&p.hasProgress, "progress", false, "show a progress bar on standard error (default: for a list, if that is a terminal)")
-	command.AddCommand(newProvideStatusCommand())
+	command.Flags().BoolVar(&p.isReplacement, "replace", false, "then withdraw every other id, unless the input is empty or has an error")
+	command.AddCommand(newProvideStatusCommand(), newProvideListCommand())
 	return command
+}
+
+func newProvideListCommand() *cobra.Command {
+	return NewAPICommand("list", "Print the ids that the peer provides, one per line", cobra.NoArgs,
+		func(command *cobra.Command, client *httpapi.Client, _ []string) error {
+			ctx, cancel := watchProcess(command.Context(), client, RequestTimeout)
+			defer cancel()
+			return client.ListProvided(ctx, command.OutOrStdout())
+		})
 }
 
 func (p *provideCommand) run(command *cobra.Command, client *httpapi.Client, arguments []string) error {
@@ -94,12 +110,15 @@ func (p *provideCommand) send(command *cobra.Command, client *httpapi.Client, ar
 	reader, writer := io.Pipe()
 	// The HTTP client does not return while it is reading the body.
 	defer context.AfterFunc(ctx, func() { writer.CloseWithError(context.Cause(ctx)) })()
-	spellings := map[string]cid.Cid{}
+	spellings, sendList := map[string]cid.Cid{}, client.ProvideList
+	if p.isReplacement {
+		sendList = client.ReplaceProvided
+	}
 	inputErr := p.input.forEachBatch(ctx, command, arguments, func(ids []cid.Cid) error {
 		if len(spellings) == 0 {
 			request.Go(func() {
 				defer cancel()
-				last, requestErr = client.ProvideList(ctx, reader, p.timeout, bar.draw)
+				last, requestErr = sendList(ctx, reader, p.timeout, bar.draw)
 			})
 		}
 		for _, id := range ids {
@@ -110,13 +129,23 @@ func (p *provideCommand) send(command *cobra.Command, client *httpapi.Client, ar
 		_, err := io.WriteString(writer, strings.Join(formatCIDs(ids), "\n")+"\n")
 		return err
 	})
+	isIncomplete := p.isReplacement && (inputErr != nil || p.input.invalidCount > 0 || len(spellings) == 0)
+	if isIncomplete && len(spellings) > 0 { // an invalid line lets the peer announce the others, and withdraw nothing
+		_, _ = io.WriteString(writer, "incomplete\n") // fails only if the request has
+	}
 	_ = writer.Close() // always nil
 	request.Wait()
+	if isIncomplete && (last.IsFinal || len(spellings) == 0) {
+		requestErr, inputErr = nil, errors.Join(inputErr, newExitError(ExitUsage, "nothing was withdrawn, because the input is empty or has errors"))
+	}
 	bar.finish()
 
 	summary := provideSummary{Stored: last.Stored, Unconfirmed: last.Unconfirmed, Invalid: p.input.invalidCount, UnconfirmedCIDs: []string{}}
 	if summary.Holders = append([]httpapi.HolderRange{}, last.Holders...); requestErr != nil {
 		summary.Unconfirmed = max(p.input.distinctCount-last.Stored, 0)
+	}
+	if p.isReplacement {
+		summary.Withdrawn = &last.Withdrawn
 	}
 	for _, text := range last.UnconfirmedCIDs {
 		if id, err := cid.Decode(text); err == nil {

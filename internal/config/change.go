@@ -58,15 +58,11 @@ func (change *Change) Apply(current *Revision, file *Network, now time.Time, del
 	if err := after.Validate(); err != nil {
 		return nil, err
 	}
-	promised := Retention{RecordLifetime: before.RecordLifetime, MembershipLease: before.MembershipLease, WriteGrace: before.WriteGrace, ClockTolerance: before.ClockTolerance}
-	if promised.Widen(after.Parameters) != after.Parameters {
+	if promised := newRetention(before.Parameters); promised.Widen(after.Parameters) != after.Parameters {
 		// A server accepts records under the old parameters until its write grace ends.
 		promised.RecordLifetime = delay + before.GetHorizon()
-		widest := promised.Widen(current.Retained.Widen(Parameters{}))
-		next.Retained = Retention{
-			RecordLifetime: widest.RecordLifetime, MembershipLease: widest.MembershipLease, WriteGrace: widest.WriteGrace, ClockTolerance: widest.ClockTolerance,
-			Expiry: max(current.Retained.Expiry, now.Add(promised.RecordLifetime).UnixMilli()),
-		}
+		next.Retained = newRetention(promised.Widen(current.Retained.Widen(Parameters{})))
+		next.Retained.Expiry = max(current.Retained.Expiry, now.Add(promised.RecordLifetime).UnixMilli())
 	}
 	return next, nil
 }

@@ -1,8 +1,11 @@
 package config
 
 import (
+	"cmp"
 	"encoding"
 	"fmt"
+	"net"
+	"net/url"
 	"reflect"
 	"slices"
 	"strconv"
@@ -79,11 +82,25 @@ func ParseEnvironment(environment []string) (overrides []Override, unknownNames 
 // does not validate the result.
 func (p *Peer) ApplyOverrides(overrides []Override) error {
 	for _, override := range overrides {
-		if err := parseValue(reflect.ValueOf(p).Elem().FieldByIndex(override.Setting.fieldIndex), override.Value); err != nil {
+		text := override.Value
+		if override.Setting.Key == "api" {
+			text = convertURLToAddress(text)
+		}
+		if err := parseValue(reflect.ValueOf(p).Elem().FieldByIndex(override.Setting.fieldIndex), text); err != nil {
 			return fmt.Errorf("%s is %q: %w", override.Source, override.Value, err)
 		}
 	}
 	return nil
+}
+
+// convertURLToAddress lets one value of WAYFERN_API serve the process and the
+// commands that call it. It returns anything but "http://HOST:PORT" unchanged.
+func convertURLToAddress(text string) string {
+	parsed, err := url.Parse(strings.TrimSpace(text))
+	if err != nil || parsed.Scheme != "http" || strings.Trim(parsed.Path, "/") != "" || parsed.Hostname() == "" {
+		return text
+	}
+	return net.JoinHostPort(parsed.Hostname(), cmp.Or(parsed.Port(), "80"))
 }
 
 func parseValue(target reflect.Value, text string) error {

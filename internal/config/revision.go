@@ -36,7 +36,7 @@ type Revision struct {
 // Coordinators clear it in a revision of their own once every such promise has expired.
 type Retention struct {
 	// The durations are lower bounds of the coordinators' own parameters.
-	RecordLifetime, MembershipLease, WriteGrace, ClockTolerance time.Duration
+	RecordLifetime, MembershipLease, WriteGrace, ClockTolerance, HeartbeatInterval time.Duration
 	// Expiry, in Unix milliseconds, is at least that of every record accepted earlier.
 	Expiry int64
 }
@@ -45,7 +45,13 @@ type Retention struct {
 func (r Retention) Widen(p Parameters) Parameters {
 	p.RecordLifetime, p.MembershipLease = max(p.RecordLifetime, r.RecordLifetime), max(p.MembershipLease, r.MembershipLease)
 	p.WriteGrace, p.ClockTolerance = max(p.WriteGrace, r.WriteGrace), max(p.ClockTolerance, r.ClockTolerance)
+	p.HeartbeatInterval = max(p.HeartbeatInterval, r.HeartbeatInterval)
 	return p
+}
+
+// newRetention returns what p promises.
+func newRetention(p Parameters) Retention {
+	return Retention{RecordLifetime: p.RecordLifetime, MembershipLease: p.MembershipLease, WriteGrace: p.WriteGrace, ClockTolerance: p.ClockTolerance, HeartbeatInterval: p.HeartbeatInterval}
 }
 
 func (r *Revision) codeSignedFields(c *codec.Codec) {
@@ -54,7 +60,7 @@ func (r *Revision) codeSignedFields(c *codec.Codec) {
 	codec.Bytes(c, &r.Link, sha256.Size)
 	codec.Slice(c, &r.Coordinators, identity.MaxCommitteeSize)
 	codec.Slice(c, &r.Parameters, maxParameterCount)
-	for _, retained := range []*time.Duration{&r.Retained.RecordLifetime, &r.Retained.MembershipLease, &r.Retained.WriteGrace, &r.Retained.ClockTolerance} {
+	for _, retained := range []*time.Duration{&r.Retained.RecordLifetime, &r.Retained.MembershipLease, &r.Retained.WriteGrace, &r.Retained.ClockTolerance, &r.Retained.HeartbeatInterval} {
 		codec.Uint(c, retained)
 	}
 	codec.Uint(c, &r.Retained.Expiry)

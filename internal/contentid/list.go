@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"slices"
 	"strings"
 
 	"github.com/ipfs/go-cid"
@@ -17,7 +18,8 @@ import (
 const maxLineLength = 1 << 16
 
 // ReadList streams the CIDs of a UTF-8 list, or a UTF-16 one with a byte order
-// mark. It has one CID per line; "#" starts a comment. A bad line yields an error
+// mark. It has one CID per line; "#" starts a comment, and so does the pin type
+// in the output of "ipfs pin ls". A bad line yields an error
 // that has its number and wraps ErrInvalid. Any other error ends the sequence.
 func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 	return func(yield func(cid.Cid, error) bool) {
@@ -34,7 +36,7 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 			if strings.TrimSpace(text) == "" {
 				continue
 			}
-			id, err := Parse(text)
+			id, err := Parse(trimPinType(text))
 			if err != nil {
 				err = fmt.Errorf("line %d: %w", lineNumber, err)
 			}
@@ -43,6 +45,14 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 			}
 		}
 	}
+}
+
+// trimPinType returns the CID of a line such as "CID recursive NAME", or else line.
+func trimPinType(line string) string {
+	if fields := strings.Fields(line); len(fields) > 1 && slices.Contains([]string{"recursive", "direct", "indirect"}, fields[1]) {
+		return fields[0]
+	}
+	return line
 }
 
 // lineReader splits text at LF, CRLF or CR.

@@ -46,7 +46,7 @@ func (c *Coordinator) checkCommand(command *policy.Command) *wire.Failure {
 	case !command.Verify(c.network.ID):
 		return wire.NewFailure(wire.FailureInvalid, "the command has no valid signature of operator %s for network %s", command.Operator, c.network.ID)
 	case isGovernorCommand(command.Kind) && c.governor == nil:
-		return wire.NewFailure(wire.FailureUnsupported, "command kind %d needs a governor of the phases, and this coordinator's software has none", command.Kind)
+		return wire.NewFailure(wire.FailureUnsupported, "command %s needs a governor of the phases, and this coordinator's software has none", command.Kind)
 	}
 	return nil
 }
@@ -70,10 +70,10 @@ func (l *leader) takeCommand(entry *roster.Entry) (*policy.Command, []byte) {
 			entry.Reconfiguration, err = l.proposeChange(pending.command.Change)
 		}
 		if err == nil {
-			l.logger.Info("running an operator's command", "kind", pending.command.Kind, "prefix", pending.command.Prefix, "operator", pending.command.Operator)
 			q.proposed = &pending
 			return pending.command, state
 		}
+		l.logger.Warn("refused an operator's command", append(describeCommand(pending.command), "error", err)...)
 		pending.reply(wire.NewFailure(wire.FailureRefused, "%v", err))
 	}
 	return nil, l.roster.GetGovernorState()

@@ -171,6 +171,10 @@ func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, re
 		c.runOnLeader(checkKeyspace(request.Disk.Keyspace), reply, func(l *leader) { l.leave(caller.ID, request, reply) })
 	case *wire.Execute:
 		c.runOnLeader(c.checkCommand(&request.Command), reply, func(l *leader) { l.queueCommand(&request.Command, reply) })
+	case *wire.GetHealth:
+		reply(&wire.Health{IsLeader: c.leader != nil, IsReady: c.isReady()})
+	case *wire.GetServers:
+		c.runOnLeader(nil, reply, func(l *leader) { reply(l.listServers(request)) })
 	case *wire.GetStatus:
 		c.runOnLeader(nil, reply, func(l *leader) { l.reportStatus(reply) })
 	default:

@@ -44,6 +44,8 @@ type leader struct {
 	observer observer
 	// governor replaces that of the Coordinator for this term.
 	governor policy.Governor
+	// listing is nil until somebody asks for it.
+	listing *listing
 }
 
 type serverKey struct {

@@ -29,6 +29,7 @@ func (m *machine) Apply(data []byte) error {
 	if err != nil {
 		return err
 	}
+	(*Coordinator)(m).logEntry(entry)
 	m.configuration.Adopt(m.roster.GetRevisions())
 	m.churn.addEntry(&m.network.Parameters, m.roster, entry)
 	(*Coordinator)(m).resumeEpochWaiters()

@@ -21,6 +21,7 @@ import (
 	"github.com/wayfern/wayfern/internal/coordinator"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -181,4 +182,24 @@ func serve(handler http.Handler, request *http.Request) *httptest.ResponseRecord
 
 func (*mockPeer) GetConfiguration(context.Context) (*config.Network, error) {
 	return nil, context.Canceled
+}
+
+func (*mockPeer) ListServers(context.Context, *wire.GetServers) (*wire.Servers, error) {
+	return nil, context.Canceled
+}
+
+func (*mockPeer) ProbeCoordinators(context.Context) ([]membership.CoordinatorHealth, error) {
+	return nil, context.Canceled
+}
+
+func (m *mockPeer) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, int, error) {
+	progress, err := m.ProvideStream(ctx, multihashes, timeout, onProgress)
+	return progress, 0, err
+}
+
+// ListProvided yields one part, and then the mock's error.
+func (m *mockPeer) ListProvided(context.Context) iter.Seq2[[][]byte, error] {
+	return func(yield func([][]byte, error) bool) {
+		_ = yield(nil, nil) && m.err != nil && yield(nil, m.err)
+	}
 }

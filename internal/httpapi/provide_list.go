@@ -35,6 +35,8 @@ type ProvideProgress struct {
 	// IsFinal marks the last line. Only that has the following fields.
 	IsFinal bool `json:"is_final,omitempty"`
 	Invalid int  `json:"invalid,omitempty"`
+	// Withdrawn is the ids that a replacement of the catalog has removed.
+	Withdrawn int `json:"withdrawn,omitempty"`
 	// LineErrors and UnconfirmedCIDs are samples. The CIDs are version 1, with the raw codec.
 	LineErrors      []string `json:"line_errors,omitempty"`
 	UnconfirmedCIDs []string `json:"unconfirmed_cids,omitempty"`
@@ -54,7 +56,8 @@ func newProvideProgress(p announce.Progress) ProvideProgress {
 	return ProvideProgress{Accepted: p.AcceptedCount, Duplicate: p.DuplicateCount, Processed: p.ProcessedCount, Stored: p.StoredCount, Unconfirmed: p.UnconfirmedCount}
 }
 
-// provideList reads a list of any length while it writes lines of progress.
+// provideList reads a list of any length while it writes lines of progress. The
+// method PUT then withdraws every other id, unless the list has an invalid line.
 func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 	controller := http.NewResponseController(w)
 	timeout, err := parseTimeout(r, announce.DefaultTimeout)
@@ -74,26 +77,34 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 		_, _, writeTime = json.NewEncoder(w).Encode(line), controller.Flush(), time.Now()
 	}
 	var lineErrors []string
-	invalidCount := 0
-	progress, err := a.peer.ProvideStream(r.Context(), func(yield func([]byte, error) bool) {
-		contentid.ReadList(r.Body)(func(id cid.Cid, err error) bool {
+	invalidCount, withdrawnCount, isReplacement := 0, 0, r.Method == http.MethodPut
+	multihashes := func(yield func([]byte, error) bool) {
+		for id, err := range contentid.ReadList(r.Body) {
 			if errors.Is(err, contentid.ErrInvalid) {
 				if invalidCount++; len(lineErrors) < maxLineErrorCount {
 					lineErrors = append(lineErrors, err.Error())
 				}
-				return true
+			} else if !yield(id.Hash(), err) {
+				return
 			}
-			if err != nil {
-				return yield(nil, err)
-			}
-			return yield(id.Hash(), nil)
-		})
-	}, timeout, func(progress announce.Progress) {
+		}
+		if isReplacement && invalidCount > 0 {
+			yield(nil, errors.New("the list has invalid lines, so nothing was withdrawn"))
+		}
+	}
+	onProgress := func(progress announce.Progress) {
 		if time.Since(writeTime) >= progressInterval || progress.ProcessedCount == progress.AcceptedCount {
 			writeLine(newProvideProgress(progress))
 		}
-	})
+	}
+	var progress announce.Progress
+	if isReplacement {
+		progress, withdrawnCount, err = a.peer.ReplaceProvided(r.Context(), multihashes, timeout, onProgress)
+	} else {
+		progress, err = a.peer.ProvideStream(r.Context(), multihashes, timeout, onProgress)
+	}
 	line := newProvideProgress(progress)
+	line.Withdrawn = withdrawnCount
 	if line.IsFinal, line.Invalid, line.LineErrors = true, invalidCount, lineErrors; err != nil {
 		line.Error = err.Error()
 	}
@@ -110,12 +121,21 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 
 // ProvideList announces a list with one CID per line, allowing timeout for each
 // region. It returns the last line of the response, also after an error.
-func (c *Client) ProvideList(ctx context.Context, list io.Reader, timeout time.Duration, onProgress func(ProvideProgress)) (last ProvideProgress, err error) {
-	request, err := c.newRequest(ctx, provideListPath+formatTimeout(timeout), nil)
+func (c *Client) ProvideList(ctx context.Context, list io.Reader, timeout time.Duration, onProgress func(ProvideProgress)) (ProvideProgress, error) {
+	return c.sendList(ctx, http.MethodPost, provideListPath, list, timeout, onProgress)
+}
+
+// ReplaceProvided is ProvideList, after which the peer withdraws every other id.
+func (c *Client) ReplaceProvided(ctx context.Context, list io.Reader, timeout time.Duration, onProgress func(ProvideProgress)) (ProvideProgress, error) {
+	return c.sendList(ctx, http.MethodPut, providedPath, list, timeout, onProgress)
+}
+
+func (c *Client) sendList(ctx context.Context, method, path string, list io.Reader, timeout time.Duration, onProgress func(ProvideProgress)) (last ProvideProgress, err error) {
+	request, err := c.newRequest(ctx, path+formatTimeout(timeout), nil)
 	if err != nil {
 		return last, err
 	}
-	request.Method, request.Body = http.MethodPost, io.NopCloser(list)
+	request.Method, request.Body = method, io.NopCloser(list)
 	request.Header.Set("Content-Type", "text/plain; charset=utf-8")
 	response, err := c.send(request)
 	if err != nil {

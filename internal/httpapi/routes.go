@@ -35,6 +35,8 @@ func (a *api) getRoutes() []route {
 		{"GET " + findPath + "{cid...}", accessLookup, a.requirePeer(jsonHandler(a.find))},
 		{"POST " + providePath, accessAdmin, a.requirePeer(jsonHandler(a.provide))},
 		{"POST " + provideListPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
+		{"GET " + providedPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.listProvided))},
+		{"PUT " + providedPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
 		{"POST " + withdrawPath, accessAdmin, a.requirePeer(jsonHandler(a.withdraw))},
 		{"POST " + commandPath, accessAdmin, jsonHandler(a.executeCommand)},
 		{"POST " + stopPath, accessAdmin, jsonHandler(a.stop)},

@@ -17,6 +17,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/store"
@@ -30,6 +31,8 @@ type Process interface {
 	Registry() *prometheus.Registry
 	GetNetworkStatus(ctx context.Context) (*wire.NetworkStatus, error)
 	GetConfiguration(ctx context.Context) (*config.Network, error)
+	ListServers(ctx context.Context, request *wire.GetServers) (*wire.Servers, error)
+	ProbeCoordinators(ctx context.Context) ([]membership.CoordinatorHealth, error)
 	ExecuteCommand(ctx context.Context, command policy.Command) error
 }
 
@@ -42,6 +45,8 @@ type Peer interface {
 	StartProvide(ctx context.Context, multihashes [][]byte) (wait func() ([]announce.Result, error), err error)
 	SetProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error
 	ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, error)
+	ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, int, error)
+	ListProvided(ctx context.Context) iter.Seq2[[][]byte, error]
 	Withdraw(ctx context.Context, multihashes [][]byte) (int, error)
 	Leave(ctx context.Context, timeout time.Duration) error
 	PrepareDowngrade(ctx context.Context, timeout time.Duration) error

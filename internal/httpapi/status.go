@@ -18,6 +18,8 @@ func (a *api) getStatusRoutes() []route {
 		{"GET " + statusPath, accessMonitor, jsonHandler(a.getStatus)},
 		{"GET " + networkPath, accessMonitor, jsonHandler(a.getNetworkStatus)},
 		{"GET " + configurationPath, accessMonitor, jsonHandler(a.getConfiguration)},
+		{"GET " + serversPath, accessMonitor, jsonHandler(a.listServers)},
+		{"GET " + coordinatorsPath, accessMonitor, jsonHandler(a.listCoordinators)},
 	}...)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/view"
 )
 
 func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
@@ -52,6 +53,23 @@ func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
 	return status
 }
 
+// extendStreaks adds the time since the last reading, so that a description counts
+// down between readings. The state must not be saved afterwards.
+func (g *governor) extendStreaks(s *state, now view.Epoch) {
+	if !s.isReadingValid {
+		return
+	}
+	elapsed := min(now.Since(s.validEpoch), g.parameters.ReadingInterval)
+	s.validDuration += elapsed
+	for i := range s.gates {
+		for _, running := range []*streak{&s.gates[i].above, &s.gates[i].below} {
+			if running.count > 0 {
+				running.duration += elapsed
+			}
+		}
+	}
+}
+
 func getOptionalShare(t tally) *float64 {
 	if t.getTotal() == 0 {
 		return nil
@@ -93,7 +111,7 @@ func (g *governor) describeStepBackWait(s *state, input *planInput) string {
 	gate := s.getGate(phase)
 	timeLeft := g.parameters.Dwell - gate.below.duration
 	if gate.farBelow.count > 0 {
-		timeLeft = min(timeLeft, time.Duration(fastStepBackCount-gate.farBelow.count)*g.parameters.ReadingInterval)
+		timeLeft = min(timeLeft, time.Duration(fastStepBackCount-gate.farBelow.count)*g.parameters.ReadingInterval-input.now.Since(s.readingEpoch))
 	}
 	recovery := "adoption to return to " + formatShare(getThreshold(g.parameters, phase))
 	if !input.canConfirmNew {

@@ -187,5 +187,6 @@ func (g *governor) Describe(data []byte, observation *policy.Observation) ([]byt
 	if err != nil {
 		return nil, err
 	}
+	g.extendStreaks(s, input.now)
 	return json.Marshal(g.newStatus(s, input, takeReading(g.parameters, observation, s)))
 }

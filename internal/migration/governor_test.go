@@ -163,3 +163,17 @@ Waiting for: more servers to upgrade: 75.0% have, and new-only needs 95.0%
 		t.Errorf("Format returned\n%s\nexpected\n%s", actual, expected)
 	}
 }
+
+func TestCountdownsAdvanceBetweenProductionReadings(t *testing.T) {
+	s := newSimulation(t, 0, 40, 4, func(p *config.Parameters) { *p = config.NewProductionParameters() })
+	s.upgradeAll()
+	s.runFor(10 * time.Minute)
+	for range 12 {
+		before := s.getStatus()
+		s.runFor(10 * time.Second)
+		after := s.getStatus()
+		if elapsed := after.NextGate.ElapsedSeconds - before.NextGate.ElapsedSeconds; elapsed < 9 || elapsed > 11 || after.WaitingFor == before.WaitingFor {
+			t.Fatalf("in 10 s the gate advanced by %g s, from %q to %q", elapsed, before.WaitingFor, after.WaitingFor)
+		}
+	}
+}

@@ -73,7 +73,7 @@ func New(h host.Host, config Config) (*Peer, error) {
 	p.Router.OnRefresh = p.saveState
 	directory.OnPolicy = func() {
 		policy := directory.GetPolicy()
-		config.Logger.Info("adopted a policy", "sequence", policy.Sequence, "min_read_version", policy.MinReadVersion)
+		config.Logger.Info("adopted a policy", "sequence", policy.Sequence, "phase", string(policy.Extension), "min_read_version", policy.MinReadVersion)
 		p.saveState()
 	}
 	var err error

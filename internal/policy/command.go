@@ -1,6 +1,9 @@
 package policy
 
 import (
+	"cmp"
+	"strconv"
+
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -33,6 +36,16 @@ const (
 
 // CommandConfigure proposes a revision of the network's configuration.
 const CommandConfigure CommandKind = 16
+
+var commandNames = map[CommandKind]string{
+	CommandDeclareCrashed: "declare-crashed", CommandWaive: "waive", CommandHold: "hold", CommandResume: "resume", CommandStepBack: "step-back",
+	CommandResumeOldWrites: "resume-v1-writes", CommandWaiveProvider: "waive-provider", CommandConfigure: "configure",
+}
+
+// String returns the name that operators know the command by.
+func (kind CommandKind) String() string {
+	return cmp.Or(commandNames[kind], "kind "+strconv.Itoa(int(kind)))
+}
 
 // MaxWaiverCount is the highest number of waivers in a grant.
 const MaxWaiverCount = 64

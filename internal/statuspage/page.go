@@ -39,7 +39,7 @@ func NewRoutes(config Config) map[string]http.Handler {
 		"GET /{$}":             http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { config.serveFile(w, r, "page.html") }),
 		"GET /status/{name}":   http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { config.serveFile(w, r, r.PathValue("name")) }),
 		"GET /api/v1/activity": httpapi.NewJSONHandler(func(*http.Request) (any, error) { return config.Recorder.GetActivity() }),
-		"GET /api/v1/survey": httpapi.NewJSONHandler(func(r *http.Request) (any, error) {
+		"GET " + httpapi.SurveyPath: httpapi.NewJSONHandler(func(r *http.Request) (any, error) {
 			ctx, cancel := context.WithTimeout(r.Context(), surveyTimeout)
 			defer cancel()
 			return config.SurveyKeyspaces(ctx)

@@ -178,8 +178,8 @@ func GetExpectedReplySize(request Message) int {
 // NewHealthQuery returns a query that makes a server read its store at position.
 func NewHealthQuery(version keyspace.Version, position keyspace.Position) *Query {
 	return &Query{
-		// The highest sequence keeps the policy out of the reply.
-		Context: Context{Keyspace: version, PolicySequence: math.MaxUint64},
+		// The highest sequences keep the policy and the revisions out of the reply.
+		Context: Context{Keyspace: version, PolicySequence: math.MaxUint64, Update: Update{Sequence: math.MaxUint64}},
 		Prefix:  keyspace.NewPrefix(position, keyspace.BitCount),
 		Read:    &Read{ReaderVersion: keyspace.MaxVersion},
 		Purpose: PurposeHealth,

@@ -56,6 +56,10 @@ var messageTypes = [...]Message{
 	46: (*PresenceReply)(nil),
 	52: (*GetUpdate)(nil),
 	53: (*Update)(nil),
+	54: (*GetServers)(nil),
+	55: (*Servers)(nil),
+	56: (*GetHealth)(nil),
+	57: (*Health)(nil),
 	60: (*Relay)(nil),
 	61: (*Relayed)(nil),
 	62: (*RelayReply)(nil),
@@ -104,7 +108,7 @@ func (e *envelope) Code(c *codec.Codec) {
 // protection. All other requests are anonymous reads.
 func IsAuthenticated(request Message) bool {
 	switch request.(type) {
-	case *Query, *DelegatedRead, *GetSeeds, *GetStatus, *GetUpdate, *Relay, *Ping:
+	case *Query, *DelegatedRead, *GetSeeds, *GetStatus, *GetUpdate, *GetServers, *GetHealth, *Relay, *Ping:
 		return false
 	}
 	return true

@@ -184,7 +184,7 @@ func TestOnlyReadsAreAnonymous(t *testing.T) {
 	for _, message := range slices.DeleteFunc(drawMessages(1), IsAuthenticated) {
 		names = append(names, reflect.TypeOf(message).Elem().Name())
 	}
-	if !slices.Equal(names, []string{"Query", "DelegatedRead", "GetSeeds", "GetStatus", "GetUpdate", "Relay", "Ping"}) {
+	if !slices.Equal(names, []string{"Query", "DelegatedRead", "GetSeeds", "GetStatus", "GetUpdate", "GetServers", "GetHealth", "Relay", "Ping"}) {
 		t.Fatalf("the anonymous requests are %v", names)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/netip"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -186,6 +187,11 @@ func TestImpossibleChangesAreRefused(t *testing.T) {
 
 func TestPeersFollowTheReplacementOfEveryCoordinator(t *testing.T) {
 	n := newNetwork(t, 12, 12)
+	var logs bytes.Buffer
+	n.Logger = slog.New(slog.NewTextHandler(&logs, nil))
+	n.Coordinators[2].Crash()
+	n.Coordinators[2].Start()
+	n.Run(5 * time.Second)
 	if err := n.Execute(policy.CommandResume); err != nil {
 		t.Fatal(err)
 	}
@@ -194,6 +200,9 @@ func TestPeersFollowTheReplacementOfEveryCoordinator(t *testing.T) {
 		t.Fatal("the network did not reach new-only")
 	}
 	n.Run(10 * time.Second)
+	if changes := regexp.MustCompile(`the phase is changing.* phase=(\S+)`).FindAllStringSubmatch(logs.String(), -1); len(changes) != 2 || changes[0][1] != "prefer-new" || changes[1][1] != "new-only" {
+		t.Errorf("a coordinator logged the phase changes %q", changes)
+	}
 	provider, offlineServer := n.AddPeer(config.RoleClient, newVersion), n.getServers()[11]
 	n.waitUntilReady()
 	contents := n.store(provider, 20)

@@ -110,23 +110,23 @@ func TestMembershipCommandsRestoreAbsence(t *testing.T) {
 	}
 
 	crashServers(servers[13:])
-	checkWrongKeyIsRefused(network, "membership", "declare-crashed")
+	checkWrongKeyIsRefused(network, "membership", "declare-crashed", "--yes")
 	checkUnavailable(lowCID)
 	requireFound(t, records, reader)
-	network.runOperatorCommand("membership", "declare-crashed")
+	network.runOperatorCommand("membership", "declare-crashed", "--yes")
 	requireNotFound(t, lowCID, reader)
 
 	// Five sources are one too few for the added servers to catch up.
 	crashServers(servers[5:13])
-	network.runOperatorCommand("membership", "declare-crashed")
+	network.runOperatorCommand("membership", "declare-crashed", "--yes")
 	checkExit(t, network.tryDevnet("add", "--servers=5", "--version=1", "--ready-timeout=10s"), 1, "not ready")
 	records = append(records, provideRecords(t, 2, reader)...)
-	checkWrongKeyIsRefused(network, "membership", "waive")
+	checkWrongKeyIsRefused(network, "membership", "waive", "--yes")
 	checkUnavailable(lowCID)
-	network.runOperatorCommand("membership", "waive", "--prefix", "0")
+	network.runOperatorCommand("membership", "waive", "--yes", "--prefix", "0")
 	requireNotFound(t, lowCID, reader)
 	checkUnavailable(highCID)
-	network.runOperatorCommand("membership", "waive")
+	network.runOperatorCommand("membership", "waive", "--yes")
 	requireNotFound(t, highCID, reader)
 	requireFound(t, records, reader)
 }

@@ -53,7 +53,7 @@ func (r *serverReader) read(ctx context.Context, loop *eventloop.Loop, content w
 	scheme, first := world.GetScheme(version), r.first[version]
 	position := scheme.Locate(multihash)
 	reply, err := r.send(ctx, loop, &wire.Query{
-		Context: wire.Context{Keyspace: version, ViewEpoch: first.Context.ViewEpoch, PolicySequence: first.Context.PolicySequence},
+		Context: wire.Context{Keyspace: version, ViewEpoch: first.Context.ViewEpoch, PolicySequence: first.Context.PolicySequence, Update: wire.Update{Sequence: first.Context.Update.Sequence}},
 		Prefix:  keyspace.NewPrefix(position, first.PrefixLength), NeedsView: true, Read: read,
 	})
 	if err != nil {

@@ -1,0 +1,31 @@
+package announce
+
+import (
+	"bytes"
+
+	"github.com/wayfern/wayfern/internal/store"
+)
+
+// Listing is one part of the catalog.
+type Listing struct {
+	Multihashes [][]byte
+	// Next starts the following part. It is 0 after the last.
+	Next uint64
+}
+
+// List returns about MaxCallSize provided multihashes. The first part starts at 0.
+func (p *Provider) List(start uint64, done func(Listing, error)) {
+	var listing Listing
+	version := p.getVersion()
+	p.readIndex(version, func() error {
+		previous := start
+		return p.Catalog.Scan(p.getScheme(version), start, func(offset uint64, item store.Provided) bool {
+			if len(listing.Multihashes) >= MaxCallSize && offset != previous {
+				listing.Next = offset
+				return false
+			}
+			listing.Multihashes, previous = append(listing.Multihashes, bytes.Clone(item.Multihash)), offset
+			return true
+		})
+	}, func(err error) { done(listing, err) })
+}

@@ -1,0 +1,204 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/survey"
+)
+
+// maxPreviewCount is the servers that a confirmation names.
+const maxPreviewCount = 20
+
+func newMembershipCommand() *cobra.Command {
+	command := &cobra.Command{Use: "membership", Short: "List the servers and coordinators, or resolve a loss of servers"}
+	command.AddCommand(
+		newMembershipListCommand(),
+		newLossCommand("Declare that the servers lost in a suspected split have crashed", policy.CommandDeclareCrashed, previewDeclareCrashed),
+		newLossCommand("Give up the records of key ranges that have lost too many holders", policy.CommandWaive, previewWaive),
+	)
+	return command
+}
+
+func addPrefixFlag(command *cobra.Command, prefix *keyspace.Prefix) {
+	command.Flags().Func("prefix", "apply only to positions that start with these `BITS` (default: the whole keyspace)", func(text string) (err error) {
+		if text == "" { // an unset shell variable must not select the whole keyspace
+			return errors.New(`expected binary digits, or "*" for the whole keyspace`)
+		}
+		*prefix, err = keyspace.ParsePrefix(text)
+		return err
+	})
+}
+
+// memberList is the output of "membership list". ServerList is nil without a leader.
+type memberList struct {
+	httpapi.CoordinatorList
+	*httpapi.ServerList
+}
+
+func newMembershipListCommand() *cobra.Command {
+	var filter httpapi.ServerFilter
+	var isJSON bool
+	isSelected := make([]bool, len(httpapi.ServerStates))
+	command := NewAPICommand("list", "Show the coordinators' health and the servers", cobra.NoArgs,
+		func(command *cobra.Command, client *httpapi.Client, _ []string) (err error) {
+			for index, state := range httpapi.ServerStates {
+				if isSelected[index] {
+					filter.States = append(filter.States, state)
+				}
+			}
+			ctx, cancel := watchProcess(command.Context(), client, RequestTimeout)
+			defer cancel()
+			var list memberList
+			if list.CoordinatorList, err = client.ListCoordinators(ctx); err != nil {
+				return err
+			}
+			servers, serversErr := client.ListServers(ctx, filter)
+			if serversErr == nil {
+				list.ServerList = &servers
+			}
+			if isJSON {
+				return cmp.Or(serversErr, PrintJSON(command, list))
+			}
+			return cmp.Or(serversErr, list.write(command.OutOrStdout()))
+		})
+	for index, usage := range []string{"renew their lease", "are listed but overdue", "were removed in a suspected split", "left or expired in the last hour"} {
+		command.Flags().BoolVar(&isSelected[index], httpapi.ServerStates[index], false, "list the servers that "+usage)
+	}
+	command.Flags().BoolVar(&filter.IsOld, "old", false, "list only servers that run the old software")
+	addPrefixFlag(command, &filter.Prefix)
+	AddJSONFlag(command, &isJSON)
+	return command
+}
+
+func (list *memberList) write(output io.Writer) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "COORDINATOR\tADDRESS\tSTATE")
+	for _, c := range list.Coordinators {
+		fmt.Fprintf(table, "%s\t%s\n", strings.Replace(c.Endpoint.String(), "@", "\t", 1), c.State)
+	}
+	if list.ServerList != nil {
+		var counts []string
+		for _, state := range httpapi.ServerStates {
+			counts = append(counts, fmt.Sprintf("%d %s", list.Counts[state], state))
+		}
+		fmt.Fprintf(table, "\nservers: %s in the last hour\n", strings.Join(counts, ", "))
+		writeServers(table, list.Servers)
+	}
+	return table.Flush()
+}
+
+func writeServers(table io.Writer, servers []httpapi.Server) {
+	if len(servers) > 0 {
+		fmt.Fprintln(table, "SERVER\tADDRESS\tVERSION\tSTATE\tLAST SEEN")
+	}
+	for _, s := range servers {
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s ago\n", s.ID, s.Address, s.Version, s.State, time.Duration(s.AgeSeconds)*time.Second)
+	}
+}
+
+// previewFunc writes what a command would give up under prefix.
+type previewFunc func(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) error
+
+// newLossCommand returns a command that gives up records, and asks first.
+func newLossCommand(summary string, kind policy.CommandKind, preview previewFunc) *cobra.Command {
+	unsigned := policy.Command{Kind: kind}
+	var isConfirmed bool
+	command := newSigningCommand(kind.String(), summary, cobra.NoArgs, func(command *cobra.Command, o *operator, _ []string) error {
+		if !isConfirmed {
+			ctx, cancel := context.WithTimeout(command.Context(), 2*RequestTimeout)
+			defer cancel()
+			table := tabwriter.NewWriter(command.ErrOrStderr(), 0, 0, 2, ' ', 0)
+			if err := cmp.Or(preview(ctx, table, o.client, unsigned.Prefix), table.Flush()); err != nil {
+				return err
+			}
+			if err := askForConfirmation(command); err != nil {
+				return err
+			}
+		}
+		return o.executeAndReport(command, unsigned)
+	})
+	addPrefixFlag(command, &unsigned.Prefix)
+	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not show what is given up, and do not ask")
+	return command
+}
+
+// askForConfirmation reads no answer from a file or a pipe, which may be the script that runs the command.
+func askForConfirmation(command *cobra.Command) error {
+	answers := make(chan string, 1)
+	if file, isFile := command.InOrStdin().(*os.File); isFile && !isTerminal(file) {
+		close(answers)
+	} else {
+		command.PrintErr("This cannot be undone. Type yes to continue: ")
+		go func() {
+			answer, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // an error leaves no "yes"
+			answers <- answer
+		}()
+	}
+	select {
+	case <-command.Context().Done():
+		return command.Context().Err()
+	case answer := <-answers:
+		if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
+			return newExitError(ExitUsage, "not confirmed, so nothing has changed; a script passes --yes")
+		}
+		return nil
+	}
+}
+
+func previewServers(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix, states ...string) error {
+	list, err := client.ListServers(ctx, httpapi.ServerFilter{States: states, Prefix: prefix})
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(output, "Prefix %s is %.3g%% of all keys, and has %d %s servers.\n", prefix, math.Ldexp(100, -prefix.Len()), len(list.Servers), strings.Join(states, " or "))
+	writeServers(output, list.Servers[:min(len(list.Servers), maxPreviewCount)])
+	if len(list.Servers) > maxPreviewCount {
+		fmt.Fprintf(output, "\"membership list\" shows the other %d.\n", len(list.Servers)-maxPreviewCount)
+	}
+	return nil
+}
+
+func previewDeclareCrashed(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) error {
+	err := previewServers(ctx, output, client, prefix, "suspected")
+	if err == nil {
+		fmt.Fprintln(output, "If they are only cut off, a record that they alone hold will be reported as not found.")
+	}
+	return err
+}
+
+func previewWaive(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) error {
+	if err := previewServers(ctx, output, client, prefix, "suspected", "lost"); err != nil {
+		return err
+	}
+	result, err := client.GetSurvey(ctx)
+	if err != nil {
+		return err
+	}
+	for _, space := range result.Keyspaces {
+		cells := slices.DeleteFunc(space.Cells, func(cell survey.Cell) bool {
+			cellPrefix, err := keyspace.ParsePrefix(cell.Prefix)
+			return err != nil || !cellPrefix.Overlaps(prefix)
+		})
+		sampledCount := len(cells)
+		cells = slices.DeleteFunc(cells, func(cell survey.Cell) bool { return cell.Coverage != survey.Failing })
+		fmt.Fprintf(output, "In keyspace v%d, %d of its %d sampled ranges cannot prove absence.\n", space.Keyspace, len(cells), sampledCount)
+	}
+	fmt.Fprintln(output, "A STORED record that no remaining server holds will be reported as not found, until its provider renews it.")
+	return nil
+}

@@ -1,0 +1,63 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"hash/maphash"
+	"iter"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+)
+
+// ErrEmptyList refuses to withdraw everything, since a failed pipeline gives an empty list too.
+var ErrEmptyList = errors.New("the list has no CIDs, so nothing was withdrawn")
+
+// ListProvided yields the catalog in parts, in no meaningful order. An error ends it.
+func (n *Node) ListProvided(ctx context.Context) iter.Seq2[[][]byte, error] {
+	return func(yield func([][]byte, error) bool) {
+		for start := uint64(0); ; {
+			listing, err := await(ctx, &n.process, func(done func(announce.Listing, error)) func() {
+				n.peer.GetProvider().List(start, done)
+				return nil
+			})
+			if start = listing.Next; !yield(listing.Multihashes, err) || err != nil || start == 0 {
+				return
+			}
+		}
+	}
+}
+
+// ReplaceProvided is ProvideStream, after which it withdraws every other id. It
+// withdraws nothing after an error, and needs 8 bytes of memory for each id.
+func (n *Node) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (progress announce.Progress, withdrawnCount int, err error) {
+	var kept []uint64
+	seed := maphash.MakeSeed()
+	progress, err = n.ProvideStream(ctx, func(yield func([]byte, error) bool) {
+		multihashes(func(multihash []byte, err error) bool {
+			kept = append(kept, maphash.Bytes(seed, multihash))
+			return yield(multihash, err)
+		})
+	}, timeout, onProgress)
+	if err == nil && len(kept) == 0 {
+		err = ErrEmptyList
+	}
+	if err != nil {
+		return progress, 0, err
+	}
+	slices.Sort(kept)
+	for part, err := range n.ListProvided(ctx) {
+		if err != nil {
+			return progress, withdrawnCount, err
+		}
+		count, err := n.Withdraw(ctx, slices.DeleteFunc(part, func(multihash []byte) bool {
+			_, isKept := slices.BinarySearch(kept, maphash.Bytes(seed, multihash))
+			return isKept
+		}))
+		if withdrawnCount += count; err != nil {
+			return progress, withdrawnCount, err
+		}
+	}
+	return progress, withdrawnCount, nil
+}
