@@ -108,14 +108,18 @@ func (c *call) scheduleCheck(delay time.Duration) {
 	}
 }
 
+// getReplyDelay returns the wait after which the reply through relay is overdue.
+func (c *call) getReplyDelay(relay identity.Endpoint) time.Duration {
+	if isPrompt(c.request) {
+		return c.getPathDelay(c.to, relay)
+	}
+	return c.getPathDelay(c.to, relay) + min(c.getRemaining(), c.network.RenewInterval)/handlingDivisor
+}
+
 // send adds a path, and waits for as long as its reply should take.
 func (c *call) send(relay identity.Endpoint, timeout time.Duration, isPaid bool) {
 	c.paths = append(c.paths, relay)
-	delay := c.getPathDelay(c.to, relay)
-	if !isPrompt(c.request) {
-		delay += min(timeout, c.network.RenewInterval) / handlingDivisor
-	}
-	if c.scheduleCheck(delay); relay != direct {
+	if c.scheduleCheck(c.getReplyDelay(relay)); relay != direct {
 		c.sendSealed(relay, timeout, isPaid, true)
 		return
 	}
@@ -137,7 +141,7 @@ func (c *call) sendSealed(relay identity.Endpoint, timeout time.Duration, isPaid
 		c.handleRelayFailure(relay)
 		return
 	}
-	request := &wire.Relay{Target: c.to, Timeout: uint32(timeout.Milliseconds()), Sealed: sealed}
+	request := &wire.Relay{Target: c.to, Timeout: uint32(timeout.Milliseconds()), Sealed: sealed, ExpectedDelay: c.getReplyDelay(relay)}
 	c.cancels = append(c.cancels, host.Call(c.inner, relay, request, timeout+c.getSilenceDelay(relay), func(carried *wire.RelayReply, err error) {
 		if err != nil {
 			c.handleRelayFailure(relay)

@@ -67,7 +67,7 @@ func (h *Host) forwardRequest(caller host.Caller, request *wire.Relay, reply fun
 	switch r, hasRoute := h.routes.Peek(target); {
 	case target.ID == h.self || !h.isListed(target) || h.isCoordinator(h.self) && !h.isCoordinator(target.ID):
 		reply(wire.NewFailure(wire.FailureForbidden, "this peer does not relay to %s", target))
-	case hasRoute && (r.relay != direct && r.recheckCount > 1 || h.Uptime() < r.retryTime):
+	case hasRoute && (r.relay != direct || h.Uptime() < r.retryTime):
 		reply(wire.NewFailure(wire.FailureRefused, "the relay has no direct link to %s", target))
 	default:
 		if reply = pending.reserve(len(request.Sealed), reply); reply == nil {

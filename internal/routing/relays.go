@@ -81,8 +81,12 @@ func (r *Router) findNeighbors(position keyspace.Position) (endpoints []identity
 
 // GetSilenceDelay implements relay.Topology.
 func (r *Router) GetSilenceDelay(target identity.Endpoint) time.Duration {
-	if e, _ := r.latencies.get(target); e.isMeasured && e.getRoundTrip() < r.Network.RequestTimeout {
+	switch e, isKnown := r.latencies.get(target); {
+	case !isKnown || e.getRoundTrip() >= r.Network.RequestTimeout:
+		return max(r.GetOverdueDelay(target), r.GetHedgeDelay())
+	case !e.isMeasured:
+		return r.GetOverdueDelay(target) + e.getRoundTrip()/4 + maxHintError/2
+	default:
 		return r.GetOverdueDelay(target)
 	}
-	return max(r.GetOverdueDelay(target), r.GetHedgeDelay())
 }

@@ -18,6 +18,8 @@ type Relay struct {
 	// Timeout is the milliseconds for which the relay awaits Target.
 	Timeout uint32
 	Sealed  []byte
+	// ExpectedDelay is how long the second hop should take. It is not encoded.
+	ExpectedDelay time.Duration
 }
 
 // GetTimeout returns Timeout.

@@ -119,6 +119,8 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		value.ExpectedRoundTrip, value.ExpectedGroupsSize = 0, 0 // not encoded
 	case *Purpose:
 		*value = "" // not encoded
+	case *Relay:
+		value.ExpectedDelay = 0 // not encoded
 	case *History:
 		value.Listed = nil
 		for range value.View.Members {
