@@ -14,15 +14,21 @@ const (
 	successCost = 2
 	// idleAttemptCount is the attempts that an idle peer can make at once.
 	idleAttemptCount = 6
+	// maxUnansweredCount is the attempts in a row without an answer after which silence
+	// is taken for dead servers: repeated attempts at a server are then a period apart.
+	maxUnansweredCount = 8
 )
 
 // budget limits the attempts through new relays. Calls on a remembered route are free.
 type budget struct {
 	flow.Budget
-	// The calls answered in this period and the previous one raise Burst, since
-	// the calls of a burst become overdue together.
+	// The calls answered in this period and the previous one earn by raising Burst,
+	// since the calls of a burst become overdue together. Later they earn as usual.
 	period, periodEnd    time.Duration
 	count, previousCount int
+	// unansweredCount is the attempts since the last success. The latest was at attemptTime.
+	unansweredCount int
+	attemptTime     time.Duration
 }
 
 // newBudget returns a budget that also earns attemptCount attempts in each period.
@@ -34,7 +40,9 @@ func (b *budget) advancePeriod(now time.Duration) {
 	if now < b.periodEnd {
 		return
 	}
+	b.Earn(b.previousCount)
 	if b.previousCount = b.count; now >= b.periodEnd+b.period {
+		b.Earn(b.previousCount)
 		b.previousCount = 0
 	}
 	b.count, b.periodEnd = 0, now+b.period
@@ -43,13 +51,19 @@ func (b *budget) advancePeriod(now time.Duration) {
 func (b *budget) recordAnswer(now time.Duration) {
 	b.advancePeriod(now)
 	b.count++
-	b.Earn(1)
 }
 
-func (b *budget) tryAttempt(now time.Duration) bool {
+func (b *budget) tryAttempt(now time.Duration, isRepeat bool) bool {
 	b.advancePeriod(now)
 	b.Burst = float64(idleAttemptCount*attemptCost + b.count + b.previousCount)
-	return b.TrySpend(attemptCost, now)
+	if isRepeat && b.unansweredCount >= maxUnansweredCount && now-b.attemptTime < b.period || !b.TrySpend(attemptCost, now) {
+		return false
+	}
+	b.unansweredCount, b.attemptTime = b.unansweredCount+1, now
+	return true
 }
 
-func (b *budget) recordSuccess() { b.Earn(attemptCost - successCost) }
+func (b *budget) recordSuccess() {
+	b.Earn(attemptCost - successCost)
+	b.unansweredCount = 0
+}

@@ -186,15 +186,17 @@ func (c *call) tryNewPath() {
 	if !slices.Contains(c.paths, direct) {
 		c.send(direct, c.getRemaining(), false)
 	}
-	if r, exists := c.routes.Peek(c.to); exists && c.Uptime() < r.retryTime || c.newRelayCount == maxRelayCount {
+	r, hasRoute := c.routes.Peek(c.to)
+	if hasRoute && c.Uptime() < r.retryTime || c.newRelayCount == maxRelayCount {
 		return
 	}
 	if _, isQuery := c.request.(*wire.Query); isQuery && !c.isListed(c.to) {
 		return // a walk has other next hops
 	}
+	isRepeat := hasRoute && !c.isCoordinator(c.to.ID)
 	switch relay, isFound := c.selectRelay(c.to, c.paths); {
 	case !isFound:
-	case c.getBudget(c.to).tryAttempt(c.Uptime()):
+	case c.getBudget(c.to).tryAttempt(c.Uptime(), isRepeat):
 		c.getRoute(c.to) // marks the target as a poor relay until it answers
 		c.newRelayCount++
 		c.send(relay.Endpoint, min(c.getAttemptTimeout(c.to, relay.Endpoint), c.getRemaining()), true)

@@ -50,14 +50,16 @@ func (h *Host) getRelay(target identity.Endpoint) identity.Endpoint {
 	return direct
 }
 
+// IsRelayed reports whether the latest reply of target came through a relay.
+func (h *Host) IsRelayed(target identity.Endpoint) bool { return h.getRelay(target) != direct }
+
 // recordReply notes that target has answered through relay.
 func (h *Host) recordReply(target, relay identity.Endpoint) {
 	if h.getBudget(target).recordAnswer(h.Uptime()); relay == direct {
 		h.routes.Remove(target)
-		return
+	} else if r, exists := h.routes.Get(target); exists { // else it has just answered directly too
+		r.relay, r.retryTime, r.failureCount = relay, 0, 0
 	}
-	r := h.getRoute(target)
-	r.relay, r.retryTime, r.failureCount = relay, 0, 0
 }
 
 func (h *Host) forgetRelay(target, relay identity.Endpoint) {

@@ -20,6 +20,16 @@ const (
 
 var _ relay.Topology = (*Router)(nil)
 
+// recordRoundTrip returns the new estimate for server. A relayed reply is no measurement: it would
+// delay the hedges of all other calls, and those of the peers that get it as a hint.
+func (r *Router) recordRoundTrip(server identity.Endpoint, sample time.Duration) time.Duration {
+	if relays, canRelay := r.Host.(*relay.Host); canRelay && relays.IsRelayed(server) {
+		r.latencies.set(server, sample, false)
+		return sample
+	}
+	return r.latencies.addSample(server, sample)
+}
+
 // findListingView returns a current view that lists id, or nil.
 func (r *Router) findListingView(id identity.PeerID) *view.View {
 	position := id.Position()

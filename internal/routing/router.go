@@ -196,7 +196,7 @@ func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		}
 		s.recordSizes(reply, to.ID)
 		if to.ID != r.config.Self.Endpoint.ID {
-			roundTrip := r.latencies.addSample(to, reply.RoundTrip)
+			roundTrip := r.recordRoundTrip(to, reply.RoundTrip)
 			r.recordSuccess(identity.Contact{Endpoint: to, Versions: message.Versions}, roundTrip, sendTime+reply.RoundTrip)
 			r.recordHints(reply, roundTrip)
 		}

@@ -32,6 +32,18 @@ func (g *generator) drawTimeline() {
 	}
 }
 
+// drawCut cuts links in a third of the runs, in most of them until the end.
+func (g *generator) drawCut() {
+	if !g.drawChance(1.0 / 3) {
+		return
+	}
+	start := g.drawRange(0.1, g.faultSeconds/2)
+	g.addEvent(scenario.Event{
+		At: newDuration(start), Action: scenario.ActionCutLinks, Duration: drawOption(g, 0, 0, g.drawDuration(1, g.faultSeconds-start)),
+		Share: drawOption(g, 0.05, 0.15), IsOneWay: g.drawChance(0.3), IsPerMachine: g.drawChance(0.15),
+	})
+}
+
 func (g *generator) addEvent(event scenario.Event) {
 	g.scenario.Timeline = append(g.scenario.Timeline, event)
 }

@@ -53,6 +53,7 @@ func Generate(seed uint64) *scenario.Scenario {
 	if seed/4%2 == 1 {
 		g.addEvent(scenario.Event{Action: scenario.ActionResumeV1Writes})
 	}
+	g.drawCut()
 	slices.SortStableFunc(g.scenario.Timeline, func(a, b scenario.Event) int { return int(a.At - b.At) })
 	return g.scenario
 }

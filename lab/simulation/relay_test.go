@@ -1,0 +1,71 @@
+package simulation_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+func TestBrokenLinksCostNoAnswerAndNoLease(t *testing.T) {
+	n := newNetwork(t, 30, 30)
+	incumbent := n.getServers()[0]
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		isCut := from != to && from.ID[0]^to.ID[0] < 38 // 15% of the pairs
+		for _, pair := range [][2]identity.Endpoint{{from, to}, {to, from}} {
+			isCut = isCut || pair[0] == incumbent.Endpoint && slices.Contains(n.Config.Coordinators, pair[1])
+		}
+		return time.Millisecond, !isCut
+	}
+	hasLostLease := n.WaitUntil(5*n.Config.MembershipLease, func() bool {
+		return slices.ContainsFunc(n.getServers(), func(server *simulation.Node) bool { return !server.Peer.GetStatus().Keyspaces[0].IsLeased })
+	})
+	if hasLostLease {
+		t.Fatal("a healthy server lost its lease")
+	}
+	stored := n.store(n.newClient, 20)
+	for range 10 {
+		n.AddPeer(config.RoleServer, newVersion)
+	}
+	n.waitUntilReady()
+	n.expectFound(stored, n.newClient)
+	n.expectAbsent(n.newContents(20))
+}
+
+func TestServerThatNoCoordinatorReachesJoinsThroughMembers(t *testing.T) {
+	n := newNetwork(t, 12, 0)
+	n.Config.Bootstrap = []identity.Endpoint{n.getServers()[0].Endpoint}
+	added := n.AddPeer(config.RoleServer, oldVersion).Endpoint
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		isCut := from == added && slices.Contains(n.Config.Coordinators, to) || to == added && slices.Contains(n.Config.Coordinators, from)
+		return time.Millisecond, !isCut
+	}
+	n.waitUntilReady()
+}
+
+func TestDeadReplicasAreTriedThroughOneRelayEach(t *testing.T) {
+	const deadCount = 10
+	n := newNetwork(t, 30, 0)
+	absent := n.newContents(1)[0]
+	n.expectAbsent([][]byte{absent}, n.oldClient)
+	for _, coordinator := range n.Coordinators { // the dead replicas stay listed
+		coordinator.Crash()
+	}
+	crash(n.getReplicas(oldVersion, absent)[:deadCount]...)
+	attemptCount := 0
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if _, isRelay := message.(*wire.Relay); isRelay && from == n.oldClient.Endpoint {
+			attemptCount++
+		}
+	}
+	start := n.Elapsed()
+	n.expectOutcome(n.oldClient, absent, lookup.Unavailable)
+	if maxCount := deadCount + int((n.Elapsed()-start)/n.Config.RequestTimeout); attemptCount == 0 || attemptCount > maxCount {
+		t.Errorf("the lookup made %d relayed attempts, expected 1 to %d", attemptCount, maxCount)
+	}
+}
