@@ -12,6 +12,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -111,6 +112,35 @@ func TestIdleProvidersHideIDsOnceAnyStatusSaysNewOnly(t *testing.T) {
 			n.store(provider, 1)
 		}
 	}); len(counts) > 0 {
+		t.Errorf("messages with a multihash: %v", counts)
+	}
+}
+
+// A server keeps its lease for a while without learning that v1 writes have stopped.
+func TestProviderOfALaggingServerHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) {
+	n := newNetwork(t, 22, 22)
+	n.oldClient.Crash()
+	n.execute(policy.CommandResume)
+	writesOld := func(server *simulation.Node) bool {
+		return server.Peer.Router.Directory.GetPolicy().Required.Contains(oldVersion)
+	}
+	servers := n.getServers()
+	if !n.RunUntil(time.Minute, func() bool { return !writesOld(servers[0]) }) {
+		t.Fatal("v1 writes did not stop")
+	}
+	index := slices.IndexFunc(servers, writesOld)
+	if index < 0 || !writesOld(n.newClient) {
+		t.Fatal("expected a server and the provider to lag")
+	}
+	n.Partition([]*simulation.Node{servers[index], n.newClient})
+	router := n.newClient.Peer.Router
+	n.waitForStatus("new-only", time.Minute, func(s migration.Status) bool {
+		router.SendQuery(servers[index].Endpoint, router.NewQuery(oldVersion, keyspace.Position{}), func(*routing.Reply) {})
+		return s.Phase == migration.NewOnly
+	})
+	// The provider now reaches every server but that one.
+	n.Partition(servers[index : index+1])
+	if counts := n.countExposures(func() { n.store(n.newClient, 1) }); len(counts) > 0 {
 		t.Errorf("messages with a multihash: %v", counts)
 	}
 }

@@ -72,6 +72,8 @@ func TestStatusPageShowsPeersTextAsText(t *testing.T) {
 		"status": `{"role": TEXT, "version": 2, "peer_id": "poll COUNT", "address": TEXT, "is_ready": false, "unready_reasons": [TEXT]}`,
 		"network": `{"keyspaces": [], "governor": {"phase": TEXT, "waiting_for": TEXT, "adoption": 0, "server_share": 0, "server_count": 0,
 			"upgraded_server_count": 0, "client_share": null, "client_count": 0, "next_gate": null, "step_back_gate": null, "keyspaces": [],
+			"v1_writes_stopped": {"resume_needed": true, "description": TEXT},
+			"sample": {"checked_count": 8, "missing_share": 0.125, "blocking_providers": [{"id": TEXT, "missing_count": 1}]},
 			"thresholds": {TEXT: 0.5}, "timeline": [{"age_seconds": 60, "phase": TEXT, "server_share": 0, "client_share": 1}]}}`,
 		"survey":   `{"keyspaces": [{"keyspace": TEXT, "cells": []}]}`,
 		"activity": `{"error": TEXT}`,
@@ -96,7 +98,8 @@ func TestStatusPageShowsPeersTextAsText(t *testing.T) {
 	document := renderPage(t, server.URL)
 	text := strings.ReplaceAll(html.EscapeString(markup), "&#34;", `"`)
 	// The second poll has replaced the content of the first.
-	for _, expected := range []string{">poll 2<", text + " at " + text, `degraded">` + text, "Waiting for </strong>" + text, text + " gate, 50%", ">v" + text + " replicas", "Not updated: " + text} {
+	for _, expected := range []string{">poll 2<", text + " at " + text, `degraded">` + text, "Waiting for </strong>" + text, text + " gate, 50%", ">v" + text + " replicas", "Not updated: " + text,
+		"v1 writes are </strong>" + text, "v2 lacks 12.5000% of 8", "<td>" + text + "</td><td>1<"} {
 		if !strings.Contains(document, expected) {
 			t.Errorf("the page lacks %s", expected)
 		}

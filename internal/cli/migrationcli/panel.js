@@ -57,7 +57,7 @@ function drawSummary(migration, counts) {
     createElement("ol", { class: "steps" }, ...phases.map((phase) =>
       createElement("li", phase === migration.phase ? { "aria-current": "step" } : { class: phase === migration.pending_phase ? "pending" : "" }, phase))),
     drawBlocker(migration),
-    stopped !== null && (stopped.resume_needed || migration.phase !== "new-only") &&
+    !!stopped && (stopped.resume_needed || migration.phase !== "new-only") &&
       createNotice(stopped.resume_needed ? "failing" : "second", createElement("strong", {}, "v1 writes are "), stopped.description),
     createFigures([
       ["Adoption", formatShare(migration.adoption), gate ? `needs ${formatShare(gate.threshold)} for ${formatDuration(gate.dwell_seconds)}` : "past every gate"],
@@ -71,9 +71,9 @@ function drawSummary(migration, counts) {
       return [`v${space.version}`, formatCount(count?.member_count ?? 0), formatCount(count?.suspect_count ?? 0),
         space.required ? "required" : "not required", space.complete ? "yes" : incomplete];
     })),
-    sample !== null && createNotice(sample.blocking_providers.length > 0 ? "degraded" : "healthy",
+    !!sample && createNotice(sample.blocking_providers.length > 0 ? "degraded" : "healthy",
       `v2 lacks ${(100 * sample.missing_share).toFixed(4)}% of ${formatCount(sample.checked_count)} sampled v1 records`),
-    sample !== null && sample.blocking_providers.length > 0 &&
+    !!sample && sample.blocking_providers.length > 0 &&
       createTable(["Blocking provider", "Missing"], sample.blocking_providers.slice(0, 5).map(({ id, missing_count: count }) => [id, formatCount(count)])));
 }
 
