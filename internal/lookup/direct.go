@@ -1,7 +1,6 @@
 package lookup
 
 import (
-	"fmt"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/host"
@@ -39,6 +38,8 @@ type server struct {
 	minPrefixLength int
 	// isBlocker means that its last reply had no authority, not even a conditional one.
 	isBlocker bool
+	// isLeased is that of its last reply to a read.
+	isLeased bool
 	// needsPages means that it has a page which the lookup lacks.
 	needsPages bool
 	// isFetching means that the read of that page is in flight.
@@ -225,13 +226,4 @@ func (s *directSearch) retry(attempt int) {
 	if (s.walk == nil || !s.walk.IsRunning()) && (repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt) || attempt == walkAttempt) {
 		s.startWalk(false)
 	}
-}
-
-func (s *directSearch) describe() string {
-	if s.view == nil {
-		return "no server has a signed membership list"
-	}
-	repliedCount, answerCount := s.countReplicas()
-	return fmt.Sprintf("%d of %d replicas replied, %d of them with authority, and %d are needed",
-		repliedCount, len(s.replicas), answerCount, s.router.Network.GetQuorums().GetAbsenceQuorum(len(s.replicas)))
 }

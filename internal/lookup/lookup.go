@@ -186,7 +186,7 @@ func (l *lookup) isFirstReadOver() bool {
 // views, which reveal only the region, are fetched meanwhile.
 func (l *lookup) startSearches() {
 	own := l.getVersion()
-	versions := l.getPolicy().GetReadKeyspaces(own)
+	versions := l.getPolicy().GetReadKeyspaces(own) | l.selectFallbackKeyspaces()
 	if l.isRefused() {
 		versions = keyspace.NewVersions(own)
 	} else if !l.getPolicy().Populated.Contains(own) && l.Router.IsEmpty(own) {

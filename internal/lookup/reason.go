@@ -30,8 +30,8 @@ func (l *lookup) describeOutcome(outcome Outcome) string {
 
 // describeSearches describes the searches that have, or lack, an exhaustive proof.
 func (l *lookup) describeSearches(isExhaustive bool) (text string) {
-	for _, version := range l.getPolicy().GetReadKeyspaces(l.getVersion()).List() {
-		if s := l.searches[version]; s != nil && (s.getProof() == proofExhaustive) == isExhaustive {
+	for version, s := range l.searches {
+		if s != nil && (s.getProof() == proofExhaustive) == isExhaustive {
 			text += fmt.Sprintf("; keyspace %d: %s", version, s.describe())
 		}
 	}
@@ -41,11 +41,11 @@ func (l *lookup) describeSearches(isExhaustive bool) (text string) {
 func (l *lookup) describeUnavailable() string {
 	switch {
 	case !l.hasReply:
-		return fmt.Sprintf("no server answered within %v", l.options.Timeout.Round(time.Millisecond))
+		return fmt.Sprintf("no server answered within %v: check this peer's connection, and that the addresses in its network file are current", l.options.Timeout.Round(time.Millisecond))
 	case l.isRefused():
 		return fmt.Sprintf("the last known policy serves only version %d or later, so upgrade this software; too few servers answered to confirm that it is current", l.getPolicy().MinReadVersion)
 	case !l.isClockTrusted():
-		return fmt.Sprintf("the local clock differs from that of most servers by more than %v", l.Router.Network.ClockTolerance)
+		return fmt.Sprintf("the local clock differs from that of most servers by more than %v: set the clock", l.Router.Network.ClockTolerance)
 	}
 	return fmt.Sprintf("no provider was found, and absence could not be proven within %v", l.options.Timeout.Round(time.Millisecond)) + l.describeSearches(false)
 }
@@ -77,10 +77,15 @@ func (s *directSearch) describeReply(from identity.Endpoint, reply *routing.Repl
 		return "the server has more claims than one page"
 	case reply.Authoritative.Contains(s.position):
 		return ""
+	case !isReplica && reply.Standing != nil:
+		return "the server is an earlier replica of the key"
 	case !isReplica:
 		return "the server is not a replica of the key"
 	case !reply.IsLeased:
 		return "the server holds no membership lease"
 	}
-	return "the replica is catching up, or a suspected split holds the key"
+	if reply.Standing != nil && reply.Standing.Conditional.Contains(s.position) {
+		return "the replica has not copied the key yet, and counts once the earlier replicas have answered"
+	}
+	return "a suspected split holds the key, or the replica is restarting or repairing"
 }

@@ -90,7 +90,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		}
 		return
 	}
-	state.received = &reply.Context
+	state.received, state.isLeased = &reply.Context, reply.IsLeased
 	judged := s.newEvidence(reply, previous)
 	if state.isBlocker && judged.isReplica {
 		s.hasAskedAll = false // it has recovered, so the other blockers may have too

@@ -241,6 +241,16 @@ func (r *Router) IsEmpty(version keyspace.Version) bool {
 	return len(r.getSpace(version).table.entries) == 0 && r.Directory.FindView(version, r.position) == nil
 }
 
+// GetKnownVersions returns the keyspaces of which some server is known.
+func (r *Router) GetKnownVersions() (versions keyspace.Versions) {
+	for _, s := range r.spaces {
+		if len(s.table.entries) > 0 {
+			versions |= keyspace.NewVersions(s.version)
+		}
+	}
+	return versions
+}
+
 // IsDead reports whether the endpoint has stopped answering.
 func (r *Router) IsDead(version keyspace.Version, endpoint identity.Endpoint) bool {
 	e := r.getSpace(version).table.entries[endpoint.ID]

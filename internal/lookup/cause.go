@@ -1,0 +1,109 @@
+package lookup
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/wayfern/wayfern/internal/quorum"
+)
+
+// cause is why a replica does not count towards the absence quorum.
+type cause int
+
+const (
+	causeSilent cause = iota
+	causeUnleased
+	causeOutdated
+	causeHeld
+	causeGap
+	causeOther
+	causeCount
+)
+
+// causePhrases follow a number of replicas.
+var causePhrases = [causeCount]string{
+	causeSilent:   "did not reply",
+	causeUnleased: "without a membership lease",
+	causeOutdated: "with an older membership list or policy",
+	causeHeld:     "held by a suspected split",
+	causeGap:      "new to the key, with earlier replicas unread",
+	causeOther:    "restarting, repairing or sending incomplete replies",
+}
+
+func (s *directSearch) isHeld() bool {
+	return s.view.GetSuspectKeys(quorum.MinHolderCount).Contains(s.position)
+}
+
+func (s *directSearch) findCause(state *server, isHeld bool) cause {
+	switch {
+	case s.hasAnswered(state):
+		return causeGap
+	case state.received == nil:
+		return causeSilent
+	case !state.isLeased:
+		return causeUnleased
+	case state.received.ViewEpoch < s.view.Epoch || state.received.PolicySequence < s.router.Directory.GetPolicy().Sequence:
+		return causeOutdated
+	case isHeld:
+		return causeHeld
+	}
+	return causeOther
+}
+
+// describe counts the answers. Without a quorum, it names the causes and the remedy.
+func (s *directSearch) describe() string {
+	if s.view == nil {
+		return "no server that replied has a signed membership list of the key's region. Check that a majority of the coordinators is running, and that servers of this version have joined"
+	}
+	rules, gaps, isHeld := s.router.Network.GetQuorums(), s.judgeGaps(), s.isHeld()
+	var counts [causeCount]int
+	answerCount, neededCount := 0, rules.GetAbsenceQuorum(len(s.replicas))
+	for _, state := range s.replicas {
+		if s.isCounted(state, gaps) {
+			answerCount++
+		} else {
+			counts[s.findCause(state, isHeld)]++
+		}
+	}
+	text := fmt.Sprintf("%d of %d replicas gave a conclusive answer, and %d are needed", answerCount, len(s.replicas), neededCount)
+	switch {
+	case len(s.replicas) < neededCount:
+		return text + fmt.Sprintf(". Start more servers of this version: a keyspace needs %d", rules.GetMinMemberCount())
+	case answerCount >= neededCount || !s.isReading || !s.hasAskedAll:
+		return text
+	}
+	var phrases []string
+	for c, count := range counts {
+		if count > 0 {
+			phrases = append(phrases, fmt.Sprintf("%d %s", count, causePhrases[c]))
+		}
+	}
+	main := cause(slices.Index(counts[:], slices.Max(counts[:])))
+	return fmt.Sprintf("%s (%s). %s", text, strings.Join(phrases, ", "), s.describeRemedy(main, gaps))
+}
+
+func (s *directSearch) describeRemedy(main cause, gaps *quorum.Evidence) string {
+	network, prefixOption := s.router.Network, ""
+	if s.view.Prefix.Len() > 0 {
+		prefixOption = " --prefix " + strings.TrimSuffix(s.view.Prefix.String(), "*")
+	}
+	switch main {
+	case causeSilent:
+		return fmt.Sprintf("Retry in %v, when servers that have stopped are replaced. If that fails too, check this peer's connection and the coordinators", network.MembershipLease)
+	case causeUnleased:
+		return "These servers cannot reach a majority of the coordinators: restart the coordinators, or repair the network between them"
+	case causeHeld:
+		return fmt.Sprintf("The key's region lost %d servers at once, which may hold a record. The hold ends when they return, after %v, or when an operator runs `wayfern membership declare-crashed%s`",
+			len(s.view.Suspects), network.WriteGrace, prefixOption)
+	case causeGap:
+		for _, shortfall := range gaps.Shortfalls {
+			if listedCount := shortfall.SourceCount - shortfall.RemovedCount; shortfall.RemovedCount > 0 && max(listedCount, shortfall.CompleteCount) < gaps.GetSourceQuorum() {
+				return fmt.Sprintf("%d of the key's %d earlier replicas are lost, and %d must answer. Restart them with their disks, or have an operator give up their records with `wayfern membership waive%s`",
+					shortfall.RemovedCount, shortfall.SourceCount, gaps.GetSourceQuorum(), prefixOption)
+			}
+		}
+		return fmt.Sprintf("Too few of the servers that they replace have answered. Retry in %v, when servers that have stopped are removed", network.MembershipLease)
+	}
+	return fmt.Sprintf("Retry in %v", network.RenewInterval)
+}

@@ -1,0 +1,44 @@
+package lookup
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+)
+
+// fallbackDelayDivisor gives the share of a request timeout, or of a shorter lookup's,
+// for which a complete keyspace is read alone. It is well above the p99 of calm lookups.
+const fallbackDelayDivisor = 3
+
+// selectFallbackKeyspaces returns the other keyspaces that may answer a lookup which
+// the reader's own, complete one has not.
+func (l *lookup) selectFallbackKeyspaces() (versions keyspace.Versions) {
+	own, isStarted := l.searches[l.getVersion()].(*directSearch)
+	delay := min(l.Router.Network.RequestTimeout, l.options.Timeout) / fallbackDelayDivisor
+	if !isStarted || l.Router.Uptime() < l.startTime+delay || l.hasProvider() {
+		return 0
+	}
+	// An earlier keyspace has multihashes, so even a prefix says more there. It is read
+	// only while providers must send it those anyway.
+	policy, earlier := l.getPolicy(), keyspace.NewVersions(l.getVersion())-1
+	versions = policy.Required&earlier | (policy.Populated|l.Router.GetKnownVersions())&^earlier
+	switch {
+	case !own.hasConfirmedRecords():
+		return versions
+	case slices.ContainsFunc(own.replicas, func(state *server) bool { return state.isLeased }):
+		return versions & policy.Complete // only absence is left to prove
+	}
+	return 0 // the coordinators are unreachable, so no keyspace has a quorum
+}
+
+// hasConfirmedRecords reports whether F+1 replicas that cover every epoch of the view have
+// replied, with or without authority.
+func (s *directSearch) hasConfirmedRecords() bool {
+	count, gaps := 0, s.judgeGaps()
+	for _, state := range s.replicas {
+		if epochs := state.evidence.epochs; s.isCounted(state, gaps) || len(epochs) > 0 && epochs[0].First == 0 && epochs[0].Last >= s.view.Epoch {
+			count++
+		}
+	}
+	return count >= s.router.Network.GetQuorums().GetSourceQuorum()
+}
