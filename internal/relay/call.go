@@ -197,7 +197,7 @@ func (c *call) tryNewPath() {
 	switch relay, isFound := c.selectRelay(c.to, c.paths); {
 	case !isFound:
 	case c.getBudget(c.to).tryAttempt(c.Uptime(), isRepeat):
-		c.getRoute(c.to) // marks the target as a poor relay until it answers
+		c.getRoute(c.to).recordAttempt(relay.Endpoint.ID) // also marks the target as a poor relay until it answers
 		c.newRelayCount++
 		c.send(relay.Endpoint, min(c.getAttemptTimeout(c.to, relay.Endpoint), c.getRemaining()), true)
 	default: // other attempts may succeed meanwhile

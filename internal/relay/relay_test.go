@@ -153,6 +153,18 @@ func TestRouteIsFoundRememberedReplacedAndDropped(t *testing.T) {
 	}
 }
 
+func TestNextCallTriesOtherRelays(t *testing.T) {
+	n := newTestNetwork(t, maxRelayCount+3)
+	for _, server := range n.servers[:maxRelayCount+1] {
+		n.cut(server, n.coordinator)
+	}
+	n.cut(n.client, n.coordinator)
+	if _, err := n.runCall(n.client.Host, n.coordinator.Endpoint, &wire.Ping{}); !errors.Is(err, host.ErrTimeout) {
+		t.Fatalf("error through the nearest relays is %v, expected a timeout", err)
+	}
+	n.mustCall(n.coordinator, &wire.Ping{})
+}
+
 func TestSlowOrDeadServerIsSentAWriteOnce(t *testing.T) {
 	n := newTestNetwork(t, 6)
 	slow, dead := n.servers[4], n.servers[5]

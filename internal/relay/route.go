@@ -14,8 +14,8 @@ const (
 	maxRecheckInterval = 5 * time.Minute
 	// costJitter spreads the load over relays that are about equally near.
 	costJitter = 20 * time.Millisecond
-	// sharedHostCost is added for an IP address that is known to have a broken link.
-	sharedHostCost = time.Second
+	// SharedHostCost is added for an IP address that is known to have a broken link.
+	SharedHostCost = time.Second
 )
 
 // direct is the relay of a call that uses none.
@@ -31,6 +31,12 @@ type route struct {
 	// No new relay is tried before retryTime, after failureCount calls that no relay helped.
 	retryTime    time.Duration
 	failureCount int
+	// triedRelays is the latest attempts since the last reply, so that the next call tries others.
+	triedRelays []identity.PeerID
+}
+
+func (r *route) recordAttempt(relay identity.PeerID) {
+	r.triedRelays = append(r.triedRelays[max(len(r.triedRelays)+1-3*maxRelayCount, 0):], relay)
 }
 
 func (h *Host) getRoute(target identity.Endpoint) *route {
@@ -58,13 +64,14 @@ func (h *Host) recordReply(target, relay identity.Endpoint) {
 	if h.getBudget(target).recordAnswer(h.Uptime()); relay == direct {
 		h.routes.Remove(target)
 	} else if r, exists := h.routes.Get(target); exists { // else it has just answered directly too
-		r.relay, r.retryTime, r.failureCount = relay, 0, 0
+		r.relay, r.retryTime, r.failureCount, r.triedRelays = relay, 0, 0, nil
 	}
 }
 
 func (h *Host) forgetRelay(target, relay identity.Endpoint) {
 	if r, exists := h.routes.Peek(target); exists && r.relay == relay {
 		r.relay = direct
+		r.recordAttempt(relay.ID)
 	}
 }
 
@@ -108,6 +115,7 @@ func (h *Host) selectRelay(target identity.Endpoint, tried []identity.Endpoint) 
 			candidates = append(candidates, Candidate{coordinator, h.network.RenewInterval / 8})
 		}
 	}
+	r, hasRoute := h.routes.Peek(target)
 	for _, candidate := range candidates {
 		endpoint := candidate.Endpoint
 		if endpoint.ID == h.self || endpoint.ID == target.ID || slices.Contains(tried, endpoint) {
@@ -116,10 +124,13 @@ func (h *Host) selectRelay(target identity.Endpoint, tried []identity.Endpoint) 
 		candidate.Cost += time.Duration(h.random.Int64N(int64(costJitter)))
 		hasSameHost := func(other identity.Endpoint) bool { return other.Address.Addr() == endpoint.Address.Addr() }
 		if hasSameHost(target) || slices.ContainsFunc(tried, hasSameHost) {
-			candidate.Cost += sharedHostCost
+			candidate.Cost += SharedHostCost
 		}
 		if h.routes.Contains(endpoint) {
-			candidate.Cost += 2 * sharedHostCost
+			candidate.Cost += 2 * SharedHostCost
+		}
+		if hasRoute && slices.Contains(r.triedRelays, endpoint.ID) {
+			candidate.Cost += SharedHostCost
 		}
 		if !isFound || candidate.Cost < best.Cost {
 			best, isFound = candidate, true

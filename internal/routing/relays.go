@@ -69,6 +69,9 @@ func (r *Router) ListRelays(target identity.Endpoint, isCoordinator bool, _ *ran
 		if e, _ := r.latencies.get(endpoint); !e.isMeasured {
 			cost += initialRoundTrip // it needs a handshake, and may be unreachable too
 		}
+		if endpoint.Address.Addr() == r.config.Self.Endpoint.Address.Addr() {
+			cost += relay.SharedHostCost
+		}
 		candidates = append(candidates, relay.Candidate{Endpoint: endpoint, Cost: cost})
 	}
 	return candidates

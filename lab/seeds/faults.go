@@ -32,7 +32,8 @@ func (g *generator) drawTimeline() {
 	}
 }
 
-// drawCut cuts links in a third of the runs, in most of them until the end.
+// drawCut cuts links in a third of the runs, in most of them until the end. A cut
+// between the few machines of such a network would be a partition.
 func (g *generator) drawCut() {
 	if !g.drawChance(1.0 / 3) {
 		return
@@ -40,7 +41,7 @@ func (g *generator) drawCut() {
 	start := g.drawRange(0.1, g.faultSeconds/2)
 	g.addEvent(scenario.Event{
 		At: newDuration(start), Action: scenario.ActionCutLinks, Duration: drawOption(g, 0, 0, g.drawDuration(1, g.faultSeconds-start)),
-		Share: drawOption(g, 0.05, 0.15), IsOneWay: g.drawChance(0.3), IsPerMachine: g.drawChance(0.15),
+		Share: drawOption(g, 0.05, 0.15), IsOneWay: g.drawChance(0.3),
 	})
 }
 
