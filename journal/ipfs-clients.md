@@ -34,3 +34,9 @@ Kubo is built with go-libp2p v0.50.0 and the root module has v0.52.0, so `test/c
 ## Replayed provide calls
 
 A captured call was valid for 5 minutes, so it could restore older addresses or a withdrawn id. Refusing every call that is older than the newest would break Kubo, whose workers send concurrently. An older call therefore still announces its keys, and only the newest sets addresses. A withdrawal or a restart refuses all timestamps up to the newest. A set of seen signatures was rejected: it would have to be saved too, and grows with the rate. The cost is one small fsync per call.
+
+## One key must not cost the others
+
+Kubo sends its keys in batches, ends the run at the first status other than 200, and tries again 22 hours later. A provide call failed for four reasons that concerned one key or one moment: an empty inline file (422), one unconfirmed record (503), a 65th concurrent call (429), and a withdrawal of other content while the call was in flight (403). With real Kubo, an empty file and 200 concurrent calls, 191 of 900 files reached the catalog; now all do.
+
+A 200 therefore means "in the catalog", from where the peer retries by itself, and the body counts what is unconfirmed or invalid. Keeping 503 for an unconfirmed record would be the more literal status, but the only known caller answers it by dropping keys that the peer has never seen.

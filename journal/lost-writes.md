@@ -18,3 +18,5 @@ A test flips, truncates, empties and deletes each file of a store with tables an
 A server keeps its records when only the end is lost. Emptying the store would be simpler, but a fault that all servers share, such as disks that ignore fsync, would then turn a few seconds of loss into all of it.
 
 The watermark is inside the database's directory. Beside it, it would also notice a deleted or restored directory, but those are the documented ways to wipe a server and to restore a catalog.
+
+The cost is within the noise: 172, 195 and 195 µs of CPU for a single announce, against 198, 187 and 183 µs, in alternating runs of `BenchmarkServer` on a loaded machine. A store has one more descriptor.

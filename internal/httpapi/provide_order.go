@@ -2,12 +2,19 @@ package httpapi
 
 import (
 	"fmt"
+	"hash/maphash"
 	"net/http"
+	"slices"
 	"sync"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/store"
 )
+
+// maxWithdrawalCount bounds provideOrder.withdrawals to about 20 MB.
+const maxWithdrawalCount = 1 << 19
+
+var withdrawalSeed = maphash.MakeSeed()
 
 // provideOrder keeps a replayed provide call from undoing a later call or a
 // withdrawal. It compares only the signer's timestamps, so clock skew is harmless.
@@ -17,8 +24,13 @@ type provideOrder struct {
 	state store.State
 	// newestTimestamp is the highest Timestamp of an admitted call.
 	newestTimestamp int64
-	// closedTimestamp was newestTimestamp at the start or the latest withdrawal.
+	// closedTimestamp was newestTimestamp at the start, or when withdrawals was last emptied.
 	closedTimestamp int64
+	// withdrawals has newestTimestamp as of the withdrawal of a multihash, by its hash.
+	// The signer's calls for other content may be in flight then, and must not fail.
+	withdrawals map[uint64]int64
+	// withdrawalTimestamp is the highest value in withdrawals.
+	withdrawalTimestamp int64
 }
 
 // Code implements codec.Value.
@@ -32,33 +44,53 @@ func (o *provideOrder) load(state store.State) error {
 	if o.state = state; state == nil {
 		return nil
 	}
-	defer o.close()
-	return store.Load(state, o)
+	err := store.Load(state, o)
+	o.closedTimestamp = o.newestTimestamp
+	return err
 }
 
-// close refuses every call that is no newer than those admitted so far.
-func (o *provideOrder) close() {
+// noteWithdrawal removes multihashes from every call that is no newer than those admitted so far.
+func (o *provideOrder) noteWithdrawal(multihashes [][]byte) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	o.closedTimestamp = o.newestTimestamp
+	if o.closedTimestamp == o.newestTimestamp {
+		return
+	}
+	if len(o.withdrawals)+len(multihashes) > maxWithdrawalCount {
+		o.closedTimestamp, o.withdrawals = o.newestTimestamp, nil
+		return
+	}
+	if o.withdrawalTimestamp = o.newestTimestamp; o.withdrawals == nil {
+		o.withdrawals = map[uint64]int64{}
+	}
+	for _, multihash := range multihashes {
+		o.withdrawals[maphash.Bytes(withdrawalSeed, multihash)] = o.newestTimestamp
+	}
 }
 
 // admit runs setAddresses if timestamp is the highest so far. An older call is
 // admitted without it, because a signer's concurrent calls arrive in any order.
-// Every admitted call runs startProvide before close can return, so startProvide
-// must not wait for the network.
+// Every admitted call runs startProvide, with the multihashes that were not withdrawn
+// since, before noteWithdrawal can return. So startProvide must not wait for the network.
 // The caller must have checked timestamp against maxProvideCallAge.
-func (o *provideOrder) admit(timestamp int64, setAddresses, startProvide func() error) error {
+func (o *provideOrder) admit(timestamp int64, multihashes [][]byte, setAddresses func() error, startProvide func([][]byte) error) error {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.newestTimestamp-timestamp > 2*maxProvideCallAge.Milliseconds() {
-		o.newestTimestamp, o.closedTimestamp = 0, 0 // this peer's clock was set back
+	maxSpread := 2 * maxProvideCallAge.Milliseconds()
+	if o.newestTimestamp-timestamp > maxSpread {
+		o.newestTimestamp, o.closedTimestamp, o.withdrawals = 0, 0, nil // this peer's clock was set back
 	}
-	if timestamp <= o.closedTimestamp {
-		return newError(http.StatusForbidden, "Timestamp is %d, expected more than %d, that of a call before the latest withdrawal or restart; sign the call again", timestamp, o.closedTimestamp)
+	if o.withdrawals != nil && timestamp-o.withdrawalTimestamp > maxSpread {
+		o.closedTimestamp, o.withdrawals = o.withdrawalTimestamp, nil
+	}
+	remaining := slices.DeleteFunc(slices.Clone(multihashes), func(multihash []byte) bool {
+		return timestamp <= o.withdrawals[maphash.Bytes(withdrawalSeed, multihash)]
+	})
+	if timestamp <= o.closedTimestamp || len(remaining) == 0 && len(multihashes) > 0 {
+		return newError(http.StatusForbidden, "Timestamp is %d, no later than that of a call before the latest restart or the withdrawal of these keys; sign the call again", timestamp)
 	}
 	if timestamp <= o.newestTimestamp {
-		return startProvide()
+		return startProvide(remaining)
 	}
 	if o.newestTimestamp = timestamp; o.state != nil {
 		if err := o.state.SaveState(codec.Encode(o)); err != nil {
@@ -68,5 +100,5 @@ func (o *provideOrder) admit(timestamp int64, setAddresses, startProvide func() 
 	if err := setAddresses(); err != nil {
 		return err
 	}
-	return startProvide()
+	return startProvide(remaining)
 }

@@ -54,6 +54,33 @@ func TestReplayedProvideCallUndoesNothing(t *testing.T) {
 	expectResult("new call after a withdrawal", newProvideCallWithPort(0, 4), http.StatusOK, 4)
 }
 
+// Kubo's concurrent calls arrive in any order, also while its garbage is withdrawn.
+func TestWithdrawalCostsAnEarlierCallOnlyTheWithdrawnKeys(t *testing.T) {
+	peer := &storingPeer{}
+	handler := newHandlerWithState(peer, memory.NewState())
+	delayed := signProvideCall(testKey, strings.Replace(newProvidePayload(time.Second), `"Keys":[`, `"Keys":["bafkqaalb",`, 1))
+	decodeProvideResult(t, putProvideCall(handler, newProvideCallWithPort(0, 1)))
+	serve(handler, newLocalRequest(http.MethodPost, withdrawPath, `{"cids":["`+testCID+`"]}`))
+	previousCount := peer.multihashCount
+	if decodeProvideResult(t, putProvideCall(handler, delayed)); peer.multihashCount != previousCount+1 {
+		t.Errorf("the delayed call announced %d keys, expected only the one that was not withdrawn", peer.multihashCount-previousCount)
+	}
+}
+
+func TestWithdrawalsBeyondTheLimitRefuseEveryEarlierCall(t *testing.T) {
+	var order provideOrder
+	admit := func(timestamp int64) error {
+		return order.admit(timestamp, [][]byte{{1}}, func() error { return nil }, func([][]byte) error { return nil })
+	}
+	if err := admit(2); err != nil {
+		t.Fatal(err)
+	}
+	order.noteWithdrawal(make([][]byte, maxWithdrawalCount+1))
+	if earlierErr, laterErr := admit(1), admit(3); earlierErr == nil || laterErr != nil || len(order.withdrawals) > 0 {
+		t.Errorf("an earlier call returned %v and a later one %v, with %d withdrawals kept; expected an error, nil and 0", earlierErr, laterErr, len(order.withdrawals))
+	}
+}
+
 // blockingPeer has a catalog of one id. Its announces end after a withdrawal.
 type blockingPeer struct {
 	storingPeer

@@ -108,9 +108,9 @@ func (a *api) withdraw(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	a.provideOrder.close()
+	a.provideOrder.noteWithdrawal(multihashes)
 	// A call that is first admitted during Withdraw may precede it in the catalog.
-	defer a.provideOrder.close()
+	defer a.provideOrder.noteWithdrawal(multihashes)
 	withdrawnCount, err := a.peer.Withdraw(r.Context(), multihashes)
 	return withdrawResponse{Withdrawn: withdrawnCount}, err
 }

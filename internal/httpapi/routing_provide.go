@@ -84,18 +84,18 @@ func (a *api) acceptProvideCall(r *http.Request) (any, error) {
 	}
 	// A caller that disconnects must not consume the Timestamp without its addresses.
 	setAddresses := func() error { return a.peer.SetProviderAddresses(context.WithoutCancel(r.Context()), addresses) }
-	// The record for the peer id itself is what GET /routing/v1/peers finds.
-	if !a.hasAddressRecord.Load() || len(multihashes) == 0 {
-		multihashes = append(multihashes, self.Multihash())
-	}
 	var waitForResults func() ([]announce.Result, error)
-	startProvide := func() (err error) {
+	startProvide := func(multihashes [][]byte) (err error) {
+		// The record for the peer id itself is what GET /routing/v1/peers finds.
+		if !a.hasAddressRecord.Load() || len(multihashes) == 0 {
+			multihashes = append(multihashes, self.Multihash())
+		}
 		waitForResults, err = a.peer.StartProvide(r.Context(), multihashes)
 		return err
 	}
 	var results []announce.Result
 	for {
-		if err = a.provideOrder.admit(payload.Timestamp, setAddresses, startProvide); err == nil {
+		if err = a.provideOrder.admit(payload.Timestamp, multihashes, setAddresses, startProvide); err == nil {
 			results, err = waitForResults()
 		}
 		if !errors.Is(err, announce.ErrQueueFull) || r.Context().Err() != nil {
