@@ -73,11 +73,13 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 			send(h.newStoreFailure(err))
 			return
 		}
-		if query.Prefix.Len() < keyspace.BitCount { // else it is a health query
+		reply.Authoritative = h.Member.GetAuthority(snapshot)
+		narrowed := narrowKeys(reply.Authoritative, prefix)
+		reply.Standing = h.newStanding(query, prefix, snapshot, narrowed)
+		if query.Prefix.Len() < keyspace.BitCount { // else it is a health query, and a survey needs all keys
 			h.Member.RecordRead()
+			reply.Authoritative = narrowed
 		}
-		reply.Authoritative = narrowKeys(h.Member.GetAuthority(snapshot), prefix)
-		reply.Standing = h.newStanding(query, prefix, snapshot, reply.Authoritative)
 		finish()
 	})
 }

@@ -42,12 +42,15 @@ type Cell struct {
 	ReplicaCount int    `json:"replica_count"`
 	// LiveCount is the replicas that read their store on request.
 	LiveCount int `json:"live_count"`
-	// AuthoritativeCount is those that also hold a lease and cover every epoch.
+	// AuthoritativeCount is those that also hold a lease and cover every epoch. If they
+	// are a source quorum, it includes those that only have gaps, which a reader closes.
 	AuthoritativeCount int `json:"authoritative_count"`
 	// Replicas compares LiveCount with the write quorum.
 	Replicas Health `json:"replicas"`
 	// Coverage compares AuthoritativeCount with the absence quorum.
 	Coverage Health `json:"coverage"`
+
+	conditionalCount int
 }
 
 // Keyspace is the survey of one keyspace.
@@ -166,6 +169,9 @@ func (s *Surveyor) queryReplicas(samples []sample, done func(Keyspace)) {
 			if cell.ReplicaCount < p.GetQuorums().GetMinMemberCount() {
 				cell.Replicas = Failing
 			}
+			if cell.AuthoritativeCount >= p.GetQuorums().GetSourceQuorum() {
+				cell.AuthoritativeCount += cell.conditionalCount
+			}
 			cell.Coverage = rateHealth(cell.AuthoritativeCount, cell.ReplicaCount, p.GetQuorums().GetAbsenceQuorum(cell.ReplicaCount))
 		}
 		done(surveyed)
@@ -189,6 +195,8 @@ func (s *Surveyor) queryReplica(r replica, samples []sample, surveyed *Keyspace,
 			isAuthoritative := reply.Authoritative.Contains(samples[index].key)
 			if isAuthoritative {
 				surveyed.Cells[index].AuthoritativeCount++
+			} else if index == asked && reply.Standing != nil && reply.Standing.Conditional.Contains(samples[index].key) {
+				surveyed.Cells[index].conditionalCount++
 			}
 			isAnswered := isAuthoritative || index == asked
 			if isAnswered {

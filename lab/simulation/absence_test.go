@@ -9,6 +9,9 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/survey"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/faulty"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -202,5 +205,47 @@ func TestRecordIsFoundOnDisplacedHoldersAndNeverMissingWithoutThem(t *testing.T)
 		if result.Outcome != lookup.Unavailable {
 			t.Fatalf("the lookup at %v ended %s, expected %s", n.Elapsed(), result.Outcome, lookup.Unavailable)
 		}
+	}
+}
+
+func TestSurveyAgreesWithLookupsAboutGapsAndHolds(t *testing.T) {
+	n := newNetwork(t, 30, 0)
+	h := n.oldClient.Host
+	surveyor := &survey.Surveyor{Host: h, Client: membership.NewClient(h, n.Config.Coordinators), Parameters: &n.Config.Parameters}
+	runSurvey := func() []survey.Cell {
+		return simulation.Await(n.Cluster, func(done func(survey.Result)) {
+			surveyor.Run(func(result survey.Result, err error) {
+				if err != nil {
+					t.Fatal(err)
+				}
+				done(result)
+			})
+		}).Keyspaces[0].Cells
+	}
+	stallCopies(n.getServers()...)
+	for range 8 {
+		n.addStalledServer(oldVersion)
+	}
+	n.Run(n.Config.MembershipLease)
+	for _, cell := range runSurvey() {
+		if cell.Coverage != survey.Healthy {
+			t.Errorf("while joiners copy, a cell is %+v, expected healthy coverage", cell)
+		}
+	}
+	crash(n.selectServers(5)...)
+	n.Run(2 * n.Config.MembershipLease)
+	v := n.getServers()[0].Peer.GetHolder(oldVersion).Member.GetView()
+	held, heldCount := v.GetSuspectKeys(quorum.MinHolderCount), 0
+	for index, cell := range runSurvey() {
+		isHeld := held.Contains(keyspace.Position{byte(index)<<2 | 2})
+		if isHeld {
+			heldCount++
+		}
+		if isHeld != (cell.AuthoritativeCount == 0) {
+			t.Errorf("a cell is %+v, but its key is held: %t", cell, isHeld)
+		}
+	}
+	if heldCount == 0 || heldCount == survey.CellCount {
+		t.Errorf("%d cells are held, expected some but not all", heldCount)
 	}
 }
