@@ -67,6 +67,11 @@ func (n *Node) runLookup(ctx context.Context, multihash []byte, options lookup.O
 		return result, err
 	}
 	n.metrics.observeLookup(result.Outcome, time.Since(start))
+	if result.Outcome == lookup.Unavailable {
+		if cause := n.GetIncompatibility(); cause != nil {
+			result.Reason += "; " + cause.Error()
+		}
+	}
 	providers := make([]lookup.Provider, len(result.Providers))
 	for i, provider := range result.Providers {
 		providers[i] = dropInvalidAddresses(provider)
