@@ -10,11 +10,12 @@ The planner (`internal/migration/planner.go`) is safe for every sequence of targ
 
 ```
 next.phase    = one phase toward the target (forward only with F+3 v2 members)
-next.Required = required(next.phase) ∪ latest.Complete   (and v1 stays while v2 is short of members)
-next.Complete = required(next.phase) ∩ {keyspaces whose timer has run for H}
+goal          = required(next.phase), or {v2} once v1 writes have stopped and until a command
+next.Required = goal ∪ latest.Complete   (and v1 stays while v2 is short of members)
+next.Complete = goal ∩ {keyspaces whose timer has run for H, and for v2 a sample has passed}
 ```
 
-The union yields every two-policy step, in both directions and for reversals, with no table of transitions. Thirteen policies are reachable:
+The union yields every two-policy step, in both directions and for reversals, with no table of transitions. Thirteen policies were reachable at first, and `v1-writes.md` adds six. The figures below are from before that:
 
 | Phase | Required | Complete |
 |---|---|---|

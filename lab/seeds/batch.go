@@ -136,7 +136,16 @@ func listFeatures(events []history.Event, report *checker.Report) map[string]boo
 	for _, change := range report.PhaseChanges {
 		features[fmt.Sprintf("%s to %s", change.From, change.To)] = true
 	}
+	isV1Stopped := false
 	for _, event := range events {
+		if issued := event.PolicyIssued; issued != nil {
+			if issued.V1Stopped && issued.Phase != history.NewOnly {
+				features["step back with v1 writes stopped"] = true
+			} else if isV1Stopped && !issued.V1Stopped {
+				features["v1 writes resumed"] = true
+			}
+			isV1Stopped = issued.V1Stopped
+		}
 		switch {
 		case event.FaultStart != nil:
 			features[string(event.FaultStart.Kind)] = true

@@ -42,12 +42,12 @@ func newCommands() []*cobra.Command {
 // disclosure says what resume-v1-writes costs.
 const disclosure = `Every provider then sends the multihash of everything that it provides to the v1
 servers, which store it in plain form. That includes all content announced while v1
-writes were stopped. It cannot be undone.`
+writes were stopped. It cannot be undone`
 
 func newResumeOldWritesCommand() *cobra.Command {
 	command := cli.NewOperatorCommand("resume-v1-writes", "Have providers write version 1 again after a step back, which discloses their multihashes",
 		&policy.Command{Kind: policy.CommandResumeOldWrites})
-	command.Long = "Have providers write version 1 again after a step back from new-only.\n\n" + disclosure
+	command.Long = "Have providers write version 1 again after a step back from new-only.\n\n" + disclosure + "."
 	isAccepted := command.Flags().Bool("disclose-multihashes", false, "accept that servers learn every provided multihash (required)")
 	command.PreRunE = func(*cobra.Command, []string) error {
 		if !*isAccepted {
