@@ -166,3 +166,7 @@ Promise 1 counts the 20 closest *live* servers. Two seeds gave `NOT_FOUND` for a
 
 - **Write errors.** The `EIO` pass keeps the former assertion. The `ENOSPC` pass accepted success after a failure of any operation, so a `Put` that ignored its own failed log write could pass once the next flush had saved the batch. The test now simulates a crash straight after the first `Put` that succeeds after the failure.
 - **Elections.** The product's rule changed: a gap over 8 s, with development timers, restarts the dwell. So the 60 s expectation was wrong. The exact comparison of `elapsed_seconds` remains, and `TestLongGapBetweenValidReadingsRestartsTheDwell` covers a 20 s gap. The boundary itself is untested. The same commit shortened the blackout in `TestEmptyCensusAfterABlackoutCausesNoStep` from 10 s to 5 s. That is right, since a restarted dwell would otherwise hide the guard under test.
+
+## The preload's tests
+
+The preload was deleted (`absence-without-copies.md`). `TestServersDownloadLargeStoresBeforeTheyJoin` checked the download as a means, and one absent lookup after the joins. `TestAbsenceNeedsNoCopyWhileServersJoin` replaces it, and requires every lookup during 30 joins to be definite while no copy ends. `TestServerJoinsIfNoSourceAnswersItsPreload` is replaced by `TestUpgradedServersAreListedAtOnceAndAbsenceNeedsNoCopy`, in which no source answers either. The mutation of settled acknowledgements moved to `internal/quorum` with the rule.

@@ -1,5 +1,5 @@
 // Package quorum is the arithmetic of the rules that prove STORED and NOT_FOUND.
-// It has no state and does no I/O. Each size states the intersection that it gives.
+// It does no I/O. Each size states the intersection that it gives.
 package quorum
 
 import "github.com/wayfern/wayfern/internal/keyspace"

@@ -1,0 +1,74 @@
+# Proving absence without waiting for a copy
+
+## The problem
+
+A replica had authority only once it had copied its whole range, and a quorum spares 2 of 20. So any three changes to a replica set within the time of a copy removed `NOT_FOUND`. On 60 machines, a split of 25 s cost 330 s of failed lookups. A preload before listing hid this for joins, and so delayed adoption by minutes. It could do nothing for promotions after a loss.
+
+The same fault blocked the next step. With copies delayed by 10 minutes at 30% churn an hour, a set has 2 uncovered replicas on average, and 3 or more about a third of the time (Poisson arithmetic, not measured).
+
+## Options
+
+Only the last was built. The costs of the others are estimates.
+
+| Option | Cost |
+|---|---|
+| The replica copies the one prefix on demand | 20 reads and a serial round for each uncovered replica: 120 reads after a 30% split. |
+| The reply has only the gap's epoch, and the reader fetches and caches the past view | Most readers are cold, so two more serial rounds. |
+| The reply has the past view | 1 to 5 kB in each such reply. |
+| **The reply names the past replica set as a bitmap over the present view, plus the servers that have left** | 96 to 274 B for a whole reply. The sources are mostly the present replicas, which the reader asks anyway. |
+
+Sources are asked at the first reply that names them, not when the quorum is known to need them. That wastes about one read, and keeps a second round off the slowest replica's.
+
+## The rule
+
+The first idea was the copy rule as it stood: F+1 sources that cover the gap, and a reply from all but 2 of the past set. It loses a record on 3 holders as soon as gaps overlap. N1 displaces holder A, and has not copied. N2 joins and displaces N1. N2's past set has N1 and two holders, and the reader may omit those two. So a source counts only if it is complete itself, recursively. That also gives the F+1 rule for every older epoch by induction, and each server has to describe only its own gaps.
+
+A closed gap at a later epoch would close all earlier ones of other servers too. This is not used, since one false list would then decide all 18 answers.
+
+`internal/quorum/model_test.go` runs the real rule over every history of listings, removals, wipes and copies, with 6 replicas among 12 servers and F = 2. Every server without the record answers. To depth 5 (`-model-depth 5`, 47 million states) no confirmed record and no record on 3 holders is reported missing. Removing any part of the rule fails it within 4 steps, except the incarnation check: the model's copy is as strict as its reader, the product's is not, and so a unit test holds that check.
+
+Two limits remain for a record that was never confirmed. Both existed before.
+
+- It is given up once all its *carriers* of some epoch are removed: the holders in the set, and the newcomers that replaced a holder and have not copied yet. A displaced holder may then still be alive.
+- A bulk copy counts a source that has a gap among its "all but 2". If it also misses two holders, it gains coverage without the record.
+
+Both need the record to stay on 3 holders through several changes. So a joiner must copy, or the holders must spread their differences, without a long delay.
+
+## What went wrong
+
+- **A server that was cut off covers too little.** It knows its view to be in force until its last grant, but stayed a replica until its removal one lease later, and that is where its successor's gap ends. It now walks the skipped views forward, for which `History` gained the view's last epoch.
+- **16 gaps in a reply were too few.** In a rolling restart of 30 servers with no copy at all, the 21st server of a key is promoted up to 20 times. 2 of 1,201 lookups failed. The limit is 64.
+- **Rebuilding all witnesses after each reply** took 3 ms a lookup in that test. Each server's witness is now kept until its evidence or the view changes.
+- The model's first violation was its own: it forgave a record whose three holders were removed, and demanded it again as soon as one returned.
+
+## Results
+
+With copies that never end (`lab/simulation/absence_test.go`, production leases), no lookup fails:
+
+| Event | Requests for an absent key, of 20 when calm |
+|---|---|
+| 15 s after a split of 30% heals | 26.3 |
+| 50% more servers join in 90 s | 25.3 |
+| a rolling restart of every server | 22.6 |
+| four losses of 5% | 20.0 |
+
+`slow-copies.json`, simulated, one run each: 80 servers with 33,000 records, 50 kB/s a transfer, 30% churn an hour. Absent lookups that end `NOT_FOUND`:
+
+| Period | Before (cdaf421) | After (06c5f99) |
+|---|---|---|
+| 40% upgrade in 90 s | 1,598 of 1,598 | 1,632 of 1,632 |
+| the first and the last of them listed in v2, after its upgrade | about 160 s and 240 s | under 4 s |
+| from 15 s after the heal, for 140 s | 1,957 of 2,042 | 2,110 of 2,110 |
+| 50% more join in 90 s | 2,672 of 2,672 | 2,606 of 2,606 |
+| rolling restart | 4,784 of 4,807 | 4,864 of 4,864 |
+| outside faults, with the loss of 5% | 6,479 of 6,564 | 7,107 of 7,107 |
+| p90 outside faults, old reader | 137 ms | 160 ms |
+
+The preload kept the two waves clean before, at the price of the second row. The cost now is in the last row: a lookup that needs a displaced server takes a second round.
+
+## The other keyspace
+
+A reader of a complete keyspace never asked the other one, so a lost range of v1 hid records that bridges could find.
+
+- **When.** Falling back at the hedge delay would add a bridged lookup, about 60 reads, to every slow lookup, which is work created by overload. It waits a third of a request timeout. It is skipped if F+1 covering replicas have replied, unless the other keyspace can prove absence. So a held range or a coordinator outage causes no useless bridged lookups.
+- **Privacy.** A v1 server knows the 8 multihashes under a prefix, and three v2 replicas can force a fallback. While v1 is written, its servers get every new multihash anyway. Afterwards the fallback would be the only leak, so it stops with the writes, although v1 still has records for H.
