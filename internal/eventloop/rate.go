@@ -75,5 +75,9 @@ func (r *rateLimiter) setCount(key rateKey, previous, cost int) {
 	}
 }
 
-// SetRateLimits replaces Config.RateLimits. It must be called as a callback.
-func (l *Loop) SetRateLimits(limits RateLimits) { l.rates.limits = limits }
+// SetRateLimits replaces Config.RateLimits.
+func (l *Loop) SetRateLimits(limits RateLimits) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.rates.limits = limits
+}
