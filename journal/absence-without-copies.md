@@ -15,7 +15,7 @@ Only the last was built. The costs of the others are estimates.
 | The replica copies the one prefix on demand | 20 reads and a serial round for each uncovered replica: 120 reads after a 30% split. |
 | The reply has only the gap's epoch, and the reader fetches and caches the past view | Most readers are cold, so two more serial rounds. |
 | The reply has the past view | 1 to 5 kB in each such reply. |
-| **The reply names the past replica set as a bitmap over the present view, plus the servers that have left** | 96 to 274 B for a whole reply. The sources are mostly the present replicas, which the reader asks anyway. |
+| **The reply names the past replica set as a bitmap over the present view, plus the servers that have left** | A whole reply has 100 to 500 B on average in the tests below. The sources are mostly the present replicas, which the reader asks anyway. |
 
 Sources are asked at the first reply that names them, not when the quorum is known to need them. That wastes about one read, and keeps a second round off the slowest replica's.
 
@@ -27,12 +27,12 @@ A closed gap at a later epoch would close all earlier ones of other servers too.
 
 `internal/quorum/model_test.go` runs the real rule over every history of listings, removals, wipes and copies, with 6 replicas among 12 servers and F = 2. Every server without the record answers. To depth 5 (`-model-depth 5`, 47 million states) no confirmed record and no record on 3 holders is reported missing. Removing any part of the rule fails it within 4 steps, except the incarnation check: the model's copy is as strict as its reader, the product's is not, and so a unit test holds that check.
 
-Two limits remain for a record that was never confirmed. Both existed before.
+The bulk copy had the fault of the first idea, and the preload had kept its window short. `TestCopyFromAServerWithAGapLeavesThatGap` got a wrong `NOT_FOUND` from three joins and three holders that were slow to copy from. A copy now gains only the epochs since such a source's gap, and goes on to the replicas before it.
+
+Two limits remain for a record that was never confirmed. Both existed before, and need it to stay on 3 holders through several changes.
 
 - It is given up once all its *carriers* of some epoch are removed: the holders in the set, and the newcomers that replaced a holder and have not copied yet. A displaced holder may then still be alive.
-- A bulk copy counts a source that has a gap among its "all but 2". If it also misses two holders, it gains coverage without the record.
-
-Both need the record to stay on 3 holders through several changes. So a joiner must copy, or the holders must spread their differences, without a long delay.
+- A returning server stops copying where its own old coverage begins. If two holders are unreachable, and the third carrier has had a gap since before this server left, it regains authority without the record. Waiting for that carrier would deadlock if it is displaced, since it then never copies.
 
 ## What went wrong
 

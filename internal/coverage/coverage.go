@@ -148,8 +148,8 @@ func (m Map) FindNewestGap(keys keyspace.Set, last view.Epoch) (view.Epoch, keys
 }
 
 // SelectQuorum returns, for each of keys, the longest interval that ends at
-// last and that at least minCount of sources cover.
-func SelectQuorum(sources []Map, minCount int, keys keyspace.Set, last view.Epoch) (result Map) {
+// last, that at least minCount of sources cover, and for which getBlocked omits the key.
+func SelectQuorum(sources []Map, minCount int, keys keyspace.Set, last view.Epoch, getBlocked func(Interval) keyspace.Set) (result Map) {
 	var starts []view.Epoch
 	for _, source := range sources {
 		for _, cell := range source {
@@ -168,6 +168,9 @@ func SelectQuorum(sources []Map, minCount int, keys keyspace.Set, last view.Epoc
 			sets[i] = source.GetKeys(Interval{first, last}).Intersect(keys)
 		}
 		covered := keyspace.SelectAtLeast(minCount, sets)
+		if !covered.IsEmpty() {
+			covered = covered.Subtract(getBlocked(Interval{first, last}))
+		}
 		result = result.appendCell(covered, Epochs{{first, last}})
 		keys = keys.Subtract(covered)
 	}

@@ -113,7 +113,7 @@ func TestSelectQuorumMatchesModel(t *testing.T) {
 			sources[i], models[i] = drawMap(random)
 		}
 		keys, end, minCount := drawKeys(random), drawEpoch(random), 1+random.IntN(4)
-		requireMap(t, "SelectQuorum", SelectQuorum(sources, minCount, keys, end), func(key int, first, last view.Epoch) bool {
+		requireMap(t, "SelectQuorum", SelectQuorum(sources, minCount, keys, end, func(Interval) keyspace.Set { return keyspace.Set{} }), func(key int, first, last view.Epoch) bool {
 			covering := slices.DeleteFunc(slices.Clone(models), func(m model) bool { return last > end || !m.covers(key, first, end) })
 			return keys.Contains(getPosition(key)) && len(covering) >= minCount
 		})

@@ -186,31 +186,41 @@ func (c *copyRun) getCoverage(s source) (covered coverage.Map, isCopied bool) {
 	return covered, true
 }
 
-// computeCoverage returns the epochs that F+1 copied sources cover. It leaves
-// out the keys whose 3 holders could all be uncopied, unless those are all gone.
+// computeCoverage returns the epochs that F+1 copied sources cover. It leaves out
+// the keys whose 3 holders could all be uncopied, unless those are all gone. A source
+// with a gap may have replaced a holder, so it stands for none of the epochs up to its
+// gap. Those are then left for a copy from the replicas before it.
 func (c *copyRun) computeCoverage() coverage.Map {
 	var covered []coverage.Map
-	copied := map[identity.PeerID]uint64{}
+	copied := map[identity.PeerID]coverage.Map{}
+	past := &c.history.View
 	for _, s := range c.sources {
 		if sourceCoverage, isCopied := c.getCoverage(s); isCopied {
-			covered, copied[s.endpoint.ID] = append(covered, sourceCoverage), c.copies.finished[s.endpoint.ID][0].state.Incarnation
+			covered = append(covered, sourceCoverage)
+			if member := past.FindMember(s.endpoint.ID); member != nil && member.Incarnation == c.copies.finished[s.endpoint.ID][0].state.Incarnation {
+				copied[s.endpoint.ID] = sourceCoverage
+			}
 		}
 	}
-	if len(covered) < c.holder.Router.Network.GetQuorums().GetSourceQuorum() {
+	sourceQuorum := c.holder.Router.Network.GetQuorums().GetSourceQuorum()
+	if len(covered) < sourceQuorum {
 		return nil
 	}
-	var uncopied []keyspace.Set
-	var stillListed keyspace.Set
-	past := &c.history.View
-	for i := range past.Members {
-		member := &past.Members[i]
-		if incarnation, isCopied := copied[member.Endpoint.ID]; member.Endpoint.ID == c.holder.self || isCopied && incarnation == member.Incarnation {
-			continue
+	return coverage.SelectQuorum(covered, sourceQuorum, c.keys, c.epoch, func(epochs coverage.Interval) keyspace.Set {
+		var uncopied []keyspace.Set
+		var stillListed keyspace.Set
+		for i := range past.Members {
+			member, keys := &past.Members[i], c.keys
+			if sourceCoverage, isCopied := copied[member.Endpoint.ID]; isCopied {
+				keys = sourceCoverage.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch}).Subtract(sourceCoverage.GetKeys(epochs))
+			}
+			if member.Endpoint.ID == c.holder.self || keys.IsEmpty() {
+				continue
+			}
+			if uncopied = append(uncopied, past.GetKeys(member).Intersect(keys)); c.history.Listed[i] {
+				stillListed = stillListed.Union(uncopied[len(uncopied)-1])
+			}
 		}
-		if uncopied = append(uncopied, past.GetKeys(member).Intersect(c.keys)); c.history.Listed[i] {
-			stillListed = stillListed.Union(uncopied[len(uncopied)-1])
-		}
-	}
-	blocked := keyspace.SelectAtLeast(quorum.MinHolderCount, uncopied).Intersect(stillListed)
-	return coverage.SelectQuorum(covered, c.holder.Router.Network.GetQuorums().GetSourceQuorum(), c.keys.Subtract(blocked), c.epoch)
+		return keyspace.SelectAtLeast(quorum.MinHolderCount, uncopied).Intersect(stillListed)
+	})
 }

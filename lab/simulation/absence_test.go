@@ -32,12 +32,6 @@ func stallCopies(servers ...*simulation.Node) {
 	}
 }
 
-func (n *network) addStalledServer(version keyspace.Version) *simulation.Node {
-	server := n.AddPeer(config.RoleServer, version)
-	stallCopies(server)
-	return server
-}
-
 func (n *network) selectServers(count int) []*simulation.Node {
 	servers := n.getServers()
 	n.Random().Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
@@ -56,7 +50,7 @@ type lookupLoad struct {
 // startLookups fails the test for each lookup that is not definite and right.
 func (n *network) startLookups(stored [][]byte) *lookupLoad {
 	load := &lookupLoad{network: n}
-	n.Observe = func(_, to identity.Endpoint, message wire.Message, encoded []byte) {
+	n.Observe = func(_, _ identity.Endpoint, message wire.Message, encoded []byte) {
 		if reply, isReply := message.(*wire.QueryReply); isReply && reply.Standing != nil && reply.Context.View == nil && len(reply.Groups)+len(reply.Contacts) == 0 {
 			load.replyCount, load.replySize = load.replyCount+1, load.replySize+len(encoded)
 		}
@@ -118,7 +112,7 @@ func TestAbsenceNeedsNoCopyWhileServersJoin(t *testing.T) {
 	stallCopies(n.getServers()...)
 	load := n.startLookups(stored)
 	for i := range 30 {
-		n.addStalledServer(oldVersion + keyspace.Version(i%2))
+		stallCopies(n.AddPeer(config.RoleServer, oldVersion+keyspace.Version(i%2)))
 		n.Run(3 * time.Second)
 	}
 	load.finish(28)
@@ -135,7 +129,7 @@ func TestUpgradedServersAreListedAtOnceAndAbsenceNeedsNoCopy(t *testing.T) {
 			t.Errorf("%s is not listed in the new keyspace 3.75 s after its upgrade", server.Name)
 		}
 	}
-	n.addStalledServer(newVersion)
+	stallCopies(n.AddPeer(config.RoleServer, newVersion))
 	n.Run(5 * time.Second)
 	load.finish(28)
 }
@@ -179,7 +173,6 @@ func (n *network) addClosestServers(content []byte, count int) (added []*simulat
 			added = append(added, n.AddPeerWithKey(config.RoleServer, oldVersion, key))
 		}
 	}
-	stallCopies(added...)
 	return added
 }
 
@@ -190,7 +183,7 @@ func TestRecordIsFoundOnDisplacedHoldersAndNeverMissingWithoutThem(t *testing.T)
 	stored := n.store(n.oldClient, 1)
 	stallCopies(holders...)
 	for range 2 {
-		n.addClosestServers(stored[0], 20)
+		stallCopies(n.addClosestServers(stored[0], 20)...)
 		n.Run(2 * n.Config.MembershipLease)
 	}
 	if actual := n.GetHolders(oldVersion, stored[0]); slices.ContainsFunc(actual, func(holder *simulation.Node) bool { return !slices.Contains(holders, holder) }) {
@@ -206,6 +199,31 @@ func TestRecordIsFoundOnDisplacedHoldersAndNeverMissingWithoutThem(t *testing.T)
 			t.Fatalf("the lookup at %v ended %s, expected %s", n.Elapsed(), result.Outcome, lookup.Unavailable)
 		}
 	}
+}
+
+// Three joins displace the 3 holders of a record, whose copies are slow. The first joiner
+// waits for them. The others can omit two holders, and must not take it for the third.
+func TestCopyFromAServerWithAGapLeavesThatGap(t *testing.T) {
+	n := newNetwork(t, 20, 0, func(p *config.Parameters) { p.RepairInterval = time.Hour })
+	n.Run(2 * n.Config.MembershipLease) // past the first repair round
+	content := n.newContents(1)[0]
+	holders := n.getReplicas(oldVersion, content)[17:]
+	provider := n.plant(content, holders)
+	stallCopies(holders...)
+	for range holders {
+		n.addClosestServers(content, 1)
+		n.Run(time.Second)
+	}
+	for range 10 {
+		n.expectFound([][]byte{content}, provider)
+		n.Run(time.Second)
+	}
+	for _, holder := range holders {
+		holder.Faults.SetBehavior(faulty.Honest)
+	}
+	n.waitUntilReady()
+	n.Partition(holders)
+	n.expectFound([][]byte{content}, provider)
 }
 
 func TestSurveyAgreesWithLookupsAboutGapsAndHolds(t *testing.T) {
@@ -224,7 +242,7 @@ func TestSurveyAgreesWithLookupsAboutGapsAndHolds(t *testing.T) {
 	}
 	stallCopies(n.getServers()...)
 	for range 8 {
-		n.addStalledServer(oldVersion)
+		stallCopies(n.AddPeer(config.RoleServer, oldVersion))
 	}
 	n.Run(n.Config.MembershipLease)
 	for _, cell := range runSurvey() {
