@@ -20,6 +20,9 @@ const (
 	previewCount = 10_000
 	// maxRangeCount spreads a deciding round over about as many servers as it has requests.
 	maxRangeCount = 1024
+	// minDecidingRangeCount keeps a small network from waiting for its longest range,
+	// since a range has one request in flight.
+	minDecidingRangeCount = 4 * requestConcurrency
 	// maxMissCount is more misses than writes in flight and departed providers explain.
 	maxMissCount = 4096
 )
@@ -55,8 +58,11 @@ type round struct {
 // newRound divides v1 at random offsets.
 func newRound(random *rand.Rand, input Input) *round {
 	r := &round{isDeciding: input.IsDue, waivedProviders: slices.Clone(input.WaivedProviders)}
-	offsets := []uint64{0}
-	for range min(len(input.Servers)/2, maxRangeCount) {
+	offsets, rangeCount := []uint64{0}, min(len(input.Servers)/2, maxRangeCount)
+	if r.isDeciding {
+		rangeCount = max(rangeCount, minDecidingRangeCount)
+	}
+	for range rangeCount {
 		offsets = append(offsets, random.Uint64())
 	}
 	slices.Sort(offsets)
