@@ -17,6 +17,9 @@ const (
 	// maxUnansweredCount is the attempts in a row without an answer after which silence
 	// is taken for dead servers: repeated attempts at a server are then a period apart.
 	maxUnansweredCount = 8
+	// maxNeedlessCount is the attempts in a row that a direct reply overtakes, after which
+	// silence is taken for overload: all attempts are then a period apart.
+	maxNeedlessCount = 8
 )
 
 // budget limits the attempts through new relays. Calls on a remembered route are free.
@@ -26,9 +29,9 @@ type budget struct {
 	// since the calls of a burst become overdue together. Later they earn as usual.
 	period, periodEnd    time.Duration
 	count, previousCount int
-	// unansweredCount is the attempts since the last success. The latest was at attemptTime.
-	unansweredCount int
-	attemptTime     time.Duration
+	// These count attempts since the last success. The latest was at attemptTime.
+	unansweredCount, needlessCount int
+	attemptTime                    time.Duration
 }
 
 // newBudget returns a budget that also earns attemptCount attempts in each period.
@@ -56,7 +59,8 @@ func (b *budget) recordAnswer(now time.Duration) {
 func (b *budget) tryAttempt(now time.Duration, isRepeat bool) bool {
 	b.advancePeriod(now)
 	b.Burst = float64(idleAttemptCount*attemptCost + b.count + b.previousCount)
-	if isRepeat && b.unansweredCount >= maxUnansweredCount && now-b.attemptTime < b.period || !b.TrySpend(attemptCost, now) {
+	isDoubtful := isRepeat && b.unansweredCount >= maxUnansweredCount || b.needlessCount >= maxNeedlessCount
+	if isDoubtful && now-b.attemptTime < b.period || !b.TrySpend(attemptCost, now) {
 		return false
 	}
 	b.unansweredCount, b.attemptTime = b.unansweredCount+1, now
@@ -65,5 +69,5 @@ func (b *budget) tryAttempt(now time.Duration, isRepeat bool) bool {
 
 func (b *budget) recordSuccess() {
 	b.Earn(attemptCost - successCost)
-	b.unansweredCount = 0
+	b.unansweredCount, b.needlessCount = 0, 0
 }

@@ -129,7 +129,9 @@ func (c *call) send(relay identity.Endpoint, timeout time.Duration, isPaid bool)
 			return
 		}
 		if isAnswer(err) {
-			c.recordReply(c.to, direct)
+			if c.recordReply(c.to, direct); !c.isCoordinator(c.to.ID) {
+				c.budget.needlessCount += c.newRelayCount
+			}
 		}
 		c.finish(reply, err)
 	}))

@@ -200,6 +200,23 @@ func TestSilenceExhaustsTheBudgetButNotThatOfLeases(t *testing.T) {
 	}
 }
 
+func TestOverloadEndsRelayingUntilALinkBreaks(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	for _, server := range n.servers {
+		server.delay = 7 * linkDelay
+	}
+	for index := range 1000 {
+		n.client.Call(n.servers[index%len(n.servers)].Endpoint, newQuery(), 3*time.Second, func(wire.Message, error) {})
+		n.Run(linkDelay)
+	}
+	if n.relayCount == 0 || n.relayCount > 20 {
+		t.Errorf("1,000 late replies cost %d relayed attempts, expected 1 to 20", n.relayCount)
+	}
+	n.Run(n.client.network.RequestTimeout)
+	n.cut(n.client, n.servers[19])
+	n.mustCall(n.servers[19], newQuery())
+}
+
 func TestOnlyListedPeersAreTargetsRelaysAndDialBackCallers(t *testing.T) {
 	n := newTestNetwork(t, 3)
 	relay, target := n.servers[0], n.servers[1]
