@@ -62,7 +62,10 @@ type FindResult struct {
 
 // Find looks up the providers of id. options may be nil. None of the four
 // outcomes is an error: Find fails only for an invalid argument, a closed peer,
-// or the end of ctx.
+// the end of ctx, or with [ErrQueueFull].
+//
+// Concurrent calls take turns as fast as the peer and the servers allow. While calls
+// keep arriving faster than that, the excess ends as Unavailable within a second.
 func (p *Peer) Find(ctx context.Context, id cid.Cid, options *FindOptions) (FindResult, error) {
 	var lookupOptions lookup.Options
 	if options != nil {

@@ -23,8 +23,10 @@ import (
 	"github.com/multiformats/go-multiaddr"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/contentid"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/node"
 	software "github.com/wayfern/wayfern/internal/software/v2"
@@ -37,6 +39,17 @@ var (
 	// ErrInvalidCID marks an undefined CID, or one whose multihash has an empty
 	// digest or more than 160 bytes.
 	ErrInvalidCID = contentid.ErrInvalid
+	// ErrQueueFull refuses a call beyond [MaxPendingFinds] or [MaxWaitingIDs]. The call
+	// has changed nothing, and may be repeated later.
+	ErrQueueFull = flow.ErrQueueFull
+)
+
+// The limits of a peer's queues.
+const (
+	// MaxPendingFinds bounds the calls of [Peer.Find] that run or wait.
+	MaxPendingFinds = node.MaxPendingLookupCount
+	// MaxWaitingIDs bounds the ids of the calls of [Peer.Provide] that wait.
+	MaxWaitingIDs = announce.MaxWaitingIDCount
 )
 
 // PeerID is a libp2p Ed25519 peer id in base58 ("12D3KooW...").

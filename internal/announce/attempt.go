@@ -121,7 +121,7 @@ func (a *regionAttempt) start(servers []identity.Endpoint, spread time.Duration)
 	if len(skipped) > 0 { // the others may be dead, and then cannot report their own removal
 		query := a.router.NewQuery(a.keyspace, a.position)
 		query.NeedsView = true
-		a.router.SendQuery(skipped[a.router.Random().IntN(len(skipped))], query, func(*routing.Reply) { a.stopIfSuperseded() })
+		a.router.SendQuery(skipped[a.router.Random().IntN(len(skipped))], query, func(*routing.Reply, error) { a.stopIfSuperseded() })
 	}
 }
 

@@ -88,7 +88,7 @@ func (p *Provider) Provide(multihashes [][]byte, timeout time.Duration, done fun
 		p.Router.AfterFunc(0, func() { done(nil, checkCallSize(len(multihashes))) })
 		return
 	}
-	if p.queue.waitingIDCount+len(multihashes) > maxWaitingIDCount {
+	if p.queue.waitingIDCount+len(multihashes) > MaxWaitingIDCount {
 		p.Router.AfterFunc(0, func() { done(nil, ErrQueueFull) })
 		return
 	}

@@ -4,6 +4,8 @@ import (
 	"fmt"
 	"slices"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/flow"
 )
 
 // No announce starts while this many, or this many ids, are in flight.
@@ -12,11 +14,11 @@ const (
 	maxRunningIDCount = 4 * MaxCallSize
 )
 
-// maxWaitingIDCount bounds the memory of calls that wait, cancelled ones included.
-const maxWaitingIDCount = 16 * MaxCallSize
+// MaxWaitingIDCount bounds the memory of calls that wait, cancelled ones included.
+const MaxWaitingIDCount = 16 * MaxCallSize
 
 // ErrQueueFull refuses a call, which has then changed nothing.
-var ErrQueueFull = fmt.Errorf("the announce queue is at its limit of %d ids; retry later, or stream the ids", maxWaitingIDCount)
+var ErrQueueFull = fmt.Errorf("%w: %d ids wait to be announced; retry later, or stream the ids", flow.ErrQueueFull, MaxWaitingIDCount)
 
 // call is one Provide.
 type call struct {

@@ -72,3 +72,6 @@ func (t *topology) ListRelays(_ identity.Endpoint, _ bool, random *rand.Rand) (c
 func (t *topology) GetSilenceDelay(identity.Endpoint) time.Duration {
 	return t.network.RenewInterval / 8
 }
+
+// IsCongested implements relay.Topology.
+func (*topology) IsCongested() bool { return false }

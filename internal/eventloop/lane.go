@@ -122,6 +122,14 @@ func (n *lane) canDispatch() bool {
 	return n.requests.Len() > 0 && n.offloadCount < n.workerCount+n.offloadBacklog
 }
 
+// getQueueDelay returns how long the oldest request has waited.
+func (n *lane) getQueueDelay(now time.Duration) time.Duration {
+	if n.requests.Len() == 0 {
+		return 0
+	}
+	return max(now-n.requests.Peek().arrivalTime, 0)
+}
+
 // hasCapacity reports whether request may join the queue.
 func (n *lane) hasCapacity(request *transport.Request, now time.Duration) bool {
 	if n.pendingCount >= n.maxPendingCount || n.pendingBytes+len(request.Payload) > maxPendingRequestBytes {
@@ -129,7 +137,7 @@ func (n *lane) hasCapacity(request *transport.Request, now time.Duration) bool {
 	}
 	length, maxDelay := n.requests.Len(), min(n.maxQueueDelay, request.Timeout/2)
 	return length < n.minQueueLength ||
-		time.Duration(length)*n.serviceInterval < maxDelay && now-n.requests.Peek().arrivalTime < 2*n.maxQueueDelay
+		time.Duration(length)*n.serviceInterval < maxDelay && n.getQueueDelay(now) < 2*n.maxQueueDelay
 }
 
 func (n *lane) takeRequest(now time.Duration) *inboundRequest {

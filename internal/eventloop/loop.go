@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/callstats"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/transport"
@@ -71,6 +72,7 @@ type Loop struct {
 	virtualTime  time.Duration
 	inlineBudget workqueue.InlineBudget
 	rates        rateLimiter
+	shedder      flow.Shedder
 	shed         ShedCounts
 	// incompatibleCaller is kept apart, because anyone can send a request.
 	incompatibleServer, incompatibleCaller incompatibility

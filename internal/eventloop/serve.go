@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/transport"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -15,7 +16,7 @@ const maxPendingRequestBytes = 4 * transport.MaxPayloadSize
 
 // Refusals are encoded once, because they are sent when CPU time is scarce.
 var (
-	overloadRefusal   = wire.Encode(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
+	overloadRefusal   = wire.Encode(wire.NewOverloadFailure(0))
 	expiryRefusal     = wire.Encode(wire.NewFailure(wire.FailureBusy, "the request timed out in the server's queue"))
 	peerRateRefusal   = wire.Encode(wire.NewFailure(wire.FailureBusy, "the caller exceeds max_peer_request_rate"))
 	subnetRateRefusal = wire.Encode(wire.NewFailure(wire.FailureBusy, "the caller's subnet exceeds max_subnet_request_rate"))
@@ -46,7 +47,9 @@ type inboundRequest struct {
 	message     wire.Message
 	arrivalTime time.Duration
 	size        int
-	isAnswered  bool
+	// threshold is the server's lasting one at arrivalTime.
+	threshold  flow.Threshold
+	isAnswered bool
 }
 
 // SetHandler makes handler serve requests. Until then request packets are
@@ -65,6 +68,10 @@ func (l *Loop) receiveRequest(request transport.Request) {
 // admitRequest runs on a goroutine of the transport, so decoding and refusals
 // take no time from the loop. It decodes only what it has capacity for.
 func (l *Loop) admitRequest(request transport.Request, id laneID) {
+	if request.QueueDelay > request.Timeout { // the caller has timed out, so even a refusal is wasted
+		l.countExpiry()
+		return
+	}
 	now := l.driver.ReadClock()
 	if refusal := l.reserveCapacity(&request, &l.lanes[id], now); refusal != nil {
 		_ = request.Reply(refusal) // the size is valid
@@ -84,10 +91,23 @@ func (l *Loop) admitRequest(request transport.Request, id laneID) {
 		admitted.sendReply(wire.NewFailure(wire.FailureForbidden, "request %T needs a validated address", admitted.message))
 	default:
 		admitted.Payload = nil
-		l.mutex.Lock()
-		admitted.lane.requests.Push(admitted)
-		l.startRunnerAndUnlock(true)
+		l.enqueueRequest(admitted)
 	}
+}
+
+// enqueueRequest queues request, unless the threshold refuses its priority.
+func (l *Loop) enqueueRequest(request *inboundRequest) {
+	l.mutex.Lock()
+	var threshold flow.Threshold
+	request.threshold, threshold = l.shedder.GetThresholds(request.QueueDelay+request.lane.getQueueDelay(request.arrivalTime), request.arrivalTime)
+	if threshold.Refuses(wire.GetPriority(request.message)) {
+		l.shed.Overloaded++
+		l.mutex.Unlock()
+		request.sendReply(wire.NewOverloadFailure(threshold))
+		return
+	}
+	request.lane.requests.Push(request)
+	l.startRunnerAndUnlock(true)
 }
 
 // reserveCapacity counts request as pending, or returns an encoded refusal.
@@ -111,9 +131,7 @@ func (l *Loop) reserveCapacity(request *transport.Request, target *lane, now tim
 func (r *inboundRequest) dispatch(handler host.Handler, now time.Duration) {
 	if now-r.arrivalTime > r.Timeout {
 		r.releaseCapacity()
-		r.loop.mutex.Lock()
-		r.loop.shed.Expired++
-		r.loop.mutex.Unlock()
+		r.loop.countExpiry()
 		_ = r.Reply(expiryRefusal) // the size is valid
 		return
 	}
@@ -122,6 +140,12 @@ func (r *inboundRequest) dispatch(handler host.Handler, now time.Duration) {
 		caller.ID = r.From.ID
 	}
 	handler.HandleRequest(caller, r.message, r.sendReply)
+}
+
+func (l *Loop) countExpiry() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.shed.Expired++
 }
 
 func (r *inboundRequest) releaseCapacity() {
@@ -137,7 +161,14 @@ func (r *inboundRequest) sendReply(message wire.Message) {
 		return
 	}
 	r.isAnswered = true
+	wire.SetThreshold(message, r.threshold)
 	r.releaseCapacity()
+	if _, isRead := message.(*wire.QueryReply); isRead {
+		now := r.loop.driver.ReadClock()
+		r.loop.mutex.Lock()
+		r.loop.shedder.AddSample(r.QueueDelay+now-r.arrivalTime, now)
+		r.loop.mutex.Unlock()
+	}
 	if err := r.Reply(wire.Encode(message)); err != nil {
 		r.loop.logger.Error("cannot send reply", "address", r.From.Address, "error", err)
 		_ = r.Reply(wire.Encode(wire.NewFailure(wire.FailureInternal, "send reply %T: %v", message, err))) // the size is valid

@@ -26,11 +26,14 @@ func (b *Budget) CanSpend(cost int, now time.Duration) bool {
 	return b.deficit+float64(cost) <= b.Burst
 }
 
+// Spend takes cost from the balance, which may become negative.
+func (b *Budget) Spend(cost int) { b.deficit += float64(cost) }
+
 // TrySpend takes cost from the balance if that covers it.
 func (b *Budget) TrySpend(cost int, now time.Duration) bool {
 	if !b.CanSpend(cost, now) {
 		return false
 	}
-	b.deficit += float64(cost)
+	b.Spend(cost)
 	return true
 }

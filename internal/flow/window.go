@@ -1,6 +1,12 @@
 package flow
 
-import "container/list"
+import (
+	"container/list"
+	"errors"
+)
+
+// ErrQueueFull refuses a call beyond the limit of a queue. The call has changed nothing.
+var ErrQueueFull = errors.New("the queue is full")
 
 // Window starts tasks in order of submission, while the load of the unfinished ones
 // is below its limit. The zero value is a serial queue.

@@ -3,7 +3,9 @@ package lookup
 import (
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -14,6 +16,9 @@ import (
 // delegatedHedgeFactor allows for the walk and the read that a delegate makes.
 const delegatedHedgeFactor = 4
 
+// maxDelegationPause is the longest wait between two rounds of bridges.
+const maxDelegationPause = 5 * time.Second
+
 // delegatedSearch has servers of a later version read their keyspace. Their
 // records are verified like any others; only absence rests on their word.
 type delegatedSearch struct {
@@ -22,6 +27,8 @@ type delegatedSearch struct {
 	delegation *routing.Delegation
 	// answers are those of the present delegation, one for each delegate.
 	answers []answer
+	// partialCount is the replies of bridges that had no quorum.
+	partialCount int
 }
 
 func startDelegatedSearch(l *lookup, version keyspace.Version) *delegatedSearch {
@@ -35,12 +42,16 @@ func (s *delegatedSearch) start() {
 	var delegation *routing.Delegation
 	try := func(delegate identity.Endpoint, report func(isSuccess bool)) {
 		// The policy is always attached, since a delegate may not know of a step back yet.
-		request := &wire.DelegatedRead{Context: router.Directory.NewContext(s.version, nil, &wire.Context{}), Read: *l.newRead()}
+		request := &wire.DelegatedRead{Context: router.Directory.NewContext(s.version, nil, &wire.Context{}), Read: *l.newRead(), Priority: l.getPriority()}
 		sendTime := router.Uptime()
 		l.recordRequest(request, TracedRequest{Server: delegate, Keyspace: s.version, HopCount: 1, IsDelegated: true})
 		host.Call(router, delegate, request, 2*router.Network.RequestTimeout, func(reply *wire.DelegatedReadReply, err error) {
 			traced := l.traceReply(request, err)
 			if err != nil || l.isDone {
+				if l.recordFailure(err); wire.GetBusyFailure(err) != nil {
+					s.recordPartialAnswer()
+				}
+				l.evaluate()
 				report(false)
 				return
 			}
@@ -54,12 +65,23 @@ func (s *delegatedSearch) start() {
 			if isExhaustive && delegation == s.delegation {
 				s.answers = append(s.answers, answer{sendTime: sendTime, policySequence: reply.Context.PolicySequence})
 			}
+			if !isExhaustive {
+				s.recordPartialAnswer()
+			}
 			l.evaluate()
 			report(isExhaustive)
 		})
 	}
 	delegation = router.StartDelegation(s.version, l.Schemes[0].Locate(l.multihash), delegatedHedgeFactor*router.GetHedgeDelay(), try)
 	s.delegation, s.answers = delegation, nil
+}
+
+// recordPartialAnswer backs off after each round of bridges without a quorum. Each of
+// them has read all replicas, and the next ones would read the same.
+func (s *delegatedSearch) recordPartialAnswer() {
+	if s.partialCount++; s.partialCount%wire.DelegateCount == 0 && len(s.answers) == 0 {
+		s.delegation.Pause(flow.GetBackoff(maxRetryDelay, maxDelegationPause, 2*(s.partialCount/wire.DelegateCount-1)))
+	}
 }
 
 func (s *delegatedSearch) hasStaleAnswer() bool {
@@ -81,6 +103,8 @@ func (s *delegatedSearch) retry(int) {
 		s.start()
 	}
 }
+
+func (s *delegatedSearch) pause(delay time.Duration) { s.delegation.Pause(delay) }
 
 func (s *delegatedSearch) stop() { s.delegation.Stop() }
 

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -36,6 +37,8 @@ type server struct {
 	// sourceEpoch is the view under which it has been asked as a source, or 0.
 	sourceEpoch     view.Epoch
 	minPrefixLength int
+	// wasSource means that it was read as a source before the last retry.
+	wasSource bool
 	// isBlocker means that its last reply had no authority, not even a conditional one.
 	isBlocker bool
 	// isLeased is that of its last reply to a read.
@@ -78,6 +81,10 @@ type directSearch struct {
 	gaps *quorum.Evidence
 	// hasAskedAll means that every replica of view has been asked.
 	hasAskedAll bool
+	// needsWalk means that a pause has stopped the walk to the view.
+	needsWalk bool
+	// hasWidened means that a walk has looked beyond the replica set.
+	hasWidened bool
 	// nextIndex is where in replicas the next round of queries starts.
 	nextIndex int
 }
@@ -108,6 +115,13 @@ func (s *directSearch) stopWalk() {
 	}
 }
 
+func (s *directSearch) pause(delay time.Duration) {
+	s.stopWalk()
+	s.timer.Stop()
+	s.timer.Schedule(delay)
+	s.needsWalk = s.view == nil
+}
+
 func (s *directSearch) stop() {
 	s.stopWalk()
 	s.timer.Stop()
@@ -131,6 +145,9 @@ func (s *directSearch) startWalk(approaches bool) {
 		Approaches:   approaches,
 		WaitsForSeed: true,
 		OnSend: func(to identity.Endpoint, query *wire.Query) {
+			if !approaches && s.lookup.hasReply {
+				s.lookup.chargeRetry()
+			}
 			s.getServer(to).hopCount = s.walk.GetHopCount(to)
 			mayBeInRegion := s.walk.MayBeInRegion(to)
 			needsView := mayBeInRegion && (!s.walk.IsApproaching() || s.needsViewEarly()) && s.isBestViewSource(to)
@@ -142,8 +159,8 @@ func (s *directSearch) startWalk(approaches bool) {
 				s.requestView(to)
 			}
 		},
-		OnReply: func(from identity.Endpoint, query *wire.Query, reply *routing.Reply) {
-			s.handleReply(from, query, reply, nil)
+		OnReply: func(from identity.Endpoint, query *wire.Query, reply *routing.Reply, err error) {
+			s.handleReply(from, query, reply, err, nil)
 		},
 		OnDone: func(result routing.WalkResult) {
 			if len(result.Closest) == 0 && s.lookup.getPolicy().Populated.Contains(s.scheme.Version()) {
@@ -210,7 +227,7 @@ func (s *directSearch) canProve() bool {
 }
 
 func (s *directSearch) retry(attempt int) {
-	if !s.isReading {
+	if !s.isReading || s.lookup.isPaused() {
 		return
 	}
 	s.updateView()
@@ -220,10 +237,15 @@ func (s *directSearch) retry(attempt int) {
 		return
 	}
 	repliedCount, _ := s.countReplicas()
-	s.askReplicas()
+	if !s.lookup.isProbing() {
+		s.askReplicas(true)
+	}
 	s.retrySources()
 	// The cached view may be stale, or a record may be on servers that are not members.
-	if (s.walk == nil || !s.walk.IsRunning()) && (repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt) || attempt == walkAttempt) {
+	isLost := repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt)
+	isWidening := attempt >= walkAttempt && !s.hasWidened && s.lookup.canWiden()
+	if (s.walk == nil || !s.walk.IsRunning()) && (isLost || isWidening) && !s.lookup.isProbing() && s.lookup.canWalk(isLost) {
+		s.hasWidened = isWidening || s.hasWidened
 		s.startWalk(false)
 	}
 }

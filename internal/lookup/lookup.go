@@ -7,6 +7,7 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -48,6 +49,8 @@ type search interface {
 	getProof() proof
 	// retry asks again where an answer is missing.
 	retry(attempt int)
+	// pause sends no new request for delay.
+	pause(delay time.Duration)
 	stop()
 	// describe says what the proof lacks.
 	describe() string
@@ -63,6 +66,7 @@ type Finder struct {
 	batches    map[batchKey][]*batch
 	hot        *simplelru.LRU[hotKey, hotEntry]
 	signatures signatureCache
+	forecast   flow.Forecast
 	// interval is the smoothed time between lookups, of which the last began at lastStartTime.
 	interval, lastStartTime time.Duration
 	hasStarted              bool
@@ -84,20 +88,6 @@ func (f *Finder) Find(multihash []byte, options Options, done func(Result)) (can
 	return l.start()
 }
 
-// FindIn looks in one keyspace only, and reports whether the page is exhaustive.
-func (f *Finder) FindIn(version keyspace.Version, multihash []byte, timeout time.Duration, done func(page *record.Page, isExhaustive bool)) {
-	only := keyspace.NewVersions(version)
-	fixed := &policy.Policy{Complete: only, Populated: only, Required: only}
-	l := f.newLookup(multihash, Options{Timeout: timeout, Limit: record.MaxPageSize}, func() *policy.Policy { return fixed })
-	l.done = func(result Result, records []record.Record) {
-		if expired := l.collector.lastExpired; len(records) == 0 && expired.Lease != nil {
-			records = append(records, expired) // see isCurrent
-		}
-		done(record.NewPage(records, false), result.Outcome != Unavailable && l.isProven(proofExhaustive))
-	}
-	l.start()
-}
-
 // lookup combines the searches of one multihash into an outcome.
 type lookup struct {
 	*Finder
@@ -105,6 +95,7 @@ type lookup struct {
 	options   Options
 	getPolicy func() *policy.Policy
 	done      func(Result, []record.Record)
+	overload
 
 	searches  [keyspace.MaxVersion + 1]search
 	collector *collector
@@ -124,7 +115,8 @@ type lookup struct {
 	startTime              time.Duration
 	// answerTime is when the first provider or refusal arrived, or 0.
 	answerTime time.Duration
-	isDone     bool
+	// isBridged marks a lookup of FindIn.
+	isBridged, isAdmitted, isDone bool
 }
 
 func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *policy.Policy) *lookup {
@@ -133,6 +125,7 @@ func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *
 		multihash: multihash,
 		options:   options,
 		getPolicy: getPolicy,
+		overload:  overload{priority: flow.DrawPriority(f.Router.Random()), budget: newLookupBudget()},
 		collector: newCollector(f.Router.Network.ID, multihash, &f.signatures),
 		refusers:  map[identity.PeerID]bool{},
 		startTime: f.Router.Uptime(),
@@ -148,16 +141,9 @@ func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *
 	return l
 }
 
-func (l *lookup) start() (cancel func()) {
-	l.timer = host.NewTimer(l.Router, l.handleTimer)
-	l.timer.Schedule(min(l.Router.GetHedgeDelay(), l.options.Timeout))
-	l.preferenceTimer = host.NewTimer(l.Router, l.startSearches)
-	l.startSearches()
-	return l.stop
-}
-
 func (l *lookup) stop() {
 	l.isDone = true
+	l.isAbandoned.Store(true)
 	l.timer.Stop()
 	l.preferenceTimer.Stop()
 	for _, s := range l.searches {
@@ -165,6 +151,8 @@ func (l *lookup) stop() {
 			s.stop()
 		}
 	}
+	l.cancelWait()
+	l.release()
 }
 
 // hasProvider reports whether an unexpired record has been passed on.
@@ -178,7 +166,7 @@ func (l *lookup) isPreferring() bool { return l.getPolicy().Required.Contains(l.
 // isFirstReadOver reports whether the first reads have failed to end the lookup at once.
 func (l *lookup) isFirstReadOver() bool {
 	own, isStarted := l.searches[l.getVersion()].(*directSearch)
-	return l.attempt > 0 || l.Router.Uptime() >= l.startTime+firstReadDelay || isStarted && l.isPreferring() && own.hasReplicaReply()
+	return !l.isProbing() && (l.attempt > 0 || l.Router.Uptime() >= l.startTime+firstReadDelay) || isStarted && l.isPreferring() && own.hasReplicaReply()
 }
 
 // startSearches starts in the reader's own keyspace. If that is preferred, the others
@@ -214,20 +202,29 @@ func (l *lookup) startSearches() {
 			direct.startReading()
 		case direct == nil:
 			l.preferenceTimer.Schedule(prefetchDelay - age)
-		default:
+		case age < firstReadDelay:
 			l.preferenceTimer.Schedule(firstReadDelay - age)
 		}
 	}
 }
 
 func (l *lookup) handleTimer() {
+	if !l.isAdmitted {
+		l.shedReason = cmp.Or(l.shedReason, localOverloadReason)
+		l.finish(Unavailable)
+		return
+	}
 	l.attempt++
 	if l.evaluate(); l.isDone {
 		return
 	}
+	if l.isSilent() || !l.hasReply && l.attempt >= wideAttempt && l.refusedCount == 0 {
+		l.Router.Limiter.AddRefusal()
+	}
+	l.releaseIfWaiting()
 	remaining := l.startTime + l.options.Timeout - l.Router.Uptime()
 	delay := l.Router.GetHedgeDelay()
-	l.timer.Schedule(min(remaining, delay<<min(l.attempt-1, 5), max(delay, maxRetryDelay)))
+	l.timer.Schedule(min(remaining, flow.GetBackoff(delay, max(delay, maxRetryDelay), l.attempt-1)))
 	for _, s := range l.searches {
 		if s != nil && s.getProof() != proofExhaustive {
 			s.retry(l.attempt)
@@ -281,7 +278,7 @@ func (l *lookup) evaluate() {
 	}
 	// After the first answer, silent servers are awaited briefly if every
 	// confirmed record is in, and for half a request timeout otherwise.
-	isExpired := now >= l.startTime+l.options.Timeout
+	isExpired := now >= l.startTime+l.options.Timeout || l.isSingleRoundOver() || l.shedReason != ""
 	isLate := isExpired || l.answerTime != 0 && now >= l.answerTime+l.Router.Network.RequestTimeout/2
 	isHedged := l.answerTime != 0 && now >= l.answerTime+l.Router.GetHedgeDelay()
 	switch {
@@ -307,6 +304,7 @@ func (l *lookup) evaluate() {
 }
 
 func (l *lookup) finish(outcome Outcome) {
+	l.updateForecast()
 	l.stop()
 	if outcome == Found && !l.isClockTrusted() {
 		outcome = Unavailable

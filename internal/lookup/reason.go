@@ -40,6 +40,8 @@ func (l *lookup) describeSearches(isExhaustive bool) (text string) {
 
 func (l *lookup) describeUnavailable() string {
 	switch {
+	case l.shedReason != "":
+		return l.shedReason
 	case !l.hasReply:
 		return fmt.Sprintf("no server answered within %v: check this peer's connection, and that the addresses in its network file are current", l.options.Timeout.Round(time.Millisecond))
 	case l.isRefused():

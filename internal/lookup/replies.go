@@ -1,8 +1,6 @@
 package lookup
 
 import (
-	"errors"
-
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
@@ -17,8 +15,6 @@ const (
 	maxPrefixLength = 64
 )
 
-var errNoReply = errors.New("the call timed out or was refused")
-
 // continuation is where a server's previous page ended.
 type continuation struct {
 	after record.ClaimID
@@ -26,7 +22,7 @@ type continuation struct {
 	evidence evidence
 }
 
-func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, reply *routing.Reply, previous *continuation) {
+func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, reply *routing.Reply, err error, previous *continuation) {
 	state, l := s.getServer(from), s.lookup
 	if l.isDone {
 		return
@@ -41,11 +37,15 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 			s.fetchCount--
 		}
 	}
-	if reply == nil {
-		l.traceReply(query, errNoReply)
+	if err != nil {
+		l.recordFailure(err)
+		l.traceReply(query, err)
 		l.evaluate()
 		s.advance()
 		return
+	}
+	if query.Read != nil && reply.Context.ViewEpoch != 0 {
+		l.recordService(reply.Threshold)
 	}
 	traced := l.traceReply(query, nil)
 	if l.hasReply = true; traced != nil {

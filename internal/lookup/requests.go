@@ -28,6 +28,14 @@ func (s *directSearch) advance() {
 	if s.lookup.isDone {
 		return
 	}
+	if s.lookup.isPaused() {
+		s.timer.Schedule(s.lookup.resumeTime - s.router.Uptime())
+		return
+	}
+	if s.needsWalk {
+		s.needsWalk = false
+		s.startWalk(true)
+	}
 	if s.isReading && len(s.replicas) > 0 && !s.hasAskedAll {
 		hasReplicaReply := s.hasReplicaReply()
 		isWide := s.canProve() && (hasReplicaReply || s.lookup.isFirstReadOver())
@@ -35,9 +43,9 @@ func (s *directSearch) advance() {
 			s.askNearest(isWide)
 		}
 		if isWide {
-			s.askReplicas()
-		} else if s.canProve() {
-			s.timer.Schedule(s.lookup.startTime + firstReadDelay - s.router.Uptime())
+			s.askReplicas(false)
+		} else if remaining := s.lookup.startTime + firstReadDelay - s.router.Uptime(); s.canProve() && remaining > 0 {
+			s.timer.Schedule(remaining)
 		}
 	}
 	s.askSources()
@@ -117,8 +125,9 @@ func (s *directSearch) askNearest(isWide bool) {
 
 // askReplicas asks the replicas that have no current answer. While enough of them
 // lack authority to prevent a quorum, it asks only that many again: servers that
-// are catching up must not also serve every lookup again and again.
-func (s *directSearch) askReplicas() {
+// are catching up must not also serve every lookup again and again. If isRetry, nothing
+// has changed since the last round, so the budgets pay for each repeated read.
+func (s *directSearch) askReplicas(isRetry bool) {
 	s.hasAskedAll = s.view != nil
 	blockerCount, pollCount := 0, quorum.MinHolderCount
 	for _, state := range s.replicas {
@@ -132,14 +141,17 @@ func (s *directSearch) askReplicas() {
 	for range s.replicas {
 		state := s.replicas[s.nextIndex%len(s.replicas)]
 		s.nextIndex++
-		switch {
-		case state.isWaiting || s.hasAnswered(state):
-		case !isBlocked || state.received == nil:
-			s.read(state.endpoint, nil, true)
-		case state.isBlocker && pollCount > 0:
-			pollCount--
-			s.read(state.endpoint, nil, true)
+		isPoll := isBlocked && state.received != nil
+		if state.isWaiting || s.hasAnswered(state) || isPoll && (!state.isBlocker || pollCount <= 0) {
+			continue
 		}
+		if isRetry && state.wasRead && !s.lookup.tryRetry() {
+			continue
+		}
+		if isPoll {
+			pollCount--
+		}
+		s.read(state.endpoint, nil, true)
 	}
 	s.nextIndex += quorum.MinHolderCount // the next poll starts at other blockers
 }
@@ -187,12 +199,13 @@ func (s *directSearch) read(to identity.Endpoint, previous *continuation, prefer
 
 func (s *directSearch) send(to identity.Endpoint, query *wire.Query, needsView bool, previous *continuation) {
 	s.prepareQuery(to, query, needsView)
-	s.router.SendQuery(to, query, func(reply *routing.Reply) { s.handleReply(to, query, reply, previous) })
+	s.router.SendQuery(to, query, func(reply *routing.Reply, err error) { s.handleReply(to, query, reply, err, previous) })
 }
 
 func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query, needsView bool) {
 	state := s.getServer(to)
 	s.lookup.recordRequest(query, TracedRequest{Server: to, Keyspace: s.scheme.Version(), HopCount: state.hopCount})
+	query.Priority, query.IsAbandoned = s.lookup.getPriority(), &s.lookup.isAbandoned
 	query.Context = s.router.Directory.NewContext(s.scheme.Version(), s.view, state.received)
 	if state.received != nil && state.received.ViewEpoch == 0 {
 		query.Context.View = nil // the server is in another region

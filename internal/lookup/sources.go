@@ -21,7 +21,7 @@ func (s *directSearch) askSources() {
 				continue
 			}
 			state := s.servers[slices.IndexFunc(s.servers, func(state *server) bool { return &state.witness == source.Witness })]
-			if !state.isWaiting && state.sourceEpoch != s.view.Epoch {
+			if !state.isWaiting && state.sourceEpoch != s.view.Epoch && (!state.wasSource || s.lookup.tryRetry()) {
 				state.sourceEpoch = s.view.Epoch
 				s.read(state.endpoint, nil, true)
 			}
@@ -37,7 +37,7 @@ func (s *directSearch) retrySources() {
 		return
 	}
 	for _, state := range s.servers {
-		state.sourceEpoch = 0
+		state.sourceEpoch, state.wasSource = 0, state.wasSource || state.sourceEpoch != 0
 	}
 	s.askSources()
 	pollCount := 0
@@ -49,7 +49,7 @@ func (s *directSearch) retrySources() {
 		if state.isWaiting || !s.hasAnswered(state) || s.isCounted(state, gaps) {
 			continue
 		}
-		if spans := state.witness.Spans; spans[len(spans)-1].Sources == nil || pollCount > 0 {
+		if spans := state.witness.Spans; (spans[len(spans)-1].Sources == nil || pollCount > 0) && s.lookup.tryRetry() {
 			pollCount--
 			s.read(state.endpoint, nil, true)
 		}

@@ -1,7 +1,11 @@
 package node
 
-// MaxQueuedLookupCount is for the tests of overload.
-const MaxQueuedLookupCount = maxQueuedLookupCount
+// AddPendingLookups makes the node count that many more lookups as pending.
+func (n *Node) AddPendingLookups(count int) {
+	n.readers.mutex.Lock()
+	defer n.readers.mutex.Unlock()
+	n.readers.pendingCount += count
+}
 
 // BlockLoop occupies the node's own loop until release is called.
 func (n *Node) BlockLoop() (release func()) {

@@ -62,7 +62,7 @@ func (n *Node) Find(ctx context.Context, multihash []byte, options lookup.Option
 
 func (n *Node) runLookup(ctx context.Context, multihash []byte, options lookup.Options) (lookup.Result, error) {
 	start := time.Now()
-	result, err := n.readers.selectReader(multihash).runLookup(ctx, multihash, options)
+	result, err := n.readers.runLookup(ctx, multihash, options)
 	if err != nil {
 		return result, err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"hash/maphash"
 	"net/netip"
 	"runtime"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/eventloop"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -25,12 +27,25 @@ const (
 	lookupsPerReader = 20
 	// maxDefaultReaderCount bounds the sockets and routing tables of a large machine.
 	maxDefaultReaderCount = 32
-	// ballastSize is how much each added reader raises the heap size at which the
-	// garbage collector starts. Unlike GOGC, it leaves an idle process alone.
-	ballastSize = 16 << 20
+	// burstPerReader is the pending lookups that call for another loop.
+	burstPerReader = 512
+	// maxStartWait bounds the time for which a burst waits for added loops.
+	maxStartWait = time.Second
 	// readerStartTimeout bounds the bootstrap of a reader, and is the pause after a failure.
 	readerStartTimeout = 10 * time.Second
 )
+
+// MaxPendingLookupCount bounds the lookups of a node that run or wait.
+const MaxPendingLookupCount = 1 << 16
+
+var errLookupQueueFull = fmt.Errorf("%w: %d lookups are pending; make fewer at a time", flow.ErrQueueFull, MaxPendingLookupCount)
+
+// reader runs lookups on one event loop.
+type reader struct {
+	process *process
+	// find runs on the loop.
+	find func(multihash []byte, options lookup.Options, done func(lookup.Result)) (cancel func())
+}
 
 // readerPool spreads lookups over event loops. A lookup sends 20 to 40 requests,
 // so one loop serves about a thousand a second. Under load the pool adds loops
@@ -49,6 +64,9 @@ type readerPool struct {
 	// readers begins with that of the node's own loop.
 	readers       []*reader
 	startingCount int
+	// started is closed once startingCount is 0 again.
+	started      chan struct{}
+	pendingCount int
 	// activeCount is the readers that the lookup rate calls for.
 	activeCount int
 	// intervalCount is the lookups since intervalStart. unreportedCount is those
@@ -59,7 +77,7 @@ type readerPool struct {
 }
 
 func newReaderPool(n *Node, c Config) *readerPool {
-	p := &readerPool{node: n, settings: c.Settings, readers: []*reader{newReader(&n.process, n.peer.Find)}, activeCount: 1, seed: maphash.MakeSeed()}
+	p := &readerPool{node: n, settings: c.Settings, readers: []*reader{{&n.process, n.peer.Find}}, activeCount: 1, seed: maphash.MakeSeed()}
 	p.settings.Listen = netip.AddrPortFrom(c.Settings.Listen.Addr(), 0)
 	// Each loop needs about one more core for its socket and its callers.
 	p.maxCount = cmp.Or(c.MaxReaderCount, min(runtime.GOMAXPROCS(0)/2, maxDefaultReaderCount))
@@ -70,16 +88,66 @@ func newReaderPool(n *Node, c Config) *readerPool {
 	return p
 }
 
+// runLookup counts any wait for added loops toward options.Timeout.
+func (p *readerPool) runLookup(ctx context.Context, multihash []byte, options lookup.Options) (lookup.Result, error) {
+	started, err := p.addPending()
+	if err != nil {
+		return lookup.Result{}, err
+	}
+	defer p.removePending()
+	if started != nil {
+		timeout, startTime := cmp.Or(options.Timeout, lookup.DefaultTimeout), time.Now()
+		select {
+		case <-started:
+		case <-time.After(min(timeout/8, maxStartWait)):
+		case <-ctx.Done():
+		}
+		options.Timeout = max(timeout-time.Since(startTime).Truncate(rateInterval), timeout/2)
+	}
+	r := p.selectReader(multihash)
+	return await(ctx, r.process, func(done func(lookup.Result, error)) func() {
+		return r.find(multihash, options, func(result lookup.Result) { done(result, nil) })
+	})
+}
+
+// addPending counts a lookup, and adds the loops that the load calls for. started is
+// not nil if the lookup is part of a burst that should wait for them.
+func (p *readerPool) addPending() (started <-chan struct{}, err error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.pendingCount == MaxPendingLookupCount {
+		return nil, errLookupQueueFull
+	}
+	if elapsed := time.Since(p.intervalStart); elapsed >= rateInterval {
+		p.finishInterval(elapsed)
+	}
+	p.pendingCount++
+	p.intervalCount++
+	p.activeCount = max(p.activeCount, min(p.pendingCount/burstPerReader+1, p.maxCount))
+	for ; len(p.readers)+p.startingCount < p.activeCount && p.ctx.Err() == nil; p.startingCount++ {
+		if p.startingCount == 0 {
+			p.started = make(chan struct{})
+		}
+		p.starters.Go(p.addReader)
+	}
+	if p.startingCount > 0 && p.pendingCount > burstPerReader*len(p.readers) {
+		return p.started, nil
+	}
+	return nil, nil
+}
+
+func (p *readerPool) removePending() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.pendingCount--
+}
+
 // selectReader returns one of the active readers. Lookups of one multihash get
 // the same one, so that they share their requests.
 func (p *readerPool) selectReader(multihash []byte) *reader {
 	hash := maphash.Bytes(p.seed, multihash)
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if elapsed := time.Since(p.intervalStart); elapsed >= rateInterval && p.ctx.Err() == nil {
-		p.finishInterval(elapsed)
-	}
-	p.intervalCount++
 	index := hash % uint64(min(p.activeCount, len(p.readers)))
 	if index > 0 {
 		p.unreportedCount++
@@ -94,9 +162,6 @@ func (p *readerPool) finishInterval(elapsed time.Duration) {
 		p.unreportedCount = 0
 		p.node.loop.Post(func() { p.node.peer.CountLookups(count) })
 	}
-	for ; len(p.readers)+p.startingCount < p.activeCount; p.startingCount++ {
-		p.starters.Go(p.addReader)
-	}
 }
 
 func (p *readerPool) addReader() {
@@ -109,8 +174,11 @@ func (p *readerPool) addReader() {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if p.startingCount--; err == nil {
+	if err == nil {
 		p.readers = append(p.readers, added)
+	}
+	if p.startingCount--; p.startingCount == 0 {
+		close(p.started)
 	}
 }
 
@@ -134,9 +202,7 @@ func (p *readerPool) startReader(ctx context.Context) (*reader, error) {
 	if err != nil {
 		return nil, added.abortStart(err, nil)
 	}
-	r := newReader(added, finder.Find)
-	r.ballast = make([]byte, ballastSize)
-	return r, nil
+	return &reader{added, finder.Find}, nil
 }
 
 // getAddedReaders returns the readers other than that of the node's own loop.

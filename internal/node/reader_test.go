@@ -13,6 +13,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/node"
@@ -108,21 +109,23 @@ func TestOverloadedLoopRefusesLookupsAndRecovers(t *testing.T) {
 		}
 		results <- err
 	}
-	for range node.MaxQueuedLookupCount + 1 {
+	const queuedCount = 8
+	gateway.AddPendingLookups(node.MaxPendingLookupCount - queuedCount)
+	for range queuedCount + 1 {
 		go find(ctx)
 	}
-	if err := <-results; !strings.Contains(err.Error(), "unavailable: this peer is overloaded") {
+	if err := <-results; !errors.Is(err, flow.ErrQueueFull) {
 		t.Errorf("the lookup beyond the limit ended with %q", err)
 	}
 	cancel()
-	for range node.MaxQueuedLookupCount {
+	for range queuedCount {
 		if err := <-results; !errors.Is(err, context.Canceled) {
 			t.Errorf("a queued lookup ended with %q, expected its cancellation", err)
 		}
 	}
 	release()
 	go find(t.Context())
-	if err := <-results; strings.Contains(err.Error(), "overloaded") {
+	if err := <-results; !strings.Contains(err.Error(), "unavailable: no server answered") {
 		t.Errorf("a lookup after the overload ended with %q", err)
 	}
 }

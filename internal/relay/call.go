@@ -184,6 +184,20 @@ func (c *call) handleSilence() {
 	}
 }
 
+// getPostponement returns how much longer query tries no new relay. Its server may be
+// merely slow, and nothing waits for an abandoned query, while other replicas race
+// with one that no server has admitted yet.
+func (c *call) getPostponement(query *wire.Query) time.Duration {
+	timeout := c.network.RequestTimeout
+	switch age := timeout - c.getRemaining(); {
+	case !wire.IsAwaited(query):
+		return timeout/2 - age
+	case query.Priority != 0:
+		return timeout/16 - age
+	}
+	return 0
+}
+
 func (c *call) tryNewPath() {
 	if !slices.Contains(c.paths, direct) {
 		c.send(direct, c.getRemaining(), false)
@@ -192,13 +206,16 @@ func (c *call) tryNewPath() {
 	if hasRoute && c.Uptime() < r.retryTime || c.newRelayCount == maxRelayCount {
 		return
 	}
-	if _, isQuery := c.request.(*wire.Query); isQuery && !c.isListed(c.to) {
+	if query, isQuery := c.request.(*wire.Query); isQuery && !c.isListed(c.to) {
 		return // a walk has other next hops
+	} else if isQuery && c.getPostponement(query) > 0 {
+		c.scheduleCheck(c.getPostponement(query))
+		return
 	}
 	isRepeat := hasRoute && !c.isCoordinator(c.to.ID)
 	switch relay, isFound := c.selectRelay(c.to, c.paths); {
 	case !isFound:
-	case c.getBudget(c.to).tryAttempt(c.Uptime(), isRepeat):
+	case (c.isCoordinator(c.to.ID) || !c.Topology.IsCongested()) && c.getBudget(c.to).tryAttempt(c.Uptime(), isRepeat):
 		c.getRoute(c.to).recordAttempt(relay.Endpoint.ID) // also marks the target as a poor relay until it answers
 		c.newRelayCount++
 		c.send(relay.Endpoint, min(c.getAttemptTimeout(c.to, relay.Endpoint), c.getRemaining()), true)

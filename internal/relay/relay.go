@@ -34,6 +34,8 @@ type Topology interface {
 	ListRelays(target identity.Endpoint, isCoordinator bool, random *rand.Rand) []Candidate
 	// GetSilenceDelay returns the wait after which a prompt reply of target is overdue.
 	GetSilenceDelay(target identity.Endpoint) time.Duration
+	// IsCongested reports whether most servers answer late, so that silence says nothing about a link.
+	IsCongested() bool
 }
 
 // Host is a host.Host whose calls use relays when they must. It also serves the

@@ -35,6 +35,8 @@ func (s listedServers) ListRelays(identity.Endpoint, bool, *rand.Rand) (candidat
 	return candidates
 }
 
+func (listedServers) IsCongested() bool { return false }
+
 func (listedServers) GetSilenceDelay(identity.Endpoint) time.Duration { return 5 * linkDelay }
 
 // testPeer answers every request with Empty, after delay.

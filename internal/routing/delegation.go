@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
@@ -29,7 +30,9 @@ type Delegation struct {
 	hedgeCount int
 	// SpareCount is the additional servers asked from the start. It may be set
 	// until the callback that started the Delegation returns.
-	SpareCount  int
+	SpareCount int
+	// resumeTime is the end of a Pause.
+	resumeTime  time.Duration
 	isResolving bool
 	isStopped   bool
 }
@@ -48,17 +51,30 @@ func (d *Delegation) Stop() {
 	d.timer.Stop()
 }
 
+// Pause asks no more servers for delay.
+func (d *Delegation) Pause(delay time.Duration) {
+	d.resumeTime, d.hedgeCount = d.router.Uptime()+delay, 0
+	d.timer.Stop()
+}
+
 func (d *Delegation) enqueue(v *view.View, closest []identity.Endpoint) {
 	var replicas []identity.Endpoint
 	if v != nil {
 		replicas = d.router.SortReplicas(v, d.position)
+	}
+	if len(closest) > 0 { // the others have just failed to answer the walk
+		answered := slices.DeleteFunc(slices.Clone(replicas), func(e identity.Endpoint) bool { return !slices.Contains(closest, e) })
+		replicas, closest = answered, slices.Concat(closest, replicas)
 	}
 	d.isResolving, d.queue = false, d.router.moveDeadLast(d.version, replicas, closest)
 	d.advance()
 }
 
 func (d *Delegation) hedge() {
-	d.hedgeCount = min(d.hedgeCount+1, 2*wire.DelegateCount)
+	if d.resumeTime == 0 {
+		d.hedgeCount = min(d.hedgeCount+1, 2*wire.DelegateCount)
+	}
+	d.resumeTime = 0
 	if !d.isResolving && (len(d.queue) == 0 || d.hedgeCount == wire.DelegateCount) {
 		d.isResolving = true
 		d.router.Revalidate(d.version, d.position, d.enqueue)
@@ -69,6 +85,11 @@ func (d *Delegation) hedge() {
 func (d *Delegation) advance() {
 	if d.isStopped || d.successCount >= wire.DelegateCount {
 		d.Stop()
+		return
+	}
+	if remaining := d.resumeTime - d.router.Uptime(); remaining > 0 {
+		d.timer.Stop()
+		d.timer.Schedule(remaining)
 		return
 	}
 	d.timer.Schedule(d.hedgeDelay)

@@ -25,6 +25,8 @@ const (
 // estimate is the round trip to one server.
 type estimate struct {
 	microseconds uint32
+	// baseline is the round trip without queues, or 0 before the first sample.
+	baseline wire.RoundTrip
 	// isMeasured is false for a value that follows from another server's hint.
 	isMeasured bool
 	// wasOverruled means that a hint has replaced a measurement, which happens only
@@ -78,7 +80,7 @@ func (l *latencies) set(server identity.Endpoint, roundTrip time.Duration, isMea
 	if len(l.current) >= maxGenerationSize {
 		l.current, l.previous = map[uint64]estimate{}, l.current
 	}
-	l.current[getLatencyKey(server)] = estimate{uint32(min(roundTrip.Microseconds(), math.MaxUint32)), isMeasured, old.wasOverruled || old.isMeasured && !isMeasured}
+	l.current[getLatencyKey(server)] = estimate{uint32(min(roundTrip.Microseconds(), math.MaxUint32)), old.baseline, isMeasured, old.wasOverruled || old.isMeasured && !isMeasured}
 }
 
 // addSample returns the new estimate. It falls at once and rises slowly, because
@@ -96,6 +98,22 @@ func (l *latencies) addSample(server identity.Endpoint, sample time.Duration) ti
 	}
 	l.set(server, sample, true)
 	return sample
+}
+
+// measureQueueDelay follows addSample, and returns the excess of sample over the
+// server's baseline. That rises only if mayRise, when this peer's own requests are too
+// few to fill a queue and the path may have changed instead.
+func (l *latencies) measureQueueDelay(server identity.Endpoint, sample time.Duration, mayRise bool) (delay time.Duration, isKnown bool) {
+	key := getLatencyKey(server)
+	e := l.current[key]
+	delay, isKnown = max(sample-e.baseline.Duration(), 0), e.baseline != 0
+	if !isKnown || delay == 0 {
+		e.baseline = wire.NewRoundTrip(sample)
+	} else if mayRise {
+		e.baseline += wire.RoundTrip(delay.Milliseconds() / 8)
+	}
+	l.current[key] = e
+	return delay, isKnown
 }
 
 // interpretHint returns the round trip to server, given that to a responder and

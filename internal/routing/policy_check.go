@@ -34,7 +34,7 @@ func (r *Router) CheckPolicy(position keyspace.Position, done func(isChecked boo
 	walk = r.StartWalk(WalkOptions{
 		Version: keyspace.BaseVersion,
 		Target:  position,
-		OnReply: func(identity.Endpoint, *wire.Query, *Reply) {
+		OnReply: func(identity.Endpoint, *wire.Query, *Reply, error) {
 			if r.hasCheckedPolicy && r.policyCheckTime >= startTime && walk.IsRunning() {
 				walk.Stop()
 				done(true)

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
@@ -25,10 +26,24 @@ func (race *Race) Add(r *Router, server identity.Endpoint, cost time.Duration) {
 	race.entrants = append(race.entrants, entrant{server, now + cost, now + r.GetOverdueDelay(server)})
 }
 
-// AddDirect is Add for a request whose reply is the result.
+// CountOverdue returns how many requests are overdue.
+func (race *Race) CountOverdue(r *Router) (count int) {
+	now := r.Uptime()
+	for _, e := range race.entrants {
+		if now >= e.overdueTime {
+			count++
+		}
+	}
+	return count
+}
+
+// AddDirect is Add for a request whose reply is the result. Its time to become
+// overdue doubles with each overdue request but the first, since so much silence is
+// more likely a queue than as many dead servers.
 func (race *Race) AddDirect(r *Router, server identity.Endpoint) {
 	roundTrip, _ := r.EstimateRoundTrip(server)
-	race.Add(r, server, roundTrip)
+	now, delay := r.Uptime(), flow.GetBackoff(r.GetOverdueDelay(server), r.Network.RequestTimeout/2, race.CountOverdue(r)-1)
+	race.entrants = append(race.entrants, entrant{server, now + roundTrip, now + delay})
 }
 
 // Remove takes out the requests to server.

@@ -47,7 +47,7 @@ func (r *Router) walkToView(version keyspace.Version, position keyspace.Position
 		Approaches: cached == nil,
 		IsSerial:   isSerial,
 		OnSend:     func(to identity.Endpoint, query *wire.Query) { query.NeedsView = walk.MayBeInRegion(to) },
-		OnReply: func(identity.Endpoint, *wire.Query, *Reply) {
+		OnReply: func(identity.Endpoint, *wire.Query, *Reply, error) {
 			if v := r.Directory.FindView(version, position); v != cached && walk.IsRunning() {
 				walk.Stop()
 				done(v, nil)

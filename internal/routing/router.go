@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -65,6 +66,11 @@ type Router struct {
 	OnNeighborChange func(keyspace.Version)
 	// OnRefresh runs after each refresh.
 	OnRefresh func()
+	// Limiter admits the peer's lookups. The replies to all queries steer it.
+	Limiter flow.Limiter
+	// RetryBudget pays for the requests of all operations beyond their first attempts.
+	// Answered queries earn it.
+	RetryBudget flow.Budget
 
 	config   Config
 	position keyspace.Position
@@ -73,6 +79,7 @@ type Router struct {
 	probing   map[identity.Endpoint]bool
 	latencies latencies
 	replyTime time.Duration
+	silence   silence
 	// policyCheckTime is the latest argument of RecordPolicyCheck, if hasCheckedPolicy is set.
 	policyCheckTime  time.Duration
 	hasCheckedPolicy bool
@@ -92,11 +99,14 @@ func NewRouter(routerConfig Config) *Router {
 		Directory:        routerConfig.Directory,
 		OnNeighborChange: func(keyspace.Version) {},
 		OnRefresh:        func() {},
+		RetryBudget:      flow.Budget{Share: 0.25, Rate: 2, Burst: 60},
+		Limiter:          flow.Limiter{Clock: routerConfig.Host.Uptime},
 		config:           routerConfig,
 		position:         routerConfig.Self.Endpoint.ID.Position(),
 		probing:          map[identity.Endpoint]bool{},
 		latencies:        newLatencies(routerConfig.Network.RequestTimeout),
 	}
+	r.silence.timer = host.NewTimer(r.Host, r.sendHeld)
 	r.AfterFunc(0, r.maintain)
 	return r
 }
@@ -166,9 +176,7 @@ func (r *Router) shortenPrefix(query *wire.Query) {
 	}
 }
 
-// SendQuery sends query, learns from the reply, and passes it on. The reply is
-// nil if the call failed.
-func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*Reply)) {
+func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*Reply, error)) {
 	if r.isServer() && query.Read == nil {
 		query.Sender = &r.config.Self
 	}
@@ -184,9 +192,12 @@ func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*R
 			isTimeout := errors.Is(err, host.ErrTimeout)
 			if isTimeout {
 				r.recordFailure(to, sendTime)
+			} else if wire.GetBusyFailure(err) != nil {
+				r.Limiter.AddRefusal()
+				r.endSilence()
 			}
 			r.latencies.addFailure(to, isTimeout)
-			done(nil)
+			done(nil, err)
 			return
 		}
 		reply := &Reply{QueryReply: message, Query: query, SendTime: sendTime, RoundTrip: r.Uptime() - sendTime}
@@ -195,13 +206,18 @@ func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*R
 			r.RecordPolicyCheck(sendTime)
 		}
 		s.recordSizes(reply, to.ID)
+		r.RetryBudget.Earn(1)
 		if to.ID != r.config.Self.Endpoint.ID {
 			roundTrip := r.recordRoundTrip(to, reply.RoundTrip)
 			r.recordSuccess(identity.Contact{Endpoint: to, Versions: message.Versions}, roundTrip, sendTime+reply.RoundTrip)
 			r.recordHints(reply, roundTrip)
+			r.endSilence()
+			if delay, isKnown := r.latencies.measureQueueDelay(to, reply.RoundTrip, r.Limiter.IsAtMinimum()); isKnown && wire.IsAwaited(query) {
+				r.Limiter.AddReply(delay)
+			}
 		}
 		r.recordClock(reply, to.ID)
-		done(reply)
+		done(reply, nil)
 	})
 }
 

@@ -139,7 +139,7 @@ func (r *Router) probe(endpoint identity.Endpoint) bool {
 	if e := r.findEntry(endpoint); e != nil && e.failureCount > 0 {
 		query.NeedsContacts, query.Prefix = true, keyspace.NewPrefix(e.position, maxSuggestedPrefixLength)
 	}
-	r.SendQuery(endpoint, query, func(reply *Reply) {
+	r.SendQuery(endpoint, query, func(reply *Reply, _ error) {
 		delete(r.probing, endpoint)
 		if e := r.findEntry(endpoint); reply == nil && e != nil && e.failureCount == 1 {
 			r.probe(endpoint)

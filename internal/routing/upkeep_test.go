@@ -16,7 +16,7 @@ func (p *testPeer) sendQueries(to *testPeer, count int) {
 	for range count {
 		query := p.NewQuery(oldVersion, keyspace.Position{})
 		query.NeedsContacts = true
-		p.SendQuery(to.endpoint, query, func(*Reply) {})
+		p.SendQuery(to.endpoint, query, func(*Reply, error) {})
 	}
 	p.network.Run(3 * p.Network.RequestTimeout)
 }

@@ -33,8 +33,8 @@ type WalkOptions struct {
 	WaitsForSeed bool
 	// OnSend may add to each query before it is sent.
 	OnSend func(identity.Endpoint, *wire.Query)
-	// OnReply gets each reply, or nil for a failure, even after the walk has ended.
-	OnReply func(identity.Endpoint, *wire.Query, *Reply)
+	// OnReply gets each reply, or the error, even after the walk has ended.
+	OnReply func(identity.Endpoint, *wire.Query, *Reply, error)
 	// OnDone runs in a later callback, unless the walk is stopped first.
 	OnDone func(WalkResult)
 }
@@ -193,7 +193,7 @@ func (w *Walk) send(c *candidate) {
 		w.setState(c, stateSlow)
 		w.advance()
 	})
-	r.SendQuery(c.endpoint, query, func(reply *Reply) {
+	r.SendQuery(c.endpoint, query, func(reply *Reply, err error) {
 		cancelHedge()
 		w.setState(c, stateExcluded)
 		if reply != nil {
@@ -203,7 +203,7 @@ func (w *Walk) send(c *candidate) {
 			w.recordApproachReply(c, c.state == stateReplied)
 		}
 		if options.OnReply != nil {
-			options.OnReply(c.endpoint, query, reply)
+			options.OnReply(c.endpoint, query, reply, err)
 		}
 		w.advance()
 	})

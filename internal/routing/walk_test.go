@@ -93,7 +93,7 @@ func TestStoppedWalkSendsNothingMore(t *testing.T) {
 	walk = n.addClient().StartWalk(WalkOptions{
 		Version: oldVersion,
 		OnSend:  func(identity.Endpoint, *wire.Query) { sentCount++ },
-		OnReply: func(identity.Endpoint, *wire.Query, *Reply) { walk.Stop() },
+		OnReply: func(identity.Endpoint, *wire.Query, *Reply, error) { walk.Stop() },
 		OnDone:  func(WalkResult) { t.Error("a stopped walk called OnDone") },
 	})
 	if n.Run(settleTime); sentCount != concurrency {

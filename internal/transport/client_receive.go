@@ -59,6 +59,7 @@ func (c *client) applyResponse(call *outboundCall, header *packetHeader, body *r
 	if call.isFinished {
 		return actionNone
 	}
+	c.budget.recordResponse()
 	call.recordResponse(header, body)
 	switch body.kind {
 	case kindFragment:

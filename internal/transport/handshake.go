@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/census"
@@ -30,6 +31,8 @@ type handshakeQueue struct {
 	// processPacket may modify packet.
 	processPacket func(packet []byte, from netip.AddrPort)
 	workers       *workqueue.Queue
+	// queueDelay is the wait of the latest session, until the queue is empty.
+	queueDelay atomic.Int64
 
 	mutex        sync.Mutex
 	inlineBudget workqueue.InlineBudget
@@ -75,8 +78,15 @@ func (q *handshakeQueue) addPacket(id sessionID, packet []byte, from netip.AddrP
 // needs one key agreement.
 func (q *handshakeQueue) processSession(id sessionID, arrivalTime time.Duration) {
 	packets := q.takePackets(id)
+	delay := workqueue.ReadClock() - arrivalTime
+	q.queueDelay.Store(int64(delay))
+	defer func() {
+		if q.workers.GetLength() == 0 {
+			q.queueDelay.Store(0)
+		}
+	}()
 	// After a stall with no backlog, the work is still worth doing.
-	if workqueue.ReadClock()-arrivalTime > maxHandshakeDelay && q.workers.GetLength() > minStaleBacklog {
+	if delay > maxHandshakeDelay && q.workers.GetLength() > minStaleBacklog {
 		return
 	}
 	for _, packet := range packets {

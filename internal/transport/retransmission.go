@@ -7,6 +7,7 @@ import "time"
 // value is ready.
 type RetransmissionModel[Server comparable] struct {
 	lateness latenessEstimator
+	budget   retransmitBudget
 	sessions map[Server]rttEstimator
 }
 
@@ -28,10 +29,20 @@ func (m *RetransmissionModel[Server]) GetTimeout(server Server, options *CallOpt
 	return m.lateness.extendTimeout(rtt.getTimeout(options, timeoutCount))
 }
 
+// GetPostponement returns how much longer a call that has timed out after silence must
+// wait, or 0 if it may transmit.
+func (m *RetransmissionModel[Server]) GetPostponement(options *CallOptions, silence, now time.Duration) time.Duration {
+	if m.budget.allows(options, silence, now) {
+		return 0
+	}
+	return unbudgetedInterval - silence
+}
+
 // AddSample records the round trip of a response.
 func (m *RetransmissionModel[Server]) AddSample(server Server, options *CallOptions, sample time.Duration) {
 	rtt := m.sessions[server]
 	m.lateness.addSample(sample, rtt.getTimeout(options, 0))
 	rtt.addSample(sample)
+	m.budget.recordResponse()
 	m.sessions[server] = rtt
 }

@@ -100,6 +100,7 @@ func (s *server) dispatchCall(call *inboundCall, payload []byte, now time.Time) 
 		Authenticated:      call.isAuthenticated,
 		IsAddressValidated: call.isValidated,
 		Timeout:            call.deadline.Sub(now),
+		QueueDelay:         time.Duration(s.socket.queueDelay.Load() + s.agreements.queueDelay.Load()),
 		Payload:            payload,
 		replier:            call,
 	}

@@ -45,6 +45,8 @@ type socket struct {
 	udpConn  *udp.Conn
 	address  netip.AddrPort
 	isClosed atomic.Bool
+	// queueDelay is how long the latest packet waited to be read.
+	queueDelay atomic.Int64
 
 	sentBytes, receivedBytes     atomic.Uint64
 	sentPackets, receivedPackets atomic.Uint64
@@ -105,11 +107,15 @@ func convertAddress(address net.Addr) netip.AddrPort {
 // readPackets calls handle for each packet until the socket is closed.
 func (s *socket) readPackets(handle func(packet []byte, from netip.AddrPort)) {
 	read := s.readConnPackets
+	meter, _ := s.conn.(interface{ GetQueueDelay() time.Duration })
 	if s.udpConn != nil {
-		read = s.udpConn.ReadPackets
+		read, meter = s.udpConn.ReadPackets, s.udpConn
 	}
 	for {
 		err := read(func(packet []byte, from netip.AddrPort) bool {
+			if meter != nil {
+				s.queueDelay.Store(int64(meter.GetQueueDelay()))
+			}
 			s.receivedPackets.Add(1)
 			s.receivedBytes.Add(uint64(len(packet)))
 			handle(packet, from)

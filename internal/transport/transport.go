@@ -72,6 +72,11 @@ type CallOptions struct {
 	// ExpectedReplySize sizes the padding of a first flight, so that a reply
 	// of up to this many bytes needs no second round trip.
 	ExpectedReplySize int
+	// IsUrgent exempts the call from the budget for retransmissions.
+	IsUrgent bool
+	// IsAbandoned, if not nil, is set once nothing waits for the reply. The call then
+	// has no share of that budget.
+	IsAbandoned *atomic.Bool
 	// Retransmissions, if not nil, counts the flights sent after a retransmission timeout.
 	Retransmissions *atomic.Int64
 }
@@ -89,6 +94,8 @@ type Request struct {
 	IsLocal bool
 	// Timeout is how much longer the caller waited when it sent the request.
 	Timeout time.Duration
+	// QueueDelay is how long requests now wait in the kernel and for a key agreement.
+	QueueDelay time.Duration
 	// Payload must not be modified.
 	Payload []byte
 

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/record"
 )
 
@@ -13,12 +14,15 @@ const DelegateCount = 3
 type DelegatedRead struct {
 	Context Context
 	Read    Read
+	// Priority is passed on in the requests of the bridge.
+	Priority flow.Priority
 }
 
 // Code implements codec.Value.
 func (m *DelegatedRead) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Read.Code(c)
+	codec.Uint(c, &m.Priority)
 }
 
 // DelegatedReadReply answers a DelegatedRead.

@@ -2,9 +2,11 @@ package wire
 
 import (
 	"math"
+	"sync/atomic"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
@@ -123,7 +125,11 @@ type Query struct {
 	// MaxRoundTrip limits SelectNearest, unless it is 0.
 	MaxRoundTrip RoundTrip
 	Read         *Read
+	Priority     flow.Priority
 
+	// IsAbandoned, if not nil, is set once the sender needs the reply only as a
+	// measurement. It is not encoded.
+	IsAbandoned *atomic.Bool
 	// ExpectedRoundTrip and ExpectedGroupsSize are the sender's estimates for its
 	// own transport, or 0. They are not encoded.
 	ExpectedRoundTrip  time.Duration
@@ -141,6 +147,7 @@ func (m *Query) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Selection)
 	m.MaxRoundTrip.Code(c)
 	codec.Optional(c, &m.Read)
+	codec.Uint(c, &m.Priority)
 }
 
 // GetExpectedRoundTrip returns ExpectedRoundTrip.
@@ -218,6 +225,8 @@ type QueryReply struct {
 	// the positions whose records have all expired.
 	Digests []record.PageDigest
 	Labels  []record.PageLabel
+	// Threshold is the server's present one.
+	Threshold flow.Threshold
 }
 
 // Code implements codec.Value.
@@ -235,6 +244,7 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Groups, MaxGroupCount)
 	codec.Slice(c, &m.Digests, MaxGroupCount)
 	codec.Slice(c, &m.Labels, MaxGroupCount)
+	codec.Uint(c, &m.Threshold)
 }
 
 // Heartbeat tells a server that a client is online.

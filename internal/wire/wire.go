@@ -7,6 +7,7 @@ import (
 	"reflect"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/record"
 )
 
@@ -147,6 +148,8 @@ type Failure struct {
 	Detail string
 	// EntryIndexes is the entries of a Store whose keys are full, with FailureKeyQuota.
 	EntryIndexes []int
+	// Threshold is the server's, with a FailureBusy that refuses the request's priority.
+	Threshold flow.Threshold
 }
 
 // NewFailure formats a Failure.
@@ -163,6 +166,7 @@ func (m *Failure) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Reason)
 	c.String(&m.Detail, maxFailureLength)
 	codec.SliceFunc(c, &m.EntryIndexes, record.MaxBatchSize, func(index *int) { codec.Uint(c, index) })
+	codec.Uint(c, &m.Threshold)
 }
 
 // Empty is a reply without content.

@@ -43,6 +43,8 @@ type flight struct {
 	timestamp time.Duration
 	// timeout is how much longer the caller waits, and serverDelay how long the server had the poll.
 	timeout, serverDelay time.Duration
+	// queueDelay is how long the flight waited in the receiver's socket.
+	queueDelay time.Duration
 }
 
 // progress is the fragments of a message that have arrived, and how many the next flight may have.

@@ -69,13 +69,16 @@ func TestLookupIsDefiniteWhenItsOnlyRecordExpires(t *testing.T) {
 			content, servers := n.newContents(1)[0], n.getServers()
 			provider := n.AddPeer(config.RoleClient, oldVersion)
 			n.waitUntilReady()
-			n.expectAbsent([][]byte{content}, n.oldClient)
 			// Three replicas reply at once. The replies of the others arrive after the expiry.
 			n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
 				if to == n.oldClient.Endpoint && !slices.ContainsFunc(servers[:3], func(s *simulation.Node) bool { return s.Endpoint == from }) {
 					return delay, true
 				}
 				return time.Millisecond, true
+			}
+			for range 8 { // the reader learns which replicas are near
+				n.expectAbsent([][]byte{content}, n.oldClient)
+				n.Run(2 * delay)
 			}
 			plantLease := func(sequence uint64, lifetime time.Duration) {
 				n.plantLease(provider, content, servers, sequence, n.Now().Add(lifetime))

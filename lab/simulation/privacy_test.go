@@ -135,7 +135,7 @@ func TestProviderOfALaggingServerHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) 
 	n.Partition([]*simulation.Node{servers[index], n.newClient})
 	router := n.newClient.Peer.Router
 	n.waitForStatus("new-only", time.Minute, func(s migration.Status) bool {
-		router.SendQuery(servers[index].Endpoint, router.NewQuery(oldVersion, keyspace.Position{}), func(*routing.Reply) {})
+		router.SendQuery(servers[index].Endpoint, router.NewQuery(oldVersion, keyspace.Position{}), func(*routing.Reply, error) {})
 		return s.Phase == migration.NewOnly
 	})
 	// The provider now reaches every server but that one.

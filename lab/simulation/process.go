@@ -105,7 +105,9 @@ func (p *process) receive(f *flight) {
 		return
 	}
 	s.packetCount += f.arrivedCount
+	arrivalTime := m.shard.Elapsed()
 	s.reader.push(func() {
+		f.queueDelay = m.readClock() - arrivalTime
 		s.packetCount -= f.arrivedCount
 		m.charge(m.getPacketTime(f.arrivedCount))
 		f.handle()

@@ -104,6 +104,11 @@ func (c *call) handleTimeout() {
 		c.finish(nil, transport.ErrTimeout)
 		return
 	}
+	h := c.caller
+	if delay := h.retransmissions.GetPostponement(&c.options, h.getTrueTime()-c.sendTime, h.getTrueTime()); delay > 0 {
+		c.cancelTimer = h.startTimer(min(max(delay, minDelay), c.deadline-h.Uptime()), c.handleTimeout)
+		return
+	}
 	c.timeoutCount++
 	c.options.Retransmissions.Add(1)
 	c.transmit(progress{}, !c.hasResponse && countFragments(c.request) <= maxRepeatedFragmentCount)
@@ -156,19 +161,20 @@ func (h *linkedHost) handleRequest(f *flight) {
 	}
 	served.poll, served.pollTime = f, h.getTrueTime()
 	if served.upload.addFlight(f) && served.upload.count == countFragments(c.request) {
-		h.serve(c.caller.node, c.newRequest(h, f.timeout))
+		h.serve(c.caller.node, c.newRequest(h, f))
 	} else {
 		c.respond()
 	}
 }
 
-func (c *call) newRequest(server *linkedHost, timeout time.Duration) transport.Request {
-	request := transport.NewLocalRequest(c.caller.Endpoint(), c.request, timeout, func(reply []byte) {
+func (c *call) newRequest(server *linkedHost, last *flight) transport.Request {
+	request := transport.NewLocalRequest(c.caller.Endpoint(), c.request, last.timeout, func(reply []byte) {
 		if server.isRunning() {
 			c.served.reply = reply
 			c.respond()
 		}
 	})
+	request.QueueDelay = last.queueDelay
 	if request.IsLocal, request.Authenticated = false, c.options.Authenticated; !request.Authenticated {
 		request.From.ID = identity.PeerID{}
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/replication"
@@ -61,19 +62,23 @@ func (b *bridge) read(request *wire.DelegatedRead, send func(wire.Message)) {
 		return
 	}
 	isRefused := func() bool { return request.Read.ReaderVersion < router.Directory.GetPolicy().MinReadVersion }
-	finish := func(page *record.Page, isExhaustive bool) {
+	finish := func(result lookup.BridgedResult) {
+		if result.Threshold > 0 {
+			send(wire.NewOverloadFailure(result.Threshold))
+			return
+		}
 		// The context names the newest policy of any holder that counted.
 		reply := &wire.DelegatedReadReply{Context: router.Directory.NewContext(request.Context.Keyspace, nil, &request.Context)}
 		if !isRefused() {
-			reply.Page, reply.IsExhaustive = *page, isExhaustive
+			reply.Page, reply.IsExhaustive = *result.Page, result.IsExhaustive
 		}
 		send(reply)
 	}
 	if isRefused() {
-		finish(nil, false)
+		finish(lookup.BridgedResult{})
 		return
 	}
-	b.peer.Finder.FindIn(request.Context.Keyspace, request.Read.Multihash, router.Network.RequestTimeout, finish)
+	b.peer.Finder.FindIn(request.Context.Keyspace, request.Read.Multihash, request.Priority, router.Network.RequestTimeout, finish)
 }
 
 // convert needs no signature, since a conversion follows from the multihash and

@@ -7,6 +7,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"time"
 )
 
 // MaxReadSize exceeds an Ethernet MTU. Longer packets are truncated.
@@ -21,7 +22,18 @@ type Conn struct {
 	conn *net.UDPConn
 	// canSegment reports that the kernel splits one write into several packets.
 	canSegment atomic.Bool
+	// arrivalTime is when the kernel got the latest packet that was read, if it says so.
+	arrivalTime time.Time
 	platformConn
+}
+
+// GetQueueDelay returns, to a Receiver, how long its packet has waited in the kernel.
+// That is 0 on systems other than Linux.
+func (c *Conn) GetQueueDelay() time.Duration {
+	if c.arrivalTime.IsZero() {
+		return 0
+	}
+	return max(time.Since(c.arrivalTime), 0)
 }
 
 // WriteSegments sends buffer as packets of segmentSize and a shorter last one.

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -45,6 +46,7 @@ func New(conn *net.UDPConn) *Conn {
 		// A kernel without the option would ignore it and send one large packet.
 		_, err := unix.GetsockoptInt(int(descriptor), unix.IPPROTO_UDP, unix.UDP_SEGMENT)
 		c.canSegment.Store(err == nil)
+		_ = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) // else packets have no arrival time
 	})
 	return c
 }
@@ -81,8 +83,12 @@ type readBatch struct {
 		unix.Msghdr
 		size uint32
 	}
-	vectors [readBatchLength]unix.Iovec
-	sources [readBatchLength]socketAddress
+	vectors  [readBatchLength]unix.Iovec
+	sources  [readBatchLength]socketAddress
+	controls [readBatchLength]struct {
+		header      unix.Cmsghdr
+		arrivalTime unix.Timespec
+	}
 	buffers [readBatchLength][MaxReadSize]byte
 }
 
@@ -92,6 +98,8 @@ var readPool = sync.Pool{New: func() any {
 	for index := range b.headers {
 		b.vectors[index] = unix.Iovec{Base: &b.buffers[index][0], Len: MaxReadSize}
 		b.headers[index].Msghdr = unix.Msghdr{Name: &b.sources[index][0], Namelen: unix.SizeofSockaddrInet6, Iov: &b.vectors[index], Iovlen: 1}
+		b.headers[index].Control = (*byte)(unsafe.Pointer(&b.controls[index])) //nolint:gosec // the layout is that of the kernel
+		b.headers[index].SetControllen(int(unsafe.Sizeof(b.controls[index])))
 	}
 	return b
 }}
@@ -115,7 +123,11 @@ func (c *Conn) ReadPackets(receive Receiver) error {
 			}
 			for index := range count {
 				header := &batch.headers[index]
+				if c.arrivalTime = (time.Time{}); header.Controllen > 0 {
+					c.arrivalTime = time.Unix(batch.controls[index].arrivalTime.Unix())
+				}
 				header.Namelen = unix.SizeofSockaddrInet6
+				header.SetControllen(int(unsafe.Sizeof(batch.controls[index])))
 				isDone = !receive(batch.buffers[index][:header.size], batch.sources[index].getAddress()) || isDone
 			}
 		}

@@ -1,0 +1,47 @@
+package flow
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// forecastLifetime is how long the threshold that one operation met is remembered.
+	forecastLifetime = 2000 * time.Millisecond
+	// forecastLength is the operations that are remembered.
+	forecastLength = 5
+)
+
+// Forecast predicts the threshold that a caller's next operation will meet, so that
+// one which servers would refuse costs no packet. The zero value predicts none.
+type Forecast struct{ samples []forecastSample }
+
+type forecastSample struct {
+	key       uint64
+	threshold Threshold
+	time      time.Duration
+}
+
+// AddSample records the threshold that an operation on key met. A key has one
+// sample, so the servers of one popular key cannot stop the operations on others.
+func (f *Forecast) AddSample(key uint64, threshold Threshold, now time.Duration) {
+	f.samples = slices.DeleteFunc(f.samples, func(s forecastSample) bool { return s.key == key })
+	if len(f.samples) == forecastLength {
+		f.samples = slices.Delete(f.samples, 0, 1)
+	}
+	f.samples = append(f.samples, forecastSample{key, threshold, now})
+}
+
+// Refuses reports whether most recent operations, and at least two, met a threshold
+// that refuses priority.
+func (f *Forecast) Refuses(priority Priority, now time.Duration) bool {
+	recentCount, refusalCount := 0, 0
+	for _, s := range f.samples {
+		if now-s.time < forecastLifetime {
+			if recentCount++; s.threshold.Refuses(priority) {
+				refusalCount++
+			}
+		}
+	}
+	return refusalCount >= 2 && 2*refusalCount > recentCount
+}

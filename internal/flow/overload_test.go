@@ -1,0 +1,146 @@
+package flow
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// serverModel is one queue with a fixed service time behind a Shedder.
+type serverModel struct {
+	shedder      Shedder
+	random       *rand.Rand
+	now, idleEnd time.Duration
+}
+
+const modelServiceTime = time.Millisecond
+
+// offer sends Poisson requests at loadFactor times the capacity. It returns the shares
+// of the capacity that was used and of the requests that were refused, and the longest wait.
+func (m *serverModel) offer(loadFactor float64, duration time.Duration) (utilization, refusedShare float64, maxDelay time.Duration) {
+	var servedCount, refusedCount float64
+	for end := m.now + duration; m.now < end; m.now += time.Duration(m.random.ExpFloat64() * float64(modelServiceTime) / loadFactor) {
+		delay := max(m.idleEnd-m.now, 0)
+		if _, threshold := m.shedder.GetThresholds(delay, m.now); threshold.Refuses(DrawPriority(m.random)) {
+			refusedCount++
+			continue
+		}
+		m.shedder.AddSample(delay, m.now)
+		servedCount, maxDelay, m.idleEnd = servedCount+1, max(maxDelay, delay), m.now+delay+modelServiceTime
+	}
+	return servedCount * float64(modelServiceTime) / float64(duration), refusedCount / (servedCount + refusedCount), maxDelay
+}
+
+func TestShedderRefusesOnlyTheExcess(t *testing.T) {
+	for _, loadFactor := range []float64{1.5, 3, 10} {
+		m := &serverModel{random: rand.New(rand.NewPCG(1, 2))}
+		if _, refusedShare, _ := m.offer(0.7, time.Minute); refusedShare > 0 {
+			t.Errorf("%.4f of the requests were refused at 70%% of the capacity", refusedShare)
+		}
+		m.offer(loadFactor, 10*time.Second)
+		if utilization, _, maxDelay := m.offer(loadFactor, time.Minute); utilization < 0.85 || maxDelay > 400*time.Millisecond {
+			t.Errorf("at %v times the capacity, utilization is %.2f and the longest wait %v", loadFactor, utilization, maxDelay)
+		}
+		m.offer(0.3, 3*time.Second)
+		if _, refusedShare, _ := m.offer(0.3, time.Minute); refusedShare > 0 {
+			t.Errorf("%.4f of the requests were refused from 3 s after %v times the capacity", refusedShare, loadFactor)
+		}
+	}
+}
+
+func TestShedderIgnoresOneStallAndRareRequests(t *testing.T) {
+	var stalled, idle Shedder
+	for index := range time.Duration(1000) {
+		delay := time.Duration(0)
+		if index >= 500 && index < 520 {
+			delay = time.Minute
+		}
+		stalled.AddSample(delay, index*10*time.Millisecond)
+		idle.AddSample(time.Second, index*time.Second/4)
+		a, _ := stalled.GetThresholds(0, index*10*time.Millisecond)
+		if b, _ := idle.GetThresholds(0, index*time.Second/4); a != 0 || b != 0 {
+			t.Fatalf("at request %d the thresholds are %d after a stall and %d with 4 late requests a second", index, a, b)
+		}
+	}
+}
+
+func TestForecastNeedsTwoRecentKeys(t *testing.T) {
+	var forecast Forecast
+	for range 10 {
+		forecast.AddSample(1, 200, 0)
+	}
+	if forecast.Refuses(100, 0) {
+		t.Error("the threshold of one key stops operations on others")
+	}
+	forecast.AddSample(2, 150, 0)
+	if !forecast.Refuses(150, 0) || forecast.Refuses(151, 0) || forecast.Refuses(0, 0) || forecast.Refuses(100, forecastLifetime) {
+		t.Error("thresholds 200 and 150 must refuse priorities 1 to 150, until they expire")
+	}
+}
+
+// callerModel runs operations of one request against a server with a fixed service time.
+type callerModel struct {
+	limiter      Limiter
+	now, idleEnd time.Duration
+	replies      []modelReply
+	refusedCount int
+	latencies    []time.Duration
+}
+
+type modelReply struct {
+	time   time.Duration
+	handle func()
+}
+
+func (m *callerModel) submit() {
+	arrivalTime := m.now
+	m.limiter.Clock = func() time.Duration { return m.now }
+	m.limiter.Submit(func(release func()) {
+		delay := max(m.idleEnd-m.now, 0)
+		m.idleEnd = m.now + delay + modelServiceTime
+		m.replies = append(m.replies, modelReply{m.idleEnd + 20*time.Millisecond, func() {
+			for range 21 {
+				m.limiter.AddReply(delay)
+			}
+			m.latencies = append(m.latencies, m.now-arrivalTime)
+			release()
+		}})
+	}, func() { m.refusedCount++ })
+}
+
+// run submits countPerTick operations in each modelServiceTime.
+func (m *callerModel) run(countPerTick int, duration time.Duration) {
+	m.refusedCount, m.latencies = 0, nil
+	for end := m.now + duration; m.now < end; m.now += modelServiceTime {
+		for range countPerTick {
+			m.submit()
+		}
+		for ; len(m.replies) > 0 && m.replies[0].time <= m.now; m.replies = m.replies[1:] {
+			m.replies[0].handle()
+		}
+	}
+}
+
+func TestLimiterQueuesABurst(t *testing.T) {
+	var m callerModel
+	for range 5000 {
+		m.submit()
+	}
+	if m.run(0, 5500*time.Millisecond); len(m.latencies) != 5000 {
+		t.Errorf("%d of 5,000 operations ended in 1.1 times their service time", len(m.latencies))
+	}
+}
+
+func TestLimiterRefusesASustainedExcessQuickly(t *testing.T) {
+	var m callerModel
+	m.run(10, 3*time.Second)
+	m.run(10, 10*time.Second)
+	if len(m.latencies) < 9000 || m.refusedCount < 85_000 {
+		t.Errorf("%d operations ended and %d were refused, expected about 10,000 and 90,000", len(m.latencies), m.refusedCount)
+	}
+	for _, latency := range m.latencies {
+		if latency > 600*time.Millisecond {
+			t.Fatalf("an operation took %v", latency)
+		}
+	}
+}

@@ -1,0 +1,90 @@
+package flow
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// targetDelay is the mean time from a read's arrival to its reply at a saturated server.
+	targetDelay = 80 * time.Millisecond
+	// shedInterval is the shortest time between two changes of the lasting threshold.
+	shedInterval = 200 * time.Millisecond
+	// shedGain is the change of the admitted share for each targetDelay of error.
+	shedGain = 0.15
+	// maxDelayRatio bounds that error.
+	maxDelayRatio = 3
+	// recoveryFactor raises the admitted share for each interval without a queue.
+	recoveryFactor = 1.5
+	// minShedSampleCount is the reads of an interval below which refusing some gains nothing.
+	minShedSampleCount = 3
+	// minLateIntervalCount keeps a single stall from raising the lasting threshold.
+	minLateIntervalCount = 3
+)
+
+// Shedder sets a server's threshold so that its reads take targetDelay on average.
+// The zero value refuses nothing.
+type Shedder struct {
+	refusedShare float64
+	// The sums are those of the interval that began at startTime.
+	startTime, delaySum time.Duration
+	sampleCount         int
+	// previousRatio is the last interval's mean delay over targetDelay.
+	previousRatio float64
+	// lateIntervalCount is the latest intervals in a row that were above the target.
+	lateIntervalCount int
+	// lastDelay is the latest sample, taken at lastTime.
+	lastDelay, lastTime time.Duration
+}
+
+// AddSample records the time from the arrival of a read to its reply.
+func (s *Shedder) AddSample(delay, now time.Duration) {
+	s.advance(now)
+	s.delaySum += delay
+	s.sampleCount++
+	s.lastDelay, s.lastTime = delay, now
+}
+
+// GetThresholds returns the lasting threshold, which replies report, and the one for a
+// request that has waited queueDelay. A sudden load would queue seconds of work before
+// the first reacts, so the second halves the admitted share at once for each half of
+// targetDelay beyond one and a half.
+func (s *Shedder) GetThresholds(queueDelay, now time.Duration) (lasting, immediate Threshold) {
+	s.advance(now)
+	if now-s.lastTime < shedInterval {
+		queueDelay = max(queueDelay, s.lastDelay)
+	}
+	admittedShare := 1 - s.refusedShare
+	lasting = newThreshold(admittedShare)
+	if excess := float64(queueDelay)/float64(targetDelay) - 1.5; excess > 0 {
+		return lasting, newThreshold(admittedShare * math.Exp2(-2*excess))
+	}
+	return lasting, lasting
+}
+
+func newThreshold(admittedShare float64) Threshold {
+	return Threshold(min((1-admittedShare)*math.MaxUint8, math.MaxUint8-1))
+}
+
+func (s *Shedder) advance(now time.Duration) {
+	elapsed := now - s.startTime
+	if elapsed < shedInterval {
+		return
+	}
+	ratio := 0.0
+	if s.sampleCount >= minShedSampleCount {
+		ratio = float64(s.delaySum) / float64(s.sampleCount) / float64(targetDelay)
+	}
+	if s.lateIntervalCount++; ratio <= 1 {
+		s.lateIntervalCount = 0
+	}
+	factor := 1 + shedGain*(1-min(ratio, maxDelayRatio))
+	switch {
+	case ratio < 1.0/8:
+		factor = math.Pow(recoveryFactor, float64(elapsed/shedInterval))
+	case s.refusedShare == 0 && s.lateIntervalCount < minLateIntervalCount, ratio > 1 && ratio < 0.9*s.previousRatio:
+		factor = 1 // it may be a stall, or the queue is draining already
+	}
+	s.refusedShare = 1 - min(max((1-s.refusedShare)*factor, 2.0/math.MaxUint8), 1)
+	s.startTime, s.delaySum, s.sampleCount, s.previousRatio = now, 0, 0, ratio
+}

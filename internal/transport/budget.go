@@ -1,0 +1,30 @@
+package transport
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/flow"
+)
+
+const (
+	// retransmitShare of the responses covers a loss of 10% in each direction.
+	retransmitShare = 0.25
+	retransmitRate  = 1
+	retransmitBurst = 30
+	// unbudgetedInterval is how often a call transmits that the budget cannot pay
+	// for. That keeps it cached at the server.
+	unbudgetedInterval = 1500 * time.Millisecond
+)
+
+// retransmitBudget bounds the retransmissions after timeouts of all calls of a
+// client. The zero value is ready.
+type retransmitBudget struct{ budget flow.Budget }
+
+func (b *retransmitBudget) recordResponse() { b.budget.Earn(1) }
+
+// allows reports whether a call that last transmitted silence ago may do so again.
+func (b *retransmitBudget) allows(options *CallOptions, silence, now time.Duration) bool {
+	b.budget.Share, b.budget.Rate, b.budget.Burst = retransmitShare, retransmitRate, retransmitBurst
+	isAbandoned := options.IsAbandoned != nil && options.IsAbandoned.Load()
+	return options.IsUrgent || silence >= unbudgetedInterval || !isAbandoned && b.budget.TrySpend(1, now)
+}
