@@ -82,6 +82,7 @@ func newSteppedBackFixture(t *testing.T) *fixture {
 	fleettest.RequireNoError(t, provider.Stop(world.StopCrash))
 	fleettest.RequireNoError(t, f.Operator.Execute(policy.CommandHold))
 	fleettest.RequireNoError(t, f.Operator.Execute(policy.CommandStepBack))
+	fleettest.RequireNoError(t, f.Operator.Execute(policy.CommandResumeOldWrites))
 	waitUntilRequired(keyspace.NewVersions(world.OldVersion, world.NewVersion))
 	copies, err := f.GetCopies([]world.CopyQuery{{Content: contentCount, Keyspace: world.OldVersion, Servers: getIDs(f.servers)}})
 	if err != nil || len(copies[0]) > 0 {
