@@ -2,7 +2,6 @@ package announce
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -15,12 +14,6 @@ import (
 )
 
 const (
-	// maxStoreSize keeps a Store, with a view, in datagrams.
-	maxStoreSize = 56_000
-	// storeConcurrency keeps a distant server as busy as a near one.
-	storeConcurrency = 8
-	// maxEntryOverhead is the encoding of an entry without its key, tag and provider.
-	maxEntryOverhead = 77
 	// maxStragglerFactor bounds an attempt, as a multiple of the time that its quorum took.
 	maxStragglerFactor = 3
 	// minAttemptDuration lets all replicas on a fast network count as holders.
@@ -108,7 +101,9 @@ func (a *regionAttempt) start(servers []identity.Endpoint, spread time.Duration)
 		}
 	}
 	a.serverCount, a.runningCount = len(asked), len(asked)
-	for rank, i := range asked {
+	// Providers that start together must not all begin with the same server.
+	first := int(a.position[len(a.position)-1]) * len(asked) / 256
+	for rank, i := range slices.Concat(asked[first:], asked[:first]) {
 		if spread == 0 {
 			a.send(servers[i], a.shares[i])
 		} else {
@@ -161,91 +156,6 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 	})
 }
 
-// push sends the records of cells, with up to storeConcurrency requests in flight.
-func (a *regionAttempt) push(e *exchange, cells []*cell) {
-	cursor, runningCount, hasFailed := cellCursor{cells: cells}, 0, false
-	var refused []int
-	var sendMore func()
-	var sendBatch func(indexes []int, leases []*record.Lease, size int, isRemainder bool)
-	sendBatch = func(indexes []int, leases []*record.Lease, size int, isRemainder bool) {
-		runningCount++
-		e.send(&request{size: size, recordCount: len(indexes), newMessage: func(context wire.Context) wire.Message {
-			entries := make([]record.Entry, len(indexes))
-			for i, index := range indexes {
-				entries[i] = a.write.Records[index].Entry
-			}
-			return &wire.Store{Context: context, Batch: record.Batch{Entries: entries, Leases: leases}, Purpose: a.write.getPurpose()}
-		}, done: func(_ []wire.CellDigest, err error) {
-			switch runningCount--; {
-			case hasFailed:
-				return
-			case isFailure(err, wire.FailureKeyQuota) && !isRemainder: // a full key must not block the others
-				var remainder []int
-				failure, _ := errors.AsType[*wire.Failure](err)
-				for i, index := range indexes {
-					if slices.Contains(failure.EntryIndexes, i) {
-						refused = append(refused, index)
-					} else {
-						remainder = append(remainder, index)
-					}
-				}
-				if len(remainder) > 0 {
-					sendBatch(remainder, leases, size, true)
-				}
-			case err != nil:
-				hasFailed = true
-				a.finishServer()
-				return
-			}
-			sendMore()
-			a.scheduleEnd()
-		}})
-	}
-	sendMore = func() {
-		if runningCount == 0 && len(cursor.cells) == 0 {
-			for _, index := range refused {
-				a.refusalCounts[index]++
-			}
-			// A server that stored nothing has given no receipt.
-			if e.received != nil {
-				a.settled[e.server.ID] = e.receipt.IsSettled && len(refused) == 0
-				a.addReceipt(cells, e.receipt)
-			} else {
-				a.addReceipt(cells, wire.Receipt{})
-			}
-			a.finishServer()
-		}
-		// The first reply shows that the server is alive and has room.
-		for len(cursor.cells) > 0 && (runningCount == 0 || e.received != nil && runningCount < storeConcurrency) {
-			indexes, leases, size := cursor.takeBatch(a.write.Records)
-			a.isLong, a.write.hasPushed = a.isLong || len(cursor.cells) > 0, true
-			sendBatch(indexes, leases, size, false)
-		}
-	}
-	sendMore()
-}
-
-// cellCursor is the records of cells, from offset in the first.
-type cellCursor struct {
-	cells  []*cell
-	offset int
-}
-
-// takeBatch removes the records of one Store, and returns its estimated size.
-func (c *cellCursor) takeBatch(records []record.Record) (indexes []int, leases []*record.Lease, size int) {
-	for len(c.cells) > 0 && size < maxStoreSize && len(indexes) < record.MaxBatchSize {
-		index := c.cells[0].indexes[c.offset]
-		r := &records[index]
-		if indexes, size = append(indexes, index), size+maxEntryOverhead+len(r.Entry.Key)+len(r.Entry.Tag); !slices.Contains(leases, r.Lease) {
-			leases, size = append(leases, r.Lease), size+getLeaseSize(r.Lease)
-		}
-		if c.offset++; c.offset == len(c.cells[0].indexes) {
-			c.cells, c.offset = c.cells[1:], 0
-		}
-	}
-	return indexes, leases, size
-}
-
 // stopIfSuperseded lets a long attempt finish, or frequent view changes would keep
 // it at its first records. The next one then needs only digests.
 func (a *regionAttempt) stopIfSuperseded() {
@@ -285,11 +195,11 @@ func (a *regionAttempt) scheduleEnd() {
 	elapsed := a.router.Uptime() - a.startTime
 	switch {
 	case a.isStopped || a.unconfirmedCount > 0 || a.startedCount < a.serverCount:
-	case a.isLong || a.write.throttle.isFull():
+	case a.isLong || a.unsentCount > 0:
 		// The other replicas may have larger shares, and go on while they make
 		// progress. Repair brings the slowest the rest.
 		a.quorumDuration = cmp.Or(a.quorumDuration, elapsed)
-		idleTimeout := max(queueDelay+2*a.router.GetHedgeDelay(), a.quorumDuration/2)
+		idleTimeout := max(overdueMargin+2*a.router.GetHedgeDelay(), a.quorumDuration/2)
 		a.timer.Stop()
 		a.timer.Schedule(max(idleTimeout+min(maxStragglerFactor*a.quorumDuration-elapsed, 0), 0))
 	default:

@@ -2,8 +2,8 @@ package announce
 
 import (
 	"math"
-	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
@@ -25,7 +25,8 @@ type backlog struct {
 	// from before a restart; a sweep finds them.
 	listed, unlisted *pendingSet
 	timer            *host.Timer
-	delay            time.Duration
+	// failureCount is the latest retries in a row that left ids unconfirmed.
+	failureCount int
 	// isRunning means that a retry is scheduled or under way.
 	isRunning bool
 }
@@ -61,7 +62,7 @@ func (p *Provider) scheduleBacklog() {
 	b, network := &p.backlog, p.Router.Network
 	if !b.isRunning && (b.listed.firstSerial != 0 || b.unlisted.firstSerial != 0) {
 		b.isRunning = true
-		b.timer.Schedule(host.Jitter(p.Router, min(max(b.delay, network.ProbeInterval), network.ReannounceInterval/retryDivisor)))
+		b.timer.Schedule(host.Jitter(p.Router, flow.GetBackoff(network.ProbeInterval, network.ReannounceInterval/retryDivisor, b.failureCount)))
 		p.scheduleSave()
 	}
 }
@@ -75,9 +76,9 @@ func (p *Provider) startBacklog() {
 		p.untrack(listed)
 		p.untrack(unlisted)
 		if count := b.listed.count + b.unlisted.count; count == 0 {
-			b.delay = 0
+			b.failureCount = 0
 		} else {
-			b.delay = min(2*max(b.delay, p.Router.Network.ProbeInterval), p.Router.Network.ReannounceInterval)
+			b.failureCount++
 			p.Logger.Warn("some records were not renewed; retrying before they expire", "unconfirmed_count", count, "provided_count", p.Catalog.GetCount())
 		}
 		b.isRunning = false

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/replication"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -45,8 +45,8 @@ type converter struct {
 	// random, so that no server can choose an id to become one of them.
 	position       keyspace.Position
 	remainingCount int
-	// updates is the calls of updateIndex that have not finished. The first is running.
-	updates []func()
+	// updates runs one update of the index at a time.
+	updates flow.Window
 }
 
 // getConverter returns nil if the peer has the scheme of version.
@@ -60,15 +60,13 @@ func (p *Provider) getConverter(version keyspace.Version) *converter {
 // updateIndex is Catalog.UpdateIndex for the order of the conversions.
 func (c *converter) updateIndex(done func(isCurrent bool, err error)) {
 	p := c.provider
-	var items []store.Provided
-	var err error
-	finish := func() {
-		done(err == nil && len(items) < conversionChunkSize, err)
-		if c.updates[0], c.updates = nil, c.updates[1:]; len(c.updates) > 0 {
-			c.updates[0]()
+	c.updates.Submit(1, func(release func()) {
+		var items []store.Provided
+		var err error
+		finish := func() {
+			done(err == nil && len(items) < conversionChunkSize, err)
+			release()
 		}
-	}
-	c.updates = append(c.updates, func() {
 		p.Router.Offload(func() { items, err = p.Catalog.ListUnconverted(c.version, conversionChunkSize) }, func() {
 			c.convert(items, DefaultTimeout, func(conversionErr error) {
 				if err = errors.Join(err, conversionErr); err != nil || len(items) == 0 {
@@ -79,9 +77,6 @@ func (c *converter) updateIndex(done func(isCurrent bool, err error)) {
 			})
 		})
 	})
-	if len(c.updates) == 1 {
-		c.updates[0]()
-	}
 }
 
 // convert sets the Conversion of items. It fails once no batch has been converted for timeout.
@@ -124,11 +119,13 @@ func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, 
 		entries[i], size = wire.ConvertedEntry{Serial: item.Serial, Multihash: item.Multihash}, size+convertedEntryOverhead+len(item.Multihash)
 	}
 	// voters has the delegates that returned each encoded list of conversions.
-	voters, firstVote, isDone := map[string][]identity.PeerID{}, "", false
+	voters, firstVote := map[string][]identity.PeerID{}, ""
+	s := &sender{router: router, throttle: c.provider.throttle, keyspace: c.version, operationTime: router.Uptime()}
+	s.isEnabled = func() bool { return c.provider.isWritten(c.version) }
 	var delegation *routing.Delegation
 	var timer *host.Timer
 	finish := func(isConverted bool) {
-		isDone = true
+		s.isStopped = true
 		timer.Stop()
 		delegation.Stop()
 		done(isConverted)
@@ -151,18 +148,14 @@ func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, 
 	timer = host.NewTimer(router, func() { finish(false) })
 	timer.Schedule(timeout)
 	delegation = router.StartDelegation(c.version, c.position, conversionHedgeFactor*router.GetHedgeDelay(), func(delegate identity.Endpoint, report func(isSuccess bool)) {
-		c.provider.throttle.submit(throttledRequest{delegate, size, func(release func(isBusy bool)) bool {
-			if isDone {
-				return false
+		s.send(&outboundRequest{server: delegate, size: size, build: func() wire.Message {
+			return &wire.Convert{Context: router.Directory.NewContext(c.version, nil, nil), Entries: entries}
+		}, onResult: func(message wire.Message, _ error) {
+			reply, isReply := message.(*wire.ConvertReply)
+			if isReply {
+				router.Directory.Absorb(&reply.Context)
 			}
-			request := &wire.Convert{Context: router.Directory.NewContext(c.version, nil, nil), Entries: entries}
-			host.Call(router, delegate, request, replication.GetTimeout(router.Network.RequestTimeout, len(items)), func(reply *wire.ConvertReply, err error) {
-				if release(isFailure(err, wire.FailureBusy)); err == nil {
-					router.Directory.Absorb(&reply.Context)
-				}
-				report(!isDone && err == nil && len(reply.Conversions) == len(items) && countVote(delegate.ID, reply.Conversions))
-			})
-			return true
+			report(isReply && len(reply.Conversions) == len(items) && countVote(delegate.ID, reply.Conversions))
 		}})
 	})
 	if len(items) <= maxUrgentCount {

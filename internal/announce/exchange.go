@@ -3,14 +3,10 @@ package announce
 import (
 	"errors"
 	"fmt"
-	"time"
 
-	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/replication"
-	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -20,18 +16,13 @@ const digestsPerRecord = 100
 
 // round is requests to the servers of one region, under one view.
 type round struct {
-	router   *routing.Router
-	throttle *throttle
-	keyspace keyspace.Version
+	sender
 	// position is a key of the region.
 	position keyspace.Position
 	// view is nil if no server has one. Nothing is confirmed then.
 	view *view.View
-	// busyTimeout bounds the wait for a server that refuses a request as busy.
-	busyTimeout time.Duration
 	// onReply runs after each reply, and may set isStopped.
-	onReply   func()
-	isStopped bool
+	onReply func()
 }
 
 // isSuperseded reports whether a newer view of the region is known.
@@ -65,11 +56,6 @@ func (r *round) isConfirmed(t tally) bool {
 	return r.view != nil && r.router.Network.GetQuorums().IsConfirmed(r.view.GetReplicaCount(), t.acknowledgedCount, t.settledCount)
 }
 
-// getRetryDelay returns the wait after failureCount earlier failures.
-func getRetryDelay(router *routing.Router, failureCount int) time.Duration {
-	return min(router.GetHedgeDelay()<<min(failureCount, 8), router.Network.RenewInterval)
-}
-
 // exchange is a round's requests to one server.
 type exchange struct {
 	*round
@@ -84,21 +70,19 @@ func (r *round) newExchange(server identity.Endpoint) *exchange {
 	return &exchange{round: r, server: server, receipt: wire.Receipt{IsAcknowledged: true, IsSettled: true}}
 }
 
-// request is one Store, Check or Extend.
+// request is one Store or Extend.
 type request struct {
-	// size estimates the encoding, and recordCount the server's work.
-	size, recordCount int
-	newMessage        func(wire.Context) wire.Message
+	outboundRequest
+	newMessage func(wire.Context) wire.Message
 	// done gets the cells of an ExtendReply. It does not run once the round has stopped.
 	done          func([]wire.CellDigest, error)
-	busyCount     int
 	hasHandedOver bool
-	deadline      time.Duration
 }
 
 // extend sends leases, which cover about recordCount records of the server.
 func (e *exchange) extend(message wire.Extend, recordCount int, done func([]wire.CellDigest, error)) {
-	r := &request{recordCount: recordCount/digestsPerRecord + len(message.Leases), done: done}
+	r := &request{done: done}
+	r.recordCount = recordCount/digestsPerRecord + len(message.Leases)
 	for _, lease := range message.Leases {
 		r.size += getLeaseSize(lease)
 	}
@@ -125,29 +109,18 @@ func isFailure(err error, reason wire.FailureCode) bool {
 }
 
 func (e *exchange) send(r *request) {
-	e.throttle.submit(throttledRequest{e.server, r.size, func(finish func(isBusy bool)) bool {
-		if e.isStopped {
-			return false
+	r.server = e.server
+	r.build = func() wire.Message {
+		return r.newMessage(e.router.Directory.NewContext(e.keyspace, e.view, e.received))
+	}
+	r.onResult = func(reply wire.Message, err error) {
+		if err != nil {
+			r.done(nil, err)
+		} else {
+			e.handleReply(r, reply)
 		}
-		message := r.newMessage(e.router.Directory.NewContext(e.keyspace, e.view, e.received))
-		e.router.Call(e.server, message, replication.GetTimeout(e.router.Network.RequestTimeout, r.recordCount), func(reply wire.Message, err error) {
-			isBusy := isFailure(err, wire.FailureBusy)
-			if finish(isBusy); r.busyCount == 0 {
-				r.deadline = e.router.Uptime() + e.busyTimeout
-			}
-			switch {
-			case e.isStopped:
-			case isBusy && e.router.Uptime() < r.deadline:
-				r.busyCount++
-				e.router.AfterFunc(host.Jitter(e.router, getRetryDelay(e.router, r.busyCount)), func() { e.send(r) })
-			case err != nil:
-				r.done(nil, err)
-			default:
-				e.handleReply(r, reply)
-			}
-		})
-		return true
-	}})
+	}
+	e.sender.send(&r.outboundRequest)
 }
 
 func (e *exchange) handleReply(r *request, message wire.Message) {

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -32,8 +33,8 @@ type Config struct {
 type Provider struct {
 	Config
 	signer signer
-	// edits is the catalog edits that have not finished. The first is running.
-	edits []func()
+	// edits runs one edit of the catalog at a time.
+	edits flow.Window
 	// lastSerial is at least every serial that a finished edit has added.
 	lastSerial uint64
 	pending    map[*pendingSet]bool

@@ -97,7 +97,7 @@ func (e *edit) encodeState() []byte {
 
 // editCatalog offloads work after all earlier edits.
 func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
-	p.edits = append(p.edits, func() {
+	p.edits.Submit(1, func(release func()) {
 		p.signer.network = new(*p.Router.Network) // a revision may change the parameters during work
 		e := &edit{signer: &p.signer, now: p.Router.Now(), uptime: p.Router.Uptime()}
 		e.state = savedState{orderedVersion: keyspace.MaxVersion, originHash: p.hashOrigin(), pending: p.getPending()}
@@ -110,14 +110,9 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 		p.Router.Offload(func() { err = work(e) }, func() {
 			p.lastSerial = p.signer.serial - 1
 			done(err)
-			if p.edits[0], p.edits = nil, p.edits[1:]; len(p.edits) > 0 {
-				p.edits[0]()
-			}
+			release()
 		})
 	})
-	if len(p.edits) == 1 {
-		p.edits[0]()
-	}
 }
 
 // scheduleSave saves progress, whose loss would only repeat work.

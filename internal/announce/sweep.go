@@ -69,47 +69,47 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 		pageSize /= 2
 	}
 	g := &pager{provider: p, version: version, serials: s.serials}
-	cursor, isAtEnd, isLoading := uint64(0), false, false
-	runningCount, itemCount := 0, 0
-	var advance func()
-	writePage := func(loaded *page, err error) {
-		if isLoading = false; err != nil {
+	pages := newPipeline(maxPageSize + 1)
+	finish := func(err error) {
+		if err != nil {
 			p.Logger.Error("cannot prepare a page of the catalog", "error", err)
 			p.addUnlisted(pendingSet{firstSerial: s.serials.First, count: p.Catalog.GetCount(), expiry: s.confirmedExpiry})
 		}
-		if isAtEnd = err != nil || loaded == nil || loaded.last == math.MaxUint64; !isAtEnd {
-			cursor = loaded.last + 1
+		pages.close(func() { p.Router.AfterFunc(0, done) })
+	}
+	var loadPage func(cursor uint64)
+	writePage := func(loaded *page, err error) {
+		if err != nil {
+			finish(err)
+			return
 		}
-		if err == nil && loaded != nil {
-			runningCount, itemCount = runningCount+1, itemCount+len(loaded.items)
+		pages.add(max(len(loaded.items), maxPageSize/regionConcurrency+1), func(finishPage func()) {
 			var placements []placement
 			placements = p.write(version, loaded.batch, writeOptions{isRenewal: isRenewal, timeout: s.timeout}, func(bool) {
-				runningCount, itemCount = runningCount-1, itemCount-len(loaded.items)
 				s.count(version, loaded.items, placements)
-				advance()
+				finishPage()
 			})
+		})
+		if loaded.last == math.MaxUint64 {
+			finish(nil)
+		} else {
+			pages.awaitRoom(func() { loadPage(loaded.last + 1) })
 		}
-		advance()
 	}
-	advance = func() {
-		switch {
-		case isLoading:
-		case isAtEnd || !p.isWritten(version): // a keyspace that the policy has dropped gets no more pages
-			if runningCount == 0 {
-				p.Router.AfterFunc(0, done)
+	loadPage = func(cursor uint64) {
+		if !p.isWritten(version) { // a keyspace that the policy has dropped gets no more pages
+			finish(nil)
+			return
+		}
+		g.seek(cursor, func(offset uint64, exists bool, err error) {
+			if err != nil || !exists {
+				finish(err)
+			} else {
+				g.load(offset, pageSize, writePage)
 			}
-		case runningCount < regionConcurrency && itemCount <= min(2*pageSize, maxPageSize):
-			isLoading = true
-			g.seek(cursor, func(offset uint64, exists bool, err error) {
-				if err != nil || !exists {
-					writePage(nil, err)
-				} else {
-					g.load(offset, pageSize, writePage)
-				}
-			})
-		}
+		})
 	}
-	advance()
+	loadPage(0)
 }
 
 func (s *sweep) count(version keyspace.Version, items []store.Provided, placements []placement) {

@@ -1,133 +1,177 @@
 package announce
 
 import (
-	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/routing"
 )
 
+// journal/write-back-pressure.md has the measurements behind these values.
 const (
 	// minWindow and maxWindow bound the bytes of the requests in flight.
-	minWindow = 128 << 10
-	maxWindow = 32 << 20
-	// maxUnthrottledSize lets a single announce pass a bulk transfer.
-	maxUnthrottledSize = 2000
-	// queueDelay is the delay that a bulk transfer may add to the median request.
-	queueDelay = 100 * time.Millisecond
+	minWindow     = 64 << 10
+	maxWindow     = 32 << 20
+	initialWindow = 256 << 10
+	// targetQueueDelay is the delay that a bulk transfer may add to most round trips.
+	targetQueueDelay = 15 * time.Millisecond
+	// maxLateness bounds the weight of a sample, in multiples of its target.
+	maxLateness = 8
+	// minFastGrowthCount is the prompt samples in a row from which the window doubles in a round trip.
+	minFastGrowthCount = 32
+	// requestsPerWindow makes requests small on a slow link, where a lookup waits behind each.
+	requestsPerWindow = 16
+	// minStoreSize keeps the cost of a request and its fsync below that of its records.
+	minStoreSize = 8000
+	// maxStoreSize keeps a Store, with a view, in datagrams.
+	maxStoreSize = 56_000
+	// quartileStep is the rise of throttle.quartile for each sample above it.
+	quartileStep = 250 * time.Microsecond
+	maxQuartile  = 20 * time.Millisecond
+	// minRetransmissionDelay is the transport's wait for a reply, beyond a round trip.
+	minRetransmissionDelay = 40 * time.Millisecond
+	// maxBaselineCount holds every server of a network of 60,000.
+	maxBaselineCount = 1 << 16
+	// maxIdleDuration is the pause after which routes and other traffic may have changed.
+	maxIdleDuration = time.Minute
 )
 
-// throttle fits a provider's requests to its link and to the servers. Its window
-// grows with each prompt reply and shrinks with each late or busy one.
+// throttle fits a provider's large requests to the links on their way. Its window
+// follows how much longer than its lowest a round trip to each server takes.
 type throttle struct {
 	router *routing.Router
 	// maxRate is in bytes per second, or 0 for no limit.
-	maxRate int
-
-	window, usedSize int
-	// flights is in order of sending.
-	flights      []*flight
-	waiting      []throttledRequest
+	maxRate      int
 	nextSendTime time.Duration
-	timer        *host.Timer
-}
+	// pacer has one request at a time wait for nextSendTime and for window.
+	pacer, window flow.Window
+	// limit bounds the load of window and excessSize, which is from enterAtOnce.
+	limit, excessSize int
 
-type throttledRequest struct {
-	server identity.Endpoint
-	size   int
-	// send returns false if it sent nothing. Otherwise it must call finish once.
-	send func(finish func(isBusy bool)) bool
+	// baselines has the lowest round trip to each server.
+	baselines map[identity.Endpoint]time.Duration
+	// quartile is the lower quartile of the delays while limit is near its minimum. It
+	// is about 0 on a link that is often idle, and otherwise measures jitter.
+	quartile   time.Duration
+	sampleTime time.Duration
+	// promptCount is the latest samples in a row that were not late.
+	promptCount int
 }
 
 func newThrottle(router *routing.Router, maxRate int) *throttle {
-	t := &throttle{router: router, maxRate: maxRate, window: 2 * minWindow}
-	t.timer = host.NewTimer(router, t.sendWaiting)
+	t := &throttle{router: router, maxRate: maxRate, baselines: map[identity.Endpoint]time.Duration{}, promptCount: minFastGrowthCount}
+	t.setLimit(initialWindow)
 	return t
 }
 
-// submit sends request when there is room.
-func (t *throttle) submit(request throttledRequest) {
-	if request.size <= maxUnthrottledSize {
-		request.send(func(bool) {})
-		return
-	}
-	t.waiting = append(t.waiting, request)
-	t.sendWaiting()
+func (t *throttle) setLimit(limit int) {
+	t.limit = min(max(limit, minWindow), maxWindow)
+	t.window.SetLimit(t.limit - t.excessSize)
 }
 
-func (t *throttle) sendWaiting() {
-	for len(t.waiting) > 0 && t.usedSize < t.window {
+// enterAtOnce counts size bytes that are sent whether or not there is room.
+func (t *throttle) enterAtOnce(size int) (release func(isSent bool)) {
+	t.chargeRate(size)
+	t.excessSize += size
+	t.setLimit(t.limit)
+	return func(bool) {
+		t.excessSize -= size
+		t.setLimit(t.limit)
+	}
+}
+
+// getStoreSize returns the size at which a Store is full.
+func (t *throttle) getStoreSize() int {
+	return min(max(t.limit/requestsPerWindow, minStoreSize), maxStoreSize)
+}
+
+// submit runs send once there is room for size bytes, unless *isStopped by then. send
+// must call release, and say whether it has sent them; only the first call counts.
+// getSize runs when the request is the next one.
+func (t *throttle) submit(getSize func() int, isStopped *bool, send func(release func(isSent bool))) {
+	t.pacer.Submit(1, func(releasePacer func()) {
+		enter := func() {
+			if *isStopped {
+				releasePacer()
+				return
+			}
+			size := getSize()
+			t.window.Submit(size, func(releaseWindow func()) {
+				defer releasePacer()
+				if *isStopped {
+					releaseWindow()
+					return
+				}
+				charge := t.chargeRate(size)
+				send(func(isSent bool) {
+					if !isSent {
+						t.nextSendTime -= charge
+					}
+					charge = 0
+					releaseWindow()
+				})
+			})
+		}
 		if delay := t.nextSendTime - t.router.Uptime(); delay > 0 {
-			t.timer.Schedule(delay)
-			return
-		}
-		request := t.waiting[0]
-		t.waiting[0], t.waiting = throttledRequest{}, t.waiting[1:]
-		t.send(request)
-	}
-}
-
-// flight is a request in the window.
-type flight struct {
-	size int
-	// isOvertaken means that a later request has its reply, so this one has left the link.
-	isLate, isOvertaken bool
-	timer               *host.Timer
-}
-
-func (t *throttle) send(request throttledRequest) {
-	f := &flight{size: request.size}
-	if !request.send(func(isBusy bool) { t.finish(f, isBusy) }) {
-		return
-	}
-	requestTimeout := t.router.Network.RequestTimeout
-	f.timer = host.NewTimer(t.router, func() {
-		if f.isLate || f.isOvertaken { // silent servers must not fill the window
-			t.remove(f)
+			t.router.AfterFunc(delay, enter)
 		} else {
-			f.timer.Schedule(requestTimeout / 4)
+			enter()
 		}
-		t.markLate(f)
-		t.sendWaiting()
 	})
-	// A prompt request may need a second round trip for a lost packet.
-	f.timer.Schedule(queueDelay + min(2*t.router.GetOverdueDelay(request.server), requestTimeout/4))
-	t.flights, t.usedSize = append(t.flights, f), t.usedSize+f.size
+}
+
+// chargeRate postpones the next request, and returns by how much.
+func (t *throttle) chargeRate(size int) (charge time.Duration) {
 	if t.maxRate > 0 {
-		t.nextSendTime = max(t.nextSendTime, t.router.Uptime()-queueDelay) + time.Duration(f.size)*time.Second/time.Duration(t.maxRate)
+		charge = time.Duration(size) * time.Second / time.Duration(t.maxRate)
+		t.nextSendTime = max(t.nextSendTime, t.router.Uptime()-targetQueueDelay) + charge
+	}
+	return charge
+}
+
+// addSample takes the round trip of a small request that preceded one of size bytes.
+func (t *throttle) addSample(server identity.Endpoint, roundTrip time.Duration, size int) {
+	now := t.router.Uptime()
+	if now-t.sampleTime > maxIdleDuration || len(t.baselines) == maxBaselineCount {
+		t.baselines = map[identity.Endpoint]time.Duration{}
+	}
+	t.sampleTime = now
+	lateness := t.measureLateness(server, roundTrip)
+	switch t.promptCount++; {
+	case lateness > 0:
+		t.promptCount = 0
+		t.setLimit(t.limit - size*lateness/2)
+	case t.window.GetWaitingCount() == 0:
+	case t.promptCount >= minFastGrowthCount:
+		t.setLimit(t.limit + size)
+	default:
+		t.setLimit(t.limit + size/4)
 	}
 }
 
-func (t *throttle) markLate(f *flight) {
-	if !f.isLate {
-		f.isLate, t.window = true, max(t.window-f.size, minWindow)
+// measureLateness returns the queueing delay in roundTrip, in multiples of its target.
+func (t *throttle) measureLateness(server identity.Endpoint, roundTrip time.Duration) int {
+	baseline, isKnown := t.baselines[server]
+	if !isKnown { // the router's estimate is too rough to show a short queue
+		t.baselines[server] = roundTrip
+		return min(int(roundTrip/t.getOverdueDelay(server)), 1)
 	}
+	t.baselines[server] = min(baseline, roundTrip)
+	delay := max(roundTrip-baseline, 0)
+	if isSmall := t.limit <= 2*minWindow; isSmall && delay > t.quartile {
+		t.quartile = min(t.quartile+quartileStep, maxQuartile)
+	} else if isSmall {
+		t.quartile = max(t.quartile-3*quartileStep, 0)
+	}
+	lateness := int(delay / (targetQueueDelay + 4*t.quartile))
+	if delay > baseline+minRetransmissionDelay { // a lost packet says nothing about the length of a queue
+		return min(lateness, 1)
+	}
+	return min(lateness, maxLateness)
 }
 
-func (t *throttle) remove(f *flight) {
-	f.timer.Stop()
-	t.flights, t.usedSize = slices.DeleteFunc(t.flights, func(other *flight) bool { return other == f }), t.usedSize-f.size
+// getOverdueDelay returns the time after which a small request to server is lost or in a long queue.
+func (t *throttle) getOverdueDelay(server identity.Endpoint) time.Duration {
+	return overdueMargin + min(2*t.router.GetOverdueDelay(server), t.router.Network.RequestTimeout/4)
 }
-
-func (t *throttle) finish(f *flight, isBusy bool) {
-	index := slices.Index(t.flights, f)
-	if index < 0 {
-		return
-	}
-	for _, earlier := range slices.Clone(t.flights[:index]) {
-		if earlier.isOvertaken = true; earlier.isLate {
-			t.remove(earlier)
-		}
-	}
-	if t.remove(f); isBusy {
-		t.markLate(f)
-	} else if !f.isLate && len(t.waiting) > 0 {
-		t.window = min(t.window+f.size, maxWindow)
-	}
-	t.sendWaiting()
-}
-
-// isFull reports whether a request is waiting.
-func (t *throttle) isFull() bool { return len(t.waiting) > 0 }

@@ -103,24 +103,17 @@ func newIndexes(count int) []int {
 // sweep writes the records at indexes, which ascend by position. previous is
 // their last attempt, or the zero value.
 func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
-	runningCount, isResolving := 0, false
-	var advance func()
-	advance = func() {
-		if isResolving || runningCount == regionConcurrency {
-			return
-		}
+	regions := newPipeline(regionConcurrency)
+	var startRegion func()
+	startRegion = func() {
 		if len(indexes) == 0 {
-			if runningCount == 0 {
-				done()
-			}
+			regions.close(done)
 			return
 		}
-		isResolving = true
 		first := w.Records[indexes[0]].Position
 		w.resolve(first, func(v *view.View, closest []identity.Endpoint) {
 			if !w.isEnabled() {
-				indexes, isResolving = nil, false
-				advance()
+				regions.close(done)
 				return
 			}
 			prefix := getSharedPrefix(first, v, closest)
@@ -129,16 +122,12 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 				count++
 			}
 			region := indexes[:count]
-			indexes, isResolving = indexes[count:], false
-			runningCount++
-			w.writeRegion(region, v, closest, previous, func() {
-				runningCount--
-				advance()
-			})
-			advance()
+			indexes = indexes[count:]
+			regions.add(1, func(finish func()) { w.writeRegion(region, v, closest, previous, finish) })
+			regions.awaitRoom(startRegion)
 		})
 	}
-	advance()
+	startRegion()
 }
 
 // resolve finds the servers of position. A write to the base keyspace checks the
@@ -184,7 +173,8 @@ func getSharedPrefix(position keyspace.Position, v *view.View, closest []identit
 // done runs in a later callback.
 func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endpoint, previous *regionAttempt, done func()) {
 	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, settled: map[identity.PeerID]bool{}, canPush: true}
-	a.round = round{router: w.Router, throttle: w.throttle, keyspace: w.Keyspace, position: w.Records[indexes[0]].Position, view: v, busyTimeout: w.Timeout}
+	a.round = round{position: w.Records[indexes[0]].Position, view: v}
+	a.sender = sender{router: w.Router, throttle: w.throttle, keyspace: w.Keyspace, operationTime: w.startTime, busyTimeout: w.Timeout, isEnabled: w.isEnabled}
 	if (w.isRenewal || previous.number > 0 && len(indexes) > maxBlindRepeatCount) && len(w.leases) <= wire.MaxExtendLeaseCount {
 		a.leases, a.canPush = w.leases, !w.isRenewal || previous.hasDifference
 	}

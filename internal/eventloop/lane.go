@@ -23,6 +23,8 @@ const (
 	laneMembership
 	laneRelay
 	laneRead
+	// laneRenewal is the share of renewals. It also has reservations, whose delay steers writers.
+	laneRenewal
 	laneWrite
 	laneBulkWrite
 	laneReconcile
@@ -61,6 +63,7 @@ func getLaneLimits(coreCount int) [laneCount]laneLimits {
 		// A relay holds each request until its target has answered.
 		laneRelay:     {2, max(2, coreCount/2), 64, 256, 100 * time.Millisecond, 1 << 14},
 		laneRead:      {4, max(8, 2*coreCount), 64, 256, 100 * time.Millisecond, 1 << 14},
+		laneRenewal:   {2, 8, 16, 256, 500 * time.Millisecond, 4096},
 		laneWrite:     {2, 32, 16, 256, 500 * time.Millisecond, 4096},
 		laneBulkWrite: {1, max(2, coreCount/2), 1, 32, time.Second, 4096},
 		laneReconcile: {1, max(4, coreCount/2), 2, 64, time.Second, 4096},
@@ -68,6 +71,10 @@ func getLaneLimits(coreCount int) [laneCount]laneLimits {
 }
 
 func getRequestLane(request wire.Message, size int) laneID {
+	switch request.(type) {
+	case *wire.Extend, *wire.Reserve:
+		return laneRenewal
+	}
 	switch class := wire.GetClass(request); {
 	case class == wire.ClassConsensus:
 		return laneControl

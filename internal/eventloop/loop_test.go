@@ -73,6 +73,7 @@ func checkFailure(t *testing.T, err error, reason wire.FailureCode, detail strin
 func TestCallerIsProvenOnlyForAuthenticatedRequests(t *testing.T) {
 	callers := make(chan host.Caller, 1)
 	handler := func(caller host.Caller, _ wire.Message, reply func(wire.Message)) {
+		caller.QueueDelay = 0
 		callers <- caller
 		reply(&wire.Empty{})
 	}

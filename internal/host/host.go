@@ -48,6 +48,8 @@ type Caller struct {
 	Address netip.AddrPort
 	// IsRelayed means that a relay carried the request, and attests Address.
 	IsRelayed bool
+	// QueueDelay is how long the request has waited for the handler.
+	QueueDelay time.Duration
 }
 
 // Handler serves requests as a callback of the host.

@@ -26,6 +26,10 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			holder.Store(caller, request, send)
 		}
+	case *wire.Reserve:
+		if holder := p.acceptContext(&request.Context, send); holder != nil {
+			send(holder.Reserve(caller, request))
+		}
 	case *wire.Extend:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			holder.Extend(caller, request, send)

@@ -20,7 +20,7 @@ func (h *Holder) Extend(caller host.Caller, request *wire.Extend, send func(wire
 		send(wire.NewFailure(wire.FailureForbidden, "only the provider may extend its records"))
 		return
 	}
-	if send = Admit(&h.writeLoad, extendLoad+len(request.Leases), maxWriteLoad, send); send == nil {
+	if send = Admit(&h.renewalLoad, extendLoad+len(request.Leases), maxWriteLoad, send); send == nil {
 		return
 	}
 	v, snapshot, validator := h.Member.GetView(), h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)

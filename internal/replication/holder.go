@@ -5,6 +5,7 @@ package replication
 import (
 	"log/slog"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -41,8 +42,9 @@ type Holder struct {
 	// summaryReads is for the sessions that this server starts.
 	summaryReads summaryQueue
 	trimTimer    *host.Timer
-	// readLoad and writeLoad measure the requests that wait for the store.
-	readLoad, writeLoad, reconcileLoad int
+	// The loads measure the requests that wait for the store.
+	readLoad, writeLoad, renewalLoad, reconcileLoad int
+	reservations                                    flow.Reservations[identity.PeerID]
 }
 
 // Requests beyond about half a second of work are refused at once. Otherwise they

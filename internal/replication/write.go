@@ -3,6 +3,7 @@ package replication
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -50,8 +51,23 @@ func newKeyQuotaFailure(full *store.KeyQuotaError, records []record.Record) *wir
 	return failure
 }
 
+// Reserve grants room for a Store. Other requests need none.
+func (h *Holder) Reserve(caller host.Caller, request *wire.Reserve) *wire.ReserveReply {
+	reply := &wire.ReserveReply{Context: h.Router.Directory.NewContext(h.version, nil, &request.Context)}
+	if request.EntryCount > 0 {
+		load, age := requestLoad+min(int(request.EntryCount), record.MaxBatchSize), time.Duration(request.AgeMilliseconds)*time.Millisecond
+		reply.RetryMilliseconds = uint16(h.reservations.Reserve(caller.ID, request.ID, load, age, h.Router.Uptime()).Milliseconds())
+	}
+	return reply
+}
+
 // Store makes all records of request durable, or none of them.
-func (h *Holder) Store(caller host.Caller, request *wire.Store, send func(wire.Message)) {
+func (h *Holder) Store(caller host.Caller, request *wire.Store, reply func(wire.Message)) {
+	finishReservation := h.reservations.Claim(caller.ID, requestLoad+len(request.Batch.Entries), h.Router.Uptime()-caller.QueueDelay)
+	send := func(message wire.Message) {
+		finishReservation(h.Router.Uptime())
+		reply(message)
+	}
 	isProvider := IsProviderOf(caller.ID, request.Batch.Leases)
 	if !isProvider && !h.isMember(caller.ID, request.Credential) {
 		send(wire.NewFailure(wire.FailureForbidden, "only the provider or a member server may write a record"))

@@ -26,7 +26,7 @@ const (
 // GetClass depends only on the type of request, which may be a nil pointer.
 func GetClass(request Message) Class {
 	switch request.(type) {
-	case *Store, *Extend, *Convert:
+	case *Store, *Extend, *Convert, *Reserve:
 		return ClassWrite
 	case *Reconcile, *Sample, *Presence, *GetHistory:
 		return ClassReconcile

@@ -51,6 +51,8 @@ var messageTypes = [...]Message{
 	30: (*Execute)(nil),
 	31: (*Redirect)(nil),
 	32: (*Consensus)(nil),
+	40: (*Reserve)(nil),
+	41: (*ReserveReply)(nil),
 	43: (*Sample)(nil),
 	44: (*SampleReply)(nil),
 	45: (*Presence)(nil),

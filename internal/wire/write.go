@@ -24,6 +24,39 @@ func (m *Store) Code(c *codec.Codec) {
 	m.Batch.Code(c)
 }
 
+// Reserve precedes each large request of a provider. It asks whether the server has
+// room, and measures the queues on the way.
+type Reserve struct {
+	Context Context
+	// ID is the same each time that the caller asks for one request.
+	ID uint64
+	// EntryCount is that of a Store, and 0 for another request.
+	EntryCount uint16
+	// AgeMilliseconds is the time since the caller began its write. The oldest goes first.
+	AgeMilliseconds uint32
+}
+
+// Code implements codec.Value.
+func (m *Reserve) Code(c *codec.Codec) {
+	m.Context.Code(c)
+	codec.Uint(c, &m.ID)
+	codec.Uint(c, &m.EntryCount)
+	codec.Uint(c, &m.AgeMilliseconds)
+}
+
+// ReserveReply answers a Reserve.
+type ReserveReply struct {
+	Context Context
+	// RetryMilliseconds is 0 if the caller may send now, and otherwise when to ask again.
+	RetryMilliseconds uint16
+}
+
+// Code implements codec.Value.
+func (m *ReserveReply) Code(c *codec.Codec) {
+	m.Context.Code(c)
+	codec.Uint(c, &m.RetryMilliseconds)
+}
+
 // Receipt says what a durable write counts for.
 type Receipt struct {
 	// IsAcknowledged means that the write counts in the epoch that it named.

@@ -13,8 +13,9 @@ import (
 )
 
 const (
-	// maxOpenTableCount bounds the descriptors that a process's databases cache.
-	maxOpenTableCount = 512
+	// A process's databases cache a quarter of its descriptors, within these bounds.
+	// Beyond that each read opens a table, which doubles the cost of a small write.
+	minOpenTableCount, maxOpenTableCount = 512, 16384
 	// fileCacheShardCount is small because each shard has a goroutine.
 	fileCacheShardCount = 2
 	// bloomBitsPerKey gives about 1% of false positives.
@@ -25,7 +26,9 @@ const (
 )
 
 // The file cache lives as long as the process.
-var getFileCache = sync.OnceValue(func() *pebble.FileCache { return pebble.NewFileCache(fileCacheShardCount, maxOpenTableCount) })
+var getFileCache = sync.OnceValue(func() *pebble.FileCache {
+	return pebble.NewFileCache(fileCacheShardCount, int(min(max(getDescriptorLimit()/4, minOpenTableCount), maxOpenTableCount)))
+})
 
 // tuning adapts the options to one kind of store. A memtable reaches its size by
 // doubling from 256 KiB, and is charged to the block cache, which fills on demand.

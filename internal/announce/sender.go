@@ -1,0 +1,164 @@
+package announce
+
+import (
+	"cmp"
+	"errors"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/replication"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// maxUnthrottledSize lets a single announce pass a bulk transfer, in one round trip.
+	maxUnthrottledSize = 2000
+	// overdueMargin is added to two round trips for a reply that waits in queues.
+	overdueMargin = 100 * time.Millisecond
+)
+
+var errKeyspaceDropped = errors.New("the policy no longer has this provider write the keyspace")
+
+// sender sends the requests of one operation in one keyspace. A large one waits for
+// the throttle, and then for the server's answer to a wire.Reserve.
+type sender struct {
+	router   *routing.Router
+	throttle *throttle
+	keyspace keyspace.Version
+	// isEnabled reports whether the newest policy still has the provider write keyspace.
+	isEnabled func() bool
+	// operationTime is when the operation began, which is its rank at busy servers.
+	operationTime time.Duration
+	// busyTimeout ends the wait for busy servers once no request has succeeded for this long.
+	busyTimeout, progressTime time.Duration
+	// unsentCount is the large requests that wait for the throttle or for a server.
+	unsentCount int
+	isStopped   bool
+}
+
+// outboundRequest is a request and its attempts.
+type outboundRequest struct {
+	server identity.Endpoint
+	// size estimates the encoding, and recordCount the server's work.
+	size, recordCount int
+	// isStore means that the server must reserve room for recordCount entries.
+	isStore bool
+	build   func() wire.Message
+	// fill, if not nil, may raise size and recordCount when the request is the next to be sent.
+	fill func()
+	// onBusy, if not nil, runs each time that the server is busy.
+	onBusy func()
+	// onResult does not run once the sender has stopped.
+	onResult func(wire.Message, error)
+
+	reservationID uint64
+	busyCount     int
+}
+
+func (r *outboundRequest) getFinalSize() int {
+	if fill := r.fill; fill != nil {
+		r.fill = nil
+		fill()
+	}
+	return r.size
+}
+
+// getRetryDelay returns the wait after failureCount earlier failures.
+func getRetryDelay(router *routing.Router, failureCount int) time.Duration {
+	return flow.GetBackoff(router.GetHedgeDelay(), router.Network.RenewInterval, failureCount)
+}
+
+func (s *sender) send(r *outboundRequest) {
+	if r.size <= maxUnthrottledSize {
+		s.call(r, func(bool) {})
+		return
+	}
+	s.unsentCount++
+	s.throttle.submit(r.getFinalSize, &s.isStopped, func(release func(isSent bool)) { s.reserve(r, release) })
+}
+
+// reserve has room in the throttle for r, so that a grant is used at once.
+func (s *sender) reserve(r *outboundRequest, release func(isSent bool)) {
+	sendTime, isOverdue := s.router.Uptime(), false
+	r.reservationID = cmp.Or(r.reservationID, uint64(s.router.Random().Uint32()))
+	request := &wire.Reserve{Context: s.router.Directory.NewContext(s.keyspace, nil, nil), ID: r.reservationID, AgeMilliseconds: uint32((sendTime - s.operationTime).Milliseconds())}
+	if r.isStore {
+		request.EntryCount = uint16(r.recordCount)
+	}
+	// Silent servers must not fill the window.
+	cancelTimer := s.router.AfterFunc(s.throttle.getOverdueDelay(r.server), func() {
+		isOverdue = true
+		release(false)
+	})
+	host.Call(s.router, r.server, request, s.router.Network.RequestTimeout, func(reply *wire.ReserveReply, err error) {
+		cancelTimer()
+		if err == nil {
+			s.throttle.addSample(r.server, s.router.Uptime()-sendTime, r.size)
+			s.router.Directory.Absorb(&reply.Context)
+		}
+		if !s.isEnabled() { // the policy may have changed during a long wait
+			err = errKeyspaceDropped
+		}
+		switch s.unsentCount--; {
+		case err != nil:
+			release(false)
+			s.finish(r, nil, err)
+		case reply.RetryMilliseconds > 0:
+			release(false)
+			s.retryLater(r, time.Duration(reply.RetryMilliseconds)*time.Millisecond, wire.NewFailure(wire.FailureBusy, "the server has no room"))
+		case isOverdue:
+			s.call(r, s.throttle.enterAtOnce(r.size))
+		default:
+			s.call(r, release)
+		}
+	})
+}
+
+func (s *sender) call(r *outboundRequest, release func(isSent bool)) {
+	if s.isStopped {
+		release(false)
+		return
+	}
+	s.router.Call(r.server, r.build(), replication.GetTimeout(s.router.Network.RequestTimeout, r.recordCount), func(reply wire.Message, err error) {
+		release(true)
+		s.finish(r, reply, err)
+	})
+}
+
+func (s *sender) finish(r *outboundRequest, reply wire.Message, err error) {
+	switch {
+	case s.isStopped:
+	case isFailure(err, wire.FailureBusy):
+		r.busyCount++
+		s.retryLater(r, host.Jitter(s.router, getRetryDelay(s.router, r.busyCount)), err)
+	default:
+		if err == nil {
+			s.progressTime = s.router.Uptime()
+		}
+		r.onResult(reply, err)
+	}
+}
+
+// retryLater ends r with busyErr instead if busyTimeout has passed.
+func (s *sender) retryLater(r *outboundRequest, delay time.Duration, busyErr error) {
+	now := s.router.Uptime()
+	s.progressTime = cmp.Or(s.progressTime, now)
+	switch remaining := s.progressTime + s.busyTimeout - now; {
+	case s.isStopped:
+	case remaining <= 0:
+		r.onResult(nil, busyErr)
+	default:
+		s.unsentCount++
+		s.router.AfterFunc(min(delay, remaining), func() {
+			s.unsentCount--
+			s.send(r)
+		})
+		if r.onBusy != nil {
+			r.onBusy()
+		}
+	}
+}

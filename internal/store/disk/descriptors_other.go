@@ -1,0 +1,5 @@
+//go:build !unix
+
+package disk
+
+func getDescriptorLimit() uint64 { return 0 }

@@ -1,0 +1,137 @@
+package simulation_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// limitStoreRate makes server store entriesPerSecond, and refuse a Store that would wait over a second.
+func (n *network) limitStoreRate(server *simulation.Node, entriesPerSecond int) {
+	var idleTime time.Duration
+	server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+		switch store, isStore := request.(*wire.Store); {
+		case !isStore:
+			server.Peer.HandleRequest(caller, request, send)
+		case idleTime-n.Elapsed() > time.Second:
+			send(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
+		default:
+			idleTime = max(idleTime, n.Elapsed()) + time.Duration(len(store.Batch.Entries))*time.Second/time.Duration(entriesPerSecond)
+			caller.QueueDelay = idleTime - n.Elapsed()
+			server.Host.AfterFunc(caller.QueueDelay, func() { server.Peer.HandleRequest(caller, request, send) })
+		}
+	}))
+}
+
+// The providers offer at once what the servers need 10 s to store.
+func TestBusyServersGetEachEntryAboutOnce(t *testing.T) {
+	const serverCount, providerCount, idCount, entriesPerSecond = 8, 40, 250, 1000
+	n := newNetwork(t, serverCount, 0, useProductionLifetime, func(p *config.Parameters) { p.RepairInterval = 10 * time.Minute })
+	n.Run(2 * n.Config.MembershipLease) // the first repair
+	var providers []*simulation.Node
+	for range providerCount {
+		providers = append(providers, n.AddPeer(config.RoleClient, oldVersion))
+	}
+	n.waitUntilReady()
+	for _, server := range n.getServers() {
+		n.limitStoreRate(server, entriesPerSecond)
+	}
+	traffic, startTime, storedCount := n.observeWrites(providers...), n.Elapsed(), 0
+	for _, provider := range providers {
+		provider.Peer.Provide(n.newContents(idCount), 0, func(results []announce.Result, _ error) {
+			storedCount += len(slices.DeleteFunc(results, func(result announce.Result) bool { return !result.IsStored }))
+		})
+	}
+	const maxDuration = providerCount * idCount * time.Second / entriesPerSecond * 5 / 4
+	if !n.WaitUntil(maxDuration, func() bool { return storedCount == providerCount*idCount }) {
+		t.Errorf("%d of %d ids were stored after %v", storedCount, providerCount*idCount, n.Elapsed()-startTime)
+	}
+	if copyCount := serverCount * providerCount * idCount; traffic.entryCount > copyCount*105/100 {
+		t.Errorf("the providers sent %d entries for %d copies, expected at most 5%% more", traffic.entryCount, copyCount)
+	}
+}
+
+// announceOverLink returns the bytes per second of a bulk announce, and the 95th
+// percentile of its queueing delay, on an uplink with a round trip of 80 ms.
+func (n *network) announceOverLink(bytesPerSecond int, maxJitter time.Duration) (rate int, queueDelay time.Duration) {
+	var size, byteCount int
+	var idleTime time.Duration
+	var delays []time.Duration
+	n.Observe = func(_, _ identity.Endpoint, _ wire.Message, encoded []byte) { size = len(encoded) }
+	n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
+		if from != n.oldClient.Endpoint {
+			return 40 * time.Millisecond, true
+		}
+		delays = append(delays, max(idleTime-n.Elapsed(), 0))
+		idleTime, byteCount = max(idleTime, n.Elapsed())+time.Duration(size)*time.Second/time.Duration(bytesPerSecond), byteCount+size
+		return idleTime - n.Elapsed() + 40*time.Millisecond + time.Duration(n.Random().Int64N(int64(maxJitter)+1)), true
+	}
+	startTime := n.Elapsed()
+	n.store(n.oldClient, 8000)
+	slices.Sort(delays)
+	return int(float64(byteCount) / (n.Elapsed() - startTime).Seconds()), delays[len(delays)*95/100]
+}
+
+func TestBulkAnnounceUsesASlowLinkWithoutALongQueue(t *testing.T) {
+	const bytesPerSecond, maxQueueDelay = 2_500_000, 60 * time.Millisecond
+	if rate, queueDelay := newNetwork(t, 20, 0).announceOverLink(bytesPerSecond, 0); rate < bytesPerSecond/2 || queueDelay > maxQueueDelay {
+		t.Errorf("the announce sent %d B/s with a queue of %v, expected at least %d B/s and at most %v", rate, queueDelay, bytesPerSecond/2, maxQueueDelay)
+	}
+}
+
+func TestJitterIsNotTakenForAQueue(t *testing.T) {
+	const minRate = 1_000_000
+	if rate, _ := newNetwork(t, 20, 0).announceOverLink(100_000_000, 50*time.Millisecond); rate < minRate {
+		t.Errorf("the announce sent %d B/s, expected at least %d", rate, minRate)
+	}
+}
+
+func TestRenewalPassesAServerThatRefusesStores(t *testing.T) {
+	n := newNetwork(t, 8, 0)
+	server, content := n.getServers()[0], n.store(n.oldClient, 1)[0]
+	stored := server.GetRecords(oldVersion, content)[0]
+	context, caller := wire.Context{Keyspace: oldVersion}, host.Caller{ID: n.oldClient.Key.ID()}
+	isRefused := false
+	for !isRefused { // no Store ends before the network runs
+		server.Peer.HandleRequest(caller, &wire.Store{Context: context, Batch: record.NewBatch([]record.Record{stored})}, func(wire.Message) { isRefused = true })
+	}
+	reply := simulation.Await(n.Cluster, func(done func(wire.Message)) {
+		server.Peer.HandleRequest(caller, &wire.Extend{Context: context, Leases: []*record.Lease{stored.Lease}}, done)
+	})
+	if extended, isReply := reply.(*wire.ExtendReply); !isReply || len(extended.Cells) != 1 {
+		t.Errorf("the renewal got %+v, expected one cell", reply)
+	}
+}
+
+// The servers of the old keyspace have no room until the network is in new-only.
+func TestWaitingWriteDisclosesNothingAfterItsKeyspaceIsDropped(t *testing.T) {
+	n := newNetwork(t, 8, 8)
+	isFull, storeCount := true, 0
+	for _, server := range n.getServers() {
+		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			if reserve, isReserve := request.(*wire.Reserve); isReserve && isFull && reserve.Context.Keyspace == oldVersion {
+				send(&wire.ReserveReply{Context: wire.Context{Keyspace: oldVersion}, RetryMilliseconds: 1000})
+				return
+			}
+			if store, isStore := request.(*wire.Store); isStore && store.Context.Keyspace == oldVersion {
+				storeCount++
+			}
+			server.Peer.HandleRequest(caller, request, send)
+		}))
+	}
+	var results []announce.Result
+	n.newClient.Peer.Provide(n.newContents(100), 5*time.Minute, func(finished []announce.Result, _ error) { results = finished })
+	n.moveToNewOnly()
+	isFull = false
+	if n.Run(10 * time.Second); storeCount > 0 || len(results) == 0 || !results[0].IsStored {
+		t.Errorf("the old keyspace got %d requests and the call has %d results, expected none and STORED", storeCount, len(results))
+	}
+}
