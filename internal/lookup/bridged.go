@@ -15,6 +15,8 @@ type BridgedResult struct {
 	Page *record.Page
 	// IsExhaustive means that no stored record is missing from Page.
 	IsExhaustive bool
+	// Reason says why it is not, if Page is empty.
+	Reason string
 	// Threshold is not 0 if overload has ended the lookup without a record. It refuses
 	// the lookup's priority.
 	Threshold flow.Threshold
@@ -32,6 +34,9 @@ func (f *Finder) FindIn(version keyspace.Version, multihash []byte, priority flo
 			records = append(records, expired) // see isCurrent
 		}
 		bridged := BridgedResult{Page: record.NewPage(records, false), IsExhaustive: result.Outcome != Unavailable && l.isProven(proofExhaustive)}
+		if direct := l.searches[version]; result.Outcome == Unavailable && direct != nil {
+			bridged.Reason = direct.describe()
+		}
 		if result.Outcome == Unavailable && l.shedReason != "" {
 			bridged.Threshold = max(flow.Threshold(priority), 1)
 		}
@@ -46,7 +51,7 @@ func (l *lookup) isSingleRoundOver() bool {
 	for _, s := range l.searches {
 		if direct, isDirect := s.(*directSearch); isDirect && l.isBridged && l.attempt >= walkAttempt {
 			repliedCount, _ := direct.countReplicas()
-			return repliedCount > 0 && (repliedCount == len(direct.replicas) && direct.fetchCount == 0 || l.attempt > walkAttempt+1)
+			return repliedCount > 0 && (repliedCount == len(direct.replicas) && direct.fetchCount == 0 && !direct.isAwaitingSources() || l.attempt > walkAttempt+1)
 		}
 	}
 	return false

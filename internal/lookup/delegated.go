@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -27,6 +28,8 @@ type delegatedSearch struct {
 	delegation *routing.Delegation
 	// answers are those of the present delegation, one for each delegate.
 	answers []answer
+	// reason is the latest that a delegate gave for having no quorum.
+	reason string
 	// partialCount is the replies of bridges that had no quorum.
 	partialCount int
 }
@@ -66,6 +69,7 @@ func (s *delegatedSearch) start() {
 				s.answers = append(s.answers, answer{sendTime: sendTime, policySequence: reply.Context.PolicySequence})
 			}
 			if !isExhaustive {
+				s.reason = cmp.Or(reply.Reason, s.reason)
 				s.recordPartialAnswer()
 			}
 			l.evaluate()
@@ -109,5 +113,12 @@ func (s *delegatedSearch) pause(delay time.Duration) { s.delegation.Pause(delay)
 func (s *delegatedSearch) stop() { s.delegation.Stop() }
 
 func (s *delegatedSearch) describe() string {
-	return fmt.Sprintf("%d upgraded servers proved absence there, and %d are needed", len(s.answers), wire.DelegateCount)
+	text := fmt.Sprintf("%d upgraded servers proved absence there, and %d are needed", len(s.answers), wire.DelegateCount)
+	switch {
+	case s.getProof() == proofExhaustive:
+		return text
+	case s.reason != "": // quoted, since it is another peer's text
+		return fmt.Sprintf("%s. One reports %q", text, s.reason)
+	}
+	return text + ". The others did not answer in time: retry, or upgrade this software to read that keyspace directly"
 }

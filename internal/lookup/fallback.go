@@ -15,7 +15,10 @@ const fallbackDelayDivisor = 3
 func (l *lookup) selectFallbackKeyspaces() (versions keyspace.Versions) {
 	own, isStarted := l.searches[l.getVersion()].(*directSearch)
 	delay := min(l.Router.Network.RequestTimeout, l.options.Timeout) / fallbackDelayDivisor
-	if !isStarted || l.Router.Uptime() < l.startTime+delay || l.hasProvider() {
+	if !isStarted || l.Router.Uptime() < l.startTime+delay || l.hasProvider() || l.isBridged {
+		return 0
+	}
+	if l.refusedCount > 0 || l.Router.Limiter.IsCongested() { // both keyspaces run on the same servers
 		return 0
 	}
 	// An earlier keyspace has multihashes, so even a prefix says more there. It is read

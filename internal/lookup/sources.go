@@ -29,6 +29,10 @@ func (s *directSearch) askSources() {
 	}
 }
 
+func (s *directSearch) isAwaitingSources() bool {
+	return slices.ContainsFunc(s.servers, func(state *server) bool { return state.isWaiting && (state.sourceEpoch != 0 || state.wasSource) })
+}
+
 // retrySources asks the missing sources again, the replicas that named no sources,
 // and a few others whose gaps are open, which may have caught up.
 func (s *directSearch) retrySources() {

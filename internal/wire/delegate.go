@@ -25,12 +25,17 @@ func (m *DelegatedRead) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Priority)
 }
 
+// MaxReasonLength bounds DelegatedReadReply.Reason.
+const MaxReasonLength = 512
+
 // DelegatedReadReply answers a DelegatedRead.
 type DelegatedReadReply struct {
 	Context Context
 	// IsExhaustive means that a quorum proved that no stored record is missing from Page.
 	IsExhaustive bool
 	Page         record.Page
+	// Reason tells a user why there was no quorum, or is empty.
+	Reason string
 }
 
 // Code implements codec.Value.
@@ -38,6 +43,7 @@ func (m *DelegatedReadReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	c.Flags(&m.IsExhaustive)
 	m.Page.Code(c)
+	c.String(&m.Reason, MaxReasonLength)
 }
 
 // Convert asks a server of a later version for the form in which the keyspace of

@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -140,4 +141,14 @@ func TestUnavailableNamesItsCauseAndTheRemedy(t *testing.T) {
 	n.expectReason(n.oldClient, absent, "20 held by a suspected split", "wayfern membership declare-crashed")
 	n.Run(n.Config.WriteGrace)
 	n.expectReason(n.oldClient, absent, "16 of the key's 20 earlier replicas are lost", "wayfern membership waive")
+}
+
+func TestOldReaderGetsTheCauseFromItsBridges(t *testing.T) {
+	n := newNetwork(t, 22, 22)
+	n.moveToNewOnly()
+	n.execute(policy.CommandStepBack)
+	n.Run(3 * n.Config.MembershipLease)
+	crash(n.Coordinators...)
+	n.Run(n.Config.MembershipLease)
+	n.expectReason(n.oldClient, n.newContents(1)[0], `One reports "0 of 20 replicas gave a conclusive answer, and 18 are needed (20 without a membership lease)`)
 }

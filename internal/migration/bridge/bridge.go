@@ -70,7 +70,7 @@ func (b *bridge) read(request *wire.DelegatedRead, send func(wire.Message)) {
 		// The context names the newest policy of any holder that counted.
 		reply := &wire.DelegatedReadReply{Context: router.Directory.NewContext(request.Context.Keyspace, nil, &request.Context)}
 		if !isRefused() {
-			reply.Page, reply.IsExhaustive = *result.Page, result.IsExhaustive
+			reply.Page, reply.IsExhaustive, reply.Reason = *result.Page, result.IsExhaustive, result.Reason[:min(len(result.Reason), wire.MaxReasonLength)]
 		}
 		send(reply)
 	}
