@@ -21,6 +21,7 @@ type Machines struct {
 	CoreCount      int      `json:"cores,omitempty"`
 	Speed          float64  `json:"speed,omitempty"`
 	PacketTime     Duration `json:"packet_time,omitempty"`
+	QueueLength    int      `json:"queue_length,omitempty"`
 	BytesPerSecond float64  `json:"bytes_per_second,omitempty"`
 }
 
@@ -34,7 +35,10 @@ func (m *Machines) GetModel() *world.Machines {
 	if m == nil {
 		return nil
 	}
-	return &world.Machines{CoreCount: cmp.Or(m.CoreCount, 1), Speed: cmp.Or(m.Speed, 1), PacketTime: cmp.Or(m.PacketTime, defaultPacketTime).Get(), BytesPerSecond: m.BytesPerSecond}
+	return &world.Machines{
+		CoreCount: cmp.Or(m.CoreCount, 1), Speed: cmp.Or(m.Speed, 1), PacketTime: cmp.Or(m.PacketTime, defaultPacketTime).Get(),
+		QueueLength: m.QueueLength, BytesPerSecond: m.BytesPerSecond,
+	}
 }
 
 func (v validator) checkMachines() {
@@ -43,6 +47,7 @@ func (v validator) checkMachines() {
 		requireRange(v, "cores", m.CoreCount, 0, 1024)
 		requireRange(v, "speed", cmp.Or(m.Speed, 1), 0.0001, 1000)
 		requireRange(v, "packet_time", m.PacketTime, 0, Duration(time.Second))
+		requireRange(v, "queue_length", m.QueueLength, 0, maxCount)
 		requireRange(v, "bytes_per_second", cmp.Or(m.BytesPerSecond, 1), 1, 1e12)
 	}
 }

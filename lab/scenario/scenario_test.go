@@ -57,6 +57,7 @@ func TestErrorsNameTheKey(t *testing.T) {
 	event := func(members string) string { return `"timeline": [{"at": "1s", ` + members + `}]` }
 	for _, c := range [][2]string{
 		{`"sead": 1`, `unknown key "sead"`},
+		{`"machines": {"speed": -1}`, `machines.speed is -1`},
 		{`"Seed": 1`, `unknown key "Seed"`},
 		{`"seed": 1, "seed": 2`, `repeated key "seed"`},
 		{`"network": {"loss": null}`, `network.loss is null`},

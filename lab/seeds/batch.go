@@ -30,7 +30,8 @@ type Summary struct {
 	Passed    bool      `json:"passed"`
 	SeedCount int       `json:"seed_count"`
 	Failures  []Failure `json:"failures"`
-	// LowAvailabilitySeeds had a call without a definite answer outside faults.
+	// LowAvailabilitySeeds had a call without a definite answer outside faults, or
+	// after an overload, a lookup without one in the last seconds.
 	// That breaks no promise: a schedule may leave too few servers for a quorum.
 	LowAvailabilitySeeds []uint64 `json:"low_availability_seeds"`
 
@@ -91,7 +92,10 @@ func (s *Summary) addRun(seed uint64, result *runner.Result, events []history.Ev
 		failure.Reasons = []string{err.Error()}
 	} else {
 		failure.Reasons = listReasons(&result.Check)
-		s.addReport(seed, &result.Check)
+		s.addReport(&result.Check)
+		if hasLowAvailability(result) {
+			s.LowAvailabilitySeeds = append(s.LowAvailabilitySeeds, seed)
+		}
 		for feature := range listFeatures(events, &result.Check) {
 			s.Coverage[feature]++
 		}
@@ -103,7 +107,7 @@ func (s *Summary) addRun(seed uint64, result *runner.Result, events []history.Ev
 	return &failure
 }
 
-func (s *Summary) addReport(seed uint64, report *checker.Report) {
+func (s *Summary) addReport(report *checker.Report) {
 	s.ViolationCount += report.ViolationCount
 	s.LookupCount += report.LookupCount
 	s.StatedExceptionCount += report.StatedExceptions.Count
@@ -113,9 +117,15 @@ func (s *Summary) addReport(seed uint64, report *checker.Report) {
 	for _, promise := range report.Promises {
 		s.CheckCounts[promise.Name] += promise.CheckCount
 	}
-	if rates := report.OutsideFaults; rates.AllLookups.Succeeded < rates.AllLookups.Total || rates.Announces.Succeeded < rates.Announces.Total {
-		s.LowAvailabilitySeeds = append(s.LowAvailabilitySeeds, seed)
+}
+
+// hasLowAvailability judges an overloaded seed, the only kind with targets, by its recovery.
+func hasLowAvailability(result *runner.Result) bool {
+	if len(result.Targets) > 0 {
+		return slices.ContainsFunc(result.Targets, func(target runner.TargetResult) bool { return target.Measured.Succeeded < target.Measured.Total })
 	}
+	rates := result.Check.OutsideFaults
+	return rates.AllLookups.Succeeded < rates.AllLookups.Total || rates.Announces.Succeeded < rates.Announces.Total
 }
 
 func listReasons(report *checker.Report) (reasons []string) {
@@ -149,6 +159,8 @@ func listFeatures(events []history.Event, report *checker.Report) map[string]boo
 		switch {
 		case event.FaultStart != nil:
 			features[string(event.FaultStart.Kind)] = true
+		case event.Usage != nil && event.Usage.CPUTime > 0:
+			features["overload"] = true
 		case event.HoldStart != nil:
 			features["suspected split"] = true
 		case event.PolicyIssued != nil && event.PolicyIssued.V2Complete:

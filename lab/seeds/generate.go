@@ -54,6 +54,7 @@ func Generate(seed uint64) *scenario.Scenario {
 		g.addEvent(scenario.Event{Action: scenario.ActionResumeV1Writes})
 	}
 	g.drawCut()
+	g.drawOverload()
 	slices.SortStableFunc(g.scenario.Timeline, func(a, b scenario.Event) int { return int(a.At - b.At) })
 	return g.scenario
 }

@@ -16,7 +16,7 @@ func (s *Summary) String() string {
 	fmt.Fprintf(&text, "%d seeds, %d lookups, %d violations, %d stated exceptions, %d stale-policy cases, %d uncovered losses\n",
 		s.SeedCount, s.LookupCount, s.ViolationCount, s.StatedExceptionCount, s.StalePolicyCount, s.UncoveredLossCount)
 	fmt.Fprintf(&text, "Checks by promise: %s\nSeeds that reached: %s\n", formatCounts(s.CheckCounts), formatCounts(s.Coverage))
-	fmt.Fprintf(&text, "Seeds with an indefinite answer outside faults: %s\n", formatSeeds(s.LowAvailabilitySeeds))
+	fmt.Fprintf(&text, "Seeds with an indefinite answer outside faults and overloads: %s\n", formatSeeds(s.LowAvailabilitySeeds))
 	var failed []uint64
 	for _, failure := range s.Failures {
 		failed = append(failed, failure.Seed)

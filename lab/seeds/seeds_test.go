@@ -43,6 +43,16 @@ func TestSeedDeterminesTheWholeRun(t *testing.T) {
 	for s := Generate(seed); s.Cohorts[0].Count > 12 || s.CoordinatorCount != 3 || s.StartPhase == ""; s = Generate(seed) {
 		seed++
 	}
+	expectEqualRuns(t, seed)
+	// The first seed with a small network on machines.
+	for seed = 0; Generate(seed).Machines == nil || Generate(seed).Cohorts[0].Count > 12; {
+		seed++
+	}
+	expectEqualRuns(t, seed)
+}
+
+func expectEqualRuns(t *testing.T, seed uint64) {
+	t.Helper()
 	expectedResult, expectedEvents, err := Run(t.Context(), seed)
 	if err != nil {
 		t.Fatal(err)

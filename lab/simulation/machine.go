@@ -22,6 +22,8 @@ type machine struct {
 	egress, ingress linkQueue
 	runQueue        workqueue.FIFO[*thread]
 	busyCoreCount   int
+	// packetCount is the datagrams in the sockets of all nodes.
+	packetCount int
 	// jobTime is the CPU time of the job that is being executed, or 0.
 	jobTime time.Duration
 	isInJob bool

@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"cmp"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -101,17 +103,28 @@ func (p *process) receive(f *flight) {
 	if f.isResponse {
 		s = &p.outbound
 	}
-	if f.arrivedCount = min(f.arrivedCount, socketCapacity-s.packetCount); f.arrivedCount == 0 {
+	if f.arrivedCount = min(f.arrivedCount, socketCapacity-s.packetCount, cmp.Or(m.QueueLength, math.MaxInt)-m.packetCount); f.arrivedCount == 0 {
 		return
 	}
-	s.packetCount += f.arrivedCount
+	p.countWaiting(s, f.arrivedCount)
 	arrivalTime := m.shard.Elapsed()
 	s.reader.push(func() {
 		f.queueDelay = m.readClock() - arrivalTime
-		s.packetCount -= f.arrivedCount
+		p.countWaiting(s, -f.arrivedCount)
 		m.charge(m.getPacketTime(f.arrivedCount))
 		f.handle()
 	})
+}
+
+func (p *process) countWaiting(s *socket, change int) {
+	s.packetCount += change
+	p.linked.node.machine.packetCount += change
+}
+
+// closeSockets discards the datagrams that a crashed process has not read.
+func (p *process) closeSockets() {
+	p.countWaiting(&p.inbound, -p.inbound.packetCount)
+	p.countWaiting(&p.outbound, -p.outbound.packetCount)
 }
 
 func (p *process) startTimer(delay time.Duration, callback func()) (cancel func()) {

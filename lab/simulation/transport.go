@@ -8,9 +8,13 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// maxRepeatedFragmentCount is the longest request that a timeout sends again
-// without a poll, as docs/transport.md describes.
-const maxRepeatedFragmentCount = 2
+// The limits of the real transport.
+const (
+	// maxRepeatedFragmentCount is the longest request that a timeout sends again without a poll.
+	maxRepeatedFragmentCount = 2
+	// maxRetryCount bounds the flights without progress between two timeouts.
+	maxRetryCount = 4
+)
 
 // call models a call of the real transport. Only the caller has a timer, and the
 // server answers each flight with the call's state or the missing reply fragments.
@@ -27,9 +31,9 @@ type call struct {
 	done        func(reply []byte, err error)
 	cancelTimer func()
 	// deadline is in the caller's uptime, and the other times are true ones.
-	deadline, sendTime, minRetryTime time.Duration
-	timeoutCount                     int
-	hasResponse                      bool
+	deadline, sendTime, minRetryTime        time.Duration
+	timeoutCount, retryCount, uploadedCount int
+	hasResponse                             bool
 	// download counts the fragments of the reply of replier.
 	download reassembly
 	replier  *linkedHost
@@ -109,7 +113,7 @@ func (c *call) handleTimeout() {
 		c.cancelTimer = h.startTimer(min(max(delay, minDelay), c.deadline-h.Uptime()), c.handleTimeout)
 		return
 	}
-	c.timeoutCount++
+	c.timeoutCount, c.retryCount = c.timeoutCount+1, 0
 	c.options.Retransmissions.Add(1)
 	c.transmit(progress{}, !c.hasResponse && countFragments(c.request) <= maxRepeatedFragmentCount)
 }
@@ -128,8 +132,17 @@ func (c *call) handleResponse(f *flight) {
 	switch {
 	case f.payload != nil:
 		c.addReplyFragments(f)
-	case f.acknowledged.count < countFragments(c.request) && f.timestamp >= c.minRetryTime:
-		c.timeoutCount, c.minRetryTime = 0, c.sendTime+1
+	case f.acknowledged.count < countFragments(c.request):
+		c.retryUpload(f)
+	}
+}
+
+func (c *call) retryUpload(f *flight) {
+	if f.acknowledged.count > c.uploadedCount {
+		c.uploadedCount, c.timeoutCount, c.retryCount = f.acknowledged.count, 0, 0
+	}
+	if f.timestamp >= c.minRetryTime && c.retryCount < maxRetryCount {
+		c.retryCount, c.minRetryTime = c.retryCount+1, c.sendTime+1
 		c.transmit(f.acknowledged, true)
 	}
 }

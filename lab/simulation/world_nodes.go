@@ -115,7 +115,9 @@ func (w *World) Stop(id world.NodeID, mode world.StopMode, done func(error)) {
 }
 
 func (w *World) crash(n *worldNode) {
-	n.Crash()
+	if n.Crash(); n.linked != nil && n.linked.process != nil {
+		n.linked.process.closeSockets()
+	}
 	n.linked = nil
 	n.stopClockSteps()
 	n.abortCalls()

@@ -9,6 +9,9 @@ type Machines struct {
 	Speed float64
 	// PacketTime is the CPU time to send a datagram, and also to receive one.
 	PacketTime time.Duration
+	// QueueLength bounds the received datagrams that wait on all sockets together, as
+	// a tunnel does. Zero leaves only the bound of each socket.
+	QueueLength int
 	// BytesPerSecond limits the machine's link in each direction. Zero is no limit.
 	BytesPerSecond float64
 }
