@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/devnet"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/migration"
@@ -24,7 +23,7 @@ const longDwell = 15 * time.Second
 func TestMigrationGatesAndPhaseCommands(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, "--servers 24 --clients 4 --upgraded 1 --upgraded-clients 0.5 --record-lifetime 1h")
-	editParameters(network, func(parameters *config.Parameters) { parameters.Dwell = longDwell })
+	setParameter(network, "dwell", longDwell.String())
 	servers, clients := network.getPeers(roleServer), network.getPeers(roleClient)
 	oldRelay := clients[3]
 	w := startWorkload(network)
@@ -91,7 +90,7 @@ func TestMembershipCommandsRestoreAbsence(t *testing.T) {
 	t.Parallel()
 	network := startNetwork(t, "--servers 18 --clients 2 --upgraded 0 --record-lifetime 1h")
 	// Only a command can then end the hold of a suspected split.
-	editParameters(network, func(parameters *config.Parameters) { parameters.WriteGrace = time.Hour })
+	setParameter(network, "write_grace", "1h")
 	servers, clients := network.getPeers(roleServer), network.getPeers(roleClient)
 	reader := clients[0]
 	records := provideRecords(t, 10, clients[1])
@@ -141,22 +140,18 @@ func newCIDWithFirstBit(t *testing.T, bit byte) string {
 	}
 }
 
-// editParameters restarts network with edit applied to every copy of its network file.
-func editParameters(network *testNetwork, edit func(*config.Parameters)) {
-	network.t.Helper()
-	network.runDevnet("down")
-	directories := []string{network.Directory}
-	for _, peer := range network.getStatus().Peers {
-		directories = append(directories, peer.DataDirectory)
-	}
-	for _, directory := range directories {
-		path := filepath.Join(directory, config.NetworkFileName)
-		file, err := config.LoadNetwork(path)
-		requireNoError(network.t, err)
-		edit(&file.Parameters)
-		requireNoError(network.t, config.SaveNetwork(path, file))
-	}
-	network.runDevnet("up")
+// setParameter changes a duration, and waits until a coordinator has applied the change.
+func setParameter(network *testNetwork, key, value string) {
+	t := network.t
+	t.Helper()
+	network.runOperatorCommand("network", "set", key+"="+value)
+	waitUntil(t, func() error {
+		result := runCommand(t, newVersion, "network", "show", "--api", network.getPeers(roleCoordinator)[0].API)
+		if !strings.Contains(result.Stdout, fmt.Sprintf("%s = '%v'", key, value)) {
+			return fmt.Errorf("expected %s to be %v: %v", key, value, result)
+		}
+		return nil
+	})
 }
 
 // runSignedCommand runs an operator's command through the API of relay.
