@@ -13,6 +13,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/cli"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/contentid"
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -46,6 +47,8 @@ func TestUsageErrorsExitWith2(t *testing.T) {
 		`--coordinator: endpoint "x"`:             {"init", "network", "--output", missing, "--coordinator=x"},
 		"--operator-key is required":              {"migration", "hold", api},
 		"not a libp2p Ed25519 private key":        {"migration", "hold", api, "--operator-key", writeFile(t, "text")},
+		"store it in plain form":                  {"migration", "resume-v1-writes", api},
+		`required flag(s) "provider"`:             {"migration", "waive-provider", api},
 		"binary digits":                           {"membership", "waive", api, "--prefix=12"},
 		`or "*" for the whole keyspace`:           {"membership", "waive", api, "--prefix="},
 		"upgrade needs either --to SHARE or peer": {"devnet", "upgrade", "--dir", missing},
@@ -54,6 +57,17 @@ func TestUsageErrorsExitWith2(t *testing.T) {
 	}
 	expectRun(t, cli.ExitSuccess, "(protocol version 2)", "--version")
 	expectRun(t, cli.ExitSuccess, "step-back", "migration", "--help")
+}
+
+func TestInitNetworkStartsInNewOnlyOnRequest(t *testing.T) {
+	coordinator := identity.GenerateKey().ID().String() + "@127.0.0.1:4100"
+	for _, isNewOnly := range []bool{false, true} {
+		path := filepath.Join(t.TempDir(), config.NetworkFileName)
+		expectRun(t, cli.ExitSuccess, "", "init", "network", "--coordinator", coordinator, "--output", path, fmt.Sprint("--new-only=", isNewOnly))
+		if network, err := config.LoadNetwork(path); err != nil || network.StartNewOnly != isNewOnly {
+			t.Errorf("with --new-only=%t, the file is %+v (error %v)", isNewOnly, network, err)
+		}
+	}
 }
 
 func TestFindExitsWithItsOutcome(t *testing.T) {
