@@ -46,6 +46,7 @@ type Provider struct {
 	// rotations renews the catalog in each keyspace that the policy names.
 	rotations             [keyspace.MaxVersion + 1]*rotation
 	saveTimer, checkTimer *host.Timer
+	peakUnconfirmedCount  int
 	nextWarningTime       time.Duration
 }
 

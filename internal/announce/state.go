@@ -110,6 +110,7 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 		p.Router.Offload(func() { err = work(e) }, func() {
 			p.lastSerial = p.signer.serial - 1
 			done(err)
+			p.observeBacklog()
 			release()
 		})
 	})

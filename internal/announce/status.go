@@ -6,6 +6,8 @@ import "time"
 type Status struct {
 	// UnconfirmedCount is at least the ids that are being announced or retried.
 	UnconfirmedCount int `json:"unconfirmed_count"`
+	// PeakUnconfirmedCount is the highest UnconfirmedCount since the start.
+	PeakUnconfirmedCount int `json:"-"`
 	// EarliestExpiry is at most the time until which every stored record is
 	// confirmed. It is zero if nothing is provided.
 	EarliestExpiry time.Time `json:"earliest_expiry,omitzero"`
@@ -27,10 +29,18 @@ func (p *Provider) getEarliestExpiry() int64 {
 	return expiry
 }
 
+// observeBacklog returns Status.UnconfirmedCount, and keeps its peak.
+func (p *Provider) observeBacklog() int {
+	count := min(p.getPending().count, p.Catalog.GetCount())
+	p.peakUnconfirmedCount = max(p.peakUnconfirmedCount, count)
+	return count
+}
+
 // GetStatus returns a snapshot.
 func (p *Provider) GetStatus() Status {
 	pending, now, count := p.getPending(), p.Router.Now(), p.Catalog.GetCount()
-	status := Status{UnconfirmedCount: min(pending.count, count)}
+	status := Status{UnconfirmedCount: p.observeBacklog()}
+	status.PeakUnconfirmedCount = p.peakUnconfirmedCount
 	if expiry := p.getEarliestExpiry(); count > 0 && expiry != 0 {
 		status.EarliestExpiry = time.UnixMilli(expiry).UTC()
 		// A rotation that hurries reaches a record at the margin, so the warning comes a little later.

@@ -146,7 +146,10 @@ func askForConfirmation(command *cobra.Command) error {
 	} else {
 		command.PrintErr("This cannot be undone. Type yes to continue: ")
 		go func() {
-			answer, _ := bufio.NewReader(command.InOrStdin()).ReadString('\n') // an error leaves no "yes"
+			answer, err := bufio.NewReader(command.InOrStdin()).ReadString('\n')
+			if err != nil { // the input has not ended the prompt's line
+				command.PrintErrln()
+			}
 			answers <- answer
 		}()
 	}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -77,7 +78,7 @@ func newChangeCommand(usage, summary string, checkArguments cobra.PositionalArgs
 			return err
 		}
 		after := before
-		for ; err == nil && after.Revision <= before.Revision; after, err = o.client.GetConfiguration(ctx) {
+		for ; err == nil && (after.Revision <= before.Revision || !isInForce(change, after)); after, err = o.client.GetConfiguration(ctx) {
 			time.Sleep(readyPollInterval)
 		}
 		if err != nil {
@@ -86,4 +87,10 @@ func newChangeCommand(usage, summary string, checkArguments cobra.PositionalArgs
 		_, err = fmt.Fprintf(command.OutOrStdout(), "revision %d is in force: %s\n", after.Revision, change)
 		return err
 	})
+}
+
+// isInForce tells the revision of change from any other that follows meanwhile.
+func isInForce(change *config.Change, configuration httpapi.Configuration) bool {
+	return (change.Replacement == nil || slices.Contains(configuration.Coordinators, *change.Replacement)) &&
+		!slices.ContainsFunc(change.Parameters, func(p config.Parameter) bool { return configuration.Parameters[p.Key] != p.Value })
 }

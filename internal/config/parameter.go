@@ -32,14 +32,19 @@ func (p *Parameter) Code(c *codec.Codec) {
 
 func (p Parameter) String() string { return p.Key + "=" + p.Value }
 
-// ParseParameter parses "KEY=VALUE", and checks the key and the type of the value.
+// ParseParameter parses "KEY=VALUE", and gives the value the form of ListParameters.
 func ParseParameter(text string) (Parameter, error) {
 	key, value, hasSeparator := strings.Cut(text, "=")
 	if !hasSeparator || len(text) > maxTextLength {
 		return Parameter{}, fmt.Errorf("%.80q must have the form KEY=VALUE, such as record_lifetime=24h", text)
 	}
 	parsed := Parameter{strings.TrimSpace(key), strings.Trim(value, " \t\"'")}
-	return parsed, new(Network).setParameter(parsed)
+	var scratch Network
+	if err := scratch.setParameter(parsed); err != nil {
+		return parsed, err
+	}
+	parameters := scratch.ListParameters()
+	return parameters[slices.IndexFunc(parameters, func(p Parameter) bool { return p.Key == parsed.Key })], nil
 }
 
 // listFields yields the key of each parameter and a value that refers to it in n.

@@ -31,6 +31,7 @@ var (
 	policySequence  = newDescription("policy_sequence", "Sequence number of the latest known policy.")
 	providedCIDs    = newDescription("provided_cids", "Content ids that this peer provides.")
 	unconfirmedCIDs = newDescription("provider_unconfirmed_cids", "Upper bound of the content ids that are being announced or retried.")
+	peakUnconfirmed = newDescription("provider_peak_unconfirmed_cids", "Highest value of provider_unconfirmed_cids since the start.")
 	earliestExpiry  = newDescription("provider_earliest_expiry_seconds", "Lower bound of the time until a record of this peer lapses.")
 	atRisk          = newDescription("provider_at_risk", "1 if a renewal has failed or is too slow.")
 	renewalLag      = newDescription("provider_renewal_lag_seconds", "How far the renewal is behind its schedule.")
@@ -79,7 +80,7 @@ type statusCollector struct{ node *Node }
 
 // Describe implements prometheus.Collector.
 func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{ready, policySequence, providedCIDs, unconfirmedCIDs, earliestExpiry, atRisk, renewalLag, storeEntries, contacts, leased, caughtUp, repairBytes, repairRecords} {
+	for _, description := range []*prometheus.Desc{ready, policySequence, providedCIDs, unconfirmedCIDs, peakUnconfirmed, earliestExpiry, atRisk, renewalLag, storeEntries, contacts, leased, caughtUp, repairBytes, repairRecords} {
 		descriptions <- description
 	}
 }
@@ -96,6 +97,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	sendGauge(metrics, policySequence, float64(status.Policy.Sequence))
 	sendGauge(metrics, providedCIDs, float64(status.ProvidedCount))
 	sendGauge(metrics, unconfirmedCIDs, float64(status.Provider.UnconfirmedCount))
+	sendGauge(metrics, peakUnconfirmed, float64(status.Provider.PeakUnconfirmedCount))
 	sendGauge(metrics, atRisk, convertFlag(status.Provider.IsAtRisk))
 	sendGauge(metrics, renewalLag, status.Provider.RenewalLag.Seconds())
 	if expiry := status.Provider.EarliestExpiry; !expiry.IsZero() {

@@ -17,6 +17,8 @@ const (
 
 	durationMetric = "wayfern_lookup_duration_seconds"
 	backlogMetric  = "wayfern_provider_unconfirmed_cids"
+	peakMetric     = "wayfern_provider_peak_unconfirmed_cids"
+	announceMetric = "wayfern_announces_total"
 	atRiskMetric   = "wayfern_provider_at_risk"
 	providedMetric = "wayfern_provided_cids"
 )
@@ -36,6 +38,8 @@ type Interval struct {
 	// Lookups has the outcomes that occurred.
 	Lookups      map[string]Latency `json:"lookups"`
 	BacklogCount float64            `json:"backlog_count"`
+	// AnnouncedCount is the ids whose announce ended in the interval.
+	AnnouncedCount float64 `json:"announced_count"`
 }
 
 // Activity is the recent work of a peer.
@@ -46,6 +50,10 @@ type Activity struct {
 	Lookups       map[string]Latency `json:"lookups"`
 	ProvidedCount float64            `json:"provided_count"`
 	IsAtRisk      bool               `json:"is_at_risk"`
+	// The totals, by outcome, and PeakBacklogCount are since the start of the process.
+	LookupTotals     map[string]uint64  `json:"lookup_totals"`
+	AnnounceTotals   map[string]float64 `json:"announce_totals"`
+	PeakBacklogCount float64            `json:"peak_backlog_count"`
 }
 
 // histogram has cumulative counts. Lookups beyond the last bound are only in count.
@@ -59,6 +67,9 @@ type sample struct {
 	time      time.Time
 	durations map[string]histogram
 	gauges    map[string]float64
+	// announces is by outcome, and announcedCount its sum.
+	announces      map[string]float64
+	announcedCount float64
 }
 
 // Recorder keeps recent samples of a peer's metrics. It is safe for concurrent use.
@@ -91,13 +102,16 @@ func (r *Recorder) Run(ctx context.Context) {
 
 func (r *Recorder) takeSample() (sample, error) {
 	families, err := r.gatherer.Gather()
-	taken := sample{time: time.Now(), durations: map[string]histogram{}, gauges: map[string]float64{}}
+	taken := sample{time: time.Now(), durations: map[string]histogram{}, gauges: map[string]float64{}, announces: map[string]float64{}}
 	for _, family := range families {
 		for _, metric := range family.GetMetric() {
 			switch family.GetName() {
 			case durationMetric:
 				taken.durations[metric.GetLabel()[0].GetValue()] = newHistogram(metric.GetHistogram())
-			case backlogMetric, atRiskMetric, providedMetric:
+			case announceMetric:
+				taken.announces[metric.GetLabel()[0].GetValue()] = metric.GetCounter().GetValue()
+				taken.announcedCount += metric.GetCounter().GetValue()
+			case backlogMetric, peakMetric, atRiskMetric, providedMetric:
 				taken.gauges[family.GetName()] += metric.GetGauge().GetValue()
 			}
 		}
@@ -125,8 +139,14 @@ func (r *Recorder) GetActivity() (Activity, error) {
 	}
 	samples = append(samples, current)
 	activity := Activity{Lookups: summarizeLookups(samples[0], current), ProvidedCount: current.gauges[providedMetric], IsAtRisk: current.gauges[atRiskMetric] > 0}
+	activity.LookupTotals, activity.AnnounceTotals, activity.PeakBacklogCount = map[string]uint64{}, current.announces, current.gauges[peakMetric]
+	for outcome, total := range current.durations {
+		activity.LookupTotals[outcome] = total.count
+	}
 	for i, end := range samples[1:] {
-		activity.Intervals = append(activity.Intervals, Interval{current.time.Sub(end.time).Seconds(), summarizeLookups(samples[i], end), end.gauges[backlogMetric]})
+		activity.Intervals = append(activity.Intervals, Interval{
+			current.time.Sub(end.time).Seconds(), summarizeLookups(samples[i], end), end.gauges[backlogMetric], end.announcedCount - samples[i].announcedCount,
+		})
 	}
 	return activity, nil
 }

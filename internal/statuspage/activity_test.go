@@ -39,6 +39,9 @@ func TestRecorderKeepsTenMinutesOfQuantilesAndBacklog(t *testing.T) {
 		if found := activity.Lookups["found"]; found.Count != 100 || found.P50Seconds != 0.625 || math.Abs(found.P99Seconds-1.95) > 1e-9 {
 			t.Errorf("found = %+v, expected 100 lookups with p50 0.625 and p99 1.95", found)
 		}
+		if totals := activity.LookupTotals; totals["found"] != 101 || totals["unavailable"] != 1 {
+			t.Errorf("the totals are %v, expected those of the first hour too", totals)
+		}
 		previous, current := activity.Intervals[maxSampleCount-1], activity.Intervals[maxSampleCount]
 		if previous.AgeSeconds != 1 || previous.Lookups["found"].Count != 100 || previous.BacklogCount != 9 || len(current.Lookups) != 0 || current.BacklogCount != 2 {
 			t.Errorf("the last intervals are %+v and %+v", previous, current)

@@ -3,6 +3,7 @@
 package survey
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/config"
@@ -56,7 +57,9 @@ type Cell struct {
 // Keyspace is the survey of one keyspace.
 type Keyspace struct {
 	Keyspace keyspace.Version `json:"keyspace"`
-	Cells    []Cell           `json:"cells"`
+	// IsRequired means that writes or proofs of absence depend on the keyspace.
+	IsRequired bool   `json:"is_required"`
+	Cells      []Cell `json:"cells"`
 }
 
 // Result is the end of a survey.
@@ -80,10 +83,11 @@ type Surveyor struct {
 	Client     *membership.Client
 	Parameters *config.Parameters
 	// samples has CellCount samples for each keyspace of the last membership.
-	samples [][]sample
+	samples  [][]sample
+	required keyspace.Versions
 }
 
-// Run surveys every keyspace that has members. It fails only if the coordinators
+// Run surveys every keyspace that has members or is required. It fails only if the coordinators
 // have never given it a membership.
 func (s *Surveyor) Run(done func(Result, error)) {
 	s.fetchMembership(func(err error) {
@@ -108,7 +112,13 @@ func (s *Surveyor) fetchMembership(done func(error)) {
 			done(err)
 			return
 		}
-		fetched := make([][]sample, len(status.Keyspaces))
+		required := status.InstalledPolicy.Required | cmp.Or(status.InstalledPolicy.Complete, status.InstalledPolicy.Populated)
+		surveyed := required
+		for _, counts := range status.Keyspaces {
+			surveyed |= keyspace.NewVersions(counts.Keyspace)
+		}
+		versions := surveyed.List()
+		fetched := make([][]sample, len(versions))
 		host.ForEach(len(fetched)*CellCount, 1, func(index int, finish func()) {
 			if err != nil {
 				finish()
@@ -121,7 +131,7 @@ func (s *Surveyor) fetchMembership(done func(error)) {
 				finish()
 				return
 			}
-			request := &wire.GetHistory{Keyspace: status.Keyspaces[index/CellCount].Keyspace, Position: key, Epoch: status.Epoch}
+			request := &wire.GetHistory{Keyspace: versions[index/CellCount], Position: key, Epoch: status.Epoch}
 			membership.CallCoordinator(s.Client, request, s.Parameters.RequestTimeout, func(history *wire.History, historyErr error) {
 				if err = historyErr; err == nil {
 					*samples = append(*samples, sample{key, &history.View})
@@ -130,7 +140,7 @@ func (s *Surveyor) fetchMembership(done func(error)) {
 			})
 		}, func() {
 			if err == nil {
-				s.samples = fetched
+				s.samples, s.required = fetched, required
 			}
 			done(err)
 		})
@@ -144,7 +154,7 @@ type replica struct {
 }
 
 func (s *Surveyor) queryReplicas(samples []sample, done func(Keyspace)) {
-	surveyed := Keyspace{Keyspace: samples[0].view.Keyspace, Cells: make([]Cell, len(samples))}
+	surveyed := Keyspace{Keyspace: samples[0].view.Keyspace, IsRequired: s.required.Contains(samples[0].view.Keyspace), Cells: make([]Cell, len(samples))}
 	var replicas []replica
 	indexes := map[identity.PeerID]int{}
 	for cellIndex, sample := range samples {

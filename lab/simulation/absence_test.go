@@ -9,7 +9,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
-	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/survey"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -228,24 +227,12 @@ func TestCopyFromAServerWithAGapLeavesThatGap(t *testing.T) {
 
 func TestSurveyAgreesWithLookupsAboutGapsAndHolds(t *testing.T) {
 	n := newNetwork(t, 30, 0)
-	h := n.oldClient.Host
-	surveyor := &survey.Surveyor{Host: h, Client: membership.NewClient(h, n.Config.Coordinators), Parameters: &n.Config.Parameters}
-	runSurvey := func() []survey.Cell {
-		return simulation.Await(n.Cluster, func(done func(survey.Result)) {
-			surveyor.Run(func(result survey.Result, err error) {
-				if err != nil {
-					t.Fatal(err)
-				}
-				done(result)
-			})
-		}).Keyspaces[0].Cells
-	}
 	stallCopies(n.getServers()...)
 	for range 8 {
 		stallCopies(n.AddPeer(config.RoleServer, oldVersion))
 	}
 	n.Run(n.Config.MembershipLease)
-	for _, cell := range runSurvey() {
+	for _, cell := range n.runSurvey()[0].Cells {
 		if cell.Coverage != survey.Healthy {
 			t.Errorf("while joiners copy, a cell is %+v, expected healthy coverage", cell)
 		}
@@ -254,7 +241,7 @@ func TestSurveyAgreesWithLookupsAboutGapsAndHolds(t *testing.T) {
 	n.Run(2 * n.Config.MembershipLease)
 	v := n.getServers()[0].Peer.GetHolder(oldVersion).Member.GetView()
 	held, heldCount := v.GetSuspectKeys(quorum.MinHolderCount), 0
-	for index, cell := range runSurvey() {
+	for index, cell := range n.runSurvey()[0].Cells {
 		isHeld := held.Contains(keyspace.Position{byte(index)<<2 | 2})
 		if isHeld {
 			heldCount++

@@ -127,6 +127,9 @@ func TestShorterLifetimeStrandsNoRecord(t *testing.T) {
 	}
 	n.expectAbsent(contents[:5])
 	n.expectFound(renewed, n.oldClient)
+	provider.Start() // it signs its first leases under the old lifetime
+	n.Run(30 * time.Second)
+	n.expectFound(contents, provider)
 	if status := n.oldClient.Peer.GetStatus().Provider; status.IsAtRisk || status.UnconfirmedCount > 0 {
 		t.Errorf("the provider's status is %+v", status)
 	}

@@ -15,10 +15,12 @@ import { createElement, createFigures, createNotice, createTable, createTitle, f
  * @property {string} [pending_phase]
  * @property {boolean} held
  * @property {number} adoption
+ * @property {number} step_back_adoption
  * @property {boolean} reading_valid
  * @property {number} server_share
  * @property {number} server_count
  * @property {number} upgraded_server_count
+ * @property {number} unknown_server_count
  * @property {number | null} client_share
  * @property {number} client_count
  * @property {Gate | null} next_gate
@@ -39,10 +41,36 @@ const phases = ["serve-both", "prefer-new", "new-only"];
  * @param {Migration} migration
  * @returns {HTMLElement}
  */
-function drawBlocker({ waiting_for: reason, held, next_gate: nextGate, step_back_gate: stepBackGate, reading_valid: isValid }) {
-  const isSteppingBack = stepBackGate !== null && stepBackGate.elapsed_seconds > 0;
-  const health = isSteppingBack ? "failing" : held || !isValid ? "degraded" : nextGate ? "second" : "healthy";
+function drawBlocker(migration) {
+  const { waiting_for: reason, held, next_gate: nextGate, reading_valid: isValid } = migration;
+  const health = isBelowGate(migration) && !held ? "failing" : isBelowGate(migration) || !isValid ? "degraded" : nextGate || held ? "second" : "healthy";
   return createNotice(health, createElement("strong", {}, "Waiting for "), reason);
+}
+
+/** @type {(migration: Migration) => boolean} */
+const isBelowGate = ({ step_back_gate: gate, step_back_adoption: adoption }) => gate !== null && adoption < gate.threshold - 1e-9;
+
+/**
+ * @param {Migration} migration
+ * @returns {string}
+ */
+function describeGates(migration) {
+  const { next_gate: next, step_back_gate: stepBack } = migration;
+  if (stepBack && isBelowGate(migration)) return `below the step-back gate of ${formatShare(stepBack.threshold)}`;
+  return [
+    next && `needs ${formatShare(next.threshold)} for ${formatDuration(next.dwell_seconds)}`,
+    stepBack && `steps back below ${formatShare(stepBack.threshold)}`,
+    migration.unknown_server_count > 0 && stepBack && `${formatShare(migration.step_back_adoption)} counting the silent`,
+  ].filter(Boolean).join("; ");
+}
+
+/**
+ * @param {Migration} migration
+ * @returns {string}
+ */
+function describeServers({ server_count: count, upgraded_server_count: upgradedCount, unknown_server_count: silentCount }) {
+  if (!silentCount) return `${formatCount(upgradedCount)} of ${formatCount(count)} upgraded`;
+  return `${formatCount(upgradedCount)} upgraded, ${formatCount(count - upgradedCount - silentCount)} old, ${formatCount(silentCount)} silent`;
 }
 
 /**
@@ -51,7 +79,7 @@ function drawBlocker({ waiting_for: reason, held, next_gate: nextGate, step_back
  * @returns {HTMLElement}
  */
 function drawSummary(migration, counts) {
-  const { next_gate: gate, v1_writes_stopped: stopped, sample } = migration;
+  const { v1_writes_stopped: stopped, sample } = migration;
   return createElement("div", {},
     createTitle("Migration phase", migration.held && createElement("span", { class: "badge degraded" }, "held")),
     createElement("ol", { class: "steps" }, ...phases.map((phase) =>
@@ -60,8 +88,8 @@ function drawSummary(migration, counts) {
     !!stopped && (stopped.resume_needed || migration.phase !== "new-only") &&
       createNotice(stopped.resume_needed ? "failing" : "second", createElement("strong", {}, "v1 writes are "), stopped.description),
     createFigures([
-      ["Adoption", formatShare(migration.adoption), gate ? `needs ${formatShare(gate.threshold)} for ${formatDuration(gate.dwell_seconds)}` : "past every gate"],
-      ["Servers", formatShare(migration.server_share), `${formatCount(migration.upgraded_server_count)} of ${formatCount(migration.server_count)} upgraded`],
+      ["Adoption", formatShare(migration.adoption), describeGates(migration)],
+      ["Servers", formatShare(migration.server_share), describeServers(migration)],
       ["Clients", migration.client_share === null ? "none" : formatShare(migration.client_share), `${formatCount(migration.client_count)} online`],
     ]),
     createTable(["Keyspace", "Servers", "Suspected", "Writes", "Complete"], migration.keyspaces.map((space) => {
@@ -71,7 +99,7 @@ function drawSummary(migration, counts) {
       return [`v${space.version}`, formatCount(count?.member_count ?? 0), formatCount(count?.suspect_count ?? 0),
         space.required ? "required" : "not required", space.complete ? "yes" : incomplete];
     })),
-    !!sample && createNotice(sample.blocking_providers.length > 0 ? "degraded" : "healthy",
+    !!sample && createNotice(sample.blocking_providers.length > 0 ? "degraded" : sample.checked_count > 0 && sample.missing_share === 0 ? "healthy" : "second",
       `v2 lacks ${(100 * sample.missing_share).toFixed(4)}% of ${formatCount(sample.checked_count)} sampled v1 records`),
     !!sample && sample.blocking_providers.length > 0 &&
       createTable(["Blocking provider", "Missing"], sample.blocking_providers.slice(0, 5).map(({ id, missing_count: count }) => [id, formatCount(count)])));
@@ -88,7 +116,6 @@ function drawAdoption({ timeline, thresholds }) {
     ...Object.entries({ adoption: "first", servers: "second", clients: "third" }).map(([name, style]) => createElement("li", { class: style }, name)));
   return createElement("div", {}, createTitle("Adoption over time", legend), drawChart({
     description: "Adoption over time, with the gate of each phase",
-    width: 630,
     height: 262,
     spanSeconds: Math.max(10, timeline[0]?.age_seconds ?? 0),
     ticks: [0, 0.25, 0.5, 0.75, 1],

@@ -15,7 +15,6 @@ import { createShape, formatDuration } from "./dom.js";
 /**
  * @typedef {object} Chart
  * @property {string} description for screen readers
- * @property {number} width
  * @property {number} height
  * @property {number} spanSeconds
  * @property {number[]} ticks ascending; the first and the last bound the axis
@@ -29,6 +28,23 @@ import { createShape, formatDuration } from "./dom.js";
 const margin = { top: 10, right: 6, bottom: 20, left: 48 };
 /** The width of a character of a label, which decides whether it fits. */
 const characterWidth = 6.5;
+/** The width of a chart that has not been measured. */
+const defaultWidth = 520;
+/**
+ * The rendered widths by description. A chart is drawn in pixels, so that its labels keep their size.
+ * @type {Map<string | null, number>}
+ */
+const widths = new Map();
+
+/**
+ * @param {Element} panel
+ * @returns {boolean} whether a chart of panel must be drawn again for its width
+ */
+export function measureCharts(panel) {
+  const resized = [...panel.querySelectorAll(".chart")].filter((chart) => chart.clientWidth > 0 && chart.clientWidth !== widths.get(chart.ariaLabel));
+  for (const chart of resized) widths.set(chart.ariaLabel, chart.clientWidth);
+  return resized.length > 0;
+}
 
 /**
  * @param {Series} series
@@ -52,7 +68,8 @@ function drawSeries({ points, style, shape }, getX, getY) {
  * @returns {SVGElement}
  */
 export function drawChart(chart) {
-  const { width, height, spanSeconds, ticks, events = [], thresholds = [] } = chart;
+  const { height, spanSeconds, ticks, events = [], thresholds = [] } = chart;
+  const width = widths.get(chart.description) ?? defaultWidth;
   const right = width - margin.right;
   const bottom = height - margin.bottom;
   /** @type {(value: number) => number} */

@@ -37,7 +37,34 @@ export function createShape(tag, attributes, ...children) {
 }
 
 /**
- * @param {string} health "healthy", "degraded" or "failing"
+ * Makes the children of parent equal to nodes, and changes only what differs. A
+ * selection, a tooltip and a screen reader's position survive that.
+ * @param {Node} parent
+ * @param {Node[]} nodes
+ */
+export function patchChildren(parent, nodes) {
+  for (const [index, node] of nodes.entries()) {
+    const present = parent.childNodes[index];
+    if (!present) parent.appendChild(node);
+    else if (present.nodeName !== node.nodeName) parent.replaceChild(node, present);
+    else if (present instanceof Element && node instanceof Element) patchElement(present, node);
+    else if (present.nodeValue !== node.nodeValue) present.nodeValue = node.nodeValue;
+  }
+  while (parent.childNodes.length > nodes.length) parent.lastChild?.remove();
+}
+
+/**
+ * @param {Element} present
+ * @param {Element} next
+ */
+function patchElement(present, next) {
+  for (const name of present.getAttributeNames()) if (!next.hasAttribute(name)) present.removeAttribute(name);
+  for (const { name, value } of next.attributes) if (present.getAttribute(name) !== value) present.setAttribute(name, value);
+  patchChildren(present, [...next.childNodes]);
+}
+
+/**
+ * @param {string} health "healthy", "degraded", "failing", or "second" for information
  * @param {...Child} children
  * @returns {HTMLElement}
  */

@@ -1,83 +1,82 @@
 // @ts-check
-// Polls the API of this process. Each panel fails and recovers by itself.
+// Assigns the endpoints of this process to the panels, and sums them up in the header.
 
 import { drawAnnounces, drawLookups } from "./activity.js";
-import { createElement, createNotice } from "./dom.js";
+import { createElement, createNotice, patchChildren } from "./dom.js";
+import { drawCoordinators, drawServers, serverPaths } from "./members.js";
 import { drawNetwork } from "./panel.js";
+import { getPanel, startPolling } from "./poll.js";
 import { drawSurvey } from "./survey.js";
 
 /**
  * @typedef {object} Status
  * @property {string} role
  * @property {number} version
+ * @property {number} pid
  * @property {string} peer_id
  * @property {string} address
  * @property {boolean} is_ready
  * @property {boolean} [is_leader]
  * @property {string[]} [unready_reasons]
+ * @property {{min_read_version: number}} [policy]
+ * @property {{overrides?: string[]}} [configuration]
  */
 
-const pollMilliseconds = 2000;
-/** Above the longest wait of the endpoints, which may try every coordinator. */
-const timeoutMilliseconds = 50_000;
+/** The process and the version that served this page's scripts. */
+let servingProcess = "";
 
-/** @type {(id: string) => HTMLElement} */
-const getPanel = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
-
-/**
- * Keeps the last content of a panel, dimmed, below the error.
- * @param {HTMLElement} panel
- * @param {string} message
- */
-function showError(panel, message) {
-  if (panel.classList.contains("outdated")) panel.firstElementChild?.remove();
-  panel.classList.add("outdated");
-  panel.prepend(createNotice("failing", message));
-}
-
-/**
- * Redraws panels, by element id, with each response of path while the page is visible.
- * @template T
- * @param {string} path
- * @param {Record<string, (response: T) => Node[]>} panels
- * @returns {Promise<never>}
- */
-async function pollEndpoint(path, panels) {
-  for (let isFirst = true; ; isFirst = false) {
-    if (isFirst || !document.hidden) {
-      try {
-        const response = await fetch(path, { signal: AbortSignal.timeout(timeoutMilliseconds) });
-        const body = await response.json();
-        if (!response.ok) throw new Error(body.error);
-        for (const [id, drawPanel] of Object.entries(panels)) {
-          getPanel(id).replaceChildren(...drawPanel(body));
-          getPanel(id).classList.remove("outdated");
-        }
-      } catch (error) {
-        for (const id of Object.keys(panels)) showError(getPanel(id), `Not updated: ${error instanceof Error ? error.message : error}`);
-      }
-    }
-    await new Promise((resolve) => setTimeout(resolve, pollMilliseconds));
-  }
-}
+/** @type {(status: Status) => boolean} */
+const isRefused = (status) => status.version < (status.policy?.min_read_version ?? 0);
 
 /**
  * @param {Status} status
  * @returns {Node[]}
  */
 function drawProcess(status) {
+  const process = `${status.pid} ${status.version}`;
+  if ((servingProcess ||= process) !== process) location.reload(); // another binary has other scripts
   getPanel("lookups").hidden = getPanel("announces").hidden = status.role === "coordinator";
+  const [health, label] = isRefused(status) ? ["failing", "lookups refused"] : status.is_ready ? ["healthy", "ready"] : ["failing", "not ready"];
   return [
     createElement("span", { class: "muted" }, status.peer_id),
     createElement("span", {}, `${status.is_leader ? "leading " : ""}${status.role} at ${status.address}, version ${status.version}`),
-    createElement("span", { class: `badge ${status.is_ready ? "healthy" : "failing"}` }, status.is_ready ? "ready" : "not ready"),
+    createElement("span", { class: `badge ${health}` }, label),
   ];
 }
 
-/** @type {(status: Status) => Node[]} */
-const drawReadiness = (status) => (status.unready_reasons ?? []).map((reason) => createNotice("degraded", reason));
+/**
+ * @param {Status} status
+ * @returns {Node[]}
+ */
+function drawReadiness(status) {
+  const overrides = status.configuration?.overrides ?? [];
+  return [
+    ...isRefused(status) ? [createNotice("failing", `The network refuses the lookups of version ${status.version}. Upgrade this peer: run wayfern on its data directory.`)] : [],
+    ...(status.unready_reasons ?? []).map((reason) => createNotice("degraded", reason)),
+    ...overrides.length > 0 ? [createNotice("second", `This process follows the network's signed configuration: ${overrides.join("; ")}.`)] : [],
+  ];
+}
 
-pollEndpoint("api/v1/status", { process: drawProcess, readiness: drawReadiness });
-pollEndpoint("api/v1/network", { network: drawNetwork });
-pollEndpoint("api/v1/survey", { survey: drawSurvey });
-pollEndpoint("api/v1/activity", { lookups: drawLookups, announces: drawAnnounces });
+/** Shows the worst state on the page, so that no fault hides below the first screen. */
+function drawVerdict() {
+  const isUnreachable = getPanel("readiness").classList.contains("outdated");
+  document.body.classList.toggle("unreachable", isUnreachable);
+  /** @type {[isMet: unknown, health: string, label: string][]} */
+  const verdicts = [
+    [isUnreachable, "failing", "stale"],
+    [document.querySelector(".notice.failing, .cells .failing, #process .failing"), "failing", "faults"],
+    [document.querySelector(".notice.degraded"), "degraded", "warnings"],
+    [document.querySelector(".placeholder"), "neutral", "checking"],
+  ];
+  const [, health, label] = verdicts.find(([isMet]) => isMet) ?? [true, "healthy", "no faults"];
+  patchChildren(getPanel("verdict"), [createElement("span", { class: `badge ${health}` }, label)]);
+  document.title = `Wayfern: ${label}`;
+}
+
+// The process answers the first and the last from memory. The others may wait for a dead coordinator or server.
+startPolling({ paths: ["api/v1/status"], staleSeconds: 6, panels: { readiness: drawReadiness, process: drawProcess }, onChange: drawVerdict });
+startPolling({ paths: ["api/v1/network"], staleSeconds: 12, panels: { network: drawNetwork }, onChange: drawVerdict });
+startPolling({ paths: ["api/v1/network/coordinators"], staleSeconds: 12, panels: { coordinators: drawCoordinators }, onChange: drawVerdict });
+startPolling({ paths: serverPaths, staleSeconds: 12, panels: { servers: drawServers }, onChange: drawVerdict });
+startPolling({ paths: ["api/v1/survey"], staleSeconds: 25, panels: { survey: drawSurvey }, onChange: drawVerdict });
+startPolling({ paths: ["api/v1/activity"], staleSeconds: 6, panels: { lookups: drawLookups, announces: drawAnnounces }, onChange: drawVerdict });
