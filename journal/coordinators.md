@@ -59,3 +59,9 @@ Servers cut off together expire up to a renewal interval apart, so a count of ex
 ## Test strength
 
 Eleven guards were disabled one at a time, with the two random-fault tests skipped. Seven made a test fail. The pause test passed without its guard, because the one-third rule covered for it, and the healed-split rule had no test; both now fail without their guards. Two guards still have no test of their own: the frozen counter before verification, and the check of a heartbeat's commit index against the log. 200 seeds of random crashes, pauses, partitions, wipes and rollbacks passed; the suite runs 12.
+
+## A full disk
+
+The coordinators' log had its own Pebble database, without the record stores' handling of write errors, and needed a restart after a full disk. It now uses their database, which reopens itself. A write that failed may prove durable after reopening. That is harmless here, because the only next write is the retry of the same record under the same key.
+
+A run on a full 8 MiB tmpfs recovered within 5 s of freeing the space, and showed another defect: `/readyz` answered 200 throughout, because Raft's state still named a leader. A coordinator whose write is being retried is now not ready.

@@ -25,4 +25,18 @@ Replica sets come from `GetHistory` instead of a walk, so one implementation ser
 
 ## Testing
 
-`chromium --dump-dom --virtual-time-budget` runs the real scripts through two polls and needs no driver library. The scripts build text nodes only, and the page's security policy forbids HTML from strings, so a later `innerHTML` throws instead of injecting. The JSDoc types pass `tsc --strict --checkJs`, with the new software's `panel.js` copied beside the others; CI does not run that.
+The first tests ran the real scripts through two polls with `chromium --dump-dom --virtual-time-budget`. The scripts build text nodes only, and the page's security policy forbids HTML from strings, so a later `innerHTML` throws instead of injecting. The JSDoc types pass `tsc --strict --checkJs`, with the new software's `panel.js` copied beside the others; CI does not run that.
+
+## Looking healthy, and alarming
+
+Tried on a devnet, the page was wrong in both directions, for three reasons.
+
+| Cause | Example | Change |
+|---|---|---|
+| It drew only the present membership | green again once 5 lost servers were removed | The leader lists the removals of the last hour from the roster's history. Coordinators are asked one by one, since their health matters most without a leader. |
+| Silence was not a state | "ready" for 50 s after `SIGSTOP` | A watchdog for each source, apart from its request's timeout. A single limit of 6 s would alarm whenever a survey waits for dead servers. |
+| Samples missed short events | a peak of 0 after 2,000 ids | The provider keeps the peak, and counters give the totals. |
+
+At 60,000 servers and 30% churn, about 25 servers are silent at any time and 18,000 were lost in the last hour. A count therefore cannot be the alarm. Losses are a warning only when they exceed the joins since the first of them by 5% of the network.
+
+`--dump-dom` with virtual time cannot test any of this, because virtual time waits for a pending request. The tests now drive one open tab over Chromium's DevTools pipe, which needs about 100 lines and no library.

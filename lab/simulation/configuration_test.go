@@ -135,6 +135,16 @@ func TestShorterLifetimeStrandsNoRecord(t *testing.T) {
 	}
 }
 
+func TestRunningProviderRenewsUnderAMuchShorterLifetime(t *testing.T) {
+	n := newNetwork(t, 8, 8, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 48*time.Hour, 22*time.Hour })
+	n.store(n.newClient, 20)
+	n.Run(time.Minute)
+	n.configure(newChange(t, "record_lifetime=30s"))
+	contents := n.store(n.newClient, 20)
+	n.Run(2 * time.Minute)
+	n.expectFound(contents, n.newClient)
+}
+
 func TestLongerLifetimeNeedsNoPrunedHistory(t *testing.T) {
 	n := newNetwork(t, 10, 10, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 24*time.Second, 11*time.Second })
 	contents := n.store(n.newClient, 20)

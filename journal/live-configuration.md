@@ -1,0 +1,50 @@
+# Changing a running network
+
+## The problem
+
+The coordinators and the parameters were in a file on every peer, and nothing compared the files.
+
+- Rolling `record_lifetime` from 48 h to 24 h and replacing 10 servers lost all 200 stored records. The new servers refused the old expiries as too late, so no copy ever ended. A shorter horizon would also have let them prove absence without the copy.
+- Replacing a coordinator needed a new file on every peer while that coordinator stayed stopped. A client that was missed kept finding old records (45 of 45), which hid that it could verify nothing that the new key signed.
+
+## Options
+
+They were compared on paper; only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A hash of the safety parameters in every message | Finds a disagreement, but turns each rolling edit into a split, and nothing remembers the old horizon. |
+| Parameters in the policy | The policy's sequence belongs to the governor, which the old software lacks, and it cannot carry its own signers. |
+| A succession statement in each certificate | At least 230 bytes in every view, for ever. |
+| Accept certificates of any past committee | No view needs a new certificate, but retired keys add up to a majority after a few replacements. |
+| A chain of signed revisions that override the file | Chosen. It costs 2 bytes in each message. A disagreement is repaired instead of only reported, and a hand edit is the same case as a missed change. |
+
+## What the design needed
+
+Each row was removed alone, and the named test then failed.
+
+| Mechanism | Without it | Test |
+|---|---|---|
+| The first leader signs its file | the 200 records are lost | `TestEditedLifetimeInEveryFileStrandsNoRecord` |
+| Servers accept expiries up to a retained time | no copy of old records ends | `TestShorterLifetimeStrandsNoRecord` |
+| The roster keeps the old horizon | the epochs of live records need no coverage | the same |
+| The leader keeps the old lease bound | a server is removed while it holds a lease | `TestShorterLeaseOutlastsTheLeasesAlreadyGranted` |
+| The horizon never falls | after a longer lifetime, grants name pruned epochs | `TestLongerLifetimeKeepsTheHorizonWithinTheHistory` |
+| Providers lower their schedules' expiries | new, short records lapse behind old, long ones | `TestRunningProviderRenewsUnderAMuchShorterLifetime` |
+| A replaced key starts a new view in every region | new peers cannot verify the views that servers hold | `TestPeersFollowTheReplacementOfEveryCoordinator` |
+| Servers fetch a new certificate of the policy | likewise for the policy | the same |
+| An unready coordinator polls the others | it refuses a leader that it has never heard of | `TestCoordinatorThatMissedAReplacementFollowsTheNewLeader` |
+
+Two of these passed the first tests without their mechanism. Sources cover pruned epochs anyway, so no simulated lookup noticed a falling horizon. And from 10 minutes to 1, the old schedule still woke in time; it takes 48 hours to 30 seconds.
+
+- **Two entries per revision.** Coordinators sign only what they have applied, and a certificate cannot be made again once its signers are replaced. So one entry proposes, and the next commits the certificate. A proposal lapses, because its retained expiry is a wall-clock time.
+- **A retained time, not a retained lifetime.** With the latter, a stale provider could store a long record just before the retention ends.
+- **The replaced key does not sign.** The certificate then holds under both committees, so a peer can verify the revision that its file was written from. That is why a key needs 3 coordinators to be replaced.
+- **`revision` in the file** was first thought needless. But a saved revision would then override a newer file whose coordinators have only moved.
+- **Only replacements stay in the chain**, linked by hash. A peer that starts from a late file keeps the earlier links, which it cannot verify by signature, for peers with older files.
+- **Pacing timers stay local** until an operator sets them, and `operators` stays in the coordinators' files, so that a lost operator key is not the end of the network.
+- **`fault_count` is refused.** Records written under one F need F+1 sources for a whole horizon, in both directions. That would need two values in every quorum rule.
+
+## Two servers with one key
+
+Each renewal took the listing from the other server, so neither ever settled. The leader now refuses another address while the listed one is not overdue. Dialling the listed address would refuse a server that listens on both. A plain refusal made every move wait half a lease, and three existing tests said so. A disk whose counter is above the last reported one has received the last grant, so it passes at once. With "at least" instead of "above", two copies of one disk would advance in step and alternate for ever.
