@@ -177,7 +177,7 @@ func (p *Peer) WaitUntilReady(ctx context.Context) error { return p.node.WaitUnt
 func (p *Peer) Metrics() prometheus.Gatherer { return p.node.Registry() }
 
 // Leave makes a server give up its membership and waits, at most for timeout,
-// until its successors have its records. Call Close afterwards. On a client it
+// until enough other servers have its records. Call Close afterwards. On a client it
 // does nothing.
 func (p *Peer) Leave(ctx context.Context, timeout time.Duration) error {
 	return p.node.Leave(ctx, timeout)

@@ -240,6 +240,17 @@ func Optional[T any, P pointerTo[T]](c *Codec, value **T) {
 	P(*value).Code(c)
 }
 
+// FormatVersions is FormatVersion for a format that also decodes the versions from
+// oldest on. It encodes newest, and returns the version in use.
+func (c *Codec) FormatVersions(name string, oldest, newest uint64) uint64 {
+	version := newest
+	Uint(c, &version)
+	if version < oldest || version > newest {
+		c.Refuse("%s has format version %d, but only versions %d to %d are supported", name, version, oldest, newest)
+	}
+	return version
+}
+
 // FormatVersion codes the version number of a format and rejects any other.
 func (c *Codec) FormatVersion(name string, supported uint64) {
 	version := supported

@@ -58,10 +58,24 @@ func (m *Member) CoverPastView(past *view.View, lastEpoch view.Epoch) {
 	}
 }
 
-// FindGap returns the newest epoch that some of the server's keys do not cover,
-// and those keys. They are empty if the server has caught up.
-func (m *Member) FindGap() (view.Epoch, keyspace.Set) {
-	return m.state.coverage.FindNewestGap(m.keys, m.state.knownEpoch)
+// FindGap returns the newest epoch that some of keys do not cover, and those keys.
+// They are empty if there is no gap.
+func (m *Member) FindGap(keys keyspace.Set) (view.Epoch, keyspace.Set) {
+	return m.state.coverage.FindNewestGap(keys, m.state.knownEpoch)
+}
+
+// GetGapKeys returns the server's keys that lack the coverage of some epoch.
+func (m *Member) GetGapKeys() keyspace.Set {
+	return m.keys.Subtract(m.state.coverage.GetKeys(coverage.Interval{Last: m.state.knownEpoch}))
+}
+
+// GetOldestEpochs returns the epochs up to the first after the horizon. A server
+// that covers them for a key has had all its records at some time.
+func (m *Member) GetOldestEpochs() coverage.Interval { return coverage.Interval{Last: m.horizon + 1} }
+
+// GetOldestCoveredKeys returns the keys that cover GetOldestEpochs.
+func (m *Member) GetOldestCoveredKeys() keyspace.Set {
+	return m.state.coverage.GetKeys(m.GetOldestEpochs())
 }
 
 // GetCoveredKeys returns the keys for which the server accounts for some
@@ -79,9 +93,11 @@ func (m *Member) GetCoveredKeys() (keys keyspace.Set) {
 func (m *Member) CanCopy() bool { return m.isValidated && !m.hasLeft && m.deletingKeys.IsEmpty() }
 
 // IsCaughtUp reports whether the server has keys and covers all their epochs.
-func (m *Member) IsCaughtUp() bool {
-	_, gapKeys := m.FindGap()
-	return m.isValidated && !m.keys.IsEmpty() && gapKeys.IsEmpty()
+func (m *Member) IsCaughtUp() bool { return m.IsCaughtUpIn(m.keys) }
+
+// IsCaughtUpIn reports whether the server has keys, and no gap in those of keys.
+func (m *Member) IsCaughtUpIn(keys keyspace.Set) bool {
+	return m.isValidated && !m.keys.IsEmpty() && m.GetGapKeys().Intersect(keys).IsEmpty()
 }
 
 // Cover adds coverage whose records are durable. It has no effect if the

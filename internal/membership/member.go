@@ -46,16 +46,21 @@ type durableState struct {
 	// floor is as in wire.Source.
 	floor    view.Epoch
 	coverage coverage.Map
+	// retained is as in Member.GetRetainedKeys.
+	retained keyspace.Set
 }
 
 func (s *durableState) Code(c *codec.Codec) {
-	c.FormatVersion("membership state", 1)
+	version := c.FormatVersions("membership state", 1, 2)
 	codec.Uint(c, &s.incarnation)
 	codec.Uint(c, &s.counter)
 	codec.Optional(c, &s.view)
 	codec.Uint(c, &s.knownEpoch)
 	codec.Uint(c, &s.floor)
 	s.coverage.Code(c)
+	if version >= 2 {
+		s.retained.Code(c)
+	}
 }
 
 // Member is a server's standing in one keyspace. It decides when the server
@@ -93,9 +98,11 @@ type Member struct {
 	// credential is the newest view that lists the server, or nil.
 	credential *view.View
 	// keys is where the server is a replica under state.view.
-	keys          keyspace.Set
-	suspectKeys   keyspace.Set
-	deletingKeys  keyspace.Set
+	keys         keyspace.Set
+	suspectKeys  keyspace.Set
+	deletingKeys keyspace.Set
+	// regainedKeys is those of keys that the saved state may still list as retained.
+	regainedKeys  keyspace.Set
 	authoritative keyspace.Set
 }
 
@@ -137,6 +144,7 @@ func (m *Member) setView(v *view.View) {
 	if !m.keys.IsEmpty() {
 		m.credential = v
 	}
+	m.regainKeys(m.state.retained.Intersect(m.keys))
 }
 
 // extendView records that the view is in force through epoch.
@@ -244,6 +252,7 @@ func (m *Member) NewSnapshot() Snapshot {
 	if snapshot.view, snapshot.writable = m.state.view, m.keys.Subtract(m.deletingKeys); !m.isSuspended {
 		snapshot.authoritative, snapshot.conditional = m.authoritative.Subtract(m.deletingKeys), snapshot.writable.Subtract(m.suspectKeys)
 	}
+	snapshot.writable = snapshot.writable.Subtract(m.regainedKeys)
 	return snapshot
 }
 

@@ -63,7 +63,7 @@ type KeyspaceStatus struct {
 	IsSettled   bool       `json:"is_settled"`
 	// LeaseError says why a server without a lease did not get one.
 	LeaseError string `json:"lease_error,omitempty"`
-	// IsCaughtUp means that the server covers every epoch for all its keys.
+	// IsCaughtUp means that the server has made every copy that is due.
 	IsCaughtUp bool `json:"is_caught_up"`
 	// RepairByteCount and RepairRecordCount are as in replication.Traffic.
 	RepairByteCount   int64 `json:"repair_byte_count"`

@@ -11,7 +11,7 @@ import (
 )
 
 // Leave gives up a server's membership in all keyspaces and waits, at most for
-// timeout, until its successors have its records. The process should then exit.
+// timeout, until enough other servers have its records. The process should then exit.
 func (p *Peer) Leave(timeout time.Duration, done func(error)) {
 	p.leave(p.holders[:], false, timeout, done)
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -18,9 +19,12 @@ const maxPastViewCount = 8
 
 // catchUp fills a member's gaps in coverage, newest first.
 type catchUp struct {
-	timer      *host.Timer
-	retryDelay time.Duration
+	timer *host.Timer
+	// retryCount is the attempts since the view changed or coverage grew.
+	retryCount int
 	isRunning  bool
+	// isUrgent suspends pacing until every due copy has been made.
+	isUrgent bool
 	// hasFailed means that the latest attempt added no coverage.
 	hasFailed bool
 	// run and copies are nil while there is no gap.
@@ -35,13 +39,15 @@ func (h *Holder) startCatchUp() {
 	if h.catchUp.isRunning || !h.Member.CanCopy() {
 		return
 	}
-	epoch, keys := h.Member.FindGap()
+	epoch, keys := h.Member.FindGap(h.getDueKeys())
 	if keys.IsEmpty() {
 		if c := h.catchUp.copies; c != nil && h.Router.Uptime()-c.startTime > h.Router.Network.MembershipLease/5 {
 			h.Logger.Info("caught up", "keyspace", h.version, "duration", (h.Router.Uptime() - c.startTime).Round(time.Millisecond),
 				"attempt_count", c.attemptCount, "copy_count", c.startedCount, "failed_copy_count", c.failedCount, "request_count", c.requestCount, "record_count", c.pulledCount)
 		}
 		h.catchUp.pastViews, h.catchUp.run, h.catchUp.copies = nil, nil, nil
+		h.catchUp.isUrgent, h.catchUp.hasFailed = false, false
+		h.startSpread()
 		return
 	}
 	if keys = keys.Subtract(h.history.subtractDescribed(coverage.Gap{Keys: keys, Epoch: epoch})); keys.IsEmpty() {
@@ -56,11 +62,15 @@ func (h *Holder) startCatchUp() {
 	finish := func(added coverage.Map) {
 		h.catchUp.isRunning, h.catchUp.hasFailed = false, len(added) == 0
 		if h.Member.Cover(generation, added); len(added) > 0 {
-			h.catchUp.retryDelay = 0
+			h.catchUp.retryCount = 0
 			h.updateHistory()
 		}
-		h.catchUp.timer.Schedule(h.catchUp.retryDelay)
-		h.catchUp.retryDelay = min(max(2*h.catchUp.retryDelay, h.Router.GetHedgeDelay()), h.Router.Network.MembershipLease)
+		var delay time.Duration
+		if h.catchUp.retryCount++; h.catchUp.retryCount > 1 {
+			delay = flow.GetBackoff(h.Router.GetHedgeDelay(), h.Router.Network.MembershipLease, h.catchUp.retryCount-2)
+		}
+		h.catchUp.timer.Schedule(delay)
+		h.startSpread()
 	}
 	request := &wire.GetHistory{Keyspace: h.version, Position: keys.First(), Epoch: epoch}
 	membership.CallCoordinator(h.Client, request, h.Router.Network.RenewInterval, func(history *wire.History, err error) {

@@ -111,6 +111,7 @@ func (h *Holder) startSourceCopy(all *copies, s source) {
 	session := h.newPullSession(wire.PurposeCatchUp, s.endpoint, s.keys)
 	started := &sourceCopy{local: &session.local, fenceEpoch: session.view.Epoch, session: session}
 	all.running[id], session.needsSource, session.isTiedToKeys = append(all.running[id], started), true, true
+	session.onSplit = func(keys keyspace.Set) { h.startSourceCopy(all, source{s.endpoint, keys}) }
 	all.startedCount++
 	session.start(func(result outcome) {
 		if all.requestCount, all.pulledCount = all.requestCount+session.roundCount, all.pulledCount+result.pulledCount; result.source == nil {
@@ -206,6 +207,7 @@ func (c *copyRun) computeCoverage() coverage.Map {
 	if len(covered) < sourceQuorum {
 		return nil
 	}
+	hasOwnDisk := !c.holder.Member.GetKeysIn(past).IsEmpty() // and not a wiped one under the same id
 	return coverage.SelectQuorum(covered, sourceQuorum, c.keys, c.epoch, func(epochs coverage.Interval) keyspace.Set {
 		var uncopied []keyspace.Set
 		var stillListed keyspace.Set
@@ -214,7 +216,7 @@ func (c *copyRun) computeCoverage() coverage.Map {
 			if sourceCoverage, isCopied := copied[member.Endpoint.ID]; isCopied {
 				keys = sourceCoverage.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch}).Subtract(sourceCoverage.GetKeys(epochs))
 			}
-			if member.Endpoint.ID == c.holder.self || keys.IsEmpty() {
+			if member.Endpoint.ID == c.holder.self && hasOwnDisk || keys.IsEmpty() {
 				continue
 			}
 			if uncopied = append(uncopied, past.GetKeys(member).Intersect(keys)); c.history.Listed[i] {

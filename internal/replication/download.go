@@ -1,68 +1,86 @@
 package replication
 
 import (
-	"slices"
-	"sort"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/flow"
 )
 
-// maxDownloadLoad bounds the missing records that sessions ask for at the same
-// time, unless one session does. Under load every source has a few that this
-// server is about to receive, and taking turns for those would make all rounds
-// of all sessions sequential.
-const maxDownloadLoad = 64
+const (
+	// maxDownloadLoad is the missing records beyond which sessions wait to ask for more.
+	// Under load every source has a few that this server is about to receive, and taking
+	// turns for those would make all rounds of all sessions sequential.
+	maxDownloadLoad = 32
+	// comparisonsPerLoad is the compared records that count as one missing record, so
+	// that about three full requests are in flight. A request to every source at once
+	// would only queue there, time out and be repeated.
+	comparisonsPerLoad = 400
+	// minCopyShare is the share of its unpaced rate that a copy keeps under any load.
+	minCopyShare = 0.25
+	// loadSampleCount is the pages over which downloads.busyShare is smoothed.
+	loadSampleCount = 8
+)
 
-// comparisonsPerLoad is the compared records that count as one missing record, so
-// that about three full requests are in flight. A request to every source at once
-// would only queue there, time out and be repeated.
-const comparisonsPerLoad = 200
-
-// downloadQueue lets the sessions of a store take turns to pull the records that
-// they know to be missing. Later ones then find their ranges equal, so each record
-// is downloaded and verified about once, and recovery takes about one core.
-type downloadQueue struct {
-	// load is the sum of the tickets that sessions hold.
-	load    int
-	waiters []downloadWaiter
+// downloads lets the sessions of a store take turns to pull the records that they
+// know to be missing. Later ones then find their ranges equal, so each record is
+// downloaded and verified about once, and recovery takes about one core.
+type downloads struct {
+	window flow.Window
+	// busyShare is the share of recent pages during which this server or the source
+	// had reads or writes in progress.
+	busyShare float64
 }
 
-// downloadTicket is a session's share of the queue. The zero value is none.
+// downloadTicket is a session's share of the window. The zero value is none.
 type downloadTicket struct {
 	load     int
 	deadline time.Duration
+	release  func()
 }
 
-type downloadWaiter struct {
-	session *session
-	load    int
-}
-
-// acquire reports whether s may send a round of load now. If not, its next round
-// starts once it may. After a request timeout, a session gives way to the waiters.
-func (q *downloadQueue) acquire(s *session, load int) bool {
+// acquireDownload reports whether s may send a round of load now. If not, its next
+// round starts once it may. After a request timeout, a session gives way to the waiters.
+func (s *session) acquireDownload(load int) bool {
+	window := &s.downloads.window
 	load = min(load, maxDownloadLoad)
-	hasPriority := len(q.waiters) == 0 || s.ticket.load > 0 && s.Router.Uptime() < s.ticket.deadline
-	isGranted := load == 0 || hasPriority && q.load-s.ticket.load+load <= maxDownloadLoad
-	if !isGranted {
-		// Short sessions go first, since a quorum need not wait for the longest.
-		index := sort.Search(len(q.waiters), func(i int) bool { return q.waiters[i].session.roundCount > s.roundCount })
-		q.waiters, load = slices.Insert(q.waiters, index, downloadWaiter{s, load}), 0
+	if 0 < load && load <= s.ticket.load && (s.Router.Uptime() < s.ticket.deadline || window.GetWaitingCount() == 0) {
+		return true
 	}
-	q.setLoad(s, load)
-	for len(q.waiters) > 0 && q.load+q.waiters[0].load <= maxDownloadLoad {
-		next := q.waiters[0]
-		q.waiters = q.waiters[1:]
-		q.setLoad(next.session, next.load)
-		next.session.startRound()
+	if s.releaseDownload(); load == 0 {
+		return true
 	}
-	return isGranted
+	isWaiting := false
+	window.Submit(load, func(release func()) {
+		if s.ticket = (downloadTicket{load, s.Router.Uptime() + s.Router.Network.RequestTimeout, release}); isWaiting {
+			s.startRound()
+		}
+	})
+	isWaiting = s.ticket.load == 0
+	return !isWaiting
 }
 
-func (q *downloadQueue) release(s *session) { q.acquire(s, 0) }
-
-func (q *downloadQueue) setLoad(s *session, load int) {
-	if s.ticket.load == 0 {
-		s.ticket.deadline = s.Router.Uptime() + s.Router.Network.RequestTimeout
+func (s *session) releaseDownload() {
+	if release := s.ticket.release; release != nil {
+		s.ticket = downloadTicket{}
+		release()
 	}
-	q.load, s.ticket.load = q.load-s.ticket.load+load, load
+}
+
+// isBusy reports whether reads or writes are waiting for the store.
+func (h *Holder) isBusy() bool { return h.readLoad+h.writeLoad+h.renewalLoad > 0 }
+
+// paceDownload runs next after a full page that took duration. A copy that is not
+// urgent uses the share of the time that reads and writes leave at both servers.
+// The session keeps its ticket, so no other fills the pause.
+func (s *session) paceDownload(duration time.Duration, isSourceBusy bool, next func()) {
+	d, sample := &s.downloads, 0.0
+	if isSourceBusy || s.isBusy() {
+		sample = 1
+	}
+	if d.busyShare += (sample - d.busyShare) / loadSampleCount; s.catchUp.isUrgent {
+		next()
+		return
+	}
+	pause := time.Duration(float64(duration) * (1/max(1-d.busyShare, minCopyShare) - 1))
+	s.Router.AfterFunc(min(pause, s.Router.Network.RequestTimeout), next)
 }

@@ -24,18 +24,26 @@ func (h *Holder) Extend(caller host.Caller, request *wire.Extend, send func(wire
 		return
 	}
 	v, snapshot, validator := h.Member.GetView(), h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)
-	reply := &wire.ExtendReply{}
+	reply, hiddenKeys := &wire.ExtendReply{}, h.retention.hiddenKeys
+	var renewed []keyspace.Position
 	var err error
 	h.Router.Offload(func() {
 		// The leases come first, so that no entry expires after it was counted.
 		var isStored bool
 		if isStored, err = h.storeLeases(caller.ID, validator, request); isStored && v != nil {
-			reply.Cells, err = h.digestCells(caller.ID, request, v, snapshot.GetWritableKeys())
+			reply.Cells, err = h.digestCells(caller.ID, request, v, snapshot.GetWritableKeys(), func(position keyspace.Position) {
+				if hiddenKeys.Contains(position) {
+					renewed = append(renewed, position)
+				}
+			})
 		}
 	}, func() {
 		if err != nil {
 			send(h.newStoreFailure(err))
 			return
+		}
+		for _, position := range renewed {
+			h.revealWrite(position, request.Context.ViewEpoch)
 		}
 		var first keyspace.Position
 		copy(first[:], request.Bounds.Lower)
@@ -59,14 +67,15 @@ func (h *Holder) storeLeases(provider identity.PeerID, validator record.Validato
 	return err == nil, err
 }
 
-// digestCells reads only the provider's index. It blocks.
-func (h *Holder) digestCells(provider identity.PeerID, request *wire.Extend, v *view.View, keys keyspace.Set) (digests []wire.CellDigest, err error) {
+// digestCells reads only the provider's index, and passes each counted entry to visit. It blocks.
+func (h *Holder) digestCells(provider identity.PeerID, request *wire.Extend, v *view.View, keys keyspace.Set, visit func(keyspace.Position)) (digests []wire.CellDigest, err error) {
 	finder, leases := NewCellFinder(v), record.NewLeaseIndex(request.Leases)
 	err = h.Records.ScanProviderIDs(provider, request.Bounds, func(id *record.ID) bool {
 		position, claim := keyspace.Position(id[:]), id.GetClaimID()
 		if !keys.Contains(position) || leases.Find(claim) == nil {
 			return true
 		}
+		visit(position)
 		index := finder.Find(&position)
 		if index == len(digests) {
 			digests = append(digests, wire.CellDigest{Cell: finder.Cells[index].ID})

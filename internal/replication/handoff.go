@@ -1,10 +1,10 @@
 package replication
 
 import (
-	"fmt"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -19,8 +19,8 @@ type handoff struct {
 	timer     *host.Timer
 	isRunning bool
 	startTime time.Duration
-	// extraDelay grows while attempts leave records behind.
-	extraDelay time.Duration
+	// retryCount is the consecutive attempts that found records.
+	retryCount int
 	// recentKeys is where the server has been a replica since the latest attempt started.
 	recentKeys keyspace.Set
 }
@@ -28,10 +28,9 @@ type handoff struct {
 // transfer is one pass over the regions of some keys.
 type transfer struct {
 	holder *Holder
-	// remaining is the keys not yet visited. Only regions with stored records
-	// or with keys of goal are visited.
-	remaining keyspace.Set
-	goal      keyspace.Set
+	// remaining is the keys not yet visited. Only regions with stored records, or
+	// with keys of goal or visitedKeys, are visited.
+	remaining, goal, visitedKeys keyspace.Set
 	// getQuorum returns the replicas that must be caught up and have the records.
 	getQuorum func(*view.View) int
 	// sampleCount is the random replicas with which each key is compared first.
@@ -40,6 +39,8 @@ type transfer struct {
 	// the keys for which the quorum has, and only with the sample. Without it, the
 	// other replicas are compared too if the sample lacked a record or failed.
 	probesFirst bool
+	// isUrgent makes the replicas that have not caught up copy now.
+	isUrgent bool
 	// hasRecords means that some region was visited.
 	hasRecords  bool
 	transferred keyspace.Set
@@ -49,10 +50,10 @@ type transfer struct {
 func (t *transfer) visitNextRegion() {
 	h := t.holder
 	position, exists := keyspace.Position{}, false
-	if goal := t.goal.Intersect(t.remaining); !goal.IsEmpty() {
+	if goal := t.goal.Union(t.visitedKeys).Intersect(t.remaining); !goal.IsEmpty() {
 		position, exists = goal.First(), true
 	}
-	local := selection{h.Records, t.remaining, h.Router.GetRetentionCutoff()}
+	local := h.newSelection(t.remaining, h.Router.GetRetentionCutoff())
 	h.Router.Offload(func() {
 		if !exists {
 			// A failed scan only postpones the handoff; repair reports the error.
@@ -100,12 +101,13 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 		host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
 			member, shared := v.FindMember(replicas[index].endpoint.ID), replicas[index].keys
 			s := h.newSession(wire.PurposeHandoff, member.Endpoint, v, shared)
-			s.canPush, s.needsSource, s.isProbe, s.isSkippedIfEmpty = true, true, isProbe, goal.Intersect(shared).IsEmpty()
+			s.canPush, s.needsSource, s.isProbe, s.isSkippedIfEmpty = true, true, isProbe, t.goal.Union(t.visitedKeys).Intersect(shared).IsEmpty()
+			s.isUrgent = t.isUrgent
 			s.start(func(result outcome) {
 				source := result.source
 				isComplete := source != nil && source.Incarnation == member.Incarnation && result.isAcknowledged
 				if hasReply = hasReply || isComplete; isComplete {
-					complete = append(complete, source.Coverage.GetKeys(coverage.Interval{Last: v.Epoch}).Intersect(shared))
+					complete = append(complete, source.Coverage.GetKeys(coverage.Interval{Last: v.Epoch}).Intersect(result.comparedKeys))
 					check(false)
 				}
 				isSkipped := result.err == nil && s.received == nil
@@ -121,7 +123,7 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 		check(true)
 	}
 	compare := func() {
-		sample, rest := selectSample(h.listReplicas(v, keys), t.sampleCount)
+		sample, rest := selectSample(h.separateSparseKeys(h.listReplicas(v, keys)), t.sampleCount)
 		visitAll(sample, false, func() {
 			if isSampleEqual || t.probesFirst {
 				rest = nil
@@ -142,45 +144,52 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 	})
 }
 
-// listReplicas returns the other members of v that hold some of keys, in random order.
-func (h *Holder) listReplicas(v *view.View, keys keyspace.Set) (replicas []neighbor) {
-	for _, index := range h.Router.Random().Perm(len(v.Members)) {
-		member := &v.Members[index]
-		if shared := v.GetKeys(member).Intersect(keys); !shared.IsEmpty() && member.Endpoint.ID != h.self {
-			replicas = append(replicas, neighbor{member.Endpoint, shared})
-		}
-	}
-	return replicas
-}
-
-// startHandoff deletes the records that a full replica set has taken over.
+// startHandoff passes on the records that a full replica set has taken over, and
+// deletes them if the store lacks space.
 func (h *Holder) startHandoff() {
-	isIdle := func() bool { return h.Member.IsLeased() && h.Member.IsCaughtUp() && h.Member.CanCopy() }
-	if h.handoff.isRunning || !isIdle() || h.Records.GetCount() == 0 {
+	if h.handoff.isRunning || !h.Member.CanCopy() || h.Records.GetCount() == 0 {
 		return
 	}
-	h.handoff.isRunning, h.handoff.startTime, h.handoff.recentKeys = true, h.Router.Uptime(), h.Member.GetKeys()
-	generation, network := h.Member.GetGeneration(), h.Router.Network
-	h.transferForeignKeys(h.Member.GetKeys(), func(transferred keyspace.Set, hasRecords bool) {
+	h.handoff.isRunning, h.handoff.startTime = true, h.Router.Uptime()
+	finish := func() { h.handoff.isRunning = false }
+	h.checkSpace(func(hasSpace bool) {
+		var evicted keyspace.Set
+		if !hasSpace && h.Member.CanCopy() {
+			evicted = h.getHiddenKeys().Intersect(h.Member.GetRetainedKeys())
+		}
+		h.dropKeys(keyspace.Set{}, evicted, func() { h.handOffForeignKeys(hasSpace, finish) })
+	})
+}
+
+func (h *Holder) handOffForeignKeys(hasSpace bool, done func()) {
+	isIdle := func() bool { return h.Member.IsLeased() && h.IsCaughtUp() && h.Member.CanCopy() }
+	if !isIdle() {
+		done()
+		return
+	}
+	h.handoff.recentKeys = h.Member.GetKeys()
+	generation, keptKeys := h.Member.GetGeneration(), h.Member.GetCoveredKeys().Union(h.Member.GetRetainedKeys())
+	h.transferForeignKeys(h.Member.GetKeys(), !hasSpace, func(transferred keyspace.Set, hasRecords bool) {
 		// The server may have acknowledged writes to recentKeys since the comparison.
 		transferred = transferred.Subtract(h.handoff.recentKeys)
-		if hasRecords { // the next attempt finds out whether any are left
-			h.handoff.extraDelay = min(2*h.handoff.extraDelay+network.MembershipLease, network.RepairInterval/2)
-			h.handoff.timer.Schedule(network.MembershipLease + h.handoff.extraDelay)
+		if h.handoff.retryCount++; hasRecords { // the next attempt finds out whether any are left
+			h.handoff.timer.Schedule(h.getHandoffDelay())
 		} else {
-			h.handoff.extraDelay = 0
+			h.handoff.retryCount = 0
 		}
-		if transferred.IsEmpty() || h.Member.GetGeneration() != generation || !isIdle() {
-			h.handoff.isRunning = false
-			return
+		if h.Member.GetGeneration() != generation || !isIdle() {
+			transferred = keyspace.Set{}
 		}
-		h.Member.Drop(transferred, func() error { return h.Records.Delete(transferred) }, func(err error) {
-			if h.handoff.isRunning = false; err != nil {
-				h.Logger.Error("cannot delete records that were handed off", "keyspace", h.version, "error", err)
-			}
-			h.catchUp.timer.Schedule(0)
-		})
+		if !hasSpace {
+			keptKeys = keyspace.Set{}
+		}
+		h.dropKeys(transferred.Intersect(keptKeys), transferred.Subtract(keptKeys), done)
 	})
+}
+
+func (h *Holder) getHandoffDelay() time.Duration {
+	network := h.Router.Network
+	return flow.GetBackoff(network.MembershipLease, network.MembershipLease+network.RepairInterval/2, h.handoff.retryCount)
 }
 
 // postponeHandoff runs after a view change. Successors need time to catch up, so
@@ -188,18 +197,18 @@ func (h *Holder) startHandoff() {
 func (h *Holder) postponeHandoff() {
 	h.handoff.recentKeys = h.handoff.recentKeys.Union(h.Member.GetKeys())
 	h.handoff.timer.Stop()
-	h.handoff.timer.Schedule(h.Router.Network.MembershipLease + h.handoff.extraDelay)
+	h.handoff.timer.Schedule(h.getHandoffDelay())
 }
 
 // transferForeignKeys pushes the records outside ownKeys, and reports the keys
 // that the server may delete.
-func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, done func(transferred keyspace.Set, hasRecords bool)) {
+func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, isUrgent bool, done func(transferred keyspace.Set, hasRecords bool)) {
 	var total keyspace.Set
 	hasRecords, formerKeys, strayQuorum := false, h.Member.GetCoveredKeys(), h.Router.Network.GetQuorums().GetStrayQuorum()
 	transfers := []*transfer{
 		// The server is a source of its former keys until all successors have caught
 		// up. They have copied its records, so comparing with a few is enough.
-		{remaining: formerKeys, sampleCount: quorum.MinHolderCount, probesFirst: true, getQuorum: func(*view.View) int { return keyspace.ReplicaCount }},
+		{remaining: formerKeys, visitedKeys: h.getHiddenKeys(), sampleCount: quorum.MinHolderCount, probesFirst: true, isUrgent: isUrgent, getQuorum: func(*view.View) int { return keyspace.ReplicaCount }},
 		// It vouches for no other record. Those come from writers with a stale view or none.
 		{remaining: keyspace.FullSet().Subtract(formerKeys), sampleCount: strayQuorum, getQuorum: func(*view.View) int { return strayQuorum }},
 	}
@@ -212,57 +221,4 @@ func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, done func(transferred
 		}
 		t.visitNextRegion()
 	}, func() { done(total, hasRecords) })
-}
-
-// Leave removes the server from the keyspace and waits until an absence quorum
-// of its successors has caught up. If a permanent leave fails, the server is a
-// member again.
-func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)) {
-	// The credential is the last view that listed the server, even if it has left already.
-	ownKeys := h.Member.GetKeysIn(h.Member.GetCredential())
-	goal, isDone := ownKeys, false
-	missingStep := "no coordinator confirmed the departure"
-	var cancelTimeout func()
-	finish := func(err error) {
-		if isDone {
-			return
-		}
-		isDone = true
-		if cancelTimeout(); err != nil && isPermanent {
-			h.Member.Rejoin()
-		}
-		done(err)
-	}
-	cancelTimeout = h.Router.AfterFunc(timeout, func() {
-		finish(fmt.Errorf("keyspace %d: %s within %v", h.version, missingStep, timeout))
-	})
-	var startPass func()
-	startPass = func() {
-		if isDone {
-			return
-		}
-		t := &transfer{holder: h, remaining: goal, goal: goal, sampleCount: keyspace.ReplicaCount}
-		t.getQuorum = func(v *view.View) int {
-			return min(v.GetReplicaCount(), h.Router.Network.GetQuorums().GetAbsenceQuorum(v.GetReplicaCount()))
-		}
-		t.done = func(transferred keyspace.Set) {
-			if goal = goal.Subtract(transferred); !goal.IsEmpty() {
-				h.Router.AfterFunc(2*h.Router.GetHedgeDelay(), startPass)
-				return
-			}
-			// The records outside its keys get a short attempt, since their replicas are others.
-			cancelTimeout()
-			cancelTimeout = h.Router.AfterFunc(h.Router.Network.RequestTimeout/2, func() { finish(nil) })
-			h.transferForeignKeys(ownKeys, func(keyspace.Set, bool) { finish(nil) })
-		}
-		t.visitNextRegion()
-	}
-	h.Member.Leave(isPermanent, func(err error) {
-		if err != nil {
-			finish(fmt.Errorf("leave keyspace %d: %w", h.version, err))
-			return
-		}
-		missingStep = "the successors did not take over this server's records"
-		startPass()
-	})
 }

@@ -2,9 +2,9 @@ package replication
 
 import (
 	"slices"
-	"time"
 
 	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
@@ -34,7 +34,7 @@ type history struct {
 	// skipped is epochs whose views the server never saw, and which may list it.
 	skipped    []coverage.Interval
 	timer      *host.Timer
-	retryDelay time.Duration
+	retryCount int
 	isFetching bool
 }
 
@@ -48,7 +48,7 @@ func (h *Holder) recordPreviousView() {
 		}
 		h.addPastView(&pastView{View: previous, lastEpoch: lastEpoch})
 	}
-	h.history.retryDelay = 0
+	h.history.retryCount = 0
 	h.updateHistory()
 }
 
@@ -104,12 +104,12 @@ func (h *Holder) fetchPastView(position keyspace.Position, epoch view.Epoch, onS
 	s.isFetching = true
 	membership.CallCoordinator(h.Client, request, h.Router.Network.RenewInterval, func(reply *wire.History, err error) {
 		if s.isFetching = false; err != nil {
-			s.retryDelay = min(max(2*s.retryDelay, h.Router.GetHedgeDelay()), h.Router.Network.RenewInterval)
-			s.timer.Schedule(s.retryDelay)
+			s.timer.Schedule(flow.GetBackoff(h.Router.GetHedgeDelay(), h.Router.Network.RenewInterval, s.retryCount))
+			s.retryCount++
 			return
 		}
 		past := &pastView{View: &reply.View, lastEpoch: reply.LastEpoch}
-		s.retryDelay = 0
+		s.retryCount = 0
 		onSuccess(past)
 		h.addPastView(past)
 		h.updateHistory()

@@ -37,10 +37,13 @@ type Holder struct {
 	repair    repair
 	handoff   handoff
 	shrink    shrink
-	downloads downloadQueue
+	downloads downloads
+	deferrals deferrals
+	retention retention
+	spread    spread
 	traffic   Traffic
 	// summaryReads is for the sessions that this server starts.
-	summaryReads summaryQueue
+	summaryReads flow.Window
 	trimTimer    *host.Timer
 	// The loads measure the requests that wait for the store.
 	readLoad, writeLoad, renewalLoad, reconcileLoad int
@@ -77,12 +80,15 @@ func NewHolder(config Config) *Holder {
 	h := &Holder{Config: config, version: config.Scheme.Version(), self: config.Router.GetSelf().Endpoint.ID}
 	h.history.timer = host.NewTimer(h.Router, h.updateHistory)
 	h.catchUp.timer = host.NewTimer(h.Router, h.startCatchUp)
-	h.repair.isSessionRunning = map[identity.PeerID]bool{}
+	h.repair.sessions = map[identity.PeerID]*session{}
 	h.repair.timer = host.NewTimer(h.Router, h.startRepair)
 	h.trimTimer = host.NewTimer(h.Router, h.trimSummaries)
 	h.handoff.timer = host.NewTimer(h.Router, h.startHandoff)
 	h.repair.timer.Schedule(host.Jitter(h.Router, h.Router.Network.MembershipLease*4/3)) // after the first lease, or its failure
-	h.shrink.checkedView = h.Member.GetView()
+	h.deferrals.timer = host.NewTimer(h.Router, h.updateDeferrals)
+	h.downloads.window.SetLimit(maxDownloadLoad)
+	h.shrink.checkedView, h.spread.view, h.deferrals.view = h.Member.GetView(), h.Member.GetView(), h.Member.GetView()
+	h.retention.hiddenKeys = h.Member.GetRetainedKeys()
 	h.Member.OnChange = h.handleViewChange
 	return h
 }
@@ -94,10 +100,16 @@ func (h *Holder) handleViewChange() {
 	}
 	h.recordPreviousView()
 	h.Router.SyncNeighbors(h.version, v.Prefix, v.GetEndpoints())
-	h.catchUp.retryDelay = 0
-	h.catchUp.timer.Schedule(0)
+	h.catchUp.retryCount = 0
+	h.deferCopies(v)
+	h.noteRemovals(v)
 	h.checkShrink(v)
 	h.postponeHandoff()
+}
+
+// hasNewerView reports whether the server is leased in a view after that of a request's epoch.
+func (h *Holder) hasNewerView(epoch view.Epoch) bool {
+	return h.Member.IsLeased() && epoch != 0 && epoch < h.Member.GetView().Epoch
 }
 
 // NewValidator returns the checks for records of scheme that arrive now.

@@ -31,7 +31,7 @@ func (h *Holder) suggestPrefixLength() int {
 		return 0
 	}
 	serverCount := math.Ldexp(float64(len(v.Members)), v.Prefix.Len())
-	keyCount := float64(h.Records.GetCount()) * serverCount / float64(v.GetReplicaCount())
+	keyCount := float64(h.Records.GetCount()-h.retention.recordCount) * serverCount / float64(v.GetReplicaCount())
 	return int(math.Round(math.Log2(max(2*serverCount, keyCount/anonymityKeyCount))))
 }
 

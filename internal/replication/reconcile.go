@@ -34,29 +34,36 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 	if send = Admit(&h.reconcileLoad, 1, maxReconcileLoad, send); send == nil {
 		return
 	}
-	reply := &wire.ReconcileReply{IsCopying: h.isCopying()}
+	reply := &wire.ReconcileReply{IsBusy: h.isBusy()}
 	if request.NeedsSource {
 		if v := h.Router.Directory.AddView(request.Context.View); v != nil && v.Keyspace == h.version {
 			h.Member.Fence(v)
 		}
 		reply.Source = h.Member.NewSource(request.Keys, request.Context.ViewEpoch)
 	}
+	if request.IsUrgent {
+		h.expediteCopies(request.Keys)
+	}
 	h.trimTimer.Schedule(trimInterval)
-	snapshot := h.Member.NewSnapshot()
+	snapshot, local := h.Member.NewSnapshot(), h.newSelection(request.Keys, request.Cutoff)
 	var err error
-	h.Router.Offload(func() { err = answerParts(selection{h.Records, request.Keys, request.Cutoff}, request, reply) }, func() {
+	h.Router.Offload(func() { err = answerParts(local, request, reply) }, func() {
 		if err != nil {
 			send(h.newStoreFailure(err))
 			return
 		}
 		reply.Context = h.NewReplyContext(&request.Context, request.Keys.GetEnclosingPrefix())
+		// These are judged under the view that the context names.
+		if reply.PendingKeys = h.getPendingKeys().Intersect(request.Keys); h.hasNewerView(request.Context.ViewEpoch) {
+			reply.PendingKeys = reply.PendingKeys.Union(request.Keys.Subtract(h.Member.GetKeys()))
+		}
 		if request.Keys.Subtract(snapshot.GetWritableKeys()).IsEmpty() {
 			reply.Receipt = h.Member.NewReceipt(snapshot, request.Context.ViewEpoch)
 		}
 		if reply.Source != nil && reply.Source.Generation != h.Member.GetGeneration() {
 			reply.Source = nil
 		}
-		if request.NeedsSource && request.NeedsRecords {
+		if request.NeedsSource && request.NeedsRecords && request.Keys.Subtract(h.getDueKeys()).IsEmpty() {
 			h.noteMissing(caller.ID, reply.Missing)
 		}
 		send(reply)

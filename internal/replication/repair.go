@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -33,8 +35,12 @@ type repair struct {
 	// isRequested means that the next round should start soon, and isComplete that
 	// it should go on to all neighbors whatever its sample shows.
 	isRequested, isComplete bool
-	// isSessionRunning has the neighbors whose sessions have not ended.
-	isSessionRunning map[identity.PeerID]bool
+	// isViewStale means that the server has had no lease, or a dead member in its
+	// view, since staleTime.
+	isViewStale bool
+	staleTime   time.Duration
+	// sessions has this round's sessions, and earlier ones that have not ended.
+	sessions map[identity.PeerID]*session
 	// missingCount is the records that copiers have listed and this server lacked,
 	// since it last pulled from one. isPulling means that it does now.
 	missingCount int
@@ -52,7 +58,7 @@ func (h *Holder) noteMissing(copier identity.PeerID, missing []byte) {
 		return
 	}
 	member := v.FindMember(copier)
-	session := h.newPullSession(wire.PurposeRepair, member.Endpoint, v.GetKeys(member).Intersect(h.Member.GetKeys()))
+	session := h.newPullSession(wire.PurposeRepair, member.Endpoint, v.GetKeys(member).Intersect(h.getDueKeys()))
 	r.isPulling, session.isTiedToKeys = true, true
 	session.start(func(outcome) { r.isPulling, r.missingCount = false, 0 })
 }
@@ -60,7 +66,7 @@ func (h *Holder) noteMissing(copier identity.PeerID, missing []byte) {
 // HandleNeighborChange repairs early while there is no lease. With one, the
 // change reaches the view, and catch-up moves the records.
 func (h *Holder) HandleNeighborChange() {
-	if h.Member.IsCutOff() {
+	if h.checkViewStaleness(); h.Member.IsCutOff() {
 		h.requestRepair()
 	}
 }
@@ -71,10 +77,21 @@ func (h *Holder) requestRepair() {
 	h.repair.timer.Schedule(max(h.repair.startTime+network.RepairInterval/earlyRepairDivisor-h.Router.Uptime(), network.ProbeInterval))
 }
 
-type neighbor struct {
-	endpoint identity.Endpoint
-	// keys is where both servers are replicas.
-	keys keyspace.Set
+// checkViewStaleness reports whether the view has been stale for long enough that
+// repair goes by the routing table. A short split ends sooner, and so moves nothing.
+func (h *Holder) checkViewStaleness() bool {
+	r, v, now := &h.repair, h.Member.GetView(), h.Router.Uptime()
+	wasStale := r.isViewStale
+	r.isViewStale = v == nil || h.Member.IsCutOff() || slices.ContainsFunc(v.GetEndpoints(), func(member identity.Endpoint) bool { return h.Router.IsDead(h.version, member) })
+	if !wasStale {
+		r.staleTime = now
+	}
+	return r.isViewStale && (v == nil || now-r.staleTime >= time.Duration(earlyShare*float64(h.Router.Network.RepairInterval)))
+}
+
+// listLiveReplicas is listReplicas without the servers that fail their probes.
+func (h *Holder) listLiveReplicas(v *view.View, keys keyspace.Set) []neighbor {
+	return slices.DeleteFunc(h.listReplicas(v, keys), func(n neighbor) bool { return h.Router.IsDead(h.version, n.endpoint) })
 }
 
 // findNeighbors returns the live servers that share keys with this one, as
@@ -110,7 +127,7 @@ func (h *Holder) findNeighbors() (neighbors []neighbor) {
 		}
 		return keys
 	}
-	ownKeys := getKeys(h.self)
+	ownKeys := getKeys(h.self).Subtract(h.deferrals.keys)
 	for _, endpoint := range endpoints {
 		if shared := getKeys(endpoint.ID).Intersect(ownKeys); endpoint.ID != h.self && !shared.IsEmpty() {
 			neighbors = append(neighbors, neighbor{endpoint, shared})
@@ -127,79 +144,73 @@ func (h *Holder) startRepair() {
 	h.repair.isComplete = false
 	h.repair.isRunning, h.repair.isRequested, h.repair.startTime = true, false, h.Router.Uptime()
 	var neighbors []neighbor
-	if !h.Member.HasLeft() && !h.isCopying() {
+	switch usesTable := h.checkViewStaleness(); {
+	case h.Member.HasLeft() || h.isCopying():
+	case usesTable:
 		neighbors = h.findNeighbors()
+		h.Router.Random().Shuffle(len(neighbors), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
+	default:
+		neighbors = h.listLiveReplicas(h.Member.GetView(), h.Member.GetKeys().Subtract(h.getPendingKeys()))
+		h.HandleNeighborChange()
 	}
-	h.Router.Random().Shuffle(len(neighbors), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })
-	sample, rest := selectSample(neighbors, repairSampleCount)
 	// On the small side of a split each server is a replica of several times its
 	// keys. Those transfers must not go on after the heal.
 	wasCutOff := h.Member.IsCutOff()
 	isObsolete := func() bool { return wasCutOff && !h.Member.IsCutOff() }
-	h.repairWith(sample, isObsolete, func(isEqual bool) {
-		if isEqual && !isComplete {
-			rest = nil
-		} else if h.repair.isComplete { // one of the sample may lack what the other has sent
-			rest = append(rest, sample...)
+	compare := func(n neighbor, finish func(keyspace.Set)) {
+		if running := h.repair.sessions[n.endpoint.ID]; running != nil && !running.hasEnded || isObsolete() {
+			finish(keyspace.Set{})
+			return
 		}
-		h.repairWith(rest, isObsolete, func(bool) { h.finishRepair() })
+		session := h.newRepairSession(n)
+		session.isObsolete, h.repair.sessions[n.endpoint.ID] = isObsolete, session
+		h.runRepairSession(session, func(result outcome) {
+			if isComplete = isComplete || result.hasMovedRecords(); result.pulledCount > 0 { // the neighbors before this one may lack those records too
+				h.repair.isComplete = true
+				h.HandleNeighborChange()
+			}
+			finish(result.comparedKeys)
+		})
+	}
+	compareWithSample(neighbors, repairSampleCount, compare, func() {
+		if isComplete {
+			compareWithSample(neighbors, max(len(neighbors), 1), compare, h.finishRepair)
+		} else {
+			h.finishRepair()
+		}
 	})
 }
 
-// selectSample takes the first count neighbors of each key.
-func selectSample(neighbors []neighbor, count int) (sample, rest []neighbor) {
-	// covered[i] is the keys that more than i servers of the sample have.
-	covered := make([]keyspace.Set, count)
-	for _, n := range neighbors {
-		if n.keys.Subtract(covered[count-1]).IsEmpty() {
-			rest = append(rest, n)
-			continue
-		}
-		for i := count - 1; i > 0; i-- {
-			covered[i] = covered[i].Union(covered[i-1].Intersect(n.keys))
-		}
-		sample, covered[0] = append(sample, n), covered[0].Union(n.keys)
-	}
-	return sample, rest
+func (h *Holder) newRepairSession(n neighbor) *session {
+	session := h.newPullSession(wire.PurposeRepair, n.endpoint, n.keys)
+	session.canPush = h.Member.GetCredential() != nil // others pull from a server that was never listed
+	return session
 }
 
-// repairWith reconciles with neighbors, and reports whether all had the same
-// records as this server.
-func (h *Holder) repairWith(neighbors []neighbor, isObsolete func() bool, done func(isEqual bool)) {
-	equalCount := 0
-	host.ForEach(len(neighbors), repairConcurrency, func(index int, finish func()) {
-		n := neighbors[index]
-		if h.repair.isSessionRunning[n.endpoint.ID] || isObsolete() {
-			finish()
-			return
+func (h *Holder) newRepairPush(n neighbor) *session {
+	session := h.newSession(wire.PurposeRepair, n.endpoint, h.Member.GetView(), n.keys)
+	session.canPush, session.isSkippedIfEmpty = true, true
+	return session
+}
+
+// runRepairSession runs done once: when the session ends, or with an empty outcome
+// after maxRepairTimeoutCount request timeouts.
+func (h *Holder) runRepairSession(session *session, done func(outcome)) {
+	finish := func(result outcome) {
+		if first := done; first != nil {
+			done = nil
+			first(result)
 		}
-		h.repair.isSessionRunning[n.endpoint.ID] = true
-		isFinished := false
-		finishOnce := func() {
-			if !isFinished {
-				isFinished = true
-				finish()
-			}
-		}
-		cancelTimeout := h.Router.AfterFunc(maxRepairTimeoutCount*h.Router.Network.RequestTimeout, finishOnce)
-		session := h.newPullSession(wire.PurposeRepair, n.endpoint, n.keys)
-		session.isObsolete = isObsolete
-		session.canPush = h.Member.GetCredential() != nil // others pull from a server that was never listed
-		session.start(func(result outcome) {
-			delete(h.repair.isSessionRunning, n.endpoint.ID)
-			if result.pulledCount > 0 { // the neighbors before this one may lack those records too
-				h.repair.isComplete = true
-				h.HandleNeighborChange()
-			} else if result.err == nil && result.pushedCount == 0 {
-				equalCount++
-			}
-			cancelTimeout()
-			finishOnce()
-		})
-	}, func() { done(equalCount == len(neighbors)) })
+	}
+	cancelTimeout := h.Router.AfterFunc(maxRepairTimeoutCount*h.Router.Network.RequestTimeout, func() { finish(outcome{}) })
+	session.start(func(result outcome) {
+		cancelTimeout()
+		finish(result)
+	})
 }
 
 func (h *Holder) finishRepair() {
+	maps.DeleteFunc(h.repair.sessions, func(_ identity.PeerID, s *session) bool { return s.hasEnded })
 	cutoff := h.Router.GetRetentionCutoff()
 	var err error
 	h.Router.Offload(func() { err = h.Records.Expire(cutoff) }, func() {

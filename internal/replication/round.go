@@ -19,6 +19,8 @@ const (
 	leafSize = 24
 	// listedPerRecord is how many listed records cost as much as a pulled one.
 	listedPerRecord = 32
+	// listedPerRecordSize is the same in bytes alone.
+	listedPerRecordSize = 12
 	// maxRemoteCount bounds a count that a server reports, so that sums cannot overflow.
 	maxRemoteCount = 1 << 30
 )
@@ -111,7 +113,7 @@ func (r *round) addComparison(s *session, summaries *summary.Reader, d differenc
 	}
 	// A server that held these keys only briefly, as during a split, has a few recent
 	// records. Pulling them all costs less than listing the local ones.
-	isRemoteSparse := !s.canPush && d.remote.Count*listedPerRecord < localCount
+	isRemoteSparse := !s.canPush && d.remote.Count*listedPerRecord < localCount && localCount > wire.MaxListSize
 	if isRemoteSparse && d.remote.Count <= pageSize {
 		r.addList(d, nil, s.local.cutoff)
 		r.deficit, r.listedDeficit = r.deficit+d.remote.Count/listedPerRecord, r.listedDeficit+d.remote.Count
@@ -120,6 +122,10 @@ func (r *round) addComparison(s *session, summaries *summary.Reader, d differenc
 	if r.deficit += deficit; localCount <= leafSize || isDense {
 		items, err := summaries.ListItems(d.bounds, wire.MaxListSize+1)
 		if err != nil || len(items) <= wire.MaxListSize { // writes may have arrived since the digest
+			if !s.canPush && d.remote.Count*listedPerRecordSize <= len(items) {
+				items = selectNewest(items, len(items)/4)
+				r.deficit += max(d.remote.Count-len(items), 0)
+			}
 			r.addList(d, items, s.local.cutoff)
 			r.listedDeficit += deficit
 			return err
@@ -144,6 +150,17 @@ func (r *round) addComparison(s *session, summaries *summary.Reader, d differenc
 		lower = upper
 	}
 	return nil
+}
+
+// selectNewest returns at most count of items, those that expire last. They are the
+// likeliest to be among the recent writes of a sparse server, which sends the others again.
+func selectNewest(items []record.Item, count int) []record.Item {
+	expiries := make([]int64, len(items))
+	for i := range items {
+		expiries[i] = items[i].Expiry
+	}
+	slices.Sort(expiries)
+	return slices.DeleteFunc(slices.Clone(items), func(item record.Item) bool { return item.Expiry <= expiries[len(items)-count-1] })
 }
 
 // findDifferences returns the ranges that still differ after reply, in ascending

@@ -17,27 +17,33 @@ import (
 // than reading on.
 const maxSkippedCount = 16
 
-// selection is the stored records in keys that expire after cutoff. Its methods block.
+// selection is the stored records in keys, outside hiddenKeys, that expire after
+// cutoff. Its methods block.
 type selection struct {
-	records store.Records
-	keys    keyspace.Set
-	cutoff  int64
+	records          store.Records
+	keys, hiddenKeys keyspace.Set
+	cutoff           int64
+}
+
+func (h *Holder) newSelection(keys keyspace.Set, cutoff int64) selection {
+	return selection{h.Records, keys, h.getHiddenKeys(), cutoff}
 }
 
 // scan visits the records in bounds in ascending order of ID, until visit returns false.
 func (s selection) scan(bounds record.Range, visit func(*record.Record) bool) error {
-	for hasMore := !s.keys.IsEmpty(); hasMore; {
+	keys := s.keys.Subtract(s.hiddenKeys)
+	for hasMore := !keys.IsEmpty(); hasMore; {
 		hasMore = false
 		missCount := 0
 		err := s.records.Scan(bounds, s.cutoff, func(r *record.Record) bool {
-			if s.keys.Contains(r.Position) {
+			if keys.Contains(r.Position) {
 				missCount = 0
 				return visit(r)
 			}
 			if missCount++; missCount < maxSkippedCount {
 				return true
 			}
-			next, exists := s.keys.FindNext(r.Position)
+			next, exists := keys.FindNext(r.Position)
 			bounds.Lower, hasMore = next[:], exists && bounds.Contains(record.NewID(next, record.ClaimID{}))
 			return false
 		})
@@ -49,7 +55,7 @@ func (s selection) scan(bounds record.Range, visit func(*record.Record) bool) er
 }
 
 func (s selection) newSummaryReader() *summary.Reader {
-	return s.records.NewSummaryReader(s.keys, s.cutoff)
+	return s.records.NewSummaryReader(s.keys.Subtract(s.hiddenKeys), s.cutoff)
 }
 
 func computeDigest(summaries *summary.Reader, bounds record.Range) (digest wire.Digest, err error) {

@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -24,13 +26,10 @@ const (
 	maxRoundCount = 1 << 16
 	// maxBusyCount bounds the consecutive refusals after which a copy or a handoff
 	// repeats a request. The delay doubles from an eighth of a request timeout to two.
-	maxBusyCount, maxBusyDoublingCount = 8, 4
+	maxBusyCount = 8
 	// maxTimeoutCount bounds the consecutive timeouts after which a copy repeats a request.
 	maxTimeoutCount = 2
 )
-
-// errServerCopying postpones a repair or a handoff that would duplicate the server's catch-up.
-var errServerCopying = errors.New("the server is catching up")
 
 // errObsolete ends a session whose isObsolete has returned true.
 var errObsolete = errors.New("the membership has changed since the session started")
@@ -50,24 +49,31 @@ type session struct {
 	view       *view.View
 	credential *view.View
 	local      selection
-	// canPull and canPush allow the records that one side lacks to move to it.
+	// canPull and canPush allow the records that one side lacks to move to it. With
+	// canPush, the session leaves out the keys that the server will copy itself.
 	canPull, canPush bool
 	// needsSource fences the server at view and asks for its coverage.
 	needsSource bool
+	// isUrgent asks the server to copy the keys now, if it has not.
+	isUrgent bool
 	// isProbe asks only for the receipt and the coverage, and compares nothing.
 	isProbe bool
 	// isSkippedIfEmpty ends the session at once, unacknowledged, if local is empty.
 	isSkippedIfEmpty bool
 	// isObsolete, if not nil, ends the session before its next step once it returns true.
 	isObsolete func() bool
+	// onSplit, if not nil, takes over the keys that the server has never copied, for
+	// the reason given at separateSparseKeys.
+	onSplit func(sparseKeys keyspace.Set)
 	// isTiedToKeys removes from local, before each round, the keys that the member has lost.
 	isTiedToKeys bool
 	// needsCredential means that the server may not have this peer in its routing table.
 	needsCredential bool
 
-	ticket  downloadTicket
-	done    func(outcome)
-	outcome outcome
+	ticket   downloadTicket
+	done     func(outcome)
+	outcome  outcome
+	hasEnded bool
 	// received is the context of the last reply, or nil before the first.
 	received *wire.Context
 	// pending is the ranges that differ, in ascending order.
@@ -86,11 +92,15 @@ type outcome struct {
 	// source is the server's coverage from before the transfer, or nil.
 	source                   *wire.Source
 	pushedCount, pulledCount int
+	// comparedKeys is the keys for which the transfer is complete.
+	comparedKeys keyspace.Set
 }
+
+func (o outcome) hasMovedRecords() bool { return o.pushedCount+o.pulledCount > 0 }
 
 // newSession returns a session with server about the stored records in keys.
 func (h *Holder) newSession(purpose wire.Purpose, server identity.Endpoint, v *view.View, keys keyspace.Set) *session {
-	s := &session{Holder: h, purpose: purpose, server: server, view: v, local: selection{h.Records, keys, h.Router.GetRetentionCutoff()}}
+	s := &session{Holder: h, purpose: purpose, server: server, view: v, local: h.newSelection(keys, h.Router.GetRetentionCutoff())}
 	if v == nil || v.FindMember(server.ID) == nil {
 		v = nil // the server may have another view, which does not list this one
 	}
@@ -100,6 +110,7 @@ func (h *Holder) newSession(purpose wire.Purpose, server identity.Endpoint, v *v
 
 // newPullSession is newSession that also stores what the server has.
 func (h *Holder) newPullSession(purpose wire.Purpose, server identity.Endpoint, keys keyspace.Set) *session {
+	h.revealKeys(keys)
 	s := h.newSession(purpose, server, h.Member.GetView(), keys)
 	s.canPull = true
 	return s
@@ -128,9 +139,15 @@ func (s *session) start(done func(outcome)) {
 }
 
 func (s *session) finish(err error) {
+	s.hasEnded = true
 	s.releaseDownload()
 	if s.outcome.err = err; err != nil || s.received == nil {
 		s.outcome.isAcknowledged, s.outcome.source = false, nil
+	}
+	if err == nil {
+		s.outcome.comparedKeys = s.local.keys
+	} else if errors.Is(err, store.ErrQuota) {
+		s.noteFailedWrite()
 	}
 	s.done(s.outcome)
 }
@@ -147,14 +164,10 @@ func (s *session) offload(work func() error, next func()) {
 
 // readSummaries is offload for work that reads the summary index.
 func (s *session) readSummaries(work func() error, next func()) {
-	s.summaryReads.submitTask(func(finish func()) {
-		s.trimTimer.Schedule(trimInterval)
-		var err error
-		s.Router.Offload(func() { err = work() }, func() {
-			if finish(); s.proceed(err) {
-				next()
-			}
-		})
+	s.Holder.readSummaries(work, func(err error) {
+		if s.proceed(err) {
+			next()
+		}
 	})
 }
 
@@ -173,8 +186,6 @@ func (s *session) absorb(context *wire.Context, receipt wire.Receipt) {
 	s.received, s.outcome.isAcknowledged = context, s.outcome.isAcknowledged && receipt.IsAcknowledged && isCountable
 }
 
-func (s *session) releaseDownload() { s.downloads.release(s) }
-
 // startRound compares the next pending ranges that still differ.
 func (s *session) startRound() {
 	if s.isTiedToKeys && len(s.pending) > 0 {
@@ -191,7 +202,7 @@ func (s *session) startRound() {
 	next := &round{salt: s.Router.Random().Uint64()}
 	s.readSummaries(func() error { return next.plan(s) }, func() {
 		// The plan is out of date after a wait, since another session pulled meanwhile.
-		if !s.downloads.acquire(s, next.getLoad()) {
+		if !s.acquireDownload(next.getLoad()) {
 			return
 		}
 		s.pending = s.pending[next.consumedCount:]
@@ -216,13 +227,14 @@ func (s *session) dropLostKeys() {
 }
 
 func (s *session) sendRound(r *round) {
-	isFirst := s.roundCount == 0
+	isFirst, sendTime := s.roundCount == 0, s.Router.Uptime()
 	request := &wire.Reconcile{
 		Context:      s.Router.Directory.NewContext(s.version, s.view, s.received),
 		Keys:         s.local.keys,
 		Cutoff:       s.local.cutoff,
 		NeedsRecords: s.canPull,
 		NeedsSource:  s.needsSource,
+		IsUrgent:     s.isUrgent,
 		Salt:         r.salt,
 		Parts:        r.parts,
 		Purpose:      s.purpose,
@@ -233,9 +245,11 @@ func (s *session) sendRound(r *round) {
 	// Digesting a record costs about a hundredth of verifying it.
 	recordCount := min(r.deficit, pageSize) + r.localCount/100
 	callServer(s, request, recordCount, func(reply *wire.ReconcileReply) {
-		// A server needs the view to be fenced by it, or to acknowledge under it.
-		isRefused := reply.Source == nil || !s.canPull && !reply.Receipt.IsAcknowledged
-		if s.received == nil && s.needsSource && isRefused && reply.Context.ViewEpoch < s.view.Epoch {
+		// A server needs the view to be fenced by it, to acknowledge under it, or to
+		// know that it will copy keys.
+		isRefused := s.needsSource && (reply.Source == nil || !s.canPull && !reply.Receipt.IsAcknowledged)
+		mayBePending := s.canPush && len(reply.Differences) > 0
+		if s.received == nil && (isRefused || mayBePending) && s.view != nil && reply.Context.ViewEpoch < s.view.Epoch {
 			s.received = &reply.Context // so that the next context has the view
 			s.sendRound(r)
 			return
@@ -246,7 +260,7 @@ func (s *session) sendRound(r *round) {
 			s.outcome.source = nil
 		}
 		s.absorb(&reply.Context, reply.Receipt)
-		s.handleReply(r, reply)
+		s.handleReply(r, reply, sendTime)
 	})
 }
 
@@ -270,7 +284,7 @@ func callServer[R wire.Message](s *session, request wire.Message, recordCount in
 			repeated.Credential = s.credential
 			callServer(s, &repeated, recordCount, next)
 		case isFailure && failure.Reason == wire.FailureBusy && s.needsSource && s.busyCount < maxBusyCount:
-			delay := s.Router.Network.RequestTimeout / 8 << min(s.busyCount, maxBusyDoublingCount)
+			delay := flow.GetBackoff(s.Router.Network.RequestTimeout/8, 2*s.Router.Network.RequestTimeout, s.busyCount)
 			s.busyCount++
 			s.releaseDownload()
 			s.Router.AfterFunc(host.Jitter(s.Router, delay), func() { callServer(s, request, recordCount, next) })
@@ -286,9 +300,25 @@ func callServer[R wire.Message](s *session, request wire.Message, recordCount in
 	})
 }
 
-func (s *session) handleReply(r *round, reply *wire.ReconcileReply) {
-	if s.canPush && reply.IsCopying && len(reply.Differences)+len(reply.Missing) > 0 {
-		s.finish(errServerCopying)
+// selectKeys returns the keys with which the session goes on after reply.
+func (s *session) selectKeys(reply *wire.ReconcileReply) keyspace.Set {
+	if s.canPush && !s.isProbe {
+		return s.local.keys.Subtract(reply.PendingKeys)
+	}
+	if s.onSplit != nil && s.roundCount == 1 && reply.Source != nil && len(reply.Differences) > 0 {
+		keys := s.local.keys.Intersect(reply.Source.Coverage.GetKeys(s.Member.GetOldestEpochs()))
+		if !keys.IsEmpty() && keys != s.local.keys {
+			s.onSplit(s.local.keys.Subtract(keys))
+			return keys
+		}
+	}
+	return s.local.keys
+}
+
+func (s *session) handleReply(r *round, reply *wire.ReconcileReply, sendTime time.Duration) {
+	if keys := s.selectKeys(reply); keys != s.local.keys {
+		s.local.keys, s.pending = keys, []difference{{bounds: record.NewPrefixRange(keys.GetEnclosingPrefix()), isStale: true}}
+		s.startRound()
 		return
 	}
 	advance := func(last *record.ID) {
@@ -311,7 +341,7 @@ func (s *session) handleReply(r *round, reply *wire.ReconcileReply) {
 		s.outcome.pulledCount += pulled.storedCount
 		s.traffic.RecordCount += int64(len(reply.Batch.Entries))
 		if reply.IsTruncated {
-			advance(&pulled.last)
+			s.paceDownload(s.Router.Uptime()-sendTime, reply.IsBusy, func() { advance(&pulled.last) })
 		} else {
 			advance(nil)
 		}

@@ -26,11 +26,7 @@ func (h *Holder) checkShrink(v *view.View) {
 	h.shrink.startedView = v
 	removedCount := 0
 	if previous := h.shrink.checkedView; previous != nil && len(v.Members) < keyspace.ReplicaCount {
-		for i := range previous.Members {
-			if member := v.FindMember(previous.Members[i].Endpoint.ID); member == nil || member.Incarnation != previous.Members[i].Incarnation {
-				removedCount++
-			}
-		}
+		removedCount = len(listRemoved(previous, v))
 	}
 	missingCount := quorum.GetSurvivorQuorum(len(v.Members), removedCount) - 1 // this server is one
 	check := func() {

@@ -15,26 +15,17 @@ func (h *Holder) trimSummaries() {
 	})
 }
 
-// summaryQueue runs the summary reads of a store's sessions one at a time, in
-// FIFO order. They would serialize on the summary index's mutex anyway, but each
-// would block an offload worker meanwhile. Those workers belong to the callback
-// that started the session, which may be the handler of a read or a write.
-type summaryQueue struct {
-	// tasks[0] is running.
-	tasks []func(finish func())
-}
-
-// submitTask runs task after all earlier ones have called their finish. task
-// must call finish once.
-func (q *summaryQueue) submitTask(task func(finish func())) {
-	if q.tasks = append(q.tasks, task); len(q.tasks) == 1 {
-		task(q.finishTask)
-	}
-}
-
-func (q *summaryQueue) finishTask() {
-	q.tasks[0] = nil
-	if q.tasks = q.tasks[1:]; len(q.tasks) > 0 {
-		q.tasks[0](q.finishTask)
-	}
+// readSummaries offloads work, which reads the summary index, after all earlier such
+// work. They would serialize on the index's mutex anyway, but each would block an
+// offload worker meanwhile. Those workers belong to the callback that started the
+// session, which may be the handler of a read or a write.
+func (h *Holder) readSummaries(work func() error, done func(error)) {
+	h.summaryReads.Submit(1, func(release func()) {
+		h.trimTimer.Schedule(trimInterval)
+		var err error
+		h.Router.Offload(func() { err = work() }, func() {
+			release()
+			done(err)
+		})
+	})
 }

@@ -33,7 +33,7 @@ func (h *Holder) newStoreFailure(err error) *wire.Failure {
 	if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure {
 		return failure
 	}
-	if errors.Is(err, store.ErrQuota) {
+	if h.noteFailedWrite(); errors.Is(err, store.ErrQuota) {
 		return wire.NewFailure(wire.FailureQuota, "%v", err)
 	}
 	h.Logger.Error("the record store failed", "keyspace", h.version, "error", err)
@@ -100,6 +100,9 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, reply func(wire.
 // newStoreReply answers a request whose records became durable after snapshot.
 func (h *Holder) newStoreReply(request *wire.Context, snapshot membership.Snapshot, records []record.Record) *wire.StoreReply {
 	reply := &wire.StoreReply{Context: h.NewReplyContext(request, getEnclosingPrefix(records))}
+	for i := range records {
+		h.revealWrite(records[i].Position, request.ViewEpoch)
+	}
 	if slices.ContainsFunc(records, func(r record.Record) bool { return !snapshot.GetWritableKeys().Contains(r.Position) }) {
 		h.handoff.timer.Schedule(h.Router.Network.MembershipLease)
 	} else {

@@ -87,6 +87,8 @@ type Records interface {
 	// Expire removes the leases and entries that a read with cutoff would skip.
 	// It neither blocks Put for long nor removes what a concurrent Put renews.
 	Expire(cutoff int64) error
+	// GetQuota returns the limits that Put enforces, without blocking.
+	GetQuota() Quota
 	// GetCount returns the number of entries without blocking.
 	GetCount() int
 }

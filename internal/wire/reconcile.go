@@ -76,7 +76,9 @@ type Reconcile struct {
 	NeedsRecords bool
 	// NeedsSource asks for the server's coverage of Keys.
 	NeedsSource bool
-	Salt        uint64
+	// IsUrgent asks the server to copy those of Keys that it has not, without delay.
+	IsUrgent bool
+	Salt     uint64
 	// Parts is ascending and disjoint.
 	Parts []Part
 	// Purpose is not encoded.
@@ -89,7 +91,7 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Credential)
 	m.Keys.Code(c)
 	codec.Uint(c, &m.Cutoff)
-	c.Flags(&m.NeedsRecords, &m.NeedsSource)
+	c.Flags(&m.NeedsRecords, &m.NeedsSource, &m.IsUrgent)
 	codec.Uint(c, &m.Salt)
 	codec.Slice(c, &m.Parts, MaxPartCount)
 }
@@ -132,8 +134,10 @@ type ReconcileReply struct {
 	Receipt Receipt
 	// Source is nil if it was not asked for, or the server cannot vouch for its disk.
 	Source *Source
-	// IsCopying means that the server is pulling its keys, so a push would repeat that work.
-	IsCopying bool
+	// PendingKeys is those of the request that the server will copy or has lost, which need no push.
+	PendingKeys keyspace.Set
+	// IsBusy means that the server had reads or writes in progress.
+	IsBusy bool
 	// IsTruncated means that Batch omits the records after its last one.
 	IsTruncated bool
 	// Differences is in ascending order of PartIndex.
@@ -150,7 +154,8 @@ func (m *ReconcileReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Receipt.Code(c)
 	codec.Optional(c, &m.Source)
-	c.Flags(&m.IsCopying, &m.IsTruncated)
+	m.PendingKeys.Code(c)
+	c.Flags(&m.IsBusy, &m.IsTruncated)
 	codec.Slice(c, &m.Differences, MaxPartCount)
 	codec.Bytes(c, &m.Missing, MaxListedCount/8)
 	m.Batch.Code(c)

@@ -21,10 +21,7 @@ var (
 // interval, while the store grows by a fifth an hour.
 func TestRepairTrafficUnderChurn(t *testing.T) {
 	const serverCount = 30
-	n := newNetwork(t, serverCount, 0, func(p *config.Parameters) {
-		*p = config.NewProductionParameters()
-		p.MaxServersPerSubnet, p.StartHeld = 0, true
-	})
+	n := newNetwork(t, serverCount, 0, useProductionTimers)
 	var contents [][]byte
 	for len(contents) < *churnRecordCount {
 		stored, _ := n.storeAndExit(oldVersion, 3000)
@@ -46,6 +43,7 @@ func TestRepairTrafficUnderChurn(t *testing.T) {
 		}
 		n.Run(time.Hour*10/3/serverCount/2 - time.Minute)
 	}
+	n.Run(n.Config.RepairInterval) // the last successors copy late
 	ratio := float64(count.byteCount) / float64(movedCount*entrySize)
 	t.Logf("%d copies of %d B had to move; repair cost %+v, %.2f times their bytes", movedCount, entrySize, *count, ratio)
 	if ratio > 1.5 {

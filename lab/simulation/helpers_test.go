@@ -127,10 +127,14 @@ func (n *network) expectAbsent(contents [][]byte, readers ...*simulation.Node) {
 	}
 }
 
+// expectHolders expects the records on all their replicas, and handed off by every other holder.
 func (n *network) expectHolders(version keyspace.Version, contents [][]byte) {
 	n.t.Helper()
 	for _, content := range contents {
-		if holders, replicas := n.GetHolders(version, content), n.getReplicas(version, content); !slices.Equal(holders, replicas) {
+		holders := slices.DeleteFunc(n.GetHolders(version, content), func(holder *simulation.Node) bool {
+			return holder.Peer.GetHolder(version).Member.GetRetainedKeys().Contains(simulation.GetScheme(version).Locate(content))
+		})
+		if replicas := n.getReplicas(version, content); !slices.Equal(holders, replicas) {
 			n.t.Fatalf("keyspace %d at %v: expected the %d closest servers to hold the record, got %d holders", version, n.Elapsed(), len(replicas), len(holders))
 		}
 	}

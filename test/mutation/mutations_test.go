@@ -37,7 +37,7 @@ var mutations = []mutation{
 		{"internal/quorum/quorum.go", "settledCount >= MinHolderCount", "settledCount >= 0"},
 	}},
 	{"repair", "thin-record", checker.RuleUnderReplicated, []replacement{
-		{"internal/replication/repair.go", "neighbors = h.findNeighbors()", "neighbors = nil"},
+		{"internal/replication/repair.go", "h.Member.HasLeft() || h.isCopying():", "true || usesTable:"},
 	}},
 	{"bridged reads", "step-back", checker.RuleMissingAfterStepBack, []replacement{
 		{"internal/migration/bridge/bridge.go", "b.peer.Finder.FindIn(request.Context.Keyspace, request.Read.Multihash, request.Priority, router.Network.RequestTimeout, finish)", "finish(lookup.BridgedResult{Page: &record.Page{}, IsExhaustive: true})"},

@@ -13,7 +13,11 @@ type ruleMutation struct {
 	replacement
 }
 
-const modelTest = "TestModelHasNoAbsenceQuorumWithoutAHolder"
+const (
+	modelTest     = "TestModelHasNoAbsenceQuorumWithoutAHolder"
+	staggeredTest = "TestStaggeredLossOfThreeHoldersLosesNothing"
+	retainedTest  = "TestCopierSeesTheWritesToRetainedKeys"
+)
 
 var ruleMutations = []ruleMutation{
 	{"all but 2 sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "missingCount <= SpareCount", "missingCount <= SpareCount+1"}},
@@ -26,6 +30,14 @@ var ruleMutations = []ruleMutation{
 	{"the hold of conditional answers", "internal/membership", "TestConditionalKeysNeedAllOfAuthorityButCoverage", replacement{"internal/membership/member.go", "snapshot.writable.Subtract(m.suspectKeys)", "snapshot.writable"}},
 	{"sources of other regions", "internal/lookup", "TestSourceIsListedUnlessTheViewShowsItsRemoval", replacement{"internal/lookup/evidence.go", "!s.view.Prefix.Contains(member.Position())", "false"}},
 	{"the gaps of copied sources", "lab/simulation", "TestCopyFromAServerWithAGapLeavesThatGap", replacement{"internal/replication/copy.go", "sourceCoverage.GetKeys(epochs)", "keyspace.FullSet()"}},
+	{"the spread after a removal", "lab/simulation", staggeredTest, replacement{"internal/replication/spread.go", "h.listLiveReplicas(v, compared)", "nil"}},
+	{"the push of waiting replicas", "lab/simulation", staggeredTest, replacement{"internal/replication/spread.go", "h.listLiveReplicas(v, pushed)", "nil"}},
+	{"the incarnation of a copier", "lab/simulation", "TestCopyNeedsTheLastListedHolder", replacement{"internal/replication/copy.go", "!c.holder.Member.GetKeysIn(past).IsEmpty()", "true"}},
+	{"urgent copies", "lab/simulation", "TestCopyDelayFollowsTheCoveringReplicas", replacement{"internal/replication/deferral.go", "!urgent.IsEmpty()", "false"}},
+	{"the wait of a graceful stop", "lab/simulation", "TestGracefulStopOfAWholeReplicaSetLosesNothing", replacement{"internal/replication/leave.go", "min(count, h.getUrgentCount()+1)", "0"}},
+	{"revealed writes", "lab/simulation", retainedTest, replacement{"internal/replication/write.go", "h.revealWrite(records[i].Position, request.ViewEpoch)", "_ = i"}},
+	{"revealed renewals", "lab/simulation", retainedTest, replacement{"internal/replication/extend.go", "hiddenKeys.Contains(position)", "hiddenKeys.Contains(position) && false"}},
+	{"the save of regained keys", "internal/membership", "TestRegainedKeysAreWritableOnlyOnceSaved", replacement{"internal/membership/member.go", "snapshot.writable.Subtract(m.regainedKeys)", "snapshot.writable.Intersect(m.keys)"}},
 }
 
 func TestTestsReportEachRemovedRule(t *testing.T) {

@@ -36,6 +36,9 @@ func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
 	return r, r.open(database)
 }
 
+// GetQuota implements store.Records.
+func (r *Records) GetQuota() store.Quota { return r.quota }
+
 // scanEntries visits the entries from the key lower to below upper that expire after cutoff.
 func (l *leaseReader) scanEntries(lower, upper []byte, cutoff int64, visit func(*entryID, *record.Lease, entryValue) bool) {
 	var id entryID

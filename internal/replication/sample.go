@@ -1,0 +1,84 @@
+package replication
+
+import (
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+type neighbor struct {
+	endpoint identity.Endpoint
+	// keys is where both servers are replicas.
+	keys keyspace.Set
+}
+
+// listReplicas returns the other members of v that hold some of keys, in random order.
+func (h *Holder) listReplicas(v *view.View, keys keyspace.Set) (replicas []neighbor) {
+	for _, index := range h.Router.Random().Perm(len(v.Members)) {
+		member := &v.Members[index]
+		if shared := v.GetKeys(member).Intersect(keys); !shared.IsEmpty() && member.Endpoint.ID != h.self {
+			replicas = append(replicas, neighbor{member.Endpoint, shared})
+		}
+	}
+	return replicas
+}
+
+// separateSparseKeys makes a second neighbor of the keys that this server has never
+// copied. It has few records there, and they interleave with the others, so every
+// range of a joint comparison would differ.
+func (h *Holder) separateSparseKeys(neighbors []neighbor) (separated []neighbor) {
+	copied := h.Member.GetOldestCoveredKeys()
+	for _, n := range neighbors {
+		for _, keys := range []keyspace.Set{n.keys.Intersect(copied), n.keys.Subtract(copied)} {
+			if !keys.IsEmpty() {
+				separated = append(separated, neighbor{n.endpoint, keys})
+			}
+		}
+	}
+	return separated
+}
+
+// selectSample takes the first neighbors that bring each key to count servers.
+// compared has the keys of the servers that count already.
+func selectSample(neighbors []neighbor, count int, compared ...keyspace.Set) (sample, rest []neighbor) {
+	// covered[i] is the keys that more than i servers have.
+	covered := make([]keyspace.Set, count)
+	addServer := func(keys keyspace.Set) {
+		for i := count - 1; i > 0; i-- {
+			covered[i] = covered[i].Union(covered[i-1].Intersect(keys))
+		}
+		covered[0] = covered[0].Union(keys)
+	}
+	for _, keys := range compared {
+		addServer(keys)
+	}
+	for _, n := range neighbors {
+		if n.keys.Subtract(covered[count-1]).IsEmpty() {
+			rest = append(rest, n)
+		} else {
+			sample = append(sample, n)
+			addServer(n.keys)
+		}
+	}
+	return sample, rest
+}
+
+// comparison reconciles with a neighbor, and passes to finish the keys for which that succeeded.
+type comparison func(n neighbor, finish func(compared keyspace.Set))
+
+// compareWithSample runs compare until it has succeeded with count neighbors of each
+// key, or none is left.
+func compareWithSample(neighbors []neighbor, count int, compare comparison, done func(), compared ...keyspace.Set) {
+	sample, rest := selectSample(neighbors, count, compared...)
+	if len(sample) == 0 {
+		done()
+		return
+	}
+	host.ForEach(len(sample), repairConcurrency, func(index int, finish func()) {
+		compare(sample[index], func(keys keyspace.Set) {
+			compared = append(compared, keys)
+			finish()
+		})
+	}, func() { compareWithSample(rest, count, compare, done, compared...) })
+}
