@@ -212,10 +212,9 @@ func (c *call) tryNewPath() {
 		c.scheduleCheck(c.getPostponement(query))
 		return
 	}
-	isRepeat := hasRoute && !c.isCoordinator(c.to.ID)
 	switch relay, isFound := c.selectRelay(c.to, c.paths); {
 	case !isFound:
-	case (c.isCoordinator(c.to.ID) || !c.Topology.IsCongested()) && c.getBudget(c.to).tryAttempt(c.Uptime(), isRepeat):
+	case (c.isCoordinator(c.to.ID) || !c.Topology.IsCongested()) && c.getBudget(c.to).tryAttempt(c.Uptime(), hasRoute):
 		c.getRoute(c.to).recordAttempt(relay.Endpoint.ID) // also marks the target as a poor relay until it answers
 		c.newRelayCount++
 		c.send(relay.Endpoint, min(c.getAttemptTimeout(c.to, relay.Endpoint), c.getRemaining()), true)

@@ -202,6 +202,19 @@ func TestSilenceExhaustsTheBudgetButNotThatOfLeases(t *testing.T) {
 	}
 }
 
+func TestOutageOfTheCoordinatorsCostsOneAttemptPerRenewal(t *testing.T) {
+	const renewalCount = 40
+	n := newTestNetwork(t, 20)
+	n.coordinator.virtual.Crash()
+	for range renewalCount {
+		n.client.Call(n.coordinator.Endpoint, &wire.Leave{Disk: wire.Disk{Keyspace: 1}}, 3*time.Second, func(wire.Message, error) {})
+		n.Run(3 * time.Second)
+	}
+	if n.relayCount == 0 || n.relayCount > maxUnansweredCount+renewalCount {
+		t.Errorf("%d calls cost %d relayed attempts, expected 1 to %d", renewalCount, n.relayCount, maxUnansweredCount+renewalCount)
+	}
+}
+
 func TestOverloadEndsRelayingUntilALinkBreaks(t *testing.T) {
 	n := newTestNetwork(t, 20)
 	for _, server := range n.servers {

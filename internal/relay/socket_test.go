@@ -83,7 +83,8 @@ func TestCallsOfEverySizeAreRelayedOnSockets(t *testing.T) {
 		if err != nil || reply == nil || !bytes.Equal(reply.Payload, request.Payload) {
 			t.Fatalf("the reply to %d bytes differs from the request, error %v", size, err)
 		}
-		if caller, expected := <-callers, (host.Caller{ID: client.ID, Address: client.Address, IsRelayed: true}); caller != expected {
+		caller := <-callers
+		if expected := (host.Caller{ID: client.ID, Address: client.Address, IsRelayed: true, QueueDelay: caller.QueueDelay}); caller != expected {
 			t.Errorf("the caller is %v, expected %v", caller, expected)
 		}
 	}
