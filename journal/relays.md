@@ -41,11 +41,16 @@ A small network hides all this, because routes are reused: on 200 servers the fi
 |---|---|
 | Calm, 200 servers, 20 minutes, relaying on and off | 1,801,505 and 1,792,017 packets; p99 394 and 397 ms |
 | Overload of 200 servers on 10 cores before shedding existed, budget only | 127,503 attempts, almost all overtaken by the direct reply |
-| The same, and 8 overtaken attempts in a row leave one per timeout | 6,556 attempts. Definite lookups: 18.6%, against 18.5% before and 20.5% without relaying |
+| The same, and 8 overtaken attempts in a row leave one per timeout (30f0ea6) | 6,556 attempts. Definite lookups: 18.6%, against 18.5% before and 20.5% without relaying |
+| With admission, shedding and no relaying while congested; with and without that rule | 2,100 and 2,706 attempts. Definite lookups: 75.8% and 75.7%, and 76.2% without relaying |
+| All coordinators down for 100 s, 20 servers; and with the rule for unanswered attempts below | 2,533 attempts; 1,025 |
+| A lookup that fails on 10 dead replicas, relaying on and off | 132 and 125 packets. A calm one is 40 packets, and saves 14 of probes. |
 | One lookup with 10 dead replicas, budget only | 30 attempts, paid from savings |
 | The same, and 8 unanswered attempts in a row leave one repeat per timeout | 14 attempts |
 
-That last rule took three wrong forms. It first limited the relays of one call, then of targets that had timed out, and then lasted longer. The repeats came from concurrent calls to the same dead server, so it has to be per target.
+The rule for overtaken attempts is gone again. A new client that misjudged 15 round trips tripped it, and its next lookup, with 5 cut replicas, failed.
+
+The rule for unanswered attempts took three wrong forms. It first limited the relays of one call, then of targets that had timed out, and then lasted longer. The repeats came from concurrent calls to the same dead server, so it has to be per target.
 
 ## Faults that tests found
 

@@ -17,9 +17,6 @@ const (
 	// maxUnansweredCount is the attempts in a row without an answer after which silence
 	// is taken for dead servers: repeated attempts at a server are then a period apart.
 	maxUnansweredCount = 8
-	// maxNeedlessCount is the attempts in a row that a direct reply overtakes, after which
-	// silence is taken for overload: all attempts are then a period apart.
-	maxNeedlessCount = 8
 )
 
 // budget limits the attempts through new relays. Calls on a remembered route are free.
@@ -29,9 +26,9 @@ type budget struct {
 	// since the calls of a burst become overdue together. Later they earn as usual.
 	period, periodEnd    time.Duration
 	count, previousCount int
-	// These count attempts since the last success. The latest was at attemptTime.
-	unansweredCount, needlessCount int
-	attemptTime                    time.Duration
+	// unansweredCount is the attempts at silent targets since the last success. The latest was at attemptTime.
+	unansweredCount int
+	attemptTime     time.Duration
 }
 
 // newBudget returns a budget that also earns attemptCount attempts in each period.
@@ -59,15 +56,17 @@ func (b *budget) recordAnswer(now time.Duration) {
 func (b *budget) tryAttempt(now time.Duration, isRepeat bool) bool {
 	b.advancePeriod(now)
 	b.Burst = float64(idleAttemptCount*attemptCost + b.count + b.previousCount)
-	isDoubtful := isRepeat && b.unansweredCount >= maxUnansweredCount || b.needlessCount >= maxNeedlessCount
-	if isDoubtful && now-b.attemptTime < b.period || !b.TrySpend(attemptCost, now) {
+	if isRepeat && b.unansweredCount >= maxUnansweredCount && now-b.attemptTime < b.period || !b.TrySpend(attemptCost, now) {
 		return false
 	}
 	b.unansweredCount, b.attemptTime = b.unansweredCount+1, now
 	return true
 }
 
+// recordOvertaken notes that count attempts were at a target that has answered directly.
+func (b *budget) recordOvertaken(count int) { b.unansweredCount = max(b.unansweredCount-count, 0) }
+
 func (b *budget) recordSuccess() {
 	b.Earn(attemptCost - successCost)
-	b.unansweredCount, b.needlessCount = 0, 0
+	b.unansweredCount = 0
 }

@@ -129,9 +129,8 @@ func (c *call) send(relay identity.Endpoint, timeout time.Duration, isPaid bool)
 			return
 		}
 		if isAnswer(err) {
-			if c.recordReply(c.to, direct); !c.isCoordinator(c.to.ID) {
-				c.budget.needlessCount += c.newRelayCount
-			}
+			c.recordReply(c.to, direct)
+			c.getBudget(c.to).recordOvertaken(c.newRelayCount)
 		}
 		c.finish(reply, err)
 	}))

@@ -215,21 +215,19 @@ func TestOutageOfTheCoordinatorsCostsOneAttemptPerRenewal(t *testing.T) {
 	}
 }
 
-func TestOverloadEndsRelayingUntilALinkBreaks(t *testing.T) {
+func TestLateRepliesDoNotDelayTheNextRoute(t *testing.T) {
 	n := newTestNetwork(t, 20)
-	for _, server := range n.servers {
-		server.delay = 7 * linkDelay
-	}
-	for index := range 1000 {
+	n.servers[10].delay = 4 * linkDelay
+	for index := range 200 {
 		n.client.Call(n.servers[index%len(n.servers)].Endpoint, newQuery(), 3*time.Second, func(wire.Message, error) {})
 		n.Run(linkDelay)
 	}
-	if n.relayCount == 0 || n.relayCount > 20 {
-		t.Errorf("1,000 late replies cost %d relayed attempts, expected 1 to 20", n.relayCount)
-	}
-	n.Run(n.client.network.RequestTimeout)
+	n.Run(time.Second)
 	n.cut(n.client, n.servers[19])
-	n.mustCall(n.servers[19], newQuery())
+	n.cut(n.servers[0], n.servers[19])
+	if elapsed := n.mustCall(n.servers[19], newQuery()); n.relayCount < maxUnansweredCount || elapsed > time.Second {
+		t.Errorf("a route took %s after %d attempts that direct replies overtook", elapsed, n.relayCount)
+	}
 }
 
 func TestOnlyListedPeersAreTargetsRelaysAndDialBackCallers(t *testing.T) {
