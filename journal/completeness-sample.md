@@ -16,7 +16,7 @@ Positions are hashes, so the records after random positions are a uniform sample
 
 A full lookup per record would cost about 20 reads, and a popular key's pages need not list the provider. The holder asks one v2 replica for (position, provider), and up to F+1 only after a miss. No reply counts as a miss, which can only delay the mark.
 
-The sample reads v1 only, so it never touches a hidden record. v2 servers see positions that a write would show them, and the leader sees v1 positions of misses, in memory.
+The sample reads v1 only, so it never touches a hidden record. v2 servers see positions that a write would show them, and coordinators see v1 positions of misses.
 
 ## What a miss is
 
@@ -43,4 +43,6 @@ Waived providers are skipped by the servers, not subtracted by the leader. Other
 
 In a large network each record also costs its holder a walk for a view. That is not measured; by count, a deciding sample is 300,000 walks, or 8 s of production lookups. The samples before H have 10,000 records.
 
-The state is the leader's memory, since replicating open misses would put positions in the log. A new leader starts over, which can repeat the delay.
+## Leader changes
+
+The state was at first only the leader's memory, to keep positions out of the log. But every large sample has a miss that takes about a day to settle, so one election a day blocked the mark for good: in the simulator, v2 was still incomplete after 8 terms of half a re-announce interval. The governor's state now has the counts and the misses of a deciding sample once it has been read, and a new leader checks those misses again. That is at most 4,096 misses, or 290 kB with each reading, and about 2 kB at one miss in 10,000. They are v1 positions of records whose multihashes v1's holders have anyway. Updating the list as misses settle would rewrite the state in every epoch, so it is frozen.

@@ -21,6 +21,7 @@ type sampler interface {
 	Advance(input completeness.Input)
 	Reset()
 	HasPassed() bool
+	GetCheckpoint() *completeness.Checkpoint
 	GetStatus() *completeness.Status
 }
 
@@ -43,10 +44,11 @@ func (g *governor) advanceSample(s *state, input *planInput, observation *policy
 	case g.sampler == nil:
 	case s.isSampleNeeded(input):
 		isDue := s.planner.getTimer(newVersion).hasExpired(input.now)
-		g.sampler.Advance(completeness.Input{Servers: observation.Servers, WaivedProviders: s.waivedProviders, IsDue: isDue})
-		input.hasSamplePassed = g.sampler.HasPassed()
+		g.sampler.Advance(completeness.Input{Servers: observation.Servers, WaivedProviders: s.waivedProviders, IsDue: isDue, Checkpoint: s.sampleCheckpoint})
+		input.hasSamplePassed, s.sampleCheckpoint = g.sampler.HasPassed(), g.sampler.GetCheckpoint()
 	default:
 		g.sampler.Reset()
+		s.sampleCheckpoint = nil
 	}
 }
 
@@ -60,7 +62,7 @@ func (s *state) waiveProvider(input *planInput, provider identity.PeerID) error 
 	case len(s.waivedProviders) == wire.MaxWaivedProviderCount:
 		return fmt.Errorf("cannot waive more than %d providers", wire.MaxWaivedProviderCount)
 	}
-	s.waivedProviders = append(s.waivedProviders, provider)
+	s.waivedProviders, s.sampleCheckpoint = append(s.waivedProviders, provider), nil
 	return nil
 }
 

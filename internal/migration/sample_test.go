@@ -24,6 +24,8 @@ func (f *fakeSampler) Reset() { f.input = nil }
 
 func (f *fakeSampler) HasPassed() bool { return f.input.IsDue && f.GetStatus() == nil }
 
+func (f *fakeSampler) GetCheckpoint() *completeness.Checkpoint { return nil }
+
 func (f *fakeSampler) GetStatus() *completeness.Status {
 	for _, provider := range f.providers {
 		if f.input != nil && !slices.Contains(f.input.WaivedProviders, provider) {

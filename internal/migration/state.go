@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/migration/completeness"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -31,6 +32,8 @@ type state struct {
 	planner   planner
 	// waivedProviders do not delay the mark of v2.
 	waivedProviders []identity.PeerID
+	// sampleCheckpoint is nil unless the deciding sample has been read.
+	sampleCheckpoint *completeness.Checkpoint
 
 	readingEpoch   view.Epoch
 	isReadingValid bool
@@ -88,6 +91,7 @@ func (s *state) Code(c *codec.Codec) {
 		s.planner.noticeTimer.Code(c)
 		c.Flags(&s.planner.isResumeRequested)
 		codec.Slice(c, &s.waivedProviders, wire.MaxWaivedProviderCount)
+		codec.Optional(c, &s.sampleCheckpoint)
 	} else if !s.installed.required.Contains(oldVersion) {
 		s.planner.noticeTimer = expiredTimer
 	}

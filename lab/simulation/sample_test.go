@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -91,6 +92,58 @@ func TestUnconfirmedRecordOfDepartedProviderOnlyDelaysTheMark(t *testing.T) {
 	})
 	if delay := n.Elapsed() - writeTime; delay < n.Config.ReannounceInterval {
 		t.Errorf("v2 was complete %v after a record that it lacks was written, before that was due for renewal", delay)
+	}
+}
+
+// Each leader's term is shorter than the time that a miss takes to settle.
+func TestLeaderChangesDoNotRestartTheSample(t *testing.T) {
+	n := newNetwork(t, 22, 20, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 96*time.Second, 44*time.Second })
+	n.oldClient.Crash()
+	n.waitForPhase("prefer-new")
+	n.Run(n.Config.GetHorizon() - time.Second)
+	for termCount := 0; !n.getMigrationStatus().Keyspaces[1].Complete; termCount++ {
+		if termCount == 8 {
+			t.Fatalf("v2 is incomplete after %d leader changes:\n%s", termCount, n.getMigrationStatus().Format())
+		}
+		n.writeOnlyV1(virtual.NewKey(9000+termCount), n.newContents(1))
+		n.restartLeader()
+		n.Run(n.Config.ReannounceInterval / 2)
+	}
+}
+
+// The provider is the real one, and renews v1 while no bridge answers it.
+func TestOldProviderWithoutConversionsBlocksTheMarkAcrossLeaderChanges(t *testing.T) {
+	n := newNetwork(t, 22, 20, useShortLifetime)
+	contents, isConverted := n.store(n.oldClient, 50), false
+	editConversions(n.getServers()[:20], func(_ *simulation.Node, reply *wire.ConvertReply) {
+		if !isConverted {
+			reply.Conversions = nil
+		}
+	})
+	for range 4 { // so that adoption reaches the gate
+		n.AddPeer(config.RoleClient, newVersion)
+	}
+	n.waitForPhase("prefer-new")
+	n.Run(n.Config.GetHorizon())
+	for range 8 {
+		n.restartLeader()
+		n.Run(n.Config.ReannounceInterval)
+		n.expectFound(contents[:5], n.oldClient, n.newClient)
+	}
+	if status := n.getMigrationStatus(); status.Keyspaces[1].Complete || status.Sample.BlockingProviders[0].ID != n.oldClient.Key.ID() {
+		t.Fatalf("expected provider %s to block the mark:\n%s", n.oldClient.Key.ID(), status.Format())
+	}
+	isConverted = true
+	n.waitForStatus("v2 to be complete", n.Config.RecordLifetime, func(s migration.Status) bool { return s.Keyspaces[1].Complete })
+	n.expectFound(contents, n.oldClient, n.newClient)
+}
+
+func (n *network) restartLeader() {
+	for _, node := range n.Coordinators {
+		if node.Coordinator.GetStatus().IsLeader {
+			node.Crash()
+			node.Start()
+		}
 	}
 }
 

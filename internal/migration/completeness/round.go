@@ -53,6 +53,8 @@ type round struct {
 	hasFailed                    bool
 	// updateTime is that of the last reply.
 	updateTime time.Duration
+	// checkpoint caches the result of getCheckpoint.
+	checkpoint *Checkpoint
 }
 
 // newRound divides v1 at random offsets.
@@ -79,9 +81,11 @@ func newRound(random *rand.Rand, input Input) *round {
 
 func (r *round) getCheckedCount() int { return r.presentCount + r.abandonedCount + len(r.misses) }
 
+func (r *round) isExhaustive() bool { return len(r.ranges) == 0 }
+
 // hasResult reports whether the round has read enough records.
 func (r *round) hasResult() bool {
-	return r.hasFailed || len(r.ranges) == 0 || r.presentCount >= DecidingCount || !r.isDeciding && r.getCheckedCount() >= previewCount
+	return r.hasFailed || r.isExhaustive() || r.presentCount >= DecidingCount || !r.isDeciding && r.getCheckedCount() >= previewCount
 }
 
 func (r *round) hasPassed() bool {
@@ -129,12 +133,16 @@ func (r *round) finishTask(t *task, reply *wire.SampleReply, now, retryTime time
 		return
 	}
 	r.presentCount, r.abandonedCount = r.presentCount+reply.PresentCount, r.abandonedCount+reply.AbandonedCount
-	for _, miss := range reply.Misses {
-		r.misses = append(r.misses, &task{bounds: getRange(miss.Key), miss: &miss, dueTime: retryTime})
-	}
+	r.addMisses(reply.Misses, retryTime)
 	r.hasFailed = r.isDeciding && len(r.misses) > maxMissCount
 	if t.bounds.Lower, t.attemptCount, t.isRunning = reply.Next, 0, false; len(reply.Next) == 0 {
 		r.ranges = slices.DeleteFunc(r.ranges, func(other *task) bool { return other == t })
+	}
+}
+
+func (r *round) addMisses(misses []wire.Miss, dueTime time.Duration) {
+	for _, miss := range misses {
+		r.misses = append(r.misses, &task{bounds: getRange(miss.Key), miss: &miss, dueTime: dueTime})
 	}
 }
 

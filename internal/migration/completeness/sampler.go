@@ -33,10 +33,12 @@ type Input struct {
 	WaivedProviders []identity.PeerID
 	// IsDue means that only the sample delays v2's mark.
 	IsDue bool
+	// Checkpoint is the last result of GetCheckpoint on any leader, for the same WaivedProviders.
+	Checkpoint *Checkpoint
 }
 
 // Sampler runs the rounds of one leading coordinator. It has no timer, so it stops
-// when the leader does, and the next leader starts over.
+// when the leader does, and the next leader continues from Input.Checkpoint.
 type Sampler struct {
 	host       host.Host
 	parameters *config.Parameters
@@ -62,6 +64,10 @@ func (s *Sampler) Advance(input Input) {
 			s.previous = r
 		}
 		r = newRound(s.host.Random(), input)
+		if s.current == nil && input.IsDue && input.Checkpoint != nil {
+			r.restore(input.Checkpoint)
+			r.updateTime = now
+		}
 		s.current = r
 	}
 	for range requestConcurrency - s.runningCount {
@@ -129,6 +135,9 @@ func (s *Sampler) GetStatus() *Status {
 	}
 	return nil
 }
+
+// GetCheckpoint returns what the next leader needs to continue, or nil. It must follow Advance.
+func (s *Sampler) GetCheckpoint() *Checkpoint { return s.current.getCheckpoint() }
 
 // HasPassed reports whether a sample that began after IsDue has ended without a miss.
 func (s *Sampler) HasPassed() bool { return s.current != nil && s.current.hasPassed() }

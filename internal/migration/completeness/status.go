@@ -38,7 +38,7 @@ type ProviderStatus struct {
 
 func (r *round) describe(now time.Duration) *Status {
 	status := &Status{
-		CheckedCount: r.getCheckedCount(), IsExhaustive: len(r.ranges) == 0,
+		CheckedCount: r.getCheckedCount(), IsExhaustive: r.isExhaustive(),
 		MissingShare: float64(len(r.misses)+r.abandonedCount) / float64(max(r.getCheckedCount(), 1)),
 		MissingCount: len(r.misses), AbandonedCount: r.abandonedCount,
 		BlockingProviders: []ProviderStatus{}, AgeSeconds: (now - r.updateTime).Seconds(),
