@@ -58,7 +58,7 @@ func newRootCommand() *cobra.Command {
 	flags.Float64Var(&load.absentShare, "absent-share", 0.3, "share of lookups for content that nobody announces")
 	flags.BoolVar(&load.shouldWithdraw, "withdraw", false, "withdraw each STORED record, so that its provider cannot restore a lost one")
 
-	addCommand("watch", "Record restarts, adoption, policies and holds until SIGTERM", cobra.NoArgs,
+	addCommand("watch", "Record restarts, adoption, policies, phase commands and holds until SIGTERM", cobra.NoArgs,
 		func(command *cobra.Command, s *session, _ []string) error {
 			s.watchNetwork(command.Context())
 			return nil

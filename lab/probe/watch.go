@@ -11,6 +11,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/lab/history"
 )
 
@@ -29,8 +30,10 @@ type watcher struct {
 	policy *history.PolicyIssued
 	// beforeStep is the start of the latest poll that showed no step in progress.
 	beforeStep history.Time
-	holdCount  int
-	isInHold   bool
+	// commands is nil before the first answer.
+	commands  *commandState
+	holdCount int
+	isInHold  bool
 }
 
 // watchNetwork polls every peer until ctx ends.
@@ -56,7 +59,7 @@ func (s *session) watchNetwork(ctx context.Context) {
 		w.recordAdoption()
 		for _, network := range networks {
 			if network != nil && (w.policy == nil || network.InstalledPolicy.Sequence >= w.policy.Sequence) {
-				w.recordPolicy(network, start)
+				w.recordNetwork(network, start)
 				w.recordHold(network, previousStart)
 			}
 		}
@@ -113,7 +116,19 @@ func (w *watcher) recordAdoption() {
 	}
 }
 
-func (w *watcher) recordPolicy(network *httpapi.NetworkStatus, pollStart history.Time) {
+// recordNetwork takes a leader's answer to the poll that began at start.
+func (w *watcher) recordNetwork(network *httpapi.NetworkStatus, start history.Time) {
+	var governor migration.Status
+	isGoverned := json.Unmarshal(network.Governor, &governor) == nil
+	if isGoverned {
+		w.recordCommands(newCommandState(network.CommandSequence, &governor, start))
+	}
+	if w.recordPolicy(network); isGoverned && governor.PendingPhase == nil {
+		w.beforeStep = start
+	}
+}
+
+func (w *watcher) recordPolicy(network *httpapi.NetworkStatus) {
 	if installed := network.InstalledPolicy; w.policy == nil || installed.Sequence > w.policy.Sequence {
 		now := w.getTime()
 		w.policy = &history.PolicyIssued{Sequence: installed.Sequence, Phase: history.ServeBoth,
@@ -126,12 +141,6 @@ func (w *watcher) recordPolicy(network *httpapi.NetworkStatus, pollStart history
 		}
 		w.recordEvent(now, history.Event{PolicyIssued: w.policy})
 		w.recordEvent(now, history.Event{PolicyInstalled: &history.PolicyInstalled{Sequence: installed.Sequence}})
-	}
-	var governor struct {
-		PendingPhase string `json:"pending_phase"`
-	}
-	if json.Unmarshal(network.Governor, &governor) == nil && governor.PendingPhase == "" {
-		w.beforeStep = pollStart
 	}
 }
 
