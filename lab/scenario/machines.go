@@ -10,7 +10,7 @@ import (
 const (
 	defaultPeersPerMachine = 20
 	// defaultPacketTime is that of the lab's sockets on loopback.
-	defaultPacketTime = Duration(20 * time.Microsecond)
+	defaultPacketTime = Duration(25 * time.Microsecond)
 )
 
 // Machines gives the peers of a simulation limited CPU time and links. A zero
