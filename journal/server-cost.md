@@ -97,3 +97,5 @@ Of 33 MB, 24 were pages of the executable. Method pruning is on already, and no 
 | `BenchmarkServerFootprint`, at that step | 21.9 | 21.8 |
 
 The difference was not cgo but the page cache: that file had folios of 2 MiB, and one fault maps a whole folio unless its mapping ends first. The page cache still holds the file, so the gain is that unused pages no longer count against the process and can be reclaimed first. Private memory is 8 to 9 MB, as before. I did not measure what the code loses by running without huge pages.
+
+The unmapping was later deleted: it lowered a figure and freed nothing. See `harness-biases.md`.
