@@ -35,7 +35,7 @@ Each row was removed alone, and the named test then failed.
 | Servers fetch a new certificate of the policy | likewise for the policy | the same |
 | An unready coordinator polls the others | it refuses a leader that it has never heard of | `TestCoordinatorThatMissedAReplacementFollowsTheNewLeader` |
 
-Two of these passed the first tests without their mechanism. Sources cover pruned epochs anyway, so no simulated lookup noticed a falling horizon. And from 10 minutes to 1, the old schedule still woke in time; it takes 48 hours to 30 seconds.
+Two of these passed the first tests without their mechanism. Sources cover pruned epochs anyway, so no simulated lookup noticed a falling horizon. And new records outlived a stalled schedule, because a lease from before the change also covers the next 65,536 serials; the test has to restart the provider first.
 
 - **Two entries per revision.** Coordinators sign only what they have applied, and a certificate cannot be made again once its signers are replaced. So one entry proposes, and the next commits the certificate. A proposal lapses, because its retained expiry is a wall-clock time.
 - **A retained time, not a retained lifetime.** With the latter, a stale provider could store a long record just before the retention ends.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/roster"
 )
@@ -24,7 +25,7 @@ func (c *Coordinator) logEntry(entry *roster.Entry) {
 			message = "the phase is changing"
 		}
 		c.logger.Info(message, "phase", string(p.Extension), "previous_phase", cmp.Or(string(previous.Extension), "initial"), "sequence", p.Sequence,
-			"min_read_version", p.MinReadVersion, "required", fmt.Sprint(p.Required.List()), "complete", fmt.Sprint(p.Complete.List()))
+			"min_read_version", p.MinReadVersion, "required", formatVersions(p.Required), "complete", formatVersions(p.Complete))
 	}
 }
 
@@ -41,3 +42,5 @@ func describeCommand(command *policy.Command) []any {
 		return attributes
 	}
 }
+
+func formatVersions(versions keyspace.Versions) string { return fmt.Sprintf("%d", versions.List()) }

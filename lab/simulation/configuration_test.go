@@ -138,6 +138,8 @@ func TestShorterLifetimeStrandsNoRecord(t *testing.T) {
 func TestRunningProviderRenewsUnderAMuchShorterLifetime(t *testing.T) {
 	n := newNetwork(t, 8, 8, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 48*time.Hour, 22*time.Hour })
 	n.store(n.newClient, 20)
+	n.newClient.Crash() // or else the first lease would cover the next serials too
+	n.newClient.Start()
 	n.Run(time.Minute)
 	n.configure(newChange(t, "record_lifetime=30s"))
 	contents := n.store(n.newClient, 20)
