@@ -3,6 +3,7 @@ package wayfern_test
 import (
 	"crypto/ed25519"
 	"errors"
+	"maps"
 	"net/netip"
 	"path/filepath"
 	"strings"
@@ -70,6 +71,16 @@ func TestServerKeepsItsIdentityAndContent(t *testing.T) {
 	}
 	if count, err := second.Withdraw(t.Context(), ids[0], nodetest.NewCID("other")); err != nil || count != 1 {
 		t.Errorf("Withdraw = %d, %v, expected 1", count, err)
+	}
+	replacement := nodetest.NewCID("c")
+	if progress, count, err := second.ReplaceProvided(t.Context(), func(yield func(cid.Cid, error) bool) { yield(replacement, nil) }, nil); err != nil || count != 1 || progress.AcceptedCount != 1 {
+		t.Errorf("ReplaceProvided = %+v, %d, %v, expected one id accepted and one withdrawn", progress, count, err)
+	}
+	if _, count, err := second.ReplaceProvided(t.Context(), func(func(cid.Cid, error) bool) {}, nil); err == nil || count != 0 {
+		t.Errorf("ReplaceProvided of nothing withdrew %d ids, error %v", count, err)
+	}
+	if listed := maps.Collect(second.ListProvided(t.Context())); !maps.Equal(listed, map[cid.Cid]error{replacement: nil}) {
+		t.Errorf("ListProvided = %v, expected only %s", listed, replacement)
 	}
 }
 

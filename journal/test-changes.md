@@ -170,3 +170,10 @@ Promise 1 counts the 20 closest *live* servers. Two seeds gave `NOT_FOUND` for a
 ## The preload's tests
 
 The preload was deleted (`absence-without-copies.md`). `TestServersDownloadLargeStoresBeforeTheyJoin` checked the download as a means, and one absent lookup after the joins. `TestAbsenceNeedsNoCopyWhileServersJoin` replaces it, and requires every lookup during 30 joins to be definite while no copy ends. `TestServerJoinsIfNoSourceAnswersItsPreload` is replaced by `TestUpgradedServersAreListedAtOnceAndAbsenceNeedsNoCopy`, in which no source answers either. The mutation of settled acknowledgements moved to `internal/quorum` with the rule.
+
+## Signed configuration and the status page
+
+- `TestMembersPerSubnetAreLimited` now raises its mock server's disk counter after the first grant, as a real server does. Without that, its move to another port looks like a second server with the key.
+- `TestStatusShowsARenewalThatIsTooSlow` sets the long request timeout on its provider, since simulated nodes no longer share one configuration.
+- The deployment guide's test no longer excuses the client with the first network file once the new coordinator has started.
+- Tests of `declare-crashed` and `waive` pass `--yes`. The page's tests keep their patterns, in a tab that stays open.

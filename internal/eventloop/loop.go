@@ -37,8 +37,8 @@ type Config struct {
 	// unless OutboundConn is set. The loop closes both.
 	Conn, OutboundConn net.PacketConn
 	RateLimits         RateLimits
-	// Coordinators is set if the loop runs one of them.
-	Coordinators identity.Committee
+	// IsCoordinator raises the number of sessions to that of a large network's servers.
+	IsCoordinator bool
 	// Calls, if not nil, counts the outbound calls. Loops may share it.
 	Calls *callstats.Table
 	// Logger may be nil.
@@ -100,8 +100,7 @@ func Open(config Config) (_ *Loop, err error) {
 		l.logger = slog.New(slog.DiscardHandler)
 	}
 	transportConfig := transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn}
-	for _, coordinator := range config.Coordinators {
-		transportConfig.PreferredSources = append(transportConfig.PreferredSources, coordinator.Address.Addr().Unmap())
+	if config.IsCoordinator {
 		transportConfig.MaxInboundSessionCount = maxCoordinatorSessionCount
 	}
 	if l.inbound, err = transport.Open(transportConfig); err != nil {
@@ -213,4 +212,14 @@ func (l *Loop) Offload(work func(), done func()) {
 		target.callbacks.Push(done)
 		l.startRunnerAndUnlock(true)
 	})
+}
+
+// PreferCoordinators keeps the handshakes of coordinators from waiting behind those of servers.
+func (l *Loop) PreferCoordinators(coordinators identity.Committee) {
+	var sources []netip.Addr
+	for _, coordinator := range coordinators {
+		sources = append(sources, coordinator.Address.Addr().Unmap())
+	}
+	l.inbound.SetPreferredSources(sources)
+	l.outbound.SetPreferredSources(sources)
 }

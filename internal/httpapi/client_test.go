@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"errors"
+	"io"
 	"maps"
 	"net/http"
 	"os"
@@ -148,5 +149,12 @@ func TestClientRejectsOtherURLsAndServices(t *testing.T) {
 	}
 	if _, err := startServer(t, http.NotFoundHandler()).GetStatus(t.Context()); err == nil || !strings.Contains(err.Error(), "is not a Wayfern API") {
 		t.Errorf("GetStatus = %v", err)
+	}
+}
+
+func TestListThatFailsHalfwayIsAnError(t *testing.T) {
+	mock := &mockPeer{err: errors.New("the disk has failed")}
+	if err := startServer(t, mock.newHandler()).ListProvided(t.Context(), io.Discard); err == nil {
+		t.Error("ListProvided reported a complete list")
 	}
 }

@@ -21,6 +21,9 @@ type LookupFunc func(name string, done func([]netip.Addr, error))
 // to it gets no reply.
 type Resolver struct {
 	host.Host
+	// OnAddress runs after an address has changed.
+	OnAddress func()
+
 	live   *config.Network
 	lookup LookupFunc
 	logger *slog.Logger
@@ -37,7 +40,7 @@ type resolution struct {
 
 // NewResolver returns a resolver for the names in live, none of which it has resolved.
 func NewResolver(h host.Host, live *config.Network, lookup LookupFunc, logger *slog.Logger) *Resolver {
-	return &Resolver{Host: h, live: live, lookup: lookup, logger: logger, states: map[config.HostName]*resolution{}}
+	return &Resolver{Host: h, OnAddress: func() {}, live: live, lookup: lookup, logger: logger, states: map[config.HostName]*resolution{}}
 }
 
 // ResolveAll runs done once every name without an address has been tried.
@@ -98,6 +101,7 @@ func (r *Resolver) setAddress(failed identity.Endpoint, name config.HostName, ip
 		if index := slices.Index(endpoints, failed); index >= 0 && next != failed.Address {
 			endpoints[index].Address = next
 			r.logger.Info("resolved a host name of the network", "name", name.Name, "address", next)
+			r.OnAddress()
 		}
 	}
 }

@@ -23,9 +23,13 @@ func getRateLimits(network *config.Network) eventloop.RateLimits {
 }
 
 // startResolver returns once each host name in the network file has been tried.
-func (p *process) startResolver() error {
+func (p *process) startResolver(isCoordinator bool) error {
 	_, err := await(context.Background(), p, func(done func(struct{}, error)) func() {
 		p.host = membership.NewResolver(p.hooks.getHost(p.loop), p.live, p.lookupHost, p.logger)
+		if isCoordinator {
+			p.host.OnAddress = func() { p.loop.PreferCoordinators(p.live.Coordinators) }
+		}
+		p.host.OnAddress()
 		p.coordinators = membership.NewClient(relay.NewHost(p.host, p.live, p.endpoint.ID), p.live.Coordinators)
 		p.host.ResolveAll(func() { done(struct{}{}, nil) })
 		return nil
@@ -52,6 +56,7 @@ func (p *process) lookupHost(name string, done func([]netip.Addr, error)) {
 // applyRevision runs on the loop after the live configuration has changed.
 func (p *process) applyRevision() {
 	p.loop.SetRateLimits(getRateLimits(p.live))
+	p.host.OnAddress()
 	p.host.ResolveAll(func() {})
 }
 

@@ -63,7 +63,7 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	if c.DataDirectory == "" {
 		return errors.New("a coordinator needs a data directory")
 	}
-	if err := s.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{Coordinators: c.Network.Coordinators, Key: c.Key, Conn: c.Conn, OutboundConn: c.OutboundConn, Calls: c.Hooks.Calls, Logger: c.Logger}); err != nil {
+	if err := s.open(c.Network, c.Settings, c.DataDirectory, eventloop.Config{IsCoordinator: true, Key: c.Key, Conn: c.Conn, OutboundConn: c.OutboundConn, Calls: c.Hooks.Calls, Logger: c.Logger}); err != nil {
 		return err
 	}
 	s.endpoint = s.getCoordinators()[index]

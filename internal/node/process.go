@@ -80,7 +80,7 @@ func (p *process) open(network *config.Network, settings config.Peer, directory 
 	}
 	p.registry = prometheus.NewRegistry()
 	p.registry.MustRegister(transportCollector{p}, callCollector{p.calls})
-	return p.startResolver()
+	return p.startResolver(loopConfig.IsCoordinator)
 }
 
 // abortStart releases what a start that failed with err has opened or was given.

@@ -25,7 +25,7 @@ type server struct {
 	// Proofs have their own queue, so that a flood of first contacts does not
 	// keep a known peer from authenticating.
 	agreements, proofs, preferred *handshakeQueue
-	preferredSources              []netip.Addr
+	preferredSources              atomic.Pointer[[]netip.Addr]
 
 	mutex    sync.Mutex
 	sessions sessionCache[sessionID, inboundSession]
@@ -43,9 +43,8 @@ func newServer(config Config, socket *socket, bulk *bulkTransport) *server {
 		socket:     socket,
 		bulk:       bulk,
 		sessions:   newSessionCache[sessionID, inboundSession](cmp.Or(config.MaxInboundSessionCount, defaultInboundSessionCount), inboundSessionLifetime),
-
-		preferredSources: config.PreferredSources,
 	}
+	s.preferredSources.Store(new([]netip.Addr))
 	processPacket := func(packet []byte, from netip.AddrPort) {
 		if !s.handleHandshakePacket(packet, from) {
 			socket.malformedPackets.Add(1)
@@ -114,7 +113,7 @@ func (s *server) handlePacket(header *packetHeader, packet []byte, from netip.Ad
 }
 
 func (s *server) selectQueue(usual *handshakeQueue, from netip.AddrPort) *handshakeQueue {
-	if slices.Contains(s.preferredSources, from.Addr()) {
+	if slices.Contains(*s.preferredSources.Load(), from.Addr()) {
 		return s.preferred
 	}
 	return usual

@@ -48,8 +48,6 @@ type Config struct {
 	Conn net.PacketConn
 	// MaxInboundSessionCount replaces the default of 32,768 unless it is 0.
 	MaxInboundSessionCount int
-	// PreferredSources have their own queue for public-key work.
-	PreferredSources []netip.Addr
 }
 
 // CallOptions are the options of one call.
@@ -162,6 +160,11 @@ func (t *Transport) Address() netip.AddrPort { return t.socket.address }
 // SetHandler sets the handler. While there is none, request packets are
 // dropped, and callers retransmit them.
 func (t *Transport) SetHandler(handler Handler) { t.server.handler.Store(handler) }
+
+// SetPreferredSources gives sources, which must not change, their own queue for public-key work.
+func (t *Transport) SetPreferredSources(sources []netip.Addr) {
+	t.server.preferredSources.Store(&sources)
+}
 
 // GetStatistics returns the counters of the socket.
 func (t *Transport) GetStatistics() Statistics { return t.socket.getStatistics() }

@@ -177,6 +177,33 @@ func TestShorterLeaseOutlastsTheLeasesAlreadyGranted(t *testing.T) {
 	}
 }
 
+func TestChangeSurvivesACrashOfTheLeaderAtAnyStep(t *testing.T) {
+	n := newNetwork(t, 8, 8)
+	contents := n.store(n.newClient, 10)
+	for step := range 12 {
+		lifetime := recordLifetime - time.Duration(1+step)*time.Second
+		if err := n.Configure(newChange(t, "record_lifetime="+lifetime.String())); err != nil {
+			t.Fatal(err)
+		}
+		n.Run(time.Duration(step) * n.Config.EpochInterval / 10)
+		leader := n.Coordinators[slices.IndexFunc(n.Coordinators, func(node *simulation.Node) bool { return node.Coordinator.GetStatus().IsLeader })]
+		leader.Crash()
+		if !n.WaitUntil(10*time.Second, func() bool { return n.getLiveNetwork().RecordLifetime == lifetime }) {
+			t.Fatalf("step %d: the lifetime is %v, expected %v", step, n.getLiveNetwork().RecordLifetime, lifetime)
+		}
+		if step%3 == 0 {
+			leader.WipeDisk()
+		}
+		leader.Start()
+		n.Run(5 * time.Second)
+		if status := leader.Coordinator.GetStatus(); !status.IsReady || status.Configuration.Revision != uint64(2+step) {
+			t.Fatalf("step %d: the restarted coordinator has the status %+v", step, status)
+		}
+	}
+	n.expectFound(contents, n.newClient)
+	n.expectAbsent(n.newContents(5))
+}
+
 func TestImpossibleChangesAreRefused(t *testing.T) {
 	n := newNetwork(t, 8, 0)
 	replacement := &config.NamedEndpoint{Endpoint: n.NewCoordinator().Endpoint}

@@ -1,0 +1,62 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/node/nodetest"
+	"github.com/wayfern/wayfern/internal/policy"
+)
+
+// Under the race detector, this also shows that only the loops read the live configuration.
+func TestRevisionsReachABusyPeerThatHasOnlyAHostName(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartForTest(t)
+	file, coordinator := network.Config.Clone(), network.Coordinator.Endpoint()
+	file.Coordinators = file.AddHostNames([]config.NamedEndpoint{{Endpoint: identity.Endpoint{ID: coordinator.ID}, HostName: config.HostName{Name: "coordinator.test", Port: coordinator.Address.Port()}}})
+	c := newConfig(t, file, config.RoleServer)
+	var lookupCount atomic.Int64
+	c.Hooks.LookupHost = func(context.Context, string) ([]netip.Addr, error) {
+		if lookupCount.Add(1) == 1 {
+			return nil, errors.New("no such host")
+		}
+		return []netip.Addr{coordinator.Address.Addr()}, nil
+	}
+	server := startNode(t, c)
+	if err := server.WaitUntilReady(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+
+	var isDone atomic.Bool
+	var caller sync.WaitGroup
+	defer caller.Wait()
+	defer isDone.Store(true)
+	caller.Go(func() {
+		for round := 0; !isDone.Load(); round++ {
+			multihashes := newMultihashes(fmt.Sprint("revision", round), 20)
+			provideAll(t, server, multihashes)
+			if result, err := network.Servers[0].Find(t.Context(), multihashes[0], lookup.Options{}); err != nil || result.Outcome != lookup.Found {
+				t.Errorf("Find = %+v, %v", result, err)
+			}
+		}
+	})
+	for index, parameter := range []config.Parameter{{Key: "record_lifetime", Value: "10m"}, {Key: "max_peer_request_rate", Value: "1000"}, {Key: "membership_lease", Value: "4s"}} {
+		command := policy.Command{Kind: policy.CommandConfigure, Sequence: uint64(1 + index), Change: &config.Change{Parameters: []config.Parameter{parameter}}}
+		command.Sign(file.ID, network.OperatorKey)
+		if err := server.ExecuteCommand(t.Context(), command); err != nil {
+			t.Fatal(err)
+		}
+		waitUntil(t, parameter.String(), func() bool {
+			status, err := server.GetStatus(t.Context())
+			return err == nil && status.Configuration.Revision == uint64(2+index)
+		})
+	}
+}
