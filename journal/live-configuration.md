@@ -39,6 +39,7 @@ Two of these passed the first tests without their mechanism. Sources cover prune
 
 - **Two entries per revision.** Coordinators sign only what they have applied, and a certificate cannot be made again once its signers are replaced. So one entry proposes, and the next commits the certificate. A proposal lapses, because its retained expiry is a wall-clock time.
 - **A retained time, not a retained lifetime.** With the latter, a stale provider could store a long record just before the retention ends.
+- **A new address needs the old expiry.** Found in a development network: after a fall from 48 h to 2 minutes, a provider moved, was told `STORED`, and readers got its old address, because holders serve the lease that expires last. Preferring the highest sequence there would shorten confirmed records. The provider instead saves its highest expiry, and renews with it after a change of address.
 - **The replaced key does not sign.** The certificate then holds under both committees, so a peer can verify the revision that its file was written from. That is why a key needs 3 coordinators to be replaced.
 - **`revision` in the file** was first thought needless. But a saved revision would then override a newer file whose coordinators have only moved.
 - **Only replacements stay in the chain**, linked by hash. A peer that starts from a late file keeps the earlier links, which it cannot verify by signature, for peers with older files.

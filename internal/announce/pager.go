@@ -139,7 +139,7 @@ func (g *pager) selectRanges(result *page) (ranges []record.SerialRange, err err
 
 func (g *pager) sign(e *edit, result *page, ranges []record.SerialRange) error {
 	if g.leases == nil || !slices.Equal(ranges, g.ranges) || !slices.EqualFunc(g.leases[0].Addresses, e.addresses, bytes.Equal) {
-		leases := e.signLeases(ranges, result.expiry)
+		leases := e.renewLeases(ranges, result.expiry)
 		if err := g.provider.Catalog.SaveState(e.encodeState()); err != nil {
 			return err
 		}

@@ -65,6 +65,7 @@ func NewProvider(config Config) (*Provider, error) {
 		p.resumeRotations(&saved)
 		p.addUnlisted(saved.pending)
 		if !p.isCurrentOrigin(saved.originHash) {
+			p.signer.outdatedExpiry = saved.highestExpiry
 			p.addCatalogToBacklog()
 		}
 	}

@@ -54,9 +54,15 @@ func (e *edit) signLeases(serials []record.SerialRange, expiry int64) (leases []
 		e.sequence = max(e.sequence+1, getNanoseconds(e.now))
 		lease := &record.Lease{Sequence: e.sequence, Expiry: expiry, Serials: list, Addresses: e.addresses}
 		lease.Sign(e.network.ID, e.key)
-		leases = append(leases, lease)
+		leases, e.highestExpiry = append(leases, lease), max(e.highestExpiry, expiry)
 	}
 	return leases
+}
+
+// renewLeases is signLeases for serials that may have a lease with earlier addresses.
+// Holders serve the latest expiry, so after a fall of the lifetime it must match theirs.
+func (e *edit) renewLeases(serials []record.SerialRange, expiry int64) []*record.Lease {
+	return e.signLeases(serials, max(expiry, min(e.outdatedExpiry, e.network.RetainedExpiry)))
 }
 
 // reserveSerials makes the shared lease cover the next count serials.
@@ -88,6 +94,6 @@ func (p *Provider) leaseItems(e *edit, multihashes [][]byte, serials []uint64) (
 	if len(ranges) == 0 {
 		return b, nil
 	}
-	b.leases = append(b.leases, e.signLeases(ranges, getExpiry(e.network, e.now))...)
+	b.leases = append(b.leases, e.renewLeases(ranges, getExpiry(e.network, e.now))...)
 	return b, p.Catalog.SaveState(e.encodeState())
 }

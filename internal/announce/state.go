@@ -11,7 +11,11 @@ import (
 // counters are the next serial and the last lease sequence. They restart from the
 // clock's nanoseconds, which they cannot overtake, so a wiped or restored disk
 // reuses none; the saved values cover a clock that was set back.
-type counters struct{ serial, sequence uint64 }
+type counters struct {
+	serial, sequence uint64
+	// highestExpiry is that of any signed lease, and outdatedExpiry that of any with earlier addresses.
+	highestExpiry, outdatedExpiry int64
+}
 
 func getNanoseconds(now time.Time) uint64 { return uint64(max(now.UnixNano(), 0)) }
 
@@ -68,7 +72,7 @@ type savedState struct {
 }
 
 func (s *savedState) Code(c *codec.Codec) {
-	c.FormatVersion("provider state", 2)
+	formatVersion := c.FormatVersions("provider state", 2, 3)
 	codec.Uint(c, &s.serial)
 	codec.Uint(c, &s.sequence)
 	s.orderedVersion.Code(c)
@@ -78,6 +82,10 @@ func (s *savedState) Code(c *codec.Codec) {
 	codec.Uint(c, &s.pending.expiry)
 	for version := range s.schedules {
 		codec.Optional(c, &s.schedules[version])
+	}
+	if formatVersion > 2 {
+		codec.Uint(c, &s.highestExpiry)
+		codec.Uint(c, &s.outdatedExpiry)
 	}
 }
 

@@ -11,9 +11,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/multiformats/go-multiaddr"
+
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -387,5 +390,26 @@ func TestSecondServerWithAKeySaysWhyItCannotServe(t *testing.T) {
 			first.Crash()
 			n.waitUntilReady()
 		})
+	}
+}
+
+// Holders serve the lease with the latest expiry, which is the one from before the change.
+func TestNewAddressReplacesLeasesOfALongerLifetime(t *testing.T) {
+	n := newNetwork(t, 10, 10, useProductionLifetime)
+	provider := n.newClient
+	contents := n.store(provider, 30)
+	n.configure(newChange(t, "record_lifetime=1h", "reannounce_interval=20m"))
+	provider.Crash()
+	provider.Endpoint.Address = netip.MustParseAddrPort("10.200.0.1:4100")
+	provider.Start()
+	n.Run(5 * time.Second)
+	n.expectFound(contents, provider)
+
+	address := multiaddr.StringCast("/ip4/10.200.0.2/tcp/443").Bytes()
+	provider.Peer.SetProviderAddresses([][]byte{address}, func() {})
+	n.Run(5 * time.Second)
+	result := n.expectOutcome(n.oldClient, contents[0], lookup.Found)
+	if addresses := result.Providers[0].Addresses; len(addresses) != 1 || !bytes.Equal(addresses[0], address) {
+		t.Errorf("the record has the addresses %x, expected %x", addresses, address)
 	}
 }
