@@ -134,9 +134,9 @@ func TestBytesMoved(t *testing.T) {
 			n.joinedEntryCount = 0
 			count := n.countTransfers()
 			n.Run(6 * time.Hour)
-			ratio := float64(count.byteCount) / float64(n.joinedEntryCount*n.entrySize)
-			t.Logf("repair cost %.2f times the bytes of the joiners' downloads: %+v; stores hold %.2f times 20 copies",
-				ratio, *count, float64(countEntries(n.getServers()))/float64(keyspace.ReplicaCount*n.contentCount))
+			bytesPerEntry := float64(count.byteCount) / float64(n.joinedEntryCount)
+			ratio := bytesPerEntry / (float64(count.batchByteCount) / float64(count.recordCount))
+			t.Logf("repair cost %.2f times the joiners' entries and leases, or %.2f times their entries alone: %+v", ratio, bytesPerEntry/float64(n.entrySize), *count)
 			if ratio > 1.4 {
 				t.Errorf("the ratio is %.2f, expected at most 1.4", ratio)
 			}

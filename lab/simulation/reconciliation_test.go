@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -15,7 +16,17 @@ import (
 )
 
 // transferCount is what servers have sent each other to reconcile.
-type transferCount struct{ requestCount, recordCount, byteCount int }
+type transferCount struct {
+	requestCount, recordCount, byteCount int
+	// batchByteCount is the part of byteCount that is records and their leases.
+	batchByteCount int
+}
+
+func (c *transferCount) addBatch(batch *record.Batch) {
+	if c.recordCount += len(batch.Entries); len(batch.Entries) > 0 {
+		c.batchByteCount += len(codec.Encode(batch))
+	}
+}
 
 // countTransfers counts the reconciliation and the pushes of servers from now on.
 func (n *network) countTransfers() *transferCount {
@@ -26,12 +37,12 @@ func (n *network) countTransfers() *transferCount {
 			isServer[from.ID] = true
 			count.requestCount++
 		case *wire.ReconcileReply:
-			count.recordCount += len(message.Batch.Entries)
+			count.addBatch(&message.Batch)
 		case *wire.Store:
 			if !isServer[from.ID] {
 				return
 			}
-			count.recordCount += len(message.Batch.Entries)
+			count.addBatch(&message.Batch)
 		default:
 			return
 		}

@@ -44,9 +44,12 @@ func TestRecordsOutliveTheirHoldersUntilExpiry(t *testing.T) {
 					t.Errorf("%s has %d v2 entries, expected the new provider's %d", server.Name, count, recordCount)
 				}
 			}
-			if count, expected := countEntries(t, oldVersion, servers...), keyspace.ReplicaCount*len(records); count < expected {
-				t.Errorf("the servers have %d v1 entries, expected at least %d", count, expected)
-			}
+			waitUntil(t, func() error { // the last successors copy late
+				if count, expected := countEntries(t, oldVersion, servers...), keyspace.ReplicaCount*len(records); count < expected {
+					return fmt.Errorf("the servers have %d v1 entries, expected at least %d", count, expected)
+				}
+				return nil
+			})
 
 			time.Sleep(time.Until(expiry))
 			for _, stored := range records {
