@@ -7,7 +7,7 @@ import (
 
 const (
 	// forecastLifetime is how long the threshold that one operation met is remembered.
-	forecastLifetime = 2000 * time.Millisecond
+	forecastLifetime = 3 * time.Second
 	// forecastLength is the operations that are remembered.
 	forecastLength = 5
 )

@@ -7,8 +7,8 @@ import (
 
 const (
 	minLimit = 1
-	// lateDelay is the time in queues from which a reply counts as late.
-	lateDelay    = 100 * time.Millisecond
+	// LateDelay is the time in queues from which a reply counts as late.
+	LateDelay    = 100 * time.Millisecond
 	initialLimit = 128
 	maxLimit     = 2048
 	// The steps are for each reply, of which a lookup has 21. In one round of lookups the
@@ -120,7 +120,7 @@ func (l *Limiter) isExcess(w *waiter, now time.Duration) bool {
 }
 
 // AddReply records how long a request and its reply spent in queues.
-func (l *Limiter) AddReply(queueDelay time.Duration) { l.addSample(queueDelay >= lateDelay) }
+func (l *Limiter) AddReply(queueDelay time.Duration) { l.addSample(queueDelay >= LateDelay) }
 
 // AddRefusal records a busy reply, or first requests that are overdue.
 func (l *Limiter) AddRefusal() { l.addSample(true) }
@@ -132,7 +132,7 @@ func (l *Limiter) addSample(isLate bool) {
 		return
 	}
 	now := l.Clock()
-	weight := min(max(float64(now-l.sampleTime)/float64(lateDelay), minSampleWeight), maxSampleWeight)
+	weight := min(max(float64(now-l.sampleTime)/float64(LateDelay), minSampleWeight), maxSampleWeight)
 	if l.lateShare, l.sampleTime = l.lateShare*(1-weight), now; isLate {
 		l.lateShare += weight
 	}

@@ -36,6 +36,8 @@ type overload struct {
 	budget flow.Budget
 	// thresholds is the highest that replies have named, in descending order.
 	thresholds [quorum.MinHolderCount]flow.Threshold
+	// lastThreshold is that of the latest reply if it was late. That server held up the quorum.
+	lastThreshold flow.Threshold
 	// servedCount and refusedCount count the reads that were served, and the refusals of priority.
 	servedCount, refusedCount int
 	pauseCount                int
@@ -109,11 +111,13 @@ func (l *lookup) getPriority() flow.Priority {
 	return l.priority
 }
 
-// recordService notes a read by a server of the key's region that has threshold.
-func (l *lookup) recordService(threshold flow.Threshold) {
+// recordService notes a read by a server of the key's region.
+func (l *lookup) recordService(reply *routing.Reply) {
 	l.servedCount++
-	l.resumeTime = 0
-	l.addThreshold(threshold)
+	if l.resumeTime, l.lastThreshold = 0, 0; reply.IsLate {
+		l.lastThreshold = reply.Threshold
+	}
+	l.addThreshold(reply.Threshold)
 }
 
 // recordFailure notes a call that failed with err. If servers refuse the lookup's
@@ -179,7 +183,7 @@ func (l *lookup) canWiden() bool {
 func (l *lookup) updateForecast() {
 	if l.servedCount+l.refusedCount >= len(l.thresholds) {
 		position := l.Schemes[0].Locate(l.multihash)
-		l.forecast.AddSample(binary.BigEndian.Uint64(position[:]), l.thresholds[len(l.thresholds)-1], l.Router.Uptime())
+		l.forecast.AddSample(binary.BigEndian.Uint64(position[:]), max(l.thresholds[len(l.thresholds)-1], l.lastThreshold), l.Router.Uptime())
 	}
 }
 

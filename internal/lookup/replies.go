@@ -45,7 +45,7 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 		return
 	}
 	if query.Read != nil && reply.Context.ViewEpoch != 0 {
-		l.recordService(reply.Threshold)
+		l.recordService(reply)
 	}
 	traced := l.traceReply(query, nil)
 	if l.hasReply = true; traced != nil {

@@ -190,7 +190,7 @@ func (c *call) getPostponement(query *wire.Query) time.Duration {
 	timeout := c.network.RequestTimeout
 	switch age := timeout - c.getRemaining(); {
 	case !wire.IsAwaited(query):
-		return timeout/2 - age
+		return timeout
 	case query.Priority != 0:
 		return timeout/16 - age
 	}

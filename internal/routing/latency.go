@@ -100,22 +100,6 @@ func (l *latencies) addSample(server identity.Endpoint, sample time.Duration) ti
 	return sample
 }
 
-// measureQueueDelay follows addSample, and returns the excess of sample over the
-// server's baseline. That rises only if mayRise, when this peer's own requests are too
-// few to fill a queue and the path may have changed instead.
-func (l *latencies) measureQueueDelay(server identity.Endpoint, sample time.Duration, mayRise bool) (delay time.Duration, isKnown bool) {
-	key := getLatencyKey(server)
-	e := l.current[key]
-	delay, isKnown = max(sample-e.baseline.Duration(), 0), e.baseline != 0
-	if !isKnown || delay == 0 {
-		e.baseline = wire.NewRoundTrip(sample)
-	} else if mayRise {
-		e.baseline += wire.RoundTrip(delay.Milliseconds() / 8)
-	}
-	l.current[key] = e
-	return delay, isKnown
-}
-
 // interpretHint returns the round trip to server, given that to a responder and
 // the responder's hint. The true value lies between their difference and their
 // sum, so the result is reliable only if one of them is small. A measurement

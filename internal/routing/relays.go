@@ -20,10 +20,15 @@ const (
 
 var _ relay.Topology = (*Router)(nil)
 
+func (r *Router) isRelayed(server identity.Endpoint) bool {
+	relays, canRelay := r.Host.(*relay.Host)
+	return canRelay && relays.IsRelayed(server)
+}
+
 // recordRoundTrip returns the new estimate for server. A relayed reply is no measurement: it would
 // delay the hedges of all other calls, and those of the peers that get it as a hint.
 func (r *Router) recordRoundTrip(server identity.Endpoint, sample time.Duration) time.Duration {
-	if relays, canRelay := r.Host.(*relay.Host); canRelay && relays.IsRelayed(server) {
+	if r.isRelayed(server) {
 		r.latencies.set(server, sample, false)
 		return sample
 	}

@@ -147,6 +147,8 @@ type Reply struct {
 	// Query is what was asked.
 	Query               *wire.Query
 	SendTime, RoundTrip time.Duration
+	// IsLate means that the request or the reply has waited long in a queue.
+	IsLate bool
 	// IsCountable means that the reply is for the keyspace asked, under a known policy.
 	IsCountable bool
 }
@@ -208,13 +210,11 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		s.recordSizes(reply, to.ID)
 		r.RetryBudget.Earn(1)
 		if to.ID != r.config.Self.Endpoint.ID {
+			r.recordQueueDelay(to, reply)
 			roundTrip := r.recordRoundTrip(to, reply.RoundTrip)
 			r.recordSuccess(identity.Contact{Endpoint: to, Versions: message.Versions}, roundTrip, sendTime+reply.RoundTrip)
 			r.recordHints(reply, roundTrip)
 			r.endSilence()
-			if delay, isKnown := r.latencies.measureQueueDelay(to, reply.RoundTrip, r.Limiter.IsAtMinimum()); isKnown && wire.IsAwaited(query) {
-				r.Limiter.AddReply(delay)
-			}
 		}
 		r.recordClock(reply, to.ID)
 		done(reply, nil)

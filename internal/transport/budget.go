@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"math"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -22,9 +23,15 @@ type retransmitBudget struct{ budget flow.Budget }
 
 func (b *retransmitBudget) recordResponse() { b.budget.Earn(1) }
 
-// allows reports whether a call that last transmitted silence ago may do so again.
-func (b *retransmitBudget) allows(options *CallOptions, silence, now time.Duration) bool {
+// getPostponement returns how much longer a call that last transmitted silence ago must
+// wait, or 0 if it may transmit again.
+func (b *retransmitBudget) getPostponement(options *CallOptions, silence, now time.Duration) time.Duration {
 	b.budget.Share, b.budget.Rate, b.budget.Burst = retransmitShare, retransmitRate, retransmitBurst
-	isAbandoned := options.IsAbandoned != nil && options.IsAbandoned.Load()
-	return options.IsUrgent || silence >= unbudgetedInterval || !isAbandoned && b.budget.TrySpend(1, now)
+	switch {
+	case options.IsAbandoned != nil && options.IsAbandoned.Load():
+		return math.MaxInt64
+	case options.IsUrgent || silence >= unbudgetedInterval || b.budget.TrySpend(1, now):
+		return 0
+	}
+	return unbudgetedInterval - silence
 }

@@ -32,10 +32,7 @@ func (m *RetransmissionModel[Server]) GetTimeout(server Server, options *CallOpt
 // GetPostponement returns how much longer a call that has timed out after silence must
 // wait, or 0 if it may transmit.
 func (m *RetransmissionModel[Server]) GetPostponement(options *CallOptions, silence, now time.Duration) time.Duration {
-	if m.budget.allows(options, silence, now) {
-		return 0
-	}
-	return unbudgetedInterval - silence
+	return m.budget.getPostponement(options, silence, now)
 }
 
 // AddSample records the round trip of a response.

@@ -1,6 +1,10 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/flow"
+)
 
 const (
 	// initialRetransmitTimeout exceeds most intercontinental round trips.
@@ -41,7 +45,10 @@ func (e *rttEstimator) getTimeout(options *CallOptions, timeoutCount int) time.D
 	} else if options.ExpectedRoundTrip > 0 {
 		timeout = options.ExpectedRoundTrip*5/4 + margin
 	}
-	return min(timeout<<min(timeoutCount, 8)+options.ExpectedHandlingTime, maxRetransmitTimeout)
+	if !options.Authenticated && timeoutCount > 1 {
+		timeoutCount += timeoutCount - 1 // many readers ask one slow server at the same time
+	}
+	return min(flow.GetBackoff(timeout, maxRetransmitTimeout, timeoutCount)+options.ExpectedHandlingTime, maxRetransmitTimeout)
 }
 
 // getReorderDelay returns how long to wait for the rest of a flight.

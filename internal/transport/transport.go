@@ -73,7 +73,7 @@ type CallOptions struct {
 	// IsUrgent exempts the call from the budget for retransmissions.
 	IsUrgent bool
 	// IsAbandoned, if not nil, is set once nothing waits for the reply. The call then
-	// has no share of that budget.
+	// is not retransmitted.
 	IsAbandoned *atomic.Bool
 	// Retransmissions, if not nil, counts the flights sent after a retransmission timeout.
 	Retransmissions *atomic.Int64
