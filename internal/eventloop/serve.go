@@ -68,10 +68,6 @@ func (l *Loop) receiveRequest(request transport.Request) {
 // admitRequest runs on a goroutine of the transport, so decoding and refusals
 // take no time from the loop. It decodes only what it has capacity for.
 func (l *Loop) admitRequest(request transport.Request, id laneID) {
-	if request.QueueDelay > request.Timeout { // the caller has timed out, so even a refusal is wasted
-		l.countExpiry()
-		return
-	}
 	now := l.driver.ReadClock()
 	if refusal := l.reserveCapacity(&request, &l.lanes[id], now); refusal != nil {
 		_ = request.Reply(refusal) // the size is valid

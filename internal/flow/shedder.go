@@ -7,7 +7,7 @@ import (
 
 const (
 	// targetDelay is the mean time from a read's arrival to its reply at a saturated server.
-	targetDelay = 80 * time.Millisecond
+	targetDelay = 60 * time.Millisecond
 	// shedInterval is the shortest time between two changes of the lasting threshold.
 	shedInterval = 200 * time.Millisecond
 	// shedGain is the change of the admitted share for each targetDelay of error.

@@ -49,9 +49,9 @@ func (f *Finder) FindIn(version keyspace.Version, multihash []byte, priority flo
 // some replicas have replied, and the others have had several hedge delays.
 func (l *lookup) isSingleRoundOver() bool {
 	for _, s := range l.searches {
-		if direct, isDirect := s.(*directSearch); isDirect && l.isBridged && l.attempt >= walkAttempt {
+		if direct, isDirect := s.(*directSearch); isDirect && l.isBridged && l.attempt > 0 {
 			repliedCount, _ := direct.countReplicas()
-			return repliedCount > 0 && (repliedCount == len(direct.replicas) && direct.fetchCount == 0 && !direct.isAwaitingSources() || l.attempt > walkAttempt+1)
+			return repliedCount > 0 && (repliedCount == len(direct.replicas) && direct.fetchCount == 0 && !direct.isAwaitingSources() || l.attempt > walkAttempt)
 		}
 	}
 	return false

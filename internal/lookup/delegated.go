@@ -18,7 +18,7 @@ import (
 const delegatedHedgeFactor = 4
 
 // maxDelegationPause is the longest wait between two rounds of bridges.
-const maxDelegationPause = 5 * time.Second
+const maxDelegationPause = 8 * time.Second
 
 // delegatedSearch has servers of a later version read their keyspace. Their
 // records are verified like any others; only absence rests on their word.
@@ -83,8 +83,12 @@ func (s *delegatedSearch) start() {
 // recordPartialAnswer backs off after each round of bridges without a quorum. Each of
 // them has read all replicas, and the next ones would read the same.
 func (s *delegatedSearch) recordPartialAnswer() {
-	if s.partialCount++; s.partialCount%wire.DelegateCount == 0 && len(s.answers) == 0 {
-		s.delegation.Pause(flow.GetBackoff(maxRetryDelay, maxDelegationPause, 2*(s.partialCount/wire.DelegateCount-1)))
+	switch s.partialCount++; {
+	case len(s.answers) > 0:
+	case s.partialCount < wire.DelegateCount: // the others of its round are about to answer
+		s.delegation.Pause(s.lookup.Router.GetHedgeDelay())
+	default:
+		s.delegation.Pause(flow.GetBackoff(maxRetryDelay, maxDelegationPause, s.partialCount-wire.DelegateCount))
 	}
 }
 

@@ -243,7 +243,7 @@ func (s *directSearch) retry(attempt int) {
 	s.retrySources()
 	// The cached view may be stale, or a record may be on servers that are not members.
 	isLost := repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt)
-	isWidening := attempt >= walkAttempt && !s.hasWidened && s.lookup.canWiden()
+	isWidening := attempt >= walkAttempt && !s.hasWidened && 2*repliedCount <= len(s.replicas) && s.lookup.canWiden()
 	if (s.walk == nil || !s.walk.IsRunning()) && (isLost || isWidening) && !s.lookup.isProbing() && s.lookup.canWalk(isLost) {
 		s.hasWidened = isWidening || s.hasWidened
 		s.startWalk(false)

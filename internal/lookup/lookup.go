@@ -221,7 +221,9 @@ func (l *lookup) handleTimer() {
 	if l.isSilent() || !l.hasReply && l.attempt >= wideAttempt && l.refusedCount == 0 {
 		l.Router.Limiter.AddRefusal()
 	}
-	l.releaseIfWaiting()
+	if l.releaseIfWaiting(); l.servedCount > 0 && l.getAge() >= slowLookupAge {
+		l.updateForecast()
+	}
 	remaining := l.startTime + l.options.Timeout - l.Router.Uptime()
 	delay := l.Router.GetHedgeDelay()
 	l.timer.Schedule(min(remaining, flow.GetBackoff(delay, max(delay, maxRetryDelay), l.attempt-1)))

@@ -7,7 +7,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -18,14 +17,17 @@ const (
 	// four times as long, and maxPauseCount of them end the lookup.
 	firstPause    = 250 * time.Millisecond
 	maxPauseCount = 2
-	// minWideningAge is how long a lookup waits for the replicas before it looks beyond them.
-	minWideningAge = 750 * time.Millisecond
+	// slowLookupAge is above the p99 of calm lookups across continents.
+	slowLookupAge = 750 * time.Millisecond
 	// startDeadlineDivisor gives the share of its timeout that a lookup needs in order to start.
 	startDeadlineDivisor = 8
 )
 
-// newLookupBudget lets a failing lookup repeat about twice its first round in 10 s.
-func newLookupBudget() flow.Budget { return flow.Budget{Rate: 1.2, Burst: keyspace.ReplicaCount + 6} }
+// newLookupBudget lets a failing lookup repeat about one round of reads in 10 s. Each
+// answer with authority earns two more, so the retries that succeed pay for the rest.
+func newLookupBudget() flow.Budget {
+	return flow.Budget{Share: 2, Rate: 1.2, Burst: 2 * quorum.MinHolderCount}
+}
 
 // overload is what a lookup knows about the load of its peer and of the servers.
 type overload struct {
@@ -36,8 +38,8 @@ type overload struct {
 	budget flow.Budget
 	// thresholds is the highest that replies have named, in descending order.
 	thresholds [quorum.MinHolderCount]flow.Threshold
-	// lastThreshold is that of the latest reply if it was late. That server held up the quorum.
-	lastThreshold flow.Threshold
+	// quorumThreshold is that of a server which has held up the quorum.
+	quorumThreshold flow.Threshold
 	// servedCount and refusedCount count the reads that were served, and the refusals of priority.
 	servedCount, refusedCount int
 	pauseCount                int
@@ -113,9 +115,11 @@ func (l *lookup) getPriority() flow.Priority {
 
 // recordService notes a read by a server of the key's region.
 func (l *lookup) recordService(reply *routing.Reply) {
-	l.servedCount++
-	if l.resumeTime, l.lastThreshold = 0, 0; reply.IsLate {
-		l.lastThreshold = reply.Threshold
+	if l.servedCount++; !reply.Authoritative.IsEmpty() {
+		l.budget.Earn(1)
+	}
+	if l.resumeTime, l.quorumThreshold = 0, 0; reply.IsLate {
+		l.quorumThreshold = reply.Threshold
 	}
 	l.addThreshold(reply.Threshold)
 }
@@ -144,6 +148,14 @@ func (l *lookup) recordFailure(err error) {
 		}
 	}
 	l.release()
+}
+
+// recordLateReply follows the end of the lookup. The most loaded servers answer last.
+func (l *lookup) recordLateReply(reply *routing.Reply) {
+	if reply != nil && reply.Threshold > 0 {
+		l.addThreshold(reply.Threshold)
+		l.updateForecast()
+	}
 }
 
 func (l *lookup) isPaused() bool { return l.Router.Uptime() < l.resumeTime }
@@ -176,15 +188,20 @@ func (l *lookup) isProbing() bool {
 // canWiden reports whether a walk beyond the replicas is worth its requests: not while
 // the replicas may merely be slow.
 func (l *lookup) canWiden() bool {
-	return !l.isBridged && !l.Router.Limiter.IsCongested() && l.getAge() >= minWideningAge
+	return !l.isBridged && !l.Router.Limiter.IsCongested() && l.getAge() >= slowLookupAge
 }
 
-// updateForecast records the threshold of as many servers as can deny a quorum.
+// updateForecast records the threshold of as many servers as can deny a quorum. If the
+// quorum is slow, the most loaded of them may not have answered at all.
 func (l *lookup) updateForecast() {
-	if l.servedCount+l.refusedCount >= len(l.thresholds) {
-		position := l.Schemes[0].Locate(l.multihash)
-		l.forecast.AddSample(binary.BigEndian.Uint64(position[:]), max(l.thresholds[len(l.thresholds)-1], l.lastThreshold), l.Router.Uptime())
+	if l.servedCount+l.refusedCount < len(l.thresholds) {
+		return
 	}
+	if !l.isDone && l.servedCount > 0 && l.getAge() >= slowLookupAge {
+		l.quorumThreshold = l.thresholds[0]
+	}
+	position := l.Schemes[0].Locate(l.multihash)
+	l.forecast.AddSample(binary.BigEndian.Uint64(position[:]), max(l.thresholds[len(l.thresholds)-1], l.quorumThreshold), l.Router.Uptime())
 }
 
 // canRetry reports whether both budgets allow a request beyond the first attempt.

@@ -25,6 +25,7 @@ type continuation struct {
 func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, reply *routing.Reply, err error, previous *continuation) {
 	state, l := s.getServer(from), s.lookup
 	if l.isDone {
+		l.recordLateReply(reply)
 		return
 	}
 	if query.NeedsView {

@@ -12,6 +12,8 @@ const (
 	retransmitShare = 0.25
 	retransmitRate  = 1
 	retransmitBurst = 30
+	// needlessPenalty keeps needless retransmissions under 3% of the responses.
+	needlessPenalty = 8
 	// unbudgetedInterval is how often a call transmits that the budget cannot pay
 	// for. That keeps it cached at the server.
 	unbudgetedInterval = 1500 * time.Millisecond
@@ -21,13 +23,24 @@ const (
 // client. The zero value is ready.
 type retransmitBudget struct{ budget flow.Budget }
 
-func (b *retransmitBudget) recordResponse() { b.budget.Earn(1) }
+// recordResponse earns, unless the response shows that a call was retransmitted although
+// nothing was lost. Under overload that is true of nearly all retransmissions.
+func (b *retransmitBudget) recordResponse(wasNeedless bool, now time.Duration) {
+	if b.configure(); !wasNeedless {
+		b.budget.Earn(1)
+	} else if b.budget.CanSpend(0, now) {
+		b.budget.Spend(needlessPenalty)
+	}
+}
+
+func (b *retransmitBudget) configure() {
+	b.budget.Share, b.budget.Rate, b.budget.Burst = retransmitShare, retransmitRate, retransmitBurst
+}
 
 // getPostponement returns how much longer a call that last transmitted silence ago must
 // wait, or 0 if it may transmit again.
 func (b *retransmitBudget) getPostponement(options *CallOptions, silence, now time.Duration) time.Duration {
-	b.budget.Share, b.budget.Rate, b.budget.Burst = retransmitShare, retransmitRate, retransmitBurst
-	switch {
+	switch b.configure(); {
 	case options.IsAbandoned != nil && options.IsAbandoned.Load():
 		return math.MaxInt64
 	case options.IsUrgent || silence >= unbudgetedInterval || b.budget.TrySpend(1, now):

@@ -3,6 +3,8 @@ package transport
 import (
 	"context"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
 // maxRetryCount bounds the transmissions that a server can trigger between two
@@ -59,7 +61,8 @@ func (c *client) applyResponse(call *outboundCall, header *packetHeader, body *r
 	if call.isFinished {
 		return actionNone
 	}
-	c.budget.recordResponse()
+	isLate := body.timestamp == 0 || body.kind == kindPending
+	c.budget.recordResponse(isLate && call.timeoutCount > 0 && !call.hasResponse && !call.options.Authenticated, workqueue.ReadClock())
 	call.recordResponse(header, body)
 	switch body.kind {
 	case kindFragment:

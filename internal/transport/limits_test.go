@@ -77,7 +77,7 @@ func TestRetransmitTimeout(t *testing.T) {
 		rtt.addSample(roundTrip)
 	}
 	const base = roundTrip + anonymousRetransmitMargin
-	for timeoutCount, expected := range map[int]time.Duration{0: base, 2: 4 * base, 1000: maxRetransmitTimeout} {
+	for timeoutCount, expected := range map[int]time.Duration{0: base, 1: 2 * base, 2: 8 * base, 1000: maxRetransmitTimeout} {
 		if timeout := rtt.getTimeout(options, timeoutCount); timeout != expected {
 			t.Errorf("timeout after %d timeouts is %s, expected %s", timeoutCount, timeout, expected)
 		}

@@ -35,11 +35,15 @@ func (m *RetransmissionModel[Server]) GetPostponement(options *CallOptions, sile
 	return m.budget.getPostponement(options, silence, now)
 }
 
+// RecordResponse takes whether the first response of a retransmitted call shows that nothing was lost.
+func (m *RetransmissionModel[Server]) RecordResponse(options *CallOptions, wasNeedless bool, now time.Duration) {
+	m.budget.recordResponse(wasNeedless && !options.Authenticated, now)
+}
+
 // AddSample records the round trip of a response.
 func (m *RetransmissionModel[Server]) AddSample(server Server, options *CallOptions, sample time.Duration) {
 	rtt := m.sessions[server]
 	m.lateness.addSample(sample, rtt.getTimeout(options, 0))
 	rtt.addSample(sample)
-	m.budget.recordResponse()
 	m.sessions[server] = rtt
 }

@@ -14,6 +14,10 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
+// MaxQueueDelay is the wait in the kernel after which a request packet is dropped unread.
+// A server that cannot even refuse all requests then still answers some in time.
+const MaxQueueDelay = 750 * time.Millisecond
+
 // server runs inbound calls.
 type server struct {
 	network    identity.NetworkID
@@ -84,7 +88,7 @@ func (p *inboundPacket) hasUnverifiedProof() bool {
 // handlePacket processes a request packet, and reports whether it is well-formed
 // as far as that shows without public-key work.
 func (s *server) handlePacket(header *packetHeader, packet []byte, from netip.AddrPort) bool {
-	if s.getHandler() == nil {
+	if s.getHandler() == nil || time.Duration(s.socket.queueDelay.Load()) > MaxQueueDelay {
 		return true
 	}
 	id, now := sessionID(header.call[:]), time.Now()

@@ -112,7 +112,9 @@ func (p *process) receive(f *flight) {
 		f.queueDelay = m.readClock() - arrivalTime
 		p.countWaiting(s, -f.arrivedCount)
 		m.charge(m.getPacketTime(f.arrivedCount))
-		f.handle()
+		if f.isResponse || f.queueDelay <= transport.MaxQueueDelay {
+			f.handle()
+		}
 	})
 }
 

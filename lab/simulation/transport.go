@@ -124,6 +124,7 @@ func (c *call) handleResponse(f *flight) {
 	if c.done == nil {
 		return
 	}
+	h.retransmissions.RecordResponse(&c.options, c.timeoutCount > 0 && !c.hasResponse && (f.timestamp < c.sendTime || f.payload == nil), h.getTrueTime())
 	sample := h.getTrueTime() - f.timestamp
 	if c.hasResponse = true; c.options.Authenticated || f.payload == nil {
 		sample -= f.serverDelay
