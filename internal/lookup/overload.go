@@ -19,6 +19,9 @@ const (
 	maxPauseCount = 2
 	// slowLookupAge is above the p99 of calm lookups across continents.
 	slowLookupAge = 750 * time.Millisecond
+	// silentRetryCost is for the retransmissions and relayed attempts of a read that
+	// repeats one without a reply.
+	silentRetryCost = 3
 	// startDeadlineDivisor gives the share of its timeout that a lookup needs in order to start.
 	startDeadlineDivisor = 8
 )
@@ -26,7 +29,7 @@ const (
 // newLookupBudget lets a failing lookup repeat about one round of reads in 10 s. Each
 // answer with authority earns two more, so the retries that succeed pay for the rest.
 func newLookupBudget() flow.Budget {
-	return flow.Budget{Share: 2, Rate: 1.2, Burst: 2 * quorum.MinHolderCount}
+	return flow.Budget{Share: 2, Rate: 1, Burst: 2 * quorum.MinHolderCount}
 }
 
 // overload is what a lookup knows about the load of its peer and of the servers.

@@ -147,6 +147,8 @@ func (s *directSearch) askReplicas(isRetry bool) {
 		}
 		if isRetry && state.wasRead && !s.lookup.tryRetry() {
 			continue
+		} else if isRetry && state.wasRead && state.received == nil {
+			s.lookup.budget.Spend(silentRetryCost)
 		}
 		if isPoll {
 			pollCount--

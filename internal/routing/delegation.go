@@ -51,9 +51,9 @@ func (d *Delegation) Stop() {
 	d.timer.Stop()
 }
 
-// Pause asks no more servers for delay.
+// Pause asks no more servers for delay, and hedges later from then on.
 func (d *Delegation) Pause(delay time.Duration) {
-	d.resumeTime, d.hedgeCount = d.router.Uptime()+delay, 0
+	d.resumeTime, d.hedgeCount, d.hedgeDelay = d.router.Uptime()+delay, 0, max(d.hedgeDelay, delay/2)
 	d.timer.Stop()
 }
 

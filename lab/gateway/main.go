@@ -2,6 +2,7 @@
 // processes, or against a running network. It checks every answer, and sends its load open-loop.
 //
 // The overhead stage alternates Go and HTTP lookups on one peer in this process.
+// The burst stage starts many Go lookups at once on such a peer.
 // The throughput stage sends HTTP lookups to one wayfern process.
 package main
 
@@ -37,6 +38,7 @@ var (
 	clientVersion   = flag.String("client-version", "2", "software of the provider and the gateway: 1 reads one keyspace, and 2 reads both")
 	recordCount     = flag.Int("records", 50_000, "number of provided CIDs")
 	overheadRate    = flag.Int("overhead-rate", 400, "lookups/s in the overhead stage; 0 skips it")
+	burstCount      = flag.Int("burst", 20_000, "concurrent Go lookups in the burst stage; 0 skips it")
 	throughputRates = flag.String("rates", "5000,10000", "comma-separated lookups/s of the throughput stage")
 	duration        = flag.Duration("duration", 10*time.Second, "length of each measurement")
 	warmUpDuration  = flag.Duration("warm-up", 2*time.Second, "load before each measurement")
@@ -92,6 +94,11 @@ func run() (err error) {
 			return err
 		}
 	}
+	if *burstCount > 0 {
+		if err := measureBurst(ctx, network, load); err != nil {
+			return err
+		}
+	}
 	var serverURLs []string
 	for _, server := range status.Peers.WithRole(config.RoleServer) {
 		serverURLs = append(serverURLs, server.API)
@@ -113,14 +120,32 @@ func startNetwork(ctx context.Context, network driver.Network) error {
 	return err
 }
 
-func measureOverhead(ctx context.Context, network driver.Network, load *workload) error {
+func startClient(network driver.Network) (*node.Node, error) {
 	networkConfig, err := config.LoadNetwork(filepath.Join(network.Directory, config.NetworkFileName))
 	if err != nil {
-		return err
+		return nil, err
 	}
 	settings := config.NewPeer(config.RoleClient)
 	settings.Listen = netip.MustParseAddrPort("127.0.0.1:0")
-	peer, err := node.Start(node.Config{Network: networkConfig, Settings: settings, Key: identity.GenerateKey(), Software: software.NewSoftware()})
+	return node.Start(node.Config{Network: networkConfig, Settings: settings, Key: identity.GenerateKey(), Software: software.NewSoftware()})
+}
+
+func measureBurst(ctx context.Context, network driver.Network, load *workload) error {
+	peer, err := startClient(network)
+	if err != nil {
+		return err
+	}
+	defer peer.Close()
+	find := newGoFinder(peer, false)
+	load.run(ctx, 10, *warmUpDuration, find)
+	const arrivalDuration = time.Millisecond
+	burst := load.run(ctx, *burstCount*int(time.Second/arrivalDuration), arrivalDuration, find)[0]
+	fmt.Printf("burst of %d: %s\n", len(burst.found)+len(burst.absent), &burst)
+	return ctx.Err()
+}
+
+func measureOverhead(ctx context.Context, network driver.Network, load *workload) error {
+	peer, err := startClient(network)
 	if err != nil {
 		return err
 	}

@@ -1,0 +1,73 @@
+package simulation_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// countLookupRequests returns the requests that all peers send for an absent lookup by
+// reader, those of bridges and the reader's relayed attempts included.
+func (n *network) countLookupRequests(reader *simulation.Node, content []byte, expected lookup.Outcome) (count int) {
+	n.t.Helper()
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		switch message := message.(type) {
+		case *wire.Query:
+			if message.IsAbandoned != nil { // only a lookup sets it
+				count++
+			}
+		case *wire.DelegatedRead:
+			count++
+		case *wire.Relay:
+			if from == reader.Endpoint {
+				count += 2
+			}
+		}
+	}
+	n.expectOutcome(reader, content, expected)
+	n.Run(n.Config.RequestTimeout)
+	n.Observe = nil
+	return count
+}
+
+func TestFailingLookupCostsAFewCalmOnes(t *testing.T) {
+	for name, fault := range map[string]struct {
+		// deadCount is the replicas of each keyspace that crash with the coordinators, and so stay listed.
+		deadCount int
+		maxRatio  float64
+	}{"coordinators are down": {0, 3}, "replicas are down too": {5, 4}} {
+		for _, isSteppedBack := range []bool{false, true} {
+			t.Run(name, func(t *testing.T) {
+				n := newNetwork(t, 60, 60)
+				if isSteppedBack {
+					n.moveToNewOnly()
+					n.execute(policy.CommandStepBack)
+					n.waitForPhase("prefer-new")
+					n.Run(2 * n.Config.HeartbeatInterval)
+				}
+				content, calmCounts := n.newContents(1)[0], map[*simulation.Node]int{}
+				readers := []*simulation.Node{n.oldClient, n.newClient}
+				for _, reader := range readers {
+					n.countLookupRequests(reader, content, lookup.NotFound)
+					calmCounts[reader] = n.countLookupRequests(reader, content, lookup.NotFound)
+				}
+				crash(n.Coordinators[1:]...)
+				if crash(slices.Concat(n.getReplicas(oldVersion, content)[:fault.deadCount], n.getReplicas(newVersion, content)[:fault.deadCount])...); fault.deadCount == 0 {
+					n.Run(2 * n.Config.MembershipLease)
+				}
+				for _, reader := range readers {
+					count := n.countLookupRequests(reader, content, lookup.Unavailable)
+					t.Logf("stepped back: %t, %s: %d requests, and %d when calm", isSteppedBack, reader.Name, count, calmCounts[reader])
+					if float64(count) > fault.maxRatio*float64(calmCounts[reader]) {
+						t.Fail()
+					}
+				}
+			})
+		}
+	}
+}
