@@ -20,3 +20,7 @@ A server keeps its records when only the end is lost. Emptying the store would b
 The watermark is inside the database's directory. Beside it, it would also notice a deleted or restored directory, but those are the documented ways to wipe a server and to restore a catalog.
 
 The cost is within the noise: 172, 195 and 195 µs of CPU for a single announce, against 198, 187 and 183 µs, in alternating runs of `BenchmarkServer` on a loaded machine. A store has one more descriptor.
+
+## False alarms
+
+A false alarm empties a server or stops a provider, so a test cuts the power before each of about 340 file operations, across openings, flushes and failed syncs, and always spares the watermark. The numbering never raised one. Pebble did, in half of the runs: it creates a manifest and its marker and only then syncs the directory, so the marker could survive alone. The directory is now synced between the two. 120 `SIGKILL`s of a provider, servers and coordinators during bulk announces raised none.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"strings"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,7 +59,12 @@ func (f *failStopFS) openForWriting(open func() (vfs.File, error)) (vfs.File, er
 	return &failStopFile{File: file, failure: f.failure}, err
 }
 
+// Create syncs the directory before a manifest marker. Pebble does so only after
+// it, so a loss of power could keep a marker and lose the manifest that it names.
 func (f *failStopFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasPrefix(f.PathBase(name), "marker.manifest.") {
+		_ = f.failure.runWrite(func() error { return syncDirectory(f.FS, f.PathDir(name)) })
+	}
 	return f.openForWriting(func() (vfs.File, error) { return f.FS.Create(name, category) })
 }
 
