@@ -74,6 +74,9 @@ func (p *process) Random() *rand.Rand { return p.linked.Random() }
 // HandleRequest implements host.Handler.
 func (p *process) HandleRequest(caller host.Caller, request wire.Message, send func(wire.Message)) {
 	h := p.linked
+	if caller.Address == h.Endpoint().Address { // the event loop has bypassed the transport
+		h.observe(h.node, request, wire.Encode(request))
+	}
 	p.expectRecords(request, request)
 	h.handler.HandleRequest(caller, request, func(reply wire.Message) {
 		h.observe(h.world.addresses[caller.Address], reply, wire.Encode(reply))
