@@ -66,6 +66,15 @@ With copies that never end (`lab/simulation/absence_test.go`, production leases)
 
 The preload kept the two waves clean before, at the price of the second row. The cost now is in the last row: a lookup that needs a displaced server takes a second round.
 
+With late data movement (02f5aff) the scenario again met every target at 100%. Steady churn was then run for an hour: 150 servers in six regions, 30% silent crashes an hour, fresh identities.
+
+| | Absent lookups definite | Reads a lookup | p50, p99 |
+|---|---|---|---|
+| calm | 5,417 of 5,417 | 20.0 | 244, 364 ms |
+| churn | 17,627 of 17,628 | 20.2 | 255, 376 ms |
+
+The one failure had two replicas with open gaps and a third that was silent for the whole timeout.
+
 ## The other keyspace
 
 A reader of a complete keyspace never asked the other one, so a lost range of v1 hid records that bridges could find.
