@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -22,24 +23,26 @@ func Call[R wire.Message](h Host, to identity.Endpoint, request wire.Message, ti
 // ForEach runs start for each index below count, with at most concurrency of
 // them unfinished at a time, and then runs done. start must call finish once.
 func ForEach(count, concurrency int, start func(index int, finish func()), done func()) {
-	startedCount, finishedCount, isStarting := 0, 0, false
-	var startMore func()
-	startMore = func() {
-		if isStarting {
-			return
+	var window flow.Window
+	window.SetLimit(concurrency)
+	startedCount, finishedCount := 0, 0
+	// Each task submits the next, so that a large count takes no memory.
+	var run func(release func())
+	run = func(release func()) {
+		index := startedCount
+		if startedCount++; startedCount < count {
+			window.Submit(1, run)
 		}
-		isStarting = true
-		for startedCount < count && startedCount-finishedCount < concurrency {
-			startedCount++
-			start(startedCount-1, func() {
-				finishedCount++
-				startMore()
-			})
-		}
-		isStarting = false
-		if finishedCount == count {
-			done()
-		}
+		start(index, func() {
+			if finishedCount++; finishedCount == count {
+				done()
+			}
+			release()
+		})
 	}
-	startMore()
+	if count == 0 {
+		done()
+	} else {
+		window.Submit(1, run)
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -99,7 +100,7 @@ func (s *Sampler) send(r *round, t *task, servers []policy.Server) {
 
 // getRetryTime doubles the delay after each attempt, up to the repair interval.
 func (s *Sampler) getRetryTime(t *task) time.Duration {
-	return s.host.Uptime() + min(s.parameters.EpochInterval<<min(t.attemptCount, 20), s.parameters.RepairInterval)
+	return s.host.Uptime() + flow.GetBackoff(s.parameters.EpochInterval, s.parameters.RepairInterval, t.attemptCount)
 }
 
 // findUpgradedReplicas returns those of the replicas of position in v1 that are also

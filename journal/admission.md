@@ -1,0 +1,53 @@
+# Lookups under overload
+
+Problem: 800 servers on 40 one-core machines answered about 2,000 lookups/s under a ramp, and 160 to 260/s when 6,000/s were offered. They expelled healthy servers and went on failing after the load. `overload.md` has an earlier collapse of writes and catch-up, and `simulated-capacity.md` the simulator's model.
+
+All runs on machines are single runs of a shortened `lookup-overload.json` (800/s, then 1,800/s, 7,600/s and 26,000/s, 30 s each). "Clients" has 2,400 clients make the lookups. The peers get only a third of a core there: the tunnel, the kernel and steal time take the rest, so a refusal costs nearly as much as an answer. Some machines are a third slower than others.
+
+## What each step gave
+
+Definite lookups/s. The steps build on each other, so each row's gain is the difference to the one before.
+
+| Step | At 6,000 to 7,600/s | At 26,000/s | Clients, at 7,600/s | Notes |
+|---|---|---|---|---|
+| b332a17 | 160–700 | | | suspected split; 375 of 800/s still 20 s later |
+| Prototype: one lookup per peer, 10% retransmissions | 2,590 | | | refuses 1.5 to 4% when calm |
+| Adaptive limit and budgets alone | 2,450 | | | p99 3.3 s |
+| Those with thresholds that also refuse admitted lookups | 1,400–2,100, at 5,500/s | | did not end | worse than no threshold |
+| Admitted lookups exempt; probing; silence budget | 2,830 | 2,610 | 730, split | clients did not recover |
+| No retransmission or relay after a lookup's end | 2,830 | 2,780 | 1,300, split | clients recover |
+| The same with a target of 40 ms instead of 80 | 2,520 | 2,500 | 1,230, split | p50 230 instead of 470 ms, p99 the same |
+| Needless retransmissions penalized; late replies feed the forecast; stale packets dropped; 60 ms | 3,020 | 2,900 | 1,960, no split | retransmissions 23% → 5% of calls |
+
+## What failed, and why
+
+**Thresholds on every request.** I first halved the rank of an admitted lookup instead of exempting it. The load of a slow machine does not fall when it refuses, since every lookup asks all 20 replicas. Its threshold therefore ran to the maximum, and three such machines denied a fifth of all quorums after the other 17 had worked. Now only the first read is refusable, and slow servers act through the callers' forecasts.
+
+**Socket delay as the signal.** In a saturated Go process a read passes the run queue three or four times, so the wait in the socket is a quarter of the delay. The time from arrival to reply works.
+
+**An integrating threshold alone.** A step to ten times the capacity queues 2 s of work in 200 ms. The immediate threshold helps, but the first 5 s still have half of the goodput and a p99 of several seconds. An initial limit of 4 would cure that, and cost every burst on a wide-area network several round trips. I kept 128.
+
+**Asking all replicas after 100 ms of silence.** That saves a round trip when the nearest replica is far, and under overload it made each refused lookup cost 20 requests. It now applies only if no read is overdue.
+
+**Budgets earned by attempts, and per-lookup rules for silence.** With 1,000 simulated clients the network stayed down after the load: replies came after the timeout, so nobody saw a refusal, and probes, walks and retransmissions alone filled it. Budgets are now earned by replies, and one gate in `SendQuery` holds all queries of a silent peer. That gate starved a reader whose 20 replicas had all crashed, because the dead ones took every token. A probe of a random server ends the silence.
+
+**One drowned machine.** At 800/s one slow machine of 40 stayed saturated for good. It got 400 reads/s, 1,000 retransmissions, 860 relayed requests and 970 of their retransmissions. Each caller was within its budget of 20%, but all budgets were spent on the same 2.5% of the servers. A share of all calls bounds nothing for one destination. Nearly all of those calls belonged to lookups that had their quorum already.
+
+**The third-highest threshold.** A lookup ends with 18 replies, so the third-highest among them is the fifth of the set. Replies after the end now count too. The highest would let one faulty server stop a reader, so it counts only when the quorum is slow.
+
+**A limit that falls to the load.** `min(limit, load) - step` lost a whole slot for each reply through rounding, and collapsed to 1.
+
+**First-in, first-out against last-in, first-out.** A burst of 20,000 must be served within its timeout, and a sustained excess must be refused within a second. Last-in, first-out does both until the load ends, and then spends 10 s on the backlog. The queue is first-in, first-out, and tells the two apart by whether it keeps growing.
+
+## The cost of a failing lookup
+
+Requests of all peers for an absent key, on 60 simulated servers (`TestFailingLookupCostsAFewCalmOnes`). A relayed attempt counts twice, and retransmissions are not counted.
+
+| Reader | Calm | Coordinators down: first budgets; now | And 5 replicas of each keyspace down: now |
+|---|---|---|---|
+| old, serve-both | 20 | 60; 37 | 57 |
+| new, serve-both | 22 | 87; 60 | 81 |
+| old, stepped back | 85 | 462; 249 | 276 |
+| new, stepped back | 40 | 79; 57 | 88 |
+
+The walk beyond the replicas cost 25 requests and cannot help when most replicas have replied. Each bridge without a quorum was replaced at once, so a round had five bridges instead of three.
