@@ -20,9 +20,8 @@ type timedPeer struct {
 	// waits maps a multihash to the wait of its latest lookup.
 	waits sync.Map
 
-	mutex sync.Mutex
-	// addedTimes and emptyTimes are in milliseconds.
-	addedTimes, emptyTimes []float64
+	mutex                  sync.Mutex
+	addedTimes, emptyTimes []time.Duration
 }
 
 // Find implements httpapi.Peer.
@@ -47,7 +46,7 @@ func (p *timedPeer) wrapFinder(find finder) finder {
 		if wait, isKnown := p.waits.LoadAndDelete(string(id.Hash())); isKnown && err == nil {
 			p.mutex.Lock()
 			defer p.mutex.Unlock()
-			p.addedTimes = append(p.addedTimes, (answerTime.Sub(startTime)-wait.(time.Duration)).Seconds()*1000)
+			p.addedTimes = append(p.addedTimes, answerTime.Sub(startTime)-wait.(time.Duration))
 		}
 		return providers, answerTime, err
 	}
@@ -68,7 +67,7 @@ func (p *timedPeer) newControlFinder(transport http.RoundTripper, url string) fi
 		}
 		elapsed := time.Since(startTime)
 		p.mutex.Lock()
-		p.emptyTimes = append(p.emptyTimes, elapsed.Seconds()*1000)
+		p.emptyTimes = append(p.emptyTimes, elapsed)
 		p.mutex.Unlock()
 		return find(ctx, id)
 	}

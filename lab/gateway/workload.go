@@ -12,18 +12,22 @@ import (
 	"time"
 
 	"github.com/ipfs/go-cid"
-	"golang.org/x/sys/unix"
 
 	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/lab/checker"
 	"github.com/wayfern/wayfern/lab/driver"
+	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/openloop"
 )
 
-// workload asks in equal shares for new absent content, and for provided content
-// with Zipf popularity. The most popular CID has about 0.7% of the requests.
+// mix asks in equal shares for new absent content, and for provided content
+// with Zipf popularity. The most popular of 50,000 CIDs has about 0.7% of the requests.
+var mix = openloop.Mix{AbsentShare: 0.5, Popularity: openloop.Zipf{Exponent: 1.01, Offset: 7}}
+
+// workload is the content that one provider has announced.
 type workload struct {
-	provider   string
-	provided   []string
-	popularity *rand.Zipf
+	provider string
+	provided []string
 }
 
 func newRandomCID() string { return driver.ComputeCID([]byte(cryptorand.Text())) }
@@ -40,7 +44,7 @@ func provideWorkload(ctx context.Context, providerURL string, count int) (*workl
 	if err != nil {
 		return nil, err
 	}
-	w := &workload{provider: provider.PeerID.String(), popularity: rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.01, 8, uint64(count-1))}
+	w := &workload{provider: provider.PeerID.String()}
 	for range count {
 		w.provided = append(w.provided, newRandomCID())
 	}
@@ -51,10 +55,10 @@ func provideWorkload(ctx context.Context, providerURL string, count int) (*workl
 	return w, err
 }
 
-// result has the milliseconds from the scheduled start of each lookup to its
+// result has the time from the scheduled start of each lookup to its
 // answer. A failed lookup or a wrong answer counts as infinitely slow.
 type result struct {
-	found, absent           []float64
+	found, absent           []time.Duration
 	failedCount, wrongCount int
 	firstErr                error
 }
@@ -67,53 +71,45 @@ func (r *result) String() string {
 	return text
 }
 
-func formatQuantiles(values []float64) string {
-	if len(values) == 0 {
+func formatQuantiles(latencies []time.Duration) string {
+	if len(latencies) == 0 {
 		return "none"
 	}
-	slices.Sort(values)
-	return fmt.Sprintf("p50/p99 %.2f/%.2f ms", values[len(values)/2], values[len(values)*99/100])
+	slices.Sort(latencies)
+	infinity := new(math.Inf(1))
+	return fmt.Sprintf("p50/p99 %.2f/%.2f ms", *cmp.Or(checker.GetPercentile(latencies, 500), infinity), *cmp.Or(checker.GetPercentile(latencies, 990), infinity))
 }
 
 // run starts lookups as a Poisson process, with each finder in turn, and returns
 // a result for each finder.
 func (w *workload) run(ctx context.Context, rate int, duration time.Duration, finders ...finder) []result {
 	var mutex sync.Mutex
-	var lookups sync.WaitGroup
-	results, startTime := make([]result, len(finders)), time.Now()
-	for count, offset := 0, time.Duration(0); offset < duration && ctx.Err() == nil; count++ {
-		index, scheduledTime := count%len(finders), startTime.Add(offset)
-		offset += time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(rate))
-		text, expected, latencies := w.provided[w.popularity.Uint64()], []string{w.provider}, &results[index].found
-		if rand.IntN(2) == 0 {
-			text, expected, latencies = newRandomCID(), nil, &results[index].absent
+	results, count := make([]result, len(finders)), 0
+	random, clock := rand.New(rand.NewPCG(rand.Uint64(), 0)), openloop.Clock{Origin: time.Now(), IsPrecise: true}
+	clock.Run(ctx, openloop.NewPoissonSchedule(random, float64(rate), 0, duration), func(scheduled time.Duration) func() {
+		find, r := finders[count%len(finders)], &results[count%len(finders)]
+		count++
+		index, isStored := mix.Draw(random, len(w.provided))
+		text, announcers, latencies := w.provided[index], []string{w.provider}, &r.found
+		if !isStored {
+			text, announcers, latencies = newRandomCID(), nil, &r.absent
 		}
 		id := cid.MustParse(text)
-		sleepUntil(scheduledTime)
-		lookups.Go(func() {
-			providers, answerTime, err := finders[index](ctx, id)
+		return func() {
+			providers, answerTime, err := find(ctx, id)
 			mutex.Lock()
 			defer mutex.Unlock()
-			r, latency := &results[index], math.Inf(1)
-			switch {
-			case err != nil:
-				r.failedCount, r.firstErr = r.failedCount+1, cmp.Or(r.firstErr, err)
-			case !slices.Equal(providers, expected):
-				r.wrongCount++
-			default:
-				latency = answerTime.Sub(scheduledTime).Seconds() * 1000
+			answer := openloop.Answer[string]{Outcome: history.NotFound, Providers: providers, Latency: answerTime.Sub(clock.Origin) - scheduled}
+			if err != nil {
+				answer.Outcome, r.failedCount, r.firstErr = history.Unavailable, r.failedCount+1, cmp.Or(r.firstErr, err)
+			} else if len(providers) > 0 {
+				answer.Outcome = history.Found
 			}
-			*latencies = append(*latencies, latency)
-		})
-	}
-	lookups.Wait()
+			latency, isWrong := answer.Judge(announcers, isStored)
+			if *latencies = append(*latencies, latency); isWrong {
+				r.wrongCount++
+			}
+		}
+	})
 	return results
-}
-
-// sleepUntil blocks its thread, because time.Sleep can be a millisecond late.
-func sleepUntil(deadline time.Time) {
-	for remaining := time.Until(deadline); remaining > 0; remaining = time.Until(deadline) {
-		timeout := unix.NsecToTimeval(int64(remaining))
-		_, _ = unix.Select(0, nil, nil, nil, &timeout) // the loop repeats an interrupted call
-	}
 }

@@ -9,15 +9,12 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/openloop"
 )
 
-const (
-	// firstAbsentContent and all higher numbers are never announced.
-	firstAbsentContent history.Content = 1 << 31
-	// recentSlotCount is the number of latest announce slots that get half of
-	// the lookups for announced content, since a crash endangers them most.
-	recentSlotCount = 20
-)
+// recentSlotCount is the number of latest announce slots that get half of
+// the lookups for announced content, since a crash endangers them most.
+const recentSlotCount = 20
 
 type loadOptions struct {
 	announceInterval, lookupInterval time.Duration
@@ -46,31 +43,39 @@ func (s *session) runLoad(ctx context.Context, names []string, options loadOptio
 			return fmt.Errorf("peer %q has role %q, expected a client", p.Name, p.Role)
 		}
 	}
-	chooseContent := func(scheduled history.Time) history.Content {
-		if rand.Float64() < options.absentShare {
-			return firstAbsentContent + rand.N(firstAbsentContent)
-		}
-		latestSlot := int64(scheduled / options.announceInterval)
+	chooseContent := func(random *rand.Rand, scheduled history.Time) history.Content {
+		latestSlot := int(scheduled / options.announceInterval)
 		slotCount := latestSlot + 1
-		if rand.N(2) == 0 {
+		if random.IntN(2) == 0 {
 			slotCount = min(slotCount, recentSlotCount)
 		}
-		return s.getContent(clients[rand.N(len(clients))], latestSlot-rand.N(slotCount))
+		if age, isAnnounced := (openloop.Mix{AbsentShare: options.absentShare}).Draw(random, slotCount); isAnnounced {
+			return s.getContent(clients[random.IntN(len(clients))], int64(latestSlot-age))
+		}
+		return openloop.FirstAbsentContent + history.Content(random.Int32())
 	}
-	callContext := context.WithoutCancel(ctx)
+	clock, callContext := openloop.Clock{Origin: s.origin}, context.WithoutCancel(ctx)
 	var schedules sync.WaitGroup
 	for _, p := range peers {
 		schedules.Go(func() {
-			s.runSchedule(ctx, options.announceInterval, rand.N(options.announceInterval), func(slot int64, _ history.Time) {
-				s.announceContent(callContext, p, s.getContent(p, slot), options.shouldWithdraw)
+			clock.Run(ctx, s.newSchedule(options.announceInterval), func(scheduled history.Time) func() {
+				content := s.getContent(p, int64(scheduled/options.announceInterval))
+				return func() { s.announceContent(callContext, p, content, options.shouldWithdraw) }
 			})
 		})
 		schedules.Go(func() {
-			s.runSchedule(ctx, options.lookupInterval, rand.N(options.lookupInterval), func(_ int64, scheduled history.Time) {
-				s.findContent(callContext, p, chooseContent(scheduled), scheduled)
+			random := rand.New(rand.NewPCG(rand.Uint64(), 0))
+			clock.Run(ctx, s.newSchedule(options.lookupInterval), func(scheduled history.Time) func() {
+				content := chooseContent(random, scheduled)
+				return func() { s.findContent(callContext, p, content, scheduled) }
 			})
 		})
 	}
 	schedules.Wait()
 	return nil
+}
+
+// newSchedule has one call in each future slot of interval since the origin, at a random phase.
+func (s *session) newSchedule(interval time.Duration) openloop.Schedule {
+	return openloop.NewPeriodicSchedule(max(0, s.getTime()/interval+1)*interval+rand.N(interval), interval)
 }

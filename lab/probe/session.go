@@ -1,12 +1,10 @@
 package main
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
@@ -116,20 +114,4 @@ func (s *session) findPeers(names []string) ([]*peer, error) {
 		peers[i] = s.peers[index]
 	}
 	return peers, nil
-}
-
-// runSchedule starts call at each future instant origin + offset + slot × interval,
-// whether or not earlier calls have returned. After ctx ends it waits for them.
-func (s *session) runSchedule(ctx context.Context, interval, offset time.Duration, call func(slot int64, scheduled history.Time)) {
-	var calls sync.WaitGroup
-	defer calls.Wait()
-	for slot := max(0, int64(s.getTime()/interval)+1); ; slot++ {
-		scheduled := offset + time.Duration(slot)*interval
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(scheduled - s.getTime()):
-			calls.Go(func() { call(slot, scheduled) })
-		}
-	}
 }

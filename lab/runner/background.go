@@ -9,6 +9,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/openloop"
 	"github.com/wayfern/wayfern/lab/scenario"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -47,7 +48,7 @@ func (r *runner) scheduleBatch(p *backgroundProvider) {
 		return
 	}
 	progress := (float64(p.next-p.first) + p.offset*float64(count)) / float64(p.end-p.first)
-	r.runAt(max(r.getElapsed(), p.group.At.Get()+scaleDuration(p.group.Over.Get(), progress)), func() {
+	r.runAt(max(r.getElapsed(), p.group.At.Get()+openloop.ScaleDuration(p.group.Over.Get(), progress)), func() {
 		provider, start := p.slot.node, r.getTime()
 		retry := func() { r.runAfter(time.Second, func() { r.scheduleBatch(p) }) }
 		if !provider.isAvailable() {

@@ -3,6 +3,7 @@ package runner
 import (
 	"time"
 
+	"github.com/wayfern/wayfern/lab/openloop"
 	"github.com/wayfern/wayfern/lab/scenario"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -19,14 +20,14 @@ func (r *runner) scheduleSessionEnd(s *slot, isResidual bool) {
 	if churn == nil {
 		return
 	}
-	length := drawSession(r.random, scaleDuration(time.Hour, 1/churn.RatePerHour), churn.SessionShape, isResidual)
+	length := drawSession(r.random, openloop.ScaleDuration(time.Hour, 1/churn.RatePerHour), churn.SessionShape, isResidual)
 	if r.getElapsed()+length >= r.scenario.Duration.Get() {
 		return
 	}
 	modes := scenario.ListReturnModes()
 	returnMode := modes[drawWeighted(r.random, len(modes), func(index int) float64 { return churn.ReturnWeights[modes[index]] })]
 	if returnMode == scenario.ReturnStale {
-		r.runAfter(scaleDuration(length, r.random.Float64()), func() { r.saveSnapshot(s.node) })
+		r.runAfter(openloop.ScaleDuration(length, r.random.Float64()), func() { r.saveSnapshot(s.node) })
 	}
 	r.runAfter(length, func() {
 		n, stopMode, startSession := s.node, world.StopCrash, func() { r.scheduleSessionEnd(s, false) }
@@ -38,7 +39,7 @@ func (r *runner) scheduleSessionEnd(s *slot, isResidual bool) {
 				startSession()
 				return
 			}
-			r.runAfter(scaleDuration(churn.Downtime.Get(), r.random.ExpFloat64()), func() {
+			r.runAfter(openloop.ScaleDuration(churn.Downtime.Get(), r.random.ExpFloat64()), func() {
 				r.bringBack(n, returnMode, r.random.Float64() < churn.NewAddressShare, startSession)
 			})
 		})

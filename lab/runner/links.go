@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/lab/openloop"
 	"github.com/wayfern/wayfern/lab/scenario"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -42,7 +43,7 @@ func (r *runner) initializeLinks() {
 	for _, region := range network.Regions {
 		var row []time.Duration
 		for _, milliseconds := range region.RTTMilliseconds {
-			row = append(row, scaleDuration(time.Millisecond, milliseconds))
+			row = append(row, openloop.ScaleDuration(time.Millisecond, milliseconds))
 		}
 		r.links.model.RTT = append(r.links.model.RTT, row)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/openloop"
 	"github.com/wayfern/wayfern/lab/scenario"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -17,22 +18,13 @@ func (r *runner) startLookups(load scenario.LookupLoad) {
 			return
 		}
 	}
-	var scheduleNext func(previous time.Duration)
-	scheduleNext = func(previous time.Duration) {
-		next := previous + scaleDuration(time.Second, r.loadRandom.ExpFloat64()/load.Rate)
-		if next >= cmp.Or(load.Until, r.scenario.Duration).Get() {
-			return
+	openloop.NewPoissonSchedule(r.loadRandom, load.Rate, load.From.Get(), cmp.Or(load.Until, r.scenario.Duration).Get()).Start(r.runAt, func(elapsed time.Duration) {
+		if scheduled, c := min(r.loadStart+elapsed, r.getTime()), r.drawContent(&load); load.IsCold {
+			r.findFromNewClient(&load, scheduled, c)
+		} else {
+			r.findFromCohort(&load, scheduled, c)
 		}
-		r.runAt(next, func() {
-			scheduleNext(next)
-			if scheduled, c := min(r.loadStart+next, r.getTime()), r.drawContent(&load); load.IsCold {
-				r.findFromNewClient(&load, scheduled, c)
-			} else {
-				r.findFromCohort(&load, scheduled, c)
-			}
-		})
-	}
-	scheduleNext(load.From.Get())
+	})
 }
 
 // drawContent returns an announced content id, or a new one without a group.
@@ -41,10 +33,11 @@ func (r *runner) drawContent(load *scenario.LookupLoad) *content {
 	if load.Group != "" {
 		announced = r.findGroup(load.Group).announced
 	}
-	if len(announced) == 0 || r.loadRandom.Float64() < load.AbsentShare {
-		return &content{id: r.allocateAbsentID()}
+	mix := openloop.Mix{AbsentShare: load.AbsentShare, Popularity: openloop.Zipf{Exponent: load.Zipf}}
+	if index, isAnnounced := mix.Draw(r.loadRandom, min(len(announced), cmp.Or(load.TopCount, len(announced)))); isAnnounced {
+		return announced[index]
 	}
-	return announced[drawZipf(r.loadRandom, min(len(announced), cmp.Or(load.TopCount, len(announced))), load.Zipf)]
+	return &content{id: r.allocateAbsentID()}
 }
 
 // allocateAbsentID returns an id that no other lookup, on any machine, has used.

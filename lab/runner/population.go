@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/openloop"
 	"github.com/wayfern/wayfern/lab/scenario"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -89,7 +90,7 @@ func (r *runner) assignNode(s *slot) *node {
 	s.node = r.createNode(cohort.Role, cohort.IDPrefix, newNodeLink(region, cohort.Link))
 	s.node.slot = s
 	s.node.baseConditions = world.Conditions{
-		ClockOffset: scaleDuration(cohort.MaxClockOffset.Get(), 2*r.random.Float64()-1),
+		ClockOffset: openloop.ScaleDuration(cohort.MaxClockOffset.Get(), 2*r.random.Float64()-1),
 		ClockDrift:  cohort.MaxClockDrift * (2*r.random.Float64() - 1),
 	}
 	return s.node

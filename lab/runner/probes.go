@@ -5,6 +5,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/openloop"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
@@ -106,7 +107,7 @@ func (r *runner) recordLease(lease world.SeenLease) {
 		return
 	}
 	provider, expiry := r.population.nodes[lease.Provider], r.convertTime(lease.Expiry)
-	maxLead := provider.maxClockOffset + scaleDuration(world.ClockStepInterval, max(provider.baseConditions.ClockDrift, 0))
+	maxLead := provider.maxClockOffset + openloop.ScaleDuration(world.ClockStepInterval, max(provider.baseConditions.ClockDrift, 0))
 	r.recordAt(min(r.convertTime(lease.Time), expiry-r.parameters.RecordLifetime-maxLead), history.Event{
 		LeaseSigned: &history.LeaseSigned{Provider: provider.getPeer(), Expiry: expiry, Addresses: formatAddresses(lease.Addresses)},
 	})

@@ -4,14 +4,9 @@ import (
 	"math"
 	"math/rand/v2"
 	"time"
+
+	"github.com/wayfern/wayfern/lab/openloop"
 )
-
-// maxDrawnDuration keeps the far tail of a distribution from overflowing.
-const maxDrawnDuration = 50 * 365 * 24 * time.Hour
-
-func scaleDuration(duration time.Duration, factor float64) time.Duration {
-	return time.Duration(min(float64(duration)*factor, float64(maxDrawnDuration)))
-}
 
 // drawWeighted returns an index below count with a probability proportional to
 // its weight, or 0 if all weights are zero.
@@ -27,20 +22,7 @@ func drawWeighted(random *rand.Rand, count int, getWeight func(index int) float6
 	return drawn
 }
 
-// drawZipf returns an index below count, with a probability proportional to the
-// integral of x^-exponent from index+1 to index+2.
-func drawZipf(random *rand.Rand, count int, exponent float64) int {
-	limit, power := float64(count+1), 1-exponent
-	var rank float64
-	if math.Abs(power) < 1e-6 {
-		rank = math.Pow(limit, random.Float64())
-	} else {
-		rank = math.Pow(1+random.Float64()*(math.Pow(limit, power)-1), 1/power)
-	}
-	return min(int(rank), count) - 1
-}
-
-// getZipfShare returns the probability that drawZipf returns less than index.
+// getZipfShare returns the probability that openloop.Zipf.Draw returns less than index.
 func getZipfShare(index, count int, exponent float64) float64 {
 	rank, limit, power := float64(index+1), float64(count+1), 1-exponent
 	if math.Abs(power) < 1e-6 {
@@ -54,13 +36,13 @@ func getZipfShare(index, count int, exponent float64) float64 {
 // progress, so that the rate of churn is the same from the start of a run.
 func drawSession(random *rand.Rand, mean time.Duration, shape float64, isResidual bool) time.Duration {
 	if shape == 0 {
-		return scaleDuration(mean, random.ExpFloat64())
+		return openloop.ScaleDuration(mean, random.ExpFloat64())
 	}
 	scale := shape - 1
 	if isResidual {
 		shape--
 	}
-	return scaleDuration(mean, scale*math.Expm1(random.ExpFloat64()/shape))
+	return openloop.ScaleDuration(mean, scale*math.Expm1(random.ExpFloat64()/shape))
 }
 
 // drawSubset returns at most count of elements, in random order. It reorders elements.

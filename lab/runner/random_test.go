@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"testing"
 	"time"
+
+	"github.com/wayfern/wayfern/lab/openloop"
 )
 
 func TestHeavyTailedSessionsEndAtTheMeanRateFromTheStart(t *testing.T) {
@@ -26,7 +28,7 @@ func TestZipfGivesTheFirstIndexItsShare(t *testing.T) {
 	for exponent, expected := range map[float64]float64{0: 0.01, 1: math.Ln2 / math.Log(101), 2: 0.5 / (1 - 1.0/101)} {
 		random, counts := rand.New(rand.NewPCG(1, 2)), make([]float64, 100)
 		for range 100_000 {
-			counts[drawZipf(random, len(counts), exponent)]++
+			counts[openloop.Zipf{Exponent: exponent}.Draw(random, len(counts))]++
 		}
 		if share := counts[0] / 100_000; math.Abs(share-expected) > 0.004 {
 			t.Errorf("exponent %g: index 0 has the share %g, expected %g", exponent, share, expected)

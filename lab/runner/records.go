@@ -8,6 +8,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/openloop"
 	"github.com/wayfern/wayfern/lab/scenario"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -92,7 +93,7 @@ func (r *runner) startRecords() {
 }
 
 func (r *runner) drawStartTime(g *group) time.Duration {
-	return g.At.Get() + scaleDuration(g.Over.Get(), r.random.Float64())
+	return g.At.Get() + openloop.ScaleDuration(g.Over.Get(), r.random.Float64())
 }
 
 // assignProviders distributes the contents of g over its providers.
@@ -106,7 +107,7 @@ func (r *runner) assignProviders(g *group) []assignment {
 			providerCount = options[drawWeighted(r.random, len(options), func(index int) float64 { return options[index].Weight })].Count
 		}
 		for range providerCount {
-			index := drawZipf(r.random, len(slots), g.ProviderSkew)
+			index := openloop.Zipf{Exponent: g.ProviderSkew}.Draw(r.random, len(slots))
 			for assigned := assignments[index].contents; len(assigned) > 0 && assigned[len(assigned)-1] == c; assigned = assignments[index].contents {
 				index = (index + 1) % len(slots)
 			}
@@ -190,7 +191,7 @@ func (r *runner) announce(provider *node, g *group, batch []*content, done func(
 	if r.loadRandom.Float64() < g.RaceShare {
 		raced := batch[r.loadRandom.IntN(len(batch))]
 		race = func() { r.findFromCohort(&scenario.LookupLoad{}, r.getTime(), raced) }
-		r.runAfter(scaleDuration(maxRaceDelay, r.loadRandom.Float64()), race)
+		r.runAfter(openloop.ScaleDuration(maxRaceDelay, r.loadRandom.Float64()), race)
 	}
 	r.world.Provide(provider.id, ids, g.Timeout.Get(), func(results []announce.Result, err error) {
 		if !closeCall() {
