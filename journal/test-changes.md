@@ -177,3 +177,36 @@ The preload was deleted (`absence-without-copies.md`). `TestServersDownloadLarge
 - `TestStatusShowsARenewalThatIsTooSlow` sets the long request timeout on its provider, since simulated nodes no longer share one configuration.
 - The deployment guide's test no longer excuses the client with the first network file once the new coordinator has started.
 - Tests of `declare-crashed` and `waive` pass `--yes`. The page's tests keep their patterns, in a tab that stays open.
+
+## Fixes of losses, leaks and figures after b332a17
+
+Each change was read by a checker who wrote none of them. Changes of names, signatures and formatting are omitted.
+
+| Change | Commit | As strict? |
+|---|---|---|
+| `faults.json` and `scale-overload.json` gained `resume_v1_writes` | b124d86 | Another workload; both are restored |
+| A hold in the checker's report tests | d7a0a25 | Stricter: a hold alone now excuses nothing |
+| Tests of unmapping deleted; GC percent; speedup in ids | 228782a | Yes: the code is gone, and the others assert more |
+| `TestChurnThresholds`: 4 to 5 losses of 30 servers, 158 to 347 of 60,000 | 182cbb4 | **No**, and needed |
+| `isTransient` in the test of write errors | 38b0feb | Yes: the same for `EIO` and `ENOSPC`, which it injects |
+| An old provider's renewal | 6e368ff | Yes: no claim is resent, and a lost record costs a tenth of the catalog per recipient, as before |
+| One write and two checks; a lying first bridge; repeated entries | 6e368ff | Yes: bridges no longer write. Two lying bridges are tested instead of one |
+| The blind audit | 6e368ff | Yes: the same body, as `TestMisplacedClaimsDoNotPassARenewal` |
+| `TestUnconfirmedDelegatedBatchDoesNotBlockLaterBatches` deleted | 6e368ff | **No**; strict again here |
+| The mutation "bridged writes" | 6e368ff | Yes: all bridges misplace a record, and the checker must report the same rule |
+| Provide calls: 200 instead of 503 and 422 | 7834365 | Yes, for the new rule: exact counts, and no lifetime for an unconfirmed record |
+| The deployment guide's reader | 2f3ec84 | Stricter: it must also find the record after the replacement |
+| `GetUpdate` is anonymous | 2f3ec84 | Yes: it is a read, and the list is still exact |
+| Policies of a migration; the phase model; the checker's privacy rules | cdaf421, 4a0e9b5 | Stricter: exact lists, 7 more removed rules, and a sample that may fail before any policy |
+| Half of the seeds resume v1 writes | cdaf421 | Yes: the event draws no random number, so the schedules are the same |
+| `TestSingleAnnouncesShareALease`: up to 9 leases instead of 1 | 06c5f99 | **No**, and needed |
+| A signature with a small-order component | a8300ea | Stricter: single and batch checks must agree |
+| The rollout waits for the policy named new-only | 4a0e9b5 | Stricter |
+| Operator tests use `network set` instead of edited files | 040a15e | Yes: the same values and assertions |
+
+- **The scenarios.** Without the command, `faults.json` steps back with v1 writes stopped, which the checker judges: 0 violations in 32,736 simulated lookups, and all targets met. It then no longer covers a return to two required keyspaces; `resume-v1-writes.json` and `scale-production.json` do. The latter also lost its `request_timeout` of 5 s, which makes it stricter.
+- **Churn thresholds.** The former ones took ordinary churn for a split. A split of under 0.6% of 60,000 servers is now noticed only per region. `TestChurnIsNoSplit` requires that for 20 and 4 replicas of one key, and for 3 up to `churn_rate`; above that rate 3 replicas are no longer enough. It bounds the *mean* share of held keys, and single readings exceed 0.05%.
+- **The deleted batch test** showed that an unavailable region costs an old provider no other record. Its successor silences bridges, not holders. `TestSilentRegionOfHoldersBlocksNoOtherRecordOfAnOldProvider` now checks every id, with real writes.
+- **Shared leases.** A new id needs a new lease to rank above stopped providers. The test still bounds the leases, for ten times the announces.
+
+Nine fixes were removed one at a time, and a test failed for each: the agreement of three bridges, the sample, the command that resumes v1 writes, the policy check, the watermark, the retained expiry, overdue pages first, the churn meter with its headroom, and fresh leases.

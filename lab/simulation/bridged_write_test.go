@@ -139,6 +139,35 @@ func TestSilentRegionOfBridgesBlocksNoAnnounce(t *testing.T) {
 	n.expectHolders(newVersion, n.store(n.oldClient, 2*record.MaxBatchSize+2))
 }
 
+func TestSilentRegionOfHoldersBlocksNoOtherRecordOfAnOldProvider(t *testing.T) {
+	n := newNetwork(t, 100, 100)
+	n.moveToNewOnly()
+	n.Run(2 * time.Second) // the client learns the policy
+	var region keyspace.Prefix
+	for _, server := range n.getServers() { // a sweep starts with this region
+		if prefix := server.Peer.GetHolder(newVersion).Member.GetView().Prefix; prefix.Contains(keyspace.Position{}) {
+			region = prefix
+		}
+	}
+	for _, server := range n.getServers() {
+		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			if _, isStore := request.(*wire.Store); !isStore || !region.Contains(server.Key.ID().Position()) {
+				server.Peer.HandleRequest(caller, request, send)
+			}
+		}))
+	}
+	contents := n.newContents(2*record.MaxBatchSize + 2)
+	results, err := n.oldClient.Provide(contents...)
+	if err != nil || !slices.ContainsFunc(results, func(result announce.Result) bool { return result.IsStored }) {
+		t.Fatalf("expected some STORED record, got the error %v", err)
+	}
+	for i, result := range results {
+		if isSilent := region.Contains(simulation.GetScheme(newVersion).Locate(contents[i])); result.IsStored == isSilent {
+			t.Fatalf("id %d has the result %+v, and its region is silent: %t", i, result, isSilent)
+		}
+	}
+}
+
 // A page takes three round trips of 600 ms, which is longer than its share of the interval.
 func TestNewKeyspaceIsFilledWithinOneIntervalOverSlowLinks(t *testing.T) {
 	n := newNetwork(t, 8, 8, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 10*time.Minute, time.Minute })
