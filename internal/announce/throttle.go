@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -15,26 +16,24 @@ const (
 	maxWindow     = 32 << 20
 	initialWindow = 256 << 10
 	// targetQueueDelay is the delay that a bulk transfer may add to most round trips.
-	targetQueueDelay = 15 * time.Millisecond
+	targetQueueDelay = 10 * time.Millisecond
 	// maxLateness bounds the weight of a sample, in multiples of its target.
 	maxLateness = 8
 	// minFastGrowthCount is the prompt samples in a row from which the window doubles in a round trip.
-	minFastGrowthCount = 32
+	minFastGrowthCount = 64
 	// requestsPerWindow makes requests small on a slow link, where a lookup waits behind each.
 	requestsPerWindow = 16
 	// minStoreSize keeps the cost of a request and its fsync below that of its records.
 	minStoreSize = 8000
 	// maxStoreSize keeps a Store, with a view, in datagrams.
 	maxStoreSize = 56_000
-	// quartileStep is the rise of throttle.quartile for each sample above it.
-	quartileStep = 250 * time.Microsecond
-	maxQuartile  = 20 * time.Millisecond
+	// decileStep is the rise of throttle.decile for each sample above it.
+	decileStep = 100 * time.Microsecond
+	maxDecile  = 8 * time.Millisecond
 	// minRetransmissionDelay is the transport's wait for a reply, beyond a round trip.
 	minRetransmissionDelay = 40 * time.Millisecond
-	// maxBaselineCount holds every server of a network of 60,000.
-	maxBaselineCount = 1 << 16
-	// maxIdleDuration is the pause after which routes and other traffic may have changed.
-	maxIdleDuration = time.Minute
+	// baselinePeriod is how long a round trip counts as the lowest, since routes change.
+	baselinePeriod = 20 * time.Second
 )
 
 // throttle fits a provider's large requests to the links on their way. Its window
@@ -49,18 +48,20 @@ type throttle struct {
 	// limit bounds the load of window and excessSize, which is from enterAtOnce.
 	limit, excessSize int
 
-	// baselines has the lowest round trip to each server.
-	baselines map[identity.Endpoint]time.Duration
-	// quartile is the lower quartile of the delays while limit is near its minimum. It
-	// is about 0 on a link that is often idle, and otherwise measures jitter.
-	quartile   time.Duration
-	sampleTime time.Duration
+	// baselines has the lowest round trip to each server in the period that ends at
+	// periodEnd, and previousBaselines that in the period before.
+	baselines, previousBaselines map[identity.Endpoint]time.Duration
+	periodEnd                    time.Duration
+	// decile is the lowest decile of the delays. It is about 0 on links that are often
+	// idle, and otherwise measures jitter. It stays below twice smallDecile, its last value
+	// while limit was too small to cause a queue.
+	decile, smallDecile time.Duration
 	// promptCount is the latest samples in a row that were not late.
 	promptCount int
 }
 
 func newThrottle(router *routing.Router, maxRate int) *throttle {
-	t := &throttle{router: router, maxRate: maxRate, baselines: map[identity.Endpoint]time.Duration{}, promptCount: minFastGrowthCount}
+	t := &throttle{router: router, maxRate: maxRate, promptCount: minFastGrowthCount}
 	t.setLimit(initialWindow)
 	return t
 }
@@ -132,11 +133,6 @@ func (t *throttle) chargeRate(size int) (charge time.Duration) {
 
 // addSample takes the round trip of a small request that preceded one of size bytes.
 func (t *throttle) addSample(server identity.Endpoint, roundTrip time.Duration, size int) {
-	now := t.router.Uptime()
-	if now-t.sampleTime > maxIdleDuration || len(t.baselines) == maxBaselineCount {
-		t.baselines = map[identity.Endpoint]time.Duration{}
-	}
-	t.sampleTime = now
 	lateness := t.measureLateness(server, roundTrip)
 	switch t.promptCount++; {
 	case lateness > 0:
@@ -146,29 +142,54 @@ func (t *throttle) addSample(server identity.Endpoint, roundTrip time.Duration, 
 	case t.promptCount >= minFastGrowthCount:
 		t.setLimit(t.limit + size)
 	default:
-		t.setLimit(t.limit + size/4)
+		t.setLimit(t.limit + size/8)
 	}
 }
 
 // measureLateness returns the queueing delay in roundTrip, in multiples of its target.
 func (t *throttle) measureLateness(server identity.Endpoint, roundTrip time.Duration) int {
-	baseline, isKnown := t.baselines[server]
-	if !isKnown { // the router's estimate is too rough to show a short queue
-		t.baselines[server] = roundTrip
+	baseline, isKnown := t.updateBaseline(server, roundTrip)
+	if !isKnown { // an estimate is too rough to show a short queue
 		return min(int(roundTrip/t.getOverdueDelay(server)), 1)
 	}
-	t.baselines[server] = min(baseline, roundTrip)
 	delay := max(roundTrip-baseline, 0)
-	if isSmall := t.limit <= 2*minWindow; isSmall && delay > t.quartile {
-		t.quartile = min(t.quartile+quartileStep, maxQuartile)
-	} else if isSmall {
-		t.quartile = max(t.quartile-3*quartileStep, 0)
-	}
-	lateness := int(delay / (targetQueueDelay + 4*t.quartile))
+	t.updateDecile(delay)
+	lateness := int(delay / (targetQueueDelay + 10*t.decile))
 	if delay > baseline+minRetransmissionDelay { // a lost packet says nothing about the length of a queue
 		return min(lateness, 1)
 	}
 	return min(lateness, maxLateness)
+}
+
+// updateBaseline returns the lowest round trip to server before this one.
+func (t *throttle) updateBaseline(server identity.Endpoint, roundTrip time.Duration) (baseline time.Duration, isKnown bool) {
+	if now := t.router.Uptime(); now >= t.periodEnd {
+		if t.previousBaselines = t.baselines; now >= t.periodEnd+baselinePeriod {
+			t.previousBaselines = nil
+		}
+		t.baselines, t.periodEnd = map[identity.Endpoint]time.Duration{}, now+baselinePeriod
+	}
+	current, hasCurrent := t.baselines[server]
+	t.baselines[server] = min(cmp.Or(current, roundTrip), roundTrip)
+	if previous, hasPrevious := t.previousBaselines[server]; hasPrevious {
+		return min(cmp.Or(current, previous), previous), true
+	}
+	if !hasCurrent {
+		return t.router.GetMeasuredRoundTrip(server)
+	}
+	return current, true
+}
+
+func (t *throttle) updateDecile(delay time.Duration) {
+	if delay > t.decile {
+		t.decile = min(t.decile+decileStep, maxDecile)
+	} else {
+		t.decile = max(t.decile-9*decileStep, 0)
+	}
+	if t.limit <= 2*minWindow {
+		t.smallDecile = t.decile
+	}
+	t.decile = min(t.decile, 2*t.smallDecile)
 }
 
 // getOverdueDelay returns the time after which a small request to server is lost or in a long queue.

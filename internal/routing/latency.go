@@ -153,6 +153,12 @@ func (r *Router) EstimateRoundTrip(server identity.Endpoint) (roundTrip time.Dur
 	return max(r.latencies.mean, r.latencies.unknownMean), false
 }
 
+// GetMeasuredRoundTrip is EstimateRoundTrip without the values that follow from hints.
+func (r *Router) GetMeasuredRoundTrip(server identity.Endpoint) (roundTrip time.Duration, isKnown bool) {
+	e, _ := r.latencies.get(server)
+	return e.getRoundTrip(), e.isMeasured && e.getRoundTrip() < r.Network.RequestTimeout
+}
+
 // IsNear reports whether no server is known to be much faster than roundTrip.
 func (r *Router) IsNear(roundTrip time.Duration) bool {
 	return !isFaster(r.latencies.minimum*3/2, roundTrip)

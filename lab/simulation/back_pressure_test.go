@@ -74,6 +74,9 @@ func (n *network) announceOverLink(bytesPerSecond int, maxJitter time.Duration) 
 		idleTime, byteCount = max(idleTime, n.Elapsed())+time.Duration(size)*time.Second/time.Duration(bytesPerSecond), byteCount+size
 		return idleTime - n.Elapsed() + 40*time.Millisecond + time.Duration(n.Random().Int64N(int64(maxJitter)+1)), true
 	}
+	n.oldClient.Crash() // so that it has no round trips of the earlier link
+	n.oldClient.Start()
+	n.waitUntilReady()
 	startTime := n.Elapsed()
 	n.store(n.oldClient, 8000)
 	slices.Sort(delays)
@@ -91,6 +94,20 @@ func TestJitterIsNotTakenForAQueue(t *testing.T) {
 	const minRate = 1_000_000
 	if rate, _ := newNetwork(t, 20, 0).announceOverLink(100_000_000, 50*time.Millisecond); rate < minRate {
 		t.Errorf("the announce sent %d B/s, expected at least %d", rate, minRate)
+	}
+}
+
+func TestLongerRouteIsNotTakenForAQueue(t *testing.T) {
+	const maxDuration = 3 * time.Second
+	n := newNetwork(t, 8, 0, useProductionLifetime)
+	n.store(n.oldClient, 500)
+	n.Link = func(_, _ identity.Endpoint) (time.Duration, bool) { return 100 * time.Millisecond, true }
+	for deadline := n.Elapsed() + time.Minute; n.Elapsed() < deadline; n.Run(5 * time.Second) {
+		n.store(n.oldClient, 500)
+	}
+	startTime := n.Elapsed()
+	if n.store(n.oldClient, 2000); n.Elapsed()-startTime > maxDuration {
+		t.Errorf("the announce took %v, expected at most %v", n.Elapsed()-startTime, maxDuration)
 	}
 }
 

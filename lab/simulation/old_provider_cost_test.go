@@ -50,10 +50,11 @@ func TestOldProviderCostsAboutAsMuchAsANewOne(t *testing.T) {
 		n.AddPeer(config.RoleClient, newVersion)
 	}
 	n.waitForPhase("prefer-new")
-	n.oldClient.Start()
+	n.newClient.Crash()
 	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
 		return 10*time.Millisecond + time.Duration(from.ID[0]^to.ID[0])*120*time.Millisecond/255, true
 	}
+	start(n.oldClient, n.newClient)
 	n.Run(n.Config.MembershipLease)
 	measure := func(provider *simulation.Node) (first, renewal providerCost) {
 		contents := n.newContents(*costIDCount)
