@@ -32,6 +32,8 @@ const (
 	maxDecile  = 8 * time.Millisecond
 	// minRetransmissionDelay is the transport's wait for a reply, beyond a round trip.
 	minRetransmissionDelay = 40 * time.Millisecond
+	// maxUnqueuedRoundTrip exceeds that of intercontinental routes.
+	maxUnqueuedRoundTrip = 350 * time.Millisecond
 	// baselinePeriod is how long a round trip counts as the lowest, since routes change.
 	baselinePeriod = 20 * time.Second
 )
@@ -150,7 +152,7 @@ func (t *throttle) addSample(server identity.Endpoint, roundTrip time.Duration, 
 func (t *throttle) measureLateness(server identity.Endpoint, roundTrip time.Duration) int {
 	baseline, isKnown := t.updateBaseline(server, roundTrip)
 	if !isKnown { // an estimate is too rough to show a short queue
-		return min(int(roundTrip/t.getOverdueDelay(server)), 1)
+		return min(int(roundTrip/maxUnqueuedRoundTrip), 1)
 	}
 	delay := max(roundTrip-baseline, 0)
 	t.updateDecile(delay)

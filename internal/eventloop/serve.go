@@ -131,7 +131,7 @@ func (r *inboundRequest) dispatch(handler host.Handler, now time.Duration) {
 		_ = r.Reply(expiryRefusal) // the size is valid
 		return
 	}
-	caller := host.Caller{Address: r.From.Address, IsRelayed: r.IsRelayed, QueueDelay: now - r.arrivalTime}
+	caller := host.Caller{Address: r.From.Address, IsRelayed: r.IsRelayed, QueueDelay: r.QueueDelay + now - r.arrivalTime}
 	if wire.IsAuthenticated(r.message) {
 		caller.ID = r.From.ID
 	}

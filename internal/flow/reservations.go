@@ -10,6 +10,11 @@ const (
 	initialReservedLoad = 512
 	// targetWriteDelay is the time that the median reserved write spends at a saturated server.
 	targetWriteDelay = 250 * time.Millisecond
+	// targetSchedulingDelay is how long writes may make a small request wait for a core. A read
+	// waits several times, and must stay below the delay at which a Shedder refuses it.
+	targetSchedulingDelay = 10 * time.Millisecond
+	// maxPauseFactor leaves writes a share of a server that other work keeps busy.
+	maxPauseFactor = 8
 	// grantLifetime is how long a write may take to arrive, and a waiter to return.
 	grantLifetime = 2 * time.Second
 	// minRetryDelay and maxRetryDelay bound the time after which a waiter asks again.
@@ -36,6 +41,12 @@ type Reservations[Writer comparable] struct {
 	cycleLoad     int
 	// congestionEnd is grantLifetime after the last late write.
 	congestionEnd time.Duration
+	// schedulingDelay is smoothed over the samples.
+	schedulingDelay time.Duration
+	// If even one write at a time delays other requests, each is followed by a pause of
+	// pauseFactor times cycleDuration. The latest lasts until pauseEnd.
+	pauseFactor float64
+	pauseEnd    time.Duration
 }
 
 type reservation[Writer comparable] struct {
@@ -44,6 +55,11 @@ type reservation[Writer comparable] struct {
 	load   int
 	// time is when a grant was made, or when the operation of a waiter began.
 	time, deadline time.Duration
+}
+
+// AddSchedulingDelay records how long a request that needs no disk waited for its handler.
+func (r *Reservations[Writer]) AddSchedulingDelay(delay time.Duration) {
+	r.schedulingDelay += (min(delay, 8*targetSchedulingDelay) - r.schedulingDelay) / 4
 }
 
 // Reserve returns 0 if it grants load to writer. Otherwise writer should ask again,
@@ -63,12 +79,13 @@ func (r *Reservations[Writer]) Reserve(writer Writer, id uint64, load int, age, 
 		}
 	}
 	// An idle server waits for no older waiter, which may never return.
-	if dueLoad < r.limit || r.load == 0 {
+	if now >= r.pauseEnd && (r.load == 0 || dueLoad < r.limit && r.schedulingDelay <= targetSchedulingDelay) {
 		r.grants, r.load = append(r.grants, reservation[Writer]{writer, id, load, now, now + grantLifetime}), r.load+load
 		return 0
 	}
-	// A third of the expected wait, because the estimate is rough.
-	retryDelay = min(max(r.cycleDuration*time.Duration(loadAhead+load-r.limit)/time.Duration(3*r.cycleLoad), minRetryDelay), maxRetryDelay)
+	// Less than the expected wait, because the estimate is rough.
+	wait := time.Duration(float64(r.cycleDuration) * (1 + r.pauseFactor) * float64(max(loadAhead-r.limit, 0)+load) / float64(r.cycleLoad))
+	retryDelay = min(max(wait*3/4, r.pauseEnd-now, minRetryDelay), maxRetryDelay)
 	r.waiters = slices.Insert(r.waiters, index, reservation[Writer]{writer, id, load, now - age, now + retryDelay + grantLifetime})
 	r.waiters = r.waiters[:min(len(r.waiters), maxWaiterCount)]
 	return retryDelay
@@ -103,6 +120,13 @@ func (r *Reservations[Writer]) Claim(writer Writer, load int, arrivalTime time.D
 	}
 	return func(now time.Duration) {
 		switch delay := now - arrivalTime; {
+		case index >= 0 && r.schedulingDelay > targetSchedulingDelay:
+			r.limit, r.congestionEnd = max(r.limit/2, 1), now+grantLifetime
+			if r.load == load {
+				r.pauseFactor = min(r.pauseFactor*1.5+0.5, maxPauseFactor)
+			}
+		case index >= 0 && r.pauseFactor > 0:
+			r.pauseFactor = max(r.pauseFactor*0.9-0.1, 0)
 		case delay > targetWriteDelay && r.limit > 0:
 			r.limit, r.congestionEnd = max(r.limit-load*int(min(delay/targetWriteDelay, 4))/4, 1), now+grantLifetime
 		case delay > targetWriteDelay/4:
@@ -113,7 +137,7 @@ func (r *Reservations[Writer]) Claim(writer Writer, load int, arrivalTime time.D
 		if index >= 0 {
 			r.cycleDuration += (now - grant.time - r.cycleDuration) / 8
 			r.cycleLoad += (r.load - r.cycleLoad) / 8
-			r.load -= grant.load
+			r.load, r.pauseEnd = r.load-load, now+time.Duration(r.pauseFactor*float64(r.cycleDuration))
 		}
 	}
 }

@@ -48,6 +48,33 @@ func TestReservationLimitFollowsTheDelayOfWrites(t *testing.T) {
 	}
 }
 
+func TestWritesPauseWhileTheyDelayOtherRequests(t *testing.T) {
+	const load, duration = 100, 100 * time.Millisecond
+	var r Reservations[int]
+	now := time.Minute
+	// countWrites returns the writes of 20 s, made one at a time.
+	countWrites := func(schedulingDelay time.Duration) (count int) {
+		for end := now + 20*time.Second; now < end; {
+			r.AddSchedulingDelay(schedulingDelay)
+			if delay := r.Reserve(0, 0, load, 0, now); delay > 0 {
+				now += delay
+				continue
+			}
+			finish := r.Claim(0, load, now)
+			now, count = now+duration, count+1
+			finish(now)
+		}
+		return count
+	}
+	if count := countWrites(4 * targetSchedulingDelay); count < 10 || count > 40 {
+		t.Errorf("a saturated server admitted %d writes, expected 10 to 40", count)
+	}
+	countWrites(0)
+	if count := countWrites(0); count != 200 {
+		t.Errorf("the recovered server admitted %d writes, expected 200", count)
+	}
+}
+
 func TestUnusedReservationsKeepNoWriterOut(t *testing.T) {
 	var r Reservations[string]
 	for now := time.Duration(0); now < time.Minute; now += time.Second / 10 {

@@ -54,7 +54,7 @@ func newKeyQuotaFailure(full *store.KeyQuotaError, records []record.Record) *wir
 // Reserve grants room for a Store. Other requests need none.
 func (h *Holder) Reserve(caller host.Caller, request *wire.Reserve) *wire.ReserveReply {
 	reply := &wire.ReserveReply{Context: h.Router.Directory.NewContext(h.version, nil, &request.Context)}
-	if request.EntryCount > 0 {
+	if h.reservations.AddSchedulingDelay(caller.QueueDelay); request.EntryCount > 0 {
 		load, age := requestLoad+min(int(request.EntryCount), record.MaxBatchSize), time.Duration(request.AgeMilliseconds)*time.Millisecond
 		reply.RetryMilliseconds = uint16(h.reservations.Reserve(caller.ID, request.ID, load, age, h.Router.Uptime()).Milliseconds())
 	}
