@@ -64,7 +64,9 @@ The rule for unanswered attempts took three wrong forms. It first limited the re
 
 100 servers and 40 clients for 24 simulated hours with 30% churn an hour, cut from the start: with 0, 5% and 15% cut, all of about 86,800 lookups were definite and all 10,000 announces `STORED`. Not found had a p99 of 396, 396 and 405 ms. Traffic in the first and last 4 hours was 69 and 74 kB/s calm, and 95 and 103 kB/s with 15% cut.
 
-On loopback sockets, 80 servers for 3 minutes: no failure, and a p99 of 427, 428 and 433 ms.
+Repeated at 61bd2db, with admission and shedding: none of 86,464 lookups failed with 5% cut, and 2 of 86,692 with 15%. No lease was lost. Both failures had 2 new replicas whose earlier replicas were unread. My unverified guess is that those were in another region, where a client knows no relay.
+
+On loopback sockets, 80 servers for 3 minutes at 61bd2db: no failure, and a p99 of 429, 430 and 437 ms.
 
 ## Limits
 
