@@ -176,7 +176,7 @@ The preload was deleted (`absence-without-copies.md`). `TestServersDownloadLarge
 - `TestMembersPerSubnetAreLimited` now raises its mock server's disk counter after the first grant, as a real server does. Without that, its move to another port looks like a second server with the key.
 - `TestStatusShowsARenewalThatIsTooSlow` sets the long request timeout on its provider, since simulated nodes no longer share one configuration.
 - The deployment guide's test no longer excuses the client with the first network file once the new coordinator has started.
-- Tests of `declare-crashed` and `waive` pass `--yes`. The page's tests keep their patterns, in a tab that stays open.
+- Tests of `declare-crashed`, `waive` and `waive-provider` pass `--yes`. The page's tests keep their patterns, in a tab that stays open.
 
 ## Fixes of losses, leaks and figures after b332a17
 

@@ -1,14 +1,12 @@
 package cli
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math"
-	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -29,8 +27,8 @@ func newMembershipCommand() *cobra.Command {
 	command := &cobra.Command{Use: "membership", Short: "List the servers and coordinators, or resolve a loss of servers"}
 	command.AddCommand(
 		newMembershipListCommand(),
-		newLossCommand("Declare that the servers lost in a suspected split have crashed", policy.CommandDeclareCrashed, previewDeclareCrashed),
-		newLossCommand("Give up the records of key ranges that have lost too many holders", policy.CommandWaive, previewWaive),
+		newMembershipLossCommand("Declare that the servers lost in a suspected split have crashed", policy.CommandDeclareCrashed, previewDeclareCrashed),
+		newMembershipLossCommand("Give up the records of key ranges that have lost too many holders", policy.CommandWaive, previewWaive),
 	)
 	return command
 }
@@ -115,53 +113,13 @@ func writeServers(table io.Writer, servers []httpapi.Server) {
 // previewFunc writes what a command would give up under prefix.
 type previewFunc func(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) error
 
-// newLossCommand returns a command that gives up records, and asks first.
-func newLossCommand(summary string, kind policy.CommandKind, preview previewFunc) *cobra.Command {
-	unsigned := policy.Command{Kind: kind}
-	var isConfirmed bool
-	command := newSigningCommand(kind.String(), summary, cobra.NoArgs, func(command *cobra.Command, o *operator, _ []string) error {
-		if !isConfirmed {
-			ctx, cancel := context.WithTimeout(command.Context(), 2*RequestTimeout)
-			defer cancel()
-			table := tabwriter.NewWriter(command.ErrOrStderr(), 0, 0, 2, ' ', 0)
-			if err := cmp.Or(preview(ctx, table, o.client, unsigned.Prefix), table.Flush()); err != nil {
-				return err
-			}
-			if err := askForConfirmation(command); err != nil {
-				return err
-			}
-		}
-		return o.executeAndReport(command, unsigned)
+func newMembershipLossCommand(summary string, kind policy.CommandKind, preview previewFunc) *cobra.Command {
+	unsigned := &policy.Command{Kind: kind}
+	command := NewLossCommand(summary, unsigned, func(ctx context.Context, output io.Writer, client *httpapi.Client) error {
+		return preview(ctx, output, client, unsigned.Prefix)
 	})
 	addPrefixFlag(command, &unsigned.Prefix)
-	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not show what is given up, and do not ask")
 	return command
-}
-
-// askForConfirmation reads no answer from a file or a pipe, which may be the script that runs the command.
-func askForConfirmation(command *cobra.Command) error {
-	answers := make(chan string, 1)
-	if file, isFile := command.InOrStdin().(*os.File); isFile && !isTerminal(file) {
-		close(answers)
-	} else {
-		command.PrintErr("This cannot be undone. Type yes to continue: ")
-		go func() {
-			answer, err := bufio.NewReader(command.InOrStdin()).ReadString('\n')
-			if err != nil { // the input has not ended the prompt's line
-				command.PrintErrln()
-			}
-			answers <- answer
-		}()
-	}
-	select {
-	case <-command.Context().Done():
-		return command.Context().Err()
-	case answer := <-answers:
-		if !strings.EqualFold(strings.TrimSpace(answer), "yes") {
-			return newExitError(ExitUsage, "not confirmed, so nothing has changed; a script passes --yes")
-		}
-		return nil
-	}
 }
 
 func previewServers(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix, states ...string) error {

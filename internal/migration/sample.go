@@ -104,3 +104,21 @@ func formatBlockingProviders(sample *completeness.Status) string {
 	}
 	return strings.Join(texts, ", ")
 }
+
+// FormatWaiver says what policy.CommandWaiveProvider would give up.
+func (s *Status) FormatWaiver(provider identity.PeerID) string {
+	const consequence = `Once v2 is complete, every record of that provider that only v1 has will be reported as not found.`
+	finding := fmt.Sprintf("There is no sample, so the number of records of %s that v2 lacks is unknown.", provider)
+	if slices.Contains(s.WaivedProviders, provider) {
+		finding = fmt.Sprintf("%s is waived already.", provider)
+	} else if s.Sample != nil {
+		finding = fmt.Sprintf("%s is not named as a blocking provider.", provider)
+		for _, blocking := range s.Sample.BlockingProviders {
+			if blocking.ID == provider {
+				finding = fmt.Sprintf("v2 lacks %d records of %s.", blocking.MissingCount, provider)
+			}
+		}
+		finding = fmt.Sprintf("Sample: %s.\nIn it, %s", formatSample(s.Sample), finding)
+	}
+	return finding + "\n" + consequence + "\n"
+}

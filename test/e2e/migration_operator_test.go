@@ -215,7 +215,13 @@ func TestSampleNamesAProviderThatCanBeWaived(t *testing.T) {
 
 	operatorKey := network.getStatus().OperatorKey
 	checkExit(t, runSignedCommand(t, clients[0], operatorKey, "migration", "waive-provider"), 2, "provider")
-	checkWrongKeyIsRefused(network, "migration", "waive-provider", "--provider", clients[1].PeerID.String())
-	network.runOperatorCommand("migration", "waive-provider", "--provider", clients[1].PeerID.String())
+	for provider, preview := range map[string]string{clients[1].PeerID.String(): "v2 lacks 100 records of %s.", clients[0].PeerID.String(): "%s is not named as a blocking provider."} {
+		unconfirmed := runSignedCommand(t, clients[0], operatorKey, "migration", "waive-provider", "--provider", provider)
+		checkExit(t, unconfirmed, 2, fmt.Sprintf(preview, provider))
+		checkExit(t, unconfirmed, 2, "a script passes --yes")
+	}
+	waitForStatusOutput(t, clients[0], nil, fmt.Sprintf("Blocking: %s (100 missing)", clients[1].PeerID))
+	checkWrongKeyIsRefused(network, "migration", "waive-provider", "--yes", "--provider", clients[1].PeerID.String())
+	network.runOperatorCommand("migration", "waive-provider", "--yes", "--provider", clients[1].PeerID.String())
 	waitForStatusOutput(t, clients[0], nil, "v2 lacks 0.0000% of 300 unexpired v1 records", "Waived: "+clients[1].PeerID.String())
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -60,7 +61,13 @@ func newResumeOldWritesCommand() *cobra.Command {
 
 func newWaiveProviderCommand() *cobra.Command {
 	unsigned := &policy.Command{Kind: policy.CommandWaiveProvider}
-	command := cli.NewOperatorCommand("waive-provider", "Let version 2 become complete without a provider's records", unsigned)
+	command := cli.NewLossCommand("Let version 2 become complete without a provider's records", unsigned, func(ctx context.Context, output io.Writer, client *httpapi.Client) error {
+		status, _, err := fetchStatus(ctx, client)
+		if err == nil {
+			_, err = fmt.Fprint(output, status.FormatWaiver(unsigned.Provider))
+		}
+		return err
+	})
 	command.Long = `Let version 2 become complete without the records of a provider that the status names
 as blocking. Readers will then get "not found" for those of its records that only v1 has.`
 	command.Flags().Func("provider", "`PEER_ID` of the provider (required)", func(text string) (err error) {
@@ -74,25 +81,34 @@ as blocking. Readers will then get "not found" for those of its records that onl
 	return command
 }
 
+// fetchStatus returns the leader's status of the migration, and its JSON.
+func fetchStatus(ctx context.Context, client *httpapi.Client) (*migration.Status, json.RawMessage, error) {
+	network, err := client.GetNetworkStatus(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(network.Governor) == 0 {
+		return nil, nil, errors.New("the leading coordinator runs wayfern-v1, which does not change phases; upgrade the coordinators")
+	}
+	status := &migration.Status{}
+	if err := json.Unmarshal(network.Governor, status); err != nil {
+		return nil, nil, fmt.Errorf("decode the migration status: %w", err)
+	}
+	return status, network.Governor, nil
+}
+
 func newStatusCommand() *cobra.Command {
 	var isJSON bool
 	command := cli.NewAPICommand("status", "Show the phase, the adoption and what the next step waits for", cobra.NoArgs,
 		func(command *cobra.Command, client *httpapi.Client, _ []string) error {
 			ctx, cancel := context.WithTimeout(command.Context(), cli.RequestTimeout)
 			defer cancel()
-			network, err := client.GetNetworkStatus(ctx)
+			status, encoded, err := fetchStatus(ctx, client)
 			if err != nil {
 				return err
 			}
-			if len(network.Governor) == 0 {
-				return errors.New("the leading coordinator runs wayfern-v1, which does not change phases; upgrade the coordinators")
-			}
 			if isJSON {
-				return cli.PrintJSON(command, network.Governor)
-			}
-			var status migration.Status
-			if err := json.Unmarshal(network.Governor, &status); err != nil {
-				return fmt.Errorf("decode the migration status: %w", err)
+				return cli.PrintJSON(command, encoded)
 			}
 			_, err = fmt.Fprint(command.OutOrStdout(), status.Format())
 			return err
