@@ -15,7 +15,6 @@ import (
 	"github.com/wayfern/wayfern/internal/cli"
 	"github.com/wayfern/wayfern/lab/compare"
 	"github.com/wayfern/wayfern/lab/compare/cdf"
-	"github.com/wayfern/wayfern/lab/compare/stages"
 	"github.com/wayfern/wayfern/lab/scenario"
 )
 
@@ -83,8 +82,10 @@ func runComparison(command *cobra.Command, arguments []string, flags *compareFla
 	if command.Flags().Changed("seed") {
 		recording.Scenario.Seed = flags.seed
 	}
-	hasStages := len(recording.Scenario.Stages) > 0
-	if err := checkCompareFlags(command, flags.system, hasStages); err != nil {
+	if err := checkCompareFlags(command, flags.system, len(recording.Scenario.Stages) > 0); err != nil {
+		return inputError{err}
+	}
+	if err := compare.Narrow(recording.Scenario, flags.stageNames, flags.idCount); err != nil {
 		return inputError{err}
 	}
 	options := flags.options
@@ -95,16 +96,13 @@ func runComparison(command *cobra.Command, arguments []string, flags *compareFla
 		}
 		options.PeerWorkerCommand = []string{workerPath}
 	}
-	if hasStages {
-		return runStages(command, recording.Scenario, flags, options.PeerWorkerCommand)
-	}
-	if flags.replayPath == "" {
+	if flags.replayPath == "" && flags.system != peerSystem {
 		if options.IsSimulated {
 			setGCPercent(200)
 		}
 		options.OnProgress = func(line string) { command.PrintErrln(wayfernSystem, line) }
-		if recording, err = compare.Record(command.Context(), recording.Scenario, options); err != nil {
-			return err
+		if recording, err = compare.RunWayfern(command.Context(), recording.Scenario, options); err != nil {
+			return fmt.Errorf("%s: %w", wayfernSystem, err)
 		}
 	}
 	if flags.recordPath != "" {
@@ -114,17 +112,17 @@ func runComparison(command *cobra.Command, arguments []string, flags *compareFla
 		}
 		return os.WriteFile(flags.recordPath, data, 0o600)
 	}
-	peerRun := &compare.Run{}
+	var peerRun compare.Run
 	if options.PeerWorkerCommand != nil {
 		options.OnProgress = func(line string) { command.PrintErrln(peerSystem, line) }
-		if peerRun, err = compare.Replay(command.Context(), recording, options); err != nil {
-			return err
+		if peerRun, err = compare.RunPeer(command.Context(), recording, options); err != nil {
+			return fmt.Errorf("%s: %w", peerSystem, err)
 		}
 	}
-	report := compare.NewReport(recording, peerRun)
+	report := compare.NewReport(recording, &peerRun)
 	err = printReport(command, report, flags.isJSON, report.HasPassed())
 	if flags.plotPath != "" {
-		err = errors.Join(err, cdf.WriteFile(flags.plotPath, report))
+		err = errors.Join(err, cdf.WriteFile(flags.plotPath, report.TimedReport))
 	}
 	return err
 }
@@ -152,9 +150,6 @@ func readComparisonInput(arguments []string, replayPath string) (recording *comp
 	if replayPath == "" {
 		if recording.Scenario, err = scenario.Load(arguments[0]); err != nil {
 			return nil, err
-		}
-		if len(recording.Scenario.Stages) > 0 {
-			return recording, stages.Validate(recording.Scenario)
 		}
 		return recording, compare.Validate(recording.Scenario)
 	}

@@ -5,18 +5,10 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/lab/history"
-	"github.com/wayfern/wayfern/lab/world"
 )
 
 // costInterval is the time between cost samples.
 const costInterval = time.Second
-
-// CostSample is the totals of all workers at one time.
-type CostSample struct {
-	Time history.Time
-	world.Cost
-}
 
 // Usage is the UDP payload and the CPU time of the whole network, per some unit.
 type Usage struct {
@@ -56,8 +48,8 @@ func computeRate(costs []CostSample) Usage {
 	if len(costs) == 0 {
 		return Usage{}
 	}
-	first, last := costs[0], costs[len(costs)-1]
-	return Usage{float64(last.ByteCount - first.ByteCount), 1000 * (last.CPUTime - first.CPUTime).Seconds()}.divide((last.Time - first.Time).Seconds())
+	used := costs[len(costs)-1].getUsageSince(costs[0])
+	return Usage{used.bytes, 1000 * used.cpuSeconds}.divide(used.seconds)
 }
 
 func measureResources(recording *Recording, run *Run) (resources Resources) {

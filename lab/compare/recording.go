@@ -12,39 +12,20 @@ import (
 	"github.com/wayfern/wayfern/lab/world"
 )
 
-// Options controls both halves of a comparison.
-type Options struct {
-	Fleet fleet.Options
-	// IsSimulated runs Wayfern in virtual time, where the peer cannot follow.
-	IsSimulated bool
-	// PeerWorkerCommand starts the worker of the module lab/kaddht.
-	PeerWorkerCommand []string
-	// OnProgress gets a line now and then.
-	OnProgress func(line string)
-}
-
-// Run is what one system did. Both runs of a comparison share one time axis.
-type Run struct {
-	Events []history.Event
-	Costs  []CostSample
-}
-
 // Recording is Wayfern's run, with all that a replay needs. It can be stored as JSON.
 type Recording struct {
 	Run
 	Scenario *scenario.Scenario
-	// LoadStart is time 0 of the scenario.
+	// LoadStart is time 0 of the scenario. It and the later fields are zero with stages.
 	LoadStart history.Time
 	Config    world.Config
 	// Links lists every node.
 	Links world.Links
 	Keys  map[history.Peer]world.KeySeed
-	// WrongAnswerCount and ViolationCount are the checker's.
-	WrongAnswerCount, ViolationCount int
 }
 
-// Record runs Wayfern through a scenario that has passed Validate.
-func Record(ctx context.Context, s *scenario.Scenario, options Options) (*Recording, error) {
+// record has package runner drive Wayfern through a timed scenario.
+func record(ctx context.Context, s *scenario.Scenario, options Options) (*Recording, error) {
 	recording := &Recording{Scenario: s, Keys: map[history.Peer]world.KeySeed{}}
 	options.Fleet.OmitsProbes = true // their CPU time would count as Wayfern's
 	options.Fleet.IsolatesLateClients = true

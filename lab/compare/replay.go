@@ -3,7 +3,6 @@ package compare
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/lab/compare/peernet"
 	"github.com/wayfern/wayfern/lab/fleet"
 	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/runner"
@@ -21,11 +19,9 @@ import (
 
 // replay repeats the load of a recording on the peer, open-loop.
 type replay struct {
-	network   peernet.Network
+	*driver
 	recording *Recording
 	starts    map[history.Peer]*history.PeerStart
-	peers     map[identity.PeerID]history.Peer
-	origin    time.Time
 	// nodes belongs to the goroutine that dispatches events.
 	nodes    map[history.Peer]nodeFuture
 	recorder history.MemoryRecorder
@@ -38,9 +34,10 @@ func newNodeFuture(operation func() (*fleet.Node, error)) nodeFuture {
 	return sync.OnceValues(operation)
 }
 
-// Replay runs the peer through the starts, stops, announces and lookups of recording.
-func Replay(ctx context.Context, recording *Recording, options Options) (run *Run, err error) {
-	r := &replay{recording: recording, starts: recording.indexStarts(), peers: map[identity.PeerID]history.Peer{}, nodes: map[history.Peer]nodeFuture{}}
+// replayRecording runs the peer through the starts, stops, announces and lookups of recording.
+func replayRecording(ctx context.Context, recording *Recording, options Options) (run Run, err error) {
+	d := &driver{scenario: recording.Scenario, options: options, plan: &runner.Plan{Config: recording.Config, Links: recording.Links}, peers: map[identity.PeerID]history.Peer{}}
+	r := &replay{driver: d, recording: recording, starts: recording.indexStarts(), nodes: map[history.Peer]nodeFuture{}}
 	for peer, key := range recording.Keys {
 		r.peers[key.NewKey().ID()] = peer
 	}
@@ -50,23 +47,15 @@ func Replay(ctx context.Context, recording *Recording, options Options) (run *Ru
 			members = append(members, r.newMember(event.PeerStart))
 		}
 	}
-	startTime := time.Now()
-	reportProgress := func(line string) {
-		options.OnProgress(fmt.Sprintf("%v: %s", time.Since(startTime).Round(100*time.Millisecond), line))
-	}
-	err = fleet.WithLocalFleet(fleet.Config{Config: recording.Config}, options.Fleet, options.PeerWorkerCommand, func(workers *fleet.Fleet) error {
-		r.network = peernet.Network{Fleet: workers, Seed: recording.Config.Seed}
-		if err := workers.SetLinks(&recording.Links); err != nil {
-			return err
-		}
-		nodes, err := r.network.WarmUp(ctx, members, reportProgress)
+	err = d.withFleet(func() error {
+		nodes, err := d.system.warmUp(ctx, members)
 		if err != nil {
 			return err
 		}
-		for id, node := range nodes {
-			r.nodes[history.Peer(id)] = func() (*fleet.Node, error) { return node, nil }
+		for _, node := range nodes {
+			r.nodes[history.Peer(node.Spec.ID)] = func() (*fleet.Node, error) { return node, nil }
 		}
-		reportProgress(fmt.Sprintf("replaying %v of load", recording.Scenario.Duration))
+		d.reportProgress("replaying %v of load", d.scenario.Duration)
 		run, err = r.runLoad(ctx)
 		return err
 	})
@@ -83,19 +72,8 @@ func (r *replay) newMember(start *history.PeerStart) runner.Member {
 
 func (r *replay) startNode(start *history.PeerStart) (*fleet.Node, error) {
 	member := r.newMember(start)
-	r.network.Fleet.IsolateLateClient(member.NodeSpec)
-	return r.network.StartNode(member)
-}
-
-func (r *replay) getTime() history.Time { return time.Now().Round(0).Sub(r.origin) }
-
-// waitUntilTime returns false if ctx ends first.
-func (r *replay) waitUntilTime(ctx context.Context, at history.Time) bool {
-	select {
-	case <-time.After(at - r.getTime()):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
+	r.fleet.IsolateLateClient(member.NodeSpec)
+	return r.system.start(member)
 }
 
 func getStartTime(event history.Event) history.Time {
@@ -105,25 +83,25 @@ func getStartTime(event history.Event) history.Time {
 	return event.Time
 }
 
-func (r *replay) runLoad(parent context.Context) (*Run, error) {
+func (r *replay) runLoad(parent context.Context) (Run, error) {
 	loadStart := r.recording.LoadStart
 	events := slices.DeleteFunc(slices.Clone(r.recording.Events), func(event history.Event) bool { return getStartTime(event) < loadStart })
 	slices.SortStableFunc(events, func(a, b history.Event) int { return cmp.Compare(getStartTime(a), getStartTime(b)) })
-	r.origin = time.Now().Round(0).Add(-loadStart)
-	run := &Run{}
+	r.clock.Origin = time.Now().Round(0).Add(-loadStart)
+	var run Run
 	group, ctx := errgroup.WithContext(parent)
 	group.Go(func() error {
-		for at := loadStart; at <= loadStart+r.recording.Scenario.Duration.Get() && r.waitUntilTime(ctx, at); at += costInterval {
-			cost, err := r.network.Fleet.GetCost()
+		for at := loadStart; at <= loadStart+r.scenario.Duration.Get() && r.clock.WaitUntil(ctx, at) == nil; at += costInterval {
+			cost, err := r.sampleCost()
 			if err != nil {
 				return err
 			}
-			run.Costs = append(run.Costs, CostSample{r.getTime(), cost})
+			run.Costs = append(run.Costs, cost)
 		}
 		return nil
 	})
 	for _, event := range events {
-		if operation := r.prepareOperation(event); operation != nil && r.waitUntilTime(ctx, getStartTime(event)) {
+		if operation := r.prepareOperation(event); operation != nil && r.clock.WaitUntil(ctx, getStartTime(event)) == nil {
 			group.Go(operation)
 		}
 	}
@@ -142,26 +120,26 @@ func (r *replay) prepareOperation(event history.Event) func() error {
 		return r.changeNode(event.PeerStop.Peer, func(node *fleet.Node) (*fleet.Node, error) { return nil, node.Stop(mode) })
 	case event.AnnounceStart != nil:
 		getNode := r.nodes[event.AnnounceStart.Provider]
-		return func() error { return r.announce(getNode, event) }
+		return func() error { return r.replayAnnounce(getNode, event) }
 	case event.Lookup == nil:
 		return nil
 	case r.isCold(event.Lookup.Reader):
 		return func() error {
 			getNode := newNodeFuture(func() (*fleet.Node, error) { return r.startNode(r.starts[event.Lookup.Reader]) })
-			if err := r.find(getNode, event.Lookup); err != nil {
+			if err := r.replayLookup(getNode, event.Lookup); err != nil {
 				return err
 			}
-			node, _ := getNode() // find has returned its error
+			node, _ := getNode() // replayLookup has returned its error
 			return node.Stop(world.StopCrash)
 		}
 	}
 	getNode := r.nodes[event.Lookup.Reader]
-	return func() error { return r.find(getNode, event.Lookup) }
+	return func() error { return r.replayLookup(getNode, event.Lookup) }
 }
 
 // isCold reports whether peer runs for one lookup only, however long that takes.
 func (r *replay) isCold(peer history.Peer) bool {
-	return isColdCohort(r.recording.Scenario, r.starts[peer].Cohort)
+	return isColdCohort(r.scenario, r.starts[peer].Cohort)
 }
 
 func (r *replay) isReplayed(peer history.Peer) bool {

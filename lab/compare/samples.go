@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/lab/checker"
 	"github.com/wayfern/wayfern/lab/history"
+	"github.com/wayfern/wayfern/lab/openloop"
 )
 
 // callKind is the expected result of a call.
@@ -88,18 +89,15 @@ func judgeCalls(events []history.Event) (samples []sample) {
 // judgeLookup takes a nil announced for absent content.
 func judgeLookup(event history.Event, announced *announcement) sample {
 	lookup := event.Lookup
-	judged := sample{kind: kindNotFound, start: lookup.Scheduled, caller: lookup.Reader, content: lookup.Content, latency: checker.InfiniteLatency}
-	judged.hopCount, judged.requestCount = lookup.HopCount, lookup.RequestCount
-	expected := history.NotFound
+	judged := sample{kind: kindNotFound, start: lookup.Scheduled, caller: lookup.Reader, content: lookup.Content, hopCount: lookup.HopCount, requestCount: lookup.RequestCount}
+	var announcers []history.Peer
 	if announced != nil {
-		judged.kind, judged.provider, expected = kindFound, announced.providers[0], history.Found
-		judged.isWrong = lookup.Outcome == history.NotFound && announced.storedTime != 0 && announced.storedTime <= lookup.Scheduled
+		judged.kind, judged.provider, announcers = kindFound, announced.providers[0], announced.providers
 	}
+	answer := openloop.Answer[history.Peer]{Outcome: lookup.Outcome, Latency: cmp.Or(lookup.FirstProvider, event.Time) - lookup.Scheduled}
 	for _, returned := range lookup.Providers {
-		judged.isWrong = judged.isWrong || announced == nil || !slices.Contains(announced.providers, returned.Provider)
+		answer.Providers = append(answer.Providers, returned.Provider)
 	}
-	if lookup.Outcome == expected && !judged.isWrong {
-		judged.latency = cmp.Or(lookup.FirstProvider, event.Time) - lookup.Scheduled
-	}
+	judged.latency, judged.isWrong = answer.Judge(announcers, announced != nil && announced.storedTime != 0 && announced.storedTime <= lookup.Scheduled)
 	return judged
 }

@@ -39,16 +39,16 @@ func TestBothSystemsAnswerTheSameLookups(t *testing.T) {
 		Fleet:             fleet.Options{ParentDirectory: t.TempDir(), ProcessCount: 2},
 		PeerWorkerCommand: []string{executable, peerWorkerArgument}, OnProgress: func(line string) { t.Log(line) },
 	}
-	original, err := compare.Record(t.Context(), s, options)
+	original, err := compare.RunWayfern(t.Context(), s, options)
 	requireNoError(t, err)
 	data, err := json.Marshal(original)
 	requireNoError(t, err)
 	recording := &compare.Recording{}
 	requireNoError(t, json.Unmarshal(data, recording))
-	peerRun, err := compare.Replay(t.Context(), recording, options)
+	peerRun, err := compare.RunPeer(t.Context(), recording, options)
 	requireNoError(t, err)
 
-	report := compare.NewReport(recording, peerRun)
+	report := compare.NewReport(recording, &peerRun)
 	t.Log(report)
 	if !report.HasPassed() || report.PeerWrongAnswerCount > 0 {
 		t.Error("got wrong answers or violations, expected none")

@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/wayfern/wayfern/lab/compare/stages"
+	"github.com/wayfern/wayfern/lab/compare"
 	"github.com/wayfern/wayfern/lab/fleet"
 	"github.com/wayfern/wayfern/lab/scenario"
 )
@@ -27,21 +27,21 @@ func TestBothSystemsAnnounceAndRenewTheSameIDs(t *testing.T) {
 	requireNoError(t, err)
 	executable, err := os.Executable()
 	requireNoError(t, err)
-	var runs []*stages.Run
-	for _, command := range [][]string{nil, {executable, peerWorkerArgument}} {
-		run, err := stages.RunSystem(t.Context(), s, stages.Options{
-			Fleet: fleet.Options{ParentDirectory: t.TempDir(), ProcessCount: 1}, PeerWorkerCommand: command, OnProgress: func(line string) { t.Log(line) },
-		})
-		requireNoError(t, err)
-		runs = append(runs, run)
+	options := compare.Options{
+		Fleet:             fleet.Options{ParentDirectory: t.TempDir(), ProcessCount: 1},
+		PeerWorkerCommand: []string{executable, peerWorkerArgument}, OnProgress: func(line string) { t.Log(line) },
 	}
-	report := stages.NewReport(s, runs[0], runs[1])
+	recording, err := compare.RunWayfern(t.Context(), s, options)
+	requireNoError(t, err)
+	peerRun, err := compare.RunPeer(t.Context(), recording, options)
+	requireNoError(t, err)
+	report := compare.NewReport(recording, &peerRun)
 	if !report.HasPassed() || !(report.FirstAnnounceSpeedup > 0) {
 		t.Errorf("got the report\n%v\nexpected no wrong answer, no violation and a speedup", report)
 	}
 	// The peer sends each multihash to each server again.
 	const minBytesPerID = 12 * 34
-	for _, row := range report.Rows {
+	for _, row := range report.FigureRows {
 		if row.Figure == "bytes_per_id" && !(row.Peer > minBytesPerID) {
 			t.Errorf("%s: the peer sent %v bytes per id, expected more than %d", row.Stage, row.Peer, minBytesPerID)
 		}

@@ -22,7 +22,7 @@ const (
 var panelTitles = map[string]string{"clients/first_provider": "First provider", "clients/not_found": "Not found", "gateways/first_provider": "Gateway, first provider"}
 
 // WriteFile writes an SVG image with a panel for each headline row of report.
-func WriteFile(path string, report *compare.Report) error {
+func WriteFile(path string, report *compare.TimedReport) error {
 	var panels []*plot.Plot
 	for _, row := range report.Rows {
 		if title := panelTitles[row.Name]; title != "" {

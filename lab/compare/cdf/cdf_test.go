@@ -21,7 +21,7 @@ func TestFailedCallsKeepTheCurveBelowOne(t *testing.T) {
 
 func TestImageHasOnlyTheSystemsThatRan(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "latency.svg")
-	if err := WriteFile(path, &compare.Report{Rows: []compare.Row{{Name: "clients/not_found", Wayfern: compare.Latency{Percentiles: percentiles}}}}); err != nil {
+	if err := WriteFile(path, &compare.TimedReport{Rows: []compare.Row{{Name: "clients/not_found", Wayfern: compare.Latency{Percentiles: percentiles}}}}); err != nil {
 		t.Fatal(err)
 	}
 	data, err := os.ReadFile(path)

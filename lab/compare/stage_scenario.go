@@ -1,4 +1,4 @@
-package stages
+package compare
 
 import (
 	"errors"
@@ -16,8 +16,8 @@ const (
 	maxRunIDCount = 100_000_000
 )
 
-// Validate reports the parts of a valid scenario that its stages would ignore.
-func Validate(s *scenario.Scenario) error {
+// validateStages reports the parts of a valid scenario that its stages would ignore.
+func validateStages(s *scenario.Scenario) error {
 	var defects []error
 	if len(s.Records)+len(s.Lookups)+len(s.Timeline)+len(s.Targets) > 0 {
 		defects = append(defects, errors.New("stages excludes records, lookups, timeline and targets"))

@@ -1,4 +1,4 @@
-package stages
+package compare
 
 import (
 	"encoding/json"
@@ -12,22 +12,15 @@ import (
 	"github.com/wayfern/wayfern/lab/world"
 )
 
-func loadScenario(t *testing.T, name string) *scenario.Scenario {
-	t.Helper()
-	s, err := scenario.Load("../../scenarios/" + name + ".json")
-	if err != nil {
-		t.Fatal(err)
-	}
-	return s
-}
-
 func TestValidateAcceptsOnlyScenariosWithoutTimedLoad(t *testing.T) {
 	for _, name := range []string{"announce", "announce-small", "small-providers", "capacity", "upkeep", "flash-crowd"} {
 		if err := Validate(loadScenario(t, name)); err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
-	if err := Validate(loadScenario(t, "lookup")); err == nil || !strings.Contains(err.Error(), "records") || !strings.Contains(err.Error(), "cohorts[0]") {
+	mixed := loadScenario(t, "lookup")
+	mixed.Stages = []scenario.Stage{{Action: scenario.StageLookups, Cohort: clientCohort}}
+	if err := Validate(mixed); err == nil || !strings.Contains(err.Error(), "records") || !strings.Contains(err.Error(), "cohorts[0]") {
 		t.Errorf("got the error %v, expected one that names records and cohorts[0]", err)
 	}
 }
@@ -78,7 +71,7 @@ func TestReportDividesInFavourOfTheBetterSystem(t *testing.T) {
 		`"first_announce_speedup":0.5,"reannounce_bytes_reduction":null,`:  newRun(600, -1),
 		`"first_announce_speedup":null,"reannounce_bytes_reduction":null,`: {},
 	} {
-		data, err := json.Marshal(NewReport(loadScenario(t, "announce"), newRun(300, 40), peer))
+		data, err := json.Marshal(NewReport(&Recording{Run: *newRun(300, 40), Scenario: loadScenario(t, "announce")}, peer))
 		if err != nil || !strings.Contains(string(data), expected) {
 			t.Errorf("got %s and the error %v, expected %s", data, err, expected)
 		}

@@ -1,4 +1,4 @@
-package stages
+package compare
 
 import (
 	"math/rand/v2"
@@ -8,15 +8,12 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/lab/fleet"
+	"github.com/wayfern/wayfern/lab/openloop"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
-const (
-	// firstAbsentContent is above every content that a scenario can announce.
-	firstAbsentContent world.Content = 1 << 31
-	// sampleSize is the content ids whose copies are read from the servers' stores.
-	sampleSize = 200
-)
+// sampleSize is the content ids whose copies are read from the servers' stores.
+const sampleSize = 200
 
 // catalog is the content that a run has announced.
 type catalog struct {
@@ -38,6 +35,15 @@ func (c *catalog) add(provider *fleet.Node, count int) (added []world.Content) {
 	}
 	c.byProvider[provider.Spec.ID] = append(c.byProvider[provider.Spec.ID], added...)
 	return added
+}
+
+// drawContent draws uniformly from c.stored, so that no cache of records hides the
+// walk. Absent content has a zero provider.
+func (c *catalog) drawContent(random *rand.Rand, absentShare float64) (world.Content, identity.PeerID) {
+	if index, isAnnounced := (openloop.Mix{AbsentShare: absentShare}).Draw(random, len(c.stored)); isAnnounced {
+		return c.stored[index], c.providers[c.stored[index]]
+	}
+	return openloop.FirstAbsentContent + world.Content(random.Int32()), identity.PeerID{}
 }
 
 // withdraw removes a random share of the contents of provider, and returns them.

@@ -1,4 +1,4 @@
-package stages
+package compare
 
 import (
 	"context"
@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/callstats"
 	"github.com/wayfern/wayfern/lab/fleet"
+	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
@@ -20,36 +21,36 @@ const (
 	negligibleShare = 0.01
 )
 
-// snapshot is the totals of the whole network at one time.
-type snapshot struct {
+// CostSample is the totals of the whole network at one time.
+type CostSample struct {
+	Time history.Time
 	world.Cost
-	time time.Time
 }
 
 // usage is what the whole network used during some seconds.
 type usage struct{ seconds, bytes, cpuSeconds float64 }
 
-func (d *driver) takeSnapshot() (snapshot, error) {
+func (d *driver) sampleCost() (CostSample, error) {
 	cost, err := d.fleet.GetCost()
-	return snapshot{cost, time.Now()}, err
+	return CostSample{d.clock.GetTime(), cost}, err
 }
 
-func (s snapshot) getUsageSince(start snapshot) usage {
-	return usage{s.time.Sub(start.time).Seconds(), float64(s.ByteCount - start.ByteCount), (s.CPUTime - start.CPUTime).Seconds()}
+func (s CostSample) getUsageSince(start CostSample) usage {
+	return usage{(s.Time - start.Time).Seconds(), float64(s.ByteCount - start.ByteCount), (s.CPUTime - start.CPUTime).Seconds()}
 }
 
 func (u usage) getByteRate() float64  { return u.bytes / u.seconds }
 func (u usage) getCoreCount() float64 { return u.cpuSeconds / u.seconds }
 
 func (d *driver) measureUsage(operation func() error) (usage, error) {
-	start, err := d.takeSnapshot()
+	start, err := d.sampleCost()
 	if err == nil {
 		err = operation()
 	}
 	if err != nil {
 		return usage{}, err
 	}
-	end, err := d.takeSnapshot()
+	end, err := d.sampleCost()
 	return end.getUsageSince(start), err
 }
 
@@ -110,13 +111,13 @@ func (d *driver) measureTraffic(nodes []*fleet.Node, operation func() error) (fl
 
 // measureCalls returns the calls that were made during operation.
 func (d *driver) measureCalls(operation func() error) (callstats.Totals, error) {
-	start, err := d.takeSnapshot()
+	start, err := d.sampleCost()
 	if err == nil {
 		err = operation()
 	}
 	if err != nil {
 		return nil, err
 	}
-	end, err := d.takeSnapshot()
+	end, err := d.sampleCost()
 	return end.Calls.Subtract(start.Calls), err
 }

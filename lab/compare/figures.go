@@ -1,14 +1,12 @@
-package stages
+package compare
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
-
-	"github.com/wayfern/wayfern/lab/checker"
 )
 
 // The figures from which the report derives others.
@@ -50,22 +48,20 @@ func (f Figures) addCost(m measurement, idCount float64) Figures {
 		Figure{"busy_cores", m.during.getCoreCount()}, Figure{"baseline_cores", m.baseline.cpuSeconds})
 }
 
-func getPercentile(sorted []time.Duration, perMille int) float64 {
-	if len(sorted) == 0 {
+// convertPercentile returns NaN without samples, and infinity for a nil milliseconds.
+func (l Latency) convertPercentile(milliseconds *float64) float64 {
+	if l.Count == 0 {
 		return math.NaN()
 	}
-	if milliseconds := checker.GetPercentile(sorted, perMille); milliseconds != nil {
-		return *milliseconds
-	}
-	return math.Inf(1)
+	return *cmp.Or(milliseconds, new(math.Inf(1)))
 }
 
-func (f Figures) addLatencies(name string, sorted []time.Duration) Figures {
-	return append(f, Figure{name + "_lookups", float64(len(sorted))}, Figure{name + "_p50_ms", getPercentile(sorted, 500)}, Figure{name + "_p99_ms", getPercentile(sorted, 990)})
+func (f Figures) addLatencies(name string, l Latency) Figures {
+	return append(f, Figure{name + "_lookups", float64(l.Count)}, Figure{name + "_p50_ms", l.convertPercentile(l.P50)}, Figure{name + "_p99_ms", l.convertPercentile(l.P99)})
 }
 
-func (f Figures) addSlowdown(calm, busy []time.Duration) Figures {
-	return append(f.addLatencies("calm", calm).addLatencies("busy", busy), Figure{"busy_over_calm_p99", getPercentile(busy, 990) / getPercentile(calm, 990)})
+func (f Figures) addSlowdown(calm, busy Latency) Figures {
+	return append(f.addLatencies("calm", calm).addLatencies("busy", busy), Figure{"busy_over_calm_p99", busy.convertPercentile(busy.P99) / calm.convertPercentile(calm.P99)})
 }
 
 // formatValue keeps at least three significant digits.

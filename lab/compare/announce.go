@@ -1,4 +1,4 @@
-package stages
+package compare
 
 import (
 	"cmp"
@@ -50,7 +50,7 @@ func (d *driver) runAnnounce(ctx context.Context, stage scenario.Stage) (Figures
 	// The lookups run throughout, so they are part of the baseline.
 	lookups := d.startStream(ctx, d.cohorts[stage.Readers], stage.Rate, d.catalog.stored, 0)
 	defer lookups.stop() //nolint:errcheck // the successful path checks it
-	calm, err := markWindow(func() error { return sleep(ctx, stage.Duration.Get()) })
+	calm, err := d.markWindow(func() error { return sleep(ctx, stage.Duration.Get()) })
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +58,7 @@ func (d *driver) runAnnounce(ctx context.Context, stage scenario.Stage) (Figures
 	var held holdings
 	var unconfirmedCount int
 	m, err := d.measureAddedUsage(ctx, func() (err error) {
-		busy, err = markWindow(func() (err error) {
+		busy, err = d.markWindow(func() (err error) {
 			unconfirmedCount, err = provideAll(ctx, providers, byProvider, getProviderConcurrency(stage))
 			return err
 		})
@@ -69,7 +69,7 @@ func (d *driver) runAnnounce(ctx context.Context, stage scenario.Stage) (Figures
 	})
 	var after window // tells the effect of fuller stores from that of the load
 	if err == nil {
-		after, err = markWindow(func() error { return sleep(ctx, stage.Duration.Get()) })
+		after, err = d.markWindow(func() error { return sleep(ctx, stage.Duration.Get()) })
 	}
 	if err = cmp.Or(err, lookups.stop()); err != nil {
 		return nil, err
@@ -86,7 +86,7 @@ func (d *driver) runAnnounce(ctx context.Context, stage scenario.Stage) (Figures
 		{idsPerSecond, (idCount - float64(unconfirmedCount)) / m.during.seconds}, {"copies_per_second", idCount * copiesPerID / m.during.seconds}, {"cpu_us_per_copy", 1e6 * m.added.cpuSeconds / idCount / copiesPerID},
 	}.addCost(m, idCount)
 	if stage.Rate > 0 {
-		figures = figures.addSlowdown(lookups.listLatencies(calm, true), lookups.listLatencies(busy, true)).addLatencies("after", lookups.listLatencies(after, true))
+		figures = figures.addSlowdown(lookups.summarizeLatency(calm, kindFound), lookups.summarizeLatency(busy, kindFound)).addLatencies("after", lookups.summarizeLatency(after, kindFound))
 	}
 	if unconfirmedCount > 0 {
 		return figures, nil

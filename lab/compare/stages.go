@@ -1,7 +1,4 @@
-// Package stages measures Wayfern and go-libp2p-kad-dht, "the peer", in stages
-// that each last as long as their work. The same code drives both systems on
-// the same population. docs/benchmarks.md describes the method.
-package stages
+package compare
 
 import (
 	"context"
@@ -9,14 +6,13 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
-	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/lab/fleet"
+	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/runner"
 	"github.com/wayfern/wayfern/lab/scenario"
-	"github.com/wayfern/wayfern/lab/world"
 )
 
 const (
@@ -26,81 +22,46 @@ const (
 	startConcurrency = 64
 )
 
-// Options controls the run of one system.
-type Options struct {
-	Fleet fleet.Options
-	// PeerWorkerCommand starts the worker of the module lab/kaddht. If it is nil, Wayfern runs.
-	PeerWorkerCommand []string
-	OnProgress        func(line string)
-}
-
-// system is what differs between Wayfern and the peer.
-type system interface {
-	// warmUp starts the coordinators and the first servers, and returns the servers.
-	warmUp(ctx context.Context, members []runner.Member) ([]*fleet.Node, error)
-	// start returns once a node takes calls.
-	start(member runner.Member) (*fleet.Node, error)
-	// settle waits until a started node is like one that has run for long.
-	settle(ctx context.Context, node *fleet.Node) error
-	// listKeyspaces returns the keyspaces that hold each record.
-	listKeyspaces() []keyspace.Version
-}
-
-// driver is the state of one run. Its fields belong to the goroutine that runs the stages.
-type driver struct {
-	scenario *scenario.Scenario
-	options  Options
-	plan     *runner.Plan
-	fleet    *fleet.Fleet
-	system   system
-	random   *rand.Rand
-	// startTime is that of the run.
-	startTime time.Time
+// stageState is what the stages of a run leave to the later ones.
+type stageState struct {
+	random *rand.Rand
 	// servers and cohorts have the running nodes.
 	servers []*fleet.Node
 	cohorts map[string][]*fleet.Node
 	catalog catalog
-	// wrongAnswerCount counts false answers, and violations describes other broken promises.
+	// run gets its counts at the end.
+	run              Run
 	wrongAnswerCount atomic.Int64
-	violations       []string
 }
 
-// RunSystem runs the stages of a scenario that has passed Validate on one system.
-func RunSystem(ctx context.Context, s *scenario.Scenario, options Options) (*Run, error) {
+// runStages runs the stages of a scenario on the peer, or without options.PeerWorkerCommand on Wayfern.
+func runStages(ctx context.Context, s *scenario.Scenario, options Options) (Run, error) {
 	plan, err := runner.NewPlan(s)
 	if err != nil {
-		return nil, err
+		return Run{}, err
 	}
-	d := &driver{scenario: s, options: options, plan: plan, random: rand.New(rand.NewPCG(s.Seed, 0)), startTime: time.Now(), cohorts: map[string][]*fleet.Node{}}
-	run := &Run{}
-	fleetConfig := fleet.Config{Config: plan.Config, IsUnshaped: hasAction(s, scenario.StageAnswer)}
-	err = fleet.WithLocalFleet(fleetConfig, options.Fleet, options.PeerWorkerCommand, func(f *fleet.Fleet) error {
-		if d.fleet, d.system = f, (&wayfernSystem{d}); d.isPeer() {
-			d.system = newPeerSystem(d)
-		}
-		if err := d.warmUp(ctx); err != nil {
+	d := &driver{scenario: s, options: options, plan: plan, peers: map[identity.PeerID]history.Peer{}}
+	d.random, d.cohorts = rand.New(rand.NewPCG(s.Seed, 0)), map[string][]*fleet.Node{}
+	for _, member := range plan.Members {
+		d.peers[member.Key.NewKey().ID()] = history.Peer(member.ID)
+	}
+	if err := d.withFleet(func() error {
+		if err := d.startServers(ctx); err != nil {
 			return fmt.Errorf("warm-up: %w", err)
 		}
-		return d.runStages(ctx, run)
-	})
-	run.WrongAnswerCount, run.Violations = int(d.wrongAnswerCount.Load()), d.violations
-	return run, err
-}
-
-func (d *driver) isPeer() bool { return d.options.PeerWorkerCommand != nil }
-
-func (d *driver) reportProgress(format string, arguments ...any) {
-	d.options.OnProgress(fmt.Sprintf("%v: %s", time.Since(d.startTime).Round(100*time.Millisecond), fmt.Sprintf(format, arguments...)))
+		return d.runEachStage(ctx)
+	}); err != nil {
+		return Run{}, err
+	}
+	d.run.WrongAnswerCount, d.run.ViolationCount = int(d.wrongAnswerCount.Load()), len(d.run.Violations)
+	return d.run, nil
 }
 
 func (d *driver) addViolation(format string, arguments ...any) {
-	d.violations = append(d.violations, fmt.Sprintf(format, arguments...))
+	d.run.Violations = append(d.run.Violations, fmt.Sprintf(format, arguments...))
 }
 
-func (d *driver) warmUp(ctx context.Context) (err error) {
-	if err := d.fleet.SetLinks(&d.plan.Links); err != nil {
-		return err
-	}
+func (d *driver) startServers(ctx context.Context) (err error) {
 	members := slices.DeleteFunc(slices.Clone(d.plan.Members), func(member runner.Member) bool {
 		return member.Role == config.RoleClient || isReplacement(d.scenario, member.Cohort)
 	})
@@ -115,7 +76,7 @@ func (d *driver) warmUp(ctx context.Context) (err error) {
 	return err
 }
 
-func (d *driver) runStages(ctx context.Context, run *Run) error {
+func (d *driver) runEachStage(ctx context.Context) error {
 	for _, stage := range d.scenario.Stages {
 		if d.isPeer() && (stage.IsWayfernOnly || stage.Action == scenario.StagePace || stage.Action == scenario.StageChurn) {
 			continue
@@ -132,7 +93,7 @@ func (d *driver) runStages(ctx context.Context, run *Run) error {
 			return fmt.Errorf("stage %s: %w", stage.Name, err)
 		}
 		d.reportProgress("%s: %v", stage.Name, figures)
-		run.Stages = append(run.Stages, StageResult{stage.Name, figures})
+		d.run.Stages = append(d.run.Stages, StageResult{stage.Name, figures})
 	}
 	return nil
 }
@@ -198,33 +159,4 @@ func (d *driver) startCohort(ctx context.Context, members []runner.Member) error
 		nodes[member.ID-members[0].ID] = node
 		return d.system.settle(ctx, node)
 	})
-}
-
-func listIDs(nodes []*fleet.Node) (ids []world.NodeID) {
-	for _, node := range nodes {
-		ids = append(ids, node.Spec.ID)
-	}
-	return ids
-}
-
-// sleep returns early with the error of ctx.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
-// waitUntil polls isMet until it is true or fails.
-func waitUntil(ctx context.Context, description string, isMet func() (bool, error)) error {
-	const pollInterval = 250 * time.Millisecond
-	for {
-		if isTrue, err := isMet(); isTrue || err != nil {
-			return err
-		}
-		if err := sleep(ctx, pollInterval); err != nil {
-			return fmt.Errorf("wait for %s: %w", description, err)
-		}
-	}
 }

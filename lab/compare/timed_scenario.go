@@ -1,8 +1,3 @@
-// Package compare measures Wayfern beside go-libp2p-kad-dht, "the peer".
-//
-// The scenario engine runs Wayfern. The starts, stops, announces and lookups in
-// its history are then replayed on the peer, at the same times and with the
-// same keys and links. docs/benchmarks.md describes the method.
 package compare
 
 import (
@@ -19,13 +14,13 @@ import (
 // clientCohort has the readers of the headline figures.
 const clientCohort = "clients"
 
-// window is a half-open interval of a history.
+// window is a half-open interval of a run.
 type window struct{ start, end history.Time }
 
 func (w window) contains(at history.Time) bool { return w.start <= at && at < w.end }
 
-// Validate reports the parts of a valid scenario that a comparison cannot replay or measure.
-func Validate(s *scenario.Scenario) error {
+// validateTimedLoad reports the parts of a valid scenario that a comparison cannot replay or measure.
+func validateTimedLoad(s *scenario.Scenario) error {
 	var defects []error
 	require := func(isMet bool, format string, arguments ...any) {
 		if !isMet {

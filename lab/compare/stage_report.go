@@ -1,13 +1,12 @@
-package stages
+package compare
 
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"math"
-	"runtime"
 	"slices"
 	"strings"
-	"text/tabwriter"
 
 	"github.com/wayfern/wayfern/lab/scenario"
 )
@@ -23,13 +22,6 @@ const (
 
 // dailyTurnover is the share of records that are new each day, as on the public IPFS DHT.
 const dailyTurnover = 0.5
-
-// Run is what one system did.
-type Run struct {
-	Stages           []StageResult
-	WrongAnswerCount int
-	Violations       []string
-}
 
 // StageResult is the figures of one stage.
 type StageResult struct {
@@ -57,8 +49,8 @@ func (n Number) MarshalJSON() ([]byte, error) {
 
 func (n Number) String() string { return formatValue(float64(n)) }
 
-// Row compares one figure.
-type Row struct {
+// FigureRow compares one figure.
+type FigureRow struct {
 	Stage   string `json:"stage"`
 	Figure  string `json:"figure"`
 	Wayfern Number `json:"wayfern"`
@@ -67,7 +59,7 @@ type Row struct {
 	Gain Number `json:"gain"`
 }
 
-func newRow(stage, figure string, wayfern, peer float64) Row {
+func newFigureRow(stage, figure string, wayfern, peer float64) FigureRow {
 	gain := math.NaN()
 	switch {
 	case wayfern <= 0 || peer <= 0: // a cost below the noise of the baseline
@@ -76,31 +68,19 @@ func newRow(stage, figure string, wayfern, peer float64) Row {
 	case strings.Contains(figure, "_per_"), strings.HasSuffix(figure, "_ms"):
 		gain = peer / wayfern
 	}
-	return Row{stage, figure, Number(wayfern), Number(peer), Number(gain)}
+	return FigureRow{stage, figure, Number(wayfern), Number(peer), Number(gain)}
 }
 
-// Report is the result of a comparison.
-type Report struct {
+// StageReport has the figures of a scenario with stages.
+type StageReport struct {
 	// FirstAnnounceSpeedup is the gain in ids per second. Copies would count each keyspace.
-	FirstAnnounceSpeedup     Number `json:"first_announce_speedup"`
-	ReannounceBytesReduction Number `json:"reannounce_bytes_reduction"`
-	// WrongAnswerCount is Wayfern's false answers, and Violations its other broken promises.
-	WrongAnswerCount     int      `json:"wrong_answer_count"`
-	Violations           []string `json:"violations,omitempty"`
-	PeerWrongAnswerCount int      `json:"peer_wrong_answer_count"`
-	Rows                 []Row    `json:"figures"`
-
-	Scenario  string `json:"scenario"`
-	Seed      uint64 `json:"seed"`
-	CoreCount int    `json:"core_count"`
+	FirstAnnounceSpeedup     Number      `json:"first_announce_speedup"`
+	ReannounceBytesReduction Number      `json:"reannounce_bytes_reduction"`
+	FigureRows               []FigureRow `json:"figures"`
 }
 
-// NewReport compares two runs. That of a system that did not run is empty.
-func NewReport(s *scenario.Scenario, wayfern, peer *Run) *Report {
-	report := &Report{
-		WrongAnswerCount: wayfern.WrongAnswerCount, Violations: wayfern.Violations, PeerWrongAnswerCount: peer.WrongAnswerCount,
-		Scenario: s.Name, Seed: s.Seed, CoreCount: runtime.GOMAXPROCS(0),
-	}
+func newStageReport(s *scenario.Scenario, wayfern, peer *Run) *StageReport {
+	report := &StageReport{}
 	for _, stage := range s.Stages {
 		report.addRows(stage.Name, wayfern.getFigures(stage.Name), peer.getFigures(stage.Name))
 	}
@@ -109,19 +89,19 @@ func NewReport(s *scenario.Scenario, wayfern, peer *Run) *Report {
 		report.addRows(dailyTotalStage, sumDailyCost(wayfern, renewalsPerDay), nil)
 	}
 	getGain := func(stage, figure string) Number {
-		return newRow(stage, figure, wayfern.getFigures(stage).get(figure), peer.getFigures(stage).get(figure)).Gain
+		return newFigureRow(stage, figure, wayfern.getFigures(stage).get(figure), peer.getFigures(stage).get(figure)).Gain
 	}
 	report.FirstAnnounceSpeedup, report.ReannounceBytesReduction = getGain(firstAnnounceStage, idsPerSecond), getGain(reannounceStage, bytesPerID)
 	return report
 }
 
-func (r *Report) addRows(stage string, wayfern, peer Figures) {
+func (r *StageReport) addRows(stage string, wayfern, peer Figures) {
 	named := wayfern
 	if len(named) == 0 {
 		named = peer
 	}
 	for _, figure := range named {
-		r.Rows = append(r.Rows, newRow(stage, figure.Name, wayfern.get(figure.Name), peer.get(figure.Name)))
+		r.FigureRows = append(r.FigureRows, newFigureRow(stage, figure.Name, wayfern.get(figure.Name), peer.get(figure.Name)))
 	}
 }
 
@@ -145,23 +125,10 @@ func sumDailyCost(run *Run, renewalsPerDay float64) (figures Figures) {
 	return figures
 }
 
-// HasPassed reports whether Wayfern kept its promises, whatever its speed.
-func (r *Report) HasPassed() bool { return r.WrongAnswerCount == 0 && len(r.Violations) == 0 }
-
-// String renders the report for a terminal.
-func (r *Report) String() string {
-	var text strings.Builder
-	fmt.Fprintf(&text, "Scenario %s, seed %d, %d cores\n\n", r.Scenario, r.Seed, r.CoreCount)
-	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+func (r *StageReport) writeTables(table io.Writer) {
 	fmt.Fprint(table, "stage\tfigure\tWayfern\tkad-dht\tgain\n")
-	for _, row := range r.Rows {
+	for _, row := range r.FigureRows {
 		fmt.Fprintf(table, "%s\t%s\t%v\t%v\t%v\n", row.Stage, row.Figure, row.Wayfern, row.Peer, row.Gain)
 	}
-	fmt.Fprintf(table, "\nfirst_announce_speedup\t%v\nreannounce_bytes_reduction\t%v\nwrong_answer_count\t%d\npeer_wrong_answer_count\t%d\n",
-		r.FirstAnnounceSpeedup, r.ReannounceBytesReduction, r.WrongAnswerCount, r.PeerWrongAnswerCount)
-	_ = table.Flush() // a strings.Builder does not fail
-	for _, violation := range r.Violations {
-		fmt.Fprintf(&text, "Violation: %s\n", violation)
-	}
-	return text.String()
+	fmt.Fprintf(table, "\nfirst_announce_speedup\t%v\nreannounce_bytes_reduction\t%v\n", r.FirstAnnounceSpeedup, r.ReannounceBytesReduction)
 }

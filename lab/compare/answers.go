@@ -1,4 +1,4 @@
-package stages
+package compare
 
 import (
 	"context"
@@ -6,12 +6,10 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/lab/compare/peernet"
 	"github.com/wayfern/wayfern/lab/fleet"
 	"github.com/wayfern/wayfern/lab/fleet/worker"
 	"github.com/wayfern/wayfern/lab/scenario"
-	"github.com/wayfern/wayfern/lab/world"
 )
 
 const (
@@ -68,11 +66,7 @@ func (d *driver) runAnswerStep(ctx context.Context, stage scenario.Stage, server
 	for _, reader := range readers {
 		load := worker.QueryLoad{Server: server.Endpoint, Duration: stage.Duration.Get(), IsFirstContact: stage.IsFirstContact, IsPlainKey: stage.IsPlainKey}
 		for float64(len(load.Contents)*len(readers)) < rate*load.Duration.Seconds() {
-			content, provider := firstAbsentContent+world.Content(d.random.Int32()), identity.PeerID{}
-			if d.random.Float64() >= absentShare {
-				content = d.catalog.stored[d.random.IntN(len(d.catalog.stored))]
-				provider = d.catalog.providers[content]
-			}
+			content, provider := d.catalog.drawContent(d.random, absentShare)
 			load.Contents, load.Providers = append(load.Contents, content), append(load.Providers, provider)
 		}
 		loads[reader] = load
@@ -89,7 +83,7 @@ func (d *driver) runAnswerStep(ctx context.Context, stage scenario.Stage, server
 		return step, err
 	}
 	var answerCount atomic.Int64
-	sending, err := markWindow(func() error {
+	sending, err := d.markWindow(func() error {
 		return fleet.ForEach(ctx, readers, len(readers), func(reader *fleet.Node) error {
 			counts, err := reader.SendQueries(loads[reader])
 			answerCount.Add(int64(counts.CorrectCount))
@@ -101,5 +95,5 @@ func (d *driver) runAnswerStep(ctx context.Context, stage scenario.Stage, server
 		return step, err
 	}
 	end, err := server.GetProcessCost()
-	return answerStep{float64(answerCount.Load()), sending.end.Sub(sending.start).Seconds(), (end.CPUTime - start.CPUTime).Seconds()}, err
+	return answerStep{float64(answerCount.Load()), (sending.end - sending.start).Seconds(), (end.CPUTime - start.CPUTime).Seconds()}, err
 }
