@@ -100,9 +100,6 @@ func (s *sender) reserve(r *outboundRequest, release func(isSent bool)) {
 			s.throttle.addSample(r.server, s.router.Uptime()-sendTime, r.size)
 			s.router.Directory.Absorb(&reply.Context)
 		}
-		if !s.isEnabled() { // the policy may have changed during a long wait
-			err = errKeyspaceDropped
-		}
 		switch s.unsentCount--; {
 		case err != nil:
 			release(false)
@@ -121,6 +118,11 @@ func (s *sender) reserve(r *outboundRequest, release func(isSent bool)) {
 func (s *sender) call(r *outboundRequest, release func(isSent bool)) {
 	if s.isStopped {
 		release(false)
+		return
+	}
+	if !s.isEnabled() { // the policy may have changed during a wait for the throttle or the server
+		release(false)
+		s.router.AfterFunc(0, func() { s.finish(r, nil, errKeyspaceDropped) })
 		return
 	}
 	s.router.Call(r.server, r.build(), replication.GetTimeout(s.router.Network.RequestTimeout, r.recordCount), func(reply wire.Message, err error) {

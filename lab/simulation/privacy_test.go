@@ -7,7 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/migration"
@@ -206,4 +208,30 @@ func TestV1WritesResumeOnlyOnCommand(t *testing.T) {
 	n.runAll(n.getServers(), (*simulation.Node).Downgrade)
 	n.waitUntilReady()
 	n.expectFound(contents, n.newClient)
+}
+
+// A small Store asks for no reservation, and is repeated for as long as its server is busy.
+func TestRetriedWriteHidesIDsOnceTheProviderKnowsNewOnly(t *testing.T) {
+	n := newNetwork(t, 22, 22)
+	n.oldClient.Crash()
+	n.execute(policy.CommandResume)
+	if !n.RunUntil(time.Minute, func() bool { return n.getServers()[0].Peer.GetStatus().Policy.MinReadVersion == newVersion }) {
+		t.Fatal("the network did not refuse old readers")
+	}
+	for _, server := range n.getServers() {
+		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			if store, isStore := request.(*wire.Store); isStore && store.Context.Keyspace == oldVersion {
+				send(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
+			} else {
+				server.Peer.HandleRequest(caller, request, send)
+			}
+		}))
+	}
+	if counts := n.countExposures(func() { n.newClient.Peer.Provide(n.newContents(1), time.Minute, func([]announce.Result, error) {}) }); len(counts) == 0 {
+		t.Fatal("the provider did not start to write v1")
+	}
+	n.waitForReportedPhase(migration.NewOnly)
+	if counts := n.countExposures(func() { n.Run(10 * time.Second) }); len(counts) > 0 {
+		t.Errorf("messages with a multihash: %v", counts)
+	}
 }
