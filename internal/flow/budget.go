@@ -11,6 +11,8 @@ type Budget struct {
 	Rate float64
 	// Burst is the most that can be saved.
 	Burst float64
+	// MaxDebt, unless it is 0, is how far the balance can fall below zero.
+	MaxDebt float64
 
 	// deficit is Burst minus the balance at updateTime.
 	deficit    float64
@@ -27,7 +29,11 @@ func (b *Budget) CanSpend(cost int, now time.Duration) bool {
 }
 
 // Spend takes cost from the balance, which may become negative.
-func (b *Budget) Spend(cost int) { b.deficit += float64(cost) }
+func (b *Budget) Spend(cost int) {
+	if b.deficit += float64(cost); b.MaxDebt > 0 {
+		b.deficit = min(b.deficit, b.Burst+b.MaxDebt)
+	}
+}
 
 // TrySpend takes cost from the balance if that covers it.
 func (b *Budget) TrySpend(cost int, now time.Duration) bool {

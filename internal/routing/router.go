@@ -69,7 +69,7 @@ type Router struct {
 	// Limiter admits the peer's lookups. The replies to all queries steer it.
 	Limiter flow.Limiter
 	// RetryBudget pays for the requests of all operations beyond their first attempts.
-	// Answered queries earn it.
+	// Answered queries earn it. Its debt is at most one walk, so that it ends soon after a fault.
 	RetryBudget flow.Budget
 
 	config   Config
@@ -99,7 +99,7 @@ func NewRouter(routerConfig Config) *Router {
 		Directory:        routerConfig.Directory,
 		OnNeighborChange: func(keyspace.Version) {},
 		OnRefresh:        func() {},
-		RetryBudget:      flow.Budget{Share: 0.25, Rate: 2, Burst: 60},
+		RetryBudget:      flow.Budget{Share: 0.25, Rate: 2, Burst: 60, MaxDebt: 20},
 		Limiter:          flow.Limiter{Clock: routerConfig.Host.Uptime},
 		config:           routerConfig,
 		position:         routerConfig.Self.Endpoint.ID.Position(),

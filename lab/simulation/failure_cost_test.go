@@ -3,8 +3,10 @@ package simulation_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -69,5 +71,23 @@ func TestFailingLookupCostsAFewCalmOnes(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Failing walks are paid for on credit, and the debt must not outlast the fault.
+func TestRetriesResumeSoonAfterALongSplit(t *testing.T) {
+	n := newNetwork(t, 80, 0, useProductionLeases)
+	reader := n.oldClient
+	n.expectAbsent(n.newContents(20), reader)
+	nearSide := n.GetClosest(oldVersion, keyspace.Position{})[:18]
+	n.Partition(append(slices.Clone(nearSide), reader))
+	for range 300 {
+		reader.Peer.Find(n.newContents(1)[0], lookup.Options{}, func(lookup.Result) {})
+		n.Run(50 * time.Millisecond)
+	}
+	n.Heal()
+	n.Run(15 * time.Second)
+	if !reader.Peer.Router.RetryBudget.CanSpend(1, reader.Host.Uptime()) {
+		t.Errorf("15 s after the heal the reader can pay for no retry: %+v", reader.Peer.Router.RetryBudget)
 	}
 }
