@@ -254,3 +254,18 @@ func TestOnlyListedPeersAreTargetsRelaysAndDialBackCallers(t *testing.T) {
 		t.Errorf("a request over two relays gave error %v, and the target served %d requests", err, len(target.callers))
 	}
 }
+
+func TestOneCallerCannotFillARelay(t *testing.T) {
+	n := newTestNetwork(t, 4)
+	relay, dead, faulty, target := n.servers[0], n.servers[1], n.servers[2], n.servers[3]
+	dead.virtual.Crash()
+	for _, size := range []int{1 << 18, 1 << 10, 1} {
+		for range maxPendingCount / max(size>>12, 1) {
+			faulty.virtual.Call(relay.Endpoint, &wire.Relay{Target: dead.Endpoint, Timeout: 60_000, Sealed: make([]byte, size)}, time.Minute, func(wire.Message, error) {})
+		}
+	}
+	n.Run(time.Second)
+	n.cut(n.client, faulty)
+	n.cut(n.client, target)
+	n.mustCall(target, newQuery()) // only the first server can relay it
+}

@@ -2,6 +2,7 @@ package relay
 
 import (
 	"errors"
+	"net/netip"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
@@ -16,18 +17,35 @@ const (
 	maxPendingBytes = 6 << 20
 )
 
-// load is the sealed requests that await their reply here.
-type load struct{ count, size int }
+type usage struct{ count, size int }
 
-// reserve returns reply with the release of the capacity, or refuses the request and returns nil.
-func (l *load) reserve(size int, reply func(wire.Message)) func(wire.Message) {
-	if l.count >= maxPendingCount || l.size+size > maxPendingBytes {
+// load is the sealed requests that await their reply here.
+type load struct {
+	usage
+	callers map[netip.AddrPort]usage
+}
+
+func (l *load) add(caller netip.AddrPort, count, size int) {
+	if l.callers == nil {
+		l.callers = map[netip.AddrPort]usage{}
+	}
+	own := l.callers[caller]
+	l.count, l.size = l.count+count, l.size+size
+	if l.callers[caller] = (usage{own.count + count, own.size + size}); own.count+count == 0 {
+		delete(l.callers, caller)
+	}
+}
+
+// reserve returns reply with the release of the capacity, or refuses the request and
+// returns nil. A caller gets no more once it holds as much as is free.
+func (l *load) reserve(caller netip.AddrPort, size int, reply func(wire.Message)) func(wire.Message) {
+	if own := l.callers[caller]; l.count+own.count >= maxPendingCount || l.size+own.size+size > maxPendingBytes {
 		reply(wire.NewFailure(wire.FailureBusy, "%d relayed requests of %d bytes are pending", l.count, l.size))
 		return nil
 	}
-	l.count, l.size = l.count+1, l.size+size
+	l.add(caller, 1, size)
 	return func(message wire.Message) {
-		l.count, l.size = l.count-1, l.size-size
+		l.add(caller, -1, -size)
 		reply(message)
 	}
 }
@@ -70,7 +88,7 @@ func (h *Host) forwardRequest(caller host.Caller, request *wire.Relay, reply fun
 	case hasRoute && (r.relay != direct || h.Uptime() < r.retryTime):
 		reply(wire.NewFailure(wire.FailureRefused, "the relay has no direct link to %s", target))
 	default:
-		if reply = pending.reserve(len(request.Sealed), reply); reply == nil {
+		if reply = pending.reserve(caller.Address, len(request.Sealed), reply); reply == nil {
 			return
 		}
 		host.Call(inner, target, &wire.Relayed{Origin: caller.Address, Sealed: request.Sealed}, min(request.GetTimeout(), maxForwardTimeout), func(carried *wire.RelayReply, err error) {
@@ -87,7 +105,7 @@ func (h *Host) forwardRequest(caller host.Caller, request *wire.Relay, reply fun
 func (h *Host) acceptRequest(relay host.Caller, request *wire.Relayed, reply func(wire.Message)) {
 	if _, isListed := h.findListed(relay.ID); !isListed {
 		reply(wire.NewFailure(wire.FailureForbidden, "the relay %s is not known to be listed", relay.ID))
-	} else if reply = h.load.reserve(len(request.Sealed), reply); reply != nil {
+	} else if reply = h.load.reserve(relay.Address, len(request.Sealed), reply); reply != nil {
 		h.ServeSealed(request.Origin, request.Sealed, func(sealed []byte) {
 			if sealed == nil {
 				reply(wire.NewFailure(wire.FailureInvalid, "the sealed request is not authentic, or is a replay"))
