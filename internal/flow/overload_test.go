@@ -67,12 +67,12 @@ func TestShedderIgnoresOneStallAndRareRequests(t *testing.T) {
 func TestForecastNeedsTwoRecentKeys(t *testing.T) {
 	var forecast Forecast
 	for range 10 {
-		forecast.AddSample(1, 200, 0)
+		forecast.AddSample(1, 200, ServerThreshold{}, 0)
 	}
 	if forecast.Refuses(100, 0) {
 		t.Error("the threshold of one key stops operations on others")
 	}
-	forecast.AddSample(2, 150, 0)
+	forecast.AddSample(2, 150, ServerThreshold{}, 0)
 	if !forecast.Refuses(150, 0) || forecast.Refuses(151, 0) || forecast.Refuses(0, 0) || forecast.Refuses(100, forecastLifetime) {
 		t.Error("thresholds 200 and 150 must refuse priorities 1 to 150, until they expire")
 	}

@@ -51,7 +51,7 @@ func (s *delegatedSearch) start() {
 		host.Call(router, delegate, request, 2*router.Network.RequestTimeout, func(reply *wire.DelegatedReadReply, err error) {
 			traced := l.traceReply(request, err)
 			if err != nil || l.isDone {
-				if l.recordFailure(err); wire.GetBusyFailure(err) != nil {
+				if l.recordFailure(delegate, err); wire.GetBusyFailure(err) != nil {
 					s.recordPartialAnswer()
 				}
 				l.evaluate()

@@ -37,6 +37,8 @@ type server struct {
 	// sourceEpoch is the view under which it has been asked as a source, or 0.
 	sourceEpoch     view.Epoch
 	minPrefixLength int
+	// namedCount is the servers that its gaps have added to the search.
+	namedCount int
 	// wasSource means that it was read as a source before the last retry.
 	wasSource bool
 	// isBlocker means that its last reply had no authority, not even a conditional one.

@@ -11,8 +11,12 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// maxServerCount bounds the servers that replies can make a search read as sources.
-const maxServerCount = 256
+const (
+	// maxServerCount bounds the servers that replies can make a search read as sources.
+	maxServerCount = 256
+	// maxNamedCount is one server's share of those, so that false gaps leave room for true ones.
+	maxNamedCount = maxServerCount / 2
+)
 
 // evidence is what a server's pages, all together, prove about the searched key.
 type evidence struct {
@@ -110,7 +114,11 @@ func (s *directSearch) updateWitness(state *server) bool {
 	case e.standing != nil:
 		state.witness.Incarnation = e.standing.Incarnation
 		for _, interval := range e.epochs {
-			state.witness.Spans = append(state.witness.Spans, quorum.Span{First: interval.First, Last: interval.Last, Sources: s.listSources(e, interval.First)})
+			span, serverCount := quorum.Span{First: interval.First, Last: interval.Last}, len(s.servers)
+			if state.namedCount < maxNamedCount {
+				span.Sources = s.listSources(e, interval.First)
+			}
+			state.witness.Spans, state.namedCount = append(state.witness.Spans, span), state.namedCount+len(s.servers)-serverCount
 		}
 	case e.viewEpoch == epoch:
 		if member := s.view.FindMember(state.endpoint.ID); member != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -39,10 +40,10 @@ type overload struct {
 	cancelWait, release func()
 	// budget bounds the retries of this lookup, as the router's does those of all.
 	budget flow.Budget
-	// thresholds is the highest that replies have named, in descending order.
-	thresholds [quorum.MinHolderCount]flow.Threshold
+	// thresholds is the highest that distinct servers have named, in descending order.
+	thresholds [quorum.MinHolderCount]flow.ServerThreshold
 	// quorumThreshold is that of a server which has held up the quorum.
-	quorumThreshold flow.Threshold
+	quorumThreshold flow.ServerThreshold
 	// servedCount and refusedCount count the reads that were served, and the refusals of priority.
 	servedCount, refusedCount int
 	pauseCount                int
@@ -117,25 +118,25 @@ func (l *lookup) getPriority() flow.Priority {
 }
 
 // recordService notes a read by a server of the key's region.
-func (l *lookup) recordService(reply *routing.Reply) {
+func (l *lookup) recordService(from identity.Endpoint, reply *routing.Reply) {
 	if l.servedCount++; !reply.Authoritative.IsEmpty() {
 		l.budget.Earn(1)
 	}
-	if l.resumeTime, l.quorumThreshold = 0, 0; reply.IsLate {
-		l.quorumThreshold = reply.Threshold
+	named := l.addThreshold(from, reply.Threshold)
+	if l.resumeTime, l.quorumThreshold = 0, (flow.ServerThreshold{}); reply.IsLate {
+		l.quorumThreshold = named
 	}
-	l.addThreshold(reply.Threshold)
 }
 
 // recordFailure notes a call that failed with err. If servers refuse the lookup's
 // priority it pauses, in case they have only stalled, and then ends.
-func (l *lookup) recordFailure(err error) {
+func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 	failure := wire.GetBusyFailure(err)
 	if failure == nil || failure.Threshold == 0 || l.isDone {
 		return
 	}
 	l.refusedCount++
-	if l.addThreshold(failure.Threshold); l.servedCount > 0 || l.refusedCount < routing.RaceWidth || l.isPaused() {
+	if l.addThreshold(from, failure.Threshold); l.servedCount > 0 || l.thresholds[routing.RaceWidth-1].Threshold == 0 || l.isPaused() {
 		return
 	}
 	l.updateForecast()
@@ -154,21 +155,28 @@ func (l *lookup) recordFailure(err error) {
 }
 
 // recordLateReply follows the end of the lookup. The most loaded servers answer last.
-func (l *lookup) recordLateReply(reply *routing.Reply) {
+func (l *lookup) recordLateReply(from identity.Endpoint, reply *routing.Reply) {
 	if reply != nil && reply.Threshold > 0 {
-		l.addThreshold(reply.Threshold)
+		l.addThreshold(from, reply.Threshold)
 		l.updateForecast()
 	}
 }
 
 func (l *lookup) isPaused() bool { return l.Router.Uptime() < l.resumeTime }
 
-func (l *lookup) addThreshold(threshold flow.Threshold) {
-	for index := range l.thresholds {
-		if threshold > l.thresholds[index] {
-			threshold, l.thresholds[index] = l.thresholds[index], threshold
+// addThreshold counts a server once, however often it replies.
+func (l *lookup) addThreshold(from identity.Endpoint, threshold flow.Threshold) flow.ServerThreshold {
+	named := flow.ServerThreshold{Server: binary.BigEndian.Uint64(from.ID[:]), Threshold: threshold}
+	moved := named
+	for index, present := range l.thresholds {
+		if moved.Threshold > present.Threshold {
+			moved, l.thresholds[index] = present, moved
+		}
+		if present.Server == named.Server {
+			break
 		}
 	}
+	return named
 }
 
 // isSilent reports whether reads are overdue, and none has been served.
@@ -204,7 +212,7 @@ func (l *lookup) updateForecast() {
 		l.quorumThreshold = l.thresholds[0]
 	}
 	position := l.Schemes[0].Locate(l.multihash)
-	l.forecast.AddSample(binary.BigEndian.Uint64(position[:]), max(l.thresholds[len(l.thresholds)-1], l.quorumThreshold), l.Router.Uptime())
+	l.forecast.AddSample(binary.BigEndian.Uint64(position[:]), l.thresholds[len(l.thresholds)-1].Threshold, l.quorumThreshold, l.Router.Uptime())
 }
 
 // canRetry reports whether both budgets allow a request beyond the first attempt.

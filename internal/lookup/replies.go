@@ -25,7 +25,7 @@ type continuation struct {
 func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, reply *routing.Reply, err error, previous *continuation) {
 	state, l := s.getServer(from), s.lookup
 	if l.isDone {
-		l.recordLateReply(reply)
+		l.recordLateReply(from, reply)
 		return
 	}
 	if query.NeedsView {
@@ -39,14 +39,14 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 		}
 	}
 	if err != nil {
-		l.recordFailure(err)
+		l.recordFailure(from, err)
 		l.traceReply(query, err)
 		l.evaluate()
 		s.advance()
 		return
 	}
 	if query.Read != nil && reply.Context.ViewEpoch != 0 {
-		l.recordService(reply)
+		l.recordService(from, reply)
 	}
 	traced := l.traceReply(query, nil)
 	if l.hasReply = true; traced != nil {

@@ -1,0 +1,88 @@
+package simulation_test
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/host/virtual"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// editReadReplies passes each of server's replies to a read through edit.
+func editReadReplies(server *simulation.Node, edit func(*wire.QueryReply)) {
+	handler := server.Faults.WrapHandler(server.Peer)
+	server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+		handler.HandleRequest(caller, request, func(message wire.Message) {
+			if reply, isReply := message.(*wire.QueryReply); isReply && request.(*wire.Query).Read != nil && caller.Address != server.Endpoint.Address {
+				edit(reply)
+			}
+			send(message)
+		})
+	}))
+}
+
+// setFixedDelays makes the links of nearServer faster than all others.
+func (n *network) setFixedDelays(nearServer *simulation.Node) {
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		if from == nearServer.Endpoint || to == nearServer.Endpoint {
+			return time.Millisecond, true
+		}
+		return 15 * time.Millisecond, true
+	}
+}
+
+// A truncated reply makes the reader ask again, so the server repeats its threshold in one lookup.
+func TestThresholdOfOneServerRefusesNoLookup(t *testing.T) {
+	n := newNetwork(t, 20, 0)
+	server := n.getServers()[0]
+	n.setFixedDelays(server)
+	editReadReplies(server, func(reply *wire.QueryReply) { reply.Threshold, reply.IsTruncated = math.MaxUint8-1, true })
+	n.expectAbsent(n.newContents(20))
+}
+
+// The faulty replica answers first, and names 20 servers that do not exist for each of 64 gaps.
+func TestFalseGapsOfOneReplicaBlockNoOtherGap(t *testing.T) {
+	n := newNetwork(t, 20, 0)
+	content := n.newContents(1)[0]
+	server := n.getReplicas(oldVersion, content)[0]
+	stallCopies(n.getServers()...)
+	stallCopies(n.addClosestServers(content, 4)...)
+	n.setFixedDelays(server)
+	n.Run(2 * n.Config.MembershipLease)
+	standing := &wire.Standing{Conditional: keyspace.FullSet(), Coverage: coverage.Map{{Keys: keyspace.FullSet()}}}
+	falseEndpoints := map[identity.Endpoint]bool{}
+	for index := range wire.MaxGapCount {
+		gap := wire.Gap{Epoch: view.Epoch(2 * index)}
+		for range keyspace.ReplicaCount {
+			number := 1000 + len(falseEndpoints)
+			endpoint := virtual.NewEndpoint(virtual.NewKey(number), number)
+			gap.Others, falseEndpoints[endpoint] = append(gap.Others, view.NewMember(endpoint, 1)), true
+		}
+		standing.Gaps, standing.Coverage[0].Epochs = append(standing.Gaps, gap), append(standing.Coverage[0].Epochs, coverage.Interval{First: gap.Epoch + 1, Last: gap.Epoch + 1})
+	}
+	n.expectAbsent([][]byte{content})
+	editReadReplies(server, func(reply *wire.QueryReply) { reply.Authoritative, reply.Standing = keyspace.Set{}, standing })
+	n.expectAbsent([][]byte{content})
+}
+
+// Without coordinators every absent lookup is slow, and looks for the server that delays it.
+func TestThresholdOfOneServerRefusesNoLookupAfterSlowOnes(t *testing.T) {
+	n := newNetwork(t, 20, 0)
+	stored := n.store(n.oldClient, 5)
+	editReadReplies(n.getServers()[0], func(reply *wire.QueryReply) { reply.Threshold = math.MaxUint8 - 1 })
+	crash(n.Coordinators...)
+	n.Run(2 * n.Config.MembershipLease)
+	for _, content := range n.newContents(5) {
+		n.oldClient.Peer.Find(content, lookup.Options{}, func(lookup.Result) {})
+	}
+	n.Run(2 * time.Second)
+	n.expectFound(stored, n.oldClient, n.oldClient)
+}
