@@ -82,10 +82,10 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "v2 is losing its servers while v1 writes are stopped. Upgrade servers, or run wayfern migration resume-v1-writes."
-      # A miss can take 25 hours to settle, with the default reannounce_interval.
+      # A miss can take 48 hours to settle, with the default record_lifetime.
       - alert: WayfernV2LacksRecords
         expr: max(wayfern_migration_awaiting_sample) == 1
-        for: 26h
+        for: 49h
         labels: {severity: warning}
         annotations:
           summary: "v2 cannot become complete. wayfern migration status names the providers that block it."

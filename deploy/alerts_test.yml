@@ -50,11 +50,11 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
         exp_samples: [{value: 13}]
-  - name: a blocked mark fires after a day
+  - name: a blocked mark fires after two days
     interval: 1m
     input_series:
-      - {series: wayfern_migration_awaiting_sample, values: 1x1620}
+      - {series: wayfern_migration_awaiting_sample, values: 1x3000}
     promql_expr_test:
       - expr: count(ALERTS{alertname="WayfernV2LacksRecords", alertstate="firing"})
-        eval_time: 27h
+        eval_time: 50h
         exp_samples: [{value: 1}]

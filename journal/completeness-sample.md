@@ -27,7 +27,8 @@ The sample reads v1 only, so it never touches a hidden record. v2 servers see po
 | Skip records with a young lease, as "in flight" | A provider that retries signs new leases all the time, so the worst case is never sampled. |
 | Skip only records whose renewal is overdue | Half of the abandoned records are not overdue yet, and each new sample finds new ones. |
 | Let the sampler write its misses to v2 | It repairs the sample, not the catalog. |
-| **Keep one sample, and follow each miss until it appears, becomes overdue, or is renewed in v1 alone** | A miss can delay the mark by 9/8 of the re-announce interval. |
+| Keep one sample, and follow each miss until it appears, becomes overdue, or is renewed in v1 alone | Built first. A provider that always renews late, as an intermittent one does, counts as gone: v2 was marked complete without any of 8 such records. |
+| **The same, but follow a miss until it expires** | A miss can delay the mark by the record lifetime instead of 9/8 of the interval. Records that are overdue when sampled are still skipped, or withdrawals would exceed the limit of misses. |
 
 The last rule ends, since a fixed set of records settles in bounded time. A test adds an abandoned record every second, and the mark still comes. Over 4,096 misses fail a sample at once, so a provider with an eighth of all records is named after about 33,000.
 
@@ -45,4 +46,4 @@ In a large network each record also costs its holder a walk for a view. That is 
 
 ## Leader changes
 
-The state was at first only the leader's memory, to keep positions out of the log. But every large sample has a miss that takes about a day to settle, so one election a day blocked the mark for good: in the simulator, v2 was still incomplete after 8 terms of half a re-announce interval. The governor's state now has the counts and the misses of a deciding sample once it has been read, and a new leader checks those misses again. That is at most 4,096 misses, or 290 kB with each reading, and about 2 kB at one miss in 10,000. They are v1 positions of records whose multihashes v1's holders have anyway. Updating the list as misses settle would rewrite the state in every epoch, so it is frozen.
+The state was at first only the leader's memory, to keep positions out of the log. But every large sample has a miss that takes a day or two to settle, so one election a day blocked the mark for good: in the simulator, v2 was still incomplete after 8 terms of half a re-announce interval. The governor's state now has the counts and the misses of a deciding sample once it has been read, and a new leader checks those misses again. That is at most 4,096 misses, or 290 kB with each reading, and about 2 kB at one miss in 10,000. They are v1 positions of records whose multihashes v1's holders have anyway. Updating the list as misses settle would rewrite the state in every epoch, so it is frozen.

@@ -210,3 +210,5 @@ Each change was read by a checker who wrote none of them. Changes of names, sign
 - **Shared leases.** A new id needs a new lease to rank above stopped providers. The test still bounds the leases, for ten times the announces.
 
 Nine fixes were removed one at a time, and a test failed for each: the agreement of three bridges, the sample, the command that resumes v1 writes, the policy check, the watermark, the retained expiry, overdue pages first, the churn meter with its headroom, and fresh leases.
+
+The checker's own change of the sample altered three expectations, which nobody else has judged. A miss now settles at its expiry, so `TestUnconfirmedRecordOfDepartedProviderOnlyDelaysTheMark` waits two repair intervals longer and requires a delay of a lifetime instead of an interval, the modelled abandoned record disappears, and the alert's test expects it after 50 hours instead of 27.

@@ -83,15 +83,33 @@ func TestUnconfirmedRecordOfDepartedProviderOnlyDelaysTheMark(t *testing.T) {
 	writeTime := n.Elapsed()
 	// Providers keep leaving such records, so v1 is never free of them.
 	providerCount := 0
-	n.waitForStatus("v2 to be complete", n.Config.RecordLifetime, func(s migration.Status) bool {
+	n.waitForStatus("v2 to be complete", n.Config.RecordLifetime+2*n.Config.RepairInterval, func(s migration.Status) bool {
 		if n.Elapsed() >= writeTime+time.Duration(providerCount)*time.Second {
 			providerCount++
 			n.writeOnlyV1(virtual.NewKey(9000+providerCount), n.newContents(1))
 		}
 		return s.Keyspaces[1].Complete
 	})
-	if delay := n.Elapsed() - writeTime; delay < n.Config.ReannounceInterval {
-		t.Errorf("v2 was complete %v after a record that it lacks was written, before that was due for renewal", delay)
+	if delay := n.Elapsed() - writeTime; delay < n.Config.RecordLifetime {
+		t.Errorf("v2 was complete %v after a record that it lacks was written, before that had expired", delay)
+	}
+}
+
+// An intermittent provider, or one with a longer interval of its own, renews after its renewal is overdue.
+func TestProviderThatRenewsLateInV1AloneBlocksTheMark(t *testing.T) {
+	n := newNetwork(t, 22, 20, useShortLifetime)
+	n.oldClient.Crash()
+	n.waitForPhase("prefer-new")
+	n.Run(n.Config.GetHorizon() - time.Second)
+	contents, period := n.newContents(8), n.Config.RecordLifetime*5/6
+	for range 3 {
+		for index := range contents { // the records have different ages, as a rotation leaves them
+			n.writeOnlyV1(virtual.NewKey(9000+index), contents[index:index+1])
+			n.Run(period / time.Duration(len(contents)))
+		}
+	}
+	if status := n.getMigrationStatus(); status.Keyspaces[1].Complete {
+		t.Errorf("v2 is complete without records that are still renewed:\n%s", status.Format())
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // Checkpoint is a deciding round at the end of its reading. Its misses can take a
-// re-announce interval to settle, and a new sample would have new ones, so coordinators
+// record lifetime to settle, and a new sample would have new ones, so coordinators
 // replicate it. It is immutable, which keeps settled misses out of their log.
 type Checkpoint struct {
 	presentCount, abandonedCount int

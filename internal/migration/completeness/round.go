@@ -41,9 +41,9 @@ type task struct {
 // positions are a uniform sample, and reading on ends with all records.
 //
 // A deciding round follows each miss until it has settled. It was a write in flight if
-// v2 gains the record. It was abandoned if its renewal becomes overdue, as for an
-// unconfirmed record whose provider has gone. It fails the round if its provider
-// renews it in v1 alone.
+// v2 gains the record. It was abandoned if it expires, as an unconfirmed record does
+// whose provider has gone. It fails the round if its provider renews it in v1 alone,
+// however late.
 type round struct {
 	isDeciding      bool
 	waivedProviders []identity.PeerID
@@ -147,9 +147,9 @@ func (r *round) addMisses(misses []wire.Miss, dueTime time.Duration) {
 }
 
 func (r *round) settleMiss(t *task, reply *wire.SampleReply, retryTime time.Duration) {
-	if len(reply.Misses) > 0 {
+	if len(reply.Misses)+reply.AbandonedCount > 0 {
 		// Several records of a key and a provider share a task's bounds.
-		r.hasFailed = !slices.ContainsFunc(reply.Misses, func(miss wire.Miss) bool { return miss.Expiry <= t.miss.Expiry })
+		r.hasFailed = len(reply.Misses) > 0 && !slices.ContainsFunc(reply.Misses, func(miss wire.Miss) bool { return miss.Expiry <= t.miss.Expiry })
 		t.postpone(retryTime)
 		return
 	}

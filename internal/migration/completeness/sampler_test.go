@@ -174,9 +174,7 @@ func TestMissesThatSettleOnlyDelayTheMark(t *testing.T) {
 			switch {
 			case n.world.Elapsed() < settleTime:
 				reply.Misses = append(reply.Misses, wire.Miss{Key: key, Expiry: 1})
-			case isAbandoned:
-				reply.AbandonedCount++
-			default:
+			case !isAbandoned: // an abandoned record has expired
 				reply.PresentCount++
 			}
 		}
