@@ -104,7 +104,7 @@ func (s *sender) reserve(r *outboundRequest, release func(isSent bool)) {
 		case err != nil:
 			release(false)
 			s.finish(r, nil, err)
-		case reply.RetryMilliseconds > 0:
+		case reply.RetryMilliseconds > 0 && s.isEnabled():
 			release(false)
 			s.retryLater(r, time.Duration(reply.RetryMilliseconds)*time.Millisecond, wire.NewFailure(wire.FailureBusy, "the server has no room"))
 		case isOverdue:
