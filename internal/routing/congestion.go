@@ -8,12 +8,35 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
+const (
+	// pathDelaySampleCount is the replies over which pathDelay is smoothed: about one lookup's.
+	pathDelaySampleCount = 16
+	// maxPathDelaySample keeps a few stalled servers from setting pathDelay.
+	maxPathDelaySample = time.Second
+)
+
+// pathDelay is the excess over their baselines that all servers' replies have although
+// nothing is overloaded, as on a link with jitter or after a move to a slower one.
+type pathDelay struct{ estimate, recentMean time.Duration }
+
+// subtractFrom returns what is left of delay for queues. isIdle means that neither this
+// peer's requests nor the server's load can have caused it.
+func (p *pathDelay) subtractFrom(delay time.Duration, isIdle bool) time.Duration {
+	sample := min(delay, maxPathDelaySample)
+	if p.recentMean += (sample - p.recentMean) / (4 * pathDelaySampleCount); isIdle {
+		p.estimate += (sample - p.estimate) / pathDelaySampleCount
+	}
+	p.estimate = min(p.estimate, p.recentMean)
+	return max(delay-p.estimate, 0)
+}
+
 // recordQueueDelay sets reply.IsLate, and steers the limiter by it.
 func (r *Router) recordQueueDelay(server identity.Endpoint, reply *Reply) {
 	if r.isRelayed(server) {
 		return
 	}
 	if delay, isKnown := r.latencies.measureQueueDelay(server, reply.RoundTrip, r.Limiter.IsAtMinimum()); isKnown {
+		delay = r.pathDelay.subtractFrom(delay, r.Limiter.IsAtMinimum() && reply.Threshold == 0)
 		if reply.IsLate = delay >= flow.LateDelay; wire.IsAwaited(reply.Query) {
 			r.Limiter.AddReply(delay)
 		}

@@ -78,6 +78,7 @@ type Router struct {
 	spaces    []*space
 	probing   map[identity.Endpoint]bool
 	latencies latencies
+	pathDelay pathDelay
 	replyTime time.Duration
 	silence   silence
 	// policyCheckTime is the latest argument of RecordPolicyCheck, if hasCheckedPolicy is set.

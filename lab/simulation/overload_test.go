@@ -101,3 +101,36 @@ func TestMaxAnnounceRateBoundsABulkAnnounce(t *testing.T) {
 		t.Errorf("the provider sent %d bytes at %.0f B/s, expected about %d B/s", byteCount, rate, maxRate)
 	}
 }
+
+// The servers are idle, but most of their replies take 100 ms more than their fastest one.
+func TestSlowerLinkStopsCountingAsCongestion(t *testing.T) {
+	for name, link := range map[string]struct{ delay, jitter time.Duration }{"delay": {delay: 80 * time.Millisecond}, "jitter": {jitter: 150 * time.Millisecond}} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 100, 0, useProductionLeases)
+			countFailures := func(lookupCount int) (failureCount int) {
+				for _, content := range n.newContents(lookupCount) {
+					failureCount++
+					n.oldClient.Peer.Find(content, lookup.Options{}, func(result lookup.Result) {
+						if result.Outcome == lookup.NotFound {
+							failureCount--
+						}
+					})
+					n.Run(50 * time.Millisecond)
+				}
+				n.Run(time.Second)
+				return failureCount
+			}
+			countFailures(40)
+			n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+				if from != n.oldClient.Endpoint && to != n.oldClient.Endpoint {
+					return time.Millisecond, true
+				}
+				return link.delay + time.Duration(n.Random().Int64N(int64(link.jitter)+1)), true
+			}
+			countFailures(160)
+			if count := countFailures(100); count > 0 {
+				t.Errorf("%d of 100 lookups failed from 9 s after the change on, expected none", count)
+			}
+		})
+	}
+}
