@@ -65,7 +65,7 @@ type FindResult struct {
 // the end of ctx, or with [ErrQueueFull].
 //
 // Concurrent calls take turns as fast as the peer and the servers allow. While calls
-// keep arriving faster than that, the excess ends as Unavailable within a second.
+// keep arriving faster than that, the excess ends as Unavailable, soon without a wait.
 func (p *Peer) Find(ctx context.Context, id cid.Cid, options *FindOptions) (FindResult, error) {
 	var lookupOptions lookup.Options
 	if options != nil {

@@ -24,6 +24,9 @@ const (
 	arrivalPeriod = 250 * time.Millisecond
 	// maxExcessPeriodCount tells a burst, which is queued, from a rate that cannot be served.
 	maxExcessPeriodCount = 3
+	// A queue of minBurstLength is a program's batch, which may take maxBurstPeriodCount to arrive.
+	minBurstLength      = 64
+	maxBurstPeriodCount = 16
 	// maxOverloadedWait is how long an operation waits at such a rate.
 	maxOverloadedWait = 200 * time.Millisecond
 	// overloadMemory is how long that shorter wait lasts after the last refusal.
@@ -112,7 +115,11 @@ func (l *Limiter) refuseExcess(now time.Duration) {
 
 // isExcess reports whether w must be refused, and then prolongs the overload.
 func (l *Limiter) isExcess(w *waiter, now time.Duration) bool {
-	if now-w.arrivalTime < maxOverloadedWait || l.excessPeriodCount < maxExcessPeriodCount && now >= l.overloadEnd {
+	maxPeriodCount := maxExcessPeriodCount
+	if l.waiters.Len() >= minBurstLength {
+		maxPeriodCount = maxBurstPeriodCount
+	}
+	if now-w.arrivalTime < maxOverloadedWait || l.excessPeriodCount < maxPeriodCount && now >= l.overloadEnd {
 		return false
 	}
 	l.overloadEnd = now + overloadMemory

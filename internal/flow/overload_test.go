@@ -123,17 +123,16 @@ func (m *callerModel) run(countPerTick int, duration time.Duration) {
 
 func TestLimiterQueuesABurst(t *testing.T) {
 	var m callerModel
-	for range 5000 {
-		m.submit()
-	}
-	if m.run(0, 5500*time.Millisecond); len(m.latencies) != 5000 {
-		t.Errorf("%d of 5,000 operations ended in 1.1 times their service time", len(m.latencies))
+	m.run(3, 2*time.Second)
+	earlyCount := len(m.latencies)
+	if m.run(0, 4600*time.Millisecond); earlyCount+len(m.latencies) != 6000 {
+		t.Errorf("%d of 6,000 operations ended in 1.1 times their service time", earlyCount+len(m.latencies))
 	}
 }
 
 func TestLimiterRefusesASustainedExcessQuickly(t *testing.T) {
 	var m callerModel
-	m.run(10, 3*time.Second)
+	m.run(10, 5*time.Second)
 	m.run(10, 10*time.Second)
 	if len(m.latencies) < 9000 || m.refusedCount < 85_000 {
 		t.Errorf("%d operations ended and %d were refused, expected about 10,000 and 90,000", len(m.latencies), m.refusedCount)
