@@ -72,6 +72,8 @@ func (d *daemon) runPeer(ctx context.Context) error {
 	if d.settings.Role == config.RoleServer {
 		heap.Limit(ctx)
 		heap.ReleaseStartupMemory(ctx)
+	} else {
+		heap.RelaxUnderLoad(ctx)
 	}
 	n, err := node.Start(node.Config{
 		Network: d.network, Settings: d.settings, Key: d.key, DataDirectory: d.path, Software: d.program.Software, Logger: d.logger,

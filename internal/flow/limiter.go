@@ -103,6 +103,9 @@ func (l *Limiter) refuseExcess(now time.Duration) {
 			l.excessPeriodCount++
 		}
 		l.periodStart, l.periodWaitingCount = now, l.waiters.Len()
+		if l.excessPeriodCount >= maxBurstPeriodCount || l.excessPeriodCount >= maxExcessPeriodCount && l.waiters.Len() < minBurstLength {
+			l.overloadEnd = now + overloadMemory
+		}
 	}
 	for l.waiters.Len() > 0 {
 		oldest, _ := l.waiters.Front().Value.(*waiter)
@@ -115,11 +118,7 @@ func (l *Limiter) refuseExcess(now time.Duration) {
 
 // isExcess reports whether w must be refused, and then prolongs the overload.
 func (l *Limiter) isExcess(w *waiter, now time.Duration) bool {
-	maxPeriodCount := maxExcessPeriodCount
-	if l.waiters.Len() >= minBurstLength {
-		maxPeriodCount = maxBurstPeriodCount
-	}
-	if now-w.arrivalTime < maxOverloadedWait || l.excessPeriodCount < maxPeriodCount && now >= l.overloadEnd {
+	if now-w.arrivalTime < maxOverloadedWait || now >= l.overloadEnd {
 		return false
 	}
 	l.overloadEnd = now + overloadMemory

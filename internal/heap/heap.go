@@ -19,6 +19,9 @@ const (
 	relaxedGCPercent = 200
 	// adjustInterval is how soon the collector follows a change of the live heap.
 	adjustInterval = 2 * time.Second
+	// A busy client collects collectionsPerInterval times, with up to maxLoadedGarbageSize each.
+	collectionsPerInterval = 4
+	maxLoadedGarbageSize   = 256 << 20
 )
 
 // Limit paces the garbage collector until ctx ends, unless GOGC is set. It affects
@@ -29,8 +32,22 @@ func Limit(ctx context.Context) { LimitShared(ctx, func() int { return 1 }) }
 // the garbage that it would in a process of its own. Without one, Go's default applies.
 func LimitShared(ctx context.Context, getServerCount func() int) {
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx, getServerCount)
+		go paceCollector(ctx, func(liveSize, _ uint64) int { return getGCPercent(liveSize, getServerCount()) })
 	}
+}
+
+// RelaxUnderLoad lets the small heap of a busy client grow more between collections,
+// until ctx ends and unless GOGC is set. Only a command may call it.
+func RelaxUnderLoad(ctx context.Context) {
+	if os.Getenv("GOGC") == "" {
+		go paceCollector(ctx, getLoadedGCPercent)
+	}
+}
+
+// getLoadedGCPercent takes the bytes allocated in the last adjustInterval.
+func getLoadedGCPercent(liveSize, allocatedSize uint64) int {
+	garbageSize := min(allocatedSize/collectionsPerInterval, maxLoadedGarbageSize)
+	return max(int(garbageSize/max(liveSize, minGarbageSize)), 1) * defaultGCPercent
 }
 
 // Relax lets the heap of a coordinator triple between collections, unless GOGC is
@@ -41,18 +58,18 @@ func Relax() {
 	}
 }
 
-func paceCollector(ctx context.Context, getServerCount func() int) {
+func paceCollector(ctx context.Context, getPercent func(liveSize, allocatedSize uint64) int) {
 	ticker := time.NewTicker(adjustInterval)
 	defer ticker.Stop()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
-	for percent := getGCPercent(0, 0); ; {
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	for percent, previousSize := defaultGCPercent, uint64(0); ; previousSize = samples[1].Value.Uint64() {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
 		metrics.Read(samples)
-		if next := getGCPercent(samples[0].Value.Uint64(), getServerCount()); next != percent {
+		if next := getPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()-previousSize); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
 		}
