@@ -37,7 +37,7 @@ func (d *driver) runAnswers(ctx context.Context, stage scenario.Stage) (_ Figure
 	}
 	server := slices.MaxFunc(d.servers, func(a, b *fleet.Node) int { return int(a.Spec.Version) - int(b.Spec.Version) })
 	if err = server.SetThreadCount(1); err == nil && d.isPeer() {
-		err = peernet.PadTable(server, paddedContactCount)
+		err = fleet.Notify(server, peernet.PadTableMethod, paddedContactCount)
 	}
 	var sustainedRate, bestEfficiency float64
 	for rate, failureCount := stage.Rate, 0; err == nil && failureCount < 2; {

@@ -27,7 +27,7 @@ func (d *driver) runChurn(ctx context.Context, stage scenario.Stage) (Figures, e
 	before := d.listReplicaSets(sample)
 	var after []world.CopyQuery
 	var m measurement
-	calls, err := d.measureCalls(func() (err error) {
+	total, err := d.measureUsage(func() (err error) {
 		m, err = d.measureAddedUsage(ctx, func() error {
 			var joined []*fleet.Node
 			for _, member := range members {
@@ -60,7 +60,7 @@ func (d *driver) runChurn(ctx context.Context, stage scenario.Stage) (Figures, e
 	replacementsPerDay := 24 * d.plan.Config.Parameters.ChurnRate * float64(len(d.servers))
 	return Figures{
 		{"replaced_servers", float64(len(members))}, {"moved_bytes", movedBytes}, {"added_bytes", m.added.bytes}, {"added_over_moved", m.added.bytes / movedBytes},
-		{"repair_messages_over_moved", sumRepairBytes(calls) / movedBytes},
+		{"repair_messages_over_moved", sumRepairBytes(total.calls) / movedBytes},
 		{repairBytesPerRecordDay, m.added.bytes / float64(len(members)) * replacementsPerDay / recordCount},
 		{repairCPUPerRecordDay, 1e6 * m.added.cpuSeconds / float64(len(members)) * replacementsPerDay / recordCount},
 		{idleBytesPerRecordDay, m.baseline.bytes * secondsPerDay / recordCount}, {idleCPUPerRecordDay, 1e6 * m.baseline.cpuSeconds * secondsPerDay / recordCount},

@@ -49,7 +49,7 @@ func (d *driver) withFleet(runLoad func() error) error {
 	fleetConfig := fleet.Config{Config: d.plan.Config, IsUnshaped: hasAction(d.scenario, scenario.StageAnswer)}
 	return fleet.WithLocalFleet(fleetConfig, d.options.Fleet, d.options.PeerWorkerCommand, func(f *fleet.Fleet) error {
 		if d.fleet, d.system = f, (&wayfernSystem{d}); d.isPeer() {
-			d.system = newPeerSystem(d)
+			d.system = &peerSystem{driver: d}
 		}
 		if err := f.SetLinks(&d.plan.Links); err != nil {
 			return err

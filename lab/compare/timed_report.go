@@ -3,8 +3,6 @@ package compare
 import (
 	"fmt"
 	"io"
-
-	"github.com/wayfern/wayfern/lab/compare/peernet"
 )
 
 // TimedReport has the figures of a timed scenario. A speedup is Row.P99Speedup, or nil without samples.
@@ -28,7 +26,7 @@ func newTimedReport(recording *Recording, peerRun *Run, wayfern, peer []sample) 
 	}
 	report.FirstProviderP99Speedup = speedups[formatRowName(clientCohort, kindFound)]
 	report.NotFoundP99Speedup = speedups[formatRowName(clientCohort, kindNotFound)]
-	report.GatewayP99Speedup = speedups[formatRowName(peernet.GatewayCohort, kindFound)]
+	report.GatewayP99Speedup = speedups[formatRowName(gatewayCohort, kindFound)]
 	return report
 }
 

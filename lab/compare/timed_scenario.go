@@ -11,8 +11,8 @@ import (
 	"github.com/wayfern/wayfern/lab/scenario"
 )
 
-// clientCohort has the readers of the headline figures.
-const clientCohort = "clients"
+// clientCohort and gatewayCohort have the readers of the headline figures.
+const clientCohort, gatewayCohort = "clients", "gateways"
 
 // window is a half-open interval of a run.
 type window struct{ start, end history.Time }

@@ -43,19 +43,16 @@ func (d *driver) runUpkeep(ctx context.Context, stage scenario.Stage) (Figures, 
 	}
 	lookups := d.startStream(ctx, d.cohorts[stage.Readers], stage.Rate, d.catalog.stored, absentShare)
 	var busy usage
-	var idleClientBytes, clientBytes float64
-	calls, err := d.measureCalls(func() (err error) {
-		idleClientBytes, err = d.measureTraffic(idleClients, func() (err error) {
-			busy, clientBytes, err = d.measureWindowWithTraffic(ctx, stage.Duration.Get(), allClients)
-			return err
-		})
+	var clientBytes float64
+	idleClientBytes, err := d.measureTraffic(idleClients, func() (err error) {
+		busy, clientBytes, err = d.measureWindowWithTraffic(ctx, stage.Duration.Get(), allClients)
 		return err
 	})
 	if err = cmp.Or(err, lookups.stop()); err != nil {
 		return nil, err
 	}
-	d.reportProgress("%s: calls by request and purpose: %+v", stage.Name, calls)
-	repairBytes, idleClientRate := sumRepairBytes(calls), idleClientBytes/busy.seconds/float64(len(idleClients))
+	d.reportProgress("%s: calls by request and purpose: %+v", stage.Name, busy.calls)
+	repairBytes, idleClientRate := sumRepairBytes(busy.calls), idleClientBytes/busy.seconds/float64(len(idleClients))
 	upkeepRate := (busy.bytes - clientBytes - repairBytes) / busy.seconds / serverCount
 	lookupCount := float64(len(lookups.samples))
 	return Figures{

@@ -28,7 +28,10 @@ type CostSample struct {
 }
 
 // usage is what the whole network used during some seconds.
-type usage struct{ seconds, bytes, cpuSeconds float64 }
+type usage struct {
+	seconds, bytes, cpuSeconds float64
+	calls                      callstats.Totals
+}
 
 func (d *driver) sampleCost() (CostSample, error) {
 	cost, err := d.fleet.GetCost()
@@ -36,7 +39,7 @@ func (d *driver) sampleCost() (CostSample, error) {
 }
 
 func (s CostSample) getUsageSince(start CostSample) usage {
-	return usage{(s.Time - start.Time).Seconds(), float64(s.ByteCount - start.ByteCount), (s.CPUTime - start.CPUTime).Seconds()}
+	return usage{(s.Time - start.Time).Seconds(), float64(s.ByteCount - start.ByteCount), (s.CPUTime - start.CPUTime).Seconds(), s.Calls.Subtract(start.Calls)}
 }
 
 func (u usage) getByteRate() float64  { return u.bytes / u.seconds }
@@ -90,8 +93,8 @@ func (d *driver) measureAddedUsage(ctx context.Context, operation, inspect func(
 		}
 		return err
 	})
-	m.baseline = usage{1, min(before.getByteRate(), after.getByteRate()), min(before.getCoreCount(), after.getCoreCount())}
-	m.added = usage{total.seconds, total.bytes - total.seconds*m.baseline.bytes, total.cpuSeconds - total.seconds*m.baseline.cpuSeconds}
+	m.baseline = usage{1, min(before.getByteRate(), after.getByteRate()), min(before.getCoreCount(), after.getCoreCount()), nil}
+	m.added = usage{total.seconds, total.bytes - total.seconds*m.baseline.bytes, total.cpuSeconds - total.seconds*m.baseline.cpuSeconds, nil}
 	return m, err
 }
 
@@ -107,17 +110,4 @@ func (d *driver) measureTraffic(nodes []*fleet.Node, operation func() error) (fl
 	}
 	end, err := d.fleet.GetTraffic(ids)
 	return float64(end - start), err
-}
-
-// measureCalls returns the calls that were made during operation.
-func (d *driver) measureCalls(operation func() error) (callstats.Totals, error) {
-	start, err := d.sampleCost()
-	if err == nil {
-		err = operation()
-	}
-	if err != nil {
-		return nil, err
-	}
-	end, err := d.sampleCost()
-	return end.Calls.Subtract(start.Calls), err
 }

@@ -1,3 +1,5 @@
+// Package peernet is the protocol of the workers that run go-libp2p-kad-dht, "the
+// peer". They are built from the module lab/kaddht.
 package peernet
 
 import "github.com/wayfern/wayfern/internal/identity"
@@ -5,12 +7,12 @@ import "github.com/wayfern/wayfern/internal/identity"
 // The methods that the peer's worker adds to the fleet's protocol. Start only
 // binds the node's socket.
 const (
-	// joinMethod takes a Join. It creates the node, and returns once the node can take calls.
-	joinMethod = "Join"
-	// warmUpMethod returns once the node has the routing table and the connections of a settled one.
-	warmUpMethod = "WarmUp"
-	// padTableMethod takes a count of contacts that do not run, and adds them to the routing table.
-	padTableMethod = "PadTable"
+	// JoinMethod takes a Join. It creates the node, and returns once the node can take calls.
+	JoinMethod = "Join"
+	// WarmUpMethod returns once the node has the routing table and the connections of a settled one.
+	WarmUpMethod = "WarmUp"
+	// PadTableMethod takes a count of contacts that do not run, and adds them to the routing table.
+	PadTableMethod = "PadTable"
 )
 
 // ClientKind selects the peer's implementation of a client.
@@ -25,14 +27,6 @@ const (
 	// WarmFullTableClient is fullrt without connection limits.
 	WarmFullTableClient
 )
-
-// The cohorts that do not use StandardClient.
-const (
-	GatewayCohort     = "gateways"
-	WarmGatewayCohort = "warm-gateways"
-)
-
-var clientKinds = map[string]ClientKind{GatewayCohort: FullTableClient, WarmGatewayCohort: WarmFullTableClient}
 
 // Join is the argument of the worker's method Join.
 type Join struct {

@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"maps"
 	"slices"
 	"time"
 
@@ -13,40 +12,12 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
-	"github.com/wayfern/wayfern/lab/compare/peernet"
 	"github.com/wayfern/wayfern/lab/fleet"
 	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/runner"
 	"github.com/wayfern/wayfern/lab/scenario"
 	"github.com/wayfern/wayfern/lab/world"
 )
-
-func sortByID(nodes []*fleet.Node) []*fleet.Node {
-	slices.SortFunc(nodes, func(a, b *fleet.Node) int { return cmp.Compare(a.Spec.ID, b.Spec.ID) })
-	return nodes
-}
-
-type peerSystem struct {
-	driver  *driver
-	network peernet.Network
-}
-
-func newPeerSystem(d *driver) *peerSystem {
-	return &peerSystem{d, peernet.Network{Fleet: d.fleet, Seed: d.scenario.Seed, HasSteadyRefresh: hasAction(d.scenario, scenario.StageUpkeep)}}
-}
-
-func (s *peerSystem) warmUp(ctx context.Context, members []runner.Member) ([]*fleet.Node, error) {
-	nodes, err := s.network.WarmUp(ctx, members, func(line string) { s.driver.reportProgress("%s", line) })
-	return sortByID(slices.Collect(maps.Values(nodes))), err
-}
-
-func (s *peerSystem) start(member runner.Member) (*fleet.Node, error) {
-	return s.network.StartNode(member)
-}
-
-func (*peerSystem) settle(_ context.Context, node *fleet.Node) error { return peernet.Settle(node) }
-
-func (*peerSystem) listKeyspaces() []keyspace.Version { return []keyspace.Version{world.OldVersion} }
 
 type wayfernSystem struct{ *driver }
 
