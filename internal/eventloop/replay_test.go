@@ -29,3 +29,17 @@ func TestOnlyReplayableRequestsRunBeforeAddressValidation(t *testing.T) {
 		}
 	}
 }
+
+// The target of a Relay trusts the address that the relay attests.
+func TestAnonymousRelayNeedsAValidatedAddress(t *testing.T) {
+	client, _ := openLoop(t, nil)
+	_, server := openLoop(t, func(_ host.Caller, _ wire.Message, reply func(wire.Message)) { reply(&wire.Empty{}) })
+	results := make(chan error)
+	if _, err := client.outbound.Call(server, wire.Encode(&wire.Relay{Target: server}), transport.CallOptions{Timeout: testTimeout}, func(payload []byte, err error) {
+		_, err = DecodeReply(payload, err)
+		results <- err
+	}); err != nil {
+		t.Fatal(err)
+	}
+	checkFailure(t, <-results, wire.FailureForbidden, "validated address")
+}

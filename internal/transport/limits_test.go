@@ -82,6 +82,10 @@ func TestRetransmitTimeout(t *testing.T) {
 			t.Errorf("timeout after %d timeouts is %s, expected %s", timeoutCount, timeout, expected)
 		}
 	}
+	options.Authenticated = true
+	if first, third := rtt.getTimeout(options, 0), rtt.getTimeout(options, 2); third != 4*first {
+		t.Errorf("timeout of an authenticated call after 2 timeouts is %s, expected %s", third, 4*first)
+	}
 }
 
 func TestHandshakeQueueIsBoundedPerSubnet(t *testing.T) {

@@ -37,7 +37,14 @@ func TestRepairTrafficUnderChurn(t *testing.T) {
 			server = n.AddPeer(config.RoleServer, oldVersion)
 			n.Run(time.Minute)
 		}
-		if movedCount += countEntries([]*simulation.Node{server}); event%2 == 1 {
+		keys := server.Peer.GetHolder(oldVersion).Member.GetKeys() // retained records need no copy
+		_ = server.Disk.Stores[oldVersion].Scan(record.Range{}, 0, func(r *record.Record) bool {
+			if keys.Contains(r.Position) {
+				movedCount++
+			}
+			return true
+		})
+		if event%2 == 1 {
 			server.Crash()
 			n.Run(time.Minute)
 		}

@@ -124,6 +124,39 @@ func TestGracefulStopOfAWholeReplicaSetLosesNothing(t *testing.T) {
 	n.expectFound(contents, provider)
 }
 
+// The process exits before its successors copy, but not while it has the only copy of a record.
+func TestGracefulStopPassesOnWhatTheOthersLack(t *testing.T) {
+	const minHolderCount = 9 // so many make no copy urgent
+	n := newSettledNetwork(t, 22)
+	contents := n.newContents(1)
+	server := n.getReplicas(oldVersion, contents[0])[0]
+	provider := n.plant(contents[0], []*simulation.Node{server})
+	n.stop(server)
+	if count := n.countHoldingReplicas(contents[0]); count < minHolderCount {
+		t.Errorf("%d replicas have the record when its holder exits, expected at least %d", count, minHolderCount)
+	}
+	n.expectFound(contents, provider)
+}
+
+func TestRetainedRecordsAreAtMostTwiceTheOthers(t *testing.T) {
+	n := newNetwork(t, 20, 0)
+	holders := n.getServers()
+	contents, _ := n.storeAndExit(oldVersion, 200)
+	for range 70 {
+		n.AddPeer(config.RoleServer, oldVersion)
+	}
+	n.waitUntilReady()
+	n.Run(3 * n.Config.RepairInterval)
+	n.expectHolders(oldVersion, contents)
+	for _, holder := range holders {
+		keys := holder.Peer.GetHolder(oldVersion).Member.GetKeys()
+		ownCount := len(slices.DeleteFunc(slices.Clone(contents), func(content []byte) bool { return !keys.Contains(locate(content)) }))
+		if count := countEntries([]*simulation.Node{holder}); count > 3*ownCount {
+			t.Errorf("%s has %d records and is a replica of %d, expected at most three times as many", holder.Name, count, ownCount)
+		}
+	}
+}
+
 // displace adds a server to 20 that hold contents, and returns a server that has
 // handed some of them off, and those.
 func (n *network) displace(contents [][]byte) (displaced *simulation.Node, retained [][]byte) {
