@@ -233,3 +233,17 @@ func TestCallToSelfBypassesSocket(t *testing.T) {
 		t.Errorf("error without a handler is %v, expected host.ErrTimeout", err)
 	}
 }
+
+// Any listed server can relay, and attest whichever address it likes.
+func TestAttestedAddressUsesUpNoRateOfItsOwner(t *testing.T) {
+	limiter := rateLimiter{limits: RateLimits{Peer: 10, Subnet: 10}}
+	direct := transport.Request{From: identity.Endpoint{Address: netip.MustParseAddrPort("192.0.2.1:1")}, IsAddressValidated: true}
+	relayed := direct
+	relayed.IsRelayed, relayed.Payload = true, make([]byte, 10*bytesPerRequestUnit)
+	if limiter.chargeRequest(&relayed, laneMembership, time.Hour) != nil || limiter.chargeRequest(&relayed, laneMembership, time.Hour) == nil {
+		t.Error("expected the first relayed request to be admitted, and the second to be refused")
+	}
+	if limiter.chargeRequest(&direct, laneMembership, time.Hour) != nil {
+		t.Error("a renewal from the address itself was refused")
+	}
+}

@@ -30,6 +30,8 @@ type rateKey struct {
 	// isValidated keeps packets with a forged source from using up the rate of
 	// its owner, who learns an address token from any reply.
 	isValidated bool
+	// isRelayed does the same for an address that a faulty relay attests.
+	isRelayed bool
 	// lane is laneRead for the whole data path. Leases and consensus count apart,
 	// so that other requests from their subnet cannot block them.
 	lane laneID
@@ -51,7 +53,7 @@ func (r *rateLimiter) chargeRequest(request *transport.Request, id laneID, now t
 	if now >= r.windowEnd {
 		r.windowEnd, r.counts = now+time.Second, map[rateKey]int{}
 	}
-	peer := rateKey{address, request.IsAddressValidated, min(id, laneRead)}
+	peer := rateKey{address, request.IsAddressValidated, request.IsRelayed, min(id, laneRead)}
 	subnet := peer
 	subnet.source = netip.AddrPortFrom(census.GetSubnet(address.Addr()).Addr(), 0)
 	peerCount, subnetCount := r.counts[peer], r.counts[subnet]
