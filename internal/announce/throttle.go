@@ -19,8 +19,11 @@ const (
 	targetQueueDelay = 10 * time.Millisecond
 	// maxLateness bounds the weight of a sample, in multiples of its target.
 	maxLateness = 8
-	// minFastGrowthCount is the prompt samples in a row from which the window doubles in a round trip.
-	minFastGrowthCount = 64
+	// The window doubles in a round trip from a score of minFastGrowthScore. A prompt sample
+	// adds 1 and a late one takes latePenalty, so that a lost packet alone does not end that.
+	minFastGrowthScore = 64
+	latePenalty        = 16
+	maxScore           = minFastGrowthScore + latePenalty
 	// requestsPerWindow makes requests small on a slow link, where a lookup waits behind each.
 	requestsPerWindow = 16
 	// minStoreSize keeps the cost of a request and its fsync below that of its records.
@@ -58,12 +61,12 @@ type throttle struct {
 	// idle, and otherwise measures jitter. It stays below twice smallDecile, its last value
 	// while limit was too small to cause a queue.
 	decile, smallDecile time.Duration
-	// promptCount is the latest samples in a row that were not late.
-	promptCount int
+	// score is high while nearly all samples are prompt.
+	score int
 }
 
 func newThrottle(router *routing.Router, maxRate int) *throttle {
-	t := &throttle{router: router, maxRate: maxRate, promptCount: minFastGrowthCount}
+	t := &throttle{router: router, maxRate: maxRate, score: maxScore}
 	t.setLimit(initialWindow)
 	return t
 }
@@ -136,12 +139,12 @@ func (t *throttle) chargeRate(size int) (charge time.Duration) {
 // addSample takes the round trip of a small request that preceded one of size bytes.
 func (t *throttle) addSample(server identity.Endpoint, roundTrip time.Duration, size int) {
 	lateness := t.measureLateness(server, roundTrip)
-	switch t.promptCount++; {
+	switch t.score = min(t.score+1, maxScore); {
 	case lateness > 0:
-		t.promptCount = 0
+		t.score = max(t.score-latePenalty*lateness, 0)
 		t.setLimit(t.limit - size*lateness/2)
 	case t.window.GetWaitingCount() == 0:
-	case t.promptCount >= minFastGrowthCount:
+	case t.score >= minFastGrowthScore:
 		t.setLimit(t.limit + size)
 	default:
 		t.setLimit(t.limit + size/8)
