@@ -42,3 +42,40 @@ Each of three bridges sent every record to every holder, with a credential of ov
 The second build also had other changes to the codec and the transport, so the CPU gain is not all from this one. A single announce keeps its parallel writes, because checks would double its latency.
 
 Not built: the two other bridges only compute a digest, and the provider compares it with an audit. That needs no request per batch, but nothing would be `STORED` until the whole sweep has ended.
+
+## A large old provider
+
+Problem: beyond 64 regions an old provider sent batches of 16 ids, each record cost three bridges a walk, and nearly every copy took a request of its own. The largest production provider needs 3,300 ids/s. The two sections above describe that design, which is gone.
+
+| Design | Commit | Idea |
+|---|---|---|
+| A: bridges sort | `ace5273` | Batches of up to 16,384 ids. A bridge walks to all regions in parallel and writes 32 at a time; two more check. Renewal stays an audit. |
+| **B: bridges convert** | `6e368ff` | Three bridges return each id's position and opaque entry. The catalog keeps them in v2 order, and the provider writes and renews as a new one does. |
+
+`TestOldProviderCostsAboutAsMuchAsANewOne` on 4,200 simulated servers, with cold view caches, round trips of 20 to 260 ms, both keyspaces required, and message bytes. Each cell is one deterministic run. The bytes of the old design and of A omit the bridges' walks, which favours them.
+
+| Ids | | New provider | Old design | A | B |
+|---|---|---|---|---|---|
+| 65,536 | first announce | 23.7 s, 4,463 B an id | not run | 21.2 s, 6,935 B | 20.9 s, 4,750 B |
+| | renewal after 10% withdrawals | 7.1 s, 231 B | | 43.6 s, 908 B | 7.2 s, 231 B |
+| 8,192 | first announce | 23.8 s, 4,653 B | 152.9 s, 86,538 B | 21.3 s, 7,639 B | 21.1 s, 5,285 B |
+| | renewal | 7.0 s, 571 B | 33.6 s, 1,199 B | 42.6 s, 1,288 B | 7.1 s, 566 B |
+| 1,150 | first announce | 21.8 s, 6,149 B | not run | 21.6 s, 14,351 B | 21.2 s, 7,025 B |
+| | renewal | 6.9 s, 1,930 B | | 42.1 s, 2,804 B | 7.0 s, 1,931 B |
+
+A first announce here is bound by the provider's walks, one region at a time, so its duration says little about throughput. On real sockets, with 100 servers and 6 saturated cores, B stored 20,000 ids at 5,100 to 5,500 ids/s, and at 4,400 to 4,700 with [back-pressure](write-back-pressure.md).
+
+Wrong guess: I expected A to fail the first announce. Without parallel walks it did: a cold bridge took longer than the 15 s timeout, and none of 8,192 ids was stored. With them it met both limits.
+
+### Projection to 60,000 servers
+
+Neither design ran at that size. What changes is the records per server in one batch.
+
+- A's batch is bounded by a message, whatever the catalog. 16,384 ids on 60,000 servers are as sparse as the row of 1,150 ids, so A stays at about 14,400 B an id where a large new provider pays 4,460: 3.2 times, before the bridges' walks to 2,100 regions. Its audit sends every serial range to every server, so its cost an id grows with the servers.
+- B sends the requests of a new provider, plus about 290 B an id for the conversion. That does not depend on the servers: 1.07 times for a large catalog, and at most 1.15 in the table.
+
+B also deletes the audit, `Check`, the blind digest and the retries of a bridge inside those of the provider. Its costs: two more catalog rows an id, and trust that lasts. Three colluding bridges could already lose a batch, but now their wrong positions stay in the catalog. The bridges are therefore drawn at random, and change after 131,072 ids.
+
+### Filling v2 on a phase step
+
+A page that resends records was what is due in one second, but takes three round trips after its spread. By calculation the cursor would then fall behind at 3,300 ids/s, for new providers too. A page now also takes what became due while the last one ran.
