@@ -54,7 +54,7 @@ func (d *Delegation) Stop() {
 // Pause asks no more servers for delay, and hedges later from then on.
 func (d *Delegation) Pause(delay time.Duration) {
 	d.resumeTime, d.hedgeCount, d.hedgeDelay = d.router.Uptime()+delay, 0, max(d.hedgeDelay, delay/2)
-	d.timer.Stop()
+	d.advance()
 }
 
 func (d *Delegation) enqueue(v *view.View, closest []identity.Endpoint) {

@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -85,4 +86,29 @@ func TestThresholdOfOneServerRefusesNoLookupAfterSlowOnes(t *testing.T) {
 	}
 	n.Run(2 * time.Second)
 	n.expectFound(stored, n.oldClient, n.oldClient)
+}
+
+// The bridges have all refused when a refusal in v1 pauses the lookup again.
+func TestBridgesAreAskedAgainAfterAStall(t *testing.T) {
+	n := newNetwork(t, 22, 22)
+	n.moveToNewOnly()
+	n.execute(policy.CommandStepBack)
+	n.waitForPhase("prefer-new")
+	n.Run(2 * n.Config.HeartbeatInterval)
+	var stallEnd time.Duration
+	for _, server := range n.getServers() {
+		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			if wire.GetPriority(request) != 0 && n.Elapsed() < stallEnd {
+				send(wire.NewOverloadFailure(math.MaxUint8))
+			} else {
+				server.Peer.HandleRequest(caller, request, send)
+			}
+		}))
+	}
+	for duration := 100 * time.Millisecond; duration < 1200*time.Millisecond; duration += 100 * time.Millisecond {
+		n.expectAbsent(n.newContents(3), n.oldClient)
+		n.Run(5 * time.Second)
+		stallEnd = n.Elapsed() + duration
+		n.expectAbsent(n.newContents(1), n.oldClient)
+	}
 }
