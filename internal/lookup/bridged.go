@@ -27,7 +27,7 @@ func (f *Finder) FindIn(version keyspace.Version, multihash []byte, priority flo
 	only := keyspace.NewVersions(version)
 	fixed := &policy.Policy{Complete: only, Populated: only, Required: only}
 	l := f.newLookup(multihash, Options{Timeout: timeout, Limit: record.MaxPageSize}, func() *policy.Policy { return fixed })
-	l.priority, l.isBridged, l.budget = priority, true, flow.Budget{Burst: 1}
+	l.priority, l.isBridged, l.budget, l.walkBudget = priority, true, flow.Budget{Burst: 1}, flow.Budget{Burst: 1}
 	l.done = func(result Result, records []record.Record) {
 		if expired := l.collector.lastExpired; len(records) == 0 && expired.Lease != nil {
 			records = append(records, expired) // see isCurrent

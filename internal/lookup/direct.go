@@ -41,6 +41,8 @@ type server struct {
 	namedCount int
 	// wasSource means that it was read as a source before the last retry.
 	wasSource bool
+	// isRetried means that a read was repeated for lack of a reply, and has no answer yet.
+	isRetried bool
 	// isBlocker means that its last reply had no authority, not even a conditional one.
 	isBlocker bool
 	// isLeased is that of its last reply to a read.
@@ -148,7 +150,7 @@ func (s *directSearch) startWalk(approaches bool) {
 		WaitsForSeed: true,
 		OnSend: func(to identity.Endpoint, query *wire.Query) {
 			if !approaches && s.lookup.hasReply {
-				s.lookup.chargeRetry()
+				s.lookup.chargeWalk()
 			}
 			s.getServer(to).hopCount = s.walk.GetHopCount(to)
 			mayBeInRegion := s.walk.MayBeInRegion(to)

@@ -125,7 +125,7 @@ func (f *Finder) newLookup(multihash []byte, options Options, getPolicy func() *
 		multihash: multihash,
 		options:   options,
 		getPolicy: getPolicy,
-		overload:  overload{priority: flow.DrawPriority(f.Router.Random()), budget: newLookupBudget()},
+		overload:  overload{priority: flow.DrawPriority(f.Router.Random()), budget: newLookupBudget(), walkBudget: newLookupBudget()},
 		collector: newCollector(f.Router.Network.ID, multihash, &f.signatures),
 		refusers:  map[identity.PeerID]bool{},
 		startTime: f.Router.Uptime(),

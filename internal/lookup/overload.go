@@ -39,7 +39,8 @@ type overload struct {
 	// cancelWait ends the wait for the limiter, and release frees the slot that follows.
 	cancelWait, release func()
 	// budget bounds the retries of this lookup, as the router's does those of all.
-	budget flow.Budget
+	// The debt of a walk is apart, since it would stop every repeated read.
+	budget, walkBudget flow.Budget
 	// thresholds is the highest that distinct servers have named, in descending order.
 	thresholds [quorum.MinHolderCount]flow.ServerThreshold
 	// quorumThreshold is that of a server which has held up the quorum.
@@ -215,28 +216,20 @@ func (l *lookup) updateForecast() {
 	l.forecast.AddSample(binary.BigEndian.Uint64(position[:]), l.thresholds[len(l.thresholds)-1].Threshold, l.quorumThreshold, l.Router.Uptime())
 }
 
-// canRetry reports whether both budgets allow a request beyond the first attempt.
-func (l *lookup) canRetry() bool {
-	now := l.Router.Uptime()
-	return l.budget.CanSpend(1, now) && l.Router.RetryBudget.CanSpend(1, now)
-}
-
-// canWalk is canRetry for a walk. The router itself paces one that follows silence.
+// canWalk reports whether the budgets allow a walk. The router itself paces one that follows silence.
 func (l *lookup) canWalk(followsSilence bool) bool {
-	return followsSilence && l.budget.CanSpend(1, l.Router.Uptime()) || l.canRetry()
+	now := l.Router.Uptime()
+	return l.walkBudget.CanSpend(1, now) && (followsSilence || l.Router.RetryBudget.CanSpend(1, now))
 }
 
-// chargeRetry pays for such a request, on credit if need be.
-func (l *lookup) chargeRetry() {
-	l.budget.Spend(1)
+// chargeWalk pays for a request of such a walk, on credit if need be.
+func (l *lookup) chargeWalk() {
+	l.walkBudget.Spend(1)
 	l.Router.RetryBudget.Spend(1)
 }
 
-// tryRetry pays for such a request if the budgets allow it.
+// tryRetry pays for a read beyond the first attempt if both budgets allow it.
 func (l *lookup) tryRetry() bool {
-	isAllowed := l.canRetry()
-	if isAllowed {
-		l.chargeRetry()
-	}
-	return isAllowed
+	now := l.Router.Uptime()
+	return l.budget.CanSpend(1, now) && l.Router.RetryBudget.TrySpend(1, now) && l.budget.TrySpend(1, now)
 }

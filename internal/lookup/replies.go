@@ -65,6 +65,7 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 		s.handleRead(from, reply, previous, traced)
 	}
 	l.evaluate()
+	s.followRecovery(state)
 	s.advance()
 }
 

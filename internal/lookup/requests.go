@@ -149,6 +149,7 @@ func (s *directSearch) askReplicas(isRetry bool) {
 			continue
 		} else if isRetry && state.wasRead && state.received == nil {
 			s.lookup.budget.Spend(silentRetryCost)
+			state.isRetried = true
 		}
 		if isPoll {
 			pollCount--
@@ -156,6 +157,17 @@ func (s *directSearch) askReplicas(isRetry bool) {
 		s.read(state.endpoint, nil, true)
 	}
 	s.nextIndex += quorum.MinHolderCount // the next poll starts at other blockers
+}
+
+// followRecovery lets each replica that answers a retry pay for two more at once. A
+// stall that has ended thus costs a few round trips, and one that lasts costs no more.
+// Servers that name a threshold are overloaded, and get no such burst.
+func (s *directSearch) followRecovery(state *server) {
+	if state.isRetried && s.hasAnswered(state) && !s.lookup.isDone && s.lookup.thresholds[0].Threshold == 0 {
+		state.isRetried = false
+		s.lookup.budget.Earn(1 + silentRetryCost)
+		s.askReplicas(true)
+	}
 }
 
 // needsViewEarly reports whether the view is worth its bytes before any replica has

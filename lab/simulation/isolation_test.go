@@ -112,3 +112,33 @@ func TestBridgesAreAskedAgainAfterAStall(t *testing.T) {
 		n.expectAbsent(n.newContents(1), n.oldClient)
 	}
 }
+
+// The first read is served. The others meet full queues, or get no reply, until the stall ends.
+func TestLookupRecoversFromAStallWithinItsTimeout(t *testing.T) {
+	for name, stall := range map[string]struct {
+		duration time.Duration
+		isSilent bool
+	}{"briefly busy": {100 * time.Millisecond, false}, "busy": {4 * time.Second, false}, "silent": {4 * time.Second, true}} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 40, 0, useProductionLeases)
+			n.expectAbsent(n.newContents(20), n.oldClient)
+			n.Run(10 * time.Second)
+			stallEnd, readCount := n.Elapsed()+stall.duration, 0
+			for _, server := range n.getServers() {
+				server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+					query, isQuery := request.(*wire.Query)
+					isStalled := isQuery && query.Read != nil && caller.Address == n.oldClient.Endpoint.Address && n.Elapsed() < stallEnd
+					if isStalled {
+						readCount++
+					}
+					if !isStalled || readCount == 1 {
+						server.Peer.HandleRequest(caller, request, send)
+					} else if !stall.isSilent {
+						send(wire.NewOverloadFailure(0))
+					}
+				}))
+			}
+			n.expectAbsent(n.newContents(1), n.oldClient)
+		})
+	}
+}
