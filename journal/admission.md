@@ -51,3 +51,22 @@ Requests of all peers for an absent key, on 60 simulated servers (`TestFailingLo
 | new, stepped back | 40 | 79; 57 | 88 |
 
 The walk beyond the replicas cost 25 requests and cannot help when most replicas have replied. Each bridge without a quorum was replaced at once, so a round had five bridges instead of three.
+
+## Refusals and failures without an overload
+
+A review probed the policy where nothing is overloaded. Each row has a test in `lab/simulation` that fails without its fix.
+
+| Case | Before | Fix |
+|---|---|---|
+| 20 lookups/s over a link with 0 to 150 ms of jitter each way, 150 idle servers | about 75% refused, for good | A reply is late only beyond the excess that remains at the minimum limit while servers name no threshold. None is refused after about 7 s. |
+| The same with 160 ms more round trip | 80% refused for 20 s, until each server's baseline had risen | The same; about 5 s |
+| 60 s of lookups on the small side of a split | a debt of 8,000 in the peer's budget, which an idle peer repays in an hour | The debt is at most 20. |
+| One of 20 servers names the highest threshold | the reader refuses its own lookups | A server counts once in a lookup, and a forecast needs two servers. |
+| Full queues for 100 ms after a lookup's first read | `UNAVAILABLE` after 10 s | An answered retry pays for two more, and walks have a budget of their own. |
+| v1 refuses an old reader while no bridge is being asked | the bridges are never asked again | A pause schedules its end. |
+
+Of 32 stalls of 0.1 to 4 s, busy or silent, 12 failed a lookup of 10 s. With answered retries paying for more, 7 did, and 4 with the budget for walks. Those four had stalls of 2 or 4 s from before the first read. A bound on the debt of one shared budget left 3, but allows a walk every 4 s during a fault.
+
+The burst of retries first cost 3 to 11% of the answers in `simulated-overload.json`. It is now skipped once a server has named a threshold, and 12 seeds give 42,240 answers against 42,819 without it; single seeds differ by -9 to +5%.
+
+With 2% and 10% of all packets lost, 5,023 of 5,023 lookups were definite.

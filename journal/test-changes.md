@@ -212,3 +212,33 @@ Each change was read by a checker who wrote none of them. Changes of names, sign
 Nine fixes were removed one at a time, and a test failed for each: the agreement of three bridges, the sample, the command that resumes v1 writes, the policy check, the watermark, the retained expiry, overdue pages first, the churn meter with its headroom, and fresh leases.
 
 The checker's own change of the sample altered three expectations, which nobody else has judged. A miss now settles at its expiry, so `TestUnconfirmedRecordOfDepartedProviderOnlyDelaysTheMark` waits two repair intervals longer and requires a delay of a lifetime instead of an interval, the modelled abandoned record disappears, and the alert's test expects it after 50 hours instead of 27.
+
+## Overload, relays, late copies and configuration after b332a17
+
+A reviewer who wrote none of these changes read them, up to 4bfefad. Changes of names and signatures are omitted. No end-to-end test was run for the verdicts.
+
+| Change | As strict? |
+|---|---|
+| `TestLookupIsDefiniteWhenItsOnlyRecordExpires` warms its reader up on the slow links | Yes. The assertions are the same, and it fails if answers from before the expiry count. |
+| `TestOverloadedLoopRefusesLookupsAndRecovers` presets the pending count and expects `ErrQueueFull` | Yes for the limit and the release of slots, and stricter afterwards. Only 8 lookups really wait. |
+| `TestRetransmitTimeout`: 8 times the base after 2 timeouts | **No**: exact for the new rule, but nothing checked the old one, which authenticated calls keep. Strict again here. |
+| The two tests of the preload deleted | Yes. The mechanism is gone, and their successors judge every lookup while no copy ends. |
+| The trace test also cuts a replica's relayed calls | Yes. A relay would keep the lease that the test needs to expire. |
+| `expectHolders` ignores retained records | **No**, and needed. Nothing checked their bound: `TestRetainedRecordsAreAtMostTwiceTheOthers` does now. |
+| `TestRepairTrafficUnderChurn` runs one repair interval longer | That part is stricter, since it counts more bytes. **But** its divisor silently came to include retained records. Strict again here: 0.90 of a limit of 1.5. |
+| `TestSIGTERMHandsRecordsOffBeforeTheProcessExits` waits for the copies after the exit | **No**, and needed. Nothing checked the rule that replaced it: `TestGracefulStopPassesOnWhatTheOthersLack` does now. |
+| `TestRecordsOutliveTheirHoldersUntilExpiry` waits for its 20 copies | **No**, and needed. `TestCopyDelayFollowsTheCoveringReplicas` bounds the delay. |
+| `TestOnlyReadsAreAnonymous` lists `GetServers`, `GetHealth`, `Ping` and `Relay` | **No**: a `Relay` is no read, and its address check had no test. `TestAnonymousRelayNeedsAValidatedAddress` is new. |
+| The summary queue's test deleted | Yes: `TestWindowStartsTasksInOrderWithinItsLimit` covers the same order, and more. |
+| Undecodable requests are `FailureUnsupported`; the caller's queue delay is not compared | Yes, with two more cases |
+| The mutations of settled acknowledgements, repair and bridged reads | Yes: each removes the same mechanism in its new place |
+| `TestMembersPerSubnetAreLimited` raises the disk counter | Yes; the mock was wrong |
+| `TestStatusShowsARenewalThatIsTooSlow` | Yes; only the provider's timeout matters |
+| `--yes` in the operator's tests | Stricter: the refusal without it is tested too |
+| The page's tests in an open tab | Yes: the checks of the console and of missing values remain, and more texts are escaped |
+| Seeds with cut links and overload | The old draws are unchanged, and violations are judged as before. In the quarter with an overload, low availability is judged only for lookups of the last 6 s: **no** for that list, which fails no run. |
+| `scale-production.json` has the default `request_timeout` and resumes v1 writes | Stricter; the command keeps the former workload |
+| `write-overload.json` lasts 4 minutes instead of 3 | Stricter. It passes with 3 too, where the lookups end before the writes. |
+| `TestOldProviderCostsAboutAsMuchAsANewOne` restarts both clients on the slow links | Yes; the limits are the same, and both now start cold |
+
+The two new simulator tests fail once their rule is removed. The review itself changed only two calls in `TestForecastNeedsTwoRecentKeys`, for a new argument.
