@@ -205,9 +205,14 @@ func (l *Loop) Offload(work func(), done func()) {
 	l.mutex.Lock()
 	target.offloadCount++
 	l.mutex.Unlock()
+	submitTime := l.driver.ReadClock()
 	target.workers.Submit(func() {
 		work()
+		now := l.driver.ReadClock()
 		l.mutex.Lock()
+		if target.id != laneRead && target.id != laneControl && target.id != laneRelay {
+			l.shedder.AddOtherWork(now-submitTime, now)
+		}
 		target.offloadCount--
 		target.callbacks.Push(done)
 		l.startRunnerAndUnlock(true)

@@ -143,3 +143,17 @@ func TestLimiterRefusesASustainedExcessQuickly(t *testing.T) {
 		}
 	}
 }
+
+func TestShedderRefusesNoneOfAFewReadsThatWritesDelay(t *testing.T) {
+	for readInterval, isRefusalExpected := range map[time.Duration]bool{20 * time.Millisecond: false, time.Millisecond: true} {
+		var shedder Shedder
+		var now time.Duration
+		for ; now < 10*time.Second; now += readInterval {
+			shedder.AddOtherWork(readInterval/2, now)
+			shedder.AddSample(300*time.Millisecond, now)
+		}
+		if lasting, immediate := shedder.GetThresholds(0, now); (lasting > 0) != isRefusalExpected || (immediate > 0) != isRefusalExpected {
+			t.Errorf("with a read every %v beside writes, the thresholds are %d and %d", readInterval, lasting, immediate)
+		}
+	}
+}

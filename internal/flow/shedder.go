@@ -18,6 +18,10 @@ const (
 	recoveryFactor = 1.5
 	// minShedSampleCount is the reads of an interval below which refusing some gains nothing.
 	minShedSampleCount = 3
+	// While other work is pending for over maxOtherShare of the time, fewer reads than
+	// minDominantSampleCount in an interval are not the cause of their delay.
+	maxOtherShare          = 0.25
+	minDominantSampleCount = 40
 	// minLateIntervalCount keeps a single stall from raising the lasting threshold.
 	minLateIntervalCount = 3
 )
@@ -33,6 +37,11 @@ type Shedder struct {
 	previousRatio float64
 	// lateIntervalCount is the latest intervals in a row that were above the target.
 	lateIntervalCount int
+	// otherTime is the interval's sum of AddOtherWork, and otherShare its smoothed share.
+	otherTime  time.Duration
+	otherShare float64
+	// isDelayedByOthers means that other work delays the reads, so refusing those would free nothing.
+	isDelayedByOthers bool
 	// lastDelay is the latest sample, taken at lastTime.
 	lastDelay, lastTime time.Duration
 }
@@ -43,6 +52,12 @@ func (s *Shedder) AddSample(delay, now time.Duration) {
 	s.delaySum += delay
 	s.sampleCount++
 	s.lastDelay, s.lastTime = delay, now
+}
+
+// AddOtherWork records how long a write, a copy or other background work has taken.
+func (s *Shedder) AddOtherWork(duration, now time.Duration) {
+	s.otherTime += duration
+	s.advance(now)
 }
 
 // GetThresholds returns the lasting threshold, which replies report, and the one for a
@@ -56,7 +71,7 @@ func (s *Shedder) GetThresholds(queueDelay, now time.Duration) (lasting, immedia
 	}
 	admittedShare := 1 - s.refusedShare
 	lasting = newThreshold(admittedShare)
-	if excess := float64(queueDelay)/float64(targetDelay) - 1.5; excess > 0 {
+	if excess := float64(queueDelay)/float64(targetDelay) - 1.5; excess > 0 && (!s.isDelayedByOthers || s.sampleCount >= minDominantSampleCount) {
 		return lasting, newThreshold(admittedShare * math.Exp2(-2*excess))
 	}
 	return lasting, lasting
@@ -71,8 +86,10 @@ func (s *Shedder) advance(now time.Duration) {
 	if elapsed < shedInterval {
 		return
 	}
+	s.otherShare += (min(float64(s.otherTime)/float64(elapsed), 2) - s.otherShare) * min(float64(elapsed)/float64(8*shedInterval), 1)
+	s.isDelayedByOthers, s.otherTime = s.otherShare > maxOtherShare && s.sampleCount < minDominantSampleCount, 0
 	ratio := 0.0
-	if s.sampleCount >= minShedSampleCount {
+	if s.sampleCount >= minShedSampleCount && !s.isDelayedByOthers {
 		ratio = float64(s.delaySum) / float64(s.sampleCount) / float64(targetDelay)
 	}
 	if s.lateIntervalCount++; ratio <= 1 {
