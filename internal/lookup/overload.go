@@ -204,7 +204,8 @@ func (l *lookup) canWiden() bool {
 }
 
 // updateForecast records the threshold of as many servers as can deny a quorum. If the
-// quorum is slow, the most loaded of them may not have answered at all.
+// quorum is slow, the most loaded of them may not have answered at all. The sample of a
+// long lookup is as old as its replies.
 func (l *lookup) updateForecast() {
 	if l.servedCount+l.refusedCount < len(l.thresholds) {
 		return
@@ -213,7 +214,7 @@ func (l *lookup) updateForecast() {
 		l.quorumThreshold = l.thresholds[0]
 	}
 	position := l.Schemes[0].Locate(l.multihash)
-	l.forecast.AddSample(binary.BigEndian.Uint64(position[:]), l.thresholds[len(l.thresholds)-1].Threshold, l.quorumThreshold, l.Router.Uptime())
+	l.forecast.AddSample(binary.BigEndian.Uint64(position[:]), l.thresholds[len(l.thresholds)-1].Threshold, l.quorumThreshold, min(l.Router.Uptime(), l.startTime+slowLookupAge))
 }
 
 // canWalk reports whether the budgets allow a walk. The router itself paces one that follows silence.
