@@ -68,3 +68,39 @@ The repeat at `d2b0f0b`, with 10 s a rate, met a host that kept the virtual CPUs
 `d8cb050` let a lookup end after F+1 answers if they had every lease that an absence quorum had listed within the last second (`internal/lookup/recent.go`, still present at `74a291b`). It cut the benchmark's packets from 21.0 to about 17 a lookup, and the figures above for `d8cb050` and `d2b0f0b` include it. Its share of the CPU time and latency was not measured by itself.
 
 The [independent check](promise-check.md#targeted-runs) found that 590 of 8,973 repeated lookups omitted a second provider that was on exactly 3 holders, for up to 1 s after its announce. Promise 1 says that every reader can find such a record, and a default setting may not make an exception to it. So every lookup below its limit asks all replicas again.
+
+## Gateway capacity (from docs/http-api.md at `64d3a27`)
+
+For every 200 lookups/s or 512 pending lookups a peer adds an event loop with its own UDP sockets and routing table, up to half of its cores and at most 32. The same holds for the Go API. Each loop admits lookups as fast as servers answer them.
+
+```sh
+make build && go run ./lab/gateway --records 10000 --rates 10000
+```
+
+The gateway, 40 servers and the load generator share one otherwise idle 32-core AMD EPYC virtual machine. The load is open-loop and lasts 10 s: JSON requests that read both keyspaces, half for absent content and half with Zipf popularity. No run had a failure or a wrong answer at 10,000 lookups/s. `5764979` sends 21 packets a lookup, as the current code does. `98568dc` and the commits below asked fewer replicas in a repeated lookup, and sent 17.
+
+| Commit | Found, p50/p99, ms | Absent, p50/p99, ms | CPU per lookup: gateway | Servers |
+|---|---|---|---|---|
+| `5764979` | 30/588 | 26/549 | 0.97 ms | 1.21 ms |
+| `98568dc` | 5.2/42 | 5.1/38 | 0.94 ms | 1.09 ms |
+| `98568dc` | 9.5/292 | 9.0/319 | 0.94 ms | 1.10 ms |
+| `98568dc` | 78/706 | 68/691 | 0.96 ms | 1.14 ms |
+
+The gateway uses 9.4 to 9.7 cores and has no headroom on this machine. Its tail rose with the CPU time that the host withheld: up to 2%, 6% and 9% in the runs of `98568dc`. In three runs of `d2b0f0b` on a heavily contended host, 17 to 25% of the lookups failed at that rate and none at 5,000/s. In three 5 s runs of `d8cb050`, the p99 was 7 to 10 ms at 6,000/s and 12 to 24 ms at 8,000/s.
+
+To measure a gateway of a running network, start a client on the load generator's host, which announces the records. A gateway on a host of its own has not been measured.
+
+```sh
+go run ./lab/gateway --gateway http://192.0.2.10:4180 --provider http://127.0.0.1:4180 --rates 5000,10000
+```
+
+### Time that HTTP adds
+
+The benchmark subtracts the handler's own call of the Go API from each request, at 400 lookups/s. The rest includes the client and TCP on loopback. A direct client does its I/O on the caller's goroutine.
+
+| Client, in the same four runs | Added p50, ms | Added p99, ms | p99 of an empty handler, ms |
+|---|---|---|---|
+| `http.Transport` | 0.50, 0.42, 0.38, 0.36 | 1.65, 0.76, 0.79, 0.66 | 1.28, 0.55, 0.60, 0.49 |
+| direct | 0.38, 0.35, 0.40, 0.35 | 0.88, 0.58, 1.11, 0.61 | 0.54, 0.44, 0.87, 0.50 |
+
+Six of the eight p99s are under the target of 1 ms. The median is 0.11 to 0.16 ms above that of an empty handler, and the p99 varies with that handler's. On the contended host the added p99 was 1.6 to 2.3 ms.

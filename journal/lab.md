@@ -78,3 +78,18 @@ At 15db5d2 the same 10,000 seeds have no violation. 638 have an indefinite answe
 ## faults.json is the original again
 
 The file that saturated 32 cores, kept as `simulated-faults.json`, passes unchanged on real sockets at 86ba558 on the idle machine, with 3,900 s of CPU. It replaces the lightened one, so v2 is sparse at the start and the first cutover follows a split again. On about 17 cores of the busy machine, at 15db5d2, it collapsed from 60 s on, without a wrong answer.
+
+## Readiness (from docs/devnet.md at `64d3a27`)
+
+A server is ready when it has a settled lease and has caught up in each of its keyspaces; an announce is then confirmed at once. Settling takes one lease, which is most of the time of `up`, `add` and each upgrade batch. `--ready-timeout` (default 2m) bounds each wait.
+
+`start`, `add`, `upgrade` and `downgrade` only wait for the API to answer, with a warning, if no majority of coordinators or fewer than `fault_count` + 3 servers are running. While other servers are stopped, `start` waits at most 15 s and then warns. So a network that is down can be started peer by peer, in any order.
+
+Measured on a 32-core Linux virtual machine that had other load, with 40 servers, 4 clients and 3 coordinators:
+
+| Command | Time |
+|---|---|
+| `devnet up` | 4.8 s; up to 12 s with ten networks running at once, or confined to 2 cores |
+| `devnet up` after `kill -9` of every process | 1.3 s; up to 8 s under the same conditions |
+| `devnet upgrade --to 1`, from half upgraded | about 20 s, and new-only is installed after 23 s |
+| `make demo`, without the build | 42 s |

@@ -40,3 +40,31 @@ Tried on a devnet, the page was wrong in both directions, for three reasons.
 At 60,000 servers and 30% churn, about 25 servers are silent at any time and 18,000 were lost in the last hour. A count therefore cannot be the alarm. Losses are a warning only when they exceed the joins since the first of them by 5% of the network.
 
 `--dump-dom` with virtual time cannot test any of this, because virtual time waits for a pending request. The tests now drive one open tab over Chromium's DevTools pipe, which needs about 100 lines and no library.
+
+## Status page (from docs/monitoring.md at `64d3a27`)
+
+![The status page during a migration, after 3 of 40 servers were stopped](status-page.png)
+
+The page is embedded in the binary and loads nothing from elsewhere. It refreshes every 2 s while it is visible, and reloads when its process has restarted. The header and the tab's title show the worst state on the page. A panel whose source fails or is slow keeps its last content, dimmed, below the error; after 6 s without an answer from the process, the whole page is stale.
+
+| Panel | Shows | Source |
+|---|---|---|
+| Notices | why the process is unready or refused, and the coordinators that are down and the servers that are suspected, silent, or lost in the last hour. Silent and lost servers are a warning only above 1% of all, or once 5% are not replaced | `/api/v1/status`, `/api/v1/network/coordinators`, `/api/v1/network/servers` |
+| Migration phase | the phase, what blocks the next step, and the state of each keyspace | `/api/v1/network`, from the leading coordinator |
+| Adoption over time | the shares of upgraded servers and clients against both gates, since the network began | the same; the coordinators replicate the 96 points that shape the curve most |
+| Keyspace health | replicas and coverage in 64 ranges of each keyspace; a cell's tooltip has the counts | `/api/v1/survey` |
+| Lookup latency | p50 and p99 by outcome, estimated from buckets that double in width | `/api/v1/activity`: this peer's last 10 minutes, and its totals |
+| Announces | an upper bound of the CIDs that are being announced or retried, its peak, and a warning before records lapse | the same |
+
+`wayfern-v1` shows the policy in place of the phase and the adoption. A coordinator lacks the last two.
+
+### Keyspace health
+
+A survey takes the key in the middle of each range, gets its replica set from the coordinators, and asks every replica to read its store there. It runs only on request, and its result is reused for 5 s. Beyond about 1,000 servers, a range has several replica sets and the map is a sample.
+
+| Row | Counts the replicas that | Red when | Consequence |
+|---|---|---|---|
+| replicas | answer | more than `fault_count` do not, or the keyspace has fewer than `fault_count` + 3 servers | announces are `UNCONFIRMED` |
+| coverage | can prove absence: they hold a lease and are outside a suspected split, and they or 6 others have caught up | more than 2 cannot | absent content is `UNAVAILABLE`; stored content is still found |
+
+A cell is green if every replica counts, amber in between, and grey if the phase does not need the keyspace.
