@@ -64,6 +64,7 @@ A review probed the policy where nothing is overloaded. Each row has a test in `
 | One of 20 servers names the highest threshold | the reader refuses its own lookups | A server counts once in a lookup, and a forecast needs two servers. |
 | Full queues for 100 ms after a lookup's first read | `UNAVAILABLE` after 10 s | An answered retry pays for two more, and walks have a budget of their own. |
 | v1 refuses an old reader while no bridge is being asked | the bridges are never asked again | A pause schedules its end. |
+| No keyspace is complete, and a lookup outlasts the clock tolerance | its answers lapse faster than the budgets let it ask again; `test/faulty` hung on a loaded machine | Replacing a lapsed answer is a first attempt. |
 
 Of 32 stalls of 0.1 to 4 s, busy or silent, 12 failed a lookup of 10 s. With answered retries paying for more, 7 did, and 4 with the budget for walks. Those four had stalls of 2 or 4 s from before the first read. A bound on the debt of one shared budget left 3, but allows a walk every 4 s during a fault.
 

@@ -142,3 +142,32 @@ func TestLookupRecoversFromAStallWithinItsTimeout(t *testing.T) {
 		})
 	}
 }
+
+// Without a complete keyspace, answers count only for the clock tolerance. Those of v1
+// have all lapsed by the time that the bridges answer.
+func TestLapsedAnswersAreAllAskedForAgain(t *testing.T) {
+	n := newNetwork(t, 22, 22)
+	n.moveToNewOnly()
+	n.execute(policy.CommandStepBack)
+	n.waitForPhase("prefer-new")
+	n.Run(2 * n.Config.HeartbeatInterval)
+	if complete := n.oldClient.Peer.GetStatus().Policy.Complete; complete != 0 {
+		t.Fatalf("keyspaces %v are complete, expected none", complete.List())
+	}
+	stallEnd := n.Elapsed() + n.Config.ClockTolerance*3/2
+	for _, server := range n.getServers() {
+		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			if _, isBridged := request.(*wire.DelegatedRead); !isBridged || n.Elapsed() >= stallEnd {
+				server.Peer.HandleRequest(caller, request, send)
+			}
+		}))
+	}
+	for _, content := range n.newContents(8) {
+		n.oldClient.Peer.Find(content, lookup.Options{}, func(result lookup.Result) {
+			if result.Outcome != lookup.NotFound {
+				t.Errorf("got %s (%s), expected %s", result.Outcome, result.Reason, lookup.NotFound)
+			}
+		})
+	}
+	n.Run(2 * lookup.DefaultTimeout)
+}
