@@ -114,3 +114,60 @@ The eleventh wave had not ended after 17 minutes. The cores were saturated, and 
 ## Full keys
 
 Bisecting a refused batch took up to two requests an entry. The refusal now lists the full keys, and the rest is sent once more. Storing the rest at once would save that request, but repair and handoff rely on a `Store` being all or nothing.
+
+## First announce (from docs/announcing.md at `25fbb84`)
+
+A single announce takes one round trip to the replicas, after a walk if the region's view is unknown. Up to 64 run at once, and calls that have to wait are sent together. A write of more than 16 ids asks one server at a time for each view, instead of racing several. Holders rank a key's providers by expiry, so each call gets a new lease, up to 8 at once and then one in 1/4,096 of the re-announce interval (19 s). Calls in between share the last. That lease covers unused serials, which gives life to no other content, because a record needs a signed claim too.
+
+A stream goes to the catalog first. When it ends, or delivers fewer than 1,024 ids in half a second, the provider **sweeps** the new ids by position. A **page** is those of one region, up to 32,768, so each server usually gets one batch. Ids that were provided before are renewed instead. Memory does not depend on the number of ids, apart from up to a bit each for ids that fail or were provided before.
+
+### Flow control
+
+| Limit | Value |
+|---|---|
+| request | a sixteenth of the window, from 8 to 56 kB, which needs no QUIC connection |
+| in flight for a page and a server | 1 request, doubling with each reply up to 16 |
+| in flight in a keyspace | 4 pages, and no new one beyond 65,536 ids |
+| in flight in all | a window of 64 KiB to 32 MiB |
+| rate | `max_announce_rate`, if set |
+
+A request above 2 kB waits for the window, and then follows a small `Reserve`, which costs one round trip and does two jobs.
+
+- **Links.** Its round trip shows the queues on the way. The window shrinks when that is 10 ms above the server's recent lowest, plus an allowance for jitter, and grows otherwise. For a server that was never measured the limit is 350 ms.
+- **Servers.** A server grants as many entries as keep a write's time there near 250 ms, and tells other writers when to ask again. While a `Reserve` waits over 10 ms for a core, it grants one write at a time and pauses between them, which keeps reads fast. The oldest write goes first, so quorums complete one after the other. A write that no server has served for its timeout ends `UNCONFIRMED`.
+
+A refusal as busy is retried with exponential backoff. `Extend` has its own lane and its own limit, so new records cannot keep renewals out.
+
+## Few upgraded servers (from docs/announcing.md at `25fbb84`)
+
+In serve-both, v2 is best effort. A server whose quota is full refuses the first request of a page and gets no more of it. The provider reports `STORED` from v1, keeps no backlog for v2, and tries again when its cursor returns.
+
+```sh
+CGO_ENABLED=0 go test ./test/e2e -run '^$' -bench SparseKeyspace -benchtime 1x
+```
+
+This starts 160 server processes, 8 of them upgraded, with `max_entries` at 1 million. Three upgraded providers announce 1.5 million ids, so each upgraded server is offered 8 times its share of v1 and half as much again as its quota. After a minute of repair, it fails unless all ids are `STORED`, v1 has 20 copies of each on average, every server is ready, and old and new readers find a sample of 1,000. These are the worst servers of one run on 16 cores, with the data in tmpfs:
+
+| Server | Entries | Peak RSS | Data directory |
+|---|---|---|---|
+| old | 187,500 on average | 90 MB | 54 MB |
+| upgraded | as many, and 999,580 to 1 million in v2 | 106 MB | 228 MB |
+
+The default quota of 16 million entries needs about 3.6 GB of disk for each keyspace. Lower it on a smaller disk.
+
+## A provider's cost (from docs/announcing.md at `25fbb84`)
+
+```sh
+CGO_ENABLED=0 go test ./internal/node -run '^$' -bench ProvideStream -benchtime 1x -timeout 0 -ids 5000000
+```
+
+This streams ids into a catalog on disk, signs them and batches them for both keyspaces of 8 servers, with each `Store` acknowledged instead of sent. Peak memory includes the 8 idle servers. Each row is one run of commit `8363015` on a shared 32-core AMD EPYC virtual machine, with the catalog in tmpfs, so the CPU time is more reliable than the wall time.
+
+| Ids | Peak RSS | CPU an id | Wall time | Catalog |
+|---|---|---|---|---|
+| 5 million | 363 MiB | 80 µs | 1.4 min | 0.8 GB |
+| 50 million | 427 MiB | 94 µs | 22 min | 7.7 GB |
+
+The live heap during the sweep is 130 to 155 MiB and 140 to 175 MiB, and the collector lets it double. It consists of the catalog's cache, the pages and the window, which all have fixed limits. A longer run comes closer to them.
+
+performance.md has the cost to the whole network.

@@ -79,3 +79,18 @@ B also deletes the audit, `Check`, the blind digest and the retries of a bridge 
 ### Filling v2 on a phase step
 
 A page that resends records was what is due in one second, but takes three round trips after its spread. By calculation the cursor would then fall behind at 3,300 ids/s, for new providers too. A page now also takes what became due while the last one ran.
+
+## Old providers (from docs/announcing.md at `25fbb84`)
+
+An old provider cannot compute v2 positions, so it has bridges **convert** its ids: for each multihash they return the position and the opaque key and tag of the entry. It then announces and renews in v2 exactly as a new provider does.
+
+A conversion counts once three bridges have returned the same. It costs about 290 B an id in all. A call of up to 16 ids asks four bridges, so that a crashed one costs no time. The catalog keeps the conversions, in the order of v2, so renewals need no bridge. When v2 becomes required, the provider converts its whole catalog, and then fills v2 over one interval.
+
+```sh
+go test ./lab/simulation -run OldProviderCosts -v -timeout 0 -cost-servers 4200 -cost-ids 65536
+```
+
+| 4,200 simulated servers, cold caches | New provider | Old provider |
+|---|---|---|
+| first announce of 65,536 ids; bytes include one renewal | 23.6 s, 4,560 B an id | 23.8 s, 4,840 B an id |
+| renewal after 10% random withdrawals | 7.2 s, 232 B an id | 7.4 s, 232 B an id |

@@ -93,3 +93,48 @@ In the simulated development network, a step is installed 5.5 to 10.5 s after th
 ## Servers that return from a long split
 
 Two of 7,000 seeds stepped forward at a true 67% against a gate of 70%. A split had outlasted L + G, so the far side was forgotten. At the heal its servers rejoined within a second and met the server gate, while its clients took three more seconds to be counted, and the dwell was 1 s. The census now warms up again when over a tenth of the reporting servers are new. Servers that return more gradually are not covered; a dwell of hours is.
+
+## Gates (from docs/migration.md at `25fbb84`)
+
+Adoption is the lower of the server share and the client share. With no clients online it is the server share.
+
+| Step | Condition |
+|---|---|
+| forward | `adoption` at or above the gate in every valid reading for one dwell time (at least two heartbeat intervals and a renewal interval), and at least 8 servers in v2 |
+| back | `step_back_adoption` below the current phase's gate for one dwell time; or three readings in a row that are at least 5 points below it, or in which old servers keep v2 from having 8 |
+
+- Automatic steps go one phase at a time, and each phase lasts at least one dwell time. So swings shorter than the dwell time cannot make the phase alternate.
+- The 8 servers (`fault_count` + 3) are part of both gates. With fewer, v2 confirms no write, so the network steps back whatever the share: 7 upgraded servers of 9 are 78%, and still cause a step back to `serve-both`.
+- An invalid reading neither extends nor ends a dwell, but a forward dwell restarts after 2 × (L + `reading_interval`) without a valid reading: 140 s in production, which is more than one election takes. After any invalid reading, or one in which over a tenth of the reporting servers are new, a forward step waits for valid readings over 3 × `heartbeat_interval` + `renew_interval`, because restarted servers report no clients at first.
+- Clients are counted whole. A client that one of its servers does not report is rounded in the direction that delays the step.
+- Uncertainty delays a step and never causes one. Suspected and silent servers count as old in `adoption` and as new in `step_back_adoption`. A peer that disappears still counts, for the retention time, in whichever of the two it would otherwise move toward a step.
+
+## Accuracy and limits (from docs/migration.md at `25fbb84`)
+
+Every online client sends heartbeats to its 3 closest servers, and a count matters only as far as other servers of the region corroborate it. The table gives the largest error of the client share among 2,000 simulated servers and 20,000 clients. It does not depend on hardware:
+
+```sh
+go test ./internal/migration -run TestClientShareIsWithinOnePoint -v
+```
+
+| Case | Error in points |
+|---|---|
+| upgrades spread evenly, or clustered in part of the keyspace | 0.00 |
+| 10% of the heartbeat streams lost | 0.09 |
+| one server reports a huge false count | 0.01 |
+| one server reports a plausible false count | 0.09 |
+| ten scattered servers report huge false counts | 0.03 |
+
+On real peers, with 2,000 servers (96% upgraded) and 2,000 clients (60% upgraded), the largest error of `server_share`, `client_share`, `adoption` and `step_back_adoption` is 0.00 points, and `client_count` is exact. That is over 60 s of status polls, under lookups and announces but without churn or packet loss, with a 45 s lease and 15 s heartbeats. The run takes about 4 minutes on 6 x86-64 cores:
+
+```sh
+TMPDIR=/dev/shm go test ./test/census -v -run Census/accuracy -timeout 20m -args -servers 2000
+```
+
+The estimate has these limits:
+
+- Three colluding servers of one region can report any count, and two can delay a step. Hold the phase if the shares are implausible.
+- Identity rotation gains nothing, but parallel identities count as clients, up to `max_clients_per_subnet` at each server.
+- In a network of 40 servers, one server's plausible false count can move the client share by 6 points or more.
+- A split that outlasts the retention time is treated as a permanent loss of the far side. Hold the phase during a long split.
+- If the last v2 servers leave and others replace them, v2 cannot prove absence for one horizon. Without `await_complete`, absent content is then `UNAVAILABLE` in `new-only` until that time has passed.

@@ -72,3 +72,65 @@ One leader decided 206,000 leases a second, five times the need, and the log had
 ## Members that become unreachable
 
 A server's health check bypasses its socket, and coordinators dialled it only when it joined. A member whose inbound port closed later renewed for ever, and counted against its quorums. Dialling every member regularly would add idle traffic. Instead a server that has had no request for 6 probe intervals says so in its renewal, and gets the lease only after a dial-back.
+
+## Shards (from docs/coordinators.md at `25fbb84`)
+
+Above `shard_threshold` servers, the followers that answer the leader are **shards**, and the leader is one only if fewer than two do. Each coordinator has an equal range of the keyspace, and the shards divide the ranges of the others, so the loss of one of four shards moves 30% of the servers. Each grant names the server's shard, which the server uses next unless it has recently timed out there, and lists all shards. After a failure a server tries the coordinator that answered last, then the other shards, and then the rest.
+
+| Work | Done by |
+|---|---|
+| Sessions, dial-backs, building views and collecting their certificates | the shard |
+| The decision on each lease, from batches of up to 256 renewals; expiries; the log | the leader |
+
+The leader confirms itself after a batch arrives, as for a single request, and replies at once. A decision only names its view and policy. The shard adds them from its own roster, or answers `Busy` if it has not applied their epoch within a quarter of `RenewInterval`.
+
+During an election a shard keeps renewals for up to three quarters of `RenewInterval`, and has their servers ask again. When the leader loses a shard, nothing expires for one lease bound.
+
+The log is not divided: it has one entry per epoch at any size.
+
+## Figures (from docs/coordinators.md at `25fbb84`)
+
+### Renewals over real sockets
+
+```
+wayfern-lab coordinators --servers 60000 --load-factor 3
+```
+
+The command starts five coordinators and 60,000 replayed servers on one machine, within a minute. It runs them for 30 s, kills the leader, and runs 30 s more. It fails if any lease lapses. A replayed server has its own key and sockets, two leases, and the product's schedule and failover, but verifies no view and has no disk. `--load-factor` multiplies the rates of renewals and of churn, which is 30% an hour. A run needs about 14 cores.
+
+Ranges cover three runs at commit `f08c2e9` on an idle virtual machine with 32 AMD EPYC cores. No lease lapsed. A lease ends at an age of 10 s.
+
+| Stage | Grants/s | Mean delay | Oldest lease | Cores per shard; leader |
+|---|---|---|---|---|
+| Joins, 64 to 65 s | 60,000 to 62,000 | 241 to 375 ms | 5.4 to 8.3 s | 1.2 to 1.3; 0.7 to 0.8 |
+| Steady | 126,000 | 79 to 106 ms | 6.4 to 9.6 s, as the joins end | 1.0 to 1.1; 0.7 to 0.8 |
+| After the crash | 114,000 to 117,000 | 218 to 247 ms | 6.6 to 7.2 s | 1.2 to 1.4; 0.7 to 0.9 |
+
+With `--load-factor 1`, in one run on 16 shared cores, each coordinator takes 0.4 cores for 41,000 grants a second, and the oldest lease after the crash is 5.0 s.
+
+The shards saturate before the leader does, at 45,000 to 50,000 grants a second each. Round trips are those of loopback.
+
+### In virtual time
+
+AMD EPYC, 32 cores shared with other work, so times are upper bounds. Five coordinators with production timers, and servers that all start within 3 s:
+
+```
+go test ./internal/coordinator -run '^$' -bench Join -benchtime 1x
+```
+
+| | 10,000 servers | 60,000 servers |
+|---|---|---|
+| virtual time until all have leases (CPU time is not simulated) | 4.0 s | 3.1 s |
+| real time to simulate that and 6 s more, servers included | 2.7 s | 16 s |
+| leader's expiry scan per epoch | 5 ms | 36 ms |
+| governor's observation per epoch | 3 ms | 37 ms |
+| entry in the steady state | 8.6 kB | 47 kB |
+| snapshot without history | 0.6 MB | 3.6 MB |
+
+With 60,000 members and 49 hours of history at 30% churn an hour, an epoch of 5 joins and 5 expiries applies in 0.6 ms, and the snapshot is 105 MB per keyspace. The setup takes minutes:
+
+```
+go test ./internal/roster -run '^$' -bench Churn -benchtime 2000x
+```
+
+The longest of 20 simulated elections after a leader crash takes 0.75 s with development timers, and no lease lapses (`go test ./internal/coordinator -run LeaderCrash -v`).

@@ -65,3 +65,28 @@ Eleven guards were disabled one at a time, with the two random-fault tests skipp
 The coordinators' log had its own Pebble database, without the record stores' handling of write errors, and needed a restart after a full disk. It now uses their database, which reopens itself. A write that failed may prove durable after reopening. That is harmless here, because the only next write is the retry of the same record under the same key.
 
 A run on a full 8 MiB tmpfs recovered within 5 s of freeing the space, and showed another defect: `/readyz` answered 200 throughout, because Raft's state still named a leader. A coordinator whose write is being retried is now not ready.
+
+## Timers (from docs/coordinators.md at `25fbb84`)
+
+| Name | Definition | Production | Development |
+|---|---|---|---|
+| lease bound | 1.05 × `MembershipLease` | 10.5 s | 3.15 s |
+| overdue | silent for more than `MembershipLease` / 2 and 1.5 × `RenewInterval` | 5 s | 1.5 s |
+| expiry window | 2 × lease bound | 21 s | 6.3 s |
+| heartbeat | `RenewInterval` / 10 | 300 ms | 100 ms |
+| election timeout | 5 to 8 heartbeats | 1.5 to 2.4 s | 0.5 to 0.8 s |
+
+## Requests (from docs/coordinators.md at `25fbb84`)
+
+| Request | Served by | Result | Failures |
+|---|---|---|---|
+| `Renew` | leader, or through a shard | lists the caller if needed, and grants a lease; a companion renews the other keyspace in the same request, and is decided separately | `Invalid`: unspecified or multicast address, or port 0. `Unsupported`: a keyspace above the caller's software version. `StaleDisk`. `Refused`: the key renews from another address and is not overdue there, a new listing, or a member that has had no request for 6 probe intervals, answers neither of two queries at its address, its subnet has `max_servers_per_subnet` members, or the caller has a view from a future epoch |
+| `Leave` | leader | removes the caller; idempotent | `StaleDisk`. `Refused`: fewer than F+3 members would remain, unless the leave is permanent, another keyspace is complete, and this one is complete in neither the latest nor the installed policy |
+| `Execute` | leader | commits an operator's command | `Forbidden`: not an operator. `Invalid`: signature. `Refused`: wrong sequence, or the governor's error. `Unsupported`: no governor |
+| `GetStatus` | leader, anonymous | epoch, installed policy, counts, the governor's description | |
+| `GetHistory` | any | the view of a position in a past epoch | `Busy`: not applied yet. `Refused`: pruned |
+| `GetUpdate` | any, anonymous | the revisions that the caller lacks | |
+| `GetServers`, `GetHealth` | leader; any. Both anonymous | the members and recent losses; whether this coordinator votes or leads | |
+| `GetSeeds` | any, anonymous, even without a leader | up to 8 random members | |
+
+A follower answers a request for the leader with `Redirect`, or `Busy` if it knows none. The leader serves a request only after a quorum has confirmed it in a Raft ReadIndex round that began after the request arrived. One round serves all waiting requests.

@@ -26,3 +26,19 @@ Not built:
 - **A lease scoped by key prefix.** An old reader cannot compute a v2 position, so it could not verify such a lease from a bridge.
 - **Merkle batches of claims.** A proof for a batch of 1,024 is five times a signature, in every copy and reply. Batch verification on the servers removed the reason to want them.
 - **Sending only changed Merkle blocks.** It helps a fragmented catalog that does not change, but at 1% every block changes.
+
+## Withdrawal (from docs/announcing.md at `25fbb84`)
+
+A withdrawn id is left out of later leases, so no holder can keep it beyond its last signed expiry: at most `record_lifetime` after the withdrawal. Each keyspace has its own cursor, so a record can lapse in one up to a re-announce interval before the other.
+
+A withdrawal takes effect after every earlier provide call for its ids. If such a call is still in the announce queue, the withdrawal waits until that call starts.
+
+Each withdrawal splits a range of serials. A page's leases have only the ranges that contain one of its ids, packed 128 to a lease. So an unbroken catalog needs one lease, and the most fragmented one costs about 5 B a copy. Withdrawing the oldest ids first leaves no gaps.
+
+| Withdrawn at random | Lease bytes an id, 1 million ids on 1,000 servers | 20 million on 60,000 | Lease in a lookup reply |
+|---|---|---|---|
+| 1% | 41 | 240 | 337 to 367 B |
+| 10% | 128 | 217 | 333 to 366 B |
+| 50% | 145 | 194 | 307 to 368 B |
+
+Both keyspaces are counted, and the sizes come from `BenchmarkLeaseDesigns` at commit `83415a7`; later commits do not have that benchmark. An unbroken lease with one address has about 135 B.

@@ -30,3 +30,7 @@ What remains is about 210 µs per copy. A holder checks each claim's signature (
 
 
 Later, the tree got leaves of 64 entries that cache their hashes, and its log of changes stopped invalidating everything after 1,024 writes. `reconciliation.md` has the reasons.
+
+## Range summaries (from docs/storage.md at `25fbb84`)
+
+Reconciliation compares counts and hashes of ranges. Package `summary` keeps them in memory, in a tree of prefixes with 4 children per node and at most 64 entries per leaf. A new entry is added in place. A deletion invalidates its leaves, as does a renewal those without cached hashes. Only invalid leaves are scanned again, so comparing an unchanged store reads no entries. A leaf that is listed or scanned again keeps the hashes of its entries until it has been unused for 20 to 40 s. That takes 32 B an entry, and about 40 MB per store at most, during a large catch-up. The tree is rebuilt by the first comparison after a start.

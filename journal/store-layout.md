@@ -94,3 +94,52 @@ An index by expiry would make every renewal rewrite entries. Paging by expiry is
 The cache admitted no row of a provider, or of the others in its stripe, while one of their writes awaited its fsync. Each read then decoded its rows again, which took 7 to 39% of the CPU in one overloaded run.
 
 Such a row now stays in the cache, marked as not current. A transaction seeks the row in its own snapshot, and uses the decoded one if the hashes of the encodings are equal. That needs no new argument about which snapshot may see which lease, as keeping the old rows until the fsync ends would. For a row of one lease with 128 ranges, `BenchmarkFindLeaseWhileAWriteIsPending` went from 7.1 to 1.4 µs. I did not repeat the overloaded run.
+
+## Resources and speed (from docs/storage.md at `25fbb84`)
+
+A record store has 9 MiB for Pebble's blocks and memtables, and caches 3 MiB of leases. The catalog has 48 MiB. All fill on demand. A process keeps tables open with up to a quarter of its descriptor limit (512 to 16,384), and an idle store takes 2 goroutines, 9 descriptors and 250 kB of heap.
+
+A server lets garbage grow by 12 MiB, or by 30% of a larger heap, unless `GOGC` is set. With cgo, `wayfern` limits glibc's `malloc` to one arena; a program that embeds a server should set `MALLOC_ARENA_MAX=1`.
+
+All figures are from a virtual machine with 32 AMD EPYC vCPUs and ext4. A full server has 665,000 entries in each keyspace. Ten providers hold half of them, and 50,000 small ones with a lease each hold the rest.
+
+### A server process
+
+    go test ./test/e2e -run '^$' -bench ServerFootprint -benchtime 1x
+
+Eight full servers reconcile, store 10,000 more ids and answer 10,000 lookups. These are the worst server's figures, from one run per build at commit `228782a`.
+
+| Figure | With cgo | Without, as released |
+|---|---|---|
+| Anonymous memory, empty | 9 MB | 9 MB |
+| Anonymous memory, full | 56 MB | 58 MB |
+| Resident memory, empty | 34 MB | 30 MB |
+| Resident memory, full, at its peak | 82 MB | 89 MB |
+| Data directory | 299 MB | 299 MB |
+| From start after `SIGKILL` to ready | 0.09 s | 0.10 s |
+
+Resident memory includes pages of the executable, which the processes of a host share and the kernel can reclaim.
+
+### One store
+
+    go test ./internal/store/disk -run '^$' -bench 'Server/(v2|large)|Ingest|PopularKey' -cpu 4
+
+These are CPU times, with fsyncs and compactions, and medians of three runs on an idle machine. Reads are of random keys in a compacted store.
+
+| Operation | Full server, v2 | Only the ten large providers |
+|---|---|---|
+| Disk, per entry | 215 B | 195 B |
+| Read a stored key | 26 µs | 15 µs |
+| Read an absent key | 5.6 µs | 6.0 µs |
+| Read a prefix of about 11 keys | 100 µs | 17 µs |
+| Scan, per entry | 8.0 µs | 0.9 µs |
+| Renew a large provider and hash its index, per entry | 0.54 µs | 0.58 µs |
+| Fill in random order, per entry, without signature checks | 40 µs | 25 µs |
+| Write a record with its own lease and read it, 32 writers | 0.25 ms | 0.23 ms |
+
+| Case | Figure |
+|---|---|
+| List the keys of a prefix in the full server, without leases (busy machine) | 12 µs |
+| Decode, verify and store 20,000 copies in requests of 400, per copy | 17 µs in order of position, 20 µs in random order |
+| First page of a key with 30,000 providers | 26 µs, after 0.38 s for the first read |
+| Directory over 20 cycles that each replace half of 665,000 entries (`-bench Cycles`, one run) | 174 MB after the first, never more, and 124 MB after the last |

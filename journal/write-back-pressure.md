@@ -81,3 +81,20 @@ The waves slowed down although no request failed. I ran a tenth of `small-provid
 | duration after, s | 26.6 | 27.2 | 26.3 | 27.0 |
 
 All 10,000 finished, and none was unconfirmed. The CPU time still doubles: seeks in deeper stores and the collector are the largest parts. The full scenario, which needs 100 GB, was not run.
+
+## Flow control (from docs/announcing.md at `25fbb84`)
+
+| Limit | Value |
+|---|---|
+| request | a sixteenth of the window, from 8 to 56 kB, which needs no QUIC connection |
+| in flight for a page and a server | 1 request, doubling with each reply up to 16 |
+| in flight in a keyspace | 4 pages, and no new one beyond 65,536 ids |
+| in flight in all | a window of 64 KiB to 32 MiB |
+| rate | `max_announce_rate`, if set |
+
+A request above 2 kB waits for the window, and then follows a small `Reserve`, which costs one round trip and does two jobs.
+
+- **Links.** Its round trip shows the queues on the way. The window shrinks when that is 10 ms above the server's recent lowest, plus an allowance for jitter, and grows otherwise. For a server that was never measured the limit is 350 ms.
+- **Servers.** A server grants as many entries as keep a write's time there near 250 ms, and tells other writers when to ask again. While a `Reserve` waits over 10 ms for a core, it grants one write at a time and pauses between them, which keeps reads fast. The oldest write goes first, so quorums complete one after the other. A write that no server has served for its timeout ends `UNCONFIRMED`.
+
+A refusal as busy is retried with exponential backoff. `Extend` has its own lane and its own limit, so new records cannot keep renewals out.
