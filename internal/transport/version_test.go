@@ -12,6 +12,8 @@ import (
 func TestOtherPacketFormatIsRefusedExplicitly(t *testing.T) {
 	client, server := openPeer(t), openPeer(t)
 	convertSession := func(target []byte, version byte) {
+		client.client.mutex.Lock()
+		defer client.client.mutex.Unlock()
 		context := sessionContext{testNetwork, server.endpoint.ID, client.client.ephemeral.public}
 		id := context.computeVersionID(version)
 		copy(target, id[:])
