@@ -145,11 +145,13 @@ func (s *directSearch) askReplicas(isRetry bool) {
 		if state.isWaiting || s.hasAnswered(state) || isPoll && (!state.isBlocker || pollCount <= 0) {
 			continue
 		}
-		if state.evidence.isReplica && !s.lookup.isCurrent(state.evidence.answer) {
+		switch {
+		case state.evidence.isReplica && !s.lookup.isCurrent(state.evidence.answer):
 			s.setEvidence(state, evidence{}) // its answer has lapsed, so this read is a first attempt
-		} else if isRetry && state.wasRead && !s.lookup.tryRetry() {
+		case !isRetry || !state.wasRead:
+		case !s.lookup.tryRetry():
 			continue
-		} else if isRetry && state.wasRead && state.received == nil {
+		case state.received == nil:
 			s.lookup.budget.Spend(silentRetryCost)
 			state.isRetried = true
 		}
