@@ -81,3 +81,24 @@ A reader of a complete keyspace never asked the other one, so a lost range of v1
 
 - **When.** Falling back at the hedge delay would add a bridged lookup, about 60 reads, to every slow lookup, which is work created by overload. It waits a third of a request timeout. It is skipped if F+1 covering replicas have replied, unless the other keyspace can prove absence. So a held range or a coordinator outage causes no useless bridged lookups.
 - **Privacy.** A v1 server knows the 8 multihashes under a prefix, and three v2 replicas can force a fallback. While v1 is written, its servers get every new multihash anyway. Afterwards the fallback would be the only leak, so it stops with the writes, although v1 still has records for H.
+
+## Gaps (from docs/protocol.md at `be4638e`)
+
+No lookup waits for a copy. A reader does for its one key what a copy does for a range. A server without authority adds its **standing** to each reply: its incarnation, the epochs that it covered from before the read until after it, and for each **gap** in those, the replica set of the gap's last epoch. These are the gap's **sources**. The reader asks those that are not replicas now, with the same prefix and in the same round.
+
+A server is **complete** through an epoch if it covers the epochs up to that one, either all or all since a closed gap. A gap is **closed** when both hold:
+
+| Complete through the gap's last epoch | So the reader has seen |
+|---|---|
+| F+1 sources or present replicas | every confirmed write |
+| all but 2 sources, or all that are still listed, each with its incarnation of that epoch | a holder of any record on 3 holders |
+
+- A source needs an accepted disk, but no lease. Its own gaps are older, so newcomers cannot vouch for each other.
+- The reader's view decides who is still listed, and a source outside its region counts as listed. Removed sources are asked only if the others are too few or slow.
+- A source read fences nothing, so it serves only its own lookup.
+- Each gap is judged by the sources that its own server names, so one false list changes one answer.
+- A server learns a gap's sources from its previous view, or from a coordinator right after the view change. It also fetches the views that it missed, and covers those in which it was a replica.
+
+A standing adds about 45 B to a reply, and 50 B for each source that has left the region. In the simulator an absent key takes 20.2 reads at 30% churn an hour, and about 26 after a split of 30% or a wave of 50% more servers, if no copy ends:
+
+    go test ./lab/simulation -run AbsenceNeedsNoCopy -v

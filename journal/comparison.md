@@ -87,3 +87,35 @@ Each run was made once, in this order, and none was repeated. All exited with 0,
 - **The peer's upkeep under load** was 1,351 B/s, against 782 and 792 before. Its idle window had 1,517 B/s and its idle clients 1,393 B/s, which probably include the end of their bootstrap, so neither is reported.
 - **The gateway's runs include the repeated lookup** that 3fc6845 removed (`gateway.md`). One run without it, at 5764979, had no failure and a p99 of 588 ms. The other runs were not repeated after that commit.
 - **Not run at this commit:** `capacity.json`, `flash-crowd.json`, `lookup-crash.json`, `small-providers.json`, the simulated networks, the other stages of `announce.json`, and `--plot`.
+
+## Scenarios with stages (from docs/benchmarks.md at `be4638e`)
+
+`stages` replaces `records`, `lookups` and `timeline`. Each stage starts when the previous one has ended, and `duration` at the top of the file is the timeout of each. A cohort of clients starts with the first stage that names it.
+
+Every stage has a **`name`**, an **`action`** and a **`cohort`**. `"wayfern_only": true` skips it on kad-dht. Keys in **bold** are required.
+
+| Action | Keys | What the cohort does |
+|---|---|---|
+| `announce` | **`ids`**, `peer_ids`; `readers`, `rate`, `duration`; `wave_size`, `peer_providers` | Each provider announces new ids, 16 providers at a time. `peer_ids` replaces `ids` on kad-dht. The cohort `readers` makes lookups for `duration` before, throughout, and for `duration` after. |
+| `renew` | `changed_share`; `wave_size`, `peer_providers` | Each provider restarts, which drops its sessions. It then withdraws a random share of its ids, renews the rest at full speed, and adds as many. |
+| `pace` | **`ids`**, **`duration`** | Wayfern only. All providers announce at once, and `duration` is their re-announce interval. The second and third intervals are measured in 10 s bins, while the network steps back one phase and forward again. |
+| `churn` | **`duration`** | Wayfern only. Each of its servers joins as a random server crashes. The stage ends a lease after the sampled copies have all moved, which takes up to 6 minutes. |
+| `lookups` | **`rate`**, **`duration`** | Uniform lookups, half of them for absent content. |
+| `flash_crowd` | **`crowd_rate`**, **`readers`**, **`rate`**, **`duration`** | Looks up one id, after a calm `duration`. The readers look up the others. |
+| `upkeep` | **`readers`**, **`rate`**, **`duration`** | Stays idle, for one `duration` without lookups and one with. |
+| `answer` | **`rate`**, **`duration`**, `first_contact`, `plain_key` | Sends single reads, half for absent content, to one server with one thread. They ask for the pages of a prefix, or with `plain_key` for one multihash, as an old reader and kad-dht do. The rate rises by half each `duration` until the server falls behind twice. The whole run uses plain sockets. |
+
+With `wave_size`, only that many providers run at a time, and 3 for every 2 cores work at once. Each wave is measured as a stage, without its start, and the report has the sums and means. kad-dht then runs only the first `peer_providers`.
+
+| Figure | Method |
+|---|---|
+| Bytes and CPU per id | What the whole network adds to its baseline, until it is as quiet as before. The baseline is the lower of the rates in 3 s before and after. |
+| Copies | Read from the stores for 200 ids as the announce returns. kad-dht's count on any server, since its sweep puts a third of them outside the closest 20. |
+| Renewal | Each of 200 ids must have a later expiry on a write quorum, and no withdrawn id on any server. |
+| Moved bytes | 118 B in v1 and 128 B in v2 for each copy on a server that is new in its replica set, estimated from 10,000 ids. |
+| `per_record_day` | Half a first announce, 24/22 renewals, the churn stage scaled to `churn_rate`, and the idle usage of the run. It needs the stages `first_announce`, `reannounce` and `churn`. |
+| Upkeep | Traffic under load that involves no client, without the encoded size of repair messages. Idle bytes are the traffic that involves no client in the window without lookups, and idle CPU time is that of all nodes there. |
+| Periodic work in `upkeep` | A few Wayfern nodes refresh and repair once per `duration` and the others not at all, which gives the production rate. kad-dht's nodes refresh every 20 minutes at random phases. |
+| `answers_per_cpu_second` | Correct answers over the server's CPU time, in its best step. kad-dht's replies have 20 contacts, and Wayfern's the keys of one prefix. |
+
+`first_announce_speedup` is the gain in confirmed ids per second of the stage `first_announce`, and `reannounce_bytes_reduction` the gain in bytes per id of `reannounce`. A figure that was not measured, or is infinite, is `null`.

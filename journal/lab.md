@@ -93,3 +93,29 @@ Measured on a 32-core Linux virtual machine that had other load, with 40 servers
 | `devnet up` after `kill -9` of every process | 1.3 s; up to 8 s under the same conditions |
 | `devnet upgrade --to 1`, from half upgraded | about 20 s, and new-only is installed after 23 s |
 | `make demo`, without the build | 42 s |
+
+## Measured runs (from docs/lab.md at `be4638e`)
+
+These are from a 32-core AMD EPYC guest that was shared with other jobs, so times are upper estimates.
+
+| Command | Result | CPU | Wall time | Memory |
+|---|---|---|---|---|
+| `run lab/scenarios/simulated-60000.json --simulate` | No violation in 28,284 lookups; all 3,500 announces `STORED` | 10,300 s | 24 min on 7 cores | 52 GB |
+| `run lab/scenarios/faults.json` | No violation in 32,781 lookups; outside faults, all 6,746 stored ones `FOUND`, all 10,577 absent ones `NOT_FOUND` and all 5,528 announces `STORED` | 3,900 s | 4.3 min on an idle machine | 6.7 GB |
+| `seeds --count 10000` | No violation in 1,733,515 lookups. Counted apart: 669 stated exceptions, 96 stale-policy cases, 15 steps after a long split and 1,670 losses of all holders. 638 seeds have an indefinite answer outside faults. | not measured | under 4 min on 160 cores of other machines | not measured |
+
+On real sockets `faults.json` uses 16 cores on average and more at its peaks. On 20 shared cores, leases expire and the run misses its targets and phases.
+
+## The simulator (from docs/lab.md at `be4638e`)
+
+It runs the production state machines of peers and coordinators, on the stores' own logic in memory. Every message is encoded and decoded, split into datagrams, and retransmitted under the transport's own timers and budget.
+
+Callbacks take no time, unless the scenario has `machines`. Each peer then runs the production event loop, with its lanes and shedding. Its socket readers, timers, loop and workers take turns on the machine's cores, as goroutines do, and pay a fixed CPU time for each packet, handshake, callback and received byte of records. Full sockets and links drop packets. The journal compares the model with real runs.
+
+From 400 peers, it divides the nodes among 96 shards, plus one for each coordinator, and runs them on all cores in windows of half the smallest RTT (at least 1 ms). The result does not depend on the number of cores.
+
+| Not simulated | Consequence |
+|---|---|
+| The coordinators' CPU time, garbage collection, slow disks and rate limits | Capacity is an estimate, and comes mostly from `packet_time`. A collapse lasts longer than in real runs. |
+| Handshakes, encryption and QUIC | First contact costs no extra round trip, and byte counts are estimates. |
+| Unsynced writes | A power loss equals a crash. |

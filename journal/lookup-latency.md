@@ -138,3 +138,27 @@ Routing bytes per server and second, in the simulator with 1,000 servers, by tim
 | 180 to 210 | 138 | 38 | 26 |
 
 The first provider's p99 stayed at 142 ms. At 20,000 servers and 5% it went from 212 to 218 ms, and the mean hops from 1.71 to 1.73. The report's own idle figure could not show the gain: it gave 168, 195 and 444 B/s for the three, probably because repair falls into its short windows.
+
+## Reads (from docs/routing.md at `be4638e`)
+
+protocol.md has the rules for the outcome. The order of requests is:
+
+| When | Requests |
+|---|---|
+| At once | Pages from the 2 nearest replicas of a cached view, or from the approach. The second waits until the first is overdue if both then take at most 120 ms. Up to 4 replicas of unknown round trip are added while no near one is known. One separate request fetches the view. |
+| After 50 ms in prefer-new | The view of the v1 region, which reveals only the region |
+| After a replica's reply that does not end the lookup, or 100 ms | Digests from all other replicas of the keyspace that can prove absence. In prefer-new the first v1 read is sent only now. It asks for a page unless a v2 replica has answered with authority, the v1 replicas are near, and none of the last 64 lookups was found only in v1. |
+| After 2 hedge delays | All replicas of the other keyspace |
+| After 4 hedge delays and 750 ms, if at most half of the replicas have replied | An exact walk, which reaches holders that are not members |
+
+Overload postpones and bounds these requests.
+
+A **digest** is 6 bytes for each key under the prefix: a label, which is the end of its position, and a hash of its page. The hash has a random salt for each request, so no other server can forge a page that matches it. The reader fetches the page if its label is there with a hash that it has not seen, and proves nothing until that request has ended. Once a replica has reported the key absent and no server has sent a page, the reader asks for the labels alone, for which a server reads no leases.
+
+Calls for one key, with the same timeout and limit, share lookups. A call within an eighth of a hedge delay after a lookup has started waits for the next one, so no `NOT_FOUND` is older than its call. A prompt result that reaches the limit ends the waiting calls too.
+
+A lookup below its limit asks all 20 replicas, because a further provider may be on only 3.
+
+A key is **hot** after 3 lookups in quick succession have reached their limit. Its providers then answer further calls for a third of `renew_interval` (1 s), while they are unexpired and the policy is unchanged. No other outcome is cached, nor a list that is shorter than the limit. A reader also keeps the outcomes of 16,384 signature checks.
+
+`wayfern find --trace` lists every request of a lookup.

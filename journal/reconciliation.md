@@ -42,3 +42,47 @@ Repair first compares each key with two random neighbours, and with all only aft
 - Upkeep in `upkeep.json` is 348 B/s per server, against a goal of 200, in one run on a busy machine at 61673f4. Repair is 1.5 B/s of payload on top of that. I did not measure the renewals' share; one renewal of about 200 B every 2.9 s would be 70 B/s.
 - Each lease renewal still has one fsync per keyspace. Skipping it for an unchanged store would delay the detection of a full disk, and gains nothing at 17 writes a second.
 - `shrink.go` keeps its own loop. It counts members instead of covering epochs, so it shares only the session with catch-up.
+
+## Reconciliation, repair and handoff (from docs/protocol.md at `be4638e`)
+
+A **session** compares the records of two servers in some keys by count and hash. The hash includes each expiry, so leases are repaired with claims.
+
+1. The initiator sends the digests of ranges, and the responder returns its own for those that differ.
+2. The initiator splits such a range into up to 16 parts. It **lists** the range instead if it has at most 24 records there, or if both have at most 1,024 and the counts differ by a 24th. A listed record takes about 12 bytes: a salted fingerprint and its expiry.
+3. The responder answers a list with the records that the list lacks or has with an earlier expiry, 512 to a reply, and with a bitmap of those that the responder needs.
+
+The initiator chooses every range and visits it once, so a session ends whatever the responder says. A truncated reply must be a full page of valid records in ascending order. A server's sessions take turns to download, unless they lack about 32 records or fewer together, so later ones find their ranges equal. Long lists take turns too, about three at a time. A session gives way after a request timeout, or after half of one without a reply. No session pushes the keys that the responder has yet to copy.
+
+| Task | When | With whom |
+|---|---|---|
+| repair | every repair interval; without a lease, also when a neighbour changes | two random replicas for each key, and all if those differ. After a tenth of the interval without a lease or with a dead member, also the closest live servers, so repair needs no coordinator |
+| spread | at once after a removal | two random replicas for each key of the removed server, so every surviving record is on 3 holders again. A replica that has yet to copy only pushes |
+| handoff | once the view has been unchanged for L, with backoff while records remain | for former keys, 3 replicas, once all 20 have caught up. For a record of other keys, F+1 replicas, and all if those lack it; then it deletes |
+| leave | on a graceful stop or before a downgrade | the replicas. A stop waits until F+4 of them have caught up. A downgrade makes its successors copy at once, and waits for an absence quorum |
+
+### Late copies
+
+A new server copies at once, and so does a returning one. The successor of a removed server waits, so a restart or a short split moves only the writes that it missed. The delay runs from its promotion, whatever views follow, and depends on how many replicas of the view before are still listed:
+
+| Former replicas still listed | The copy starts after | By default |
+|---|---|---|
+| 17 or more | 0.45 to 0.6 of the repair interval | 4.5 to 6 min |
+| F+4 to 16 | 0.075 to 0.1 of it | 45 to 60 s |
+| F+3 or fewer | no delay, and without pacing | |
+
+A server that waits is ready. A copy pauses between pages for the share of the time in which it or its source has reads or writes in progress, and keeps at least a quarter of its rate.
+
+After a handoff, a displaced holder **retains** its records, since it is the likeliest successor of the newcomer. It does not cover them, and sessions skip them until it copies those keys again, except where a write has arrived since. It deletes them when its store passes half of an entry quota, when a write fails, or when they are more than twice its other records. A holder that lacks space makes its successors copy at once.
+
+One simulated run with 50 servers of 33,000 entries, default timers and 30% churn an hour:
+
+    go test ./lab/simulation -run BytesMoved -v -timeout 0 -movement-servers 50
+
+| Condition | Cost |
+|---|---|
+| Steady churn | 1.26 times the entries and leases that the joiners download |
+| A split of 30% for 25 s | 0.07% of the stored records move; all messages are 0.9% of their bytes |
+| A rolling restart | 0.2% of the records move; all messages are 6%, about 300 kB a restart |
+| A loss of 5% | 20 copies again after 6 minutes |
+
+Waiting has a price. If about a third of a replica set is lost every 15 s, fewer than F+1 sources can remain, and absence there needs a waiver.

@@ -71,3 +71,22 @@ On loopback sockets, 80 servers for 3 minutes at 61bd2db: no failure, and a p99 
 ## Limits
 
 A new peer that reaches no coordinator knows no relay, unless the network file has `bootstrap` servers. With 15% cut and 5 coordinators that is 1 peer in 13,000, and it happened to one of 2,000 with seed 1. `cut-links-wide.json` uses seed 2 for that reason.
+
+## Relays (from docs/transport.md at `be4638e`)
+
+A broken link is not a broken server. `internal/relay` wraps `host.Host`, so every kind of call, on the event loop and in the simulator, can take one hop through a third peer.
+
+    caller ── Relay(target, sealed) ──▶ relay ── Relayed(caller's address, sealed) ──▶ target
+
+Both hops are ordinary calls, so a large payload uses QUIC on each. The relay validates the caller's address first, forwards only to a listed server or a coordinator, and never retries. The target accepts only a listed relay, and admits the request like a direct one from that address.
+
+| Question | Rule |
+|---|---|
+| When | A `Query` is relayed once its reply is overdue: after 5/4 of the round trip and a margin, which grows under overload. Any other request waits up to 0.5 s more, and then for a `Ping` to find a path, so a slow or dead server is not sent it again. A walk's query to a server in no known view is not relayed. |
+| Through whom | Up to 4 members of the target's view in turn, nearest first, avoiding the IP addresses of broken links. To a coordinator: near contacts, `bootstrap` servers or another coordinator. |
+| For how long | The relay that was answered carries the next calls, until it fails. They also ping the target directly, at once and then after 3 s, doubling to 5 min. A direct reply ends the route. |
+| How often | Attempts through new relays add at most half to the answered calls, or a sixth if they fail, plus one per `request_timeout`. After 8 unanswered attempts in a row, servers that were tried before share one attempt per `request_timeout`. While most servers answer late, only calls to coordinators try new relays. A target that no relay reaches is left alone for 0.75 to 6 s. Calls to coordinators have their own budget. |
+
+A coordinator whose dial-back gets no reply asks 3 random members to dial directly. A relayed request never proves that a server can be dialled. A new server that reaches no coordinator needs a `bootstrap` server to join.
+
+A **sealed** request or reply is one packet of any size in the caller's own session with the target. It has a long header whose first byte has the top bit set. A request's body is a poll without a fragment, and then the payload as `bytes`. A reply's body is `flags(needs token)` and the payload. Its token is that of the address `[::]:0`. A request that is not replayable runs only with that token, and each sequence number runs once.

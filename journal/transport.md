@@ -97,3 +97,84 @@ In the first version, 10,000 simultaneous authenticated first contacts took 3.52
 On 2,000 servers across 12 machines, 8,000 lookups a second instead of 4,000 raised the traffic from 21 to 239 MB/s, and it took 30 s to fall again. On one machine, timeouts were 26 to 41% of the CPU of an overloaded network. With a round trip of 2 ms the first timeout is 23 ms, so a reply that takes a second has been asked for six times. A session's own estimate cannot help, since most sessions are first contacts.
 
 A budget of retransmissions, as in gRPC, was my first idea. A dead server would use it up, and recovery from ordinary loss would then be slow. The client instead keeps the mean time by which responses came after their timeouts, which loss and dead servers do not raise. `many-machines.md` has the next overload run; the change was not measured alone.
+
+## Retransmission (from docs/transport.md at `be4638e`)
+
+Each side sends at most 32 packets of a call per round trip. The last packet of a client's flight is a **poll**, which the server answers with the call's state or the missing reply fragments. Only the client has a timer.
+
+| Event | The client waits | Then it sends |
+|---|---|---|
+| No response | the smoothed RTT plus the larger of 4 deviations and a margin, doubling up to 2 s; for an anonymous call, quadrupling from the third | a request of 1 or 2 fragments again, or else a poll |
+| A gap in either side's flight | an eighth of the RTT, and at least 15 ms | the missing fragments, or a poll for them |
+
+The margin is 20 ms, or 50 ms for an authenticated call. Without a sample, the timeout is 5/4 of `ExpectedRoundTrip` plus the margin, or else 350 ms. Samples of anonymous calls include the server's queueing, so polls back off under overload. Every timeout also grows by twice the mean time by which recent responses from all servers were later than their timeouts, so first contacts back off too.
+
+Retransmissions have a budget. Calls share no congestion window, so callers bound their concurrency.
+
+## Performance (from docs/transport.md at `be4638e`)
+
+Ranges cover three runs at commit `cd2532a`, on loopback in an otherwise idle virtual machine with 32 AMD EPYC cores, Go 1.26.
+
+A call has a 100 B request and a 2,000 B reply. Time on one core includes client, server and the test's payloads. A first contact includes a new ephemeral key. "QUIC only" is one stream per call.
+
+```
+go test ./internal/transport -run '^$' -bench 'SmallCall|Page' -cpu 1 -benchtime 0.4s
+```
+
+| Call | Time on one core | Latency at 50 ms RTT | Packets | UDP payload bytes |
+|---|---|---|---|---|
+| First contact, anonymous | 180–234 µs | 51–52 ms | 3 | 2,798 |
+| First contact, replayable | 300–334 µs | 51–52 ms | 3 | 2,894 |
+| First contact, authenticated | 330–345 µs | 102–103 ms | 5 | 2,432 |
+| First contact, QUIC only | 1,024–1,332 µs | 105–106 ms | 10 | 6,047 |
+| Warm | 41–54 µs | | 3 | 2,225 |
+| Warm, QUIC only | 111–166 µs | | 6 | 2,269 |
+| A request of 60,000 B, first contact; warm | 814–1,039 µs; 291–435 µs | | | |
+
+The next figures are for a server process whose handler does nothing but return 1,000 B, or in the overload rows spends 200 µs on a read and 10 ms on a write.
+
+```
+go test ./internal/eventloop -run '^$' -bench ServerCPU
+go test ./internal/eventloop -run '^$' -bench Overload -benchtime 1x
+go test ./internal/transport -run '^$' -bench 'LargeReply|FirstContactBurst|ContactMemory' -benchtime 1x
+```
+
+| Benchmark | Result |
+|---|---|
+| Server CPU time per answer, one saturated thread: warm; first contact | 17–19 µs; 80–92 µs |
+| The same with 8 threads that sleep between requests | 145–181 µs; 217–307 µs |
+| One thread, 10 times its capacity in reads: goodput; p50 and p99 of reconciliation beside them | 29–43%; 28–178 ms, and 103 ms to over 1 s |
+| The same in writes: goodput; p50 and p99 of reads beside them | 96–97%; 14 ms and 43–44 ms |
+| Slowest read in the second after either overload | 2.4 ms |
+| One 4 MiB reply, on a new connection | 38–49 MB/s |
+| 10,000 simultaneous authenticated first contacts, clients in the server's process | all complete in 1.3–1.4 s |
+| Memory of both ends after one call, cached reply included: datagrams; QUIC only | 7–9 kB; 96–100 kB |
+
+### Broken links
+
+```
+bin/wayfern-lab run --simulate lab/scenarios/cut-links-wide.json
+```
+
+One simulated run of commit `61bd2db` for each `share`, with 1,500 servers in six regions, 30% churn an hour and about 10,700 lookups. Every lookup was definite and every announce `STORED`.
+
+| Pairs cut | Not found, p50; p99 | Packets |
+|---|---|---|
+| none | 257 ms; 455 ms | 2.00 million |
+| 5% | 261 ms; 663 ms | 2.20 million |
+| 15% | 297 ms; 851 ms | 2.66 million |
+
+### Answers of a full server
+
+```
+bin/wayfern-lab compare lab/scenarios/capacity.json --processes 6
+```
+
+One thread of a server with 1.33 million copies of 35 providers, in three runs at commit `53e0291`. The rates started at 9,000 reads/s, and another scenario ran on 10 of the 32 cores.
+
+| Read | Answers per CPU second |
+|---|---|
+| The pages of a prefix of 10 keys | 12,400–13,700 |
+| One plain key | 24,700–28,900 |
+
+Of a prefix answer, the system call that sends it takes 23%, Pebble 27%, and finding, encoding and sealing the pages 19%. The leases of many small providers add about 60 µs.
