@@ -22,7 +22,7 @@ The checker printed `PASS` for the second run, because its hold never ended and 
 
 ## 1,000 machines
 
-`docs/scale.md` has the figures of the run at 98568dc: no violation, and a collapse. What I knew beforehand was that 100 machines carried the same load per server without a failed lookup until the split.
+[scale-runs.md](scale-runs.md) has the figures of the run at 98568dc: no violation, and a collapse. What I knew beforehand was that 100 machines carried the same load per server without a failed lookup until the split.
 
 - **What differed.** Every machine talks to all others: a provider's batch goes to every region, and 20 peers share a machine. The tunnel process had 234 MB on one machine, against 8 MB among 60. About 190 machines had missing, full or silent links 90 s into the load. Of the sampled failures then, most said that only 16 to 18 of 20 replicas had replied.
 - **What is ours.** Once the upgrades began, machines were saturated and stayed so. Servers in v1 fell from 1,795 to 1,606, partly by the power loss, and coordinators declared 88 suspected splits. In the last minutes readers got no reply from any replica. The coordinators' machine was 80% idle when I looked, at 3.5 minutes. I took no profile, so I do not know what the 600 MB/s were. Preloads, backlog retries, walks after timeouts and retransmissions are the candidates.

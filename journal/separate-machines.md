@@ -27,7 +27,7 @@ The question: do real partitions and real power loss, under load, ever lose a `S
 
 18 virtual machines, 55 cores, MTU 1500, about 2 ms round trip. Twelve 4-core machines each ran 5 servers and 5 clients (`GOMAXPROCS=2`), half of each on `wayfern-v1`. Five ran one coordinator each. One ran `probe watch` and was spared. Traffic went through tunnels that used up to a tenth of each machine, and processors differ by up to a factor of 2, so the latencies are only indicative. A power loss kills the processes and drops writes that were not fsynced; it reached all machines within 0.7 s.
 
-Parameters were the production ones (L = 10 s) except: `write_grace` 20 s, `record_lifetime` 2 h, `dwell` 10 s, `reading_interval` and `heartbeat_interval` 2 s, no subnet cap, `await_complete` off. The load was [`probe load`](../docs/probe.md): one CID per announce, 30% of lookups for absent content.
+Parameters were the production ones (L = 10 s) except: `write_grace` 20 s, `record_lifetime` 2 h, `dwell` 10 s, `reading_interval` and `heartbeat_interval` 2 s, no subnet cap, `await_complete` off. The load was [`probe load`](../docs/lab.md#probe): one CID per announce, 30% of lookups for absent content.
 
 ## Run 1: 120 announces and 300 lookups a second, serve-both
 

@@ -43,7 +43,7 @@ At 60,000 servers and 30% churn, about 25 servers are silent at any time and 18,
 
 ## Status page (from docs/monitoring.md at `64d3a27`)
 
-![The status page during a migration, after 3 of 40 servers were stopped](status-page.png)
+![The status page during a migration, after 3 of 40 servers were stopped](../docs/status-page.png)
 
 The page is embedded in the binary and loads nothing from elsewhere. It refreshes every 2 s while it is visible, and reloads when its process has restarted. The header and the tab's title show the worst state on the page. A panel whose source fails or is slow keeps its last content, dimmed, below the error; after 6 s without an answer from the process, the whole page is stale.
 

@@ -1,4 +1,6 @@
-# Scale
+# The largest runs, and the projection
+
+This was docs/scale.md at `50857f7`. [Performance](../docs/performance.md) has the current figures.
 
 The largest runs have 20,000 peers. None gave a wrong answer, but **the migration on 1,000 machines failed on availability** and did not reach new-only. Each is one run at commit `98568dc`, unless it says otherwise.
 
@@ -10,7 +12,7 @@ The largest runs have 20,000 peers. None gave a wrong answer, but **the migratio
 
 The first two shares are computed from the tables below. The second run has no injected fault, so it misses the target of 99.9%: it ends with three times the production load.
 
-Separate machines are AMD EPYC virtual machines with 4 GiB a core and an MTU of 1,500. Round trips take 2 to 3 ms, through tunnels that use the machines' cores, and processors differ by up to a factor of 2. [The lab](lab.md#several-machines) says what such a run does not check.
+Separate machines are AMD EPYC virtual machines with 4 GiB a core and an MTU of 1,500. Round trips take 2 to 3 ms, through tunnels that use the machines' cores, and processors differ by up to a factor of 2. The lab says what such a run does not check.
 
 ## Production mix on 1,000 machines
 
@@ -57,7 +59,7 @@ Two causes overlap, and this run cannot tell their shares:
 | Idle bytes sent | 200 B/s | 70 B/s | 105 B/s |
 | Idle resident memory | 32 MB | 33 MB | 31 MB |
 
-These include the coordinators, and the memory is that of the lab's worker, which links more than `wayfern` does. [Storage](storage.md#a-server-process) has a server's own. Costs under load were not compared, since the largest run was overloaded.
+These include the coordinators, and the memory is that of the lab's worker, which links more than `wayfern` does. Storage has a server's own. Costs under load were not compared, since the largest run was overloaded.
 
 ## 20,000 servers at the production lookup rate
 
@@ -103,7 +105,7 @@ This runs 1,800 servers and 18,200 clients on real sockets, with the round trips
 wayfern-lab coordinators --servers 60000 --load-factor 3
 ```
 
-Five coordinators carry three times the renewals and churn of 60,000 servers over real sockets: 126,000 grants a second, on about one core each. In three runs at commit `f08c2e9`, no lease lapsed during the joins, under that load or after a crash of the leader. The oldest lease was 9.6 s old, of 10 s, as the joins ended. At five times the load, the crash lapsed 14 leases. The servers are replayed: they have their own keys and sockets, but verify no view. [Coordinators](coordinators.md#renewals-over-real-sockets) has the figures.
+Five coordinators carry three times the renewals and churn of 60,000 servers over real sockets: 126,000 grants a second, on about one core each. In three runs at commit `f08c2e9`, no lease lapsed during the joins, under that load or after a crash of the leader. The oldest lease was 9.6 s old, of 10 s, as the joins ended. At five times the load, the crash lapsed 14 leases. The servers are replayed: they have their own keys and sockets, but verify no view. Coordinators has the figures.
 
 ## Projection to production
 

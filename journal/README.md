@@ -1,0 +1,84 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and the wrong guesses. An entry describes the code of its time, and so does a section that came from the manual. The [manual](../README.md#documentation) describes today's product, and [performance](../docs/performance.md) has the current figures.
+
+## Lookups and routing
+
+- [Lookups near the floor](lookup-latency.md)
+- [Routing: reaching the true closest servers in a sparse keyspace](routing.md)
+- [Proving absence without waiting for a copy](absence-without-copies.md)
+- [Stale addresses and buried providers](stale-answers.md)
+- [Gateway throughput and HTTP overhead](gateway.md)
+
+## Announces
+
+- [The sweep, renewal and flow control](announcing.md)
+- [Leases under random withdrawals](lease-designs.md)
+- [Renewal for intermittent providers](intermittent-providers.md)
+- [An old provider's announce through bridges](bridged-announces.md)
+- [Back-pressure on writes](write-back-pressure.md)
+- [Verifying claims on holders](batch-verification.md)
+
+## Storage and repair
+
+- [The stores](store.md)
+- [Layout and memory of the record store](store-layout.md)
+- [Detecting lost durable writes](lost-writes.md)
+- [The cost of a server's answers, upkeep and memory](server-cost.md)
+- [Reconciliation whose cost follows the difference](reconciliation.md)
+- [Cached range summaries](range-summaries.md)
+- [Catch-up with large stores](catch-up-at-size.md)
+- [Late copies and retained records](late-copies.md)
+
+## Membership and coordinators
+
+- [How the membership rules were turned into code](membership-rules.md)
+- [Coordinators](coordinators.md)
+- [Sharding the coordinators](coordinator-shards.md)
+- [Telling churn from a split](split-detection.md)
+- [Changing a running network](live-configuration.md)
+
+## Migration
+
+- [Phase rules](phase-rules.md)
+- [Census and gates](census.md)
+- [Stopping and resuming v1 writes](v1-writes.md)
+- [The sample before v2's mark](completeness-sample.md)
+
+## Transport and overload
+
+- [Callbacks on a host, rather than returned actions](state-machines.md)
+- [Transport: datagrams, with QUIC for large payloads](transport.md)
+- [Wire format 2](wire-format-2.md)
+- [Relays](relays.md)
+- [Lanes: keeping leases and catch-up alive under overload](lanes.md)
+- [Retries that kept a network down](overload.md)
+- [Lookups under overload](admission.md)
+
+## Interfaces
+
+- [Serving IPFS software](ipfs-clients.md)
+- [Where the status page gets its data](status-page.md)
+
+## The lab and its checks
+
+- [The scenario runner and the simulator](lab.md)
+- [Faults on real nodes that share a process](fleet.md)
+- [The history checker](checker.md)
+- [Showing that the checker can fail](mutations.md)
+- [CPU time and link queues in the simulator](simulated-capacity.md)
+- [One comparison driver and one load generator](one-load-generator.md)
+- [One scenario on many machines](many-machines.md)
+- [Independent check of the promises](promise-check.md)
+- [Are the changed fault tests as strict as before?](test-changes.md)
+
+## Measured runs
+
+- [Baseline](baseline.md)
+- [Comparing with go-libp2p-kad-dht](comparison.md)
+- [Biases of the comparison, and the figures without them](harness-biases.md)
+- [The runs of the comparison](performance-runs.md)
+- [20,000 peers on one machine](one-machine.md)
+- [Power loss and partitions on separate machines](separate-machines.md)
+- [The largest runs, and the projection](scale-runs.md)
+- [Projecting the production network](projection.md)
