@@ -202,6 +202,7 @@ func (r *Router) seed(version keyspace.Version, count int, onNoCoordinator func(
 	}
 	membership.CallCoordinator(r.config.Client, &wire.GetSeeds{Keyspace: version}, r.Network.RequestTimeout, func(seeds *wire.Seeds, err error) {
 		if err == nil {
+			r.recordSeeds(seeds.Servers)
 			offer(seeds.Servers, keyspace.NewVersions(version))
 		} else {
 			onNoCoordinator()
