@@ -194,3 +194,11 @@ func (b *builder) addRecord(outcome history.Outcome) {
 	b.addAnnounce(10, outcome)
 	b.addHolders(12, history.V1, 0, 1, 2)
 }
+
+// addCrashAtFirstList stops peers at the instant of addRecord's list. No later list has a holder.
+func (b *builder) addCrashAtFirstList(peers ...history.Peer) {
+	b.addRecord(stored)
+	b.addStops(12, peers...)
+	b.addHolders(30, history.V1)
+	b.addHolders(45, history.V1)
+}

@@ -48,9 +48,17 @@ func (c *checker) applyHolders(at history.Time, sample *history.Holders) {
 	replicaSet := c.peers.findReplicaSet(key, sample.Keyspace, at)
 	required := min(storedThreshold, len(replicaSet))
 	holders := slices.DeleteFunc(replicaSet, func(peer history.Peer) bool { return !slices.Contains(sample.Holders, peer) })
-	sampled.holders[sample.Keyspace].addSample(at, sample, holders)
+	sampled.holders[sample.Keyspace].addSample(at, sample, slices.Concat(holders, c.findStoppingHolders(at, key, sample)))
 	c.establishStored(at, sampled)
 	c.judgeReplication(at, sampled, sample.Keyspace, len(holders), required)
+}
+
+// findStoppingHolders returns the listed members of the replica set that stop at the
+// instant at. In virtual time, the list taken before a crash has the crash's timestamp.
+func (c *checker) findStoppingHolders(at history.Time, key position, sample *history.Holders) []history.Peer {
+	return slices.DeleteFunc(c.peers.findReplicaSet(key, sample.Keyspace, at-1), func(peer history.Peer) bool {
+		return !slices.Contains(sample.Holders, peer) || c.peers.findSession(peer, at) != nil
+	})
 }
 
 func (k *keyspaceHolders) addSample(at history.Time, sample *history.Holders, holders []history.Peer) {

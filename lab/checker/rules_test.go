@@ -136,6 +136,21 @@ var storedCases = []ruleCase{
 		b.addHolders(20, v1, 0, 1, 25)
 		b.addHolders(at, v1, 0, 1, 25)
 	}},
+	{"one holder survives a crash at the first list", RuleUnderReplicated, serveBoth, 3, 2, func(b *builder, third float64) {
+		b.addCrashAtFirstList(0, 1, history.Peer(third))
+	}},
+	{"holders return after a crash at the first list", RuleUnderReplicated, serveBoth, 1, 0, func(b *builder, keepsDisk float64) {
+		b.addCrashAtFirstList(0, 1, 2)
+		b.addServerStart(13, 2, v2, []history.DiskState{history.DiskWiped, history.DiskKept}[int(keepsDisk)])
+	}},
+	{"confirmed again after a crash at the first list", RuleUnderReplicated, serveBoth, 12.1, 11.9, func(b *builder, at float64) {
+		b.addCrashAtFirstList(0, 1, 2)
+		b.addAnnounce(at, stored)
+	}},
+	{"listed holder stopped before the first list", RuleUnderReplicated, serveBoth, 11.9, 12, func(b *builder, at float64) {
+		b.addCrashAtFirstList(0, 1)
+		b.addStops(at, 2)
+	}},
 	{"no repair outside faults", RuleUnderReplicated, serveBoth, 14, 25, func(b *builder, end float64) {
 		b.addRecord(stored)
 		b.addFault(13, end, history.FaultSlowNetwork)
