@@ -3,9 +3,7 @@ package peer
 import (
 	"github.com/wayfern/wayfern/internal/census"
 	"github.com/wayfern/wayfern/internal/host"
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -56,5 +54,5 @@ func (p *Peer) revalidateOwnRegion() {
 		return
 	}
 	p.heartbeat.isResolving = true
-	p.Router.Revalidate(keyspace.BaseVersion, p.config.Key.ID().Position(), func(*view.View, []identity.Endpoint) { p.heartbeat.isResolving = false })
+	p.Router.RevalidateOwnRegion(func() { p.heartbeat.isResolving = false })
 }

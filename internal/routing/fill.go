@@ -53,7 +53,7 @@ func (r *Router) askNearest(s *space, source *entry, prefix keyspace.Prefix, max
 	if maxRoundTrip > 0 {
 		query.MaxRoundTrip = wire.NewRoundTrip(maxRoundTrip)
 	}
-	r.SendQuery(source.contact.Endpoint, query, func(reply *Reply, _ error) { done(reply) })
+	r.submitUpkeep(func() { r.SendQuery(source.contact.Endpoint, query, func(reply *Reply, _ error) { done(reply) }) })
 }
 
 // fill improves the table in up to passCount passes, for as long as they make progress.

@@ -108,6 +108,3 @@ func (r *Router) GetSilenceDelay(target identity.Endpoint) time.Duration {
 		return r.GetOverdueDelay(target)
 	}
 }
-
-// IsCongested implements relay.Topology.
-func (r *Router) IsCongested() bool { return r.Limiter.IsCongested() }

@@ -28,38 +28,40 @@ func (r *Router) resolve(version keyspace.Version, position keyspace.Position, i
 		done(v, nil)
 		return
 	}
-	r.walkToView(version, position, isSerial, done)
+	r.walkToView(WalkOptions{Version: version, Target: position, IsSerial: isSerial}, done)
 }
 
 // Revalidate walks to position until a server has a newer view than the cached
 // one. done gets the newest view, which may be nil, and the closest live
 // servers if the walk ran to its end.
 func (r *Router) Revalidate(version keyspace.Version, position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
-	r.walkToView(version, position, false, done)
+	r.walkToView(WalkOptions{Version: version, Target: position}, done)
 }
 
-func (r *Router) walkToView(version keyspace.Version, position keyspace.Position, isSerial bool, done func(*view.View, []identity.Endpoint)) {
+// RevalidateOwnRegion is Revalidate for the peer's own position in the base keyspace, as upkeep.
+func (r *Router) RevalidateOwnRegion(done func()) {
+	r.walkToView(WalkOptions{Version: keyspace.BaseVersion, Target: r.position, IsUpkeep: true}, func(*view.View, []identity.Endpoint) { done() })
+}
+
+func (r *Router) walkToView(options WalkOptions, done func(*view.View, []identity.Endpoint)) {
+	version, position := options.Version, options.Target
 	cached := r.Directory.FindView(version, position)
 	var walk *Walk
-	walk = r.StartWalk(WalkOptions{
-		Version:    version,
-		Target:     position,
-		Approaches: cached == nil,
-		IsSerial:   isSerial,
-		OnSend:     func(to identity.Endpoint, query *wire.Query) { query.NeedsView = walk.MayBeInRegion(to) },
-		OnReply: func(identity.Endpoint, *wire.Query, *Reply, error) {
-			if v := r.Directory.FindView(version, position); v != cached && walk.IsRunning() {
-				walk.Stop()
-				done(v, nil)
-			}
-		},
-		OnDone: func(result WalkResult) {
-			if len(result.Closest) == 0 {
-				r.Reseed(version)
-			}
-			done(r.Directory.FindView(version, position), result.Closest)
-		},
-	})
+	options.Approaches = cached == nil
+	options.OnSend = func(to identity.Endpoint, query *wire.Query) { query.NeedsView = walk.MayBeInRegion(to) }
+	options.OnReply = func(identity.Endpoint, *wire.Query, *Reply, error) {
+		if v := r.Directory.FindView(version, position); v != cached && walk.IsRunning() {
+			walk.Stop()
+			done(v, nil)
+		}
+	}
+	options.OnDone = func(result WalkResult) {
+		if len(result.Closest) == 0 {
+			r.Reseed(version)
+		}
+		done(r.Directory.FindView(version, position), result.Closest)
+	}
+	walk = r.StartWalk(options)
 }
 
 // IsOutgrown reports whether the keyspace has grown so much since v that its region has probably split.

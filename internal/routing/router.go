@@ -81,6 +81,7 @@ type Router struct {
 	pathDelay pathDelay
 	replyTime time.Duration
 	silence   silence
+	upkeep    upkeepQueue
 	// policyCheckTime is the latest argument of RecordPolicyCheck, if hasCheckedPolicy is set.
 	policyCheckTime  time.Duration
 	hasCheckedPolicy bool
@@ -108,6 +109,7 @@ func NewRouter(routerConfig Config) *Router {
 		latencies:        newLatencies(routerConfig.Network.RequestTimeout),
 	}
 	r.silence.timer = host.NewTimer(r.Host, r.sendHeld)
+	r.upkeep.timer = host.NewTimer(r.Host, r.runUpkeep)
 	r.AfterFunc(0, r.maintain)
 	return r
 }
@@ -194,9 +196,11 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		if err != nil {
 			isTimeout := errors.Is(err, host.ErrTimeout)
 			if isTimeout {
+				r.upkeep.pacer.AddTimeout(sendTime, r.Uptime())
 				r.recordFailure(to, sendTime)
 			} else if wire.GetBusyFailure(err) != nil {
 				r.Limiter.AddRefusal()
+				r.upkeep.pacer.AddReply(true, r.Uptime())
 				r.endSilence()
 			}
 			r.latencies.addFailure(to, isTimeout)
@@ -212,6 +216,7 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		r.RetryBudget.Earn(1)
 		if to.ID != r.config.Self.Endpoint.ID {
 			r.recordQueueDelay(to, reply)
+			r.paceUpkeep(reply)
 			roundTrip := r.recordRoundTrip(to, reply.RoundTrip)
 			r.recordSuccess(identity.Contact{Endpoint: to, Versions: message.Versions}, roundTrip, sendTime+reply.RoundTrip)
 			r.recordHints(reply, roundTrip)

@@ -133,6 +133,11 @@ func (r *Router) probe(endpoint identity.Endpoint) bool {
 		return false
 	}
 	r.probing[endpoint] = true
+	r.submitUpkeep(func() { r.sendProbe(endpoint) })
+	return true
+}
+
+func (r *Router) sendProbe(endpoint identity.Endpoint) {
 	query := &wire.Query{Context: r.Directory.NewContext(keyspace.BaseVersion, nil, nil)}
 	// After a timeout only a real query counts, or a server that answers nothing
 	// but probes would stay live forever.
@@ -145,7 +150,6 @@ func (r *Router) probe(endpoint identity.Endpoint) bool {
 			r.probe(endpoint)
 		}
 	})
-	return true
 }
 
 func (r *Router) findEntry(endpoint identity.Endpoint) *entry {
@@ -227,7 +231,7 @@ func (r *Router) startRefresh(s *space) {
 	needsWalk := isSmall || s.refresh.needsSeeds || !s.refresh.hasWalked || hasNeighbors && r.findOwnView(s.version) == nil
 	walkWithoutView := func() {
 		if hasNeighbors && !needsWalk {
-			r.StartWalk(WalkOptions{Version: s.version, Target: r.position})
+			r.StartWalk(WalkOptions{Version: s.version, Target: r.position, IsUpkeep: true})
 		}
 	}
 	// Seeds are random servers, so they also find a first near one.
@@ -254,7 +258,7 @@ func (r *Router) startRefresh(s *space) {
 		r.fill(s, maxFillPassCount, finish)
 		return
 	}
-	r.StartWalk(WalkOptions{Version: s.version, Target: r.position, OnDone: func(result WalkResult) {
+	r.StartWalk(WalkOptions{Version: s.version, Target: r.position, IsUpkeep: true, OnDone: func(result WalkResult) {
 		if len(result.Closest) == 0 && s.table.getLiveCount() > 0 {
 			s.refresh.timer.Schedule(r.GetHedgeDelay()) // a seed answered during the walk
 		}

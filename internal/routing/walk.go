@@ -31,6 +31,8 @@ type WalkOptions struct {
 	IsSerial bool
 	// WaitsForSeed makes the walk of a peer that has just started wait for its first contact.
 	WaitsForSeed bool
+	// IsUpkeep means that no caller waits for the walk, so congestion delays its queries.
+	IsUpkeep bool
 	// OnSend may add to each query before it is sent.
 	OnSend func(identity.Endpoint, *wire.Query)
 	// OnReply gets each reply, or the error, even after the walk has ended.
@@ -173,6 +175,20 @@ func (w *Walk) advance() {
 }
 
 func (w *Walk) send(c *candidate) {
+	w.setState(c, stateWaiting)
+	w.requestCount++
+	if !w.options.IsUpkeep {
+		w.sendQuery(c)
+		return
+	}
+	w.router.submitUpkeep(func() {
+		if !w.isStopped {
+			w.sendQuery(c)
+		}
+	})
+}
+
+func (w *Walk) sendQuery(c *candidate) {
 	r, options := w.router, &w.options
 	query := r.NewQuery(options.Version, options.Target)
 	query.Prefix = keyspace.NewPrefix(options.Target, max(query.Prefix.Len(), w.minPrefixLength))
@@ -187,8 +203,6 @@ func (w *Walk) send(c *candidate) {
 	if w.approach != nil && query.Read == nil {
 		r.shortenPrefix(query)
 	}
-	w.setState(c, stateWaiting)
-	w.requestCount++
 	cancelHedge := r.AfterFunc(hedgeDelay, func() {
 		w.setState(c, stateSlow)
 		w.advance()

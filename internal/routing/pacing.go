@@ -1,0 +1,63 @@
+package routing
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/host"
+)
+
+const (
+	// serverPaceFactor is how much faster a server's upkeep runs under congestion. Servers
+	// are few, and clients copy their tables.
+	serverPaceFactor = 8
+	// lateTimeoutDivisor gives the share of a request timeout from which any reply is
+	// late. A first contact has no lowest round trip to compare with.
+	lateTimeoutDivisor = 4
+)
+
+// upkeepQueue holds the queries of probes, fills and refreshes while replies are late.
+// Each of those bounds its own queries, so the queue needs no limit.
+type upkeepQueue struct {
+	pacer flow.Pacer
+	// tasks send one query each. The last runs first, since it rests on the newest information.
+	tasks    []func()
+	sendTime time.Duration
+	timer    *host.Timer
+}
+
+// submitUpkeep runs send, which sends one query, once the pacer allows it. That may be before it returns.
+func (r *Router) submitUpkeep(send func()) {
+	r.upkeep.tasks = append(r.upkeep.tasks, send)
+	r.runUpkeep()
+}
+
+func (r *Router) runUpkeep() {
+	q, maxInterval := &r.upkeep, r.Network.RequestTimeout
+	if r.isServer() {
+		maxInterval /= serverPaceFactor
+	}
+	for len(q.tasks) > 0 {
+		if delay := q.sendTime + q.pacer.GetInterval(maxInterval) - r.Uptime(); delay > 0 {
+			q.timer.Schedule(delay)
+			return
+		}
+		last := len(q.tasks) - 1
+		send := q.tasks[last]
+		q.tasks[last], q.tasks, q.sendTime = nil, q.tasks[:last], r.Uptime()
+		send()
+	}
+}
+
+// paceUpkeep records another server's reply to a query.
+func (r *Router) paceUpkeep(reply *Reply) {
+	r.upkeep.pacer.AddReply(reply.IsLate || reply.Threshold > 0 || reply.RoundTrip > r.Network.RequestTimeout/lateTimeoutDivisor, r.Uptime())
+	if len(r.upkeep.tasks) > 0 {
+		r.upkeep.timer.Schedule(0)
+	}
+}
+
+// IsCongested implements relay.Topology. The limiter has samples only on a peer that makes lookups.
+func (r *Router) IsCongested() bool {
+	return r.Limiter.IsCongested() || r.upkeep.pacer.IsCongested(r.Uptime()-2*r.Network.RequestTimeout)
+}
