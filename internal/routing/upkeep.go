@@ -22,6 +22,8 @@ const (
 	maxSeedCount = 8
 	// routineSeedCount is enough to notice the other side of a healed partition.
 	routineSeedCount = 2
+	// maxWalkedServerCount is the size up to which a walk meets most servers, and so fills a table.
+	maxWalkedServerCount = 2 * keyspace.ReplicaCount
 )
 
 type refresh struct {
@@ -31,11 +33,13 @@ type refresh struct {
 	interval         time.Duration
 	isRunning        bool
 	isWaitingForSeed bool
-	hasWalked        bool
+	hasJoined        bool
 	// needsSeeds makes the next refresh seed and walk, however complete the table seems.
 	needsSeeds bool
-	// walkServerCount is the highest size of the base keyspace at any walk.
-	walkServerCount int
+	// isOutgrown makes a client's next refresh build its table again.
+	isOutgrown bool
+	// joinServerCount is the highest size of the base keyspace at any join.
+	joinServerCount int
 	// segments is unused on a server.
 	segments [segmentCount]segment
 	// settledCounts has, for each bucket of a server whose last fill gained nothing,
@@ -54,7 +58,7 @@ func (r *Router) getActiveVersions() keyspace.Versions {
 // live contacts there.
 func (r *Router) IsReady() bool {
 	s := r.getSpace(keyspace.BaseVersion)
-	return s.refresh.hasWalked && s.table.getLiveCount() > 0
+	return s.refresh.hasJoined && s.table.getLiveCount() > 0
 }
 
 // IsConnected reports whether a server has answered a query, and so brought the
@@ -97,12 +101,12 @@ func (r *Router) maintainClient() {
 	v := r.Directory.FindView(keyspace.BaseVersion, r.position)
 	for _, version := range versions {
 		switch s := r.getSpace(version); {
-		case !s.refresh.hasWalked || s.refresh.isRunning:
-		case v != nil && v.EstimateServerCount() > 2*max(s.refresh.walkServerCount, keyspace.ReplicaCount):
+		case !s.refresh.hasJoined || s.refresh.isRunning:
+		case v != nil && v.EstimateServerCount() > 2*max(s.refresh.joinServerCount, keyspace.ReplicaCount):
 			// The table comes from a much smaller network, which may have had no near server.
-			s.refresh.needsSeeds, s.refresh.segments = true, [segmentCount]segment{}
+			s.refresh.isOutgrown, s.refresh.segments = true, [segmentCount]segment{}
 			r.startRefresh(s)
-			s.refresh.walkServerCount = v.EstimateServerCount()
+			s.refresh.joinServerCount = v.EstimateServerCount()
 		default:
 			r.fill(s, 1, func() {})
 		}
@@ -189,7 +193,7 @@ func (r *Router) SyncNeighbors(version keyspace.Version, prefix keyspace.Prefix,
 // Reseed starts a refresh soon, because a walk found nobody.
 func (r *Router) Reseed(version keyspace.Version) {
 	s := r.getSpace(version)
-	s.refresh.needsSeeds = true
+	s.refresh.needsSeeds = s.refresh.needsSeeds || !s.refresh.isWaitingForSeed
 	s.refresh.timer.Schedule(r.Network.ProbeInterval / 4)
 }
 
@@ -226,24 +230,27 @@ func (r *Router) startRefresh(s *space) {
 		s.refresh.interval, s.refresh.isWaitingForSeed = 0, false
 		return
 	}
-	isSmall := len(s.table.findClosest(r.position, keyspace.ReplicaCount, (*entry).isResponsive)) < keyspace.ReplicaCount || s.table.getLiveCount() == 0
+	isSmall := r.isSmall(s)
 	hasNeighbors := r.isServer() && r.config.Self.Versions.Contains(s.version)
-	needsWalk := isSmall || s.refresh.needsSeeds || !s.refresh.hasWalked || hasNeighbors && r.findOwnView(s.version) == nil
+	mustWalk := s.refresh.needsSeeds || r.isServer() || r.getServerCount(s) <= maxWalkedServerCount
+	needsWalk := isSmall || s.refresh.needsSeeds || s.refresh.isOutgrown || !s.refresh.hasJoined || hasNeighbors && r.findOwnView(s.version) == nil
 	walkWithoutView := func() {
 		if hasNeighbors && !needsWalk {
 			r.StartWalk(WalkOptions{Version: s.version, Target: r.position, IsUpkeep: true})
 		}
 	}
-	// Seeds are random servers, so they also find a first near one.
-	if isSmall || s.refresh.needsSeeds || r.latencies.minimum > hopCost {
+	switch {
+	case len(r.upkeep.tasks) >= maxSeedCount: // congestion has delayed earlier probes
+	case s.refresh.isWaitingForSeed && s.table.getLiveCount() > 0 && !mustWalk: // the other seeds are about to reply
+	case isSmall || s.refresh.needsSeeds || r.needsNearServer():
 		r.seed(s.version, maxSeedCount, walkWithoutView)
-	} else if s.refresh.interval == r.Network.RefreshInterval {
+	case s.refresh.interval == r.Network.RefreshInterval:
 		r.seed(s.version, routineSeedCount, walkWithoutView)
 	}
 	if s.refresh.settledCounts == nil || needsWalk || s.refresh.interval == r.Network.RefreshInterval {
 		s.refresh.settledCounts = map[int]int{}
 	}
-	s.refresh.isRunning, s.refresh.needsSeeds = true, false
+	s.refresh.isRunning, s.refresh.needsSeeds, s.refresh.isOutgrown = true, false, false
 	finish := func() {
 		s.refresh.isRunning, s.refresh.isWaitingForSeed = false, s.table.getLiveCount() == 0
 		maxInterval := r.Network.RefreshInterval
@@ -254,20 +261,51 @@ func (r *Router) startRefresh(s *space) {
 		s.refresh.timer.Schedule(host.Jitter(r, s.refresh.interval))
 		r.OnRefresh()
 	}
-	if !needsWalk {
+	switch {
+	case !needsWalk:
 		r.fill(s, maxFillPassCount, finish)
-		return
+	case mustWalk:
+		r.joinByWalk(s, finish)
+	default:
+		r.joinByReferrals(s, finish)
 	}
+}
+
+func (r *Router) isSmall(s *space) bool {
+	return len(s.table.findClosest(r.position, keyspace.ReplicaCount, (*entry).isResponsive)) < keyspace.ReplicaCount || s.table.getLiveCount() == 0
+}
+
+// needsNearServer reports whether measuring random servers may find a first near one.
+// Under congestion every server seems far.
+func (r *Router) needsNearServer() bool { return r.latencies.minimum > hopCost && !r.IsCongested() }
+
+func (r *Router) recordJoin(s *space, hasSucceeded bool) {
+	s.refresh.joinServerCount = max(s.refresh.joinServerCount, r.getServerCount(r.getSpace(keyspace.BaseVersion)))
+	s.refresh.hasJoined = s.refresh.hasJoined || hasSucceeded
+}
+
+// joinByReferrals builds the table of a client, which has no use for its own neighbors.
+// It spares the key agreements of a walk, unless the table stays small or has no near server.
+func (r *Router) joinByReferrals(s *space, done func()) {
+	r.fill(s, 1, func() {
+		if r.isSmall(s) || r.needsNearServer() {
+			r.joinByWalk(s, done)
+			return
+		}
+		r.recordJoin(s, true)
+		r.fill(s, maxFillPassCount-1, done)
+	})
+}
+
+func (r *Router) joinByWalk(s *space, done func()) {
 	r.StartWalk(WalkOptions{Version: s.version, Target: r.position, IsUpkeep: true, OnDone: func(result WalkResult) {
 		if len(result.Closest) == 0 && s.table.getLiveCount() > 0 {
 			s.refresh.timer.Schedule(r.GetHedgeDelay()) // a seed answered during the walk
 		}
-		s.refresh.walkServerCount = max(s.refresh.walkServerCount, r.getServerCount(r.getSpace(keyspace.BaseVersion)))
-		s.refresh.hasWalked = s.refresh.hasWalked || len(result.Closest) > 0
-		if len(result.Closest) < keyspace.ReplicaCount {
-			finish() // the walk has asked everyone
+		if r.recordJoin(s, len(result.Closest) > 0); len(result.Closest) < keyspace.ReplicaCount {
+			done() // the walk has asked everyone
 			return
 		}
-		r.fill(s, maxFillPassCount, finish)
+		r.fill(s, maxFillPassCount, done)
 	}})
 }
