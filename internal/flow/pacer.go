@@ -18,7 +18,13 @@ type Pacer struct {
 	lateTime, promptTime time.Duration
 }
 
-// AddReply records a reply at the monotonic time now. A refusal counts as late.
+// AddRefusal records that a server sheds requests. Those have callers that wait, so
+// the paced ones yield at once.
+func (p *Pacer) AddRefusal(now time.Duration) {
+	p.level, p.lateTime = min(p.level+minPacedLevel, maxLevel), now
+}
+
+// AddReply records a reply at the monotonic time now.
 func (p *Pacer) AddReply(isLate bool, now time.Duration) {
 	if isLate {
 		p.level, p.lateTime = min(p.level+1, maxLevel), now

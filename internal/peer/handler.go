@@ -21,6 +21,7 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 	}
 	switch request := request.(type) {
 	case *wire.Query:
+		p.Router.RecordInboundDelay(caller.QueueDelay)
 		p.handleQuery(caller, request, send)
 	case *wire.Store:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {

@@ -176,11 +176,18 @@ func (c *call) handleSilence() {
 		c.send(relay, c.getRemaining(), false)
 	case isPrompt(c.request):
 		c.tryNewPath()
+	case c.isCongested() && slices.Contains(c.paths, direct): // a Ping would only add to the load
+		c.scheduleCheck(c.network.RequestTimeout / 4)
 	case c.canRelay(c.to):
 		c.awaitSearch()
 	case !slices.Contains(c.paths, direct):
 		c.send(direct, c.getRemaining(), false)
 	}
+}
+
+// isCongested reports whether the silence of the target says nothing about its link.
+func (c *call) isCongested() bool {
+	return !c.isCoordinator(c.to.ID) && c.Topology != nil && c.Topology.IsCongested()
 }
 
 // getPostponement returns how much longer query tries no new relay. Its server may be
@@ -213,7 +220,7 @@ func (c *call) tryNewPath() {
 	}
 	switch relay, isFound := c.selectRelay(c.to, c.paths); {
 	case !isFound:
-	case (c.isCoordinator(c.to.ID) || !c.Topology.IsCongested()) && c.getBudget(c.to).tryAttempt(c.Uptime(), hasRoute):
+	case !c.isCongested() && c.getBudget(c.to).tryAttempt(c.Uptime(), hasRoute):
 		c.getRoute(c.to).recordAttempt(relay.Endpoint.ID) // also marks the target as a poor relay until it answers
 		c.newRelayCount++
 		c.send(relay.Endpoint, min(c.getAttemptTimeout(c.to, relay.Endpoint), c.getRemaining()), true)

@@ -49,6 +49,10 @@ type transfer struct {
 
 func (t *transfer) visitNextRegion() {
 	h := t.holder
+	if t.goal.IsEmpty() && !t.isUrgent && h.Router.IsCongested() { // nothing waits for this transfer
+		h.Router.AfterFunc(host.Jitter(h.Router, h.Router.Network.RequestTimeout), t.visitNextRegion)
+		return
+	}
 	position, exists := keyspace.Position{}, false
 	if goal := t.goal.Union(t.visitedKeys).Intersect(t.remaining); !goal.IsEmpty() {
 		position, exists = goal.First(), true

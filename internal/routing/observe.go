@@ -103,6 +103,7 @@ func (r *Router) recordSuccess(contact identity.Contact, roundTrip, now time.Dur
 }
 
 func (r *Router) recordFailure(endpoint identity.Endpoint, sendTime time.Duration) {
+	r.upkeep.pacer.AddTimeout(sendTime, r.Uptime())
 	for _, s := range r.spaces {
 		// Calls that overlap in time count as one failure.
 		e := s.table.entries[endpoint.ID]

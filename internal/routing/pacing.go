@@ -51,9 +51,20 @@ func (r *Router) runUpkeep() {
 
 // paceUpkeep records another server's reply to a query.
 func (r *Router) paceUpkeep(reply *Reply) {
-	r.upkeep.pacer.AddReply(reply.IsLate || reply.Threshold > 0 || reply.RoundTrip > r.Network.RequestTimeout/lateTimeoutDivisor, r.Uptime())
+	if reply.Threshold > 0 {
+		r.upkeep.pacer.AddRefusal(r.Uptime())
+	} else {
+		r.upkeep.pacer.AddReply(reply.IsLate || reply.RoundTrip > r.Network.RequestTimeout/lateTimeoutDivisor, r.Uptime())
+	}
 	if len(r.upkeep.tasks) > 0 {
 		r.upkeep.timer.Schedule(0)
+	}
+}
+
+// RecordInboundDelay notes how long a request has waited in this server's queues.
+func (r *Router) RecordInboundDelay(delay time.Duration) {
+	if delay >= flow.LateDelay {
+		r.upkeep.pacer.AddReply(true, r.Uptime())
 	}
 }
 

@@ -16,6 +16,8 @@ const (
 	coordinatorRelayCount = 16
 	// neighborRelayCount is the closest contacts that may relay to a server whose view is unknown.
 	neighborRelayCount = 6
+	// firstRelayDivisor gives the share of a request timeout by which a client delays its first relay.
+	firstRelayDivisor = 12
 )
 
 var _ relay.Topology = (*Router)(nil)
@@ -30,6 +32,7 @@ func (r *Router) isRelayed(server identity.Endpoint) bool {
 func (r *Router) recordRoundTrip(server identity.Endpoint, sample time.Duration) time.Duration {
 	if r.isRelayed(server) {
 		r.latencies.set(server, sample, false)
+		r.brokenLinkEnd = r.Uptime() + r.Network.RefreshInterval
 		return sample
 	}
 	return r.latencies.addSample(server, sample)
@@ -97,8 +100,16 @@ func (r *Router) findNeighbors(position keyspace.Position) (endpoints []identity
 	return endpoints
 }
 
-// GetSilenceDelay implements relay.Topology.
+// GetSilenceDelay implements relay.Topology. A client may have too few recent samples to
+// tell a queue from a broken link, so it waits longer until it has met a broken one.
 func (r *Router) GetSilenceDelay(target identity.Endpoint) time.Duration {
+	if r.isServer() || r.Uptime() < r.brokenLinkEnd {
+		return r.estimateSilenceDelay(target)
+	}
+	return r.estimateSilenceDelay(target) + r.Network.RequestTimeout/firstRelayDivisor
+}
+
+func (r *Router) estimateSilenceDelay(target identity.Endpoint) time.Duration {
 	switch e, isKnown := r.latencies.get(target); {
 	case !isKnown || e.getRoundTrip() >= r.Network.RequestTimeout:
 		return max(r.GetOverdueDelay(target), r.GetHedgeDelay())

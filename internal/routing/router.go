@@ -81,7 +81,9 @@ type Router struct {
 	pathDelay pathDelay
 	replyTime time.Duration
 	silence   silence
-	upkeep    upkeepQueue
+	// brokenLinkEnd is until when a relayed reply shows that this peer has broken links.
+	brokenLinkEnd time.Duration
+	upkeep        upkeepQueue
 	// policyCheckTime is the latest argument of RecordPolicyCheck, if hasCheckedPolicy is set.
 	policyCheckTime  time.Duration
 	hasCheckedPolicy bool
@@ -196,11 +198,10 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		if err != nil {
 			isTimeout := errors.Is(err, host.ErrTimeout)
 			if isTimeout {
-				r.upkeep.pacer.AddTimeout(sendTime, r.Uptime())
 				r.recordFailure(to, sendTime)
 			} else if wire.GetBusyFailure(err) != nil {
 				r.Limiter.AddRefusal()
-				r.upkeep.pacer.AddReply(true, r.Uptime())
+				r.upkeep.pacer.AddRefusal(r.Uptime())
 				r.endSilence()
 			}
 			r.latencies.addFailure(to, isTimeout)

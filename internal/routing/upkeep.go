@@ -232,7 +232,7 @@ func (r *Router) startRefresh(s *space) {
 	}
 	isSmall := r.isSmall(s)
 	hasNeighbors := r.isServer() && r.config.Self.Versions.Contains(s.version)
-	mustWalk := s.refresh.needsSeeds || r.isServer() || r.getServerCount(s) <= maxWalkedServerCount
+	mustWalk := r.isServer() || r.getServerCount(s) <= maxWalkedServerCount
 	needsWalk := isSmall || s.refresh.needsSeeds || s.refresh.isOutgrown || !s.refresh.hasJoined || hasNeighbors && r.findOwnView(s.version) == nil
 	walkWithoutView := func() {
 		if hasNeighbors && !needsWalk {
