@@ -235,8 +235,11 @@ func TestOldProviderRenewsWithoutResendingItsClaims(t *testing.T) {
 	n.withdraw(n.oldClient, withdrawn)
 	n.Run(100 * time.Millisecond)
 	n.oldClient.Crash()
-	n.oldClient.Start()
 	crash(n.getServers()[:2]...)
+	// A renewal sends its claims to the successors that still defer their copy.
+	n.Run(n.Config.MembershipLease + n.Config.RepairInterval)
+	n.expectHolders(newVersion, kept)
+	n.oldClient.Start()
 	traffic := n.observeWrites(n.oldClient)
 	if n.Run(2 * n.Config.RecordLifetime); traffic.entryCount > 0 || traffic.convertedCount > wire.DelegateCount*len(kept) {
 		t.Errorf("the provider sent %d claims and had %d ids converted, expected none, and each id once", traffic.entryCount, traffic.convertedCount)
