@@ -155,8 +155,9 @@ func (s *directSearch) listSources(e *evidence, first view.Epoch) (sources []quo
 		if member.Endpoint.ID == previous {
 			return nil
 		}
-		// The view cannot show that a server of another region has been removed.
-		endpoint, isListed := member.Endpoint, !s.view.Prefix.Contains(member.Position())
+		// The view cannot show that a server of another region has been removed, so the gap does.
+		isRemoved := index < len(gap.Others) && wire.GetBit(gap.RemovedBits, index) && quorum.IsRemovalCurrent(gap.RemovalEpoch, s.view.Epoch)
+		endpoint, isListed := member.Endpoint, !s.view.Prefix.Contains(member.Position()) && !isRemoved
 		if listed := s.view.FindMember(endpoint.ID); listed != nil {
 			endpoint, isListed = listed.Endpoint, listed.Incarnation == member.Incarnation
 		}

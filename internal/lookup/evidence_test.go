@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/coverage"
@@ -34,6 +35,24 @@ func TestSourceIsListedUnlessTheViewShowsItsRemoval(t *testing.T) {
 		expected := source.Witness == &s.getServer(listed.Endpoint).witness || source.Witness == &s.getServer(outsider.Endpoint).witness
 		if source.IsListed != expected || source.Incarnation != 1 {
 			t.Errorf("a source is %+v, expected incarnation 1 and IsListed %t", source, expected)
+		}
+	}
+}
+
+func TestSourceOfAnotherRegionIsRemovedOnlyByAReportSinceTheViewBegan(t *testing.T) {
+	region := keyspace.Prefix{}.Child(0)
+	members, outsiders := newMembers(region, 1), newMembers(keyspace.Prefix{}.Child(1), 2)
+	for removalEpoch, isCurrent := range map[view.Epoch]bool{19: false, 20: true, 25: true} {
+		s := &directSearch{view: &view.View{ID: view.ID{Prefix: region, Epoch: 20}, Members: members}}
+		gap := wire.Gap{Epoch: 9, Others: slices.Concat(outsiders, members), RemovedBits: []byte{0b101}, RemovalEpoch: removalEpoch}
+		sources := s.listSources(&evidence{viewEpoch: 20, standing: &wire.Standing{Gaps: []wire.Gap{gap}}}, 10)
+		if len(sources) != 3 {
+			t.Fatalf("the gap has %d sources, expected 3", len(sources))
+		}
+		for _, source := range sources {
+			if expected := !isCurrent || source.Witness != &s.getServer(outsiders[0].Endpoint).witness; source.IsListed != expected {
+				t.Errorf("with removalEpoch %d a source is %+v, expected IsListed %t", removalEpoch, source, expected)
+			}
 		}
 	}
 }

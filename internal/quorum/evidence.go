@@ -27,9 +27,15 @@ type Source struct {
 	Witness *Witness
 	// Incarnation is the server's in that epoch.
 	Incarnation uint64
-	// IsListed is false only if the reader's view shows that this incarnation is no member.
+	// IsListed is false only if the reader's view shows that this incarnation is no member,
+	// or if it is of another region and IsRemovalCurrent.
 	IsListed bool
 }
+
+// IsRemovalCurrent reports whether a source of another region, which was no member in
+// removalEpoch, counts as removed under the view of viewEpoch. All missing sources must
+// have been removed at one time, and before that view those of its region may not have been.
+func IsRemovalCurrent(removalEpoch, viewEpoch view.Epoch) bool { return removalEpoch >= viewEpoch }
 
 func (w *Witness) findSpan(epoch view.Epoch) *Span {
 	for i := range w.Spans {

@@ -35,6 +35,8 @@ type modelState struct {
 	replicas     [maxModelEpoch]servers
 	incarnations [maxModelEpoch][modelServerCount]uint8
 	listed       servers
+	// pastListed has listed for each epoch.
+	pastListed [maxModelEpoch]servers
 	// covered has a bitmap of epochs for each server.
 	covered [modelServerCount]uint16
 	holders servers
@@ -62,7 +64,7 @@ func (s *modelState) selectReplicas() {
 			}
 		}
 	}
-	s.replicas[s.epoch] = replicas
+	s.replicas[s.epoch], s.pastListed[s.epoch] = replicas, s.listed
 	s.isGivenUp = s.isGivenUp || !s.isConfirmed && !s.hasListedCarriers()
 }
 
@@ -103,6 +105,10 @@ func (s *modelState) newEvidence(reachable servers) (*Evidence, *[modelServerCou
 
 func (s *modelState) hasAbsenceQuorum(reachable servers) bool {
 	evidence, _ := s.newEvidence(reachable)
+	return s.isAbsenceProven(evidence)
+}
+
+func (s *modelState) isAbsenceProven(evidence *Evidence) bool {
 	count := 0
 	for _, replica := range evidence.Replicas {
 		if evidence.IsComplete(replica, s.epoch) {
@@ -126,13 +132,17 @@ func (s *modelState) hasListedCarriers() bool {
 	return true
 }
 
+func (s *modelState) toggleListing(server int) {
+	s.startEpoch()
+	s.listed ^= 1 << server
+	s.selectReplicas()
+}
+
 // forEachSuccessor calls visit with the state after each possible step.
 func (s *modelState) forEachSuccessor(visit func(step string, server int, next *modelState)) {
 	for server := range modelServerCount {
 		next := *s
-		next.startEpoch()
-		next.listed ^= 1 << server
-		if next.selectReplicas(); next.replicas[next.epoch] != s.replicas[s.epoch] && next.listed.count() >= modelReplicaCount {
+		if next.toggleListing(server); next.replicas[next.epoch] != s.replicas[s.epoch] && next.listed.count() >= modelReplicaCount {
 			visit("list or remove", server, &next)
 		}
 		if !s.replicas[s.epoch].has(server) {
@@ -202,6 +212,48 @@ func TestModelHasNoAbsenceQuorumWithoutAHolder(t *testing.T) {
 			}
 			t.Logf("%d states", stateCount)
 		})
+	}
+}
+
+// hasAbsenceQuorumByReport is hasAbsenceQuorum if outsider is of another region, and
+// each gap up to reportEpoch reports whether it was listed in that epoch.
+func (s *modelState) hasAbsenceQuorumByReport(reachable servers, outsider int, reportEpoch view.Epoch) bool {
+	viewEpoch := s.epoch
+	for viewEpoch > 0 && (s.pastListed[viewEpoch]^s.pastListed[viewEpoch-1])&^(1<<outsider) == 0 && s.incarnations[viewEpoch] == s.incarnations[viewEpoch-1] {
+		viewEpoch--
+	}
+	isRemoved := !s.pastListed[reportEpoch].has(outsider) && IsRemovalCurrent(reportEpoch, viewEpoch)
+	evidence, witnesses := s.newEvidence(reachable)
+	for _, witness := range witnesses {
+		for _, span := range witness.Spans {
+			for i := range span.Sources {
+				if source := &span.Sources[i]; source.Witness == &witnesses[outsider] {
+					source.IsListed = !isRemoved || reportEpoch < span.First
+				}
+			}
+		}
+	}
+	return s.isAbsenceProven(evidence)
+}
+
+// A join displaces a holder into another region. It is removed, and returns after a server has learned that.
+func TestModelHasNoAbsenceQuorumByAnOldRemoval(t *testing.T) {
+	const joiner, outsider = 2, 3 + modelReplicaCount - 1
+	for _, subset := range listSubsets(modelReplicaCount-1, MinHolderCount-1) {
+		start := newModelState(servers(subset<<3|1<<outsider), false)
+		for _, server := range []int{joiner, outsider, outsider} {
+			start.toggleListing(server)
+			if steps := searchModel(start, *modelDepth-1, func(s *modelState) bool {
+				for reportEpoch := range s.epoch + 1 {
+					if !s.isGivenUp && s.hasAbsenceQuorumByReport(^s.holders, outsider, reportEpoch) {
+						return false
+					}
+				}
+				return true
+			}); steps != nil {
+				t.Fatalf("a record on servers %012b is reported missing after epoch %d and %q", start.holders, start.epoch, steps)
+			}
+		}
 	}
 }
 

@@ -18,6 +18,7 @@ type pastView struct {
 	lastEpoch view.Epoch
 	// memberKeys has the keys of each member, once a read has needed them.
 	memberKeys []keyspace.Set
+	removals   removals
 }
 
 func (p *pastView) containsEpoch(epoch view.Epoch) bool {
@@ -36,6 +37,9 @@ type history struct {
 	timer      *host.Timer
 	retryCount int
 	isFetching bool
+	// removalTimer runs refreshRemovals, and isRefreshing means that its call is in flight.
+	removalTimer *host.Timer
+	isRefreshing bool
 }
 
 // recordPreviousView runs after a view change. It spares a promoted server the
@@ -77,7 +81,7 @@ func (h *Holder) updateHistory() {
 			return hasAny && past.containsEpoch(gap.Epoch)
 		})
 	})
-	if s.isFetching {
+	if h.refreshRemovals(); s.isFetching {
 		return
 	}
 	for _, gap := range gaps {
@@ -109,6 +113,7 @@ func (h *Holder) fetchPastView(position keyspace.Position, epoch view.Epoch, onS
 			return
 		}
 		past := &pastView{View: &reply.View, lastEpoch: reply.LastEpoch}
+		h.recordRemovals(past, reply)
 		s.retryCount = 0
 		onSuccess(past)
 		h.addPastView(past)

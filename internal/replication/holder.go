@@ -78,7 +78,7 @@ func Admit(load *int, cost, maxLoad int, send func(wire.Message)) func(wire.Mess
 // NewHolder returns a holder and schedules its upkeep.
 func NewHolder(config Config) *Holder {
 	h := &Holder{Config: config, version: config.Scheme.Version(), self: config.Router.GetSelf().Endpoint.ID}
-	h.history.timer = host.NewTimer(h.Router, h.updateHistory)
+	h.history.timer, h.history.removalTimer = host.NewTimer(h.Router, h.updateHistory), host.NewTimer(h.Router, h.refreshRemovals)
 	h.catchUp.timer = host.NewTimer(h.Router, h.startCatchUp)
 	h.repair.sessions = map[identity.PeerID]*session{}
 	h.repair.timer = host.NewTimer(h.Router, h.startRepair)

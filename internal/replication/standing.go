@@ -35,6 +35,7 @@ func (h *Holder) newStanding(query *wire.Query, prefix keyspace.Prefix, snapshot
 	for _, gap := range narrowed.ListGaps() {
 		for _, past := range h.history.views {
 			if past.containsEpoch(gap.Epoch) && past.Prefix.Overlaps(prefix) {
+				h.requireRemovals(past, query.Context.ViewEpoch)
 				if described := past.describe(gap.Epoch, prefix, shared); len(standing.Gaps) < wire.MaxGapCount && len(described.Others) <= wire.MaxGapMemberCount {
 					standing.Gaps = append(standing.Gaps, described)
 				}
@@ -55,6 +56,7 @@ func (p *pastView) describe(epoch view.Epoch, prefix keyspace.Prefix, shared *vi
 		members = shared.Members
 	}
 	gap, isNamed := wire.Gap{Epoch: epoch, Prefix: p.Prefix}, make([]bool, len(members))
+	var isRemoved []bool
 	for i := range p.Members {
 		if hasAny, _ := p.memberKeys[i].Classify(prefix); !hasAny {
 			continue
@@ -64,9 +66,11 @@ func (p *pastView) describe(epoch view.Epoch, prefix keyspace.Prefix, shared *vi
 		if isListed && members[index].Incarnation == member.Incarnation {
 			isNamed[index] = true
 		} else {
-			gap.Others = append(gap.Others, *member)
+			gap.Others, isRemoved = append(gap.Others, *member), append(isRemoved, wire.GetBit(p.removals.bits, i))
 		}
 	}
-	gap.MemberBits = wire.PackBits(isNamed)
+	if gap.MemberBits = wire.PackBits(isNamed); slices.Contains(isRemoved, true) {
+		gap.RemovedBits, gap.RemovalEpoch = wire.PackBits(isRemoved), p.removals.epoch
+	}
 	return gap
 }

@@ -177,6 +177,9 @@ type History struct {
 	LastEpoch view.Epoch
 	// Listed has, for each member, whether that incarnation is listed now.
 	Listed []bool
+	// RemovedBits has a bit for each member that is neither listed nor a suspect in CurrentEpoch.
+	RemovedBits  []byte
+	CurrentEpoch view.Epoch
 }
 
 // Code implements codec.Value.
@@ -184,6 +187,8 @@ func (m *History) Code(c *codec.Codec) {
 	m.View.Code(c)
 	codec.Uint(c, &m.LastEpoch)
 	codec.SliceFunc(c, &m.Listed, view.MaxMemberCount, func(isListed *bool) { c.Flags(isListed) })
+	codec.Bytes(c, &m.RemovedBits, view.MaxMemberCount/8)
+	codec.Uint(c, &m.CurrentEpoch)
 	if len(m.Listed) != len(m.View.Members) {
 		c.Fail("history has %d flags for %d members", len(m.Listed), len(m.View.Members))
 	}

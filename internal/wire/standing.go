@@ -43,6 +43,9 @@ type Gap struct {
 	MemberBits []byte
 	// Others is the servers without a bit.
 	Others []view.Member
+	// RemovedBits has a bit for each of Others that was neither listed nor a suspect in RemovalEpoch.
+	RemovedBits  []byte
+	RemovalEpoch view.Epoch
 }
 
 // Code implements codec.Value.
@@ -51,4 +54,6 @@ func (m *Gap) Code(c *codec.Codec) {
 	m.Prefix.Code(c)
 	codec.Bytes(c, &m.MemberBits, view.MaxMemberCount/8)
 	codec.Slice(c, &m.Others, MaxGapMemberCount)
+	codec.Bytes(c, &m.RemovedBits, MaxGapMemberCount/8)
+	codec.Uint(c, &m.RemovalEpoch)
 }

@@ -254,3 +254,26 @@ func TestSurveyAgreesWithLookupsAboutGapsAndHolds(t *testing.T) {
 		t.Errorf("%d cells are held, expected some but not all", heldCount)
 	}
 }
+
+// Joins split the region, so the first joiners' gaps have sources in the other half.
+// The reader's view cannot show that those are removed.
+func TestAbsenceNeedsNoCopyAfterLossesInAnotherRegion(t *testing.T) {
+	n := newNetwork(t, 20, 0, useProductionLeases, func(p *config.Parameters) { p.WriteGrace = 20 * time.Second })
+	founders := n.getServers()
+	stored := n.store(n.oldClient, 50)
+	stallCopies(founders...)
+	for range 40 {
+		stallCopies(n.AddPeer(config.RoleServer, oldVersion))
+	}
+	n.Run(2 * n.Config.MembershipLease)
+	for _, founder := range founders[:4] {
+		founder.Crash()
+		n.Run(time.Minute)
+	}
+	if prefix := founders[4].Peer.GetHolder(oldVersion).Member.GetView().Prefix; prefix.Len() == 0 {
+		t.Fatalf("the region is %v, expected one that has split", prefix)
+	}
+	load := n.startLookups(stored)
+	n.Run(10 * time.Second)
+	load.finish(40)
+}

@@ -29,6 +29,7 @@ var ruleMutations = []ruleMutation{
 	{"coverage from before the read", "internal/membership", "TestReadReportsOnlyCoverageThatLastedThroughIt", replacement{"internal/membership/coverage.go", "return s.incarnation, s.coverage", "return s.incarnation, m.state.coverage"}},
 	{"the hold of conditional answers", "internal/membership", "TestConditionalKeysNeedAllOfAuthorityButCoverage", replacement{"internal/membership/member.go", "snapshot.writable.Subtract(m.suspectKeys)", "snapshot.writable"}},
 	{"sources of other regions", "internal/lookup", "TestSourceIsListedUnlessTheViewShowsItsRemoval", replacement{"internal/lookup/evidence.go", "!s.view.Prefix.Contains(member.Position())", "false"}},
+	{"the epoch of a reported removal", "internal/quorum", "TestModelHasNoAbsenceQuorumByAnOldRemoval", replacement{"internal/quorum/evidence.go", "removalEpoch >= viewEpoch", "true"}},
 	{"the gaps of copied sources", "lab/simulation", "TestCopyFromAServerWithAGapLeavesThatGap", replacement{"internal/replication/copy.go", "sourceCoverage.GetKeys(epochs)", "keyspace.FullSet()"}},
 	{"the spread after a removal", "lab/simulation", staggeredTest, replacement{"internal/replication/spread.go", "h.listLiveReplicas(v, compared)", "nil"}},
 	{"the push of waiting replicas", "lab/simulation", staggeredTest, replacement{"internal/replication/spread.go", "h.listLiveReplicas(v, pushed)", "nil"}},

@@ -1,0 +1,75 @@
+package replication
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// removals is the members of a past view that a coordinator has reported removed.
+// Once the region has split, no reader's view shows that for all of them.
+type removals struct {
+	// bits and epoch are RemovedBits and CurrentEpoch of wire.History.
+	bits  []byte
+	epoch view.Epoch
+	// callTime is when the latest call for them ended, or 0.
+	callTime time.Duration
+	// isOutdated means that a reader's view has been newer than epoch since that call.
+	isOutdated bool
+}
+
+// recordRemovals also adopts the members' latest addresses.
+func (h *Holder) recordRemovals(past *pastView, reply *wire.History) {
+	if past.ID != reply.View.ID {
+		past.memberKeys = nil
+	}
+	past.View, past.removals = &reply.View, removals{bits: reply.RemovedBits, epoch: reply.CurrentEpoch, callTime: h.Router.Uptime()}
+}
+
+// requireRemovals starts a refresh if a reader with the view of viewEpoch cannot use those of past.
+func (h *Holder) requireRemovals(past *pastView, viewEpoch view.Epoch) {
+	if past.removals.epoch < viewEpoch && !past.removals.isOutdated {
+		past.removals.isOutdated = true
+		h.refreshRemovals()
+	}
+}
+
+// refreshRemovals fetches the removals of the past views that reach beyond the server's
+// region, one at a time. Each is due after a lease, or an epoch interval if it is outdated.
+func (h *Holder) refreshRemovals() {
+	s, current, network := &h.history, h.Member.GetView(), h.Router.Network
+	if s.isRefreshing || current == nil || h.Member.HasLeft() {
+		return
+	}
+	var next *pastView
+	var nextTime time.Duration
+	for _, past := range s.views {
+		dueTime := past.removals.callTime + network.MembershipLease
+		if past.removals.isOutdated || past.removals.epoch < current.Epoch {
+			dueTime = past.removals.callTime + network.EpochInterval
+		}
+		isWithinRegion := past.Prefix.Len() >= current.Prefix.Len() && past.Prefix.Overlaps(current.Prefix)
+		if !isWithinRegion && len(past.Members) > 0 && (next == nil || dueTime < nextTime) {
+			next, nextTime = past, dueTime
+		}
+	}
+	if next == nil {
+		return
+	}
+	if delay := nextTime - h.Router.Uptime(); delay > 0 {
+		s.removalTimer.Schedule(delay)
+		return
+	}
+	s.isRefreshing = true
+	request := &wire.GetHistory{Keyspace: h.version, Position: next.Prefix.Set().First(), Epoch: next.lastEpoch}
+	membership.CallCoordinator(h.Client, request, network.RenewInterval, func(reply *wire.History, err error) {
+		if s.isRefreshing = false; err == nil {
+			h.recordRemovals(next, reply)
+		} else {
+			next.removals.callTime = h.Router.Uptime() + network.RenewInterval // the extra interval is the backoff
+		}
+		h.refreshRemovals()
+	})
+}
