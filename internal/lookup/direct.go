@@ -34,13 +34,13 @@ type server struct {
 	// witness is evidence in the terms of the view of witnessEpoch, or empty if that is 0.
 	witness      quorum.Witness
 	witnessEpoch view.Epoch
-	// sourceEpoch is the view under which it has been asked as a source, or 0.
-	sourceEpoch     view.Epoch
+	// sourceRound is that in which it has been asked as a source, or zero.
+	sourceRound     sourceRound
 	minPrefixLength int
 	// namedCount is the servers that its gaps have added to the search.
 	namedCount int
-	// wasSource means that it was read as a source before the last retry.
-	wasSource bool
+	// isSourceDue means that it has not been asked as a source since the last retry.
+	isSourceDue bool
 	// isRetried means that a read was repeated for lack of a reply, and has no answer yet.
 	isRetried bool
 	// isBlocker means that its last reply had no authority, not even a conditional one.

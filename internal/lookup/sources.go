@@ -4,9 +4,17 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/view"
 )
 
-// askSources reads the sources of open gaps that are no replicas, once for each view.
+// sourceRound is a view and a policy. A change of either can void a source's answer,
+// so the first read of a source in each round is no retry, and needs no budget.
+type sourceRound struct {
+	viewEpoch      view.Epoch
+	policySequence uint64
+}
+
+// askSources reads the sources of open gaps that are no replicas, once in each round.
 // It does not wait until the quorum is known to need them, which would add a round trip
 // to the slowest replica's. Removed servers are mostly dead, so it asks them late.
 func (s *directSearch) askSources() {
@@ -14,6 +22,7 @@ func (s *directSearch) askSources() {
 	if gaps == nil || !s.hasAskedAll {
 		return
 	}
+	round := sourceRound{s.view.Epoch, s.router.Directory.GetPolicy().Sequence}
 	for _, shortfall := range gaps.Shortfalls {
 		needsRemoved := s.lookup.attempt >= wideAttempt || shortfall.SourceCount-shortfall.RemovedCount < gaps.GetSourceQuorum()
 		for _, source := range shortfall.Unanswered {
@@ -21,8 +30,8 @@ func (s *directSearch) askSources() {
 				continue
 			}
 			state := s.servers[slices.IndexFunc(s.servers, func(state *server) bool { return &state.witness == source.Witness })]
-			if !state.isWaiting && state.sourceEpoch != s.view.Epoch && (!state.wasSource || s.lookup.tryRetry()) {
-				state.sourceEpoch = s.view.Epoch
+			if !state.isWaiting && (state.sourceRound != round || state.isSourceDue && s.lookup.tryRetry()) {
+				state.sourceRound, state.isSourceDue = round, false
 				s.read(state.endpoint, nil, true)
 			}
 		}
@@ -30,7 +39,7 @@ func (s *directSearch) askSources() {
 }
 
 func (s *directSearch) isAwaitingSources() bool {
-	return slices.ContainsFunc(s.servers, func(state *server) bool { return state.isWaiting && (state.sourceEpoch != 0 || state.wasSource) })
+	return slices.ContainsFunc(s.servers, func(state *server) bool { return state.isWaiting && state.sourceRound.viewEpoch != 0 })
 }
 
 // retrySources asks the missing sources again, the replicas that named no sources,
@@ -41,7 +50,7 @@ func (s *directSearch) retrySources() {
 		return
 	}
 	for _, state := range s.servers {
-		state.sourceEpoch, state.wasSource = 0, state.wasSource || state.sourceEpoch != 0
+		state.isSourceDue = true
 	}
 	s.askSources()
 	pollCount := 0
