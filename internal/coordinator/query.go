@@ -37,15 +37,15 @@ func (c *Coordinator) getHistory(request *wire.GetHistory) wire.Message {
 	if end := membership.FindViewEnd(request.Position, request.Epoch); end != 0 {
 		history.LastEpoch = end - 1
 	}
-	isRemoved := make([]bool, len(history.View.Members))
+	isSuspect := make([]bool, len(history.View.Members))
 	for i := range history.View.Members {
 		member := &history.View.Members[i]
 		server := membership.FindServer(member.Endpoint.ID)
 		member.Endpoint = server.GetEndpoint()
 		history.Listed = append(history.Listed, server.IsListedWith(member.Incarnation))
-		isRemoved[i] = !history.Listed[i] && !server.IsSuspect()
+		isSuspect[i] = server.IsSuspect()
 	}
-	history.RemovedBits, history.CurrentEpoch = wire.PackBits(isRemoved), c.roster.GetEpoch()
+	history.SuspectBits, history.CurrentEpoch = wire.PackBits(isSuspect), c.roster.GetEpoch()
 	return history
 }
 

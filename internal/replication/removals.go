@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -11,13 +12,26 @@ import (
 // removals is the members of a past view that a coordinator has reported removed.
 // Once the region has split, no reader's view shows that for all of them.
 type removals struct {
-	// bits and epoch are RemovedBits and CurrentEpoch of wire.History.
-	bits  []byte
-	epoch view.Epoch
+	// listed, suspectBits and epoch are as in wire.History, or zero before the first reply.
+	listed      []bool
+	suspectBits []byte
+	epoch       view.Epoch
 	// callTime is when the latest call for them ended, or 0.
 	callTime time.Duration
 	// isOutdated means that a reader's view has been newer than epoch since that call.
 	isOutdated bool
+}
+
+// newRemovedBits returns wire.Gap.RemovedBits for the members at indexes. suspectCount
+// is the suspects among the gap's replicas. No view holds the key for those of other
+// regions, so they count as listed if they could be all holders of a record.
+func (r *removals) newRemovedBits(indexes []int, suspectCount int) []byte {
+	isRemoved := make([]bool, len(indexes))
+	for i, index := range indexes {
+		isHeld := suspectCount >= quorum.MinHolderCount && wire.GetBit(r.suspectBits, index)
+		isRemoved[i] = index < len(r.listed) && !r.listed[index] && !isHeld
+	}
+	return wire.PackBits(isRemoved)
 }
 
 // recordRemovals also adopts the members' latest addresses.
@@ -25,7 +39,8 @@ func (h *Holder) recordRemovals(past *pastView, reply *wire.History) {
 	if past.ID != reply.View.ID {
 		past.memberKeys = nil
 	}
-	past.View, past.removals = &reply.View, removals{bits: reply.RemovedBits, epoch: reply.CurrentEpoch, callTime: h.Router.Uptime()}
+	past.View = &reply.View
+	past.removals = removals{listed: reply.Listed, suspectBits: reply.SuspectBits, epoch: reply.CurrentEpoch, callTime: h.Router.Uptime()}
 }
 
 // requireRemovals starts a refresh if a reader with the view of viewEpoch cannot use those of past.

@@ -56,21 +56,26 @@ func (p *pastView) describe(epoch view.Epoch, prefix keyspace.Prefix, shared *vi
 		members = shared.Members
 	}
 	gap, isNamed := wire.Gap{Epoch: epoch, Prefix: p.Prefix}, make([]bool, len(members))
-	var isRemoved []bool
+	var otherIndexes []int
+	suspectCount := 0
 	for i := range p.Members {
 		if hasAny, _ := p.memberKeys[i].Classify(prefix); !hasAny {
 			continue
+		}
+		if wire.GetBit(p.removals.suspectBits, i) {
+			suspectCount++
 		}
 		member := &p.Members[i]
 		index, isListed := slices.BinarySearchFunc(members, member.Position(), func(m view.Member, position keyspace.Position) int { return m.Position().Compare(position) })
 		if isListed && members[index].Incarnation == member.Incarnation {
 			isNamed[index] = true
 		} else {
-			gap.Others, isRemoved = append(gap.Others, *member), append(isRemoved, wire.GetBit(p.removals.bits, i))
+			gap.Others, otherIndexes = append(gap.Others, *member), append(otherIndexes, i)
 		}
 	}
-	if gap.MemberBits = wire.PackBits(isNamed); slices.Contains(isRemoved, true) {
-		gap.RemovedBits, gap.RemovalEpoch = wire.PackBits(isRemoved), p.removals.epoch
+	gap.MemberBits = wire.PackBits(isNamed)
+	if gap.RemovedBits = p.removals.newRemovedBits(otherIndexes, suspectCount); len(gap.RemovedBits) > 0 {
+		gap.RemovalEpoch = p.removals.epoch
 	}
 	return gap
 }

@@ -177,8 +177,9 @@ type History struct {
 	LastEpoch view.Epoch
 	// Listed has, for each member, whether that incarnation is listed now.
 	Listed []bool
-	// RemovedBits has a bit for each member that is neither listed nor a suspect in CurrentEpoch.
-	RemovedBits  []byte
+	// SuspectBits has a bit for each member that is a suspect now.
+	SuspectBits []byte
+	// CurrentEpoch is that of Listed and SuspectBits.
 	CurrentEpoch view.Epoch
 }
 
@@ -187,7 +188,7 @@ func (m *History) Code(c *codec.Codec) {
 	m.View.Code(c)
 	codec.Uint(c, &m.LastEpoch)
 	codec.SliceFunc(c, &m.Listed, view.MaxMemberCount, func(isListed *bool) { c.Flags(isListed) })
-	codec.Bytes(c, &m.RemovedBits, view.MaxMemberCount/8)
+	codec.Bytes(c, &m.SuspectBits, view.MaxMemberCount/8)
 	codec.Uint(c, &m.CurrentEpoch)
 	if len(m.Listed) != len(m.View.Members) {
 		c.Fail("history has %d flags for %d members", len(m.Listed), len(m.View.Members))

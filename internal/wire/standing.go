@@ -43,7 +43,8 @@ type Gap struct {
 	MemberBits []byte
 	// Others is the servers without a bit.
 	Others []view.Member
-	// RemovedBits has a bit for each of Others that was neither listed nor a suspect in RemovalEpoch.
+	// RemovedBits has a bit for each of Others that was not listed in RemovalEpoch. Suspects
+	// have none if there were enough of them among the replicas to be all holders of a record.
 	RemovedBits  []byte
 	RemovalEpoch view.Epoch
 }

@@ -275,5 +275,5 @@ func TestAbsenceNeedsNoCopyAfterLossesInAnotherRegion(t *testing.T) {
 	}
 	load := n.startLookups(stored)
 	n.Run(10 * time.Second)
-	load.finish(40)
+	load.finish(35)
 }

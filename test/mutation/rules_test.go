@@ -30,6 +30,7 @@ var ruleMutations = []ruleMutation{
 	{"the hold of conditional answers", "internal/membership", "TestConditionalKeysNeedAllOfAuthorityButCoverage", replacement{"internal/membership/member.go", "snapshot.writable.Subtract(m.suspectKeys)", "snapshot.writable"}},
 	{"sources of other regions", "internal/lookup", "TestSourceIsListedUnlessTheViewShowsItsRemoval", replacement{"internal/lookup/evidence.go", "!s.view.Prefix.Contains(member.Position())", "false"}},
 	{"the epoch of a reported removal", "internal/quorum", "TestModelHasNoAbsenceQuorumByAnOldRemoval", replacement{"internal/quorum/evidence.go", "removalEpoch >= viewEpoch", "true"}},
+	{"the suspects of other regions", "internal/replication", "TestGapReportsNoSuspectRemovedAmongThreeSuspects", replacement{"internal/replication/removals.go", "suspectCount >= quorum.MinHolderCount", "suspectCount > quorum.MinHolderCount"}},
 	{"the gaps of copied sources", "lab/simulation", "TestCopyFromAServerWithAGapLeavesThatGap", replacement{"internal/replication/copy.go", "sourceCoverage.GetKeys(epochs)", "keyspace.FullSet()"}},
 	{"the spread after a removal", "lab/simulation", staggeredTest, replacement{"internal/replication/spread.go", "h.listLiveReplicas(v, compared)", "nil"}},
 	{"the push of waiting replicas", "lab/simulation", staggeredTest, replacement{"internal/replication/spread.go", "h.listLiveReplicas(v, pushed)", "nil"}},
