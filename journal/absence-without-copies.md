@@ -102,3 +102,33 @@ A server is **complete** through an epoch if it covers the epochs up to that one
 A standing adds about 45 B to a reply, and 50 B for each source that has left the region. In the simulator an absent key takes 20.2 reads at 30% churn an hour, and about 26 after a split of 30% or a wave of 50% more servers, if no copy ends:
 
     go test ./lab/simulation -run AbsenceNeedsNoCopy -v
+
+## Dead sources in another region
+
+On 100 one-core machines, `scale-overload.json` at scale 0.1 had 10 to 50% of absent lookups `UNAVAILABLE` from a power loss of 5% until the end, 3.5 minutes later. Every replica answered, and 9 to 16 of them had open gaps.
+
+The simulator showed the same with that timeline, 180 servers, 300 records and `stalled_copies` on every server. A temporary dump of each open gap's missing sources found the cause. Nearly all open gaps were open only because an older one was. The oldest mostly read "removed, removed, silent and outside the region": 652 such outsiders in 545 gaps, against 131 listed and silent sources of the region.
+
+Regions split as v2 grows, and merge and split again around a network split. So an old gap has sources that the reader's view says nothing about, and those counted as listed for ever. Three dead servers among 20 are common after a loss of 5% plus churn. One such gap keeps its server incomplete, which is then a listed and missing source of every later gap. The copy never had this fault, since it asks a coordinator who is listed. That is why only slow or late copies showed it.
+
+The other suspects were no cause in these runs. No failure reached the limit of gaps or of servers, and no source had given up its coverage. Six sources had an answer under an older policy. The first read of a source under each view and policy is now free of the retry budget, and a source of another region is handed the newer policy at once. That gained 3 lookups of about 1,600 in one run and lost 2 in the other, which is noise. Eleven gaps of displaced sources had no usable list, which was not traced.
+
+| Option | Cost |
+|---|---|
+| The reader fetches the other region's view | Two more serial rounds, and several servers must confirm that it is in force. Not built. |
+| Signed views list the removed servers of former regions | A stored format changes, and a removal changes several views. Not built. |
+| **The gap's server asks a coordinator, and adds a bit for each removed source** | 2 B a gap, 6 B with a removal. One `GetHistory` a lease for each gap view that reaches beyond the server's region, and one after a view change. |
+
+A report can be old. Holder X of another region is removed and returns, and then holders Y and Z are removed. The three were never gone at one time, so the record must not be given up. A report therefore names its epoch, and counts only under a view that began no later. `TestModelHasNoAbsenceQuorumByAnOldRemoval` fails without that check.
+
+The first version reported no suspect as removed. That kept gaps open for the whole write grace, which is an hour in production. Now the suspects stay listed only if 3 of the sources are suspects, as in a hold.
+
+Absent lookups that end `NOT_FOUND` from 5 minutes of load on, with no copy at all, one run each:
+
+| | Seed 1 | Seed 2 | Failures later than 75 s after the loss |
+|---|---|---|---|
+| before | 86.7% | 80.6% | 112 and 264 |
+| with reports | 95.4% | 97.1% | 1 and 7 |
+| and fewer than 3 suspects reported too | 95.5% | 98.8% | 1 and 7 |
+
+The failures that remain are holds, gaps with 3 suspects, and a third dead source before its removal, or up to a lease after it in another region. The run on real machines was not repeated for this entry.
