@@ -54,11 +54,15 @@ func (r *Router) paceUpkeep(reply *Reply) {
 	if reply.Threshold > 0 {
 		r.upkeep.pacer.AddRefusal(r.Uptime())
 	} else {
-		r.upkeep.pacer.AddReply(reply.IsLate || reply.RoundTrip > r.Network.RequestTimeout/lateTimeoutDivisor, r.Uptime())
+		r.upkeep.pacer.AddReply(r.isLateForUpkeep(reply), r.Uptime())
 	}
 	if len(r.upkeep.tasks) > 0 {
 		r.upkeep.timer.Schedule(0)
 	}
+}
+
+func (r *Router) isLateForUpkeep(reply *Reply) bool {
+	return reply.IsLate || reply.RoundTrip > r.Network.RequestTimeout/lateTimeoutDivisor
 }
 
 // RecordInboundDelay notes how long a request has waited in this server's queues.

@@ -81,6 +81,7 @@ type Router struct {
 	pathDelay pathDelay
 	replyTime time.Duration
 	silence   silence
+	rejoin    rejoin
 	// brokenLinkEnd is until when a relayed reply shows that this peer has broken links.
 	brokenLinkEnd time.Duration
 	upkeep        upkeepQueue
@@ -199,6 +200,7 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 			isTimeout := errors.Is(err, host.ErrTimeout)
 			if isTimeout {
 				r.recordFailure(to, sendTime)
+				r.startRejoin()
 			} else if wire.GetBusyFailure(err) != nil {
 				r.Limiter.AddRefusal()
 				r.upkeep.pacer.AddRefusal(r.Uptime())

@@ -32,8 +32,6 @@ type silence struct {
 	// probeTime is the earliest for the next probeRandomServer.
 	probeTime time.Duration
 	timer     *host.Timer
-	// seeds are the servers of the coordinators' last reply that probeRandomServer has not tried.
-	seeds []identity.Endpoint
 }
 
 type heldQuery struct {
@@ -68,41 +66,17 @@ func (r *Router) isSilent() bool {
 }
 
 // probeRandomServer tests whether only the servers asked so far are silent, as when a
-// whole replica set is down. It prefers a seed that no table has: after a change of
-// addresses, queries to the old ones would take the whole retry budget from its probe.
+// whole replica set is down.
 func (r *Router) probeRandomServer() {
-	probe := func(to identity.Endpoint) {
-		r.callQuery(to, &wire.Query{Context: r.Directory.NewContext(keyspace.BaseVersion, nil, nil)}, func(*Reply, error) {})
-	}
-	seeds := slices.DeleteFunc(r.silence.seeds, func(seed identity.Endpoint) bool {
-		return seed.ID == r.config.Self.Endpoint.ID || r.findEntry(seed) != nil
-	})
-	if r.silence.seeds = seeds; len(seeds) > 0 {
-		r.silence.seeds = seeds[1:]
-		r.RetryBudget.Spend(1)
-		probe(seeds[0])
-		return
-	}
 	target := keyspace.NewRandomPosition(r.Random(), keyspace.Prefix{})
 	for _, e := range r.getSpace(keyspace.BaseVersion).table.findClosest(target, 1, (*entry).isResponsive) {
-		probe(e.contact.Endpoint)
-	}
-}
-
-// recordSeeds keeps a coordinator's seeds, in random order, if this peer is silent.
-func (r *Router) recordSeeds(seeds []identity.Endpoint) {
-	if !r.isSilent() {
-		return
-	}
-	r.silence.seeds = nil
-	for _, index := range r.Random().Perm(len(seeds)) {
-		r.silence.seeds = append(r.silence.seeds, seeds[index])
+		r.callQuery(e.contact.Endpoint, &wire.Query{Context: r.Directory.NewContext(keyspace.BaseVersion, nil, nil)}, func(*Reply, error) {})
 	}
 }
 
 // endSilence follows a reply or a refusal of another server.
 func (r *Router) endSilence() {
-	if r.silence.hasStarted, r.silence.seeds = false, nil; len(r.silence.held) > 0 {
+	if r.silence.hasStarted = false; len(r.silence.held) > 0 {
 		r.silence.timer.Schedule(0)
 	}
 }

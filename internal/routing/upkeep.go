@@ -40,6 +40,8 @@ type refresh struct {
 	isOutgrown bool
 	// joinServerCount is the highest size of the base keyspace at any join.
 	joinServerCount int
+	// seedRequestTime is when the coordinators were last asked for seeds.
+	seedRequestTime time.Duration
 	// segments is unused on a server.
 	segments [segmentCount]segment
 	// settledCounts has, for each bucket of a server whose last fill gained nothing,
@@ -207,6 +209,9 @@ func (r *Router) seed(version keyspace.Version, count int, onNoCoordinator func(
 	offer(r.Network.Bootstrap, keyspace.NewVersions(keyspace.BaseVersion))
 	if r.getSpace(keyspace.BaseVersion).table.getLiveCount() == 0 {
 		offer(r.config.SavedContacts, keyspace.NewVersions(keyspace.BaseVersion))
+	}
+	if !r.tryRequestSeeds(r.getSpace(version)) {
+		return
 	}
 	membership.CallCoordinator(r.config.Client, &wire.GetSeeds{Keyspace: version}, r.Network.RequestTimeout, func(seeds *wire.Seeds, err error) {
 		if err == nil {

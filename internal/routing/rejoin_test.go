@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -22,8 +23,14 @@ func (c seedCoordinator) HandleRequest(_ host.Caller, _ wire.Message, send func(
 	send(seeds)
 }
 
-// Queries to the old addresses compete with the probes of seeds for the retry budget.
-func TestBusyClientRejoinsAfterAllServersChangeAddress(t *testing.T) {
+// Queries to the old addresses compete with the probes of seeds for the retry budget and the upkeep queue.
+func TestClientRejoinsAfterAllServersChangeAddress(t *testing.T) {
+	for name, walkInterval := range map[string]time.Duration{"busy": 100 * time.Millisecond, "mostly idle": 20 * time.Second} {
+		t.Run(name, func(t *testing.T) { testRejoin(t, walkInterval) })
+	}
+}
+
+func testRejoin(t *testing.T, walkInterval time.Duration) {
 	n := newTestNetwork(t, 10, 1)
 	client := n.addClient()
 	n.AddHost(n.config.Coordinators[0]).SetHandler(seedCoordinator{n})
@@ -33,28 +40,36 @@ func TestBusyClientRejoinsAfterAllServersChangeAddress(t *testing.T) {
 	var startWalk func()
 	startWalk = func() {
 		client.Revalidate(oldVersion, keyspace.NewRandomPosition(n.Random(), keyspace.Prefix{}), func(*view.View, []identity.Endpoint) {})
-		client.AfterFunc(100*time.Millisecond, startWalk)
+		client.AfterFunc(walkInterval, startWalk)
 	}
 	startWalk()
 	n.Run(time.Minute) // exhausts the budget's burst
 
-	startTime, queryCount := n.Elapsed(), 0
+	startTime, queryCount, seedRequestCount := n.Elapsed(), 0, 0
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
 		if _, isQuery := message.(*wire.Query); isQuery && from == client.endpoint {
 			queryCount++
+		} else if _, isSeedRequest := message.(*wire.GetSeeds); isSeedRequest {
+			seedRequestCount++
 		}
 	}
 	n.Run(time.Minute)
 	if maxCount := int(client.RetryBudget.Rate*(n.Elapsed()-startTime).Seconds()) + 2; queryCount > maxCount {
 		t.Errorf("the silent client sent %d queries in a minute, expected at most %d", queryCount, maxCount)
 	}
+	if maxCount := len(client.spaces) * int(time.Minute/(2*n.config.RequestTimeout)); seedRequestCount > maxCount {
+		t.Errorf("the silent client asked for seeds %d times in a minute, expected at most %d", seedRequestCount, maxCount)
+	}
+	t.Logf("%d queries and %d requests for seeds in a minute", queryCount, seedRequestCount)
 
 	for index, server := range n.servers {
 		moved := identity.Endpoint{ID: server.endpoint.ID, Address: n.newEndpoint(keyspace.Prefix{}).Address}
 		n.servers[index] = n.addPeer(identity.Contact{Endpoint: moved, Versions: server.GetSelf().Versions}, moved)
 		n.servers[index].host.SetHandler(n.servers[index])
 	}
-	if timeout := 4 * n.config.RequestTimeout; !n.RunUntil(timeout, client.IsReady) {
+	hasRejoined := func() bool { return slices.ContainsFunc(n.servers, client.hasLiveContact) }
+	if timeout := 4 * n.config.RequestTimeout; !n.RunUntil(timeout, hasRejoined) {
 		t.Errorf("the client has no live contact %v after the servers returned on new addresses", timeout)
 	}
+	t.Logf("rejoined after %v", n.Elapsed()-startTime-time.Minute)
 }

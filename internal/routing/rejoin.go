@@ -1,0 +1,101 @@
+package routing
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// seedDelayDivisor gives the share of the time without a reply that a peer waits between requests for seeds.
+	seedDelayDivisor = 4
+	// maxSeedDelayTimeoutCount bounds that wait in request timeouts, and so the time to rejoin.
+	maxSeedDelayTimeoutCount = 2
+)
+
+// rejoin finds the network again when the known addresses have stopped answering. The retry
+// budget and the upkeep queue are then taken by queries to those addresses, so it uses
+// neither, and sends one query per RequestTimeout.
+type rejoin struct {
+	// seeds are the untried servers of the coordinators' last reply.
+	seeds     []identity.Endpoint
+	isRunning bool
+}
+
+// isCutOff reports whether a peer that once had replies has had none for a RequestTimeout of querying.
+func (r *Router) isCutOff() bool {
+	return r.replyTime > 0 && r.silence.hasStarted && r.Uptime()-r.silence.startTime >= r.Network.RequestTimeout
+}
+
+// startRejoin follows the timeout of a query.
+func (r *Router) startRejoin() {
+	if !r.rejoin.isRunning {
+		r.stepRejoin()
+	}
+}
+
+func (r *Router) stepRejoin() {
+	if r.rejoin.isRunning = r.isCutOff(); !r.rejoin.isRunning {
+		r.rejoin.seeds = nil
+		return
+	}
+	r.AfterFunc(host.Jitter(r, r.Network.RequestTimeout), r.stepRejoin)
+	if !r.tryRequestSeeds(r.getSpace(keyspace.BaseVersion)) {
+		r.probeNextSeed()
+		return
+	}
+	membership.CallCoordinator(r.config.Client, &wire.GetSeeds{Keyspace: keyspace.BaseVersion}, r.Network.RequestTimeout, func(seeds *wire.Seeds, err error) {
+		if err == nil {
+			r.recordSeeds(seeds.Servers)
+		}
+		r.probeNextSeed()
+	})
+}
+
+// tryRequestSeeds reports whether the coordinators may be asked for seeds now. All clients
+// lose the servers together, so each backs off while its earlier seeds lead to no reply.
+func (r *Router) tryRequestSeeds(s *space) bool {
+	now := r.Uptime()
+	delay := min((now-r.replyTime)/seedDelayDivisor, maxSeedDelayTimeoutCount*r.Network.RequestTimeout)
+	if !r.isServer() && r.replyTime < s.refresh.seedRequestTime && now < s.refresh.seedRequestTime+delay {
+		return false
+	}
+	s.refresh.seedRequestTime = now
+	return true
+}
+
+// recordSeeds keeps the seeds that no table has at that address. Unchanged addresses
+// suggest an overload, which further queries would sustain.
+func (r *Router) recordSeeds(seeds []identity.Endpoint) {
+	if r.isCutOff() {
+		r.rejoin.seeds = slices.DeleteFunc(slices.Clone(seeds), func(seed identity.Endpoint) bool {
+			return seed.ID == r.config.Self.Endpoint.ID || r.findEntry(seed) != nil
+		})
+	}
+}
+
+func (r *Router) probeNextSeed() {
+	if len(r.rejoin.seeds) == 0 || !r.isCutOff() {
+		return
+	}
+	index := r.Random().IntN(len(r.rejoin.seeds))
+	seed := r.rejoin.seeds[index]
+	r.rejoin.seeds = slices.Delete(r.rejoin.seeds, index, index+1)
+	r.RetryBudget.Spend(1)
+	r.callQuery(seed, &wire.Query{Context: r.Directory.NewContext(keyspace.BaseVersion, nil, nil)}, func(reply *Reply, _ error) {
+		if reply == nil || reply.Threshold > 0 || r.isLateForUpkeep(reply) {
+			return
+		}
+		// The timeouts came from stale addresses and not from congestion.
+		r.upkeep.pacer = flow.Pacer{}
+		r.upkeep.pacer.AddReply(false, r.Uptime())
+		for _, other := range r.rejoin.seeds {
+			r.Offer(identity.Contact{Endpoint: other, Versions: keyspace.NewVersions(keyspace.BaseVersion)})
+		}
+	})
+}
