@@ -55,6 +55,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Lanes: keeping leases and catch-up alive under overload](lanes.md)
 - [Retries that kept a network down](overload.md)
 - [Lookups under overload](admission.md)
+- [A cold start beyond the cores](cold-start.md)
 
 ## Interfaces
 

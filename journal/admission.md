@@ -71,3 +71,23 @@ Of 32 stalls of 0.1 to 4 s, busy or silent, 12 failed a lookup of 10 s. With ans
 The burst of retries first cost 3 to 11% of the answers in `simulated-overload.json`. It is now skipped once a server has named a threshold, and 12 seeds give 42,240 answers against 42,819 without it; single seeds differ by -9 to +5%.
 
 With 2% and 10% of all packets lost, 5,023 of 5,023 lookups were definite.
+
+## The unchanged scenarios on 40 machines
+
+One run each, at `64d3a27`. Ranges cover intervals of 10 s. Stored and absent content had the same share in every interval of the first run.
+
+| Scenario | Offered/s | Definite/s | Answered, p50; p99 | From 5 s after the load |
+|---|---|---|---|---|
+| `lookup-overload.json` | 6,000 | 2,580–2,950, mean 2,750 | 260–380 ms; 1.9–3.5 s | no failure |
+| `lookup-overload-clients.json` | 6,000 | 1,179 in the first 10 s, then 1,920–2,120 | p99 7–13 s at both rates | no failure |
+| the same | 20,800 | about 1,100, then 1,740–1,920 | | 18 of about 4,050 in the next 5 s |
+
+Slow ramps at `019e529` put the capacity at about 2,800/s from servers and 2,140/s from clients. Servers refused 0.07 to 0.3% at 1,560 to 1,850/s, and clients 2 to 4% at 1,240 to 1,560/s. The likely cause is that the slowest machines saturate well before the mean one; I did not split the refusals by machine.
+
+The p99 is the open problem. A client with one lookup in flight has no limit to lower, so only the servers' thresholds act, and those rise after the queues have formed.
+
+## Bursts in one program
+
+The program shared 8 cores with its 40 servers. 12,000 concurrent `Find` calls were all definite in 4.7 s; on a second, contended machine 259 failed. Of 20,000, 143 and 10,570 failed on the same two machines, which had no idle CPU. An earlier version of the queue took a burst for a sustained excess and failed 80% of 20,000 on 32 cores; that size was not run again on 32 cores.
+
+A gateway under sustained overload had the goodput of `b332a17` on one machine, and about 1,000 against 2,500/s on a contended one. That difference is not diagnosed.
