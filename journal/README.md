@@ -7,6 +7,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Lookups near the floor](lookup-latency.md)
 - [Routing: reaching the true closest servers in a sparse keyspace](routing.md)
 - [Rejoining after all known addresses change](rejoin.md)
+- [Sibling regions without contacts in each other](empty-buckets.md)
 - [Proving absence without waiting for a copy](absence-without-copies.md)
 - [Stale addresses and buried providers](stale-answers.md)
 - [Gateway throughput and HTTP overhead](gateway.md)

@@ -87,6 +87,6 @@ A run on a full 8 MiB tmpfs recovered within 5 s of freeing the space, and showe
 | `GetHistory` | any | the view of a position in a past epoch | `Busy`: not applied yet. `Refused`: pruned |
 | `GetUpdate` | any, anonymous | the revisions that the caller lacks | |
 | `GetServers`, `GetHealth` | leader; any. Both anonymous | the members and recent losses; whether this coordinator votes or leads | |
-| `GetSeeds` | any, anonymous, even without a leader | up to 8 random members | |
+| `GetSeeds` | any, anonymous, even without a leader | up to 8 random members of the regions that overlap a prefix | |
 
 A follower answers a request for the leader with `Redirect`, or `Busy` if it knows none. The leader serves a request only after a quorum has confirmed it in a Raft ReadIndex round that began after the request arrived. One round serves all waiting requests.

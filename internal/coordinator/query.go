@@ -19,7 +19,7 @@ func (c *Coordinator) getSeeds(request *wire.GetSeeds) wire.Message {
 	if failure := checkKeyspace(request.Keyspace); failure != nil {
 		return failure
 	}
-	return &wire.Seeds{Servers: c.roster.GetMembership(request.Keyspace).SampleMembers(c.host.Random(), seedCount)}
+	return &wire.Seeds{Servers: c.roster.GetMembership(request.Keyspace).SampleMembers(c.host.Random(), request.Prefix, seedCount)}
 }
 
 func (c *Coordinator) getHistory(request *wire.GetHistory) wire.Message {

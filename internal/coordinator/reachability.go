@@ -44,7 +44,7 @@ func (c *Coordinator) dialBack(endpoint identity.Endpoint, request *wire.Renew, 
 
 // selectDialers returns random members, or other coordinators while there are too few.
 func (c *Coordinator) selectDialers(target identity.PeerID) []identity.Endpoint {
-	members := c.roster.GetMembership(keyspace.BaseVersion).SampleMembers(c.host.Random(), dialerCount+1)
+	members := c.roster.GetMembership(keyspace.BaseVersion).SampleMembers(c.host.Random(), keyspace.Prefix{}, dialerCount+1)
 	dialers := slices.DeleteFunc(slices.Concat(members, c.network.Coordinators), func(dialer identity.Endpoint) bool {
 		return dialer.ID == target || dialer.ID == c.network.Coordinators[c.index].ID
 	})
@@ -63,7 +63,7 @@ func (t *topology) FindListed(id identity.PeerID) (identity.Endpoint, bool) {
 
 // ListRelays ranks members behind the other coordinators, which have sessions with each other.
 func (t *topology) ListRelays(_ identity.Endpoint, _ bool, random *rand.Rand) (candidates []relaying.Candidate) {
-	for _, member := range t.roster.GetMembership(keyspace.BaseVersion).SampleMembers(random, dialerCount) {
+	for _, member := range t.roster.GetMembership(keyspace.BaseVersion).SampleMembers(random, keyspace.Prefix{}, dialerCount) {
 		candidates = append(candidates, relaying.Candidate{Endpoint: member, Cost: t.network.RenewInterval / 4})
 	}
 	return candidates

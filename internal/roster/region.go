@@ -143,11 +143,16 @@ func (m *Membership) FindRegion(position keyspace.Position) *Region {
 	return r
 }
 
-// SampleMembers returns up to maxCount distinct, uniformly random members.
-func (m *Membership) SampleMembers(random *rand.Rand, maxCount int) []identity.Endpoint {
+// SampleMembers returns up to maxCount distinct, uniformly random members of the
+// regions that overlap prefix.
+func (m *Membership) SampleMembers(random *rand.Rand, prefix keyspace.Prefix, maxCount int) []identity.Endpoint {
+	subtree, first := m.root, prefix.First()
+	for subtree.children != nil && subtree.prefix.Len() < prefix.Len() {
+		subtree = subtree.getChild(&first)
+	}
 	var sample []identity.Endpoint
-	for len(sample) < min(maxCount, m.root.memberCount) {
-		r := m.root
+	for len(sample) < min(maxCount, subtree.memberCount) {
+		r := subtree
 		for r.children != nil {
 			if low := &r.children[0]; random.IntN(r.memberCount) < low.memberCount {
 				r = low

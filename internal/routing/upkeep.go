@@ -83,6 +83,9 @@ func (r *Router) maintain() {
 	}
 	if r.tickCount++; r.isServer() {
 		r.probeLeastRecent((*entry).isAnswered)
+		for _, version := range r.config.Self.Versions.List() {
+			r.seedEmptyBucket(r.getSpace(version))
+		}
 	} else {
 		r.maintainClient()
 	}
@@ -201,26 +204,53 @@ func (r *Router) Reseed(version keyspace.Version) {
 
 // seed probes up to count each of configured servers, saved ones, and those that a coordinator names.
 func (r *Router) seed(version keyspace.Version, count int, onNoCoordinator func()) {
-	offer := func(endpoints []identity.Endpoint, versions keyspace.Versions) {
-		for _, index := range r.Random().Perm(len(endpoints))[:min(len(endpoints), count)] {
-			r.Offer(identity.Contact{Endpoint: endpoints[index], Versions: versions})
-		}
-	}
-	offer(r.Network.Bootstrap, keyspace.NewVersions(keyspace.BaseVersion))
+	r.offerSample(r.Network.Bootstrap, keyspace.BaseVersion, count)
 	if r.getSpace(keyspace.BaseVersion).table.getLiveCount() == 0 {
-		offer(r.config.SavedContacts, keyspace.NewVersions(keyspace.BaseVersion))
+		r.offerSample(r.config.SavedContacts, keyspace.BaseVersion, count)
 	}
-	if !r.tryRequestSeeds(r.getSpace(version)) {
+	r.requestSeeds(&wire.GetSeeds{Keyspace: version}, count, onNoCoordinator)
+}
+
+// seedEmptyBucket requests seeds for one of a server's buckets outside its region that
+// have no live contact. The view proves that each of their prefixes has members. fill
+// may never find them, because its sources are neighbors with the same empty bucket,
+// and every walk to that prefix which reaches these neighbors ends there.
+func (r *Router) seedEmptyBucket(s *space) {
+	v := r.findOwnView(s.version)
+	if v == nil {
 		return
 	}
-	membership.CallCoordinator(r.config.Client, &wire.GetSeeds{Keyspace: version}, r.Network.RequestTimeout, func(seeds *wire.Seeds, err error) {
+	var prefixes []keyspace.Prefix
+	for index := range v.Prefix.Len() {
+		if countLive(s.table.getBucket(index)) == 0 {
+			prefixes = append(prefixes, s.table.getBucketPrefix(index))
+		}
+	}
+	if len(prefixes) > 0 {
+		r.requestSeeds(&wire.GetSeeds{Keyspace: s.version, Prefix: prefixes[r.Random().IntN(len(prefixes))]}, maxSeedCount, func() {})
+	}
+}
+
+// requestSeeds probes up to count of the servers that a coordinator returns for request.
+func (r *Router) requestSeeds(request *wire.GetSeeds, count int, onNoCoordinator func()) {
+	if !r.tryRequestSeeds(r.getSpace(request.Keyspace)) {
+		return
+	}
+	membership.CallCoordinator(r.config.Client, request, r.Network.RequestTimeout, func(seeds *wire.Seeds, err error) {
 		if err == nil {
 			r.recordSeeds(seeds.Servers)
-			offer(seeds.Servers, keyspace.NewVersions(version))
+			r.offerSample(seeds.Servers, request.Keyspace, count)
 		} else {
 			onNoCoordinator()
 		}
 	})
+}
+
+// offerSample offers up to count random endpoints as servers of version.
+func (r *Router) offerSample(endpoints []identity.Endpoint, version keyspace.Version, count int) {
+	for _, index := range r.Random().Perm(len(endpoints))[:min(len(endpoints), count)] {
+		r.Offer(identity.Contact{Endpoint: endpoints[index], Versions: keyspace.NewVersions(version)})
+	}
 }
 
 // startRefresh fills the table. It first seeds if the table is small, and walks to

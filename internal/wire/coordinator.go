@@ -196,10 +196,17 @@ func (m *History) Code(c *codec.Codec) {
 }
 
 // GetSeeds asks any coordinator for servers to bootstrap from.
-type GetSeeds struct{ Keyspace keyspace.Version }
+type GetSeeds struct {
+	Keyspace keyspace.Version
+	// Prefix restricts them to the regions that overlap it.
+	Prefix keyspace.Prefix
+}
 
 // Code implements codec.Value.
-func (m *GetSeeds) Code(c *codec.Codec) { m.Keyspace.Code(c) }
+func (m *GetSeeds) Code(c *codec.Codec) {
+	m.Keyspace.Code(c)
+	m.Prefix.Code(c)
+}
 
 // Seeds is up to 8 random members of the keyspace.
 type Seeds struct{ Servers []identity.Endpoint }

@@ -1,0 +1,49 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// Servers that start together can leave sibling regions without contacts in each other.
+// A walk that reaches the wrong sibling then ends there, and a write finds no view.
+// The test creates that state by cutting the links between the siblings during the start.
+func TestWalksCrossSiblingRegionsThatStartedDisconnected(t *testing.T) {
+	const serverCount = 140
+	t.Parallel()
+	parameters := config.NewProductionParameters()
+	parameters.MaxServersPerSubnet, parameters.StartHeld = 0, true
+	n := &network{Cluster: simulation.NewCluster(1, parameters, 3), t: t}
+	// regionNumbers has the first two bits of each server's position. Regions 0 and 1 are siblings.
+	regionNumbers, areSiblingsConnected := map[identity.PeerID]byte{}, false
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		fromRegion, isFromServer := regionNumbers[from.ID]
+		toRegion, isToServer := regionNumbers[to.ID]
+		if !isFromServer || !isToServer || fromRegion == toRegion {
+			return time.Millisecond, true
+		}
+		return 20 * time.Millisecond, areSiblingsConnected || fromRegion+toRegion != 1
+	}
+	for range serverCount {
+		id := n.AddPeer(config.RoleServer, oldVersion).Endpoint.ID
+		regionNumbers[id] = id.Position()[0] >> 6
+	}
+	n.waitUntilReady()
+	n.Run(time.Minute)
+	areSiblingsConnected = true
+	n.Run(3 * n.Config.ProbeInterval)
+	for _, server := range n.getServers() {
+		position := server.Endpoint.ID.Position()
+		target := position.FlipBit(1)
+		result := simulation.Await(n.Cluster, func(done func(routing.WalkResult)) { server.Peer.FindClosest(oldVersion, target, done) })
+		if expected := n.GetClosest(oldVersion, target)[0].Endpoint; len(result.Closest) == 0 || result.Closest[0] != expected {
+			t.Fatalf("the walk from %s to region %s did not reach the closest server %s", server.Name, keyspace.NewPrefix(target, 2), expected)
+		}
+	}
+}
