@@ -226,6 +226,30 @@ func TestBurstOfSingleAnnouncesSharesLeases(t *testing.T) {
 	}
 }
 
+// The renewal precedes the successors' deferred copy, so it sends them their claims.
+func TestRenewalAfterACrashResendsOnlyTheLostCopies(t *testing.T) {
+	n := newNetwork(t, 45, 45, useShortLifetime)
+	n.moveToNewOnly()
+	n.Run(2 * time.Second) // the client learns the policy
+	contents := n.store(n.oldClient, 1000)
+	n.Run(100 * time.Millisecond)
+	crashed, lostCount := n.getServers()[:2], 0
+	for _, content := range contents {
+		for _, server := range crashed {
+			lostCount += len(server.GetRecords(newVersion, content))
+		}
+	}
+	n.oldClient.Crash()
+	n.oldClient.Start()
+	crash(crashed...)
+	traffic := n.observeWrites(n.oldClient)
+	if n.Run(2 * n.Config.RecordLifetime); traffic.entryCount > lostCount {
+		t.Errorf("the provider sent %d claims, expected at most the %d copies of the crashed servers", traffic.entryCount, lostCount)
+	}
+	t.Logf("the provider sent %d claims for %d lost copies", traffic.entryCount, lostCount)
+	n.expectHolders(newVersion, contents)
+}
+
 func TestOldProviderRenewsWithoutResendingItsClaims(t *testing.T) {
 	n := newNetwork(t, 45, 45, useShortLifetime)
 	n.moveToNewOnly()
