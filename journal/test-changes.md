@@ -242,3 +242,20 @@ A reviewer who wrote none of these changes read them, up to 4bfefad. Changes of 
 | `TestOldProviderCostsAboutAsMuchAsANewOne` restarts both clients on the slow links | Yes; the limits are the same, and both now start cold |
 
 The two new simulator tests fail once their rule is removed. The review itself changed only two calls in `TestForecastNeedsTwoRecentKeys`, for a new argument.
+
+## The remaining edits, up to the protocol freeze
+
+The third [promise checker](promise-check.md) wrote none of these. "Fails" means that the test was run with that change to the code.
+
+| Change | Commit | As strict? |
+|---|---|---|
+| The checker keeps the holders that stop at the instant of their list | 019e529 | Yes. It judges that crash as it would one a nanosecond later. The count that repair must reach is unchanged, and a survivor, a kept disk or a later confirmation still gives a violation. Its cases fail without the change, and with a window of 1 s. |
+| The departed provider's record delays the mark by a lifetime, within two more repair intervals | a14c017 | Yes. The lower bound rose from 22/48 of a lifetime to a whole one, which leaves a narrower window. It fails with the former rule. |
+| The modelled abandoned record disappears | a14c017 | Yes, for the new rule, with the same assertions. The model no longer has an overdue miss; `TestProviderThatRenewsLateInV1AloneBlocksTheMark` does, and fails with the former rule. |
+| The alert's test reads at 50 hours instead of 27 | a14c017 | Yes, with the same margin of an hour. The warning itself comes 23 hours later. |
+| The review's restorations | dc20643 | Stricter. Its four new checks fail without the address check, the authenticated backoff, the bound on retained records and the handoff. The divisor of the repair cost can only shrink. |
+| `TestForecastNeedsTwoRecentKeys` passes an empty `ServerThreshold` | 30e509a | Yes; the samples and assertions are the same |
+| One comparison engine | 5054678 | Yes. The invalid scenario gains a stage, since one without stages is now valid, and must name the same fields. The rest are new names. |
+| `waive-provider` needs `--yes` | bb4845e | Stricter: both previews, and that the refused command waives nobody |
+| The quorum model's `toggleListing` and `isAbsenceProven`; a lock in the test of another packet format | af95aa9, 3e31ade | Yes; the same steps and assertions |
+| `TestOldProviderRenewsWithoutResendingItsClaims` restarts its provider only after the successors have copied | 5c55047 | **No**, and needed: in the former order the provider sends 738 claims instead of none. Nothing bounded that. `TestRenewalAfterACrashResendsOnlyTheLostCopies` does now: 756 claims for 835 lost copies. |
