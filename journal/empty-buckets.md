@@ -2,7 +2,7 @@
 
 ## Problem
 
-With 16,000 simulated servers and no fault, a new provider stored 39,921 of 40,000 ids (`TestOldProviderCosts -cost-servers 16000 -cost-ids 40000`). 9,000 servers passed.
+With 16,000 simulated servers and no fault, a new provider stored 39,921 of 40,000 ids (`TestOldProviderCosts -cost-servers 16000 -cost-ids 40000`). Commit `6e368ff` stored 39,830. 9,000 servers passed.
 
 A trace of the attempts showed that the provider had no view. Its walks to region `011100001*` ended at 20 servers of another region, which stored the records without acknowledging them. So the ids had holders, and 26 attempts gave the same result. 25 other ranges of the two keyspaces failed in the same way and recovered before the timeout.
 
