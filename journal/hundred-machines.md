@@ -13,10 +13,25 @@ wayfern-lab run lab/scenarios/scale-overload.json --scale 0.1 --processes 0 --de
 |---|---|---|---|---|
 | before `dc021c6` | 92.5%; 94.0% | 185 s; 184 s | absent content did not recover | 4.31 million |
 | `dc021c6` | 93.6%; 94.8% | 7 s; 32 s | 210 s | 1.36 million |
+| `375242d` | 97.9%; 99.4% | 0 s; 0 s | 11 s, with later bursts | 1.44 million |
+| `375242d`, 5% of links cut | 97.5%; 99.1% | 0 s; 3 s | 203 s | 1.33 million |
 
-Both reached new-only and stepped back. Ids count only once their `Provide` call has ended.
+All reached new-only and stepped back, and all miss the target of 99.9%. Ids count only once their `Provide` call has ended. No run on 300 machines was started.
 
-## What failed in those two
+## What still fails
+
+At `375242d` both runs found all stored content, inside faults too. Without cut links, no lookup failed before the split, or between the heal and the power loss. Two bursts of absent lookups ended `UNAVAILABLE`:
+
+| Seconds after the power loss | Failed lookups, without cut links | The reason that they gave |
+|---|---|---|
+| 0 to 60 | about 210 | replicas "new to the key, with earlier replicas unread", mostly beside replicas that did not reply |
+| 90 to 140, from the step back on | about 350 | the same, in both keyspaces, and mostly with every replica answering |
+
+The run with cut links has the same two bursts. The second begins with the operator's step back at 660 s, about 10 s before the phase changes. So look first at what a new policy does to open gaps whose sources are dead. That is not traced. The gaps are open so long because the bulk writes starve the copies (below). The simulator reproduced the earlier fault with `stalled_copies`, which is the cheapest start.
+
+Not-found p90 outside faults was 730 ms for new readers, on machines that were about half busy and have round trips of 3 ms.
+
+## What failed in the first two
 
 - **Gaps stayed open after the region split.** A source that had been removed in another region was never reported, so its successor waited for it. [Absence without copies](absence-without-copies.md) has the fix.
 - **Servers shed reads that were not the load.** A server saturated by writes raised its threshold, and refused lookups without freeing anything. A server with few reads that spends its time on writes now refuses none.
