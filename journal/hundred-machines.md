@@ -27,7 +27,7 @@ At `375242d` both runs found all stored content, inside faults too. Without cut 
 | 0 to 60 | about 210 | replicas "new to the key, with earlier replicas unread", mostly beside replicas that did not reply |
 | 90 to 140, from the step back on | about 350 | the same, in both keyspaces, and mostly with every replica answering |
 
-The run with cut links has the same two bursts. The second begins with the operator's step back at 660 s, about 10 s before the phase changes. So look first at what a new policy does to open gaps whose sources are dead. That is not traced. The gaps are open so long because the bulk writes starve the copies (below). The simulator reproduced the earlier fault with `stalled_copies`, which is the cheapest start.
+The run with cut links has the same two bursts, and about 50 such failures a minute after the heal. The first failing lookup of the second burst began 1.5 s after the operator's step back, and 10 s before the lab saw the new phase. So look first at what a new policy does to open gaps whose sources are dead. That is not traced. The gaps are open so long because the bulk writes starve the copies (below). The simulator reproduced the earlier fault with `stalled_copies`, which is the cheapest start.
 
 Not-found p90 outside faults was 730 ms for new readers, on machines that were about half busy and have round trips of 3 ms.
 
