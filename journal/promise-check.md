@@ -136,3 +136,48 @@ Promise 7, real partitions, packet loss, power loss, clock skew, full disks, for
 The shortcut for repeated lookups [was removed](gateway.md#the-repeated-lookup-was-removed).
 
 A replayed call could undo a withdrawal because it reached the provider after its admission had released the mutex. It is now queued under that mutex, and waits for its results outside it. A withdrawal could also overtake a call in the announce queue, and now follows it.
+
+# Third check, at the protocol freeze (`3827fca`)
+
+A model that wrote none of Wayfern used a new recorder and checker, which are not in the repository. Two runs of 440 s, the second at `96c3d90` with the same code, had no wrong answer, lost record or leak.
+
+## Method
+
+40 servers, 24 clients and 3 coordinators shared 10 cores with the recorder, on a busy machine. Eight old and new readers made 150 open-loop lookups/s, and three providers 10 announces/s of 1 to 60 ids, with three batches of 2,000 or 3,000. 70% of the small announces were withdrawn at once, so that no renewal could hide a loss. Both runs together had 49,402 ids and 241,297 lookups; 1,253 of those failed because their reader was down. A "set" is the 20 servers closest to a random key.
+
+| Phase | Faults |
+|---|---|
+| serve-both | 14 servers are killed, of which 8 return stale and 3 wiped; a set is paused; all coordinators are killed and one is wiped; upgrades |
+| prefer-new | `network set` lowers the record lifetime from 50 s to 40 s; the leader, two providers and 10 servers (5 stale, 5 wiped) are killed; upgrades |
+| new-only, with one old server and client | 8 stale and 4 wiped servers, with a stale coordinator; the leader and a set are paused for longer than G; a burst of 12 s |
+| back to serve-both, v1 writes stopped | 3 clients and 14 servers are downgraded; a set is killed (8 stale, 4 wiped); 15 servers are paused |
+| after `resume-v1-writes` | every process is killed; v1 becomes complete |
+
+## Results
+
+None of these checks failed.
+
+| Promise | Checks |
+|---|---|
+| 1: `STORED` has all but F of the replica set; in each required keyspace | 49,153; 44,513 |
+| 1, 5: no `NOT_FOUND` before the confirmed expiry; of those, during faults; in the burst; across `network set` | 79,559; 21,082; 8,479; 2,612 |
+| 1: no `NOT_FOUND` for a renewed record | 55,908 |
+| 2: right provider and address; unexpired and not extended; absent content is not found; a withdrawn id lapses | 123,091; 105,176; 83,670; 18,373 |
+| 3: one phase for each step, at its gate by the true shares; the policy sequence never decreases | 8; 22,579 |
+| 3: stored in new-only, found by an old reader after the step back | 1,217 |
+| 4: an old reader is not served in new-only; not refused otherwise; a new one never | 10,409; 55,442; 169,989 |
+| 503 or 426 with `no-store`; exit codes of `find` | 2,934; 598 |
+| 6: on no server's or coordinator's disk or log before `resume-v1-writes`: ids that only new peers used since new-only; absent ids that only new readers asked for | 7,055; 10,343 |
+| 6: no id at all in a v2 store or a log | 6 scans |
+| 99.9% outside faults and the 5 s after each: lookups; announce calls | 82,295; 4,864 |
+
+**The burst** came from 7,000 closed-loop callers in the first run and 15,000 in the second, with a timeout of 2 s. 3% and 28% of their lookups were `UNAVAILABLE`, and none that began after the burst. The callers saw a p99 of 3.2 s and 8.8 s, and one second of the second run had only 12 answers. They competed for the same cores, so this shows safety and recovery, but not that goodput holds.
+
+**Two rules were corrected after a rehearsal**, before these runs. Both had followed a sentence of the manual that omits a case:
+
+- `STORED` needs all but F of the *listed* replicas, not always 15. 767 ids had fewer, while their keyspace had under 20 members.
+- Two ids that were announced and withdrawn 6 s after the lifetime fell were found over 42 s later. The one whose expiry was shown had that of a lease from before the change, since a shared lease covers unused serials.
+
+**Controls.** With 2% of a run's record falsified, 24 of the 25 rules reported failures; the other judges the availability of announces, which was not falsified. After `resume-v1-writes` the scan found 5,082 of the hidden ids in v1 stores, as that command warns.
+
+**Not tested:** promise 7, real partitions, packet loss, power loss, clock skew, full disks, forged records, multihashes on the wire, records on only 3 holders, several providers of one id, more than two regions and production timers.
