@@ -156,3 +156,74 @@ Repair leads in bytes: 72 kB of it is copies that have to move, since each serve
 
 - **A steady state.** Loads last minutes, so routing tables hold fewer dead entries than they would.
 - **kad-dht on more than 1,000 servers,** or with more than 32 small providers.
+
+## Regression check after admission control, relays and upkeep pacing
+
+`b332a17` (before) and `74f437d` (after) ran alternately on real sockets, on a 32-core AMD EPYC virtual machine that ran nothing else. The scenario was unshortened and is the same at both commits. No run was repeated or dropped, and all exited with 0.
+
+```sh
+make build
+bin/wayfern-lab compare lab/scenarios/lookup.json --system wayfern --json --seed N   # N = 1, 2, 3
+bin/wayfern-lab run lab/scenarios/faults.json                                        # 74f437d only, once
+```
+
+### Calm lookups
+
+No run had a failed call, a wrong answer or a violation. Cells list seeds 1, 2 and 3. The host withheld CPU time in two runs, marked ‡.
+
+| p50/p99, ms | Calls per run | `b332a17`: 1, 2, 3‡ | `74f437d`: 1, 2‡, 3 |
+|---|---|---|---|
+| first provider | 1,014–1,029 | 37/143, 38/144, 38/145 | 37/143, 40/149, 38/145 |
+| unpopular ids | 983–1,002 | 37/143, 38/144, 38/150 | 37/143, 40/149, 38/146 |
+| v2 reader, v2 provider | 536–574 | 34/143, 37/144, 38/144 | 37/143, 40/150, 38/144 |
+| v2 reader, v1 provider | 189–237 | 37/131, 38/144, 38/163 | 37/130, 39/153, 37/142 |
+| v1 reader, v2 provider | 172–198 | 38/144, 38/145, 38/193 | 38/180, 41/148, 38/168 |
+| v1 reader, v1 provider | 58–73 | 39/192, 38/146, 39/196 | 38/144, 42/191, 38/189 |
+| not found | 967–1,000 | 277/446, 287/543, 291/550 | 277/444, 294/544, 288/571 |
+| not found, v2 reader | 712–748 | 287/429, 288/543, 307/557 | 287/435, 301/547, 294/572 |
+| not found, v1 reader | 247–256 | 252/493, 256/522, 264/494 | 252/445, 275/529, 255/540 |
+| gateway, first provider | 886–944 | 42/143, 42/143, 42/143 | 42/143, 48/158, 42/143 |
+| gateway, unpopular ids | 480–520 | 41/143, 42/143, 43/144 | 42/143, 48/157, 42/143 |
+| gateway, not found | 891–939 | 254/434, 256/434, 265/433 | 254/434, 276/456, 253/434 |
+| warm gateway, first provider | 864–938 | 42/143, 42/143, 42/144 | 43/143, 49/160, 42/143 |
+| warm gateway, unpopular ids | 477–518 | 42/143, 42/143, 42/143 | 42/143, 49/160, 42/143 |
+| warm gateway, not found | 859–907 | 257/434, 251/434, 273/433 | 265/435, 276/560, 273/434 |
+| cold client | 75–90 | 352/924, 324/922, 326/733 | 313/890, 437/1,046, 328/885 |
+| announce | 600 | 239/499, 233/465, 270/498 | 232/438, 233/394, 251/511 |
+| announce, v2 provider | 441–451 | 227/348, 230/369, 255/388 | 228/333, 232/394, 244/348 |
+| announce, v1 provider | 149–159 | 297/587, 276/961, 324/550 | 252/442, 251/421, 277/591 |
+
+The floor's p99 was 140 ms for the first provider. For a client's not found it was 300, 330 and 330 ms before, and 300, 300 and 330 ms after.
+
+| Cost | `b332a17`: 1, 2, 3‡ | `74f437d`: 1, 2‡, 3 |
+|---|---|---|
+| requests per client lookup, first provider | 3.1, 3.5, 4.2 | 3.1, 4.0, 3.6 |
+| the same, not found | 23.7, 24.2, 25.3 | 23.9, 25.0, 24.7 |
+| requests per cold lookup | 24.4, 21.9, 21.7 | 19.0, 22.6, 21.5 |
+| added bytes per lookup | 5,199, 8,336, 6,413 | 5,237, 7,572, 5,514 |
+| added CPU per lookup, ms | 7.6, 11.5, 8.1 | 9.7, 25.7, 11.8 |
+| upkeep per server, B/s | 164, 137, 220 | 175, 225, 225 |
+| idle CPU per server, ms/s | 0.95, 0.95, 1.29 | 0.91, 1.12, 0.97 |
+| busy cores, mean/peak | 1.8/4.4, 1.8/4.0, 2.3/5.5 | 1.7/3.3, 2.6/6.8, 1.7/3.3 |
+| peak resident memory, GB | 3.25, 3.22, 3.46 | 3.24, 3.49, 3.33 |
+| whole run: wall time, s | 212, 211, 213 | 201, 204, 200 |
+| whole run: CPU time, s | 647, 658, 855 | 647, 807, 684 |
+| time that the virtual CPUs waited for the host, s | 4, 3, 348 | 35, 609, 68 |
+
+- **Comparable:** latencies, failures and bytes. The load generator was rewritten between the commits, so the call counts of one seed differ slightly.
+- **Not strictly comparable:** CPU time and memory, since only the later workers use `heap.LimitShared` ([harness biases](harness-biases.md)).
+- **No latency regression is evident.** Seed 2 of `74f437d` is slower, and waited longest for the host. That cause is inferred, since the run was not repeated. A cold client's p99 is the slowest of under 100 calls.
+- **Unresolved:** upkeep bytes and added CPU per lookup are higher with all three seeds. The ranges overlap, and three runs do not separate that from noise.
+
+### Faults
+
+`faults.json` passed at `74f437d` with seed 1: no violation and no wrong answer in 32,791 lookups, with 69 more aborted. The phases changed at 80.6, 148.2 and 191.0 s, as expected. It took 251 s, 2,868 s of CPU, 6,642 MB of resident memory, and 10.4 million packets with 2,689 MB.
+
+| Success | Outside faults | Inside faults |
+|---|---|---|
+| stored lookups `FOUND` | 6,799 of 6,799 | 3,479 of 3,480 |
+| absent lookups `NOT_FOUND` | 10,393 of 10,393 | 4,512 of 4,670 |
+| announces `STORED` | 5,519 of 5,519 | 737 of 737 |
+| all lookups answered correctly | 22,161 of 22,161 | 10,468 of 10,630 |
+
+Outside faults, p50/p99 was 33/174 ms for found and 273/715 ms for not found with v2 readers, and 34/391 and 272/731 ms with v1 readers. Absent lookups recovered 0.9 s after the sixth fault, a partition; every other recovery time was 0.0 s.
