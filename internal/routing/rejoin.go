@@ -87,7 +87,7 @@ func (r *Router) probeNextSeed() {
 	seed := r.rejoin.seeds[index]
 	r.rejoin.seeds = slices.Delete(r.rejoin.seeds, index, index+1)
 	r.RetryBudget.Spend(1)
-	r.callQuery(seed, &wire.Query{Context: r.Directory.NewContext(keyspace.BaseVersion, nil, nil)}, func(reply *Reply, _ error) {
+	r.callQuery(seed, r.newProbeQuery(), func(reply *Reply, _ error) {
 		if reply == nil || reply.Threshold > 0 || r.isLateForUpkeep(reply) {
 			return
 		}

@@ -70,7 +70,7 @@ func (r *Router) isSilent() bool {
 func (r *Router) probeRandomServer() {
 	target := keyspace.NewRandomPosition(r.Random(), keyspace.Prefix{})
 	for _, e := range r.getSpace(keyspace.BaseVersion).table.findClosest(target, 1, (*entry).isResponsive) {
-		r.callQuery(e.contact.Endpoint, &wire.Query{Context: r.Directory.NewContext(keyspace.BaseVersion, nil, nil)}, func(*Reply, error) {})
+		r.callQuery(e.contact.Endpoint, r.newProbeQuery(), func(*Reply, error) {})
 	}
 }
 

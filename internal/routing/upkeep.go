@@ -146,8 +146,13 @@ func (r *Router) probe(endpoint identity.Endpoint) bool {
 	return true
 }
 
+// newProbeQuery returns a query that asks for nothing but a reply.
+func (r *Router) newProbeQuery() *wire.Query {
+	return &wire.Query{Context: r.Directory.NewContext(keyspace.BaseVersion, nil, nil)}
+}
+
 func (r *Router) sendProbe(endpoint identity.Endpoint) {
-	query := &wire.Query{Context: r.Directory.NewContext(keyspace.BaseVersion, nil, nil)}
+	query := r.newProbeQuery()
 	// After a timeout only a real query counts, or a server that answers nothing
 	// but probes would stay live forever.
 	if e := r.findEntry(endpoint); e != nil && e.failureCount > 0 {

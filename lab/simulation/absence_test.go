@@ -46,6 +46,13 @@ type lookupLoad struct {
 	replyCount, replySize     int
 }
 
+// startLookupsWithoutCopies stores 50 records, stalls the copies of every server, and starts lookups.
+func (n *network) startLookupsWithoutCopies() *lookupLoad {
+	stored := n.store(n.newClient, 50)
+	stallCopies(n.getServers()...)
+	return n.startLookups(stored)
+}
+
 // startLookups fails the test for each lookup that is not definite and right.
 func (n *network) startLookups(stored [][]byte) *lookupLoad {
 	load := &lookupLoad{network: n}
@@ -107,9 +114,7 @@ func TestAbsenceNeedsNoCopyAfterASplit(t *testing.T) {
 
 func TestAbsenceNeedsNoCopyWhileServersJoin(t *testing.T) {
 	n := newNetwork(t, 60, 30, useProductionLeases)
-	stored := n.store(n.newClient, 50)
-	stallCopies(n.getServers()...)
-	load := n.startLookups(stored)
+	load := n.startLookupsWithoutCopies()
 	for i := range 30 {
 		stallCopies(n.AddPeer(config.RoleServer, oldVersion+keyspace.Version(i%2)))
 		n.Run(3 * time.Second)
@@ -119,9 +124,7 @@ func TestAbsenceNeedsNoCopyWhileServersJoin(t *testing.T) {
 
 func TestUpgradedServersAreListedAtOnceAndAbsenceNeedsNoCopy(t *testing.T) {
 	n := newNetwork(t, 60, 24, useProductionLeases)
-	stored := n.store(n.newClient, 50)
-	stallCopies(n.getServers()...)
-	load := n.startLookups(stored)
+	load := n.startLookupsWithoutCopies()
 	for _, server := range n.getServers()[24:48] {
 		server.Upgrade()
 		if n.Run(3750 * time.Millisecond); !server.Peer.GetHolder(newVersion).Member.IsLeased() {
@@ -135,9 +138,7 @@ func TestUpgradedServersAreListedAtOnceAndAbsenceNeedsNoCopy(t *testing.T) {
 
 func TestRollingRestartFailsNoLookupWithoutACopy(t *testing.T) {
 	n := newNetwork(t, 30, 15, useProductionLeases)
-	stored := n.store(n.newClient, 50)
-	stallCopies(n.getServers()...)
-	load := n.startLookups(stored)
+	load := n.startLookupsWithoutCopies()
 	for _, server := range n.getServers() {
 		server.Peer.Leave(time.Second, func(error) { server.Crash() })
 		n.Run(3 * time.Second)
