@@ -1,6 +1,11 @@
 package cli_test
 
 import (
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -51,4 +56,37 @@ func TestAPIVariableMayBeAURL(t *testing.T) {
 	}
 	t.Setenv("WAYFERN_API", "https://gateway.test/wayfern")
 	expectRun(t, cli.ExitUsage, "WAYFERN_API", "config", "--data-dir", directory)
+}
+
+func TestOperatorCommandIsRetriedUnchanged(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	expectRun(t, 0, "", "init", "--role=operator", "--data-dir", directory)
+	for _, c := range []struct {
+		respond  func()
+		exitCode int
+		text     string
+	}{
+		{func() {}, 0, "committed as command 1"},
+		{func() { panic(http.ErrAbortHandler) }, cli.ExitUnavailable, "command 1 may or may not be committed"},
+	} {
+		bodies := make(chan string, 2)
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if body, _ := io.ReadAll(r.Body); r.Method == http.MethodPost {
+				if bodies <- string(body); len(bodies) == 1 {
+					http.Error(w, `{"error": "no coordinator could answer"}`, http.StatusServiceUnavailable)
+					return
+				}
+				c.respond()
+			}
+			fmt.Fprintf(w, `{"command_sequence": %d}`, len(bodies))
+		}))
+		expectRun(t, c.exitCode, c.text, "migration", "hold", "--api", server.URL, "--operator-key", filepath.Join(directory, "identity.key"))
+		if server.Close(); len(bodies) != 2 {
+			t.Fatalf("%d commands were sent, expected 2", len(bodies))
+		}
+		if first, second := <-bodies, <-bodies; first != second {
+			t.Errorf("the retry is %s, expected %s", second, first)
+		}
+	}
 }

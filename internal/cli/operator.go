@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -33,7 +35,22 @@ func (o *operator) execute(ctx context.Context, command policy.Command) (uint64,
 	}
 	command.Sequence = network.CommandSequence + 1
 	command.Sign(status.NetworkID, o.key)
-	return command.Sequence, o.client.ExecuteCommand(ctx, command)
+	return command.Sequence, o.submitCommand(ctx, command)
+}
+
+// submitCommand repeats command while no coordinator answers. Coordinators run it at most once.
+func (o *operator) submitCommand(ctx context.Context, command policy.Command) error {
+	for {
+		err := o.client.ExecuteCommand(ctx, command)
+		failure, isResponse := errors.AsType[*httpapi.Error](err)
+		switch {
+		case err == nil, isResponse && failure.StatusCode != http.StatusServiceUnavailable:
+			return err
+		case !isResponse:
+			return newExitError(ExitUnavailable, "command %d may or may not be committed; check its effect before you repeat it: %w", command.Sequence, err)
+		}
+		time.Sleep(probeInterval)
+	}
 }
 
 // executeAndReport prints that the command is committed.

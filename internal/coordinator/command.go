@@ -56,12 +56,16 @@ func (l *leader) queueCommand(command *policy.Command, reply func(wire.Message))
 }
 
 // takeCommand returns the first queued command that is accepted, or nil, and
-// the governor's state after it. It refuses the commands before that one, and
+// the governor's state after it. It answers the commands before that one, and
 // adds to entry the revision that the command proposes.
 func (l *leader) takeCommand(entry *roster.Entry) (*policy.Command, []byte) {
 	for q := &l.commands; len(q.queued) > 0; {
 		pending, state := q.queued[0], l.roster.GetGovernorState()
 		q.queued = q.queued[1:]
+		if l.roster.HasCommand(pending.command) { // a retry after a lost reply or a change of leader
+			pending.reply(&wire.Empty{})
+			continue
+		}
 		err := l.roster.CheckCommand(pending.command)
 		if err == nil && isGovernorCommand(pending.command.Kind) {
 			state, err = l.governor.Execute(slices.Clone(state), l.observe(), pending.command)

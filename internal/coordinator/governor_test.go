@@ -109,14 +109,36 @@ func TestObservationDescribesMembersAndSuspects(t *testing.T) {
 func TestExecuteVerifiesCommands(t *testing.T) {
 	c := newCluster(t, 3, 0)
 	request := c.newCommand(policy.CommandWaive, keyspace.Prefix{})
-	altered, foreign := *request, *request
+	altered, foreign, simultaneous := *request, *request, c.newCommand(policy.CommandDeclareCrashed, keyspace.Prefix{})
 	altered.Command.Kind = policy.CommandDeclareCrashed
 	foreign.Command.Sign(c.network.ID, virtual.NewKey(firstServerKeyIndex))
 	assertFailure(t, c.execute(&altered), wire.FailureInvalid)
 	assertFailure(t, c.execute(&foreign), wire.FailureForbidden)
 	assertFailure(t, c.execute(c.newCommand(policy.CommandHold, keyspace.Prefix{})), wire.FailureUnsupported)
 	assertNoError(t, c.execute(request))
-	assertFailure(t, c.execute(request), wire.FailureRefused)
+	waivers := c.getRoster().GetWaivers(keyspace.Prefix{})
+	assertNoError(t, c.execute(request))
+	if r := c.getRoster(); r.GetCommandSequence() != 1 || !slices.Equal(r.GetWaivers(keyspace.Prefix{}), waivers) {
+		t.Errorf("after a replay the sequence is %d and the waivers are %v, expected 1 and %v", r.GetCommandSequence(), r.GetWaivers(keyspace.Prefix{}), waivers)
+	}
+	assertFailure(t, c.execute(simultaneous), wire.FailureRefused)
+}
+
+func TestRetryOfACommittedCommandSucceedsAtAnyLeader(t *testing.T) {
+	c := newCluster(t, 3, 0)
+	request := c.newCommand(policy.CommandWaive, keyspace.Prefix{})
+	assertNoError(t, c.execute(request))
+	assertNoError(t, c.execute(c.newCommand(policy.CommandDeclareCrashed, keyspace.Prefix{})))
+	for index := range 3 { // in the end, every coordinator knows the command only from a snapshot
+		c.crash(index)
+		c.wipe(index)
+		c.start(index)
+		c.waitUntilReady()
+		assertNoError(t, c.execute(request))
+	}
+	if sequence := c.getRoster().GetCommandSequence(); sequence != 2 {
+		t.Errorf("the command sequence is %d, expected 2", sequence)
+	}
 }
 
 func TestWaiverReachesOverlappingRegions(t *testing.T) {

@@ -33,6 +33,7 @@ type Roster struct {
 	governorState  []byte
 
 	commandSequence uint64
+	recentCommands  recentCommands
 	configuration   configuration
 }
 
@@ -99,14 +100,6 @@ func (r *Roster) checkEntry(entry *Entry) error {
 	return nil
 }
 
-// CheckCommand returns an error unless command has the next sequence number.
-func (r *Roster) CheckCommand(command *policy.Command) error {
-	if command.Sequence != r.commandSequence+1 {
-		return fmt.Errorf("command has sequence %d, expected %d", command.Sequence, r.commandSequence+1)
-	}
-	return nil
-}
-
 // CheckPolicy returns an error unless next may follow the current policy now.
 func (r *Roster) CheckPolicy(next *policy.Policy) error {
 	if next.Sequence != r.policy.Sequence+1 {
@@ -116,18 +109,6 @@ func (r *Roster) CheckPolicy(next *policy.Policy) error {
 		return fmt.Errorf("policy %d cannot follow policy %d, which is not installed", next.Sequence, r.policy.Sequence)
 	}
 	return nil
-}
-
-func (r *Roster) applyCommand(command *policy.Command) {
-	r.commandSequence = command.Sequence
-	switch command.Kind {
-	case policy.CommandDeclareCrashed:
-		for _, membership := range r.memberships {
-			membership.declareCrashed(command.Prefix, r.epoch)
-		}
-	case policy.CommandWaive:
-		r.waivers = append(r.waivers, policy.Waiver{Prefix: command.Prefix, Epoch: r.epoch})
-	}
 }
 
 // pruneHistory keeps one lease more than the horizon, for servers whose last
@@ -201,6 +182,3 @@ func (r *Roster) FindPolicy(sequence uint64) (policy.Policy, bool) {
 
 // GetGovernorState returns the governor's state, which must not be modified.
 func (r *Roster) GetGovernorState() []byte { return r.governorState }
-
-// GetCommandSequence returns the sequence number of the last accepted command.
-func (r *Roster) GetCommandSequence() uint64 { return r.commandSequence }

@@ -40,6 +40,7 @@ func (r *Roster) code(c *codec.Codec) {
 		membership.codeSpans(c)
 	}
 	r.codeConfiguration(c)
+	r.codeRecentCommands(c)
 }
 
 func (m *Membership) codeServers(c *codec.Codec, epoch view.Epoch) {
