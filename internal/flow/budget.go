@@ -35,6 +35,9 @@ func (b *Budget) Spend(cost int) {
 	}
 }
 
+// Refund returns cost to the balance.
+func (b *Budget) Refund(cost int) { b.deficit = max(b.deficit-float64(cost), 0) }
+
 // TrySpend takes cost from the balance if that covers it.
 func (b *Budget) TrySpend(cost int, now time.Duration) bool {
 	if !b.CanSpend(cost, now) {

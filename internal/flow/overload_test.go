@@ -157,3 +157,16 @@ func TestShedderRefusesNoneOfAFewReadsThatWritesDelay(t *testing.T) {
 		}
 	}
 }
+
+// A resumed process finds reads in its socket that have waited for it, not for other reads.
+func TestShedderRefusesNothingAfterASuspension(t *testing.T) {
+	var shedder Shedder
+	shedder.AddSample(time.Millisecond, time.Second)
+	for index := range time.Duration(50) {
+		queueDelay, now := 700*time.Millisecond-index*10*time.Millisecond, 4*time.Second+index*time.Millisecond
+		if _, threshold := shedder.GetThresholds(queueDelay, now); threshold != 0 {
+			t.Fatalf("read %d after the suspension met the threshold %d, expected 0", index, threshold)
+		}
+		shedder.AddSample(queueDelay, now)
+	}
+}

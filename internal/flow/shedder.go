@@ -24,6 +24,8 @@ const (
 	minDominantSampleCount = 40
 	// minLateIntervalCount keeps a single stall from raising the lasting threshold.
 	minLateIntervalCount = 3
+	// minSuspension is the time without a request or a reply after which the server was idle or suspended.
+	minSuspension = 2 * shedInterval
 )
 
 // Shedder sets a server's threshold so that its reads take targetDelay on average.
@@ -44,11 +46,23 @@ type Shedder struct {
 	isDelayedByOthers bool
 	// lastDelay is the latest sample, taken at lastTime.
 	lastDelay, lastTime time.Duration
+	// activityTime is that of the latest request or reply, and resumeTime of the first after minSuspension.
+	activityTime, resumeTime time.Duration
+}
+
+// excludeSuspension returns the part of delay during which the server was running.
+func (s *Shedder) excludeSuspension(delay, now time.Duration) time.Duration {
+	if now-s.activityTime >= minSuspension {
+		s.resumeTime = now
+	}
+	s.activityTime = now
+	return min(delay, max(now-s.resumeTime, 0))
 }
 
 // AddSample records the time from the arrival of a read to its reply.
 func (s *Shedder) AddSample(delay, now time.Duration) {
 	s.advance(now)
+	delay = s.excludeSuspension(delay, now)
 	s.delaySum += delay
 	s.sampleCount++
 	s.lastDelay, s.lastTime = delay, now
@@ -66,7 +80,7 @@ func (s *Shedder) AddOtherWork(duration, now time.Duration) {
 // targetDelay beyond one and a half.
 func (s *Shedder) GetThresholds(queueDelay, now time.Duration) (lasting, immediate Threshold) {
 	s.advance(now)
-	if now-s.lastTime < shedInterval {
+	if queueDelay = s.excludeSuspension(queueDelay, now); now-s.lastTime < shedInterval {
 		queueDelay = max(queueDelay, s.lastDelay)
 	}
 	admittedShare := 1 - s.refusedShare

@@ -41,6 +41,8 @@ type overload struct {
 	// budget bounds the retries of this lookup, as the router's does those of all.
 	// The debt of a walk is apart, since it would stop every repeated read.
 	budget, walkBudget flow.Budget
+	// paidCount is the requests that the router's budget has paid for, less the refunds.
+	paidCount int
 	// thresholds is the highest that distinct servers have named, in descending order.
 	thresholds [quorum.MinHolderCount]flow.ServerThreshold
 	// quorumThreshold is that of a server which has held up the quorum.
@@ -120,8 +122,12 @@ func (l *lookup) getPriority() flow.Priority {
 
 // recordService notes a read by a server of the key's region.
 func (l *lookup) recordService(from identity.Endpoint, reply *routing.Reply) {
+	if l.servedCount == 0 && l.pauseCount > 0 {
+		clear(l.thresholds[:]) // they were named before the pause
+	}
 	if l.servedCount++; !reply.Authoritative.IsEmpty() {
 		l.budget.Earn(1)
+		l.refundRetry()
 	}
 	named := l.addThreshold(from, reply.Threshold)
 	if l.resumeTime, l.quorumThreshold = 0, (flow.ServerThreshold{}); reply.IsLate {
@@ -227,10 +233,24 @@ func (l *lookup) canWalk(followsSilence bool) bool {
 func (l *lookup) chargeWalk() {
 	l.walkBudget.Spend(1)
 	l.Router.RetryBudget.Spend(1)
+	l.paidCount++
 }
 
 // tryRetry pays for a read beyond the first attempt if both budgets allow it.
 func (l *lookup) tryRetry() bool {
 	now := l.Router.Uptime()
-	return l.budget.CanSpend(1, now) && l.Router.RetryBudget.TrySpend(1, now) && l.budget.TrySpend(1, now)
+	if !l.budget.CanSpend(1, now) || !l.Router.RetryBudget.TrySpend(1, now) {
+		return false
+	}
+	l.budget.Spend(1)
+	l.paidCount++
+	return true
+}
+
+// refundRetry follows an answer with authority, which a calm lookup would have needed too.
+func (l *lookup) refundRetry() {
+	if l.paidCount > 0 {
+		l.paidCount--
+		l.Router.RetryBudget.Refund(1)
+	}
 }
