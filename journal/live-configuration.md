@@ -46,6 +46,27 @@ Two of these passed the first tests without their mechanism. Sources cover prune
 - **Pacing timers stay local** until an operator sets them, and `operators` stays in the coordinators' files, so that a lost operator key is not the end of the network.
 - **`fault_count` is refused.** Records written under one F need F+1 sources for a whole horizon, in both directions. That would need two values in every quorum rule.
 
+## The number of coordinators
+
+The first design fixed it, because the Raft layer compared the length of every header's counters with its file. Operators expect to grow from 3 to 5, and most of the mechanism existed: a wiped disk already joins as a learner.
+
+| Option | Verdict |
+|---|---|
+| Joint consensus, with the revision as the configuration entry | Raft would wait for machines that start only after the revision, since they need its file. |
+| Start the new ones first, as unlisted learners | Closes the window below, but every coordinator would need a state in which it has no index. |
+| The revision first; Raft follows one member at a time | Chosen. Raft's quorum is always of its own voters, so its safety never depends on the list. A signature attests only applied state, so a certificate's size is no quorum either. |
+
+- **The certificate must hold under both lists**, and only the old coordinators run. So 3 to 5 needs all 3 signatures, n grows to at most 2n − 1, and 1 cannot grow.
+- **A window remains.** Until a new coordinator has started, views need all 3 old ones. A crash then costs leases, and nothing else, until either kind starts. A mistyped address is undone by a removal, which the old ones can sign.
+- **Only the last can be removed.** Raft ids, disk counters and certificates have the index. A tombstone would have changed the signed format.
+- **A retired coordinator falls silent at once**, but stays a Raft voter until the leader removes it. The old check counted any coordinator that answered, so a replacement beside a wiped learner could have left one voter of three, for ever. It now counts voters that answer from their listed disk.
+- **A different count is still refused** until a revision has been applied, which keeps the check of mistyped files in a new network.
+- **Followers redirect by index.** If every server had missed the revision and the leader was a new coordinator, all were redirected to a dead or unknown index for ever, and nobody told them of the revision. This held for replacements too (`TestServersWithTheFirstFileFindALeaderThatItLacks`). A server without a lease now asks for revisions after 10 redirects.
+
+## A committed command reported as refused
+
+A relay sends a command again after a timeout or a redirect, and a deposed leader redirects even the command that it has proposed. The second attempt met its own sequence number. The roster now keeps the signatures of the last 64 commands, in its snapshots too, and the leader confirms a match without running it. Keeping only the leader's own last command would have missed the commonest case, a change of leader. The command line repeats the same signed bytes while no coordinator answers, and says so if the outcome stays unknown.
+
 ## Two servers with one key
 
 Each renewal took the listing from the other server, so neither ever settled. The leader now refuses another address while the listed one is not overdue. Dialling the listed address would refuse a server that listens on both. A plain refusal made every move wait half a lease, and three existing tests said so. A disk whose counter is above the last reported one has received the last grant, so it passes at once. With "at least" instead of "above", two copies of one disk would advance in step and alternate for ever.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -24,6 +23,8 @@ func newNetworkCommand() *cobra.Command {
 		newNetworkShowCommand(),
 		newChangeCommand("set KEY=VALUE...", "Change parameters on every peer", cobra.MinimumNArgs(1), parseParameterChange),
 		newChangeCommand("replace-coordinator OLD_PEER_ID PEER_ID@HOST:PORT", "Give a coordinator another key or address", cobra.ExactArgs(2), parseReplacement),
+		newChangeCommand("add-coordinators PEER_ID@HOST:PORT...", "Add coordinators, which you start afterwards", cobra.MinimumNArgs(1), parseAddition),
+		newChangeCommand("remove-coordinator PEER_ID", "Remove the last coordinator", cobra.ExactArgs(1), parseRemoval),
 	)
 	return command
 }
@@ -61,6 +62,16 @@ func parseReplacement(arguments []string) (*config.Change, error) {
 	return &config.Change{Replaced: replaced, Replacement: &replacement}, errors.Join(replacedErr, err)
 }
 
+func parseAddition(arguments []string) (*config.Change, error) {
+	coordinators, err := parseAll("argument", arguments, config.ParseNamedEndpoint)
+	return config.NewAddition(coordinators...), err
+}
+
+func parseRemoval(arguments []string) (*config.Change, error) {
+	id, err := identity.ParsePeerID(arguments[0])
+	return config.NewRemoval(id), err
+}
+
 // newChangeCommand returns a command that ends once its change is in force.
 func newChangeCommand(usage, summary string, checkArguments cobra.PositionalArgs, parse func([]string) (*config.Change, error)) *cobra.Command {
 	return newSigningCommand(usage, summary, checkArguments, func(command *cobra.Command, o *operator, arguments []string) error {
@@ -78,7 +89,7 @@ func newChangeCommand(usage, summary string, checkArguments cobra.PositionalArgs
 			return err
 		}
 		after := before
-		for ; err == nil && (after.Revision <= before.Revision || !isInForce(change, after)); after, err = o.client.GetConfiguration(ctx) {
+		for ; err == nil && (after.Revision <= before.Revision || !change.IsInForce(after.Coordinators, after.Parameters)); after, err = o.client.GetConfiguration(ctx) {
 			time.Sleep(readyPollInterval)
 		}
 		if err != nil {
@@ -87,10 +98,4 @@ func newChangeCommand(usage, summary string, checkArguments cobra.PositionalArgs
 		_, err = fmt.Fprintf(command.OutOrStdout(), "revision %d is in force: %s\n", after.Revision, change)
 		return err
 	})
-}
-
-// isInForce tells the revision of change from any other that follows meanwhile.
-func isInForce(change *config.Change, configuration httpapi.Configuration) bool {
-	return (change.Replacement == nil || slices.Contains(configuration.Coordinators, *change.Replacement)) &&
-		!slices.ContainsFunc(change.Parameters, func(p config.Parameter) bool { return configuration.Parameters[p.Key] != p.Value })
 }

@@ -4,15 +4,16 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"strconv"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
-// MaxRevisionCount bounds a list of revisions, and so the keys that a network can replace.
+// MaxRevisionCount bounds a list of revisions, and so the changes of a network's coordinators.
 const MaxRevisionCount = 256
 
-// Revisions is the latest revision, after the earlier ones that replace a key.
+// Revisions is the latest revision, after the earlier ones that change the keys.
 // That is all that a peer needs to follow from any earlier file.
 type Revisions []*Revision
 
@@ -49,7 +50,7 @@ func (list Revisions) SelectAfter(sequence uint64) Revisions {
 func (list Revisions) Extend(latest *Revision) Revisions {
 	extended := Revisions{latest}
 	for _, r := range slices.Backward(list) {
-		if r.ReplacesKey && bytes.Equal(r.computeDigest(), extended.GetLatest().Link) {
+		if r.ChangesKeys && bytes.Equal(r.computeDigest(), extended.GetLatest().Link) {
 			extended = append(extended, r)
 		}
 	}
@@ -115,6 +116,7 @@ func (c *Chain) ListOverrides() (overrides []string) {
 			overrides = append(overrides, fmt.Sprintf("%s is %s in the network, not %s as in the network file", name, inForce, inFile))
 		}
 	}
+	compare("the number of coordinators", strconv.Itoa(len(c.file.Coordinators)), strconv.Itoa(len(c.network.Coordinators)))
 	inFile := c.file.NameEndpoints(c.file.Coordinators)
 	for index, inForce := range c.network.NameEndpoints(c.network.Coordinators)[:min(len(inFile), len(c.network.Coordinators))] {
 		compare(fmt.Sprintf("coordinator %d", index), inFile[index].String(), inForce.String())
@@ -136,10 +138,6 @@ func (n *Network) Assign(source *Network) {
 			coordinators[index] = n.Coordinators[known]
 		}
 	}
-	if len(coordinators) == len(n.Coordinators) {
-		copy(n.Coordinators, coordinators) // clients of the coordinators share the slice
-	} else {
-		n.Coordinators = coordinators
-	}
+	n.Coordinators = coordinators
 	n.Revision, n.RetainedExpiry, n.HostNames, n.Parameters = source.Revision, source.RetainedExpiry, source.HostNames, source.Parameters
 }

@@ -16,6 +16,8 @@ const minReplaceableCount = 3
 
 // Change is an operator's edit of a running network.
 type Change struct {
+	// Parameters may also have the keys of NewAddition and NewRemoval, which
+	// earlier releases refuse as unknown.
 	Parameters []Parameter
 	// Replacement, if not nil, takes the index of the coordinator Replaced.
 	Replacement *NamedEndpoint
@@ -33,7 +35,7 @@ func (change *Change) Code(c *codec.Codec) {
 func (change *Change) String() string {
 	var parts []string
 	for _, parameter := range change.Parameters {
-		parts = append(parts, parameter.String())
+		parts = append(parts, strings.Replace(parameter.String(), "_coordinator=", " coordinator ", 1))
 	}
 	if change.Replacement != nil {
 		parts = append(parts, fmt.Sprintf("%s replaces coordinator %s", change.Replacement, change.Replaced))
@@ -48,7 +50,7 @@ func (change *Change) Apply(current *Revision, file *Network, now time.Time, del
 		return nil, err
 	}
 	next := current.NewSuccessor()
-	if err := errors.Join(change.setParameters(next), change.replaceCoordinator(next)); err != nil {
+	if err := errors.Join(change.setParameters(next), change.replaceCoordinator(next), change.resizeCommittee(next)); err != nil {
 		return nil, err
 	}
 	after, err := next.Override(file)
@@ -70,12 +72,14 @@ func (change *Change) Apply(current *Revision, file *Network, now time.Time, del
 func (change *Change) setParameters(next *Revision) error {
 	for index, parameter := range change.Parameters {
 		switch err := new(Network).setParameter(parameter); {
+		case parameter.Key == additionKey || parameter.Key == removalKey:
+			continue
 		case err != nil:
 			return err
 		case containsKey(change.Parameters[:index], parameter.Key):
 			return fmt.Errorf("%s is set twice", parameter.Key)
 		case parameter.Key == "fault_count":
-			return errors.New("fault_count is fixed for the life of a network, because the quorums of stored records depend on it")
+			return errors.New("fault_count is fixed for the life of a network, because a lookup or a copy under one value can miss a record that was confirmed under another")
 		case strings.HasPrefix(parameter.Key, "start_"):
 			return fmt.Errorf("%s applies only to a new network", parameter.Key)
 		}
@@ -88,13 +92,27 @@ func (change *Change) replaceCoordinator(next *Revision) error {
 	if change.Replacement == nil {
 		return nil
 	}
-	index := slices.IndexFunc(next.Coordinators, func(e NamedEndpoint) bool { return e.Endpoint.ID == change.Replaced })
+	index := findCoordinator(next.Coordinators, change.Replaced.String())
 	if index < 0 {
 		return fmt.Errorf("peer id %s is not a coordinator of this network", change.Replaced)
 	}
-	next.Coordinators[index], next.ReplacesKey = *change.Replacement, change.Replacement.Endpoint.ID != change.Replaced
-	if count := len(next.Coordinators); next.ReplacesKey && count < minReplaceableCount {
+	next.Coordinators[index], next.ChangesKeys = *change.Replacement, change.Replacement.Endpoint.ID != change.Replaced
+	if count := len(next.Coordinators); next.ChangesKeys && count < minReplaceableCount {
 		return fmt.Errorf("replacing a key needs %d coordinators, and this network has %d; move the key and the raft directory, and change only the address", minReplaceableCount, count)
 	}
 	return nil
+}
+
+// IsInForce reports whether a configuration has the result of change.
+func (change *Change) IsInForce(coordinators []NamedEndpoint, parameters map[string]string) bool {
+	isMissing := func(p Parameter) bool {
+		switch p.Key {
+		case additionKey:
+			return !slices.ContainsFunc(coordinators, func(e NamedEndpoint) bool { return e.String() == p.Value })
+		case removalKey:
+			return findCoordinator(coordinators, p.Value) >= 0
+		}
+		return parameters[p.Key] != p.Value
+	}
+	return (change.Replacement == nil || slices.Contains(coordinators, *change.Replacement)) && !slices.ContainsFunc(change.Parameters, isMissing)
 }

@@ -15,15 +15,15 @@ import (
 const maxParameterCount = 256
 
 // Revision is the coordinators and the parameters of a running network, signed by
-// a majority of the coordinators of the revision before. A replaced key does not
-// sign, so the certificate holds under the revision's own coordinators too. A
+// a majority of the coordinators of the revision before. Only keys that it keeps sign,
+// and enough of them that the certificate holds under its own coordinators too. A
 // Revision is immutable once shared.
 type Revision struct {
 	// Sequence starts at 1, with the network file of the first leader.
 	Sequence uint64
-	// ReplacesKey means that one coordinator has another key than before.
-	ReplacesKey bool
-	// Link is the digest of the last earlier revision with ReplacesKey, or empty.
+	// ChangesKeys means that a coordinator's key was replaced, added or removed.
+	ChangesKeys bool
+	// Link is the digest of the last earlier revision with ChangesKeys, or empty.
 	Link         []byte
 	Coordinators []NamedEndpoint
 	// Parameters omits the pacing parameters that no operator has set.
@@ -56,7 +56,7 @@ func newRetention(p Parameters) Retention {
 
 func (r *Revision) codeSignedFields(c *codec.Codec) {
 	codec.Uint(c, &r.Sequence)
-	c.Flags(&r.ReplacesKey)
+	c.Flags(&r.ChangesKeys)
 	codec.Bytes(c, &r.Link, sha256.Size)
 	codec.Slice(c, &r.Coordinators, identity.MaxCommitteeSize)
 	codec.Slice(c, &r.Parameters, maxParameterCount)
@@ -103,7 +103,7 @@ func NewFirstRevision(file *Network) *Revision {
 // NewSuccessor returns the next revision, without a change or a certificate.
 func (r *Revision) NewSuccessor() *Revision {
 	next := &Revision{Sequence: r.Sequence + 1, Link: r.Link, Coordinators: slices.Clone(r.Coordinators), Parameters: slices.Clone(r.Parameters), Retained: r.Retained}
-	if r.ReplacesKey {
+	if r.ChangesKeys {
 		next.Link = r.computeDigest()
 	}
 	return next

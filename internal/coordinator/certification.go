@@ -103,11 +103,13 @@ func (c *Coordinator) requestSignatures() {
 		for i, target := range batch {
 			request.subjects, preimages[i] = append(request.subjects, target.subject), target.preimage
 		}
-		payload, count := codec.Encode(&request), len(c.network.Coordinators)
-		host.ForEach(count, count, func(index int, finish func()) {
+		payload, committee := codec.Encode(&request), c.network.Coordinators
+		host.ForEach(len(committee), len(committee), func(index int, finish func()) {
 			accept := func(signatures signingReply) {
 				for i, signature := range signatures {
-					c.addEndorsement(batch[i], index, signature)
+					if c.findCoordinator(committee[index].ID) == index { // no revision has retired the key meanwhile
+						c.addEndorsement(batch[i], index, signature)
+					}
 				}
 				finish()
 			}
@@ -122,7 +124,7 @@ func (c *Coordinator) requestSignatures() {
 				}
 				c.callService(index, serviceSigning, payload, c.network.RenewInterval, func(reply []byte, err error) {
 					if err == nil && slices.ContainsFunc(batch, isUncertified) {
-						c.verifySignatures(preimages, index, reply, accept)
+						c.verifySignatures(preimages, committee[index].ID, reply, accept)
 					} else {
 						finish()
 					}
@@ -146,18 +148,18 @@ func (c *Coordinator) requestSignatures() {
 
 func isUncertified(target *certification) bool { return !target.isCertified }
 
-// verifySignatures passes done the signatures in the reply of the coordinator
-// with index, or nil unless it has a valid one for each of preimages.
-func (c *Coordinator) verifySignatures(preimages [][]byte, index int, reply []byte, done func(signingReply)) {
+// verifySignatures passes done the signatures in the reply of signer,
+// or nil unless it has a valid one for each of preimages.
+func (c *Coordinator) verifySignatures(preimages [][]byte, signer identity.PeerID, reply []byte, done func(signingReply)) {
 	var signatures signingReply
 	isValid := codec.Decode(reply, &signatures) == nil && len(signatures) == len(preimages)
 	messages := make([]identity.SignedMessage, len(preimages))
 	for i := 0; isValid && i < len(messages); i++ {
-		messages[i] = identity.SignedMessage{Signer: c.network.Coordinators[index].ID, Preimage: preimages[i], Signature: signatures[i]}
+		messages[i] = identity.SignedMessage{Signer: signer, Preimage: preimages[i], Signature: signatures[i]}
 	}
 	c.host.Offload(func() { isValid = isValid && identity.VerifyBatch(messages) }, func() {
 		if !isValid {
-			c.logger.Error("a coordinator's signatures do not match this coordinator's state", "coordinator_index", index)
+			c.logger.Error("a coordinator's signatures do not match this coordinator's state", "coordinator", signer)
 			signatures = nil
 		}
 		done(signatures)
@@ -165,11 +167,11 @@ func (c *Coordinator) verifySignatures(preimages [][]byte, index int, reply []by
 }
 
 func (c *Coordinator) addEndorsement(target *certification, index int, signature identity.Signature) {
-	if target.isCertified || !c.canEndorse(target.revision, index) || index == c.index && c.isReplaced() {
+	if target.isCertified || !c.canEndorse(target.revision, index) {
 		return
 	}
 	*target.certificate = append(*target.certificate, identity.Endorsement{Index: index, Signature: signature})
-	if len(*target.certificate) == c.network.Coordinators.GetMajority() {
+	if len(*target.certificate) >= c.countRequiredEndorsements(target.revision) {
 		slices.SortFunc(*target.certificate, func(a, b identity.Endorsement) int { return cmp.Compare(a.Index, b.Index) })
 		target.finish(true)
 	}

@@ -16,7 +16,8 @@ const (
 )
 
 func (c *Coordinator) callService(index int, service byte, payload []byte, timeout time.Duration, done func([]byte, error)) {
-	if c.isReplaced() { // its disk counter must not compete with that of its successor
+	// The disk counter of a replaced coordinator must not compete with that of its successor.
+	if c.isReplaced() || index >= len(c.network.Coordinators) {
 		c.host.AfterFunc(timeout, func() { done(nil, host.ErrTimeout) })
 		return
 	}

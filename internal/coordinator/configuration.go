@@ -8,6 +8,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -25,10 +26,10 @@ func (c *Coordinator) applyRevision() {
 	c.network.Parameters = latest.Retained.Widen(c.network.Parameters)
 	clear(c.signer.cache) // a certificate may have a replaced key
 	if c.node != nil {
-		c.node.SetElectionTimeout(c.network.RenewInterval)
+		c.node.ApplyRevision(len(c.network.Coordinators), c.network.RenewInterval)
 	}
 	if c.isReplaced() {
-		c.logger.Error("another coordinator has replaced this one; stop it", "revision", latest.Sequence)
+		c.logger.Error("this coordinator has been replaced or removed; stop it", "revision", latest.Sequence)
 	}
 	if c.onRevision != nil {
 		c.onRevision()
@@ -94,24 +95,29 @@ func (l *leader) proposeChange(change *config.Change) (*roster.Reconfiguration, 
 	if err != nil {
 		return nil, err
 	}
-	if next.ReplacesKey && len(revisions) >= config.MaxRevisionCount-1 {
-		return nil, fmt.Errorf("the network has replaced %d keys, which is the limit", len(revisions))
+	if next.ChangesKeys && len(revisions) >= config.MaxRevisionCount-1 {
+		return nil, fmt.Errorf("the network has changed its coordinators' keys %d times, which is the limit", len(revisions))
 	}
-	responsiveCount := 0
-	for index := range next.Coordinators {
-		if l.canEndorse(next, index) && (index == l.index || l.node.IsResponsive(index)) {
-			responsiveCount++
-		}
-	}
-	if majority := l.network.Coordinators.GetMajority(); responsiveCount < majority {
-		return nil, fmt.Errorf("the change needs %d running coordinators beside a replaced one, and %d answer", majority, responsiveCount)
+	// A retired coordinator stops voting at once, so the others must be a quorum of Raft too.
+	voterCount, quorum := l.node.CountResponsiveVoters(func(index int) bool { return l.canEndorse(next, index) })
+	if requiredCount := max(quorum, l.countRequiredEndorsements(next)); voterCount < requiredCount {
+		return nil, fmt.Errorf(`the change needs %d running coordinators that keep their keys, and %d are ready; see "membership list"`, requiredCount, voterCount)
 	}
 	return &roster.Reconfiguration{Proposal: next}, nil
 }
 
 // canEndorse reports whether the coordinator with index keeps its key in revision, which may be nil.
 func (c *Coordinator) canEndorse(revision *config.Revision, index int) bool {
-	return revision == nil || revision.Coordinators[index].Endpoint.ID == c.network.Coordinators[index].ID
+	return revision == nil || index < len(revision.Coordinators) && c.findCoordinator(revision.Coordinators[index].Endpoint.ID) == index
+}
+
+// countRequiredEndorsements returns a majority of the present coordinators that is also one of those of revision, which may be nil.
+func (c *Coordinator) countRequiredEndorsements(revision *config.Revision) int {
+	count := len(c.network.Coordinators)
+	if revision != nil {
+		count = max(count, len(revision.Coordinators))
+	}
+	return identity.GetMajority(count)
 }
 
 // advanceRevisions returns the next step that needs no operator, or nil.

@@ -45,7 +45,7 @@ type Status struct {
 	IsReady bool `json:"is_ready"`
 	// Epoch is the last epoch that it has applied.
 	Epoch view.Epoch `json:"epoch"`
-	// IsReplaced means that a revision has given its index to another key.
+	// IsReplaced means that a revision has replaced or removed its key.
 	IsReplaced    bool                           `json:"is_replaced,omitempty"`
 	Configuration membership.ConfigurationStatus `json:"configuration"`
 }
@@ -116,6 +116,9 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 	})
 	if err != nil {
 		return nil, err
+	}
+	if c.configuration.GetSequence() > 0 { // from the snapshot, before c.node was set
+		c.node.ApplyRevision(len(c.network.Coordinators), c.network.RenewInterval)
 	}
 	h.AfterFunc(c.network.RenewInterval, c.pollRevisions)
 	return c, nil

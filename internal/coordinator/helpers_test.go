@@ -197,7 +197,7 @@ func (c *cluster) newPeer(keyIndex int) *testServer {
 	endpoint := virtual.NewEndpoint(virtual.NewKey(keyIndex), keyIndex)
 	h := c.world.AddHost(endpoint)
 	return &testServer{
-		cluster: c, host: h, client: membership.NewClient(h, c.network.Coordinators), endpoint: endpoint,
+		cluster: c, host: h, client: membership.NewClient(h, &c.network.Coordinators), endpoint: endpoint,
 		disk: wire.Disk{Keyspace: keyspace.BaseVersion, Incarnation: 1}, view: &view.View{}, policy: policy.NewGenesis(),
 	}
 }

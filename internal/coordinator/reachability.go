@@ -46,7 +46,7 @@ func (c *Coordinator) dialBack(endpoint identity.Endpoint, request *wire.Renew, 
 func (c *Coordinator) selectDialers(target identity.PeerID) []identity.Endpoint {
 	members := c.roster.GetMembership(keyspace.BaseVersion).SampleMembers(c.host.Random(), keyspace.Prefix{}, dialerCount+1)
 	dialers := slices.DeleteFunc(slices.Concat(members, c.network.Coordinators), func(dialer identity.Endpoint) bool {
-		return dialer.ID == target || dialer.ID == c.network.Coordinators[c.index].ID
+		return dialer.ID == target || dialer.ID == c.key.ID()
 	})
 	return dialers[:min(len(dialers), dialerCount)]
 }

@@ -18,7 +18,7 @@ func (s *testServer) changeAddress() {
 	s.host.Crash()
 	s.endpoint.Address = netip.AddrPortFrom(s.endpoint.Address.Addr(), s.endpoint.Address.Port()+1)
 	s.host = s.cluster.world.AddHost(s.endpoint)
-	s.client = membership.NewClient(s.host, s.cluster.network.Coordinators)
+	s.client = membership.NewClient(s.host, &s.cluster.network.Coordinators)
 }
 
 func TestRenewListsServersPerKeyspace(t *testing.T) {

@@ -65,7 +65,7 @@ func listUnreadyReasons(status *Status) (reasons []string) {
 	case status.IsReady:
 		return nil
 	case status.IsReplaced:
-		return []string{"another coordinator has replaced this one; stop it"}
+		return []string{"this coordinator has been replaced or removed; stop it"}
 	case status.Configuration.Conflict != "":
 		return []string{status.Configuration.Conflict}
 	case status.Role == config.RoleCoordinator:

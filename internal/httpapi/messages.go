@@ -49,7 +49,7 @@ type Status struct {
 	UnreadyReasons []string `json:"unready_reasons,omitempty"`
 	// IsLeader is set on the coordinator that leads.
 	IsLeader bool `json:"is_leader,omitempty"`
-	// IsReplaced is set on a coordinator whose index a revision has given to another key.
+	// IsReplaced is set on a coordinator whose key a revision has replaced or removed.
 	IsReplaced    bool                           `json:"is_replaced,omitempty"`
 	Configuration membership.ConfigurationStatus `json:"configuration"`
 	// Policy is the latest one that a server or client has seen.

@@ -31,7 +31,10 @@ func (certificate *Certificate) Code(c *codec.Codec) {
 type Committee []Endpoint
 
 // GetMajority returns the number of endorsements that a certificate needs.
-func (committee Committee) GetMajority() int { return len(committee)/2 + 1 }
+func (committee Committee) GetMajority() int { return GetMajority(len(committee)) }
+
+// GetMajority returns the smallest majority of count coordinators.
+func GetMajority(count int) int { return count/2 + 1 }
 
 // Verify checks that a majority of the committee signed preimage.
 func (committee Committee) Verify(preimage []byte, certificate Certificate) error {

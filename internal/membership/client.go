@@ -18,16 +18,22 @@ var ErrNoCoordinator = errors.New("no coordinator could answer")
 // from spending a timeout on it in every renewal.
 const avoidedTimeoutCount = 10
 
+// maxRedirectCount is the redirects, of several failed renewals, after which a server
+// suspects that the leader is a coordinator of a revision that it lacks.
+const maxRedirectCount = 10
+
 // Client sends requests to the coordinators and remembers which one answers.
 type Client struct {
 	host      host.Host
-	committee identity.Committee
+	committee *identity.Committee
 	index     int
 	// answeredIndex gave the last reply, and shards is that of the last grant.
 	answeredIndex int
 	shards        uint16
 	// avoidedUntil has, for each coordinator, when a grant may name it again after a timeout.
-	avoidedUntil []time.Duration
+	avoidedUntil [identity.MaxCommitteeSize]time.Duration
+	// redirectCount is the redirects since the last grant or refresh of the configuration.
+	redirectCount int
 	// members is the server's keyspaces, which renew together.
 	members []*Member
 	// hasRequest means that another peer has reached this server since requestTime.
@@ -36,10 +42,10 @@ type Client struct {
 }
 
 // NewClient returns a client that starts at a random coordinator. It sees
-// later changes of the elements of committee.
-func NewClient(h host.Host, committee identity.Committee) *Client {
-	index := h.Random().IntN(len(committee))
-	return &Client{host: h, committee: committee, index: index, answeredIndex: index, avoidedUntil: make([]time.Duration, len(committee)), requestTime: h.Uptime()}
+// later changes of committee.
+func NewClient(h host.Host, committee *identity.Committee) *Client {
+	index := h.Random().IntN(len(*committee))
+	return &Client{host: h, committee: committee, index: index, answeredIndex: index, requestTime: h.Uptime()}
 }
 
 // RecordRequest notes that another peer has reached this server.
@@ -59,8 +65,8 @@ func (c *Client) isAvoided(index int) bool { return c.host.Uptime() < c.avoidedU
 func (c *Client) recordReply(index int, reply wire.Message) {
 	c.index, c.answeredIndex = index, index
 	if grant, isGrant := reply.(*wire.Grant); isGrant {
-		if c.shards = grant.Shards; !c.isAvoided(grant.CoordinatorIndex % len(c.committee)) {
-			c.index = grant.CoordinatorIndex % len(c.committee)
+		if c.shards, c.redirectCount = grant.Shards, 0; !c.isAvoided(grant.CoordinatorIndex % len(*c.committee)) {
+			c.index = grant.CoordinatorIndex % len(*c.committee)
 		}
 	}
 }
@@ -69,7 +75,7 @@ func (c *Client) recordReply(index int, reply wire.Message) {
 // the bitmap tried, it prefers the one that answered last, which has a session, and
 // then the shards. That spares a lease the timeout at a coordinator that has crashed.
 func (c *Client) selectAlternative(index int, tried uint16) int {
-	count := len(c.committee)
+	count := len(*c.committee)
 	for _, preferred := range []uint16{1 << c.answeredIndex, c.shards, math.MaxUint16} {
 		for offset := range count {
 			if next := (index + offset) % count; preferred&^tried&(1<<next) != 0 && !c.isAvoided(next) {
@@ -83,10 +89,11 @@ func (c *Client) selectAlternative(index int, tried uint16) int {
 // CallCoordinator follows redirects and tries each coordinator about once,
 // allowing timeout for each attempt.
 func CallCoordinator[R wire.Message](client *Client, request wire.Message, timeout time.Duration, done func(R, error)) {
-	count, tried := len(client.committee), uint16(0)
+	tried := uint16(0)
 	var try func(index, remainingCount int)
 	try = func(index, remainingCount int) {
-		client.host.Call(client.committee[index], request, timeout, func(message wire.Message, err error) {
+		index %= len(*client.committee) // a revision may have removed it
+		client.host.Call((*client.committee)[index], request, timeout, func(message wire.Message, err error) {
 			reply, isExpected := message.(R)
 			failure, isFailure := errors.AsType[*wire.Failure](err)
 			if isExpected || isFailure && failure.Reason != wire.FailureBusy {
@@ -100,7 +107,8 @@ func CallCoordinator[R wire.Message](client *Client, request wire.Message, timeo
 			tried |= 1 << index
 			next := client.selectAlternative(index, tried)
 			if redirect, isRedirect := message.(*wire.Redirect); isRedirect {
-				next, err = redirect.LeaderIndex%count, errors.New("the leader is changing")
+				next, err = redirect.LeaderIndex, errors.New("the leader is changing")
+				client.redirectCount++
 			} else if err == nil {
 				err = fmt.Errorf("unexpected reply %T", message)
 			}
@@ -112,5 +120,16 @@ func CallCoordinator[R wire.Message](client *Client, request wire.Message, timeo
 			try(next, remainingCount-1)
 		})
 	}
-	try(client.index, count)
+	try(client.index, len(*client.committee))
+}
+
+// RefreshConfiguration asks any coordinator for newer revisions, and runs done even if none answers.
+func (c *Client) RefreshConfiguration(configuration *Configuration, done func()) {
+	c.redirectCount = 0
+	CallCoordinator(c, &wire.GetUpdate{Sequence: configuration.GetSequence()}, configuration.live.RequestTimeout, func(update *wire.Update, err error) {
+		if err == nil {
+			configuration.Absorb(update)
+		}
+		done()
+	})
 }

@@ -22,9 +22,9 @@ type CoordinatorHealth struct {
 
 // ProbeAll passes done the health of each coordinator of live.
 func (c *Client) ProbeAll(live *config.Network, done func([]CoordinatorHealth)) {
-	health, named := make([]CoordinatorHealth, len(c.committee)), live.NameEndpoints(c.committee)
+	health, named := make([]CoordinatorHealth, len(*c.committee)), live.NameEndpoints(*c.committee)
 	host.ForEach(len(health), len(health), func(index int, finish func()) {
-		host.Call(c.host, c.committee[index], &wire.GetHealth{}, live.RequestTimeout, func(reply *wire.Health, err error) {
+		host.Call(c.host, (*c.committee)[index], &wire.GetHealth{}, live.RequestTimeout, func(reply *wire.Health, err error) {
 			state := CoordinatorFollower
 			switch {
 			case err != nil:

@@ -140,6 +140,9 @@ func (m *Member) finishRenewal(err error, delay time.Duration) {
 	}
 	m.renewal.isRunning, m.renewal.hasFailed, m.renewal.isFailing = false, err != nil, isFailing
 	m.renewal.err = err
+	if isFailing && m.config.Client.redirectCount >= maxRedirectCount {
+		m.config.Client.RefreshConfiguration(m.config.Directory.Configuration, func() {})
+	}
 	m.renewal.timer.Schedule(delay)
 }
 

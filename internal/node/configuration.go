@@ -12,7 +12,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/relay"
-	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // resolveTimeout bounds one lookup of a host name.
@@ -30,7 +29,7 @@ func (p *process) startResolver(isCoordinator bool) error {
 			p.host.OnAddress = func() { p.loop.PreferCoordinators(p.live.Coordinators) }
 		}
 		p.host.OnAddress()
-		p.coordinators = membership.NewClient(relay.NewHost(p.host, p.live, p.endpoint.ID), p.live.Coordinators)
+		p.coordinators = membership.NewClient(relay.NewHost(p.host, p.live, p.endpoint.ID), &p.live.Coordinators)
 		p.host.ResolveAll(func() { done(struct{}{}, nil) })
 		return nil
 	})
@@ -73,12 +72,7 @@ func (p *process) getCoordinators() identity.Committee {
 // It first asks a coordinator for newer revisions, and does without if none answers.
 func (p *process) GetConfiguration(ctx context.Context) (*config.Network, error) {
 	return await(ctx, p, func(done func(*config.Network, error)) func() {
-		membership.CallCoordinator(p.coordinators, &wire.GetUpdate{Sequence: p.configuration.GetSequence()}, p.live.RequestTimeout, func(update *wire.Update, err error) {
-			if err == nil {
-				p.configuration.Absorb(update)
-			}
-			done(p.configuration.GetChain().GetNetwork(), nil)
-		})
+		p.coordinators.RefreshConfiguration(p.configuration, func() { done(p.configuration.GetChain().GetNetwork(), nil) })
 		return nil
 	})
 }

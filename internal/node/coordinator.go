@@ -58,7 +58,7 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	}
 	index := slices.IndexFunc(c.Network.Coordinators, func(endpoint identity.Endpoint) bool { return endpoint.ID == c.Key.ID() })
 	if index < 0 {
-		return fmt.Errorf(`peer %s is not among the coordinators in the network file; a replacement needs the file that "network show" prints after "network replace-coordinator"`, c.Key.ID())
+		return fmt.Errorf(`peer %s is not among the coordinators in the network file; a new one needs the file that "network show" prints after "network add-coordinators" or "network replace-coordinator"`, c.Key.ID())
 	}
 	if c.DataDirectory == "" {
 		return errors.New("a coordinator needs a data directory")

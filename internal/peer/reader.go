@@ -23,7 +23,7 @@ func (p *Peer) NewFinderFactory() func(host.Host, *config.Network, identity.Peer
 		directory.RestorePolicy(policy)
 		relays := relay.NewHost(h, network, id)
 		router := routing.NewRouter(routing.Config{
-			Host: relays, Network: network, Directory: directory, Client: membership.NewClient(relays, network.Coordinators),
+			Host: relays, Network: network, Directory: directory, Client: membership.NewClient(relays, &network.Coordinators),
 			Self: identity.Contact{Endpoint: identity.Endpoint{ID: id}, Versions: versions}, SavedContacts: contacts[:min(len(contacts), maxSavedContactCount)],
 		})
 		relays.Topology = router

@@ -80,7 +80,7 @@ func (r *Roster) applyReconfiguration(step *Reconfiguration) {
 	}
 	s.revisions, s.revisionEpoch, s.proposal = s.revisions.Extend(&certified), r.epoch, nil
 	r.updateParameters()
-	if certified.ReplacesKey { // the certificates of the present views may have the old key
+	if certified.ChangesKeys { // the certificates of the present views may have the old key
 		for _, membership := range r.memberships {
 			membership.root.markDirty()
 		}

@@ -35,7 +35,7 @@ func (f *Fleet) NewCaller(key identity.Key) (*Caller, error) {
 	if c.loop, err = eventloop.Open(eventloop.Config{Key: key, Network: f.Network.ID, Conn: conn.Select(f.config.IsUnshaped)}); err != nil {
 		return nil, err
 	}
-	c.loop.Post(func() { c.coordinators = membership.NewClient(c.loop, f.Network.Coordinators) })
+	c.loop.Post(func() { c.coordinators = membership.NewClient(c.loop, &f.Network.Coordinators) })
 	return c, nil
 }
 

@@ -71,7 +71,7 @@ func startServer(network *config.Network, key identity.Key, loadFactor float64) 
 	s := &server{Loop: loop, network: network, loadFactor: loadFactor, grantTime: time.Now()}
 	loop.SetHandler(s)
 	loop.Post(func() {
-		s.client = membership.NewClient(s, network.Coordinators)
+		s.client = membership.NewClient(s, &network.Coordinators)
 		for index := range s.leases {
 			s.leases[index].Disk = wire.Disk{Keyspace: keyspace.BaseVersion + keyspace.Version(index), Incarnation: s.Random().Uint64()}
 		}

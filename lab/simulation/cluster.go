@@ -49,7 +49,7 @@ func NewCluster(seed uint64, parameters config.Parameters, coordinatorCount int)
 	for range coordinatorCount {
 		c.addCoordinator(c.newKey())
 	}
-	c.observer = membership.NewClient(c.AddHost(c.operator.Endpoint), c.Config.Coordinators)
+	c.observer = membership.NewClient(c.AddHost(c.operator.Endpoint), &c.Config.Coordinators)
 	for _, node := range c.Coordinators {
 		node.Start()
 	}

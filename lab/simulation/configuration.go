@@ -32,5 +32,5 @@ func (c *Cluster) NewCoordinator() *Node {
 
 // SetObservedCoordinators gives the operator's machine the coordinators of a later network file.
 func (c *Cluster) SetObservedCoordinators(file *config.Network) {
-	c.observer = membership.NewClient(c.AddHost(c.newEndpoint(c.newKey())), file.Coordinators)
+	c.observer = membership.NewClient(c.AddHost(c.newEndpoint(c.newKey())), &file.Coordinators)
 }

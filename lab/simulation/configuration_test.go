@@ -189,7 +189,7 @@ func TestChangeSurvivesACrashOfTheLeaderAtAnyStep(t *testing.T) {
 			t.Fatal(err)
 		}
 		n.Run(time.Duration(step) * n.Config.EpochInterval / 10)
-		leader := n.Coordinators[slices.IndexFunc(n.Coordinators, func(node *simulation.Node) bool { return node.Coordinator.GetStatus().IsLeader })]
+		leader := n.Coordinators[slices.IndexFunc(n.Coordinators, isLeader)]
 		leader.Crash()
 		if !n.WaitUntil(10*time.Second, func() bool { return n.getLiveNetwork().RecordLifetime == lifetime }) {
 			t.Fatalf("step %d: the lifetime is %v, expected %v", step, n.getLiveNetwork().RecordLifetime, lifetime)
@@ -292,18 +292,7 @@ func TestCoordinatorThatMissedAReplacementFollowsTheNewLeader(t *testing.T) {
 	late := n.Coordinators[4]
 	late.Crash()
 	n.replaceCoordinator(0).Crash()
-	for attempt := 0; !n.Coordinators[0].Coordinator.GetStatus().IsLeader; attempt++ {
-		if attempt == 50 {
-			t.Fatal("the replacement was never elected")
-		}
-		for _, other := range n.Coordinators[1:4] {
-			if other.Coordinator.GetStatus().IsLeader {
-				other.Crash()
-				other.Start()
-			}
-		}
-		n.Run(3 * time.Second)
-	}
+	n.electLeader(0)
 	if late.Start(); !n.WaitUntil(10*time.Second, func() bool { return late.Coordinator.GetStatus().IsReady }) {
 		t.Errorf("the status is %+v", late.Coordinator.GetStatus())
 	}

@@ -18,7 +18,7 @@ const maxSurveyDuration = 20 * time.Second
 func (n *network) runSurvey() []survey.Keyspace {
 	n.t.Helper()
 	h, startTime := n.oldClient.Host, n.Elapsed()
-	surveyor := &survey.Surveyor{Host: h, Client: membership.NewClient(h, n.Config.Coordinators), Parameters: &n.Config.Parameters}
+	surveyor := &survey.Surveyor{Host: h, Client: membership.NewClient(h, &n.Config.Coordinators), Parameters: &n.Config.Parameters}
 	result := simulation.Await(n.Cluster, func(done func(survey.Result)) {
 		surveyor.Run(func(result survey.Result, err error) {
 			if done(result); err != nil {

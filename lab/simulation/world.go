@@ -68,7 +68,7 @@ func NewWorld(worldConfig world.Config, logger *slog.Logger) *World {
 	}
 	w.operator = w.addNode(world.Operator, c.operator)
 	w.addHost(w.operator)
-	c.observer = membership.NewClient(w.operator.linked, c.Config.Coordinators)
+	c.observer = membership.NewClient(w.operator.linked, &c.Config.Coordinators)
 	return w
 }
 

@@ -88,6 +88,3 @@ func (n *Node) tickRaft() {
 	n.updateLeadership()
 	n.readyTimer.Schedule(0)
 }
-
-// SetElectionTimeout replaces Config.ElectionTimeout.
-func (n *Node) SetElectionTimeout(timeout time.Duration) { n.config.ElectionTimeout = timeout }

@@ -68,7 +68,7 @@ func (k *chunk) Code(c *codec.Codec) {
 }
 
 func (n *Node) checkHeader(index int, h *header) error {
-	if len(h.counters) != n.config.Count || h.id != 0 && getCoordinatorIndex(h.id) != index {
+	if len(h.counters) <= index || !n.isCountPlausible(h.counters) || !n.isCountPlausible(n.recovery.counters) || h.id != 0 && getCoordinatorIndex(h.id) != index {
 		return fmt.Errorf("coordinator %d has another list of coordinators in its network file", index)
 	}
 	return nil
@@ -81,7 +81,7 @@ func (n *Node) IsResponsive(index int) bool {
 }
 
 func (n *Node) greetPeers() {
-	for index := range n.peers {
+	for index := range n.config.Count {
 		if index != n.config.Index {
 			n.sendChunk(index, &chunk{}, func(error) {})
 		}

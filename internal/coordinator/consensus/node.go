@@ -16,6 +16,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 )
 
 const (
@@ -76,6 +77,8 @@ type Node struct {
 	leadingTerm     uint64
 	isReconfiguring bool
 	hasFailed       bool
+	// isCountCommitted means that Config.Count is from a revision, not from a file that may be wrong.
+	isCountCommitted bool
 
 	readyTimer *host.Timer
 	writer     writer
@@ -83,12 +86,12 @@ type Node struct {
 	recovery   recovery
 	election   election
 	reads      reads
-	peers      []peer
+	peers      [identity.MaxCommitteeSize]peer
 }
 
 // New loads the storage, which blocks, and starts the node.
 func New(config Config) (*Node, error) {
-	n := &Node{config: config, peers: make([]peer, config.Count)}
+	n := &Node{config: config}
 	n.readyTimer = host.NewTimer(config.Host, n.processReady)
 	n.reads.timer = host.NewTimer(config.Host, n.startReadRound)
 	n.recovery = recovery{counters: make([]uint64, config.Count), hasHistory: config.HasLostHistory, startTime: config.Host.Uptime()}

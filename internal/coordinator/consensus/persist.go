@@ -140,7 +140,7 @@ func (n *Node) load() error {
 		}
 		n.writer.countRecord(len(data), i == 0)
 	}
-	if index := getCoordinatorIndex(last.id); index != n.config.Index || len(last.counters) != n.config.Count {
+	if index := getCoordinatorIndex(last.id); index != n.config.Index || len(last.counters) <= index {
 		return fmt.Errorf("it belongs to the coordinator with index %d of %d, but the network file gives this key index %d of %d",
 			index, len(last.counters), n.config.Index, n.config.Count)
 	}

@@ -71,6 +71,7 @@ func (n *Node) newHeader() header {
 func (n *Node) acceptHeader(index int, h *header) bool {
 	r := &n.recovery
 	r.hasHistory = r.hasHistory || h.hasHistory
+	n.extendCounters(len(h.counters))
 	for i, counter := range h.counters {
 		if i != n.config.Index {
 			r.counters[i] = max(r.counters[i], counter)
@@ -103,9 +104,9 @@ func (n *Node) getPeerID(index int) uint64 {
 // majority has and the others had time to. Then it may found the network.
 func (n *Node) advanceRecovery() {
 	r := &n.recovery
-	if !r.isVerified {
+	if !r.isVerified && n.isCountPlausible(r.counters) {
 		replyCount, witnessCount := 1, 1
-		for i := range n.peers {
+		for i := range n.config.Count {
 			if n.peers[i].hasReplied {
 				replyCount++
 			}
@@ -158,25 +159,30 @@ func (n *Node) reconfigure() {
 	if n.isReconfiguring || !n.isLeaderIn(n.leadingTerm) {
 		return
 	}
-	for index := range n.peers {
+	if id, exists := n.findRemovedMember(); exists {
+		n.isReconfiguring = n.raw.ProposeConfChange(newChange(raftpb.ConfChangeRemoveNode, id)) == nil
+		return
+	}
+	for index := range n.config.Count {
 		id := n.getPeerID(index)
 		if id == 0 || slices.Contains(n.membership.GetVoters(), id) {
 			continue
 		}
 		if change := n.planReplacement(id); change != nil {
-			n.config.Logger.Info("replacing a coordinator's disk", "coordinator_index", index, "step", change.GetType().String())
+			n.config.Logger.Info("admitting a coordinator's new disk", "coordinator_index", index, "step", change.GetType().String())
 			n.isReconfiguring = n.raw.ProposeConfChange(change) == nil
 			return
 		}
 	}
 }
 
+func newChange(changeType raftpb.ConfChangeType, id uint64) *raftpb.ConfChange {
+	return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(id)}
+}
+
 // planReplacement adds id as a learner. Once that has caught up, it removes the
 // coordinator's previous voter and then promotes id. It returns nil to wait.
 func (n *Node) planReplacement(id uint64) *raftpb.ConfChange {
-	newChange := func(changeType raftpb.ConfChangeType, id uint64) *raftpb.ConfChange {
-		return &raftpb.ConfChange{Type: changeType.Enum(), NodeId: new(id)}
-	}
 	isPredecessor := func(other uint64) bool { return other != id && getCoordinatorIndex(other) == getCoordinatorIndex(id) }
 	learners, voters := n.membership.GetLearners(), n.membership.GetVoters()
 	if i := slices.IndexFunc(learners, isPredecessor); i >= 0 {
@@ -200,6 +206,8 @@ func (n *Node) planReplacement(id uint64) *raftpb.ConfChange {
 
 func (n *Node) explainMissingLeader() string {
 	switch {
+	case !n.isCountPlausible(n.recovery.counters):
+		return fmt.Sprintf("the network file has %d coordinators, but this disk belongs to a network of %d", n.config.Count, len(n.recovery.counters))
 	case !n.recovery.hasHistory:
 		return "a new network starts only when all its coordinators are running"
 	case getLastIndex(n.log) == 0:

@@ -1,0 +1,52 @@
+package consensus
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+// The Raft group follows the committed number of coordinators one member at a time.
+// An added coordinator joins as a wiped disk does. The counters never shrink, so one
+// that takes the index of a removed coordinator starts a later generation.
+
+// ApplyRevision replaces Config.Count and Config.ElectionTimeout with committed values.
+func (n *Node) ApplyRevision(count int, electionTimeout time.Duration) {
+	n.config.Count, n.config.ElectionTimeout, n.isCountCommitted = count, electionTimeout, true
+	n.extendCounters(count)
+	clear(n.peers[count:])
+}
+
+func (n *Node) extendCounters(count int) {
+	for len(n.recovery.counters) < count {
+		n.recovery.counters = append(n.recovery.counters, 0)
+	}
+}
+
+// isCountPlausible reports whether counters has the length of the network file, or
+// a revision overrides that file.
+func (n *Node) isCountPlausible(counters []uint64) bool {
+	return n.isCountCommitted || len(counters) == n.config.Count
+}
+
+func (n *Node) findRemovedMember() (id uint64, exists bool) {
+	for _, id := range slices.Concat(n.membership.GetVoters(), n.membership.GetLearners()) {
+		if n.isCountCommitted && getCoordinatorIndex(id) >= n.config.Count && id != n.id {
+			return id, true
+		}
+	}
+	return 0, false
+}
+
+// CountResponsiveVoters counts, on the leader, the voters with a selected index that
+// answer from their listed disk. quorum is a majority of all voters.
+func (n *Node) CountResponsiveVoters(isSelected func(index int) bool) (count, quorum int) {
+	voters := n.membership.GetVoters()
+	for _, id := range voters {
+		if index := getCoordinatorIndex(id); isSelected(index) && n.getPeerID(index) == id && (index == n.config.Index || n.IsResponsive(index)) {
+			count++
+		}
+	}
+	return count, identity.GetMajority(len(voters))
+}
