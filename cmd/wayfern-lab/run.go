@@ -19,6 +19,7 @@ import (
 
 type runFlags struct {
 	isJSON, isSimulated, hasTimeline bool
+	isControl                        bool
 	seed                             uint64
 	scale                            float64
 	historyPath                      string
@@ -39,6 +40,7 @@ func newRunCommand() *cobra.Command {
 	cli.AddJSONFlag(command, &flags.isJSON)
 	set := command.Flags()
 	set.BoolVar(&flags.isSimulated, "simulate", false, "run in virtual time instead of on real sockets and disks")
+	set.BoolVar(&flags.isControl, "control", false, "skip the timeline's faults, and keep its churn and load")
 	addTimelineFlag(command, &flags.hasTimeline)
 	set.Uint64Var(&flags.seed, "seed", 0, "replace the scenario's seed")
 	set.Float64Var(&flags.scale, "scale", 1, "multiply the peers, records and lookup rates by `FACTOR`")
@@ -125,7 +127,7 @@ func runScenario(command *cobra.Command, path string, flags *runFlags) error {
 
 func newRunOptions(command *cobra.Command, flags *runFlags) runner.Options {
 	printLine := func(line string) { command.PrintErrln(line) }
-	options := runner.Options{OnProgress: printLine}
+	options := runner.Options{OnProgress: printLine, IsControl: flags.isControl}
 	var logger *slog.Logger
 	if flags.fleet.IsVerbose {
 		options.OnDetail, logger = printLine, slog.New(slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: slog.LevelDebug}))

@@ -49,6 +49,8 @@ type checker struct {
 	// State of the sweep in judgeEvents.
 	statistics statistics
 	streaks    map[streakKey]failureStreak
+	// missingCopies has, for each tracked record, since when each replica has lacked it.
+	missingCopies map[*keyspaceHolders]map[history.Peer]history.Time
 }
 
 // Check judges events, which may be in any order and are not modified. It takes
@@ -56,6 +58,7 @@ type checker struct {
 func Check(events []history.Event, options ...Option) Report {
 	c := &checker{report: newReport(len(events)), streaks: map[streakKey]failureStreak{}}
 	c.statistics.latencies = map[latencyKey][]time.Duration{}
+	c.missingCopies = map[*keyspaceHolders]map[history.Peer]history.Time{}
 	events = history.SortByTime(events)
 	if c.readHeader(events, options) {
 		c.judgeMachines(events)
@@ -66,6 +69,7 @@ func Check(events []history.Event, options ...Option) Report {
 		c.judgeStreaks()
 		c.summarizeStatistics()
 		c.summarizeTimeline(events)
+		c.summarizeWindows(events)
 	}
 	c.report.setVerdict()
 	return *c.report
@@ -94,6 +98,7 @@ func (c *checker) buildIndexes(events []history.Event) {
 	c.faults = buildFaultIndex(events, c.header, c.report)
 	c.migration = buildMigrationIndex(events, c.header, c.report)
 	c.providers = buildProviderIndex(events, c.report)
+	c.report.Windows = listWindows(events)
 	c.samples = buildSampleIndex(events)
 	c.hiding = buildHidingIndex(events)
 }

@@ -33,11 +33,15 @@ func (r Report) String() string {
 	writeTally(&text, "long-split steps (peers cut off for over L + G were no longer counted)", r.LongSplitSteps)
 	writeTally(&text, "uncovered losses (all holders destroyed)", r.UncoveredLosses)
 	writeTally(&text, "suspected losses", r.SuspectedLosses)
+	for _, window := range r.Windows {
+		writeTally(&text, fmt.Sprintf("failed lookups in the window %q", window.Name), window.Failures)
+	}
 	for _, change := range r.PhaseChanges {
 		fmt.Fprintf(&text, "phase %s -> %s at %.1f s\n", change.From, change.To, change.IssuedSeconds)
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	r.writeTables(table)
+	writeWindows(table, r.Windows)
 	r.Timeline.writeCallTotals(table)
 	_ = table.Flush() // a strings.Builder never fails
 	return text.String()

@@ -49,6 +49,7 @@ type Report struct {
 	InsideFaults  Rates            `json:"inside_faults"`
 	Latencies     []LatencySummary `json:"latencies"`
 	Recoveries    []Recovery       `json:"recoveries,omitempty"`
+	Windows       []*WindowSummary `json:"windows,omitempty"`
 	PhaseChanges  []PhaseChange    `json:"phase_changes,omitempty"`
 	Timeline      Timeline         `json:"timeline"`
 

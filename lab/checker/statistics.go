@@ -47,16 +47,22 @@ func (c *checker) countAnnounces(write interval, count int, succeeded bool) {
 	}
 	insideFault := c.faults.disturbance.overlaps(write.widen(c.header.RecorderUncertainty))
 	c.getRates(insideFault).Announces.addCalls(count, succeeded)
-	c.report.Timeline.getBin(write.start).Announces.addCalls(count, succeeded)
+	for _, summary := range c.listSummaries(write.start) {
+		summary.Announces.addCalls(count, succeeded)
+	}
 	c.statistics.announces = append(c.statistics.announces, callResult{write.start, succeeded})
 }
 
 func (c *checker) countLookup(call lookup, expected expectation, succeeded, insideFault bool) {
 	rates, result := c.getRates(insideFault), callResult{call.Scheduled, succeeded}
 	rates.AllLookups.addCalls(1, succeeded)
-	bin := c.report.Timeline.getBin(call.Scheduled)
-	bin.Lookups.addCalls(1, succeeded)
-	bin.HopCount += call.HopCount
+	for _, summary := range c.listLookupSummaries(call, expected) {
+		summary.Lookups.addCalls(1, succeeded)
+		summary.HopCount += call.HopCount
+	}
+	if !succeeded {
+		c.countFailedLookup(call, expected)
+	}
 	switch expected {
 	case expectFound:
 		rates.StoredLookups.addCalls(1, succeeded)
@@ -90,8 +96,9 @@ func (c *checker) addLatency(call lookup, expected expectation, succeeded, insid
 		latency = call.FirstProvider - call.Scheduled
 	}
 	c.statistics.latencies[key] = append(c.statistics.latencies[key], latency)
-	binned := c.report.Timeline.getBin(call.Scheduled).latencies
-	binned[key.outcome] = append(binned[key.outcome], latency)
+	for _, summary := range c.listLookupSummaries(call, expected) {
+		summary.addLatency(key.outcome, latency)
+	}
 }
 
 func (c *checker) summarizeStatistics() {

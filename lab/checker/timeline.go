@@ -34,6 +34,17 @@ type TimelineBin struct {
 	Adoption     float64       `json:"adoption"`
 	// IsInFault means that the bin overlaps an injected fault or its allowance.
 	IsInFault bool `json:"in_fault"`
+	CallSummary
+	// The usage is that of all machines.
+	PeerCount      int              `json:"peers"`
+	CoreCount      float64          `json:"cores"`
+	BytesPerSecond float64          `json:"sent_bytes_per_second"`
+	ResidentBytes  int64            `json:"resident_bytes"`
+	Calls          callstats.Totals `json:"calls,omitempty"`
+}
+
+// CallSummary describes the lookups and announces of one period.
+type CallSummary struct {
 	Lookups   Rate `json:"lookups"`
 	Announces Rate `json:"announces"`
 	// The percentiles are as in LatencySummary, and also nil without a lookup.
@@ -43,20 +54,27 @@ type TimelineBin struct {
 	NotFoundP99 *float64 `json:"not_found_p99_ms"`
 	// HopCount is the sum over Lookups.
 	HopCount int `json:"hops"`
-	// The usage is that of all machines.
-	PeerCount      int              `json:"peers"`
-	CoreCount      float64          `json:"cores"`
-	BytesPerSecond float64          `json:"sent_bytes_per_second"`
-	ResidentBytes  int64            `json:"resident_bytes"`
-	Calls          callstats.Totals `json:"calls,omitempty"`
 
 	latencies map[history.Outcome][]time.Duration
+}
+
+func (s *CallSummary) addLatency(outcome history.Outcome, latency time.Duration) {
+	if s.latencies == nil {
+		s.latencies = map[history.Outcome][]time.Duration{}
+	}
+	s.latencies[outcome] = append(s.latencies[outcome], latency)
+}
+
+func (s *CallSummary) setPercentiles() {
+	s.FoundP50, s.FoundP99 = getMedianAndTail(s.latencies[history.Found])
+	s.NotFoundP50, s.NotFoundP99 = getMedianAndTail(s.latencies[history.NotFound])
+	s.latencies = nil
 }
 
 func (t *Timeline) getBin(at history.Time) *TimelineBin {
 	index := int(min(max(at, 0)/timelineBin, maxBinCount-1))
 	for len(t.Bins) <= index {
-		t.Bins = append(t.Bins, TimelineBin{StartSeconds: float64(len(t.Bins)) * timelineBin.Seconds(), latencies: map[history.Outcome][]time.Duration{}})
+		t.Bins = append(t.Bins, TimelineBin{StartSeconds: float64(len(t.Bins)) * timelineBin.Seconds()})
 	}
 	return &t.Bins[index]
 }
@@ -102,9 +120,7 @@ func (c *checker) summarizeTimeline(events []history.Event) {
 		if index := findLastStarted(c.migration.policies, span.end, func(p policy) history.Time { return p.issued.end }); index >= 0 {
 			bin.Phase = c.migration.policies[index].Phase
 		}
-		bin.FoundP50, bin.FoundP99 = getMedianAndTail(bin.latencies[history.Found])
-		bin.NotFoundP50, bin.NotFoundP99 = getMedianAndTail(bin.latencies[history.NotFound])
-		bin.latencies = nil
+		bin.setPercentiles()
 	}
 }
 
@@ -116,27 +132,28 @@ func getMedianAndTail(latencies []time.Duration) (p50, p99 *float64) {
 	return GetPercentile(latencies, 500), GetPercentile(latencies, 990)
 }
 
+func formatPercentiles(p50, p99 *float64) string {
+	parts := []string{"-", "-"}
+	for i, value := range []*float64{p50, p99} {
+		if value != nil {
+			parts[i] = fmt.Sprintf("%.1f", *value)
+		}
+	}
+	return strings.Join(parts, "/")
+}
+
 // String renders the timeline for a terminal.
 func (t Timeline) String() string {
 	var text strings.Builder
 	if t.ReadySeconds != nil {
 		fmt.Fprintf(&text, "All peers were ready at %.1f s.\n", *t.ReadySeconds)
 	}
-	formatPair := func(p50, p99 *float64) string {
-		parts := []string{"-", "-"}
-		for i, value := range []*float64{p50, p99} {
-			if value != nil {
-				parts[i] = fmt.Sprintf("%.1f", *value)
-			}
-		}
-		return strings.Join(parts, "/")
-	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	_, _ = fmt.Fprintln(table, "s\tphase\tadoption\tfault\tlookups\tfailed\tfound ms\tnot found ms\thops\tannounced\tfailed\tpeers\tcores\tMB/s\tMB\tcalls\tretransmissions\ttimeouts\trefusals") // a strings.Builder never fails
 	for _, bin := range t.Bins {
 		calls := bin.Calls.Sum()
 		_, _ = fmt.Fprintf(table, "%.0f\t%s\t%.3f\t%t\t%d\t%d\t%s\t%s\t%.2f\t%d\t%d\t%d\t%.1f\t%.2f\t%d\t%d\t%d\t%d\t%d\n", bin.StartSeconds, bin.Phase, bin.Adoption, bin.IsInFault,
-			bin.Lookups.Total, bin.Lookups.Total-bin.Lookups.Succeeded, formatPair(bin.FoundP50, bin.FoundP99), formatPair(bin.NotFoundP50, bin.NotFoundP99),
+			bin.Lookups.Total, bin.Lookups.Total-bin.Lookups.Succeeded, formatPercentiles(bin.FoundP50, bin.FoundP99), formatPercentiles(bin.NotFoundP50, bin.NotFoundP99),
 			float64(bin.HopCount)/float64(max(bin.Lookups.Total, 1)), bin.Announces.Total, bin.Announces.Total-bin.Announces.Succeeded, bin.PeerCount, bin.CoreCount, bin.BytesPerSecond/1e6, bin.ResidentBytes/1e6,
 			calls.Calls, calls.Retransmissions, calls.Timeouts, calls.Refusals)
 	}

@@ -76,7 +76,7 @@ func TestDiskModes(t *testing.T) {
 	server := network.StartNodes(t, config.RoleServer, 1, 1)[0]
 	ids := []world.NodeID{server.Spec.ID}
 	plant := func(provider byte) {
-		fleettest.RequireNoError(t, network.Plant(world.Planting{Keyspace: world.NewVersion, Servers: ids, Provider: world.KeySeed{provider}, Expiry: time.Now().Add(time.Hour)}))
+		fleettest.RequireNoError(t, network.Plant(world.Planting{Count: 1, Servers: world.Candidates{world.NewVersion: {server.Spec.ID: {}}}, Provider: world.KeySeed{provider}, Expiry: time.Now().Add(time.Hour)}))
 	}
 	plant(1)
 	fleettest.RequireNoError(t, network.SaveSnapshot(server.Spec.ID))

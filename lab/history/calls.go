@@ -103,6 +103,8 @@ type Lookup struct {
 	// HopCount and RequestCount are those of lookup.Result.
 	HopCount     int `json:"hops,omitempty"`
 	RequestCount int `json:"requests,omitempty"`
+	// Reason is the reader's explanation of Unavailable.
+	Reason string `json:"reason,omitempty"`
 	// Positions has the key's position in v1 and in v2, as 64 hex digits. It is needed
 	// only with Unavailable, which no hold excuses without it.
 	Positions []string `json:"positions,omitempty"`

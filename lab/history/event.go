@@ -53,6 +53,9 @@ type Event struct {
 	Holders         *Holders         `json:"holders,omitempty"`
 	PrivacyProbe    *PrivacyProbe    `json:"privacy_probe,omitempty"`
 	Traffic         *Traffic         `json:"traffic,omitempty"`
+	Preload         *Preload         `json:"preload,omitempty"`
+	Window          *Window          `json:"window,omitempty"`
+	Members         *Members         `json:"members,omitempty"`
 	Usage           *Usage           `json:"usage,omitempty"`
 }
 

@@ -107,3 +107,25 @@ type Usage struct {
 	IsLast     bool   `json:"last,omitempty"`
 	PlanDigest uint64 `json:"plan_digest,omitempty"`
 }
+
+// Preload is ids that no other event names. Before the load starts, each has a copy
+// on its 20 closest servers in both keyspaces.
+type Preload struct {
+	IDCount int `json:"ids"`
+	// The sizes are those of one encoded copy, without its lease.
+	V1EntrySize int `json:"v1_entry_bytes"`
+	V2EntrySize int `json:"v2_entry_bytes"`
+}
+
+// Window names the period from Event.Time to End, which the report summarizes.
+type Window struct {
+	Name string `json:"name"`
+	End  Time   `json:"end"`
+}
+
+// Members is emitted when a poll of the coordinators shows that a count has changed.
+type Members struct {
+	// ListedCount is the members of v1, and UpgradedCount the servers that count toward adoption.
+	ListedCount   int `json:"listed"`
+	UpgradedCount int `json:"upgraded"`
+}

@@ -91,7 +91,7 @@ func (r *runner) recordLookup(event *history.Lookup, c *content, result world.Fi
 		event.FirstProvider = r.convertTime(result.FirstProviderTime)
 	}
 	if event.Outcome == history.Unavailable {
-		event.Positions = world.ListPositions(world.NewMultihash(c.id))
+		event.Reason, event.Positions = result.Reason, world.ListPositions(world.NewMultihash(c.id))
 	}
 	for _, provider := range result.Providers {
 		returned := history.ProviderRecord{Provider: history.UnknownPeer, Expiry: r.convertTime(provider.Expiry), Addresses: formatAddresses(provider.Addresses)}

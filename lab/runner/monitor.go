@@ -35,6 +35,7 @@ type monitor struct {
 	isNewOnlyReported bool
 	holdCount         int
 	isInHold          bool
+	members           history.Members
 }
 
 func (m *monitor) getPhase() history.Phase { return m.phases[len(m.phases)-1] }
@@ -105,11 +106,25 @@ func (r *runner) handleStatus(start history.Time, status *wire.NetworkStatus) {
 	} else if m.isInHold && !isInHold {
 		r.record(history.Event{HoldEnd: &history.Hold{ID: m.holdCount}})
 	}
+	r.recordMembers(status, &governor)
 	if counts := fmt.Sprintf("keyspaces %+v, adoption %.3f, %.1f clients", status.Keyspaces, governor.Adoption, governor.ClientCount); counts != m.counts {
 		m.counts = counts
 		r.reportDetail("%s; the next step is waiting for %s", counts, governor.WaitingFor)
 	}
 	m.pollStart, m.isInHold, m.waitingFor = start, isInHold, governor.WaitingFor
+}
+
+func (r *runner) recordMembers(status *wire.NetworkStatus, governor *migration.Status) {
+	members := history.Members{UpgradedCount: governor.UpgradedServerCount}
+	for _, space := range status.Keyspaces {
+		if space.Keyspace == world.OldVersion {
+			members.ListedCount = space.MemberCount
+		}
+	}
+	if members != r.monitor.members {
+		r.monitor.members = members
+		r.record(history.Event{Members: &members})
+	}
 }
 
 func (r *runner) recordInstalledPolicy(installed *policy.Policy, phase history.Phase) {

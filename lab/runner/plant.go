@@ -17,6 +17,8 @@ import (
 // plantedAddress is in the records of providers that never run. Nothing dials it.
 const plantedAddress = "/ip4/127.0.0.1/udp/9"
 
+func listPlantedAddresses() [][]byte { return [][]byte{multiaddr.StringCast(plantedAddress).Bytes()} }
+
 // plant writes a record of c to a few of its closest servers in each required keyspace.
 func (r *runner) plant(c *content) {
 	versions, holders := r.monitor.getRequiredKeyspaces(), map[keyspace.Version][]*node{}
@@ -56,7 +58,7 @@ func (r *runner) writePlanted(c *content, versions []keyspace.Version, holdersBy
 	provider := r.createNode(config.RoleClient, "", world.NodeLink{})
 	provider.version, provider.addresses = world.OldVersion, []string{plantedAddress}
 	planting := world.Planting{
-		Content: c.id, Provider: provider.seed, Addresses: [][]byte{multiaddr.StringCast(plantedAddress).Bytes()},
+		Content: c.id, Count: 1, Provider: provider.seed, Addresses: listPlantedAddresses(),
 		Expiry: r.world.Now().Add(r.parameters.RecordLifetime).Truncate(time.Millisecond),
 	}
 	expiry := r.convertTime(planting.Expiry)
@@ -67,7 +69,10 @@ func (r *runner) writePlanted(c *content, versions []keyspace.Version, holdersBy
 	storedExpiry := expiry
 	spread(r, versions, 0, func(version keyspace.Version, finish func()) {
 		holders, planting := holdersByVersion[version], planting
-		planting.Keyspace, planting.Servers = version, listIDs(holders)
+		planting.Servers = world.Candidates{}
+		for _, n := range holders {
+			planting.Servers.AddServer(version, n.id, n.position)
+		}
 		r.world.Plant(planting, func(err error) {
 			if r.failOnCallError("plant a record", err); err == nil {
 				holders = slices.DeleteFunc(holders, func(n *node) bool { return !n.isRunning })

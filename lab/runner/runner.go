@@ -36,6 +36,9 @@ type Options struct {
 	// OnDetail, if not nil, gets the reason of each UNAVAILABLE lookup, and each
 	// change in the coordinators' counts.
 	OnDetail func(line string)
+	// IsControl skips the timeline's actions on nodes, its partitions and its joins. Their
+	// nodes are still drawn, so the churn equals that of the full run up to its first join.
+	IsControl bool
 	// Share, if not nil, limits the run to this machine's part, and must be valid.
 	// The result then has only Warnings and Cost.
 	Share *Share
@@ -157,6 +160,10 @@ func (r *runner) startLoad() {
 	}
 	for i := range r.scenario.Timeline {
 		r.scheduleEvent(i)
+	}
+	for _, window := range r.scenario.Windows {
+		end := r.loadStart + cmp.Or(window.Until, r.scenario.Duration).Get()
+		r.recordAt(r.loadStart+window.From.Get(), history.Event{Window: &history.Window{Name: window.Name, End: end}})
 	}
 	r.startHolderSampling()
 	r.repeatDuringLoad(r.scenario.Duration.Get()/progressReportCount, func() {

@@ -99,7 +99,7 @@ func (r *runner) isOwnEvent(event *history.Event) bool {
 		return r.isLocal(r.population.nodes[event.PeerStart.Peer])
 	case event.PeerStop != nil:
 		return r.isLocal(r.population.nodes[event.PeerStop.Peer])
-	case event.Adoption != nil, event.FaultStart != nil, event.FaultEnd != nil:
+	case event.Adoption != nil, event.Window != nil, event.FaultStart != nil, event.FaultEnd != nil:
 		return r.isObserver()
 	}
 	return true

@@ -40,6 +40,9 @@ func (r *runner) scheduleEvent(index int) {
 				r.addWarning("timeline[%d] (%s) selected no node", index, event.Action)
 				return
 			}
+			if r.options.IsControl {
+				return
+			}
 			if event.Return == scenario.ReturnStale {
 				for _, n := range nodes {
 					r.saveSnapshot(n)

@@ -23,6 +23,7 @@ func (r *runner) startWarmUp() {
 	slots := drawSubset(r.random, slices.Clone(r.population.slots), len(r.population.slots))
 	slices.SortStableFunc(slots, func(a, b *slot) int { return cmp.Compare(a.version, b.version) })
 	r.recordAdoption()
+	plantings := r.planPreload()
 	r.reportProgress("starting %d coordinators and %d peers", len(coordinators), len(slots))
 	spread(r, coordinators, 0, r.startNew, func() {
 		r.startMonitor()
@@ -31,10 +32,10 @@ func (r *runner) startWarmUp() {
 		spread(r, slots, r.scenario.JoinDuration.Get(), func(s *slot, finish func()) { r.startNew(s.node, finish) }, func() {
 			r.reportProgress("all peers have started")
 			if r.lockstep == nil {
-				r.waitUntilReady(func() { r.waitForStartPhase(r.startLoad) })
+				r.waitUntilReady(func() { r.preloadStores(plantings, func() { r.waitForStartPhase(r.startLoad) }) })
 				return
 			}
-			r.waitUntilReady(func() {})
+			r.waitUntilReady(func() { r.preloadStores(plantings, func() {}) })
 			r.world.AfterFunc(r.getReadyTimeout(), r.startLoad)
 		})
 	})

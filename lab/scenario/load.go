@@ -75,3 +75,10 @@ type LookupLoad struct {
 	Timeout Duration `json:"timeout,omitempty"`
 	Limit   int      `json:"limit,omitempty"`
 }
+
+// Preload is signed records that are written directly to their 20 closest servers in
+// both keyspaces during the warm-up. No lookup asks for them, and their providers never run.
+type Preload struct {
+	Count         int `json:"count"`
+	ProviderCount int `json:"providers"`
+}

@@ -13,6 +13,8 @@ func (s *Scenario) Scale(factor float64) {
 	for i := range s.Cohorts {
 		scaleCount(&s.Cohorts[i].Count)
 	}
+	scaleCount(&s.Preload.Count)
+	scaleCount(&s.Preload.ProviderCount)
 	for i := range s.Records {
 		group := &s.Records[i]
 		scaleCount(&group.Count)

@@ -35,11 +35,14 @@ type Scenario struct {
 	Network  Network       `json:"network,omitzero"`
 	Machines *Machines     `json:"machines,omitempty"`
 	Cohorts  []Cohort      `json:"cohorts"`
+	Preload  Preload       `json:"preload,omitzero"`
 	Records  []RecordGroup `json:"records,omitempty"`
 	Lookups  []LookupLoad  `json:"lookups,omitempty"`
 	Timeline []Event       `json:"timeline,omitempty"`
 	Checks   Checks        `json:"checks,omitzero"`
 	Targets  []Target      `json:"targets,omitempty"`
+	// Windows are the periods that the report summarizes.
+	Windows []Window `json:"windows,omitempty"`
 	// Stages replace the load and the timeline in wayfern-lab compare.
 	Stages []Stage `json:"stages,omitempty"`
 	// ExpectedPhases, if not empty, is the exact sequence of installed phases.
@@ -171,3 +174,10 @@ func (t Target) GetFrom() Duration { return *cmp.Or(t.From, new(Duration)) }
 
 // HasWindow reports whether the target selects by time, whatever the faults.
 func (t Target) HasWindow() bool { return t.From != nil || t.Until != 0 }
+
+// Window is a named period of the run. A zero Until is the end.
+type Window struct {
+	Name  string   `json:"name"`
+	From  Duration `json:"from,omitempty"`
+	Until Duration `json:"until,omitempty"`
+}

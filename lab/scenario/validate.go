@@ -54,6 +54,9 @@ func (s *Scenario) Validate() error {
 	}
 	v.require(s.countPeers(func(c Cohort) bool { return c.Role == config.RoleServer }) > 0, "cohorts has no server")
 	v.checkStartPhase(&parameters)
+	if s.Preload != (Preload{}) {
+		v.enterObject("preload").checkPreload()
+	}
 	for i := range s.Records {
 		v.enterElement("records", i).checkGroup(i)
 	}
@@ -69,6 +72,11 @@ func (s *Scenario) Validate() error {
 	v.enterObject("checks").checkChecks()
 	for i, target := range s.Targets {
 		v.enterElement("targets", i).checkTarget(target)
+	}
+	for i, window := range s.Windows {
+		v := v.enterElement("windows", i)
+		v.require(window.Name != "", "name is missing")
+		v.requireWindow(window.From, window.Until)
 	}
 	return errors.Join(*v.defects...)
 }
@@ -166,6 +174,12 @@ func (v validator) checkStartPhase(parameters *config.Parameters) {
 		}
 		v.require(float64(upgradedCount)+1e-6 >= gate*float64(count), "start_phase %q needs an upgraded share of %g, but %d of %d %ss start upgraded", v.StartPhase, gate, upgradedCount, count, role)
 	}
+}
+
+func (v validator) checkPreload() {
+	requireRange(v, "count", v.Preload.Count, 1, maxCount)
+	// A provider's records are written in one batch.
+	requireRange(v, "providers", v.Preload.ProviderCount, (v.Preload.Count-1)/announce.MaxCallSize+1, max(v.Preload.Count, 1))
 }
 
 func (v validator) checkGroup(index int) {

@@ -9,8 +9,10 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/world"
@@ -170,11 +172,7 @@ func (w *World) GetCopies(queries []world.CopyQuery, done func([][]world.Copy, e
 
 // Plant implements world.World.
 func (w *World) Plant(planting world.Planting, done func(error)) {
-	var errs []error
-	for _, id := range planting.Servers {
-		if records := w.nodes[id].getOpenStore(planting.Keyspace); records != nil {
-			errs = append(errs, planting.Write(w.cluster.Config.ID, records))
-		}
-	}
-	w.finish(done, errors.Join(errs...))
+	w.finish(done, planting.Write(w.cluster.Config.ID, func(id world.NodeID, version keyspace.Version) store.Records {
+		return w.nodes[id].getOpenStore(version)
+	}))
 }

@@ -60,26 +60,3 @@ func (q CopyQuery) ReadCopies(server NodeID, records store.Records, now time.Tim
 	})
 	return copies, err
 }
-
-// Planting is a record that is written directly to some servers, as if an
-// announce had reached only those. Its provider never runs, and has no other record.
-type Planting struct {
-	Content  Content
-	Keyspace keyspace.Version
-	Servers  []NodeID
-	Provider KeySeed
-	// Addresses holds binary multiaddrs.
-	Addresses [][]byte
-	Expiry    time.Time
-}
-
-// Write signs the record and puts it in records, a server's store in the
-// planting's keyspace. It blocks.
-func (p Planting) Write(network identity.NetworkID, records store.Records) error {
-	key, multihash := p.Provider.NewKey(), NewMultihash(p.Content)
-	lease := &record.Lease{Sequence: 1, Expiry: p.Expiry.UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: 1}}, Addresses: p.Addresses}
-	lease.Sign(network, key)
-	planted := record.NewRecord(GetScheme(p.Keyspace), network, multihash, record.NewClaim(network, key, 1, multihash), lease)
-	_, err := records.Put(key.ID(), []record.Record{planted}, nil)
-	return err
-}

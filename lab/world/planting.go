@@ -1,0 +1,95 @@
+package world
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+)
+
+// Candidates has the positions of some servers of each keyspace.
+type Candidates map[keyspace.Version]map[NodeID]keyspace.Position
+
+// AddServer adds a server to one keyspace.
+func (c Candidates) AddServer(version keyspace.Version, server NodeID, position keyspace.Position) {
+	if c[version] == nil {
+		c[version] = map[NodeID]keyspace.Position{}
+	}
+	c[version][server] = position
+}
+
+// Planting is records that are written directly to some servers, as if an announce
+// had reached only those. Their provider never runs, and has no other record.
+type Planting struct {
+	// Content is the first of Count consecutive ids.
+	Content Content
+	Count   int
+	// A record is written to the 20 closest of Servers in each of their keyspaces.
+	Servers  Candidates
+	Provider KeySeed
+	// Addresses holds binary multiaddrs.
+	Addresses [][]byte
+	Expiry    time.Time
+}
+
+// plantedBatch is the part of a Planting for one store.
+type plantedBatch struct {
+	server  NodeID
+	version keyspace.Version
+	store   store.Records
+	scheme  record.Scheme
+	keys    keyspace.Set
+	records []record.Record
+}
+
+// Write signs the records and puts them in the servers' stores. getStore returns
+// nil for a store that this process does not have open. It blocks.
+func (p Planting) Write(network identity.NetworkID, getStore func(NodeID, keyspace.Version) store.Records) error {
+	key, batches := p.Provider.NewKey(), p.listBatches(getStore)
+	lease := &record.Lease{Sequence: 1, Expiry: p.Expiry.UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: uint64(p.Count)}}, Addresses: p.Addresses}
+	lease.Sign(network, key)
+	for index := 0; index < p.Count && len(batches) > 0; index++ {
+		multihash := NewMultihash(p.Content + Content(index))
+		getClaim := sync.OnceValue(func() record.Claim { return record.NewClaim(network, key, uint64(index+1), multihash) })
+		for _, batch := range batches {
+			if batch.keys.Contains(batch.scheme.Locate(multihash)) {
+				batch.records = append(batch.records, record.NewRecord(batch.scheme, network, multihash, getClaim(), lease))
+			}
+		}
+	}
+	var errs []error
+	for _, batch := range batches {
+		if _, err := batch.store.Put(key.ID(), batch.records, nil); err != nil && getStore(batch.server, batch.version) == batch.store {
+			errs = append(errs, fmt.Errorf("node %d: %w", batch.server, err))
+		}
+	}
+	return errors.Join(errs...)
+}
+
+func (p Planting) listBatches(getStore func(NodeID, keyspace.Version) store.Records) (batches []*plantedBatch) {
+	for version, servers := range p.Servers {
+		positions := slices.Collect(maps.Values(servers))
+		for server, position := range servers {
+			if records := getStore(server, version); records != nil {
+				batches = append(batches, &plantedBatch{
+					server: server, version: version, store: records, scheme: GetScheme(version), keys: keyspace.NewReplicaKeys(position, positions),
+				})
+			}
+		}
+	}
+	return batches
+}
+
+// GetEntrySize returns the encoded size of an entry with the shortest serial, without its lease.
+func GetEntrySize(version keyspace.Version) int {
+	multihash, network := NewMultihash(0), identity.NetworkID{}
+	return len(codec.Encode(new(GetScheme(version).NewEntry(network, multihash, record.NewClaim(network, KeySeed{}.NewKey(), 1, multihash)))))
+}
