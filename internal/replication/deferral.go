@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -14,7 +15,8 @@ const (
 	// copy starts at once. With the default F, that is at 8 or fewer.
 	urgentSpareCount = 2
 	// minLateCount is the fewest covering replicas with which a copy waits for lateShare.
-	minLateCount = 17
+	// With one less, a reader needs all of them to close the gap, so one crash stalls lookups.
+	minLateCount = keyspace.ReplicaCount - quorum.SpareCount + 1
 	// earlyShare and lateShare are the longest delays of a copy, as shares of RepairInterval.
 	earlyShare, lateShare = 0.1, 0.6
 )

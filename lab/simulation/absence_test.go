@@ -278,3 +278,17 @@ func TestAbsenceNeedsNoCopyAfterLossesInAnotherRegion(t *testing.T) {
 	n.Run(10 * time.Second)
 	load.finish(35)
 }
+
+// A gap with two removed sources needs a reply from every other one, so its copy is early.
+func TestCrashAfterTwoRemovalsDelaysNoLookup(t *testing.T) {
+	n := newSettledNetwork(t, 30)
+	absent := n.newContents(1)
+	replicas := n.getReplicas(oldVersion, absent[0])
+	crash(replicas[:quorum.SpareCount]...)
+	n.Run(removalDelay + time.Minute)
+	crash(replicas[quorum.SpareCount])
+	startTime := n.Elapsed()
+	if n.expectAbsent(absent); n.Elapsed()-startTime > n.Config.RequestTimeout {
+		t.Errorf("the lookups took %v, expected that they do not wait for the removal of the crashed replica", n.Elapsed()-startTime)
+	}
+}

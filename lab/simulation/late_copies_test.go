@@ -65,7 +65,7 @@ func TestCopyDelayFollowsTheCoveringReplicas(t *testing.T) {
 	for _, test := range []struct {
 		lostCount          int
 		minDelay, maxDelay time.Duration
-	}{{3, 4 * time.Minute, 7 * time.Minute}, {4, 45 * time.Second, 80 * time.Second}, {11, 45 * time.Second, 80 * time.Second}, {12, 0, removalDelay}} {
+	}{{1, 4 * time.Minute, 7 * time.Minute}, {2, 45 * time.Second, 80 * time.Second}, {11, 45 * time.Second, 80 * time.Second}, {12, 0, removalDelay}} {
 		t.Run(fmt.Sprint(test.lostCount), func(t *testing.T) {
 			n := newSettledNetwork(t, 36)
 			contents, _ := n.storeAndExit(oldVersion, 1)
