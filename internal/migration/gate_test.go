@@ -350,6 +350,23 @@ func TestEmptyCensusAfterABlackoutCausesNoStep(t *testing.T) {
 	s.expectPhases(ServeBoth)
 }
 
+func TestCensusWarmsUpAfterAShortLeaderPause(t *testing.T) {
+	s := newSimulation(t, 0, 40, 4, func(p *config.Parameters) { p.StartHeld = true })
+	// Two old clients start during the pause, and bootstrap only after it.
+	setOffline(s.clients[:2], true)
+	s.setVersion(s.servers, newVersion)
+	s.setVersion(s.clients[2:], newVersion)
+	s.runFor(30 * time.Second) // the dwell time is served
+	s.now += 5 * time.Second
+	for _, server := range s.servers { // queued renewals precede the next reading, which is therefore valid
+		s.renewLease(server)
+	}
+	setOffline(s.clients[:2], false)
+	s.executeCommand(policy.CommandResume)
+	s.runFor(30 * time.Second)
+	s.expectPhases(ServeBoth)
+}
+
 func TestV2IsRequiredOnlyWithEnoughMembers(t *testing.T) {
 	s := newSimulation(t, 0, 9, 0)
 	s.setVersion(s.servers[:7], newVersion) // 78%

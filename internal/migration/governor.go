@@ -69,22 +69,22 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 
 func (g *governor) recordReading(s *state, observation *policy.Observation) {
 	r := takeReading(g.parameters, observation, s)
-	isConsecutive := s.isReadingValid
+	elapsed := observation.Epoch.Since(s.validEpoch)
+	// A stalled leader skips the readings that would have been invalid, and no new client can bootstrap meanwhile.
+	isConsecutive := s.isReadingValid && elapsed <= g.parameters.ReadingInterval+getMaxSilence(g.parameters)
 	s.readingEpoch, s.isReadingValid = observation.Epoch, r.invalidReason == ""
 	if !s.isReadingValid {
 		s.validDuration = 0
 		return
 	}
-	elapsed := observation.Epoch.Since(s.validEpoch)
 	if elapsed > g.getMaxReadingGap() {
 		// Adoption may have been below a gate meanwhile.
 		for i := range s.gates {
 			s.gates[i].above = streak{}
 		}
-		isConsecutive, s.validDuration = false, 0
 	}
 	if !isConsecutive {
-		elapsed = 0 // only time between consecutive valid readings counts
+		elapsed, s.validDuration = 0, 0 // only time between consecutive valid readings counts
 	}
 	s.validEpoch, s.validDuration = observation.Epoch, s.validDuration+elapsed
 	// Servers that return from a long split bring clients that are not counted yet.

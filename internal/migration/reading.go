@@ -2,6 +2,7 @@ package migration
 
 import (
 	"fmt"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -48,10 +49,15 @@ type shares struct{ server, client float64 }
 
 func (s shares) getAdoption() float64 { return min(s.server, s.client) }
 
+// getMaxSilence returns the age above which a server's report is not counted.
+func getMaxSilence(parameters *config.Parameters) time.Duration {
+	return min(2*parameters.RenewInterval, parameters.MembershipLease)
+}
+
 // takeReading costs one hash per server.
 func takeReading(parameters *config.Parameters, observation *policy.Observation, s *state) *reading {
 	r := &reading{servers: serverCounts{total: len(observation.Servers)}}
-	maxSilence := min(2*parameters.RenewInterval, parameters.MembershipLease)
+	maxSilence := getMaxSilence(parameters)
 	samples := make([]sample, 0, len(observation.Servers))
 	for i := range observation.Servers {
 		server := &observation.Servers[i]
