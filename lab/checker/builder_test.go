@@ -171,14 +171,16 @@ func (b *builder) addFault(start, end float64, kind history.FaultKind, peers ...
 }
 
 // addSplit separates side from all other peers.
-func (b *builder) addSplit(start, end float64, side ...history.Peer) {
+func (b *builder) addSplit(start, end float64, side ...history.Peer) *history.FaultStart {
 	var others []history.Peer
 	for peer := range firstCoordinator + 3 {
 		if !slices.Contains(side, peer) {
 			others = append(others, peer)
 		}
 	}
-	b.addFault(start, end, history.FaultPartition).Sides = [][]history.Peer{side, others}
+	split := b.addFault(start, end, history.FaultPartition)
+	split.Sides = [][]history.Peer{side, others}
+	return split
 }
 
 // listPeers returns count consecutive peers from first.

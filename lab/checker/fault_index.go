@@ -1,6 +1,8 @@
 package checker
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/lab/history"
 )
 
@@ -88,7 +90,7 @@ func (c *checker) findCutoff(holder, reader history.Peer, span interval) (histor
 		case history.FaultPause, history.FaultMute, history.FaultBadReplies:
 			return f.start, true
 		case history.FaultPartition:
-			if f.sides[holder] != f.sides[reader] || c.isRejoining(f, holder, span) {
+			if c.isHiddenByPartition(f, holder, reader, span) {
 				return f.start, true
 			}
 		}
@@ -96,9 +98,20 @@ func (c *checker) findCutoff(holder, reader history.Peer, span interval) (histor
 	return 0, false
 }
 
-// isRejoining reports whether span is within a lease after the end of a partition
-// that cost holder its membership. No quorum includes holder until it is listed again.
-func (c *checker) isRejoining(f *fault, holder history.Peer, span interval) bool {
+// isHiddenByPartition reports whether f separates holder from reader, or has cost holder
+// its membership while reader can reach the members. No quorum includes an unlisted holder.
+func (c *checker) isHiddenByPartition(f *fault, holder, reader history.Peer, span interval) bool {
 	lease, split := c.header.MembershipLease, topology{peers: c.peers, faults: []*fault{f}}
-	return f.end-f.start >= lease && span.overlaps(interval{f.end, f.end + lease}) && !split.reachesMajorityOf(holder, c.peers.coordinators)
+	if !split.isConnected(holder, reader) {
+		return true
+	}
+	isUnlisted := !split.reachesMajorityOf(holder, c.peers.coordinators) && min(f.end, span.end)-f.start >= lease && span.start <= f.end+lease
+	return isUnlisted && (span.end >= f.end || f.sides[reader] == 0 || c.hasRelay(f, span))
+}
+
+// hasRelay reports whether a server on no side of the partition f runs during span.
+func (c *checker) hasRelay(f *fault, span interval) bool {
+	return slices.ContainsFunc(c.peers.servers, func(s server) bool {
+		return f.sides[s.peer] == 0 && slices.ContainsFunc(c.peers.sessions[s.peer], func(run session) bool { return run.overlaps(span) })
+	})
 }

@@ -71,6 +71,9 @@ func (c *checker) classifyKeyspaceLoss(stored *record, keyspace history.Version,
 // classifyHolder returns the state of one holder's process and disk during span,
 // and when it was lost.
 func (c *checker) classifyHolder(seen sighting, keyspace history.Version, span interval) (availability, history.Time) {
+	if stopTime, isRejoining := c.findRecentOutage(seen, span); isRejoining {
+		return holdersCutOff, stopTime
+	}
 	var lostAt history.Time
 	for i, run := range c.peers.getSessionsFrom(seen.peer, seen.at) {
 		if i > 0 {
@@ -89,6 +92,18 @@ func (c *checker) classifyHolder(seen sighting, keyspace history.Version, span i
 		lostAt = run.end
 	}
 	return holdersDestroyed, lostAt
+}
+
+// findRecentOutage returns the start of an outage that cost a holder its membership, if that
+// ended before the sighting and at most a lease before span. A holder list shows a disk, not a listing.
+func (c *checker) findRecentOutage(seen sighting, span interval) (history.Time, bool) {
+	sessions, lease := c.peers.sessions[seen.peer], c.header.MembershipLease
+	index := len(sessions) - len(c.peers.getSessionsFrom(seen.peer, seen.at))
+	if index == 0 || index == len(sessions) {
+		return 0, false
+	}
+	outage := interval{sessions[index-1].end, sessions[index].start}
+	return outage.start, outage.end-outage.start >= lease && span.start <= outage.end+lease
 }
 
 func (c *checker) reportUncoveredLoss(lost *record, at history.Time) {

@@ -33,6 +33,7 @@ func (r Report) String() string {
 	writeTally(&text, "long-split steps (peers cut off for over L + G were no longer counted)", r.LongSplitSteps)
 	writeTally(&text, "uncovered losses (all holders destroyed)", r.UncoveredLosses)
 	writeTally(&text, "suspected losses", r.SuspectedLosses)
+	writeTally(&text, "failed calls outside faults", r.FailuresOutsideFaults)
 	for _, window := range r.Windows {
 		writeTally(&text, fmt.Sprintf("failed lookups in the window %q", window.Name), window.Failures)
 	}

@@ -41,6 +41,8 @@ type Report struct {
 	// SuspectedLosses tallies stored content whose last lookups outside faults
 	// were UNAVAILABLE, but too few or too close together for RuleRecordLost.
 	SuspectedLosses Tally `json:"suspected_losses"`
+	// FailuresOutsideFaults tallies the calls that did not succeed in OutsideFaults.
+	FailuresOutsideFaults Tally `json:"failures_outside_faults"`
 
 	// WholeRun counts every call, and InsideFaults those that overlap an injected
 	// fault or its recovery allowance, or that failed on a key held after such a fault.

@@ -400,7 +400,7 @@ var probeCases = []ruleCase{
 	}},
 }
 
-var ruleCases = slices.Concat(oldWriteCases, storedCases, authenticCases, migrationCases, splitCases, probeCases, stalePolicyCases)
+var ruleCases = slices.Concat(oldWriteCases, storedCases, authenticCases, migrationCases, splitCases, unlistedHolderCases, probeCases, stalePolicyCases)
 
 func (c ruleCase) checkHistory(value float64) Report {
 	b := newBuilder(c.phase)

@@ -47,6 +47,9 @@ func (c *checker) countAnnounces(write interval, count int, succeeded bool) {
 	}
 	insideFault := c.faults.disturbance.overlaps(write.widen(c.header.RecorderUncertainty))
 	c.getRates(insideFault).Announces.addCalls(count, succeeded)
+	if !succeeded && !insideFault {
+		c.report.FailuresOutsideFaults.addExample("an announce did not store %d ids during [%v, %v]", count, write.start, write.end)
+	}
 	for _, summary := range c.listSummaries(write.start) {
 		summary.Announces.addCalls(count, succeeded)
 	}
@@ -56,6 +59,9 @@ func (c *checker) countAnnounces(write interval, count int, succeeded bool) {
 func (c *checker) countLookup(call lookup, expected expectation, succeeded, insideFault bool) {
 	rates, result := c.getRates(insideFault), callResult{call.Scheduled, succeeded}
 	rates.AllLookups.addCalls(1, succeeded)
+	if !succeeded && !insideFault {
+		c.report.FailuresOutsideFaults.addExample("%v", call)
+	}
 	for _, summary := range c.listLookupSummaries(call, expected) {
 		summary.Lookups.addCalls(1, succeeded)
 		summary.HopCount += call.HopCount

@@ -42,6 +42,7 @@ type node struct {
 	lastStart   *history.PeerStart
 	addresses   []string
 	hasSnapshot bool
+	renewals    renewalState
 
 	// conditions is baseConditions with the faults applied.
 	baseConditions, conditions world.Conditions

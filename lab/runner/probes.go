@@ -5,7 +5,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/lab/history"
-	"github.com/wayfern/wayfern/lab/openloop"
 	"github.com/wayfern/wayfern/lab/world"
 )
 
@@ -107,8 +106,7 @@ func (r *runner) recordLease(lease world.SeenLease) {
 		return
 	}
 	provider, expiry := r.population.nodes[lease.Provider], r.convertTime(lease.Expiry)
-	maxLead := provider.maxClockOffset + openloop.ScaleDuration(world.ClockStepInterval, max(provider.baseConditions.ClockDrift, 0))
-	r.recordAt(min(r.convertTime(lease.Time), expiry-r.parameters.RecordLifetime-maxLead), history.Event{
+	r.recordAt(min(r.convertTime(lease.Time), r.getEarliestSigningTime(provider, expiry)), history.Event{
 		LeaseSigned: &history.LeaseSigned{Provider: provider.getPeer(), Expiry: expiry, Addresses: formatAddresses(lease.Addresses)},
 	})
 }

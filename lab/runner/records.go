@@ -147,6 +147,8 @@ func (r *runner) applyEnding(provider *node, g *group, batch []*content, isLastB
 		r.world.Withdraw(provider.id, ids, func(err error) {
 			if err == nil { // it fails after a stop, or on a full disk
 				r.record(history.Event{Withdrawal: &history.Withdrawal{Provider: provider.getPeer(), Contents: convertContents(ids)}})
+			} else {
+				provider.renewals.hasFailedWithdrawal = true
 			}
 		})
 	case g.Then == scenario.EndingLeave && isLastBatch:
@@ -162,7 +164,7 @@ func (r *runner) applyEnding(provider *node, g *group, batch []*content, isLastB
 func (r *runner) recordAnnounceStart(provider *node, batch []*content) uint64 {
 	for _, c := range batch {
 		if c.isTracked && !slices.Contains(c.providers, provider) {
-			c.providers = append(c.providers, provider)
+			c.providers, provider.renewals.hasTrackedContent = append(c.providers, provider), true
 		}
 	}
 	call := uint64(len(r.events))

@@ -166,6 +166,7 @@ func (r *runner) startLoad() {
 		r.recordAt(r.loadStart+window.From.Get(), history.Event{Window: &history.Window{Name: window.Name, End: end}})
 	}
 	r.startHolderSampling()
+	r.startRenewalPolling()
 	r.repeatDuringLoad(r.scenario.Duration.Get()/progressReportCount, func() {
 		servers, clients := r.population.servers, r.population.clients
 		r.reportProgress("%s, %d servers (%d upgraded), %d clients (%d upgraded), %d calls", r.monitor.getPhase(),

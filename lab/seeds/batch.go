@@ -34,6 +34,9 @@ type Summary struct {
 	// after an overload, a lookup without one in the last seconds.
 	// That breaks no promise: a schedule may leave too few servers for a quorum.
 	LowAvailabilitySeeds []uint64 `json:"low_availability_seeds"`
+	// FaultFreeCallCount counts the calls that LowAvailabilitySeeds judges, and FailedFaultFreeCallCount those that failed.
+	FaultFreeCallCount       int `json:"fault_free_call_count"`
+	FailedFaultFreeCallCount int `json:"failed_fault_free_call_count"`
 
 	ViolationCount       int `json:"violation_count"`
 	LookupCount          int `json:"lookup_count"`
@@ -93,7 +96,9 @@ func (s *Summary) addRun(seed uint64, result *runner.Result, events []history.Ev
 	} else {
 		failure.Reasons = listReasons(&result.Check)
 		s.addReport(&result.Check)
-		if hasLowAvailability(result) {
+		callCount, failedCount := countFaultFreeCalls(result)
+		if s.FaultFreeCallCount += callCount; failedCount > 0 {
+			s.FailedFaultFreeCallCount += failedCount
 			s.LowAvailabilitySeeds = append(s.LowAvailabilitySeeds, seed)
 		}
 		for feature := range listFeatures(events, &result.Check) {
@@ -119,13 +124,19 @@ func (s *Summary) addReport(report *checker.Report) {
 	}
 }
 
-// hasLowAvailability judges an overloaded seed, the only kind with targets, by its recovery.
-func hasLowAvailability(result *runner.Result) bool {
-	if len(result.Targets) > 0 {
-		return slices.ContainsFunc(result.Targets, func(target runner.TargetResult) bool { return target.Measured.Succeeded < target.Measured.Total })
+// countFaultFreeCalls judges an overloaded seed, the only kind with targets, by its recovery.
+func countFaultFreeCalls(result *runner.Result) (callCount, failedCount int) {
+	var rates []checker.Rate
+	for _, target := range result.Targets {
+		rates = append(rates, target.Measured)
 	}
-	rates := result.Check.OutsideFaults
-	return rates.AllLookups.Succeeded < rates.AllLookups.Total || rates.Announces.Succeeded < rates.Announces.Total
+	if len(rates) == 0 {
+		rates = []checker.Rate{result.Check.OutsideFaults.AllLookups, result.Check.OutsideFaults.Announces}
+	}
+	for _, rate := range rates {
+		callCount, failedCount = callCount+rate.Total, failedCount+rate.Total-rate.Succeeded
+	}
+	return callCount, failedCount
 }
 
 func listReasons(report *checker.Report) (reasons []string) {

@@ -17,6 +17,7 @@ func (s *Summary) String() string {
 		s.SeedCount, s.LookupCount, s.ViolationCount, s.StatedExceptionCount, s.StalePolicyCount, s.UncoveredLossCount)
 	fmt.Fprintf(&text, "Checks by promise: %s\nSeeds that reached: %s\n", formatCounts(s.CheckCounts), formatCounts(s.Coverage))
 	fmt.Fprintf(&text, "Seeds with an indefinite answer outside faults and overloads: %s\n", formatSeeds(s.LowAvailabilitySeeds))
+	fmt.Fprintf(&text, "Failed calls outside faults and overloads: %d of %d\n", s.FailedFaultFreeCallCount, s.FaultFreeCallCount)
 	var failed []uint64
 	for _, failure := range s.Failures {
 		failed = append(failed, failure.Seed)
