@@ -64,6 +64,8 @@ type exchange struct {
 	receipt wire.Receipt
 	// received is the context of the last reply.
 	received *wire.Context
+	// pressure is that of the last StoreReply.
+	pressure *wire.Pressure
 }
 
 func (r *round) newExchange(server identity.Endpoint) *exchange {
@@ -128,7 +130,7 @@ func (e *exchange) handleReply(r *request, message wire.Message) {
 	var cells []wire.CellDigest
 	switch reply := message.(type) {
 	case *wire.StoreReply:
-		e.received, receipt = &reply.Context, reply.Receipt
+		e.received, receipt, e.pressure = &reply.Context, reply.Receipt, reply.Pressure
 	case *wire.ExtendReply:
 		e.received, receipt, cells = &reply.Context, reply.Receipt, reply.Cells
 	default:

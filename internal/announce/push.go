@@ -4,7 +4,6 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -12,6 +11,8 @@ import (
 const (
 	// maxStoreConcurrency keeps a distant server as busy as a near one.
 	maxStoreConcurrency = 16
+	// contendedStoreSize fits one flight of datagrams. A busy server needs the fewest fsyncs.
+	contendedStoreSize = 30_000
 	// maxEntryOverhead is the encoding of an entry without its key, tag and provider.
 	maxEntryOverhead = 77
 )
@@ -24,9 +25,15 @@ type transfer struct {
 	// unsent is the cells that have records for later requests, from offset in the first.
 	unsent []*cell
 	offset int
-	// concurrency is the limit of window. It doubles with each reply, and is 1 while the server is busy.
-	concurrency int
-	window      flow.Window
+	// unsentCount is the number of those records.
+	unsentCount int
+	// concurrency bounds runningCount, the requests that have not ended. It follows the server's pressure.
+	concurrency, runningCount int
+	// isFilling means that a request may still take more of unsent.
+	isFilling bool
+	// isAdmitted means that the server has stored a request and is not full, and
+	// isContended that writes queue there.
+	isAdmitted, isContended bool
 	// refused is the indexes of the records whose keys are full.
 	refused   []int
 	hasFailed bool
@@ -42,42 +49,73 @@ type storeRequest struct {
 // push sends the records of cells, and then counts the server's receipt for them.
 func (a *regionAttempt) push(e *exchange, cells []*cell) {
 	t := &transfer{attempt: a, exchange: e, cells: cells, unsent: cells, concurrency: 1}
-	if len(cells) == 0 {
-		t.finish()
-	} else {
-		a.write.hasPushed = true
-		t.window.Submit(1, t.sendNext)
+	for _, c := range cells {
+		a.write.hasPushed, t.unsentCount = true, t.unsentCount+len(c.indexes)
 	}
+	t.advance()
 }
 
-func (t *transfer) setConcurrency(count int) {
-	t.concurrency = min(count, maxStoreConcurrency)
-	t.window.SetLimit(t.concurrency)
+// advance starts the next request if there is room, or ends the transfer.
+func (t *transfer) advance() {
+	switch {
+	case t.hasFailed || t.isFilling:
+	case t.unsentCount > 0 && t.runningCount < t.concurrency:
+		t.sendNext()
+	case t.runningCount == 0:
+		t.finish()
+	}
 }
 
 // sendNext fills a large request only when its turn has come, since the throttle's size may change meanwhile.
-func (t *transfer) sendNext(release func()) {
+func (t *transfer) sendNext() {
 	r := &storeRequest{}
-	if t.addRecords(r, maxUnthrottledSize+1); len(t.unsent) > 0 {
-		r.fill = func() {
-			if t.addRecords(r, t.attempt.throttle.getStoreSize()); len(t.unsent) > 0 && !t.hasFailed {
-				t.attempt.isLong = true
-				t.window.Submit(1, t.sendNext)
-			}
+	t.addRecords(r, minStoreSize)
+	isFilling := t.unsentCount > 0
+	t.isFilling = isFilling
+	r.fill = func() {
+		size := t.attempt.throttle.getStoreSize()
+		if t.isContended {
+			size = max(size, contendedStoreSize)
+		}
+		t.addRecords(r, size)
+		if t.attempt.isLong = t.attempt.isLong || t.unsentCount > 0; isFilling {
+			isFilling, t.isFilling = false, false
+			t.advance()
 		}
 	}
+	t.runningCount++
 	t.send(r, true, func() {
-		if release(); t.window.GetLoad() == 0 {
-			t.finish()
-		} else {
-			t.setConcurrency(2 * t.concurrency)
-		}
+		t.runningCount--
+		t.applyPressure(t.exchange.pressure)
+		t.advance()
 	})
+}
+
+// applyPressure takes nil from a server that has room.
+func (t *transfer) applyPressure(pressure *wire.Pressure) {
+	t.isContended, t.isAdmitted = pressure != nil, pressure == nil || !pressure.IsFull
+	switch {
+	case !t.isAdmitted:
+		t.concurrency = 1
+		t.attempt.throttle.recordFullServer()
+	case t.isContended:
+		t.concurrency = max(t.concurrency/2, 1)
+	default:
+		t.concurrency = min(2*t.concurrency, maxStoreConcurrency)
+	}
+}
+
+// getUnadmittedCount returns the entries, from r on, that the server has yet to admit.
+func (t *transfer) getUnadmittedCount(r *storeRequest) int {
+	if t.isAdmitted {
+		return 0
+	}
+	return r.recordCount + t.unsentCount
 }
 
 // addRecords moves unsent records to r until it has at least minSize bytes.
 func (t *transfer) addRecords(r *storeRequest, minSize int) {
-	for len(t.unsent) > 0 && r.size < minSize && len(r.indexes) < record.MaxBatchSize {
+	for ; t.unsentCount > 0 && r.size < minSize && len(r.indexes) < record.MaxBatchSize; t.unsentCount-- {
 		index := t.unsent[0].indexes[t.offset]
 		added := &t.attempt.write.Records[index]
 		r.indexes, r.size = append(r.indexes, index), r.size+maxEntryOverhead+len(added.Entry.Key)+len(added.Entry.Tag)
@@ -95,9 +133,9 @@ func (t *transfer) addRecords(r *storeRequest, minSize int) {
 // is followed by a request without them.
 func (t *transfer) send(r *storeRequest, canSplit bool, done func()) {
 	a := t.attempt
-	r.isStore = true
+	r.getUnadmittedCount = func() int { return t.getUnadmittedCount(r) }
 	r.onBusy = func() {
-		t.setConcurrency(1)
+		t.applyPressure(&wire.Pressure{IsFull: true})
 		a.scheduleEnd()
 	}
 	r.newMessage = func(context wire.Context) wire.Message {

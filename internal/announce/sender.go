@@ -3,6 +3,7 @@ package announce
 import (
 	"cmp"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -24,7 +25,8 @@ const (
 var errKeyspaceDropped = errors.New("the policy no longer has this provider write the keyspace")
 
 // sender sends the requests of one operation in one keyspace. A large one waits for
-// the throttle, and then for the server's answer to a wire.Reserve.
+// the throttle. If the server has not admitted it or the link has a queue, it then
+// waits for the answer to a wire.Reserve.
 type sender struct {
 	router   *routing.Router
 	throttle *throttle
@@ -45,10 +47,10 @@ type outboundRequest struct {
 	server identity.Endpoint
 	// size estimates the encoding, and recordCount the server's work.
 	size, recordCount int
-	// isStore means that the server must reserve room for recordCount entries.
-	isStore bool
-	build   func() wire.Message
-	// fill, if not nil, may raise size and recordCount when the request is the next to be sent.
+	build             func() wire.Message
+	// getUnadmittedCount, if not nil, returns the entries of this request and later ones that the server has yet to admit.
+	getUnadmittedCount func() int
+	// fill, if not nil, may raise size and recordCount each time that the request is the next to be sent.
 	fill func()
 	// onBusy, if not nil, runs each time that the server is busy.
 	onBusy func()
@@ -60,11 +62,17 @@ type outboundRequest struct {
 }
 
 func (r *outboundRequest) getFinalSize() int {
-	if fill := r.fill; fill != nil {
-		r.fill = nil
-		fill()
+	if r.fill != nil {
+		r.fill()
 	}
 	return r.size
+}
+
+func (r *outboundRequest) countUnadmitted() int {
+	if r.getUnadmittedCount == nil {
+		return 0
+	}
+	return r.getUnadmittedCount()
 }
 
 // getRetryDelay returns the wait after failureCount earlier failures.
@@ -73,33 +81,73 @@ func getRetryDelay(router *routing.Router, failureCount int) time.Duration {
 }
 
 func (s *sender) send(r *outboundRequest) {
-	if r.size <= maxUnthrottledSize {
+	if r.size <= maxUnthrottledSize || s.isExempt(r) && s.throttle.takeBurst(r.size) {
 		s.call(r, func(bool) {})
 		return
 	}
 	s.unsentCount++
-	s.throttle.submit(r.getFinalSize, &s.isStopped, func(release func(isSent bool)) { s.reserve(r, release) })
+	s.throttle.submit(r.getFinalSize, &s.isStopped, func(release func(isSent bool)) {
+		if entryCount := r.countUnadmitted(); (entryCount == 0 || s.isExempt(r)) && s.throttle.isCalm() {
+			s.sendUnreserved(r, release)
+		} else {
+			s.sendReserved(r, entryCount, release)
+		}
+	})
 }
 
-// reserve has room in the throttle for r, so that a grant is used at once.
-func (s *sender) reserve(r *outboundRequest, release func(isSent bool)) {
+// isExempt reports whether r is a whole short transfer, whose rare refusal costs less than a Reserve before each.
+func (s *sender) isExempt(r *outboundRequest) bool {
+	return r.countUnadmitted() == max(r.recordCount, 1) && r.size <= minStoreSize && !s.throttle.hasFullServer()
+}
+
+// callReserve gives the throttle a sample that stands for size bytes.
+func (s *sender) callReserve(server identity.Endpoint, request wire.Reserve, size int, done func(*wire.ReserveReply, error)) {
+	sendTime := s.router.Uptime()
+	request.Context = s.router.Directory.NewContext(s.keyspace, nil, nil)
+	host.Call(s.router, server, &request, s.router.Network.RequestTimeout, func(reply *wire.ReserveReply, err error) {
+		if err == nil {
+			s.router.Directory.Absorb(&reply.Context)
+			s.throttle.addSample(server, s.router.Uptime()-sendTime, size)
+		}
+		done(reply, err)
+	})
+}
+
+// sendUnreserved sends r at once. Some requests have a probe of the link beside them.
+func (s *sender) sendUnreserved(r *outboundRequest, release func(isSent bool)) {
+	overdueDelay := s.throttle.getOverdueDelay(r.server)
+	if size := s.throttle.takeProbedSize(r.size); size > 0 {
+		cancelTimer := s.router.AfterFunc(overdueDelay, s.throttle.recordOverdueProbe)
+		s.callReserve(r.server, wire.Reserve{}, size, func(*wire.ReserveReply, error) {
+			cancelTimer()
+			release(true)
+		})
+	}
+	s.unsentCount--
+	s.call(r, s.releaseWithin(overdueDelay, release))
+}
+
+// releaseWithin calls release after delay at the latest, so that slow servers do not fill the window.
+func (s *sender) releaseWithin(delay time.Duration, release func(isSent bool)) func(isSent bool) {
+	cancelTimer := s.router.AfterFunc(delay, func() { release(true) })
+	return func(isSent bool) {
+		cancelTimer()
+		release(isSent)
+	}
+}
+
+// sendReserved has room in the throttle for r, so that a grant is used at once.
+func (s *sender) sendReserved(r *outboundRequest, entryCount int, release func(isSent bool)) {
 	sendTime, isOverdue := s.router.Uptime(), false
 	r.reservationID = cmp.Or(r.reservationID, uint64(s.router.Random().Uint32()))
-	request := &wire.Reserve{Context: s.router.Directory.NewContext(s.keyspace, nil, nil), ID: r.reservationID, AgeMilliseconds: uint32((sendTime - s.operationTime).Milliseconds())}
-	if r.isStore {
-		request.EntryCount = uint16(r.recordCount)
-	}
+	request := wire.Reserve{ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)), AgeMilliseconds: uint32((sendTime - s.operationTime).Milliseconds())}
 	// Silent servers must not fill the window.
 	cancelTimer := s.router.AfterFunc(s.throttle.getOverdueDelay(r.server), func() {
 		isOverdue = true
 		release(false)
 	})
-	host.Call(s.router, r.server, request, s.router.Network.RequestTimeout, func(reply *wire.ReserveReply, err error) {
+	s.callReserve(r.server, request, r.size, func(reply *wire.ReserveReply, err error) {
 		cancelTimer()
-		if err == nil {
-			s.throttle.addSample(r.server, s.router.Uptime()-sendTime, r.size)
-			s.router.Directory.Absorb(&reply.Context)
-		}
 		switch s.unsentCount--; {
 		case err != nil:
 			release(false)
@@ -110,6 +158,7 @@ func (s *sender) reserve(r *outboundRequest, release func(isSent bool)) {
 		case isOverdue:
 			s.call(r, s.throttle.enterAtOnce(r.size))
 		default:
+			release(true) // first, or the next sample would include the transmission of r
 			s.call(r, release)
 		}
 	})

@@ -11,10 +11,13 @@ import (
 
 // journal/write-back-pressure.md has the measurements behind these values.
 const (
-	// minWindow and maxWindow bound the bytes of the requests in flight.
-	minWindow     = 64 << 10
+	// minWindow and maxWindow bound the bytes of the requests that start in one round trip.
+	minWindow     = 32 << 10
 	maxWindow     = 32 << 20
-	initialWindow = 256 << 10
+	initialWindow = 128 << 10
+	// Short transfers of maxBurstSize in all, about 100 ids, bypass the window once in burstPeriod.
+	maxBurstSize = 640 << 10
+	burstPeriod  = time.Minute
 	// targetQueueDelay is the delay that a bulk transfer may add to most round trips.
 	targetQueueDelay = 10 * time.Millisecond
 	// maxLateness bounds the weight of a sample, in multiples of its target.
@@ -25,7 +28,7 @@ const (
 	latePenalty        = 16
 	maxScore           = minFastGrowthScore + latePenalty
 	// requestsPerWindow makes requests small on a slow link, where a lookup waits behind each.
-	requestsPerWindow = 16
+	requestsPerWindow = 8
 	// minStoreSize keeps the cost of a request and its fsync below that of its records.
 	minStoreSize = 8000
 	// maxStoreSize keeps a Store, with a view, in datagrams.
@@ -39,6 +42,8 @@ const (
 	maxUnqueuedRoundTrip = 350 * time.Millisecond
 	// baselinePeriod is how long a round trip counts as the lowest, since routes change.
 	baselinePeriod = 20 * time.Second
+	// fullServerMemory is how long short transfers ask for room after a server had none.
+	fullServerMemory = time.Minute
 )
 
 // throttle fits a provider's large requests to the links on their way. Its window
@@ -63,6 +68,15 @@ type throttle struct {
 	decile, smallDecile time.Duration
 	// score is high while nearly all samples are prompt.
 	score int
+	// hasMetQueue means that score has been low once. The window then grows by a quarter instead of doubling.
+	hasMetQueue bool
+	// unprobedSize is the bytes that were sent since the last probe, without a Reserve.
+	unprobedSize int
+	// burstSize is the bytes that have bypassed the window in the period that ends at burstEnd.
+	burstSize int
+	burstEnd  time.Duration
+	// fullServerEnd is fullServerMemory after a server was last full.
+	fullServerEnd time.Duration
 }
 
 func newThrottle(router *routing.Router, maxRate int) *throttle {
@@ -136,15 +150,47 @@ func (t *throttle) chargeRate(size int) (charge time.Duration) {
 	return charge
 }
 
-// addSample takes the round trip of a small request that preceded one of size bytes.
+func (t *throttle) recordFullServer()   { t.fullServerEnd = t.router.Uptime() + fullServerMemory }
+func (t *throttle) hasFullServer() bool { return t.router.Uptime() < t.fullServerEnd }
+
+// isCalm reports whether nearly all samples are prompt.
+func (t *throttle) isCalm() bool { return t.score >= minFastGrowthScore }
+
+// takeBurst reports whether size bytes may bypass the window, and then counts them.
+func (t *throttle) takeBurst(size int) bool {
+	if now := t.router.Uptime(); now >= t.burstEnd {
+		t.burstSize, t.burstEnd = 0, now+burstPeriod
+	}
+	if t.maxRate > 0 || !t.isCalm() || t.burstSize+size > maxBurstSize {
+		return false
+	}
+	t.burstSize += size
+	return true
+}
+
+// takeProbedSize counts a request of size bytes. If a probe is due, it returns the bytes since the last one.
+func (t *throttle) takeProbedSize(size int) (probedSize int) {
+	if t.unprobedSize += size; t.unprobedSize >= t.limit/requestsPerWindow {
+		probedSize, t.unprobedSize = t.unprobedSize, 0
+	}
+	return probedSize
+}
+
+// recordOverdueProbe makes requests wait for a sample soon, since a full link gives none.
+func (t *throttle) recordOverdueProbe() { t.score = max(t.score-latePenalty, 0) }
+
+// addSample takes the round trip of a small request that preceded size bytes.
 func (t *throttle) addSample(server identity.Endpoint, roundTrip time.Duration, size int) {
 	lateness := t.measureLateness(server, roundTrip)
 	switch t.score = min(t.score+1, maxScore); {
 	case lateness > 0:
 		t.score = max(t.score-latePenalty*lateness, 0)
-		t.setLimit(t.limit - size*lateness/2)
+		t.hasMetQueue = t.hasMetQueue || !t.isCalm()
+		t.setLimit(t.limit - size*lateness/8)
 	case t.window.GetWaitingCount() == 0:
-	case t.score >= minFastGrowthScore:
+	case t.isCalm() && t.hasMetQueue:
+		t.setLimit(t.limit + size/4)
+	case t.isCalm():
 		t.setLimit(t.limit + size)
 	default:
 		t.setLimit(t.limit + size/8)

@@ -5,73 +5,72 @@ import (
 	"time"
 )
 
-func TestReservationsGrantTheOldestOperationFirst(t *testing.T) {
-	var r Reservations[string]
-	reserve := func(writer string, age time.Duration) time.Duration {
-		return r.Reserve(writer, 1, initialReservedLoad/2, age, time.Minute)
+// measureWrites has r finish serial writes that take loadTime for each unit, and returns the time after them.
+func measureWrites(r *Reservations[string], loadTime, now time.Duration) time.Duration {
+	const load = 100
+	for range 8 * backlogSampleCount {
+		finish := r.BeginWrite("measured", load, 0, now)
+		now += load * loadTime
+		finish(now)
 	}
+	return now
+}
+
+func TestReservationsGrantTheOldestOperationFirst(t *testing.T) {
+	const load = int(targetBacklog / initialLoadTime)
+	var r Reservations[string]
+	now := time.Minute
+	reserve := func(writer string, age time.Duration) time.Duration { return r.Reserve(writer, 1, load, age, now) }
 	if reserve("first", 0) != 0 || reserve("second", 0) != 0 {
 		t.Fatal("an idle server granted less than its limit")
 	}
 	if reserve("young", time.Second) == 0 || reserve("old", 2*time.Second) == 0 {
 		t.Fatal("a full server granted more than its limit")
 	}
-	r.Claim("first", initialReservedLoad/2, time.Minute-targetWriteDelay)(time.Minute)
-	r.limit = initialReservedLoad
+	r.BeginWrite("first", load, 0, now)(now + targetBacklog)
+	now += targetBacklog
 	if young, old := reserve("young", time.Second), reserve("old", 2*time.Second); young == 0 || old != 0 {
 		t.Errorf("the retry delays are %v for the younger operation and %v for the older, expected a grant only for the older", young, old)
 	}
 }
 
-func TestReservationLimitFollowsTheDelayOfWrites(t *testing.T) {
-	const load = 100
-	var r Reservations[int]
+func TestGrantsFollowTheServersThroughput(t *testing.T) {
+	var r Reservations[string]
 	now := time.Minute
-	// runCycles returns how many writes the last cycle admitted.
-	runCycles := func(count int, delay time.Duration) (grantCount int) {
-		for range count {
-			for grantCount = 0; r.Reserve(0, 0, load, 0, now) == 0; {
-				grantCount++
-			}
-			for range grantCount {
-				r.Claim(0, load, now)(now + delay)
-			}
-			now += delay
-		}
-		return grantCount
-	}
-	if count := runCycles(15, time.Millisecond); count < 100 {
-		t.Errorf("a fast server admits %d writes, expected at least 100", count)
-	}
-	if count := runCycles(3, 4*targetWriteDelay); count != 1 {
-		t.Errorf("a slow server admits %d writes, expected 1", count)
-	}
-}
-
-func TestWritesPauseWhileTheyDelayOtherRequests(t *testing.T) {
-	const load, duration = 100, 100 * time.Millisecond
-	var r Reservations[int]
-	now := time.Minute
-	// countWrites returns the writes of 20 s, made one at a time.
-	countWrites := func(schedulingDelay time.Duration) (count int) {
-		for end := now + 20*time.Second; now < end; {
-			r.AddSchedulingDelay(schedulingDelay)
-			if delay := r.Reserve(0, 0, load, 0, now); delay > 0 {
-				now += delay
-				continue
-			}
-			finish := r.Claim(0, load, now)
-			now, count = now+duration, count+1
-			finish(now)
+	countGrants := func(loadTime time.Duration) (count int) {
+		for now = measureWrites(&r, loadTime, now); count < 100 && r.Reserve("measured", 0, 100, 0, now) == 0; {
+			count++
 		}
 		return count
 	}
-	if count := countWrites(4 * targetSchedulingDelay); count < 10 || count > 40 {
-		t.Errorf("a saturated server admitted %d writes, expected 10 to 40", count)
+	if count := countGrants(10 * time.Microsecond); count < 100 {
+		t.Errorf("a fast server admits %d writers, expected at least 100", count)
 	}
-	countWrites(0)
-	if count := countWrites(0); count != 200 {
-		t.Errorf("the recovered server admitted %d writes, expected 200", count)
+	if count := countGrants(10 * time.Millisecond); count != 1 {
+		t.Errorf("a slow server admits %d writers, expected 1", count)
+	}
+}
+
+func TestRetryDelayCoversTheWholeLoadOfOlderWaiters(t *testing.T) {
+	var r Reservations[string]
+	now := measureWrites(&r, time.Millisecond, time.Minute)
+	r.BeginWrite("running", 500, 0, now)
+	r.Reserve("old", 0, 20_000, time.Second, now)
+	if delay := r.Reserve("young", 0, 100, 0, now); delay < 15*time.Second || delay > 20*time.Second {
+		t.Errorf("the retry delay behind 20 s of work is %v, expected 15 to 20 s", delay)
+	}
+}
+
+func TestPressureFollowsTheQueue(t *testing.T) {
+	for queueDelay, expected := range map[time.Duration]Pressure{0: PressureNone, targetBacklog: PressureContended, 2 * maxBacklog: PressureFull} {
+		var r Reservations[string]
+		r.BeginWrite("writer", 100, queueDelay, time.Minute)(time.Minute + time.Millisecond)
+		if pressure := r.GetPressure(time.Minute + time.Millisecond); pressure != expected {
+			t.Errorf("the pressure after a queue of %v is %d, expected %d", queueDelay, pressure, expected)
+		}
+		if r.IsContended(time.Minute + queueDelay) {
+			t.Errorf("the server is contended after its queue of %v has drained", queueDelay)
+		}
 	}
 }
 
@@ -83,7 +82,7 @@ func TestUnusedReservationsKeepNoWriterOut(t *testing.T) {
 			if delay := r.Reserve("writer", 0, 100, 0, now); delay != 0 {
 				t.Fatalf("at %v the writer must wait %v behind callers that write nothing", now, delay)
 			}
-			r.Claim("writer", 100, now)(now)
+			r.BeginWrite("writer", 100, 0, now)(now)
 		}
 	}
 }

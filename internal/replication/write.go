@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -51,11 +52,11 @@ func newKeyQuotaFailure(full *store.KeyQuotaError, records []record.Record) *wir
 	return failure
 }
 
-// Reserve grants room for a Store. Other requests need none.
+// Reserve admits a provider's Stores. Other requests need no admission.
 func (h *Holder) Reserve(caller host.Caller, request *wire.Reserve) *wire.ReserveReply {
 	reply := &wire.ReserveReply{Context: h.Router.Directory.NewContext(h.version, nil, &request.Context)}
-	if h.reservations.AddSchedulingDelay(caller.QueueDelay); request.EntryCount > 0 {
-		load, age := requestLoad+min(int(request.EntryCount), record.MaxBatchSize), time.Duration(request.AgeMilliseconds)*time.Millisecond
+	if request.EntryCount > 0 {
+		load, age := requestLoad+int(request.EntryCount), time.Duration(request.AgeMilliseconds)*time.Millisecond
 		reply.RetryMilliseconds = uint16(h.reservations.Reserve(caller.ID, request.ID, load, age, h.Router.Uptime()).Milliseconds())
 	}
 	return reply
@@ -63,9 +64,14 @@ func (h *Holder) Reserve(caller host.Caller, request *wire.Reserve) *wire.Reserv
 
 // Store makes all records of request durable, or none of them.
 func (h *Holder) Store(caller host.Caller, request *wire.Store, reply func(wire.Message)) {
-	finishReservation := h.reservations.Claim(caller.ID, requestLoad+len(request.Batch.Entries), h.Router.Uptime()-caller.QueueDelay)
+	finishWrite := h.reservations.BeginWrite(caller.ID, requestLoad+len(request.Batch.Entries), caller.QueueDelay, h.Router.Uptime())
 	send := func(message wire.Message) {
-		finishReservation(h.Router.Uptime())
+		finishWrite(h.Router.Uptime())
+		if stored, isStored := message.(*wire.StoreReply); isStored {
+			if pressure := h.reservations.GetPressure(h.Router.Uptime()); pressure != flow.PressureNone {
+				stored.Pressure = &wire.Pressure{IsFull: pressure == flow.PressureFull}
+			}
+		}
 		reply(message)
 	}
 	isProvider := IsProviderOf(caller.ID, request.Batch.Leases)

@@ -38,6 +38,10 @@ func GetPurpose(request Message) Purpose {
 		purpose = PurposeRead
 	case *Convert:
 		purpose = PurposeBridge
+	case *Reserve:
+		if request.EntryCount == 0 {
+			purpose = PurposeProbe
+		}
 	case *Extend:
 		purpose = PurposeRenewal
 	case *Sample, *Presence:

@@ -150,12 +150,22 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 	}
 }
 
+// removeExtensions returns a copy of message without its optional fields.
+func removeExtensions(message Message) Message {
+	if reply, isStoreReply := message.(*StoreReply); isStoreReply {
+		return &StoreReply{Context: reply.Context, Receipt: reply.Receipt}
+	}
+	return message
+}
+
 func TestDecodeRejectsMalformedMessages(t *testing.T) {
 	inputs := [][]byte{{FormatVersion + 1, 2}, {FormatVersion, 0}, {FormatVersion - 1, 2}, {FormatVersion, 127}, Encode(&History{View: view.View{ID: view.ID{Keyspace: 1}}, Listed: []bool{true}})}
 	for _, message := range drawMessages(2) {
-		encoded := Encode(message)
+		encoded, withoutExtensions := Encode(message), Encode(removeExtensions(message))
 		for length := range encoded {
-			inputs = append(inputs, encoded[:length])
+			if !bytes.Equal(encoded[:length], withoutExtensions) {
+				inputs = append(inputs, encoded[:length])
+			}
 		}
 		inputs = append(inputs, append(encoded, 0))
 	}

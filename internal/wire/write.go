@@ -24,13 +24,13 @@ func (m *Store) Code(c *codec.Codec) {
 	m.Batch.Code(c)
 }
 
-// Reserve precedes each large request of a provider. It asks whether the server has
-// room, and measures the queues on the way.
+// Reserve asks whether the server has room for a provider's large writes, and
+// measures the queues on the way.
 type Reserve struct {
 	Context Context
 	// ID is the same each time that the caller asks for one request.
 	ID uint64
-	// EntryCount is that of a Store, and 0 for another request.
+	// EntryCount is all that the caller has left to send, or 0 if it only measures.
 	EntryCount uint16
 	// AgeMilliseconds is the time since the caller began its write. The oldest goes first.
 	AgeMilliseconds uint32
@@ -72,10 +72,22 @@ func (m *Receipt) Code(c *codec.Codec) { c.Flags(&m.IsAcknowledged, &m.IsSettled
 type StoreReply struct {
 	Context Context
 	Receipt Receipt
+	// Pressure is nil while the server has room.
+	Pressure *Pressure
 }
 
 // Code implements codec.Value.
 func (m *StoreReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Receipt.Code(c)
+	codec.Extension(c, 2, &m.Pressure)
 }
+
+// Pressure says that writes queue at a server.
+type Pressure struct {
+	// IsFull means that the caller's next large Store needs a Reserve.
+	IsFull bool
+}
+
+// Code implements codec.Value.
+func (m *Pressure) Code(c *codec.Codec) { c.Flags(&m.IsFull) }
