@@ -34,7 +34,7 @@ func (d duration) MarshalText() ([]byte, error) {
 func (d *duration) UnmarshalText(text []byte) error {
 	parsed, err := time.ParseDuration(string(text))
 	if err != nil {
-		return fmt.Errorf(`duration %q must be a string with a unit, such as "250ms", "10s" or "48h"`, text)
+		return fmt.Errorf(`duration %q must be a string with a unit up to hours, such as "250ms", "10s" or "48h"`, text)
 	}
 	if d.target == nil {
 		d.target = new(time.Duration)

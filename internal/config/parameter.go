@@ -76,7 +76,9 @@ func (n *Network) ListParameters() (parameters []Parameter) {
 // unknownKeyError is a parameter that only a later release may have.
 type unknownKeyError string
 
-func (key unknownKeyError) Error() string { return fmt.Sprintf("unknown parameter %q", string(key)) }
+func (key unknownKeyError) Error() string {
+	return fmt.Sprintf(`unknown parameter %q, expected a key under [parameters] in the output of "network show"`, string(key))
+}
 
 func (n *Network) setParameter(parameter Parameter) error {
 	for key, value := range n.listFields() {

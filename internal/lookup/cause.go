@@ -90,7 +90,7 @@ func (s *directSearch) describeRemedy(main cause, gaps *quorum.Evidence) string 
 	}
 	switch main {
 	case causeSilent:
-		return fmt.Sprintf("Retry in %v, when servers that have stopped are replaced. If that fails too, check this peer's connection and the coordinators", network.MembershipLease)
+		return fmt.Sprintf("Retry in %v, when servers that have stopped are replaced. If that fails too, check this peer's connection and `wayfern membership list`", network.MembershipLease)
 	case causeUnleased:
 		return "These servers cannot reach a majority of the coordinators: restart the coordinators, or repair the network between them"
 	case causeHeld:

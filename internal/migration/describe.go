@@ -92,6 +92,8 @@ func (g *governor) describeWait(s *state, input *planInput, r *reading) string {
 	case s.isHeld && phase > ServeBoth && !input.canConfirmNew:
 		return fmt.Sprintf("an operator to run `wayfern migration step-back` or `resume`: the phase is held, "+
 			"and no write is confirmed while v2 has fewer than %d servers", g.parameters.GetQuorums().GetMinMemberCount())
+	case s.isHeld && phase > ServeBoth && !meetsThreshold(r.high.getAdoption(), getThreshold(g.parameters, phase)):
+		return "an operator to run `wayfern migration resume`: the phase is held, although adoption is below its step-back gate"
 	case s.isHeld:
 		return "an operator to run `wayfern migration resume`: the phase is held"
 	case r.invalidReason != "":

@@ -5,6 +5,8 @@ package wire
 import (
 	"fmt"
 	"reflect"
+	"strconv"
+	"strings"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/flow"
@@ -160,8 +162,11 @@ func NewFailure(reason FailureCode, format string, arguments ...any) *Failure {
 	return &Failure{Reason: reason, Detail: detail[:min(len(detail), maxFailureLength)]}
 }
 
-// Error quotes Detail, because it is another peer's text.
-func (m *Failure) Error() string { return fmt.Sprintf("request refused: %q", m.Detail) }
+// Error escapes the unprintable characters of Detail, because it is another peer's text.
+func (m *Failure) Error() string {
+	quoted := strconv.Quote(strings.ReplaceAll(m.Detail, "\n", "; "))
+	return "request refused: " + strings.ReplaceAll(quoted[1:len(quoted)-1], `\"`, `"`)
+}
 
 // Code implements codec.Value.
 func (m *Failure) Code(c *codec.Codec) {

@@ -222,3 +222,10 @@ func FuzzDecode(f *testing.F) {
 		}
 	})
 }
+
+func TestFailureTextIsOnePrintableLine(t *testing.T) {
+	const expected = `request refused: run "status"; \x1b[2J\r\xff`
+	if text := NewFailure(FailureRefused, "run \"status\"\n\x1b[2J\r\xff").Error(); text != expected {
+		t.Errorf("the text is %s, expected %s", text, expected)
+	}
+}

@@ -155,26 +155,30 @@ func TestStatusPageNamesWhatIsMissing(t *testing.T) {
 	network.killPeers(coordinator)
 	lostPatterns := append(listIDPatterns(servers[0], servers[1], coordinator), `degraded">2 servers stopped or lost`, `degraded">1 of 3 coordinators down`)
 	p.waitFor(lostPatterns...)
+	selection := p.evaluate(`{ const text = document.querySelector("#servers .name").firstChild; getSelection().setBaseAndExtent(text, 0, text, 52); getSelection().toString() }`)
 	network.killPeers(servers[2:7]...)
 	p.waitFor(append(listIDPatterns(servers[2:7]...), `5 servers removed in a suspected split`, `17 upgraded, 0 old, 5 silent`)...)
+	if later := p.evaluate(`getSelection().toString()`); later != selection || len(later) != 52 {
+		t.Errorf("the selection of a lost server's id changed from %q to %q", selection, later)
+	}
 	network.runOperatorCommand("membership", "declare-crashed", "--yes")
 	p.waitFor(`degraded">7 servers stopped or lost`, `and 1 more: wayfern membership list --lost`, `v2 coverage: all ranges healthy`)
 
 	network.killPeers(servers[7:20]...)
-	p.waitFor(`4 upgraded, 0 old, 13 silent`, `degraded">13 servers silent`, `v2 replicas: 64 of 64 cannot confirm writes`)
+	p.waitFor(`4 upgraded, 0 old, 13 silent`, `degraded">13 servers silent. Coordinators remove none`, `v2 replicas: 64 of 64 cannot confirm writes`)
 }
 
 // A large network always has some servers that are silent or lost, and a survey of
 // it may wait for a request timeout of production length.
 func TestStatusPageDoesNotAlarmAtTheChurnOfALargeNetwork(t *testing.T) {
 	t.Parallel()
-	var unreplacedCount, surveyCount atomic.Int64
+	var unreplacedCount, adoptionLoss, surveyCount atomic.Int64
 	p := openPage(t, serveMockPage(t, func(_ http.ResponseWriter, _ *http.Request, path string) string {
 		switch path {
 		case "status":
 			return `{"role": "coordinator", "version": 2, "peer_id": "id", "address": "", "is_ready": true}`
 		case "network":
-			return `{"keyspaces": [], "governor": {"phase": "prefer-new", "waiting_for": "", "adoption": 0.8, "step_back_adoption": 0.8, "reading_valid": true,
+			return `{"keyspaces": [], "governor": {"phase": "prefer-new", "waiting_for": "", "adoption": 0.` + fmt.Sprint(80-adoptionLoss.Load()) + `, "step_back_adoption": 0.8, "reading_valid": true,
 				"server_share": 0.8, "server_count": 60000, "upgraded_server_count": 48000, "unknown_server_count": 25, "client_share": 0.9, "client_count": 600000,
 				"next_gate": {"threshold": 0.95, "dwell_seconds": 86400}, "step_back_gate": {"threshold": 0.7}, "v1_writes_stopped": null, "sample": null,
 				"keyspaces": [], "thresholds": {}, "timeline": []}}`
@@ -198,4 +202,11 @@ func TestStatusPageDoesNotAlarmAtTheChurnOfALargeNetwork(t *testing.T) {
 	}
 	unreplacedCount.Store(6000)
 	p.waitFor(`badge degraded">warnings<`, `6,000 not replaced`)
+
+	unreplacedCount.Store(0)
+	p.checkNoWarnings()
+	adoptionLoss.Store(20)
+	p.waitFor(`badge degraded">warnings<`, `may be below the step-back gate of 70%; 80% counting the silent`)
+	p.evaluate(`Object.defineProperty(document, "hidden", {value: true}), 0`)
+	p.waitFor(`<title>Wayfern: paused<`)
 }

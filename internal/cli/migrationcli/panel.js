@@ -43,12 +43,15 @@ const phases = ["serve-both", "prefer-new", "new-only"];
  */
 function drawBlocker(migration) {
   const { waiting_for: reason, held, next_gate: nextGate, reading_valid: isValid } = migration;
-  const health = isBelowGate(migration) && !held ? "failing" : isBelowGate(migration) || !isValid ? "degraded" : nextGate || held ? "second" : "healthy";
+  const health = isBelowGate(migration) && !held ? "failing" : isBelowGate(migration, migration.adoption) || !isValid ? "degraded" : nextGate || held ? "second" : "healthy";
   return createNotice(health, createElement("strong", {}, "Waiting for "), reason);
 }
 
-/** @type {(migration: Migration) => boolean} */
-const isBelowGate = ({ step_back_gate: gate, step_back_adoption: adoption }) => gate !== null && adoption < gate.threshold - 1e-9;
+/**
+ * By default this compares the highest estimate, which decides a step back.
+ * @type {(migration: Migration, adoption?: number) => boolean}
+ */
+const isBelowGate = ({ step_back_gate: gate, step_back_adoption: highest }, adoption = highest) => gate !== null && adoption < gate.threshold - 1e-9;
 
 /**
  * @param {Migration} migration
@@ -59,8 +62,8 @@ function describeGates(migration) {
   if (stepBack && isBelowGate(migration)) return `below the step-back gate of ${formatShare(stepBack.threshold)}`;
   return [
     next && `needs ${formatShare(next.threshold)} for ${formatDuration(next.dwell_seconds)}`,
-    stepBack && `steps back below ${formatShare(stepBack.threshold)}`,
-    migration.unknown_server_count > 0 && stepBack && `${formatShare(migration.step_back_adoption)} counting the silent`,
+    stepBack && `${isBelowGate(migration, migration.adoption) ? "may be below the step-back gate of" : "steps back below"} ${formatShare(stepBack.threshold)}`,
+    formatShare(migration.step_back_adoption) !== formatShare(migration.adoption) && stepBack && `${formatShare(migration.step_back_adoption)} counting the silent`,
   ].filter(Boolean).join("; ");
 }
 

@@ -48,9 +48,23 @@ export function patchChildren(parent, nodes) {
     if (!present) parent.appendChild(node);
     else if (present.nodeName !== node.nodeName) parent.replaceChild(node, present);
     else if (present instanceof Element && node instanceof Element) patchElement(present, node);
-    else if (present.nodeValue !== node.nodeValue) present.nodeValue = node.nodeValue;
+    else if (present instanceof Text && node instanceof Text) patchText(present, node.data);
   }
   while (parent.childNodes.length > nodes.length) parent.lastChild?.remove();
+}
+
+/**
+ * Replaces only the part that differs, so that a selected id outlasts the age beside it.
+ * @param {Text} present
+ * @param {string} next
+ */
+function patchText(present, next) {
+  const { data } = present;
+  if (data === next) return;
+  let [prefixLength, suffixLength] = [0, 0];
+  while (data[prefixLength] === next[prefixLength]) prefixLength++;
+  while (prefixLength + suffixLength < Math.min(data.length, next.length) && data.at(-1 - suffixLength) === next.at(-1 - suffixLength)) suffixLength++;
+  present.replaceData(prefixLength, data.length - prefixLength - suffixLength, next.slice(prefixLength, next.length - suffixLength));
 }
 
 /**

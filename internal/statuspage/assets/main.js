@@ -63,6 +63,7 @@ function drawVerdict() {
   document.body.classList.toggle("unreachable", isUnreachable);
   /** @type {[isMet: unknown, health: string, label: string][]} */
   const verdicts = [
+    [document.hidden, "neutral", "paused"], // a hidden tab does not poll, and only its title shows
     [isUnreachable, "failing", "stale"],
     [document.querySelector(".notice.failing, .cells .failing, #process .failing"), "failing", "faults"],
     [document.querySelector(".notice.degraded"), "degraded", "warnings"],

@@ -48,13 +48,15 @@ export function drawServers(suspected, silent, lost) {
   /** @type {[ServerList, state: string, health: string, description: string][]} */
   const notices = [
     [suspected, "suspected", "failing", "removed in a suspected split. Heal it, or run wayfern membership declare-crashed."],
-    [silent, "silent", silent.counts.silent > maxSilentShare * listedCount ? "degraded" : "second", "silent."],
+    [silent, "silent", silent.counts.silent > maxSilentShare * listedCount ? "degraded" : "second",
+      3 * silent.counts.silent > 2 * listedCount ? "silent. Coordinators remove none while over two thirds are: restart them, repair the network, or add servers." : "silent."],
     [lost, "lost", lost.unreplaced_count > maxUnreplacedShare * listedCount ? "degraded" : "second",
       `stopped or lost in the last hour, and ${formatCount(lost.unreplaced_count)} not replaced.`],
   ];
-  return notices.filter(([list, state]) => list.counts[state] > 0).map(([{ counts, servers }, state, health, description]) =>
-    createListNotice(health, `${formatCount(counts[state])} ${counts[state] === 1 ? "server" : "servers"} ${description}`, [
+  // Each state keeps its element, so that a new notice does not take the selection of another.
+  return notices.map(([{ counts, servers }, state, health, description]) =>
+    createElement("div", {}, counts[state] > 0 && createListNotice(health, `${formatCount(counts[state])} ${counts[state] === 1 ? "server" : "servers"} ${description}`, [
       ...servers.map(({ id, address, age_seconds: age }) => `${id}@${address}, ${formatDuration(Math.round(age))} ago`),
       ...counts[state] > servers.length ? [`and ${formatCount(counts[state] - servers.length)} more: wayfern membership list --${state}`] : [],
-    ]));
+    ])));
 }

@@ -56,11 +56,14 @@ async function fetchJSON(path) {
 
 /**
  * Waits until the next poll is due and the page is visible.
+ * @param {() => void} onPause runs if it is hidden
  * @returns {Promise<void>}
  */
-async function waitForNextPoll() {
+async function waitForNextPoll(onPause) {
   await new Promise((resolve) => setTimeout(resolve, pollMilliseconds));
-  if (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
+  if (!document.hidden) return;
+  onPause();
+  await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
 }
 
 /**
@@ -73,7 +76,7 @@ export async function startPolling({ paths, staleSeconds, panels, onChange }) {
     for (const id of Object.keys(panels)) showError(getPanel(id), message);
     onChange();
   };
-  for (let updateTime = Date.now(), hasFailed = false; ; await waitForNextPoll()) {
+  for (let updateTime = Date.now(), hasFailed = false; ; await waitForNextPoll(onChange)) {
     const watchdog = setInterval(() => {
       const ageSeconds = (Date.now() - updateTime) / 1000;
       if (ageSeconds > staleSeconds && !hasFailed) markOutdated(`no answer for ${formatDuration(Math.round(ageSeconds))}`);
