@@ -7,7 +7,6 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -45,16 +44,9 @@ func (r *Router) stepRejoin() {
 		return
 	}
 	r.AfterFunc(host.Jitter(r, r.Network.RequestTimeout), r.stepRejoin)
-	if !r.tryRequestSeeds(r.getSpace(keyspace.BaseVersion)) {
+	if !r.requestSeeds(&wire.GetSeeds{Keyspace: keyspace.BaseVersion}, func([]identity.Endpoint, error) { r.probeNextSeed() }) {
 		r.probeNextSeed()
-		return
 	}
-	membership.CallCoordinator(r.config.Client, &wire.GetSeeds{Keyspace: keyspace.BaseVersion}, r.Network.RequestTimeout, func(seeds *wire.Seeds, err error) {
-		if err == nil {
-			r.recordSeeds(seeds.Servers)
-		}
-		r.probeNextSeed()
-	})
 }
 
 // tryRequestSeeds reports whether the coordinators may be asked for seeds now. All clients

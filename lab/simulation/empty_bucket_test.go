@@ -34,10 +34,17 @@ func TestWalksCrossSiblingRegionsThatStartedDisconnected(t *testing.T) {
 		id := n.AddPeer(config.RoleServer, oldVersion).Endpoint.ID
 		regionNumbers[id] = id.Position()[0] >> 6
 	}
-	n.waitUntilReady()
-	n.Run(time.Minute)
+	n.Run(2 * time.Minute)
+	for _, server := range n.getServers() {
+		if isReady, number := server.Peer.GetStatus().IsReady, regionNumbers[server.Endpoint.ID]; isReady != (number > 1) {
+			t.Fatalf("IsReady is %t on %s in region %d, expected false only in the disconnected regions 0 and 1", isReady, server.Name, number)
+		}
+	}
 	areSiblingsConnected = true
 	n.Run(3 * n.Config.ProbeInterval)
+	if !n.IsReady() {
+		t.Fatal("a server is not ready 3 probe intervals after the siblings were connected")
+	}
 	for _, server := range n.getServers() {
 		position := server.Endpoint.ID.Position()
 		target := position.FlipBit(1)

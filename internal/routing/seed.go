@@ -1,0 +1,105 @@
+package routing
+
+import (
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// maxSeedCount bounds the configured and saved servers asked at once.
+	maxSeedCount = 8
+	// routineSeedCount is enough to notice the other side of a healed partition.
+	routineSeedCount = 2
+)
+
+// selectSeedCount returns how many seeds of each source a refresh probes. It seeds at least
+// once per RefreshInterval, which joins the sides of a long partition.
+func (r *Router) selectSeedCount(s *space) int {
+	switch {
+	case len(r.upkeep.tasks) >= maxSeedCount: // congestion has delayed earlier probes
+	case s.refresh.isWaitingForSeed && s.table.getLiveCount() > 0 && !r.joinsByWalk(s): // the other seeds are about to reply
+	case r.isSmall(s) || s.refresh.needsSeeds || r.needsNearServer():
+		return maxSeedCount
+	case s.refresh.interval == r.Network.RefreshInterval:
+		return routineSeedCount
+	}
+	return 0
+}
+
+// seed probes up to count each of configured servers, saved ones, and those that a coordinator names.
+func (r *Router) seed(s *space, count int, onNoCoordinator func()) {
+	if count == 0 {
+		return
+	}
+	r.offerSample(r.Network.Bootstrap, keyspace.BaseVersion, count)
+	if r.getSpace(keyspace.BaseVersion).table.getLiveCount() == 0 {
+		r.offerSample(r.config.SavedContacts, keyspace.BaseVersion, count)
+	}
+	r.requestSeeds(&wire.GetSeeds{Keyspace: s.version}, func(seeds []identity.Endpoint, err error) {
+		if r.offerSample(seeds, s.version, count); err != nil {
+			onNoCoordinator()
+		}
+	})
+}
+
+// listEmptyBuckets returns the prefixes of a listed server's buckets outside its region
+// that have no live contact. The view proves that each of them has members.
+func (r *Router) listEmptyBuckets(s *space) (prefixes []keyspace.Prefix) {
+	v := r.findOwnView(s.version)
+	if v == nil {
+		return nil
+	}
+	for index := range v.Prefix.Len() {
+		if countLive(s.table.getBucket(index)) == 0 {
+			prefixes = append(prefixes, s.table.getBucketPrefix(index))
+		}
+	}
+	s.refresh.hasSeededBuckets = s.refresh.hasSeededBuckets || len(prefixes) == 0
+	return prefixes
+}
+
+// isUnseeded reports whether a server has had an empty bucket ever since a view listed it.
+func (r *Router) isUnseeded(s *space) bool {
+	return r.hasNeighbors(s) && !s.refresh.hasSeededBuckets && len(r.listEmptyBuckets(s)) > 0
+}
+
+// seedEmptyBuckets requests seeds for one empty bucket, or for all while they delay readiness.
+// fill may never find their members, because its sources are neighbors with the same empty
+// bucket, and every walk to that prefix which reaches these neighbors ends there.
+func (r *Router) seedEmptyBuckets(s *space) {
+	prefixes := r.listEmptyBuckets(s)
+	if s.refresh.hasSeededBuckets && len(prefixes) > 0 {
+		prefixes = []keyspace.Prefix{prefixes[r.Random().IntN(len(prefixes))]}
+	}
+	for _, prefix := range prefixes {
+		r.requestSeeds(&wire.GetSeeds{Keyspace: s.version, Prefix: prefix}, func(seeds []identity.Endpoint, _ error) {
+			r.offerSample(seeds, s.version, maxSeedCount)
+		})
+	}
+}
+
+// requestSeeds passes the servers that a coordinator returns for request to done.
+// It returns false, and does not run done, if tryRequestSeeds forbids the request.
+func (r *Router) requestSeeds(request *wire.GetSeeds, done func([]identity.Endpoint, error)) bool {
+	if !r.tryRequestSeeds(r.getSpace(request.Keyspace)) {
+		return false
+	}
+	membership.CallCoordinator(r.config.Client, request, r.Network.RequestTimeout, func(seeds *wire.Seeds, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		r.recordSeeds(seeds.Servers)
+		done(seeds.Servers, nil)
+	})
+	return true
+}
+
+// offerSample offers up to count random endpoints as servers of version.
+func (r *Router) offerSample(endpoints []identity.Endpoint, version keyspace.Version, count int) {
+	for _, index := range r.Random().Perm(len(endpoints))[:min(len(endpoints), count)] {
+		r.Offer(identity.Contact{Endpoint: endpoints[index], Versions: keyspace.NewVersions(version)})
+	}
+}
