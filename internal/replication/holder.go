@@ -30,18 +30,19 @@ type Config struct {
 // Holder is a server's copies in one keyspace.
 type Holder struct {
 	Config
-	version   keyspace.Version
-	self      identity.PeerID
-	history   history
-	catchUp   catchUp
-	repair    repair
-	handoff   handoff
-	shrink    shrink
-	downloads downloads
-	deferrals deferrals
-	retention retention
-	spread    spread
-	traffic   Traffic
+	version    keyspace.Version
+	self       identity.PeerID
+	history    history
+	catchUp    catchUp
+	repair     repair
+	handoff    handoff
+	shrink     shrink
+	downloads  downloads
+	deferrals  deferrals
+	retention  retention
+	spread     spread
+	traffic    Traffic
+	bulkWrites bulkWrites
 	// summaryReads is for the sessions that this server starts.
 	summaryReads flow.Window
 	trimTimer    *host.Timer
@@ -80,6 +81,7 @@ func NewHolder(config Config) *Holder {
 	h := &Holder{Config: config, version: config.Scheme.Version(), self: config.Router.GetSelf().Endpoint.ID}
 	h.history.timer, h.history.removalTimer = host.NewTimer(h.Router, h.updateHistory), host.NewTimer(h.Router, h.refreshRemovals)
 	h.catchUp.timer = host.NewTimer(h.Router, h.startCatchUp)
+	h.repair.startTime = h.Router.Uptime()
 	h.repair.sessions = map[identity.PeerID]*session{}
 	h.repair.timer = host.NewTimer(h.Router, h.startRepair)
 	h.trimTimer = host.NewTimer(h.Router, h.trimSummaries)

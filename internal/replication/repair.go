@@ -2,7 +2,6 @@ package replication
 
 import (
 	"maps"
-	"math/bits"
 	"slices"
 	"time"
 
@@ -21,6 +20,8 @@ const (
 	// each key. If only some replicas have a record, one of their 40 comparisons
 	// almost surely shows it, and that server goes on to all its neighbors.
 	repairSampleCount = 2
+	// maxPostponedShare is the longest time between the starts of two rounds, as a share of RepairInterval.
+	maxPostponedShare = 15.0 / 16
 	// maxRepairTimeoutCount is the request timeouts after which a round goes on
 	// without waiting for a session.
 	maxRepairTimeoutCount = 4
@@ -41,26 +42,6 @@ type repair struct {
 	staleTime   time.Duration
 	// sessions has this round's sessions, and earlier ones that have not ended.
 	sessions map[identity.PeerID]*session
-	// missingCount is the records that copiers have listed and this server lacked,
-	// since it last pulled from one. isPulling means that it does now.
-	missingCount int
-	isPulling    bool
-}
-
-// noteMissing pulls from a copier whose lists show that this server lacks many
-// records. Until it has them, every other copier lists those ranges in full too.
-func (h *Holder) noteMissing(copier identity.PeerID, missing []byte) {
-	r, v := &h.repair, h.Member.GetView()
-	for _, mask := range missing {
-		r.missingCount += bits.OnesCount8(mask)
-	}
-	if r.missingCount < pageSize || r.isPulling || v == nil || v.FindMember(copier) == nil || h.isCopying() {
-		return
-	}
-	member := v.FindMember(copier)
-	session := h.newPullSession(wire.PurposeRepair, member.Endpoint, v.GetKeys(member).Intersect(h.getDueKeys()))
-	r.isPulling, session.isTiedToKeys = true, true
-	session.start(func(outcome) { r.isPulling, r.missingCount = false, 0 })
 }
 
 // HandleNeighborChange repairs early while there is no lease. With one, the
@@ -136,8 +117,17 @@ func (h *Holder) findNeighbors() (neighbors []neighbor) {
 	return neighbors
 }
 
+// isRepairYielding reports whether a round waits as long as it may, and then compares
+// only its sample. That still restores 3 holders of every record.
+func (h *Holder) isRepairYielding() bool { return h.hasBulkWrites() && !h.checkViewStaleness() }
+
 func (h *Holder) startRepair() {
 	if h.repair.isRunning {
+		return
+	}
+	network := h.Router.Network
+	if remaining := h.repair.startTime + time.Duration(maxPostponedShare*float64(network.RepairInterval)) - h.Router.Uptime(); remaining > 0 && h.isRepairYielding() {
+		h.repair.timer.Schedule(min(remaining, host.Jitter(h.Router, network.RepairInterval/earlyRepairDivisor)))
 		return
 	}
 	isComplete := h.repair.isRequested || h.repair.isComplete
@@ -173,9 +163,10 @@ func (h *Holder) startRepair() {
 		})
 	}
 	compareWithSample(neighbors, repairSampleCount, compare, func() {
-		if isComplete {
+		if isComplete && !h.isRepairYielding() {
 			compareWithSample(neighbors, max(len(neighbors), 1), compare, h.finishRepair)
 		} else {
+			h.repair.isComplete = h.repair.isComplete || isComplete
 			h.finishRepair()
 		}
 	})

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,8 +20,6 @@ const (
 	leafSize = 24
 	// listedPerRecord is how many listed records cost as much as a pulled one.
 	listedPerRecord = 32
-	// listedPerRecordSize is the same in bytes alone.
-	listedPerRecordSize = 12
 	// maxRemoteCount bounds a count that a server reports, so that sums cannot overflow.
 	maxRemoteCount = 1 << 30
 )
@@ -31,14 +30,21 @@ type difference struct {
 	remote wire.Digest
 	// isStale means that remote is about other keys than the session has now.
 	isStale bool
+	// shortIDs, if not nil, names the records of remote.
+	shortIDs []uint16
+	// needsFullList means that short IDs have failed to explain a difference in this range.
+	needsFullList bool
 }
 
 // round is one request of a session.
 type round struct {
 	salt  uint64
 	parts []wire.Part
-	// lists has an element for each part. It is the zero value for a digest.
-	lists []list
+	// locals has an element for each part.
+	locals  []localPart
+	filters []wire.ShortIDList
+	// needsShortIDs means that some digest could use the server's short IDs.
+	needsShortIDs bool
 	// absentRanges is where the server has nothing, so that no comparison is needed.
 	absentRanges []record.Range
 	// consumedCount is the number of pending ranges that the round deals with.
@@ -48,17 +54,29 @@ type round struct {
 	// deficit is a lower bound of the records to pull in those ranges, and
 	// listedDeficit of those in the reply.
 	deficit, listedDeficit int
+	// filteredCount is the short IDs in filters, which bounds the records that their parts pull.
+	filteredCount int
 }
 
-// list is the local side of a listed part.
-type list struct {
+// localPart is what the initiator remembers of a part.
+type localPart struct {
+	// acceptsShortIDs and needsFullList are for a digest.
+	acceptsShortIDs, needsFullList bool
+	// items and remoteCount are for a listed part.
 	items       []record.Item
 	remoteCount int
+	// match is nil unless the part lists the remainder of a match.
+	match *match
 }
 
-func (r *round) addDigest(bounds record.Range, digest wire.Digest) {
-	r.parts, r.lists = append(r.parts, wire.Part{Range: bounds, Digest: digest}), append(r.lists, list{})
-	r.localCount += digest.Count
+func (r *round) addPart(part wire.Part, local localPart) {
+	r.parts, r.locals = append(r.parts, part), append(r.locals, local)
+}
+
+func (r *round) addDigest(bounds record.Range, digest wire.Digest, needsFullList bool) {
+	local := localPart{needsFullList: needsFullList, acceptsShortIDs: !needsFullList && 0 < digest.Count && digest.Count <= wire.MaxListSize}
+	r.addPart(wire.Part{Range: bounds, Digest: digest}, local)
+	r.localCount, r.needsShortIDs = r.localCount+digest.Count, r.needsShortIDs || local.acceptsShortIDs
 }
 
 func (r *round) addList(d difference, items []record.Item, cutoff int64) {
@@ -66,17 +84,17 @@ func (r *round) addList(d difference, items []record.Item, cutoff int64) {
 	for i := range items {
 		part.Records[i] = newListedRecord(&items[i], r.salt, cutoff)
 	}
-	r.parts, r.lists = append(r.parts, part), append(r.lists, list{items, d.remote.Count})
+	r.addPart(part, localPart{items: items, remoteCount: d.remote.Count})
 	r.listedCount += len(items)
 }
 
 func (r *round) isFull() bool {
-	return len(r.parts)+maxSplitCount > wire.MaxPartCount || r.listedCount+wire.MaxListSize > wire.MaxListedCount || r.listedDeficit >= pageSize
+	return len(r.parts)+maxSplitCount > wire.MaxPartCount || r.listedCount+wire.MaxListSize > wire.MaxListedCount || r.listedDeficit+r.filteredCount >= pageSize
 }
 
 // getLoad returns the round's share of the download queue.
 func (r *round) getLoad() int {
-	return r.deficit + (r.listedCount+len(r.parts)*leafSize/2)/comparisonsPerLoad
+	return r.deficit + r.filteredCount + (r.listedCount+len(r.parts)*leafSize/2)/comparisonsPerLoad
 }
 
 // plan fills the round from the pending ranges of s. It blocks.
@@ -89,10 +107,14 @@ func (r *round) plan(s *session) error {
 		switch {
 		case err != nil:
 		case d.isStale:
-			r.addDigest(d.bounds, local)
+			r.addDigest(d.bounds, local, d.needsFullList)
 		case local == d.remote || !canPull && !canPush:
 		case d.remote.Count == 0:
 			r.absentRanges = append(r.absentRanges, d.bounds)
+		case d.shortIDs != nil:
+			if hasRoom, err := r.addRemainder(s, summaries, d); err != nil || !hasRoom {
+				return err
+			}
 		default:
 			err = r.addComparison(s, summaries, d, local.Count)
 		}
@@ -103,11 +125,12 @@ func (r *round) plan(s *session) error {
 	return nil
 }
 
-// addComparison lists a range that is small or has a difference in most of its
-// leaves, and splits any other.
+// addComparison lists a range that is small, or has a difference in most of its
+// leaves and no use for short IDs. It splits any other.
 func (r *round) addComparison(s *session, summaries *summary.Reader, d difference, localCount int) error {
 	deficit, surplus := d.remote.Count-localCount, localCount-d.remote.Count
-	isDense := max(localCount, d.remote.Count) <= wire.MaxListSize && max(deficit, surplus)*leafSize >= localCount
+	usesShortIDs := !d.needsFullList && canUseShortIDs(localCount, d.remote.Count)
+	isDense := !usesShortIDs && max(localCount, d.remote.Count) <= wire.MaxListSize && max(deficit, surplus)*leafSize >= localCount
 	if deficit < 0 || !s.canPull {
 		deficit = 0
 	}
@@ -122,17 +145,16 @@ func (r *round) addComparison(s *session, summaries *summary.Reader, d differenc
 	if r.deficit += deficit; localCount <= leafSize || isDense {
 		items, err := summaries.ListItems(d.bounds, wire.MaxListSize+1)
 		if err != nil || len(items) <= wire.MaxListSize { // writes may have arrived since the digest
-			if !s.canPush && d.remote.Count*listedPerRecordSize <= len(items) {
-				items = selectNewest(items, len(items)/4)
-				r.deficit += max(d.remote.Count-len(items), 0)
-			}
 			r.addList(d, items, s.local.cutoff)
 			r.listedDeficit += deficit
 			return err
 		}
 	}
-	partCount := 2
-	for partCount < maxSplitCount && partCount*leafSize/2 < localCount {
+	partCount, recordCount, partSize := 2, localCount, leafSize/2
+	if usesShortIDs {
+		recordCount, partSize = max(localCount, d.remote.Count), wire.MaxShortIDCount*3/4
+	}
+	for partCount < maxSplitCount && partCount*partSize < recordCount {
 		partCount *= 2
 	}
 	uppers, err := s.local.split(d.bounds, localCount, partCount)
@@ -146,21 +168,10 @@ func (r *round) addComparison(s *session, summaries *summary.Reader, d differenc
 		if err != nil {
 			return err
 		}
-		r.addDigest(bounds, digest)
+		r.addDigest(bounds, digest, d.needsFullList)
 		lower = upper
 	}
 	return nil
-}
-
-// selectNewest returns at most count of items, those that expire last. They are the
-// likeliest to be among the recent writes of a sparse server, which sends the others again.
-func selectNewest(items []record.Item, count int) []record.Item {
-	expiries := make([]int64, len(items))
-	for i := range items {
-		expiries[i] = items[i].Expiry
-	}
-	slices.Sort(expiries)
-	return slices.DeleteFunc(slices.Clone(items), func(item record.Item) bool { return item.Expiry <= expiries[len(items)-count-1] })
 }
 
 // findDifferences returns the ranges that still differ after reply, in ascending
@@ -173,19 +184,34 @@ func (r *round) findDifferences(reply *wire.ReconcileReply, last *record.ID) (di
 	if r.listedDeficit >= pageSize && len(reply.Batch.Entries) < pageSize/2 {
 		return nil, fmt.Errorf("the server sent %d records after it reported at least %d more", len(reply.Batch.Entries), r.listedDeficit)
 	}
-	remaining := reply.Differences
+	remaining, shortIDs := reply.Differences, *cmp.Or(reply.ShortIDs, &wire.ShortIDReply{})
 	for index, part := range r.parts {
-		switch {
+		switch local := r.locals[index]; {
+		case local.match != nil && last != nil && bytes.Compare(last[:], part.Range.Lower) < 0:
+			differences = append(differences, local.match.difference)
+		case local.match != nil:
+			var remainder record.Summary
+			if len(shortIDs.Summaries) > 0 {
+				remainder, shortIDs.Summaries = shortIDs.Summaries[0], shortIDs.Summaries[1:]
+			}
+			if !local.match.isConfirmed(remainder) || last != nil && part.Range.Contains(*last) {
+				differences = append(differences, local.match.getFallback())
+			}
 		case !part.IsListed && len(remaining) > 0 && remaining[0].PartIndex == index:
-			remote := remaining[0].Digest
-			remote.Count = min(remote.Count, maxRemoteCount)
-			differences, remaining = append(differences, difference{bounds: part.Range, remote: remote}), remaining[1:]
+			d := difference{bounds: part.Range, remote: remaining[0].Digest, needsFullList: local.needsFullList}
+			if d.remote.Count = min(d.remote.Count, maxRemoteCount); len(shortIDs.Lists) > 0 && shortIDs.Lists[0].PartIndex == index {
+				if local.acceptsShortIDs {
+					d.shortIDs = shortIDs.Lists[0].IDs
+				}
+				shortIDs.Lists = shortIDs.Lists[1:]
+			}
+			differences, remaining = append(differences, d), remaining[1:]
 		case !part.IsListed || last == nil:
 		case part.Range.Contains(*last):
 			rest := record.Range{Lower: slices.Concat(last[:], []byte{0}), Upper: part.Range.Upper}
-			differences = append(differences, difference{bounds: rest, remote: wire.Digest{Count: max(r.lists[index].remoteCount-len(part.Records)-pageSize, 1)}})
+			differences = append(differences, difference{bounds: rest, remote: wire.Digest{Count: max(local.remoteCount-len(part.Records)-pageSize, 1)}})
 		case bytes.Compare(last[:], part.Range.Lower) < 0:
-			differences = append(differences, difference{bounds: part.Range, remote: wire.Digest{Count: r.lists[index].remoteCount}})
+			differences = append(differences, difference{bounds: part.Range, remote: wire.Digest{Count: local.remoteCount}})
 		}
 	}
 	if len(remaining) > 0 {

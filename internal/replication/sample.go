@@ -39,7 +39,8 @@ func (h *Holder) separateSparseKeys(neighbors []neighbor) (separated []neighbor)
 	return separated
 }
 
-// selectSample takes the first neighbors that bring each key to count servers.
+// selectSample takes the first neighbors that bring each key to count servers, each
+// with only the keys for which it is needed. Its other keys are in rest.
 // compared has the keys of the servers that count already.
 func selectSample(neighbors []neighbor, count int, compared ...keyspace.Set) (sample, rest []neighbor) {
 	// covered[i] is the keys that more than i servers have.
@@ -54,11 +55,13 @@ func selectSample(neighbors []neighbor, count int, compared ...keyspace.Set) (sa
 		addServer(keys)
 	}
 	for _, n := range neighbors {
-		if n.keys.Subtract(covered[count-1]).IsEmpty() {
-			rest = append(rest, n)
-		} else {
-			sample = append(sample, n)
-			addServer(n.keys)
+		needed := n.keys.Subtract(covered[count-1])
+		if needed != n.keys {
+			rest = append(rest, neighbor{n.endpoint, n.keys.Subtract(needed)})
+		}
+		if !needed.IsEmpty() {
+			sample = append(sample, neighbor{n.endpoint, needed})
+			addServer(needed)
 		}
 	}
 	return sample, rest

@@ -58,12 +58,16 @@ func (s selection) newSummaryReader() *summary.Reader {
 	return s.records.NewSummaryReader(s.keys.Subtract(s.hiddenKeys), s.cutoff)
 }
 
-func computeDigest(summaries *summary.Reader, bounds record.Range) (digest wire.Digest, err error) {
-	total, err := summaries.Summarize(bounds)
-	if total.Count > 0 {
-		digest = wire.Digest{Count: total.Count, Hash: total.ComputeHash()}
+func newDigest(total record.Summary) wire.Digest {
+	if total.Count == 0 {
+		return wire.Digest{}
 	}
-	return digest, err
+	return wire.Digest{Count: total.Count, Hash: total.ComputeHash()}
+}
+
+func computeDigest(summaries *summary.Reader, bounds record.Range) (wire.Digest, error) {
+	total, err := summaries.Summarize(bounds)
+	return newDigest(total), err
 }
 
 // appendRecords adds the records of the needed ones of items, which were listed

@@ -70,6 +70,10 @@ type session struct {
 	// needsCredential means that the server may not have this peer in its routing table.
 	needsCredential bool
 
+	// shortIDSalt keeps providers from constructing records whose short IDs collide. It
+	// is 0 until a request needs it.
+	shortIDSalt uint64
+
 	ticket   downloadTicket
 	done     func(outcome)
 	outcome  outcome
@@ -124,7 +128,7 @@ func (s *session) start(done func(outcome)) {
 	first, bounds := &round{}, record.NewPrefixRange(s.local.keys.GetEnclosingPrefix())
 	s.readSummaries(func() error {
 		digest, err := computeDigest(s.local.newSummaryReader(), bounds)
-		first.addDigest(bounds, digest)
+		first.addDigest(bounds, digest, false)
 		return err
 	}, func() {
 		switch {
@@ -242,6 +246,12 @@ func (s *session) sendRound(r *round) {
 	if s.needsCredential {
 		request.Credential = s.credential
 	}
+	if r.needsShortIDs || len(r.filters) > 0 {
+		if s.shortIDSalt == 0 {
+			s.shortIDSalt = s.Router.Random().Uint64() | 1
+		}
+		request.ShortIDs = &wire.ShortIDRequest{Salt: s.shortIDSalt, Filters: r.filters}
+	}
 	// Digesting a record costs about a hundredth of verifying it.
 	recordCount := min(r.deficit, pageSize) + r.localCount/100
 	callServer(s, request, recordCount, func(reply *wire.ReconcileReply) {
@@ -340,8 +350,12 @@ func (s *session) handleReply(r *round, reply *wire.ReconcileReply, sendTime tim
 	}, func() {
 		s.outcome.pulledCount += pulled.storedCount
 		s.traffic.RecordCount += int64(len(reply.Batch.Entries))
+		var last *record.ID
 		if reply.IsTruncated {
-			s.paceDownload(s.Router.Uptime()-sendTime, reply.IsBusy, func() { advance(&pulled.last) })
+			last = &pulled.last
+		}
+		if reply.IsTruncated || len(r.filters) > 0 && pulled.storedCount >= pageSize/2 {
+			s.paceDownload(s.Router.Uptime()-sendTime, reply.IsBusy, func() { advance(last) })
 		} else {
 			advance(nil)
 		}

@@ -68,7 +68,9 @@ func (h *Holder) startSpread() {
 		}
 	}
 	compareWithSample(h.listLiveReplicas(v, compared), quorum.SpareCount, func(n neighbor, finish func(keyspace.Set)) {
-		h.runRepairSession(h.newRepairSession(n), func(result outcome) {
+		session := h.newRepairSession(n)
+		session.canPull = !h.hasBulkWrites() // the other survivors push their own records
+		h.runRepairSession(session, func(result outcome) {
 			h.repair.isComplete = h.repair.isComplete || result.hasMovedRecords()
 			finish(result.comparedKeys)
 		})

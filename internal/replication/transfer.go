@@ -52,7 +52,7 @@ func (s *session) pushMissing(r *round, missing []byte, last *record.ID, next fu
 	var records []record.Record
 	s.offload(func() (err error) {
 		offset := 0
-		for index, l := range r.lists {
+		for index, l := range r.locals {
 			isNeeded := make([]bool, len(l.items))
 			for i := range isNeeded {
 				isNeeded[i] = wire.GetBit(missing, offset+i) && l.items[i].Position <= lastPosition

@@ -82,6 +82,9 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, reply func(wire.
 	if send = Admit(&h.writeLoad, requestLoad+len(request.Batch.Entries)+len(request.Batch.Leases), maxWriteLoad, send); send == nil {
 		return
 	}
+	if isProvider {
+		h.noteProviderWrite(len(request.Batch.Entries))
+	}
 	snapshot, validator := h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)
 	var records []record.Record
 	var err error

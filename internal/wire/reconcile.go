@@ -81,6 +81,8 @@ type Reconcile struct {
 	Salt     uint64
 	// Parts is ascending and disjoint.
 	Parts []Part
+	// ShortIDs, an extension, is nil if the caller needs none.
+	ShortIDs *ShortIDRequest
 	// Purpose is not encoded.
 	Purpose Purpose
 }
@@ -94,6 +96,7 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	c.Flags(&m.NeedsRecords, &m.NeedsSource, &m.IsUrgent)
 	codec.Uint(c, &m.Salt)
 	codec.Slice(c, &m.Parts, MaxPartCount)
+	codec.Extension(c, shortIDExtension, &m.ShortIDs)
 }
 
 // Source is what a server's records account for. The server adopted the
@@ -147,6 +150,8 @@ type ReconcileReply struct {
 	Missing []byte
 	// Batch is in ascending order of ID.
 	Batch record.Batch
+	// ShortIDs, an extension, is nil if it would be empty.
+	ShortIDs *ShortIDReply
 }
 
 // Code implements codec.Value.
@@ -159,4 +164,5 @@ func (m *ReconcileReply) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Differences, MaxPartCount)
 	codec.Bytes(c, &m.Missing, MaxListedCount/8)
 	m.Batch.Code(c)
+	codec.Extension(c, shortIDExtension, &m.ShortIDs)
 }

@@ -152,8 +152,17 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 
 // removeExtensions returns a copy of message without its optional fields.
 func removeExtensions(message Message) Message {
-	if reply, isStoreReply := message.(*StoreReply); isStoreReply {
-		return &StoreReply{Context: reply.Context, Receipt: reply.Receipt}
+	switch message := message.(type) {
+	case *StoreReply:
+		return &StoreReply{Context: message.Context, Receipt: message.Receipt}
+	case *Reconcile:
+		request := *message
+		request.ShortIDs = nil
+		return &request
+	case *ReconcileReply:
+		reply := *message
+		reply.ShortIDs = nil
+		return &reply
 	}
 	return message
 }

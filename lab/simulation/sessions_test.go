@@ -183,26 +183,6 @@ func delayReconcile(source *simulation.Node) {
 	replaceReconcile(source, func(_ *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply { return reply })
 }
 
-func TestSourceThatLacksManyListedRecordsPullsThemFromACopier(t *testing.T) {
-	const commonCount, missingCount = 300, 600
-	n := newNetwork(t, 10, 0, disableRepair)
-	n.Run(2 * n.Config.MembershipLease) // past the first repair round
-	servers := n.getServers()
-	n.plantMany(commonCount, servers)
-	n.plantMany(missingCount, servers[1:])
-	delayReconcile(servers[0])
-	n.AddPeer(config.RoleServer, oldVersion)
-	// The joiner's own first repair round must not push the records.
-	n.Observe = func(_, to identity.Endpoint, message wire.Message, _ []byte) {
-		if _, isStore := message.(*wire.Store); isStore && to == servers[0].Endpoint {
-			t.Fatal("a server pushed records to the source, expected the source to pull them")
-		}
-	}
-	if !n.WaitUntil(2*n.Config.MembershipLease, func() bool { return countEntries(servers[:1]) == commonCount+missingCount }) {
-		t.Errorf("the source has %d entries, expected %d", countEntries(servers[:1]), commonCount+missingCount)
-	}
-}
-
 func TestCopyFromANearlyEmptySourceListsNoRecords(t *testing.T) {
 	const commonCount, uniqueCount = 1000, 10
 	n := newNetwork(t, 10, 0, disableRepair)

@@ -1,0 +1,154 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/store/storetest"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// newUnrepairedNetwork has servers that hold every key, and are past their first repair round.
+func newUnrepairedNetwork(t *testing.T) (*network, []*simulation.Node) {
+	n := newNetwork(t, 10, 0, disableRepair)
+	n.Run(2 * n.Config.MembershipLease)
+	return n, n.getServers()
+}
+
+func (n *network) expectEntryCount(server *simulation.Node, expectedCount int) {
+	n.t.Helper()
+	if count := countEntries([]*simulation.Node{server}); count != expectedCount {
+		n.t.Errorf("%s has %d entries, expected %d", server.Name, count, expectedCount)
+	}
+}
+
+// The last source of a joiner lacks a tenth of the records, as under bulk writes, and has a few of its own.
+func TestComparisonOfStoresThatDifferEverywhereTakesThreeBytesARecord(t *testing.T) {
+	const commonCount, missingCount, uniqueCount = 5400, 600, 10
+	n, servers := newUnrepairedNetwork(t)
+	n.plantMany(commonCount, servers)
+	n.plantMany(missingCount, servers[1:])
+	n.plantMany(uniqueCount, servers[:1])
+	replaceReconcile(servers[0], func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
+		if !request.NeedsSource { // the joiner's first repair round
+			return nil
+		}
+		return reply
+	})
+	byteCount := 0
+	n.Observe = func(from, to identity.Endpoint, message wire.Message, encoded []byte) {
+		if _, isRequest := message.(*wire.Reconcile); isRequest && to == servers[0].Endpoint {
+			byteCount += len(encoded)
+		} else if reply, isReply := message.(*wire.ReconcileReply); isReply && from == servers[0].Endpoint {
+			byteCount += len(encoded) - len(codec.Encode(&reply.Batch))
+		}
+	}
+	joiner := n.AddPeer(config.RoleServer, oldVersion)
+	n.Run(2 * n.Config.MembershipLease)
+	if n.expectEntryCount(joiner, commonCount+missingCount+uniqueCount); byteCount > 3*commonCount {
+		t.Errorf("the comparison with that source took %d bytes, expected at most %d", byteCount, 3*commonCount)
+	}
+}
+
+// collideShortIDs makes server report the short IDs of initiator's records, as if all its own collided with them.
+func (n *network) collideShortIDs(server, initiator *simulation.Node) {
+	replaceReconcile(server, func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
+		for i := 0; reply.ShortIDs != nil && i < len(reply.ShortIDs.Lists); i++ {
+			list := &reply.ShortIDs.Lists[i]
+			items, err := initiator.Disk.Stores[oldVersion].NewSummaryReader(request.Keys, request.Cutoff).ListItems(request.Parts[list.PartIndex].Range, wire.MaxShortIDCount)
+			storetest.RequireNoError(n.t, err)
+			list.IDs = nil
+			for _, item := range items {
+				list.IDs = append(list.IDs, item.ComputeShortID(request.ShortIDs.Salt))
+			}
+		}
+		return reply
+	})
+}
+
+// Two servers have equally many records, and one each that the other lacks.
+func TestCollidingShortIDsHideNoRecord(t *testing.T) {
+	const commonCount = 100
+	plant := func(n *network, servers []*simulation.Node) {
+		n.plantMany(commonCount, servers)
+		n.plantMany(1, servers[:1])
+		n.plantMany(1, servers[1:])
+	}
+	t.Run("from a copier", func(t *testing.T) {
+		n, servers := newUnrepairedNetwork(t)
+		plant(n, servers)
+		joiner := n.AddPeer(config.RoleServer, oldVersion)
+		n.collideShortIDs(servers[0], joiner)
+		n.Run(2 * n.Config.MembershipLease)
+		n.expectEntryCount(joiner, commonCount+2)
+	})
+	t.Run("from a server that stops", func(t *testing.T) {
+		n, servers := newUnrepairedNetwork(t)
+		plant(n, servers)
+		for _, server := range servers[1:] {
+			n.collideShortIDs(server, servers[0])
+		}
+		n.stop(servers[0])
+		if holderCount := countEntries(servers[1:]) - len(servers[1:])*(commonCount+1); holderCount < 3 {
+			t.Errorf("%d servers got the record, expected at least 3", holderCount)
+		}
+	})
+}
+
+func TestCopyFromServersThatSkipTheShortIDExtension(t *testing.T) {
+	n, servers := newUnrepairedNetwork(t)
+	n.plantMany(1000, servers)
+	for i, server := range servers {
+		n.plantMany(20, servers[i:i+1])
+		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, message wire.Message, send func(wire.Message)) {
+			if request, isReconcile := message.(*wire.Reconcile); isReconcile {
+				stripped := *request
+				stripped.ShortIDs, message = nil, &stripped
+			}
+			server.Peer.HandleRequest(caller, message, send)
+		}))
+	}
+	joiner := n.AddPeer(config.RoleServer, oldVersion)
+	n.Run(n.Config.MembershipLease)
+	n.expectEntryCount(joiner, 1000+20*len(servers))
+}
+
+// startBulkWrites announces 200 ids a second while isRunning is true.
+func (n *network) startBulkWrites(isRunning *bool) {
+	if *isRunning {
+		n.oldClient.Peer.Provide(n.newContents(200), 0, func([]announce.Result, error) {})
+		n.oldClient.Host.AfterFunc(time.Second, func() { n.startBulkWrites(isRunning) })
+	}
+}
+
+// One server has a record that no other can pull from it.
+func TestRepairUnderBulkWritesComparesOnlyItsSample(t *testing.T) {
+	n, isRunning := newNetwork(t, 10, 0), true
+	n.startBulkWrites(&isRunning)
+	n.Run(10 * time.Second)
+	servers, content := n.getServers(), n.newContents(1)[0]
+	replaceReconcile(servers[0], func(*wire.Reconcile, *wire.ReconcileReply) *wire.ReconcileReply { return nil })
+	n.plant(content, servers[:1])
+	isCompared := map[identity.Endpoint]bool{}
+	n.Observe = func(from, to identity.Endpoint, message wire.Message, _ []byte) {
+		if _, isReconcile := message.(*wire.Reconcile); isReconcile && from == servers[0].Endpoint {
+			isCompared[to] = true
+		}
+	}
+	if !n.WaitUntil(n.Config.RepairInterval, func() bool { return n.countHoldingReplicas(content) >= 3 }) {
+		t.Fatalf("the record has %d holders after a repair interval, expected at least 3", n.countHoldingReplicas(content))
+	}
+	if n.Run(n.Config.RepairInterval / 2); len(isCompared) != 2 {
+		t.Errorf("the round compared with %d servers during the writes, expected 2", len(isCompared))
+	}
+	isRunning = false
+	if n.Run(2 * n.Config.RepairInterval); len(isCompared) != len(servers)-1 || n.countHoldingReplicas(content) != len(servers) {
+		t.Errorf("after the writes, repair compared with %d servers and the record has %d holders, expected all", len(isCompared), n.countHoldingReplicas(content))
+	}
+}
