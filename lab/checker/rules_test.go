@@ -169,6 +169,13 @@ var storedCases = []ruleCase{
 			b.addLookup(failure, v2, history.Unavailable)
 		}
 	}},
+	{"unavailable to a new reader that sends requests", RuleRecordLost, serveBoth, 1, 0, func(b *builder, requestCount float64) {
+		b.addAnnounce(10, stored)
+		for _, failure := range []float64{20, 30, 40} {
+			call := b.addLookup(failure, v2, history.Unavailable)
+			call.Reader, call.RequestCount = readerPeer+1, int(requestCount)
+		}
+	}},
 	{"unavailable after the heal", RuleRecordLost, serveBoth, 14.9, 15, func(b *builder, end float64) {
 		b.addAnnounce(10, stored)
 		b.addFault(12, end, history.FaultPartition, 0)
