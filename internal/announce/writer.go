@@ -207,6 +207,8 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 	}
 	retry := func() { w.sweep(remaining, a, done) }
 	isTooSmall := a.view != nil && len(a.view.Members) < w.Router.Network.GetQuorums().GetMinMemberCount() && a.isAcknowledged
+	// While two keyspaces are required, the coordinators step back if the later one is too small.
+	awaitsStepBack := w.Keyspace != keyspace.BaseVersion && w.Router.Directory.GetPolicy().Required.ContainsAll(keyspace.NewVersions(keyspace.BaseVersion, w.Keyspace))
 	a.revalidate(a.isAcknowledged)
 	switch {
 	case len(remaining) == 0:
@@ -217,7 +219,7 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 		done()
 	case (a.view != nil || a.serverCount > 0) && a.isSuperseded():
 		retry()
-	case isTooSmall || w.isBestEffort && w.Router.IsConnected():
+	case isTooSmall && !awaitsStepBack || w.isBestEffort && w.Router.IsConnected():
 		done()
 	default:
 		w.Router.AfterFunc(getRetryDelay(w.Router, a.number-1), retry)

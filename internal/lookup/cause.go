@@ -15,6 +15,7 @@ const (
 	causeSilent cause = iota
 	causeUnleased
 	causeOutdated
+	causeLapsed
 	causeHeld
 	causeGap
 	causeOther
@@ -26,6 +27,7 @@ var causePhrases = [causeCount]string{
 	causeSilent:   "did not reply",
 	causeUnleased: "without a membership lease",
 	causeOutdated: "with an older membership list or policy",
+	causeLapsed:   "with an answer that expired during the lookup",
 	causeHeld:     "held by a suspected split",
 	causeGap:      "new to the key, with earlier replicas unread",
 	causeOther:    "restarting, repairing or sending incomplete replies",
@@ -45,6 +47,8 @@ func (s *directSearch) findCause(state *server, isHeld bool) cause {
 		return causeUnleased
 	case state.received.ViewEpoch < s.view.Epoch || state.received.PolicySequence < s.router.Directory.GetPolicy().Sequence:
 		return causeOutdated
+	case state.evidence.isReplica && !state.isBlocker && !s.lookup.isCurrent(state.evidence.answer):
+		return causeLapsed
 	case isHeld:
 		return causeHeld
 	}

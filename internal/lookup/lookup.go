@@ -115,6 +115,8 @@ type lookup struct {
 	startTime              time.Duration
 	// answerTime is when the first provider or refusal arrived, or 0.
 	answerTime time.Duration
+	// minAnswerTime is the earliest send time that counts while no keyspace is complete.
+	minAnswerTime time.Duration
 	// isBridged marks a lookup of FindIn.
 	isBridged, isAdmitted, isDone bool
 }
@@ -227,6 +229,7 @@ func (l *lookup) handleTimer() {
 	remaining := l.startTime + l.options.Timeout - l.Router.Uptime()
 	delay := l.Router.GetHedgeDelay()
 	l.timer.Schedule(min(remaining, flow.GetBackoff(delay, max(delay, maxRetryDelay), l.attempt-1)))
+	l.expireAnswersTogether()
 	for _, s := range l.searches {
 		if s != nil && s.getProof() != proofExhaustive {
 			s.retry(l.attempt)

@@ -58,8 +58,16 @@ func (l *lookup) isCurrent(a answer) bool {
 		return true
 	}
 	age := l.Router.Uptime() - a.sendTime
-	return (l.getPolicy().Complete != 0 || age <= l.Router.Network.ClockTolerance) &&
+	return (l.getPolicy().Complete != 0 || age <= l.Router.Network.ClockTolerance && a.sendTime >= l.minAnswerTime) &&
 		(expired == nil || l.Router.Now().Sub(expired.GetExpiryTime()) >= age)
+}
+
+// expireAnswersTogether runs before a retry. Once an answer can be ε old it voids all, or
+// the retries could refresh the keyspaces alternately and never have both quorums at once.
+func (l *lookup) expireAnswersTogether() {
+	if now := l.Router.Uptime(); now-max(l.minAnswerTime, l.startTime) >= l.Router.Network.ClockTolerance {
+		l.minAnswerTime = now
+	}
 }
 
 // dropExpired discards the records that have expired since they arrived. If none

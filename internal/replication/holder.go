@@ -116,8 +116,7 @@ func (h *Holder) hasNewerView(epoch view.Epoch) bool {
 
 // NewValidator returns the checks for records of scheme that arrive now.
 func NewValidator(router *routing.Router, scheme record.Scheme) record.Validator {
-	network := router.Network
-	return record.Validator{Scheme: scheme, Network: network.ID, MaxExpiry: network.GetMaxExpiry(router.Now())}
+	return record.Validator{Scheme: scheme, Network: router.Network.ID, MaxExpiry: router.GetMaxExpiry()}
 }
 
 // NewReplyContext answers a request's context with the server's view, if its

@@ -36,3 +36,10 @@ func (r *Router) GetRetentionCutoff() int64 {
 	}
 	return max(min(r.Network.GetRetentionCutoff(r.Now()), r.Network.GetRetentionCutoff(networkTime)), 0)
 }
+
+// GetMaxExpiry is that of the network's parameters at the local time, capped at ε after the
+// network's. A lease that only a fast clock accepts would fail every copy from this server.
+func (r *Router) GetMaxExpiry() time.Time {
+	networkTime, _ := r.GetNetworkTime()
+	return r.Network.GetMaxExpiry(networkTime.Add(min(r.Now().Sub(networkTime), r.Network.ClockTolerance)))
+}
