@@ -143,6 +143,12 @@ The estimate has these limits:
 
 A server that cannot be dialed runs as a client, sends heartbeats and counts in the client share. The checker computes the true share from the roles that the scenario gave. In this seed the network has 6 clients, so a few old servers behind cut links moved the estimate across the step-back gate. No record was lost, and the peers in question were old readers, so the step was the safe direction. Neither the census nor the checker was changed: the history does not record the role in which a server runs, and it would have to before the checker could judge this case. The seed passes at `a2fcbd8`, which is no evidence of a fix.
 
-## Open: seed 5247 at `a2fcbd8`, `gate_not_met`
+## Seed 5247 at `a2fcbd8`, `gate_not_met`
 
 The network stepped to new-only at 36.4 s with 5 of 7 clients upgraded, 71%, against a gate of 75%. One of the two old clients started with an empty disk at 27.29 s, and the only coordinator was paused from 27.35 to 32.84 s, after an overload. Without that client the share is 83%. So it probably joined too late to be counted, while the checker counts it from its start. This was read from the history; the census was not traced. The network stepped back at 57.8 s.
+
+A trace of the readings confirmed the uncounted client and showed the defect. The client could bootstrap only at 33.04 s, after the pause. The paused leader took no reading for 6.1 s, and handled its queued renewals before the next one, which was therefore valid. The gap was below the 8 s that restart a dwell, so the governor took the two readings for consecutive: no warm-up followed, and the pause counted toward the dwell time and aged the retained clients.
+
+A reading that is later than its interval plus the age limit of a report now acts as if an invalid one had preceded it. The warm-up then ends with the first reading that has the new client. `TestCensusWarmsUpAfterAShortLeaderPause` fails without that.
+
+Not covered: a client that needs more than one heartbeat interval to bootstrap after the outage. A dwell of minutes or more covers it.

@@ -30,6 +30,6 @@ A listed member of the replica set that stops at the list's instant now counts a
 - 525, `unsigned_expiry`: the provider, a server on a simulated machine, had a lease that the history lacked. That matches `9810f94`, which records a server's requests to itself. The scenario file passes at `64d3a27`.
 - 471, `record_lost`: nothing was lost; the record kept 4 holders. Its only reader was a new client with no bootstrap server, under cut links, whose every call to the single coordinator timed out (136 in a replay at `64d3a27`). It knew no other address, so no protocol could help it. Cut links are not recorded as faults, so the checker blames the record. This can recur: the generator should give such networks a bootstrap server.
 
-## Open: seed 9084 at `57aa397`, `stored_record_reported_missing`
+## Seed 9084 at `57aa397`, `stored_record_reported_missing`
 
-A sweep of 200 seeds found it; it also fails without `rejoin.go`. All 3 holders of a planted record crash for 8 s, which exceeds promise 1, and the checker accepts the `NOT_FOUND` answers from 42.9 s. The holders restart at 43.34 s, and a list at 43.55 s sees two of them. From that sighting the checker treats them as available, without the time to rejoin that it otherwise allows, and reports a `NOT_FOUND` that began at 43.74 s. This was read from the history and the checker's code; the servers' state was not traced, and the rule is unchanged.
+A sweep of 200 seeds found it; it also fails without `rejoin.go`. All 3 holders of a planted record crash for 8 s, which exceeds promise 1, and the checker accepts the `NOT_FOUND` answers from 42.9 s. The holders restart at 43.34 s, and a list at 43.55 s sees two of them. From that sighting the checker treats them as available, without the time to rejoin that it otherwise allows, and reports a `NOT_FOUND` that began at 43.74 s. This was read from the history and the checker's code; the servers' state was not traced, and the rule was [changed later](unlisted-holders.md).

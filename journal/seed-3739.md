@@ -11,7 +11,7 @@ This is the first exception of [promise 5](../docs/guarantees.md#5-splits). The 
 
 The verdict reads "cut off" as cut off from the coordinators when the holders were removed, with the exception lasting "until a holder is listed again". During the lookup the reader could reach two holders, but its view did not name them. The guarantee does not say from whom the holders are cut off, nor that they may be reachable meanwhile.
 
-Neither the product nor the checker was changed, so the seed still fails.
+The checker was [changed later](unlisted-holders.md).
 
 ## Traced
 

@@ -1,6 +1,6 @@
 # Seed 6876: a stated exception reported as a violation
 
-At `a2fcbd8`, `wayfern-lab seeds --first 6876 --count 1` reports `missing_in_split` twice. This is a checker defect. Both answers are the first exception of [promise 5](../docs/guarantees.md#5-splits): an unconfirmed renewal, after the last confirmed expiry, whose holders are all cut off and presumed crashed. The checker is unchanged, so the seed still fails.
+At `a2fcbd8`, `wayfern-lab seeds --first 6876 --count 1` reports `missing_in_split` twice. This is a checker defect. Both answers are the first exception of [promise 5](../docs/guarantees.md#5-splits): an unconfirmed renewal, after the last confirmed expiry, whose holders are all cut off and presumed crashed. The checker was [changed later](unlisted-holders.md), and not with the fix below.
 
 ## The run
 

@@ -259,3 +259,13 @@ The third [promise checker](promise-check.md) wrote none of these. "Fails" means
 | `waive-provider` needs `--yes` | bb4845e | Stricter: both previews, and that the refused command waives nobody |
 | The quorum model's `toggleListing` and `isAbsenceProven`; a lock in the test of another packet format | af95aa9, 3e31ade | Yes; the same steps and assertions |
 | `TestOldProviderRenewsWithoutResendingItsClaims` restarts its provider only after the successors have copied | 5c55047 | **No**, and needed: in the former order the provider sends 738 claims instead of none. Nothing bounded that. `TestRenewalAfterACrashResendsOnlyTheLostCopies` does now: 756 claims for 835 lost copies. |
+
+## The proposed checker fix for seed 6876
+
+A model that wrote neither the diagnosis nor `3a052a4` **rejected** that commit, which dates a holder's loss from an active fault instead of a healed one.
+
+- It misses the cause. The earlier partition never separated that reader from the holders; the checker took a reader on no side for cut off. The false report would remain while both partitions are active.
+- It leaves that rule, which can excuse a real miss.
+- The violating half of its boundary case is no violation: the confirmation there has expired, and all holders of the unconfirmed renewal are cut off.
+
+Correcting the reader's side makes the checker stricter and the seed pass. [That change](unlisted-holders.md) also has three narrower demands, which nobody but their author has judged.
