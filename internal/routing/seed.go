@@ -34,10 +34,15 @@ func (r *Router) seed(s *space, count int, onNoCoordinator func()) {
 		return
 	}
 	r.offerSample(r.Network.Bootstrap, keyspace.BaseVersion, count)
-	if r.getSpace(keyspace.BaseVersion).table.getLiveCount() == 0 {
+	if s.version == keyspace.BaseVersion && s.table.getLiveCount() == 0 {
 		r.offerSample(r.config.SavedContacts, keyspace.BaseVersion, count)
 	}
+	isStartingClient := !r.isServer() && !s.refresh.hasJoined
 	r.requestSeeds(&wire.GetSeeds{Keyspace: s.version}, func(seeds []identity.Endpoint, err error) {
+		// A client needs one near source of referrals, and each probe costs a key agreement.
+		if isStartingClient && s.table.getLiveCount() > 0 && !r.needsNearServer() {
+			count = min(count, routineSeedCount)
+		}
 		if r.offerSample(seeds, s.version, count); err != nil {
 			onNoCoordinator()
 		}
