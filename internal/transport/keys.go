@@ -18,9 +18,16 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
-// hotSessionUseCount is the number of uses after which a session keeps its
+// hotSessionExpansionCount is the number of expansions after which a session keeps its
 // expanded key, which takes 1.3 kB and 0.4 µs to compute.
-const hotSessionUseCount = 128
+const hotSessionExpansionCount = 64
+
+// recentKeys is a ring of the process's other keys that are expanded, so that a request
+// and its reply need one expansion. recentKeyCount counts the insertions.
+var (
+	recentKeys     [512]atomic.Pointer[sessionKey]
+	recentKeyCount atomic.Uint32
+)
 
 var errLowOrderPoint = errors.New("the public key has low order")
 
@@ -30,9 +37,9 @@ type sessionID [8]byte
 
 // sessionKey is the AES-128-GCM key of both directions, whose nonces are disjoint.
 type sessionKey struct {
-	secret   [16]byte
-	useCount atomic.Uint32
-	expanded atomic.Pointer[cipher.AEAD]
+	secret         [16]byte
+	expansionCount atomic.Uint32
+	expanded       atomic.Pointer[cipher.AEAD]
 }
 
 func (k *sessionKey) getAEAD() cipher.AEAD {
@@ -47,8 +54,10 @@ func (k *sessionKey) getAEAD() cipher.AEAD {
 	if err != nil {
 		panic(err) // block is AES
 	}
-	if k.useCount.Add(1) >= hotSessionUseCount {
-		k.expanded.Store(new(aead))
+	if k.expanded.Store(new(aead)); k.expansionCount.Add(1) < hotSessionExpansionCount {
+		if evicted := recentKeys[recentKeyCount.Add(1)%uint32(len(recentKeys))].Swap(k); evicted != nil {
+			evicted.expanded.Store(nil)
+		}
 	}
 	return aead
 }
