@@ -50,7 +50,7 @@ func (digest *PageDigest) Code(c *codec.Codec) {
 	c.Fixed(digest.Hash[:])
 }
 
-// PageHasher computes the hashes of one salt. It is not safe for concurrent use.
+// PageHasher computes the hashes of one salt.
 type PageHasher struct {
 	// prefix is the preimage without the page.
 	prefix []byte
@@ -63,9 +63,8 @@ func NewPageHasher(network identity.NetworkID, salt PageSalt) PageHasher {
 
 // ComputeHash returns the hash of an encoded Page.
 func (h *PageHasher) ComputeHash(page []byte) PageHash {
-	prefixLength := len(h.prefix)
-	h.prefix = append(h.prefix, page...)
-	hash := sha256.Sum256(h.prefix)
-	h.prefix = h.prefix[:prefixLength]
-	return PageHash(hash[:])
+	hash := sha256.New()
+	hash.Write(h.prefix)
+	hash.Write(page)
+	return PageHash(hash.Sum(make([]byte, 0, sha256.Size)))
 }

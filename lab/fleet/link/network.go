@@ -22,15 +22,21 @@ type Network struct {
 	seed                   uint64
 	links                  atomic.Pointer[world.Links]
 	packetCount, byteCount atomic.Int64
-	// senders maps a netip.AddrPort to the world.NodeID that sends from it.
-	senders sync.Map
+	// senders has the node that sends from each address. It has no pointer to scan.
+	senders      map[senderKey]world.NodeID
+	sendersMutex sync.Mutex
 	// traffic maps a world.NodeID to an *atomic.Int64 that outlives its sockets.
 	traffic sync.Map
 }
 
+type senderKey struct {
+	ip   [16]byte
+	port uint16
+}
+
 // NewNetwork returns a network without delay or loss.
 func NewNetwork(seed uint64) *Network {
-	n := &Network{seed: seed}
+	n := &Network{seed: seed, senders: map[senderKey]world.NodeID{}}
 	n.links.Store(&world.Links{})
 	return n
 }
@@ -53,10 +59,18 @@ func (n *Network) getTrafficCounter(node world.NodeID) *atomic.Int64 {
 
 // FindSender returns the node that has sent from address, or world.Operator.
 func (n *Network) FindSender(address netip.AddrPort) world.NodeID {
-	if sender, isKnown := n.senders.Load(address); isKnown {
-		return sender.(world.NodeID)
+	n.sendersMutex.Lock()
+	defer n.sendersMutex.Unlock()
+	if sender, isKnown := n.senders[senderKey{address.Addr().As16(), address.Port()}]; isKnown {
+		return sender
 	}
 	return world.Operator
+}
+
+func (n *Network) recordSender(address netip.AddrPort, sender world.NodeID) {
+	n.sendersMutex.Lock()
+	defer n.sendersMutex.Unlock()
+	n.senders[senderKey{address.Addr().As16(), address.Port()}] = sender
 }
 
 // Listen binds the socket of node.
