@@ -31,16 +31,17 @@ type Workers interface {
 }
 
 // systemDriver is the Driver of a real process.
-type systemDriver struct{ *transport.Transport }
+type systemDriver struct {
+	*transport.Transport
+	timers *workqueue.TimerQueue
+}
 
 func (systemDriver) ReadClock() time.Duration { return workqueue.ReadClock() }
 
-func (systemDriver) StartTimer(delay time.Duration, callback func()) (cancel func()) {
-	timer := time.AfterFunc(delay, func() {
-		workqueue.GrowStack()
-		callback()
-	})
-	return func() { timer.Stop() }
+func (d systemDriver) StartTimer(delay time.Duration, callback func()) (cancel func()) {
+	timer := &workqueue.Timer{Callback: callback}
+	d.timers.Reset(timer, delay)
+	return func() { d.timers.Stop(timer) }
 }
 
 func (systemDriver) GetCoreCount() int { return runtime.GOMAXPROCS(0) }

@@ -112,7 +112,7 @@ func Open(config Config) (_ *Loop, err error) {
 			return nil, errors.Join(err, l.inbound.Close())
 		}
 	}
-	l.setDriver(systemDriver{l.outbound})
+	l.setDriver(systemDriver{l.outbound, &workqueue.TimerQueue{}})
 	go l.runGoroutine()
 	return l, nil
 }

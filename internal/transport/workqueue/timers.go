@@ -1,0 +1,126 @@
+package workqueue
+
+import (
+	"container/heap"
+	"math"
+	"sync"
+	"time"
+)
+
+// maxEarlyWakeup is how long before the first deadline a queue may wake for nothing. An
+// idle queue thus stays asleep, and a busy one seldom moves the runtime's timer.
+const maxEarlyWakeup = 10 * time.Millisecond
+
+// TimerQueue runs many timers on one timer of the runtime. Nearly all timers of calls
+// are stopped before they fire, which here costs no allocation and no work of the
+// scheduler, and those that fire together share a goroutine. The zero value is empty.
+// It is safe for concurrent use.
+type TimerQueue struct {
+	mutex  sync.Mutex
+	timers timerHeap
+	wakeup *time.Timer
+	// wakeTime is when wakeup fires, or 0 if it is stopped.
+	wakeTime  time.Duration
+	isRunning bool
+}
+
+// Timer is a callback that a TimerQueue can schedule. It must not be copied afterwards.
+type Timer struct {
+	// Callback delays the other timers of its queue for as long as it runs.
+	Callback func()
+
+	deadline time.Duration
+	// index is in the heap, if isScheduled.
+	index       int
+	isScheduled bool
+}
+
+// Reset schedules t to fire after delay, instead of at any earlier deadline.
+func (q *TimerQueue) Reset(t *Timer, delay time.Duration) {
+	now := ReadClock()
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if t.deadline = now + min(max(delay, 0), math.MaxInt64-now); t.isScheduled {
+		heap.Fix(&q.timers, t.index)
+	} else {
+		heap.Push(&q.timers, t)
+	}
+	q.scheduleWakeup(now)
+}
+
+// Stop keeps t from firing, unless its callback is about to run.
+func (q *TimerQueue) Stop(t *Timer) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if !t.isScheduled {
+		return
+	}
+	wasFirst := t.index == 0
+	heap.Remove(&q.timers, t.index)
+	switch {
+	case !wasFirst || q.isRunning:
+	case len(q.timers) == 0:
+		q.wakeTime = 0
+		q.wakeup.Stop()
+	case q.timers[0].deadline-q.wakeTime > maxEarlyWakeup:
+		q.wakeTime = 0
+		q.scheduleWakeup(ReadClock())
+	}
+}
+
+// scheduleWakeup makes wakeup fire by the first deadline. It needs the lock.
+func (q *TimerQueue) scheduleWakeup(now time.Duration) {
+	if q.isRunning || len(q.timers) == 0 || q.wakeTime != 0 && q.wakeTime <= q.timers[0].deadline {
+		return
+	}
+	if q.wakeTime = q.timers[0].deadline; q.wakeup == nil {
+		q.wakeup = time.AfterFunc(q.wakeTime-now, q.runDue)
+	} else {
+		q.wakeup.Reset(q.wakeTime - now)
+	}
+}
+
+func (q *TimerQueue) runDue() {
+	GrowStack()
+	q.mutex.Lock()
+	if q.isRunning {
+		q.mutex.Unlock()
+		return
+	}
+	for q.isRunning = true; len(q.timers) > 0 && q.timers[0].deadline <= ReadClock(); {
+		due := q.timers[0]
+		heap.Pop(&q.timers)
+		q.mutex.Unlock()
+		due.Callback()
+		q.mutex.Lock()
+	}
+	q.isRunning, q.wakeTime = false, 0
+	q.scheduleWakeup(ReadClock())
+	q.mutex.Unlock()
+}
+
+// timerHeap implements heap.Interface.
+type timerHeap []*Timer
+
+func (h *timerHeap) Len() int { return len(*h) }
+
+func (h *timerHeap) Less(i, j int) bool { return (*h)[i].deadline < (*h)[j].deadline }
+
+func (h *timerHeap) Swap(i, j int) {
+	timers := *h
+	timers[i], timers[j] = timers[j], timers[i]
+	timers[i].index, timers[j].index = i, j
+}
+
+func (h *timerHeap) Push(element any) {
+	t, _ := element.(*Timer)
+	t.index, t.isScheduled = len(*h), true
+	*h = append(*h, t)
+}
+
+func (h *timerHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], *h, t.isScheduled = nil, (*h)[:last], false
+	return t
+}

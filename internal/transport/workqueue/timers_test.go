@@ -1,0 +1,58 @@
+package workqueue
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+func TestTimersFireInOrderAndNeverEarly(t *testing.T) {
+	const count, step = 60, time.Millisecond
+	var queue TimerQueue
+	// A running callback keeps the others from firing while they are rescheduled.
+	started, resumed := make(chan struct{}), make(chan struct{})
+	queue.Reset(&Timer{Callback: func() {
+		close(started)
+		<-resumed
+	}}, 0)
+	<-started
+	timers, fired, startTime := make([]Timer, count), make(chan int, count), ReadClock()
+	for index := range timers {
+		timers[index].Callback = func() {
+			if elapsed := ReadClock() - startTime; elapsed < time.Duration(index)*step {
+				t.Errorf("timer %d fired after %s, expected at least %s", index, elapsed, time.Duration(index)*step)
+			}
+			fired <- index
+		}
+		queue.Reset(&timers[index], time.Duration(index%2)*math.MaxInt64)
+	}
+	for index := range timers {
+		if queue.Reset(&timers[index], time.Duration(index)*step); index%3 == 0 {
+			queue.Stop(&timers[index])
+		}
+	}
+	close(resumed)
+	for expected := range count {
+		if expected%3 == 0 {
+			continue
+		}
+		if index := <-fired; index != expected {
+			t.Fatalf("timer %d fired, expected timer %d", index, expected)
+		}
+	}
+}
+
+func TestTimerFiresAfterEarlierOnesAreStopped(t *testing.T) {
+	var queue TimerQueue
+	fired := make(chan struct{})
+	stopped, last := &Timer{Callback: func() {}}, &Timer{Callback: func() { fired <- struct{}{} }}
+	for _, gap := range []time.Duration{maxEarlyWakeup / 2, 2 * maxEarlyWakeup} {
+		queue.Reset(stopped, time.Millisecond)
+		queue.Stop(stopped)
+		queue.Reset(stopped, time.Hour)
+		queue.Reset(last, maxEarlyWakeup+gap)
+		queue.Reset(stopped, maxEarlyWakeup)
+		queue.Stop(stopped)
+		<-fired
+	}
+}
