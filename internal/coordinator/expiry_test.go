@@ -214,6 +214,22 @@ func TestConcurrentLeavesKeepMinimumAndMakeNoSuspects(t *testing.T) {
 	assertNoError(t, err)
 }
 
+func TestLeaveDoesNotCountOnOverdueMembers(t *testing.T) {
+	c := newCluster(t, 3, 9)
+	c.setIsolated(c.servers[:1], true)
+	c.waitUntil(c.network.MembershipLease, "an overdue renewal", func() bool {
+		return c.servers[0].leaseEnd-c.world.Elapsed() < c.network.MembershipLease/3
+	})
+	_, err := c.servers[1].leave(true)
+	assertFailure(t, err, wire.FailureRefused)
+	c.assertCounts(1, 9, 0)
+
+	c.setIsolated(c.servers[:1], false)
+	c.world.Run(2 * c.network.MembershipLease)
+	_, err = c.servers[1].leave(true)
+	assertNoError(t, err)
+}
+
 func TestPermanentLeaveNeedsAnotherCompleteKeyspace(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	upgraded := c.upgrade(c.servers)

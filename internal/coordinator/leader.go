@@ -32,8 +32,6 @@ type leader struct {
 	// changes indexes the changes that are queued or proposed.
 	changes          map[serverKey]*change
 	queued, proposed []*change
-	// removalCounts counts the removals in changes.
-	removalCounts [keyspace.MaxVersion + 1]int
 
 	// shards has the coordinators that take renewals.
 	shards []int
@@ -99,9 +97,6 @@ func (l *leader) stop() {
 func (l *leader) addChange(key serverKey, join *roster.Join) *change {
 	c := &change{key: key, join: join}
 	l.changes[key] = c
-	if join == nil {
-		l.removalCounts[key.keyspace]++
-	}
 	return c
 }
 
@@ -159,7 +154,6 @@ func (l *leader) finishEpoch() {
 			l.leases[server] = &lease{renewalTime: l.applyTime, streakStart: l.applyTime}
 		} else {
 			delete(l.leases, server)
-			l.removalCounts[c.key.keyspace]--
 		}
 	}
 	for _, c := range applied {

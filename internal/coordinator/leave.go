@@ -15,7 +15,7 @@ func (l *leader) leave(id identity.PeerID, request *wire.Leave, reply func(wire.
 	}
 	pending := l.changes[key]
 	if pending == nil && server.IsListedWith(request.Disk.Incarnation) {
-		if failure := l.checkRemainingMembers(request); failure != nil {
+		if failure := l.checkRemainingMembers(key, request); failure != nil {
 			reply(failure)
 			return
 		}
@@ -30,10 +30,29 @@ func (l *leader) leave(id identity.PeerID, request *wire.Leave, reply func(wire.
 	replyWhenCertified([]*certification{certified}, reply, func() wire.Message { return &wire.LeaveReply{View: *certified.view} })
 }
 
-// checkRemainingMembers counts the removals that are not applied yet as done.
-func (l *leader) checkRemainingMembers(request *wire.Leave) *wire.Failure {
+// countRemainingMembers returns, up to maxCount, the members besides leaver that are
+// neither being removed nor overdue, and so about to expire.
+func (l *leader) countRemainingMembers(leaver serverKey, maxCount int) (count int) {
+	now := l.host.Uptime()
+	for region := range l.roster.GetMembership(leaver.keyspace).GetRegions() {
+		for _, server := range region.GetServers() {
+			key := serverKey{leaver.keyspace, server.GetEndpoint().ID}
+			pending := l.changes[key]
+			if key == leaver || !server.IsMember() || pending != nil && pending.join == nil || l.isOverdue(l.getLease(server), now) {
+				continue
+			}
+			if count++; count == maxCount {
+				return count
+			}
+		}
+	}
+	return count
+}
+
+// checkRemainingMembers refuses a leave after which the keyspace could confirm no write.
+func (l *leader) checkRemainingMembers(leaver serverKey, request *wire.Leave) *wire.Failure {
 	version, minCount := request.Disk.Keyspace, l.network.GetQuorums().GetMinMemberCount()
-	remainingCount := l.roster.GetMembership(version).GetMemberCount() - l.removalCounts[version] - 1
+	remainingCount := l.countRemainingMembers(leaver, minCount)
 	switch {
 	case remainingCount >= minCount:
 		return nil
