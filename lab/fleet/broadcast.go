@@ -48,7 +48,9 @@ func (f *Fleet) recordLinks(links *world.Links) worker.LinksUpdate {
 }
 
 // Plant follows world.World.Plant.
-func (f *Fleet) Plant(planting world.Planting) error { return f.notifyWorkers("Plant", planting) }
+func (f *Fleet) Plant(planting world.Planting) error {
+	return f.notifyWorkers("Plant", planting.SignClaims(f.Network.ID))
+}
 
 // GetCopies follows world.World.GetCopies.
 func (f *Fleet) GetCopies(queries []world.CopyQuery) ([][]world.Copy, error) {

@@ -38,7 +38,7 @@ func (r *runner) planPreload() (plantings []world.Planting) {
 
 // preloadStores writes plantings to the servers of this machine.
 func (r *runner) preloadStores(plantings []world.Planting, done func()) {
-	if len(plantings) == 0 {
+	if len(plantings) == 0 || len(r.population.localSlots[""]) == 0 {
 		done()
 		return
 	}

@@ -172,7 +172,7 @@ func (w *World) GetCopies(queries []world.CopyQuery, done func([][]world.Copy, e
 
 // Plant implements world.World.
 func (w *World) Plant(planting world.Planting, done func(error)) {
-	w.finish(done, planting.Write(w.cluster.Config.ID, func(id world.NodeID, version keyspace.Version) store.Records {
+	w.finish(done, planting.SignClaims(w.cluster.Config.ID).Write(w.cluster.Config.ID, func(id world.NodeID, version keyspace.Version) store.Records {
 		return w.nodes[id].getOpenStore(version)
 	}))
 }

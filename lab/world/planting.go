@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -40,6 +39,23 @@ type Planting struct {
 	Expiry    time.Time
 }
 
+// SignedPlanting is a Planting with its signatures, which the processes of a machine share.
+type SignedPlanting struct {
+	Planting
+	// Signatures is the concatenated signatures of the claims.
+	Signatures []byte
+}
+
+// SignClaims signs the claim of each id. It blocks.
+func (p Planting) SignClaims(network identity.NetworkID) SignedPlanting {
+	signed, key := SignedPlanting{Planting: p}, p.Provider.NewKey()
+	for index := range p.Count {
+		claim := record.NewClaim(network, key, uint64(index+1), NewMultihash(p.Content+Content(index)))
+		signed.Signatures = append(signed.Signatures, claim.Signature[:]...)
+	}
+	return signed
+}
+
 // plantedBatch is the part of a Planting for one store.
 type plantedBatch struct {
 	server  NodeID
@@ -50,18 +66,19 @@ type plantedBatch struct {
 	records []record.Record
 }
 
-// Write signs the records and puts them in the servers' stores. getStore returns
+// Write puts the records in the servers' stores. getStore returns
 // nil for a store that this process does not have open. It blocks.
-func (p Planting) Write(network identity.NetworkID, getStore func(NodeID, keyspace.Version) store.Records) error {
+func (p SignedPlanting) Write(network identity.NetworkID, getStore func(NodeID, keyspace.Version) store.Records) error {
 	key, batches := p.Provider.NewKey(), p.listBatches(getStore)
 	lease := &record.Lease{Sequence: 1, Expiry: p.Expiry.UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: uint64(p.Count)}}, Addresses: p.Addresses}
 	lease.Sign(network, key)
 	for index := 0; index < p.Count && len(batches) > 0; index++ {
 		multihash := NewMultihash(p.Content + Content(index))
-		getClaim := sync.OnceValue(func() record.Claim { return record.NewClaim(network, key, uint64(index+1), multihash) })
+		claim := record.Claim{ClaimID: record.ClaimID{Provider: lease.Provider, Serial: uint64(index + 1)}}
+		copy(claim.Signature[:], p.Signatures[index*len(claim.Signature):])
 		for _, batch := range batches {
 			if batch.keys.Contains(batch.scheme.Locate(multihash)) {
-				batch.records = append(batch.records, record.NewRecord(batch.scheme, network, multihash, getClaim(), lease))
+				batch.records = append(batch.records, record.NewRecord(batch.scheme, network, multihash, claim, lease))
 			}
 		}
 	}

@@ -96,7 +96,7 @@ type World interface {
 	// and links. done gets, for each query, the result of ReadCopies on each of
 	// its servers that is running and speaks the keyspace.
 	GetCopies(queries []CopyQuery, done func([][]Copy, error))
-	// Plant runs Planting.Write on the stores of the running servers it names.
+	// Plant runs SignedPlanting.Write on the stores of the running servers it names.
 	Plant(planting Planting, done func(error))
 
 	// DrainProbes returns what the world's probes saw since the previous call.

@@ -37,7 +37,7 @@ func (s *Service) GetCopies(queries []world.CopyQuery, copies *[][]world.Copy) e
 }
 
 // Plant writes planting to the servers of this worker.
-func (s *Service) Plant(planting world.Planting, _ *None) error {
+func (s *Service) Plant(planting world.SignedPlanting, _ *None) error {
 	return planting.Write(s.setup.Network.ID, func(server world.NodeID, version keyspace.Version) store.Records {
 		if i := s.findInstance(server); i != nil && i.context.Err() == nil {
 			return i.stores[version]
