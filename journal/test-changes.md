@@ -269,3 +269,7 @@ A model that wrote neither the diagnosis nor `3a052a4` **rejected** that commit,
 - The violating half of its boundary case is no violation: the confirmation there has expired, and all holders of the unconfirmed renewal are cut off.
 
 Correcting the reader's side makes the checker stricter and the seed pass. [That change](unlisted-holders.md) also has three narrower demands, which nobody but their author has judged.
+
+## Relayed attempts of a failing lookup
+
+`TestDeadReplicasAreTriedThroughOneRelayEach` counted every `Relay` of the client as the lookup's. Once the warm-up's length changed, a periodic table refresh fell into the lookup, and its `GetSeeds` tried 4 relays for each of the 3 crashed coordinators: 25 attempts against a limit of 15. The test now omits attempts whose target is a coordinator, which no lookup calls. Its limit, faults and seed are the same. Nobody but its author has judged this.

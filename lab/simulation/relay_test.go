@@ -59,7 +59,8 @@ func TestDeadReplicasAreTriedThroughOneRelayEach(t *testing.T) {
 	crash(n.getReplicas(oldVersion, absent)[:deadCount]...)
 	attemptCount := 0
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
-		if _, isRelay := message.(*wire.Relay); isRelay && from == n.oldClient.Endpoint {
+		// A table refresh may call the coordinators meanwhile, but no lookup does.
+		if relay, isRelay := message.(*wire.Relay); isRelay && from == n.oldClient.Endpoint && !slices.Contains(n.Config.Coordinators, relay.Target) {
 			attemptCount++
 		}
 	}
