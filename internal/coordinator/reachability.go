@@ -75,3 +75,6 @@ func (t *topology) GetSilenceDelay(identity.Endpoint) time.Duration {
 
 // IsCongested implements relay.Topology.
 func (*topology) IsCongested() bool { return false }
+
+// HasLateReplies implements relay.Topology.
+func (*topology) HasLateReplies() bool { return false }

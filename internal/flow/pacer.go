@@ -14,8 +14,8 @@ const (
 // rises with each late reply and falls with each prompt one. The zero value is calm.
 type Pacer struct {
 	level int
-	// lateTime and promptTime are those of the last sample of each kind.
-	lateTime, promptTime time.Duration
+	// lateTime, promptTime and timeoutTime are those of the last sample of each kind.
+	lateTime, promptTime, timeoutTime time.Duration
 }
 
 // AddRefusal records that a server sheds requests. Those have callers that wait, so
@@ -37,7 +37,7 @@ func (p *Pacer) AddReply(isLate bool, now time.Duration) {
 // since sendTime, the cause is that server or its link.
 func (p *Pacer) AddTimeout(sendTime, now time.Duration) {
 	if p.promptTime <= sendTime {
-		p.AddReply(true, now)
+		p.level, p.timeoutTime = min(p.level+1, maxLevel), now
 	}
 }
 
@@ -50,7 +50,12 @@ func (p *Pacer) GetInterval(maxInterval time.Duration) time.Duration {
 	return maxInterval >> (2 * (maxLevel - p.level))
 }
 
-// IsCongested reports whether most replies were late, one of them after startTime.
+// IsCongested reports whether most requests were late or unanswered, one of them after startTime.
 func (p *Pacer) IsCongested(startTime time.Duration) bool {
+	return p.level >= minPacedLevel && max(p.lateTime, p.timeoutTime) > startTime
+}
+
+// HasLateReplies is IsCongested with a late reply after startTime. Broken links cause only timeouts.
+func (p *Pacer) HasLateReplies(startTime time.Duration) bool {
 	return p.level >= minPacedLevel && p.lateTime > startTime
 }

@@ -17,6 +17,8 @@ const (
 	// maxUnansweredCount is the attempts in a row without an answer after which silence
 	// is taken for dead servers: repeated attempts at a server are then a period apart.
 	maxUnansweredCount = 8
+	// queryPeriodCount replaces that one period for a query. It outlasts a lookup, so its retries add no attempts.
+	queryPeriodCount = 4
 )
 
 // budget limits the attempts through new relays. Calls on a remembered route are free.
@@ -53,10 +55,11 @@ func (b *budget) recordAnswer(now time.Duration) {
 	b.count++
 }
 
-func (b *budget) tryAttempt(now time.Duration, isRepeat bool) bool {
+// tryAttempt pays for an attempt. After maxUnansweredCount, it refuses one within periodCount periods of the last.
+func (b *budget) tryAttempt(now time.Duration, periodCount int) bool {
 	b.advancePeriod(now)
 	b.Burst = float64(idleAttemptCount*attemptCost + b.count + b.previousCount)
-	if isRepeat && b.unansweredCount >= maxUnansweredCount && now-b.attemptTime < b.period || !b.TrySpend(attemptCost, now) {
+	if b.unansweredCount >= maxUnansweredCount && now-b.attemptTime < time.Duration(periodCount)*b.period || !b.TrySpend(attemptCost, now) {
 		return false
 	}
 	b.unansweredCount, b.attemptTime = b.unansweredCount+1, now

@@ -142,7 +142,7 @@ func (c *call) sendSealed(relay identity.Endpoint, timeout time.Duration, isPaid
 		c.handleRelayFailure(relay)
 		return
 	}
-	request := &wire.Relay{Target: c.to, Timeout: uint32(timeout.Milliseconds()), Sealed: sealed, ExpectedDelay: c.getReplyDelay(relay)}
+	request := &wire.Relay{Target: c.to, Timeout: uint32(timeout.Milliseconds()), Sealed: sealed, ExpectedDelay: c.getReplyDelay(direct)}
 	c.cancels = append(c.cancels, host.Call(c.inner, relay, request, timeout+c.getSilenceDelay(relay), func(carried *wire.RelayReply, err error) {
 		if err != nil {
 			c.handleRelayFailure(relay)
@@ -186,8 +186,16 @@ func (c *call) handleSilence() {
 }
 
 // isCongested reports whether the silence of the target says nothing about its link.
+// Queries go to many servers at once. Any other request may be repeated only on
+// broken links, whose timeouts must not prevent their own relaying.
 func (c *call) isCongested() bool {
-	return !c.isCoordinator(c.to.ID) && c.Topology != nil && c.Topology.IsCongested()
+	if c.isCoordinator(c.to.ID) || c.Topology == nil {
+		return false
+	}
+	if c.isQuery() {
+		return c.Topology.IsCongested()
+	}
+	return c.Topology.HasLateReplies()
 }
 
 // getPostponement returns how much longer query tries no new relay. Its server may be
@@ -202,6 +210,22 @@ func (c *call) getPostponement(query *wire.Query) time.Duration {
 		return timeout/16 - age
 	}
 	return 0
+}
+
+func (c *call) isQuery() bool {
+	_, isQuery := c.request.(*wire.Query)
+	return isQuery
+}
+
+// getRepeatPeriodCount returns the periodCount of budget.tryAttempt, which is 0 for a target's first attempt.
+func (c *call) getRepeatPeriodCount() int {
+	switch {
+	case !c.routes.Contains(c.to):
+		return 0
+	case c.isQuery():
+		return queryPeriodCount
+	}
+	return 1
 }
 
 func (c *call) tryNewPath() {
@@ -220,7 +244,7 @@ func (c *call) tryNewPath() {
 	}
 	switch relay, isFound := c.selectRelay(c.to, c.paths); {
 	case !isFound:
-	case !c.isCongested() && c.getBudget(c.to).tryAttempt(c.Uptime(), hasRoute):
+	case !c.isCongested() && c.getBudget(c.to).tryAttempt(c.Uptime(), c.getRepeatPeriodCount()):
 		c.getRoute(c.to).recordAttempt(relay.Endpoint.ID) // also marks the target as a poor relay until it answers
 		c.newRelayCount++
 		c.send(relay.Endpoint, min(c.getAttemptTimeout(c.to, relay.Endpoint), c.getRemaining()), true)

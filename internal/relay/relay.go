@@ -34,8 +34,10 @@ type Topology interface {
 	ListRelays(target identity.Endpoint, isCoordinator bool, random *rand.Rand) []Candidate
 	// GetSilenceDelay returns the wait after which a prompt reply of target is overdue.
 	GetSilenceDelay(target identity.Endpoint) time.Duration
-	// IsCongested reports whether most servers answer late, so that silence says nothing about a link.
+	// IsCongested reports whether most servers answer late or time out, so that silence says nothing about a link.
 	IsCongested() bool
+	// HasLateReplies is IsCongested, unless timeouts alone cause that.
+	HasLateReplies() bool
 }
 
 // Host is a host.Host whose calls use relays when they must. It also serves the

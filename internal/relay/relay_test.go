@@ -37,6 +37,8 @@ func (s listedServers) ListRelays(identity.Endpoint, bool, *rand.Rand) (candidat
 
 func (listedServers) IsCongested() bool { return false }
 
+func (listedServers) HasLateReplies() bool { return false }
+
 func (listedServers) GetSilenceDelay(identity.Endpoint) time.Duration { return 5 * linkDelay }
 
 // testPeer answers every request with Empty, after delay.

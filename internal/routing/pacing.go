@@ -72,7 +72,15 @@ func (r *Router) RecordInboundDelay(delay time.Duration) {
 	}
 }
 
-// IsCongested implements relay.Topology. The limiter has samples only on a peer that makes lookups.
+// IsCongested reports whether most recent requests were late or unanswered. The limiter
+// has samples only on a peer that makes lookups.
 func (r *Router) IsCongested() bool {
-	return r.Limiter.IsCongested() || r.upkeep.pacer.IsCongested(r.Uptime()-2*r.Network.RequestTimeout)
+	return r.Limiter.IsCongested() || r.upkeep.pacer.IsCongested(r.getOldestSampleTime())
 }
+
+// HasLateReplies implements relay.Topology.
+func (r *Router) HasLateReplies() bool {
+	return r.Limiter.IsCongested() || r.upkeep.pacer.HasLateReplies(r.getOldestSampleTime())
+}
+
+func (r *Router) getOldestSampleTime() time.Duration { return r.Uptime() - 2*r.Network.RequestTimeout }

@@ -48,6 +48,25 @@ func TestServerThatNoCoordinatorReachesJoinsThroughMembers(t *testing.T) {
 	n.waitUntilReady()
 }
 
+func TestTimeoutsOfAnIdleServerDoNotStopItsRelaying(t *testing.T) {
+	n := newSettledNetwork(t, 12)
+	caller, target := n.getServers()[0], n.getServers()[1].Endpoint
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		return time.Millisecond, from != caller.Endpoint || to != target
+	}
+	for range 6 { // these end before any relay is tried
+		caller.Peer.Router.Call(target, &wire.Ping{}, time.Millisecond, func(wire.Message, error) {})
+	}
+	if n.Run(2 * time.Millisecond); !caller.Peer.Router.IsCongested() {
+		t.Fatal("6 timeouts do not count as congestion")
+	}
+	isAnswered := false
+	caller.Peer.Router.Call(target, &wire.Ping{}, n.Config.RequestTimeout, func(_ wire.Message, err error) { isAnswered = err == nil })
+	if !n.WaitUntil(n.Config.RequestTimeout, func() bool { return isAnswered }) {
+		t.Error("the call over the broken link was not answered")
+	}
+}
+
 func TestDeadReplicasAreTriedThroughOneRelayEach(t *testing.T) {
 	const deadCount = 10
 	n := newNetwork(t, 30, 0)
