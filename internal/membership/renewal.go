@@ -23,6 +23,8 @@ type renewal struct {
 	hasFailed bool
 	// err is that of the latest attempt.
 	err error
+	// isRefused is about the latest attempt that the coordinators answered.
+	isRefused bool
 	// isFailing limits the log to one line for each run of failures.
 	isFailing bool
 	// successTime is that of the last grant, or of the start.
@@ -100,6 +102,8 @@ func (m *Member) startRenewal(send renewalSender) {
 			delay := DrawRenewalPeriod(m.config.Host, interval) - (m.config.Host.Uptime() - sendTime)
 			if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure && failure.Reason == wire.FailureStaleDisk {
 				m.reincarnate()
+			} else if !errors.Is(err, ErrNoCoordinator) {
+				m.renewal.isRefused = isFailure
 			}
 			if err != nil || m.fenceEpoch > m.state.knownEpoch {
 				delay = DrawRetryDelay(m.config.Host, interval, m.renewal.isFailing)
@@ -148,6 +152,9 @@ func (m *Member) finishRenewal(err error, delay time.Duration) {
 
 // GetRenewalError returns why the latest renewal failed, or nil.
 func (m *Member) GetRenewalError() error { return m.renewal.err }
+
+// IsRefused reports whether the coordinators refuse to list the server, as when it cannot be dialled.
+func (m *Member) IsRefused() bool { return m.renewal.isRefused }
 
 func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime time.Duration) error {
 	directory, previous, wasValidated := m.config.Directory, m.state.view, m.isValidated

@@ -15,10 +15,12 @@ type heartbeat struct {
 }
 
 func (p *Peer) sendHeartbeats() {
-	if holder := p.holders[keyspace.BaseVersion]; holder != nil && holder.Member.GetCredential() != nil {
-		return // the membership counts this server
-	}
 	router, position := p.Router, p.config.Key.ID().Position()
+	// A server that is only unhealthy or cut off belongs to the server share.
+	if holder := p.holders[keyspace.BaseVersion]; holder != nil && !holder.Member.IsRefused() {
+		router.AfterFunc(router.Network.HeartbeatInterval, p.sendHeartbeats)
+		return
+	}
 	v := router.Directory.FindView(keyspace.BaseVersion, position)
 	if v == nil {
 		router.AfterFunc(min(router.Network.ProbeInterval, router.Network.HeartbeatInterval)/4, p.sendHeartbeats)

@@ -140,7 +140,7 @@ func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 			holder.HandleNeighborChange()
 		}
 	}
-	// A server that is not listed by then, as when it cannot be dialled, counts as a client.
+	// A server counts as a client while the coordinators refuse to list it.
 	h.AfterFunc(2*config.Network.MembershipLease, p.sendHeartbeats)
 	if config.Software.NewDelegate != nil {
 		p.delegate = config.Software.NewDelegate(p)
