@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/store/memory"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/lab/faulty"
 	"github.com/wayfern/wayfern/lab/world"
 )
@@ -58,7 +58,7 @@ func (w *World) addHost(n *worldNode) {
 }
 
 // getOpenStore returns nil unless n is a running server of the keyspace.
-func (n *worldNode) getOpenStore(version keyspace.Version) *memory.Records {
+func (n *worldNode) getOpenStore(version keyspace.Version) store.Records {
 	if n == nil || n.Peer == nil || n.Version < version {
 		return nil
 	}
