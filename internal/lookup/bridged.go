@@ -50,7 +50,8 @@ func (l *lookup) isSingleRoundOver() bool {
 	for _, s := range l.searches {
 		if direct, isDirect := s.(*directSearch); isDirect && l.isBridged && l.attempt > 0 {
 			repliedCount, _ := direct.countReplicas()
-			return repliedCount > 0 && (repliedCount == len(direct.replicas) && direct.fetchCount == 0 && !direct.isAwaitingSources() || l.attempt > walkAttempt)
+			isWaiting := repliedCount < len(direct.replicas) || direct.fetchCount > 0 || direct.isAwaitingSources() || direct.isFollowingChange()
+			return repliedCount > 0 && (!isWaiting || l.attempt > walkAttempt)
 		}
 	}
 	return false

@@ -26,7 +26,7 @@ const (
 var causePhrases = [causeCount]string{
 	causeSilent:   "did not reply",
 	causeUnleased: "without a membership lease",
-	causeOutdated: "with an older membership list or policy",
+	causeOutdated: "with another membership list or policy",
 	causeLapsed:   "with an answer that expired during the lookup",
 	causeHeld:     "held by a suspected split",
 	causeGap:      "new to the key, with earlier replicas unread",
@@ -45,7 +45,7 @@ func (s *directSearch) findCause(state *server, isHeld bool) cause {
 		return causeSilent
 	case !state.isLeased:
 		return causeUnleased
-	case state.received.ViewEpoch < s.view.Epoch || state.received.PolicySequence < s.router.Directory.GetPolicy().Sequence:
+	case state.received.ViewEpoch != s.view.Epoch || state.received.PolicySequence < s.router.Directory.GetPolicy().Sequence:
 		return causeOutdated
 	case state.evidence.isReplica && !state.isBlocker && !s.lookup.isCurrent(state.evidence.answer):
 		return causeLapsed

@@ -245,6 +245,7 @@ func (s *directSearch) retry(attempt int) {
 		s.askReplicas(true)
 	}
 	s.retrySources()
+	s.pollView()
 	// The cached view may be stale, or a record may be on servers that are not members.
 	isLost := repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt)
 	isWidening := attempt >= walkAttempt && !s.hasWidened && 2*repliedCount <= len(s.replicas) && s.lookup.canWiden()

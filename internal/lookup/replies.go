@@ -124,10 +124,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 			s.walk.Stop() // this server has the view
 		}
 	}
-	// A replica or a source with an older view or policy is handed the newer one, once, without delay.
-	isBehind := s.view != nil && (reply.Context.ViewEpoch != 0 || state.sourceRound.viewEpoch != 0) &&
-		(reply.Context.ViewEpoch != 0 && reply.Context.ViewEpoch < s.view.Epoch || reply.Context.PolicySequence < s.router.Directory.GetPolicy().Sequence)
-	if sent := &reply.Query.Context; isBehind && !state.isWaiting && sent.View == nil && sent.Policy == nil && len(l.collector.records) < l.options.Limit {
+	if s.needsHandover(state, reply) && !state.isWaiting && len(l.collector.records) < l.options.Limit {
 		s.read(from, nil, true)
 	}
 }

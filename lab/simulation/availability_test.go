@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -58,5 +59,40 @@ func TestTwoIncompleteKeyspacesProveAbsenceAfterOneRecovers(t *testing.T) {
 		n.Run(5 * time.Second)
 		recoveryTime = n.Elapsed() + outage
 		n.expectOutcome(n.newClient, n.newContents(1)[0], lookup.NotFound)
+	}
+}
+
+func TestLookupLearnsTheRemovalOfItsSilentReplicas(t *testing.T) {
+	// No heartbeat brings the view during the lookup, and churn explains three crashes.
+	n := newNetwork(t, 20, 0, func(p *config.Parameters) { p.HeartbeatInterval, p.ChurnRate = time.Minute, 15 })
+	n.expectAbsent(n.newContents(1))
+	n.Run(2 * time.Minute)
+	crash(n.getServers()[:3]...)
+	n.expectAbsent(n.newContents(1), n.oldClient)
+}
+
+func TestBridgesFinishTheirRoundAfterAViewChange(t *testing.T) {
+	n := newNetwork(t, 20, 20)
+	n.moveToNewOnly()
+	n.execute(policy.CommandStepBack)
+	n.Link = func(_, _ identity.Endpoint) (time.Duration, bool) { return 40 * time.Millisecond, true }
+	n.Run(3 * n.Config.MembershipLease)
+	n.expectAbsent(n.newContents(5), n.oldClient)
+	const lookupCount = 75
+	absentCount := 0
+	for i := range lookupCount {
+		if i%5 == 0 {
+			n.AddPeer(config.RoleServer, newVersion)
+		}
+		// A second round of bridges would start after this timeout.
+		n.oldClient.Peer.Find(n.newContents(1)[0], lookup.Options{Timeout: time.Second}, func(result lookup.Result) {
+			if result.Outcome == lookup.NotFound {
+				absentCount++
+			}
+		})
+		n.Run(100 * time.Millisecond)
+	}
+	if n.Run(time.Second); absentCount != lookupCount {
+		t.Errorf("%d of %d lookups ended NOT_FOUND while servers joined", absentCount, lookupCount)
 	}
 }
