@@ -230,6 +230,14 @@ func TestLeaveDoesNotCountOnOverdueMembers(t *testing.T) {
 	assertNoError(t, err)
 }
 
+func TestExpiredMemberCannotLeaveTooFewServers(t *testing.T) {
+	c := newCluster(t, 3, 8)
+	c.servers[0].isStopped = true
+	c.waitForMemberCount(1, 7)
+	_, err := c.servers[0].leave(true)
+	assertFailure(t, err, wire.FailureRefused)
+}
+
 func TestPermanentLeaveNeedsAnotherCompleteKeyspace(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	upgraded := c.upgrade(c.servers)

@@ -13,12 +13,15 @@ func (l *leader) leave(id identity.PeerID, request *wire.Leave, reply func(wire.
 		reply(failure)
 		return
 	}
-	pending := l.changes[key]
-	if pending == nil && server.IsListedWith(request.Disk.Incarnation) {
+	pending, isListed := l.changes[key], server.IsListedWith(request.Disk.Incarnation)
+	// A server whose lease has expired would rejoin, so its permanent leave is a loss too.
+	if pending == nil && (isListed || server != nil && request.IsPermanent) {
 		if failure := l.checkRemainingMembers(key, request); failure != nil {
 			reply(failure)
 			return
 		}
+	}
+	if pending == nil && isListed {
 		l.getLease(server).counter = request.Disk.Counter
 		pending = l.queueChange(key, nil)
 	}
