@@ -7,7 +7,7 @@ LINT := .tools/golangci-lint-$(LINT_VERSION)/golangci-lint
 # The race detector needs cgo, which Go disables when there is no C compiler.
 RACE_FLAG ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 
-.PHONY: build build-compare build-clients test test-unit test-simulated test-compare test-e2e lint demo install release clean
+.PHONY: build build-compare build-clients build-figures figures test test-unit test-simulated test-compare test-e2e lint demo install release clean
 .NOTPARALLEL:
 
 build:
@@ -61,6 +61,17 @@ lint: $(LINT)
 	for module in . lab/kaddht test/clients; do \
 		(cd $$module && go vet ./... && "$(CURDIR)/$(LINT)" run) || exit_code=1; \
 	done; exit $${exit_code:-0}
+
+# The figures of docs/performance.md, which take hours; lab/figures.sh lists the PARTS.
+figures: build-figures
+	lab/figures.sh $(PARTS)
+
+# With bin/ and lab/, other machines can each measure a part without Go.
+build-figures: export CGO_ENABLED = 0
+build-figures: build-compare
+	go build -o bin/ ./lab/gateway
+	go test -c -o bin/ ./test/e2e ./test/scale ./lab/simulation ./internal/node ./internal/migration ./internal/roster
+	echo '$(VERSION)' >bin/figures-version
 
 demo: build
 	bin/wayfern-lab demo

@@ -51,10 +51,14 @@ func TestMain(m *testing.M) {
 }
 
 func runTests(m *testing.M) (exitCode int, err error) {
-	if workspace, err = driver.NewWorkspace("", shouldKeepFiles); err != nil {
+	prebuilt := driver.Binaries(os.Getenv("WAYFERN_E2E_BINARIES"))
+	if workspace, err = driver.NewWorkspace(prebuilt, shouldKeepFiles); err != nil {
 		return 0, err
 	}
 	defer func() { err = errors.Join(err, workspace.Close()) }()
+	if prebuilt != "" {
+		return m.Run(), nil
+	}
 	build := exec.Command("go", "build", "-o", string(workspace.Binaries)+"/", "../../cmd/wayfern", "../../cmd/wayfern-v1")
 	if output, err := build.CombinedOutput(); err != nil {
 		return 0, fmt.Errorf("build the binaries: %w\n%s", err, output)
