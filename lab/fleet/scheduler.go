@@ -2,11 +2,11 @@ package fleet
 
 import (
 	"cmp"
-	"container/heap"
 	"context"
-	"slices"
 	"sync"
 	"time"
+
+	"github.com/google/btree"
 )
 
 type timer struct {
@@ -16,27 +16,14 @@ type timer struct {
 	callback func()
 }
 
-// timerHeap implements heap.Interface, with the earliest timer first.
-type timerHeap []*timer
-
-func (h timerHeap) Len() int      { return len(h) }
-func (h timerHeap) Swap(i, j int) { h[i], h[j] = h[j], h[i] }
-func (h *timerHeap) Push(t any)   { *h = append(*h, t.(*timer)) }
-
-func (h timerHeap) Less(i, j int) bool {
-	return cmp.Or(h[i].deadline.Compare(h[j].deadline), cmp.Compare(h[i].number, h[j].number)) < 0
-}
-
-func (h *timerHeap) Pop() any {
-	last := (*h)[len(*h)-1]
-	*h = slices.Delete(*h, len(*h)-1, len(*h))
-	return last
+func (t timer) isBefore(other timer) bool {
+	return cmp.Or(t.deadline.Compare(other.deadline), cmp.Compare(t.number, other.number)) < 0
 }
 
 // scheduler runs timers and the completions of blocking work on one goroutine.
 type scheduler struct {
 	// timers and timerCount belong to that goroutine.
-	timers     timerHeap
+	timers     *btree.BTreeG[timer]
 	timerCount uint64
 	// wakeup holds a value whenever run may have missed a completion.
 	wakeup chan struct{}
@@ -45,10 +32,15 @@ type scheduler struct {
 	completions []func()
 }
 
+func newScheduler() scheduler {
+	const degree = 16
+	return scheduler{timers: btree.NewG(degree, timer.isBefore), wakeup: make(chan struct{}, 1)}
+}
+
 // AfterFunc implements world.World.
 func (s *scheduler) AfterFunc(delay time.Duration, callback func()) {
 	s.timerCount++
-	heap.Push(&s.timers, &timer{time.Now().Add(max(delay, 0)), s.timerCount, callback})
+	s.timers.ReplaceOrInsert(timer{time.Now().Add(max(delay, 0)), s.timerCount, callback})
 }
 
 // runAsync runs work on a goroutine of its own, and then done as a callback.
@@ -84,10 +76,9 @@ func (s *scheduler) waitForCallback(ctx context.Context) func() {
 			s.AfterFunc(0, completion)
 		}
 		var due <-chan time.Time
-		if len(s.timers) > 0 {
-			next := s.timers[0]
+		if next, exists := s.timers.Min(); exists {
 			if time.Until(next.deadline) <= 0 {
-				heap.Pop(&s.timers)
+				s.timers.DeleteMin()
 				return next.callback
 			}
 			due = time.After(time.Until(next.deadline))

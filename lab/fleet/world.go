@@ -57,7 +57,7 @@ func NewWorld(worldConfig world.Config, options Options) (*World, error) {
 	if err != nil {
 		return nil, err
 	}
-	w := &World{scheduler: scheduler{wakeup: make(chan struct{}, 1)}, options: options, directory: directory, nodes: map[world.NodeID]*Node{}, leaderEpochs: map[*Node]view.Epoch{}}
+	w := &World{scheduler: newScheduler(), options: options, directory: directory, nodes: map[world.NodeID]*Node{}, leaderEpochs: map[*Node]view.Epoch{}}
 	machine, err := NewLocalMachine(directory)
 	fleetConfig := Config{Config: worldConfig, ProcessCount: options.ProcessCount, HasProbes: !options.OmitsProbes, IsVerbose: options.IsVerbose}
 	if placement := options.Placement; placement != nil {

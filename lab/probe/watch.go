@@ -31,9 +31,8 @@ type watcher struct {
 	// beforeStep is the start of the latest poll that showed no step in progress.
 	beforeStep history.Time
 	// commands is nil before the first answer.
-	commands  *commandState
-	holdCount int
-	isInHold  bool
+	commands *commandState
+	holds    history.HoldTracker
 }
 
 // watchNetwork polls every peer until ctx ends.
@@ -146,11 +145,5 @@ func (w *watcher) recordPolicy(network *httpapi.NetworkStatus) {
 
 func (w *watcher) recordHold(network *httpapi.NetworkStatus, previousStart history.Time) {
 	isInHold := slices.ContainsFunc(network.Keyspaces, func(space httpapi.NetworkKeyspace) bool { return space.SuspectCount > 0 })
-	if isInHold && !w.isInHold {
-		w.holdCount++
-		w.recordEvent(previousStart, history.Event{HoldStart: &history.Hold{ID: w.holdCount}})
-	} else if !isInHold && w.isInHold {
-		w.recordEvent(w.getTime(), history.Event{HoldEnd: &history.Hold{ID: w.holdCount}})
-	}
-	w.isInHold = isInHold
+	w.holds.RecordPoll(isInHold, previousStart, w.getTime(), w.recordEvent)
 }

@@ -33,8 +33,7 @@ type monitor struct {
 	beforeResume history.Time
 	// isNewOnlyReported is true while the status says new-only.
 	isNewOnlyReported bool
-	holdCount         int
-	isInHold          bool
+	holds             history.HoldTracker
 	members           history.Members
 }
 
@@ -99,19 +98,15 @@ func (r *runner) handleStatus(start history.Time, status *wire.NetworkStatus) {
 		m.pendingPhase, m.pendingTime = pending, r.getTime()
 	}
 	isInHold := slices.ContainsFunc(status.Keyspaces, func(space wire.KeyspaceStatus) bool { return space.SuspectCount > 0 })
-	if isInHold && !m.isInHold {
-		m.holdCount++
-		r.recordAt(m.pollStart, history.Event{HoldStart: &history.Hold{ID: m.holdCount}})
+	if m.holds.RecordPoll(isInHold, m.pollStart, r.getTime(), r.recordAt) {
 		r.reportProgress("a suspected-split hold has begun")
-	} else if m.isInHold && !isInHold {
-		r.record(history.Event{HoldEnd: &history.Hold{ID: m.holdCount}})
 	}
 	r.recordMembers(status, &governor)
 	if counts := fmt.Sprintf("keyspaces %+v, adoption %.3f, %.1f clients", status.Keyspaces, governor.Adoption, governor.ClientCount); counts != m.counts {
 		m.counts = counts
 		r.reportDetail("%s; the next step is waiting for %s", counts, governor.WaitingFor)
 	}
-	m.pollStart, m.isInHold, m.waitingFor = start, isInHold, governor.WaitingFor
+	m.pollStart, m.waitingFor = start, governor.WaitingFor
 }
 
 func (r *runner) recordMembers(status *wire.NetworkStatus, governor *migration.Status) {

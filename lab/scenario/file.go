@@ -59,6 +59,8 @@ func decodeStrictly(path string, data json.RawMessage, target reflect.Value) err
 	switch kind := target.Kind(); {
 	case string(data) == "null":
 		return fmt.Errorf("%s is null, expected a value, or no key for the default", cmp.Or(path, documentName))
+	case string(data) == worldwideName && target.Type() == reflect.TypeFor[[]Region]():
+		return decodeStrictly(path, json.RawMessage(worldwideRegions), target)
 	case kind == reflect.Pointer:
 		target.Set(reflect.New(target.Type().Elem()))
 		return decodeStrictly(path, data, target.Elem())
@@ -131,6 +133,8 @@ func describeDecodeError(path string, err error) error {
 	switch kind := mismatch.Type.Kind(); {
 	case mismatch.Type == reflect.TypeFor[Duration]():
 		expected = `a string with a unit, such as "250ms", "10s" or "2h"`
+	case mismatch.Type == reflect.TypeFor[[]Region]():
+		expected = "an array or " + worldwideName
 	case kind == reflect.Struct || kind == reflect.Map:
 		expected = "an object"
 	case kind == reflect.Slice:

@@ -51,6 +51,7 @@ type Scenario struct {
 
 // Network describes the links.
 type Network struct {
+	// Regions may be "worldwide" in a file, for six regions with round trips of 20 to 320 ms.
 	Regions []Region `json:"regions,omitempty"`
 	// Jitter is the mean of an exponential delay of each packet.
 	Jitter Duration `json:"jitter,omitempty"`
