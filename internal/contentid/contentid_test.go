@@ -82,6 +82,7 @@ func TestListVariantsEqualTheCleanList(t *testing.T) {
 		"CR":               "# list\r" + cidV1 + "\r" + otherCID + "\r",
 		"BOM and CRLF":     "\ufeff" + windows,
 		"concatenated":     "\ufeff" + cidV1 + "\n\ufeff" + otherCID,
+		"one CSV column":   `"` + cidV1 + "\",\n,\n" + otherCID + ";\n",
 		"UTF-16LE":         littleEndian,
 		"UTF-16BE":         bigEndian,
 		"comments":         "# caf\xe9\n\n  " + cidV1 + " # first\n \n#" + strings.Repeat("x", 1<<18) + "\n\t" + otherCID + "\n\n",

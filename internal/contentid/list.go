@@ -17,6 +17,9 @@ import (
 // maxLineLength bounds the memory for a file that is not a list.
 const maxLineLength = 1 << 16
 
+// cellDelimiters surround a CID in a spreadsheet's export of one column, or in the output of jq.
+const cellDelimiters = "\",; \t"
+
 // ReadList streams the CIDs of a UTF-8 list, or a UTF-16 one with a byte order
 // mark. It has one CID per line; "#" starts a comment, and so does the pin type
 // in the output of "ipfs pin ls". A bad line yields an error
@@ -33,10 +36,10 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 			}
 			// Concatenated files have a byte order mark at the start of a later line.
 			text, _, _ := strings.Cut(strings.TrimPrefix(line, "\ufeff"), "#")
-			if strings.TrimSpace(text) == "" {
+			if strings.TrimSpace(strings.Trim(text, cellDelimiters)) == "" {
 				continue
 			}
-			id, err := Parse(trimPinType(text))
+			id, err := Parse(strings.Trim(trimPinType(text), cellDelimiters))
 			if err != nil {
 				err = fmt.Errorf("line %d: %w", lineNumber, err)
 			}

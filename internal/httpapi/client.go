@@ -40,6 +40,9 @@ type Client struct {
 // scheme may be omitted.
 func NewClient(baseURL string) (*Client, error) {
 	text := baseURL
+	if strings.HasPrefix(text, ":") { // the value of WAYFERN_API for a process that listens on every address
+		text = "localhost" + text
+	}
 	if !strings.Contains(text, "://") {
 		text = "http://" + text
 	}

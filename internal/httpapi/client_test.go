@@ -144,7 +144,7 @@ func TestClientRejectsOtherURLsAndServices(t *testing.T) {
 			t.Errorf("NewClient(%q) succeeded", baseURL)
 		}
 	}
-	if client, err := NewClient("localhost:4180/"); err != nil || client.baseURL != "http://localhost:4180" {
+	if client, err := NewClient(":4180/"); err != nil || client.baseURL != "http://localhost:4180" {
 		t.Errorf("NewClient = %v, %v", client, err)
 	}
 	if _, err := startServer(t, http.NotFoundHandler()).GetStatus(t.Context()); err == nil || !strings.Contains(err.Error(), "is not a Wayfern API") {

@@ -39,7 +39,7 @@ func ImportKey(data []byte) (Key, error) {
 	}
 	key, err := DecodeKey(data)
 	if err != nil {
-		return Key{}, fmt.Errorf("%w; RSA, ECDSA and secp256k1 identities are not supported", err)
+		return Key{}, fmt.Errorf("%w, raw or in base64, nor PEM or Kubo's config file; RSA, ECDSA and secp256k1 identities are not supported", err)
 	}
 	return key, nil
 }
