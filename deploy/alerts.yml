@@ -46,7 +46,13 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "The announce backlog of {{ $labels.instance }} is not shrinking. Look at the keyspace map."
+          summary: "The announce backlog of {{ $labels.instance }} is not shrinking. Its status names the cause."
+      - alert: WayfernStoreNearQuota
+        expr: wayfern_store_quota_used_ratio > 0.8
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Keyspace v{{ $labels.keyspace }} of {{ $labels.instance }} will soon refuse writes. Raise max_entries, or add servers."
 
   # Only the leading coordinator exports the network's state. max() keeps an alert
   # firing when the leader changes.

@@ -14,6 +14,7 @@ tests:
       - {series: 'wayfern_lookup_duration_seconds_bucket{outcome="found",le="+Inf"}', values: 0+1000x60}
       - {series: wayfern_provider_at_risk, values: 0x60}
       - {series: wayfern_provider_unconfirmed_cids, values: 9000-100x60}
+      - {series: wayfern_store_quota_used_ratio, values: 0.5x60}
       - {series: 'wayfern_coordinator_leader{instance="a"}', values: 1x29 0x30}
       - {series: 'wayfern_coordinator_leader{instance="b"}', values: 0x29 1x30}
       - {series: wayfern_spare_members, values: 0x60}
@@ -39,6 +40,7 @@ tests:
       - {series: 'wayfern_lookup_duration_seconds_bucket{outcome="found",le="+Inf"}', values: 0+1000x60}
       - {series: wayfern_provider_at_risk, values: 1x60}
       - {series: wayfern_provider_unconfirmed_cids, values: 5x60}
+      - {series: wayfern_store_quota_used_ratio, values: 0.9x60}
       - {series: wayfern_coordinator_leader, values: 0x60}
       - {series: wayfern_spare_members, values: -1x60}
       - {series: wayfern_suspects, values: 4x60}
@@ -49,7 +51,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{value: 13}]
+        exp_samples: [{value: 14}]
   - name: a blocked mark fires after two days
     interval: 1m
     input_series:

@@ -41,6 +41,18 @@ At 60,000 servers and 30% churn, about 25 servers are silent at any time and 18,
 
 `--dump-dom` with virtual time cannot test any of this, because virtual time waits for a pending request. The tests now drive one open tab over Chromium's DevTools pipe, which needs about 100 lines and no library.
 
+## Faults that nothing reported
+
+A second walk, with production timers, found three more.
+
+| Fault | Before | Change |
+|---|---|---|
+| Every store at `max_entries` | 300 of 300 ids unconfirmed without a cause; both pages said "no faults"; no log line or metric | Server and provider each keep their last write error for the status. An alert fires at 80%. |
+| A new client whose file lists only replaced coordinators | Unready, but its log ended at "started" | One loop logs whatever the status says for three probe intervals. |
+| Three replacements and two parameters | Six lines of peer ids at the top of every peer's page, for ever | One line. |
+
+The provider keeps a refusal only if its write ends unconfirmed. Any refusal would alarm in a large network, where some replica is always full. The survey still only reads, so a third peer's page cannot see full stores.
+
 ## Status page (from docs/monitoring.md at `64d3a27`)
 
 ![The status page during a migration, after 3 of 40 servers were stopped](../docs/status-page.png)

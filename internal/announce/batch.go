@@ -38,6 +38,7 @@ func (p *Provider) write(version keyspace.Version, b batch, options writeOptions
 		b.items = slices.Clone(b.items) // other keyspaces share them
 		c.convert(b.items, options.timeout, func(err error) {
 			if err != nil {
+				p.noteWriteEnd(version, placements, err)
 				p.Router.AfterFunc(0, func() { done(false) })
 			} else {
 				p.startWrite(version, b, options, placements, done)
@@ -76,7 +77,10 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			leases: b.leases, isRenewal: options.isRenewal, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) },
 			sign: sign, throttle: p.throttle, spread: options.spread, placements: placements,
 		}
-		w.Start(func() { done(w.hasPushed) })
+		w.Start(func() {
+			p.noteWriteEnd(version, placements, w.refusal)
+			done(w.hasPushed)
+		})
 	})
 }
 

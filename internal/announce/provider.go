@@ -48,6 +48,7 @@ type Provider struct {
 	saveTimer, checkTimer *host.Timer
 	peakUnconfirmedCount  int
 	nextWarningTime       time.Duration
+	writeError            host.LastError
 }
 
 // NewProvider loads the saved state, which blocks, and resumes from it.

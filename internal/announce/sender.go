@@ -33,6 +33,8 @@ type sender struct {
 	keyspace keyspace.Version
 	// isEnabled reports whether the newest policy still has the provider write keyspace.
 	isEnabled func() bool
+	// onRefusal, if not nil, gets each wire.Failure.
+	onRefusal func(error)
 	// operationTime is when the operation began, which is its rank at busy servers.
 	operationTime time.Duration
 	// busyTimeout ends the wait for busy servers once no request has succeeded for this long.
@@ -181,6 +183,9 @@ func (s *sender) call(r *outboundRequest, release func(isSent bool)) {
 }
 
 func (s *sender) finish(r *outboundRequest, reply wire.Message, err error) {
+	if _, isRefusal := errors.AsType[*wire.Failure](err); isRefusal && s.onRefusal != nil {
+		s.onRefusal(err)
+	}
 	switch {
 	case s.isStopped:
 	case isFailure(err, wire.FailureBusy):

@@ -1,6 +1,13 @@
 package announce
 
-import "time"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+)
 
 // Status is a snapshot of a provider.
 type Status struct {
@@ -16,6 +23,20 @@ type Status struct {
 	// IsAtRisk means that a renewal has failed and is being retried, or that
 	// renewal is so slow that records are past their last safe time for it.
 	IsAtRisk bool `json:"is_at_risk"`
+	// WriteError says why a write that is being retried was not confirmed.
+	WriteError string `json:"write_error,omitempty"`
+}
+
+// noteWriteEnd keeps the cause of a required write that was not confirmed. cause may be nil.
+func (p *Provider) noteWriteEnd(version keyspace.Version, placements []placement, cause error) {
+	index := slices.IndexFunc(placements, func(placed placement) bool { return !placed.IsConfirmed })
+	if index < 0 || !p.isRequired(version) {
+		return
+	}
+	network := p.Router.Network
+	cause = cmp.Or(cause, fmt.Errorf("it needs all but %d of its replicas, among at least %d listed servers. Check this peer's connection, the servers' load and `wayfern membership list`",
+		network.FaultCount, network.GetQuorums().GetMinMemberCount()))
+	p.writeError.Record(p.Router, fmt.Errorf("%d servers of keyspace v%d acknowledged a record: %w", placements[index].HolderCount, version, cause))
 }
 
 // getEarliestExpiry returns Status.EarliestExpiry in Unix milliseconds, or 0.
@@ -51,6 +72,9 @@ func (p *Provider) GetStatus() Status {
 		if r != nil && r.dueTime != 0 && count > 0 {
 			status.RenewalLag = max(status.RenewalLag, now.Sub(time.UnixMilli(r.dueTime)))
 		}
+	}
+	if p.backlog.isRunning || status.IsAtRisk {
+		status.WriteError = p.writeError.Describe(p.Router, 2*p.Router.Network.ReannounceInterval/retryDivisor)
 	}
 	return status
 }

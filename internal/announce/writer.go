@@ -70,6 +70,8 @@ type Write struct {
 	placements          []placement
 	startTime, deadline time.Duration
 	hasPushed           bool
+	// refusal is the latest one of any server.
+	refusal error
 }
 
 func (w *Write) getPurpose() wire.Purpose {
@@ -175,6 +177,7 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, settled: map[identity.PeerID]bool{}, canPush: true}
 	a.round = round{position: w.Records[indexes[0]].Position, view: v}
 	a.sender = sender{router: w.Router, throttle: w.throttle, keyspace: w.Keyspace, operationTime: w.startTime, busyTimeout: w.Timeout, isEnabled: w.isEnabled}
+	a.onRefusal = func(err error) { w.refusal = err }
 	if (w.isRenewal || previous.number > 0 && len(indexes) > maxBlindRepeatCount) && len(w.leases) <= wire.MaxExtendLeaseCount {
 		a.leases, a.canPush = w.leases, !w.isRenewal || previous.hasDifference
 	}

@@ -160,6 +160,9 @@ func previewWaive(ctx context.Context, output io.Writer, client *httpapi.Client,
 		cells = slices.DeleteFunc(cells, func(cell survey.Cell) bool { return cell.Coverage != survey.Failing })
 		fmt.Fprintf(output, "In keyspace v%d, %d of its %d sampled ranges cannot prove absence.\n", space.Keyspace, len(cells), sampledCount)
 	}
+	if prefix.Len() > 0 {
+		fmt.Fprintln(output, "Replicas of its keys can lie outside the prefix; \"membership list\" shows those.")
+	}
 	fmt.Fprintln(output, "A STORED record that no remaining server holds will be reported as not found, until its provider renews it.")
 	return nil
 }

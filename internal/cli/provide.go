@@ -90,10 +90,21 @@ func (p *provideCommand) run(command *cobra.Command, client *httpapi.Client, arg
 	} else {
 		_, err = fmt.Fprint(command.OutOrStdout(), summary.format())
 	}
-	if summary.Unconfirmed > 0 {
-		unconfirmedErr = newExitError(ExitUnavailable, "too few servers confirmed %d of the records; the peer keeps retrying them", summary.Unconfirmed)
+	if summary.Unconfirmed > 0 && sendErr == nil {
+		unconfirmedErr = explainUnconfirmed(command.Context(), client, summary.Unconfirmed)
 	}
 	return cmp.Or(sendErr, err, p.input.getInvalidError(), unconfirmedErr)
+}
+
+// explainUnconfirmed adds the peer's latest cause, if the peer answers.
+func explainUnconfirmed(ctx context.Context, client *httpapi.Client, unconfirmedCount int) error {
+	ctx, cancel := context.WithTimeout(ctx, ResponseMargin)
+	defer cancel()
+	cause := ""
+	if status, err := client.GetStatus(ctx); err == nil && status.Provider.WriteError != "" {
+		cause = ". " + escapeControlCharacters(status.Provider.WriteError)
+	}
+	return newExitError(ExitUnavailable, "too few servers confirmed %d of the records; the peer keeps retrying them%s", unconfirmedCount, cause)
 }
 
 // send streams the valid CIDs to the peer, in one request that begins with the first.

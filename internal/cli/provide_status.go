@@ -61,6 +61,9 @@ func (s *provideStatus) write(output io.Writer) error {
 		fmt.Fprintf(table, "earliest expiry\t%s (%s left)\n", s.EarliestExpiry.Format(time.RFC3339), max(time.Until(s.EarliestExpiry), 0).Round(time.Second))
 	}
 	fmt.Fprintf(table, "renewal lag\t%s\nat risk\t%t\n", s.RenewalLag.Round(time.Second), s.IsAtRisk)
+	if s.WriteError != "" {
+		fmt.Fprintf(table, "last failure\t%s\n", escapeControlCharacters(s.WriteError))
+	}
 	if len(s.Configuration.Overrides) > 0 {
 		writeConfiguration(table, s.Configuration)
 	}

@@ -122,9 +122,10 @@ func (d *daemon) serve(ctx context.Context, process closableProcess, newServer f
 			ConstLabels: prometheus.Labels{"version": getBuildVersion(), "protocol": fmt.Sprint(d.api.Version), "role": string(d.settings.Role)},
 		}, func() float64 { return 1 }))
 	recorder := statuspage.NewRecorder(process.Registry())
-	recorderContext, stopRecorder := context.WithCancel(ctx)
-	defer stopRecorder()
-	go recorder.Run(recorderContext)
+	monitorContext, stopMonitors := context.WithCancel(ctx)
+	defer stopMonitors()
+	go recorder.Run(monitorContext)
+	go httpapi.LogHealth(monitorContext, process, d.api, d.network.ProbeInterval)
 	d.api.Public = statuspage.NewRoutes(statuspage.Config{SurveyKeyspaces: process.SurveyKeyspaces, Recorder: recorder, Panel: d.program.StatusPanel})
 	server := newServer(d.api)
 	serveErrors := make(chan error, 1)

@@ -57,7 +57,7 @@ func waitUntilReady(ctx context.Context, client *httpapi.Client, status httpapi.
 			status, err = client.GetStatus(ctx)
 		}
 		if ctx.Err() != nil && !status.IsReady {
-			return status, fmt.Errorf("not ready: %s: %w", cause, ctx.Err())
+			return status, fmt.Errorf("%w, and still not ready: %s", ctx.Err(), cause)
 		}
 	}
 	return status, nil
@@ -69,6 +69,9 @@ func writeStatus(output io.Writer, status httpapi.Status) error {
 		status.Role, status.Version, status.PeerID, status.Address, status.NetworkID, status.PID, status.IsReady)
 	for _, reason := range status.UnreadyReasons {
 		fmt.Fprintf(table, "\t%s\n", escapeControlCharacters(reason))
+	}
+	for _, warning := range status.Warnings {
+		fmt.Fprintf(table, "warning\t%s\n", escapeControlCharacters(warning))
 	}
 	writeConfiguration(table, status.Configuration)
 	if status.Role == config.RoleCoordinator {

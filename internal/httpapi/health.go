@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/pprof"
+	"slices"
 	"strings"
 	"time"
 
@@ -83,7 +84,23 @@ func listUnreadyReasons(status *Status) (reasons []string) {
 		}
 	}
 	if len(reasons) == 0 || status.Keyspaces[0].ContactCount == 0 {
-		reasons = append(reasons, "isolated: no server has answered lately")
+		reasons = append(reasons, "isolated: no server has answered lately; check this peer's connection, and that its network file equals `wayfern network show` on another peer")
 	}
 	return reasons
+}
+
+// listWarnings ignores a full keyspace that the phase does not require, since that is expected at low adoption.
+func listWarnings(status *Status) (warnings []string) {
+	if status.Version < status.Policy.MinReadVersion {
+		warnings = append(warnings, fmt.Sprintf("the network refuses the lookups of version %d. Upgrade this peer: run wayfern on its data directory", status.Version))
+	}
+	for _, space := range status.Keyspaces {
+		if space.WriteError != "" && slices.Contains(status.Policy.Required, int(space.Keyspace)) {
+			warnings = append(warnings, fmt.Sprintf("this server has refused writes in keyspace v%d: %s", space.Keyspace, space.WriteError))
+		}
+	}
+	if status.Provider.WriteError != "" {
+		warnings = append(warnings, "retrying unconfirmed records: "+status.Provider.WriteError)
+	}
+	return warnings
 }

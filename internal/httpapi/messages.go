@@ -47,6 +47,8 @@ type Status struct {
 	IsReady bool `json:"is_ready"`
 	// UnreadyReasons is empty if IsReady is set.
 	UnreadyReasons []string `json:"unready_reasons,omitempty"`
+	// Warnings has the faults that leave the process ready.
+	Warnings []string `json:"warnings,omitempty"`
 	// IsLeader is set on the coordinator that leads.
 	IsLeader bool `json:"is_leader,omitempty"`
 	// IsReplaced is set on a coordinator whose key a revision has replaced or removed.

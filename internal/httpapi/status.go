@@ -54,7 +54,7 @@ func (a *api) newStatus(ctx context.Context) (Status, error) {
 	status.Policy = new(newPolicy(snapshot.Policy))
 	status.ProvidedCount, status.Provider = snapshot.ProvidedCount, snapshot.Provider
 	status.Keyspaces = append(status.Keyspaces, snapshot.Keyspaces...)
-	status.UnreadyReasons = a.explainUnreadiness(&status)
+	status.UnreadyReasons, status.Warnings = a.explainUnreadiness(&status), listWarnings(&status)
 	return status, nil
 }
 

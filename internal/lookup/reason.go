@@ -3,6 +3,7 @@ package lookup
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
@@ -32,7 +33,11 @@ func (l *lookup) describeOutcome(outcome Outcome) string {
 func (l *lookup) describeSearches(isExhaustive bool) (text string) {
 	for version, s := range l.searches {
 		if s != nil && (s.getProof() == proofExhaustive) == isExhaustive {
-			text += fmt.Sprintf("; keyspace %d: %s", version, s.describe())
+			description := s.describe()
+			if strings.HasSuffix(text, ": "+description) {
+				description = "the same"
+			}
+			text += fmt.Sprintf("; keyspace %d: %s", version, description)
 		}
 	}
 	return text

@@ -36,6 +36,7 @@ var (
 	atRisk          = newDescription("provider_at_risk", "1 if a renewal has failed or is too slow.")
 	renewalLag      = newDescription("provider_renewal_lag_seconds", "How far the renewal is behind its schedule.")
 	storeEntries    = newDescription("store_entries", "Entries in the store.", "keyspace")
+	storeQuota      = newDescription("store_quota_used_ratio", "Entries in the store over max_entries, unless that is 0.", "keyspace")
 	contacts        = newDescription("routing_contacts", "Live contacts in the routing table.", "keyspace")
 	leased          = newDescription("membership_leased", "1 if the server holds a membership lease.", "keyspace")
 	repairBytes     = newDescription("repair_bytes_total", "Message bytes of the repair, catch-up and handoff sessions that the server started.", "keyspace")
@@ -80,7 +81,7 @@ type statusCollector struct{ node *Node }
 
 // Describe implements prometheus.Collector.
 func (statusCollector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{ready, policySequence, providedCIDs, unconfirmedCIDs, peakUnconfirmed, earliestExpiry, atRisk, renewalLag, storeEntries, contacts, leased, caughtUp, repairBytes, repairRecords} {
+	for _, description := range []*prometheus.Desc{ready, policySequence, providedCIDs, unconfirmedCIDs, peakUnconfirmed, earliestExpiry, atRisk, renewalLag, storeEntries, storeQuota, contacts, leased, caughtUp, repairBytes, repairRecords} {
 		descriptions <- description
 	}
 }
@@ -106,6 +107,9 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, space := range status.Keyspaces {
 		label := strconv.Itoa(int(space.Keyspace))
 		sendGauge(metrics, storeEntries, float64(space.EntryCount), label)
+		if space.MaxEntryCount > 0 {
+			sendGauge(metrics, storeQuota, float64(space.EntryCount)/float64(space.MaxEntryCount), label)
+		}
 		sendGauge(metrics, contacts, float64(space.ContactCount), label)
 		sendGauge(metrics, leased, convertFlag(space.IsLeased), label)
 		sendGauge(metrics, caughtUp, convertFlag(space.IsCaughtUp), label)

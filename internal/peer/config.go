@@ -56,6 +56,10 @@ type KeyspaceStatus struct {
 	// ContactCount is the live entries of the routing table.
 	ContactCount int `json:"contact_count"`
 	EntryCount   int `json:"entry_count"`
+	// MaxEntryCount is the store's quota, or 0.
+	MaxEntryCount int `json:"max_entry_count,omitempty"`
+	// WriteError says why the store has lately refused a write.
+	WriteError string `json:"write_error,omitempty"`
 	// ViewEpoch and MemberCount describe the server's region.
 	ViewEpoch   view.Epoch `json:"view_epoch"`
 	MemberCount int        `json:"member_count"`

@@ -192,6 +192,7 @@ func (p *Peer) GetStatus() Status {
 		if holder := p.holders[version]; holder != nil {
 			member := holder.Member
 			space.EntryCount, space.IsLeased, space.IsSettled, space.IsCaughtUp = holder.Records.GetCount(), member.IsLeased(), member.IsSettled(), holder.IsCaughtUp()
+			space.MaxEntryCount, space.WriteError = holder.Records.GetQuota().MaxEntries, holder.DescribeWriteError()
 			if err := member.GetRenewalError(); err != nil && !space.IsLeased {
 				space.LeaseError = err.Error()
 			}

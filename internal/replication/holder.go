@@ -40,6 +40,7 @@ type Holder struct {
 	downloads  downloads
 	deferrals  deferrals
 	retention  retention
+	writeError host.LastError
 	spread     spread
 	traffic    Traffic
 	bulkWrites bulkWrites

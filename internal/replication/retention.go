@@ -79,7 +79,8 @@ func (h *Holder) revealWrite(position keyspace.Position, epoch view.Epoch) {
 }
 
 // noteFailedWrite frees the space of the retained records.
-func (h *Holder) noteFailedWrite() {
+func (h *Holder) noteFailedWrite(err error) {
+	h.writeError.Record(h.Router, err)
 	if !h.retention.hasFailedWrite {
 		h.retention.hasFailedWrite = true
 		h.handoff.timer.Schedule(h.Router.Network.ProbeInterval)

@@ -151,7 +151,7 @@ func (s *session) finish(err error) {
 	if err == nil {
 		s.outcome.comparedKeys = s.local.keys
 	} else if errors.Is(err, store.ErrQuota) {
-		s.noteFailedWrite()
+		s.noteFailedWrite(err)
 	}
 	s.done(s.outcome)
 }

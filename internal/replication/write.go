@@ -34,11 +34,16 @@ func (h *Holder) newStoreFailure(err error) *wire.Failure {
 	if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure {
 		return failure
 	}
-	if h.noteFailedWrite(); errors.Is(err, store.ErrQuota) {
+	if h.noteFailedWrite(err); errors.Is(err, store.ErrQuota) {
 		return wire.NewFailure(wire.FailureQuota, "%v", err)
 	}
 	h.Logger.Error("the record store failed", "keyspace", h.version, "error", err)
 	return wire.NewFailure(wire.FailureInternal, "the record store of keyspace %d failed", h.version)
+}
+
+// DescribeWriteError returns why the store has refused a write within a repair interval, or "".
+func (h *Holder) DescribeWriteError() string {
+	return h.writeError.Describe(h.Router, h.Router.Network.RepairInterval)
 }
 
 // newKeyQuotaFailure lists the records whose keys are full.

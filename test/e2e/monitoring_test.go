@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net/http"
 	"os"
@@ -11,6 +12,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/devnet"
 )
 
@@ -22,6 +24,17 @@ func waitForResponse(t *testing.T, peer devnet.Peer, path string, statusCode int
 			return fmt.Errorf("%s of %s = %.300v, expected status %d and %q", path, peer.Name, response, statusCode, text)
 		}
 		return nil
+	})
+}
+
+func waitForLog(t *testing.T, peer devnet.Peer, text string) {
+	t.Helper()
+	waitUntil(t, func() error {
+		log, err := os.ReadFile(peer.LogFile)
+		if err == nil && !strings.Contains(string(log), text) {
+			err = fmt.Errorf("the log of %s lacks %q:\n%s", peer.Name, text, log)
+		}
+		return err
 	})
 }
 
@@ -43,6 +56,7 @@ func TestIsolatedProcessesAreHealthyButNotReady(t *testing.T) {
 	network.sendSignal(syscall.SIGSTOP, servers...)
 	waitForResponse(t, client, "/readyz", http.StatusServiceUnavailable, "isolated")
 	checkExit(t, runCommand(t, newVersion, "status", "--api", client.API, "--wait", "2s"), 4, "not ready: isolated")
+	waitForLog(t, client, `level=WARN msg="not ready" reasons="isolated`)
 	waitForResponse(t, client, "/healthz", http.StatusOK, "")
 	waitForResponse(t, coordinators[0], "/healthz", http.StatusOK, "")
 
@@ -50,6 +64,34 @@ func TestIsolatedProcessesAreHealthyButNotReady(t *testing.T) {
 	for _, peer := range (devnet.Peers{coordinators[0], servers[0], client}) {
 		waitForResponse(t, peer, "/readyz", http.StatusOK, "")
 	}
+	waitForLog(t, client, "level=INFO msg=ready")
+}
+
+func TestFullStoresAreNamedByServersAndProviders(t *testing.T) {
+	t.Parallel()
+	network := startNetwork(t, "--servers 3 --clients 1 --upgraded 1 --hold")
+	servers, client := network.getPeers(roleServer), network.getPeers(roleClient)[0]
+	restartWithQuota := func(maxEntries int) {
+		for _, server := range servers {
+			path := filepath.Join(server.DataDirectory, config.PeerFileName)
+			settings, err := config.LoadPeer(path)
+			settings.MaxEntries = maxEntries
+			requireNoError(t, errors.Join(err, config.SavePeer(path, settings)))
+		}
+		network.killPeers(network.getPeers(roleServer)...)
+		network.runDevnet("up")
+	}
+	restartWithQuota(5)
+	const cause = "exceed the limit of 5 entries (max_entries)"
+	checkExit(t, runCommand(t, newVersion, append([]string{"provide", "--api", client.API, "--timeout", "5s"}, newCIDs(20)...)...), 4, cause)
+	for _, peer := range (devnet.Peers{servers[0], client}) {
+		waitForLog(t, peer, cause)
+	}
+	waitForPage(t, client.API, `badge degraded">warnings<`, regexp.QuoteMeta(cause))
+
+	restartWithQuota(1000)
+	waitForLog(t, client, `msg="no longer degraded"`)
+	waitForResponse(t, servers[0], "/metrics", http.StatusOK, `wayfern_store_quota_used_ratio{keyspace="1"} 0.02`)
 }
 
 func TestAlertRulesFireAsSpecified(t *testing.T) {

@@ -49,7 +49,7 @@ func (n *Node) startIncarnation() error {
 
 // discardStaleDisk starts an incarnation whose counters exceed reportedCounter.
 func (n *Node) discardStaleDisk(reportedCounter uint64) {
-	n.config.Logger.Warn("the coordinator's disk was wiped or rolled back; it will catch up before it votes",
+	n.config.Logger.Warn("the coordinator's disk is new, wiped or rolled back; it will catch up before it votes",
 		"counter", n.recovery.counter, "reported_counter", reportedCounter)
 	n.recovery.counter = (getGeneration(reportedCounter) + 1) << writeBitCount
 	if err := n.startIncarnation(); err != nil {

@@ -18,8 +18,9 @@ import { drawSurvey } from "./survey.js";
  * @property {boolean} is_ready
  * @property {boolean} [is_leader]
  * @property {string[]} [unready_reasons]
+ * @property {string[]} [warnings]
  * @property {{min_read_version: number}} [policy]
- * @property {{overrides?: string[]}} [configuration]
+ * @property {{revision: number, overrides?: string[]}} [configuration]
  */
 
 /** The process and the version that served this page's scripts. */
@@ -51,9 +52,8 @@ function drawProcess(status) {
 function drawReadiness(status) {
   const overrides = status.configuration?.overrides ?? [];
   return [
-    ...isRefused(status) ? [createNotice("failing", `The network refuses the lookups of version ${status.version}. Upgrade this peer: run wayfern on its data directory.`)] : [],
-    ...(status.unready_reasons ?? []).map((reason) => createNotice("degraded", reason)),
-    ...overrides.length > 0 ? [createNotice("second", `This process follows the network's signed configuration: ${overrides.join("; ")}.`)] : [],
+    ...[...status.unready_reasons ?? [], ...status.warnings ?? []].map((reason) => createNotice("degraded", reason)),
+    ...overrides.length > 0 ? [createNotice("second", `Revision ${status.configuration?.revision} of the network's configuration overrides this process's network file; wayfern status lists the differences.`)] : [],
   ];
 }
 

@@ -33,7 +33,9 @@ export function drawCoordinators({ coordinators }) {
   const spareCount = Math.ceil(coordinators.length / 2) - 1 - missing.length;
   const consequence = spareCount < 0 ? "Without a majority, absent content is UNAVAILABLE." :
     spareCount === 0 ? "One more would cost the majority." : `The majority survives ${spareCount} more.`;
-  return [createListNotice(spareCount < 0 ? "failing" : "degraded", `${missing.length} of ${coordinators.length} coordinators down. ${consequence}`,
+  const downCount = missing.filter(({ state }) => state === "unreachable").length;
+  const condition = downCount === missing.length ? "down" : downCount === 0 ? "not ready" : "down or not ready";
+  return [createListNotice(spareCount < 0 ? "failing" : "degraded", `${missing.length} of ${coordinators.length} coordinators ${condition}. ${consequence}`,
     missing.map(({ endpoint, state }) => `${endpoint}, ${state}`))];
 }
 

@@ -23,10 +23,10 @@ func checkLimit(growth, limit int, unit string, getUsed func() int) error {
 }
 
 func (t *transaction) checkEntryQuota(quota store.Quota, writer identity.PeerID, addedCount int) error {
-	if err := checkLimit(addedCount, quota.MaxEntries, "entries", func() int { return int(getCounter(t.Reader, countTable.newKey())) }); err != nil {
+	if err := checkLimit(addedCount, quota.MaxEntries, "entries (max_entries)", func() int { return int(getCounter(t.Reader, countTable.newKey())) }); err != nil {
 		return err
 	}
-	return checkLimit(addedCount, quota.MaxEntriesPerWriter, "entries per writer", func() int { return getUsage(t.Reader, account(writer[:])).entryCount })
+	return checkLimit(addedCount, quota.MaxEntriesPerWriter, "entries per writer (max_entries_per_writer)", func() int { return getUsage(t.Reader, account(writer[:])).entryCount })
 }
 
 // checkLeaseQuota keeps the last quarter of each limit for edits that overlap
@@ -51,8 +51,8 @@ func (t *transaction) checkLeaseQuota(quota store.Quota, writer identity.PeerID,
 	if err := checkLimit(growth, maxPutLeaseSize, "bytes of leases per write", func() int { return 0 }); err != nil {
 		return err
 	}
-	if err := checkLimit(growth, getLimit(quota.MaxLeaseBytes), "bytes of leases", func() int { return int(getCounter(t.Reader, leaseSizeTable.newKey())) }); err != nil {
+	if err := checkLimit(growth, getLimit(quota.MaxLeaseBytes), "bytes of leases (max_lease_bytes)", func() int { return int(getCounter(t.Reader, leaseSizeTable.newKey())) }); err != nil {
 		return err
 	}
-	return checkLimit(ownGrowth, getLimit(quota.MaxLeaseBytesPerProvider), "bytes of leases per provider", func() int { return getUsage(t.Reader, account(writer[:])).leaseSize })
+	return checkLimit(ownGrowth, getLimit(quota.MaxLeaseBytesPerProvider), "bytes of leases per provider (max_lease_bytes_per_provider)", func() int { return getUsage(t.Reader, account(writer[:])).leaseSize })
 }

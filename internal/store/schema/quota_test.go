@@ -33,7 +33,7 @@ func TestFullLeaseQuotaRefusesNewLeasesAndTakesRenewals(t *testing.T) {
 	runOnBackends(t, func(t *testing.T, b backend) {
 		open := b.newRecordsOpener(t, store.Quota{MaxLeaseBytes: 8000})
 		getProvider := func(serial uint64) identity.PeerID { return storetest.NewPeerID(int(serial)) }
-		count := fillLeases(t, open(), "6000 bytes of leases", getProvider)
+		count := fillLeases(t, open(), "6000 bytes of leases (max_lease_bytes)", getProvider)
 		records := open()
 		requireCount(t, records, count)
 		if _, err := records.Put(provider, nil, []*record.Lease{storetest.NewLease(provider, 5, 5, 10)}); !errors.Is(err, store.ErrQuota) {
@@ -47,7 +47,7 @@ func TestFullLeaseQuotaRefusesNewLeasesAndTakesRenewals(t *testing.T) {
 		storetest.RequireNoError(t, records.Expire(10))
 		requireCount(t, records, count)
 		storetest.RequireNoError(t, records.Expire(20))
-		if again := fillLeases(t, records, "6000 bytes of leases", getProvider); again != count {
+		if again := fillLeases(t, records, "6000 bytes of leases (max_lease_bytes)", getProvider); again != count {
 			t.Fatalf("%d leases fit after all expired, expected %d", again, count)
 		}
 	})
@@ -55,7 +55,7 @@ func TestFullLeaseQuotaRefusesNewLeasesAndTakesRenewals(t *testing.T) {
 
 func TestLeaseQuotaOfOneProviderBindsOnlyItsOwnWrites(t *testing.T) {
 	records, other := memory.NewRecords(store.Quota{MaxLeaseBytesPerProvider: 8000}), storetest.NewPeerID(1)
-	count := fillLeases(t, records, "bytes of leases per provider", func(uint64) identity.PeerID { return provider })
+	count := fillLeases(t, records, "(max_lease_bytes_per_provider)", func(uint64) identity.PeerID { return provider })
 	putLease(t, records, storetest.NewLease(other, 1, 1, 10))
 	_, err := records.Put(other, storetest.NewRecords(v2.Scheme{}, storetest.NewLease(provider, 1, 1, 10)), nil)
 	storetest.RequireNoError(t, err)
