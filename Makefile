@@ -70,7 +70,7 @@ figures: build-figures
 build-figures: export CGO_ENABLED = 0
 build-figures: build-compare
 	go build -o bin/ ./lab/gateway
-	go test -c -o bin/ ./test/e2e ./test/scale ./lab/simulation ./internal/node ./internal/migration ./internal/roster
+	go test -c -o bin/ ./test/e2e ./lab/simulation ./internal/node ./internal/migration ./internal/roster
 	echo '$(VERSION)' >bin/figures-version
 
 demo: build

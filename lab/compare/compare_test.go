@@ -65,8 +65,8 @@ func TestLookupWithoutRightAnswerIsInfinitelySlow(t *testing.T) {
 func TestInfiniteP99IsNoSpeedup(t *testing.T) {
 	all := class{"all", func(sample) bool { return true }}
 	fast, slow, failed := []sample{{latency: time.Second}}, []sample{{latency: 4 * time.Second}}, []sample{{latency: checker.InfiniteLatency}}
-	for expected, row := range map[string]Row{"4.00": all.newRow(fast, slow, nil), "0.00": all.newRow(failed, slow, nil), "-": all.newRow(fast, failed, nil)} {
-		if speedup := formatSpeedup(row.P99Speedup); speedup != expected {
+	for expected, row := range map[string]Row{"4": all.newRow(fast, slow, nil), "0": all.newRow(failed, slow, nil), "-": all.newRow(fast, failed, nil)} {
+		if speedup := row.P99Speedup.String(); speedup != expected {
 			t.Errorf("got the speedup %s, expected %s", speedup, expected)
 		}
 	}

@@ -16,15 +16,11 @@ type Usage struct {
 	CPUMilliseconds float64 `json:"cpu_ms"`
 }
 
-func (u Usage) subtract(other Usage) Usage {
-	return Usage{u.Bytes - other.Bytes, u.CPUMilliseconds - other.CPUMilliseconds}
-}
-
-func (u Usage) divide(divisor float64) Usage {
+func (u usage) divide(divisor float64) Usage {
 	if divisor == 0 {
 		return Usage{}
 	}
-	return Usage{u.Bytes / divisor, u.CPUMilliseconds / divisor}
+	return Usage{u.bytes / divisor, 1000 * u.cpuSeconds / divisor}
 }
 
 // Resources is what one system used during the load.
@@ -43,13 +39,12 @@ func selectCosts(costs []CostSample, w window) []CostSample {
 	return slices.DeleteFunc(slices.Clone(costs), func(cost CostSample) bool { return !w.contains(cost.Time) })
 }
 
-// computeRate returns the usage per second from the first of costs to the last.
-func computeRate(costs []CostSample) Usage {
-	if len(costs) == 0 {
-		return Usage{}
+// sumUsage returns the usage from the first sample in w to the last.
+func sumUsage(costs []CostSample, w window) usage {
+	if costs = selectCosts(costs, w); len(costs) == 0 {
+		return usage{}
 	}
-	used := costs[len(costs)-1].getUsageSince(costs[0])
-	return Usage{used.bytes, 1000 * used.cpuSeconds}.divide(used.seconds)
+	return costs[len(costs)-1].getUsageSince(costs[0])
 }
 
 func measureResources(recording *Recording, run *Run) (resources Resources) {
@@ -65,19 +60,15 @@ func measureResources(recording *Recording, run *Run) (resources Resources) {
 			lookupCount++
 		}
 	}
-	idleRate := computeRate(selectCosts(run.Costs, getIdleWindow(s, loadStart)))
-	// Work that follows the warm-up or the announces can outlast the first window.
-	if after := computeRate(selectCosts(run.Costs, getFinalIdleWindow(s, loadStart))); after != (Usage{}) {
-		idleRate = Usage{min(idleRate.Bytes, after.Bytes), min(idleRate.CPUMilliseconds, after.CPUMilliseconds)}
-	}
-	resources.Upkeep = idleRate.divide(float64(serverCount))
-	if lookupCount > 0 {
-		resources.PerLookup = computeRate(selectCosts(run.Costs, busy)).subtract(idleRate).divide(float64(lookupCount) / (busy.end - busy.start).Seconds())
+	baseline := getBaseline(sumUsage(run.Costs, getIdleWindow(s, loadStart)), sumUsage(run.Costs, getFinalIdleWindow(s, loadStart)))
+	resources.Upkeep = baseline.divide(float64(serverCount))
+	if used := sumUsage(run.Costs, busy); lookupCount > 0 {
+		resources.PerLookup = used.subtractBaseline(baseline).divide(float64(lookupCount) * used.seconds / (busy.end - busy.start).Seconds())
 	}
 	costs := selectCosts(run.Costs, window{loadStart, loadStart + s.Duration.Get()})
-	resources.MeanCoreCount = computeRate(costs).CPUMilliseconds / 1000
 	for i := 1; i < len(costs); i++ {
-		resources.PeakCoreCount = max(resources.PeakCoreCount, computeRate(costs[i-1:i+1]).CPUMilliseconds/1000)
+		resources.MeanCoreCount = costs[i].getUsageSince(costs[0]).getCoreCount()
+		resources.PeakCoreCount = max(resources.PeakCoreCount, costs[i].getUsageSince(costs[i-1]).getCoreCount())
 		resources.PeakResidentBytes = max(resources.PeakResidentBytes, costs[i].ResidentBytes)
 	}
 	return resources

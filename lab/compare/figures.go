@@ -1,7 +1,7 @@
 package compare
 
 import (
-	"cmp"
+	"encoding/json"
 	"fmt"
 	"math"
 	"slices"
@@ -48,24 +48,30 @@ func (f Figures) addCost(m measurement, idCount float64) Figures {
 		Figure{"busy_cores", m.during.getCoreCount()}, Figure{"baseline_cores", m.baseline.cpuSeconds})
 }
 
-// convertPercentile returns NaN without samples, and infinity for a nil milliseconds.
-func (l Latency) convertPercentile(milliseconds *float64) float64 {
-	if l.Count == 0 {
-		return math.NaN()
-	}
-	return *cmp.Or(milliseconds, new(math.Inf(1)))
-}
-
 func (f Figures) addLatencies(name string, l Latency) Figures {
-	return append(f, Figure{name + "_lookups", float64(l.Count)}, Figure{name + "_p50_ms", l.convertPercentile(l.P50)}, Figure{name + "_p99_ms", l.convertPercentile(l.P99)})
+	return append(f, Figure{name + "_lookups", float64(l.Count)}, Figure{name + "_p50_ms", float64(l.P50)}, Figure{name + "_p99_ms", float64(l.P99)})
 }
 
 func (f Figures) addSlowdown(calm, busy Latency) Figures {
-	return append(f.addLatencies("calm", calm).addLatencies("busy", busy), Figure{"busy_over_calm_p99", busy.convertPercentile(busy.P99) / calm.convertPercentile(calm.P99)})
+	return append(f.addLatencies("calm", calm).addLatencies("busy", busy), Figure{"busy_over_calm_p99", float64(busy.P99 / calm.P99)})
 }
 
-// formatValue keeps at least three significant digits.
-func formatValue(value float64) string {
+// Number is NaN if it was not measured, and null in JSON unless it is finite.
+type Number float64
+
+func (n Number) isFinite() bool { return math.Abs(float64(n)) < math.Inf(1) }
+
+// MarshalJSON implements json.Marshaler.
+func (n Number) MarshalJSON() ([]byte, error) {
+	if n.isFinite() {
+		return json.Marshal(float64(n))
+	}
+	return []byte("null"), nil
+}
+
+// String keeps at least three significant digits.
+func (n Number) String() string {
+	value := float64(n)
 	switch {
 	case math.IsNaN(value):
 		return "-"
@@ -78,7 +84,7 @@ func formatValue(value float64) string {
 func (f Figures) String() string {
 	var parts []string
 	for _, figure := range f {
-		parts = append(parts, fmt.Sprintf("%s=%s", figure.Name, formatValue(figure.Value)))
+		parts = append(parts, fmt.Sprintf("%s=%s", figure.Name, Number(figure.Value)))
 	}
 	return strings.Join(parts, " ")
 }

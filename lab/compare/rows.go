@@ -1,6 +1,7 @@
 package compare
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"slices"
@@ -10,14 +11,14 @@ import (
 	"github.com/wayfern/wayfern/lab/history"
 )
 
-// Latency has nearest-rank percentiles in milliseconds. An infinite one is nil.
+// Latency has nearest-rank percentiles in milliseconds.
 type Latency struct {
 	Count int `json:"count"`
 	// FailedCount is the calls without the right answer, which are infinitely slow.
-	FailedCount int      `json:"failed_count"`
-	P50         *float64 `json:"p50_ms"`
-	P90         *float64 `json:"p90_ms"`
-	P99         *float64 `json:"p99_ms"`
+	FailedCount int    `json:"failed_count"`
+	P50         Number `json:"p50_ms"`
+	P90         Number `json:"p90_ms"`
+	P99         Number `json:"p99_ms"`
 	// MeanHopCount, MaxHopCount and MeanRequestCount are reported only by Wayfern's lookups.
 	MeanHopCount     float64 `json:"mean_hops,omitempty"`
 	MaxHopCount      int     `json:"max_hops,omitempty"`
@@ -26,6 +27,9 @@ type Latency struct {
 	Percentiles []int `json:"percentiles_ms,omitempty"`
 }
 
+// IsZero omits a Latency without samples from JSON.
+func (l Latency) IsZero() bool { return l.Count == 0 }
+
 // Row compares one class of calls.
 type Row struct {
 	Name    string  `json:"name"`
@@ -33,9 +37,8 @@ type Row struct {
 	Peer    Latency `json:"peer"`
 	// Floor is absent for announces.
 	Floor Latency `json:"floor,omitzero"`
-	// P99Speedup is the peer's p99 over Wayfern's: 0 if only Wayfern's is
-	// infinite, and nil if the peer's is.
-	P99Speedup *float64 `json:"p99_speedup"`
+	// P99Speedup is the peer's p99 over Wayfern's, or NaN if the peer's is infinite.
+	P99Speedup Number `json:"p99_speedup"`
 }
 
 // class selects the samples of one row.
@@ -97,27 +100,26 @@ func (c class) summarizeLatency(samples []sample) (summary Latency) {
 			summary.MeanRequestCount += float64(s.requestCount)
 		}
 	}
-	if summary.Count = len(latencies); summary.Count > 0 {
-		slices.Sort(latencies)
-		for perMille := 10; perMille <= 1000; perMille += 10 {
-			if milliseconds := checker.GetPercentile(latencies, perMille); milliseconds != nil {
-				summary.Percentiles = append(summary.Percentiles, int(math.Round(*milliseconds)))
-			}
-		}
-		summary.MeanHopCount, summary.MeanRequestCount = summary.MeanHopCount/float64(summary.Count), summary.MeanRequestCount/float64(summary.Count)
-		summary.P50, summary.P90, summary.P99 = checker.GetPercentile(latencies, 500), checker.GetPercentile(latencies, 900), checker.GetPercentile(latencies, 990)
+	if summary.Count = len(latencies); summary.Count == 0 {
+		missing := Number(math.NaN())
+		return Latency{P50: missing, P90: missing, P99: missing}
 	}
+	slices.Sort(latencies)
+	getPercentile := func(percent int) Number {
+		return Number(*cmp.Or(checker.GetPercentile(latencies, 10*percent), new(math.Inf(1))))
+	}
+	for percent := 1; percent <= 100 && getPercentile(percent).isFinite(); percent++ {
+		summary.Percentiles = append(summary.Percentiles, int(math.Round(float64(getPercentile(percent)))))
+	}
+	summary.MeanHopCount, summary.MeanRequestCount = summary.MeanHopCount/float64(summary.Count), summary.MeanRequestCount/float64(summary.Count)
+	summary.P50, summary.P90, summary.P99 = getPercentile(50), getPercentile(90), getPercentile(99)
 	return summary
 }
 
 func (c class) newRow(wayfern, peer, floors []sample) Row {
 	row := Row{Name: c.name, Wayfern: c.summarizeLatency(wayfern), Peer: c.summarizeLatency(peer), Floor: c.summarizeLatency(floors)}
-	switch {
-	case row.Peer.P99 == nil:
-	case row.Wayfern.P99 == nil:
-		row.P99Speedup = new(0.0)
-	default:
-		row.P99Speedup = new(*row.Peer.P99 / *row.Wayfern.P99)
+	if row.P99Speedup = row.Peer.P99 / row.Wayfern.P99; !row.P99Speedup.isFinite() {
+		row.P99Speedup = Number(math.NaN())
 	}
 	return row
 }

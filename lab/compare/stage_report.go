@@ -1,7 +1,6 @@
 package compare
 
 import (
-	"encoding/json"
 	"fmt"
 	"io"
 	"math"
@@ -35,19 +34,6 @@ func (r *Run) getFigures(stage string) Figures {
 	}
 	return nil
 }
-
-// Number is null in JSON unless it is finite.
-type Number float64
-
-// MarshalJSON implements json.Marshaler.
-func (n Number) MarshalJSON() ([]byte, error) {
-	if value := float64(n); !math.IsNaN(value) && !math.IsInf(value, 0) {
-		return json.Marshal(value)
-	}
-	return []byte("null"), nil
-}
-
-func (n Number) String() string { return formatValue(float64(n)) }
 
 // FigureRow compares one figure.
 type FigureRow struct {

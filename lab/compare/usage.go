@@ -2,6 +2,7 @@ package compare
 
 import (
 	"context"
+	"math"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/callstats"
@@ -44,6 +45,23 @@ func (s CostSample) getUsageSince(start CostSample) usage {
 
 func (u usage) getByteRate() float64  { return u.bytes / u.seconds }
 func (u usage) getCoreCount() float64 { return u.cpuSeconds / u.seconds }
+
+// getBaseline returns one second at the lowest rates of the idle windows that are
+// not empty. Earlier work can outlast any one of them.
+func getBaseline(idleWindows ...usage) (baseline usage) {
+	byteRate, coreCount := math.Inf(1), math.Inf(1)
+	for _, idle := range idleWindows {
+		if idle.seconds > 0 {
+			byteRate, coreCount = min(byteRate, idle.getByteRate()), min(coreCount, idle.getCoreCount())
+			baseline = usage{1, byteRate, coreCount, nil}
+		}
+	}
+	return baseline
+}
+
+func (u usage) subtractBaseline(baseline usage) usage {
+	return usage{u.seconds, u.bytes - u.seconds*baseline.bytes, u.cpuSeconds - u.seconds*baseline.cpuSeconds, nil}
+}
 
 func (d *driver) measureUsage(operation func() error) (usage, error) {
 	start, err := d.sampleCost()
@@ -93,8 +111,8 @@ func (d *driver) measureAddedUsage(ctx context.Context, operation, inspect func(
 		}
 		return err
 	})
-	m.baseline = usage{1, min(before.getByteRate(), after.getByteRate()), min(before.getCoreCount(), after.getCoreCount()), nil}
-	m.added = usage{total.seconds, total.bytes - total.seconds*m.baseline.bytes, total.cpuSeconds - total.seconds*m.baseline.cpuSeconds, nil}
+	m.baseline = getBaseline(before, after)
+	m.added = total.subtractBaseline(m.baseline)
 	return m, err
 }
 

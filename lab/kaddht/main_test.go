@@ -65,7 +65,7 @@ func TestBothSystemsAnswerTheSameLookups(t *testing.T) {
 		// Link shaping applies to both: no provider arrives faster than the RTT within a region.
 		const minRTTMilliseconds = 20
 		for _, latency := range []compare.Latency{row.Wayfern, row.Peer} {
-			if latency.Count != row.Floor.Count || latency.P50 == nil || *latency.P50 < minRTTMilliseconds {
+			if latency.Count != row.Floor.Count || 2*latency.FailedCount >= latency.Count || latency.P50 < minRTTMilliseconds {
 				t.Errorf("%s has %d calls with p50 / p99 %v, expected %d with a finite p50 of at least %d ms", name, latency.Count, latency, row.Floor.Count, minRTTMilliseconds)
 			}
 		}
