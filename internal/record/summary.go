@@ -87,6 +87,12 @@ func (s *Summary) ComputeHash() [16]byte {
 	return [16]byte(hash[:])
 }
 
+// Overlaps reports whether r and other, which are not empty, have an ID in common.
+func (r Range) Overlaps(other Range) bool {
+	startsBelow := func(a, b Range) bool { return len(b.Upper) == 0 || bytes.Compare(a.Lower, b.Upper) < 0 }
+	return startsBelow(r, other) && startsBelow(other, r)
+}
+
 // Intersect returns the IDs in both r and other, which must overlap.
 func (r Range) Intersect(other Range) Range {
 	if bytes.Compare(other.Lower, r.Lower) > 0 {

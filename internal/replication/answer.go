@@ -68,7 +68,7 @@ func (a *answer) compareDigest(index int, part wire.Part) error {
 	return err
 }
 
-// compareListed considers only the records that pass filter, which may be nil.
+// compareListed sends only the records that pass filter, which may be nil.
 func (a *answer) compareListed(part wire.Part, filter *wire.ShortIDList) error {
 	// So many items that their unlisted ones overflow a page.
 	maxItemCount := len(part.Records) + wire.MaxListSize
@@ -76,12 +76,10 @@ func (a *answer) compareListed(part wire.Part, filter *wire.ShortIDList) error {
 	if err != nil {
 		return err
 	}
-	if filter != nil {
-		var total record.Summary
-		items, total = filterItems(items, filter.IDs, a.request.ShortIDs.Salt)
-		a.shortIDs.Summaries = append(a.shortIDs.Summaries, total)
-	}
 	isNeeded, isMissing := compareList(items, part.Records, a.request)
+	if filter != nil {
+		a.shortIDs.Summaries = append(a.shortIDs.Summaries, applyFilter(items, isNeeded, filter.IDs, a.request.ShortIDs.Salt))
+	}
 	if a.isMissing = append(a.isMissing, isMissing...); !a.request.NeedsRecords {
 		return nil
 	}
@@ -98,8 +96,8 @@ func compareList(items []record.Item, listed []wire.ListedRecord, request *wire.
 	for i := range listed {
 		indexes[listed[i].Fingerprint] = i
 	}
-	isNeeded, isMissing = make([]bool, len(items)), slices.Repeat([]bool{true}, len(listed))
-	for i := range items {
+	isNeeded, isMissing = slices.Repeat([]bool{true}, len(items)), slices.Repeat([]bool{true}, len(listed))
+	for i := 0; i < len(items) && len(listed) > 0; i++ {
 		ours := newListedRecord(&items[i], request.Salt, request.Cutoff)
 		index, isListed := indexes[ours.Fingerprint]
 		if isNeeded[i] = !isListed || listed[index].Lifetime < ours.Lifetime; isListed {

@@ -33,6 +33,8 @@ type sourceCopy struct {
 	session *session
 	// state is set once all those records are durable here.
 	state *wire.Source
+	// retryTime is when the copies have run twice as long as they had at the end of this one.
+	retryTime time.Duration
 }
 
 // getCopiedKeys returns the keys for which copies have a source's writes of epoch.
@@ -65,6 +67,11 @@ func (c *copies) isTransferring() bool {
 	return false
 }
 
+// canRepeat keeps the repeats of a finished copy from crowding out the first copies of other sources.
+func (c *copies) canRepeat(id identity.PeerID, now time.Duration) bool {
+	return !c.isTransferring() || now >= c.finished[id][len(c.finished[id])-1].retryTime
+}
+
 // copyRun is one attempt to cover the keys of one gap.
 type copyRun struct {
 	holder  *Holder
@@ -93,7 +100,7 @@ func (c *copyRun) start(isRetry bool) {
 		return
 	}
 	for _, s := range c.sources {
-		if covered, isCopied := c.getCoverage(s); isCopied && isRetry {
+		if covered, isCopied := c.getCoverage(s); isCopied && isRetry && c.copies.canRepeat(s.endpoint.ID, router.Uptime()) {
 			s.keys = s.keys.Subtract(covered.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch}))
 		} else {
 			s.keys = s.keys.Subtract(getCopiedKeys(c.copies.finished[s.endpoint.ID], c.epoch))
@@ -110,15 +117,18 @@ func (h *Holder) startSourceCopy(all *copies, s source) {
 	id := s.endpoint.ID
 	session := h.newPullSession(wire.PurposeCatchUp, s.endpoint, s.keys)
 	started := &sourceCopy{local: &session.local, fenceEpoch: session.view.Epoch, session: session}
-	all.running[id], session.needsSource, session.isTiedToKeys = append(all.running[id], started), true, true
+	all.running[id], session.needsSource, session.getNeededKeys = append(all.running[id], started), true, h.Member.GetKeys
 	session.onSplit = func(keys keyspace.Set) { h.startSourceCopy(all, source{s.endpoint, keys}) }
+	if run := h.catchUp.run; run != nil && len(all.running[id])+len(all.finished[id]) == 1 && run.history.View.FindMember(h.self) == nil {
+		session.viewDelta = view.NewDelta(&run.history.View, session.view) // which has just listed this server
+	}
 	all.startedCount++
 	session.start(func(result outcome) {
 		if all.requestCount, all.pulledCount = all.requestCount+session.roundCount, all.pulledCount+result.pulledCount; result.source == nil {
 			all.failedCount++
 			h.Logger.Debug("cannot copy from a source", "keyspace", h.version, "source", id, "error", result.err)
 		}
-		started.session, started.state = nil, result.source
+		started.session, started.state, started.retryTime = nil, result.source, 2*h.Router.Uptime()-all.startTime
 		all.running[id] = slices.DeleteFunc(all.running[id], func(c *sourceCopy) bool { return c == started })
 		if started.state != nil {
 			// The copies of one source add up only if they are of one disk.

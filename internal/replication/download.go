@@ -1,34 +1,40 @@
 package replication
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
 )
 
 const (
-	// maxDownloadLoad is the missing records beyond which sessions wait to ask for more.
-	// Under load every source has a few that this server is about to receive, and taking
-	// turns for those would make all rounds of all sessions sequential.
-	maxDownloadLoad = 32
-	// comparisonsPerLoad is the compared records that count as one missing record, so
-	// that about three full requests are in flight. A request to every source at once
-	// would only queue there, time out and be repeated.
-	comparisonsPerLoad = 400
+	// maxRoundLoad is the missing records with which a round counts as full.
+	maxRoundLoad = 32
+	// maxDownloadLoad admits four full rounds, since most of a round's time is spent in the
+	// queues of a busy source. A request to every source at once would time out and be repeated.
+	maxDownloadLoad = 4 * maxRoundLoad
+	// comparisonsPerLoad is the compared records that count as one missing record.
+	comparisonsPerLoad = 200
 	// minCopyShare is the share of its unpaced rate that a copy keeps under any load.
 	minCopyShare = 0.25
 	// loadSampleCount is the pages over which downloads.busyShare is smoothed.
 	loadSampleCount = 8
 )
 
-// downloads lets the sessions of a store take turns to pull the records that they
-// know to be missing. Later ones then find their ranges equal, so each record is
-// downloaded and verified about once, and recovery takes about one core.
+// downloads limits the rounds that the sessions of a store have in flight, and keeps them
+// to separate ranges. Each record is then downloaded and verified about once.
 type downloads struct {
 	window flow.Window
+	locks  rangeLocks
+	// plans admits one session at a time from its choice of ranges until it has locked them.
+	plans flow.Window
 	// busyShare is the share of recent pages during which this server or the source
 	// had reads or writes in progress.
 	busyShare float64
+	// pageDuration is the shortest recent time of a page, which has the least queueing in it.
+	pageDuration time.Duration
+	// resumeTime is the end of the latest pause.
+	resumeTime time.Duration
 }
 
 // downloadTicket is a session's share of the window. The zero value is none.
@@ -42,7 +48,6 @@ type downloadTicket struct {
 // round starts once it may. After a request timeout, a session gives way to the waiters.
 func (s *session) acquireDownload(load int) bool {
 	window := &s.downloads.window
-	load = min(load, maxDownloadLoad)
 	if 0 < load && load <= s.ticket.load && (s.Router.Uptime() < s.ticket.deadline || window.GetWaitingCount() == 0) {
 		return true
 	}
@@ -60,6 +65,7 @@ func (s *session) acquireDownload(load int) bool {
 }
 
 func (s *session) releaseDownload() {
+	s.unlockRanges()
 	if release := s.ticket.release; release != nil {
 		s.ticket = downloadTicket{}
 		release()
@@ -69,18 +75,22 @@ func (s *session) releaseDownload() {
 // isBusy reports whether reads or writes are waiting for the store.
 func (h *Holder) isBusy() bool { return h.readLoad+h.writeLoad+h.renewalLoad > 0 }
 
-// paceDownload runs next after a full page that took duration. A copy that is not
-// urgent uses the share of the time that reads and writes leave at both servers.
-// The session keeps its ticket, so no other fills the pause.
+// paceDownload runs next after a full page that took duration. All sessions together get
+// the rate of one with an idle source, about one core, times the share of the time that
+// reads and writes leave at both servers. A copy does not yield to bulk writes, which
+// use whatever it leaves. The session keeps its ticket, so no other fills the pause.
 func (s *session) paceDownload(duration time.Duration, isSourceBusy bool, next func()) {
-	d, sample := &s.downloads, 0.0
+	d, now, sample := &s.downloads, s.Router.Uptime(), 0.0
 	if isSourceBusy || s.isBusy() {
 		sample = 1
 	}
-	if d.busyShare += (sample - d.busyShare) / loadSampleCount; s.catchUp.isUrgent {
+	if d.busyShare += (sample - d.busyShare) / loadSampleCount; s.catchUp.isUrgent || s.needsSource && s.hasBulkWrites() {
 		next()
 		return
 	}
-	pause := time.Duration(float64(duration) * (1/max(1-d.busyShare, minCopyShare) - 1))
-	s.Router.AfterFunc(min(pause, s.Router.Network.RequestTimeout), next)
+	d.pageDuration = min(cmp.Or(d.pageDuration+d.pageDuration/loadSampleCount, duration), duration)
+	interval := time.Duration(float64(d.pageDuration) / max(1-d.busyShare, minCopyShare))
+	pause := max(d.resumeTime+interval-now, 0)
+	d.resumeTime = now + min(pause, s.Router.Network.RequestTimeout)
+	s.Router.AfterFunc(d.resumeTime-now, next)
 }

@@ -106,7 +106,9 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 			member, shared := v.FindMember(replicas[index].endpoint.ID), replicas[index].keys
 			s := h.newSession(wire.PurposeHandoff, member.Endpoint, v, shared)
 			s.canPush, s.needsSource, s.isProbe, s.isSkippedIfEmpty = true, true, isProbe, t.goal.Union(t.visitedKeys).Intersect(shared).IsEmpty()
-			s.isUrgent = t.isUrgent
+			if s.isUrgent = t.isUrgent; !goal.IsEmpty() {
+				s.viewDelta = view.NewDelta(h.Member.GetCredential(), v) // which has just removed this server
+			}
 			s.start(func(result outcome) {
 				source := result.source
 				isComplete := source != nil && source.Incarnation == member.Incarnation && result.isAcknowledged
@@ -127,9 +129,13 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 		check(true)
 	}
 	compare := func() {
-		sample, rest := selectSample(h.separateSparseKeys(h.listReplicas(v, keys)), t.sampleCount)
+		replicas := h.listReplicas(v, keys)
+		if !goal.IsEmpty() {
+			replicas = putSuccessorsLast(replicas, h.Member.GetCredential())
+		}
+		sample, rest := selectSample(h.separateSparseKeys(replicas), t.sampleCount)
 		visitAll(sample, false, func() {
-			if isSampleEqual || t.probesFirst {
+			if isDone || goal.IsEmpty() && (isSampleEqual || t.probesFirst) {
 				rest = nil
 			}
 			visitAll(rest, false, finish)
@@ -201,7 +207,12 @@ func (h *Holder) getHandoffDelay() time.Duration {
 func (h *Holder) postponeHandoff() {
 	h.handoff.recentKeys = h.handoff.recentKeys.Union(h.Member.GetKeys())
 	h.handoff.timer.Stop()
-	h.handoff.timer.Schedule(h.getHandoffDelay())
+	delay := h.getHandoffDelay()
+	if h.Member.GetOldestCoveredKeys().Subtract(h.Member.GetKeys()).IsEmpty() {
+		// The server has only stood in for others, and has few records to hand off.
+		delay = max(delay, h.getEarlyDelay())
+	}
+	h.handoff.timer.Schedule(delay)
 }
 
 // transferForeignKeys pushes the records outside ownKeys, and reports the keys

@@ -102,12 +102,18 @@ func (h *Holder) handleViewChange() {
 		return
 	}
 	h.recordPreviousView()
-	h.Router.SyncNeighbors(h.version, v.Prefix, v.GetEndpoints())
+	h.syncNeighbors()
 	h.catchUp.retryCount = 0
 	h.deferCopies(v)
 	h.noteRemovals(v)
 	h.checkShrink(v)
 	h.postponeHandoff()
+}
+
+func (h *Holder) syncNeighbors() {
+	if v := h.Member.GetView(); v != nil {
+		h.Router.SyncNeighbors(h.version, v.Prefix, v.GetEndpoints())
+	}
 }
 
 // hasNewerView reports whether the server is leased in a view after that of a request's epoch.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -35,7 +36,10 @@ func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)
 		if isDone {
 			return
 		}
-		t := &transfer{holder: h, remaining: goal, goal: goal, sampleCount: keyspace.ReplicaCount, isUrgent: isPermanent}
+		t := &transfer{holder: h, remaining: goal, goal: goal, sampleCount: h.getUrgentCount() + 1 + quorum.SpareCount, isUrgent: isPermanent}
+		if isPermanent {
+			t.sampleCount = keyspace.ReplicaCount
+		}
 		t.getQuorum = func(v *view.View) int {
 			count := min(v.GetReplicaCount(), h.Router.Network.GetQuorums().GetAbsenceQuorum(v.GetReplicaCount()))
 			if isPermanent {

@@ -24,6 +24,9 @@ func (h *Holder) checkReconcile(caller identity.PeerID, request *wire.Reconcile)
 
 // Reconcile answers one round of a session.
 func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send func(wire.Message)) {
+	if v := request.ViewDelta.Apply(h.Member.GetView()); v != nil {
+		request.Context.View = h.Router.Directory.AddView(v)
+	}
 	if failure := h.checkReconcile(caller.ID, request); failure != nil {
 		send(failure)
 		return

@@ -64,10 +64,17 @@ func (h *Holder) checkViewStaleness() bool {
 	r, v, now := &h.repair, h.Member.GetView(), h.Router.Uptime()
 	wasStale := r.isViewStale
 	r.isViewStale = v == nil || h.Member.IsCutOff() || slices.ContainsFunc(v.GetEndpoints(), func(member identity.Endpoint) bool { return h.Router.IsDead(h.version, member) })
-	if !wasStale {
+	if r.isViewStale && !wasStale {
 		r.staleTime = now
+		// The failed probes may predate a restart of that member.
+		h.Router.AfterFunc(h.getEarlyDelay()/2, h.syncNeighbors)
 	}
-	return r.isViewStale && (v == nil || now-r.staleTime >= time.Duration(earlyShare*float64(h.Router.Network.RepairInterval)))
+	return r.isViewStale && (v == nil || now-r.staleTime >= h.getEarlyDelay())
+}
+
+// getEarlyDelay returns a time within which a restart or a short split is over.
+func (h *Holder) getEarlyDelay() time.Duration {
+	return time.Duration(earlyShare * float64(h.Router.Network.RepairInterval))
 }
 
 // listLiveReplicas is listReplicas without the servers that fail their probes.

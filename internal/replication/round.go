@@ -89,19 +89,25 @@ func (r *round) addList(d difference, items []record.Item, cutoff int64) {
 }
 
 func (r *round) isFull() bool {
-	return len(r.parts)+maxSplitCount > wire.MaxPartCount || r.listedCount+wire.MaxListSize > wire.MaxListedCount || r.listedDeficit+r.filteredCount >= pageSize
+	return len(r.parts)+maxSplitCount > wire.MaxPartCount || r.listedCount+wire.MaxListSize > wire.MaxListedCount || r.getExpectedCount() >= pageSize
 }
 
-// getLoad returns the round's share of the download queue.
-func (r *round) getLoad() int {
-	return r.deficit + r.filteredCount + (r.listedCount+len(r.parts)*leafSize/2)/comparisonsPerLoad
+// getExpectedCount returns the records for which the reply needs room.
+func (r *round) getExpectedCount() int { return r.listedDeficit + r.filteredCount }
+
+// getLoad returns the share of the download queue of the round that follows previousCount others.
+func (r *round) getLoad(previousCount int) int {
+	if previousCount == 1 && 0 < r.deficit && r.deficit <= pageSize {
+		return maxDownloadLoad // otherwise several sources would bisect for the same few records
+	}
+	return min(r.deficit+r.filteredCount+(r.listedCount+len(r.parts)*leafSize/2)/comparisonsPerLoad, maxRoundLoad)
 }
 
-// plan fills the round from the pending ranges of s. It blocks.
-func (r *round) plan(s *session) error {
+// plan fills the round from the first of differences, which are pending in s. It blocks.
+func (r *round) plan(s *session, differences []difference) error {
 	summaries := s.local.newSummaryReader()
-	for ; r.consumedCount < len(s.pending) && !r.isFull(); r.consumedCount++ {
-		d := s.pending[r.consumedCount]
+	for ; r.consumedCount < len(differences) && !r.isFull(); r.consumedCount++ {
+		d := differences[r.consumedCount]
 		local, err := computeDigest(summaries, d.bounds)
 		canPull, canPush := s.canPull && d.remote.Count > 0, s.canPush && local.Count > 0
 		switch {
@@ -142,7 +148,7 @@ func (r *round) addComparison(s *session, summaries *summary.Reader, d differenc
 		r.deficit, r.listedDeficit = r.deficit+d.remote.Count/listedPerRecord, r.listedDeficit+d.remote.Count
 		return nil
 	}
-	if r.deficit += deficit; localCount <= leafSize || isDense {
+	if r.deficit += deficit; localCount <= leafSize && !s.needsSplit(d) || isDense {
 		items, err := summaries.ListItems(d.bounds, wire.MaxListSize+1)
 		if err != nil || len(items) <= wire.MaxListSize { // writes may have arrived since the digest
 			r.addList(d, items, s.local.cutoff)
@@ -151,7 +157,7 @@ func (r *round) addComparison(s *session, summaries *summary.Reader, d differenc
 		}
 	}
 	partCount, recordCount, partSize := 2, localCount, leafSize/2
-	if usesShortIDs {
+	if usesShortIDs || localCount <= leafSize {
 		recordCount, partSize = max(localCount, d.remote.Count), wire.MaxShortIDCount*3/4
 	}
 	for partCount < maxSplitCount && partCount*partSize < recordCount {

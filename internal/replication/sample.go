@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -27,16 +29,30 @@ func (h *Holder) listReplicas(v *view.View, keys keyspace.Set) (replicas []neigh
 // separateSparseKeys makes a second neighbor of the keys that this server has never
 // copied. It has few records there, and they interleave with the others, so every
 // range of a joint comparison would differ.
-func (h *Holder) separateSparseKeys(neighbors []neighbor) (separated []neighbor) {
+func (h *Holder) separateSparseKeys(neighbors []neighbor) []neighbor {
 	copied := h.Member.GetOldestCoveredKeys()
-	for _, n := range neighbors {
-		for _, keys := range []keyspace.Set{n.keys.Intersect(copied), n.keys.Subtract(copied)} {
-			if !keys.IsEmpty() {
-				separated = append(separated, neighbor{n.endpoint, keys})
-			}
+	return partitionKeys(neighbors, func(neighbor) keyspace.Set { return copied })
+}
+
+// putSuccessorsLast moves the keys that neighbors did not have in former to the end,
+// since a successor refuses a comparison until it has copied.
+func putSuccessorsLast(neighbors []neighbor, former *view.View) []neighbor {
+	return partitionKeys(neighbors, func(n neighbor) keyspace.Set {
+		if member := former.FindMember(n.endpoint.ID); member != nil {
+			return former.GetKeys(member)
 		}
+		return keyspace.Set{}
+	})
+}
+
+// partitionKeys returns the neighbors with their keys in getFirstKeys, and then with their other keys.
+func partitionKeys(neighbors []neighbor, getFirstKeys func(neighbor) keyspace.Set) []neighbor {
+	var first, second []neighbor
+	for _, n := range neighbors {
+		keys := getFirstKeys(n)
+		first, second = append(first, neighbor{n.endpoint, n.keys.Intersect(keys)}), append(second, neighbor{n.endpoint, n.keys.Subtract(keys)})
 	}
-	return separated
+	return slices.DeleteFunc(append(first, second...), func(n neighbor) bool { return n.keys.IsEmpty() })
 }
 
 // selectSample takes the first neighbors that bring each key to count servers, each

@@ -1,8 +1,10 @@
 package replication
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -48,7 +50,9 @@ type session struct {
 	// view, which may be nil, is the view whose epoch the requests name.
 	view       *view.View
 	credential *view.View
-	local      selection
+	// viewDelta, if not nil, describes view in the first round.
+	viewDelta *view.Delta
+	local     selection
 	// canPull and canPush allow the records that one side lacks to move to it. With
 	// canPush, the session leaves out the keys that the server will copy itself.
 	canPull, canPush bool
@@ -65,8 +69,8 @@ type session struct {
 	// onSplit, if not nil, takes over the keys that the server has never copied, for
 	// the reason given at separateSparseKeys.
 	onSplit func(sparseKeys keyspace.Set)
-	// isTiedToKeys removes from local, before each round, the keys that the member has lost.
-	isTiedToKeys bool
+	// getNeededKeys, if not nil, restricts local before each round.
+	getNeededKeys func() keyspace.Set
 	// needsCredential means that the server may not have this peer in its routing table.
 	needsCredential bool
 
@@ -80,6 +84,8 @@ type session struct {
 	hasEnded bool
 	// received is the context of the last reply, or nil before the first.
 	received *wire.Context
+	// bounds encloses the keys with which the comparison began.
+	bounds record.Range
 	// pending is the ranges that differ, in ascending order.
 	pending    []difference
 	roundCount int
@@ -125,13 +131,15 @@ func (h *Holder) newPullSession(purpose wire.Purpose, server identity.Endpoint, 
 // compared once, so writes that arrive meanwhile cannot prolong the session.
 func (s *session) start(done func(outcome)) {
 	s.done, s.outcome.isAcknowledged = done, true
-	first, bounds := &round{}, record.NewPrefixRange(s.local.keys.GetEnclosingPrefix())
+	s.bounds = record.NewPrefixRange(s.local.keys.GetEnclosingPrefix())
+	first := &round{}
 	s.readSummaries(func() error {
-		digest, err := computeDigest(s.local.newSummaryReader(), bounds)
-		first.addDigest(bounds, digest, false)
+		digest, err := computeDigest(s.local.newSummaryReader(), s.bounds)
+		first.addDigest(s.bounds, digest, false)
 		return err
-	}, func() {
+	}, func(err error) {
 		switch {
+		case !s.proceed(err):
 		case s.isSkippedIfEmpty && first.localCount == 0:
 			s.finish(nil)
 		case s.isProbe:
@@ -166,15 +174,6 @@ func (s *session) offload(work func() error, next func()) {
 	})
 }
 
-// readSummaries is offload for work that reads the summary index.
-func (s *session) readSummaries(work func() error, next func()) {
-	s.Holder.readSummaries(work, func(err error) {
-		if s.proceed(err) {
-			next()
-		}
-	})
-}
-
 func (s *session) proceed(err error) bool {
 	if err == nil && s.isObsolete != nil && s.isObsolete() {
 		err = errObsolete
@@ -192,8 +191,9 @@ func (s *session) absorb(context *wire.Context, receipt wire.Receipt) {
 
 // startRound compares the next pending ranges that still differ.
 func (s *session) startRound() {
-	if s.isTiedToKeys && len(s.pending) > 0 {
-		s.dropLostKeys()
+	s.unlockRanges()
+	if s.getNeededKeys != nil && len(s.pending) > 0 {
+		s.dropUnneededKeys()
 	}
 	switch {
 	case len(s.pending) == 0 || s.local.keys.IsEmpty():
@@ -203,27 +203,47 @@ func (s *session) startRound() {
 		s.finish(fmt.Errorf("the server still has more records after %d requests", maxRoundCount))
 		return
 	}
+	s.downloads.plans.Submit(1, s.planRound)
+}
+
+// planRound sends a round over unlocked ranges, or starts again once it may.
+func (s *session) planRound(release func()) {
+	unlocked, locked := s.selectUnlocked()
+	if len(unlocked) == 0 {
+		s.releaseDownload()
+		s.downloads.locks.waiters = append(s.downloads.locks.waiters, s)
+		release()
+		return
+	}
 	next := &round{salt: s.Router.Random().Uint64()}
-	s.readSummaries(func() error { return next.plan(s) }, func() {
+	s.readSummaries(func() error { return next.plan(s, unlocked) }, func(err error) {
+		defer release()
 		// The plan is out of date after a wait, since another session pulled meanwhile.
-		if !s.acquireDownload(next.getLoad()) {
+		if !s.proceed(err) || !s.acquireDownload(next.getLoad(s.roundCount)) {
 			return
 		}
-		s.pending = s.pending[next.consumedCount:]
+		s.setPending(unlocked[next.consumedCount:], locked)
 		s.pushRanges(next.absentRanges, func() {
 			if len(next.parts) == 0 {
 				s.startRound()
 			} else {
+				s.lockRanges(next)
 				s.sendRound(next)
 			}
 		})
 	})
 }
 
-// dropLostKeys saves a download of the keys that others have taken over, as the
-// far side of a split does when it returns.
-func (s *session) dropLostKeys() {
-	keys := s.local.keys.Intersect(s.Member.GetKeys())
+// setPending keeps the ranges in ascending order. The session then goes depth first, so that few are pending.
+func (s *session) setPending(lists ...[]difference) {
+	s.pending = slices.Concat(lists...)
+	slices.SortFunc(s.pending, func(a, b difference) int { return bytes.Compare(a.bounds.Lower, b.bounds.Lower) })
+}
+
+// dropUnneededKeys saves a transfer that a view change has made needless, as when the
+// far side of a split returns.
+func (s *session) dropUnneededKeys() {
+	keys := s.local.keys.Intersect(s.getNeededKeys())
 	for i := 0; keys != s.local.keys && i < len(s.pending); i++ {
 		s.pending[i].isStale = true
 	}
@@ -243,6 +263,9 @@ func (s *session) sendRound(r *round) {
 		Parts:        r.parts,
 		Purpose:      s.purpose,
 	}
+	if s.received == nil {
+		request.ViewDelta = s.viewDelta
+	}
 	if s.needsCredential {
 		request.Credential = s.credential
 	}
@@ -260,7 +283,7 @@ func (s *session) sendRound(r *round) {
 		isRefused := s.needsSource && (reply.Source == nil || !s.canPull && !reply.Receipt.IsAcknowledged)
 		mayBePending := s.canPush && len(reply.Differences) > 0
 		if s.received == nil && (isRefused || mayBePending) && s.view != nil && reply.Context.ViewEpoch < s.view.Epoch {
-			s.received = &reply.Context // so that the next context has the view
+			s.offerView(&reply.Context)
 			s.sendRound(r)
 			return
 		}
@@ -274,11 +297,22 @@ func (s *session) sendRound(r *round) {
 	})
 }
 
+// offerView makes the next request carry the view, which is newer than that of
+// received: as a delta, or whole if the server has ignored one or cannot apply it.
+func (s *session) offerView(received *wire.Context) {
+	if previous, _ := s.Member.GetPreviousView(); s.viewDelta == nil && received.ViewEpoch == s.view.PreviousEpoch {
+		if s.viewDelta = view.NewDelta(previous, s.view); s.viewDelta != nil {
+			return
+		}
+	}
+	s.received = received
+}
+
 // callServer sends a request that moves recordCount records, and runs next
 // unless the session has failed.
 func callServer[R wire.Message](s *session, request wire.Message, recordCount int, next func(R)) {
 	cancelRelease := func() {}
-	if s.ticket.load > 0 { // a slow server must not hold up the others
+	if s.roundCount > 0 { // a slow server must not hold up the others
 		cancelRelease = s.Router.AfterFunc(s.Router.Network.RequestTimeout/2, s.releaseDownload)
 	}
 	s.traffic.addMessage(request)
@@ -327,14 +361,15 @@ func (s *session) selectKeys(reply *wire.ReconcileReply) keyspace.Set {
 
 func (s *session) handleReply(r *round, reply *wire.ReconcileReply, sendTime time.Duration) {
 	if keys := s.selectKeys(reply); keys != s.local.keys {
-		s.local.keys, s.pending = keys, []difference{{bounds: record.NewPrefixRange(keys.GetEnclosingPrefix()), isStale: true}}
+		s.local.keys, s.bounds = keys, record.NewPrefixRange(keys.GetEnclosingPrefix())
+		s.pending = []difference{{bounds: s.bounds, isStale: true}}
 		s.startRound()
 		return
 	}
 	advance := func(last *record.ID) {
 		differences, err := r.findDifferences(reply, last)
 		if s.proceed(err) {
-			s.pending = append(differences, s.pending...) // depth first, so that few ranges are pending
+			s.setPending(differences, s.pending)
 			s.pushMissing(r, reply.Missing, last, s.startRound)
 		}
 	}
@@ -348,13 +383,14 @@ func (s *session) handleReply(r *round, reply *wire.ReconcileReply, sendTime tim
 		pulled, err = s.pull(r, reply.Batch, validator)
 		return err
 	}, func() {
+		s.unlockRanges()
 		s.outcome.pulledCount += pulled.storedCount
 		s.traffic.RecordCount += int64(len(reply.Batch.Entries))
 		var last *record.ID
 		if reply.IsTruncated {
 			last = &pulled.last
 		}
-		if reply.IsTruncated || len(r.filters) > 0 && pulled.storedCount >= pageSize/2 {
+		if reply.IsTruncated || pulled.storedCount >= pageSize/2 {
 			s.paceDownload(s.Router.Uptime()-sendTime, reply.IsBusy, func() { advance(last) })
 		} else {
 			advance(nil)

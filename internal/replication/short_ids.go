@@ -96,7 +96,7 @@ func (r *round) addRemainder(s *session, summaries *summary.Reader, d difference
 	case len(localItems)+len(remoteIDs) == 0:
 		return true, nil
 	case !s.canPull:
-	case r.listedDeficit+r.filteredCount+len(remoteIDs) > pageSize:
+	case r.getExpectedCount()+len(remoteIDs) > pageSize:
 		return false, nil
 	default:
 		r.filteredCount += len(remoteIDs)
@@ -107,14 +107,15 @@ func (r *round) addRemainder(s *session, summaries *summary.Reader, d difference
 	return true, nil
 }
 
-// filterItems keeps those of items that have one of ids, and returns their summary too.
-func filterItems(items []record.Item, ids []uint16, salt uint64) (kept []record.Item, total record.Summary) {
+// applyFilter clears isNeeded for the items that have none of ids, and returns the summary of the others.
+func applyFilter(items []record.Item, isNeeded []bool, ids []uint16, salt uint64) (total record.Summary) {
 	ids = slices.Sorted(slices.Values(ids))
-	for _, item := range items {
+	for i, item := range items {
 		if _, isKept := slices.BinarySearch(ids, item.ComputeShortID(salt)); isKept {
-			kept = append(kept, item)
 			total.Add(item)
+		} else {
+			isNeeded[i] = false
 		}
 	}
-	return kept, total
+	return total
 }

@@ -1,6 +1,8 @@
 package replication
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
@@ -13,9 +15,33 @@ type spread struct {
 	// view is the last one whose removals were noted, or nil.
 	view      *view.View
 	isRunning bool
+	// losses is the removals that keys or the running comparisons are for.
+	losses []loss
 	// keys have lost a replica and have not been compared both ways since.
 	// pushedKeys is those of them that this server has pushed.
 	keys, pushedKeys keyspace.Set
+}
+
+// loss is a removed member, the last view that listed it, and the keys that it has not regained.
+type loss struct {
+	member *view.Member
+	former *view.View
+	keys   keyspace.Set
+}
+
+func (s *spread) getLostKeys() (keys keyspace.Set) {
+	for _, l := range s.losses {
+		keys = keys.Union(l.keys)
+	}
+	return keys
+}
+
+// restrictLosses replaces the keys of each loss, and removes the losses that have none left.
+func (s *spread) restrictLosses(getKeys func(loss) keyspace.Set) {
+	for i, l := range s.losses {
+		s.losses[i].keys = getKeys(l)
+	}
+	s.losses = slices.DeleteFunc(s.losses, func(l loss) bool { return l.keys.IsEmpty() })
 }
 
 // listRemoved returns the members of previous whose incarnation v does not list.
@@ -40,18 +66,27 @@ func (h *Holder) noteRemovals(v *view.View) {
 		for _, member := range listRemoved(s.view, v) {
 			keys := s.view.GetKeys(member)
 			s.keys, s.pushedKeys = s.keys.Union(keys), s.pushedKeys.Subtract(keys)
-			h.repair.isViewStale = false
+			s.losses, h.repair.isViewStale = append(s.losses, loss{member, s.view, keys}), false
 		}
 	}
-	s.view = v
+	s.restrictLosses(func(l loss) keyspace.Set {
+		if isListedIn(v, l.member) { // with the same disk, and so with all its records
+			return l.keys.Subtract(v.GetKeys(l.member))
+		}
+		return l.keys
+	})
+	s.view, s.keys = v, s.keys.Intersect(s.getLostKeys())
 	h.startSpread()
 }
 
 // startSpread compares the keys that need no copy. Of those whose copy is deferred, it
 // pushes the records, which are recent writes. The others wait for catch-up.
 func (h *Holder) startSpread() {
-	s, v := &h.spread, h.Member.GetView()
-	if s.keys = s.keys.Intersect(h.Member.GetKeys()); s.isRunning || s.keys.IsEmpty() || h.Member.HasLeft() {
+	s := &h.spread
+	if s.keys = s.keys.Intersect(h.Member.GetKeys()); !s.isRunning {
+		s.restrictLosses(func(l loss) keyspace.Set { return l.keys.Intersect(s.keys) })
+	}
+	if s.isRunning || s.keys.IsEmpty() || h.Member.HasLeft() {
 		return
 	}
 	compared, pushed := s.keys.Subtract(h.getPendingKeys()), s.keys.Intersect(h.deferrals.keys).Subtract(s.pushedKeys)
@@ -67,15 +102,27 @@ func (h *Holder) startSpread() {
 			h.startSpread()
 		}
 	}
-	compareWithSample(h.listLiveReplicas(v, compared), quorum.SpareCount, func(n neighbor, finish func(keyspace.Set)) {
-		session := h.newRepairSession(n)
-		session.canPull = !h.hasBulkWrites() // the other survivors push their own records
+	compareWithSample(h.listSpreadTargets(compared), quorum.SpareCount, h.newSpreadComparison(h.newRepairSession), finish)
+	compareWithSample(h.separateSparseKeys(h.listSpreadTargets(pushed)), quorum.SpareCount, h.newSpreadComparison(h.newRepairPush), finish)
+}
+
+func (h *Holder) listSpreadTargets(keys keyspace.Set) []neighbor {
+	return putSuccessorsLast(h.listLiveReplicas(h.Member.GetView(), keys), h.spread.losses[len(h.spread.losses)-1].former)
+}
+
+func (h *Holder) newSpreadComparison(newSession func(neighbor) *session) comparison {
+	return func(n neighbor, finish func(keyspace.Set)) {
+		if n.keys = n.keys.Intersect(h.spread.getLostKeys()); n.keys.IsEmpty() {
+			finish(n.keys)
+			return
+		}
+		session := newSession(n)
+		isBothWays := session.canPull
+		// The other survivors push their own records, so a pull is only redundancy.
+		session.canPull, session.getNeededKeys = isBothWays && !h.hasBulkWrites(), h.spread.getLostKeys
 		h.runRepairSession(session, func(result outcome) {
-			h.repair.isComplete = h.repair.isComplete || result.hasMovedRecords()
+			h.repair.isComplete = h.repair.isComplete || isBothWays && result.hasMovedRecords()
 			finish(result.comparedKeys)
 		})
-	}, finish)
-	compareWithSample(h.separateSparseKeys(h.listLiveReplicas(v, pushed)), quorum.SpareCount, func(n neighbor, finish func(keyspace.Set)) {
-		h.runRepairSession(h.newRepairPush(n), func(result outcome) { finish(result.comparedKeys) })
-	}, finish)
+	}
 }

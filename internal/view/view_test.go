@@ -3,6 +3,7 @@ package view_test
 import (
 	"bytes"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -95,5 +96,18 @@ func TestEpochArithmeticSaturates(t *testing.T) {
 	const epoch view.Epoch = 1500
 	if epoch.Subtract(time.Second) != 500 || epoch.Subtract(time.Hour) != 0 || epoch.Since(500) != time.Second || epoch.Since(2000) != 0 {
 		t.Fatal(epoch.Subtract(time.Second), epoch.Subtract(time.Hour), epoch.Since(500), epoch.Since(2000))
+	}
+}
+
+func TestDeltaRestoresTheViewOnlyFromItsPredecessor(t *testing.T) {
+	previous, next := newView(30), newView(33)
+	next.Epoch, next.PreviousEpoch, next.Members = 9, previous.Epoch, slices.Delete(next.Members, 4, 6)
+	next.Members[10].Incarnation++
+	delta := view.NewDelta(previous, next)
+	if restored := delta.Apply(previous); !reflect.DeepEqual(restored, next) || len(delta.Partial.Members) > 4 {
+		t.Errorf("a delta with %d members restored %+v, expected at most 4 and %+v", len(delta.Partial.Members), restored, next)
+	}
+	if previous.Epoch--; delta.Apply(previous) != nil || delta.Apply(nil) != nil || view.NewDelta(previous, next) != nil {
+		t.Error("a delta was made from or applied to a view other than the predecessor")
 	}
 }

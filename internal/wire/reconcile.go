@@ -15,6 +15,8 @@ const (
 	MaxListSize = 1024
 	// MaxListedCount is the highest number of records that all parts of a Reconcile list.
 	MaxListedCount = 4096
+	// viewDeltaExtension is even, since a server that skips it is sent the whole view.
+	viewDeltaExtension = 4
 )
 
 // Digest summarizes a set of records. That of the empty set is the zero value.
@@ -83,6 +85,8 @@ type Reconcile struct {
 	Parts []Part
 	// ShortIDs, an extension, is nil if the caller needs none.
 	ShortIDs *ShortIDRequest
+	// ViewDelta, an extension, may describe the view that Context names.
+	ViewDelta *view.Delta
 	// Purpose is not encoded.
 	Purpose Purpose
 }
@@ -97,6 +101,7 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Salt)
 	codec.Slice(c, &m.Parts, MaxPartCount)
 	codec.Extension(c, shortIDExtension, &m.ShortIDs)
+	codec.Extension(c, viewDeltaExtension, &m.ViewDelta)
 }
 
 // Source is what a server's records account for. The server adopted the

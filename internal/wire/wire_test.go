@@ -150,14 +150,16 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 	}
 }
 
-// removeExtensions returns a copy of message without its optional fields.
-func removeExtensions(message Message) Message {
+// removeLastExtension returns a copy of message without the last optional field that it has.
+func removeLastExtension(message Message) Message {
 	switch message := message.(type) {
 	case *StoreReply:
 		return &StoreReply{Context: message.Context, Receipt: message.Receipt}
 	case *Reconcile:
 		request := *message
-		request.ShortIDs = nil
+		if request.ViewDelta = nil; message.ViewDelta == nil {
+			request.ShortIDs = nil
+		}
 		return &request
 	case *ReconcileReply:
 		reply := *message
@@ -170,9 +172,9 @@ func removeExtensions(message Message) Message {
 func TestDecodeRejectsMalformedMessages(t *testing.T) {
 	inputs := [][]byte{{FormatVersion + 1, 2}, {FormatVersion, 0}, {FormatVersion - 1, 2}, {FormatVersion, 127}, Encode(&History{View: view.View{ID: view.ID{Keyspace: 1}}, Listed: []bool{true}})}
 	for _, message := range drawMessages(2) {
-		encoded, withoutExtensions := Encode(message), Encode(removeExtensions(message))
+		encoded, shorter := Encode(message), removeLastExtension(message)
 		for length := range encoded {
-			if !bytes.Equal(encoded[:length], withoutExtensions) {
+			if length != len(Encode(shorter)) && length != len(Encode(removeLastExtension(shorter))) {
 				inputs = append(inputs, encoded[:length])
 			}
 		}

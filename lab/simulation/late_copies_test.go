@@ -241,7 +241,7 @@ func TestCopierSeesTheWritesToRetainedKeys(t *testing.T) {
 }
 
 func TestCopySlowsToAQuarterForBusySources(t *testing.T) {
-	const replyDelay = 100 * time.Millisecond
+	const replyDelay, minPageSize = 100 * time.Millisecond, 256
 	n := newNetwork(t, 8, 0, disableRepair)
 	n.Run(2 * n.Config.MembershipLease) // past the first repair round
 	n.plantMany(12_000, n.getServers())
@@ -250,7 +250,7 @@ func TestCopySlowsToAQuarterForBusySources(t *testing.T) {
 		for _, server := range n.getServers() {
 			server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
 				server.Peer.HandleRequest(caller, request, func(message wire.Message) {
-					if reply, isReply := message.(*wire.ReconcileReply); isReply && reply.IsTruncated {
+					if reply, isReply := message.(*wire.ReconcileReply); isReply && len(reply.Batch.Entries) >= minPageSize {
 						reply.IsBusy = isBusy
 						server.Host.AfterFunc(replyDelay, func() { send(reply) })
 					} else {
@@ -261,7 +261,7 @@ func TestCopySlowsToAQuarterForBusySources(t *testing.T) {
 		}
 		var times []time.Duration
 		n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
-			if reply, isReply := message.(*wire.ReconcileReply); isReply && reply.IsTruncated {
+			if reply, isReply := message.(*wire.ReconcileReply); isReply && len(reply.Batch.Entries) >= minPageSize {
 				times = append(times, n.Elapsed())
 			}
 		}
