@@ -68,6 +68,9 @@ func (c *client) applyResponse(call *outboundCall, header *packetHeader, body *r
 	case kindFragment:
 		return call.addReplyFragment(header.token, body)
 	case kindRetry:
+		if body.timestamp < call.minPartialTimestamp && body.receivedFragments != allFragments {
+			break // a kindPending has overtaken it
+		}
 		if body.receivedFragments&call.getAllFragments()&^call.acknowledgedFragments != 0 {
 			call.acknowledgedFragments |= body.receivedFragments
 			call.timeoutCount, call.retryCount = 0, 0
@@ -85,6 +88,7 @@ func (c *client) applyResponse(call *outboundCall, header *packetHeader, body *r
 			return actionFail
 		}
 	case kindPending:
+		call.minPartialTimestamp = max(call.minPartialTimestamp, body.timestamp+1)
 		if call.isAwaitingReorder && call.reply.count == 0 {
 			call.restartTimer()
 		}

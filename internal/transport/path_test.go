@@ -3,6 +3,7 @@ package transport
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -115,6 +116,26 @@ func TestFirstContactTakesOneRoundTrip(t *testing.T) {
 	}
 }
 
+// setLongRoundTrip keeps a stall of the machine from looking like a loss.
+func (p *testPeer) setLongRoundTrip(server *testPeer) {
+	p.client.mutex.Lock()
+	defer p.client.mutex.Unlock()
+	p.client.sessions.getSession(server.endpoint, time.Now()).rtt = rttEstimator{mean: maxRetransmitTimeout}
+}
+
+// reverseNextPackets sends the next count packets in reverse order.
+func (c *filteredConn) reverseNextPackets(count int) {
+	var sends []func()
+	c.setFilter(func(_ []byte, send func()) {
+		if sends = append(sends, send); len(sends) == count {
+			c.filter = nil
+			for _, send := range slices.Backward(sends) {
+				send()
+			}
+		}
+	})
+}
+
 func TestOnlyLostFragmentsAreSentAgain(t *testing.T) {
 	const size = 20 * requestFragmentSize
 	client, server := openPeer(t), openPeer(t)
@@ -130,14 +151,28 @@ func TestOnlyLostFragmentsAreSentAgain(t *testing.T) {
 			}
 		})
 	}
-	// A long round trip keeps a stall of the machine from looking like a loss.
-	client.client.mutex.Lock()
-	client.client.sessions.getSession(server.endpoint, time.Now()).rtt = rttEstimator{mean: maxRetransmitTimeout}
-	client.client.mutex.Unlock()
+	client.setLongRoundTrip(server)
 	checkCall(t, client.Transport, server.endpoint, size, size, CallOptions{})
 	for _, peer := range []*testPeer{client, server} {
 		if sent := peer.GetStatistics().SentBytes; sent > size*3/2 {
 			t.Errorf("a peer sent %d bytes for a payload of %d with one loss", sent, size)
 		}
+	}
+}
+
+// The poll of a flight overtakes a fragment, and the answer to that fragment overtakes the answer to the poll.
+func TestOvertakenRetrySendsNoFragmentAgain(t *testing.T) {
+	const size = 20 * requestFragmentSize
+	client, server, options := openPeer(t), openPeer(t), CallOptions{Authenticated: true}
+	checkCall(t, client.Transport, server.endpoint, 100, 100, options)
+	client.setLongRoundTrip(server)
+	client.conn.reverseNextPackets(size / requestFragmentSize)
+	server.conn.reverseNextPackets(2)
+	server.SetHandler(func(request Request) {
+		time.AfterFunc(maxRetransmitTimeout/4, func() { replyToRequest(request) }) // twice the wait for a reordered fragment
+	})
+	checkCall(t, client.Transport, server.endpoint, size, 100, options)
+	if sent := client.GetStatistics().SentBytes; sent > size*3/2 {
+		t.Errorf("the client sent %d bytes for a payload of %d without a loss", sent, size)
 	}
 }

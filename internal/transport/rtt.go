@@ -51,8 +51,15 @@ func (e *rttEstimator) getTimeout(options *CallOptions, timeoutCount int) time.D
 	return min(flow.GetBackoff(timeout, maxRetransmitTimeout, timeoutCount)+options.ExpectedHandlingTime, maxRetransmitTimeout)
 }
 
-// getReorderDelay returns how long to wait for the rest of a flight.
-func (e *rttEstimator) getReorderDelay() time.Duration { return max(e.mean/8, minReorderDelay) }
+// getReorderDelay returns how long to wait for the rest of a flight. An authenticated
+// call may be a large write, so it also allows for a busy peer that reads late.
+func (e *rttEstimator) getReorderDelay(options *CallOptions) time.Duration {
+	delay := max(e.mean/8, minReorderDelay)
+	if options.Authenticated {
+		return max(delay, min(4*e.deviation, maxRetransmitTimeout/8))
+	}
+	return delay
+}
 
 // latenessEstimator is the mean time by which responses, from any server, came after
 // their retransmission timeout. Most sessions have too few samples to show an
