@@ -57,7 +57,7 @@ type regionAttempt struct {
 	// isAcknowledged means that some server acknowledged a request under view.
 	isAcknowledged bool
 	hasDifference  bool
-	// isLong means that some server needs more than one Store.
+	// isLong means that the records for some server have waited for its reply to earlier ones.
 	isLong bool
 }
 

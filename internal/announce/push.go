@@ -11,6 +11,10 @@ import (
 const (
 	// maxStoreConcurrency keeps a distant server as busy as a near one.
 	maxStoreConcurrency = 16
+	// grantedConcurrency follows a grant that the transfer did not wait for.
+	grantedConcurrency = 2
+	// concurrencyGrowth is the factor for each reply without pressure.
+	concurrencyGrowth = 4
 	// contendedStoreSize fits one flight of datagrams. A busy server needs the fewest fsyncs.
 	contendedStoreSize = 30_000
 	// maxEntryOverhead is the encoding of an entry without its key, tag and provider.
@@ -31,7 +35,7 @@ type transfer struct {
 	concurrency, runningCount int
 	// isFilling means that a request may still take more of unsent.
 	isFilling bool
-	// isAdmitted means that the server has stored a request and is not full, and
+	// isAdmitted means that the server has given a grant or a receipt and is not full, and
 	// isContended that writes queue there.
 	isAdmitted, isContended bool
 	// refused is the indexes of the records whose keys are full.
@@ -48,7 +52,9 @@ type storeRequest struct {
 
 // push sends the records of cells, and then counts the server's receipt for them.
 func (a *regionAttempt) push(e *exchange, cells []*cell) {
-	t := &transfer{attempt: a, exchange: e, cells: cells, unsent: cells, concurrency: 1}
+	// If all providers began with the same cells, those would be denser than the prefixes of readers allow for.
+	first := a.router.Random().IntN(len(cells) + 1)
+	t := &transfer{attempt: a, exchange: e, cells: cells, unsent: slices.Concat(cells[first:], cells[:first]), concurrency: 1}
 	for _, c := range cells {
 		a.write.hasPushed, t.unsentCount = true, t.unsentCount+len(c.indexes)
 	}
@@ -63,6 +69,8 @@ func (t *transfer) advance() {
 		t.sendNext()
 	case t.runningCount == 0:
 		t.finish()
+	case t.unsentCount > 0:
+		t.attempt.isLong = true
 	}
 }
 
@@ -78,7 +86,7 @@ func (t *transfer) sendNext() {
 			size = max(size, contendedStoreSize)
 		}
 		t.addRecords(r, size)
-		if t.attempt.isLong = t.attempt.isLong || t.unsentCount > 0; isFilling {
+		if isFilling {
 			isFilling, t.isFilling = false, false
 			t.advance()
 		}
@@ -101,13 +109,20 @@ func (t *transfer) applyPressure(pressure *wire.Pressure) {
 	case t.isContended:
 		t.concurrency = max(t.concurrency/2, 1)
 	default:
-		t.concurrency = min(2*t.concurrency, maxStoreConcurrency)
+		t.concurrency = min(concurrencyGrowth*t.concurrency, maxStoreConcurrency)
 	}
 }
 
-// getUnadmittedCount returns the entries, from r on, that the server has yet to admit.
+func (t *transfer) applyGrant() {
+	if t.isAdmitted = true; !t.isContended {
+		t.concurrency = grantedConcurrency
+	}
+}
+
+// getUnadmittedCount returns the entries, from r on, that the server has yet to admit. The
+// rare refusal of a short transfer costs less than a Reserve before each.
 func (t *transfer) getUnadmittedCount(r *storeRequest) int {
-	if t.isAdmitted {
+	if t.isAdmitted || t.unsentCount == 0 && !t.attempt.throttle.hasFullServer() {
 		return 0
 	}
 	return r.recordCount + t.unsentCount
@@ -133,7 +148,7 @@ func (t *transfer) addRecords(r *storeRequest, minSize int) {
 // is followed by a request without them.
 func (t *transfer) send(r *storeRequest, canSplit bool, done func()) {
 	a := t.attempt
-	r.getUnadmittedCount = func() int { return t.getUnadmittedCount(r) }
+	r.getUnadmittedCount, r.onGrant = func() int { return t.getUnadmittedCount(r) }, t.applyGrant
 	r.onBusy = func() {
 		t.applyPressure(&wire.Pressure{IsFull: true})
 		a.scheduleEnd()

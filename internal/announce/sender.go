@@ -25,8 +25,7 @@ const (
 var errKeyspaceDropped = errors.New("the policy no longer has this provider write the keyspace")
 
 // sender sends the requests of one operation in one keyspace. A large one waits for
-// the throttle. If the server has not admitted it or the link has a queue, it then
-// waits for the answer to a wire.Reserve.
+// the server's admission, and then for the throttle.
 type sender struct {
 	router   *routing.Router
 	throttle *throttle
@@ -50,12 +49,14 @@ type outboundRequest struct {
 	// size estimates the encoding, and recordCount the server's work.
 	size, recordCount int
 	build             func() wire.Message
-	// getUnadmittedCount, if not nil, returns the entries of this request and later ones that the server has yet to admit.
+	// getUnadmittedCount, if not nil, returns the entries of this request and later ones that need a wire.Reserve.
 	getUnadmittedCount func() int
 	// fill, if not nil, may raise size and recordCount each time that the request is the next to be sent.
 	fill func()
 	// onBusy, if not nil, runs each time that the server is busy.
 	onBusy func()
+	// onGrant runs when the server has admitted the entries of getUnadmittedCount.
+	onGrant func()
 	// onResult does not run once the sender has stopped.
 	onResult func(wire.Message, error)
 
@@ -83,23 +84,33 @@ func getRetryDelay(router *routing.Router, failureCount int) time.Duration {
 }
 
 func (s *sender) send(r *outboundRequest) {
-	if r.size <= maxUnthrottledSize || s.isExempt(r) && s.throttle.takeBurst(r.size) {
-		s.call(r, func(bool) {})
-		return
+	switch entryCount := r.countUnadmitted(); {
+	case s.isStopped:
+	case r.size <= maxUnthrottledSize || !s.isEnabled():
+		s.call(r, func() {})
+	case entryCount > 0:
+		s.reserve(r, entryCount)
+	default:
+		s.sendThrottled(r)
 	}
-	s.unsentCount++
-	s.throttle.submit(r.getFinalSize, &s.isStopped, func(release func(isSent bool)) {
-		if entryCount := r.countUnadmitted(); (entryCount == 0 || s.isExempt(r)) && s.throttle.isCalm() {
-			s.sendUnreserved(r, release)
-		} else {
-			s.sendReserved(r, entryCount, release)
-		}
-	})
 }
 
-// isExempt reports whether r is a whole short transfer, whose rare refusal costs less than a Reserve before each.
-func (s *sender) isExempt(r *outboundRequest) bool {
-	return r.countUnadmitted() == max(r.recordCount, 1) && r.size <= minStoreSize && !s.throttle.hasFullServer()
+// reserve sends r once its server has admitted entryCount entries.
+func (s *sender) reserve(r *outboundRequest, entryCount int) {
+	r.reservationID = cmp.Or(r.reservationID, uint64(s.router.Random().Uint32()))
+	request := wire.Reserve{ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)), AgeMilliseconds: uint32((s.router.Uptime() - s.operationTime).Milliseconds())}
+	s.unsentCount++
+	s.callReserve(r.server, request, 0, func(reply *wire.ReserveReply, err error) {
+		switch s.unsentCount--; {
+		case err != nil:
+			s.finish(r, nil, err)
+		case reply.RetryMilliseconds > 0:
+			s.retryLater(r, time.Duration(reply.RetryMilliseconds)*time.Millisecond, wire.NewFailure(wire.FailureBusy, "the server has no room"))
+		default:
+			r.onGrant()
+			s.sendThrottled(r)
+		}
+	})
 }
 
 // callReserve gives the throttle a sample that stands for size bytes.
@@ -109,75 +120,32 @@ func (s *sender) callReserve(server identity.Endpoint, request wire.Reserve, siz
 	host.Call(s.router, server, &request, s.router.Network.RequestTimeout, func(reply *wire.ReserveReply, err error) {
 		if err == nil {
 			s.router.Directory.Absorb(&reply.Context)
-			s.throttle.addSample(server, s.router.Uptime()-sendTime, size)
+			s.throttle.addSample(server, sendTime, size)
 		}
 		done(reply, err)
 	})
 }
 
-// sendUnreserved sends r at once. Some requests have a probe of the link beside them.
-func (s *sender) sendUnreserved(r *outboundRequest, release func(isSent bool)) {
-	overdueDelay := s.throttle.getOverdueDelay(r.server)
-	if size := s.throttle.takeProbedSize(r.size); size > 0 {
-		cancelTimer := s.router.AfterFunc(overdueDelay, s.throttle.recordOverdueProbe)
-		s.callReserve(r.server, wire.Reserve{}, size, func(*wire.ReserveReply, error) {
-			cancelTimer()
-			release(true)
-		})
-	}
-	s.unsentCount--
-	s.call(r, s.releaseWithin(overdueDelay, release))
-}
-
-// releaseWithin calls release after delay at the latest, so that slow servers do not fill the window.
-func (s *sender) releaseWithin(delay time.Duration, release func(isSent bool)) func(isSent bool) {
-	cancelTimer := s.router.AfterFunc(delay, func() { release(true) })
-	return func(isSent bool) {
-		cancelTimer()
-		release(isSent)
-	}
-}
-
-// sendReserved has room in the throttle for r, so that a grant is used at once.
-func (s *sender) sendReserved(r *outboundRequest, entryCount int, release func(isSent bool)) {
-	sendTime, isOverdue := s.router.Uptime(), false
-	r.reservationID = cmp.Or(r.reservationID, uint64(s.router.Random().Uint32()))
-	request := wire.Reserve{ID: r.reservationID, EntryCount: uint16(min(entryCount, math.MaxUint16)), AgeMilliseconds: uint32((sendTime - s.operationTime).Milliseconds())}
-	// Silent servers must not fill the window.
-	cancelTimer := s.router.AfterFunc(s.throttle.getOverdueDelay(r.server), func() {
-		isOverdue = true
-		release(false)
-	})
-	s.callReserve(r.server, request, r.size, func(reply *wire.ReserveReply, err error) {
-		cancelTimer()
-		switch s.unsentCount--; {
-		case err != nil:
-			release(false)
-			s.finish(r, nil, err)
-		case reply.RetryMilliseconds > 0 && s.isEnabled():
-			release(false)
-			s.retryLater(r, time.Duration(reply.RetryMilliseconds)*time.Millisecond, wire.NewFailure(wire.FailureBusy, "the server has no room"))
-		case isOverdue:
-			s.call(r, s.throttle.enterAtOnce(r.size))
-		default:
-			release(true) // first, or the next sample would include the transmission of r
-			s.call(r, release)
+// sendThrottled sends a probe ahead of some requests. The reply to either shows that r has crossed the links.
+func (s *sender) sendThrottled(r *outboundRequest) {
+	s.unsentCount++
+	s.throttle.submit(r.server, r.getFinalSize, &s.isStopped, func(release func()) {
+		if size := s.throttle.takeProbedSize(r.size); size > 0 {
+			s.callReserve(r.server, wire.Reserve{}, size, func(*wire.ReserveReply, error) { release() })
 		}
+		s.unsentCount--
+		s.call(r, release)
 	})
 }
 
-func (s *sender) call(r *outboundRequest, release func(isSent bool)) {
-	if s.isStopped {
-		release(false)
-		return
-	}
+func (s *sender) call(r *outboundRequest, release func()) {
 	if !s.isEnabled() { // the policy may have changed during a wait for the throttle or the server
-		release(false)
+		release()
 		s.router.AfterFunc(0, func() { s.finish(r, nil, errKeyspaceDropped) })
 		return
 	}
 	s.router.Call(r.server, r.build(), replication.GetTimeout(s.router.Network.RequestTimeout, r.recordCount), func(reply wire.Message, err error) {
-		release(true)
+		release()
 		s.finish(r, reply, err)
 	})
 }
