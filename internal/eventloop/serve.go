@@ -94,6 +94,9 @@ func (l *Loop) admitRequest(request transport.Request, id laneID) {
 // enqueueRequest queues request, unless the threshold refuses its priority.
 func (l *Loop) enqueueRequest(request *inboundRequest) {
 	l.mutex.Lock()
+	if _, isReserve := request.message.(*wire.Reserve); isReserve {
+		l.shedder.AddBulkWrite(request.arrivalTime)
+	}
 	var threshold flow.Threshold
 	request.threshold, threshold = l.shedder.GetThresholds(request.QueueDelay+request.lane.getQueueDelay(request.arrivalTime), request.arrivalTime)
 	if threshold.Refuses(wire.GetPriority(request.message)) {

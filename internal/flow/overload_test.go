@@ -158,6 +158,20 @@ func TestShedderRefusesNoneOfAFewReadsThatWritesDelay(t *testing.T) {
 	}
 }
 
+func TestShedderRefusesNothingSoonAfterABulkWrite(t *testing.T) {
+	var shedder Shedder
+	shedder.AddBulkWrite(0)
+	var now time.Duration
+	for _, end := range []time.Duration{bulkWriteMemory / 2, 2 * bulkWriteMemory} {
+		for ; now < end; now += 20 * time.Millisecond {
+			shedder.AddSample(300*time.Millisecond, now)
+		}
+		if _, threshold := shedder.GetThresholds(0, now); (threshold > 0) != (end > bulkWriteMemory) {
+			t.Errorf("the threshold %v after a bulk write is %d, expected 0 only within %v", end, threshold, bulkWriteMemory)
+		}
+	}
+}
+
 // A resumed process finds reads in its socket that have waited for it, not for other reads.
 func TestShedderRefusesNothingAfterASuspension(t *testing.T) {
 	var shedder Shedder

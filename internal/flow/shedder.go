@@ -22,6 +22,8 @@ const (
 	// minDominantSampleCount in an interval are not the cause of their delay.
 	maxOtherShare          = 0.25
 	minDominantSampleCount = 40
+	// bulkWriteMemory is how long after a sign of a bulk write such work is assumed, also of other peers on the core.
+	bulkWriteMemory = 10 * time.Second
 	// minLateIntervalCount keeps a single stall from raising the lasting threshold.
 	minLateIntervalCount = 3
 	// minSuspension is the time without a request or a reply after which the server was idle or suspended.
@@ -42,6 +44,8 @@ type Shedder struct {
 	// otherTime is the interval's sum of AddOtherWork, and otherShare its smoothed share.
 	otherTime  time.Duration
 	otherShare float64
+	// bulkWriteEnd is bulkWriteMemory after the last AddBulkWrite.
+	bulkWriteEnd time.Duration
 	// isDelayedByOthers means that other work delays the reads, so refusing those would free nothing.
 	isDelayedByOthers bool
 	// lastDelay is the latest sample, taken at lastTime.
@@ -74,6 +78,9 @@ func (s *Shedder) AddOtherWork(duration, now time.Duration) {
 	s.advance(now)
 }
 
+// AddBulkWrite records that a provider is sending large writes, or waits to.
+func (s *Shedder) AddBulkWrite(now time.Duration) { s.bulkWriteEnd = now + bulkWriteMemory }
+
 // GetThresholds returns the lasting threshold, which replies report, and the one for a
 // request that has waited queueDelay. A sudden load would queue seconds of work before
 // the first reacts, so the second halves the admitted share at once for each half of
@@ -101,7 +108,7 @@ func (s *Shedder) advance(now time.Duration) {
 		return
 	}
 	s.otherShare += (min(float64(s.otherTime)/float64(elapsed), 2) - s.otherShare) * min(float64(elapsed)/float64(8*shedInterval), 1)
-	s.isDelayedByOthers, s.otherTime = s.otherShare > maxOtherShare && s.sampleCount < minDominantSampleCount, 0
+	s.isDelayedByOthers, s.otherTime = (s.otherShare > maxOtherShare || now < s.bulkWriteEnd) && s.sampleCount < minDominantSampleCount, 0
 	ratio := 0.0
 	if s.sampleCount >= minShedSampleCount && !s.isDelayedByOthers {
 		ratio = float64(s.delaySum) / float64(s.sampleCount) / float64(targetDelay)
