@@ -211,7 +211,8 @@ func (m *Member) Leave(isPermanent bool, done func(error)) {
 	m.leaseEnd = min(m.leaseEnd, m.config.Host.Uptime())
 	m.renewal.attempt++
 	m.renewal.isRunning = false
-	// The higher counter of any later renewal voids this request if it is delayed.
+	// The request's counter voids a delayed earlier renewal, and that of any later renewal voids the request.
+	m.state.counter++
 	request := &wire.Leave{Disk: m.getDisk(), IsPermanent: isPermanent}
 	m.state.counter++
 	attempt := m.renewal.attempt

@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
 )
 
 func TestServersWithFastClocksStaySourcesOfCopies(t *testing.T) {
@@ -94,5 +95,31 @@ func TestBridgesFinishTheirRoundAfterAViewChange(t *testing.T) {
 	}
 	if n.Run(time.Second); absentCount != lookupCount {
 		t.Errorf("%d of %d lookups ended NOT_FOUND while servers joined", absentCount, lookupCount)
+	}
+}
+
+func TestDelayedRenewalDoesNotRelistAServerThatLeft(t *testing.T) {
+	n := newNetwork(t, 12, 0)
+	server, isRenewal, hasRenewal := n.getServers()[0], false, false
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		_, isRenewal = message.(*wire.Renew)
+		isRenewal = isRenewal && from == server.Endpoint
+		hasRenewal = hasRenewal || isRenewal
+	}
+	n.Link = func(_, _ identity.Endpoint) (time.Duration, bool) {
+		if isRenewal {
+			return n.Config.RenewInterval * 3 / 4, true
+		}
+		return time.Millisecond, true
+	}
+	if !n.RunUntil(n.Config.MembershipLease, func() bool { return hasRenewal }) {
+		t.Fatal("the server sent no renewal")
+	}
+	if err := simulation.Await(n.Cluster, func(done func(error)) { server.Peer.Leave(time.Minute, done) }); err != nil {
+		t.Fatal(err)
+	}
+	n.Run(n.Config.MembershipLease / 2)
+	if status, err := n.GetStatus(); err != nil || status.Keyspaces[0].MemberCount != 11 {
+		t.Errorf("the status is %+v, %v, expected 11 members", status, err)
 	}
 }
