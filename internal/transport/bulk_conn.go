@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/transport/udp"
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
@@ -56,7 +57,7 @@ func (c *quicPacketConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 
 // WriteTo treats a failed write as a lost packet, because quic-go would close the connection.
 func (c *quicPacketConn) WriteTo(packet []byte, to net.Addr) (int, error) {
-	address := convertAddress(to)
+	address := udp.ConvertAddress(to)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pending != nil && (c.pendingAddress != address || len(c.pending.sizes) == maxFlightLength) {

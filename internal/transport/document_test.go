@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/codec/vectortest"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport/udp"
 )
 
 const documentPath = "../../docs/transport.md"
@@ -60,7 +61,7 @@ func TestServerAcceptsDocumentedRequests(t *testing.T) {
 	server, _ := openTransport(t, Config{Key: identity.NewKey([32]byte(vectors["server-seed"])), Network: identity.NetworkID(vectors["network"]), Listen: loopbackIPv4})
 	requests := make(chan Request, 2)
 	server.SetHandler(func(request Request) { requests <- request })
-	origin := convertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
+	origin := udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
 	injectPackets(server, origin, vectors["long-request"])
 	server.ServeSealed(origin, vectors["sealed-request"], func([]byte) {})
 	if len(requests) != 2 || !bytes.Equal((<-requests).Payload, []byte("ping")) || !bytes.Equal((<-requests).Payload, []byte("ping")) {

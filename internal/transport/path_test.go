@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport/udp"
 )
 
 // natProxy forwards between one client and one server, as a NAT does: the server
@@ -29,7 +30,7 @@ func openNATProxy(t *testing.T, client, server *testPeer) (*natProxy, identity.E
 	p.inside = listenUDP(t, loopbackIPv4)
 	p.rebind()
 	p.forwardPackets(p.inside, func(packet []byte) { _, _ = p.outside.Load().WriteToUDPAddrPort(packet, server.Address()) })
-	return p, identity.Endpoint{ID: server.endpoint.ID, Address: convertAddress(p.inside.LocalAddr())}
+	return p, identity.Endpoint{ID: server.endpoint.ID, Address: udp.ConvertAddress(p.inside.LocalAddr())}
 }
 
 func (p *natProxy) forwardPackets(conn *net.UDPConn, send func([]byte)) {
@@ -62,7 +63,7 @@ func TestCallsSurviveNATRebinding(t *testing.T) {
 		results := startCall(client.Transport, to, payload, options)
 		waitUntil(t, "the handler runs", func() bool { return len(server.getRequests()) == 2 })
 		request := server.getRequests()[1]
-		if expected := convertAddress(proxy.outside.Load().LocalAddr()); request.From.Address != expected {
+		if expected := udp.ConvertAddress(proxy.outside.Load().LocalAddr()); request.From.Address != expected {
 			t.Errorf("request from %s, expected %s", request.From.Address, expected)
 		}
 		proxy.rebind() // during a call

@@ -9,6 +9,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport/udp"
 )
 
 // A sealed message is one packet of any size with a long header, which a relay
@@ -69,7 +70,7 @@ func (t *Transport) Seal(to identity.Endpoint, payload []byte, options CallOptio
 		return nil, nil, err
 	}
 	c := t.client
-	to.Address = unmapAddress(to.Address)
+	to.Address = udp.UnmapAddress(to.Address)
 	c.mutex.Lock()
 	session := c.selectSession(to, time.Now())
 	header := packetHeader{packetType: longRequestType, call: newCallID(session.id, session.callCount), ephemeral: session.ephemeral.public}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport/udp"
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
@@ -174,7 +175,7 @@ func TestAuthenticatedCallIsNotReplayable(t *testing.T) {
 	_ = client.Close()
 	replayPackets := func() {
 		injectPackets(server.Transport, client.Address(), client.conn.getPackets()...)
-		injectPackets(server.Transport, convertAddress(other.LocalAddr()), client.conn.getPackets()...)
+		injectPackets(server.Transport, udp.ConvertAddress(other.LocalAddr()), client.conn.getPackets()...)
 	}
 	replayPackets()
 	server.server.mutex.Lock()
@@ -188,7 +189,7 @@ func TestAuthenticatedCallIsNotReplayable(t *testing.T) {
 }
 
 func TestReplayedFirstFlightGetsFreshNonce(t *testing.T) {
-	server, source := openPeer(t), convertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
+	server, source := openPeer(t), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
 	packets := captureFirstFlight(t, server.endpoint, 100, CallOptions{ExpectedReplySize: 100})
 	var nonces [2][12]byte
 	for index := range nonces {
@@ -209,7 +210,7 @@ func TestAmplificationLimit(t *testing.T) {
 	for _, replySize := range []int{0, 300, 1000, 4000, maxFlightSize, maxDatagramReplySize, 500_000} {
 		for index, expectedReplySize := range []int{0, replySize / 2, replySize, 0, replySize} {
 			options := CallOptions{ExpectedReplySize: expectedReplySize, Authenticated: index > 2, Replayable: true}
-			server, source := openPeer(t), convertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
+			server, source := openPeer(t), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
 			packets := captureFirstFlight(t, server.endpoint, replySize, options)
 			for round := 1; round <= 3; round++ {
 				injectPackets(server.Transport, source, packets...)
@@ -227,7 +228,7 @@ func TestAmplificationLimit(t *testing.T) {
 
 func TestTokenIsBoundToAddress(t *testing.T) {
 	server := openPeer(t)
-	owner, other := convertAddress(listenUDP(t, loopbackIPv4).LocalAddr()), convertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
+	owner, other := udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr()), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
 	session, inbound := installSession(server.Transport)
 	newPoll := func(timestamp uint32) []byte {
 		return sealRequest(session, 0, requestBody{token: inbound.computeToken(owner), timestamp: timestamp}, newPayload(100, maxFlightSize))
@@ -256,7 +257,7 @@ func installSession(server *Transport) (*outboundSession, *inboundSession) {
 }
 
 func TestCorruptPacketsAreCounted(t *testing.T) {
-	server, source := openPeer(t), convertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
+	server, source := openPeer(t), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
 	packet := captureFirstFlight(t, server.endpoint, 100, CallOptions{})[0]
 	corrupt := [][]byte{make([]byte, maxPacketSize+1), {shortResponseType}, {quicHeaderBits}}
 	for index := range packet {

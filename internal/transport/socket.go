@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"net"
 	"net/netip"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -41,8 +40,8 @@ func (s Statistics) Add(other Statistics) Statistics {
 // socket is a packet connection with counters.
 type socket struct {
 	conn net.PacketConn
-	// udpConn wraps conn if that is a plain UDP socket.
-	udpConn  *udp.Conn
+	// packets reads and writes conn.
+	packets  udp.PacketIO
 	address  netip.AddrPort
 	isClosed atomic.Bool
 	// queueDelay is how long the latest packet waited to be read.
@@ -69,12 +68,9 @@ func openSocket(listen netip.AddrPort, conn net.PacketConn) (*socket, error) {
 			return nil, fmt.Errorf("bind UDP socket: %w", err)
 		}
 	}
-	s := &socket{conn: conn, address: convertAddress(conn.LocalAddr())}
+	s := &socket{conn: conn, packets: udp.NewPacketIO(conn), address: udp.ConvertAddress(conn.LocalAddr())}
 	if listen.Addr().IsUnspecified() {
 		s.address = netip.AddrPortFrom(listen.Addr(), s.address.Port())
-	}
-	if plain, isPlain := conn.(*net.UDPConn); isPlain {
-		s.udpConn = udp.New(plain)
 	}
 	if buffered, hasBuffers := conn.(interface {
 		SetReadBuffer(int) error
@@ -94,28 +90,11 @@ func growBuffer(setSize func(int) error) {
 	}
 }
 
-func unmapAddress(address netip.AddrPort) netip.AddrPort {
-	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
-}
-
-// convertAddress returns the zero value unless address is a *net.UDPAddr.
-func convertAddress(address net.Addr) netip.AddrPort {
-	udpAddress, _ := address.(*net.UDPAddr)
-	return unmapAddress(udpAddress.AddrPort())
-}
-
 // readPackets calls handle for each packet until the socket is closed.
 func (s *socket) readPackets(handle func(packet []byte, from netip.AddrPort)) {
-	read := s.readConnPackets
-	meter, _ := s.conn.(interface{ GetQueueDelay() time.Duration })
-	if s.udpConn != nil {
-		read, meter = s.udpConn.ReadPackets, s.udpConn
-	}
 	for {
-		err := read(func(packet []byte, from netip.AddrPort) bool {
-			if meter != nil {
-				s.queueDelay.Store(int64(meter.GetQueueDelay()))
-			}
+		err := s.packets.ReadPackets(func(packet []byte, from netip.AddrPort) bool {
+			s.queueDelay.Store(int64(s.packets.GetQueueDelay()))
 			s.receivedPackets.Add(1)
 			s.receivedBytes.Add(uint64(len(packet)))
 			handle(packet, from)
@@ -128,29 +107,9 @@ func (s *socket) readPackets(handle func(packet []byte, from netip.AddrPort)) {
 	}
 }
 
-// readConnPackets is udp.Conn.ReadPackets for any other conn.
-func (s *socket) readConnPackets(receive udp.Receiver) error {
-	buffer := make([]byte, maxPacketSize+1) // the extra byte detects oversized packets
-	for {
-		size, from, err := s.conn.ReadFrom(buffer)
-		if err != nil || !receive(buffer[:size], convertAddress(from)) {
-			return err
-		}
-	}
-}
-
 // writeSegments sends buffer as packets of segmentSize and a shorter last one.
-func (s *socket) writeSegments(buffer []byte, segmentSize int, to netip.AddrPort) (err error) {
-	if s.udpConn != nil {
-		err = s.udpConn.WriteSegments(buffer, segmentSize, to)
-	} else {
-		address := net.UDPAddrFromAddrPort(to)
-		for packet := range slices.Chunk(buffer, segmentSize) {
-			if _, err = s.conn.WriteTo(packet, address); err != nil {
-				break
-			}
-		}
-	}
+func (s *socket) writeSegments(buffer []byte, segmentSize int, to netip.AddrPort) error {
+	err := s.packets.WriteSegments(buffer, segmentSize, to)
 	if err == nil {
 		s.sentPackets.Add(uint64(countFragments(len(buffer), segmentSize)))
 		s.sentBytes.Add(uint64(len(buffer)))

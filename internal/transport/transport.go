@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport/udp"
 )
 
 const (
@@ -181,7 +182,7 @@ func (t *Transport) Call(to identity.Endpoint, payload []byte, options CallOptio
 	if !to.Address.IsValid() {
 		return nil, fmt.Errorf("peer %s has no valid address", to.ID)
 	}
-	to.Address = unmapAddress(to.Address)
+	to.Address = udp.UnmapAddress(to.Address)
 	if options.Timeout == 0 {
 		options.Timeout = DefaultTimeout
 	}

@@ -3,7 +3,6 @@ package udp
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
 	"net"
 	"net/netip"
 	"os"
@@ -34,11 +33,16 @@ const readBatchLength = 32
 type platformConn struct {
 	raw    syscall.RawConn
 	isIPv6 bool
+	// read is the method value of readBatches, and the others are its argument and result.
+	read    func(descriptor uintptr) (isDone bool)
+	receive Receiver
+	readErr error
 }
 
 // New wraps conn, which the caller still closes.
 func New(conn *net.UDPConn) *Conn {
 	c := &Conn{conn: conn}
+	c.read = c.readBatches
 	c.raw, _ = conn.SyscallConn()                // fails only for a nil conn
 	_ = c.raw.Control(func(descriptor uintptr) { // reads and writes report a closed socket
 		family, _ := unix.GetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_DOMAIN)
@@ -107,33 +111,38 @@ var readPool = sync.Pool{New: func() any {
 // ReadPackets calls receive for each packet, until a read fails or to the end
 // of the batch in which it returns false.
 func (c *Conn) ReadPackets(receive Receiver) error {
-	var readErr error
-	err := c.raw.Read(func(descriptor uintptr) (isDone bool) {
-		batch, _ := readPool.Get().(*readBatch)
-		defer readPool.Put(batch)
-		// After a short batch the socket is empty, and the poller reports any later packet.
-		for count := uintptr(readBatchLength); count == readBatchLength && !isDone; {
-			var errno unix.Errno
-			count, _, errno = unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&batch.headers)), readBatchLength, 0, 0, 0) //nolint:gosec // the layout is that of the kernel
-			if errno == unix.EAGAIN {
-				return false
-			} else if errno != 0 {
-				readErr = os.NewSyscallError("recvmmsg", errno)
-				return true
-			}
-			for index := range count {
-				header := &batch.headers[index]
-				if c.arrivalTime = (time.Time{}); header.Controllen > 0 {
-					c.arrivalTime = time.Unix(batch.controls[index].arrivalTime.Unix())
-				}
-				header.Namelen = unix.SizeofSockaddrInet6
-				header.SetControllen(int(unsafe.Sizeof(batch.controls[index])))
-				isDone = !receive(batch.buffers[index][:header.size], batch.sources[index].getAddress()) || isDone
-			}
+	c.receive, c.readErr = receive, nil
+	if err := c.raw.Read(c.read); err != nil {
+		return err
+	}
+	return c.readErr
+}
+
+// readBatches passes the queued packets to c.receive.
+func (c *Conn) readBatches(descriptor uintptr) (isDone bool) {
+	batch, _ := readPool.Get().(*readBatch)
+	defer readPool.Put(batch)
+	// After a short batch the socket is empty, and the poller reports any later packet.
+	for count := uintptr(readBatchLength); count == readBatchLength && !isDone; {
+		var errno unix.Errno
+		count, _, errno = unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&batch.headers)), readBatchLength, 0, 0, 0) //nolint:gosec // the layout is that of the kernel
+		if errno == unix.EAGAIN {
+			return false
+		} else if errno != 0 {
+			c.readErr = os.NewSyscallError("recvmmsg", errno)
+			return true
 		}
-		return isDone
-	})
-	return errors.Join(err, readErr)
+		for index := range count {
+			header := &batch.headers[index]
+			if c.arrivalTime = (time.Time{}); header.Controllen > 0 {
+				c.arrivalTime = time.Unix(batch.controls[index].arrivalTime.Unix())
+			}
+			header.Namelen = unix.SizeofSockaddrInet6
+			header.SetControllen(int(unsafe.Sizeof(batch.controls[index])))
+			isDone = !c.receive(batch.buffers[index][:header.size], batch.sources[index].getAddress()) || isDone
+		}
+	}
+	return isDone
 }
 
 // writeCall is the arguments and the result of sendmsg.

@@ -79,5 +79,7 @@ func (n *Network) Listen(node world.NodeID, address netip.AddrPort) (*Conn, erro
 	if err != nil {
 		return nil, err
 	}
-	return &Conn{PacketConn: socket, Gate: &Gate{}, socket: socket, udp: udp.New(socket), network: n, node: node, traffic: n.getTrafficCounter(node), random: rand.New(rand.NewPCG(n.seed, uint64(node)))}, nil
+	c := &Conn{PacketConn: socket, Gate: &Gate{}, socket: socket, udp: udp.New(socket), network: n, node: node, traffic: n.getTrafficCounter(node), random: rand.New(rand.NewPCG(n.seed, uint64(node)))}
+	c.receive = c.receivePacket
+	return c, nil
 }

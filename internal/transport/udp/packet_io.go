@@ -1,0 +1,62 @@
+package udp
+
+import (
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+)
+
+// PacketIO is the methods of Conn, for sockets that wrap or replace a plain one.
+type PacketIO interface {
+	ReadPackets(receive Receiver) error
+	WriteSegments(buffer []byte, segmentSize int, to netip.AddrPort) error
+	GetQueueDelay() time.Duration
+}
+
+// NewPacketIO returns the cheapest access to conn, whose addresses must be *net.UDPAddr.
+func NewPacketIO(conn net.PacketConn) PacketIO {
+	switch conn := conn.(type) {
+	case *net.UDPConn:
+		return New(conn)
+	case PacketIO:
+		return conn
+	}
+	return genericConn{conn}
+}
+
+// UnmapAddress converts an IPv4-mapped address to IPv4.
+func UnmapAddress(address netip.AddrPort) netip.AddrPort {
+	return netip.AddrPortFrom(address.Addr().Unmap(), address.Port())
+}
+
+// ConvertAddress returns the zero value unless address is a *net.UDPAddr.
+func ConvertAddress(address net.Addr) netip.AddrPort {
+	udpAddress, _ := address.(*net.UDPAddr)
+	return UnmapAddress(udpAddress.AddrPort())
+}
+
+// genericConn implements PacketIO with one call for each packet.
+type genericConn struct{ net.PacketConn }
+
+func (genericConn) GetQueueDelay() time.Duration { return 0 }
+
+func (c genericConn) ReadPackets(receive Receiver) error {
+	buffer := make([]byte, MaxReadSize)
+	for {
+		size, from, err := c.ReadFrom(buffer)
+		if err != nil || !receive(buffer[:size], ConvertAddress(from)) {
+			return err
+		}
+	}
+}
+
+func (c genericConn) WriteSegments(buffer []byte, segmentSize int, to netip.AddrPort) error {
+	address := net.UDPAddrFromAddrPort(to)
+	for packet := range slices.Chunk(buffer, segmentSize) {
+		if _, err := c.WriteTo(packet, address); err != nil {
+			return err
+		}
+	}
+	return nil
+}
