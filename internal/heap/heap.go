@@ -10,9 +10,15 @@ import (
 )
 
 const (
-	// minGarbageSize bounds how often a heap of caches is collected. A smaller heap
-	// may double, as it does by default.
+	// minGarbageSize bounds how often a server's heap is collected. A smaller heap
+	// may grow by defaultGCPercent, or by busyGCPercent under load.
 	minGarbageSize = 12 << 20
+	// clientGarbageSize is what a client adds to that in a shared process. A process
+	// of its own would have a heap of at least 4 MiB.
+	clientGarbageSize = 512 << 10
+	// A heap is under load if it would double within busyIntervalCount intervals.
+	busyIntervalCount = 32
+	busyGCPercent     = 300
 	// minGCPercent is the growth that a large heap is allowed between collections.
 	minGCPercent     = 30
 	defaultGCPercent = 100
@@ -26,13 +32,18 @@ const (
 
 // Limit paces the garbage collector until ctx ends, unless GOGC is set. It affects
 // the whole process, so only a command may call it.
-func Limit(ctx context.Context) { LimitShared(ctx, func() int { return 1 }) }
+func Limit(ctx context.Context) {
+	LimitShared(ctx, func() PeerCounts { return PeerCounts{ServerCount: 1} })
+}
 
-// LimitShared is Limit for a process that runs getServerCount servers. Each gets
-// the garbage that it would in a process of its own. Without one, Go's default applies.
-func LimitShared(ctx context.Context, getServerCount func() int) {
+// PeerCounts describes the peers that share a process.
+type PeerCounts struct{ ServerCount, ClientCount int }
+
+// LimitShared is Limit for a process that runs several peers. Each gets at most
+// the garbage that it would in a process of its own.
+func LimitShared(ctx context.Context, countPeers func() PeerCounts) {
 	if os.Getenv("GOGC") == "" {
-		go paceCollector(ctx, func(liveSize, _ uint64) int { return getGCPercent(liveSize, getServerCount()) })
+		go paceCollector(ctx, func(liveSize, allocatedSize uint64) int { return getGCPercent(liveSize, allocatedSize, countPeers()) })
 	}
 }
 
@@ -77,9 +88,14 @@ func paceCollector(ctx context.Context, getPercent func(liveSize, allocatedSize 
 }
 
 // getGCPercent returns a multiple of 10, since each change stops the world briefly.
-func getGCPercent(liveSize uint64, serverCount int) int {
-	if serverCount == 0 {
-		return defaultGCPercent
+func getGCPercent(liveSize, allocatedSize uint64, peers PeerCounts) int {
+	minPercent, maxPercent := minGCPercent, defaultGCPercent
+	if peers.ServerCount == 0 {
+		minPercent = defaultGCPercent
 	}
-	return max(int(10*minGarbageSize/max(liveSize/uint64(serverCount), minGarbageSize))*10, minGCPercent)
+	if allocatedSize*busyIntervalCount > liveSize {
+		maxPercent = busyGCPercent
+	}
+	garbageSize := uint64(peers.ServerCount)*minGarbageSize + uint64(peers.ClientCount)*clientGarbageSize
+	return max(int(min(10*garbageSize/max(liveSize, 1)*10, uint64(maxPercent))), minPercent)
 }

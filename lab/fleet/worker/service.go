@@ -61,20 +61,22 @@ func (s *Service) SetUp(setup Setup, _ *None) error {
 	if setup.IsCoordinator {
 		heap.Relax()
 	} else {
-		heap.LimitShared(context.Background(), s.countServers)
+		heap.LimitShared(context.Background(), s.countPeers)
 	}
 	return nil
 }
 
-func (s *Service) countServers() (count int) {
+func (s *Service) countPeers() (counts heap.PeerCounts) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, i := range s.instances {
 		if len(i.stores) > 0 {
-			count++
+			counts.ServerCount++
+		} else {
+			counts.ClientCount++
 		}
 	}
-	return count
+	return counts
 }
 
 // SetLinks replaces the link model of all nodes.
