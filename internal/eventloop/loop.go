@@ -64,6 +64,8 @@ type Loop struct {
 	random      *rand.Rand
 	currentLane laneID
 	hasPriority bool
+	// sendBatch is flushed after each callback.
+	sendBatch transport.SendBatch
 
 	mutex   sync.Mutex
 	handler host.Handler

@@ -114,5 +114,6 @@ func (l *Loop) runNext(next *lane, now time.Duration) {
 		l.mutex.Unlock()
 		request.dispatch(handler, now)
 	}
+	l.sendBatch.Flush()
 	l.mutex.Lock()
 }

@@ -31,7 +31,7 @@ func (c *client) handlePacket(header *packetHeader, packet []byte) bool {
 	c.mutex.Lock()
 	action := c.applyResponse(call, header, &body)
 	if action == actionTransmit {
-		c.transmitAndUnlock(call)
+		c.transmitAndUnlock(call, nil)
 		return true
 	}
 	reply := call.reply
@@ -173,7 +173,7 @@ func (c *client) startTransfer(call *outboundCall, offer transferOffer, isDownlo
 			c.finishCall(call, reply, nil)
 		} else if c.recordTransferResult(ctx, call, err) {
 			c.mutex.Lock()
-			c.transmitAndUnlock(call)
+			c.transmitAndUnlock(call, nil)
 		}
 	})
 }

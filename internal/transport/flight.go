@@ -36,7 +36,7 @@ func (f *flight) addPacket(aead cipher.AEAD, header *packetHeader, body codec.Va
 	f.sizes = append(f.sizes, len(f.buffer)-start)
 }
 
-// sendTo writes the packets, releases f and returns the last error. Each run of
+// sendTo writes the packets and returns the last error. Each run of
 // packets of one size, and a shorter one after it, takes one write.
 func (f *flight) sendTo(s *socket, to netip.AddrPort) (lastErr error) {
 	buffer := f.buffer
@@ -51,7 +51,11 @@ func (f *flight) sendTo(s *socket, to netip.AddrPort) (lastErr error) {
 		}
 		buffer, sizes = buffer[runSize:], sizes[count:]
 	}
+	return lastErr
+}
+
+// release ends the use of f.
+func (f *flight) release() {
 	*f = flight{buffer: f.buffer[:0], sizes: f.sizes[:0]}
 	flightPool.Put(f)
-	return lastErr
 }

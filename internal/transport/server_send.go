@@ -47,6 +47,7 @@ func (s *server) sendResponses(action *serverAction) {
 		header.packetType = shortResponseType
 	}
 	aead, f := session.key.getAEAD(), newFlight()
+	defer f.release()
 	f.response = action.response
 	for header.counter = uint32(end - count); header.counter < uint32(end); header.counter++ {
 		if action.fragments != 0 {

@@ -117,6 +117,16 @@ func (s *socket) writeSegments(buffer []byte, segmentSize int, to netip.AddrPort
 	return err
 }
 
+// writePackets follows udp.Conn.WritePackets.
+func (s *socket) writePackets(packets []udp.Packet) (sentCount int, err error) {
+	sentCount, err = s.packets.WritePackets(packets)
+	s.sentPackets.Add(uint64(sentCount))
+	for _, packet := range packets[:sentCount] {
+		s.sentBytes.Add(uint64(len(packet.Data)))
+	}
+	return sentCount, err
+}
+
 func (s *socket) getStatistics() Statistics {
 	return Statistics{
 		SentBytes:        s.sentBytes.Load(),

@@ -78,6 +78,8 @@ type CallOptions struct {
 	IsAbandoned *atomic.Bool
 	// Retransmissions, if not nil, counts the flights sent after a retransmission timeout.
 	Retransmissions *atomic.Int64
+	// Batch, if not nil, may hold the first flight until the caller flushes it.
+	Batch *SendBatch
 }
 
 // Request is an inbound call.

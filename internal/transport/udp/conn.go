@@ -13,9 +13,26 @@ import (
 // MaxReadSize exceeds an Ethernet MTU. Longer packets are truncated.
 const MaxReadSize = 1536
 
+// BatchLength is the most packets that one system call reads or writes.
+const BatchLength = 32
+
 // Receiver gets a packet, which it may modify but must not retain, and an
 // address that is not IPv4-mapped. It returns whether to read more.
 type Receiver func(packet []byte, from netip.AddrPort) bool
+
+// Packet is an argument of WritePackets. Data is not empty.
+type Packet struct {
+	Data []byte
+	To   netip.AddrPort
+}
+
+// writeFirstPacket implements WritePackets without a batch.
+func writeFirstPacket(conn PacketIO, packets []Packet) (sentCount int, err error) {
+	if err := conn.WriteSegments(packets[0].Data, len(packets[0].Data), packets[0].To); err != nil {
+		return 0, err
+	}
+	return 1, nil
+}
 
 // Conn wraps a socket. One goroutine at a time may read, and any may write.
 type Conn struct {

@@ -27,9 +27,6 @@ const monitorWakeCount = 64
 
 var writeCount atomic.Uint32
 
-// readBatchLength is the most packets that one system call reads.
-const readBatchLength = 32
-
 type platformConn struct {
 	raw    syscall.RawConn
 	isIPv6 bool
@@ -81,19 +78,22 @@ func (a *socketAddress) setAddress(address netip.AddrPort, isIPv6 bool) {
 	}
 }
 
+// messageHeader is a struct mmsghdr.
+type messageHeader struct {
+	unix.Msghdr
+	size uint32
+}
+
 // readBatch is the arguments of recvmmsg.
 type readBatch struct {
-	headers [readBatchLength]struct {
-		unix.Msghdr
-		size uint32
-	}
-	vectors  [readBatchLength]unix.Iovec
-	sources  [readBatchLength]socketAddress
-	controls [readBatchLength]struct {
+	headers  [BatchLength]messageHeader
+	vectors  [BatchLength]unix.Iovec
+	sources  [BatchLength]socketAddress
+	controls [BatchLength]struct {
 		header      unix.Cmsghdr
 		arrivalTime unix.Timespec
 	}
-	buffers [readBatchLength][MaxReadSize]byte
+	buffers [BatchLength][MaxReadSize]byte
 }
 
 // readPool is shared by the sockets of a process, so an idle one has no buffer.
@@ -123,9 +123,9 @@ func (c *Conn) readBatches(descriptor uintptr) (isDone bool) {
 	batch, _ := readPool.Get().(*readBatch)
 	defer readPool.Put(batch)
 	// After a short batch the socket is empty, and the poller reports any later packet.
-	for count := uintptr(readBatchLength); count == readBatchLength && !isDone; {
+	for count := uintptr(BatchLength); count == BatchLength && !isDone; {
 		var errno unix.Errno
-		count, _, errno = unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&batch.headers)), readBatchLength, 0, 0, 0) //nolint:gosec // the layout is that of the kernel
+		count, _, errno = unix.RawSyscall6(unix.SYS_RECVMMSG, descriptor, uintptr(unsafe.Pointer(&batch.headers)), BatchLength, 0, 0, 0) //nolint:gosec // the layout is that of the kernel
 		if errno == unix.EAGAIN {
 			return false
 		} else if errno != 0 {
@@ -145,56 +145,89 @@ func (c *Conn) readBatches(descriptor uintptr) (isDone bool) {
 	return isDone
 }
 
-// writeCall is the arguments and the result of sendmsg.
-type writeCall struct {
-	header      unix.Msghdr
-	vector      unix.Iovec
-	destination socketAddress
-	control     struct {
+// writeBatch is the arguments and the results of sendmmsg.
+type writeBatch struct {
+	count, sentCount uintptr
+	errno            unix.Errno
+	// send is a closure, which would otherwise be allocated for each write.
+	send func(descriptor uintptr) (isDone bool)
+	// control is for the first message.
+	control struct {
 		header      unix.Cmsghdr
 		segmentSize uint16
 	}
-	errno unix.Errno
-	// send is a method value, which would otherwise be allocated for each write.
-	send func(descriptor uintptr) (isDone bool)
+	headers      [BatchLength]messageHeader
+	vectors      [BatchLength]unix.Iovec
+	destinations [BatchLength]socketAddress
 }
 
 var writePool = sync.Pool{New: func() any {
-	w := &writeCall{}
-	w.control.header.Level, w.control.header.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-	w.control.header.SetLen(unix.CmsgLen(2))
-	w.header = unix.Msghdr{Name: &w.destination[0], Namelen: unix.SizeofSockaddrInet6, Iov: &w.vector, Iovlen: 1, Control: (*byte)(unsafe.Pointer(&w.control))} //nolint:gosec // the layout is that of the kernel
-	w.send = func(descriptor uintptr) bool {
-		_, _, w.errno = unix.RawSyscall(unix.SYS_SENDMSG, descriptor, uintptr(unsafe.Pointer(&w.header)), 0) //nolint:gosec // as above
-		return w.errno != unix.EAGAIN
+	b := &writeBatch{}
+	for index := range b.headers {
+		b.headers[index].Msghdr = unix.Msghdr{Name: &b.destinations[index][0], Namelen: unix.SizeofSockaddrInet6, Iov: &b.vectors[index], Iovlen: 1}
 	}
-	return w
+	b.control.header.Level, b.control.header.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
+	b.control.header.SetLen(unix.CmsgLen(2))
+	b.headers[0].Control = (*byte)(unsafe.Pointer(&b.control)) //nolint:gosec // the layout is that of the kernel
+	b.send = func(descriptor uintptr) bool {
+		b.sentCount, _, b.errno = unix.RawSyscall6(unix.SYS_SENDMMSG, descriptor, uintptr(unsafe.Pointer(&b.headers)), b.count, 0, 0, 0) //nolint:gosec // as above
+		return b.errno != unix.EAGAIN
+	}
+	return b
 }}
+
+// canEncode is false if the standard library must resolve the zone of to, or describe a mismatch of families.
+func (c *Conn) canEncode(to netip.AddrPort) bool {
+	return to.Addr().Zone() == "" && (c.isIPv6 || to.Addr().Unmap().Is4())
+}
+
+// WritePackets sends one or more of the first packets, or returns the error of the first.
+func (c *Conn) WritePackets(packets []Packet) (sentCount int, err error) {
+	count := 0
+	for count < min(len(packets), BatchLength) && c.canEncode(packets[count].To) {
+		count++
+	}
+	if count == 0 {
+		return writeFirstPacket(c, packets)
+	}
+	return c.sendMessages(packets[:count], 0)
+}
 
 // write sends one packet if segmentSize is 0, and otherwise has the kernel split buffer.
 func (c *Conn) write(buffer []byte, segmentSize int, to netip.AddrPort) error {
-	if to.Addr().Zone() != "" || !c.isIPv6 && !to.Addr().Unmap().Is4() {
-		// The standard library resolves the zone, or describes the mismatch.
-		for packet := range slices.Chunk(buffer, cmp.Or(segmentSize, len(buffer))) {
-			if _, err := c.conn.WriteToUDPAddrPort(packet, to); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	if writeCount.Add(1)%monitorWakeCount == 0 {
-		workqueue.WakeMonitor()
-	}
-	w, _ := writePool.Get().(*writeCall)
-	defer writePool.Put(w)
-	w.destination.setAddress(to, c.isIPv6)
-	w.vector.Base, w.control.segmentSize = &buffer[0], uint16(segmentSize)
-	w.vector.SetLen(len(buffer))
-	if w.header.SetControllen(0); segmentSize > 0 {
-		w.header.SetControllen(unix.CmsgSpace(2))
-	}
-	if err := c.raw.Write(w.send); err != nil || w.errno == 0 {
+	if c.canEncode(to) {
+		_, err := c.sendMessages([]Packet{{buffer, to}}, segmentSize)
 		return err
 	}
-	return os.NewSyscallError("sendmsg", w.errno)
+	for packet := range slices.Chunk(buffer, cmp.Or(segmentSize, len(buffer))) {
+		if _, err := c.conn.WriteToUDPAddrPort(packet, to); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// sendMessages makes one system call. Unless segmentSize is 0, the kernel splits the first message.
+func (c *Conn) sendMessages(messages []Packet, segmentSize int) (sentCount int, err error) {
+	if count := uint32(len(messages)); writeCount.Add(count)%monitorWakeCount < count {
+		workqueue.WakeMonitor()
+	}
+	b, _ := writePool.Get().(*writeBatch)
+	defer writePool.Put(b)
+	for index, message := range messages {
+		b.destinations[index].setAddress(message.To, c.isIPv6)
+		b.vectors[index].Base = &message.Data[0]
+		b.vectors[index].SetLen(len(message.Data))
+	}
+	b.count, b.control.segmentSize = uintptr(len(messages)), uint16(segmentSize)
+	if b.headers[0].SetControllen(0); segmentSize > 0 {
+		b.headers[0].SetControllen(unix.CmsgSpace(2))
+	}
+	if err := c.raw.Write(b.send); err != nil {
+		return 0, err
+	}
+	if b.errno != 0 {
+		return 0, os.NewSyscallError("sendmmsg", b.errno)
+	}
+	return int(b.sentCount), nil
 }

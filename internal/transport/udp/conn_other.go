@@ -22,6 +22,11 @@ func (c *Conn) ReadPackets(receive Receiver) error {
 	}
 }
 
+// WritePackets sends the first packet, or returns its error.
+func (c *Conn) WritePackets(packets []Packet) (sentCount int, err error) {
+	return writeFirstPacket(c, packets)
+}
+
 func (c *Conn) write(packet []byte, _ int, to netip.AddrPort) error {
 	_, err := c.conn.WriteToUDPAddrPort(packet, to)
 	return err

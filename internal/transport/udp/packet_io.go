@@ -11,6 +11,7 @@ import (
 type PacketIO interface {
 	ReadPackets(receive Receiver) error
 	WriteSegments(buffer []byte, segmentSize int, to netip.AddrPort) error
+	WritePackets(packets []Packet) (sentCount int, err error)
 	GetQueueDelay() time.Duration
 }
 
@@ -50,6 +51,8 @@ func (c genericConn) ReadPackets(receive Receiver) error {
 		}
 	}
 }
+
+func (c genericConn) WritePackets(packets []Packet) (int, error) { return writeFirstPacket(c, packets) }
 
 func (c genericConn) WriteSegments(buffer []byte, segmentSize int, to netip.AddrPort) error {
 	address := net.UDPAddrFromAddrPort(to)
