@@ -1,8 +1,8 @@
 package workqueue
 
 import (
-	"container/heap"
 	"math"
+	"slices"
 	"sync"
 	"time"
 )
@@ -29,7 +29,6 @@ type Timer struct {
 	// Callback delays the other timers of its queue for as long as it runs.
 	Callback func()
 
-	deadline time.Duration
 	// index is in the heap, if isScheduled.
 	index       int
 	isScheduled bool
@@ -40,11 +39,10 @@ func (q *TimerQueue) Reset(t *Timer, delay time.Duration) {
 	now := ReadClock()
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if t.deadline = now + min(max(delay, 0), math.MaxInt64-now); t.isScheduled {
-		heap.Fix(&q.timers, t.index)
-	} else {
-		heap.Push(&q.timers, t)
+	if !t.isScheduled {
+		t.index, t.isScheduled, q.timers = len(q.timers), true, append(q.timers, timerEntry{})
 	}
+	q.timers.replaceEntry(t.index, timerEntry{now + min(max(delay, 0), math.MaxInt64-now), t})
 	q.scheduleWakeup(now)
 }
 
@@ -56,7 +54,7 @@ func (q *TimerQueue) Stop(t *Timer) {
 		return
 	}
 	wasFirst := t.index == 0
-	heap.Remove(&q.timers, t.index)
+	q.removeTimer(t)
 	switch {
 	case !wasFirst || q.isRunning:
 	case len(q.timers) == 0:
@@ -88,8 +86,8 @@ func (q *TimerQueue) runDue() {
 		return
 	}
 	for q.isRunning = true; len(q.timers) > 0 && q.timers[0].deadline <= ReadClock(); {
-		due := q.timers[0]
-		heap.Pop(&q.timers)
+		due := q.timers[0].timer
+		q.removeTimer(due)
 		q.mutex.Unlock()
 		due.Callback()
 		q.mutex.Lock()
@@ -99,28 +97,36 @@ func (q *TimerQueue) runDue() {
 	q.mutex.Unlock()
 }
 
-// timerHeap implements heap.Interface.
-type timerHeap []*Timer
+// timerHeap is a binary min-heap. It holds the deadlines, so that a comparison reads no timer.
+type timerHeap []timerEntry
 
-func (h *timerHeap) Len() int { return len(*h) }
-
-func (h *timerHeap) Less(i, j int) bool { return (*h)[i].deadline < (*h)[j].deadline }
-
-func (h *timerHeap) Swap(i, j int) {
-	timers := *h
-	timers[i], timers[j] = timers[j], timers[i]
-	timers[i].index, timers[j].index = i, j
+type timerEntry struct {
+	deadline time.Duration
+	timer    *Timer
 }
 
-func (h *timerHeap) Push(element any) {
-	t, _ := element.(*Timer)
-	t.index, t.isScheduled = len(*h), true
-	*h = append(*h, t)
+// replaceEntry overwrites the entry at index, and restores the order.
+func (h timerHeap) replaceEntry(index int, entry timerEntry) {
+	for {
+		next := (index - 1) / 2
+		if index == 0 || h[next].deadline <= entry.deadline {
+			if next = 2*index + 1; next+1 < len(h) && h[next+1].deadline < h[next].deadline {
+				next++
+			}
+			if next >= len(h) || entry.deadline <= h[next].deadline {
+				break
+			}
+		}
+		h[index], h[next].timer.index = h[next], index
+		index = next
+	}
+	h[index], entry.timer.index = entry, index
 }
 
-func (h *timerHeap) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h, t.isScheduled = nil, (*h)[:last], false
-	return t
+func (q *TimerQueue) removeTimer(t *Timer) {
+	lastIndex := len(q.timers) - 1
+	last := q.timers[lastIndex]
+	if q.timers, t.isScheduled = slices.Delete(q.timers, lastIndex, lastIndex+1), false; last.timer != t {
+		q.timers.replaceEntry(t.index, last)
+	}
 }
