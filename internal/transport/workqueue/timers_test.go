@@ -2,6 +2,7 @@ package workqueue
 
 import (
 	"math"
+	"math/rand/v2"
 	"testing"
 	"time"
 )
@@ -53,6 +54,27 @@ func TestTimerFiresAfterEarlierOnesAreStopped(t *testing.T) {
 		queue.Reset(last, maxEarlyWakeup+gap)
 		queue.Reset(stopped, maxEarlyWakeup)
 		queue.Stop(stopped)
-		<-fired
+		select {
+		case <-fired:
+		case <-time.After(time.Minute):
+			t.Fatalf("a timer %s after a stopped one did not fire", gap)
+		}
+	}
+}
+
+func TestHeapStaysOrderedUnderRandomChanges(t *testing.T) {
+	var queue TimerQueue
+	timers, random := make([]Timer, 100), rand.New(rand.NewPCG(1, 1))
+	for range 10_000 {
+		if timer := &timers[random.IntN(len(timers))]; random.IntN(3) == 0 {
+			queue.Stop(timer)
+		} else {
+			queue.Reset(timer, time.Duration(1+random.IntN(1000))*time.Hour)
+		}
+		for index, entry := range queue.timers {
+			if parent := queue.timers[(index-1)/2]; parent.deadline > entry.deadline || entry.timer.index != index || !entry.timer.isScheduled {
+				t.Fatalf("entry %d has deadline %s and timer %+v, and its parent deadline %s", index, entry.deadline, entry.timer, parent.deadline)
+			}
+		}
 	}
 }
