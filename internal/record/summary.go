@@ -5,8 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"math/bits"
-
-	"github.com/wayfern/wayfern/internal/codec"
 )
 
 // Item is what reconciliation needs to know about a record.
@@ -38,25 +36,20 @@ func (item *Item) ComputeFingerprint(salt uint64) [8]byte {
 	return [8]byte(hash[:])
 }
 
-// ComputeShortID returns a 16-bit name of the record and its expiry, by multiply-shift hashing.
-// Short IDs collide often, so a Summary must confirm whatever they suggest.
+// ComputeShortID returns a 16-bit name of the record, by multiply-shift hashing. Short IDs
+// collide often, so a sum of GetChecksum must confirm whatever they suggest.
 func (item *Item) ComputeShortID(salt uint64) uint16 {
-	return uint16((binary.BigEndian.Uint64(item.Hash[:]) ^ uint64(item.Expiry)) * (salt | 1) >> 48)
+	return uint16(binary.BigEndian.Uint64(item.Hash[:]) * (salt | 1) >> 48)
 }
+
+// GetChecksum returns the bits of the record's hash that its short ID does not depend on.
+func (item *Item) GetChecksum() uint64 { return binary.BigEndian.Uint64(item.Hash[8:]) }
 
 // Summary is the count of a set of records and the sum of their hashes, modulo
 // 2^256. Summaries of disjoint sets add up, so a store can cache them by range.
 type Summary struct {
 	Count int
 	sum   [4]uint64
-}
-
-// Code implements codec.Value.
-func (s *Summary) Code(c *codec.Codec) {
-	codec.Uint(c, &s.Count)
-	for i := range s.sum {
-		codec.Uint(c, &s.sum[i])
-	}
 }
 
 // Add includes the record of item.

@@ -42,7 +42,7 @@ func answerParts(local selection, request *wire.Reconcile, reply *wire.Reconcile
 	}
 	reply.Differences, reply.IsTruncated = a.differences, a.isTruncated()
 	reply.Batch, reply.Missing = record.NewBatch(a.page[:min(len(a.page), pageSize)]), wire.PackBits(a.isMissing)
-	if len(a.shortIDs.Lists)+len(a.shortIDs.Summaries) > 0 {
+	if len(a.shortIDs.Lists)+len(a.shortIDs.Checksums) > 0 {
 		reply.ShortIDs = new(a.shortIDs)
 	}
 	return nil
@@ -59,17 +59,15 @@ func (a *answer) compareDigest(index int, part wire.Part) error {
 	if a.request.ShortIDs == nil || digest.Count > wire.MaxShortIDCount || part.Digest.Count > wire.MaxListSize || !canUseShortIDs(part.Digest.Count, digest.Count) {
 		return nil
 	}
-	items, err := a.summaries.ListItems(part.Range, wire.MaxShortIDCount)
-	ids := make([]uint16, len(items))
-	for i := range items {
-		ids[i] = items[i].ComputeShortID(a.request.ShortIDs.Salt)
+	items, err := a.summaries.ListItems(part.Range, wire.MaxShortIDCount+1)
+	if len(items) <= wire.MaxShortIDCount { // writes may have arrived since the digest
+		a.shortIDs.Lists = append(a.shortIDs.Lists, newShortList(index, items, a.request))
 	}
-	a.shortIDs.Lists = append(a.shortIDs.Lists, wire.ShortIDList{PartIndex: index, IDs: ids})
 	return err
 }
 
 // compareListed sends only the records that pass filter, which may be nil.
-func (a *answer) compareListed(part wire.Part, filter *wire.ShortIDList) error {
+func (a *answer) compareListed(part wire.Part, filter *wire.Filter) error {
 	// So many items that their unlisted ones overflow a page.
 	maxItemCount := len(part.Records) + wire.MaxListSize
 	items, err := a.summaries.ListItems(part.Range, maxItemCount)
@@ -78,12 +76,12 @@ func (a *answer) compareListed(part wire.Part, filter *wire.ShortIDList) error {
 	}
 	isNeeded, isMissing := compareList(items, part.Records, a.request)
 	if filter != nil {
-		a.shortIDs.Summaries = append(a.shortIDs.Summaries, applyFilter(items, isNeeded, filter.IDs, a.request.ShortIDs.Salt))
+		a.shortIDs.Checksums = append(a.shortIDs.Checksums, applyFilter(items, isNeeded, filter.IDs, a.request.ShortIDs.Salt))
 	}
 	if a.isMissing = append(a.isMissing, isMissing...); !a.request.NeedsRecords {
 		return nil
 	}
-	if a.page, err = a.local.appendRecords(a.page, part.Range, items, isNeeded, pageSize+1); err == nil && !a.isTruncated() && len(items) == maxItemCount {
+	if a.page, err = a.local.appendRecords(a.page, part.Range, items, isNeeded, pageSize+1); err == nil && filter == nil && !a.isTruncated() && len(items) == maxItemCount {
 		return wire.NewFailure(wire.FailureBusy, "records were removed while the server read them")
 	}
 	return err

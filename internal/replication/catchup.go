@@ -27,6 +27,8 @@ type catchUp struct {
 	isUrgent bool
 	// hasFailed means that the latest attempt added no coverage.
 	hasFailed bool
+	// hasCaughtUp means that IsCaughtUp has been true since the process started.
+	hasCaughtUp bool
 	// run and copies are nil while there is no gap.
 	run    *copyRun
 	copies *copies
@@ -47,6 +49,7 @@ func (h *Holder) startCatchUp() {
 		}
 		h.catchUp.pastViews, h.catchUp.run, h.catchUp.copies = nil, nil, nil
 		h.catchUp.isUrgent, h.catchUp.hasFailed = false, false
+		h.catchUp.hasCaughtUp = h.catchUp.hasCaughtUp || h.IsCaughtUp()
 		h.startSpread()
 		return
 	}

@@ -15,7 +15,8 @@ const (
 	maxDownloadLoad = 4 * maxRoundLoad
 	// comparisonsPerLoad is the compared records that count as one missing record.
 	comparisonsPerLoad = 200
-	// minCopyShare is the share of its unpaced rate that a copy keeps under any load.
+	// minCopyShare is the share of its unpaced rate that a copy keeps under any load,
+	// and that of a server that has been ready.
 	minCopyShare = 0.25
 	// loadSampleCount is the pages over which downloads.busyShare is smoothed.
 	loadSampleCount = 8
@@ -76,9 +77,9 @@ func (s *session) releaseDownload() {
 func (h *Holder) isBusy() bool { return h.readLoad+h.writeLoad+h.renewalLoad > 0 }
 
 // paceDownload runs next after a full page that took duration. All sessions together get
-// the rate of one with an idle source, about one core, times the share of the time that
-// reads and writes leave at both servers. A copy does not yield to bulk writes, which
-// use whatever it leaves. The session keeps its ticket, so no other fills the pause.
+// a share of the rate of one with an idle source, which takes about one core. Until the server is
+// first ready, that is the time that reads and writes leave at both ends. A copy does not yield to
+// bulk writes, which use whatever it leaves. The session keeps its ticket, so no other fills the pause.
 func (s *session) paceDownload(duration time.Duration, isSourceBusy bool, next func()) {
 	d, now, sample := &s.downloads, s.Router.Uptime(), 0.0
 	if isSourceBusy || s.isBusy() {
@@ -89,7 +90,11 @@ func (s *session) paceDownload(duration time.Duration, isSourceBusy bool, next f
 		return
 	}
 	d.pageDuration = min(cmp.Or(d.pageDuration+d.pageDuration/loadSampleCount, duration), duration)
-	interval := time.Duration(float64(d.pageDuration) / max(1-d.busyShare, minCopyShare))
+	share := minCopyShare
+	if !s.catchUp.hasCaughtUp {
+		share = max(1-d.busyShare, share)
+	}
+	interval := time.Duration(float64(d.pageDuration) / share)
 	pause := max(d.resumeTime+interval-now, 0)
 	d.resumeTime = now + min(pause, s.Router.Network.RequestTimeout)
 	s.Router.AfterFunc(d.resumeTime-now, next)

@@ -52,6 +52,9 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 			send(h.newStoreFailure(err))
 			return
 		}
+		if request.NeedsSource && request.NeedsRecords {
+			h.noteBulkWork(len(request.Parts) + len(reply.Batch.Entries))
+		}
 		reply.Context = h.NewReplyContext(&request.Context, request.Keys.GetEnclosingPrefix())
 		// These are judged under the view that the context names.
 		if reply.PendingKeys = h.getPendingKeys().Intersect(request.Keys); h.hasNewerView(request.Context.ViewEpoch) {

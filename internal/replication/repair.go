@@ -118,7 +118,7 @@ func (h *Holder) findNeighbors() (neighbors []neighbor) {
 	ownKeys := getKeys(h.self).Subtract(h.deferrals.keys)
 	for _, endpoint := range endpoints {
 		if shared := getKeys(endpoint.ID).Intersect(ownKeys); endpoint.ID != h.self && !shared.IsEmpty() {
-			neighbors = append(neighbors, neighbor{endpoint, shared})
+			neighbors = append(neighbors, neighbor{endpoint: endpoint, keys: shared})
 		}
 	}
 	return neighbors
@@ -154,9 +154,9 @@ func (h *Holder) startRepair() {
 	// keys. Those transfers must not go on after the heal.
 	wasCutOff := h.Member.IsCutOff()
 	isObsolete := func() bool { return wasCutOff && !h.Member.IsCutOff() }
-	compare := func(n neighbor, finish func(keyspace.Set)) {
+	compare := func(n neighbor, finish func(outcome)) {
 		if running := h.repair.sessions[n.endpoint.ID]; running != nil && !running.hasEnded || isObsolete() {
-			finish(keyspace.Set{})
+			finish(outcome{})
 			return
 		}
 		session := h.newRepairSession(n)
@@ -166,7 +166,7 @@ func (h *Holder) startRepair() {
 				h.repair.isComplete = true
 				h.HandleNeighborChange()
 			}
-			finish(result.comparedKeys)
+			finish(result)
 		})
 	}
 	compareWithSample(neighbors, repairSampleCount, compare, func() {
@@ -182,12 +182,15 @@ func (h *Holder) startRepair() {
 func (h *Holder) newRepairSession(n neighbor) *session {
 	session := h.newPullSession(wire.PurposeRepair, n.endpoint, n.keys)
 	session.canPush = h.Member.GetCredential() != nil // others pull from a server that was never listed
+	if h.isRepairYielding() {                         // the others push their own records, so a pull is only redundancy
+		session.canPull, session.skipsLaggard = false, n.missingShare == 0
+	}
 	return session
 }
 
 func (h *Holder) newRepairPush(n neighbor) *session {
 	session := h.newSession(wire.PurposeRepair, n.endpoint, h.Member.GetView(), n.keys)
-	session.canPush, session.isSkippedIfEmpty = true, true
+	session.canPush, session.isSkippedIfEmpty, session.skipsLaggard = true, true, n.missingShare == 0
 	return session
 }
 

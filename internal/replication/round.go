@@ -30,8 +30,8 @@ type difference struct {
 	remote wire.Digest
 	// isStale means that remote is about other keys than the session has now.
 	isStale bool
-	// shortIDs, if not nil, names the records of remote.
-	shortIDs []uint16
+	// shortList, if not nil, names the server's records.
+	shortList *wire.ShortList
 	// needsFullList means that short IDs have failed to explain a difference in this range.
 	needsFullList bool
 }
@@ -42,7 +42,7 @@ type round struct {
 	parts []wire.Part
 	// locals has an element for each part.
 	locals  []localPart
-	filters []wire.ShortIDList
+	filters []wire.Filter
 	// needsShortIDs means that some digest could use the server's short IDs.
 	needsShortIDs bool
 	// absentRanges is where the server has nothing, so that no comparison is needed.
@@ -117,7 +117,7 @@ func (r *round) plan(s *session, differences []difference) error {
 		case local == d.remote || !canPull && !canPush:
 		case d.remote.Count == 0:
 			r.absentRanges = append(r.absentRanges, d.bounds)
-		case d.shortIDs != nil:
+		case d.shortList != nil:
 			if hasRoom, err := r.addRemainder(s, summaries, d); err != nil || !hasRoom {
 				return err
 			}
@@ -196,9 +196,9 @@ func (r *round) findDifferences(reply *wire.ReconcileReply, last *record.ID) (di
 		case local.match != nil && last != nil && bytes.Compare(last[:], part.Range.Lower) < 0:
 			differences = append(differences, local.match.difference)
 		case local.match != nil:
-			var remainder record.Summary
-			if len(shortIDs.Summaries) > 0 {
-				remainder, shortIDs.Summaries = shortIDs.Summaries[0], shortIDs.Summaries[1:]
+			var remainder uint64
+			if len(shortIDs.Checksums) > 0 {
+				remainder, shortIDs.Checksums = shortIDs.Checksums[0], shortIDs.Checksums[1:]
 			}
 			if !local.match.isConfirmed(remainder) || last != nil && part.Range.Contains(*last) {
 				differences = append(differences, local.match.getFallback())
@@ -207,7 +207,7 @@ func (r *round) findDifferences(reply *wire.ReconcileReply, last *record.ID) (di
 			d := difference{bounds: part.Range, remote: remaining[0].Digest, needsFullList: local.needsFullList}
 			if d.remote.Count = min(d.remote.Count, maxRemoteCount); len(shortIDs.Lists) > 0 && shortIDs.Lists[0].PartIndex == index {
 				if local.acceptsShortIDs {
-					d.shortIDs = shortIDs.Lists[0].IDs
+					d.shortList = &shortIDs.Lists[0]
 				}
 				shortIDs.Lists = shortIDs.Lists[1:]
 			}

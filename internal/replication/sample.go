@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/host"
@@ -13,6 +14,13 @@ type neighbor struct {
 	endpoint identity.Endpoint
 	// keys is where both servers are replicas.
 	keys keyspace.Set
+	// missingShare is that of the outcome of a session that has skipped this neighbor, or 0.
+	missingShare float64
+}
+
+func (n neighbor) replaceKeys(keys keyspace.Set) neighbor {
+	n.keys = keys
+	return n
 }
 
 // listReplicas returns the other members of v that hold some of keys, in random order.
@@ -20,7 +28,7 @@ func (h *Holder) listReplicas(v *view.View, keys keyspace.Set) (replicas []neigh
 	for _, index := range h.Router.Random().Perm(len(v.Members)) {
 		member := &v.Members[index]
 		if shared := v.GetKeys(member).Intersect(keys); !shared.IsEmpty() && member.Endpoint.ID != h.self {
-			replicas = append(replicas, neighbor{member.Endpoint, shared})
+			replicas = append(replicas, neighbor{endpoint: member.Endpoint, keys: shared})
 		}
 	}
 	return replicas
@@ -50,7 +58,7 @@ func partitionKeys(neighbors []neighbor, getFirstKeys func(neighbor) keyspace.Se
 	var first, second []neighbor
 	for _, n := range neighbors {
 		keys := getFirstKeys(n)
-		first, second = append(first, neighbor{n.endpoint, n.keys.Intersect(keys)}), append(second, neighbor{n.endpoint, n.keys.Subtract(keys)})
+		first, second = append(first, n.replaceKeys(n.keys.Intersect(keys))), append(second, n.replaceKeys(n.keys.Subtract(keys)))
 	}
 	return slices.DeleteFunc(append(first, second...), func(n neighbor) bool { return n.keys.IsEmpty() })
 }
@@ -73,21 +81,21 @@ func selectSample(neighbors []neighbor, count int, compared ...keyspace.Set) (sa
 	for _, n := range neighbors {
 		needed := n.keys.Subtract(covered[count-1])
 		if needed != n.keys {
-			rest = append(rest, neighbor{n.endpoint, n.keys.Subtract(needed)})
+			rest = append(rest, n.replaceKeys(n.keys.Subtract(needed)))
 		}
 		if !needed.IsEmpty() {
-			sample = append(sample, neighbor{n.endpoint, needed})
+			sample = append(sample, n.replaceKeys(needed))
 			addServer(needed)
 		}
 	}
 	return sample, rest
 }
 
-// comparison reconciles with a neighbor, and passes to finish the keys for which that succeeded.
-type comparison func(n neighbor, finish func(compared keyspace.Set))
+// comparison reconciles with a neighbor.
+type comparison func(n neighbor, finish func(outcome))
 
 // compareWithSample runs compare until it has succeeded with count neighbors of each
-// key, or none is left.
+// key, or none is left. Skipped neighbors come last, the one with the most records first.
 func compareWithSample(neighbors []neighbor, count int, compare comparison, done func(), compared ...keyspace.Set) {
 	sample, rest := selectSample(neighbors, count, compared...)
 	if len(sample) == 0 {
@@ -95,8 +103,11 @@ func compareWithSample(neighbors []neighbor, count int, compare comparison, done
 		return
 	}
 	host.ForEach(len(sample), repairConcurrency, func(index int, finish func()) {
-		compare(sample[index], func(keys keyspace.Set) {
-			compared = append(compared, keys)
+		compare(sample[index], func(result outcome) {
+			if compared = append(compared, result.comparedKeys); result.missingShare > 0 {
+				rest = append(rest, neighbor{sample[index].endpoint, sample[index].keys, result.missingShare})
+				slices.SortStableFunc(rest, func(a, b neighbor) int { return cmp.Compare(a.missingShare, b.missingShare) })
+			}
 			finish()
 		})
 	}, func() { compareWithSample(rest, count, compare, done, compared...) })

@@ -64,6 +64,8 @@ type session struct {
 	isProbe bool
 	// isSkippedIfEmpty ends the session at once, unacknowledged, if local is empty.
 	isSkippedIfEmpty bool
+	// skipsLaggard ends the session after its first reply if the server lacks many records.
+	skipsLaggard bool
 	// isObsolete, if not nil, ends the session before its next step once it returns true.
 	isObsolete func() bool
 	// onSplit, if not nil, takes over the keys that the server has never copied, for
@@ -104,6 +106,8 @@ type outcome struct {
 	pushedCount, pulledCount int
 	// comparedKeys is the keys for which the transfer is complete.
 	comparedKeys keyspace.Set
+	// missingShare is the share of the local records that a skipped laggard lacks, or 0.
+	missingShare float64
 }
 
 func (o outcome) hasMovedRecords() bool { return o.pushedCount+o.pulledCount > 0 }
@@ -276,7 +280,7 @@ func (s *session) sendRound(r *round) {
 		request.ShortIDs = &wire.ShortIDRequest{Salt: s.shortIDSalt, Filters: r.filters}
 	}
 	// Digesting a record costs about a hundredth of verifying it.
-	recordCount := min(r.deficit, pageSize) + r.localCount/100
+	recordCount := min(r.deficit+r.filteredCount, pageSize) + r.localCount/100
 	callServer(s, request, recordCount, func(reply *wire.ReconcileReply) {
 		// A server needs the view to be fenced by it, to acknowledge under it, or to
 		// know that it will copy keys.
@@ -360,6 +364,12 @@ func (s *session) selectKeys(reply *wire.ReconcileReply) keyspace.Set {
 }
 
 func (s *session) handleReply(r *round, reply *wire.ReconcileReply, sendTime time.Duration) {
+	if s.skipsLaggard && s.roundCount == 1 && len(reply.Differences) == 1 {
+		if s.outcome.missingShare = getLaggardShare(r.localCount, reply.Differences[0].Digest.Count); s.outcome.missingShare > 0 {
+			s.finish(errLaggard)
+			return
+		}
+	}
 	if keys := s.selectKeys(reply); keys != s.local.keys {
 		s.local.keys, s.bounds = keys, record.NewPrefixRange(keys.GetEnclosingPrefix())
 		s.pending = []difference{{bounds: s.bounds, isStale: true}}

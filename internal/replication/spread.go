@@ -111,18 +111,16 @@ func (h *Holder) listSpreadTargets(keys keyspace.Set) []neighbor {
 }
 
 func (h *Holder) newSpreadComparison(newSession func(neighbor) *session) comparison {
-	return func(n neighbor, finish func(keyspace.Set)) {
+	return func(n neighbor, finish func(outcome)) {
 		if n.keys = n.keys.Intersect(h.spread.getLostKeys()); n.keys.IsEmpty() {
-			finish(n.keys)
+			finish(outcome{})
 			return
 		}
 		session := newSession(n)
-		isBothWays := session.canPull
-		// The other survivors push their own records, so a pull is only redundancy.
-		session.canPull, session.getNeededKeys = isBothWays && !h.hasBulkWrites(), h.spread.getLostKeys
+		session.getNeededKeys = h.spread.getLostKeys
 		h.runRepairSession(session, func(result outcome) {
-			h.repair.isComplete = h.repair.isComplete || isBothWays && result.hasMovedRecords()
-			finish(result.comparedKeys)
+			h.repair.isComplete = h.repair.isComplete || !session.isSkippedIfEmpty && result.hasMovedRecords()
+			finish(result)
 		})
 	}
 }

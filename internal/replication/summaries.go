@@ -4,7 +4,7 @@ import "time"
 
 // trimInterval is how long the items that one comparison has read stay cached for
 // the next, at least. It spans the sessions of a catch-up with all its sources.
-const trimInterval = 20 * time.Second
+const trimInterval = time.Minute
 
 func (h *Holder) trimSummaries() {
 	hasItems := false

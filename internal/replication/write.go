@@ -88,7 +88,7 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, reply func(wire.
 		return
 	}
 	if isProvider {
-		h.noteProviderWrite(len(request.Batch.Entries))
+		h.noteBulkWork(len(request.Batch.Entries))
 	}
 	snapshot, validator := h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)
 	var records []record.Record

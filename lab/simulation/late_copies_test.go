@@ -117,6 +117,25 @@ func TestRestartsAndShortSplitsCopyNoRecord(t *testing.T) {
 	}
 }
 
+func TestRestartSendsNoWholeView(t *testing.T) {
+	n := newSettledNetwork(t, 30)
+	n.storeAndExit(oldVersion, 300)
+	deltaCount, wholeCount, server := 0, 0, n.getServers()[0]
+	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if request, isRequest := message.(*wire.Reconcile); isRequest && request.Context.View != nil {
+			wholeCount++
+		} else if isRequest && request.ViewDelta != nil {
+			deltaCount++
+		}
+	}
+	n.stop(server)
+	n.Run(5 * time.Second)
+	server.Start()
+	if n.waitUntilReady(); wholeCount > 0 || deltaCount == 0 {
+		t.Errorf("sessions sent %d whole views and %d deltas, expected only deltas", wholeCount, deltaCount)
+	}
+}
+
 func TestGracefulStopOfAWholeReplicaSetLosesNothing(t *testing.T) {
 	n := newSettledNetwork(t, 44)
 	contents, provider := n.storeAndExit(oldVersion, 1)

@@ -1,14 +1,16 @@
 package simulation_test
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -28,19 +30,22 @@ func (n *network) expectEntryCount(server *simulation.Node, expectedCount int) {
 	}
 }
 
+// answerOnlyCopies is for replaceReconcile. It ignores a joiner's first repair round.
+func answerOnlyCopies(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
+	if !request.NeedsSource {
+		return nil
+	}
+	return reply
+}
+
 // The last source of a joiner lacks a tenth of the records, as under bulk writes, and has a few of its own.
-func TestComparisonOfStoresThatDifferEverywhereTakesThreeBytesARecord(t *testing.T) {
+func TestComparisonOfStoresThatDifferEverywhereTakesFourBytesARecord(t *testing.T) {
 	const commonCount, missingCount, uniqueCount = 5400, 600, 10
 	n, servers := newUnrepairedNetwork(t)
 	n.plantMany(commonCount, servers)
 	n.plantMany(missingCount, servers[1:])
 	n.plantMany(uniqueCount, servers[:1])
-	replaceReconcile(servers[0], func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
-		if !request.NeedsSource { // the joiner's first repair round
-			return nil
-		}
-		return reply
-	})
+	replaceReconcile(servers[0], answerOnlyCopies)
 	byteCount := 0
 	n.Observe = func(from, to identity.Endpoint, message wire.Message, encoded []byte) {
 		if _, isRequest := message.(*wire.Reconcile); isRequest && to == servers[0].Endpoint {
@@ -51,8 +56,8 @@ func TestComparisonOfStoresThatDifferEverywhereTakesThreeBytesARecord(t *testing
 	}
 	joiner := n.AddPeer(config.RoleServer, oldVersion)
 	n.Run(2 * n.Config.MembershipLease)
-	if n.expectEntryCount(joiner, commonCount+missingCount+uniqueCount); byteCount > 3*commonCount {
-		t.Errorf("the comparison with that source took %d bytes, expected at most %d", byteCount, 3*commonCount)
+	if n.expectEntryCount(joiner, commonCount+missingCount+uniqueCount); byteCount > 4*commonCount {
+		t.Errorf("the comparison with that source took %d bytes, expected at most %d", byteCount, 4*commonCount)
 	}
 }
 
@@ -63,9 +68,12 @@ func (n *network) collideShortIDs(server, initiator *simulation.Node) {
 			list := &reply.ShortIDs.Lists[i]
 			items, err := initiator.Disk.Stores[oldVersion].NewSummaryReader(request.Keys, request.Cutoff).ListItems(request.Parts[list.PartIndex].Range, wire.MaxShortIDCount)
 			storetest.RequireNoError(n.t, err)
-			list.IDs = nil
+			slices.SortFunc(items, func(a, b record.Item) int { return cmp.Compare(a.Expiry, b.Expiry) })
+			list.Records = nil
+			previous := request.Cutoff
 			for _, item := range items {
-				list.IDs = append(list.IDs, item.ComputeShortID(request.ShortIDs.Salt))
+				list.Records = append(list.Records, wire.ShortRecord{ID: item.ComputeShortID(request.ShortIDs.Salt), ExpiryStep: item.Expiry - previous})
+				previous = item.Expiry
 			}
 		}
 		return reply
@@ -101,7 +109,7 @@ func TestCollidingShortIDsHideNoRecord(t *testing.T) {
 	})
 }
 
-func TestCopyFromServersThatSkipTheShortIDExtension(t *testing.T) {
+func TestCopyFromServersThatSkipTheExtensions(t *testing.T) {
 	n, servers := newUnrepairedNetwork(t)
 	n.plantMany(1000, servers)
 	for i, server := range servers {
@@ -109,7 +117,7 @@ func TestCopyFromServersThatSkipTheShortIDExtension(t *testing.T) {
 		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, message wire.Message, send func(wire.Message)) {
 			if request, isReconcile := message.(*wire.Reconcile); isReconcile {
 				stripped := *request
-				stripped.ShortIDs, message = nil, &stripped
+				stripped.ShortIDs, stripped.ViewDelta, message = nil, nil, &stripped
 			}
 			server.Peer.HandleRequest(caller, message, send)
 		}))
@@ -119,36 +127,28 @@ func TestCopyFromServersThatSkipTheShortIDExtension(t *testing.T) {
 	n.expectEntryCount(joiner, 1000+20*len(servers))
 }
 
-// startBulkWrites announces 200 ids a second while isRunning is true.
-func (n *network) startBulkWrites(isRunning *bool) {
-	if *isRunning {
-		n.oldClient.Peer.Provide(n.newContents(200), 0, func([]announce.Result, error) {})
-		n.oldClient.Host.AfterFunc(time.Second, func() { n.startBulkWrites(isRunning) })
-	}
-}
-
-// One server has a record that no other can pull from it.
-func TestRepairUnderBulkWritesComparesOnlyItsSample(t *testing.T) {
-	n, isRunning := newNetwork(t, 10, 0), true
-	n.startBulkWrites(&isRunning)
-	n.Run(10 * time.Second)
-	servers, content := n.getServers(), n.newContents(1)[0]
-	replaceReconcile(servers[0], func(*wire.Reconcile, *wire.ReconcileReply) *wire.ReconcileReply { return nil })
-	n.plant(content, servers[:1])
-	isCompared := map[identity.Endpoint]bool{}
-	n.Observe = func(from, to identity.Endpoint, message wire.Message, _ []byte) {
-		if _, isReconcile := message.(*wire.Reconcile); isReconcile && from == servers[0].Endpoint {
-			isCompared[to] = true
-		}
-	}
-	if !n.WaitUntil(n.Config.RepairInterval, func() bool { return n.countHoldingReplicas(content) >= 3 }) {
-		t.Fatalf("the record has %d holders after a repair interval, expected at least 3", n.countHoldingReplicas(content))
-	}
-	if n.Run(n.Config.RepairInterval / 2); len(isCompared) != 2 {
-		t.Errorf("the round compared with %d servers during the writes, expected 2", len(isCompared))
-	}
-	isRunning = false
-	if n.Run(2 * n.Config.RepairInterval); len(isCompared) != len(servers)-1 || n.countHoldingReplicas(content) != len(servers) {
-		t.Errorf("after the writes, repair compared with %d servers and the record has %d holders, expected all", len(isCompared), n.countHoldingReplicas(content))
+// One server has a renewal that the others have missed.
+func TestShortListsCarryALaterExpiry(t *testing.T) {
+	for name, transfer := range map[string]func(*network, *simulation.Node){
+		"to a copier": func(n *network, renewed *simulation.Node) {
+			replaceReconcile(renewed, answerOnlyCopies)
+			n.AddPeer(config.RoleServer, oldVersion)
+			n.Run(2 * n.Config.MembershipLease)
+			renewed.Crash()
+		},
+		"from a server that stops": func(n *network, renewed *simulation.Node) { n.stop(renewed) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n, servers := newUnrepairedNetwork(t)
+			n.plantMany(100, servers)
+			content, expiry := n.newContents(1)[0], n.Now().Add(recordLifetime)
+			n.plantLease(n.plantUntil(content, servers, expiry.Add(-time.Second)), content, servers[:1], 2, expiry)
+			transfer(n, servers[0])
+			if !slices.ContainsFunc(n.getServers(), func(server *simulation.Node) bool {
+				return server.GetRecords(oldVersion, content)[0].Lease.Expiry == expiry.UnixMilli()
+			}) {
+				t.Error("no running server has the later expiry")
+			}
+		})
 	}
 }

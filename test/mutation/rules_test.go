@@ -36,7 +36,7 @@ var ruleMutations = []ruleMutation{
 	{"the push of waiting replicas", "lab/simulation", staggeredTest, replacement{"internal/replication/spread.go", "h.listSpreadTargets(pushed)", "nil"}},
 	{"the incarnation of a copier", "lab/simulation", "TestCopyNeedsTheLastListedHolder", replacement{"internal/replication/copy.go", "!c.holder.Member.GetKeysIn(past).IsEmpty()", "true"}},
 	{"urgent copies", "lab/simulation", "TestCopyDelayFollowsTheCoveringReplicas", replacement{"internal/replication/deferral.go", "!urgent.IsEmpty()", "false"}},
-	{"the digest check of short IDs", "lab/simulation", "TestCollidingShortIDsHideNoRecord", replacement{"internal/replication/short_ids.go", "newDigest(remainder) == m.remote", "remainder.Count == m.remote.Count"}},
+	{"the checksum of short IDs", "lab/simulation", "TestCollidingShortIDsHideNoRecord", replacement{"internal/replication/short_ids.go", "m.checksum+remainder == m.shortList.Checksum", "true"}},
 	{"the wait of a graceful stop", "lab/simulation", "TestGracefulStopOfAWholeReplicaSetLosesNothing", replacement{"internal/replication/leave.go", "min(count, h.getUrgentCount()+1)", "0"}},
 	{"revealed writes", "lab/simulation", retainedTest, replacement{"internal/replication/write.go", "h.revealWrite(records[i].Position, request.ViewEpoch)", "_ = i"}},
 	{"revealed renewals", "lab/simulation", retainedTest, replacement{"internal/replication/extend.go", "hiddenKeys.Contains(position)", "hiddenKeys.Contains(position) && false"}},
