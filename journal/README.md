@@ -67,7 +67,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 - [The scenario runner and the simulator](lab.md)
 - [Faults on real nodes that share a process](fleet.md)
-- [The history checker](checker.md)
+- [The history checker](checker.md), and [holders that are not listed](unlisted-holders.md)
 - [Showing that the checker can fail](mutations.md)
 - [CPU time and link queues in the simulator](simulated-capacity.md)
 - [One comparison driver and one load generator](one-load-generator.md)

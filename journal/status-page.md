@@ -48,10 +48,10 @@ A second walk, with production timers, found three more.
 | Fault | Before | Change |
 |---|---|---|
 | Every store at `max_entries` | 300 of 300 ids unconfirmed without a cause; both pages said "no faults"; no log line or metric | Server and provider each keep their last write error for the status. An alert fires at 80%. |
-| A new client whose file lists only replaced coordinators | Unready, but its log ended at "started" | One loop logs whatever the status says for three probe intervals. |
+| A new client whose file lists only replaced coordinators | Unready, but its log ended at "started" | One loop logs whatever the status says for three membership leases, which outlasts an ordinary start. |
 | Three replacements and two parameters | Six lines of peer ids at the top of every peer's page, for ever | One line. |
 
-The provider keeps a refusal only if its write ends unconfirmed. Any refusal would alarm in a large network, where some replica is always full. The survey still only reads, so a third peer's page cannot see full stores.
+The provider keeps a refusal only if its write ends unconfirmed. Any refusal would alarm in a large network, where some replica is always full. A full server also says so in its reply to a health query, in 2 bytes, so every page's map shows it. That rests on the count of entries, not on refusals, which one writer over its own quota can cause.
 
 ## Status page (from docs/monitoring.md at `64d3a27`)
 

@@ -28,7 +28,7 @@ small-providers   8 $announce,small_announce,small_reannounce
 pacing            8 $announce,pacing --system wayfern
 cut-links         8 bin/wayfern-lab run lab/scenarios/cut-links-wide.json --simulate
 old-provider      8 bin/simulation.test -test.run OldProviderCosts -test.v -cost-servers 4200 -cost-ids 65536
-coordinators      8 bin/wayfern-lab coordinators --servers 60000 --load-factor 3
+coordinators     16 bin/wayfern-lab coordinators --servers 60000 --load-factor 3
 snapshot          8 bin/roster.test $benchmark Churn -test.benchtime 2000x
 census            8 bin/migration.test -test.run ClientShareIsWithinOnePoint -test.v
 server            8 bin/e2e.test $benchmark ServerFootprint

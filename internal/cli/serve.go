@@ -125,7 +125,7 @@ func (d *daemon) serve(ctx context.Context, process closableProcess, newServer f
 	monitorContext, stopMonitors := context.WithCancel(ctx)
 	defer stopMonitors()
 	go recorder.Run(monitorContext)
-	go httpapi.LogHealth(monitorContext, process, d.api, d.network.ProbeInterval)
+	go httpapi.LogHealth(monitorContext, process, d.api, d.network.MembershipLease)
 	d.api.Public = statuspage.NewRoutes(statuspage.Config{SurveyKeyspaces: process.SurveyKeyspaces, Recorder: recorder, Panel: d.program.StatusPanel})
 	server := newServer(d.api)
 	serveErrors := make(chan error, 1)

@@ -75,6 +75,9 @@ func (p *Peer) handleQuery(caller host.Caller, query *wire.Query, send func(wire
 	}
 	router.AnswerQuery(caller.Address, query, reply)
 	if holder := p.holders[version]; holder != nil {
+		if query.IsHealthQuery() && holder.IsFull() {
+			reply.FullStore = &wire.FullStore{}
+		}
 		holder.Answer(query, reply, send)
 	} else {
 		send(reply)

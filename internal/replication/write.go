@@ -41,6 +41,12 @@ func (h *Holder) newStoreFailure(err error) *wire.Failure {
 	return wire.NewFailure(wire.FailureInternal, "the record store of keyspace %d failed", h.version)
 }
 
+// IsFull reports whether the store has 99% of MaxEntries. Batches seldom fill the rest.
+func (h *Holder) IsFull() bool {
+	limit := h.Records.GetQuota().MaxEntries
+	return limit > 0 && h.Records.GetCount() >= limit-limit/100
+}
+
 // DescribeWriteError returns why the store has refused a write within a repair interval, or "".
 func (h *Holder) DescribeWriteError() string {
 	return h.writeError.Describe(h.Router, h.Router.Network.RepairInterval)

@@ -46,7 +46,9 @@ type Cell struct {
 	// AuthoritativeCount is those that also hold a lease and cover every epoch. If they
 	// are a source quorum, it includes those that only have gaps, which a reader closes.
 	AuthoritativeCount int `json:"authoritative_count"`
-	// Replicas compares LiveCount with the write quorum.
+	// FullCount is the live replicas whose stores are at their quota.
+	FullCount int `json:"full_count,omitempty"`
+	// Replicas compares the other live ones with the write quorum.
 	Replicas Health `json:"replicas"`
 	// Coverage compares AuthoritativeCount with the absence quorum.
 	Coverage Health `json:"coverage"`
@@ -175,7 +177,7 @@ func (s *Surveyor) queryReplicas(samples []sample, done func(Keyspace)) {
 		p := s.Parameters
 		for i := range surveyed.Cells {
 			cell := &surveyed.Cells[i]
-			cell.Replicas = rateHealth(cell.LiveCount, cell.ReplicaCount, p.GetQuorums().GetWriteQuorum(cell.ReplicaCount))
+			cell.Replicas = rateHealth(cell.LiveCount-cell.FullCount, cell.ReplicaCount, p.GetQuorums().GetWriteQuorum(cell.ReplicaCount))
 			if cell.ReplicaCount < p.GetQuorums().GetMinMemberCount() {
 				cell.Replicas = Failing
 			}
@@ -210,7 +212,9 @@ func (s *Surveyor) queryReplica(r replica, samples []sample, surveyed *Keyspace,
 			}
 			isAnswered := isAuthoritative || index == asked
 			if isAnswered {
-				surveyed.Cells[index].LiveCount++
+				if surveyed.Cells[index].LiveCount++; reply.FullStore != nil {
+					surveyed.Cells[index].FullCount++
+				}
 			}
 			return isAnswered
 		})

@@ -193,6 +193,9 @@ func NewHealthQuery(version keyspace.Version, position keyspace.Position) *Query
 	}
 }
 
+// IsHealthQuery reports whether NewHealthQuery made m, also after decoding.
+func (m *Query) IsHealthQuery() bool { return m.Context.PolicySequence == math.MaxUint64 }
+
 // QueryReply answers a Query.
 type QueryReply struct {
 	Context Context
@@ -227,7 +230,15 @@ type QueryReply struct {
 	Labels  []record.PageLabel
 	// Threshold is the server's present one.
 	Threshold flow.Threshold
+	// FullStore is set only in the reply to a health query.
+	FullStore *FullStore
 }
+
+// FullStore says that a store has 99% of its quota of entries.
+type FullStore struct{}
+
+// Code implements codec.Value.
+func (*FullStore) Code(*codec.Codec) {}
 
 // Code implements codec.Value.
 func (m *QueryReply) Code(c *codec.Codec) {
@@ -245,6 +256,7 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Digests, MaxGroupCount)
 	codec.Slice(c, &m.Labels, MaxGroupCount)
 	codec.Uint(c, &m.Threshold)
+	codec.Extension(c, 2, &m.FullStore)
 }
 
 // Heartbeat tells a server that a client is online.

@@ -165,6 +165,10 @@ func removeLastExtension(message Message) Message {
 		reply := *message
 		reply.ShortIDs = nil
 		return &reply
+	case *QueryReply:
+		reply := *message
+		reply.FullStore = nil
+		return &reply
 	}
 	return message
 }

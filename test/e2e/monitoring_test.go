@@ -89,9 +89,10 @@ func TestFullStoresAreNamedByServersAndProviders(t *testing.T) {
 	}
 	waitForPage(t, client.API, `badge degraded">warnings<`, regexp.QuoteMeta(cause))
 
-	restartWithQuota(1000)
+	restartWithQuota(20)
 	waitForLog(t, client, `msg="no longer degraded"`)
-	waitForResponse(t, servers[0], "/metrics", http.StatusOK, `wayfern_store_quota_used_ratio{keyspace="1"} 0.02`)
+	waitForResponse(t, servers[0], "/metrics", http.StatusOK, `wayfern_store_quota_used_ratio{keyspace="1"} 1`)
+	waitForPage(t, network.getPeers(roleCoordinator)[0].API, `v1 replicas: 64 of 64 cannot confirm writes`, `3 are full`)
 }
 
 func TestAlertRulesFireAsSpecified(t *testing.T) {

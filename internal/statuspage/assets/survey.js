@@ -8,6 +8,7 @@ import { createElement, createNotice } from "./dom.js";
  * @property {string} prefix
  * @property {number} replica_count
  * @property {number} live_count
+ * @property {number} [full_count]
  * @property {number} authoritative_count
  * @property {string} replicas
  * @property {string} coverage
@@ -34,7 +35,7 @@ function drawRow(label, cells, property, isRequired, consequence) {
     createElement("span", {}, label),
     createElement("div", { class: "cells", role: "img", "aria-label": `${label}: ${summary}` }, ...cells.map((cell) => createElement("span", {
       class: isRequired ? cell[property] : "neutral",
-      title: `Prefix ${cell.prefix}: ${cell.live_count} of ${cell.replica_count} replicas answer, ${cell.authoritative_count} can prove absence`,
+      title: `Prefix ${cell.prefix}: ${cell.live_count} of ${cell.replica_count} replicas answer, ${cell.full_count ?? 0} are full, ${cell.authoritative_count} can prove absence`,
     }))),
     createElement("span", { class: "muted" }, summary),
   ];
@@ -52,6 +53,6 @@ export function drawSurvey(survey) {
       ...drawRow(`v${keyspace} replicas`, cells, "replicas", isRequired, "cannot confirm writes"),
       ...drawRow(`v${keyspace} coverage`, cells, "coverage", isRequired, "cannot prove absence"),
       index === survey.keyspaces.length - 1 && createElement("div", { class: "axis" }, ...labels.map((label) => createElement("span", {}, label))))),
-    createElement("p", { class: "caption" }, "One key is sampled in each range, so a large network can have faults between them. Replicas: servers that answer. Coverage: those that can also prove absence."),
+    createElement("p", { class: "caption" }, "One key is sampled in each range, so a large network can have faults between them. Replicas: servers that answer and have room. Coverage: those that can prove absence."),
   ];
 }
