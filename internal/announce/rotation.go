@@ -124,14 +124,30 @@ func (r *rotation) recordFullRenewal(expiry int64) {
 	r.provider.scheduleSave()
 }
 
+// isReplaced reports whether r is of the base keyspace, and a later one has just taken over its records.
+func (r *rotation) isReplaced() bool {
+	return r.version == keyspace.BaseVersion && !r.provider.isWritten(r.version)
+}
+
+// remove ends r. Records that its successors may lack last only as long as r confirmed them.
+func (r *rotation) remove() {
+	p := r.provider
+	p.rotations[r.version] = nil
+	for _, other := range p.rotations {
+		if other != nil && other.resendCount > 0 && r.isReplaced() {
+			other.capExpiries(r.getEarliestExpiry())
+		}
+	}
+	p.scheduleSave()
+}
+
 func (r *rotation) step() {
 	p := r.provider
 	if !p.isWritten(r.version) || p.Catalog.GetCount() == 0 && p.getPending().firstSerial == 0 {
 		if p.Catalog.GetCount() > 0 {
 			p.startRotations()
 		}
-		p.rotations[r.version] = nil
-		p.scheduleSave()
+		r.remove()
 		return
 	}
 	r.cursorTime = min(r.cursorTime, p.Router.Now().Add(p.Router.Network.ReannounceInterval).UnixMilli()) // the clock may have been set back
@@ -213,14 +229,16 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 	options := writeOptions{isRenewal: true, timeout: DefaultTimeout, spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
 	var placements []placement
 	placements = p.write(r.version, loaded.batch, options, func(hasPushed bool) {
-		confirmedExpiry := previous.getEarliestExpiry()
+		confirmedExpiry, hasFailure := previous.getEarliestExpiry(), false
 		for i, item := range loaded.items {
-			if !placements[i].IsConfirmed && p.isRequired(r.version) {
+			if hasFailure = hasFailure || !placements[i].IsConfirmed; !placements[i].IsConfirmed && p.isRequired(r.version) {
 				p.addUnconfirmed(item, confirmedExpiry)
 			}
 		}
 		r.isResending = hasPushed
-		finish()
+		if finish(); hasFailure && !p.isRequired(r.version) { // the next lap retries it
+			r.resendCount = bucketCount + 1
+		}
 		p.noteSkippedKeyspaces()
 	})
 }

@@ -77,6 +77,13 @@ func (s *schedule) setExpiries(expiry int64) {
 	s.openExpiry = expiry
 }
 
+func (s *schedule) capExpiries(maxExpiry int64) {
+	for i := range s.expiries {
+		s.expiries[i] = min(s.expiries[i], maxExpiry)
+	}
+	s.openExpiry = min(s.openExpiry, maxExpiry)
+}
+
 func (s *schedule) getEarliestExpiry() (earliest int64) {
 	for _, expiry := range s.expiries {
 		earliest = getEarlier(earliest, expiry)

@@ -111,6 +111,8 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 		e.state = savedState{orderedVersion: keyspace.MaxVersion, originHash: p.hashOrigin(), pending: p.getPending()}
 		for version, r := range p.rotations {
 			if r != nil {
+				// After the clock is set back, a retry confirms an earlier expiry than its page had.
+				r.capExpiries(getExpiry(e.network, e.now))
 				e.state.schedules[version] = new(r.schedule)
 			}
 		}

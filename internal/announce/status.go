@@ -43,7 +43,7 @@ func (p *Provider) noteWriteEnd(version keyspace.Version, placements []placement
 func (p *Provider) getEarliestExpiry() int64 {
 	expiry := p.getPending().expiry
 	for _, r := range p.rotations {
-		if r != nil && p.isRequired(r.version) {
+		if r != nil && (p.isRequired(r.version) || r.isReplaced()) {
 			expiry = getEarlier(expiry, r.getEarliestExpiry())
 		}
 	}
