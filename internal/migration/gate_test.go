@@ -367,6 +367,26 @@ func TestCensusWarmsUpAfterAShortLeaderPause(t *testing.T) {
 	s.expectPhases(ServeBoth)
 }
 
+func TestCensusWarmsUpAfterManyServersLeave(t *testing.T) {
+	s := newSimulation(t, 0, 40, 4, func(p *config.Parameters) { p.StartHeld = true })
+	oldClients := s.clients[:2]
+	setOffline(oldClients, true)
+	s.setVersion(s.servers, newVersion)
+	s.setVersion(s.clients[2:], newVersion)
+	s.runFor(30 * time.Second) // the dwell time is served
+	// The servers of two old clients leave just before they would report them.
+	setOffline(oldClients, false)
+	s.runFor(2 * s.parameters.HeartbeatInterval)
+	for _, client := range oldClients {
+		leavers := selectClosest(s.servers, client.position, s.isRunning)
+		s.servers = slices.DeleteFunc(slices.Clone(s.servers), func(server *simulatedPeer) bool { return slices.Contains(leavers, server) })
+	}
+	s.runFor(s.parameters.ReadingInterval)
+	s.executeCommand(policy.CommandResume)
+	s.runFor(30 * time.Second)
+	s.expectPhases(ServeBoth)
+}
+
 func TestV2IsRequiredOnlyWithEnoughMembers(t *testing.T) {
 	s := newSimulation(t, 0, 9, 0)
 	s.setVersion(s.servers[:7], newVersion) // 78%

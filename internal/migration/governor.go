@@ -87,9 +87,11 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 		elapsed, s.validDuration = 0, 0 // only time between consecutive valid readings counts
 	}
 	s.validEpoch, s.validDuration = observation.Epoch, s.validDuration+elapsed
-	// Servers that return from a long split bring clients that are not counted yet.
-	if recent := s.serverHistory.recent; len(recent) > 0 && recent[len(recent)-1].getTotal() < minReportShare*float64(r.servers.reporting) {
-		s.validDuration = 0
+	// When many servers join or leave, their clients are counted only some heartbeats later.
+	if recent := s.serverHistory.recent; len(recent) > 0 {
+		if previous, count := recent[len(recent)-1].getTotal(), float64(r.servers.reporting); min(previous, count) < minReportShare*max(previous, count) {
+			s.validDuration = 0
+		}
 	}
 	s.serverHistory.addReading(r.servers.getKnownTally(), elapsed, g.getRetention())
 	s.lowClientHistory.addReading(r.clients.getLow(), elapsed, g.getRetention())
