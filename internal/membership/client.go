@@ -2,7 +2,6 @@ package membership
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"time"
 
@@ -84,43 +83,6 @@ func (c *Client) selectAlternative(index int, tried uint16) int {
 		}
 	}
 	return (index + 1) % count
-}
-
-// CallCoordinator follows redirects and tries each coordinator about once,
-// allowing timeout for each attempt.
-func CallCoordinator[R wire.Message](client *Client, request wire.Message, timeout time.Duration, done func(R, error)) {
-	tried := uint16(0)
-	var try func(index, remainingCount int)
-	try = func(index, remainingCount int) {
-		index %= len(*client.committee) // a revision may have removed it
-		client.host.Call((*client.committee)[index], request, timeout, func(message wire.Message, err error) {
-			reply, isExpected := message.(R)
-			failure, isFailure := errors.AsType[*wire.Failure](err)
-			if isExpected || isFailure && failure.Reason != wire.FailureBusy {
-				client.recordReply(index, message)
-				done(reply, err)
-				return
-			}
-			if errors.Is(err, host.ErrTimeout) {
-				client.avoidedUntil[index] = client.host.Uptime() + avoidedTimeoutCount*timeout
-			}
-			tried |= 1 << index
-			next := client.selectAlternative(index, tried)
-			if redirect, isRedirect := message.(*wire.Redirect); isRedirect {
-				next, err = redirect.LeaderIndex, errors.New("the leader is changing")
-				client.redirectCount++
-			} else if err == nil {
-				err = fmt.Errorf("unexpected reply %T", message)
-			}
-			client.index = next
-			if remainingCount == 0 {
-				done(reply, fmt.Errorf("%w: %w", ErrNoCoordinator, err))
-				return
-			}
-			try(next, remainingCount-1)
-		})
-	}
-	try(client.index, len(*client.committee))
 }
 
 // RefreshConfiguration asks any coordinator for newer revisions, and runs done even if none answers.

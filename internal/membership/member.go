@@ -68,6 +68,8 @@ func (s *durableState) Code(c *codec.Codec) {
 type Member struct {
 	// OnChange runs after the view changes, and after the first grant.
 	OnChange func()
+	// OnUnhealthy runs when failed health checks have cost the server its lease.
+	OnUnhealthy func()
 
 	config   Config
 	position keyspace.Position
@@ -109,7 +111,7 @@ type Member struct {
 // NewMember loads the saved state, which blocks, and schedules the first renewal.
 func NewMember(memberConfig Config) (*Member, error) {
 	h := memberConfig.Host
-	m := &Member{config: memberConfig, position: memberConfig.Self.ID.Position(), generation: h.Random().Uint64(), startTime: h.Uptime(), OnChange: func() {}}
+	m := &Member{config: memberConfig, position: memberConfig.Self.ID.Position(), generation: h.Random().Uint64(), startTime: h.Uptime(), OnChange: func() {}, OnUnhealthy: func() {}}
 	m.saver = store.NewSaver(h.Offload, memberConfig.State, func() []byte { return codec.Encode(&m.state) })
 	m.renewal = renewal{timer: host.NewTimer(h, m.renew), successTime: h.Uptime()}
 	m.state.incarnation = h.Random().Uint64()

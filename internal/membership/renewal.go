@@ -88,7 +88,10 @@ func (m *Member) startRenewal(send renewalSender) {
 			return
 		}
 		if err != nil {
-			m.finishRenewal(err, interval/5)
+			wasFailing := m.renewal.isFailing
+			if m.finishRenewal(err, interval/5); m.renewal.isFailing && !wasFailing {
+				m.OnUnhealthy()
+			}
 			return
 		}
 		request, sendTime := m.newRenew(), m.config.Host.Uptime()

@@ -92,7 +92,7 @@ func NewHolder(config Config) *Holder {
 	h.downloads.window.SetLimit(maxDownloadLoad)
 	h.shrink.checkedView, h.spread.view, h.deferrals.view = h.Member.GetView(), h.Member.GetView(), h.Member.GetView()
 	h.retention.hiddenKeys = h.Member.GetRetainedKeys()
-	h.Member.OnChange = h.handleViewChange
+	h.Member.OnChange, h.Member.OnUnhealthy = h.handleViewChange, h.pushOwnKeys
 	return h
 }
 

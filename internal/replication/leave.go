@@ -68,3 +68,11 @@ func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)
 		startPass()
 	})
 }
+
+// pushOwnKeys follows the loss of the lease to a full disk. No reader asks this server
+// any more, but it can still pass on the records that few other replicas have.
+func (h *Holder) pushOwnKeys() {
+	t := &transfer{holder: h, remaining: h.Member.GetKeysIn(h.Member.GetCredential()), sampleCount: quorum.MinHolderCount}
+	t.getQuorum, t.done = func(*view.View) int { return t.sampleCount }, func(keyspace.Set) {}
+	t.visitNextRegion()
+}

@@ -123,3 +123,30 @@ func TestDelayedRenewalDoesNotRelistAServerThatLeft(t *testing.T) {
 		t.Errorf("the status is %+v, %v, expected 11 members", status, err)
 	}
 }
+
+func TestServerWithSlowLinksUsesLateGrants(t *testing.T) {
+	n := newNetwork(t, 12, 0)
+	slow := n.getServers()[0]
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		if from != to && (from == slow.Endpoint || to == slow.Endpoint) {
+			return n.Config.RenewInterval * 6 / 10, true
+		}
+		return time.Millisecond, true
+	}
+	n.Run(3 * n.Config.MembershipLease)
+	if status := slow.Peer.GetStatus().Keyspaces[0]; !status.IsLeased {
+		t.Errorf("the status is %+v, expected a lease", status)
+	}
+}
+
+func TestRecordOnAFullDiskSurvivesLosingItsOtherHolders(t *testing.T) {
+	n := newNetwork(t, 12, 0, func(p *config.Parameters) { p.RepairInterval, p.WriteGrace = 5*time.Minute, 2*time.Second })
+	n.Run(3 * n.Config.MembershipLease) // the first repair round
+	contents := n.newContents(1)
+	holders := n.getReplicas(oldVersion, contents[0])[:3]
+	provider := n.plant(contents[0], holders)
+	holders[2].Faults.SetDiskFull(true)
+	crash(holders[:2]...)
+	n.Run(n.Config.WriteGrace + 3*n.Config.MembershipLease)
+	n.expectFound(contents, provider)
+}
