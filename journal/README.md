@@ -73,6 +73,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [One comparison driver and one load generator](one-load-generator.md)
 - [One scenario on many machines](many-machines.md)
 - Failing seeds: [3739](seed-3739.md), [6876](seed-6876.md), [9084](rejoin.md), and [5247](census.md)
+- [Violations and failed calls in the seeded schedules](seed-survey.md)
 - [Independent check of the promises](promise-check.md)
 - [Are the changed fault tests as strict as before?](test-changes.md)
 

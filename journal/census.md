@@ -139,9 +139,9 @@ The estimate has these limits:
 - A split that outlasts the retention time is treated as a permanent loss of the far side. Hold the phase during a long split.
 - If the last v2 servers leave and others replace them, v2 cannot prove absence for one horizon. Without `await_complete`, absent content is then `UNAVAILABLE` in `new-only` until that time has passed.
 
-## Open: seed 9354 at `64d3a27`, `unjustified_step_back`
+## Seed 9354 at `64d3a27`, `unjustified_step_back`
 
-A server that cannot be dialed runs as a client, sends heartbeats and counts in the client share. The checker computes the true share from the roles that the scenario gave. In this seed the network has 6 clients, so a few old servers behind cut links moved the estimate across the step-back gate. No record was lost, and the peers in question were old readers, so the step was the safe direction. Neither the census nor the checker was changed: the history does not record the role in which a server runs, and it would have to before the checker could judge this case. The seed passes at `a2fcbd8`, which is no evidence of a fix.
+A server that cannot be dialed runs as a client, sends heartbeats and counts in the client share. The checker computes the true share from the roles that the scenario gave. In this seed the network has 6 clients, so a few old servers behind cut links moved the estimate across the step-back gate. No record was lost, and the peers in question were old readers, so the step was the safe direction. Neither the census nor the checker was changed: the history does not record the role in which a server runs, and it would have to before the checker could judge this case. The seed passes at `a2fcbd8`, which is no evidence of a fix. It failed again at `bf9f6a5`, and [the product was fixed](seed-survey.md#violations).
 
 ## Seed 5247 at `a2fcbd8`, `gate_not_met`
 

@@ -273,3 +273,7 @@ Correcting the reader's side makes the checker stricter and the seed pass. [That
 ## Relayed attempts of a failing lookup
 
 `TestDeadReplicasAreTriedThroughOneRelayEach` counted every `Relay` of the client as the lookup's. Once the warm-up's length changed, a periodic table refresh fell into the lookup, and its `GetSeeds` tried 4 relays for each of the 3 crashed coordinators: 25 attempts against a limit of 15. The test now omits attempts whose target is a coordinator, which no lookup calls. Its limit, faults and seed are the same. Nobody but its author has judged this.
+
+## Clients that have never had a link
+
+The runner's true adoption counted a client from its start, even if it had an empty disk and `cut_links` separated it from every coordinator. Such a client exchanges no packet with the network, so no census can count it, and seeds 14349 and 18658 reported `gate_not_met`. It now counts from its first link. That follows from the lab's link model and not from anything that the product does, so a client that could bootstrap and does not is still counted. It applies to both versions. `TestClientCountsTowardAdoptionFromItsFirstLink` has the boundary. Only its author has judged this change.

@@ -16,6 +16,7 @@ func (r *runner) scheduleCut(event *scenario.Event) {
 		r.reportProgress("%s: share %g, active %t", event.Action, event.Share, isActive)
 		setMembership(&r.links.cuts, event, isActive)
 		r.links.isChanged = true
+		r.endIsolations()
 		r.applyLinks(func() {})
 	}
 	if !isColdCut(event) {
@@ -23,6 +24,28 @@ func (r *runner) scheduleCut(event *scenario.Event) {
 	}
 	if event.Duration > 0 {
 		r.runAt((event.At + event.Duration).Get(), func() { setCut(false) })
+	}
+}
+
+// isCutFromCoordinators reports whether cuts drop every exchange of n with a coordinator.
+func (r *runner) isCutFromCoordinators(n *node) bool {
+	links := world.Links{Cuts: r.listCuts()}
+	for id := range world.NodeID(r.scenario.GetCoordinatorCount()) {
+		if !links.IsBlocked(world.Packet{From: n.id, To: id}) && !links.IsBlocked(world.Packet{From: id, To: n.id}) {
+			return false
+		}
+	}
+	return true
+}
+
+// endIsolations adds the isolated clients that have a link again to the adoption.
+func (r *runner) endIsolations() {
+	for _, n := range r.population.nodes {
+		if n.isIsolated && !r.isCutFromCoordinators(n) {
+			if n.isIsolated = false; n.isRunning {
+				r.setRunning(n, true)
+			}
+		}
 	}
 }
 

@@ -31,6 +31,9 @@ type node struct {
 	isRunning bool
 	// isDowngrading means that a server is handing off the new keyspace.
 	isDowngrading bool
+	// isIsolated marks a client that has had no link to any address that it knows since its
+	// disk was empty. It has not joined the network, so it is no part of the true adoption.
+	isIsolated bool
 	// version is that of the last start, and versionTime when it last changed.
 	version     keyspace.Version
 	versionTime history.Time
@@ -110,6 +113,7 @@ func (r *runner) startProcess(n *node, disk world.DiskMode, hasNewAddress bool, 
 	n.endPauses()
 	r.applyLinks(func() {
 		n.lastStart = r.recordStart(n, disk)
+		n.isIsolated = n.role == config.RoleClient && (n.isIsolated || disk == world.DiskWiped) && r.isCutFromCoordinators(n)
 		spec := world.NodeSpec{ID: n.id, Key: n.seed, Role: n.role, Version: n.version, HasNewAddress: hasNewAddress, Disk: disk, Conditions: n.conditions}
 		if n.slot != nil {
 			spec.Machine = n.slot.machine

@@ -176,7 +176,7 @@ func (r *runner) setRunning(n *node, isRunning bool) {
 	n.isRunning = isRunning
 	p := &r.population
 	counted := map[config.Role]*tally{config.RoleServer: &p.servers, config.RoleClient: &p.clients}[n.role]
-	if counted == nil {
+	if counted == nil || n.isIsolated {
 		return
 	}
 	previousShare, change := counted.getShare(), -1

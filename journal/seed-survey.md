@@ -1,0 +1,67 @@
+# Violations and failed calls in the seeded schedules
+
+## Problem
+
+10,000 seeds must have no violation. At `a2fcbd8`, 881 of 10,200 also had a failed call outside faults, and nobody knew how many of those the product could avoid.
+
+## Runs
+
+Every change of the product changes the course of every seed, so a passing range is a sample and no proof. The fresh range shows that: it was run on nearly the code that had just passed. A seed takes 3.2 s of CPU on average.
+
+| Commit | Seeds | Failing seeds | Seeds with failed calls outside faults | Those calls |
+|---|---|---|---|---|
+| `bf9f6a5` | 1 to 10,200 | 9354, 9624 | 733 | 6,167 of 784,509 |
+| `e076be4` | 1 to 10,200 | none | 711 | 6,018 of 784,602 |
+| `54cc116` | 12,234 between 10,201 and 31,000 | 10728, 12649, 14349, 15710, 18403, 18658, 30806 | 884 | 7,148 of 940,149 |
+
+## Violations
+
+Each test named here fails without its fix.
+
+| Seed | Report | Cause | Fix |
+|---|---|---|---|
+| 18403 | a confirmed record missing | The provider's clock was a minute ahead, so its renewals failed. Its schedule credited them anyway, and once v1 was dropped `earliest_expiry` promised a time that no server had confirmed. The lookup was right, and the status wrong. | Each signing caps the schedule at the present expiry. When v1 is dropped, a v2 lap with best-effort failures inherits v1's expiry. `TestEarliestExpiryHoldsAfterTheClockIsSetBack`, `TestEarliestExpiryIgnoresAFailedBestEffortRenewal` |
+| 12649 | a planted record missing | Two holders were cut off. The third lost its lease to a full disk, and its next repair round came after the hold. | It pushes its keys when it loses the lease. `TestRecordOnAFullDiskSurvivesLosingItsOtherHolders` |
+| 10728 | a refusal after a step back | Every server's round trip exceeded the renewal's timeout. The requests kept them listed, and all grants, with the new policy, were discarded. | The next attempt still starts after one timeout, but a reply counts for two. `TestServerWithSlowLinksUsesLateGrants` |
+| 9354 | a step back above the gate | An unhealthy server sent client heartbeats if it had restarted since its removal. Only the downgraded ones had. | A server is a client while the coordinators refuse it. `TestRestartedUnhealthyServerIsNotCountedAsAClient` |
+| 30806 | a step below the gate | The servers of the only old client left before three readings had retained it. | The warm-up follows departures as well as returns. `TestCensusWarmsUpAfterManyServersLeave` |
+| 14349, 18658 | the same | An old client never had a link to the only address that it knew. | [The lab's true adoption](test-changes.md#clients-that-have-never-had-a-link) |
+| 15710 | the same | One of three clients was cut off 1.2 s after its start, before it was counted. | **None.** The manual states the limit, and the checker still reports it. |
+| 9624 | a panic of the simulator | It planted a record on a server that had just stopped. | A nil check that works on an interface. |
+
+Rejected for 10728: a longer timeout while the lease is lost, because each dead coordinator would then delay a recovery by that long. Rejected for 15710: counting a client from its first heartbeat, because rotating identities could then hold a gate closed.
+
+## Failed calls outside faults
+
+A script read each history. A seed counts in the first row that applies to one of its failed calls, with all its failed calls.
+
+| Cause | Seeds (calls) at `bf9f6a5` | At `e076be4` |
+|---|---|---|
+| Fewer than F+3 servers are left | 60 (698) | 55 (617) |
+| A new peer reaches no address that it knows | 63 (330) | 67 (327) |
+| v2 is needed and has fewer than F+3 servers | 158 (1,612) | 128 (1,299) |
+| All but F of a replica set lost their disks | 342 (3,300) | 356 (3,573) |
+| A suspected split holds the key for G | 24 (62) | 32 (80) |
+| No keyspace is complete and ε is 0.5 s, about the duration of a lookup | 44 (87) | 29 (54) |
+| Other | 42 (78) | 44 (68) |
+
+The design demands the first five. The fourth row rests on the reader's own reason, so it was compared with the histories: in 344 of the 357 seeds with that reason, enough disks were destroyed within 4 s. Nine of the other 13 were read, and each lost its disks while another fault had shrunk the keyspace or delayed the copies. Seeds have no `bootstrap` list, which would remove most of the second row.
+
+The last row is mostly a wave of upgrades with a view every 250 ms, or three crashes within a lease, against timeouts of 2 and 4 s. Traces of it, and of the third row, showed these defects:
+
+| Defect | Alone, before | After |
+|---|---|---|
+| A reader reread only the silent replicas, which cannot report their own removal | 3 of 20 crashed: `UNAVAILABLE` after 10 s | `NOT_FOUND` |
+| A bridge gave up while it fetched a new view or reread under it | of 200 bridged lookups during joins and two policies, 20 or more over 1 s, the slowest 9.73 s | 1, and 1.65 s |
+| A replica that had been handed one view was not handed the next | the same | 19, and 1.81 s; with the former, none, and 0.73 s |
+| An expired server could downgrade without a count of the remaining ones | v2 below F+3 | refused |
+| A delayed renewal listed a server again after its leave, and other leaves counted on it | v2 at 7 servers with no crash | the leave's counter voids it |
+
+The first version of the view poll ran at every retry and was free. `TestFailingLookupCostsAFewCalmOnes` failed with 90 requests against a limit of 88. Every second retry, paid from the lookup's budget, gives 87, as without it.
+
+## Not done
+
+- Rereading at once after a new policy gained nothing in that test, since the handover covers it.
+- Counting answers of two consecutive views together would help during a wave. It changes the absence rule for about 20 seeds.
+- Epochs omit the time of each commit, so with coordinators 150 ms apart a hold of 20 s took 33 s (seed 1625). Crediting that time after entries without a change would keep every safety bound that starts at a change. But it gives up the simple rule that no two epochs are further apart than their commits, for timers that are about a tenth long in production.
+- A lookup with an absence quorum waits for a page that one lossy server has announced, up to a request timeout (3 to 6 seeds). That is what finds a record on one holder.
