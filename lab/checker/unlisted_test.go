@@ -6,9 +6,9 @@ import (
 	"github.com/wayfern/wayfern/lab/history"
 )
 
-// addIncompleteSplit is addSplit, except that unassigned is on no side and reaches all peers.
-func (b *builder) addIncompleteSplit(start, end float64, unassigned history.Peer, side ...history.Peer) {
-	split := b.addSplit(start, end, side...)
+// addIncompleteSplit is addSplit from 20 to 40 s, except that unassigned is on no side and reaches all peers.
+func (b *builder) addIncompleteSplit(unassigned history.Peer, side ...history.Peer) {
+	split := b.addSplit(20, 40, side...)
 	split.Sides[1] = slices.DeleteFunc(split.Sides[1], func(peer history.Peer) bool { return peer == unassigned })
 }
 
@@ -18,24 +18,24 @@ const relayPeer history.Peer = serverCount
 var unlistedHolderCases = []ruleCase{
 	{"reader on the holders' side before a relay starts", RuleMissingInSplit, serveBoth, 31.1, 31, func(b *builder, relayStart float64) {
 		b.addRecord(unconfirmed)
-		b.addIncompleteSplit(20, 40, relayPeer, 0, 1, 2, readerPeer)
+		b.addIncompleteSplit(relayPeer, 0, 1, 2, readerPeer)
 		b.addServerStart(relayStart, relayPeer, v2, history.DiskWiped)
 		b.addMiss(30)
 	}},
 	{"relayed reader of a confirmed record", RuleMissingInSplit, serveBoth, 0, 1, func(b *builder, outcome float64) {
 		b.addRecord([]history.Outcome{stored, unconfirmed}[int(outcome)])
-		b.addIncompleteSplit(20, 40, relayPeer, 0, 1, 2, readerPeer)
+		b.addIncompleteSplit(relayPeer, 0, 1, 2, readerPeer)
 		b.addServerStart(25, relayPeer, v2, history.DiskWiped)
 		b.addMiss(30)
 	}},
 	{"reader on no side before the holders' leases expire", RuleMissingInSplit, serveBoth, 21.9, 22, func(b *builder, at float64) {
 		b.addRecord(unconfirmed)
-		b.addIncompleteSplit(20, 40, readerPeer, 0, 1, 2)
+		b.addIncompleteSplit(readerPeer, 0, 1, 2)
 		b.addMiss(at)
 	}},
 	{"reader on no side and holders with the coordinators", RuleMissingInSplit, serveBoth, 2, 1, func(b *builder, coordinatorCount float64) {
 		b.addRecord(unconfirmed)
-		b.addIncompleteSplit(20, 40, readerPeer, append(listPeers(firstCoordinator, int(coordinatorCount)), 0, 1, 2)...)
+		b.addIncompleteSplit(readerPeer, append(listPeers(firstCoordinator, int(coordinatorCount)), 0, 1, 2)...)
 		b.addMiss(30)
 	}},
 	{"confirmed renewal with all holders cut off", RuleMissingInSplit, serveBoth, 1, 0, func(b *builder, isConfirmed float64) {
