@@ -37,11 +37,21 @@ type catchUp struct {
 	pastViews []*view.View
 }
 
+// selectGap prefers the keys whose records the server has had. Their gap closes in seconds,
+// and must not wait for a bulk copy. While attempts fail, every other one is for all keys.
+func (h *Holder) selectGap() (view.Epoch, keyspace.Set) {
+	epoch, keys := h.Member.FindGap(h.getDueKeys().Intersect(h.Member.GetOldestCoveredKeys()))
+	if keys.IsEmpty() || h.catchUp.hasFailed && !h.isCopying() && h.catchUp.retryCount%2 == 1 {
+		return h.Member.FindGap(h.getDueKeys())
+	}
+	return epoch, keys
+}
+
 func (h *Holder) startCatchUp() {
 	if h.catchUp.isRunning || !h.Member.CanCopy() {
 		return
 	}
-	epoch, keys := h.Member.FindGap(h.getDueKeys())
+	epoch, keys := h.selectGap()
 	if keys.IsEmpty() {
 		if c := h.catchUp.copies; c != nil && h.Router.Uptime()-c.startTime > h.Router.Network.MembershipLease/5 {
 			h.Logger.Info("caught up", "keyspace", h.version, "duration", (h.Router.Uptime() - c.startTime).Round(time.Millisecond),

@@ -227,7 +227,7 @@ func (s *session) planRound(release func()) {
 			return
 		}
 		s.setPending(unlocked[next.consumedCount:], locked)
-		s.pushRanges(next.absentRanges, func() {
+		s.pushRanges(next.absentRanges, maxPushedPageCount, func() {
 			if len(next.parts) == 0 {
 				s.startRound()
 			} else {

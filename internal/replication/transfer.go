@@ -12,6 +12,9 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
+// maxPushedPageCount is the pages of absent ranges after which a session compares them again.
+const maxPushedPageCount = 4
+
 // pulledPage is the result of storing one reply.
 type pulledPage struct {
 	storedCount int
@@ -66,9 +69,15 @@ func (s *session) pushMissing(r *round, missing []byte, last *record.ID, next fu
 	}, func() { s.pushRecords(records, next) })
 }
 
-// pushRanges sends all local records in ranges, and then runs next.
-func (s *session) pushRanges(ranges []record.Range, next func()) {
-	if len(ranges) == 0 {
+// pushRanges sends up to pageCount pages of the local records in ranges, and then runs next.
+// The rest becomes pending, because the server may get it elsewhere, or begin to copy it.
+func (s *session) pushRanges(ranges []record.Range, pageCount int, next func()) {
+	if len(ranges) == 0 || pageCount == 0 {
+		unsent := make([]difference, len(ranges))
+		for i, bounds := range ranges {
+			unsent[i] = difference{bounds: bounds, isStale: true}
+		}
+		s.setPending(s.pending, unsent)
 		next()
 		return
 	}
@@ -90,7 +99,7 @@ func (s *session) pushRanges(ranges []record.Range, next func()) {
 			}
 		}
 		return nil
-	}, func() { s.pushRecords(page, func() { s.pushRanges(ranges, next) }) })
+	}, func() { s.pushRecords(page, func() { s.pushRanges(ranges, pageCount-1, next) }) })
 }
 
 // pushRecords sends records a page at a time, and then runs next.

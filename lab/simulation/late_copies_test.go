@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/memory"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -318,5 +319,62 @@ func TestCopyNeedsTheLastListedHolder(t *testing.T) {
 			n.Run(n.Config.MembershipLease)
 			n.expectOutcome(n.oldClient, contents[0], lookup.Unavailable, lookup.Found)
 		})
+	}
+}
+
+func TestReturningServerCoversItsFormerKeysBeforeThoseItTakesOver(t *testing.T) {
+	n := newSettledNetwork(t, 30)
+	content := n.newContents(1)[0]
+	closest := n.GetClosest(oldVersion, locate(content))
+	successor := closest[keyspace.ReplicaCount]
+	successor.Crash()
+	successor.Disk.Stores[oldVersion] = memory.NewRecords(store.Quota{MaxEntries: 1})
+	successor.Start()
+	n.Run(n.Config.RepairInterval)
+	formerKeys := successor.Peer.GetHolder(oldVersion).Member.GetKeys()
+	for range 2 { // more than the successor's quota, so that no copy of them ends
+		n.plant(content, closest[:keyspace.ReplicaCount])
+	}
+	crash(closest[0])
+	n.Run(n.Config.RepairInterval)
+	n.Partition([]*simulation.Node{successor})
+	n.Run(removalDelay)
+	n.Heal()
+	n.Run(n.Config.MembershipLease)
+	gapKeys := successor.Peer.GetHolder(oldVersion).Member.GetGapKeys()
+	if !gapKeys.Contains(locate(content)) {
+		t.Error("the server covers a key whose records it could not store")
+	}
+	if !gapKeys.Intersect(formerKeys).IsEmpty() {
+		t.Error("the server's former keys still have a gap")
+	}
+}
+
+func TestPushEndsOnceTheServerHasTheRecordsFromElsewhere(t *testing.T) {
+	const recordCount, maxPushedCount = 5000, 3 * 2048
+	n := newSettledNetwork(t, 10)
+	contents, _ := n.storeAndExit(oldVersion, recordCount)
+	pusher, receivers := n.getServers()[0], map[identity.Endpoint]*memory.Records{}
+	var records []record.Record
+	for _, content := range contents {
+		records = append(records, pusher.GetRecords(oldVersion, content)...)
+	}
+	for _, server := range n.getServers()[1:4] { // the stop waits for all but 2
+		receivers[server.Endpoint] = server.Disk.Stores[oldVersion]
+		if err := receivers[server.Endpoint].Delete(keyspace.FullSet()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	pushedCount := 0
+	n.Observe = func(from, to identity.Endpoint, message wire.Message, _ []byte) {
+		if request, isStore := message.(*wire.Store); isStore && from == pusher.Endpoint && receivers[to] != nil {
+			pushedCount += len(request.Batch.Entries)
+			if _, err := receivers[to].Put(from.ID, records, nil); err != nil {
+				t.Error(err)
+			}
+		}
+	}
+	if n.stop(pusher); pushedCount == 0 || pushedCount > maxPushedCount {
+		t.Errorf("the server pushed %d records, expected 1 to %d", pushedCount, maxPushedCount)
 	}
 }
