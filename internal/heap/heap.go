@@ -11,14 +11,15 @@ import (
 
 const (
 	// minGarbageSize bounds how often a server's heap is collected. A smaller heap
-	// may grow by defaultGCPercent, or by busyGCPercent under load.
+	// gets that much only under load, and otherwise may double.
 	minGarbageSize = 12 << 20
 	// clientGarbageSize is what a client adds to that in a shared process. A process
-	// of its own would have a heap of at least 4 MiB.
+	// of its own would have a heap of at least minHeapSize.
 	clientGarbageSize = 512 << 10
 	// A heap is under load if it would double within busyIntervalCount intervals.
 	busyIntervalCount = 32
-	busyGCPercent     = 300
+	// minHeapSize is the runtime's, which it multiplies by the percent.
+	minHeapSize = 4 << 20
 	// minGCPercent is the growth that a large heap is allowed between collections.
 	minGCPercent     = 30
 	defaultGCPercent = 100
@@ -89,13 +90,13 @@ func paceCollector(ctx context.Context, getPercent func(liveSize, allocatedSize 
 
 // getGCPercent returns a multiple of 10, since each change stops the world briefly.
 func getGCPercent(liveSize, allocatedSize uint64, peers PeerCounts) int {
-	minPercent, maxPercent := minGCPercent, defaultGCPercent
-	if peers.ServerCount == 0 {
-		minPercent = defaultGCPercent
-	}
-	if allocatedSize*busyIntervalCount > liveSize {
-		maxPercent = busyGCPercent
-	}
 	garbageSize := uint64(peers.ServerCount)*minGarbageSize + uint64(peers.ClientCount)*clientGarbageSize
-	return max(int(min(10*garbageSize/max(liveSize, 1)*10, uint64(maxPercent))), minPercent)
+	percent := int(10*garbageSize/max(liveSize, minHeapSize)) * 10
+	if allocatedSize*busyIntervalCount <= liveSize {
+		percent = min(percent, defaultGCPercent)
+	}
+	if peers.ServerCount == 0 {
+		return max(percent, defaultGCPercent)
+	}
+	return max(percent, minGCPercent)
 }
