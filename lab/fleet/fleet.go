@@ -188,7 +188,7 @@ func (f *Fleet) getThreadCount(machine Machine, node world.NodeID) int {
 	case int(node) < len(f.config.Coordinators):
 		return min(max(minThreadCount, machine.CoreCount), maxCoordinatorThreadCount)
 	case f.config.ProcessCount == 0:
-		return minThreadCount
+		return min(minThreadCount, max(machine.CoreCount, 1))
 	}
 	return max(minThreadCount, 2*machine.CoreCount/f.config.ProcessCount)
 }

@@ -20,7 +20,7 @@ type Observation struct {
 	// Sender is the peer id of From. It is needed only for authenticated requests.
 	Sender  identity.PeerID
 	Message wire.Message
-	// Encoded is wire.Encode(Message). The probe does not retain it.
+	// Encoded is wire.Encode(Message), or nil if the probe must compute that. It is not retained.
 	Encoded []byte
 }
 
@@ -111,6 +111,9 @@ func (p *Probe) Observe(o Observation) {
 	isWrite := isConvert || len(leases) > 0 && !slices.ContainsFunc(leases, func(lease *record.Lease) bool { return lease.Provider != o.Sender })
 	if version != NewVersion && !isNewRead && !isWrite {
 		return
+	}
+	if o.Encoded == nil {
+		o.Encoded = wire.Encode(o.Message)
 	}
 	contents := FindContents(o.Encoded)
 	p.mutex.Lock()

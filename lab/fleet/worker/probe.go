@@ -26,6 +26,6 @@ func (h *probeHandler) HandleRequest(caller host.Caller, request wire.Message, s
 }
 
 func (h *probeHandler) observe(observation world.Observation) {
-	observation.Time, observation.Encoded = time.Now(), wire.Encode(observation.Message)
+	observation.Time = time.Now()
 	h.service.probe.Observe(observation)
 }
