@@ -56,6 +56,7 @@ The last row is mostly a wave of upgrades with a view every 250 ms, or three cra
 | A replica that had been handed one view was not handed the next | the same | 19, and 1.81 s; with the former, none, and 0.73 s |
 | An expired server could downgrade without a count of the remaining ones | v2 below F+3 | refused |
 | A delayed renewal listed a server again after its leave, and other leaves counted on it | v2 at 7 servers with no crash | the leave's counter voids it |
+| A server that left before its first grant could not vouch for its copies, and its raised counter hid a stale disk. The former row had widened that from one renewal to two. | a handoff that stalls until its timeout; a backup accepted | the leave waits for that grant |
 
 The first version of the view poll ran at every retry and was free. `TestFailingLookupCostsAFewCalmOnes` failed with 90 requests against a limit of 88. Every second retry, paid from the lookup's budget, gives 87, as without it.
 

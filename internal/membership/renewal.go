@@ -31,6 +31,8 @@ type renewal struct {
 	successTime time.Duration
 	// readTime is when the server last served a reader, or 0.
 	readTime time.Duration
+	// resumeLeave is a Leave that waits for the coordinators to check the disk, or nil.
+	resumeLeave func()
 }
 
 // DrawRenewalPeriod returns the time from a granted request to the next: at most interval.
@@ -151,6 +153,10 @@ func (m *Member) finishRenewal(err error, delay time.Duration) {
 		m.config.Client.RefreshConfiguration(m.config.Directory.Configuration, func() {})
 	}
 	m.renewal.timer.Schedule(delay)
+	if resume := m.renewal.resumeLeave; resume != nil {
+		m.renewal.resumeLeave = nil
+		resume()
+	}
 }
 
 // GetRenewalError returns why the latest renewal failed, or nil.
@@ -205,49 +211,4 @@ func (m *Member) reincarnate() {
 	m.generation++
 	m.setView(nil)
 	m.setCoverage(nil)
-}
-
-// Leave gives up the lease and asks coordinators to remove the server, which
-// remains a source for its successors. It retries until they answer or Rejoin runs.
-func (m *Member) Leave(isPermanent bool, done func(error)) {
-	m.hasLeft, m.isSettled = true, false
-	m.leaseEnd = min(m.leaseEnd, m.config.Host.Uptime())
-	m.renewal.attempt++
-	m.renewal.isRunning = false
-	// The request's counter voids a delayed earlier renewal, and that of any later renewal voids the request.
-	m.state.counter++
-	request := &wire.Leave{Disk: m.getDisk(), IsPermanent: isPermanent}
-	m.state.counter++
-	attempt := m.renewal.attempt
-	var send func()
-	send = func() {
-		if attempt != m.renewal.attempt {
-			return
-		}
-		CallCoordinator(m.config.Client, request, m.config.Network.RenewInterval, func(reply *wire.LeaveReply, err error) {
-			if errors.Is(err, ErrNoCoordinator) {
-				m.config.Host.AfterFunc(host.Jitter(m.config.Host, m.config.Network.RenewInterval/2), send)
-				return
-			}
-			if err == nil {
-				m.config.Directory.AddView(&reply.View)
-			}
-			done(err)
-		})
-	}
-	m.saver.Save(func(err error) {
-		if err != nil {
-			done(fmt.Errorf("save the membership state: %w", err))
-			return
-		}
-		send()
-	})
-}
-
-// Rejoin reverses Leave.
-func (m *Member) Rejoin() {
-	m.hasLeft = false
-	m.renewal.attempt++
-	m.renewal.timer.Schedule(0)
-	m.OnChange()
 }

@@ -150,3 +150,22 @@ func TestRecordOnAFullDiskSurvivesLosingItsOtherHolders(t *testing.T) {
 	n.Run(n.Config.WriteGrace + 3*n.Config.MembershipLease)
 	n.expectFound(contents, provider)
 }
+
+func TestLeaveDoesNotHideAStaleDisk(t *testing.T) {
+	n := newNetwork(t, 12, 0)
+	server, other := n.getServers()[0], n.getServers()[1]
+	getIncarnation := func() uint64 {
+		return other.Peer.GetHolder(oldVersion).Member.GetView().FindMember(server.Key.ID()).Incarnation
+	}
+	incarnation, backup := getIncarnation(), server.Disk.Clone()
+	n.Run(2 * n.Config.RenewInterval)
+	server.Crash()
+	server.Disk = backup
+	server.Start()
+	n.stop(server)
+	server.Start()
+	n.Run(2 * n.Config.MembershipLease)
+	if getIncarnation() == incarnation {
+		t.Error("the restored disk is listed with its former incarnation")
+	}
+}

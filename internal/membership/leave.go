@@ -1,0 +1,59 @@
+package membership
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// Leave gives up the lease and asks coordinators to remove the server, which
+// remains a source for its successors. It retries until they answer or Rejoin runs.
+func (m *Member) Leave(isPermanent bool, done func(error)) {
+	// A leave raises the counter, which would hide a stale disk, and an unchecked disk is no source.
+	if !m.isValidated && !m.renewal.isRefused {
+		m.renewal.resumeLeave = func() { m.Leave(isPermanent, done) }
+		return
+	}
+	m.hasLeft, m.isSettled = true, false
+	m.leaseEnd = min(m.leaseEnd, m.config.Host.Uptime())
+	m.renewal.attempt++
+	m.renewal.isRunning = false
+	// The request's counter voids a delayed earlier renewal, and that of any later renewal voids the request.
+	m.state.counter++
+	request := &wire.Leave{Disk: m.getDisk(), IsPermanent: isPermanent}
+	m.state.counter++
+	attempt := m.renewal.attempt
+	var send func()
+	send = func() {
+		if attempt != m.renewal.attempt {
+			return
+		}
+		CallCoordinator(m.config.Client, request, m.config.Network.RenewInterval, func(reply *wire.LeaveReply, err error) {
+			if errors.Is(err, ErrNoCoordinator) {
+				m.config.Host.AfterFunc(host.Jitter(m.config.Host, m.config.Network.RenewInterval/2), send)
+				return
+			}
+			if err == nil {
+				m.config.Directory.AddView(&reply.View)
+			}
+			done(err)
+		})
+	}
+	m.saver.Save(func(err error) {
+		if err != nil {
+			done(fmt.Errorf("save the membership state: %w", err))
+			return
+		}
+		send()
+	})
+}
+
+// Rejoin reverses Leave.
+func (m *Member) Rejoin() {
+	m.hasLeft, m.renewal.resumeLeave = false, nil
+	m.renewal.attempt++
+	m.renewal.timer.Schedule(0)
+	m.OnChange()
+}
