@@ -45,3 +45,22 @@ At first renewals and Raft shared the control lane. A leader of many thousand se
 ## Not done
 
 A socket for each inbound lane, and dropping packets by their kernel timestamp before decrypting them.
+
+## Background workers beside the runner
+
+In `scale-overload.json` on 100 one-core machines, most of 45 sampled failures had one or two replicas that held a lease and answered no read for 10 to 40 s.
+
+Wrong guesses: a write stall in Pebble, the durable adoption of a new epoch, and the step back, with which one burst coincided. An execution trace of a typical saturated server showed only 50 to 400 ms a read, so it missed the cause too. What found it was a goroutine dump whenever a read was 2.5 s old. In 63 of 104 dumps the runner was in a socket write or waited for the socket's lock. Each write wakes the machine's tunnel, the thread loses the core for more than Go's 10 ms, and the runtime then puts the runner behind every busy worker. Five lanes allow 26 of those. So the runner sent a few packets in each round, while the lanes' fair queueing divided only its own time.
+
+Four variants took turns on every machine, 30 s each, in one run of 330 s without the split. Machines differ twofold in speed, so a comparison between machines would have been noise. About 135,000 reads each:
+
+| Variant | Mean read | Over 0.5 s | Over 1.5 s | Bulk writes; reconciliations a server in 10 s |
+|---|---|---|---|---|
+| unchanged | 86 ms | 3.58% | 0.892% | 170; 27.7 |
+| **one background task at a time while reads average over 60 ms** | 33 ms | 0.25% | 0.001% | 171; 29.3 |
+| the same, with pauses of up to 3 times the task above 120 ms | 33 ms | 0.24% | 0.001% | 170; 27.9 |
+| `GOMAXPROCS` 12 instead of 2, so that the kernel schedules | 43 ms | 1.11% | 0.253% | 159; 26.8 |
+
+The pauses gain nothing, so they were left out. The chosen variant costs no throughput, since the core is saturated either way. Threads of low priority were not tried: they would hold Go's processors and Pebble's locks while they wait.
+
+Noticed and left: in 24 dumps a read was the last user of a compacted table, and so evicted it from Pebble's cache, which yields after every few blocks.

@@ -54,7 +54,7 @@ func (systemDriver) NewWorkers(count int, isResident bool) Workers {
 }
 
 func (l *Loop) setDriver(driver Driver) {
-	l.driver = driver
+	l.driver, l.sharedWorkers = driver, driver.NewWorkers(max(1, driver.GetCoreCount()/coresPerSharedWorker), false)
 	for id, limits := range getLaneLimits(driver.GetCoreCount()) {
 		l.lanes[id] = lane{id: laneID(id), laneLimits: limits, workers: driver.NewWorkers(limits.workerCount, laneID(id) == laneRead)}
 	}

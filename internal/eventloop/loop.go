@@ -55,6 +55,8 @@ type Loop struct {
 	// port tests whether any peer can reach it.
 	inbound, outbound *transport.Transport
 	driver            Driver
+	// sharedWorkers replace those of the lanes that yield to slow reads.
+	sharedWorkers Workers
 	// wakeOwner replaces the runner of a Stepped loop.
 	wakeOwner func()
 	logger    *slog.Logger
@@ -75,6 +77,7 @@ type Loop struct {
 	inlineBudget workqueue.InlineBudget
 	rates        rateLimiter
 	shedder      flow.Shedder
+	readDelay    readDelay
 	shed         ShedCounts
 	// incompatibleCaller is kept apart, because anyone can send a request.
 	incompatibleServer, incompatibleCaller incompatibility
@@ -151,6 +154,7 @@ func (l *Loop) Close() error {
 	for index := range l.lanes {
 		l.lanes[index].workers.Close()
 	}
+	l.sharedWorkers.Close()
 	return err
 }
 
@@ -194,31 +198,6 @@ func (l *Loop) AfterFunc(delay time.Duration, callback func()) (cancel func()) {
 		cancelTimer()
 		callback = nil
 	}
-}
-
-// Offload implements host.Host. The work stays in the lane of the running
-// callback, except that priority is never inherited: a grant can start a catch-up.
-func (l *Loop) Offload(work func(), done func()) {
-	id := l.currentLane
-	if id == laneControl {
-		id = laneLocal
-	}
-	target := &l.lanes[l.applyPriority(id)]
-	l.mutex.Lock()
-	target.offloadCount++
-	l.mutex.Unlock()
-	submitTime := l.driver.ReadClock()
-	target.workers.Submit(func() {
-		work()
-		now := l.driver.ReadClock()
-		l.mutex.Lock()
-		if target.id != laneRead && target.id != laneControl && target.id != laneRelay {
-			l.shedder.AddOtherWork(now-submitTime, now)
-		}
-		target.offloadCount--
-		target.callbacks.Push(done)
-		l.startRunnerAndUnlock(true)
-	})
 }
 
 // PreferCoordinators keeps the handshakes of coordinators from waiting behind those of servers.

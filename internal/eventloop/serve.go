@@ -165,7 +165,9 @@ func (r *inboundRequest) sendReply(message wire.Message) {
 	if _, isRead := message.(*wire.QueryReply); isRead {
 		now := r.loop.driver.ReadClock()
 		r.loop.mutex.Lock()
-		r.loop.shedder.AddSample(r.QueueDelay+now-r.arrivalTime, now)
+		delay := r.QueueDelay + now - r.arrivalTime
+		r.loop.shedder.AddSample(delay, now)
+		r.loop.readDelay.addSample(delay, now)
 		r.loop.mutex.Unlock()
 	}
 	if err := r.Reply(wire.Encode(message)); err != nil {
