@@ -147,10 +147,20 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 	}
 	// A comparison lists every record here once the replicas have newer ones, so
 	// it is worth its cost only if a deletion can follow.
-	visitAll(h.listReplicas(v, keys), true, func() {
-		keys = keyspace.SelectAtLeast(quorum, complete).Intersect(keys)
-		complete, quorum = nil, t.sampleCount
-		compare()
+	replicas, firstCount := h.listReplicas(v, keys), 0
+	if v != h.Member.GetView() { // v may be outdated, and every reply would then carry its successor
+		firstCount = min(1, len(replicas))
+	}
+	visitAll(replicas[:firstCount], true, func() {
+		if cached := h.Router.Directory.FindView(h.version, position); cached != nil && cached.Epoch > v.Epoch {
+			check(true)
+			return
+		}
+		visitAll(replicas[firstCount:], true, func() {
+			keys = keyspace.SelectAtLeast(quorum, complete).Intersect(keys)
+			complete, quorum = nil, t.sampleCount
+			compare()
+		})
 	})
 }
 
@@ -207,12 +217,7 @@ func (h *Holder) getHandoffDelay() time.Duration {
 func (h *Holder) postponeHandoff() {
 	h.handoff.recentKeys = h.handoff.recentKeys.Union(h.Member.GetKeys())
 	h.handoff.timer.Stop()
-	delay := h.getHandoffDelay()
-	if h.Member.GetOldestCoveredKeys().Subtract(h.Member.GetKeys()).IsEmpty() {
-		// The server has only stood in for others, and has few records to hand off.
-		delay = max(delay, h.getEarlyDelay())
-	}
-	h.handoff.timer.Schedule(delay)
+	h.handoff.timer.Schedule(h.getHandoffDelay())
 }
 
 // transferForeignKeys pushes the records outside ownKeys, and reports the keys

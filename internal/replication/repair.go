@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -181,6 +182,7 @@ func (h *Holder) startRepair() {
 
 func (h *Holder) newRepairSession(n neighbor) *session {
 	session := h.newPullSession(wire.PurposeRepair, n.endpoint, n.keys)
+	session.view = cmp.Or(n.view, session.view)
 	session.canPush = h.Member.GetCredential() != nil // others pull from a server that was never listed
 	if h.isRepairYielding() {                         // the others push their own records, so a pull is only redundancy
 		session.canPull, session.skipsLaggard = false, n.missingShare == 0
@@ -189,7 +191,7 @@ func (h *Holder) newRepairSession(n neighbor) *session {
 }
 
 func (h *Holder) newRepairPush(n neighbor) *session {
-	session := h.newSession(wire.PurposeRepair, n.endpoint, h.Member.GetView(), n.keys)
+	session := h.newSession(wire.PurposeRepair, n.endpoint, n.view, n.keys)
 	session.canPush, session.isSkippedIfEmpty, session.skipsLaggard = true, true, n.missingShare == 0
 	return session
 }

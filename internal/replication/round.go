@@ -28,7 +28,7 @@ const (
 type difference struct {
 	bounds record.Range
 	remote wire.Digest
-	// isStale means that remote is about other keys than the session has now.
+	// isStale means that remote is outdated, or about other keys than the session has now.
 	isStale bool
 	// shortList, if not nil, names the server's records.
 	shortList *wire.ShortList
@@ -215,7 +215,9 @@ func (r *round) findDifferences(reply *wire.ReconcileReply, last *record.ID) (di
 		case !part.IsListed || last == nil:
 		case part.Range.Contains(*last):
 			rest := record.Range{Lower: slices.Concat(last[:], []byte{0}), Upper: part.Range.Upper}
-			differences = append(differences, difference{bounds: rest, remote: wire.Digest{Count: max(local.remoteCount-len(part.Records)-pageSize, 1)}})
+			// More than a page means that the server has gained records since a digest of fewer.
+			remote := wire.Digest{Count: max(local.remoteCount-len(part.Records)-pageSize, 1)}
+			differences = append(differences, difference{bounds: rest, remote: remote, isStale: local.remoteCount <= pageSize})
 		case bytes.Compare(last[:], part.Range.Lower) < 0:
 			differences = append(differences, difference{bounds: part.Range, remote: wire.Digest{Count: local.remoteCount}})
 		}

@@ -14,6 +14,9 @@ type neighbor struct {
 	endpoint identity.Endpoint
 	// keys is where both servers are replicas.
 	keys keyspace.Set
+	// view is the one that keys follow from, or nil for the routing table. A session names it,
+	// so that a server with a newer one refuses the keys that it has lost.
+	view *view.View
 	// missingShare is that of the outcome of a session that has skipped this neighbor, or 0.
 	missingShare float64
 }
@@ -28,7 +31,7 @@ func (h *Holder) listReplicas(v *view.View, keys keyspace.Set) (replicas []neigh
 	for _, index := range h.Router.Random().Perm(len(v.Members)) {
 		member := &v.Members[index]
 		if shared := v.GetKeys(member).Intersect(keys); !shared.IsEmpty() && member.Endpoint.ID != h.self {
-			replicas = append(replicas, neighbor{endpoint: member.Endpoint, keys: shared})
+			replicas = append(replicas, neighbor{endpoint: member.Endpoint, keys: shared, view: v})
 		}
 	}
 	return replicas
@@ -105,7 +108,8 @@ func compareWithSample(neighbors []neighbor, count int, compare comparison, done
 	host.ForEach(len(sample), repairConcurrency, func(index int, finish func()) {
 		compare(sample[index], func(result outcome) {
 			if compared = append(compared, result.comparedKeys); result.missingShare > 0 {
-				rest = append(rest, neighbor{sample[index].endpoint, sample[index].keys, result.missingShare})
+				sample[index].missingShare = result.missingShare
+				rest = append(rest, sample[index])
 				slices.SortStableFunc(rest, func(a, b neighbor) int { return cmp.Compare(a.missingShare, b.missingShare) })
 			}
 			finish()

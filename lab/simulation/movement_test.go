@@ -85,12 +85,12 @@ type movedShare struct {
 }
 
 // measureMovedShare runs for duration, which starts with disturb.
-func (n *churningNetwork) measureMovedShare(duration time.Duration, disturb func(*churningNetwork)) movedShare {
+func (n *churningNetwork) measureMovedShare(duration time.Duration, disturb func(*churningNetwork)) *movedShare {
 	count, end := n.countTransfers(), n.Elapsed()+duration
 	disturb(n)
 	n.Run(end - n.Elapsed())
 	copyCount := float64(keyspace.ReplicaCount * len(n.contents))
-	return movedShare{float64(count.recordCount) / copyCount, float64(count.byteCount) / copyCount / float64(n.entrySize)}
+	return &movedShare{float64(count.recordCount) / copyCount, float64(count.byteCount) / copyCount / float64(n.entrySize)}
 }
 
 func (n *churningNetwork) restartEveryServer() {
@@ -126,11 +126,14 @@ func TestBytesMoved(t *testing.T) {
 		t.Skip("takes minutes; set -movement-servers")
 	}
 	window := max(30*time.Minute, time.Duration(*movementServerCount)*20*time.Second)
-	var control, split, restart movedShare
+	var control, split, restart *movedShare
 	t.Run("runs", func(t *testing.T) {
+		t.Run("control", func(t *testing.T) {
+			control = newChurningNetwork(t).measureMovedShare(window, func(*churningNetwork) {})
+		})
 		t.Run("churn", func(t *testing.T) {
 			n := newChurningNetwork(t)
-			control = n.measureMovedShare(window, func(*churningNetwork) {})
+			n.Run(window)
 			n.joinedEntryCount = 0
 			count := n.countTransfers()
 			n.Run(6 * time.Hour)
@@ -166,11 +169,17 @@ func TestBytesMoved(t *testing.T) {
 			t.Logf("every successor had its records %v after the loss", n.Elapsed()-start)
 		})
 	})
+	if control == nil {
+		return
+	}
 	t.Logf("in %v, churn alone moved %.2f%% of the records and sent %.2f%% of their bytes", window, 100*control.records, 100*control.bytes)
-	for name, moved := range map[string]movedShare{"a split": split, "a rolling restart": restart} {
+	for name, moved := range map[string]*movedShare{"a split": split, "a rolling restart": restart} {
+		if moved == nil {
+			continue
+		}
 		t.Logf("%s moved %+.2f%% and sent %+.2f%% more", name, 100*(moved.records-control.records), 100*(moved.bytes-control.bytes))
-		if moved.records >= control.records+0.01 {
-			t.Errorf("%s moved 1%% of the stored records or more", name)
+		if max(moved.records-control.records, moved.bytes-control.bytes) >= 0.01 {
+			t.Errorf("%s cost 1%% of the stored records or bytes, or more", name)
 		}
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -200,5 +201,52 @@ func TestCopyFromANearlyEmptySourceListsNoRecords(t *testing.T) {
 	n.Run(2 * n.Config.MembershipLease)
 	if count := countEntries([]*simulation.Node{joiner}); listedCount > 0 || count != commonCount+uniqueCount {
 		t.Errorf("the joiner listed %d records to the source and has %d, expected 0 and %d", listedCount, count, commonCount+uniqueCount)
+	}
+}
+
+// A source reports one record, and then has as many as the copier.
+func TestCopyComparesAgainWithASparseSourceThatHasGrown(t *testing.T) {
+	const recordCount = 3000
+	n, servers := newUnrepairedNetwork(t)
+	n.plantMany(recordCount, servers)
+	pulledCount := 0
+	replaceReconcile(servers[0], func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
+		if pulledCount += len(reply.Batch.Entries); request.Salt == 0 {
+			reply.Differences = []wire.Difference{{Digest: wire.Digest{Count: 1}}}
+		}
+		return answerOnlyCopies(request, reply)
+	})
+	n.AddPeer(config.RoleServer, oldVersion)
+	if n.Run(4 * n.Config.MembershipLease); pulledCount == 0 || pulledCount > recordCount/4 {
+		t.Errorf("the joiner pulled %d records from that source, expected one page", pulledCount)
+	}
+}
+
+// A removed server returns while a repair round is in progress. Its successors have not copied.
+func TestRepairPushesNothingToASuccessorThatWasDisplacedMeanwhile(t *testing.T) {
+	n := newNetwork(t, 21, 0, useProductionTimers, useLongRequestTimeout)
+	n.Run(2 * n.Config.MembershipLease)
+	n.storeAndExit(oldVersion, 1000)
+	initiator, removed := n.getServers()[0], n.getServers()[1]
+	n.stop(initiator)
+	initiator.Start() // its first round follows soon
+	n.Run(n.Config.RenewInterval)
+	n.stop(removed)
+	n.Run(n.Config.RenewInterval)
+	const uniqueCount = 3
+	n.plantMany(uniqueCount, []*simulation.Node{initiator}) // so that the round goes on to all neighbors
+	var held []heldReply
+	holdReplies(n.getServers(), &held, func(caller identity.PeerID, request *wire.Reconcile) bool {
+		return caller == initiator.Endpoint.ID && !request.NeedsSource && len(held) == 0
+	})
+	if !n.RunUntil(2*n.Config.MembershipLease, func() bool { return len(held) > 0 }) {
+		t.Fatal("no repair round started")
+	}
+	removed.Start()
+	n.Run(2 * n.Config.RenewInterval)
+	count := n.countTransfers()
+	held[0].send(held[0].reply)
+	if n.Run(time.Second); count.recordCount == 0 || count.recordCount > uniqueCount*keyspace.ReplicaCount {
+		t.Errorf("the round sent %d records, expected 1 to %d", count.recordCount, uniqueCount*keyspace.ReplicaCount)
 	}
 }
