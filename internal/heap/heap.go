@@ -26,9 +26,8 @@ const (
 	relaxedGCPercent = 200
 	// adjustInterval is how soon the collector follows a change of the live heap.
 	adjustInterval = 2 * time.Second
-	// A busy client collects collectionsPerInterval times, with up to maxLoadedGarbageSize each.
-	collectionsPerInterval = 4
-	maxLoadedGarbageSize   = 256 << 20
+	// A busy client may keep the garbage of one adjustInterval, up to maxLoadedGarbageSize.
+	maxLoadedGarbageSize = 256 << 20
 )
 
 // Limit paces the garbage collector until ctx ends, unless GOGC is set. It affects
@@ -58,8 +57,7 @@ func RelaxUnderLoad(ctx context.Context) {
 
 // getLoadedGCPercent takes the bytes allocated in the last adjustInterval.
 func getLoadedGCPercent(liveSize, allocatedSize uint64) int {
-	garbageSize := min(allocatedSize/collectionsPerInterval, maxLoadedGarbageSize)
-	return max(int(garbageSize/max(liveSize, minGarbageSize)), 1) * defaultGCPercent
+	return (1 + int(min(allocatedSize, maxLoadedGarbageSize)/max(liveSize, minHeapSize))) * defaultGCPercent
 }
 
 // Relax lets the heap of a coordinator triple between collections, unless GOGC is

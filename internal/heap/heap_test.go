@@ -11,7 +11,7 @@ func TestGCPercentFallsAsTheLiveHeapGrows(t *testing.T) {
 }
 
 func TestGCPercentRisesOnlyForASmallBusyHeap(t *testing.T) {
-	for sizes, expected := range map[[2]uint64]int{{4 << 20, 1 << 20}: 100, {32 << 20, 512 << 20}: 400, {32 << 20, 8 << 30}: 800, {200 << 20, 8 << 30}: 100} {
+	for sizes, expected := range map[[2]uint64]int{{4 << 20, 1 << 20}: 100, {32 << 20, 128 << 20}: 500, {32 << 20, 8 << 30}: 900, {300 << 20, 8 << 30}: 100} {
 		if percent := getLoadedGCPercent(sizes[0], sizes[1]); percent != expected {
 			t.Errorf("the percent for %d live and %d allocated bytes is %d, expected %d", sizes[0], sizes[1], percent, expected)
 		}
