@@ -181,22 +181,37 @@ func (l *Loop) applyPriority(id laneID) laneID {
 	return id
 }
 
+// timer is a call of AfterFunc.
+type timer struct {
+	loop *Loop
+	lane laneID
+	// callback is nil after cancel.
+	callback   func()
+	stopDriver func()
+}
+
 // AfterFunc implements host.Host.
 func (l *Loop) AfterFunc(delay time.Duration, callback func()) (cancel func()) {
-	id := l.applyPriority(laneLocal)
-	runUnlessCanceled := func() {
-		if callback != nil {
-			callback()
-		}
-	}
+	t := &timer{loop: l, lane: l.applyPriority(laneLocal), callback: callback}
 	if delay <= 0 { // the queue keeps immediate callbacks in order
-		l.enqueueCallback(id, runUnlessCanceled, false)
-		return func() { callback = nil }
+		l.enqueueCallback(t.lane, t.runUnlessCanceled, false)
+	} else {
+		t.stopDriver = l.driver.StartTimer(delay, t.enqueue)
 	}
-	cancelTimer := l.driver.StartTimer(delay, func() { l.enqueueCallback(id, runUnlessCanceled, true) })
-	return func() {
-		cancelTimer()
-		callback = nil
+	return t.cancel
+}
+
+func (t *timer) enqueue() { t.loop.enqueueCallback(t.lane, t.runUnlessCanceled, true) }
+
+func (t *timer) runUnlessCanceled() {
+	if t.callback != nil {
+		t.callback()
+	}
+}
+
+func (t *timer) cancel() {
+	if t.callback = nil; t.stopDriver != nil {
+		t.stopDriver()
 	}
 }
 

@@ -54,7 +54,7 @@ func (c *calibration) extrapolate(monotonic, wall time.Time) (uptime time.Durati
 		return 0, false
 	}
 	elapsed := monotonic.Sub(c.time)
-	return c.uptime + elapsed, elapsed < maxCalibrationAge && (wall.Sub(c.time)-elapsed).Abs() < maxClockSkew
+	return c.uptime + elapsed, elapsed < maxCalibrationAge && (time.Duration(wall.UnixNano()-c.time.UnixNano())-elapsed).Abs() < maxClockSkew
 }
 
 func readBootTime() time.Duration {

@@ -24,12 +24,13 @@ func (c *client) handlePacket(header *packetHeader, packet []byte) bool {
 	if call == nil {
 		return true // late or duplicate
 	}
-	var body responseBody
-	if header.token == (addressToken{}) || !openPacket(call.session.key.getAEAD(), header, packet, &body) {
+	scratch := newFlight()
+	defer scratch.release()
+	if header.token == (addressToken{}) || !openPacket(call.session.key.getAEAD(), header, packet, &scratch.response) {
 		return false
 	}
 	c.mutex.Lock()
-	action := c.applyResponse(call, header, &body)
+	action := c.applyResponse(call, header, &scratch.response)
 	if action == actionTransmit {
 		c.transmitAndUnlock(call, nil)
 		return true

@@ -117,7 +117,9 @@ func (h *packetHeader) getNonce() (nonce [12]byte) {
 // openPacket decrypts packet in place and reports whether it is authentic and
 // well-formed. body does not alias packet.
 func openPacket(aead cipher.AEAD, header *packetHeader, packet []byte, body codec.Value) bool {
-	nonce, ciphertext := header.getNonce(), packet[header.getSize():]
-	plaintext, err := aead.Open(ciphertext[:0], nonce[:], ciphertext, packet[:header.getSize()])
+	scratch, ciphertext := newFlight(), packet[header.getSize():]
+	defer scratch.release()
+	scratch.nonce = header.getNonce()
+	plaintext, err := aead.Open(ciphertext[:0], scratch.nonce[:], ciphertext, packet[:header.getSize()])
 	return err == nil && codec.Decode(plaintext, body) == nil
 }
