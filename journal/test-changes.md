@@ -277,3 +277,7 @@ Correcting the reader's side makes the checker stricter and the seed pass. [That
 ## Clients that have never had a link
 
 The runner's true adoption counted a client from its start, even if it had an empty disk and `cut_links` separated it from every coordinator. Such a client exchanges no packet with the network, so no census can count it, and seeds 14349 and 18658 reported `gate_not_met`. It now counts from its first link. That follows from the lab's link model and not from anything that the product does, so a client that could bootstrap and does not is still counted. It applies to both versions. `TestClientCountsTowardAdoptionFromItsFirstLink` has the boundary. Only its author has judged this change.
+
+## The overload scenario after capacity rose
+
+Reading F+1 replicas for a provider raised the capacity in `simulated-overload.json` from about 160 to 300 lookups/s, so `TestOverloadCostsOnlyTheExcess` failed its own precondition of 2.5 times the capacity. The burst is now 850/s instead of 550, and the ramp's steps 40/s instead of 30, so that it passes the new capacity. `TestForecastNeedsTwoRecentKeys` went with the forecast; both `TestThresholdOfOneServer` tests remain.

@@ -14,6 +14,9 @@ const (
 	readDelayMemory = 3 * time.Second
 	// coresPerSharedWorker is the inverse of the share of the cores that background work keeps.
 	coresPerSharedWorker = 4
+	// maxWaitFactor times the duration of background work bounds how much of its wait the
+	// shedder counts. Brief work that waits long is delayed by reads, and does not delay them.
+	maxWaitFactor = 20
 )
 
 // readDelay is the smoothed time that a server takes for a read.
@@ -49,11 +52,12 @@ func (l *Loop) Offload(work func(), done func()) {
 	}
 	l.mutex.Unlock()
 	workers.Submit(func() {
+		startTime := l.driver.ReadClock()
 		work()
 		now := l.driver.ReadClock()
 		l.mutex.Lock()
 		if target.id != laneRead && target.id != laneControl && target.id != laneRelay {
-			l.shedder.AddOtherWork(now-submitTime, now)
+			l.shedder.AddOtherWork(min(now-submitTime, maxWaitFactor*(now-startTime)), now)
 		}
 		target.offloadCount--
 		target.callbacks.Push(done)

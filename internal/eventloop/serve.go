@@ -160,15 +160,15 @@ func (r *inboundRequest) sendReply(message wire.Message) {
 		return
 	}
 	r.isAnswered = true
-	wire.SetThreshold(message, r.threshold)
 	r.releaseCapacity()
-	if _, isRead := message.(*wire.QueryReply); isRead {
+	if reply, isRead := message.(*wire.QueryReply); isRead {
 		now := r.loop.driver.ReadClock()
 		r.loop.mutex.Lock()
 		delay := r.QueueDelay + now - r.arrivalTime
-		r.loop.shedder.AddSample(delay, now)
+		minThreshold := r.loop.shedder.AddSample(delay, now)
 		r.loop.readDelay.addSample(delay, now)
 		r.loop.mutex.Unlock()
+		reply.Threshold = max(r.threshold, minThreshold)
 	}
 	if err := r.Reply(wire.Encode(message)); err != nil {
 		r.loop.logger.Error("cannot send reply", "address", r.From.Address, "error", err)

@@ -7,30 +7,44 @@ import (
 
 const (
 	minLimit = 1
-	// LateDelay is the time in queues from which a reply counts as late.
-	LateDelay    = 100 * time.Millisecond
-	initialLimit = 128
-	maxLimit     = 2048
+	// calmLimit applies from the first prompt reply on, so a burst waits for one round trip.
+	calmLimit = 128
+	maxLimit  = 2048
+	// Before that reply the limit is idleLimitFactor times the usual load, plus minLimit.
+	idleLimitFactor = 4
+	// loadSampleCount is the operations over which that load is smoothed.
+	loadSampleCount = 16
 	// The steps are for each reply, of which a lookup has 21. In one round of lookups the
 	// limit thus falls by a third, rises by a sixth, or more than doubles.
 	decreaseStep     = 1.0 / 64
 	increaseStep     = 1.0 / 128
 	calmIncreaseStep = 1.0 / 16
+	// overloadStep is for each operation, and halves the limit in one round.
+	overloadStep = 0.5
+	// Below maxSmallLimit the callers are many, and take overloadStep before replies are late.
+	maxSmallLimit = 4
 	// congestionMemory is how long the limit rises slowly after congestion.
 	congestionMemory = 3 * time.Second
-	minSampleWeight  = 1.0 / 32
-	maxSampleWeight  = 1.0 / 3
 	// arrivalPeriod is the time over which arrivals are compared with starts.
 	arrivalPeriod = 250 * time.Millisecond
 	// maxExcessPeriodCount tells a burst, which is queued, from a rate that cannot be served.
 	maxExcessPeriodCount = 3
-	// A queue of minBurstLength is a program's batch, which may take maxBurstPeriodCount to arrive.
+	// minExcessLength is more than one slow operation queues at a low rate.
+	minExcessLength = 4
+	// A queue that reaches minBurstLength within those periods is a program's batch, which
+	// may take maxBurstPeriodCount to arrive.
 	minBurstLength      = 64
 	maxBurstPeriodCount = 16
-	// maxOverloadedWait is how long an operation waits at such a rate.
-	maxOverloadedWait = 200 * time.Millisecond
-	// overloadMemory is how long that shorter wait lasts after the last refusal.
-	overloadMemory = 2 * time.Second
+	// maxSaturatedWait is the wait that starts an overload while most servers are saturated.
+	maxSaturatedWait = 200 * time.Millisecond
+	// maxOverloadedWait is how long an operation waits during an overload.
+	maxOverloadedWait = 100 * time.Millisecond
+	// overloadMemory is how long an overload lasts after the arrival of the last refused operation.
+	overloadMemory = 3 * time.Second
+	// The last slot stays idle for idleFactor times the queue delay beyond PromptDelay.
+	idleFactor = 16
+	// maxIdleTime ends the effects of an overload within seconds.
+	maxIdleTime = 1500 * time.Millisecond
 )
 
 // Limiter admits a caller's own operations. Its limit on those in flight falls while
@@ -38,49 +52,57 @@ const (
 type Limiter struct {
 	// Clock returns a monotonic time.
 	Clock func() time.Duration
+	feedback
 
 	window Window
-	limit  float64
-	// lateShare is smoothed over replies.
-	lateShare float64
-	// sampleTime is that of the last reply, and calmTime the end of congestionMemory.
-	sampleTime, calmTime time.Duration
+	demand demand
+	// meanLoad is the operations in flight at an arrival.
+	limit, meanLoad float64
+	// calmTime is the end of congestionMemory, and overloadEnd that of overloadMemory.
+	calmTime, overloadEnd time.Duration
 	// waiters has a *waiter for each waiting task of window.
 	waiters list.List
+	// hasBurst means that a batch has arrived since the queue was last empty.
+	hasBurst bool
 
 	// periodWaitingCount is the waiters at periodStart.
 	periodStart        time.Duration
 	periodWaitingCount int
 	// excessPeriodCount is the latest periods in a row in which the queue grew under congestion.
 	excessPeriodCount int
-	// overloadEnd is until when waiters are refused after maxOverloadedWait.
-	overloadEnd time.Duration
 }
 
 type waiter struct {
 	arrivalTime time.Duration
-	refuse      func()
+	// refuse is nil if the operation waits for as long as it takes.
+	refuse func()
 }
 
 // Submit runs start once there is room, or else refuse. Either may run before it
-// returns. start must call release when the operation has ended, or only waits.
+// returns. start must call release when the operation has ended, or only waits. An
+// operation whose refuse is nil waits until it is canceled.
 func (l *Limiter) Submit(start func(release func()), refuse func()) (cancel func()) {
-	now := l.Clock()
-	if l.limit < initialLimit && now >= l.calmTime && l.window.GetLoad() == 0 {
+	now, load := l.Clock(), float64(l.window.GetLoad())
+	if l.meanLoad += (load - l.meanLoad) / loadSampleCount; load == 0 && now >= l.calmTime {
 		l.lateShare = 0
-		l.setLimit(initialLimit)
+		l.setLimit(min(minLimit+idleLimitFactor*l.meanLoad, max(l.limit, calmLimit)))
 	}
+	l.demand.addArrival(l.window.GetLoad()+l.waiters.Len(), now)
 	l.refuseExcess(now)
 	var cancelTask func()
 	added := &waiter{arrivalTime: now}
+	l.hasBurst = l.hasBurst && l.HasWaiters()
 	element := l.waiters.PushBack(added)
+	l.hasBurst = l.hasBurst || l.waiters.Len() >= minBurstLength && now-l.getOldestWaiter().arrivalTime < maxExcessPeriodCount*arrivalPeriod
 	cancel = func() {
 		l.waiters.Remove(element)
 		cancelTask()
 	}
-	added.refuse = func() {
-		cancel()
-		refuse()
+	if refuse != nil {
+		added.refuse = func() {
+			cancel()
+			refuse()
+		}
 	}
 	cancelTask = l.window.Submit(1, func(release func()) {
 		l.waiters.Remove(element)
@@ -94,63 +116,104 @@ func (l *Limiter) Submit(start func(release func()), refuse func()) (cancel func
 	return cancel
 }
 
+// getOldestWaiter needs HasWaiters.
+func (l *Limiter) getOldestWaiter() *waiter {
+	oldest, _ := l.waiters.Front().Value.(*waiter)
+	return oldest
+}
+
 func (l *Limiter) refuseExcess(now time.Duration) {
 	if now-l.periodStart >= arrivalPeriod {
 		switch count := l.waiters.Len(); {
-		case count == 0 || count < l.periodWaitingCount:
+		case count < max(minExcessLength, l.periodWaitingCount):
 			l.excessPeriodCount = 0
-		case now < l.calmTime || l.limit == maxLimit:
+		case (now < l.calmTime || l.limit == maxLimit) && l.demand.hasGrownSince(l.periodStart):
 			l.excessPeriodCount++
 		}
 		l.periodStart, l.periodWaitingCount = now, l.waiters.Len()
-		if l.excessPeriodCount >= maxBurstPeriodCount || l.excessPeriodCount >= maxExcessPeriodCount && l.waiters.Len() < minBurstLength {
+		if l.excessPeriodCount >= maxBurstPeriodCount || l.excessPeriodCount >= maxExcessPeriodCount && !l.hasBurst {
 			l.overloadEnd = now + overloadMemory
 		}
 	}
-	for l.waiters.Len() > 0 {
-		oldest, _ := l.waiters.Front().Value.(*waiter)
-		if !l.isExcess(oldest, now) {
-			return
-		}
-		oldest.refuse()
+	for l.HasWaiters() && l.isExcess(l.getOldestWaiter(), now) {
+		l.getOldestWaiter().refuse()
 	}
 }
 
 // isExcess reports whether w must be refused, and then prolongs the overload.
 func (l *Limiter) isExcess(w *waiter, now time.Duration) bool {
-	if now-w.arrivalTime < maxOverloadedWait || now >= l.overloadEnd {
+	if w.refuse == nil {
 		return false
 	}
-	l.overloadEnd = now + overloadMemory
-	return true
+	wait := now - w.arrivalTime
+	startsOverload := now < l.networkSaturationEnd && l.demand.hasGrownSince(now-overloadMemory) && !l.hasBurst
+	if now < l.overloadEnd && wait >= maxOverloadedWait || startsOverload && wait >= maxSaturatedWait {
+		l.overloadEnd = max(l.overloadEnd, w.arrivalTime+overloadMemory)
+		return true
+	}
+	return false
 }
 
-// AddReply records how long a request and its reply spent in queues.
-func (l *Limiter) AddReply(queueDelay time.Duration) { l.addSample(queueDelay >= LateDelay) }
+// AddReply records how long a call spent in queues, and the threshold that its server named.
+func (l *Limiter) AddReply(queueDelay time.Duration, threshold Threshold) {
+	if l.limit == 0 { // no operation has been submitted
+		return
+	}
+	now := l.Clock()
+	l.addReply(queueDelay, threshold, now)
+	l.adaptLimit(now)
+}
 
-// AddRefusal records a busy reply, or first requests that are overdue.
-func (l *Limiter) AddRefusal() { l.addSample(true) }
-
-// addSample weighs a sample by the time since the last one. An operation's first request
-// goes alone, and its reply comes in time to hold back the next operation.
-func (l *Limiter) addSample(isLate bool) {
+// AddRefusal records a full queue at a server, or first requests that are overdue.
+func (l *Limiter) AddRefusal() {
 	if l.limit == 0 {
 		return
 	}
 	now := l.Clock()
-	weight := min(max(float64(now-l.sampleTime)/float64(LateDelay), minSampleWeight), maxSampleWeight)
-	if l.lateShare, l.sampleTime = l.lateShare*(1-weight), now; isLate {
-		l.lateShare += weight
+	l.addSample(true, now)
+	l.adaptLimit(now)
+}
+
+// RaiseLimit follows each reply that is not known to have waited for PromptDelay.
+func (l *Limiter) RaiseLimit() {
+	if l.limit > 0 && l.limit < calmLimit && l.Clock() >= l.calmTime {
+		l.setLimit(calmLimit)
 	}
+}
+
+func (l *Limiter) adaptLimit(now time.Duration) {
 	switch load := float64(l.window.GetLoad()); {
 	case l.IsCongested():
 		l.calmTime = now + congestionMemory
 		l.setLimit(min(l.limit, load+1) - decreaseStep)
 	case now < l.calmTime:
 		l.setLimit(min(l.limit+increaseStep, max(l.limit, load+1)))
-	case l.limit < max(initialLimit, 2*load):
-		l.setLimit(max(l.limit+calmIncreaseStep, initialLimit))
+	case l.limit < 2*load:
+		l.setLimit(l.limit + calmIncreaseStep)
 	}
+}
+
+// EndOperation precedes the release of an operation that has ended, and returns the
+// mean time by which to delay it, from 0 to twice that.
+// That is a limit below 1: even one operation of each
+// of many callers overloads their servers. isSilent means that no server has replied.
+func (l *Limiter) EndOperation(isSilent bool) (idleTime time.Duration) {
+	delay := l.queueDelay
+	if isSilent {
+		delay = maxDelaySample
+	}
+	if !l.IsOverloaded() || delay < PromptDelay || !isSilent && !l.HasSaturatedServers() {
+		return 0
+	}
+	if l.calmTime = l.Clock() + congestionMemory; delay >= LateDelay || l.limit < maxSmallLimit {
+		l.setLimit(min(l.limit, float64(l.window.GetLoad())) - overloadStep)
+	}
+	if int(l.limit) > minLimit {
+		return 0
+	}
+	idleTime = min(idleFactor*(delay-PromptDelay), maxIdleTime)
+	l.overloadEnd = max(l.overloadEnd, l.Clock()+2*idleTime) // so that no operation waits for the slot
+	return idleTime
 }
 
 func (l *Limiter) setLimit(limit float64) {
@@ -158,8 +221,18 @@ func (l *Limiter) setLimit(limit float64) {
 	l.window.SetLimit(int(l.limit))
 }
 
-// IsCongested reports whether most recent replies were late or busy.
-func (l *Limiter) IsCongested() bool { return l.lateShare > 0.5 }
+// IsOverloaded reports whether the limiter refuses operations.
+func (l *Limiter) IsOverloaded() bool {
+	now := l.Clock()
+	return l.HasWaiters() && l.isExcess(l.getOldestWaiter(), now) || now < l.overloadEnd
+}
+
+// HasSaturatedServers reports whether servers have recently named thresholds. Requests
+// that only save time, or exceed a quorum, are then not worth their load.
+func (l *Limiter) HasSaturatedServers() bool { return l.Clock() < l.saturationEnd }
+
+// HasWaiters reports whether an operation waits to start.
+func (l *Limiter) HasWaiters() bool { return l.waiters.Len() > 0 }
 
 // IsAtMinimum reports whether so few operations run that they cannot be what delays replies.
 func (l *Limiter) IsAtMinimum() bool { return l.window.GetLoad() <= minLimit }

@@ -64,20 +64,6 @@ func TestShedderIgnoresOneStallAndRareRequests(t *testing.T) {
 	}
 }
 
-func TestForecastNeedsTwoRecentKeys(t *testing.T) {
-	var forecast Forecast
-	for range 10 {
-		forecast.AddSample(1, 200, ServerThreshold{}, 0)
-	}
-	if forecast.Refuses(100, 0) {
-		t.Error("the threshold of one key stops operations on others")
-	}
-	forecast.AddSample(2, 150, ServerThreshold{}, 0)
-	if !forecast.Refuses(150, 0) || forecast.Refuses(151, 0) || forecast.Refuses(0, 0) || forecast.Refuses(100, forecastLifetime) {
-		t.Error("thresholds 200 and 150 must refuse priorities 1 to 150, until they expire")
-	}
-}
-
 // callerModel runs operations of one request against a server with a fixed service time.
 type callerModel struct {
 	limiter      Limiter
@@ -100,7 +86,10 @@ func (m *callerModel) submit() {
 		m.idleEnd = m.now + delay + modelServiceTime
 		m.replies = append(m.replies, modelReply{m.idleEnd + 20*time.Millisecond, func() {
 			for range 21 {
-				m.limiter.AddReply(delay)
+				m.limiter.AddReply(delay, 0)
+			}
+			if delay < LateDelay {
+				m.limiter.RaiseLimit()
 			}
 			m.latencies = append(m.latencies, m.now-arrivalTime)
 			release()
@@ -182,5 +171,16 @@ func TestShedderRefusesNothingAfterASuspension(t *testing.T) {
 			t.Fatalf("read %d after the suspension met the threshold %d, expected 0", index, threshold)
 		}
 		shedder.AddSample(queueDelay, now)
+	}
+}
+
+func TestShedderMarksSlowReadsBeforeItRefusesAny(t *testing.T) {
+	var shedder Shedder
+	var prompt, slow Threshold
+	for now := time.Duration(0); now < 5*time.Second; now += 10 * time.Millisecond {
+		prompt, slow = shedder.AddSample(5*time.Millisecond, now), shedder.AddSample(50*time.Millisecond, now)
+	}
+	if _, immediate := shedder.GetThresholds(0, 5*time.Second); prompt != 0 || slow != Saturated || immediate != 0 {
+		t.Errorf("prompt and slow replies name %d and %d, and the threshold is %d, expected 0, %d and 0", prompt, slow, immediate, Saturated)
 	}
 }

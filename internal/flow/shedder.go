@@ -28,6 +28,8 @@ const (
 	minLateIntervalCount = 3
 	// minSuspension is the time without a request or a reply after which the server was idle or suspended.
 	minSuspension = 2 * shedInterval
+	// latenessMemory is how long after a late read such a time counts as a wait for the CPU.
+	latenessMemory = 2 * time.Second
 )
 
 // Shedder sets a server's threshold so that its reads take targetDelay on average.
@@ -52,24 +54,37 @@ type Shedder struct {
 	lastDelay, lastTime time.Duration
 	// activityTime is that of the latest request or reply, and resumeTime of the first after minSuspension.
 	activityTime, resumeTime time.Duration
+	// latenessEnd is latenessMemory after the latest delay above the target.
+	latenessEnd time.Duration
 }
 
-// excludeSuspension returns the part of delay during which the server was running.
+// excludeSuspension returns the part of delay during which the server was running. A
+// server that was late already has not been suspended, but waits for a saturated core.
 func (s *Shedder) excludeSuspension(delay, now time.Duration) time.Duration {
-	if now-s.activityTime >= minSuspension {
+	if now-s.activityTime >= minSuspension && now >= s.latenessEnd {
 		s.resumeTime = now
 	}
-	s.activityTime = now
+	if s.activityTime = now; delay > targetDelay {
+		s.latenessEnd = now + latenessMemory
+	}
 	return min(delay, max(now-s.resumeTime, 0))
 }
 
-// AddSample records the time from the arrival of a read to its reply.
-func (s *Shedder) AddSample(delay, now time.Duration) {
+// AddSample records the time from the arrival of a read to its reply, and returns the
+// lowest threshold for that reply.
+func (s *Shedder) AddSample(delay, now time.Duration) Threshold {
 	s.advance(now)
-	delay = s.excludeSuspension(delay, now)
-	s.delaySum += delay
-	s.sampleCount++
-	s.lastDelay, s.lastTime = delay, now
+	s.lastDelay, s.lastTime = s.excludeSuspension(delay, now), now
+	s.delaySum += s.lastDelay
+	if s.sampleCount++; s.lastDelay > targetDelay/2 && s.isLoadedByReads() {
+		return Saturated
+	}
+	return 0
+}
+
+// getRecentDelay returns the latest delay, until a queue of that length has had time to drain.
+func (s *Shedder) getRecentDelay(now time.Duration) time.Duration {
+	return max(s.lastDelay-max(now-s.lastTime-shedInterval, 0), 0)
 }
 
 // AddOtherWork records how long a write, a copy or other background work has taken.
@@ -87,15 +102,20 @@ func (s *Shedder) AddBulkWrite(now time.Duration) { s.bulkWriteEnd = now + bulkW
 // targetDelay beyond one and a half.
 func (s *Shedder) GetThresholds(queueDelay, now time.Duration) (lasting, immediate Threshold) {
 	s.advance(now)
-	if queueDelay = s.excludeSuspension(queueDelay, now); now-s.lastTime < shedInterval {
-		queueDelay = max(queueDelay, s.lastDelay)
+	delay := s.getRecentDelay(now)
+	if queueDelay = s.excludeSuspension(queueDelay, now); queueDelay > delay {
+		delay, s.lastDelay, s.lastTime = queueDelay, queueDelay, now
 	}
 	admittedShare := 1 - s.refusedShare
 	lasting = newThreshold(admittedShare)
-	if excess := float64(queueDelay)/float64(targetDelay) - 1.5; excess > 0 && (!s.isDelayedByOthers || s.sampleCount >= minDominantSampleCount) {
+	if excess := float64(delay)/float64(targetDelay) - 1.5; excess > 0 && s.isLoadedByReads() {
 		return lasting, newThreshold(admittedShare * math.Exp2(-2*excess))
 	}
 	return lasting, lasting
+}
+
+func (s *Shedder) isLoadedByReads() bool {
+	return !s.isDelayedByOthers || s.sampleCount >= minDominantSampleCount
 }
 
 func newThreshold(admittedShare float64) Threshold {

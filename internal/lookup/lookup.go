@@ -66,7 +66,6 @@ type Finder struct {
 	batches    map[batchKey][]*batch
 	hot        *simplelru.LRU[hotKey, hotEntry]
 	signatures signatureCache
-	forecast   flow.Forecast
 	// interval is the smoothed time between lookups, of which the last began at lastStartTime.
 	interval, lastStartTime time.Duration
 	hasStarted              bool
@@ -148,13 +147,14 @@ func (l *lookup) stop() {
 	l.isAbandoned.Store(true)
 	l.timer.Stop()
 	l.preferenceTimer.Stop()
+	l.overloadTimer.Stop()
 	for _, s := range l.searches {
 		if s != nil {
 			s.stop()
 		}
 	}
 	l.cancelWait()
-	l.release()
+	l.releaseAfterIdleTime()
 }
 
 // hasProvider reports whether an unexpired record has been passed on.
@@ -212,7 +212,7 @@ func (l *lookup) startSearches() {
 
 func (l *lookup) handleTimer() {
 	if !l.isAdmitted {
-		l.shedReason = cmp.Or(l.shedReason, localOverloadReason)
+		l.shedReason = localOverloadReason
 		l.finish(Unavailable)
 		return
 	}
@@ -223,9 +223,7 @@ func (l *lookup) handleTimer() {
 	if l.isSilent() || !l.hasReply && l.attempt >= wideAttempt && l.refusedCount == 0 {
 		l.Router.Limiter.AddRefusal()
 	}
-	if l.releaseIfWaiting(); l.servedCount > 0 && l.getAge() >= slowLookupAge {
-		l.updateForecast()
-	}
+	l.releaseIfWaiting()
 	remaining := l.startTime + l.options.Timeout - l.Router.Uptime()
 	delay := l.Router.GetHedgeDelay()
 	l.timer.Schedule(min(remaining, flow.GetBackoff(delay, max(delay, maxRetryDelay), l.attempt-1)))
@@ -292,7 +290,8 @@ func (l *lookup) evaluate() {
 			l.finish(VersionRefused)
 		}
 	case l.hasProvider():
-		if isLate || len(records) >= l.options.Limit || l.isProven(proofExhaustive) || isHedged && l.isProven(proofAdequate) {
+		isComplete := l.isProven(proofExhaustive) || l.Router.Limiter.HasSaturatedServers() && !l.isBridged && l.hasEveryConfirmedRecord()
+		if isLate || len(records) >= l.options.Limit || isComplete || isHedged && l.isProven(proofAdequate) {
 			l.finish(Found)
 		}
 	case l.isProven(proofExhaustive) && l.isClockTrusted():
@@ -309,7 +308,6 @@ func (l *lookup) evaluate() {
 }
 
 func (l *lookup) finish(outcome Outcome) {
-	l.updateForecast()
 	l.stop()
 	if outcome == Found && !l.isClockTrusted() {
 		outcome = Unavailable

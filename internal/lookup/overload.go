@@ -1,7 +1,6 @@
 package lookup
 
 import (
-	"encoding/binary"
 	"sync/atomic"
 	"time"
 
@@ -20,6 +19,8 @@ const (
 	maxPauseCount = 2
 	// slowLookupAge is above the p99 of calm lookups across continents.
 	slowLookupAge = 750 * time.Millisecond
+	// overloadTimeout and two calm round trips end a lookup of a peer that refuses others.
+	overloadTimeout = 600 * time.Millisecond
 	// silentRetryCost is for the retransmissions and relayed attempts of a read that
 	// repeats one without a reply.
 	silentRetryCost = 3
@@ -43,10 +44,16 @@ type overload struct {
 	budget, walkBudget flow.Budget
 	// paidCount is the requests that the router's budget has paid for, less the refunds.
 	paidCount int
-	// thresholds is the highest that distinct servers have named, in descending order.
-	thresholds [quorum.MinHolderCount]flow.ServerThreshold
-	// quorumThreshold is that of a server which has held up the quorum.
-	quorumThreshold flow.ServerThreshold
+	// hasLongTimeout means that the caller prefers a late answer to an early refusal.
+	hasLongTimeout bool
+	// firstRefuser is the first server that has refused priority.
+	firstRefuser     identity.PeerID
+	hasSecondRefuser bool
+	// hasThreshold means that a served read has named one.
+	hasThreshold bool
+	// isServedLate means that servers are saturated, and no served read was prompt.
+	isServedLate  bool
+	overloadTimer *host.Timer
 	// servedCount and refusedCount count the reads that were served, and the refusals of priority.
 	servedCount, refusedCount int
 	pauseCount                int
@@ -66,20 +73,20 @@ const (
 func (l *lookup) start() (cancel func()) {
 	l.timer = host.NewTimer(l.Router, l.handleTimer)
 	l.preferenceTimer = host.NewTimer(l.Router, l.startSearches)
-	l.cancelWait, l.release = func() {}, func() {}
-	if !l.shedIfForecast() {
-		l.timer.Schedule(l.options.Timeout - l.options.Timeout/startDeadlineDivisor)
-		l.cancelWait = l.Router.Limiter.Submit(l.admit, func() { l.shed(localOverloadReason) })
+	l.overloadTimer = host.NewTimer(l.Router, l.shedIfOverloaded)
+	l.release = func() {}
+	l.timer.Schedule(l.options.Timeout - l.options.Timeout/startDeadlineDivisor)
+	refuse := l.timer.Expedite
+	if l.hasLongTimeout = l.options.Timeout > DefaultTimeout; l.hasLongTimeout {
+		refuse = nil
 	}
+	l.cancelWait = l.Router.Limiter.Submit(l.admit, refuse)
 	return l.stop
 }
 
 func (l *lookup) admit(release func()) {
-	if l.shedIfForecast() {
-		release()
-		return
-	}
 	now := l.Router.Uptime()
+	l.overloadTimer.Schedule(max(overloadTimeout+2*l.Router.GetCalmRoundTrip()-(now-l.startTime), 0))
 	l.options.Timeout -= now - l.startTime
 	l.startTime, l.release, l.isAdmitted = now, release, true
 	l.timer.Stop()
@@ -87,24 +94,34 @@ func (l *lookup) admit(release func()) {
 	l.startSearches()
 }
 
-func (l *lookup) shedIfForecast() bool {
-	isRefused := l.forecast.Refuses(l.priority, l.Router.Uptime())
-	if isRefused {
-		l.shed(networkOverloadReason)
+func (l *lookup) canShed() bool { return !l.hasLongTimeout && l.Router.Limiter.IsOverloaded() }
+
+// shedIfOverloaded ends a slow lookup whose slot would serve a refused one better.
+func (l *lookup) shedIfOverloaded() {
+	if !l.canShed() {
+		l.overloadTimer.Schedule(flow.LateDelay)
+		return
 	}
-	return isRefused
+	l.shedReason = networkOverloadReason
+	l.evaluate()
 }
 
-// shed ends a lookup that has sent nothing, in a later callback.
-func (l *lookup) shed(reason string) {
-	l.shedReason = reason
-	l.timer.Schedule(0)
+// releaseAfterIdleTime frees the limiter's slot. The random delay keeps peers from acting in phase.
+func (l *lookup) releaseAfterIdleTime() {
+	if !l.isAdmitted {
+		return
+	}
+	if idleTime := l.Router.Limiter.EndOperation(!l.hasReply && l.refusedCount == 0); idleTime > 0 {
+		l.Router.AfterFunc(time.Duration(l.Router.Random().Int64N(int64(2*idleTime))), l.release)
+	} else {
+		l.release()
+	}
 }
 
 // releaseIfWaiting frees the limiter's slot once the lookup mostly waits for a few servers.
 // A congested network keeps it for longer, since that is what slows the caller down.
 func (l *lookup) releaseIfWaiting() {
-	if l.attempt >= wideAttempt && (l.hasReply && !l.Router.Limiter.IsCongested() || l.getAge() >= l.Router.Network.RequestTimeout/2) {
+	if l.attempt >= wideAttempt && !l.Router.Limiter.IsOverloaded() && (l.hasReply && !l.Router.Limiter.IsCongested() || l.getAge() >= l.getProbeTimeout()) {
 		l.release()
 	}
 }
@@ -120,34 +137,34 @@ func (l *lookup) getPriority() flow.Priority {
 	return l.priority
 }
 
-// recordService notes a read by a server of the key's region.
-func (l *lookup) recordService(from identity.Endpoint, reply *routing.Reply) {
-	if l.servedCount == 0 && l.pauseCount > 0 {
-		clear(l.thresholds[:]) // they were named before the pause
+// recordService notes a read by a server of the key's region. Thresholds miss the queues
+// outside a server's process, so under overload as many slow reads as deny a quorum end the lookup.
+func (l *lookup) recordService(reply *routing.Reply) {
+	limiter := &l.Router.Limiter
+	l.isServedLate = (l.servedCount == 0 || l.isServedLate) && reply.QueueDelay >= flow.PromptDelay && limiter.HasSaturatedServers()
+	if l.servedCount++; l.isServedLate && l.servedCount >= quorum.MinHolderCount && l.canShed() {
+		l.shedReason = networkOverloadReason
 	}
-	if l.servedCount++; !reply.Authoritative.IsEmpty() {
+	if l.resumeTime, l.hasThreshold = 0, l.hasThreshold || reply.Threshold > 0; !reply.Authoritative.IsEmpty() {
 		l.budget.Earn(1)
 		l.refundRetry()
 	}
-	named := l.addThreshold(from, reply.Threshold)
-	if l.resumeTime, l.quorumThreshold = 0, (flow.ServerThreshold{}); reply.IsLate {
-		l.quorumThreshold = named
-	}
 }
 
-// recordFailure notes a call that failed with err. If servers refuse the lookup's
+// recordFailure notes a call that failed with err. If two servers refuse the lookup's
 // priority it pauses, in case they have only stalled, and then ends.
 func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 	failure := wire.GetBusyFailure(err)
 	if failure == nil || failure.Threshold == 0 || l.isDone {
 		return
 	}
-	l.refusedCount++
-	if l.addThreshold(from, failure.Threshold); l.servedCount > 0 || l.thresholds[routing.RaceWidth-1].Threshold == 0 || l.isPaused() {
+	if l.refusedCount++; l.refusedCount == 1 {
+		l.firstRefuser = from.ID
+	}
+	if l.hasSecondRefuser = l.hasSecondRefuser || from.ID != l.firstRefuser; l.servedCount > 0 || !l.hasSecondRefuser || l.isPaused() {
 		return
 	}
-	l.updateForecast()
-	if l.isBridged || l.pauseCount == maxPauseCount || l.forecast.Refuses(l.priority, l.Router.Uptime()) {
+	if l.isBridged || l.pauseCount == maxPauseCount || l.canShed() {
 		l.shedReason = networkOverloadReason
 		return
 	}
@@ -158,69 +175,14 @@ func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 			s.pause(delay)
 		}
 	}
-	l.release()
-}
-
-// recordLateReply follows the end of the lookup. The most loaded servers answer last.
-func (l *lookup) recordLateReply(from identity.Endpoint, reply *routing.Reply) {
-	if reply != nil && reply.Threshold > 0 {
-		l.addThreshold(from, reply.Threshold)
-		l.updateForecast()
-	}
 }
 
 func (l *lookup) isPaused() bool { return l.Router.Uptime() < l.resumeTime }
-
-// addThreshold counts a server once, however often it replies.
-func (l *lookup) addThreshold(from identity.Endpoint, threshold flow.Threshold) flow.ServerThreshold {
-	named := flow.ServerThreshold{Server: binary.BigEndian.Uint64(from.ID[:]), Threshold: threshold}
-	moved := named
-	for index, present := range l.thresholds {
-		if moved.Threshold > present.Threshold {
-			moved, l.thresholds[index] = present, moved
-		}
-		if present.Server == named.Server {
-			break
-		}
-	}
-	return named
-}
-
-// isSilent reports whether reads are overdue, and none has been served.
-func (l *lookup) isSilent() bool {
-	for _, s := range l.searches {
-		if direct, isDirect := s.(*directSearch); isDirect && l.servedCount == 0 && direct.reads.CountOverdue(l.Router) > 0 {
-			return true
-		}
-	}
-	return false
-}
-
-// isProbing reports whether the servers may be overloaded, so that the lookup should
-// not ask all of them before one has admitted it.
-func (l *lookup) isProbing() bool {
-	isEarly := l.attempt < wideAttempt || l.getAge() < l.Router.Network.RequestTimeout/2
-	return l.servedCount == 0 && (l.refusedCount > 0 || isEarly && (l.Router.Limiter.IsCongested() || l.isSilent()))
-}
 
 // canWiden reports whether a walk beyond the replicas is worth its requests: not while
 // the replicas may merely be slow.
 func (l *lookup) canWiden() bool {
 	return !l.isBridged && !l.Router.Limiter.IsCongested() && l.getAge() >= slowLookupAge
-}
-
-// updateForecast records the threshold of as many servers as can deny a quorum. If the
-// quorum is slow, the most loaded of them may not have answered at all. The sample of a
-// long lookup is as old as its replies.
-func (l *lookup) updateForecast() {
-	if l.servedCount+l.refusedCount < len(l.thresholds) {
-		return
-	}
-	if !l.isDone && l.servedCount > 0 && l.getAge() >= slowLookupAge {
-		l.quorumThreshold = l.thresholds[0]
-	}
-	position := l.Schemes[0].Locate(l.multihash)
-	l.forecast.AddSample(binary.BigEndian.Uint64(position[:]), l.thresholds[len(l.thresholds)-1].Threshold, l.quorumThreshold, min(l.Router.Uptime(), l.startTime+slowLookupAge))
 }
 
 // canWalk reports whether the budgets allow a walk. The router itself paces one that follows silence.

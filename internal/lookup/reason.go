@@ -11,6 +11,8 @@ import (
 	"github.com/wayfern/wayfern/internal/routing"
 )
 
+const connectionRemedy = "check this peer's connection, and that the addresses in its network file are current"
+
 // describeOutcome explains why the lookup ended with outcome.
 func (l *lookup) describeOutcome(outcome Outcome) string {
 	switch count := len(l.collector.records); {
@@ -45,10 +47,12 @@ func (l *lookup) describeSearches(isExhaustive bool) (text string) {
 
 func (l *lookup) describeUnavailable() string {
 	switch {
+	case l.shedReason != "" && !l.hasReply && l.Router.IsCutOff():
+		return "no server answers this peer: " + connectionRemedy
 	case l.shedReason != "":
 		return l.shedReason
 	case !l.hasReply:
-		return fmt.Sprintf("no server answered within %v: check this peer's connection, and that the addresses in its network file are current", l.options.Timeout.Round(time.Millisecond))
+		return fmt.Sprintf("no server answered within %v: %s", l.options.Timeout.Round(time.Millisecond), connectionRemedy)
 	case l.isRefused():
 		return fmt.Sprintf("the last known policy serves only version %d or later, so upgrade this software; too few servers answered to confirm that it is current", l.getPolicy().MinReadVersion)
 	case !l.isClockTrusted():

@@ -25,7 +25,6 @@ type continuation struct {
 func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, reply *routing.Reply, err error, previous *continuation) {
 	state, l := s.getServer(from), s.lookup
 	if l.isDone {
-		l.recordLateReply(from, reply)
 		return
 	}
 	if query.NeedsView {
@@ -46,7 +45,7 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 		return
 	}
 	if query.Read != nil && reply.Context.ViewEpoch != 0 {
-		l.recordService(from, reply)
+		l.recordService(reply)
 	}
 	traced := l.traceReply(query, nil)
 	if l.hasReply = true; traced != nil {

@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -74,7 +75,7 @@ func (s *directSearch) needsExploration() bool {
 			return false
 		}
 	}
-	return unknownCount > routing.RaceWidth
+	return unknownCount > routing.RaceWidth && !s.router.Limiter.HasSaturatedServers()
 }
 
 // hasNearReplicas reports whether a read of the second replica can wait until that
@@ -104,7 +105,7 @@ func (s *directSearch) askNearest(isWide bool) {
 	// A walk also reads servers that turn out to be no replicas.
 	s.reads.RemoveFunc(func(endpoint identity.Endpoint) bool { return !slices.Contains(s.replicas, s.getServer(endpoint)) })
 	width, remainingCount := routing.RaceWidth, 0
-	if isWide || s.hasNearReplicas() {
+	if isWide || s.hasNearReplicas() || s.router.Limiter.HasSaturatedServers() {
 		width = 1
 	} else if s.needsExploration() {
 		remainingCount = explorationCount
@@ -128,7 +129,8 @@ func (s *directSearch) askNearest(isWide bool) {
 // are catching up must not also serve every lookup again and again. If isRetry, nothing
 // has changed since the last round, so the budgets pay for each repeated read.
 func (s *directSearch) askReplicas(isRetry bool) {
-	s.hasAskedAll = s.view != nil
+	quota := s.getReadQuota()
+	s.hasAskedAll = s.view != nil && quota == math.MaxInt
 	blockerCount, pollCount := 0, quorum.MinHolderCount
 	for _, state := range s.replicas {
 		if state.isBlocker {
@@ -140,6 +142,9 @@ func (s *directSearch) askReplicas(isRetry bool) {
 	isBlocked := blockerCount >= quorum.MinHolderCount
 	for range s.replicas {
 		state := s.replicas[s.nextIndex%len(s.replicas)]
+		if quota <= 0 && !state.wasRead {
+			return
+		}
 		s.nextIndex++
 		isPoll := isBlocked && state.received != nil
 		if state.isWaiting || s.hasAnswered(state) || isPoll && (!state.isBlocker || pollCount <= 0) {
@@ -158,8 +163,10 @@ func (s *directSearch) askReplicas(isRetry bool) {
 		if isPoll {
 			pollCount--
 		}
+		quota--
 		s.read(state.endpoint, nil, true)
 	}
+	s.hasAskedAll = s.view != nil
 	s.nextIndex += quorum.MinHolderCount // the next poll starts at other blockers
 }
 
@@ -167,7 +174,7 @@ func (s *directSearch) askReplicas(isRetry bool) {
 // stall that has ended thus costs a few round trips, and one that lasts costs no more.
 // Servers that name a threshold are overloaded, and get no such burst.
 func (s *directSearch) followRecovery(state *server) {
-	if state.isRetried && s.hasAnswered(state) && !s.lookup.isDone && s.lookup.thresholds[0].Threshold == 0 {
+	if state.isRetried && s.hasAnswered(state) && !s.lookup.isDone && !s.lookup.hasThreshold {
 		state.isRetried = false
 		s.lookup.budget.Earn(1 + silentRetryCost)
 		s.askReplicas(true)
@@ -185,10 +192,11 @@ func (s *directSearch) requestView(from identity.Endpoint) {
 }
 
 // isBestViewSource reports whether no other request should bring the view as soon
-// as one to server. A view is larger than all else in a reply.
+// as one to server. A view is larger than all else in a reply, so an overdue request
+// is repeated only once some server has replied.
 func (s *directSearch) isBestViewSource(server identity.Endpoint) bool {
 	roundTrip, _ := s.router.EstimateRoundTrip(server)
-	return s.viewRequests.CountRivals(s.router, roundTrip) == 0
+	return s.viewRequests.CountRivals(s.router, roundTrip) == 0 && (s.lookup.hasReply || s.viewRequests.CountOverdue(s.router) == 0)
 }
 
 // fetchView asks a server that has announced a newer view for it.

@@ -25,6 +25,8 @@ const (
 	approachCandidateCount = 48
 	// maxApproachRequestCount bounds what false hints or dead contacts can waste.
 	maxApproachRequestCount = 16
+	// maxApproachBackoff lets a walk try many dead contacts within a request timeout.
+	maxApproachBackoff = 250 * time.Millisecond
 	// maxFruitlessCount is the replies of likely replicas after which others are not tried.
 	maxFruitlessCount = 4
 )
@@ -54,6 +56,14 @@ type approach struct {
 	// closest is the closest candidate that has replied, or nil.
 	closest        *candidate
 	fruitlessCount int
+}
+
+// getOverdueDelay backs off only until the first reply, after which silence means dead referrals.
+func (a *approach) getOverdueDelay(r *Router, server identity.Endpoint) time.Duration {
+	if a.closest == nil {
+		return min(a.all.getOverdueDelay(r, server), max(r.GetOverdueDelay(server), maxApproachBackoff))
+	}
+	return r.GetOverdueDelay(server)
 }
 
 func (w *Walk) getRank(c *candidate) float64 {
@@ -108,7 +118,8 @@ func (w *Walk) advanceApproach() bool {
 	if len(w.candidates) > 0 {
 		replicaRank = max(replicaRank, w.getRank(w.candidates[0]))
 	}
-	for w.requestCount < maxApproachRequestCount && (!w.options.IsSerial || w.waitingCount == 0) {
+	isSerial := w.options.IsSerial || r.Limiter.HasSaturatedServers() || a.closest == nil && a.all.CountOverdue(r) >= RaceWidth
+	for w.requestCount < maxApproachRequestCount && (!isSerial || w.waitingCount == 0) {
 		c, cost := w.findCheapest(math.Inf(1))
 		if c != nil && a.all.CountRivals(r, cost) >= RaceWidth+getExtraWidth(cost) {
 			if c, cost = w.findCheapest(replicaRank); a.replicas.CountRivals(r, cost) > getExtraWidth(cost) || a.all.CountRivals(r, cost-2*hopCost) > 0 {
@@ -118,8 +129,9 @@ func (w *Walk) advanceApproach() bool {
 		if c == nil {
 			break
 		}
-		if a.all.Add(r, c.endpoint, cost); w.getRank(c) <= replicaRank {
-			a.replicas.Add(r, c.endpoint, cost)
+		overdueDelay := a.getOverdueDelay(r, c.endpoint)
+		if a.all.add(r, c.endpoint, cost, overdueDelay); w.getRank(c) <= replicaRank {
+			a.replicas.add(r, c.endpoint, cost, overdueDelay)
 		}
 		w.send(c)
 	}

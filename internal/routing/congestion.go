@@ -13,6 +13,12 @@ const (
 	pathDelaySampleCount = 16
 	// maxPathDelaySample keeps a few stalled servers from setting pathDelay.
 	maxPathDelaySample = time.Second
+	// maxExpectedQueueDelay leaves a lookup under overload the time for one more request.
+	maxExpectedQueueDelay = 400 * time.Millisecond
+	// expectedDelayFactor times the mean queue delay exceeds that of nearly all calls.
+	expectedDelayFactor = 4
+	// calmSampleCount is the replies over which calmRoundTrip is smoothed.
+	calmSampleCount = 64
 )
 
 // pathDelay is the excess over their baselines that all servers' replies have although
@@ -30,17 +36,72 @@ func (p *pathDelay) subtractFrom(delay time.Duration, isIdle bool) time.Duration
 	return max(delay-p.estimate, 0)
 }
 
-// recordQueueDelay sets reply.IsLate, and steers the limiter by it.
+// recordQueueDelay sets reply.QueueDelay, and steers the limiter by it.
 func (r *Router) recordQueueDelay(server identity.Endpoint, reply *Reply) {
 	if r.isRelayed(server) {
 		return
 	}
-	if delay, isKnown := r.latencies.measureQueueDelay(server, reply.RoundTrip, r.Limiter.IsAtMinimum()); isKnown {
-		delay = r.pathDelay.subtractFrom(delay, r.Limiter.IsAtMinimum() && reply.Threshold == 0)
-		if reply.IsLate = delay >= flow.LateDelay; wire.IsAwaited(reply.Query) {
-			r.Limiter.AddReply(delay)
-		}
+	isSaturated := reply.Threshold > 0 || r.Limiter.HasSaturatedServers()
+	isIdle := r.Limiter.IsAtMinimum() && !isSaturated
+	delay, isKnown := r.latencies.measureQueueDelay(server, reply.RoundTrip, isIdle)
+	if isKnown {
+		delay = r.pathDelay.subtractFrom(delay, isIdle)
+	} else {
+		delay = 0
 	}
+	if r.calmRoundTrip.addSample(reply.RoundTrip, isSaturated); isSaturated {
+		delay, isKnown = max(delay, reply.RoundTrip-2*r.calmRoundTrip.estimate), true
+	}
+	if !isKnown {
+		return
+	}
+	if reply.QueueDelay = delay; wire.IsAwaited(reply.Query) {
+		r.Limiter.AddReply(delay, reply.Threshold)
+	}
+}
+
+// calmRoundTrip is the mean round trip to all servers. It cannot rise while they are
+// saturated, so it exposes the queues that a baseline from that time includes.
+type calmRoundTrip struct {
+	estimate, mean time.Duration
+	sampleCount    time.Duration
+}
+
+func (c *calmRoundTrip) addSample(sample time.Duration, isSaturated bool) {
+	c.sampleCount = min(c.sampleCount+1, calmSampleCount)
+	if c.mean += (min(sample, maxPathDelaySample) - c.mean) / c.sampleCount; !isSaturated || c.estimate == 0 || c.mean < c.estimate {
+		c.estimate = c.mean
+	}
+}
+
+// GetCalmRoundTrip returns the mean round trip of queries while no server is saturated.
+func (r *Router) GetCalmRoundTrip() time.Duration { return r.calmRoundTrip.estimate }
+
+// recordRefusal is recordQueueDelay for a busy reply that came after roundTrip.
+func (r *Router) recordRefusal(server identity.Endpoint, failure *wire.Failure, roundTrip time.Duration) {
+	if failure.Threshold == 0 {
+		r.Limiter.AddRefusal()
+		return
+	}
+	expected, _ := r.EstimateRoundTrip(server)
+	r.Limiter.AddReply(max(roundTrip-expected, flow.LateDelay), failure.Threshold)
+}
+
+// getExpectedQueueDelay returns 0 unless servers are saturated.
+func (r *Router) getExpectedQueueDelay() time.Duration {
+	if !r.Limiter.HasSaturatedServers() {
+		return 0
+	}
+	return min(expectedDelayFactor*r.Limiter.GetQueueDelay(), maxExpectedQueueDelay)
+}
+
+// getRetransmissionDelay keeps a sudden overload from multiplying the packets of its
+// lookups. Another replica is asked if a lookup's first read is overdue.
+func (r *Router) getRetransmissionDelay(query *wire.Query) time.Duration {
+	if query.Priority != 0 && query.Read != nil && !query.Read.NeedsDigests || r.Limiter.IsOverloaded() {
+		return maxExpectedQueueDelay
+	}
+	return r.getExpectedQueueDelay()
 }
 
 // measureQueueDelay returns the excess of sample over the server's baseline. That rises

@@ -62,7 +62,7 @@ func (r *Router) paceUpkeep(reply *Reply) {
 }
 
 func (r *Router) isLateForUpkeep(reply *Reply) bool {
-	return reply.IsLate || reply.RoundTrip > r.Network.RequestTimeout/lateTimeoutDivisor
+	return reply.QueueDelay >= flow.LateDelay || reply.RoundTrip > r.Network.RequestTimeout/lateTimeoutDivisor
 }
 
 // RecordInboundDelay notes how long a request has waited in this server's queues.

@@ -20,10 +20,16 @@ type entrant struct {
 	finishTime, overdueTime time.Duration
 }
 
-// Add enters a request to server, sent now, that should lead to a result after cost.
-func (race *Race) Add(r *Router, server identity.Endpoint, cost time.Duration) {
+// add enters a request to server, sent now, that should lead to a result after cost.
+func (race *Race) add(r *Router, server identity.Endpoint, cost, overdueDelay time.Duration) {
 	now := r.Uptime()
-	race.entrants = append(race.entrants, entrant{server, now + cost, now + r.GetOverdueDelay(server)})
+	race.entrants = append(race.entrants, entrant{server, now + cost, now + overdueDelay})
+}
+
+// getOverdueDelay doubles with each overdue request but the first, since so much
+// silence is more likely a queue than as many dead servers.
+func (race *Race) getOverdueDelay(r *Router, server identity.Endpoint) time.Duration {
+	return flow.GetBackoff(r.GetOverdueDelay(server), r.Network.RequestTimeout/2, race.CountOverdue(r)-1)
 }
 
 // CountOverdue returns how many requests are overdue.
@@ -37,13 +43,10 @@ func (race *Race) CountOverdue(r *Router) (count int) {
 	return count
 }
 
-// AddDirect is Add for a request whose reply is the result. Its time to become
-// overdue doubles with each overdue request but the first, since so much silence is
-// more likely a queue than as many dead servers.
+// AddDirect enters a request to server, sent now, whose reply is the result.
 func (race *Race) AddDirect(r *Router, server identity.Endpoint) {
 	roundTrip, _ := r.EstimateRoundTrip(server)
-	now, delay := r.Uptime(), flow.GetBackoff(r.GetOverdueDelay(server), r.Network.RequestTimeout/2, race.CountOverdue(r)-1)
-	race.entrants = append(race.entrants, entrant{server, now + roundTrip, now + delay})
+	race.add(r, server, roundTrip, race.getOverdueDelay(r, server))
 }
 
 // Remove takes out the requests to server.

@@ -26,8 +26,8 @@ type rejoin struct {
 	isRunning bool
 }
 
-// isCutOff reports whether a peer that once had replies has had none for a RequestTimeout of querying.
-func (r *Router) isCutOff() bool {
+// IsCutOff reports whether a peer that once had replies has had none for a RequestTimeout of querying.
+func (r *Router) IsCutOff() bool {
 	return r.replyTime > 0 && r.silence.hasStarted && r.Uptime()-r.silence.startTime >= r.Network.RequestTimeout
 }
 
@@ -39,7 +39,7 @@ func (r *Router) startRejoin() {
 }
 
 func (r *Router) stepRejoin() {
-	if r.rejoin.isRunning = r.isCutOff(); !r.rejoin.isRunning {
+	if r.rejoin.isRunning = r.IsCutOff(); !r.rejoin.isRunning {
 		r.rejoin.seeds = nil
 		return
 	}
@@ -64,7 +64,7 @@ func (r *Router) tryRequestSeeds(s *space) bool {
 // recordSeeds keeps the seeds that no table has at that address. Unchanged addresses
 // suggest an overload, which further queries would sustain.
 func (r *Router) recordSeeds(seeds []identity.Endpoint) {
-	if r.isCutOff() {
+	if r.IsCutOff() {
 		r.rejoin.seeds = slices.DeleteFunc(slices.Clone(seeds), func(seed identity.Endpoint) bool {
 			return seed.ID == r.config.Self.Endpoint.ID || r.findEntry(seed) != nil
 		})
@@ -72,7 +72,7 @@ func (r *Router) recordSeeds(seeds []identity.Endpoint) {
 }
 
 func (r *Router) probeNextSeed() {
-	if len(r.rejoin.seeds) == 0 || !r.isCutOff() {
+	if len(r.rejoin.seeds) == 0 || !r.IsCutOff() {
 		return
 	}
 	index := r.Random().IntN(len(r.rejoin.seeds))

@@ -75,13 +75,14 @@ type Router struct {
 	config   Config
 	position keyspace.Position
 	// spaces has every keyspace seen in a contact, spoken here or not.
-	spaces    []*space
-	probing   map[identity.Endpoint]bool
-	latencies latencies
-	pathDelay pathDelay
-	replyTime time.Duration
-	silence   silence
-	rejoin    rejoin
+	spaces        []*space
+	probing       map[identity.Endpoint]bool
+	latencies     latencies
+	pathDelay     pathDelay
+	calmRoundTrip calmRoundTrip
+	replyTime     time.Duration
+	silence       silence
+	rejoin        rejoin
 	// brokenLinkEnd is until when a relayed reply shows that this peer has broken links.
 	brokenLinkEnd time.Duration
 	upkeep        upkeepQueue
@@ -153,8 +154,8 @@ type Reply struct {
 	// Query is what was asked.
 	Query               *wire.Query
 	SendTime, RoundTrip time.Duration
-	// IsLate means that the request or the reply has waited long in a queue.
-	IsLate bool
+	// QueueDelay is how long the request and the reply have waited in queues, or 0 if that is unknown.
+	QueueDelay time.Duration
 	// IsCountable means that the reply is for the keyspace asked, under a known policy.
 	IsCountable bool
 }
@@ -189,11 +190,12 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		query.Sender = &r.config.Self
 	}
 	s, sendTime := r.getSpace(query.Context.Keyspace), r.Uptime()
-	query.ExpectedGroupsSize = s.groupsSize
+	query.ExpectedGroupsSize, query.RetransmissionDelay = s.groupsSize, r.getRetransmissionDelay(query)
 	if e, isKnown := r.latencies.get(to); isKnown && e.getRoundTrip() < r.Network.RequestTimeout {
 		if query.ExpectedRoundTrip = e.getRoundTrip(); !e.isMeasured {
 			query.ExpectedRoundTrip += query.ExpectedRoundTrip / 2
 		}
+		query.ExpectedRoundTrip += query.RetransmissionDelay
 	}
 	host.Call(r.Host, to, query, r.Network.RequestTimeout, func(message *wire.QueryReply, err error) {
 		if err != nil {
@@ -201,8 +203,8 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 			if isTimeout {
 				r.recordFailure(to, sendTime)
 				r.startRejoin()
-			} else if wire.GetBusyFailure(err) != nil {
-				r.Limiter.AddRefusal()
+			} else if failure := wire.GetBusyFailure(err); failure != nil {
+				r.recordRefusal(to, failure, r.Uptime()-sendTime)
 				r.upkeep.pacer.AddRefusal(r.Uptime())
 				r.endSilence()
 			}
@@ -226,7 +228,9 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 			r.endSilence()
 		}
 		r.recordClock(reply, to.ID)
-		done(reply, nil)
+		if done(reply, nil); reply.QueueDelay < flow.PromptDelay {
+			r.Limiter.RaiseLimit()
+		}
 	})
 }
 

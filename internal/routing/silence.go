@@ -43,7 +43,7 @@ type heldQuery struct {
 
 // SendQuery sends query, learns from the reply, and passes it or the error on.
 func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*Reply, error)) {
-	if to == r.config.Self.Endpoint || r.trySend(query) {
+	if to == r.config.Self.Endpoint || r.trySend() {
 		r.callQuery(to, query, done)
 		return
 	}
@@ -51,14 +51,13 @@ func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*R
 	r.silence.timer.Schedule(heldQueryInterval)
 }
 
-// trySend reports whether query may be sent now. The retry budget pays for every query
-// of a silent peer, and under congestion for those that no server has admitted yet.
-func (r *Router) trySend(query *wire.Query) bool {
+// trySend reports whether a query may be sent now. The retry budget pays for those of a silent peer.
+func (r *Router) trySend() bool {
 	s, now := &r.silence, r.Uptime()
 	if !s.hasStarted {
 		s.startTime, s.hasStarted = now, true
 	}
-	return !r.isSilent() && (query.Priority == 0 || !r.Limiter.IsCongested()) || r.RetryBudget.TrySpend(1, now)
+	return !r.isSilent() || r.RetryBudget.TrySpend(1, now)
 }
 
 func (r *Router) isSilent() bool {
@@ -93,7 +92,7 @@ func (r *Router) sendHeld() {
 		switch now := r.Uptime(); {
 		case now >= h.deadline || !wire.IsAwaited(h.query):
 			h.done(nil, errHeld)
-		case r.trySend(h.query):
+		case r.trySend():
 			r.callQuery(h.to, h.query, h.done)
 		default:
 			r.silence.held = append(r.silence.held, h)

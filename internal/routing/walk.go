@@ -140,6 +140,7 @@ func (w *Walk) advance() {
 		}
 		w.endApproach()
 	}
+	isSerial := w.options.Approaches && (w.router.Limiter.HasSaturatedServers() || w.router.Limiter.IsCongested())
 	limit, viableCount, repliedCount, slowCount := concurrency, 0, 0, 0
 	for _, c := range w.candidates {
 		if viableCount == keyspace.ReplicaCount {
@@ -155,7 +156,7 @@ func (w *Walk) advance() {
 			if repliedCount++; viableCount == 0 {
 				limit = keyspace.ReplicaCount // the closest server knows nobody closer
 			}
-		case c.state == stateNew && w.waitingCount < limit+slowCount:
+		case c.state == stateNew && w.waitingCount < limit+slowCount && (!isSerial || w.waitingCount == 0):
 			w.send(c)
 		}
 		viableCount++
@@ -195,7 +196,7 @@ func (w *Walk) sendQuery(c *candidate) {
 	query.NeedsContacts = true
 	hedgeDelay := r.GetHedgeDelay()
 	if w.approach != nil {
-		query.Selection, hedgeDelay = wire.SelectNextHops, r.GetOverdueDelay(c.endpoint)
+		query.Selection, hedgeDelay = wire.SelectNextHops, w.approach.getOverdueDelay(r, c.endpoint)
 	}
 	if options.OnSend != nil {
 		options.OnSend(c.endpoint, query)

@@ -22,14 +22,6 @@ func NewOverloadFailure(threshold flow.Threshold) *Failure {
 	return &Failure{Reason: FailureBusy, Detail: "the server is overloaded", Threshold: threshold}
 }
 
-// SetThreshold tells the caller the server's threshold, if reply has room for it.
-// The host calls it before it sends reply.
-func SetThreshold(reply Message, threshold flow.Threshold) {
-	if reply, isQueryReply := reply.(*QueryReply); isQueryReply {
-		reply.Threshold = threshold
-	}
-}
-
 // GetBusyFailure returns the Failure in err if its reason is FailureBusy, or else nil.
 func GetBusyFailure(err error) *Failure {
 	if failure, isFailure := errors.AsType[*Failure](err); isFailure && failure.Reason == FailureBusy {

@@ -130,6 +130,8 @@ type Query struct {
 	// IsAbandoned, if not nil, is set once the sender needs the reply only as a
 	// measurement. It is not encoded.
 	IsAbandoned *atomic.Bool
+	// RetransmissionDelay is added to the retransmission timeout. It is not encoded.
+	RetransmissionDelay time.Duration
 	// ExpectedRoundTrip and ExpectedGroupsSize are the sender's estimates for its
 	// own transport, or 0. They are not encoded.
 	ExpectedRoundTrip  time.Duration

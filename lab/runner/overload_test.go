@@ -31,7 +31,7 @@ func countDefinite(result *runner.Result, events []history.Event, start, end tim
 
 // measureCapacity returns the best rate of definite answers in a ramp.
 func measureCapacity(t *testing.T) (capacity float64) {
-	const stepCount, stepRate, stepTime = 6, 30, 5 * time.Second
+	const stepCount, stepRate, stepTime = 6, 40, 5 * time.Second
 	s := loadOverloadScenario(t)
 	start := s.Lookups[0].From.Get()
 	s.Lookups[0].Rate, s.Lookups, s.Targets, s.Duration = 3*stepRate, s.Lookups[:1], nil, scenario.Duration(start+stepCount*stepTime)

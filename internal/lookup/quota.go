@@ -1,0 +1,71 @@
+package lookup
+
+import (
+	"math"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/quorum"
+)
+
+// overdueRoundTripCount bounds the wait for a first read. The router's own bound stays high after an overload.
+const overdueRoundTripCount = 3
+
+// isSilent reports whether reads are overdue, and none has been served.
+func (l *lookup) isSilent() bool {
+	for _, s := range l.searches {
+		if direct, isDirect := s.(*directSearch); isDirect && l.servedCount == 0 && direct.hasOverdueRead() {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *directSearch) hasOverdueRead() bool {
+	if s.walk == nil && len(s.replicas) > 0 && s.replicas[0].isWaiting {
+		if roundTrip, _ := s.router.EstimateRoundTrip(s.replicas[0].endpoint); s.lookup.getAge() >= max(firstReadDelay, overdueRoundTripCount*roundTrip) {
+			return true
+		}
+	}
+	return s.reads.CountOverdue(s.router) > 0
+}
+
+// getProbeTimeout returns the age up to which the lookup takes silence
+// for an overload. Lookups that queue behind it make that more likely.
+func (l *lookup) getProbeTimeout() time.Duration {
+	if l.Router.Limiter.HasWaiters() {
+		return l.Router.Network.RequestTimeout
+	}
+	return l.Router.Network.RequestTimeout / 2
+}
+
+// isProbing reports whether the servers may be overloaded, so that the lookup should
+// not ask all of them before one has admitted it.
+func (l *lookup) isProbing() bool {
+	if l.servedCount > 0 {
+		return false
+	}
+	age, limiter := l.getAge(), &l.Router.Limiter
+	isEarly := l.attempt < wideAttempt || age < l.getProbeTimeout()
+	return l.refusedCount > 0 || isEarly && (age < firstReadDelay || limiter.IsCongested() || limiter.HasSaturatedServers() || l.isSilent())
+}
+
+// getReadQuota returns how many more replicas may be asked now, or math.MaxInt for all.
+// Among saturated servers, a lookup reads its first replicas singly until one is prompt,
+// and with a provider only the F+1 that have every confirmed record. Each overdue read
+// allows one more.
+func (s *directSearch) getReadQuota() int {
+	l, quota := s.lookup, 1
+	isSerial := l.isServedLate && l.servedCount < quorum.MinHolderCount
+	if !isSerial {
+		if !l.hasProvider() || l.isBridged || l.getAge() >= slowLookupAge || !s.router.Limiter.HasSaturatedServers() { // a bridge can only report an absence quorum
+			return math.MaxInt
+		}
+		quota = s.router.Network.GetQuorums().GetSourceQuorum()
+	}
+	for _, state := range s.replicas {
+		if state.isWaiting || !isSerial && s.hasAnswered(state) && state.evidence.isAuthoritative() {
+			quota--
+		}
+	}
+	return quota + s.reads.CountOverdue(s.router)
+}
