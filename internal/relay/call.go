@@ -229,6 +229,7 @@ func (c *call) getRepeatPeriodCount() int {
 }
 
 func (c *call) tryNewPath() {
+	c.recordFailedHost(c.paths[len(c.paths)-1])
 	if !slices.Contains(c.paths, direct) {
 		c.send(direct, c.getRemaining(), false)
 	}

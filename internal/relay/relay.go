@@ -5,6 +5,7 @@ package relay
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -53,6 +54,8 @@ type Host struct {
 	random *rand.Rand
 	// routes has the targets whose direct link has failed.
 	routes *simplelru.LRU[identity.Endpoint, *route]
+	// failedHosts is the IP addresses of the relays that failed last, for any target.
+	failedHosts []netip.Addr
 	// searches has the calls that await a Ping to their target.
 	searches map[identity.Endpoint][]*call
 	// Calls to coordinators have their own budget and capacity, so that nothing else can cost a lease.

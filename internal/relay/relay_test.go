@@ -169,6 +169,18 @@ func TestNextCallTriesOtherRelays(t *testing.T) {
 	n.mustCall(n.coordinator, &wire.Ping{})
 }
 
+func TestRelayThatFailedIsAvoidedForTheNextTarget(t *testing.T) {
+	n := newTestNetwork(t, 6)
+	for _, target := range n.servers[4:] {
+		n.cut(n.client, target)
+		n.cut(n.servers[0], target)
+		n.mustCall(target, newQuery())
+	}
+	if n.relayCount != 3 {
+		t.Errorf("two calls made %d attempts, expected 2 and then 1", n.relayCount)
+	}
+}
+
 func TestSlowOrDeadServerIsSentAWriteOnce(t *testing.T) {
 	n := newTestNetwork(t, 6)
 	slow, dead := n.servers[4], n.servers[5]

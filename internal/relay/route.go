@@ -71,6 +71,13 @@ func (h *Host) recordReply(target, relay identity.Endpoint) {
 	}
 }
 
+// recordFailedHost notes that a prompt reply through relay, which may be direct, has not come.
+func (h *Host) recordFailedHost(relay identity.Endpoint) {
+	if relay != direct && !slices.Contains(h.failedHosts, relay.Address.Addr()) {
+		h.failedHosts = append(h.failedHosts[max(len(h.failedHosts)+1-maxRelayCount, 0):], relay.Address.Addr())
+	}
+}
+
 func (h *Host) forgetRelay(target, relay identity.Endpoint) {
 	if r, exists := h.routes.Peek(target); exists && r.relay == relay {
 		r.relay = direct
@@ -132,7 +139,8 @@ func (h *Host) selectRelay(target identity.Endpoint, tried []identity.Endpoint) 
 		if h.routes.Contains(endpoint) {
 			candidate.Cost += 2 * SharedHostCost
 		}
-		if hasRoute && slices.Contains(r.triedRelays, endpoint.ID) {
+		// The nearest relay often shares this peer's broken links.
+		if hasRoute && slices.Contains(r.triedRelays, endpoint.ID) || slices.Contains(h.failedHosts, endpoint.Address.Addr()) {
 			candidate.Cost += SharedHostCost
 		}
 		if !isFound || candidate.Cost < best.Cost {
