@@ -17,6 +17,7 @@ type answer struct {
 
 	differences []wire.Difference
 	shortIDs    wire.ShortIDReply
+	pointCount  int
 	isMissing   []bool
 	// page has one record more than pageSize if the reply is truncated.
 	page []record.Record
@@ -42,7 +43,7 @@ func answerParts(local selection, request *wire.Reconcile, reply *wire.Reconcile
 	}
 	reply.Differences, reply.IsTruncated = a.differences, a.isTruncated()
 	reply.Batch, reply.Missing = record.NewBatch(a.page[:min(len(a.page), pageSize)]), wire.PackBits(a.isMissing)
-	if len(a.shortIDs.Lists)+len(a.shortIDs.Checksums) > 0 {
+	if len(a.shortIDs.Lists)+len(a.shortIDs.PointLists)+len(a.shortIDs.Checksums) > 0 {
 		reply.ShortIDs = new(a.shortIDs)
 	}
 	return nil
@@ -56,11 +57,21 @@ func (a *answer) compareDigest(index int, part wire.Part) error {
 		return err
 	}
 	a.differences = append(a.differences, wire.Difference{PartIndex: index, Digest: digest})
-	if a.request.ShortIDs == nil || digest.Count > wire.MaxShortIDCount || part.Digest.Count > wire.MaxListSize || !canUseShortIDs(part.Digest.Count, digest.Count) {
+	isPointList := a.request.NeedsRecords && isSparse(digest.Count, part.Digest.Count)
+	isShortList := part.Digest.Count <= wire.MaxListSize && canUseShortIDs(part.Digest.Count, digest.Count)
+	maxCount := wire.MaxShortIDCount
+	if isPointList {
+		maxCount = min(wire.MaxPointCount, wire.MaxListedCount-a.pointCount)
+	}
+	if a.request.ShortIDs == nil || digest.Count == 0 || digest.Count > maxCount || !isPointList && !isShortList {
 		return nil
 	}
-	items, err := a.summaries.ListItems(part.Range, wire.MaxShortIDCount+1)
-	if len(items) <= wire.MaxShortIDCount { // writes may have arrived since the digest
+	items, err := a.summaries.ListItems(part.Range, maxCount+1)
+	switch {
+	case len(items) > maxCount: // writes have arrived since the digest
+	case isPointList:
+		a.shortIDs.PointLists, a.pointCount = append(a.shortIDs.PointLists, newPointList(index, items)), a.pointCount+len(items)
+	default:
 		a.shortIDs.Lists = append(a.shortIDs.Lists, newShortList(index, items, a.request))
 	}
 	return err

@@ -1,7 +1,6 @@
 package replication
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -110,11 +109,7 @@ func (h *Holder) findNeighbors() (neighbors []neighbor) {
 		positions[i] = endpoint.ID.Position()
 	}
 	getKeys := func(id identity.PeerID) keyspace.Set {
-		keys := keyspace.NewReplicaKeys(id.Position(), positions).Intersect(prefix.Set())
-		if v != nil && v.FindMember(id) != nil {
-			keys = keys.Union(v.GetKeys(v.FindMember(id)))
-		}
-		return keys
+		return keyspace.NewReplicaKeys(id.Position(), positions).Intersect(prefix.Set()).Union(getMemberKeys(v, id))
 	}
 	ownKeys := getKeys(h.self).Subtract(h.deferrals.keys)
 	for _, endpoint := range endpoints {
@@ -156,7 +151,8 @@ func (h *Holder) startRepair() {
 	wasCutOff := h.Member.IsCutOff()
 	isObsolete := func() bool { return wasCutOff && !h.Member.IsCutOff() }
 	compare := func(n neighbor, finish func(outcome)) {
-		if running := h.repair.sessions[n.endpoint.ID]; running != nil && !running.hasEnded || isObsolete() {
+		n.keys = h.getCurrentKeys(n)
+		if running := h.repair.sessions[n.endpoint.ID]; running != nil && !running.hasEnded || isObsolete() || n.keys.IsEmpty() {
 			finish(outcome{})
 			return
 		}
@@ -182,7 +178,6 @@ func (h *Holder) startRepair() {
 
 func (h *Holder) newRepairSession(n neighbor) *session {
 	session := h.newPullSession(wire.PurposeRepair, n.endpoint, n.keys)
-	session.view = cmp.Or(n.view, session.view)
 	session.canPush = h.Member.GetCredential() != nil // others pull from a server that was never listed
 	if h.isRepairYielding() {                         // the others push their own records, so a pull is only redundancy
 		session.canPull, session.skipsLaggard = false, n.missingShare == 0
@@ -191,7 +186,7 @@ func (h *Holder) newRepairSession(n neighbor) *session {
 }
 
 func (h *Holder) newRepairPush(n neighbor) *session {
-	session := h.newSession(wire.PurposeRepair, n.endpoint, n.view, n.keys)
+	session := h.newSession(wire.PurposeRepair, n.endpoint, h.Member.GetView(), n.keys)
 	session.canPush, session.isSkippedIfEmpty, session.skipsLaggard = true, true, n.missingShare == 0
 	return session
 }

@@ -18,8 +18,6 @@ const (
 	// leafSize is the number of records whose list is about as long as the
 	// digests of a split and the list that would follow it.
 	leafSize = 24
-	// listedPerRecord is how many listed records cost as much as a pulled one.
-	listedPerRecord = 32
 	// maxRemoteCount bounds a count that a server reports, so that sums cannot overflow.
 	maxRemoteCount = 1 << 30
 )
@@ -36,6 +34,11 @@ type difference struct {
 	needsFullList bool
 }
 
+func newDifference(bounds record.Range, remote wire.Digest) difference {
+	remote.Count = min(remote.Count, maxRemoteCount)
+	return difference{bounds: bounds, remote: remote}
+}
+
 // round is one request of a session.
 type round struct {
 	salt  uint64
@@ -45,6 +48,8 @@ type round struct {
 	filters []wire.Filter
 	// needsShortIDs means that some digest could use the server's short IDs.
 	needsShortIDs bool
+	// acceptsPoints means that the session only pulls.
+	acceptsPoints bool
 	// absentRanges is where the server has nothing, so that no comparison is needed.
 	absentRanges []record.Range
 	// consumedCount is the number of pending ranges that the round deals with.
@@ -89,7 +94,7 @@ func (r *round) addList(d difference, items []record.Item, cutoff int64) {
 }
 
 func (r *round) isFull() bool {
-	return len(r.parts)+maxSplitCount > wire.MaxPartCount || r.listedCount+wire.MaxListSize > wire.MaxListedCount || r.getExpectedCount() >= pageSize
+	return len(r.parts)+max(maxSplitCount, leafSize) > wire.MaxPartCount || r.listedCount+wire.MaxListSize > wire.MaxListedCount || r.getExpectedCount() >= pageSize
 }
 
 // getExpectedCount returns the records for which the reply needs room.
@@ -140,16 +145,18 @@ func (r *round) addComparison(s *session, summaries *summary.Reader, d differenc
 	if deficit < 0 || !s.canPull {
 		deficit = 0
 	}
-	// A server that held these keys only briefly, as during a split, has a few recent
-	// records. Pulling them all costs less than listing the local ones.
-	isRemoteSparse := !s.canPush && d.remote.Count*listedPerRecord < localCount && localCount > wire.MaxListSize
-	if isRemoteSparse && d.remote.Count <= pageSize {
+	// The server has sent no points. Pulling all its records costs less than listing the local ones.
+	if !s.canPush && isSparse(d.remote.Count, localCount) && d.remote.Count <= pageSize {
 		r.addList(d, nil, s.local.cutoff)
-		r.deficit, r.listedDeficit = r.deficit+d.remote.Count/listedPerRecord, r.listedDeficit+d.remote.Count
+		r.deficit, r.listedDeficit = r.deficit+d.remote.Count/sparseFactor, r.listedDeficit+d.remote.Count
 		return nil
 	}
 	if r.deficit += deficit; localCount <= leafSize && !s.needsSplit(d) || isDense {
 		items, err := summaries.ListItems(d.bounds, wire.MaxListSize+1)
+		if !s.canPull && len(items) <= leafSize && isSparse(len(items), d.remote.Count) {
+			r.addPointLists(d, items, s.local.cutoff)
+			return err
+		}
 		if err != nil || len(items) <= wire.MaxListSize { // writes may have arrived since the digest
 			r.addList(d, items, s.local.cutoff)
 			r.listedDeficit += deficit
@@ -204,14 +211,10 @@ func (r *round) findDifferences(reply *wire.ReconcileReply, last *record.ID) (di
 				differences = append(differences, local.match.getFallback())
 			}
 		case !part.IsListed && len(remaining) > 0 && remaining[0].PartIndex == index:
-			d := difference{bounds: part.Range, remote: remaining[0].Digest, needsFullList: local.needsFullList}
-			if d.remote.Count = min(d.remote.Count, maxRemoteCount); len(shortIDs.Lists) > 0 && shortIDs.Lists[0].PartIndex == index {
-				if local.acceptsShortIDs {
-					d.shortList = &shortIDs.Lists[0]
-				}
-				shortIDs.Lists = shortIDs.Lists[1:]
+			if differences, err = r.appendDifference(differences, remaining[0], &shortIDs); err != nil {
+				return nil, err
 			}
-			differences, remaining = append(differences, d), remaining[1:]
+			remaining = remaining[1:]
 		case !part.IsListed || last == nil:
 		case part.Range.Contains(*last):
 			rest := record.Range{Lower: slices.Concat(last[:], []byte{0}), Upper: part.Range.Upper}
@@ -226,4 +229,23 @@ func (r *round) findDifferences(reply *wire.ReconcileReply, last *record.ID) (di
 		return nil, errors.New("the server's differences do not match the digests of the request")
 	}
 	return differences, nil
+}
+
+// appendDifference adds the ranges of a part whose digest differs, and removes its list from lists.
+func (r *round) appendDifference(differences []difference, reported wire.Difference, lists *wire.ShortIDReply) ([]difference, error) {
+	local, d := r.locals[reported.PartIndex], newDifference(r.parts[reported.PartIndex].Range, reported.Digest)
+	if len(lists.PointLists) > 0 && lists.PointLists[0].PartIndex == reported.PartIndex {
+		points := lists.PointLists[0].Points
+		if lists.PointLists = lists.PointLists[1:]; r.acceptsPoints && isSparse(len(points), r.parts[reported.PartIndex].Digest.Count) {
+			return appendPoints(differences, d.bounds, points)
+		}
+	}
+	if len(lists.Lists) > 0 && lists.Lists[0].PartIndex == reported.PartIndex {
+		if local.acceptsShortIDs {
+			d.shortList = &lists.Lists[0]
+		}
+		lists.Lists = lists.Lists[1:]
+	}
+	d.needsFullList = local.needsFullList
+	return append(differences, d), nil
 }

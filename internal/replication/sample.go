@@ -14,9 +14,8 @@ type neighbor struct {
 	endpoint identity.Endpoint
 	// keys is where both servers are replicas.
 	keys keyspace.Set
-	// view is the one that keys follow from, or nil for the routing table. A session names it,
-	// so that a server with a newer one refuses the keys that it has lost.
-	view *view.View
+	// isMember means that keys follow from a view, and not from the routing table.
+	isMember bool
 	// missingShare is that of the outcome of a session that has skipped this neighbor, or 0.
 	missingShare float64
 }
@@ -26,12 +25,28 @@ func (n neighbor) replaceKeys(keys keyspace.Set) neighbor {
 	return n
 }
 
+// getCurrentKeys returns the keys of n that no view has taken from it since it was listed.
+func (h *Holder) getCurrentKeys(n neighbor) keyspace.Set {
+	if !n.isMember {
+		return n.keys
+	}
+	return n.keys.Intersect(getMemberKeys(h.Member.GetView(), n.endpoint.ID))
+}
+
+// getMemberKeys returns the keys of server id in v, which may be nil.
+func getMemberKeys(v *view.View, id identity.PeerID) keyspace.Set {
+	if v == nil || v.FindMember(id) == nil {
+		return keyspace.Set{}
+	}
+	return v.GetKeys(v.FindMember(id))
+}
+
 // listReplicas returns the other members of v that hold some of keys, in random order.
 func (h *Holder) listReplicas(v *view.View, keys keyspace.Set) (replicas []neighbor) {
 	for _, index := range h.Router.Random().Perm(len(v.Members)) {
 		member := &v.Members[index]
 		if shared := v.GetKeys(member).Intersect(keys); !shared.IsEmpty() && member.Endpoint.ID != h.self {
-			replicas = append(replicas, neighbor{endpoint: member.Endpoint, keys: shared, view: v})
+			replicas = append(replicas, neighbor{endpoint: member.Endpoint, keys: shared, isMember: true})
 		}
 	}
 	return replicas
@@ -48,12 +63,7 @@ func (h *Holder) separateSparseKeys(neighbors []neighbor) []neighbor {
 // putSuccessorsLast moves the keys that neighbors did not have in former to the end,
 // since a successor refuses a comparison until it has copied.
 func putSuccessorsLast(neighbors []neighbor, former *view.View) []neighbor {
-	return partitionKeys(neighbors, func(n neighbor) keyspace.Set {
-		if member := former.FindMember(n.endpoint.ID); member != nil {
-			return former.GetKeys(member)
-		}
-		return keyspace.Set{}
-	})
+	return partitionKeys(neighbors, func(n neighbor) keyspace.Set { return getMemberKeys(former, n.endpoint.ID) })
 }
 
 // partitionKeys returns the neighbors with their keys in getFirstKeys, and then with their other keys.

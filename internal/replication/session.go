@@ -136,7 +136,7 @@ func (h *Holder) newPullSession(purpose wire.Purpose, server identity.Endpoint, 
 func (s *session) start(done func(outcome)) {
 	s.done, s.outcome.isAcknowledged = done, true
 	s.bounds = record.NewPrefixRange(s.local.keys.GetEnclosingPrefix())
-	first := &round{}
+	first := &round{acceptsPoints: !s.canPush}
 	s.readSummaries(func() error {
 		digest, err := computeDigest(s.local.newSummaryReader(), s.bounds)
 		first.addDigest(s.bounds, digest, false)
@@ -219,7 +219,7 @@ func (s *session) planRound(release func()) {
 		release()
 		return
 	}
-	next := &round{salt: s.Router.Random().Uint64()}
+	next := &round{salt: s.Router.Random().Uint64(), acceptsPoints: !s.canPush}
 	s.readSummaries(func() error { return next.plan(s, unlocked) }, func(err error) {
 		defer release()
 		// The plan is out of date after a wait, since another session pulled meanwhile.
@@ -269,11 +269,13 @@ func (s *session) sendRound(r *round) {
 	}
 	if s.received == nil {
 		request.ViewDelta = s.viewDelta
+	} else if !isFirst {
+		request.Context.View = nil // a server of another region never names its epoch
 	}
 	if s.needsCredential {
 		request.Credential = s.credential
 	}
-	if r.needsShortIDs || len(r.filters) > 0 {
+	if r.needsShortIDs || r.acceptsPoints && r.localCount > wire.MaxListSize || len(r.filters) > 0 {
 		if s.shortIDSalt == 0 {
 			s.shortIDSalt = s.Router.Random().Uint64() | 1
 		}

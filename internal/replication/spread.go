@@ -112,7 +112,7 @@ func (h *Holder) listSpreadTargets(keys keyspace.Set) []neighbor {
 
 func (h *Holder) newSpreadComparison(newSession func(neighbor) *session) comparison {
 	return func(n neighbor, finish func(outcome)) {
-		if n.keys = n.keys.Intersect(h.spread.getLostKeys()); n.keys.IsEmpty() {
+		if n.keys = h.getCurrentKeys(n).Intersect(h.spread.getLostKeys()); n.keys.IsEmpty() {
 			finish(outcome{})
 			return
 		}

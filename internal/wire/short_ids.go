@@ -10,6 +10,8 @@ const (
 	// MaxShortIDCount is the most records of one ShortList. If each side has a tenth that
 	// the other lacks, 1% of such lists have a collision that hides a difference.
 	MaxShortIDCount = 256
+	// MaxPointCount is the most points of one PointList.
+	MaxPointCount = 512
 	// shortIDExtension is even, since a server that skips it still compares the digests.
 	shortIDExtension = 2
 )
@@ -50,6 +52,31 @@ func (m *ShortList) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Records, MaxShortIDCount)
 }
 
+// Point is the server's records whose positions begin with the same 64 bits.
+type Point struct {
+	Position uint64
+	Digest   Digest
+}
+
+// Code implements codec.Value.
+func (m *Point) Code(c *codec.Codec) {
+	codec.Uint(c, &m.Position)
+	m.Digest.Code(c)
+}
+
+// PointList replaces a ShortList in a part where the caller has far more records.
+type PointList struct {
+	PartIndex int
+	// Points is in ascending order.
+	Points []Point
+}
+
+// Code implements codec.Value.
+func (m *PointList) Code(c *codec.Codec) {
+	codec.Uint(c, &m.PartIndex)
+	codec.Slice(c, &m.Points, MaxPointCount)
+}
+
 // Filter restricts the reply to a listed part to the server's records with IDs.
 type Filter struct {
 	PartIndex int
@@ -77,8 +104,9 @@ func (m *ShortIDRequest) Code(c *codec.Codec) {
 
 // ShortIDReply answers a ShortIDRequest.
 type ShortIDReply struct {
-	// Lists is for some of the differences, in ascending order of PartIndex.
-	Lists []ShortList
+	// Lists and PointLists are for some of the differences, in ascending order of PartIndex.
+	Lists      []ShortList
+	PointLists []PointList
 	// Checksums has, for each filter, that of the records that passed it. A truncated reply omits the last ones.
 	Checksums []uint64
 }
@@ -86,5 +114,6 @@ type ShortIDReply struct {
 // Code implements codec.Value.
 func (m *ShortIDReply) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Lists, MaxPartCount)
+	codec.Slice(c, &m.PointLists, MaxPartCount)
 	codec.SliceFunc(c, &m.Checksums, MaxPartCount, func(checksum *uint64) { codec.Uint(c, checksum) })
 }

@@ -21,6 +21,10 @@ func useLongRequestTimeout(p *config.Parameters) { p.RequestTimeout = 20 * time.
 
 // plantMany puts count new records of one provider on holders, in the old keyspace.
 func (n *network) plantMany(count int, holders []*simulation.Node) {
+	n.putRecords(n.newRecords(count), holders...)
+}
+
+func (n *network) newRecords(count int) (records []record.Record) {
 	provider := n.AddPeer(config.RoleClient, oldVersion)
 	provider.Crash()
 	lease := &record.Lease{
@@ -28,13 +32,17 @@ func (n *network) plantMany(count int, holders []*simulation.Node) {
 		Serials: []record.SerialRange{{First: 1, Last: uint64(count)}}, Addresses: [][]byte{provider.GetProviderAddress()},
 	}
 	lease.Sign(n.Config.ID, provider.Key)
-	var records []record.Record
 	for index, content := range n.newContents(count) {
 		claim := record.NewClaim(n.Config.ID, provider.Key, uint64(index+1), content)
 		records = append(records, record.NewRecord(simulation.GetScheme(oldVersion), n.Config.ID, content, claim, lease))
 	}
+	return records
+}
+
+// putRecords stores records of one provider.
+func (n *network) putRecords(records []record.Record, holders ...*simulation.Node) {
 	for _, holder := range holders {
-		_, err := holder.Disk.Stores[oldVersion].Put(lease.Provider, records, nil)
+		_, err := holder.Disk.Stores[oldVersion].Put(records[0].Lease.Provider, records, nil)
 		storetest.RequireNoError(n.t, err)
 	}
 }
