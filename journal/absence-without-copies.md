@@ -132,3 +132,18 @@ Absent lookups that end `NOT_FOUND` from 5 minutes of load on, with no copy at a
 | and fewer than 3 suspects reported too | 95.5% | 98.8% | 1 and 7 |
 
 The failures that remain are holds, gaps with 3 suspects, and a third dead source before its removal, or up to a lease after it in another region. The run on real machines was not repeated for this entry.
+
+## A gap with two removed sources has no spare
+
+Once slow servers answered again ([lanes](lanes.md)), 27 of 30 sampled failures of `scale-overload.json` had one shape: an old gap, two or more removed sources, and a listed source that had just crashed. The reader then needs every listed source, and a removal takes as long as a lookup's timeout. On saturated cores the slowest servers still had the gap of the split after 300 s, and a power loss of 5% had meanwhile used up the spares. Each later gap has that server as a source, so one open gap cost 4 to 12 answers.
+
+| Option | Verdict |
+|---|---|
+| Copy within 60 s once a set has lost two servers, instead of four (`f4bd660`) | Kept. Steady churn moves 1.24 times the joiners' bytes, with the short ids of the same period, against 1.26 before both. It cannot help when copies are slow. |
+| Copy faster | Returning servers went from over 300 s to 70 to 130 s, but the slowest of about 6 decides. |
+| Count a finished spread as evidence | Needs new durable state and a new field. Not built. |
+| **A replica that has copied the gap's epoch stands in for one removed source** | Chosen. The fastest copies now decide, and nothing changes on the wire. |
+
+A replica that covers an epoch in which it was no replica has copied it, from all but 2 of the set or from all that were listed. So it has every record that was on 3 holders. One such replica could close the gap alone, but then one false claim of coverage would decide all answers. Letting each replace only one removed source keeps the tolerance of a set without gaps: 18 servers answer for the epoch, and at most 2 listed ones are silent.
+
+The same runs showed a lookup spending its retries on removed sources, while a listed one that had restarted was never asked again. Removed sources are now asked once, unless F+1 cannot be had without them.

@@ -16,7 +16,8 @@ type sourceRound struct {
 
 // askSources reads the sources of open gaps that are no replicas, once in each round.
 // It does not wait until the quorum is known to need them, which would add a round trip
-// to the slowest replica's. Removed servers are mostly dead, so it asks them late.
+// to the slowest replica's. Removed servers are mostly dead, so it asks them late, and
+// leaves the retries to the listed ones.
 func (s *directSearch) askSources() {
 	gaps := s.judgeGaps()
 	if gaps == nil || !s.hasAskedAll {
@@ -24,13 +25,14 @@ func (s *directSearch) askSources() {
 	}
 	round := sourceRound{s.view.Epoch, s.router.Directory.GetPolicy().Sequence}
 	for _, shortfall := range gaps.Shortfalls {
-		needsRemoved := s.lookup.attempt >= wideAttempt || shortfall.SourceCount-shortfall.RemovedCount < gaps.GetSourceQuorum()
+		needsRemoved := shortfall.SourceCount-shortfall.RemovedCount < gaps.GetSourceQuorum()
 		for _, source := range shortfall.Unanswered {
-			if !source.IsListed && !needsRemoved || slices.Contains(gaps.Replicas, source.Witness) {
+			isNeeded := source.IsListed || needsRemoved
+			if !isNeeded && s.lookup.attempt < wideAttempt || slices.Contains(gaps.Replicas, source.Witness) {
 				continue
 			}
 			state := s.servers[slices.IndexFunc(s.servers, func(state *server) bool { return &state.witness == source.Witness })]
-			if !state.isWaiting && (state.sourceRound != round || state.isSourceDue && s.lookup.tryRetry()) {
+			if !state.isWaiting && (state.sourceRound != round || isNeeded && state.isSourceDue && s.lookup.tryRetry()) {
 				state.sourceRound, state.isSourceDue = round, false
 				s.read(state.endpoint, nil, true)
 			}

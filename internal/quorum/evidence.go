@@ -89,10 +89,11 @@ func (e *Evidence) IsComplete(witness *Witness, epoch view.Epoch) bool {
 // closeGap reports whether the gap before span is closed. Only sources that are
 // complete themselves count, and their gaps are older, so newcomers cannot vouch for
 // each other. F+1 of them have every confirmed write. All but 2, or else all that are
-// still listed, include a holder of every record on 3 holders.
+// still listed, include a holder of every record on 3 holders. A later replica that has
+// copied the epoch holds each such record, so it stands in for one removed source.
 func (e *Evidence) closeGap(span *Span) bool {
 	epoch, shortfall := span.First-1, Shortfall{SourceCount: len(span.Sources)}
-	missingCount, isListedMissing := 0, false
+	missingListedCount, missingRemovedCount := 0, 0
 	for _, source := range span.Sources {
 		isComplete := e.IsComplete(source.Witness, epoch)
 		if isComplete {
@@ -100,24 +101,28 @@ func (e *Evidence) closeGap(span *Span) bool {
 		} else if own := source.Witness.findSpan(epoch); own == nil || own.Sources == nil {
 			shortfall.Unanswered = append(shortfall.Unanswered, source)
 		}
-		if !isComplete || source.Witness.Incarnation != source.Incarnation {
-			missingCount, isListedMissing = missingCount+1, isListedMissing || source.IsListed
+		switch {
+		case isComplete && source.Witness.Incarnation == source.Incarnation:
+		case source.IsListed:
+			missingListedCount++
+		default:
+			missingRemovedCount++
 		}
 		if !source.IsListed {
 			shortfall.RemovedCount++
 		}
 	}
-	for _, replica := range e.Replicas { // a later replica may have copied the epoch
-		if shortfall.CompleteCount < e.GetSourceQuorum() &&
-			!slices.ContainsFunc(span.Sources, func(s Source) bool { return s.Witness == replica }) && e.IsComplete(replica, epoch) {
-			shortfall.CompleteCount++
+	isClosed := func() bool {
+		hasThinRecords := missingListedCount == 0 || missingListedCount+missingRemovedCount <= SpareCount
+		return shortfall.CompleteCount >= e.GetSourceQuorum() && len(span.Sources) > 0 && hasThinRecords
+	}
+	for _, replica := range e.Replicas {
+		if !isClosed() && !slices.ContainsFunc(span.Sources, func(s Source) bool { return s.Witness == replica }) && e.IsComplete(replica, epoch) {
+			shortfall.CompleteCount, missingRemovedCount = shortfall.CompleteCount+1, max(missingRemovedCount-1, 0)
 		}
 	}
-	hasConfirmedWrites := shortfall.CompleteCount >= e.GetSourceQuorum()
-	hasThinRecords := len(span.Sources) > 0 && (missingCount <= SpareCount || !isListedMissing)
-	if !hasConfirmedWrites || !hasThinRecords {
+	if !isClosed() {
 		e.Shortfalls = append(e.Shortfalls, shortfall)
-		return false
 	}
-	return true
+	return isClosed()
 }

@@ -22,6 +22,25 @@ func TestSourceCountsOnlyWithItsIncarnation(t *testing.T) {
 	}
 }
 
+func TestCopyStandsInForOneRemovedSource(t *testing.T) {
+	for counts, expected := range map[[3]int]bool{{2, 1, 0}: false, {2, 1, 1}: true, {3, 1, 1}: false, {3, 2, 3}: true, {0, 3, 3}: false} {
+		removedCount, silentCount, copyCount := counts[0], counts[1], counts[2]
+		evidence, joiner := &Evidence{Rules: Rules{FaultCount: 5}}, &Witness{Spans: []Span{{First: 10, Last: 20}}}
+		for index := range 20 + copyCount {
+			witness := &Witness{}
+			if index >= removedCount+silentCount {
+				witness.Spans, evidence.Replicas = []Span{{Last: 20}}, append(evidence.Replicas, witness)
+			}
+			if index < 20 {
+				joiner.Spans[0].Sources = append(joiner.Spans[0].Sources, Source{Witness: witness, IsListed: index >= removedCount})
+			}
+		}
+		if actual := evidence.IsComplete(joiner, 20); actual != expected {
+			t.Errorf("with %d removed sources, %d silent ones and %d copies, IsComplete = %t, expected %t", removedCount, silentCount, copyCount, actual, expected)
+		}
+	}
+}
+
 func TestGapWithoutSourcesStaysOpen(t *testing.T) {
 	evidence := &Evidence{Rules: Rules{FaultCount: 5}}
 	for range 19 {

@@ -20,11 +20,13 @@ const (
 )
 
 var ruleMutations = []ruleMutation{
-	{"all but 2 sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "missingCount <= SpareCount", "missingCount <= SpareCount+1"}},
-	{"listed sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "isListedMissing || source.IsListed", "source.IsListed"}},
+	{"all but 2 sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "missingRemovedCount <= SpareCount", "missingRemovedCount <= SpareCount+1"}},
+	{"listed sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "missingListedCount == 0", "missingListedCount <= 1"}},
+	{"the copy of a removed source's successor", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", " && e.IsComplete(replica, epoch)", " && len(replica.Spans) > 0"}},
+	{"successors of removed sources only", "internal/quorum", "TestCopyStandsInForOneRemovedSource", replacement{"internal/quorum/evidence.go", "max(missingRemovedCount-1, 0)", "missingRemovedCount-1"}},
 	{"the gaps of sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "isComplete := e.IsComplete(source.Witness, epoch)", "isComplete := source.Witness.findSpan(epoch) != nil"}},
 	{"F+1 sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "shortfall.CompleteCount >= e.GetSourceQuorum()", "shortfall.CompleteCount >= e.FaultCount"}},
-	{"the incarnation of sources", "internal/quorum", "TestSourceCountsOnlyWithItsIncarnation", replacement{"internal/quorum/evidence.go", "source.Witness.Incarnation != source.Incarnation", "false"}},
+	{"the incarnation of sources", "internal/quorum", "TestSourceCountsOnlyWithItsIncarnation", replacement{"internal/quorum/evidence.go", "source.Witness.Incarnation == source.Incarnation", "true"}},
 	{"unchanged coverage", "internal/membership", "TestReadReportsOnlyCoverageThatLastedThroughIt", replacement{"internal/membership/coverage.go", "s.generation != m.generation", "false"}},
 	{"coverage from before the read", "internal/membership", "TestReadReportsOnlyCoverageThatLastedThroughIt", replacement{"internal/membership/coverage.go", "return s.incarnation, s.coverage", "return s.incarnation, m.state.coverage"}},
 	{"the hold of conditional answers", "internal/membership", "TestConditionalKeysNeedAllOfAuthorityButCoverage", replacement{"internal/membership/member.go", "snapshot.writable.Subtract(m.suspectKeys)", "snapshot.writable"}},
