@@ -27,6 +27,7 @@ Each test named here fails without its fix.
 | 30806 | a step below the gate | The servers of the only old client left before three readings had retained it. | The warm-up follows departures as well as returns. `TestCensusWarmsUpAfterManyServersLeave` |
 | 14349, 18658 | the same | An old client never had a link to the only address that it knew. | [The lab's true adoption](test-changes.md#clients-that-have-never-had-a-link) |
 | 15710 | the same | One of three clients was cut off 1.2 s after its start, before it was counted. | **None.** The manual states the limit, and the checker still reports it. |
+| 32895, 33031 | a record thinly held, or lost | The checker | [Both rules](test-changes.md#two-false-reports-of-the-checker) |
 | 9624 | a panic of the simulator | It planted a record on a server that had just stopped. | A nil check that works on an interface. |
 
 Rejected for 10728: a longer timeout while the lease is lost, because each dead coordinator would then delay a recovery by that long. Rejected for 15710: counting a client from its first heartbeat, because rotating identities could then hold a gate closed.

@@ -281,3 +281,12 @@ The runner's true adoption counted a client from its start, even if it had an em
 ## The overload scenario after capacity rose
 
 Reading F+1 replicas for a provider raised the capacity in `simulated-overload.json` from about 160 to 300 lookups/s, so `TestOverloadCostsOnlyTheExcess` failed its own precondition of 2.5 times the capacity. The burst is now 850/s instead of 550, and the ramp's steps 40/s instead of 30, so that it passes the new capacity. `TestForecastNeedsTwoRecentKeys` went with the forecast; both `TestThresholdOfOneServer` tests remain.
+
+## Two false reports of the checker
+
+Only their author has judged these. Each has a boundary case in `rules_test.go`.
+
+| Seed | Before | Now |
+|---|---|---|
+| 32895, `under_replicated` | A write that the checker accepted under a stale policy, in v2 alone, was then owed holders in v1. No step copies records. | It is owed where that policy required it. What readers are owed is unchanged. |
+| 33031, `record_lost` | A reader counted as bootstrapped after its disk was wiped, and after an aborted lookup that sent nothing. | Neither counts. Its failures still count against availability. |

@@ -49,7 +49,7 @@ type checker struct {
 	// State of the sweep in judgeEvents.
 	statistics statistics
 	streaks    map[streakKey]failureStreak
-	// bootstrappedReaders have sent a request, or had a definite answer.
+	// bootstrappedReaders have sent a request, or had a definite answer, since their disk was empty.
 	bootstrappedReaders map[history.Peer]bool
 	// missingCopies has, for each tracked record, since when each replica has lacked it.
 	missingCopies map[*keyspaceHolders]map[history.Peer]history.Time

@@ -55,8 +55,7 @@ func (c *checker) getRecord(provider history.Peer, id history.Content) *record {
 	return named
 }
 
-func (c *checker) confirmRecords(provider history.Peer, ids []history.Content, write interval, expiry history.Time) {
-	required := c.getRequiredKeyspaces(write)
+func (c *checker) confirmRecords(provider history.Peer, ids []history.Content, write interval, expiry history.Time, required keyspaceSet) {
 	for _, id := range ids {
 		if confirmed := c.getRecord(provider, id); confirmed != nil {
 			confirmed.markConfirmed(write, expiry, required)
@@ -82,8 +81,9 @@ func (c *checker) applyAnnounceEnd(at history.Time, end *history.AnnounceEnd) {
 		case result.Outcome == history.Unconfirmed:
 			c.countAnnounces(write, len(result.Contents), false)
 		case result.Outcome == history.Stored && result.Expiry != 0:
-			c.countAnnounces(write, len(result.Contents), c.judgeHolderCounts(end.Provider, write, result))
-			c.confirmRecords(end.Provider, result.Contents, write, result.Expiry)
+			storedIn, isSupported := c.judgeHolderCounts(end.Provider, write, result)
+			c.countAnnounces(write, len(result.Contents), isSupported)
+			c.confirmRecords(end.Provider, result.Contents, write, result.Expiry, storedIn)
 		default:
 			c.report.addProblem("announce call %d of provider %d has outcome %q and expiry %v",
 				end.Call, end.Provider, result.Outcome, result.Expiry)
@@ -91,10 +91,12 @@ func (c *checker) applyAnnounceEnd(at history.Time, end *history.AnnounceEnd) {
 	}
 }
 
-// judgeHolderCounts reports whether the counts of a STORED result support it.
-func (c *checker) judgeHolderCounts(provider history.Peer, write interval, result history.AnnounceResult) bool {
+// judgeHolderCounts reports whether the counts of a STORED result support it. It also
+// returns the keyspaces that the write's policy required.
+func (c *checker) judgeHolderCounts(provider history.Peer, write interval, result history.AnnounceResult) (keyspaceSet, bool) {
+	storedIn := c.getRequiredKeyspaces(write)
 	if result.HoldersV1 == 0 && result.HoldersV2 == 0 {
-		return true
+		return storedIn, true
 	}
 	c.report.countChecks(promiseStored, len(result.Contents))
 	// An old provider reaches v2 through bridges and cannot count its holders.
@@ -103,29 +105,29 @@ func (c *checker) judgeHolderCounts(provider history.Peer, write interval, resul
 		return (!required.contains(history.V1) || result.HoldersV1 >= storedThreshold) &&
 			(!required.contains(history.V2) || !countsV2 || result.HoldersV2 >= storedThreshold)
 	}
-	if isSupported(c.getRequiredKeyspaces(write)) {
-		return true
+	if isSupported(storedIn) {
+		return storedIn, true
 	}
 	// The records are still owed to every reader that the newer policy serves.
-	if c.isStalePolicyCase(provider, write, func(p *policy) bool { return isSupported(p.required) && c.isWithinWriteGrace(p, write) }) {
+	if stale := c.findStalePolicy(provider, write, func(p *policy) bool { return isSupported(p.required) && c.isWithinWriteGrace(p, write) }); stale != nil {
 		c.report.StalePolicyCases.addExample("provider %d got STORED at %v with %d holders in v1 and %d in v2", provider, write.end, result.HoldersV1, result.HoldersV2)
-		return false
+		return stale.required, false
 	}
 	for _, id := range result.Contents {
 		c.report.WrongAnswerCount++
 		c.report.addViolation(RuleFalseConfirmation, "content %d of provider %d was STORED at %v with %d holders in v1 and %d in v2",
 			id, provider, write.end, result.HoldersV1, result.HoldersV2)
 	}
-	return false
+	return storedIn, false
 }
 
 func (c *checker) applyLeaseConfirmed(at history.Time, lease *history.LeaseConfirmed) {
 	write := interval{lease.Start, at}
+	required := c.getRequiredKeyspaces(write)
 	if len(lease.Contents) > 0 {
-		c.confirmRecords(lease.Provider, lease.Contents, write, lease.Expiry)
+		c.confirmRecords(lease.Provider, lease.Contents, write, lease.Expiry, required)
 		return
 	}
-	required := c.getRequiredKeyspaces(write)
 	for _, renewed := range c.providers.getProvider(lease.Provider).records {
 		if renewed.renewableSince < lease.Start && renewed.confirmedExpiry > lease.Start {
 			renewed.markConfirmed(write, lease.Expiry, required)
@@ -144,6 +146,9 @@ func (c *checker) applyWithdrawal(at history.Time, withdrawal *history.Withdrawa
 
 // applyPeerStart ends the renewals of a provider that may have forgotten its records.
 func (c *checker) applyPeerStart(at history.Time, start *history.PeerStart) {
+	if start.Disk == history.DiskWiped {
+		delete(c.bootstrappedReaders, start.Peer)
+	}
 	if hasLostDisk(start) {
 		for _, forgotten := range c.providers.getProvider(start.Peer).records {
 			// An announce that starts at this instant follows the peer's start.

@@ -27,7 +27,7 @@ type failureStreak struct {
 func (c *checker) updateStreak(call lookup, failedOutsideFaults bool) {
 	key := streakKey{call.Content, call.Version}
 	// A reader that has never bootstrapped fails whatever the servers hold.
-	if call.Outcome != history.Unavailable || call.RequestCount > 0 {
+	if call.Outcome != history.Unavailable && call.Outcome != history.Aborted || call.RequestCount > 0 {
 		c.bootstrappedReaders[call.Reader] = true
 	}
 	if call.Outcome == history.Found {
