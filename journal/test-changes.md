@@ -290,3 +290,12 @@ Only their author has judged these. Each has a boundary case in `rules_test.go`.
 |---|---|---|
 | 32895, `under_replicated` | A write that the checker accepted under a stale policy, in v2 alone, was then owed holders in v1. No step copies records. | It is owed where that policy required it. What readers are owed is unchanged. |
 | 33031, `record_lost` | A reader counted as bootstrapped after its disk was wiped, and after an aborted lookup that sent nothing. | Neither counts. Its failures still count against availability. |
+
+## Tests of copies and comparisons
+
+Only their author has judged these.
+
+- `TestComparisonOfStoresThatDifferEverywhereTakesFourBytesARecord` allowed 3 B a record, and now allows 4. It describes the format, and a short list now has each expiry: 3.7 B. [Copies under bulk writes](copies-under-bulk-writes.md) has what that byte saves.
+- `TestCopySlowsToAQuarterForBusySources` delayed and timed truncated replies. A copy now has 16 ranges, whose last pages are not truncated, so it takes every reply of 256 records or more. Its limits are the same.
+- `TestDecodeRejectsMalformedMessages` accepts a `Reconcile` that ends after its first extension, since there are now two.
+- `TestBytesMoved` has its control as a run of its own, compares only the runs that were selected, and now also fails at 1% of the bytes. It checked only the records.

@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/flow"
-	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -21,25 +19,13 @@ const (
 	// pageSize keeps the signature checks of one request under 100 ms, and records
 	// with the largest leases within the transport's payload limit of 4 MiB.
 	pageSize = 512
-	// timePerRecord extends a timeout for a server that is busy verifying.
-	timePerRecord = 10 * time.Millisecond
 	// maxRoundCount, enough for the default quota, ends a session with a server
 	// that makes up records.
 	maxRoundCount = 1 << 16
-	// maxBusyCount bounds the consecutive refusals after which a copy or a handoff
-	// repeats a request. The delay doubles from an eighth of a request timeout to two.
-	maxBusyCount = 8
-	// maxTimeoutCount bounds the consecutive timeouts after which a copy repeats a request.
-	maxTimeoutCount = 2
 )
 
 // errObsolete ends a session whose isObsolete has returned true.
 var errObsolete = errors.New("the membership has changed since the session started")
-
-// GetTimeout returns the timeout of a request that moves recordCount records.
-func GetTimeout(requestTimeout time.Duration, recordCount int) time.Duration {
-	return requestTimeout + time.Duration(recordCount)*timePerRecord
-}
 
 // session reconciles the records in some keys with one server. Repair, catch-up
 // and handoff are all sessions.
@@ -252,102 +238,6 @@ func (s *session) dropUnneededKeys() {
 		s.pending[i].isStale = true
 	}
 	s.local.keys = keys
-}
-
-func (s *session) sendRound(r *round) {
-	isFirst, sendTime := s.roundCount == 0, s.Router.Uptime()
-	request := &wire.Reconcile{
-		Context:      s.Router.Directory.NewContext(s.version, s.view, s.received),
-		Keys:         s.local.keys,
-		Cutoff:       s.local.cutoff,
-		NeedsRecords: s.canPull,
-		NeedsSource:  s.needsSource,
-		IsUrgent:     s.isUrgent,
-		Salt:         r.salt,
-		Parts:        r.parts,
-		Purpose:      s.purpose,
-	}
-	if s.received == nil {
-		request.ViewDelta = s.viewDelta
-	} else if !isFirst {
-		request.Context.View = nil // a server of another region never names its epoch
-	}
-	if s.needsCredential {
-		request.Credential = s.credential
-	}
-	if r.needsShortIDs || r.acceptsPoints && r.localCount > wire.MaxListSize || len(r.filters) > 0 {
-		if s.shortIDSalt == 0 {
-			s.shortIDSalt = s.Router.Random().Uint64() | 1
-		}
-		request.ShortIDs = &wire.ShortIDRequest{Salt: s.shortIDSalt, Filters: r.filters}
-	}
-	// Digesting a record costs about a hundredth of verifying it.
-	recordCount := min(r.deficit+r.filteredCount, pageSize) + r.localCount/100
-	callServer(s, request, recordCount, func(reply *wire.ReconcileReply) {
-		// A server needs the view to be fenced by it, to acknowledge under it, or to
-		// know that it will copy keys.
-		isRefused := s.needsSource && (reply.Source == nil || !s.canPull && !reply.Receipt.IsAcknowledged)
-		mayBePending := s.canPush && len(reply.Differences) > 0
-		if s.received == nil && (isRefused || mayBePending) && s.view != nil && reply.Context.ViewEpoch < s.view.Epoch {
-			s.offerView(&reply.Context)
-			s.sendRound(r)
-			return
-		}
-		if s.roundCount++; isFirst {
-			s.outcome.source = reply.Source
-		} else if first := s.outcome.source; first != nil && (reply.Source == nil || reply.Source.Generation != first.Generation) {
-			s.outcome.source = nil
-		}
-		s.absorb(&reply.Context, reply.Receipt)
-		s.handleReply(r, reply, sendTime)
-	})
-}
-
-// offerView makes the next request carry the view, which is newer than that of
-// received: as a delta, or whole if the server has ignored one or cannot apply it.
-func (s *session) offerView(received *wire.Context) {
-	if previous, _ := s.Member.GetPreviousView(); s.viewDelta == nil && received.ViewEpoch == s.view.PreviousEpoch {
-		if s.viewDelta = view.NewDelta(previous, s.view); s.viewDelta != nil {
-			return
-		}
-	}
-	s.received = received
-}
-
-// callServer sends a request that moves recordCount records, and runs next
-// unless the session has failed.
-func callServer[R wire.Message](s *session, request wire.Message, recordCount int, next func(R)) {
-	cancelRelease := func() {}
-	if s.roundCount > 0 { // a slow server must not hold up the others
-		cancelRelease = s.Router.AfterFunc(s.Router.Network.RequestTimeout/2, s.releaseDownload)
-	}
-	s.traffic.addMessage(request)
-	host.Call(s.Router, s.server, request, GetTimeout(s.Router.Network.RequestTimeout, recordCount), func(reply R, err error) {
-		cancelRelease()
-		failure, isFailure := errors.AsType[*wire.Failure](err)
-		reconcile, isReconcile := request.(*wire.Reconcile)
-		switch {
-		case isFailure && failure.Reason == wire.FailureForbidden && isReconcile && reconcile.Credential == nil && s.Member.GetCredential() != nil:
-			// The server may not have the view that lists both yet.
-			s.credential, s.needsCredential = s.Member.GetCredential(), true
-			repeated := *reconcile
-			repeated.Credential = s.credential
-			callServer(s, &repeated, recordCount, next)
-		case isFailure && failure.Reason == wire.FailureBusy && s.needsSource && s.busyCount < maxBusyCount:
-			delay := flow.GetBackoff(s.Router.Network.RequestTimeout/8, 2*s.Router.Network.RequestTimeout, s.busyCount)
-			s.busyCount++
-			s.releaseDownload()
-			s.Router.AfterFunc(host.Jitter(s.Router, delay), func() { callServer(s, request, recordCount, next) })
-		case errors.Is(err, host.ErrTimeout) && s.needsSource && s.canPull && s.received != nil && s.timeoutCount < maxTimeoutCount:
-			// A new session would compare all ranges again, and add to the server's load.
-			s.timeoutCount++
-			callServer(s, request, recordCount+pageSize, next)
-		case s.proceed(err):
-			s.busyCount, s.timeoutCount = 0, 0
-			s.traffic.addMessage(reply)
-			next(reply)
-		}
-	})
 }
 
 // selectKeys returns the keys with which the session goes on after reply.
