@@ -13,6 +13,8 @@ Every change of the product changes the course of every seed, so a passing range
 | `bf9f6a5` | 1 to 10,200 | 9354, 9624 | 733 | 6,167 of 784,509 |
 | `e076be4` | 1 to 10,200 | none | 711 | 6,018 of 784,602 |
 | `54cc116` | 12,234 between 10,201 and 31,000 | 10728, 12649, 14349, 15710, 18403, 18658, 30806 | 884 | 7,148 of 940,149 |
+| `2bbf3cb` | 1,384 from 32,001 | 32895, 33031 | 100 | 800 of 102,647 |
+| `c7c8445` | 16,208 between 40,001 and 60,000 | 41534, 49713 | 1,107 | 9,255 of 1,250,521 |
 
 ## Violations
 
@@ -28,6 +30,7 @@ Each test named here fails without its fix.
 | 14349, 18658 | the same | An old client never had a link to the only address that it knew. | [The lab's true adoption](test-changes.md#clients-that-have-never-had-a-link) |
 | 15710 | the same | One of three clients was cut off 1.2 s after its start, before it was counted. | **None.** The manual states the limit, and the checker still reports it. |
 | 32895, 33031 | a record thinly held, or lost | The checker | [Both rules](test-changes.md#two-false-reports-of-the-checker) |
+| 41534, 49713 | an unknown provider | A faulty server with a fast clock signed a valid record instead of an expired one. | [The fault](test-changes.md#the-expired-record-of-a-faulty-server) |
 | 9624 | a panic of the simulator | It planted a record on a server that had just stopped. | A nil check that works on an interface. |
 
 Rejected for 10728: a longer timeout while the lease is lost, because each dead coordinator would then delay a recovery by that long. Rejected for 15710: counting a client from its first heartbeat, because rotating identities could then hold a gate closed.

@@ -299,3 +299,7 @@ Only their author has judged these.
 - `TestCopySlowsToAQuarterForBusySources` delayed and timed truncated replies. A copy now has 16 ranges, whose last pages are not truncated, so it takes every reply of 256 records or more. Its limits are the same.
 - `TestDecodeRejectsMalformedMessages` accepts a `Reconcile` that ends after its first extension, since there are now two.
 - `TestBytesMoved` has its control as a run of its own, compares only the runs that were selected, and now also fails at 1% of the bytes. It checked only the records.
+
+## The expired record of a faulty server
+
+`expired_records` signed an expiry one lifetime before the server's own clock. With that clock a minute ahead, the record was valid and unexpired, readers returned it, and seeds 41534 and 49713 reported `provider_never_announced`. The expiry is now a fixed date. The former one was beyond every retention too, and the server still adds the stored records that have just expired. Only its author has judged this change.

@@ -30,6 +30,8 @@ var (
 	// forgedAddress, has accepted an invalid record.
 	forgerKey     = identity.NewKey(sha256.Sum256([]byte("faulty server")))
 	forgedAddress = multiaddr.StringCast("/ip4/127.0.0.1/udp/9").Bytes()
+	// pastExpiry is fixed, since the server's clock may be ahead by more than a record lifetime.
+	pastExpiry = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
 	// otherMultihash is an identity multihash that no scenario announces.
 	otherMultihash = []byte("\x00\x05other")
 )
@@ -62,7 +64,7 @@ func (f forger) forgeRecords(t *target, serial uint64) []record.Record {
 		multihash = otherMultihash
 	}
 	if f.behavior == ExpiredRecords {
-		expiry = f.now.Add(-f.network.RecordLifetime - 2*f.network.ClockTolerance)
+		expiry = pastExpiry
 	}
 	records := []record.Record{f.newRecord(multihash, serial, expiry)}
 	stored := t.stored[:min(len(t.stored), maxAlteredCount)]
