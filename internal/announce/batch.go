@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"runtime"
 	"slices"
 	"time"
 
@@ -14,6 +15,9 @@ const (
 	// signChunkSize is about 40 ms of signing, and signConcurrency bounds its cores.
 	signChunkSize   = 2048
 	signConcurrency = 4
+	// signYieldCount signatures take under 1 ms. Without a yield, a lookup on the same core
+	// waits for a time slice of 10 ms of each signing goroutine, at each of its steps.
+	signYieldCount = 16
 )
 
 // batch is distinct items in memory, and leases that cover them.
@@ -57,7 +61,10 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 		chunks := slices.Collect(slices.Chunk(indexes, signChunkSize))
 		host.ForEach(len(chunks), signConcurrency, func(number int, finish func()) {
 			runForRecords(p.Router, maxInlineCount/4*len(chunks[number]), func() {
-				for _, index := range chunks[number] {
+				for i, index := range chunks[number] {
+					if i%signYieldCount == signYieldCount-1 {
+						runtime.Gosched()
+					}
 					if item, entry := b.items[index], &records[index].Entry; entry.Key == nil {
 						*entry = p.newEntry(version, item, record.NewClaim(network, p.Key, item.Serial, item.Multihash))
 					}
