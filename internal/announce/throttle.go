@@ -11,9 +11,11 @@ import (
 // journal/write-back-pressure.md has the measurements behind these values.
 const (
 	// minWindow and maxWindow bound the bytes of the requests that start in one round trip.
-	minWindow     = 32 << 10
+	minWindow     = 8000
 	maxWindow     = 32 << 20
 	initialWindow = 256 << 10
+	// jitterWindow is left by delays up to maxLateness, which may be jitter that is not yet measured.
+	jitterWindow = 32 << 10
 	// The window grows fast from a score of minFastGrowthScore. A prompt sample adds 1
 	// and a late one takes latePenalty, so that one alone does not end that.
 	minFastGrowthScore = 64
@@ -23,8 +25,7 @@ const (
 	maxLateness = 4
 	// minAdmissionLateness exceeds the delay that the first contacts of one provider cause each other.
 	minAdmissionLateness = 10
-	// fixedDecrease keeps late samples below a fifth on a slow link. On a fast one, where
-	// short delays come from schedulers, the requests are larger and two fifths may be late.
+	// fixedDecrease keeps late samples below a fifth while requests have minStoreSize.
 	fixedDecrease = 3000
 	// requestsPerWindow makes requests small on a slow link, where a lookup waits behind each.
 	requestsPerWindow = 8
@@ -143,11 +144,11 @@ func (t *throttle) takeProbedSize(size int) (probedSize int) {
 // addSample takes the reply to a probe that stands for size bytes, or with 0 that to a request for admission.
 func (t *throttle) addSample(server identity.Endpoint, sendTime time.Duration, size int) {
 	t.answeredTime = max(t.answeredTime, sendTime)
-	lateness := t.meter.measureLateness(server, t.router.Uptime()-sendTime, t.limit <= 2*minWindow)
+	lateness := t.meter.measureLateness(server, t.router.Uptime()-sendTime, t.getStoreSize() == minStoreSize)
 	if size > 0 {
-		t.adjustLimit(min(lateness, maxLateness), size)
+		t.adjustLimit(lateness, size)
 	} else if lateness >= minAdmissionLateness {
-		t.adjustLimit(maxLateness, minStoreSize)
+		t.adjustLimit(lateness, minStoreSize)
 	}
 }
 
@@ -156,13 +157,24 @@ func (t *throttle) adjustLimit(lateness, size int) {
 	isCalm := t.score >= minFastGrowthScore
 	switch t.hasMetQueue = t.hasMetQueue || !isCalm; {
 	case lateness > 0:
-		t.setLimit(t.limit - lateness*(size/8+fixedDecrease))
+		t.decreaseLimit(lateness, size)
 	case !t.hasWaiters():
 	case !t.hasMetQueue:
 		t.setLimit(t.limit + size)
 	case isCalm:
 		t.setLimit(t.limit + size/4)
+	case t.limit < jitterWindow:
+		t.setLimit(t.limit + size/32)
 	default:
 		t.setLimit(t.limit + size/8)
 	}
+}
+
+// decreaseLimit weighs long delays most on a slow link. On a fast one they come mostly from schedulers.
+func (t *throttle) decreaseLimit(lateness, size int) {
+	floor := min(t.limit, jitterWindow)
+	if lateness > maxLateness {
+		floor, lateness = minWindow, maxLateness
+	}
+	t.setLimit(max(t.limit-lateness*(size/8+lateness*fixedDecrease*minStoreSize/t.getStoreSize()), floor))
 }
