@@ -25,8 +25,11 @@ const (
 	// The whole network is saturated if this share of the replies, and more than one, name a threshold.
 	minNetworkShare = 0.6
 	minNetworkCount = 1.5
-	// networkSaturationMemory is how long that finding lasts.
-	networkSaturationMemory = 2 * time.Second
+	// The cause of congestion is local to the caller if under this share of minLocalCount replies name one.
+	maxLocalShare = 0.25
+	minLocalCount = 8
+	// causeMemory is how long either finding lasts.
+	causeMemory = 2 * time.Second
 )
 
 // feedback is what recent replies say about the load of the servers.
@@ -38,6 +41,8 @@ type feedback struct {
 	replyCount, thresholdCount float64
 	// Some servers count as saturated until saturationEnd, and most until networkSaturationEnd.
 	saturationEnd, networkSaturationEnd time.Duration
+	// Until localDelayEnd, replies are late because of the caller's own machine or link.
+	localDelayEnd time.Duration
 }
 
 // addSample weighs a sample by the time since the last one. An operation's first request
@@ -56,14 +61,17 @@ func (f *feedback) addSample(isLate bool, now time.Duration) (weight float64) {
 func (f *feedback) addReply(queueDelay time.Duration, threshold Threshold, now time.Duration) {
 	weight := max(f.addSample(queueDelay >= LateDelay, now), minDelayWeight)
 	f.queueDelay += time.Duration(weight * float64(min(queueDelay, maxDelaySample)-f.queueDelay))
-	if f.replyCount++; threshold == 0 {
-		return
+	if f.replyCount++; threshold > 0 {
+		if f.thresholdCount++; f.thresholdCount > minSaturatedShare*f.replyCount {
+			f.saturationEnd = now + saturationMemory
+		}
 	}
-	if f.thresholdCount++; f.thresholdCount > minSaturatedShare*f.replyCount {
-		f.saturationEnd = now + saturationMemory
-	}
-	if f.thresholdCount > max(minNetworkCount, minNetworkShare*f.replyCount) && f.IsCongested() {
-		f.networkSaturationEnd = now + networkSaturationMemory
+	switch {
+	case !f.IsCongested():
+	case f.thresholdCount > max(minNetworkCount, minNetworkShare*f.replyCount):
+		f.networkSaturationEnd, f.localDelayEnd = now+causeMemory, 0
+	case f.replyCount >= minLocalCount && f.thresholdCount < maxLocalShare*f.replyCount:
+		f.localDelayEnd = now + causeMemory
 	}
 }
 

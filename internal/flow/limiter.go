@@ -21,8 +21,9 @@ const (
 	calmIncreaseStep = 1.0 / 16
 	// overloadStep is for each operation, and halves the limit in one round.
 	overloadStep = 0.5
-	// Below maxSmallLimit the callers are many, and take overloadStep before replies are late.
-	maxSmallLimit = 4
+	// smallLimit is the lowest while only the caller itself is slow. Below it the callers
+	// are many, and take overloadStep before replies are late.
+	smallLimit = 4
 	// congestionMemory is how long the limit rises slowly after congestion.
 	congestionMemory = 3 * time.Second
 	// arrivalPeriod is the time over which arrivals are compared with starts.
@@ -35,8 +36,10 @@ const (
 	// may take maxBurstPeriodCount to arrive.
 	minBurstLength      = 64
 	maxBurstPeriodCount = 16
-	// maxSaturatedWait is the wait that starts an overload while most servers are saturated.
+	// maxSaturatedWait is the wait that starts an overload while most servers are saturated,
+	// and maxCongestedWait while some are.
 	maxSaturatedWait = 200 * time.Millisecond
+	maxCongestedWait = 500 * time.Millisecond
 	// maxOverloadedWait is how long an operation waits during an overload.
 	maxOverloadedWait = 100 * time.Millisecond
 	// overloadMemory is how long an overload lasts after the arrival of the last refused operation.
@@ -142,16 +145,31 @@ func (l *Limiter) refuseExcess(now time.Duration) {
 
 // isExcess reports whether w must be refused, and then prolongs the overload.
 func (l *Limiter) isExcess(w *waiter, now time.Duration) bool {
-	if w.refuse == nil {
+	maxWait, isLimited := l.getMaxWait(now)
+	if w.refuse == nil || !isLimited || now-w.arrivalTime < maxWait {
 		return false
 	}
-	wait := now - w.arrivalTime
-	startsOverload := now < l.networkSaturationEnd && l.demand.hasGrownSince(now-overloadMemory) && !l.hasBurst
-	if now < l.overloadEnd && wait >= maxOverloadedWait || startsOverload && wait >= maxSaturatedWait {
-		l.overloadEnd = max(l.overloadEnd, w.arrivalTime+overloadMemory)
-		return true
+	l.overloadEnd = max(l.overloadEnd, w.arrivalTime+overloadMemory)
+	return true
+}
+
+func (l *Limiter) getMaxWait(now time.Duration) (maxWait time.Duration, isLimited bool) {
+	switch hasGrown := l.demand.hasGrownSince(now - overloadMemory); {
+	case now < l.overloadEnd:
+		return maxOverloadedWait, true
+	case l.hasBurst || now >= l.calmTime:
+		return 0, false
+	case l.wasOverloaded(now):
+		return maxOverloadedWait, true
+	case hasGrown && now < l.networkSaturationEnd:
+		return maxSaturatedWait, true
+	default:
+		return maxCongestedWait, hasGrown && now < l.saturationEnd && now >= l.localDelayEnd
 	}
-	return false
+}
+
+func (l *Limiter) wasOverloaded(now time.Duration) bool {
+	return l.overloadEnd > 0 && now < l.overloadEnd+saturationMemory
 }
 
 // AddReply records how long a call spent in queues, and the threshold that its server named.
@@ -174,6 +192,9 @@ func (l *Limiter) AddRefusal() {
 	l.adaptLimit(now)
 }
 
+// StartOverload follows an operation that servers have refused for good.
+func (l *Limiter) StartOverload() { l.overloadEnd = max(l.overloadEnd, l.Clock()+overloadMemory) }
+
 // RaiseLimit follows each reply that is not known to have waited for PromptDelay.
 func (l *Limiter) RaiseLimit() {
 	if l.limit > 0 && l.limit < calmLimit && l.Clock() >= l.calmTime {
@@ -191,12 +212,15 @@ func (l *Limiter) adaptLimit(now time.Duration) {
 	case l.limit < 2*load:
 		l.setLimit(l.limit + calmIncreaseStep)
 	}
+	if l.limit < smallLimit && !l.wasOverloaded(now) && now < l.localDelayEnd {
+		l.setLimit(smallLimit)
+	}
 }
 
 // EndOperation precedes the release of an operation that has ended, and returns the
-// mean time by which to delay it, from 0 to twice that.
-// That is a limit below 1: even one operation of each
-// of many callers overloads their servers. isSilent means that no server has replied.
+// mean time by which to delay it, from 0 to twice that. That is a limit below 1: even
+// one operation of each of many callers overloads their servers.
+// isSilent means that no server has replied.
 func (l *Limiter) EndOperation(isSilent bool) (idleTime time.Duration) {
 	delay := l.queueDelay
 	if isSilent {
@@ -205,7 +229,7 @@ func (l *Limiter) EndOperation(isSilent bool) (idleTime time.Duration) {
 	if !l.IsOverloaded() || delay < PromptDelay || !isSilent && !l.HasSaturatedServers() {
 		return 0
 	}
-	if l.calmTime = l.Clock() + congestionMemory; delay >= LateDelay || l.limit < maxSmallLimit {
+	if l.calmTime = l.Clock() + congestionMemory; delay >= LateDelay || l.limit < smallLimit {
 		l.setLimit(min(l.limit, float64(l.window.GetLoad())) - overloadStep)
 	}
 	if int(l.limit) > minLimit {
@@ -235,4 +259,4 @@ func (l *Limiter) HasSaturatedServers() bool { return l.Clock() < l.saturationEn
 func (l *Limiter) HasWaiters() bool { return l.waiters.Len() > 0 }
 
 // IsAtMinimum reports whether so few operations run that they cannot be what delays replies.
-func (l *Limiter) IsAtMinimum() bool { return l.window.GetLoad() <= minLimit }
+func (l *Limiter) IsAtMinimum() bool { return l.window.GetLoad() <= smallLimit }

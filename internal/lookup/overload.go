@@ -20,7 +20,7 @@ const (
 	// slowLookupAge is above the p99 of calm lookups across continents.
 	slowLookupAge = 750 * time.Millisecond
 	// overloadTimeout and two calm round trips end a lookup of a peer that refuses others.
-	overloadTimeout = 600 * time.Millisecond
+	overloadTimeout = 550 * time.Millisecond
 	// silentRetryCost is for the retransmissions and relayed attempts of a read that
 	// repeats one without a reply.
 	silentRetryCost = 3
@@ -142,7 +142,7 @@ func (l *lookup) getPriority() flow.Priority {
 func (l *lookup) recordService(reply *routing.Reply) {
 	limiter := &l.Router.Limiter
 	l.isServedLate = (l.servedCount == 0 || l.isServedLate) && reply.QueueDelay >= flow.PromptDelay && limiter.HasSaturatedServers()
-	if l.servedCount++; l.isServedLate && l.servedCount >= quorum.MinHolderCount && l.canShed() {
+	if l.servedCount++; l.isServedLate && l.servedCount >= quorum.MinHolderCount && limiter.IsCongested() && l.canShed() {
 		l.shedReason = networkOverloadReason
 	}
 	if l.resumeTime, l.hasThreshold = 0, l.hasThreshold || reply.Threshold > 0; !reply.Authoritative.IsEmpty() {
@@ -163,6 +163,9 @@ func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 	}
 	if l.hasSecondRefuser = l.hasSecondRefuser || from.ID != l.firstRefuser; l.servedCount > 0 || !l.hasSecondRefuser || l.isPaused() {
 		return
+	}
+	if l.pauseCount == maxPauseCount {
+		l.Router.Limiter.StartOverload()
 	}
 	if l.isBridged || l.pauseCount == maxPauseCount || l.canShed() {
 		l.shedReason = networkOverloadReason

@@ -45,8 +45,11 @@ func (l *lookup) isProbing() bool {
 		return false
 	}
 	age, limiter := l.getAge(), &l.Router.Limiter
+	if l.refusedCount > 0 || limiter.HasSaturatedServers() && limiter.IsCongested() {
+		return true
+	}
 	isEarly := l.attempt < wideAttempt || age < l.getProbeTimeout()
-	return l.refusedCount > 0 || isEarly && (age < firstReadDelay || limiter.IsCongested() || limiter.HasSaturatedServers() || l.isSilent())
+	return isEarly && (age < firstReadDelay || limiter.IsCongested() || limiter.HasSaturatedServers() || l.isSilent())
 }
 
 // getReadQuota returns how many more replicas may be asked now, or math.MaxInt for all.
@@ -55,7 +58,7 @@ func (l *lookup) isProbing() bool {
 // allows one more.
 func (s *directSearch) getReadQuota() int {
 	l, quota := s.lookup, 1
-	isSerial := l.isServedLate && l.servedCount < quorum.MinHolderCount
+	isSerial := l.isServedLate && (l.servedCount < quorum.MinHolderCount || s.router.Limiter.IsCongested() && l.getAge() < s.router.Network.RequestTimeout/2)
 	if !isSerial {
 		if !l.hasProvider() || l.isBridged || l.getAge() >= slowLookupAge || !s.router.Limiter.HasSaturatedServers() { // a bridge can only report an absence quorum
 			return math.MaxInt

@@ -98,6 +98,9 @@ func (r *Router) getExpectedQueueDelay() time.Duration {
 // getRetransmissionDelay keeps a sudden overload from multiplying the packets of its
 // lookups. Another replica is asked if a lookup's first read is overdue.
 func (r *Router) getRetransmissionDelay(query *wire.Query) time.Duration {
+	if r.isSilent() {
+		return r.Network.RequestTimeout / 2
+	}
 	if query.Priority != 0 && query.Read != nil && !query.Read.NeedsDigests || r.Limiter.IsOverloaded() {
 		return maxExpectedQueueDelay
 	}

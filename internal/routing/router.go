@@ -206,7 +206,7 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 			} else if failure := wire.GetBusyFailure(err); failure != nil {
 				r.recordRefusal(to, failure, r.Uptime()-sendTime)
 				r.upkeep.pacer.AddRefusal(r.Uptime())
-				r.endSilence()
+				r.endSilence(to)
 			}
 			r.latencies.addFailure(to, isTimeout)
 			done(nil, err)
@@ -225,7 +225,7 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 			roundTrip := r.recordRoundTrip(to, reply.RoundTrip)
 			r.recordSuccess(identity.Contact{Endpoint: to, Versions: message.Versions}, roundTrip, sendTime+reply.RoundTrip)
 			r.recordHints(reply, roundTrip)
-			r.endSilence()
+			r.endSilence(to)
 		}
 		r.recordClock(reply, to.ID)
 		if done(reply, nil); reply.QueueDelay < flow.PromptDelay {

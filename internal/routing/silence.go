@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -16,7 +15,7 @@ import (
 const (
 	// silenceHedgeCount is the hedge delays without any reply after which a peer is silent.
 	silenceHedgeCount = 2
-	// heldQueryInterval is how often held queries are checked against the budget.
+	// heldQueryInterval is how often held queries are checked.
 	heldQueryInterval = 250 * time.Millisecond
 )
 
@@ -29,9 +28,11 @@ type silence struct {
 	startTime  time.Duration
 	hasStarted bool
 	held       []heldQuery
-	// probeTime is the earliest for the next probeRandomServer.
-	probeTime time.Duration
-	timer     *host.Timer
+	// sendTime is that of the last query, and probeTime the earliest for the next probeOtherServer.
+	sendTime, probeTime time.Duration
+	// lastServer has sent the last reply. It is zero once it has been probed.
+	lastServer identity.Endpoint
+	timer      *host.Timer
 }
 
 type heldQuery struct {
@@ -43,7 +44,7 @@ type heldQuery struct {
 
 // SendQuery sends query, learns from the reply, and passes it or the error on.
 func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*Reply, error)) {
-	if to == r.config.Self.Endpoint || r.trySend() {
+	if to == r.config.Self.Endpoint || r.trySend(query) {
 		r.callQuery(to, query, done)
 		return
 	}
@@ -51,48 +52,66 @@ func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*R
 	r.silence.timer.Schedule(heldQueryInterval)
 }
 
-// trySend reports whether a query may be sent now. The retry budget pays for those of a silent peer.
-func (r *Router) trySend() bool {
+// trySend reports whether query may be sent now. A silent peer doubles the time between
+// its queries, since the budgets of many peers together would sustain an overload. Only
+// the reads of a lookup that a replica has served may draw on the budget.
+func (r *Router) trySend(query *wire.Query) bool {
 	s, now := &r.silence, r.Uptime()
 	if !s.hasStarted {
 		s.startTime, s.hasStarted = now, true
 	}
-	return !r.isSilent() || r.RetryBudget.TrySpend(1, now)
+	if r.isSilent() && now < r.getBackoffEnd(s.sendTime) {
+		return query.Read != nil && query.Priority == 0 && r.RetryBudget.TrySpend(1, now)
+	}
+	s.sendTime = now
+	return true
+}
+
+func (r *Router) getBackoffEnd(sendTime time.Duration) time.Duration {
+	return sendTime + min(sendTime-r.silence.startTime, r.Network.RequestTimeout)
 }
 
 func (r *Router) isSilent() bool {
 	return r.silence.hasStarted && r.Uptime()-r.silence.startTime > min(silenceHedgeCount*r.GetHedgeDelay(), r.Network.RequestTimeout/3)
 }
 
-// probeRandomServer tests whether only the servers asked so far are silent, as when a
-// whole replica set is down.
-func (r *Router) probeRandomServer() {
-	target := keyspace.NewRandomPosition(r.Random(), keyspace.Prefix{})
-	for _, e := range r.getSpace(keyspace.BaseVersion).table.findClosest(target, 1, (*entry).isResponsive) {
-		r.callQuery(e.contact.Endpoint, r.newProbeQuery(), func(*Reply, error) {})
+// probeOtherServer tests whether only the servers asked so far are silent, as in a split or
+// when a whole replica set is down. It tries the last server that replied, then random ones.
+func (r *Router) probeOtherServer() {
+	server := r.silence.lastServer
+	if r.silence.lastServer = (identity.Endpoint{}); !server.Address.IsValid() {
+		target := keyspace.NewRandomPosition(r.Random(), keyspace.Prefix{})
+		entries := r.getSpace(keyspace.BaseVersion).table.findClosest(target, 1, (*entry).isResponsive)
+		if len(entries) == 0 {
+			return
+		}
+		server = entries[0].contact.Endpoint
 	}
+	r.callQuery(server, r.newProbeQuery(), func(*Reply, error) {})
 }
 
-// endSilence follows a reply or a refusal of another server.
-func (r *Router) endSilence() {
-	if r.silence.hasStarted = false; len(r.silence.held) > 0 {
+// endSilence follows a reply or a refusal of server, which is not this peer.
+func (r *Router) endSilence(server identity.Endpoint) {
+	if r.silence.hasStarted, r.silence.lastServer = false, server; len(r.silence.held) > 0 {
 		r.silence.timer.Schedule(0)
 	}
 }
 
-// sendHeld tries the newest query first, since the older ones led nowhere.
+// sendHeld tries the newest query first, since the older ones led nowhere. Saturated
+// servers get the refusable ones singly.
 func (r *Router) sendHeld() {
 	if now := r.Uptime(); r.isSilent() && now >= r.silence.probeTime {
-		r.silence.probeTime = now + flow.GetBackoff(heldQueryInterval, r.Network.RequestTimeout, int((now-r.silence.startTime)/r.Network.RequestTimeout)+1)
-		r.probeRandomServer()
+		r.silence.probeTime = r.getBackoffEnd(now)
+		r.probeOtherServer()
 	}
-	held := r.silence.held
+	held, isFull := r.silence.held, false
 	r.silence.held = nil
 	for _, h := range slices.Backward(held) {
 		switch now := r.Uptime(); {
 		case now >= h.deadline || !wire.IsAwaited(h.query):
 			h.done(nil, errHeld)
-		case r.trySend():
+		case (!isFull || h.query.Priority == 0) && r.trySend(h.query):
+			isFull = r.Limiter.HasSaturatedServers()
 			r.callQuery(h.to, h.query, h.done)
 		default:
 			r.silence.held = append(r.silence.held, h)

@@ -6,6 +6,8 @@ import (
 
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -71,5 +73,21 @@ func TestExcessLookupsEndQuicklyUnlessTheirTimeoutIsLong(t *testing.T) {
 			}
 			n.expectAbsent(n.newContents(1), n.oldClient) // a single lookup is no excess
 		})
+	}
+}
+
+// Otherwise the lookups of a calm period would sustain an overload in which no reply arrives.
+func TestUnansweredLookupSendsFewerQueriesThanACalmOne(t *testing.T) {
+	n := newNetwork(t, 60, 0, useProductionLeases)
+	n.expectAbsent(n.newContents(10), n.oldClient)
+	n.stallQueries(n.oldClient, time.Minute, nil)
+	queryCount := 0
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if _, isQuery := message.(*wire.Query); isQuery && from == n.oldClient.Endpoint {
+			queryCount++
+		}
+	}
+	if n.expectOutcome(n.oldClient, n.newContents(1)[0], lookup.Unavailable); queryCount >= keyspace.ReplicaCount {
+		t.Errorf("the reader sent %d queries, expected fewer than %d", queryCount, keyspace.ReplicaCount)
 	}
 }
