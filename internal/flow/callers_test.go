@@ -103,3 +103,15 @@ func TestLimiterRefusesNoWorkerOfAPool(t *testing.T) {
 		}
 	}
 }
+
+func TestOperationsWaitOnlyOnceTheFirstReplyIsOverdue(t *testing.T) {
+	var now time.Duration
+	limiter, startCount := Limiter{Clock: func() time.Duration { return now }, RoundTrip: 80 * time.Millisecond}, 0
+	for _, now = range []time.Duration{0, 0, 50 * time.Millisecond, 100 * time.Millisecond, 300 * time.Millisecond} {
+		limiter.Submit(func(func()) { startCount++ }, nil)
+	}
+	earlyCount := startCount
+	if limiter.RaiseLimit(); earlyCount != 4 || startCount != 5 {
+		t.Errorf("%d operations started before the first reply and %d after it, expected 4 and 5", earlyCount, startCount)
+	}
+}

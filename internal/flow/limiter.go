@@ -7,13 +7,11 @@ import (
 
 const (
 	minLimit = 1
-	// calmLimit applies from the first prompt reply on, so a burst waits for one round trip.
+	// calmLimit applies from the first prompt reply on.
 	calmLimit = 128
 	maxLimit  = 2048
-	// Before that reply the limit is idleLimitFactor times the usual load, plus minLimit.
-	idleLimitFactor = 4
-	// loadSampleCount is the operations over which that load is smoothed.
-	loadSampleCount = 16
+	// Without that reply, no operation starts after firstReplyMargin and two round trips.
+	firstReplyMargin = 20 * time.Millisecond
 	// The steps are for each reply, of which a lookup has 21. In one round of lookups the
 	// limit thus falls by a third, rises by a sixth, or more than doubles.
 	decreaseStep     = 1.0 / 64
@@ -55,12 +53,13 @@ const (
 type Limiter struct {
 	// Clock returns a monotonic time.
 	Clock func() time.Duration
+	// RoundTrip is the mean of the calls while no server is saturated.
+	RoundTrip time.Duration
 	feedback
 
 	window Window
 	demand demand
-	// meanLoad is the operations in flight at an arrival.
-	limit, meanLoad float64
+	limit  float64
 	// calmTime is the end of congestionMemory, and overloadEnd that of overloadMemory.
 	calmTime, overloadEnd time.Duration
 	// waiters has a *waiter for each waiting task of window.
@@ -85,12 +84,15 @@ type waiter struct {
 // returns. start must call release when the operation has ended, or only waits. An
 // operation whose refuse is nil waits until it is canceled.
 func (l *Limiter) Submit(start func(release func()), refuse func()) (cancel func()) {
-	now, load := l.Clock(), float64(l.window.GetLoad())
-	if l.meanLoad += (load - l.meanLoad) / loadSampleCount; load == 0 && now >= l.calmTime {
+	now, load := l.Clock(), l.window.GetLoad()
+	switch l.demand.addArrival(load+l.waiters.Len(), now); {
+	case now < l.calmTime:
+	case load == 0:
 		l.lateShare = 0
-		l.setLimit(min(minLimit+idleLimitFactor*l.meanLoad, max(l.limit, calmLimit)))
+		l.setLimit(minLimit)
+	case now < l.demand.startTime+2*l.RoundTrip+firstReplyMargin:
+		l.setLimit(max(l.limit, float64(min(load+1, calmLimit))))
 	}
-	l.demand.addArrival(l.window.GetLoad()+l.waiters.Len(), now)
 	l.refuseExcess(now)
 	var cancelTask func()
 	added := &waiter{arrivalTime: now}

@@ -86,7 +86,7 @@ func (l *lookup) start() (cancel func()) {
 
 func (l *lookup) admit(release func()) {
 	now := l.Router.Uptime()
-	l.overloadTimer.Schedule(max(overloadTimeout+2*l.Router.GetCalmRoundTrip()-(now-l.startTime), 0))
+	l.overloadTimer.Schedule(max(overloadTimeout+2*l.Router.Limiter.RoundTrip-(now-l.startTime), 0))
 	l.options.Timeout -= now - l.startTime
 	l.startTime, l.release, l.isAdmitted = now, release, true
 	l.timer.Stop()

@@ -49,8 +49,8 @@ func (r *Router) recordQueueDelay(server identity.Endpoint, reply *Reply) {
 	} else {
 		delay = 0
 	}
-	if r.calmRoundTrip.addSample(reply.RoundTrip, isSaturated); isSaturated {
-		delay, isKnown = max(delay, reply.RoundTrip-2*r.calmRoundTrip.estimate), true
+	if r.Limiter.RoundTrip = r.calmRoundTrip.addSample(reply.RoundTrip, isSaturated); isSaturated {
+		delay, isKnown = max(delay, reply.RoundTrip-2*r.Limiter.RoundTrip), true
 	}
 	if !isKnown {
 		return
@@ -67,15 +67,13 @@ type calmRoundTrip struct {
 	sampleCount    time.Duration
 }
 
-func (c *calmRoundTrip) addSample(sample time.Duration, isSaturated bool) {
+func (c *calmRoundTrip) addSample(sample time.Duration, isSaturated bool) (estimate time.Duration) {
 	c.sampleCount = min(c.sampleCount+1, calmSampleCount)
 	if c.mean += (min(sample, maxPathDelaySample) - c.mean) / c.sampleCount; !isSaturated || c.estimate == 0 || c.mean < c.estimate {
 		c.estimate = c.mean
 	}
+	return c.estimate
 }
-
-// GetCalmRoundTrip returns the mean round trip of queries while no server is saturated.
-func (r *Router) GetCalmRoundTrip() time.Duration { return r.calmRoundTrip.estimate }
 
 // recordRefusal is recordQueueDelay for a busy reply that came after roundTrip.
 func (r *Router) recordRefusal(server identity.Endpoint, failure *wire.Failure, roundTrip time.Duration) {
