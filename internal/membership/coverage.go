@@ -78,6 +78,17 @@ func (m *Member) GetOldestCoveredKeys() keyspace.Set {
 	return m.state.coverage.GetKeys(m.GetOldestEpochs())
 }
 
+// GetLastCompleteKeys returns those of GetOldestCoveredKeys whose first gap is the latest.
+func (m *Member) GetLastCompleteKeys() keyspace.Set {
+	epochs := m.GetOldestEpochs()
+	for _, cell := range m.state.coverage {
+		if len(cell.Epochs) > 0 && cell.Epochs[0].First == 0 {
+			epochs.Last = max(epochs.Last, cell.Epochs[0].Last)
+		}
+	}
+	return m.state.coverage.GetKeys(epochs)
+}
+
 // GetCoveredKeys returns the keys for which the server accounts for some
 // epoch whose writes may be unexpired.
 func (m *Member) GetCoveredKeys() (keys keyspace.Set) {

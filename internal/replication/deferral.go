@@ -48,12 +48,12 @@ func (h *Holder) getUrgentCount() int {
 }
 
 // deferCopies notes the keys that this server gains in v. A new server copies at
-// once, and so does a returning one for the keys that it has most records of.
+// once, and so does a returning one for the keys that it held when it left.
 func (h *Holder) deferCopies(v *view.View) {
 	d, now := &h.deferrals, h.Router.Uptime()
 	heldKeys := d.ownKeys
 	if heldKeys.IsEmpty() {
-		heldKeys = h.Member.GetOldestCoveredKeys()
+		heldKeys = h.Member.GetLastCompleteKeys()
 	}
 	if gained := h.Member.GetKeys().Subtract(heldKeys); !gained.IsEmpty() && !heldKeys.IsEmpty() && d.view != nil {
 		// The jitter keeps the successors of a mass loss from starting together.

@@ -378,3 +378,23 @@ func TestPushEndsOnceTheServerHasTheRecordsFromElsewhere(t *testing.T) {
 		t.Errorf("the server pushed %d records, expected 1 to %d", pushedCount, maxPushedCount)
 	}
 }
+
+// The first servers of a network cover its first epochs for every key.
+func TestReturningServerDefersTheKeysThatItLostLongAgo(t *testing.T) {
+	n := newSettledNetwork(t, keyspace.ReplicaCount)
+	founder := n.getServers()[0]
+	var joiners []*simulation.Node
+	for range 6 {
+		joiners = append(joiners, n.AddPeer(config.RoleServer, oldVersion))
+	}
+	n.waitUntilReady()
+	n.storeAndExit(oldVersion, 300)
+	n.stop(founder)
+	n.stop(joiners...)
+	entryCount := countEntries([]*simulation.Node{founder})
+	founder.Start()
+	n.Run(n.Config.MembershipLease)
+	if count := countEntries([]*simulation.Node{founder}); count != entryCount || count == 300 {
+		t.Errorf("the server has %d of 300 records, expected the %d that it had when it stopped, and not all", count, entryCount)
+	}
+}
