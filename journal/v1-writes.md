@@ -36,6 +36,14 @@ Peers print the name in their own policy, and cannot know when it holds. So the 
 
 **What remains.** A provider whose whole walk meets no lease goes on writing v1, or an outage of the coordinators would stop all announces. On the far side of a split that leaks. The checker counts these apart: at most 24 in 1,000 seeds, which is all their stale-policy cases.
 
+## A check must lapse during a write
+
+A change that only shifted random draws failed `TestIdleProvidersHideIDsOnceAnyStatusSaysNewOnly`. Without that change it failed for 4 of seeds 1 to 160. The age of a check was measured at the start of the write, so a cut-off provider whose renewal began within W retried v1 Stores for as long as the write lasted. In seeds 27, 61 and 94 they arrived after the heal. In seed 19 the sender was a server, which was not traced; the promise does not cover repair of old v1 records. The model has no write that takes time.
+
+The age is now measured before each request, which also covers waits for a busy server, the throttle and a renewal's spread. Under the policy that refuses old readers, a check lasts one request timeout. The requests of an attempt share one new check. Seeds 1 to 400 pass. Both cases of `TestWriteRetriedAcrossASplitHidesIDsOnceTheStatusSaysNewOnly` sent 80 Stores in 10 s before, and none now.
+
+A request is not cancelled once sent, so the transport and relays can repeat it until its timeout. A longer wait of the status would close that, but the step has a limit of 15 s in a development network.
+
 ## Starting in new-only
 
 A different genesis policy for such networks was rejected: genesis is unsigned, so a peer with a stale file would take v1 for complete under the same sequence number. Instead the first log entry carries policy 1, before any lease exists. A keyspace that alone has ever been populated keeps its mark with too few members, and too few members are no reason to step back unless v1 has more. Otherwise a network whose servers start slowly steps back at once.

@@ -22,7 +22,10 @@ const (
 	overdueMargin = 100 * time.Millisecond
 )
 
-var errKeyspaceDropped = errors.New("the policy no longer has this provider write the keyspace")
+var (
+	errKeyspaceDropped = errors.New("the policy no longer has this provider write the keyspace")
+	errPolicyUnchecked = errors.New("no server has answered the policy check")
+)
 
 // sender sends the requests of one operation in one keyspace. A large one waits for
 // the server's admission, and then for the throttle.
@@ -41,6 +44,8 @@ type sender struct {
 	// unsentCount is the large requests that wait for the throttle or for a server.
 	unsentCount int
 	isStopped   bool
+	// policyWaiters is the requests that share the running policy check.
+	policyWaiters []func(isChecked bool)
 }
 
 // outboundRequest is a request and its attempts.
@@ -138,10 +143,42 @@ func (s *sender) sendThrottled(r *outboundRequest) {
 	})
 }
 
+// call repeats the policy check of the operation if that has lapsed while r waited.
 func (s *sender) call(r *outboundRequest, release func()) {
+	if s.keyspace != keyspace.BaseVersion || !s.isEnabled() || s.router.IsPolicyChecked(s.operationTime) {
+		s.callIfEnabled(r, release)
+		return
+	}
+	s.awaitPolicyCheck(r.server.ID.Position(), func(isChecked bool) {
+		if isChecked && !s.isStopped {
+			s.callIfEnabled(r, release)
+		} else {
+			s.failUnsent(r, release, errPolicyUnchecked)
+		}
+	})
+}
+
+func (s *sender) awaitPolicyCheck(position keyspace.Position, done func(isChecked bool)) {
+	if s.policyWaiters = append(s.policyWaiters, done); len(s.policyWaiters) > 1 {
+		return
+	}
+	s.router.CheckPolicy(position, func(isChecked bool) {
+		waiters := s.policyWaiters
+		s.policyWaiters = nil
+		for _, done := range waiters {
+			done(isChecked)
+		}
+	})
+}
+
+func (s *sender) failUnsent(r *outboundRequest, release func(), err error) {
+	release()
+	s.router.AfterFunc(0, func() { s.finish(r, nil, err) })
+}
+
+func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 	if !s.isEnabled() { // the policy may have changed during a wait for the throttle or the server
-		release()
-		s.router.AfterFunc(0, func() { s.finish(r, nil, errKeyspaceDropped) })
+		s.failUnsent(r, release, errKeyspaceDropped)
 		return
 	}
 	s.router.Call(r.server, r.build(), replication.GetTimeout(s.router.Network.RequestTimeout, r.recordCount), func(reply wire.Message, err error) {

@@ -135,15 +135,21 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 // resolve finds the servers of position. A write to the base keyspace checks the
 // policy first, because a newer one may forbid it to reveal multihashes there.
 func (w *Write) resolve(position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
+	if w.Keyspace != keyspace.BaseVersion || w.Router.IsPolicyChecked(w.startTime) {
+		w.findServers(position, done)
+		return
+	}
+	w.Router.CheckPolicy(position, func(isChecked bool) {
+		if isChecked {
+			w.findServers(position, done)
+		} else {
+			done(nil, nil)
+		}
+	})
+}
+
+func (w *Write) findServers(position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
 	switch {
-	case w.Keyspace == keyspace.BaseVersion && !w.Router.IsPolicyChecked(w.startTime):
-		w.Router.CheckPolicy(position, func(isChecked bool) {
-			if isChecked {
-				w.resolve(position, done)
-			} else {
-				done(nil, nil)
-			}
-		})
 	case !w.Router.IsConnected():
 		w.Router.Revalidate(w.Keyspace, position, func(v *view.View, closest []identity.Endpoint) {
 			if !w.Router.IsConnected() {

@@ -14,15 +14,16 @@ func (r *Router) RecordPolicyCheck(sendTime time.Duration) {
 	r.policyCheckTime, r.hasCheckedPolicy = max(r.policyCheckTime, sendTime), true
 }
 
-// IsPolicyChecked reports whether a write that began at the uptime startTime may
+// IsPolicyChecked reports whether a write that began at the uptime startTime may now
 // send multihashes under the known policy. Coordinators rely on this rule when they
 // report that no provider writes the base keyspace any more.
 func (r *Router) IsPolicyChecked(startTime time.Duration) bool {
+	minCheckTime := r.Uptime() - r.Network.GetMaxPolicyAge()
 	// The successor of a policy that refuses the base version's readers is due at once.
-	if r.Directory.GetPolicy().MinReadVersion == keyspace.BaseVersion {
-		startTime -= r.Network.GetMaxPolicyAge()
+	if r.Directory.GetPolicy().MinReadVersion != keyspace.BaseVersion {
+		minCheckTime = max(startTime, r.Uptime()-r.Network.RequestTimeout)
 	}
-	return r.hasCheckedPolicy && r.policyCheckTime >= startTime
+	return r.hasCheckedPolicy && r.policyCheckTime >= minCheckTime
 }
 
 // CheckPolicy walks toward position until a leased server answers. The data path

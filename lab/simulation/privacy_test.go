@@ -235,3 +235,38 @@ func TestRetriedWriteHidesIDsOnceTheProviderKnowsNewOnly(t *testing.T) {
 		t.Errorf("messages with a multihash: %v", counts)
 	}
 }
+
+// The write begins under a valid policy check, and is retried for longer than that lasts.
+func TestWriteRetriedAcrossASplitHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) {
+	for name, minReadVersion := range map[string]keyspace.Version{"old readers served": oldVersion, "old readers refused": newVersion} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 22, 22, func(p *config.Parameters) { p.HeartbeatInterval, p.ProbeInterval = 20*time.Second, 10*time.Second })
+			n.oldClient.Crash()
+			n.execute(policy.CommandResume)
+			n.Run(n.Config.WriteGrace)
+			server, provider := n.getServers()[0].Peer, n.newClient.Peer
+			if !n.RunUntil(10*time.Minute, func() bool { return server.Router.Directory.GetPolicy().MinReadVersion == newVersion }) {
+				t.Fatal("the network did not refuse old readers")
+			}
+			if minReadVersion == newVersion {
+				provider.Router.Directory.AddPolicy(server.Router.Directory.GetPolicy())
+			}
+			hasWritten := false
+			n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
+				if store, isStore := message.(*wire.Store); isStore && store.Context.Keyspace == oldVersion && !hasWritten {
+					hasWritten = true
+					n.Partition([]*simulation.Node{n.newClient})
+				}
+			}
+			provider.Provide(n.newContents(1), 5*time.Minute, func([]announce.Result, error) {})
+			n.waitForReportedPhase(migration.NewOnly)
+			if actual := provider.GetStatus().Policy.MinReadVersion; !hasWritten || actual != minReadVersion {
+				t.Fatalf("hasWritten is %t under MinReadVersion %d, expected true and %d", hasWritten, actual, minReadVersion)
+			}
+			// The split could heal before any of these messages.
+			if counts := n.countExposures(func() { n.Run(10 * time.Second) }); len(counts) > 0 {
+				t.Errorf("messages with a multihash: %v", counts)
+			}
+		})
+	}
+}
