@@ -194,8 +194,13 @@ func (l *Limiter) AddRefusal() {
 	l.adaptLimit(now)
 }
 
-// StartOverload follows an operation that servers have refused for good.
-func (l *Limiter) StartOverload() { l.overloadEnd = max(l.overloadEnd, l.Clock()+overloadMemory) }
+// StartOverload follows an operation that servers have refused for good. It is for a
+// caller with too few operations to have a queue, and must not fail a burst.
+func (l *Limiter) StartOverload() {
+	if l.waiters.Len() < minExcessLength {
+		l.overloadEnd = max(l.overloadEnd, l.Clock()+overloadMemory)
+	}
+}
 
 // RaiseLimit follows each reply that is not known to have waited for PromptDelay.
 func (l *Limiter) RaiseLimit() {
