@@ -19,3 +19,7 @@
 - A recording of `lookup-small.json` from before replays, with the same rows, and the same figures for Wayfern and the floor.
 - Seven stages of `announce-small.json` give the same 76 figure names. Stages draw other lookups for a seed than before, from the same distribution.
 - The gateway benchmark's popularity is now the runner's continuous Zipf with an offset, and its percentiles are the checker's nearest rank.
+
+**A second pass.** A search for repeated runs of 5 lines, and one for unreachable functions, found nothing in the lab outside its tests. Reading found two trackers of holds, two rules for the idle baseline, three encodings of a missing number and a hand-written heap. Each now exists once, which saves under 20 lines; the simulated report of `lookup-small.json` is the same bytes. 22 scenarios repeated one table of regions, which is now the name `"worldwide"`.
+
+The timed comparison's cost per lookup overlaps the stage `upkeep`, and `lab/probe` overlaps `run --hosts`. Both stay: the first is the only cost under churn, and the second the only check of the released binaries on separate machines.
