@@ -303,3 +303,24 @@ Only their author has judged these.
 ## The expired record of a faulty server
 
 `expired_records` signed an expiry one lifetime before the server's own clock. With that clock a minute ahead, the record was valid and unexpired, readers returned it, and seeds 41534 and 49713 reported `provider_never_announced`. The expiry is now a fixed date. The former one was beyond every retention too, and the server still adds the stored records that have just expired. Only its author has judged this change.
+
+## Independent verdicts on the changes from `4ce4dba` to `94599f8`
+
+A model that wrote none of these judged them from their diffs. It ran only what a row says.
+
+| Change | Verdict |
+|---|---|
+| `record_lost` ignores a reader that has sent no request (48d94bf, c975dc2) | **Rejected.** The excuse rests on the product's own request count, so it also covers a new reader that sends nothing with all links intact. The case "no request from a restarted reader" accepts that without a cut link. It must rest on the lab's link model, as adoption does. |
+| Confirmed renewals; a reader on no side (b3c82f5) | Accepted: stricter. |
+| A relayed reader on the holders' side; a holder seen just after an outage (b3c82f5) | Accepted: both are the stated exception, and `NOT_FOUND` for a confirmed record stays a violation. The second lasts a lease even if the holder is listed sooner. |
+| Holders are owed where a stale policy required them | Accepted. Contrary to its entry, the loss of all holders there can now excuse a miss, as for any record. |
+| A client counts from its first link | Accepted: independent of the product. |
+| Relays to coordinators are not the lookup's | Accepted: same limit and seed. |
+| The overload burst of 850/s | Accepted: same assertions and precondition. The offered load fell from about 3.75 to 3 times the capacity. |
+| `TestCopyDelayFollowsTheCoveringReplicas` (f4bd660) | Accepted: both sides of the new boundary, with the same limits. |
+| `TestCopySlowsToAQuarterForBusySources`, `TestDecodeRejectsMalformedMessages`, the fixed expiry of `expired_records` | Accepted: as strict. Only truncations that are valid messages are omitted. |
+| `TestBytesMoved`, readiness of disconnected siblings | Accepted: stricter. |
+| 4 B a record instead of 3; the GC percentages; a replayed command succeeds without effect | Accepted as deliberate changes of behaviour. The first is a weaker bound. |
+| Tests of the forecast, of a source that pulls from a copier, and of the reservation limit | Accepted: their mechanisms are gone or have new tests. |
+| `TestWritesPauseWhileTheyDelayOtherRequests` is deleted (3c1d36b) | Accepted: its mechanism is gone, and [lanes](lanes.md) measured no gain from pauses. |
+| `bridged-throughput.json` is deleted (ab42d60) | Accepted: it hid no failure. One simulated run stored 16,384 of 16,384 ids. |
