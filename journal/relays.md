@@ -90,3 +90,11 @@ Both hops are ordinary calls, so a large payload uses QUIC on each. The relay va
 A coordinator whose dial-back gets no reply asks 3 random members to dial directly. A relayed request never proves that a server can be dialled. A new server that reaches no coordinator needs a `bootstrap` server to join.
 
 A **sealed** request or reply is one packet of any size in the caller's own session with the target. It has a long header whose first byte has the top bit set. A request's body is a poll without a fragment, and then the payload as `bytes`. A reply's body is `flags(needs token)` and the payload. Its token is that of the address `[::]:0`. A request that is not replayable runs only with that token, and each sequence number runs once.
+
+## One unreachable replica on a busy network
+
+With 5% of links cut, `scale-overload.json` on 100 machines had 182 failed lookups outside faults at `f289fe4`, against 6 without. Most began after the power loss, when open gaps left no spare, and had one live replica that the reader did not reach in two calls of 3 s. Reading the code gave three causes, each with a test that failed before its fix. Their separate shares of the 182 were not measured.
+
+- **Congestion never ended.** A lookup's slowest replies come last, so a client on a busy network is congested when only the unreachable replica is left, and no further reply changes that. No relay was tried, and no view was polled. An admitted read now tries relays after a third of its timeout, which is longer than the queues of an overload.
+- **Pings took the turn of queries.** After 8 unanswered attempts, a query's second attempt at a server waited until the peer had made none for 12 s. A provider that writes to a dead server makes one every 3 s. Queries now count only their own attempts. Giving pings a count of their own too doubled the attempts beside dead replicas, which `TestDeadReplicasAreTriedThroughOneRelayEach` caught.
+- **A dead relay stayed remembered,** because the call ended before the relay's own timeout. A prompt call that times out now drops it.

@@ -13,7 +13,8 @@ const viewPollPeriod = 2
 // are read again, and if those have crashed they cannot report their own removal.
 // The poll takes its budget from those reads.
 func (s *directSearch) pollView() {
-	if s.lookup.attempt%viewPollPeriod != 0 || !s.canProve() || !s.lookup.canWiden() {
+	isStalled := s.lookup.canWiden() || s.lookup.getAge() >= s.router.Network.RequestTimeout
+	if s.lookup.attempt%viewPollPeriod != 0 || !s.canProve() || !isStalled {
 		return
 	}
 	answered := slices.DeleteFunc(slices.Clone(s.replicas), func(state *server) bool { return !s.hasAnswered(state) })

@@ -28,7 +28,12 @@ type budget struct {
 	// since the calls of a burst become overdue together. Later they earn as usual.
 	period, periodEnd    time.Duration
 	count, previousCount int
-	// unansweredCount is the attempts at silent targets since the last success. The latest was at attemptTime.
+	// Pings recur for as long as a write awaits a dead server, so they must not postpone the attempts of queries.
+	all, queries streak
+}
+
+// streak is the attempts at silent targets since the last success. The latest was at attemptTime.
+type streak struct {
 	unansweredCount int
 	attemptTime     time.Duration
 }
@@ -56,20 +61,35 @@ func (b *budget) recordAnswer(now time.Duration) {
 }
 
 // tryAttempt pays for an attempt. After maxUnansweredCount, it refuses one within periodCount periods of the last.
-func (b *budget) tryAttempt(now time.Duration, periodCount int) bool {
+func (b *budget) tryAttempt(isQuery bool, now time.Duration, periodCount int) bool {
 	b.advancePeriod(now)
 	b.Burst = float64(idleAttemptCount*attemptCost + b.count + b.previousCount)
-	if b.unansweredCount >= maxUnansweredCount && now-b.attemptTime < time.Duration(periodCount)*b.period || !b.TrySpend(attemptCost, now) {
+	streaks := b.listStreaks(isQuery)
+	if s := streaks[0]; s.unansweredCount >= maxUnansweredCount && now-s.attemptTime < time.Duration(periodCount)*b.period || !b.TrySpend(attemptCost, now) {
 		return false
 	}
-	b.unansweredCount, b.attemptTime = b.unansweredCount+1, now
+	for _, s := range streaks {
+		s.unansweredCount, s.attemptTime = s.unansweredCount+1, now
+	}
 	return true
 }
 
+// listStreaks returns those that count an attempt. The first also limits it.
+func (b *budget) listStreaks(isQuery bool) []*streak {
+	if isQuery {
+		return []*streak{&b.queries, &b.all}
+	}
+	return []*streak{&b.all}
+}
+
 // recordOvertaken notes that count attempts were at a target that has answered directly.
-func (b *budget) recordOvertaken(count int) { b.unansweredCount = max(b.unansweredCount-count, 0) }
+func (b *budget) recordOvertaken(isQuery bool, count int) {
+	for _, s := range b.listStreaks(isQuery) {
+		s.unansweredCount = max(s.unansweredCount-count, 0)
+	}
+}
 
 func (b *budget) recordSuccess() {
 	b.Earn(attemptCost - successCost)
-	b.unansweredCount = 0
+	b.all, b.queries = streak{}, streak{}
 }

@@ -17,6 +17,8 @@ const (
 	maxRelayCount = 4
 	// handlingDivisor gives the share of a timeout that a handler may take before its route is tested.
 	handlingDivisor = 6
+	// stallDivisor gives the share of a timeout after which no queue explains the silence of an admitted read.
+	stallDivisor = 3
 )
 
 // call is one request, on one or more paths. A request that is small and answered
@@ -94,6 +96,9 @@ func (c *call) finish(reply wire.Message, err error) {
 }
 
 func (c *call) handleTimeout(err error) {
+	if isPrompt(c.request) && c.paths[0] != direct { // a dead relay reports no failure
+		c.forgetRelay(c.to, c.paths[0])
+	}
 	if c.newRelayCount > 0 {
 		c.recordSilence(c.to)
 	}
@@ -130,7 +135,7 @@ func (c *call) send(relay identity.Endpoint, timeout time.Duration, isPaid bool)
 		}
 		if isAnswer(err) {
 			c.recordReply(c.to, direct)
-			c.getBudget(c.to).recordOvertaken(c.newRelayCount)
+			c.getBudget(c.to).recordOvertaken(c.isQuery(), c.newRelayCount)
 		}
 		c.finish(reply, err)
 	}))
@@ -192,8 +197,10 @@ func (c *call) isCongested() bool {
 	if c.isCoordinator(c.to.ID) || c.Topology == nil {
 		return false
 	}
-	if c.isQuery() {
-		return c.Topology.IsCongested()
+	if query, isQuery := c.request.(*wire.Query); isQuery {
+		// A lookup's slowest replies come last, and none follows to end the congestion that they indicate.
+		isStalled := query.Read != nil && query.Priority == 0 && c.network.RequestTimeout-c.getRemaining() >= c.network.RequestTimeout/stallDivisor
+		return !isStalled && c.Topology.IsCongested()
 	}
 	return c.Topology.HasLateReplies()
 }
@@ -245,7 +252,7 @@ func (c *call) tryNewPath() {
 	}
 	switch relay, isFound := c.selectRelay(c.to, c.paths); {
 	case !isFound:
-	case !c.isCongested() && c.getBudget(c.to).tryAttempt(c.Uptime(), c.getRepeatPeriodCount()):
+	case !c.isCongested() && c.getBudget(c.to).tryAttempt(c.isQuery(), c.Uptime(), c.getRepeatPeriodCount()):
 		c.getRoute(c.to).recordAttempt(relay.Endpoint.ID) // also marks the target as a poor relay until it answers
 		c.newRelayCount++
 		c.send(relay.Endpoint, min(c.getAttemptTimeout(c.to, relay.Endpoint), c.getRemaining()), true)

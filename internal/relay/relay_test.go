@@ -244,6 +244,45 @@ func TestLateRepliesDoNotDelayTheNextRoute(t *testing.T) {
 	}
 }
 
+type congestedServers struct{ Topology }
+
+func (congestedServers) IsCongested() bool { return true }
+
+func TestCongestionOnlyDelaysTheRelayOfAnAdmittedRead(t *testing.T) {
+	n := newTestNetwork(t, 6)
+	n.client.Topology = congestedServers{n.client.Topology}
+	target, read := n.servers[5], newQuery()
+	n.cut(n.client, target)
+	if _, err := n.runCall(n.client.Host, target.Endpoint, newQuery()); err == nil || n.relayCount > 0 {
+		t.Errorf("a probe made %d attempts and ended with error %v, expected none and a timeout", n.relayCount, err)
+	}
+	read.Read = &wire.Read{ReaderVersion: 1}
+	if elapsed := n.mustCall(target, read); elapsed < time.Second {
+		t.Errorf("the read was relayed after %s, expected at least 1s", elapsed)
+	}
+	n.servers[0].virtual.Crash()
+	if _, err := n.runCall(n.client.Host, target.Endpoint, newQuery()); err == nil || n.client.IsRelayed(target.Endpoint) {
+		t.Errorf("a probe through a dead relay ended with error %v, expected a timeout that drops the route", err)
+	}
+}
+
+func TestWritesToADeadServerDoNotDelayTheRouteOfAQuery(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	dead, target := n.servers[18], n.servers[19]
+	dead.virtual.Crash()
+	for n.relayCount < maxUnansweredCount {
+		n.client.Call(dead.Endpoint, newStore(), 3*time.Second, func(wire.Message, error) {})
+		n.Run(9 * time.Second)
+	}
+	n.cut(n.client, target)
+	n.Observe = func(_, to identity.Endpoint, message wire.Message, _ []byte) {
+		if _, isRelay := message.(*wire.Relay); isRelay && len(n.cuts) == 1 { // the first relay fails
+			n.cuts[[2]identity.Endpoint{to, target.Endpoint}] = true
+		}
+	}
+	n.mustCall(target, newQuery())
+}
+
 func TestOnlyListedPeersAreTargetsRelaysAndDialBackCallers(t *testing.T) {
 	n := newTestNetwork(t, 3)
 	relay, target := n.servers[0], n.servers[1]

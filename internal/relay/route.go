@@ -62,7 +62,7 @@ func (h *Host) IsRelayed(target identity.Endpoint) bool { return h.getRelay(targ
 // recordReply notes that target has answered through relay.
 func (h *Host) recordReply(target, relay identity.Endpoint) {
 	if h.isCoordinator(target.ID) {
-		h.controlBudget.unansweredCount = 0 // only an outage of all coordinators slows their attempts
+		h.controlBudget.all = streak{} // only an outage of all coordinators slows their attempts
 	}
 	if h.getBudget(target).recordAnswer(h.Uptime()); relay == direct {
 		h.routes.Remove(target)
