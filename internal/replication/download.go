@@ -27,8 +27,6 @@ const (
 type downloads struct {
 	window flow.Window
 	locks  rangeLocks
-	// plans admits one session at a time from its choice of ranges until it has locked them.
-	plans flow.Window
 	// busyShare is the share of recent pages during which this server or the source
 	// had reads or writes in progress.
 	busyShare float64
@@ -46,23 +44,32 @@ type downloadTicket struct {
 }
 
 // acquireDownload reports whether s may send a round of load now. If not, its next
-// round starts once it may. After a request timeout, a session gives way to the waiters.
+// round starts once it may.
 func (s *session) acquireDownload(load int) bool {
-	window := &s.downloads.window
-	if 0 < load && load <= s.ticket.load && (s.Router.Uptime() < s.ticket.deadline || window.GetWaitingCount() == 0) {
+	if s.lastLoad = load; 0 < load && load <= s.ticket.load {
 		return true
 	}
 	if s.releaseDownload(); load == 0 {
 		return true
 	}
 	isWaiting := false
-	window.Submit(load, func(release func()) {
+	s.downloads.window.Submit(load, func(release func()) {
 		if s.ticket = (downloadTicket{load, s.Router.Uptime() + s.Router.Network.RequestTimeout, release}); isWaiting {
 			s.startRound()
 		}
 	})
 	isWaiting = s.ticket.load == 0
 	return !isWaiting
+}
+
+// renewDownload is acquireDownload before a round is planned, since a wait would outdate the
+// plan. After a request timeout, a session gives way to the waiters.
+func (s *session) renewDownload() bool {
+	load := min(max(s.lastLoad, s.ticket.load), maxRoundLoad)
+	if s.Router.Uptime() >= s.ticket.deadline && s.downloads.window.GetWaitingCount() > 0 {
+		s.releaseDownload()
+	}
+	return s.acquireDownload(load)
 }
 
 func (s *session) releaseDownload() {

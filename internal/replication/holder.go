@@ -38,6 +38,7 @@ type Holder struct {
 	handoff    handoff
 	shrink     shrink
 	downloads  downloads
+	planner    planner
 	deferrals  deferrals
 	retention  retention
 	writeError host.LastError

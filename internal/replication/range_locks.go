@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 )
 
@@ -18,6 +19,7 @@ type rangeLocks struct {
 // rangeLock is the ranges that one round of owner pulls.
 type rangeLock struct {
 	owner  *session
+	keys   keyspace.Set
 	ranges []record.Range
 }
 
@@ -28,10 +30,10 @@ func (s *session) needsSplit(d difference) bool {
 }
 
 // selectUnlocked returns the pending ranges of s that it may compare now, and the others.
-func (s *session) selectUnlocked() (unlocked, locked []difference) {
+func (s *session) selectUnlocked(locks []rangeLock) (unlocked, locked []difference) {
 	var ranges []record.Range
-	for _, lock := range s.downloads.locks.held {
-		if s.canPull && !lock.owner.local.keys.Intersect(s.local.keys).IsEmpty() {
+	for _, lock := range locks {
+		if s.canPull && !lock.keys.Intersect(s.local.keys).IsEmpty() {
 			ranges = append(ranges, lock.ranges...)
 		}
 	}
@@ -45,20 +47,20 @@ func (s *session) selectUnlocked() (unlocked, locked []difference) {
 	return unlocked, locked
 }
 
-// lockRanges locks the listed parts of r, unless it expects few records. Under load every
+// appendLock locks the listed parts of r, unless it expects few records. Under load every
 // source has a few that this server is about to receive, and taking turns for those would
 // make all rounds of all sessions sequential.
-func (s *session) lockRanges(r *round) {
+func (s *session) appendLock(locks []rangeLock, r *round) []rangeLock {
 	if r.getExpectedCount() < maxRoundLoad {
-		return
+		return locks
 	}
-	lock := rangeLock{owner: s}
+	lock := rangeLock{owner: s, keys: s.local.keys}
 	for _, part := range r.parts {
 		if part.IsListed {
 			lock.ranges = append(lock.ranges, part.Range)
 		}
 	}
-	s.downloads.locks.held = append(s.downloads.locks.held, lock)
+	return append(locks, lock)
 }
 
 func (s *session) unlockRanges() {

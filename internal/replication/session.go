@@ -77,6 +77,8 @@ type session struct {
 	// pending is the ranges that differ, in ascending order.
 	pending    []difference
 	roundCount int
+	// lastLoad is the load of the latest round in the download queue.
+	lastLoad int
 	// busyCount and timeoutCount are the failures since the last reply.
 	busyCount, timeoutCount int
 }
@@ -193,35 +195,12 @@ func (s *session) startRound() {
 		s.finish(fmt.Errorf("the server still has more records after %d requests", maxRoundCount))
 		return
 	}
-	s.downloads.plans.Submit(1, s.planRound)
-}
-
-// planRound sends a round over unlocked ranges, or starts again once it may.
-func (s *session) planRound(release func()) {
-	unlocked, locked := s.selectUnlocked()
-	if len(unlocked) == 0 {
-		s.releaseDownload()
+	if unlocked, _ := s.selectUnlocked(s.downloads.locks.held); len(unlocked) == 0 {
 		s.downloads.locks.waiters = append(s.downloads.locks.waiters, s)
-		release()
-		return
+		s.releaseDownload()
+	} else if s.renewDownload() {
+		s.requestPlan()
 	}
-	next := &round{salt: s.Router.Random().Uint64(), acceptsPoints: !s.canPush}
-	s.readSummaries(func() error { return next.plan(s, unlocked) }, func(err error) {
-		defer release()
-		// The plan is out of date after a wait, since another session pulled meanwhile.
-		if !s.proceed(err) || !s.acquireDownload(next.getLoad(s.roundCount)) {
-			return
-		}
-		s.setPending(unlocked[next.consumedCount:], locked)
-		s.pushRanges(next.absentRanges, maxPushedPageCount, func() {
-			if len(next.parts) == 0 {
-				s.startRound()
-			} else {
-				s.lockRanges(next)
-				s.sendRound(next)
-			}
-		})
-	})
 }
 
 // setPending keeps the ranges in ascending order. The session then goes depth first, so that few are pending.

@@ -1,0 +1,65 @@
+package replication
+
+import "slices"
+
+// planner plans the next rounds of all waiting sessions in one piece of offloaded work.
+// Each plan must see the locks of those before it, and on a busy server a plan waits
+// far longer for a worker than it takes.
+type planner struct {
+	queue     []*plan
+	isRunning bool
+}
+
+// plan is the next round of a session, and how it divides the pending ranges.
+type plan struct {
+	session          *session
+	round            *round
+	unlocked, locked []difference
+	err              error
+}
+
+func (s *session) requestPlan() {
+	next := &round{salt: s.Router.Random().Uint64(), acceptsPoints: !s.canPush}
+	s.planner.queue = append(s.planner.queue, &plan{session: s, round: next})
+	s.startPlans()
+}
+
+func (h *Holder) startPlans() {
+	if h.planner.isRunning || len(h.planner.queue) == 0 {
+		return
+	}
+	count := min(len(h.planner.queue), maxDownloadLoad/maxRoundLoad)
+	plans, locks := h.planner.queue[:count], slices.Clone(h.downloads.locks.held)
+	h.planner = planner{queue: slices.Clone(h.planner.queue[count:]), isRunning: true}
+	h.readSummaries(func() error {
+		for _, p := range plans {
+			p.unlocked, p.locked = p.session.selectUnlocked(locks)
+			p.err = p.round.plan(p.session, p.unlocked)
+			locks = p.session.appendLock(locks, p.round)
+		}
+		return nil
+	}, func(error) {
+		for _, p := range plans {
+			p.session.runPlan(p)
+		}
+		h.planner.isRunning = false
+		h.startPlans()
+	})
+}
+
+// runPlan sends the round, unless it must wait. It is then planned again, since
+// another session pulls meanwhile.
+func (s *session) runPlan(p *plan) {
+	if !s.proceed(p.err) || !s.acquireDownload(p.round.getLoad(s.roundCount)) {
+		return
+	}
+	s.setPending(p.unlocked[p.round.consumedCount:], p.locked)
+	s.pushRanges(p.round.absentRanges, maxPushedPageCount, func() {
+		if len(p.round.parts) == 0 {
+			s.startRound()
+		} else {
+			s.downloads.locks.held = s.appendLock(s.downloads.locks.held, p.round)
+			s.sendRound(p.round)
+		}
+	})
+}
