@@ -144,6 +144,8 @@ Once slow servers answered again ([lanes](lanes.md)), 27 of 30 sampled failures 
 | Count a finished spread as evidence | Needs new durable state and a new field. Not built. |
 | **A replica that has copied the gap's epoch stands in for one removed source** | Chosen. The fastest copies now decide, and nothing changes on the wire. |
 
-A replica that covers an epoch in which it was no replica has copied it, from all but 2 of the set or from all that were listed. So it has every record that was on 3 holders. One such replica could close the gap alone, but then one false claim of coverage would decide all answers. Letting each replace only one removed source keeps the tolerance of a set without gaps: 18 servers answer for the epoch, and at most 2 listed ones are silent.
+The first argument was that a replica which has copied an epoch has every record that was then on 3 holders. The model agreed to depth 5 (47 million states), because its copy is as strict as its reader. A model that did not write the rule showed that this is false for the product: a returning server copies only the epochs that it missed, and can stay without an older record.
+
+The argument that holds is a count. A complete server covers the epoch of the record's write. Unless it was a replica then, it copied that epoch or the reader closed it, and either finds the record. So at most 17 complete servers lack it, and the rule needs 18 distinct ones. Below 20 members a set shrinks while a server is away, and the count fails, so the rule applies only to full sets. The reviewer found no wrong answer in the simulator, with or without that restriction.
 
 The same runs showed a lookup spending its retries on removed sources, while a listed one that had restarted was never asked again. Removed sources are now asked once, unless F+1 cannot be had without them.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/view"
@@ -117,6 +118,7 @@ func (s *directSearch) updateWitness(state *server) bool {
 			span, serverCount := quorum.Span{First: interval.First, Last: interval.Last}, len(s.servers)
 			if state.namedCount < maxNamedCount {
 				span.Sources = s.listSources(e, interval.First)
+				span.IsFull = len(span.Sources) == keyspace.ReplicaCount
 			}
 			state.witness.Spans, state.namedCount = append(state.witness.Spans, span), state.namedCount+len(s.servers)-serverCount
 		}

@@ -20,6 +20,8 @@ type Span struct {
 	// Sources is the replica set of epoch First-1, or nil if the server named none.
 	// Its witnesses are distinct.
 	Sources []Source
+	// IsFull means that the keyspace had enough members to fill Sources.
+	IsFull bool
 }
 
 // Source is a replica of the last epoch of a gap.
@@ -89,8 +91,9 @@ func (e *Evidence) IsComplete(witness *Witness, epoch view.Epoch) bool {
 // closeGap reports whether the gap before span is closed. Only sources that are
 // complete themselves count, and their gaps are older, so newcomers cannot vouch for
 // each other. F+1 of them have every confirmed write. All but 2, or else all that are
-// still listed, include a holder of every record on 3 holders. A later replica that has
-// copied the epoch holds each such record, so it stands in for one removed source.
+// still listed, include a holder of every record on 3 holders. In a full set, a complete
+// later replica stands in for one removed source: a server can be complete without such a
+// record only if it was a replica at the write, and those are one too few.
 func (e *Evidence) closeGap(span *Span) bool {
 	epoch, shortfall := span.First-1, Shortfall{SourceCount: len(span.Sources)}
 	missingListedCount, missingRemovedCount := 0, 0
@@ -118,7 +121,9 @@ func (e *Evidence) closeGap(span *Span) bool {
 	}
 	for _, replica := range e.Replicas {
 		if !isClosed() && !slices.ContainsFunc(span.Sources, func(s Source) bool { return s.Witness == replica }) && e.IsComplete(replica, epoch) {
-			shortfall.CompleteCount, missingRemovedCount = shortfall.CompleteCount+1, max(missingRemovedCount-1, 0)
+			if shortfall.CompleteCount++; span.IsFull {
+				missingRemovedCount = max(missingRemovedCount-1, 0)
+			}
 		}
 	}
 	if !isClosed() {

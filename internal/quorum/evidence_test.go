@@ -25,7 +25,7 @@ func TestSourceCountsOnlyWithItsIncarnation(t *testing.T) {
 func TestCopyStandsInForOneRemovedSource(t *testing.T) {
 	for counts, expected := range map[[3]int]bool{{2, 1, 0}: false, {2, 1, 1}: true, {3, 1, 1}: false, {3, 2, 3}: true, {0, 3, 3}: false} {
 		removedCount, silentCount, copyCount := counts[0], counts[1], counts[2]
-		evidence, joiner := &Evidence{Rules: Rules{FaultCount: 5}}, &Witness{Spans: []Span{{First: 10, Last: 20}}}
+		evidence, joiner := &Evidence{Rules: Rules{FaultCount: 5}}, &Witness{Spans: []Span{{First: 10, Last: 20, IsFull: true}}}
 		for index := range 20 + copyCount {
 			witness := &Witness{}
 			if index >= removedCount+silentCount {
@@ -37,6 +37,9 @@ func TestCopyStandsInForOneRemovedSource(t *testing.T) {
 		}
 		if actual := evidence.IsComplete(joiner, 20); actual != expected {
 			t.Errorf("with %d removed sources, %d silent ones and %d copies, IsComplete = %t, expected %t", removedCount, silentCount, copyCount, actual, expected)
+		}
+		if joiner.Spans[0].IsFull = false; (&Evidence{Rules: evidence.Rules, Replicas: evidence.Replicas}).IsComplete(joiner, 20) {
+			t.Errorf("%d copies stand in for %d removed sources of a set that is not full", copyCount, removedCount)
 		}
 	}
 }

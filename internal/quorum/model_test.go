@@ -91,7 +91,7 @@ func (s *modelState) newEvidence(reachable servers) (*Evidence, *[modelServerCou
 			if !reachable.has(server) || s.covered[server]>>last&3 != 1 {
 				continue
 			}
-			span := Span{First: s.findSpanStart(server, last), Last: last}
+			span := Span{First: s.findSpanStart(server, last), Last: last, IsFull: true}
 			for source := 0; source < modelServerCount && span.First > 0; source++ {
 				if past := span.First - 1; s.replicas[past].has(source) {
 					span.Sources = append(span.Sources, Source{&witnesses[source], uint64(s.incarnations[past][source]), s.isListed(source, past)})

@@ -23,6 +23,7 @@ var ruleMutations = []ruleMutation{
 	{"all but 2 sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "missingRemovedCount <= SpareCount", "missingRemovedCount <= SpareCount+1"}},
 	{"listed sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "missingListedCount == 0", "missingListedCount <= 1"}},
 	{"the copy of a removed source's successor", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", " && e.IsComplete(replica, epoch)", " && len(replica.Spans) > 0"}},
+	{"successors in full sets only", "internal/quorum", "TestCopyStandsInForOneRemovedSource", replacement{"internal/quorum/evidence.go", "; span.IsFull {", "; true {"}},
 	{"successors of removed sources only", "internal/quorum", "TestCopyStandsInForOneRemovedSource", replacement{"internal/quorum/evidence.go", "max(missingRemovedCount-1, 0)", "missingRemovedCount-1"}},
 	{"the gaps of sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "isComplete := e.IsComplete(source.Witness, epoch)", "isComplete := source.Witness.findSpan(epoch) != nil"}},
 	{"F+1 sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "shortfall.CompleteCount >= e.GetSourceQuorum()", "shortfall.CompleteCount >= e.FaultCount"}},
