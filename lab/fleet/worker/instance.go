@@ -73,7 +73,7 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 		outbound = s.SelectSocket(i.outbound)
 	}
 	i.context, i.cancel = context.WithCancel(context.Background())
-	settings, hooks := config.NewPeer(spec.Role), i.newHooks(spec.Conditions)
+	settings, hooks := config.NewPeer(spec.Role), i.newHooks(spec, s.saveSemaphore)
 	settings.Listen, hooks.Calls = start.Address, &s.calls
 	var logger *slog.Logger
 	if s.setup.IsVerbose {
@@ -101,16 +101,19 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 	return i, err
 }
 
-func (i *instance) newHooks(conditions world.Conditions) node.Hooks {
+func (i *instance) newHooks(spec world.NodeSpec, saveSemaphore chan struct{}) node.Hooks {
 	return node.Hooks{
 		FileSystem: i.fileSystem,
 		WrapHost: func(loop *eventloop.Loop) host.Host {
 			i.loop, i.clock.Host = loop, loop
-			i.applyFaults(conditions)
+			i.applyFaults(spec.Conditions)
 			return i.injector.WrapHost(&i.clock)
 		},
 		WrapStores: func(peerConfig *peer.Config) {
 			i.stores, i.providerAddresses = peerConfig.Stores, peerConfig.ProviderAddresses
+			if spec.Role == config.RoleClient {
+				peerConfig.State = queuedState{peerConfig.State, i.context, saveSemaphore}
+			}
 			i.injector.WrapStores(peerConfig)
 		},
 	}

@@ -25,6 +25,8 @@ type Service struct {
 	network *link.Network
 	probe   world.Probe
 	calls   callstats.Table
+	// saveSemaphore is that of every queuedState.
+	saveSemaphore chan struct{}
 
 	mutex     sync.Mutex
 	instances map[world.NodeID]*instance
@@ -37,7 +39,9 @@ type Pipes struct {
 }
 
 // NewService returns the state of a worker without a node.
-func NewService() *Service { return &Service{instances: map[world.NodeID]*instance{}} }
+func NewService() *Service {
+	return &Service{instances: map[world.NodeID]*instance{}, saveSemaphore: make(chan struct{}, 1)}
+}
 
 // Serve answers the calls in input with service, which is or embeds a *Service.
 // It returns as soon as input ends, as it does when the parent dies. The process

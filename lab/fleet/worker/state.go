@@ -1,0 +1,28 @@
+package worker
+
+import (
+	"context"
+
+	"github.com/wayfern/wayfern/internal/store"
+)
+
+// queuedState lets the clients of a worker save their policy and contacts one at a
+// time. At a phase step all clients save at once, and only in the lab do they share
+// the disk on which leases and consensus depend.
+type queuedState struct {
+	store.State
+	// ctx ends at the crash of the client.
+	ctx       context.Context
+	semaphore chan struct{}
+}
+
+// SaveState implements store.State.
+func (s queuedState) SaveState(state []byte) error {
+	select {
+	case s.semaphore <- struct{}{}:
+		defer func() { <-s.semaphore }()
+		return s.State.SaveState(state)
+	case <-s.ctx.Done():
+		return s.ctx.Err()
+	}
+}
