@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -87,6 +88,38 @@ func TestBulkAnnounceUsesASlowLinkWithoutALongQueue(t *testing.T) {
 	const bytesPerSecond, maxQueueDelay = 2_500_000, 60 * time.Millisecond
 	if rate, queueDelay := newNetwork(t, 20, 0).announceOverLink(bytesPerSecond, 0); rate < bytesPerSecond/2 || queueDelay > maxQueueDelay {
 		t.Errorf("the announce sent %d B/s with a queue of %v, expected at least %d B/s and at most %v", rate, queueDelay, bytesPerSecond/2, maxQueueDelay)
+	}
+}
+
+// The link holds little more than one request in a round trip.
+func TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort(t *testing.T) {
+	const bytesPerSecond, maxQueueDelay = 125_000, 150 * time.Millisecond
+	if rate, queueDelay := newNetwork(t, 8, 0, useProductionLifetime).announceOverLink(bytesPerSecond, 0); rate < bytesPerSecond/2 || queueDelay > maxQueueDelay {
+		t.Errorf("the announce sent %d B/s with a queue of %v, expected at least %d B/s and at most %v", rate, queueDelay, bytesPerSecond/2, maxQueueDelay)
+	}
+}
+
+// Readers choose their prefixes by a server's mean density, so no part of its range may fill first.
+func TestProvidersBeginAtDifferentKeys(t *testing.T) {
+	const announceCount = 8
+	n := newNetwork(t, 30, 0, useProductionLifetime)
+	server := n.getServers()[0]
+	lowestCount := 0
+	for range announceCount {
+		var positions []keyspace.Position
+		n.Observe = func(from, to identity.Endpoint, message wire.Message, _ []byte) {
+			if store, isStore := message.(*wire.Store); isStore && from == n.oldClient.Endpoint && to == server.Endpoint {
+				for _, entry := range store.Batch.Entries {
+					positions = append(positions, simulation.GetScheme(oldVersion).Locate(entry.Key))
+				}
+			}
+		}
+		if n.store(n.oldClient, 200); positions[0] == slices.MinFunc(positions, keyspace.Position.Compare) {
+			lowestCount++
+		}
+	}
+	if lowestCount == announceCount {
+		t.Errorf("all %d announces began with their lowest key", announceCount)
 	}
 }
 
