@@ -19,6 +19,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Renewal for intermittent providers](intermittent-providers.md)
 - [An old provider's announce through bridges](bridged-announces.md)
 - [Back-pressure on writes](write-back-pressure.md)
+- [Write flow control on real machines](write-flow-on-machines.md)
 - [Verifying claims on holders](batch-verification.md)
 
 ## Storage and repair

@@ -2,7 +2,7 @@
 
 Problem: providers sent batches blind. On 500 machines a bulk announce alone made 5% of lookups fail, and up to 42% of `Store` requests were refused after their bytes had been sent. On links of 20 Mbit/s, lookups took 3 to 5 times as long.
 
-Figures are single runs in the simulator with its machine model, unless noted. None is from separate real machines.
+Figures are single runs in the simulator with its machine model, unless noted. None is from separate real machines. [The runs on those](write-flow-on-machines.md) replaced much of this design.
 
 ## Overloaded servers
 

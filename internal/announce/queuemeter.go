@@ -9,7 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/routing"
 )
 
-// journal/write-back-pressure.md has the measurements behind these values.
+// journal/write-flow-on-machines.md has the measurements behind these values.
 const (
 	// targetQueueDelay is the delay that a bulk transfer may add to most round trips.
 	targetQueueDelay = 10 * time.Millisecond

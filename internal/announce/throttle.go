@@ -8,7 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/routing"
 )
 
-// journal/write-back-pressure.md has the measurements behind these values.
+// journal/write-flow-on-machines.md has the measurements behind these values.
 const (
 	// minWindow and maxWindow bound the bytes of the requests that start in one round trip.
 	minWindow     = 8000

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// journal/write-back-pressure.md has the measurements behind these values.
+// journal/write-flow-on-machines.md has the measurements behind these values.
 const (
 	// targetBacklog is the work below which any writer gets a grant. The oldest gets one up to twice that.
 	targetBacklog = 200 * time.Millisecond
