@@ -42,7 +42,10 @@ func (p *Point) ComputeSecret(private *x25519.Key) (secret x25519.Key, isValid b
 }
 
 func computePortably(private *x25519.Key, p *Point) (secret x25519.Key, isValid bool) {
-	public := p.encode()
+	public := x25519.Key(p.x.Bytes())
+	if p.z.Equal(new(field.Element).One()) == 0 { // p is public, so the branch reveals nothing
+		public = p.encode()
+	}
 	isValid = x25519.Shared(&secret, private, &public)
 	return secret, isValid
 }
