@@ -58,6 +58,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Retries that kept a network down](overload.md)
 - [Lookups under overload](admission.md)
 - [A cold start beyond the cores](cold-start.md)
+- [CPU time per lookup, and `scale.json` on 32 cores](lookup-cpu.md)
 
 ## Interfaces
 

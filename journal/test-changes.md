@@ -324,3 +324,7 @@ A model that wrote none of these judged them from their diffs. It ran only what 
 | Tests of the forecast, of a source that pulls from a copier, and of the reservation limit | Accepted: their mechanisms are gone or have new tests. |
 | `TestWritesPauseWhileTheyDelayOtherRequests` is deleted (3c1d36b) | Accepted: its mechanism is gone, and [lanes](lanes.md) measured no gain from pauses. |
 | `bridged-throughput.json` is deleted (ab42d60) | Accepted: it hid no failure. One simulated run stored 16,384 of 16,384 ids. |
+
+## Queued saves of the lab's clients (967c79b; not yet checked independently)
+
+`scale.json` and the checker are unchanged, but the harness is not: the clients of one worker now save their policy and contacts one at a time. Every save is still written and fsynced, unless its client crashes while it waits. Servers, coordinators and catalogs do not wait. The reason and the runs are in [lookup-cpu.md](lookup-cpu.md#one-disk-for-18200-clients).
