@@ -37,7 +37,8 @@ type Provider struct {
 // FindOptions controls one lookup. The zero value selects the defaults.
 type FindOptions struct {
 	// Timeout ends the lookup as Unavailable if it has found nothing. The
-	// default is 10 seconds.
+	// default is 10 seconds. With a longer one, an overloaded peer queues the
+	// lookup instead of refusing it.
 	Timeout time.Duration
 	// Limit ends the lookup at this many providers, at most 10,000. The default
 	// is 100.

@@ -57,6 +57,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Lanes: keeping leases and catch-up alive under overload](lanes.md)
 - [Retries that kept a network down](overload.md)
 - [Lookups under overload](admission.md)
+- [Short queues under overload](queue-delay.md)
 - [A cold start beyond the cores](cold-start.md)
 - [CPU time per lookup, and `scale.json` on 32 cores](lookup-cpu.md)
 

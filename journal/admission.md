@@ -84,7 +84,7 @@ One run each, at `64d3a27`. Ranges cover intervals of 10 s. Stored and absent co
 
 Slow ramps at `019e529` put the capacity at about 2,800/s from servers and 2,140/s from clients. Servers refused 0.07 to 0.3% at 1,560 to 1,850/s, and clients 2 to 4% at 1,240 to 1,560/s. The likely cause is that the slowest machines saturate well before the mean one; I did not split the refusals by machine.
 
-The p99 is the open problem. A client with one lookup in flight has no limit to lower, so only the servers' thresholds act, and those rise after the queues have formed.
+The p99 was the open problem, which [queue-delay.md](queue-delay.md) takes up. A client with one lookup in flight had no limit to lower, so only the servers' thresholds acted, and those rise after the queues have formed.
 
 ## Bursts in one program
 
