@@ -328,3 +328,8 @@ A model that wrote none of these judged them from their diffs. It ran only what 
 ## Queued saves of the lab's clients (967c79b; not yet checked independently)
 
 `scale.json` and the checker are unchanged, but the harness is not: the clients of one worker now save their policy and contacts one at a time. Every save is still written and fsynced, unless its client crashes while it waits. Servers, coordinators and catalogs do not wait. The reason and the runs are in [lookup-cpu.md](lookup-cpu.md#one-disk-for-18200-clients).
+
+## Corrections of the checker after the independent verdicts
+
+- The rejected rule is removed. The runner marks a lookup whose reader is a client that the lab's links have isolated since its disk was empty, the same flag as for adoption. Only those are left out of `record_lost`, and a new reader that sends nothing over intact links is a violation again.
+- A stale policy now excuses only the repair in the keyspace that it skipped. A miss is judged as it was before c975dc2.

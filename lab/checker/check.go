@@ -49,8 +49,6 @@ type checker struct {
 	// State of the sweep in judgeEvents.
 	statistics statistics
 	streaks    map[streakKey]failureStreak
-	// bootstrappedReaders have sent a request, or had a definite answer, since their disk was empty.
-	bootstrappedReaders map[history.Peer]bool
 	// missingCopies has, for each tracked record, since when each replica has lacked it.
 	missingCopies map[*keyspaceHolders]map[history.Peer]history.Time
 }
@@ -58,7 +56,7 @@ type checker struct {
 // Check judges events, which may be in any order and are not modified. It takes
 // O(n log n) time in the number of events, plus one step per renewed record.
 func Check(events []history.Event, options ...Option) Report {
-	c := &checker{report: newReport(len(events)), streaks: map[streakKey]failureStreak{}, bootstrappedReaders: map[history.Peer]bool{}}
+	c := &checker{report: newReport(len(events)), streaks: map[streakKey]failureStreak{}}
 	c.statistics.latencies = map[latencyKey][]time.Duration{}
 	c.missingCopies = map[*keyspaceHolders]map[history.Peer]history.Time{}
 	events = history.SortByTime(events)

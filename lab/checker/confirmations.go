@@ -11,6 +11,8 @@ type storage struct {
 	// the keyspaces that were required then.
 	storedAt history.Time
 	storedIn keyspaceSet
+	// skippedIn is those of storedIn that a stale policy did not require. Only repair is excused there.
+	skippedIn keyspaceSet
 	// lossReported is true once the record is in Report.UncoveredLosses.
 	lossReported bool
 	// confirmationStart is when the last confirmed write began.
@@ -29,7 +31,7 @@ func newStorage() storage {
 
 func (r *record) markStored(at, expiry history.Time, required keyspaceSet) {
 	if expiry > r.storedExpiry {
-		r.storedExpiry, r.storedAt, r.storedIn = expiry, at, required
+		r.storedExpiry, r.storedAt, r.storedIn, r.skippedIn = expiry, at, required, 0
 		r.content.storedExpiry = max(r.content.storedExpiry, expiry)
 	}
 }
@@ -55,10 +57,14 @@ func (c *checker) getRecord(provider history.Peer, id history.Content) *record {
 	return named
 }
 
-func (c *checker) confirmRecords(provider history.Peer, ids []history.Content, write interval, expiry history.Time, required keyspaceSet) {
+func (c *checker) confirmRecords(provider history.Peer, ids []history.Content, write interval, expiry history.Time, skipped keyspaceSet) {
+	required := c.getRequiredKeyspaces(write)
 	for _, id := range ids {
 		if confirmed := c.getRecord(provider, id); confirmed != nil {
-			confirmed.markConfirmed(write, expiry, required)
+			isLater := expiry > confirmed.storedExpiry
+			if confirmed.markConfirmed(write, expiry, required); isLater {
+				confirmed.skippedIn = skipped
+			}
 		}
 	}
 }
@@ -81,9 +87,9 @@ func (c *checker) applyAnnounceEnd(at history.Time, end *history.AnnounceEnd) {
 		case result.Outcome == history.Unconfirmed:
 			c.countAnnounces(write, len(result.Contents), false)
 		case result.Outcome == history.Stored && result.Expiry != 0:
-			storedIn, isSupported := c.judgeHolderCounts(end.Provider, write, result)
+			skipped, isSupported := c.judgeHolderCounts(end.Provider, write, result)
 			c.countAnnounces(write, len(result.Contents), isSupported)
-			c.confirmRecords(end.Provider, result.Contents, write, result.Expiry, storedIn)
+			c.confirmRecords(end.Provider, result.Contents, write, result.Expiry, skipped)
 		default:
 			c.report.addProblem("announce call %d of provider %d has outcome %q and expiry %v",
 				end.Call, end.Provider, result.Outcome, result.Expiry)
@@ -92,11 +98,10 @@ func (c *checker) applyAnnounceEnd(at history.Time, end *history.AnnounceEnd) {
 }
 
 // judgeHolderCounts reports whether the counts of a STORED result support it. It also
-// returns the keyspaces that the write's policy required.
+// returns the required keyspaces that a stale policy let the write skip.
 func (c *checker) judgeHolderCounts(provider history.Peer, write interval, result history.AnnounceResult) (keyspaceSet, bool) {
-	storedIn := c.getRequiredKeyspaces(write)
 	if result.HoldersV1 == 0 && result.HoldersV2 == 0 {
-		return storedIn, true
+		return 0, true
 	}
 	c.report.countChecks(promiseStored, len(result.Contents))
 	// An old provider reaches v2 through bridges and cannot count its holders.
@@ -105,27 +110,28 @@ func (c *checker) judgeHolderCounts(provider history.Peer, write interval, resul
 		return (!required.contains(history.V1) || result.HoldersV1 >= storedThreshold) &&
 			(!required.contains(history.V2) || !countsV2 || result.HoldersV2 >= storedThreshold)
 	}
-	if isSupported(storedIn) {
-		return storedIn, true
+	required := c.getRequiredKeyspaces(write)
+	if isSupported(required) {
+		return 0, true
 	}
 	// The records are still owed to every reader that the newer policy serves.
 	if stale := c.findStalePolicy(provider, write, func(p *policy) bool { return isSupported(p.required) && c.isWithinWriteGrace(p, write) }); stale != nil {
 		c.report.StalePolicyCases.addExample("provider %d got STORED at %v with %d holders in v1 and %d in v2", provider, write.end, result.HoldersV1, result.HoldersV2)
-		return stale.required, false
+		return required &^ stale.required, false
 	}
 	for _, id := range result.Contents {
 		c.report.WrongAnswerCount++
 		c.report.addViolation(RuleFalseConfirmation, "content %d of provider %d was STORED at %v with %d holders in v1 and %d in v2",
 			id, provider, write.end, result.HoldersV1, result.HoldersV2)
 	}
-	return storedIn, false
+	return 0, false
 }
 
 func (c *checker) applyLeaseConfirmed(at history.Time, lease *history.LeaseConfirmed) {
 	write := interval{lease.Start, at}
 	required := c.getRequiredKeyspaces(write)
 	if len(lease.Contents) > 0 {
-		c.confirmRecords(lease.Provider, lease.Contents, write, lease.Expiry, required)
+		c.confirmRecords(lease.Provider, lease.Contents, write, lease.Expiry, 0)
 		return
 	}
 	for _, renewed := range c.providers.getProvider(lease.Provider).records {
@@ -146,9 +152,6 @@ func (c *checker) applyWithdrawal(at history.Time, withdrawal *history.Withdrawa
 
 // applyPeerStart ends the renewals of a provider that may have forgotten its records.
 func (c *checker) applyPeerStart(at history.Time, start *history.PeerStart) {
-	if start.Disk == history.DiskWiped {
-		delete(c.bootstrappedReaders, start.Peer)
-	}
 	if hasLostDisk(start) {
 		for _, forgotten := range c.providers.getProvider(start.Peer).records {
 			// An announce that starts at this instant follows the peer's start.

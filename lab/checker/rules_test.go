@@ -176,20 +176,12 @@ var storedCases = []ruleCase{
 			b.addLookup(failure, v2, history.Unavailable)
 		}
 	}},
-	{"no request from a restarted reader", RuleRecordLost, serveBoth, 1, 0, func(b *builder, keepsDisk float64) {
+	{"no request from a new reader with intact links", RuleRecordLost, serveBoth, 0, 1, func(b *builder, isIsolated float64) {
 		b.addAnnounce(10, stored)
-		b.addHit(15, trackedExpiry)
 		b.addStops(17, readerPeer)
-		b.addReaderStart(18, []history.DiskState{history.DiskWiped, history.DiskKept}[int(keepsDisk)])
+		b.addReaderStart(18, history.DiskWiped)
 		for _, failure := range []float64{20, 30, 40} {
-			b.addLookup(failure, v2, history.Unavailable)
-		}
-	}},
-	{"unavailable to a new reader that sends requests", RuleRecordLost, serveBoth, 1, 0, func(b *builder, requestCount float64) {
-		b.addAnnounce(10, stored)
-		for _, failure := range []float64{20, 30, 40} {
-			call := b.addLookup(failure, v2, history.Unavailable)
-			call.Reader, call.RequestCount = readerPeer+1, int(requestCount)
+			b.addLookup(failure, v2, history.Unavailable).IsReaderIsolated = isIsolated == 1
 		}
 	}},
 	{"unavailable after the heal", RuleRecordLost, serveBoth, 14.9, 15, func(b *builder, end float64) {

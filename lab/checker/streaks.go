@@ -26,13 +26,9 @@ type failureStreak struct {
 
 func (c *checker) updateStreak(call lookup, failedOutsideFaults bool) {
 	key := streakKey{call.Content, call.Version}
-	// A reader that has never bootstrapped fails whatever the servers hold.
-	if call.Outcome != history.Unavailable && call.Outcome != history.Aborted || call.RequestCount > 0 {
-		c.bootstrappedReaders[call.Reader] = true
-	}
 	if call.Outcome == history.Found {
 		delete(c.streaks, key)
-	} else if failedOutsideFaults && c.bootstrappedReaders[call.Reader] {
+	} else if failedOutsideFaults && !call.IsReaderIsolated { // an isolated reader fails whatever the servers hold
 		streak := c.streaks[key]
 		if streak.count == 0 {
 			streak.start = call.Scheduled

@@ -100,6 +100,9 @@ type Lookup struct {
 	Content       Content `json:"content"`
 	// Outcome is Found, NotFound, Unavailable, VersionRefused or Aborted.
 	Outcome Outcome `json:"outcome"`
+	// IsReaderIsolated means that, at the start of the call, the lab's links had separated
+	// the reader from every address that it knows since its disk was empty.
+	IsReaderIsolated bool `json:"reader_isolated,omitempty"`
 	// HopCount and RequestCount are those of lookup.Result.
 	HopCount     int `json:"hops,omitempty"`
 	RequestCount int `json:"requests,omitempty"`

@@ -68,6 +68,7 @@ func (r *runner) findFromNewClient(load *scenario.LookupLoad, scheduled history.
 
 func (r *runner) find(reader *node, load *scenario.LookupLoad, scheduled history.Time, c *content, done func()) {
 	event := &history.Lookup{Scheduled: scheduled, Reader: reader.getPeer(), Version: history.Version(reader.version), Content: history.Content(c.id), Outcome: history.Aborted}
+	event.IsReaderIsolated = reader.isIsolated
 	abort := func() { r.record(history.Event{Lookup: event}) }
 	closeCall := r.openCall(abort)
 	r.world.Find(reader.id, c.id, world.FindOptions{Timeout: load.Timeout.Get(), Limit: load.Limit}, func(result world.FindResult, err error) {
