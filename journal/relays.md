@@ -98,3 +98,10 @@ With 5% of links cut, `scale-overload.json` on 100 machines had 182 failed looku
 - **Congestion never ended.** A lookup's slowest replies come last, so a client on a busy network is congested when only the unreachable replica is left, and no further reply changes that. No relay was tried, and no view was polled. An admitted read now tries relays after a third of its timeout, which is longer than the queues of an overload.
 - **Pings took the turn of queries.** After 8 unanswered attempts, a query's second attempt at a server waited until the peer had made none for 12 s. A provider that writes to a dead server makes one every 3 s. Queries now count only their own attempts. Giving pings a count of their own too doubled the attempts beside dead replicas, which `TestDeadReplicasAreTriedThroughOneRelayEach` caught.
 - **A dead relay stayed remembered,** because the call ended before the relay's own timeout. A prompt call that times out now drops it.
+
+Those three were a minor share: the next run still had 140 failures. It logged the relay's state with each timeout, which should have come first. In 23 of 25 sampled failures the count of unanswered queries was 8 or more, and in few was the peer congested. A client's cached views still listed the servers that the power loss had removed, and two of them took all 8 attempts. A server that was already known to be unreachable then counted as a repeat, and got none.
+
+- A relay that refuses because it does not list the target has sent nothing on. That attempt no longer counts as unanswered, and costs what a success does.
+- A query may try one relay for each target in 12 s, whatever the count.
+
+The other 2 of 25 were sources in another region. No view of the reader lists those, so they get no relay. That is not fixed.

@@ -89,6 +89,12 @@ func (b *budget) recordOvertaken(isQuery bool, count int) {
 	}
 }
 
+// recordUnforwarded notes that a relay has refused a query because it does not list the target.
+func (b *budget) recordUnforwarded() {
+	b.Earn(attemptCost - successCost)
+	b.recordOvertaken(true, 1)
+}
+
 func (b *budget) recordSuccess() {
 	b.Earn(attemptCost - successCost)
 	b.all, b.queries = streak{}, streak{}

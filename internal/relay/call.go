@@ -150,6 +150,10 @@ func (c *call) sendSealed(relay identity.Endpoint, timeout time.Duration, isPaid
 	request := &wire.Relay{Target: c.to, Timeout: uint32(timeout.Milliseconds()), Sealed: sealed, ExpectedDelay: c.getReplyDelay(direct)}
 	c.cancels = append(c.cancels, host.Call(c.inner, relay, request, timeout+c.getSilenceDelay(relay), func(carried *wire.RelayReply, err error) {
 		if err != nil {
+			// Stale views list removed servers, which must not use up the attempts of live ones.
+			if failure, isFailure := errors.AsType[*wire.Failure](err); isPaid && isFailure && failure.Reason == wire.FailureForbidden && c.isQuery() {
+				c.getBudget(c.to).recordUnforwarded()
+			}
 			c.handleRelayFailure(relay)
 			return
 		}
@@ -224,10 +228,11 @@ func (c *call) isQuery() bool {
 	return isQuery
 }
 
-// getRepeatPeriodCount returns the periodCount of budget.tryAttempt, which is 0 for a target's first attempt.
+// getRepeatPeriodCount returns the periodCount of budget.tryAttempt, which is 0 for a
+// target's first attempt in that time.
 func (c *call) getRepeatPeriodCount() int {
-	switch {
-	case !c.routes.Contains(c.to):
+	switch r, hasRoute := c.routes.Peek(c.to); {
+	case !hasRoute || c.isQuery() && c.Uptime()-r.attemptTime >= queryPeriodCount*c.budget.period:
 		return 0
 	case c.isQuery():
 		return queryPeriodCount
@@ -253,8 +258,9 @@ func (c *call) tryNewPath() {
 	switch relay, isFound := c.selectRelay(c.to, c.paths); {
 	case !isFound:
 	case !c.isCongested() && c.getBudget(c.to).tryAttempt(c.isQuery(), c.Uptime(), c.getRepeatPeriodCount()):
-		c.getRoute(c.to).recordAttempt(relay.Endpoint.ID) // also marks the target as a poor relay until it answers
-		c.newRelayCount++
+		r = c.getRoute(c.to) // marks the target as a poor relay until it answers
+		r.recordAttempt(relay.Endpoint.ID)
+		r.attemptTime, c.newRelayCount = c.Uptime(), c.newRelayCount+1
 		c.send(relay.Endpoint, min(c.getAttemptTimeout(c.to, relay.Endpoint), c.getRemaining()), true)
 	default: // other attempts may succeed meanwhile
 		c.scheduleCheck(max(c.getSilenceDelay(c.to), c.network.RequestTimeout/16))

@@ -102,6 +102,16 @@ func (n *testNetwork) cut(from, to *testPeer) {
 	n.cuts[[2]identity.Endpoint{from.Endpoint, to.Endpoint}] = true
 }
 
+// cutWithFirstRelay cuts target off from the client, and from the next relay that it tries.
+func (n *testNetwork) cutWithFirstRelay(target *testPeer) {
+	n.cut(n.client, target)
+	n.Observe = func(_, to identity.Endpoint, message wire.Message, _ []byte) {
+		if _, isRelay := message.(*wire.Relay); isRelay && len(n.cuts) == 1 {
+			n.cuts[[2]identity.Endpoint{to, target.Endpoint}] = true
+		}
+	}
+}
+
 func (n *testNetwork) runCall(from *Host, to identity.Endpoint, request wire.Message) (elapsed time.Duration, err error) {
 	n.t.Helper()
 	start, doneCount := n.Elapsed(), 0
@@ -274,11 +284,37 @@ func TestWritesToADeadServerDoNotDelayTheRouteOfAQuery(t *testing.T) {
 		n.client.Call(dead.Endpoint, newStore(), 3*time.Second, func(wire.Message, error) {})
 		n.Run(9 * time.Second)
 	}
-	n.cut(n.client, target)
-	n.Observe = func(_, to identity.Endpoint, message wire.Message, _ []byte) {
-		if _, isRelay := message.(*wire.Relay); isRelay && len(n.cuts) == 1 { // the first relay fails
-			n.cuts[[2]identity.Endpoint{to, target.Endpoint}] = true
+	n.cutWithFirstRelay(target)
+	n.mustCall(target, newQuery())
+}
+
+func TestRemovedServersDoNotUseUpTheAttemptsOfLiveOnes(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	all, _ := n.client.Topology.(listedServers)
+	for _, server := range n.servers {
+		server.Topology = all[:17]
+	}
+	for _, removed := range n.servers[17:] {
+		removed.virtual.Crash()
+		for range 20 { // the rest of a lookup
+			n.client.Call(n.servers[0].Endpoint, newQuery(), 3*time.Second, func(wire.Message, error) {})
 		}
+		_, _ = n.runCall(n.client.Host, removed.Endpoint, newQuery())
+	}
+	n.cutWithFirstRelay(n.servers[16])
+	n.mustCall(n.servers[16], newQuery())
+}
+
+func TestEachLookupMayTryOneRelayBesideDeadServers(t *testing.T) {
+	n := newTestNetwork(t, 20)
+	target := n.servers[10]
+	n.cut(n.client, target)
+	target.delay = time.Minute
+	_, _ = n.runCall(n.client.Host, target.Endpoint, newQuery())
+	target.delay = 0
+	for _, dead := range n.servers[11:] {
+		dead.virtual.Crash()
+		_, _ = n.runCall(n.client.Host, dead.Endpoint, newQuery())
 	}
 	n.mustCall(target, newQuery())
 }

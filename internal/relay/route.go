@@ -33,6 +33,8 @@ type route struct {
 	failureCount int
 	// triedRelays is the latest attempts since the last reply, so that the next call tries others.
 	triedRelays []identity.PeerID
+	// attemptTime is that of the latest attempt through a new relay.
+	attemptTime time.Duration
 }
 
 func (r *route) recordAttempt(relay identity.PeerID) {
