@@ -33,7 +33,7 @@ I did not observe where the stall was. On a machine with free cores, 3,300 such 
 | One thread for a peer's process on a one-core machine (`176769c`) | 10% less user time and 9% less system time on six machines; one pair |
 | A busy client keeps the ballast's garbage (`cf7764c`); fewer allocations for timers and packets (`7582939`) | together, from 6% above `b332a17` to equal, in simultaneous runs on a loaded machine |
 
-**X25519.** Among 1,800 servers most reads are first contacts, and key derivation was the largest item of a flat profile, at 9 to 12%. The standard library is slower than CIRCL (89 µs against 54 on a loaded machine). The new ladder keeps its four coordinates in the lanes of one vector, so a step is three multiplications. It takes a projective point, which spares the client an inversion. Tests compare it with the standard library and RFC 7748. Its constant time follows from its structure; it was not measured or audited.
+**X25519.** Among 1,800 servers most reads are first contacts, and key derivation was the largest item of a flat profile, at 9 to 12%. The standard library is slower than CIRCL (89 µs against 54 on a loaded machine). The new ladder keeps its four coordinates in the lanes of one vector, so a step is three multiplications. It takes a projective point, which spares the client an inversion. Tests compare it with the standard library and RFC 7748. Its constant time follows from its structure; it was not measured or audited. **It was removed again**, with its own HMAC: Wayfern takes its cryptography from maintained libraries, and about 6% of a lookup's CPU time (computed from that profile) does not pay for unaudited assembly that handles every server's private key. Figures from `2df3c80` to `df76615` include its gain.
 
 ## Against `b332a17`
 

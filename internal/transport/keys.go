@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/aes"
 	"crypto/cipher"
+	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/sha512"
@@ -10,11 +11,11 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"filippo.io/edwards25519"
 	"github.com/cloudflare/circl/dh/x25519"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/transport/ladder"
 )
 
 // hotSessionExpansionCount is the number of expansions after which a session keeps its
@@ -89,42 +90,22 @@ func (s *sessionContext) computeVersionID(version byte) sessionID {
 
 // deriveKey does one X25519 operation, with either side's private key and the
 // other side's public key.
-func (s *sessionContext) deriveKey(key *sessionKey, private *x25519.Key, public ladder.Point) error {
-	shared, isValid := public.ComputeSecret(private)
-	if !isValid {
+func (s *sessionContext) deriveKey(key *sessionKey, private, public *x25519.Key) error {
+	var shared x25519.Key
+	if !x25519.Shared(&shared, private, public) {
 		return errLowOrderPoint
 	}
-	// This is HKDF with no salt and one block of output.
-	pseudorandomKey := computeHMAC([sha256.Size]byte{}, shared[:])
-	output := computeHMAC(pseudorandomKey, append(s.newPreimage("transport/key"), 1))
-	copy(key.secret[:], output[:])
-	return nil
-}
-
-// computeHMAC is HMAC-SHA256 without the 7 allocations of crypto/hmac.
-func computeHMAC(key [sha256.Size]byte, message []byte) [sha256.Size]byte {
-	hashWithPad := func(pad byte, data []byte) [sha256.Size]byte {
-		block := make([]byte, sha256.BlockSize, 4*sha256.BlockSize)
-		copy(block, key[:])
-		for index := range block {
-			block[index] ^= pad
-		}
-		return sha256.Sum256(append(block, data...))
-	}
-	inner := hashWithPad(0x36, message)
-	return hashWithPad(0x5c, inner[:])
+	secret, err := hkdf.Key(sha256.New, shared[:], nil, string(s.newPreimage("transport/key")), len(key.secret))
+	copy(key.secret[:], secret)
+	return err
 }
 
 func (s *sessionContext) deriveClientKey(key *sessionKey, private *x25519.Key) error {
-	public, err := ladder.DecodeEdwards(s.server)
+	point, err := new(edwards25519.Point).SetBytes(s.server[:])
 	if err != nil {
 		return err
 	}
-	return s.deriveKey(key, private, public)
-}
-
-func (s *sessionContext) deriveServerKey(key *sessionKey, private *x25519.Key) error {
-	return s.deriveKey(key, private, ladder.DecodeMontgomery(s.ephemeral))
+	return s.deriveKey(key, private, (*x25519.Key)(point.BytesMontgomery()))
 }
 
 // convertPrivateKey returns the X25519 form of key (RFC 8032, section 5.1.5).

@@ -147,7 +147,7 @@ func (s *server) openHandshake(header *packetHeader, packet []byte, body codec.V
 	if isNew {
 		context := sessionContext{s.network, s.id, header.ephemeral}
 		session = newInboundSession(id, header.ephemeral)
-		if id != context.computeID() || context.deriveServerKey(&session.key, &s.privateKey) != nil {
+		if id != context.computeID() || context.deriveKey(&session.key, &s.privateKey, &header.ephemeral) != nil {
 			return nil
 		}
 	}
