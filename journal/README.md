@@ -32,6 +32,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Cached range summaries](range-summaries.md)
 - [Catch-up with large stores](catch-up-at-size.md)
 - [Late copies and retained records](late-copies.md)
+- [Copies under bulk writes](copies-under-bulk-writes.md)
+- [The bytes of a restart and a short split](restart-bytes.md)
 
 ## Membership and coordinators
 
