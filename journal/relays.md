@@ -91,6 +91,26 @@ A coordinator whose dial-back gets no reply asks 3 random members to dial direct
 
 A **sealed** request or reply is one packet of any size in the caller's own session with the target. It has a long header whose first byte has the top bit set. A request's body is a poll without a fragment, and then the payload as `bytes`. A reply's body is `flags(needs token)` and the payload. Its token is that of the address `[::]:0`. A request that is not replayable runs only with that token, and each sequence number runs once.
 
+## Timeouts that stopped the relaying
+
+With 15% cut and 1% loss, 150 simulated servers took up to 90 s to become ready, against 27 s calm. One server retried three sources every 13 s and never tried a relay. Their three timeouts, with no other traffic, made it "congested", which forbids new relays, which caused the next three timeouts.
+
+| Change | Result |
+|---|---|
+| Before; ready after, seeds 1 to 8 | 90, 32, 30, 50, 52, 42, 30, 66 s |
+| Only late replies stop the relaying | 32, 32, 30, 31, 34, 31, 30, 35 s. A lookup that fails on dead replicas grew from 69 to 75 requests. |
+| Chosen (`12d39a4`): that, except for queries, which have enough other samples | 69 requests again. Another reader's case was at 90, with 87 before and a limit of 88, so queries now repeat an attempt at dead servers every 4 timeouts instead of every one. |
+| The caller retransmits a relayed request after the expected time of the second hop, not of both | Grants with under 4.5 s of the lease left, after the first 20 s of four runs of 3 minutes: 10 servers' before, 4 after. Not measured apart from the first change. |
+
+## Cuts between machines
+
+When pairs of machines are cut, a reader's nearest relay often shares its broken links. It refused every replica of a lookup in turn, and that used up the budget. 400 servers, 15% cut, four seeds, 24,200 lookups: 9 failed before, 2 when a relay that refused is avoided for other targets, and 6 when a silent one is too (`f7329c9`). The last two differ by noise at most; a dead relay needs the second form. Cuts in one direction, between peers and between machines, failed none of 8,900 lookups each.
+
+Two weaknesses remain.
+
+- A quiet reader can count as congested from the start of a lookup, and its timeouts then keep it so. It tries no relay for 10 s. That was the one failure traced after the change above.
+- During a cold start with 15% cut, about 1 server in 400 renews up to 1 s after its own lease has ended. It reaches several coordinators through no path yet, and spends a timeout on each.
+
 ## One unreachable replica on a busy network
 
 With 5% of links cut, `scale-overload.json` on 100 machines had 182 failed lookups outside faults at `f289fe4`, against 6 without. Most began after the power loss, when open gaps left no spare, and had one live replica that the reader did not reach in two calls of 3 s. Reading the code gave three causes, each with a test that failed before its fix. Their separate shares of the 182 were not measured.
