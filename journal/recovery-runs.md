@@ -28,7 +28,7 @@ wayfern-lab check --timeline history-*.jsonl.gz
 
 - **The columns differ in density too.** With three servers a core, five machines needed up to 9.5 minutes to preload, and repair of the half-filled stores ran into the first windows. So the later runs have two a core, and the gain between the first two columns is not the code's alone. Up to three machines of a later run also preloaded late, by at most 2 minutes.
 - **Two machines were lost by their provider.** In the second run of the waves, one history is missing. The checker fails that run, with 1,155 found records whose announces it cannot see; the cells count `UNAVAILABLE` only. In the last run of the split, a machine died 20 s before the load, and the control had no such loss. Its successors copied during the split, so that figure of bytes is no comparison. They had finished 4 minutes before the restarts.
-- **The ratio under churn is too low.** 16 minutes have five joins, and end with copies deferred or running. No server retains records at the start either, which errs the other way.
+- **The ratio under churn is too low.** 16 minutes have only a few joins, and end with copies deferred or running. No server retains records at the start either, which errs the other way.
 - **5% is two servers**, so no range lost three. The first run had three, and a hold.
 - The windows of the loss now end 10 s before `declare_crashed`. Lookups that were held until that command had counted as slow answers, and set a p99 of 3 to 6 s in the simulator.
 
