@@ -227,3 +227,18 @@ The floor's p99 was 140 ms for the first provider. For a client's not found it w
 | all lookups answered correctly | 22,161 of 22,161 | 10,468 of 10,630 |
 
 Outside faults, p50/p99 was 33/174 ms for found and 273/715 ms for not found with v2 readers, and 34/391 and 272/731 ms with v1 readers. Absent lookups recovered 0.9 s after the sixth fault, a partition; every other recovery time was 0.0 s.
+
+## One commit's figures (`f877862`)
+
+`lab/figures.sh` ran its parts side by side on seven 8-core machines and one of 32 cores. The manual has the results. These did not finish or did not agree:
+
+| Part | Result |
+|---|---|
+| `upkeep` | A time limit ended kad-dht's half, so its earlier figures stand. Wayfern's idle CPU there was 1.3 ms/s. |
+| `lookup-1` to `lookup-3` | Wayfern alone, since kad-dht peaks at 17 cores. Peak memory was 13.4 to 13.9 GB. |
+| `crash` | Calm p99 was 206 ms, and 145 ms after the crash, with 13.7 GB; at `ab42d60`, 175 and 178 ms with 3.4 GB. |
+| `flash-crowd` | Other keys' p99 rose from 143 to 433 ms. A second run on another machine gave 142 ms, and `ab42d60` 141 ms. Not diagnosed. |
+| `capacity` | Warm answers per CPU second were 14,384, and 8,644 at `ab42d60` on another machine; kad-dht's 3,160 and 3,088. |
+| `provider` | Failed twice, each time with 4,967,232 of 5 million ids stored. |
+| `simulated`, `simulated-sparse` | Killed after 9 minutes on machines with 32 GB, presumably for memory. |
+| `coordinators` (`ab42d60`) | On 8 cores, 3,364 of 60,000 servers had leases after 180 s. It passed on 32 shared ones. |

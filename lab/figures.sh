@@ -13,7 +13,7 @@ compare='bin/wayfern-lab compare lab/scenarios'
 announce="$compare/announce.json --stages catalog,warm_up"
 benchmark='-test.run ^$ -test.benchtime 1x -test.bench'
 
-# Each line is a part's name, the cores that it needs, and its command.
+# Each line is a part's name, the cores that it needs, with 4 GiB each, and its command.
 parts="\
 lookup-1         32 $compare/lookup.json --seed 1
 lookup-2         32 $compare/lookup.json --seed 2
@@ -26,8 +26,8 @@ crash             8 $compare/lookup-crash.json --system wayfern
 flash-crowd       8 $compare/flash-crowd.json --system wayfern
 small-providers   8 $announce,small_announce,small_reannounce
 pacing            8 $announce,pacing --system wayfern
-simulated         8 $compare/lookup-60000.json --simulate
-simulated-sparse  8 $compare/lookup-60000-sparse.json --simulate
+simulated        32 $compare/lookup-60000.json --simulate
+simulated-sparse 32 $compare/lookup-60000-sparse.json --simulate
 cut-links         8 bin/wayfern-lab run lab/scenarios/cut-links-wide.json --simulate
 old-provider      8 bin/simulation.test -test.run OldProviderCosts -test.v -cost-servers 4200 -cost-ids 65536
 coordinators     16 bin/wayfern-lab coordinators --servers 60000 --load-factor 3
