@@ -239,6 +239,6 @@ Outside faults, p50/p99 was 33/174 ms for found and 273/715 ms for not found wit
 | `crash` | Calm p99 was 206 ms, and 145 ms after the crash, with 13.7 GB; at `ab42d60`, 175 and 178 ms with 3.4 GB. |
 | `flash-crowd` | Other keys' p99 rose from 143 to 433 ms. A second run on another machine gave 142 ms, and `ab42d60` 141 ms. Not diagnosed. |
 | `capacity` | Warm answers per CPU second were 14,384, and 8,644 at `ab42d60` on another machine; kad-dht's 3,160 and 3,088. |
-| `provider` | Failed twice, each time with 4,967,232 of 5 million ids stored. |
+| `provider` | Failed twice, each time with 4,967,232 of 5 million ids stored. The benchmark mocked each `Store` but sent its `Reserve`, so servers granted room that was never used. With both mocked, 100,000 ids take 1.7 s instead of 16.7, and all 5 million are stored in 334 MiB. |
 | `simulated`, `simulated-sparse` | Killed after 9 minutes on machines with 32 GB, presumably for memory. |
 | `coordinators` (`ab42d60`) | On 8 cores, 3,364 of 60,000 servers had leases after 180 s. It passed on 32 shared ones. |

@@ -23,13 +23,16 @@ import (
 
 var idCount = flag.Int("ids", 1_000_000, "content ids in BenchmarkProvideStream")
 
-// sinkHost acknowledges every Store instead of sending it.
+// sinkHost grants every Reserve and acknowledges every Store, instead of sending them.
 type sinkHost struct {
 	*eventloop.Loop
 	copyCount int
 }
 
 func (h *sinkHost) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+	if reserve, isReserve := request.(*wire.Reserve); isReserve {
+		return h.AfterFunc(0, func() { done(&wire.ReserveReply{Context: reserve.Context}, nil) })
+	}
 	store, isStore := request.(*wire.Store)
 	if !isStore {
 		return h.Loop.Call(to, request, timeout, done)
