@@ -15,6 +15,8 @@ Every change of the product changes the course of every seed, so a passing range
 | `54cc116` | 12,234 between 10,201 and 31,000 | 10728, 12649, 14349, 15710, 18403, 18658, 30806 | 884 | 7,148 of 940,149 |
 | `2bbf3cb` | 1,384 from 32,001 | 32895, 33031 | 100 | 800 of 102,647 |
 | `c7c8445` | 16,208 between 40,001 and 60,000 | 41534, 49713 | 1,107 | 9,255 of 1,250,521 |
+| `8305aa7`, `f20918f` | 2,204 from 60,001 | none | 154 | 1,214 of 168,643 |
+| `c8d36d4` | 1 to 10,200 | 1293 | 697 | 5,891 of 782,698 |
 
 ## Violations
 
@@ -31,6 +33,7 @@ Each test named here fails without its fix.
 | 15710 | the same | One of three clients was cut off 1.2 s after its start, before it was counted. | **None.** The manual states the limit, and the checker still reports it. |
 | 32895, 33031 | a record thinly held, or lost | The checker | [Both rules](test-changes.md#two-false-reports-of-the-checker) |
 | 41534, 49713 | an unknown provider | A faulty server with a fast clock signed a valid record instead of an expired one. | [The fault](test-changes.md#the-expired-record-of-a-faulty-server) |
+| 1293 | the same | Servers copied the forger's valid claims under its expired lease, and its other records had an unexpired lease for the same serials. | [The fault](test-changes.md#a-second-key-for-expired-records). With it, the 919 seeds of 1 to 10,200 with `bad_replies` pass at `c8d36d4`. |
 | 9624 | a panic of the simulator | It planted a record on a server that had just stopped. | A nil check that works on an interface. |
 
 Rejected for 10728: a longer timeout while the lease is lost, because each dead coordinator would then delay a recovery by that long. Rejected for 15710: counting a client from its first heartbeat, because rotating identities could then hold a gate closed.
@@ -39,15 +42,15 @@ Rejected for 10728: a longer timeout while the lease is lost, because each dead 
 
 A script read each history. A seed counts in the first row that applies to one of its failed calls, with all its failed calls.
 
-| Cause | Seeds (calls) at `bf9f6a5` | At `e076be4` |
-|---|---|---|
-| Fewer than F+3 servers are left | 60 (698) | 55 (617) |
-| A new peer reaches no address that it knows | 63 (330) | 67 (327) |
-| v2 is needed and has fewer than F+3 servers | 158 (1,612) | 128 (1,299) |
-| All but F of a replica set lost their disks | 342 (3,300) | 356 (3,573) |
-| A suspected split holds the key for G | 24 (62) | 32 (80) |
-| No keyspace is complete and ε is 0.5 s, about the duration of a lookup | 44 (87) | 29 (54) |
-| Other | 42 (78) | 44 (68) |
+| Cause | Seeds (calls) at `bf9f6a5` | At `e076be4` | At `c8d36d4` |
+|---|---|---|---|
+| Fewer than F+3 servers are left | 60 (698) | 55 (617) | 52 (623) |
+| A new peer reaches no address that it knows | 63 (330) | 67 (327) | 69 (351) |
+| v2 is needed and has fewer than F+3 servers | 158 (1,612) | 128 (1,299) | 134 (1,409) |
+| All but F of a replica set lost their disks | 342 (3,300) | 356 (3,573) | 356 (3,323) |
+| A suspected split holds the key for G | 24 (62) | 32 (80) | 35 (95) |
+| No keyspace is complete and ε is 0.5 s, about the duration of a lookup | 44 (87) | 29 (54) | 24 (49) |
+| Other | 42 (78) | 44 (68) | 27 (41) |
 
 The design demands the first five. The fourth row rests on the reader's own reason, so it was compared with the histories: in 344 of the 357 seeds with that reason, enough disks were destroyed within 4 s. Nine of the other 13 were read, and each lost its disks while another fault had shrunk the keyspace or delayed the copies. Seeds have no `bootstrap` list, which would remove most of the second row.
 

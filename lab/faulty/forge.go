@@ -30,6 +30,9 @@ var (
 	// forgedAddress, has accepted an invalid record.
 	forgerKey     = identity.NewKey(sha256.Sum256([]byte("faulty server")))
 	forgedAddress = multiaddr.StringCast("/ip4/127.0.0.1/udp/9").Bytes()
+	// expiredKey signs the expired records. Their claims are valid, so a store that also
+	// had an unexpired lease of the same key would rightly serve them.
+	expiredKey = identity.NewKey(sha256.Sum256([]byte("expired provider")))
 	// pastExpiry is fixed, since the server's clock may be ahead by more than a record lifetime.
 	pastExpiry = time.Date(2020, time.January, 1, 0, 0, 0, 0, time.UTC)
 	// otherMultihash is an identity multihash that no scenario announces.
@@ -48,11 +51,15 @@ type forger struct {
 	now      time.Time
 }
 
-// newRecord returns a record of forgerKey with valid signatures.
+// newRecord returns a record of forgerKey or expiredKey with valid signatures.
 func (f forger) newRecord(multihash []byte, serial uint64, expiry time.Time) record.Record {
 	lease := &record.Lease{Sequence: uint64(expiry.UnixMilli()), Expiry: expiry.UnixMilli(), Serials: []record.SerialRange{{Last: math.MaxUint64}}, Addresses: [][]byte{forgedAddress}}
-	lease.Sign(f.network.ID, forgerKey)
-	return record.Record{Entry: record.Entry{Claim: record.NewClaim(f.network.ID, forgerKey, serial, multihash)}, Lease: lease}
+	key := forgerKey
+	if f.behavior == ExpiredRecords {
+		key = expiredKey
+	}
+	lease.Sign(f.network.ID, key)
+	return record.Record{Entry: record.Entry{Claim: record.NewClaim(f.network.ID, key, serial, multihash)}, Lease: lease}
 }
 
 // forgeRecords returns invalid records for t, of which only Entry.Claim and
