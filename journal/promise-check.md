@@ -181,3 +181,29 @@ None of these checks failed.
 **Controls.** With 2% of a run's record falsified, 24 of the 25 rules reported failures; the other judges the availability of announces, which was not falsified. After `resume-v1-writes` the scan found 5,082 of the hidden ids in v1 stores, as that command warns.
 
 **Not tested:** promise 7, real partitions, packet loss, power loss, clock skew, full disks, forged records, multihashes on the wire, records on only 3 holders, several providers of one id, more than two regions and production timers.
+
+# Fourth check, at `be6a08b`
+
+A model that wrote none of Wayfern made one run of 87 s, with no wrong answer. 30 servers, 4 clients and 3 coordinators shared 8 busy cores, with data in tmpfs. `lab/probe` recorded single calls, and a separate script batches of 500 ids and their lookups. Stored ids were withdrawn at once, so that no renewal could hide a loss.
+
+| Phase | Faults |
+|---|---|
+| serve-both | 4 servers of one replica set are killed, 3 more after 5 s, and 2 more after another 4 s; all restart |
+| prefer-new | a replica set is paused for 4 s while a coordinator is killed; upgrades |
+| new-only | as in serve-both |
+| back to prefer-new | a client is downgraded; every server and coordinator is killed and restarted |
+
+`wayfern-lab check` reported 0 violations in the probe's 9,348 lookups, 1,097 announces and three phase steps. Its 1,094 stored records were all found at the end. Outside faults and the 5 s after each, all 2,520 lookups and 188 announces succeeded; inside, 83% of the lookups did. It marks stored lookups "not recovered" after the first fault, which ended 7 s before the second; this was not examined.
+
+An independent script, not in the repository and run without a control, judged both records:
+
+| Promise | Checks | Failed |
+|---|---|---|
+| 1: `STORED` has 15 holders in a keyspace | 17,594 | 7 |
+| 1: no `NOT_FOUND` after `STORED` | 13,561 | 0 |
+| 2: only the announcing provider | 13,169 | 0 |
+| 4: a new reader is never refused | 7,583 | 0 |
+
+**The 7** had 7 to 13 holders in v1 and 4 to 12 in v2, above promise 1's 3, and each was found later. They ended within a second after the paused servers were suspected, which left 10 members in v1 and 8 in v2. That fits the documented rule of all but F *listed* replicas, which the script omitted; the view of each write was not recorded.
+
+**Not tested:** the refusal of old readers (none ran in new-only), promises 5 to 7, expiry, forged records, wiped or stale disks, removals that raise no suspicion of a split, power loss and production timers.

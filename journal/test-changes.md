@@ -325,7 +325,7 @@ A model that wrote none of these judged them from their diffs. It ran only what 
 | `TestWritesPauseWhileTheyDelayOtherRequests` is deleted (3c1d36b) | Accepted: its mechanism is gone, and [lanes](lanes.md) measured no gain from pauses. |
 | `bridged-throughput.json` is deleted (ab42d60) | Accepted: it hid no failure. One simulated run stored 16,384 of 16,384 ids. |
 
-## Queued saves of the lab's clients (967c79b; not yet checked independently)
+## Queued saves of the lab's clients (967c79b)
 
 `scale.json` and the checker are unchanged, but the harness is not: the clients of one worker now save their policy and contacts one at a time. Every save is still written and fsynced, unless its client crashes while it waits. Servers, coordinators and catalogs do not wait. The reason and the runs are in [lookup-cpu.md](lookup-cpu.md#one-disk-for-18200-clients).
 
@@ -337,3 +337,14 @@ A model that wrote none of these judged them from their diffs. It ran only what 
 ## A second key for expired records
 
 One key signed every false record. `expired_records` has a valid claim under an expired lease, and `wrong_content` an unexpired lease for all serials. Together they are an authentic record, which readers returned in seed 1293. A trace showed servers copying those claims; the copy of the lease was inferred from the returned expiry. Expired records now have their own key, so each false record still fails exactly one check. Only its author has judged this change.
+
+## Independent verdicts on 967c79b, af26b18 and 40c5e9e
+
+The fourth [promise checker](promise-check.md) wrote none of these. It read their diffs and ran only the tests of `lab/checker`.
+
+| Change | As strict? |
+|---|---|
+| `record_lost` ignores only isolated readers (af26b18) | Stricter than 48d94bf: the flag depends only on the runner's disks and links, and a silent reader with intact links is a violation again. |
+| A stale policy excuses only repair (af26b18) | Stricter: misses are judged in every required keyspace again. |
+| Queued saves of clients (967c79b) | **No.** The assertions are the same, but the disk load at a phase step is lighter. That is reasonable, since real clients do not share the coordinators' disk, but results before and after it are not comparable. |
+| A second key for expired records (40c5e9e) | Yes. The checker is unchanged, and the record is still invalid only by its expiry. The former combination was authentic. |
