@@ -91,6 +91,6 @@ Each entry records one design decision: the problem, the options with their numb
 - [20,000 peers on one machine](one-machine.md)
 - [Power loss and partitions on separate machines](separate-machines.md)
 - [Recovery with production-sized stores](recovery-runs.md)
-- [The harsh migration on 100 machines](hundred-machines.md)
+- [The harsh migration on 100 and 300 machines](hundred-machines.md)
 - [The largest runs, and the projection](scale-runs.md)
 - [Projecting the production network](projection.md)
