@@ -136,3 +136,5 @@ The throttle and `flow.Limiter` already queue in the same `flow.Window`. What di
 | `flow.Pacer` | time between queries | 100 ms, or a threshold | waits, newest first |
 
 Writes must yield at a delay that lookups ignore, so one limit cannot serve both. The pacer also runs on peers that make no lookup, where the limiter has no samples. Both can now hold less than one request in flight, but a shared type would only wrap that timer. I did not build a merged one.
+
+A second full run of `small-providers.json`, at `956f8f5`, also reached its time limit of 892 s after 19 of 20 waves. They took 25 to 44 s, the last 28 s, and no id was unconfirmed. It needs a run without that limit.
