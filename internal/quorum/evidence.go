@@ -128,6 +128,7 @@ func (e *Evidence) closeGap(span *Span) bool {
 	}
 	if !isClosed() {
 		e.Shortfalls = append(e.Shortfalls, shortfall)
+		return false
 	}
-	return isClosed()
+	return true
 }

@@ -107,6 +107,9 @@ func (c *call) handleTimeout(err error) {
 
 func (c *call) getRemaining() time.Duration { return c.deadline - c.Uptime() }
 
+// getQueryAge returns the age of a call whose timeout is RequestTimeout.
+func (c *call) getQueryAge() time.Duration { return c.network.RequestTimeout - c.getRemaining() }
+
 func (c *call) scheduleCheck(delay time.Duration) {
 	if c.cancelTimer(); delay < c.getRemaining() {
 		c.cancelTimer = c.inner.AfterFunc(delay, c.handleSilence)
@@ -203,7 +206,7 @@ func (c *call) isCongested() bool {
 	}
 	if query, isQuery := c.request.(*wire.Query); isQuery {
 		// A lookup's slowest replies come last, and none follows to end the congestion that they indicate.
-		isStalled := query.Read != nil && query.Priority == 0 && c.network.RequestTimeout-c.getRemaining() >= c.network.RequestTimeout/stallDivisor
+		isStalled := query.Read != nil && query.Priority == 0 && c.getQueryAge() >= c.network.RequestTimeout/stallDivisor
 		return !isStalled && c.Topology.IsCongested()
 	}
 	return c.Topology.HasLateReplies()
@@ -214,11 +217,11 @@ func (c *call) isCongested() bool {
 // with one that no server has admitted yet.
 func (c *call) getPostponement(query *wire.Query) time.Duration {
 	timeout := c.network.RequestTimeout
-	switch age := timeout - c.getRemaining(); {
+	switch {
 	case !wire.IsAwaited(query):
 		return timeout
 	case query.Priority != 0:
-		return timeout/16 - age
+		return timeout/16 - c.getQueryAge()
 	}
 	return 0
 }

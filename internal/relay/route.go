@@ -37,8 +37,13 @@ type route struct {
 	attemptTime time.Duration
 }
 
+// appendRecent appends value, and keeps the last maxCount elements.
+func appendRecent[T any](list []T, value T, maxCount int) []T {
+	return append(list[max(len(list)+1-maxCount, 0):], value)
+}
+
 func (r *route) recordAttempt(relay identity.PeerID) {
-	r.triedRelays = append(r.triedRelays[max(len(r.triedRelays)+1-3*maxRelayCount, 0):], relay)
+	r.triedRelays = appendRecent(r.triedRelays, relay, 3*maxRelayCount)
 }
 
 func (h *Host) getRoute(target identity.Endpoint) *route {
@@ -76,7 +81,7 @@ func (h *Host) recordReply(target, relay identity.Endpoint) {
 // recordFailedHost notes that a prompt reply through relay, which may be direct, has not come.
 func (h *Host) recordFailedHost(relay identity.Endpoint) {
 	if relay != direct && !slices.Contains(h.failedHosts, relay.Address.Addr()) {
-		h.failedHosts = append(h.failedHosts[max(len(h.failedHosts)+1-maxRelayCount, 0):], relay.Address.Addr())
+		h.failedHosts = appendRecent(h.failedHosts, relay.Address.Addr(), maxRelayCount)
 	}
 }
 

@@ -35,10 +35,12 @@ func (h *Holder) getCurrentKeys(n neighbor) keyspace.Set {
 
 // getMemberKeys returns the keys of server id in v, which may be nil.
 func getMemberKeys(v *view.View, id identity.PeerID) keyspace.Set {
-	if v == nil || v.FindMember(id) == nil {
-		return keyspace.Set{}
+	if v != nil {
+		if member := v.FindMember(id); member != nil {
+			return v.GetKeys(member)
+		}
 	}
-	return v.GetKeys(v.FindMember(id))
+	return keyspace.Set{}
 }
 
 // listReplicas returns the other members of v that hold some of keys, in random order.
