@@ -23,8 +23,19 @@ const (
 	coordinatorCount, serverCount  = 3, 8
 	announcedCount, withdrawnCount = 40, 5
 	firstWithdrawnIndex            = 10
-	format1Archive                 = "testdata/format-1.tar.gz"
 )
+
+// releaseArchives maps each release to the data directories that it wrote.
+var releaseArchives = map[string]string{
+	"b332a17": "testdata/format-1.tar.gz",
+	"e1c6e05": "testdata/format-1-e1c6e05.tar.gz",
+}
+
+func runForEachRelease(t *testing.T, check func(*testing.T, *fixture)) {
+	for release, archivePath := range releaseArchives {
+		t.Run(release, func(t *testing.T) { check(t, extractFixture(t, archivePath)) })
+	}
+}
 
 var providerNames = []string{"client-0", oldClientName}
 
@@ -32,9 +43,10 @@ func getMultihash(providerName string, index int) []byte {
 	return nodetest.NewCID(fmt.Sprint(providerName, "/", index)).Hash()
 }
 
+func TestFormat1PeerOpensWhole(t *testing.T) { runForEachRelease(t, checkPeersOpenWhole) }
+
 // Each peer runs alone, so that nothing can come from the network.
-func TestFormat1PeerOpensWhole(t *testing.T) {
-	f := extractFixture(t, format1Archive)
+func checkPeersOpenWhole(t *testing.T, f *fixture) {
 	for _, name := range append([]string{"server-0", "server-7"}, providerNames...) {
 		t.Run(name, func(t *testing.T) {
 			started := f.startPeer(t, name)
@@ -75,8 +87,9 @@ func checkCatalog(t *testing.T, provider *node.Node, name string) {
 	}
 }
 
-func TestFormat1NetworkResumes(t *testing.T) {
-	f := extractFixture(t, format1Archive)
+func TestFormat1NetworkResumes(t *testing.T) { runForEachRelease(t, checkNetworkResumes) }
+
+func checkNetworkResumes(t *testing.T, f *fixture) {
 	// The second start reads what the first one has migrated or written.
 	for _, name := range []string{"first start", "second start"} {
 		t.Run(name, func(t *testing.T) {
