@@ -119,6 +119,7 @@ type lane struct {
 	offloadCount int
 	// pendingCount and pendingBytes count requests that are queued or unanswered.
 	pendingCount, pendingBytes int
+	shares                     map[shareKey]share
 	// serviceInterval is the smoothed time between dispatches while requests wait.
 	serviceInterval time.Duration
 	// dispatchTime is that of the last dispatch, or 0 if it emptied the queue.
@@ -139,7 +140,7 @@ func (n *lane) getQueueDelay(now time.Duration) time.Duration {
 
 // hasCapacity reports whether request may join the queue.
 func (n *lane) hasCapacity(request *transport.Request, now time.Duration) bool {
-	if n.pendingCount >= n.maxPendingCount || n.pendingBytes+len(request.Payload) > maxPendingRequestBytes {
+	if n.pendingCount >= n.maxPendingCount || n.pendingBytes+len(request.Payload) > maxPendingRequestBytes || !n.isWithinShare(request) {
 		return false
 	}
 	length, maxDelay := n.requests.Len(), min(n.maxQueueDelay, request.Timeout/2)

@@ -62,7 +62,12 @@ func (l *Loop) SetHandler(handler host.Handler) {
 }
 
 func (l *Loop) receiveRequest(request transport.Request) {
-	l.admitRequest(request, getRequestLane(wire.PeekType(request.Payload), len(request.Payload)))
+	requestType, size := wire.PeekType(request.Payload), len(request.Payload)
+	if maxSize := wire.GetMaxRequestSize(requestType); size > maxSize {
+		_ = request.Reply(wire.Encode(wire.NewFailure(wire.FailureInvalid, "request %T has %d bytes, expected at most %d", requestType, size, maxSize))) // the size is valid
+		return
+	}
+	l.admitRequest(request, getRequestLane(requestType, size))
 }
 
 // admitRequest runs on a goroutine of the transport, so decoding and refusals
@@ -121,8 +126,7 @@ func (l *Loop) reserveCapacity(request *transport.Request, target *lane, now tim
 		l.shed.Overloaded++
 		return overloadRefusal
 	}
-	target.pendingCount++
-	target.pendingBytes += len(request.Payload)
+	target.addPending(getShareKey(request), 1, len(request.Payload))
 	return nil
 }
 
@@ -150,8 +154,7 @@ func (l *Loop) countExpiry() {
 func (r *inboundRequest) releaseCapacity() {
 	r.loop.mutex.Lock()
 	defer r.loop.mutex.Unlock()
-	r.lane.pendingCount--
-	r.lane.pendingBytes -= r.size
+	r.lane.addPending(getShareKey(&r.Request), -1, -r.size)
 }
 
 // sendReply has an effect only the first time.

@@ -25,7 +25,7 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		p.handleQuery(caller, request, send)
 	case *wire.Store:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
-			holder.Store(caller, request, send)
+			holder.CheckCredential(caller.ID, request.Credential, send, func() { holder.Store(caller, request, send) })
 		}
 	case *wire.Reserve:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
@@ -37,7 +37,7 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		}
 	case *wire.Reconcile:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
-			holder.Reconcile(caller, request, send)
+			holder.CheckCredential(caller.ID, request.Credential, send, func() { holder.Reconcile(caller, request, send) })
 		}
 	case *wire.Heartbeat:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {

@@ -21,6 +21,9 @@ const maxRunTimeoutCount = 2
 type source struct {
 	endpoint identity.Endpoint
 	keys     keyspace.Set
+	// isSplitOff means that keys came from a session's onSplit. They are not split
+	// again, or a faulty source could start sessions without end.
+	isSplitOff bool
 }
 
 // sourceCopy is one pass over a source's records in keys.
@@ -100,7 +103,7 @@ func (c *copyRun) start(isRetry bool) {
 		return
 	}
 	for _, s := range c.sources {
-		if covered, isCopied := c.getCoverage(s); isCopied && isRetry && c.copies.canRepeat(s.endpoint.ID, router.Uptime()) {
+		if covered, isCopied := c.getCoverage(s, keyspace.NewOverlay(maxCombinedNodeCount)); isCopied && isRetry && c.copies.canRepeat(s.endpoint.ID, router.Uptime()) {
 			s.keys = s.keys.Subtract(covered.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch}))
 		} else {
 			s.keys = s.keys.Subtract(getCopiedKeys(c.copies.finished[s.endpoint.ID], c.epoch))
@@ -118,7 +121,9 @@ func (h *Holder) startSourceCopy(all *copies, s source) {
 	session := h.newPullSession(wire.PurposeCatchUp, s.endpoint, s.keys)
 	started := &sourceCopy{local: &session.local, fenceEpoch: session.view.Epoch, session: session}
 	all.running[id], session.needsSource, session.getNeededKeys = append(all.running[id], started), true, h.Member.GetKeys
-	session.onSplit = func(keys keyspace.Set) { h.startSourceCopy(all, source{s.endpoint, keys}) }
+	if !s.isSplitOff {
+		session.onSplit = func(keys keyspace.Set) { h.startSourceCopy(all, source{s.endpoint, keys, true}) }
+	}
 	if run := h.catchUp.run; run != nil && len(all.running[id])+len(all.finished[id]) == 1 && run.history.View.FindMember(h.self) == nil {
 		session.viewDelta = view.NewDelta(&run.history.View, session.view) // which has just listed this server
 	}
@@ -183,14 +188,18 @@ func (c *copyRun) finish() {
 	c.done(c.added)
 }
 
-// getCoverage returns what the finished copies from s cover, if they have all its keys.
-func (c *copyRun) getCoverage(s source) (covered coverage.Map, isCopied bool) {
+// getCoverage returns what the finished copies from s cover, if they have all its keys
+// and their sets fit into overlay.
+func (c *copyRun) getCoverage(s source, overlay *keyspace.Overlay) (covered coverage.Map, isCopied bool) {
 	finished, past := c.copies.finished[s.endpoint.ID], &c.history.View
 	if !s.keys.Subtract(getCopiedKeys(finished, c.epoch)).IsEmpty() {
 		return nil, false
 	}
 	for _, part := range finished {
 		if keys := part.local.keys.Intersect(s.keys); part.fenceEpoch > c.epoch && !keys.IsEmpty() {
+			if !overlay.TryAdd(append(listCellKeys(part.state.Coverage), keys)...) {
+				return nil, false
+			}
 			covered = covered.Merge(addOwnEpochs(part.state, past.FindMember(s.endpoint.ID), past, c.epoch).Restrict(keys))
 		}
 	}
@@ -204,9 +213,9 @@ func (c *copyRun) getCoverage(s source) (covered coverage.Map, isCopied bool) {
 func (c *copyRun) computeCoverage() coverage.Map {
 	var covered []coverage.Map
 	copied := map[identity.PeerID]coverage.Map{}
-	past := &c.history.View
+	past, overlay := &c.history.View, keyspace.NewOverlay(maxCombinedNodeCount)
 	for _, s := range c.sources {
-		if sourceCoverage, isCopied := c.getCoverage(s); isCopied {
+		if sourceCoverage, isCopied := c.getCoverage(s, overlay); isCopied {
 			covered = append(covered, sourceCoverage)
 			if member := past.FindMember(s.endpoint.ID); member != nil && member.Incarnation == c.copies.finished[s.endpoint.ID][0].state.Incarnation {
 				copied[s.endpoint.ID] = sourceCoverage

@@ -109,7 +109,8 @@ func (h *Holder) listCoveringKeys(former, v *view.View) (covering []keyspace.Set
 	return covering
 }
 
-// expediteCopies copies keys now, and without pacing.
+// expediteCopies copies keys now, and without pacing. It ends whole deferrals, because
+// keys is a caller's set: subtracting many of those could grow a deferral without bound.
 func (h *Holder) expediteCopies(keys keyspace.Set) {
 	if keys.Intersect(h.Member.GetGapKeys()).IsEmpty() {
 		return
@@ -117,9 +118,7 @@ func (h *Holder) expediteCopies(keys keyspace.Set) {
 	if h.catchUp.isUrgent = true; keys.Intersect(h.deferrals.keys).IsEmpty() {
 		return
 	}
-	for i := range h.deferrals.list {
-		h.deferrals.list[i].keys = h.deferrals.list[i].keys.Subtract(keys)
-	}
+	h.deferrals.list = slices.DeleteFunc(h.deferrals.list, func(deferred deferral) bool { return !deferred.keys.Intersect(keys).IsEmpty() })
 	h.updateDeferrals()
 }
 

@@ -3,23 +3,33 @@ package replication
 import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// checkReconcile admits members and the servers in the routing table. Nobody else
-// may list keys.
-func (h *Holder) checkReconcile(caller identity.PeerID, request *wire.Reconcile) *wire.Failure {
+// checkReconcile returns the keys of request that caller may list, or a refusal. A member
+// may list all. While this server is cut off nobody can become a member, so repair then
+// also serves a server in the routing table, for the keys to which that is closest.
+func (h *Holder) checkReconcile(caller identity.PeerID, request *wire.Reconcile) (keyspace.Set, *wire.Failure) {
 	listedCount := 0
 	for i := range request.Parts {
 		listedCount += len(request.Parts[i].Records)
 	}
 	switch {
 	case listedCount > wire.MaxListedCount:
-		return wire.NewFailure(wire.FailureInvalid, "the request lists %d records, expected at most %d", listedCount, wire.MaxListedCount)
-	case !h.Router.HasContact(h.version, caller) && !h.isMember(caller, request.Credential):
-		return wire.NewFailure(wire.FailureForbidden, "only a known server may reconcile")
+		return keyspace.Set{}, wire.NewFailure(wire.FailureInvalid, "the request lists %d records, expected at most %d", listedCount, wire.MaxListedCount)
+	case !keyspace.NewOverlay(maxMessageNodeCount).TryAdd(request.Keys):
+		return keyspace.Set{}, wire.NewFailure(wire.FailureInvalid, "the keys of the request have more than %d nodes", maxMessageNodeCount)
+	case h.isMember(caller, request.Credential):
+		return request.Keys, nil
+	case !h.Member.IsCutOff() || !h.Router.HasContact(h.version, caller) || request.NeedsSource || request.IsUrgent:
+		return keyspace.Set{}, wire.NewFailure(wire.FailureForbidden, "only a member may reconcile")
 	}
-	return nil
+	positions := []keyspace.Position{h.self.Position()}
+	for _, endpoint := range h.Router.GetLiveContacts(h.version, keyspace.Prefix{}) {
+		positions = append(positions, endpoint.ID.Position())
+	}
+	return request.Keys.Intersect(keyspace.NewReplicaKeys(caller.Position(), positions)), nil
 }
 
 // Reconcile answers one round of a session.
@@ -27,7 +37,8 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 	if v := request.ViewDelta.Apply(h.Member.GetView()); v != nil {
 		request.Context.View = h.Router.Directory.AddView(v)
 	}
-	if failure := h.checkReconcile(caller.ID, request); failure != nil {
+	listableKeys, failure := h.checkReconcile(caller.ID, request)
+	if failure != nil {
 		send(failure)
 		return
 	}
@@ -45,7 +56,7 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 		h.expediteCopies(request.Keys)
 	}
 	h.trimTimer.Schedule(trimInterval)
-	snapshot, local := h.Member.NewSnapshot(), h.newSelection(request.Keys, request.Cutoff)
+	snapshot, local := h.Member.NewSnapshot(), h.newSelection(listableKeys, request.Cutoff)
 	var err error
 	h.Router.Offload(func() { err = answerParts(local, request, reply) }, func() {
 		if err != nil {

@@ -178,8 +178,9 @@ func (h *Holder) startRepair() {
 
 func (h *Holder) newRepairSession(n neighbor) *session {
 	session := h.newPullSession(wire.PurposeRepair, n.endpoint, n.keys)
-	session.canPush = h.Member.GetCredential() != nil // others pull from a server that was never listed
-	if h.isRepairYielding() {                         // the others push their own records, so a pull is only redundancy
+	// Others pull from a server that was never listed. checkReconcile says who else than a member gets records.
+	session.canPush = h.Member.GetCredential() != nil && (h.Member.IsCutOff() || h.isMember(n.endpoint.ID, nil))
+	if h.isRepairYielding() { // the others push their own records, so a pull is only redundancy
 		session.canPull, session.skipsLaggard = false, n.missingShare == 0
 	}
 	return session

@@ -55,6 +55,9 @@ func (s *session) sendRound(r *round) {
 	// Digesting a record costs about a hundredth of verifying it.
 	recordCount := min(r.deficit+r.filteredCount, pageSize) + r.localCount/100
 	callServer(s, request, recordCount, func(reply *wire.ReconcileReply) {
+		if !s.proceed(checkReplySets(request.Keys, reply)) {
+			return
+		}
 		// A server needs the view to be fenced by it, to acknowledge under it, or to
 		// know that it will copy keys.
 		isRefused := s.needsSource && (reply.Source == nil || !s.canPull && !reply.Receipt.IsAcknowledged)

@@ -117,9 +117,14 @@ func compareWithSample(neighbors []neighbor, count int, compare comparison, done
 		done()
 		return
 	}
+	overlay := keyspace.NewOverlay(maxCombinedNodeCount)
+	overlay.TryAdd(compared...) // an earlier call has checked these
 	host.ForEach(len(sample), repairConcurrency, func(index int, finish func()) {
 		compare(sample[index], func(result outcome) {
-			if compared = append(compared, result.comparedKeys); result.missingShare > 0 {
+			if overlay.TryAdd(result.comparedKeys) {
+				compared = append(compared, result.comparedKeys)
+			}
+			if result.missingShare > 0 {
 				sample[index].missingShare = result.missingShare
 				rest = append(rest, sample[index])
 				slices.SortStableFunc(rest, func(a, b neighbor) int { return cmp.Compare(a.missingShare, b.missingShare) })

@@ -29,6 +29,12 @@ type network struct {
 func newNetwork(t *testing.T, serverCount, upgradedCount int, edits ...func(*config.Parameters)) *network {
 	t.Helper()
 	t.Parallel()
+	return newSerialNetwork(t, serverCount, upgradedCount, edits...)
+}
+
+// newSerialNetwork is newNetwork for a test that must run alone.
+func newSerialNetwork(t *testing.T, serverCount, upgradedCount int, edits ...func(*config.Parameters)) *network {
+	t.Helper()
 	parameters := config.NewDevelopmentParameters(recordLifetime)
 	parameters.StartHeld = true
 	for _, edit := range edits {

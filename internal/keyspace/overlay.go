@@ -1,0 +1,53 @@
+package keyspace
+
+// Overlay bounds the cost of combining sets that other peers have sent. A union of
+// n sets of 2 nodes can have 2^n nodes, so a limit on each set bounds nothing.
+//
+// It is one decision diagram, with a leaf for each class of positions that the added
+// sets do not tell apart. No set that Union, Intersect and Subtract make of the added
+// ones has more nodes, and no such operation takes more steps.
+type Overlay struct {
+	maxNodeCount int
+	// nodes includes the leaves. References are indexes, and the root is the last node.
+	nodes []node
+}
+
+// NewOverlay returns an overlay of no set that will not grow beyond maxNodeCount nodes.
+func NewOverlay(maxNodeCount int) *Overlay {
+	return &Overlay{maxNodeCount: maxNodeCount, nodes: []node{{bitIndex: BitCount}}}
+}
+
+// TryAdd adds sets and returns true, or returns false and adds none if they exceed
+// the limit. It takes at most maxNodeCount steps for each set.
+func (o *Overlay) TryAdd(sets ...Set) bool {
+	nodes, references := o.nodes, map[[2]int]int{}
+	for _, set := range sets {
+		if set.getRoot() < leafCount {
+			continue
+		}
+		refined := make([]node, 0, len(nodes))
+		var addNode func(x, y int) int
+		addNode = func(x, y int) int {
+			reference, isKnown := references[[2]int{x, y}]
+			if isKnown || len(refined) > o.maxNodeCount {
+				return reference
+			}
+			left, right := nodes[x], set.getNode(y)
+			added := node{bitIndex: min(left.bitIndex, right.bitIndex)}
+			if added.bitIndex < BitCount {
+				x0, x1 := left.split(x, added.bitIndex)
+				y0, y1 := right.split(y, added.bitIndex)
+				added.zero, added.one = addNode(x0, y0), addNode(x1, y1)
+			}
+			references[[2]int{x, y}], refined = len(refined), append(refined, added)
+			return len(refined) - 1
+		}
+		if addNode(len(nodes)-1, set.getRoot()); len(refined) > o.maxNodeCount {
+			return false
+		}
+		nodes = refined
+		clear(references)
+	}
+	o.nodes = nodes
+	return true
+}

@@ -1,0 +1,47 @@
+package replication
+
+import (
+	"fmt"
+
+	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// These bound the work on the sets of other servers. journal/bug-53-unbounded-sets.md
+// has the sizes that correct servers reach.
+const (
+	// maxMessageNodeCount is for the overlay of the sets of one Reconcile and its reply.
+	maxMessageNodeCount = 2048
+	// maxCombinedNodeCount is for the overlay of the replies of several sessions.
+	maxCombinedNodeCount = 32768
+	// maxSourceCellCount and maxSourceIntervalCount are for the coverage of one reply.
+	maxSourceCellCount, maxSourceIntervalCount = 256, 1024
+)
+
+// checkReplySets returns an error if the sets of a reply to a request for keys exceed
+// the limits. A session derives its next keys from them, so those stay bounded too.
+func checkReplySets(keys keyspace.Set, reply *wire.ReconcileReply) error {
+	sets := []keyspace.Set{keys, reply.PendingKeys}
+	if reply.Source != nil {
+		cells, intervalCount := reply.Source.Coverage, 0
+		for _, cell := range cells {
+			intervalCount += len(cell.Epochs)
+		}
+		if len(cells) > maxSourceCellCount || intervalCount > maxSourceIntervalCount {
+			return fmt.Errorf("the coverage has %d cells and %d intervals, expected at most %d and %d", len(cells), intervalCount, maxSourceCellCount, maxSourceIntervalCount)
+		}
+		sets = append(sets, listCellKeys(cells)...)
+	}
+	if !keyspace.NewOverlay(maxMessageNodeCount).TryAdd(sets...) {
+		return fmt.Errorf("the sets of the reply have an overlay of more than %d nodes", maxMessageNodeCount)
+	}
+	return nil
+}
+
+func listCellKeys(covered coverage.Map) (sets []keyspace.Set) {
+	for _, cell := range covered {
+		sets = append(sets, cell.Keys)
+	}
+	return sets
+}
