@@ -28,7 +28,8 @@ func (e *KeyQuotaError) Unwrap() error { return e.Cause }
 
 // Quota limits the store of one keyspace. Zero is no limit.
 type Quota struct {
-	MaxEntries          int
+	MaxEntries int
+	// MaxEntriesPerWriter binds neither CopyWriter nor RepairWriter.
 	MaxEntriesPerWriter int
 	// MaxEntriesPerKey limits the entries that a provider itself writes under one key.
 	MaxEntriesPerKey int
@@ -37,6 +38,15 @@ type Quota struct {
 	MaxLeaseBytes            int
 	MaxLeaseBytesPerProvider int
 }
+
+// The writers of records that other holders have accepted. No quota per writer, key or
+// provider binds them, since those records must stay copyable.
+var (
+	// CopyWriter fills a gap in a server's coverage, and may use all of Quota.MaxLeaseBytes.
+	CopyWriter = identity.PeerID{}
+	// RepairWriter may use the last quarter of it only for entries that are stored already.
+	RepairWriter = identity.PeerID{len(identity.PeerID{}) - 1: 1}
+)
 
 // State is one small value that is replaced atomically.
 type State interface {

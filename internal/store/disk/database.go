@@ -55,6 +55,8 @@ type databaseConfig struct {
 	fileSystem         vfs.FS
 	directory, content string
 	tune               tuning
+	// formatVersion is 0 for schema.FormatVersion.
+	formatVersion uint64
 	// onTruncation, if set, lets a database that has lost only its latest updates
 	// open. It gets the cause, and adds the mutations that must become durable before
 	// the loss is forgotten.
@@ -70,7 +72,7 @@ func openDatabase(config databaseConfig, durableNumber uint64) (*database, error
 		return nil, classifyOpenError(d.describeError(err))
 	}
 	d.durable = d.newSnapshot()
-	err := schema.CheckFormat(d, config.content) // an update, so it applies d.repair
+	err := schema.UpgradeFormat(d, config.content, cmp.Or(config.formatVersion, schema.FormatVersion)) // an update, so it applies d.repair
 	if err == nil {
 		_ = d.watermark.raise(d.updateNumber) // it has no file yet
 		err = d.describeError(d.watermark.open(config.fileSystem, config.directory))

@@ -54,6 +54,7 @@ func RecoverRecords(fileSystem vfs.FS, directory string, scheme record.Scheme, q
 
 func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota) (*Records, error) {
 	config.content, config.tune = fmt.Sprintf("the records of keyspace v%d", scheme.Version()), tuneForRecords
+	config.formatVersion = schema.RecordsFormatVersion
 	database, err := openReopeningDatabase(config)
 	if err != nil {
 		return nil, err

@@ -2,7 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"encoding/binary"
 	"iter"
 	"math"
 	"slices"
@@ -81,16 +80,17 @@ func findKeys(reader kv.Reader, t table, isSelected func(value []byte) bool) ite
 }
 
 // expireLeases removes the leases that end at or before cutoff. Their serials
-// have no later lease, or it would have been preferred.
+// have no later lease, or it would have been preferred. It also repacks the rows of
+// format 1 that have more than maxRowLeaseCount leases.
 func (r *Records) expireLeases(cutoff int64) error {
 	findExpired := func(leases *leaseReader) iter.Seq[[]byte] {
 		return findKeys(leases.Reader, leaseTable, func(value []byte) bool {
-			earliestExpiry, _ := binary.Uvarint(value)
-			isExpired := int64(earliestExpiry) <= cutoff
+			earliestExpiry, leaseCount := parseRowHeader(value)
+			isExpired := earliestExpiry <= cutoff
 			if !isExpired {
-				r.lowerEarliestExpiry(int64(earliestExpiry))
+				r.lowerEarliestExpiry(earliestExpiry)
 			}
-			return isExpired
+			return isExpired || leaseCount > maxRowLeaseCount
 		})
 	}
 	// The rows arrive in ascending order, so one provider's span is open at a time.
@@ -102,16 +102,19 @@ func (r *Records) expireLeases(cutoff int64) error {
 		if !exists {
 			return
 		}
-		row := decodeLeaseRow(t.Reader, *key, data)
+		row := decodeLeaseRow(t.Reader, &t.cache.shared, *key, data)
 		if row == nil {
 			return
 		}
 		provider, _ := parseLeaseKey(t.Reader, *key)
 		edit := leaseEdit{provider: provider, removed: []*leaseRow{row}}
-		if remaining := slices.DeleteFunc(slices.Clone(row.leases), func(lease *storedLease) bool { return lease.Expiry <= cutoff }); len(remaining) > 0 {
-			edit.added = []*leaseRow{{SerialRange: row.SerialRange, leases: remaining}}
+		segments := leasePool{}.getSegments(edit.removed)
+		segmentCount := len(segments)
+		segments = slices.DeleteFunc(segments, func(part segment) bool { return part.lease.Expiry <= cutoff })
+		edit.added = packRows(segments)
+		if t.applyLeaseEdit(&edit); len(segments) == segmentCount {
+			return
 		}
-		t.applyLeaseEdit(&edit)
 		if nextKey := orphanTable.newKey(provider[:]); !bytes.Equal(nextKey, orphanKey) {
 			orphanKey, span = nextKey, orphanSpan(row.SerialRange)
 			getRow(t.Reader, orphanKey, &span)

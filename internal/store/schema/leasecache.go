@@ -25,12 +25,17 @@ type leaseRowSet struct {
 	size int
 }
 
+func (lease *storedLease) getMemorySize() int {
+	const leaseOverhead, rangeSize, addressOverhead = 100, 16, 32
+	return leaseOverhead + lease.encodedSize + rangeSize*cap(lease.Serials) + addressOverhead*len(lease.Addresses)
+}
+
 func getMemorySize(rows ...*leaseRow) (size int) {
-	const rowOverhead, leaseOverhead, rangeSize, addressOverhead = 150, 100, 16, 32
+	const rowOverhead = 150
 	for _, row := range rows {
 		size += rowOverhead
 		for _, lease := range row.leases {
-			size += leaseOverhead + lease.encodedSize + rangeSize*cap(lease.Serials) + addressOverhead*len(lease.Addresses)
+			size += lease.getMemorySize()
 		}
 	}
 	return size
@@ -85,6 +90,8 @@ func (set *leaseRowSet) add(provider providerKey, row *leaseRow) {
 // transaction began. Other rows serve only a transaction that has read their
 // encoding, so a slow fsync costs readers a seek but no decoding.
 type leaseCache struct {
+	shared sharedLeaseCache
+
 	mutex sync.Mutex
 	set   leaseRowSet
 	// changeCount counts the changes that have ended.
@@ -135,7 +142,7 @@ func (c *leaseCache) decodeRow(reader kv.Reader, key, data []byte) *leaseRow {
 	c.mutex.Unlock()
 	hash := maphash.Bytes(rowHashSeed, data)
 	if row == nil || row.Last != lastSerial || row.encodingHash != hash {
-		if row = decodeLeaseRow(reader, key, data); row != nil {
+		if row = decodeLeaseRow(reader, &c.shared, key, data); row != nil {
 			row.encodingHash = hash
 		}
 	}

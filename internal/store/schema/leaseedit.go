@@ -14,7 +14,7 @@ type leaseEdit struct {
 	removed, added []*leaseRow
 }
 
-// getGrowth returns by how many bytes the edit changes the size of the leases.
+// getGrowth returns by how many bytes the edit changes the size of the rows.
 func (edit *leaseEdit) getGrowth() (growth int) {
 	for _, row := range edit.added {
 		growth += row.getSize()
@@ -55,7 +55,7 @@ func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*storedLease) [
 	provider, pool := newProviderKey(leases[0].Provider), leasePool{}
 	var added []segment
 	for _, lease := range leases {
-		if row := t.cache.get(provider, lease.Serials[0].First); row == nil || !row.hasAllOf(lease) {
+		if row := t.cache.get(provider, lease.Serials[0].First); (row == nil || !row.hasAllOf(lease)) && !hasSharedLease(t.Reader, provider, lease.digest) {
 			added = pool.appendSegments(added, lease, record.SerialRange{Last: math.MaxUint64})
 		}
 	}
@@ -78,8 +78,6 @@ func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*storedLease) [
 // to be merged with them. No other row lies between these segments, and no later
 // segment overlaps these rows.
 func (t *transaction) readOverlappedRows(provider providerKey, segments []segment) (rows []*leaseRow, count int) {
-	// Rewriting a few rows between two segments saves storing their lease twice.
-	const maxSkippedCount = 16
 	neededCount := 0
 	for key, data := range scanLeaseRows(t.Reader, provider, segments[0].First) {
 		row := t.cache.decodeRow(t.Reader, key, data)
@@ -92,7 +90,7 @@ func (t *transaction) readOverlappedRows(provider providerKey, segments []segmen
 		if rows = append(rows, row); segments[count-1].Last >= row.First {
 			neededCount = len(rows)
 		}
-		if count == len(segments) && segments[count-1].Last <= row.Last || len(rows)-neededCount > maxSkippedCount {
+		if count == len(segments) && segments[count-1].Last <= row.Last || len(rows) > neededCount {
 			return rows[:neededCount], count
 		}
 	}
@@ -115,5 +113,6 @@ func (t *transaction) applyLeaseEdit(edit *leaseEdit) {
 		t.batch.Set(newLeaseKey(edit.provider, row.Last), codec.Encode(row))
 		t.earliestExpiry = min(t.earliestExpiry, row.getEarliestExpiry())
 	}
+	t.references.addEdit(edit)
 	t.addUsage(account(edit.provider[:]), usage{leaseSize: edit.getGrowth()})
 }

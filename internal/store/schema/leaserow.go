@@ -14,7 +14,9 @@ import (
 
 const (
 	leaseKeySize = 1 + len(providerKey{}) + 8
-	// maxLeaseRowSize bounds what one lookup decodes, but for the row's last lease.
+	// maxRowLeaseCount bounds what one lookup decodes, and what one changed serial rewrites.
+	maxRowLeaseCount = 4
+	// maxLeaseRowSize bounded a row of format 1, but for the row's last lease.
 	maxLeaseRowSize = 64 << 10
 )
 
@@ -25,6 +27,8 @@ type leaseRow struct {
 	record.SerialRange
 	// leases is in descending order of preference.
 	leases []*storedLease
+	// sharedDigests names those of leases that are stored in sharedLeaseTable.
+	sharedDigests []digest
 	// encodingHash is set by leaseCache.decodeRow.
 	encodingHash uint64
 	// isCurrent is mutable, and belongs to the leaseCache and its mutex.
@@ -50,7 +54,26 @@ func scanLeaseRows(reader kv.Reader, provider providerKey, serial uint64) iter.S
 
 func (row *leaseRow) getEarliestExpiry() int64 { return row.leases[len(row.leases)-1].Expiry }
 
-// Code starts with the earliest expiry, which is all that Expire reads of most rows.
+func (row *leaseRow) isShared(lease *storedLease) bool {
+	return slices.Contains(row.sharedDigests, lease.digest)
+}
+
+func (row *leaseRow) spansLease(lease *storedLease) bool {
+	return row.First <= lease.Serials[0].First && lease.getLastSerial() <= row.Last
+}
+
+// parseRowHeader returns the fields with which Code starts, which are all that Expire reads of most rows.
+func parseRowHeader(data []byte) (earliestExpiry int64, leaseCount uint64) {
+	var fields [3]uint64
+	for i := range fields {
+		var size int
+		fields[i], size = binary.Uvarint(data)
+		data = data[max(size, 0):]
+	}
+	return int64(fields[0]), fields[2]
+}
+
+// Code decodes only the digest of a shared lease. Any encoded lease is longer.
 func (row *leaseRow) Code(c *codec.Codec) {
 	var earliestExpiry int64
 	if c.IsEncoding() {
@@ -63,32 +86,60 @@ func (row *leaseRow) Code(c *codec.Codec) {
 	}
 	codec.SliceFunc(c, &row.leases, maxLeaseRowSize, func(lease **storedLease) {
 		var encoded []byte
-		if c.IsEncoding() {
+		if c.IsEncoding() && row.isShared(*lease) {
+			encoded = (*lease).digest[:]
+		} else if c.IsEncoding() {
 			encoded = codec.Encode(&(*lease).Lease)
 		}
-		if codec.Bytes(c, &encoded, math.MaxInt); c.IsDecoding() {
-			*lease = &storedLease{}
-			if err := codec.Decode(encoded, &(*lease).Lease); err != nil || len((*lease).Serials) == 0 {
+		switch codec.Bytes(c, &encoded, math.MaxInt); {
+		case !c.IsDecoding():
+		case len(encoded) == len(digest{}):
+			*lease, row.sharedDigests = &storedLease{digest: digest(encoded)}, append(row.sharedDigests, digest(encoded))
+		default:
+			if *lease = decodeStoredLease(encoded); *lease == nil {
 				c.Fail("invalid lease %x", encoded)
 			}
-			(*lease).setEncoding(encoded)
 		}
 	})
 }
 
-// decodeLeaseRow returns nil if it fails reader.
-func decodeLeaseRow(reader kv.Reader, key, data []byte) *leaseRow {
-	row := &leaseRow{}
-	if _, row.Last = parseLeaseKey(reader, key); reader.Err() != nil || !decodeRow(reader, key, data, row) {
+// decodeStoredLease returns nil for an invalid encoding.
+func decodeStoredLease(encoded []byte) *storedLease {
+	lease := &storedLease{}
+	if err := codec.Decode(encoded, &lease.Lease); err != nil || len(lease.Serials) == 0 {
 		return nil
+	}
+	lease.setEncoding(encoded)
+	return lease
+}
+
+// decodeLeaseRow returns nil if it fails reader. It may call reader.Get.
+func decodeLeaseRow(reader kv.Reader, shared *sharedLeaseCache, key, data []byte) *leaseRow {
+	provider, lastSerial := parseLeaseKey(reader, key)
+	row := &leaseRow{SerialRange: record.SerialRange{Last: lastSerial}}
+	if reader.Err() != nil || !decodeRow(reader, key, data, row) {
+		return nil
+	}
+	for i, lease := range row.leases {
+		if row.isShared(lease) {
+			if row.leases[i] = shared.readLease(reader, provider, lease.digest); row.leases[i] == nil {
+				return nil
+			}
+		}
 	}
 	return row
 }
 
-// getSize returns the bytes that the row counts against a quota.
+func (lease *storedLease) getQuotaSize() int { return leaseKeySize + lease.encodedSize }
+
+// getSize returns the bytes that the row counts against a quota, without its shared leases.
 func (row *leaseRow) getSize() (size int) {
 	for _, lease := range row.leases {
-		size += leaseKeySize + lease.encodedSize
+		if row.isShared(lease) {
+			size += referenceSize
+		} else {
+			size += lease.getQuotaSize()
+		}
 	}
 	return size
 }
@@ -110,8 +161,7 @@ func (row *leaseRow) find(serial uint64) *record.Lease {
 
 // hasAllOf reports whether the row accounts for every serial of lease.
 func (row *leaseRow) hasAllOf(lease *storedLease) bool {
-	return row.First <= lease.Serials[0].First && lease.getLastSerial() <= row.Last &&
-		slices.ContainsFunc(row.leases, func(stored *storedLease) bool { return stored.digest == lease.digest })
+	return row.spansLease(lease) && slices.ContainsFunc(row.leases, func(stored *storedLease) bool { return stored.digest == lease.digest })
 }
 
 // leasePool gives equal leases one address, by which segments are compared.
@@ -142,35 +192,24 @@ func (pool leasePool) getSegments(rows []*leaseRow) (segments []segment) {
 	return sortSegments(segments)
 }
 
-// packRows divides ascending, disjoint segments into rows. A lease that spans
-// several rows is stored in each, so a row ends only once the leases that go on
-// are at most half of it. Below maxLeaseRowSize that at most doubles the size.
+// packRows divides ascending, disjoint segments into rows of up to maxRowLeaseCount leases.
 func packRows(segments []segment) (rows []*leaseRow) {
-	type leaseState struct {
-		lastIndex int
-		row       *leaseRow
-	}
-	states := map[*storedLease]leaseState{}
-	for i := range segments {
-		states[segments[i].lease] = leaseState{lastIndex: i}
-	}
 	var row *leaseRow
-	var size, endedSize int
-	for i, part := range segments {
-		if row == nil {
-			row, size, endedSize = &leaseRow{SerialRange: part.SerialRange}, 0, 0
+	for _, part := range segments {
+		if row == nil || len(row.leases) == maxRowLeaseCount && !slices.Contains(row.leases, part.lease) {
+			row = &leaseRow{SerialRange: part.SerialRange}
+			rows = append(rows, row)
 		}
-		state := states[part.lease]
-		if row.Last = part.Last; state.row != row {
-			states[part.lease] = leaseState{state.lastIndex, row}
-			row.leases, size = append(row.leases, part.lease), size+part.lease.encodedSize
+		if row.Last = part.Last; !slices.Contains(row.leases, part.lease) {
+			row.leases = append(row.leases, part.lease)
 		}
-		if state.lastIndex == i && part.lease.getLastSerial() <= segments[len(segments)-1].Last {
-			endedSize += part.lease.encodedSize
-		}
-		if 2*endedSize >= size || size >= maxLeaseRowSize || i == len(segments)-1 {
-			sort.Slice(row.leases, func(a, b int) bool { return row.leases[a].isPreferredTo(row.leases[b]) })
-			rows, row = append(rows, row), nil
+	}
+	for _, row := range rows {
+		sort.Slice(row.leases, func(a, b int) bool { return row.leases[a].isPreferredTo(row.leases[b]) })
+		for _, lease := range row.leases {
+			if !row.spansLease(lease) {
+				row.sharedDigests = append(row.sharedDigests, lease.digest)
+			}
 		}
 	}
 	return rows

@@ -63,14 +63,14 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 		for _, group := range leaseGroups {
 			edits = t.planLeaseEdits(edits, group)
 		}
-		if quotaErr = t.checkLeaseQuota(r.quota, writer, edits); quotaErr != nil {
+		added, keyErr := t.selectNewEntries(r.quota, writer, entries)
+		if quotaErr = t.checkLeaseQuota(r.quota, writer, edits, len(entries), len(added)); quotaErr != nil {
 			return
 		}
 		for i := range edits {
 			t.applyLeaseEdit(&edits[i])
 			r.logRenewals(t, change, &edits[i])
 		}
-		added, keyErr := t.selectNewEntries(r.quota, writer, entries)
 		if quotaErr = cmp.Or(keyErr, t.checkEntryQuota(r.quota, writer, len(added))); quotaErr == nil {
 			r.logAdditions(change, added)
 			t.writeEntries(writer, added)
@@ -145,7 +145,7 @@ func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID
 		}
 	}
 	if full.Cause != nil {
-		return nil, new(full)
+		return added, new(full)
 	}
 	return added, nil
 }

@@ -1,15 +1,12 @@
 package schema
 
 import (
+	"cmp"
 	"fmt"
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/store"
 )
-
-// maxPutLeaseSize bounds the batch of one Put. It is 8 times the largest request,
-// and only leases that are interleaved beyond maxLeaseRowSize can reach it.
-const maxPutLeaseSize = 32 << 20
 
 // checkLimit fails if growth takes the value of getUsed beyond limit, which is 0 for none.
 func checkLimit(growth, limit int, unit string, getUsed func() int) error {
@@ -23,36 +20,65 @@ func checkLimit(growth, limit int, unit string, getUsed func() int) error {
 }
 
 func (t *transaction) checkEntryQuota(quota store.Quota, writer identity.PeerID, addedCount int) error {
-	if err := checkLimit(addedCount, quota.MaxEntries, "entries (max_entries)", func() int { return int(getCounter(t.Reader, countTable.newKey())) }); err != nil {
+	if err := checkLimit(addedCount, quota.MaxEntries, "entries (max_entries)", func() int { return int(getCounter(t.Reader, countTable.newKey())) }); err != nil || writer == store.CopyWriter || writer == store.RepairWriter {
 		return err
 	}
 	return checkLimit(addedCount, quota.MaxEntriesPerWriter, "entries per writer (max_entries_per_writer)", func() int { return getUsage(t.Reader, account(writer[:])).entryCount })
 }
 
-// checkLeaseQuota keeps the last quarter of each limit for edits that overlap
-// stored leases, so that a store that new leases have filled still takes renewals.
-// The limit per provider binds only the provider's own writes: what other holders
-// have accepted must stay repairable.
-func (t *transaction) checkLeaseQuota(quota store.Quota, writer identity.PeerID, edits []leaseEdit) error {
-	growth, ownGrowth, isRenewal := 0, 0, false
-	for i := range edits {
-		editGrowth := edits[i].getGrowth()
-		if growth += editGrowth; edits[i].provider == newProviderKey(writer) {
-			ownGrowth += editGrowth
+// leaseGrowth is what the edits of a Put add.
+type leaseGrowth struct {
+	// ownSize is the part of size whose provider is the writer.
+	size, ownSize, leaseCount int
+	// hasOverlap means that an edit replaces stored rows.
+	hasOverlap bool
+}
+
+func (t *transaction) measureLeaseGrowth(writer identity.PeerID, edits []leaseEdit) (growth leaseGrowth) {
+	add := func(provider providerKey, size, leaseCount int) {
+		if growth.size, growth.leaseCount = growth.size+size, growth.leaseCount+leaseCount; provider == newProviderKey(writer) {
+			growth.ownSize += size
 		}
-		isRenewal = isRenewal || len(edits[i].removed) > 0
 	}
+	references := referenceChanges{}
+	for i := range edits {
+		edit := &edits[i]
+		add(edit.provider, edit.getGrowth(), countUnsharedLeases(edit.added)-countUnsharedLeases(edit.removed))
+		references.addEdit(edit)
+		growth.hasOverlap = growth.hasOverlap || len(edit.removed) > 0
+	}
+	for _, change := range references {
+		_, size := change.evaluate(t.Reader)
+		add(change.provider, size, cmp.Compare(size, 0))
+	}
+	return growth
+}
+
+func countUnsharedLeases(rows []*leaseRow) (count int) {
+	for _, row := range rows {
+		count += len(row.leases) - len(row.sharedDigests)
+	}
+	return count
+}
+
+// checkLeaseQuota keeps the last quarter of each limit for renewals, so that a store
+// that announces have filled still takes them. A copy may use it too, since its source
+// may have. The limit per provider binds only the provider's own writes: what other
+// holders have accepted must stay repairable.
+//
+// Announces overlap stored leases as well. Unlike a renewal, they have entries, and
+// add either one of them or a lease.
+func (t *transaction) checkLeaseQuota(quota store.Quota, writer identity.PeerID, edits []leaseEdit, entryCount, addedCount int) error {
+	growth := t.measureLeaseGrowth(writer, edits)
+	isAnnounce := addedCount > 0 || entryCount > 0 && growth.leaseCount > 0 && writer != store.RepairWriter
 	getLimit := func(limit int) int {
-		if isRenewal {
+		if growth.hasOverlap && !isAnnounce || writer == store.CopyWriter {
 			return limit
 		}
 		return limit - limit/4
 	}
-	if err := checkLimit(growth, maxPutLeaseSize, "bytes of leases per write", func() int { return 0 }); err != nil {
+	if err := checkLimit(growth.size, getLimit(quota.MaxLeaseBytes), "bytes of leases (max_lease_bytes)", func() int { return int(getCounter(t.Reader, leaseSizeTable.newKey())) }); err != nil {
 		return err
 	}
-	if err := checkLimit(growth, getLimit(quota.MaxLeaseBytes), "bytes of leases (max_lease_bytes)", func() int { return int(getCounter(t.Reader, leaseSizeTable.newKey())) }); err != nil {
-		return err
-	}
-	return checkLimit(ownGrowth, getLimit(quota.MaxLeaseBytesPerProvider), "bytes of leases per provider (max_lease_bytes_per_provider)", func() int { return getUsage(t.Reader, account(writer[:])).leaseSize })
+	return checkLimit(growth.ownSize, getLimit(quota.MaxLeaseBytesPerProvider), "bytes of leases per provider (max_lease_bytes_per_provider)", func() int { return getUsage(t.Reader, account(writer[:])).leaseSize })
 }

@@ -47,7 +47,7 @@ func countRows(t *testing.T, database kv.Database) (rowCount int) {
 // countLeases counts the copies of provider's id, with which each stored lease starts.
 func countLeases(t *testing.T, database kv.Database) (leaseCount int) {
 	storetest.RequireNoError(t, database.View(func(reader kv.Reader) {
-		for _, value := range kv.ScanPrefix(reader, []byte("l")) {
+		for _, value := range reader.Scan([]byte("l"), []byte("n")) { // lease rows and shared leases
 			leaseCount += bytes.Count(value, provider[:])
 		}
 	}))

@@ -10,8 +10,13 @@ import (
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
-// FormatVersion is the version of all rows. A database stores it once.
-const FormatVersion = 1
+// A database stores the version of its rows once.
+const (
+	// FormatVersion is that of every database but a record store.
+	FormatVersion = 1
+	// RecordsFormatVersion adds shared leases. Every row of FormatVersion is valid in it.
+	RecordsFormatVersion = 2
+)
 
 // table is the first byte of a key.
 type table byte
@@ -26,6 +31,8 @@ const (
 	entryTable         table = 'e'
 	providerIndexTable table = 'i'
 	leaseTable         table = 'l'
+	sharedLeaseTable   table = 'm'
+	referenceTable     table = 'q'
 	leaseSizeTable     table = 'd'
 	orphanTable        table = 'o'
 	usageTable         table = 'w'
@@ -120,20 +127,28 @@ func addToCounter(reader kv.Reader, batch *kv.Batch, key []byte, difference int)
 // CheckFormat labels a new database with FormatVersion and a description of its
 // content. It fails for a database that has another version or content.
 func CheckFormat(database kv.Database, content string) error {
-	storedContent := content
-	format := codec.Func(func(c *codec.Codec) {
-		c.FormatVersion("the database", FormatVersion)
-		c.String(&storedContent, 256)
-	})
-	return database.Update(func(reader kv.Reader, batch *kv.Batch) {
-		data, exists := reader.Get(formatTable.newKey())
-		if !exists {
-			batch.Set(formatTable.newKey(), codec.Encode(format))
-			return
+	return UpgradeFormat(database, content, FormatVersion)
+}
+
+// UpgradeFormat is CheckFormat for version. It relabels a database of an earlier
+// version, which earlier releases then refuse.
+func UpgradeFormat(database kv.Database, content string, version uint64) error {
+	storedContent, storedVersion := content, uint64(0)
+	newFormat := func(maxVersion uint64) codec.Func {
+		return func(c *codec.Codec) {
+			storedVersion = c.FormatVersions("the database", FormatVersion, maxVersion)
+			c.String(&storedContent, 256)
 		}
-		reader.Fail(codec.Decode(data, format))
-		if storedContent != content {
-			reader.Fail(fmt.Errorf("the database holds %s, expected %s", storedContent, content))
+	}
+	return database.Update(func(reader kv.Reader, batch *kv.Batch) {
+		if data, exists := reader.Get(formatTable.newKey()); exists {
+			if codec.Decode(data, newFormat(RecordsFormatVersion)) == nil && storedContent != content {
+				reader.Fail(fmt.Errorf("the database of format version %d holds %s, expected %s", storedVersion, storedContent, content))
+			}
+			reader.Fail(codec.Decode(data, newFormat(version)))
+		}
+		if storedVersion != version {
+			batch.Set(formatTable.newKey(), codec.Encode(newFormat(version)))
 		}
 	})
 }

@@ -37,6 +37,7 @@ type transaction struct {
 	*leaseReader
 	batch            *kv.Batch
 	usageDifferences map[account]usage
+	references       referenceChanges
 	// changedProviders has an element for each leaseCache.beginChange.
 	changedProviders []providerKey
 	// earliestExpiry is that of the leases in the batch.
@@ -69,7 +70,7 @@ func (t *transaction) writeUsage() int {
 
 // update runs write as one update, and returns the difference in the number of entries.
 func (r *Records) update(write func(*transaction)) (int, error) {
-	t := &transaction{leaseReader: r.leaseCache.newLeaseReader(), usageDifferences: map[account]usage{}, earliestExpiry: math.MaxInt64}
+	t := &transaction{leaseReader: r.leaseCache.newLeaseReader(), usageDifferences: map[account]usage{}, references: referenceChanges{}, earliestExpiry: math.MaxInt64}
 	defer func() {
 		r.lowerEarliestExpiry(t.earliestExpiry)
 		for _, provider := range t.changedProviders {
@@ -79,6 +80,7 @@ func (r *Records) update(write func(*transaction)) (int, error) {
 	return r.updateCounted(func(reader kv.Reader, batch *kv.Batch) int {
 		t.Reader, t.batch = reader, batch
 		write(t)
+		t.writeReferences()
 		return t.writeUsage()
 	})
 }
