@@ -54,6 +54,7 @@ func (m *Member) Leave(isPermanent bool, done func(error)) {
 func (m *Member) Rejoin() {
 	m.hasLeft, m.renewal.resumeLeave = false, nil
 	m.renewal.attempt++
+	m.renewal.isRunning = false
 	m.renewal.timer.Schedule(0)
 	m.OnChange()
 }

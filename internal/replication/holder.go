@@ -45,6 +45,8 @@ type Holder struct {
 	spread     spread
 	traffic    Traffic
 	bulkWrites bulkWrites
+	// departure is the latest one, or nil if there is none or it was reversed.
+	departure *departure
 	// credentialEpochs has an epoch in which a view was still in force, or 0 if it ended before the horizon.
 	credentialEpochs map[view.ID]view.Epoch
 	// summaryReads is for the sessions that this server starts.

@@ -2,71 +2,155 @@ package replication
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
+// departure is the work that overlapping calls of Leave share. It goes on until it
+// is complete or refused, or its last call has timed out.
+type departure struct {
+	isPermanent bool
+	isComplete  bool
+	// missingStep is what a call that times out reports.
+	missingStep string
+	calls       []*leaveCall
+}
+
+type leaveCall struct {
+	cancelTimeout func()
+	done          func(error)
+}
+
 // Leave removes the server from the keyspace and waits until so many replicas have
 // its records that no copy is urgent. A permanent leave waits for an absence quorum;
-// if it fails, the server is a member again.
+// if all its calls fail, the server is a member again. Any other leave ends a permanent
+// one that is in progress, and is never reversed.
 func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)) {
-	// The credential is the last view that listed the server, even if it has left already.
-	ownKeys := h.Member.GetKeysIn(h.Member.GetCredential())
-	goal, isDone := ownKeys, false
-	missingStep := "no coordinator confirmed the departure"
-	var cancelTimeout func()
-	finish := func(err error) {
-		if isDone {
-			return
-		}
-		isDone = true
-		if cancelTimeout(); err != nil && isPermanent {
-			h.Member.Rejoin()
-		}
-		done(err)
+	previous, errStopping := h.departure, fmt.Errorf("keyspace %d: the server is stopping", h.version)
+	switch {
+	case previous != nil && isPermanent && !previous.isPermanent:
+		done(errStopping)
+		return
+	case previous != nil && previous.isComplete:
+		done(nil)
+		return
+	case previous == nil || len(previous.calls) == 0 || previous.isPermanent != isPermanent:
+		h.departure = &departure{isPermanent: isPermanent, missingStep: "no coordinator confirmed the departure"}
 	}
-	cancelTimeout = h.Router.AfterFunc(timeout, func() {
-		finish(fmt.Errorf("keyspace %d: %s within %v", h.version, missingStep, timeout))
-	})
-	var startPass func()
-	startPass = func() {
-		if isDone {
+	d, call := h.departure, &leaveCall{done: done}
+	d.calls = append(d.calls, call)
+	call.cancelTimeout = h.Router.AfterFunc(timeout, func() {
+		err := fmt.Errorf("keyspace %d: %s within %v", h.version, d.missingStep, timeout)
+		if len(d.calls) == 1 {
+			h.endDeparture(d, err)
 			return
 		}
-		t := &transfer{holder: h, remaining: goal, goal: goal, sampleCount: h.getUrgentCount() + 1 + quorum.SpareCount, isUrgent: isPermanent}
-		if isPermanent {
-			t.sampleCount = keyspace.ReplicaCount
-		}
-		t.getQuorum = func(v *view.View) int {
-			count := min(v.GetReplicaCount(), h.Router.Network.GetQuorums().GetAbsenceQuorum(v.GetReplicaCount()))
-			if isPermanent {
-				return count
-			}
-			return min(count, h.getUrgentCount()+1)
-		}
-		t.done = func(transferred keyspace.Set) {
-			if goal = goal.Subtract(transferred); !goal.IsEmpty() {
-				h.Router.AfterFunc(2*h.Router.GetHedgeDelay(), startPass)
-				return
-			}
-			// The records outside its keys get a short attempt, since their replicas are others.
-			cancelTimeout()
-			cancelTimeout = h.Router.AfterFunc(h.Router.Network.RequestTimeout/2, func() { finish(nil) })
-			h.transferForeignKeys(ownKeys, isPermanent, func(keyspace.Set, bool) { finish(nil) })
-		}
-		t.visitNextRegion()
+		d.calls = slices.DeleteFunc(d.calls, func(other *leaveCall) bool { return other == call })
+		done(fmt.Errorf("%w; another call is still waiting for that", err))
+	})
+	if d == previous {
+		return
+	}
+	if previous != nil {
+		h.endDeparture(previous, errStopping)
 	}
 	h.Member.Leave(isPermanent, func(err error) {
 		if err != nil {
-			finish(fmt.Errorf("leave keyspace %d: %w", h.version, err))
+			h.endDeparture(d, fmt.Errorf("leave keyspace %d: %w", h.version, err))
 			return
 		}
-		missingStep = "the successors did not take over this server's records"
-		startPass()
+		d.missingStep = "the successors did not take over this server's records"
+		h.handOffAllKeys(d)
 	})
+}
+
+// endDeparture answers the calls of d, unless it has ended.
+func (h *Holder) endDeparture(d *departure, err error) {
+	calls := d.calls
+	if len(calls) == 0 {
+		return
+	}
+	if d.calls, d.isComplete = nil, err == nil; err != nil && d.isPermanent && h.departure == d {
+		h.departure = nil
+		h.Member.Rejoin()
+	}
+	for _, call := range calls {
+		call.cancelTimeout()
+		call.done(err)
+	}
+}
+
+// handOffAllKeys completes d once replicas have every record that no earlier handoff has
+// passed on. The server may be the last source of its former keys, so those need as many
+// replicas as its own. The three parts run at once, so that a slow region delays no other.
+func (h *Holder) handOffAllKeys(d *departure) {
+	// The credential is the last view that listed the server, even if it has left already.
+	ownKeys := h.Member.GetKeysIn(h.Member.GetCredential())
+	formerKeys := h.Member.GetCoveredKeys().Subtract(ownKeys)
+	remainingCount := 3
+	finish := func() {
+		if remainingCount--; remainingCount == 0 {
+			h.endDeparture(d, nil)
+		}
+	}
+	h.handOffGoal(d, ownKeys, finish)
+	h.handOffGoal(d, formerKeys, finish)
+	h.handOffStrays(d, keyspace.FullSet().Subtract(ownKeys).Subtract(formerKeys), finish)
+}
+
+// handOffGoal runs done once enough replicas of each key in goal have caught up, unless d ends first.
+func (h *Holder) handOffGoal(d *departure, goal keyspace.Set, done func()) {
+	if len(d.calls) == 0 {
+		return
+	}
+	t := &transfer{holder: h, remaining: goal, goal: goal, sampleCount: h.getUrgentCount() + 1 + quorum.SpareCount, isUrgent: d.isPermanent}
+	if d.isPermanent {
+		t.sampleCount = keyspace.ReplicaCount
+	}
+	t.getQuorum = func(v *view.View) int {
+		count := min(v.GetReplicaCount(), h.Router.Network.GetQuorums().GetAbsenceQuorum(v.GetReplicaCount()))
+		if d.isPermanent {
+			return count
+		}
+		return min(count, h.getUrgentCount()+1)
+	}
+	t.done = func(transferred keyspace.Set) {
+		if goal = goal.Subtract(transferred); goal.IsEmpty() {
+			done()
+		} else {
+			h.Router.AfterFunc(2*h.Router.GetHedgeDelay(), func() { h.handOffGoal(d, goal, done) })
+		}
+	}
+	t.visitNextRegion()
+}
+
+// handOffStrays runs done once a stray quorum has each record in keys, unless d ends first.
+func (h *Holder) handOffStrays(d *departure, keys keyspace.Set, done func()) {
+	if len(d.calls) == 0 {
+		return
+	}
+	strayQuorum := h.Router.Network.GetQuorums().GetStrayQuorum()
+	t := &transfer{holder: h, remaining: keys, sampleCount: strayQuorum, isUrgent: d.isPermanent}
+	t.getQuorum = func(v *view.View) int { return min(v.GetReplicaCount(), strayQuorum) }
+	t.done = func(transferred keyspace.Set) {
+		local, hasRecords := h.newSelection(keys.Subtract(transferred), h.Router.GetRetentionCutoff()), false
+		var err error
+		h.Router.Offload(func() {
+			err = local.scan(record.Range{}, func(*record.Record) bool { hasRecords = true; return false })
+		}, func() {
+			if err == nil && !hasRecords {
+				done()
+			} else {
+				h.Router.AfterFunc(2*h.Router.GetHedgeDelay(), func() { h.handOffStrays(d, local.keys, done) })
+			}
+		})
+	}
+	t.visitNextRegion()
 }
 
 // pushOwnKeys follows the loss of the lease to a full disk. No reader asks this server
