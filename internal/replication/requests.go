@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
 	"time"
 
@@ -89,7 +90,7 @@ func (s *session) offerView(received *wire.Context) {
 }
 
 // callServer sends a request that moves recordCount records, and runs next
-// unless the session has failed.
+// unless the session has ended. If the server refuses a record of a Store, next gets nil.
 func callServer[R wire.Message](s *session, request wire.Message, recordCount int, next func(R)) {
 	cancelRelease := func() {}
 	if s.roundCount > 0 { // a slow server must not hold up the others
@@ -112,6 +113,11 @@ func callServer[R wire.Message](s *session, request wire.Message, recordCount in
 			s.busyCount++
 			s.releaseDownload()
 			s.Router.AfterFunc(host.Jitter(s.Router, delay), func() { callServer(s, request, recordCount, next) })
+		case isFailure && failure.Reason == wire.FailureInvalid && !isReconcile:
+			var none R
+			if s.defect = cmp.Or(s.defect, err); s.proceed(nil) {
+				next(none)
+			}
 		case errors.Is(err, host.ErrTimeout) && s.needsSource && s.canPull && s.received != nil && s.timeoutCount < maxTimeoutCount:
 			// A new session would compare all ranges again, and add to the server's load.
 			s.timeoutCount++

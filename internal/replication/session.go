@@ -2,6 +2,7 @@ package replication
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -70,6 +71,8 @@ type session struct {
 	done     func(outcome)
 	outcome  outcome
 	hasEnded bool
+	// defect describes a record that one side has refused. The session moves the others, and then fails.
+	defect error
 	// received is the context of the last reply, or nil before the first.
 	received *wire.Context
 	// bounds encloses the keys with which the comparison began.
@@ -143,7 +146,7 @@ func (s *session) start(done func(outcome)) {
 }
 
 func (s *session) finish(err error) {
-	s.hasEnded = true
+	s.hasEnded, err = true, cmp.Or(err, s.defect)
 	s.releaseDownload()
 	if s.outcome.err = err; err != nil || s.received == nil {
 		s.outcome.isAcknowledged, s.outcome.source = false, nil
@@ -259,13 +262,13 @@ func (s *session) handleReply(r *round, reply *wire.ReconcileReply, sendTime tim
 		return
 	}
 	var pulled pulledPage
-	validator := NewValidator(s.Router, s.Scheme)
+	validator := s.newCopyValidator()
 	s.offload(func() (err error) {
 		pulled, err = s.pull(r, reply.Batch, validator)
 		return err
 	}, func() {
 		s.unlockRanges()
-		s.outcome.pulledCount += pulled.storedCount
+		s.outcome.pulledCount, s.defect = s.outcome.pulledCount+pulled.storedCount, cmp.Or(s.defect, pulled.lateDefect)
 		s.traffic.RecordCount += int64(len(reply.Batch.Entries))
 		var last *record.ID
 		if reply.IsTruncated {

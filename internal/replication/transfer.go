@@ -9,6 +9,7 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -19,11 +20,13 @@ const maxPushedPageCount = 4
 type pulledPage struct {
 	storedCount int
 	last        record.ID
+	// lateDefect describes a record that was left out for its expiry, or is nil.
+	lateDefect error
 }
 
 // pull stores the records of batch, which answers the listed parts of r. It blocks.
-func (s *session) pull(r *round, batch record.Batch, validator record.Validator) (pulled pulledPage, err error) {
-	// A defect ends the session, because a copy that skips an entry proves nothing.
+func (s *session) pull(r *round, batch record.Batch, validator copyValidator) (pulled pulledPage, err error) {
+	// A defect fails the session, because a copy that skips an entry proves nothing.
 	records, defect := validator.Validate(batch)
 	parts := r.parts
 	for i := range records {
@@ -36,8 +39,13 @@ func (s *session) pull(r *round, batch record.Batch, validator record.Validator)
 		}
 		pulled.last = id
 	}
+	records, pulled.lateDefect = validator.removeLate(records)
 	pulled.storedCount = len(records)
-	_, err = s.Records.Put(s.server.ID, records, nil)
+	writer := store.RepairWriter
+	if s.purpose == wire.PurposeCatchUp {
+		writer = store.CopyWriter
+	}
+	_, err = s.Records.Put(writer, records, nil)
 	return pulled, cmp.Or(err, defect)
 }
 
@@ -117,9 +125,11 @@ func (s *session) pushRecords(records []record.Record, next func()) {
 		Purpose:    s.purpose,
 	}
 	callServer(s, request, len(page), func(reply *wire.StoreReply) {
-		s.outcome.pushedCount += len(page)
-		s.traffic.RecordCount += int64(len(page))
-		s.absorb(&reply.Context, reply.Receipt)
+		if reply != nil {
+			s.outcome.pushedCount += len(page)
+			s.traffic.RecordCount += int64(len(page))
+			s.absorb(&reply.Context, reply.Receipt)
+		}
 		s.pushRecords(records[len(page):], next)
 	})
 }

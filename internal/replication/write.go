@@ -73,7 +73,8 @@ func (h *Holder) Reserve(caller host.Caller, request *wire.Reserve) *wire.Reserv
 	return reply
 }
 
-// Store makes all records of request durable, or none of them.
+// Store makes all records of a provider's request durable, or none of them. Of a
+// member's request it keeps the valid ones, even if it refuses the others.
 func (h *Holder) Store(caller host.Caller, request *wire.Store, reply func(wire.Message)) {
 	finishWrite := h.reservations.BeginWrite(caller.ID, requestLoad+len(request.Batch.Entries), caller.QueueDelay, h.Router.Uptime())
 	send := func(message wire.Message) {
@@ -97,13 +98,19 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, reply func(wire.
 		h.noteBulkWork(len(request.Batch.Entries))
 	}
 	snapshot, validator := h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)
+	writer, validate := caller.ID, validator.Validate
+	if !isProvider {
+		writer, validate = store.RepairWriter, h.newCopyValidator().validateCopies
+	}
 	var records []record.Record
 	var err error
 	h.Router.Offload(func() {
-		if records, err = validator.Validate(request.Batch); err != nil {
-			err = wire.NewFailure(wire.FailureInvalid, "%v", err)
-		} else if len(records) > 0 {
-			_, err = h.Records.Put(caller.ID, records, nil)
+		var defect error
+		if records, defect = validate(request.Batch); len(records) > 0 && (defect == nil || !isProvider) {
+			_, err = h.Records.Put(writer, records, nil)
+		}
+		if err == nil && defect != nil {
+			err = wire.NewFailure(wire.FailureInvalid, "%v", defect)
 		}
 		if full, isKeyQuota := errors.AsType[*store.KeyQuotaError](err); isKeyQuota {
 			err = newKeyQuotaFailure(full, records)
