@@ -174,6 +174,12 @@ func (p *Parameters) GetMaxPolicyAge() time.Duration {
 	return max(p.MembershipLease, 2*p.HeartbeatInterval)
 }
 
+// GetMaxDisclosureAge returns how long after that confirmation a request with
+// multihashes may still be retransmitted.
+func (p *Parameters) GetMaxDisclosureAge() time.Duration {
+	return p.GetMaxPolicyAge() + 2*p.MembershipLease
+}
+
 // GetRetentionCutoff returns the expiry, in Unix milliseconds, at or before
 // which holders no longer keep a record.
 func (p *Parameters) GetRetentionCutoff(now time.Time) int64 {

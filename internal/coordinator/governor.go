@@ -32,6 +32,8 @@ type observer struct {
 	// description is cached for an epoch, because anyone may ask for it.
 	description      []byte
 	descriptionEpoch view.Epoch
+	// isAwaitingEnforcement belongs to description.
+	isAwaitingEnforcement bool
 	// lastError limits the log to one line for each run of equal errors.
 	lastError string
 }
@@ -62,6 +64,7 @@ func (l *leader) observe() *policy.Observation {
 		Epoch:       l.roster.GetEpoch(),
 		Policy:      new(l.roster.GetPolicy()),
 		IsInstalled: l.roster.IsPolicyInstalled(),
+		IsEnforced:  l.isPolicyEnforced(),
 		LeaderAge:   now - l.electionTime,
 		Servers:     servers,
 	}
@@ -110,7 +113,11 @@ func (l *leader) advanceGovernor(state []byte) ([]byte, *policy.Policy) {
 func (l *leader) describeGovernor() ([]byte, error) {
 	o := &l.observer
 	if l.governor != nil && (o.description == nil || o.descriptionEpoch != l.roster.GetEpoch()) {
-		description, err := l.governor.Describe(slices.Clone(l.roster.GetGovernorState()), l.observe())
+		observation := l.observe()
+		description, err := l.governor.Describe(slices.Clone(l.roster.GetGovernorState()), observation)
+		if enforcing, isEnforcing := l.governor.(enforcingGovernor); isEnforcing && err == nil {
+			o.isAwaitingEnforcement, err = enforcing.IsAwaitingEnforcement(slices.Clone(l.roster.GetGovernorState()), observation)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -40,6 +40,7 @@ type leader struct {
 
 	commands commandQueue
 	observer observer
+	enforcement
 	// governor replaces that of the Coordinator for this term.
 	governor policy.Governor
 	// listing is nil until somebody asks for it.
@@ -75,6 +76,7 @@ func newLeader(c *Coordinator) *leader {
 		scanTime:     now,
 		leases:       map[*roster.Server]*lease{},
 		changes:      map[serverKey]*change{},
+		enforcement:  enforcement{grantees: map[identity.PeerID]grantee{}, electionEpoch: c.roster.GetEpoch()},
 	}
 	l.holdExpiries()
 	l.updateShards()

@@ -62,7 +62,11 @@ func (l *leader) reportStatus(reply func(wire.Message)) {
 			status.Keyspaces = append(status.Keyspaces, counts)
 		}
 	}
-	installed := l.certify(subject{isPolicy: true, policySequence: l.roster.GetInstalledPolicy().Sequence}, status.Epoch)
+	sequence := l.roster.GetInstalledPolicy().Sequence
+	if l.observer.isAwaitingEnforcement {
+		sequence = l.roster.GetPolicy().Sequence - 1
+	}
+	installed := l.certify(subject{isPolicy: true, policySequence: sequence}, status.Epoch)
 	replyWhenCertified([]*certification{installed}, reply, func() wire.Message {
 		status.InstalledPolicy = *installed.policy
 		return status

@@ -139,6 +139,7 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew) *decisio
 		granted.streakStart = now
 	}
 	granted.renewalTime, granted.hasRenewed = now, true
+	l.recordGrantee(server.GetEndpoint().ID, request)
 	granted.counter, granted.software, granted.report = request.Disk.Counter, request.Software, request.Report
 
 	viewID := l.roster.GetMembership(request.Disk.Keyspace).GetViewID(server.GetPosition())

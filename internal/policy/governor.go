@@ -34,6 +34,9 @@ type Observation struct {
 	Policy *Policy
 	// IsInstalled means that no server can hold a lease under an older policy.
 	IsInstalled bool
+	// IsEnforced means that fewer than 3 servers, leased or not, can acknowledge writes
+	// under an older policy. They can neither confirm a write nor pass a policy check.
+	IsEnforced bool
 	// LeaderAge is the time since this leader was elected.
 	LeaderAge time.Duration
 	// Servers is in ascending order of position.
