@@ -68,9 +68,10 @@ func (p *Peer) ProvideStream(ctx context.Context, ids iter.Seq2[cid.Cid, error],
 
 // ReplaceProvided makes the peer provide exactly ids. It is ProvideStream, after
 // which it withdraws every other id and returns their number. It withdraws nothing
-// after an error, and treats an empty sequence as one.
+// after an error, and treats an empty sequence as one. It keeps the record of the
+// peer's own id, which has its addresses. Concurrent calls run one after the other.
 func (p *Peer) ReplaceProvided(ctx context.Context, ids iter.Seq2[cid.Cid, error], onProgress func(ProvideProgress)) (ProvideProgress, int, error) {
-	progress, withdrawnCount, err := p.node.ReplaceProvided(ctx, streamMultihashes(ids), 0, adaptProgress(onProgress))
+	progress, withdrawnCount, err := p.node.ReplaceProvided(ctx, streamMultihashes(ids), 0, adaptProgress(onProgress), nil)
 	return newProvideProgress(progress), withdrawnCount, err
 }
 
@@ -118,6 +119,10 @@ func (p *Peer) Renew(ctx context.Context) (ProvideProgress, error) {
 func (p *Peer) Withdraw(ctx context.Context, ids ...cid.Cid) (int, error) {
 	return p.node.Withdraw(ctx, getMultihashes(ids))
 }
+
+// GetAddressWithdrawalCount returns a number that changes whenever Withdraw gets the
+// peer's own id. Package libp2prouting then announces that record again.
+func (p *Peer) GetAddressWithdrawalCount() uint64 { return p.node.GetAddressWithdrawalCount() }
 
 func getMultihashes(ids []cid.Cid) [][]byte {
 	multihashes := make([][]byte, len(ids))

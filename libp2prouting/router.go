@@ -2,10 +2,10 @@
 // go-libp2p, for Bitswap, boxo's provider system and similar software. Programs
 // that do not import it link no libp2p code.
 //
-// FindProvidersAsync has no error result, so its caller cannot tell absent
-// content from a network that is unavailable or refuses this version. Set
-// [Config.OnLookupError] to log those, and call [wayfern.Peer.Find] wherever
-// "no providers" is cached or acted upon.
+// FindProvidersAsync has no error result. With a deadline it repeats a lookup that is
+// unavailable, but without one, or after a refusal of this version, a failure looks
+// like absent content. Set [Config.OnLookupError] to log those, and call
+// [wayfern.Peer.Find] wherever "no providers" is cached or acted upon.
 package libp2prouting
 
 import (
@@ -15,6 +15,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/libp2p/go-libp2p/core/crypto"
@@ -31,6 +32,9 @@ import (
 
 // minStreamSize is the number of keys from which a sweep by key prefix is used.
 const minStreamSize = 1000
+
+// lookupRetryDelay is the time between a failed lookup and its repetition.
+const lookupRetryDelay = time.Second
 
 // Errors to test for with [errors.Is].
 var (
@@ -49,7 +53,7 @@ type Config struct {
 	// announce, and periodically on another goroutine. Its result replaces the
 	// addresses in all of the peer's records.
 	GetAddresses func() []multiaddr.Multiaddr
-	// OnLookupError gets the error that FindProvidersAsync cannot return, before
+	// OnLookupError gets each error that FindProvidersAsync cannot return, before
 	// the channel closes. It is not called once the lookup's context has ended.
 	OnLookupError func(cid.Cid, error)
 }
@@ -60,8 +64,9 @@ type Config struct {
 type Router struct {
 	peer   *wayfern.Peer
 	config Config
-	// hasAddressRecord is set once the record that FindPeer finds is stored.
-	hasAddressRecord atomic.Bool
+	// addressRecordVersion is 1 more than the peer's count of address withdrawals
+	// before the last announce that stored the record that FindPeer finds, or 0.
+	addressRecordVersion atomic.Uint64
 }
 
 var (
@@ -109,7 +114,8 @@ func (r *Router) ProvideMany(ctx context.Context, keys []multihash.Multihash) er
 		}
 	}
 	keys, invalidErr := selectValidKeys(keys)
-	if !r.hasAddressRecord.Load() {
+	recordVersion := r.peer.GetAddressWithdrawalCount() + 1
+	if r.addressRecordVersion.Load() != recordVersion {
 		keys = append(keys, []byte(convertID(r.peer.ID())))
 	}
 	unconfirmedCount, err := r.announce(ctx, keys)
@@ -117,7 +123,7 @@ func (r *Router) ProvideMany(ctx context.Context, keys []multihash.Multihash) er
 		err = fmt.Errorf("%w: %d of %d records", ErrUnconfirmed, unconfirmedCount, len(keys))
 	}
 	if err == nil {
-		r.hasAddressRecord.Store(true)
+		r.addressRecordVersion.Store(recordVersion)
 	}
 	return errors.Join(err, invalidErr)
 }
@@ -171,6 +177,8 @@ func (r *Router) announceStream(ctx context.Context, keys []multihash.Multihash)
 // FindProvidersAsync sends each provider as soon as it is verified, and at most
 // count of them. A count of 0 selects the highest limit, 10,000. A provider whose
 // newer addresses arrive later is sent again. The caller must drain the channel or end ctx.
+//
+// If ctx has a deadline, the channel stays open until then while the network is unavailable.
 func (r *Router) FindProvidersAsync(ctx context.Context, id cid.Cid, count int) <-chan peer.AddrInfo {
 	if count <= 0 || count > node.MaxLimit {
 		count = node.MaxLimit
@@ -189,12 +197,22 @@ func (r *Router) FindProvidersAsync(ctx context.Context, id cid.Cid, count int) 
 			case <-ctx.Done():
 			}
 		}
-		found, err := r.find(ctx, id, &wayfern.FindOptions{Limit: count, OnProvider: send})
-		for _, provider := range found {
-			send(provider)
-		}
-		if err != nil && ctx.Err() == nil && r.config.OnLookupError != nil {
-			r.config.OnLookupError(id, err)
+		for _, hasDeadline := ctx.Deadline(); ; {
+			found, err := r.find(ctx, id, &wayfern.FindOptions{Limit: count, OnProvider: send})
+			for _, provider := range found.Providers {
+				send(provider)
+			}
+			if err != nil && ctx.Err() == nil && r.config.OnLookupError != nil {
+				r.config.OnLookupError(id, err)
+			}
+			if !hasDeadline || len(sent) > 0 || !errors.Is(err, ErrUnavailable) && !errors.Is(err, wayfern.ErrQueueFull) {
+				return
+			}
+			select {
+			case <-time.After(lookupRetryDelay):
+			case <-ctx.Done():
+				return
+			}
 		}
 	}()
 	return providers
@@ -206,23 +224,23 @@ func (r *Router) FindPeer(ctx context.Context, id peer.ID) (peer.AddrInfo, error
 	if err := id.Validate(); err != nil {
 		return peer.AddrInfo{}, err
 	}
-	providers, err := r.find(ctx, cid.NewCidV1(cid.Libp2pKey, []byte(id)), &wayfern.FindOptions{Limit: node.MaxLimit})
+	found, err := r.find(ctx, cid.NewCidV1(cid.Libp2pKey, []byte(id)), &wayfern.FindOptions{Limit: node.MaxLimit})
 	if err != nil {
 		return peer.AddrInfo{}, err
 	}
-	for _, provider := range providers {
+	for _, provider := range found.Providers {
 		if convertID(provider.ID) == id {
 			return peer.AddrInfo{ID: id, Addrs: provider.Addresses}, nil
 		}
 	}
-	if len(providers) >= node.MaxLimit {
-		return peer.AddrInfo{}, fmt.Errorf("%w: the first %d records under this peer id are those of other peers", ErrUnavailable, node.MaxLimit)
+	if found.IsPartial {
+		return peer.AddrInfo{}, fmt.Errorf("%w: the %d records found under this peer id are those of other peers, and the list is partial", ErrUnavailable, len(found.Providers))
 	}
 	return peer.AddrInfo{}, routing.ErrNotFound
 }
 
 // find returns an error for the outcomes that an empty list would misreport.
-func (r *Router) find(ctx context.Context, id cid.Cid, options *wayfern.FindOptions) ([]wayfern.Provider, error) {
+func (r *Router) find(ctx context.Context, id cid.Cid, options *wayfern.FindOptions) (wayfern.FindResult, error) {
 	result, err := r.peer.Find(ctx, id, options)
 	switch result.Outcome {
 	case wayfern.Unavailable:
@@ -230,7 +248,7 @@ func (r *Router) find(ctx context.Context, id cid.Cid, options *wayfern.FindOpti
 	case wayfern.VersionRefused:
 		err = fmt.Errorf("%w: %s", ErrVersionRefused, result.Reason)
 	}
-	return result.Providers, err
+	return result, err
 }
 
 func convertID(id wayfern.PeerID) peer.ID {

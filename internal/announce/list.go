@@ -29,3 +29,13 @@ func (p *Provider) List(start uint64, done func(Listing, error)) {
 		})
 	}, func(err error) { done(listing, err) })
 }
+
+// ListWaiting returns the multihashes of the Provide calls that are still in the queue.
+// done runs once those of all other earlier calls are in the catalog, so that List has them.
+func (p *Provider) ListWaiting(done func([][]byte, error)) {
+	var waiting [][]byte
+	for _, c := range p.queue.calls {
+		waiting = append(waiting, c.multihashes...)
+	}
+	p.editCatalog(func(*edit) error { return nil }, func(err error) { done(waiting, err) })
+}

@@ -43,6 +43,9 @@ type Progress struct {
 	Holders [keyspace.MaxVersion + 1]HolderRange
 	// UnconfirmedSample has the multihashes of some unconfirmed ids.
 	UnconfirmedSample [][]byte
+	// HasFailed marks the last update of a stream that an error has ended. The stream
+	// returns that error as soon as its source yields or ends.
+	HasFailed bool
 }
 
 func (p *Progress) addSample(multihash []byte) {

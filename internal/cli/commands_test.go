@@ -126,7 +126,7 @@ func TestPeerThatHangsIsUnavailable(t *testing.T) {
 		return nil
 	})
 	expectRun(t, cli.ExitUnavailable, `"outcome":"unavailable","providers":[]`, "find", api, "--json", "--timeout=1ms", cidV0)
-	expectRun(t, cli.ExitUnavailable, `{"stored":0,"unconfirmed":1,`, "provide", api, "--json", "--timeout=1ms", cidV0)
+	expectRun(t, cli.ExitUnavailable, `{"stored":0,"unconfirmed":0,"invalid":0,"holders":[],"unsaved":1,`, "provide", api, "--json", "--timeout=1ms", cidV0)
 }
 
 // startMockProvider confirms every content id but otherCID, and passes on each line of a list.

@@ -99,7 +99,7 @@ func getExitCode(err error) int {
 		switch failure.StatusCode {
 		case http.StatusBadRequest, http.StatusUnprocessableEntity:
 			return ExitUsage
-		case http.StatusServiceUnavailable:
+		case http.StatusServiceUnavailable, http.StatusTooManyRequests:
 			return ExitUnavailable
 		}
 	}

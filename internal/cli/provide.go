@@ -26,6 +26,8 @@ type provideSummary struct {
 	Unconfirmed int                   `json:"unconfirmed"`
 	Invalid     int                   `json:"invalid"`
 	Holders     []httpapi.HolderRange `json:"holders"`
+	// Unsaved is the ids that were read, but that the peer had not accepted when the request failed.
+	Unsaved int `json:"unsaved,omitempty"`
 	// Withdrawn is set with --replace.
 	Withdrawn *int `json:"withdrawn,omitempty"`
 	// UnconfirmedCIDs has at most announce.MaxSampleCount.
@@ -35,6 +37,9 @@ type provideSummary struct {
 func (s *provideSummary) format() string {
 	var text strings.Builder
 	fmt.Fprintf(&text, "stored %d, unconfirmed %d, invalid %d\n", s.Stored, s.Unconfirmed, s.Invalid)
+	if s.Unsaved > 0 {
+		fmt.Fprintf(&text, "unsaved %d; repeat the command\n", s.Unsaved)
+	}
 	if s.Withdrawn != nil {
 		fmt.Fprintf(&text, "withdrawn %d\n", *s.Withdrawn)
 	}
@@ -153,7 +158,7 @@ func (p *provideCommand) send(command *cobra.Command, client *httpapi.Client, ar
 
 	summary := provideSummary{Stored: last.Stored, Unconfirmed: last.Unconfirmed, Invalid: p.input.invalidCount, UnconfirmedCIDs: []string{}}
 	if summary.Holders = append([]httpapi.HolderRange{}, last.Holders...); requestErr != nil {
-		summary.Unconfirmed = max(p.input.distinctCount-last.Stored, 0)
+		summary.Unconfirmed, summary.Unsaved = last.Accepted-last.Stored, max(p.input.distinctCount-last.Accepted, 0)
 	}
 	if p.isReplacement {
 		summary.Withdrawn = &last.Withdrawn

@@ -192,7 +192,7 @@ func (*mockPeer) ProbeCoordinators(context.Context) ([]membership.CoordinatorHea
 	return nil, context.Canceled
 }
 
-func (m *mockPeer) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, int, error) {
+func (m *mockPeer) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), _ func([][]byte)) (announce.Progress, int, error) {
 	progress, err := m.ProvideStream(ctx, multihashes, timeout, onProgress)
 	return progress, 0, err
 }
@@ -203,3 +203,5 @@ func (m *mockPeer) ListProvided(context.Context) iter.Seq2[[][]byte, error] {
 		_ = yield(nil, nil) && m.err != nil && yield(nil, m.err)
 	}
 }
+
+func (*mockPeer) GetAddressWithdrawalCount() uint64 { return 0 }

@@ -70,6 +70,8 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 	}
 	w.Header().Set("Content-Type", ndjsonType)
 	w.Header().Set("Cache-Control", "no-store")
+	// An error leaves the body partly read. net/http cannot reuse such a connection in full duplex.
+	w.Header().Set("Connection", "close")
 	var writeTime time.Time
 	writeLine := func(line ProvideProgress) {
 		extendWriteDeadline(w)
@@ -93,13 +95,15 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	onProgress := func(progress announce.Progress) {
-		if time.Since(writeTime) >= progressInterval || progress.ProcessedCount == progress.AcceptedCount {
+		if progress.HasFailed { // an open pipe may never deliver the line that would end the read
+			_ = controller.SetReadDeadline(time.Now()) // fails only if the read has
+		} else if time.Since(writeTime) >= progressInterval || progress.ProcessedCount == progress.AcceptedCount {
 			writeLine(newProvideProgress(progress))
 		}
 	}
 	var progress announce.Progress
 	if isReplacement {
-		progress, withdrawnCount, err = a.peer.ReplaceProvided(r.Context(), multihashes, timeout, onProgress)
+		progress, withdrawnCount, err = a.peer.ReplaceProvided(r.Context(), multihashes, timeout, onProgress, a.provideOrder.noteWithdrawal)
 	} else {
 		progress, err = a.peer.ProvideStream(r.Context(), multihashes, timeout, onProgress)
 	}

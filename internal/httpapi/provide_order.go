@@ -24,6 +24,8 @@ type provideOrder struct {
 	state store.State
 	// newestTimestamp is the highest Timestamp of an admitted call.
 	newestTimestamp int64
+	// appliedTimestamp is the highest Timestamp that was saved and whose addresses were set.
+	appliedTimestamp int64
 	// closedTimestamp was newestTimestamp at the start, or when withdrawals was last emptied.
 	closedTimestamp int64
 	// withdrawals has newestTimestamp as of the withdrawal of a multihash, by its hash.
@@ -68,8 +70,8 @@ func (o *provideOrder) noteWithdrawal(multihashes [][]byte) {
 	}
 }
 
-// admit runs setAddresses if timestamp is the highest so far. An older call is
-// admitted without it, because a signer's concurrent calls arrive in any order.
+// admit runs setAddresses unless it has succeeded for timestamp or a later one. An older
+// call is admitted without it, because a signer's concurrent calls arrive in any order.
 // Every admitted call runs startProvide, with the multihashes that were not withdrawn
 // since, before noteWithdrawal can return. So startProvide must not wait for the network.
 // The caller must have checked timestamp against maxProvideCallAge.
@@ -78,7 +80,7 @@ func (o *provideOrder) admit(timestamp int64, multihashes [][]byte, setAddresses
 	defer o.mutex.Unlock()
 	maxSpread := 2 * maxProvideCallAge.Milliseconds()
 	if o.newestTimestamp-timestamp > maxSpread {
-		o.newestTimestamp, o.closedTimestamp, o.withdrawals = 0, 0, nil // this peer's clock was set back
+		o.newestTimestamp, o.appliedTimestamp, o.closedTimestamp, o.withdrawals = 0, 0, 0, nil // this peer's clock was set back
 	}
 	if o.withdrawals != nil && timestamp-o.withdrawalTimestamp > maxSpread {
 		o.closedTimestamp, o.withdrawals = o.withdrawalTimestamp, nil
@@ -89,10 +91,10 @@ func (o *provideOrder) admit(timestamp int64, multihashes [][]byte, setAddresses
 	if timestamp <= o.closedTimestamp || len(remaining) == 0 && len(multihashes) > 0 {
 		return newError(http.StatusForbidden, "Timestamp is %d, no later than that of a call before the latest restart or the withdrawal of these keys; sign the call again", timestamp)
 	}
-	if timestamp <= o.newestTimestamp {
+	if timestamp <= o.appliedTimestamp {
 		return startProvide(remaining)
 	}
-	if o.newestTimestamp = timestamp; o.state != nil {
+	if o.newestTimestamp = max(o.newestTimestamp, timestamp); o.state != nil {
 		if err := o.state.SaveState(codec.Encode(o)); err != nil {
 			return fmt.Errorf("save the Timestamp of the provide call: %w", err)
 		}
@@ -100,5 +102,6 @@ func (o *provideOrder) admit(timestamp int64, multihashes [][]byte, setAddresses
 	if err := setAddresses(); err != nil {
 		return err
 	}
+	o.appliedTimestamp = timestamp
 	return startProvide(remaining)
 }

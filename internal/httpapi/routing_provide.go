@@ -85,9 +85,10 @@ func (a *api) acceptProvideCall(r *http.Request) (any, error) {
 	// A caller that disconnects must not consume the Timestamp without its addresses.
 	setAddresses := func() error { return a.peer.SetProviderAddresses(context.WithoutCancel(r.Context()), addresses) }
 	var waitForResults func() ([]announce.Result, error)
+	recordVersion := a.peer.GetAddressWithdrawalCount() + 1
 	startProvide := func(multihashes [][]byte) (err error) {
 		// The record for the peer id itself is what GET /routing/v1/peers finds.
-		if !a.hasAddressRecord.Load() || len(multihashes) == 0 {
+		if a.addressRecordVersion.Load() != recordVersion || len(multihashes) == 0 {
 			multihashes = append(multihashes, self.Multihash())
 		}
 		waitForResults, err = a.peer.StartProvide(r.Context(), multihashes)
@@ -114,7 +115,7 @@ func (a *api) acceptProvideCall(r *http.Request) (any, error) {
 		}
 	}
 	if result.UnconfirmedCount == 0 {
-		a.hasAddressRecord.Store(true)
+		a.addressRecordVersion.Store(recordVersion)
 	}
 	return provideCallResponse{[]provideCallResult{result}}, nil
 }

@@ -38,8 +38,8 @@ type recordResponse struct {
 	// records and maxAge are those of a JSON response.
 	records []peerRecord
 	maxAge  time.Duration
-	// hasNoQuorum means that a repeated lookup may find more.
-	hasNoQuorum bool
+	// isPartial is as partialHeader, and hasNoQuorum means that a repeated lookup may find more.
+	isPartial, hasNoQuorum bool
 }
 
 // newRecordHandler responds with the records that find adds. listName is their
@@ -59,7 +59,11 @@ func newRecordHandler(listName string, find func(*http.Request, lookup.Options, 
 // add sends provider at once if the response is a stream.
 func (response *recordResponse) add(provider lookup.Provider) {
 	provider, isIncluded := response.filter.apply(provider)
-	if !isIncluded || len(response.records) == jsonLimit {
+	if !isIncluded {
+		return
+	}
+	if len(response.records) == jsonLimit {
+		response.markPartial()
 		return
 	}
 	w, record := response.writer, peerRecord{Schema: "peer", ID: provider.ID.String(), Addrs: formatAddresses(provider)}
@@ -88,9 +92,14 @@ func (response *recordResponse) add(provider lookup.Provider) {
 // markIfPartial also keeps a list that lacked its quorum out of caches.
 func (response *recordResponse) markIfPartial(result lookup.Result, limit int) {
 	if result.IsPartial {
-		response.writer.Header().Set(partialHeader, "true")
+		response.markPartial()
 		response.hasNoQuorum = len(result.Providers) < limit
 	}
+}
+
+func (response *recordResponse) markPartial() {
+	response.isPartial = true
+	response.writer.Header().Set(partialHeader, "true")
 }
 
 // finish sends whatever add has not. Until then the status is undecided.
@@ -101,9 +110,15 @@ func (response *recordResponse) finish(listName string, err error) {
 	} else if len(response.records) == 0 {
 		response.maxAge = notFoundMaxAge
 	}
+	// Clients take an empty list for absence, whatever its headers say.
+	if err == nil && response.isPartial && !response.isStarted && len(response.records) == 0 && !response.filter.rejectsAll {
+		err = newError(http.StatusServiceUnavailable, "unavailable: no record matches among those found, but the lookup ended at its limit or before a quorum of servers had answered")
+	}
 	switch {
 	case response.isStarted:
-		extendWriteDeadline(w)
+		if extendWriteDeadline(w); err != nil {
+			response.markPartial()
+		}
 	case err != nil:
 		writeError(w, err)
 	case response.isStream:
@@ -123,14 +138,23 @@ func setCacheHeaders(w http.ResponseWriter, maxAge time.Duration) {
 	w.Header().Set("Last-Modified", time.Now().UTC().Format(http.TimeFormat))
 }
 
+// acceptsNDJSON reports whether Accept names NDJSON, with no lower weight than it gives JSON.
 func acceptsNDJSON(r *http.Request) bool {
+	weights := map[string]float64{}
 	for _, header := range r.Header.Values("Accept") {
 		for element := range strings.SplitSeq(header, ",") {
-			if mediaType, parameters, _ := mime.ParseMediaType(element); mediaType == ndjsonType {
-				quality, err := strconv.ParseFloat(parameters["q"], 64)
-				return err != nil || quality > 0
+			mediaType, parameters, _ := mime.ParseMediaType(element)
+			weight, err := strconv.ParseFloat(parameters["q"], 64)
+			if err != nil {
+				weight = 1
 			}
+			weights[mediaType] = weight
 		}
 	}
-	return false
+	for _, jsonRange := range []string{jsonType, "application/*", "*/*"} { // the most specific one counts
+		if weight, exists := weights[jsonRange]; exists {
+			return weights[ndjsonType] > 0 && weights[ndjsonType] >= weight
+		}
+	}
+	return weights[ndjsonType] > 0
 }

@@ -45,7 +45,8 @@ type Peer interface {
 	StartProvide(ctx context.Context, multihashes [][]byte) (wait func() ([]announce.Result, error), err error)
 	SetProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error
 	ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, error)
-	ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, int, error)
+	ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), onWithdraw func([][]byte)) (announce.Progress, int, error)
+	GetAddressWithdrawalCount() uint64
 	ListProvided(ctx context.Context) iter.Seq2[[][]byte, error]
 	Withdraw(ctx context.Context, multihashes [][]byte) (int, error)
 	Leave(ctx context.Context, timeout time.Duration) error
@@ -85,9 +86,10 @@ type api struct {
 	coordinator Coordinator
 	// requestCounts is the number of running requests of each access class.
 	requestCounts [accessClassCount]atomic.Int64
-	// hasAddressRecord is set once a provide call has stored the address record.
-	hasAddressRecord atomic.Bool
-	provideOrder     provideOrder
+	// addressRecordVersion is 1 more than the peer's count of address withdrawals
+	// before the last provide call that stored the address record, or 0.
+	addressRecordVersion atomic.Uint64
+	provideOrder         provideOrder
 	// unverifiedCalls has an element for each provide call whose body is being read.
 	unverifiedCalls chan struct{}
 }

@@ -1,27 +1,52 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"net"
 	"net/netip"
+	"slices"
 
 	manet "github.com/multiformats/go-multiaddr/net"
 
-	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/store"
 )
+
+const sourceIPName = "source-ip.state"
 
 var errNoRoute = errors.New("this host has no route to the network")
 
-// getProviderAddresses returns the binary multiaddrs for this peer's records.
-func (n *Node) getProviderAddresses(settings config.Peer) ([][]byte, error) {
-	if len(settings.ProviderAddresses) > 0 {
-		return settings.EncodeProviderAddresses()
+// sourceIP is the local address in the records of a peer that listens on all interfaces.
+// It is saved, so that a start without a route or without DNS changes no record.
+type sourceIP struct {
+	state store.State
+	// ip is invalid until there has been a route.
+	ip netip.Addr
+}
+
+func (s *sourceIP) load(state store.State) error {
+	s.state = state
+	saved, err := state.LoadState()
+	if err != nil {
+		return err
 	}
+	return s.ip.UnmarshalBinary(saved)
+}
+
+// getDefaultAddresses returns the binary multiaddr of this peer's own socket.
+func (n *Node) getDefaultAddresses() ([][]byte, error) {
 	ip, port := n.endpoint.Address.Addr(), n.endpoint.Address.Port()
 	if ip.IsUnspecified() {
-		var err error
-		if ip, err = n.hooks.getSourceIP(n.getCoordinators()[0].Address); err != nil {
+		candidates, err := n.listSourceIPs()
+		if ip = selectSourceIP(n.sourceIP.ip, candidates); !ip.IsValid() {
 			return nil, errors.Join(errNoRoute, err)
+		}
+		if ip != n.sourceIP.ip {
+			if err := n.sourceIP.state.SaveState(ip.AsSlice()); err != nil {
+				n.logger.Warn("cannot save the local address", "error", err)
+			}
+			n.sourceIP.ip = ip
 		}
 	}
 	address, err := manet.FromNetAddr(&net.UDPAddr{IP: ip.AsSlice(), Port: int(port)})
@@ -29,6 +54,52 @@ func (n *Node) getProviderAddresses(settings config.Peer) ([][]byte, error) {
 		return nil, err
 	}
 	return [][]byte{address.Bytes()}, nil
+}
+
+// listSourceIPs returns the local addresses that route to the coordinators and bootstrap
+// servers which have an address that the socket can send to, and the last routing error.
+func (n *Node) listSourceIPs() (ips []netip.Addr, lastErr error) {
+	endpoints, lastErr := evaluate(context.Background(), &n.process, func() ([]identity.Endpoint, error) {
+		return slices.Concat(n.live.Coordinators, n.live.Bootstrap), nil
+	})
+	for _, endpoint := range endpoints {
+		if !endpoint.Address.IsValid() || n.endpoint.Address.Addr().Is4() && !endpoint.Address.Addr().Unmap().Is4() {
+			continue
+		}
+		if ip, err := n.hooks.getSourceIP(endpoint.Address); err != nil {
+			lastErr = err
+		} else {
+			ips = append(ips, ip.Unmap())
+		}
+	}
+	return ips, lastErr
+}
+
+// selectSourceIP replaces previous, which may be invalid, only on evidence that it is
+// outdated, because a change renews every record. It avoids loopback addresses.
+func selectSourceIP(previous netip.Addr, candidates []netip.Addr) netip.Addr {
+	remote := slices.DeleteFunc(slices.Clone(candidates), netip.Addr.IsLoopback)
+	if len(remote) > 0 {
+		candidates = remote
+	}
+	if len(candidates) == 0 || slices.Contains(candidates, previous) {
+		return previous
+	}
+	if index := slices.IndexFunc(remote, func(ip netip.Addr) bool { return ip.BitLen() == previous.BitLen() }); index >= 0 {
+		return remote[index]
+	}
+	if !previous.IsLoopback() && isInterfaceAddress(previous) {
+		return previous
+	}
+	return candidates[0]
+}
+
+func isInterfaceAddress(ip netip.Addr) bool {
+	addresses, _ := net.InterfaceAddrs() // after an error there is no evidence for ip
+	return slices.ContainsFunc(addresses, func(address net.Addr) bool {
+		prefix, err := netip.ParsePrefix(address.String())
+		return err == nil && prefix.Addr() == ip
+	})
 }
 
 // getSourceIP asks the kernel which local address routes to destination. It

@@ -49,7 +49,7 @@ func (n *Node) startAddressWatcher(settings config.Peer, interval time.Duration,
 			if getAddresses := w.getAddresses.Load(); getAddresses != nil {
 				err = n.SetProviderAddresses(ctx, (*getAddresses)())
 			} else {
-				addresses, err = n.updateDefaultAddresses(ctx, settings, addresses)
+				addresses, err = n.updateDefaultAddresses(ctx, addresses)
 			}
 			if err != nil && ctx.Err() == nil && !errors.Is(err, ErrClosed) {
 				n.logger.Warn("cannot update the provider addresses", "error", err)
@@ -59,15 +59,15 @@ func (n *Node) startAddressWatcher(settings config.Peer, interval time.Duration,
 }
 
 // updateDefaultAddresses returns the default addresses that are in use afterwards.
-func (n *Node) updateDefaultAddresses(ctx context.Context, settings config.Peer, previous [][]byte) ([][]byte, error) {
+func (n *Node) updateDefaultAddresses(ctx context.Context, previous [][]byte) ([][]byte, error) {
 	reported := &n.reportedAddresses
 	reported.mutex.Lock()
 	defer reported.mutex.Unlock()
 	if len(reported.list) > 0 {
-		return previous, nil
+		return previous, reported.save(reported.list)
 	}
 	// A host that has no route is offline, and may return with the same address.
-	if current, _ := n.getProviderAddresses(settings); len(current) > 0 && !slices.EqualFunc(current, previous, bytes.Equal) {
+	if current, _ := n.getDefaultAddresses(); len(current) > 0 && !slices.EqualFunc(current, previous, bytes.Equal) {
 		n.logger.Info("the local address has changed; renewing all records", "address", multiaddr.Cast(current[0]).String())
 		return current, n.replaceAddresses(ctx, current)
 	}

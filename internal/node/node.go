@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
@@ -55,12 +56,18 @@ type Node struct {
 	readers           *readerPool
 	reportedAddresses reportedAddresses
 	addressWatcher    addressWatcher
+	// sourceIP belongs to Start, and then to the address watcher.
+	sourceIP sourceIP
+	// replacement has an element while a ReplaceProvided runs.
+	replacement chan struct{}
+	// addressWithdrawalCount is as in GetAddressWithdrawalCount.
+	addressWithdrawalCount atomic.Uint64
 }
 
 // Start opens the data directory and the socket, and begins to join the network.
 // It does not wait until the node is ready.
 func Start(c Config) (*Node, error) {
-	n := &Node{process: process{hooks: c.Hooks}}
+	n := &Node{process: process{hooks: c.Hooks}, replacement: make(chan struct{}, 1)}
 	if err := n.start(c); err != nil {
 		return nil, n.abortStart(err, c.Conn, c.OutboundConn)
 	}
@@ -92,10 +99,10 @@ func (n *Node) start(c Config) (err error) {
 	if c.Settings.Role == config.RoleServer {
 		peerConfig.Address = n.endpoint.Address
 	}
-	if peerConfig.ProviderAddresses, err = n.loadProviderAddresses(c); err != nil {
+	if err := n.openStores(c, &peerConfig); err != nil {
 		return err
 	}
-	if err := n.openStores(c, &peerConfig); err != nil {
+	if peerConfig.ProviderAddresses, err = n.loadProviderAddresses(c); err != nil {
 		return err
 	}
 	if c.Hooks.WrapStores != nil {

@@ -125,6 +125,16 @@ func (p *process) Close() error {
 	return p.closeErr
 }
 
+// checkOpen returns ErrClosed once Close has begun.
+func (p *process) checkOpen() error {
+	select {
+	case <-p.loop.Done():
+		return ErrClosed
+	default:
+		return nil
+	}
+}
+
 // await runs start on the loop and waits for the result that it passes to done.
 // cancel may be nil.
 func await[T any](ctx context.Context, p *process, start func(done func(T, error)) (cancel func())) (T, error) {

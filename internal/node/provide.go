@@ -1,8 +1,10 @@
 package node
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -10,6 +12,9 @@ import (
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/contentid"
 )
+
+// queuePollInterval is the time between the attempts of an admitted call to queue its next chunk.
+const queuePollInterval = 20 * time.Millisecond
 
 // Provide adds any number of multihashes to the catalog, announces them, and
 // returns a result for each. They may repeat, and must not change afterwards. If
@@ -23,10 +28,18 @@ func (n *Node) Provide(ctx context.Context, multihashes [][]byte, timeout time.D
 	}
 	results := make([]announce.Result, 0, len(multihashes))
 	for chunk := range slices.Chunk(multihashes, announce.MaxCallSize) {
-		chunkResults, err := await(ctx, &n.process, func(done func([]announce.Result, error)) func() {
-			n.peer.Provide(chunk, timeout, done)
-			return nil
-		})
+		provideChunk := func() ([]announce.Result, error) {
+			return await(ctx, &n.process, func(done func([]announce.Result, error)) func() {
+				n.peer.Provide(chunk, timeout, done)
+				return nil
+			})
+		}
+		chunkResults, err := provideChunk()
+		// ErrQueueFull says that nothing has changed, so only the first chunk may end with it.
+		for len(results) > 0 && errors.Is(err, announce.ErrQueueFull) {
+			time.Sleep(queuePollInterval)
+			chunkResults, err = provideChunk()
+		}
 		if err != nil {
 			return results, err
 		}
@@ -89,6 +102,9 @@ func (n *Node) Withdraw(ctx context.Context, multihashes [][]byte) (withdrawnCou
 	if err := validateMultihashes(multihashes); err != nil {
 		return 0, err
 	}
+	if self := n.endpoint.ID.Multihash(); slices.ContainsFunc(multihashes, func(multihash []byte) bool { return bytes.Equal(multihash, self) }) {
+		defer n.addressWithdrawalCount.Add(1)
+	}
 	for chunk := range slices.Chunk(multihashes, announce.MaxCallSize) {
 		count, err := await(ctx, &n.process, func(done func(int, error)) func() {
 			n.peer.Withdraw(chunk, done)
@@ -101,6 +117,10 @@ func (n *Node) Withdraw(ctx context.Context, multihashes [][]byte) (withdrawnCou
 	}
 	return withdrawnCount, nil
 }
+
+// GetAddressWithdrawalCount returns how many calls of Withdraw had the peer's own id.
+// A caller that has announced that record must do so again once the count changes.
+func (n *Node) GetAddressWithdrawalCount() uint64 { return n.addressWithdrawalCount.Load() }
 
 func validateMultihashes(multihashes [][]byte) error {
 	for index, multihash := range multihashes {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"iter"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
@@ -36,16 +37,23 @@ func (n *Node) ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, 
 	var workers sync.WaitGroup
 	var progress announce.Progress
 	var announceErr error
+	ended := make(chan struct{})
 	workers.Go(func() {
+		defer close(ended)
 		defer cancel()
 		progress, announceErr = n.announceStream(ctx, items, timeout, updates)
 	})
 	workers.Go(func() {
-		for onProgress != nil && ctx.Err() == nil {
+		for onProgress != nil {
 			select {
 			case update := <-updates:
 				onProgress(update)
-			case <-ctx.Done():
+			case <-ended:
+				if failed := progress; announceErr != nil {
+					failed.HasFailed = true
+					onProgress(failed)
+				}
+				return
 			}
 		}
 	})
@@ -60,7 +68,7 @@ func sendMultihashes(ctx context.Context, multihashes iter.Seq2[[]byte, error], 
 	defer close(items)
 	index := 0
 	for multihash, err := range multihashes {
-		if err != nil {
+		if err = cmp.Or(err, ctx.Err()); err != nil {
 			return err
 		}
 		if err := contentid.ValidateMultihash(multihash); err != nil {
@@ -77,10 +85,18 @@ func sendMultihashes(ctx context.Context, multihashes iter.Seq2[[]byte, error], 
 }
 
 // announceStream keeps the latest progress in updates. After an error it returns
-// the last complete result.
+// that, with every accepted id that is not known to be stored as unconfirmed.
 func (n *Node) announceStream(ctx context.Context, items <-chan []byte, timeout time.Duration, updates chan announce.Progress) (progress announce.Progress, err error) {
+	var latest atomic.Pointer[announce.Progress]
+	defer func() {
+		if update := latest.Load(); err != nil && update != nil {
+			progress = *update
+			progress.UnconfirmedCount = progress.AcceptedCount - progress.StoredCount
+		}
+	}()
 	bulk, err := evaluate(ctx, &n.process, func() (*announce.Bulk, error) {
 		return n.peer.GetProvider().NewBulk(timeout, func(update announce.Progress) {
+			latest.Store(&update)
 			select {
 			case <-updates:
 			default:
@@ -96,12 +112,13 @@ func (n *Node) announceStream(ctx context.Context, items <-chan []byte, timeout 
 		var batch [][]byte
 		if batch, isOpen = contentid.ReceiveBatch(ctx, items, announce.MaxCallSize, streamDelay); len(batch) > 0 {
 			hasAdded = true
-			_, err = await(ctx, &n.process, func(done func(struct{}, error)) func() {
+			// A cancellation does not stop the catalog's write, so its ids must be counted.
+			_, err = await(context.WithoutCancel(ctx), &n.process, func(done func(struct{}, error)) func() {
 				bulk.Add(batch, func(err error) { done(struct{}{}, err) })
 				return nil
 			})
 		}
-		if err = cmp.Or(err, ctx.Err()); err != nil {
+		if err = cmp.Or(err, ctx.Err(), n.checkOpen()); err != nil {
 			return progress, err
 		}
 		if hasAdded && (len(batch) < minStreamCount || !isOpen) {

@@ -29,9 +29,19 @@ func (n *Node) ListProvided(ctx context.Context) iter.Seq2[[][]byte, error] {
 	}
 }
 
-// ReplaceProvided is ProvideStream, after which it withdraws every other id. It
-// withdraws nothing after an error, and needs 8 bytes of memory for each id.
-func (n *Node) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (progress announce.Progress, withdrawnCount int, err error) {
+// ReplaceProvided is ProvideStream, after which it withdraws every other id but the
+// peer's own, whose record has its addresses. It withdraws nothing after an error, and
+// needs 8 bytes of memory for each id. It first waits for any other ReplaceProvided.
+// onWithdraw, which may be nil, gets the ids of each withdrawal before and after it.
+func (n *Node) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), onWithdraw func([][]byte)) (progress announce.Progress, withdrawnCount int, err error) {
+	select {
+	case n.replacement <- struct{}{}:
+		defer func() { <-n.replacement }()
+	case <-n.loop.Done():
+		return progress, 0, ErrClosed
+	case <-ctx.Done():
+		return progress, 0, ctx.Err()
+	}
 	var kept []uint64
 	seed := maphash.MakeSeed()
 	progress, err = n.ProvideStream(ctx, func(yield func([]byte, error) bool) {
@@ -46,12 +56,13 @@ func (n *Node) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte
 	if err != nil {
 		return progress, 0, err
 	}
+	kept = append(kept, maphash.Bytes(seed, n.endpoint.ID.Multihash()))
 	slices.Sort(kept)
-	for part, err := range n.ListProvided(ctx) {
+	for part, err := range n.listProvidedAndWaiting(ctx) {
 		if err != nil {
 			return progress, withdrawnCount, err
 		}
-		count, err := n.Withdraw(ctx, slices.DeleteFunc(part, func(multihash []byte) bool {
+		count, err := n.withdrawObserved(ctx, onWithdraw, slices.DeleteFunc(part, func(multihash []byte) bool {
 			_, isKept := slices.BinarySearch(kept, maphash.Bytes(seed, multihash))
 			return isKept
 		}))
@@ -60,4 +71,30 @@ func (n *Node) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte
 		}
 	}
 	return progress, withdrawnCount, nil
+}
+
+// listProvidedAndWaiting is ListProvided, followed by the ids that earlier calls have yet to add.
+func (n *Node) listProvidedAndWaiting(ctx context.Context) iter.Seq2[[][]byte, error] {
+	return func(yield func([][]byte, error) bool) {
+		waiting, err := await(ctx, &n.process, func(done func([][]byte, error)) func() {
+			n.peer.GetProvider().ListWaiting(done)
+			return nil
+		})
+		if err == nil {
+			for part, err := range n.ListProvided(ctx) {
+				if !yield(part, err) || err != nil {
+					return
+				}
+			}
+		}
+		yield(waiting, err)
+	}
+}
+
+func (n *Node) withdrawObserved(ctx context.Context, onWithdraw func([][]byte), multihashes [][]byte) (int, error) {
+	if onWithdraw != nil && len(multihashes) > 0 {
+		onWithdraw(multihashes)
+		defer onWithdraw(multihashes)
+	}
+	return n.Withdraw(ctx, multihashes)
 }

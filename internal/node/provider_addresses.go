@@ -34,28 +34,98 @@ func (list *addressList) Code(c *codec.Codec) {
 // because a restart renews every record before the next report arrives.
 type reportedAddresses struct {
 	mutex sync.Mutex
-	// state is nil if the configuration fixes the addresses.
+	// files are saved in order. The second is in the catalog's directory, which is
+	// restored alone. There is none if the configuration fixes the addresses.
+	files []addressFile
+	// list is in use, unless it is empty.
+	list addressList
+}
+
+type addressFile struct {
 	state store.State
-	list  addressList
+	// saved is the content of state, or nil if that is unknown.
+	saved addressList
+	// canSave is false until the file's directory exists.
+	canSave func() bool
+}
+
+// load reads the first file that has a list. It fails if none has one and one is damaged.
+func (r *reportedAddresses) load() (damage error) {
+	for i := range r.files {
+		file := &r.files[i]
+		if err := store.Load(file.state, &file.saved); err != nil {
+			damage, file.saved = errors.Join(damage, err), nil
+		}
+		if len(r.list) == 0 {
+			r.list = file.saved
+		}
+	}
+	if len(r.list) > 0 {
+		return nil
+	}
+	return damage
+}
+
+// save writes a list that is not empty to the files that lack it.
+func (r *reportedAddresses) save(list addressList) error {
+	for i := range r.files {
+		file := &r.files[i]
+		if len(list) == 0 || slices.EqualFunc(list, file.saved, bytes.Equal) || !file.canSave() {
+			continue
+		}
+		file.saved = nil
+		if err := file.state.SaveState(codec.Encode(&list)); err != nil {
+			return fmt.Errorf("save the provider addresses: %w", err)
+		}
+		file.saved = list
+	}
+	return nil
+}
+
+// Close completes the files for a backup. It waits for a running report, so that
+// none writes to a directory that is no longer locked.
+func (r *reportedAddresses) Close() error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.save(r.list)
+}
+
+// openStateFile returns the state at path under the data directory, or one in memory.
+func openStateFile(c Config, path ...string) store.State {
+	if c.DataDirectory == "" {
+		return memory.NewState()
+	}
+	return disk.NewStateFileOn(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, filepath.Join(path...)))
+}
+
+// hasCatalog reports whether a first write has created the catalog's directory.
+func hasCatalog(c Config) bool {
+	_, err := c.Hooks.getFileSystem().Stat(filepath.Join(c.DataDirectory, catalogName, ownerName))
+	return err == nil
 }
 
 // loadProviderAddresses returns the configured addresses, or else the reported
 // ones, or else the default.
 func (n *Node) loadProviderAddresses(c Config) ([][]byte, error) {
-	reported := &n.reportedAddresses
-	if len(c.Settings.ProviderAddresses) == 0 {
-		reported.state = memory.NewState()
-		if c.DataDirectory != "" {
-			reported.state = disk.NewStateFileOn(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, addressesName))
-		}
-		if err := store.Load(reported.state, &reported.list); err != nil {
-			n.logger.Warn("ignoring the saved provider addresses", "error", err)
-		} else if len(reported.list) > 0 {
-			return reported.list, nil
-		}
-		reported.list = nil
+	if len(c.Settings.ProviderAddresses) > 0 {
+		return c.Settings.EncodeProviderAddresses()
 	}
-	addresses, err := n.getProviderAddresses(c.Settings)
+	reported := &n.reportedAddresses
+	reported.files = []addressFile{
+		{state: openStateFile(c, addressesName), canSave: func() bool { return true }},
+		{state: openStateFile(c, catalogName, addressesName), canSave: func() bool { return c.DataDirectory != "" && hasCatalog(c) }},
+	}
+	n.resources = append(n.resources, reported)
+	if err := reported.load(); err != nil {
+		return nil, fmt.Errorf("load the provider addresses: %w; restore %s, set provider_addresses, or delete the file to publish this peer's own address until the next report", err, addressesName)
+	}
+	if len(reported.list) > 0 {
+		return reported.list, nil
+	}
+	if err := n.sourceIP.load(openStateFile(c, sourceIPName)); err != nil {
+		return nil, fmt.Errorf("load the last local address: %w; delete %s", err, sourceIPName)
+	}
+	addresses, err := n.getDefaultAddresses()
 	if errors.Is(err, errNoRoute) {
 		n.logger.Warn("records will have no address until there is a route; set advertise or provider_addresses", "error", err)
 		return nil, nil
@@ -70,19 +140,19 @@ func (n *Node) SetProviderAddresses(ctx context.Context, addresses []multiaddr.M
 	reported, list := &n.reportedAddresses, selectAddresses(addresses)
 	reported.mutex.Lock()
 	defer reported.mutex.Unlock()
-	if reported.state == nil || len(list) == 0 || slices.EqualFunc(list, reported.list, bytes.Equal) {
-		return nil
+	if err := n.checkOpen(); err != nil || len(reported.files) == 0 || len(list) == 0 {
+		return err
 	}
-	// After an error either list may be in use, so no later call can be skipped.
-	reported.list = nil
-	if err := reported.state.SaveState(codec.Encode(&list)); err != nil {
-		return fmt.Errorf("save the provider addresses: %w", err)
+	isChanged := !slices.EqualFunc(list, reported.list, bytes.Equal)
+	if err := ctx.Err(); err != nil && isChanged {
+		return err
 	}
-	err := n.replaceAddresses(ctx, list)
-	if err == nil {
-		reported.list = list
+	if err := reported.save(list); err != nil || !isChanged {
+		return err
 	}
-	return err
+	// A restart would use the saved list, so a cancellation must not keep it from the records.
+	reported.list = list
+	return n.replaceAddresses(context.WithoutCancel(ctx), list)
 }
 
 func (n *Node) replaceAddresses(ctx context.Context, addresses [][]byte) error {
@@ -105,13 +175,38 @@ func selectAddresses(addresses []multiaddr.Multiaddr) (list addressList) {
 		}
 		return 1
 	}
-	for _, address := range slices.SortedFunc(slices.Values(addresses), func(a, b multiaddr.Multiaddr) int {
+	addresses = slices.CompactFunc(slices.SortedFunc(slices.Values(addresses), func(a, b multiaddr.Multiaddr) int {
 		return cmp.Or(getRank(a)-getRank(b), a.Compare(b))
-	}) {
-		if encoded := address.Bytes(); len(encoded) > 0 && len(encoded) <= record.MaxAddressLength && !manet.IsIPUnspecified(address) {
-			list = append(list, encoded)
+	}), multiaddr.Multiaddr.Equal)
+	addresses = slices.DeleteFunc(addresses, func(address multiaddr.Multiaddr) bool {
+		length := len(address.Bytes())
+		return length == 0 || length > record.MaxAddressLength || manet.IsIPUnspecified(address)
+	})
+	// Each step selects, in the best rank, the address whose host and protocols the fewest selected ones share.
+	isSelected, hostCounts, protocolCounts := make([]bool, len(addresses)), map[string]int{}, map[string]int{}
+	hosts, protocols := make([]string, len(addresses)), make([]string, len(addresses))
+	for i, address := range addresses {
+		hosts[i] = address[0].String()
+		for _, component := range address {
+			protocols[i] += "/" + component.Protocol().Name
 		}
 	}
-	list = slices.CompactFunc(list, bytes.Equal)
-	return list[:min(len(list), record.MaxAddressCount)]
+	countSharing := func(index int) int { return hostCounts[hosts[index]] + protocolCounts[protocols[index]] }
+	for range min(len(addresses), record.MaxAddressCount) {
+		best := slices.Index(isSelected, false)
+		for i, rank := best+1, getRank(addresses[best]); i < len(addresses) && getRank(addresses[i]) == rank; i++ {
+			if !isSelected[i] && countSharing(i) < countSharing(best) {
+				best = i
+			}
+		}
+		isSelected[best] = true
+		hostCounts[hosts[best]]++
+		protocolCounts[protocols[best]]++
+	}
+	for i, address := range addresses {
+		if isSelected[i] {
+			list = append(list, address.Bytes())
+		}
+	}
+	return list
 }

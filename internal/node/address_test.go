@@ -1,0 +1,170 @@
+package node_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/netip"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/multiformats/go-multiaddr"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/node"
+	"github.com/wayfern/wayfern/internal/node/nodetest"
+	"github.com/wayfern/wayfern/internal/store/storetest"
+)
+
+// No test dials these addresses.
+const reportedAddress, otherAddress = "/dns4/files.example.com/tcp/443", "/dns4/other.example.com/tcp/443"
+
+func parseAddresses(texts ...string) (addresses []multiaddr.Multiaddr) {
+	for _, text := range texts {
+		addresses = append(addresses, multiaddr.StringCast(text))
+	}
+	return addresses
+}
+
+var contentCount atomic.Int64
+
+// getPublishedAddresses returns the addresses in a record that provider announces now.
+func getPublishedAddresses(t *testing.T, network *nodetest.Network, provider *node.Node) (texts []string) {
+	t.Helper()
+	multihashes := newMultihashes(fmt.Sprint("published-", contentCount.Add(1), "-"), 1)
+	provideAll(t, provider, multihashes)
+	result, err := network.Servers[0].Find(t.Context(), multihashes[0], lookup.Options{Timeout: nodetest.ReadyTimeout})
+	if err != nil || len(result.Providers) != 1 {
+		t.Fatalf("Find returned %+v and error %v, expected one provider", result, err)
+	}
+	for _, encoded := range result.Providers[0].Addresses {
+		texts = append(texts, multiaddr.Cast(encoded).String())
+	}
+	return texts
+}
+
+func flipLastBit(t *testing.T, path string) {
+	t.Helper()
+	data, err := os.ReadFile(path)
+	storetest.RequireNoError(t, err)
+	data[len(data)-1] ^= 1
+	storetest.RequireNoError(t, os.WriteFile(path, data, 0o600))
+}
+
+func TestNoFaultReplacesReportedAddressesWithTheDefault(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartForTest(t)
+	for name, restart := range map[string]func(t *testing.T, stopped *node.Node, c node.Config) *node.Node{
+		"catalog restored alone": func(t *testing.T, _ *node.Node, c node.Config) *node.Node {
+			backup := os.DirFS(filepath.Join(c.DataDirectory, "catalog"))
+			c.DataDirectory = t.TempDir()
+			storetest.RequireNoError(t, os.CopyFS(filepath.Join(c.DataDirectory, "catalog"), backup))
+			return startNode(t, c)
+		},
+		"damaged file": func(t *testing.T, _ *node.Node, c node.Config) *node.Node {
+			flipLastBit(t, filepath.Join(c.DataDirectory, "addresses.state"))
+			return startNode(t, c)
+		},
+		"canceled report": func(t *testing.T, _ *node.Node, c node.Config) *node.Node {
+			provider := startNode(t, c)
+			ctx, cancel := context.WithCancel(t.Context())
+			cancel()
+			if err := provider.SetProviderAddresses(ctx, parseAddresses(otherAddress)); !errors.Is(err, context.Canceled) {
+				t.Errorf("SetProviderAddresses returned %v, expected context.Canceled", err)
+			}
+			time.Sleep(2 * c.Network.ProbeInterval) // the address watcher runs
+			return provider
+		},
+		"report after Close": func(t *testing.T, stopped *node.Node, c node.Config) *node.Node {
+			for _, address := range []string{reportedAddress, otherAddress} {
+				if err := stopped.SetProviderAddresses(t.Context(), parseAddresses(address)); !errors.Is(err, node.ErrClosed) {
+					t.Errorf("SetProviderAddresses of %s returned %v, expected ErrClosed", address, err)
+				}
+			}
+			return startNode(t, c)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newConfig(t, network.Config, config.RoleClient)
+			provider := startNode(t, c)
+			storetest.RequireNoError(t, provider.SetProviderAddresses(t.Context(), parseAddresses(reportedAddress)))
+			getPublishedAddresses(t, network, provider)
+			closeNode(t, provider)
+			if published := getPublishedAddresses(t, network, restart(t, provider, c)); !slices.Equal(published, []string{reportedAddress}) {
+				t.Errorf("the record has addresses %v, expected %s", published, reportedAddress)
+			}
+		})
+	}
+}
+
+func TestOnlyDamagedAddressFilePreventsTheStart(t *testing.T) {
+	t.Parallel()
+	c := newConfig(t, nodetest.NewSilentConfig(t), config.RoleClient)
+	provider := startNode(t, c)
+	storetest.RequireNoError(t, provider.SetProviderAddresses(t.Context(), parseAddresses(reportedAddress)))
+	closeNode(t, provider)
+	flipLastBit(t, filepath.Join(c.DataDirectory, "addresses.state"))
+	restarted, err := node.Start(c)
+	if err == nil {
+		closeNode(t, restarted)
+	}
+	if err == nil || !strings.Contains(err.Error(), "restore addresses.state") {
+		t.Errorf("Start returned %v, expected an error with the remedy", err)
+	}
+}
+
+func TestOneHostWithManyPortsDisplacesNoOtherAddress(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartForTest(t)
+	provider, reported := startNode(t, newConfig(t, network.Config, config.RoleClient)), []string{"/dns6/files.example.com/tcp/443/tls/ws"}
+	for port := range 40 {
+		reported = append(reported, fmt.Sprint("/dns4/ports.example.com/tcp/", 4000+port))
+	}
+	storetest.RequireNoError(t, provider.SetProviderAddresses(t.Context(), parseAddresses(reported...)))
+	if published := getPublishedAddresses(t, network, provider); len(published) != 16 || !slices.Contains(published, reported[0]) {
+		t.Errorf("the record has addresses %v, expected 16 with %s", published, reported[0])
+	}
+}
+
+// The provider's only coordinator has a host name. Its bootstrap server keeps it connected.
+func TestDefaultAddressDoesNotDependOnACoordinatorsName(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartForTest(t)
+	coordinator := network.Config.Coordinators[0]
+	for name, laterIPs := range map[string][]netip.Addr{"unresolved": nil, "other address family": {netip.IPv6Loopback()}} {
+		t.Run(name, func(t *testing.T) {
+			file := network.Config.Clone()
+			file.Coordinators[0].Address, file.Bootstrap = netip.AddrPort{}, []identity.Endpoint{network.Servers[0].Endpoint()}
+			file.HostNames = map[identity.PeerID]config.HostName{coordinator.ID: {Name: "coordinator.test", Port: coordinator.Address.Port()}}
+			c := newConfig(t, file, config.RoleClient)
+			c.Settings.Listen = netip.MustParseAddrPort("0.0.0.0:0")
+			c.Hooks.GetSourceIP = func(destination netip.AddrPort) (netip.Addr, error) {
+				switch {
+				case destination == coordinator.Address:
+					return netip.MustParseAddr("192.0.2.9"), nil
+				case destination == file.Bootstrap[0].Address:
+					return netip.Addr{}, errors.New("no route")
+				case destination.Addr().Is6():
+					return netip.MustParseAddr("2001:db8::9"), nil
+				}
+				return netip.MustParseAddr("127.0.0.1"), nil // as the kernel answers for no address
+			}
+			for _, ips := range [][]netip.Addr{{coordinator.Address.Addr()}, laterIPs} {
+				c.Hooks.LookupHost = func(context.Context, string) ([]netip.Addr, error) { return slices.Clone(ips), nil }
+				provider := startNode(t, c)
+				expected := fmt.Sprint("/ip4/192.0.2.9/udp/", provider.Endpoint().Address.Port())
+				if published := getPublishedAddresses(t, network, provider); !slices.Equal(published, []string{expected}) {
+					t.Errorf("with coordinator addresses %v the record has addresses %v, expected %s", ips, published, expected)
+				}
+				closeNode(t, provider)
+			}
+		})
+	}
+}
