@@ -16,7 +16,7 @@ import (
 
 func TestCancelledCallsLeaveNoGoroutines(t *testing.T) {
 	c := newConfig(t, nodetest.NewSilentConfig(t), config.RoleClient)
-	c.DataDirectory = ""
+	c.DataDirectory, c.MaxReaderCount = "", 1 // a burst of lookups may add a loop, which lasts as long as the node
 	n := startNode(t, c)
 	runCancelledCalls := func(count int) {
 		ctx, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
