@@ -73,6 +73,9 @@ func (h *Holder) startCatchUp() {
 	}
 	h.catchUp.copies.attemptCount++
 	finish := func(added coverage.Map) {
+		if !isUsableResult(keys, listCellKeys(added)...) {
+			added = nil
+		}
 		h.catchUp.isRunning, h.catchUp.hasFailed = false, len(added) == 0
 		if h.Member.Cover(generation, added); len(added) > 0 {
 			h.catchUp.retryCount = 0

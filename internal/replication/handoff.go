@@ -89,12 +89,19 @@ func (t *transfer) visitNextRegion() {
 func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspace.Position) {
 	h := t.holder
 	var complete []keyspace.Set
+	overlay := keyspace.NewOverlay(maxCombinedNodeCount)
 	isDone, goal, quorum := false, t.goal.Intersect(keys), t.getQuorum(v)
+	selectComplete := func() keyspace.Set {
+		if selected := keyspace.SelectAtLeast(quorum, complete).Intersect(keys); isUsableResult(keys, selected) {
+			return selected
+		}
+		return keyspace.Set{}
+	}
 	check := func(isLast bool) {
 		if isDone || !isLast && (goal.IsEmpty() || len(complete) < quorum) {
 			return
 		}
-		transferred := keyspace.SelectAtLeast(quorum, complete).Intersect(keys)
+		transferred := selectComplete()
 		if isDone = isLast || goal.Subtract(transferred).IsEmpty(); isDone {
 			t.transferred = t.transferred.Union(transferred)
 			t.visitNextRegion()
@@ -113,8 +120,10 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 				source := result.source
 				isComplete := source != nil && source.Incarnation == member.Incarnation && result.isAcknowledged
 				if hasReply = hasReply || isComplete; isComplete {
-					complete = append(complete, source.Coverage.GetKeys(coverage.Interval{Last: v.Epoch}).Intersect(result.comparedKeys))
-					check(false)
+					if covered := source.Coverage.GetKeys(coverage.Interval{Last: v.Epoch}).Intersect(result.comparedKeys); overlay.TryAdd(covered) {
+						complete = append(complete, covered)
+						check(false)
+					}
 				}
 				isSkipped := result.err == nil && s.received == nil
 				isSampleEqual = isSampleEqual && (isSkipped || isComplete && result.pushedCount == 0)
@@ -157,7 +166,7 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 			return
 		}
 		visitAll(replicas[firstCount:], true, func() {
-			keys = keyspace.SelectAtLeast(quorum, complete).Intersect(keys)
+			keys = selectComplete()
 			complete, quorum = nil, t.sampleCount
 			compare()
 		})

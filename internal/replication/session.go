@@ -60,7 +60,7 @@ type session struct {
 	onSplit func(sparseKeys keyspace.Set)
 	// getNeededKeys, if not nil, restricts local before each round.
 	getNeededKeys func() keyspace.Set
-	// needsCredential means that the server may not have this peer in its routing table.
+	// needsCredential sends credential at once, and not only after a refusal.
 	needsCredential bool
 
 	// shortIDSalt keeps providers from constructing records whose short IDs collide. It

@@ -39,6 +39,13 @@ func checkReplySets(keys keyspace.Set, reply *wire.ReconcileReply) error {
 	return nil
 }
 
+// isUsableResult reports whether this server may adopt parts of keys that it has derived
+// from the replies of others. Its later requests name what is left of keys, and must
+// leave room for a correct reply.
+func isUsableResult(keys keyspace.Set, parts ...keyspace.Set) bool {
+	return keyspace.NewOverlay(maxMessageNodeCount / 2).TryAdd(append(parts, keys)...)
+}
+
 func listCellKeys(covered coverage.Map) (sets []keyspace.Set) {
 	for _, cell := range covered {
 		sets = append(sets, cell.Keys)

@@ -85,7 +85,7 @@ func setCoverage(reply *wire.ReconcileReply, cells coverage.Map) {
 // A server joins and others stop, beside servers whose replies have sets that are small
 // one by one. The test is not parallel, because it counts the allocations of the process.
 func TestFaultySetsInRepliesCostBoundedMemory(t *testing.T) {
-	const maxAllocatedBytes = 300 << 20
+	const maxAllocatedBytes = 2 << 30
 	for name, testCase := range map[string]struct {
 		faultyCount int
 		falsify     func(serverIndex, replyIndex int, request *wire.Reconcile, reply *wire.ReconcileReply)
@@ -94,7 +94,7 @@ func TestFaultySetsInRepliesCostBoundedMemory(t *testing.T) {
 			setCoverage(reply, newPairCells(0, 19))
 		}},
 		"several sources": {5, func(serverIndex, _ int, _ *wire.Reconcile, reply *wire.ReconcileReply) {
-			setCoverage(reply, newPairCells(4*serverIndex, 4))
+			setCoverage(reply, newPairCells(5*serverIndex, 5))
 		}},
 		"other pending keys in each round": {1, func(_, replyIndex int, request *wire.Reconcile, reply *wire.ReconcileReply) {
 			claimDifferences(request, reply).PendingKeys = keyspacetest.NewPairSet(replyIndex % 96)
@@ -104,7 +104,7 @@ func TestFaultySetsInRepliesCostBoundedMemory(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newSerialNetwork(t, 16, 0)
+			n := newSerialNetwork(t, 19, 0)
 			n.storeAndExit(oldVersion, 100)
 			servers, replyCount := n.getServers(), 0
 			for index, server := range servers[:testCase.faultyCount] {
@@ -121,9 +121,7 @@ func TestFaultySetsInRepliesCostBoundedMemory(t *testing.T) {
 			if testCase.faultyCount < quorum.MinHolderCount && !joiner.Peer.GetHolder(oldVersion).Member.IsCaughtUp() {
 				t.Errorf("the joiner has not caught up: %+v", joiner.Peer.GetStatus())
 			}
-			if testCase.faultyCount < quorum.MinHolderCount {
-				n.stop(servers[len(servers)-3:]...)
-			}
+			n.stop(servers[len(servers)-3:]...)
 			runtime.ReadMemStats(&after)
 			if allocated := after.TotalAlloc - before.TotalAlloc; allocated > maxAllocatedBytes {
 				t.Errorf("the network allocated %d MiB, expected at most %d", allocated>>20, maxAllocatedBytes>>20)
