@@ -167,7 +167,9 @@ func removeLastExtension(message Message) Message {
 		return &reply
 	case *QueryReply:
 		reply := *message
-		reply.FullStore = nil
+		if reply.WriteGrace = nil; message.WriteGrace == nil {
+			reply.FullStore = nil
+		}
 		return &reply
 	}
 	return message
