@@ -9,7 +9,7 @@ import (
 // after done, and renews the catalog soon so that readers see them.
 func (p *Provider) SetAddresses(addresses [][]byte, done func()) {
 	p.editCatalog(func(e *edit) error {
-		e.addresses, e.shared, e.outdatedExpiry = addresses, nil, e.highestExpiry
+		e.addresses, e.shared, e.spans, e.outdatedExpiry = addresses, nil, spanCache{}, e.highestExpiry
 		return nil
 	}, func(error) {
 		p.addCatalogToBacklog()

@@ -2,6 +2,7 @@ package announce
 
 import (
 	"math"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
@@ -14,6 +15,8 @@ const (
 	maxListedCount = 1 << 16
 	// retryDivisor bounds the wait before a retry, as a part of the interval.
 	retryDivisor = 16
+	// minRetryDivisor gives the wait around an expiry, as a part of the request timeout.
+	minRetryDivisor = 4
 )
 
 // backlog holds the ids whose last announce or renewal was not confirmed.
@@ -27,8 +30,11 @@ type backlog struct {
 	timer            *host.Timer
 	// failureCount is the latest retries in a row that left ids unconfirmed.
 	failureCount int
-	// isRunning means that a retry is scheduled or under way.
-	isRunning bool
+	// isRunning means that a retry is scheduled for the uptime retryTime or, with isSending, under way.
+	isRunning, isSending bool
+	retryTime            time.Duration
+	// wasOffline means that the peer has reached no server at some time since the last retry began.
+	wasOffline bool
 }
 
 // addUnconfirmed schedules a retry of item, which was confirmed until expiry.
@@ -52,18 +58,62 @@ func (p *Provider) addUnlisted(set pendingSet) {
 	p.scheduleBacklog()
 }
 
+// addCatalogToBacklog does not wait for the backoff of earlier failures.
 func (p *Provider) addCatalogToBacklog() {
-	if count := p.Catalog.GetCount(); count > 0 {
-		p.addUnlisted(pendingSet{firstSerial: 1, count: count})
+	b, count := &p.backlog, p.Catalog.GetCount()
+	if count == 0 {
+		return
 	}
+	b.failureCount = 0
+	if b.isSending {
+		b.failureCount = -1 // the end of that retry counts one
+	}
+	b.retryTime = min(b.retryTime, p.Router.Uptime()+p.Router.Network.ProbeInterval)
+	p.addUnlisted(pendingSet{firstSerial: 1, count: count})
 }
 
 func (p *Provider) scheduleBacklog() {
 	b, network := &p.backlog, p.Router.Network
 	if !b.isRunning && (b.listed.firstSerial != 0 || b.unlisted.firstSerial != 0) {
 		b.isRunning = true
-		b.timer.Schedule(host.Jitter(p.Router, flow.GetBackoff(network.ProbeInterval, network.ReannounceInterval/retryDivisor, b.failureCount)))
+		b.retryTime = p.Router.Uptime() + host.Jitter(p.Router, flow.GetBackoff(network.ProbeInterval, network.ReannounceInterval/retryDivisor, b.failureCount))
+		b.timer.Schedule(0)
 		p.scheduleSave()
+	}
+}
+
+// observeConnection reports whether the peer reaches no server, and notes that in the backlog.
+func (p *Provider) observeConnection() (isOffline bool) {
+	isOffline = !p.Router.IsConnected() || p.Router.IsCutOff()
+	p.backlog.wasOffline = p.backlog.wasOffline || isOffline
+	return isOffline
+}
+
+// getExpiryDistance returns the time between now and the nearest confirmed expiry in the backlog.
+func (b *backlog) getExpiryDistance(now time.Time) time.Duration {
+	distance := time.Duration(math.MaxInt64)
+	for _, expiries := range [][]int64{b.expiries, {b.unlisted.expiry}} {
+		for _, expiry := range expiries {
+			if expiry != 0 {
+				distance = min(distance, time.UnixMilli(expiry).Sub(now).Abs())
+			}
+		}
+	}
+	return distance
+}
+
+// checkBacklog starts the retry when its backoff ends, when the peer reaches servers
+// again, or after half of the time to an expiry, whichever is first.
+func (p *Provider) checkBacklog() {
+	b, network, uptime := &p.backlog, p.Router.Network, p.Router.Uptime()
+	b.retryTime = min(b.retryTime, uptime+max(b.getExpiryDistance(p.getNow())/2, network.RequestTimeout/minRetryDivisor))
+	if !p.observeConnection() && b.wasOffline {
+		b.retryTime, b.failureCount = uptime, 0
+	}
+	if delay := b.retryTime - uptime; delay > 0 {
+		b.timer.Schedule(min(delay, network.ProbeInterval))
+	} else {
+		p.startBacklog()
 	}
 }
 
@@ -72,6 +122,7 @@ func (p *Provider) startBacklog() {
 	b := &p.backlog
 	multihashes, expiries, listed, unlisted := b.list.items, b.expiries, b.listed, b.unlisted
 	b.list, b.expiries, b.listed, b.unlisted = multihashList{}, nil, p.track(pendingSet{}), p.track(pendingSet{})
+	b.isSending, b.wasOffline = true, false
 	finish := func() {
 		p.untrack(listed)
 		p.untrack(unlisted)
@@ -81,7 +132,7 @@ func (p *Provider) startBacklog() {
 			b.failureCount++
 			p.Logger.Warn("some records were not renewed; retrying before they expire", "unconfirmed_count", count, "provided_count", p.Catalog.GetCount())
 		}
-		b.isRunning = false
+		b.isRunning, b.isSending = false, false
 		p.scheduleBacklog()
 	}
 	if unlisted.firstSerial == 0 {

@@ -24,6 +24,10 @@ const (
 type batch struct {
 	items  []store.Provided
 	leases []*record.Lease
+	// leaseTime is the uptime at which the leases were chosen.
+	leaseTime time.Duration
+	// replacementCount counts the runs of replaceLeases.
+	replacementCount int
 }
 
 // writeOptions says how a batch is written.
@@ -31,6 +35,8 @@ type writeOptions struct {
 	// isRenewal means that holders may have the records already.
 	isRenewal       bool
 	timeout, spread time.Duration
+	// onNewLeases, if not nil, gets the leases that replace outdated ones.
+	onNewLeases func([]*record.Lease)
 }
 
 // write stores a batch in one keyspace. The result has one placement per item,
@@ -56,6 +62,9 @@ func (p *Provider) write(version keyspace.Version, b batch, options writeOptions
 
 // startWrite is write for items that have their conversion, if they need one.
 func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOptions, placements []placement, done func(hasPushed bool)) {
+	isOutdated := p.newOutdatedCheck(b)
+	earliestExpiry, _ := getExpiryRange(b.leases)
+	p.limitExpiries(version, earliestExpiry)
 	network, provider, records := p.Router.Network.ID, p.Key.ID(), make([]record.Record, len(b.items))
 	sign := func(indexes []int, done func()) {
 		chunks := slices.Collect(slices.Chunk(indexes, signChunkSize))
@@ -81,10 +90,29 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 	}, func() {
 		w := &Write{
 			Router: p.Router, Keyspace: version, Records: records, Timeout: options.timeout,
-			leases: b.leases, isRenewal: options.isRenewal, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) },
+			leases: b.leases, isRenewal: options.isRenewal, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
 			sign: sign, throttle: p.throttle, spread: options.spread, placements: placements,
 		}
 		w.Start(func() {
+			if isOutdated() && p.isWritten(version) && b.replacementCount < maxLeaseReplacementCount {
+				clear(placements)
+				p.replaceLeases(b, func(b batch, err error) {
+					if err != nil {
+						p.noteWriteEnd(version, placements, err)
+						done(w.hasPushed)
+						return
+					}
+					if options.onNewLeases != nil {
+						options.onNewLeases(b.leases)
+					}
+					p.startWrite(version, b, options, placements, done)
+				})
+				return
+			}
+			now := p.getNow().UnixMilli()
+			for i := range placements {
+				placements[i].IsConfirmed = placements[i].IsConfirmed && records[i].Lease.Expiry > now // a pause can outlast a lease
+			}
 			p.noteWriteEnd(version, placements, w.refusal)
 			done(w.hasPushed)
 		})
@@ -95,22 +123,30 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 // to done. release is as in announcement.
 func (p *Provider) announceBatch(b batch, options writeOptions, done func([]Result), release func()) {
 	var placements [keyspace.MaxVersion + 1][]placement
+	var leases [keyspace.MaxVersion + 1]record.LeaseIndex
 	a := &announcement{provider: p, release: release}
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
-		placements[version] = p.write(version, b, writeOptions{isRenewal: options.isRenewal || isRepeat, timeout: options.timeout}, func(bool) { done() })
+		setLeases := func(written []*record.Lease) { leases[version] = record.NewLeaseIndex(written) }
+		setLeases(b.leases)
+		placements[version] = p.write(version, b, writeOptions{isRenewal: options.isRenewal || isRepeat, timeout: options.timeout, onNewLeases: setLeases}, func(bool) { done() })
 	}
 	a.done = func() {
-		results, leases := make([]Result, len(b.items)), record.NewLeaseIndex(b.leases)
+		results := make([]Result, len(b.items))
 		versions, required := a.started.List(), p.Router.Directory.GetPolicy().Required
 		for i, item := range b.items {
 			var confirmed keyspace.Versions
+			var expiry int64
+			id := record.ClaimID{Provider: p.Key.ID(), Serial: item.Serial}
 			for _, version := range versions {
 				if results[i].HolderCounts[version] = placements[version][i].HolderCount; placements[version][i].IsConfirmed {
 					confirmed |= keyspace.NewVersions(version)
 				}
+				if required.Contains(version) {
+					expiry = getEarlier(expiry, leases[version].Find(id).Expiry)
+				}
 			}
 			results[i].IsStored = confirmed.ContainsAll(required)
-			results[i].Expiry = leases.Find(record.ClaimID{Provider: p.Key.ID(), Serial: item.Serial}).GetExpiryTime()
+			results[i].Expiry = time.UnixMilli(expiry)
 		}
 		done(results)
 	}

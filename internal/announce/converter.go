@@ -102,8 +102,8 @@ func (c *converter) convert(items []store.Provided, timeout time.Duration, done 
 				finish()
 				return
 			}
-			if c.position == position { // its region may be down
-				c.remainingCount = 0
+			if c.position == position { // its region may be down, so the next is in the other half of the keyspace
+				c.position, c.remainingCount = keyspace.NewRandomPosition(router.Random(), keyspace.Prefix{}.Child(1-position.Bit(0))), maxDelegatedCount
 			}
 			tryBatch(index, finish)
 		})

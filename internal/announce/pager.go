@@ -70,10 +70,10 @@ func (g *pager) load(first uint64, maxCount int, done func(*page, error)) {
 		}
 		// The expiry is fixed before the catalog is read, so an id that is withdrawn
 		// meanwhile gets none later than a lifetime after its withdrawal.
-		if now := p.Router.Now(); !isReusable(p.Router.Network, now, g.expiry) {
+		if now := p.getNow(); !isReusable(p.Router.Network, now, g.expiry) {
 			g.expiry, g.leases = getExpiry(p.Router.Network, now), nil
 		}
-		result.expiry = g.expiry
+		result.expiry, result.leaseTime = g.expiry, p.Router.Uptime()
 		var ranges []record.SerialRange
 		var err error
 		p.Router.Offload(func() {

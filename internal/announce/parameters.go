@@ -4,7 +4,8 @@ package announce
 // re-announce interval. After a shorter lifetime, a record that is announced from
 // now on expires before the older ones that a schedule knows of.
 func (p *Provider) FollowParameters() {
-	now := p.Router.Now()
+	now := p.getNow()
+	p.timing.update(p.Router.Network, now)
 	limit := getExpiry(p.Router.Network, now)
 	for _, r := range p.rotations {
 		if r == nil {
@@ -18,5 +19,7 @@ func (p *Provider) FollowParameters() {
 		r.openExpiry = min(r.openExpiry, limit)
 		r.timer.Expedite()
 	}
-	p.checkTimer.Expedite()
+	if p.checkTimer.Expedite(); p.hasRotations() {
+		p.scheduleSave()
+	}
 }

@@ -44,24 +44,38 @@ type Provider struct {
 	queue      queue
 	backlog    backlog
 	// rotations renews the catalog in each keyspace that the policy names.
-	rotations             [keyspace.MaxVersion + 1]*rotation
+	rotations [keyspace.MaxVersion + 1]*rotation
+	timing    timing
+	// passes has the running passes of sweeps.
+	passes                map[*pass]bool
 	saveTimer, checkTimer *host.Timer
 	peakUnconfirmedCount  int
 	nextWarningTime       time.Duration
 	writeError            host.LastError
 }
 
-// NewProvider loads the saved state, which blocks, and resumes from it.
+// NewProvider loads the saved state, which blocks, and resumes from it. It extends
+// the directory's OnPolicy, which must not be replaced afterwards.
 func NewProvider(config Config) (*Provider, error) {
 	var saved savedState
 	if err := store.Load(config.Catalog, &saved); err != nil {
 		return nil, fmt.Errorf("load the provider state: %w", err)
 	}
-	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, throttle: newThrottle(config.Router, config.MaxRate)}
+	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, passes: map[*pass]bool{}, throttle: newThrottle(config.Router, config.MaxRate)}
 	saved.serial = max(saved.serial, getNanoseconds(p.Router.Now()), 1)
 	p.signer, p.lastSerial = signer{counters: saved.counters, network: p.Router.Network, key: p.Key, addresses: p.Addresses}, saved.serial-1
 	p.saveTimer, p.checkTimer = host.NewTimer(p.Router, p.saveState), host.NewTimer(p.Router, p.checkRotations)
-	p.backlog = backlog{timer: host.NewTimer(p.Router, p.startBacklog), listed: p.track(pendingSet{}), unlisted: p.track(pendingSet{})}
+	p.backlog = backlog{timer: host.NewTimer(p.Router, p.checkBacklog), listed: p.track(pendingSet{}), unlisted: p.track(pendingSet{})}
+	notifyOwner := p.Router.Directory.OnPolicy
+	p.Router.Directory.OnPolicy = func() {
+		if p.followPolicy(); notifyOwner != nil {
+			notifyOwner()
+		}
+	}
+	if saved.timing != nil {
+		p.timing = *saved.timing
+	}
+	p.timing.update(p.Router.Network, p.getNow())
 	if config.Catalog.GetCount() > 0 {
 		p.resumeRotations(&saved)
 		p.addUnlisted(saved.pending)

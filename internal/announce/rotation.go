@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -32,12 +33,16 @@ type rotation struct {
 	isResending bool
 	// hasFailed means that the last page could not be prepared.
 	hasFailed bool
+	// maxPageExpiry bounds what the present page may record. Ids that were added since
+	// its seek are not in it, and may have a shorter lease.
+	maxPageExpiry int64
 }
 
 func (p *Provider) addRotation(version keyspace.Version, s schedule) *rotation {
 	r := &rotation{schedule: s, pager: pager{provider: p, version: version, serials: allSerials}, isResending: s.resendCount > 0}
 	r.timer, p.rotations[version] = host.NewTimer(p.Router, r.step), r
-	r.timer.Schedule(p.Router.Network.ReannounceInterval / bucketCount / bucketCount)
+	remaining := time.UnixMilli(s.getEarliestExpiry()).Sub(p.getNow())
+	r.timer.Schedule(min(p.Router.Network.ReannounceInterval/bucketCount/bucketCount, max(remaining/4, 0)))
 	p.checkTimer.Schedule(host.Jitter(p.Router, p.Router.Network.ReannounceInterval/bucketCount))
 	return r
 }
@@ -45,7 +50,7 @@ func (p *Provider) addRotation(version keyspace.Version, s schedule) *rotation {
 // startRotations adds the missing rotations. They start at a random offset, which
 // keeps providers from synchronizing.
 func (p *Provider) startRotations() {
-	network, now := p.Router.Network, p.Router.Now()
+	network, now := p.Router.Network, p.getNow()
 	var s *schedule
 	for _, version := range p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).List() {
 		if p.rotations[version] != nil {
@@ -57,15 +62,67 @@ func (p *Provider) startRotations() {
 			if p.Catalog.GetCount() == 0 {
 				s.postponeLap(network, now)
 			}
-			// The new keyspace must have the records before they lapse in the one that it may replace.
-			for _, r := range p.rotations {
-				if r != nil {
-					s.setExpiries(min(s.getEarliestExpiry(), r.getEarliestExpiry()))
-				}
-			}
+			s.capExpiries(p.getInheritedExpiry(version))
 		}
 		if r := p.addRotation(version, *s); s.freshUntil == 0 {
 			r.startResending()
+		}
+	}
+}
+
+// getInheritedExpiry returns the time by which version must have the records that it lacks:
+// their earliest expiry in the other keyspaces. Readers may rely on version alone after that.
+func (p *Provider) getInheritedExpiry(version keyspace.Version) int64 {
+	expiry := int64(math.MaxInt64)
+	for _, r := range p.rotations {
+		if r != nil && r.version != version {
+			expiry = min(expiry, r.getEarliestExpiry())
+		}
+	}
+	return expiry
+}
+
+// inheritExpiries gives every required keyspace a rotation, and a deadline for the records that it lacks.
+func (p *Provider) inheritExpiries() {
+	p.startRotations()
+	for _, r := range p.rotations {
+		if r != nil && p.isRequired(r.version) {
+			r.capUnfilledExpiries(p.getInheritedExpiry(r.version))
+		}
+	}
+}
+
+// followPolicy adapts the rotations to a new policy. It must run before any write is
+// confirmed under that policy, or a keyspace would inherit the expiry of that write.
+func (p *Provider) followPolicy() {
+	if !p.hasRotations() {
+		return
+	}
+	p.inheritExpiries()
+	for _, r := range p.rotations {
+		if r != nil && !p.isWritten(r.version) {
+			r.remove()
+		} else if r != nil {
+			r.timer.Expedite()
+		}
+	}
+	p.scheduleSave()
+}
+
+func (p *Provider) hasRotations() bool {
+	return slices.ContainsFunc(p.rotations[:], func(r *rotation) bool { return r != nil })
+}
+
+// limitExpiries precedes a write in version whose leases may end at expiry. The
+// renewals that are under way may lack its items, so they are limited too.
+func (p *Provider) limitExpiries(version keyspace.Version, expiry int64) {
+	if r := p.rotations[version]; r != nil {
+		r.capExpiries(expiry)
+		r.maxPageExpiry = min(r.maxPageExpiry, expiry)
+	}
+	for pass := range p.passes {
+		if pass.version == version {
+			pass.expiry = min(pass.expiry, expiry)
 		}
 	}
 }
@@ -84,16 +141,20 @@ func (p *Provider) resumeRotations(saved *savedState) {
 			r.startResending()
 		}
 	}
-	p.startRotations()
+	p.inheritExpiries()
 }
 
-// checkRotations follows the policy, and warns of records that may lapse.
+// checkRotations follows jumps of the clock, and warns of records that may lapse.
 func (p *Provider) checkRotations() {
 	if p.Catalog.GetCount() > 0 {
-		p.startRotations()
 		p.warnIfAtRisk()
 	}
-	if slices.ContainsFunc(p.rotations[:], func(r *rotation) bool { return r != nil }) {
+	for _, r := range p.rotations {
+		if r != nil && r.dueTime != 0 && r.dueTime < p.getNow().UnixMilli() {
+			r.timer.Expedite()
+		}
+	}
+	if p.hasRotations() {
 		p.checkTimer.Schedule(host.Jitter(p.Router, p.Router.Network.ReannounceInterval/bucketCount))
 	}
 }
@@ -101,7 +162,7 @@ func (p *Provider) checkRotations() {
 // startResending begins a lap that expects holders to lack the records.
 func (r *rotation) startResending() {
 	r.resendCount, r.freshUntil, r.isResending, r.hasFailed = bucketCount+1, 0, true, false
-	r.cursorTime = min(r.cursorTime, r.provider.Router.Now().UnixMilli())
+	r.cursorTime = min(r.cursorTime, r.provider.getNow().UnixMilli())
 	r.provider.scheduleSave()
 }
 
@@ -124,40 +185,36 @@ func (r *rotation) recordFullRenewal(expiry int64) {
 	r.provider.scheduleSave()
 }
 
-// isReplaced reports whether r is of the base keyspace, and a later one has just taken over its records.
-func (r *rotation) isReplaced() bool {
-	return r.version == keyspace.BaseVersion && !r.provider.isWritten(r.version)
+// remove ends r. A page that is under way then records nothing.
+func (r *rotation) remove() {
+	r.provider.rotations[r.version] = nil
+	r.provider.scheduleSave()
 }
 
-// remove ends r. Records that its successors may lack last only as long as r confirmed them.
-func (r *rotation) remove() {
-	p := r.provider
-	p.rotations[r.version] = nil
-	for _, other := range p.rotations {
-		if other != nil && other.resendCount > 0 && r.isReplaced() {
-			other.capExpiries(r.getEarliestExpiry())
-		}
-	}
-	p.scheduleSave()
-}
+func (r *rotation) isRemoved() bool { return r.provider.rotations[r.version] != r }
 
 func (r *rotation) step() {
 	p := r.provider
-	if !p.isWritten(r.version) || p.Catalog.GetCount() == 0 && p.getPending().firstSerial == 0 {
-		if p.Catalog.GetCount() > 0 {
-			p.startRotations()
-		}
+	switch {
+	case r.isRemoved():
+		return
+	case p.Catalog.GetCount() == 0 && p.getPending().firstSerial == 0:
 		r.remove()
 		return
+	case !p.isWritten(r.version):
+		// The policy of a restarted peer may be older than the schedule, which must last until followPolicy.
+		r.timer.Schedule(p.Router.Network.ReannounceInterval / freshDivisor)
+		return
 	}
-	r.cursorTime = min(r.cursorTime, p.Router.Now().Add(p.Router.Network.ReannounceInterval).UnixMilli()) // the clock may have been set back
+	r.maxPageExpiry = math.MaxInt64
+	r.cursorTime = min(r.cursorTime, p.getNow().Add(p.Router.Network.ReannounceInterval).UnixMilli()) // the clock may have been set back
 	r.seekPage(r.cursor)
 }
 
 // wait reports whether dueTime is in the future, and then schedules the next step.
 func (r *rotation) wait(dueTime int64) bool {
 	router := r.provider.Router
-	now := router.Now().UnixMilli()
+	now := r.provider.getNow().UnixMilli()
 	r.dueTime = dueTime
 	delay := time.Duration(dueTime-now) * time.Millisecond
 	if delay > 0 { // the wall clock may jump
@@ -176,16 +233,20 @@ func (r *rotation) retryLater(err error) {
 func (r *rotation) seekPage(start uint64) {
 	network := r.provider.Router.Network
 	r.seek(start, func(offset uint64, exists bool, err error) {
+		if err == nil && exists {
+			r.raiseEmptyExpiries(offset, r.maxPageExpiry)
+		}
 		switch r.hasFailed = r.hasFailed && err != nil; {
+		case r.isRemoved():
 		case err == nil && !exists && start > 0:
 			r.seekPage(0)
 		case err != nil || !exists:
 			r.retryLater(err)
-		case !r.wait(r.getDueTime(network, offset)):
+		case !r.wait(r.getDueTime(&r.provider.timing, offset)):
 			pageSize := maxPageSize
 			if r.isResending {
 				// A page can take longer than resendSlot, so the next one also has what became due meanwhile.
-				slot := resendSlot + r.provider.Router.Now().Sub(time.UnixMilli(r.dueTime))
+				slot := resendSlot + r.provider.getNow().Sub(time.UnixMilli(r.dueTime))
 				pageSize = min(max(int(float64(r.provider.Catalog.GetCount())*slot.Seconds()/network.ReannounceInterval.Seconds()), minResendPageSize), pageSize)
 			}
 			r.load(offset, pageSize, r.renewPage)
@@ -195,6 +256,7 @@ func (r *rotation) seekPage(start uint64) {
 
 func (r *rotation) renewPage(loaded *page, err error) {
 	switch {
+	case r.isRemoved():
 	case err != nil:
 		r.retryLater(err)
 	case r.freshUntil != 0 && loaded.regionStart < r.cursor && r.cursor <= loaded.first:
@@ -206,7 +268,7 @@ func (r *rotation) renewPage(loaded *page, err error) {
 }
 
 func (r *rotation) passPage(loaded *page, isSkipped bool) {
-	p, network, now := r.provider, r.provider.Router.Network, r.provider.Router.Now().UnixMilli()
+	p, network, now := r.provider, r.provider.Router.Network, r.provider.getNow().UnixMilli()
 	previous, expiry := r.schedule, loaded.expiry
 	if r.freshUntil = 0; isSkipped {
 		expiry = 0
@@ -215,9 +277,9 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 	startTime := max(r.dueTime, now-(network.ReannounceInterval/freshDivisor).Milliseconds())
 	next := previous
 	next.advance(loaded.last, expiry)
-	slot := time.Duration(getFraction(loaded.first, loaded.last) * next.getLapDuration(network, startTime) * float64(time.Millisecond))
+	slot := time.Duration(getFraction(loaded.first, loaded.last) * next.getLapDuration(&p.timing, startTime) * float64(time.Millisecond))
 	finish := func() {
-		r.advance(loaded.last, expiry)
+		r.advance(loaded.last, min(expiry, r.maxPageExpiry))
 		r.cursorTime = startTime + slot.Milliseconds()
 		p.scheduleSave()
 		r.timer.Schedule(0)
@@ -229,6 +291,9 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 	options := writeOptions{isRenewal: true, timeout: DefaultTimeout, spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
 	var placements []placement
 	placements = p.write(r.version, loaded.batch, options, func(hasPushed bool) {
+		if r.isRemoved() {
+			return
+		}
 		confirmedExpiry, hasFailure := previous.getEarliestExpiry(), false
 		for i, item := range loaded.items {
 			if hasFailure = hasFailure || !placements[i].IsConfirmed; !placements[i].IsConfirmed && p.isRequired(r.version) {

@@ -29,7 +29,7 @@ type schedule struct {
 	// It is 0 once the cursor has passed a page.
 	freshUntil int64
 	// resendCount is the buckets that must be passed before holders can be
-	// expected to have the records.
+	// expected to have the records. Their expiries are those of another keyspace.
 	resendCount int
 }
 
@@ -49,19 +49,14 @@ func getBucket(offset uint64) int { return int(offset >> (64 - bucketBitCount)) 
 // getFraction returns the share of the keyspace from one offset up to another, with wraparound.
 func getFraction(from, to uint64) float64 { return math.Ldexp(float64(to-from), -64) }
 
-// getMargin returns how long before its expiry a record that is still not renewed is at risk.
-func getMargin(network *config.Network) time.Duration {
-	return (network.RecordLifetime - network.ReannounceInterval) / 2
-}
-
 // getDeadline returns when items that last until expiry are overdue. Until then,
 // they outlast an outage of the lifetime minus the re-announce interval. A lap that
 // fills a keyspace has inherited one early expiry for all items, and stays paced.
-func (s *schedule) getDeadline(network *config.Network, expiry int64) int64 {
+func (s *schedule) getDeadline(t *timing, expiry int64) int64 {
 	if s.resendCount > 0 {
-		return expiry - getMargin(network).Milliseconds()
+		return expiry - t.getMargin(expiry)
 	}
-	return expiry - (network.RecordLifetime - network.ReannounceInterval).Milliseconds()
+	return expiry - t.getSafeOutage(expiry)
 }
 
 // postponeLap starts a lap after the time in which items that were announced at announceTime need no renewal.
@@ -84,6 +79,17 @@ func (s *schedule) capExpiries(maxExpiry int64) {
 	s.openExpiry = min(s.openExpiry, maxExpiry)
 }
 
+// capUnfilledExpiries is capExpiries for the buckets that resendCount counts.
+func (s *schedule) capUnfilledExpiries(maxExpiry int64) {
+	for step := range min(s.resendCount, bucketCount) {
+		bucket := (getBucket(s.cursor) + step) % bucketCount
+		s.expiries[bucket] = min(s.expiries[bucket], maxExpiry)
+	}
+	if s.resendCount > bucketCount {
+		s.openExpiry = min(s.openExpiry, maxExpiry)
+	}
+}
+
 func (s *schedule) getEarliestExpiry() (earliest int64) {
 	for _, expiry := range s.expiries {
 		earliest = getEarlier(earliest, expiry)
@@ -94,24 +100,34 @@ func (s *schedule) getEarliestExpiry() (earliest int64) {
 // getLapDuration returns the milliseconds for a lap at the lowest speed that,
 // from the cursor at startTime, passes every bucket by its deadline. It is 0 while
 // one is overdue.
-func (s *schedule) getLapDuration(network *config.Network, startTime int64) float64 {
-	duration := float64(network.ReannounceInterval.Milliseconds())
+func (s *schedule) getLapDuration(t *timing, startTime int64) float64 {
+	duration := float64(t.interval)
 	passedShare := getFraction(0, s.cursor<<bucketBitCount) // of the cursor's bucket
 	for step := range bucketCount {
-		deadline := s.getDeadline(network, s.expiries[(getBucket(s.cursor)+step)%bucketCount])
+		deadline := s.getDeadline(t, s.expiries[(getBucket(s.cursor)+step)%bucketCount])
 		duration = min(duration, float64(deadline-startTime)*bucketCount/max(float64(step+1)-passedShare, 0x1p-53))
 	}
 	return max(duration, 0)
 }
 
 // getDueTime returns when the next item, which is at offset, is due.
-func (s *schedule) getDueTime(network *config.Network, offset uint64) int64 {
-	lapDuration := float64(network.ReannounceInterval.Milliseconds())
+func (s *schedule) getDueTime(t *timing, offset uint64) int64 {
+	lapDuration := float64(t.interval)
 	if s.freshUntil != 0 { // all buckets have one deadline, at which no cursors must pile up
-		lapDuration = s.getLapDuration(network, s.cursorTime)
+		lapDuration = s.getLapDuration(t, s.cursorTime)
 	}
 	dueTime := s.cursorTime + int64(getFraction(s.cursor, offset)*lapDuration)
-	return min(dueTime, s.getDeadline(network, s.expiries[getBucket(offset)]))
+	return min(dueTime, s.getDeadline(t, s.expiries[getBucket(offset)]))
+}
+
+// raiseEmptyExpiries follows a seek that found no item from the cursor up to offset. Those buckets
+// get the expiry of that item, at most maxExpiry, so that their own raises no false alarm.
+func (s *schedule) raiseEmptyExpiries(offset uint64, maxExpiry int64) {
+	next := min(s.expiries[getBucket(offset)], maxExpiry)
+	expiry := getEarlier(s.openExpiry, next) // the cursor's bucket also has a passed part
+	for bucket := getBucket(s.cursor); bucket != getBucket(offset); bucket = (bucket + 1) % bucketCount {
+		s.expiries[bucket], expiry = max(s.expiries[bucket], expiry), next
+	}
 }
 
 // advance moves the cursor past last, with wraparound. The items that it passes

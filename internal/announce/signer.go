@@ -35,6 +35,7 @@ type signer struct {
 	shared *record.Lease
 	// freshLeases pays for replacing shared while it is reusable.
 	freshLeases flow.Budget
+	spans       spanCache
 }
 
 func getExpiry(network *config.Network, now time.Time) int64 {
@@ -51,7 +52,7 @@ func isReusable(network *config.Network, now time.Time, expiry int64) bool {
 // some time at or after the one that expiry was computed from.
 func (e *edit) signLeases(serials []record.SerialRange, expiry int64) (leases []*record.Lease) {
 	for _, list := range record.SplitSerials(serials) {
-		e.sequence = max(e.sequence+1, getNanoseconds(e.now))
+		e.sequence = max(e.sequence+1, getNanoseconds(e.localTime))
 		lease := &record.Lease{Sequence: e.sequence, Expiry: expiry, Serials: list, Addresses: e.addresses}
 		lease.Sign(e.network.ID, e.key)
 		leases, e.highestExpiry = append(leases, lease), max(e.highestExpiry, expiry)
@@ -75,25 +76,27 @@ func (e *edit) reserveSerials(count int) {
 }
 
 // leaseItems returns the multihashes that have a serial. They get the shared lease
-// where it applies, and otherwise new leases.
-func (p *Provider) leaseItems(e *edit, multihashes [][]byte, serials []uint64) (b batch, err error) {
-	var ranges []record.SerialRange
+// where it applies, and otherwise the leases of their spans.
+func (p *Provider) leaseItems(e *edit, multihashes [][]byte, serials []uint64) (batch, error) {
+	b := batch{leaseTime: e.uptime}
+	var unshared []uint64
 	canShare := e.shared != nil && isReusable(e.network, e.now, e.shared.Expiry)
-	for _, serial := range slices.Sorted(slices.Values(serials)) {
-		if canShare && record.ContainsSerial(e.shared.Serials, serial) {
-			b.leases = []*record.Lease{e.shared}
-		} else if serial != 0 {
-			ranges = record.AppendSerial(ranges, serial)
-		}
-	}
 	for i, serial := range serials {
-		if serial != 0 {
-			b.items = append(b.items, store.Provided{Multihash: multihashes[i], Serial: serial})
+		switch {
+		case serial == 0:
+			continue
+		case canShare && record.ContainsSerial(e.shared.Serials, serial):
+			b.leases = []*record.Lease{e.shared}
+		default:
+			unshared = append(unshared, serial)
 		}
+		b.items = append(b.items, store.Provided{Multihash: multihashes[i], Serial: serial})
 	}
-	if len(ranges) == 0 {
+	if len(unshared) == 0 {
 		return b, nil
 	}
-	b.leases = append(b.leases, e.renewLeases(ranges, getExpiry(e.network, e.now))...)
-	return b, p.Catalog.SaveState(e.encodeState())
+	slices.Sort(unshared)
+	leases, err := p.leaseSpans(e, unshared)
+	b.leases = append(b.leases, leases...)
+	return b, err
 }

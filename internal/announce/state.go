@@ -69,7 +69,12 @@ type savedState struct {
 	originHash [8]byte
 	pending    pendingSet
 	schedules  [keyspace.MaxVersion + 1]*schedule
+	// timing is nil unless it has a priorExpiry in the future.
+	timing *timing
 }
+
+// timingExtension is the codec.Extension of savedState that has its timing.
+const timingExtension = 2
 
 func (s *savedState) Code(c *codec.Codec) {
 	formatVersion := c.FormatVersions("provider state", 2, 3)
@@ -86,15 +91,17 @@ func (s *savedState) Code(c *codec.Codec) {
 	if formatVersion > 2 {
 		codec.Uint(c, &s.highestExpiry)
 		codec.Uint(c, &s.outdatedExpiry)
+		codec.Extension(c, timingExtension, &s.timing)
 	}
 }
 
 // edit is the provider as work that changes the catalog, or signs, sees it.
 type edit struct {
 	*signer
-	now    time.Time
-	uptime time.Duration
-	state  savedState
+	// now is Provider.getNow, and localTime the local clock.
+	now, localTime time.Time
+	uptime         time.Duration
+	state          savedState
 }
 
 // encodeState returns the state to save, with the counters as they are now.
@@ -107,12 +114,15 @@ func (e *edit) encodeState() []byte {
 func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 	p.edits.Submit(1, func(release func()) {
 		p.signer.network = new(*p.Router.Network) // a revision may change the parameters during work
-		e := &edit{signer: &p.signer, now: p.Router.Now(), uptime: p.Router.Uptime()}
+		e := &edit{signer: &p.signer, now: p.getNow(), localTime: p.Router.Now(), uptime: p.Router.Uptime()}
 		e.state = savedState{orderedVersion: keyspace.MaxVersion, originHash: p.hashOrigin(), pending: p.getPending()}
+		if p.timing.priorExpiry > e.now.UnixMilli() {
+			e.state.timing = new(p.timing)
+		}
 		for version, r := range p.rotations {
 			if r != nil {
 				// After the clock is set back, a retry confirms an earlier expiry than its page had.
-				r.capExpiries(getExpiry(e.network, e.now))
+				p.limitExpiries(r.version, getExpiry(e.network, e.now))
 				e.state.schedules[version] = new(r.schedule)
 			}
 		}

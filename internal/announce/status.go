@@ -33,6 +33,7 @@ func (p *Provider) noteWriteEnd(version keyspace.Version, placements []placement
 	if index < 0 || !p.isRequired(version) {
 		return
 	}
+	p.observeConnection()
 	network := p.Router.Network
 	cause = cmp.Or(cause, fmt.Errorf("it needs all but %d of its replicas, among at least %d listed servers. Check this peer's connection, the servers' load and `wayfern membership list`",
 		network.FaultCount, network.GetQuorums().GetMinMemberCount()))
@@ -43,7 +44,7 @@ func (p *Provider) noteWriteEnd(version keyspace.Version, placements []placement
 func (p *Provider) getEarliestExpiry() int64 {
 	expiry := p.getPending().expiry
 	for _, r := range p.rotations {
-		if r != nil && (p.isRequired(r.version) || r.isReplaced()) {
+		if r != nil && p.isRequired(r.version) {
 			expiry = getEarlier(expiry, r.getEarliestExpiry())
 		}
 	}
@@ -59,13 +60,13 @@ func (p *Provider) observeBacklog() int {
 
 // GetStatus returns a snapshot.
 func (p *Provider) GetStatus() Status {
-	pending, now, count := p.getPending(), p.Router.Now(), p.Catalog.GetCount()
+	pending, now, count := p.getPending(), p.getNow(), p.Catalog.GetCount()
 	status := Status{UnconfirmedCount: p.observeBacklog()}
 	status.PeakUnconfirmedCount = p.peakUnconfirmedCount
 	if expiry := p.getEarliestExpiry(); count > 0 && expiry != 0 {
 		status.EarliestExpiry = time.UnixMilli(expiry).UTC()
 		// A rotation that hurries reaches a record at the margin, so the warning comes a little later.
-		status.IsAtRisk = pending.expiry != 0 || status.EarliestExpiry.Sub(now) < getMargin(p.Router.Network)*7/8
+		status.IsAtRisk = pending.expiry != 0 || expiry-now.UnixMilli() < p.timing.getMargin(expiry)*7/8
 	}
 	for _, r := range p.rotations {
 		status.IsAtRisk = status.IsAtRisk || r != nil && r.hasFailed && count > 0

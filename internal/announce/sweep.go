@@ -33,6 +33,11 @@ type sweep struct {
 // pass is a sweep in one keyspace. Pages confirm serials in random order, so it
 // only counts those, and its memory does not grow while all goes well.
 type pass struct {
+	version keyspace.Version
+	// expiry is at most that of every lease that was written in version since the pass began.
+	expiry int64
+	// hasOmitted means that some item is neither confirmed nor in the backlog.
+	hasOmitted bool
 	// failed has the members that a page did not confirm while the keyspace was required.
 	failed serialSet
 	// accountedCount is the processed members that are confirmed or in failed.
@@ -43,16 +48,17 @@ type pass struct {
 // start runs the sweep in every keyspace that the policy names.
 func (s *sweep) start(done func()) {
 	p := s.provider
-	expiry := getExpiry(p.Router.Network, p.Router.Now())
 	if s.serials == allSerials { // what fails leaves the rotations' account for the backlog's
 		s.confirmedExpiry = p.getEarliestExpiry()
 	}
 	a := &announcement{provider: p, done: done}
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
-		s.passes[version] = &pass{failed: serialSet{}}
+		started := &pass{version: version, expiry: getExpiry(p.Router.Network, p.getNow()), failed: serialSet{}}
+		s.passes[version], p.passes[started] = started, true
 		s.writePages(version, s.isRenewal || isRepeat, func() {
-			if r := p.rotations[version]; r != nil && s.serials == allSerials && p.isWritten(version) {
-				r.recordFullRenewal(expiry)
+			delete(p.passes, started)
+			if r := p.rotations[version]; r != nil && s.serials == allSerials && !started.hasOmitted {
+				r.recordFullRenewal(started.expiry)
 			}
 			done()
 		})
@@ -98,6 +104,7 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 	}
 	loadPage = func(cursor uint64) {
 		if !p.isWritten(version) { // a keyspace that the policy has dropped gets no more pages
+			s.passes[version].hasOmitted = true
 			finish(nil)
 			return
 		}
@@ -118,6 +125,8 @@ func (s *sweep) count(version keyspace.Version, items []store.Provided, placemen
 		isFailure := !placements[i].IsConfirmed && isRequired
 		if isFailure {
 			s.provider.addUnconfirmed(item, s.confirmedExpiry)
+		} else if !placements[i].IsConfirmed {
+			pass.hasOmitted = true
 		}
 		if !s.isMember(item.Serial) {
 			continue
