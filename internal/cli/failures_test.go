@@ -4,10 +4,12 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/cli"
 	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/node/nodetest"
 )
 
 func TestRefusalAtTheRequestLimitIsUnavailable(t *testing.T) {
@@ -28,4 +30,17 @@ func TestIDsThatWereNotSavedAreNotCountedAsUnconfirmed(t *testing.T) {
 		return httpapi.ProvideProgress{IsFinal: true, Accepted: 1, Unconfirmed: 1, Error: "the disk is full"}
 	})
 	expectRun(t, cli.ExitUnavailable, "stored 0, unconfirmed 1, invalid 0\nunsaved 1", "provide", api, cidV0, otherCID)
+}
+
+func TestEmptyListBesideAnotherWithdrawsNothing(t *testing.T) {
+	t.Parallel()
+	directory, _ := initServer(t, nodetest.StartForTest(t).File)
+	client := startProcess(t, directory, "--role=client")
+	client.waitUntilReady(t)
+	api := "--api=" + client.apiURL
+	expectRun(t, cli.ExitSuccess, "stored 1", "provide", api, "--timeout=5m", cidV0)
+	expectRun(t, cli.ExitUsage, "nothing was withdrawn", "provide", api, "--replace", "--from-file", writeFile(t, ""), "--from-file", writeFile(t, otherCID))
+	if listed := strings.Fields(expectRun(t, cli.ExitSuccess, "", "provide", "list", api)); len(listed) != 2 {
+		t.Errorf("the catalog lists %q, expected the earlier id and the added one", listed)
+	}
 }

@@ -30,6 +30,8 @@ type cidInput struct {
 	// distinctCount counts a duplicate again if its first occurrence came after
 	// maxRememberedCount others.
 	distinctCount int
+	// hasEmptySource means that a list had no line but comments. It is set when forEachBatch succeeds.
+	hasEmptySource bool
 }
 
 // parsedCID is a CID or the reason why an argument or line is not one.
@@ -62,12 +64,12 @@ func (in *cidInput) getInvalidError() error {
 func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, arguments []string, send func(ids []cid.Cid) error) error {
 	var sources []cidSource
 	if len(arguments) > 0 {
-		sources = append(sources, cidSource{"arguments", parseArguments(arguments)})
+		sources = append(sources, cidSource{name: "arguments", ids: parseArguments(arguments)})
 	}
 	// Every file is opened first, so that a wrong path changes nothing.
 	for _, path := range in.paths {
 		if path == "-" {
-			sources = append(sources, cidSource{"standard input", contentid.ReadList(command.InOrStdin())})
+			sources = append(sources, cidSource{name: "standard input", ids: contentid.ReadList(command.InOrStdin())})
 			continue
 		}
 		file, err := os.Open(path)
@@ -75,7 +77,7 @@ func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, ar
 			return markInvalidInput(err)
 		}
 		defer file.Close()
-		sources = append(sources, cidSource{path, contentid.ReadList(file)})
+		sources = append(sources, cidSource{name: path, ids: contentid.ReadList(file)})
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -107,26 +109,32 @@ func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, ar
 			}
 		}
 	}
-	if ctx.Err() == nil && in.distinctCount+in.invalidCount == 0 {
-		for _, source := range sources {
+	if ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	for _, source := range sources {
+		if !source.hasItems {
+			in.hasEmptySource = true
 			command.PrintErrf("warning: %s has no CIDs\n", source.name)
 		}
 	}
-	return context.Cause(ctx)
+	return nil
 }
 
 // cidSource is the arguments or one list.
 type cidSource struct {
 	name string
 	ids  iter.Seq2[cid.Cid, error]
+	// hasItems is set by concatenateSources.
+	hasItems bool
 }
 
 // concatenateSources puts the name of its source before each error.
 func concatenateSources(sources []cidSource) iter.Seq2[cid.Cid, error] {
 	return func(yield func(cid.Cid, error) bool) {
-		for _, source := range sources {
+		for index, source := range sources {
 			for id, err := range source.ids {
-				if err != nil {
+				if sources[index].hasItems = true; err != nil {
 					err = fmt.Errorf("%s: %w", source.name, err)
 				}
 				if !yield(id, err) {

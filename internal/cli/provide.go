@@ -67,7 +67,7 @@ func newProvideCommand() *cobra.Command {
 	AddTimeoutFlag(command, &p.timeout, "how long to try to confirm each batch of records")
 	AddJSONFlag(command, &p.isJSON)
 	command.Flags().BoolVar(&p.hasProgress, "progress", false, "show a progress bar on standard error (default: for a list, if that is a terminal)")
-	command.Flags().BoolVar(&p.isReplacement, "replace", false, "then withdraw every other id, unless the input is empty or has an error")
+	command.Flags().BoolVar(&p.isReplacement, "replace", false, "then withdraw every other id, unless a list is empty or has an error")
 	command.AddCommand(newProvideStatusCommand(), newProvideListCommand())
 	return command
 }
@@ -145,14 +145,14 @@ func (p *provideCommand) send(command *cobra.Command, client *httpapi.Client, ar
 		_, err := io.WriteString(writer, strings.Join(formatCIDs(ids), "\n")+"\n")
 		return err
 	})
-	isIncomplete := p.isReplacement && (inputErr != nil || p.input.invalidCount > 0 || len(spellings) == 0)
+	isIncomplete := p.isReplacement && (inputErr != nil || p.input.invalidCount > 0 || p.input.hasEmptySource)
 	if isIncomplete && len(spellings) > 0 { // an invalid line lets the peer announce the others, and withdraw nothing
 		_, _ = io.WriteString(writer, "incomplete\n") // fails only if the request has
 	}
 	_ = writer.Close() // always nil
 	request.Wait()
 	if isIncomplete && (last.IsFinal || len(spellings) == 0) {
-		requestErr, inputErr = nil, errors.Join(inputErr, newExitError(ExitUsage, "nothing was withdrawn, because the input is empty or has errors"))
+		requestErr, inputErr = nil, errors.Join(inputErr, newExitError(ExitUsage, "nothing was withdrawn, because a list is empty or has errors"))
 	}
 	bar.finish()
 

@@ -27,7 +27,7 @@ func (a *api) listProvided(w http.ResponseWriter, r *http.Request) {
 		for _, multihash := range part {
 			lines.WriteString(cid.NewCidV1(cid.Raw, multihash).String() + "\n")
 		}
-		if extendWriteDeadline(w); err == nil {
+		if err == nil { // without a deadline, since the caller may be a pager or a slow loop
 			_, err = io.WriteString(w, lines.String())
 		}
 		if isStarted = true; err != nil {

@@ -175,3 +175,21 @@ type stoppedPeer struct{ mockPeer }
 func (*stoppedPeer) ProvideStream(context.Context, iter.Seq2[[]byte, error], time.Duration, func(announce.Progress)) (announce.Progress, error) {
 	return announce.Progress{}, node.ErrClosed
 }
+
+// deadlineRecorder notes the write deadline that a handler sets.
+type deadlineRecorder struct {
+	*httptest.ResponseRecorder
+	deadline time.Time
+}
+
+func (r *deadlineRecorder) SetWriteDeadline(deadline time.Time) error {
+	r.deadline = deadline
+	return nil
+}
+
+func TestListingWaitsForASlowReader(t *testing.T) {
+	recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
+	if (&mockPeer{}).newHandler().ServeHTTP(recorder, newLocalRequest(http.MethodGet, providedPath, "")); recorder.Code != http.StatusOK || !recorder.deadline.IsZero() {
+		t.Errorf("the listing got %d with the write deadline %v, expected 200 and none", recorder.Code, recorder.deadline)
+	}
+}

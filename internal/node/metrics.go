@@ -44,7 +44,7 @@ var (
 	caughtUp        = newDescription("membership_caught_up", "1 if the server covers every epoch for all its keys.", "keyspace")
 
 	// From 250 µs to 16 s.
-	latencyBuckets = prometheus.ExponentialBuckets(250e-6, 2, 17)
+	latencyBuckets = subdivideBuckets(prometheus.ExponentialBuckets(250e-6, 2, 17))
 )
 
 // transportCollector exports the counters of the socket.
@@ -158,6 +158,15 @@ func newPeerMetrics(n *Node) *peerMetrics {
 func (m *peerMetrics) observeLookup(outcome lookup.Outcome, elapsed time.Duration) {
 	m.lookups.WithLabelValues(string(outcome)).Inc()
 	m.lookupDurations.WithLabelValues(string(outcome)).Observe(elapsed.Seconds())
+}
+
+// subdivideBuckets splits each bucket of bounds, which double, into four. An estimated
+// quantile is then off by at most a quarter, instead of a factor of two.
+func subdivideBuckets(bounds []float64) (subdivided []float64) {
+	for _, bound := range bounds[:len(bounds)-1] {
+		subdivided = append(subdivided, bound, bound*1.25, bound*1.5, bound*1.75)
+	}
+	return append(subdivided, bounds[len(bounds)-1])
 }
 
 func (m *peerMetrics) observeAnnounces(results []announce.Result) {

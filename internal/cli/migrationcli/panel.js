@@ -112,7 +112,7 @@ function drawSummary(migration, counts) {
  * @param {Migration} migration
  * @returns {HTMLElement}
  */
-function drawAdoption({ timeline, thresholds }) {
+function drawAdoption({ timeline, thresholds, client_share: clientShare }) {
   /** @type {(getShare: (point: Point) => number) => [number, number][]} */
   const selectPoints = (getShare) => timeline.map((point) => [point.age_seconds, getShare(point)]);
   const legend = createElement("ul", { class: "legend" },
@@ -127,7 +127,7 @@ function drawAdoption({ timeline, thresholds }) {
     events: timeline.filter((point, index) => point.phase !== timeline[index - 1]?.phase).map((point) => [point.age_seconds, point.phase]),
     series: [
       { style: "second thin", shape: "steps", points: selectPoints((point) => point.server_share) },
-      { style: "third thin", shape: "steps", points: selectPoints((point) => point.client_share) },
+      { style: "third thin", shape: "steps", points: clientShare === null ? [] : selectPoints((point) => point.client_share) },
       { style: "first", shape: "area", points: selectPoints((point) => Math.min(point.server_share, point.client_share)) },
     ],
   }));

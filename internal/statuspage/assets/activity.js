@@ -86,7 +86,7 @@ export function drawAnnounces(activity) {
       ["Provided", formatCount(activity.provided_count), "content ids"],
       ["Backlog", formatCount(counts[counts.length - 1]), "at most, to be confirmed"],
       ["Peak", formatCount(activity.peak_backlog_count), "backlog since the start"],
-      ["Stored", formatCount(activity.announce_totals.stored ?? 0), "since the start"],
+      ["Stored", formatCount(Math.max(activity.provided_count - counts[counts.length - 1], 0)), "at least, of those provided"],
       ["Unconfirmed", formatCount(activity.announce_totals.unconfirmed ?? 0), "at first, and retried"],
     ]),
     drawChart({

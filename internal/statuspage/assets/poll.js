@@ -77,6 +77,8 @@ export async function startPolling({ paths, staleSeconds, panels, onChange }) {
     onChange();
   };
   for (let updateTime = Date.now(), hasFailed = false; ; await waitForNextPoll(onChange)) {
+    // The time for which a hidden tab did not poll is no delay of the process.
+    updateTime = Math.max(updateTime, Date.now() - pollMilliseconds);
     const watchdog = setInterval(() => {
       const ageSeconds = (Date.now() - updateTime) / 1000;
       if (ageSeconds > staleSeconds && !hasFailed) markOutdated(`no answer for ${formatDuration(Math.round(ageSeconds))}`);
