@@ -27,5 +27,8 @@ func (n *Node) openCatalog(fileSystem vfs.FS, directory string) (*disk.Catalog, 
 	if err == nil && isClaimed.Load() && catalog.GetCount() > 0 {
 		n.logger.Warn("the catalog did not name its provider; its CIDs are announced under this peer's id", "peer_id", id, "provided_count", catalog.GetCount())
 	}
+	if err == nil && catalog.Damage != nil {
+		n.logger.Warn("kept the readable CIDs of a damaged catalog; check `wayfern provide list`", "provided_count", catalog.GetCount(), "error", catalog.Damage)
+	}
 	return catalog, err
 }

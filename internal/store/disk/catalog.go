@@ -12,11 +12,15 @@ import (
 // Catalog implements store.Catalog.
 type Catalog struct {
 	*schema.Catalog
+	// Damage is not nil if opening has replaced a damaged catalog with its readable items.
+	Damage error
+
 	database *lazyDatabase
 }
 
 // OpenCatalog opens a catalog. If directory does not exist, the first write
-// creates and locks it. It fails with ErrDamaged, since a catalog has no replica.
+// creates and locks it. It fails with ErrDamaged, since a catalog has no replica,
+// unless its watermark was deleted: it then keeps what is readable.
 func OpenCatalog(directory string) (*Catalog, error) {
 	return OpenCatalogOn(vfs.Default, directory, func() error { return nil })
 }
@@ -24,8 +28,15 @@ func OpenCatalog(directory string) (*Catalog, error) {
 // OpenCatalogOn is OpenCatalog on fileSystem. It runs checkDirectory once directory
 // exists and before the catalog is first read or written there, and fails with its error.
 func OpenCatalogOn(fileSystem vfs.FS, directory string, checkDirectory func() error) (*Catalog, error) {
+	config := databaseConfig{fileSystem: fileSystem, directory: directory, content: "a catalog", tune: tuneForCatalog}
+	damage, err := salvageCatalog(config)
+	if err != nil {
+		return nil, err
+	} else if damage != nil {
+		damage = fmt.Errorf("%w; moved them to %s, which may be deleted", damage, directory+damagedSuffix)
+	}
 	database, err := openLazyDatabase(fileSystem, directory, func() (*reopeningDatabase, error) {
-		opened, err := openReopeningDatabase(databaseConfig{fileSystem: fileSystem, directory: directory, content: "a catalog", tune: tuneForCatalog})
+		opened, err := openReopeningDatabase(config)
 		if err != nil {
 			return nil, err
 		}
@@ -41,7 +52,7 @@ func OpenCatalogOn(fileSystem vfs.FS, directory string, checkDirectory func() er
 	if err != nil {
 		return nil, errors.Join(addRemedy(classifyOpenError(err), fileSystem, directory), database.Close())
 	}
-	return &Catalog{Catalog: catalog, database: database}, nil
+	return &Catalog{Catalog: catalog, Damage: damage, database: database}, nil
 }
 
 func addRemedy(err error, fileSystem vfs.FS, directory string) error {

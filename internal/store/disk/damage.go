@@ -42,16 +42,23 @@ func OpenOrReplace[T any](fileSystem vfs.FS, directory string, onDamage func(err
 	if !errors.Is(damage, ErrDamaged) {
 		return opened, damage
 	}
-	err := fileSystem.RemoveAll(directory + damagedSuffix)
-	if err == nil {
-		err = fileSystem.Rename(directory, directory+damagedSuffix)
-	}
-	if err == nil {
-		err = syncDirectory(fileSystem, fileSystem.PathDir(directory))
-	}
-	if err != nil {
+	if err := moveDamagedDirectory(fileSystem, directory); err != nil {
 		return opened, errors.Join(damage, err)
 	}
 	onDamage(fmt.Errorf("%w; moved it to %s, which may be deleted", damage, directory+damagedSuffix))
 	return open()
+}
+
+func moveDamagedDirectory(fileSystem vfs.FS, directory string) error {
+	if err := fileSystem.RemoveAll(directory + damagedSuffix); err != nil {
+		return err
+	}
+	return renameDirectory(fileSystem, directory, directory+damagedSuffix)
+}
+
+func renameDirectory(fileSystem vfs.FS, oldPath, newPath string) error {
+	if err := fileSystem.Rename(oldPath, newPath); err != nil {
+		return err
+	}
+	return syncDirectory(fileSystem, fileSystem.PathDir(newPath))
 }

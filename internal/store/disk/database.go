@@ -87,7 +87,7 @@ func openDatabase(config databaseConfig, durableNumber uint64) (*database, error
 func (d *database) openFiles(config databaseConfig, durableNumber uint64) error {
 	savedNumber, err := readWatermark(config.fileSystem, config.directory)
 	if durableNumber = max(durableNumber, savedNumber); err == nil && durableNumber > 0 {
-		err = verifyFiles(config.fileSystem, config.directory, config.tune, durableNumber)
+		err = verifyFiles(config, durableNumber)
 	}
 	if errors.Is(err, errTruncated) && config.onTruncation != nil {
 		config.onTruncation(d.describeError(err), &d.repair)
@@ -170,6 +170,8 @@ func (d *database) Update(write func(kv.Reader, *kv.Batch)) error {
 		waitUntilDurable, err := d.applyUpdate(write)
 		if err == nil {
 			waitUntilDurable()
+		} else if isTransient(err) { // a compaction that waits for the same table would fail the next update
+			d.failure.set(err)
 		}
 		return err
 	})

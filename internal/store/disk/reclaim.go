@@ -89,7 +89,7 @@ func (r *Records) Expire(cutoff int64) error {
 func (r *Records) reclaimDeleted() { r.startReclaim(max(2*r.GetCount()/16, minReclaimedRowCount)) }
 
 func (r *Records) startReclaim(minDeletedCount int) {
-	if current, err := r.database.acquire(); err == nil {
+	if current, err := r.database.acquire(true); err == nil {
 		defer r.database.release()
 		current.startReclaim(minDeletedCount)
 	}

@@ -14,8 +14,13 @@ import (
 // reopenInterval bounds the log replays on a disk that stays full.
 const reopenInterval = time.Second
 
+// drainDelay is how long overlapping views may put off the reopening of a read-only
+// database. New ones then fail until the others have ended.
+const drainDelay = 5 * reopenInterval
+
 // reopeningDatabase is a kv.Database that replaces a database that failed with
 // a transient error. As after a crash, an update that failed may then prove durable.
+// While it cannot be opened for writing, a read-only database serves the views.
 type reopeningDatabase struct {
 	config databaseConfig
 
@@ -26,6 +31,8 @@ type reopeningDatabase struct {
 	// reopenErr is the result of the last attempt, which ended at reopenTime.
 	reopenErr  error
 	reopenTime time.Time
+	// isReadable means that the attempt has left a read-only database.
+	isReadable bool
 	isClosed   bool
 }
 
@@ -45,14 +52,14 @@ func isTransient(err error) bool {
 }
 
 // acquire returns the database for one transaction. Unless it fails, release must follow.
-func (r *reopeningDatabase) acquire() (*database, error) {
+func (r *reopeningDatabase) acquire(isWrite bool) (*database, error) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if isTransient(r.current.failure.get()) && !r.isClosed && r.activeCount == 0 && time.Since(r.reopenTime) >= reopenInterval {
+	if (r.reopenErr != nil || isTransient(r.current.failure.get())) && !r.isClosed && r.activeCount == 0 && time.Since(r.reopenTime) >= reopenInterval {
 		r.reopenErr = r.reopen()
 		r.reopenTime = time.Now()
 	}
-	if r.reopenErr != nil {
+	if r.reopenErr != nil && (isWrite || !r.isReadable || time.Since(r.reopenTime) >= drainDelay) {
 		return nil, r.reopenErr
 	}
 	r.activeCount++
@@ -67,18 +74,22 @@ func (r *reopeningDatabase) release() {
 
 func (r *reopeningDatabase) reopen() error {
 	_ = r.current.Close() // it repeats the failure
-	reopened, err := openDatabase(r.config, r.current.watermark.get())
+	durableNumber := r.current.watermark.get()
+	reopened, err := openDatabase(r.config, durableNumber)
+	r.isReadable = false
 	if errors.Is(err, ErrDamaged) { // as when files were deleted to free space
 		return fmt.Errorf("%w; restart the peer", err)
 	}
 	if err == nil {
 		r.current = reopened
+	} else if readOnly, readErr := openReadOnlyDatabase(r.config, durableNumber); readErr == nil {
+		r.current, r.isReadable = readOnly, true
 	}
 	return err
 }
 
 func (r *reopeningDatabase) View(read func(kv.Reader)) error {
-	current, err := r.acquire()
+	current, err := r.acquire(false)
 	if err != nil {
 		return err
 	}
@@ -87,7 +98,7 @@ func (r *reopeningDatabase) View(read func(kv.Reader)) error {
 }
 
 func (r *reopeningDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
-	current, err := r.acquire()
+	current, err := r.acquire(true)
 	if err != nil {
 		return err
 	}

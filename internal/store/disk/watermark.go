@@ -99,27 +99,45 @@ func readUpdateNumbers(database *pebble.DB, split pebble.Split) (numbers []uint6
 	return numbers, err
 }
 
+func openReadOnlyFiles(config databaseConfig, failure *failure, mark *watermark) (*pebble.DB, pebble.Split, error) {
+	options := newOptions(config.fileSystem, failure, mark, config.tune)
+	options.ReadOnly = true
+	database, err := pebble.Open(config.directory, options)
+	return database, options.Comparer.Split, err
+}
+
 // verifyFiles fails with ErrDamaged unless the files have every update up to
 // durableNumber. It opens them read-only, because Pebble deletes a log that it has
 // replayed, and with it whatever follows a corrupt record.
-func verifyFiles(fileSystem vfs.FS, directory string, tune tuning, durableNumber uint64) error {
-	if durableNumber == corruptWatermark {
-		return fmt.Errorf("%w: an earlier read has found a corrupt table", ErrDamaged)
-	}
-	options := newOptions(fileSystem, &failure{}, &watermark{}, tune)
-	options.ReadOnly = true
-	database, err := pebble.Open(directory, options)
+func verifyFiles(config databaseConfig, durableNumber uint64) error {
+	database, _, err := openVerifiedFiles(config, &failure{}, &watermark{}, durableNumber)
 	if err != nil {
 		return err
 	}
-	numbers, err := readUpdateNumbers(database, options.Comparer.Split)
-	switch err = errors.Join(err, database.Close()); {
-	case err != nil:
-		return err
-	case len(numbers) > 1:
-		return fmt.Errorf("%w: the updates that follow number %d are lost", ErrDamaged, numbers[0])
-	case len(numbers) == 0 || numbers[0] < durableNumber:
-		return fmt.Errorf("%w: the last one has number %d, expected %d", errTruncated, append(numbers, 0)[0], durableNumber)
+	return database.Close()
+}
+
+// openVerifiedFiles is verifyFiles that leaves the database open. It also removes the unfinished tables of intact files.
+func openVerifiedFiles(config databaseConfig, failure *failure, mark *watermark, durableNumber uint64) (*pebble.DB, pebble.Split, error) {
+	if durableNumber == corruptWatermark {
+		return nil, nil, fmt.Errorf("%w: an earlier read has found a corrupt table", ErrDamaged)
 	}
-	return nil
+	database, split, err := openReadOnlyFiles(config, failure, mark)
+	if err != nil {
+		return nil, nil, err
+	}
+	switch numbers, readErr := readUpdateNumbers(database, split); {
+	case readErr != nil:
+		err = readErr
+	case len(numbers) > 1:
+		err = fmt.Errorf("%w: the updates that follow number %d are lost", ErrDamaged, numbers[0])
+	case len(numbers) == 0 || numbers[0] < durableNumber:
+		err = fmt.Errorf("%w: the last one has number %d, expected %d", errTruncated, append(numbers, 0)[0], durableNumber)
+	default:
+		err = removeUnfinishedTables(config.fileSystem, config.directory, database)
+	}
+	if err != nil {
+		return nil, nil, errors.Join(err, database.Close())
+	}
+	return database, split, nil
 }

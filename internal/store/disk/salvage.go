@@ -1,0 +1,97 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/wayfern/wayfern/internal/store/schema"
+)
+
+// These follow the name of a catalog's directory during a salvage.
+const (
+	// salvagingSuffix is for the directory that has all unfinished work.
+	salvagingSuffix = ".salvaging"
+	// salvagedSuffix is for the complete new catalog, until it replaces the damaged one.
+	salvagedSuffix = ".salvaged"
+)
+
+// salvageCatalog replaces a damaged catalog that has no watermark with one of its readable
+// items, and returns the damage. It does nothing to any other catalog. A crash leaves
+// the damaged catalog or the new one.
+func salvageCatalog(config databaseConfig) (damage, err error) {
+	fileSystem, directory := config.fileSystem, config.directory
+	names, err := fileSystem.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		if _, err := fileSystem.Stat(directory + salvagedSuffix); err != nil {
+			return nil, nil
+		}
+		return ErrDamaged, renameDirectory(fileSystem, directory+salvagedSuffix, directory)
+	}
+	if err == nil {
+		err = errors.Join(fileSystem.RemoveAll(directory+salvagingSuffix), fileSystem.RemoveAll(directory+salvagedSuffix))
+	}
+	if err != nil || slices.Contains(names, WatermarkName) || !slices.ContainsFunc(names, func(name string) bool { return parseTableName(name) > 0 }) {
+		return nil, err
+	}
+	if damage = classifyOpenError(verifyTables(config)); !errors.Is(damage, ErrDamaged) {
+		return nil, damage
+	}
+	if err := writeSalvagedCatalog(config, names); err != nil {
+		return damage, fmt.Errorf("keep the readable part of %s: %w", directory, err)
+	}
+	if err := moveDamagedDirectory(fileSystem, directory); err != nil {
+		return damage, err
+	}
+	return damage, renameDirectory(fileSystem, directory+salvagedSuffix, directory)
+}
+
+// verifyTables checks every block of the live tables.
+func verifyTables(config databaseConfig) error {
+	database, _, err := openReadOnlyFiles(config, &failure{}, &watermark{})
+	if err != nil {
+		return err
+	}
+	numbers, err := listLiveTables(database)
+	for i := 0; i < len(numbers) && err == nil; i++ {
+		err = useTable(config, fmt.Sprintf("%06d%s", numbers[i], tableSuffix), (*sstable.Reader).ValidateBlockChecksums)
+	}
+	return errors.Join(err, database.Close())
+}
+
+// writeSalvagedCatalog creates the directory with salvagedSuffix. names is the files of the damaged one.
+func writeSalvagedCatalog(config databaseConfig, names []string) error {
+	fileSystem, workDirectory := config.fileSystem, config.directory+salvagingSuffix
+	rowsConfig, targetConfig := config, config
+	rowsConfig.directory, targetConfig.directory = fileSystem.PathJoin(workDirectory, "rows"), fileSystem.PathJoin(workDirectory, "catalog")
+	rows, err := openDatabase(rowsConfig, 0)
+	if err != nil {
+		return err
+	}
+	target, err := openDatabase(targetConfig, 0)
+	if err != nil {
+		return errors.Join(err, rows.Close())
+	}
+	salvage := schema.NewSalvage(rows)
+	if err = visitReadableMutations(config, salvage.AddMutation); err == nil {
+		err = salvage.WriteCatalog(target)
+	}
+	err = errors.Join(err, rows.Close(), target.Close())
+	for _, name := range names {
+		if err == nil && strings.HasSuffix(name, ".state") { // such as the catalog's owner
+			err = vfs.Copy(fileSystem, fileSystem.PathJoin(config.directory, name), fileSystem.PathJoin(targetConfig.directory, name))
+		}
+	}
+	if err == nil {
+		err = syncDirectory(fileSystem, targetConfig.directory)
+	}
+	if err == nil {
+		err = renameDirectory(fileSystem, targetConfig.directory, config.directory+salvagedSuffix)
+	}
+	return errors.Join(err, fileSystem.RemoveAll(workDirectory))
+}
