@@ -191,14 +191,16 @@ func (h *Holder) startHandoff() {
 }
 
 func (h *Holder) handOffForeignKeys(hasSpace bool, done func()) {
-	isIdle := func() bool { return h.Member.IsLeased() && h.IsCaughtUp() && h.Member.CanCopy() }
+	// A server whose store refuses its copies catches up only once it has deleted.
+	isBlocked := !hasSpace && !h.IsCaughtUp() && h.DescribeWriteError() != ""
+	isIdle := func() bool { return h.Member.IsLeased() && (isBlocked || h.IsCaughtUp()) && h.Member.CanCopy() }
 	if !isIdle() {
 		done()
 		return
 	}
 	h.handoff.recentKeys = h.Member.GetKeys()
 	generation, keptKeys := h.Member.GetGeneration(), h.Member.GetCoveredKeys().Union(h.Member.GetRetainedKeys())
-	h.transferForeignKeys(h.Member.GetKeys(), !hasSpace, func(transferred keyspace.Set, hasRecords bool) {
+	h.transferForeignKeys(h.Member.GetKeys(), !hasSpace, isBlocked, func(transferred keyspace.Set, hasRecords bool) {
 		// The server may have acknowledged writes to recentKeys since the comparison.
 		transferred = transferred.Subtract(h.handoff.recentKeys)
 		if h.handoff.retryCount++; hasRecords { // the next attempt finds out whether any are left
@@ -230,8 +232,9 @@ func (h *Holder) postponeHandoff() {
 }
 
 // transferForeignKeys pushes the records outside ownKeys, and reports the keys
-// that the server may delete.
-func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, isUrgent bool, done func(transferred keyspace.Set, hasRecords bool)) {
+// that the server may delete. With isBlocked it waits for no more successors than
+// a graceful stop does, since the others may be waiting for this server.
+func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, isUrgent, isBlocked bool, done func(transferred keyspace.Set, hasRecords bool)) {
 	var total keyspace.Set
 	hasRecords, formerKeys, strayQuorum := false, h.Member.GetCoveredKeys(), h.Router.Network.GetQuorums().GetStrayQuorum()
 	transfers := []*transfer{
@@ -240,6 +243,10 @@ func (h *Holder) transferForeignKeys(ownKeys keyspace.Set, isUrgent bool, done f
 		{remaining: formerKeys, visitedKeys: h.getHiddenKeys(), sampleCount: quorum.MinHolderCount, probesFirst: true, isUrgent: isUrgent, getQuorum: func(*view.View) int { return keyspace.ReplicaCount }},
 		// It vouches for no other record. Those come from writers with a stale view or none.
 		{remaining: keyspace.FullSet().Subtract(formerKeys), sampleCount: strayQuorum, getQuorum: func(*view.View) int { return strayQuorum }},
+	}
+	if former := transfers[0]; isBlocked {
+		former.probesFirst, former.sampleCount = false, keyspace.ReplicaCount
+		former.getQuorum = func(*view.View) int { return min(h.getUrgentCount()+1, keyspace.ReplicaCount) }
 	}
 	host.ForEach(len(transfers), len(transfers), func(index int, finish func()) {
 		t := transfers[index]

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/record"
@@ -137,6 +138,19 @@ func (h *Holder) handOffStrays(d *departure, keys keyspace.Set, done func()) {
 	strayQuorum := h.Router.Network.GetQuorums().GetStrayQuorum()
 	t := &transfer{holder: h, remaining: keys, sampleCount: strayQuorum, isUrgent: d.isPermanent}
 	t.getQuorum = func(v *view.View) int { return min(v.GetReplicaCount(), strayQuorum) }
+	t.pushRecords(func(remaining keyspace.Set) {
+		if remaining.IsEmpty() {
+			done()
+		} else {
+			h.Router.AfterFunc(2*h.Router.GetHedgeDelay(), func() { h.handOffStrays(d, remaining, done) })
+		}
+	})
+}
+
+// pushRecords makes one pass, and returns the keys that need another. They are empty
+// if the store has no record in the keys that were not transferred.
+func (t *transfer) pushRecords(done func(remaining keyspace.Set)) {
+	h, keys := t.holder, t.remaining
 	t.done = func(transferred keyspace.Set) {
 		local, hasRecords := h.newSelection(keys.Subtract(transferred), h.Router.GetRetentionCutoff()), false
 		var err error
@@ -144,19 +158,28 @@ func (h *Holder) handOffStrays(d *departure, keys keyspace.Set, done func()) {
 			err = local.scan(record.Range{}, func(*record.Record) bool { hasRecords = true; return false })
 		}, func() {
 			if err == nil && !hasRecords {
-				done()
-			} else {
-				h.Router.AfterFunc(2*h.Router.GetHedgeDelay(), func() { h.handOffStrays(d, local.keys, done) })
+				local.keys = keyspace.Set{}
 			}
+			done(local.keys)
 		})
 	}
 	t.visitNextRegion()
 }
 
 // pushOwnKeys follows the loss of the lease to a full disk. No reader asks this server
-// any more, but it can still pass on the records that few other replicas have.
+// any more, but it can still pass on the records that few other replicas have. It
+// tries until it has, or holds a lease again.
 func (h *Holder) pushOwnKeys() {
-	t := &transfer{holder: h, remaining: h.Member.GetKeysIn(h.Member.GetCredential()), sampleCount: quorum.MinHolderCount}
-	t.getQuorum, t.done = func(*view.View) int { return t.sampleCount }, func(keyspace.Set) {}
-	t.visitNextRegion()
+	var push func(keys keyspace.Set, retryCount int)
+	push = func(keys keyspace.Set, retryCount int) {
+		t := &transfer{holder: h, remaining: keys, sampleCount: quorum.MinHolderCount, getQuorum: func(*view.View) int { return quorum.MinHolderCount }}
+		t.pushRecords(func(remaining keyspace.Set) {
+			h.Router.AfterFunc(flow.GetBackoff(h.Router.GetHedgeDelay(), h.Router.Network.MembershipLease, retryCount), func() {
+				if !remaining.IsEmpty() && !h.Member.IsLeased() && !h.Member.HasLeft() {
+					push(remaining, retryCount+1)
+				}
+			})
+		})
+	}
+	push(h.Member.GetKeysIn(h.Member.GetCredential()), 0)
 }

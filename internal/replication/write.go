@@ -41,10 +41,11 @@ func (h *Holder) newStoreFailure(err error) *wire.Failure {
 	return wire.NewFailure(wire.FailureInternal, "the record store of keyspace %d failed", h.version)
 }
 
-// IsFull reports whether the store has 99% of MaxEntries. Batches seldom fill the rest.
+// IsFull reports whether the store has 99% of MaxEntries, or no room for the leases
+// of announces. Batches seldom fill the rest.
 func (h *Holder) IsFull() bool {
 	limit := h.Records.GetQuota().MaxEntries
-	return limit > 0 && h.Records.GetCount() >= limit-limit/100
+	return limit > 0 && h.Records.GetCount() >= limit-limit/100 || h.Records.IsLeaseQuotaFull()
 }
 
 // DescribeWriteError returns why the store has refused a write within a repair interval, or "".

@@ -99,6 +99,8 @@ type Records interface {
 	Expire(cutoff int64) error
 	// GetQuota returns the limits that Put enforces, without blocking.
 	GetQuota() Quota
+	// IsLeaseQuotaFull reports, without blocking, whether announces have used up their part of MaxLeaseBytes.
+	IsLeaseQuotaFull() bool
 	// GetCount returns the number of entries without blocking.
 	GetCount() int
 }

@@ -64,7 +64,7 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 			edits = t.planLeaseEdits(edits, group)
 		}
 		added, keyErr := t.selectNewEntries(r.quota, writer, entries)
-		if quotaErr = t.checkLeaseQuota(r.quota, writer, edits, len(entries), len(added)); quotaErr != nil {
+		if quotaErr = r.checkLeaseQuota(t, writer, edits, len(entries), len(added)); quotaErr != nil {
 			return
 		}
 		for i := range edits {

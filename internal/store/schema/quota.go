@@ -68,17 +68,27 @@ func countUnsharedLeases(rows []*leaseRow) (count int) {
 //
 // Announces overlap stored leases as well. Unlike a renewal, they have entries, and
 // add either one of them or a lease.
-func (t *transaction) checkLeaseQuota(quota store.Quota, writer identity.PeerID, edits []leaseEdit, entryCount, addedCount int) error {
-	growth := t.measureLeaseGrowth(writer, edits)
+func (r *Records) checkLeaseQuota(t *transaction, writer identity.PeerID, edits []leaseEdit, entryCount, addedCount int) error {
+	quota, growth := r.quota, t.measureLeaseGrowth(writer, edits)
 	isAnnounce := addedCount > 0 || entryCount > 0 && growth.leaseCount > 0 && writer != store.RepairWriter
 	getLimit := func(limit int) int {
 		if growth.hasOverlap && !isAnnounce || writer == store.CopyWriter {
 			return limit
 		}
-		return limit - limit/4
+		return getAnnounceLimit(limit)
 	}
 	if err := checkLimit(growth.size, getLimit(quota.MaxLeaseBytes), "bytes of leases (max_lease_bytes)", func() int { return int(getCounter(t.Reader, leaseSizeTable.newKey())) }); err != nil {
+		r.refusedLeaseSize.Store(r.leaseSize.Load())
 		return err
 	}
 	return checkLimit(growth.ownSize, getLimit(quota.MaxLeaseBytesPerProvider), "bytes of leases per provider (max_lease_bytes_per_provider)", func() int { return getUsage(t.Reader, account(writer[:])).leaseSize })
+}
+
+func getAnnounceLimit(limit int) int { return limit - limit/4 }
+
+// IsLeaseQuotaFull implements store.Records. The last lease that fits may leave over 1%
+// of a small quota, so a refusal counts too, unless the store was half empty.
+func (r *Records) IsLeaseQuotaFull() bool {
+	limit, size, refusedSize := int64(getAnnounceLimit(r.quota.MaxLeaseBytes)), r.leaseSize.Load(), r.refusedLeaseSize.Load()
+	return limit > 0 && (size >= limit-limit/100 || refusedSize > limit/2 && size >= refusedSize)
 }

@@ -25,15 +25,21 @@ type Records struct {
 	// earliestExpiry is at most that of any lease whose write has returned. It is 0
 	// until an Expire has succeeded.
 	earliestExpiry atomic.Int64
+	// leaseSize mirrors the row of leaseSizeTable. refusedLeaseSize is its value at the
+	// latest Put that Quota.MaxLeaseBytes has refused, or 0.
+	leaseSize, refusedLeaseSize atomic.Int64
 }
 
 var _ store.Records = (*Records)(nil)
 
-// OpenRecords returns the records in database. It reads one row.
+// OpenRecords returns the records in database. It reads two rows.
 func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
 	r := &Records{quota: quota}
 	r.summaries = summary.NewIndex(r)
-	return r, r.open(database)
+	if err := r.open(database); err != nil {
+		return r, err
+	}
+	return r, database.View(func(reader kv.Reader) { r.leaseSize.Store(int64(getCounter(reader, leaseSizeTable.newKey()))) })
 }
 
 // GetQuota implements store.Records.

@@ -49,9 +49,8 @@ func (t *transaction) addUsage(peer account, difference usage) {
 	t.usageDifferences[peer] = difference
 }
 
-// writeUsage returns the difference in the number of entries.
-func (t *transaction) writeUsage() int {
-	var total usage
+// writeUsage returns the sum of the differences.
+func (t *transaction) writeUsage() (total usage) {
 	for _, peer := range slices.SortedFunc(maps.Keys(t.usageDifferences), func(a, b account) int { return bytes.Compare(a[:], b[:]) }) {
 		next := t.usageDifferences[peer]
 		if next == (usage{}) {
@@ -65,7 +64,7 @@ func (t *transaction) writeUsage() int {
 		}
 	}
 	addToCounter(t.Reader, t.batch, leaseSizeTable.newKey(), total.leaseSize)
-	return total.entryCount
+	return total
 }
 
 // update runs write as one update, and returns the difference in the number of entries.
@@ -81,7 +80,11 @@ func (r *Records) update(write func(*transaction)) (int, error) {
 		t.Reader, t.batch = reader, batch
 		write(t)
 		t.writeReferences()
-		return t.writeUsage()
+		total := t.writeUsage()
+		if total.leaseSize != 0 {
+			r.leaseSize.Store(int64(getCounter(reader, leaseSizeTable.newKey())) + int64(total.leaseSize))
+		}
+		return total.entryCount
 	})
 }
 
