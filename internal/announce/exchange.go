@@ -84,7 +84,7 @@ type request struct {
 // extend sends leases, which cover about recordCount records of the server.
 func (e *exchange) extend(message wire.Extend, recordCount int, done func([]wire.CellDigest, error)) {
 	r := &request{done: done}
-	r.recordCount = recordCount/digestsPerRecord + len(message.Leases)
+	r.recordCount, r.hasOnlyLeases = recordCount/digestsPerRecord+len(message.Leases), true
 	for _, lease := range message.Leases {
 		r.size += getLeaseSize(lease)
 	}

@@ -24,7 +24,7 @@ const (
 
 var (
 	errKeyspaceDropped = errors.New("the policy no longer has this provider write the keyspace")
-	errPolicyUnchecked = errors.New("no server has answered the policy check")
+	errPolicyUnchecked = errors.New("the provider withholds its multihashes until servers confirm its policy: one with a lease, or 3 within write_grace of theirs. Check this peer's connection, its network file and the coordinators")
 )
 
 // sender sends the requests of one operation in one keyspace. A large one waits for
@@ -35,7 +35,7 @@ type sender struct {
 	keyspace keyspace.Version
 	// isEnabled reports whether the newest policy still has the provider write keyspace.
 	isEnabled func() bool
-	// onRefusal, if not nil, gets each wire.Failure.
+	// onRefusal, if not nil, gets each wire.Failure and errPolicyUnchecked.
 	onRefusal func(error)
 	// operationTime is when the operation began, which is its rank at busy servers.
 	operationTime time.Duration
@@ -54,6 +54,8 @@ type outboundRequest struct {
 	// size estimates the encoding, and recordCount the server's work.
 	size, recordCount int
 	build             func() wire.Message
+	// hasOnlyLeases means that the request reveals no multihash.
+	hasOnlyLeases bool
 	// getUnadmittedCount, if not nil, returns the entries of this request and later ones that need a wire.Reserve.
 	getUnadmittedCount func() int
 	// fill, if not nil, may raise size and recordCount each time that the request is the next to be sent.
@@ -143,9 +145,14 @@ func (s *sender) sendThrottled(r *outboundRequest) {
 	})
 }
 
+// needsPolicyCheck reports whether r reveals multihashes that a newer policy may hide.
+func (s *sender) needsPolicyCheck(r *outboundRequest) bool {
+	return s.keyspace == keyspace.BaseVersion && !r.hasOnlyLeases
+}
+
 // call repeats the policy check of the operation if that has lapsed while r waited.
 func (s *sender) call(r *outboundRequest, release func()) {
-	if s.keyspace != keyspace.BaseVersion || !s.isEnabled() || s.router.IsPolicyChecked(s.operationTime) {
+	if !s.needsPolicyCheck(r) || !s.isEnabled() || s.router.IsPolicyChecked() {
 		s.callIfEnabled(r, release)
 		return
 	}
@@ -181,14 +188,18 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 		s.failUnsent(r, release, errKeyspaceDropped)
 		return
 	}
-	s.router.Call(r.server, r.build(), replication.GetTimeout(s.router.Network.RequestTimeout, r.recordCount), func(reply wire.Message, err error) {
+	timeout := replication.GetTimeout(s.router.Network.RequestTimeout, r.recordCount)
+	if s.needsPolicyCheck(r) {
+		timeout = min(timeout, s.router.GetMaxDisclosureTimeout())
+	}
+	s.router.Call(r.server, r.build(), timeout, func(reply wire.Message, err error) {
 		release()
 		s.finish(r, reply, err)
 	})
 }
 
 func (s *sender) finish(r *outboundRequest, reply wire.Message, err error) {
-	if _, isRefusal := errors.AsType[*wire.Failure](err); isRefusal && s.onRefusal != nil {
+	if _, isRefusal := errors.AsType[*wire.Failure](err); (isRefusal || errors.Is(err, errPolicyUnchecked) && !s.isStopped) && s.onRefusal != nil {
 		s.onRefusal(err)
 	}
 	switch {

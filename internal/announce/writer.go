@@ -133,16 +133,18 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 }
 
 // resolve finds the servers of position. A write to the base keyspace checks the
-// policy first, because a newer one may forbid it to reveal multihashes there.
+// policy first, because a newer one may forbid it to reveal multihashes there. A
+// renewal goes on without the check, since its leases reveal none.
 func (w *Write) resolve(position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
-	if w.Keyspace != keyspace.BaseVersion || w.Router.IsPolicyChecked(w.startTime) {
+	if w.Keyspace != keyspace.BaseVersion || w.Router.IsPolicyChecked() {
 		w.findServers(position, done)
 		return
 	}
 	w.Router.CheckPolicy(position, func(isChecked bool) {
-		if isChecked {
+		if isChecked || w.isRenewal {
 			w.findServers(position, done)
 		} else {
+			w.refusal = errPolicyUnchecked
 			done(nil, nil)
 		}
 	})

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -12,6 +13,7 @@ func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
 	phase, clients := s.getReportedPhase(input.now), r.clients.getLow()
 	status := Status{
 		Phase:               phase,
+		IsStoppingOldWrites: input.isStopDue,
 		Held:                s.isHeld,
 		ServerShare:         r.servers.getShare(r.servers.upgraded),
 		ClientShare:         getOptionalShare(clients),
@@ -30,7 +32,9 @@ func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
 		Thresholds:          map[Phase]float64{PreferNew: g.parameters.PreferNewGate, NewOnly: g.parameters.NewOnlyGate},
 		Timeline:            s.timeline.describePoints(input.now),
 	}
-	if s.target != phase || input.phase != phase || s.installed.phase != phase {
+	if input.isStopDue {
+		status.PendingPhase = new(NewOnly)
+	} else if s.target != phase || input.isOldStopped() && s.installed.required.Contains(oldVersion) || input.phase != phase || s.installed.phase != phase {
 		status.PendingPhase = &s.target
 	}
 	if next := phase + 1; phase < NewOnly {
@@ -81,11 +85,17 @@ func getOptionalShare(t tally) *float64 {
 func (g *governor) describeWait(s *state, input *planInput, r *reading) string {
 	phase := s.installed.phase
 	switch {
+	case input.isInstalled && s.target == phase && s.isAwaitingEnforcement(input):
+		return g.describeEnforcementWait()
 	case s.target != phase || input.phase != phase || s.installed.required != input.latest.Required:
 		return fmt.Sprintf("every server to learn the policy of %s, which takes up to %s",
 			s.target, formatDuration(g.parameters.GetLeaseBound()))
-	case s.getReportedPhase(input.now) != phase && input.isOldStopped():
+	case (input.isStopDue || s.getReportedPhase(input.now) != phase) && input.isOldStopped() && !s.planner.noticeTimer.isRunning:
+		return g.describeEnforcementWait()
+	case (input.isStopDue || s.getReportedPhase(input.now) != phase) && input.isOldStopped():
 		return "every provider to learn that v1 writes have stopped, in " + formatDuration(s.planner.noticeTimer.deadline.Since(input.now))
+	case input.isStopDue && input.canConfirmNew:
+		return "every server to learn the policy that stops v1 writes, which takes up to " + formatDuration(2*g.parameters.GetLeaseBound())
 	case input.isOldStopped() && !input.canConfirmNew:
 		return fmt.Sprintf("v2 to reach %d servers, or an operator to step back to %s and run `%s`: until then no write is confirmed",
 			g.parameters.GetQuorums().GetMinMemberCount(), ServeBoth, ResumeCommand)
@@ -106,6 +116,11 @@ func (g *governor) describeWait(s *state, input *planInput, r *reading) string {
 		return fmt.Sprintf("nothing: %s is the last phase", phase)
 	}
 	return g.describeForwardWait(s, input, r)
+}
+
+func (g *governor) describeEnforcementWait() string {
+	return "servers that may be cut off to learn the latest policy, or to stop acknowledging writes, which takes up to " +
+		formatDuration(roster.GetGraceBound(g.parameters))
 }
 
 func (g *governor) describeStepBackWait(s *state, input *planInput) string {

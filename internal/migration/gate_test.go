@@ -38,7 +38,7 @@ func TestRollingUpgradeAndDowngradeStepInTime(t *testing.T) {
 					s.setVersion(s.clients[i/10:i/10+1], version)
 				}
 			}
-			t.Logf("%s after %s", expected, s.runUntilPhase(expected, maxStepDelay))
+			t.Logf("%s after %s", expected, s.runUntilPhase(expected, s.getMaxStepDelay(expected)))
 			s.runFor(30 * time.Second)
 		}
 		changeVersion(0, 30, newVersion, PreferNew)
@@ -58,7 +58,7 @@ func TestEachPhaseLastsOneDwellTime(t *testing.T) {
 	s.upgradeAll()
 	expectStep := func(phase Phase, minDelay time.Duration) {
 		t.Helper()
-		if delay := s.runUntilPhase(phase, dwell+maxStepDelay); delay < minDelay {
+		if delay := s.runUntilPhase(phase, dwell+s.getMaxStepDelay(phase)); delay < minDelay {
 			t.Fatalf("%s is installed after %s, expected at least %s", phase, delay, minDelay)
 		}
 	}
@@ -89,7 +89,7 @@ func TestStepBackDelayDependsOnTheShortfall(t *testing.T) {
 func TestUnannouncedDowngradesStepBackInTime(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4)
 	s.upgradeAll()
-	s.runUntilPhase(NewOnly, 2*maxStepDelay)
+	s.runUntilPhase(NewOnly, maxStepDelay+s.getMaxStepDelay(NewOnly))
 	s.setVersion(s.servers[:8], oldVersion)
 	for _, server := range s.servers[:8] {
 		server.isSwapped = true

@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/view"
 )
 
 type governor struct {
@@ -36,14 +37,23 @@ func (g *governor) loadState(data []byte, observation *policy.Observation) (*sta
 		now: observation.Epoch,
 		// The committed epoch can precede the installation by up to one lease.
 		horizon:       g.parameters.GetHorizon() + g.parameters.GetLeaseBound(),
-		maxPolicyAge:  g.parameters.GetMaxPolicyAge() + g.parameters.GetMaxPolicyAge()/20, // for clock-rate drift
+		maxPolicyAge:  g.parameters.GetMaxDisclosureAge() + g.parameters.GetMaxDisclosureAge()/20, // for clock-rate drift
 		latest:        observation.Policy,
 		phase:         phase,
 		isInstalled:   observation.IsInstalled,
+		isEnforced:    observation.IsEnforced,
 		canConfirmNew: hasNewMembers(observation.Servers, g.parameters.GetQuorums().GetMinMemberCount()),
 	}
 	s.observePolicy(input)
+	input.isStopDue = g.isStopDue(s, input)
 	return s, input, nil
+}
+
+// IsAwaitingEnforcement keeps the latest policy out of the coordinators' status while
+// a provider can be confirmed without a keyspace that it requires.
+func (g *governor) IsAwaitingEnforcement(data []byte, observation *policy.Observation) (bool, error) {
+	s, input, err := g.loadState(data, observation)
+	return err == nil && s.isAwaitingEnforcement(input), err
 }
 
 // Advance implements policy.Governor. Between readings it returns equal bytes
@@ -61,8 +71,13 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 		if g.recordReading(s, observation); s.isReadingValid {
 			s.target = g.chooseTarget(s, input)
 		}
+		input.isStopDue = g.isStopDue(s, input)
 	}
 	g.advanceSample(s, input, observation)
+	// Statuses show the predecessor of such a policy, so only an urgent successor follows it.
+	if s.isAwaitingEnforcement(input) && s.target >= input.phase && input.canConfirmNew {
+		return codec.Encode(s), nil, nil
+	}
 	next := s.planner.planPolicy(input, s.target)
 	return codec.Encode(s), next, nil
 }
@@ -123,10 +138,28 @@ func (g *governor) chooseTarget(s *state, input *planInput) Phase {
 		return s.target
 	case phase > ServeBoth && s.getGate(phase).isStepBackDue(dwell):
 		return phase - 1
-	case phase < NewOnly && s.getGate(phase+1).isOpen(g.getForwardDwell()) && !g.isAwaitingComplete(s) && g.getWarmUpTimeLeft(s) == 0:
+	case g.isForwardStepDue(s, input) && (phase == ServeBoth || g.isRefusalDue(s, input)):
 		return phase + 1
 	}
 	return phase
+}
+
+// isForwardStepDue reports whether the last reading allows the step out of input.phase.
+func (g *governor) isForwardStepDue(s *state, input *planInput) bool {
+	phase := input.phase
+	return phase < NewOnly && s.installed.phase == phase && !s.isAwaitingEnforcement(input) && !s.isHeld && g.getMinPhaseTimeLeft(s, input) == 0 &&
+		s.isReadingValid && s.getGate(phase+1).isOpen(g.getForwardDwell()) && !g.isAwaitingComplete(s) && g.getWarmUpTimeLeft(s) == 0
+}
+
+// isStopDue reports whether the step to NewOnly is in its first part. That can last for
+// the write grace, so it serves old readers, and ends if the gate closes.
+func (g *governor) isStopDue(s *state, input *planInput) bool {
+	return input.phase == PreferNew && s.target == PreferNew && g.isForwardStepDue(s, input)
+}
+
+// isRefusalDue reports whether NewOnly can be reported once a policy that is issued now is installed.
+func (g *governor) isRefusalDue(s *state, input *planInput) bool {
+	return s.planner.noticeTimer.hasExpired(input.now + view.Epoch(g.parameters.GetLeaseBound().Milliseconds()))
 }
 
 // getForwardDwell returns how long a gate must be met. An old client that takes a
@@ -168,7 +201,9 @@ func (g *governor) Execute(data []byte, observation *policy.Observation, command
 		if s.target == ServeBoth {
 			return nil, fmt.Errorf("cannot step back: %s is the first phase", ServeBoth)
 		}
-		s.target--
+		if !input.isStopDue { // which the hold ends
+			s.target--
+		}
 		s.isHeld = true // otherwise an open gate would undo the step
 	case policy.CommandResumeOldWrites:
 		err = s.requestResume(input)

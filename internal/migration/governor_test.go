@@ -37,7 +37,8 @@ func TestPoliciesOfAMigrationAndTwoStepsBack(t *testing.T) {
 	s.runFor(30 * time.Second)
 	s.expectPolicies(2,
 		"prefer-new read 1 required [1 2] complete [1 2]",
-		"prefer-new read 2 required [1 2] complete [2]",
+		"prefer-new read 1 required [1 2] complete [2]",
+		"prefer-new read 1 required [2] complete [2]",
 		"prefer-new read 2 required [2] complete [2]",
 		"new-only read 2 required [2] complete [2]")
 
@@ -45,16 +46,16 @@ func TestPoliciesOfAMigrationAndTwoStepsBack(t *testing.T) {
 	s.executeCommand(policy.CommandStepBack)
 	s.executeCommand(policy.CommandResumeOldWrites)
 	s.runFor(horizon)
-	s.expectPolicies(6,
+	s.expectPolicies(7,
 		"prefer-new read 1 required [2] complete [2]",
 		"serve-both read 1 required [1 2] complete []",
 		"serve-both read 1 required [1] complete []")
 	s.runFor(maxStepDelay)
-	s.expectPolicies(9, "serve-both read 1 required [1] complete [1]")
+	s.expectPolicies(10, "serve-both read 1 required [1] complete [1]")
 }
 
-// A record on 3 holders in v2 alone is stored from the first policy of new-only on.
-func TestReversalBetweenTwoPoliciesLeavesTheMarkCleared(t *testing.T) {
+// No policy has let a provider skip v1, so its mark returns.
+func TestReversalBeforeV1WritesStopRestoresTheMark(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4)
 	s.upgradeAll()
 	for len(s.policies) < 3 && s.now < time.Minute {
@@ -65,7 +66,7 @@ func TestReversalBetweenTwoPoliciesLeavesTheMarkCleared(t *testing.T) {
 	}
 	s.executeCommand(policy.CommandStepBack)
 	s.runFor(maxStepDelay)
-	s.expectPolicies(2, "prefer-new read 2 required [1 2] complete []", "prefer-new read 1 required [1 2] complete []")
+	s.expectPolicies(2, "prefer-new read 1 required [1 2] complete []", "prefer-new read 1 required [1 2] complete [1]")
 }
 
 func TestPlannerKeepsV1WhileV2HasTooFewMembers(t *testing.T) {
@@ -101,7 +102,7 @@ func TestHoldStopsStepsInBothDirections(t *testing.T) {
 func TestStepBackHoldsThePhase(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4)
 	s.upgradeAll()
-	s.runUntilPhase(NewOnly, 2*maxStepDelay)
+	s.runUntilPhase(NewOnly, maxStepDelay+s.getMaxStepDelay(NewOnly))
 	s.executeCommand(policy.CommandStepBack)
 	s.runFor(time.Minute)
 	s.expectPhases(ServeBoth, PreferNew, NewOnly, PreferNew)

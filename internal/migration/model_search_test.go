@@ -138,7 +138,7 @@ func TestModelFindsViolationWithoutEachRule(t *testing.T) {
 		ruleWriteSequence, ruleReadSequence, ruleAbsenceNeedsLease, ruleBridgeRelaysPolicy, ruleRefusalNeedsReply,
 		ruleAdoptDropsWrites, ruleAdoptDropsAbsences, ruleExpiryDuringLookup,
 		ruleResumeNeedsCommand, ruleCommandLapses, ruleResumeAfterStepBack, ruleStoppedIsIncomplete,
-		ruleReportAfterStop, ruleReportAfterNotice, ruleCheckEachWrite,
+		ruleReportAfterNotice, ruleNoticeCoversRequest, ruleNoticeFromEnforced,
 	} {
 		t.Run(string(removedRule), func(t *testing.T) {
 			t.Parallel()

@@ -16,11 +16,11 @@ import (
 // installed one on. A cut-off server acknowledges writes under an older policy
 // for graceTicks after the next one is installed. A caller may start with any of
 // these or with the genesis policy, and adopt a later one at any moment, so a reply with a newer policy is an
-// adoption followed by a reply. The target phase, and whether a sample has
+// adoption followed by a reply. The target phase, whether v1 writes are to stop, and whether a sample has
 // passed, may change before every policy.
 //
-// A new provider sends multihashes under a superseded policy for as long as it is
-// acknowledged, unless that policy makes it check with a leased server first.
+// A new provider's policy check passes for as long as its policy is acknowledged. It
+// may start a request for checkTicks afterwards, which lasts for requestTicks.
 //
 // Times count down and policies are indexed from the oldest that still matters,
 // so the state space is finite although executions are not.
@@ -51,12 +51,15 @@ const (
 	ruleCommandLapses       rule = "a return to new-only cancels the command"
 	ruleResumeAfterStepBack rule = "v1 writes resume only after the step back is installed"
 	ruleStoppedIsIncomplete rule = "v1 is not complete while its writes are stopped"
-	ruleReportAfterStop     rule = "new-only is reported only once a policy without v1 is installed"
 	ruleReportAfterNotice   rule = "new-only is reported only once providers' policy checks have lapsed"
-	ruleCheckEachWrite      rule = "under a policy that refuses old readers, each v1 write checks the policy"
+	ruleNoticeCoversRequest rule = "new-only is reported only once providers' requests have timed out"
+	ruleNoticeFromEnforced  rule = "the notice starts once cut-off servers pass no policy check"
 )
 
-const maxModelPolicyCount = 12
+const (
+	maxModelPolicyCount      = 12
+	checkTicks, requestTicks = 1, 1
+)
 
 // model is the bounds of an exploration.
 type model struct {
@@ -129,6 +132,8 @@ type modelState struct {
 	// really allowed since the last policy of new-only.
 	isResumeRequested, hasResumeCommand bool
 	membership                          newMembership
+	// disclosureLeft is how long a multihash may be in flight under a policy that is no longer acknowledged.
+	disclosureLeft int8
 	// gapLeft is how long v2 lacks the coverage to prove absence after its members left.
 	gapLeft int8
 
@@ -206,9 +211,12 @@ func (m *model) newPlanInput(s *modelState) *planInput {
 	if m.hasRule(ruleHorizonHasGrace) {
 		horizon += m.graceTicks
 	}
-	maxPolicyAge := m.graceTicks + 1
-	if !m.hasRule(ruleReportAfterNotice) {
-		maxPolicyAge = 0
+	maxPolicyAge := 0
+	if m.hasRule(ruleReportAfterNotice) {
+		maxPolicyAge += checkTicks
+	}
+	if m.hasRule(ruleNoticeCoversRequest) {
+		maxPolicyAge += requestTicks
 	}
 	return &planInput{
 		maxPolicyAge:  time.Duration(maxPolicyAge) * time.Millisecond,
@@ -216,6 +224,7 @@ func (m *model) newPlanInput(s *modelState) *planInput {
 		latest:        latest.getPolicy(),
 		phase:         latest.phase,
 		isInstalled:   s.installedIndex == s.latestIndex,
+		isEnforced:    s.latestIndex == 0 || !m.hasRule(ruleNoticeFromEnforced),
 		canConfirmNew: s.membership == membersPresent,
 	}
 }
@@ -236,9 +245,9 @@ func (m *model) updateTimers(s *modelState) {
 }
 
 // planPolicy returns the next policy, if any, and the planner that commits with it.
-func (m *model) planPolicy(s *modelState, target Phase, hasSamplePassed bool) (*policy.Policy, planner) {
+func (m *model) planPolicy(s *modelState, target Phase, hasSamplePassed, isStopDue bool) (*policy.Policy, planner) {
 	input, p := m.newPlanInput(s), s.getPlanner()
-	input.hasSamplePassed = hasSamplePassed
+	input.hasSamplePassed, input.isStopDue = hasSamplePassed, isStopDue
 	input.isInstalled = input.isInstalled || !m.hasRule(ruleAwaitInstalled)
 	p.isResumeRequested = p.isResumeRequested || !m.hasRule(ruleResumeNeedsCommand) && input.isOldStopped()
 	next := p.planPolicy(input, target)
@@ -252,8 +261,6 @@ func (m *model) planPolicy(s *modelState, target Phase, hasSamplePassed bool) (*
 		next.Required, p.isResumeRequested = next.Required|keyspace.NewVersions(oldVersion), false
 	case !m.hasRule(ruleStoppedIsIncomplete) && input.isOldStopped() && newModelPolicy(next).phase < NewOnly && !next.Required.Contains(oldVersion):
 		next.Complete |= keyspace.NewVersions(oldVersion)
-	case !m.hasRule(ruleReportAfterStop) && !next.Required.Contains(oldVersion) && newModelPolicy(next).phase == NewOnly && p.noticeTimer.hasExpired(0):
-		next.Extension = modelExtensions[NewOnly]
 	case !m.hasRule(rulePopulated):
 		next.Populated = next.Required
 	}
@@ -266,7 +273,9 @@ func (m *model) appendTransitions(transitions []transition, s *modelState) []tra
 		transitions = append(transitions, transition{action, argument, *s})
 		next := &transitions[len(transitions)-1].state
 		apply(next)
-		next.dropOldPolicies()
+		if next.dropOldPolicies() {
+			m.updateTimers(next)
+		}
 	}
 	add("tick", 0, (*modelState).tick)
 	m.addCoordinatorActions(s, add)
@@ -284,7 +293,7 @@ func (s *modelState) tick() {
 			s.expired |= keyspace.NewVersions(version)
 		}
 	}
-	for _, ticks := range []*int8{&s.timers[0].ticksLeft, &s.timers[1].ticksLeft, &s.timers[2].ticksLeft, &s.copyLeft[0], &s.copyLeft[1], &s.storedLeft, &s.leaseLeft, &s.gapLeft, &s.lookupTicksLeft} {
+	for _, ticks := range []*int8{&s.timers[0].ticksLeft, &s.timers[1].ticksLeft, &s.timers[2].ticksLeft, &s.copyLeft[0], &s.copyLeft[1], &s.storedLeft, &s.leaseLeft, &s.gapLeft, &s.disclosureLeft, &s.lookupTicksLeft} {
 		*ticks = max(0, *ticks-1)
 	}
 	for i := range s.installedIndex {
@@ -302,8 +311,12 @@ func (s *modelState) endLookup() {
 	s.lookup, s.lookupTicksLeft, s.expired, s.isStale = modelCall{}, 0, 0, false
 }
 
-func (s *modelState) dropOldPolicies() {
-	for s.policies[0].graceLeft < 0 {
+// dropOldPolicies reports whether some policy is no longer acknowledged.
+func (s *modelState) dropOldPolicies() (isDropped bool) {
+	for ; s.policies[0].graceLeft < 0; isDropped = true {
+		if s.policies[0].required.Contains(oldVersion) && !s.policies[1].required.Contains(oldVersion) {
+			s.disclosureLeft = checkTicks + requestTicks
+		}
 		copy(s.policies[:], s.policies[1:])
 		s.policies[maxModelPolicyCount-1] = modelPolicy{}
 		s.installedIndex--
@@ -314,6 +327,7 @@ func (s *modelState) dropOldPolicies() {
 			}
 		}
 	}
+	return isDropped
 }
 
 func (m *model) addCoordinatorActions(s *modelState, add addAction) {
@@ -328,9 +342,13 @@ func (m *model) addCoordinatorActions(s *modelState, add addAction) {
 	if isStopped && !s.hasResumeCommand {
 		add("an operator resumes v1 writes", 0, func(next *modelState) { next.isResumeRequested, next.hasResumeCommand = true, true })
 	}
-	for choice := Phase(0); choice < 2*(NewOnly+1) && s.latestIndex+1 < m.policyCount; choice++ {
+	for choice := Phase(0); choice < 2*(NewOnly+2) && s.latestIndex+1 < m.policyCount; choice++ {
 		target, hasSamplePassed := choice/2, choice%2 == 0
-		if planned, p := m.planPolicy(s, target, hasSamplePassed); planned != nil {
+		isStopDue := target > NewOnly
+		if isStopDue {
+			target = PreferNew
+		}
+		if planned, p := m.planPolicy(s, target, hasSamplePassed, isStopDue); planned != nil {
 			add("issue a policy toward "+phaseNames[target], 0, func(next *modelState) {
 				isOldWritten := planned.Required.Contains(oldVersion)
 				if isStopped && isOldWritten && !s.hasResumeCommand {
@@ -481,16 +499,14 @@ func (m *model) addLookupActions(s *modelState, add addAction) {
 	}
 }
 
-// isMultihashSent reports whether a new provider that reaches leased servers may
-// begin to write v1 in s.
+// isMultihashSent reports whether any new provider may be sending a multihash in s.
 func (m *model) isMultihashSent(s *modelState) bool {
-	for index, p := range s.policies[:s.latestIndex+1] {
-		isUsed := index >= int(s.installedIndex) || p.minReadVersion == oldVersion || !m.hasRule(ruleCheckEachWrite)
-		if isUsed && p.getPolicy().GetWriteKeyspaces(newVersion).Contains(oldVersion) {
+	for _, p := range s.policies[:s.latestIndex+1] {
+		if p.getPolicy().GetWriteKeyspaces(newVersion).Contains(oldVersion) {
 			return true
 		}
 	}
-	return false
+	return s.disclosureLeft > 0
 }
 
 // findViolation returns the invariant that s breaks, or "".

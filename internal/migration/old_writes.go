@@ -24,7 +24,7 @@ func (s *state) requestResume(input *planInput) error {
 	switch {
 	case !input.isOldStopped():
 		return errors.New("cannot resume v1 writes: they have not stopped")
-	case s.target == NewOnly:
+	case s.target == NewOnly || input.isStopDue:
 		return fmt.Errorf("cannot resume v1 writes in %s: run `wayfern migration step-back` first", NewOnly)
 	}
 	s.planner.isResumeRequested = true
@@ -53,7 +53,7 @@ func (g *governor) describeOldWrites(s *state, input *planInput, servers serverC
 		status.Description = fmt.Sprintf("stopped, and need an operator: v2 has %d of %d servers and confirms no write with fewer than %d. "+
 			"Upgrade servers, or run `%s` once the network has stepped back",
 			servers.getMaxNewCount(), servers.total, g.parameters.GetQuorums().GetMinMemberCount(), ResumeCommand)
-	case s.installed.phase == NewOnly:
+	case s.installed.phase == NewOnly || s.target == NewOnly || input.isStopDue:
 		status.Description = "stopped"
 	default:
 		status.Description = fmt.Sprintf("stopped until an operator runs `%s`; bridges serve old readers", ResumeCommand)

@@ -12,7 +12,7 @@ import (
 	"github.com/wayfern/wayfern/internal/policy"
 )
 
-// newNewOnlySimulation returns a network in new-only with v2 complete, after 5 policies.
+// newNewOnlySimulation returns a network in new-only with v2 complete, after 6 policies.
 func newNewOnlySimulation(t *testing.T, serverCount int) *simulation {
 	s := newSimulation(t, 0, serverCount, 4, awaitComplete)
 	s.upgradeAll()
@@ -32,13 +32,13 @@ func TestOldClientsCauseStepsBackButNoV1Write(t *testing.T) {
 	s := newNewOnlySimulation(t, 40)
 	s.setVersion(s.clients, oldVersion)
 	s.runFor(3 * s.parameters.GetHorizon())
-	s.expectPolicies(6, "prefer-new read 1 required [2] complete [2]", "serve-both read 1 required [2] complete [2]")
+	s.expectPolicies(7, "prefer-new read 1 required [2] complete [2]", "serve-both read 1 required [2] complete [2]")
 	if status := s.getStatus(); status.OldWrites == nil || status.OldWrites.IsResumeNeeded || !strings.Contains(status.Format(), ResumeCommand) {
 		t.Fatalf("expected stopped v1 writes, which need not resume:\n%s", status.Format())
 	}
 	s.setVersion(s.clients, newVersion)
 	s.runUntilPhase(NewOnly, time.Minute)
-	s.expectPolicies(8, "prefer-new read 1 required [2] complete [2]", "new-only read 2 required [2] complete [2]")
+	s.expectPolicies(9, "prefer-new read 1 required [2] complete [2]", "new-only read 2 required [2] complete [2]")
 }
 
 func TestStatusAsksForV1WritesLongBeforeV2IsShort(t *testing.T) {
@@ -68,28 +68,28 @@ func TestResumeCommandAppliesToOneStepBack(t *testing.T) {
 	s.executeCommand(policy.CommandStepBack)
 	s.executeCommand(policy.CommandResumeOldWrites)
 	s.runFor(maxStepDelay)
-	s.expectPolicies(6, "prefer-new read 1 required [2] complete [2]", "prefer-new read 1 required [1 2] complete [2]")
+	s.expectPolicies(7, "prefer-new read 1 required [2] complete [2]", "prefer-new read 1 required [1 2] complete [2]")
 	if status := s.getStatus(); status.OldWrites != nil || status.Keyspaces[0].CompleteInSeconds == nil {
 		t.Fatalf("expected v1 to be on its way to complete:\n%s", status.Format())
 	}
 	s.executeCommand(policy.CommandResume)
-	s.runUntilPhase(NewOnly, maxStepDelay)
+	s.runUntilPhase(NewOnly, s.getMaxStepDelay(NewOnly))
 	s.executeCommand(policy.CommandStepBack)
 	s.runFor(maxStepDelay)
-	s.expectPolicies(10, "prefer-new read 1 required [2] complete [2]")
+	s.expectPolicies(12, "prefer-new read 1 required [2] complete [2]")
 }
 
 func TestNewOnlyIsReportedOnceEveryPolicyCheckHasLapsed(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4, func(p *config.Parameters) { p.HeartbeatInterval = 10 * time.Second })
 	s.upgradeAll()
-	for s.getLatestPolicy().MinReadVersion == oldVersion && s.now < time.Hour {
+	for s.getLatestPolicy().Required.Contains(oldVersion) && s.now < time.Hour {
 		s.runEpoch()
 	}
 	s.runFor(10 * time.Second)
 	s.expectWaitingFor("every provider to learn that v1 writes have stopped")
-	minDelay := s.parameters.GetLeaseBound() + s.parameters.GetMaxPolicyAge()
+	minDelay := s.parameters.GetLeaseBound() + s.parameters.GetMaxDisclosureAge()
 	if delay := 10*time.Second + s.runUntilPhase(NewOnly, time.Minute); delay < minDelay {
-		t.Errorf("the status said new-only %v after old readers were refused, expected at least %v", delay, minDelay)
+		t.Errorf("the status said new-only %v after v1 writes stopped, expected at least %v", delay, minDelay)
 	}
 }
 

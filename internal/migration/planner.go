@@ -14,13 +14,17 @@ type planInput struct {
 	now view.Epoch
 	// horizon is how long installed policies must require a keyspace before its mark is set.
 	horizon time.Duration
-	// maxPolicyAge is how long a provider may write v1 under a superseded policy
-	// that serves old readers.
+	// maxPolicyAge is how long a provider may send multihashes under a superseded
+	// policy after its successor is enforced.
 	maxPolicyAge time.Duration
 	// latest is the latest committed policy, which has the rules of phase.
 	latest      *policy.Policy
 	phase       Phase
 	isInstalled bool
+	// isEnforced is as in policy.Observation.
+	isEnforced bool
+	// isStopDue means that v1 writes are to stop in PreferNew, ahead of the step to NewOnly.
+	isStopDue bool
 	// canConfirmNew means that v2 has at least F+3 members.
 	canConfirmNew bool
 	// hasSamplePassed means that v2 has had every record of a sample of v1 since its timer expired.
@@ -71,8 +75,7 @@ var expiredTimer = policyTimer{isRunning: true}
 type planner struct {
 	// timers expire when their keyspaces hold every stored record.
 	timers [newVersion]policyTimer
-	// noticeTimer expires when every provider that reaches a leased server either
-	// skips v1 or checks the policy before each write there.
+	// noticeTimer expires when no provider can send a multihash to v1, wherever it is.
 	noticeTimer policyTimer
 	// isResumeRequested means that an operator has allowed the next policy to resume v1 writes.
 	isResumeRequested bool
@@ -105,7 +108,7 @@ func (p *planner) updateTimers(input *planInput) {
 	// other keyspace has ever had records.
 	hasHolders := input.canConfirmNew || !input.latest.Populated.Contains(oldVersion)
 	p.getTimer(newVersion).update(input, required.Contains(newVersion) && hasHolders, input.horizon)
-	p.noticeTimer.update(input, input.phase == NewOnly || input.isOldStopped(), input.maxPolicyAge)
+	p.noticeTimer.update(input, input.isOldStopped() && (input.isEnforced || p.noticeTimer.isRunning), input.maxPolicyAge)
 }
 
 // getEligibleKeyspaces returns the keyspaces that may be marked complete.
@@ -125,10 +128,13 @@ func (p *planner) getEligibleKeyspaces(input *planInput) keyspace.Versions {
 }
 
 // getReportedPhase returns the name for the rules of phase while the installed policy
-// requires installedRequired. Only a network that hides new multihashes is in new-only.
+// requires installedRequired of every provider. Only a network that hides new multihashes is in new-only.
 func (p *planner) getReportedPhase(phase Phase, installedRequired keyspace.Versions, now view.Epoch) Phase {
 	if phase == NewOnly && (installedRequired.Contains(oldVersion) || !p.noticeTimer.hasExpired(now)) {
-		return PreferNew
+		phase = PreferNew
+	}
+	if phase == PreferNew && !installedRequired.Contains(newVersion) {
+		phase = ServeBoth
 	}
 	return phase
 }
@@ -137,7 +143,7 @@ func (p *planner) getReportedPhase(phase Phase, installedRequired keyspace.Versi
 // if none is due. It must follow updateTimers with the same input, and the planner
 // must be committed with its result.
 func (p *planner) planPolicy(input *planInput, target Phase) *policy.Policy {
-	p.isResumeRequested = p.isResumeRequested && target < NewOnly
+	p.isResumeRequested = p.isResumeRequested && target < NewOnly && !input.isStopDue
 	if !input.isInstalled {
 		return nil
 	}
@@ -148,6 +154,9 @@ func (p *planner) planPolicy(input *planInput, target Phase) *policy.Policy {
 		phase++
 	}
 	goal := input.getRequired(phase)
+	if input.isStopDue && phase == PreferNew && input.canConfirmNew {
+		goal = NewOnly.getRequired()
+	}
 	// Statuses name the installed policy, so v1 writes resume only after a step back.
 	if p.isResumeRequested && input.phase < NewOnly {
 		goal, p.isResumeRequested = phase.getRequired(), false
@@ -159,7 +168,10 @@ func (p *planner) planPolicy(input *planInput, target Phase) *policy.Policy {
 		required |= latest.Required & keyspace.NewVersions(oldVersion)
 	}
 	complete := goal & p.getEligibleKeyspaces(input)
-	reported := p.getReportedPhase(phase, latest.Required, input.now)
+	reported := phase
+	if phase == NewOnly { // GetPhase needs the name of any other
+		reported = max(p.getReportedPhase(phase, latest.Required, input.now), PreferNew)
+	}
 	latestReported, _ := GetReportedPhase(latest) // input.phase comes from the same text
 	if phase == input.phase && reported == latestReported && required == latest.Required && complete == latest.Complete {
 		return nil

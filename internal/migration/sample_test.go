@@ -58,7 +58,7 @@ func TestMissBlocksTheMarkUntilItsProviderIsWaived(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	s.runUntilPhase(NewOnly, maxStepDelay)
+	s.runUntilPhase(NewOnly, s.getMaxStepDelay(NewOnly))
 	s.runFor(time.Minute)
 	if status := s.getStatus(); !status.Keyspaces[1].Complete || len(status.WaivedProviders) > 0 || s.waiveProvider(s.clients[0].id) == nil {
 		t.Errorf("expected v2 to stay complete, with no waiver left or accepted:\n%s", status.Format())

@@ -13,11 +13,22 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
 // maxStepDelay is the promised time from a gate to its step in a development network.
 const maxStepDelay = 15 * time.Second
+
+// getMaxStepDelay is maxStepDelay for the step to phase. That to NewOnly also waits for
+// requests with multihashes to time out.
+func (s *simulation) getMaxStepDelay(phase Phase) time.Duration {
+	if phase == NewOnly {
+		return maxStepDelay + s.parameters.GetMaxDisclosureAge()
+	}
+	return maxStepDelay
+}
 
 type simulatedPeer struct {
 	id       identity.PeerID
@@ -152,7 +163,11 @@ func (s *simulation) newObservation() *policy.Observation {
 		Epoch: view.Epoch(s.now.Milliseconds()), Policy: s.getLatestPolicy(),
 		IsInstalled: s.now >= max(s.issueTime, s.electionTime)+leaseBound, LeaderAge: s.now - s.electionTime,
 	}
+	staleCount := 0
 	for _, server := range s.servers {
+		if server.renewTime <= s.issueTime && s.now-server.renewTime < roster.GetGraceBound(&s.parameters) {
+			staleCount++
+		}
 		observed := server.observed
 		observed.Silence = s.now - max(server.renewTime, s.electionTime)
 		observed.HasReport = observed.HasReport && server.renewTime >= s.electionTime
@@ -163,6 +178,7 @@ func (s *simulation) newObservation() *policy.Observation {
 			observation.Servers = append(observation.Servers, observed)
 		}
 	}
+	observation.IsEnforced = staleCount < quorum.MinHolderCount
 	const minSuspectCount = 4
 	isSuspect := func(server policy.Server) bool { return server.Listed == 0 }
 	if listed := slices.DeleteFunc(slices.Clone(observation.Servers), isSuspect); len(observation.Servers)-len(listed) < minSuspectCount {

@@ -18,7 +18,8 @@ const stateFormatVersion = 2
 
 // installedPolicy summarizes the latest installed policy.
 type installedPolicy struct {
-	phase              Phase
+	phase Phase
+	// required lacks a keyspace that the policy adds until the policy is enforced.
 	required, complete keyspace.Versions
 	// phaseEpoch is when the first policy of phase was installed.
 	phaseEpoch view.Epoch
@@ -122,5 +123,14 @@ func (s *state) observePolicy(input *planInput) {
 	if s.installed.phase != input.phase {
 		s.installed.phase, s.installed.phaseEpoch = input.phase, input.now
 	}
-	s.installed.required, s.installed.complete = input.latest.Required, input.latest.Complete
+	s.installed.required, s.installed.complete = s.installed.required&input.latest.Required, input.latest.Complete
+	if input.isEnforced {
+		s.installed.required = input.latest.Required
+	}
+}
+
+// isAwaitingEnforcement reports whether the latest policy requires a keyspace that a
+// cut-off provider may still skip.
+func (s *state) isAwaitingEnforcement(input *planInput) bool {
+	return !s.installed.required.ContainsAll(input.latest.Required)
 }

@@ -12,11 +12,13 @@ import (
 // Status is the state of the migration for operators. Shares are those of the
 // new software, from 0 to 1.
 type Status struct {
-	// Phase is that of the installed policy. It is NewOnly only once new providers
-	// have stopped writing v1.
+	// Phase is that of the installed policy, once no provider, even a cut-off one, is
+	// confirmed without a keyspace that it requires or, in NewOnly, writes v1.
 	Phase Phase `json:"phase"`
 	// PendingPhase is the target of a step that is not installed yet.
 	PendingPhase *Phase `json:"pending_phase,omitempty"`
+	// IsStoppingOldWrites means that the step to NewOnly is pending, and still serves old readers.
+	IsStoppingOldWrites bool `json:"stopping_v1_writes"`
 	// Held means that automatic steps are stopped.
 	Held bool `json:"held"`
 

@@ -89,6 +89,8 @@ type Router struct {
 	// policyCheckTime is the latest argument of RecordPolicyCheck, if hasCheckedPolicy is set.
 	policyCheckTime  time.Duration
 	hasCheckedPolicy bool
+	// graceReplies has the latest of distinct servers, newest first.
+	graceReplies []graceReply
 	// tickCount counts the runs of maintain.
 	tickCount int
 	// parkedWalks wait for the first contact.
@@ -214,9 +216,7 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		}
 		reply := &Reply{QueryReply: message, Query: query, SendTime: sendTime, RoundTrip: r.Uptime() - sendTime}
 		reply.IsCountable = r.Directory.Absorb(&message.Context) && message.Context.Keyspace == query.Context.Keyspace
-		if reply.IsCountable && reply.IsLeased {
-			r.RecordPolicyCheck(sendTime)
-		}
+		r.recordPolicyReply(to.ID, reply)
 		s.recordSizes(reply, to.ID)
 		r.RetryBudget.Earn(1)
 		if to.ID != r.config.Self.Endpoint.ID {

@@ -11,8 +11,6 @@ type storage struct {
 	// the keyspaces that were required then.
 	storedAt history.Time
 	storedIn keyspaceSet
-	// skippedIn is those of storedIn that a stale policy did not require. Only repair is excused there.
-	skippedIn keyspaceSet
 	// lossReported is true once the record is in Report.UncoveredLosses.
 	lossReported bool
 	// confirmationStart is when the last confirmed write began.
@@ -31,7 +29,7 @@ func newStorage() storage {
 
 func (r *record) markStored(at, expiry history.Time, required keyspaceSet) {
 	if expiry > r.storedExpiry {
-		r.storedExpiry, r.storedAt, r.storedIn, r.skippedIn = expiry, at, required, 0
+		r.storedExpiry, r.storedAt, r.storedIn = expiry, at, required
 		r.content.storedExpiry = max(r.content.storedExpiry, expiry)
 	}
 }
@@ -57,14 +55,11 @@ func (c *checker) getRecord(provider history.Peer, id history.Content) *record {
 	return named
 }
 
-func (c *checker) confirmRecords(provider history.Peer, ids []history.Content, write interval, expiry history.Time, skipped keyspaceSet) {
+func (c *checker) confirmRecords(provider history.Peer, ids []history.Content, write interval, expiry history.Time) {
 	required := c.getRequiredKeyspaces(write)
 	for _, id := range ids {
 		if confirmed := c.getRecord(provider, id); confirmed != nil {
-			isLater := expiry > confirmed.storedExpiry
-			if confirmed.markConfirmed(write, expiry, required); isLater {
-				confirmed.skippedIn = skipped
-			}
+			confirmed.markConfirmed(write, expiry, required)
 		}
 	}
 }
@@ -87,9 +82,8 @@ func (c *checker) applyAnnounceEnd(at history.Time, end *history.AnnounceEnd) {
 		case result.Outcome == history.Unconfirmed:
 			c.countAnnounces(write, len(result.Contents), false)
 		case result.Outcome == history.Stored && result.Expiry != 0:
-			skipped, isSupported := c.judgeHolderCounts(end.Provider, write, result)
-			c.countAnnounces(write, len(result.Contents), isSupported)
-			c.confirmRecords(end.Provider, result.Contents, write, result.Expiry, skipped)
+			c.countAnnounces(write, len(result.Contents), c.judgeHolderCounts(end.Provider, write, result))
+			c.confirmRecords(end.Provider, result.Contents, write, result.Expiry)
 		default:
 			c.report.addProblem("announce call %d of provider %d has outcome %q and expiry %v",
 				end.Call, end.Provider, result.Outcome, result.Expiry)
@@ -97,41 +91,32 @@ func (c *checker) applyAnnounceEnd(at history.Time, end *history.AnnounceEnd) {
 	}
 }
 
-// judgeHolderCounts reports whether the counts of a STORED result support it. It also
-// returns the required keyspaces that a stale policy let the write skip.
-func (c *checker) judgeHolderCounts(provider history.Peer, write interval, result history.AnnounceResult) (keyspaceSet, bool) {
+// judgeHolderCounts reports whether the counts of a STORED result support it.
+func (c *checker) judgeHolderCounts(provider history.Peer, write interval, result history.AnnounceResult) bool {
 	if result.HoldersV1 == 0 && result.HoldersV2 == 0 {
-		return 0, true
+		return true
 	}
 	c.report.countChecks(promiseStored, len(result.Contents))
 	// An old provider reaches v2 through bridges and cannot count its holders.
 	countsV2 := c.peers.isServing(provider, history.V2, write.start)
-	isSupported := func(required keyspaceSet) bool {
-		return (!required.contains(history.V1) || result.HoldersV1 >= storedThreshold) &&
-			(!required.contains(history.V2) || !countsV2 || result.HoldersV2 >= storedThreshold)
-	}
 	required := c.getRequiredKeyspaces(write)
-	if isSupported(required) {
-		return 0, true
-	}
-	// The records are still owed to every reader that the newer policy serves.
-	if stale := c.findStalePolicy(provider, write, func(p *policy) bool { return isSupported(p.required) && c.isWithinWriteGrace(p, write) }); stale != nil {
-		c.report.StalePolicyCases.addExample("provider %d got STORED at %v with %d holders in v1 and %d in v2", provider, write.end, result.HoldersV1, result.HoldersV2)
-		return required &^ stale.required, false
+	if (!required.contains(history.V1) || result.HoldersV1 >= storedThreshold) &&
+		(!required.contains(history.V2) || !countsV2 || result.HoldersV2 >= storedThreshold) {
+		return true
 	}
 	for _, id := range result.Contents {
 		c.report.WrongAnswerCount++
 		c.report.addViolation(RuleFalseConfirmation, "content %d of provider %d was STORED at %v with %d holders in v1 and %d in v2",
 			id, provider, write.end, result.HoldersV1, result.HoldersV2)
 	}
-	return 0, false
+	return false
 }
 
 func (c *checker) applyLeaseConfirmed(at history.Time, lease *history.LeaseConfirmed) {
 	write := interval{lease.Start, at}
 	required := c.getRequiredKeyspaces(write)
 	if len(lease.Contents) > 0 {
-		c.confirmRecords(lease.Provider, lease.Contents, write, lease.Expiry, 0)
+		c.confirmRecords(lease.Provider, lease.Contents, write, lease.Expiry)
 		return
 	}
 	for _, renewed := range c.providers.getProvider(lease.Provider).records {
@@ -158,11 +143,4 @@ func (c *checker) applyPeerStart(at history.Time, start *history.PeerStart) {
 			forgotten.markDropped(at - 1)
 		}
 	}
-}
-
-// isWithinWriteGrace reports whether servers that know only stale may acknowledge
-// write. Their leases ended before its successor was installed.
-func (c *checker) isWithinWriteGrace(stale *policy, write interval) bool {
-	maxDrift := (c.header.MembershipLease + c.header.WriteGrace) / 20
-	return c.header.WriteGrace == 0 || write.start-c.header.WriteGrace-maxDrift <= stale.inForce.end
 }

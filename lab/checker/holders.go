@@ -117,7 +117,7 @@ func (c *checker) judgeReplication(at history.Time, sampled *record, keyspace hi
 	now := newInstant(at).widen(c.header.RecorderUncertainty)
 	// A phase step does not copy records: a record owes holders only where it
 	// was stored, and not in a keyspace that has been dropped in favor of another.
-	owed := sampled.storedIn &^ sampled.skippedIn
+	owed := sampled.storedIn
 	if stillRequired := owed & c.getRequiredKeyspaces(newInstant(at)); stillRequired != 0 {
 		owed = stillRequired
 	}

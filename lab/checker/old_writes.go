@@ -38,9 +38,19 @@ func buildHidingIndex(events []history.Event) *hidingIndex {
 // and no operator had resumed v1 writes by the end of span.
 func (c *checker) isHidden(content history.Content, span interval) bool {
 	announceTime, isAnnounced := c.hiding.announceTimes[content]
-	return isAnnounced && slices.ContainsFunc(c.hiding.periods, func(period interval) bool {
-		return period.start+c.header.RecorderUncertainty < announceTime && span.end < period.end
-	})
+	return isAnnounced && c.isHiding(interval{announceTime - c.header.RecorderUncertainty, span.end})
+}
+
+// isHiding reports whether a status had said new-only before span, and no operator had
+// resumed v1 writes by its end.
+func (c *checker) isHiding(span interval) bool {
+	return slices.ContainsFunc(c.hiding.periods, func(period interval) bool { return period.start < span.start && span.end < period.end })
+}
+
+// isStopJustified reports whether the step from one policy to the next may stop v1 writes.
+func (c *checker) isStopJustified(from, to *policy) bool {
+	return from.refusesOldReaders() || to.refusesOldReaders() ||
+		from.Phase == history.PreferNew && to.Phase == history.PreferNew && c.findStepViolation(to.issued, c.header.NewOnlyGate, true, farPast) == ""
 }
 
 // judgeV1Writes checks the rules for stopping and resuming v1 writes in every policy.
@@ -53,7 +63,7 @@ func (c *checker) judgeV1Writes() {
 		switch {
 		case to.V1Stopped && !from.V1Stopped:
 			c.report.countChecks(promisePhases, 1)
-			if stopTime = to.issued.start; !from.refusesOldReaders() && !to.refusesOldReaders() {
+			if stopTime = to.issued.start; !c.isStopJustified(from, to) {
 				c.report.addViolation(RuleV1StoppedEarly, "policy %d stopped v1 writes in %s at %v", to.Sequence, to.Phase, to.issued.end)
 			}
 		case from.V1Stopped && !to.V1Stopped:

@@ -28,8 +28,18 @@ var oldWriteCases = []ruleCase{
 		b.addCommand(at, history.CommandResumeV1Writes)
 		b.addPolicy(40, 4, preferNew)
 	}},
-	{"v1 writes stop outside new-only", RuleV1StoppedEarly, preferNew, 1, 0, func(b *builder, stopped float64) {
-		b.addPolicy(40, 2, preferNew).V1Stopped = stopped == 1
+	{"v1 writes stop in serve-both", RuleV1StoppedEarly, serveBoth, 1, 0, func(b *builder, stopped float64) {
+		b.addAdoption(0, 1)
+		b.addPolicy(40, 2, serveBoth).V1Stopped = stopped == 1
+	}},
+	{"v1 writes stop below the gate of new-only", RuleV1StoppedEarly, preferNew, 0.8, 1, func(b *builder, share float64) {
+		b.addAdoption(0, share)
+		b.addPolicy(40, 2, preferNew).V1Stopped = true
+	}},
+	{"v1 writes stop during a hold", RuleV1StoppedEarly, preferNew, 30, 50, func(b *builder, at float64) {
+		b.addAdoption(0, 1)
+		b.addCommand(at, history.CommandHoldPhase)
+		b.addPolicy(40, 2, preferNew).V1Stopped = true
 	}},
 	{"v1 is complete while stopped", RuleV1CompleteEarly, newOnly, 1, 0, func(b *builder, complete float64) {
 		b.addStoppedStepBack()
@@ -48,6 +58,11 @@ var oldWriteCases = []ruleCase{
 	{"multihash before the command", RuleMultihashLeaked, newOnly, 60.1, 60, func(b *builder, at float64) {
 		b.addHiddenLeak(25)
 		b.addCommand(at, history.CommandResumeV1Writes)
+	}},
+	{"STORED beyond a split without a required keyspace", RuleFalseConfirmation, newOnly, 70, 52, func(b *builder, at float64) {
+		b.addSplit(40, 80, providerPeer, 0)
+		b.addStep(50, 2, preferNew)
+		b.addAnnounce(at, stored).HoldersV2 = 3
 	}},
 	{"v1 holders do not confirm a write while stopped", RuleFalseConfirmation, newOnly, 2, 3, func(b *builder, count float64) {
 		b.addStoppedStepBack()

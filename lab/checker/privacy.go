@@ -26,7 +26,7 @@ func (c *checker) judgePrivacyProbe(at history.Time, probe *history.PrivacyProbe
 	c.report.countChecks(promisePrivacy, probe.Inspected)
 	for _, id := range leaked {
 		example := fmt.Sprintf("the multihash of content %d was in a %s of peer %d at %v", id, probe.Site, probe.Peer, at)
-		if probe.Site == history.SiteNewPeerMessage && c.isStalePolicyCase(probe.Peer, span, (*policy).permitsMultihash) {
+		if probe.Site == history.SiteNewPeerMessage && !c.isHiding(span) && c.isStalePolicyCase(probe.Peer, span, (*policy).permitsMultihash) {
 			c.report.StalePolicyCases.addExample("%s", example)
 		} else {
 			c.report.addViolation(RuleMultihashLeaked, "%s", example)

@@ -28,9 +28,9 @@ type Report struct {
 	// StatedExceptions tallies NOT_FOUND for a never-confirmed record whose
 	// holders were all cut off. These are not violations.
 	StatedExceptions Tally `json:"stated_exceptions"`
-	// StalePolicyCases tallies old readers served or refused, multihashes sent,
-	// and announces confirmed under an earlier policy by a peer that could not have
-	// learned its successor. These are not violations.
+	// StalePolicyCases tallies old readers served or refused, and multihashes sent
+	// before any status said new-only, under an earlier policy by a peer that could not
+	// have learned its successor. These are not violations.
 	StalePolicyCases Tally `json:"stale_policy_cases"`
 	// LongSplitSteps tallies phase steps that followed the adoption of the peers
 	// that had not been cut off for L + G. These are not violations.

@@ -49,7 +49,7 @@ const (
 	RuleHeldPhaseChanged Rule = "held_phase_changed"
 	// RuleMissingAfterStepBack is NOT_FOUND for a record stored before a step back.
 	RuleMissingAfterStepBack Rule = "missing_after_step_back"
-	// RuleV1StoppedEarly is a policy that stops v1 writes outside new-only.
+	// RuleV1StoppedEarly is a policy that stops v1 writes although no step to new-only is due.
 	RuleV1StoppedEarly Rule = "v1_stopped_early"
 	// RuleV1CompleteEarly is v1 marked complete while its writes are stopped, or
 	// within a record lifetime of their resumption.

@@ -162,13 +162,6 @@ var storedCases = []ruleCase{
 		b.addHolders(20, history.Version(keyspace), 0)
 		b.addHolders(35, history.Version(keyspace), 0)
 	}},
-	{"no repair where a stale policy stored", RuleUnderReplicated, newOnly, 2, 1, func(b *builder, keyspace float64) {
-		b.addSplit(40, 80, providerPeer, 0)
-		b.addStep(50, 2, preferNew)
-		b.addAnnounce(70, stored).HoldersV2 = 3
-		b.addHolders(100, history.Version(keyspace), 0)
-		b.addHolders(115, history.Version(keyspace), 0)
-	}},
 	{"never found again", RuleRecordLost, serveBoth, 19, 50, func(b *builder, at float64) {
 		b.addAnnounce(10, stored)
 		b.addHit(at, trackedExpiry)

@@ -10,11 +10,6 @@ import (
 // policy that isPermitted accepts, because it could not have learned the
 // successor. The caller has established that no policy in force is permitted.
 func (c *checker) isStalePolicyCase(peer history.Peer, span interval, isPermitted func(*policy) bool) bool {
-	return c.findStalePolicy(peer, span, isPermitted) != nil
-}
-
-// findStalePolicy returns the earlier policy of isStalePolicyCase, or nil.
-func (c *checker) findStalePolicy(peer history.Peer, span interval, isPermitted func(*policy) bool) *policy {
 	policies := c.migration.policies
 	for i := len(policies) - 2; i >= 0; i-- {
 		if stale, successor := &policies[i], &policies[i+1]; isPermitted(stale) && stale.inForce.start <= span.end {
@@ -22,13 +17,10 @@ func (c *checker) findStalePolicy(peer history.Peer, span interval, isPermitted 
 				// Installation takes at least one membership lease.
 				successor.unaware = c.findUnawarePeers(min(successor.issued.end, stale.inForce.end-c.header.MembershipLease))
 			}
-			if !successor.unaware[peer].overlaps(span) {
-				return nil
-			}
-			return stale
+			return successor.unaware[peer].overlaps(span)
 		}
 	}
-	return nil
+	return false
 }
 
 // propagation is one peer's progress toward learning one policy.

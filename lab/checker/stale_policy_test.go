@@ -2,7 +2,6 @@ package checker
 
 import (
 	"testing"
-	"time"
 
 	"github.com/wayfern/wayfern/lab/history"
 )
@@ -89,21 +88,10 @@ var stalePolicyCases = []ruleCase{
 		b.addStep(50, 3, preferNew)
 		b.addLookup(at, v1, history.VersionRefused)
 	}},
-	{"STORED after the time to learn", RuleFalseConfirmation, newOnly, 85.1, 85, func(b *builder, at float64) {
+	{"multihash beyond a split after the status", RuleMultihashLeaked, newOnly, 69, 71, func(b *builder, at float64) {
 		b.addSplit(40, 80, providerPeer, 0)
-		b.addStep(50, 2, preferNew)
-		b.addAnnounce(at, stored).HoldersV2 = 3
-	}},
-	{"STORED after the write grace", RuleFalseConfirmation, newOnly, 74.2, 74.1, func(b *builder, at float64) {
-		b.header.WriteGrace = 20 * time.Second
-		b.addSplit(40, 80, providerPeer, 0)
-		b.addStep(50, 2, preferNew)
-		b.addAnnounce(at, stored).HoldersV2 = 3
-	}},
-	{"STORED that no earlier policy permits", RuleFalseConfirmation, newOnly, 2, 3, func(b *builder, holderCount float64) {
-		b.addSplit(40, 80, providerPeer, 0)
-		b.addStep(50, 2, preferNew)
-		b.addAnnounce(70, stored).HoldersV2 = int(holderCount)
+		b.add(at, history.Event{NewOnlyReported: &history.NewOnlyReported{}})
+		b.addLeak(70, history.SiteNewPeerMessage)
 	}},
 	{"multihash after a pause", RuleMultihashLeaked, newOnly, 85.1, 85, func(b *builder, at float64) {
 		b.addFault(40, 80, history.FaultPause, providerPeer)
@@ -144,7 +132,7 @@ func TestRecordStoredUnderAStalePolicyIsOwedToOldReaders(t *testing.T) {
 	b.addStep(50, 2, preferNew)
 	b.addAnnounce(70, stored).HoldersV2 = 3
 	b.addLookup(100, v1, history.NotFound)
-	if report := Check(b.events); report.StalePolicyCases.Count != 1 || report.Promises[promiseStored].Violations[RuleStoredMissing] == nil {
-		t.Errorf("expected a stale-policy case and a missing record, got\n%v", report)
+	if report := Check(b.events); report.Promises[promiseStored].Violations[RuleStoredMissing] == nil {
+		t.Errorf("expected a missing record, got\n%v", report)
 	}
 }

@@ -31,6 +31,10 @@ type monitor struct {
 	// of the latest poll that showed them stopped for good.
 	isResuming   bool
 	beforeResume history.Time
+	// isStopping means that v1 writes are stopping, ahead of the policy of new-only, and
+	// beforeStop is the start of the latest poll that showed no step.
+	isStopping bool
+	beforeStop history.Time
 	// isNewOnlyReported is true while the status says new-only.
 	isNewOnlyReported bool
 	holds             history.HoldTracker
@@ -92,7 +96,10 @@ func (r *runner) handleStatus(start history.Time, status *wire.NetworkStatus) {
 		r.record(history.Event{NewOnlyReported: &history.NewOnlyReported{}})
 	}
 	m.isNewOnlyReported = governor.Phase == migration.NewOnly
-	if governor.PendingPhase == nil {
+	if governor.PendingPhase == nil && governor.OldWrites == nil {
+		m.beforeStop = start
+	}
+	if m.isStopping = governor.IsStoppingOldWrites; governor.PendingPhase == nil || m.isStopping {
 		m.pendingPhase, m.beforeStep = "", start
 	} else if pending := history.Phase(governor.PendingPhase.String()); pending != m.pendingPhase {
 		m.pendingPhase, m.pendingTime = pending, r.getTime()
@@ -128,6 +135,8 @@ func (r *runner) recordInstalledPolicy(installed *policy.Policy, phase history.P
 	isOldStopped := !installed.Required.Contains(world.OldVersion)
 	if m.isOldStopped() && !isOldStopped {
 		earliest = max(earliest, m.beforeResume)
+	} else if isOldStopped && !m.isOldStopped() {
+		earliest = max(earliest, m.beforeStop)
 	}
 	if phase != m.getPhase() {
 		earliest = max(earliest, m.beforeStep)
@@ -150,7 +159,9 @@ func (r *runner) recordInstalledPolicy(installed *policy.Policy, phase history.P
 func (r *runner) recordPendingPolicy() {
 	m := &r.monitor
 	sequence, phase := m.installed.Sequence+1, m.getPhase()
-	if m.pendingPhase != "" {
+	if m.isStopping && !m.isOldStopped() {
+		r.record(history.Event{PolicyIssued: &history.PolicyIssued{Sequence: sequence, Phase: phase, V1Stopped: true, ObservationDelay: r.getTime() - m.beforeSuccessor}})
+	} else if m.pendingPhase != "" {
 		r.record(history.Event{PolicyIssued: &history.PolicyIssued{
 			Sequence: sequence, Phase: m.pendingPhase, V1Stopped: m.isOldStopped(), ObservationDelay: r.getTime() - m.beforeStep,
 		}})

@@ -101,11 +101,7 @@ func TestIdleProvidersHideIDsOnceAnyStatusSaysNewOnly(t *testing.T) {
 	n.Run(n.Config.WriteGrace)
 	// This provider misses every heartbeat from the last one in prefer-new on.
 	cutOff := providers[0]
-	if !n.WaitUntil(10*time.Minute, func() bool {
-		return n.getServers()[0].Peer.GetStatus().Policy.MinReadVersion == newVersion
-	}) {
-		t.Fatal("the network did not refuse old readers")
-	}
+	n.waitForLastPolicyWithV1()
 	n.Partition([]*simulation.Node{cutOff})
 	n.waitForReportedPhase(migration.NewOnly)
 	n.Heal()
@@ -127,7 +123,9 @@ func TestProviderOfALaggingServerHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) 
 		return server.Peer.Router.Directory.GetPolicy().Required.Contains(oldVersion)
 	}
 	servers := n.getServers()
-	if !n.RunUntil(time.Minute, func() bool { return !writesOld(servers[0]) }) {
+	if !n.RunUntil(time.Minute, func() bool {
+		return slices.ContainsFunc(servers, func(server *simulation.Node) bool { return !writesOld(server) })
+	}) {
 		t.Fatal("v1 writes did not stop")
 	}
 	index := slices.IndexFunc(servers, writesOld)
@@ -210,14 +208,22 @@ func TestV1WritesResumeOnlyOnCommand(t *testing.T) {
 	n.expectFound(contents, n.newClient)
 }
 
+// waitForLastPolicyWithV1 returns the first policy of the step to new-only, once a server has it.
+func (n *network) waitForLastPolicyWithV1() *policy.Policy {
+	n.t.Helper()
+	directory := n.getServers()[0].Peer.Router.Directory
+	if !n.RunUntil(10*time.Minute, func() bool { return !directory.GetPolicy().Complete.Contains(oldVersion) }) {
+		n.t.Fatal("the step to new-only did not begin")
+	}
+	return directory.GetPolicy()
+}
+
 // A small Store asks for no reservation, and is repeated for as long as its server is busy.
 func TestRetriedWriteHidesIDsOnceTheProviderKnowsNewOnly(t *testing.T) {
 	n := newNetwork(t, 22, 22)
 	n.oldClient.Crash()
 	n.execute(policy.CommandResume)
-	if !n.RunUntil(time.Minute, func() bool { return n.getServers()[0].Peer.GetStatus().Policy.MinReadVersion == newVersion }) {
-		t.Fatal("the network did not refuse old readers")
-	}
+	n.waitForLastPolicyWithV1()
 	for _, server := range n.getServers() {
 		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
 			if store, isStore := request.(*wire.Store); isStore && store.Context.Keyspace == oldVersion {
@@ -238,18 +244,15 @@ func TestRetriedWriteHidesIDsOnceTheProviderKnowsNewOnly(t *testing.T) {
 
 // The write begins under a valid policy check, and is retried for longer than that lasts.
 func TestWriteRetriedAcrossASplitHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) {
-	for name, minReadVersion := range map[string]keyspace.Version{"old readers served": oldVersion, "old readers refused": newVersion} {
+	for name, knowsStep := range map[string]bool{"before the step": false, "during the step": true} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 22, 22, func(p *config.Parameters) { p.HeartbeatInterval, p.ProbeInterval = 20*time.Second, 10*time.Second })
 			n.oldClient.Crash()
 			n.execute(policy.CommandResume)
 			n.Run(n.Config.WriteGrace)
-			server, provider := n.getServers()[0].Peer, n.newClient.Peer
-			if !n.RunUntil(10*time.Minute, func() bool { return server.Router.Directory.GetPolicy().MinReadVersion == newVersion }) {
-				t.Fatal("the network did not refuse old readers")
-			}
-			if minReadVersion == newVersion {
-				provider.Router.Directory.AddPolicy(server.Router.Directory.GetPolicy())
+			provider := n.newClient.Peer
+			if last := n.waitForLastPolicyWithV1(); knowsStep {
+				provider.Router.Directory.AddPolicy(last)
 			}
 			hasWritten := false
 			n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
@@ -260,8 +263,8 @@ func TestWriteRetriedAcrossASplitHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) 
 			}
 			provider.Provide(n.newContents(1), 5*time.Minute, func([]announce.Result, error) {})
 			n.waitForReportedPhase(migration.NewOnly)
-			if actual := provider.GetStatus().Policy.MinReadVersion; !hasWritten || actual != minReadVersion {
-				t.Fatalf("hasWritten is %t under MinReadVersion %d, expected true and %d", hasWritten, actual, minReadVersion)
+			if complete := provider.GetStatus().Policy.Complete; !hasWritten || complete.Contains(oldVersion) == knowsStep {
+				t.Fatalf("hasWritten is %t with the complete keyspaces %v, expected true and v1 only before the step", hasWritten, complete.List())
 			}
 			// The split could heal before any of these messages.
 			if counts := n.countExposures(func() { n.Run(10 * time.Second) }); len(counts) > 0 {

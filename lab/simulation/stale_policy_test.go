@@ -1,0 +1,148 @@
+package simulation_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// useLowGates lets the network step although a split hides many of its servers.
+func useLowGates(p *config.Parameters) { p.PreferNewGate, p.NewOnlyGate = 0.1, 0.2 }
+
+func (n *network) expectNoExposure(provider *simulation.Node) {
+	n.t.Helper()
+	if counts := n.countExposures(func() {
+		if _, err := provider.Provide(n.newContents(1)...); err != nil {
+			n.t.Fatal(err)
+		}
+	}); len(counts) > 0 {
+		n.t.Errorf("messages of %s with a multihash: %v", provider.Name, counts)
+	}
+}
+
+func TestProviderBeyondASplitHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) {
+	for name, serverCount := range map[string]int{"two servers": 2, "a write quorum": 16} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 30, 30, useLowGates)
+			n.AddPeer(config.RoleClient, newVersion)
+			n.store(n.newClient, 1)
+			n.Run(5 * time.Second)
+			n.Partition(append(n.getServers()[:serverCount], n.newClient))
+			n.execute(policy.CommandResume)
+			n.waitForReportedPhase(migration.NewOnly)
+			n.expectNoExposure(n.newClient)
+			n.newClient.Crash()
+			n.newClient.Start()
+			n.expectNoExposure(n.newClient)
+		})
+	}
+}
+
+func TestOldReadersAreServedUntilProvidersHaveStoppedWritingV1(t *testing.T) {
+	n := newNetwork(t, 30, 30, useLowGates, func(p *config.Parameters) { p.WriteGrace = time.Minute })
+	n.waitForPhase("prefer-new")
+	n.Partition(n.getServers()[:3])
+	n.execute(policy.CommandResume)
+	n.waitForStatus("stopped v1 writes", time.Minute, func(s migration.Status) bool { return s.OldWrites != nil })
+	contents := n.store(n.newClient, 1)
+	for n.expectOutcome(n.oldClient, contents[0], lookup.Found, lookup.VersionRefused).Outcome == lookup.Found && n.Elapsed() < 5*time.Minute {
+		n.Run(time.Second)
+	}
+	n.waitForStatus("new-only within a lease of the first refusal", n.Config.MembershipLease+2*n.Config.ReadingInterval, func(s migration.Status) bool { return s.Phase == migration.NewOnly })
+}
+
+func TestProviderThatCannotVerifyThePolicyHidesIDs(t *testing.T) {
+	n := newNetwork(t, 22, 22)
+	n.moveToNewOnly()
+	n.oldClient.Crash()
+	for _, server := range n.getServers() {
+		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			server.Peer.HandleRequest(caller, request, func(message wire.Message) {
+				switch reply := message.(type) {
+				case *wire.QueryReply:
+					reply.Context.Policy = nil
+				case *wire.StoreReply:
+					reply.Context.Policy = nil
+				case *wire.HeartbeatReply:
+					reply.Context.Policy = nil
+				}
+				send(message)
+			})
+		}))
+	}
+	n.expectNoExposure(n.AddPeer(config.RoleClient, newVersion))
+}
+
+func TestProviderBesideARestartedServerHidesIDs(t *testing.T) {
+	n := newNetwork(t, 22, 22)
+	site := []*simulation.Node{n.getServers()[0], n.newClient}
+	n.stop(site...)
+	n.moveToNewOnly()
+	n.oldClient.Crash()
+	n.Partition(site)
+	start(site...)
+	router := n.newClient.Peer.Router
+	router.SendQuery(site[0].Endpoint, router.NewQuery(oldVersion, keyspace.Position{}), func(*routing.Reply, error) {})
+	n.expectNoExposure(n.newClient)
+}
+
+func TestProviderThatStartsWithoutCoordinatorsStoresForTheWriteGrace(t *testing.T) {
+	n := newNetwork(t, 22, 22, func(p *config.Parameters) { p.WriteGrace = 2 * time.Minute })
+	n.Run(n.Config.RefreshInterval)
+	crash(append(slices.Clone(n.Coordinators), n.newClient)...)
+	n.Run(time.Minute)
+	n.newClient.Start()
+	n.store(n.newClient, 1)
+	n.store(n.getServers()[0], 1)
+	n.Run(n.Config.WriteGrace)
+	n.expectNoExposure(n.newClient)
+}
+
+func TestRenewalOutlastsTheWriteGraceWithoutCoordinators(t *testing.T) {
+	n := newNetwork(t, 22, 0, useShortLifetime)
+	contents := n.store(n.newClient, 3)
+	crash(n.Coordinators...)
+	n.Run(n.Config.WriteGrace + 3*n.Config.RecordLifetime)
+	n.expectFound(contents, n.newClient)
+}
+
+func TestCutOffProviderIsStoredOnlyWithEveryKeyspaceThatTheStatusRequires(t *testing.T) {
+	for name, added := range map[string]keyspace.Version{"prefer-new": newVersion, "resumed v1 writes": oldVersion} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 40, 40, useLowGates, func(p *config.Parameters) { p.WriteGrace = time.Minute })
+			n.AddPeer(config.RoleClient, newVersion)
+			provider, commands := n.oldClient, []policy.CommandKind{policy.CommandResume}
+			if added == oldVersion {
+				n.moveToNewOnly()
+				provider, commands = n.newClient, []policy.CommandKind{policy.CommandStepBack, policy.CommandResumeOldWrites}
+			}
+			content := n.newContents(1)[0]
+			n.store(provider, 1)
+			n.Partition(append(n.getReplicas(oldVersion+newVersion-added, content)[:16], provider))
+			for _, command := range commands {
+				n.execute(command)
+			}
+			if !n.WaitUntil(5*time.Minute, func() bool {
+				status, err := n.GetStatus()
+				return err == nil && (status.InstalledPolicy.Required.Contains(added) || n.getMigrationStatus().Keyspaces[added-1].Required)
+			}) {
+				t.Fatalf("keyspace %d is not required:\n%s", added, n.getMigrationStatus().Format())
+			}
+			results, err := provider.Provide(content)
+			if err != nil || slices.ContainsFunc(results, func(r announce.Result) bool { return r.IsStored }) {
+				t.Errorf("the announce returned %+v (error %v) with %d holders in keyspace %d, expected UNCONFIRMED", results, err, len(n.GetHolders(added, content)), added)
+			}
+		})
+	}
+}
