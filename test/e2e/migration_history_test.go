@@ -102,7 +102,7 @@ type phaseReading struct {
 
 // mayRefuse reports whether a server may have a policy that refuses old readers.
 func (r phaseReading) mayRefuse() bool {
-	return r.Phase == migration.NewOnly || r.PendingPhase != nil && *r.PendingPhase == migration.NewOnly
+	return r.Phase == migration.NewOnly || r.PendingPhase != nil && *r.PendingPhase == migration.NewOnly && !r.IsStoppingOldWrites
 }
 
 // mayServe reports whether a leased server may have a policy that serves old readers.
