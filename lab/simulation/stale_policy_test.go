@@ -17,8 +17,8 @@ import (
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
-// useLowGates lets the network step although a split hides many of its servers.
-func useLowGates(p *config.Parameters) { p.PreferNewGate, p.NewOnlyGate = 0.1, 0.2 }
+// useGatesBelowASplit lets the network step although a split hides many of its servers.
+func useGatesBelowASplit(p *config.Parameters) { p.PreferNewGate, p.NewOnlyGate = 0.1, 0.2 }
 
 func (n *network) expectNoExposure(provider *simulation.Node) {
 	n.t.Helper()
@@ -34,7 +34,7 @@ func (n *network) expectNoExposure(provider *simulation.Node) {
 func TestProviderBeyondASplitHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) {
 	for name, serverCount := range map[string]int{"two servers": 2, "a write quorum": 16} {
 		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 30, 30, useLowGates)
+			n := newNetwork(t, 30, 30, useGatesBelowASplit)
 			n.AddPeer(config.RoleClient, newVersion)
 			n.store(n.newClient, 1)
 			n.Run(5 * time.Second)
@@ -50,7 +50,7 @@ func TestProviderBeyondASplitHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) {
 }
 
 func TestOldReadersAreServedUntilProvidersHaveStoppedWritingV1(t *testing.T) {
-	n := newNetwork(t, 30, 30, useLowGates, func(p *config.Parameters) { p.WriteGrace = time.Minute })
+	n := newNetwork(t, 30, 30, useGatesBelowASplit, func(p *config.Parameters) { p.WriteGrace = time.Minute })
 	n.waitForPhase("prefer-new")
 	n.Partition(n.getServers()[:3])
 	n.execute(policy.CommandResume)
@@ -120,7 +120,7 @@ func TestRenewalOutlastsTheWriteGraceWithoutCoordinators(t *testing.T) {
 func TestCutOffProviderIsStoredOnlyWithEveryKeyspaceThatTheStatusRequires(t *testing.T) {
 	for name, added := range map[string]keyspace.Version{"prefer-new": newVersion, "resumed v1 writes": oldVersion} {
 		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 40, 40, useLowGates, func(p *config.Parameters) { p.WriteGrace = time.Minute })
+			n := newNetwork(t, 40, 40, useGatesBelowASplit, func(p *config.Parameters) { p.WriteGrace = time.Minute })
 			n.AddPeer(config.RoleClient, newVersion)
 			provider, commands := n.oldClient, []policy.CommandKind{policy.CommandResume}
 			if added == oldVersion {
