@@ -44,6 +44,9 @@ func newNetworkShowCommand() *cobra.Command {
 			case isJSON:
 				return PrintJSON(command, configuration)
 			}
+			if configuration.Operators != nil && len(configuration.Operators) == 0 {
+				command.PrintErrln("warning: no coordinator has named an operator, so the file has none; add them before you give it to a coordinator")
+			}
 			_, err = fmt.Fprint(command.OutOrStdout(), configuration.File)
 			return err
 		})

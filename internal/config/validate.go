@@ -19,6 +19,9 @@ import (
 // maxDuration keeps sums of parameters far from overflow.
 const maxDuration = 10 * 365 * 24 * time.Hour
 
+// MaxOperatorCount bounds the list that coordinators report.
+const MaxOperatorCount = 256
+
 // checker collects defects, so that a user sees all of them at once.
 type checker struct{ defects []error }
 
@@ -49,6 +52,7 @@ func (n *Network) Validate() error {
 	c.require(n.ID != identity.NetworkID{}, "id is missing or zero, expected 32 random hexadecimal digits")
 	c.require(len(n.Coordinators) >= 1 && len(n.Coordinators) <= identity.MaxCommitteeSize,
 		"coordinators has %d entries, expected 1 to %d", len(n.Coordinators), identity.MaxCommitteeSize)
+	c.require(len(n.Operators) <= MaxOperatorCount, "operators has %d entries, expected at most %d", len(n.Operators), MaxOperatorCount)
 	seenIDs, seenAddresses := map[identity.PeerID]bool{}, map[string]bool{}
 	for _, named := range n.NameEndpoints(n.Coordinators) {
 		endpoint, address := named.Endpoint, c.requireAddress("coordinator", named)

@@ -41,8 +41,9 @@ func isGovernorCommand(kind policy.CommandKind) bool {
 
 func (c *Coordinator) checkCommand(command *policy.Command) *wire.Failure {
 	switch {
-	case !slices.Contains(c.network.Operators, command.Operator):
-		return wire.NewFailure(wire.FailureForbidden, "peer id %s is not an operator in the network file", command.Operator)
+	case c.leader == nil: // a follower's file and software do not count
+	case !c.isOperator(command.Operator):
+		return wire.NewFailure(wire.FailureForbidden, "peer id %s is not an operator in the network files of a majority of the coordinators", command.Operator)
 	case !command.Verify(c.network.ID):
 		return wire.NewFailure(wire.FailureInvalid, "the command has no valid signature of operator %s for network %s", command.Operator, c.network.ID)
 	case isGovernorCommand(command.Kind) && c.governor == nil:

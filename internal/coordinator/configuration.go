@@ -28,6 +28,7 @@ func (c *Coordinator) applyRevision() {
 	if c.node != nil {
 		c.node.ApplyRevision(len(c.network.Coordinators), c.network.RenewInterval)
 	}
+	c.saveRevisions()
 	if c.isReplaced() {
 		c.logger.Error("this coordinator has been replaced or removed; stop it", "revision", latest.Sequence)
 	}
@@ -42,7 +43,7 @@ func (c *Coordinator) isReplaced() bool { return c.findCoordinator(c.key.ID()) !
 // one, which may be the leader, and tells a replaced one so.
 func (c *Coordinator) pollRevisions() {
 	c.host.AfterFunc(c.network.RenewInterval, c.pollRevisions)
-	if c.isReplaced() || c.isReady() {
+	if c.saveRevisions(); c.isReplaced() || c.isReady() {
 		return
 	}
 	for index, other := range c.network.Coordinators {

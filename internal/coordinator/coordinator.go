@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/coordinator/consensus"
@@ -17,6 +18,7 @@ import (
 	"github.com/wayfern/wayfern/internal/policy"
 	relaying "github.com/wayfern/wayfern/internal/relay"
 	"github.com/wayfern/wayfern/internal/roster"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -28,6 +30,8 @@ type Config struct {
 	// Key must belong to one of Network.Coordinators.
 	Key     identity.Key
 	Storage Storage
+	// State keeps the revisions apart from Storage. It may be nil.
+	State store.State
 	// HasLostHistory means that Storage is empty because it replaces a damaged one.
 	HasLostHistory bool
 	// Governor may be nil, and then the policy never changes.
@@ -61,9 +65,17 @@ type Coordinator struct {
 	logger   *slog.Logger
 	// index is this coordinator's index in the committee.
 	index int
+	// processID is wire.Sender.ProcessID.
+	processID    uint64
+	fellows      [identity.MaxCommitteeSize]fellow
+	displacement displacement
+	witnesses    witnesses
 
 	configuration *membership.Configuration
 	onRevision    func()
+	saver         revisionSaver
+	// nextUpdateTime is when the revisions of a caller with an unknown key may be verified again.
+	nextUpdateTime time.Duration
 
 	node   *consensus.Node
 	roster *roster.Roster
@@ -102,6 +114,9 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 	c.signer = signer{cache: map[subject]*certification{}, timer: host.NewTimer(h, c.requestSignatures)}
 	c.configuration, c.onRevision = membership.NewConfiguration(c.network), config.OnRevision
 	c.configuration.Logger, c.configuration.OnChange = c.logger, c.applyRevision
+	c.processID = (h.Random().Uint64() ^ uint64(h.Now().UnixNano())) | 1
+	c.witnesses = witnesses{members: map[identity.PeerID]view.Epoch{}, others: map[identity.PeerID]view.Epoch{}}
+	savedRevisions, hasHistory := c.loadRevisions(config.State)
 	var err error
 	c.node, err = consensus.New(consensus.Config{
 		Host:            host.Prioritize(h),
@@ -109,7 +124,8 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 		Count:           count,
 		ElectionTimeout: c.network.RenewInterval,
 		Storage:         config.Storage,
-		HasLostHistory:  config.HasLostHistory,
+		HasLostHistory:  config.HasLostHistory || hasHistory,
+		IsLogWitnessed:  c.isLogWitnessed,
 		Machine:         (*machine)(c),
 		Call:            c.callRaft,
 		Logger:          c.logger,
@@ -120,6 +136,9 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 	if c.configuration.GetSequence() > 0 { // from the snapshot, before c.node was set
 		c.node.ApplyRevision(len(c.network.Coordinators), c.network.RenewInterval)
 	}
+	c.saver.state = config.State
+	c.configuration.Absorb(&wire.Update{Revisions: savedRevisions})
+	c.saveRevisions()
 	h.AfterFunc(c.network.RenewInterval, c.pollRevisions)
 	return c, nil
 }
@@ -143,7 +162,7 @@ func (c *Coordinator) GetStatus() Status {
 
 func (c *Coordinator) isReady() bool {
 	leaderIndex, hasLeader := c.node.FindLeader()
-	return hasLeader && c.node.IsVoter() && (leaderIndex != c.index || c.leader != nil) && !c.isReplaced()
+	return hasLeader && c.node.IsVoter() && (leaderIndex != c.index || c.leader != nil) && !c.isReplaced() && !c.isLagging(leaderIndex)
 }
 
 // HandleRequest implements host.Handler.
@@ -161,12 +180,17 @@ func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, re
 	}
 	switch request := request.(type) {
 	case *wire.Consensus:
-		c.handleConsensus(caller.ID, request.Payload, reply)
+		c.handleConsensus(caller.ID, request, reply)
 	case *wire.GetSeeds:
-		reply(c.getSeeds(request))
+		if c.roster.GetEpoch() == 0 { // the caller would keep to a coordinator that answers
+			reply(wire.NewFailure(wire.FailureBusy, "coordinator %d knows no server, because it has not caught up", c.index))
+		} else {
+			reply(c.getSeeds(request))
+		}
 	case *wire.GetHistory:
 		reply(c.getHistory(request))
 	case *wire.Renew:
+		c.recordWitness(caller.ID, request)
 		c.handleRenewals(caller.ID, request, c.attachRevisions(request, reply))
 	case *wire.GetUpdate:
 		reply(new(c.configuration.NewUpdate(request.Sequence)))
@@ -175,7 +199,7 @@ func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, re
 	case *wire.Execute:
 		c.runOnLeader(c.checkCommand(&request.Command), reply, func(l *leader) { l.queueCommand(&request.Command, reply) })
 	case *wire.GetHealth:
-		reply(&wire.Health{IsLeader: c.leader != nil, IsReady: c.isReady()})
+		reply(&wire.Health{IsLeader: c.leader != nil, IsReady: c.isReady(), Operators: new(wire.Operators(c.network.Operators))})
 	case *wire.GetServers:
 		c.runOnLeader(nil, reply, func(l *leader) { reply(l.listServers(request)) })
 	case *wire.GetStatus:

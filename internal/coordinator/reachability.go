@@ -19,7 +19,8 @@ const dialerCount = 3
 // dialBack tells done whether the server answers a direct call at its address. A
 // member that nobody can reach would count against every quorum of its keys. One
 // lost call or one broken link must refuse no server, so after a quarter of the
-// timeout other members dial too, and after half of it a second query follows.
+// timeout other members dial too, and after half of it a second query follows. Other
+// coordinators dial last, because this one may reach nobody but them.
 func (c *Coordinator) dialBack(endpoint identity.Endpoint, request *wire.Renew, done func(isReachable bool)) {
 	query, timeout, direct := wire.NewHealthQuery(request.Disk.Keyspace, endpoint.ID.Position()), c.network.RenewInterval*3/4, c.relays.Host
 	var cancels []func()
@@ -29,8 +30,8 @@ func (c *Coordinator) dialBack(endpoint identity.Endpoint, request *wire.Renew, 
 		}
 		done(!errors.Is(err, host.ErrTimeout))
 	}
-	askDialers := func() {
-		for _, dialer := range c.selectDialers(endpoint.ID) {
+	askDialers := func(dialers []identity.Endpoint) {
+		for _, dialer := range dialers {
 			cancels = append(cancels, host.Call(direct, dialer, &wire.DialBack{Target: endpoint, Query: *query}, timeout, func(_ *wire.Empty, err error) {
 				if err == nil {
 					finish(nil, nil)
@@ -38,8 +39,19 @@ func (c *Coordinator) dialBack(endpoint identity.Endpoint, request *wire.Renew, 
 			}))
 		}
 	}
-	cancels = append(cancels, direct.Call(endpoint, query, timeout, finish), direct.AfterFunc(timeout/4, askDialers),
-		direct.AfterFunc(timeout/2, func() { cancels = append(cancels, direct.Call(endpoint, query, timeout/2, finish)) }))
+	cancels = append(cancels, direct.Call(endpoint, query, timeout, finish), direct.AfterFunc(timeout/4, func() { askDialers(c.selectDialers(endpoint.ID)) }),
+		direct.AfterFunc(timeout/2, func() { cancels = append(cancels, direct.Call(endpoint, query, timeout/2, finish)) }),
+		direct.AfterFunc(timeout*5/8, func() { askDialers(c.selectResponsiveCoordinators()) }))
+}
+
+// selectResponsiveCoordinators returns up to dialerCount others that answer this one.
+func (c *Coordinator) selectResponsiveCoordinators() (selected []identity.Endpoint) {
+	for index, other := range c.network.Coordinators {
+		if c.node.IsResponsive(index) && len(selected) < dialerCount {
+			selected = append(selected, other)
+		}
+	}
+	return selected
 }
 
 // selectDialers returns random members, or other coordinators while there are too few.

@@ -35,7 +35,7 @@ type relayedRenewal struct {
 
 func (r *relayedRenewal) Code(c *codec.Codec) {
 	r.id.Code(c)
-	r.request.Code(c)
+	r.request.CodeFields(c)
 	c.Flags(&r.isReachable)
 }
 

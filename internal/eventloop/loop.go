@@ -215,12 +215,17 @@ func (t *timer) cancel() {
 	}
 }
 
-// PreferCoordinators keeps the handshakes of coordinators from waiting behind those of servers.
+// PreferCoordinators keeps the handshakes of coordinators from waiting behind those of
+// servers, and exempts their authenticated requests from the rate limits.
 func (l *Loop) PreferCoordinators(coordinators identity.Committee) {
 	var sources []netip.Addr
+	var ids []identity.PeerID
 	for _, coordinator := range coordinators {
-		sources = append(sources, coordinator.Address.Addr().Unmap())
+		sources, ids = append(sources, coordinator.Address.Addr().Unmap()), append(ids, coordinator.ID)
 	}
+	l.mutex.Lock()
+	l.rates.coordinators = ids
+	l.mutex.Unlock()
 	l.inbound.SetPreferredSources(sources)
 	l.outbound.SetPreferredSources(sources)
 }

@@ -2,9 +2,11 @@ package eventloop
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/census"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/transport"
 )
 
@@ -42,12 +44,14 @@ type rateLimiter struct {
 	limits    RateLimits
 	windowEnd time.Duration
 	counts    map[rateKey]int
+	// coordinators are exempt, so that no limit can stop consensus or the transfer of a snapshot.
+	coordinators []identity.PeerID
 }
 
 // chargeRequest counts request, or returns an encoded refusal.
 func (r *rateLimiter) chargeRequest(request *transport.Request, id laneID, now time.Duration) (refusal []byte) {
 	address := request.From.Address
-	if r.limits == (RateLimits{}) || address.Addr().IsLoopback() || request.IsLocal {
+	if r.limits == (RateLimits{}) || address.Addr().IsLoopback() || request.IsLocal || request.Authenticated && slices.Contains(r.coordinators, request.From.ID) {
 		return nil
 	}
 	if now >= r.windowEnd {

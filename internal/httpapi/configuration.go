@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
 )
 
 const configurationPath = "/api/v1/network/configuration"
@@ -15,6 +16,8 @@ type Configuration struct {
 	Revision     uint64                 `json:"revision"`
 	Coordinators []config.NamedEndpoint `json:"coordinators"`
 	Parameters   map[string]string      `json:"parameters"`
+	// Operators is those of the coordinators that answered.
+	Operators []identity.PeerID `json:"operators"`
 	// File is a network file for new peers and coordinators.
 	File string `json:"file"`
 }
@@ -25,7 +28,7 @@ func (a *api) getConfiguration(r *http.Request) (any, error) {
 		return nil, err
 	}
 	file, err := config.EncodeNetwork(network)
-	response := Configuration{Revision: network.Revision, Coordinators: network.NameEndpoints(network.Coordinators), Parameters: map[string]string{}, File: string(file)}
+	response := Configuration{Revision: network.Revision, Coordinators: network.NameEndpoints(network.Coordinators), Parameters: map[string]string{}, Operators: append([]identity.PeerID{}, network.Operators...), File: string(file)}
 	for _, parameter := range network.ListParameters() {
 		response.Parameters[parameter.Key] = parameter.Value
 	}

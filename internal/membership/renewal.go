@@ -126,6 +126,7 @@ func (m *Member) newRenew() *wire.Renew {
 		PolicySequence:   m.config.Directory.getCertifiedSequence(),
 		RevisionSequence: m.config.Directory.Configuration.GetSequence(),
 		NeedsDialBack:    m.config.Client.measureSilence() > silentProbeCount*m.config.Network.ProbeInterval,
+		Witness:          &wire.Witness{Epoch: m.state.knownEpoch},
 	}
 	if m.state.view != nil {
 		request.ViewEpoch = m.state.view.Epoch

@@ -67,9 +67,16 @@ func (r *Resolver) Call(to identity.Endpoint, request wire.Message, timeout time
 	})
 }
 
+// RefreshAddress replaces the address of endpoint if its name no longer has it. Then it runs done, possibly at once.
+func (r *Resolver) RefreshAddress(endpoint identity.Endpoint, done func()) {
+	r.lookUpName(endpoint, false, done)
+}
+
 // resolve replaces the address of failed with the next one of its name, if it has a name.
-func (r *Resolver) resolve(failed identity.Endpoint, done func()) {
-	name, hasName := r.live.HostNames[failed.ID]
+func (r *Resolver) resolve(failed identity.Endpoint, done func()) { r.lookUpName(failed, true, done) }
+
+func (r *Resolver) lookUpName(endpoint identity.Endpoint, hasFailed bool, done func()) {
+	name, hasName := r.live.HostNames[endpoint.ID]
 	if hasName && r.states[name] == nil {
 		r.states[name] = &resolution{}
 	}
@@ -85,8 +92,9 @@ func (r *Resolver) resolve(failed identity.Endpoint, done func()) {
 			r.logger.Warn("cannot resolve a host name of the network", "name", name.Name, "error", err)
 		}
 		*state = resolution{nextTime: r.Uptime() + r.live.RenewInterval, err: err}
-		if len(ips) > 0 && r.live.HostNames[failed.ID] == name {
-			r.setAddress(failed, name, ips)
+		isKept := !hasFailed && slices.ContainsFunc(ips, func(ip netip.Addr) bool { return ip.Unmap() == endpoint.Address.Addr() })
+		if len(ips) > 0 && !isKept && r.live.HostNames[endpoint.ID] == name {
+			r.setAddress(endpoint, name, ips)
 		}
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/wayfern/wayfern/internal/eventloop"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/store/disk"
 )
 
 // CoordinatorConfig is what a Coordinator is made of.
@@ -81,6 +82,7 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	s.resources = append(s.resources, storage)
 	s.coordinator, err = evaluate(context.Background(), &s.process, func() (*coordinator.Coordinator, error) {
 		coordinatorConfig := coordinator.Config{Network: s.live, OnRevision: s.applyRevision, Key: c.Key, Storage: storage, HasLostHistory: hasLostHistory, Logger: s.logger}
+		coordinatorConfig.State = disk.NewStateFileOn(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, revisionsName))
 		if c.NewGovernor != nil {
 			coordinatorConfig.Governor = c.NewGovernor(&s.live.Parameters)
 		}

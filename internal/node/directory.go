@@ -23,6 +23,8 @@ const (
 	catalogName = "catalog"
 	stateName   = "peer.state"
 	raftName    = "raft"
+	// revisionsName is a coordinator's.
+	revisionsName = "revisions.state"
 )
 
 // ErrDirectoryInUse marks a data directory that another process has open.

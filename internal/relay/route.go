@@ -127,12 +127,16 @@ func (h *Host) selectRelay(target identity.Endpoint, tried []identity.Endpoint) 
 	if h.Topology != nil {
 		candidates = h.Topology.ListRelays(target, isCoordinator, h.random)
 	}
+	r, hasRoute := h.routes.Peek(target)
 	if isCoordinator { // they have little time to spare, but are all that a new network has
+		cost := h.network.RenewInterval / 8
+		if hasRoute && len(r.triedRelays) > 0 && !h.isCoordinator(r.triedRelays[len(r.triedRelays)-1]) {
+			cost = -SharedHostCost // they take turns with the servers, which the target may be cut off from
+		}
 		for _, coordinator := range h.network.Coordinators {
-			candidates = append(candidates, Candidate{coordinator, h.network.RenewInterval / 8})
+			candidates = append(candidates, Candidate{coordinator, cost})
 		}
 	}
-	r, hasRoute := h.routes.Peek(target)
 	for _, candidate := range candidates {
 		endpoint := candidate.Endpoint
 		if endpoint.ID == h.self || endpoint.ID == target.ID || slices.Contains(tried, endpoint) {

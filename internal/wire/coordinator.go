@@ -48,6 +48,25 @@ type Renew struct {
 	NeedsDialBack bool
 	// Companion, if not nil, renews the lease of another keyspace as well.
 	Companion *CompanionRenewal
+	// Witness is nil in the requests of earlier releases.
+	Witness *Witness
+}
+
+// Witness lets a restarted coordinator notice that its log lacks committed entries.
+type Witness struct {
+	// Epoch is the latest that the server knows to be committed.
+	Epoch view.Epoch
+}
+
+// Code implements codec.Value.
+func (m *Witness) Code(c *codec.Codec) { codec.Uint(c, &m.Epoch) }
+
+// GetKnownEpoch returns the latest committed epoch that the request names.
+func (m *Renew) GetKnownEpoch() view.Epoch {
+	if m.Witness == nil {
+		return m.ViewEpoch
+	}
+	return max(m.ViewEpoch, m.Witness.Epoch)
 }
 
 // CompanionRenewal has the fields of a Renew that differ between keyspaces.
@@ -64,6 +83,12 @@ func (m *CompanionRenewal) Code(c *codec.Codec) {
 
 // Code implements codec.Value.
 func (m *Renew) Code(c *codec.Codec) {
+	m.CodeFields(c)
+	codec.Extension(c, 2, &m.Witness)
+}
+
+// CodeFields is Code without the extensions, for a request within another value.
+func (m *Renew) CodeFields(c *codec.Codec) {
 	m.Disk.Code(c)
 	identity.CodeAddress(c, &m.Address)
 	m.Software.Code(c)
@@ -270,7 +295,14 @@ type Redirect struct {
 func (m *Redirect) Code(c *codec.Codec) { codec.Uint(c, &m.LeaderIndex) }
 
 // Consensus is a request or reply between coordinators, which define its payload.
-type Consensus struct{ Payload []byte }
+type Consensus struct {
+	Payload []byte
+	// Sender is nil in a reply, and in the requests of earlier releases.
+	Sender *Sender
+}
 
 // Code implements codec.Value.
-func (m *Consensus) Code(c *codec.Codec) { codec.Bytes(c, &m.Payload, 1<<22) }
+func (m *Consensus) Code(c *codec.Codec) {
+	codec.Bytes(c, &m.Payload, 1<<22)
+	codec.Extension(c, 2, &m.Sender)
+}

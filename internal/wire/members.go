@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 )
@@ -97,7 +98,22 @@ type GetHealth struct{}
 func (*GetHealth) Code(*codec.Codec) {}
 
 // Health answers GetHealth.
-type Health struct{ IsLeader, IsReady bool }
+type Health struct {
+	IsLeader, IsReady bool
+	// Operators is nil in the replies of earlier releases.
+	Operators *Operators
+}
 
 // Code implements codec.Value.
-func (m *Health) Code(c *codec.Codec) { c.Flags(&m.IsLeader, &m.IsReady) }
+func (m *Health) Code(c *codec.Codec) {
+	c.Flags(&m.IsLeader, &m.IsReady)
+	codec.Extension(c, 2, &m.Operators)
+}
+
+// Operators is the operators in a coordinator's network file.
+type Operators []identity.PeerID
+
+// Code implements codec.Value.
+func (m *Operators) Code(c *codec.Codec) {
+	codec.Slice(c, (*[]identity.PeerID)(m), config.MaxOperatorCount)
+}

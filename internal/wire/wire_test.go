@@ -171,6 +171,14 @@ func removeLastExtension(message Message) Message {
 			reply.FullStore = nil
 		}
 		return &reply
+	case *Renew:
+		request := *message
+		request.Witness = nil
+		return &request
+	case *Consensus:
+		return &Consensus{Payload: message.Payload}
+	case *Health:
+		return &Health{IsLeader: message.IsLeader, IsReady: message.IsReady}
 	}
 	return message
 }

@@ -14,21 +14,25 @@ import (
 )
 
 // countLookupRequests returns the requests that all peers send for an absent lookup by
-// reader, those of bridges and the reader's relayed attempts included.
+// reader, those of bridges and the reader's relayed attempts included. Such an attempt counts
+// twice: when it is sealed, and when it is sent. The reader also relays heartbeats and
+// requests for seeds, at times that do not depend on the lookup.
 func (n *network) countLookupRequests(reader *simulation.Node, content []byte, expected lookup.Outcome) (count int) {
 	n.t.Helper()
+	isCounted := false // about the previous message, which a Relay carries
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
 		switch message := message.(type) {
 		case *wire.Query:
-			if message.IsAbandoned != nil { // only a lookup sets it
-				count++
-			}
+			isCounted = message.IsAbandoned != nil // only a lookup sets it
 		case *wire.DelegatedRead:
-			count++
+			isCounted = true
 		case *wire.Relay:
-			if from == reader.Endpoint {
-				count += 2
-			}
+			isCounted = isCounted && from == reader.Endpoint
+		default:
+			isCounted = false
+		}
+		if isCounted {
+			count++
 		}
 	}
 	n.expectOutcome(reader, content, expected)
@@ -42,7 +46,7 @@ func TestFailingLookupCostsAFewCalmOnes(t *testing.T) {
 		// deadCount is the replicas of each keyspace that crash with the coordinators, and so stay listed.
 		deadCount int
 		maxRatio  float64
-	}{"coordinators are down": {0, 3}, "replicas are down too": {5, 4}} {
+	}{"coordinators are down": {0, 3}, "replicas are down too": {5, 3.75}} {
 		for _, isSteppedBack := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				n := newNetwork(t, 60, 60)

@@ -87,7 +87,7 @@ func (n *Node) startOnHost(h host.Host, logger *slog.Logger) (handler host.Handl
 	var err error
 	if n.Role == config.RoleCoordinator {
 		governor := migration.NewGovernor(&network.Parameters)
-		n.Coordinator, err = coordinator.New(h, coordinator.Config{Network: network, Key: n.Key, Storage: n.Disk.Raft, Governor: governor, Logger: logger})
+		n.Coordinator, err = coordinator.New(h, coordinator.Config{Network: network, Key: n.Key, Storage: n.Disk.Raft, State: n.Disk.State, Governor: governor, Logger: logger})
 		handler = n.Coordinator
 	} else {
 		n.Peer, err = peer.New(n.Faults.WrapHost(h), n.newPeerConfig(network, logger))

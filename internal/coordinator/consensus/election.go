@@ -78,7 +78,7 @@ func (n *Node) tickRaft() {
 		n.reconfigure()
 	case status.GetTerm() != n.election.term:
 		n.postponeElection()
-	case now >= n.election.campaignTime && !n.isStalled():
+	case now >= n.election.campaignTime && !n.isStalled() && n.canVoteFor(n.config.Index):
 		_ = n.raw.ForgetLeader() // never fails
 		n.campaign()
 	case now >= n.election.contactTime+forgetTickCount*n.getTickInterval():

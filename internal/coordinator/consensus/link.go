@@ -17,6 +17,9 @@ const (
 	chunkSize = 512 << 10
 	// timePerByte extends the timeout of a call for a link of 1 Mbit/s.
 	timePerByte = 8 * time.Microsecond
+	// maxHalvingCount is the failed calls after which a transfer's chunks get no smaller.
+	// One that fails more often in a row ends the transfer.
+	maxHalvingCount = 5
 )
 
 // peer is what a node knows of another coordinator.
@@ -129,21 +132,37 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 		n.sendChunk(index, &chunk{isLast: true, data: marshalProto(message)}, report)
 	default:
 		p.isSendingChunks = true
-		n.sendChunks(index, n.config.Host.Random().Uint64(), marshalProto(message), 0, func(err error) {
+		n.sendChunks(index, &transfer{id: n.config.Host.Random().Uint64(), data: marshalProto(message), term: message.GetTerm()}, func(err error) {
 			p.isSendingChunks = false
 			report(err)
 		})
 	}
 }
 
-func (n *Node) sendChunks(index int, transferID uint64, data []byte, offset int, done func(error)) {
-	end := min(offset+chunkSize, len(data))
-	n.sendChunk(index, &chunk{transferID: transferID, offset: offset, isLast: end == len(data), data: data[offset:end]}, func(err error) {
-		if err != nil || end == len(data) {
+// transfer is a leader's message of several chunks. A failed chunk is sent again at half
+// the size, so that neither a lossy nor a slow link restarts the transfer for ever.
+type transfer struct {
+	id, term uint64
+	data     []byte
+	// offset is the bytes that have been acknowledged.
+	offset int
+	// failureCount is the failed calls in a row, and halvingCount all of them.
+	failureCount, halvingCount int
+}
+
+func (n *Node) sendChunks(index int, t *transfer, done func(error)) {
+	end := min(t.offset+chunkSize>>min(t.halvingCount, maxHalvingCount), len(t.data))
+	n.sendChunk(index, &chunk{transferID: t.id, offset: t.offset, isLast: end == len(t.data), data: t.data[t.offset:end]}, func(err error) {
+		switch {
+		case err == nil && end < len(t.data):
+			t.offset, t.failureCount = end, 0
+			n.sendChunks(index, t, done)
+		case err != nil && t.failureCount < maxHalvingCount && n.isLeaderIn(t.term):
+			t.failureCount, t.halvingCount = t.failureCount+1, t.halvingCount+1
+			n.config.Host.AfterFunc(n.getTickInterval(), func() { n.sendChunks(index, t, done) })
+		default:
 			done(err)
-			return
 		}
-		n.sendChunks(index, transferID, data, end, done)
 	})
 }
 
@@ -174,17 +193,17 @@ func (n *Node) HandlePayload(index int, payload []byte) ([]byte, error) {
 	return codec.Encode(new(n.newHeader())), nil
 }
 
-// assemble returns the whole message if k is its last chunk.
+// assemble returns the whole message if k is its last chunk. k may repeat received bytes.
 func (p *peer) assemble(k *chunk) ([]byte, error) {
 	switch {
 	case k.offset == 0 && k.isLast:
 		return k.data, nil
-	case k.offset == 0:
+	case k.offset == 0 && k.transferID != p.transferID:
 		p.transferID, p.received = k.transferID, nil
-	case k.transferID != p.transferID || k.offset != len(p.received):
+	case k.transferID != p.transferID || k.offset > len(p.received):
 		return nil, fmt.Errorf("chunk at offset %d does not continue the %d bytes received", k.offset, len(p.received))
 	}
-	if p.received = append(p.received, k.data...); !k.isLast {
+	if p.received = append(p.received, k.data[min(len(p.received)-k.offset, len(k.data)):]...); !k.isLast {
 		return nil, nil
 	}
 	data := p.received
@@ -205,6 +224,9 @@ func (n *Node) receiveMessage(index int, data []byte) error {
 	}
 	if message.GetType() == raftpb.MsgHeartbeat && message.GetCommit() > getLastIndex(n.log) {
 		n.discardStaleDisk(n.recovery.counter) // the leader has an acknowledgement of entries that are gone
+		return nil
+	}
+	if isVote := message.GetType() == raftpb.MsgVote || message.GetType() == raftpb.MsgPreVote; isVote && !n.canVoteFor(index) {
 		return nil
 	}
 	_ = n.raw.Step(message) // fails only for a sender that is no longer in the group

@@ -55,6 +55,9 @@ type Config struct {
 	Storage         Storage
 	// HasLostHistory keeps a node whose damaged storage was emptied from founding a network.
 	HasLostHistory bool
+	// IsLogWitnessed reports whether, as far as peers outside the group know, the log of the
+	// coordinator with index has every committed entry. haveAllReplied is about the coordinators.
+	IsLogWitnessed func(index int, haveAllReplied bool) bool
 	Machine        Machine
 	// Call delivers payload to HandlePayload of another coordinator, and runs
 	// done with the result, as Host.Call does.
@@ -143,6 +146,9 @@ func (n *Node) isLeaderIn(term uint64) bool {
 }
 
 func (n *Node) updateLeadership() {
+	if status := n.raw.BasicStatus(); status.Lead != raft.None && status.GetTerm() == n.appliedTerm {
+		n.recovery.hasFollowedLeader = true
+	}
 	if n.leadingTerm != 0 && !n.isLeaderIn(n.leadingTerm) {
 		n.config.Logger.Info("no longer the leader", "term", n.leadingTerm)
 		n.leadingTerm = 0
@@ -170,6 +176,23 @@ func (n *Node) Propose(data []byte) error {
 func (n *Node) FindLeader() (int, bool) {
 	leader := n.raw.BasicStatus().Lead
 	return getCoordinatorIndex(leader), leader != raft.None && !n.hasFailed
+}
+
+// HasFollowedLeader reports whether this process has applied an entry of a running leader's term.
+func (n *Node) HasFollowedLeader() bool { return n.recovery.hasFollowedLeader }
+
+// FindLastProposal returns the last proposal in the log, committed or not. It returns nil if that is applied.
+func (n *Node) FindLastProposal() []byte {
+	for index := getLastIndex(n.log); index > n.appliedIndex; index-- {
+		entries, err := n.log.Entries(index, index+1, 0)
+		if err != nil { // a received snapshot is being written
+			return nil
+		}
+		if data := getProposal(entries[0]); len(data) > 0 {
+			return data
+		}
+	}
+	return nil
 }
 
 // IsVerified reports whether the other coordinators have been asked if this

@@ -37,6 +37,8 @@ type recovery struct {
 	durableID  uint64
 	isVerified bool
 	startTime  time.Duration
+	// hasFollowedLeader means that the log has had every entry committed before this process started.
+	hasFollowedLeader bool
 }
 
 // startIncarnation continues with an empty log under a new Raft id.
@@ -104,6 +106,7 @@ func (n *Node) getPeerID(index int) uint64 {
 // majority has and the others had time to. Then it may found the network.
 func (n *Node) advanceRecovery() {
 	r := &n.recovery
+	hasWaited := n.config.Host.Uptime()-r.startTime >= n.config.ElectionTimeout/2
 	if !r.isVerified && n.isCountPlausible(r.counters) {
 		replyCount, witnessCount := 1, 1
 		for i := range n.config.Count {
@@ -114,14 +117,27 @@ func (n *Node) advanceRecovery() {
 				witnessCount++
 			}
 		}
-		hasWaited := n.config.Host.Uptime()-r.startTime >= n.config.ElectionTimeout/2
 		if r.isVerified = replyCount == n.config.Count || hasWaited && witnessCount > n.config.Count/2; r.isVerified {
 			n.postponeElection()
 		}
 	}
-	if n.IsVerified() && !r.hasHistory && n.config.Index == 0 && getLastIndex(n.log) == 0 {
+	// The file may list only some coordinators of a network that has grown. The others call on every tick.
+	if hasWaited && n.IsVerified() && !r.hasHistory && n.config.Index == 0 && getLastIndex(n.log) == 0 && n.canVoteFor(0) {
 		n.foundNetwork()
 	}
+}
+
+// canVoteFor adds to Raft's own conditions for a vote, including one for this node.
+// The coordinators that have heard of a rolled-back disk's writes may all be unreachable.
+func (n *Node) canVoteFor(index int) bool {
+	if n.recovery.hasFollowedLeader {
+		return true
+	}
+	haveAllReplied := true
+	for other := range n.config.Count {
+		haveAllReplied = haveAllReplied && (other == n.config.Index || n.peers[other].hasReplied)
+	}
+	return n.config.IsLogWitnessed(index, haveAllReplied)
 }
 
 // foundNetwork writes the first snapshot. It needs every coordinator to have
@@ -208,6 +224,8 @@ func (n *Node) explainMissingLeader() string {
 	switch {
 	case !n.isCountPlausible(n.recovery.counters):
 		return fmt.Sprintf("the network file has %d coordinators, but this disk belongs to a network of %d", n.config.Count, len(n.recovery.counters))
+	case n.IsVerified() && !n.canVoteFor(n.config.Index):
+		return "the servers know a later epoch than this disk has, or none has confirmed it yet; start the coordinators that have the missing entries"
 	case !n.recovery.hasHistory:
 		return "a new network starts only when all its coordinators are running"
 	case getLastIndex(n.log) == 0:

@@ -14,6 +14,7 @@ import (
 // ApplyRevision replaces Config.Count and Config.ElectionTimeout with committed values.
 func (n *Node) ApplyRevision(count int, electionTimeout time.Duration) {
 	n.config.Count, n.config.ElectionTimeout, n.isCountCommitted = count, electionTimeout, true
+	n.recovery.hasHistory = true // only a founded network has revisions
 	n.extendCounters(count)
 	clear(n.peers[count:])
 }

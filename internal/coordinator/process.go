@@ -1,0 +1,134 @@
+package coordinator
+
+import (
+	"errors"
+	"math"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// A key does not identify a process: the former machine of a moved coordinator has it
+// too. So a coordinator serves only the process that answers at the listed address.
+
+// displacementLogIntervalCount is the renewal intervals between a displaced process's log lines.
+const displacementLogIntervalCount = 10
+
+// process is the reply of serviceProcess.
+type process struct {
+	// id is 0 for a release without that service.
+	id        uint64
+	operators wire.Operators
+}
+
+func (p *process) Code(c *codec.Codec) {
+	codec.Uint(c, &p.id)
+	p.operators.Code(c)
+}
+
+// fellow is what is known of another coordinator.
+type fellow struct {
+	// process has answered at endpoint.
+	endpoint identity.Endpoint
+	process  process
+	// epoch is wire.Sender.Epoch of its latest request, or math.MaxUint64 if that had none.
+	epoch view.Epoch
+	// revisionSequence is that of this coordinator when the other last accepted a Raft call.
+	revisionSequence uint64
+}
+
+// addressRefresher is a host that resolves host names.
+type addressRefresher interface {
+	RefreshAddress(endpoint identity.Endpoint, done func())
+}
+
+// verifyProcess runs done, possibly at once, with nil if sender is the process at the
+// listed address of the coordinator with index. sender is nil in an earlier release.
+func (c *Coordinator) verifyProcess(index int, sender *wire.Sender, done func(*wire.Failure)) {
+	if sender == nil {
+		sender = &wire.Sender{}
+	}
+	f := &c.fellows[index]
+	if f.endpoint == c.network.Coordinators[index] && f.process.id == sender.ProcessID {
+		done(nil)
+		return
+	}
+	c.queryProcess(index, func(err error) {
+		switch {
+		case err != nil:
+			done(wire.NewFailure(wire.FailureBusy, "coordinator %d cannot identify the process at the address of coordinator %d: %v", c.index, index, err))
+		case f.process.id != sender.ProcessID:
+			done(wire.NewFailure(wire.FailureRefused, "another process with this coordinator's key answers at its listed address %s", f.endpoint.Address))
+		default:
+			done(nil)
+		}
+	})
+}
+
+// queryProcess updates the fellow with index, and then runs done.
+func (c *Coordinator) queryProcess(index int, done func(error)) {
+	id := c.network.Coordinators[index].ID
+	c.refreshAddress(index, func() {
+		if c.findCoordinator(id) != index {
+			done(errRevised)
+			return
+		}
+		endpoint := c.network.Coordinators[index]
+		c.callService(index, serviceProcess, nil, c.network.RenewInterval, func(payload []byte, err error) {
+			var listed process
+			if hasReason(err, wire.FailureInvalid) { // an earlier release
+				err = nil
+			} else if err == nil {
+				err = codec.Decode(payload, &listed)
+			}
+			if err == nil && (c.findCoordinator(id) != index || c.network.Coordinators[index] != endpoint) {
+				err = errRevised
+			}
+			if err == nil {
+				c.fellows[index].endpoint, c.fellows[index].process = endpoint, listed
+			}
+			done(err)
+		})
+	})
+}
+
+var errRevised = errors.New("its key or address has changed")
+
+func hasReason(err error, reason wire.FailureCode) bool {
+	failure, isFailure := errors.AsType[*wire.Failure](err)
+	return isFailure && failure.Reason == reason
+}
+
+// refreshAddress resolves a coordinator's host name again, since its former machine
+// would answer at the cached address. A slow name server delays done only briefly.
+func (c *Coordinator) refreshAddress(index int, done func()) {
+	endpoint := c.network.Coordinators[index]
+	refresher, canRefresh := c.relays.Host.(addressRefresher)
+	if _, hasName := c.network.HostNames[endpoint.ID]; !hasName || !canRefresh {
+		done()
+		return
+	}
+	timer := host.NewTimer(host.Prioritize(c.host), done)
+	timer.Schedule(c.network.RenewInterval / 4)
+	refresher.RefreshAddress(endpoint, timer.Expedite)
+}
+
+// displacement paces the log lines of a process that the other coordinators refuse.
+type displacement struct{ nextLogTime time.Duration }
+
+func (c *Coordinator) logDisplacement(refusal error) {
+	if now := c.host.Uptime(); now >= c.displacement.nextLogTime {
+		c.displacement.nextLogTime = now + displacementLogIntervalCount*c.network.RenewInterval
+		c.logger.Error("the other coordinators refuse this process; stop it", "error", refusal)
+	}
+}
+
+// isLagging reports whether the leader, which has leaderIndex, is more than a lease ahead.
+func (c *Coordinator) isLagging(leaderIndex int) bool {
+	epoch := c.fellows[leaderIndex].epoch
+	return leaderIndex != c.index && epoch != math.MaxUint64 && epoch.Since(c.roster.GetEpoch()) > c.network.MembershipLease
+}

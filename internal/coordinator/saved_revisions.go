@@ -1,0 +1,70 @@
+package coordinator
+
+import (
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/store"
+)
+
+// savedRevisions is the content of Config.State. It outlasts the loss of the Raft
+// log, which alone would look like a new network of the coordinators in the file.
+type savedRevisions struct {
+	network   identity.NetworkID
+	revisions config.Revisions
+}
+
+func (s *savedRevisions) Code(c *codec.Codec) {
+	c.FormatVersion("coordinator state", 1)
+	c.Fixed(s.network[:])
+	s.revisions.Code(c)
+}
+
+// revisionSaver writes the latest revisions, one write at a time.
+type revisionSaver struct {
+	// state is nil if nothing is to be saved.
+	state store.State
+	// sequence is that of the latest saved revision.
+	sequence  uint64
+	isRunning bool
+}
+
+// loadRevisions blocks. hasHistory means that the network has been founded.
+func (c *Coordinator) loadRevisions(state store.State) (revisions config.Revisions, hasHistory bool) {
+	if state == nil {
+		return nil, false
+	}
+	var saved savedRevisions
+	data, err := state.LoadState()
+	if err == nil && data != nil {
+		err = codec.Decode(data, &saved)
+	}
+	if err != nil {
+		c.logger.Error("the saved revisions are damaged; fetching them from the other coordinators", "error", err)
+		return nil, true
+	}
+	if data == nil || saved.network != c.network.ID {
+		return nil, false
+	}
+	c.saver.sequence = saved.revisions.GetSequence()
+	return saved.revisions, true
+}
+
+// saveRevisions starts a write if a revision is unsaved. pollRevisions retries a failed one.
+func (c *Coordinator) saveRevisions() {
+	s, revisions := &c.saver, c.configuration.GetChain().GetRevisions()
+	if s.state == nil || s.isRunning || revisions.GetSequence() <= s.sequence {
+		return
+	}
+	s.isRunning = true
+	data := codec.Encode(&savedRevisions{c.network.ID, revisions})
+	var err error
+	c.host.Offload(func() { err = s.state.SaveState(data) }, func() {
+		if s.isRunning = false; err != nil {
+			c.logger.Error("cannot save the revisions; retrying", "error", err)
+			return
+		}
+		s.sequence = revisions.GetSequence()
+		c.saveRevisions()
+	})
+}
