@@ -60,6 +60,9 @@ func (change *Change) Apply(current *Revision, file *Network, now time.Time, del
 	if err := after.Validate(); err != nil {
 		return nil, err
 	}
+	if err := change.checkLimits(&after.Parameters, &file.Parameters); err != nil {
+		return nil, err
+	}
 	if promised := newRetention(before.Parameters); promised.Widen(after.Parameters) != after.Parameters {
 		// A server accepts records under the old parameters until its write grace ends.
 		promised.RecordLifetime = delay + before.GetHorizon()

@@ -31,6 +31,9 @@ func InitDirectory(directory string, key identity.Key, network *Network, setting
 	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
+	if err := syncFile(directory); err != nil {
+		return err
+	}
 	if network != nil {
 		if err := SaveNetwork(filepath.Join(directory, NetworkFileName), network); err != nil {
 			return err
@@ -43,7 +46,8 @@ func InitDirectory(directory string, key identity.Key, network *Network, setting
 	return SaveKey(keyPath, key)
 }
 
-// LoadDirectory reads the configuration files of a data directory.
+// LoadDirectory reads the configuration files of a data directory. It makes them durable,
+// since they may just have been copied or edited, and the saved data is useless without them.
 func LoadDirectory(directory string, overrides ...Override) (key identity.Key, network *Network, settings Peer, err error) {
 	if key, err = LoadKey(filepath.Join(directory, KeyFileName)); errors.Is(err, fs.ErrNotExist) {
 		err = fmt.Errorf("data directory %s is not initialized; run the init command: %w", directory, err)
@@ -56,6 +60,9 @@ func LoadDirectory(directory string, overrides ...Override) (key identity.Key, n
 	}
 	if err != nil {
 		return key, nil, settings, err
+	}
+	for _, name := range []string{".", KeyFileName, NetworkFileName, PeerFileName} {
+		_ = syncFile(filepath.Join(directory, name)) // they may be on a read-only file system
 	}
 	settings, err = LoadPeer(filepath.Join(directory, PeerFileName), overrides...)
 	return key, network, settings, err

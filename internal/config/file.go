@@ -63,6 +63,9 @@ func decodeFile(path string, document any) error {
 	if err != nil {
 		return err
 	}
+	if len(data) == 0 {
+		return fmt.Errorf(`%s is empty, as after a loss of power; restore it, or write "format_version = 1" into it for the defaults`, path)
+	}
 	data, _, err = transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
@@ -116,5 +119,8 @@ func saveFile[T any](path string, encode func(T) ([]byte, error), value T) error
 	if err != nil {
 		return err
 	}
-	return os.WriteFile(path, data, 0o644) //nolint:gosec // neither file holds a secret
+	if err := os.WriteFile(path, data, 0o644); err != nil { //nolint:gosec // neither file holds a secret
+		return err
+	}
+	return syncFile(path)
 }

@@ -99,7 +99,7 @@ func createPrivateFile(path string, data []byte) error {
 	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return errors.Join(err, os.Remove(path))
 	}
-	return nil
+	return syncFile(path)
 }
 
 // DescribeExposure returns a warning if users other than its owner have access

@@ -32,7 +32,7 @@ func TestInvalidOverrideNamesItsSource(t *testing.T) {
 	for _, entry := range []string{"WAYFERN_LISTEN=4100", "WAYFERN_MAX_ENTRIES=1e6", "WAYFERN_LOG_LEVEL=loud", "WAYFERN_LOG_FORMAT=xml"} {
 		overrides, _ := ParseEnvironment([]string{entry})
 		name, value, _ := strings.Cut(entry, "=")
-		if _, err := LoadPeer(writeFile(t, ""), overrides...); err == nil || !strings.Contains(err.Error(), name) || !strings.Contains(err.Error(), value) {
+		if _, err := LoadPeer(writeFile(t, "format_version = 1"), overrides...); err == nil || !strings.Contains(err.Error(), name) || !strings.Contains(err.Error(), value) {
 			t.Errorf("%s gave the error %v", entry, err)
 		}
 	}

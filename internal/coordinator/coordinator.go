@@ -14,6 +14,7 @@ import (
 	"github.com/wayfern/wayfern/internal/coordinator/consensus"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
 	relaying "github.com/wayfern/wayfern/internal/relay"
@@ -52,6 +53,9 @@ type Status struct {
 	// IsReplaced means that a revision has replaced or removed its key.
 	IsReplaced    bool                           `json:"is_replaced,omitempty"`
 	Configuration membership.ConfigurationStatus `json:"configuration"`
+	// SpareCounts has, on the leader and for each keyspace, the renewing members beyond
+	// those that are needed to confirm writes and to remove the silent ones.
+	SpareCounts [keyspace.MaxVersion + 1]int `json:"-"`
 }
 
 // Coordinator is one member of the committee. It implements host.Handler.
@@ -150,7 +154,7 @@ func (c *Coordinator) findCoordinator(id identity.PeerID) int {
 
 // GetStatus must be called as a callback of the host.
 func (c *Coordinator) GetStatus() Status {
-	return Status{
+	status := Status{
 		IsLeader: c.leader != nil,
 		IsReady:  c.isReady(),
 		Epoch:    c.roster.GetEpoch(),
@@ -158,6 +162,10 @@ func (c *Coordinator) GetStatus() Status {
 		IsReplaced:    c.isReplaced(),
 		Configuration: c.configuration.GetStatus(),
 	}
+	if c.leader != nil {
+		status.SpareCounts = c.leader.countSpareMembers()
+	}
+	return status
 }
 
 func (c *Coordinator) isReady() bool {

@@ -42,7 +42,8 @@ func (l *leader) scanLeases() []roster.Changes {
 		target := &changes[membership.GetVersion()]
 		target.Keyspace = membership.GetVersion()
 		silent, renewingCount := l.scanMembers(membership, target)
-		if target.Keyspace == keyspace.BaseVersion && 3*renewingCount < membership.GetMemberCount() {
+		l.overdueCounts[target.Keyspace] = membership.GetMemberCount() - renewingCount
+		if target.Keyspace == keyspace.BaseVersion && renewingCount < getMinRenewingCount(membership) {
 			l.holdExpiries()
 		}
 		if now >= l.holdEnd {
@@ -50,6 +51,20 @@ func (l *leader) scanLeases() []roster.Changes {
 		}
 	}
 	return changes
+}
+
+// getMinRenewingCount returns the third of the members below which nothing expires.
+func getMinRenewingCount(membership *roster.Membership) int {
+	return (membership.GetMemberCount() + 2) / 3
+}
+
+// countSpareMembers returns Status.SpareCounts.
+func (l *leader) countSpareMembers() (counts [keyspace.MaxVersion + 1]int) {
+	for _, membership := range l.roster.GetMemberships() {
+		neededCount := max(l.network.GetQuorums().GetMinMemberCount(), getMinRenewingCount(membership))
+		counts[membership.GetVersion()] = max(membership.GetMemberCount()-l.overdueCounts[membership.GetVersion()], 0) - neededCount
+	}
+	return counts
 }
 
 // scanMembers adds the counters that have risen to target. It returns the

@@ -28,6 +28,10 @@ type leader struct {
 	scanTime time.Duration
 	// holdEnd is the time before which no lease expires.
 	holdEnd time.Duration
+	// nextShardHoldTime is when the loss of a shard may postpone holdEnd again.
+	nextShardHoldTime time.Duration
+	// overdueCounts has the overdue members of each keyspace at scanTime.
+	overdueCounts [keyspace.MaxVersion + 1]int
 
 	// changes indexes the changes that are queued or proposed.
 	changes          map[serverKey]*change
@@ -36,7 +40,7 @@ type leader struct {
 	// shards has the coordinators that take renewals.
 	shards []int
 	// subnetSizes caches countSubnetMembers within an epoch, or is nil.
-	subnetSizes map[subnetKey]int
+	subnetSizes map[subnetKey]subnetSize
 
 	commands commandQueue
 	observer observer

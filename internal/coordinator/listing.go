@@ -57,7 +57,7 @@ func (l *leader) buildListing() *listing {
 			firstLoss = min(firstLoss, server.GetRemovalEpoch())
 		}
 		built.summary.Counts[status.State]++
-		built.servers, built.positions, joinEpochs = append(built.servers, status), append(built.positions, server.GetPosition()), append(joinEpochs, server.GetJoinEpoch())
+		built.servers, built.positions, joinEpochs = append(built.servers, status), append(built.positions, server.GetPosition()), append(joinEpochs, server.FindArrivalEpoch(wire.LossWindow))
 	}
 	joinCount := len(slices.DeleteFunc(joinEpochs, func(epoch view.Epoch) bool { return epoch < firstLoss }))
 	built.summary.UnreplacedCount = max(built.summary.Counts[wire.ServerLost]-joinCount, 0)

@@ -18,6 +18,7 @@ func (c *Coordinator) isSharded() bool {
 
 // updateShards divides the keyspace among the followers that answer. The servers
 // of one that has fallen silent need a timeout to move, so nothing expires meanwhile.
+// Such holds are a lease bound apart, or a follower that flaps would prevent every expiry.
 func (l *leader) updateShards() {
 	var shards []int
 	for index := range l.network.Coordinators {
@@ -28,8 +29,10 @@ func (l *leader) updateShards() {
 	if len(shards) < minShardCount {
 		shards = append(shards, l.index)
 	}
-	if slices.ContainsFunc(l.shards, func(index int) bool { return index != l.index && !slices.Contains(shards, index) && l.isSharded() }) {
+	isLost := func(index int) bool { return index != l.index && !slices.Contains(shards, index) && l.isSharded() }
+	if l.host.Uptime() >= l.nextShardHoldTime && slices.ContainsFunc(l.shards, isLost) {
 		l.holdExpiries()
+		l.nextShardHoldTime = l.holdEnd + l.network.GetLeaseBound()
 	}
 	l.shards = shards
 }

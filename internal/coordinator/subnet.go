@@ -13,21 +13,43 @@ type subnetKey struct {
 	subnet   netip.Prefix
 }
 
+// subnetSize counts the members and the pending joins of a subnet.
+type subnetSize struct {
+	// expiredCount is the members that are listed only because expiries are postponed.
+	activeCount, expiredCount int
+}
+
+// isFull leaves room for replacements of the expired members, whose removal may depend on
+// those joins. A subnet still cannot list more than twice the limit by falling silent.
+func (s subnetSize) isFull(limit int) bool {
+	return s.activeCount >= limit || s.activeCount+s.expiredCount >= 2*limit
+}
+
 // countSubnetMembers returns the members and the pending joins of each subnet.
-func (l *leader) countSubnetMembers() map[subnetKey]int {
-	counts := map[subnetKey]int{}
+func (l *leader) countSubnetMembers() map[subnetKey]subnetSize {
+	counts, now := map[subnetKey]subnetSize{}, l.host.Uptime()
+	add := func(version keyspace.Version, address netip.AddrPort, hasExpired bool) {
+		key := subnetKey{version, census.GetSubnet(address.Addr())}
+		size := counts[key]
+		if hasExpired {
+			size.expiredCount++
+		} else {
+			size.activeCount++
+		}
+		counts[key] = size
+	}
 	for _, membership := range l.roster.GetMemberships() {
 		for region := range membership.GetRegions() {
 			for _, server := range region.GetServers() {
 				if server.IsMember() {
-					counts[subnetKey{membership.GetVersion(), census.GetSubnet(server.GetEndpoint().Address.Addr())}]++
+					add(membership.GetVersion(), server.GetEndpoint().Address, l.hasExpired(silentMember{server: server, silence: now - l.getLease(server).renewalTime}))
 				}
 			}
 		}
 	}
 	for key, pending := range l.changes {
 		if pending.join != nil && l.isEnteringSubnet(key, pending.join.Endpoint.Address) {
-			counts[subnetKey{key.keyspace, census.GetSubnet(pending.join.Endpoint.Address.Addr())}]++
+			add(key.keyspace, pending.join.Endpoint.Address, false)
 		}
 	}
 	return counts
@@ -49,11 +71,13 @@ func (l *leader) admitToSubnet(key serverKey, address netip.AddrPort, isJoining 
 		l.subnetSizes = l.countSubnetMembers()
 	}
 	counted := subnetKey{key.keyspace, census.GetSubnet(address.Addr())}
-	if l.subnetSizes[counted] >= limit {
+	size := l.subnetSizes[counted]
+	if size.isFull(limit) {
 		return wire.NewFailure(wire.FailureRefused, "the subnet %s has %d members, the limit max_servers_per_subnet of the network file", counted.subnet, limit)
 	}
 	if isJoining {
-		l.subnetSizes[counted]++
+		size.activeCount++
+		l.subnetSizes[counted] = size
 	}
 	return nil
 }

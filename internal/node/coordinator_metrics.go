@@ -11,7 +11,7 @@ var (
 	leading           = newDescription("coordinator_leader", "1 if this coordinator leads.")
 	memberCount       = newDescription("members", "Servers in the membership.", "keyspace")
 	suspectCount      = newDescription("suspects", "Servers that were lost in a suspected split.", "keyspace")
-	spareCount        = newDescription("spare_members", "Members beyond those that a required keyspace needs to confirm writes.", "keyspace")
+	spareCount        = newDescription("spare_members", "Renewing members beyond those that a required keyspace needs to confirm writes.", "keyspace")
 	coordinatorGauges = []*prometheus.Desc{ready, leading, memberCount, suspectCount, spareCount}
 )
 
@@ -62,13 +62,7 @@ func (c coordinatorCollector) Collect(metrics chan<- prometheus.Metric) {
 		sendGauge(metrics, suspectCount, float64(space.SuspectCount), label)
 	}
 	for _, version := range network.InstalledPolicy.Required.List() {
-		count := -c.coordinator.network.GetQuorums().GetMinMemberCount()
-		for _, space := range network.Keyspaces {
-			if space.Keyspace == version {
-				count += space.MemberCount
-			}
-		}
-		sendGauge(metrics, spareCount, float64(count), strconv.Itoa(int(version)))
+		sendGauge(metrics, spareCount, float64(status.SpareCounts[version]), strconv.Itoa(int(version)))
 	}
 	if c.governor != nil {
 		c.governor.CollectState(network.Governor, metrics)

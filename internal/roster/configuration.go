@@ -75,11 +75,14 @@ func (r *Roster) applyReconfiguration(step *Reconfiguration) {
 	}
 	certified := *s.proposal
 	certified.Certificate = step.Certificate
-	if len(s.revisions) > 0 { // before that, the parameters are each coordinator's own
+	isFirst, leaseBound := len(s.revisions) == 0, r.parameters.GetLeaseBound()
+	if !isFirst { // before that, the parameters are each coordinator's own
 		s.minHorizon = r.GetHorizon()
 	}
 	s.revisions, s.revisionEpoch, s.proposal = s.revisions.Extend(&certified), r.epoch, nil
-	r.updateParameters()
+	if r.updateParameters(); !isFirst {
+		r.recordLeaseChange(leaseBound)
+	}
 	if certified.ChangesKeys { // the certificates of the present views may have the old key
 		for _, membership := range r.memberships {
 			membership.root.markDirty()

@@ -35,6 +35,7 @@ type Roster struct {
 	commandSequence uint64
 	recentCommands  recentCommands
 	configuration   configuration
+	leasePeriods    leasePeriods
 }
 
 // New returns the state of epoch 0. parameters apply until the first revision.
@@ -105,7 +106,8 @@ func (r *Roster) CheckPolicy(next *policy.Policy) error {
 	if next.Sequence != r.policy.Sequence+1 {
 		return fmt.Errorf("policy has sequence %d, expected %d", next.Sequence, r.policy.Sequence+1)
 	}
-	if !r.IsPolicyInstalled() {
+	// Not IsPolicyInstalled: a coordinator of an earlier release has no leasePeriods, and must accept the same entries.
+	if r.policy.Sequence > 0 && r.epoch.Since(r.policyEpoch) < r.parameters.GetLeaseBound() {
 		return fmt.Errorf("policy %d cannot follow policy %d, which is not installed", next.Sequence, r.policy.Sequence)
 	}
 	return nil
@@ -152,7 +154,7 @@ func (r *Roster) GetWaivers(region keyspace.Prefix) (waivers []policy.Waiver) {
 
 // IsSettled reports whether every lease granted before epoch has expired.
 func (r *Roster) IsSettled(epoch view.Epoch) bool {
-	return r.epoch.Since(epoch) >= r.parameters.GetLeaseBound()
+	return r.epoch.Since(epoch) >= r.getLeaseBound(epoch)
 }
 
 // GetPolicy returns the latest policy, without a certificate.

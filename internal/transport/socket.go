@@ -72,6 +72,10 @@ func openSocket(listen netip.AddrPort, conn net.PacketConn) (*socket, error) {
 	if listen.Addr().IsUnspecified() {
 		s.address = netip.AddrPortFrom(listen.Addr(), s.address.Port())
 	}
+	// A socket without a fixed port makes calls, whose source must follow the routes.
+	if plain, isPlain := s.packets.(*udp.Conn); isPlain && listen.Addr().IsUnspecified() && listen.Port() != 0 {
+		plain.ReplyFromCalledAddress()
+	}
 	if buffered, hasBuffers := conn.(interface {
 		SetReadBuffer(int) error
 		SetWriteBuffer(int) error

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -30,6 +29,8 @@ var writeCount atomic.Uint32
 type platformConn struct {
 	raw    syscall.RawConn
 	isIPv6 bool
+	// sources is nil without ReplyFromCalledAddress.
+	sources *sourceTable
 	// read is the method value of readBatches, and the others are its argument and result.
 	read    func(descriptor uintptr) (isDone bool)
 	receive Receiver
@@ -89,11 +90,8 @@ type readBatch struct {
 	headers  [BatchLength]messageHeader
 	vectors  [BatchLength]unix.Iovec
 	sources  [BatchLength]socketAddress
-	controls [BatchLength]struct {
-		header      unix.Cmsghdr
-		arrivalTime unix.Timespec
-	}
-	buffers [BatchLength][MaxReadSize]byte
+	controls [BatchLength]controlBuffer
+	buffers  [BatchLength][MaxReadSize]byte
 }
 
 // readPool is shared by the sockets of a process, so an idle one has no buffer.
@@ -102,8 +100,8 @@ var readPool = sync.Pool{New: func() any {
 	for index := range b.headers {
 		b.vectors[index] = unix.Iovec{Base: &b.buffers[index][0], Len: MaxReadSize}
 		b.headers[index].Msghdr = unix.Msghdr{Name: &b.sources[index][0], Namelen: unix.SizeofSockaddrInet6, Iov: &b.vectors[index], Iovlen: 1}
-		b.headers[index].Control = (*byte)(unsafe.Pointer(&b.controls[index])) //nolint:gosec // the layout is that of the kernel
-		b.headers[index].SetControllen(int(unsafe.Sizeof(b.controls[index])))
+		b.headers[index].Control = &b.controls[index].bytes[0]
+		b.headers[index].SetControllen(len(b.controls[index].bytes))
 	}
 	return b
 }}
@@ -133,13 +131,11 @@ func (c *Conn) readBatches(descriptor uintptr) (isDone bool) {
 			return true
 		}
 		for index := range count {
-			header := &batch.headers[index]
-			if c.arrivalTime = (time.Time{}); header.Controllen > 0 {
-				c.arrivalTime = time.Unix(batch.controls[index].arrivalTime.Unix())
-			}
+			header, from := &batch.headers[index], batch.sources[index].getAddress()
+			c.decodeControls(batch.controls[index].bytes[:header.Controllen], from)
 			header.Namelen = unix.SizeofSockaddrInet6
-			header.SetControllen(int(unsafe.Sizeof(batch.controls[index])))
-			isDone = !c.receive(batch.buffers[index][:header.size], batch.sources[index].getAddress()) || isDone
+			header.SetControllen(len(batch.controls[index].bytes))
+			isDone = !c.receive(batch.buffers[index][:header.size], from) || isDone
 		}
 	}
 	return isDone
@@ -150,12 +146,8 @@ type writeBatch struct {
 	count, sentCount uintptr
 	errno            unix.Errno
 	// send is a closure, which would otherwise be allocated for each write.
-	send func(descriptor uintptr) (isDone bool)
-	// control is for the first message.
-	control struct {
-		header      unix.Cmsghdr
-		segmentSize uint16
-	}
+	send         func(descriptor uintptr) (isDone bool)
+	controls     [BatchLength]controlBuffer
 	headers      [BatchLength]messageHeader
 	vectors      [BatchLength]unix.Iovec
 	destinations [BatchLength]socketAddress
@@ -165,12 +157,10 @@ var writePool = sync.Pool{New: func() any {
 	b := &writeBatch{}
 	for index := range b.headers {
 		b.headers[index].Msghdr = unix.Msghdr{Name: &b.destinations[index][0], Namelen: unix.SizeofSockaddrInet6, Iov: &b.vectors[index], Iovlen: 1}
+		b.headers[index].Control = &b.controls[index].bytes[0]
 	}
-	b.control.header.Level, b.control.header.Type = unix.IPPROTO_UDP, unix.UDP_SEGMENT
-	b.control.header.SetLen(unix.CmsgLen(2))
-	b.headers[0].Control = (*byte)(unsafe.Pointer(&b.control)) //nolint:gosec // the layout is that of the kernel
 	b.send = func(descriptor uintptr) bool {
-		b.sentCount, _, b.errno = unix.RawSyscall6(unix.SYS_SENDMMSG, descriptor, uintptr(unsafe.Pointer(&b.headers)), b.count, 0, 0, 0) //nolint:gosec // as above
+		b.sentCount, _, b.errno = unix.RawSyscall6(unix.SYS_SENDMMSG, descriptor, uintptr(unsafe.Pointer(&b.headers)), b.count, 0, 0, 0) //nolint:gosec // the layout is that of the kernel
 		return b.errno != unix.EAGAIN
 	}
 	return b
@@ -207,7 +197,7 @@ func (c *Conn) write(buffer []byte, segmentSize int, to netip.AddrPort) error {
 	return nil
 }
 
-// sendMessages makes one system call. Unless segmentSize is 0, the kernel splits the first message.
+// sendMessages makes one system call. Unless segmentSize is 0, the kernel splits each message.
 func (c *Conn) sendMessages(messages []Packet, segmentSize int) (sentCount int, err error) {
 	if count := uint32(len(messages)); writeCount.Add(count)%monitorWakeCount < count {
 		workqueue.WakeMonitor()
@@ -218,11 +208,9 @@ func (c *Conn) sendMessages(messages []Packet, segmentSize int) (sentCount int, 
 		b.destinations[index].setAddress(message.To, c.isIPv6)
 		b.vectors[index].Base = &message.Data[0]
 		b.vectors[index].SetLen(len(message.Data))
+		b.headers[index].SetControllen(c.encodeControls(&b.controls[index], c.sources.findSource(message.To), segmentSize))
 	}
-	b.count, b.control.segmentSize = uintptr(len(messages)), uint16(segmentSize)
-	if b.headers[0].SetControllen(0); segmentSize > 0 {
-		b.headers[0].SetControllen(unix.CmsgSpace(2))
-	}
+	b.count = uintptr(len(messages))
 	if err := c.raw.Write(b.send); err != nil {
 		return 0, err
 	}

@@ -12,6 +12,9 @@ type platformConn struct{ buffer [MaxReadSize]byte }
 // New wraps conn, which the caller still closes.
 func New(conn *net.UDPConn) *Conn { return &Conn{conn: conn} }
 
+// ReplyFromCalledAddress has an effect only on Linux.
+func (*Conn) ReplyFromCalledAddress() {}
+
 // ReadPackets calls receive for each packet, until it returns false or a read fails.
 func (c *Conn) ReadPackets(receive Receiver) error {
 	for {
