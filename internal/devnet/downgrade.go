@@ -35,7 +35,7 @@ func (d *Devnet) prepareDowngrade(ctx context.Context, current *state, batch []p
 		}
 		ctx, cancel := context.WithTimeout(ctx, httpapi.DefaultDowngradeTimeout+statusTimeout)
 		defer cancel()
-		if err := newAPIClient(peer.getAPIURL()).PrepareDowngrade(ctx, httpapi.DefaultDowngradeTimeout); err != nil {
+		if err := d.newAdminClient(peer).PrepareDowngrade(ctx, httpapi.DefaultDowngradeTimeout); err != nil {
 			return fmt.Errorf("not downgraded: %w", err)
 		}
 		return nil

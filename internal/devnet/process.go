@@ -84,8 +84,12 @@ func (path pidFile) startProcess(ctx context.Context, logPath, binary string, ar
 	}
 	defer logFile.Close()
 
+	if binary, err = exec.LookPath(binary); err != nil {
+		return err
+	}
 	markDescriptorsCloseOnExec()
-	command := exec.Command(binary, arguments...)
+	// The child writes its id too, because this process may be killed before it does.
+	command := exec.Command("/bin/sh", append([]string{"-c", `echo $$ >&3 && exec "$0" "$@"`, binary}, arguments...)...)
 	command.Dir = "/"
 	command.Env = slices.DeleteFunc(os.Environ(), isPeerSpecificVariable)
 	command.Stdout, command.Stderr = logFile, logFile
@@ -94,7 +98,7 @@ func (path pidFile) startProcess(ctx context.Context, logPath, binary string, ar
 	if err := command.Start(); err != nil {
 		return err
 	}
-	if _, err = fmt.Fprintln(lock, command.Process.Pid); err != nil {
+	if _, err = lock.WriteAt(fmt.Appendln(nil, command.Process.Pid), 0); err != nil {
 		err = errors.Join(err, command.Process.Kill())
 	}
 	go func() { _ = command.Wait() }() // Reaps the child if this process outlives it.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -35,6 +36,14 @@ func fetchPeerStatus(ctx context.Context, peer peerState) (httpapi.Status, error
 // newAPIClient returns a client for a URL from peerState.getAPIURL, which is always valid.
 func newAPIClient(url string) *httpapi.Client {
 	client, _ := httpapi.NewClient(url)
+	return client
+}
+
+// newAdminClient is newAPIClient with the token of peer, which its settings may require.
+func (d *Devnet) newAdminClient(peer peerState) *httpapi.Client {
+	client := newAPIClient(peer.getAPIURL())
+	// Without a token the peer admits a local caller, or says that it needs one.
+	client.Token, _ = config.LoadToken(filepath.Join(d.getDataDirectory(peer), config.TokenFileName))
 	return client
 }
 

@@ -81,7 +81,7 @@ func (d *Devnet) requestExit(ctx context.Context, peer peerState, mode StopMode)
 	}
 	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	if err := newAPIClient(peer.getAPIURL()).Stop(ctx, mode == StopWithHandoff); err != nil {
+	if err := d.newAdminClient(peer).Stop(ctx, mode == StopWithHandoff); err != nil {
 		return err
 	}
 	if !process.waitForExit(exitTimeout) {
