@@ -24,6 +24,9 @@ var (
 	ErrClosed = errors.New("the store is closed")
 )
 
+// recordsContent starts the description of a record store's content.
+const recordsContent = "the records of keyspace"
+
 // Records implements store.Records.
 type Records struct {
 	*schema.Records
@@ -53,7 +56,7 @@ func RecoverRecords(fileSystem vfs.FS, directory string, scheme record.Scheme, q
 }
 
 func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota) (*Records, error) {
-	config.content, config.tune = fmt.Sprintf("the records of keyspace v%d", scheme.Version()), tuneForRecords
+	config.content, config.tune = fmt.Sprintf("%s v%d", recordsContent, scheme.Version()), tuneForRecords
 	config.formatVersion = schema.RecordsFormatVersion
 	database, err := openReopeningDatabase(config)
 	if err != nil {
