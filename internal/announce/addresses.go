@@ -9,9 +9,11 @@ import (
 // after done, and renews the catalog soon so that readers see them.
 func (p *Provider) SetAddresses(addresses [][]byte, done func()) {
 	p.editCatalog(func(e *edit) error {
-		e.addresses, e.shared, e.spans, e.outdatedExpiry = addresses, nil, spanCache{}, e.highestExpiry
+		e.addresses = addresses
+		e.outdateLeases()
 		return nil
 	}, func(error) {
+		p.Addresses = addresses
 		p.addCatalogToBacklog()
 		done()
 	})

@@ -21,9 +21,9 @@ type Bulk struct {
 
 	// The following fields describe the ids since the last Flush.
 	fresh, existing segment
-	// multihashes has all of them while they fit one Provide, which needs no sweep.
-	multihashes [][]byte
-	pending     *pendingSet
+	// list has all of them while they fit one Provide, which needs no sweep.
+	list    multihashList
+	pending *pendingSet
 
 	isBusy, isClosed bool
 }
@@ -90,8 +90,11 @@ func (b *Bulk) classify(multihashes [][]byte, serials []uint64, firstNewSerial u
 		default:
 			b.existing.add(serial)
 		}
-		if b.progress.AcceptedCount++; len(b.multihashes) <= MaxCallSize {
-			b.multihashes = append(b.multihashes, multihashes[i])
+		// An id that was withdrawn since its last occurrence has a new serial.
+		if _, isListed := b.list.indexes[string(multihashes[i])]; isListed {
+			b.progress.DuplicateCount++
+		} else if b.progress.AcceptedCount++; len(b.list.items) <= MaxCallSize {
+			b.list.add(multihashes[i])
 		}
 	}
 }
@@ -124,8 +127,8 @@ func (b *Bulk) Close() {
 // Flush announces the ids that were added since the last Flush. done gets the
 // totals of the Bulk.
 func (b *Bulk) Flush(done func(Progress, error)) {
-	fresh, existing, multihashes, pending := b.fresh, b.existing, b.multihashes, b.pending
-	b.fresh, b.existing, b.multihashes, b.pending, b.isBusy = segment{}, segment{}, nil, nil, true
+	fresh, existing, multihashes, pending := b.fresh, b.existing, b.list.items, b.pending
+	b.fresh, b.existing, b.list, b.pending, b.isBusy = segment{}, segment{}, multihashList{}, nil, true
 	finish := func(err error) {
 		if pending != nil {
 			if err != nil {

@@ -79,14 +79,16 @@ func (c *converter) updateIndex(done func(isCurrent bool, err error)) {
 	})
 }
 
-// convert sets the Conversion of items. It fails once no batch has been converted for timeout.
+// convert sets the Conversion of items. It fails once no batch has been converted
+// for timeout, apart from the time that the batch has waited for the throttle.
 func (c *converter) convert(items []store.Provided, timeout time.Duration, done func(error)) {
 	router, batches := c.provider.Router, slices.Collect(slices.Chunk(items, record.MaxBatchSize))
 	deadline := router.Uptime() + timeout
 	var err error
-	var tryBatch func(index int, finish func())
-	tryBatch = func(index int, finish func()) {
-		if router.Uptime() >= deadline || !c.provider.isWritten(c.version) {
+	var tryBatch func(index int, throttledTime time.Duration, finish func())
+	tryBatch = func(index int, throttledTime time.Duration, finish func()) {
+		remaining := deadline + throttledTime - router.Uptime()
+		if remaining <= 0 || !c.provider.isWritten(c.version) {
 			err = errUnconverted
 			finish()
 			return
@@ -96,7 +98,7 @@ func (c *converter) convert(items []store.Provided, timeout time.Duration, done 
 		}
 		position := c.position
 		c.remainingCount -= len(batches[index])
-		c.convertBatch(batches[index], min(deadline-router.Uptime(), 2*router.Network.RequestTimeout), func(isConverted bool) {
+		c.convertBatch(batches[index], min(remaining, 2*router.Network.RequestTimeout), func(isConverted bool, pausedTime time.Duration) {
 			if isConverted {
 				deadline = router.Uptime() + timeout
 				finish()
@@ -105,14 +107,15 @@ func (c *converter) convert(items []store.Provided, timeout time.Duration, done 
 			if c.position == position { // its region may be down, so the next is in the other half of the keyspace
 				c.position, c.remainingCount = keyspace.NewRandomPosition(router.Random(), keyspace.Prefix{}.Child(1-position.Bit(0))), maxDelegatedCount
 			}
-			tryBatch(index, finish)
+			tryBatch(index, throttledTime+pausedTime, finish)
 		})
 	}
-	host.ForEach(len(batches), conversionConcurrency, tryBatch, func() { done(err) })
+	host.ForEach(len(batches), conversionConcurrency, func(index int, finish func()) { tryBatch(index, 0, finish) }, func() { done(err) })
 }
 
 // convertBatch asks the delegates of c.position until enough of them agree, or for timeout.
-func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, done func(isConverted bool)) {
+// That is paused while a request waits for the throttle, and done learns for how long.
+func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, done func(isConverted bool, pausedTime time.Duration)) {
 	router := c.provider.Router
 	entries, size := make([]wire.ConvertedEntry, len(items)), 0
 	for i, item := range items {
@@ -123,12 +126,12 @@ func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, 
 	s := &sender{router: router, throttle: c.provider.throttle, keyspace: c.version, operationTime: router.Uptime()}
 	s.isEnabled = func() bool { return c.provider.isWritten(c.version) }
 	var delegation *routing.Delegation
-	var timer *host.Timer
+	var timer *pausableTimer
 	finish := func(isConverted bool) {
 		s.isStopped = true
-		timer.Stop()
+		timer.stop()
 		delegation.Stop()
-		done(isConverted)
+		done(isConverted, timer.pausedTime)
 	}
 	// countVote reports whether conversions equal the first reply. The Delegation
 	// thus goes on while a faulty reply keeps the others from agreeing with it.
@@ -145,12 +148,14 @@ func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, 
 		}
 		return vote == firstVote
 	}
-	timer = host.NewTimer(router, func() { finish(false) })
-	timer.Schedule(timeout)
+	timer = startPausableTimer(router, timeout, func() { finish(false) })
 	delegation = router.StartDelegation(c.version, c.position, conversionHedgeFactor*router.GetHedgeDelay(), func(delegate identity.Endpoint, report func(isSuccess bool)) {
+		resume := timer.pause()
 		s.send(&outboundRequest{server: delegate, size: size, build: func() wire.Message {
+			resume()
 			return &wire.Convert{Context: router.Directory.NewContext(c.version, nil, nil), Entries: entries}
 		}, onResult: func(message wire.Message, _ error) {
+			resume()
 			reply, isReply := message.(*wire.ConvertReply)
 			if isReply {
 				router.Directory.Absorb(&reply.Context)
@@ -158,6 +163,7 @@ func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, 
 			report(isReply && len(reply.Conversions) == len(items) && countVote(delegate.ID, reply.Conversions))
 		}})
 	})
+	delegation.GetIdleTime = timer.getRunTime
 	if len(items) <= maxUrgentCount {
 		delegation.SpareCount = spareDelegateCount
 	}

@@ -24,7 +24,12 @@ func (p *Provider) locateItem(version keyspace.Version, item store.Provided) key
 // newEntry may run outside the host's callbacks.
 func (p *Provider) newEntry(version keyspace.Version, item store.Provided, claim record.Claim) record.Entry {
 	if version > p.getVersion() {
-		return item.Conversion.NewEntry(claim)
+		entry := item.Conversion.NewEntry(claim)
+		if len(entry.Tag) > 0 { // a saved tag may be of another peer id or network
+			tag := claim.ComputeTag(p.Router.Network.ID, item.Multihash)
+			entry.Tag = tag[:]
+		}
+		return entry
 	}
 	return p.getScheme(version).NewEntry(p.Router.Network.ID, item.Multihash, claim)
 }

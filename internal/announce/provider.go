@@ -22,7 +22,7 @@ type Config struct {
 	Schemes []record.Scheme
 	Key     identity.Key
 	Catalog store.Catalog
-	// Addresses are the binary multiaddrs in the leases.
+	// Addresses are the binary multiaddrs in the leases. SetAddresses replaces them.
 	Addresses [][]byte
 	// MaxRate limits bulk requests, in bytes per second. 0 is no limit.
 	MaxRate int
@@ -62,7 +62,8 @@ func NewProvider(config Config) (*Provider, error) {
 		return nil, fmt.Errorf("load the provider state: %w", err)
 	}
 	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, passes: map[*pass]bool{}, throttle: newThrottle(config.Router, config.MaxRate)}
-	saved.serial = max(saved.serial, getNanoseconds(p.Router.Now()), 1)
+	saved.serial = getFirstSerial(p.Router, saved.serial)
+	p.queue.timer = host.NewTimer(p.Router, p.expireWaitingCalls)
 	p.signer, p.lastSerial = signer{counters: saved.counters, network: p.Router.Network, key: p.Key, addresses: p.Addresses}, saved.serial-1
 	p.saveTimer, p.checkTimer = host.NewTimer(p.Router, p.saveState), host.NewTimer(p.Router, p.checkRotations)
 	p.backlog = backlog{timer: host.NewTimer(p.Router, p.checkBacklog), listed: p.track(pendingSet{}), unlisted: p.track(pendingSet{})}
@@ -79,10 +80,12 @@ func NewProvider(config Config) (*Provider, error) {
 	if config.Catalog.GetCount() > 0 {
 		p.resumeRotations(&saved)
 		p.addUnlisted(saved.pending)
-		if !p.isCurrentOrigin(saved.originHash) {
+		check := &catalogCheck{provider: p, saved: saved.counters, startSequence: getNanoseconds(p.Router.Now()), hasNewAddresses: !p.isCurrentOrigin(saved.originHash)}
+		if check.hasNewAddresses {
 			p.signer.outdatedExpiry = saved.highestExpiry
 			p.addCatalogToBacklog()
 		}
+		p.Router.AfterFunc(p.Router.Network.ProbeInterval, check.start)
 	}
 	return p, nil
 }
@@ -111,8 +114,10 @@ func (p *Provider) Provide(multihashes [][]byte, timeout time.Duration, done fun
 		return
 	}
 	p.queue.waitingIDCount += len(multihashes)
-	p.queue.calls = append(p.queue.calls, call{multihashes: multihashes, timeout: getTimeout(timeout), done: done})
-	p.startWaitingCalls()
+	p.queue.calls = append(p.queue.calls, call{multihashes: multihashes, timeout: getTimeout(timeout), arrivalTime: p.Router.Uptime(), done: done})
+	if p.startWaitingCalls(); len(p.queue.calls) > 0 {
+		p.queue.timer.Schedule(getTimeout(timeout))
+	}
 }
 
 func checkCallSize(count int) error {

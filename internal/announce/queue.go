@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/host"
 )
 
 // No announce starts while this many, or this many ids, are in flight.
@@ -24,6 +25,8 @@ var ErrQueueFull = fmt.Errorf("%w: %d ids wait to be announced; retry later, or 
 type call struct {
 	multihashes [][]byte
 	timeout     time.Duration
+	// arrivalTime is an uptime.
+	arrivalTime time.Duration
 	done        func([]Result, error)
 	// withdrawals start the catalog edits that must follow the edit of this call.
 	withdrawals []func()
@@ -34,7 +37,12 @@ type call struct {
 type queue struct {
 	calls                        []call
 	runningCount, runningIDCount int
-	waitingIDCount               int
+	// waitingIDCount also has the unfinished calls that expireWaitingCalls has removed.
+	waitingIDCount int
+	// progressTime is the uptime at which a write last ended with a confirmed record.
+	progressTime time.Duration
+	// timer runs expireWaitingCalls.
+	timer *host.Timer
 }
 
 // findLastCall returns the last waiting call that has one of multihashes, or nil.
@@ -43,9 +51,7 @@ func (q *queue) findLastCall(multihashes [][]byte) *call {
 		return nil
 	}
 	var list multihashList
-	for _, multihash := range multihashes {
-		list.add(multihash)
-	}
+	list.addAll(multihashes)
 	for index, c := range slices.Backward(q.calls) {
 		for _, multihash := range c.multihashes {
 			if _, exists := list.indexes[string(multihash)]; exists {
@@ -71,6 +77,12 @@ func (l *multihashList) add(multihash []byte) {
 	}
 }
 
+func (l *multihashList) addAll(multihashes [][]byte) {
+	for _, multihash := range multihashes {
+		l.add(multihash)
+	}
+}
+
 func (p *Provider) startWaitingCalls() {
 	for q := &p.queue; q.runningCount < maxAnnounceCount && q.runningIDCount < maxRunningIDCount && len(q.calls) > 0; {
 		var list multihashList
@@ -80,25 +92,31 @@ func (p *Provider) startWaitingCalls() {
 		for ; len(withdrawals) == 0 && count < len(q.calls) && q.calls[count].timeout == q.calls[0].timeout && len(list.items)+len(q.calls[count].multihashes) <= MaxCallSize; count++ {
 			withdrawals = q.calls[count].withdrawals
 			q.waitingIDCount -= len(q.calls[count].multihashes)
-			for _, multihash := range q.calls[count].multihashes {
-				list.add(multihash)
-			}
+			list.addAll(q.calls[count].multihashes)
 		}
 		calls := q.calls[:count:count]
 		q.calls = append([]call(nil), q.calls[count:]...)
 		q.runningCount, q.runningIDCount = q.runningCount+1, q.runningIDCount+len(list.items)
-		p.announceCalls(calls, list)
+		p.announceCalls(calls, list, func() {
+			q.runningCount, q.runningIDCount = q.runningCount-1, q.runningIDCount-len(list.items)
+			p.startWaitingCalls()
+		})
 		for _, withdraw := range withdrawals {
 			withdraw()
 		}
 	}
 }
 
-func (p *Provider) announceCalls(calls []call, list multihashList) {
-	release := func() {
-		p.queue.runningCount, p.queue.runningIDCount = p.queue.runningCount-1, p.queue.runningIDCount-len(list.items)
-		p.startWaitingCalls()
-	}
+// announceCalls announces list, the ids of calls. release runs when they no longer use the network.
+func (p *Provider) announceCalls(calls []call, list multihashList, release func()) {
+	p.saveCalls(calls, list, release, func(b batch, report func([]Result)) {
+		p.announceBatch(b, writeOptions{timeout: calls[0].timeout}, report, release)
+	})
+}
+
+// saveCalls adds list, the ids of calls, to the catalog. Then it runs send, which must
+// report one result for each item, or else onFailure.
+func (p *Provider) saveCalls(calls []call, list multihashList, onFailure func(), send func(b batch, report func([]Result))) {
 	var b batch
 	pending := p.trackAddition(len(list.items))
 	report := func(results []Result) {
@@ -124,12 +142,12 @@ func (p *Provider) announceCalls(calls []call, list multihashList) {
 		return err
 	}, func(err error) {
 		if err == nil {
-			p.announceBatch(b, writeOptions{timeout: calls[0].timeout}, report, release)
+			send(b, report)
 			return
 		}
 		p.addUnlisted(*pending)
 		p.untrack(pending)
-		release()
+		onFailure()
 		for _, c := range calls {
 			c.done(nil, fmt.Errorf("add to the catalog: %w", err))
 		}

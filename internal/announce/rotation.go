@@ -29,7 +29,7 @@ type rotation struct {
 	timer *host.Timer
 	// dueTime is that of the page that is awaited or under way, or 0.
 	dueTime int64
-	// isResending means that holders lacked records of the last page.
+	// isResending means that holders lacked records of the last page, or may lack those of the next.
 	isResending bool
 	// hasFailed means that the last page could not be prepared.
 	hasFailed bool
@@ -300,7 +300,7 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 				p.addUnconfirmed(item, confirmedExpiry)
 			}
 		}
-		r.isResending = hasPushed
+		r.isResending = hasPushed || r.resendCount > 0
 		if finish(); hasFailure && !p.isRequired(r.version) { // the next lap retries it
 			r.resendCount = bucketCount + 1
 		}

@@ -60,10 +60,22 @@ func (e *edit) signLeases(serials []record.SerialRange, expiry int64) (leases []
 	return leases
 }
 
-// renewLeases is signLeases for serials that may have a lease with earlier addresses.
-// Holders serve the latest expiry, so after a fall of the lifetime it must match theirs.
+// renewLeases is signLeases for serials that may have a lease with earlier addresses. Holders
+// serve the latest expiry, so after a fall of the lifetime or of the clock it must match theirs.
 func (e *edit) renewLeases(serials []record.SerialRange, expiry int64) []*record.Lease {
-	return e.signLeases(serials, max(expiry, min(e.outdatedExpiry, e.network.RetainedExpiry)))
+	outdatedExpiry := e.outdatedExpiry
+	if outdatedExpiry > e.network.GetMaxExpiry(e.now).UnixMilli() { // holders have refused that lease
+		outdatedExpiry = e.network.RetainedExpiry
+	}
+	return e.signLeases(serials, max(expiry, outdatedExpiry))
+}
+
+// outdateLeases makes later leases replace all earlier ones. New ids get serials that none of those covers.
+func (e *edit) outdateLeases() {
+	if e.shared != nil {
+		e.serial = max(e.serial, e.shared.Serials[0].Last+1)
+	}
+	e.shared, e.spans, e.outdatedExpiry = nil, spanCache{}, e.highestExpiry
 }
 
 // reserveSerials makes the shared lease cover the next count serials.

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 )
 
@@ -18,6 +19,18 @@ type counters struct {
 }
 
 func getNanoseconds(now time.Time) uint64 { return uint64(max(now.UnixNano(), 0)) }
+
+// maxSerialJump makes two starts from one backup unlikely to share serials, and allows a million starts.
+const maxSerialJump = 1 << 44
+
+// getFirstSerial returns the next serial after a start. A saved one that is ahead of the clock
+// may be from a backup, so that another run has already continued from it.
+func getFirstSerial(h host.Host, savedSerial uint64) uint64 {
+	if clockSerial := max(getNanoseconds(h.Now()), 1); savedSerial+sharedSerialCount < clockSerial || savedSerial == 0 {
+		return clockSerial
+	}
+	return savedSerial + sharedSerialCount + 1 + h.Random().Uint64N(maxSerialJump)
+}
 
 // pendingSet describes ids that are not known to be stored.
 type pendingSet struct {

@@ -29,6 +29,9 @@ type Status struct {
 
 // noteWriteEnd keeps the cause of a required write that was not confirmed. cause may be nil.
 func (p *Provider) noteWriteEnd(version keyspace.Version, placements []placement, cause error) {
+	if slices.ContainsFunc(placements, func(placed placement) bool { return placed.IsConfirmed }) {
+		p.queue.progressTime = p.Router.Uptime()
+	}
 	index := slices.IndexFunc(placements, func(placed placement) bool { return !placed.IsConfirmed })
 	if index < 0 || !p.isRequired(version) {
 		return

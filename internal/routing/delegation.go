@@ -31,6 +31,9 @@ type Delegation struct {
 	// SpareCount is the additional servers asked from the start. It may be set
 	// until the callback that started the Delegation returns.
 	SpareCount int
+	// GetIdleTime, if not nil, returns how long no task has been waiting to be sent. No server
+	// is slow until that reaches a hedge delay. It may be set like SpareCount.
+	GetIdleTime func() time.Duration
 	// resumeTime is the end of a Pause.
 	resumeTime  time.Duration
 	isResolving bool
@@ -71,6 +74,12 @@ func (d *Delegation) enqueue(v *view.View, closest []identity.Endpoint) {
 }
 
 func (d *Delegation) hedge() {
+	if d.GetIdleTime != nil {
+		if remaining := d.hedgeDelay - d.GetIdleTime(); remaining > 0 {
+			d.timer.Schedule(remaining)
+			return
+		}
+	}
 	if d.resumeTime == 0 {
 		d.hedgeCount = min(d.hedgeCount+1, 2*wire.DelegateCount)
 	}

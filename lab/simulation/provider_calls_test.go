@@ -1,0 +1,99 @@
+package simulation_test
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+func TestStreamStoresAnIDThatWasWithdrawnBetweenItsOccurrences(t *testing.T) {
+	n := newNetwork(t, 8, 0, useProductionLifetime)
+	contents, bulk := n.newContents(10), n.oldClient.Peer.GetProvider().NewBulk(0, func(announce.Progress) {})
+	n.addToBulk(bulk, contents)
+	n.withdraw(n.oldClient, contents[:1])
+	n.addToBulk(bulk, contents[:1])
+	n.Run(time.Second)
+	n.store(n.oldClient, 1) // replaces the shared lease
+	progress := simulation.Await(n.Cluster, func(done func(announce.Progress)) {
+		bulk.Flush(func(progress announce.Progress, _ error) { done(progress) })
+	})
+	if progress.AcceptedCount != len(contents) || progress.StoredCount != len(contents) || progress.DuplicateCount != 1 {
+		t.Errorf("got %+v, expected %d stored and 1 duplicate", progress, len(contents))
+	}
+	n.expectFound(contents, n.oldClient)
+}
+
+func TestQueuedCallEndsAtItsTimeoutAndKeepsItsOrder(t *testing.T) {
+	const timeout = time.Second
+	n := newNetwork(t, 8, 0, useProductionLifetime)
+	n.Partition([]*simulation.Node{n.oldClient})
+	provider, endedCount := n.oldClient.Peer, 0
+	provide := func(timeout time.Duration, contents ...[]byte) {
+		provider.Provide(contents, timeout, func(results []announce.Result, err error) {
+			if endedCount++; err != nil || len(results) != len(contents) {
+				t.Errorf("Provide returned %+v and %v", results, err)
+			}
+		})
+	}
+	for _, content := range n.newContents(70) { // more than can run at once
+		provide(time.Minute, content)
+	}
+	// The first is withdrawn and provided again, the second is withdrawn, and the third stays.
+	contents, withdrawnCount := n.newContents(3), 0
+	countWithdrawn := func(count int, _ error) { withdrawnCount += count }
+	provide(time.Minute, contents[0])
+	provider.Withdraw(contents[:1], countWithdrawn)
+	provide(timeout, contents...)
+	provider.Withdraw(contents[1:2], countWithdrawn)
+	if n.Run(2 * timeout); endedCount != 1 || withdrawnCount != 2 {
+		t.Fatalf("%d calls and the withdrawal of %d ids have ended, expected 1 and 2", endedCount, withdrawnCount)
+	}
+	n.Heal()
+	n.Run(20 * time.Second)
+	n.expectFound([][]byte{contents[0], contents[2]}, n.oldClient)
+	if count := n.oldClient.Disk.Catalog.GetCount(); count != 72 || endedCount != 72 {
+		t.Errorf("the catalog has %d ids and %d calls have ended, expected 72 of each", count, endedCount)
+	}
+}
+
+func TestOldProviderWithALowRateConvertsEachIDAboutOnce(t *testing.T) {
+	n := newNetwork(t, 8, 8, useLowGates, useProductionLifetime)
+	n.waitForNewOnly()
+	n.oldClient.Crash()
+	n.oldClient.MaxAnnounceRate = 12_000
+	n.oldClient.Start()
+	n.waitUntilReady()
+	traffic := n.observeWrites(n.oldClient)
+	contents := n.store(n.oldClient, 1100)
+	// The call converts them, and the index of the catalog does so again.
+	if maxCount := 2 * (wire.DelegateCount + 1) * len(contents); traffic.convertedCount > maxCount {
+		t.Errorf("bridges got %d ids, expected at most %d", traffic.convertedCount, maxCount)
+	}
+	n.expectFound(contents[:10], n.oldClient, n.newClient)
+}
+
+func TestStepBackAndForwardResendsAtThePaceOfTheRenewal(t *testing.T) {
+	const idCount, maxByteRate = 4000, 300_000
+	n := newNetwork(t, 8, 8, useLowGates, useLifetime(20*time.Minute, 9*time.Minute))
+	n.waitForPhase("prefer-new")
+	n.Run(2 * time.Second)
+	n.store(n.oldClient, idCount)
+	n.execute(policy.CommandStepBack)
+	n.waitForPolicy("no v2 writes", func(p *policy.Policy) bool { return !p.Required.Contains(newVersion) })
+	n.waitForReportedPhase(migration.ServeBoth)
+	added := n.store(n.oldClient, 10)
+	traffic := n.observeWrites(n.oldClient)
+	n.waitForPhase("prefer-new")
+	n.Run(n.Config.ReannounceInterval + 20*time.Second)
+	if peak := slices.Max(slices.Collect(maps.Values(traffic.byteCounts))); peak > maxByteRate {
+		t.Errorf("the provider sent %d bytes in one second, expected at most %d", peak, maxByteRate)
+	}
+	n.expectHolders(newVersion, added)
+}
