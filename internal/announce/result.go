@@ -10,7 +10,12 @@ import (
 // DefaultTimeout bounds the attempts to confirm one batch of an announce.
 const DefaultTimeout = 15 * time.Second
 
-func getTimeout(timeout time.Duration) time.Duration { return cmp.Or(timeout, DefaultTimeout) }
+// maxTimeout keeps the sum of an uptime and a few timeouts from overflowing.
+const maxTimeout = 10 * 365 * 24 * time.Hour
+
+func getTimeout(timeout time.Duration) time.Duration {
+	return min(cmp.Or(timeout, DefaultTimeout), maxTimeout)
+}
 
 // MaxCallSize is the highest number of multihashes in one Provide or Withdraw.
 const MaxCallSize = 1 << 14

@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"testing"
 	"time"
@@ -96,4 +97,16 @@ func TestStepBackAndForwardResendsAtThePaceOfTheRenewal(t *testing.T) {
 		t.Errorf("the provider sent %d bytes in one second, expected at most %d", peak, maxByteRate)
 	}
 	n.expectHolders(newVersion, added)
+}
+
+func TestLongestTimeoutOutlastsAnOutage(t *testing.T) {
+	n := newNetwork(t, 8, 0, useProductionLifetime)
+	n.Partition([]*simulation.Node{n.oldClient})
+	n.AfterFunc(30*time.Second, n.Heal)
+	results := simulation.Await(n.Cluster, func(done func([]announce.Result)) {
+		n.oldClient.Peer.Provide(n.newContents(1), math.MaxInt64, func(results []announce.Result, _ error) { done(results) })
+	})
+	if len(results) != 1 || !results[0].IsStored {
+		t.Errorf("the call ended at %v with %+v, expected STORED", n.Elapsed(), results)
+	}
 }
