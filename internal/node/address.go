@@ -38,8 +38,8 @@ func (s *sourceIP) load(state store.State) error {
 func (n *Node) getDefaultAddresses() ([][]byte, error) {
 	ip, port := n.endpoint.Address.Addr(), n.endpoint.Address.Port()
 	if ip.IsUnspecified() {
-		candidates, err := n.listSourceIPs()
-		if ip = selectSourceIP(n.sourceIP.ip, candidates); !ip.IsValid() {
+		routed, err := n.listSourceIPs()
+		if ip = selectSourceIP(n.sourceIP.ip, isInterfaceAddress(n.sourceIP.ip), routed); !ip.IsValid() {
 			return nil, errors.Join(errNoRoute, err)
 		}
 		if ip != n.sourceIP.ip {
@@ -56,39 +56,37 @@ func (n *Node) getDefaultAddresses() ([][]byte, error) {
 	return [][]byte{address.Bytes()}, nil
 }
 
-// listSourceIPs returns the local addresses that route to the coordinators and bootstrap
-// servers which have an address that the socket can send to, and the last routing error.
+// listSourceIPs returns the local address that routes to each coordinator and bootstrap
+// server, which is invalid where the socket cannot send, and the last routing error.
 func (n *Node) listSourceIPs() (ips []netip.Addr, lastErr error) {
 	endpoints, lastErr := evaluate(context.Background(), &n.process, func() ([]identity.Endpoint, error) {
 		return slices.Concat(n.live.Coordinators, n.live.Bootstrap), nil
 	})
-	for _, endpoint := range endpoints {
+	ips = make([]netip.Addr, len(endpoints))
+	for i, endpoint := range endpoints {
 		if !endpoint.Address.IsValid() || n.endpoint.Address.Addr().Is4() && !endpoint.Address.Addr().Unmap().Is4() {
 			continue
 		}
 		if ip, err := n.hooks.getSourceIP(endpoint.Address); err != nil {
 			lastErr = err
 		} else {
-			ips = append(ips, ip.Unmap())
+			ips[i] = ip.Unmap()
 		}
 	}
 	return ips, lastErr
 }
 
-// selectSourceIP replaces previous, which may be invalid, only on evidence that it is
-// outdated, because a change renews every record. It avoids loopback addresses.
-func selectSourceIP(previous netip.Addr, candidates []netip.Addr) netip.Addr {
-	remote := slices.DeleteFunc(slices.Clone(candidates), netip.Addr.IsLoopback)
-	if len(remote) > 0 {
+// selectSourceIP replaces previous, which may be invalid, only on evidence that it is outdated,
+// because a change renews every record: isAssigned is false, or every route uses another
+// address of its family. It avoids loopback addresses.
+func selectSourceIP(previous netip.Addr, isAssigned bool, routed []netip.Addr) netip.Addr {
+	candidates := slices.DeleteFunc(slices.Clone(routed), func(ip netip.Addr) bool { return !ip.IsValid() })
+	if remote := slices.DeleteFunc(slices.Clone(candidates), netip.Addr.IsLoopback); len(remote) > 0 {
 		candidates = remote
 	}
-	if len(candidates) == 0 || slices.Contains(candidates, previous) {
-		return previous
-	}
-	if index := slices.IndexFunc(remote, func(ip netip.Addr) bool { return ip.BitLen() == previous.BitLen() }); index >= 0 {
-		return remote[index]
-	}
-	if !previous.IsLoopback() && isInterfaceAddress(previous) {
+	isOtherFamily := func(ip netip.Addr) bool { return ip.BitLen() != previous.BitLen() }
+	if len(candidates) == 0 || slices.Contains(candidates, previous) ||
+		isAssigned && !previous.IsLoopback() && (candidates[0].IsLoopback() || slices.ContainsFunc(routed, isOtherFamily)) {
 		return previous
 	}
 	return candidates[0]
