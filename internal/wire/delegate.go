@@ -9,6 +9,23 @@ import (
 // DelegateCount is the number of servers that must agree on a delegated request.
 const DelegateCount = 3
 
+// MaxDelegatedPageCount bounds the pages of a DelegatedReadReply.
+const MaxDelegatedPageCount = 16
+
+// PageCount is the number of pages that a reader can use.
+type PageCount uint8
+
+// Code implements codec.Value.
+func (n *PageCount) Code(c *codec.Codec) { codec.Uint(c, n) }
+
+// Pages is those of a DelegatedReadReply beyond the first.
+type Pages []*record.Page
+
+// Code implements codec.Value.
+func (pages *Pages) Code(c *codec.Codec) {
+	codec.Pointers(c, (*[]*record.Page)(pages), MaxDelegatedPageCount-1)
+}
+
 // DelegatedRead asks a server of a later version to look up a multihash in the
 // keyspace of Context, which the caller does not speak.
 type DelegatedRead struct {
@@ -16,6 +33,8 @@ type DelegatedRead struct {
 	Read    Read
 	// Priority is passed on in the requests of the bridge.
 	Priority flow.Priority
+	// PageCount, an extension, is nil for one page.
+	PageCount *PageCount
 }
 
 // Code implements codec.Value.
@@ -23,6 +42,7 @@ func (m *DelegatedRead) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Read.Code(c)
 	codec.Uint(c, &m.Priority)
+	codec.Extension(c, 2, &m.PageCount)
 }
 
 // MaxReasonLength bounds DelegatedReadReply.Reason.
@@ -31,11 +51,13 @@ const MaxReasonLength = 512
 // DelegatedReadReply answers a DelegatedRead.
 type DelegatedReadReply struct {
 	Context Context
-	// IsExhaustive means that a quorum proved that no stored record is missing from Page.
+	// IsExhaustive means that a quorum proved that no stored record is missing from the pages.
 	IsExhaustive bool
 	Page         record.Page
 	// Reason tells a user why there was no quorum, or is empty.
 	Reason string
+	// MorePages, an extension, continues Page.
+	MorePages *Pages
 }
 
 // Code implements codec.Value.
@@ -44,6 +66,7 @@ func (m *DelegatedReadReply) Code(c *codec.Codec) {
 	c.Flags(&m.IsExhaustive)
 	m.Page.Code(c)
 	c.String(&m.Reason, MaxReasonLength)
+	codec.Extension(c, 2, &m.MorePages)
 }
 
 // Convert asks a server of a later version for the form in which the keyspace of

@@ -35,7 +35,7 @@ type SampleReply struct {
 	Next []byte
 	// PresentCount is the records that the later keyspace has.
 	PresentCount int
-	// AbandonedCount is those that it lacks and whose renewal is overdue.
+	// AbandonedCount is those that it lacks and that an earlier release takes for overdue. This one sends 0.
 	AbandonedCount int
 	// Misses is the others.
 	Misses []Miss

@@ -165,6 +165,14 @@ func removeLastExtension(message Message) Message {
 		reply := *message
 		reply.ShortIDs = nil
 		return &reply
+	case *DelegatedRead:
+		request := *message
+		request.PageCount = nil
+		return &request
+	case *DelegatedReadReply:
+		reply := *message
+		reply.MorePages = nil
+		return &reply
 	case *QueryReply:
 		reply := *message
 		if reply.WriteGrace = nil; message.WriteGrace == nil {
