@@ -1,6 +1,6 @@
 # Bug 37: a wiped minority of the coordinators founded a second history
 
-State: fixed
+State: partly fixed
 
 **Found by** a tester (a model) of the coordinators.
 
@@ -14,7 +14,7 @@ State: fixed
 - Calls between coordinators carry revisions, which verify without a known caller. The first coordinator waits half an election timeout before it founds, and a leader or candidate calls five times in that span.
 - Servers name their latest epoch in renewals (bug 13).
 
-If every coordinator of a file loses its whole directory and nobody else reaches them at the start, their disks and their input equal those of a new network, which must be able to start. No rule can separate the two.
+If every coordinator of a file loses its whole directory and nobody else reaches them at the start, their disks and their input equal those of a new network, which must be able to start. `TestWipedMinorityBeyondAPartitionFoundsNoHistory` shows that. Only an explicit step of the operator at a network's first start could separate the two, and every documented way to create a network would have to change.
 
 **Tests.** `TestWipedMinorityWithTheFirstFileFoundsNoHistory` (whole disks, and Raft logs beyond a partition) and `TestCoordinatorsThatAreAllRestoredOrWipedElectNoLeader` fail without the fix. The tester's script `wiped_minority_founds_second_history.py` passes.
 

@@ -140,6 +140,9 @@ func previewDeclareCrashed(ctx context.Context, output io.Writer, client *httpap
 	if err == nil {
 		fmt.Fprintln(output, "If they are only cut off, a record that they alone hold will be reported as not found.")
 	}
+	if err == nil && prefix.Len() == 0 {
+		fmt.Fprintln(output, "If over two thirds of the servers are silent, those are removed and become suspects.")
+	}
 	return err
 }
 

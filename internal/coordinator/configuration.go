@@ -104,7 +104,25 @@ func (l *leader) proposeChange(change *config.Change) (*roster.Reconfiguration, 
 	if requiredCount := max(quorum, l.countRequiredEndorsements(next)); voterCount < requiredCount {
 		return nil, fmt.Errorf(`the change needs %d running coordinators that keep their keys, and %d are ready; see "membership list"`, requiredCount, voterCount)
 	}
+	// A moved coordinator may never answer at its new address. Smaller networks have no quorum without it.
+	current := revisions.GetLatest().Coordinators
+	voterCount, _ = l.node.CountResponsiveVoters(func(index int) bool {
+		return index < min(len(current), len(next.Coordinators)) && current[index] == next.Coordinators[index]
+	})
+	if voterCount < quorum && quorum < len(current) {
+		return nil, fmt.Errorf(`the change needs %d running coordinators that keep their addresses, and %d are ready; see "membership list"`, quorum, voterCount)
+	}
 	return &roster.Reconfiguration{Proposal: next}, nil
+}
+
+// limitGroup has Raft drop the coordinators that the proposed revision removes. They stop
+// voting when it takes effect, and must by then no longer count towards the quorum.
+func (l *leader) limitGroup() {
+	count := identity.MaxCommitteeSize
+	if proposal := l.findProposal(); proposal != nil {
+		count = len(proposal.Coordinators)
+	}
+	l.node.LimitGroup(count)
 }
 
 // canEndorse reports whether the coordinator with index keeps its key in revision, which may be nil.
@@ -126,7 +144,7 @@ func (l *leader) advanceRevisions() *roster.Reconfiguration {
 	latest := l.roster.GetRevisions().GetLatest()
 	switch {
 	case l.findProposal() != nil:
-		if signed := l.certifyProposal(); signed.isCertified {
+		if signed := l.certifyProposal(); signed.isCertified && !l.node.HasRemovedMember() {
 			return &roster.Reconfiguration{Certificate: slices.Clone(*signed.certificate)}
 		}
 	case latest == nil:

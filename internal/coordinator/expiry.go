@@ -44,7 +44,7 @@ func (l *leader) scanLeases() []roster.Changes {
 		silent, renewingCount := l.scanMembers(membership, target)
 		l.overdueCounts[target.Keyspace] = membership.GetMemberCount() - renewingCount
 		if target.Keyspace == keyspace.BaseVersion && renewingCount < getMinRenewingCount(membership) {
-			l.holdExpiries()
+			l.handleMassSilence(silent)
 		}
 		if now >= l.holdEnd {
 			l.expireMembers(membership, silent, target)

@@ -30,6 +30,8 @@ type leader struct {
 	holdEnd time.Duration
 	// nextShardHoldTime is when the loss of a shard may postpone holdEnd again.
 	nextShardHoldTime time.Duration
+	// declarationEnd is the time before which members expire even if most are silent.
+	declarationEnd time.Duration
 	// overdueCounts has the overdue members of each keyspace at scanTime.
 	overdueCounts [keyspace.MaxVersion + 1]int
 
@@ -83,6 +85,7 @@ func newLeader(c *Coordinator) *leader {
 		enforcement:  enforcement{grantees: map[identity.PeerID]grantee{}, electionEpoch: c.roster.GetEpoch()},
 	}
 	l.holdExpiries()
+	l.limitGroup()
 	l.updateShards()
 	l.epochTimer = host.NewTimer(c.host, l.proposeEpoch)
 	l.epochTimer.Schedule(c.network.EpochInterval)
@@ -168,6 +171,7 @@ func (l *leader) finishEpoch() {
 		}
 	}
 	l.commands.finishProposed()
+	l.limitGroup()
 	if l.findProposal() != nil {
 		l.certifyProposal() // in time for the next epoch
 	}

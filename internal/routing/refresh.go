@@ -31,6 +31,8 @@ type refresh struct {
 	joinServerCount int
 	// seedRequestTime is when the coordinators were last asked for seeds.
 	seedRequestTime time.Duration
+	// switchCount is the requests for seeds that went to another coordinator than the last.
+	switchCount int
 	// hasSeededBuckets means that a listed server has once had no empty bucket.
 	hasSeededBuckets bool
 	// segments is unused on a server.

@@ -88,8 +88,14 @@ func (r *Router) seedEmptyBuckets(s *space) {
 // requestSeeds passes the servers that a coordinator returns for request to done.
 // It returns false, and does not run done, if tryRequestSeeds forbids the request.
 func (r *Router) requestSeeds(request *wire.GetSeeds, done func([]identity.Endpoint, error)) bool {
-	if !r.tryRequestSeeds(r.getSpace(request.Keyspace)) {
+	s := r.getSpace(request.Keyspace)
+	isStuck := r.replyTime < s.refresh.seedRequestTime && r.Uptime()-r.replyTime >= 2*r.Network.RequestTimeout
+	if !r.tryRequestSeeds(s) {
 		return false
+	}
+	if isStuck && !r.isServer() { // the last seeds may have come from an outdated roster
+		s.refresh.switchCount++
+		r.config.Client.SwitchCoordinator(s.refresh.switchCount)
 	}
 	membership.CallCoordinator(r.config.Client, request, r.Network.RequestTimeout, func(seeds *wire.Seeds, err error) {
 		if err != nil {

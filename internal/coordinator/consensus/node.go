@@ -82,6 +82,8 @@ type Node struct {
 	hasFailed       bool
 	// isCountCommitted means that Config.Count is from a revision, not from a file that may be wrong.
 	isCountCommitted bool
+	// groupLimit is the argument of LimitGroup.
+	groupLimit int
 
 	readyTimer *host.Timer
 	writer     writer
@@ -94,7 +96,7 @@ type Node struct {
 
 // New loads the storage, which blocks, and starts the node.
 func New(config Config) (*Node, error) {
-	n := &Node{config: config}
+	n := &Node{config: config, groupLimit: identity.MaxCommitteeSize}
 	n.readyTimer = host.NewTimer(config.Host, n.processReady)
 	n.reads.timer = host.NewTimer(config.Host, n.startReadRound)
 	n.recovery = recovery{counters: make([]uint64, config.Count), hasHistory: config.HasLostHistory, startTime: config.Host.Uptime()}
@@ -123,6 +125,7 @@ func (n *Node) start(id uint64, raftLog *raft.MemoryStorage) error {
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
+		StepDownOnRemoval:         true,
 		Logger:                    &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)},
 	})
 	if err != nil {

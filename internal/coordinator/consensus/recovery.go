@@ -179,7 +179,7 @@ func (n *Node) reconfigure() {
 		n.isReconfiguring = n.raw.ProposeConfChange(newChange(raftpb.ConfChangeRemoveNode, id)) == nil
 		return
 	}
-	for index := range n.config.Count {
+	for index := range n.getGroupSize() {
 		id := n.getPeerID(index)
 		if id == 0 || slices.Contains(n.membership.GetVoters(), id) {
 			continue

@@ -31,9 +31,21 @@ func (n *Node) isCountPlausible(counters []uint64) bool {
 	return n.isCountCommitted || len(counters) == n.config.Count
 }
 
+// LimitGroup makes a leader remove the members from index count on, itself included,
+// before a revision does. It adds them again once the limit has been raised.
+func (n *Node) LimitGroup(count int) { n.groupLimit = count }
+
+func (n *Node) getGroupSize() int { return min(n.config.Count, n.groupLimit) }
+
+// HasRemovedMember reports whether the Raft group has yet to shrink.
+func (n *Node) HasRemovedMember() bool {
+	_, exists := n.findRemovedMember()
+	return exists
+}
+
 func (n *Node) findRemovedMember() (id uint64, exists bool) {
 	for _, id := range slices.Concat(n.membership.GetVoters(), n.membership.GetLearners()) {
-		if n.isCountCommitted && getCoordinatorIndex(id) >= n.config.Count && id != n.id {
+		if n.isCountCommitted && getCoordinatorIndex(id) >= n.getGroupSize() {
 			return id, true
 		}
 	}

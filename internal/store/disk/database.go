@@ -170,6 +170,8 @@ func (d *database) Update(write func(kv.Reader, *kv.Batch)) error {
 		waitUntilDurable, err := d.applyUpdate(write)
 		if err == nil {
 			waitUntilDurable()
+			number := d.watermark.get()
+			_ = d.failure.runWrite(func() error { return d.watermark.sync(number) })
 		} else if isTransient(err) { // a compaction that waits for the same table would fail the next update
 			d.failure.set(err)
 		}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -114,7 +115,9 @@ func TestUnsyncedWriteIsNeitherReadNorConfirmed(t *testing.T) {
 		release := make(chan struct{})
 		records := openTestRecords(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(op errorfs.Op) error {
 			if isBlocking.Load() && (op.Kind == errorfs.OpFileSync || op.Kind == errorfs.OpFileSyncData) {
-				syncCount.Add(1)
+				if !strings.HasSuffix(op.Path, WatermarkName) { // how many Puts share each of its syncs depends on the scheduler
+					syncCount.Add(1)
+				}
 				<-release
 			}
 			return nil

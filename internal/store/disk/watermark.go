@@ -21,20 +21,24 @@ import (
 // and deletes its predecessor's: a gap leaves two rows, and a lost end leaves a
 // number below the watermark.
 
-// WatermarkName is the file in a database's directory that has the number of a
-// recent durable update. Without it, a database opens with whatever its files hold.
+// WatermarkName is the file in a database's directory that has the number of the
+// last durable update. Without it, a database opens with whatever its files hold.
 const WatermarkName = "WATERMARK"
 
 // corruptWatermark means that a read has found a corrupt table.
 const corruptWatermark = math.MaxUint64
 
-// watermark is written after an update's sync, and itself synced only by close. A
-// loss of power can thus leave it too low, but never too high.
+// watermark is written after an update's sync, so it is never too high, and synced
+// before the update returns, so it is never below a confirmed one.
 type watermark struct {
 	mutex sync.Mutex
 	// file is nil while the database is not open.
 	file   vfs.File
 	number uint64
+
+	// syncMutex lets the updates that wait during one sync share the next.
+	syncMutex    sync.Mutex
+	syncedNumber uint64
 }
 
 func encodeWatermark(number uint64) []byte {
@@ -63,7 +67,27 @@ func (w *watermark) open(fileSystem vfs.FS, directory string) error {
 	w.mutex.Lock()
 	w.file = file
 	w.mutex.Unlock()
-	return w.raise(0)
+	if err := w.raise(0); err != nil {
+		return err
+	}
+	return errors.Join(w.sync(w.get()), syncDirectory(fileSystem, directory))
+}
+
+// sync makes a number that raise has written durable. It must not run during close.
+func (w *watermark) sync(number uint64) error {
+	w.syncMutex.Lock()
+	defer w.syncMutex.Unlock()
+	w.mutex.Lock()
+	file, writtenNumber := w.file, w.number
+	w.mutex.Unlock()
+	if file == nil || number <= w.syncedNumber {
+		return nil
+	}
+	if err := file.SyncData(); err != nil {
+		return err
+	}
+	w.syncedNumber = writtenNumber
+	return nil
 }
 
 // raise takes the number of a durable update, or corruptWatermark.

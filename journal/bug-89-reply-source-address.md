@@ -1,0 +1,17 @@
+# Bug 89: replies left from another address than the one that was called
+
+State: partly fixed
+
+**Found by** a tester (a model) of stress and networking.
+
+**How it showed.** Servers listened on `0.0.0.0` and advertised a secondary address. A client behind NAT got no reply, because each came from the primary address.
+
+**Cause.** The kernel chose the source by its routes.
+
+**Fix.** On Linux, a socket with a wildcard address and a fixed port reads each packet's destination with `IP_PKTINFO` or `IPV6_RECVPKTINFO`, keeps it for the last 65,536 to 131,072 callers, and sends from it. That covers QUIC on the same socket. Sending always from the advertised address was rejected, since behind a one-to-one NAT it is not local.
+
+Other systems are unchanged: there, `listen` must name the advertised address. No such system was available for a test.
+
+**Tests.** `TestRepliesLeaveFromTheCalledAddress`, for IPv4 and dual-stack sockets. The tester's script `reply_source_address.py` passes.
+
+**Cost.** A map lookup and a control message for each packet of such a socket; not measured.

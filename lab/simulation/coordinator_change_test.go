@@ -1,0 +1,120 @@
+package simulation_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/coordinator"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+func TestDiskLossAsARemovalTakesEffectLeavesAMajority(t *testing.T) {
+	for _, leaderIndex := range []int{0, 3} {
+		for wipedIndex := range 3 {
+			t.Run(fmt.Sprintf("leader %d, wiped %d", leaderIndex, wipedIndex), func(t *testing.T) {
+				n := newCoordinatedNetwork(t, 4)
+				n.electLeader(leaderIndex)
+				removed, wiped := n.Coordinators[3], n.Coordinators[wipedIndex]
+				if err := n.Configure(*config.NewRemoval(removed.Key.ID())); err != nil {
+					t.Fatal(err)
+				}
+				if !n.RunUntil(10*time.Second, func() bool {
+					return slices.ContainsFunc(n.Coordinators, func(node *simulation.Node) bool { return node.Coordinator.GetConfiguration().GetSequence() == 2 })
+				}) {
+					t.Fatal("the removal never took effect")
+				}
+				n.Run(10 * time.Millisecond)
+				wiped.Crash()
+				wiped.WipeDisk()
+				wiped.Start()
+				n.Coordinators = n.Coordinators[:3]
+				n.Run(5 * time.Second)
+				n.waitForCoordinators()
+				n.waitUntilReady()
+				if status := removed.Coordinator.GetStatus(); !status.IsReplaced {
+					t.Errorf("the removed coordinator has the status %+v", status)
+				}
+			})
+		}
+	}
+}
+
+func TestAddressChangeNeedsAQuorumOfTheOthers(t *testing.T) {
+	n := newCoordinatedNetwork(t, 3)
+	n.Coordinators[2].Crash()
+	n.Run(5 * time.Second)
+	mistyped := &config.NamedEndpoint{Endpoint: n.newTwin(n.Coordinators[1]).Endpoint}
+	change := config.Change{Replaced: mistyped.Endpoint.ID, Replacement: mistyped}
+	if err := n.Configure(change); err == nil || !strings.Contains(err.Error(), "needs 2 running coordinators that keep their addresses") {
+		t.Fatalf("the error is %v, expected a refusal", err)
+	}
+	n.Coordinators[2].Start()
+	n.waitForCoordinators()
+	n.configure(change)
+	n.Run(5 * time.Second)
+	n.configure(config.Change{Replaced: mistyped.Endpoint.ID, Replacement: &config.NamedEndpoint{Endpoint: n.Coordinators[1].Endpoint}})
+	n.waitForCoordinators()
+}
+
+func TestServersFindASingleCoordinatorThatMovedAtOnce(t *testing.T) {
+	n := newCoordinatedNetwork(t, 1)
+	node := n.Coordinators[0]
+	moved := n.newTwin(node).Endpoint
+	if err := n.Configure(config.Change{Replaced: moved.ID, Replacement: &config.NamedEndpoint{Endpoint: moved}}); err != nil {
+		t.Fatal(err)
+	}
+	if !n.RunUntil(10*time.Second, func() bool { return node.Coordinator.GetConfiguration().GetSequence() == 2 }) {
+		t.Fatal("the move never took effect")
+	}
+	node.Crash()
+	node.Endpoint = moved
+	n.Run(10 * time.Second)
+	node.Start()
+	n.waitUntilReady()
+}
+
+func TestClientLeavesACoordinatorWhoseSeedsAreAllGone(t *testing.T) {
+	n := newCoordinatedNetwork(t, 3)
+	outdated := n.Coordinators[2]
+	backup, err := coordinator.CopyToMemory(outdated.Disk.Raft)
+	if err != nil {
+		t.Fatal(err)
+	}
+	outdated.Crash()
+	n.replaceServers()
+	outdated.Disk.Raft = backup
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		isBetweenCoordinators := slices.Contains(n.Config.Coordinators, from) && slices.Contains(n.Config.Coordinators, to)
+		return time.Millisecond, !isBetweenCoordinators || from != outdated.Endpoint && to != outdated.Endpoint
+	}
+	outdated.Start()
+	for range 12 {
+		n.AddPeer(config.RoleClient, oldVersion)
+	}
+	if !n.WaitUntil(2*time.Minute, func() bool {
+		return !slices.ContainsFunc(n.GetRunning(config.RoleClient), func(client *simulation.Node) bool { return !client.Peer.GetStatus().IsReady })
+	}) {
+		t.Error("a client has found no server")
+	}
+}
+
+func TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers(t *testing.T) {
+	n := newNetwork(t, 40, 0)
+	crash(n.getServers()[10:]...)
+	getMemberCount := func() int { return n.getServers()[0].Peer.GetStatus().Keyspaces[0].MemberCount }
+	if n.Run(time.Minute); getMemberCount() <= 10 {
+		t.Fatal("the lost servers were removed without an operator")
+	}
+	n.execute(policy.CommandDeclareCrashed)
+	if !n.WaitUntil(5*n.Config.MembershipLease, func() bool { return getMemberCount() == 10 }) {
+		t.Fatalf("%d servers are listed, expected the 10 running ones", getMemberCount())
+	}
+	n.Run(2 * n.Config.MembershipLease)
+	n.expectFound(n.store(n.oldClient, 10), n.oldClient)
+}
