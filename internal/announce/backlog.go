@@ -123,6 +123,8 @@ func (p *Provider) startBacklog() {
 	multihashes, expiries, listed, unlisted := b.list.items, b.expiries, b.listed, b.unlisted
 	b.list, b.expiries, b.listed, b.unlisted = multihashList{}, nil, p.track(pendingSet{}), p.track(pendingSet{})
 	b.isSending, b.wasOffline = true, false
+	p.markSending(listed)
+	p.markSending(unlisted)
 	finish := func() {
 		p.untrack(listed)
 		p.untrack(unlisted)

@@ -30,10 +30,32 @@ type batch struct {
 	replacementCount int
 }
 
+// split returns the items and leases below serial, and the others. No lease may have both.
+func (b batch) split(serial uint64) (lower, upper batch) {
+	lower, upper = batch{leaseTime: b.leaseTime}, batch{leaseTime: b.leaseTime}
+	selectPart := func(first uint64) *batch {
+		if first < serial {
+			return &lower
+		}
+		return &upper
+	}
+	for _, item := range b.items {
+		part := selectPart(item.Serial)
+		part.items = append(part.items, item)
+	}
+	for _, lease := range b.leases {
+		part := selectPart(lease.Serials[0].First)
+		part.leases = append(part.leases, lease)
+	}
+	return lower, upper
+}
+
 // writeOptions says how a batch is written.
 type writeOptions struct {
 	// isRenewal means that holders may have the records already.
-	isRenewal       bool
+	isRenewal bool
+	// sendsOnlyLeases is as in Write.
+	sendsOnlyLeases bool
 	timeout, spread time.Duration
 	// onNewLeases, if not nil, gets the leases that replace outdated ones.
 	onNewLeases func([]*record.Lease)
@@ -90,7 +112,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 	}, func() {
 		w := &Write{
 			Router: p.Router, Keyspace: version, Records: records, Timeout: options.timeout,
-			leases: b.leases, isRenewal: options.isRenewal, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
+			leases: b.leases, isRenewal: options.isRenewal, sendsOnlyLeases: options.sendsOnlyLeases, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
 			sign: sign, throttle: p.throttle, spread: options.spread, placements: placements,
 		}
 		w.Start(func() {
@@ -113,7 +135,9 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			for i := range placements {
 				placements[i].IsConfirmed = placements[i].IsConfirmed && records[i].Lease.Expiry > now // a pause can outlast a lease
 			}
-			p.noteWriteEnd(version, placements, w.refusal)
+			if !options.sendsOnlyLeases {
+				p.noteWriteEnd(version, placements, w.refusal)
+			}
 			done(w.hasPushed)
 		})
 	})

@@ -53,6 +53,7 @@ func (p *Provider) NewBulk(timeout time.Duration, onProgress func(Progress)) *Bu
 // they are announced even if the peer restarts.
 func (b *Bulk) Add(multihashes [][]byte, done func(error)) {
 	p := b.provider
+	p.startWaitingWithdrawals()
 	if b.isBusy = true; b.pending == nil {
 		b.pending = p.trackAddition(0)
 	}

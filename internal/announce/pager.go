@@ -34,6 +34,9 @@ type pager struct {
 	// serials selects the items.
 	serials record.SerialRange
 
+	// splitSerial, if not 0, is a serial that no lease spans: each lies below it or starts from it.
+	splitSerial uint64
+
 	// indexedSerial is the last serial that the index had at the last seek.
 	indexedSerial uint64
 	// The next page reuses these while they are recent.
@@ -137,9 +140,30 @@ func (g *pager) selectRanges(result *page) (ranges []record.SerialRange, err err
 	return ranges, nil
 }
 
+// setSplitSerial applies to the next load.
+func (g *pager) setSplitSerial(serial uint64) {
+	if g.splitSerial != serial {
+		g.splitSerial, g.leases = serial, nil
+	}
+}
+
+// splitRanges returns the parts of ranges below serial, and the others.
+func splitRanges(ranges []record.SerialRange, serial uint64) (lower, upper []record.SerialRange) {
+	for _, r := range ranges {
+		if r.First < serial {
+			lower = append(lower, record.SerialRange{First: r.First, Last: min(r.Last, serial-1)})
+		}
+		if r.Last >= serial {
+			upper = append(upper, record.SerialRange{First: max(r.First, serial), Last: r.Last})
+		}
+	}
+	return lower, upper
+}
+
 func (g *pager) sign(e *edit, result *page, ranges []record.SerialRange) error {
 	if g.leases == nil || !slices.Equal(ranges, g.ranges) || !slices.EqualFunc(g.leases[0].Addresses, e.addresses, bytes.Equal) {
-		leases := e.renewLeases(ranges, result.expiry)
+		lower, upper := splitRanges(ranges, g.splitSerial)
+		leases := slices.Concat(e.renewLeases(lower, result.expiry), e.renewLeases(upper, result.expiry))
 		if err := g.provider.Catalog.SaveState(e.encodeState()); err != nil {
 			return err
 		}

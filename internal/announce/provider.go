@@ -38,11 +38,14 @@ type Provider struct {
 	// lastSerial is at least every serial that a finished edit has added.
 	lastSerial uint64
 	pending    map[*pendingSet]bool
-	throttle   *throttle
-	isIndexing [keyspace.MaxVersion + 1]bool
-	converters [keyspace.MaxVersion + 1]*converter
-	queue      queue
-	backlog    backlog
+	// deferrals has the pending sets that are being sent, or whose deferral has work left.
+	deferrals     map[*pendingSet]*deferral
+	transferCount uint64
+	throttle      *throttle
+	isIndexing    [keyspace.MaxVersion + 1]bool
+	converters    [keyspace.MaxVersion + 1]*converter
+	queue         queue
+	backlog       backlog
 	// rotations renews the catalog in each keyspace that the policy names.
 	rotations [keyspace.MaxVersion + 1]*rotation
 	timing    timing
@@ -61,7 +64,7 @@ func NewProvider(config Config) (*Provider, error) {
 	if err := store.Load(config.Catalog, &saved); err != nil {
 		return nil, fmt.Errorf("load the provider state: %w", err)
 	}
-	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, passes: map[*pass]bool{}, throttle: newThrottle(config.Router, config.MaxRate)}
+	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, deferrals: map[*pendingSet]*deferral{}, passes: map[*pass]bool{}, throttle: newThrottle(config.Router, config.MaxRate)}
 	saved.serial = getFirstSerial(p.Router, saved.serial)
 	p.queue.timer = host.NewTimer(p.Router, p.expireWaitingCalls)
 	p.signer, p.lastSerial = signer{counters: saved.counters, network: p.Router.Network, key: p.Key, addresses: p.Addresses}, saved.serial-1

@@ -37,7 +37,7 @@ type call struct {
 type queue struct {
 	calls                        []call
 	runningCount, runningIDCount int
-	// waitingIDCount also has the unfinished calls that expireWaitingCalls has removed.
+	// waitingIDCount also has the unfinished calls that removeWaitingCalls has removed.
 	waitingIDCount int
 	// progressTime is the uptime at which a write last ended with a confirmed record.
 	progressTime time.Duration
@@ -158,5 +158,7 @@ func (p *Provider) saveCalls(calls []call, list multihashList, onFailure func(),
 // announced even after a crash.
 func (p *Provider) trackAddition(count int) *pendingSet {
 	p.startRotations()
-	return p.track(pendingSet{firstSerial: p.lastSerial + 1, count: count})
+	set := p.track(pendingSet{firstSerial: p.lastSerial + 1, count: count})
+	p.markSending(set)
+	return set
 }

@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -36,6 +37,8 @@ type rotation struct {
 	// maxPageExpiry bounds what the present page may record. Ids that were added since
 	// its seek are not in it, and may have a shorter lease.
 	maxPageExpiry int64
+	// transfer is the long transfer whose serials the present page defers, or nil.
+	transfer *pendingSet
 }
 
 func (p *Provider) addRotation(version keyspace.Version, s schedule) *rotation {
@@ -249,6 +252,8 @@ func (r *rotation) seekPage(start uint64) {
 				slot := resendSlot + r.provider.getNow().Sub(time.UnixMilli(r.dueTime))
 				pageSize = min(max(int(float64(r.provider.Catalog.GetCount())*slot.Seconds()/network.ReannounceInterval.Seconds()), minResendPageSize), pageSize)
 			}
+			r.transfer = r.provider.findLongTransfer()
+			r.setSplitSerial(cmp.Or(r.transfer, &pendingSet{}).firstSerial)
 			r.load(offset, pageSize, r.renewPage)
 		}
 	})
@@ -289,16 +294,9 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 		return
 	}
 	options := writeOptions{isRenewal: true, timeout: DefaultTimeout, spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
-	var placements []placement
-	placements = p.write(r.version, loaded.batch, options, func(hasPushed bool) {
+	r.writePage(loaded.batch, options, previous.getEarliestExpiry(), func(hasPushed, hasFailure bool) {
 		if r.isRemoved() {
 			return
-		}
-		confirmedExpiry, hasFailure := previous.getEarliestExpiry(), false
-		for i, item := range loaded.items {
-			if hasFailure = hasFailure || !placements[i].IsConfirmed; !placements[i].IsConfirmed && p.isRequired(r.version) {
-				p.addUnconfirmed(item, confirmedExpiry)
-			}
 		}
 		r.isResending = hasPushed || r.resendCount > 0
 		if finish(); hasFailure && !p.isRequired(r.version) { // the next lap retries it
@@ -306,4 +304,38 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 		}
 		p.noteSkippedKeyspaces()
 	})
+}
+
+// writePage renews items that were confirmed until confirmedExpiry. In a required
+// keyspace, those that stay unconfirmed go to the backlog or to a deferral.
+func (r *rotation) writePage(b batch, options writeOptions, confirmedExpiry int64, done func(hasPushed, hasFailure bool)) {
+	p, transfer := r.provider, r.transfer
+	parts, d := []batch{b}, p.deferrals[transfer]
+	if d != nil && !d.hasEnded {
+		lower, upper := b.split(r.splitSerial)
+		parts = []batch{lower, upper}
+		d.pageCount++
+	}
+	var hasPushed, hasFailure bool
+	host.ForEach(len(parts), len(parts), func(index int, finish func()) {
+		part, partOptions, isDeferred := parts[index], options, index > 0
+		partOptions.sendsOnlyLeases = isDeferred
+		var placements []placement
+		placements = p.write(r.version, part, partOptions, func(hasPartPushed bool) {
+			for i, item := range part.items {
+				switch hasFailure = hasFailure || !placements[i].IsConfirmed; {
+				case placements[i].IsConfirmed || !p.isRequired(r.version):
+				case isDeferred:
+					d.expiry = getEarlier(d.expiry, confirmedExpiry)
+				default:
+					p.addUnconfirmed(item, confirmedExpiry)
+				}
+			}
+			if hasPushed = hasPushed || hasPartPushed; isDeferred {
+				d.pageCount--
+				p.advanceDeferral(transfer)
+			}
+			finish()
+		})
+	}, func() { done(hasPushed, hasFailure) })
 }

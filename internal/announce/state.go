@@ -58,6 +58,10 @@ func (p *Provider) track(set pendingSet) *pendingSet {
 
 func (p *Provider) untrack(set *pendingSet) {
 	delete(p.pending, set)
+	if d := p.deferrals[set]; d != nil {
+		d.hasEnded = true
+		p.advanceDeferral(set)
+	}
 	// A restart before the save would repeat the announce.
 	if p.scheduleSave(); set.count > maxBlindRepeatCount {
 		p.saveTimer.Schedule(0)
@@ -129,6 +133,7 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 		p.signer.network = new(*p.Router.Network) // a revision may change the parameters during work
 		e := &edit{signer: &p.signer, now: p.getNow(), localTime: p.Router.Now(), uptime: p.Router.Uptime()}
 		e.state = savedState{orderedVersion: keyspace.MaxVersion, originHash: p.hashOrigin(), pending: p.getPending()}
+		e.state.pending.merge(p.getDeferred())
 		if p.timing.priorExpiry > e.now.UnixMilli() {
 			e.state.timing = new(p.timing)
 		}

@@ -45,7 +45,7 @@ func (p *Provider) noteWriteEnd(version keyspace.Version, placements []placement
 
 // getEarliestExpiry returns Status.EarliestExpiry in Unix milliseconds, or 0.
 func (p *Provider) getEarliestExpiry() int64 {
-	expiry := p.getPending().expiry
+	expiry := getEarlier(p.getPending().expiry, p.getDeferred().expiry)
 	for _, r := range p.rotations {
 		if r != nil && p.isRequired(r.version) {
 			expiry = getEarlier(expiry, r.getEarliestExpiry())

@@ -56,6 +56,8 @@ type Write struct {
 	leases []*record.Lease
 	// isRenewal compares digests from the start, since holders should have the records.
 	isRenewal bool
+	// sendsOnlyLeases ends a renewal instead of sending the records that holders lack.
+	sendsOnlyLeases bool
 	// isBestEffort allows retries only until the peer has reached the network.
 	isBestEffort bool
 	// isEnabled ends the write as soon as it returns false.
@@ -222,7 +224,7 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 	awaitsStepBack := w.Keyspace != keyspace.BaseVersion && w.Router.Directory.GetPolicy().Required.ContainsAll(keyspace.NewVersions(keyspace.BaseVersion, w.Keyspace))
 	a.revalidate(a.isAcknowledged)
 	switch {
-	case len(remaining) == 0:
+	case len(remaining) == 0 || a.hasDifference && w.sendsOnlyLeases:
 		done()
 	case a.hasDifference && !a.canPush:
 		retry()

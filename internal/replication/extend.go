@@ -20,6 +20,10 @@ func (h *Holder) Extend(caller host.Caller, request *wire.Extend, send func(wire
 		send(wire.NewFailure(wire.FailureForbidden, "only the provider may extend its records"))
 		return
 	}
+	if failure := h.checkUnexpired(request.Leases); failure != nil {
+		send(failure)
+		return
+	}
 	if send = Admit(&h.renewalLoad, extendLoad+len(request.Leases), maxWriteLoad, send); send == nil {
 		return
 	}

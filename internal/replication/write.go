@@ -121,7 +121,12 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, reply func(wire.
 			send(h.newStoreFailure(err))
 			return
 		}
-		send(h.newStoreReply(&request.Context, snapshot, records))
+		stored := h.newStoreReply(&request.Context, snapshot, records)
+		// The entries stay, since a later lease may cover those of a long transfer.
+		if isProvider && h.checkUnexpired(request.Batch.Leases) != nil {
+			stored.Receipt = wire.Receipt{}
+		}
+		send(stored)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -108,5 +109,75 @@ func TestLongestTimeoutOutlastsAnOutage(t *testing.T) {
 	})
 	if len(results) != 1 || !results[0].IsStored {
 		t.Errorf("the call ended at %v with %+v, expected STORED", n.Elapsed(), results)
+	}
+}
+
+func TestWaitingWithdrawalDoesNotUndoALaterStream(t *testing.T) {
+	n := newNetwork(t, 8, 0, useProductionLifetime)
+	n.refuseWrites()
+	contents := n.newContents(70) // more than can run at once
+	for _, content := range contents {
+		n.oldClient.Peer.Provide([][]byte{content}, 0, func([]announce.Result, error) {})
+	}
+	last, withdrawnCount := contents[len(contents)-1:], 0
+	n.oldClient.Peer.Withdraw(last, func(count int, _ error) { withdrawnCount = count })
+	n.addToBulk(n.oldClient.Peer.GetProvider().NewBulk(0, func(announce.Progress) {}), last)
+	n.acceptWrites()
+	n.Run(20 * time.Second)
+	if count := n.oldClient.Disk.Catalog.GetCount(); count != len(contents) || withdrawnCount != 1 {
+		t.Errorf("the catalog has %d ids after the withdrawal of %d, expected %d and 1", count, withdrawnCount, len(contents))
+	}
+}
+
+// The transfer takes about two lifetimes.
+func TestLongBulkAnnounceDelaysNoRenewal(t *testing.T) {
+	n := newNetwork(t, 8, 0, useShortLifetime)
+	n.oldClient.Crash()
+	n.oldClient.MaxAnnounceRate = 200_000
+	n.oldClient.Start()
+	n.waitUntilReady()
+	early, contents := n.store(n.oldClient, 20), n.newContents(announce.MaxCallSize+1)
+	bulk, isFlushed := n.oldClient.Peer.GetProvider().NewBulk(0, func(announce.Progress) {}), false
+	n.addToBulk(bulk, contents)
+	bulk.Flush(func(announce.Progress, error) { isFlushed = true })
+	for range 10 * n.Config.RecordLifetime / time.Second {
+		if status := n.oldClient.Peer.GetStatus().Provider; isFlushed && status.UnconfirmedCount == 0 && !status.IsAtRisk {
+			break
+		}
+		n.expectFindableFor(time.Second, early)
+	}
+	n.expectFindableFor(n.Config.RecordLifetime, early)
+	if lapsedCount, status := n.countLapsed(oldVersion, contents), n.oldClient.Peer.GetStatus().Provider; lapsedCount > 0 || status.IsAtRisk {
+		t.Errorf("%d ids of the stream have no record at %v, and the status is %+v", lapsedCount, n.Elapsed(), status)
+	}
+}
+
+// Providers of earlier releases sign by their own clock alone.
+func TestServersAcknowledgeNoExpiredLease(t *testing.T) {
+	n := newNetwork(t, 8, 0)
+	provider, server, content := n.oldClient, n.getServers()[0], n.store(n.oldClient, 1)[0]
+	stored := server.GetRecords(oldVersion, content)[0]
+	context := wire.Context{Keyspace: oldVersion, ViewEpoch: server.Peer.GetStatus().Keyspaces[0].ViewEpoch}
+	for _, remaining := range []time.Duration{time.Minute, -time.Minute} {
+		stored.Lease = &record.Lease{Sequence: 1, Expiry: n.Now().Add(remaining).UnixMilli(), Serials: stored.Lease.Serials}
+		stored.Lease.Sign(n.Config.ID, provider.Key)
+		for _, request := range []wire.Message{
+			&wire.Store{Context: context, Batch: record.NewBatch([]record.Record{stored})},
+			&wire.Extend{Context: context, Leases: []*record.Lease{stored.Lease}},
+		} {
+			reply := simulation.Await(n.Cluster, func(done func(wire.Message)) {
+				provider.Host.Call(server.Endpoint, request, time.Second, func(reply wire.Message, _ error) { done(reply) })
+			})
+			var receipt wire.Receipt
+			switch reply := reply.(type) {
+			case *wire.StoreReply:
+				receipt = reply.Receipt
+			case *wire.ExtendReply:
+				receipt = reply.Receipt
+			}
+			if receipt.IsAcknowledged != (remaining > 0) {
+				t.Errorf("%T with %v left got the receipt %+v", request, remaining, receipt)
+			}
+		}
 	}
 }
