@@ -20,7 +20,13 @@ const (
 
 // Open refuses a table of another format as corrupt. No checksum covers the version, and
 // Pebble panics when it parses blocks in the wrong format, even in a compaction's goroutine.
+//
+// The options of the previous start have no checksum either, and read as empty. Pebble
+// needs only the comparer's name from them, which the manifest has too.
 func (f *failStopFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
+	if strings.HasPrefix(f.PathBase(name), "OPTIONS-") {
+		return vfs.NewMemFile(nil), nil
+	}
 	file, err := f.FS.Open(name, options...)
 	if err != nil || !strings.HasSuffix(name, tableSuffix) {
 		return file, err

@@ -66,6 +66,12 @@ func parseTableName(name string) (number uint64) {
 	return number
 }
 
+// selectNewerTables returns those of names that are tables with a higher number than all of live.
+func selectNewerTables(names []string, live []uint64) []string {
+	lastNumber := slices.Max(append([]uint64{0}, live...))
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool { return parseTableName(name) <= lastNumber })
+}
+
 // removeUnfinishedTables deletes the tables that are newer than all live ones, which a failed
 // flush or compaction has left. Pebble does so only after it has opened, which needs their space.
 // Older tables stay, since the edit that made them obsolete may not be durable.
@@ -75,8 +81,7 @@ func removeUnfinishedTables(fileSystem vfs.FS, directory string, database *pebbl
 		return err
 	}
 	names, err := fileSystem.List(directory)
-	lastNumber := slices.Max(append(live, 0))
-	if names = slices.DeleteFunc(names, func(name string) bool { return parseTableName(name) <= lastNumber }); len(names) == 0 {
+	if names = selectNewerTables(names, live); len(names) == 0 {
 		return err
 	}
 	if err := syncFiles(fileSystem, directory, func(name string) bool { return strings.HasPrefix(name, "MANIFEST-") }); err != nil {

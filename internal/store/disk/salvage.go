@@ -36,10 +36,13 @@ func salvageCatalog(config databaseConfig) (damage, err error) {
 	if err == nil {
 		err = errors.Join(fileSystem.RemoveAll(directory+salvagingSuffix), fileSystem.RemoveAll(directory+salvagedSuffix))
 	}
-	if err != nil || slices.Contains(names, WatermarkName) || !slices.ContainsFunc(names, func(name string) bool { return parseTableName(name) > 0 }) {
+	hasRows := func(name string) bool {
+		return strings.HasSuffix(name, tableSuffix) || strings.HasSuffix(name, logSuffix)
+	}
+	if err != nil || slices.Contains(names, WatermarkName) || !slices.ContainsFunc(names, hasRows) {
 		return nil, err
 	}
-	if damage = classifyOpenError(verifyTables(config)); !errors.Is(damage, ErrDamaged) {
+	if damage = classifyOpenError(verifyTables(config, names)); !errors.Is(damage, ErrDamaged) {
 		return nil, damage
 	}
 	if err := writeSalvagedCatalog(config, names); err != nil {
@@ -51,13 +54,17 @@ func salvageCatalog(config databaseConfig) (damage, err error) {
 	return damage, renameDirectory(fileSystem, directory+salvagedSuffix, directory)
 }
 
-// verifyTables checks every block of the live tables.
-func verifyTables(config databaseConfig) error {
+// verifyTables checks every block of the live tables. A newer table among names may
+// mean that the manifest has lost its end, and Pebble would delete it.
+func verifyTables(config databaseConfig, names []string) error {
 	database, _, err := openReadOnlyFiles(config, &failure{}, &watermark{})
 	if err != nil {
 		return err
 	}
 	numbers, err := listLiveTables(database)
+	if unlisted := selectNewerTables(names, numbers); err == nil && len(unlisted) > 0 {
+		err = fmt.Errorf("%w: the manifest in %s lacks the table %s", ErrDamaged, config.directory, unlisted[0])
+	}
 	for i := 0; i < len(numbers) && err == nil; i++ {
 		err = useTable(config, fmt.Sprintf("%06d%s", numbers[i], tableSuffix), (*sstable.Reader).ValidateBlockChecksums)
 	}

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"os"
@@ -131,5 +132,27 @@ func TestIntactCatalogWithoutWatermarkIsNotSalvaged(t *testing.T) {
 	requireSalvagedItems(t, directory)
 	if _, err := os.Stat(directory + damagedSuffix); err == nil {
 		t.Error("the catalog was moved aside")
+	}
+}
+
+func TestCatalogWithoutWatermarkKeepsItsItemsIfAFileWithoutRowsIsDamaged(t *testing.T) {
+	t.Parallel()
+	original := writeCatalogWithTwoTables(t)
+	for _, path := range append(listFiles(t, original, "MANIFEST-*"), listFiles(t, original, "OPTIONS-*")...) {
+		for percent := 0; percent < 100; percent += 5 {
+			t.Run(fmt.Sprintf("%s cut at %d%%", filepath.Base(path), percent), func(t *testing.T) {
+				directory := copyDirectory(t, original)
+				editFile(t, filepath.Join(directory, filepath.Base(path)), func(data []byte) []byte { return data[:len(data)*percent/100] })
+				requireSalvagedItems(t, directory)
+			})
+		}
+	}
+}
+
+func TestDamagedOptionsFileIsIgnored(t *testing.T) {
+	directory := writeStoreWithTwoLogs(t)
+	editFile(t, listFiles(t, directory, "OPTIONS-*")[0], func(data []byte) []byte { return data[:bytes.Index(data, []byte("wayfern"))+3] })
+	if state, count, damage, err := recoverAndRead(directory); err != nil || damage != nil || state == nil || count != fixtureBatchCount*batchSize {
+		t.Fatalf("the store has %d records and the state %q, with damage %v and error %v", count, state, damage, err)
 	}
 }
