@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -42,7 +43,7 @@ func salvageCatalog(config databaseConfig) (damage, err error) {
 	if err != nil || slices.Contains(names, WatermarkName) || !slices.ContainsFunc(names, hasRows) {
 		return nil, err
 	}
-	if damage = classifyOpenError(verifyTables(config, names)); !errors.Is(damage, ErrDamaged) {
+	if damage = classifyOpenError(verifyRows(config, names)); !errors.Is(damage, ErrDamaged) {
 		return nil, damage
 	}
 	if err := writeSalvagedCatalog(config, names); err != nil {
@@ -54,11 +55,29 @@ func salvageCatalog(config databaseConfig) (damage, err error) {
 	return damage, renameDirectory(fileSystem, directory+salvagedSuffix, directory)
 }
 
+// verifyRows fails unless Pebble would keep every row of the files with names. It takes
+// damage in the last log for a torn write.
+func verifyRows(config databaseConfig, names []string) error {
+	for _, name := range names {
+		if !strings.HasSuffix(name, logSuffix) {
+			continue
+		}
+		if _, isDamaged, err := readLog(config, name); err != nil {
+			return err
+		} else if isDamaged {
+			return fmt.Errorf("%w: the log %s in %s has an invalid chunk", ErrDamaged, name, config.directory)
+		}
+	}
+	return verifyTables(config, names)
+}
+
 // verifyTables checks every block of the live tables. A newer table among names may
 // mean that the manifest has lost its end, and Pebble would delete it.
 func verifyTables(config databaseConfig, names []string) error {
 	database, _, err := openReadOnlyFiles(config, &failure{}, &watermark{})
-	if err != nil {
+	if errors.Is(err, record.ErrInvalidChunk) || errors.Is(err, record.ErrZeroedChunk) || errors.Is(err, record.ErrUnexpectedEOF) {
+		return fmt.Errorf("%w: %w", ErrDamaged, err)
+	} else if err != nil {
 		return err
 	}
 	numbers, err := listLiveTables(database)

@@ -4,17 +4,14 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"io"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
-	"github.com/cockroachdb/pebble/v2/batchrepr"
-	"github.com/cockroachdb/pebble/v2/record"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/cockroachdb/pebble/v2/sstable/block/blockkind"
 	"github.com/cockroachdb/pebble/v2/sstable/colblk"
-	"github.com/cockroachdb/pebble/v2/wal"
 
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
@@ -26,28 +23,15 @@ type mutationVisitor func(mutation kv.Mutation, sequence uint64) error
 // manifest and in no order. It skips what is corrupt, and fails with any other error.
 func visitReadableMutations(config databaseConfig, visit mutationVisitor) error {
 	names, err := config.fileSystem.List(config.directory)
-	if err != nil {
-		return err
-	}
-	for _, name := range names {
-		if parseTableName(name) == 0 {
-			continue
-		}
-		if err := ignoreCorruption(useTable(config, name, func(table *sstable.Reader) error { return visitTable(table, visit) })); err != nil {
-			return err
+	for i := 0; i < len(names) && err == nil; i++ {
+		switch {
+		case strings.HasSuffix(names[i], tableSuffix):
+			err = ignoreCorruption(useTable(config, names[i], func(table *sstable.Reader) error { return visitTable(table, visit) }))
+		case strings.HasSuffix(names[i], logSuffix):
+			err = visitLog(config, names[i], visit)
 		}
 	}
-	logs, err := wal.Scan(wal.Dir{FS: config.fileSystem, Dirname: config.directory})
-	if err != nil {
-		return err
-	}
-	for _, log := range logs {
-		reader := log.OpenForRead()
-		if err := errors.Join(ignoreCorruption(visitLog(reader, visit)), reader.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
+	return err
 }
 
 func ignoreCorruption(err error) error {
@@ -139,32 +123,6 @@ func listSeparators(table *sstable.Reader) (separators [][]byte, err error) {
 		}
 	}
 	return separators, nil
-}
-
-// visitLog ends at the first invalid record.
-func visitLog(reader wal.Reader, visit mutationVisitor) error {
-	for {
-		next, _, err := reader.NextRecord()
-		if errors.Is(err, io.EOF) || record.IsInvalidRecord(err) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		batch, err := io.ReadAll(next)
-		if err != nil {
-			return err
-		}
-		mutations := batchrepr.Read(batch)
-		for sequence := uint64(batchrepr.ReadSeqNum(batch)); len(mutations) > 0; sequence++ {
-			kind, key, value, _, err := mutations.Next()
-			if err == nil {
-				err = visit(newMutation(kind, key, value), sequence)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
 }
 
 // newMutation relies on the database writing only sets and deletions of single keys.

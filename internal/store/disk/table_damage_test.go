@@ -156,3 +156,26 @@ func TestDamagedOptionsFileIsIgnored(t *testing.T) {
 		t.Fatalf("the store has %d records and the state %q, with damage %v and error %v", count, state, damage, err)
 	}
 }
+
+func TestCatalogWithoutWatermarkKeepsTheBatchesAroundDamageInItsLog(t *testing.T) {
+	t.Parallel()
+	const batchCount, itemsPerBatch = 10, 400 // so that a batch spans blocks of the log
+	original := t.TempDir()
+	catalog, err := OpenCatalog(original)
+	storetest.RequireNoError(t, err)
+	for first := 0; first < batchCount*itemsPerBatch; first += itemsPerBatch {
+		_, err := catalog.Add(newMultihashes(first, first+itemsPerBatch), uint64(first+1), []byte("state"))
+		storetest.RequireNoError(t, err)
+	}
+	storetest.RequireNoError(t, errors.Join(catalog.Close(), os.Remove(filepath.Join(original, WatermarkName))))
+	for percent := 0; percent < 100; percent += 3 {
+		directory := copyDirectory(t, original)
+		editFile(t, listFiles(t, directory, "*.log")[0], func(data []byte) []byte { return flipBit(data, 8*len(data)*percent/100) })
+		catalog, err := OpenCatalog(directory)
+		storetest.RequireNoError(t, err)
+		if catalog.Damage == nil || catalog.GetCount() < (batchCount-1)*itemsPerBatch {
+			t.Errorf("after damage at %d%% the catalog has %d items and reports %v, expected all batches but one and the damage", percent, catalog.GetCount(), catalog.Damage)
+		}
+		storetest.RequireNoError(t, catalog.Close())
+	}
+}
