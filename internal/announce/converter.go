@@ -45,6 +45,8 @@ type converter struct {
 	// random, so that no server can choose an id to become one of them.
 	position       keyspace.Position
 	remainingCount int
+	// hasRandomDelegates asks any replicas of position instead of the nearest.
+	hasRandomDelegates bool
 	// updates runs one update of the index at a time.
 	updates flow.Window
 }
@@ -53,6 +55,7 @@ type converter struct {
 func (p *Provider) getConverter(version keyspace.Version) *converter {
 	if version > p.getVersion() && p.converters[version] == nil {
 		p.converters[version] = &converter{provider: p, version: version}
+		startConversionCheck(p.converters[version])
 	}
 	return p.converters[version]
 }
@@ -163,8 +166,8 @@ func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, 
 			report(isReply && len(reply.Conversions) == len(items) && countVote(delegate.ID, reply.Conversions))
 		}})
 	})
-	delegation.GetIdleTime = timer.getRunTime
-	if len(items) <= maxUrgentCount {
+	delegation.GetIdleTime, delegation.IsRandom = timer.getRunTime, c.hasRandomDelegates
+	if len(items) <= maxUrgentCount && !c.hasRandomDelegates {
 		delegation.SpareCount = spareDelegateCount
 	}
 }

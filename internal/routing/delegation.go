@@ -34,6 +34,8 @@ type Delegation struct {
 	// GetIdleTime, if not nil, returns how long no task has been waiting to be sent. No server
 	// is slow until that reaches a hedge delay. It may be set like SpareCount.
 	GetIdleTime func() time.Duration
+	// IsRandom asks the replicas in random order. It may be set like SpareCount.
+	IsRandom bool
 	// resumeTime is the end of a Pause.
 	resumeTime  time.Duration
 	isResolving bool
@@ -64,6 +66,9 @@ func (d *Delegation) enqueue(v *view.View, closest []identity.Endpoint) {
 	var replicas []identity.Endpoint
 	if v != nil {
 		replicas = d.router.SortReplicas(v, d.position)
+	}
+	if d.IsRandom {
+		d.router.Random().Shuffle(len(replicas), func(i, j int) { replicas[i], replicas[j] = replicas[j], replicas[i] })
 	}
 	if len(closest) > 0 { // the others have just failed to answer the walk
 		answered := slices.DeleteFunc(slices.Clone(replicas), func(e identity.Endpoint) bool { return !slices.Contains(closest, e) })

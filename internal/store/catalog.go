@@ -39,6 +39,12 @@ type Catalog interface {
 	// AddConversions takes a result of ListUnconverted, with every Conversion set.
 	// It skips the items that were removed meanwhile.
 	AddConversions(version keyspace.Version, items []Provided) error
+	// ListUnchecked returns, by ascending serial and with their conversions, up to maxCount
+	// converted items after the last serial that AddChecks was given for version.
+	ListUnchecked(version keyspace.Version, maxCount int) ([]Provided, error)
+	// AddChecks marks the conversions up to lastSerial as checked, and replaces those of
+	// corrected. It skips the items that were removed meanwhile.
+	AddChecks(version keyspace.Version, lastSerial uint64, corrected []Provided) error
 	// ScanConverted is Scan for the items that have a conversion for version.
 	ScanConverted(version keyspace.Version, start uint64, visit func(offset uint64, item Provided) bool) error
 	// ScanSerials visits the serials within bounds as maximal ascending ranges.

@@ -14,7 +14,11 @@ import (
 // Software that lacks the scheme of a keyspace orders its items by conversions.
 // A row of conversionTable has the version, the offset and the serial as its key.
 // offsetTable finds it by version and serial, and conversionCursorTable has the
-// highest converted serial of each version.
+// highest converted serial of each version, and under a longer key the highest checked one.
+
+func newCheckCursorKey(version keyspace.Version) []byte {
+	return conversionCursorTable.newKey([]byte{byte(version), 'c'})
+}
 
 func newConversionKey(version keyspace.Version, offset, serial uint64) []byte {
 	return conversionTable.newKey([]byte{byte(version)}, encodeKeyPart(offset), encodeKeyPart(serial))
@@ -61,16 +65,51 @@ func (c *Catalog) AddConversions(version keyspace.Version, items []store.Provide
 		return nil
 	}
 	return c.database.Update(func(reader kv.Reader, batch *kv.Batch) {
-		var added kv.Batch
-		for _, item := range items {
-			if _, exists := reader.Get(newItemKey(item.Serial)); exists {
-				offset := record.GetOffset(item.Conversion.Position)
-				added.Set(newConversionKey(version, offset, item.Serial), codec.Encode((*convertedRow)(&item)))
-				setCounter(batch, newOffsetKey(version, item.Serial), offset)
+		setConversions(reader, batch, version, items)
+		setCounter(batch, conversionCursorTable.newKey([]byte{byte(version)}), items[len(items)-1].Serial)
+	})
+}
+
+// setConversions skips the items that are not in the catalog.
+func setConversions(reader kv.Reader, batch *kv.Batch, version keyspace.Version, items []store.Provided) {
+	var added kv.Batch
+	for _, item := range items {
+		if _, exists := reader.Get(newItemKey(item.Serial)); exists {
+			offset := record.GetOffset(item.Conversion.Position)
+			added.Set(newConversionKey(version, offset, item.Serial), codec.Encode((*convertedRow)(&item)))
+			setCounter(batch, newOffsetKey(version, item.Serial), offset)
+		}
+	}
+	appendSorted(batch, added)
+}
+
+// ListUnchecked implements store.Catalog.
+func (c *Catalog) ListUnchecked(version keyspace.Version, maxCount int) (items []store.Provided, err error) {
+	err = c.database.View(func(reader kv.Reader) {
+		lastSerial := getCursors(reader, conversionCursorTable)[version]
+		for serial := range scanItemsAfter(reader, getCounter(reader, newCheckCursorKey(version))) {
+			if serial > lastSerial || len(items) == maxCount {
+				return
+			}
+			key, row := newConversionKey(version, getCounter(reader, newOffsetKey(version, serial)), serial), convertedRow{Serial: serial, Conversion: &record.Conversion{}}
+			if data, exists := reader.Get(key); exists && decodeRow(reader, key, data, &row) {
+				items = append(items, store.Provided(row))
 			}
 		}
-		appendSorted(batch, added)
-		setCounter(batch, conversionCursorTable.newKey([]byte{byte(version)}), items[len(items)-1].Serial)
+	})
+	return items, err
+}
+
+// AddChecks implements store.Catalog.
+func (c *Catalog) AddChecks(version keyspace.Version, lastSerial uint64, corrected []store.Provided) error {
+	return c.database.Update(func(reader kv.Reader, batch *kv.Batch) {
+		for _, item := range corrected {
+			if offset := getCounter(reader, newOffsetKey(version, item.Serial)); offset != record.GetOffset(item.Conversion.Position) {
+				batch.Delete(newConversionKey(version, offset, item.Serial))
+			}
+		}
+		setConversions(reader, batch, version, corrected)
+		setCounter(batch, newCheckCursorKey(version), lastSerial)
 	})
 }
 
