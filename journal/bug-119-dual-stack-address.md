@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The resolver moves to a name's next address after a failed call, and the default address followed that one entry.
 
-**Fix.** The rule of [bug 65](bug-65-loopback-address.md). It ignores destinations that the socket cannot send to, and keeps an address that an interface still has unless every route uses another of its family. A first version switched as soon as any other route did, and the script still showed 4 of 12 providers with a changed address.
+**Fix.** The rule of [bug 65](bug-65-loopback-address.md), which also ignores destinations that the socket cannot send to. A first version switched to the route of another coordinator, and the script still showed 4 of 12 providers with a changed address.
 
 **Tests.** `TestDefaultAddressDoesNotDependOnACoordinatorsName`, `TestSourceIPChangesOnlyOnEvidence`. The tester's `dual_stack_name_changes_provider_address.py` passes, with and without the trigger.
 

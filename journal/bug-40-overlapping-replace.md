@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** `ReplaceProvided` had no exclusion.
 
-**Fix.** A replacement waits for any other, or for the end of its context.
+**Fix.** A replacement waits for any other, or for the end of its context. A model that tested this fix found that a request whose caller had gone went on waiting, and then added 16,384 ids: net/http does not see a disconnect behind an unread body. A waiting replacement now writes progress, which exposes it.
 
-**Tests.** `TestOverlappingReplacementsLeaveOneOfTheirLists`. The tester's `overlapping_replace.py` and `concurrent_replace.py` pass, with and without the trigger.
+**Tests.** `TestOverlappingReplacementsLeaveOneOfTheirLists`, `TestWaitingReplacementEndsWhenItsCallerDisconnects`. The tester's `overlapping_replace.py` and `concurrent_replace.py` pass, with and without the trigger.
 
 **Cost.** A replacement that reads an open pipe delays the next one.

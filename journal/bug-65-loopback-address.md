@@ -8,7 +8,9 @@ State: fixed
 
 **Cause.** The default address was the source address of the route to coordinator 0, even if that had no address.
 
-**Fix.** All resolved coordinators and bootstrap servers count, and loopback comes last. The address is saved in `source-ip.state`, and changes only on evidence that it is outdated. So a start without DNS or without a route keeps it.
+**Fix.** The address is saved in `source-ip.state`. While the route to coordinator 0 is unknown, local or of another family, the saved address stays if an interface has it, or if there is no other route. Only otherwise do the other coordinators and the bootstrap servers count, with loopback last.
+
+A first version ranked all routes equally. A model that tested it found that a short outage of the uplink then published a LAN address for good.
 
 **Tests.** `TestDefaultAddressDoesNotDependOnACoordinatorsName`. The tester's `loopback_provider_address.py` passes, with and without the trigger.
 

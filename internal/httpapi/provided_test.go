@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -191,5 +192,35 @@ func TestListingWaitsForASlowReader(t *testing.T) {
 	recorder := &deadlineRecorder{ResponseRecorder: httptest.NewRecorder()}
 	if (&mockPeer{}).newHandler().ServeHTTP(recorder, newLocalRequest(http.MethodGet, providedPath, "")); recorder.Code != http.StatusOK || !recorder.deadline.IsZero() {
 		t.Errorf("the listing got %d with the write deadline %v, expected 200 and none", recorder.Code, recorder.deadline)
+	}
+}
+
+// The second list is too long for the server to see the disconnect behind it.
+func TestWaitingReplacementEndsWhenItsCallerDisconnects(t *testing.T) {
+	t.Parallel()
+	_, handler := startClientNode(t, nodetest.NewSilentConfig(t), node.Hooks{})
+	ended := make(chan struct{}, 2)
+	client := startServer(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		handler.ServeHTTP(w, r)
+		ended <- struct{}{}
+	}))
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	started := make(chan struct{})
+	onProgress := sync.OnceFunc(func() { close(started) })
+	go func() {
+		_, _ = client.ReplaceProvided(t.Context(), reader, time.Millisecond, func(ProvideProgress) { onProgress() })
+	}()
+	fmt.Fprintln(writer, testCID)
+	<-started
+	conn, err := net.Dial("tcp", strings.TrimPrefix(client.baseURL, "http://"))
+	storetest.RequireNoError(t, err)
+	list := strings.Repeat(testCID+"\n", 200)
+	fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", providedPath, len(list), list)
+	storetest.RequireNoError(t, conn.Close())
+	select {
+	case <-ended:
+	case <-time.After(nodetest.ReadyTimeout):
+		t.Error("the request of a caller that is gone still waits to replace the catalog")
 	}
 }

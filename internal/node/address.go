@@ -76,20 +76,20 @@ func (n *Node) listSourceIPs() (ips []netip.Addr, lastErr error) {
 	return ips, lastErr
 }
 
-// selectSourceIP replaces previous, which may be invalid, only on evidence that it is outdated,
-// because a change renews every record: isAssigned is false, or every route uses another
-// address of its family. It avoids loopback addresses.
+// selectSourceIP follows the first of routed, the route to the first coordinator. While that
+// is unknown, local or of another family it keeps previous if isAssigned, because a change
+// renews every record. Only otherwise do the other routes count. previous may be invalid.
 func selectSourceIP(previous netip.Addr, isAssigned bool, routed []netip.Addr) netip.Addr {
-	candidates := slices.DeleteFunc(slices.Clone(routed), func(ip netip.Addr) bool { return !ip.IsValid() })
-	if remote := slices.DeleteFunc(slices.Clone(candidates), netip.Addr.IsLoopback); len(remote) > 0 {
-		candidates = remote
-	}
-	isOtherFamily := func(ip netip.Addr) bool { return ip.BitLen() != previous.BitLen() }
-	if len(candidates) == 0 || slices.Contains(candidates, previous) ||
-		isAssigned && !previous.IsLoopback() && (candidates[0].IsLoopback() || slices.ContainsFunc(routed, isOtherFamily)) {
+	isRemote := func(ip netip.Addr) bool { return ip.IsValid() && !ip.IsLoopback() }
+	if isAssigned && isRemote(previous) && (len(routed) == 0 || !isRemote(routed[0]) || routed[0].BitLen() != previous.BitLen()) {
 		return previous
 	}
-	return candidates[0]
+	for _, isUsable := range []func(netip.Addr) bool{isRemote, netip.Addr.IsValid} {
+		if index := slices.IndexFunc(routed, isUsable); index >= 0 {
+			return routed[index]
+		}
+	}
+	return previous
 }
 
 func isInterfaceAddress(ip netip.Addr) bool {

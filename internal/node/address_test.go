@@ -168,3 +168,15 @@ func TestDefaultAddressDoesNotDependOnACoordinatorsName(t *testing.T) {
 		})
 	}
 }
+
+func TestFailedCopyOfTheAddressesDoesNotFailClose(t *testing.T) {
+	t.Parallel()
+	c := newConfig(t, nodetest.NewSilentConfig(t), config.RoleClient)
+	c.Network.ProbeInterval = c.Network.RefreshInterval // the address watcher does not make the copy first
+	provider := startNode(t, c)
+	storetest.RequireNoError(t, provider.SetProviderAddresses(t.Context(), parseAddresses(reportedAddress)))
+	_, err := provider.Provide(t.Context(), newMultihashes("content", 1), time.Millisecond)
+	storetest.RequireNoError(t, err)
+	storetest.RequireNoError(t, os.MkdirAll(filepath.Join(c.DataDirectory, "catalog", "addresses.state", "obstacle"), 0o700))
+	closeNode(t, provider)
+}

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"net"
 	"path/filepath"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +61,8 @@ type Node struct {
 	sourceIP sourceIP
 	// replacement has an element while a ReplaceProvided runs.
 	replacement chan struct{}
+	// additions is read-locked while a stream writes to the catalog.
+	additions sync.RWMutex
 	// addressWithdrawalCount is as in GetAddressWithdrawalCount.
 	addressWithdrawalCount atomic.Uint64
 }
@@ -158,6 +161,14 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 		peerConfig.Stores[scheme.Version()] = records
 	}
 	return nil
+}
+
+// Close stops the node at once, as a crash would, except that a stream learns the result of
+// its write in flight. It releases the socket and the directory, and may be called more than once.
+func (n *Node) Close() error {
+	n.additions.Lock()
+	defer n.additions.Unlock()
+	return n.process.Close()
 }
 
 // GetStatus returns a snapshot.

@@ -112,11 +112,13 @@ func (n *Node) announceStream(ctx context.Context, items <-chan []byte, timeout 
 		var batch [][]byte
 		if batch, isOpen = contentid.ReceiveBatch(ctx, items, announce.MaxCallSize, streamDelay); len(batch) > 0 {
 			hasAdded = true
-			// A cancellation does not stop the catalog's write, so its ids must be counted.
+			// Neither a cancellation nor Close stops the catalog's write, so its ids must be counted.
+			n.additions.RLock()
 			_, err = await(context.WithoutCancel(ctx), &n.process, func(done func(struct{}, error)) func() {
 				bulk.Add(batch, func(err error) { done(struct{}{}, err) })
 				return nil
 			})
+			n.additions.RUnlock()
 		}
 		if err = cmp.Or(err, ctx.Err(), n.checkOpen()); err != nil {
 			return progress, err

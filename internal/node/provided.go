@@ -14,6 +14,9 @@ import (
 // ErrEmptyList refuses to withdraw everything, since a failed pipeline gives an empty list too.
 var ErrEmptyList = errors.New("the list has no CIDs, so nothing was withdrawn")
 
+// replacementPollInterval is the time between the reports of a ReplaceProvided that waits.
+const replacementPollInterval = 100 * time.Millisecond
+
 // ListProvided yields the catalog in parts, in no meaningful order. An error ends it.
 func (n *Node) ListProvided(ctx context.Context) iter.Seq2[[][]byte, error] {
 	return func(yield func([][]byte, error) bool) {
@@ -34,14 +37,10 @@ func (n *Node) ListProvided(ctx context.Context) iter.Seq2[[][]byte, error] {
 // needs 8 bytes of memory for each id. It first waits for any other ReplaceProvided.
 // onWithdraw, which may be nil, gets the ids of each withdrawal before and after it.
 func (n *Node) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), onWithdraw func([][]byte)) (progress announce.Progress, withdrawnCount int, err error) {
-	select {
-	case n.replacement <- struct{}{}:
-		defer func() { <-n.replacement }()
-	case <-n.loop.Done():
-		return progress, 0, ErrClosed
-	case <-ctx.Done():
-		return progress, 0, ctx.Err()
+	if err := n.lockReplacement(ctx, onProgress); err != nil {
+		return progress, 0, err
 	}
+	defer func() { <-n.replacement }()
 	var kept []uint64
 	seed := maphash.MakeSeed()
 	progress, err = n.ProvideStream(ctx, func(yield func([]byte, error) bool) {
@@ -71,6 +70,25 @@ func (n *Node) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte
 		}
 	}
 	return progress, withdrawnCount, nil
+}
+
+// lockReplacement reports empty progress while it waits. An HTTP handler that has not read
+// its body learns only by writing that its caller is gone, and would apply the list later.
+func (n *Node) lockReplacement(ctx context.Context, onProgress func(announce.Progress)) error {
+	for ctx.Err() == nil {
+		select {
+		case n.replacement <- struct{}{}:
+			return nil
+		case <-n.loop.Done():
+			return ErrClosed
+		case <-ctx.Done():
+		case <-time.After(replacementPollInterval):
+			if onProgress != nil {
+				onProgress(announce.Progress{})
+			}
+		}
+	}
+	return ctx.Err()
 }
 
 // listProvidedAndWaiting is ListProvided, followed by the ids that earlier calls have yet to add.

@@ -14,6 +14,8 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/node"
 	"github.com/wayfern/wayfern/internal/node/nodetest"
+	"github.com/wayfern/wayfern/internal/peer"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
@@ -132,5 +134,31 @@ func TestFullQueueRefusesNoCallThatHasBegun(t *testing.T) {
 	time.AfterFunc(6*time.Second, cancel)
 	if err := <-errs; errors.Is(err, announce.ErrQueueFull) {
 		t.Errorf("Provide returned %v after it had saved its first chunk", err)
+	}
+}
+
+// slowCatalog closes hasStarted at its first Add, which then takes a while.
+type slowCatalog struct {
+	store.Catalog
+	hasStarted chan struct{}
+}
+
+func (c slowCatalog) Add(multihashes [][]byte, firstSerial uint64, state []byte) ([]uint64, error) {
+	close(c.hasStarted)
+	time.Sleep(200 * time.Millisecond)
+	return c.Catalog.Add(multihashes, firstSerial, state)
+}
+
+func TestStreamCountsTheWriteDuringWhichItsPeerStops(t *testing.T) {
+	t.Parallel()
+	c, hasStarted := newConfig(t, nodetest.NewSilentConfig(t), config.RoleClient), make(chan struct{})
+	c.Hooks.WrapStores = func(stores *peer.Config) { stores.Catalog = slowCatalog{stores.Catalog, hasStarted} }
+	provider := startNode(t, c)
+	progress, err := provider.ProvideStream(t.Context(), yieldAll(newMultihashes("content", 10), func() {
+		<-hasStarted
+		closeNode(t, provider)
+	}), time.Minute, nil)
+	if !errors.Is(err, node.ErrClosed) || progress.AcceptedCount != 10 {
+		t.Errorf("ProvideStream returned %+v and error %v, expected 10 accepted ids and ErrClosed", progress, err)
 	}
 }

@@ -21,6 +21,7 @@ func TestSourceIPChangesOnlyOnEvidence(t *testing.T) {
 		"one name moved to IPv6":       {first, true, []netip.Addr{ipv6, second}, first},
 		"only local routes":            {first, true, []netip.Addr{loopback}, first},
 		"every route has changed":      {first, true, []netip.Addr{second, second}, second},
+		"the uplink has returned":      {second, true, []netip.Addr{first, second}, first},
 		"the address is gone":          {first, false, []netip.Addr{unknown, second}, second},
 		"a remote route has appeared":  {loopback, true, []netip.Addr{unknown, loopback, first}, first},
 		"the host has moved into IPv6": {first, false, []netip.Addr{ipv6}, ipv6},
