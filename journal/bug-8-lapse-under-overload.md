@@ -1,0 +1,13 @@
+# Bug 8: a running provider's records lapsed under lasting overload
+
+State: tried and failed
+
+**Found by** a model's review of the journal and the documents.
+
+**How it showed.** Once, at 15db5d2: [the promise check](promise-check.md) has the collapse.
+
+**Cause.** Not known.
+
+**What was done.** A model that tested client histories tried to reproduce it at e1c6e05, in two overload runs of 170 s and 140 s on real processes. None of 1,224 sampled lookups missed. In one run an old provider's renewal lagged by 64 s against a lifetime of 45 s, and new-only, where v1 cannot hide a lapse in v2, was not tried. The same symptom showed without overload, by another cause, as bug 123.
+
+**Tests.** None, since it has not been reproduced.
