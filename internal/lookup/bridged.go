@@ -3,16 +3,23 @@ package lookup
 import (
 	"time"
 
+	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
 )
+
+// maxBridgedSize ends the pages of a reply. Only providers with kilobytes of addresses reach it.
+const maxBridgedSize = 1 << 20
 
 // BridgedResult is the end of a lookup for another peer.
 type BridgedResult struct {
 	Page *record.Page
-	// IsExhaustive means that no stored record is missing from Page.
+	// MorePages continues Page.
+	MorePages wire.Pages
+	// IsExhaustive means that no stored record is missing from the pages.
 	IsExhaustive bool
 	// Reason says why it is not, if Page is empty.
 	Reason string
@@ -23,16 +30,21 @@ type BridgedResult struct {
 
 // FindIn looks in one keyspace only, for another peer. That peer retries, so this
 // lookup asks each replica once, and ends when no answer is outstanding.
-func (f *Finder) FindIn(version keyspace.Version, multihash []byte, priority flow.Priority, timeout time.Duration, done func(BridgedResult)) {
+func (f *Finder) FindIn(version keyspace.Version, request *wire.DelegatedRead, timeout time.Duration, done func(BridgedResult)) {
+	priority, pageCount := request.Priority, 1
+	if request.PageCount != nil {
+		pageCount = min(max(int(*request.PageCount), 1), wire.MaxDelegatedPageCount)
+	}
 	only := keyspace.NewVersions(version)
 	fixed := &policy.Policy{Complete: only, Populated: only, Required: only}
-	l := f.newLookup(multihash, Options{Timeout: timeout, Limit: record.MaxPageSize}, func() *policy.Policy { return fixed })
+	l := f.newLookup(request.Read.Multihash, Options{Timeout: timeout, Limit: pageCount * record.MaxPageSize}, func() *policy.Policy { return fixed })
 	l.priority, l.isBridged, l.budget, l.walkBudget = priority, true, flow.Budget{Burst: 1}, flow.Budget{Burst: 1}
 	l.done = func(result Result, records []record.Record) {
 		if expired := l.collector.lastExpired; len(records) == 0 && expired.Lease != nil {
 			records = append(records, expired) // see isCurrent
 		}
-		bridged := BridgedResult{Page: record.NewPage(records, false), IsExhaustive: result.Outcome != Unavailable && l.isProven(proofExhaustive)}
+		pages, hasAll := newPages(records)
+		bridged := BridgedResult{Page: pages[0], MorePages: pages[1:], IsExhaustive: result.Outcome != Unavailable && hasAll && !l.isPartial()}
 		if direct := l.searches[version]; result.Outcome == Unavailable && direct != nil {
 			bridged.Reason = direct.describe()
 		}
@@ -42,6 +54,18 @@ func (f *Finder) FindIn(version keyspace.Version, multihash []byte, priority flo
 		done(bridged)
 	}
 	l.start()
+}
+
+// newPages returns at least one page, and whether the pages have all records.
+func newPages(records []record.Record) (pages wire.Pages, hasAll bool) {
+	for size := 0; len(pages) == 0 || len(records) > 0 && size < maxBridgedSize; {
+		count := min(len(records), record.MaxPageSize)
+		page := record.NewPage(records[:count], false)
+		if pages, records = append(pages, page), records[count:]; len(records) > 0 {
+			size += len(codec.Encode(page))
+		}
+	}
+	return pages, len(records) == 0
 }
 
 // isSingleRoundOver reports whether a bridged lookup has heard enough to give up:

@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -46,6 +47,9 @@ func (s *delegatedSearch) start() {
 	try := func(delegate identity.Endpoint, report func(isSuccess bool)) {
 		// The policy is always attached, since a delegate may not know of a step back yet.
 		request := &wire.DelegatedRead{Context: router.Directory.NewContext(s.version, nil, &wire.Context{}), Read: *l.newRead(), Priority: l.getPriority()}
+		if l.options.Limit > record.MaxPageSize {
+			request.PageCount = new(wire.PageCount(min((l.options.Limit-1)/record.MaxPageSize+1, wire.MaxDelegatedPageCount)))
+		}
 		sendTime := router.Uptime()
 		l.recordRequest(request, TracedRequest{Server: delegate, Keyspace: s.version, HopCount: 1, IsDelegated: true})
 		host.Call(router, delegate, request, 2*router.Network.RequestTimeout, func(reply *wire.DelegatedReadReply, err error) {
@@ -59,7 +63,7 @@ func (s *delegatedSearch) start() {
 				return
 			}
 			isCountable := router.Directory.Absorb(&reply.Context)
-			isExhaustive := l.addPage(&reply.Page, 1, traced) && isCountable && reply.IsExhaustive && !l.isRefused()
+			isExhaustive := s.addPages(reply, traced) && isCountable && reply.IsExhaustive && !l.isRefused()
 			if traced != nil {
 				if traced.IsAuthoritative = isExhaustive; !isExhaustive {
 					traced.Reason = "the bridge has no absence quorum under the reader's policy"
@@ -78,6 +82,17 @@ func (s *delegatedSearch) start() {
 	}
 	delegation = router.StartDelegation(s.version, l.Schemes[0].Locate(l.multihash), delegatedHedgeFactor*router.GetHedgeDelay(), try)
 	s.delegation, s.answers = delegation, nil
+}
+
+// addPages is lookup.addPage for all pages of reply.
+func (s *delegatedSearch) addPages(reply *wire.DelegatedReadReply, traced *TracedRequest) bool {
+	isUsable := s.lookup.addPage(&reply.Page, 1, traced)
+	if reply.MorePages != nil {
+		for _, page := range *reply.MorePages {
+			isUsable = s.lookup.addPage(page, 1, traced) && isUsable
+		}
+	}
+	return isUsable
 }
 
 // recordPartialAnswer backs off after each round of bridges without a quorum. Each of

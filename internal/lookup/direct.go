@@ -51,6 +51,8 @@ type server struct {
 	needsPages bool
 	// isFetching means that the read of that page is in flight.
 	isFetching bool
+	// isPaging means that its last page has a successor, whose read is in flight.
+	isPaging bool
 }
 
 // directSearch reads a keyspace that the reader speaks. It approaches the key until
@@ -63,6 +65,8 @@ type directSearch struct {
 	position keyspace.Position
 	// isReading is false while the search only fetches the view.
 	isReading bool
+	// isStopped means that replies still in flight are ignored.
+	isStopped bool
 
 	view *view.View
 	// viewHopCount is that of the server that supplied view, or 0 if it was cached.
@@ -124,9 +128,16 @@ func (s *directSearch) pause(delay time.Duration) {
 	s.timer.Stop()
 	s.timer.Schedule(delay)
 	s.needsWalk = s.view == nil
+	if s.lookup.hasLongTimeout { // which can outlast a refusal by every replica
+		for _, state := range s.replicas {
+			state.wasRead = state.isWaiting || state.received != nil
+		}
+		s.hasAskedAll = false
+	}
 }
 
 func (s *directSearch) stop() {
+	s.isStopped = true
 	s.stopWalk()
 	s.timer.Stop()
 }
@@ -226,8 +237,9 @@ func (s *directSearch) getProof() proof {
 
 // canProve reports whether an absence quorum in this keyspace counts.
 func (s *directSearch) canProve() bool {
-	complete := s.lookup.getPolicy().Complete
-	return complete == 0 || complete.Contains(s.scheme.Version()) || s.lookup.isRefused()
+	policy := s.lookup.getPolicy()
+	return policy.Complete == 0 || policy.Complete.Contains(s.scheme.Version()) || s.lookup.isRefused() ||
+		policy.GetEarlierRequired(s.lookup.getVersion()).Contains(s.scheme.Version()) && s.lookup.isOwnKeyspaceEmpty()
 }
 
 func (s *directSearch) retry(attempt int) {

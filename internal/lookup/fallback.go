@@ -14,6 +14,9 @@ const fallbackDelayDivisor = 3
 // the reader's own, complete one has not.
 func (l *lookup) selectFallbackKeyspaces() (versions keyspace.Versions) {
 	own, isStarted := l.searches[l.getVersion()].(*directSearch)
+	if required := l.getPolicy().GetEarlierRequired(l.getVersion()); required != 0 && l.isOwnKeyspaceEmpty() {
+		return required
+	}
 	delay := min(l.Router.Network.RequestTimeout, l.options.Timeout) / fallbackDelayDivisor
 	if !isStarted || l.Router.Uptime() < l.startTime+delay || l.hasProvider() || l.isBridged {
 		return 0
@@ -24,7 +27,7 @@ func (l *lookup) selectFallbackKeyspaces() (versions keyspace.Versions) {
 	// An earlier keyspace has multihashes, so even a prefix says more there. It is read
 	// only while providers must send it those anyway.
 	policy, earlier := l.getPolicy(), keyspace.NewVersions(l.getVersion())-1
-	versions = policy.Required&earlier | (policy.Populated|l.Router.GetKnownVersions())&^earlier
+	versions = policy.GetEarlierRequired(l.getVersion()) | (policy.Populated|l.Router.GetKnownVersions())&^earlier
 	switch {
 	case !own.hasConfirmedRecords():
 		return versions
@@ -32,6 +35,41 @@ func (l *lookup) selectFallbackKeyspaces() (versions keyspace.Versions) {
 		return versions & policy.Complete // only absence is left to prove
 	}
 	return 0 // the coordinators are unreachable, so no keyspace has a quorum
+}
+
+// isOwnKeyspaceEmpty reports whether the reader's own keyspace has an absence quorum, and no provider is known.
+func (l *lookup) isOwnKeyspaceEmpty() bool {
+	own := l.searches[l.getVersion()]
+	return own != nil && !l.hasProvider() && own.getProof() == proofExhaustive
+}
+
+// limitEarlierKeyspaces returns those of versions that the reader may ask now. Earlier
+// ones have multihashes, so they wait until the policy is known, and their searches end
+// once it no longer needs them.
+func (l *lookup) limitEarlierKeyspaces(versions keyspace.Versions) keyspace.Versions {
+	own, policy := l.getVersion(), l.getPolicy()
+	var unstarted keyspace.Versions
+	for version := keyspace.BaseVersion; version < own; version++ {
+		switch s := l.searches[version]; {
+		case s == nil:
+			unstarted |= keyspace.NewVersions(version)
+		case !(policy.GetReadKeyspaces(own) | policy.Required).Contains(version):
+			s.stop()
+			l.searches[version] = nil
+		}
+	}
+	if l.stopPolicyWait(); versions&unstarted == 0 || l.Router.IsPolicyKnown() {
+		return versions
+	}
+	l.cancelPolicyWait = l.Router.AwaitPolicy(l.preferenceTimer)
+	return versions &^ unstarted
+}
+
+func (l *lookup) stopPolicyWait() {
+	if l.cancelPolicyWait != nil {
+		l.cancelPolicyWait()
+		l.cancelPolicyWait = nil
+	}
 }
 
 // hasConfirmedRecords reports whether F+1 replicas that cover every epoch of the view have

@@ -3,6 +3,7 @@ package lookup
 
 import (
 	"cmp"
+	"math"
 	"time"
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
@@ -11,6 +12,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
@@ -30,6 +32,8 @@ const (
 	firstReadDelay = 2 * prefetchDelay
 	// busyInterval is the mean time between lookups below which caching views pays.
 	busyInterval = time.Second
+	// maxTimeout is about 73 years, and keeps deadlines from overflowing.
+	maxTimeout = time.Duration(math.MaxInt64 / 4)
 )
 
 // proof is how much of a keyspace's stored records a search has seen.
@@ -61,6 +65,8 @@ type Finder struct {
 	Router *routing.Router
 	// Schemes is the keyspaces spoken here, in ascending order.
 	Schemes []record.Scheme
+	// PolicySource, if not nil, is a directory of another host whose policy applies here too.
+	PolicySource *membership.Directory
 
 	// batches has the running and waiting lookups of each key, oldest first.
 	batches    map[batchKey][]*batch
@@ -78,7 +84,8 @@ func (f *Finder) getVersion() keyspace.Version { return f.Schemes[len(f.Schemes)
 // Find looks up multihash as the policy prescribes. Concurrent calls may share the
 // slices of their result, which they must not modify.
 func (f *Finder) Find(multihash []byte, options Options, done func(Result)) (cancel func()) {
-	options.Timeout, options.Limit = cmp.Or(options.Timeout, DefaultTimeout), cmp.Or(options.Limit, DefaultLimit)
+	options.Timeout, options.Limit = min(cmp.Or(options.Timeout, DefaultTimeout), maxTimeout), cmp.Or(options.Limit, DefaultLimit)
+	f.Router.Directory.FollowPolicy(f.PolicySource)
 	if !options.IsTraced {
 		return f.findPopular(multihash, options, done)
 	}
@@ -114,6 +121,10 @@ type lookup struct {
 	startTime              time.Duration
 	// answerTime is when the first provider or refusal arrived, or 0.
 	answerTime time.Duration
+	// progressTime is when the last further provider arrived, or 0.
+	progressTime time.Duration
+	// cancelPolicyWait is nil unless the lookup has waited for the policy.
+	cancelPolicyWait func()
 	// minAnswerTime is the earliest send time that counts while no keyspace is complete.
 	minAnswerTime time.Duration
 	// isBridged marks a lookup of FindIn.
@@ -154,6 +165,7 @@ func (l *lookup) stop() {
 		}
 	}
 	l.cancelWait()
+	l.stopPolicyWait()
 	l.releaseAfterIdleTime()
 }
 
@@ -176,7 +188,8 @@ func (l *lookup) isFirstReadOver() bool {
 // views, which reveal only the region, are fetched meanwhile.
 func (l *lookup) startSearches() {
 	own := l.getVersion()
-	versions := l.getPolicy().GetReadKeyspaces(own) | l.selectFallbackKeyspaces()
+	l.Router.Directory.FollowPolicy(l.PolicySource)
+	versions := l.limitEarlierKeyspaces(l.getPolicy().GetReadKeyspaces(own) | l.selectFallbackKeyspaces())
 	if l.isRefused() {
 		versions = keyspace.NewVersions(own)
 	} else if !l.getPolicy().Populated.Contains(own) && l.Router.IsEmpty(own) {
@@ -221,7 +234,7 @@ func (l *lookup) handleTimer() {
 		return
 	}
 	if l.isSilent() || !l.hasReply && l.attempt >= wideAttempt && l.refusedCount == 0 {
-		l.Router.Limiter.AddRefusal()
+		l.Router.ReportSilence(l.startTime)
 	}
 	l.releaseIfWaiting()
 	remaining := l.startTime + l.options.Timeout - l.Router.Uptime()
@@ -235,33 +248,38 @@ func (l *lookup) handleTimer() {
 	}
 }
 
+// newRead omits the multihash once the reader is refused. The prefix is enough after a step back.
 func (l *lookup) newRead() *wire.Read {
 	read := &wire.Read{ReaderVersion: l.getVersion()}
-	if read.ReaderVersion == keyspace.BaseVersion {
+	if read.ReaderVersion == keyspace.BaseVersion && !l.isRefused() {
 		read.Multihash = l.multihash
 	}
 	return read
 }
 
 func (l *lookup) isProven(minProof proof) bool {
-	var proven keyspace.Versions
+	return l.getPolicy().ProvesAbsence(l.getProvenKeyspaces(minProof))
+}
+
+// isAbsent reports whether the searches prove NOT_FOUND.
+func (l *lookup) isAbsent() bool {
+	proven, policy := l.getProvenKeyspaces(proofExhaustive), l.getPolicy()
+	return policy.ProvesAbsence(proven) && proven.ContainsAll(policy.GetEarlierRequired(l.getVersion()))
+}
+
+func (l *lookup) getProvenKeyspaces(minProof proof) (proven keyspace.Versions) {
 	for version := keyspace.BaseVersion; version <= keyspace.MaxVersion; version++ {
 		if s := l.searches[version]; s != nil && s.getProof() >= minProof {
 			proven |= keyspace.NewVersions(version)
 		}
 	}
-	return l.getPolicy().ProvesAbsence(proven)
+	return proven
 }
 
 // isRefusalConfirmed reports whether the network has had the chance to announce
-// a step back. While no server has a lease, as with every coordinator down, a
-// quorum of the key's replicas stands in for leased servers.
+// a step back. Only a leased server would know of one.
 func (l *lookup) isRefusalConfirmed(isLate bool) bool {
-	if len(l.refusers) >= refusalQuorum {
-		return true
-	}
-	own := l.searches[l.getVersion()]
-	return isLate && (len(l.refusers) > 0 || own != nil && own.getProof() >= proofAdequate)
+	return len(l.refusers) >= refusalQuorum || isLate && len(l.refusers) > 0
 }
 
 // evaluate runs after every reply and timer, and ends the lookup when it can.
@@ -277,13 +295,14 @@ func (l *lookup) evaluate() {
 		l.answerTime = now
 	}
 	if isFound && !isRefused {
+		l.progressTime = now
 		l.collector.emit(l.options.OnProvider)
 	}
 	// After the first answer, silent servers are awaited briefly if every
-	// confirmed record is in, and for half a request timeout otherwise.
+	// confirmed record is in, and for half a request timeout after the last provider otherwise.
 	isExpired := now >= l.startTime+l.options.Timeout || l.isSingleRoundOver() || l.shedReason != ""
-	isLate := isExpired || l.answerTime != 0 && now >= l.answerTime+l.Router.Network.RequestTimeout/2
-	isHedged := l.answerTime != 0 && now >= l.answerTime+l.Router.GetHedgeDelay()
+	isLate := isExpired || l.answerTime != 0 && now >= max(l.answerTime, l.progressTime)+l.Router.Network.RequestTimeout/2
+	isHedged := l.answerTime != 0 && now >= l.answerTime+l.Router.GetHedgeDelay() && !l.isPaging()
 	switch {
 	case isRefused:
 		if l.isRefusalConfirmed(isLate) {
@@ -294,7 +313,7 @@ func (l *lookup) evaluate() {
 		if isLate || len(records) >= l.options.Limit || isComplete || isHedged && l.isProven(proofAdequate) {
 			l.finish(Found)
 		}
-	case l.isProven(proofExhaustive) && l.isClockTrusted():
+	case l.isAbsent() && l.isClockTrusted():
 		l.finish(NotFound)
 	case l.attempt > walkAttempt && !l.isClockTrusted():
 		isExpired = true
@@ -317,7 +336,7 @@ func (l *lookup) finish(outcome Outcome) {
 	switch outcome {
 	case Found:
 		records, result.HopCount = l.collector.records, l.providerHopCount
-		result.IsPartial = !l.hasEveryConfirmedRecord()
+		result.IsPartial = l.isPartial()
 	case Unavailable, VersionRefused:
 		result.Reason = l.describeOutcome(outcome)
 	}

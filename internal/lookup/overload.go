@@ -152,7 +152,7 @@ func (l *lookup) recordService(reply *routing.Reply) {
 }
 
 // recordFailure notes a call that failed with err. If two servers refuse the lookup's
-// priority it pauses, in case they have only stalled, and then ends.
+// priority it pauses, in case they have only stalled, and then ends unless it hasLongTimeout.
 func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 	failure := wire.GetBusyFailure(err)
 	if failure == nil || failure.Threshold == 0 || l.isDone {
@@ -164,6 +164,12 @@ func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 	if l.hasSecondRefuser = l.hasSecondRefuser || from.ID != l.firstRefuser; l.servedCount > 0 || !l.hasSecondRefuser || l.isPaused() {
 		return
 	}
+	if l.pauseCount == maxPauseCount && l.hasLongTimeout {
+		// A lasting threshold would refuse the same priority until the timeout.
+		l.priority = flow.DrawPriority(l.Router.Random())
+		l.pauseSearches(l.Router.Network.RequestTimeout)
+		return
+	}
 	if l.pauseCount == maxPauseCount {
 		l.Router.Limiter.StartOverload()
 	}
@@ -171,8 +177,12 @@ func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 		l.shedReason = networkOverloadReason
 		return
 	}
-	delay := flow.GetBackoff(firstPause, l.options.Timeout, 2*l.pauseCount)
-	l.pauseCount, l.resumeTime = l.pauseCount+1, l.Router.Uptime()+delay
+	l.pauseSearches(flow.GetBackoff(firstPause, l.options.Timeout, 2*l.pauseCount))
+	l.pauseCount++
+}
+
+func (l *lookup) pauseSearches(delay time.Duration) {
+	l.resumeTime = l.Router.Uptime() + delay
 	for _, s := range l.searches {
 		if s != nil {
 			s.pause(delay)

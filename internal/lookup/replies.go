@@ -24,14 +24,14 @@ type continuation struct {
 
 func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, reply *routing.Reply, err error, previous *continuation) {
 	state, l := s.getServer(from), s.lookup
-	if l.isDone {
+	if s.isStopped {
 		return
 	}
 	if query.NeedsView {
 		s.viewRequests.Remove(from)
 	}
 	if query.Read != nil {
-		state.isWaiting = false
+		state.isWaiting, state.isPaging = false, false
 		if s.reads.Remove(from); state.isFetching {
 			state.isFetching = false
 			s.fetchCount--
@@ -112,6 +112,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 			if previous != nil {
 				next.after = page.Claims[len(page.Claims)-1].ClaimID
 			}
+			state.isPaging = true
 			s.read(from, next, false)
 		}
 	case judged.standing != nil:

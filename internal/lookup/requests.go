@@ -26,7 +26,7 @@ const (
 
 // advance sends the requests that are due. It runs after each reply, and when one is overdue.
 func (s *directSearch) advance() {
-	if s.lookup.isDone {
+	if s.isStopped {
 		return
 	}
 	if s.lookup.isPaused() {
@@ -174,7 +174,7 @@ func (s *directSearch) askReplicas(isRetry bool) {
 // stall that has ended thus costs a few round trips, and one that lasts costs no more.
 // Servers that name a threshold are overloaded, and get no such burst.
 func (s *directSearch) followRecovery(state *server) {
-	if state.isRetried && s.hasAnswered(state) && !s.lookup.isDone && !s.lookup.hasThreshold {
+	if state.isRetried && s.hasAnswered(state) && !s.isStopped && !s.lookup.hasThreshold {
 		state.isRetried = false
 		s.lookup.budget.Earn(1 + silentRetryCost)
 		s.askReplicas(true)

@@ -52,7 +52,7 @@ const (
 type Result struct {
 	Outcome   Outcome
 	Providers []Provider
-	// IsPartial marks a Found that ended at its limit or without a quorum. It may
+	// IsPartial marks a Found that ended at its limit or without an absence quorum. It may
 	// lack stored providers, or their newest addresses.
 	IsPartial bool
 	// Reason explains Unavailable and VersionRefused to a user.

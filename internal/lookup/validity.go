@@ -38,7 +38,7 @@ func (l *lookup) addPage(page *record.Page, hopCount int, traced *TracedRequest)
 		l.providerHopCount = hopCount
 	}
 	if traced != nil {
-		traced.ClaimCount, traced.ProviderCount = len(page.Claims), len(l.collector.records)-previousCount
+		traced.ClaimCount, traced.ProviderCount = traced.ClaimCount+len(page.Claims), traced.ProviderCount+len(l.collector.records)-previousCount
 	}
 	return isUsable
 }

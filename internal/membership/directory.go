@@ -3,6 +3,8 @@
 package membership
 
 import (
+	"sync/atomic"
+
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
@@ -29,6 +31,8 @@ type Directory struct {
 
 	network *config.Network
 	policy  *policy.Policy
+	// sharedPolicy is policy for other hosts, or nil while that is the genesis policy.
+	sharedPolicy atomic.Pointer[policy.Policy]
 	// needsCertificate means that a replaced key has signed policy, so that others cannot verify it.
 	needsCertificate bool
 	views            map[regionID]*view.View
@@ -56,6 +60,18 @@ func NewDirectory(network *config.Network) *Directory {
 func (d *Directory) RestorePolicy(p *policy.Policy) {
 	if p != nil && p.Sequence > 0 {
 		d.policy, d.needsCertificate = p, !d.isCertified(p)
+		d.sharedPolicy.Store(p)
+	}
+}
+
+// FollowPolicy adopts the policy of another directory of this process if that is newer.
+// source may be nil, or belong to another host.
+func (d *Directory) FollowPolicy(source *Directory) {
+	if source == nil {
+		return
+	}
+	if p := source.sharedPolicy.Load(); p != nil && p.Sequence > d.policy.Sequence {
+		d.RestorePolicy(p)
 	}
 }
 
@@ -80,6 +96,7 @@ func (d *Directory) AddPolicy(p *policy.Policy) {
 		return
 	}
 	d.policy, d.needsCertificate = p, false
+	d.sharedPolicy.Store(p)
 	if d.OnPolicy != nil {
 		d.OnPolicy()
 	}

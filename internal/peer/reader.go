@@ -13,10 +13,11 @@ import (
 
 // NewFinderFactory returns a function that starts a finder on another host, from
 // this peer's present revision, policy and contacts, and a copy of the network file.
-// The finder shares no state with the peer, and is not part of the census.
+// The finder shares only the peer's later policies, and is not part of the census.
 func (p *Peer) NewFinderFactory() func(host.Host, *config.Network, identity.PeerID) *lookup.Finder {
 	revisions, schemes, versions := p.Router.Directory.Configuration.GetChain().GetRevisions(), p.config.Software.Schemes, p.Router.GetSelf().Versions
 	policy, contacts := p.Router.Directory.GetPolicy(), p.Router.GetLiveContacts(keyspace.BaseVersion, keyspace.Prefix{})
+	source := p.Router.Directory
 	return func(h host.Host, network *config.Network, id identity.PeerID) *lookup.Finder {
 		directory := membership.NewDirectory(network)
 		directory.Configuration.Adopt(revisions)
@@ -27,7 +28,7 @@ func (p *Peer) NewFinderFactory() func(host.Host, *config.Network, identity.Peer
 			Self: identity.Contact{Endpoint: identity.Endpoint{ID: id}, Versions: versions}, SavedContacts: contacts[:min(len(contacts), maxSavedContactCount)],
 		})
 		relays.Topology = router
-		return &lookup.Finder{Schemes: schemes, Router: router}
+		return &lookup.Finder{Schemes: schemes, Router: router, PolicySource: source}
 	}
 }
 

@@ -41,6 +41,12 @@ func (p *Policy) ProvesAbsence(absent keyspace.Versions) bool {
 	return absent&p.Complete != 0 || absent.ContainsAll(p.Populated)
 }
 
+// GetEarlierRequired returns the required keyspaces below version. A provider that cannot
+// reach a later one has its records only there, so NOT_FOUND needs absence in these too.
+func (p *Policy) GetEarlierRequired(version keyspace.Version) keyspace.Versions {
+	return p.Required & (keyspace.NewVersions(version) - 1)
+}
+
 // GetReadKeyspaces returns the keyspaces that a reader of version asks.
 func (p *Policy) GetReadKeyspaces(version keyspace.Version) keyspace.Versions {
 	if p.Complete.Contains(version) {

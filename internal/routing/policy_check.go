@@ -21,13 +21,16 @@ type graceReply struct {
 // when it answered a request that was sent at the uptime sendTime.
 func (r *Router) RecordPolicyCheck(sendTime time.Duration) {
 	r.policyCheckTime, r.hasCheckedPolicy = max(r.policyCheckTime, sendTime), true
+	r.wakePolicyWaiters()
 }
 
 // recordPolicyReply counts a reply towards the policy check. Announces must outlast the
 // coordinators, so as many unleased servers as can confirm a write stand in for a leased one.
 func (r *Router) recordPolicyReply(server identity.PeerID, reply *Reply) {
-	switch {
-	case !reply.IsCountable:
+	if !reply.IsCountable {
+		return
+	}
+	switch r.policyWait.replyTime = r.Uptime(); {
 	case reply.IsLeased:
 		r.RecordPolicyCheck(reply.SendTime)
 	case reply.WriteGrace != nil:

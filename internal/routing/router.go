@@ -82,6 +82,7 @@ type Router struct {
 	calmRoundTrip calmRoundTrip
 	replyTime     time.Duration
 	silence       silence
+	silenceCause  silenceCause
 	rejoin        rejoin
 	// brokenLinkEnd is until when a relayed reply shows that this peer has broken links.
 	brokenLinkEnd time.Duration
@@ -91,6 +92,7 @@ type Router struct {
 	hasCheckedPolicy bool
 	// graceReplies has the latest of distinct servers, newest first.
 	graceReplies []graceReply
+	policyWait   policyWait
 	// tickCount counts the runs of maintain.
 	tickCount int
 	// parkedWalks wait for the first contact.
@@ -221,6 +223,9 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		r.RetryBudget.Earn(1)
 		if to.ID != r.config.Self.Endpoint.ID {
 			r.recordQueueDelay(to, reply)
+			if reply.QueueDelay < flow.PromptDelay && !r.Limiter.HasSaturatedServers() {
+				r.silenceCause.promptTime = max(r.silenceCause.promptTime, sendTime)
+			}
 			r.paceUpkeep(reply)
 			roundTrip := r.recordRoundTrip(to, reply.RoundTrip)
 			r.recordSuccess(identity.Contact{Endpoint: to, Versions: message.Versions}, roundTrip, sendTime+reply.RoundTrip)

@@ -123,7 +123,6 @@ func (c *checker) judgeRefusal(call lookup, policies policyView) (isStale bool) 
 	switch {
 	case call.Outcome == history.VersionRefused && !mayRefuse:
 		rule = RuleWrongRefusal
-		isStale = call.Version == history.V1 && c.isStalePolicyCase(call.Reader, call.span, (*policy).refusesOldReaders)
 	case call.Outcome == history.NotFound && mustRefuse:
 		// Absence needs leased servers, which have the installed policy.
 		rule = RuleSilentEmptyAnswer

@@ -59,6 +59,11 @@ var oldWriteCases = []ruleCase{
 		b.addHiddenLeak(25)
 		b.addCommand(at, history.CommandResumeV1Writes)
 	}},
+	{"refused beyond a split after a step back", RuleWrongRefusal, newOnly, 70, 52, func(b *builder, at float64) {
+		b.addSplit(40, 80, readerPeer, 0)
+		b.addStep(50, 2, preferNew)
+		b.addLookup(at, v1, history.VersionRefused)
+	}},
 	{"STORED beyond a split without a required keyspace", RuleFalseConfirmation, newOnly, 70, 52, func(b *builder, at float64) {
 		b.addSplit(40, 80, providerPeer, 0)
 		b.addStep(50, 2, preferNew)

@@ -28,7 +28,7 @@ type Report struct {
 	// StatedExceptions tallies NOT_FOUND for a never-confirmed record whose
 	// holders were all cut off. These are not violations.
 	StatedExceptions Tally `json:"stated_exceptions"`
-	// StalePolicyCases tallies old readers served or refused, and multihashes sent
+	// StalePolicyCases tallies old readers served, and multihashes sent
 	// before any status said new-only, under an earlier policy by a peer that could not
 	// have learned its successor. These are not violations.
 	StalePolicyCases Tally `json:"stale_policy_cases"`

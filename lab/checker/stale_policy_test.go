@@ -71,23 +71,6 @@ var stalePolicyCases = []ruleCase{
 		}
 		b.addLookup(70, v1, []history.Outcome{history.NotFound, history.Found}[int(outcome)])
 	}},
-	{"refused after the time to learn", RuleWrongRefusal, newOnly, 85.1, 85, func(b *builder, at float64) {
-		b.addSplit(40, 80, readerPeer, 0)
-		b.addStep(50, 2, preferNew)
-		b.addLookup(at, v1, history.VersionRefused)
-	}},
-	{"new reader refused on the minority side", RuleWrongRefusal, newOnly, 2, 1, func(b *builder, version float64) {
-		b.addSplit(40, 80, readerPeer, 0)
-		b.addStep(50, 2, preferNew)
-		b.addLookup(70, history.Version(version), history.VersionRefused)
-	}},
-	{"refused before any new-only policy", RuleWrongRefusal, preferNew, 30, 70, func(b *builder, at float64) {
-		b.addSplit(20, 35, readerPeer, 0)
-		b.addStep(40, 2, newOnly)
-		b.addSplit(49, 80, readerPeer, 0)
-		b.addStep(50, 3, preferNew)
-		b.addLookup(at, v1, history.VersionRefused)
-	}},
 	{"multihash beyond a split after the status", RuleMultihashLeaked, newOnly, 69, 71, func(b *builder, at float64) {
 		b.addSplit(40, 80, providerPeer, 0)
 		b.add(at, history.Event{NewOnlyReported: &history.NewOnlyReported{}})

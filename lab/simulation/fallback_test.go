@@ -100,14 +100,15 @@ func TestEitherCompleteKeyspaceAnswersEveryReader(t *testing.T) {
 			n.waitUntilComplete(keyspace.NewVersions(oldVersion, newVersion))
 			content := n.selectSeparable(n.store(n.newClient, 20))
 			absent := n.findNeighborContent(content)
-			if count := n.countReads(n.newClient, oldVersion, func() { n.expectAbsent([][]byte{absent}, n.newClient) }); count > 0 {
-				t.Errorf("a calm lookup made %d reads in v1, expected none", count)
+			if count := n.countReads(n.newClient, oldVersion, func() { n.expectFound([][]byte{content}, n.newClient, n.newClient) }); count > 0 {
+				t.Errorf("a calm lookup of stored content made %d reads in v1, expected none", count)
 			}
 			crash(n.getReplicas(lostVersion, content)...)
 			n.Run(2 * n.Config.MembershipLease)
 			if counts := n.countExposures(func() {
 				n.expectFound([][]byte{content}, n.newClient, n.newClient)
-				n.expectAbsent([][]byte{absent}, n.newClient)
+				// A provider that cannot reach v2 may have the content in v1.
+				n.expectOutcome(n.newClient, absent, map[keyspace.Version]lookup.Outcome{oldVersion: lookup.Unavailable, newVersion: lookup.NotFound}[lostVersion])
 			}); counts["*wire.Query"] > 0 {
 				t.Errorf("messages with a multihash: %v", counts)
 			}

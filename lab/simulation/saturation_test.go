@@ -35,15 +35,15 @@ func TestSaturatedServersGetOnlyTheReadsThatFindEveryConfirmedRecord(t *testing.
 	n.saturateServers(0)
 	n.Run(time.Second)
 	for _, content := range contents[:5] {
-		if result := n.expectOutcome(n.oldClient, content, lookup.Found); result.IsPartial || result.RequestCount > quorum+1 {
-			t.Errorf("IsPartial is %t after %d requests, expected false after at most %d", result.IsPartial, result.RequestCount, quorum+1)
+		if result := n.expectOutcome(n.oldClient, content, lookup.Found); !result.IsPartial || result.RequestCount > quorum+1 {
+			t.Errorf("IsPartial is %t after %d requests, expected true after at most %d", result.IsPartial, result.RequestCount, quorum+1)
 		}
 	}
 	n.expectAbsent(n.newContents(3), n.oldClient)
 	crash(n.getServers()[quorum:]...)
 	for _, content := range contents[5:] {
-		if n.expectOutcome(n.oldClient, content, lookup.Found).IsPartial {
-			t.Errorf("the result is partial although %d replicas are running", quorum)
+		if !n.expectOutcome(n.oldClient, content, lookup.Found).IsPartial {
+			t.Errorf("the result is not partial although only %d replicas are running", quorum)
 		}
 	}
 }

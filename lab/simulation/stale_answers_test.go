@@ -48,8 +48,10 @@ func TestFoundWithoutAQuorumIsPartial(t *testing.T) {
 		}
 	}
 	expectPartial("every replica answers", false)
-	delayRequests(servers[:14], n.oldClient, time.Hour)
-	expectPartial("6 replicas answer", false)
+	delayRequests(servers[:2], n.oldClient, time.Hour)
+	expectPartial("18 replicas answer", false)
+	delayRequests(servers[:3], n.oldClient, time.Hour)
+	expectPartial("17 replicas answer", true)
 	delayRequests(servers[:15], n.oldClient, time.Hour)
 	expectPartial("5 replicas answer", true)
 }

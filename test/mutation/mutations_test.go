@@ -40,7 +40,7 @@ var mutations = []mutation{
 		{"internal/replication/repair.go", "h.Member.HasLeft() || h.isCopying():", "true || usesTable:"},
 	}},
 	{"bridged reads", "step-back", checker.RuleMissingAfterStepBack, []replacement{
-		{"internal/migration/bridge/bridge.go", "b.peer.Finder.FindIn(request.Context.Keyspace, request.Read.Multihash, request.Priority, router.Network.RequestTimeout, finish)", "finish(lookup.BridgedResult{Page: &record.Page{}, IsExhaustive: true})"},
+		{"internal/migration/bridge/bridge.go", "b.peer.Finder.FindIn(request.Context.Keyspace, request, router.Network.RequestTimeout, finish)", "finish(lookup.BridgedResult{Page: &record.Page{}, IsExhaustive: true})"},
 	}},
 	{"bridged writes", "step-back", checker.RuleStoredMissing, []replacement{
 		{"internal/migration/bridge/bridge.go", "router.Network.ID, entry.Multihash, id))", "router.Network.ID, entry.Multihash, id))\nreply.Conversions[len(reply.Conversions)-1].Position[0] ^= 1"},

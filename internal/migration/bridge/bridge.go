@@ -71,6 +71,9 @@ func (b *bridge) read(request *wire.DelegatedRead, send func(wire.Message)) {
 		reply := &wire.DelegatedReadReply{Context: router.Directory.NewContext(request.Context.Keyspace, nil, &request.Context)}
 		if !isRefused() {
 			reply.Page, reply.IsExhaustive, reply.Reason = *result.Page, result.IsExhaustive, result.Reason[:min(len(result.Reason), wire.MaxReasonLength)]
+			if len(result.MorePages) > 0 {
+				reply.MorePages = &result.MorePages
+			}
 		}
 		send(reply)
 	}
@@ -78,7 +81,7 @@ func (b *bridge) read(request *wire.DelegatedRead, send func(wire.Message)) {
 		finish(lookup.BridgedResult{})
 		return
 	}
-	b.peer.Finder.FindIn(request.Context.Keyspace, request.Read.Multihash, request.Priority, router.Network.RequestTimeout, finish)
+	b.peer.Finder.FindIn(request.Context.Keyspace, request, router.Network.RequestTimeout, finish)
 }
 
 // convert needs no signature, since a conversion follows from the multihash and

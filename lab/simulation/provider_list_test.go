@@ -1,0 +1,165 @@
+package simulation_test
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/host/virtual"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// plantProviders puts records of count providers on every replica of content in one keyspace.
+func (n *network) plantProviders(version keyspace.Version, content []byte, count int) {
+	n.t.Helper()
+	var records []record.Record
+	for index := range count {
+		key := virtual.NewKey(50_000 + index)
+		lease := &record.Lease{Sequence: 1, Expiry: n.Now().Add(n.Config.RecordLifetime).UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: 1}}}
+		lease.Sign(n.Config.ID, key)
+		records = append(records, record.NewRecord(simulation.GetScheme(version), n.Config.ID, content, record.NewClaim(n.Config.ID, key, 1, content), lease))
+	}
+	for _, replica := range n.getReplicas(version, content) {
+		if _, err := replica.Disk.Stores[version].Put(replica.Key.ID(), records, nil); err != nil {
+			n.t.Fatal(err)
+		}
+	}
+}
+
+// delayLinks gives every message of node that delay, and all others 1 ms.
+func (n *network) delayLinks(node *simulation.Node, delay time.Duration) {
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		if from == node.Endpoint || to == node.Endpoint {
+			return delay, true
+		}
+		return time.Millisecond, true
+	}
+}
+
+func TestDistantReaderGetsEveryPage(t *testing.T) {
+	n := newNetwork(t, 22, 0)
+	n.delayLinks(n.oldClient, 150*time.Millisecond)
+	n.expectAbsent(n.newContents(10), n.oldClient)
+	for _, count := range []int{90, 500} {
+		content := n.newContents(1)[0]
+		n.plantProviders(oldVersion, content, count)
+		if result := n.findWithOptions(n.oldClient, content, lookup.Options{Limit: 1000}); len(result.Providers) != count || result.IsPartial {
+			t.Errorf("the lookup returned %d of %d providers, and IsPartial is %t", len(result.Providers), count, result.IsPartial)
+		}
+	}
+}
+
+func TestOldReaderGetsMoreThanOnePageThroughBridges(t *testing.T) {
+	n := newNetwork(t, 10, 10)
+	n.moveToNewOnly()
+	n.execute(policy.CommandStepBack)
+	n.Run(3 * n.Config.MembershipLease)
+	for _, test := range []struct{ count, limit int }{{90, 100}, {300, 1000}, {300, 200}} {
+		content := n.newContents(1)[0]
+		n.plantProviders(newVersion, content, test.count)
+		if result := n.findWithOptions(n.oldClient, content, lookup.Options{Limit: test.limit}); len(result.Providers) != min(test.count, test.limit) || result.IsPartial != (test.count >= test.limit) {
+			t.Errorf("with %+v, the lookup returned %d providers, and IsPartial is %t", test, len(result.Providers), result.IsPartial)
+		}
+	}
+}
+
+func TestListWithoutAnAbsenceQuorumIsPartial(t *testing.T) {
+	n := newNetwork(t, 22, 0)
+	content := n.store(n.oldClient, 1)[0]
+	if n.expectOutcome(n.oldClient, content, lookup.Found).IsPartial {
+		t.Fatal("the list is partial without a fault")
+	}
+	holders := n.getReplicas(oldVersion, content)[:3]
+	n.plant(content, holders)
+	n.Partition(holders)
+	if result := n.expectOutcome(n.oldClient, content, lookup.Found); len(result.Providers) < 2 && !result.IsPartial {
+		t.Error("the list lacks a provider that is on 3 replicas, and is not partial")
+	}
+}
+
+func TestListFromASupersededViewIsPartial(t *testing.T) {
+	n := newNetwork(t, 20, 0, useProductionLeases)
+	content := n.store(n.newClient, 1)[0]
+	n.expectFound([][]byte{content}, n.newClient, n.oldClient)
+	farthest := n.getReplicas(oldVersion, content)[14:]
+	n.Partition(append(slices.Clone(farthest), n.oldClient))
+	for slices.Contains(n.getReplicas(oldVersion, content), farthest[5]) {
+		n.AddPeer(config.RoleServer, oldVersion)
+	}
+	if results, err := n.AddPeer(config.RoleClient, oldVersion).Provide(content); err != nil || !results[0].IsStored || !farthest[0].Peer.GetHolder(oldVersion).Member.IsLeased() {
+		t.Fatalf("the announce returned %+v (error %v), expected STORED within the leases of the cut-off replicas", results, err)
+	}
+	if result := n.expectOutcome(n.oldClient, content, lookup.Found); len(result.Providers) < 2 && !result.IsPartial {
+		t.Error("the list lacks a confirmed provider, and is not partial")
+	}
+}
+
+func TestLookupAcceptsTheLongestTimeout(t *testing.T) {
+	n := newNetwork(t, 22, 0)
+	for expected, content := range map[lookup.Outcome][]byte{lookup.Found: n.store(n.oldClient, 1)[0], lookup.NotFound: n.newContents(1)[0]} {
+		if result := n.findWithOptions(n.oldClient, content, lookup.Options{Timeout: math.MaxInt64}); result.Outcome != expected || result.IsPartial {
+			t.Errorf("the lookup returned %+v, expected a complete %s", result, expected)
+		}
+	}
+}
+
+func TestLookupWithALongTimeoutOutlastsShedding(t *testing.T) {
+	n := newNetwork(t, 10, 0)
+	content := n.store(n.oldClient, 1)[0]
+	endTime := n.Elapsed() + 30*time.Second
+	for _, server := range n.getServers() {
+		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			if query, isQuery := request.(*wire.Query); isQuery && query.Read != nil && query.Priority > 0 && n.Elapsed() < endTime {
+				send(wire.NewOverloadFailure(math.MaxUint8))
+			} else {
+				server.Peer.HandleRequest(caller, request, send)
+			}
+		}))
+	}
+	n.expectOutcome(n.oldClient, content, lookup.Unavailable)
+	if result := n.findWithOptions(n.oldClient, content, lookup.Options{Timeout: time.Minute}); result.Outcome != lookup.Found {
+		t.Errorf("the lookup ended %s at %v (%s), and the servers refused it until %v", result.Outcome, n.Elapsed(), result.Reason, endTime)
+	}
+}
+
+// countFailedLookups looks up random contents at 50 a second, and counts the outcomes
+// other than FOUND among those that isCounted accepts.
+func (n *network) countFailedLookups(reader *simulation.Node, contents [][]byte, duration time.Duration, isCounted func([]byte) bool) (failureCount, totalCount int) {
+	for end := n.Elapsed() + duration; n.Elapsed() < end; n.Run(20 * time.Millisecond) {
+		content := contents[n.Random().IntN(len(contents))]
+		reader.Peer.Find(content, lookup.Options{}, func(result lookup.Result) {
+			if isCounted(content) {
+				if totalCount++; result.Outcome != lookup.Found {
+					failureCount++
+				}
+			}
+		})
+	}
+	n.Run(lookup.DefaultTimeout)
+	return failureCount, totalCount
+}
+
+func TestSplitCostsNoLookupOfAReachableRegion(t *testing.T) {
+	n := newNetwork(t, 56, 0, useProductionLeases)
+	contents := n.store(n.oldClient, 400)
+	isNear := func(position keyspace.Position) bool { return position.Bit(0) == 0 }
+	isContentNear := func(content []byte) bool { return isNear(simulation.GetScheme(oldVersion).Locate(content)) }
+	farServers := slices.DeleteFunc(n.getServers(), func(server *simulation.Node) bool { return isNear(server.Key.ID().Position()) })
+	if count := len(farServers); min(count, len(n.getServers())-count) < keyspace.ReplicaCount {
+		t.Fatalf("%d servers are in the upper half, expected two regions", count)
+	}
+	n.countFailedLookups(n.oldClient, contents, 2*time.Second, isContentNear)
+	n.Partition(append(farServers, n.Coordinators...))
+	if failureCount, totalCount := n.countFailedLookups(n.oldClient, contents, 15*time.Second, isContentNear); failureCount > 0 || totalCount == 0 {
+		t.Errorf("%d of %d lookups failed although all their replicas are reachable", failureCount, totalCount)
+	}
+}
