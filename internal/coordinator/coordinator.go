@@ -81,9 +81,10 @@ type Coordinator struct {
 	// nextUpdateTime is when the revisions of a caller with an unknown key may be verified again.
 	nextUpdateTime time.Duration
 
-	node   *consensus.Node
-	roster *roster.Roster
-	churn  churnMeter
+	node       *consensus.Node
+	roster     *roster.Roster
+	churn      churnMeter
+	continuity continuity
 	// leader is nil unless this coordinator leads.
 	leader *leader
 

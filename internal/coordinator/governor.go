@@ -34,8 +34,22 @@ type observer struct {
 	descriptionEpoch view.Epoch
 	// isAwaitingEnforcement belongs to description.
 	isAwaitingEnforcement bool
+	// outageEpoch and shortageEnds are as in policy.Observation, at the election.
+	outageEpoch  view.Epoch
+	shortageEnds [keyspace.MaxVersion + 1]view.Epoch
 	// lastError limits the log to one line for each run of equal errors.
 	lastError string
+}
+
+// newObserver notes what a governor has missed before the term that begins now.
+func (c *Coordinator) newObserver() (o observer) {
+	if c.mayFollowOutage() {
+		o.outageEpoch = c.roster.GetEpoch()
+	}
+	for _, membership := range c.roster.GetMemberships() {
+		o.shortageEnds[membership.GetVersion()] = membership.FindShortageEnd(c.network.GetQuorums().GetMinMemberCount())
+	}
+	return o
 }
 
 // observe returns an observation that is valid until the next call.
@@ -60,13 +74,20 @@ func (l *leader) observe() *policy.Observation {
 		}
 	}
 	l.observer.servers = servers
+	for version, end := range l.observer.shortageEnds {
+		if end <= l.roster.GetHorizon() {
+			l.observer.shortageEnds[version] = 0
+		}
+	}
 	return &policy.Observation{
-		Epoch:       l.roster.GetEpoch(),
-		Policy:      new(l.roster.GetPolicy()),
-		IsInstalled: l.roster.IsPolicyInstalled(),
-		IsEnforced:  l.isPolicyEnforced(),
-		LeaderAge:   now - l.electionTime,
-		Servers:     servers,
+		OutageEpoch:  l.observer.outageEpoch,
+		ShortageEnds: l.observer.shortageEnds,
+		Epoch:        l.roster.GetEpoch(),
+		Policy:       new(l.roster.GetPolicy()),
+		IsInstalled:  l.roster.IsPolicyInstalled(),
+		IsEnforced:   l.isPolicyEnforced(),
+		LeaderAge:    now - l.electionTime,
+		Servers:      servers,
 	}
 }
 

@@ -82,6 +82,7 @@ func newLeader(c *Coordinator) *leader {
 		scanTime:     now,
 		leases:       map[*roster.Server]*lease{},
 		changes:      map[serverKey]*change{},
+		observer:     c.newObserver(),
 		enforcement:  enforcement{grantees: map[identity.PeerID]grantee{}, electionEpoch: c.roster.GetEpoch()},
 	}
 	l.holdExpiries()

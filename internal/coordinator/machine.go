@@ -30,6 +30,7 @@ func (m *machine) Apply(data []byte) error {
 		return err
 	}
 	(*Coordinator)(m).logEntry(entry)
+	(*Coordinator)(m).recordApply()
 	m.configuration.Adopt(m.roster.GetRevisions())
 	m.churn.addEntry(&m.network.Parameters, m.roster, entry)
 	(*Coordinator)(m).resumeEpochWaiters()

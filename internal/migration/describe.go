@@ -90,6 +90,8 @@ func (g *governor) describeWait(s *state, input *planInput, r *reading) string {
 	case s.target != phase || input.phase != phase || s.installed.required != input.latest.Required:
 		return fmt.Sprintf("every server to learn the policy of %s, which takes up to %s",
 			s.target, formatDuration(g.parameters.GetLeaseBound()))
+	case input.isStopDue && input.isOldStopped() && g.isAwaitingComplete(s):
+		return g.describeMarkWait(s, input)
 	case (input.isStopDue || s.getReportedPhase(input.now) != phase) && input.isOldStopped() && !s.planner.noticeTimer.isRunning:
 		return g.describeEnforcementWait()
 	case (input.isStopDue || s.getReportedPhase(input.now) != phase) && input.isOldStopped():

@@ -38,7 +38,7 @@ func TestRollingUpgradeAndDowngradeStepInTime(t *testing.T) {
 					s.setVersion(s.clients[i/10:i/10+1], version)
 				}
 			}
-			t.Logf("%s after %s", expected, s.runUntilPhase(expected, s.getMaxStepDelay(expected)))
+			t.Logf("%s after %s", expected, s.runUntilPhase(expected, s.getRetention()+s.getMaxStepDelay(expected)))
 			s.runFor(30 * time.Second)
 		}
 		changeVersion(0, 30, newVersion, PreferNew)
@@ -58,11 +58,11 @@ func TestEachPhaseLastsOneDwellTime(t *testing.T) {
 	s.upgradeAll()
 	expectStep := func(phase Phase, minDelay time.Duration) {
 		t.Helper()
-		if delay := s.runUntilPhase(phase, dwell+s.getMaxStepDelay(phase)); delay < minDelay {
+		if delay := s.runUntilPhase(phase, minDelay+s.getMaxStepDelay(phase)); delay < minDelay {
 			t.Fatalf("%s is installed after %s, expected at least %s", phase, delay, minDelay)
 		}
 	}
-	expectStep(PreferNew, dwell)
+	expectStep(PreferNew, s.getRetention()+dwell)
 	s.expectWaitingFor("prefer-new to last one dwell time")
 	expectStep(NewOnly, dwell)
 	s.setVersion(s.clients, oldVersion)
@@ -89,7 +89,7 @@ func TestStepBackDelayDependsOnTheShortfall(t *testing.T) {
 func TestUnannouncedDowngradesStepBackInTime(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4)
 	s.upgradeAll()
-	s.runUntilPhase(NewOnly, maxStepDelay+s.getMaxStepDelay(NewOnly))
+	s.runUntilPhase(NewOnly, s.getRetention()+maxStepDelay+s.getMaxStepDelay(NewOnly))
 	s.setVersion(s.servers[:8], oldVersion)
 	for _, server := range s.servers[:8] {
 		server.isSwapped = true
@@ -115,7 +115,7 @@ func TestOneOldClientKeepsNewOnlyClosedWhileServersRestart(t *testing.T) {
 	runDevnets(t, func(_ *testing.T, s *simulation) {
 		s.setVersion(s.servers, newVersion)
 		s.setVersion(s.clients[1:], newVersion)
-		s.runUntilPhase(PreferNew, maxStepDelay)
+		s.runUntilPhase(PreferNew, s.getRetention()+maxStepDelay)
 		for range 20 {
 			s.setVersion(selectClosest(s.servers, s.clients[s.random.IntN(2)].position, s.isRunning)[:1+s.random.IntN(3)], newVersion)
 			s.runFor(time.Duration(1+s.random.IntN(6)) * time.Second)
@@ -142,7 +142,7 @@ func TestMissingReportOfAClientCausesNoStep(t *testing.T) {
 				s := newSimulation(t, seed, 40, test.clientCount)
 				s.setVersion(s.servers, newVersion)
 				s.setVersion(s.clients[:test.newClientCount], newVersion)
-				s.runFor(30 * time.Second)
+				s.runFor(s.getRetention() + 30*time.Second)
 				s.expectPhases(test.phases...)
 				selectClosest(s.servers, s.clients[test.affectedIndex].position, s.isRunning)[0].falseReport = census.Report{}
 				s.runFor(15 * time.Second)
@@ -171,10 +171,10 @@ func TestClusteredUpgradesKeepTheGateClosed(t *testing.T) {
 	s := newSimulation(t, 0, 200, 1000)
 	s.setVersion(s.servers, newVersion)
 	s.setVersion(s.clients[:680], newVersion) // most servers see only new clients
-	s.runFor(20 * time.Second)
+	s.runFor(s.getRetention() + 20*time.Second)
 	s.expectPhases(ServeBoth)
 	s.setVersion(s.clients[680:720], newVersion)
-	s.runUntilPhase(PreferNew, maxStepDelay)
+	s.runUntilPhase(PreferNew, s.getRetention()+maxStepDelay)
 }
 
 func TestSplitCausesNoStep(t *testing.T) {
@@ -201,7 +201,7 @@ func TestSplitCausesNoStep(t *testing.T) {
 			runDevnets(t, func(_ *testing.T, s *simulation) {
 				s.setVersion(s.servers[:test.newServerCount], newVersion)
 				s.setVersion(s.clients[:test.newClientCount], newVersion)
-				s.runFor(30 * time.Second)
+				s.runFor(s.getRetention() + 30*time.Second)
 				farSide := slices.Concat(s.servers[test.cutServers[0]:test.cutServers[1]], s.clients[test.cutClients[0]:test.cutClients[1]])
 				setOffline(farSide, true)
 				s.runFor(splitDuration)
@@ -296,7 +296,7 @@ func TestSwingsAroundAGateDoNotFlap(t *testing.T) {
 func TestInvalidReadingsNeitherExtendNorEndTheDwell(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4, func(p *config.Parameters) { p.Dwell = time.Minute })
 	s.upgradeAll()
-	s.runFor(40 * time.Second)
+	s.runFor(s.getRetention().Round(s.parameters.ReadingInterval) + 40*time.Second)
 	before := s.getStatus().NextGate.ElapsedSeconds
 	for range 2 {
 		s.electionTime = s.now

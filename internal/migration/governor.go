@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/view"
 )
@@ -15,6 +16,8 @@ type governor struct {
 	parameters *config.Parameters
 	// sampler is nil unless Lead has returned the governor. v2 is never marked complete without it.
 	sampler sampler
+	// servers has those that have reported in this term, within the retention.
+	servers map[identity.PeerID]serverSoftware
 }
 
 // NewGovernor returns the governor of the migration from v1 to v2. Its Describe
@@ -36,13 +39,19 @@ func (g *governor) loadState(data []byte, observation *policy.Observation) (*sta
 	input := &planInput{
 		now: observation.Epoch,
 		// The committed epoch can precede the installation by up to one lease.
-		horizon:       g.parameters.GetHorizon() + g.parameters.GetLeaseBound(),
-		maxPolicyAge:  g.parameters.GetMaxDisclosureAge() + g.parameters.GetMaxDisclosureAge()/20, // for clock-rate drift
-		latest:        observation.Policy,
-		phase:         phase,
-		isInstalled:   observation.IsInstalled,
-		isEnforced:    observation.IsEnforced,
-		canConfirmNew: hasNewMembers(observation.Servers, g.parameters.GetQuorums().GetMinMemberCount()),
+		horizon:        g.parameters.GetHorizon() + g.parameters.GetLeaseBound(),
+		maxPolicyAge:   g.parameters.GetMaxDisclosureAge() + g.parameters.GetMaxDisclosureAge()/20, // for clock-rate drift
+		latest:         observation.Policy,
+		phase:          phase,
+		isInstalled:    observation.IsInstalled,
+		awaitsComplete: g.parameters.AwaitComplete,
+		isEnforced:     observation.IsEnforced,
+		shortageEnd:    observation.ShortageEnds[newVersion],
+		canConfirmNew:  hasNewMembers(observation.Servers, g.parameters.GetQuorums().GetMinMemberCount()),
+	}
+	if observation.OutageEpoch > 0 && s.validEpoch <= observation.OutageEpoch {
+		s.restartForwardDwells()
+		s.isReadingValid, s.validDuration = false, 0
 	}
 	s.observePolicy(input)
 	input.isStopDue = g.isStopDue(s, input)
@@ -83,6 +92,7 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 }
 
 func (g *governor) recordReading(s *state, observation *policy.Observation) {
+	s.serverHistory.removePeers(g.countConversions(observation))
 	r := takeReading(g.parameters, observation, s)
 	elapsed := observation.Epoch.Since(s.validEpoch)
 	// A stalled leader skips the readings that would have been invalid, and no new client can bootstrap meanwhile.
@@ -93,10 +103,7 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 		return
 	}
 	if elapsed > g.getMaxReadingGap() {
-		// Adoption may have been below a gate meanwhile.
-		for i := range s.gates {
-			s.gates[i].above = streak{}
-		}
+		s.restartForwardDwells()
 	}
 	if !isConsecutive {
 		elapsed, s.validDuration = 0, 0 // only time between consecutive valid readings counts
@@ -108,9 +115,13 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 			s.validDuration = 0
 		}
 	}
-	s.serverHistory.addReading(r.servers.getKnownTally(), elapsed, g.getRetention())
-	s.lowClientHistory.addReading(r.clients.getLow(), elapsed, g.getRetention())
-	s.highClientHistory.addReading(r.clients.getHigh(), elapsed, g.getRetention())
+	aging := elapsed
+	if r.servers.isSplitSuspected() { // missing peers may be on its far side
+		aging = 0
+	}
+	s.serverHistory.addReading(r.servers.getKnownTally(), aging, g.getRetention())
+	s.lowClientHistory.addReading(r.clients.getLow(), aging, g.getRetention())
+	s.highClientHistory.addReading(r.clients.getHigh(), aging, g.getRetention())
 	s.timeline.addReading(observation.Epoch, s.getReportedPhase(observation.Epoch), r.low)
 	for phase := PreferNew; phase <= NewOnly; phase++ {
 		s.getGate(phase).addReading(g.parameters, phase, r, elapsed)
@@ -138,7 +149,7 @@ func (g *governor) chooseTarget(s *state, input *planInput) Phase {
 		return s.target
 	case phase > ServeBoth && s.getGate(phase).isStepBackDue(dwell):
 		return phase - 1
-	case g.isForwardStepDue(s, input) && (phase == ServeBoth || g.isRefusalDue(s, input)):
+	case g.isForwardStepDue(s, input) && !g.isAwaitingComplete(s) && (phase == ServeBoth || g.isRefusalDue(s, input)):
 		return phase + 1
 	}
 	return phase
@@ -148,13 +159,13 @@ func (g *governor) chooseTarget(s *state, input *planInput) Phase {
 func (g *governor) isForwardStepDue(s *state, input *planInput) bool {
 	phase := input.phase
 	return phase < NewOnly && s.installed.phase == phase && !s.isAwaitingEnforcement(input) && !s.isHeld && g.getMinPhaseTimeLeft(s, input) == 0 &&
-		s.isReadingValid && s.getGate(phase+1).isOpen(g.getForwardDwell()) && !g.isAwaitingComplete(s) && g.getWarmUpTimeLeft(s) == 0
+		s.isReadingValid && s.getGate(phase+1).isOpen(g.getForwardDwell()) && g.getWarmUpTimeLeft(s) == 0
 }
 
 // isStopDue reports whether the step to NewOnly is in its first part. That can last for
-// the write grace, so it serves old readers, and ends if the gate closes.
+// a horizon, so it serves old readers, and ends if the gate closes.
 func (g *governor) isStopDue(s *state, input *planInput) bool {
-	return input.phase == PreferNew && s.target == PreferNew && g.isForwardStepDue(s, input)
+	return input.phase == PreferNew && s.target == PreferNew && g.isForwardStepDue(s, input) && (input.isOldStopped() || !g.isAwaitingComplete(s))
 }
 
 // isRefusalDue reports whether NewOnly can be reported once a policy that is issued now is installed.

@@ -30,16 +30,18 @@ func TestPoliciesOfAMigrationAndTwoStepsBack(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4, awaitComplete)
 	horizon := s.parameters.GetHorizon()
 	s.upgradeAll()
-	s.runUntilPhase(PreferNew, maxStepDelay)
+	s.runUntilPhase(PreferNew, s.getRetention()+maxStepDelay)
 	s.runFor(horizon)
 	s.expectPolicies(1, "prefer-new read 1 required [1 2] complete [1]")
 	s.expectWaitingFor("v2 to hold every stored record")
 	s.runFor(30 * time.Second)
+	s.expectWaitingFor("the records that only v1 has to expire")
+	s.runFor(horizon)
 	s.expectPolicies(2,
 		"prefer-new read 1 required [1 2] complete [1 2]",
 		"prefer-new read 1 required [1 2] complete [2]",
+		"prefer-new read 1 required [2] complete []",
 		"prefer-new read 1 required [2] complete [2]",
-		"prefer-new read 2 required [2] complete [2]",
 		"new-only read 2 required [2] complete [2]")
 
 	s.executeCommand(policy.CommandStepBack)
@@ -102,7 +104,7 @@ func TestHoldStopsStepsInBothDirections(t *testing.T) {
 func TestStepBackHoldsThePhase(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4)
 	s.upgradeAll()
-	s.runUntilPhase(NewOnly, maxStepDelay+s.getMaxStepDelay(NewOnly))
+	s.runUntilPhase(NewOnly, s.getRetention()+maxStepDelay+s.getMaxStepDelay(NewOnly))
 	s.executeCommand(policy.CommandStepBack)
 	s.runFor(time.Minute)
 	s.expectPhases(ServeBoth, PreferNew, NewOnly, PreferNew)

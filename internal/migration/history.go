@@ -27,16 +27,17 @@ func (t *tally) Code(c *codec.Codec) {
 	}
 }
 
-// merge returns current plus the peers of t that are missing from it. Growth
-// of one version counts as upgrades or downgrades from the other.
+// merge returns current plus the peers of t that are missing from it. Growth of one
+// version explains no loss of the other, since newcomers also arrive during a split.
 func (t tally) merge(current tally) tally {
-	return tally{
-		old: max(current.old, t.old-max(0, current.new-t.new)),
-		new: max(current.new, t.new-max(0, current.old-t.old)),
-	}
+	return tally{old: max(current.old, t.old), new: max(current.new, t.new)}
 }
 
-// snapshot is the peers of an earlier reading, less those that have changed version.
+func (t tally) subtract(other tally) tally {
+	return tally{old: max(t.old-other.old, 0), new: max(t.new-other.new, 0)}
+}
+
+// snapshot is the peers of an earlier reading, less those known to have changed version.
 type snapshot struct {
 	peers tally
 	age   time.Duration
@@ -61,6 +62,16 @@ type peerHistory struct {
 func (h *peerHistory) Code(c *codec.Codec) {
 	codec.Slice(c, &h.recent, recentCount)
 	codec.Slice(c, &h.snapshots, maxSnapshotCount)
+}
+
+// removePeers forgets peers that are known to have changed version.
+func (h *peerHistory) removePeers(peers tally) {
+	for i := range h.recent {
+		h.recent[i] = h.recent[i].subtract(peers)
+	}
+	for i := range h.snapshots {
+		h.snapshots[i].peers = h.snapshots[i].peers.subtract(peers)
+	}
 }
 
 // addReading records a valid reading that covers the duration elapsed. Its

@@ -15,9 +15,9 @@ func TestHistoryShareRange(t *testing.T) {
 	}{
 		{"the old client is missing", []tally{{new: 3}}, 0.75, 1},
 		{"two new clients are missing", []tally{{old: 1, new: 1}}, 0.5, 0.75},
-		{"the old client upgrades", []tally{{new: 3}, {new: 4}}, 1, 1},
-		{"a new client stops after the upgrade", []tally{{new: 4}, {new: 4}, {new: 4}, {new: 3}}, 1, 1},
-		{"two readings count the old client twice", []tally{{old: 2, new: 3}, {old: 2, new: 3}, {new: 4}}, 1, 1},
+		{"a new client starts while the old one is missing", []tally{{new: 3}, {new: 4}}, 0.8, 1},
+		{"that client stops again", []tally{{new: 4}, {new: 4}, {new: 4}, {new: 3}}, 0.8, 1},
+		{"two readings count the old client twice", []tally{{old: 2, new: 3}, {old: 2, new: 3}, steady}, 0.75, 0.75},
 	} {
 		var history peerHistory
 		for _, peers := range append([]tally{steady, steady, steady, steady, steady}, test.readings...) {

@@ -81,6 +81,7 @@ func TestModelHasNoViolationWithinBounds(t *testing.T) {
 		{lifetimeTicks: 1, graceTicks: 1, policyCount: 3},
 		{lifetimeTicks: 2, graceTicks: 0, policyCount: 2, hasRenewals: true, isReduced: true},
 		{lifetimeTicks: 2, graceTicks: 1, policyCount: 2, startsNewOnly: true},
+		{lifetimeTicks: 2, graceTicks: 1, policyCount: 2, awaitsComplete: true},
 	}
 	if *hasLargeBounds {
 		models = []model{

@@ -69,9 +69,10 @@ type model struct {
 	// hasRenewals allows writes after the first confirmed one, also during a lookup.
 	hasRenewals bool
 	// isReduced allows only old callers, and keeps v2's members once it has them.
-	isReduced     bool
-	startsNewOnly bool
-	removedRule   rule
+	isReduced      bool
+	startsNewOnly  bool
+	awaitsComplete bool
+	removedRule    rule
 }
 
 func (m *model) hasRule(r rule) bool { return m.removedRule != r }
@@ -247,6 +248,7 @@ func (m *model) updateTimers(s *modelState) {
 // planPolicy returns the next policy, if any, and the planner that commits with it.
 func (m *model) planPolicy(s *modelState, target Phase, hasSamplePassed, isStopDue bool) (*policy.Policy, planner) {
 	input, p := m.newPlanInput(s), s.getPlanner()
+	input.awaitsComplete = m.awaitsComplete
 	input.hasSamplePassed, input.isStopDue = hasSamplePassed, isStopDue
 	input.isInstalled = input.isInstalled || !m.hasRule(ruleAwaitInstalled)
 	p.isResumeRequested = p.isResumeRequested || !m.hasRule(ruleResumeNeedsCommand) && input.isOldStopped()
@@ -481,8 +483,7 @@ func (m *model) addLookupActions(s *modelState, add addAction) {
 		}
 	case s.lookup.policy.phase != NewOnly:
 		addWrongAnswer("lookup ends VERSION_REFUSED", wrongPhaseRefusal)
-	// The reply of a leased server counts only if isCurrent. A reader that hears
-	// only from cut-off servers cannot learn of a step back, and may be refused.
+	// A refusal needs the reply of a leased server, which counts only if isCurrent.
 	case s.isStale && (isCurrent || !m.hasRule(ruleRefusalNeedsReply)):
 		addWrongAnswer("lookup ends VERSION_REFUSED", wrongStaleRefusal)
 	}

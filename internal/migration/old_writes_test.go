@@ -16,7 +16,7 @@ import (
 func newNewOnlySimulation(t *testing.T, serverCount int) *simulation {
 	s := newSimulation(t, 0, serverCount, 4, awaitComplete)
 	s.upgradeAll()
-	s.runUntilPhase(NewOnly, s.parameters.GetHorizon()+3*maxStepDelay)
+	s.runUntilPhase(NewOnly, s.getRetention()+2*s.parameters.GetHorizon()+3*maxStepDelay)
 	s.runFor(s.parameters.Dwell)
 	return s
 }
@@ -73,7 +73,7 @@ func TestResumeCommandAppliesToOneStepBack(t *testing.T) {
 		t.Fatalf("expected v1 to be on its way to complete:\n%s", status.Format())
 	}
 	s.executeCommand(policy.CommandResume)
-	s.runUntilPhase(NewOnly, s.getMaxStepDelay(NewOnly))
+	s.runUntilPhase(NewOnly, s.parameters.GetHorizon()+s.getMaxStepDelay(NewOnly))
 	s.executeCommand(policy.CommandStepBack)
 	s.runFor(maxStepDelay)
 	s.expectPolicies(12, "prefer-new read 1 required [2] complete [2]")

@@ -25,8 +25,12 @@ type planInput struct {
 	isEnforced bool
 	// isStopDue means that v1 writes are to stop in PreferNew, ahead of the step to NewOnly.
 	isStopDue bool
+	// awaitsComplete means that v2 must be complete before old readers are refused.
+	awaitsComplete bool
 	// canConfirmNew means that v2 has at least F+3 members.
 	canConfirmNew bool
+	// shortageEnd, unless it is 0, is when v2 last regained those before this leader's term.
+	shortageEnd view.Epoch
 	// hasSamplePassed means that v2 has had every record of a sample of v1 since its timer expired.
 	hasSamplePassed bool
 }
@@ -98,7 +102,7 @@ func newNewOnlyStart() (*policy.Policy, planner) {
 
 func (p *planner) getTimer(version keyspace.Version) *policyTimer { return &p.timers[version-1] }
 
-// updateTimers must see every policy and every membership list.
+// updateTimers must see every policy, and every membership list since input.shortageEnd was found.
 func (p *planner) updateTimers(input *planInput) {
 	// A record counts as stored by what its phase requires, even while the phase's
 	// first policy requires more.
@@ -108,6 +112,10 @@ func (p *planner) updateTimers(input *planInput) {
 	// other keyspace has ever had records.
 	hasHolders := input.canConfirmNew || !input.latest.Populated.Contains(oldVersion)
 	p.getTimer(newVersion).update(input, required.Contains(newVersion) && hasHolders, input.horizon)
+	// An earlier leader may have run the old software, which has no planner.
+	if timer := p.getTimer(newVersion); timer.isRunning && input.shortageEnd > 0 && input.latest.Populated.Contains(oldVersion) {
+		timer.deadline = max(timer.deadline, input.shortageEnd+view.Epoch(input.horizon.Milliseconds()))
+	}
 	p.noticeTimer.update(input, input.isOldStopped() && (input.isEnforced || p.noticeTimer.isRunning), input.maxPolicyAge)
 }
 
@@ -166,6 +174,10 @@ func (p *planner) planPolicy(input *planInput, target Phase) *policy.Policy {
 	required := goal | latest.Complete
 	if !input.canConfirmNew {
 		required |= latest.Required & keyspace.NewVersions(oldVersion)
+	}
+	// A sample misses small providers, so v2 is complete only once their last v1 records have expired.
+	if !input.isOldStopped() && !required.Contains(oldVersion) && (input.awaitsComplete || !latest.Complete.Contains(newVersion)) {
+		*p.getTimer(newVersion) = policyTimer{}
 	}
 	complete := goal & p.getEligibleKeyspaces(input)
 	reported := phase

@@ -25,6 +25,11 @@ type serverCounts struct {
 
 func (c serverCounts) getUnknownCount() int { return c.total - c.reporting }
 
+// isSplitSuspected reports whether enough servers are suspects to invalidate a reading if they were only silent.
+func (c serverCounts) isSplitSuspected() bool {
+	return float64(c.listed) < minReportShare*float64(c.total)
+}
+
 // getMaxNewCount returns the number of servers that may run the new software.
 func (c serverCounts) getMaxNewCount() int { return c.upgraded + c.joining + c.getUnknownCount() }
 
@@ -54,10 +59,13 @@ func getMaxSilence(parameters *config.Parameters) time.Duration {
 	return min(2*parameters.RenewInterval, parameters.MembershipLease)
 }
 
+func isReporting(parameters *config.Parameters, server *policy.Server) bool {
+	return server.Listed.Contains(oldVersion) && server.HasReport && server.Silence <= getMaxSilence(parameters)
+}
+
 // takeReading costs one hash per server.
 func takeReading(parameters *config.Parameters, observation *policy.Observation, s *state) *reading {
 	r := &reading{servers: serverCounts{total: len(observation.Servers)}}
-	maxSilence := getMaxSilence(parameters)
 	samples := make([]sample, 0, len(observation.Servers))
 	for i := range observation.Servers {
 		server := &observation.Servers[i]
@@ -65,7 +73,7 @@ func takeReading(parameters *config.Parameters, observation *policy.Observation,
 			continue
 		}
 		r.servers.listed++
-		if !server.HasReport || server.Silence > maxSilence {
+		if !isReporting(parameters, server) {
 			continue
 		}
 		r.servers.reporting++

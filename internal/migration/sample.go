@@ -77,6 +77,8 @@ func (g *governor) getSampleStatus() *completeness.Status {
 func (g *governor) describeMarkWait(s *state, input *planInput) string {
 	sample, timer := g.getSampleStatus(), s.planner.getTimer(newVersion)
 	switch {
+	case !timer.hasExpired(input.now) && input.isOldStopped():
+		return "the records that only v1 has to expire, in " + formatDuration(timer.deadline.Since(input.now))
 	case !timer.hasExpired(input.now):
 		return "v2 to hold every stored record, in " + formatDuration(timer.deadline.Since(input.now))
 	case sample != nil && sample.MissingCount > 0:
@@ -107,7 +109,7 @@ func formatBlockingProviders(sample *completeness.Status) string {
 
 // FormatWaiver says what policy.CommandWaiveProvider would give up.
 func (s *Status) FormatWaiver(provider identity.PeerID) string {
-	const consequence = `Once v2 is complete, every record of that provider that only v1 has will be reported as not found.`
+	const consequence = `Once v1 writes stop, that provider cannot renew the records that only v1 has, and they will be reported as not found.`
 	finding := fmt.Sprintf("There is no sample, so the number of records of %s that v2 lacks is unknown.", provider)
 	if slices.Contains(s.WaivedProviders, provider) {
 		finding = fmt.Sprintf("%s is waived already.", provider)

@@ -58,7 +58,10 @@ func TestMissBlocksTheMarkUntilItsProviderIsWaived(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	s.runUntilPhase(NewOnly, s.getMaxStepDelay(NewOnly))
+	s.runFor(maxStepDelay)
+	s.expectWaitingFor("the records that only v1 has to expire")
+	s.sampler.providers = nil // which can no longer renew them
+	s.runUntilPhase(NewOnly, s.parameters.GetHorizon()+s.getMaxStepDelay(NewOnly))
 	s.runFor(time.Minute)
 	if status := s.getStatus(); !status.Keyspaces[1].Complete || len(status.WaivedProviders) > 0 || s.waiveProvider(s.clients[0].id) == nil {
 		t.Errorf("expected v2 to stay complete, with no waiver left or accepted:\n%s", status.Format())

@@ -30,6 +30,12 @@ func (s *simulation) getMaxStepDelay(phase Phase) time.Duration {
 	return maxStepDelay
 }
 
+// getRetention is what clients that change version add to a step's delay, since their
+// former selves look like clients beyond a split.
+func (s *simulation) getRetention() time.Duration {
+	return s.parameters.GetLeaseBound() + s.parameters.WriteGrace
+}
+
 type simulatedPeer struct {
 	id       identity.PeerID
 	position keyspace.Position

@@ -114,6 +114,13 @@ func (s *state) getReportedPhase(now view.Epoch) Phase {
 // getGate returns the gate into phase, which must not be ServeBoth.
 func (s *state) getGate(phase Phase) *gate { return &s.gates[phase-1] }
 
+// restartForwardDwells follows a time without readings, in which adoption may have been below a gate.
+func (s *state) restartForwardDwells() {
+	for i := range s.gates {
+		s.gates[i].above = streak{}
+	}
+}
+
 // observePolicy brings the installed policy and the mark timers up to date.
 func (s *state) observePolicy(input *planInput) {
 	s.planner.updateTimers(input)

@@ -39,6 +39,12 @@ type Observation struct {
 	IsEnforced bool
 	// LeaderAge is the time since this leader was elected.
 	LeaderAge time.Duration
+	// OutageEpoch is the last epoch before this term if the time without a leader may
+	// have exceeded a lease and a reading interval, or else 0.
+	OutageEpoch view.Epoch
+	// ShortageEnds has, for each keyspace, when it last regained F+3 members before this
+	// term, or 0 if all writes of that time have expired.
+	ShortageEnds [keyspace.MaxVersion + 1]view.Epoch
 	// Servers is in ascending order of position.
 	Servers []Server
 }

@@ -98,8 +98,11 @@ func (r *runner) waitForStartPhase(done func()) {
 		r.execute(scenario.ActionResume, func() {})
 	}
 	timeout := r.getReadyTimeout() + 4*r.parameters.Dwell
+	if phase == history.NewOnly {
+		timeout += r.parameters.GetMaxDisclosureAge()
+	}
 	if r.parameters.AwaitComplete && phase == history.NewOnly {
-		timeout += r.parameters.GetHorizon()
+		timeout += 2 * r.parameters.GetHorizon()
 	}
 	r.waitUntil(timeout, func() bool { return r.monitor.hasReached(phase) }, func(isReached bool) {
 		switch {

@@ -123,13 +123,14 @@ func isValidReply(reply *wire.SampleReply, bounds record.Range) bool {
 }
 
 // finishTask applies a reply that arrived at now. Misses are due again at retryTime.
-func (r *round) finishTask(t *task, reply *wire.SampleReply, now, retryTime time.Duration) {
+// Records up to cutoff, in Unix milliseconds, have expired for every reader.
+func (r *round) finishTask(t *task, reply *wire.SampleReply, now, retryTime time.Duration, cutoff int64) {
 	if r.isOver() {
 		return
 	}
 	r.updateTime = now
 	if t.miss != nil {
-		r.settleMiss(t, reply, retryTime)
+		r.settleMiss(t, reply, retryTime, cutoff)
 		return
 	}
 	r.presentCount, r.abandonedCount = r.presentCount+reply.PresentCount, r.abandonedCount+reply.AbandonedCount
@@ -146,8 +147,9 @@ func (r *round) addMisses(misses []wire.Miss, dueTime time.Duration) {
 	}
 }
 
-func (r *round) settleMiss(t *task, reply *wire.SampleReply, retryTime time.Duration) {
-	if len(reply.Misses)+reply.AbandonedCount > 0 {
+func (r *round) settleMiss(t *task, reply *wire.SampleReply, retryTime time.Duration, cutoff int64) {
+	// A replica may lack a record that others have, so an empty reply settles only an expired miss.
+	if len(reply.Misses)+reply.AbandonedCount > 0 || reply.PresentCount == 0 && t.miss.Expiry > cutoff {
 		// Several records of a key and a provider share a task's bounds.
 		r.hasFailed = len(reply.Misses) > 0 && !slices.ContainsFunc(reply.Misses, func(miss wire.Miss) bool { return miss.Expiry <= t.miss.Expiry })
 		t.postpone(retryTime)

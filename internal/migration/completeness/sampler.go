@@ -93,7 +93,7 @@ func (s *Sampler) send(r *round, t *task, servers []policy.Server) {
 		if s.runningCount--; err != nil || !isValidReply(reply, t.bounds) {
 			t.postpone(s.getRetryTime(t))
 		} else {
-			r.finishTask(t, reply, s.host.Uptime(), s.getRetryTime(t))
+			r.finishTask(t, reply, s.host.Uptime(), s.getRetryTime(t), s.host.Now().Add(-s.parameters.ClockTolerance).UnixMilli())
 		}
 	})
 }

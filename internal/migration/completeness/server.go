@@ -27,8 +27,6 @@ const (
 	maxPresenceLoad = 64
 	// maxVisitCount bounds a scan among the records of waived providers.
 	maxVisitCount = 32 * wire.MaxSampleCount
-	// overdueDivisor is the part of the re-announce interval by which a renewal may be late.
-	overdueDivisor = 8
 )
 
 type handler struct {
@@ -107,7 +105,7 @@ func (h *handler) serveSample(caller host.Caller, request *wire.Sample, send fun
 		return
 	}
 	bounds, next, isHeld := narrowBounds(request.Bounds, holder.Member.GetAuthority(holder.Member.NewSnapshot()))
-	if !isHeld {
+	if !isHeld || holder.IsFull() {
 		send(wire.NewFailure(wire.FailureRefused, "this server may lack records at the start of the range"))
 		return
 	}
@@ -137,7 +135,7 @@ func (h *handler) serveSample(caller host.Caller, request *wire.Sample, send fun
 			send(wire.NewFailure(wire.FailureInternal, "the record store of keyspace %d failed", oldVersion))
 			return
 		}
-		checkPresence(router, keys, func(isHeld []bool) { send(h.newSampleReply(sampled, isHeld, next)) })
+		checkPresence(router, keys, func(isHeld []bool) { send(newSampleReply(sampled, isHeld, next)) })
 	})
 }
 
@@ -158,19 +156,12 @@ func narrowBounds(bounds record.Range, held keyspace.Set) (narrowed record.Range
 	return bounds, nil, false
 }
 
-// newSampleReply counts a missing record as abandoned once its provider has let its
-// renewal pass: it was withdrawn, or its provider has gone, perhaps before it was stored.
-func (h *handler) newSampleReply(sampled []wire.Miss, isHeld []bool, next []byte) *wire.SampleReply {
-	network := h.peer.Router.Network
-	minExpiry := h.peer.Router.Now().Add(network.RecordLifetime - network.ReannounceInterval - network.ReannounceInterval/overdueDivisor).UnixMilli()
+func newSampleReply(sampled []wire.Miss, isHeld []bool, next []byte) *wire.SampleReply {
 	reply := &wire.SampleReply{Next: next}
 	for i, miss := range sampled {
-		switch {
-		case isHeld[i]:
+		if isHeld[i] {
 			reply.PresentCount++
-		case miss.Expiry < minExpiry:
-			reply.AbandonedCount++
-		default:
+		} else {
 			reply.Misses = append(reply.Misses, miss)
 		}
 	}
