@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/record"
@@ -15,8 +16,10 @@ const (
 	maxListedCount = 1 << 16
 	// retryDivisor bounds the wait before a retry, as a part of the interval.
 	retryDivisor = 16
-	// minRetryDivisor gives the wait around an expiry, as a part of the request timeout.
+	// minRetryDivisor gives the wait just before an expiry, as a part of the request timeout.
 	minRetryDivisor = 4
+	// uncertaintyDivisor bounds how much earlier than a lease its schedule has it expire, as a part of the interval.
+	uncertaintyDivisor = 16
 )
 
 // backlog holds the ids whose last announce or renewal was not confirmed.
@@ -89,24 +92,31 @@ func (p *Provider) observeConnection() (isOffline bool) {
 	return isOffline
 }
 
-// getExpiryDistance returns the time between now and the nearest confirmed expiry in the backlog.
-func (b *backlog) getExpiryDistance(now time.Time) time.Duration {
-	distance := time.Duration(math.MaxInt64)
-	for _, expiries := range [][]int64{b.expiries, {b.unlisted.expiry}} {
-		for _, expiry := range expiries {
-			if expiry != 0 {
-				distance = min(distance, time.UnixMilli(expiry).Sub(now).Abs())
-			}
+// getMaxDelay returns the longest wait from now that the expiries in the backlog allow. They are
+// lower bounds, so the wait stays short until the records have certainly lapsed.
+func (b *backlog) getMaxDelay(network *config.Network, now time.Time) time.Duration {
+	delay := time.Duration(math.MaxInt64)
+	limit := func(expiry int64, uncertainty time.Duration) {
+		switch remaining := time.UnixMilli(expiry).Sub(now); {
+		case expiry == 0:
+		case remaining > 0:
+			delay = min(delay, max(remaining/2, network.RequestTimeout/minRetryDivisor))
+		case remaining > -uncertainty:
+			delay = min(delay, network.RequestTimeout)
 		}
 	}
-	return distance
+	for _, expiry := range b.expiries {
+		limit(expiry, network.ReannounceInterval/uncertaintyDivisor)
+	}
+	limit(b.unlisted.expiry, network.ReannounceInterval+network.ReannounceInterval/uncertaintyDivisor)
+	return delay
 }
 
 // checkBacklog starts the retry when its backoff ends, when the peer reaches servers
 // again, or after half of the time to an expiry, whichever is first.
 func (p *Provider) checkBacklog() {
 	b, network, uptime := &p.backlog, p.Router.Network, p.Router.Uptime()
-	b.retryTime = min(b.retryTime, uptime+max(b.getExpiryDistance(p.getNow())/2, network.RequestTimeout/minRetryDivisor))
+	b.retryTime = uptime + min(b.retryTime-uptime, b.getMaxDelay(network, p.getNow()))
 	if !p.observeConnection() && b.wasOffline {
 		b.retryTime, b.failureCount = uptime, 0
 	}
