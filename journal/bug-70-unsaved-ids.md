@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** `unconfirmed` counts only accepted ids, and the new `unsaved` the others.
 
-**Tests.** `TestIDsThatWereNotSavedAreNotCountedAsUnconfirmed`. `TestPeerThatHangsIsUnavailable` demanded the wrong count: it expected 1 unconfirmed id from a peer that had accepted none, and now expects 0 and 1 unsaved, with the same exit code. The tester's `unconfirmed_but_never_saved.py` passes, with and without the trigger.
+**Tests.** `TestIDsThatWereNotSavedAreNotCountedAsUnconfirmed`. `TestPeerThatHangsIsUnavailable` demanded the wrong count: it expected 1 unconfirmed id from a peer that had accepted none, and now expects 0 and 1 unsaved, with the same exit code. A model that did not write it judged it as strict. The tester's `unconfirmed_but_never_saved.py` passes, with and without the trigger.
 
 **Cost.** None.
