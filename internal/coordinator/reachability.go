@@ -22,13 +22,13 @@ const dialerCount = 3
 // timeout other members dial too, and after half of it a second query follows. Other
 // coordinators dial last, because this one may reach nobody but them.
 func (c *Coordinator) dialBack(endpoint identity.Endpoint, request *wire.Renew, done func(isReachable bool)) {
-	query, timeout, direct := wire.NewHealthQuery(request.Disk.Keyspace, endpoint.ID.Position()), c.network.RenewInterval*3/4, c.relays.Host
+	query, timeout, direct := request.NewDialBackQuery(endpoint.ID), c.network.RenewInterval*3/4, c.relays.Host
 	var cancels []func()
 	finish := func(_ wire.Message, err error) {
 		for _, cancel := range cancels {
 			cancel()
 		}
-		done(!errors.Is(err, host.ErrTimeout))
+		done(!errors.Is(err, host.ErrTimeout) && !wire.IsOtherProcess(err))
 	}
 	askDialers := func(dialers []identity.Endpoint) {
 		for _, dialer := range dialers {

@@ -65,7 +65,7 @@ func (c *Coordinator) relayRenewal(r *relayedRenewal) {
 	case c.host.Uptime() >= r.deadline:
 		r.reply(c.newRelayTimeout())
 	case !r.isReachable && (r.request.NeedsDialBack || !isListedAs(server, endpoint, &r.request)):
-		c.dialBack(endpoint, &r.request, func(isReachable bool) {
+		c.checkProcess(endpoint, &r.request, r.reply, func(isReachable bool) {
 			if r.isReachable = isReachable; isReachable {
 				c.queueRenewal(r)
 			} else { // this follower may be the one that is cut off

@@ -108,7 +108,7 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 			return
 		}
 		if !isReachable {
-			l.dialBack(endpoint, request, func(isReachable bool) {
+			l.checkProcess(endpoint, request, reply, func(isReachable bool) {
 				switch {
 				case l.leader != l:
 					reply(l.newRedirect())

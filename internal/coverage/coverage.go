@@ -87,6 +87,20 @@ func (m Map) Trim(epoch view.Epoch) (result Map) {
 	return result
 }
 
+// Truncate returns m without the epochs from first on, for keys.
+func (m Map) Truncate(keys keyspace.Set, first view.Epoch) (result Map) {
+	for _, cell := range m {
+		var kept Epochs
+		for _, interval := range cell.Epochs {
+			if interval.First < first {
+				kept = append(kept, Interval{interval.First, min(interval.Last, first-1)})
+			}
+		}
+		result = result.appendCell(cell.Keys.Subtract(keys), cell.Epochs).appendCell(cell.Keys.Intersect(keys), kept)
+	}
+	return result
+}
+
 // GetKeys returns the keys for which all of interval is covered.
 func (m Map) GetKeys(interval Interval) (keys keyspace.Set) {
 	for _, cell := range m {

@@ -79,6 +79,8 @@ func listUnreadyReasons(status *Status) (reasons []string) {
 			reasons = append(reasons, fmt.Sprintf("no membership lease in keyspace v%d: %s", space.Keyspace, cmp.Or(space.LeaseError, "no coordinator has answered yet")))
 		case !space.IsSettled:
 			reasons = append(reasons, fmt.Sprintf("joining keyspace v%d, which takes one membership lease", space.Keyspace))
+		case !space.IsCaughtUp && space.VerificationError != "":
+			reasons = append(reasons, fmt.Sprintf("cannot prove absence in keyspace v%d: %s", space.Keyspace, space.VerificationError))
 		case !space.IsCaughtUp:
 			reasons = append(reasons, fmt.Sprintf("copying the records of its ranges in keyspace v%d", space.Keyspace))
 		}

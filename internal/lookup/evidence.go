@@ -36,6 +36,12 @@ func (e *evidence) isEmpty() bool { return !e.isReplica && e.standing == nil }
 
 func (e *evidence) isAuthoritative() bool { return e.isReplica && e.standing == nil }
 
+// isWithheld reports whether a replica has no gap, but withholds its latest epochs until
+// it has pulled from the other replicas. A read of all of them sees what those pulls would.
+func (e *evidence) isWithheld() bool {
+	return e.isReplica && len(e.epochs) == 1 && e.epochs[0].First == 0 && e.epochs[0].Last < e.viewEpoch
+}
+
 // isContinuedBy reports whether the next page was read with all the standing of the earlier ones.
 func (e *evidence) isContinuedBy(next *evidence) bool {
 	return e.viewEpoch == next.viewEpoch && e.isReplica == next.isReplica && (e.standing == nil) == (next.standing == nil) &&
@@ -73,7 +79,14 @@ func (s *directSearch) hasAnswered(state *server) bool {
 // isCounted reports whether a replica's answer counts towards the absence quorum.
 // gaps is the latest result of judgeGaps.
 func (s *directSearch) isCounted(state *server, gaps *quorum.Evidence) bool {
+	if state.evidence.isWithheld() {
+		return s.haveAllAnswered() && gaps.HasReadAllListed()
+	}
 	return s.hasAnswered(state) && (state.evidence.isAuthoritative() || gaps.IsComplete(&state.witness, s.view.Epoch))
+}
+
+func (s *directSearch) haveAllAnswered() bool {
+	return !slices.ContainsFunc(s.replicas, func(state *server) bool { return !s.hasAnswered(state) })
 }
 
 // judgeGaps judges the gaps of the replicas by the replies so far. It returns nil if no

@@ -35,6 +35,7 @@ type Client struct {
 	redirectCount int
 	// members is the server's keyspaces, which renew together.
 	members []*Member
+	process wire.Process
 	// hasRequest means that another peer has reached this server since requestTime.
 	hasRequest  bool
 	requestTime time.Duration
@@ -46,6 +47,9 @@ func NewClient(h host.Host, committee *identity.Committee) *Client {
 	index := h.Random().IntN(len(*committee))
 	return &Client{host: h, committee: committee, index: index, answeredIndex: index, requestTime: h.Uptime()}
 }
+
+// GetProcess returns what tells this process from others with the same key.
+func (c *Client) GetProcess() wire.Process { return c.process }
 
 // RecordRequest notes that another peer has reached this server.
 func (c *Client) RecordRequest() { c.hasRequest = true }

@@ -13,17 +13,22 @@ import (
 func (m *Member) GetGeneration() uint64 { return m.generation }
 
 // NewSource describes what the store accounts for to a successor in epoch. It
-// returns nil unless the disk is validated and fenced at that epoch.
-func (m *Member) NewSource(keys keyspace.Set, epoch view.Epoch) *wire.Source {
+// returns nil unless the disk is validated and fenced at that epoch. isHandoff means
+// that the caller only pushes, and needs no more than the confirmed writes, which a shrink keeps.
+func (m *Member) NewSource(keys keyspace.Set, epoch view.Epoch, isHandoff bool) *wire.Source {
 	if !m.isValidated || max(m.state.knownEpoch, m.fenceEpoch) < epoch {
 		return nil
 	}
-	return &wire.Source{
+	source := &wire.Source{
 		Incarnation: m.state.incarnation,
 		Generation:  m.generation,
 		Floor:       m.state.floor,
 		Coverage:    m.state.coverage.Restrict(keys),
 	}
+	if v := &m.state.verification; !keys.Intersect(v.Keys).IsEmpty() && (!isHandoff || v.Causes != CauseShrink) {
+		source.Floor, source.Coverage = wire.WithheldFloor, m.getVerifiedCoverage().Restrict(keys)
+	}
+	return source
 }
 
 // GetCoverage returns what the disk has covered throughout a read that began at s
@@ -43,19 +48,36 @@ func (m *Member) ListGaps() []coverage.Gap {
 	return slices.DeleteFunc(m.state.coverage.ListGaps(), func(gap coverage.Gap) bool { return gap.Epoch < m.horizon })
 }
 
-// CoverPastView adds the coverage that needs no copy, of a view that was in force
-// through lastEpoch: where this disk was a replica, and where nothing was confirmed.
+// CoverPastView adds the coverage that needs no source quorum, of a view that was in force
+// through lastEpoch: where this disk was a replica, where nothing was confirmed, and where
+// an operator has waived the gap. The last two are withheld until the listed holders are pulled.
 func (m *Member) CoverPastView(past *view.View, lastEpoch view.Epoch) {
 	lastEpoch = min(lastEpoch, m.state.knownEpoch)
 	m.setCoverage(m.state.coverage.Add(m.GetKeysIn(past), coverage.Interval{First: max(past.Epoch, m.state.floor), Last: lastEpoch}))
-	if len(past.Members) >= m.config.Network.GetQuorums().GetMinMemberCount() {
-		return
-	}
 	for _, gap := range m.ListGaps() {
-		if gap.Epoch <= lastEpoch {
-			m.setCoverage(m.state.coverage.Add(gap.Keys.Intersect(past.Prefix.Set()), coverage.Interval{First: past.Epoch, Last: gap.Epoch}))
+		if gap.Epoch < past.Epoch || gap.Epoch > lastEpoch {
+			continue
+		}
+		keys := gap.Keys.Intersect(past.Prefix.Set())
+		if m.canConfirmWrites(past) {
+			keys = keys.Intersect(m.GetWaivedKeys(gap.Epoch))
+		}
+		if len(past.Members) > 0 {
+			m.requireVerification(CauseIncompleteCopy, keys, past.Epoch, past)
+		}
+		m.setCoverage(m.state.coverage.Add(keys, coverage.Interval{First: past.Epoch, Last: gap.Epoch}))
+	}
+}
+
+// GetWaivedKeys returns the keys for which an operator has given up the writes of epoch
+// that no listed server holds.
+func (m *Member) GetWaivedKeys(epoch view.Epoch) (keys keyspace.Set) {
+	for _, waiver := range m.waivers {
+		if waiver.Epoch >= epoch {
+			keys = keys.Union(waiver.Prefix.Set())
 		}
 	}
+	return keys
 }
 
 // FindGap returns the newest epoch that some of keys do not cover, and those keys.
@@ -100,6 +122,11 @@ func (m *Member) GetCoveredKeys() (keys keyspace.Set) {
 	return keys
 }
 
+// GetKeysCovering returns the keys that cover epochs, including the withheld ones.
+func (m *Member) GetKeysCovering(epochs coverage.Interval) keyspace.Set {
+	return m.state.coverage.GetKeys(epochs)
+}
+
 // CanCopy reports whether a copy that starts now can add coverage.
 func (m *Member) CanCopy() bool { return m.isValidated && !m.hasLeft && m.deletingKeys.IsEmpty() }
 
@@ -124,6 +151,7 @@ func (m *Member) Cover(generation uint64, added coverage.Map) {
 func (m *Member) Drop(keys keyspace.Set, remove func() error, done func(error)) {
 	m.generation++
 	m.deletingKeys = keys
+	m.ConfirmCoverage(keys)
 	m.state.floor = m.state.knownEpoch + 1
 	m.setCoverage(m.state.coverage.Restrict(keyspace.FullSet().Subtract(keys)))
 	m.saver.Save(func(err error) {

@@ -58,7 +58,7 @@ func TestConditionalKeysNeedAllOfAuthorityButCoverage(t *testing.T) {
 	for name, withhold := range map[string]func(*Member){
 		"no lease":          func(m *Member) { m.leaseEnd = 0 },
 		"a suspected split": func(m *Member) { m.suspectKeys = keyspace.FullSet() },
-		"a suspension":      func(m *Member) { m.SuspendAuthority(true) },
+		"a suspension":      func(m *Member) { m.checkRestart() },
 		"a departure":       func(m *Member) { m.hasLeft = true },
 	} {
 		m := newJoiner()

@@ -16,5 +16,10 @@ func FuzzDurableState(f *testing.F) {
 		incarnation: 5, counter: 2, knownEpoch: 9, floor: 3,
 		view:     &view.View{ID: view.ID{Keyspace: keyspace.BaseVersion, Epoch: 7}, Members: []view.Member{member}},
 		coverage: coverage.Map{}.Add(keyspace.FullSet(), coverage.Interval{First: 7, Last: 9}),
+		verification: Verification{
+			Keys: keyspace.FullSet(), FirstEpoch: 7, ShrinkEpoch: 8, Causes: CauseShrink,
+			Sources: []PastReplica{{Member: member, Keys: keyspace.FullSet(), RestartEpoch: 9}},
+		},
+		hasStoppedCleanly: true,
 	})
 }

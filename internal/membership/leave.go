@@ -16,10 +16,19 @@ func (m *Member) Leave(isPermanent bool, done func(error)) {
 		m.renewal.resumeLeave = func() { m.Leave(isPermanent, done) }
 		return
 	}
-	m.hasLeft, m.isSettled = true, false
+	if !m.isValidated && isPermanent && m.credential != nil {
+		done(fmt.Errorf("the coordinators have not accepted this server's disk: %w", m.renewal.err))
+		return
+	}
+	m.hasLeft, m.isSettled, m.counterState = true, false, counterInherited
 	m.leaseEnd = min(m.leaseEnd, m.config.Host.Uptime())
 	m.renewal.attempt++
 	m.renewal.isRunning = false
+	if !m.isValidated { // the listing, if there is one, may be that of another process with this key
+		done(nil)
+		return
+	}
+	m.state.hasStoppedCleanly = true
 	// The request's counter voids a delayed earlier renewal, and that of any later renewal voids the request.
 	m.state.counter++
 	request := &wire.Leave{Disk: m.getDisk(), IsPermanent: isPermanent}

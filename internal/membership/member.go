@@ -12,6 +12,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
@@ -47,11 +48,14 @@ type durableState struct {
 	floor    view.Epoch
 	coverage coverage.Map
 	// retained is as in Member.GetRetainedKeys.
-	retained keyspace.Set
+	retained     keyspace.Set
+	verification Verification
+	// hasStoppedCleanly means that the server has left, and acknowledged no write since.
+	hasStoppedCleanly bool
 }
 
 func (s *durableState) Code(c *codec.Codec) {
-	version := c.FormatVersions("membership state", 1, 2)
+	version := c.FormatVersions("membership state", 1, 3)
 	codec.Uint(c, &s.incarnation)
 	codec.Uint(c, &s.counter)
 	codec.Optional(c, &s.view)
@@ -61,12 +65,16 @@ func (s *durableState) Code(c *codec.Codec) {
 	if version >= 2 {
 		s.retained.Code(c)
 	}
+	if version >= 3 {
+		s.verification.Code(c)
+		c.Flags(&s.hasStoppedCleanly)
+	}
 }
 
 // Member is a server's standing in one keyspace. It decides when the server
 // may acknowledge a write, prove absence, or vouch for a copy.
 type Member struct {
-	// OnChange runs after the view changes, and after the first grant.
+	// OnChange runs after the view or the waivers change, and after the first grant.
 	OnChange func()
 	// OnUnhealthy runs when failed health checks have cost the server its lease.
 	OnUnhealthy func()
@@ -83,7 +91,6 @@ type Member struct {
 	isValidated bool
 	hasLeft     bool
 	isSettled   bool
-	isSuspended bool
 	startTime   time.Duration
 	leaseEnd    time.Duration
 	// writeGrace is that of the latest grant's revision.
@@ -93,6 +100,9 @@ type Member struct {
 	generation uint64
 	// horizon is that of the latest grant.
 	horizon view.Epoch
+	// waivers is those of the latest grant.
+	waivers      []policy.Waiver
+	counterState counterState
 
 	// previous is the view before state.view, or nil. It was in force through previousEpoch.
 	previous      *view.View
@@ -106,6 +116,8 @@ type Member struct {
 	// regainedKeys is those of keys that the saved state may still list as retained.
 	regainedKeys  keyspace.Set
 	authoritative keyspace.Set
+	// unreadableKeys is as in updateUnreadableKeys.
+	unreadableKeys keyspace.Set
 }
 
 // NewMember loads the saved state, which blocks, and schedules the first renewal.
@@ -119,6 +131,8 @@ func NewMember(memberConfig Config) (*Member, error) {
 		return nil, fmt.Errorf("load the membership state of keyspace %d: %w", memberConfig.Keyspace, err)
 	}
 	m.setView(m.state.view)
+	m.checkRestart()
+	memberConfig.Client.process.ID += m.generation // which is random
 	memberConfig.Client.members = append(memberConfig.Client.members, m)
 	m.renewal.timer.Schedule(0)
 	return m, nil
@@ -143,6 +157,7 @@ func (m *Member) setView(v *view.View) {
 		m.suspectKeys = v.GetSuspectKeys(quorum.MinHolderCount)
 		m.extendView(v.Epoch)
 	}
+	m.updateUnreadableKeys()
 	if !m.keys.IsEmpty() {
 		m.credential = v
 	}
@@ -182,6 +197,7 @@ func (m *Member) adopt(v *view.View) bool {
 	if isSuccessor {
 		m.extendView(v.Epoch - 1)
 	}
+	m.checkRemovals(v, isSuccessor)
 	m.isSettled = m.isSettled && isSuccessor && m.isListedIn(v)
 	m.previous, m.previousEpoch = old, m.state.knownEpoch
 	m.setView(v)
@@ -221,8 +237,8 @@ func (m *Member) IsCutOff() bool {
 // IsSettled is as in wire.Receipt.
 func (m *Member) IsSettled() bool { return m.isSettled }
 
-// SuspendAuthority sets whether reads that start from now on prove nothing.
-func (m *Member) SuspendAuthority(isSuspended bool) { m.isSuspended = isSuspended }
+// GetKnownEpoch returns the highest epoch in which the view is known to be in force.
+func (m *Member) GetKnownEpoch() view.Epoch { return m.state.knownEpoch }
 
 // HasLeft reports whether the server has given up its membership.
 func (m *Member) HasLeft() bool { return m.hasLeft }
@@ -233,7 +249,7 @@ type Snapshot struct {
 	incarnation   uint64
 	writable      keyspace.Set
 	authoritative keyspace.Set
-	// conditional would be authoritative if the server had no gaps.
+	// conditional would be authoritative if the server had no gaps and withheld nothing.
 	conditional keyspace.Set
 	coverage    coverage.Map
 	generation  uint64
@@ -244,16 +260,16 @@ func (m *Member) NewSnapshot() Snapshot {
 	if !m.isValidated {
 		return Snapshot{}
 	}
-	snapshot := Snapshot{incarnation: m.state.incarnation, coverage: m.state.coverage, generation: m.generation}
+	snapshot := Snapshot{incarnation: m.state.incarnation, coverage: m.getVerifiedCoverage(), generation: m.generation}
 	if !m.deletingKeys.IsEmpty() {
 		snapshot.coverage = snapshot.coverage.Restrict(keyspace.FullSet().Subtract(m.deletingKeys))
 	}
 	if m.hasLeft {
 		return snapshot
 	}
-	if snapshot.view, snapshot.writable = m.state.view, m.keys.Subtract(m.deletingKeys); !m.isSuspended {
-		snapshot.authoritative, snapshot.conditional = m.authoritative.Subtract(m.deletingKeys), snapshot.writable.Subtract(m.suspectKeys)
-	}
+	snapshot.view, snapshot.writable = m.state.view, m.keys.Subtract(m.deletingKeys)
+	snapshot.conditional = snapshot.writable.Subtract(m.suspectKeys).Subtract(m.getUncountableKeys())
+	snapshot.authoritative = m.authoritative.Subtract(m.deletingKeys).Subtract(m.state.verification.Keys)
 	snapshot.writable = snapshot.writable.Subtract(m.regainedKeys)
 	return snapshot
 }
@@ -275,7 +291,7 @@ func (m *Member) GetAuthority(s Snapshot) keyspace.Set {
 }
 
 // GetConditionalKeys returns the keys for which that read proves absence if the
-// reader closes the server's gaps.
+// reader closes the server's gaps or, where it withholds coverage, hears from every replica.
 func (m *Member) GetConditionalKeys(s Snapshot) keyspace.Set {
 	s.authoritative = s.conditional
 	return m.GetAuthority(s)
@@ -285,6 +301,6 @@ func (m *Member) GetConditionalKeys(s Snapshot) keyspace.Set {
 // is now durable. A successor that fences later will copy the write.
 func (m *Member) NewReceipt(s Snapshot, epoch view.Epoch) wire.Receipt {
 	isAcknowledged := m.isCurrent(s) && s.view.Epoch == epoch && m.fenceEpoch <= m.state.knownEpoch &&
-		m.config.Host.Uptime() < m.leaseEnd+m.writeGrace
+		m.config.Host.Uptime() < m.leaseEnd+m.writeGrace && m.counterState == counterAccepted
 	return wire.Receipt{IsAcknowledged: isAcknowledged, IsSettled: isAcknowledged && m.isSettled}
 }

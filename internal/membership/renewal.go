@@ -3,6 +3,7 @@ package membership
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/coverage"
@@ -125,7 +126,8 @@ func (m *Member) newRenew() *wire.Renew {
 		Software:         m.config.Software,
 		PolicySequence:   m.config.Directory.getCertifiedSequence(),
 		RevisionSequence: m.config.Directory.Configuration.GetSequence(),
-		NeedsDialBack:    m.config.Client.measureSilence() > silentProbeCount*m.config.Network.ProbeInterval,
+		NeedsDialBack:    m.config.Client.measureSilence() > silentProbeCount*m.config.Network.ProbeInterval || !m.isValidated,
+		Process:          m.getProcess(),
 		Witness:          &wire.Witness{Epoch: m.state.knownEpoch},
 	}
 	if m.state.view != nil {
@@ -187,17 +189,16 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 		return errors.New("the grant has no view of this server's region")
 	}
 	m.isValidated, m.leaseEnd, m.writeGrace = true, sendTime+m.config.Network.MembershipLease, m.config.Network.WriteGrace
-	m.state.counter++
+	m.advanceCounter()
+	hasNewWaiver := false
 	if m.state.view.Epoch == grantedEpoch { // otherwise a peer handed over a newer view meanwhile
 		m.isSettled, m.horizon = grant.IsSettled, grant.Horizon
 		region := m.state.view.Prefix.Set()
 		m.state.coverage = m.state.coverage.Add(region, coverage.Interval{Last: grant.Horizon}).Trim(grant.Horizon)
-		for _, waiver := range grant.Waivers {
-			m.state.coverage = m.state.coverage.Add(region.Intersect(waiver.Prefix.Set()), coverage.Interval{Last: waiver.Epoch})
-		}
+		hasNewWaiver, m.waivers = !slices.Equal(m.waivers, grant.Waivers), grant.Waivers
 		m.extendView(grant.Epoch)
 	}
-	if !wasValidated || m.state.view != previous {
+	if !wasValidated || m.state.view != previous || hasNewWaiver {
 		m.OnChange()
 	}
 	return nil
@@ -208,7 +209,7 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 func (m *Member) reincarnate() {
 	m.config.Logger.Warn("the disk is older than the last renewal; rejoining without coverage", "keyspace", m.config.Keyspace)
 	m.state = durableState{incarnation: m.config.Host.Random().Uint64()}
-	m.isValidated, m.isSettled, m.previous = false, false, nil
+	m.isValidated, m.isSettled, m.previous, m.counterState = false, false, nil, counterInherited
 	m.generation++
 	m.setView(nil)
 	m.setCoverage(nil)

@@ -69,6 +69,8 @@ type KeyspaceStatus struct {
 	LeaseError string `json:"lease_error,omitempty"`
 	// IsCaughtUp means that the server has made every copy that is due.
 	IsCaughtUp bool `json:"is_caught_up"`
+	// VerificationError says why the server has long withheld its coverage.
+	VerificationError string `json:"verification_error,omitempty"`
 	// RepairByteCount and RepairRecordCount are as in replication.Traffic.
 	RepairByteCount   int64 `json:"repair_byte_count"`
 	RepairRecordCount int64 `json:"repair_record_count"`

@@ -66,6 +66,10 @@ func (p *Peer) acceptContext(context *wire.Context, send func(wire.Message)) *re
 
 // handleQuery also serves keyspaces that the server does not speak, with contacts only.
 func (p *Peer) handleQuery(caller host.Caller, query *wire.Query, send func(wire.Message)) {
+	if query.Process != nil && *query.Process != p.coordinators.GetProcess() {
+		send(wire.NewFailure(wire.FailureRefused, "another process with this key asked for the dial-back"))
+		return
+	}
 	router, version := p.Router, query.Context.Keyspace
 	router.Directory.Absorb(&query.Context)
 	reply := &wire.QueryReply{

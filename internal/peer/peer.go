@@ -191,8 +191,9 @@ func (p *Peer) GetStatus() Status {
 		space := KeyspaceStatus{Keyspace: version, ContactCount: len(p.Router.GetLiveContacts(version, keyspace.Prefix{}))}
 		if holder := p.holders[version]; holder != nil {
 			member := holder.Member
-			space.EntryCount, space.IsLeased, space.IsSettled, space.IsCaughtUp = holder.Records.GetCount(), member.IsLeased(), member.IsSettled(), holder.IsCaughtUp()
+			space.EntryCount, space.IsLeased, space.IsSettled, space.IsCaughtUp = holder.Records.GetCount(), member.IsLeased(), member.IsSettled(), holder.IsCaughtUp() && holder.IsVerified()
 			space.MaxEntryCount, space.WriteError = holder.Records.GetQuota().MaxEntries, holder.DescribeWriteError()
+			space.VerificationError = holder.DescribeStalledVerification()
 			if err := member.GetRenewalError(); err != nil && !space.IsLeased {
 				space.LeaseError = err.Error()
 			}

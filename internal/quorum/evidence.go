@@ -88,10 +88,25 @@ func (e *Evidence) IsComplete(witness *Witness, epoch view.Epoch) bool {
 	return isClosed
 }
 
+// HasReadAllListed reports whether every replica has answered, and every listed source of
+// the gaps in Shortfalls. The read has then seen all that a verification would pull.
+func (e *Evidence) HasReadAllListed() bool {
+	return e.haveAllReplicasAnswered() && !slices.ContainsFunc(e.Shortfalls, func(shortfall Shortfall) bool {
+		return shortfall.SourceCount == 0 || slices.ContainsFunc(shortfall.Unanswered, func(source Source) bool {
+			return source.IsListed && len(source.Witness.Spans) == 0
+		})
+	})
+}
+
+func (e *Evidence) haveAllReplicasAnswered() bool {
+	return !slices.ContainsFunc(e.Replicas, func(replica *Witness) bool { return len(replica.Spans) == 0 })
+}
+
 // closeGap reports whether the gap before span is closed. Only sources that are
 // complete themselves count, and their gaps are older, so newcomers cannot vouch for
 // each other. F+1 of them have every confirmed write. All but 2, or else all that are
-// still listed, include a holder of every record on 3 holders. In a full set, a complete
+// still listed, include a holder of every record on 3 holders. The latter needs every present
+// replica too: a removed source may have displaced a holder, which is a replica again. In a full set, a complete
 // later replica stands in for one removed source: a server can be complete without such a
 // record only if it was a replica at the write, and those are one too few.
 func (e *Evidence) closeGap(span *Span) bool {
@@ -116,7 +131,7 @@ func (e *Evidence) closeGap(span *Span) bool {
 		}
 	}
 	isClosed := func() bool {
-		hasThinRecords := missingListedCount == 0 || missingListedCount+missingRemovedCount <= SpareCount
+		hasThinRecords := missingListedCount+missingRemovedCount <= SpareCount || missingListedCount == 0 && e.haveAllReplicasAnswered()
 		return shortfall.CompleteCount >= e.GetSourceQuorum() && len(span.Sources) > 0 && hasThinRecords
 	}
 	for _, replica := range e.Replicas {

@@ -91,7 +91,8 @@ func (s *modelState) newEvidence(reachable servers) (*Evidence, *[modelServerCou
 			if !reachable.has(server) || s.covered[server]>>last&3 != 1 {
 				continue
 			}
-			span := Span{First: s.findSpanStart(server, last), Last: last, IsFull: true}
+			first := s.findSpanStart(server, last)
+			span := Span{First: first, Last: last, IsFull: first > 0 && s.replicas[first-1].count() == modelReplicaCount}
 			for source := 0; source < modelServerCount && span.First > 0; source++ {
 				if past := span.First - 1; s.replicas[past].has(source) {
 					span.Sources = append(span.Sources, Source{&witnesses[source], uint64(s.incarnations[past][source]), s.isListed(source, past)})

@@ -47,10 +47,3 @@ func (r Rules) GetAbsenceQuorum(replicaCount int) int {
 // GetStrayQuorum returns the replicas that must have a record before a server
 // that never covered its key deletes it.
 func (r Rules) GetStrayQuorum() int { return max(r.GetSourceQuorum(), MinHolderCount) }
-
-// GetSurvivorQuorum returns how many of survivorCount replicas include a holder of
-// every record that had MinHolderCount holders before removedCount others were
-// removed, unless it has none left.
-func GetSurvivorQuorum(survivorCount, removedCount int) int {
-	return max(survivorCount-max(SpareCount-removedCount, 0), 0)
-}

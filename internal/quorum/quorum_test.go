@@ -111,15 +111,3 @@ func TestStrayQuorumIsStoredAndIntersectsEveryAbsenceQuorum(t *testing.T) {
 		}
 	})
 }
-
-func TestSurvivorQuorumIsTheSmallestThatIncludesAHolder(t *testing.T) {
-	for removedCount := range keyspace.ReplicaCount + 1 {
-		holderCount := max(MinHolderCount-removedCount, 1)
-		for survivorCount := holderCount; survivorCount+removedCount <= keyspace.ReplicaCount; survivorCount++ {
-			size := GetSurvivorQuorum(survivorCount, removedCount)
-			if size > survivorCount || !alwaysIntersect(survivorCount, size, holderCount) || alwaysIntersect(survivorCount, size-1, holderCount) {
-				t.Errorf("GetSurvivorQuorum(%d, %d) = %d, which is unsafe or not minimal", survivorCount, removedCount, size)
-			}
-		}
-	}
-}

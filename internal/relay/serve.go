@@ -122,7 +122,7 @@ func (h *Host) dialBack(caller host.Caller, request *wire.DialBack, reply func(w
 		return
 	}
 	host.Prioritize(h.Host).Call(request.Target, &request.Query, h.network.RenewInterval/2, func(_ wire.Message, err error) {
-		if errors.Is(err, host.ErrTimeout) {
+		if errors.Is(err, host.ErrTimeout) || wire.IsOtherProcess(err) {
 			reply(wire.NewFailure(wire.FailureRefused, "%s does not answer", request.Target.Address))
 		} else {
 			reply(&wire.Empty{})

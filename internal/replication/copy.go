@@ -207,18 +207,28 @@ func (c *copyRun) getCoverage(s source, overlay *keyspace.Overlay) (covered cove
 }
 
 // computeCoverage returns the epochs that F+1 copied sources cover. It leaves out
-// the keys whose 3 holders could all be uncopied, unless those are all gone. A source
+// the keys whose 3 holders could all be uncopied, unless those are all gone and every present
+// replica is copied, since one may be a holder that they displaced. A source
 // with a gap may have replaced a holder, so it stands for none of the epochs up to its
 // gap. Those are then left for a copy from the replicas before it.
 func (c *copyRun) computeCoverage() coverage.Map {
 	var covered []coverage.Map
-	copied := map[identity.PeerID]coverage.Map{}
+	var uncopiedReplicaKeys keyspace.Set
+	// claimedKeys is where a copied source has not handed off the epoch, and so must cover it.
+	copied, claimedKeys := map[identity.PeerID]coverage.Map{}, map[identity.PeerID]keyspace.Set{}
 	past, overlay := &c.history.View, keyspace.NewOverlay(maxCombinedNodeCount)
 	for _, s := range c.sources {
-		if sourceCoverage, isCopied := c.getCoverage(s, overlay); isCopied {
-			covered = append(covered, sourceCoverage)
-			if member := past.FindMember(s.endpoint.ID); member != nil && member.Incarnation == c.copies.finished[s.endpoint.ID][0].state.Incarnation {
-				copied[s.endpoint.ID] = sourceCoverage
+		sourceCoverage, isCopied := c.getCoverage(s, overlay)
+		if !isCopied {
+			uncopiedReplicaKeys = uncopiedReplicaKeys.Union(getMemberKeys(c.view, s.endpoint.ID))
+			continue
+		}
+		covered = append(covered, sourceCoverage)
+		finished := c.copies.finished[s.endpoint.ID]
+		if member := past.FindMember(s.endpoint.ID); member != nil && member.Incarnation == finished[0].state.Incarnation {
+			copied[s.endpoint.ID], claimedKeys[s.endpoint.ID] = sourceCoverage, sourceCoverage.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch})
+			if slices.ContainsFunc(finished, func(part *sourceCopy) bool { return part.state.Floor == wire.WithheldFloor }) {
+				claimedKeys[s.endpoint.ID] = c.keys
 			}
 		}
 	}
@@ -229,19 +239,19 @@ func (c *copyRun) computeCoverage() coverage.Map {
 	hasOwnDisk := !c.holder.Member.GetKeysIn(past).IsEmpty() // and not a wiped one under the same id
 	return coverage.SelectQuorum(covered, sourceQuorum, c.keys, c.epoch, func(epochs coverage.Interval) keyspace.Set {
 		var uncopied []keyspace.Set
-		var stillListed keyspace.Set
+		blockedKeys := uncopiedReplicaKeys
 		for i := range past.Members {
 			member, keys := &past.Members[i], c.keys
 			if sourceCoverage, isCopied := copied[member.Endpoint.ID]; isCopied {
-				keys = sourceCoverage.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch}).Subtract(sourceCoverage.GetKeys(epochs))
+				keys = claimedKeys[member.Endpoint.ID].Subtract(sourceCoverage.GetKeys(epochs))
 			}
 			if member.Endpoint.ID == c.holder.self && hasOwnDisk || keys.IsEmpty() {
 				continue
 			}
 			if uncopied = append(uncopied, past.GetKeys(member).Intersect(keys)); c.history.Listed[i] {
-				stillListed = stillListed.Union(uncopied[len(uncopied)-1])
+				blockedKeys = blockedKeys.Union(uncopied[len(uncopied)-1])
 			}
 		}
-		return keyspace.SelectAtLeast(quorum.MinHolderCount, uncopied).Intersect(stillListed)
+		return keyspace.SelectAtLeast(quorum.MinHolderCount, uncopied).Intersect(blockedKeys)
 	})
 }

@@ -96,7 +96,7 @@ func (h *Holder) updateDeferrals() {
 // waited longest counts right, and copies first.
 func (h *Holder) listCoveringKeys(former, v *view.View) (covering []keyspace.Set) {
 	for i := range former.Members {
-		if member := &former.Members[i]; member.Endpoint.ID != h.self && isListedIn(v, member) {
+		if member := &former.Members[i]; member.Endpoint.ID != h.self && v.HasIncarnation(member) {
 			covering = append(covering, former.GetKeys(member))
 		}
 	}

@@ -52,6 +52,9 @@ func (h *Holder) recordPreviousView() {
 		}
 		h.addPastView(&pastView{View: previous, lastEpoch: lastEpoch})
 	}
+	for _, past := range h.history.views { // a waiver may be new
+		h.Member.CoverPastView(past.View, past.lastEpoch)
+	}
 	h.history.retryCount = 0
 	h.updateHistory()
 }
@@ -117,6 +120,7 @@ func (h *Holder) fetchPastView(position keyspace.Position, epoch view.Epoch, onS
 		s.retryCount = 0
 		onSuccess(past)
 		h.addPastView(past)
+		h.updateVerification()
 		h.updateHistory()
 		h.catchUp.timer.Schedule(0)
 	})

@@ -36,7 +36,7 @@ type Holder struct {
 	catchUp    catchUp
 	repair     repair
 	handoff    handoff
-	shrink     shrink
+	verifier   verifier
 	downloads  downloads
 	planner    planner
 	deferrals  deferrals
@@ -95,7 +95,8 @@ func NewHolder(config Config) *Holder {
 	h.repair.timer.Schedule(host.Jitter(h.Router, h.Router.Network.MembershipLease*4/3)) // after the first lease, or its failure
 	h.deferrals.timer = host.NewTimer(h.Router, h.updateDeferrals)
 	h.downloads.window.SetLimit(maxDownloadLoad)
-	h.shrink.checkedView, h.spread.view, h.deferrals.view = h.Member.GetView(), h.Member.GetView(), h.Member.GetView()
+	h.verifier.timer, h.verifier.checkTimer = host.NewTimer(h.Router, h.startVerificationPass), host.NewTimer(h.Router, h.checkVerification)
+	h.spread.view, h.deferrals.view = h.Member.GetView(), h.Member.GetView()
 	h.retention.hiddenKeys = h.Member.GetRetainedKeys()
 	h.Member.OnChange, h.Member.OnUnhealthy = h.handleViewChange, h.pushOwnKeys
 	return h
@@ -111,7 +112,7 @@ func (h *Holder) handleViewChange() {
 	h.catchUp.retryCount = 0
 	h.deferCopies(v)
 	h.noteRemovals(v)
-	h.checkShrink(v)
+	h.updateVerification()
 	h.postponeHandoff()
 }
 

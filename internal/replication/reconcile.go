@@ -50,7 +50,7 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 		if v := h.Router.Directory.AddView(request.Context.View); v != nil && v.Keyspace == h.version {
 			h.Member.Fence(v)
 		}
-		reply.Source = h.Member.NewSource(request.Keys, request.Context.ViewEpoch)
+		reply.Source = h.Member.NewSource(request.Keys, request.Context.ViewEpoch, !request.NeedsRecords)
 	}
 	if request.IsUrgent {
 		h.expediteCopies(request.Keys)

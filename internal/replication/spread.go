@@ -44,33 +44,17 @@ func (s *spread) restrictLosses(getKeys func(loss) keyspace.Set) {
 	s.losses = slices.DeleteFunc(s.losses, func(l loss) bool { return l.keys.IsEmpty() })
 }
 
-// listRemoved returns the members of previous whose incarnation v does not list.
-func listRemoved(previous, v *view.View) (removed []*view.Member) {
-	for i := range previous.Members {
-		member := &previous.Members[i]
-		if v.Prefix.Contains(member.Endpoint.ID.Position()) && !isListedIn(v, member) {
-			removed = append(removed, member)
-		}
-	}
-	return removed
-}
-
-func isListedIn(v *view.View, member *view.Member) bool {
-	listed := v.FindMember(member.Endpoint.ID)
-	return listed != nil && listed.Incarnation == member.Incarnation
-}
-
 func (h *Holder) noteRemovals(v *view.View) {
 	s := &h.spread
 	if s.view != nil {
-		for _, member := range listRemoved(s.view, v) {
+		for _, member := range v.ListRemoved(s.view) {
 			keys := s.view.GetKeys(member)
 			s.keys, s.pushedKeys = s.keys.Union(keys), s.pushedKeys.Subtract(keys)
 			s.losses, h.repair.isViewStale = append(s.losses, loss{member, s.view, keys}), false
 		}
 	}
 	s.restrictLosses(func(l loss) keyspace.Set {
-		if isListedIn(v, l.member) { // with the same disk, and so with all its records
+		if v.HasIncarnation(l.member) { // with the same disk, and so with all its records
 			return l.keys.Subtract(v.GetKeys(l.member))
 		}
 		return l.keys

@@ -113,6 +113,22 @@ func (v *View) FindMember(id identity.PeerID) *Member {
 	return nil
 }
 
+// HasIncarnation reports whether v lists member with the same incarnation.
+func (v *View) HasIncarnation(member *Member) bool {
+	listed := v.FindMember(member.Endpoint.ID)
+	return listed != nil && listed.Incarnation == member.Incarnation
+}
+
+// ListRemoved returns the members of previous, in the region of v, whose incarnation v does not list.
+func (v *View) ListRemoved(previous *View) (removed []*Member) {
+	for i := range previous.Members {
+		if member := &previous.Members[i]; v.Prefix.Contains(member.position) && !v.HasIncarnation(member) {
+			removed = append(removed, member)
+		}
+	}
+	return removed
+}
+
 // SelectReplicas returns the indexes in Members of the replica set of key,
 // closest first.
 func (v *View) SelectReplicas(key keyspace.Position) []int {

@@ -43,13 +43,15 @@ type Renew struct {
 	RevisionSequence uint64
 	// Report is sent in the base keyspace only.
 	Report census.Report
-	// NeedsDialBack means that the caller has received no request for a long time.
+	// NeedsDialBack means that the caller has just started, or has received no request for a long time.
 	// It then gets a lease only if it answers at Address, as for a new listing.
 	NeedsDialBack bool
 	// Companion, if not nil, renews the lease of another keyspace as well.
 	Companion *CompanionRenewal
 	// Witness is nil in the requests of earlier releases.
 	Witness *Witness
+	// Process, an extension, is sent while the caller has no lease.
+	Process *Process
 }
 
 // Witness lets a restarted coordinator notice that its log lacks committed entries.
@@ -85,6 +87,7 @@ func (m *CompanionRenewal) Code(c *codec.Codec) {
 func (m *Renew) Code(c *codec.Codec) {
 	m.CodeFields(c)
 	codec.Extension(c, 2, &m.Witness)
+	codec.Extension(c, 4, &m.Process)
 }
 
 // CodeFields is Code without the extensions, for a request within another value.

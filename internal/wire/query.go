@@ -126,6 +126,8 @@ type Query struct {
 	MaxRoundTrip RoundTrip
 	Read         *Read
 	Priority     flow.Priority
+	// Process, an extension, is set only in a dial-back.
+	Process *Process
 
 	// IsAbandoned, if not nil, is set once the sender needs the reply only as a
 	// measurement. It is not encoded.
@@ -150,6 +152,7 @@ func (m *Query) Code(c *codec.Codec) {
 	m.MaxRoundTrip.Code(c)
 	codec.Optional(c, &m.Read)
 	codec.Uint(c, &m.Priority)
+	codec.Extension(c, 2, &m.Process)
 }
 
 // GetExpectedRoundTrip returns ExpectedRoundTrip.

@@ -181,7 +181,17 @@ func removeLastExtension(message Message) Message {
 		return &reply
 	case *Renew:
 		request := *message
-		request.Witness = nil
+		if request.Process = nil; message.Process == nil {
+			request.Witness = nil
+		}
+		return &request
+	case *Query:
+		request := *message
+		request.Process = nil
+		return &request
+	case *DialBack:
+		request := *message
+		request.Query.Process = nil
 		return &request
 	case *Consensus:
 		return &Consensus{Payload: message.Payload}

@@ -44,14 +44,15 @@ func TestLeaseAcceptedUnderAnEarlierLifetimeIsCopied(t *testing.T) {
 func TestServerWithASlowClockTakesAHandoff(t *testing.T) {
 	n := newNetwork(t, 9, 0)
 	servers, content := n.getServers(), n.newContents(1)[0]
-	for _, server := range servers[1:3] {
+	slow := servers[1:4] // the stop waits for 6 of the other 8, and so for one of these
+	for _, server := range slow {
 		server.Host.SetClockOffset(-time.Minute)
 	}
 	n.Run(time.Second)
 	n.plant(content, servers[:1])
 	n.stop(servers[0])
-	if count := len(n.GetHolders(oldVersion, content)); count != 8 {
-		t.Errorf("%d servers have the record, expected 8", count)
+	if holders := n.GetHolders(oldVersion, content); len(holders) < 6 {
+		t.Errorf("%d servers have the record, expected at least 6", len(holders))
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 
 	"github.com/multiformats/go-multiaddr"
@@ -45,6 +46,8 @@ type Node struct {
 	Disk     Disk
 	// MaxAnnounceRate is that of peer.Config, from the next start on.
 	MaxAnnounceRate int
+	// AdvertisedAddress, if valid, replaces that of Endpoint in a server's configuration.
+	AdvertisedAddress netip.AddrPort
 	// NetworkFile, if not nil, replaces the cluster's from the next start on.
 	NetworkFile *config.Network
 	// Faults of a peer outlast its restarts.
@@ -105,7 +108,7 @@ func (n *Node) newPeerConfig(network *config.Network, logger *slog.Logger) peer.
 		ProviderAddresses: [][]byte{n.GetProviderAddress()}, MaxAnnounceRate: n.MaxAnnounceRate, Logger: logger,
 	}
 	if n.Role == config.RoleServer {
-		peerConfig.Address, peerConfig.Stores = n.Endpoint.Address, map[keyspace.Version]store.Records{}
+		peerConfig.Address, peerConfig.Stores = cmp.Or(n.AdvertisedAddress, n.Endpoint.Address), map[keyspace.Version]store.Records{}
 		for version := OldVersion; version <= n.Version; version++ {
 			if n.Disk.Stores[version] == nil {
 				n.Disk.Stores[version] = memory.NewRecords(store.Quota{})

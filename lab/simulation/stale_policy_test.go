@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"bytes"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/migration"
@@ -23,7 +25,14 @@ func useGatesBelowASplit(p *config.Parameters) { p.PreferNewGate, p.NewOnlyGate 
 func (n *network) expectNoExposure(provider *simulation.Node) {
 	n.t.Helper()
 	if counts := n.countExposures(func() {
-		if _, err := provider.Provide(n.newContents(1)...); err != nil {
+		// Servers go on repairing the v1 records that they had before.
+		content, observe := n.newContents(1)[0], n.Observe
+		n.Observe = func(from, to identity.Endpoint, message wire.Message, encoded []byte) {
+			if from.Address == provider.Endpoint.Address || bytes.Contains(encoded, content[2:]) {
+				observe(from, to, message, encoded)
+			}
+		}
+		if _, err := provider.Provide(content); err != nil {
 			n.t.Fatal(err)
 		}
 	}); len(counts) > 0 {

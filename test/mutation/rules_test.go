@@ -15,6 +15,7 @@ type ruleMutation struct {
 
 const (
 	modelTest     = "TestModelHasNoAbsenceQuorumWithoutAHolder"
+	recoveryTest  = "TestModelHasNoAbsenceQuorumAfterRestoresAndShrinks"
 	staggeredTest = "TestStaggeredLossOfThreeHoldersLosesNothing"
 	retainedTest  = "TestCopierSeesTheWritesToRetainedKeys"
 )
@@ -28,13 +29,16 @@ var ruleMutations = []ruleMutation{
 	{"the gaps of sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "isComplete := e.IsComplete(source.Witness, epoch)", "isComplete := source.Witness.findSpan(epoch) != nil"}},
 	{"F+1 sources", "internal/quorum", modelTest, replacement{"internal/quorum/evidence.go", "shortfall.CompleteCount >= e.GetSourceQuorum()", "shortfall.CompleteCount >= e.FaultCount"}},
 	{"the incarnation of sources", "internal/quorum", "TestSourceCountsOnlyWithItsIncarnation", replacement{"internal/quorum/evidence.go", "source.Witness.Incarnation == source.Incarnation", "true"}},
+	{"the present replicas of a gap", "internal/quorum", recoveryTest, replacement{"internal/quorum/evidence.go", "missingListedCount == 0 && e.haveAllReplicasAnswered()", "missingListedCount == 0"}},
+	{"the listed sources of a verification", "internal/quorum", recoveryTest, replacement{"internal/quorum/pulls.go", "pull.RequiredKeys.Subtract", "pull.ReplicaKeys.Subtract"}},
+	{"awaited sources", "internal/quorum", recoveryTest, replacement{"internal/quorum/pulls.go", "!awaited.IsEmpty()", "false"}},
 	{"unchanged coverage", "internal/membership", "TestReadReportsOnlyCoverageThatLastedThroughIt", replacement{"internal/membership/coverage.go", "s.generation != m.generation", "false"}},
 	{"coverage from before the read", "internal/membership", "TestReadReportsOnlyCoverageThatLastedThroughIt", replacement{"internal/membership/coverage.go", "return s.incarnation, s.coverage", "return s.incarnation, m.state.coverage"}},
 	{"the hold of conditional answers", "internal/membership", "TestConditionalKeysNeedAllOfAuthorityButCoverage", replacement{"internal/membership/member.go", "snapshot.writable.Subtract(m.suspectKeys)", "snapshot.writable"}},
 	{"sources of other regions", "internal/lookup", "TestSourceIsListedUnlessTheViewShowsItsRemoval", replacement{"internal/lookup/evidence.go", "!s.view.Prefix.Contains(member.Position())", "false"}},
 	{"the epoch of a reported removal", "internal/quorum", "TestModelHasNoAbsenceQuorumByAnOldRemoval", replacement{"internal/quorum/evidence.go", "removalEpoch >= viewEpoch", "true"}},
 	{"the suspects of other regions", "internal/replication", "TestGapReportsNoSuspectRemovedAmongThreeSuspects", replacement{"internal/replication/removals.go", "suspectCount >= quorum.MinHolderCount", "suspectCount > quorum.MinHolderCount"}},
-	{"the gaps of copied sources", "lab/simulation", "TestCopyFromAServerWithAGapLeavesThatGap", replacement{"internal/replication/copy.go", "sourceCoverage.GetKeys(epochs)", "keyspace.FullSet()"}},
+	{"the gaps of copied sources", "lab/simulation", "TestCopyFromAServerWithAGapLeavesThatGap", replacement{"internal/replication/copy.go", "sourceCoverage.GetKeys(epochs)", "sourceCoverage.GetKeys(epochs).Union(keyspace.FullSet())"}},
 	{"the spread after a removal", "lab/simulation", staggeredTest, replacement{"internal/replication/spread.go", "h.listSpreadTargets(compared)", "nil"}},
 	{"the push of waiting replicas", "lab/simulation", staggeredTest, replacement{"internal/replication/spread.go", "h.listSpreadTargets(pushed)", "nil"}},
 	{"the incarnation of a copier", "lab/simulation", "TestCopyNeedsTheLastListedHolder", replacement{"internal/replication/copy.go", "!c.holder.Member.GetKeysIn(past).IsEmpty()", "true"}},

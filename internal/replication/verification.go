@@ -1,0 +1,270 @@
+package replication
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// stalledLeaseCount is the leases after which a verification is reported as stalled.
+// A silent source is removed sooner.
+const stalledLeaseCount = 3
+
+// verifier makes the pulls of a membership.Verification. It needs no coverage from
+// its sources, so servers that all restart together do not wait for each other.
+type verifier struct {
+	// timer starts a pass, and checkTimer judges the pulls that have ended.
+	timer, checkTimer *host.Timer
+	// run is nil while nothing is withheld.
+	run *verifierRun
+}
+
+// verifierRun has the pulls since the latest shrink, in one generation.
+type verifierRun struct {
+	generation  uint64
+	shrinkEpoch view.Epoch
+	startTime   time.Duration
+	sources     map[identity.PeerID]*pullState
+	passCount   int
+	hasWarned   bool
+}
+
+// pullState is the sessions with one source.
+type pullState struct {
+	runningCount int
+	// pulledKeys is where all its records are durable here, and refusedKeys where a quota refused some.
+	pulledKeys, refusedKeys keyspace.Set
+	// covered is what it vouched for in those sessions.
+	covered coverage.Map
+	// removalEpoch is when a source of another region was last seen to be no member, or 0.
+	removalEpoch view.Epoch
+	// endpoint is such a source's latest address, or zero.
+	endpoint identity.Endpoint
+}
+
+// addCoverage starts over if the sets of one source's replies grow too large together.
+func (s *pullState) addCoverage(added coverage.Map) {
+	if !keyspace.NewOverlay(maxCombinedNodeCount).TryAdd(slices.Concat(listCellKeys(s.covered), listCellKeys(added))...) {
+		s.covered = nil
+	}
+	s.covered = s.covered.Merge(added)
+}
+
+func (r *verifierRun) getSource(id identity.PeerID) *pullState {
+	if r.sources[id] == nil {
+		r.sources[id] = &pullState{}
+	}
+	return r.sources[id]
+}
+
+// updateVerification runs whenever the member may have withheld coverage, or its view has changed.
+func (h *Holder) updateVerification() {
+	pending, run := h.Member.GetVerification(), h.verifier.run
+	if pending.Keys.IsEmpty() {
+		h.verifier.run = nil
+		return
+	}
+	if run == nil || run.generation != h.Member.GetGeneration() || run.shrinkEpoch != pending.ShrinkEpoch {
+		h.verifier.run = &verifierRun{generation: h.Member.GetGeneration(), shrinkEpoch: pending.ShrinkEpoch, startTime: h.Router.Uptime(), sources: map[identity.PeerID]*pullState{}}
+	}
+	h.verifier.timer.Schedule(0)
+}
+
+// startVerificationPass pulls again from each source that has failed or had not caught up.
+func (h *Holder) startVerificationPass() {
+	h.updateVerification()
+	h.verifier.timer.Stop()
+	run := h.verifier.run
+	if run == nil {
+		return
+	}
+	h.verifier.timer.Schedule(flow.GetBackoff(h.Router.GetHedgeDelay(), h.Router.Network.RenewInterval, run.passCount))
+	if h.checkVerification(); h.verifier.run != run || !h.Member.CanCopy() {
+		return
+	}
+	if reason := h.DescribeStalledVerification(); reason != "" && !run.hasWarned {
+		run.hasWarned = true
+		h.Logger.Warn("cannot verify the store against the other replicas", "keyspace", h.version, "reason", reason)
+	}
+	run.passCount++
+	for _, source := range h.listVerificationSources(run) {
+		state := run.getSource(source.endpoint.ID)
+		keys := source.getKeys().Subtract(state.pulledKeys.Intersect(h.getCompleteKeys(state)))
+		if state.runningCount == 0 && !keys.IsEmpty() {
+			h.pullForVerification(run, source.endpoint, keys)
+		}
+	}
+}
+
+func (h *Holder) pullForVerification(run *verifierRun, endpoint identity.Endpoint, keys keyspace.Set) {
+	state, pull := run.getSource(endpoint.ID), h.newPullSession(wire.PurposeCatchUp, endpoint, keys)
+	pull.needsSource, pull.isObsolete = true, func() bool { return h.verifier.run != run }
+	pull.getNeededKeys = func() keyspace.Set { return h.Member.GetVerification().Keys }
+	pull.onSplit = func(sparseKeys keyspace.Set) { h.pullForVerification(run, endpoint, sparseKeys) }
+	finish := func(result outcome) {
+		if state.runningCount--; result.source != nil {
+			state.addCoverage(result.source.Coverage.Restrict(result.comparedKeys))
+		}
+		h.verifier.checkTimer.Schedule(h.Router.GetHedgeDelay() / 4)
+	}
+	state.runningCount++
+	pull.start(func(result outcome) {
+		switch {
+		case errors.Is(result.err, store.ErrQuota):
+			state.refusedKeys = state.refusedKeys.Union(keys)
+			state.pulledKeys = state.pulledKeys.Subtract(keys) // the probe's coverage is newer than any pull
+			probe := h.newPullSession(wire.PurposeCatchUp, endpoint, keys)
+			probe.needsSource, probe.isProbe = true, true
+			probe.start(finish)
+			return
+		case result.err == nil:
+			state.pulledKeys = state.pulledKeys.Union(result.comparedKeys)
+		case h.verifier.run == run:
+			h.locateSource(run, endpoint.ID)
+		}
+		finish(result)
+	})
+}
+
+// locateSource asks a coordinator about a source that the server's own view cannot describe.
+func (h *Holder) locateSource(run *verifierRun, id identity.PeerID) {
+	v := h.Member.GetView()
+	if v == nil || v.Prefix.Contains(id.Position()) {
+		return
+	}
+	request := &wire.GetHistory{Keyspace: h.version, Position: id.Position(), Epoch: h.Member.GetKnownEpoch()}
+	membership.CallCoordinator(h.Client, request, h.Router.Network.RenewInterval, func(history *wire.History, err error) {
+		if err != nil {
+			return
+		}
+		state := run.getSource(id)
+		if state.removalEpoch = request.Epoch; history.View.FindMember(id) != nil {
+			state.removalEpoch, state.endpoint = 0, history.View.FindMember(id).Endpoint
+		}
+		h.verifier.checkTimer.Schedule(0)
+	})
+}
+
+// verificationSource is a server to pull from, with withheld keys only.
+type verificationSource struct {
+	endpoint identity.Endpoint
+	// replicaKeys is where it is a replica now, and requiredKeys also where it was one and is still listed.
+	replicaKeys, requiredKeys keyspace.Set
+	// pastKeys is where it was a replica before the withheld epochs or in them.
+	pastKeys keyspace.Set
+	// awaitedKeys is where it is removed, but may have the only copy of a write of restartEpoch.
+	awaitedKeys  keyspace.Set
+	restartEpoch view.Epoch
+}
+
+func (s *verificationSource) getKeys() keyspace.Set { return s.requiredKeys.Union(s.awaitedKeys) }
+
+func (h *Holder) listVerificationSources(run *verifierRun) (sources []verificationSource) {
+	pending, v := h.Member.GetVerification(), h.Member.GetView()
+	for _, replica := range h.listReplicas(v, pending.Keys) {
+		sources = append(sources, verificationSource{endpoint: replica.endpoint, replicaKeys: replica.keys, requiredKeys: replica.keys})
+	}
+	for _, past := range pending.Sources {
+		endpoint, keys := past.Member.Endpoint, past.Keys.Intersect(pending.Keys)
+		state, listed := run.getSource(endpoint.ID), v.FindMember(endpoint.ID)
+		if listed != nil {
+			endpoint = listed.Endpoint
+		} else if state.endpoint.Address.IsValid() {
+			endpoint = state.endpoint
+		}
+		index := slices.IndexFunc(sources, func(source verificationSource) bool { return source.endpoint.ID == endpoint.ID })
+		if index < 0 {
+			index, sources = len(sources), append(sources, verificationSource{endpoint: endpoint})
+		}
+		source := &sources[index]
+		if source.pastKeys = keys; listed != nil || !v.Prefix.Contains(past.Member.Position()) && !quorum.IsRemovalCurrent(state.removalEpoch, v.Epoch) {
+			source.requiredKeys = source.requiredKeys.Union(keys)
+		} else if past.RestartEpoch > h.Member.GetHorizon() {
+			source.awaitedKeys, source.restartEpoch = keys.Subtract(h.Member.GetWaivedKeys(past.RestartEpoch)), past.RestartEpoch
+		}
+	}
+	return sources
+}
+
+func (h *Holder) getCompleteKeys(state *pullState) keyspace.Set {
+	return state.covered.GetKeys(coverage.Interval{Last: h.Member.GetView().Epoch})
+}
+
+// newPullEvidence returns what the pulls so far show.
+func (h *Holder) newPullEvidence(run *verifierRun) *quorum.PullEvidence {
+	pending := h.Member.GetVerification()
+	evidence := &quorum.PullEvidence{Rules: h.Router.Network.GetQuorums(), ReplicaCount: h.Member.GetView().GetReplicaCount()}
+	if pending.Causes == membership.CauseShrink {
+		evidence.IntactEpoch = pending.FirstEpoch - 1
+		evidence.IntactKeys = h.Member.GetKeysCovering(coverage.Interval{Last: evidence.IntactEpoch})
+	}
+	overlay := keyspace.NewOverlay(maxCombinedNodeCount)
+	for _, source := range h.listVerificationSources(run) {
+		state := run.getSource(source.endpoint.ID)
+		pull := quorum.Pull{
+			ReplicaKeys: source.replicaKeys, RequiredKeys: source.requiredKeys, AwaitedKeys: source.awaitedKeys, AwaitedEpoch: source.restartEpoch,
+			PastKeys: source.pastKeys, PulledKeys: state.pulledKeys,
+		}
+		if overlay.TryAdd(listCellKeys(state.covered)...) {
+			pull.Coverage = state.covered
+		}
+		switch pending.Causes {
+		case membership.CauseRestart: // a store without room cannot make up for a backup, and must not wait for ever
+			pull.PulledKeys = pull.PulledKeys.Union(state.refusedKeys)
+		case membership.CauseShrink, membership.CauseShrink | membership.CauseRestart:
+			evidence.RefusedKeys = evidence.RefusedKeys.Union(state.refusedKeys)
+		}
+		evidence.Pulls = append(evidence.Pulls, pull)
+	}
+	return evidence
+}
+
+func (h *Holder) checkVerification() {
+	pending, run := h.Member.GetVerification(), h.verifier.run
+	if run == nil || run.generation != h.Member.GetGeneration() || run.shrinkEpoch != pending.ShrinkEpoch || !h.Member.CanCopy() {
+		return
+	}
+	h.Member.ConfirmCoverage(h.newPullEvidence(run).SelectVerified(pending.Keys, h.Member.GetView().Epoch))
+	if h.Member.GetVerification().Keys.IsEmpty() {
+		h.verifier.run = nil
+	}
+}
+
+// IsVerified reports whether the server withholds none of its keys. A shrink suspends
+// all members at once, so it counts only once its verification has stalled.
+func (h *Holder) IsVerified() bool {
+	pending := h.Member.GetVerification()
+	return pending.Keys.Intersect(h.Member.GetKeys()).IsEmpty() || pending.Causes == membership.CauseShrink && h.DescribeStalledVerification() == ""
+}
+
+// DescribeStalledVerification returns why the server has long withheld its coverage, and the remedy, or "".
+func (h *Holder) DescribeStalledVerification() string {
+	run := h.verifier.run
+	if run == nil || !h.Member.CanCopy() || h.Router.Uptime()-run.startTime < stalledLeaseCount*h.Router.Network.MembershipLease {
+		return ""
+	}
+	reason := ""
+	for _, source := range h.listVerificationSources(run) {
+		switch state := run.getSource(source.endpoint.ID); {
+		case source.getKeys().Subtract(state.pulledKeys).IsEmpty():
+		case !state.refusedKeys.IsEmpty():
+			return "a quota refuses records that only other replicas hold; raise max_entries or add servers"
+		case !source.requiredKeys.Subtract(state.pulledKeys).IsEmpty():
+			return "the comparison with the replica at " + source.endpoint.Address.String() + " has not ended"
+		default:
+			reason = "the removed replica at " + source.endpoint.Address.String() + " may hold writes that the restarted replicas lack; start it, or run `wayfern membership waive`"
+		}
+	}
+	return reason
+}
