@@ -106,7 +106,8 @@ func (s *recoveryState) copyNewestGap(server int, reachable servers) bool {
 			}
 			isSameDisk := s.incarnations[epoch][source] == s.incarnations[s.epoch][source]
 			hasGap := reported.covered[source]&epochs != epochs
-			if s.replicas[epoch].has(source) && !(isSameDisk && (source == server || copied.has(source) && !hasGap)) {
+			isCopied := isSameDisk && (source == server || copied.has(source) && !hasGap)
+			if s.replicas[epoch].has(source) && !isCopied {
 				uncopiedCount, isAnyListed = uncopiedCount+1, isAnyListed || s.isListed(source, epoch)
 			}
 		}
