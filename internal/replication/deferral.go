@@ -17,6 +17,8 @@ const (
 	// minLateCount is the fewest covering replicas with which a copy waits for lateShare.
 	// With one less, a reader needs all of them to close the gap, so one crash stalls lookups.
 	minLateCount = keyspace.ReplicaCount - quorum.SpareCount + 1
+	// waveSize is more removals from one replica set than churn causes within a delay.
+	waveSize = 3
 	// earlyShare and lateShare are the longest delays of a copy, as shares of RepairInterval.
 	earlyShare, lateShare = 0.1, 0.6
 )
@@ -36,8 +38,8 @@ type deferrals struct {
 
 type deferral struct {
 	keys keyspace.Set
-	// former is the view before this server became a replica of keys.
-	former *view.View
+	// former is the view before this server became a replica of keys, and first the one in which it did.
+	former, first *view.View
 	// earlyTime and lateTime end the delay. No view change moves them.
 	earlyTime, lateTime time.Duration
 }
@@ -58,7 +60,7 @@ func (h *Holder) deferCopies(v *view.View) {
 	if gained := h.Member.GetKeys().Subtract(heldKeys); !gained.IsEmpty() && !heldKeys.IsEmpty() && d.view != nil {
 		// The jitter keeps the successors of a mass loss from starting together.
 		interval := float64(h.Router.Network.RepairInterval) * (1 - h.Router.Random().Float64()/4)
-		d.list = append(d.list, deferral{gained, d.view, now + time.Duration(earlyShare*interval), now + time.Duration(lateShare*interval)})
+		d.list = append(d.list, deferral{gained, d.view, v, now + time.Duration(earlyShare*interval), now + time.Duration(lateShare*interval)})
 	}
 	d.view, d.ownKeys = v, h.Member.GetKeys()
 	h.updateDeferrals()
@@ -72,7 +74,8 @@ func (h *Holder) updateDeferrals() {
 		deferred := &d.list[i]
 		covering := h.listCoveringKeys(deferred.former, d.view)
 		deferred.keys = deferred.keys.Intersect(gapKeys)
-		if urgent := deferred.keys.Subtract(keyspace.SelectAtLeast(h.getUrgentCount()+1, covering)); !urgent.IsEmpty() {
+		safeKeys := keyspace.SelectAtLeast(h.getUrgentCount()+1, covering).Subtract(deferred.selectRepeatedLosses(d.view, covering))
+		if urgent := deferred.keys.Subtract(safeKeys); !urgent.IsEmpty() {
 			deferred.keys, h.catchUp.isUrgent = deferred.keys.Subtract(urgent), true
 		}
 		switch {
@@ -89,6 +92,16 @@ func (h *Holder) updateDeferrals() {
 	d.list = slices.DeleteFunc(d.list, func(deferred deferral) bool { return deferred.keys.IsEmpty() })
 	h.revealKeys(h.getDueKeys())
 	h.catchUp.timer.Schedule(0)
+}
+
+// selectRepeatedLosses returns the keys that have lost waveSize more replicas by v, and twice
+// that in all. A third such wave could leave fewer than a source quorum.
+func (d *deferral) selectRepeatedLosses(v *view.View, covering []keyspace.Set) keyspace.Set {
+	var lost []keyspace.Set
+	for _, member := range v.ListRemoved(d.first) {
+		lost = append(lost, getMemberKeys(d.former, member.Endpoint.ID))
+	}
+	return keyspace.SelectAtLeast(waveSize, lost).Subtract(keyspace.SelectAtLeast(keyspace.ReplicaCount-2*waveSize+1, covering))
 }
 
 // listCoveringKeys returns the keys of each other replica of former that v still lists.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/store"
@@ -82,6 +83,20 @@ func TestRestoredServersWaitForTheIntactHolders(t *testing.T) {
 			n.expectAbsent(n.newContents(5), n.oldClient)
 		})
 	}
+}
+
+func TestRecordWhoseHoldersAreAllRestoredIsNotReportedMissing(t *testing.T) {
+	n := newNetwork(t, 12, 0, disableTimedRepair)
+	servers := n.getServers()
+	content := n.restoreDuringCoordinatorOutage(servers)
+	start(servers...)
+	n.Run(5 * n.Config.MembershipLease)
+	result := n.oldClient.Find(content)
+	knownbug.ExpectFailure(t, 13, func(t testing.TB) {
+		if result.Outcome == lookup.NotFound {
+			t.Errorf("the lookup of a stored record ended %s", result.Outcome)
+		}
+	})
 }
 
 func TestWaiverEndsTheWaitForAReplicaThatNeverReturns(t *testing.T) {
