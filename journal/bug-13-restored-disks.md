@@ -1,0 +1,30 @@
+# Bug 13: a restored disk vouched for writes that it had lost
+
+State: partly fixed
+
+**Found by** a model's review of the documents, and shown by the models that tested client histories and servers.
+
+**How it showed.** 18 of 20 servers were restored from backups taken during a coordinator outage. A `STORED` record was `NOT_FOUND` while its 2 intact holders were cut off.
+
+**Cause.** The disk counter rises only with grants, so a backup newer than the last one passes.
+
+**Fix for servers.** Every start without a clean stop is treated as a restore, by [verification](verification.md). The server also waits for a removed replica, unless F+1 servers that did not restart vouch for the view. A clean stop is trusted, because no process acknowledges a write before coordinators have accepted a counter that it raised itself.
+
+**A coordinator restored from a backup** was detected only if a reachable coordinator had heard of its lost writes. Waiting for all the others would stop a live majority, and no rule among coordinators alone can do better: to the one that missed those writes, a restore looks like a restart. So servers are witnesses. Each renewal names the latest epoch that its server knows, and until a restarted coordinator has followed a leader, it votes for no log that ends before the epoch of 3 servers, or of most that it has heard (`witness.go`). That also stops the restore or wipe of all coordinators. `TestRestoredDiskDoesNotVoteAgainstTheServers` and `TestCoordinatorsThatAreAllRestoredOrWipedElectNoLeader` fail without it, and `TestFalseEpochsOfTwoServersPreventNoElection` bounds the trust. A bare majority that restarts now waits for the first renewal of a server, and 3 lying servers can keep it waiting until the other coordinators return.
+
+**`WATERMARK`** is now synced before an update returns, and concurrent updates share the sync. `TestLogThatIsLostWithThePowerIsNoticed` fails without it. `TestUnsyncedWriteIsNeitherReadNorConfirmed` expected 2 syncs in all for 5 writes, and now 2 of the log. On a shared machine, `BenchmarkIngest` (50 sequential writes of 400 records) took 433 to 491 ms before and 464 to 711 ms after, in three alternating runs.
+
+**Tests for servers.** `TestRestoredServersWaitForTheIntactHolders`, `TestBackupOfAStoppedServerIsRefusedAfterItsFirstAcknowledgement`, `TestWaiverEndsTheWaitForAReplicaThatNeverReturns`. The tester's `backup_during_coordinator_outage.py` passes. `known_bugs.py 13` still shows the bug, since it restores every holder.
+
+**What cannot be fixed.** If every copy of a write is rolled back, every disk equals that of a run without the write, and nothing remains to compare with.
+
+- All holders restored: `TestRecordWhoseHoldersAreAllRestoredIsNotReportedMissing`. Only blocking absence for H after every power loss of a replica set would turn this into `UNAVAILABLE`, and the record would still be lost.
+- A log entry of which no reachable coordinator or server has heard: `TestRestoredCoordinatorLosesNoCommandWhileAllServersAreDown`.
+- A restored catalog provides withdrawn ids again. A withdrawal writes only to the catalog, which has one copy. Servers see an id missing from later leases, but a lease that was never sent looks the same, and once the record lapses they keep nothing.
+
+**What is left to fix.** Both follow from reading, and have no test.
+
+- A restored store that is full passes its verification without the refused records. Otherwise a network at its quota could never restart.
+- A leader replicates a counter with its next epoch. If it crashes before that, the backup of a cleanly stopped server passes until that server renews again.
+
+**Cost.** See [verification](verification.md).

@@ -1,0 +1,15 @@
+# Bug 25: the models were stricter than the product
+
+State: partly fixed
+
+**Found by** a model's review of the journal and documents.
+
+**How it showed.** Each model had passed a rule that was false for the product.
+
+**Cause.** The quorum model's copy was as strict as its reader, and filled all gaps at once. The phase model has no write that takes time.
+
+**Fix.** `recovery_model_test.go` copies as the product does: one gap at a time, down to the copier's own coverage. It also has restores and keyspaces below a full set. It found three faults at once ([verification](verification.md)). Its copy is still a second implementation of `computeCoverage`, written by hand.
+
+**Tests.** `TestModelHasNoAbsenceQuorumAfterRestoresAndShrinks`. `TestTestsReportEachRemovedRule` shows that it fails without each of three rules.
+
+**Still open.** The phase model.
