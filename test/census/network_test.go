@@ -42,6 +42,7 @@ func newParameters(peerCount int) config.Parameters {
 		parameters.MembershipLease, parameters.RenewInterval, parameters.EpochInterval = 45*time.Second, 15*time.Second, 5*time.Second
 		parameters.HeartbeatInterval, parameters.ReadingInterval, parameters.Dwell = 15*time.Second, 5*time.Second, 20*time.Second
 		parameters.RequestTimeout, parameters.AwaitComplete, parameters.StartHeld = 10*time.Second, false, true
+		parameters.WriteGrace = time.Minute // steps wait for it
 	}
 	return parameters
 }
@@ -53,6 +54,8 @@ type fixture struct {
 	servers, clients []*fleet.Node
 	// mayRefuse is set before true adoption first meets the gate of new-only.
 	mayRefuse atomic.Bool
+	// retentionEnd is when the last upgraded client stops counting as its old self.
+	retentionEnd time.Time
 	// operationCounts has the completed operations of each loop of the workload.
 	operationCounts []*atomic.Int64
 }
@@ -104,7 +107,9 @@ func (f *fixture) upgradePeers(t *testing.T, peers []*fleet.Node, upgradedCount 
 		fleettest.RequireNoError(t, peers[index].Stop(world.StopCrash))
 		upgraded, err := f.Start(spec)
 		fleettest.RequireNoError(t, err)
-		peers[index] = upgraded
+		if peers[index] = upgraded; spec.Role == config.RoleClient {
+			f.retentionEnd = time.Now().Add(f.parameters.GetLeaseBound() + f.parameters.WriteGrace*11/10)
+		}
 	}
 }
 
@@ -152,7 +157,7 @@ func (f *fixture) observeReadings(t *testing.T, duration time.Duration, observe 
 func (f *fixture) checkNoStep(t *testing.T, phase migration.Phase) {
 	t.Helper()
 	serverShare, adoption := getTrueShare(f.servers), f.getTrueAdoption()
-	f.observeReadings(t, f.getCensusDelay()+f.parameters.Dwell+2*f.parameters.ReadingInterval, func(status migration.Status) {
+	f.observeReadings(t, max(time.Until(f.retentionEnd), 0)+f.getCensusDelay()+f.parameters.Dwell+2*f.parameters.ReadingInterval, func(status migration.Status) {
 		if status.Held || status.Phase != phase || status.PendingPhase != nil {
 			t.Fatalf("expected %s with no hold and no step at a true adoption of %.3f, got\n%s", phase, adoption, status.Format())
 		}
@@ -170,7 +175,7 @@ func (f *fixture) checkStep(t *testing.T, share float64, phase migration.Phase) 
 	for _, peers := range [][]*fleet.Node{f.servers, f.clients} {
 		f.upgradePeers(t, peers, getMinUpgradedCount(peers, share))
 	}
-	fleettest.WaitUntil(t, fleettest.Timeout, func() error {
+	fleettest.WaitUntil(t, max(time.Until(f.retentionEnd), 0)+fleettest.Timeout, func() error {
 		status, err := f.getStatus()
 		if err == nil && status.Phase != phase {
 			err = fmt.Errorf("expected %s at a true adoption of %.3f, got\n%s", phase, f.getTrueAdoption(), status.Format())
