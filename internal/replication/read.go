@@ -43,9 +43,6 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 		} else if reply.Context.View != nil {
 			reply.MemberRoundTrips = h.Router.GetMemberRoundTrips(reply.Context.View)
 		}
-		if h.Member.IsInWriteGrace() {
-			reply.WriteGrace = &wire.WriteGrace{}
-		}
 		reply.PrefixLength = h.suggestPrefixLength()
 		send(reply)
 	}

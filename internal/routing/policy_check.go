@@ -5,13 +5,15 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// graceReply is a reply of a server that has no lease, but still acknowledges writes.
+// graceReply is an acknowledgement by a server without a lease.
 type graceReply struct {
 	server   identity.PeerID
 	sendTime time.Duration
@@ -24,22 +26,32 @@ func (r *Router) RecordPolicyCheck(sendTime time.Duration) {
 	r.wakePolicyWaiters()
 }
 
-// recordPolicyReply counts a reply towards the policy check. Announces must outlast the
-// coordinators, so as many unleased servers as can confirm a write stand in for a leased one.
-func (r *Router) recordPolicyReply(server identity.PeerID, reply *Reply) {
+// recordPolicyReply counts a reply towards the policy check.
+func (r *Router) recordPolicyReply(reply *Reply) {
 	if !reply.IsCountable {
 		return
 	}
-	switch r.policyWait.replyTime = r.Uptime(); {
-	case reply.IsLeased:
+	if r.policyWait.replyTime = r.Uptime(); reply.IsLeased {
 		r.RecordPolicyCheck(reply.SendTime)
-	case reply.WriteGrace != nil:
-		replies := append(slices.DeleteFunc(r.graceReplies, func(earlier graceReply) bool { return earlier.server == server }), graceReply{server, reply.SendTime})
-		slices.SortStableFunc(replies, func(a, b graceReply) int { return cmp.Compare(b.sendTime, a.sendTime) })
-		if r.graceReplies = replies[:min(len(replies), quorum.MinHolderCount)]; len(replies) >= quorum.MinHolderCount {
-			r.RecordPolicyCheck(replies[quorum.MinHolderCount-1].sendTime)
-		}
 	}
+}
+
+// probeWriteGrace sends an empty Store to an unleased server that has named viewEpoch.
+// Announces must outlast the coordinators, so as many acknowledgements as can confirm
+// a write stand in for a lease.
+func (r *Router) probeWriteGrace(server identity.Endpoint, viewEpoch view.Epoch, done func()) {
+	request, sendTime := &wire.Store{Context: r.Directory.NewContext(keyspace.BaseVersion, nil, nil), Purpose: wire.PurposeAnnounce}, r.Uptime()
+	request.Context.ViewEpoch = viewEpoch
+	host.Call(r, server, request, r.Network.RequestTimeout, func(reply *wire.StoreReply, err error) {
+		if err == nil && r.Directory.Absorb(&reply.Context) && reply.Receipt.IsAcknowledged {
+			replies := append(slices.DeleteFunc(r.graceReplies, func(earlier graceReply) bool { return earlier.server == server.ID }), graceReply{server.ID, sendTime})
+			slices.SortStableFunc(replies, func(a, b graceReply) int { return cmp.Compare(b.sendTime, a.sendTime) })
+			if r.graceReplies = replies[:min(len(replies), quorum.MinHolderCount)]; len(replies) >= quorum.MinHolderCount {
+				r.RecordPolicyCheck(replies[quorum.MinHolderCount-1].sendTime)
+			}
+		}
+		done()
+	})
 }
 
 // IsPolicyChecked reports whether a request may now send multihashes under the known
@@ -58,24 +70,40 @@ func (r *Router) GetMaxDisclosureTimeout() time.Duration {
 // CheckPolicy walks toward position until IsPolicyChecked holds. done learns whether it does.
 func (r *Router) CheckPolicy(position keyspace.Position, done func(isChecked bool)) {
 	var walk *Walk
-	finishIfChecked := func(*Reply, error) {
-		if r.IsPolicyChecked() && walk.IsRunning() {
+	runningCount, isDone := 1, false // the walk and the probes
+	advance := func() {
+		if !isDone && (r.IsPolicyChecked() || runningCount == 0) {
+			isDone = true
 			walk.Stop()
-			done(true)
+			done(r.IsPolicyChecked())
+		}
+	}
+	finishOne := func() {
+		runningCount--
+		advance()
+	}
+	handleReply := func(server identity.Endpoint, reply *Reply) {
+		if advance(); !isDone && reply != nil && reply.IsCountable && reply.Context.ViewEpoch != 0 {
+			runningCount++
+			r.probeWriteGrace(server, reply.Context.ViewEpoch, finishOne)
 		}
 	}
 	walk = r.StartWalk(WalkOptions{
 		Version: keyspace.BaseVersion,
 		Target:  position,
-		OnReply: func(_ identity.Endpoint, _ *wire.Query, reply *Reply, err error) { finishIfChecked(reply, err) },
+		OnReply: func(server identity.Endpoint, _ *wire.Query, reply *Reply, _ error) { handleReply(server, reply) },
 		OnDone: func(result WalkResult) {
 			if len(result.Closest) == 0 {
 				r.Reseed(keyspace.BaseVersion)
 			}
-			done(r.IsPolicyChecked())
+			finishOne()
 		},
 	})
-	if r.isServer() { // which a walk skips
-		r.SendQuery(r.config.Self.Endpoint, r.newProbeQuery(), finishIfChecked)
+	if self := r.config.Self.Endpoint; r.isServer() { // which a walk skips
+		runningCount++
+		r.SendQuery(self, r.newProbeQuery(), func(reply *Reply, _ error) {
+			handleReply(self, reply)
+			finishOne()
+		})
 	}
 }

@@ -218,7 +218,7 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		}
 		reply := &Reply{QueryReply: message, Query: query, SendTime: sendTime, RoundTrip: r.Uptime() - sendTime}
 		reply.IsCountable = r.Directory.Absorb(&message.Context) && message.Context.Keyspace == query.Context.Keyspace
-		r.recordPolicyReply(to.ID, reply)
+		r.recordPolicyReply(reply)
 		s.recordSizes(reply, to.ID)
 		r.RetryBudget.Earn(1)
 		if to.ID != r.config.Self.Endpoint.ID {
