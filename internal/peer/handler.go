@@ -1,6 +1,8 @@
 package peer
 
 import (
+	"net/netip"
+
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/replication"
@@ -41,7 +43,7 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		}
 	case *wire.Heartbeat:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
-			p.counter.Record(p.Router.Uptime(), caller.ID, caller.Address.Addr(), request.Version, request.LookupCount)
+			p.counter.Record(p.Router.Uptime(), caller.ID, getCensusAddress(caller), request.Version, request.LookupCount)
 			context := holder.NewReplyContext(&request.Context, keyspace.NewPrefix(caller.ID.Position(), keyspace.BitCount))
 			send(&wire.HeartbeatReply{Context: context, IsLeased: holder.Member.IsLeased()})
 		}
@@ -52,6 +54,14 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		}
 		p.delegate.HandleRequest(caller, request, send)
 	}
+}
+
+// getCensusAddress puts all relayed callers in one subnet, since a relay can attest any address.
+func getCensusAddress(caller host.Caller) netip.Addr {
+	if caller.IsRelayed {
+		return netip.IPv6Unspecified()
+	}
+	return caller.Address.Addr()
 }
 
 // acceptContext returns the holder of a request's keyspace, or refuses the request.
