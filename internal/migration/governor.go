@@ -212,9 +212,7 @@ func (g *governor) Execute(data []byte, observation *policy.Observation, command
 		if s.target == ServeBoth {
 			return nil, fmt.Errorf("cannot step back: %s is the first phase", ServeBoth)
 		}
-		if !input.isStopDue { // which the hold ends
-			s.target--
-		}
+		s.target--
 		s.isHeld = true // otherwise an open gate would undo the step
 	case policy.CommandResumeOldWrites:
 		err = s.requestResume(input)

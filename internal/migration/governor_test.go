@@ -66,9 +66,21 @@ func TestReversalBeforeV1WritesStopRestoresTheMark(t *testing.T) {
 	if status := s.getStatus(); status.Phase != PreferNew || status.PendingPhase == nil || *status.PendingPhase != NewOnly {
 		t.Fatalf("expected a pending step to new-only:\n%s", status.Format())
 	}
-	s.executeCommand(policy.CommandStepBack)
+	s.executeCommand(policy.CommandHold)
 	s.runFor(maxStepDelay)
 	s.expectPolicies(2, "prefer-new read 1 required [1 2] complete []", "prefer-new read 1 required [1 2] complete [1]")
+}
+
+func TestStepBackWhileV1WritesStopLeadsToServeBoth(t *testing.T) {
+	s := newSimulation(t, 0, 40, 4)
+	s.upgradeAll()
+	for s.getStatus().OldWrites == nil && s.now < 2*time.Minute {
+		s.runEpoch()
+	}
+	s.expectRefusal(policy.CommandResumeOldWrites, "migration hold")
+	s.executeCommand(policy.CommandStepBack)
+	s.runFor(time.Minute)
+	s.expectPhases(ServeBoth, PreferNew, ServeBoth)
 }
 
 func TestPlannerKeepsV1WhileV2HasTooFewMembers(t *testing.T) {

@@ -24,7 +24,9 @@ func (s *state) requestResume(input *planInput) error {
 	switch {
 	case !input.isOldStopped():
 		return errors.New("cannot resume v1 writes: they have not stopped")
-	case s.target == NewOnly || input.isStopDue:
+	case input.isStopDue:
+		return fmt.Errorf("cannot resume v1 writes during the step to %s: run `wayfern migration hold` first", NewOnly)
+	case s.target == NewOnly:
 		return fmt.Errorf("cannot resume v1 writes in %s: run `wayfern migration step-back` first", NewOnly)
 	}
 	s.planner.isResumeRequested = true

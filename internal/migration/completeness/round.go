@@ -2,6 +2,7 @@ package completeness
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -23,7 +24,7 @@ const (
 	// minDecidingRangeCount keeps a small network from waiting for its longest range,
 	// since a range has one request in flight.
 	minDecidingRangeCount = 4 * requestConcurrency
-	// maxMissCount is more misses than writes in flight and departed providers explain.
+	// maxMissCount bounds the misses that a deciding round follows.
 	maxMissCount = 4096
 )
 
@@ -51,6 +52,8 @@ type round struct {
 	ranges, misses               []*task
 	presentCount, abandonedCount int
 	hasFailed                    bool
+	// unfollowedExpiry, unless it is 0, is at least that of every miss beyond maxMissCount.
+	unfollowedExpiry int64
 	// updateTime is that of the last reply.
 	updateTime time.Duration
 	// checkpoint caches the result of getCheckpoint.
@@ -89,7 +92,7 @@ func (r *round) hasResult() bool {
 }
 
 func (r *round) hasPassed() bool {
-	return r.isDeciding && !r.hasFailed && r.hasResult() && len(r.misses) == 0
+	return r.isDeciding && !r.hasFailed && r.hasResult() && len(r.misses) == 0 && r.unfollowedExpiry == 0
 }
 
 func (r *round) isOver() bool { return r.hasFailed || r.hasPassed() || !r.isDeciding && r.hasResult() }
@@ -135,15 +138,21 @@ func (r *round) finishTask(t *task, reply *wire.SampleReply, now, retryTime time
 	}
 	r.presentCount, r.abandonedCount = r.presentCount+reply.PresentCount, r.abandonedCount+reply.AbandonedCount
 	r.addMisses(reply.Misses, retryTime)
-	r.hasFailed = r.isDeciding && len(r.misses) > maxMissCount
 	if t.bounds.Lower, t.attemptCount, t.isRunning = reply.Next, 0, false; len(reply.Next) == 0 {
 		r.ranges = slices.DeleteFunc(r.ranges, func(other *task) bool { return other == t })
 	}
 }
 
+// addMisses keeps the misses that expire last, which are the likeliest to be renewed.
+// The round only waits for the expiry of the others.
 func (r *round) addMisses(misses []wire.Miss, dueTime time.Duration) {
 	for _, miss := range misses {
 		r.misses = append(r.misses, &task{bounds: getRange(miss.Key), miss: &miss, dueTime: dueTime})
+	}
+	if r.isDeciding && len(misses) > 0 && len(r.misses) >= maxMissCount {
+		slices.SortStableFunc(r.misses, func(a, b *task) int { return cmp.Compare(b.miss.Expiry, a.miss.Expiry) })
+		r.abandonedCount += len(r.misses) - maxMissCount
+		r.misses, r.unfollowedExpiry = r.misses[:maxMissCount], r.misses[maxMissCount-1].miss.Expiry
 	}
 }
 

@@ -71,6 +71,9 @@ func (s *Sampler) Advance(input Input) {
 		}
 		s.current = r
 	}
+	if r.unfollowedExpiry <= s.getCutoff() {
+		r.unfollowedExpiry = 0
+	}
 	for range requestConcurrency - s.runningCount {
 		t := r.takeTask(now)
 		if t == nil {
@@ -93,9 +96,14 @@ func (s *Sampler) send(r *round, t *task, servers []policy.Server) {
 		if s.runningCount--; err != nil || !isValidReply(reply, t.bounds) {
 			t.postpone(s.getRetryTime(t))
 		} else {
-			r.finishTask(t, reply, s.host.Uptime(), s.getRetryTime(t), s.host.Now().Add(-s.parameters.ClockTolerance).UnixMilli())
+			r.finishTask(t, reply, s.host.Uptime(), s.getRetryTime(t), s.getCutoff())
 		}
 	})
+}
+
+// getCutoff returns the expiry up to which no reader accepts a record.
+func (s *Sampler) getCutoff() int64 {
+	return s.host.Now().Add(-s.parameters.ClockTolerance).UnixMilli()
 }
 
 // getRetryTime doubles the delay after each attempt, up to the repair interval.

@@ -187,6 +187,24 @@ func TestMissesThatSettleOnlyDelayTheMark(t *testing.T) {
 	}
 }
 
+// A withdrawn record expires earlier in one keyspace, so a large network always has many such misses.
+func TestMoreMissesThanARoundFollowsOnlyDelayTheMark(t *testing.T) {
+	n := newModelNetwork(2000, 2_000_000_000, 11)
+	endTime := n.Now().Add(3 * time.Hour)
+	n.addFaulty = func(reply *wire.SampleReply, key wire.ProviderKey) {
+		expiry := endTime.Add(-time.Duration(key.Position[3]) * time.Second)
+		if n.Now().Before(expiry) {
+			reply.Misses = append(reply.Misses, wire.Miss{Key: key, Expiry: expiry.UnixMilli()})
+		}
+	}
+	if status := n.run(2 * time.Hour); n.sampler.HasPassed() || n.sampler.current.hasFailed || status.MissingCount != maxMissCount {
+		t.Fatalf("before the misses expired, got %+v", status)
+	}
+	if status := n.run(3 * time.Hour); !n.sampler.HasPassed() {
+		t.Errorf("after the misses expired, got %+v", status)
+	}
+}
+
 func TestReplyCannotInflateOrStallARange(t *testing.T) {
 	bounds := record.Range{Lower: []byte{2}, Upper: []byte{4}}
 	for _, reply := range []wire.SampleReply{{PresentCount: wire.MaxSampleCount + 1}, {Next: []byte{2}}, {Next: []byte{4}}} {

@@ -20,7 +20,7 @@ type Status struct {
 	// MissingShare is the part of them that v2 lacks: MissingCount and AbandonedCount.
 	MissingShare float64 `json:"missing_share"`
 	// MissingCount records delay v2's mark. AbandonedCount records do not, because
-	// they have expired since.
+	// they have expired since, or the sample only waits for that.
 	MissingCount   int `json:"missing_count"`
 	AbandonedCount int `json:"abandoned_count"`
 	// BlockingProviders has the providers with the most missing records, of
