@@ -127,19 +127,27 @@ func TestProviderThatMissedAStepFillsTheRequiredKeyspaceAtOnce(t *testing.T) {
 func TestFillDeadlineSurvivesARestartWithAnOlderPolicy(t *testing.T) {
 	n := newNetwork(t, 8, 8, useLowGates, useQuickPages, useLifetime(240*time.Second, 110*time.Second))
 	contents := n.storeAndAwaitRenewal(n.oldClient, 2000)
-	n.waitForPhase("prefer-new")
+	n.Run(n.Config.ReannounceInterval * 2 / 3)
 	expiry := n.getStoredExpiry(oldVersion, contents[0])
+	n.waitForPhase("prefer-new")
+	if !n.getStoredExpiry(oldVersion, contents[0]).Equal(expiry) {
+		t.Fatal("the provider renewed before the step")
+	}
 	n.WaitUntil(n.Config.RecordLifetime, func() bool { return n.getStoredExpiry(oldVersion, contents[0]).After(expiry) })
-	n.Run(2 * time.Second)
+	n.Run(3 * time.Second)
 	n.oldClient.Crash()
-	n.waitForPolicy("a complete v2", func(p *policy.Policy) bool { return p.Complete.Contains(newVersion) })
 	n.oldClient.Disk.State = memory.NewState()
 	n.Partition([]*simulation.Node{n.oldClient})
 	n.oldClient.Start()
 	n.Run(time.Second)
 	n.Heal()
 	n.Run(8 * time.Second)
-	n.expectFindableFor(time.Second, contents)
+	if n.countLapsed(newVersion, contents) == 0 {
+		t.Fatal("the provider has already filled v2")
+	}
+	if reported := n.oldClient.Peer.GetStatus().Provider.EarliestExpiry; reported.After(expiry) {
+		t.Errorf("earliest_expiry is %v, and ids that v2 lacks were stored until %v", reported, expiry)
+	}
 }
 
 func TestProviderThatWasPausedAcrossTheStepsRenewsInTime(t *testing.T) {

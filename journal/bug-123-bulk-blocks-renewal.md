@@ -1,0 +1,15 @@
+# Bug 123: a long bulk announce stopped the renewal of earlier ids
+
+State: fixed
+
+**Found by** a model that checked client histories.
+
+**How it showed.** With no fault, 50 `STORED` ids lapsed while their provider streamed 20,000 more over a slow link, for longer than `record_lifetime`.
+
+**Cause.** The renewal's page had the ids that the stream had yet to send. It sent them too, through the same throttle, and the next renewal waited for that.
+
+**Fix.** While 1,024 ids or more are being announced or retried, a page is split at their first serial. The earlier part is renewed as usual. The later part gets only its leases, and if that confirms nothing, a sweep follows the transfer. Until then the status has that part's last confirmed expiry.
+
+**Tests.** `TestLongBulkAnnounceDelaysNoRenewal`. The tester's `bulk_blocks_renewal.py` passes, with and without the trigger.
+
+**Cost.** Two `Extend` requests for each server during such a transfer, and one sweep after it. A transfer of over 35 hours can show as at risk although its leases arrive.
