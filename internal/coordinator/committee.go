@@ -29,7 +29,7 @@ func (c *Coordinator) callService(index int, service byte, payload []byte, timeo
 		return
 	}
 	f := &c.fellows[index]
-	sender := &wire.Sender{ProcessID: c.processID, Epoch: c.getLogEpoch(), Update: c.configuration.NewUpdate(0)}
+	sender := &wire.Sender{ProcessID: c.processID, Epoch: c.getLogEpoch(), WitnessedEpoch: c.getWitnessedEpoch(minObjectionCount), Update: c.configuration.NewUpdate(0)}
 	if f.revisionSequence == sender.Update.Sequence { // otherwise all, since a part could leave a gap in its chain
 		sender.Update.Revisions = nil
 	}
@@ -97,7 +97,7 @@ func (c *Coordinator) absorbUpdate(caller identity.PeerID, update *wire.Update) 
 // serveConsensus serves the verified process of the coordinator with index.
 func (c *Coordinator) serveConsensus(index int, request *wire.Consensus, reply func(wire.Message)) {
 	if c.fellows[index].epoch = math.MaxUint64; request.Sender != nil {
-		c.fellows[index].epoch = request.Sender.Epoch
+		c.fellows[index].epoch, c.fellows[index].witnessedEpoch = request.Sender.Epoch, request.Sender.WitnessedEpoch
 	}
 	switch payload := request.Payload; {
 	case len(payload) > 0 && payload[0] == serviceRaft:

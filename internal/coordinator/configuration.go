@@ -43,6 +43,7 @@ func (c *Coordinator) isReplaced() bool { return c.findCoordinator(c.key.ID()) !
 // one, which may be the leader, and tells a replaced one so.
 func (c *Coordinator) pollRevisions() {
 	c.host.AfterFunc(c.network.RenewInterval, c.pollRevisions)
+	c.forgetWitnesses()
 	if c.saveRevisions(); c.isReplaced() || c.isReady() {
 		return
 	}
@@ -100,14 +101,14 @@ func (l *leader) proposeChange(change *config.Change) (*roster.Reconfiguration, 
 		return nil, fmt.Errorf("the network has changed its coordinators' keys %d times, which is the limit", len(revisions))
 	}
 	// A retired coordinator stops voting at once, so the others must be a quorum of Raft too.
-	voterCount, quorum := l.node.CountResponsiveVoters(func(index int) bool { return l.canEndorse(next, index) })
+	voterCount, quorum := l.node.CountResponsiveVoters(func(index int) bool { return l.isAtListedAddress(index) && l.canEndorse(next, index) })
 	if requiredCount := max(quorum, l.countRequiredEndorsements(next)); voterCount < requiredCount {
 		return nil, fmt.Errorf(`the change needs %d running coordinators that keep their keys, and %d are ready; see "membership list"`, requiredCount, voterCount)
 	}
 	// A moved coordinator may never answer at its new address. Smaller networks have no quorum without it.
 	current := revisions.GetLatest().Coordinators
 	voterCount, _ = l.node.CountResponsiveVoters(func(index int) bool {
-		return index < min(len(current), len(next.Coordinators)) && current[index] == next.Coordinators[index]
+		return l.isAtListedAddress(index) && index < min(len(current), len(next.Coordinators)) && current[index] == next.Coordinators[index]
 	})
 	if voterCount < quorum && quorum < len(current) {
 		return nil, fmt.Errorf(`the change needs %d running coordinators that keep their addresses, and %d are ready; see "membership list"`, quorum, voterCount)

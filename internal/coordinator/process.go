@@ -37,6 +37,8 @@ type fellow struct {
 	process  process
 	// epoch is wire.Sender.Epoch of its latest request, or math.MaxUint64 if that had none.
 	epoch view.Epoch
+	// witnessedEpoch is wire.Sender.WitnessedEpoch of that request.
+	witnessedEpoch view.Epoch
 	// revisionSequence is that of this coordinator when the other last accepted a Raft call.
 	revisionSequence uint64
 }
@@ -53,7 +55,7 @@ func (c *Coordinator) verifyProcess(index int, sender *wire.Sender, done func(*w
 		sender = &wire.Sender{}
 	}
 	f := &c.fellows[index]
-	if f.endpoint == c.network.Coordinators[index] && f.process.id == sender.ProcessID {
+	if c.isAtListedAddress(index) && f.process.id == sender.ProcessID {
 		done(nil)
 		return
 	}
@@ -67,6 +69,11 @@ func (c *Coordinator) verifyProcess(index int, sender *wire.Sender, done func(*w
 			done(nil)
 		}
 	})
+}
+
+// isAtListedAddress reports whether the coordinator with index is this one, or has answered at its present endpoint.
+func (c *Coordinator) isAtListedAddress(index int) bool {
+	return index == c.index || index < len(c.network.Coordinators) && c.fellows[index].endpoint == c.network.Coordinators[index]
 }
 
 // queryProcess updates the fellow with index, and then runs done.

@@ -1,6 +1,10 @@
 package coordinator
 
 import (
+	"maps"
+	"slices"
+	"time"
+
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -17,17 +21,28 @@ const (
 	maxWitnessCount = 1024
 	// minObjectionCount keeps one or two faulty servers from preventing an election.
 	minObjectionCount = 3
+	// witnessIntervalCount is the renewal intervals within which a running server calls. If
+	// all coordinators have answered, they wait no longer.
+	witnessIntervalCount = 3
 )
 
-// witnesses has the epochs that servers know.
+// witnesses has the epochs that servers know. A server that knows none has 1.
 type witnesses struct {
 	// others counts only while members is empty, as when the roster predates every running server.
 	members, others map[identity.PeerID]view.Epoch
+	// startTime is that of this process.
+	startTime time.Duration
+}
+
+// needsWitnesses reports whether this or another coordinator may be about to vote after a restart.
+func (c *Coordinator) needsWitnesses() bool {
+	_, hasLeader := c.node.FindLeader()
+	return !hasLeader || !c.node.HasFollowedLeader()
 }
 
 // recordWitness takes any renewal that a server sends to this process.
 func (c *Coordinator) recordWitness(id identity.PeerID, request *wire.Renew) {
-	if c.node.HasFollowedLeader() {
+	if !c.needsWitnesses() {
 		return
 	}
 	epochs := c.witnesses.others
@@ -35,32 +50,52 @@ func (c *Coordinator) recordWitness(id identity.PeerID, request *wire.Renew) {
 		epochs = c.witnesses.members
 	}
 	if _, isKnown := epochs[id]; isKnown || len(epochs) < maxWitnessCount {
-		epochs[id] = max(epochs[id], request.GetKnownEpoch())
+		epochs[id] = max(epochs[id], request.GetKnownEpoch(), 1)
 	}
+}
+
+// forgetWitnesses keeps the epochs of one election from vouching for a log in a later one.
+func (c *Coordinator) forgetWitnesses() {
+	if !c.needsWitnesses() {
+		clear(c.witnesses.members)
+		clear(c.witnesses.others)
+	}
+}
+
+// getWitnessedEpoch returns the latest epoch that minCount witnesses know, or most of them. It is 0 without any.
+func (c *Coordinator) getWitnessedEpoch(minCount int) view.Epoch {
+	epochs := c.witnesses.members
+	if len(epochs) == 0 {
+		epochs = c.witnesses.others
+	}
+	if len(epochs) == 0 || !c.needsWitnesses() {
+		return 0
+	}
+	return slices.Sorted(maps.Values(epochs))[len(epochs)-min(minCount, identity.GetMajority(len(epochs)))]
 }
 
 // isLogWitnessed implements consensus.Config.IsLogWitnessed.
 func (c *Coordinator) isLogWitnessed(index int, haveAllReplied bool) bool {
-	epochs, logEpoch := c.witnesses.members, c.fellows[index].epoch
-	if len(epochs) == 0 {
-		epochs = c.witnesses.others
+	minCount := minObjectionCount
+	if haveAllReplied {
+		minCount = maxWitnessCount
 	}
-	if len(epochs) == 0 {
-		return haveAllReplied || c.roster.GetMembership(keyspace.BaseVersion).GetMemberCount() == 0
-	}
-	if index == c.index {
-		logEpoch = c.getLogEpoch()
-	}
-	objectionCount, limit := 0, identity.GetMajority(len(epochs))
-	for _, epoch := range epochs {
-		if epoch > logEpoch {
-			objectionCount++
+	witnessedEpoch := c.getWitnessedEpoch(minCount)
+	if witnessedEpoch == 0 { // the servers may reach only other coordinators
+		for _, f := range c.fellows {
+			witnessedEpoch = max(witnessedEpoch, f.witnessedEpoch)
 		}
 	}
-	if !haveAllReplied {
-		limit = min(limit, minObjectionCount)
+	switch {
+	case witnessedEpoch == 0:
+		hasWaited := c.host.Uptime()-c.witnesses.startTime >= witnessIntervalCount*c.network.RenewInterval
+		return haveAllReplied && hasWaited || c.roster.GetMembership(keyspace.BaseVersion).GetMemberCount() == 0
+	case witnessedEpoch == 1: // only new servers have called
+		return true
+	case index == c.index:
+		return c.getLogEpoch() >= witnessedEpoch
 	}
-	return objectionCount < limit
+	return c.fellows[index].epoch >= witnessedEpoch
 }
 
 // getLogEpoch returns wire.Sender.Epoch.

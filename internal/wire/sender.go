@@ -11,6 +11,8 @@ type Sender struct {
 	ProcessID uint64
 	// Epoch is that of the last entry in its log or, while it knows a leader, of the last applied one.
 	Epoch view.Epoch
+	// WitnessedEpoch is the epoch that the servers which have called it know, or 0 if it has a leader or none has called.
+	WitnessedEpoch view.Epoch
 	// Update has all revisions, or none if the receiver is known to have the latest.
 	Update Update
 }
@@ -19,5 +21,6 @@ type Sender struct {
 func (m *Sender) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ProcessID)
 	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.WitnessedEpoch)
 	m.Update.Code(c)
 }

@@ -118,3 +118,18 @@ func TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers(t *testing.T) {
 	n.Run(2 * n.Config.MembershipLease)
 	n.expectFound(n.store(n.oldClient, 10), n.oldClient)
 }
+
+func TestSecondAddressChangeDoesNotCountTheFirstMovedCoordinator(t *testing.T) {
+	n := newNetwork(t, 8, 0, useProductionLeases)
+	leader := n.Coordinators[slices.IndexFunc(n.Coordinators, isLeader)]
+	followers := slices.DeleteFunc(slices.Clone(n.Coordinators), isLeader)
+	move := func(node *simulation.Node) error {
+		return n.Configure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: n.newTwin(node).Endpoint}})
+	}
+	if err := move(followers[0]); err != nil || !n.RunUntil(10*time.Second, func() bool { return leader.Coordinator.GetConfiguration().GetSequence() == 2 }) {
+		t.Fatalf("the first move did not take effect: %v", err)
+	}
+	if err := move(followers[1]); err == nil || !strings.Contains(err.Error(), "needs 2 running coordinators") {
+		t.Errorf("the error of the second move is %v, expected a refusal", err)
+	}
+}

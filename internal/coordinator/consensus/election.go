@@ -1,9 +1,11 @@
 package consensus
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/wayfern/wayfern/internal/host"
 )
@@ -19,6 +21,8 @@ const (
 	forgetTickCount      = 4
 	minCampaignTickCount = 5
 	maxCampaignTickCount = 8
+	// maxPauseElectionCount is the election timeouts without a tick after which a leader steps down.
+	maxPauseElectionCount = 2
 	// electionsPerReport spaces the log lines about a missing leader.
 	electionsPerReport = 10
 )
@@ -28,6 +32,8 @@ type election struct {
 	campaignTime time.Duration
 	// term is the term of the last tick.
 	term uint64
+	// tickTime is when that was.
+	tickTime time.Duration
 	// reportTime is when there last was a leader, or a log line that there is none.
 	reportTime time.Duration
 }
@@ -48,10 +54,25 @@ func (n *Node) campaign() {
 	n.readyTimer.Schedule(0)
 }
 
+// stepDownAfterPause does what Raft's check of the quorum would have done meanwhile. The
+// others may have gone on, and one that was then rolled back would follow this term again.
+func (n *Node) stepDownAfterPause() {
+	voters, status := n.membership.GetVoters(), n.raw.BasicStatus()
+	if n.config.Host.Uptime()-n.election.tickTime <= maxPauseElectionCount*n.config.ElectionTimeout || status.RaftState != raft.StateLeader || len(voters) < 2 {
+		return
+	}
+	// The library has no call for it, but any reply of a later term has that effect.
+	other := voters[(slices.Index(voters, n.id)+1)%len(voters)]
+	_ = n.raw.Step(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: new(other), To: new(n.id), Term: new(status.GetTerm() + 1)}) // other is in the group
+	n.updateLeadership()
+}
+
 func (n *Node) tick() {
 	if n.hasFailed {
 		return
 	}
+	n.stepDownAfterPause()
+	n.election.tickTime = n.config.Host.Uptime()
 	n.config.Host.AfterFunc(host.Jitter(n.config.Host, n.getTickInterval()), n.tick)
 	n.advanceRecovery()
 	if n.IsVerified() {

@@ -20,8 +20,11 @@ func (n *Node) processReady() {
 		if n.raw != raw || n.hasFailed {
 			return
 		}
+		n.stepDownAfterPause()
 		for _, message := range ready.Messages {
-			n.sendMessage(message)
+			if !isFromLeader(message) || n.isLeaderIn(message.GetTerm()) {
+				n.sendMessage(message)
+			}
 		}
 		n.updateLeadership()
 		if err := n.applyCommitted(&ready); err != nil {
@@ -35,6 +38,10 @@ func (n *Node) processReady() {
 	if err != nil {
 		n.fail(err)
 	}
+}
+
+func isFromLeader(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgApp || message.GetType() == raftpb.MsgHeartbeat || message.GetType() == raftpb.MsgSnap
 }
 
 func (n *Node) restore(snapshot *raftpb.Snapshot) error {
