@@ -20,12 +20,16 @@ type answer struct {
 	pointCount  int
 	isMissing   []bool
 	// page has one record more than pageSize if the reply is truncated.
-	page []record.Record
+	page     []record.Record
+	pageSize int
 }
 
 // answerParts compares the parts of request with the local records. It blocks.
 func answerParts(local selection, request *wire.Reconcile, reply *wire.ReconcileReply) (err error) {
-	a := &answer{local: local, summaries: local.newSummaryReader(), request: request}
+	a := &answer{local: local, summaries: local.newSummaryReader(), request: request, pageSize: pageSize}
+	if request.PageLimit != nil {
+		a.pageSize = min(max(request.PageLimit.RecordCount, minPageSize), pageSize)
+	}
 	filters := cmp.Or(request.ShortIDs, &wire.ShortIDRequest{}).Filters
 	for index, part := range request.Parts {
 		switch {
@@ -42,14 +46,14 @@ func answerParts(local selection, request *wire.Reconcile, reply *wire.Reconcile
 		}
 	}
 	reply.Differences, reply.IsTruncated = a.differences, a.isTruncated()
-	reply.Batch, reply.Missing = record.NewBatch(a.page[:min(len(a.page), pageSize)]), wire.PackBits(a.isMissing)
+	reply.Batch, reply.Missing = record.NewBatch(a.page[:min(len(a.page), a.pageSize)]), wire.PackBits(a.isMissing)
 	if len(a.shortIDs.Lists)+len(a.shortIDs.PointLists)+len(a.shortIDs.Checksums) > 0 {
 		reply.ShortIDs = new(a.shortIDs)
 	}
 	return nil
 }
 
-func (a *answer) isTruncated() bool { return len(a.page) > pageSize }
+func (a *answer) isTruncated() bool { return len(a.page) > a.pageSize }
 
 func (a *answer) compareDigest(index int, part wire.Part) error {
 	digest, err := computeDigest(a.summaries, part.Range)
@@ -92,7 +96,7 @@ func (a *answer) compareListed(part wire.Part, filter *wire.Filter) error {
 	if a.isMissing = append(a.isMissing, isMissing...); !a.request.NeedsRecords {
 		return nil
 	}
-	if a.page, err = a.local.appendRecords(a.page, part.Range, items, isNeeded, pageSize+1); err == nil && filter == nil && !a.isTruncated() && len(items) == maxItemCount {
+	if a.page, err = a.local.appendRecords(a.page, part.Range, items, isNeeded, a.pageSize+1); err == nil && filter == nil && !a.isTruncated() && len(items) == maxItemCount {
 		return wire.NewFailure(wire.FailureBusy, "records were removed while the server read them")
 	}
 	return err

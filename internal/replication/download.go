@@ -27,6 +27,8 @@ const (
 type downloads struct {
 	window flow.Window
 	locks  rangeLocks
+	// pageLimits applies to pushes too.
+	pageLimits pageLimits
 	// busyShare is the share of recent pages during which this server or the source
 	// had reads or writes in progress.
 	busyShare float64

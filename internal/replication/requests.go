@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -55,7 +56,7 @@ func (s *session) sendRound(r *round) {
 	}
 	// Digesting a record costs about a hundredth of verifying it.
 	recordCount := min(r.deficit+r.filteredCount, pageSize) + r.localCount/100
-	callServer(s, request, recordCount, func(reply *wire.ReconcileReply) {
+	callServer(s, request, r, recordCount, func(reply *wire.ReconcileReply) {
 		if !s.proceed(checkReplySets(request.Keys, reply)) {
 			return
 		}
@@ -91,14 +92,22 @@ func (s *session) offerView(received *wire.Context) {
 
 // callServer sends a request that moves recordCount records, and runs next
 // unless the session has ended. If the server refuses a record of a Store, next gets nil.
-func callServer[R wire.Message](s *session, request wire.Message, recordCount int, next func(R)) {
+// r is the round of a Reconcile, and nil for a Store.
+func callServer[R wire.Message](s *session, request wire.Message, r *round, recordCount int, next func(R)) {
 	cancelRelease := func() {}
 	if s.roundCount > 0 { // a slow server must not hold up the others
-		cancelRelease = s.Router.AfterFunc(s.Router.Network.RequestTimeout/2, s.releaseDownload)
+		cancelRelease = s.Router.AfterFunc(s.getReleaseDelay(), s.releaseDownload)
+	}
+	request, expectedCount := s.limitPage(request, r)
+	extraCount, sendTime := 0, s.Router.Uptime()
+	if expectedCount > 0 {
+		extraCount = s.downloads.pageLimits.getExtraCount(s.server.ID)
 	}
 	s.traffic.addMessage(request)
-	host.Call(s.Router, s.server, request, GetTimeout(s.Router.Network.RequestTimeout, recordCount), func(reply R, err error) {
-		cancelRelease()
+	host.Call(s.Router, s.server, request, GetTimeout(s.Router.Network.RequestTimeout, recordCount+extraCount), func(reply R, err error) {
+		if cancelRelease(); expectedCount > 0 && errors.Is(err, host.ErrTimeout) {
+			s.noteTimeout(expectedCount)
+		}
 		failure, isFailure := errors.AsType[*wire.Failure](err)
 		reconcile, isReconcile := request.(*wire.Reconcile)
 		switch {
@@ -107,12 +116,12 @@ func callServer[R wire.Message](s *session, request wire.Message, recordCount in
 			s.credential, s.needsCredential = s.Member.GetCredential(), true
 			repeated := *reconcile
 			repeated.Credential = s.credential
-			callServer(s, &repeated, recordCount, next)
+			callServer(s, &repeated, r, recordCount, next)
 		case isFailure && failure.Reason == wire.FailureBusy && s.needsSource && s.busyCount < maxBusyCount:
 			delay := flow.GetBackoff(s.Router.Network.RequestTimeout/8, 2*s.Router.Network.RequestTimeout, s.busyCount)
 			s.busyCount++
 			s.releaseDownload()
-			s.Router.AfterFunc(host.Jitter(s.Router, delay), func() { callServer(s, request, recordCount, next) })
+			s.Router.AfterFunc(host.Jitter(s.Router, delay), func() { callServer(s, request, r, recordCount, next) })
 		case isFailure && failure.Reason == wire.FailureInvalid && !isReconcile:
 			var none R
 			if s.defect = cmp.Or(s.defect, err); s.proceed(nil) {
@@ -121,11 +130,31 @@ func callServer[R wire.Message](s *session, request wire.Message, recordCount in
 		case errors.Is(err, host.ErrTimeout) && s.needsSource && s.canPull && s.received != nil && s.timeoutCount < maxTimeoutCount:
 			// A new session would compare all ranges again, and add to the server's load.
 			s.timeoutCount++
-			callServer(s, request, recordCount+pageSize, next)
+			callServer(s, request, r, recordCount+pageSize, next)
 		case s.proceed(err):
 			s.busyCount, s.timeoutCount = 0, 0
 			s.traffic.addMessage(reply)
+			if pulled, isPull := any(reply).(*wire.ReconcileReply); isPull {
+				expectedCount = len(pulled.Batch.Entries)
+			}
+			s.notePage(expectedCount, s.Router.Uptime()-sendTime)
 			next(reply)
 		}
 	})
+}
+
+// limitPage returns request with the server's present page size, and the records that it may move.
+func (s *session) limitPage(request wire.Message, r *round) (limited wire.Message, recordCount int) {
+	if store, isStore := request.(*wire.Store); isStore {
+		return store, len(store.Batch.Entries)
+	}
+	reconcile, _ := request.(*wire.Reconcile)
+	r.pageSize, reconcile = s.downloads.pageLimits.getPageSize(s.server.ID), new(*reconcile)
+	if !reconcile.NeedsRecords || !slices.ContainsFunc(r.parts, func(part wire.Part) bool { return part.IsListed }) {
+		return reconcile, 0
+	}
+	if reconcile.PageLimit = nil; r.pageSize < pageSize {
+		reconcile.PageLimit = &wire.PageLimit{RecordCount: r.pageSize}
+	}
+	return reconcile, r.pageSize
 }

@@ -46,6 +46,8 @@ type round struct {
 	// locals has an element for each part.
 	locals  []localPart
 	filters []wire.Filter
+	// pageSize is the records after which the server may truncate its reply. It is set when the round is sent.
+	pageSize int
 	// needsShortIDs means that some digest could use the server's short IDs.
 	needsShortIDs bool
 	// acceptsPoints means that the session only pulls.
@@ -190,11 +192,11 @@ func (r *round) addComparison(s *session, summaries *summary.Reader, d differenc
 // findDifferences returns the ranges that still differ after reply, in ascending
 // order. last is the last record of a truncated reply, and nil otherwise.
 func (r *round) findDifferences(reply *wire.ReconcileReply, last *record.ID) (differences []difference, err error) {
-	if reply.IsTruncated && (last == nil || len(reply.Batch.Entries) < pageSize) {
-		return nil, fmt.Errorf("the server truncated its reply after %d records, expected %d", len(reply.Batch.Entries), pageSize)
+	if reply.IsTruncated && (last == nil || len(reply.Batch.Entries) < r.pageSize) {
+		return nil, fmt.Errorf("the server truncated its reply after %d records, expected %d", len(reply.Batch.Entries), r.pageSize)
 	}
 	// Otherwise inflated counts would make a round of every leaf.
-	if r.listedDeficit >= pageSize && len(reply.Batch.Entries) < pageSize/2 {
+	if r.listedDeficit >= pageSize && len(reply.Batch.Entries) < r.pageSize/2 {
 		return nil, fmt.Errorf("the server sent %d records after it reported at least %d more", len(reply.Batch.Entries), r.listedDeficit)
 	}
 	remaining, shortIDs := reply.Differences, *cmp.Or(reply.ShortIDs, &wire.ShortIDReply{})
@@ -219,8 +221,8 @@ func (r *round) findDifferences(reply *wire.ReconcileReply, last *record.ID) (di
 		case part.Range.Contains(*last):
 			rest := record.Range{Lower: slices.Concat(last[:], []byte{0}), Upper: part.Range.Upper}
 			// More than a page means that the server has gained records since a digest of fewer.
-			remote := wire.Digest{Count: max(local.remoteCount-len(part.Records)-pageSize, 1)}
-			differences = append(differences, difference{bounds: rest, remote: remote, isStale: local.remoteCount <= pageSize})
+			remote := wire.Digest{Count: max(local.remoteCount-len(part.Records)-len(reply.Batch.Entries), 1)}
+			differences = append(differences, difference{bounds: rest, remote: remote, isStale: local.remoteCount <= len(reply.Batch.Entries)})
 		case bytes.Compare(last[:], part.Range.Lower) < 0:
 			differences = append(differences, difference{bounds: part.Range, remote: wire.Digest{Count: local.remoteCount}})
 		}

@@ -117,14 +117,14 @@ func (s *session) pushRecords(records []record.Record, next func()) {
 		return
 	}
 	s.releaseDownload() // a push may take minutes
-	page := records[:min(len(records), pageSize)]
+	page := records[:min(len(records), s.downloads.pageLimits.getPageSize(s.server.ID))]
 	request := &wire.Store{
 		Context:    s.Router.Directory.NewContext(s.version, s.view, s.received),
 		Credential: s.credential,
 		Batch:      record.NewBatch(page),
 		Purpose:    s.purpose,
 	}
-	callServer(s, request, len(page), func(reply *wire.StoreReply) {
+	callServer(s, request, nil, len(page), func(reply *wire.StoreReply) {
 		if reply != nil {
 			s.outcome.pushedCount += len(page)
 			s.traffic.RecordCount += int64(len(page))

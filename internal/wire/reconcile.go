@@ -17,6 +17,8 @@ const (
 	MaxListedCount = 4096
 	// viewDeltaExtension is even, since a server that skips it is sent the whole view.
 	viewDeltaExtension = 4
+	// pageLimitExtension is even, since a caller also takes a full page.
+	pageLimitExtension = 6
 )
 
 // Digest summarizes a set of records. That of the empty set is the zero value.
@@ -87,6 +89,8 @@ type Reconcile struct {
 	ShortIDs *ShortIDRequest
 	// ViewDelta, an extension, may describe the view that Context names.
 	ViewDelta *view.Delta
+	// PageLimit, an extension, is nil for full pages.
+	PageLimit *PageLimit
 	// Purpose is not encoded.
 	Purpose Purpose
 }
@@ -102,7 +106,14 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Parts, MaxPartCount)
 	codec.Extension(c, shortIDExtension, &m.ShortIDs)
 	codec.Extension(c, viewDeltaExtension, &m.ViewDelta)
+	codec.Extension(c, pageLimitExtension, &m.PageLimit)
 }
+
+// PageLimit asks a server to truncate its reply after fewer records than a full page.
+type PageLimit struct{ RecordCount int }
+
+// Code implements codec.Value.
+func (m *PageLimit) Code(c *codec.Codec) { codec.Uint(c, &m.RecordCount) }
 
 // Source is what a server's records account for. The server adopted the
 // request's epoch before it read either.
