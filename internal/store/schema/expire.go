@@ -2,6 +2,7 @@ package schema
 
 import (
 	"bytes"
+	"encoding/binary"
 	"iter"
 	"math"
 	"slices"
@@ -81,16 +82,16 @@ func findKeys(reader kv.Reader, t table, isSelected func(value []byte) bool) ite
 
 // expireLeases removes the leases that end at or before cutoff. Their serials
 // have no later lease, or it would have been preferred. It also repacks the rows of
-// format 1 that have more than maxRowLeaseCount leases.
+// format 1 that reach maxLeaseRowSize, whose leases have a copy in many rows.
 func (r *Records) expireLeases(cutoff int64) error {
 	findExpired := func(leases *leaseReader) iter.Seq[[]byte] {
 		return findKeys(leases.Reader, leaseTable, func(value []byte) bool {
-			earliestExpiry, leaseCount := parseRowHeader(value)
-			isExpired := earliestExpiry <= cutoff
+			earliestExpiry, _ := binary.Uvarint(value)
+			isExpired := int64(earliestExpiry) <= cutoff
 			if !isExpired {
-				r.lowerEarliestExpiry(earliestExpiry)
+				r.lowerEarliestExpiry(int64(earliestExpiry))
 			}
-			return isExpired || leaseCount > maxRowLeaseCount
+			return isExpired || len(value) >= maxLeaseRowSize
 		})
 	}
 	// The rows arrive in ascending order, so one provider's span is open at a time.

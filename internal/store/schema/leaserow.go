@@ -14,9 +14,9 @@ import (
 
 const (
 	leaseKeySize = 1 + len(providerKey{}) + 8
-	// maxRowLeaseCount bounds what one lookup decodes, and what one changed serial rewrites.
-	maxRowLeaseCount = 4
-	// maxLeaseRowSize bounded a row of format 1, but for the row's last lease.
+	// smallRowLeaseCount keeps what one lookup decodes, and what one changed serial rewrites, small.
+	smallRowLeaseCount = 4
+	// maxLeaseRowSize bounds the leases of a row. In format 1 the row's last lease could exceed it.
 	maxLeaseRowSize = 64 << 10
 )
 
@@ -28,7 +28,7 @@ type leaseRow struct {
 	// leases is in descending order of preference.
 	leases []*storedLease
 	// sharedDigests names those of leases that are stored in sharedLeaseTable.
-	sharedDigests []digest
+	sharedDigests map[digest]bool
 	// encodingHash is set by leaseCache.decodeRow.
 	encodingHash uint64
 	// isCurrent is mutable, and belongs to the leaseCache and its mutex.
@@ -54,26 +54,21 @@ func scanLeaseRows(reader kv.Reader, provider providerKey, serial uint64) iter.S
 
 func (row *leaseRow) getEarliestExpiry() int64 { return row.leases[len(row.leases)-1].Expiry }
 
-func (row *leaseRow) isShared(lease *storedLease) bool {
-	return slices.Contains(row.sharedDigests, lease.digest)
+func (row *leaseRow) isShared(lease *storedLease) bool { return row.sharedDigests[lease.digest] }
+
+func (row *leaseRow) markShared(lease *storedLease) {
+	if row.sharedDigests == nil {
+		row.sharedDigests = map[digest]bool{}
+	}
+	row.sharedDigests[lease.digest] = true
 }
 
 func (row *leaseRow) spansLease(lease *storedLease) bool {
 	return row.First <= lease.Serials[0].First && lease.getLastSerial() <= row.Last
 }
 
-// parseRowHeader returns the fields with which Code starts, which are all that Expire reads of most rows.
-func parseRowHeader(data []byte) (earliestExpiry int64, leaseCount uint64) {
-	var fields [3]uint64
-	for i := range fields {
-		var size int
-		fields[i], size = binary.Uvarint(data)
-		data = data[max(size, 0):]
-	}
-	return int64(fields[0]), fields[2]
-}
-
-// Code decodes only the digest of a shared lease. Any encoded lease is longer.
+// Code starts with the earliest expiry, which is all that Expire reads of most rows.
+// It decodes only the digest of a shared lease. Any encoded lease is longer.
 func (row *leaseRow) Code(c *codec.Codec) {
 	var earliestExpiry int64
 	if c.IsEncoding() {
@@ -94,7 +89,8 @@ func (row *leaseRow) Code(c *codec.Codec) {
 		switch codec.Bytes(c, &encoded, math.MaxInt); {
 		case !c.IsDecoding():
 		case len(encoded) == len(digest{}):
-			*lease, row.sharedDigests = &storedLease{digest: digest(encoded)}, append(row.sharedDigests, digest(encoded))
+			*lease = &storedLease{digest: digest(encoded)}
+			row.markShared(*lease)
 		default:
 			if *lease = decodeStoredLease(encoded); *lease == nil {
 				c.Fail("invalid lease %x", encoded)
@@ -192,25 +188,45 @@ func (pool leasePool) getSegments(rows []*leaseRow) (segments []segment) {
 	return sortSegments(segments)
 }
 
-// packRows divides ascending, disjoint segments into rows of up to maxRowLeaseCount leases.
+// packRows divides ascending, disjoint segments into small rows. Where a few leases alternate
+// so often that small rows would name each many times, it makes a large one instead.
 func packRows(segments []segment) (rows []*leaseRow) {
-	var row *leaseRow
-	for _, part := range segments {
-		if row == nil || len(row.leases) == maxRowLeaseCount && !slices.Contains(row.leases, part.lease) {
-			row = &leaseRow{SerialRange: part.SerialRange}
-			rows = append(rows, row)
+	for len(segments) > 0 {
+		large, count := packRow(segments, math.MaxInt)
+		var small []*leaseRow
+		for rest := segments[:count]; len(rest) > 0; {
+			row, rowSegmentCount := packRow(rest, smallRowLeaseCount)
+			small, rest = append(small, row), rest[rowSegmentCount:]
 		}
-		if row.Last = part.Last; !slices.Contains(row.leases, part.lease) {
-			row.leases = append(row.leases, part.lease)
+		if segments = segments[count:]; smallRowLeaseCount*len(small) > 2*len(large.leases) {
+			small = []*leaseRow{large}
 		}
+		rows = append(rows, small...)
 	}
 	for _, row := range rows {
 		sort.Slice(row.leases, func(a, b int) bool { return row.leases[a].isPreferredTo(row.leases[b]) })
 		for _, lease := range row.leases {
 			if !row.spansLease(lease) {
-				row.sharedDigests = append(row.sharedDigests, lease.digest)
+				row.markShared(lease)
 			}
 		}
 	}
 	return rows
+}
+
+// packRow returns the unsorted row of the first count segments, which have up to
+// maxLeaseCount leases of less than maxLeaseRowSize together.
+func packRow(segments []segment, maxLeaseCount int) (row *leaseRow, count int) {
+	row = &leaseRow{SerialRange: segments[0].SerialRange}
+	isAdded, size := map[*storedLease]bool{}, 0
+	for ; count < len(segments); count++ {
+		if lease := segments[count].lease; !isAdded[lease] {
+			if size += lease.getQuotaSize(); count > 0 && (len(row.leases) == maxLeaseCount || size >= maxLeaseRowSize) {
+				break
+			}
+			row.leases, isAdded[lease] = append(row.leases, lease), true
+		}
+		row.Last = segments[count].Last
+	}
+	return row, count
 }

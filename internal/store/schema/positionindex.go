@@ -89,10 +89,25 @@ func advanceIndex(reader kv.Reader, batch *kv.Batch, scheme record.Scheme) bool 
 	return len(added) < indexChunkSize
 }
 
+func isIndexCurrent(reader kv.Reader, scheme record.Scheme) bool {
+	version := []byte{byte(scheme.Version())}
+	for range kv.ScanPrefix(reader, removalTable.newKey(version)) {
+		return false
+	}
+	for range scanItemsAfter(reader, getCounter(reader, cursorTable.newKey(version))) {
+		return false
+	}
+	return true
+}
+
 // UpdateIndex implements store.Catalog.
 func (c *Catalog) UpdateIndex(scheme record.Scheme) (isCurrent bool, err error) {
 	if scheme.Version() == baseScheme.Version() {
 		return true, nil
+	}
+	// A current index needs no update, which would fail on a full disk.
+	if err := c.database.View(func(reader kv.Reader) { isCurrent = isIndexCurrent(reader, scheme) }); err != nil || isCurrent {
+		return isCurrent, err
 	}
 	err = c.database.Update(func(reader kv.Reader, batch *kv.Batch) { isCurrent = advanceIndex(reader, batch, scheme) })
 	return isCurrent, err

@@ -133,3 +133,17 @@ func TestAnnouncesLeaveTheLeaseReserveToRenewals(t *testing.T) {
 		})
 	}
 }
+
+// Format 1 kept so few leases in one row, so an upgrade must not multiply their size.
+func TestFewScatteredLeasesCostLittleMoreThanTheirBytes(t *testing.T) {
+	quota := store.Quota{MaxLeaseBytes: 100_000}
+	source := memory.NewRecords(quota)
+	putLease(t, source, storetest.NewLease(provider, 0, 2*scatteredSerialCount, 9))
+	for _, call := range newScatteredCalls(10) {
+		call[0].Lease.Addresses = nil
+		_, err := source.Put(provider, call, nil)
+		storetest.RequireNoError(t, err)
+	}
+	storetest.RequireNoError(t, source.Expire(0))
+	copyRecords(t, source, memory.NewRecords(quota))
+}
