@@ -147,7 +147,7 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew) *decisio
 		Epoch:     l.roster.GetEpoch(),
 		Horizon:   l.roster.GetHorizon(),
 		Update:    wire.Update{Sequence: l.roster.GetRevisions().GetSequence()},
-		Waivers:   l.roster.GetWaivers(viewID.Prefix),
+		Waivers:   l.roster.GetKeyspaceWaivers(request.Disk.Keyspace, viewID.Prefix),
 		IsSettled: l.roster.IsSettled(server.GetJoinEpoch()),
 
 		CoordinatorIndex: l.findShard(server.GetPosition()),

@@ -25,6 +25,8 @@ type Membership struct {
 	expired map[*Server]struct{}
 	// touched is the servers whose status was set in the epoch being applied.
 	touched map[*Server]struct{}
+
+	depletion depletion
 }
 
 func newMembership(version keyspace.Version) *Membership {
