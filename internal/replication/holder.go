@@ -30,21 +30,22 @@ type Config struct {
 // Holder is a server's copies in one keyspace.
 type Holder struct {
 	Config
-	version    keyspace.Version
-	self       identity.PeerID
-	history    history
-	catchUp    catchUp
-	repair     repair
-	handoff    handoff
-	verifier   verifier
-	downloads  downloads
-	planner    planner
-	deferrals  deferrals
-	retention  retention
-	writeError host.LastError
-	spread     spread
-	traffic    Traffic
-	bulkWrites bulkWrites
+	version     keyspace.Version
+	self        identity.PeerID
+	history     history
+	catchUp     catchUp
+	repair      repair
+	handoff     handoff
+	verifier    verifier
+	downloads   downloads
+	planner     planner
+	deferrals   deferrals
+	retention   retention
+	writeError  host.LastError
+	spread      spread
+	traffic     Traffic
+	bulkWrites  bulkWrites
+	keyEstimate keyEstimate
 	// departure is the latest one, or nil if there is none or it was reversed.
 	departure *departure
 	// credentialEpochs has an epoch in which a view was still in force, or 0 if it ended before the horizon.

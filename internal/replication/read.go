@@ -32,6 +32,7 @@ func (h *Holder) suggestPrefixLength() int {
 	}
 	serverCount := math.Ldexp(float64(len(v.Members)), v.Prefix.Len())
 	keyCount := float64(h.Records.GetCount()-h.retention.recordCount) * serverCount / float64(v.GetReplicaCount())
+	keyCount = min(keyCount, h.keyEstimate.keyCount)
 	return int(math.Round(math.Log2(max(2*serverCount, keyCount/anonymityKeyCount))))
 }
 
@@ -61,14 +62,23 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 		pageSize = record.MaxPageSize
 	}
 	snapshot, cutoff, network := h.Member.NewSnapshot(), h.Router.GetRetentionCutoff(), h.Router.Network.ID
-	var err error
+	// Health queries keep the estimate current on a server without readers.
+	sampledPrefix, needsEstimate := h.startKeyEstimate()
+	var keyCount float64
+	var err, estimateErr error
 	h.Router.Offload(func() {
+		if needsEstimate {
+			keyCount, estimateErr = estimateKeyCount(h.Records, sampledPrefix)
+		}
 		if query.Read.NeedsDigests && query.Read.OmitsHashes {
 			err = h.readLabels(prefix, reply)
 		} else {
 			err = h.readPages(network, prefix, query.Read, pageSize, cutoff, reply)
 		}
 	}, func() {
+		if needsEstimate && estimateErr == nil {
+			h.keyEstimate.keyCount = keyCount
+		}
 		if err != nil {
 			send(h.newStoreFailure(err))
 			return
