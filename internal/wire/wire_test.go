@@ -157,7 +157,12 @@ func removeLastExtension(message Message) Message {
 		return &StoreReply{Context: message.Context, Receipt: message.Receipt}
 	case *Reconcile:
 		request := *message
-		if request.ViewDelta = nil; message.ViewDelta == nil {
+		switch {
+		case message.PageLimit != nil:
+			request.PageLimit = nil
+		case message.ViewDelta != nil:
+			request.ViewDelta = nil
+		default:
 			request.ShortIDs = nil
 		}
 		return &request
@@ -204,9 +209,12 @@ func removeLastExtension(message Message) Message {
 func TestDecodeRejectsMalformedMessages(t *testing.T) {
 	inputs := [][]byte{{FormatVersion + 1, 2}, {FormatVersion, 0}, {FormatVersion - 1, 2}, {FormatVersion, 127}, Encode(&History{View: view.View{ID: view.ID{Keyspace: 1}}, Listed: []bool{true}})}
 	for _, message := range drawMessages(2) {
-		encoded, shorter := Encode(message), removeLastExtension(message)
+		encoded, isValidLength := Encode(message), map[int]bool{}
+		for shorter := message; !isValidLength[len(Encode(shorter))]; shorter = removeLastExtension(shorter) {
+			isValidLength[len(Encode(shorter))] = true
+		}
 		for length := range encoded {
-			if length != len(Encode(shorter)) && length != len(Encode(removeLastExtension(shorter))) {
+			if !isValidLength[length] {
 				inputs = append(inputs, encoded[:length])
 			}
 		}
