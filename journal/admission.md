@@ -50,6 +50,8 @@ Requests of all peers for an absent key, on 60 simulated servers (`TestFailingLo
 | old, stepped back | 85 | 462; 249 | 276 |
 | new, stepped back | 40 | 79; 57 | 88 |
 
+These figures counted a relayed attempt three times, and included the reader's other relayed calls. [Bug 26](bug-26-seed-dependent-tests.md) has the corrected counts.
+
 The walk beyond the replicas cost 25 requests and cannot help when most replicas have replied. Each bridge without a quorum was replaced at once, so a round had five bridges instead of three.
 
 ## Refusals and failures without an overload

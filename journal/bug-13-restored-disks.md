@@ -12,7 +12,9 @@ State: partly fixed
 
 **A coordinator restored from a backup** was detected only if a reachable coordinator had heard of its lost writes. Waiting for all the others would stop a live majority, and no rule among coordinators alone can do better: to the one that missed those writes, a restore looks like a restart. So servers are witnesses. Each renewal names the latest epoch that its server knows, and until a restarted coordinator has followed a leader, it votes for no log that ends before the epoch of 3 servers, or of most that it has heard (`witness.go`). That also stops the restore or wipe of all coordinators. `TestRestoredDiskDoesNotVoteAgainstTheServers` and `TestCoordinatorsThatAreAllRestoredOrWipedElectNoLeader` fail without it, and `TestFalseEpochsOfTwoServersPreventNoElection` bounds the trust. A bare majority that restarts now waits for the first renewal of a server, and 3 lying servers can keep it waiting until the other coordinators return.
 
-**`WATERMARK`** is now synced before an update returns, and concurrent updates share the sync. `TestLogThatIsLostWithThePowerIsNoticed` fails without it. `TestUnsyncedWriteIsNeitherReadNorConfirmed` expected 2 syncs in all for 5 writes, and now 2 of the log. On a shared machine, `BenchmarkIngest` (50 sequential writes of 400 records) took 433 to 491 ms before and 464 to 711 ms after, in three alternating runs.
+A tester (a model) then showed a way around the vote: a leader that was paused before the backup resumed in its old term, and committed with the restored disk. After that fork the witness rule blocked every election. A leader that has not ticked for two election timeouts now steps down before it sends anything, so it needs a vote (`TestPausedLeaderDoesNotResumeBesideARestoredDisk`; the script `paused_leader_bypasses_witnesses.py` passes). Refusing a leader's appends on the servers' word was rejected: while a leader works, honest servers do not call a restarted follower, so a few liars could keep it out. Two more gaps were closed with it. A coordinator that no server reaches uses the epoch that the others have heard (`TestRestartedCoordinatorThatNoServerReachesUsesAnothersWitnesses`). After a restart of all coordinators, they wait up to three renewal intervals for the first server (`TestRestoredCoordinatorsWaitForTheFirstServer`). By reading, a fork that nobody could witness can still end without a leader once the coordinator with the lost entries returns.
+
+**`WATERMARK`** is now synced before an update returns, and concurrent updates share the sync. `TestLogThatIsLostWithThePowerIsNoticed` fails without it. `TestUnsyncedWriteIsNeitherReadNorConfirmed` expected 2 syncs in all for 5 writes, and now 2 of the log, which a tester (a model) judged as strict. On a shared machine, `BenchmarkIngest` (50 sequential writes of 400 records) took 433 to 491 ms before and 464 to 711 ms after, in three alternating runs.
 
 **Tests for servers.** `TestRestoredServersWaitForTheIntactHolders`, `TestBackupOfAStoppedServerIsRefusedAfterItsFirstAcknowledgement`, `TestWaiverEndsTheWaitForAReplicaThatNeverReturns`. The tester's `backup_during_coordinator_outage.py` passes. `known_bugs.py 13` still shows the bug, since it restores every holder.
 

@@ -16,9 +16,11 @@ import (
 // countLookupRequests returns the requests that all peers send for an absent lookup by
 // reader, those of bridges and the reader's relayed attempts included. Such an attempt counts
 // twice: when it is sealed, and when it is sent. The reader also relays heartbeats and
-// requests for seeds, at times that do not depend on the lookup.
+// requests for seeds, at times that do not depend on the lookup. Those have their own bound.
 func (n *network) countLookupRequests(reader *simulation.Node, content []byte, expected lookup.Outcome) (count int) {
 	n.t.Helper()
+	const maxOtherRelayCount = keyspace.ReplicaCount // the requests of one calm lookup
+	otherRelayCount := 0
 	isCounted := false // about the previous message, which a Relay carries
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
 		switch message := message.(type) {
@@ -27,6 +29,9 @@ func (n *network) countLookupRequests(reader *simulation.Node, content []byte, e
 		case *wire.DelegatedRead:
 			isCounted = true
 		case *wire.Relay:
+			if !isCounted && from == reader.Endpoint {
+				otherRelayCount++
+			}
 			isCounted = isCounted && from == reader.Endpoint
 		default:
 			isCounted = false
@@ -37,7 +42,9 @@ func (n *network) countLookupRequests(reader *simulation.Node, content []byte, e
 	}
 	n.expectOutcome(reader, content, expected)
 	n.Run(n.Config.RequestTimeout)
-	n.Observe = nil
+	if n.Observe = nil; otherRelayCount > maxOtherRelayCount {
+		n.t.Errorf("%s relayed %d requests beside those of the lookup, expected at most %d", reader.Name, otherRelayCount, maxOtherRelayCount)
+	}
 	return count
 }
 
