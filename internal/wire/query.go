@@ -237,15 +237,7 @@ type QueryReply struct {
 	Threshold flow.Threshold
 	// FullStore is set only in the reply to a health query.
 	FullStore *FullStore
-	// WriteGrace is set while the server has no lease, but still acknowledges writes.
-	WriteGrace *WriteGrace
 }
-
-// WriteGrace says that a server's lease ended less than the write grace ago.
-type WriteGrace struct{}
-
-// Code implements codec.Value.
-func (*WriteGrace) Code(*codec.Codec) {}
 
 // FullStore says that a store has 99% of its quota of entries.
 type FullStore struct{}
@@ -270,7 +262,6 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Labels, MaxGroupCount)
 	codec.Uint(c, &m.Threshold)
 	codec.Extension(c, 2, &m.FullStore)
-	codec.Extension(c, 4, &m.WriteGrace)
 }
 
 // Heartbeat tells a server that a client is online.

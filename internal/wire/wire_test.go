@@ -180,9 +180,7 @@ func removeLastExtension(message Message) Message {
 		return &reply
 	case *QueryReply:
 		reply := *message
-		if reply.WriteGrace = nil; message.WriteGrace == nil {
-			reply.FullStore = nil
-		}
+		reply.FullStore = nil
 		return &reply
 	case *Renew:
 		request := *message
