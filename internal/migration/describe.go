@@ -85,7 +85,7 @@ func getOptionalShare(t tally) *float64 {
 func (g *governor) describeWait(s *state, input *planInput, r *reading) string {
 	phase := s.installed.phase
 	switch {
-	case input.isInstalled && s.target == phase && s.isAwaitingEnforcement(input):
+	case input.isInstalled && s.isAwaitingEnforcement(input):
 		return g.describeEnforcementWait()
 	case s.target != phase || input.phase != phase || s.installed.required != input.latest.Required:
 		return fmt.Sprintf("every server to learn the policy of %s, which takes up to %s",

@@ -38,7 +38,11 @@ func TestRollingUpgradeAndDowngradeStepInTime(t *testing.T) {
 					s.setVersion(s.clients[i/10:i/10+1], version)
 				}
 			}
-			t.Logf("%s after %s", expected, s.runUntilPhase(expected, s.getRetention()+s.getMaxStepDelay(expected)))
+			timeout := s.getMaxStepDelay(expected)
+			if version == newVersion {
+				timeout += s.getRetention()
+			}
+			t.Logf("%s after %s", expected, s.runUntilPhase(expected, timeout))
 			s.runFor(30 * time.Second)
 		}
 		changeVersion(0, 30, newVersion, PreferNew)

@@ -83,8 +83,10 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 		input.isStopDue = g.isStopDue(s, input)
 	}
 	g.advanceSample(s, input, observation)
-	// Statuses show the predecessor of such a policy, so only an urgent successor follows it.
-	if s.isAwaitingEnforcement(input) && s.target >= input.phase && input.canConfirmNew {
+	// Statuses show the predecessor of such a policy, so its successor waits, unless that
+	// cancels the step to PreferNew or v2 confirms no write.
+	isCanceled := s.target < input.phase && s.installed.required.Contains(oldVersion)
+	if s.isAwaitingEnforcement(input) && !isCanceled && input.canConfirmNew {
 		return codec.Encode(s), nil, nil
 	}
 	next := s.planner.planPolicy(input, s.target)

@@ -49,8 +49,19 @@ func (c *checker) isHiding(span interval) bool {
 
 // isStopJustified reports whether the step from one policy to the next may stop v1 writes.
 func (c *checker) isStopJustified(from, to *policy) bool {
-	return from.refusesOldReaders() || to.refusesOldReaders() ||
-		from.Phase == history.PreferNew && to.Phase == history.PreferNew && c.findStepViolation(to.issued, c.header.NewOnlyGate, true, farPast) == ""
+	if from.refusesOldReaders() || to.refusesOldReaders() {
+		return true
+	}
+	gate := c.header.NewOnlyGate
+	if from.Phase != history.PreferNew || to.Phase != history.PreferNew || !c.isMeasured(to.issued, gate) {
+		return false
+	}
+	rule := c.findStepViolation(to.issued, gate, true, farPast)
+	if rule == RuleGateNotMet && c.isLongSplitStep(to.issued, gate, true) {
+		c.report.LongSplitSteps.addExample("policy %d stopped v1 writes at %v", to.Sequence, to.issued.end)
+		return true
+	}
+	return rule == ""
 }
 
 // judgeV1Writes checks the rules for stopping and resuming v1 writes in every policy.

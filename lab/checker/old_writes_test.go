@@ -36,6 +36,10 @@ var oldWriteCases = []ruleCase{
 		b.addAdoption(0, share)
 		b.addPolicy(40, 2, preferNew).V1Stopped = true
 	}},
+	{"v1 writes stop before any adoption sample", RuleV1StoppedEarly, preferNew, 50, 0, func(b *builder, at float64) {
+		b.addAdoption(at, 1)
+		b.addPolicy(40, 2, preferNew).V1Stopped = true
+	}},
 	{"v1 writes stop during a hold", RuleV1StoppedEarly, preferNew, 30, 50, func(b *builder, at float64) {
 		b.addAdoption(0, 1)
 		b.addCommand(at, history.CommandHoldPhase)

@@ -22,14 +22,13 @@ func (c *checker) judgePhaseChanges() {
 		if from.Phase == history.NewOnly || to.Phase == history.NewOnly {
 			gate = c.header.NewOnlyGate
 		}
-		isMeasured := gate > 0 && len(c.migration.adoption) > 0 && c.migration.adoption[0].start <= to.issued.end
 		rule := c.findStepViolation(to.issued, gate, isForward, phaseStart)
 		isLongSplit := rule != "" && rule != RuleHeldPhaseChanged && c.isLongSplitStep(to.issued, gate, isForward)
 		switch {
 		case max(to.rank-from.rank, from.rank-to.rank) > 1:
 			c.report.addViolation(RuleSkippedPhase, "%s", description)
 		case !isForward && requests.consume(to.issued, rule == "" || isLongSplit):
-		case !isMeasured && rule != RuleHeldPhaseChanged:
+		case !c.isMeasured(to.issued, gate) && rule != RuleHeldPhaseChanged:
 			c.report.addProblem("policy %d changes the phase, but the history has no gate or no earlier adoption sample", to.Sequence)
 		case isLongSplit:
 			c.report.LongSplitSteps.addExample("%s", description)
@@ -40,6 +39,11 @@ func (c *checker) judgePhaseChanges() {
 			requests.dropBefore(phaseStart)
 		}
 	}
+}
+
+// isMeasured reports whether the history has a gate and an adoption sample for a step within issued.
+func (c *checker) isMeasured(issued interval, gate float64) bool {
+	return gate > 0 && len(c.migration.adoption) > 0 && c.migration.adoption[0].start <= issued.end
 }
 
 // findStepViolation judges an unrequested step within issued, out of a phase that

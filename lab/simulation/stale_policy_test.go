@@ -127,7 +127,7 @@ func TestRenewalOutlastsTheWriteGraceWithoutCoordinators(t *testing.T) {
 }
 
 func TestCutOffProviderIsStoredOnlyWithEveryKeyspaceThatTheStatusRequires(t *testing.T) {
-	for name, added := range map[string]keyspace.Version{"prefer-new": newVersion, "resumed v1 writes": oldVersion} {
+	for name, added := range map[string]keyspace.Version{"prefer-new": newVersion, "resumed v1 writes": oldVersion, "a further step back": oldVersion} {
 		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 40, 40, useGatesBelowASplit, func(p *config.Parameters) { p.WriteGrace = time.Minute })
 			n.AddPeer(config.RoleClient, newVersion)
@@ -141,6 +141,10 @@ func TestCutOffProviderIsStoredOnlyWithEveryKeyspaceThatTheStatusRequires(t *tes
 			n.Partition(append(n.getReplicas(oldVersion+newVersion-added, content)[:16], provider))
 			for _, command := range commands {
 				n.execute(command)
+			}
+			if name == "a further step back" {
+				n.Run(3 * n.Config.MembershipLease)
+				n.execute(policy.CommandStepBack)
 			}
 			if !n.WaitUntil(5*time.Minute, func() bool {
 				status, err := n.GetStatus()
