@@ -1,6 +1,6 @@
 # Bug 25: the models were stricter than the product
 
-State: partly fixed
+State: fixed
 
 **Found by** a model's review of the journal and documents.
 
@@ -12,4 +12,4 @@ State: partly fixed
 
 **Tests.** `TestModelHasNoAbsenceQuorumAfterRestoresAndShrinks`. `TestTestsReportEachRemovedRule` shows that it fails without each of three rules.
 
-**Still open.** The phase model.
+**The phase model** now has a provider that checks its policy with cut-off servers, starts a request up to one tick later, and sends it for one more. `TestModelFindsViolationWithoutEachRule` shows that it fails if the wait for new-only omits either tick, or starts before the policy is [enforced](bug-1-v1-writes-beyond-a-split.md).
