@@ -46,7 +46,7 @@ var mutations = []mutation{
 		{"internal/migration/bridge/bridge.go", "router.Network.ID, entry.Multihash, id))", "router.Network.ID, entry.Multihash, id))\nreply.Conversions[len(reply.Conversions)-1].Position[0] ^= 1"},
 	}},
 	{"the command that resumes v1 writes", "step-back", checker.RuleV1ResumedWithoutCommand, []replacement{
-		{"internal/migration/planner.go", "if p.isResumeRequested && input.phase < NewOnly {", "if target < NewOnly {"},
+		{"internal/migration/planner.go", "if p.isResumeRequested && input.phase < NewOnly {", "if target < NewOnly && !input.isStopDue {"},
 	}},
 	{"claim signature", "forged-replies", checker.RuleForgedProvider, []replacement{
 		{"internal/lookup/collector.go", "claim.Verify(c.network, c.multihash)", "true"},
