@@ -43,7 +43,7 @@ func TestMarkerVerdicts(t *testing.T) {
 		expectedVerdict, allowedVerdict string
 	}{
 		"error": {func(t testing.TB) { t.Errorf("got %d", 1) }, "skipped", "skipped"},
-		"fatal": {func(t testing.TB) { t.Fatalf("got %d", 1); panic("Fatalf returned") }, "skipped", "skipped"},
+		"fatal": {assertFatally, "skipped", "skipped"},
 		"pass":  {func(testing.TB) {}, "failed", "passed"},
 		"panic": {func(testing.TB) { panic("not an assertion") }, "panicked", "panicked"},
 	} {
@@ -54,4 +54,11 @@ func TestMarkerVerdicts(t *testing.T) {
 			t.Errorf("%s: AllowFailure %s, expected %s", name, verdict, testCase.allowedVerdict)
 		}
 	}
+}
+
+// assertFatally panics if Fatalf returns.
+func assertFatally(t testing.TB) {
+	stop := t.Fatalf
+	stop("got %d", 1)
+	panic("Fatalf returned")
 }
