@@ -12,6 +12,6 @@ State: partly fixed
 
 **Tests.** `TestModelHasNoAbsenceQuorumAfterRestoresAndShrinks`, which fails without (a). There is no script.
 
-**Still open.** Two holders are displaced, and both newcomers and the third holder are lost before any copy. The holders are then listed but no replicas, and no gap names them: `TestModelHasNoAbsenceQuorumAfterTheSuccessorsOfDisplacedHoldersAreLost`. Requiring every member of the region in that clause would close it unless the region has split. That was not tried.
+**Still open.** The newcomer is lost before it copies, but the holder stays displaced, as when the newcomer returns with an empty disk. The other two holders are lost too. No gap then names the holder. The search of the model leaves out the histories with such a loss, and one of them is `TestModelHasNoAbsenceQuorumAfterTheSuccessorsOfDisplacedHoldersAreLost`. Requiring every member of the region in that clause would close it unless the region has split. That was not tried.
 
 **Cost.** After 3 losses from a replica set, one more silent replica delays absence until its removal.
