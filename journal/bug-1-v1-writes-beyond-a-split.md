@@ -18,4 +18,8 @@ The wait can last an hour, so the step now stops v1 writes first and refuses old
 
 **Replaced tests.** The governor's tests allowed 15 s for every step. For new-only they allow 15 s + W + 2 L = 24 s, since the old bound ends before a request does. Three privacy tests started their write at the first policy that refused old readers; they now start it at the last that requires v1. The checker's `v1_stopped_early` accepted a stop only in new-only; it now also accepts one in prefer-new that the gate of new-only justifies.
 
+A model that had not written the change reviewed these replacements and those of bugs 14, 62 and 72. It found two that were laxer than needed, which are corrected.
+
+**Mixed releases.** The guarantee needs this release on the coordinators and the new providers.
+
 **Not traced.** The leak of seed 19, whose sender was a server. The seed's course has changed since. Repair still copies v1 records that were written before the stop.

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The fix of [bug 48](bug-48-sample-dropped-live-misses.md) counted overdue records as misses, and a round failed beyond its limit of misses.
 
-**Fix.** A round follows the 4,096 misses that expire last, and waits until the others have expired. A renewal in v1 alone still fails it.
+**Fix.** A round follows the 4,096 misses that expire last, and waits until the others have expired. Only a lease that was signed after the reading still fails it; before, so did a later lease of another replica.
 
-**Tests.** `TestMoreMissesThanARoundFollowsOnlyDelayTheMark`.
+**Tests.** `TestMoreMissesThanARoundFollowsOnlyDelayTheMark`, `TestLaterLeaseOfAnotherReplicaIsNoRenewal`.
 
 **Cost.** Such a sample takes up to one record lifetime.

@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** `TestReplicaThatLacksAMissDoesNotSettleIt`, `TestMissBlocksTheMarkAfterTheLifetimeIsRaised`.
 
-**Cost.** More misses are followed, each for at most one record lifetime. The fix caused [bug 135](bug-135-withdrawals-blocked-the-mark.md).
+**Cost.** More misses are followed, each for at most one record lifetime. The sample waits while every upgraded replica of a range is full, where no write is confirmed either. The fix caused [bug 135](bug-135-withdrawals-blocked-the-mark.md).

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A bridge's reply had one page.
 
-**Fix.** The reader names the pages that its limit needs, and the bridge sends up to 16, or 1 MiB (extension 2 of both messages). Beyond those 1,024 providers the list is partial.
+**Fix.** The reader names the pages that its limit needs, and the bridge sends up to 16, or 1 MiB (extension 2 of both messages). Beyond those 1,024 providers the list is partial. A bridge of `e1c6e05` still sends one page.
 
 **Tests.** `TestOldReaderGetsMoreThanOnePageThroughBridges`.
 

@@ -52,6 +52,8 @@ type round struct {
 	ranges, misses               []*task
 	presentCount, abandonedCount int
 	hasFailed                    bool
+	// maxSampledExpiry bounds the leases that were signed before the reading ended.
+	maxSampledExpiry int64
 	// unfollowedExpiry, unless it is 0, is at least that of every miss beyond maxMissCount.
 	unfollowedExpiry int64
 	// updateTime is that of the last reply.
@@ -159,8 +161,11 @@ func (r *round) addMisses(misses []wire.Miss, dueTime time.Duration) {
 func (r *round) settleMiss(t *task, reply *wire.SampleReply, retryTime time.Duration, cutoff int64) {
 	// A replica may lack a record that others have, so an empty reply settles only an expired miss.
 	if len(reply.Misses)+reply.AbandonedCount > 0 || reply.PresentCount == 0 && t.miss.Expiry > cutoff {
-		// Several records of a key and a provider share a task's bounds.
-		r.hasFailed = len(reply.Misses) > 0 && !slices.ContainsFunc(reply.Misses, func(miss wire.Miss) bool { return miss.Expiry <= t.miss.Expiry })
+		// A later expiry alone is no renewal, since the sampled replica may have lacked a lease.
+		for _, miss := range reply.Misses {
+			r.hasFailed = r.hasFailed || miss.Expiry > max(t.miss.Expiry, r.maxSampledExpiry)
+			t.miss.Expiry = max(t.miss.Expiry, miss.Expiry)
+		}
 		t.postpone(retryTime)
 		return
 	}

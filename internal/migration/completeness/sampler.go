@@ -71,6 +71,9 @@ func (s *Sampler) Advance(input Input) {
 		}
 		s.current = r
 	}
+	if !r.hasResult() || r.maxSampledExpiry == 0 {
+		r.maxSampledExpiry = s.host.Now().Add(s.parameters.RecordLifetime + s.parameters.ClockTolerance).UnixMilli()
+	}
 	if r.unfollowedExpiry <= s.getCutoff() {
 		r.unfollowedExpiry = 0
 	}

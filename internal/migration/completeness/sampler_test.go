@@ -109,7 +109,7 @@ func (n *modelNetwork) run(timeout time.Duration) *Status {
 
 // addRenewedMiss is a record whose provider keeps renewing it in v1 alone.
 func (n *modelNetwork) addRenewedMiss(reply *wire.SampleReply, key wire.ProviderKey) {
-	reply.Misses = append(reply.Misses, wire.Miss{Key: key, Expiry: int64(n.world.Elapsed() / time.Hour)})
+	reply.Misses = append(reply.Misses, wire.Miss{Key: key, Expiry: n.Now().Truncate(time.Hour).Add(n.parameters.RecordLifetime).UnixMilli()})
 }
 
 func TestProductionSampleIsSmallAndSpread(t *testing.T) {
@@ -202,6 +202,25 @@ func TestMoreMissesThanARoundFollowsOnlyDelayTheMark(t *testing.T) {
 	}
 	if status := n.run(3 * time.Hour); !n.sampler.HasPassed() {
 		t.Errorf("after the misses expired, got %+v", status)
+	}
+}
+
+func TestLaterLeaseOfAnotherReplicaIsNoRenewal(t *testing.T) {
+	n := newModelNetwork(40, 1000, 100)
+	staleExpiry, expiry, seen := n.Now().Add(time.Hour), n.Now().Add(3*time.Hour), map[wire.ProviderKey]bool{}
+	n.addFaulty = func(reply *wire.SampleReply, key wire.ProviderKey) {
+		switch {
+		case !seen[key]:
+			seen[key], reply.Misses = true, append(reply.Misses, wire.Miss{Key: key, Expiry: staleExpiry.UnixMilli()})
+		case n.Now().Before(staleExpiry):
+			reply.Misses = append(reply.Misses, wire.Miss{Key: key, Expiry: expiry.UnixMilli()})
+		}
+	}
+	if status := n.run(2 * time.Hour); n.sampler.HasPassed() || n.sampler.current.hasFailed {
+		t.Fatalf("before the later leases expired, got %+v", status)
+	}
+	if status := n.run(2 * time.Hour); !n.sampler.HasPassed() {
+		t.Errorf("after they expired, got %+v", status)
 	}
 }
 
