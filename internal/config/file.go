@@ -57,14 +57,14 @@ func (d *Duration) UnmarshalText(text []byte) error {
 	return (&duration{(*time.Duration)(d)}).UnmarshalText(text)
 }
 
-// decodeFile decodes the TOML file at path over the defaults in document.
-func decodeFile(path string, document any) error {
+// decodeFile decodes the TOML file at path over the defaults in document. emptyRemedy ends the error for an empty file.
+func decodeFile(path string, document any, emptyRemedy string) error {
 	data, err := os.ReadFile(path)
 	if err != nil {
 		return err
 	}
 	if len(data) == 0 {
-		return fmt.Errorf(`%s is empty, as after a loss of power; restore it, or write "format_version = 1" into it for the defaults`, path)
+		return fmt.Errorf("%s is empty, as after a loss of power; %s", path, emptyRemedy)
 	}
 	data, _, err = transform.Bytes(unicode.BOMOverride(unicode.UTF8.NewDecoder()), data)
 	if err != nil {

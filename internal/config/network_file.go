@@ -98,7 +98,7 @@ func getDefaultReannounceInterval(recordLifetime time.Duration) time.Duration {
 func LoadNetwork(path string) (*Network, error) {
 	network := &Network{Parameters: NewProductionParameters()}
 	file := newNetworkFile(network)
-	if err := decodeFile(path, file); err != nil {
+	if err := decodeFile(path, file, `it needs the id and the coordinators: restore it, or copy the output of "network show" on another peer`); err != nil {
 		return nil, err
 	}
 	network.Revision, network.Coordinators, network.Bootstrap = file.Revision, network.AddHostNames(file.Coordinators), network.AddHostNames(file.Bootstrap)

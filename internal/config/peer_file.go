@@ -17,7 +17,7 @@ type peerFile struct {
 // result. Omitted keys take the defaults of a server.
 func LoadPeer(path string, overrides ...Override) (Peer, error) {
 	file := peerFile{Peer: NewPeer(RoleServer)}
-	if err := decodeFile(path, &file); err != nil {
+	if err := decodeFile(path, &file, `restore it, or write "format_version = 1" into it for the defaults of a server`); err != nil {
 		return Peer{}, err
 	}
 	if err := file.ApplyOverrides(overrides); err != nil {
