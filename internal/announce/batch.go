@@ -184,7 +184,7 @@ func (p *Provider) announceProvided(multihashes [][]byte, options writeOptions, 
 	var serials []uint64
 	p.editCatalog(func(e *edit) (err error) {
 		if serials, err = p.Catalog.Get(multihashes); err == nil {
-			b, err = p.leaseItems(e, multihashes, serials)
+			b, err = p.leaseItems(e, multihashes, serials, options.isRenewal)
 		}
 		return err
 	}, func(err error) {

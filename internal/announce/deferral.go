@@ -1,69 +1,124 @@
 package announce
 
 import (
-	"cmp"
 	"math"
+	"time"
 
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
 )
 
-// minDeferredCount is the ids from which a transfer is too long for a rotation to repeat it.
+// minDeferredCount is the ids in flight from which a rotation would take too long to send them too.
 const minDeferredCount = record.MaxBatchSize
 
-// deferral lets rotations pass the serials of a long transfer. Holders lack the records that
-// it has yet to send, and a page that sent them too would delay every later renewal. So those
-// serials get only their leases, and a sweep confirms them once the transfer has ended.
+// deferral lets rotations pass the serials of long transfers. Holders lack the records that
+// those have yet to send, and a page that sent them too would delay every later renewal. So
+// these serials get only their leases, and a sweep confirms them after the transfers.
 type deferral struct {
-	// number orders the transfers by their start.
-	number uint64
-	// expiry is the earliest that was confirmed for the ids that pages left unconfirmed, or 0 without any.
-	expiry int64
-	// pageCount is the pages that are under way.
-	pageCount int
-	// hasEnded means that the transfer has ended.
-	hasEnded bool
+	// transfers has the number of each pending set that is being sent, and transferCount is the last.
+	transfers     map[*pendingSet]uint64
+	transferCount uint64
+	// waiting describes the ids for the next sweep, and sweeping those of the running one. Neither counts them.
+	waiting, sweeping pendingSet
+	// awaitedNumber is the last transfer that the next sweep waits for, and nextSweepTime an uptime.
+	awaitedNumber uint64
+	nextSweepTime time.Duration
+	timer         *host.Timer
 }
 
 // markSending notes that the ids of set are being sent, until untrack.
 func (p *Provider) markSending(set *pendingSet) {
-	p.transferCount++
-	p.deferrals[set] = &deferral{number: p.transferCount}
+	d := &p.deferral
+	d.transferCount++
+	d.transfers[set] = d.transferCount
 }
 
-// findLongTransfer returns the first of those with the lowest first serial, or nil.
-func (p *Provider) findLongTransfer() (found *pendingSet) {
-	for set, d := range p.deferrals {
-		if d.hasEnded || set.count < minDeferredCount {
-			continue
-		}
-		if found == nil || cmp.Or(cmp.Compare(set.firstSerial, found.firstSerial), cmp.Compare(d.number, p.deferrals[found].number)) < 0 {
-			found = set
-		}
+// getFirstDeferredSerial returns the lowest serial of the transfers, or 0 if they are short.
+func (p *Provider) getFirstDeferredSerial() uint64 {
+	var total pendingSet
+	for set := range p.deferral.transfers {
+		total.merge(*set)
 	}
-	return found
+	if total.count < minDeferredCount {
+		return 0
+	}
+	return total.firstSerial
 }
 
-// getDeferred describes the ids that wait for the sweep of a deferral. It does not count them.
-func (p *Provider) getDeferred() (total pendingSet) {
-	for set, d := range p.deferrals {
-		if d.expiry != 0 {
-			total.merge(pendingSet{firstSerial: set.firstSerial, expiry: d.expiry})
-		}
-	}
+// getDeferred describes the ids that pages have left to a sweep.
+func (p *Provider) getDeferred() pendingSet {
+	total := p.deferral.waiting
+	total.merge(p.deferral.sweeping)
 	return total
 }
 
-// advanceDeferral follows the end of the transfer of set, and that of each of its pages.
-func (p *Provider) advanceDeferral(set *pendingSet) {
-	switch d := p.deferrals[set]; {
-	case !d.hasEnded || d.pageCount > 0:
-	case d.expiry == 0:
-		delete(p.deferrals, set)
-	default:
-		s := &sweep{provider: p, serials: record.SerialRange{First: set.firstSerial, Last: math.MaxUint64}, isRenewal: true, timeout: DefaultTimeout, confirmedExpiry: d.expiry}
-		s.start(func() {
-			delete(p.deferrals, set)
-			p.scheduleSave()
+// addDeferred leaves the ids from firstSerial on, which were confirmed until expiry, to a sweep.
+func (p *Provider) addDeferred(firstSerial uint64, expiry int64) {
+	d := &p.deferral
+	if d.waiting.firstSerial == 0 {
+		d.awaitedNumber = d.transferCount
+	}
+	d.waiting.merge(pendingSet{firstSerial: firstSerial, expiry: expiry})
+	p.scheduleDeferredSweep()
+}
+
+func (p *Provider) scheduleDeferredSweep() {
+	if d := &p.deferral; d.waiting.firstSerial != 0 {
+		d.timer.Schedule(max(d.nextSweepTime-p.Router.Uptime(), 0))
+	}
+}
+
+// startDeferredSweep runs few sweeps, since each reads the whole index.
+func (p *Provider) startDeferredSweep() {
+	d := &p.deferral
+	for _, number := range d.transfers {
+		if number <= d.awaitedNumber {
+			return
+		}
+	}
+	if d.sweeping.firstSerial != 0 || d.waiting.firstSerial == 0 {
+		return
+	}
+	d.sweeping, d.waiting, d.nextSweepTime = d.waiting, pendingSet{}, p.Router.Uptime()+p.Router.Network.ReannounceInterval/bucketCount
+	s := &sweep{provider: p, serials: record.SerialRange{First: d.sweeping.firstSerial, Last: math.MaxUint64}, isRenewal: true, timeout: DefaultTimeout, confirmedExpiry: d.sweeping.expiry}
+	s.start(func() {
+		d.sweeping = pendingSet{}
+		p.scheduleSave()
+		p.scheduleDeferredSweep()
+	})
+}
+
+// awaitConversions precedes a seek in a keyspace with a converter. It waits for no conversion
+// of a long transfer, and leaves those ids out of the page.
+func (r *rotation) awaitConversions(c *converter, done func(error)) {
+	p, firstDeferred := r.provider, r.provider.getFirstDeferredSerial()
+	r.indexLimit, r.omitsUnconverted = p.lastSerial, false
+	convert := func() {
+		c.updateIndex(func(isCurrent bool, err error) {
+			if isCurrent || err != nil {
+				done(err)
+			} else {
+				r.awaitConversions(c, done)
+			}
 		})
 	}
+	if firstDeferred == 0 {
+		convert()
+		return
+	}
+	var unconverted []store.Provided
+	var err error
+	p.Router.Offload(func() { unconverted, err = p.Catalog.ListUnconverted(r.version, 1) }, func() {
+		switch {
+		case err != nil || len(unconverted) == 0:
+			done(err)
+		case unconverted[0].Serial < firstDeferred:
+			convert()
+		default:
+			r.indexLimit, r.omitsUnconverted = min(r.indexLimit, unconverted[0].Serial-1), true
+			p.updateIndexes()
+			done(nil)
+		}
+	})
 }

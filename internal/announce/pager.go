@@ -2,6 +2,7 @@ package announce
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 
@@ -37,6 +38,9 @@ type pager struct {
 	// splitSerial, if not 0, is a serial that no lease spans: each lies below it or starts from it.
 	splitSerial uint64
 
+	// indexLimit, if not 0, is the last serial for a seek, through which the index is current.
+	indexLimit uint64
+
 	// indexedSerial is the last serial that the index had at the last seek.
 	indexedSerial uint64
 	// The next page reuses these while they are recent.
@@ -52,15 +56,21 @@ func (g *pager) isSelected(item store.Provided) bool {
 // seek finds the first selected item from start onwards.
 func (g *pager) seek(start uint64, done func(offset uint64, exists bool, err error)) {
 	p := g.provider
-	g.indexedSerial = p.lastSerial
+	g.indexedSerial = cmp.Or(g.indexLimit, p.lastSerial)
 	var offset uint64
 	var exists bool
-	p.readIndex(g.version, func() error {
+	scan := func() error {
 		return p.scanIndex(g.version, start, func(itemOffset uint64, item store.Provided) bool {
 			offset, exists = itemOffset, g.isSelected(item)
 			return !exists
 		})
-	}, func(err error) { done(offset, exists, err) })
+	}
+	if g.indexLimit == 0 {
+		p.readIndex(g.version, scan, func(err error) { done(offset, exists, err) })
+		return
+	}
+	var err error
+	p.Router.Offload(func() { err = scan() }, func() { done(offset, exists, err) })
 }
 
 // load returns up to about maxCount items from first, the result of a seek, to

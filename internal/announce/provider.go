@@ -38,14 +38,12 @@ type Provider struct {
 	// lastSerial is at least every serial that a finished edit has added.
 	lastSerial uint64
 	pending    map[*pendingSet]bool
-	// deferrals has the pending sets that are being sent, or whose deferral has work left.
-	deferrals     map[*pendingSet]*deferral
-	transferCount uint64
-	throttle      *throttle
-	isIndexing    [keyspace.MaxVersion + 1]bool
-	converters    [keyspace.MaxVersion + 1]*converter
-	queue         queue
-	backlog       backlog
+	deferral   deferral
+	throttle   *throttle
+	isIndexing [keyspace.MaxVersion + 1]bool
+	converters [keyspace.MaxVersion + 1]*converter
+	queue      queue
+	backlog    backlog
 	// rotations renews the catalog in each keyspace that the policy names.
 	rotations [keyspace.MaxVersion + 1]*rotation
 	timing    timing
@@ -64,8 +62,9 @@ func NewProvider(config Config) (*Provider, error) {
 	if err := store.Load(config.Catalog, &saved); err != nil {
 		return nil, fmt.Errorf("load the provider state: %w", err)
 	}
-	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, deferrals: map[*pendingSet]*deferral{}, passes: map[*pass]bool{}, throttle: newThrottle(config.Router, config.MaxRate)}
+	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, passes: map[*pass]bool{}, throttle: newThrottle(config.Router, config.MaxRate)}
 	saved.serial = getFirstSerial(p.Router, saved.serial)
+	p.deferral = deferral{transfers: map[*pendingSet]uint64{}, timer: host.NewTimer(p.Router, p.startDeferredSweep)}
 	p.queue.timer = host.NewTimer(p.Router, p.expireWaitingCalls)
 	p.signer, p.lastSerial = signer{counters: saved.counters, network: p.Router.Network, key: p.Key, addresses: p.Addresses}, saved.serial-1
 	p.saveTimer, p.checkTimer = host.NewTimer(p.Router, p.saveState), host.NewTimer(p.Router, p.checkRotations)

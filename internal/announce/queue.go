@@ -137,7 +137,7 @@ func (p *Provider) saveCalls(calls []call, list multihashList, onFailure func(),
 	p.editCatalog(func(e *edit) error {
 		serials, _, err := p.addItems(e, list.items)
 		if err == nil {
-			b, err = p.leaseItems(e, list.items, serials)
+			b, err = p.leaseItems(e, list.items, serials, false)
 		}
 		return err
 	}, func(err error) {

@@ -1,7 +1,6 @@
 package announce
 
 import (
-	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -37,8 +36,8 @@ type rotation struct {
 	// maxPageExpiry bounds what the present page may record. Ids that were added since
 	// its seek are not in it, and may have a shorter lease.
 	maxPageExpiry int64
-	// transfer is the long transfer whose serials the present page defers, or nil.
-	transfer *pendingSet
+	// omitsUnconverted means that the catalog has ids beyond indexLimit which the present page lacks.
+	omitsUnconverted bool
 }
 
 func (p *Provider) addRotation(version keyspace.Version, s schedule) *rotation {
@@ -211,7 +210,18 @@ func (r *rotation) step() {
 	}
 	r.maxPageExpiry = math.MaxInt64
 	r.cursorTime = min(r.cursorTime, p.getNow().Add(p.Router.Network.ReannounceInterval).UnixMilli()) // the clock may have been set back
-	r.seekPage(r.cursor)
+	c := p.getConverter(r.version)
+	if c == nil {
+		r.seekPage(r.cursor)
+		return
+	}
+	r.awaitConversions(c, func(err error) {
+		if err != nil && !r.isRemoved() {
+			r.retryLater(err)
+		} else {
+			r.seekPage(r.cursor)
+		}
+	})
 }
 
 // wait reports whether dueTime is in the future, and then schedules the next step.
@@ -252,8 +262,7 @@ func (r *rotation) seekPage(start uint64) {
 				slot := resendSlot + r.provider.getNow().Sub(time.UnixMilli(r.dueTime))
 				pageSize = min(max(int(float64(r.provider.Catalog.GetCount())*slot.Seconds()/network.ReannounceInterval.Seconds()), minResendPageSize), pageSize)
 			}
-			r.transfer = r.provider.findLongTransfer()
-			r.setSplitSerial(cmp.Or(r.transfer, &pendingSet{}).firstSerial)
+			r.setSplitSerial(r.provider.getFirstDeferredSerial())
 			r.load(offset, pageSize, r.renewPage)
 		}
 	})
@@ -309,12 +318,13 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 // writePage renews items that were confirmed until confirmedExpiry. In a required
 // keyspace, those that stay unconfirmed go to the backlog or to a deferral.
 func (r *rotation) writePage(b batch, options writeOptions, confirmedExpiry int64, done func(hasPushed, hasFailure bool)) {
-	p, transfer := r.provider, r.transfer
-	parts, d := []batch{b}, p.deferrals[transfer]
-	if d != nil && !d.hasEnded {
+	p, parts := r.provider, []batch{b}
+	if r.splitSerial != 0 {
 		lower, upper := b.split(r.splitSerial)
 		parts = []batch{lower, upper}
-		d.pageCount++
+	}
+	if r.omitsUnconverted {
+		p.addDeferred(r.indexLimit+1, confirmedExpiry)
 	}
 	var hasPushed, hasFailure bool
 	host.ForEach(len(parts), len(parts), func(index int, finish func()) {
@@ -326,15 +336,12 @@ func (r *rotation) writePage(b batch, options writeOptions, confirmedExpiry int6
 				switch hasFailure = hasFailure || !placements[i].IsConfirmed; {
 				case placements[i].IsConfirmed || !p.isRequired(r.version):
 				case isDeferred:
-					d.expiry = getEarlier(d.expiry, confirmedExpiry)
+					p.addDeferred(item.Serial, confirmedExpiry)
 				default:
 					p.addUnconfirmed(item, confirmedExpiry)
 				}
 			}
-			if hasPushed = hasPushed || hasPartPushed; isDeferred {
-				d.pageCount--
-				p.advanceDeferral(transfer)
-			}
+			hasPushed = hasPushed || hasPartPushed
 			finish()
 		})
 	}, func() { done(hasPushed, hasFailure) })

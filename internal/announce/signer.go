@@ -35,6 +35,8 @@ type signer struct {
 	shared *record.Lease
 	// freshLeases pays for replacing shared while it is reusable.
 	freshLeases flow.Budget
+	// rangeLeases pays for the leases of single ranges that are announced again.
+	rangeLeases flow.Budget
 	spans       spanCache
 }
 
@@ -78,18 +80,24 @@ func (e *edit) outdateLeases() {
 	e.shared, e.spans, e.outdatedExpiry = nil, spanCache{}, e.highestExpiry
 }
 
+// trySpendLeases reports whether budget allows count more leases.
+func (e *edit) trySpendLeases(budget *flow.Budget, count int) bool {
+	budget.Burst, budget.Rate = freshLeaseBurst, freshLeaseCount/e.network.ReannounceInterval.Seconds()
+	return budget.TrySpend(count, e.uptime)
+}
+
 // reserveSerials makes the shared lease cover the next count serials.
 func (e *edit) reserveSerials(count int) {
-	e.freshLeases.Burst, e.freshLeases.Rate = freshLeaseBurst, freshLeaseCount/e.network.ReannounceInterval.Seconds()
 	if e.shared == nil || !isReusable(e.network, e.now, e.shared.Expiry) || e.serial+uint64(count) > e.shared.Serials[0].Last ||
-		e.shared.Expiry < getExpiry(e.network, e.now) && e.freshLeases.TrySpend(1, e.uptime) {
+		e.shared.Expiry < getExpiry(e.network, e.now) && e.trySpendLeases(&e.freshLeases, 1) {
 		e.shared = e.signLeases([]record.SerialRange{{First: e.serial, Last: e.serial + sharedSerialCount}}, getExpiry(e.network, e.now))[0]
 	}
 }
 
 // leaseItems returns the multihashes that have a serial. They get the shared lease
-// where it applies, and otherwise the leases of their spans.
-func (p *Provider) leaseItems(e *edit, multihashes [][]byte, serials []uint64) (batch, error) {
+// where it applies, and otherwise the leases of their spans. With isRenewal they get leases
+// for exactly their serials instead, since a holder's digest has all that the leases cover.
+func (p *Provider) leaseItems(e *edit, multihashes [][]byte, serials []uint64, isRenewal bool) (batch, error) {
 	b := batch{leaseTime: e.uptime}
 	var unshared []uint64
 	canShare := e.shared != nil && isReusable(e.network, e.now, e.shared.Expiry)
@@ -108,7 +116,23 @@ func (p *Provider) leaseItems(e *edit, multihashes [][]byte, serials []uint64) (
 		return b, nil
 	}
 	slices.Sort(unshared)
-	leases, err := p.leaseSpans(e, unshared)
-	b.leases = append(b.leases, leases...)
-	return b, err
+	var ranges []record.SerialRange
+	for _, serial := range unshared {
+		ranges = record.AppendSerial(ranges, serial)
+	}
+	expiry := getExpiry(e.network, e.now)
+	switch {
+	case isRenewal:
+		b.leases = append(b.leases, e.renewLeases(ranges, expiry)...)
+	case len(ranges) <= freshLeaseBurst && e.trySpendLeases(&e.rangeLeases, len(ranges)):
+		// A span would extend other ids at only these replicas, which repair then evens out.
+		for index := range ranges {
+			b.leases = append(b.leases, e.renewLeases(ranges[index:index+1], expiry)...)
+		}
+	default:
+		leases, err := p.leaseSpans(e, unshared)
+		b.leases = append(b.leases, leases...)
+		return b, err
+	}
+	return b, p.Catalog.SaveState(e.encodeState())
 }

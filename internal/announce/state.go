@@ -58,10 +58,8 @@ func (p *Provider) track(set pendingSet) *pendingSet {
 
 func (p *Provider) untrack(set *pendingSet) {
 	delete(p.pending, set)
-	if d := p.deferrals[set]; d != nil {
-		d.hasEnded = true
-		p.advanceDeferral(set)
-	}
+	delete(p.deferral.transfers, set)
+	p.scheduleDeferredSweep()
 	// A restart before the save would repeat the announce.
 	if p.scheduleSave(); set.count > maxBlindRepeatCount {
 		p.saveTimer.Schedule(0)

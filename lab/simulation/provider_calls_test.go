@@ -132,11 +132,7 @@ func TestWaitingWithdrawalDoesNotUndoALaterStream(t *testing.T) {
 // The transfer takes about two lifetimes.
 func TestLongBulkAnnounceDelaysNoRenewal(t *testing.T) {
 	n := newNetwork(t, 8, 0, useShortLifetime)
-	n.oldClient.Crash()
-	n.oldClient.MaxAnnounceRate = 200_000
-	n.oldClient.Start()
-	n.waitUntilReady()
-	early, contents := n.store(n.oldClient, 20), n.newContents(announce.MaxCallSize+1)
+	early, contents := n.storeAtRate(200_000, 20), n.newContents(announce.MaxCallSize+1)
 	bulk, isFlushed := n.oldClient.Peer.GetProvider().NewBulk(0, func(announce.Progress) {}), false
 	n.addToBulk(bulk, contents)
 	bulk.Flush(func(announce.Progress, error) { isFlushed = true })
@@ -180,4 +176,31 @@ func TestServersAcknowledgeNoExpiredLease(t *testing.T) {
 			}
 		}
 	}
+}
+
+// storeAtRate restarts the old client with a rate limit, and returns ids that it has stored.
+func (n *network) storeAtRate(rate, count int) [][]byte {
+	n.oldClient.Crash()
+	n.oldClient.MaxAnnounceRate = rate
+	n.oldClient.Start()
+	n.waitUntilReady()
+	return n.store(n.oldClient, count)
+}
+
+func TestManySmallCallsDelayNoRenewal(t *testing.T) {
+	n := newNetwork(t, 8, 0, useShortLifetime)
+	early := n.storeAtRate(30_000, 20)
+	for range 6 {
+		n.oldClient.Peer.Provide(n.newContents(500), 0, func([]announce.Result, error) {})
+	}
+	n.expectFindableFor(2*n.Config.RecordLifetime, early)
+}
+
+func TestConversionsOfALongStreamDelayNoRenewal(t *testing.T) {
+	n := newNetwork(t, 8, 8, useLowGates, useShortLifetime)
+	n.waitForNewOnly()
+	early := n.storeAtRate(10_000, 20)
+	n.Run(5 * time.Second)
+	n.addToBulk(n.oldClient.Peer.GetProvider().NewBulk(0, func(announce.Progress) {}), n.newContents(10_000))
+	n.expectFindableFor(2*n.Config.RecordLifetime, early)
 }

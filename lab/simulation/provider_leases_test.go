@@ -80,3 +80,35 @@ func TestRepeatedCallsShareLeasesThatDoNotInterleave(t *testing.T) {
 		})
 	}
 }
+
+func TestOneRepeatedIDExtendsNoOther(t *testing.T) {
+	n := newNetwork(t, 8, 0, useProductionLifetime)
+	contents := n.store(n.oldClient, 100)
+	expiry := n.getStoredExpiry(oldVersion, contents[0])
+	n.Run(2 * time.Second)
+	n.oldClient.Crash()
+	n.oldClient.Start()
+	if results, err := n.oldClient.Provide(contents[50]); err != nil || !results[0].IsStored || !results[0].Expiry.After(expiry) {
+		t.Fatalf("the repeated call returned %+v and %v, expected STORED beyond %v", results, err, expiry)
+	}
+	if other := n.getStoredExpiry(oldVersion, contents[0]); !other.Equal(expiry) {
+		t.Errorf("another id now lasts until %v, expected %v", other, expiry)
+	}
+}
+
+// The ids of one region of v1 are scattered over v2, and over the catalog's serials.
+func TestRetryOfAFailedPageResendsNoRecord(t *testing.T) {
+	n := newNetwork(t, 45, 45, useLifetime(20*time.Minute, 3*time.Minute))
+	n.store(n.newClient, 400)
+	n.Run(5 * time.Second)
+	getCount := func() int { return n.newClient.Peer.GetStatus().Provider.UnconfirmedCount }
+	n.Partition([]*simulation.Node{n.newClient})
+	if !n.WaitUntil(n.Config.RecordLifetime, func() bool { return getCount() > 0 }) || getCount() == 400 {
+		t.Fatalf("%d ids are unconfirmed, expected those of one region", getCount())
+	}
+	n.Heal()
+	traffic := n.observeWrites(n.newClient)
+	if !n.WaitUntil(time.Minute, func() bool { return getCount() == 0 }) || traffic.entryCount > 0 {
+		t.Errorf("%d ids are unconfirmed after %d entries were sent, expected none", getCount(), traffic.entryCount)
+	}
+}
