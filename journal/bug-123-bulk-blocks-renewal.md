@@ -14,4 +14,4 @@ A tester found two gaps in the first version. It counted each call by itself, so
 
 **Tests.** `TestLongBulkAnnounceDelaysNoRenewal`, `TestManySmallCallsDelayNoRenewal`, `TestConversionsOfALongStreamDelayNoRenewal`. The tester's `bulk_blocks_renewal.py` passes, with and without the trigger.
 
-**Cost.** Two `Extend` requests for each server during such a transfer, and a sweep after it, at most 64 in an interval. A transfer of over 35 hours can show as at risk although its leases arrive.
+**Cost.** Two `Extend` requests for each server during such a transfer, and a sweep after it, at most 64 in an interval. A transfer of over 35 hours can show as at risk although its leases arrive. If those leases fail, they are retried only by the next lap or the sweep.

@@ -9,6 +9,9 @@ import (
 func FuzzProviderState(f *testing.F) {
 	state := &savedState{counters: counters{serial: 1 << 60, sequence: 7}, orderedVersion: 2, pending: pendingSet{5, 2, 1 << 40}}
 	state.schedules[1] = &schedule{cursor: 1 << 63, cursorTime: 1 << 40, resendCount: 3}
-	state.timing = &timing{lifetime: 96_000, interval: 44_000, priorExpiry: 1 << 40, priorOutage: 26_000}
 	codectest.FuzzRoundTrip(f, state)
+}
+
+func FuzzProviderStateWithTiming(f *testing.F) {
+	codectest.FuzzRoundTrip(f, &savedState{orderedVersion: 2, timing: &timing{lifetime: 96_000, interval: 44_000, priorExpiry: 1 << 40, priorOutage: 26_000}})
 }
