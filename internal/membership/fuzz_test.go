@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
 func FuzzDurableState(f *testing.F) {
@@ -21,5 +22,6 @@ func FuzzDurableState(f *testing.F) {
 			Sources: []PastReplica{{Member: member, Keys: keyspace.FullSet(), RestartEpoch: 9}},
 		},
 		hasStoppedCleanly: true,
+		suspects:          wire.SuspectList{{ID: member.Endpoint.ID, Keys: keyspace.FullSet()}},
 	})
 }

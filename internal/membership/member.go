@@ -13,7 +13,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
-	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -50,12 +49,13 @@ type durableState struct {
 	// retained is as in Member.GetRetainedKeys.
 	retained     keyspace.Set
 	verification Verification
+	suspects     wire.SuspectList
 	// hasStoppedCleanly means that the server has left, and acknowledged no write since.
 	hasStoppedCleanly bool
 }
 
 func (s *durableState) Code(c *codec.Codec) {
-	version := c.FormatVersions("membership state", 1, 3)
+	version := c.FormatVersions("membership state", 1, 4)
 	codec.Uint(c, &s.incarnation)
 	codec.Uint(c, &s.counter)
 	codec.Optional(c, &s.view)
@@ -68,6 +68,9 @@ func (s *durableState) Code(c *codec.Codec) {
 	if version >= 3 {
 		s.verification.Code(c)
 		c.Flags(&s.hasStoppedCleanly)
+	}
+	if version >= 4 {
+		s.suspects.Code(c)
 	}
 }
 
@@ -110,8 +113,10 @@ type Member struct {
 	// credential is the newest view that lists the server, or nil.
 	credential *view.View
 	// keys is where the server is a replica under state.view.
-	keys         keyspace.Set
-	suspectKeys  keyspace.Set
+	keys        keyspace.Set
+	suspectKeys keyspace.Set
+	// suspectViews has the latest known view of each suspect in another region.
+	suspectViews map[identity.PeerID]*view.View
 	deletingKeys keyspace.Set
 	// regainedKeys is those of keys that the saved state may still list as retained.
 	regainedKeys  keyspace.Set
@@ -152,11 +157,12 @@ func (m *Member) GetKeysIn(v *view.View) keyspace.Set {
 }
 
 func (m *Member) setView(v *view.View) {
-	m.state.view, m.keys, m.suspectKeys = v, m.GetKeysIn(v), keyspace.Set{}
-	if v != nil {
-		m.suspectKeys = v.GetSuspectKeys(quorum.MinHolderCount)
+	previous := m.state.view
+	if m.state.view, m.keys = v, m.GetKeysIn(v); v != nil {
 		m.extendView(v.Epoch)
+		m.noteSuspects(previous, v)
 	}
+	m.updateHolds()
 	m.updateUnreadableKeys()
 	if !m.keys.IsEmpty() {
 		m.credential = v
@@ -261,8 +267,9 @@ func (m *Member) NewSnapshot() Snapshot {
 		return Snapshot{}
 	}
 	snapshot := Snapshot{incarnation: m.state.incarnation, coverage: m.getVerifiedCoverage(), generation: m.generation}
-	if !m.deletingKeys.IsEmpty() {
-		snapshot.coverage = snapshot.coverage.Restrict(keyspace.FullSet().Subtract(m.deletingKeys))
+	// A successor learns of a hold only from a copy, so no reader may close its gap before.
+	if omitted := m.deletingKeys.Union(m.suspectKeys.Subtract(m.keys)); !omitted.IsEmpty() {
+		snapshot.coverage = snapshot.coverage.Restrict(keyspace.FullSet().Subtract(omitted))
 	}
 	if m.hasLeft {
 		return snapshot

@@ -38,6 +38,7 @@ type Holder struct {
 	handoff     handoff
 	verifier    verifier
 	downloads   downloads
+	holds       holds
 	planner     planner
 	deferrals   deferrals
 	retention   retention
@@ -97,6 +98,7 @@ func NewHolder(config Config) *Holder {
 	h.deferrals.timer = host.NewTimer(h.Router, h.updateDeferrals)
 	h.downloads.window.SetLimit(maxDownloadLoad)
 	h.verifier.timer, h.verifier.checkTimer = host.NewTimer(h.Router, h.startVerificationPass), host.NewTimer(h.Router, h.checkVerification)
+	h.holds = holds{timer: host.NewTimer(h.Router, h.checkHolds), isPulling: map[identity.PeerID]bool{}}
 	h.spread.view, h.deferrals.view = h.Member.GetView(), h.Member.GetView()
 	h.retention.hiddenKeys = h.Member.GetRetainedKeys()
 	h.Member.OnChange, h.Member.OnUnhealthy = h.handleViewChange, h.pushOwnKeys
@@ -114,6 +116,7 @@ func (h *Holder) handleViewChange() {
 	h.deferCopies(v)
 	h.noteRemovals(v)
 	h.updateVerification()
+	h.scheduleHoldCheck()
 	h.postponeHandoff()
 }
 

@@ -51,6 +51,9 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 			h.Member.Fence(v)
 		}
 		reply.Source = h.Member.NewSource(request.Keys, request.Context.ViewEpoch, !request.NeedsRecords)
+		if suspects := h.listHeldSuspects(request.Keys); len(suspects) > 0 && request.NeedsRecords {
+			reply.Suspects = &suspects
+		}
 	}
 	if request.IsUrgent {
 		h.expediteCopies(request.Keys)

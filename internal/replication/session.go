@@ -95,6 +95,8 @@ type outcome struct {
 	// source is the server's coverage from before the transfer, or nil.
 	source                   *wire.Source
 	pushedCount, pulledCount int
+	// suspects is those of the server's first reply.
+	suspects wire.SuspectList
 	// comparedKeys is the keys for which the transfer is complete.
 	comparedKeys keyspace.Set
 	// missingShare is the share of the local records that a skipped laggard lacks, or 0.
@@ -238,6 +240,11 @@ func (s *session) selectKeys(reply *wire.ReconcileReply) keyspace.Set {
 }
 
 func (s *session) handleReply(r *round, reply *wire.ReconcileReply, sendTime time.Duration) {
+	if s.roundCount == 1 && s.needsSource && reply.Suspects != nil {
+		if s.outcome.suspects = *reply.Suspects; !s.isProbe && !s.proceed(s.inheritSuspects(*reply.Suspects)) {
+			return
+		}
+	}
 	if s.skipsLaggard && s.roundCount == 1 && len(reply.Differences) == 1 {
 		if s.outcome.missingShare = getLaggardShare(r.localCount, reply.Differences[0].Digest.Count); s.outcome.missingShare > 0 {
 			s.finish(errLaggard)

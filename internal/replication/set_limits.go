@@ -23,6 +23,12 @@ const (
 // the limits. A session derives its next keys from them, so those stay bounded too.
 func checkReplySets(keys keyspace.Set, reply *wire.ReconcileReply) error {
 	sets := []keyspace.Set{keys, reply.PendingKeys}
+	if reply.Suspects != nil {
+		if len(*reply.Suspects) > maxSourceCellCount {
+			return fmt.Errorf("the reply has %d suspects, expected at most %d", len(*reply.Suspects), maxSourceCellCount)
+		}
+		sets = append(sets, reply.Suspects.ListKeys()...)
+	}
 	if reply.Source != nil {
 		cells, intervalCount := reply.Source.Coverage, 0
 		for _, cell := range cells {

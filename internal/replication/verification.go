@@ -143,14 +143,13 @@ func (h *Holder) locateSource(run *verifierRun, id identity.PeerID) {
 	if v == nil || v.Prefix.Contains(id.Position()) {
 		return
 	}
-	request := &wire.GetHistory{Keyspace: h.version, Position: id.Position(), Epoch: h.Member.GetKnownEpoch()}
-	membership.CallCoordinator(h.Client, request, h.Router.Network.RenewInterval, func(history *wire.History, err error) {
-		if err != nil {
+	h.fetchPresentView(id.Position(), func(present *view.View, epoch view.Epoch) {
+		if present == nil {
 			return
 		}
 		state := run.getSource(id)
-		if state.removalEpoch = request.Epoch; history.View.FindMember(id) != nil {
-			state.removalEpoch, state.endpoint = 0, history.View.FindMember(id).Endpoint
+		if state.removalEpoch = epoch; present.FindMember(id) != nil {
+			state.removalEpoch, state.endpoint = 0, present.FindMember(id).Endpoint
 		}
 		h.verifier.checkTimer.Schedule(0)
 	})

@@ -175,13 +175,17 @@ func (v *View) GetSuspectKeys(minCount int) keyspace.Set {
 	if len(v.Suspects) < minCount {
 		return keyspace.Set{}
 	}
+	return keyspace.SelectAtLeast(minCount, v.ListSuspectKeys())
+}
+
+// ListSuspectKeys returns the keys of which each suspect would be a replica if all suspects were members.
+func (v *View) ListSuspectKeys() (sets []keyspace.Set) {
 	positions := v.GetPositions()
 	for _, suspect := range v.Suspects {
 		positions = append(positions, suspect.Position())
 	}
-	var sets []keyspace.Set
 	for _, position := range positions[len(v.Members):] {
-		sets = append(sets, keyspace.NewReplicaKeys(position, positions))
+		sets = append(sets, keyspace.NewReplicaKeys(position, positions).Intersect(v.Prefix.Set()))
 	}
-	return keyspace.SelectAtLeast(minCount, sets).Intersect(v.Prefix.Set())
+	return sets
 }

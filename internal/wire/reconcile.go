@@ -168,6 +168,8 @@ type ReconcileReply struct {
 	Batch record.Batch
 	// ShortIDs, an extension, is nil if it would be empty.
 	ShortIDs *ShortIDReply
+	// Suspects, an extension, has those that hold keys of a request with NeedsSource and NeedsRecords, or is nil.
+	Suspects *SuspectList
 }
 
 // Code implements codec.Value.
@@ -181,4 +183,5 @@ func (m *ReconcileReply) Code(c *codec.Codec) {
 	codec.Bytes(c, &m.Missing, MaxListedCount/8)
 	m.Batch.Code(c)
 	codec.Extension(c, shortIDExtension, &m.ShortIDs)
+	codec.Extension(c, suspectsExtension, &m.Suspects)
 }

@@ -168,7 +168,9 @@ func removeLastExtension(message Message) Message {
 		return &request
 	case *ReconcileReply:
 		reply := *message
-		reply.ShortIDs = nil
+		if reply.Suspects = nil; message.Suspects == nil {
+			reply.ShortIDs = nil
+		}
 		return &reply
 	case *DelegatedRead:
 		request := *message

@@ -1,0 +1,123 @@
+package replication
+
+import (
+	"errors"
+
+	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// holds pulls from the suspects that have returned while others have not. Such a server
+// may be the only listed holder of a record, and an absence quorum can omit it.
+type holds struct {
+	timer *host.Timer
+	// isPulling has the suspects with a session, and isLocating means that a call to a coordinator is in flight.
+	isPulling  map[identity.PeerID]bool
+	isLocating bool
+}
+
+// scheduleHoldCheck waits a renewal interval, within which the whole far side of a healed split returns.
+func (h *Holder) scheduleHoldCheck() {
+	if !h.Member.GetHeldKeys().IsEmpty() {
+		h.holds.timer.Schedule(h.Router.Network.RenewInterval)
+	}
+}
+
+func (h *Holder) checkHolds() {
+	if h.scheduleHoldCheck(); !h.Member.CanCopy() || !h.Member.IsLeased() {
+		return
+	}
+	var foreign []identity.PeerID
+	for _, suspect := range h.listHeldSuspects(keyspace.FullSet()) {
+		v := h.Member.FindRegionView(suspect.ID)
+		if v != h.Member.GetView() {
+			foreign = append(foreign, suspect.ID)
+		}
+		if v != nil && v.FindMember(suspect.ID) != nil && !h.holds.isPulling[suspect.ID] {
+			h.pullFromSuspect(v.FindMember(suspect.ID).Endpoint, suspect.Keys)
+		}
+	}
+	if len(foreign) > 0 && !h.holds.isLocating {
+		h.holds.isLocating = true
+		h.fetchPresentView(foreign[h.Router.Random().IntN(len(foreign))].Position(), func(v *view.View, _ view.Epoch) {
+			if h.holds.isLocating = false; v != nil {
+				h.Member.SetForeignView(v)
+			}
+		})
+	}
+}
+
+// fetchPresentView passes done the view of position in the latest epoch that the server knows, or nil.
+func (h *Holder) fetchPresentView(position keyspace.Position, done func(*view.View, view.Epoch)) {
+	request := &wire.GetHistory{Keyspace: h.version, Position: position, Epoch: h.Member.GetKnownEpoch()}
+	membership.CallCoordinator(h.Client, request, h.Router.Network.RenewInterval, func(history *wire.History, err error) {
+		if err != nil {
+			done(nil, 0)
+			return
+		}
+		done(&history.View, request.Epoch)
+	})
+}
+
+// listHeldSuspects returns the suspects of the held ones among keys.
+func (h *Holder) listHeldSuspects(keys keyspace.Set) wire.SuspectList {
+	keys = keys.Intersect(h.Member.GetHeldKeys())
+	return h.Member.GetSuspects().MapKeys(func(suspect wire.Suspect) keyspace.Set { return suspect.Keys.Intersect(keys) })
+}
+
+func (h *Holder) pullFromSuspect(endpoint identity.Endpoint, keys keyspace.Set) {
+	generation, pull := h.Member.GetGeneration(), h.newPullSession(wire.PurposeCatchUp, endpoint, keys)
+	release := func(released keyspace.Set) {
+		if delete(h.holds.isPulling, endpoint.ID); generation == h.Member.GetGeneration() {
+			h.Member.ReleaseSuspect(endpoint.ID, released)
+		}
+	}
+	h.holds.isPulling[endpoint.ID], pull.getNeededKeys = true, h.Member.GetHeldKeys
+	pull.start(func(result outcome) {
+		if errors.Is(result.err, store.ErrQuota) && h.Member.CanCopy() {
+			h.findReleasedKeys(keys, release)
+		} else {
+			release(result.comparedKeys)
+		}
+	})
+}
+
+// findReleasedKeys passes done those of keys that 3 complete replicas no longer hold. They
+// have every record of the returned suspects, so a server with a full store needs none.
+func (h *Holder) findReleasedKeys(keys keyspace.Set, done func(keyspace.Set)) {
+	v, overlay := h.Member.GetView(), keyspace.NewOverlay(maxCombinedNodeCount)
+	replicas := h.listReplicas(v, keys)
+	var released []keyspace.Set
+	host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
+		probe := h.newPullSession(wire.PurposeCatchUp, replicas[index].endpoint, replicas[index].keys)
+		probe.needsSource, probe.isProbe = true, true
+		probe.start(func(result outcome) {
+			if result.source != nil && overlay.TryAdd(append(listCellKeys(result.source.Coverage), result.suspects.ListKeys()...)...) {
+				completeKeys := result.source.Coverage.GetKeys(coverage.Interval{Last: v.Epoch}).Intersect(result.comparedKeys)
+				released = append(released, completeKeys.Subtract(keyspace.SelectAtLeast(1, result.suspects.ListKeys())))
+			}
+			finish()
+		})
+	}, func() { done(keyspace.SelectAtLeast(quorum.MinHolderCount, released)) })
+}
+
+// inheritSuspects takes over the holds of a source, unless their sets are too large together with the known ones.
+func (h *Holder) inheritSuspects(suspects wire.SuspectList) error {
+	if len(suspects) == 0 {
+		return nil
+	}
+	known := h.Member.GetSuspects()
+	if len(known)+len(suspects) > wire.MaxSuspectCount || !keyspace.NewOverlay(maxCombinedNodeCount).TryAdd(append(known.ListKeys(), suspects.ListKeys()...)...) {
+		return errors.New("the source's suspects exceed the limits together with the known ones")
+	}
+	h.Member.InheritSuspects(suspects)
+	h.scheduleHoldCheck()
+	return nil
+}
