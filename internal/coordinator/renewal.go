@@ -124,6 +124,9 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 		}
 		pending = l.queueChange(key, &roster.Join{Endpoint: endpoint, Incarnation: request.Disk.Incarnation, Counter: request.Disk.Counter})
 	}
+	if pending == nil && request.Disk.Counter >= server.GetCounter(request.Disk.Incarnation)+wire.MinCounterJump {
+		pending = l.queueChange(key, &roster.Join{Endpoint: endpoint, Incarnation: request.Disk.Incarnation, Counter: request.Disk.Counter})
+	}
 	if pending != nil {
 		pending.await(reply, func() { l.renew(id, request, isReachable, reply) })
 		return

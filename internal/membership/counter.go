@@ -2,9 +2,6 @@ package membership
 
 import "github.com/wayfern/wayfern/internal/wire"
 
-// minCounterJump exceeds what any other process on a copy of the disk adds between two renewals.
-const minCounterJump = 1 << 10
-
 // counterState is how far a process has made its disk's counter its own.
 type counterState uint8
 
@@ -26,7 +23,7 @@ func (m *Member) advanceCounter() {
 		return
 	}
 	m.counterState, m.state.hasStoppedCleanly = counterRaised, false
-	m.state.counter += minCounterJump + m.config.Client.process.ID%minCounterJump
+	m.state.counter += wire.MinCounterJump + m.config.Client.process.ID%wire.MinCounterJump
 	m.renewal.timer.Schedule(0)
 }
 

@@ -58,12 +58,12 @@ func (m *Member) CoverPastView(past *view.View, lastEpoch view.Epoch) {
 		if gap.Epoch < past.Epoch || gap.Epoch > lastEpoch {
 			continue
 		}
-		keys := gap.Keys.Intersect(past.Prefix.Set())
+		keys, cause := gap.Keys.Intersect(past.Prefix.Set()), CauseSmallKeyspace
 		if m.canConfirmWrites(past) {
-			keys = keys.Intersect(m.GetWaivedKeys(gap.Epoch))
+			keys, cause = keys.Intersect(m.GetWaivedKeys(gap.Epoch)), CauseWaiver
 		}
 		if len(past.Members) > 0 {
-			m.requireVerification(CauseIncompleteCopy, keys, past.Epoch, past)
+			m.requireVerification(cause, keys, past.Epoch, past)
 		}
 		m.setCoverage(m.state.coverage.Add(keys, coverage.Interval{First: past.Epoch, Last: gap.Epoch}))
 	}

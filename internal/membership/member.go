@@ -68,6 +68,8 @@ func (s *durableState) Code(c *codec.Codec) {
 	if version >= 3 {
 		s.verification.Code(c)
 		c.Flags(&s.hasStoppedCleanly)
+	} else { // or an upgrade of all servers would count as a crash of all
+		s.hasStoppedCleanly = true
 	}
 	if version >= 4 {
 		s.suspects.Code(c)

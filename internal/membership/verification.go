@@ -19,8 +19,10 @@ const (
 	// CauseShrink is a removal after which no successor copies the removed server's keys.
 	// A record on 3 holders can then be left on the 2 that an absence quorum omits.
 	CauseShrink
-	// CauseIncompleteCopy is a gap that was covered without a full quorum of sources.
-	CauseIncompleteCopy
+	// CauseWaiver and CauseSmallKeyspace are gaps that were covered without a source quorum,
+	// after a waiver or because the keyspace was too small to confirm a write.
+	CauseWaiver
+	CauseSmallKeyspace
 )
 
 // Verification is coverage that the server withholds until it has pulled from other
@@ -99,7 +101,7 @@ func (m *Member) requireVerification(cause Causes, keys keyspace.Set, firstEpoch
 func (m *Member) updateUnreadableKeys() {
 	m.unreadableKeys = keyspace.Set{}
 	v, pending := m.state.view, &m.state.verification
-	hasSuccessorGaps := pending.Causes&CauseIncompleteCopy == 0 && !pending.HasLaterRemoval
+	hasSuccessorGaps := pending.Causes&(CauseWaiver|CauseSmallKeyspace) == 0 && !pending.HasLaterRemoval
 	for _, source := range pending.Sources {
 		switch listed := v.FindMember(source.Member.Endpoint.ID); {
 		case listed != nil && !hasSuccessorGaps:

@@ -13,9 +13,9 @@ type Pull struct {
 	ReplicaKeys, RequiredKeys keyspace.Set
 	// PastKeys is where it was a replica just before the withheld epochs or in them.
 	PastKeys keyspace.Set
-	// AwaitedKeys is where it is removed, and may have the last copy of a write that was confirmed in AwaitedEpoch.
-	AwaitedKeys  keyspace.Set
-	AwaitedEpoch view.Epoch
+	// AwaitedKeys is where it is removed, and may have the last copy of a write that was confirmed in AwaitedEpochs.
+	AwaitedKeys   keyspace.Set
+	AwaitedEpochs coverage.Interval
 	// PulledKeys is where the store has all its records.
 	PulledKeys keyspace.Set
 	// Coverage is what it vouches for, which excludes what it withholds itself.
@@ -38,7 +38,7 @@ type PullEvidence struct {
 
 // SelectVerified returns those of keys whose coverage holds again in the view of epoch:
 //   - all but SpareCount replicas are complete and pulled, as in a lookup; or
-//   - every listed source is pulled, and either every awaited one or a source quorum of its epoch; or
+//   - every listed source is pulled, and either every awaited one or a source quorum of its epochs; or
 //   - the key is intact, and at most SpareCount servers that could be holders are unaccounted for; or
 //   - the key is refused, and MinHolderCount replicas are complete. The first of those
 //     pulled from a holder, so every record that survived the shrink is on that many again.
@@ -52,7 +52,7 @@ func (e *PullEvidence) SelectVerified(keys keyspace.Set, epoch view.Epoch) keysp
 		unaccounted = append(unaccounted, pull.PastKeys.Union(pull.ReplicaKeys).Subtract(accounted))
 		missing = missing.Union(pull.RequiredKeys.Subtract(pull.PulledKeys))
 		if awaited := pull.AwaitedKeys.Subtract(pull.PulledKeys); !awaited.IsEmpty() {
-			missing = missing.Union(awaited.Subtract(e.selectWithSourceQuorum(pull.AwaitedEpoch)))
+			missing = missing.Union(awaited.Subtract(e.selectWithSourceQuorum(pull.AwaitedEpochs)))
 		}
 	}
 	verified := keyspace.SelectAtLeast(e.GetAbsenceQuorum(e.ReplicaCount), pulled).Union(keys.Subtract(missing))
@@ -60,11 +60,11 @@ func (e *PullEvidence) SelectVerified(keys keyspace.Set, epoch view.Epoch) keysp
 	return verified.Union(keyspace.SelectAtLeast(MinHolderCount, complete).Intersect(e.RefusedKeys)).Intersect(keys)
 }
 
-// selectWithSourceQuorum returns the keys for which the store has every confirmed write of epoch.
-func (e *PullEvidence) selectWithSourceQuorum(epoch view.Epoch) keyspace.Set {
+// selectWithSourceQuorum returns the keys for which the store has every confirmed write of epochs.
+func (e *PullEvidence) selectWithSourceQuorum(epochs coverage.Interval) keyspace.Set {
 	covering := make([]keyspace.Set, len(e.Pulls))
 	for i, pull := range e.Pulls {
-		covering[i] = pull.Coverage.GetKeys(coverage.Interval{First: epoch, Last: epoch}).Intersect(pull.PulledKeys)
+		covering[i] = pull.Coverage.GetKeys(epochs).Intersect(pull.PulledKeys)
 	}
 	return keyspace.SelectAtLeast(e.GetSourceQuorum(), covering)
 }

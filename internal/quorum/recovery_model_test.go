@@ -83,7 +83,7 @@ func (s *recoveryState) verify(server int, reachable servers) bool {
 		if source == server || !isRequired && !w.sources.has(source) {
 			continue
 		}
-		pull := Pull{ReplicaKeys: selectKeys(replicas.has(source)), RequiredKeys: selectKeys(isRequired), AwaitedKeys: selectKeys(isAwaited), AwaitedEpoch: w.restartEpoch}
+		pull := Pull{ReplicaKeys: selectKeys(replicas.has(source)), RequiredKeys: selectKeys(isRequired), AwaitedKeys: selectKeys(isAwaited), AwaitedEpochs: coverage.Interval{First: w.firstEpoch, Last: w.restartEpoch}}
 		if pull.PastKeys = selectKeys(w.sources.has(source)); reachable.has(source) && (isRequired || isAwaited) {
 			pull.PulledKeys, pull.Coverage = keyspace.FullSet(), reported.getCoverage(source)
 			s.copyRecord(source, server)

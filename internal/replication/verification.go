@@ -212,17 +212,19 @@ func (h *Holder) newPullEvidence(run *verifierRun) *quorum.PullEvidence {
 	for _, source := range h.listVerificationSources(run) {
 		state := run.getSource(source.endpoint.ID)
 		pull := quorum.Pull{
-			ReplicaKeys: source.replicaKeys, RequiredKeys: source.requiredKeys, AwaitedKeys: source.awaitedKeys, AwaitedEpoch: source.restartEpoch,
-			PastKeys: source.pastKeys, PulledKeys: state.pulledKeys,
+			ReplicaKeys: source.replicaKeys, RequiredKeys: source.requiredKeys, AwaitedKeys: source.awaitedKeys,
+			AwaitedEpochs: coverage.Interval{First: pending.FirstEpoch, Last: source.restartEpoch}, // of every restart meanwhile
+			PastKeys:      source.pastKeys, PulledKeys: state.pulledKeys,
 		}
 		if overlay.TryAdd(listCellKeys(state.covered)...) {
 			pull.Coverage = state.covered
 		}
-		switch pending.Causes {
-		case membership.CauseRestart: // a store without room cannot make up for a backup, and must not wait for ever
-			pull.PulledKeys = pull.PulledKeys.Union(state.refusedKeys)
-		case membership.CauseShrink, membership.CauseShrink | membership.CauseRestart:
+		switch {
+		case pending.Causes&membership.CauseWaiver != 0:
+		case pending.Causes&membership.CauseShrink != 0:
 			evidence.RefusedKeys = evidence.RefusedKeys.Union(state.refusedKeys)
+		default: // full servers would otherwise wait for each other for ever, and block all joiners
+			pull.PulledKeys = pull.PulledKeys.Union(state.refusedKeys)
 		}
 		evidence.Pulls = append(evidence.Pulls, pull)
 	}

@@ -7,6 +7,10 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
+// MinCounterJump is the least that a process adds to Disk.Counter after its first grant. It exceeds
+// what any other adds between two epochs, and the leader commits such a rise before it grants.
+const MinCounterJump = 1 << 10
+
 // Process tells the processes with one key apart. A dial-back names the one that
 // asked for a lease, and any other answers it with FailureRefused.
 type Process struct {

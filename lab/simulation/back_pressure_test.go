@@ -53,7 +53,7 @@ func TestBusyServersGetEachEntryAboutOnce(t *testing.T) {
 		})
 	}
 	const maxDuration = providerCount * idCount * time.Second / entriesPerSecond * 5 / 4
-	if !n.WaitUntil(2*maxDuration, func() bool { return storedCount == providerCount*idCount }) {
+	if !n.WaitUntil(maxDuration*9/8, func() bool { return storedCount == providerCount*idCount }) {
 		t.Errorf("%d of %d ids were stored after %v", storedCount, providerCount*idCount, n.Elapsed()-startTime)
 	}
 	if copyCount := serverCount * providerCount * idCount; traffic.entryCount > copyCount*105/100 {

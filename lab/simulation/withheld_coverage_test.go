@@ -116,6 +116,7 @@ func TestWaiverEndsTheWaitForAReplicaThatNeverReturns(t *testing.T) {
 }
 
 // The backup is of a cleanly stopped server, and is restored before that would have renewed again.
+// The leader crashes too, and with it every counter that it has not committed.
 func TestBackupOfAStoppedServerIsRefusedAfterItsFirstAcknowledgement(t *testing.T) {
 	n := newNetwork(t, 9, 0, disableTimedRepair)
 	server := n.getServers()[0]
@@ -130,6 +131,8 @@ func TestBackupOfAStoppedServerIsRefusedAfterItsFirstAcknowledgement(t *testing.
 	}
 	incarnation := getIncarnation(server)
 	server.Crash()
+	crash(n.Coordinators...)
+	start(n.Coordinators...)
 	server.Disk = backup
 	server.Start()
 	n.waitUntilReady()
@@ -257,4 +260,40 @@ func (n *network) limitEntries(server *simulation.Node, maxEntries int) {
 	server.Crash()
 	server.Disk.Stores[oldVersion] = memory.NewRecords(store.Quota{MaxEntries: maxEntries})
 	server.Start()
+}
+
+// The joiners cover the epoch of the second crash, but not that of the lost write.
+func TestSecondCrashOfRestoredServersEndsNoWait(t *testing.T) {
+	n := newNetwork(t, 8, 0, disableTimedRepair)
+	intact, restored := n.getServers()[:2], n.getServers()[2:]
+	content := n.restoreDuringCoordinatorOutage(restored)
+	n.cutFromPeers(intact...)
+	start(restored...)
+	n.Run(2 * n.Config.MembershipLease)
+	for range 6 {
+		n.AddPeer(config.RoleServer, oldVersion)
+	}
+	n.Run(3 * n.Config.MembershipLease)
+	crash(restored...)
+	start(restored...)
+	n.Run(n.Config.MembershipLease)
+	crash(intact...)
+	n.expectNeverMissing(content, 30*time.Second)
+}
+
+func TestFullJoinersOfASmallKeyspaceBecomeReady(t *testing.T) {
+	n := newNetwork(t, 3, 0, disableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease)
+	founders, content := n.getServers(), n.newContents(1)[0]
+	n.plantMany(20, founders)
+	n.plant(content, founders)
+	epoch := n.Coordinators[0].Coordinator.GetStatus().Epoch // all join within the next one
+	n.RunUntil(time.Second, func() bool { return n.Coordinators[0].Coordinator.GetStatus().Epoch > epoch })
+	for _, joiner := range n.addClosestServers(content, 19) {
+		n.limitEntries(joiner, 1)
+		n.plantMany(1, []*simulation.Node{joiner})
+	}
+	n.waitUntilReady()
+	n.cutFromPeers(founders...)
+	n.expectKnownMiss(60, content)
 }
