@@ -124,7 +124,8 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 		}
 		pending = l.queueChange(key, &roster.Join{Endpoint: endpoint, Incarnation: request.Disk.Incarnation, Counter: request.Disk.Counter})
 	}
-	if pending == nil && request.Disk.Counter >= server.GetCounter(request.Disk.Incarnation)+wire.MinCounterJump {
+	// A new disk has never stopped cleanly, so no backup of it skips its verification.
+	if committed := server.GetCounter(request.Disk.Incarnation); pending == nil && committed > 0 && request.Disk.Counter >= committed+wire.MinCounterJump {
 		pending = l.queueChange(key, &roster.Join{Endpoint: endpoint, Incarnation: request.Disk.Incarnation, Counter: request.Disk.Counter})
 	}
 	if pending != nil {

@@ -1,7 +1,9 @@
 package replication
 
 import (
+	"cmp"
 	"errors"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/host"
@@ -21,16 +23,20 @@ type holds struct {
 	// isPulling has the suspects with a session, and isLocating means that a call to a coordinator is in flight.
 	isPulling  map[identity.PeerID]bool
 	isLocating bool
+	// returnTimes has when each of those suspects was first seen to be listed again.
+	returnTimes map[identity.PeerID]time.Duration
 }
 
-// scheduleHoldCheck waits a renewal interval, within which the whole far side of a healed split returns.
 func (h *Holder) scheduleHoldCheck() {
 	if !h.Member.GetHeldKeys().IsEmpty() {
 		h.holds.timer.Schedule(h.Router.Network.RenewInterval)
 	}
 }
 
+// checkHolds pulls a lease after a return. The whole far side of a healed split is back by then, and needs no pull.
 func (h *Holder) checkHolds() {
+	previous, now := h.holds.returnTimes, h.Router.Uptime()
+	h.holds.returnTimes = map[identity.PeerID]time.Duration{}
 	if h.scheduleHoldCheck(); !h.Member.CanCopy() || !h.Member.IsLeased() {
 		return
 	}
@@ -40,7 +46,11 @@ func (h *Holder) checkHolds() {
 		if v != h.Member.GetView() {
 			foreign = append(foreign, suspect.ID)
 		}
-		if v != nil && v.FindMember(suspect.ID) != nil && !h.holds.isPulling[suspect.ID] {
+		if v == nil || v.FindMember(suspect.ID) == nil {
+			continue
+		}
+		h.holds.returnTimes[suspect.ID] = cmp.Or(previous[suspect.ID], now)
+		if now-h.holds.returnTimes[suspect.ID] >= h.Router.Network.MembershipLease && !h.holds.isPulling[suspect.ID] {
 			h.pullFromSuspect(v.FindMember(suspect.ID).Endpoint, suspect.Keys)
 		}
 	}
