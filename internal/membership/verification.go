@@ -19,9 +19,9 @@ const (
 	// CauseShrink is a removal after which no successor copies the removed server's keys.
 	// A record on 3 holders can then be left on the 2 that an absence quorum omits.
 	CauseShrink
-	// CauseWaiver and CauseSmallKeyspace are gaps that were covered without a source quorum,
-	// after a waiver or because the keyspace was too small to confirm a write.
+	// CauseWaiver is a gap that a waiver let the server cover without a source quorum.
 	CauseWaiver
+	// CauseSmallKeyspace is a gap covered likewise, of a keyspace that was too small to confirm a write.
 	CauseSmallKeyspace
 )
 
