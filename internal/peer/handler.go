@@ -18,7 +18,7 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 	if p.relays.ServeRequest(caller, request, send) {
 		return
 	}
-	if caller.Address != p.config.Address && !caller.IsRelayed {
+	if p.showsReachability(caller) {
 		p.coordinators.RecordRequest()
 	}
 	switch request := request.(type) {
@@ -62,6 +62,13 @@ func getCensusAddress(caller host.Caller) netip.Addr {
 		return netip.IPv6Unspecified()
 	}
 	return caller.Address.Addr()
+}
+
+// showsReachability reports whether a request of caller shows that others can reach this server.
+// One from its own host, such as from an added event loop, does so only in a network on loopback.
+func (p *Peer) showsReachability(caller host.Caller) bool {
+	own, ip := p.config.Address, caller.Address.Addr()
+	return !caller.IsRelayed && caller.Address != own && (own.Addr().IsLoopback() || ip != own.Addr() && !ip.IsLoopback())
 }
 
 // acceptContext returns the holder of a request's keyspace, or refuses the request.
