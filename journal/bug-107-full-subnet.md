@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Members whose lease has run out leave room in their subnet. All members together stay below twice the cap, so a subnet cannot grow by falling silent. The gauge counts renewing members, and is also negative while fewer than a third renew. An operator can end the wait (bug 17).
 
-**Tests.** `TestDeadMembersOfAFullSubnetAdmitReplacements`. The tester's script `full_subnet_admits_no_replacement.py` passes, with and without `--alert`.
+**Tests.** `TestDeadMembersOfAFullSubnetAdmitReplacements`. The tester's script `full_subnet_admits_no_replacement.py` passes, with and without `--alert`. Each control passes too.
 
 **Cost.** If the silent servers were only cut off and return, their subnet is above its cap until some leave.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The roster remembers the bound before each raise, and judges an epoch by the bound of its own time (`settlement.go`). Snapshots have it in an optional extension, which earlier releases skip. Coordinators of those releases must accept the same entries, so the next policy still waits for the raised bound after the last one.
 
-**Tests.** `TestRaisedLeaseUnsettlesNoServerAndNoPolicy` raises the lease twice and lowers it, restarts all coordinators each time, and checks that a later join still waits for the long lease. The tester's script `raised_lease_stops_confirmations.py` passes.
+**Tests.** `TestRaisedLeaseUnsettlesNoServerAndNoPolicy` raises the lease twice and lowers it, restarts all coordinators each time, and checks that a later join still waits for the long lease. The tester's script `raised_lease_stops_confirmations.py` passes. Each control passes too.
 
 **Cost.** None measured. As before, a lowered lease stays in force for joins and removals for about a horizon; bug 83 limits it to 10 minutes.

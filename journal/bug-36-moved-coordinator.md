@@ -15,6 +15,6 @@ State: fixed
 
 Rejected: comparing the source address, which fails behind NAT and on machines with several addresses; and a check by the displaced process itself, which may run an earlier release. Two processes that both run an earlier release cannot be told apart.
 
-**Tests.** `TestFormerMachinesOfMovedCoordinatorsEraseNoLog`, `TestCoordinatorThatMissedAMoveSpreadsNothingOfTheFormerMachine` and `TestFormerMachineOfARenamedCoordinatorErasesNoLog` fail without the fix. The testers' scripts `moved_coordinator_erased.py` and `moved_coordinator_returns.py` pass.
+**Tests.** `TestFormerMachinesOfMovedCoordinatorsEraseNoLog`, `TestCoordinatorThatMissedAMoveSpreadsNothingOfTheFormerMachine` and `TestFormerMachineOfARenamedCoordinatorErasesNoLog` fail without the fix. The testers' scripts `moved_coordinator_erased.py` and `moved_coordinator_returns.py` pass. Each control passes too.
 
 **Cost.** One round trip for each pair of processes, and about 20 bytes a message.

@@ -16,6 +16,6 @@ State: partly fixed
 
 If every coordinator of a file loses its whole directory and nobody else reaches them at the start, their disks and their input equal those of a new network, which must be able to start. `TestWipedMinorityBeyondAPartitionFoundsNoHistory` shows that. Only an explicit step of the operator at a network's first start could separate the two, and every documented way to create a network would have to change.
 
-**Tests.** `TestWipedMinorityWithTheFirstFileFoundsNoHistory` (whole disks, and Raft logs beyond a partition) and `TestCoordinatorsThatAreAllRestoredOrWipedElectNoLeader` fail without the fix. The tester's script `wiped_minority_founds_second_history.py` passes.
+**Tests.** `TestWipedMinorityWithTheFirstFileFoundsNoHistory` (whole disks, and Raft logs beyond a partition) and `TestCoordinatorsThatAreAllRestoredOrWipedElectNoLeader` fail without the fix. The tester's script `wiped_minority_founds_second_history.py` passes. Each control passes too.
 
 **Cost.** A new network starts half a `renew_interval` later. Deleting `raft` on all coordinators no longer restarts a network under its old id.

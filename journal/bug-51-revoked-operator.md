@@ -12,6 +12,6 @@ State: fixed
 
 Rejected: putting the operators into revisions. Either a revision would follow the files, and outdated files would decide again, or the documented rotation by editing the files would stop working. Whoever gives a majority of the coordinators a file with a key still makes it an operator, as documented.
 
-**Tests.** `TestOneOutdatedFileRestoresNoOperator` fails without the fix. The tester's script `revoked_operator_returns.py` passes.
+**Tests.** `TestOneOutdatedFileRestoresNoOperator` fails without the fix. The tester's script `revoked_operator_returns.py` passes. Each control passes too.
 
 **Cost.** `network show` makes one more call to each coordinator. While the running coordinators' files disagree without a majority, neither key works.

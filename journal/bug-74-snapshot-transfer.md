@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The rates exempt authenticated requests of coordinators, which also covers the batches of relayed renewals. A failed chunk is sent again at half the size, down to 16 KiB, so a link below 1 Mbit/s works too; the receiver accepts repeated bytes. A follower whose epoch is more than a lease behind the leader's is not ready.
 
-**Tests.** `TestSnapshotCrossesALossyOrSlowLink` and `TestLaggingCoordinatorIsNotReady` fail without the fix; `TestRateLimitsExemptOnlyAuthenticatedCoordinators` covers the exemption. The tester's script `snapshot_exceeds_rate_limit.py --quick` passes. Its 20-minute form, with 16 MB, was not run.
+**Tests.** `TestSnapshotCrossesALossyOrSlowLink` and `TestLaggingCoordinatorIsNotReady` fail without the fix; `TestRateLimitsExemptOnlyAuthenticatedCoordinators` covers the exemption. The tester's script `snapshot_exceeds_rate_limit.py --quick` passes. Its 20-minute form, with 16 MB, was not run. Each control passes too.
 
 **Cost.** A transfer to a coordinator that has crashed is given up after six failed calls instead of one.

@@ -12,6 +12,6 @@ State: fixed
 
 The leader does not resign. It cannot tell its own isolation from the loss of the servers, so the leadership would rotate during every large outage, and a cut from only some servers would remain. Through the followers it does its whole job.
 
-**Tests.** `TestLeaderThatReachesOnlyCoordinatorsGrantsLeasesAndAdmitsServers` fails without the fix. The testers' scripts `leader_cut_from_servers.py` and `leader_cut_from_servers_refuses_joins.py` pass.
+**Tests.** `TestLeaderThatReachesOnlyCoordinatorsGrantsLeasesAndAdmitsServers` fails without the fix. The testers' scripts `leader_cut_from_servers.py` and `leader_cut_from_servers_refuses_joins.py` pass. Each control passes too.
 
 **Cost.** Followers relay up to half of the attempts at a coordinator that has crashed, within the existing budget.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** After such a hold, the next can start only a lease bound later. The hold only spares slow servers a rejoin; safety rests on the lease bound alone.
 
-**Tests.** `TestFlappingFollowerPostponesNoRemovalForLong`. The tester's script `flapping_follower_blocks_expiries.py` passes.
+**Tests.** `TestFlappingFollowerPostponesNoRemovalForLong`. The tester's script `flapping_follower_blocks_expiries.py` passes. Each control passes too.
 
 **Cost.** The servers of a second shard that is lost within two lease bounds must move within their own lease.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The rates exempt coordinators (bug 74). `change_limits.go` gives a range to every parameter on the path of a command: also the epoch interval, the lease, the request timeout, and the upkeep intervals that could occupy every peer. The error names the range. The value of the leader's own file is always allowed, so a network that was founded with shorter timers can return to them.
 
-**Tests.** `TestChangesThatCouldNotBeUndoneAreRefused`. The testers' scripts `short_renew_interval_is_irreversible.py` (two of that name), `low_request_rate_is_permanent.py` and `low_subnet_request_rate_is_permanent.py` pass.
+**Tests.** `TestChangesThatCouldNotBeUndoneAreRefused`. The testers' scripts `short_renew_interval_is_irreversible.py` (two of that name), `low_request_rate_is_permanent.py` and `low_subnet_request_rate_is_permanent.py` pass. Each control passes too.
 
 **Cost.** Some workable values are refused too, such as `renew_interval=500ms` in a network that was founded with more.

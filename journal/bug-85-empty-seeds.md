@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A coordinator without any epoch answers busy, so the call moves on. An outdated roster has the same effect once its servers are gone, and cannot be refused, because without a majority every roster is outdated. So a client whose last seeds led to no reply asks another coordinator.
 
-**Tests.** `TestEmptyCoordinatorLeavesSeedsToAnother` and `TestClientLeavesACoordinatorWhoseSeedsAreAllGone` fail without the fix. The tester's script `empty_coordinator_answers_seeds.py` passes.
+**Tests.** `TestEmptyCoordinatorLeavesSeedsToAnother` and `TestClientLeavesACoordinatorWhoseSeedsAreAllGone` fail without the fix. The tester's script `empty_coordinator_answers_seeds.py` passes. Each control passes too.
 
 **Cost.** An isolated client makes a key agreement with each coordinator instead of one.

@@ -12,6 +12,6 @@ State: partly fixed
 
 Other systems are unchanged: there, `listen` must name the advertised address. No such system was available for a test.
 
-**Tests.** `TestRepliesLeaveFromTheCalledAddress`, for IPv4 and dual-stack sockets. The tester's script `reply_source_address.py` passes.
+**Tests.** `TestRepliesLeaveFromTheCalledAddress`, for IPv4 and dual-stack sockets. The tester's script `reply_source_address.py` passes. Each control passes too.
 
 **Cost.** A map lookup and a control message for each packet of such a socket; not measured.
