@@ -5,6 +5,7 @@ import (
 	"hash/crc32"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/batchrepr"
 )
 
@@ -75,23 +76,41 @@ func readLog(config databaseConfig, name string) (batches [][]byte, isDamaged bo
 	return batches, isDamaged, err
 }
 
-// visitLog visits the complete mutations of each batch.
 func visitLog(config databaseConfig, name string, visit mutationVisitor) error {
 	batches, _, err := readLog(config, name)
-	if err != nil {
-		return err
+	for i := 0; i < len(batches) && err == nil; i++ {
+		err = visitBatch(batches[i], visit)
 	}
-	for _, batch := range batches {
-		header, _ := batchrepr.ReadHeader(batch)
-		for mutations, sequence := batchrepr.Read(batch), uint64(header.SeqNum); ; sequence++ {
-			kind, key, value, isValid, _ := mutations.Next()
-			if !isValid {
-				break
-			}
-			if err := visit(newMutation(kind, key, value), sequence); err != nil {
-				return err
-			}
+	return err
+}
+
+// visitBatch visits the complete mutations of a batch that may be cut, at which Pebble's reader
+// can panic. A mutation is its kind, its key, and its value unless it is a deletion.
+func visitBatch(batch []byte, visit mutationVisitor) error {
+	header, isComplete := batchrepr.ReadHeader(batch)
+	if !isComplete {
+		return nil
+	}
+	for data, sequence := batch[batchrepr.HeaderLen:], uint64(header.SeqNum); len(data) > 0; sequence++ {
+		mutation := newMutation(pebble.InternalKeyKind(data[0]), nil, nil)
+		if mutation.Key, data, isComplete = cutField(data[1:]); isComplete && !mutation.IsDeletion {
+			mutation.Value, data, isComplete = cutField(data)
+		}
+		if !isComplete {
+			return nil
+		}
+		if err := visit(mutation, sequence); err != nil {
+			return err
 		}
 	}
 	return nil
+}
+
+// cutField splits data after a length and that many bytes.
+func cutField(data []byte) (field, rest []byte, isComplete bool) {
+	length, size := binary.Uvarint(data)
+	if size <= 0 || length > uint64(len(data)-size) {
+		return nil, nil, false
+	}
+	return data[size:][:length], data[size:][length:], true
 }

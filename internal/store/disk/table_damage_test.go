@@ -8,11 +8,13 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
 	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/kv"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
@@ -177,5 +179,23 @@ func TestCatalogWithoutWatermarkKeepsTheBatchesAroundDamageInItsLog(t *testing.T
 			t.Errorf("after damage at %d%% the catalog has %d items and reports %v, expected all batches but one and the damage", percent, catalog.GetCount(), catalog.Damage)
 		}
 		storetest.RequireNoError(t, catalog.Close())
+	}
+}
+
+func TestBatchThatIsCutAnywhereGivesItsCompleteMutations(t *testing.T) {
+	var batch pebble.Batch
+	storetest.RequireNoError(t, errors.Join(batch.Set([]byte("a"), make([]byte, 200), nil), batch.Delete([]byte("b"), nil), batch.SingleDelete([]byte("c"), nil)))
+	keys := ""
+	for length := range len(batch.Repr()) + 1 {
+		keys = ""
+		storetest.RequireNoError(t, visitBatch(batch.Repr()[:length:length], func(mutation kv.Mutation, _ uint64) error {
+			if keys += string(mutation.Key); mutation.IsDeletion != (keys != "a") || !mutation.IsDeletion && len(mutation.Value) != 200 {
+				t.Errorf("%d bytes gave the mutation %+v", length, mutation)
+			}
+			return nil
+		}))
+	}
+	if keys != "abc" {
+		t.Errorf("the whole batch gave the keys %q, expected abc", keys)
 	}
 }
