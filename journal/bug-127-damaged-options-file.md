@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The file reads as empty. Pebble needs only the comparer's name from it, which the manifest has too.
 
-**Tests.** `TestDamagedOptionsFileIsIgnored` fails without the fix.
+**Tests.** `TestDamagedOptionsFileIsIgnored` fails without the fix. `damaged_options_file_blocks_start.py` passes; I did not run its control.
 
 **Cost.** None.

@@ -15,6 +15,6 @@ State: fixed
 
 My first store put at most 4 leases in a row. A tester (a model) showed that this charges 32 B for each serial where up to 64 KiB of leases had shared one row, so an upgrade filled a quota of 300 kB that had room. Such leases now stay in one row. I rejected one row for each range, which would cost a fragmented catalog about 50 B a range instead of 3, and rows without a size limit, which every call would rewrite whole.
 
-**Tests.** `TestScatteredLeasesAreStoredOnceAndFitTheQuota`, `TestScatteredLeasesCanBeCopied`, `TestFewScatteredLeasesCostLittleMoreThanTheirBytes` and `TestRepeatedCallsShareLeasesThatDoNotInterleave` fail without their fixes; `TestExpireRepacksTheRowsOfFormat1` covers the migration. With only the store's fix, `kubo_reprovide_fills_lease_quota.py`, `repeated_provide_interleaves_leases.py` and `repeated_provide_stalls_catch_up.py` pass, as do their controls. In every run of `reprovide_blocks_catch_up.py` all joiners were ready after 4 s with every record. Its last check, 50 lookups of 300 ms by an idle client whose three known servers were all killed, still failed in 1 of 2 runs, and in 2 of 5 controls (0 of 3 at e1c6e05). Where I printed them, the first 8 lookups were `UNAVAILABLE` with "no server answered", and all later ones `FOUND`. I did not trace why that client needs 2 s to reach the new servers.
+**Tests.** `TestScatteredLeasesAreStoredOnceAndFitTheQuota`, `TestScatteredLeasesCanBeCopied`, `TestFewScatteredLeasesCostLittleMoreThanTheirBytes` and `TestRepeatedCallsShareLeasesThatDoNotInterleave` fail without their fixes; `TestExpireRepacksTheRowsOfFormat1` covers the migration. With only the store's fix, `kubo_reprovide_fills_lease_quota.py`, `repeated_provide_interleaves_leases.py` and `repeated_provide_stalls_catch_up.py` pass, as do their controls. In every run of `reprovide_blocks_catch_up.py` all joiners were ready after 4 s with every record. Its last check, 50 lookups of 300 ms by an idle client whose three known servers were all killed, still failed in 1 of 2 runs, and in 2 of 5 controls (0 of 3 at e1c6e05). Where I printed them, the first 8 lookups were `UNAVAILABLE` with "no server answered", and all later ones `FOUND`. I did not trace why that client needs 2 s to reach the new servers. With both fixes, all four scripts passed in one run each.
 
 **Cost.** Repeating an id under a scattered lease writes 150 to 190 B of rows. A shared lease takes one more read on a cache miss. Earlier releases refuse a record store that this one has opened, so a rollback to their binaries needs an empty store. A repeated id can get an expiry that is up to 27 minutes older, its holders also extend the other ids of the span, which repair evens out, a second attempt of such a call resends its records, and a call on a fragmented catalog carries a lease for each span that it touches.

@@ -17,8 +17,8 @@ type depletion struct {
 
 // GetKeyspaceWaivers is GetWaivers for a member of one keyspace.
 //
-// A rollback may leave a later keyspace with fewer than F+1 servers, from which no copy
-// can cover the epochs before. Those are waived while the base keyspace has every record
+// A rollback may leave a later keyspace with fewer than F+3 servers, which may be too few
+// sources for the epochs before. Those are waived while the base keyspace has every record
 // and the later one proves nothing alone. It is complete only after a whole horizon with
 // F+3 members, by when their writes have expired.
 func (r *Roster) GetKeyspaceWaivers(version keyspace.Version, region keyspace.Prefix) []policy.Waiver {
@@ -26,7 +26,7 @@ func (r *Roster) GetKeyspaceWaivers(version keyspace.Version, region keyspace.Pr
 	if !(latest & installed).Contains(keyspace.BaseVersion) || (latest | installed).Contains(version) {
 		return waivers
 	}
-	if epoch := r.GetMembership(version).findDepletion(r.parameters.GetQuorums().GetSourceQuorum()); epoch > r.floor {
+	if epoch := r.GetMembership(version).findDepletion(r.parameters.GetQuorums().GetMinMemberCount()); epoch > r.floor {
 		waivers = append(waivers[:min(len(waivers), policy.MaxWaiverCount-1)], policy.Waiver{Epoch: epoch - 1})
 	}
 	return waivers

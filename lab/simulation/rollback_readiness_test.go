@@ -23,3 +23,16 @@ func TestServerUpgradedAfterARollbackBecomesReady(t *testing.T) {
 		})
 	}
 }
+
+func TestServerThatCrashedDuringARollbackBecomesReady(t *testing.T) {
+	n := newNetwork(t, 12, 8)
+	contents := n.store(n.newClient, 20)
+	servers := n.getServers()[:3]
+	crash(servers...)
+	n.Run(3 * n.Config.MembershipLease)
+	servers[0].Version, servers[1].Version = oldVersion, oldVersion
+	start(servers...)
+	n.Run(n.Config.WriteGrace)
+	n.waitUntilReady()
+	n.expectFound(contents, n.newClient)
+}
