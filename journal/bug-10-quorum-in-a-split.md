@@ -8,7 +8,7 @@ State: not reached
 
 **Cause.** The quorum was all but F of the listed members.
 
-**Fix.** None is in the product. In a prototype, `isConfirmed` in `internal/announce/exchange.go` also needed all but F of the members and suspects together, up to 20. It passed the test below and the mutation tests, but its run of `faults.json` had not ended. `TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers` demands `STORED` from 10 members beside 30 suspects, so with the prototype it needs a second `declare-crashed`.
+**Fix.** None is in the product. In a prototype, `isConfirmed` in `internal/announce/exchange.go` also needed all but F of the members and suspects together, up to 20. It passed the test below, the mutation tests and a simulated `faults.json`, too late for an independent check. `TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers` demands `STORED` from 10 members beside 30 suspects, so with the prototype it needs a second `declare-crashed`.
 
 **Tests.** `TestSplitDoesNotLowerTheWriteQuorum` is expected to fail. The bug has no script.
 

@@ -12,6 +12,6 @@ State: fixed
 
 A tester found two gaps in the first version. It counted each call by itself, so 20 calls of 1,000 ids still blocked the renewal. And an old provider's renewal waited for the stream's conversions; it now leaves unconverted ids to that sweep.
 
-**Tests.** `TestLongBulkAnnounceDelaysNoRenewal`, `TestManySmallCallsDelayNoRenewal`, `TestConversionsOfALongStreamDelayNoRenewal`. The tester's `bulk_blocks_renewal.py` passes, with and without the trigger.
+**Tests.** `TestLongBulkAnnounceDelaysNoRenewal`, `TestManySmallCallsDelayNoRenewal`, `TestConversionsOfALongStreamDelayNoRenewal`. The tester's `bulk_blocks_renewal.py` passes, with and without the trigger. `small_calls_block_renewal.py` and `old_bulk_blocks_renewal.py` pass with it.
 
 **Cost.** Two `Extend` requests for each server during such a transfer, and a sweep after it, at most 64 in an interval. A transfer of over 35 hours can show as at risk although its leases arrive. If those leases fail, they are retried only by the next lap or the sweep.

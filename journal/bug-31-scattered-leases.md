@@ -11,7 +11,7 @@ State: fixed
 **Fix.** Both sides changed. Earlier providers keep sending scattered leases, so the store must cope by itself.
 
 - The store keeps each lease once (record format 2). A row names a lease with serials outside its span by digest, and a counter deletes the lease with its last row. The limit for one write is gone, since a request's size now bounds its growth. The first expiry pass after a start repacks the rows that format 1 has bloated.
-- The provider gives repeated ids the lease of their span: up to 128 consecutive serial ranges of the catalog, cut at multiples of 2^20, signed once and shared by all calls for 1/48 of the re-announce interval. Spans do not interleave, and leave out withdrawn serials. A tester then found two costs. A retry under a span resent 29 times the bytes, because its digests covered other ids (`TestRetryOfAFailedPageResendsNoRecord`). One repeated id made servers repair its whole span, 4 MB for 15,000 ids (`TestOneRepeatedIDExtendsNoOther`). So a retry gets leases for exactly its ids, and a call of up to 8 ranges one lease for each, at the rate of new ids.
+- The provider gives repeated ids the lease of their span: up to 128 consecutive serial ranges of the catalog, cut at multiples of 2^20, signed once and shared by all calls for 1/48 of the re-announce interval. Spans do not interleave, and leave out withdrawn serials. A tester then found two costs. A retry under a span resent 29 times the bytes, because its digests covered other ids (`TestRetryOfAFailedPageResendsNoRecord`). One repeated id made servers repair its whole span, 4 MB for 15,000 ids (`TestOneRepeatedIDExtendsNoOther`). So a retry gets leases for exactly its ids, and a call of up to 8 ranges one lease for each, at the rate of new ids. `retry_resends_held_records.py` then sent 173 kB instead of 5,083, and `reprovide_repairs_catalog.py` showed no traffic above idle.
 
 My first store put at most 4 leases in a row. A tester (a model) showed that this charges 32 B for each serial where up to 64 KiB of leases had shared one row, so an upgrade filled a quota of 300 kB that had room. Such leases now stay in one row. I rejected one row for each range, which would cost a fragmented catalog about 50 B a range instead of 3, and rows without a size limit, which every call would rewrite whole.
 

@@ -12,6 +12,6 @@ State: fixed
 
 The first version let the wait grow again once the expiry had passed. But the provider knows only a lower bound, and with other random draws the test's records lapsed. The wait now stays at a request timeout until they have certainly lapsed: for a sixteenth of the interval, and an interval more if the ids are too many to list.
 
-**Tests.** `TestRetryDoesNotWaitBeyondTheExpiry`, `TestRetryFollowsAReconnection`, `TestAddressChangeDoesNotWaitForTheBackoff`. The testers' `outage_backoff.py`, `provider_outage_lapse.py` and `address_change_waits_for_backoff.py` passed with the first version, with and without the trigger.
+**Tests.** `TestRetryDoesNotWaitBeyondTheExpiry`, `TestRetryFollowsAReconnection`, `TestAddressChangeDoesNotWaitForTheBackoff`. The testers' `outage_backoff.py`, `provider_outage_lapse.py` and `address_change_waits_for_backoff.py` pass. Without the trigger they were run only on the first version, and passed.
 
 **Cost.** A provider whose renewals have failed until their expiry retries without backoff for that time, also if overload is the cause.
