@@ -16,6 +16,6 @@ State: fixed
 | Keep the successors' gaps open | They would be unready and no sources for the whole hold, which worsens [bug 16](bug-16-mass-loss-blocks-absence.md). |
 | Put the keys in views or grants | Changes a signed format or the replicated state, and coordinators cannot know who has pulled. |
 
-**Tests.** `TestHoldOutlastsJoins`, `TestHoldOutlastsABriefReturnAndRestarts`, `TestDeclaredCrashEndsAHoldAfterJoins`, `TestFullServersEndAHoldOnceOthersHavePulled`. `TestKeyIsHeldExactlyIfAnAbsenceQuorumCouldOmitALiveHolder` checks the rule for every state of 5 suspects.
+**Tests.** `TestHoldOutlastsJoins`, `TestHoldOutlastsABriefReturnAndRestarts`, `TestDeclaredCrashEndsAHoldAfterJoins`, `TestFullServersEndAHoldOnceOthersHavePulled`. `TestKeyIsHeldExactlyIfAnAbsenceQuorumCouldOmitALiveHolder` checks the rule for every state of 5 suspects. The tester's `suspect_hold_ends_early.py` passes with and without `--rejoin`, and so do its controls.
 
 **Cost.** If only some suspects return, their keys stay held for a lease, up to two `renew_interval`s and a pull. Pulling at once copied 900 to 1,800 records in `TestRestartsAndShortSplitsCopyNoRecord`. Not measured; the churn soak models no servers. A lookup's reason names the hold only while the reader's view shows it.

@@ -24,9 +24,17 @@ A tester (a model) then showed a way around the vote: a leader that was paused b
 - A log entry of which no reachable coordinator or server has heard: `TestRestoredCoordinatorLosesNoCommandWhileAllServersAreDown`.
 - A restored catalog provides withdrawn ids again. A withdrawal writes only to the catalog, which has one copy. Servers see an id missing from later leases, but a lease that was never sent looks the same, and once the record lapses they keep nothing.
 
-**What is left to fix.** Both follow from reading, and have no test.
+**What a second tester, a model, found in the fix.**
+
+| Fault | Fix | Test | Its script |
+|---|---|---|---|
+| A second crash moved the awaited epoch, for which joiners could vouch. | F+1 servers must cover every epoch since the first withheld one. | `TestSecondCrashOfRestoredServersEndsNoWait` | passes |
+| A leader that crashed within an epoch forgot the raised counter, so a backup of a stopped server passed. | The leader commits the jump before it grants. | `TestBackupOfAStoppedServerIsRefusedAfterItsFirstAcknowledgement` | Its set-up needs a write to be acknowledged in that window, and now fails. |
+| A clean stop under the earlier release counted as a crash, so an upgrade without one server blocked absence. | That state is trusted once, as that release did. | `TestStateOfAnEarlierReleaseCountsAsACleanStop` | passes |
+
+**What is left to fix.** These follow from reading, and have no test.
 
 - A restored store that is full passes its verification without the refused records. Otherwise a network at its quota could never restart.
-- A leader replicates a counter with its next epoch. If it crashes before that, the backup of a cleanly stopped server passes until that server renews again.
+- The first jump of a new disk is not committed before its grant. A backup from before its first grant passes if the leader crashes within that epoch.
 
 **Cost.** See [verification](verification.md).

@@ -1,6 +1,6 @@
 # Bug 60: joiners of a small keyspace proved absence without a copy
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that tested the replicas.
 
@@ -11,5 +11,7 @@ State: fixed
 **Fix.** That coverage is withheld until the joiner has pulled from the listed members of that epoch ([verification](verification.md)).
 
 **Tests.** `TestJoinersOfASmallKeyspaceCopyBeforeTheyProveAbsence`. The tester's `growth_from_small_keyspace.py` passes.
+
+**Still open.** A joiner whose quota refuses the pull gains the coverage anyway: `TestFullJoinersOfASmallKeyspaceBecomeReady`. The first fix made it wait. A second tester, a model, showed that a sparse v2 at its quota then left 29 of 32 upgraded servers unready, with no fault, since those servers were no sources either. Its `full_sparse_keyspace_blocks_upgrades.py` passes now. A full joiner could instead be a source of confirmed writes, and withhold only its own authority.
 
 **Cost.** That of the verification.

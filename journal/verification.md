@@ -32,4 +32,4 @@ Bugs 13, 46, 58, 59, 60 and 81 had one shape: a server's coverage claimed an epo
 
 ## Cost
 
-A start after a crash makes one session with each fellow replica, and the server is unready until then. Its duration on full stores was not measured. While 3 replicas of a key withhold, one silent replica makes absent content `UNAVAILABLE`. If fewer than F+1 replicas stay up through a crash and one never returns, that lasts for H or until a waiver.
+A start after a crash makes one session with each fellow replica, and the server is unready until then. Its duration on full stores was not measured. While 3 replicas of a key withhold, one silent replica makes absent content `UNAVAILABLE`. If fewer than F+1 replicas stay up through a crash and one never returns, that lasts for H or until a waiver. With 8 servers, 3 crashes suffice. The servers' status names that remedy, but a lookup's reason does not.
