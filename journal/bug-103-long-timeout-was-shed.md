@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** With a timeout above 10 s, it pauses for a request timeout, draws a new priority and asks again.
 
-**Tests.** `TestLookupWithALongTimeoutOutlastsShedding`.
+**Tests.** `TestLookupWithALongTimeoutOutlastsShedding`. The tester's `long_timeout_is_shed.py` passes, with and without the trigger.
 
 **Cost.** One or two refused reads for each such lookup and request timeout.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A miss settles only when v2 has it, or its expiry has passed by ε. No miss is abandoned by age, and a full server refuses samples.
 
-**Tests.** `TestReplicaThatLacksAMissDoesNotSettleIt`, `TestMissBlocksTheMarkAfterTheLifetimeIsRaised`.
+**Tests.** `TestReplicaThatLacksAMissDoesNotSettleIt`, `TestMissBlocksTheMarkAfterTheLifetimeIsRaised`. The tester's `full_replica_clears_sample_misses.py` passes with either trigger, and without.
 
 **Cost.** More misses are followed, each for at most one record lifetime. The sample waits while every upgraded replica of a range is full, where no write is confirmed either. The fix caused [bug 135](bug-135-withdrawals-blocked-the-mark.md).

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Each new leader finds the end of the last such list in the roster's history, and v2's timer ends no earlier than one horizon after it.
 
-**Tests.** `TestHorizonOfV2RestartsAfterItEmptiesUnderAnOldLeader`.
+**Tests.** `TestHorizonOfV2RestartsAfterItEmptiesUnderAnOldLeader`. The tester's `old_leader_keeps_v2_timer.py` passes, with and without the trigger.
 
 **Cost.** None.

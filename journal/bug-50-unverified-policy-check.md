@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Only a reply under a verified policy counts, from a server with a lease or within the write grace of one, as in [bug 1](bug-1-v1-writes-beyond-a-split.md). The status of a provider that waits says why.
 
-**Tests.** `TestProviderThatCannotVerifyThePolicyHidesIDs`, `TestProviderBesideARestartedServerHidesIDs`.
+**Tests.** `TestProviderThatCannotVerifyThePolicyHidesIDs`, `TestProviderBesideARestartedServerHidesIDs`. The testers' `coordinator_change_discloses_multihash.py`, `unverifiable_policy_discloses_multihash.py` and `nearby_stale_server_passes_policy_check.py` pass, with and without the trigger.
 
 **Cost.** Such a provider's announces wait, and can end `UNCONFIRMED`.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A reader starts a search in v1 only after a policy check, and stops it when the policy drops v1. Stored records must stay findable without coordinators, so it goes on after checks have failed for a third of a request timeout while servers answer. Added loops follow their peer's policy.
 
-**Tests.** `TestStartingReaderReadsNoV1OnceThatIsNotWritten`, `TestAddedFinderFollowsThePolicyOfItsPeer`, `TestNewReaderFindsV1RecordsLongAfterTheCoordinatorsCrash`.
+**Tests.** `TestStartingReaderReadsNoV1OnceThatIsNotWritten`, `TestAddedFinderFollowsThePolicyOfItsPeer`, `TestNewReaderFindsV1RecordsLongAfterTheCoordinatorsCrash`. The testers' `starting_reader_reads_v1.py` and `added_loop_reads_v1.py` pass, with and without the trigger.
 
 **Cost.** One round trip for a lookup that needs v1 on a loop that has heard no leased server for two heartbeat intervals.

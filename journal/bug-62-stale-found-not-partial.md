@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** Every list without an absence quorum is partial. That quorum includes a settled holder of each confirmed write.
 
-**Tests.** `TestListFromASupersededViewIsPartial`, `TestListWithoutAnAbsenceQuorumIsPartial`.
+**Tests.** `TestListFromASupersededViewIsPartial`, `TestListWithoutAnAbsenceQuorumIsPartial`. The tester's `stale_view_complete_found.py` passes, with and without the trigger.
 
 **Cost.** Lists are also partial, and not cached, while 3 replicas are silent or servers are saturated.
 

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A lookup does not end by the hedge delay while a replica is sending pages, and its last deadline runs from the latest provider.
 
-**Tests.** `TestDistantReaderGetsEveryPage`, with 90 and 500 providers.
+**Tests.** `TestDistantReaderGetsEveryPage`, with 90 and 500 providers. The tester's `paging_ends_early.py` passes, with and without the trigger.
 
 **Cost.** Such a lookup takes one round trip for every 64 providers.

@@ -16,6 +16,6 @@ Seed 700419 at `e1c6e05` is case (b). A split from 12 s to 46 s cut off 20 serve
 
 **Not done:** counting a client from its first heartbeat, for (a), and a longer minimum dwell, for (d). Both only narrow a window that (c) leaves open, and the first lets rotating identities hold a gate closed.
 
-**Tests.** `TestCutOffClientsCountForAsLongAsTheSplitIsSuspected` has the seed's cause. `TestOldClientsThatAreCutOffForLongCauseNoStep` is expected to fail. The tester's `known_bugs.py 7b`, which cuts off clients alone, still shows the bug.
+**Tests.** `TestCutOffClientsCountForAsLongAsTheSplitIsSuspected` has the seed's cause. `TestOldClientsThatAreCutOffForLongCauseNoStep` is expected to fail. The tester's `known_bugs.py 7b`, which cuts off clients alone, still shows the bug, and passes without the trigger.
 
 **Cost.** After a suspected split of that size, a step comes up to L + G after the suspects are gone.

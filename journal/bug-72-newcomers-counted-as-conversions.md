@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** Growth explains no loss. A server counts as converted only if this leader has seen its id with both versions. Reports have no client ids, so a converted client stays counted as its former self for L + G. A client's own claim to have upgraded was considered: it needs stored state and two wire extensions, and is wrong for a client that was offline before the snapshot.
 
-**Tests.** `TestNewcomersDuringASplitCauseNoStep`.
+**Tests.** `TestNewcomersDuringASplitCauseNoStep`. The tester's `split_with_joins_steps.py` passes in both directions, with and without the trigger.
 
 **Cost.** A step that follows clients' upgrades or downgrades comes up to L + G later: an hour beside a dwell of 24 h, and 23 s in a development network.
 

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Each coordinator times the entries that it applies by its own clock. A new leader restarts the forward dwells unless it has followed the log for a lease and a reading interval, and had an entry within that time. A restarted process cannot know, so it restarts them too.
 
-**Tests.** `TestForwardDwellRestartsAfterACoordinatorOutage`, in which one election restarts nothing.
+**Tests.** `TestForwardDwellRestartsAfterACoordinatorOutage`, in which one election restarts nothing. The tester's `dwell_survives_coordinator_outage.py` passes, with and without the trigger.
 
 **Cost.** The election of a coordinator that started under 70 s ago restarts the dwell.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Silence counts only if no server has promptly answered a query sent since. If other lookups run or wait, the reader first probes one server in each quarter of the keyspace. Counting prompt reads without those probes still failed 255 of 392 lookups in the test, against 381 of 395 before.
 
-**Tests.** `TestSplitCostsNoLookupOfAReachableRegion`.
+**Tests.** `TestSplitCostsNoLookupOfAReachableRegion`. The tester's `split_refuses_reachable_records.py` passes, with and without the trigger.
 
 **Cost.** Under a real overload, 4 probes for each request timeout, and the first sign of congestion comes a round trip and 50 ms later.

@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A timeout is cut to 73 years.
 
-**Tests.** `TestLookupAcceptsTheLongestTimeout`.
+**Tests.** `TestLookupAcceptsTheLongestTimeout`. The tester's `find_with_max_timeout.py` passes, with and without the trigger.
 
 **Cost.** None.
