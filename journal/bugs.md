@@ -1,0 +1,142 @@
+# Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its tests. All finders were models. The README's [known issues](../README.md#known-issues) list what is still open.
+
+| Bug | Subject | State |
+|---|---|---|
+| [1](bug-1-v1-writes-beyond-a-split.md) | a provider beyond a split wrote multihashes in new-only | fixed |
+| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | not reached |
+| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | not reached |
+| [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | not reached |
+| [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |
+| [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed |
+| [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | partly fixed |
+| [8](bug-8-lapse-under-overload.md) | a running provider's records lapsed under lasting overload | tried and failed |
+| [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | not reached |
+| [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | not reached |
+| [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | not reached |
+| [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | not reached |
+| [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed |
+| [14](bug-14-small-provider-only-in-v1.md) | a small provider that was only in v1 was NOT_FOUND | fixed |
+| [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | partly fixed |
+| [16](bug-16-mass-loss-blocks-absence.md) | a mass loss blocked absence until a waiver | partly fixed |
+| [17](bug-17-dead-ends.md) | dead ends after large losses | partly fixed |
+| [18](bug-18-open-membership.md) | anyone can join and lie | partly fixed |
+| [19](bug-19-misplaced-conversions.md) | three colluding bridges misplaced records for good | fixed |
+| [20](bug-20-forged-census.md) | servers or a relay can forge the census | partly fixed |
+| [21](bug-21-forced-prefixes-and-old-peers.md) | disclosures by fallback and by old peers | partly fixed |
+| [22](bug-22-stolen-server-key.md) | a stolen server key opens recorded datagrams | not reached |
+| [23](bug-23-ipfs-interfaces.md) | a failed lookup looks like no providers in IPFS interfaces | partly fixed |
+| [24](bug-24-incomplete-found.md) | FOUND can omit a provider | partly fixed |
+| [25](bug-25-stricter-models.md) | the models were stricter than the product | fixed |
+| [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed |
+| [27](bug-27-miss-after-stored.md) | lookups on separate machines missed just after STORED | tried and failed |
+| [28](bug-28-checker-excuses.md) | the checker excuses misses that the brief forbids | not reached |
+| [29](bug-29-eased-scenarios.md) | scenarios were eased after they failed | not reached |
+| [30](bug-30-checker-blind-spots.md) | the checker cannot see some wrong answers | not reached |
+| [31](bug-31-scattered-leases.md) | one Kubo reprovide made every store impossible to copy | fixed |
+| [32](bug-32-missed-step.md) | a provider that missed a step renewed only one keyspace | fixed |
+| [33](bug-33-paused-across-step.md) | a paused provider booked a renewal that it never sent | fixed |
+| [34](bug-34-backoff-beyond-expiry.md) | a backoff outlasted the records' expiry | fixed |
+| [35](bug-35-leave-abandons-former-keys.md) | a leave reported success without handing off former keys | fixed |
+| [36](bug-36-moved-coordinator.md) | the former machine of a moved coordinator erased the live one's log | fixed |
+| [37](bug-37-second-history.md) | a wiped minority of the coordinators founded a second history | partly fixed |
+| [38](bug-38-leave-hides-rollback.md) | a graceful stop hid a rolled-back store | fixed |
+| [39](bug-39-copied-server.md) | a copy of a server renewed beside the original | fixed |
+| [40](bug-40-overlapping-replace.md) | overlapping replacements left the intersection of their lists | fixed |
+| [41](bug-41-raised-lifetime-during-call.md) | a lifetime that rose during a call let its ids lapse | fixed |
+| [42](bug-42-announces-use-renewal-reserve.md) | announces used up the lease quota's reserve for renewals | fixed |
+| [43](bug-43-throttled-conversions.md) | a rate limit kept an old provider out of v2 | fixed |
+| [44](bug-44-conversions-of-another-identity.md) | saved conversions failed under a new peer id | fixed |
+| [45](bug-45-catalog-salvage.md) | deleting `WATERMARK` kept nothing of a catalog with one bad block | fixed |
+| [46](bug-46-waiver-without-copy.md) | a waiver hid records that listed servers held | fixed |
+| [47](bug-47-slow-clock.md) | expired leases were confirmed | fixed |
+| [48](bug-48-sample-dropped-live-misses.md) | the sample dropped live misses | fixed |
+| [49](bug-49-timer-survived-an-old-leader.md) | v2's horizon survived its emptying under an old leader | fixed |
+| [50](bug-50-unverified-policy-check.md) | a starting provider wrote multihashes in new-only | fixed |
+| [51](bug-51-revoked-operator.md) | replacing a coordinator restored a revoked operator key | fixed |
+| [52](bug-52-urgent-reconcile.md) | urgent requests doubled a server's deferred keys | fixed |
+| [53](bug-53-unbounded-sets.md) | one reply's key sets hung a server | fixed |
+| [54](bug-54-padded-renewals.md) | four padded renewals filled the leader's lane | fixed |
+| [55](bug-55-unlisted-copies.md) | a key that was never listed copied the stores | fixed |
+| [56](bug-56-replay-undoes-replace.md) | a replayed provide call undid a replacement | fixed |
+| [57](bug-57-starting-reader-read-v1.md) | a starting reader sent v1 prefixes in new-only | fixed |
+| [58](bug-58-restart-ends-suspension.md) | a restart ended the suspension after a removal | fixed |
+| [59](bug-59-shrink-across-twenty.md) | crossing 20 members lost sight of a holder | fixed |
+| [60](bug-60-joins-of-small-keyspace.md) | joiners of a small keyspace proved absence without a copy | fixed |
+| [61](bug-61-partial-looks-absent.md) | a partial list without a match was reported as absence | fixed |
+| [62](bug-62-stale-found-not-partial.md) | a stale FOUND was not marked partial | fixed |
+| [63](bug-63-paging-ended-early.md) | a distant reader never got some providers | fixed |
+| [64](bug-64-partial-header.md) | lists that were cut short lacked their header | fixed |
+| [65](bug-65-loopback-address.md) | an unresolved coordinator put 127.0.0.1 into every record | fixed |
+| [66](bug-66-old-address.md) | readers kept getting an old address | partly fixed |
+| [67](bug-67-reported-addresses-lost.md) | a restore, damage or a failed call replaced reported addresses with the default | fixed |
+| [68](bug-68-address-record-withdrawn.md) | a replacement withdrew the address record for good | fixed |
+| [69](bug-69-retried-call-addresses.md) | a retried provide call lost its addresses | fixed |
+| [70](bug-70-unsaved-ids.md) | ids that were never saved were counted as unconfirmed | fixed |
+| [71](bug-71-serials-after-fast-clock.md) | a restore reused serials after a fast clock | fixed |
+| [72](bug-72-newcomers-counted-as-conversions.md) | newcomers during a split caused a phase step | fixed |
+| [73](bug-73-dwell-survived-an-outage.md) | the forward dwell survived a coordinator outage | fixed |
+| [74](bug-74-snapshot-transfer.md) | a large Raft snapshot never reached a coordinator | fixed |
+| [75](bug-75-leader-cut-from-servers.md) | a leader that reached only the coordinators stalled the network | fixed |
+| [76](bug-76-flapping-follower.md) | one flapping follower stopped all removals | fixed |
+| [77](bug-77-overlapping-leaves.md) | one call of `prepare-downgrade` undid another, or a stop | fixed |
+| [78](bug-78-long-lease-blocks-copies.md) | one lease of an earlier lifetime blocked every copy | fixed |
+| [79](bug-79-copy-on-slow-link.md) | a catch-up over 2 Mbit/s never stored a page | fixed |
+| [80](bug-80-full-server-with-gap.md) | a full server with a gap never freed space | fixed |
+| [81](bug-81-full-servers-lose-authority.md) | full servers never regained authority after a removal | fixed |
+| [82](bug-82-writer-quota-blocks-copies.md) | `max_entries_per_writer` blocked a catch-up | fixed |
+| [83](bug-83-irreversible-parameters.md) | `network set` accepted values that could never be undone | fixed |
+| [84](bug-84-wiped-coordinator-with-old-file.md) | a wiped coordinator whose file listed no present coordinator never returned | fixed |
+| [85](bug-85-empty-seeds.md) | a wiped coordinator left new clients without seeds | fixed |
+| [86](bug-86-table-footer-panic.md) | one flipped bit in a table's footer panicked every start | fixed |
+| [87](bug-87-upgrade-after-rollback.md) | after a rollback, the next upgraded server was unready for H | fixed |
+| [88](bug-88-split-refused-reachable-records.md) | a split made a reader refuse reachable records | fixed |
+| [89](bug-89-reply-source-address.md) | replies left from another address than the one that was called | partly fixed |
+| [90](bug-90-busy-server-stays-listed.md) | an unreachable server that made many lookups stayed listed | fixed |
+| [91](bug-91-id-twice-in-a-stream.md) | an id with two serials failed its stream's batch | fixed |
+| [92](bug-92-open-pipe.md) | a list on an open pipe hid the peer's error | fixed |
+| [93](bug-93-raised-lifetime-burst.md) | a raised lifetime renewed whole catalogs at once | fixed |
+| [94](bug-94-lowered-lifetime-first-call.md) | the first call after a lowered lifetime stored nothing | fixed |
+| [95](bug-95-bridges-returned-one-page.md) | an old reader got only 64 providers through bridges | fixed |
+| [96](bug-96-mirrored-content-prefix.md) | with mirrored content, a reader's prefix matched one key | fixed |
+| [97](bug-97-timeout-in-the-queue.md) | a call's timeout left out its wait in the queue | fixed |
+| [98](bug-98-stream-counts.md) | an interrupted stream reported no accepted ids | fixed |
+| [99](bug-99-longest-timeout-overflowed.md) | the longest timeout ended a lookup at once | fixed |
+| [100](bug-100-exit-code-429.md) | find exited 1 on a 429 | fixed |
+| [101](bug-101-list-panic.md) | a list that ended early logged a panic | fixed |
+| [102](bug-102-replace-misses-queued-call.md) | a replacement missed a queued call | fixed |
+| [103](bug-103-long-timeout-was-shed.md) | shedding ended lookups with a long timeout | fixed |
+| [104](bug-104-leave-overruns-timeout.md) | `Leave` outlasted its timeout | fixed |
+| [105](bug-105-full-disk-is-unreadable.md) | a holder with a full disk pushed nothing | fixed |
+| [106](bug-106-hold-ends-early.md) | a join or a brief return ended the hold of a split | fixed |
+| [107](bug-107-full-subnet.md) | a subnet of dead members admitted no replacement | fixed |
+| [108](bug-108-raised-lease.md) | raising `membership_lease` stopped all confirmations | fixed |
+| [109](bug-109-failed-reopens-use-space.md) | failed reopens used up the space that was freed | fixed |
+| [110](bug-110-unsynced-configuration.md) | a loss of power soon after `init` emptied both TOML files | fixed |
+| [111](bug-111-duplicate-unlists-original.md) | the stop of a refused duplicate unlisted the original | fixed |
+| [112](bug-112-address-selection.md) | many ports of one host displaced the only other address | fixed |
+| [113](bug-113-accept-weights.md) | the weights of Accept were ignored | fixed |
+| [114](bug-114-unreplaced-count.md) | returning servers counted as replacements | fixed |
+| [115](bug-115-lease-quota-not-reported.md) | servers at `max_lease_bytes` were shown as healthy | fixed |
+| [116](bug-116-status-page-figures.md) | the status page showed four wrong things | fixed |
+| [117](bug-117-addresses-after-close.md) | SetProviderAddresses wrote to the directory after Close | fixed |
+| [118](bug-118-queue-full-after-first-chunk.md) | Provide returned ErrQueueFull after it had saved ids | fixed |
+| [119](bug-119-dual-stack-address.md) | a coordinator's restart put an IPv6 address into the records of an IPv4 socket | fixed |
+| [120](bug-120-kubo-drops-failed-calls.md) | Kubo drops the blocks that it announces while its client is down | shown impossible |
+| [121](bug-121-slow-listing.md) | provide list was cut off for a slow reader | fixed |
+| [122](bug-122-empty-list-among-several.md) | an empty list beside another withdrew its ids | fixed |
+| [123](bug-123-bulk-blocks-renewal.md) | a long bulk announce stopped the renewal of earlier ids | fixed |
+| [124](bug-124-second-step-burst.md) | a step back and forward resent whole regions at once | fixed |
+| [125](bug-125-conversion-burst.md) | an old provider converts its whole catalog at once at a phase step | not reached |
+| [126](bug-126-devnet-orphan.md) | a killed devnet up left a peer that nothing could stop | fixed |
+| [127](bug-127-damaged-options-file.md) | a damaged `OPTIONS` file prevented every start | fixed |
+| [128](bug-128-removal-then-disk-loss.md) | a disk loss just after `remove-coordinator` ended all elections | fixed |
+| [129](bug-129-address-change-without-quorum.md) | an address change could leave no quorum | partly fixed |
+| [130](bug-130-single-coordinator-moved.md) | a single coordinator that moved at once was never found again | fixed |
+| [131](bug-131-waiting-withdrawal.md) | a waiting withdrawal undid a later stream | fixed |
+| [132](bug-132-restarts-fill-key-quota.md) | 64 restarts of a provider without a data directory fill its key quota | not reached |
+| [133](bug-133-longer-path.md) | a longer path makes a reader refuse its own lookups | not reached |
+| [134](bug-134-released-servers-blocked-announces.md) | released servers blocked announces without coordinators | fixed |
+| [135](bug-135-withdrawals-blocked-the-mark.md) | withdrawals kept v2 from becoming complete | fixed |
+| [136](bug-136-step-back-stayed-in-prefer-new.md) | step-back stayed in prefer-new while v1 writes stopped | fixed |
