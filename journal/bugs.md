@@ -63,7 +63,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [57](bug-57-starting-reader-read-v1.md) | a starting reader sent v1 prefixes in new-only | fixed |
 | [58](bug-58-restart-ends-suspension.md) | a restart ended the suspension after a removal | fixed |
 | [59](bug-59-shrink-across-twenty.md) | crossing 20 members lost sight of a holder | fixed |
-| [60](bug-60-joins-of-small-keyspace.md) | joiners of a small keyspace proved absence without a copy | fixed |
+| [60](bug-60-joins-of-small-keyspace.md) | joiners of a small keyspace proved absence without a copy | partly fixed |
 | [61](bug-61-partial-looks-absent.md) | a partial list without a match was reported as absence | fixed |
 | [62](bug-62-stale-found-not-partial.md) | a stale FOUND was not marked partial | fixed |
 | [63](bug-63-paging-ended-early.md) | a distant reader never got some providers | fixed |
