@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A round follows the 4,096 misses that expire last, and waits until the others have expired. Only a lease that was signed after the reading still fails it; before, so did a later lease of another replica.
 
-**Tests.** `TestMoreMissesThanARoundFollowsOnlyDelayTheMark`, `TestLaterLeaseOfAnotherReplicaIsNoRenewal`. The tester's `withdrawals_block_completeness.py` was not rerun by the author of the fix.
+**Tests.** `TestMoreMissesThanARoundFollowsOnlyDelayTheMark`, `TestLaterLeaseOfAnotherReplicaIsNoRenewal`. The tester's `withdrawals_block_completeness.py` and its control pass. An earlier run, on a saturated machine and with the script's lifetime of 60 s, had no complete v2 after 324 s; the cause of that was not traced.
 
 **Cost.** Such a sample takes up to one record lifetime.

@@ -93,7 +93,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [87](bug-87-upgrade-after-rollback.md) | after a rollback, the next upgraded server was unready for H | fixed |
 | [88](bug-88-split-refused-reachable-records.md) | a split made a reader refuse reachable records | fixed |
 | [89](bug-89-reply-source-address.md) | replies left from another address than the one that was called | partly fixed |
-| [90](bug-90-busy-server-stays-listed.md) | an unreachable server that made many lookups stayed listed | fixed |
+| [90](bug-90-busy-server-stays-listed.md) | an unreachable server that made many lookups stayed listed | partly fixed |
 | [91](bug-91-id-twice-in-a-stream.md) | an id with two serials failed its stream's batch | fixed |
 | [92](bug-92-open-pipe.md) | a list on an open pipe hid the peer's error | fixed |
 | [93](bug-93-raised-lifetime-burst.md) | a raised lifetime renewed whole catalogs at once | fixed |
@@ -109,7 +109,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [103](bug-103-long-timeout-was-shed.md) | shedding ended lookups with a long timeout | fixed |
 | [104](bug-104-leave-overruns-timeout.md) | `Leave` outlasted its timeout | fixed |
 | [105](bug-105-full-disk-is-unreadable.md) | a holder with a full disk pushed nothing | fixed |
-| [106](bug-106-hold-ends-early.md) | a join or a brief return ended the hold of a split | fixed |
+| [106](bug-106-hold-ends-early.md) | a join or a brief return ended the hold of a split | partly fixed |
 | [107](bug-107-full-subnet.md) | a subnet of dead members admitted no replacement | fixed |
 | [108](bug-108-raised-lease.md) | raising `membership_lease` stopped all confirmations | fixed |
 | [109](bug-109-failed-reopens-use-space.md) | failed reopens used up the space that was freed | fixed |
@@ -140,3 +140,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [134](bug-134-released-servers-blocked-announces.md) | released servers blocked announces without coordinators | fixed |
 | [135](bug-135-withdrawals-blocked-the-mark.md) | withdrawals kept v2 from becoming complete | fixed |
 | [136](bug-136-step-back-stayed-in-prefer-new.md) | step-back stayed in prefer-new while v1 writes stopped | fixed |
+| [137](bug-137-join-before-removal.md) | a join before the removal of cut-off holders prevents their hold | tried and failed |
+| [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | not reached |
+| [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | not reached |
+| [140](bug-140-secondary-address-stays-listed.md) | a busy unreachable server that advertises a secondary address stays listed | not reached |

@@ -226,14 +226,19 @@ func (s *recoveryState) isReportedMissing() bool {
 	return completeCount >= modelRules.GetAbsenceQuorum(len(evidence.Replicas))
 }
 
+// isHeldOnlyByDisplaced reports whether this is a state of bug 15, which has its own test: an
+// unconfirmed record is on a listed server but on no replica, after the loss of a successor.
+func (s *recoveryState) isHeldOnlyByDisplaced() bool {
+	return s.hasLostSuccessor && !s.isConfirmed && s.holders&s.listed != 0 && s.holders&s.replicas[s.epoch] == 0
+}
+
 // findMiss returns the steps to a state in which a promised record is reported missing, or nil.
-// It leaves the histories of bug 15 to their own test.
 func (s *recoveryState) findMiss(depth int, seen map[uint64]int) (steps []string) {
 	hash := maphash.Comparable(stateHashSeed, *s)
-	if seenDepth, isSeen := seen[hash]; isSeen && seenDepth >= depth || !s.isPromised() || s.hasLostSuccessor {
+	if seenDepth, isSeen := seen[hash]; isSeen && seenDepth >= depth || !s.isPromised() {
 		return nil
 	}
-	if seen[hash] = depth; s.isReportedMissing() {
+	if seen[hash] = depth; s.isReportedMissing() && !s.isHeldOnlyByDisplaced() {
 		return []string{"lookup"}
 	}
 	if depth > 0 {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -38,6 +39,24 @@ func TestHoldOutlastsJoins(t *testing.T) {
 	}
 }
 
+// The joiners displace holders that are cut off but still listed.
+func TestHoldIncludesHoldersDisplacedBeforeTheirRemoval(t *testing.T) {
+	for name, joinCount := range map[string]int{"one join": 1, "joins that displace all holders": 3} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 24, 0, disableTimedRepair)
+			n.Run(2 * n.Config.MembershipLease) // past the first repair round
+			content := n.newContents(1)[0]
+			holders := n.getReplicas(oldVersion, content)[17:]
+			n.plant(content, holders)
+			n.Partition(holders)
+			n.addClosestServers(content, joinCount)
+			n.Partition(holders)
+			n.Run(3 * n.Config.MembershipLease)
+			knownbug.ExpectFailure(t, 137, func(t testing.TB) { expectOutcomeOrReport(t, n.oldClient.Find(content), lookup.Unavailable) })
+		})
+	}
+}
+
 func TestHoldOutlastsABriefReturnAndRestarts(t *testing.T) {
 	n := newNetwork(t, 24, 0, disableTimedRepair)
 	content, holders, provider := n.suspectThreeHolders()
@@ -58,6 +77,17 @@ func TestHoldOutlastsABriefReturnAndRestarts(t *testing.T) {
 	n.expectAbsent(n.newContents(20), n.oldClient)
 	n.cutFromPeers(holders[0])
 	n.expectFound([][]byte{content}, provider, n.oldClient)
+}
+
+func TestHoldOutlastsTheReturnOfASuspectWithAnEmptyDisk(t *testing.T) {
+	n := newNetwork(t, 24, 0, disableTimedRepair)
+	content, holders, _ := n.suspectThreeHolders()
+	holders[0].Crash()
+	holders[0].WipeDisk()
+	n.Partition(holders[1:])
+	holders[0].Start()
+	n.Run(5 * n.Config.MembershipLease)
+	knownbug.ExpectFailure(t, 138, func(t testing.TB) { expectOutcomeOrReport(t, n.oldClient.Find(content), lookup.Unavailable) })
 }
 
 func TestDeclaredCrashEndsAHoldAfterJoins(t *testing.T) {

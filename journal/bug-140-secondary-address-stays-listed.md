@@ -1,0 +1,13 @@
+# Bug 140: a busy unreachable server that advertises a secondary address stays listed
+
+State: not reached
+
+**Found by** a model that tested the fix of bug 90.
+
+**How it showed.** A server on `0.0.0.0` advertised its host's secondary address and made 300 lookups/s. 150 s after a firewall began to drop its inbound packets, it was still listed and ready.
+
+**Cause.** Its added event loops send from the primary address, so they count as another host. By the code, a forwarded port with hairpin NAT does the same.
+
+**What was done.** Nothing yet. Recognising the added loops by something other than their IP address would cover both.
+
+**Tests.** `TestRequestsFromAnotherAddressOfItsOwnHostKeepNoServerListed`, expected to fail.
