@@ -27,6 +27,10 @@ func (h *Holder) Extend(caller host.Caller, request *wire.Extend, send func(wire
 	if send = Admit(&h.renewalLoad, extendLoad+len(request.Leases), maxWriteLoad, send); send == nil {
 		return
 	}
+	h.checkListing(send, func() { h.extendLeases(caller, request, send) })
+}
+
+func (h *Holder) extendLeases(caller host.Caller, request *wire.Extend, send func(wire.Message)) {
 	v, snapshot, validator := h.Member.GetView(), h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)
 	reply, hiddenKeys := &wire.ExtendReply{}, h.retention.hiddenKeys
 	var renewed []keyspace.Position

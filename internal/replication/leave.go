@@ -166,20 +166,29 @@ func (t *transfer) pushRecords(done func(remaining keyspace.Set)) {
 	t.visitNextRegion()
 }
 
-// pushOwnKeys follows the loss of the lease to a full disk. No reader asks this server
+// unlistedPush is the progress of pushOwnKeys.
+type unlistedPush struct{ retryCount int }
+
+// pushOwnKeys follows the loss of the listing, as to a full disk. No reader asks this server
 // any more, but it can still pass on the records that few other replicas have. It
 // tries until it has, or holds a lease again.
 func (h *Holder) pushOwnKeys() {
-	var push func(keys keyspace.Set, retryCount int)
-	push = func(keys keyspace.Set, retryCount int) {
-		t := &transfer{holder: h, remaining: keys, sampleCount: quorum.MinHolderCount, getQuorum: func(*view.View) int { return quorum.MinHolderCount }}
+	if h.unlistedPush != nil {
+		return
+	}
+	state := &unlistedPush{}
+	h.unlistedPush = state
+	var push func(keys keyspace.Set)
+	push = func(keys keyspace.Set) {
+		t := &transfer{holder: h, remaining: keys, sampleCount: quorum.MinHolderCount}
+		t.getQuorum = func(v *view.View) int { return min(v.GetReplicaCount(), quorum.MinHolderCount) }
 		t.pushRecords(func(remaining keyspace.Set) {
-			h.Router.AfterFunc(flow.GetBackoff(h.Router.GetHedgeDelay(), h.Router.Network.MembershipLease, retryCount), func() {
-				if !remaining.IsEmpty() && !h.Member.IsLeased() && !h.Member.HasLeft() {
-					push(remaining, retryCount+1)
+			h.Router.AfterFunc(flow.GetBackoff(h.Router.GetHedgeDelay(), h.Router.Network.MembershipLease, state.retryCount), func() {
+				if state.retryCount++; !remaining.IsEmpty() && h.unlistedPush == state && !h.Member.HasLeft() {
+					push(remaining)
 				}
 			})
 		})
 	}
-	push(h.Member.GetKeysIn(h.Member.GetCredential()), 0)
+	push(keyspace.FullSet())
 }

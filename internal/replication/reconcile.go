@@ -80,6 +80,11 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 		if reply.Source != nil && reply.Source.Generation != h.Member.GetGeneration() {
 			reply.Source = nil
 		}
-		send(reply)
+		// A server that leaves waits for this reply. After a crash, the saved view decides which replicas are awaited.
+		if isHandoff := request.NeedsSource && !request.NeedsRecords; isHandoff && reply.Receipt.IsAcknowledged {
+			h.Member.SaveView(func() { send(reply) })
+		} else {
+			send(reply)
+		}
 	})
 }

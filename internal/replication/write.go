@@ -95,6 +95,15 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, reply func(wire.
 	if send = Admit(&h.writeLoad, requestLoad+len(request.Batch.Entries)+len(request.Batch.Leases), maxWriteLoad, send); send == nil {
 		return
 	}
+	write := func() { h.storeBatch(caller, request, isProvider, send) }
+	if isProvider && len(request.Batch.Entries) > 0 {
+		h.checkListing(send, write)
+	} else {
+		write()
+	}
+}
+
+func (h *Holder) storeBatch(caller host.Caller, request *wire.Store, isProvider bool, send func(wire.Message)) {
 	if isProvider {
 		h.noteBulkWork(len(request.Batch.Entries))
 	}

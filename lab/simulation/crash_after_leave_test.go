@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 )
 
@@ -22,8 +21,5 @@ func TestCrashAfterAnotherServersLeaveBlocksNoAbsence(t *testing.T) {
 		return n.oldClient.Find(n.newContents(1)[0])
 	}
 	t.Run("a lease later", func(t *testing.T) { expectOutcomeOrReport(t, findAfterCrash(t, 1), lookup.NotFound) })
-	t.Run("before their next renewal", func(t *testing.T) {
-		result := findAfterCrash(t, 0)
-		knownbug.ExpectFailure(t, 139, func(t testing.TB) { expectOutcomeOrReport(t, result, lookup.NotFound) })
-	})
+	t.Run("before their next renewal", func(t *testing.T) { expectOutcomeOrReport(t, findAfterCrash(t, 0), lookup.NotFound) })
 }
