@@ -13,7 +13,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | partly fixed |
 | [8](bug-8-lapse-under-overload.md) | a running provider's records lapsed under lasting overload | tried and failed |
 | [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | not reached |
-| [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | not reached |
+| [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
 | [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | not reached |
 | [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | not reached |
 | [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed |

@@ -334,6 +334,10 @@ A model that wrote none of these judged them from their diffs. It ran only what 
 - The rejected rule is removed. The runner marks a lookup whose reader is a client that the lab's links have isolated since its disk was empty, the same flag as for adoption. Only those are left out of `record_lost`, and a new reader that sends nothing over intact links is a violation again.
 - A stale policy now excuses only the repair in the keyspace that it skipped. A miss is judged as it was before c975dc2.
 
+## Suspects in the write quorum
+
+`TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers` demanded `STORED` from 10 members beside 30 suspects, 2 L after their removal, which is [bug 10](bug-10-quorum-in-a-split.md). It now demands it L after a second `declare-crashed`, which gives up the suspects. Its bound for the removal, 5 L, is unchanged.
+
 ## A second key for expired records
 
 One key signed every false record. `expired_records` has a valid claim under an expired lease, and `wrong_content` an unexpired lease for all serials. Together they are an authentic record, which readers returned in seed 1293. A trace showed servers copying those claims; the copy of the lease was inferred from the returned expiry. Expired records now have their own key, so each false record still fails exactly one check. Only its author has judged this change.

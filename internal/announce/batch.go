@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -136,7 +137,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 				placements[i].IsConfirmed = placements[i].IsConfirmed && records[i].Lease.Expiry > now // a pause can outlast a lease
 			}
 			if !options.sendsOnlyLeases {
-				p.noteWriteEnd(version, placements, w.refusal)
+				p.noteWriteEnd(version, placements, cmp.Or(w.refusal, w.suspectsError))
 			}
 			done(w.hasPushed)
 		})

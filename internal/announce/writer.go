@@ -74,6 +74,8 @@ type Write struct {
 	hasPushed           bool
 	// refusal is the latest one of any server.
 	refusal error
+	// suspectsError is that of the latest attempt that left a record unconfirmed.
+	suspectsError error
 }
 
 func (w *Write) getPurpose() wire.Purpose {
@@ -217,6 +219,9 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 	remaining := slices.DeleteFunc(slices.Clone(a.indexes), func(index int) bool { return w.placements[index].IsConfirmed })
 	if len(remaining) < len(a.indexes) || a.isLong && a.number <= maxLongAttemptCount {
 		w.deadline = w.Router.Uptime() + w.Timeout
+	}
+	if len(remaining) > 0 {
+		w.suspectsError = a.newSuspectsError()
 	}
 	retry := func() { w.sweep(remaining, a, done) }
 	isTooSmall := a.view != nil && len(a.view.Members) < w.Router.Network.GetQuorums().GetMinMemberCount() && a.isAcknowledged
