@@ -70,7 +70,7 @@ func (s *delegatedSearch) start() {
 				}
 			}
 			if isExhaustive && delegation == s.delegation {
-				s.answers = append(s.answers, answer{sendTime: sendTime, policySequence: reply.Context.PolicySequence})
+				s.answers = append(s.answers, answer{sendTime: sendTime, policySequence: reply.Context.PolicySequence, version: s.version})
 			}
 			if !isExhaustive {
 				s.reason = cmp.Or(reply.Reason, s.reason)

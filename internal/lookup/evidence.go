@@ -51,7 +51,7 @@ func (e *evidence) isContinuedBy(next *evidence) bool {
 
 // newEvidence judges a reply and the pages before it.
 func (s *directSearch) newEvidence(reply *routing.Reply, previous *continuation) evidence {
-	e := evidence{answer: answer{sendTime: reply.SendTime, policySequence: reply.Context.PolicySequence}, viewEpoch: reply.Context.ViewEpoch}
+	e := evidence{answer: answer{sendTime: reply.SendTime, policySequence: reply.Context.PolicySequence, version: s.scheme.Version()}, viewEpoch: reply.Context.ViewEpoch}
 	switch {
 	case !reply.IsCountable || reply.IsRefused || s.lookup.isRefused():
 	case reply.Authoritative.Contains(s.position):

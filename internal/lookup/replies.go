@@ -73,6 +73,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 	if reply.IsRefused && reply.IsLeased && reply.IsCountable {
 		l.refusers[from.ID] = true
 	}
+	l.replyTimes[s.scheme.Version()] = l.Router.Uptime()
 	page, isMissing := s.findPage(reply)
 	previousCount := len(l.collector.records)
 	isUsable := page == nil || l.addPage(page, state.hopCount, traced)
