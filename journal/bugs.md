@@ -15,7 +15,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | not reached |
 | [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
 | [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | not reached |
-| [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | not reached |
+| [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed |
 | [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed |
 | [14](bug-14-small-provider-only-in-v1.md) | a small provider that was only in v1 was NOT_FOUND | fixed |
 | [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | partly fixed |
@@ -27,7 +27,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [21](bug-21-forced-prefixes-and-old-peers.md) | disclosures by fallback and by old peers | partly fixed |
 | [22](bug-22-stolen-server-key.md) | a stolen server key opens recorded datagrams | not reached |
 | [23](bug-23-ipfs-interfaces.md) | a failed lookup looks like no providers in IPFS interfaces | partly fixed |
-| [24](bug-24-incomplete-found.md) | FOUND can omit a provider | partly fixed |
+| [24](bug-24-incomplete-found.md) | FOUND can omit a provider | partly fixed; the rest shown impossible |
 | [25](bug-25-stricter-models.md) | the models were stricter than the product | fixed |
 | [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed |
 | [27](bug-27-miss-after-stored.md) | lookups on separate machines missed just after STORED | tried and failed |
@@ -136,7 +136,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [130](bug-130-single-coordinator-moved.md) | a single coordinator that moved at once was never found again | fixed |
 | [131](bug-131-waiting-withdrawal.md) | a waiting withdrawal undid a later stream | fixed |
 | [132](bug-132-restarts-fill-key-quota.md) | 64 restarts of a provider without a data directory fill its key quota | not reached |
-| [133](bug-133-longer-path.md) | a longer path makes a reader refuse its own lookups | not reached |
+| [133](bug-133-longer-path.md) | a longer path makes a reader refuse its own lookups | fixed |
 | [134](bug-134-released-servers-blocked-announces.md) | released servers blocked announces without coordinators | fixed |
 | [135](bug-135-withdrawals-blocked-the-mark.md) | withdrawals kept v2 from becoming complete | fixed |
 | [136](bug-136-step-back-stayed-in-prefer-new.md) | step-back stayed in prefer-new while v1 writes stopped | fixed |

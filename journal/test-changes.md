@@ -352,3 +352,7 @@ The fourth [promise checker](promise-check.md) wrote none of these. It read thei
 | A stale policy excuses only repair (af26b18) | Stricter: misses are judged in every required keyspace again. |
 | Queued saves of clients (967c79b) | **No.** The assertions are the same, but the disk load at a phase step is lighter. That is reasonable, since real clients do not share the coordinators' disk, but results before and after it are not comparable. |
 | A second key for expired records (40c5e9e) | Yes. The checker is unchanged, and the record is still invalid only by its expiry. The former combination was authentic. |
+
+## Reads of saturated servers
+
+`TestSaturatedServersGetOnlyTheReadsThatFindEveryConfirmedRecord` demanded a partial list after at most 7 requests, which is [bug 24](bug-24-incomplete-found.md). `TestSaturatedServersGetOneReadEach` has the same workload, and demands a complete list after at most 21. Each bound is one more than the reads that its rule needs.
