@@ -39,6 +39,8 @@ type Config struct {
 	RateLimits         RateLimits
 	// IsCoordinator raises the number of sessions to that of a large network's servers.
 	IsCoordinator bool
+	// AllowsLegacyFormat is as in transport.Config.
+	AllowsLegacyFormat func() bool
 	// Calls, if not nil, counts the outbound calls. Loops may share it.
 	Calls *callstats.Table
 	// Logger may be nil.
@@ -104,7 +106,7 @@ func Open(config Config) (_ *Loop, err error) {
 	if l.logger == nil {
 		l.logger = slog.New(slog.DiscardHandler)
 	}
-	transportConfig := transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn}
+	transportConfig := transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn, AllowsLegacyFormat: config.AllowsLegacyFormat}
 	if config.IsCoordinator {
 		transportConfig.MaxInboundSessionCount = maxCoordinatorSessionCount
 	}
