@@ -237,7 +237,8 @@ var authenticCases = []ruleCase{
 	{"address announced later", RuleForgedAddress, serveBoth, 21.1, 21, func(b *builder, at float64) {
 		b.addAnnounce(10, stored)
 		b.addLease(at, 620, "second")
-		b.addHit(20, trackedExpiry).Addresses = []string{"first", "second"}
+		call := b.addLookup(20, v2, history.Found)
+		call.IsPartial, call.Providers[0].Addresses = true, []string{"first", "second"}
 	}},
 }
 
@@ -408,7 +409,7 @@ var probeCases = []ruleCase{
 	}},
 }
 
-var ruleCases = slices.Concat(oldWriteCases, storedCases, authenticCases, migrationCases, splitCases, unlistedHolderCases, probeCases, stalePolicyCases)
+var ruleCases = slices.Concat(oldWriteCases, storedCases, completenessCases, authenticCases, migrationCases, splitCases, unlistedHolderCases, probeCases, stalePolicyCases)
 
 func (c ruleCase) checkHistory(value float64) Report {
 	b := newBuilder(c.phase)

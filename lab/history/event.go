@@ -84,6 +84,9 @@ type Header struct {
 	// RecoveryAllowance is how long after a fault's end its effects still
 	// count as inside the fault.
 	RecoveryAllowance time.Duration `json:"recovery_allowance,omitempty"`
+	// RenewalDelay bounds the time in which a provider outside faults renews records that
+	// are overdue or have other addresses. If it is zero, only confirmed renewals are owed.
+	RenewalDelay time.Duration `json:"renewal_delay,omitempty"`
 
 	// PreferNewGate and NewOnlyGate are adoption shares in [0, 1].
 	PreferNewGate float64 `json:"prefer_new_gate,omitempty"`

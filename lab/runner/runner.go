@@ -142,6 +142,8 @@ func (r *runner) newHeader() *history.Header {
 		WriteGrace:  p.WriteGrace,
 		CensusDelay: p.ProbeInterval + 4*p.HeartbeatInterval + p.MembershipLease + p.ReadingInterval,
 		Pacing:      checks.Pacing, SignedLeasesRecorded: true,
+		// A provider reconnects, has one write time out, and retries after its longest backoff.
+		RenewalDelay: p.MembershipLease + p.RequestTimeout + p.ReannounceInterval/16,
 	}
 	if share := r.options.Share; share != nil {
 		header.MachineCount, header.RecorderUncertainty, header.SignedLeasesRecorded = share.MachineCount, share.ClockUncertainty, false

@@ -31,7 +31,7 @@ func TestSeededBatchViolatesNoPromise(t *testing.T) {
 		count = 2
 	}
 	summary, err := RunBatch(t.Context(), 1, count, runtime.GOMAXPROCS(0), func(*Failure) {})
-	if err != nil || !summary.Passed || summary.SeedCount != count || summary.CheckCounts["Stored"] == 0 {
+	if err != nil || !summary.Passed || summary.SeedCount != count || summary.CheckCounts["Stored"] == 0 || summary.CheckCounts["Pacing"] == 0 {
 		t.Fatalf("error %v, failures %v\n%v", err, summary.Failures, summary)
 	}
 }

@@ -111,7 +111,7 @@ func (n *Node) newPeerConfig(network *config.Network, logger *slog.Logger) peer.
 		peerConfig.Address, peerConfig.Stores = cmp.Or(n.AdvertisedAddress, n.Endpoint.Address), map[keyspace.Version]store.Records{}
 		for version := OldVersion; version <= n.Version; version++ {
 			if n.Disk.Stores[version] == nil {
-				n.Disk.Stores[version] = memory.NewRecords(store.Quota{})
+				n.Disk.Stores[version] = memory.NewRecords(config.NewPeer(n.Role).GetQuota())
 			}
 			peerConfig.Stores[version] = n.Disk.Stores[version]
 		}
