@@ -124,6 +124,8 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		if l.answerHopCount = max(l.answerHopCount, state.hopCount); s.walk != nil && s.walk.IsApproaching() {
 			s.walk.Stop() // this server has the view
 		}
+	case judged.isRead && state.evidence.isEmpty():
+		s.setEvidence(state, judged)
 	}
 	if s.needsHandover(state, reply) && !state.isWaiting && len(l.collector.records) < l.options.Limit {
 		s.read(from, nil, true)

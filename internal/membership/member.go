@@ -50,6 +50,7 @@ type durableState struct {
 	retained     keyspace.Set
 	verification Verification
 	suspects     wire.SuspectList
+	dependencies wire.PossibleHolders
 	// hasStoppedCleanly means that the server has left, and acknowledged no write since.
 	hasStoppedCleanly bool
 }
@@ -73,6 +74,7 @@ func (s *durableState) Code(c *codec.Codec) {
 	}
 	if version >= 4 {
 		s.suspects.Code(c)
+		s.dependencies.Code(c)
 	}
 }
 
@@ -266,9 +268,10 @@ type Snapshot struct {
 	writable      keyspace.Set
 	authoritative keyspace.Set
 	// conditional would be authoritative if the server had no gaps and withheld nothing.
-	conditional keyspace.Set
-	coverage    coverage.Map
-	generation  uint64
+	conditional  keyspace.Set
+	coverage     coverage.Map
+	generation   uint64
+	dependencies wire.PossibleHolders
 }
 
 // NewSnapshot must be called before the store operation starts.
@@ -276,7 +279,7 @@ func (m *Member) NewSnapshot() Snapshot {
 	if !m.isValidated {
 		return Snapshot{}
 	}
-	snapshot := Snapshot{incarnation: m.state.incarnation, coverage: m.getVerifiedCoverage(), generation: m.generation}
+	snapshot := Snapshot{incarnation: m.state.incarnation, coverage: m.getVerifiedCoverage(), generation: m.generation, dependencies: m.state.dependencies}
 	// A successor learns of a hold only from a copy, so no reader may close its gap before.
 	if omitted := m.deletingKeys.Union(m.suspectKeys.Subtract(m.keys)); !omitted.IsEmpty() {
 		snapshot.coverage = snapshot.coverage.Restrict(keyspace.FullSet().Subtract(omitted))

@@ -61,12 +61,22 @@ func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)
 		h.endDeparture(previous, errStopping)
 	}
 	h.Member.Leave(isPermanent, func(err error) {
-		if err != nil {
-			h.endDeparture(d, fmt.Errorf("leave keyspace %d: %w", h.version, err))
-			return
+		fail := func() { h.endDeparture(d, fmt.Errorf("leave keyspace %d: %w", h.version, err)) }
+		switch {
+		case err != nil && isPermanent:
+			fail()
+		case err != nil:
+			d.missingStep = "the remaining replicas did not take this server's records"
+			h.pushToSurvivors(fail)
+		default:
+			d.missingStep = "the successors did not take over this server's records"
+			h.handOffAllKeys(d)
+			h.Router.AfterFunc(timeout/2, func() {
+				if len(d.calls) > 0 && !isPermanent {
+					h.pushToSurvivors(func() {})
+				}
+			})
 		}
-		d.missingStep = "the successors did not take over this server's records"
-		h.handOffAllKeys(d)
 	})
 }
 
@@ -95,7 +105,12 @@ func (h *Holder) handOffAllKeys(d *departure) {
 	formerKeys := h.Member.GetCoveredKeys().Subtract(ownKeys)
 	remainingCount := 3
 	finish := func() {
-		if remainingCount--; remainingCount == 0 {
+		remainingCount--
+		switch v := h.Member.GetView(); {
+		case remainingCount > 0:
+		case v != nil && v.GetReplicaCount() < h.Router.Network.GetQuorums().GetSourceQuorum():
+			h.pushToSurvivors(func() { h.endDeparture(d, nil) })
+		default:
 			h.endDeparture(d, nil)
 		}
 	}

@@ -158,6 +158,8 @@ func removeLastExtension(message Message) Message {
 	case *Reconcile:
 		request := *message
 		switch {
+		case message.Departure != nil:
+			request.Departure = nil
 		case message.PageLimit != nil:
 			request.PageLimit = nil
 		case message.ViewDelta != nil:
@@ -166,8 +168,18 @@ func removeLastExtension(message Message) Message {
 			request.ShortIDs = nil
 		}
 		return &request
+	case *History:
+		reply := *message
+		reply.Displaced = nil
+		return &reply
 	case *ReconcileReply:
 		reply := *message
+		if reply.Departed = nil; message.Departed != nil {
+			return &reply
+		}
+		if reply.Dependencies = nil; message.Dependencies != nil {
+			return &reply
+		}
 		if reply.Suspects = nil; message.Suspects == nil {
 			reply.ShortIDs = nil
 		}
@@ -182,6 +194,9 @@ func removeLastExtension(message Message) Message {
 		return &reply
 	case *QueryReply:
 		reply := *message
+		if reply.Requirements = nil; message.Requirements != nil {
+			return &reply
+		}
 		reply.FullStore = nil
 		return &reply
 	case *Renew:
