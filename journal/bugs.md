@@ -7,7 +7,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [1](bug-1-v1-writes-beyond-a-split.md) | a provider beyond a split wrote multihashes in new-only | fixed |
 | [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | not reached |
 | [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | not reached |
-| [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | not reached |
+| [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | fixed |
 | [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |
 | [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed |
 | [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | partly fixed |
@@ -16,9 +16,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
 | [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | not reached |
 | [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed |
-| [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed |
+| [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed; the rest shown impossible |
 | [14](bug-14-small-provider-only-in-v1.md) | a small provider that was only in v1 was NOT_FOUND | fixed |
-| [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | partly fixed |
+| [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | fixed |
 | [16](bug-16-mass-loss-blocks-absence.md) | a mass loss blocked absence until a waiver | partly fixed |
 | [17](bug-17-dead-ends.md) | dead ends after large losses | partly fixed |
 | [18](bug-18-open-membership.md) | anyone can join and lie | partly fixed |
@@ -63,7 +63,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [57](bug-57-starting-reader-read-v1.md) | a starting reader sent v1 prefixes in new-only | fixed |
 | [58](bug-58-restart-ends-suspension.md) | a restart ended the suspension after a removal | fixed |
 | [59](bug-59-shrink-across-twenty.md) | crossing 20 members lost sight of a holder | fixed |
-| [60](bug-60-joins-of-small-keyspace.md) | joiners of a small keyspace proved absence without a copy | partly fixed |
+| [60](bug-60-joins-of-small-keyspace.md) | joiners of a small keyspace proved absence without a copy | fixed |
 | [61](bug-61-partial-looks-absent.md) | a partial list without a match was reported as absence | fixed |
 | [62](bug-62-stale-found-not-partial.md) | a stale FOUND was not marked partial | fixed |
 | [63](bug-63-paging-ended-early.md) | a distant reader never got some providers | fixed |
@@ -142,5 +142,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [136](bug-136-step-back-stayed-in-prefer-new.md) | step-back stayed in prefer-new while v1 writes stopped | fixed |
 | [137](bug-137-join-before-removal.md) | a join before the removal of cut-off holders prevents their hold | tried and failed |
 | [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | not reached |
-| [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | not reached |
+| [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | fixed |
 | [140](bug-140-secondary-address-stays-listed.md) | a busy unreachable server that advertises a secondary address stays listed | not reached |

@@ -356,3 +356,10 @@ The fourth [promise checker](promise-check.md) wrote none of these. It read thei
 ## Reads of saturated servers
 
 `TestSaturatedServersGetOnlyTheReadsThatFindEveryConfirmedRecord` demanded a partial list after at most 7 requests, which is [bug 24](bug-24-incomplete-found.md). `TestSaturatedServersGetOneReadEach` has the same workload, and demands a complete list after at most 21. Each bound is one more than the reads that its rule needs.
+
+## Holders that can no longer arise
+
+| Test | Before | Now |
+|---|---|---|
+| `TestRecordOnThreeHoldersIsHeldInAStaggeredSplit` | Three servers that were cut off one by one had to take a write, which must then not be `NOT_FOUND`. | They refuse it. `TestServersThatAreCutOffOneByOneTakeNoWrite` has the same cuts and a shorter one, and demands 0 holders, and `FOUND` after the heal. |
+| `TestRecordOnThreeUnlistedServersIsNotReportedMissing` | The record was put into running unlisted servers 1 s after their start, and must not be `NOT_FOUND` at once. | `TestUnlistedServersTakeNoWrite` demands that they refuse that write. The record is instead on their disks at the start, and must be `FOUND` after 1.5 s. |
