@@ -323,6 +323,12 @@ var migrationCases = []ruleCase{
 		b.addSplit(20, end, listPeers(0, 23)...)
 		b.addPolicy(50, 2, serveBoth)
 	}},
+	{"step back after a shortage of under three readings", RuleUnjustifiedStepBack, preferNew, 48.9, 49, func(b *builder, end float64) {
+		b.header.ReadingInterval = time.Second
+		b.addAdoption(0, 1)
+		b.addSplit(47, end, listPeers(0, 23)...)
+		b.addPolicy(50, 2, serveBoth)
+	}},
 	{"step back after an outage of the coordinators", RuleUnjustifiedStepBack, preferNew, 2, 1, func(b *builder, count float64) {
 		b.addAdoption(0, 1)
 		b.addFault(20, 48, history.FaultFullDisk, listPeers(0, 23)...)

@@ -96,6 +96,8 @@ type Header struct {
 	// WriteGrace is G. The census stops counting a peer that is cut off for L + G.
 	// If it is zero, no step is excused for that reason.
 	WriteGrace time.Duration `json:"write_grace,omitempty"`
+	// ReadingInterval is the time between two census readings.
+	ReadingInterval time.Duration `json:"reading_interval,omitempty"`
 	// CensusDelay bounds how far the measured adoption trails the true one.
 	CensusDelay time.Duration `json:"census_delay,omitempty"`
 	// MinMemberCount is F+3, the servers that v2 needs to confirm a write.
