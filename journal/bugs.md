@@ -31,9 +31,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [25](bug-25-stricter-models.md) | the models were stricter than the product | fixed |
 | [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed |
 | [27](bug-27-miss-after-stored.md) | lookups on separate machines missed just after STORED | tried and failed |
-| [28](bug-28-checker-excuses.md) | the checker excuses misses that the brief forbids | not reached |
-| [29](bug-29-eased-scenarios.md) | scenarios were eased after they failed | not reached |
-| [30](bug-30-checker-blind-spots.md) | the checker cannot see some wrong answers | not reached |
+| [28](bug-28-checker-excuses.md) | the checker excuses misses that the brief forbids | partly fixed |
+| [29](bug-29-eased-scenarios.md) | scenarios were eased after they failed | partly fixed |
+| [30](bug-30-checker-blind-spots.md) | the checker cannot see some wrong answers | fixed |
 | [31](bug-31-scattered-leases.md) | one Kubo reprovide made every store impossible to copy | fixed |
 | [32](bug-32-missed-step.md) | a provider that missed a step renewed only one keyspace | fixed |
 | [33](bug-33-paused-across-step.md) | a paused provider booked a renewal that it never sent | fixed |

@@ -363,3 +363,16 @@ The fourth [promise checker](promise-check.md) wrote none of these. It read thei
 |---|---|---|
 | `TestRecordOnThreeHoldersIsHeldInAStaggeredSplit` | Three servers that were cut off one by one had to take a write, which must then not be `NOT_FOUND`. | They refuse it. `TestServersThatAreCutOffOneByOneTakeNoWrite` has the same cuts and a shorter one, and demands 0 holders, and `FOUND` after the heal. |
 | `TestRecordOnThreeUnlistedServersIsNotReportedMissing` | The record was put into running unlisted servers 1 s after their start, and must not be `NOT_FOUND` at once. | `TestUnlistedServersTakeNoWrite` demands that they refuse that write. The record is instead on their disks at the start, and must be `FOUND` after 1.5 s. |
+
+## Restored bounds
+
+A reviewing model judged these laxer than their originals. Only their author has judged the restorations.
+
+| Test | Eased | Now |
+|---|---|---|
+| A step in `test/census` | 2 minutes after the retention | 2 minutes |
+| `v1_stopped_early` in a long split | excused | excused only with the step to new-only |
+| `TestFailingLookupCostsAFewCalmOnes` | 3 and 3.75 calm lookups, and 20 other relays | also 3 and 4 with those relays |
+| `TestServerWithASlowClockTakesAHandoff` | 6 holders at the exit | also 8 after 10 ms |
+| `TestConditionalKeysNeedAllOfAuthorityButCoverage` | only a joiner | also a server without a gap, and a disk that is not accepted |
+| `TestBusyServersGetEachEntryAboutOnce` | fails at 14.06 s | unchanged: its seed misses 12.5 s, so that bound stays marked as [bug 26](bug-26-seed-dependent-tests.md) |
