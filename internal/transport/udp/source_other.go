@@ -21,16 +21,13 @@ func requestCalledAddress(conn *net.UDPConn) {
 // newReplyControls returns the control messages that send from the destination in received.
 func newReplyControls(received []byte) []byte {
 	var message4 ipv4.ControlMessage
-	if message4.Parse(received) == nil && message4.Dst != nil {
-		if controls := (&ipv4.ControlMessage{Src: message4.Dst}).Marshal(); len(controls) > 0 {
-			return controls
-		}
-		return received // the BSDs define IP_SENDSRCADDR as IP_RECVDSTADDR
-	}
-	// RFC 3542, section 13, leaves an IPv4-mapped source undefined.
 	var message6 ipv6.ControlMessage
-	if message6.Parse(received) == nil && message6.Dst.To4() == nil {
-		return (&ipv6.ControlMessage{Src: message6.Dst}).Marshal()
+	if message4.Parse(received) != nil || message6.Parse(received) != nil {
+		return nil
 	}
-	return nil
+	if controls := append((&ipv4.ControlMessage{Src: message4.Dst}).Marshal(), (&ipv6.ControlMessage{Src: message6.Dst}).Marshal()...); len(controls) > 0 {
+		return controls
+	}
+	// Marshal omits an IPv4-mapped source, and IP_SENDSRCADDR, which the BSDs define as IP_RECVDSTADDR.
+	return received
 }
