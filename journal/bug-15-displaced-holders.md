@@ -18,6 +18,6 @@ State: fixed
 | Every listed server that was a replica within H | Too many in a network that has just grown. |
 | **Those since the newest listed source joined** | Chosen. The clause needs that source to be complete, which accounts for all earlier records. |
 
-**Tests.** `TestModelHasNoAbsenceQuorumAfterRestoresAndShrinks` fails without (a), and no longer leaves out any history. `TestDisplacedHolderIsReadAfterItsSuccessorIsWiped` fails without (c), for a reader and a copier, within a region and across a split of one. There is no script.
+**Tests.** `TestModelHasNoAbsenceQuorumAfterRestoresAndShrinks` fails without (c), and no longer leaves out any history. `TestGapWithThreeRemovedSourcesNeedsEveryPossibleHolder` fails without (a). `TestDisplacedHolderIsReadAfterItsSuccessorIsWiped` fails without (c), for a reader and a copier, within a region and across a split of one. There is no script.
 
 **Cost.** After 3 losses from a replica set, one more silent replica, present or displaced, delays absence until its removal. Until the copy, each new view also costs the gap's servers a call to a coordinator, for which absence waits.
