@@ -57,6 +57,8 @@ type writeOptions struct {
 	isRenewal bool
 	// sendsOnlyLeases is as in Write.
 	sendsOnlyLeases bool
+	// hasStoredClaims marks the write of renewStoredClaims, which no other follows.
+	hasStoredClaims bool
 	timeout, spread time.Duration
 	// onNewLeases, if not nil, gets the leases that replace outdated ones.
 	onNewLeases func([]*record.Lease)
@@ -116,6 +118,19 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			leases: b.leases, isRenewal: options.isRenewal, sendsOnlyLeases: options.sendsOnlyLeases, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
 			sign: sign, throttle: p.throttle, spread: options.spread, placements: placements,
 		}
+		if !options.hasStoredClaims {
+			w.storedClaims = map[int][]namedClaim{}
+		}
+		finish := func() {
+			now := p.getNow().UnixMilli()
+			for i := range placements {
+				placements[i].IsConfirmed = placements[i].IsConfirmed && records[i].Lease.Expiry > now // a pause can outlast a lease
+			}
+			if !options.sendsOnlyLeases {
+				p.noteWriteEnd(version, placements, cmp.Or(w.refusal, w.suspectsError))
+			}
+			done(w.hasPushed)
+		}
 		w.Start(func() {
 			if isOutdated() && p.isWritten(version) && b.replacementCount < maxLeaseReplacementCount {
 				clear(placements)
@@ -132,14 +147,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 				})
 				return
 			}
-			now := p.getNow().UnixMilli()
-			for i := range placements {
-				placements[i].IsConfirmed = placements[i].IsConfirmed && records[i].Lease.Expiry > now // a pause can outlast a lease
-			}
-			if !options.sendsOnlyLeases {
-				p.noteWriteEnd(version, placements, cmp.Or(w.refusal, w.suspectsError))
-			}
-			done(w.hasPushed)
+			p.renewStoredClaims(w, b, finish)
 		})
 	})
 }

@@ -82,8 +82,8 @@ func NewProvider(config Config) (*Provider, error) {
 	if config.Catalog.GetCount() > 0 {
 		p.resumeRotations(&saved)
 		p.addUnlisted(saved.pending)
-		check := &catalogCheck{provider: p, saved: saved.counters, startSequence: getNanoseconds(p.Router.Now()), hasNewAddresses: !p.isCurrentOrigin(saved.originHash)}
-		if check.hasNewAddresses {
+		check := &catalogCheck{provider: p, saved: saved.counters, startSequence: getNanoseconds(p.Router.Now())}
+		if !p.isCurrentOrigin(saved.originHash) {
 			p.signer.outdatedExpiry = saved.highestExpiry
 			p.addCatalogToBacklog()
 		}

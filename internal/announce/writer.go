@@ -76,6 +76,8 @@ type Write struct {
 	refusal error
 	// suspectsError is that of the latest attempt that left a record unconfirmed.
 	suspectsError error
+	// storedClaims, if not nil, collects the claims that servers name for the records whose keys are full.
+	storedClaims map[int][]namedClaim
 }
 
 func (w *Write) getPurpose() wire.Purpose {
@@ -216,7 +218,7 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 }
 
 func (w *Write) retryRegion(a *regionAttempt, done func()) {
-	remaining := slices.DeleteFunc(slices.Clone(a.indexes), func(index int) bool { return w.placements[index].IsConfirmed })
+	remaining := slices.DeleteFunc(slices.Clone(a.indexes), func(index int) bool { return w.placements[index].IsConfirmed || a.needsStoredClaim(index) })
 	if len(remaining) < len(a.indexes) || a.isLong && a.number <= maxLongAttemptCount {
 		w.deadline = w.Router.Uptime() + w.Timeout
 	}

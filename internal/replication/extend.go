@@ -36,6 +36,11 @@ func (h *Holder) extendLeases(caller host.Caller, request *wire.Extend, send fun
 	var renewed []keyspace.Position
 	var err error
 	h.Router.Offload(func() {
+		if len(request.Leases) == 0 {
+			reply.StoredLeases = &wire.LeaseList{}
+			*reply.StoredLeases, err = h.Records.ListLongestLeases(caller.ID, wire.MaxStoredLeaseCount)
+			return
+		}
 		// The leases come first, so that no entry expires after it was counted.
 		var isStored bool
 		if isStored, err = h.storeLeases(caller.ID, validator, request); isStored && v != nil {

@@ -1,13 +1,12 @@
 package simulation_test
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/knownbug"
-	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 )
 
@@ -31,11 +30,26 @@ func TestWithdrawnRecordLastsEquallyLongInBothKeyspaces(t *testing.T) {
 func TestRestoredOldProviderInNewOnlyReplacesTheAddressOfALaterRun(t *testing.T) {
 	n := newNetwork(t, 8, 8, useLowGates, useProductionLifetime)
 	n.waitForNewOnly()
-	contents := n.failBack(n.oldClient)
-	addresses := n.expectOutcome(n.newClient, contents[0], lookup.Found).Providers[0].Addresses
-	knownbug.ExpectFailure(t, 66, func(t testing.TB) {
-		if expected := n.oldClient.GetProviderAddress(); !bytes.Equal(addresses[0], expected) {
-			t.Errorf("the lookup returned the address %x, expected %x", addresses[0], expected)
+	n.expectAddress(n.failBack(n.oldClient), n.oldClient.GetProviderAddress())
+}
+
+func TestRestoredCatalogReplacesAnAddressThatReachedOnlyOneRegion(t *testing.T) {
+	n := newNetwork(t, 120, 0, useProductionLifetime)
+	provider := n.oldClient
+	contents, port := n.store(provider, 40), provider.Endpoint.Address.Port()
+	for quarter := range byte(4) {
+		backup := n.takeBackup(provider)
+		n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+			return time.Millisecond, from.ID != provider.Key.ID() || from.Address.Port() == port || to.ID.Position()[0]>>6 == quarter
 		}
-	})
+		restartAtPort(provider, 1)
+		if _, err := provider.Provide(contents...); err != nil {
+			t.Fatal(err)
+		}
+		provider.Crash()
+		provider.Disk = backup
+		restartAtPort(provider, port)
+		n.Run(10 * time.Second)
+		n.expectAddress(contents, provider.GetProviderAddress())
+	}
 }
