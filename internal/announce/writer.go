@@ -58,6 +58,8 @@ type Write struct {
 	isRenewal bool
 	// sendsOnlyLeases ends a renewal instead of sending the records that holders lack.
 	sendsOnlyLeases bool
+	// ignoresDigests confirms a record once its replicas have acknowledged the leases, even if they lack it.
+	ignoresDigests bool
 	// isBestEffort allows retries only until the peer has reached the network.
 	isBestEffort bool
 	// isEnabled ends the write as soon as it returns false.
@@ -194,6 +196,10 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 	a.onRefusal = func(err error) { w.refusal = err }
 	if (w.isRenewal || previous.number > 0 && len(indexes) > maxBlindRepeatCount) && len(w.leases) <= wire.MaxExtendLeaseCount {
 		a.leases, a.canPush = w.leases, !w.isRenewal || previous.hasDifference
+	}
+	if w.ignoresDigests && a.canPush { // no request has room for the leases
+		w.Router.AfterFunc(0, done)
+		return
 	}
 	if v != nil {
 		if servers = v.GetEndpoints(); v == previous.view {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/policy"
 )
 
@@ -18,13 +17,11 @@ func TestWithdrawnRecordLastsEquallyLongInBothKeyspaces(t *testing.T) {
 	n.Run(n.Config.RecordLifetime)
 	n.withdraw(n.newClient, contents)
 	n.Run(5 * time.Second)
-	knownbug.ExpectFailure(t, 11, func(t testing.TB) {
-		for _, content := range contents {
-			if oldExpiry, newExpiry := n.getStoredExpiry(oldVersion, content), n.getStoredExpiry(newVersion, content); !oldExpiry.Equal(newExpiry) {
-				t.Fatalf("a withdrawn record lasts until %v in v1 and until %v in v2", oldExpiry, newExpiry)
-			}
+	for _, content := range contents {
+		if oldExpiry, newExpiry := n.getStoredExpiry(oldVersion, content), n.getStoredExpiry(newVersion, content); !oldExpiry.Equal(newExpiry) {
+			t.Fatalf("a withdrawn record lasts until %v in v1 and until %v in v2", oldExpiry, newExpiry)
 		}
-	})
+	}
 }
 
 func TestRestoredOldProviderInNewOnlyReplacesTheAddressOfALaterRun(t *testing.T) {
