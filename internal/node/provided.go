@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
