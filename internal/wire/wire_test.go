@@ -153,6 +153,12 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 // removeLastExtension returns a copy of message without the last optional field that it has.
 func removeLastExtension(message Message) Message {
 	switch message := message.(type) {
+	case *Failure:
+		failure := *message
+		failure.StoredClaims = nil
+		return &failure
+	case *ExtendReply:
+		return &ExtendReply{Context: message.Context, Receipt: message.Receipt, Cells: message.Cells}
 	case *StoreReply:
 		return &StoreReply{Context: message.Context, Receipt: message.Receipt}
 	case *Reconcile:

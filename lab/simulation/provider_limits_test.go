@@ -7,6 +7,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/lab/simulation"
 )
 
 func TestWithdrawnRecordLastsEquallyLongInBothKeyspaces(t *testing.T) {
