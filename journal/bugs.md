@@ -14,7 +14,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [8](bug-8-lapse-under-overload.md) | a running provider's records lapsed under lasting overload | tried and failed |
 | [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | not reached |
 | [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
-| [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | not reached |
+| [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | partly fixed; the rest shown impossible |
 | [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed |
 | [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed; the rest shown impossible |
 | [14](bug-14-small-provider-only-in-v1.md) | a small provider that was only in v1 was NOT_FOUND | fixed |
@@ -69,7 +69,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [63](bug-63-paging-ended-early.md) | a distant reader never got some providers | fixed |
 | [64](bug-64-partial-header.md) | lists that were cut short lacked their header | fixed |
 | [65](bug-65-loopback-address.md) | an unresolved coordinator put 127.0.0.1 into every record | fixed |
-| [66](bug-66-old-address.md) | readers kept getting an old address | partly fixed |
+| [66](bug-66-old-address.md) | readers kept getting an old address | fixed |
 | [67](bug-67-reported-addresses-lost.md) | a restore, damage or a failed call replaced reported addresses with the default | fixed |
 | [68](bug-68-address-record-withdrawn.md) | a replacement withdrew the address record for good | fixed |
 | [69](bug-69-retried-call-addresses.md) | a retried provide call lost its addresses | fixed |
@@ -128,14 +128,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [122](bug-122-empty-list-among-several.md) | an empty list beside another withdrew its ids | fixed |
 | [123](bug-123-bulk-blocks-renewal.md) | a long bulk announce stopped the renewal of earlier ids | fixed |
 | [124](bug-124-second-step-burst.md) | a step back and forward resent whole regions at once | fixed |
-| [125](bug-125-conversion-burst.md) | an old provider converts its whole catalog at once at a phase step | not reached |
+| [125](bug-125-conversion-burst.md) | an old provider converts its whole catalog at once at a phase step | fixed |
 | [126](bug-126-devnet-orphan.md) | a killed devnet up left a peer that nothing could stop | fixed |
 | [127](bug-127-damaged-options-file.md) | a damaged `OPTIONS` file prevented every start | fixed |
 | [128](bug-128-removal-then-disk-loss.md) | a disk loss just after `remove-coordinator` ended all elections | fixed |
 | [129](bug-129-address-change-without-quorum.md) | an address change could leave no quorum | partly fixed |
 | [130](bug-130-single-coordinator-moved.md) | a single coordinator that moved at once was never found again | fixed |
 | [131](bug-131-waiting-withdrawal.md) | a waiting withdrawal undid a later stream | fixed |
-| [132](bug-132-restarts-fill-key-quota.md) | 64 restarts of a provider without a data directory fill its key quota | not reached |
+| [132](bug-132-restarts-fill-key-quota.md) | 64 restarts of a provider without a data directory fill its key quota | fixed |
 | [133](bug-133-longer-path.md) | a longer path makes a reader refuse its own lookups | fixed |
 | [134](bug-134-released-servers-blocked-announces.md) | released servers blocked announces without coordinators | fixed |
 | [135](bug-135-withdrawals-blocked-the-mark.md) | withdrawals kept v2 from becoming complete | fixed |
@@ -144,3 +144,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | not reached |
 | [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | fixed |
 | [140](bug-140-secondary-address-stays-listed.md) | a busy unreachable server that advertises a secondary address stays listed | not reached |
+| [144](bug-144-retry-behind-long-transfer.md) | renewals and new addresses waited for a resumed announce | fixed |
+| [145](bug-145-stale-schedule-after-downgrade.md) | a downgraded provider filled v2 at once at the phase step | fixed |
+| [146](bug-146-waiting-replacements.md) | waiting replacements ran in random order, or hung | fixed |

@@ -334,6 +334,14 @@ A model that wrote none of these judged them from their diffs. It ran only what 
 - The rejected rule is removed. The runner marks a lookup whose reader is a client that the lab's links have isolated since its disk was empty, the same flag as for adoption. Only those are left out of `record_lost`, and a new reader that sends nothing over intact links is a violation again.
 - A stale policy now excuses only the repair in the keyspace that it skipped. A miss is judged as it was before c975dc2.
 
+## Announces under a full key
+
+`TestIDBeyondItsKeyQuotaDoesNotBlockOtherIDs` demanded `UNCONFIRMED` for an id with 64 entries, which is [bug 132](bug-132-restarts-fill-key-quota.md). Its assertions are unchanged, but run against refusals that name no stored claim, as an earlier release sends them. It then also demands `STORED` with the claims, and still 64 entries.
+
+## The catalog check is not a write
+
+`TestCrashedProviderAnnouncesOnlyWhatWasUnconfirmed` allows an idle restart 0 bytes of writes, as before. The check of [bug 66](bug-66-old-address.md) was a `Query`, which `observeWrites` did not count. It is now an `Extend` without leases, which stores nothing and is not counted either.
+
 ## Suspects in the write quorum
 
 `TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers` demanded `STORED` from 10 members beside 30 suspects, 2 L after their removal, which is [bug 10](bug-10-quorum-in-a-split.md). It now demands it L after a second `declare-crashed`, which gives up the suspects. Its bound for the removal, 5 L, is unchanged.

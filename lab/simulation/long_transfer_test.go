@@ -34,10 +34,11 @@ func TestFailedRenewalDoesNotWaitForALongTransfer(t *testing.T) {
 	if !n.WaitUntil(n.Config.RecordLifetime, func() bool { return n.getStoredExpiry(oldVersion, early[0]).After(firstExpiry) }) {
 		t.Fatal("the records were not renewed")
 	}
-	n.Run(55 * time.Second)
+	// The renewal fails during the retry of the new ids, which is still under way when the link returns.
+	n.Run(66 * time.Second)
 	n.Partition([]*simulation.Node{n.oldClient})
 	n.startLongTransfer()
-	n.Run(44 * time.Second)
+	n.Run(27 * time.Second)
 	n.Heal()
 	n.expectFindableFor(n.Config.ReannounceInterval, early)
 }

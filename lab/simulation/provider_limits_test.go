@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -35,14 +35,12 @@ func TestRestoredCatalogReplacesAnAddressThatReachedOnlyOneRegion(t *testing.T) 
 	n := newNetwork(t, 120, 0, useProductionLifetime)
 	provider := n.oldClient
 	contents, port := n.store(provider, 40), provider.Endpoint.Address.Port()
-	for quarter := range byte(4) {
+	for index := range 6 {
 		backup := n.takeBackup(provider)
-		n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
-			return time.Millisecond, from.ID != provider.Key.ID() || from.Address.Port() == port || to.ID.Position()[0]>>6 == quarter
-		}
 		restartAtPort(provider, 1)
-		if _, err := provider.Provide(contents...); err != nil {
-			t.Fatal(err)
+		// This run is lost before it renews its catalog.
+		if results, err := provider.Provide(contents[index]); err != nil || !results[0].IsStored {
+			t.Fatalf("the announce returned %+v and error %v, expected STORED", results, err)
 		}
 		provider.Crash()
 		provider.Disk = backup
@@ -56,6 +54,7 @@ func TestFinalLeasesOutlastAnOutageAndARestartOfAnOldProvider(t *testing.T) {
 	n := newNetwork(t, 8, 8, useLowGates, useMinuteInterval, func(p *config.Parameters) { p.NewOnlyGate = 0.95 })
 	provider := n.oldClient
 	contents := n.store(provider, 10)
+	n.waitForPhase("prefer-new")
 	n.waitForPolicy("two required keyspaces", func(p *policy.Policy) bool { return len(p.Required.List()) == 2 })
 	n.Run(2 * n.Config.ReannounceInterval)
 	getExpiries := func() []time.Time {
@@ -104,4 +103,18 @@ func TestDowngradedProviderDropsTheScheduleOfAnUnwrittenKeyspace(t *testing.T) {
 	if n.Run(n.Config.ReannounceInterval / 8); status.IsAtRisk || traffic.entryCount > 8*idCount/2 {
 		t.Errorf("the status was %+v and %d entries were sent in an eighth of the interval, expected no risk and under half of the copies", status, traffic.entryCount)
 	}
+}
+
+func TestWithdrawnRecordLapsesWithinALoweredLifetime(t *testing.T) {
+	n := newNetwork(t, 8, 0, useLifetime(4*time.Minute, 22*time.Second))
+	contents := n.store(n.oldClient, 1)
+	n.configure(newChange(t, "record_lifetime=48s"))
+	n.withdraw(n.oldClient, contents)
+	n.Run(time.Minute)
+	result := n.newClient.Find(contents[0])
+	knownbug.ExpectFailure(t, 11, func(t testing.TB) {
+		if len(result.Providers) > 0 {
+			t.Error("a record is found over a record_lifetime after its withdrawal")
+		}
+	})
 }
