@@ -55,8 +55,8 @@ var mutations = []mutation{
 		{"internal/announce/rotation.go", "case !p.isWritten(r.version):", "case true:"},
 	}},
 	{"the renewal at a new address", "renewing-providers", checker.RuleOutdatedAddress, []replacement{
-		{"internal/announce/provider.go", "hasNewAddresses: !p.isCurrentOrigin(saved.originHash)", "hasNewAddresses: false"},
-		{"internal/announce/provider.go", "check.start)", "func() {})"},
+		{"internal/announce/provider.go", "if !p.isCurrentOrigin(saved.originHash)", "if false"},
+		{"internal/announce/provider.go", "check.start)", "func() { _ = check })"},
 	}},
 	{"the pace of renewal", "renewing-providers", checker.RulePacingExceeded, []replacement{
 		{"internal/announce/rotation.go", "return delay > 0", "return delay > 0 && router.Uptime() > 15*time.Second"},
