@@ -110,6 +110,7 @@ func TestCrashDuringGrowthCostsNoLeaseIfTheAddedCoordinatorsStartFirst(t *testin
 		added := []*simulation.Node{n.NewCoordinator(), n.NewCoordinator()}
 		file := n.Coordinators[0].Coordinator.GetConfiguration().GetChain().GetNetwork().Clone()
 		file.Coordinators = append(file.Coordinators, added[0].Endpoint, added[1].Endpoint)
+		file.Revision++
 		added[0].NetworkFile, added[1].NetworkFile = file, file
 		start(added...)
 		n.Run(10 * time.Second)
