@@ -128,3 +128,18 @@ func TestCrashDuringGrowthCostsNoLeaseIfTheAddedCoordinatorsStartFirst(t *testin
 		}
 	}
 }
+
+func TestMistypedAddressCanBeCorrectedAfterBothCoordinatorsRestart(t *testing.T) {
+	n := newCoordinatedNetwork(t, 2)
+	node := n.Coordinators[1]
+	n.configure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: n.newTwin(node).Endpoint}})
+	n.Run(5 * time.Second)
+	crash(n.Coordinators...)
+	start(n.Coordinators...)
+	n.Run(15 * time.Second)
+	knownbug.ExpectFailure(t, 129, func(t testing.TB) {
+		if err := n.Configure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: node.Endpoint}}); err != nil {
+			t.Errorf("the correction fails: %v", err)
+		}
+	})
+}
