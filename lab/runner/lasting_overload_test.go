@@ -66,7 +66,7 @@ func TestBulkCallsEndWithinTwoTimeoutsAfterASplit(t *testing.T) {
 	_, events := runScenario(t, s)
 	endedCount := 0
 	for _, e := range events {
-		if call := e.BulkAnnounce; call != nil && time.Duration(e.Time-call.Start) <= 2*timeout {
+		if call := e.BulkAnnounce; call != nil && e.Time-call.Start <= 2*timeout {
 			endedCount += call.StoredCount + call.UnconfirmedCount
 		}
 	}
