@@ -21,11 +21,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | fixed |
 | [16](bug-16-mass-loss-blocks-absence.md) | a mass loss blocked absence until a waiver | partly fixed |
 | [17](bug-17-dead-ends.md) | dead ends after large losses | partly fixed |
-| [18](bug-18-open-membership.md) | anyone can join and lie | partly fixed |
+| [18](bug-18-open-membership.md) | anyone can join and lie | partly fixed; the rest shown impossible |
 | [19](bug-19-misplaced-conversions.md) | three colluding bridges misplaced records for good | fixed |
 | [20](bug-20-forged-census.md) | servers or a relay can forge the census | partly fixed |
 | [21](bug-21-forced-prefixes-and-old-peers.md) | disclosures by fallback and by old peers | partly fixed |
-| [22](bug-22-stolen-server-key.md) | a stolen server key opens recorded datagrams | not reached |
+| [22](bug-22-stolen-server-key.md) | a stolen server key opens recorded datagrams | fixed |
 | [23](bug-23-ipfs-interfaces.md) | a failed lookup looks like no providers in IPFS interfaces | partly fixed |
 | [24](bug-24-incomplete-found.md) | FOUND can omit a provider | partly fixed; the rest shown impossible |
 | [25](bug-25-stricter-models.md) | the models were stricter than the product | fixed |
@@ -93,7 +93,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [87](bug-87-upgrade-after-rollback.md) | after a rollback, the next upgraded server was unready for H | fixed |
 | [88](bug-88-split-refused-reachable-records.md) | a split made a reader refuse reachable records | fixed |
 | [89](bug-89-reply-source-address.md) | replies left from another address than the one that was called | partly fixed |
-| [90](bug-90-busy-server-stays-listed.md) | an unreachable server that made many lookups stayed listed | partly fixed |
+| [90](bug-90-busy-server-stays-listed.md) | an unreachable server that made many lookups stayed listed | fixed |
 | [91](bug-91-id-twice-in-a-stream.md) | an id with two serials failed its stream's batch | fixed |
 | [92](bug-92-open-pipe.md) | a list on an open pipe hid the peer's error | fixed |
 | [93](bug-93-raised-lifetime-burst.md) | a raised lifetime renewed whole catalogs at once | fixed |
@@ -143,7 +143,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [137](bug-137-join-before-removal.md) | a join before the removal of cut-off holders prevents their hold | tried and failed |
 | [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | not reached |
 | [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | fixed |
-| [140](bug-140-secondary-address-stays-listed.md) | a busy unreachable server that advertises a secondary address stays listed | not reached |
+| [140](bug-140-secondary-address-stays-listed.md) | a busy unreachable server that advertises a secondary address stays listed | fixed |
 | [144](bug-144-retry-behind-long-transfer.md) | renewals and new addresses waited for a resumed announce | fixed |
 | [145](bug-145-stale-schedule-after-downgrade.md) | a downgraded provider filled v2 at once at the phase step | fixed |
 | [146](bug-146-waiting-replacements.md) | waiting replacements ran in random order, or hung | fixed |
+| [147](bug-147-unknown-flag-panic.md) | a Renew or Grant with an unknown flag crashed its receiver | fixed |

@@ -385,3 +385,19 @@ A reviewing model judged these laxer than their originals. Only their author has
 | `TestServerWithASlowClockTakesAHandoff` | 6 holders at the exit | also 8 after 10 ms |
 | `TestConditionalKeysNeedAllOfAuthorityButCoverage` | only a joiner | also a server without a gap, and a disk that is not accepted |
 | `TestBusyServersGetEachEntryAboutOnce` | fails at 14.06 s | unchanged: its seed misses 12.5 s, so that bound stays marked as [bug 26](bug-26-seed-dependent-tests.md) |
+
+## Packet format 2
+
+For [bug 22](bug-22-stolen-server-key.md), and in the last row [bug 140](bug-140-secondary-address-stays-listed.md).
+
+| Test | Before | After |
+|---|---|---|
+| `TestFirstContactTakesTwoRoundTrips` | one flight, for two kinds of call | the initiation and one flight, for all three |
+| `TestNoEphemeralKeyIsUsedTwice` | one key for the first contacts of 10 s | a new key on each side of each handshake |
+| `TestNoncesAreUnique` | one key across restarts | each session's key |
+| `TestCorruptPacketsAreCounted` | no answer to a changed request | also to a changed initiation; a changed session id is left out, since it gets a reset |
+| `TestRelayCanNeitherReadNorChangeACall` | no answer to a changed request | none or a reset, and the handler does not run |
+| `TestReplayedFirstFlightGetsFreshNonce`, and `TestServerAcceptsDocumentedRequests`, now `TestReleasedRequestsRunOnlyWhileTheLegacyFormatIsAllowed` | the only format | format 1 |
+| The other tests of amplification, address validation, eviction, wrong keys and sealed calls | a first packet with a payload | the same assertions, with a handshake first |
+| `TestOmittedParametersTakeDefaultsInEveryEncoding` | a new network's values | the same, but `require_forward_secrecy` is false |
+| `TestCallsToTheOwnerComeFromItsOwnAddress` | an expected failure that injected an added loop's request from another address | an added loop sends its peer no packet |
