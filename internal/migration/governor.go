@@ -137,7 +137,7 @@ func (g *governor) getMaxReadingGap() time.Duration {
 }
 
 // getRetention returns how long a missing peer still counts: as long as a server
-// that was lost in a suspected split.
+// beyond a split acknowledges writes.
 func (g *governor) getRetention() time.Duration {
 	return g.parameters.GetLeaseBound() + g.parameters.WriteGrace
 }

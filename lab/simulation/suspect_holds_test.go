@@ -9,8 +9,10 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -215,4 +217,44 @@ func refuseRequestedSpreads(servers []*simulation.Node) {
 			}
 		}))
 	}
+}
+
+func (n *network) expectKnownThinRecordMiss(bugNumber int, content []byte) {
+	n.t.Helper()
+	if count := len(n.GetHolders(oldVersion, content)); count < quorum.MinHolderCount {
+		n.t.Fatalf("the record has %d holders, expected at least %d", count, quorum.MinHolderCount)
+	}
+	result := n.oldClient.Find(content)
+	knownbug.ExpectFailure(n.t, bugNumber, func(t testing.TB) {
+		if result.Outcome == lookup.NotFound {
+			t.Errorf("the lookup ended %s, expected %s or %s", result.Outcome, lookup.Found, lookup.Unavailable)
+		}
+	})
+}
+
+// The first holder has the only copy when it is cut off, and repair makes two more beyond the split.
+func TestRecordThatSpreadsAmongCutOffServersIsNotMissing(t *testing.T) {
+	n := newNetwork(t, 24, 0)
+	content := n.newContents(1)[0]
+	holders := n.getReplicas(oldVersion, content)[:3]
+	n.plant(content, holders[:1])
+	for index := range holders {
+		n.Partition(holders[:index+1])
+		n.Run(5 * n.Config.MembershipLease)
+	}
+	n.Run(n.Config.RepairInterval)
+	n.expectKnownThinRecordMiss(3, content)
+}
+
+func TestRecordWrittenLateInASplitLongerThanTheHorizonIsNotMissing(t *testing.T) {
+	n := newNetwork(t, 40, 0, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = time.Minute, 20*time.Second })
+	content := n.newContents(1)[0]
+	holders := n.getReplicas(oldVersion, content)
+	n.Partition(holders)
+	if _, err := holders[0].Provide(content); err != nil {
+		t.Fatal(err)
+	}
+	n.Run(n.Config.GetHorizon() + 5*n.Config.MembershipLease)
+	n.expectOutcome(holders[0], content, lookup.Found)
+	n.expectKnownThinRecordMiss(2, content)
 }
