@@ -13,3 +13,5 @@ State: fixed
 **Tests.** `TestDwellAgainstAFormerGateDoesNotCount` fails without the fix. The tester's `raised_gate_ignored_by_resume.py` and its control pass.
 
 **Cost.** A running dwell restarts when its gate changes, and when a leader of `e1c6e05` has taken its readings.
+
+The fix shifted the simulator's draws, and `TestFailingLookupCostsAFewCalmOnes` then counted 253 requests against a limit of 252: an old reader started a round of bridges 9.1 s into a lookup of 10 s. No round now starts in the last eighth of the timeout, at most 1.25 s.

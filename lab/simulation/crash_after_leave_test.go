@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -44,4 +45,19 @@ func TestStopDuringAnOutageBlocksNoAbsence(t *testing.T) {
 			n.expectAbsent(n.newContents(5), n.oldClient)
 		})
 	}
+}
+
+func TestStopDuringAnOutageBlocksNoAbsenceAfterTheSurvivorsRestart(t *testing.T) {
+	n := newNetwork(t, 12, 0, disableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease)
+	servers, hasStopped := n.getServers(), false
+	crash(servers[:6]...)
+	n.Run(10 * time.Second)
+	servers[6].Stop(func(error) { hasStopped = true })
+	n.WaitUntil(time.Hour, func() bool { return hasStopped })
+	crash(servers[7:]...)
+	start(servers[7:]...)
+	start(servers[:6]...)
+	n.Run(20 * n.Config.MembershipLease)
+	knownbug.ExpectFailure(t, 139, func(t testing.TB) { expectOutcomeOrReport(t, n.oldClient.Find(n.newContents(1)[0]), lookup.NotFound) })
 }
