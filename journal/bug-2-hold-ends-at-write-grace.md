@@ -1,23 +1,17 @@
 # Bug 2: the hold of a split ends before its records expire
 
-State: partly fixed
+State: not reached
 
-**Found by** a model's review of the journal and documents, and shown by the model that tested client histories (`known_bugs.py 2`).
+**Found by** a model's review of the journal and documents, and shown by the model that tested client histories (`known_bugs.py 2`, not rerun).
 
 **How it showed.** A record on 3 cut-off holders that was never `STORED` is `NOT_FOUND` once the split has lasted G.
 
 **Cause.** `ageExpiries` clears suspects after G, and records live for H.
 
-**Fix.** The leader renews each suspect until H after its removal. A renewal is a join, an expiry and a suspicion in one epoch, which changes no view. A suspect of v2 that is a member of v1 has downgraded, and is not renewed: `TestServerThatCrashedDuringARollbackBecomesReady` failed otherwise.
+**Test.** `TestRecordOnThreeHoldersIsHeldInASplitLongerThanTheWriteGrace`, expected to fail.
 
-| Option | Verdict |
-|---|---|
-| Change `ageExpiries` | A replayed log would give other views than the signed ones. |
-| A duration in an extension of the entry | A coordinator of an earlier release stops at that entry, or skips the extension and diverges. |
-| **Renew with existing decisions** | Chosen. No format changes. Only with a `write_grace` of 0, which cleared suspects at once, does a replay differ. |
+**Design.** Servers hold keys for as long as views name the suspects, so only the roster must change.
 
-**Tests.** `TestRecordOnThreeHoldersIsHeldInASplitLongerThanTheWriteGrace`, `TestSuspectsAreClearedAfterTheHorizon`.
-
-**Cost.** After 3 replicas are lost together for good, absent content there is `UNAVAILABLE` for 49 h instead of 1 h, or until `declare-crashed`. The gates count them as unknown for as long. [Bug 3](bug-3-staggered-splits.md) has the soak.
-
-**What is left.** A far side with a write quorum can take writes that outlive the hold, in a split longer than H. A hold without a timer for that case was not tried.
+- Coordinators replay their log, so the new duration must be a decision in the entry that marks the suspects. Changing `ageExpiries` alone would give an upgraded coordinator other views than the ones that it has signed. Earlier releases refuse an entry with an unknown extension, so all coordinators must be upgraded first.
+- `getMinCoincidenceCount` spends its budget on holds of G. With H it would demand 4 servers, and so widen [bug 3](bug-3-staggered-splits.md). Keep 3: the soak's 0.007% of keys for G become about 0.35%, by calculation.
+- The checker's `holds.go`, the lookup's reason and the scenarios that outwait a hold assume G. The governor's treatment of suspects needs a look too.

@@ -1,6 +1,6 @@
 # Bug 3: small or staggered splits count as churn
 
-State: partly fixed
+State: not reached
 
 **Found by** a model's review of the journal and documents.
 
@@ -8,18 +8,11 @@ State: partly fixed
 
 **Cause.** Only servers that fall silent within 1.1 renewal intervals are suspects. And a server stores a provider's write however long it has been unlisted.
 
-**Fix.** [Bug 4](bug-4-unlisted-holders.md) has the write after the cut. For a record from before it:
+**Test.** `TestRecordOnThreeHoldersIsHeldInAStaggeredSplit`, expected to fail.
 
-- Once a member is silent for 1.1 renewal intervals, the leader asks the others of its region to push their records to 2 replicas.
-- Three losses of one region within the expiry window are suspects, unless one has confirmed that spread for another. A replaced disk counts as a loss. The count no longer rises with the churn rate.
+**Design.** It has two parts, neither built nor checked in the model.
 
-A missing confirmation, as from an earlier release, under bulk writes or after a leader change, can only cause a hold. The window without confirmations would hold about 15% of keys at 30% crashes an hour, by calculation.
+- A write after the cut: refuse a provider unless the server is leased, or has reached a write quorum of its view within L. This also closes [bug 4](bug-4-unlisted-holders.md).
+- A record from before the cut is safe once the spread after the first loss has run. Today that starts at the removal, about 11 s after the cut. If 30% of servers crash each hour, a coincidence window of 12 s would hold about 0.1% of keys with holds of G, and 5% with H, by calculation. Starting the spread when a member fails its probes would allow a shorter window, and the cost falls with its square.
 
-**Tests.** `TestRecordFromBeforeAStaggeredSplitIsNeverMissing`. `TestThreeHoldersAreSuspectsAfterEveryOrderOfLossesAndSpreads` checks every order among 5 servers, and that a confirmation must be discarded if another member became late during the spread.
-
-**Cost.** Each crash costs its region one more push. In the one-hour soak of 60,000 servers, with modelled spreads of 0.5 s, no key was held at 30% crashes an hour, and 0.009% on average at 60%.
-
-**What is left.**
-
-- Impossible: one holder that becomes three by repair, among servers that were cut off far apart. The majority receives the same messages as after three unrelated crashes, so only a hold after every crash, or no repair without coordinators, would exclude it.
-- Not tried: losses more than the expiry window apart count as churn even if no spread has ended between them.
+One holder that becomes three by repair, among servers that were cut off far apart, cannot be told from three crashes.

@@ -5,8 +5,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Bug | Subject | State |
 |---|---|---|
 | [1](bug-1-v1-writes-beyond-a-split.md) | a provider beyond a split wrote multihashes in new-only | fixed |
-| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | partly fixed |
-| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | partly fixed |
+| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | not reached |
+| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | not reached |
 | [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | fixed |
 | [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |
 | [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed |
@@ -109,7 +109,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [103](bug-103-long-timeout-was-shed.md) | shedding ended lookups with a long timeout | fixed |
 | [104](bug-104-leave-overruns-timeout.md) | `Leave` outlasted its timeout | fixed |
 | [105](bug-105-full-disk-is-unreadable.md) | a holder with a full disk pushed nothing | fixed |
-| [106](bug-106-hold-ends-early.md) | a join or a brief return ended the hold of a split | fixed |
+| [106](bug-106-hold-ends-early.md) | a join or a brief return ended the hold of a split | partly fixed |
 | [107](bug-107-full-subnet.md) | a subnet of dead members admitted no replacement | fixed |
 | [108](bug-108-raised-lease.md) | raising `membership_lease` stopped all confirmations | fixed |
 | [109](bug-109-failed-reopens-use-space.md) | failed reopens used up the space that was freed | fixed |
@@ -140,8 +140,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [134](bug-134-released-servers-blocked-announces.md) | released servers blocked announces without coordinators | fixed |
 | [135](bug-135-withdrawals-blocked-the-mark.md) | withdrawals kept v2 from becoming complete | fixed |
 | [136](bug-136-step-back-stayed-in-prefer-new.md) | step-back stayed in prefer-new while v1 writes stopped | fixed |
-| [137](bug-137-join-before-removal.md) | a join before the removal of cut-off holders prevents their hold | fixed |
-| [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | fixed |
+| [137](bug-137-join-before-removal.md) | a join before the removal of cut-off holders prevents their hold | tried and failed |
+| [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | not reached |
 | [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | fixed |
 | [140](bug-140-secondary-address-stays-listed.md) | a busy unreachable server that advertises a secondary address stays listed | fixed |
 | [144](bug-144-retry-behind-long-transfer.md) | renewals and new addresses waited for a resumed announce | fixed |

@@ -401,13 +401,3 @@ For [bug 22](bug-22-stolen-server-key.md), and in the last row [bug 140](bug-140
 | The other tests of amplification, address validation, eviction, wrong keys and sealed calls | a first packet with a payload | the same assertions, with a handshake first |
 | `TestOmittedParametersTakeDefaultsInEveryEncoding` | a new network's values | the same, but `require_forward_secrecy` is false |
 | `TestCallsToTheOwnerComeFromItsOwnAddress` | an expected failure that injected an added loop's request from another address | an added loop sends its peer no packet |
-
-## Holds until expiry (aa97763)
-
-| Test | Before | Now | Reason |
-|---|---|---|---|
-| `TestSuspectsAreClearedAfterTheHorizon` | cleared at G, within 3 s | at H, within 3 epochs, with no view before | It demanded bug 2. |
-| `TestLossOfThirtyPercent`, `TestUnavailableNamesItsCauseAndTheRemedy`, `TestRecordsOutliveAllTheirHolders`, the mutation scenario `cut-off-holders` | outwait a hold of G | `declare-crashed`, with the same assertions | They demanded bug 2. |
-| `TestLookupLearnsTheRemovalOfItsSilentReplicas` | 3 crashes at once | 1, and 2 more while it is still listed | It demanded bug 3. |
-| `TestShrinkSessionsEndWithTheirView` | delays the first `Reconcile` | the first with `NeedsSource` | The requested spread now precedes the verification. |
-| `TestStaggeredLossOfThreeHoldersLosesNothing` | | the holders refuse requested spreads | Those would hide a missing spread after the removal. |

@@ -127,13 +127,10 @@ func TestSuspectsAreMarkedTogetherAndClearedByRejoin(t *testing.T) {
 	}
 }
 
-func TestSuspectsAreClearedAfterTheHorizon(t *testing.T) {
+func TestSuspectsAreClearedAfterWriteGrace(t *testing.T) {
 	c := newSplitCluster(t)
-	viewID := c.getBase().GetViewID(keyspace.Position{})
-	c.waitUntil(2*c.network.GetHorizon(), "a new view", func() bool { return c.getBase().GetViewID(keyspace.Position{}) != viewID })
-	if excess := c.getRoster().GetEpoch().Since(viewID.Epoch) - c.network.GetHorizon(); excess < 0 || excess > 3*c.network.EpochInterval {
-		t.Errorf("the hold lasted %v longer than the horizon, expected 0 to 3 epochs", excess)
-	}
+	c.assertNever(c.network.WriteGrace-time.Second, "cleared suspect", func() bool { return c.getBase().GetSuspectCount() < 10 })
+	c.world.Run(3 * time.Second)
 	c.assertCounts(1, 30, 0)
 }
 

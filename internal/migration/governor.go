@@ -140,7 +140,7 @@ func (g *governor) getMaxReadingGap() time.Duration {
 }
 
 // getRetention returns how long a missing peer still counts: as long as a server
-// beyond a split acknowledges writes.
+// that was lost in a suspected split.
 func (g *governor) getRetention() time.Duration {
 	return g.parameters.GetLeaseBound() + g.parameters.WriteGrace
 }

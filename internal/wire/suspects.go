@@ -16,25 +16,8 @@ const MaxSuspectCount = view.MaxMemberCount
 // Suspect is a server that was removed in a suspected split, and whose records in Keys
 // have not been pulled since. Later joins do not change Keys.
 type Suspect struct {
-	ID identity.PeerID
-	// Incarnation is that of the disk with those records, or 0 if it is unknown.
-	Incarnation uint64
-	Keys        keyspace.Set
-}
-
-// MatchesDisk reports whether the suspect may be the disk with id and incarnation, which is 0 if unknown.
-func (m Suspect) MatchesDisk(id identity.PeerID, incarnation uint64) bool {
-	return m.ID == id && (m.Incarnation == incarnation || m.Incarnation == 0 || incarnation == 0)
-}
-
-// FindListing returns the member of v, which may be nil, that has the suspect's disk, or nil.
-func (m Suspect) FindListing(v *view.View) *view.Member {
-	if v != nil {
-		if member := v.FindMember(m.ID); member != nil && m.MatchesDisk(m.ID, member.Incarnation) {
-			return member
-		}
-	}
-	return nil
+	ID   identity.PeerID
+	Keys keyspace.Set
 }
 
 // SuspectList is immutable once shared.
@@ -44,7 +27,6 @@ type SuspectList []Suspect
 func (m *SuspectList) Code(c *codec.Codec) {
 	codec.SliceFunc(c, (*[]Suspect)(m), MaxSuspectCount, func(suspect *Suspect) {
 		suspect.ID.Code(c)
-		codec.Uint(c, &suspect.Incarnation)
 		suspect.Keys.Code(c)
 	})
 }

@@ -68,10 +68,7 @@ func TestLookupLearnsTheRemovalOfItsSilentReplicas(t *testing.T) {
 	n := newNetwork(t, 20, 0, func(p *config.Parameters) { p.HeartbeatInterval, p.ChurnRate = time.Minute, 15 })
 	n.expectAbsent(n.newContents(1))
 	n.Run(2 * time.Minute)
-	servers := n.getServers()
-	crash(servers[0])
-	n.Run(3 * n.Config.RenewInterval / 2) // it is still listed, but the others have spread their records
-	crash(servers[1:3]...)
+	crash(n.getServers()[:3]...)
 	n.expectAbsent(n.newContents(1), n.oldClient)
 }
 
