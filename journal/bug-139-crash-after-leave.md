@@ -1,6 +1,6 @@
 # Bug 139: servers that crash just after another has left wait for it
 
-State: fixed
+State: partly fixed
 
 **Found by** a model that tested the fixes of holds and of the verification.
 
@@ -20,3 +20,5 @@ The notice is in memory. If those 3 survivors restart or hand off keys before th
 **Tests.** `TestCrashAfterAnotherServersLeaveBlocksNoAbsence`, `TestStopDuringAnOutageBlocksNoAbsence`.
 
 **Cost.** One more save of the membership state per view with a handoff, and that wait.
+
+**Still open.** The lost notice: `TestStopDuringAnOutageBlocksNoAbsenceAfterTheSurvivorsRestart`. A model that tested this fix showed the wait also when the leaver gets no newer view: without coordinators, or when `handoff_timeout` ends first.

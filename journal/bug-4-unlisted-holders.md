@@ -1,6 +1,6 @@
 # Bug 4: a record on running but unlisted servers is missed
 
-State: fixed
+State: partly fixed
 
 **Found by** a model's review of the journal and documents.
 
@@ -18,3 +18,5 @@ A grant's age first counted from its request. With a round trip of 100 ms, healt
 **Tests.** `TestUnlistedServersTakeNoWrite`, `TestRecordOnThreeUnlistedServersIsNotReportedMissing` and `TestServersThatAreCutOffOneByOneTakeNoWrite` fail without the fix. There is no script.
 
 **Cost.** The small side of a split stores no new record. Without coordinators, a server that gets writes asks each fellow replica about once per renewal interval, and the writes of that moment wait a round trip.
+
+**Still open.** Between the start of an unlisted holder and its first failed renewal, about a second, its record is `NOT_FOUND`. The test looks up after 1.5 s.

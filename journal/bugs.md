@@ -5,22 +5,22 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Bug | Subject | State |
 |---|---|---|
 | [1](bug-1-v1-writes-beyond-a-split.md) | a provider beyond a split wrote multihashes in new-only | fixed |
-| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | not reached |
-| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | not reached |
-| [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | fixed |
+| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | tried and failed |
+| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | partly fixed |
+| [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | partly fixed |
 | [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |
 | [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed |
-| [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | partly fixed |
+| [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | partly fixed; the rest tried and failed |
 | [8](bug-8-lapse-under-overload.md) | a running provider's records lapsed under lasting overload | tried and failed |
-| [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | not reached |
+| [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | tried and failed |
 | [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
 | [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | partly fixed; the rest shown impossible |
 | [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed |
 | [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed; the rest shown impossible |
 | [14](bug-14-small-provider-only-in-v1.md) | a small provider that was only in v1 was NOT_FOUND | fixed |
 | [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | fixed |
-| [16](bug-16-mass-loss-blocks-absence.md) | a mass loss blocked absence until a waiver | partly fixed |
-| [17](bug-17-dead-ends.md) | dead ends after large losses | partly fixed |
+| [16](bug-16-mass-loss-blocks-absence.md) | a mass loss blocked absence until a waiver | partly fixed; the rest shown impossible |
+| [17](bug-17-dead-ends.md) | dead ends after large losses | partly fixed; the rest shown impossible |
 | [18](bug-18-open-membership.md) | anyone can join and lie | partly fixed; the rest shown impossible |
 | [19](bug-19-misplaced-conversions.md) | three colluding bridges misplaced records for good | fixed |
 | [20](bug-20-forged-census.md) | servers or a relay can forge the census | partly fixed |
@@ -40,7 +40,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [34](bug-34-backoff-beyond-expiry.md) | a backoff outlasted the records' expiry | fixed |
 | [35](bug-35-leave-abandons-former-keys.md) | a leave reported success without handing off former keys | fixed |
 | [36](bug-36-moved-coordinator.md) | the former machine of a moved coordinator erased the live one's log | fixed |
-| [37](bug-37-second-history.md) | a wiped minority of the coordinators founded a second history | partly fixed |
+| [37](bug-37-second-history.md) | a wiped minority of the coordinators founded a second history | fixed |
 | [38](bug-38-leave-hides-rollback.md) | a graceful stop hid a rolled-back store | fixed |
 | [39](bug-39-copied-server.md) | a copy of a server renewed beside the original | fixed |
 | [40](bug-40-overlapping-replace.md) | overlapping replacements left the intersection of their lists | fixed |
@@ -132,7 +132,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [126](bug-126-devnet-orphan.md) | a killed devnet up left a peer that nothing could stop | fixed |
 | [127](bug-127-damaged-options-file.md) | a damaged `OPTIONS` file prevented every start | fixed |
 | [128](bug-128-removal-then-disk-loss.md) | a disk loss just after `remove-coordinator` ended all elections | fixed |
-| [129](bug-129-address-change-without-quorum.md) | an address change could leave no quorum | partly fixed |
+| [129](bug-129-address-change-without-quorum.md) | an address change could leave no quorum | partly fixed; the rest shown impossible |
 | [130](bug-130-single-coordinator-moved.md) | a single coordinator that moved at once was never found again | fixed |
 | [131](bug-131-waiting-withdrawal.md) | a waiting withdrawal undid a later stream | fixed |
 | [132](bug-132-restarts-fill-key-quota.md) | 64 restarts of a provider without a data directory fill its key quota | fixed |
@@ -141,10 +141,16 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [135](bug-135-withdrawals-blocked-the-mark.md) | withdrawals kept v2 from becoming complete | fixed |
 | [136](bug-136-step-back-stayed-in-prefer-new.md) | step-back stayed in prefer-new while v1 writes stopped | fixed |
 | [137](bug-137-join-before-removal.md) | a join before the removal of cut-off holders prevents their hold | tried and failed |
-| [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | not reached |
-| [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | fixed |
+| [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | tried and failed |
+| [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | partly fixed |
 | [140](bug-140-secondary-address-stays-listed.md) | a busy unreachable server that advertises a secondary address stays listed | fixed |
+| [141](bug-141-streak-of-a-former-gate.md) | a dwell measured against a former gate caused a step | fixed |
+| [142](bug-142-displaced-from-the-sample.md) | other providers' misses displaced a live provider from the sample | fixed |
+| [143](bug-143-former-lifetime-in-a-new-catalog.md) | a catalog created after a raised lifetime did not open in the previous release | fixed |
 | [144](bug-144-retry-behind-long-transfer.md) | renewals and new addresses waited for a resumed announce | fixed |
 | [145](bug-145-stale-schedule-after-downgrade.md) | a downgraded provider filled v2 at once at the phase step | fixed |
 | [146](bug-146-waiting-replacements.md) | waiting replacements ran in random order, or hung | fixed |
 | [147](bug-147-unknown-flag-panic.md) | a Renew or Grant with an unknown flag crashed its receiver | fixed |
+| [148](bug-148-writes-refused-in-an-outage.md) | without coordinators, 6 silent replicas make the others refuse writes | not reached |
+| [149](bug-149-slow-recovery.md) | recovery from mass faults overloads the servers | not reached |
+| [150](bug-150-renewals-stall.md) | a running provider stops renewing | not reached |

@@ -401,3 +401,31 @@ For [bug 22](bug-22-stolen-server-key.md), and in the last row [bug 140](bug-140
 | The other tests of amplification, address validation, eviction, wrong keys and sealed calls | a first packet with a payload | the same assertions, with a handshake first |
 | `TestOmittedParametersTakeDefaultsInEveryEncoding` | a new network's values | the same, but `require_forward_secrecy` is false |
 | `TestCallsToTheOwnerComeFromItsOwnAddress` | an expected failure that injected an added loop's request from another address | an added loop sends its peer no packet |
+
+## Packet format 2
+
+A first contact takes two round trips instead of one, since the old bound demanded the handshake of [bug 22](bug-22-stolen-server-key.md).
+
+## Independent verdicts up to 4d7ec40
+
+A model that wrote none of these changes read them. Those of aa97763 were taken back with it.
+
+| Change | As strict? |
+|---|---|
+| `TestBytesMoved` | **No.** A rolling restart failed at 1% of the bytes. That is now an expected failure with no upper bound, noted only in bug 26. Remove the marker, or also fail just above the measured 2.1%. |
+| `TestLookupLearnsTheRemovalOfItsSilentReplicas` | **No, and unrecorded.** Three simultaneous crashes are now staggered by 1.5 renewal intervals. Keep the simultaneous case, with `UNAVAILABLE` and then `NOT_FOUND` after `declare-crashed`, and record both bounds. |
+| `TestLossOfThirtyPercent`, `TestRecordsOutliveAllTheirHolders`, `TestUnavailableNamesItsCauseAndTheRemedy`, the scenario `cut-off-holders` | **No, and unrecorded.** The hold had to end unaided after `write_grace`; an operator now ends it. The old bound was unsafe (bug 2). Record both: `write_grace` before, and the horizon or L after `declare-crashed` now. |
+| `TestSuspectsAreClearedAfterTheHorizon` | **No, and unrecorded.** The later end follows from bug 2, but the test watches only the view id and no longer asserts 10 suspects throughout. Assert that count while it waits. |
+| `TestRecordOnThreeUnlistedServersIsNotReportedMissing` | **No.** `FOUND` is stricter, but the lookup moved from 1 s to 1.5 s because it was `NOT_FOUND` at 1 s, which the entry above omits. Keep the lookup at 1 s as an expected failure of an open bug, or close that window. |
+| `TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers` | A recorded replacement of an unsafe demand (bug 10). |
+| `TestSaturatedServersGetOneReadEach` | A recorded replacement of an unsafe demand (bug 24): 21 requests for a complete list, instead of 7 for a partial one. |
+| `TestFirstContactTakesTwoRoundTrips`, `TestNoEphemeralKeyIsUsedTwice` | Sound replacements of unsafe demands (bug 22), but **unrecorded**: the section "Packet format 2" is missing. Record one round trip before and two now. |
+| `TestAmplificationLimit`, `TestCorruptPacketsAreCounted`, `TestWrongKeyOrNetworkIsRejected`, `TestNoncesAreUnique`, the tests of proofs, seals and replays | Yes for format 2, but **they no longer cover format 1**, which is still served when a file omits `require_forward_secrecy`. Run them in both formats. The corruption test also skips flipped session ids; assert a reset and no request for those. Unrecorded. |
+| `TestShrinkSessionsEndWithTheirView` | Unrecorded. It now holds the first request with `NeedsSource`, not the first of any kind. Its assertions are the same. |
+| The coordinator's churn model | Unrecorded. Its bounds are the same, but it now assumes that a spread is confirmed in 500 ms. |
+| `TestStaggeredLossOfThreeHoldersLosesNothing`, the case "address announced later", `IsNewNetwork` in the stored-format fixture | Yes, though unrecorded. The first two keep a new mechanism or rule from masking the one under test; the third changes only the set-up. |
+| The checker ignores a failed withdrawal | **Slightly laxer, and unrecorded.** Such a record may now outlive the call. That is reasonable, since the caller got an error; record it. |
+| The test of bug 140 | It was an expected failure that injected a request which, by its author's account, is no longer sent. Its replacement in `eventloop` exists, but was not read. |
+| `TestIDBeyondItsKeyQuotaDoesNotBlockOtherIDs`, `observeWrites`, the omitted `require_forward_secrecy`, the documented vectors, the format refusal, the evicted reply, the wire extensions | Yes. |
+| Expected failures that became assertions (bugs 2, 3, 10, 11, 15, 22, 37, 60, 66, 125, 129, 132, 133, 137 to 139), and the recovery model without its excuse | Stricter. The tests of bugs 12, 24 and 30 left their files, and their successors were not read. |
+| The restored bounds, the checker's three new rules and narrower excuses, the pacing of seeds, the mutations | Stricter, or as strict. |
