@@ -116,7 +116,7 @@ func (h *Holder) startVerificationPass() {
 	}
 }
 
-// probeSource repeats a finished pull only if the source has gained coverage that
+// probeSource repeats a finished pull only if the source has gained coverage or a handoff that
 // the evidence counts. Servers that wait for each other would otherwise compare their stores continuously.
 func (h *Holder) probeSource(run *verifierRun, source verificationSource) {
 	state := run.getSource(source.endpoint.ID)
@@ -136,7 +136,9 @@ func (h *Holder) probeSource(run *verifierRun, source verificationSource) {
 		case result.source == nil:
 			h.locateSource(run, source.endpoint.ID)
 		default:
-			if gained := h.selectGainedKeys(state.covered, result.source.Coverage).Intersect(keys); !gained.IsEmpty() {
+			hasNewEvidence := !h.selectGainedKeys(state.covered, result.source.Coverage).Intersect(keys).IsEmpty()
+			h.visitUncountedDepartures(run, result, func(*pullState, keyspace.Set) { hasNewEvidence = true })
+			if hasNewEvidence {
 				h.pullForVerification(run, source.endpoint, keys)
 			}
 		}
