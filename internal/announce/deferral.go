@@ -27,12 +27,11 @@ type deferral struct {
 	timer         *host.Timer
 }
 
-// markSending notes that the ids of set are being sent, or wait for that, until untrack.
+// markSending notes that the ids of set are being sent, until untrack.
 func (p *Provider) markSending(set *pendingSet) {
-	if d := &p.deferral; d.transfers[set] == 0 {
-		d.transferCount++
-		d.transfers[set] = d.transferCount
-	}
+	d := &p.deferral
+	d.transferCount++
+	d.transfers[set] = d.transferCount
 }
 
 // getFirstDeferredSerial returns the lowest serial of the transfers, or 0 if they are short.
@@ -95,8 +94,17 @@ func (p *Provider) startDeferredSweep() {
 func (r *rotation) awaitConversions(c *converter, done func(error)) {
 	p, firstDeferred := r.provider, r.provider.getFirstDeferredSerial()
 	r.indexLimit, r.omitsUnconverted = p.lastSerial, false
+	convert := func() {
+		c.updateIndex(func(isCurrent bool, err error) {
+			if isCurrent || err != nil {
+				done(err)
+			} else {
+				r.awaitConversions(c, done)
+			}
+		})
+	}
 	if firstDeferred == 0 {
-		r.convertChunk(c, done)
+		convert()
 		return
 	}
 	var unconverted []store.Provided
@@ -106,7 +114,7 @@ func (r *rotation) awaitConversions(c *converter, done func(error)) {
 		case err != nil || len(unconverted) == 0:
 			done(err)
 		case unconverted[0].Serial < firstDeferred:
-			r.convertChunk(c, done)
+			convert()
 		default:
 			r.indexLimit, r.omitsUnconverted = min(r.indexLimit, unconverted[0].Serial-1), true
 			p.updateIndexes()

@@ -63,7 +63,7 @@ func (p *Provider) readIndex(version keyspace.Version, read func() error, done f
 		})
 	}
 	if c != nil {
-		c.updateIndex(conversionChunkSize, offload)
+		c.updateIndex(offload)
 	} else {
 		offload(false, nil)
 	}

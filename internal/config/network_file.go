@@ -47,8 +47,6 @@ type parametersTable struct {
 	AwaitComplete        *bool     `toml:"await_complete"`
 	StartHeld            *bool     `toml:"start_held"`
 	StartNewOnly         *bool     `toml:"start_new_only"`
-
-	RequireForwardSecrecy *bool `toml:"require_forward_secrecy,omitempty"`
 }
 
 // newNetworkFile leaves ReannounceInterval nil, since its default is derived.
@@ -86,8 +84,6 @@ func newNetworkFile(n *Network) *networkFile {
 			AwaitComplete:        &n.AwaitComplete,
 			StartHeld:            &n.StartHeld,
 			StartNewOnly:         &n.StartNewOnly,
-
-			RequireForwardSecrecy: &n.RequireForwardSecrecy,
 		},
 	}
 }
@@ -98,11 +94,9 @@ func getDefaultReannounceInterval(recordLifetime time.Duration) time.Duration {
 }
 
 // LoadNetwork reads and validates a network file. Omitted parameters take
-// their production defaults, but a file without require_forward_secrecy is that
-// of a network that may still have peers with packet format 1.
+// their production defaults.
 func LoadNetwork(path string) (*Network, error) {
 	network := &Network{Parameters: NewProductionParameters()}
-	network.RequireForwardSecrecy = false
 	file := newNetworkFile(network)
 	if err := decodeFile(path, file, `it needs the id and the coordinators: restore it, or copy the output of "network show" on another peer`); err != nil {
 		return nil, err
@@ -129,9 +123,6 @@ func EncodeNetwork(network *Network) ([]byte, error) {
 	file := newNetworkFile(network)
 	if network.ReannounceInterval != getDefaultReannounceInterval(network.RecordLifetime) {
 		file.Parameters.ReannounceInterval = &duration{&network.ReannounceInterval}
-	}
-	if !network.RequireForwardSecrecy {
-		file.Parameters.RequireForwardSecrecy = nil // peers with packet format 1 refuse the key
 	}
 	return toml.Marshal(file)
 }

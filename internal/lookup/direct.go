@@ -229,7 +229,7 @@ func (s *directSearch) getProof() proof {
 	case s.fetchCount > 0: // a record on one holder is still found
 	case answerCount >= quorum:
 		return proofExhaustive
-	case repliedCount >= quorum:
+	case answerCount >= s.router.Network.GetQuorums().GetSourceQuorum() || repliedCount >= quorum:
 		return proofAdequate
 	}
 	return proofNone

@@ -210,11 +210,7 @@ func TestMoreClientsThanConnections(t *testing.T) {
 
 func TestEvictedReplyIsNotRecomputed(t *testing.T) {
 	client, server := openPeer(t), openPeer(t)
-	server.conn.setFilter(func(packet []byte, send func()) {
-		if isAcceptance(packet) {
-			send()
-		}
-	})
+	server.conn.setFilter(dropPacket)
 	results := startCall(client.Transport, server.endpoint, newPayload(100, 100), CallOptions{})
 	waitUntil(t, "the reply is cached", func() bool {
 		server.server.mutex.Lock()

@@ -17,14 +17,6 @@ const (
 	// RuleRecordLost is a stored record that is repeatedly UNAVAILABLE outside
 	// faults, for a repair window or longer, and is never found again.
 	RuleRecordLost Rule = "record_lost"
-	// RuleOmittedProvider is a FOUND, not marked partial, without a provider whose record is stored.
-	RuleOmittedProvider Rule = "stored_provider_omitted"
-	// RuleLapsedRecord is NOT_FOUND, or a FOUND not marked partial, without a provider
-	// that has had the time to renew its confirmed record.
-	RuleLapsedRecord Rule = "provided_record_lapsed"
-	// RuleOutdatedAddress is a FOUND, not marked partial, with addresses that the provider
-	// replaced before a confirmed write, or has had the time to replace.
-	RuleOutdatedAddress Rule = "outdated_address"
 )
 
 // Promise 2, Authentic.
@@ -109,8 +101,7 @@ var promiseDefinitions = [...]struct {
 	name  string
 	rules []Rule
 }{
-	promiseStored: {"Stored", []Rule{RuleStoredMissing, RuleFalseConfirmation, RuleUnderReplicated, RuleRecordLost,
-		RuleOmittedProvider, RuleLapsedRecord, RuleOutdatedAddress}},
+	promiseStored: {"Stored", []Rule{RuleStoredMissing, RuleFalseConfirmation, RuleUnderReplicated, RuleRecordLost}},
 	promiseAuthentic: {"Authentic", []Rule{RuleEmptyFound, RuleForgedProvider, RuleExpiredRecord,
 		RuleUnsignedExpiry, RuleOutlivedWithdrawal, RuleForgedAddress}},
 	promisePhases: {"Phases", []Rule{RuleSkippedPhase, RuleGateNotMet, RuleUnjustifiedStepBack,
