@@ -1,6 +1,6 @@
 # Bug 10: a split lowered the write quorum
 
-State: not reached
+State: fixed
 
 **Found by** a model's review of the journal and the documents.
 
@@ -8,8 +8,8 @@ State: not reached
 
 **Cause.** The quorum was all but F of the listed members.
 
-**Fix.** None is in the product. In a prototype, `isConfirmed` in `internal/announce/exchange.go` also needed all but F of the members and suspects together, up to 20. It passed the test below, the mutation tests and a simulated `faults.json`, too late for an independent check. `TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers` demands `STORED` from 10 members beside 30 suspects, so with the prototype it needs a second `declare-crashed`.
+**Fix.** Suspects count as replicas that have not answered, up to 20 in all. A keyspace that really is small, or has shrunk by churn or by graceful stops, still needs all but F of its servers. The provider's `write_error`, which `provide` and `provide status` print, names the suspects and the remedies.
 
-**Tests.** `TestSplitDoesNotLowerTheWriteQuorum` is expected to fail. The bug has no script.
+**Tests.** `TestSplitDoesNotLowerTheWriteQuorum`. `TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers` demanded `STORED` from 10 members beside 30 suspects, and was [changed](test-changes.md).
 
-**Cost.** With the prototype, announces are `UNCONFIRMED` while there are over F suspects and under 15 members.
+**Cost.** With over F suspects and under 15 members, announces are `UNCONFIRMED` until the suspects return, servers join, the hold ends or an operator declares them crashed. The records are still written, found and retried.

@@ -1,6 +1,6 @@
 # Bug 11: a withdrawn record lapses earlier in one keyspace
 
-State: not reached
+State: partly fixed; the rest shown impossible
 
 **Found by** a model's review of the journal and the documents.
 
@@ -8,12 +8,10 @@ State: not reached
 
 **Cause.** A withdrawal only stops renewals.
 
-**Fix.** None yet.
+**Fix of (a).** While a provider writes two keyspaces, a withdrawal saves its ids with a final expiry: the highest that the provider has signed, but at most `record_lifetime` ahead. Leases with that expiry go to the holders in both keyspaces, one region at a time, and are retried across restarts until the required keyspaces acknowledge them. No entry is sent.
 
-For (a), a withdrawal could extend both keyspaces to the later expiry. That was designed but not built. It keeps withdrawn content findable for longer, and sends up to 40 unpaced requests for each id, under leases of scattered serials. It also needs a saved retry, and an old provider's conversions by serial. A provider that stops leaves the same difference, and no write can prevent that.
+**What cannot be fixed.** For (b), a holder and a reader that are cut off see the same signed lease whether or not the id was withdrawn, and must serve it. Such leases are not made equal either, since that would extend a withdrawn record beyond the new lifetime. And a provider that stays offline leaves two expiries, because writes to two replica sets are not atomic.
 
-(b) cannot be fixed. A holder and a reader that are cut off see the same signed lease whether or not the id was withdrawn, and must serve it.
+**Tests.** `TestWithdrawnRecordLastsEquallyLongInBothKeyspaces`, `TestFinalLeasesOutlastAnOutageAndARestartOfAnOldProvider`. `TestWithdrawnRecordLapsesWithinALoweredLifetime` is expected to fail.
 
-**Tests.** `TestWithdrawnRecordLastsEquallyLongInBothKeyspaces` is expected to fail. The bug has no script.
-
-**Cost.** None.
+**Cost.** While two keyspaces are written, a withdrawn record lasts up to a re-announce interval longer, within `record_lifetime`. A batch of withdrawals costs one `Extend` to each holder in each keyspace, and an old provider converts those ids again.

@@ -1,6 +1,6 @@
 # Bug 12: UNAVAILABLE with no fault in progress
 
-State: not reached
+State: partly fixed
 
 **Found by** a model's review of the journal and documents.
 
@@ -8,6 +8,8 @@ State: not reached
 
 **Cause.** One rule is confirmed. While no keyspace is complete, an answer counts only for ε, so a reader whose reads take longer never has both quorums at once. That needs an ε near the duration of a lookup, as in development networks. The failures with cut links, and the missing relay for a gap's source in another region, were not traced.
 
-**Fix.** None. While v1 is unwritten a record can only move from v1 to v2, so an answer of v2 that follows that of v1 might need no bound. That needs a check in the phase model, with providers that still write v1 beyond a split.
+**Fix.** While only v2 is written, a record can only move from v1 to v2. So v1's answers no longer lapse, and v2's count unless they are over ε older than v1's last reply. A provider that still writes v1 beyond a split also needs v2 for `STORED`.
 
-**Tests.** `TestDistantOldReaderProvesAbsenceWhileNoKeyspaceIsComplete` is expected to fail.
+**Tests.** `TestDistantOldReaderProvesAbsenceWhileNoKeyspaceIsComplete` fails without the fix. `TestRecordThatMovesDuringALookupIsFound` gets `NOT_FOUND` without the remaining bound.
+
+**Cost.** None.

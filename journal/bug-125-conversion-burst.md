@@ -1,6 +1,6 @@
 # Bug 125: an old provider converts its whole catalog at once at a phase step
 
-State: not reached
+State: fixed
 
 **Found by** a model that tested client histories.
 
@@ -8,6 +8,8 @@ State: not reached
 
 **Cause.** The fill goes in the order of v2 positions, which is unknown until every id is converted.
 
-**What was done.** Only the test. Pacing the conversions delays the fill by as long, so it needs a share of the fill's deadline.
+**Fix.** The rotation converts the catalog in even chunks over a sixth of the re-announce interval, or of the time to the fill's deadline if that is shorter. A stream, `Peer.Renew` or an address change in that time needs the order at once, and converts the rest without pacing.
 
-**Tests.** `TestConversionAtAPhaseStepIsPaced` is expected to fail.
+**Tests.** `TestConversionAtAPhaseStepIsPaced`.
+
+**Cost.** An old provider with 64 ids or more begins to fill v2 up to 3.7 hours later. The fill's deadline is unchanged.

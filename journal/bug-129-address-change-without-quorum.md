@@ -1,6 +1,6 @@
 # Bug 129: an address change could leave no quorum
 
-State: partly fixed
+State: partly fixed; the rest shown impossible
 
 **Found by** a tester (a model) of the operator's tools.
 
@@ -10,8 +10,13 @@ State: partly fixed
 
 **Fix.** The running coordinators that keep both key and address must be a quorum. A later tester (a model) passed that check with two changes in a row, since the first moved coordinator's last reply, from its former address, still counted. One now counts only once it has answered at its listed address (`TestSecondAddressChangeDoesNotCountTheFirstMovedCoordinator`).
 
-Networks of 1 or 2 coordinators have no quorum without the moved one, and must be able to move, so the check skips them. There a wrong address holds until a coordinator answers at it. Accepting only an address that already answers would need the process at both addresses at once.
+Networks of 1 or 2 coordinators have no quorum without the moved one, and must be able to move, so the check skips them. There a wrong address can be corrected instead:
 
-**Tests.** `TestAddressChangeNeedsAQuorumOfTheOthers` fails without the fix, and `TestMistypedAddressOfOneOfTwoCoordinatorsCanBeCorrected` shows what is left. The tester's script `address_change_destroys_quorum.py` passes.
+- A coordinator's own API calls it within the process, so it accepts the correction at any listed address.
+- Of 2 coordinators, each keeps using the address at which the other last answered, until it answers at the listed one.
+
+What is left: of 2 coordinators, the other one restarts before the correction, and forgets that address. It cannot take the address from its disk, because a restored disk may predate the answer at the new one. It would then form a quorum with the former machine, which is bug 36. The mistyped address then holds until a coordinator answers there.
+
+**Tests.** `TestAddressChangeNeedsAQuorumOfTheOthers`, `TestMistypedAddressOfOneOfTwoCoordinatorsCanBeCorrected` and `TestOneOfTwoCoordinatorsCanReturnFromAnUnlistedAddress` fail without the fix. `TestOnlyCoordinatorCorrectsItsAddressAndFoundsOneHistory` runs a real process. `TestMistypedAddressCanBeCorrectedAfterBothCoordinatorsRestart` shows what is left. The tester's script `address_change_destroys_quorum.py` passes.
 
 **Cost.** None.

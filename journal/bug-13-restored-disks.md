@@ -1,6 +1,6 @@
 # Bug 13: a restored disk vouched for writes that it had lost
 
-State: partly fixed
+State: partly fixed; the rest shown impossible
 
 **Found by** a model's review of the documents, and shown by the models that tested client histories and servers.
 
@@ -21,6 +21,7 @@ A tester (a model) then showed a way around the vote: a leader that was paused b
 **What cannot be fixed.** If every copy of a write is rolled back, every disk equals that of a run without the write, and nothing remains to compare with.
 
 - All holders restored: `TestRecordWhoseHoldersAreAllRestoredIsNotReportedMissing`. Only blocking absence for H after every power loss of a replica set would turn this into `UNAVAILABLE`, and the record would still be lost.
+- Restored stores that are full cannot take the write back. Once its intact holders are removed too, it looks like any write that the quota refused. Waiting for them would block absence for H after every later loss in a network at its quota.
 - A log entry of which no reachable coordinator or server has heard: `TestRestoredCoordinatorLosesNoCommandWhileAllServersAreDown`.
 - A restored catalog provides withdrawn ids again. A withdrawal writes only to the catalog, which has one copy. Servers see an id missing from later leases, but a lease that was never sent looks the same, and once the record lapses they keep nothing.
 
@@ -32,9 +33,11 @@ A tester (a model) then showed a way around the vote: a leader that was paused b
 | A leader that crashed within an epoch forgot the raised counter, so a backup of a stopped server passed. | The leader commits the jump before it grants. | `TestBackupOfAStoppedServerIsRefusedAfterItsFirstAcknowledgement` | Its set-up needs a write to be acknowledged in that window, and now fails. |
 | A clean stop under the earlier release counted as a crash, so an upgrade without one server blocked absence. | That state is trusted once, as that release did. | `TestStateOfAnEarlierReleaseCountsAsACleanStop` | passes |
 
-**What is left to fix.** These follow from reading, and have no test.
+**Two more gaps** followed from reading. Each simulator test fails without its fix.
 
-- A restored store that is full passes its verification without the refused records. Otherwise a network at its quota could never restart.
-- The first jump of a new disk is not committed before its grant. A backup from before its first grant passes if the leader crashes within that epoch.
+| Gap | Fix | Tests |
+|---|---|---|
+| A restored store that is full passed its verification without the refused records. | It still passes, so that a network at its quota restarts, but with the [dependencies](bug-60-joins-of-small-keyspace.md) of a full joiner. | `TestRestoredFullServersVouchForNoRefusedRecord`, `TestJoinersInheritTheDependenciesOfFullSources`, `TestModelHasNoAbsenceQuorumAmongFullServers` |
+| The first jump of a new disk is not committed, so a backup from before its first grant passed if the leader crashed. | A saved state without a view starts as a new incarnation. It covers nothing, so that costs no copy. | `TestBackupFromBeforeTheFirstGrantIsANewIncarnation` |
 
 **Cost.** See [verification](verification.md).

@@ -11,3 +11,5 @@ State: tried and failed
 **What was done.** In one attempt each server kept the views of the last three leases, counted in epochs, and `noteSuspects` gave a suspect its keys in all of them. The test and the tester's `join_before_removal_voids_hold.py` passed. But servers then held keys that the present view does not show as held, and `TestSurveyAgreesWithLookupsAboutGapsAndHolds` failed, so it was not kept. Still to try: count only the views since the suspect's last renewal, or let the survey report the servers' own holds.
 
 **Tests.** `TestHoldIncludesHoldersDisplacedBeforeTheirRemoval`, expected to fail.
+
+**Latest attempt.** aa97763 passes the simulator's tests of bugs 2, 3, 137 and 138, and was taken back. Its suspects block phase steps for H, which fails `TestMigrationStepsDuringFaults`, and hold absence after repeated crashes, which fails `TestRecordsOutliveTheirHoldersUntilExpiry`. Both can probably be mended; 8609f6e has its documents.

@@ -1,6 +1,6 @@
 # Bug 140: a busy unreachable server that advertises a secondary address stays listed
 
-State: not reached
+State: fixed
 
 **Found by** a model that tested the fix of bug 90.
 
@@ -8,6 +8,8 @@ State: not reached
 
 **Cause.** Its added event loops send from the primary address, so they count as another host. By the code, a forwarded port with hairpin NAT does the same.
 
-**What was done.** Nothing yet. Recognising the added loops by something other than their IP address would cover both.
+**Fix.** An added loop's calls to its own peer bypass the sockets, as the peer's calls to itself do, and so count as no evidence whatever the routes or the NAT.
 
-**Tests.** `TestRequestsFromAnotherAddressOfItsOwnHostKeepNoServerListed`, expected to fail.
+**Tests.** `TestCallsToTheOwnerComeFromItsOwnAddress`. The tester's case with a firewall was not run again.
+
+**Cost.** None measured.

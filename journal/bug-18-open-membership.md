@@ -1,6 +1,6 @@
 # Bug 18: anyone can join and lie
 
-State: partly fixed
+State: partly fixed; the rest shown impossible
 
 **Found by** a model's review of the journal and the documents.
 
@@ -8,10 +8,10 @@ State: partly fixed
 
 **Cause.** Membership is open, and priorities are chosen by callers.
 
-**Fix.** A subnet now gets at most half of a lane, whatever its priorities ([bug 54](bug-54-padded-renewals.md)). Within its rate limit, a caller that always sends priority 0 is still shed last.
+**Fix.** A subnet now gets at most half of a lane, whatever its priorities ([bug 54](bug-54-padded-renewals.md)). A server that sheds also refuses a subnet that has had more than an equal share of its reads, and more than random priorities would give it. Of 8,000 reads each, a subnet with priority 0 or 255 had all admitted and one with random priorities 2,357; now the two are within 10%.
 
 The lies cannot be prevented. "I hold nothing" has no proof, and 20 servers of one operator send the same messages as 20 of different ones. Only admission by an authority would tell them apart, which is another product.
 
-**Tests.** `TestOneSubnetCannotFillALane`. `TestServersThatJoinAndDenyARecordCannotHideIt` is expected to fail.
+**Tests.** `TestOneSubnetCannotFillALane`, `TestPriorityGivesNoSubnetMoreThanItsShare` and `TestSubnetBelowItsShareKeepsItsPriority`. `TestServersThatJoinAndDenyARecordCannotHideIt` is expected to fail.
 
-**Cost.** That of bug 54.
+**Cost.** That of bug 54. Under overload, a busy subnet can lose the later reads of admitted lookups; `TestOverloadCostsOnlyTheExcess` still passes.

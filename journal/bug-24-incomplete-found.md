@@ -1,6 +1,6 @@
 # Bug 24: FOUND can omit a provider
 
-State: partly fixed
+State: partly fixed; the rest shown impossible
 
 **Found by** a model's review of the journal and documents.
 
@@ -8,8 +8,10 @@ State: partly fixed
 
 **Cause.** The mark rested on F+1 answers, as in [bug 62](bug-62-stale-found-not-partial.md).
 
-**Fix.** Such a list is marked partial, as a hot key's cached list already was. The early end stays, since reading 18 replicas would triple the load of saturated servers. A first streamed line is followed by one with newer addresses. No record shows whether its provider is alive, so dead ones can still outrank live ones in a list at its limit, which is marked.
+**Fix.** A lookup with a provider ends early only once all but 2 replicas have replied, which include one of any 3 holders. It had also ended after F+1 answers and a hedge delay, and so omitted a provider on 3 distant holders of an idle network. A list that ends without an absence quorum is marked partial, as a hot key's cached list already was.
 
-**Tests.** `TestListWithoutAnAbsenceQuorumIsPartial`. `TestLookupAmongSaturatedServersFindsAProviderOnThreeHolders` requires the mark, and is expected to fail for the provider.
+**What no fix can change.** A streamed line must leave before the other replicas answer, so a line with newer addresses follows it. Only a list at its limit is cached, and any such list omits providers. No record shows whether its provider is alive, so dead ones can outrank live ones there. These lists are marked, and break no promise.
 
-**Cost.** As for bug 62.
+**Tests.** Both cases of `TestListIncludesAProviderOnThreeHolders` fail without the fix. `TestListWithoutAnAbsenceQuorumIsPartial` has the mark. One test was [replaced](test-changes.md#reads-of-saturated-servers).
+
+**Cost.** Among saturated servers, a lookup of stored content sends 20 requests instead of at most 7 (simulator, 20 servers). With over 2 silent replicas, it ends half a request timeout after its last provider. The first provider comes no later.

@@ -21,4 +21,20 @@ Each test below was run with other seeds of the simulated cluster.
 
 **The busy servers.** All ids are stored, but the last provider ended after 11.3 s with one seed and 12.7 s with another, against a limit of 12.5 s for 10 s of work. Where the other time goes was not traced, and that assertion is marked as allowed to fail.
 
-`flash-crowd.json`, `TestBytesMoved` and `test/e2e` on 2 cores were not examined.
+A second sweep:
+
+| Test | Failed | Result |
+|---|---|---|
+| `TestFailingLookupCostsAFewCalmOnes` | 0 of 16 | before its total with other relays was bounded again |
+| `TestBusyServersGetEachEntryAboutOnce` | 6 of 80 | up to 12.75 s; not traced |
+| `TestSplitCostsNoLookupOfAReachableRegion` | 2 of 16 | one seed has no second region; the other showed a bug of the product, now fixed |
+| `TestCopyFromANearlyEmptySourceListsNoRecords` | 0 of 16 | |
+| `TestJitterIsNotTakenForAQueue` | 1 of 16 | 0.92 MB/s against 1; not traced |
+| `TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort` | 1 of 16 | 225 ms against 150; not traced |
+| `TestRestartWithBareMajority` | 1 of 100 | not ready within 2 s; not traced |
+
+**The split.** A reader refused 219 of 370 lookups of a reachable region. A lookup had started after the probes of [bug 88](bug-88-split-refused-reachable-records.md) were sent, so their prompt replies did not count for its silence. The reader took that for an overload, and sent no probe for a request timeout. A prompt probe now explains every silence that awaits it. `TestSilenceThatBeginsAfterPromptProbesCostsNoLookup` has the seed.
+
+**`TestBytesMoved`** marks the bytes of a rolling restart, [2.1% against 1%](restart-bytes.md), as expected to fail. It takes minutes, so it still needs its flag, and it was not run with the marker.
+
+`flash-crowd.json`, which needs 8 cores, and `test/e2e` on 2 cores were not examined.

@@ -1,6 +1,6 @@
 # Bug 29: scenarios were eased after they failed
 
-State: not reached
+State: partly fixed
 
 **Found by** a model's review of the journal and the documents.
 
@@ -8,6 +8,8 @@ State: not reached
 
 **Cause.** The originals overload the machines that they ran on.
 
-**What was done.** Nothing yet.
+**Fix.** Two simulated tests load the unchanged files, with 400 peers on 20 machines of one core. `faults.json` had been restored before. [Test changes](test-changes.md#restored-bounds) lists the other restored tests.
 
-**Tests.** None in `make test`, since these scenarios need the whole machine or many. `scale-overload.json` is the original of `scale-production.json`.
+**Tests.** `TestMigrationAndSplitDuringTheFirstAnnounce` runs `scale-overload.json`, the original of `scale-production.json`, with its timeline and the default request timeout. `TestCutoverWithUnqueuedSavesOfAllClients` runs `scale.json`, and no save is queued. Both pass, in 64 s and 11 s.
+
+**What is left.** Neither is as strict as its original. The first has a fiftieth of the background records for each server, so it is no overload. A run with all of them reached its memory limit of 28 GiB just after the split, and did not end in 40 minutes. The second has no shared disk.

@@ -1,6 +1,6 @@
 # Bug 3: small or staggered splits count as churn
 
-State: not reached
+State: partly fixed
 
 **Found by** a model's review of the journal and documents.
 
@@ -16,3 +16,5 @@ State: not reached
 - A record from before the cut is safe once the spread after the first loss has run. Today that starts at the removal, about 11 s after the cut. If 30% of servers crash each hour, a coincidence window of 12 s would hold about 0.1% of keys with holds of G, and 5% with H, by calculation. Starting the spread when a member fails its probes would allow a shorter window, and the cost falls with its square.
 
 One holder that becomes three by repair, among servers that were cut off far apart, cannot be told from three crashes.
+
+**Latest attempt.** aa97763 passes the simulator's tests of bugs 2, 3, 137 and 138, and was taken back. Its suspects block phase steps for H, which fails `TestMigrationStepsDuringFaults`, and hold absence after repeated crashes, which fails `TestRecordsOutliveTheirHoldersUntilExpiry`. Both can probably be mended; 8609f6e has its documents.

@@ -1,6 +1,6 @@
 # Bug 4: a record on running but unlisted servers is missed
 
-State: not reached
+State: partly fixed
 
 **Found by** a model's review of the journal and documents.
 
@@ -8,6 +8,15 @@ State: not reached
 
 **Cause.** Readers ask only listed servers, and an unlisted one stores writes too.
 
-**Test.** `TestRecordOnThreeUnlistedServersIsNotReportedMissing`, expected to fail.
+**Fix.** A reader cannot wait for servers that nobody knows of, so those must not become holders.
 
-**Design.** A reader cannot wait for servers that nobody knows of, so those must not become holders: the first part of [bug 3](bug-3-staggered-splits.md)'s design. The test plants its record, and must then write it through a provider. An unlisted server should also push its keys as soon as it learns of its removal, as one with a full disk does.
+- A server takes a provider's `Store` or `Extend` only after a recent grant or [listing check](../docs/protocol.md#announcing). That also closes the half of [bug 3](bug-3-staggered-splits.md) about a write after the cut.
+- A removed server whose renewal fails pushes its whole store to 3 replicas. Until then, a process that has just started looks like the crashed one that it was.
+
+A grant's age first counted from its request. With a round trip of 100 ms, healthy servers then made checks, and `TestSilentBridgesDelayASingleAnnounceLittle` failed. It counts from the grant's arrival. The quorum model has no clock, so only the simulator checks this rule.
+
+**Tests.** `TestUnlistedServersTakeNoWrite`, `TestRecordOnThreeUnlistedServersIsNotReportedMissing` and `TestServersThatAreCutOffOneByOneTakeNoWrite` fail without the fix. There is no script.
+
+**Cost.** The small side of a split stores no new record. Without coordinators, a server that gets writes asks each fellow replica about once per renewal interval, and the writes of that moment wait a round trip.
+
+**Still open.** Between the start of an unlisted holder and its first failed renewal, about a second, its record is `NOT_FOUND`. The test looks up after 1.5 s.

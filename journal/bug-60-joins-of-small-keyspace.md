@@ -1,6 +1,6 @@
 # Bug 60: joiners of a small keyspace proved absence without a copy
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested the replicas.
 
@@ -12,6 +12,6 @@ State: partly fixed
 
 **Tests.** `TestJoinersOfASmallKeyspaceCopyBeforeTheyProveAbsence`. The tester's `growth_from_small_keyspace.py` passes.
 
-**Still open.** A joiner whose quota refuses the pull gains the coverage anyway: `TestFullJoinersOfASmallKeyspaceBecomeReady`. The first fix made it wait. A second tester, a model, showed that a sparse v2 at its quota then left 29 of 32 upgraded servers unready, with no fault, since those servers were no sources either. Its `full_sparse_keyspace_blocks_upgrades.py` passes now. A full joiner could instead be a source of confirmed writes, and withhold only its own authority.
+**Full joiners.** The first fix made a joiner wait if its quota refused the pull. A second tester, a model, showed that a sparse v2 at its quota then left 29 of 32 upgraded servers unready, since those servers were no sources either. The second gave it the coverage anyway, which hid the refused records. Now it gains the coverage, and saves the refused sources as [dependencies](../docs/protocol.md#verification), which readers must read and copiers inherit. `TestFullJoinersOfASmallKeyspaceBecomeReady` fails without that.
 
-**Cost.** That of the verification.
+**Cost.** That of the verification. While 3 replicas depend on a server, its silence makes absent content `UNAVAILABLE` until its removal.

@@ -8,6 +8,8 @@ State: tried and failed
 
 **Cause.** Not known.
 
-**What was done.** A model that tested client histories tried to reproduce it at e1c6e05, in two overload runs of 170 s and 140 s on real processes. None of 1,224 sampled lookups missed. In one run an old provider's renewal lagged by 64 s against a lifetime of 45 s, and new-only, where v1 cannot hide a lapse in v2, was not tried. The same symptom showed without overload, by another cause, as bug 123.
+**What was done.** A model that tested client histories tried to reproduce it at e1c6e05, in two overload runs of 170 s and 140 s on real processes. None of 1,224 sampled lookups missed. In one run an old provider's renewal lagged by 64 s against a lifetime of 45 s. The same symptom showed without overload, by another cause, as bug 123.
 
-**Tests.** None, since it has not been reproduced.
+In the simulator, a new-only network, where v1 cannot hide a lapse in v2, refused three quarters of its lookups for three record lifetimes. With old and with new providers, about 9,000 lookups were `FOUND`, and none `NOT_FOUND`.
+
+**Tests.** `TestRecordsOutlastALongOverload` is that run, and passes.

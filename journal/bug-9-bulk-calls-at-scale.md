@@ -1,15 +1,24 @@
 # Bug 9: bulk calls nearly stopped ending after a split
 
-State: not reached
+State: tried and failed
 
 **Found by** a model's review of the journal and the documents.
 
 **How it showed.** On [300 machines](hundred-machines.md), few bulk `Provide` calls ended in the 6 minutes after a split. `slow-links.json` ended 0.6 of 1.5 million ids, `scale.json` fails 1 run in 3, and `small-providers.json` has never finished.
 
-**Cause.** Not traced.
+**Cause.** A lack of CPU time, in the simulator. After the split, upgraded and returning servers copy their stores, and the calls share the machines with them. `scale-overload.json` was run once at each speed, with its timeline, 72 servers, 128 clients and 150,000 bulk ids on 10 simulated cores:
 
-**Fix.** None. Two other fixes may bear on it, which was not measured: a renewal no longer repeats a long transfer ([bug 123](bug-123-bulk-blocks-renewal.md)), and a queued call ends at its timeout ([bug 97](bug-97-timeout-in-the-queue.md)).
+| Speed of the cores | 0.1 | 1 |
+|---|---|---|
+| Longest bulk call, whose timeout of 60 s is for each region | 252 s | 25 s |
+| Bulk ids whose call ended | all | all |
+| Ids `STORED` | 85% | all |
+| Absent lookups answered outside faults | 84% | at least 99.9% |
 
-**Tests.** None: no small case that shows it is known, and the scenarios were not rerun.
+At the lower speed, over 9 cores were busy from the heal until the power loss. No lookup failed once the copies had ended, 280 s after the heal. In a run of 40 peers, too, every call ended and the network recovered. There, retransmissions were about half as many as calls during the stall, which prolongs it.
+
+**Fix.** None: no call or state was stuck, so what is left is speed. The scenarios were not rerun on real sockets.
+
+**Tests.** `TestBulkCallsEndWithinTwoTimeoutsAfterASplit` is the run of 40 peers, and is expected to fail. It passes with ten times the speed.
 
 **Cost.** None.

@@ -1,6 +1,6 @@
 # Bug 90: an unreachable server that made many lookups stayed listed
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested stress and request guards.
 
@@ -8,7 +8,7 @@ State: partly fixed
 
 **Cause.** The event loops that it had added for its lookups still reached its port, and counted as other peers.
 
-**Fix.** No request from a server's own host counts as evidence, unless the network is on loopback. The host is recognised by the advertised address, which leaves [bug 140](bug-140-secondary-address-stays-listed.md).
+**Fix.** No request from a server's own host counts as evidence, unless the network is on loopback. The host is recognised by the advertised address, and the fix of [bug 140](bug-140-secondary-address-stays-listed.md) covers the added loops at any address.
 
 **Tests.** `TestRequestsFromItsOwnHostKeepNoServerListed`. The tester's `busy_server_stays_listed.py` passes, with and without the trigger.
 

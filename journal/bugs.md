@@ -5,42 +5,42 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Bug | Subject | State |
 |---|---|---|
 | [1](bug-1-v1-writes-beyond-a-split.md) | a provider beyond a split wrote multihashes in new-only | fixed |
-| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | not reached |
-| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | not reached |
-| [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | not reached |
+| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | tried and failed |
+| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | partly fixed |
+| [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | partly fixed |
 | [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |
 | [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed |
-| [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | partly fixed |
+| [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | partly fixed; the rest tried and failed |
 | [8](bug-8-lapse-under-overload.md) | a running provider's records lapsed under lasting overload | tried and failed |
-| [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | not reached |
-| [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | not reached |
-| [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | not reached |
-| [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | not reached |
-| [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed |
+| [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | tried and failed |
+| [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
+| [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | partly fixed; the rest shown impossible |
+| [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed |
+| [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed; the rest shown impossible |
 | [14](bug-14-small-provider-only-in-v1.md) | a small provider that was only in v1 was NOT_FOUND | fixed |
-| [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | partly fixed |
-| [16](bug-16-mass-loss-blocks-absence.md) | a mass loss blocked absence until a waiver | partly fixed |
-| [17](bug-17-dead-ends.md) | dead ends after large losses | partly fixed |
-| [18](bug-18-open-membership.md) | anyone can join and lie | partly fixed |
+| [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | fixed |
+| [16](bug-16-mass-loss-blocks-absence.md) | a mass loss blocked absence until a waiver | partly fixed; the rest shown impossible |
+| [17](bug-17-dead-ends.md) | dead ends after large losses | partly fixed; the rest shown impossible |
+| [18](bug-18-open-membership.md) | anyone can join and lie | partly fixed; the rest shown impossible |
 | [19](bug-19-misplaced-conversions.md) | three colluding bridges misplaced records for good | fixed |
 | [20](bug-20-forged-census.md) | servers or a relay can forge the census | partly fixed |
 | [21](bug-21-forced-prefixes-and-old-peers.md) | disclosures by fallback and by old peers | partly fixed |
-| [22](bug-22-stolen-server-key.md) | a stolen server key opens recorded datagrams | not reached |
+| [22](bug-22-stolen-server-key.md) | a stolen server key opens recorded datagrams | fixed |
 | [23](bug-23-ipfs-interfaces.md) | a failed lookup looks like no providers in IPFS interfaces | partly fixed |
-| [24](bug-24-incomplete-found.md) | FOUND can omit a provider | partly fixed |
+| [24](bug-24-incomplete-found.md) | FOUND can omit a provider | partly fixed; the rest shown impossible |
 | [25](bug-25-stricter-models.md) | the models were stricter than the product | fixed |
 | [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed |
 | [27](bug-27-miss-after-stored.md) | lookups on separate machines missed just after STORED | tried and failed |
-| [28](bug-28-checker-excuses.md) | the checker excuses misses that the brief forbids | not reached |
-| [29](bug-29-eased-scenarios.md) | scenarios were eased after they failed | not reached |
-| [30](bug-30-checker-blind-spots.md) | the checker cannot see some wrong answers | not reached |
+| [28](bug-28-checker-excuses.md) | the checker excuses misses that the brief forbids | partly fixed |
+| [29](bug-29-eased-scenarios.md) | scenarios were eased after they failed | partly fixed |
+| [30](bug-30-checker-blind-spots.md) | the checker cannot see some wrong answers | fixed |
 | [31](bug-31-scattered-leases.md) | one Kubo reprovide made every store impossible to copy | fixed |
 | [32](bug-32-missed-step.md) | a provider that missed a step renewed only one keyspace | fixed |
 | [33](bug-33-paused-across-step.md) | a paused provider booked a renewal that it never sent | fixed |
 | [34](bug-34-backoff-beyond-expiry.md) | a backoff outlasted the records' expiry | fixed |
 | [35](bug-35-leave-abandons-former-keys.md) | a leave reported success without handing off former keys | fixed |
 | [36](bug-36-moved-coordinator.md) | the former machine of a moved coordinator erased the live one's log | fixed |
-| [37](bug-37-second-history.md) | a wiped minority of the coordinators founded a second history | partly fixed |
+| [37](bug-37-second-history.md) | a wiped minority of the coordinators founded a second history | fixed |
 | [38](bug-38-leave-hides-rollback.md) | a graceful stop hid a rolled-back store | fixed |
 | [39](bug-39-copied-server.md) | a copy of a server renewed beside the original | fixed |
 | [40](bug-40-overlapping-replace.md) | overlapping replacements left the intersection of their lists | fixed |
@@ -63,13 +63,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [57](bug-57-starting-reader-read-v1.md) | a starting reader sent v1 prefixes in new-only | fixed |
 | [58](bug-58-restart-ends-suspension.md) | a restart ended the suspension after a removal | fixed |
 | [59](bug-59-shrink-across-twenty.md) | crossing 20 members lost sight of a holder | fixed |
-| [60](bug-60-joins-of-small-keyspace.md) | joiners of a small keyspace proved absence without a copy | partly fixed |
+| [60](bug-60-joins-of-small-keyspace.md) | joiners of a small keyspace proved absence without a copy | fixed |
 | [61](bug-61-partial-looks-absent.md) | a partial list without a match was reported as absence | fixed |
 | [62](bug-62-stale-found-not-partial.md) | a stale FOUND was not marked partial | fixed |
 | [63](bug-63-paging-ended-early.md) | a distant reader never got some providers | fixed |
 | [64](bug-64-partial-header.md) | lists that were cut short lacked their header | fixed |
 | [65](bug-65-loopback-address.md) | an unresolved coordinator put 127.0.0.1 into every record | fixed |
-| [66](bug-66-old-address.md) | readers kept getting an old address | partly fixed |
+| [66](bug-66-old-address.md) | readers kept getting an old address | fixed |
 | [67](bug-67-reported-addresses-lost.md) | a restore, damage or a failed call replaced reported addresses with the default | fixed |
 | [68](bug-68-address-record-withdrawn.md) | a replacement withdrew the address record for good | fixed |
 | [69](bug-69-retried-call-addresses.md) | a retried provide call lost its addresses | fixed |
@@ -93,7 +93,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [87](bug-87-upgrade-after-rollback.md) | after a rollback, the next upgraded server was unready for H | fixed |
 | [88](bug-88-split-refused-reachable-records.md) | a split made a reader refuse reachable records | fixed |
 | [89](bug-89-reply-source-address.md) | replies left from another address than the one that was called | partly fixed |
-| [90](bug-90-busy-server-stays-listed.md) | an unreachable server that made many lookups stayed listed | partly fixed |
+| [90](bug-90-busy-server-stays-listed.md) | an unreachable server that made many lookups stayed listed | fixed |
 | [91](bug-91-id-twice-in-a-stream.md) | an id with two serials failed its stream's batch | fixed |
 | [92](bug-92-open-pipe.md) | a list on an open pipe hid the peer's error | fixed |
 | [93](bug-93-raised-lifetime-burst.md) | a raised lifetime renewed whole catalogs at once | fixed |
@@ -128,19 +128,29 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [122](bug-122-empty-list-among-several.md) | an empty list beside another withdrew its ids | fixed |
 | [123](bug-123-bulk-blocks-renewal.md) | a long bulk announce stopped the renewal of earlier ids | fixed |
 | [124](bug-124-second-step-burst.md) | a step back and forward resent whole regions at once | fixed |
-| [125](bug-125-conversion-burst.md) | an old provider converts its whole catalog at once at a phase step | not reached |
+| [125](bug-125-conversion-burst.md) | an old provider converts its whole catalog at once at a phase step | fixed |
 | [126](bug-126-devnet-orphan.md) | a killed devnet up left a peer that nothing could stop | fixed |
 | [127](bug-127-damaged-options-file.md) | a damaged `OPTIONS` file prevented every start | fixed |
 | [128](bug-128-removal-then-disk-loss.md) | a disk loss just after `remove-coordinator` ended all elections | fixed |
-| [129](bug-129-address-change-without-quorum.md) | an address change could leave no quorum | partly fixed |
+| [129](bug-129-address-change-without-quorum.md) | an address change could leave no quorum | partly fixed; the rest shown impossible |
 | [130](bug-130-single-coordinator-moved.md) | a single coordinator that moved at once was never found again | fixed |
 | [131](bug-131-waiting-withdrawal.md) | a waiting withdrawal undid a later stream | fixed |
-| [132](bug-132-restarts-fill-key-quota.md) | 64 restarts of a provider without a data directory fill its key quota | not reached |
-| [133](bug-133-longer-path.md) | a longer path makes a reader refuse its own lookups | not reached |
+| [132](bug-132-restarts-fill-key-quota.md) | 64 restarts of a provider without a data directory fill its key quota | fixed |
+| [133](bug-133-longer-path.md) | a longer path makes a reader refuse its own lookups | fixed |
 | [134](bug-134-released-servers-blocked-announces.md) | released servers blocked announces without coordinators | fixed |
 | [135](bug-135-withdrawals-blocked-the-mark.md) | withdrawals kept v2 from becoming complete | fixed |
 | [136](bug-136-step-back-stayed-in-prefer-new.md) | step-back stayed in prefer-new while v1 writes stopped | fixed |
 | [137](bug-137-join-before-removal.md) | a join before the removal of cut-off holders prevents their hold | tried and failed |
-| [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | not reached |
-| [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | not reached |
-| [140](bug-140-secondary-address-stays-listed.md) | a busy unreachable server that advertises a secondary address stays listed | not reached |
+| [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | tried and failed |
+| [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | partly fixed |
+| [140](bug-140-secondary-address-stays-listed.md) | a busy unreachable server that advertises a secondary address stays listed | fixed |
+| [141](bug-141-streak-of-a-former-gate.md) | a dwell measured against a former gate caused a step | fixed |
+| [142](bug-142-displaced-from-the-sample.md) | other providers' misses displaced a live provider from the sample | fixed |
+| [143](bug-143-former-lifetime-in-a-new-catalog.md) | a catalog created after a raised lifetime did not open in the previous release | fixed |
+| [144](bug-144-retry-behind-long-transfer.md) | renewals and new addresses waited for a resumed announce | fixed |
+| [145](bug-145-stale-schedule-after-downgrade.md) | a downgraded provider filled v2 at once at the phase step | fixed |
+| [146](bug-146-waiting-replacements.md) | waiting replacements ran in random order, or hung | fixed |
+| [147](bug-147-unknown-flag-panic.md) | a Renew or Grant with an unknown flag crashed its receiver | fixed |
+| [148](bug-148-writes-refused-in-an-outage.md) | without coordinators, 6 silent replicas make the others refuse writes | not reached |
+| [149](bug-149-slow-recovery.md) | recovery from mass faults overloads the servers | not reached |
+| [150](bug-150-renewals-stall.md) | a running provider stops renewing | not reached |

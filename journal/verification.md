@@ -17,7 +17,7 @@ Bugs 13, 46, 58, 59, 60 and 81 had one shape: a server's coverage claimed an epo
 
 ## What the model found
 
-`TestModelHasNoAbsenceQuorumAfterRestoresAndShrinks` runs the real `PullEvidence` and `Evidence` over every history of 4 listings, removals, wipes, copies and verifications, after any subset of the holders is restored. It has no waivers, quotas or regions, and leaves out what is open of [bug 15](bug-15-displaced-holders.md).
+`TestModelHasNoAbsenceQuorumAfterRestoresAndShrinks` runs the real `PullEvidence` and `Evidence` over every history of 4 listings, removals, wipes, copies and verifications, after any subset of the holders is restored. `TestModelHasNoAbsenceQuorumAmongFullServers` adds quotas. Neither has waivers or regions.
 
 | Rule as first written | Counterexample |
 |---|---|

@@ -141,7 +141,7 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 		var equal, different []*cell
 		for _, c := range share {
 			// Without a view there is nothing to compare, and the leases were the point.
-			if slices.Contains(digests, c.digest) || a.view == nil && len(digests) > 0 {
+			if a.write.ignoresDigests || slices.Contains(digests, c.digest) || a.view == nil && len(digests) > 0 {
 				equal = append(equal, c)
 			} else {
 				different = append(different, c)

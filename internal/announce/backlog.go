@@ -73,10 +73,15 @@ func (p *Provider) addCatalogToBacklog() {
 	}
 	b.retryTime = min(b.retryTime, p.Router.Uptime()+p.Router.Network.ProbeInterval)
 	p.addUnlisted(pendingSet{firstSerial: 1, count: count})
+	p.retryAllLeases()
 }
 
 func (p *Provider) scheduleBacklog() {
 	b, network := &p.backlog, p.Router.Network
+	if b.listed.count+b.unlisted.count >= minDeferredCount { // or a page that comes before the retry would send them
+		p.markSending(b.listed)
+		p.markSending(b.unlisted)
+	}
 	if !b.isRunning && (b.listed.firstSerial != 0 || b.unlisted.firstSerial != 0) {
 		b.isRunning = true
 		b.retryTime = p.Router.Uptime() + host.Jitter(p.Router, flow.GetBackoff(network.ProbeInterval, network.ReannounceInterval/retryDivisor, b.failureCount))

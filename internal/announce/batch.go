@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"cmp"
 	"runtime"
 	"slices"
 	"time"
@@ -54,11 +55,18 @@ func (b batch) split(serial uint64) (lower, upper batch) {
 type writeOptions struct {
 	// isRenewal means that holders may have the records already.
 	isRenewal bool
-	// sendsOnlyLeases is as in Write.
-	sendsOnlyLeases bool
+	// sendsOnlyLeases and ignoresDigests are as in Write.
+	sendsOnlyLeases, ignoresDigests bool
+	// hasStoredClaims marks the write of renewStoredClaims, which no other follows.
+	hasStoredClaims bool
 	timeout, spread time.Duration
 	// onNewLeases, if not nil, gets the leases that replace outdated ones.
 	onNewLeases func([]*record.Lease)
+}
+
+// newLeaseOptions makes a write extend the records that holders have, whichever those are.
+func newLeaseOptions() writeOptions {
+	return writeOptions{isRenewal: true, sendsOnlyLeases: true, ignoresDigests: true, timeout: DefaultTimeout}
 }
 
 // write stores a batch in one keyspace. The result has one placement per item,
@@ -85,8 +93,9 @@ func (p *Provider) write(version keyspace.Version, b batch, options writeOptions
 // startWrite is write for items that have their conversion, if they need one.
 func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOptions, placements []placement, done func(hasPushed bool)) {
 	isOutdated := p.newOutdatedCheck(b)
-	earliestExpiry, _ := getExpiryRange(b.leases)
-	p.limitExpiries(version, earliestExpiry)
+	if earliestExpiry, _ := getExpiryRange(b.leases); !options.ignoresDigests {
+		p.limitExpiries(version, earliestExpiry)
+	}
 	network, provider, records := p.Router.Network.ID, p.Key.ID(), make([]record.Record, len(b.items))
 	sign := func(indexes []int, done func()) {
 		chunks := slices.Collect(slices.Chunk(indexes, signChunkSize))
@@ -113,7 +122,20 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 		w := &Write{
 			Router: p.Router, Keyspace: version, Records: records, Timeout: options.timeout,
 			leases: b.leases, isRenewal: options.isRenewal, sendsOnlyLeases: options.sendsOnlyLeases, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
-			sign: sign, throttle: p.throttle, spread: options.spread, placements: placements,
+			sign: sign, throttle: p.throttle, spread: options.spread, placements: placements, ignoresDigests: options.ignoresDigests,
+		}
+		if !options.hasStoredClaims {
+			w.storedClaims = map[int][]namedClaim{}
+		}
+		finish := func() {
+			now := p.getNow().UnixMilli()
+			for i := range placements {
+				placements[i].IsConfirmed = placements[i].IsConfirmed && records[i].Lease.Expiry > now // a pause can outlast a lease
+			}
+			if !options.sendsOnlyLeases {
+				p.noteWriteEnd(version, placements, cmp.Or(w.refusal, w.suspectsError))
+			}
+			done(w.hasPushed)
 		}
 		w.Start(func() {
 			if isOutdated() && p.isWritten(version) && b.replacementCount < maxLeaseReplacementCount {
@@ -131,14 +153,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 				})
 				return
 			}
-			now := p.getNow().UnixMilli()
-			for i := range placements {
-				placements[i].IsConfirmed = placements[i].IsConfirmed && records[i].Lease.Expiry > now // a pause can outlast a lease
-			}
-			if !options.sendsOnlyLeases {
-				p.noteWriteEnd(version, placements, w.refusal)
-			}
-			done(w.hasPushed)
+			p.renewStoredClaims(w, b, finish)
 		})
 	})
 }

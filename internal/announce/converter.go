@@ -60,17 +60,17 @@ func (p *Provider) getConverter(version keyspace.Version) *converter {
 	return p.converters[version]
 }
 
-// updateIndex is Catalog.UpdateIndex for the order of the conversions.
-func (c *converter) updateIndex(done func(isCurrent bool, err error)) {
+// updateIndex is Catalog.UpdateIndex for the order of the conversions. It converts up to chunkSize ids.
+func (c *converter) updateIndex(chunkSize int, done func(isCurrent bool, err error)) {
 	p := c.provider
 	c.updates.Submit(1, func(release func()) {
 		var items []store.Provided
 		var err error
 		finish := func() {
-			done(err == nil && len(items) < conversionChunkSize, err)
+			done(err == nil && len(items) < chunkSize, err)
 			release()
 		}
-		p.Router.Offload(func() { items, err = p.Catalog.ListUnconverted(c.version, conversionChunkSize) }, func() {
+		p.Router.Offload(func() { items, err = p.Catalog.ListUnconverted(c.version, chunkSize) }, func() {
 			c.convert(items, DefaultTimeout, func(conversionErr error) {
 				if err = errors.Join(err, conversionErr); err != nil || len(items) == 0 {
 					finish()

@@ -27,11 +27,12 @@ type deferral struct {
 	timer         *host.Timer
 }
 
-// markSending notes that the ids of set are being sent, until untrack.
+// markSending notes that the ids of set are being sent, or wait for that, until untrack.
 func (p *Provider) markSending(set *pendingSet) {
-	d := &p.deferral
-	d.transferCount++
-	d.transfers[set] = d.transferCount
+	if d := &p.deferral; d.transfers[set] == 0 {
+		d.transferCount++
+		d.transfers[set] = d.transferCount
+	}
 }
 
 // getFirstDeferredSerial returns the lowest serial of the transfers, or 0 if they are short.
@@ -94,17 +95,8 @@ func (p *Provider) startDeferredSweep() {
 func (r *rotation) awaitConversions(c *converter, done func(error)) {
 	p, firstDeferred := r.provider, r.provider.getFirstDeferredSerial()
 	r.indexLimit, r.omitsUnconverted = p.lastSerial, false
-	convert := func() {
-		c.updateIndex(func(isCurrent bool, err error) {
-			if isCurrent || err != nil {
-				done(err)
-			} else {
-				r.awaitConversions(c, done)
-			}
-		})
-	}
 	if firstDeferred == 0 {
-		convert()
+		r.convertChunk(c, done)
 		return
 	}
 	var unconverted []store.Provided
@@ -114,7 +106,7 @@ func (r *rotation) awaitConversions(c *converter, done func(error)) {
 		case err != nil || len(unconverted) == 0:
 			done(err)
 		case unconverted[0].Serial < firstDeferred:
-			convert()
+			r.convertChunk(c, done)
 		default:
 			r.indexLimit, r.omitsUnconverted = min(r.indexLimit, unconverted[0].Serial-1), true
 			p.updateIndexes()

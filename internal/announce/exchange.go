@@ -53,7 +53,22 @@ func (t *tally) add(receipt wire.Receipt) {
 }
 
 func (r *round) isConfirmed(t tally) bool {
-	return r.view != nil && r.router.Network.GetQuorums().IsConfirmed(r.view.GetReplicaCount(), t.acknowledgedCount, t.settledCount)
+	return r.view != nil && r.router.Network.GetQuorums().IsConfirmed(r.view.GetReplicaCount(), t.acknowledgedCount, t.settledCount) &&
+		t.acknowledgedCount >= r.getQuorumWithSuspects()
+}
+
+// getQuorumWithSuspects counts suspects as replicas that do not answer, so that a split does not lower the write quorum.
+func (r *round) getQuorumWithSuspects() int {
+	return r.router.Network.GetQuorums().GetWriteQuorum(min(len(r.view.Members)+len(r.view.Suspects), keyspace.ReplicaCount))
+}
+
+// newSuspectsError returns nil unless suspects raise the write quorum of a view that has enough members without them.
+func (r *round) newSuspectsError() error {
+	if r.view == nil || len(r.view.Suspects) == 0 || len(r.view.Members) >= keyspace.ReplicaCount || len(r.view.Members) < r.router.Network.GetQuorums().GetMinMemberCount() {
+		return nil
+	}
+	return fmt.Errorf("it needs %d, because the quorum counts %d suspects of a split as well as the %d listed servers. Reconnect or restart the suspects, add servers, or have an operator run `wayfern membership declare-crashed`",
+		r.getQuorumWithSuspects(), len(r.view.Suspects), len(r.view.Members))
 }
 
 // exchange is a round's requests to one server.

@@ -63,7 +63,7 @@ func (p *Provider) readIndex(version keyspace.Version, read func() error, done f
 		})
 	}
 	if c != nil {
-		c.updateIndex(offload)
+		c.updateIndex(conversionChunkSize, offload)
 	} else {
 		offload(false, nil)
 	}

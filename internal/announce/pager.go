@@ -87,6 +87,7 @@ func (g *pager) load(first uint64, maxCount int, done func(*page, error)) {
 			g.expiry, g.leases = getExpiry(p.Router.Network, now), nil
 		}
 		result.expiry, result.leaseTime = g.expiry, p.Router.Uptime()
+		p.latestPageExpiry = max(p.latestPageExpiry, g.expiry)
 		var ranges []record.SerialRange
 		var err error
 		p.Router.Offload(func() {

@@ -5,6 +5,9 @@ package announce
 // now on expires before the older ones that a schedule knows of.
 func (p *Provider) FollowParameters() {
 	now := p.getNow()
+	if !p.hasRotations() { // no lease of the former parameters will be renewed
+		p.timing = timing{}
+	}
 	p.timing.update(p.Router.Network, now)
 	limit := getExpiry(p.Router.Network, now)
 	for _, r := range p.rotations {

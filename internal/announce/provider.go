@@ -36,14 +36,17 @@ type Provider struct {
 	// edits runs one edit of the catalog at a time.
 	edits flow.Window
 	// lastSerial is at least every serial that a finished edit has added.
-	lastSerial uint64
-	pending    map[*pendingSet]bool
-	deferral   deferral
-	throttle   *throttle
-	isIndexing [keyspace.MaxVersion + 1]bool
-	converters [keyspace.MaxVersion + 1]*converter
-	queue      queue
-	backlog    backlog
+	lastSerial  uint64
+	pending     map[*pendingSet]bool
+	deferral    deferral
+	throttle    *throttle
+	isIndexing  [keyspace.MaxVersion + 1]bool
+	converters  [keyspace.MaxVersion + 1]*converter
+	queue       queue
+	backlog     backlog
+	finalLeases finalLeaseSender
+	// latestPageExpiry is the highest of any page, whose leases may not be signed yet.
+	latestPageExpiry int64
 	// rotations renews the catalog in each keyspace that the policy names.
 	rotations [keyspace.MaxVersion + 1]*rotation
 	timing    timing
@@ -62,6 +65,10 @@ func NewProvider(config Config) (*Provider, error) {
 	if err := store.Load(config.Catalog, &saved); err != nil {
 		return nil, fmt.Errorf("load the provider state: %w", err)
 	}
+	withdrawn, _, err := config.Catalog.ListWithdrawn(0, 0, 1)
+	if err != nil {
+		return nil, fmt.Errorf("load the withdrawn ids: %w", err)
+	}
 	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, passes: map[*pass]bool{}, throttle: newThrottle(config.Router, config.MaxRate)}
 	saved.serial = getFirstSerial(p.Router, saved.serial)
 	p.deferral = deferral{transfers: map[*pendingSet]uint64{}, timer: host.NewTimer(p.Router, p.startDeferredSweep)}
@@ -69,6 +76,10 @@ func NewProvider(config Config) (*Provider, error) {
 	p.signer, p.lastSerial = signer{counters: saved.counters, network: p.Router.Network, key: p.Key, addresses: p.Addresses}, saved.serial-1
 	p.saveTimer, p.checkTimer = host.NewTimer(p.Router, p.saveState), host.NewTimer(p.Router, p.checkRotations)
 	p.backlog = backlog{timer: host.NewTimer(p.Router, p.checkBacklog), listed: p.track(pendingSet{}), unlisted: p.track(pendingSet{})}
+	p.finalLeases = finalLeaseSender{provider: p, timer: host.NewTimer(p.Router, p.finalLeases.startPass)}
+	if len(withdrawn) > 0 {
+		p.finalLeases.schedulePass()
+	}
 	notifyOwner := p.Router.Directory.OnPolicy
 	p.Router.Directory.OnPolicy = func() {
 		if p.followPolicy(); notifyOwner != nil {
@@ -81,9 +92,12 @@ func NewProvider(config Config) (*Provider, error) {
 	p.timing.update(p.Router.Network, p.getNow())
 	if config.Catalog.GetCount() > 0 {
 		p.resumeRotations(&saved)
-		p.addUnlisted(saved.pending)
-		check := &catalogCheck{provider: p, saved: saved.counters, startSequence: getNanoseconds(p.Router.Now()), hasNewAddresses: !p.isCurrentOrigin(saved.originHash)}
-		if check.hasNewAddresses {
+		// The pending ids include stored ones after a failed renewal or a change of addresses.
+		if p.addUnlisted(saved.pending); saved.pending.expiry != 0 || saved.pending.firstSerial == allSerials.First {
+			p.retryAllLeases()
+		}
+		check := &catalogCheck{provider: p, saved: saved.counters, startSequence: getNanoseconds(p.Router.Now())}
+		if !p.isCurrentOrigin(saved.originHash) {
 			p.signer.outdatedExpiry = saved.highestExpiry
 			p.addCatalogToBacklog()
 		}
@@ -141,11 +155,17 @@ func (p *Provider) Withdraw(multihashes [][]byte, done func(int, error)) {
 }
 
 func (p *Provider) removeItems(multihashes [][]byte, done func(int, error)) {
-	removedCount := 0
-	p.editCatalog(func(*edit) (err error) {
+	removedCount, finalExpiry := 0, int64(0)
+	p.editCatalog(func(e *edit) (err error) {
 		if err = checkCallSize(len(multihashes)); err == nil {
-			removedCount, err = p.Catalog.Remove(multihashes)
+			finalExpiry = e.getFinalExpiry()
+			removedCount, err = p.Catalog.Withdraw(multihashes, finalExpiry)
 		}
 		return err
-	}, func(err error) { done(removedCount, err) })
+	}, func(err error) {
+		if finalExpiry != 0 {
+			p.finalLeases.schedulePass()
+		}
+		done(removedCount, err)
+	})
 }

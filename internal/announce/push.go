@@ -167,6 +167,7 @@ func (t *transfer) send(r *storeRequest, canSplit bool, done func()) {
 			return
 		case isFailure(err, wire.FailureKeyQuota) && canSplit:
 			failure, _ := errors.AsType[*wire.Failure](err)
+			a.write.addStoredClaims(r.indexes, failure)
 			for i, index := range r.indexes {
 				if slices.Contains(failure.EntryIndexes, i) {
 					t.refused = append(t.refused, index)

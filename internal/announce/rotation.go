@@ -38,11 +38,14 @@ type rotation struct {
 	maxPageExpiry int64
 	// omitsUnconverted means that the catalog has ids beyond indexLimit which the present page lacks.
 	omitsUnconverted bool
+	conversionPacing conversionPacing
+	leaseRetry       *leaseRetry
 }
 
 func (p *Provider) addRotation(version keyspace.Version, s schedule) *rotation {
 	r := &rotation{schedule: s, pager: pager{provider: p, version: version, serials: allSerials}, isResending: s.resendCount > 0}
 	r.timer, p.rotations[version] = host.NewTimer(p.Router, r.step), r
+	r.leaseRetry = newLeaseRetry(r)
 	remaining := time.UnixMilli(s.getEarliestExpiry()).Sub(p.getNow())
 	r.timer.Schedule(min(p.Router.Network.ReannounceInterval/bucketCount/bucketCount, max(remaining/4, 0)))
 	p.checkTimer.Schedule(host.Jitter(p.Router, p.Router.Network.ReannounceInterval/bucketCount))
@@ -203,6 +206,9 @@ func (r *rotation) step() {
 	case p.Catalog.GetCount() == 0 && p.getPending().firstSerial == 0:
 		r.remove()
 		return
+	case !p.isWritten(r.version) && p.Router.IsPolicyChecked(): // the schedule is that of other software
+		r.remove()
+		return
 	case !p.isWritten(r.version):
 		// The policy of a restarted peer may be older than the schedule, which must last until followPolicy.
 		r.timer.Schedule(p.Router.Network.ReannounceInterval / freshDivisor)
@@ -310,6 +316,8 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 		r.isResending = hasPushed || r.resendCount > 0
 		if finish(); hasFailure && !p.isRequired(r.version) { // the next lap retries it
 			r.resendCount = bucketCount + 1
+		} else if hasFailure {
+			r.leaseRetry.addRange(offsetRange{loaded.first, loaded.last})
 		}
 		p.noteSkippedKeyspaces()
 	})

@@ -50,6 +50,15 @@ func isReusable(network *config.Network, now time.Time, expiry int64) bool {
 	return expiry != 0 && age >= 0 && age < network.ReannounceInterval/reuseDivisor
 }
 
+// newSerialRanges sorts serials, which must be distinct, and returns their ranges.
+func newSerialRanges(serials []uint64) (ranges []record.SerialRange) {
+	slices.Sort(serials)
+	for _, serial := range serials {
+		ranges = record.AppendSerial(ranges, serial)
+	}
+	return ranges
+}
+
 // signLeases covers serials. They must have been in the catalog, or unused, at
 // some time at or after the one that expiry was computed from.
 func (e *edit) signLeases(serials []record.SerialRange, expiry int64) (leases []*record.Lease) {
@@ -115,12 +124,7 @@ func (p *Provider) leaseItems(e *edit, multihashes [][]byte, serials []uint64, i
 	if len(unshared) == 0 {
 		return b, nil
 	}
-	slices.Sort(unshared)
-	var ranges []record.SerialRange
-	for _, serial := range unshared {
-		ranges = record.AppendSerial(ranges, serial)
-	}
-	expiry := getExpiry(e.network, e.now)
+	ranges, expiry := newSerialRanges(unshared), getExpiry(e.network, e.now)
 	switch {
 	case isRenewal:
 		b.leases = append(b.leases, e.renewLeases(ranges, expiry)...)

@@ -2,142 +2,146 @@ package announce
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
-	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// checkedReplicaCount is the replicas that a catalogCheck asks for each of its ids.
+// checkedReplicaCount is the replicas whose replies a catalogCheck needs in each region.
 const checkedReplicaCount = 2
 
-// catalogCheck reads a few of the provider's own records after a start. A lease that the
-// saved state does not account for shows that the catalog is a backup, or from the first
+// catalogCheck asks holders in each region for the provider's leases after a start. A lease that
+// the saved state does not account for shows that the catalog is a backup, or from the first
 // release. Holders may then have other addresses, under later expiries than it knows.
 type catalogCheck struct {
 	provider *Provider
 	// saved is the counters at the start, and startSequence at most that of any lease since.
 	saved         counters
 	startSequence uint64
-	// hasNewAddresses means that the addresses at the start differ from the saved ones.
-	hasNewAddresses bool
-	failureCount    int
+	// cursor is the next offset in the order of version.
+	version keyspace.Version
+	cursor  uint64
+	// unanswered has the positions at which too few holders have replied.
+	unanswered []keyspace.Position
+	// isScanned means that cursor has passed the whole catalog.
+	isScanned    bool
+	failureCount int
 }
 
-// selectKeyspace returns the last required keyspace whose pages this software can open, or 0.
-func (c *catalogCheck) selectKeyspace() (selected keyspace.Version) {
-	for _, version := range c.provider.Router.Directory.GetPolicy().Required.List() {
-		if version <= c.provider.getVersion() {
-			selected = version
-		}
+// selectKeyspace prefers a required keyspace whose order needs no conversions.
+func (c *catalogCheck) selectKeyspace() keyspace.Version {
+	required := c.provider.Router.Directory.GetPolicy().Required
+	if version := c.provider.getVersion(); required.Contains(version) {
+		return version
 	}
-	return selected
+	return required.Max()
 }
 
+// start checks the next region. It begins where the renewal after a change of addresses does.
 func (c *catalogCheck) start() {
-	p, version := c.provider, c.selectKeyspace()
+	p := c.provider
+	if version := c.selectKeyspace(); version != c.version {
+		c.version, c.cursor, c.unanswered, c.isScanned = version, 0, nil, false
+	}
 	switch {
 	case !p.Router.IsConnected(): // the policy may be stale
 		p.Router.AfterFunc(p.Router.Network.ProbeInterval, c.start)
-	case version != 0:
-		c.loadPositions(version, func(positions []keyspace.Position, err error) {
-			if err != nil {
-				c.retryLater()
+	case !c.isScanned:
+		c.seekPosition(func(position *keyspace.Position, err error) {
+			if c.isScanned = err == nil && position == nil; err != nil || position == nil {
+				c.scheduleNext(err == nil)
 			} else {
-				c.readLeases(version, positions)
+				c.checkRegion(*position)
 			}
 		})
-	case c.hasNewAddresses && p.Router.Network.RetainedExpiry > getExpiry(p.Router.Network, p.getNow()):
-		p.supersedeLeases(&record.Lease{})
+	case len(c.unanswered) > 0:
+		c.checkRegion(c.unanswered[0])
 	}
 }
 
-func (c *catalogCheck) retryLater() {
+func (c *catalogCheck) scheduleNext(hasProgressed bool) {
 	router := c.provider.Router
-	delay := flow.GetBackoff(router.Network.ProbeInterval, router.Network.ReannounceInterval/retryDivisor, c.failureCount)
-	c.failureCount++
-	router.AfterFunc(host.Jitter(router, delay), c.start)
-}
-
-// loadPositions selects the ids that a sweep and the rotation renew first, and one that the rotation renews late.
-func (c *catalogCheck) loadPositions(version keyspace.Version, done func([]keyspace.Position, error)) {
-	p, starts := c.provider, []uint64{0}
-	if r := p.rotations[version]; r != nil {
-		starts = append(starts, r.cursor, r.cursor+1<<63)
+	if c.failureCount++; hasProgressed {
+		c.failureCount = 0
 	}
-	var positions []keyspace.Position
-	p.readIndex(version, func() error {
-		for _, start := range starts {
-			if err := p.scanIndex(version, start, func(_ uint64, item store.Provided) bool {
-				if position := p.locateItem(version, item); !slices.Contains(positions, position) {
-					positions = append(positions, position)
-				}
-				return false
-			}); err != nil {
-				return err
-			}
-		}
-		return nil
-	}, func(err error) { done(positions, err) })
+	router.AfterFunc(host.Jitter(router, flow.GetBackoff(router.Network.ProbeInterval, router.Network.ReannounceInterval/retryDivisor, c.failureCount)), c.start)
 }
 
-func (c *catalogCheck) readLeases(version keyspace.Version, positions []keyspace.Position) {
-	p, isComplete := c.provider, true
-	var unknown *record.Lease
-	host.ForEach(len(positions), 1, func(index int, finish func()) {
-		c.readPages(version, positions[index], func(leases []*record.Lease, isAnswered bool) {
-			isComplete = isComplete && isAnswered
+// seekPosition passes the position of the first item from cursor onwards to done, or nil.
+func (c *catalogCheck) seekPosition(done func(*keyspace.Position, error)) {
+	p := c.provider
+	var position *keyspace.Position
+	p.readIndex(c.version, func() error {
+		return p.scanIndex(c.version, c.cursor, func(_ uint64, item store.Provided) bool {
+			position = new(p.locateItem(c.version, item))
+			return false
+		})
+	}, func(err error) { done(position, err) })
+}
+
+func (c *catalogCheck) checkRegion(position keyspace.Position) {
+	p := c.provider
+	p.Router.ResolveSerially(c.version, position, func(v *view.View, closest []identity.Endpoint) {
+		if !p.isRequired(c.version) {
+			c.start()
+			return
+		}
+		if v == nil && len(closest) < checkedReplicaCount {
+			c.scheduleNext(false)
+			return
+		}
+		if c.isScanned {
+			c.unanswered = c.unanswered[1:]
+		}
+		c.readLeases(p.Router.RankServers(c.version, position, v, closest), v, position, func(leases []*record.Lease, isAnswered bool) {
 			for _, lease := range leases {
-				if c.isUnknown(lease) && (unknown == nil || p.hasCurrentAddresses(unknown)) {
-					unknown = lease
+				if !c.isUnknown(lease) {
+					continue
+				}
+				if p.supersedeLeases(lease); !p.hasCurrentAddresses(lease) {
+					return
+				}
+			}
+			if !isAnswered {
+				c.unanswered = append(c.unanswered, position)
+			}
+			if c.scheduleNext(isAnswered || !c.isScanned); !c.isScanned {
+				last := record.GetOffset(getSharedPrefix(position, v, closest).Last())
+				c.cursor, c.isScanned = last+1, last == math.MaxUint64
+			}
+		})
+	})
+}
+
+// readLeases passes the unverified leases of the first servers that answer to done.
+func (c *catalogCheck) readLeases(servers []identity.Endpoint, v *view.View, position keyspace.Position, done func(leases []*record.Lease, isAnswered bool)) {
+	router, offset := c.provider.Router, record.GetOffset(position)
+	var leases []*record.Lease
+	replyCount := 0
+	host.ForEach(len(servers), 1, func(index int, finish func()) {
+		if replyCount == checkedReplicaCount {
+			router.AfterFunc(0, finish)
+			return
+		}
+		request := &wire.Extend{Context: router.Directory.NewContext(c.version, v, nil), Bounds: record.NewOffsetRange(offset, offset)}
+		host.Call(router, servers[index], request, router.Network.RequestTimeout, func(reply *wire.ExtendReply, err error) {
+			if err == nil {
+				replyCount++
+				if router.Directory.Absorb(&reply.Context); reply.StoredLeases != nil {
+					leases = append(leases, *reply.StoredLeases...)
 				}
 			}
 			finish()
 		})
-	}, func() {
-		if unknown != nil {
-			p.supersedeLeases(unknown)
-		} else if !isComplete {
-			c.retryLater()
-		}
-	})
-}
-
-// readPages passes the unverified leases that some replicas have at position to done.
-func (c *catalogCheck) readPages(version keyspace.Version, position keyspace.Position, done func(leases []*record.Lease, isAnswered bool)) {
-	p, isAnswered := c.provider, false
-	var leases []*record.Lease
-	p.Router.ResolveSerially(version, position, func(v *view.View, closest []identity.Endpoint) {
-		servers := p.Router.RankServers(version, position, v, closest)
-		if !p.isRequired(version) {
-			servers = nil
-		}
-		host.ForEach(min(len(servers), checkedReplicaCount), checkedReplicaCount, func(index int, finish func()) {
-			query := p.Router.NewQuery(version, position)
-			query.Read, query.Purpose = &wire.Read{ReaderVersion: p.getVersion()}, wire.PurposeRenewal
-			p.Router.SendQuery(servers[index], query, func(reply *routing.Reply, err error) {
-				defer finish()
-				if err != nil || reply.IsRefused {
-					return
-				}
-				for _, group := range reply.Groups {
-					var page record.Page
-					if encoded, isMatch := p.getScheme(version).Open(p.Router.Network.ID, position, group); isMatch && codec.Decode(encoded, &page) == nil {
-						leases = append(leases, page.Leases...)
-					}
-				}
-				isAnswered = true
-			})
-		}, func() { done(leases, isAnswered) })
-	})
+	}, func() { done(leases, replyCount == checkedReplicaCount) })
 }
 
 // isUnknown reports whether the provider signed lease, and neither the saved state nor this run accounts for it.

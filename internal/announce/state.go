@@ -114,9 +114,10 @@ func (s *savedState) Code(c *codec.Codec) {
 type edit struct {
 	*signer
 	// now is Provider.getNow, and localTime the local clock.
-	now, localTime time.Time
-	uptime         time.Duration
-	state          savedState
+	now, localTime   time.Time
+	uptime           time.Duration
+	state            savedState
+	latestPageExpiry int64
 }
 
 // encodeState returns the state to save, with the counters as they are now.
@@ -129,7 +130,7 @@ func (e *edit) encodeState() []byte {
 func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 	p.edits.Submit(1, func(release func()) {
 		p.signer.network = new(*p.Router.Network) // a revision may change the parameters during work
-		e := &edit{signer: &p.signer, now: p.getNow(), localTime: p.Router.Now(), uptime: p.Router.Uptime()}
+		e := &edit{signer: &p.signer, now: p.getNow(), localTime: p.Router.Now(), uptime: p.Router.Uptime(), latestPageExpiry: p.latestPageExpiry}
 		e.state = savedState{orderedVersion: keyspace.MaxVersion, originHash: p.hashOrigin(), pending: p.getPending()}
 		e.state.pending.merge(p.getDeferred())
 		if p.timing.priorExpiry > e.now.UnixMilli() {

@@ -58,6 +58,8 @@ type Write struct {
 	isRenewal bool
 	// sendsOnlyLeases ends a renewal instead of sending the records that holders lack.
 	sendsOnlyLeases bool
+	// ignoresDigests confirms a record once its replicas have acknowledged the leases, even if they lack it.
+	ignoresDigests bool
 	// isBestEffort allows retries only until the peer has reached the network.
 	isBestEffort bool
 	// isEnabled ends the write as soon as it returns false.
@@ -74,6 +76,10 @@ type Write struct {
 	hasPushed           bool
 	// refusal is the latest one of any server.
 	refusal error
+	// suspectsError is that of the latest attempt that left a record unconfirmed.
+	suspectsError error
+	// storedClaims, if not nil, collects the claims that servers name for the records whose keys are full.
+	storedClaims map[int][]namedClaim
 }
 
 func (w *Write) getPurpose() wire.Purpose {
@@ -191,6 +197,10 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 	if (w.isRenewal || previous.number > 0 && len(indexes) > maxBlindRepeatCount) && len(w.leases) <= wire.MaxExtendLeaseCount {
 		a.leases, a.canPush = w.leases, !w.isRenewal || previous.hasDifference
 	}
+	if w.ignoresDigests && a.canPush { // no request has room for the leases
+		w.Router.AfterFunc(0, done)
+		return
+	}
 	if v != nil {
 		if servers = v.GetEndpoints(); v == previous.view {
 			a.settled = previous.settled
@@ -214,9 +224,12 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 }
 
 func (w *Write) retryRegion(a *regionAttempt, done func()) {
-	remaining := slices.DeleteFunc(slices.Clone(a.indexes), func(index int) bool { return w.placements[index].IsConfirmed })
+	remaining := slices.DeleteFunc(slices.Clone(a.indexes), func(index int) bool { return w.placements[index].IsConfirmed || a.needsStoredClaim(index) })
 	if len(remaining) < len(a.indexes) || a.isLong && a.number <= maxLongAttemptCount {
 		w.deadline = w.Router.Uptime() + w.Timeout
+	}
+	if len(remaining) > 0 {
+		w.suspectsError = a.newSuspectsError()
 	}
 	retry := func() { w.sweep(remaining, a, done) }
 	isTooSmall := a.view != nil && len(a.view.Members) < w.Router.Network.GetQuorums().GetMinMemberCount() && a.isAcknowledged

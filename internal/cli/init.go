@@ -46,6 +46,11 @@ Pass their ids to "init network", and copy its file into each coordinator's dire
 			if err := initDirectory(directory, networkPath, key, settings); err != nil {
 				return err
 			}
+			if settings.Role == config.RoleCoordinator && identityPath == "" {
+				if err := config.AllowFounding(directory); err != nil {
+					return err
+				}
+			}
 			if networkPath == "" && settings.Role != roleOperator {
 				command.PrintErrf("Before starting, copy the network file to %s.\n", filepath.Join(directory, config.NetworkFileName))
 			}

@@ -138,7 +138,8 @@ func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *Codec, valu
 	}
 }
 
-// Flags codes up to 64 booleans as one varint, first flag in the lowest bit.
+// Flags codes up to 64 booleans as one varint, first flag in the lowest bit. A
+// decoder that has failed clears them, so that it enters no optional field.
 func (c *Codec) Flags(flags ...*bool) {
 	var bits uint64
 	for i, flag := range flags {
@@ -154,7 +155,7 @@ func (c *Codec) Flags(flags ...*bool) {
 		c.Fail("unknown flag in %#x", bits)
 	}
 	for i, flag := range flags {
-		*flag = bits>>i&1 == 1
+		*flag = c.err == nil && bits>>i&1 == 1
 	}
 }
 

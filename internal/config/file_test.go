@@ -114,11 +114,27 @@ func TestOmittedParametersTakeDefaultsInEveryEncoding(t *testing.T) {
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(content)
 	expected := NewProductionParameters()
 	expected.RecordLifetime, expected.ReannounceInterval = 96*time.Hour, 44*time.Hour
+	expected.RequireForwardSecrecy = false // as in the files of earlier releases
 	for _, variant := range []string{content, "\ufeff" + strings.ReplaceAll(content, "\n", "\r\n"), utf16} {
 		network, err := LoadNetwork(writeFile(t, variant))
 		if err != nil || network.Parameters != expected {
 			t.Errorf("LoadNetwork(%q) = %+v, %v, expected %+v", variant, network, err, expected)
 		}
+	}
+}
+
+// Earlier releases refuse a file with the key.
+func TestRequireForwardSecrecyIsWrittenOnlyIfSet(t *testing.T) {
+	network := newNetwork()
+	for _, expected := range []bool{true, false} {
+		content, err := EncodeNetwork(network)
+		if err != nil || strings.Contains(string(content), "require_forward_secrecy") != expected {
+			t.Fatalf("EncodeNetwork = %s, %v, expected the key = %t", content, err, expected)
+		}
+		if loaded, err := LoadNetwork(writeFile(t, string(content))); err != nil || loaded.RequireForwardSecrecy != expected {
+			t.Errorf("LoadNetwork = %+v, %v, expected RequireForwardSecrecy = %t", loaded, err, expected)
+		}
+		network.RequireForwardSecrecy = false
 	}
 }
 

@@ -87,6 +87,8 @@ type Parameters struct {
 	// bytes count as one more request. 0 is no cap.
 	MaxPeerRequestRate   int
 	MaxSubnetRequestRate int
+	// RequireForwardSecrecy refuses the peers that have only packet format 1.
+	RequireForwardSecrecy bool
 	// PreferNewGate and NewOnlyGate are the adoption that each phase needs.
 	PreferNewGate float64
 	NewOnlyGate   float64
@@ -129,6 +131,8 @@ func NewProductionParameters() Parameters {
 		Dwell:                24 * time.Hour,
 		ReadingInterval:      time.Minute,
 		AwaitComplete:        true,
+
+		RequireForwardSecrecy: true,
 	}
 }
 

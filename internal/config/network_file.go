@@ -47,6 +47,8 @@ type parametersTable struct {
 	AwaitComplete        *bool     `toml:"await_complete"`
 	StartHeld            *bool     `toml:"start_held"`
 	StartNewOnly         *bool     `toml:"start_new_only"`
+
+	RequireForwardSecrecy *bool `toml:"require_forward_secrecy,omitempty"`
 }
 
 // newNetworkFile leaves ReannounceInterval nil, since its default is derived.
@@ -84,6 +86,8 @@ func newNetworkFile(n *Network) *networkFile {
 			AwaitComplete:        &n.AwaitComplete,
 			StartHeld:            &n.StartHeld,
 			StartNewOnly:         &n.StartNewOnly,
+
+			RequireForwardSecrecy: &n.RequireForwardSecrecy,
 		},
 	}
 }
@@ -94,9 +98,11 @@ func getDefaultReannounceInterval(recordLifetime time.Duration) time.Duration {
 }
 
 // LoadNetwork reads and validates a network file. Omitted parameters take
-// their production defaults.
+// their production defaults, but a file without require_forward_secrecy is that
+// of a network that may still have peers with packet format 1.
 func LoadNetwork(path string) (*Network, error) {
 	network := &Network{Parameters: NewProductionParameters()}
+	network.RequireForwardSecrecy = false
 	file := newNetworkFile(network)
 	if err := decodeFile(path, file, `it needs the id and the coordinators: restore it, or copy the output of "network show" on another peer`); err != nil {
 		return nil, err
@@ -123,6 +129,9 @@ func EncodeNetwork(network *Network) ([]byte, error) {
 	file := newNetworkFile(network)
 	if network.ReannounceInterval != getDefaultReannounceInterval(network.RecordLifetime) {
 		file.Parameters.ReannounceInterval = &duration{&network.ReannounceInterval}
+	}
+	if !network.RequireForwardSecrecy {
+		file.Parameters.RequireForwardSecrecy = nil // peers with packet format 1 refuse the key
 	}
 	return toml.Marshal(file)
 }

@@ -6,6 +6,8 @@ import (
 	"log/slog"
 	"net/netip"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/store"
 )
 
 // ErrNoAddress marks a server that does not know where others reach it.
@@ -70,6 +72,14 @@ func NewPeer(role Role) Peer {
 		MaxLeaseBytesPerProvider: 64_000_000,
 		HandoffTimeout:           Duration(5 * time.Second),
 		LogFormat:                LogFormatText,
+	}
+}
+
+// GetQuota returns the quota of a server's store in each keyspace.
+func (p Peer) GetQuota() store.Quota {
+	return store.Quota{
+		MaxEntries: p.MaxEntries, MaxEntriesPerWriter: p.MaxEntriesPerWriter, MaxEntriesPerKey: p.MaxEntriesPerKey,
+		MaxLeaseBytes: p.MaxLeaseBytes, MaxLeaseBytesPerProvider: p.MaxLeaseBytesPerProvider,
 	}
 }
 

@@ -23,6 +23,10 @@ const (
 const updatesPerInterval = 10
 
 func (c *Coordinator) callService(index int, service byte, payload []byte, timeout time.Duration, done func([]byte, error)) {
+	c.callServiceAt(index, c.getCallEndpoint(index), service, payload, timeout, done)
+}
+
+func (c *Coordinator) callServiceAt(index int, endpoint identity.Endpoint, service byte, payload []byte, timeout time.Duration, done func([]byte, error)) {
 	// The disk counter of a replaced coordinator must not compete with that of its successor.
 	if c.isReplaced() || index >= len(c.network.Coordinators) {
 		c.host.AfterFunc(timeout, func() { done(nil, host.ErrTimeout) })
@@ -34,7 +38,7 @@ func (c *Coordinator) callService(index int, service byte, payload []byte, timeo
 		sender.Update.Revisions = nil
 	}
 	request := &wire.Consensus{Payload: append([]byte{service}, payload...), Sender: sender}
-	host.Call(c.host, c.network.Coordinators[index], request, timeout, func(reply *wire.Consensus, err error) {
+	host.Call(c.host, endpoint, request, timeout, func(reply *wire.Consensus, err error) {
 		if _, isFailure := errors.AsType[*wire.Failure](err); isFailure { // it may have restarted without its revisions
 			f.revisionSequence = 0
 		}

@@ -101,7 +101,9 @@ func (l *leader) proposeChange(change *config.Change) (*roster.Reconfiguration, 
 		return nil, fmt.Errorf("the network has changed its coordinators' keys %d times, which is the limit", len(revisions))
 	}
 	// A retired coordinator stops voting at once, so the others must be a quorum of Raft too.
-	voterCount, quorum := l.node.CountResponsiveVoters(func(index int) bool { return l.isAtListedAddress(index) && l.canEndorse(next, index) })
+	voterCount, quorum := l.node.CountResponsiveVoters(func(index int) bool {
+		return (l.isAtListedAddress(index) || l.isMovePending(index)) && l.canEndorse(next, index)
+	})
 	if requiredCount := max(quorum, l.countRequiredEndorsements(next)); voterCount < requiredCount {
 		return nil, fmt.Errorf(`the change needs %d running coordinators that keep their keys, and %d are ready; see "membership list"`, requiredCount, voterCount)
 	}

@@ -35,6 +35,8 @@ type Config struct {
 	State store.State
 	// HasLostHistory means that Storage is empty because it replaces a damaged one.
 	HasLostHistory bool
+	// IsFoundingForbidden means that Key may have run in this network with another Storage.
+	IsFoundingForbidden bool
 	// Governor may be nil, and then the policy never changes.
 	Governor policy.Governor
 	// OnRevision, if not nil, runs after Network has changed.
@@ -124,16 +126,17 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 	savedRevisions, hasHistory := c.loadRevisions(config.State)
 	var err error
 	c.node, err = consensus.New(consensus.Config{
-		Host:            host.Prioritize(h),
-		Index:           c.index,
-		Count:           count,
-		ElectionTimeout: c.network.RenewInterval,
-		Storage:         config.Storage,
-		HasLostHistory:  config.HasLostHistory || hasHistory,
-		IsLogWitnessed:  c.isLogWitnessed,
-		Machine:         (*machine)(c),
-		Call:            c.callRaft,
-		Logger:          c.logger,
+		Host:                host.Prioritize(h),
+		Index:               c.index,
+		Count:               count,
+		ElectionTimeout:     c.network.RenewInterval,
+		Storage:             config.Storage,
+		HasLostHistory:      config.HasLostHistory || hasHistory,
+		IsFoundingForbidden: config.IsFoundingForbidden,
+		IsLogWitnessed:      c.isLogWitnessed,
+		Machine:             (*machine)(c),
+		Call:                c.callRaft,
+		Logger:              c.logger,
 	})
 	if err != nil {
 		return nil, err

@@ -55,7 +55,7 @@ func (c *Coordinator) verifyProcess(index int, sender *wire.Sender, done func(*w
 		sender = &wire.Sender{}
 	}
 	f := &c.fellows[index]
-	if c.isAtListedAddress(index) && f.process.id == sender.ProcessID {
+	if (c.isAtListedAddress(index) || c.isMovePending(index)) && f.process.id == sender.ProcessID {
 		done(nil)
 		return
 	}
@@ -84,23 +84,47 @@ func (c *Coordinator) queryProcess(index int, done func(error)) {
 			done(errRevised)
 			return
 		}
-		endpoint := c.network.Coordinators[index]
-		c.callService(index, serviceProcess, nil, c.network.RenewInterval, func(payload []byte, err error) {
-			var listed process
-			if hasReason(err, wire.FailureInvalid) { // an earlier release
-				err = nil
-			} else if err == nil {
-				err = codec.Decode(payload, &listed)
+		listed := c.network.Coordinators[index]
+		c.queryProcessAt(index, listed, func(err error) {
+			if err != nil && c.isMovePending(index) {
+				c.queryProcessAt(index, c.fellows[index].endpoint, done)
+			} else {
+				done(err)
 			}
-			if err == nil && (c.findCoordinator(id) != index || c.network.Coordinators[index] != endpoint) {
-				err = errRevised
-			}
-			if err == nil {
-				c.fellows[index].endpoint, c.fellows[index].process = endpoint, listed
-			}
-			done(err)
 		})
 	})
+}
+
+func (c *Coordinator) queryProcessAt(index int, endpoint identity.Endpoint, done func(error)) {
+	c.callServiceAt(index, endpoint, serviceProcess, nil, c.network.RenewInterval, func(payload []byte, err error) {
+		var answering process
+		if hasReason(err, wire.FailureInvalid) { // an earlier release
+			err = nil
+		} else if err == nil {
+			err = codec.Decode(payload, &answering)
+		}
+		if err == nil && (c.findCoordinator(endpoint.ID) != index || endpoint != c.network.Coordinators[index] && endpoint != c.getCallEndpoint(index)) {
+			err = errRevised
+		}
+		if err == nil {
+			c.fellows[index].endpoint, c.fellows[index].process = endpoint, answering
+		}
+		done(err)
+	})
+}
+
+// isMovePending reports whether the coordinator with index, without which there is no quorum, has answered
+// only at its former address. That address stays valid, or no revision could correct a mistyped one.
+func (c *Coordinator) isMovePending(index int) bool {
+	committee := c.network.Coordinators
+	return committee.GetMajority() == len(committee) && c.findCoordinator(c.fellows[index].endpoint.ID) == index && !c.isAtListedAddress(index)
+}
+
+func (c *Coordinator) getCallEndpoint(index int) identity.Endpoint {
+	if index >= len(c.network.Coordinators) || c.isMovePending(index) {
+		return c.fellows[index].endpoint
+	}
+	return c.network.Coordinators[index]
 }
 
 var errRevised = errors.New("its key or address has changed")

@@ -46,6 +46,11 @@ func (c *Coordinator) getHistory(request *wire.GetHistory) wire.Message {
 		isSuspect[i] = server.IsSuspect()
 	}
 	history.SuspectBits, history.CurrentEpoch = wire.PackBits(isSuspect), c.roster.GetEpoch()
+	var displaced wire.PossibleHolders
+	for _, former := range membership.ListDisplaced(&history.View, c.roster.GetHorizon(), history.LastEpoch) {
+		displaced = append(displaced, wire.PossibleHolder{Endpoint: former.Server.GetEndpoint(), Keys: former.Keys, LastEpoch: history.View.Epoch - 1})
+	}
+	history.Displaced = displaced.GetExtension()
 	return history
 }
 

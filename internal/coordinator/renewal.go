@@ -124,7 +124,7 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 		}
 		pending = l.queueChange(key, &roster.Join{Endpoint: endpoint, Incarnation: request.Disk.Incarnation, Counter: request.Disk.Counter})
 	}
-	// A new disk has never stopped cleanly, so no backup of it skips its verification.
+	// A backup of a new disk needs no committed jump: without a view it is a new incarnation, and with one it is verified.
 	if committed := server.GetCounter(request.Disk.Incarnation); pending == nil && committed > 0 && request.Disk.Counter >= committed+wire.MinCounterJump {
 		pending = l.queueChange(key, &roster.Join{Endpoint: endpoint, Incarnation: request.Disk.Incarnation, Counter: request.Disk.Counter})
 	}

@@ -88,7 +88,11 @@ func (d *Devnet) createPeers(ctx context.Context, current *state, added []peerSt
 		if _, err := runForEach(added, func(peer peerState) error {
 			settings := config.NewPeer(peer.Role)
 			settings.Listen, settings.API = peer.getAddress(), peer.getAddress().String()
-			return config.InitDirectory(d.getDataDirectory(peer), keys[peer.Name], network, settings)
+			err := config.InitDirectory(d.getDataDirectory(peer), keys[peer.Name], network, settings)
+			if err == nil && peer.Role == config.RoleCoordinator {
+				err = config.AllowFounding(d.getDataDirectory(peer))
+			}
+			return err
 		}); err != nil {
 			return err
 		}

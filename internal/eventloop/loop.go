@@ -39,6 +39,11 @@ type Config struct {
 	RateLimits         RateLimits
 	// IsCoordinator raises the number of sessions to that of a large network's servers.
 	IsCoordinator bool
+	// AllowsLegacyFormat is as in transport.Config.
+	AllowsLegacyFormat func() bool
+	// Owner, if not nil, is the loop of the peer for which this one runs lookups. Calls to it
+	// are that peer's calls to itself, so it cannot mistake them for another host's.
+	Owner *Loop
 	// Calls, if not nil, counts the outbound calls. Loops may share it.
 	Calls *callstats.Table
 	// Logger may be nil.
@@ -49,6 +54,8 @@ type Config struct {
 // may be called only from those callbacks; all others are safe for concurrent use.
 type Loop struct {
 	id identity.PeerID
+	// owner is Config.Owner.
+	owner *Loop
 	// inbound serves requests. outbound has its own socket, unless Config.Conn
 	// alone is set, so that replies never queue behind requests in the kernel. No
 	// outbound call then opens a NAT for inbound's port, so a dial-back to that
@@ -77,6 +84,7 @@ type Loop struct {
 	inlineBudget workqueue.InlineBudget
 	rates        rateLimiter
 	shedder      flow.Shedder
+	readShares   readShares
 	readDelay    readDelay
 	shed         ShedCounts
 	// incompatibleCaller is kept apart, because anyone can send a request.
@@ -94,6 +102,7 @@ var _ host.Host = (*Loop)(nil)
 func Open(config Config) (_ *Loop, err error) {
 	l := &Loop{
 		id:     config.Key.ID(),
+		owner:  config.Owner,
 		logger: config.Logger,
 		calls:  cmp.Or(config.Calls, &callstats.Table{}),
 		random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
@@ -104,7 +113,7 @@ func Open(config Config) (_ *Loop, err error) {
 	if l.logger == nil {
 		l.logger = slog.New(slog.DiscardHandler)
 	}
-	transportConfig := transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn}
+	transportConfig := transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn, AllowsLegacyFormat: config.AllowsLegacyFormat}
 	if config.IsCoordinator {
 		transportConfig.MaxInboundSessionCount = maxCoordinatorSessionCount
 	}

@@ -104,7 +104,11 @@ func (l *Loop) enqueueRequest(request *inboundRequest) {
 	}
 	var threshold flow.Threshold
 	request.threshold, threshold = l.shedder.GetThresholds(request.QueueDelay+request.lane.getQueueDelay(request.arrivalTime), request.arrivalTime)
-	if threshold.Refuses(wire.GetPriority(request.message)) {
+	isWithinShare := l.readShares.chargeRead(getShareKey(&request.Request), request.message, threshold, request.arrivalTime)
+	if !isWithinShare {
+		threshold = 0 // no other priority would be admitted
+	}
+	if !isWithinShare || threshold.Refuses(wire.GetPriority(request.message)) {
 		l.shed.Overloaded++
 		l.mutex.Unlock()
 		request.sendReply(wire.NewOverloadFailure(threshold))

@@ -59,6 +59,7 @@ type Limiter struct {
 
 	window Window
 	demand demand
+	probe  pathProbe
 	limit  float64
 	// calmTime is the end of congestionMemory, and overloadEnd that of overloadMemory.
 	calmTime, overloadEnd time.Duration
@@ -134,9 +135,10 @@ func (l *Limiter) refuseExcess(now time.Duration) {
 			l.excessPeriodCount = 0
 		case (now < l.calmTime || l.limit == maxLimit) && l.demand.hasGrownSince(l.periodStart):
 			l.excessPeriodCount++
+			l.startPathProbe(now)
 		}
 		l.periodStart, l.periodWaitingCount = now, l.waiters.Len()
-		if l.excessPeriodCount >= maxBurstPeriodCount || l.excessPeriodCount >= maxExcessPeriodCount && !l.hasBurst {
+		if l.excessPeriodCount >= maxBurstPeriodCount || l.excessPeriodCount >= maxExcessPeriodCount && !l.hasBurst && !l.IsProbingPath() {
 			l.overloadEnd = now + overloadMemory
 		}
 	}
@@ -181,6 +183,7 @@ func (l *Limiter) AddReply(queueDelay time.Duration, threshold Threshold) {
 	}
 	now := l.Clock()
 	l.addReply(queueDelay, threshold, now)
+	l.cancelPathProbe(queueDelay)
 	l.adaptLimit(now)
 }
 
@@ -248,7 +251,9 @@ func (l *Limiter) EndOperation(isSilent bool) (idleTime time.Duration) {
 }
 
 func (l *Limiter) setLimit(limit float64) {
-	l.limit = min(max(limit, minLimit), maxLimit)
+	if l.limit = min(max(limit, minLimit), maxLimit); l.IsProbingPath() {
+		l.limit = min(l.limit, smallLimit)
+	}
 	l.window.SetLimit(int(l.limit))
 }
 

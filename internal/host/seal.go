@@ -10,8 +10,8 @@ import (
 )
 
 var (
-	// ErrSealAgain means that a sealed request did not run, but that the next one will.
-	ErrSealAgain = errors.New("the sealed request lacked the server's token")
+	// ErrSealAgain means that a sealed request did not run, and that its reply has prepared the next one.
+	ErrSealAgain = errors.New("the sealed request lacked a session or the server's token")
 	// ErrNotAuthentic means that a sealed reply is not the server's reply to the request.
 	ErrNotAuthentic = errors.New("the sealed reply is not authentic")
 )

@@ -103,6 +103,10 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 	}
 	var progress announce.Progress
 	if isReplacement {
+		// net/http sends this at the first read, but not after the progress of a replacement that waits.
+		if r.ProtoAtLeast(1, 1) && r.Header.Get("Expect") != "" {
+			w.WriteHeader(http.StatusContinue)
+		}
 		progress, withdrawnCount, err = a.peer.ReplaceProvided(r.Context(), multihashes, timeout, onProgress, a.provideOrder.noteWithdrawal)
 	} else {
 		progress, err = a.peer.ProvideStream(r.Context(), multihashes, timeout, onProgress)

@@ -224,3 +224,25 @@ func TestWaitingReplacementEndsWhenItsCallerDisconnects(t *testing.T) {
 		t.Error("the request of a caller that is gone still waits to replace the catalog")
 	}
 }
+
+func TestWaitingReplacementGetsTheContinueThatItExpects(t *testing.T) {
+	t.Parallel()
+	_, handler := startClientNode(t, nodetest.NewSilentConfig(t), node.Hooks{})
+	client, started := startServer(t, handler), make(chan struct{})
+	reader, writer := io.Pipe()
+	defer writer.Close()
+	onProgress := sync.OnceFunc(func() { close(started) })
+	go func() {
+		_, _ = client.ReplaceProvided(t.Context(), reader, time.Millisecond, func(ProvideProgress) { onProgress() })
+	}()
+	fmt.Fprintln(writer, testCID)
+	<-started
+	conn, err := net.Dial("tcp", strings.TrimPrefix(client.baseURL, "http://"))
+	storetest.RequireNoError(t, err)
+	defer conn.Close()
+	fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n", providedPath)
+	var protocol, statusCode string
+	if _, err := fmt.Fscan(conn, &protocol, &statusCode); err != nil || statusCode != "100" {
+		t.Errorf("the first response has the status %q and error %v, expected 100", statusCode, err)
+	}
+}

@@ -70,7 +70,7 @@ func (s *delegatedSearch) start() {
 				}
 			}
 			if isExhaustive && delegation == s.delegation {
-				s.answers = append(s.answers, answer{sendTime: sendTime, policySequence: reply.Context.PolicySequence})
+				s.answers = append(s.answers, answer{sendTime: sendTime, policySequence: reply.Context.PolicySequence, version: s.version})
 			}
 			if !isExhaustive {
 				s.reason = cmp.Or(reply.Reason, s.reason)
@@ -103,8 +103,18 @@ func (s *delegatedSearch) recordPartialAnswer() {
 	case s.partialCount < wire.DelegateCount: // the others of its round are about to answer
 		s.delegation.Pause(s.lookup.Router.GetHedgeDelay())
 	default:
-		s.delegation.Pause(flow.GetBackoff(maxRetryDelay, maxDelegationPause, s.partialCount-wire.DelegateCount))
+		s.delegation.Pause(s.getRoundPause())
 	}
+}
+
+// getRoundPause returns the wait for the next round. Bridges read on after the lookup's
+// timeout, so no round starts with less time left than a lookup needs in order to start.
+func (s *delegatedSearch) getRoundPause() time.Duration {
+	pause, timeout := flow.GetBackoff(maxRetryDelay, maxDelegationPause, s.partialCount-wire.DelegateCount), s.lookup.options.Timeout
+	if s.lookup.getAge()+pause > timeout-min(timeout, DefaultTimeout)/startDeadlineDivisor {
+		return timeout
+	}
+	return pause
 }
 
 func (s *delegatedSearch) hasStaleAnswer() bool {

@@ -229,7 +229,7 @@ func (s *directSearch) getProof() proof {
 	case s.fetchCount > 0: // a record on one holder is still found
 	case answerCount >= quorum:
 		return proofExhaustive
-	case answerCount >= s.router.Network.GetQuorums().GetSourceQuorum() || repliedCount >= quorum:
+	case repliedCount >= quorum:
 		return proofAdequate
 	}
 	return proofNone

@@ -30,6 +30,10 @@ type evidence struct {
 	standing *wire.Standing
 	// epochs is what standing covers of the key.
 	epochs coverage.Epochs
+	// requirements is those of standing, or nil.
+	requirements *wire.Requirements
+	// isRead means that the lookup has all the server's records of the key.
+	isRead bool
 }
 
 func (e *evidence) isEmpty() bool { return !e.isReplica && e.standing == nil }
@@ -51,13 +55,15 @@ func (e *evidence) isContinuedBy(next *evidence) bool {
 
 // newEvidence judges a reply and the pages before it.
 func (s *directSearch) newEvidence(reply *routing.Reply, previous *continuation) evidence {
-	e := evidence{answer: answer{sendTime: reply.SendTime, policySequence: reply.Context.PolicySequence}, viewEpoch: reply.Context.ViewEpoch}
+	e := evidence{answer: answer{sendTime: reply.SendTime, policySequence: reply.Context.PolicySequence, version: s.scheme.Version()}, viewEpoch: reply.Context.ViewEpoch}
+	e.isRead = reply.IsCountable && !reply.IsRefused && !s.lookup.isRefused() && reply.Versions.Contains(s.scheme.Version())
 	switch {
-	case !reply.IsCountable || reply.IsRefused || s.lookup.isRefused():
+	case !e.isRead:
 	case reply.Authoritative.Contains(s.position):
 		e.isReplica = e.viewEpoch != 0
 	case reply.Standing != nil:
 		if e.epochs = reply.Standing.Coverage.FindEpochs(s.position); len(e.epochs) > 0 {
+			e.requirements = reply.Requirements
 			e.standing, e.isReplica = reply.Standing, e.viewEpoch != 0 && reply.Standing.Conditional.Contains(s.position)
 		}
 	}
@@ -116,7 +122,7 @@ func (s *directSearch) judgeGaps() *quorum.Evidence {
 // whether it may have changed.
 func (s *directSearch) updateWitness(state *server) bool {
 	e, epoch := &state.evidence, s.view.Epoch
-	if e.isEmpty() || !s.lookup.isCurrent(e.answer) {
+	if !e.isRead || !s.lookup.isCurrent(e.answer) {
 		epoch = 0
 	}
 	if epoch == state.witnessEpoch {
@@ -135,11 +141,13 @@ func (s *directSearch) updateWitness(state *server) bool {
 			}
 			state.witness.Spans, state.namedCount = append(state.witness.Spans, span), state.namedCount+len(s.servers)-serverCount
 		}
-	case e.viewEpoch == epoch:
+		s.addRequirements(state)
+	case e.isReplica && e.viewEpoch == epoch:
 		if member := s.view.FindMember(state.endpoint.ID); member != nil {
 			state.witness = quorum.Witness{Incarnation: member.Incarnation, Spans: []quorum.Span{{Last: epoch}}}
 		}
 	}
+	state.witness.IsRead = epoch != 0
 	return true
 }
 
@@ -148,9 +156,14 @@ func (s *directSearch) setEvidence(state *server, e evidence) {
 	state.evidence, state.witness, state.witnessEpoch, s.gaps = e, quorum.Witness{}, 0, nil
 }
 
+// findGap returns the index of the gap that e names for the key in the epoch before first, or -1.
+func (s *directSearch) findGap(e *evidence, first view.Epoch) int {
+	return slices.IndexFunc(e.standing.Gaps, func(gap wire.Gap) bool { return gap.Epoch+1 == first && gap.Prefix.Contains(s.position) })
+}
+
 // listSources returns the key's replica set in the epoch before first, as e names it, or nil.
 func (s *directSearch) listSources(e *evidence, first view.Epoch) (sources []quorum.Source) {
-	index := slices.IndexFunc(e.standing.Gaps, func(gap wire.Gap) bool { return gap.Epoch+1 == first && gap.Prefix.Contains(s.position) })
+	index := s.findGap(e, first)
 	if first == 0 || index < 0 || len(s.servers) >= maxServerCount {
 		return nil
 	}

@@ -41,8 +41,8 @@ type proof uint8
 
 const (
 	proofNone proof = iota
-	// proofAdequate ends a lookup that has a provider: F+1 authoritative answers,
-	// which include every confirmed record, or a quorum of replies of any kind.
+	// proofAdequate ends a lookup that has a provider: as many replies of any kind as
+	// an absence quorum, which include one of any 3 replicas.
 	proofAdequate
 	// proofExhaustive is an absence quorum, which includes every record on 3 holders.
 	proofExhaustive
@@ -127,6 +127,8 @@ type lookup struct {
 	cancelPolicyWait func()
 	// minAnswerTime is the earliest send time that counts while no keyspace is complete.
 	minAnswerTime time.Duration
+	// replyTimes has the time of the last reply to a read in each keyspace.
+	replyTimes [keyspace.MaxVersion + 1]time.Duration
 	// isBridged marks a lookup of FindIn.
 	isBridged, isAdmitted, isDone bool
 }
@@ -298,8 +300,8 @@ func (l *lookup) evaluate() {
 		l.progressTime = now
 		l.collector.emit(l.options.OnProvider)
 	}
-	// After the first answer, silent servers are awaited briefly if every
-	// confirmed record is in, and for half a request timeout after the last provider otherwise.
+	// After the first answer, silent servers are awaited briefly if they are fewer
+	// than 3, and for half a request timeout after the last provider otherwise.
 	isExpired := now >= l.startTime+l.options.Timeout || l.isSingleRoundOver() || l.shedReason != ""
 	isLate := isExpired || l.answerTime != 0 && now >= max(l.answerTime, l.progressTime)+l.Router.Network.RequestTimeout/2
 	isHedged := l.answerTime != 0 && now >= l.answerTime+l.Router.GetHedgeDelay() && !l.isPaging()
@@ -309,8 +311,7 @@ func (l *lookup) evaluate() {
 			l.finish(VersionRefused)
 		}
 	case l.hasProvider():
-		isComplete := l.isProven(proofExhaustive) || l.Router.Limiter.HasSaturatedServers() && !l.isBridged && l.hasEveryConfirmedRecord()
-		if isLate || len(records) >= l.options.Limit || isComplete || isHedged && l.isProven(proofAdequate) {
+		if isLate || len(records) >= l.options.Limit || l.isProven(proofExhaustive) || isHedged && l.isProven(proofAdequate) {
 			l.finish(Found)
 		}
 	case l.isAbsent() && l.isClockTrusted():

@@ -53,20 +53,16 @@ func (l *lookup) isProbing() bool {
 }
 
 // getReadQuota returns how many more replicas may be asked now, or math.MaxInt for all.
-// Among saturated servers, a lookup reads its first replicas singly until one is prompt,
-// and with a provider only the F+1 that have every confirmed record. Each overdue read
-// allows one more.
+// Among saturated servers, a lookup reads its first replicas singly until one is prompt.
+// Each overdue read allows one more.
 func (s *directSearch) getReadQuota() int {
 	l, quota := s.lookup, 1
 	isSerial := l.isServedLate && (l.servedCount < quorum.MinHolderCount || s.router.Limiter.IsCongested() && l.getAge() < s.router.Network.RequestTimeout/2)
 	if !isSerial {
-		if !l.hasProvider() || l.isBridged || l.getAge() >= slowLookupAge || !s.router.Limiter.HasSaturatedServers() { // a bridge can only report an absence quorum
-			return math.MaxInt
-		}
-		quota = s.router.Network.GetQuorums().GetSourceQuorum()
+		return math.MaxInt
 	}
 	for _, state := range s.replicas {
-		if state.isWaiting || !isSerial && s.hasAnswered(state) && state.evidence.isAuthoritative() {
+		if state.isWaiting {
 			quota--
 		}
 	}

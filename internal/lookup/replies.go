@@ -73,6 +73,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 	if reply.IsRefused && reply.IsLeased && reply.IsCountable {
 		l.refusers[from.ID] = true
 	}
+	l.replyTimes[s.scheme.Version()] = l.Router.Uptime()
 	page, isMissing := s.findPage(reply)
 	previousCount := len(l.collector.records)
 	isUsable := page == nil || l.addPage(page, state.hopCount, traced)
@@ -123,6 +124,8 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		if l.answerHopCount = max(l.answerHopCount, state.hopCount); s.walk != nil && s.walk.IsApproaching() {
 			s.walk.Stop() // this server has the view
 		}
+	case judged.isRead && state.evidence.isEmpty():
+		s.setEvidence(state, judged)
 	}
 	if s.needsHandover(state, reply) && !state.isWaiting && len(l.collector.records) < l.options.Limit {
 		s.read(from, nil, true)

@@ -64,7 +64,7 @@ func (s *directSearch) retrySources() {
 		if state.isWaiting || !s.hasAnswered(state) || s.isCounted(state, gaps) {
 			continue
 		}
-		if spans := state.witness.Spans; (spans[len(spans)-1].Sources == nil || pollCount > 0) && s.lookup.tryRetry() {
+		if spans := state.witness.Spans; (!spans[len(spans)-1].IsDescribed() || pollCount > 0) && s.lookup.tryRetry() {
 			pollCount--
 			s.read(state.endpoint, nil, true)
 		}

@@ -1,8 +1,10 @@
 package lookup
 
 import (
+	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 )
 
@@ -14,6 +16,7 @@ type answer struct {
 	// sendTime is when its first request was sent.
 	sendTime       time.Duration
 	policySequence uint64
+	version        keyspace.Version
 }
 
 // isClockTrusted reports whether the local clock, which judges expiry, is within
@@ -46,9 +49,6 @@ func (l *lookup) addPage(page *record.Page, hopCount int, traced *TracedRequest)
 // isCurrent reports whether an answer still counts. It must be under the newest
 // policy. To prove absence it must also be younger than the last expiry that was
 // seen, because a renewal may have arrived between the answer and that expiry.
-// Without a complete keyspace, a renewal can also move a record: it arrives in
-// one keyspace after that answered, and expires in the other before that
-// answers. Holders show the expired record for ε, which then bounds the age.
 func (l *lookup) isCurrent(a answer) bool {
 	if a.policySequence != l.Router.Directory.GetPolicy().Sequence {
 		return false
@@ -58,8 +58,22 @@ func (l *lookup) isCurrent(a answer) bool {
 		return true
 	}
 	age := l.Router.Uptime() - a.sendTime
-	return (l.getPolicy().Complete != 0 || age <= l.Router.Network.ClockTolerance && a.sendTime >= l.minAnswerTime) &&
-		(expired == nil || l.Router.Now().Sub(expired.GetExpiryTime()) >= age)
+	return !l.mayPrecedeMove(a) && (expired == nil || l.Router.Now().Sub(expired.GetExpiryTime()) >= age)
+}
+
+// mayPrecedeMove reports whether a renewal may have moved a record unseen: it arrives in
+// a's keyspace after that answered, and expires in another before that answers. Holders
+// show the expired record for ε, which bounds the time between the two answers. While only
+// the last keyspace is written, nothing arrives in the others.
+func (l *lookup) mayPrecedeMove(a answer) bool {
+	policy, tolerance := l.getPolicy(), l.Router.Network.ClockTolerance
+	switch {
+	case policy.Complete != 0:
+		return false
+	case policy.Required == keyspace.NewVersions(policy.Populated.Max()):
+		return slices.Max(l.replyTimes[:a.version])-a.sendTime > tolerance
+	}
+	return l.Router.Uptime()-a.sendTime > tolerance || a.sendTime < l.minAnswerTime
 }
 
 // expireAnswersTogether runs before a retry. Once an answer can be ε old it voids all, or

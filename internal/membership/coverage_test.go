@@ -56,10 +56,11 @@ func TestReadReportsOnlyCoverageThatLastedThroughIt(t *testing.T) {
 
 func TestConditionalKeysNeedAllOfAuthorityButCoverage(t *testing.T) {
 	for name, withhold := range map[string]func(*Member){
-		"no lease":          func(m *Member) { m.leaseEnd = 0 },
-		"a suspected split": func(m *Member) { m.suspectKeys = keyspace.FullSet() },
-		"a suspension":      func(m *Member) { m.checkRestart() },
-		"a departure":       func(m *Member) { m.hasLeft = true },
+		"no lease":           func(m *Member) { m.leaseEnd = 0 },
+		"a suspected split":  func(m *Member) { m.suspectKeys = keyspace.FullSet() },
+		"a suspension":       func(m *Member) { m.checkRestart() },
+		"an unaccepted disk": func(m *Member) { m.isValidated = false },
+		"a departure":        func(m *Member) { m.hasLeft = true },
 	} {
 		m := newJoiner()
 		if snapshot := m.NewSnapshot(); m.GetConditionalKeys(snapshot) != keyspace.FullSet() || !m.GetAuthority(snapshot).IsEmpty() {
@@ -67,6 +68,17 @@ func TestConditionalKeysNeedAllOfAuthorityButCoverage(t *testing.T) {
 		}
 		if withhold(m); !m.GetConditionalKeys(m.NewSnapshot()).IsEmpty() {
 			t.Errorf("a server has conditional keys despite %s", name)
+		}
+		if name == "a suspected split" { // setView derives the authority from the suspects
+			continue
+		}
+		m = newJoiner()
+		m.Cover(m.generation, coverage.Map{}.Add(keyspace.FullSet(), coverage.Interval{Last: 9}))
+		if m.GetAuthority(m.NewSnapshot()).IsEmpty() {
+			t.Fatal("a server without a gap must have authority")
+		}
+		if withhold(m); !m.GetAuthority(m.NewSnapshot()).IsEmpty() {
+			t.Errorf("a server without a gap has authority despite %s", name)
 		}
 	}
 }

@@ -50,6 +50,7 @@ type durableState struct {
 	retained     keyspace.Set
 	verification Verification
 	suspects     wire.SuspectList
+	dependencies wire.PossibleHolders
 	// hasStoppedCleanly means that the server has left, and acknowledged no write since.
 	hasStoppedCleanly bool
 }
@@ -73,6 +74,7 @@ func (s *durableState) Code(c *codec.Codec) {
 	}
 	if version >= 4 {
 		s.suspects.Code(c)
+		s.dependencies.Code(c)
 	}
 }
 
@@ -83,6 +85,8 @@ type Member struct {
 	OnChange func()
 	// OnUnhealthy runs when failed health checks have cost the server its lease.
 	OnUnhealthy func()
+	// OnRenewal runs after each renewal, granted or not.
+	OnRenewal func()
 
 	config   Config
 	position keyspace.Position
@@ -112,6 +116,8 @@ type Member struct {
 	// previous is the view before state.view, or nil. It was in force through previousEpoch.
 	previous      *view.View
 	previousEpoch view.Epoch
+	// savedView is the latest view that SaveView has made durable, or nil.
+	savedView *view.View
 	// credential is the newest view that lists the server, or nil.
 	credential *view.View
 	// keys is where the server is a replica under state.view.
@@ -130,12 +136,16 @@ type Member struct {
 // NewMember loads the saved state, which blocks, and schedules the first renewal.
 func NewMember(memberConfig Config) (*Member, error) {
 	h := memberConfig.Host
-	m := &Member{config: memberConfig, position: memberConfig.Self.ID.Position(), generation: h.Random().Uint64(), startTime: h.Uptime(), OnChange: func() {}, OnUnhealthy: func() {}}
+	m := &Member{config: memberConfig, position: memberConfig.Self.ID.Position(), generation: h.Random().Uint64(), startTime: h.Uptime(), OnChange: func() {}, OnUnhealthy: func() {}, OnRenewal: func() {}}
 	m.saver = store.NewSaver(h.Offload, memberConfig.State, func() []byte { return codec.Encode(&m.state) })
 	m.renewal = renewal{timer: host.NewTimer(h, m.renew), successTime: h.Uptime()}
-	m.state.incarnation = h.Random().Uint64()
+	incarnation := h.Random().Uint64()
 	if err := store.Load(memberConfig.State, &m.state); err != nil {
 		return nil, fmt.Errorf("load the membership state of keyspace %d: %w", memberConfig.Keyspace, err)
+	}
+	// A state without a view covers nothing, and may be a backup of a disk that was listed later.
+	if m.state.view == nil {
+		m.state = durableState{incarnation: incarnation}
 	}
 	m.setView(m.state.view)
 	m.checkRestart()
@@ -258,9 +268,10 @@ type Snapshot struct {
 	writable      keyspace.Set
 	authoritative keyspace.Set
 	// conditional would be authoritative if the server had no gaps and withheld nothing.
-	conditional keyspace.Set
-	coverage    coverage.Map
-	generation  uint64
+	conditional  keyspace.Set
+	coverage     coverage.Map
+	generation   uint64
+	dependencies wire.PossibleHolders
 }
 
 // NewSnapshot must be called before the store operation starts.
@@ -268,7 +279,7 @@ func (m *Member) NewSnapshot() Snapshot {
 	if !m.isValidated {
 		return Snapshot{}
 	}
-	snapshot := Snapshot{incarnation: m.state.incarnation, coverage: m.getVerifiedCoverage(), generation: m.generation}
+	snapshot := Snapshot{incarnation: m.state.incarnation, coverage: m.getVerifiedCoverage(), generation: m.generation, dependencies: m.state.dependencies}
 	// A successor learns of a hold only from a copy, so no reader may close its gap before.
 	if omitted := m.deletingKeys.Union(m.suspectKeys.Subtract(m.keys)); !omitted.IsEmpty() {
 		snapshot.coverage = snapshot.coverage.Restrict(keyspace.FullSet().Subtract(omitted))

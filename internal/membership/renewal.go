@@ -156,6 +156,7 @@ func (m *Member) finishRenewal(err error, delay time.Duration) {
 		m.config.Client.RefreshConfiguration(m.config.Directory.Configuration, func() {})
 	}
 	m.renewal.timer.Schedule(delay)
+	m.OnRenewal()
 	if resume := m.renewal.resumeLeave; resume != nil {
 		m.renewal.resumeLeave = nil
 		resume()

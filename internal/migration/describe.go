@@ -110,7 +110,7 @@ func (g *governor) describeWait(s *state, input *planInput, r *reading) string {
 		return "an operator to run `wayfern migration resume`: the phase is held"
 	case r.invalidReason != "":
 		return "a valid reading: " + r.invalidReason
-	case phase > ServeBoth && s.getGate(phase).below.count+s.getGate(phase).farBelow.count > 0:
+	case phase > ServeBoth && s.getGate(phase).below.count+s.getGate(phase).farBelowCount > 0:
 		return g.describeStepBackWait(s, input)
 	case s.getReportedPhase(input.now) != phase:
 		return fmt.Sprintf("v2 to have %d servers, so that v1 writes can stop", g.parameters.GetQuorums().GetMinMemberCount())
@@ -129,8 +129,8 @@ func (g *governor) describeStepBackWait(s *state, input *planInput) string {
 	phase := s.installed.phase
 	gate := s.getGate(phase)
 	timeLeft := g.parameters.Dwell - gate.below.duration
-	if gate.farBelow.count > 0 {
-		timeLeft = min(timeLeft, time.Duration(fastStepBackCount-gate.farBelow.count)*g.parameters.ReadingInterval-input.now.Since(s.readingEpoch))
+	if gate.farBelowCount > 0 {
+		timeLeft = min(timeLeft, time.Duration(fastStepBackCount-gate.farBelowCount)*g.parameters.ReadingInterval-input.now.Since(s.readingEpoch))
 	}
 	recovery := "adoption to return to " + formatShare(getThreshold(g.parameters, phase))
 	if !input.canConfirmNew {

@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"math"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -36,13 +37,28 @@ func (s *streak) update(isMet bool, elapsed time.Duration) {
 func (s *streak) hasLasted(duration time.Duration) bool { return s.count > 0 && s.duration >= duration }
 
 // gate tracks adoption against the threshold of one phase.
-type gate struct{ above, below, farBelow streak }
+type gate struct {
+	above, below  streak
+	farBelowCount int
+	// thresholdBits is the math.Float64bits of the threshold that the readings were compared with.
+	// Earlier releases encode an unread duration here, so their readings never count.
+	thresholdBits uint64
+}
 
 // Code implements codec.Value.
 func (g *gate) Code(c *codec.Codec) {
-	for _, s := range []*streak{&g.above, &g.below, &g.farBelow} {
+	for _, s := range []*streak{&g.above, &g.below} {
 		codec.Uint(c, &s.count)
 		codec.Uint(c, &s.duration)
+	}
+	codec.Uint(c, &g.farBelowCount)
+	codec.Uint(c, &g.thresholdBits)
+}
+
+// setThreshold discards the readings that were compared with another threshold.
+func (g *gate) setThreshold(threshold float64) {
+	if bits := math.Float64bits(threshold); bits != g.thresholdBits {
+		*g = gate{thresholdBits: bits}
 	}
 }
 
@@ -64,11 +80,15 @@ func (g *gate) addReading(parameters *config.Parameters, phase Phase, r *reading
 	cannotConfirm := r.servers.getMaxNewCount() < min(minCount, r.servers.total)
 	g.above.update(meetsThreshold(r.low.getAdoption(), threshold) && r.servers.upgraded >= minCount, elapsed)
 	g.below.update(isBelow, elapsed)
-	g.farBelow.update(meetsThreshold(threshold-fastStepBackMargin, high) || cannotConfirm, elapsed)
+	if meetsThreshold(threshold-fastStepBackMargin, high) || cannotConfirm {
+		g.farBelowCount++
+	} else {
+		g.farBelowCount = 0
+	}
 }
 
 func (g *gate) isOpen(dwell time.Duration) bool { return g.above.hasLasted(dwell) }
 
 func (g *gate) isStepBackDue(dwell time.Duration) bool {
-	return g.below.hasLasted(dwell) || g.farBelow.count >= fastStepBackCount
+	return g.below.hasLasted(dwell) || g.farBelowCount >= fastStepBackCount
 }

@@ -53,6 +53,9 @@ func (g *governor) loadState(data []byte, observation *policy.Observation) (*sta
 		s.restartForwardDwells()
 		s.isReadingValid, s.validDuration = false, 0
 	}
+	for phase := PreferNew; phase <= NewOnly; phase++ {
+		s.getGate(phase).setThreshold(getThreshold(g.parameters, phase))
+	}
 	s.observePolicy(input)
 	input.isStopDue = g.isStopDue(s, input)
 	return s, input, nil

@@ -13,7 +13,9 @@ import (
 	"github.com/wayfern/wayfern/internal/coordinator"
 	"github.com/wayfern/wayfern/internal/eventloop"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/relay"
 	"github.com/wayfern/wayfern/internal/store/disk"
 )
 
@@ -25,6 +27,8 @@ type CoordinatorConfig struct {
 	Key identity.Key
 	// DataDirectory is created if needed.
 	DataDirectory string
+	// IsNewNetwork replaces config.FoundingFileName for a caller that has just created Network.
+	IsNewNetwork bool
 	// NewGovernor is nil in the old software, which never changes the policy.
 	NewGovernor func(*config.Parameters) policy.Governor
 	// GovernorCollector may be nil.
@@ -80,13 +84,25 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 		return fmt.Errorf("open the Raft log: %w", err)
 	}
 	s.resources = append(s.resources, storage)
+	hasFoundingFile, err := config.IsFoundingAllowed(c.DataDirectory)
+	if err != nil {
+		return err
+	}
+	onRevision := func() { // only a founded network has revisions
+		if s.applyRevision(); hasFoundingFile {
+			s.forbidFounding(c.DataDirectory)
+		}
+	}
 	s.coordinator, err = evaluate(context.Background(), &s.process, func() (*coordinator.Coordinator, error) {
-		coordinatorConfig := coordinator.Config{Network: s.live, OnRevision: s.applyRevision, Key: c.Key, Storage: storage, HasLostHistory: hasLostHistory, Logger: s.logger}
+		coordinatorConfig := coordinator.Config{Network: s.live, OnRevision: onRevision, Key: c.Key, Storage: storage, HasLostHistory: hasLostHistory, Logger: s.logger}
 		coordinatorConfig.State = disk.NewStateFileOn(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, revisionsName))
+		coordinatorConfig.IsFoundingForbidden = !hasFoundingFile && !c.IsNewNetwork
 		if c.NewGovernor != nil {
 			coordinatorConfig.Governor = c.NewGovernor(&s.live.Parameters)
 		}
-		return coordinator.New(s.host, coordinatorConfig)
+		started, err := coordinator.New(s.host, coordinatorConfig)
+		s.coordinators = membership.NewClient(&localCoordinatorHost{relay.NewHost(s.host, s.live, c.Key.ID()), c.Key.ID(), started}, &s.live.Coordinators)
+		return started, err
 	})
 	if err != nil {
 		return err
@@ -95,6 +111,14 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	s.registry.MustRegister(coordinatorCollector{s, c.GovernorCollector})
 	s.loop.SetHandler(s.coordinator)
 	return nil
+}
+
+func (s *Coordinator) forbidFounding(directory string) {
+	s.host.Offload(func() {
+		if err := config.ForbidFounding(directory); err != nil {
+			s.logger.Error("cannot remove "+config.FoundingFileName+"; delete it", "error", err)
+		}
+	}, func() {})
 }
 
 // GetStatus returns a snapshot.

@@ -146,10 +146,7 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 		return nil
 	}
 	peerConfig.Stores = map[keyspace.Version]store.Records{}
-	quota := store.Quota{
-		MaxEntries: c.Settings.MaxEntries, MaxEntriesPerWriter: c.Settings.MaxEntriesPerWriter, MaxEntriesPerKey: c.Settings.MaxEntriesPerKey,
-		MaxLeaseBytes: c.Settings.MaxLeaseBytes, MaxLeaseBytesPerProvider: c.Settings.MaxLeaseBytesPerProvider,
-	}
+	quota := c.Settings.GetQuota()
 	for _, scheme := range c.Software.Schemes {
 		records, err := disk.RecoverRecords(fileSystem, filepath.Join(c.DataDirectory, storeName, fmt.Sprintf("v%d", scheme.Version())), scheme, quota, func(damage error) {
 			n.logger.Error("the store is damaged; rejoining as a new incarnation", "keyspace", scheme.Version(), "error", damage)

@@ -6,6 +6,7 @@ import (
 	"hash/maphash"
 	"iter"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
@@ -75,20 +76,32 @@ func (n *Node) ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte
 // lockReplacement reports empty progress while it waits. An HTTP handler that has not read
 // its body learns only by writing that its caller is gone, and would apply the list later.
 func (n *Node) lockReplacement(ctx context.Context, onProgress func(announce.Progress)) error {
-	for ctx.Err() == nil {
-		select {
-		case n.replacement <- struct{}{}:
-			return nil
-		case <-n.loop.Done():
-			return ErrClosed
-		case <-ctx.Done():
-		case <-time.After(replacementPollInterval):
-			if onProgress != nil {
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	var reporter sync.WaitGroup
+	ended := make(chan struct{})
+	defer reporter.Wait()
+	defer close(ended)
+	reporter.Go(func() {
+		for onProgress != nil {
+			select {
+			case <-ended:
+				return
+			case <-time.After(replacementPollInterval):
 				onProgress(announce.Progress{})
 			}
 		}
+	})
+	// A single send keeps the caller's position in the channel's FIFO queue.
+	select {
+	case n.replacement <- struct{}{}:
+		return nil
+	case <-n.loop.Done():
+		return ErrClosed
+	case <-ctx.Done():
+		return ctx.Err()
 	}
-	return ctx.Err()
 }
 
 // listProvidedAndWaiting is ListProvided, followed by the ids that earlier calls have yet to add.

@@ -12,6 +12,23 @@ type Witness struct {
 	// Spans is the epochs that the server covered throughout its read, which began
 	// after the call. It is empty until the server has replied.
 	Spans []Span
+	// IsRead means that the read has ended, even if the server covers nothing.
+	IsRead bool
+	// Dependencies is the listed servers whose records this one has refused for a quota.
+	// Its Spans count only once those are read.
+	Dependencies []*Witness
+}
+
+func (w *Witness) hasAnswered() bool { return w.IsRead || len(w.Spans) > 0 }
+
+// listUnanswered returns those of the listed witnesses that have not been read.
+func listUnanswered(witnesses []*Witness) (unanswered []Source) {
+	for _, witness := range witnesses {
+		if !witness.hasAnswered() {
+			unanswered = append(unanswered, Source{Witness: witness, IsListed: true})
+		}
+	}
+	return unanswered
 }
 
 // Span is the covered epochs from First to Last. A gap precedes it unless First is 0.
@@ -22,6 +39,22 @@ type Span struct {
 	Sources []Source
 	// IsFull means that the keyspace had enough members to fill Sources.
 	IsFull bool
+	// Displaced is the listed servers outside Sources that may have been replicas in an
+	// earlier epoch in which all the listed Sources were. Removed sources may have stood for them.
+	Displaced []*Witness
+	// IsDisplacedOutdated means that Displaced precedes the reader's view, and so may be incomplete.
+	IsDisplacedOutdated bool
+}
+
+// IsDescribed reports whether another read of the server would name the same servers for the gap.
+func (s *Span) IsDescribed() bool {
+	removedCount := 0
+	for _, source := range s.Sources {
+		if !source.IsListed {
+			removedCount++
+		}
+	}
+	return s.Sources != nil && (!s.IsDisplacedOutdated || removedCount <= SpareCount)
 }
 
 // Source is a replica of the last epoch of a gap.
@@ -56,6 +89,8 @@ type Shortfall struct {
 	CompleteCount int
 	// Unanswered is the sources whose replies could raise CompleteCount.
 	Unanswered []Source
+	// isDescribed is Span.IsDescribed.
+	isDescribed bool
 }
 
 // Evidence judges the replies of one read, which must not change meanwhile. It does
@@ -69,14 +104,19 @@ type Evidence struct {
 	Shortfalls []Shortfall
 
 	isClosed map[*Span]bool
+	// waiting is the witnesses with a dependency that has not been read.
+	waiting []*Witness
 }
 
 // IsComplete reports whether the read has seen all that witness would hold if it
 // covered every epoch up to epoch.
 func (e *Evidence) IsComplete(witness *Witness, epoch view.Epoch) bool {
 	span := witness.findSpan(epoch)
-	if span == nil || span.First == 0 {
-		return span != nil
+	if span == nil || !e.hasReadDependencies(witness) {
+		return false
+	}
+	if span.First == 0 {
+		return true
 	}
 	isClosed, isKnown := e.isClosed[span]
 	if !isKnown {
@@ -88,11 +128,22 @@ func (e *Evidence) IsComplete(witness *Witness, epoch view.Epoch) bool {
 	return isClosed
 }
 
+func (e *Evidence) hasReadDependencies(witness *Witness) bool {
+	unanswered := listUnanswered(witness.Dependencies)
+	if len(unanswered) > 0 && !slices.Contains(e.waiting, witness) {
+		e.waiting, e.Shortfalls = append(e.waiting, witness), append(e.Shortfalls, Shortfall{Unanswered: unanswered})
+	}
+	return len(unanswered) == 0
+}
+
 // HasReadAllListed reports whether every replica has answered, and every listed source of
 // the gaps in Shortfalls. The read has then seen all that a verification would pull.
 func (e *Evidence) HasReadAllListed() bool {
+	for _, replica := range e.Replicas {
+		e.hasReadDependencies(replica) // fills Shortfalls
+	}
 	return e.haveAllReplicasAnswered() && !slices.ContainsFunc(e.Shortfalls, func(shortfall Shortfall) bool {
-		return shortfall.SourceCount == 0 || slices.ContainsFunc(shortfall.Unanswered, func(source Source) bool {
+		return !shortfall.isDescribed || slices.ContainsFunc(shortfall.Unanswered, func(source Source) bool {
 			return source.IsListed && len(source.Witness.Spans) == 0
 		})
 	})
@@ -106,17 +157,17 @@ func (e *Evidence) haveAllReplicasAnswered() bool {
 // complete themselves count, and their gaps are older, so newcomers cannot vouch for
 // each other. F+1 of them have every confirmed write. All but 2, or else all that are
 // still listed, include a holder of every record on 3 holders. The latter needs every present
-// replica too: a removed source may have displaced a holder, which is a replica again. In a full set, a complete
+// replica and Displaced too, since a removed source may have displaced a holder. In a full set, a complete
 // later replica stands in for one removed source: a server can be complete without such a
 // record only if it was a replica at the write, and those are one too few.
 func (e *Evidence) closeGap(span *Span) bool {
-	epoch, shortfall := span.First-1, Shortfall{SourceCount: len(span.Sources)}
+	epoch, shortfall := span.First-1, Shortfall{SourceCount: len(span.Sources), isDescribed: span.IsDescribed()}
 	missingListedCount, missingRemovedCount := 0, 0
 	for _, source := range span.Sources {
 		isComplete := e.IsComplete(source.Witness, epoch)
 		if isComplete {
 			shortfall.CompleteCount++
-		} else if own := source.Witness.findSpan(epoch); own == nil || own.Sources == nil {
+		} else if own := source.Witness.findSpan(epoch); own == nil || !own.IsDescribed() {
 			shortfall.Unanswered = append(shortfall.Unanswered, source)
 		}
 		switch {
@@ -130,8 +181,13 @@ func (e *Evidence) closeGap(span *Span) bool {
 			shortfall.RemovedCount++
 		}
 	}
+	unreadDisplaced := listUnanswered(span.Displaced)
+	if missingRemovedCount > SpareCount {
+		shortfall.Unanswered = append(shortfall.Unanswered, unreadDisplaced...)
+	}
 	isClosed := func() bool {
-		hasThinRecords := missingListedCount+missingRemovedCount <= SpareCount || missingListedCount == 0 && e.haveAllReplicasAnswered()
+		hasThinRecords := missingListedCount+missingRemovedCount <= SpareCount ||
+			missingListedCount == 0 && e.haveAllReplicasAnswered() && len(unreadDisplaced) == 0 && !span.IsDisplacedOutdated
 		return shortfall.CompleteCount >= e.GetSourceQuorum() && len(span.Sources) > 0 && hasThinRecords
 	}
 	for _, replica := range e.Replicas {

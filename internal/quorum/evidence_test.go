@@ -53,3 +53,29 @@ func TestGapWithoutSourcesStaysOpen(t *testing.T) {
 		t.Error("a server that named no sources is complete")
 	}
 }
+
+// A server of an earlier release names no displaced servers, so the present replicas are needed besides those.
+func TestGapWithThreeRemovedSourcesNeedsEveryPossibleHolder(t *testing.T) {
+	for name, test := range map[string]struct {
+		change   func(*Evidence, *Span)
+		expected bool
+	}{
+		"all have answered":         {func(*Evidence, *Span) {}, true},
+		"a silent replica":          {func(e *Evidence, _ *Span) { e.Replicas = []*Witness{{}} }, false},
+		"a silent displaced server": {func(_ *Evidence, s *Span) { s.Displaced = []*Witness{{}} }, false},
+		"an outdated list":          {func(_ *Evidence, s *Span) { s.IsDisplacedOutdated = true }, false},
+	} {
+		evidence, span := &Evidence{Rules: Rules{FaultCount: 5}}, Span{First: 10, Last: 20, Displaced: []*Witness{{IsRead: true}}}
+		for index := range 20 {
+			source := Source{Witness: &Witness{}, IsListed: index >= MinHolderCount}
+			if source.IsListed {
+				source.Witness.Spans = []Span{{Last: 20}}
+			}
+			span.Sources = append(span.Sources, source)
+		}
+		test.change(evidence, &span)
+		if actual := evidence.IsComplete(&Witness{Spans: []Span{span}}, 20); actual != test.expected {
+			t.Errorf("%s: IsComplete = %t, expected %t", name, actual, test.expected)
+		}
+	}
+}

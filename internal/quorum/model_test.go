@@ -79,6 +79,54 @@ func (s *modelState) isListed(server int, epoch view.Epoch) bool {
 	return s.listed.has(server) && s.incarnations[epoch][server] == s.incarnations[s.epoch][server]
 }
 
+// findFirstListing returns the first epoch that listed the present incarnation of a listed server.
+func (s *modelState) findFirstListing(server int) (epoch view.Epoch) {
+	for !s.pastListed[epoch].has(server) || s.incarnations[epoch][server] != s.incarnations[s.epoch][server] {
+		epoch++
+	}
+	return epoch
+}
+
+// selectAlwaysListed returns the servers that every epoch from first to last has listed.
+func (s *modelState) selectAlwaysListed(first, last view.Epoch) servers {
+	listed := ^servers(0)
+	for _, past := range s.pastListed[first : last+1] {
+		listed &= past
+	}
+	return listed
+}
+
+// selectDisplaced is roster's ListDisplaced for the view of epoch.
+func (s *modelState) selectDisplaced(epoch view.Epoch) (displaced servers) {
+	var firstEpoch view.Epoch
+	survivors, removedCount := s.selectAlwaysListed(epoch, s.epoch), 0
+	for server := range modelServerCount {
+		switch {
+		case !s.replicas[epoch].has(server):
+		case !s.isListed(server, epoch):
+			removedCount++
+		case survivors.has(server):
+			firstEpoch = max(firstEpoch, s.findFirstListing(server))
+		}
+	}
+	stable := s.selectAlwaysListed(firstEpoch, epoch)
+	for server := 0; server < modelServerCount && removedCount > SpareCount; server++ {
+		if (s.listed &^ s.replicas[epoch]).has(server) && s.findFirstListing(server) <= epoch && (stable&(1<<server-1)).count() < modelReplicaCount {
+			displaced |= 1 << server
+		}
+	}
+	return displaced
+}
+
+func selectWitnesses(witnesses *[modelServerCount]Witness, selected servers) (list []*Witness) {
+	for server := range witnesses {
+		if selected.has(server) {
+			list = append(list, &witnesses[server])
+		}
+	}
+	return list
+}
+
 // newEvidence returns a read that the servers in reachable have answered.
 func (s *modelState) newEvidence(reachable servers) (*Evidence, *[modelServerCount]Witness) {
 	evidence, witnesses := &Evidence{Rules: modelRules}, &[modelServerCount]Witness{}
@@ -86,7 +134,7 @@ func (s *modelState) newEvidence(reachable servers) (*Evidence, *[modelServerCou
 		if s.replicas[s.epoch].has(server) {
 			evidence.Replicas = append(evidence.Replicas, &witnesses[server])
 		}
-		witnesses[server].Incarnation = uint64(s.incarnations[s.epoch][server])
+		witnesses[server].Incarnation, witnesses[server].IsRead = uint64(s.incarnations[s.epoch][server]), reachable.has(server)
 		for last := range s.epoch + 1 {
 			if !reachable.has(server) || s.covered[server]>>last&3 != 1 {
 				continue
@@ -97,6 +145,9 @@ func (s *modelState) newEvidence(reachable servers) (*Evidence, *[modelServerCou
 				if past := span.First - 1; s.replicas[past].has(source) {
 					span.Sources = append(span.Sources, Source{&witnesses[source], uint64(s.incarnations[past][source]), s.isListed(source, past)})
 				}
+			}
+			if first > 0 {
+				span.Displaced = selectWitnesses(witnesses, s.selectDisplaced(first-1))
 			}
 			witnesses[server].Spans = append(witnesses[server].Spans, span)
 		}

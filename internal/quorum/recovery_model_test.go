@@ -7,7 +7,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -24,9 +23,9 @@ type recoveryState struct {
 	withheld [modelServerCount]withheldCoverage
 	// firstHolders had the record at its write, and takenHolders is all holders since removed, wiped or restored.
 	firstHolders, takenHolders servers
-	// hasLostSuccessor means that a replica with a gap was removed or wiped, and a listed
-	// holder stayed outside the replica set. No gap names that holder then, which is bug 15.
-	hasLostSuccessor bool
+	// full is the servers whose quota refuses the record, and dependencies is membership's for each server.
+	full         servers
+	dependencies [modelServerCount]servers
 }
 
 // withheldCoverage is membership.Verification for one key. firstEpoch is 0 if nothing is withheld.
@@ -95,7 +94,10 @@ func (s *recoveryState) verify(server int, reachable servers) bool {
 }
 
 func (s *recoveryState) copyRecord(source, server int) {
-	if s.holders.has(source) {
+	s.dependencies[server] |= s.dependencies[source] &^ (1 << server)
+	if s.holders.has(source) && s.full.has(server) {
+		s.dependencies[server] |= 1 << source
+	} else if s.holders.has(source) {
 		s.holders |= 1 << server
 	}
 }
@@ -103,7 +105,11 @@ func (s *recoveryState) copyRecord(source, server int) {
 // copyNewestGap is replication's computeCoverage with the sources in reachable. It reports whether coverage grew.
 func (s *recoveryState) copyNewestGap(server int, reachable servers) bool {
 	epoch, reported := s.findSpanStart(server, s.epoch)-1, s.getReported()
-	copied := (s.replicas[epoch] | s.replicas[s.epoch]) & reachable &^ (1 << server)
+	required := s.replicas[s.epoch] | s.selectDisplaced(epoch)
+	copied := (s.replicas[epoch] | required) & reachable &^ (1 << server)
+	if s.full.has(server) {
+		copied &^= s.holders
+	}
 	for first := range epoch + 1 {
 		epochs := uint16(2<<epoch - 1<<first)
 		coveringCount, uncopiedCount, isAnyListed := 0, 0, false
@@ -118,7 +124,7 @@ func (s *recoveryState) copyNewestGap(server int, reachable servers) bool {
 				uncopiedCount, isAnyListed = uncopiedCount+1, isAnyListed || s.isListed(source, epoch)
 			}
 		}
-		if coveringCount >= modelRules.GetSourceQuorum() && (uncopiedCount <= SpareCount || !isAnyListed && s.replicas[s.epoch]&^copied == 1<<server) {
+		if coveringCount >= modelRules.GetSourceQuorum() && (uncopiedCount <= SpareCount || !isAnyListed && required&^copied == 1<<server) {
 			for source := range modelServerCount {
 				if copied.has(source) {
 					s.copyRecord(source, server)
@@ -131,15 +137,13 @@ func (s *recoveryState) copyNewestGap(server int, reachable servers) bool {
 	return false
 }
 
-// startView follows a change of the listing, in which removed was taken out. gapped had a gap before it.
-func (s *recoveryState) startView(removed, gapped servers) {
+// startView follows a change of the listing, in which removed was taken out.
+func (s *recoveryState) startView(removed servers) {
 	previous := s.replicas[s.epoch-1]
 	s.selectReplicas()
 	s.takenHolders |= removed & s.holders
 	for server := range modelServerCount {
-		if (removed & gapped).has(server) && s.holders&s.listed&^s.replicas[s.epoch] != 0 {
-			s.hasLostSuccessor = true
-		}
+		s.dependencies[server] &= s.listed
 		if w := &s.withheld[server]; removed != 0 && w.firstEpoch != 0 {
 			w.hasLaterRemoval = true
 		}
@@ -158,7 +162,7 @@ func (s *recoveryState) forEachStep(visit func(step string, server int, next *re
 		next := *s
 		next.startEpoch()
 		next.listed ^= 1 << server
-		if next.startView(s.listed&^next.listed, gapped); next.replicas[next.epoch] != s.replicas[s.epoch] && next.listed.count() >= modelRules.GetSourceQuorum() {
+		if next.startView(s.listed &^ next.listed); next.replicas[next.epoch] != s.replicas[s.epoch] && next.listed.count() >= modelRules.GetSourceQuorum() {
 			visit("list or remove", server, &next)
 		}
 		if !s.replicas[s.epoch].has(server) {
@@ -170,7 +174,7 @@ func (s *recoveryState) forEachStep(visit func(step string, server int, next *re
 			next.incarnations[next.epoch][server]++
 			next.covered[server], next.withheld[server] = 0, withheldCoverage{}
 			next.holders, next.takenHolders = next.holders&^(1<<server), next.takenHolders|s.holders&(1<<server)
-			next.startView(1<<server, gapped)
+			next.startView(1 << server)
 			visit("wipe", server, &next)
 		}
 		for _, reachable := range []servers{^s.holders, ^servers(0)} {
@@ -197,6 +201,9 @@ func (s *recoveryState) restore(restored servers) {
 
 // isPromised reports whether the record must not be reported missing.
 func (s *recoveryState) isPromised() bool {
+	if s.isConfirmed && s.full != 0 { // full servers cannot outlast the holders on which they depend
+		return s.firstHolders&^s.takenHolders != 0
+	}
 	if s.isConfirmed {
 		return s.holders != 0
 	}
@@ -206,6 +213,9 @@ func (s *recoveryState) isPromised() bool {
 // isReportedMissing reports whether the servers without the record make an absence quorum.
 func (s *recoveryState) isReportedMissing() bool {
 	evidence, witnesses := s.getReported().newEvidence(^s.holders)
+	for server := range witnesses {
+		witnesses[server].Dependencies = selectWitnesses(witnesses, s.dependencies[server])
+	}
 	completeCount, withheldCount, hasUncountable := 0, 0, false
 	for server, w := range s.withheld {
 		switch {
@@ -226,19 +236,13 @@ func (s *recoveryState) isReportedMissing() bool {
 	return completeCount >= modelRules.GetAbsenceQuorum(len(evidence.Replicas))
 }
 
-// isHeldOnlyByDisplaced reports whether this is a state of bug 15, which has its own test: an
-// unconfirmed record is on a listed server but on no replica, after the loss of a successor.
-func (s *recoveryState) isHeldOnlyByDisplaced() bool {
-	return s.hasLostSuccessor && !s.isConfirmed && s.holders&s.listed != 0 && s.holders&s.replicas[s.epoch] == 0
-}
-
 // findMiss returns the steps to a state in which a promised record is reported missing, or nil.
 func (s *recoveryState) findMiss(depth int, seen map[uint64]int) (steps []string) {
 	hash := maphash.Comparable(stateHashSeed, *s)
 	if seenDepth, isSeen := seen[hash]; isSeen && seenDepth >= depth || !s.isPromised() {
 		return nil
 	}
-	if seen[hash] = depth; s.isReportedMissing() && !s.isHeldOnlyByDisplaced() {
+	if seen[hash] = depth; s.isReportedMissing() {
 		return []string{"lookup"}
 	}
 	if depth > 0 {
@@ -299,9 +303,30 @@ func TestModelHasNoAbsenceQuorumAfterTheSuccessorsOfDisplacedHoldersAreLost(t *t
 			t.Fatalf("the step %q is impossible, or ends the promise", expected)
 		}
 	}
-	knownbug.ExpectFailure(t, 15, func(t testing.TB) {
-		if s.isReportedMissing() {
-			t.Errorf("a record on the listed servers %012b is reported missing", s.holders)
+	if s.isReportedMissing() {
+		t.Errorf("a record on the listed servers %012b is reported missing", s.holders)
+	}
+}
+
+// Every server without the record is full, or only the restored ones are.
+func TestModelHasNoAbsenceQuorumAmongFullServers(t *testing.T) {
+	t.Parallel()
+	seen := map[uint64]int{}
+	for _, listedCount := range []int{modelReplicaCount, modelReplicaCount + 3} {
+		for holders, restored := range map[servers]servers{0b000111: 0b000001, 0b111000: 0b001000, 0b001111: 0b000111, 0b111100: 0b011100} {
+			for _, full := range []servers{restored << 3, ^((holders &^ restored) << 3)} {
+				start := newRecoveryState(listedCount, holders)
+				start.restore(restored << 3)
+				start.full = full
+				for server := range modelServerCount {
+					if (restored << 3).has(server) && !start.verify(server, ^servers(0)) {
+						t.Fatalf("the full server %d cannot end its verification", server)
+					}
+				}
+				if steps := start.findMiss(recoveryDepth, seen); steps != nil {
+					t.Fatalf("a record on servers %012b, with %012b full, is reported missing after %q", start.firstHolders, full, steps)
+				}
+			}
 		}
-	})
+	}
 }

@@ -128,7 +128,7 @@ func (c *call) getReplyDelay(relay identity.Endpoint) time.Duration {
 func (c *call) send(relay identity.Endpoint, timeout time.Duration, isPaid bool) {
 	c.paths = append(c.paths, relay)
 	if c.scheduleCheck(c.getReplyDelay(relay)); relay != direct {
-		c.sendSealed(relay, timeout, isPaid, true)
+		c.sendSealed(relay, timeout, isPaid, maxSealRepeatCount)
 		return
 	}
 	c.cancels = append(c.cancels, c.inner.Call(c.to, c.request, timeout, func(reply wire.Message, err error) {
@@ -144,7 +144,10 @@ func (c *call) send(relay identity.Endpoint, timeout time.Duration, isPaid bool)
 	}))
 }
 
-func (c *call) sendSealed(relay identity.Endpoint, timeout time.Duration, isPaid, canRepeat bool) {
+// maxSealRepeatCount allows for a lost session, a handshake and a missing token.
+const maxSealRepeatCount = 3
+
+func (c *call) sendSealed(relay identity.Endpoint, timeout time.Duration, isPaid bool, repeatCount int) {
 	sealed, open, err := c.inner.Seal(c.to, c.request, c.getRemaining())
 	if err != nil {
 		c.handleRelayFailure(relay)
@@ -161,8 +164,11 @@ func (c *call) sendSealed(relay identity.Endpoint, timeout time.Duration, isPaid
 			return
 		}
 		switch reply, err := open(carried.Sealed); {
-		case errors.Is(err, host.ErrSealAgain) && canRepeat:
-			c.sendSealed(relay, min(timeout, max(c.getRemaining(), 0)), isPaid, false)
+		case errors.Is(err, host.ErrSealAgain) && repeatCount > 0:
+			if relay == c.paths[len(c.paths)-1] { // the path works, so the reply is not overdue
+				c.scheduleCheck(c.getReplyDelay(relay))
+			}
+			c.sendSealed(relay, min(timeout, max(c.getRemaining(), 0)), isPaid, repeatCount-1)
 		case errors.Is(err, host.ErrSealAgain) || errors.Is(err, host.ErrNotAuthentic):
 			c.handleRelayFailure(relay)
 		default:

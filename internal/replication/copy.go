@@ -24,6 +24,8 @@ type source struct {
 	// isSplitOff means that keys came from a session's onSplit. They are not split
 	// again, or a faulty source could start sessions without end.
 	isSplitOff bool
+	// displacedKeys is those of keys in which it is one of wire.History.Displaced.
+	displacedKeys keyspace.Set
 }
 
 // sourceCopy is one pass over a source's records in keys.
@@ -93,10 +95,26 @@ type copyRun struct {
 	isDone      bool
 }
 
+// addDisplacedSources adds the servers for which removed replicas of the gap may have stood.
+func (c *copyRun) addDisplacedSources() {
+	for _, displaced := range c.history.Displaced.GetList() {
+		keys := displaced.Keys.Intersect(c.keys)
+		if keys.IsEmpty() || displaced.Endpoint.ID == c.holder.self {
+			continue
+		}
+		index := slices.IndexFunc(c.sources, func(s source) bool { return s.endpoint.ID == displaced.Endpoint.ID })
+		if index < 0 {
+			index, c.sources = len(c.sources), append(c.sources, source{endpoint: displaced.Endpoint})
+		}
+		c.sources[index].keys, c.sources[index].displacedKeys = c.sources[index].keys.Union(keys), keys
+	}
+}
+
 // start copies from the sources that no earlier copy stands for. With isRetry,
 // that includes those which did not cover the gap, since they may by now.
 func (c *copyRun) start(isRetry bool) {
 	router := c.holder.Router
+	c.addDisplacedSources()
 	c.timer, c.deadline = host.NewTimer(router, c.check), host.NewTimer(router, c.finish)
 	if c.added = c.computeCoverage(); c.isCovered(c.added, c.keys) {
 		c.finish()
@@ -122,7 +140,9 @@ func (h *Holder) startSourceCopy(all *copies, s source) {
 	started := &sourceCopy{local: &session.local, fenceEpoch: session.view.Epoch, session: session}
 	all.running[id], session.needsSource, session.getNeededKeys = append(all.running[id], started), true, h.Member.GetKeys
 	if !s.isSplitOff {
-		session.onSplit = func(keys keyspace.Set) { h.startSourceCopy(all, source{s.endpoint, keys, true}) }
+		session.onSplit = func(keys keyspace.Set) {
+			h.startSourceCopy(all, source{endpoint: s.endpoint, keys: keys, isSplitOff: true})
+		}
 	}
 	if run := h.catchUp.run; run != nil && len(all.running[id])+len(all.finished[id]) == 1 && run.history.View.FindMember(h.self) == nil {
 		session.viewDelta = view.NewDelta(&run.history.View, session.view) // which has just listed this server
@@ -208,7 +228,7 @@ func (c *copyRun) getCoverage(s source, overlay *keyspace.Overlay) (covered cove
 
 // computeCoverage returns the epochs that F+1 copied sources cover. It leaves out
 // the keys whose 3 holders could all be uncopied, unless those are all gone and every present
-// replica is copied, since one may be a holder that they displaced. A source
+// or displaced replica is copied, since they may have stood for one. A source
 // with a gap may have replaced a holder, so it stands for none of the epochs up to its
 // gap. Those are then left for a copy from the replicas before it.
 func (c *copyRun) computeCoverage() coverage.Map {
@@ -220,7 +240,7 @@ func (c *copyRun) computeCoverage() coverage.Map {
 	for _, s := range c.sources {
 		sourceCoverage, isCopied := c.getCoverage(s, overlay)
 		if !isCopied {
-			uncopiedReplicaKeys = uncopiedReplicaKeys.Union(getMemberKeys(c.view, s.endpoint.ID))
+			uncopiedReplicaKeys = uncopiedReplicaKeys.Union(getMemberKeys(c.view, s.endpoint.ID)).Union(s.displacedKeys)
 			continue
 		}
 		covered = append(covered, sourceCoverage)

@@ -27,11 +27,20 @@ func (h *Holder) Extend(caller host.Caller, request *wire.Extend, send func(wire
 	if send = Admit(&h.renewalLoad, extendLoad+len(request.Leases), maxWriteLoad, send); send == nil {
 		return
 	}
+	h.checkListing(send, func() { h.extendLeases(caller, request, send) })
+}
+
+func (h *Holder) extendLeases(caller host.Caller, request *wire.Extend, send func(wire.Message)) {
 	v, snapshot, validator := h.Member.GetView(), h.Member.NewSnapshot(), NewValidator(h.Router, h.Scheme)
 	reply, hiddenKeys := &wire.ExtendReply{}, h.retention.hiddenKeys
 	var renewed []keyspace.Position
 	var err error
 	h.Router.Offload(func() {
+		if len(request.Leases) == 0 {
+			reply.StoredLeases = &wire.LeaseList{}
+			*reply.StoredLeases, err = h.Records.ListLongestLeases(caller.ID, wire.MaxStoredLeaseCount)
+			return
+		}
 		// The leases come first, so that no entry expires after it was counted.
 		var isStored bool
 		if isStored, err = h.storeLeases(caller.ID, validator, request); isStored && v != nil {

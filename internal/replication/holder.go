@@ -30,23 +30,30 @@ type Config struct {
 // Holder is a server's copies in one keyspace.
 type Holder struct {
 	Config
-	version     keyspace.Version
-	self        identity.PeerID
-	history     history
-	catchUp     catchUp
-	repair      repair
-	handoff     handoff
-	verifier    verifier
-	downloads   downloads
-	holds       holds
-	planner     planner
-	deferrals   deferrals
-	retention   retention
-	writeError  host.LastError
-	spread      spread
-	traffic     Traffic
-	bulkWrites  bulkWrites
-	keyEstimate keyEstimate
+	version      keyspace.Version
+	self         identity.PeerID
+	history      history
+	catchUp      catchUp
+	repair       repair
+	handoff      handoff
+	verifier     verifier
+	downloads    downloads
+	holds        holds
+	planner      planner
+	deferrals    deferrals
+	retention    retention
+	writeError   host.LastError
+	spread       spread
+	traffic      Traffic
+	bulkWrites   bulkWrites
+	keyEstimate  keyEstimate
+	listingCheck listingCheck
+	// unlistedPush is the push that has begun since the last grant, or nil.
+	unlistedPush *unlistedPush
+	dependencies dependencyUpkeep
+	// departed is as in wire.ReconcileReply, while the member has departedGeneration.
+	departed           wire.PossibleHolders
+	departedGeneration uint64
 	// departure is the latest one, or nil if there is none or it was reversed.
 	departure *departure
 	// credentialEpochs has an epoch in which a view was still in force, or 0 if it ended before the horizon.
@@ -99,9 +106,10 @@ func NewHolder(config Config) *Holder {
 	h.downloads.window.SetLimit(maxDownloadLoad)
 	h.verifier.timer, h.verifier.checkTimer = host.NewTimer(h.Router, h.startVerificationPass), host.NewTimer(h.Router, h.checkVerification)
 	h.holds = holds{timer: host.NewTimer(h.Router, h.checkHolds), isPulling: map[identity.PeerID]bool{}}
+	h.dependencies.timer = host.NewTimer(h.Router, h.checkDependencies)
 	h.spread.view, h.deferrals.view = h.Member.GetView(), h.Member.GetView()
 	h.retention.hiddenKeys = h.Member.GetRetainedKeys()
-	h.Member.OnChange, h.Member.OnUnhealthy = h.handleViewChange, h.pushOwnKeys
+	h.Member.OnChange, h.Member.OnUnhealthy, h.Member.OnRenewal = h.handleViewChange, h.pushOwnKeys, h.handleRenewal
 	return h
 }
 
@@ -117,6 +125,7 @@ func (h *Holder) handleViewChange() {
 	h.noteRemovals(v)
 	h.updateVerification()
 	h.scheduleHoldCheck()
+	h.scheduleDependencyCheck()
 	h.postponeHandoff()
 }
 

@@ -61,12 +61,22 @@ func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)
 		h.endDeparture(previous, errStopping)
 	}
 	h.Member.Leave(isPermanent, func(err error) {
-		if err != nil {
-			h.endDeparture(d, fmt.Errorf("leave keyspace %d: %w", h.version, err))
-			return
+		fail := func() { h.endDeparture(d, fmt.Errorf("leave keyspace %d: %w", h.version, err)) }
+		switch {
+		case err != nil && isPermanent:
+			fail()
+		case err != nil:
+			d.missingStep = "the remaining replicas did not take this server's records"
+			h.pushToSurvivors(fail)
+		default:
+			d.missingStep = "the successors did not take over this server's records"
+			h.handOffAllKeys(d)
+			h.Router.AfterFunc(timeout/2, func() {
+				if len(d.calls) > 0 && !isPermanent {
+					h.pushToSurvivors(func() {})
+				}
+			})
 		}
-		d.missingStep = "the successors did not take over this server's records"
-		h.handOffAllKeys(d)
 	})
 }
 
@@ -95,7 +105,12 @@ func (h *Holder) handOffAllKeys(d *departure) {
 	formerKeys := h.Member.GetCoveredKeys().Subtract(ownKeys)
 	remainingCount := 3
 	finish := func() {
-		if remainingCount--; remainingCount == 0 {
+		remainingCount--
+		switch v := h.Member.GetView(); {
+		case remainingCount > 0:
+		case v != nil && v.GetReplicaCount() < h.Router.Network.GetQuorums().GetSourceQuorum():
+			h.pushToSurvivors(func() { h.endDeparture(d, nil) })
+		default:
 			h.endDeparture(d, nil)
 		}
 	}
@@ -166,20 +181,29 @@ func (t *transfer) pushRecords(done func(remaining keyspace.Set)) {
 	t.visitNextRegion()
 }
 
-// pushOwnKeys follows the loss of the lease to a full disk. No reader asks this server
+// unlistedPush is the progress of pushOwnKeys.
+type unlistedPush struct{ retryCount int }
+
+// pushOwnKeys follows the loss of the listing, as to a full disk. No reader asks this server
 // any more, but it can still pass on the records that few other replicas have. It
 // tries until it has, or holds a lease again.
 func (h *Holder) pushOwnKeys() {
-	var push func(keys keyspace.Set, retryCount int)
-	push = func(keys keyspace.Set, retryCount int) {
-		t := &transfer{holder: h, remaining: keys, sampleCount: quorum.MinHolderCount, getQuorum: func(*view.View) int { return quorum.MinHolderCount }}
+	if h.unlistedPush != nil {
+		return
+	}
+	state := &unlistedPush{}
+	h.unlistedPush = state
+	var push func(keys keyspace.Set)
+	push = func(keys keyspace.Set) {
+		t := &transfer{holder: h, remaining: keys, sampleCount: quorum.MinHolderCount}
+		t.getQuorum = func(v *view.View) int { return min(v.GetReplicaCount(), quorum.MinHolderCount) }
 		t.pushRecords(func(remaining keyspace.Set) {
-			h.Router.AfterFunc(flow.GetBackoff(h.Router.GetHedgeDelay(), h.Router.Network.MembershipLease, retryCount), func() {
-				if !remaining.IsEmpty() && !h.Member.IsLeased() && !h.Member.HasLeft() {
-					push(remaining, retryCount+1)
+			h.Router.AfterFunc(flow.GetBackoff(h.Router.GetHedgeDelay(), h.Router.Network.MembershipLease, state.retryCount), func() {
+				if state.retryCount++; !remaining.IsEmpty() && h.unlistedPush == state && !h.Member.HasLeft() {
+					push(remaining)
 				}
 			})
 		})
 	}
-	push(h.Member.GetKeysIn(h.Member.GetCredential()), 0)
+	push(keyspace.FullSet())
 }

@@ -83,9 +83,10 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 			send(h.newStoreFailure(err))
 			return
 		}
-		reply.Authoritative = h.Member.GetAuthority(snapshot)
+		reply.Authoritative = h.getReadAuthority(query, snapshot)
 		narrowed := narrowKeys(reply.Authoritative, prefix)
 		reply.Standing = h.newStanding(query, prefix, snapshot, narrowed)
+		reply.Requirements = h.newRequirements(reply.Standing, prefix, snapshot)
 		if query.Prefix.Len() < keyspace.BitCount { // else it is a health query, and a survey needs all keys
 			h.Member.RecordRead()
 			reply.Authoritative = narrowed

@@ -54,7 +54,14 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 		if suspects := h.listHeldSuspects(request.Keys); len(suspects) > 0 && request.NeedsRecords {
 			reply.Suspects = &suspects
 		}
+		if request.NeedsRecords {
+			reply.Dependencies = h.selectListed(h.Member.GetDependencies()).MapKeys(func(holder wire.PossibleHolder) keyspace.Set {
+				return holder.Keys.Intersect(request.Keys)
+			}).GetExtension()
+			reply.Departed = h.listDeparted(request.Keys).GetExtension()
+		}
 	}
+	h.recordDeparture(caller, request)
 	if request.IsUrgent {
 		h.expediteCopies(request.Keys)
 	}
@@ -80,6 +87,11 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 		if reply.Source != nil && reply.Source.Generation != h.Member.GetGeneration() {
 			reply.Source = nil
 		}
-		send(reply)
+		// A server that leaves waits for this reply. After a crash, the saved view decides which replicas are awaited.
+		if isHandoff := request.NeedsSource && !request.NeedsRecords; isHandoff && reply.Receipt.IsAcknowledged {
+			h.Member.SaveView(func() { send(reply) })
+		} else {
+			send(reply)
+		}
 	})
 }

@@ -12,9 +12,10 @@ import (
 // removals is the members of a past view that a coordinator has reported removed.
 // Once the region has split, no reader's view shows that for all of them.
 type removals struct {
-	// listed, suspectBits and epoch are as in wire.History, or zero before the first reply.
+	// listed, suspectBits, displaced and epoch are as in wire.History, or zero before the first reply.
 	listed      []bool
 	suspectBits []byte
+	displaced   wire.PossibleHolders
 	epoch       view.Epoch
 	// callTime is when the latest call for them ended, or 0.
 	callTime time.Duration
@@ -40,7 +41,7 @@ func (h *Holder) recordRemovals(past *pastView, reply *wire.History) {
 		past.memberKeys = nil
 	}
 	past.View = &reply.View
-	past.removals = removals{listed: reply.Listed, suspectBits: reply.SuspectBits, epoch: reply.CurrentEpoch, callTime: h.Router.Uptime()}
+	past.removals = removals{listed: reply.Listed, suspectBits: reply.SuspectBits, displaced: reply.Displaced.GetList(), epoch: reply.CurrentEpoch, callTime: h.Router.Uptime()}
 }
 
 // requireRemovals starts a refresh if a reader with the view of viewEpoch cannot use those of past.
@@ -51,8 +52,8 @@ func (h *Holder) requireRemovals(past *pastView, viewEpoch view.Epoch) {
 	}
 }
 
-// refreshRemovals fetches the removals of the past views that reach beyond the server's
-// region, one at a time. Each is due after a lease, or an epoch interval if it is outdated.
+// refreshRemovals fetches the removals of the past views that reach beyond the server's region,
+// or may have displaced servers, one at a time. Each is due after a lease, or an epoch interval if it is outdated.
 func (h *Holder) refreshRemovals() {
 	s, current, network := &h.history, h.Member.GetView(), h.Router.Network
 	if s.isRefreshing || current == nil || h.Member.HasLeft() {
@@ -66,7 +67,8 @@ func (h *Holder) refreshRemovals() {
 			dueTime = past.removals.callTime + network.EpochInterval
 		}
 		isWithinRegion := past.Prefix.Len() >= current.Prefix.Len() && past.Prefix.Overlaps(current.Prefix)
-		if !isWithinRegion && len(past.Members) > 0 && (next == nil || dueTime < nextTime) {
+		isNeeded := !isWithinRegion && len(past.Members) > 0 || len(current.ListRemoved(past.View)) > quorum.SpareCount
+		if isNeeded && (next == nil || dueTime < nextTime) {
 			next, nextTime = past, dueTime
 		}
 	}

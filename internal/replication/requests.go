@@ -39,6 +39,7 @@ func (s *session) sendRound(r *round) {
 		Salt:         r.salt,
 		Parts:        r.parts,
 		Purpose:      s.purpose,
+		Departure:    s.departureNotice,
 	}
 	if s.received == nil {
 		request.ViewDelta = s.viewDelta

@@ -60,6 +60,8 @@ type session struct {
 	onSplit func(sparseKeys keyspace.Set)
 	// getNeededKeys, if not nil, restricts local before each round.
 	getNeededKeys func() keyspace.Set
+	// departureNotice, if not nil, is sent with each round.
+	departureNotice *wire.Departure
 	// needsCredential sends credential at once, and not only after a refusal.
 	needsCredential bool
 
@@ -95,7 +97,8 @@ type outcome struct {
 	// source is the server's coverage from before the transfer, or nil.
 	source                   *wire.Source
 	pushedCount, pulledCount int
-	// suspects is those of the server's first reply.
+	// suspects and departed are those of the server's first reply.
+	departed wire.PossibleHolders
 	suspects wire.SuspectList
 	// comparedKeys is the keys for which the transfer is complete.
 	comparedKeys keyspace.Set
@@ -242,6 +245,11 @@ func (s *session) selectKeys(reply *wire.ReconcileReply) keyspace.Set {
 func (s *session) handleReply(r *round, reply *wire.ReconcileReply, sendTime time.Duration) {
 	if s.roundCount == 1 && s.needsSource && reply.Suspects != nil {
 		if s.outcome.suspects = *reply.Suspects; !s.isProbe && !s.proceed(s.inheritSuspects(*reply.Suspects)) {
+			return
+		}
+	}
+	if s.roundCount == 1 && s.needsSource && s.canPull {
+		if s.outcome.departed = reply.Departed.GetList(); !s.proceed(s.inheritDependencies(reply.Dependencies.GetList())) {
 			return
 		}
 	}

@@ -29,6 +29,12 @@ func checkReplySets(keys keyspace.Set, reply *wire.ReconcileReply) error {
 		}
 		sets = append(sets, reply.Suspects.ListKeys()...)
 	}
+	for _, holders := range []wire.PossibleHolders{reply.Dependencies.GetList(), reply.Departed.GetList()} {
+		if len(holders) > maxSourceCellCount {
+			return fmt.Errorf("the reply names %d other holders, expected at most %d", len(holders), maxSourceCellCount)
+		}
+		sets = append(sets, holders.ListKeys()...)
+	}
 	if reply.Source != nil {
 		cells, intervalCount := reply.Source.Coverage, 0
 		for _, cell := range cells {

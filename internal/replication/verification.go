@@ -45,6 +45,8 @@ type pullState struct {
 	runningCount int
 	// pulledKeys is where all its records are durable here, and refusedKeys where a quota refused some.
 	pulledKeys, refusedKeys keyspace.Set
+	// handedOffKeys is where it has stopped, and a pulled server had its records.
+	handedOffKeys keyspace.Set
 	// covered is what it vouched for in those sessions.
 	covered coverage.Map
 	// removalEpoch is when a source of another region was last seen to be no member, or 0.
@@ -130,6 +132,7 @@ func (h *Holder) pullForVerification(run *verifierRun, endpoint identity.Endpoin
 			return
 		case result.err == nil:
 			state.pulledKeys = state.pulledKeys.Union(result.comparedKeys)
+			h.countDeparted(run, result)
 		case h.verifier.run == run:
 			h.locateSource(run, endpoint.ID)
 		}
@@ -190,7 +193,7 @@ func (h *Holder) listVerificationSources(run *verifierRun) (sources []verificati
 		if source.pastKeys = keys; listed != nil || !v.Prefix.Contains(past.Member.Position()) && !quorum.IsRemovalCurrent(state.removalEpoch, v.Epoch) {
 			source.requiredKeys = source.requiredKeys.Union(keys)
 		} else if past.RestartEpoch > h.Member.GetHorizon() {
-			source.awaitedKeys, source.restartEpoch = keys.Subtract(h.Member.GetWaivedKeys(past.RestartEpoch)), past.RestartEpoch
+			source.awaitedKeys, source.restartEpoch = keys.Subtract(h.Member.GetWaivedKeys(past.RestartEpoch)).Subtract(state.handedOffKeys), past.RestartEpoch
 		}
 	}
 	return sources
@@ -220,10 +223,9 @@ func (h *Holder) newPullEvidence(run *verifierRun) *quorum.PullEvidence {
 			pull.Coverage = state.covered
 		}
 		switch {
-		case pending.Causes&membership.CauseWaiver != 0:
-		case pending.Causes&membership.CauseShrink != 0:
+		case pending.Causes == membership.CauseShrink:
 			evidence.RefusedKeys = evidence.RefusedKeys.Union(state.refusedKeys)
-		default: // full servers would otherwise wait for each other for ever, and block all joiners
+		case canDependOnSources(pending.Causes):
 			pull.PulledKeys = pull.PulledKeys.Union(state.refusedKeys)
 		}
 		evidence.Pulls = append(evidence.Pulls, pull)
@@ -231,12 +233,32 @@ func (h *Holder) newPullEvidence(run *verifierRun) *quorum.PullEvidence {
 	return evidence
 }
 
+// canDependOnSources reports whether a pull that a quota refuses counts as made, with its source
+// as a dependency. Full servers would otherwise wait for each other for ever, and block all joiners.
+func canDependOnSources(causes membership.Causes) bool {
+	return causes != membership.CauseShrink && causes&membership.CauseWaiver == 0
+}
+
+func (h *Holder) listRefusedSources(run *verifierRun, keys keyspace.Set) (refused wire.PossibleHolders) {
+	for _, source := range h.listVerificationSources(run) {
+		state := run.getSource(source.endpoint.ID)
+		if refusedKeys := state.refusedKeys.Subtract(state.pulledKeys).Intersect(keys); !refusedKeys.IsEmpty() {
+			refused = append(refused, wire.PossibleHolder{Endpoint: source.endpoint, Keys: refusedKeys, LastEpoch: h.Member.GetKnownEpoch()})
+		}
+	}
+	return refused
+}
+
 func (h *Holder) checkVerification() {
 	pending, run := h.Member.GetVerification(), h.verifier.run
 	if run == nil || run.generation != h.Member.GetGeneration() || run.shrinkEpoch != pending.ShrinkEpoch || !h.Member.CanCopy() {
 		return
 	}
-	h.Member.ConfirmCoverage(h.newPullEvidence(run).SelectVerified(pending.Keys, h.Member.GetView().Epoch))
+	verified := h.newPullEvidence(run).SelectVerified(pending.Keys, h.Member.GetView().Epoch)
+	if canDependOnSources(pending.Causes) && !verified.IsEmpty() {
+		h.addDependencies(h.listRefusedSources(run, verified))
+	}
+	h.Member.ConfirmCoverage(verified)
 	if h.Member.GetVerification().Keys.IsEmpty() {
 		h.verifier.run = nil
 	}

@@ -2,6 +2,7 @@ package replication
 
 import (
 	"errors"
+	"math"
 	"slices"
 	"time"
 
@@ -53,15 +54,34 @@ func (h *Holder) DescribeWriteError() string {
 	return h.writeError.Describe(h.Router, h.Router.Network.RepairInterval)
 }
 
-// newKeyQuotaFailure lists the records whose keys are full.
-func newKeyQuotaFailure(full *store.KeyQuotaError, records []record.Record) *wire.Failure {
+// newKeyQuotaFailure lists the records whose keys are full, each with a claim that the provider may renew instead. It blocks.
+func (h *Holder) newKeyQuotaFailure(full *store.KeyQuotaError, records []record.Record) *wire.Failure {
 	failure := wire.NewFailure(wire.FailureKeyQuota, "%v", full)
+	failure.StoredClaims = &wire.StoredClaimList{}
 	for index := range records {
 		if _, isFull := slices.BinarySearchFunc(full.Positions, records[index].Position, keyspace.Position.Compare); isFull {
 			failure.EntryIndexes = append(failure.EntryIndexes, index)
+			if stored := h.findEarliestRecord(records[index].Position, records[index].Entry.Claim.Provider); stored != nil {
+				claim := &stored.Entry.Claim
+				*failure.StoredClaims = append(*failure.StoredClaims, wire.StoredClaim{EntryIndex: index, Serial: claim.Serial, Signature: claim.Signature, Expiry: stored.Lease.Expiry})
+			}
 		}
 	}
 	return failure
+}
+
+// findEarliestRecord returns the record of provider at position that expires first, or nil. It blocks.
+func (h *Holder) findEarliestRecord(position keyspace.Position, provider identity.PeerID) (earliest *record.Record) {
+	lower, upper := record.NewID(position, record.ClaimID{Provider: provider}), record.NewID(position, record.ClaimID{Provider: provider, Serial: math.MaxUint64})
+	if err := h.Records.Scan(record.Range{Lower: lower[:], Upper: upper[:]}, 0, func(r *record.Record) bool {
+		if earliest == nil || r.Lease.Expiry < earliest.Lease.Expiry {
+			earliest = r
+		}
+		return true
+	}); err != nil {
+		return nil
+	}
+	return earliest
 }
 
 // Reserve admits a provider's Stores. Other requests need no admission.
@@ -95,6 +115,15 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, reply func(wire.
 	if send = Admit(&h.writeLoad, requestLoad+len(request.Batch.Entries)+len(request.Batch.Leases), maxWriteLoad, send); send == nil {
 		return
 	}
+	write := func() { h.storeBatch(caller, request, isProvider, send) }
+	if isProvider && len(request.Batch.Entries) > 0 {
+		h.checkListing(send, write)
+	} else {
+		write()
+	}
+}
+
+func (h *Holder) storeBatch(caller host.Caller, request *wire.Store, isProvider bool, send func(wire.Message)) {
 	if isProvider {
 		h.noteBulkWork(len(request.Batch.Entries))
 	}
@@ -114,7 +143,7 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, reply func(wire.
 			err = wire.NewFailure(wire.FailureInvalid, "%v", defect)
 		}
 		if full, isKeyQuota := errors.AsType[*store.KeyQuotaError](err); isKeyQuota {
-			err = newKeyQuotaFailure(full, records)
+			err = h.newKeyQuotaFailure(full, records)
 		}
 	}, func() {
 		if err != nil {

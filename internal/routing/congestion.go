@@ -36,13 +36,18 @@ func (p *pathDelay) subtractFrom(delay time.Duration, isIdle bool) time.Duration
 	return max(delay-p.estimate, 0)
 }
 
+func (p *pathDelay) add(increase time.Duration) {
+	p.estimate += increase
+	p.recentMean = max(p.recentMean, p.estimate)
+}
+
 // recordQueueDelay sets reply.QueueDelay, and steers the limiter by it.
 func (r *Router) recordQueueDelay(server identity.Endpoint, reply *Reply) {
 	if r.isRelayed(server) {
 		return
 	}
 	isSaturated := reply.Threshold > 0 || r.Limiter.HasSaturatedServers()
-	isIdle := r.Limiter.IsAtMinimum() && !isSaturated
+	isIdle := r.Limiter.IsAtMinimum() && !isSaturated && !r.Limiter.IsProbingPath()
 	delay, isKnown := r.latencies.measureQueueDelay(server, reply.RoundTrip, isIdle)
 	if isKnown {
 		delay = r.pathDelay.subtractFrom(delay, isIdle)
@@ -57,6 +62,7 @@ func (r *Router) recordQueueDelay(server identity.Endpoint, reply *Reply) {
 	}
 	if reply.QueueDelay = delay; wire.IsAwaited(reply.Query) {
 		r.Limiter.AddReply(delay, reply.Threshold)
+		r.pathDelay.add(r.Limiter.AddPathSample(reply.SendTime, delay))
 	}
 }
 

@@ -37,6 +37,7 @@ func (r *Router) ReportSilence(startTime time.Duration) {
 }
 
 func (r *Router) probeKeyspace() {
+	sendTime := r.Uptime()
 	for part := range 1 << spreadProbeBitCount {
 		prefix := keyspace.NewPrefix(keyspace.Position{byte(part << (8 - spreadProbeBitCount))}, spreadProbeBitCount)
 		for _, e := range r.getSpace(keyspace.BaseVersion).table.findClosest(keyspace.NewRandomPosition(r.Random(), prefix), 1, (*entry).isResponsive) {
@@ -46,7 +47,8 @@ func (r *Router) probeKeyspace() {
 	r.AfterFunc(r.Limiter.RoundTrip+flow.PromptDelay, func() {
 		c := &r.silenceCause
 		for _, startTime := range c.silentTimes {
-			if c.promptTime <= startTime {
+			// A prompt probe also explains a silence that began after it was sent.
+			if c.promptTime <= startTime && c.promptTime < sendTime {
 				c.nextProbeTime = r.Uptime() + r.Network.RequestTimeout
 				r.Limiter.AddRefusal()
 			}

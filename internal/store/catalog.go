@@ -25,6 +25,13 @@ type Catalog interface {
 	Add(multihashes [][]byte, firstSerial uint64, state []byte) ([]uint64, error)
 	// Remove deletes the multihashes and returns how many were present.
 	Remove(multihashes [][]byte) (int, error)
+	// Withdraw is Remove. Unless expiry is 0, it keeps the items for ListWithdrawn, atomically.
+	Withdraw(multihashes [][]byte, expiry int64) (int, error)
+	// ListWithdrawn returns up to maxCount items that have one expiry, in ascending order
+	// of expiry and then serial, from minExpiry and minSerial onwards.
+	ListWithdrawn(minExpiry int64, minSerial uint64, maxCount int) (items []Provided, expiry int64, err error)
+	// DeleteWithdrawn takes items of a result of ListWithdrawn.
+	DeleteWithdrawn(expiry int64, items []Provided) error
 	// UpdateIndex applies a bounded number of earlier changes to the order of
 	// scheme, and reports whether none is left. The catalog may have been written
 	// by software that lacks scheme.

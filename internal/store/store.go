@@ -86,6 +86,9 @@ type Records interface {
 	// without a lease, in ascending order. It reads only an index. An ID is valid
 	// only during its visit.
 	ScanProviderIDs(provider identity.PeerID, bounds record.Range, visit func(*record.ID) bool) error
+	// ListLongestLeases returns, for up to maxCount address lists of provider, the stored
+	// lease that outlasts the others with that list, in descending order of sequence.
+	ListLongestLeases(provider identity.PeerID, maxCount int) ([]*record.Lease, error)
 	// NewSummaryReader reads the hashes of what Scan would visit at the positions
 	// in keys, at a cost that follows the changes since earlier readers.
 	NewSummaryReader(keys keyspace.Set, cutoff int64) *summary.Reader

@@ -27,7 +27,7 @@ const (
 	tick = 100 * time.Microsecond
 )
 
-// identityProof binds an ephemeral key to the caller's id.
+// identityProof binds a session to the caller's id.
 type identityProof struct {
 	id        identity.PeerID
 	signature identity.Signature

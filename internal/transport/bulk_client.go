@@ -11,9 +11,9 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
-// runTransfer writes the offer's ticket and upload to a new stream, and reads
+// runTransfer writes the offer's ticket, its binding and upload to a new stream, and reads
 // downloadSize bytes and the end of the stream.
-func (b *bulkTransport) runTransfer(ctx context.Context, to identity.Endpoint, offer transferOffer, upload []byte, downloadSize int) ([]byte, error) {
+func (b *bulkTransport) runTransfer(ctx context.Context, to identity.Endpoint, session *sessionSecrets, offer transferOffer, upload []byte, downloadSize int) ([]byte, error) {
 	entry, isNew, err := b.outbound.acquireEntry(connectionKey{to, offer.bootID})
 	if err != nil {
 		return nil, err
@@ -34,6 +34,10 @@ func (b *bulkTransport) runTransfer(ctx context.Context, to identity.Endpoint, o
 	if entry.err != nil {
 		return nil, fmt.Errorf("dial QUIC: %w", entry.err)
 	}
+	binding, err := session.computeTicketBinding(entry.conn, offer.ticket)
+	if err != nil {
+		return nil, fmt.Errorf("bind the ticket to the QUIC connection: %w", err)
+	}
 	size := int64(len(upload) + downloadSize)
 	if err := b.outboundBytes.Acquire(ctx, size); err != nil {
 		return nil, err
@@ -45,7 +49,7 @@ func (b *bulkTransport) runTransfer(ctx context.Context, to identity.Endpoint, o
 	}
 	defer resetStream(stream)
 	defer context.AfterFunc(ctx, func() { resetStream(stream) })()
-	if err := writeStream(stream, offer.ticket[:], upload); err != nil {
+	if err := writeStream(stream, offer.ticket[:], binding, upload); err != nil {
 		return nil, err
 	}
 	return readStream(stream, downloadSize)

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/hmac"
 	"io"
 	"net"
 	"time"
@@ -18,6 +19,7 @@ const (
 
 // inboundTransfer is a download, or an upload of uploadSize bytes.
 type inboundTransfer struct {
+	session      *sessionSecrets
 	download     []byte
 	uploadSize   int
 	acceptUpload func(payload []byte)
@@ -88,7 +90,7 @@ func (b *bulkTransport) serveStream(entry *poolEntry, stream *quic.Stream) bool 
 		return false
 	}
 	transfer := b.findTransfer(t)
-	if transfer == nil {
+	if transfer == nil || !verifyTicketBinding(entry.conn, stream, transfer.session, t) {
 		return false
 	}
 	// Waiting for capacity would deadlock: this stream's unread bytes occupy the
@@ -109,4 +111,15 @@ func (b *bulkTransport) serveStream(entry *poolEntry, stream *quic.Stream) bool 
 		transfer.acceptUpload(upload)
 	}
 	return writeStream(stream, transfer.download) == nil
+}
+
+// verifyTicketBinding reads the binding of t from stream.
+func verifyTicketBinding(conn *quic.Conn, stream *quic.Stream, session *sessionSecrets, t ticket) bool {
+	expected, err := session.computeTicketBinding(conn, t)
+	if err != nil {
+		return false
+	}
+	binding := make([]byte, len(expected))
+	_, err = io.ReadFull(stream, binding)
+	return err == nil && hmac.Equal(binding, expected)
 }

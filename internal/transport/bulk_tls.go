@@ -8,14 +8,16 @@ import (
 	"fmt"
 	"sync"
 
+	"github.com/quic-go/quic-go"
+
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
-// newTLSConfig binds a connection to the format version and the network by ALPN.
+// newTLSConfig binds a connection to the network by ALPN.
 func newTLSConfig(network identity.NetworkID) *tls.Config {
 	return &tls.Config{
 		MinVersion:             tls.VersionTLS13,
-		NextProtos:             []string{fmt.Sprintf("wayfern/%d/%s", formatVersion, network)},
+		NextProtos:             []string{fmt.Sprintf("wayfern/1/%s", network)},
 		CurvePreferences:       []tls.CurveID{tls.X25519},
 		SessionTicketsDisabled: true,
 	}
@@ -46,4 +48,16 @@ func newClientTLSConfig(network identity.NetworkID, id identity.PeerID) *tls.Con
 		return nil
 	}
 	return config
+}
+
+// computeTicketBinding returns the MAC that follows t on a stream of conn. Whoever poses as
+// the server with its stolen key learns t, but cannot use it on a connection of their own.
+// The result is empty in a legacy session.
+func (s *sessionSecrets) computeTicketBinding(conn *quic.Conn, t ticket) ([]byte, error) {
+	if s.isLegacy {
+		return nil, nil
+	}
+	state := conn.ConnectionState().TLS
+	exported, err := state.ExportKeyingMaterial("EXPORTER-wayfern-ticket", t[:], len(t))
+	return computeMAC(s.transferKey[:], exported), err
 }

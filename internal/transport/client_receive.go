@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"net/netip"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
@@ -12,21 +13,25 @@ import (
 const maxRetryCount = 4
 
 // handlePacket processes a response packet and reports whether it is well-formed.
-func (c *client) handlePacket(header *packetHeader, packet []byte) bool {
+func (c *client) handlePacket(header *packetHeader, packet []byte, from netip.AddrPort) bool {
+	if header.isLegacy && header.call.getSequence() == 0 {
+		c.handleHandshakeResponse(packet, from)
+		return true
+	}
 	c.mutex.Lock()
 	call := c.calls[header.call]
-	if call != nil && call.packetCount == 0 {
-		call = nil // its session may have no key yet
-	} else if call != nil && header.packetType == shortResponseType {
+	if call == nil || call.packetCount == 0 { // late or duplicate, or its session has no key
+		c.mutex.Unlock()
+		return true
+	}
+	session := call.session
+	if header.packetType == shortResponseType {
 		header.token = call.sentToken
 	}
 	c.mutex.Unlock()
-	if call == nil {
-		return true // late or duplicate
-	}
 	scratch := newFlight()
 	defer scratch.release()
-	if header.token == (addressToken{}) || !openPacket(call.session.key.getAEAD(), header, packet, &scratch.response) {
+	if header.token == (addressToken{}) || !openPacket(session.key.getAEAD(), header, packet, &scratch.response) {
 		return false
 	}
 	c.mutex.Lock()
@@ -59,7 +64,7 @@ const (
 
 // applyResponse needs the lock.
 func (c *client) applyResponse(call *outboundCall, header *packetHeader, body *responseBody) clientAction {
-	if call.isFinished {
+	if call.isFinished || call.getID() != header.call { // a reset may have moved it
 		return actionNone
 	}
 	isLate := body.timestamp == 0 || body.kind == kindPending
@@ -164,12 +169,13 @@ func (c *client) startTransfer(call *outboundCall, offer transferOffer, isDownlo
 	call.stopTransfer()
 	ctx, cancel := context.WithCancel(context.Background())
 	call.ticket, call.isDownloading, call.cancelTransfer = offer.ticket, isDownload, cancel
+	session := &call.session.sessionSecrets
 	c.bulk.startGoroutine(func() {
 		upload, downloadSize := call.payload, 0
 		if isDownload {
 			upload, downloadSize = nil, offer.payloadSize
 		}
-		reply, err := c.bulk.runTransfer(ctx, call.to, offer, upload, downloadSize)
+		reply, err := c.bulk.runTransfer(ctx, call.to, session, offer, upload, downloadSize)
 		if err == nil && isDownload {
 			c.finishCall(call, reply, nil)
 		} else if c.recordTransferResult(ctx, call, err) {

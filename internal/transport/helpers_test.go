@@ -8,6 +8,7 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -73,6 +74,8 @@ type testPeer struct {
 	endpoint identity.Endpoint
 	conn     *filteredConn
 
+	allowsLegacyFormat atomic.Bool
+
 	mutex    sync.Mutex
 	requests []Request
 }
@@ -102,7 +105,7 @@ func openTransport(t testing.TB, config Config) (*Transport, identity.Endpoint) 
 func openPeerAt(t testing.TB, key identity.Key, address netip.AddrPort) *testPeer {
 	t.Helper()
 	peer := &testPeer{key: key, conn: &filteredConn{PacketConn: listenUDP(t, address)}}
-	peer.Transport, peer.endpoint = openTransport(t, Config{Key: key, Network: testNetwork, Conn: peer.conn})
+	peer.Transport, peer.endpoint = openTransport(t, Config{Key: key, Network: testNetwork, Conn: peer.conn, AllowsLegacyFormat: peer.allowsLegacyFormat.Load})
 	peer.SetHandler(func(request Request) {
 		peer.recordRequest(request)
 		replyToRequest(request)
@@ -207,7 +210,7 @@ func waitUntil(t testing.TB, description string, isSatisfied func() bool) {
 func injectPackets(transport *Transport, address netip.AddrPort, packets ...[]byte) {
 	for _, packet := range packets {
 		transport.handlePacket(slices.Clone(packet), address)
-		for !transport.server.agreements.workers.IsIdle() || !transport.server.proofs.workers.IsIdle() {
+		for !transport.server.agreements.workers.IsIdle() || !transport.server.proofs.workers.IsIdle() || !transport.client.acceptances.workers.IsIdle() {
 			time.Sleep(50 * time.Microsecond)
 		}
 	}
@@ -220,6 +223,9 @@ func sealPacket(key *sessionKey, header packetHeader, body codec.Value) []byte {
 	return f.buffer
 }
 
-func newRequestHeader(session *outboundSession, sequence uint16) packetHeader {
-	return packetHeader{packetType: longRequestType, call: newCallID(session.id, sequence), ephemeral: session.ephemeral.public}
+// getSession returns the session that p's next call to server would use.
+func (p *testPeer) getSession(server *testPeer) *outboundSession {
+	p.client.mutex.Lock()
+	defer p.client.mutex.Unlock()
+	return p.client.sessions.getSession(server.endpoint, time.Now())
 }

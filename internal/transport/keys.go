@@ -8,7 +8,6 @@ import (
 	"crypto/sha256"
 	"crypto/sha512"
 	"errors"
-	"sync"
 	"sync/atomic"
 
 	"filippo.io/edwards25519"
@@ -31,8 +30,9 @@ var (
 
 var errLowOrderPoint = errors.New("the public key has low order")
 
-// sessionID is a hash of the network, the server and the ephemeral key. It lets
-// a server reject a misdirected packet without public-key work.
+// sessionID names a session or a handshake. That of a handshake or a legacy session is a
+// hash of the network, the server and the ephemeral key. It lets a server reject a
+// misdirected packet without public-key work.
 type sessionID [8]byte
 
 // sessionKey is the AES-128-GCM key of both directions, whose nonces are disjoint.
@@ -88,24 +88,28 @@ func (s *sessionContext) computeVersionID(version byte) sessionID {
 	return sessionID(digest[:])
 }
 
-// deriveKey does one X25519 operation, with either side's private key and the
-// other side's public key.
+// deriveKey sets the key of a legacy session. It does one X25519 operation, with either
+// side's private key and the other side's public key.
 func (s *sessionContext) deriveKey(key *sessionKey, private, public *x25519.Key) error {
 	var shared x25519.Key
 	if !x25519.Shared(&shared, private, public) {
 		return errLowOrderPoint
 	}
-	secret, err := hkdf.Key(sha256.New, shared[:], nil, string(s.newPreimage("transport/key")), len(key.secret))
+	secret, err := hkdf.Key(sha256.New, shared[:], nil, string(s.newVersionPreimage("transport/key", legacyFormatVersion)), len(key.secret))
 	copy(key.secret[:], secret)
 	return err
 }
 
-func (s *sessionContext) deriveClientKey(key *sessionKey, private *x25519.Key) error {
-	point, err := new(edwards25519.Point).SetBytes(s.server[:])
+// convertPublicKey returns the X25519 form of id (RFC 7748, section 4.1).
+func convertPublicKey(id identity.PeerID) (x25519.Key, error) {
+	point, err := new(edwards25519.Point).SetBytes(id[:])
 	if err != nil {
-		return err
+		return x25519.Key{}, err
 	}
-	return s.deriveKey(key, private, (*x25519.Key)(point.BytesMontgomery()))
+	if new(edwards25519.Point).MultByCofactor(point).Equal(edwards25519.NewIdentityPoint()) == 1 {
+		return x25519.Key{}, errLowOrderPoint
+	}
+	return x25519.Key(point.BytesMontgomery()), nil
 }
 
 // convertPrivateKey returns the X25519 form of key (RFC 8032, section 5.1.5).
@@ -114,12 +118,8 @@ func convertPrivateKey(key identity.Key) x25519.Key {
 	return x25519.Key(digest[:])
 }
 
-// ephemeralKey is a client's key pair for at most one session with each server.
-type ephemeralKey struct {
-	private, public x25519.Key
-	signing         sync.Once
-	proof           *identityProof
-}
+// ephemeralKey is a client's key pair for one legacy session.
+type ephemeralKey struct{ private, public x25519.Key }
 
 func newEphemeralKey() *ephemeralKey {
 	k := &ephemeralKey{}
@@ -128,13 +128,19 @@ func newEphemeralKey() *ephemeralKey {
 	return k
 }
 
-// getProof signs on its first call. The proof names no server: a server that
-// receives it cannot use it elsewhere, because it lacks the private key.
-func (k *ephemeralKey) getProof(network identity.NetworkID, key identity.Key) *identityProof {
-	k.signing.Do(func() { k.proof = &identityProof{key.ID(), key.Sign(newProofPreimage(network, &k.public))} })
-	return k.proof
+// sessionSecrets is the result of a key agreement, which is constant and equal on both sides.
+type sessionSecrets struct {
+	id  sessionID
+	key sessionKey
+	// binding is the handshake hash, or the ephemeral public key of a legacy session.
+	binding [32]byte
+	// transferKey binds the session's QUIC transfers to their connection.
+	transferKey [16]byte
+	isLegacy    bool
 }
 
-func newProofPreimage(network identity.NetworkID, ephemeral *x25519.Key) []byte {
-	return (&sessionContext{network: network, ephemeral: *ephemeral}).newPreimage("transport/proof")
+// newProofPreimage returns what a caller signs. The handshake hash covers the server's
+// id and both ephemeral keys, so the proof is valid in no other session.
+func (s *sessionSecrets) newProofPreimage(network identity.NetworkID) []byte {
+	return (&sessionContext{network: network, ephemeral: s.binding}).newVersionPreimage("transport/proof", getFormatVersion(s.isLegacy))
 }

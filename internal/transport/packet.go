@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	formatVersion = 1
+	formatVersion = 2
 	// The first byte of a datagram is 00vvvvrl: format version, response and long header.
+	// Version 0 has the version refusal, the acceptance and the reset.
 	shortRequestType  = formatVersion << 2
 	longRequestType   = shortRequestType | 1
 	shortResponseType = shortRequestType | 2
@@ -28,6 +29,13 @@ const (
 	shortResponseHeaderSize = 1 + len(callID{}) + 4
 	longResponseHeaderSize  = shortResponseHeaderSize + len(addressToken{})
 )
+
+func getFormatVersion(isLegacy bool) byte {
+	if isLegacy {
+		return legacyFormatVersion
+	}
+	return formatVersion
+}
 
 // callID is a sessionID and a big-endian sequence number.
 type callID [10]byte
@@ -48,6 +56,8 @@ type packetHeader struct {
 	packetType byte
 	// isSealed adds sealedBit to the encoded type.
 	isSealed bool
+	// isLegacy puts legacyFormatVersion into the encoded type.
+	isLegacy bool
 	call     callID
 	// counter numbers the request packets of a call, or the response packets
 	// of a session instance.
@@ -65,7 +75,7 @@ func (h *packetHeader) getSize() int {
 }
 
 func (h *packetHeader) appendTo(buffer []byte) []byte {
-	first := h.packetType
+	first := getFormatVersion(h.isLegacy)<<2 | h.packetType&3
 	if h.isSealed {
 		first |= sealedBit
 	}
@@ -88,6 +98,9 @@ func (h *packetHeader) appendTo(buffer []byte) []byte {
 func parseHeader(packet []byte) (packetHeader, bool) { return parseHeaderAs(packet, packet[0]) }
 
 func parseHeaderAs(packet []byte, packetType byte) (h packetHeader, isValid bool) {
+	if h.isLegacy = packetType>>2 == legacyFormatVersion; h.isLegacy {
+		packetType = shortRequestType | packetType&3
+	}
 	if h.packetType = packetType; h.packetType&^3 != shortRequestType || len(packet) < h.getSize()+tagSize {
 		return h, false
 	}
@@ -103,7 +116,7 @@ func parseHeaderAs(packet []byte, packetType byte) (h packetHeader, isValid bool
 }
 
 // getNonce is unique under the session key. The client never repeats a sequence
-// number and counter. A server that derives the key again restarts its counter,
+// number and counter. A server that derives a legacy key again restarts its counter,
 // but issues other tokens.
 func (h *packetHeader) getNonce() (nonce [12]byte) {
 	if h.isRequest() {

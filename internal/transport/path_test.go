@@ -101,14 +101,16 @@ func TestAddressFamilies(t *testing.T) {
 	}
 }
 
-// The server never hears the client after its first flight.
-func TestFirstContactTakesOneRoundTrip(t *testing.T) {
-	for _, options := range []CallOptions{{ExpectedReplySize: 4000}, {Authenticated: true, Replayable: true, ExpectedReplySize: 4000}} {
+// The server never hears the client after its initiation and its first flight.
+func TestFirstContactTakesTwoRoundTrips(t *testing.T) {
+	for _, options := range callOptionSets {
 		for _, size := range []int{100, maxFlightLength * requestFragmentSize} {
 			client, server := openPeer(t), openPeer(t)
-			remainingCount := max(2, size/requestFragmentSize)
-			client.conn.setFilter(func(_ []byte, send func()) {
-				if remainingCount--; remainingCount >= 0 {
+			remainingCount := max(1, size/requestFragmentSize)
+			client.conn.setFilter(func(packet []byte, send func()) {
+				if packet[0] == longRequestType {
+					send()
+				} else if remainingCount--; remainingCount >= 0 {
 					send()
 				}
 			})

@@ -12,14 +12,16 @@ import (
 	"github.com/wayfern/wayfern/internal/transport/udp"
 )
 
-// A sealed message is one packet of any size with a long header, which a relay
+// A sealed message is one packet of any size, which a relay
 // carries as a payload. This bit in the associated data keeps the relay from
 // passing it off as a datagram, or a datagram as a sealed message.
 const sealedBit = 0x80
 
 var (
-	// ErrSealAgain reports that a sealed request lacked the token that its reply brought.
-	ErrSealAgain = errors.New("the sealed request lacked the server's token")
+	// ErrSealAgain reports that a request did not run for lack of a session or a token.
+	// One call gets it at most three times unless the server loses another session:
+	// for a reset, an acceptance and a token.
+	ErrSealAgain = errors.New("the sealed request lacked a session or the server's token")
 	// ErrNotAuthentic reports a sealed reply that does not answer the request.
 	ErrNotAuthentic = errors.New("the sealed reply is not authentic")
 )
@@ -56,15 +58,56 @@ func sealMessage(key *sessionKey, header packetHeader, body codec.Value) []byte 
 	return f.buffer
 }
 
-func parseSealedHeader(sealed []byte, packetType byte) (header packetHeader, isValid bool) {
-	if len(sealed) == 0 || sealed[0] != packetType|sealedBit {
+func parseSealedHeader(sealed []byte) (header packetHeader, isValid bool) {
+	if len(sealed) == 0 || sealed[0]&sealedBit == 0 {
 		return header, false
 	}
-	return parseHeaderAs(sealed, packetType)
+	return parseHeaderAs(sealed, sealed[0]&^sealedBit)
+}
+
+// sealInitiation is Seal without a session. open establishes one and returns ErrSealAgain.
+func (c *client) sealInitiation(to identity.Endpoint) (sealed []byte, open func(sealed []byte) ([]byte, error), err error) {
+	handshake := &outboundHandshake{to: to, allowsLegacyFormat: c.allowsLegacyFormat(), isSealed: true}
+	if err := handshake.preparePacket(c.network); err != nil {
+		return nil, nil, err
+	}
+	return handshake.packet, func(sealed []byte) ([]byte, error) {
+		session, token := handshake.readResponse(sealed)
+		if session == nil {
+			return nil, ErrNotAuthentic
+		}
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		if now := time.Now(); c.selectSession(to, now).handshake != nil {
+			session.sealedToken = token
+			c.sessions.addSession(to, session, now)
+		}
+		return nil, ErrSealAgain
+	}, nil
+}
+
+// openSealed decrypts a request into body and returns its session. Otherwise it returns
+// an acceptance, a reset, or nil for an invalid request.
+func (s *server) openSealed(sealed []byte, body *sealedRequest) (session *inboundSession, controlPacket []byte) {
+	header, isValid := parseSealedHeader(sealed)
+	id, now := sessionID(header.call[:]), time.Now()
+	switch {
+	case !isValid:
+		return nil, s.acceptInitiation(sealed, netip.AddrPort{})
+	case !header.isRequest() || header.isLegacy != (header.packetType == longRequestType):
+		return nil, nil
+	case hasUpgradeBit(&header.ephemeral):
+		return nil, s.answerUpgradedClient(&header, sealed, body, &body.requestBody, netip.AddrPort{})
+	case header.isLegacy && !s.allowsLegacyFormat():
+		return nil, nil
+	case !header.isLegacy && s.getSession(id, now) == nil:
+		return nil, newReset(header.call, s.computeResetToken(id))
+	}
+	return s.openHandshake(&header, sealed, body, now), nil
 }
 
 // Seal returns a request for Transport.ServeSealed of to, in the session of direct
-// calls. It may do a key agreement. open modifies its argument.
+// calls, or else an initiation. It and open may do a key agreement. open modifies its argument.
 func (t *Transport) Seal(to identity.Endpoint, payload []byte, options CallOptions) (sealed []byte, open func(sealed []byte) ([]byte, error), err error) {
 	if err := checkPayloadSize(payload); err != nil {
 		return nil, nil, err
@@ -73,28 +116,35 @@ func (t *Transport) Seal(to identity.Endpoint, payload []byte, options CallOptio
 	to.Address = udp.UnmapAddress(to.Address)
 	c.mutex.Lock()
 	session := c.selectSession(to, time.Now())
-	header := packetHeader{packetType: longRequestType, call: newCallID(session.id, session.callCount), ephemeral: session.ephemeral.public}
+	if session.handshake != nil {
+		c.mutex.Unlock()
+		return c.sealInitiation(to)
+	}
+	header := session.newRequestHeader(session.callCount, true)
 	request := sealedRequest{requestBody{
 		isAuthenticated: options.Authenticated, isReplayable: options.Replayable, isPoll: true, token: session.sealedToken,
 		timeout: convertTimeout(options.Timeout), payloadSize: len(payload),
 	}, payload}
 	session.callCount++
+	c.recordSealedRequest(session, time.Now())
 	c.mutex.Unlock()
-	if err := session.agreeKey(c.network, to.ID); err != nil {
-		return nil, nil, err
-	}
 	if options.Authenticated {
-		request.proof = session.ephemeral.getProof(c.network, c.key)
+		request.proof = session.getProof(c.network, c.key)
 	}
 	return sealMessage(&session.key, header, &request), func(sealed []byte) ([]byte, error) {
 		var reply sealedReply
-		response, isValid := parseSealedHeader(sealed, longResponseType)
-		if !isValid || response.call != header.call || !openPacket(session.key.getAEAD(), &response, sealed, &reply) {
+		response, isValid := parseSealedHeader(sealed)
+		isReset := session.isResetBy(sealed, header.call)
+		if !isReset && (!isValid || response.packetType != longResponseType || response.call != header.call || !openPacket(session.key.getAEAD(), &response, sealed, &reply)) {
 			return nil, ErrNotAuthentic
 		}
 		c.mutex.Lock()
 		defer c.mutex.Unlock()
-		if session.sealedToken = response.token; reply.needsToken {
+		if isReset {
+			session.isLost = true
+			return nil, ErrSealAgain
+		}
+		if session.sealedToken, session.sealTime = response.token, (time.Time{}); reply.needsToken {
 			return nil, ErrSealAgain
 		}
 		return reply.payload, nil
@@ -107,14 +157,14 @@ func (t *Transport) Seal(to identity.Endpoint, payload []byte, options CallOptio
 func (t *Transport) ServeSealed(origin netip.AddrPort, sealed []byte, reply func(sealed []byte)) {
 	s, handler := t.server, t.server.getHandler()
 	var body sealedRequest
-	header, isValid := parseSealedHeader(sealed, longRequestType)
-	if !isValid || handler == nil {
+	if handler == nil {
 		reply(nil)
 		return
 	}
-	session := s.openHandshake(&header, sealed, &body, time.Now())
+	header, _ := parseSealedHeader(sealed) // openSealed checks it
+	session, controlPacket := s.openSealed(sealed, &body)
 	if session == nil || body.isAuthenticated && (body.proof == nil || !s.acceptProof(session, body.proof)) {
-		reply(nil)
+		reply(controlPacket)
 		return
 	}
 	// The token is that of no address, so that a relay's word validates no datagram.
@@ -123,7 +173,7 @@ func (t *Transport) ServeSealed(origin netip.AddrPort, sealed []byte, reply func
 		if end := session.responseCount.Add(1); end > math.MaxUint32 {
 			reply(nil) // the instance has used up its nonces
 		} else {
-			reply(sealMessage(&session.key, packetHeader{packetType: longResponseType, call: header.call, counter: uint32(end - 1), token: token}, response))
+			reply(sealMessage(&session.key, packetHeader{packetType: longResponseType, isLegacy: session.isLegacy, call: header.call, counter: uint32(end - 1), token: token}, response))
 		}
 	}
 	if body.isAuthenticated && !body.isReplayable && body.token != token {

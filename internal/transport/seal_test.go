@@ -25,17 +25,56 @@ func serveSealed(server *testPeer, sealed []byte) (reply []byte) {
 	return reply
 }
 
+// runSealedHandshake gives client a session with server, without any datagram.
+func runSealedHandshake(t *testing.T, client, server *testPeer) {
+	t.Helper()
+	sealed, open := mustSeal(t, client, server, nil, CallOptions{})
+	if _, err := open(serveSealed(server, sealed)); !errors.Is(err, ErrSealAgain) {
+		t.Fatalf("error without a session is %v, expected ErrSealAgain", err)
+	}
+}
+
+// checkSealedCall repeats a call after ErrSealAgain, and returns the sealed requests.
+func checkSealedCall(t *testing.T, client, server *testPeer, options CallOptions) (requests [][]byte) {
+	t.Helper()
+	payload, result := newPayload(40, 40), callResult{err: ErrSealAgain}
+	for len(requests) < 4 && errors.Is(result.err, ErrSealAgain) {
+		sealed, open := mustSeal(t, client, server, payload, options)
+		requests = append(requests, sealed)
+		result.reply, result.err = open(serveSealed(server, sealed))
+	}
+	checkResult(t, payload, result)
+	return requests
+}
+
+func TestSealedCallSurvivesRestart(t *testing.T) {
+	for _, allowsLegacyFormat := range []bool{false, true} {
+		client, server := openPeer(t), openPeer(t)
+		client.allowsLegacyFormat.Store(allowsLegacyFormat)
+		for _, options := range callOptionSets {
+			checkSealedCall(t, client, server, options)
+			checkRequestCount(t, server, 1)
+			server = server.restartAt(t, server.Address())
+		}
+	}
+}
+
 func TestRelayCanNeitherReadNorChangeACall(t *testing.T) {
 	client, server, other := openPeer(t), openPeer(t), openPeer(t)
 	payload, options := newPayload(40, 40), CallOptions{Authenticated: true, Replayable: true}
+	runSealedHandshake(t, client, server)
+	isAccepted := func(server *testPeer, sealed []byte) bool {
+		reply := serveSealed(server, sealed)
+		return reply != nil && reply[0] != resetType || len(server.getRequests()) > 0
+	}
 	sealed, open := mustSeal(t, client, server, payload, options)
 	for index := range sealed {
 		changed := slices.Clone(sealed)
-		if changed[index] ^= 1; serveSealed(server, changed) != nil || serveSealed(server, sealed[:index]) != nil {
+		if changed[index] ^= 1; isAccepted(server, changed) || isAccepted(server, sealed[:index]) {
 			t.Fatalf("the request was accepted with byte %d changed or cut off", index)
 		}
 	}
-	if serveSealed(other, sealed) != nil {
+	if isAccepted(other, sealed) {
 		t.Fatal("another server accepted the request")
 	}
 	reply := serveSealed(server, sealed)
@@ -43,7 +82,7 @@ func TestRelayCanNeitherReadNorChangeACall(t *testing.T) {
 		t.Error("a sealed message has a payload or the caller's id in plain form")
 	}
 	otherSealed, _ := mustSeal(t, client, server, payload, options)
-	forgeries := [][]byte{nil, sealed, serveSealed(server, otherSealed)}
+	forgeries := [][]byte{nil, sealed, serveSealed(server, otherSealed), serveSealed(other, sealed)}
 	for index := range reply {
 		forgeries = append(forgeries, slices.Clone(reply))
 		forgeries[len(forgeries)-1][index] ^= 1
@@ -63,6 +102,8 @@ func TestRelayCanNeitherReadNorChangeACall(t *testing.T) {
 func TestRelayCannotReplayACall(t *testing.T) {
 	client, server := openPeer(t), openPeer(t)
 	payload, options := newPayload(12, 1), CallOptions{Authenticated: true}
+	runSealedHandshake(t, client, server)
+	client.getSession(server).sealedToken = addressToken{} // as after a direct handshake
 	sealed, open := mustSeal(t, client, server, payload, options)
 	if _, err := open(serveSealed(server, sealed)); !errors.Is(err, ErrSealAgain) {
 		t.Fatalf("error without a token is %v, expected ErrSealAgain", err)
@@ -71,7 +112,7 @@ func TestRelayCannotReplayACall(t *testing.T) {
 	reply, err := open(serveSealed(server, sealed))
 	checkResult(t, payload, callResult{reply, err})
 	serveSealed(server, sealed)
-	injectPackets(server.Transport, client.endpoint.Address, append([]byte{longRequestType}, sealed[1:]...))
+	injectPackets(server.Transport, client.endpoint.Address, append([]byte{shortRequestType}, sealed[1:]...))
 	checkRequestCount(t, server, 1)
 	restarted := server.restartAt(t, server.endpoint.Address)
 	serveSealed(restarted, sealed)
@@ -80,8 +121,10 @@ func TestRelayCannotReplayACall(t *testing.T) {
 
 func TestSealedCallValidatesNoDatagram(t *testing.T) {
 	client, server := openPeer(t), openPeer(t)
-	sealed, open := mustSeal(t, client, server, newPayload(12, 1), CallOptions{})
-	server.ServeSealed(client.endpoint.Address, sealed, func(reply []byte) { _, _ = open(reply) })
+	for range 2 { // the handshake and the call
+		sealed, open := mustSeal(t, client, server, newPayload(12, 1), CallOptions{})
+		server.ServeSealed(client.endpoint.Address, sealed, func(reply []byte) { _, _ = open(reply) })
+	}
 	session := client.client.sessions.entries.Values()[0].session
 	session.token = session.sealedToken
 	checkCall(t, client.Transport, server.endpoint, 12, 1, CallOptions{})

@@ -12,15 +12,16 @@ import (
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
 )
 
-// captureFirstFlight returns the first transmission of a call, which is not delivered.
-func captureFirstFlight(t *testing.T, to identity.Endpoint, replySize int, options CallOptions) [][]byte {
+// captureFirstFlight returns the first transmission of a call, which has no token and is not delivered.
+func captureFirstFlight(t *testing.T, server *testPeer, replySize int, options CallOptions) [][]byte {
 	t.Helper()
 	client := openPeer(t)
 	client.conn.setFilter(dropPacket)
-	startCall(client.Transport, to, newPayload(100, replySize), options)
+	runSealedHandshake(t, client, server)
+	startCall(client.Transport, server.endpoint, newPayload(100, replySize), options)
 	waitUntil(t, "the client transmits", func() bool { return len(client.conn.getPackets()) > 0 })
 	_ = client.Close() // waits for the transmission
-	session := client.client.sessions.getSession(to, time.Now())
+	session := client.getSession(server)
 	return slices.DeleteFunc(client.conn.getPackets(), func(packet []byte) bool {
 		var body requestBody
 		header, _ := parseHeader(packet)
@@ -44,11 +45,10 @@ func TestWrongKeyOrNetworkIsRejected(t *testing.T) {
 		}
 		_ = client.Close()
 
-		// A correct session id does not help: the key depends on both values.
-		session := &outboundSession{ephemeral: newEphemeralKey()}
-		_ = session.agreeKey(test.network, test.id)
-		session.id = (&sessionContext{testNetwork, server.endpoint.ID, session.ephemeral.public}).computeID()
-		injectPackets(server.Transport, client.Address(), sealRequest(session, 0, requestBody{}, newPayload(100, 100)))
+		// A correct handshake id does not help: the key depends on both values.
+		initiation := mustInitiate(t, test.network, test.id).initiation
+		header := newInitiationHeader(testNetwork, server.endpoint.ID, [32]byte(initiation[shortRequestHeaderSize:]))
+		injectPackets(server.Transport, client.Address(), append(header.appendTo(nil), initiation[longRequestHeaderSize:]...))
 	}
 	checkRequestCount(t, server, 0)
 	if count := server.GetStatistics().SentPackets; count != 0 {
@@ -66,7 +66,7 @@ func TestQUICAuthenticatesServerAndTicket(t *testing.T) {
 	if _, err := stranger.bulk.dialPeer(server.endpoint); err == nil {
 		t.Error("dial succeeded from the wrong network")
 	}
-	if _, err := client.bulk.runTransfer(t.Context(), server.endpoint, transferOffer{ticket: ticket{1}}, nil, 60_000); err == nil {
+	if _, err := client.bulk.runTransfer(t.Context(), server.endpoint, &client.getSession(server).sessionSecrets, transferOffer{ticket: ticket{1}}, nil, 60_000); err == nil {
 		t.Error("download succeeded with an unknown ticket")
 	}
 }
@@ -74,7 +74,7 @@ func TestQUICAuthenticatesServerAndTicket(t *testing.T) {
 // sealRequest returns a request of one fragment.
 func sealRequest(session *outboundSession, sequence uint16, body requestBody, payload []byte) []byte {
 	body.isPoll, body.payloadSize, body.fragment = true, len(payload), fragment{count: 1, data: payload}
-	return sealPacket(&session.key, newRequestHeader(session, sequence), &body)
+	return sealPacket(&session.key, session.newRequestHeader(sequence, true), &body)
 }
 
 func TestAuthenticatedCallNeedsValidProof(t *testing.T) {
@@ -90,33 +90,34 @@ func TestAuthenticatedCallNeedsValidProof(t *testing.T) {
 			}
 			injectPackets(server.Transport, client.Address(), sealRequest(session, 1, body, newPayload(100, 100)))
 		}
-		valid := session.ephemeral.getProof(testNetwork, client.key)
+		valid := session.getProof(testNetwork, client.key)
 		sendProof(nil)
 		sendProof(&identityProof{identity.GenerateKey().ID(), valid.signature})
-		sendProof(newEphemeralKey().getProof(testNetwork, client.key)) // as another server would have received it
-		sendProof((&ephemeralKey{public: session.ephemeral.public}).getProof(identity.NetworkID{2}, client.key))
+		sendProof(new(outboundSession).getProof(testNetwork, client.key)) // as another server would have received it
+		sendProof((&outboundSession{sessionSecrets: sessionSecrets{binding: session.binding}}).getProof(identity.NetworkID{2}, client.key))
 		checkRequestCount(t, server, 1)
 		sendProof(valid)
 		checkRequestCount(t, server, 2)
 	}
 }
 
-func TestEphemeralKeyStartsOneSessionPerServer(t *testing.T) {
-	client, first, second := openPeer(t), openPeer(t).endpoint, openPeer(t).endpoint
-	now, moved := time.Now(), identity.Endpoint{ID: first.ID, Address: second.Address}
-	selectKey := func(to identity.Endpoint, elapsed time.Duration) *ephemeralKey {
-		return client.client.selectSession(to, now.Add(elapsed)).ephemeral
+func TestNoEphemeralKeyIsUsedTwice(t *testing.T) {
+	client, first, second := openPeer(t), openPeer(t), openPeer(t)
+	for _, server := range []*testPeer{first, second, first} {
+		purgeSessions(client.Transport)
+		checkCall(t, client.Transport, server.endpoint, 100, 100, CallOptions{})
 	}
-	shared := selectKey(first, 0)
-	if selectKey(second, 0) != shared {
-		t.Error("two first contacts at once have different ephemeral keys")
+	keys := map[[32]byte]bool{}
+	for _, packet := range slices.Concat(client.conn.getPackets(), first.conn.getPackets(), second.conn.getPackets()) {
+		switch packet[0] {
+		case longRequestType:
+			keys[[32]byte(packet[shortRequestHeaderSize:])] = true
+		case acceptanceType:
+			keys[[32]byte(packet[acceptanceHeaderSize:])] = true
+		}
 	}
-	replacement := selectKey(moved, 0)
-	if replacement == shared {
-		t.Error("a second session with one server has the key of the first")
-	}
-	if selectKey(client.endpoint, ephemeralKeyLifetime) == replacement {
-		t.Error("an expired ephemeral key started a session")
+	if len(keys) < 6 {
+		t.Errorf("3 handshakes used %d ephemeral keys, expected 6", len(keys))
 	}
 }
 
@@ -139,33 +140,34 @@ func TestResponseBeforeKeyAgreementIsIgnored(t *testing.T) {
 
 func TestNoncesAreUnique(t *testing.T) {
 	client, server := openPeer(t), openPeer(t)
+	type keyAndNonce struct {
+		key   [16]byte
+		nonce [12]byte
+	}
 	var packets [][]byte
+	sessions, nonces := map[sessionID]*outboundSession{}, map[keyAndNonce]bool{}
 	for range 3 {
 		for _, options := range callOptionSets {
 			checkCall(t, client.Transport, server.endpoint, 40_000, 40_000, options)
 		}
-		previous := server
-		server = server.restartAt(t, server.Address())
+		previous, session := server, client.getSession(server)
+		server, sessions[session.id] = server.restartAt(t, server.Address()), session
 		packets = append(packets, previous.conn.getPackets()...)
 	}
-	key, nonces := &client.client.sessions.getSession(server.endpoint, time.Now()).key, map[[12]byte]bool{}
-	var tokens []addressToken
 	for _, packet := range append(packets, client.conn.getPackets()...) {
-		header, _ := parseHeader(packet)
-		if header.packetType == longResponseType {
-			tokens = append(tokens, header.token)
+		header, isValid := parseHeader(packet)
+		if !isValid || header.packetType == longRequestType {
+			continue // a handshake or a reset
 		}
-		for _, token := range tokens {
-			if candidate := header; header.packetType == shortResponseType {
-				if candidate.token = token; openPacket(key.getAEAD(), &candidate, slices.Clone(packet), &responseBody{}) {
-					header = candidate
-				}
-			}
+		session := sessions[sessionID(header.call[:])]
+		if header.token = session.token; !header.isRequest() && !openPacket(session.key.getAEAD(), &header, slices.Clone(packet), &responseBody{}) {
+			t.Fatalf("a response has another nonce than %x", header.getNonce())
 		}
-		if nonces[header.getNonce()] {
-			t.Fatalf("nonce %x was used twice", header.getNonce())
+		used := keyAndNonce{session.key.secret, header.getNonce()}
+		if nonces[used] {
+			t.Fatalf("nonce %x was used twice", used.nonce)
 		}
-		nonces[header.getNonce()] = true
+		nonces[used] = true
 	}
 }
 
@@ -190,10 +192,11 @@ func TestAuthenticatedCallIsNotReplayable(t *testing.T) {
 
 func TestReplayedFirstFlightGetsFreshNonce(t *testing.T) {
 	server, source := openPeer(t), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
-	packets := captureFirstFlight(t, server.endpoint, 100, CallOptions{ExpectedReplySize: 100})
+	packets := [][]byte{sealRequest(newLegacyClientSession(t, server), 0, requestBody{}, newPayload(100, 100))}
 	var nonces [2][12]byte
 	for index := range nonces {
 		server = server.restartAt(t, server.Address())
+		server.allowsLegacyFormat.Store(true)
 		injectPackets(server.Transport, source, slices.Concat(packets, packets)...)
 		checkRequestCount(t, server, 1)
 		header, _ := parseHeader(server.conn.getPackets()[0])
@@ -211,7 +214,7 @@ func TestAmplificationLimit(t *testing.T) {
 		for index, expectedReplySize := range []int{0, replySize / 2, replySize, 0, replySize} {
 			options := CallOptions{ExpectedReplySize: expectedReplySize, Authenticated: index > 2, Replayable: true}
 			server, source := openPeer(t), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
-			packets := captureFirstFlight(t, server.endpoint, replySize, options)
+			packets := captureFirstFlight(t, server, replySize, options)
 			for round := 1; round <= 3; round++ {
 				injectPackets(server.Transport, source, packets...)
 				sent, received := int(server.GetStatistics().SentBytes), round*len(bytes.Join(packets, nil))
@@ -248,8 +251,7 @@ func TestTokenIsBoundToAddress(t *testing.T) {
 
 // installSession adds a session with zero keys to server, and returns both sides.
 func installSession(server *Transport) (*outboundSession, *inboundSession) {
-	session, inbound := &outboundSession{ephemeral: &ephemeralKey{}}, &inboundSession{}
-	session.hasKey.Store(true)
+	session, inbound := &outboundSession{}, &inboundSession{}
 	server.server.mutex.Lock()
 	defer server.server.mutex.Unlock()
 	server.server.sessions.addSession(inbound.id, inbound, time.Now())
@@ -258,12 +260,18 @@ func installSession(server *Transport) (*outboundSession, *inboundSession) {
 
 func TestCorruptPacketsAreCounted(t *testing.T) {
 	server, source := openPeer(t), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
-	packet := captureFirstFlight(t, server.endpoint, 100, CallOptions{})[0]
-	corrupt := [][]byte{make([]byte, maxPacketSize+1), {shortResponseType}, {quicHeaderBits}}
-	for index := range packet {
-		flipped := slices.Clone(packet)
-		flipped[index] ^= 0x10
-		corrupt = append(corrupt, flipped, packet[:index])
+	request := captureFirstFlight(t, server, 100, CallOptions{})[0]
+	corrupt := [][]byte{make([]byte, maxPacketSize+1), {shortResponseType}, {quicHeaderBits}, {acceptanceType}, {resetType}}
+	for _, packet := range [][]byte{mustInitiate(t, testNetwork, server.endpoint.ID).initiation, request} {
+		for index := range packet {
+			corrupt = append(corrupt, packet[:index])
+			if packet[0] == shortRequestType && index > 0 && index <= len(sessionID{}) {
+				continue // a request with an unknown session id gets a reset
+			}
+			flipped := slices.Clone(packet)
+			flipped[index] ^= 0x10
+			corrupt = append(corrupt, flipped)
+		}
 	}
 	injectPackets(server.Transport, source, corrupt...)
 	if statistics := server.GetStatistics(); statistics.MalformedPackets != uint64(len(corrupt)) || statistics.SentPackets != 0 {

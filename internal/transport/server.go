@@ -20,37 +20,50 @@ const MaxQueueDelay = 750 * time.Millisecond
 
 // server runs inbound calls.
 type server struct {
-	network    identity.NetworkID
-	id         identity.PeerID
-	privateKey x25519.Key
-	socket     *socket
-	bulk       *bulkTransport
-	handler    atomic.Value // of Handler
+	network               identity.NetworkID
+	id                    identity.PeerID
+	privateKey, publicKey x25519.Key
+	resetKey              []byte
+	socket                *socket
+	bulk                  *bulkTransport
+	handler               atomic.Value // of Handler
 	// Proofs have their own queue, so that a flood of first contacts does not
 	// keep a known peer from authenticating.
 	agreements, proofs, preferred *handshakeQueue
 	preferredSources              atomic.Pointer[[]netip.Addr]
+	allowsLegacyFormat            func() bool
 
 	mutex    sync.Mutex
 	sessions sessionCache[sessionID, inboundSession]
-	calls    callCache
+	// unconfirmedSessions have had no request. They are kept apart, so that initiations
+	// from forged addresses evict no session that is in use.
+	unconfirmedSessions sessionCache[sessionID, inboundSession]
+	acceptances         sessionCache[acceptanceKey, [handshakePacketSize]byte]
+	calls               callCache
 	// expiryTimer is nil while no call is cached.
 	expiryTimer *time.Timer
 	isClosed    bool
 }
 
 func newServer(config Config, socket *socket, bulk *bulkTransport) *server {
+	maxSessionCount := cmp.Or(config.MaxInboundSessionCount, defaultInboundSessionCount)
 	s := &server{
-		network:    config.Network,
-		id:         config.Key.ID(),
-		privateKey: convertPrivateKey(config.Key),
-		socket:     socket,
-		bulk:       bulk,
-		sessions:   newSessionCache[sessionID, inboundSession](cmp.Or(config.MaxInboundSessionCount, defaultInboundSessionCount), inboundSessionLifetime),
+		allowsLegacyFormat: config.isLegacyFormatAllowed,
+
+		network:             config.Network,
+		id:                  config.Key.ID(),
+		privateKey:          convertPrivateKey(config.Key),
+		socket:              socket,
+		bulk:                bulk,
+		resetKey:            deriveResetKey(&config),
+		sessions:            newSessionCache[sessionID, inboundSession](maxSessionCount, inboundSessionLifetime),
+		unconfirmedSessions: newSessionCache[sessionID, inboundSession](maxSessionCount, inboundSessionLifetime),
+		acceptances:         newSessionCache[acceptanceKey, [handshakePacketSize]byte](maxSessionCount, acceptanceLifetime),
 	}
+	x25519.KeyGen(&s.publicKey, &s.privateKey)
 	s.preferredSources.Store(new([]netip.Addr))
 	processPacket := func(packet []byte, from netip.AddrPort) {
-		if !s.handleHandshakePacket(packet, from) {
+		if !s.handleQueuedPacket(packet, from) {
 			socket.malformedPackets.Add(1)
 		}
 	}
@@ -92,11 +105,25 @@ func (s *server) handlePacket(header *packetHeader, packet []byte, from netip.Ad
 		return true
 	}
 	id, now := sessionID(header.call[:]), time.Now()
+	isLong := header.packetType == longRequestType
+	if isLong && !header.isLegacy {
+		return isFormatCheck(packet) || s.handleInitiation(packet, from)
+	}
+	if header.isLegacy && !hasUpgradeBit(&header.ephemeral) && !s.allowsLegacyFormat() {
+		if isLong {
+			s.refuseVersion(packet, from)
+		}
+		return true
+	}
 	session := s.getSession(id, now)
 	switch {
-	case session == nil && header.packetType == shortRequestType:
+	case session != nil && session.isLegacy != header.isLegacy:
+		return false
+	case session == nil && !header.isLegacy:
+		return s.sendControlPacket(newReset(header.call, s.computeResetToken(id)), from)
+	case session == nil && !isLong:
 		return true // the client's retransmission has a long header
-	case session == nil && id != (&sessionContext{s.network, s.id, header.ephemeral}).computeID():
+	case session == nil && id != (&sessionContext{s.network, s.id, header.ephemeral}).computeVersionID(legacyFormatVersion):
 		return false
 	case session == nil:
 		s.selectQueue(s.agreements, from).addPacket(id, packet, from)
@@ -123,7 +150,19 @@ func (s *server) selectQueue(usual *handshakeQueue, from netip.AddrPort) *handsh
 	return usual
 }
 
-// handleHandshakePacket is handlePacket with key agreement and proof verification.
+// handleQueuedPacket does the public-key work for a packet that handlePacket has checked.
+func (s *server) handleQueuedPacket(packet []byte, from netip.AddrPort) bool {
+	switch header, _ := parseHeader(packet); {
+	case header.packetType == longRequestType && !header.isLegacy:
+		return s.sendControlPacket(s.acceptInitiation(packet, from), from)
+	case hasUpgradeBit(&header.ephemeral):
+		var body requestBody
+		return s.sendControlPacket(s.answerUpgradedClient(&header, packet, &body, &body, from), from)
+	}
+	return s.handleHandshakePacket(packet, from)
+}
+
+// handleHandshakePacket is handlePacket with legacy key agreement and proof verification.
 func (s *server) handleHandshakePacket(packet []byte, from netip.AddrPort) bool {
 	header, _ := parseHeader(packet) // handlePacket has checked it
 	request, now := &inboundPacket{from: from, size: len(packet)}, time.Now()
@@ -138,21 +177,21 @@ func (s *server) handleHandshakePacket(packet []byte, from netip.AddrPort) bool 
 	return s.handleRequest(request, now)
 }
 
-// openHandshake decrypts a request into body and returns its session, which it
-// creates if needed. It returns nil if the request is not authentic.
+// openHandshake decrypts a request into body and returns its session. It creates a
+// legacy session if needed. It returns nil if the request is not authentic.
 func (s *server) openHandshake(header *packetHeader, packet []byte, body codec.Value, now time.Time) *inboundSession {
 	id := sessionID(header.call[:])
 	session := s.getSession(id, now)
 	isNew := session == nil
 	if isNew {
 		context := sessionContext{s.network, s.id, header.ephemeral}
-		session = newInboundSession(id, header.ephemeral)
-		if id != context.computeID() || context.deriveKey(&session.key, &s.privateKey, &header.ephemeral) != nil {
+		session = newInboundSession()
+		if !header.isLegacy || id != context.computeVersionID(legacyFormatVersion) || session.deriveLegacySecrets(&context, &s.privateKey, &header.ephemeral) != nil {
 			return nil
 		}
 	}
 	switch {
-	case !openPacket(session.key.getAEAD(), header, packet, body):
+	case session.isLegacy != header.isLegacy || !openPacket(session.key.getAEAD(), header, packet, body):
 		return nil
 	case isNew:
 		return s.addSession(session, now)
@@ -162,16 +201,20 @@ func (s *server) openHandshake(header *packetHeader, packet []byte, body codec.V
 
 // acceptProof reports whether session has a caller, or proof gives it one.
 func (s *server) acceptProof(session *inboundSession, proof *identityProof) bool {
-	if session.caller.Load() == nil && proof.id.Verify(newProofPreimage(s.network, &session.ephemeral), proof.signature) {
+	if session.caller.Load() == nil && proof.id.Verify(session.newProofPreimage(s.network), proof.signature) {
 		session.caller.CompareAndSwap(nil, new(proof.id))
 	}
 	return session.caller.Load() != nil
 }
 
+// getSession confirms a session, since only the receiver of its acceptance knows id.
 func (s *server) getSession(id sessionID, now time.Time) *inboundSession {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return s.sessions.getSession(id, now)
+	if session := s.sessions.getSession(id, now); session != nil {
+		return session
+	}
+	return s.unconfirmedSessions.moveSession(id, &s.sessions, now)
 }
 
 // addSession returns session, or the instance that another goroutine added first.

@@ -149,9 +149,9 @@ func (s *server) findTransfer(t ticket) *inboundTransfer {
 	case call == nil:
 		return nil
 	case call.state == stateDownloadable:
-		return &inboundTransfer{download: call.reply}
+		return &inboundTransfer{session: &call.key.session.sessionSecrets, download: call.reply}
 	default:
-		return &inboundTransfer{uploadSize: call.payloadSize, acceptUpload: func(payload []byte) {
+		return &inboundTransfer{session: &call.key.session.sessionSecrets, uploadSize: call.payloadSize, acceptUpload: func(payload []byte) {
 			action := s.acceptUpload(t, payload)
 			s.runAction(&action)
 		}}

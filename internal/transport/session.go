@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cloudflare/circl/dh/x25519"
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"github.com/wayfern/wayfern/internal/identity"
@@ -25,8 +24,8 @@ const (
 	defaultInboundSessionCount = 1 << 15
 	// maxOutboundSessionCount lets a gateway stay warm with 60,000 servers.
 	maxOutboundSessionCount = 1 << 16
-	// shortHeaderLifetime is how long after a response a client assumes that the
-	// server still has the session. If it is wrong, it loses one retransmission.
+	// shortHeaderLifetime is how long after a response a client assumes that the server
+	// still has a legacy session. If it is wrong, it loses one retransmission.
 	shortHeaderLifetime = 5 * time.Minute
 	// maxFinishedCallCount bounds the calls that a session has yet to report as finished.
 	maxFinishedCallCount = 256
@@ -64,16 +63,32 @@ func (c *sessionCache[K, V]) addSession(key K, session *V, now time.Time) {
 	}
 }
 
-// outboundSession is a client's state for one endpoint. client.mutex guards it.
-type outboundSession struct {
-	id        sessionID
-	ephemeral *ephemeralKey
-	// keyAgreement sets the next three fields, which are then constant.
-	keyAgreement sync.Once
-	key          sessionKey
-	keyErr       error
-	hasKey       atomic.Bool
+// moveSession returns the session for key, or nil, and moves it to target with its expiry.
+func (c *sessionCache[K, V]) moveSession(key K, target *sessionCache[K, V], now time.Time) *V {
+	entry, _ := c.entries.Peek(key)
+	if !now.Before(entry.expiry) {
+		return nil
+	}
+	c.entries.Remove(key)
+	target.addSession(key, entry.session, entry.expiry.Add(-target.lifetime))
+	return entry.session
+}
 
+// outboundSession is a client's state for one endpoint. client.mutex guards its mutable fields.
+type outboundSession struct {
+	sessionSecrets
+	resetToken resetToken
+	// handshake is not nil in a pending session. That has no key, and isLegacy means
+	// that the session which replaces it may be a legacy one.
+	handshake *outboundHandshake
+	signing   sync.Once
+	proof     *identityProof
+
+	// isLost keeps new calls out of a session that the server does not have.
+	isLost          bool
+	formatCheckTime time.Time
+	// sealTime is that of the first sealed request since the latest sealed reply, or zero.
+	sealTime time.Time
 	// responseTime is that of the latest response, or zero after a timeout.
 	responseTime time.Time
 	// token is the latest from the server, or zero.
@@ -96,13 +111,19 @@ func (s *outboundSession) setToken(token addressToken) {
 	}
 }
 
-// agreeKey does public-key work on its first call. It needs no lock.
-func (s *outboundSession) agreeKey(network identity.NetworkID, server identity.PeerID) error {
-	s.keyAgreement.Do(func() {
-		s.keyErr = (&sessionContext{network, server, s.ephemeral.public}).deriveClientKey(&s.key, &s.ephemeral.private)
-		s.hasKey.Store(s.keyErr == nil)
-	})
-	return s.keyErr
+// getProof signs on its first call. It needs no lock.
+func (s *outboundSession) getProof(network identity.NetworkID, key identity.Key) *identityProof {
+	s.signing.Do(func() { s.proof = &identityProof{key.ID(), key.Sign(s.newProofPreimage(network))} })
+	return s.proof
+}
+
+// newRequestHeader returns a long header if the server of a legacy session needsKey.
+func (s *outboundSession) newRequestHeader(sequence uint16, needsKey bool) packetHeader {
+	header := packetHeader{packetType: shortRequestType, isLegacy: s.isLegacy, call: newCallID(s.id, sequence)}
+	if s.isLegacy && needsKey {
+		header.packetType, header.ephemeral = longRequestType, s.binding
+	}
+	return header
 }
 
 func (s *outboundSession) addFinishedCall(sequence uint16) {
@@ -124,9 +145,7 @@ func (s *outboundSession) takeFinishedCall() uint16 {
 
 // inboundSession is one instance of a session on the server.
 type inboundSession struct {
-	id        sessionID
-	ephemeral x25519.Key
-	key       sessionKey
+	sessionSecrets
 	// responseCount is the next counter of a response packet.
 	responseCount atomic.Uint64
 	// tokenSecret distinguishes this instance from others with the same id,
@@ -139,8 +158,8 @@ type inboundSession struct {
 	dispatched []byte
 }
 
-func newInboundSession(id sessionID, ephemeral x25519.Key) *inboundSession {
-	s := &inboundSession{id: id, ephemeral: ephemeral}
+func newInboundSession() *inboundSession {
+	s := &inboundSession{}
 	_, _ = rand.Read(s.tokenSecret[:]) // never fails
 	return s
 }

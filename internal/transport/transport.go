@@ -49,6 +49,9 @@ type Config struct {
 	Conn net.PacketConn
 	// MaxInboundSessionCount replaces the default of 32,768 unless it is 0.
 	MaxInboundSessionCount int
+	// AllowsLegacyFormat, if not nil, reports whether peers that have only packet format 1
+	// now get sessions, which lack forward secrecy. It runs on any goroutine.
+	AllowsLegacyFormat func() bool
 }
 
 // CallOptions are the options of one call.
@@ -56,10 +59,10 @@ type CallOptions struct {
 	// Timeout bounds the whole call. Zero means DefaultTimeout.
 	Timeout time.Duration
 	// Authenticated proves the caller's id and address to the handler and
-	// prevents replay. It costs one more round trip on first contact.
+	// prevents replay.
 	Authenticated bool
-	// Replayable saves that round trip for an idempotent authenticated call. The
-	// handler may then get a spoofed address, and a replay after a restart.
+	// Replayable lets an idempotent authenticated call run without an address token. The
+	// handler may then get a spoofed address, and in a legacy session a replay after a restart.
 	Replayable bool
 	// ValidatesAddress makes an anonymous call obtain an address token first.
 	ValidatesAddress bool
@@ -68,8 +71,8 @@ type CallOptions struct {
 	ExpectedRoundTrip time.Duration
 	// ExpectedHandlingTime is added to the retransmission timeouts of a proven session.
 	ExpectedHandlingTime time.Duration
-	// ExpectedReplySize sizes the padding of a first flight, so that a reply
-	// of up to this many bytes needs no second round trip.
+	// ExpectedReplySize sizes the padding of a first flight without a token, so that a
+	// reply of up to this many bytes needs no second round trip.
 	ExpectedReplySize int
 	// IsUrgent exempts the call from the budget for retransmissions.
 	IsUrgent bool
@@ -198,6 +201,7 @@ func (t *Transport) Close() error {
 		t.client.close()
 		t.closeErr = t.socket.close()
 		t.reader.Wait()
+		t.client.acceptances.workers.Close()
 		t.bulk.close()
 		t.server.close()
 	})
@@ -213,13 +217,18 @@ func (t *Transport) handlePacket(packet []byte, from netip.AddrPort) {
 		isWellFormed = t.bulk.handlePacket(packet, from)
 	case packet[0] == versionRefusalType:
 		isWellFormed = t.client.handleVersionRefusal(packet, from)
+	case isAcceptance(packet):
+		isWellFormed = true
+		t.client.handleHandshakeResponse(packet, from)
+	case packet[0] == resetType:
+		isWellFormed = t.client.handleReset(packet)
 	case isForeignRequest(packet):
 		t.server.refuseVersion(packet, from)
 	default:
 		if header, isValid := parseHeader(packet); isValid && header.isRequest() {
 			isWellFormed = t.server.handlePacket(&header, packet, from)
 		} else if isValid {
-			isWellFormed = t.client.handlePacket(&header, packet)
+			isWellFormed = t.client.handlePacket(&header, packet, from)
 		}
 	}
 	if !isWellFormed {

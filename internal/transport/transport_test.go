@@ -210,7 +210,11 @@ func TestMoreClientsThanConnections(t *testing.T) {
 
 func TestEvictedReplyIsNotRecomputed(t *testing.T) {
 	client, server := openPeer(t), openPeer(t)
-	server.conn.setFilter(dropPacket)
+	server.conn.setFilter(func(packet []byte, send func()) {
+		if isAcceptance(packet) {
+			send()
+		}
+	})
 	results := startCall(client.Transport, server.endpoint, newPayload(100, 100), CallOptions{})
 	waitUntil(t, "the reply is cached", func() bool {
 		server.server.mutex.Lock()

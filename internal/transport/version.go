@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"net/netip"
+	"time"
 
 	"github.com/cloudflare/circl/dh/x25519"
 
@@ -22,10 +23,10 @@ func newVersionError(address netip.AddrPort, version byte) error {
 	return fmt.Errorf("%w: the peer at %s uses packet format %d, but this peer uses packet format %d", codec.ErrUnsupported, address, version, formatVersion)
 }
 
-// isForeignRequest reports whether packet starts like a long request of another format version.
+// isForeignRequest reports whether packet starts like a long request of a later format version.
 func isForeignRequest(packet []byte) bool {
 	version := packet[0] >> 2
-	return version != 0 && version != formatVersion && packet[0]&3 == longRequestType&3 && len(packet) >= longRequestHeaderSize+tagSize
+	return version > formatVersion && packet[0]&3 == longRequestType&3 && len(packet) >= longRequestHeaderSize+tagSize
 }
 
 // refuseVersion answers a foreign request for this server with a smaller packet.
@@ -38,18 +39,25 @@ func (s *server) refuseVersion(packet []byte, from netip.AddrPort) {
 	_ = s.socket.writeSegments(refusal, len(refusal), from) // a failed write is a lost packet
 }
 
-// handleVersionRefusal fails the refused call. A refusal is not authentic, so it
-// counts only from the call's address, and while the call has had no response.
+// handleVersionRefusal fails the calls of the refused handshake. A refusal is not
+// authentic, so it selects no format. That of a format check only makes later calls
+// start a handshake.
 func (c *client) handleVersionRefusal(packet []byte, from netip.AddrPort) (isWellFormed bool) {
 	version := packet[len(packet)-1]
 	if len(packet) != versionRefusalSize || version == formatVersion {
 		return false
 	}
+	var refusedCalls []*outboundCall
 	c.mutex.Lock()
-	call := c.calls[callID(packet[2:])]
-	isRefused := call != nil && !call.hasResponse && call.to.Address == from
+	switch session := c.handshakes.getSession(sessionID(packet[2:]), time.Now()); {
+	case session == nil:
+	case session.handshake == nil:
+		session.isLost = true
+	case session.handshake.to.Address == from:
+		session.isLost, refusedCalls = true, session.handshake.listWaitingCalls()
+	}
 	c.mutex.Unlock()
-	if isRefused {
+	for _, call := range refusedCalls {
 		c.finishCall(call, nil, newVersionError(from, version))
 	}
 	return true

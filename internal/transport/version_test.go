@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -11,14 +12,14 @@ import (
 // The filters make each side see the next format version in the other's packets.
 func TestOtherPacketFormatIsRefusedExplicitly(t *testing.T) {
 	client, server := openPeer(t), openPeer(t)
+	var ephemeral atomic.Pointer[[32]byte]
 	convertSession := func(target []byte, version byte) {
-		client.client.mutex.Lock()
-		defer client.client.mutex.Unlock()
-		context := sessionContext{testNetwork, server.endpoint.ID, client.client.ephemeral.public}
+		context := sessionContext{testNetwork, server.endpoint.ID, *ephemeral.Load()}
 		id := context.computeVersionID(version)
 		copy(target, id[:])
 	}
 	client.conn.setFilter(func(packet []byte, send func()) {
+		ephemeral.Store((*[32]byte)(packet[shortRequestHeaderSize:]))
 		packet[0] += 1 << 2
 		convertSession(packet[1:], formatVersion+1)
 		send()
@@ -29,7 +30,7 @@ func TestOtherPacketFormatIsRefusedExplicitly(t *testing.T) {
 		send()
 	})
 	result := <-startCall(client.Transport, server.endpoint, newPayload(12, 1), CallOptions{})
-	if !errors.Is(result.err, codec.ErrUnsupported) || !strings.Contains(result.err.Error(), "uses packet format 2") {
+	if !errors.Is(result.err, codec.ErrUnsupported) || !strings.Contains(result.err.Error(), "uses packet format 3") {
 		t.Errorf("error is %v, expected ErrUnsupported with the server's format", result.err)
 	}
 	checkRequestCount(t, server, 0)

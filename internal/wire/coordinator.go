@@ -209,6 +209,8 @@ type History struct {
 	SuspectBits []byte
 	// CurrentEpoch is that of Listed and SuspectBits.
 	CurrentEpoch view.Epoch
+	// Displaced, an extension, is the members of CurrentEpoch for which removed replicas of View may have stood, or nil.
+	Displaced *PossibleHolders
 }
 
 // Code implements codec.Value.
@@ -218,6 +220,7 @@ func (m *History) Code(c *codec.Codec) {
 	codec.SliceFunc(c, &m.Listed, view.MaxMemberCount, func(isListed *bool) { c.Flags(isListed) })
 	codec.Bytes(c, &m.SuspectBits, view.MaxMemberCount/8)
 	codec.Uint(c, &m.CurrentEpoch)
+	codec.Extension(c, displacedExtension, &m.Displaced)
 	if len(m.Listed) != len(m.View.Members) {
 		c.Fail("history has %d flags for %d members", len(m.Listed), len(m.View.Members))
 	}

@@ -15,9 +15,14 @@ const (
 	MaxExtendLeaseCount = 768
 	// MaxCellCount is far above the replica sets that one server belongs to.
 	MaxCellCount = 1 << 14
+	// MaxStoredLeaseCount bounds a LeaseList.
+	MaxStoredLeaseCount = 4
+	// storedLeasesExtension is the number of ExtendReply.StoredLeases.
+	storedLeasesExtension = 2
 )
 
 // Extend gives a server the caller's new leases, and asks what they cover there.
+// Without leases, it asks for the stored ones.
 type Extend struct {
 	Context Context
 	Bounds  record.Range
@@ -71,6 +76,9 @@ type ExtendReply struct {
 	Receipt Receipt
 	// Cells omits the empty cells, and those of which the server is no replica.
 	Cells []CellDigest
+	// StoredLeases, an extension, answers an Extend without leases. It has the longest lease
+	// for each of the caller's latest address lists, whatever the request's Bounds.
+	StoredLeases *LeaseList
 }
 
 // Code implements codec.Value.
@@ -78,4 +86,13 @@ func (m *ExtendReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Receipt.Code(c)
 	codec.Slice(c, &m.Cells, MaxCellCount)
+	codec.Extension(c, storedLeasesExtension, &m.StoredLeases)
+}
+
+// LeaseList is leases of one provider.
+type LeaseList []*record.Lease
+
+// Code implements codec.Value.
+func (m *LeaseList) Code(c *codec.Codec) {
+	codec.Pointers(c, (*[]*record.Lease)(m), MaxStoredLeaseCount)
 }

@@ -237,6 +237,8 @@ type QueryReply struct {
 	Threshold flow.Threshold
 	// FullStore is set only in the reply to a health query.
 	FullStore *FullStore
+	// Requirements, an extension, is nil unless there is a Standing.
+	Requirements *Requirements
 }
 
 // FullStore says that a store has 99% of its quota of entries.
@@ -262,6 +264,7 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Labels, MaxGroupCount)
 	codec.Uint(c, &m.Threshold)
 	codec.Extension(c, 2, &m.FullStore)
+	codec.Extension(c, requirementsExtension, &m.Requirements)
 }
 
 // Heartbeat tells a server that a client is online.

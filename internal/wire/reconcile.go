@@ -91,6 +91,8 @@ type Reconcile struct {
 	ViewDelta *view.Delta
 	// PageLimit, an extension, is nil for full pages.
 	PageLimit *PageLimit
+	// Departure, an extension, may be nil.
+	Departure *Departure
 	// Purpose is not encoded.
 	Purpose Purpose
 }
@@ -107,6 +109,7 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	codec.Extension(c, shortIDExtension, &m.ShortIDs)
 	codec.Extension(c, viewDeltaExtension, &m.ViewDelta)
 	codec.Extension(c, pageLimitExtension, &m.PageLimit)
+	codec.Extension(c, departureExtension, &m.Departure)
 }
 
 // PageLimit asks a server to truncate its reply after fewer records than a full page.
@@ -170,6 +173,10 @@ type ReconcileReply struct {
 	ShortIDs *ShortIDReply
 	// Suspects, an extension, has those that hold keys of a request with NeedsSource and NeedsRecords, or is nil.
 	Suspects *SuspectList
+	// Dependencies, an extension, has the server's in the keys of such a request, or is nil.
+	Dependencies *PossibleHolders
+	// Departed, an extension, has the stopped servers whose records in those keys this one has, or is nil.
+	Departed *PossibleHolders
 }
 
 // Code implements codec.Value.
@@ -184,4 +191,6 @@ func (m *ReconcileReply) Code(c *codec.Codec) {
 	m.Batch.Code(c)
 	codec.Extension(c, shortIDExtension, &m.ShortIDs)
 	codec.Extension(c, suspectsExtension, &m.Suspects)
+	codec.Extension(c, dependenciesExtension, &m.Dependencies)
+	codec.Extension(c, departureExtension, &m.Departed)
 }

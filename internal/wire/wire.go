@@ -154,6 +154,8 @@ type Failure struct {
 	EntryIndexes []int
 	// Threshold is the server's, with a FailureBusy that refuses the request's priority.
 	Threshold flow.Threshold
+	// StoredClaims, an extension, may accompany EntryIndexes.
+	StoredClaims *StoredClaimList
 }
 
 // NewFailure formats a Failure.
@@ -174,6 +176,7 @@ func (m *Failure) Code(c *codec.Codec) {
 	c.String(&m.Detail, maxFailureLength)
 	codec.SliceFunc(c, &m.EntryIndexes, record.MaxBatchSize, func(index *int) { codec.Uint(c, index) })
 	codec.Uint(c, &m.Threshold)
+	codec.Extension(c, storedClaimsExtension, &m.StoredClaims)
 }
 
 // Empty is a reply without content.

@@ -153,11 +153,19 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 // removeLastExtension returns a copy of message without the last optional field that it has.
 func removeLastExtension(message Message) Message {
 	switch message := message.(type) {
+	case *Failure:
+		failure := *message
+		failure.StoredClaims = nil
+		return &failure
+	case *ExtendReply:
+		return &ExtendReply{Context: message.Context, Receipt: message.Receipt, Cells: message.Cells}
 	case *StoreReply:
 		return &StoreReply{Context: message.Context, Receipt: message.Receipt}
 	case *Reconcile:
 		request := *message
 		switch {
+		case message.Departure != nil:
+			request.Departure = nil
 		case message.PageLimit != nil:
 			request.PageLimit = nil
 		case message.ViewDelta != nil:
@@ -166,8 +174,18 @@ func removeLastExtension(message Message) Message {
 			request.ShortIDs = nil
 		}
 		return &request
+	case *History:
+		reply := *message
+		reply.Displaced = nil
+		return &reply
 	case *ReconcileReply:
 		reply := *message
+		if reply.Departed = nil; message.Departed != nil {
+			return &reply
+		}
+		if reply.Dependencies = nil; message.Dependencies != nil {
+			return &reply
+		}
 		if reply.Suspects = nil; message.Suspects == nil {
 			reply.ShortIDs = nil
 		}
@@ -182,6 +200,9 @@ func removeLastExtension(message Message) Message {
 		return &reply
 	case *QueryReply:
 		reply := *message
+		if reply.Requirements = nil; message.Requirements != nil {
+			return &reply
+		}
 		reply.FullStore = nil
 		return &reply
 	case *Renew:

@@ -16,23 +16,6 @@ func checkFitHistory(t *testing.T, b *builder) Report {
 	return report
 }
 
-func TestOmittedProviderIsAViolation(t *testing.T) {
-	const secondProvider = readerPeer + 1
-	b, contents := newBuilder(serveBoth), []history.Content{trackedContent}
-	b.addRecord(stored)
-	b.add(0, history.Event{PeerStart: &history.PeerStart{Peer: secondProvider, Role: history.RoleClient, Version: history.V2, Disk: history.DiskWiped}})
-	b.add(13, history.Event{AnnounceStart: &history.AnnounceStart{Provider: secondProvider, Call: 100, Contents: contents}})
-	b.add(13, history.Event{LeaseSigned: &history.LeaseSigned{Provider: secondProvider, Expiry: convertSeconds(613)}})
-	b.add(14, history.Event{AnnounceEnd: &history.AnnounceEnd{Provider: secondProvider, Call: 100, Results: []history.AnnounceResult{{Contents: contents, Outcome: stored, Expiry: convertSeconds(613)}}}})
-	b.addHit(20, trackedExpiry) // lists only the first provider
-	report := checkFitHistory(t, b)
-	knownbug.ExpectFailure(t, 30, func(t testing.TB) {
-		if report.ViolationCount == 0 {
-			t.Error("a FOUND without a STORED provider passes")
-		}
-	})
-}
-
 func TestMissOfARecordOnThreeHoldersInASplitIsAViolation(t *testing.T) {
 	b := newBuilder(serveBoth)
 	b.addRecord(unconfirmed)

@@ -67,6 +67,9 @@ func (c *checker) judgeLookup(call lookup) {
 	if expected == expectFound && call.Outcome != history.Aborted {
 		excuse = c.judgeStoredLookup(call, readerTime, policies)
 	}
+	if c.report.ViolationCount == violationsBefore {
+		c.judgeCompleteness(call, readerTime)
+	}
 	wrong := c.report.ViolationCount > violationsBefore
 	if wrong {
 		c.report.WrongAnswerCount++
@@ -180,7 +183,7 @@ func (c *checker) judgeStoredLookup(call lookup, readerTime interval, policies p
 func (c *checker) findOwedRecord(call lookup, readerTime interval) (*record, availability) {
 	best := holdersDestroyed
 	for _, stored := range c.providers.contents[call.Content].records {
-		if stored.storedExpiry <= readerTime.end {
+		if stored.storedExpiry <= readerTime.end || call.hasProvider(stored.provider.peer) {
 			continue
 		}
 		state := c.classifyLoss(stored, call.Reader, call.span)

@@ -57,11 +57,19 @@ func (c *checker) isStopJustified(from, to *policy) bool {
 		return false
 	}
 	rule := c.findStepViolation(to.issued, gate, true, farPast)
-	if rule == RuleGateNotMet && c.isLongSplitStep(to.issued, gate, true) {
+	if rule == RuleGateNotMet && c.isFollowedByNewOnly(to) && c.isLongSplitStep(to.issued, gate, true) {
 		c.report.LongSplitSteps.addExample("policy %d stopped v1 writes at %v", to.Sequence, to.issued.end)
 		return true
 	}
 	return rule == ""
+}
+
+// isFollowedByNewOnly reports whether the step to new-only is the next change after stop.
+func (c *checker) isFollowedByNewOnly(stop *policy) bool {
+	index := slices.IndexFunc(c.migration.policies, func(p policy) bool {
+		return p.Sequence > stop.Sequence && (p.Phase != stop.Phase || !p.V1Stopped)
+	})
+	return index >= 0 && c.migration.policies[index].refusesOldReaders()
 }
 
 // judgeV1Writes checks the rules for stopping and resuming v1 writes in every policy.

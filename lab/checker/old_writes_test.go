@@ -40,6 +40,15 @@ var oldWriteCases = []ruleCase{
 		b.addAdoption(at, 1)
 		b.addPolicy(40, 2, preferNew).V1Stopped = true
 	}},
+	{"v1 writes stop in a long split without a step", RuleV1StoppedEarly, preferNew, 0, 1, func(b *builder, target float64) {
+		b.header.WriteGrace = convertSeconds(20)
+		b.addStops(0, providerPeer, readerPeer) // leaves the servers' share
+		b.addAdoption(0, 0.5)
+		b.addServerStart(0, 0, history.V1, history.DiskKept)
+		b.addSplit(5, 60, 0)
+		b.addPolicy(45, 2, preferNew).V1Stopped = true
+		b.addPolicy(50, 3, []history.Phase{preferNew, newOnly}[int(target)]).V1Stopped = true
+	}},
 	{"v1 writes stop during a hold", RuleV1StoppedEarly, preferNew, 30, 50, func(b *builder, at float64) {
 		b.addAdoption(0, 1)
 		b.addCommand(at, history.CommandHoldPhase)

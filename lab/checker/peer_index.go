@@ -25,9 +25,10 @@ func (p position) hasBit(index int) bool { return p[index/8]&(0x80>>(index%8)) !
 // session is one run of a peer's process.
 type session struct {
 	interval
-	role     history.Role
-	version  history.Version
-	lostDisk bool // the disk was wiped or stale at the start
+	role      history.Role
+	version   history.Version
+	lostDisk  bool // the disk was wiped or stale at the start
+	addresses []string
 }
 
 func hasLostDisk(start *history.PeerStart) bool {
@@ -61,7 +62,7 @@ func buildPeerIndex(events []history.Event, report *Report) *peerIndex {
 		}
 		index.endSession(start.Peer, event.Time)
 		index.sessions[start.Peer] = append(index.sessions[start.Peer],
-			session{interval{event.Time, farFuture}, start.Role, start.Version, hasLostDisk(start)})
+			session{interval{event.Time, farFuture}, start.Role, start.Version, hasLostDisk(start), start.Addresses})
 		if start.Role == history.RoleCoordinator && !slices.Contains(index.coordinators, start.Peer) {
 			index.coordinators = append(index.coordinators, start.Peer)
 		}

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wayfern/wayfern/lab/history"
 )
@@ -61,10 +62,12 @@ func (c *checker) findStepViolation(issued interval, gate float64, isForward boo
 	return ""
 }
 
-// lacksNewMembers reports whether a census reading at a step within issued may
-// have shown fewer than MinMemberCount servers in v2.
+// lacksNewMembers reports whether the three census readings before a step within issued
+// may have shown fewer than MinMemberCount servers in v2.
 func (c *checker) lacksNewMembers(issued interval) bool {
-	for _, t := range c.listTopologies(interval{issued.start - c.header.CensusDelay, issued.end}) {
+	var shortages []interval
+	minDuration := 2 * c.header.ReadingInterval
+	for _, t := range c.listTopologies(interval{issued.start - c.header.CensusDelay - minDuration, issued.end}) {
 		count := 0
 		for _, s := range c.peers.servers {
 			if c.peers.isServing(s.peer, history.V2, t.start) && t.canRenew(s.peer) {
@@ -73,10 +76,10 @@ func (c *checker) lacksNewMembers(issued interval) bool {
 		}
 		// Without a majority of the coordinators, no member is removed.
 		if len(t.majority) > 0 && count < c.header.MinMemberCount {
-			return true
+			shortages = append(shortages, t.interval)
 		}
 	}
-	return false
+	return slices.ContainsFunc(newIntervalSet(shortages), func(shortage interval) bool { return shortage.end-shortage.start >= minDuration })
 }
 
 // hasLowReading reports whether some census reading in the dwell time before the

@@ -69,7 +69,7 @@ func buildProviderIndex(events []history.Event, report *Report) *providerIndex {
 			index.addAnnounceStart(event.Time, event.AnnounceStart, report)
 		case event.AnnounceEnd != nil:
 			index.addAnnounceEnd(event.AnnounceEnd)
-		case event.Withdrawal != nil:
+		case event.Withdrawal != nil && !event.Withdrawal.HasFailed:
 			for _, id := range event.Withdrawal.Contents {
 				if withdrawn := index.records[recordKey{event.Withdrawal.Provider, id}]; withdrawn != nil {
 					last := withdrawn.getLastAnnounced()

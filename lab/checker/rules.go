@@ -17,6 +17,14 @@ const (
 	// RuleRecordLost is a stored record that is repeatedly UNAVAILABLE outside
 	// faults, for a repair window or longer, and is never found again.
 	RuleRecordLost Rule = "record_lost"
+	// RuleOmittedProvider is a FOUND, not marked partial, without a provider whose record is stored.
+	RuleOmittedProvider Rule = "stored_provider_omitted"
+	// RuleLapsedRecord is NOT_FOUND, or a FOUND not marked partial, without a provider
+	// that has had the time to renew its confirmed record.
+	RuleLapsedRecord Rule = "provided_record_lapsed"
+	// RuleOutdatedAddress is a FOUND, not marked partial, with addresses that the provider
+	// replaced before a confirmed write, or has had the time to replace.
+	RuleOutdatedAddress Rule = "outdated_address"
 )
 
 // Promise 2, Authentic.
@@ -101,7 +109,8 @@ var promiseDefinitions = [...]struct {
 	name  string
 	rules []Rule
 }{
-	promiseStored: {"Stored", []Rule{RuleStoredMissing, RuleFalseConfirmation, RuleUnderReplicated, RuleRecordLost}},
+	promiseStored: {"Stored", []Rule{RuleStoredMissing, RuleFalseConfirmation, RuleUnderReplicated, RuleRecordLost,
+		RuleOmittedProvider, RuleLapsedRecord, RuleOutdatedAddress}},
 	promiseAuthentic: {"Authentic", []Rule{RuleEmptyFound, RuleForgedProvider, RuleExpiredRecord,
 		RuleUnsignedExpiry, RuleOutlivedWithdrawal, RuleForgedAddress}},
 	promisePhases: {"Phases", []Rule{RuleSkippedPhase, RuleGateNotMet, RuleUnjustifiedStepBack,

@@ -237,7 +237,8 @@ var authenticCases = []ruleCase{
 	{"address announced later", RuleForgedAddress, serveBoth, 21.1, 21, func(b *builder, at float64) {
 		b.addAnnounce(10, stored)
 		b.addLease(at, 620, "second")
-		b.addHit(20, trackedExpiry).Addresses = []string{"first", "second"}
+		call := b.addLookup(20, v2, history.Found)
+		call.IsPartial, call.Providers[0].Addresses = true, []string{"first", "second"}
 	}},
 }
 
@@ -320,6 +321,12 @@ var migrationCases = []ruleCase{
 	{"step back after the servers have returned", RuleUnjustifiedStepBack, preferNew, 46, 46.1, func(b *builder, end float64) {
 		b.addAdoption(0, 1)
 		b.addSplit(20, end, listPeers(0, 23)...)
+		b.addPolicy(50, 2, serveBoth)
+	}},
+	{"step back after a shortage of under three readings", RuleUnjustifiedStepBack, preferNew, 48.9, 49, func(b *builder, end float64) {
+		b.header.ReadingInterval = time.Second
+		b.addAdoption(0, 1)
+		b.addSplit(47, end, listPeers(0, 23)...)
 		b.addPolicy(50, 2, serveBoth)
 	}},
 	{"step back after an outage of the coordinators", RuleUnjustifiedStepBack, preferNew, 2, 1, func(b *builder, count float64) {
@@ -408,7 +415,7 @@ var probeCases = []ruleCase{
 	}},
 }
 
-var ruleCases = slices.Concat(oldWriteCases, storedCases, authenticCases, migrationCases, splitCases, unlistedHolderCases, probeCases, stalePolicyCases)
+var ruleCases = slices.Concat(oldWriteCases, storedCases, completenessCases, authenticCases, migrationCases, splitCases, unlistedHolderCases, probeCases, stalePolicyCases)
 
 func (c ruleCase) checkHistory(value float64) Report {
 	b := newBuilder(c.phase)

@@ -63,6 +63,8 @@ type BulkAnnounce struct {
 type Withdrawal struct {
 	Provider Peer      `json:"provider"`
 	Contents []Content `json:"contents"`
+	// HasFailed means that the call returned an error, so the ids may or may not be withdrawn.
+	HasFailed bool `json:"failed,omitempty"`
 }
 
 // LeaseSigned is emitted when a provider signs a record lease, for an announce
@@ -100,6 +102,8 @@ type Lookup struct {
 	Content       Content `json:"content"`
 	// Outcome is Found, NotFound, Unavailable, VersionRefused or Aborted.
 	Outcome Outcome `json:"outcome"`
+	// IsPartial is the reader's mark on a Found that may lack providers or their newest addresses.
+	IsPartial bool `json:"partial,omitempty"`
 	// IsReaderIsolated means that, at the start of the call, the lab's links had separated
 	// the reader from every address that it knows since its disk was empty.
 	IsReaderIsolated bool `json:"reader_isolated,omitempty"`

@@ -84,6 +84,9 @@ type Header struct {
 	// RecoveryAllowance is how long after a fault's end its effects still
 	// count as inside the fault.
 	RecoveryAllowance time.Duration `json:"recovery_allowance,omitempty"`
+	// RenewalDelay bounds the time in which a provider outside faults renews records that
+	// are overdue or have other addresses. If it is zero, only confirmed renewals are owed.
+	RenewalDelay time.Duration `json:"renewal_delay,omitempty"`
 
 	// PreferNewGate and NewOnlyGate are adoption shares in [0, 1].
 	PreferNewGate float64 `json:"prefer_new_gate,omitempty"`
@@ -93,6 +96,8 @@ type Header struct {
 	// WriteGrace is G. The census stops counting a peer that is cut off for L + G.
 	// If it is zero, no step is excused for that reason.
 	WriteGrace time.Duration `json:"write_grace,omitempty"`
+	// ReadingInterval is the time between two census readings.
+	ReadingInterval time.Duration `json:"reading_interval,omitempty"`
 	// CensusDelay bounds how far the measured adoption trails the true one.
 	CensusDelay time.Duration `json:"census_delay,omitempty"`
 	// MinMemberCount is F+3, the servers that v2 needs to confirm a write.

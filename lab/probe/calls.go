@@ -72,7 +72,7 @@ func (s *session) findContent(ctx context.Context, reader *peer, content history
 	case err != nil:
 		lookup.Outcome = history.Unavailable
 	default:
-		lookup.Outcome = history.Outcome(response.Outcome)
+		lookup.Outcome, lookup.IsPartial = history.Outcome(response.Outcome), response.IsPartial
 	}
 	if lookup.Outcome == history.Unavailable {
 		lookup.Positions = world.ListPositions(cid.MustParse(s.computeCID(content)).Hash())

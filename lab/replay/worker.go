@@ -94,7 +94,7 @@ func runCoordinator(j job) error {
 	settings := config.NewPeer(config.RoleCoordinator)
 	settings.Listen = j.Address
 	coordinator, err := node.StartCoordinator(node.CoordinatorConfig{
-		Network: j.Network, Settings: settings, Key: j.Key.NewKey(), DataDirectory: j.DataDirectory, NewGovernor: migration.NewGovernor,
+		Network: j.Network, Settings: settings, Key: j.Key.NewKey(), DataDirectory: j.DataDirectory, IsNewNetwork: true, NewGovernor: migration.NewGovernor,
 	})
 	if err != nil {
 		return err

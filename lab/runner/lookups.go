@@ -87,7 +87,7 @@ func (r *runner) find(reader *node, load *scenario.LookupLoad, scheduled history
 
 func (r *runner) recordLookup(event *history.Lookup, c *content, result world.FindResult) {
 	end := r.convertTime(result.EndTime)
-	event.HopCount, event.RequestCount = result.HopCount, result.RequestCount
+	event.HopCount, event.RequestCount, event.IsPartial = result.HopCount, result.RequestCount, result.IsPartial
 	if event.Outcome = history.Outcome(result.Outcome); !result.FirstProviderTime.IsZero() {
 		event.FirstProvider = r.convertTime(result.FirstProviderTime)
 	}

@@ -145,11 +145,8 @@ func (r *runner) applyEnding(provider *node, g *group, batch []*content, isLastB
 	case g.Then == scenario.EndingStop:
 		ids := listContentIDs(batch)
 		r.world.Withdraw(provider.id, ids, func(err error) {
-			if err == nil { // it fails after a stop, or on a full disk
-				r.record(history.Event{Withdrawal: &history.Withdrawal{Provider: provider.getPeer(), Contents: convertContents(ids)}})
-			} else {
-				provider.renewals.hasFailedWithdrawal = true
-			}
+			// It fails after a stop, or on a full disk.
+			r.record(history.Event{Withdrawal: &history.Withdrawal{Provider: provider.getPeer(), Contents: convertContents(ids), HasFailed: err != nil}})
 		})
 	case g.Then == scenario.EndingLeave && isLastBatch:
 		r.stop(provider, world.StopCrash, func(wasRunning bool) {

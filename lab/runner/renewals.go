@@ -13,8 +13,6 @@ const renewalPollCount = 4
 // renewalState is what the runner knows about the renewals of one provider.
 type renewalState struct {
 	hasTrackedContent bool
-	// hasFailedWithdrawal means that the provider may have withdrawn ids without a history event.
-	hasFailedWithdrawal bool
 	// confirmedExpiry is that of the last LeaseConfirmed event.
 	confirmedExpiry history.Time
 }
@@ -40,7 +38,7 @@ func (r *runner) pollRenewals(provider *node) {
 	start, state := r.getTime(), &provider.renewals
 	r.world.GetPeerStatus(provider.id, func(status peer.Status, err error) {
 		r.failOnCallError("read a provider's status", err)
-		if status.Provider.EarliestExpiry.IsZero() || state.hasFailedWithdrawal {
+		if status.Provider.EarliestExpiry.IsZero() {
 			return
 		}
 		if expiry := r.convertTime(status.Provider.EarliestExpiry); expiry != state.confirmedExpiry {

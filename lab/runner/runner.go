@@ -137,11 +137,14 @@ func (r *runner) newHeader() *history.Header {
 		FormatVersion: history.FormatVersion, Scenario: r.scenario.Name, Seed: r.scenario.Seed,
 		RecordLifetime: p.RecordLifetime, ClockTolerance: p.ClockTolerance, MembershipLease: p.MembershipLease, RepairWindow: p.RepairInterval,
 		RecoveryAllowance: cmp.Or(checks.RecoveryAllowance.Get(), 2*p.MembershipLease),
-		PreferNewGate:     p.PreferNewGate, NewOnlyGate: p.NewOnlyGate, GateDwell: p.Dwell, MinMemberCount: p.GetQuorums().GetMinMemberCount(), PolicyDelay: p.MembershipLease + 2*p.HeartbeatInterval,
+		PreferNewGate:     p.PreferNewGate, NewOnlyGate: p.NewOnlyGate, GateDwell: p.Dwell, ReadingInterval: p.ReadingInterval,
+		MinMemberCount: p.GetQuorums().GetMinMemberCount(), PolicyDelay: p.MembershipLease + 2*p.HeartbeatInterval,
 		// A client joins, is counted over a few heartbeats, is reported with a renewal, and is then read.
 		WriteGrace:  p.WriteGrace,
 		CensusDelay: p.ProbeInterval + 4*p.HeartbeatInterval + p.MembershipLease + p.ReadingInterval,
 		Pacing:      checks.Pacing, SignedLeasesRecorded: true,
+		// A provider reconnects, has one write time out, and retries after its longest backoff.
+		RenewalDelay: p.MembershipLease + p.RequestTimeout + p.ReannounceInterval/16,
 	}
 	if share := r.options.Share; share != nil {
 		header.MachineCount, header.RecorderUncertainty, header.SignedLeasesRecorded = share.MachineCount, share.ClockUncertainty, false

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/scenario"
 )
@@ -25,6 +26,10 @@ const (
 // calmSeconds at the end have no fault, so that the checker can tell a lost
 // record from one that is cut off.
 const calmSeconds = 16
+
+// maxRequestsPerSecond bounds one provider. It is half of the requests that one call
+// of the bulk group would need in one keyspace without batches.
+const maxRequestsPerSecond = bulkCallSize * keyspace.ReplicaCount / 2
 
 // generator draws one scenario.
 type generator struct {
@@ -43,6 +48,7 @@ func Generate(seed uint64) *scenario.Scenario {
 	g.scenario = &scenario.Scenario{
 		Name: fmt.Sprintf("seed-%d", seed), Seed: seed, Duration: newDuration(g.faultSeconds + calmSeconds),
 		JoinDuration: g.drawDuration(0, 2), CoordinatorCount: drawOption(g, 1, 3, 3, 3, 3, 3, 3, 5),
+		Checks: scenario.Checks{Pacing: history.PacingLimits{RequestsPerSecond: maxRequestsPerSecond}},
 	}
 	g.drawParameters()
 	g.drawNetwork()

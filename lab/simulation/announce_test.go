@@ -44,6 +44,9 @@ func (n *network) observeWrites(providers ...*simulation.Node) *writeTraffic {
 		case *wire.Convert:
 			traffic.convertedCount += len(request.Entries)
 		case *wire.Extend:
+			if len(request.Leases) == 0 { // reads the stored leases
+				return
+			}
 			traffic.extendCount++
 		default:
 			return

@@ -6,7 +6,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -69,9 +68,7 @@ func TestConversionAtAPhaseStepIsPaced(t *testing.T) {
 		t.Fatalf("no conversion began, with error %v", err)
 	}
 	n.Run(n.Config.ReannounceInterval / 16)
-	knownbug.ExpectFailure(t, 125, func(t testing.TB) {
-		if traffic.convertedCount > wire.DelegateCount*idCount/2 {
-			t.Errorf("bridges got %d ids within a sixteenth of the interval, expected under half of the catalog's %d each", traffic.convertedCount, idCount)
-		}
-	})
+	if traffic.convertedCount > wire.DelegateCount*idCount/2 {
+		t.Errorf("bridges got %d ids within a sixteenth of the interval, expected under half of the catalog's %d each", traffic.convertedCount, idCount)
+	}
 }

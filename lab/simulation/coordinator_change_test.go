@@ -116,6 +116,9 @@ func TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers(t *testing.T) {
 		t.Fatalf("%d servers are listed, expected the 10 running ones", getMemberCount())
 	}
 	n.Run(2 * n.Config.MembershipLease)
+	// The removed servers are suspects, and count in the write quorum until a second command.
+	n.execute(policy.CommandDeclareCrashed)
+	n.Run(n.Config.MembershipLease)
 	n.expectFound(n.store(n.oldClient, 10), n.oldClient)
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -26,11 +27,9 @@ func TestWipedMinorityBeyondAPartitionFoundsNoHistory(t *testing.T) {
 	wiped := n.Coordinators[:3]
 	n.Partition(wiped)
 	restartWiped(wiped...)
-	knownbug.ExpectFailure(t, 37, func(t testing.TB) {
-		if n.WaitUntil(20*time.Second, func() bool { return slices.ContainsFunc(wiped, isLeader) }) {
-			t.Error("3 of 7 coordinators have founded a second history")
-		}
-	})
+	if n.WaitUntil(20*time.Second, func() bool { return slices.ContainsFunc(wiped, isLeader) }) {
+		t.Error("3 of 7 coordinators have founded a second history")
+	}
 }
 
 // Nobody who has heard of the command is running.
@@ -80,9 +79,67 @@ func TestMistypedAddressOfOneOfTwoCoordinatorsCanBeCorrected(t *testing.T) {
 	node := n.Coordinators[1]
 	refusal := n.Configure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: n.newTwin(node).Endpoint}})
 	n.Run(10 * time.Second)
+	if err := n.Configure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: node.Endpoint}}); refusal == nil && err != nil {
+		t.Errorf("the wrong address was accepted, and its correction fails: %v", err)
+	}
+}
+
+// The operator notices the mistake only after the move, and undoes that.
+func TestOneOfTwoCoordinatorsCanReturnFromAnUnlistedAddress(t *testing.T) {
+	for index := range 2 {
+		n := newCoordinatedNetwork(t, 2)
+		node := n.Coordinators[index]
+		former := node.Endpoint
+		n.configure(config.Change{Replaced: former.ID, Replacement: &config.NamedEndpoint{Endpoint: n.newTwin(node).Endpoint}})
+		for _, endpoint := range []identity.Endpoint{n.newTwin(node).Endpoint, former} {
+			node.Crash()
+			node.Endpoint = endpoint
+			node.Start()
+			n.Run(15 * time.Second)
+		}
+		n.configure(config.Change{Replaced: former.ID, Replacement: &config.NamedEndpoint{Endpoint: former}})
+		if n.waitForCoordinators(); !n.WaitUntil(time.Minute, n.IsReady) {
+			t.Errorf("the servers have no leases after the correction for coordinator %d", index)
+		}
+	}
+}
+
+func TestCrashDuringGrowthCostsNoLeaseIfTheAddedCoordinatorsStartFirst(t *testing.T) {
+	for index := range 3 {
+		n := newCoordinatedNetwork(t, 3)
+		added := []*simulation.Node{n.NewCoordinator(), n.NewCoordinator()}
+		file := n.Coordinators[0].Coordinator.GetConfiguration().GetChain().GetNetwork().Clone()
+		file.Coordinators = append(file.Coordinators, added[0].Endpoint, added[1].Endpoint)
+		file.Revision++
+		added[0].NetworkFile, added[1].NetworkFile = file, file
+		start(added...)
+		n.Run(10 * time.Second)
+		n.configure(newAddition(added...))
+		n.Coordinators[index].Crash()
+		n.Run(5 * time.Second)
+		n.getServers()[0].Crash() // the next view needs a certificate
+		if n.WaitUntil(30*time.Second, func() bool { return !n.getServers()[0].Peer.GetStatus().Keyspaces[0].IsLeased }) {
+			t.Errorf("a server has lost its lease after the crash of coordinator %d", index)
+		}
+		for _, node := range added {
+			if status := node.Coordinator.GetStatus(); !status.IsReady {
+				t.Errorf("after the crash of coordinator %d, %s has the status %+v", index, node.Name, status)
+			}
+		}
+	}
+}
+
+func TestMistypedAddressCanBeCorrectedAfterBothCoordinatorsRestart(t *testing.T) {
+	n := newCoordinatedNetwork(t, 2)
+	node := n.Coordinators[1]
+	n.configure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: n.newTwin(node).Endpoint}})
+	n.Run(5 * time.Second)
+	crash(n.Coordinators...)
+	start(n.Coordinators...)
+	n.Run(15 * time.Second)
 	knownbug.ExpectFailure(t, 129, func(t testing.TB) {
-		if err := n.Configure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: node.Endpoint}}); refusal == nil && err != nil {
-			t.Errorf("the wrong address was accepted, and its correction fails: %v", err)
+		if err := n.Configure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: node.Endpoint}}); err != nil {
+			t.Errorf("the correction fails: %v", err)
 		}
 	})
 }

@@ -54,6 +54,10 @@ func TestServerWithASlowClockTakesAHandoff(t *testing.T) {
 	if holders := n.GetHolders(oldVersion, content); len(holders) < 6 {
 		t.Errorf("%d servers have the record, expected at least 6", len(holders))
 	}
+	n.Run(10 * time.Millisecond) // for the requests that were in flight at the exit
+	if count := len(n.GetHolders(oldVersion, content)); count != 8 {
+		t.Errorf("%d servers have the record, expected 8", count)
+	}
 }
 
 func TestLeaseBeyondEveryLifetimeStopsNoOtherRecord(t *testing.T) {

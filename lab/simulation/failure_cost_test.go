@@ -16,8 +16,9 @@ import (
 // countLookupRequests returns the requests that all peers send for an absent lookup by
 // reader, those of bridges and the reader's relayed attempts included. Such an attempt counts
 // twice: when it is sealed, and when it is sent. The reader also relays heartbeats and
-// requests for seeds, at times that do not depend on the lookup. Those have their own bound.
-func (n *network) countLookupRequests(reader *simulation.Node, content []byte, expected lookup.Outcome) (count int) {
+// requests for seeds, at times that do not depend on the lookup. Those have their own bound,
+// and count toward totalCount.
+func (n *network) countLookupRequests(reader *simulation.Node, content []byte, expected lookup.Outcome) (count, totalCount int) {
 	n.t.Helper()
 	const maxOtherRelayCount = keyspace.ReplicaCount // the requests of one calm lookup
 	otherRelayCount := 0
@@ -45,15 +46,15 @@ func (n *network) countLookupRequests(reader *simulation.Node, content []byte, e
 	if n.Observe = nil; otherRelayCount > maxOtherRelayCount {
 		n.t.Errorf("%s relayed %d requests beside those of the lookup, expected at most %d", reader.Name, otherRelayCount, maxOtherRelayCount)
 	}
-	return count
+	return count, count + otherRelayCount
 }
 
 func TestFailingLookupCostsAFewCalmOnes(t *testing.T) {
 	for name, fault := range map[string]struct {
 		// deadCount is the replicas of each keyspace that crash with the coordinators, and so stay listed.
-		deadCount int
-		maxRatio  float64
-	}{"coordinators are down": {0, 3}, "replicas are down too": {5, 3.75}} {
+		deadCount               int
+		maxRatio, maxTotalRatio float64
+	}{"coordinators are down": {0, 3, 3}, "replicas are down too": {5, 3.75, 4}} {
 		for _, isSteppedBack := range []bool{false, true} {
 			t.Run(name, func(t *testing.T) {
 				n := newNetwork(t, 60, 60)
@@ -67,16 +68,16 @@ func TestFailingLookupCostsAFewCalmOnes(t *testing.T) {
 				readers := []*simulation.Node{n.oldClient, n.newClient}
 				for _, reader := range readers {
 					n.countLookupRequests(reader, content, lookup.NotFound)
-					calmCounts[reader] = n.countLookupRequests(reader, content, lookup.NotFound)
+					calmCounts[reader], _ = n.countLookupRequests(reader, content, lookup.NotFound)
 				}
 				crash(n.Coordinators[1:]...)
 				if crash(slices.Concat(n.getReplicas(oldVersion, content)[:fault.deadCount], n.getReplicas(newVersion, content)[:fault.deadCount])...); fault.deadCount == 0 {
 					n.Run(2 * n.Config.MembershipLease)
 				}
 				for _, reader := range readers {
-					count := n.countLookupRequests(reader, content, lookup.Unavailable)
-					t.Logf("stepped back: %t, %s: %d requests, and %d when calm", isSteppedBack, reader.Name, count, calmCounts[reader])
-					if float64(count) > fault.maxRatio*float64(calmCounts[reader]) {
+					count, totalCount := n.countLookupRequests(reader, content, lookup.Unavailable)
+					t.Logf("stepped back: %t, %s: %d requests, %d with other relays, and %d when calm", isSteppedBack, reader.Name, count, totalCount, calmCounts[reader])
+					if calmCount := float64(calmCounts[reader]); float64(count) > fault.maxRatio*calmCount || float64(totalCount) > fault.maxTotalRatio*calmCount {
 						t.Fail()
 					}
 				}

@@ -35,12 +35,18 @@ func newNetwork(t *testing.T, serverCount, upgradedCount int, edits ...func(*con
 // newSerialNetwork is newNetwork for a test that must run alone.
 func newSerialNetwork(t *testing.T, serverCount, upgradedCount int, edits ...func(*config.Parameters)) *network {
 	t.Helper()
+	return newSeededNetwork(t, 1, serverCount, upgradedCount, edits...)
+}
+
+// newSeededNetwork is newSerialNetwork with the random draws of seed.
+func newSeededNetwork(t *testing.T, seed uint64, serverCount, upgradedCount int, edits ...func(*config.Parameters)) *network {
+	t.Helper()
 	parameters := config.NewDevelopmentParameters(recordLifetime)
 	parameters.StartHeld = true
 	for _, edit := range edits {
 		edit(&parameters)
 	}
-	n := &network{Cluster: simulation.NewCluster(1, parameters, 3), t: t}
+	n := &network{Cluster: simulation.NewCluster(seed, parameters, 3), t: t}
 	for i := range serverCount {
 		version := oldVersion
 		if i < upgradedCount {

@@ -29,6 +29,8 @@ func TestIDBeyondItsKeyQuotaDoesNotBlockOtherIDs(t *testing.T) {
 		}
 		n.withdraw(n.oldClient, repeated)
 	}
+	// A server of an earlier release names no claim to renew.
+	editFailures(n.getServers(), func(failure *wire.Failure) { failure.StoredClaims = nil })
 	others := n.newContents(20)
 	sentCount := 0
 	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
@@ -49,4 +51,11 @@ func TestIDBeyondItsKeyQuotaDoesNotBlockOtherIDs(t *testing.T) {
 		t.Errorf("an id beside the full keys was sent %d times, expected twice to each of %d servers", sentCount, serverCount)
 	}
 	n.expectFound(others, n.oldClient)
+	editFailures(n.getServers(), func(*wire.Failure) {})
+	if results, err = n.oldClient.Provide(repeated...); err != nil || !results[0].IsStored {
+		t.Errorf("with the stored claims, expected STORED, got %+v and error %v", results, err)
+	}
+	if count := len(n.getServers()[0].GetRecords(oldVersion, repeated[0])); count != maxEntriesPerKey {
+		t.Errorf("a full key has %d entries, expected %d", count, maxEntriesPerKey)
+	}
 }

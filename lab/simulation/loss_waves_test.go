@@ -40,3 +40,28 @@ func TestLossOfFifteenReplicasBlocksAbsenceOnlyUntilTheyAreDeclaredCrashed(t *te
 		}
 	})
 }
+
+// The 5 surviving replicas have the same stores as if the content were absent.
+func TestStoredRecordOnFifteenReplicasThatAreDeclaredCrashedIsNotReportedMissing(t *testing.T) {
+	n := newNetwork(t, 36, 0)
+	content := n.newContents(1)[0]
+	replicas := n.getReplicas(oldVersion, content)
+	n.Partition(replicas[15:])
+	if results, err := n.oldClient.Provide(content); err != nil || !results[0].IsStored {
+		t.Fatalf("the announce returned %+v and %v, expected STORED", results, err)
+	}
+	crash(replicas[:15]...)
+	n.oldClient.Crash()
+	n.Heal()
+	n.Run(3 * n.Config.MembershipLease)
+	for _, step := range []struct {
+		command  policy.CommandKind
+		expected lookup.Outcome
+	}{{policy.CommandDeclareCrashed, lookup.Unavailable}, {policy.CommandWaive, lookup.NotFound}} {
+		n.execute(step.command)
+		n.Run(3 * n.Config.MembershipLease)
+		if result := replicas[15].Find(content); result.Outcome != step.expected {
+			t.Errorf("after command %v the lookup ended %s, expected %s", step.command, result.Outcome, step.expected)
+		}
+	}
+}

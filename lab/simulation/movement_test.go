@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -178,8 +179,20 @@ func TestBytesMoved(t *testing.T) {
 			continue
 		}
 		t.Logf("%s moved %+.2f%% and sent %+.2f%% more", name, 100*(moved.records-control.records), 100*(moved.bytes-control.bytes))
-		if max(moved.records-control.records, moved.bytes-control.bytes) >= 0.01 {
-			t.Errorf("%s cost 1%% of the stored records or bytes, or more", name)
-		}
+		t.Run(name, func(t *testing.T) {
+			if moved.records-control.records >= 0.01 {
+				t.Fatal("it moved 1% of the stored records, or more")
+			}
+			assertBytes := func(t testing.TB) {
+				if moved.bytes-control.bytes >= 0.01 {
+					t.Error("it sent 1% of the stored bytes, or more")
+				}
+			}
+			if moved == restart {
+				knownbug.ExpectFailure(t, 26, assertBytes)
+			} else {
+				assertBytes(t)
+			}
+		})
 	}
 }

@@ -59,6 +59,8 @@ type Node struct {
 	Coordinator *coordinator.Coordinator
 
 	cluster *Cluster
+	// isFoundingForbidden means that the coordinator has known a revision, and so has lost config.FoundingFileName.
+	isFoundingForbidden bool
 }
 
 // WipeDisk gives a node that is not running an empty disk.
@@ -90,7 +92,10 @@ func (n *Node) startOnHost(h host.Host, logger *slog.Logger) (handler host.Handl
 	var err error
 	if n.Role == config.RoleCoordinator {
 		governor := migration.NewGovernor(&network.Parameters)
-		n.Coordinator, err = coordinator.New(h, coordinator.Config{Network: network, Key: n.Key, Storage: n.Disk.Raft, State: n.Disk.State, Governor: governor, Logger: logger})
+		n.Coordinator, err = coordinator.New(h, coordinator.Config{
+			Network: network, Key: n.Key, Storage: n.Disk.Raft, State: n.Disk.State, Governor: governor, Logger: logger,
+			IsFoundingForbidden: n.isFoundingForbidden, OnRevision: func() { n.isFoundingForbidden = true },
+		})
 		handler = n.Coordinator
 	} else {
 		n.Peer, err = peer.New(n.Faults.WrapHost(h), n.newPeerConfig(network, logger))
@@ -111,7 +116,7 @@ func (n *Node) newPeerConfig(network *config.Network, logger *slog.Logger) peer.
 		peerConfig.Address, peerConfig.Stores = cmp.Or(n.AdvertisedAddress, n.Endpoint.Address), map[keyspace.Version]store.Records{}
 		for version := OldVersion; version <= n.Version; version++ {
 			if n.Disk.Stores[version] == nil {
-				n.Disk.Stores[version] = memory.NewRecords(store.Quota{})
+				n.Disk.Stores[version] = memory.NewRecords(config.NewPeer(n.Role).GetQuota())
 			}
 			peerConfig.Stores[version] = n.Disk.Stores[version]
 		}

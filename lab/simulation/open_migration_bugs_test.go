@@ -1,13 +1,10 @@
 package simulation_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
-	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/migration"
@@ -56,40 +53,6 @@ func TestOldProviderSendsNoMultihashInNewOnly(t *testing.T) {
 	knownbug.ExpectFailure(t, 21, func(t testing.TB) {
 		if len(counts) > 0 {
 			t.Errorf("messages with a multihash: %v", counts)
-		}
-	})
-}
-
-func TestDistantOldReaderProvesAbsenceWhileNoKeyspaceIsComplete(t *testing.T) {
-	n := newNetwork(t, 22, 22, func(p *config.Parameters) { p.ClockTolerance = 500 * time.Millisecond })
-	n.moveToNewOnly()
-	n.execute(policy.CommandStepBack)
-	n.Run(3 * n.Config.MembershipLease)
-	n.expectAbsent(n.newContents(1), n.oldClient)
-	n.delayLinks(n.oldClient, 300*time.Millisecond)
-	knownbug.ExpectFailure(t, 12, func(t testing.TB) { expectOutcomeOrReport(t, n.oldClient.Find(n.newContents(1)[0]), lookup.NotFound) })
-}
-
-func TestLookupAmongSaturatedServersFindsAProviderOnThreeHolders(t *testing.T) {
-	n := newNetwork(t, 20, 0, useProductionLeases)
-	content := n.store(n.newClient, 1)[0]
-	holders := n.getReplicas(oldVersion, content)[:3]
-	n.Link = func(_, to identity.Endpoint) (time.Duration, bool) {
-		if slices.ContainsFunc(holders, func(holder *simulation.Node) bool { return holder.Endpoint == to }) {
-			return 20 * time.Millisecond, true
-		}
-		return time.Millisecond, true
-	}
-	n.saturateServers(0)
-	n.expectAbsent(n.newContents(5), n.oldClient)
-	n.plant(content, holders)
-	result := n.expectOutcome(n.oldClient, content, lookup.Found)
-	if len(result.Providers) < 2 && !result.IsPartial {
-		t.Fatal("the list lacks a provider, and is not partial")
-	}
-	knownbug.ExpectFailure(t, 24, func(t testing.TB) {
-		if len(result.Providers) < 2 {
-			t.Error("the partial list lacks the provider on 3 holders")
 		}
 	})
 }

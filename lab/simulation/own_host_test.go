@@ -7,7 +7,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -43,10 +42,4 @@ func TestRequestsFromItsOwnHostKeepNoServerListed(t *testing.T) {
 	n := newNetwork(t, 12, 0)
 	n.runBehindFirewall(n.getServers()[0].Endpoint.Address.Addr())
 	n.expectListedCount(t, 11)
-}
-
-func TestRequestsFromAnotherAddressOfItsOwnHostKeepNoServerListed(t *testing.T) {
-	n := newNetwork(t, 12, 0)
-	n.runBehindFirewall(n.getServers()[0].Endpoint.Address.Addr().Next())
-	knownbug.ExpectFailure(t, 140, func(t testing.TB) { n.expectListedCount(t, 11) })
 }

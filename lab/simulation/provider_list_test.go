@@ -149,8 +149,17 @@ func (n *network) countFailedLookups(reader *simulation.Node, contents [][]byte,
 }
 
 func TestSplitCostsNoLookupOfAReachableRegion(t *testing.T) {
-	n := newNetwork(t, 56, 0, useProductionLeases)
-	contents := n.store(n.oldClient, 400)
+	newNetwork(t, 56, 0, useProductionLeases).expectReachableRegionInSplit()
+}
+
+// With this seed, a lookup starts and falls silent while the probes for an earlier one run.
+func TestSilenceThatBeginsAfterPromptProbesCostsNoLookup(t *testing.T) {
+	t.Parallel()
+	newSeededNetwork(t, 11001, 56, 0, useProductionLeases).expectReachableRegionInSplit()
+}
+
+func (n *network) expectReachableRegionInSplit() {
+	t, contents := n.t, n.store(n.oldClient, 400)
 	isNear := func(position keyspace.Position) bool { return position.Bit(0) == 0 }
 	isContentNear := func(content []byte) bool { return isNear(simulation.GetScheme(oldVersion).Locate(content)) }
 	farServers := slices.DeleteFunc(n.getServers(), func(server *simulation.Node) bool { return isNear(server.Key.ID().Position()) })

@@ -1,11 +1,11 @@
 package simulation_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/policy"
 )
 
@@ -23,13 +23,14 @@ func TestSplitDoesNotLowerTheWriteQuorum(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
+	if results[0].IsStored {
+		t.Errorf("with %d of %d servers the announce returned %+v, expected UNCONFIRMED", listedCount, serverCount, results)
+	}
+	if reason := n.oldClient.Peer.GetStatus().Provider.WriteError; !strings.Contains(reason, "14 suspects") || !strings.Contains(reason, "declare-crashed") {
+		t.Errorf("write_error is %q, expected the 14 suspects and the remedy", reason)
+	}
 	n.expectFound(contents, n.oldClient)
 	n.execute(policy.CommandDeclareCrashed)
 	n.Run(3 * n.Config.MembershipLease)
 	n.store(n.oldClient, 1)
-	knownbug.ExpectFailure(t, 10, func(t testing.TB) {
-		if results[0].IsStored {
-			t.Errorf("with %d of %d servers the announce returned %+v, expected UNCONFIRMED", listedCount, serverCount, results)
-		}
-	})
 }

@@ -28,15 +28,15 @@ func (n *network) saturateServers(delay time.Duration) {
 	}
 }
 
-func TestSaturatedServersGetOnlyTheReadsThatFindEveryConfirmedRecord(t *testing.T) {
+func TestSaturatedServersGetOneReadEach(t *testing.T) {
 	n := newNetwork(t, 20, 0, useProductionLeases)
 	contents, quorum := n.store(n.oldClient, 10), n.Config.GetQuorums().GetSourceQuorum()
 	n.expectAbsent(n.newContents(3), n.oldClient)
 	n.saturateServers(0)
 	n.Run(time.Second)
 	for _, content := range contents[:5] {
-		if result := n.expectOutcome(n.oldClient, content, lookup.Found); !result.IsPartial || result.RequestCount > quorum+1 {
-			t.Errorf("IsPartial is %t after %d requests, expected true after at most %d", result.IsPartial, result.RequestCount, quorum+1)
+		if result := n.expectOutcome(n.oldClient, content, lookup.Found); result.IsPartial || result.RequestCount > keyspace.ReplicaCount+1 {
+			t.Errorf("IsPartial is %t after %d requests, expected false after at most %d", result.IsPartial, result.RequestCount, keyspace.ReplicaCount+1)
 		}
 	}
 	n.expectAbsent(n.newContents(3), n.oldClient)

@@ -295,5 +295,9 @@ func TestFullJoinersOfASmallKeyspaceBecomeReady(t *testing.T) {
 	}
 	n.waitUntilReady()
 	n.cutFromPeers(founders...)
-	n.expectKnownMiss(60, content)
+	n.expectNeverMissing(content, 10*time.Second)
+	n.Heal()
+	n.Run(n.Config.MembershipLease)
+	n.expectOutcome(n.oldClient, content, lookup.Found)
+	n.expectAbsent(n.newContents(5), n.oldClient)
 }

@@ -48,6 +48,19 @@ var mutations = []mutation{
 	{"the command that resumes v1 writes", "step-back", checker.RuleV1ResumedWithoutCommand, []replacement{
 		{"internal/migration/planner.go", "if p.isResumeRequested && input.phase < NewOnly {", "if target < NewOnly && !input.isStopDue {"},
 	}},
+	{"the later providers of a page", "renewing-providers", checker.RuleOmittedProvider, []replacement{
+		{"internal/lookup/collector.go", "!isKnown && len(c.records) >= limit", "!isKnown && len(c.records) >= 1"},
+	}},
+	{"periodic renewal", "renewing-providers", checker.RuleLapsedRecord, []replacement{
+		{"internal/announce/rotation.go", "case !p.isWritten(r.version):", "case true:"},
+	}},
+	{"the renewal at a new address", "renewing-providers", checker.RuleOutdatedAddress, []replacement{
+		{"internal/announce/provider.go", "if !p.isCurrentOrigin(saved.originHash)", "if false"},
+		{"internal/announce/provider.go", "check.start)", "func() { _ = check })"},
+	}},
+	{"the pace of renewal", "renewing-providers", checker.RulePacingExceeded, []replacement{
+		{"internal/announce/rotation.go", "return delay > 0", "return delay > 0 && router.Uptime() > 15*time.Second"},
+	}},
 	{"claim signature", "forged-replies", checker.RuleForgedProvider, []replacement{
 		{"internal/lookup/collector.go", "claim.Verify(c.network, c.multihash)", "true"},
 	}},

@@ -147,7 +147,7 @@ func (f *fixture) startCoordinator(t *testing.T, name string) {
 	key, network, settings, err := config.LoadDirectory(directory)
 	storetest.RequireNoError(t, err)
 	started, err := node.StartCoordinator(node.CoordinatorConfig{
-		Network: network, Settings: settings, Key: key, DataDirectory: directory,
+		Network: network, Settings: settings, Key: key, DataDirectory: directory, IsNewNetwork: true,
 		NewGovernor: migration.NewGovernor, Conn: f.openConn(t, settings.Listen), Hooks: f.newHooks(),
 	})
 	storetest.RequireNoError(t, err)

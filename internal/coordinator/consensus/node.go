@@ -55,6 +55,9 @@ type Config struct {
 	Storage         Storage
 	// HasLostHistory keeps a node whose damaged storage was emptied from founding a network.
 	HasLostHistory bool
+	// IsFoundingForbidden means that an empty Storage may replace a lost one. Unlike
+	// HasLostHistory, it is neither saved nor passed on to the other nodes.
+	IsFoundingForbidden bool
 	// IsLogWitnessed reports whether, as far as peers outside the group know, the log of the
 	// coordinator with index has every committed entry. haveAllReplied is about the coordinators.
 	IsLogWitnessed func(index int, haveAllReplied bool) bool

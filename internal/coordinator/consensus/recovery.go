@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/wayfern/wayfern/internal/config"
 )
 
 // Raft assumes that a node never forgets. So each incarnation of a disk has its
@@ -62,7 +64,8 @@ func (n *Node) discardStaleDisk(reportedCounter uint64) {
 func (n *Node) newHeader() header {
 	r := &n.recovery
 	h := header{counters: r.counters, hasHistory: r.hasHistory}
-	if r.isVerified && r.durableID == n.id {
+	// foundNetwork needs the id of every node.
+	if r.isVerified && r.durableID == n.id && (r.hasHistory || !n.config.IsFoundingForbidden) {
 		h.id = n.id
 	}
 	return h
@@ -226,8 +229,11 @@ func (n *Node) explainMissingLeader() string {
 		return fmt.Sprintf("the network file has %d coordinators, but this disk belongs to a network of %d", n.config.Count, len(n.recovery.counters))
 	case n.IsVerified() && !n.canVoteFor(n.config.Index):
 		return "the servers know a later epoch than this disk has, or none has confirmed it yet; start the coordinators that have the missing entries"
+	case !n.recovery.hasHistory && n.config.IsFoundingForbidden:
+		return "this disk is empty and its key is not new, so only a majority of coordinators with intact disks can restore it; " +
+			"if this network id has never run, create the file " + config.FoundingFileName + " in the data directory and restart"
 	case !n.recovery.hasHistory:
-		return "a new network starts only when all its coordinators are running"
+		return "a new network starts only when all its coordinators are running, each with the file " + config.FoundingFileName
 	case getLastIndex(n.log) == 0:
 		return "this disk was wiped, damaged or rolled back, and only a majority of coordinators with intact disks can restore it"
 	}

@@ -24,8 +24,11 @@ const (
 	// minDecidingRangeCount keeps a small network from waiting for its longest range,
 	// since a range has one request in flight.
 	minDecidingRangeCount = 4 * requestConcurrency
-	// maxMissCount bounds the misses that a deciding round follows.
-	maxMissCount = 4096
+	// maxMissCount bounds the misses of a checkpoint. A deciding round follows more only
+	// to have minProviderMissCount of each provider, and fails beyond maxFollowedCount.
+	maxMissCount         = 4096
+	minProviderMissCount = 4
+	maxFollowedCount     = 8 * maxMissCount
 )
 
 // task is a range that is still to be read, or a miss to be checked again.
@@ -54,7 +57,7 @@ type round struct {
 	hasFailed                    bool
 	// maxSampledExpiry bounds the leases that were signed before the reading ended.
 	maxSampledExpiry int64
-	// unfollowedExpiry, unless it is 0, is at least that of every miss beyond maxMissCount.
+	// unfollowedExpiry, unless it is 0, is at least that of every miss that trimMisses has dropped.
 	unfollowedExpiry int64
 	// updateTime is that of the last reply.
 	updateTime time.Duration
@@ -145,17 +148,43 @@ func (r *round) finishTask(t *task, reply *wire.SampleReply, now, retryTime time
 	}
 }
 
-// addMisses keeps the misses that expire last, which are the likeliest to be renewed.
-// The round only waits for the expiry of the others.
 func (r *round) addMisses(misses []wire.Miss, dueTime time.Duration) {
 	for _, miss := range misses {
 		r.misses = append(r.misses, &task{bounds: getRange(miss.Key), miss: &miss, dueTime: dueTime})
 	}
 	if r.isDeciding && len(misses) > 0 && len(r.misses) >= maxMissCount {
-		slices.SortStableFunc(r.misses, func(a, b *task) int { return cmp.Compare(b.miss.Expiry, a.miss.Expiry) })
-		r.abandonedCount += len(r.misses) - maxMissCount
-		r.misses, r.unfollowedExpiry = r.misses[:maxMissCount], r.misses[maxMissCount-1].miss.Expiry
+		r.trimMisses()
 	}
+}
+
+// trimMisses divides maxMissCount evenly among the providers, but leaves each minProviderMissCount.
+// Each keeps the misses that expire last, which are the likeliest to be renewed. The round only
+// waits for the expiry of the others.
+func (r *round) trimMisses() {
+	slices.SortStableFunc(r.misses, func(a, b *task) int { return cmp.Compare(b.miss.Expiry, a.miss.Expiry) })
+	r.unfollowedExpiry = max(r.unfollowedExpiry, r.misses[0].miss.Expiry)
+	// A miss's rank is its index among those of its provider.
+	ranks, rankSizes, providerSizes := make([]int, len(r.misses)), make([]int, len(r.misses)), map[identity.PeerID]int{}
+	for i, t := range r.misses {
+		ranks[i] = providerSizes[t.miss.Key.Provider]
+		providerSizes[t.miss.Key.Provider]++
+		rankSizes[ranks[i]]++
+	}
+	keptCount := 0
+	for rank := range rankSizes {
+		if rank >= minProviderMissCount {
+			rankSizes[rank] = min(rankSizes[rank], max(0, maxMissCount-keptCount))
+		}
+		keptCount += rankSizes[rank]
+	}
+	kept := make([]*task, 0, keptCount)
+	for i, t := range r.misses {
+		if rankSizes[ranks[i]]--; rankSizes[ranks[i]] >= 0 {
+			kept = append(kept, t)
+		}
+	}
+	r.abandonedCount += len(r.misses) - keptCount
+	r.misses, r.hasFailed = kept, r.hasFailed || keptCount > maxFollowedCount
 }
 
 func (r *round) settleMiss(t *task, reply *wire.SampleReply, retryTime time.Duration, cutoff int64) {

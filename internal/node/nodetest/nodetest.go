@@ -84,7 +84,7 @@ func (n *Network) start(listen netip.AddrPort) error {
 	n.Config = NewConfig(identity.Endpoint{ID: key.ID(), Address: conn.LocalAddr().(*net.UDPAddr).AddrPort()})
 	n.Config.Operators = []identity.PeerID{n.OperatorKey.ID()}
 	n.Coordinator, err = node.StartCoordinator(node.CoordinatorConfig{
-		Network: n.Config, Settings: settings, Key: key, Conn: conn,
+		Network: n.Config, Settings: settings, Key: key, Conn: conn, IsNewNetwork: true,
 		DataDirectory: filepath.Join(n.directory, "coordinator"), NewGovernor: migration.NewGovernor,
 	})
 	if err != nil {

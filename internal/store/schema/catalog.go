@@ -105,7 +105,10 @@ func (c *Catalog) Add(multihashes [][]byte, firstSerial uint64, state []byte) (s
 }
 
 // Remove implements store.Catalog.
-func (c *Catalog) Remove(multihashes [][]byte) (int, error) {
+func (c *Catalog) Remove(multihashes [][]byte) (int, error) { return c.Withdraw(multihashes, 0) }
+
+// Withdraw implements store.Catalog.
+func (c *Catalog) Withdraw(multihashes [][]byte, expiry int64) (int, error) {
 	list := newKeyList(multihashes)
 	difference, err := c.updateCounted(func(reader kv.Reader, batch *kv.Batch) (difference int) {
 		serials, firstIndexes := list.findSerials(reader)
@@ -118,6 +121,9 @@ func (c *Catalog) Remove(multihashes [][]byte) (int, error) {
 				bitmaps.setPresence(reader, serial, false)
 				cursors.recordRemoval(batch, multihashes[i], serial)
 				conversionCursors.removeConversions(reader, batch, serial)
+				if expiry != 0 {
+					batch.Set(newWithdrawalKey(expiry, serial), bytes.Clone(multihashes[i]))
+				}
 			}
 		}
 		bitmaps.writeRows(batch)

@@ -1,6 +1,9 @@
 package schema
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -106,6 +109,32 @@ func (r *Records) ScanProviderIDs(provider identity.PeerID, bounds record.Range,
 			}
 		}
 	})
+}
+
+// ListLongestLeases implements store.Records.
+func (r *Records) ListLongestLeases(provider identity.PeerID, maxCount int) (longest []*record.Lease, err error) {
+	addLease := func(lease *record.Lease) {
+		index := slices.IndexFunc(longest, func(other *record.Lease) bool { return slices.EqualFunc(other.Addresses, lease.Addresses, bytes.Equal) })
+		if index < 0 {
+			longest = append(longest, lease)
+		} else if lease.Outlasts(longest[index]) {
+			longest[index] = lease
+		}
+		slices.SortFunc(longest, func(a, b *record.Lease) int { return cmp.Compare(b.Sequence, a.Sequence) })
+		longest = longest[:min(len(longest), maxCount)]
+	}
+	err = r.database.View(func(reader kv.Reader) {
+		for key, data := range scanLeaseRows(reader, newProviderKey(provider), 0) {
+			row := r.leaseCache.decodeRow(reader, key, data)
+			if row == nil {
+				return
+			}
+			for _, lease := range row.leases {
+				addLease(&lease.Lease)
+			}
+		}
+	})
+	return longest, err
 }
 
 // NewSummaryReader implements store.Records.

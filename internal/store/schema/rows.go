@@ -41,6 +41,7 @@ const (
 	serialTable        table = 'b'
 	positionIndexTable table = 'x'
 	cursorTable        table = 'u'
+	withdrawalTable    table = 'g'
 	removalTable       table = 'r'
 	// Catalog, for a keyspace whose scheme the software lacks.
 	conversionTable       table = 'v'

@@ -30,7 +30,7 @@ type platformConn struct {
 	raw    syscall.RawConn
 	isIPv6 bool
 	// sources is nil without ReplyFromCalledAddress.
-	sources *sourceTable
+	sources *sourceTable[netip.Addr]
 	// read is the method value of readBatches, and the others are its argument and result.
 	read    func(descriptor uintptr) (isDone bool)
 	receive Receiver

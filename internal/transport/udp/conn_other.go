@@ -7,18 +7,37 @@ import (
 	"net/netip"
 )
 
-type platformConn struct{ buffer [MaxReadSize]byte }
+type platformConn struct {
+	buffer   [MaxReadSize]byte
+	controls [128]byte
+	sources  *sourceTable[string]
+}
 
 // New wraps conn, which the caller still closes.
 func New(conn *net.UDPConn) *Conn { return &Conn{conn: conn} }
 
-// ReplyFromCalledAddress has an effect only on Linux.
-func (*Conn) ReplyFromCalledAddress() {}
+// ReplyFromCalledAddress makes a socket that is bound to all local addresses send to each
+// caller from the one that it has called. It must precede the first read.
+func (c *Conn) ReplyFromCalledAddress() {
+	requestCalledAddress(c.conn)
+	c.sources = &sourceTable[string]{}
+}
+
+func (c *Conn) readPacket() (size int, from netip.AddrPort, err error) {
+	if c.sources == nil {
+		return c.conn.ReadFromUDPAddrPort(c.buffer[:])
+	}
+	size, controlSize, _, from, err := c.conn.ReadMsgUDPAddrPort(c.buffer[:], c.controls[:])
+	if err == nil {
+		c.sources.setSource(UnmapAddress(from), string(newReplyControls(c.controls[:controlSize])))
+	}
+	return size, from, err
+}
 
 // ReadPackets calls receive for each packet, until it returns false or a read fails.
 func (c *Conn) ReadPackets(receive Receiver) error {
 	for {
-		size, from, err := c.conn.ReadFromUDPAddrPort(c.buffer[:])
+		size, from, err := c.readPacket()
 		if err != nil || !receive(c.buffer[:size], netip.AddrPortFrom(from.Addr().Unmap(), from.Port())) {
 			return err
 		}
@@ -31,6 +50,10 @@ func (c *Conn) WritePackets(packets []Packet) (sentCount int, err error) {
 }
 
 func (c *Conn) write(packet []byte, _ int, to netip.AddrPort) error {
+	if controls := c.sources.findSource(to); controls != "" {
+		_, _, err := c.conn.WriteMsgUDPAddrPort(packet, []byte(controls), to)
+		return err
+	}
 	_, err := c.conn.WriteToUDPAddrPort(packet, to)
 	return err
 }

@@ -2,46 +2,11 @@ package udp
 
 import (
 	"net/netip"
-	"sync"
 	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
-
-// maxSourceCount bounds each generation of a sourceTable.
-const maxSourceCount = 1 << 16
-
-// sourceTable has the local IP address that each recent caller has called.
-type sourceTable struct {
-	mutex             sync.RWMutex
-	current, previous map[netip.AddrPort]netip.Addr
-}
-
-func (t *sourceTable) setSource(caller netip.AddrPort, source netip.Addr) {
-	if t.current[caller] == source { // only the reader writes, so it needs no lock to read
-		return
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.current == nil || len(t.current) >= maxSourceCount {
-		t.current, t.previous = map[netip.AddrPort]netip.Addr{}, t.current
-	}
-	t.current[caller] = source
-}
-
-// findSource returns the zero value for an unknown caller, or if t is nil.
-func (t *sourceTable) findSource(caller netip.AddrPort) netip.Addr {
-	if t == nil {
-		return netip.Addr{}
-	}
-	t.mutex.RLock()
-	defer t.mutex.RUnlock()
-	if source, exists := t.current[caller]; exists {
-		return source
-	}
-	return t.previous[caller]
-}
 
 // ReplyFromCalledAddress makes a socket that is bound to all local addresses send to each
 // caller from the one that it has called. The kernel would choose by its routes, and a NAT
@@ -53,7 +18,7 @@ func (c *Conn) ReplyFromCalledAddress() {
 	}
 	_ = c.raw.Control(func(descriptor uintptr) { // reads and writes report a closed socket
 		if unix.SetsockoptInt(int(descriptor), level, option, 1) == nil {
-			c.sources = &sourceTable{}
+			c.sources = &sourceTable[netip.Addr]{}
 		}
 	})
 }

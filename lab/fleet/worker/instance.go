@@ -81,7 +81,7 @@ func (s *Service) startInstance(run Run, start Start) (i *instance, err error) {
 	}
 	if spec.Role == config.RoleCoordinator {
 		i.coordinator, err = node.StartCoordinator(node.CoordinatorConfig{
-			Network: network, Settings: settings, Key: spec.Key.NewKey(), DataDirectory: i.directory,
+			Network: network, Settings: settings, Key: spec.Key.NewKey(), DataDirectory: i.directory, IsNewNetwork: true,
 			NewGovernor: migration.NewGovernor, Logger: logger, Conn: s.SelectSocket(i.conn), OutboundConn: outbound, Hooks: hooks,
 		})
 		i.process = i.coordinator

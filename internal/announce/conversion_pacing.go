@@ -1,0 +1,42 @@
+package announce
+
+import "time"
+
+// conversionDivisor gives the conversions before a fill this part of the time for both.
+// They are about 7% of its bytes, so their rate stays below that of the fill.
+const conversionDivisor = 6
+
+// conversionPacing spreads the conversions that precede a rotation's fill of its keyspace.
+type conversionPacing struct {
+	// duration is that for the whole catalog, and endTime an uptime. It is 0 before the first chunk.
+	duration, endTime time.Duration
+}
+
+// convertChunk converts some ids. It runs done after the last ones or an error, and
+// otherwise continues the rotation when the next ones are due.
+func (r *rotation) convertChunk(c *converter, done func(error)) {
+	p, pacing, startTime := r.provider, &r.conversionPacing, r.provider.Router.Uptime()
+	remaining := time.UnixMilli(r.getDeadline(&p.timing, r.getEarliestExpiry())).Sub(p.getNow())
+	if pacing.endTime == 0 && r.resendCount > 0 {
+		pacing.duration = max(min(remaining, p.Router.Network.ReannounceInterval), 0) / conversionDivisor
+		pacing.endTime = startTime + pacing.duration
+	}
+	chunkSize, delay := conversionChunkSize, time.Duration(0)
+	if startTime < pacing.endTime && remaining > pacing.duration {
+		catalogCount := max(p.Catalog.GetCount(), 1)
+		chunkSize = min(max(catalogCount/bucketCount, minResendPageSize), conversionChunkSize)
+		delay = min(time.Duration(float64(pacing.duration)*float64(chunkSize)/float64(catalogCount)), p.Router.Network.ReannounceInterval/bucketCount)
+	}
+	c.updateIndex(chunkSize, func(isCurrent bool, err error) {
+		switch {
+		case isCurrent || err != nil:
+			done(err)
+		case delay == 0:
+			r.awaitConversions(c, done)
+		default:
+			r.cursorTime = max(r.cursorTime, p.getNow().Add(delay).UnixMilli()) // or the fill would begin late, with a burst
+			r.hasFailed, r.dueTime = false, 0
+			r.timer.Schedule(max(startTime+delay-p.Router.Uptime(), 0))
+		}
+	})
+}

@@ -1,0 +1,49 @@
+package membership
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// findNewestView returns the newest known view of the server's region, or nil. Unlike
+// GetView, it includes those that the server has not adopted because its disk is unchecked.
+func (m *Member) findNewestView() *view.View {
+	if cached := m.config.Directory.FindView(m.config.Keyspace, m.position); cached != nil && (m.state.view == nil || cached.Epoch > m.state.view.Epoch) {
+		return cached
+	}
+	return m.state.view
+}
+
+// GetNewestViewEpoch returns the epoch of the view that MayBeListed judges, or 0.
+func (m *Member) GetNewestViewEpoch() view.Epoch {
+	if newest := m.findNewestView(); newest != nil {
+		return newest.Epoch
+	}
+	return 0
+}
+
+// MayBeListed reports whether the server has been listed, and knows of no removal since.
+func (m *Member) MayBeListed() bool {
+	return !m.hasLeft && !m.keys.IsEmpty() && (m.IsLeased() || !m.renewal.isRefused) && m.isListedIn(m.findNewestView())
+}
+
+// IsGrantedWithin reports whether the server holds a lease whose grant arrived less than maxAge ago.
+func (m *Member) IsGrantedWithin(maxAge time.Duration) bool {
+	return m.IsLeased() && m.config.Host.Uptime()-m.renewal.successTime < maxAge
+}
+
+// SaveView runs done once the present view is durable, or its save has failed.
+func (m *Member) SaveView(done func()) {
+	v := m.state.view
+	if v == m.savedView {
+		done()
+		return
+	}
+	m.saver.Save(func(err error) {
+		if err == nil { // the next renewal reports the error
+			m.savedView = v
+		}
+		done()
+	})
+}

@@ -1,0 +1,40 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// newRequirements returns whom a reader of prefix must read besides the sources in
+// standing, or nil if there can be none. standing, which may be nil, is that of snapshot.
+func (h *Holder) newRequirements(standing *wire.Standing, prefix keyspace.Prefix, snapshot membership.Snapshot) *wire.Requirements {
+	if standing == nil {
+		return nil
+	}
+	narrow := func(holder wire.PossibleHolder) keyspace.Set { return narrowKeys(holder.Keys, prefix) }
+	requirements := &wire.Requirements{Dependencies: snapshot.GetDependencies().MapKeys(narrow)}
+	if len(requirements.Dependencies) == 0 && !slices.ContainsFunc(standing.Gaps, func(gap wire.Gap) bool { return len(gap.Others) > quorum.SpareCount }) {
+		return nil
+	}
+	for _, gap := range standing.Gaps {
+		past := h.history.views[slices.IndexFunc(h.history.views, func(past *pastView) bool { return past.Prefix == gap.Prefix && past.containsEpoch(gap.Epoch) })]
+		requirements.Gaps = append(requirements.Gaps, wire.Displacement{CurrentEpoch: past.removals.epoch, Displaced: past.removals.displaced.MapKeys(narrow)})
+	}
+	return requirements
+}
+
+// getReadAuthority returns the keys in which the read of query, which began at snapshot, proves
+// absence by itself. A health query proves nothing, and counts the keys with dependencies too.
+func (h *Holder) getReadAuthority(query *wire.Query, snapshot membership.Snapshot) keyspace.Set {
+	keys := h.Member.GetAuthority(snapshot)
+	if query.Prefix.Len() < keyspace.BitCount {
+		for _, dependency := range snapshot.GetDependencies() {
+			keys = keys.Subtract(dependency.Keys)
+		}
+	}
+	return keys
+}

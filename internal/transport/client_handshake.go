@@ -1,0 +1,161 @@
+package transport
+
+import (
+	"cmp"
+	"crypto/rand"
+	"fmt"
+	"maps"
+	"net/netip"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport/workqueue"
+)
+
+// outboundHandshake establishes one session.
+type outboundHandshake struct {
+	to                           identity.Endpoint
+	allowsLegacyFormat, isSealed bool
+
+	// preparation sets the next five fields, which are then constant.
+	preparation sync.Once
+	initiator   *initiator
+	// legacySession is nil without allowsLegacyFormat.
+	legacySession *outboundSession
+	packet        []byte
+	err           error
+	isPrepared    atomic.Bool
+
+	// client.mutex guards the other fields. waitingCalls are by sequence number, and
+	// sendTime is that of the latest transmission.
+	waitingCalls map[uint16]*outboundCall
+	sendTime     time.Time
+	sendCount    int
+}
+
+// newPendingSession returns a session without a key, whose calls wait for a handshake.
+func (c *client) newPendingSession(to identity.Endpoint) *outboundSession {
+	session := &outboundSession{}
+	_, _ = rand.Read(session.id[:]) // never fails
+	session.isLegacy = c.allowsLegacyFormat()
+	session.handshake = &outboundHandshake{to: to, allowsLegacyFormat: session.isLegacy, waitingCalls: map[uint16]*outboundCall{}}
+	return session
+}
+
+// preparePacket does public-key work on its first call. It needs no lock.
+func (h *outboundHandshake) preparePacket(network identity.NetworkID) error {
+	h.preparation.Do(func() {
+		if h.initiator, h.err = newInitiator(network, h.to.ID, rand.Reader); h.err != nil {
+			return
+		}
+		if h.packet = h.initiator.initiation; h.allowsLegacyFormat {
+			if h.legacySession, h.err = newLegacySession(network, h.to.ID); h.err != nil {
+				return
+			}
+			h.packet = h.legacySession.wrapInitiation(h.packet, h.isSealed)
+		}
+		h.isPrepared.Store(true)
+	})
+	if h.err != nil {
+		return fmt.Errorf("peer id %s is not a usable Ed25519 key: %w", h.to.ID, h.err)
+	}
+	return nil
+}
+
+// readResponse returns the session that packet establishes, or nil. It may do
+// public-key work and modify packet, and needs no lock.
+func (h *outboundHandshake) readResponse(packet []byte) (*outboundSession, addressToken) {
+	if h.legacySession == nil || len(packet) == 0 || packet[0] == acceptanceType {
+		return h.initiator.readAcceptance(packet)
+	}
+	if token, isAuthentic := h.legacySession.readLegacyResponse(packet, h.isSealed); isAuthentic {
+		return h.legacySession, token
+	}
+	return nil, addressToken{}
+}
+
+// listWaitingCalls returns the calls in the order of their start. It needs the lock.
+func (h *outboundHandshake) listWaitingCalls() []*outboundCall {
+	return slices.SortedFunc(maps.Values(h.waitingCalls), func(a, b *outboundCall) int { return cmp.Compare(a.sequence, b.sequence) })
+}
+
+// transmitInitiationAndUnlock is transmitAndUnlock for a call that waits for a
+// handshake. The calls of one handshake share its transmissions.
+func (c *client) transmitInitiationAndUnlock(call *outboundCall, batch *SendBatch) {
+	session, handshake, now := call.session, call.session.handshake, time.Now()
+	call.startTime = now
+	call.restartTimer()
+	isDue := handshake.isPrepared.Load() && now.Sub(handshake.sendTime) >= session.rtt.getTimeout(&call.options, 0)/2
+	if isDue {
+		handshake.sendTime = now
+		handshake.sendCount++
+		c.handshakes.addSession(handshake.initiator.id, session, now)
+		c.handshakes.addSession(sessionID(handshake.packet[1:]), session, now)
+	}
+	c.mutex.Unlock()
+	if !isDue {
+		return
+	}
+	if batch != nil {
+		batch.addPacket(c, call, handshake.packet)
+	} else if err := c.socket.writeSegments(handshake.packet, len(handshake.packet), call.to.Address); err != nil {
+		c.recordWriteError(call, err)
+	}
+}
+
+// getPendingSession returns the session whose handshake packet answers, or nil.
+func (c *client) getPendingSession(packet []byte) *outboundSession {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if session := c.handshakes.getSession(sessionID(packet[1:]), time.Now()); session != nil && session.handshake != nil {
+		return session
+	}
+	return nil
+}
+
+// handleHandshakeResponse queues an acceptance or a legacy response, unless it is late.
+func (c *client) handleHandshakeResponse(packet []byte, from netip.AddrPort) {
+	if c.getPendingSession(packet) != nil {
+		c.acceptances.addPacket(sessionID(packet[1:]), packet, from)
+	}
+}
+
+// finishHandshake moves the calls that wait for packet to its session, and transmits them.
+func (c *client) finishHandshake(packet []byte, _ netip.AddrPort) {
+	pending := c.getPendingSession(packet)
+	if pending == nil {
+		return
+	}
+	session, token := pending.handshake.readResponse(packet)
+	if session == nil {
+		c.socket.malformedPackets.Add(1)
+		return
+	}
+	for _, call := range c.replacePendingSession(pending, session, token) {
+		c.mutex.Lock()
+		c.transmitAndUnlock(call, nil)
+	}
+}
+
+func (c *client) replacePendingSession(pending, session *outboundSession, token addressToken) (movedCalls []*outboundCall) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	handshake, now := pending.handshake, time.Now()
+	c.handshakes.entries.Remove(handshake.initiator.id)
+	c.handshakes.entries.Remove(sessionID(handshake.packet[1:]))
+	session.setToken(token)
+	session.rtt, session.responseTime = pending.rtt, now
+	movedCalls = handshake.listWaitingCalls()
+	if sample := now.Sub(handshake.sendTime); handshake.sendCount == 1 { // otherwise the sample is ambiguous
+		session.rtt.addSample(sample)
+	}
+	c.budget.recordResponse(false, workqueue.ReadClock())
+	c.sessions.addSession(handshake.to, session, now)
+	for _, call := range movedCalls {
+		c.assignSession(call, session)
+	}
+	return movedCalls
+}

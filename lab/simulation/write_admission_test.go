@@ -1,0 +1,119 @@
+package simulation_test
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// The servers are cut off one by one, so each is presumed crashed. The provider is on their side.
+func TestServersThatAreCutOffOneByOneTakeNoWrite(t *testing.T) {
+	for name, lastCutAge := range map[string]time.Duration{"after the last lease": 15 * time.Second, "within the last lease": 1200 * time.Millisecond} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 24, 0, disableTimedRepair)
+			content := n.newContents(1)[0]
+			servers := n.getReplicas(oldVersion, content)[:3]
+			for index, delay := range []time.Duration{5 * n.Config.MembershipLease, 5 * n.Config.MembershipLease, lastCutAge} {
+				n.Partition(servers[:index+1])
+				n.Run(delay)
+			}
+			for _, provider := range slices.Backward(servers) {
+				if _, err := provider.Provide(content); err != nil {
+					t.Fatal(err)
+				}
+			}
+			if count := len(n.GetHolders(oldVersion, content)); count > 0 {
+				t.Errorf("the record has %d holders that no reader waits for, expected 0", count)
+			}
+			n.Heal()
+			n.waitUntilReady()
+			if !n.WaitUntil(n.Config.RecordLifetime, func() bool { return len(n.GetHolders(oldVersion, content)) > len(servers) }) {
+				t.Fatal("no provider has repeated its announce after the split")
+			}
+			n.expectOutcome(n.oldClient, content, lookup.Found)
+		})
+	}
+}
+
+// restartUnlisted removes servers one by one, runs prepare, and starts them at addresses that no coordinator can dial.
+func (n *network) restartUnlisted(servers []*simulation.Node, prepare func()) {
+	for _, server := range servers {
+		server.Crash()
+		n.Run(5 * n.Config.MembershipLease)
+	}
+	prepare()
+	for _, server := range servers {
+		server.AdvertisedAddress = netip.AddrPortFrom(server.Endpoint.Address.Addr(), server.Endpoint.Address.Port()+1)
+		server.Start()
+	}
+}
+
+// Each server has a saved view that lists it, and reaches all its members.
+func TestUnlistedServersTakeNoWrite(t *testing.T) {
+	n := newNetwork(t, 24, 0, disableTimedRepair)
+	content, provider := n.newContents(1)[0], n.oldClient
+	servers := n.getReplicas(oldVersion, content)[:3]
+	n.restartUnlisted(servers, func() {})
+	lease := &record.Lease{Sequence: 1, Expiry: n.Now().Add(time.Minute).UnixMilli(), Serials: []record.SerialRange{{First: 1, Last: 1}}}
+	lease.Sign(n.Config.ID, provider.Key)
+	written := record.NewRecord(simulation.GetScheme(oldVersion), n.Config.ID, content, record.NewClaim(n.Config.ID, provider.Key, 1, content), lease)
+	context, refusalCount := wire.Context{Keyspace: oldVersion}, 0
+	requests := []wire.Message{&wire.Store{Context: context, Batch: record.NewBatch([]record.Record{written})}, &wire.Extend{Context: context, Leases: []*record.Lease{lease}}}
+	for _, server := range servers {
+		for _, request := range requests {
+			provider.Host.Call(server.Endpoint, request, n.Config.RequestTimeout, func(_ wire.Message, err error) {
+				if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure && failure.Reason == wire.FailureRefused {
+					refusalCount++
+				}
+			})
+		}
+	}
+	n.Run(n.Config.RequestTimeout)
+	if count := len(n.GetHolders(oldVersion, content)); count > 0 || refusalCount != len(servers)*len(requests) {
+		t.Errorf("the record has %d holders after %d refusals, expected 0 after %d", count, refusalCount, len(servers)*len(requests))
+	}
+}
+
+// The record is on their disks when they start. The lookup follows their first renewal, and precedes any repair.
+func TestRecordOnThreeUnlistedServersIsNotReportedMissing(t *testing.T) {
+	n := newNetwork(t, 24, 0, disableTimedRepair)
+	content := n.newContents(1)[0]
+	holders := n.getReplicas(oldVersion, content)[:3]
+	n.restartUnlisted(holders, func() { n.plant(content, holders) })
+	n.Run(n.Config.RenewInterval * 3 / 2)
+	n.expectOutcome(n.oldClient, content, lookup.Found)
+}
+
+// The leader crashes before it has committed the counter that followed the first grant.
+func TestBackupFromBeforeTheFirstGrantIsANewIncarnation(t *testing.T) {
+	n := newNetwork(t, 9, 0, disableTimedRepair)
+	server := n.AddPeer(config.RoleServer, oldVersion)
+	n.Partition([]*simulation.Node{server})
+	n.Run(time.Second)
+	backup := server.Disk.Clone()
+	n.Heal()
+	member := server.Peer.GetHolder(oldVersion).Member
+	if !n.RunUntil(time.Minute, func() bool {
+		return member.GetView() != nil && member.NewReceipt(member.NewSnapshot(), member.GetView().Epoch).IsAcknowledged
+	}) {
+		t.Fatal("the server acknowledges no write")
+	}
+	incarnation := getIncarnation(server)
+	server.Crash()
+	crash(n.Coordinators...)
+	start(n.Coordinators...)
+	server.Disk = backup
+	server.Start()
+	n.waitUntilReady()
+	if getIncarnation(server) == incarnation {
+		t.Error("the backup was accepted, expected a new incarnation")
+	}
+}
