@@ -172,11 +172,20 @@ func (m *Failure) Error() string {
 
 // Code implements codec.Value.
 func (m *Failure) Code(c *codec.Codec) {
+	(*EmbeddedFailure)(m).Code(c)
+	codec.Extension(c, storedClaimsExtension, &m.StoredClaims)
+}
+
+// EmbeddedFailure is a Failure inside another value. It encodes no extension,
+// because extensions run to the end of a message.
+type EmbeddedFailure Failure
+
+// Code implements codec.Value.
+func (m *EmbeddedFailure) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Reason)
 	c.String(&m.Detail, maxFailureLength)
 	codec.SliceFunc(c, &m.EntryIndexes, record.MaxBatchSize, func(index *int) { codec.Uint(c, index) })
 	codec.Uint(c, &m.Threshold)
-	codec.Extension(c, storedClaimsExtension, &m.StoredClaims)
 }
 
 // Empty is a reply without content.
