@@ -123,7 +123,9 @@ func (p *testPeer) restartAt(t testing.TB, address netip.AddrPort) *testPeer {
 	if err := p.Close(); err != nil {
 		t.Fatal(err)
 	}
-	return openPeerAt(t, p.key, address)
+	restarted := openPeerAt(t, p.key, address)
+	restarted.allowsLegacyFormat.Store(p.allowsLegacyFormat.Load())
+	return restarted
 }
 
 func (p *testPeer) recordRequest(request Request) {

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"net"
 	"net/netip"
 	"slices"
@@ -63,6 +64,45 @@ func newLegacyClientSession(t *testing.T, server *testPeer) *outboundSession {
 		t.Fatal(err)
 	}
 	return session
+}
+
+// packetFormat is the version of the sessions that a test uses.
+type packetFormat byte
+
+func forEachPacketFormat(t *testing.T, test func(t *testing.T, format packetFormat)) {
+	for _, format := range []packetFormat{legacyFormatVersion, formatVersion} {
+		t.Run(fmt.Sprintf("format=%d", format), func(t *testing.T) { test(t, format) })
+	}
+}
+
+func (f packetFormat) isLegacy() bool { return f == legacyFormatVersion }
+
+func (f packetFormat) openPeer(t *testing.T) *testPeer {
+	t.Helper()
+	peer := openPeer(t)
+	peer.allowsLegacyFormat.Store(f.isLegacy())
+	return peer
+}
+
+// selectFormat makes client call server in format f. A legacy session has no upgradeBit,
+// like that of a client with only that format, and server has not seen it yet.
+func (f packetFormat) selectFormat(t *testing.T, client, server *testPeer) {
+	t.Helper()
+	if f.isLegacy() {
+		session := newLegacyClientSession(t, server)
+		session.callCount = 1 // the client takes a response to call 0 for that to its handshake
+		client.client.mutex.Lock()
+		defer client.client.mutex.Unlock()
+		client.client.sessions.addSession(server.endpoint, session, time.Now())
+	}
+}
+
+// establishSession gives client a session with server in format f, without any datagram.
+func (f packetFormat) establishSession(t *testing.T, client, server *testPeer) {
+	t.Helper()
+	if f.selectFormat(t, client, server); !f.isLegacy() {
+		runSealedHandshake(t, client, server)
+	}
 }
 
 func TestReleasedRequestsRunOnlyWhileTheLegacyFormatIsAllowed(t *testing.T) {
