@@ -151,6 +151,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [145](bug-145-stale-schedule-after-downgrade.md) | a downgraded provider filled v2 at once at the phase step | fixed |
 | [146](bug-146-waiting-replacements.md) | waiting replacements ran in random order, or hung | fixed |
 | [147](bug-147-unknown-flag-panic.md) | a Renew or Grant with an unknown flag crashed its receiver | fixed |
-| [148](bug-148-writes-refused-in-an-outage.md) | without coordinators, 6 silent replicas make the others refuse writes | not reached |
+| [148](bug-148-writes-refused-in-an-outage.md) | without coordinators, 6 silent replicas make the others refuse writes | fixed |
 | [149](bug-149-slow-recovery.md) | recovery from mass faults overloads the servers | not reached |
 | [150](bug-150-renewals-stall.md) | a running provider stops renewing | not reached |

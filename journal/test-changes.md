@@ -429,3 +429,9 @@ A model that wrote none of these changes read them. Those of aa97763 were taken 
 | `TestIDBeyondItsKeyQuotaDoesNotBlockOtherIDs`, `observeWrites`, the omitted `require_forward_secrecy`, the documented vectors, the format refusal, the evicted reply, the wire extensions | Yes. |
 | Expected failures that became assertions (bugs 2, 3, 10, 11, 15, 22, 37, 60, 66, 125, 129, 132, 133, 137 to 139), and the recovery model without its excuse | Stricter. The tests of bugs 12, 24 and 30 left their files, and their successors were not read. |
 | The restored bounds, the checker's three new rules and narrower excuses, the pacing of seeds, the mutations | Stricter, or as strict. |
+
+## The script of bug 10
+
+The script cut 13 of 22 servers off, required `STORED` as a step of its set-up, and showed the bug if that had fewer than 15 holders. Only 9 servers can answer, so with the fix the announce is `UNCONFIRMED`, and the script ends with a harness error.
+
+`TestSplitOfMostServersConfirmsNoRecordOnTheRest` replaces it on real processes, with the same counts and the same 15 s for the announce. It pauses the 13 instead of dropping their packets, and waits for their removal instead of 8 s. It demands `UNCONFIRMED` on exactly the 9 others, `FOUND` meanwhile, and the script's control after the heal: `STORED` on at least 15. Only its author has judged it.

@@ -23,9 +23,14 @@ func (m *Member) GetNewestViewEpoch() view.Epoch {
 	return 0
 }
 
-// MayBeListed reports whether the server has been listed, and knows of no removal since.
+// IsListedInNewestView reports whether the server has been listed, and knows of no removal since.
+func (m *Member) IsListedInNewestView() bool {
+	return !m.hasLeft && !m.keys.IsEmpty() && m.isListedIn(m.findNewestView())
+}
+
+// MayBeListed is IsListedInNewestView, unless the coordinators have refused to renew an expired lease.
 func (m *Member) MayBeListed() bool {
-	return !m.hasLeft && !m.keys.IsEmpty() && (m.IsLeased() || !m.renewal.isRefused) && m.isListedIn(m.findNewestView())
+	return m.IsListedInNewestView() && (m.IsLeased() || !m.renewal.isRefused)
 }
 
 // IsGrantedWithin reports whether the server holds a lease whose grant arrived less than maxAge ago.

@@ -34,6 +34,12 @@ func (r Rules) IsConfirmed(replicaCount, acknowledgedCount, settledCount int) bo
 	return replicaCount >= r.GetMinMemberCount() && acknowledgedCount >= r.GetWriteQuorum(replicaCount) && settledCount >= MinHolderCount
 }
 
+// GetListingQuorum returns the replicas of one key that take new records together without
+// coordinators: a majority, or a write quorum if that is smaller, but at least MinHolderCount.
+func (r Rules) GetListingQuorum(replicaCount int) int {
+	return max(min(replicaCount/2+1, r.GetWriteQuorum(replicaCount)), min(replicaCount, MinHolderCount))
+}
+
 // GetSourceQuorum returns F+1. So many servers that cover an epoch have, together,
 // every write that was confirmed in it.
 func (r Rules) GetSourceQuorum() int { return r.FaultCount + 1 }

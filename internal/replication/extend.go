@@ -27,7 +27,22 @@ func (h *Holder) Extend(caller host.Caller, request *wire.Extend, send func(wire
 	if send = Admit(&h.renewalLoad, extendLoad+len(request.Leases), maxWriteLoad, send); send == nil {
 		return
 	}
-	h.checkListing(send, func() { h.extendLeases(caller, request, send) })
+	extend := func() { h.extendLeases(caller, request, send) }
+	h.checkListing(send, extend, extend)
+}
+
+// renewAndRefuse answers a Store of which the server may take only the leases. A provider
+// renews that way when it retries or repeats the announce of a few ids.
+func (h *Holder) renewAndRefuse(provider identity.PeerID, leases []*record.Lease, send func(wire.Message)) {
+	validator := NewValidator(h.Router, h.Scheme)
+	var err error
+	h.Router.Offload(func() { _, err = h.storeLeases(provider, validator, &wire.Extend{Leases: leases}) }, func() {
+		if err != nil {
+			send(h.newStoreFailure(err))
+		} else {
+			send(h.newListingFailure())
+		}
+	})
 }
 
 func (h *Holder) extendLeases(caller host.Caller, request *wire.Extend, send func(wire.Message)) {

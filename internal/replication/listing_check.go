@@ -6,18 +6,18 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // listingCheck limits which servers become holders of a provider's records. Readers ask only
-// listed servers, and a server that falls silent alone is presumed crashed. So a server takes
-// such a write only while a recent grant, or a write quorum of its view, shows that it is listed
-// and not cut off alone. The quorum lets announces outlast the coordinators.
+// listed servers, and a server that falls silent alone is presumed crashed. So a server takes new
+// records only while a recent grant, or a majority of its replicas, shows that it is listed and not
+// cut off alone. It renews the records that it holds unless the check shows its removal, because
+// the survivors of an outage cannot be told from the small side of a split.
 type listingCheck struct {
 	// waiters is the writes that wait for the running check.
-	waiters   []func(isListed bool)
+	waiters   []func(isConfirmed bool)
 	isRunning bool
 	// expiryTime is when the latest passed check lapses, and retryTime the earliest start of the next.
 	expiryTime, retryTime time.Duration
@@ -32,19 +32,27 @@ func (h *Holder) isListingConfirmed() bool {
 	return h.Member.MayBeListed() && (h.Member.IsGrantedWithin(h.getMaxListingAge()) || h.Router.Uptime() < h.listingCheck.expiryTime)
 }
 
-// checkListing runs write if the server may take a provider's records, and otherwise sends a refusal.
-func (h *Holder) checkListing(send func(wire.Message), write func()) {
-	decide := func(isListed bool) {
-		if isListed {
+func (h *Holder) newListingFailure() *wire.Failure {
+	return wire.NewFailure(wire.FailureRefused, "the server is not listed in keyspace %d, or reaches neither the coordinators nor a majority of its replicas", h.version)
+}
+
+// checkListing runs write if the server may take new records, and renew if it may only renew
+// the records that it holds. Otherwise it sends a refusal.
+func (h *Holder) checkListing(send func(wire.Message), write, renew func()) {
+	decide := func(isConfirmed bool) {
+		switch {
+		case isConfirmed:
 			write()
-		} else {
-			send(wire.NewFailure(wire.FailureRefused, "the server is not listed in keyspace %d, or reaches neither the coordinators nor a write quorum", h.version))
+		case h.Member.IsListedInNewestView():
+			renew()
+		default:
+			send(h.newListingFailure())
 		}
 	}
 	switch c := &h.listingCheck; {
 	case h.isListingConfirmed():
 		decide(true)
-	case !h.Member.MayBeListed() || !c.isRunning && h.Router.Uptime() < c.retryTime:
+	case !h.Member.IsListedInNewestView() || !c.isRunning && h.Router.Uptime() < c.retryTime:
 		decide(false)
 	default:
 		if c.waiters = append(c.waiters, decide); !c.isRunning {
@@ -53,13 +61,12 @@ func (h *Holder) checkListing(send func(wire.Message), write func()) {
 	}
 }
 
-// startListingCheck asks the other replicas for their views. It passes once a write quorum of some key has no newer one.
+// startListingCheck asks the other replicas for their views. It passes once a listing quorum of some key has no newer one.
 func (h *Holder) startListingCheck() {
 	c, v, network, startTime := &h.listingCheck, h.Member.GetView(), h.Router.Network, h.Router.Uptime()
 	c.isRunning, c.retryTime = true, startTime+network.RenewInterval/2
 	replicas, confirmed := h.listReplicas(v, h.Member.GetKeys()), []keyspace.Set{h.Member.GetKeys()}
-	// In a keyspace that confirms no write, a write quorum is too small to rule out a split.
-	minCount := max(network.GetQuorums().GetWriteQuorum(v.GetReplicaCount()), min(v.GetReplicaCount(), quorum.MinHolderCount))
+	minCount := network.GetQuorums().GetListingQuorum(v.GetReplicaCount())
 	remainingCount, isDone := len(replicas), false
 	evaluate := func() {
 		if isDone {
@@ -88,11 +95,11 @@ func (h *Holder) startListingCheck() {
 	evaluate()
 }
 
-func (h *Holder) resumeWrites(isListed bool) {
+func (h *Holder) resumeWrites(isConfirmed bool) {
 	waiters := h.listingCheck.waiters
 	h.listingCheck.waiters = nil
 	for _, resume := range waiters {
-		resume(isListed)
+		resume(isConfirmed)
 	}
 }
 

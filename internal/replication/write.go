@@ -117,7 +117,7 @@ func (h *Holder) Store(caller host.Caller, request *wire.Store, reply func(wire.
 	}
 	write := func() { h.storeBatch(caller, request, isProvider, send) }
 	if isProvider && len(request.Batch.Entries) > 0 {
-		h.checkListing(send, write)
+		h.checkListing(send, write, func() { h.renewAndRefuse(caller.ID, request.Batch.Leases, send) })
 	} else {
 		write()
 	}

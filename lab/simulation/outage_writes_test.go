@@ -1,24 +1,106 @@
 package simulation_test
 
 import (
+	"fmt"
 	"testing"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/knownbug"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/lab/simulation"
 )
 
+func shortenRecordLifetime(p *config.Parameters) {
+	p.RecordLifetime, p.ReannounceInterval = p.RecordLifetime/10, p.ReannounceInterval/10
+}
+
 func TestMajorityOfReplicasTakesWritesWithoutCoordinators(t *testing.T) {
-	n := newNetwork(t, 20, 0)
+	for _, crashedCount := range []int{6, 9} {
+		t.Run(fmt.Sprintf("%d crashed", crashedCount), func(t *testing.T) {
+			n := newNetwork(t, 20, 0)
+			n.Run(2 * n.Config.MembershipLease)
+			content := n.newContents(1)[0]
+			crash(n.getServers()[:crashedCount]...)
+			crash(n.Coordinators...)
+			n.Run(n.Config.MembershipLease)
+			if _, err := n.oldClient.Provide(content); err != nil {
+				t.Fatal(err)
+			}
+			if count := len(n.GetHolders(oldVersion, content)); count < 3 {
+				t.Errorf("the record has %d holders, expected at least 3", count)
+			}
+		})
+	}
+}
+
+func TestRecordsAreRenewedOnEverySurvivorOfAnOutage(t *testing.T) {
+	for _, survivorCount := range []int{14, 10, 3, 1} {
+		for _, isRestarted := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%d survivors, restarted %t", survivorCount, isRestarted), func(t *testing.T) {
+				n := newNetwork(t, 20, 20, shortenRecordLifetime)
+				n.Run(2 * n.Config.MembershipLease)
+				contents := map[*simulation.Node][][]byte{n.oldClient: n.store(n.oldClient, 10), n.newClient: n.store(n.newClient, 40)}
+				n.Run(n.Config.RepairInterval)
+				crash(n.getServers()[survivorCount:]...)
+				crash(n.Coordinators...)
+				survivors := n.getServers()
+				if isRestarted {
+					crash(survivors...)
+					start(survivors...)
+				}
+				for range 4 {
+					n.Run(n.Config.RecordLifetime / 2)
+					for provider, provided := range contents {
+						for _, content := range provided {
+							if count := len(n.GetHolders(oldVersion, content)); count != survivorCount {
+								t.Fatalf("a record of %s has %d holders at %v, expected %d", provider.Name, count, n.Elapsed(), survivorCount)
+							}
+						}
+						n.expectFound(provided[:2], provider)
+					}
+				}
+			})
+		}
+	}
+}
+
+// A repeated announce, like the retry of a few ids, renews with a Store instead of an Extend.
+func TestMinorityOfReplicasRenewsRecordsOfAStoreAndTakesNoNewOne(t *testing.T) {
+	n := newNetwork(t, 20, 0, disableTimedRepair)
 	n.Run(2 * n.Config.MembershipLease)
-	content := n.newContents(1)[0]
-	crash(n.getServers()[:6]...)
+	stored, added := n.store(n.oldClient, 1)[0], n.newContents(1)[0]
+	crash(n.getServers()[5:]...)
 	crash(n.Coordinators...)
-	n.Run(n.Config.MembershipLease)
-	if _, err := n.oldClient.Provide(content); err != nil {
+	n.Run(n.Config.RecordLifetime / 20)
+	minExpiry := n.Now().Add(n.Config.RecordLifetime).UnixMilli()
+	if _, err := n.oldClient.Provide(stored, added); err != nil {
 		t.Fatal(err)
 	}
-	knownbug.ExpectFailure(t, 148, func(t testing.TB) {
-		if count := len(n.GetHolders(oldVersion, content)); count < 3 {
-			t.Errorf("the record has %d holders, expected at least 3", count)
+	for _, server := range n.getServers() {
+		if records := server.GetRecords(oldVersion, stored); len(records) != 1 || records[0].Lease.Expiry < minExpiry {
+			t.Errorf("%s has %+v, expected one record with an expiry of at least %d", server.Name, records, minExpiry)
+		}
+	}
+	if count := len(n.GetHolders(oldVersion, added)); count > 0 {
+		t.Errorf("the new record has %d holders, expected 0", count)
+	}
+}
+
+// The server that is cut off last cannot tell the split from an outage, and repair copies its renewals to the others.
+func TestRenewalOnServersThatAreCutOffOneByOneIsNotReportedMissing(t *testing.T) {
+	n := newNetwork(t, 24, 0, shortenRecordLifetime)
+	content, provider := n.store(n.oldClient, 1)[0], n.oldClient
+	servers := n.getReplicas(oldVersion, content)[:3]
+	for index := range 2 {
+		n.Partition(servers[:index+1])
+		n.Run(5 * n.Config.MembershipLease)
+	}
+	n.Partition(append(servers, provider))
+	n.Run(2 * n.Config.RecordLifetime)
+	holderCount, result := len(n.GetHolders(oldVersion, content)), n.newClient.Find(content)
+	knownbug.ExpectFailure(t, 3, func(t testing.TB) {
+		if holderCount >= 3 && result.Outcome == lookup.NotFound {
+			t.Errorf("the record has %d holders and is %s", holderCount, result.Outcome)
 		}
 	})
 }
