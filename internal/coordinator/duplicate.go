@@ -35,8 +35,11 @@ func (c *Coordinator) checkProcess(endpoint identity.Endpoint, request *wire.Ren
 		c.dialBack(endpoint, request, done)
 		return
 	}
-	target := listed.GetEndpoint()
-	c.relays.Host.Call(target, request.NewDialBackQuery(endpoint.ID), c.network.RenewInterval/4, func(_ wire.Message, err error) {
+	target, timeout := listed.GetEndpoint(), c.network.RenewInterval/4
+	if target != endpoint { // dialBack will not ask target again, and a first contact takes two round trips
+		timeout *= 2
+	}
+	c.relays.Host.Call(target, request.NewDialBackQuery(endpoint.ID), timeout, func(_ wire.Message, err error) {
 		switch {
 		case wire.IsOtherProcess(err):
 			refuse(newDuplicateFailure(target.Address))

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"net/netip"
+	"os"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -58,5 +60,26 @@ func TestRevisionsReachABusyPeerThatHasOnlyAHostName(t *testing.T) {
 			status, err := server.GetStatus(t.Context())
 			return err == nil && status.Configuration.Revision == uint64(2+index)
 		})
+	}
+}
+
+func TestRestartWithAnOldNetworkFileAllowsNoLegacyFormat(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartForTest(t)
+	file := network.Config.Clone()
+	file.RequireForwardSecrecy = false
+	c := newConfig(t, file, config.RoleServer)
+	server := startNode(t, c)
+	waitUntil(t, "the revision forbids packet format 1", func() bool { return !server.AllowsLegacyFormat() })
+	waitUntil(t, "the revision is saved", func() bool {
+		_, err := os.Stat(filepath.Join(c.DataDirectory, "peer.state"))
+		return err == nil
+	})
+	closeNode(t, server)
+	if err := network.Close(); err != nil { // no peer can tell the revision again
+		t.Fatal(err)
+	}
+	if startNode(t, c).AllowsLegacyFormat() {
+		t.Error("the restarted server allows packet format 1, expected its saved revision to forbid it")
 	}
 }

@@ -7,6 +7,9 @@ func (n *Node) AddPendingLookups(count int) {
 	n.readers.pendingCount += count
 }
 
+// AllowsLegacyFormat reports whether the node's transport accepts packet format 1.
+func (n *Node) AllowsLegacyFormat() bool { return n.allowsLegacyFormat.Load() }
+
 // BlockLoop occupies the node's own loop until release is called.
 func (n *Node) BlockLoop() (release func()) {
 	blocked, released := make(chan struct{}), make(chan struct{})

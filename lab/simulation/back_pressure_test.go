@@ -10,13 +10,13 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
 // limitStoreRate makes server store entriesPerSecond, and refuse a Store that would wait over a second.
+// A Store waits before the handler for the earlier ones, and then for its own write to the disk.
 func (n *network) limitStoreRate(server *simulation.Node, entriesPerSecond int) {
 	var idleTime time.Duration
 	server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
@@ -26,9 +26,18 @@ func (n *network) limitStoreRate(server *simulation.Node, entriesPerSecond int) 
 		case idleTime-n.Elapsed() > time.Second:
 			send(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
 		default:
-			idleTime = max(idleTime, n.Elapsed()) + time.Duration(len(store.Batch.Entries))*time.Second/time.Duration(entriesPerSecond)
-			caller.QueueDelay = idleTime - n.Elapsed()
-			server.Host.AfterFunc(caller.QueueDelay, func() { server.Peer.HandleRequest(caller, request, send) })
+			writeDuration := time.Duration(len(store.Batch.Entries)) * time.Second / time.Duration(entriesPerSecond)
+			caller.QueueDelay = max(idleTime-n.Elapsed(), 0)
+			idleTime = n.Elapsed() + caller.QueueDelay + writeDuration
+			server.Host.AfterFunc(caller.QueueDelay, func() {
+				n.DiskDelay = func() time.Duration {
+					n.DiskDelay = nil
+					return writeDuration
+				}
+				if server.Peer.HandleRequest(caller, request, send); n.DiskDelay != nil {
+					n.t.Fatal("the handler of a Store started no disk work")
+				}
+			})
 		}
 	}))
 }
@@ -53,26 +62,19 @@ func TestBusyServersGetEachEntryAboutOnce(t *testing.T) {
 		})
 	}
 	const maxDuration = providerCount * idCount * time.Second / entriesPerSecond * 5 / 4
-	if !n.WaitUntil(maxDuration*9/8, func() bool { return storedCount == providerCount*idCount }) {
+	if !n.WaitUntil(maxDuration, func() bool { return storedCount == providerCount*idCount }) {
 		t.Errorf("%d of %d ids were stored after %v", storedCount, providerCount*idCount, n.Elapsed()-startTime)
 	}
 	if copyCount := serverCount * providerCount * idCount; traffic.entryCount > copyCount*105/100 {
 		t.Errorf("the providers sent %d entries for %d copies, expected at most 5%% more", traffic.entryCount, copyCount)
 	}
-	// Whether the servers idle for too long depends on the random draws.
-	knownbug.AllowFailure(t, 26, func(t testing.TB) {
-		if duration := n.Elapsed() - startTime; duration > maxDuration {
-			t.Errorf("the announces took %v, expected at most %v", duration, maxDuration)
-		}
-	})
 }
 
-// announceOverLink returns the bytes per second of a bulk announce, and the 95th
-// percentile of its queueing delay, on an uplink with a round trip of 80 ms.
-func (n *network) announceOverLink(bytesPerSecond int, maxJitter time.Duration) (rate int, queueDelay time.Duration) {
+// announceOverLink returns the bytes per second of a bulk announce on an uplink with a round
+// trip of 80 ms, and the ascending queueing delays of the messages after warmUp.
+func (n *network) announceOverLink(bytesPerSecond int, maxJitter, warmUp time.Duration) (rate int, delays []time.Duration) {
 	var size, byteCount int
 	var idleTime time.Duration
-	var delays []time.Duration
 	n.Observe = func(_, _ identity.Endpoint, _ wire.Message, encoded []byte) { size = len(encoded) }
 	n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
 		if from != n.oldClient.Endpoint {
@@ -86,22 +88,29 @@ func (n *network) announceOverLink(bytesPerSecond int, maxJitter time.Duration) 
 	n.oldClient.Start()
 	n.waitUntilReady()
 	startTime := n.Elapsed()
+	if warmUp > 0 {
+		n.AfterFunc(warmUp, func() { delays = nil })
+	}
 	n.store(n.oldClient, 8000)
 	slices.Sort(delays)
-	return int(float64(byteCount) / (n.Elapsed() - startTime).Seconds()), delays[len(delays)*95/100]
+	return int(float64(byteCount) / (n.Elapsed() - startTime).Seconds()), delays
 }
 
 func TestBulkAnnounceUsesASlowLinkWithoutALongQueue(t *testing.T) {
 	const bytesPerSecond, maxQueueDelay = 2_500_000, 60 * time.Millisecond
-	if rate, queueDelay := newNetwork(t, 20, 0).announceOverLink(bytesPerSecond, 0); rate < bytesPerSecond/2 || queueDelay > maxQueueDelay {
+	rate, delays := newNetwork(t, 20, 0).announceOverLink(bytesPerSecond, 0, 0)
+	if queueDelay := delays[len(delays)*95/100]; rate < bytesPerSecond/2 || queueDelay > maxQueueDelay {
 		t.Errorf("the announce sent %d B/s with a queue of %v, expected at least %d B/s and at most %v", rate, queueDelay, bytesPerSecond/2, maxQueueDelay)
 	}
 }
 
-// The link holds little more than one request in a round trip.
+// The link holds little more than one request in a round trip. It needs 2.1 s for the
+// initial window of 256 KiB, and the queue must be gone after twice that time.
 func TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort(t *testing.T) {
 	const bytesPerSecond, maxQueueDelay = 125_000, 150 * time.Millisecond
-	if rate, queueDelay := newNetwork(t, 8, 0, useProductionLifetime).announceOverLink(bytesPerSecond, 0); rate < bytesPerSecond/2 || queueDelay > maxQueueDelay {
+	const warmUp = 2 * (256 << 10) * time.Second / bytesPerSecond
+	rate, delays := newNetwork(t, 8, 0, useProductionLifetime).announceOverLink(bytesPerSecond, 0, warmUp)
+	if queueDelay := delays[len(delays)*99/100]; rate < bytesPerSecond/2 || queueDelay > maxQueueDelay {
 		t.Errorf("the announce sent %d B/s with a queue of %v, expected at least %d B/s and at most %v", rate, queueDelay, bytesPerSecond/2, maxQueueDelay)
 	}
 }
@@ -130,10 +139,19 @@ func TestProvidersBeginAtDifferentKeys(t *testing.T) {
 	}
 }
 
+// The window follows random delays, so the rate of one announce varies by about a fifth.
 func TestJitterIsNotTakenForAQueue(t *testing.T) {
-	const minRate = 1_000_000
-	if rate, _ := newNetwork(t, 20, 0).announceOverLink(100_000_000, 50*time.Millisecond); rate < minRate {
-		t.Errorf("the announce sent %d B/s, expected at least %d", rate, minRate)
+	const seedCount, minMeanRate = 8, 1_000_000
+	t.Parallel()
+	rateSum := 0
+	for seed := range uint64(seedCount) {
+		rate, _ := newSeededNetwork(t, 1+seed, 20, 0).announceOverLink(100_000_000, 50*time.Millisecond, 0)
+		if rateSum += rate; rate < minMeanRate/2 {
+			t.Errorf("with seed %d the announce sent %d B/s, expected at least %d", 1+seed, rate, minMeanRate/2)
+		}
+	}
+	if meanRate := rateSum / seedCount; meanRate < minMeanRate {
+		t.Errorf("the announces sent a mean of %d B/s, expected at least %d", meanRate, minMeanRate)
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
@@ -65,10 +66,27 @@ func TestStopOfARefusedDuplicateKeepsTheOriginalListed(t *testing.T) {
 	n.expectUndisturbed(original, 30*time.Second)
 }
 
-// The copy is of the moment between the save of a counter and its report.
 func TestCopyWithAnUnreportedCounterDoesNotTakeTheListing(t *testing.T) {
 	n := newNetwork(t, 10, 0, useProductionLeases)
+	n.expectCopyIsRefused(n.getServers()[0], func() {})
+}
+
+// A coordinator's first contact with the original takes two round trips of 500 ms.
+func TestCopyOfADistantServerDoesNotTakeTheListing(t *testing.T) {
+	n := newNetwork(t, 10, 0, useProductionLeases)
 	original := n.getServers()[0]
+	n.expectCopyIsRefused(original, func() {
+		n.addHandshakes(func(from, to identity.Endpoint) (time.Duration, bool) {
+			if from == original.Endpoint || to == original.Endpoint {
+				return 250 * time.Millisecond, true
+			}
+			return time.Millisecond, true
+		})
+	})
+}
+
+// expectCopyIsRefused starts a copy of the moment between the save of a counter and its report.
+func (n *network) expectCopyIsRefused(original *simulation.Node, setLinks func()) {
 	loadState := func() string {
 		state, _ := original.Disk.Stores[oldVersion].LoadState() // memory never fails
 		return string(state)
@@ -78,6 +96,7 @@ func TestCopyWithAnUnreportedCounterDoesNotTakeTheListing(t *testing.T) {
 	n.Partition([]*simulation.Node{original})
 	n.Run(100 * time.Millisecond) // the renewal is lost
 	n.Heal()
+	setLinks()
 	duplicate := n.newDuplicate(original)
 	duplicate.Start()
 	n.expectUndisturbed(original, 30*time.Second)

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -16,12 +17,9 @@ import (
 // countLookupRequests returns the requests that all peers send for an absent lookup by
 // reader, those of bridges and the reader's relayed attempts included. Such an attempt counts
 // twice: when it is sealed, and when it is sent. The reader also relays heartbeats and
-// requests for seeds, at times that do not depend on the lookup. Those have their own bound,
-// and count toward totalCount.
-func (n *network) countLookupRequests(reader *simulation.Node, content []byte, expected lookup.Outcome) (count, totalCount int) {
+// requests for seeds, at times that do not depend on the lookup. Those are otherRelayCount.
+func (n *network) countLookupRequests(reader *simulation.Node, content []byte, expected lookup.Outcome) (count, otherRelayCount int) {
 	n.t.Helper()
-	const maxOtherRelayCount = keyspace.ReplicaCount // the requests of one calm lookup
-	otherRelayCount := 0
 	isCounted := false // about the previous message, which a Relay carries
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
 		switch message := message.(type) {
@@ -43,43 +41,72 @@ func (n *network) countLookupRequests(reader *simulation.Node, content []byte, e
 	}
 	n.expectOutcome(reader, content, expected)
 	n.Run(n.Config.RequestTimeout)
-	if n.Observe = nil; otherRelayCount > maxOtherRelayCount {
-		n.t.Errorf("%s relayed %d requests beside those of the lookup, expected at most %d", reader.Name, otherRelayCount, maxOtherRelayCount)
-	}
-	return count, count + otherRelayCount
+	n.Observe = nil
+	return count, otherRelayCount
 }
 
+// lookupCost is the results of countLookupRequests without and with a fault.
+type lookupCost struct{ calmCount, count, otherRelayCount float64 }
+
+// measureFailingLookups returns the costs of the old and the new client. deadCount is the
+// replicas of each keyspace that crash with the coordinators, and so stay listed.
+func (n *network) measureFailingLookups(deadCount int, isSteppedBack bool) (costs [2]lookupCost) {
+	if isSteppedBack {
+		n.moveToNewOnly()
+		n.execute(policy.CommandStepBack)
+		n.waitForPhase("prefer-new")
+		n.Run(2 * n.Config.HeartbeatInterval)
+	}
+	content, readers := n.newContents(1)[0], []*simulation.Node{n.oldClient, n.newClient}
+	for index, reader := range readers {
+		_, firstRelayCount := n.countLookupRequests(reader, content, lookup.NotFound)
+		calmCount, relayCount := n.countLookupRequests(reader, content, lookup.NotFound)
+		if costs[index].calmCount = float64(calmCount); max(firstRelayCount, relayCount) > maxOtherRelayCount {
+			n.t.Errorf("%s relayed %d and %d requests without a fault, expected at most %d", reader.Name, firstRelayCount, relayCount, maxOtherRelayCount)
+		}
+	}
+	crash(n.Coordinators[1:]...)
+	if crash(slices.Concat(n.getReplicas(oldVersion, content)[:deadCount], n.getReplicas(newVersion, content)[:deadCount])...); deadCount == 0 {
+		n.Run(2 * n.Config.MembershipLease)
+	}
+	for index, reader := range readers {
+		count, otherRelayCount := n.countLookupRequests(reader, content, lookup.Unavailable)
+		costs[index].count, costs[index].otherRelayCount = float64(count), float64(otherRelayCount)
+	}
+	return costs
+}
+
+// maxOtherRelayCount is the requests of one calm lookup.
+const maxOtherRelayCount = keyspace.ReplicaCount
+
+// The relayed attempts depend on which dead servers a reader draws, so the limits apply to
+// the mean of several networks. One of them may exceed a limit by half a calm lookup.
 func TestFailingLookupCostsAFewCalmOnes(t *testing.T) {
+	const seedCount = 4
 	for name, fault := range map[string]struct {
-		// deadCount is the replicas of each keyspace that crash with the coordinators, and so stay listed.
 		deadCount               int
 		maxRatio, maxTotalRatio float64
 	}{"coordinators are down": {0, 3, 3}, "replicas are down too": {5, 3.75, 4}} {
+		isWithinLimits := func(cost lookupCost, margin float64) bool {
+			return cost.count <= (fault.maxRatio+margin)*cost.calmCount && cost.count+cost.otherRelayCount <= (fault.maxTotalRatio+margin)*cost.calmCount &&
+				cost.otherRelayCount <= (1+margin)*maxOtherRelayCount
+		}
 		for _, isSteppedBack := range []bool{false, true} {
-			t.Run(name, func(t *testing.T) {
-				n := newNetwork(t, 60, 60)
-				if isSteppedBack {
-					n.moveToNewOnly()
-					n.execute(policy.CommandStepBack)
-					n.waitForPhase("prefer-new")
-					n.Run(2 * n.Config.HeartbeatInterval)
-				}
-				content, calmCounts := n.newContents(1)[0], map[*simulation.Node]int{}
-				readers := []*simulation.Node{n.oldClient, n.newClient}
-				for _, reader := range readers {
-					n.countLookupRequests(reader, content, lookup.NotFound)
-					calmCounts[reader], _ = n.countLookupRequests(reader, content, lookup.NotFound)
-				}
-				crash(n.Coordinators[1:]...)
-				if crash(slices.Concat(n.getReplicas(oldVersion, content)[:fault.deadCount], n.getReplicas(newVersion, content)[:fault.deadCount])...); fault.deadCount == 0 {
-					n.Run(2 * n.Config.MembershipLease)
-				}
-				for _, reader := range readers {
-					count, totalCount := n.countLookupRequests(reader, content, lookup.Unavailable)
-					t.Logf("stepped back: %t, %s: %d requests, %d with other relays, and %d when calm", isSteppedBack, reader.Name, count, totalCount, calmCounts[reader])
-					if calmCount := float64(calmCounts[reader]); float64(count) > fault.maxRatio*calmCount || float64(totalCount) > fault.maxTotalRatio*calmCount {
-						t.Fail()
+			t.Run(fmt.Sprintf("%s/stepped back=%t", name, isSteppedBack), func(t *testing.T) {
+				t.Parallel()
+				var means [2]lookupCost
+				for seed := range uint64(seedCount) {
+					for index, cost := range newSeededNetwork(t, 1+seed, 60, 60).measureFailingLookups(fault.deadCount, isSteppedBack) {
+						if !isWithinLimits(cost, 0.5) {
+							t.Errorf("with seed %d, the cost of reader %d is %+v, expected it within half a calm lookup of %+v", 1+seed, index, cost, fault)
+						}
+						means[index].calmCount += cost.calmCount / seedCount
+						means[index].count += cost.count / seedCount
+						means[index].otherRelayCount += cost.otherRelayCount / seedCount
 					}
+				}
+				if t.Logf("mean costs of the old and the new reader: %+v", means); !isWithinLimits(means[0], 0) || !isWithinLimits(means[1], 0) {
+					t.Errorf("expected mean costs within %+v", fault)
 				}
 			})
 		}
