@@ -189,6 +189,9 @@ func TestBytesMoved(t *testing.T) {
 				}
 			}
 			if moved == restart {
+				if moved.bytes-control.bytes >= 0.04 { // journal/restart-bytes.md measures 3.6%
+					t.Fatal("it sent 4% of the stored bytes, or more")
+				}
 				knownbug.ExpectFailure(t, 26, assertBytes)
 			} else {
 				assertBytes(t)

@@ -1,0 +1,47 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// Each lookup starts in the callback that reports STORED, so no two clocks are compared.
+// The readers' links are fast, so their queries overtake the writes that are still in flight.
+func TestLookupAtTheInstantOfStoredFindsTheRecord(t *testing.T) {
+	const roundCount, roundsPerReplacement = 200, 20
+	n := newNetwork(t, 40, 25, useProductionLeases)
+	providers := []*simulation.Node{n.AddPeer(config.RoleClient, oldVersion), n.AddPeer(config.RoleClient, newVersion)}
+	n.waitUntilReady()
+	n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
+		if from == providers[0].Endpoint || from == providers[1].Endpoint {
+			return time.Duration(n.Random().Int64N(int64(300 * time.Millisecond))), true
+		}
+		return time.Millisecond, true
+	}
+	counts := map[lookup.Outcome]int{}
+	for round := range roundCount {
+		if round%roundsPerReplacement == 0 {
+			n.selectServers(1)[0].Crash()
+			n.AddPeer(config.RoleServer, newVersion)
+		}
+		contents := n.newContents(1)
+		providers[round%2].Peer.Provide(contents, 0, func(results []announce.Result, err error) {
+			if err != nil || !results[0].IsStored {
+				t.Fatalf("the announce of round %d returned %+v, %v, expected STORED", round, results, err)
+			}
+			for _, reader := range []*simulation.Node{n.oldClient, n.newClient} {
+				reader.Peer.Find(contents[0], lookup.Options{}, func(result lookup.Result) { counts[result.Outcome]++ })
+			}
+		})
+		n.Run(time.Second)
+	}
+	if n.Run(time.Minute); counts[lookup.Found] != 2*roundCount {
+		t.Errorf("the outcomes are %v, expected %d times FOUND", counts, 2*roundCount)
+	}
+}
