@@ -25,7 +25,9 @@ const (
 
 // newRoutingHandler serves https://specs.ipfs.tech/routing/http-routing-v1/.
 func (a *api) newRoutingHandler() http.Handler {
-	provide := a.requirePeer(jsonHandler(a.acceptProvideCall))
+	provide := a.requirePeer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		jsonHandler(func(r *http.Request) (any, error) { return a.acceptProvideCall(w, r) }).ServeHTTP(w, r)
+	}))
 	mux := a.newMux([]route{
 		{"GET " + routingPath + "providers/{cid}", accessLookup, a.requirePeer(newRecordHandler("Providers", a.findProviders))},
 		{"GET " + routingPath + "peers/{id}", accessLookup, a.requirePeer(newRecordHandler("Peers", a.findPeer))},

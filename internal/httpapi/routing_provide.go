@@ -1,6 +1,7 @@
 package httpapi
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -22,7 +23,9 @@ const (
 	maxProvideCallSize = 1 << 20
 	// maxProvideCallAge bounds the delay of a call, and the skew of its signer's clock.
 	maxProvideCallAge = 5 * time.Minute
-	// maxUnverifiedCallCount bounds the bodies that are buffered before their
+	// smallProvideCallSize admits Kubo's calls, which thus never wait for other callers.
+	smallProvideCallSize = 32 << 10
+	// maxUnverifiedCallCount bounds the larger bodies that are buffered before their
 	// signatures can be checked. Further calls wait.
 	maxUnverifiedCallCount = 64
 	// queueRetryDelay is the time between attempts to enter a full announce queue.
@@ -67,9 +70,9 @@ type provideCallResult struct {
 // the same key as this peer. It succeeds once the valid keys are in the catalog, and
 // waits instead of refusing: after any other status than 200, Kubo drops the rest of
 // its keys until its next reprovide, which is 22 hours later.
-func (a *api) acceptProvideCall(r *http.Request) (any, error) {
+func (a *api) acceptProvideCall(w http.ResponseWriter, r *http.Request) (any, error) {
 	self := a.peer.Endpoint().ID
-	payload, err := a.readInTurn(r, self)
+	payload, err := a.readInTurn(w, r, self)
 	if err != nil {
 		return nil, err
 	}
@@ -120,20 +123,36 @@ func (a *api) acceptProvideCall(r *http.Request) (any, error) {
 	return provideCallResponse{[]provideCallResult{result}}, nil
 }
 
-// readInTurn is readProvideCall once fewer than maxUnverifiedCallCount are running.
-func (a *api) readInTurn(r *http.Request, signer identity.PeerID) (providePayload, error) {
-	select {
-	case a.unverifiedCalls <- struct{}{}:
-		defer func() { <-a.unverifiedCalls }()
-		return readProvideCall(r, signer)
-	case <-r.Context().Done():
-		return providePayload{}, r.Context().Err()
+// readInTurn is readProvideCall. It reads beyond smallProvideCallSize only once fewer
+// than maxUnverifiedCallCount calls do so, and that wait is no part of readTimeout.
+func (a *api) readInTurn(w http.ResponseWriter, r *http.Request, signer identity.PeerID) (_ providePayload, err error) {
+	prefix, err := io.ReadAll(io.LimitReader(r.Body, smallProvideCallSize))
+	if err != nil {
+		return providePayload{}, newError(http.StatusBadRequest, "invalid request body: %v", err)
 	}
+	if len(prefix) == smallProvideCallSize {
+		select {
+		case a.unverifiedCalls <- struct{}{}:
+			defer func() { <-a.unverifiedCalls }()
+		case <-r.Context().Done():
+			return providePayload{}, r.Context().Err()
+		}
+		// This fails only if the connection is closed, and then so does the read.
+		controller := http.NewResponseController(w)
+		_ = controller.SetReadDeadline(time.Now().Add(readTimeout))
+		// After the body, an expired deadline would cancel the request's context.
+		defer func() {
+			if err == nil {
+				_ = controller.SetReadDeadline(time.Time{})
+			}
+		}()
+	}
+	return readProvideCall(io.MultiReader(bytes.NewReader(prefix), r.Body), signer)
 }
 
-// readProvideCall returns the payload of r if signer has signed it recently.
-func readProvideCall(r *http.Request, signer identity.PeerID) (payload providePayload, err error) {
-	body, err := io.ReadAll(io.LimitReader(r.Body, maxProvideCallSize+1))
+// readProvideCall returns the payload in reader if signer has signed it recently.
+func readProvideCall(reader io.Reader, signer identity.PeerID) (payload providePayload, err error) {
+	body, err := io.ReadAll(io.LimitReader(reader, maxProvideCallSize+1))
 	if len(body) > maxProvideCallSize {
 		return payload, newError(http.StatusRequestEntityTooLarge, "the request body exceeds %d bytes", maxProvideCallSize)
 	}

@@ -1,11 +1,14 @@
 package httpapi
 
 import (
+	"bufio"
 	"context"
 	"crypto/sha256"
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"io"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -131,6 +134,53 @@ func TestProvideCallsWaitInsteadOfBeingRefused(t *testing.T) {
 	peer.queued.Wait()
 	close(peer.release)
 	calls.Wait()
+}
+
+func TestStalledBodiesFailNoProvideCall(t *testing.T) {
+	peer := &storingPeer{}
+	server := httptest.NewUnstartedServer(nil)
+	server.Config = NewPeerServer(peer, peer.newConfig(config.RoleClient))
+	server.Config.ReadTimeout = 2 * time.Second
+	server.Start()
+	defer server.Close()
+	call := signProvideCall(testKey, newProvidePayload(0))
+	// sendPrefix sends the first sentSize bytes of body.
+	sendPrefix := func(body string, sentSize int) net.Conn {
+		conn, err := net.Dial("tcp", server.Listener.Addr().String())
+		if err == nil {
+			_, err = fmt.Fprintf(conn, "PUT /routing/v1/providers HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", len(body), body[:sentSize])
+		}
+		if err != nil {
+			t.Fatal(err)
+		}
+		return conn
+	}
+	expectSuccess := func(conn net.Conn) {
+		t.Helper()
+		defer func() { _ = conn.Close() }()
+		_ = conn.SetReadDeadline(time.Now().Add(readTimeout / 2))
+		if line, err := bufio.NewReader(conn).ReadString('\n'); !strings.Contains(line, "200 OK") {
+			t.Errorf("the status line is %q with error %v, expected 200", line, err)
+		}
+	}
+
+	largeCall := call + strings.Repeat(" ", 2*smallProvideCallSize)
+	var stalled []net.Conn
+	for range 2 * maxUnverifiedCallCount {
+		stalled = append(stalled, sendPrefix(largeCall, len(largeCall)-1))
+	}
+	time.Sleep(server.Config.ReadTimeout / 4) // lets them take every slot
+	waiting := sendPrefix(largeCall, len(largeCall)-1)
+	expectSuccess(sendPrefix(call, len(call)))
+
+	time.Sleep(server.Config.ReadTimeout) // the waiting call's first deadline passes
+	for _, conn := range stalled {
+		_ = conn.Close()
+	}
+	if _, err := io.WriteString(waiting, " "); err != nil {
+		t.Fatal(err)
+	}
+	expectSuccess(waiting)
 }
 
 func TestRefusedProvideCallChangesNothing(t *testing.T) {

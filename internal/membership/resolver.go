@@ -18,7 +18,7 @@ type LookupFunc func(name string, done func([]netip.Addr, error))
 
 // Resolver is a host that keeps the addresses of the named coordinators and
 // bootstrap servers in a live configuration. It resolves a name again when a call
-// to it gets no reply.
+// to it gets no reply, or a refusal or redirect, as from a former machine that still runs.
 type Resolver struct {
 	host.Host
 	// OnAddress runs after an address has changed.
@@ -60,7 +60,10 @@ func (r *Resolver) Call(to identity.Endpoint, request wire.Message, timeout time
 		return r.AfterFunc(0, func() { done(nil, fmt.Errorf("host name %s has not been resolved", name.Name)) })
 	}
 	return r.Host.Call(to, request, timeout, func(reply wire.Message, err error) {
-		if _, isRefusal := err.(*wire.Failure); err != nil && !isRefusal { //nolint:errorlint // a host does not wrap a reply
+		_, isRefusal := err.(*wire.Failure) //nolint:errorlint // a host does not wrap a reply
+		if _, isRedirect := reply.(*wire.Redirect); isRefusal || isRedirect {
+			r.RefreshAddress(to, func() {})
+		} else if err != nil {
 			r.resolve(to, func() {})
 		}
 		done(reply, err)

@@ -95,9 +95,11 @@ func TestCoordinatorThatMissedAMoveSpreadsNothingOfTheFormerMachine(t *testing.T
 	n.waitForCoordinators()
 }
 
-func TestFormerMachineOfARenamedCoordinatorErasesNoLog(t *testing.T) {
-	n := newCoordinatedNetwork(t, 3)
-	former := n.Coordinators[2]
+// moveNamedCoordinator gives the coordinator with index a host name, crashes it, and
+// starts it at another address, to which that name then resolves.
+func (n *network) moveNamedCoordinator(index int) (former *simulation.Node) {
+	n.t.Helper()
+	former = n.Coordinators[index]
 	address := former.Endpoint.Address
 	n.LookupHost = func(string) ([]netip.Addr, error) { return []netip.Addr{address.Addr()}, nil }
 	crash(slices.Concat(n.Coordinators, n.Peers)...)
@@ -105,15 +107,39 @@ func TestFormerMachineOfARenamedCoordinatorErasesNoLog(t *testing.T) {
 	n.waitUntilReady()
 	named := &config.NamedEndpoint{Endpoint: identity.Endpoint{ID: former.Key.ID()}, HostName: config.HostName{Name: "coordinator.test", Port: address.Port()}}
 	n.configure(config.Change{Replaced: former.Key.ID(), Replacement: named})
+	n.electLeader(index) // so that every server resolves the name
+	n.Run(5 * time.Second)
+	n.electLeader((index + 1) % len(n.Coordinators))
 	n.Run(5 * time.Second)
 
 	former.Crash()
 	moved := n.newTwin(former)
-	address, n.Coordinators[2] = moved.Endpoint.Address, moved
+	address, n.Coordinators[index] = moved.Endpoint.Address, moved
 	moved.Start()
 	n.Run(10 * time.Second)
 	n.waitForCoordinators()
+	return former
+}
+
+func TestFormerMachineOfARenamedCoordinatorErasesNoLog(t *testing.T) {
+	n := newCoordinatedNetwork(t, 3)
+	former := n.moveNamedCoordinator(2)
 	n.expectNoEffectOf(n.Coordinators, former)
+}
+
+func TestServersReachAMovedLeaderWhileItsFormerMachineAnswers(t *testing.T) {
+	for name, move := range map[string]func(*network, int) *simulation.Node{
+		"host name": (*network).moveNamedCoordinator,
+		"revision":  func(n *network, index int) *simulation.Node { return n.moveCoordinator(index, false) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newCoordinatedNetwork(t, 3)
+			move(n, 2).Start()
+			n.electLeader(2)
+			n.Run(20 * time.Second)
+			n.waitUntilReady()
+		})
+	}
 }
 
 func TestWipedMinorityWithTheFirstFileFoundsNoHistory(t *testing.T) {
