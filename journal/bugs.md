@@ -154,3 +154,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [148](bug-148-writes-refused-in-an-outage.md) | without coordinators, 6 silent replicas make the others refuse writes | fixed |
 | [149](bug-149-slow-recovery.md) | recovery from mass faults overloads the servers | not reached |
 | [150](bug-150-renewals-stall.md) | a running provider stops renewing | not reached |
+| [157](bug-157-former-machine-keeps-callers.md) | a moved coordinator's former machine kept the servers that had its address | fixed |
+| [158](bug-158-stalled-request-bodies.md) | stalled request bodies failed a valid provide call | fixed |
+| [160](bug-160-membership-state-format.md) | a field was added to a stored format without a new version | fixed |

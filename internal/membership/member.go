@@ -56,7 +56,7 @@ type durableState struct {
 }
 
 func (s *durableState) Code(c *codec.Codec) {
-	version := c.FormatVersions("membership state", 1, 4)
+	version := c.FormatVersions("membership state", 1, 5)
 	codec.Uint(c, &s.incarnation)
 	codec.Uint(c, &s.counter)
 	codec.Optional(c, &s.view)
@@ -74,6 +74,8 @@ func (s *durableState) Code(c *codec.Codec) {
 	}
 	if version >= 4 {
 		s.suspects.Code(c)
+	}
+	if version >= 5 {
 		s.dependencies.Code(c)
 	}
 }

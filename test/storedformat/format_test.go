@@ -29,6 +29,7 @@ const (
 var releaseArchives = map[string]string{
 	"b332a17": "testdata/format-1.tar.gz",
 	"e1c6e05": "testdata/format-1-e1c6e05.tar.gz",
+	"ecb265a": "testdata/format-1-ecb265a.tar.gz",
 }
 
 func runForEachRelease(t *testing.T, check func(*testing.T, *fixture)) {
