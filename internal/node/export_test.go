@@ -1,5 +1,18 @@
 package node
 
+import (
+	"context"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// CallFromAddedLoop sends request to the node from its first added loop.
+func (n *Node) CallFromAddedLoop(ctx context.Context, request wire.Message, timeout time.Duration) (wire.Message, error) {
+	added := n.readers.getAddedReaders()[0].process
+	return await(ctx, added, func(done func(wire.Message, error)) func() { return added.host.Call(n.endpoint, request, timeout, done) })
+}
+
 // AddPendingLookups makes the node count that many more lookups as pending.
 func (n *Node) AddPendingLookups(count int) {
 	n.readers.mutex.Lock()

@@ -14,11 +14,13 @@ import (
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/node"
 	"github.com/wayfern/wayfern/internal/node/nodetest"
 	software "github.com/wayfern/wayfern/internal/software/v2"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
 func startGateway(t *testing.T, network *config.Network, maxReaderCount int) *node.Node {
@@ -92,6 +94,40 @@ func TestAddedLoopsAnswerLookupsAndStopWithTheNode(t *testing.T) {
 		case <-deadline:
 			t.Fatalf("the added loops answered %d lookups", answerCount)
 		}
+	}
+}
+
+// callerRecorder answers each wire.GetStatus, which no peer sends to a server, and reports its caller.
+type callerRecorder struct {
+	host.Handler
+	callers chan host.Caller
+}
+
+func (r callerRecorder) HandleRequest(caller host.Caller, request wire.Message, reply func(wire.Message)) {
+	if _, isRecorded := request.(*wire.GetStatus); !isRecorded {
+		r.Handler.HandleRequest(caller, request, reply)
+		return
+	}
+	r.callers <- caller
+	reply(&wire.Empty{})
+}
+
+// A packet from an added loop's socket could pass for evidence that other hosts reach the server.
+func TestAddedLoopCallsItsServerWithoutASocket(t *testing.T) {
+	t.Parallel()
+	c, callers := newConfig(t, nodetest.StartForTest(t).Config, config.RoleServer), make(chan host.Caller, 1)
+	c.MaxReaderCount, c.WrapHandler = 2, func(handler host.Handler) host.Handler { return callerRecorder{handler, callers} }
+	server := startNode(t, c)
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go raiseLookupRate(ctx, server)
+	waitUntil(t, "a loop is added", func() bool { return server.GetAddedReaderCount() == 1 })
+	cancel()
+	if _, err := server.CallFromAddedLoop(t.Context(), &wire.GetStatus{}, nodetest.ReadyTimeout); err != nil {
+		t.Fatal(err)
+	}
+	if caller := <-callers; caller.Address != server.Endpoint().Address {
+		t.Errorf("the call came from %s, expected the server's own address %s", caller.Address, server.Endpoint().Address)
 	}
 }
 

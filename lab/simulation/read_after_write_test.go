@@ -19,10 +19,11 @@ func TestLookupAtTheInstantOfStoredFindsTheRecord(t *testing.T) {
 	providers := []*simulation.Node{n.AddPeer(config.RoleClient, oldVersion), n.AddPeer(config.RoleClient, newVersion)}
 	n.waitUntilReady()
 	n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
+		maxDelay := 10 * time.Millisecond
 		if from == providers[0].Endpoint || from == providers[1].Endpoint {
-			return time.Duration(n.Random().Int64N(int64(300 * time.Millisecond))), true
+			maxDelay = 300 * time.Millisecond
 		}
-		return time.Millisecond, true
+		return time.Duration(n.Random().Int64N(int64(maxDelay))), true
 	}
 	counts := map[lookup.Outcome]int{}
 	for round := range roundCount {
