@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** An added loop's calls to its own peer bypass the sockets, as the peer's calls to itself do, and so count as no evidence whatever the routes or the NAT.
 
-**Tests.** `TestCallsToTheOwnerComeFromItsOwnAddress`. The tester's case with a firewall was not run again.
+**Tests.** `TestCallsToTheOwnerComeFromItsOwnAddress`, and `TestAddedLoopCallsItsServerWithoutASocket` on a whole server. The tester's case with a firewall was not run again.
 
 **Cost.** None measured.

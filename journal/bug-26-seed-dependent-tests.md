@@ -1,40 +1,39 @@
 # Bug 26: tests that failed when random draws shifted
 
-State: partly fixed
+State: partly fixed; the rest not reached
 
 **Found by** a model's review of the journal and the documents.
 
-Each test below was run with other seeds of the simulated cluster.
+Each test was run with other seeds of the simulated cluster. [Test changes](test-changes.md#tests-that-depended-on-their-seed) has the bounds before and after.
 
-| Test | Failed | Cause | Result |
+| Test | Failed | Cause | Then |
 |---|---|---|---|
-| `TestFailingLookupCostsAFewCalmOnes` | 4 of 8 seeds | the test | corrected; 1 of 12 seeds still fails |
-| `TestSilentRegionOfBridgesBlocksNoAnnounce` | 2 of 8 | the product | fixed; 12 of 12 pass |
-| `TestProviderOfALaggingServerHidesIDsOnceTheStatusSaysNewOnly` | 1 of 8 | its set-up | corrected; 12 of 12 passed |
-| `TestBusyServersGetEachEntryAboutOnce` | 1 of 12 | a tight bound on throughput | open |
-
-**The failing lookup.** The test counted every `Relay` of the reader for 12 s, including those of heartbeats and of requests for seeds, which added up to 22. It also counted a lookup's relayed attempt three times, where [its figures](admission.md) say twice, because sealing shows the query once more. It now counts only the lookup's attempts, twice. With dead replicas, a new reader had 84 to 111 requests by the old count against a limit of 4 × 22, and has 74 to 80 against 3.75 × 22. The other limit, 3 × 22 without dead replicas, is unchanged; the counts there are 60 to 67, so one seed exceeds it by one request. A tester (a model) judged the corrected test somewhat less strict, because it no longer bounded the reader's other relayed requests, and counted 74 requests for the lookup at e1c6e05 and 75 after the change. Those other requests now have a bound of their own, 20; up to 13 were seen.
+| `TestSilentRegionOfBridgesBlocksNoAnnounce` | 2 of 8 | the product | 12 of 12 pass |
+| `TestSplitCostsNoLookupOfAReachableRegion` | 2 of 16 | the product, and one seed without a second region | that seed has its own test |
+| `TestProviderOfALaggingServerHidesIDsOnceTheStatusSaysNewOnly` | 1 of 8 | its set-up | 12 of 12 pass |
+| `TestBusyServersGetEachEntryAboutOnce` | 3 of 40 | its mock server | 40 of 40 pass, in 9.95 to 11.8 s against 12.5 s |
+| `TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort` | 5 of 40 | a percentile at the edge of the start | 40 of 40 pass, with at most 111 ms against 150 ms |
+| `TestRestartWithBareMajority` | 9 of 400 | a split vote | the limit allows for it |
+| `TestJitterIsNotTakenForAQueue` | 4 of 40 | one sample of a random rate | the mean of 8 seeds |
+| `TestFailingLookupCostsAFewCalmOnes` | 4 of 8; later 2 of 50 | its count; one sample of a random cost | the mean of 4 seeds |
 
 **The silent region.** After a timeout, a provider drew its next bridges from the whole keyspace, and could draw the silent region until the call ended. It now draws them from the other half.
 
-**The lagging server.** The set-up waited until the first server of a list had the policy, and needed another that did not. It now waits for any server, which the same tester judged as strict.
-
-**The busy servers.** All ids are stored, but the last provider ended after 11.3 s with one seed and 12.7 s with another, against a limit of 12.5 s for 10 s of work. Where the other time goes was not traced, and that assertion is marked as allowed to fail.
-
-A second sweep:
-
-| Test | Failed | Result |
-|---|---|---|
-| `TestFailingLookupCostsAFewCalmOnes` | 0 of 16 | before its total with other relays was bounded again |
-| `TestBusyServersGetEachEntryAboutOnce` | 6 of 80 | up to 12.75 s; not traced |
-| `TestSplitCostsNoLookupOfAReachableRegion` | 2 of 16 | one seed has no second region; the other showed a bug of the product, now fixed |
-| `TestCopyFromANearlyEmptySourceListsNoRecords` | 0 of 16 | |
-| `TestJitterIsNotTakenForAQueue` | 1 of 16 | 0.92 MB/s against 1; not traced |
-| `TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort` | 1 of 16 | 225 ms against 150; not traced |
-| `TestRestartWithBareMajority` | 1 of 100 | not ready within 2 s; not traced |
-
 **The split.** A reader refused 219 of 370 lookups of a reachable region. A lookup had started after the probes of [bug 88](bug-88-split-refused-reachable-records.md) were sent, so their prompt replies did not count for its silence. The reader took that for an overload, and sent no probe for a request timeout. A prompt probe now explains every silence that awaits it. `TestSilenceThatBeginsAfterPromptProbesCostsNoLookup` has the seed.
 
-**`TestBytesMoved`** marks the bytes of a rolling restart, [2.1% against 1%](restart-bytes.md), as expected to fail. It takes minutes, so it still needs its flag, and it was not run with the marker.
+**The lagging server.** The set-up waited until the first server of a list had the policy, and needed another that did not. It now waits for any server.
 
-`flash-crowd.json`, which needs 8 cores, and `test/e2e` on 2 cores were not examined.
+**The busy servers.** The mock reported a write's own 250 ms as a wait before the handler. A server assumes that later writes wait as long, so an idle one refused reservations: one idled 17 times for up to 470 ms. The write now takes that time on the disk.
+
+**The slow link.** The initial window of 256 KiB queues for up to 2.4 s at 125 kB/s. About 5% of all messages are sent meanwhile, so the 95th percentile fell on either side. The trace also showed that a server's baseline can absorb the provider's own queue after 40 s. A probe on an empty link prevented that, but cost 5% of the rate and changed no failing percentile, so it was not kept.
+
+**The bare majority.** In each slow run the new leader skipped a term: both survivors had campaigned at once.
+
+**The jitter.** The window follows random delays, and the rate was 0.80 to 2.07 MB/s, with a median of 1.26.
+
+**The failing lookup.** The test counted every `Relay` of the reader, including those of heartbeats and of requests for seeds. It also counted a lookup's relayed attempt three times, where [its figures](admission.md) say twice. The corrected count depends on which dead servers the reader draws: with dead replicas, a new reader sent up to 3.77 times the requests of a calm lookup, against a limit of 3.75, and usually about 3.3.
+
+**What is left.**
+
+- A rolling restart misses its target of 1% of the stored bytes. It now sends [3.6%](restart-bytes.md#after-the-fixes-of-losses), and `TestBytesMoved` fails from 4%. That test takes minutes, so it needs its flag.
+- `flash-crowd.json`, which needs 8 idle cores, and `test/e2e` on 2 cores were not examined.

@@ -6,8 +6,8 @@ State: tried and failed
 
 **How it showed.** 4 to 6 lookups a run were `NOT_FOUND` 1 to 31 ms after `STORED`, by the clocks of [separate machines](separate-machines.md).
 
-**Cause.** Not known. The machines' clocks may have differed by that much.
+**Cause.** Not known; probably the clocks. In the only run that measured them, they differed by 42 to 54 ms, which put its one miss before the confirmation.
 
-**What was done.** A model that tested client histories made 5,787 lookups straight after `STORED` on one clock, at e1c6e05, under churn and phase steps. 5,285 were `FOUND`, 502 were refused by version, and none was `NOT_FOUND`. The links had no added delay.
+**What was done.** Two attempts on one clock reproduced nothing. A model that tested client histories made 5,787 lookups straight after `STORED` on real processes, at e1c6e05, under churn and phase steps. 5,285 were `FOUND`, 502 were refused by version, and none was `NOT_FOUND`. Those links had no added delay, so the test below adds the worst delays. Separate machines were not available for another run.
 
-**Tests.** None, since it has not been reproduced.
+**Tests.** `TestLookupAtTheInstantOfStoredFindsTheRecord` starts 400 simulated lookups in the callback that reports `STORED`, with both versions and under churn. The servers that get a write first answer last. All are `FOUND`, with each of 8 seeds. With a write quorum of 1, 154 are `NOT_FOUND`.

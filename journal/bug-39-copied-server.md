@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** `TestSecondServerWithTheSameAdvertisedAddressIsRefused`, `TestCopyWithAnUnreportedCounterDoesNotTakeTheListing`. The tester's `duplicate_server_same_advertise.py` passes. `copied_disk_renews_in_step.py` cannot finish its set-up: it waits for the readiness of a server that restarted beyond a split, which [bug 13](bug-13-restored-disks.md) now withholds. It passes when it waits for the lease instead.
 
-**Cost.** A restart takes a dial-back, a second renewal and an epoch before the first acknowledgement. A move waits a quarter of `renew_interval` for the old address. Not measured.
+**Cost.** A restart takes a dial-back, a second renewal and an epoch before the first acknowledgement. A move waits [half](bug-159-distant-original.md) of `renew_interval` for the old address. Not measured.

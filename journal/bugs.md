@@ -29,10 +29,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [23](bug-23-ipfs-interfaces.md) | a failed lookup looks like no providers in IPFS interfaces | partly fixed |
 | [24](bug-24-incomplete-found.md) | FOUND can omit a provider | partly fixed; the rest shown impossible |
 | [25](bug-25-stricter-models.md) | the models were stricter than the product | fixed |
-| [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed |
+| [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed; the rest not reached |
 | [27](bug-27-miss-after-stored.md) | lookups on separate machines missed just after STORED | tried and failed |
 | [28](bug-28-checker-excuses.md) | the checker excuses misses that the brief forbids | partly fixed |
-| [29](bug-29-eased-scenarios.md) | scenarios were eased after they failed | partly fixed |
+| [29](bug-29-eased-scenarios.md) | scenarios were eased after they failed | partly fixed; the rest tried and failed |
 | [30](bug-30-checker-blind-spots.md) | the checker cannot see some wrong answers | fixed |
 | [31](bug-31-scattered-leases.md) | one Kubo reprovide made every store impossible to copy | fixed |
 | [32](bug-32-missed-step.md) | a provider that missed a step renewed only one keyspace | fixed |
@@ -92,7 +92,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [86](bug-86-table-footer-panic.md) | one flipped bit in a table's footer panicked every start | fixed |
 | [87](bug-87-upgrade-after-rollback.md) | after a rollback, the next upgraded server was unready for H | fixed |
 | [88](bug-88-split-refused-reachable-records.md) | a split made a reader refuse reachable records | fixed |
-| [89](bug-89-reply-source-address.md) | replies left from another address than the one that was called | partly fixed |
+| [89](bug-89-reply-source-address.md) | replies left from another address than the one that was called | fixed |
 | [90](bug-90-busy-server-stays-listed.md) | an unreachable server that made many lookups stayed listed | fixed |
 | [91](bug-91-id-twice-in-a-stream.md) | an id with two serials failed its stream's batch | fixed |
 | [92](bug-92-open-pipe.md) | a list on an open pipe hid the peer's error | fixed |
@@ -156,4 +156,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [150](bug-150-renewals-stall.md) | a running provider stops renewing | not reached |
 | [157](bug-157-former-machine-keeps-callers.md) | a moved coordinator's former machine kept the servers that had its address | fixed |
 | [158](bug-158-stalled-request-bodies.md) | stalled request bodies failed a valid provide call | fixed |
+| [159](bug-159-distant-original.md) | a copy took the listing of a distant server | fixed |
 | [160](bug-160-membership-state-format.md) | a field was added to a stored format without a new version | fixed |

@@ -34,6 +34,20 @@ Each of the first two appeared in one run, and cost 3% and 9% of the stored byte
 | A repair round listed its neighbours under one view and named the next, so displaced successors accepted whole ranges. | Each session takes its keys from the current view. |
 | In that run, pulls from nearly empty sources went on page after page once those had grown. | A page more than the digest promised means a new digest. |
 
+## After the fixes of losses
+
+At `fabf2df`, with seed 1 and 33,000 entries, a rolling restart moved 0.00% of the records and sent 3.59% of their bytes. One run of each side, by message:
+
+| Excess over the control | Share of the stored bytes |
+|---|---|
+| whole views as credentials of handoffs | 1.22% |
+| the rest of the handoffs' requests | 0.53% |
+| requests of copies, of which credentials are 0.17% | 0.45% |
+| requests of repairs | 0.24% |
+| replies, of which records are 0.01% | 1.15% |
+
+Credentials are about what the figure has grown by. By the code, a server used to compare with any contact of its routing table. Since [bug 55](bug-55-unlisted-copies.md) it requires membership, so one that has just left sends its last view, about 1,400 B, with each request of a session. A delta would save most of that, but would leave over 2%.
+
 ## What remains
 
 - About 65 kB a restart does not depend on the store: first requests of the copy, the spread and the stop, and the probes of handoffs.

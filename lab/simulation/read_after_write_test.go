@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -12,18 +13,21 @@ import (
 )
 
 // Each lookup starts in the callback that reports STORED, so no two clocks are compared.
-// The readers' links are fast, so their queries overtake the writes that are still in flight.
+// The servers that get a write first answer a lookup last, and queries overtake the other writes.
 func TestLookupAtTheInstantOfStoredFindsTheRecord(t *testing.T) {
 	const roundCount, roundsPerReplacement = 200, 20
 	n := newNetwork(t, 40, 25, useProductionLeases)
 	providers := []*simulation.Node{n.AddPeer(config.RoleClient, oldVersion), n.AddPeer(config.RoleClient, newVersion)}
 	n.waitUntilReady()
-	n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
-		maxDelay := 10 * time.Millisecond
-		if from == providers[0].Endpoint || from == providers[1].Endpoint {
-			maxDelay = 300 * time.Millisecond
+	providerNeighbors := n.selectServers(4)
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		isNeighbor := slices.ContainsFunc(providerNeighbors, func(server *simulation.Node) bool { return server.Endpoint == to })
+		isProvider := from == providers[0].Endpoint || from == providers[1].Endpoint
+		isReader := from == n.oldClient.Endpoint || from == n.newClient.Endpoint
+		if isProvider && !isNeighbor || isReader && isNeighbor {
+			return 100*time.Millisecond + time.Duration(n.Random().Int64N(int64(200*time.Millisecond))), true
 		}
-		return time.Duration(n.Random().Int64N(int64(maxDelay))), true
+		return time.Millisecond, true
 	}
 	counts := map[lookup.Outcome]int{}
 	for round := range roundCount {
