@@ -10,7 +10,9 @@ import (
 // CallFromAddedLoop sends request to the node from its first added loop.
 func (n *Node) CallFromAddedLoop(ctx context.Context, request wire.Message, timeout time.Duration) (wire.Message, error) {
 	added := n.readers.getAddedReaders()[0].process
-	return await(ctx, added, func(done func(wire.Message, error)) func() { return added.host.Call(n.endpoint, request, timeout, done) })
+	return await(ctx, added, func(done func(wire.Message, error)) func() {
+		return added.host.Call(n.endpoint, request, timeout, done)
+	})
 }
 
 // AddPendingLookups makes the node count that many more lookups as pending.
