@@ -1,6 +1,6 @@
 # Are the changed fault tests as strict as before?
 
-A model that wrote none of these changes judged them from the history, in three reviews. The newest one comes first.
+Each section says who judged its changes; all were models. The first three sections are reviews of the history, newest first. The others follow in the order of their writing, and describe the tests of that time.
 
 ## Commits 77a199e to a7a2b1e
 
@@ -384,27 +384,23 @@ A reviewing model judged these laxer than their originals. Only their author has
 | `TestFailingLookupCostsAFewCalmOnes` | 3 and 3.75 calm lookups, and 20 other relays | also 3 and 4 with those relays |
 | `TestServerWithASlowClockTakesAHandoff` | 6 holders at the exit | also 8 after 10 ms |
 | `TestConditionalKeysNeedAllOfAuthorityButCoverage` | only a joiner | also a server without a gap, and a disk that is not accepted |
-| `TestBusyServersGetEachEntryAboutOnce` | fails at 14.06 s | unchanged: its seed misses 12.5 s, so that bound stays marked as [bug 26](bug-26-seed-dependent-tests.md) |
+| `TestBusyServersGetEachEntryAboutOnce` | fails at 14.06 s | fails at 12.5 s, with a [corrected mock](#tests-that-depended-on-their-seed) |
 
 ## Packet format 2
 
-For [bug 22](bug-22-stolen-server-key.md), and in the last row [bug 140](bug-140-secondary-address-stays-listed.md).
+For [bug 22](bug-22-stolen-server-key.md), and in the last row [bug 140](bug-140-secondary-address-stays-listed.md). A first contact takes two round trips instead of one, since the old bound demanded the unsafe handshake. The tests of amplification, tokens, corruption, wrong keys, tickets, nonces, proofs, seals and replays run in both formats; in format 1 their client is that of the release, without the upgrade bit.
 
 | Test | Before | After |
 |---|---|---|
 | `TestFirstContactTakesTwoRoundTrips` | one flight, for two kinds of call | the initiation and one flight, for all three |
 | `TestNoEphemeralKeyIsUsedTwice` | one key for the first contacts of 10 s | a new key on each side of each handshake |
-| `TestNoncesAreUnique` | one key across restarts | each session's key |
-| `TestCorruptPacketsAreCounted` | no answer to a changed request | also to a changed initiation; a changed session id is left out, since it gets a reset |
-| `TestRelayCanNeitherReadNorChangeACall` | no answer to a changed request | none or a reset, and the handler does not run |
+| `TestNoncesAreUnique` | one key across restarts | the same in format 1, and each session's key in format 2 |
+| `TestCorruptPacketsAreCounted` | no answer to a changed request | also to a changed initiation; in format 2, a changed session id gets exactly its reset, and runs no handler |
+| `TestRelayCanNeitherReadNorChangeACall` | no answer to a changed request | none, or in format 2 a reset, and the handler does not run |
 | `TestReplayedFirstFlightGetsFreshNonce`, and `TestServerAcceptsDocumentedRequests`, now `TestReleasedRequestsRunOnlyWhileTheLegacyFormatIsAllowed` | the only format | format 1 |
-| The other tests of amplification, address validation, eviction, wrong keys and sealed calls | a first packet with a payload | the same assertions, with a handshake first |
+| The other tests of amplification, address validation, eviction, wrong keys and sealed calls | a first packet with a payload | the same assertions, in format 2 with a handshake first |
 | `TestOmittedParametersTakeDefaultsInEveryEncoding` | a new network's values | the same, but `require_forward_secrecy` is false |
-| `TestCallsToTheOwnerComeFromItsOwnAddress` | an expected failure that injected an added loop's request from another address | an added loop sends its peer no packet |
-
-## Packet format 2
-
-A first contact takes two round trips instead of one, since the old bound demanded the handshake of [bug 22](bug-22-stolen-server-key.md).
+| `TestCallsToTheOwnerComeFromItsOwnAddress` | an expected failure that injected an added loop's request from another address | an added loop sends its peer no packet; `TestAddedLoopCallsItsServerWithoutASocket` shows it on a whole server |
 
 ## Independent verdicts up to 4d7ec40
 
@@ -412,22 +408,22 @@ A model that wrote none of these changes read them. Those of aa97763 were taken 
 
 | Change | As strict? |
 |---|---|
-| `TestBytesMoved` | **No.** A rolling restart failed at 1% of the bytes. That is now an expected failure with no upper bound, noted only in bug 26. Remove the marker, or also fail just above the measured 2.1%. |
+| `TestBytesMoved` | **No.** A rolling restart failed at 1% of the bytes, which is now an expected failure of bug 26. That had no upper bound, and hid a [rise from 2.1% to 3.6%](restart-bytes.md#after-the-fixes-of-losses). It now fails from 4%. |
 | `TestLookupLearnsTheRemovalOfItsSilentReplicas` | **No, and unrecorded.** Three simultaneous crashes are now staggered by 1.5 renewal intervals. Keep the simultaneous case, with `UNAVAILABLE` and then `NOT_FOUND` after `declare-crashed`, and record both bounds. |
 | `TestLossOfThirtyPercent`, `TestRecordsOutliveAllTheirHolders`, `TestUnavailableNamesItsCauseAndTheRemedy`, the scenario `cut-off-holders` | **No, and unrecorded.** The hold had to end unaided after `write_grace`; an operator now ends it. The old bound was unsafe (bug 2). Record both: `write_grace` before, and the horizon or L after `declare-crashed` now. |
 | `TestSuspectsAreClearedAfterTheHorizon` | **No, and unrecorded.** The later end follows from bug 2, but the test watches only the view id and no longer asserts 10 suspects throughout. Assert that count while it waits. |
 | `TestRecordOnThreeUnlistedServersIsNotReportedMissing` | **No.** `FOUND` is stricter, but the lookup moved from 1 s to 1.5 s because it was `NOT_FOUND` at 1 s, which the entry above omits. Keep the lookup at 1 s as an expected failure of an open bug, or close that window. |
 | `TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers` | A recorded replacement of an unsafe demand (bug 10). |
 | `TestSaturatedServersGetOneReadEach` | A recorded replacement of an unsafe demand (bug 24): 21 requests for a complete list, instead of 7 for a partial one. |
-| `TestFirstContactTakesTwoRoundTrips`, `TestNoEphemeralKeyIsUsedTwice` | Sound replacements of unsafe demands (bug 22), but **unrecorded**: the section "Packet format 2" is missing. Record one round trip before and two now. |
-| `TestAmplificationLimit`, `TestCorruptPacketsAreCounted`, `TestWrongKeyOrNetworkIsRejected`, `TestNoncesAreUnique`, the tests of proofs, seals and replays | Yes for format 2, but **they no longer cover format 1**, which is still served when a file omits `require_forward_secrecy`. Run them in both formats. The corruption test also skips flipped session ids; assert a reset and no request for those. Unrecorded. |
+| `TestFirstContactTakesTwoRoundTrips`, `TestNoEphemeralKeyIsUsedTwice` | [Recorded](#packet-format-2) replacements of unsafe demands (bug 22): one round trip before, and two now. |
+| `TestAmplificationLimit`, `TestCorruptPacketsAreCounted`, `TestWrongKeyOrNetworkIsRejected`, `TestNoncesAreUnique`, the tests of proofs, seals and replays | Yes for format 2. They had stopped covering format 1, and the corruption test skipped changed session ids. [Both are restored](#packet-format-2). |
 | `TestShrinkSessionsEndWithTheirView` | Unrecorded. It now holds the first request with `NeedsSource`, not the first of any kind. Its assertions are the same. |
 | The coordinator's churn model | Unrecorded. Its bounds are the same, but it now assumes that a spread is confirmed in 500 ms. |
-| `TestStaggeredLossOfThreeHoldersLosesNothing`, the case "address announced later", `IsNewNetwork` in the stored-format fixture | Yes, though unrecorded. The first two keep a new mechanism or rule from masking the one under test; the third changes only the set-up. |
-| The checker ignores a failed withdrawal | **Slightly laxer, and unrecorded.** Such a record may now outlive the call. That is reasonable, since the caller got an error; record it. |
-| The test of bug 140 | It was an expected failure that injected a request which, by its author's account, is no longer sent. Its replacement in `eventloop` exists, but was not read. |
+| `TestStaggeredLossOfThreeHoldersLosesNothing`, the case "address announced later", `IsNewNetwork` in the stored-format fixture | Yes. The first two keep a new mechanism or rule from masking the one under test: the case marks its list as partial, so that `outdated_address` does not apply. The third changes only the set-up. |
+| The checker ignores a failed withdrawal | **Slightly laxer.** Before, a lease that was signed after any withdrawal was `outlived_withdrawal`; now only after one that succeeded. That is reasonable, since the caller got an error. |
+| The test of bug 140 | It was an expected failure that injected a request which is no longer sent. Its replacement is [judged below](#successors-of-expected-failures). |
 | `TestIDBeyondItsKeyQuotaDoesNotBlockOtherIDs`, `observeWrites`, the omitted `require_forward_secrecy`, the documented vectors, the format refusal, the evicted reply, the wire extensions | Yes. |
-| Expected failures that became assertions (bugs 2, 3, 10, 11, 15, 22, 37, 60, 66, 125, 129, 132, 133, 137 to 139), and the recovery model without its excuse | Stricter. The tests of bugs 12, 24 and 30 left their files, and their successors were not read. |
+| Expected failures that became assertions (bugs 2, 3, 10, 11, 15, 22, 37, 60, 66, 125, 129, 132, 133, 137 to 139), and the recovery model without its excuse | Stricter. The tests of bugs 12, 24 and 30 left their files, and their successors are [judged below](#successors-of-expected-failures). |
 | The restored bounds, the checker's three new rules and narrower excuses, the pacing of seeds, the mutations | Stricter, or as strict. |
 
 ## The script of bug 10
@@ -435,3 +431,26 @@ A model that wrote none of these changes read them. Those of aa97763 were taken 
 The script cut 13 of 22 servers off, required `STORED` as a step of its set-up, and showed the bug if that had fewer than 15 holders. Only 9 servers can answer, so with the fix the announce is `UNCONFIRMED`, and the script ends with a harness error.
 
 `TestSplitOfMostServersConfirmsNoRecordOnTheRest` replaces it on real processes, with the same counts and the same 15 s for the announce. It pauses the 13 instead of dropping their packets, and waits for their removal instead of 8 s. It demands `UNCONFIRMED` on exactly the 9 others, `FOUND` meanwhile, and the script's control after the heal: `STORED` on at least 15. Only its author has judged it.
+
+## Successors of expected failures
+
+A model that wrote none of these compared each with the test that it replaced.
+
+| Bug | Successor | As strict? |
+|---|---|---|
+| 12 | `TestDistantOldReaderProvesAbsenceWhileNoKeyspaceIsComplete` | Stricter: the same network, delay and outcome, and it also checks that no keyspace is complete. |
+| 24 | `TestListIncludesAProviderOnThreeHolders` | Stricter: the saturated case has the same servers, holders and 20 ms, and the list must also not be partial. Only the reader's requests are delayed now, which are those that decide the order of its replies. Distant holders are a new case. |
+| 30 | the cases "omitted" of `TestRuleBoundaries` | Stricter: the former history is among them, with the rule's name and both sides of the boundary. |
+| 140 | `TestCallsToTheOwnerComeFromItsOwnAddress` | **Not alone.** It sets `Owner` itself, so it could not notice a node that does not. `TestAddedLoopCallsItsServerWithoutASocket` now fails then. With `TestRequestsFromItsOwnHostKeepNoServerListed`, they cover the former test. |
+
+## Tests that depended on their seed
+
+[Bug 26](bug-26-seed-dependent-tests.md) has the causes. Only their author has judged these.
+
+| Test | Before | Now | Fails with |
+|---|---|---|---|
+| `TestBusyServersGetEachEntryAboutOnce` | 12.5 s, allowed to fail; a write's duration counted as a wait | 12.5 s, asserted; the same rate, on the disk | twice the retry delay for older waiters |
+| `TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort` | 150 ms for 95% of all messages | 150 ms for 99% of those after 4.2 s, twice the initial window | three times the smallest window |
+| `TestJitterIsNotTakenForAQueue` | 1 MB/s with seed 1 | 1 MB/s for the mean of seeds 1 to 8, and half of it for each | a jitter estimate of at most 3 ms instead of 5 |
+| `TestFailingLookupCostsAFewCalmOnes` | its limits with seed 1 | the same for the mean of seeds 1 to 4, and half a calm lookup more for each | not tried |
+| `waitUntilReady` of the coordinator's tests | 2 s | 2 s, and 1 s for each of up to two terms that elected nobody | not tried |
