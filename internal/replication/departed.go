@@ -93,14 +93,19 @@ func (h *Holder) listDeparted(keys keyspace.Set) wire.PossibleHolders {
 
 // countDeparted counts the stopped servers that a pulled source stands for as pulled too.
 func (h *Holder) countDeparted(run *verifierRun, pull outcome) {
+	h.visitUncountedDepartures(run, pull, func(state *pullState, keys keyspace.Set) { state.handedOffKeys = state.handedOffKeys.Union(keys) })
+}
+
+// visitUncountedDepartures calls visit for each source that pull reports as departed with keys beyond its handedOffKeys.
+func (h *Holder) visitUncountedDepartures(run *verifierRun, pull outcome, visit func(*pullState, keyspace.Set)) {
 	for _, past := range h.Member.GetVerification().Sources {
 		for _, departed := range pull.departed {
 			if departed.Endpoint.ID != past.Member.Endpoint.ID || departed.LastEpoch < past.RestartEpoch {
 				continue
 			}
 			state := run.getSource(departed.Endpoint.ID)
-			if keys := departed.Keys.Intersect(pull.comparedKeys); isUsableResult(keys, state.handedOffKeys) {
-				state.handedOffKeys = state.handedOffKeys.Union(keys)
+			if keys := departed.Keys.Intersect(pull.comparedKeys); isUsableResult(keys, state.handedOffKeys) && !keys.Subtract(state.handedOffKeys).IsEmpty() {
+				visit(state, keys)
 			}
 		}
 	}

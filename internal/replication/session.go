@@ -134,6 +134,9 @@ func (s *session) start(done func(outcome)) {
 	s.bounds = record.NewPrefixRange(s.local.keys.GetEnclosingPrefix())
 	first := &round{acceptsPoints: !s.canPush}
 	s.readSummaries(func() error {
+		if s.isProbe && !s.isSkippedIfEmpty {
+			return nil
+		}
 		digest, err := computeDigest(s.local.newSummaryReader(), s.bounds)
 		first.addDigest(s.bounds, digest, false)
 		return err

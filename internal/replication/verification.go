@@ -43,6 +43,8 @@ type verifierRun struct {
 // pullState is the sessions with one source.
 type pullState struct {
 	runningCount int
+	// probeTime is the earliest uptime for the next probe of the pulled keys.
+	probeTime time.Duration
 	// pulledKeys is where all its records are durable here, and refusedKeys where a quota refused some.
 	pulledKeys, refusedKeys keyspace.Set
 	// handedOffKeys is where it has stopped, and a pulled server had its records.
@@ -83,7 +85,7 @@ func (h *Holder) updateVerification() {
 	h.verifier.timer.Schedule(0)
 }
 
-// startVerificationPass pulls again from each source that has failed or had not caught up.
+// startVerificationPass pulls again from each source that has failed, and probes each that had not caught up.
 func (h *Holder) startVerificationPass() {
 	h.updateVerification()
 	h.verifier.timer.Stop()
@@ -102,11 +104,66 @@ func (h *Holder) startVerificationPass() {
 	run.passCount++
 	for _, source := range h.listVerificationSources(run) {
 		state := run.getSource(source.endpoint.ID)
-		keys := source.getKeys().Subtract(state.pulledKeys.Intersect(h.getCompleteKeys(state)))
-		if state.runningCount == 0 && !keys.IsEmpty() {
+		if state.runningCount > 0 {
+			continue
+		}
+		if keys := source.getKeys().Subtract(state.pulledKeys); !keys.IsEmpty() {
 			h.pullForVerification(run, source.endpoint, keys)
 		}
+		if h.Router.Uptime() >= state.probeTime {
+			h.probeSource(run, source)
+		}
 	}
+}
+
+// probeSource repeats a finished pull only if the source has gained coverage or a handoff that
+// the evidence counts. Servers that wait for each other would otherwise compare their stores continuously.
+func (h *Holder) probeSource(run *verifierRun, source verificationSource) {
+	state := run.getSource(source.endpoint.ID)
+	keys := source.getKeys().Intersect(state.pulledKeys).Subtract(h.getCompleteKeys(state))
+	if keys.IsEmpty() {
+		return
+	}
+	probe := h.newPullSession(wire.PurposeCatchUp, source.endpoint, keys)
+	probe.needsSource, probe.isProbe = true, true
+	state.runningCount++
+	probe.start(func(result outcome) {
+		state.runningCount--
+		now := h.Router.Uptime()
+		state.probeTime = now + min((now-run.startTime)/2, h.Router.Network.MembershipLease)
+		switch {
+		case h.verifier.run != run || !h.Member.CanCopy():
+		case result.source == nil:
+			h.locateSource(run, source.endpoint.ID)
+		default:
+			hasNewEvidence := !h.selectGainedKeys(state.covered, result.source.Coverage).Intersect(keys).IsEmpty()
+			h.visitUncountedDepartures(run, result, func(*pullState, keyspace.Set) { hasNewEvidence = true })
+			if hasNewEvidence {
+				h.pullForVerification(run, source.endpoint, keys)
+			}
+		}
+	})
+}
+
+// selectGainedKeys returns the keys in which only current has an interval that quorum.PullEvidence asks for.
+func (h *Holder) selectGainedKeys(previous, current coverage.Map) (keys keyspace.Set) {
+	if !keyspace.NewOverlay(maxCombinedNodeCount).TryAdd(slices.Concat(listCellKeys(previous), listCellKeys(current))...) {
+		previous = nil
+	}
+	pending := h.Member.GetVerification()
+	intervals := []coverage.Interval{{Last: h.Member.GetView().Epoch}}
+	if pending.Causes == membership.CauseShrink {
+		intervals = append(intervals, coverage.Interval{Last: pending.FirstEpoch - 1})
+	}
+	for _, past := range pending.Sources {
+		if awaited := (coverage.Interval{First: pending.FirstEpoch, Last: past.RestartEpoch}); past.RestartEpoch != 0 && !slices.Contains(intervals, awaited) {
+			intervals = append(intervals, awaited)
+		}
+	}
+	for _, interval := range intervals {
+		keys = keys.Union(current.GetKeys(interval).Subtract(previous.GetKeys(interval)))
+	}
+	return keys
 }
 
 func (h *Holder) pullForVerification(run *verifierRun, endpoint identity.Endpoint, keys keyspace.Set) {
