@@ -41,6 +41,8 @@ type server struct {
 	namedCount int
 	// isSourceDue means that it has not been asked as a source since the last retry.
 	isSourceDue bool
+	// isLocated means that the search has asked for the view of its region.
+	isLocated bool
 	// isRetried means that a read was repeated for lack of a reply, and has no answer yet.
 	isRetried bool
 	// isBlocker means that its last reply had no authority, not even a conditional one.
@@ -93,6 +95,8 @@ type directSearch struct {
 	needsWalk bool
 	// hasWidened means that a walk has looked beyond the replica set.
 	hasWidened bool
+	// isLocating means that the walk of locateSource is running.
+	isLocating bool
 	// nextIndex is where in replicas the next round of queries starts.
 	nextIndex int
 }

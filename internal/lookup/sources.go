@@ -3,6 +3,7 @@ package lookup
 import (
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
 )
@@ -32,12 +33,26 @@ func (s *directSearch) askSources() {
 				continue
 			}
 			state := s.servers[slices.IndexFunc(s.servers, func(state *server) bool { return &state.witness == source.Witness })]
+			if state.isWaiting && state.isSourceDue && source.IsListed {
+				s.locateSource(state)
+			}
 			if !state.isWaiting && (state.sourceRound != round || isNeeded && state.isSourceDue && s.lookup.tryRetry()) {
 				state.sourceRound, state.isSourceDue = round, false
 				s.read(state.endpoint, nil, true)
 			}
 		}
 	}
+}
+
+// locateSource fetches the view of a silent source in another region, since only the
+// members of a view that lists it can relay to it.
+func (s *directSearch) locateSource(state *server) {
+	if _, isListed := s.router.FindListed(state.endpoint.ID); isListed || state.isLocated || s.isLocating || !s.lookup.canWalk(false) {
+		return
+	}
+	state.isLocated, s.isLocating = true, true
+	s.lookup.chargeWalk()
+	s.router.Revalidate(s.scheme.Version(), state.endpoint.ID.Position(), func(*view.View, []identity.Endpoint) { s.isLocating = false })
 }
 
 func (s *directSearch) isAwaitingSources() bool {

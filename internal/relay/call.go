@@ -259,6 +259,9 @@ func (c *call) tryNewPath() {
 		return
 	}
 	if query, isQuery := c.request.(*wire.Query); isQuery && !c.isListed(c.to) {
+		if query.Read != nil && wire.IsAwaited(query) { // its lookup may be fetching a view that lists the target
+			c.scheduleCheck(c.network.RequestTimeout / 16)
+		}
 		return // a walk has other next hops
 	} else if isQuery && c.getPostponement(query) > 0 {
 		c.scheduleCheck(c.getPostponement(query))
