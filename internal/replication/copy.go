@@ -26,6 +26,8 @@ type source struct {
 	isSplitOff bool
 	// displacedKeys is those of keys in which it is one of wire.History.Displaced.
 	displacedKeys keyspace.Set
+	// needsRepeat, if not nil, makes the copy a probe, which a copy follows if it returns true.
+	needsRepeat func(*wire.Source) bool
 }
 
 // sourceCopy is one pass over a source's records in keys.
@@ -34,6 +36,7 @@ type sourceCopy struct {
 	local *selection
 	// fenceEpoch is the copier's epoch. The copy has the writes of all earlier ones.
 	fenceEpoch view.Epoch
+	startTime  time.Duration
 	// session is nil once the copy has ended.
 	session *session
 	// state is set once all those records are durable here.
@@ -111,7 +114,7 @@ func (c *copyRun) addDisplacedSources() {
 }
 
 // start copies from the sources that no earlier copy stands for. With isRetry,
-// that includes those which did not cover the gap, since they may by now.
+// that includes those which did not cover the gap, if they do by now.
 func (c *copyRun) start(isRetry bool) {
 	router := c.holder.Router
 	c.addDisplacedSources()
@@ -123,6 +126,7 @@ func (c *copyRun) start(isRetry bool) {
 	for _, s := range c.sources {
 		if covered, isCopied := c.getCoverage(s, keyspace.NewOverlay(maxCombinedNodeCount)); isCopied && isRetry && c.copies.canRepeat(s.endpoint.ID, router.Uptime()) {
 			s.keys = s.keys.Subtract(covered.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch}))
+			s.needsRepeat = func(state *wire.Source) bool { return c.hasNewEvidence(s, state) }
 		} else {
 			s.keys = s.keys.Subtract(getCopiedKeys(c.copies.finished[s.endpoint.ID], c.epoch))
 		}
@@ -134,12 +138,22 @@ func (c *copyRun) start(isRetry bool) {
 	c.deadline.Schedule(maxRunTimeoutCount * router.Network.RequestTimeout)
 }
 
+// hasNewEvidence reports whether another copy from s, which has reported state, could change
+// computeCoverage. Servers that wait for each other would otherwise compare their stores at each attempt.
+func (c *copyRun) hasNewEvidence(s source, state *wire.Source) bool {
+	past := &c.history.View
+	covered := addOwnEpochs(state, past.FindMember(s.endpoint.ID), past, c.epoch).GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch})
+	return !covered.Intersect(s.keys).IsEmpty() || slices.ContainsFunc(c.copies.finished[s.endpoint.ID], func(part *sourceCopy) bool {
+		return part.state.Incarnation != state.Incarnation || part.state.Floor == wire.WithheldFloor && state.Floor != wire.WithheldFloor
+	})
+}
+
 func (h *Holder) startSourceCopy(all *copies, s source) {
 	id := s.endpoint.ID
 	session := h.newPullSession(wire.PurposeCatchUp, s.endpoint, s.keys)
-	started := &sourceCopy{local: &session.local, fenceEpoch: session.view.Epoch, session: session}
+	started := &sourceCopy{local: &session.local, fenceEpoch: session.view.Epoch, startTime: h.Router.Uptime(), session: session}
 	all.running[id], session.needsSource, session.getNeededKeys = append(all.running[id], started), true, h.Member.GetKeys
-	if !s.isSplitOff {
+	if session.isProbe = s.needsRepeat != nil; !s.isSplitOff {
 		session.onSplit = func(keys keyspace.Set) {
 			h.startSourceCopy(all, source{endpoint: s.endpoint, keys: keys, isSplitOff: true})
 		}
@@ -155,7 +169,11 @@ func (h *Holder) startSourceCopy(all *copies, s source) {
 		}
 		started.session, started.state, started.retryTime = nil, result.source, 2*h.Router.Uptime()-all.startTime
 		all.running[id] = slices.DeleteFunc(all.running[id], func(c *sourceCopy) bool { return c == started })
-		if started.state != nil {
+		if session.isProbe {
+			if started.state = nil; result.source != nil && h.catchUp.copies == all && h.Member.CanCopy() && s.needsRepeat(result.source) {
+				h.startSourceCopy(all, source{endpoint: s.endpoint, keys: s.keys})
+			}
+		} else if started.state != nil {
 			// The copies of one source add up only if they are of one disk.
 			all.finished[id] = append(slices.DeleteFunc(all.finished[id], func(c *sourceCopy) bool {
 				return c.state.Incarnation != started.state.Incarnation || c.fenceEpoch <= started.fenceEpoch && c.local.keys.Subtract(started.local.keys).IsEmpty()
@@ -175,8 +193,23 @@ func (c *copyRun) handleCopyEnd() {
 	}
 }
 
+// isWaiting ignores a removed source whose first reply is overdue. Most of those are dead, and
+// their timeouts would delay each of many gaps. If one finishes its copy, another run follows.
 func (c *copyRun) isWaiting() bool {
-	return slices.ContainsFunc(c.sources, func(s source) bool { return len(c.copies.running[s.endpoint.ID]) > 0 })
+	router := c.holder.Router
+	return slices.ContainsFunc(c.sources, func(s source) bool {
+		return slices.ContainsFunc(c.copies.running[s.endpoint.ID], func(running *sourceCopy) bool {
+			return running.session.received != nil || router.Uptime()-running.startTime < router.GetHedgeDelay() || !c.isRemoved(s.endpoint.ID)
+		})
+	})
+}
+
+func (c *copyRun) isRemoved(id identity.PeerID) bool {
+	if c.view.Prefix.Contains(id.Position()) {
+		return c.view.FindMember(id) == nil
+	}
+	index := slices.IndexFunc(c.history.View.Members, func(member view.Member) bool { return member.Endpoint.ID == id })
+	return index >= 0 && !c.history.Listed[index]
 }
 
 func (c *copyRun) isCovered(covered coverage.Map, keys keyspace.Set) bool {
