@@ -47,7 +47,8 @@ type pullState struct {
 	probeTime time.Duration
 	// pulledKeys is where all its records are durable here, and refusedKeys where a quota refused some.
 	pulledKeys, refusedKeys keyspace.Set
-	// handedOffKeys is where it has stopped, and a pulled server had its records.
+	// handedOffKeys is where its records from before the restart are here without a pull of this
+	// run: it has stopped and a pulled server had them, or it was pulled before a shrink.
 	handedOffKeys keyspace.Set
 	// covered is what it vouched for in those sessions.
 	covered coverage.Map
@@ -81,6 +82,12 @@ func (h *Holder) updateVerification() {
 	}
 	if run == nil || run.generation != h.Member.GetGeneration() || run.shrinkEpoch != pending.ShrinkEpoch {
 		h.verifier.run = &verifierRun{generation: h.Member.GetGeneration(), shrinkEpoch: pending.ShrinkEpoch, startTime: h.Router.Uptime(), sources: map[identity.PeerID]*pullState{}}
+		if run != nil && run.generation == h.Member.GetGeneration() {
+			// A shrink voids the pulls as evidence of its own epochs only, and may have removed their sources.
+			for id, state := range run.sources {
+				h.verifier.run.getSource(id).handedOffKeys = state.handedOffKeys.Union(state.pulledKeys)
+			}
+		}
 	}
 	h.verifier.timer.Schedule(0)
 }
