@@ -153,7 +153,7 @@ func (p *Provider) startBacklog() {
 		p.scheduleBacklog()
 	}
 	if unlisted.firstSerial == 0 {
-		options := writeOptions{isRenewal: len(multihashes) > maxBlindRepeatCount, timeout: DefaultTimeout}
+		options := writeOptions{isRenewal: len(multihashes) > maxBlindRepeatCount, timeout: p.getRetryTimeout()}
 		p.announceProvided(multihashes, options, func(index int, item store.Provided, result Result) {
 			if !result.IsStored {
 				p.addUnconfirmed(item, expiries[index])
@@ -169,6 +169,6 @@ func (p *Provider) startBacklog() {
 	}
 	total := *unlisted
 	total.merge(*listed)
-	s := &sweep{provider: p, serials: record.SerialRange{First: total.firstSerial, Last: math.MaxUint64}, isRenewal: true, timeout: DefaultTimeout, confirmedExpiry: total.expiry}
+	s := &sweep{provider: p, serials: record.SerialRange{First: total.firstSerial, Last: math.MaxUint64}, isRenewal: true, timeout: p.getRetryTimeout(), confirmedExpiry: total.expiry}
 	s.start(finish)
 }

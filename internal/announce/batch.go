@@ -65,8 +65,8 @@ type writeOptions struct {
 }
 
 // newLeaseOptions makes a write extend the records that holders have, whichever those are.
-func newLeaseOptions() writeOptions {
-	return writeOptions{isRenewal: true, sendsOnlyLeases: true, ignoresDigests: true, timeout: DefaultTimeout}
+func (p *Provider) newLeaseOptions() writeOptions {
+	return writeOptions{isRenewal: true, sendsOnlyLeases: true, ignoresDigests: true, timeout: p.getRetryTimeout()}
 }
 
 // write stores a batch in one keyspace. The result has one placement per item,
@@ -93,7 +93,9 @@ func (p *Provider) write(version keyspace.Version, b batch, options writeOptions
 // startWrite is write for items that have their conversion, if they need one.
 func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOptions, placements []placement, done func(hasPushed bool)) {
 	isOutdated := p.newOutdatedCheck(b)
-	if earliestExpiry, _ := getExpiryRange(b.leases); !options.ignoresDigests {
+	earliestExpiry, _ := getExpiryRange(b.leases)
+	isExpired := func() bool { return earliestExpiry <= p.getNow().UnixMilli() } // servers refuse a request with any expired lease
+	if !options.ignoresDigests {
 		p.limitExpiries(version, earliestExpiry)
 	}
 	network, provider, records := p.Router.Network.ID, p.Key.ID(), make([]record.Record, len(b.items))
@@ -121,7 +123,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 	}, func() {
 		w := &Write{
 			Router: p.Router, Keyspace: version, Records: records, Timeout: options.timeout,
-			leases: b.leases, isRenewal: options.isRenewal, sendsOnlyLeases: options.sendsOnlyLeases, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
+			leases: b.leases, isRenewal: options.isRenewal, sendsOnlyLeases: options.sendsOnlyLeases, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) && !isOutdated() && !isExpired() },
 			sign: sign, throttle: p.throttle, spread: options.spread, placements: placements, ignoresDigests: options.ignoresDigests,
 		}
 		if !options.hasStoredClaims {
@@ -131,6 +133,9 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			now := p.getNow().UnixMilli()
 			for i := range placements {
 				placements[i].IsConfirmed = placements[i].IsConfirmed && records[i].Lease.Expiry > now // a pause can outlast a lease
+			}
+			if isExpired() {
+				w.refusal = cmp.Or(w.refusal, errLeaseExpired)
 			}
 			if !options.sendsOnlyLeases {
 				p.noteWriteEnd(version, placements, cmp.Or(w.refusal, w.suspectsError))

@@ -27,7 +27,8 @@ func (r *rotation) convertChunk(c *converter, done func(error)) {
 		chunkSize = min(max(catalogCount/bucketCount, minResendPageSize), conversionChunkSize)
 		delay = min(time.Duration(float64(pacing.duration)*float64(chunkSize)/float64(catalogCount)), p.Router.Network.ReannounceInterval/bucketCount)
 	}
-	c.updateIndex(chunkSize, func(isCurrent bool, err error) {
+	// A fill that is not overdue has no records yet that a conversion could delay.
+	r.updateIndex(c, chunkSize, p.isRequired(r.version) && (r.resendCount == 0 || remaining <= 0), func(isCurrent bool, err error) {
 		switch {
 		case isCurrent || err != nil:
 			done(err)

@@ -82,7 +82,7 @@ func (p *Provider) startDeferredSweep() {
 		return
 	}
 	d.sweeping, d.waiting, d.nextSweepTime = d.waiting, pendingSet{}, p.Router.Uptime()+p.Router.Network.ReannounceInterval/bucketCount
-	s := &sweep{provider: p, serials: record.SerialRange{First: d.sweeping.firstSerial, Last: math.MaxUint64}, isRenewal: true, timeout: DefaultTimeout, confirmedExpiry: d.sweeping.expiry}
+	s := &sweep{provider: p, serials: record.SerialRange{First: d.sweeping.firstSerial, Last: math.MaxUint64}, isRenewal: true, timeout: p.getRetryTimeout(), confirmedExpiry: d.sweeping.expiry}
 	s.start(func() {
 		d.sweeping = pendingSet{}
 		p.scheduleSave()

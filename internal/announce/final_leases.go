@@ -148,7 +148,7 @@ func (s *finalLeaseSender) sendRegions(version keyspace.Version, items []store.P
 			if err != nil {
 				finish(false)
 			} else {
-				placements = p.write(version, b, newLeaseOptions(), finish)
+				placements = p.write(version, b, p.newLeaseOptions(), finish)
 			}
 		})
 	})

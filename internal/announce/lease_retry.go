@@ -83,7 +83,7 @@ func (l *leaseRetry) sendNextPage() {
 				return
 			}
 			var placements []placement
-			placements = p.write(l.version, loaded.batch, newLeaseOptions(), func(bool) {
+			placements = p.write(l.version, loaded.batch, p.newLeaseOptions(), func(bool) {
 				finish(loaded.last, slices.ContainsFunc(placements, func(placed placement) bool { return !placed.IsConfirmed }))
 			})
 		})

@@ -1,6 +1,7 @@
 package announce
 
 import (
+	"errors"
 	"math"
 	"time"
 
@@ -9,6 +10,9 @@ import (
 
 // maxLeaseReplacementCount bounds how often one write signs its leases again.
 const maxLeaseReplacementCount = 3
+
+// errLeaseExpired ends a write. Its lease is not replaced, since ids may have been withdrawn since it was chosen.
+var errLeaseExpired = errors.New("the write outlasted its lease, and is retried with a new one")
 
 // getExpiryRange returns the earliest and the latest expiry of leases.
 func getExpiryRange(leases []*record.Lease) (earliest, latest int64) {

@@ -38,8 +38,10 @@ type rotation struct {
 	maxPageExpiry int64
 	// omitsUnconverted means that the catalog has ids beyond indexLimit which the present page lacks.
 	omitsUnconverted bool
-	conversionPacing conversionPacing
-	leaseRetry       *leaseRetry
+	// isConversionStalled means that an update of the index is running, for which pages no longer wait.
+	isConversionStalled bool
+	conversionPacing    conversionPacing
+	leaseRetry          *leaseRetry
 }
 
 func (p *Provider) addRotation(version keyspace.Version, s schedule) *rotation {
@@ -308,7 +310,7 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 		finish()
 		return
 	}
-	options := writeOptions{isRenewal: true, timeout: DefaultTimeout, spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
+	options := writeOptions{isRenewal: true, timeout: min(r.getStallTimeout(getFraction(loaded.first, loaded.last)), DefaultTimeout), spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
 	r.writePage(loaded.batch, options, previous.getEarliestExpiry(), func(hasPushed, hasFailure bool) {
 		if r.isRemoved() {
 			return
