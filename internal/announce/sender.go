@@ -41,6 +41,8 @@ type sender struct {
 	operationTime time.Duration
 	// busyTimeout ends the wait for busy servers once no request has succeeded for this long.
 	busyTimeout, progressTime time.Duration
+	// hasBusyTimedOut means that busyTimeout has ended a request.
+	hasBusyTimedOut bool
 	// unsentCount is the large requests that wait for the throttle or for a server.
 	unsentCount int
 	isStopped   bool
@@ -222,6 +224,7 @@ func (s *sender) retryLater(r *outboundRequest, delay time.Duration, busyErr err
 	switch remaining := s.progressTime + s.busyTimeout - now; {
 	case s.isStopped:
 	case remaining <= 0:
+		s.hasBusyTimedOut = true
 		r.onResult(nil, busyErr)
 	default:
 		s.unsentCount++

@@ -193,6 +193,9 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, settled: map[identity.PeerID]bool{}, canPush: true}
 	a.round = round{position: w.Records[indexes[0]].Position, view: v}
 	a.sender = sender{router: w.Router, throttle: w.throttle, keyspace: w.Keyspace, operationTime: w.startTime, busyTimeout: w.Timeout, isEnabled: w.isEnabled}
+	if previous.hasBusyTimedOut { // the next wait ends at the deadline, instead of doubling the timeout
+		a.progressTime = w.deadline - w.Timeout
+	}
 	a.onRefusal = func(err error) { w.refusal = err }
 	if (w.isRenewal || previous.number > 0 && len(indexes) > maxBlindRepeatCount) && len(w.leases) <= wire.MaxExtendLeaseCount {
 		a.leases, a.canPush = w.leases, !w.isRenewal || previous.hasDifference

@@ -1,15 +1,12 @@
 package seeds
 
 import (
-	"fmt"
 	"reflect"
-	"regexp"
 	"runtime"
 	"runtime/debug"
 	"slices"
 	"testing"
 
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/lab/scenario"
 )
 
@@ -34,15 +31,9 @@ func TestSeededBatchViolatesNoPromise(t *testing.T) {
 		count = 2
 	}
 	summary, err := RunBatch(t.Context(), 1, count, runtime.GOMAXPROCS(0), func(*Failure) {})
-	hasOnlyKnownLapse := regexp.MustCompile(`^\[\{22 \[provided_record_lapsed \(\d+\): [^()]*\]\}\]$`).MatchString(fmt.Sprint(summary.Failures))
-	if err != nil || !summary.Passed && !hasOnlyKnownLapse || summary.SeedCount != count || summary.CheckCounts["Stored"] == 0 || summary.CheckCounts["Pacing"] == 0 {
+	if err != nil || !summary.Passed || summary.SeedCount != count || summary.CheckCounts["Stored"] == 0 || summary.CheckCounts["Pacing"] == 0 {
 		t.Fatalf("error %v, failures %v\n%v", err, summary.Failures, summary)
 	}
-	knownbug.AllowFailure(t, 150, func(t testing.TB) {
-		if !summary.Passed {
-			t.Errorf("failures %v", summary.Failures)
-		}
-	})
 }
 
 func TestSeedDeterminesTheWholeRun(t *testing.T) {

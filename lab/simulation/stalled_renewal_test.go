@@ -12,7 +12,7 @@ import (
 )
 
 // useTightLifetime leaves less than announce.DefaultTimeout between a renewal and the expiry before it.
-var useTightLifetime = useLifetime(20*time.Second, 9*time.Second)
+var useTightLifetime = useLifetime(16*time.Second, 7*time.Second)
 
 // interceptRequests has servers pass a request to their peer unless intercept reports true.
 func interceptRequests(servers []*simulation.Node, intercept func(caller host.Caller, request wire.Message, send func(wire.Message)) bool) {
@@ -84,11 +84,10 @@ func TestFailingConversionStallsNoRenewalOfConvertedIDs(t *testing.T) {
 				_, isConversion := request.(*wire.Convert)
 				return isConversion
 			})
-			n.expectFindableFor(lifetime/2, unconverted)
-			n.expectTrueEarliestExpiry(n.oldClient, unconverted[0])
+			expiry := n.getFindableExpiry(unconverted[0])
 			n.expectFindableFor(2*lifetime, converted)
-			if !n.oldClient.Peer.GetStatus().Provider.IsAtRisk {
-				t.Error("the status does not show that an id cannot be renewed")
+			if status := n.oldClient.Peer.GetStatus().Provider; !status.IsAtRisk || status.EarliestExpiry.After(expiry) {
+				t.Errorf("the status is %+v, but an id lapsed at %v", status, expiry)
 			}
 			n.acceptWrites()
 			n.Run(20 * time.Second)
