@@ -22,13 +22,17 @@ func (checkpoint *Checkpoint) Code(c *codec.Codec) {
 	codec.Slice(c, &checkpoint.misses, maxMissCount)
 }
 
+// hasAllMisses is false for a full checkpoint, which an earlier release wrote after it had dropped misses.
+func (checkpoint *Checkpoint) hasAllMisses() bool { return len(checkpoint.misses) < maxMissCount }
+
 // getCheckpoint returns nil unless r is a deciding round that has a result, has not failed, and fits.
 func (r *round) getCheckpoint() *Checkpoint {
 	if !r.isDeciding || r.hasFailed || !r.hasResult() {
 		return nil
 	}
-	// Only a full checkpoint makes the next leader wait for the unfollowed misses.
-	if count := len(r.misses); r.checkpoint == nil && (count == maxMissCount || count < maxMissCount && r.unfollowedExpiry == 0) {
+	if r.hasUnfollowedMisses() { // only this leader can recheck them
+		r.checkpoint = nil
+	} else if r.checkpoint == nil && len(r.misses) < maxMissCount {
 		r.checkpoint = &Checkpoint{presentCount: r.presentCount, abandonedCount: r.abandonedCount, isExhaustive: r.isExhaustive()}
 		for _, t := range r.misses {
 			r.checkpoint.misses = append(r.checkpoint.misses, *t.miss)

@@ -39,6 +39,8 @@ type task struct {
 	attemptCount int
 	dueTime      time.Duration
 	isRunning    bool
+	// isRecheck marks a range that is read again.
+	isRecheck bool
 }
 
 // round is one sample. Positions are hashes, so the records that follow random
@@ -59,6 +61,7 @@ type round struct {
 	maxSampledExpiry int64
 	// unfollowedExpiry, unless it is 0, is at least that of every miss that trimMisses has dropped.
 	unfollowedExpiry int64
+	recheck          recheck
 	// updateTime is that of the last reply.
 	updateTime time.Duration
 	// checkpoint caches the result of getCheckpoint.
@@ -97,19 +100,30 @@ func (r *round) hasResult() bool {
 }
 
 func (r *round) hasPassed() bool {
-	return r.isDeciding && !r.hasFailed && r.hasResult() && len(r.misses) == 0 && r.unfollowedExpiry == 0
+	return r.isDeciding && !r.hasFailed && r.hasResult() && len(r.misses) == 0 && !r.hasUnfollowedMisses()
+}
+
+func (r *round) hasUnfollowedMisses() bool {
+	return r.unfollowedExpiry != 0 || len(r.recheck.tasks) > 0
 }
 
 func (r *round) isOver() bool { return r.hasFailed || r.hasPassed() || !r.isDeciding && r.hasResult() }
 
 // takeTask returns a due task, or nil. Ranges take turns.
 func (r *round) takeTask(now time.Duration) *task {
-	tasks := r.ranges
-	if r.isOver() {
+	switch {
+	case r.isOver():
 		return nil
-	} else if r.hasResult() {
-		tasks = r.misses
+	case !r.hasResult():
+		return takeDueTask(r.ranges, now)
 	}
+	if t := takeDueTask(r.recheck.tasks, now); t != nil {
+		return t
+	}
+	return takeDueTask(r.misses, now)
+}
+
+func takeDueTask(tasks []*task, now time.Duration) *task {
 	index := slices.IndexFunc(tasks, func(t *task) bool { return !t.isRunning && t.dueTime <= now })
 	if index < 0 {
 		return nil
@@ -141,6 +155,11 @@ func (r *round) finishTask(t *task, reply *wire.SampleReply, now, retryTime time
 		r.settleMiss(t, reply, retryTime, cutoff)
 		return
 	}
+	if t.isRecheck {
+		r.finishRecheck(t, reply, retryTime)
+		return
+	}
+	r.recheck.addMissRange(t.bounds, reply)
 	r.presentCount, r.abandonedCount = r.presentCount+reply.PresentCount, r.abandonedCount+reply.AbandonedCount
 	r.addMisses(reply.Misses, retryTime)
 	if t.bounds.Lower, t.attemptCount, t.isRunning = reply.Next, 0, false; len(reply.Next) == 0 {
@@ -158,8 +177,8 @@ func (r *round) addMisses(misses []wire.Miss, dueTime time.Duration) {
 }
 
 // trimMisses divides maxMissCount evenly among the providers, but leaves each minProviderMissCount.
-// Each keeps the misses that expire last, which are the likeliest to be renewed. The round only
-// waits for the expiry of the others.
+// Each keeps the misses that expire last, which are the likeliest to be renewed. The others are
+// left to the recheck.
 func (r *round) trimMisses() {
 	slices.SortStableFunc(r.misses, func(a, b *task) int { return cmp.Compare(b.miss.Expiry, a.miss.Expiry) })
 	r.unfollowedExpiry = max(r.unfollowedExpiry, r.misses[0].miss.Expiry)
@@ -181,10 +200,12 @@ func (r *round) trimMisses() {
 	for i, t := range r.misses {
 		if rankSizes[ranks[i]]--; rankSizes[ranks[i]] >= 0 {
 			kept = append(kept, t)
+		} else {
+			r.recheck.addUnfollowed(t.miss.Key)
 		}
 	}
 	r.abandonedCount += len(r.misses) - keptCount
-	r.misses, r.hasFailed = kept, r.hasFailed || keptCount > maxFollowedCount
+	r.misses, r.hasFailed = kept, r.hasFailed || keptCount > maxFollowedCount || len(r.recheck.unfollowed) > maxUnfollowedCount
 }
 
 func (r *round) settleMiss(t *task, reply *wire.SampleReply, retryTime time.Duration, cutoff int64) {

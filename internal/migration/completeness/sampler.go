@@ -65,7 +65,7 @@ func (s *Sampler) Advance(input Input) {
 			s.previous = r
 		}
 		r = newRound(s.host.Random(), input)
-		if s.current == nil && input.IsDue && input.Checkpoint != nil {
+		if s.current == nil && input.IsDue && input.Checkpoint != nil && input.Checkpoint.hasAllMisses() {
 			r.restore(input.Checkpoint)
 			r.updateTime = now
 		}
@@ -74,9 +74,7 @@ func (s *Sampler) Advance(input Input) {
 	if !r.hasResult() || r.maxSampledExpiry == 0 {
 		r.maxSampledExpiry = s.host.Now().Add(s.parameters.RecordLifetime + s.parameters.ClockTolerance).UnixMilli()
 	}
-	if r.unfollowedExpiry <= s.getCutoff() {
-		r.unfollowedExpiry = 0
-	}
+	r.startRecheck(s.getCutoff())
 	for range requestConcurrency - s.runningCount {
 		t := r.takeTask(now)
 		if t == nil {
