@@ -57,7 +57,7 @@ type writeOptions struct {
 	isRenewal bool
 	// sendsOnlyLeases and ignoresDigests are as in Write.
 	sendsOnlyLeases, ignoresDigests bool
-	// hasStoredClaims marks the write of renewStoredClaims, which no other follows.
+	// hasStoredClaims marks the write of renewStoredClaims or extendStoredSerials, which no other follows.
 	hasStoredClaims bool
 	timeout, spread time.Duration
 	// onNewLeases, if not nil, gets the leases that replace outdated ones.
@@ -158,7 +158,11 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 				})
 				return
 			}
-			p.renewStoredClaims(w, b, finish)
+			if options.sendsOnlyLeases && !options.hasStoredClaims {
+				p.extendStoredSerials(w, b, finish)
+			} else {
+				p.renewStoredClaims(w, b, finish)
+			}
 		})
 	})
 }

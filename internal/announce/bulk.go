@@ -76,7 +76,8 @@ func (b *Bulk) Add(multihashes [][]byte, done func(error)) {
 		b.finishCall()
 		done(err)
 	})
-	p.updateIndexes()
+	// A sweep needs every conversion, which ends their pacing. Fewer ids need no sweep.
+	p.updateIndexes(b.pending.count > MaxCallSize)
 }
 
 // classify runs in an edit, while the host's callbacks leave b alone.
@@ -101,9 +102,9 @@ func (b *Bulk) classify(multihashes [][]byte, serials []uint64, firstNewSerial u
 }
 
 // updateIndexes indexes earlier additions in the background, so that a sweep need not wait.
-func (p *Provider) updateIndexes() {
+func (p *Provider) updateIndexes(canConvert bool) {
 	for _, version := range p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).List() {
-		if version != keyspace.BaseVersion && !p.isIndexing[version] {
+		if version != keyspace.BaseVersion && !p.isIndexing[version] && (canConvert || version <= p.getVersion()) {
 			p.isIndexing[version] = true
 			// A sweep repeats the call, and reports its error.
 			p.readIndex(version, func() error { return nil }, func(error) { p.isIndexing[version] = false })

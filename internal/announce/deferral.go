@@ -109,7 +109,7 @@ func (r *rotation) awaitConversions(c *converter, done func(error)) {
 			r.convertChunk(c, done)
 		default:
 			r.indexLimit, r.omitsUnconverted = min(r.indexLimit, unconverted[0].Serial-1), true
-			p.updateIndexes()
+			p.updateIndexes(true)
 			done(nil)
 		}
 	})

@@ -10,7 +10,7 @@ import (
 
 // Each run without a catalog, and each announce after a withdrawal, gives an id a new serial
 // and so a new entry. Once its key is full, the provider renews one of the earlier entries
-// instead. It saves nothing about that, since the next refusal names an entry again.
+// instead. Each refusal names an entry again, and storedSerials has it for writes of only leases.
 
 // namedClaim is a stored claim that is not yet verified, and the number of refusals that named it.
 type namedClaim struct {
@@ -87,6 +87,10 @@ func (p *Provider) renewStoredClaims(w *Write, b batch, done func()) {
 			done()
 			return
 		}
+		for i, index := range indexes {
+			p.storedSerials.add(storedSerial{itemKey{w.Keyspace, b.items[index].Serial}, renewed.items[i].Serial, renewed.leases[0].Expiry})
+		}
+		p.saveTimer.Schedule(0)
 		placements := make([]placement, len(indexes))
 		options := writeOptions{hasStoredClaims: true, timeout: max(w.deadline-p.Router.Uptime(), 0)}
 		p.startWrite(w.Keyspace, renewed, options, placements, func(bool) {

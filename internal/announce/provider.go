@@ -56,6 +56,9 @@ type Provider struct {
 	peakUnconfirmedCount  int
 	nextWarningTime       time.Duration
 	writeError            host.LastError
+	storedSerials         storedSerials
+	// hasCatalogCheck means that this run has started one.
+	hasCatalogCheck bool
 }
 
 // NewProvider loads the saved state, which blocks, and resumes from it. It extends
@@ -86,6 +89,9 @@ func NewProvider(config Config) (*Provider, error) {
 			notifyOwner()
 		}
 	}
+	if p.storedSerials = (storedSerials{}); saved.storedSerials != nil && p.Catalog.GetCount() > 0 {
+		p.storedSerials = *saved.storedSerials
+	}
 	if saved.timing != nil {
 		p.timing = *saved.timing
 	}
@@ -101,6 +107,7 @@ func NewProvider(config Config) (*Provider, error) {
 			p.signer.outdatedExpiry = saved.highestExpiry
 			p.addCatalogToBacklog()
 		}
+		p.hasCatalogCheck = true
 		p.Router.AfterFunc(p.Router.Network.ProbeInterval, check.start)
 	}
 	return p, nil

@@ -158,6 +158,7 @@ func (p *Provider) saveCalls(calls []call, list multihashList, onFailure func(),
 // announced even after a crash.
 func (p *Provider) trackAddition(count int) *pendingSet {
 	p.startRotations()
+	p.checkEmptyStart()
 	set := p.track(pendingSet{firstSerial: p.lastSerial + 1, count: count})
 	p.markSending(set)
 	return set

@@ -36,6 +36,18 @@ type catalogCheck struct {
 	failureCount int
 }
 
+// checkEmptyStart precedes each addition. After a start with an empty catalog all ids get new serials, so a
+// lost lease matters only if its sequence is ahead of the clock: readers prefer its addresses.
+func (p *Provider) checkEmptyStart() {
+	if p.hasCatalogCheck {
+		return
+	}
+	p.hasCatalogCheck = true
+	sequence := getNanoseconds(p.Router.Now())
+	check := &catalogCheck{provider: p, saved: counters{sequence: sequence, highestExpiry: math.MaxInt64}, startSequence: sequence}
+	p.Router.AfterFunc(p.Router.Network.ProbeInterval, check.start)
+}
+
 // selectKeyspace prefers a required keyspace whose order needs no conversions.
 func (c *catalogCheck) selectKeyspace() keyspace.Version {
 	required := c.provider.Router.Directory.GetPolicy().Required
@@ -134,9 +146,8 @@ func (c *catalogCheck) readLeases(servers []identity.Endpoint, v *view.View, pos
 		request := &wire.Extend{Context: router.Directory.NewContext(c.version, v, nil), Bounds: record.NewOffsetRange(offset, offset)}
 		host.Call(router, servers[index], request, router.Network.RequestTimeout, func(reply *wire.ExtendReply, err error) {
 			if err == nil {
-				replyCount++
-				if router.Directory.Absorb(&reply.Context); reply.StoredLeases != nil {
-					leases = append(leases, *reply.StoredLeases...)
+				if router.Directory.Absorb(&reply.Context); reply.StoredLeases != nil { // earlier releases report none
+					leases, replyCount = append(leases, *reply.StoredLeases...), replyCount+1
 				}
 			}
 			finish()

@@ -86,10 +86,15 @@ type savedState struct {
 	schedules  [keyspace.MaxVersion + 1]*schedule
 	// timing is nil unless it has a priorExpiry in the future.
 	timing *timing
+	// storedSerials is nil unless it has an unexpired one.
+	storedSerials *storedSerials
 }
 
-// timingExtension is the codec.Extension of savedState that has its timing.
-const timingExtension = 2
+// These are the numbers of the codec.Extensions of savedState.
+const (
+	timingExtension        = 2
+	storedSerialsExtension = 4
+)
 
 func (s *savedState) Code(c *codec.Codec) {
 	formatVersion := c.FormatVersions("provider state", 2, 3)
@@ -107,6 +112,7 @@ func (s *savedState) Code(c *codec.Codec) {
 		codec.Uint(c, &s.highestExpiry)
 		codec.Uint(c, &s.outdatedExpiry)
 		codec.Extension(c, timingExtension, &s.timing)
+		codec.Extension(c, storedSerialsExtension, &s.storedSerials)
 	}
 }
 
@@ -133,6 +139,7 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 		e := &edit{signer: &p.signer, now: p.getNow(), localTime: p.Router.Now(), uptime: p.Router.Uptime(), latestPageExpiry: p.latestPageExpiry}
 		e.state = savedState{orderedVersion: keyspace.MaxVersion, originHash: p.hashOrigin(), pending: p.getPending()}
 		e.state.pending.merge(p.getDeferred())
+		e.state.storedSerials = p.storedSerials.getUnexpired(e.now.UnixMilli())
 		if p.timing.priorExpiry > e.now.UnixMilli() {
 			e.state.timing = new(p.timing)
 		}

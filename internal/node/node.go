@@ -63,6 +63,7 @@ type Node struct {
 	replacement chan struct{}
 	// additions is read-locked while a stream writes to the catalog.
 	additions sync.RWMutex
+	inputs    inputBuffers
 	// addressWithdrawalCount is as in GetAddressWithdrawalCount.
 	addressWithdrawalCount atomic.Uint64
 }

@@ -27,10 +27,14 @@ func (n *Node) Provide(ctx context.Context, multihashes [][]byte, timeout time.D
 		return nil, err
 	}
 	results := make([]announce.Result, 0, len(multihashes))
+	buffer := &inputBuffer{multihashes: slices.Clone(multihashes)}
+	if len(multihashes) > announce.MaxCallSize {
+		defer n.inputs.register(buffer)()
+	}
 	for chunk := range slices.Chunk(multihashes, announce.MaxCallSize) {
 		provideChunk := func() ([]announce.Result, error) {
 			return await(ctx, &n.process, func(done func([]announce.Result, error)) func() {
-				n.peer.Provide(chunk, timeout, done)
+				n.provideBuffered(buffer.peek(len(chunk)), timeout, done)
 				return nil
 			})
 		}
@@ -43,10 +47,29 @@ func (n *Node) Provide(ctx context.Context, multihashes [][]byte, timeout time.D
 		if err != nil {
 			return results, err
 		}
+		buffer.advance(len(chunk))
 		n.metrics.observeAnnounces(chunkResults)
 		results = append(results, chunkResults...)
 	}
 	return results, nil
+}
+
+// provideBuffered runs on the loop. A multihash that a withdrawal has discarded gets the zero Result.
+func (n *Node) provideBuffered(multihashes [][]byte, timeout time.Duration, done func([]announce.Result, error)) {
+	remaining := omitDiscarded(multihashes)
+	n.peer.Provide(remaining, timeout, func(results []announce.Result, err error) {
+		if err != nil || len(remaining) == len(multihashes) {
+			done(results, err)
+			return
+		}
+		allResults := make([]announce.Result, len(multihashes))
+		for index, multihash := range multihashes {
+			if multihash != nil {
+				allResults[index], results = results[0], results[1:]
+			}
+		}
+		done(allResults, nil)
+	})
 }
 
 // StartProvide is Provide with the default timeout, in two steps. It queues all
@@ -96,15 +119,24 @@ func (n *Node) StartProvide(ctx context.Context, multihashes [][]byte) (wait fun
 	}, nil
 }
 
-// Withdraw removes any number of multihashes from the catalog, and returns how
-// many were in it. Their records lapse at their last signed expiry.
+// Withdraw removes any number of multihashes from the catalog, and from what running calls have
+// received for it. It returns how many were in either. Their records lapse at their last signed expiry.
 func (n *Node) Withdraw(ctx context.Context, multihashes [][]byte) (withdrawnCount int, err error) {
-	if err := validateMultihashes(multihashes); err != nil {
+	if err := cmp.Or(validateMultihashes(multihashes), ctx.Err()); err != nil {
 		return 0, err
 	}
 	if self := n.endpoint.ID.Multihash(); slices.ContainsFunc(multihashes, func(multihash []byte) bool { return bytes.Equal(multihash, self) }) {
 		defer n.addressWithdrawalCount.Add(1)
 	}
+	discarded, others := n.inputs.discard(multihashes)
+	if _, err := n.withdrawFromCatalog(ctx, discarded); err != nil {
+		return 0, err
+	}
+	withdrawnCount, err = n.withdrawFromCatalog(ctx, others)
+	return withdrawnCount + len(discarded), err
+}
+
+func (n *Node) withdrawFromCatalog(ctx context.Context, multihashes [][]byte) (withdrawnCount int, err error) {
 	for chunk := range slices.Chunk(multihashes, announce.MaxCallSize) {
 		count, err := await(ctx, &n.process, func(done func(int, error)) func() {
 			n.peer.Withdraw(chunk, done)

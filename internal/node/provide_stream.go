@@ -33,7 +33,9 @@ func (n *Node) ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, 
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	items, updates := make(chan []byte, announce.MaxCallSize), make(chan announce.Progress, 1)
+	items, updates := make(chan struct{}, announce.MaxCallSize), make(chan announce.Progress, 1)
+	buffer := &inputBuffer{}
+	defer n.inputs.register(buffer)()
 	var workers sync.WaitGroup
 	var progress announce.Progress
 	var announceErr error
@@ -41,7 +43,7 @@ func (n *Node) ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, 
 	workers.Go(func() {
 		defer close(ended)
 		defer cancel()
-		progress, announceErr = n.announceStream(ctx, items, timeout, updates)
+		progress, announceErr = n.announceStream(ctx, buffer, items, timeout, updates)
 	})
 	workers.Go(func() {
 		for onProgress != nil {
@@ -57,14 +59,15 @@ func (n *Node) ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, 
 			}
 		}
 	})
-	inputErr := sendMultihashes(ctx, multihashes, items)
+	inputErr := sendMultihashes(ctx, multihashes, buffer, items)
 	workers.Wait()
 	n.metrics.stored.Add(float64(progress.StoredCount))
 	n.metrics.unconfirmed.Add(float64(progress.UnconfirmedCount))
 	return progress, cmp.Or(announceErr, inputErr)
 }
 
-func sendMultihashes(ctx context.Context, multihashes iter.Seq2[[]byte, error], items chan<- []byte) error {
+// sendMultihashes sends one element to items for each multihash that it adds to buffer.
+func sendMultihashes(ctx context.Context, multihashes iter.Seq2[[]byte, error], buffer *inputBuffer, items chan<- struct{}) error {
 	defer close(items)
 	index := 0
 	for multihash, err := range multihashes {
@@ -74,8 +77,9 @@ func sendMultihashes(ctx context.Context, multihashes iter.Seq2[[]byte, error], 
 		if err := contentid.ValidateMultihash(multihash); err != nil {
 			return fmt.Errorf("index %d: %w", index, err)
 		}
+		buffer.push(bytes.Clone(multihash))
 		select {
-		case items <- bytes.Clone(multihash):
+		case items <- struct{}{}:
 			index++
 		case <-ctx.Done():
 			return ctx.Err()
@@ -86,7 +90,7 @@ func sendMultihashes(ctx context.Context, multihashes iter.Seq2[[]byte, error], 
 
 // announceStream keeps the latest progress in updates. After an error it returns
 // that, with every accepted id that is not known to be stored as unconfirmed.
-func (n *Node) announceStream(ctx context.Context, items <-chan []byte, timeout time.Duration, updates chan announce.Progress) (progress announce.Progress, err error) {
+func (n *Node) announceStream(ctx context.Context, buffer *inputBuffer, items <-chan struct{}, timeout time.Duration, updates chan announce.Progress) (progress announce.Progress, err error) {
 	var latest atomic.Pointer[announce.Progress]
 	defer func() {
 		if update := latest.Load(); err != nil && update != nil {
@@ -109,16 +113,19 @@ func (n *Node) announceStream(ctx context.Context, items <-chan []byte, timeout 
 	}
 	defer n.loop.Post(bulk.Close)
 	for hasAdded, isOpen := false, true; isOpen; {
-		var batch [][]byte
+		var batch []struct{}
 		if batch, isOpen = contentid.ReceiveBatch(ctx, items, announce.MaxCallSize, streamDelay); len(batch) > 0 {
 			hasAdded = true
 			// Neither a cancellation nor Close stops the catalog's write, so its ids must be counted.
 			n.additions.RLock()
 			_, err = await(context.WithoutCancel(ctx), &n.process, func(done func(struct{}, error)) func() {
-				bulk.Add(batch, func(err error) { done(struct{}{}, err) })
+				bulk.Add(omitDiscarded(buffer.peek(len(batch))), func(err error) { done(struct{}{}, err) })
 				return nil
 			})
 			n.additions.RUnlock()
+			if err == nil { // otherwise the loop may have yet to peek
+				buffer.advance(len(batch))
+			}
 		}
 		if err = cmp.Or(err, ctx.Err(), n.checkOpen()); err != nil {
 			return progress, err

@@ -107,6 +107,7 @@ func (n *Node) lockReplacement(ctx context.Context, onProgress func(announce.Pro
 // listProvidedAndWaiting is ListProvided, followed by the ids that earlier calls have yet to add.
 func (n *Node) listProvidedAndWaiting(ctx context.Context) iter.Seq2[[][]byte, error] {
 	return func(yield func([][]byte, error) bool) {
+		buffered := n.inputs.listAll() // first, since ids move from there to the queue and the catalog
 		waiting, err := await(ctx, &n.process, func(done func([][]byte, error)) func() {
 			n.peer.GetProvider().ListWaiting(done)
 			return nil
@@ -118,7 +119,7 @@ func (n *Node) listProvidedAndWaiting(ctx context.Context) iter.Seq2[[][]byte, e
 				}
 			}
 		}
-		yield(waiting, err)
+		yield(append(waiting, buffered...), err)
 	}
 }
 
