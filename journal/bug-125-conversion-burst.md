@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The fill goes in the order of v2 positions, which is unknown until every id is converted.
 
-**Fix.** The rotation converts the catalog in even chunks over a sixth of the re-announce interval, or of the time to the fill's deadline if that is shorter. A stream, `Peer.Renew` or an address change in that time needs the order at once, and converts the rest without pacing.
+**Fix.** The rotation converts the catalog in even chunks over a sixth of the re-announce interval, or of the time to the fill's deadline if that is shorter. A stream of over 16,384 ids ([bug 156](bug-156-short-stream-converts-all.md)), `Peer.Renew` or an address change in that time needs the order at once, and converts the rest without pacing.
 
 **Tests.** `TestConversionAtAPhaseStepIsPaced`.
 

@@ -6,10 +6,10 @@ State: fixed
 
 **How it showed.** The completeness sample passed although a sampled provider kept renewing in v1 alone.
 
-**Cause.** A round followed only the 4,096 misses that expire last. Other providers' withdrawn records could take all those slots.
+**Cause.** A round followed only the 4,096 misses that expire last. Withdrawn records, of other providers or of the same one, could take all those slots.
 
-**Fix.** The slots are divided evenly among the providers, and each keeps at least its 4 latest misses, even beyond 4,096. A round that would follow over 32,768 fails. Within one provider it remains a sample: its own later withdrawn records can stand for its live ones.
+**Fix.** The slots are divided evenly among the providers, and each keeps at least its 4 latest misses, even beyond 4,096. A round that would follow over 32,768 fails. The round keeps a fingerprint of every other miss, up to 1,048,576. Once those should have expired, it reads their ranges again, and fails if one has been renewed.
 
-**Tests.** `TestLaterMissesOfOtherProvidersDisplaceNoLiveProvider` fails without the fix, with 1 and with 4,595 other providers, with and without a leader change.
+**Tests.** `TestLaterMissesOfOtherProvidersDisplaceNoLiveProvider` fails without the fix, with 1 and with 4,595 other providers, with and without a leader change. So does `TestWithdrawnRecordsHideNoLiveRecordOfTheirProvider`. `TestContinualAbandonedRecordsOnlyDelayTheMark` shows that the mark still comes.
 
-**Cost.** A checkpoint keeps its format, so a round has none while it follows over 4,096 misses, and a new leader samples again. A round that reached that number waits for the expiry of its latest miss.
+**Cost.** A checkpoint keeps its format, so a round that reached 4,096 misses has none until it has read their ranges again, and a new leader samples anew. While every sample has that many, the mark needs one leader for up to `record_lifetime`.

@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** On learning the revision, the provider saved the former lifetime for pacing its earlier leases, although it had none.
 
-**Fix.** A provider without records keeps no former lifetime. One with records that was offline during the raise needs it, so the changelog now counts from when a provider learns of the raise.
+**Fix.** A provider without records keeps no former lifetime. One with records that was offline during the raise has leases of the former lifetime, and needs it to pace their renewal across a restart. That is the format change of the changelog's upgrade steps, which count from when a provider learns of the raise. `e1c6e05` refuses the catalog for that time, and loses nothing.
 
 **Tests.** `TestProviderWithoutRecordsKeepsNoFormerLifetime` fails without the fix.
 

@@ -12,4 +12,6 @@ State: tried and failed
 
 In the simulator, a new-only network, where v1 cannot hide a lapse in v2, refused three quarters of its lookups for three record lifetimes. With old and with new providers, about 9,000 lookups were `FOUND`, and none `NOT_FOUND`.
 
+[Bug 150](bug-150-renewals-stall.md) had two causes that fit the lag of 64 s: a busy region, and a conversion that fails, each stalled all renewals. Both are fixed. Nothing shows that they caused the collapse, in which most announces failed for longer than the lifetime.
+
 **Tests.** `TestRecordsOutlastALongOverload` is that run, and passes.
