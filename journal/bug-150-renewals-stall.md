@@ -14,7 +14,7 @@ State: fixed
 
 **Fix.**
 
-- A write ends when its lease expires.
+- A write is not retried once its lease has expired.
 - A page, or a conversion before it, may stall only until the rotation is overdue by a quarter of `record_lifetime` − `reannounce_interval`. Later pages share twice that, and each gets at least `request_timeout`. What is left goes to the backlog or to a sweep, whose retries are bounded likewise.
 - A wait for busy servers ends at the deadline of its write.
 

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a model's reading of the provider's code, as a lead. A test confirmed it; it was not run on separate processes.
+**Found by** a model's reading of the provider's code, as a lead. A model that tested the Go API and clients showed it on real processes.
 
 **How it showed.** A provider whose clock was 2 minutes fast lost its catalog, and announced the same ids from another port with the right time. Readers got the old port.
 

@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** a model's reading of the provider's code, as a lead. A test confirmed it; it was not run on separate processes.
+**Found by** a model's reading of the provider's code, as a lead. A model that tested the Go API and clients showed it on real processes.
 
 **How it showed.** A program yielded ids to `ProvideStream` and then withdrew them. `Withdraw` returned 0, and the ids were provided for good. The same happened to the ids of a `Provide` beyond its first 16,384, also against a replacement.
 

@@ -94,7 +94,7 @@ func (p *Provider) write(version keyspace.Version, b batch, options writeOptions
 func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOptions, placements []placement, done func(hasPushed bool)) {
 	isOutdated := p.newOutdatedCheck(b)
 	earliestExpiry, _ := getExpiryRange(b.leases)
-	isExpired := func() bool { return earliestExpiry <= p.getNow().UnixMilli() } // servers refuse a request with any expired lease
+	isExpired := func() bool { return earliestExpiry <= p.getNow().UnixMilli() }
 	if !options.ignoresDigests {
 		p.limitExpiries(version, earliestExpiry)
 	}
@@ -123,8 +123,8 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 	}, func() {
 		w := &Write{
 			Router: p.Router, Keyspace: version, Records: records, Timeout: options.timeout,
-			leases: b.leases, isRenewal: options.isRenewal, sendsOnlyLeases: options.sendsOnlyLeases, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) && !isOutdated() && !isExpired() },
-			sign: sign, throttle: p.throttle, spread: options.spread, placements: placements, ignoresDigests: options.ignoresDigests,
+			leases: b.leases, isRenewal: options.isRenewal, sendsOnlyLeases: options.sendsOnlyLeases, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
+			isExpired: isExpired, sign: sign, throttle: p.throttle, spread: options.spread, placements: placements, ignoresDigests: options.ignoresDigests,
 		}
 		if !options.hasStoredClaims {
 			w.storedClaims = map[int][]namedClaim{}

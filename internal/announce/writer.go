@@ -64,6 +64,9 @@ type Write struct {
 	isBestEffort bool
 	// isEnabled ends the write as soon as it returns false.
 	isEnabled func() bool
+	// isExpired ends the retries, which servers would not acknowledge. A running transfer goes
+	// on, since the rotation's leases keep its records alive.
+	isExpired func() bool
 	// sign completes the entries at indexes, which a renewal seldom needs.
 	sign     func(indexes []int, done func())
 	throttle *throttle
@@ -244,7 +247,7 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 		done()
 	case a.hasDifference && !a.canPush:
 		retry()
-	case w.Router.Uptime() >= w.deadline:
+	case w.Router.Uptime() >= w.deadline || w.isExpired():
 		done()
 	case (a.view != nil || a.serverCount > 0) && a.isSuperseded():
 		retry()
