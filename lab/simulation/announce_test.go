@@ -325,7 +325,7 @@ func TestFirstBridgedRenewalIsEven(t *testing.T) {
 	if ratio := n.getPeakOverMean(traffic, 6); ratio > 1.5 {
 		t.Errorf("the peak is %.2f times the mean, expected at most 1.5", ratio)
 	}
-	n.Run(5 * time.Second)
+	n.Run(n.Config.ReannounceInterval/6 - 2*time.Second) // the conversions precede the fill
 	n.expectHolders(newVersion, contents)
 }
 

@@ -12,7 +12,7 @@ import (
 
 func TestSurvivorsOfAnOutageRenewRecordsWithoutCoordinators(t *testing.T) {
 	t.Parallel()
-	const lifetime = 40 * time.Second // an unconfirmed renewal repeats the same lease for 15 s
+	const lifetime = 12 * time.Second
 	network := startNetwork(t, "--servers 20 --hold --record-lifetime "+lifetime.String())
 	providers, readers := network.getClientPairs()
 	servers := network.getPeers(roleServer)
