@@ -153,7 +153,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [147](bug-147-unknown-flag-panic.md) | a Renew or Grant with an unknown flag crashed its receiver | fixed |
 | [148](bug-148-writes-refused-in-an-outage.md) | without coordinators, 6 silent replicas make the others refuse writes | fixed |
 | [149](bug-149-slow-recovery.md) | recovery from mass faults overloads the servers | not reached |
-| [150](bug-150-renewals-stall.md) | a running provider stops renewing | not reached |
+| [150](bug-150-renewals-stall.md) | a running provider stops renewing | fixed |
+| [152](bug-152-catalog-check-of-earlier-servers.md) | servers of an earlier release ended the check of a restored catalog | fixed |
+| [153](bug-153-empty-catalog-unchecked.md) | a provider that had lost its catalog kept the address of the lost run | fixed |
+| [154](bug-154-full-key-without-leases.md) | an id whose key was full got no renewal that sends only leases | fixed |
+| [155](bug-155-withdrawal-misses-buffered-ids.md) | a withdrawal missed ids that a running call had received | fixed |
+| [156](bug-156-short-stream-converts-all.md) | a short stream made an old provider convert its whole catalog at once | fixed |
 | [157](bug-157-former-machine-keeps-callers.md) | a moved coordinator's former machine kept the servers that had its address | fixed |
 | [158](bug-158-stalled-request-bodies.md) | stalled request bodies failed a valid provide call | fixed |
 | [159](bug-159-distant-original.md) | a copy took the listing of a distant server | fixed |

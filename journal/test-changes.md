@@ -454,3 +454,9 @@ A model that wrote none of these compared each with the test that it replaced.
 | `TestJitterIsNotTakenForAQueue` | 1 MB/s with seed 1 | 1 MB/s for the mean of seeds 1 to 8, and half of it for each | a jitter estimate of at most 3 ms instead of 5 |
 | `TestFailingLookupCostsAFewCalmOnes` | its limits with seed 1 | the same for the mean of seeds 1 to 4, and half a calm lookup more for each | not tried |
 | `waitUntilReady` of the coordinator's tests | 2 s | 2 s, and 1 s for each of up to two terms that elected nobody | not tried |
+
+## The provider's tests, with bugs 150 and 153
+
+`TestFirstBridgedRenewalIsEven` expected every record in v2 within 67 s of the step, and now within 70 s: the interval of 60 s, and the sixth of it that bug 125 gives the conversions. Over 12 seeds the fill ended after 66.6 to 68.0 s without the fix of bug 153, and after 66.6 to 67.8 s with it. Its bound on the peak is unchanged. Only its author has judged this.
+
+`TestSurvivorsOfAnOutageRenewRecordsWithoutCoordinators` has a lifetime of 12 s instead of 40 s, and `TestSeededBatchViolatesNoPromise` allows no failure. Both are stricter.
