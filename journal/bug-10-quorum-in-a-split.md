@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Suspects count as replicas that have not answered, up to 20 in all. A keyspace that really is small, or has shrunk by churn or by graceful stops, still needs all but F of its servers. The provider's `write_error`, which `provide` and `provide status` print, names the suspects and the remedies.
 
-**Tests.** `TestSplitDoesNotLowerTheWriteQuorum`, and `TestSplitOfMostServersConfirmsNoRecordOnTheRest` on real processes, which [replaces the script](test-changes.md#the-script-of-bug-10). `TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers` demanded `STORED` from 10 members beside 30 suspects, and was [changed](test-changes.md).
+**Tests.** `TestSplitDoesNotLowerTheWriteQuorum`, `TestSplitLongerThanTheWriteGraceLowersNoQuorumUntilServersJoin`, and `TestSplitOfMostServersConfirmsNoRecordOnTheRest` on real processes, which [replaces the script](test-changes.md#the-script-of-bug-10). `TestDeclareCrashedEndsTheWaitForTwoThirdsOfTheServers` demanded `STORED` from 10 members beside 30 suspects, and was [changed](test-changes.md).
 
-**Cost.** With over F suspects and under 15 members, announces are `UNCONFIRMED` until the suspects return, servers join, the hold ends or an operator declares them crashed. The records are still written, found and retried.
+**Cost.** With over F suspects and under 15 members, announces are `UNCONFIRMED` until the suspects return, servers join, the hold ends or an operator declares them crashed. The records are still written, found and retried. Since [bug 2](bug-2-hold-ends-at-write-grace.md) a hold lasts at least H. Counting suspects only for G, or not counting those that a joiner has replaced, would cost less. But the coordinators' side cannot tell whether a suspect runs, so either lowers the quorum in a long split.

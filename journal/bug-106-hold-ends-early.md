@@ -1,6 +1,6 @@
 # Bug 106: a join or a brief return ended the hold of a split
 
-State: partly fixed
+State: fixed
 
 **Found by** a model that tested the servers.
 
@@ -16,7 +16,7 @@ State: partly fixed
 | Keep the successors' gaps open | They would be unready and no sources for the whole hold, which worsens [bug 16](bug-16-mass-loss-blocks-absence.md). |
 | Put the keys in views or grants | Changes a signed format or the replicated state, and coordinators cannot know who has pulled. |
 
-[Bug 137](bug-137-join-before-removal.md) and [bug 138](bug-138-wiped-suspect-ends-hold.md) are what is left.
+[Bug 137](bug-137-join-before-removal.md) and [bug 138](bug-138-wiped-suspect-ends-hold.md) have the fixes of two more cases, and [bug 151](bug-151-return-to-the-coordinators.md) that of a third.
 
 **Tests.** `TestHoldOutlastsJoins`, `TestHoldOutlastsABriefReturnAndRestarts`, `TestDeclaredCrashEndsAHoldAfterJoins`, `TestFullServersEndAHoldOnceOthersHavePulled`. `TestKeyIsHeldExactlyIfAnAbsenceQuorumCouldOmitALiveHolder` checks the rule for every state of 5 suspects. The tester's `suspect_hold_ends_early.py` passes with and without `--rejoin`, and so do its controls.
 

@@ -1,15 +1,15 @@
 # Bug 138: a suspect that returns with an empty store ends the hold of two others
 
-State: tried and failed
+State: fixed
 
 **Found by** a model that tested the fixes of holds and of the verification.
 
 **How it showed.** One of 3 suspected holders returned with its store deleted. A lease later their record, which was never reported `STORED`, was `NOT_FOUND`, although the other two were running and still suspects. `e1c6e05` does the same.
 
-**Cause.** `wire.Suspect` has no incarnation, so a pull from the empty store releases the suspect.
+**Cause.** `wire.Suspect` had no incarnation, so a pull from the empty store released the suspect.
 
-**What was done.** Nothing yet. A new incarnation should count as crashed, not as pulled, which needs the incarnation in the saved and the inherited suspects.
+**Fix.** Saved and inherited suspects have an incarnation, in an extension so that the released encoding stays, and one that is listed with another counts as crashed. The same mistake hid a record if one holder was wiped before its removal. Coordinators now count that disk as a loss, and servers with a gap in its view hold its keys. Holding them on every server failed `TestFullServersEndAHoldOnceOthersHavePulled`: disks that were already copied again kept the hold.
 
-**Tests.** `TestHoldOutlastsTheReturnOfASuspectWithAnEmptyDisk`, expected to fail.
+**Tests.** `TestHoldOutlastsTheReturnOfASuspectWithAnEmptyDisk`, `TestTwoHoldersAreHeldIfTheThirdIsWipedBeforeItsRemoval`, `TestSuspectListKeepsItsReleasedEncoding`.
 
-**Latest attempt.** aa97763 passes the simulator's tests of bugs 2, 3, 137 and 138, and was taken back. Its suspects block phase steps for H, which fails `TestMigrationStepsDuringFaults`, and hold absence after repeated crashes, which fails `TestRecordsOutliveTheirHoldersUntilExpiry`. Both can probably be mended; 8609f6e has its documents.
+**Cost.** Such a hold lasts until a suspect returns with its disk, H passes or an operator declares the crash.

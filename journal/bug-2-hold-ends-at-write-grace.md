@@ -1,19 +1,28 @@
 # Bug 2: the hold of a split ends before its records expire
 
-State: tried and failed
+State: partly fixed; the rest shown impossible
 
-**Found by** a model's review of the journal and documents, and shown by the model that tested client histories (`known_bugs.py 2`, not rerun).
+**Found by** a model's review of the journal and documents, and shown by the model that tested client histories (`known_bugs.py 2`).
 
-**How it showed.** A record on 3 cut-off holders that was never `STORED` is `NOT_FOUND` once the split has lasted G.
+**How it showed.** A record on 3 cut-off holders that was never `STORED` was `NOT_FOUND` once the split had lasted G.
 
 **Cause.** `ageExpiries` clears suspects after G, and records live for H.
 
-**Test.** `TestRecordOnThreeHoldersIsHeldInASplitLongerThanTheWriteGrace`, expected to fail.
+**Fix.** The leader renews each suspect until H after its removal. A renewal is a join, an expiry and a suspicion in one epoch, which changes no view. Suspects that can pass a listing check among themselves take new records for as long as they are cut off, so their H starts when too few of them remain. A suspect of v2 that is a member of v1 has downgraded, and is not renewed.
 
-**Design.** Servers hold keys for as long as views name the suspects, so only the roster must change.
+| Option | Verdict |
+|---|---|
+| Change `ageExpiries` | A replayed log would give other views than the signed ones. |
+| A duration in an extension of the entry | A coordinator of an earlier release stops at that entry, or skips the extension and diverges. |
+| **Renew with existing decisions** | Chosen. Entries keep their format. Only with a `write_grace` of 0, which cleared suspects at once, does a replay differ. |
 
-- Coordinators replay their log, so the new duration must be a decision in the entry that marks the suspects. Changing `ageExpiries` alone would give an upgraded coordinator other views than the ones that it has signed. Earlier releases refuse an entry with an unknown extension, so all coordinators must be upgraded first.
-- `getMinCoincidenceCount` spends its budget on holds of G. With H it would demand 4 servers, and so widen [bug 3](bug-3-staggered-splits.md). Keep 3: the soak's 0.007% of keys for G become about 0.35%, by calculation.
-- The checker's `holds.go`, the lookup's reason and the scenarios that outwait a hold assume G. The governor's treatment of suspects needs a look too.
+The first version was taken back, because two fault tests on real processes failed.
 
-**Latest attempt.** aa97763 passes the simulator's tests of bugs 2, 3, 137 and 138, and was taken back. Its suspects block phase steps for H, which fails `TestMigrationStepsDuringFaults`, and hold absence after repeated crashes, which fails `TestRecordsOutliveTheirHoldersUntilExpiry`. Both can probably be mended; 8609f6e has its documents.
+- `TestMigrationStepsDuringFaults`: its suspects counted as old servers for H, and blocked every step. The governor now sees a suspect for G, as before, so [bug 7](bug-7-steps-on-the-wrong-side-of-the-gate.md) is unchanged.
+- `TestRecordsOutliveTheirHoldersUntilExpiry` demanded `NOT_FOUND` before H after 4 servers were killed together. The others receive the same messages if those 4 are cut off just after taking a record, so the test was [changed](test-changes.md#holds-until-expiry).
+
+**Tests.** `TestRecordOnThreeHoldersIsHeldInASplitLongerThanTheWriteGrace`, `TestRecordWrittenLateInASplitLongerThanTheHorizonIsNotMissing`, `TestSuspectsAreClearedAfterTheHorizon`, `TestSuspectsThatCanTakeWritesAreKeptUntilAHorizonAfterTooFewRemain`, `TestObservationOmitsSuspectsAfterTheWriteGrace`.
+
+**Cost.** After 3 replicas are lost together for good, absent content there is `UNAVAILABLE` for 49 h instead of 1 h. After 11 neighbors, or a majority of a smaller keyspace, it is until `declare-crashed`. Suspects count towards the [write quorum](bug-10-quorum-in-a-split.md) for as long. [Split detection](split-detection.md#holds-until-expiry) has the share of keys that churn alone holds.
+
+**What is left.** `TestRecordRenewedOnThreeSuspectsBeyondTheHorizonIsNotMissing` is expected to fail: a provider beyond the split renews a record on 3 to 10 suspects past H. Those cannot tell the split from an outage, in which [bug 148](bug-148-writes-refused-in-an-outage.md) needs the renewal, and the coordinators cannot tell it from a crash. So one of three things must happen: the record lapses, every 3 crashes hold their keys until an operator acts, or this miss. Also, the listing quorum is sought in the parent of a suspect's present region, which is too narrow if the keyspace has more than doubled during a split longer than H.

@@ -17,6 +17,6 @@ State: partly fixed
 | A stop of v1 writes in a long split | Excused only if the step to new-only follows, as when one policy did both. That step is the impossible part of [bug 7](bug-7-steps-on-the-wrong-side-of-the-gate.md). |
 | Uncovered losses | Kept. The brief covers crashes that take fewer than 3 holders, and this needs at least 3, and all known ones, to be destroyed before repair could act. |
 | Stale policy | Kept for `FOUND` to a cut-off old reader, the impossible part of [bug 6](bug-6-cut-off-old-reader.md), and for a cut-off peer's multihash before any status says new-only, while the brief has peers dual-publish. Seeds 1 to 300 had no case. |
-| Rejoining holders | The brief permits `UNAVAILABLE` there. `NOT_FOUND` is the stated exception of bugs 2 to 4, and goes with it. |
+| Cut-off and rejoining holders | The brief permits `UNAVAILABLE` there. `NOT_FOUND` is now a violation if the last 3 holders were lost together, or within a lease of each other after the record was stored. The stated exception remains for what is left of [bug 2](bug-2-hold-ends-at-write-grace.md) and [bug 3](bug-3-staggered-splits.md), and after a declared crash. |
 
-**Tests.** `TestMissOfARecordOnThreeHoldersInASplitIsAViolation` is expected to fail.
+**Tests.** `TestMissOfARecordOnThreeHoldersInASplitIsAViolation`. `TestMissAfterAStaggeredSplitIsAViolation` is expected to fail.

@@ -1,6 +1,6 @@
 # Bug 3: small or staggered splits count as churn
 
-State: partly fixed
+State: partly fixed; the rest shown impossible or not reached
 
 **Found by** a model's review of the journal and documents.
 
@@ -8,13 +8,18 @@ State: partly fixed
 
 **Cause.** Only servers that fall silent within 1.1 renewal intervals are suspects. And a server stores a provider's write however long it has been unlisted.
 
-**Test.** `TestRecordOnThreeHoldersIsHeldInAStaggeredSplit`, expected to fail.
+**Fix.** [Bug 4](bug-4-unlisted-holders.md) has the write after the cut. For a record from before it:
 
-**Design.** It has two parts, neither built nor checked in the model.
+- Once a member is silent for 1.1 renewal intervals, the leader asks the others of its region to push their records to 2 replicas.
+- Three losses of one region within the expiry window are suspects, unless one has confirmed that spread for another. A replaced disk counts as a loss. The count no longer rises with the churn rate.
 
-- A write after the cut: refuse a provider unless the server is leased, or has reached a write quorum of its view within L. This also closes [bug 4](bug-4-unlisted-holders.md).
-- A record from before the cut is safe once the spread after the first loss has run. Today that starts at the removal, about 11 s after the cut. If 30% of servers crash each hour, a coincidence window of 12 s would hold about 0.1% of keys with holds of G, and 5% with H, by calculation. Starting the spread when a member fails its probes would allow a shorter window, and the cost falls with its square.
+A missing confirmation, as from an earlier release, under bulk writes or after a leader change, can only cause a hold. The window without confirmations would hold about 15% of keys at 30% crashes an hour, by calculation.
 
-One holder that becomes three by repair, among servers that were cut off far apart, cannot be told from three crashes.
+**Tests.** `TestRecordFromBeforeAStaggeredSplitIsNeverMissing`. `TestThreeHoldersAreSuspectsAfterEveryOrderOfLossesAndSpreads` checks every order among 5 servers, and that a confirmation must be discarded if another member became late during the spread.
 
-**Latest attempt.** aa97763 passes the simulator's tests of bugs 2, 3, 137 and 138, and was taken back. Its suspects block phase steps for H, which fails `TestMigrationStepsDuringFaults`, and hold absence after repeated crashes, which fails `TestRecordsOutliveTheirHoldersUntilExpiry`. Both can probably be mended; 8609f6e has its documents.
+**Cost.** Each crash costs its region one more push. Three crashes of a region within seconds now hold their keys at any churn rate; [split detection](split-detection.md#holds-until-expiry) has the share.
+
+**What is left.**
+
+- Impossible: one holder that becomes three by repair, among servers that were cut off far apart. The majority receives the same messages as after three unrelated crashes, so only a hold after every crash, or no repair without coordinators, would exclude it. The same holds for a renewal that only such servers take. `TestRecordThatSpreadsAmongCutOffServersIsNotMissing` and `TestRenewalOnServersThatAreCutOffOneByOneIsNotReportedMissing` are expected to fail.
+- Not tried: losses more than the expiry window apart count as churn even if no spread has ended between them.

@@ -5,8 +5,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Bug | Subject | State |
 |---|---|---|
 | [1](bug-1-v1-writes-beyond-a-split.md) | a provider beyond a split wrote multihashes in new-only | fixed |
-| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | tried and failed |
-| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | partly fixed |
+| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | partly fixed; the rest shown impossible |
+| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | partly fixed; the rest shown impossible or not reached |
 | [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | partly fixed |
 | [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |
 | [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed |
@@ -109,7 +109,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [103](bug-103-long-timeout-was-shed.md) | shedding ended lookups with a long timeout | fixed |
 | [104](bug-104-leave-overruns-timeout.md) | `Leave` outlasted its timeout | fixed |
 | [105](bug-105-full-disk-is-unreadable.md) | a holder with a full disk pushed nothing | fixed |
-| [106](bug-106-hold-ends-early.md) | a join or a brief return ended the hold of a split | partly fixed |
+| [106](bug-106-hold-ends-early.md) | a join or a brief return ended the hold of a split | fixed |
 | [107](bug-107-full-subnet.md) | a subnet of dead members admitted no replacement | fixed |
 | [108](bug-108-raised-lease.md) | raising `membership_lease` stopped all confirmations | fixed |
 | [109](bug-109-failed-reopens-use-space.md) | failed reopens used up the space that was freed | fixed |
@@ -140,8 +140,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [134](bug-134-released-servers-blocked-announces.md) | released servers blocked announces without coordinators | fixed |
 | [135](bug-135-withdrawals-blocked-the-mark.md) | withdrawals kept v2 from becoming complete | fixed |
 | [136](bug-136-step-back-stayed-in-prefer-new.md) | step-back stayed in prefer-new while v1 writes stopped | fixed |
-| [137](bug-137-join-before-removal.md) | a join before the removal of cut-off holders prevents their hold | tried and failed |
-| [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | tried and failed |
+| [137](bug-137-join-before-removal.md) | a join before the removal of cut-off holders prevents their hold | fixed |
+| [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | fixed |
 | [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | partly fixed |
 | [140](bug-140-secondary-address-stays-listed.md) | a busy unreachable server that advertises a secondary address stays listed | fixed |
 | [141](bug-141-streak-of-a-former-gate.md) | a dwell measured against a former gate caused a step | fixed |
@@ -154,6 +154,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [148](bug-148-writes-refused-in-an-outage.md) | without coordinators, 6 silent replicas make the others refuse writes | fixed |
 | [149](bug-149-slow-recovery.md) | recovery from mass faults overloads the servers | not reached |
 | [150](bug-150-renewals-stall.md) | a running provider stops renewing | fixed |
+| [151](bug-151-return-to-the-coordinators.md) | suspects that regained only the coordinators lost their hold | fixed |
 | [152](bug-152-catalog-check-of-earlier-servers.md) | servers of an earlier release ended the check of a restored catalog | fixed |
 | [153](bug-153-empty-catalog-unchecked.md) | a provider that had lost its catalog kept the address of the lost run | fixed |
 | [154](bug-154-full-key-without-leases.md) | an id whose key was full got no renewal that sends only leases | fixed |

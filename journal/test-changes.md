@@ -404,7 +404,7 @@ For [bug 22](bug-22-stolen-server-key.md), and in the last row [bug 140](bug-140
 
 ## Independent verdicts up to 4d7ec40
 
-A model that wrote none of these changes read them. Those of aa97763 were taken back with it.
+A model that wrote none of these changes read them. Those of the holds are answered [below](#holds-until-expiry).
 
 | Change | As strict? |
 |---|---|
@@ -460,3 +460,20 @@ A model that wrote none of these compared each with the test that it replaced.
 `TestFirstBridgedRenewalIsEven` expected every record in v2 within 67 s of the step, and now within 70 s: the interval of 60 s, and the sixth of it that bug 125 gives the conversions. Over 12 seeds the fill ended after 66.6 to 68.0 s without the fix of bug 153, and after 66.6 to 67.8 s with it. Its bound on the peak is unchanged. Only its author has judged this.
 
 `TestSurvivorsOfAnOutageRenewRecordsWithoutCoordinators` has a lifetime of 12 s instead of 40 s, and `TestSeededBatchViolatesNoPromise` allows no failure. Both are stricter.
+
+## Holds until expiry
+
+For [bug 2](bug-2-hold-ends-at-write-grace.md) and [bug 3](bug-3-staggered-splits.md), whose behavior the former bounds demanded.
+
+| Test | Before | Now |
+|---|---|---|
+| `TestRecordsOutliveTheirHoldersUntilExpiry/crash` | `NOT_FOUND` within 30 s of the expiry | The same faults. No `FOUND` at the expiry, and `NOT_FOUND` within 30 s of H after the last removal, without an operator. The case `handoff` is unchanged. |
+| `TestSuspectsAreClearedAfterTheHorizon` | 10 suspects until G, and none within 3 s | 10 suspects and no new view until H, and none within 3 epochs |
+| `TestLossOfThirtyPercent`, `TestUnavailableNamesItsCauseAndTheRemedy`, `TestRecordsOutliveAllTheirHolders` | The hold ends unaided after G. | It ends L after `declare-crashed`, with the same assertions. Unaided it lasts at least H. |
+| The scenarios `cut-off-holders`, `mass-loss`, `scale-overload` and `scale-production` | The same | `declare_crashed` L + G after the loss, with the same targets |
+| `TestLookupLearnsTheRemovalOfItsSilentReplicas` | `NOT_FOUND` in one lookup after 3 simultaneous crashes | That lookup must name the hold, and `NOT_FOUND` follows L after `declare-crashed`. A second case has the former bound, with 1.5 renewal intervals after the first crash. |
+| `TestHoldExcusesOnlyCoveredKeysAfterAnInjectedFault` | A hold excuses `UNAVAILABLE` for G. | For H. |
+| The checker's cases of the stated exception | 3 holders cut off together | The same boundaries after a declared crash, since the miss is otherwise a violation. Three new cases test that rule. |
+| `TestShrinkSessionsEndWithTheirView` | delays the first `Reconcile` | the first with `NeedsSource`, since a requested spread precedes it |
+| `TestStaggeredLossOfThreeHoldersLosesNothing` | | The holders refuse requested spreads, which would hide a missing spread after the removal. |
+| `TestChurnIsNoSplit` | no spreads | A spread is confirmed in 500 ms. The bounds are the same. |

@@ -51,8 +51,7 @@ type Parameters struct {
 	RenewInterval time.Duration
 	// EpochInterval is the shortest time between membership lists.
 	EpochInterval time.Duration
-	// WriteGrace is G: how long after its lease a server acknowledges writes,
-	// and how long a suspected split withholds absence.
+	// WriteGrace is G: how long after its lease a server acknowledges writes.
 	WriteGrace time.Duration
 	// ClockTolerance is ε: the largest difference between two clocks.
 	ClockTolerance time.Duration

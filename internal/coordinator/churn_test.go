@@ -44,32 +44,63 @@ type churnModel struct {
 	running   []identity.PeerID
 	joins     []roster.Join
 	// silent has the servers that no longer renew and are still listed.
-	silent []silentServer
+	silent  []silentServer
+	spreads []spreadCall
 }
 
 type silentServer struct {
-	id          identity.PeerID
-	renewalTime time.Duration
+	id                    identity.PeerID
+	renewalTime, stopTime time.Duration
 }
 
-// emptyStoreHost answers the governor's samples for servers without records.
-type emptyStoreHost struct{ host.Host }
+// modelSpreadDuration is the time from a request for a spread to its confirmation.
+const modelSpreadDuration = 500 * time.Millisecond
 
-func (h emptyStoreHost) Call(_ identity.Endpoint, _ wire.Message, _ time.Duration, done func(wire.Message, error)) (cancel func()) {
+// emptyStoreHost answers the leader's requests for servers without records.
+type emptyStoreHost struct {
+	host.Host
+	model *churnModel
+}
+
+func (h emptyStoreHost) Call(server identity.Endpoint, request wire.Message, _ time.Duration, done func(wire.Message, error)) (cancel func()) {
+	if _, isSpread := request.(*wire.Spread); isSpread {
+		h.model.spreads = append(h.model.spreads, spreadCall{server.ID, done})
+		return func() {}
+	}
 	return h.AfterFunc(0, func() { done(&wire.SampleReply{}, nil) })
+}
+
+type spreadCall struct {
+	id   identity.PeerID
+	done func(wire.Message, error)
+}
+
+// confirmSpreads answers the last epoch's requests for the servers that ran for modelSpreadDuration more.
+func (m *churnModel) confirmSpreads() {
+	hasStopped := map[identity.PeerID]bool{}
+	for _, s := range m.silent {
+		hasStopped[s.id] = s.stopTime < m.leader.scanTime+modelSpreadDuration
+	}
+	for _, call := range m.spreads {
+		if !hasStopped[call.id] {
+			call.done(&wire.Empty{}, nil)
+		}
+	}
+	m.spreads = nil
 }
 
 func newChurnModel(t *testing.T, parameters config.Parameters, crashRate float64) *churnModel {
 	m := &churnModel{t: t, world: virtual.NewNetwork(1), random: rand.New(rand.NewPCG(1, 2)), crashRate: crashRate}
 	network := &config.Network{Parameters: parameters}
-	m.leader = &leader{leases: map[*roster.Server]*lease{}, changes: map[serverKey]*change{}, Coordinator: &Coordinator{
-		host: emptyStoreHost{m.world.AddHost(virtual.NewEndpoint(virtual.NewKey(0), 0))}, network: network, logger: slog.New(slog.DiscardHandler),
+	m.leader = &leader{leases: map[*roster.Server]*lease{}, spreadRounds: map[*roster.Server]*spreadRound{}, changes: map[serverKey]*change{}, Coordinator: &Coordinator{
+		host: emptyStoreHost{m.world.AddHost(virtual.NewEndpoint(virtual.NewKey(0), 0)), m}, network: network, logger: slog.New(slog.DiscardHandler),
 		roster: roster.New(&network.Parameters), governor: migration.NewGovernor(&network.Parameters),
 	}}
 	m.leader.governor = m.leader.newTermGovernor()
 	for range soakServerCount {
 		m.running = append(m.running, m.addJoin())
 	}
+	m.world.Run(network.EpochInterval)
 	m.advanceEpoch()
 	return m
 }
@@ -94,7 +125,7 @@ func (m *churnModel) addJoin() identity.PeerID {
 // replaceServer silences running[index] from stopTime on, and starts another server.
 func (m *churnModel) replaceServer(index int, stopTime time.Duration) {
 	age := time.Duration(m.random.Float64() * float64(m.leader.network.RenewInterval))
-	m.silent = append(m.silent, silentServer{m.running[index], stopTime - age})
+	m.silent = append(m.silent, silentServer{m.running[index], stopTime - age, stopTime})
 	m.running[index] = m.addJoin()
 }
 
@@ -114,6 +145,7 @@ func (m *churnModel) cutOff(servers []*roster.Server) {
 
 func (m *churnModel) run(duration time.Duration) {
 	for end := m.world.Elapsed() + duration; m.world.Elapsed() < end; {
+		m.world.Run(m.leader.network.EpochInterval)
 		for m.nextCrash < m.world.Elapsed() {
 			if index := m.random.IntN(len(m.running)); m.getBase().FindServer(m.running[index]).IsMember() {
 				m.replaceServer(index, m.nextCrash)
@@ -127,22 +159,25 @@ func (m *churnModel) run(duration time.Duration) {
 // advanceEpoch stands for proposeEpoch and Apply, without their passes over all members.
 func (m *churnModel) advanceEpoch() {
 	l := m.leader
-	m.world.Run(l.network.EpochInterval)
+	m.confirmSpreads()
 	l.scanTime = m.world.Elapsed()
 	entry := &roster.Entry{Base: l.roster.GetEpoch(), Epoch: view.Epoch(l.scanTime.Milliseconds())}
-	var overdue []silentMember
+	var late []silentMember
 	m.silent = slices.DeleteFunc(m.silent, func(s silentServer) bool { return !m.getBase().FindServer(s.id).IsMember() })
 	for _, s := range m.silent {
-		if silence := l.scanTime - s.renewalTime; silence > getOverdueSilence(&l.network.Parameters) {
-			overdue = append(overdue, silentMember{m.getBase().FindServer(s.id), silence})
+		if silence := l.scanTime - s.renewalTime; silence > getLateSilence(&l.network.Parameters) {
+			late = append(late, silentMember{m.getBase().FindServer(s.id), silence})
 		}
 	}
 	changes := roster.Changes{Keyspace: keyspace.BaseVersion, Joins: m.joins}
-	l.expireMembers(m.getBase(), overdue, &changes)
+	l.updateSpreadRounds()
+	l.requestSpreads(m.getBase(), late)
+	l.expireMembers(m.getBase(), l.selectOverdue(late), &changes)
 	upgraded := changes // both keyspaces have the same members, and so the same decisions
 	upgraded.Keyspace = upgradedVersion
 	entry.Changes, m.joins, l.proposed = []roster.Changes{changes, upgraded}, nil, nil
 	clear(l.changes)
+	l.roster.RenewHolds(entry)
 	if l.scanTime%l.network.ReadingInterval == 0 {
 		m.governEntry(entry)
 	}

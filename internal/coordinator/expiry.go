@@ -10,7 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/roster"
 )
 
-// silentMember is a member whose renewal is overdue.
+// silentMember is a member whose renewal is late or overdue.
 type silentMember struct {
 	server  *roster.Server
 	silence time.Duration
@@ -37,11 +37,15 @@ func (l *leader) scanLeases() []roster.Changes {
 		l.holdExpiries()
 	}
 	l.scanTime = now
+	l.updateSpreadRounds()
 	changes := make([]roster.Changes, keyspace.MaxVersion+1)
 	for _, membership := range l.roster.GetMemberships() { // the base keyspace is first
 		target := &changes[membership.GetVersion()]
 		target.Keyspace = membership.GetVersion()
-		silent, renewingCount := l.scanMembers(membership, target)
+		late, renewingCount := l.scanMembers(membership, target)
+		l.requestSpreads(membership, late)
+		l.requestReturnSpreads(membership)
+		silent := l.selectOverdue(late)
 		l.overdueCounts[target.Keyspace] = membership.GetMemberCount() - renewingCount
 		if target.Keyspace == keyspace.BaseVersion && renewingCount < getMinRenewingCount(membership) {
 			l.handleMassSilence(silent)
@@ -51,6 +55,11 @@ func (l *leader) scanLeases() []roster.Changes {
 		}
 	}
 	return changes
+}
+
+// selectOverdue removes from late the members that are not overdue yet.
+func (l *leader) selectOverdue(late []silentMember) []silentMember {
+	return slices.DeleteFunc(late, func(member silentMember) bool { return member.silence <= getOverdueSilence(&l.network.Parameters) })
 }
 
 // getMinRenewingCount returns the third of the members below which nothing expires.
@@ -68,7 +77,7 @@ func (l *leader) countSpareMembers() (counts [keyspace.MaxVersion + 1]int) {
 }
 
 // scanMembers adds the counters that have risen to target. It returns the
-// overdue members without a pending change, and the number that are renewing.
+// late and overdue members without a pending change, and the number that are renewing.
 func (l *leader) scanMembers(membership *roster.Membership, target *roster.Changes) (silent []silentMember, renewingCount int) {
 	for region := range membership.GetRegions() {
 		for _, server := range region.GetServers() {
@@ -81,7 +90,8 @@ func (l *leader) scanMembers(membership *roster.Membership, target *roster.Chang
 			}
 			if !l.isOverdue(held, l.scanTime) {
 				renewingCount++
-			} else if l.changes[serverKey{target.Keyspace, server.GetEndpoint().ID}] == nil {
+			}
+			if l.scanTime-held.renewalTime > getLateSilence(&l.network.Parameters) && l.changes[serverKey{target.Keyspace, server.GetEndpoint().ID}] == nil {
 				silent = append(silent, silentMember{server, l.scanTime - held.renewalTime})
 			}
 		}

@@ -127,11 +127,32 @@ func TestSuspectsAreMarkedTogetherAndClearedByRejoin(t *testing.T) {
 	}
 }
 
-func TestSuspectsAreClearedAfterWriteGrace(t *testing.T) {
+func TestSuspectsAreClearedAfterTheHorizon(t *testing.T) {
 	c := newSplitCluster(t)
-	c.assertNever(c.network.WriteGrace-time.Second, "cleared suspect", func() bool { return c.getBase().GetSuspectCount() < 10 })
-	c.world.Run(3 * time.Second)
+	viewID := c.getBase().GetViewID(keyspace.Position{})
+	c.waitUntil(2*c.network.GetHorizon(), "a new view", func() bool {
+		if c.getBase().GetViewID(keyspace.Position{}) != viewID {
+			return true
+		}
+		c.assertCounts(1, 30, 10)
+		return false
+	})
+	if excess := c.getRoster().GetEpoch().Since(viewID.Epoch) - c.network.GetHorizon(); excess < 0 || excess > 3*c.network.EpochInterval {
+		t.Errorf("the hold lasted %v longer than the horizon, expected 0 to 3 epochs", excess)
+	}
 	c.assertCounts(1, 30, 0)
+}
+
+func TestSuspectsThatCanTakeWritesAreKeptUntilAHorizonAfterTooFewRemain(t *testing.T) {
+	c := newCluster(t, 3, 30)
+	c.world.Run(c.network.MembershipLease)
+	c.setIsolated(c.servers[:11], true)
+	c.waitForMemberCount(1, 19)
+	c.assertNever(2*c.network.GetHorizon(), "cleared suspect", func() bool { return c.getBase().GetSuspectCount() < 11 })
+	c.setIsolated(c.servers[:1], false)
+	c.assertNever(c.network.GetHorizon(), "cleared suspect", func() bool { return c.getBase().GetSuspectCount() < 10 })
+	c.world.Run(c.network.WriteGrace + c.network.MembershipLease)
+	c.assertCounts(1, 20, 0)
 }
 
 func TestDeclareCrashedClearsSuspectsUnderPrefix(t *testing.T) {

@@ -61,9 +61,11 @@ func (l *leader) observe() *policy.Observation {
 	for region := range l.roster.GetMembership(keyspace.BaseVersion).GetRegions() {
 		for _, server := range region.GetServers() {
 			observed := policy.Server{Endpoint: server.GetEndpoint(), Silence: now - l.electionTime}
-			addStatus(&observed, keyspace.BaseVersion, server)
+			if l.addStatus(&observed, keyspace.BaseVersion, server); observed.Listed|observed.Suspected == 0 {
+				continue
+			}
 			for _, other := range others {
-				addStatus(&observed, other.GetVersion(), other.FindServer(observed.Endpoint.ID))
+				l.addStatus(&observed, other.GetVersion(), other.FindServer(observed.Endpoint.ID))
 			}
 			observed.Software = (observed.Listed | observed.Suspected).Max()
 			if held := l.leases[server]; held != nil && held.hasRenewed {
@@ -91,10 +93,12 @@ func (l *leader) observe() *policy.Observation {
 	}
 }
 
-func addStatus(observed *policy.Server, version keyspace.Version, server *roster.Server) {
+// addStatus omits a suspect WriteGrace after its removal, when it no longer acknowledges writes.
+// Its keys stay held until the horizon, for which no phase step waits.
+func (l *leader) addStatus(observed *policy.Server, version keyspace.Version, server *roster.Server) {
 	if server.IsMember() {
 		observed.Listed |= keyspace.NewVersions(version)
-	} else if server.IsSuspect() {
+	} else if server.IsSuspect() && l.roster.GetEpoch().Since(server.GetRemovalEpoch()) < l.network.WriteGrace {
 		observed.Suspected |= keyspace.NewVersions(version)
 	}
 }

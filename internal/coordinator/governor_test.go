@@ -106,6 +106,20 @@ func TestObservationDescribesMembersAndSuspects(t *testing.T) {
 	}
 }
 
+func TestObservationOmitsSuspectsAfterTheWriteGrace(t *testing.T) {
+	governor := &eagerGovernor{sequenceStep: 1}
+	c := newGovernedCluster(t, governor)
+	c.world.Run(c.network.MembershipLease)
+	c.setIsolated(c.servers[:4], true)
+	c.waitForMemberCount(1, 6)
+	c.world.Run(c.network.EpochInterval)
+	c.assertNever(c.network.WriteGrace-time.Second, "omitted suspect", func() bool { return len(governor.observed) != 10 })
+	c.world.Run(3 * time.Second)
+	if c.assertCounts(1, 6, 4); len(governor.observed) != 6 {
+		t.Errorf("the governor observes %d servers, expected the 6 members", len(governor.observed))
+	}
+}
+
 func TestExecuteVerifiesCommands(t *testing.T) {
 	c := newCluster(t, 3, 0)
 	request := c.newCommand(policy.CommandWaive, keyspace.Prefix{})

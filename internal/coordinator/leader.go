@@ -32,6 +32,8 @@ type leader struct {
 	nextShardHoldTime time.Duration
 	// declarationEnd is the time before which members expire even if most are silent.
 	declarationEnd time.Duration
+	// spreadRounds has the latest round of each server whose renewal was late.
+	spreadRounds map[*roster.Server]*spreadRound
 	// overdueCounts has the overdue members of each keyspace at scanTime.
 	overdueCounts [keyspace.MaxVersion + 1]int
 
@@ -81,6 +83,7 @@ func newLeader(c *Coordinator) *leader {
 		applyTime:    now,
 		scanTime:     now,
 		leases:       map[*roster.Server]*lease{},
+		spreadRounds: map[*roster.Server]*spreadRound{},
 		changes:      map[serverKey]*change{},
 		observer:     c.newObserver(),
 		enforcement:  enforcement{grantees: map[identity.PeerID]grantee{}, electionEpoch: c.roster.GetEpoch()},
@@ -144,6 +147,7 @@ func (l *leader) proposeEpoch() {
 		}
 	}
 	entry.Changes = slices.DeleteFunc(changes, func(c roster.Changes) bool { return c.IsEmpty() })
+	l.roster.RenewHolds(entry)
 	if l.govern(entry); entry.Reconfiguration == nil {
 		entry.Reconfiguration = l.advanceRevisions()
 	}

@@ -24,6 +24,9 @@ type lease struct {
 	hasRenewed bool
 	software   keyspace.Version
 	report     census.Report
+	// hasSpread means that a returned suspect has confirmed a spread, and nextSpreadTime is the earliest next request.
+	hasSpread      bool
+	nextSpreadTime time.Duration
 }
 
 // getLease returns the lease of a member.

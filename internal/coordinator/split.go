@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/roster"
+	"github.com/wayfern/wayfern/internal/view"
 )
 
 const (
@@ -19,9 +20,6 @@ const (
 	// churnHeadroom multiplies the churn rate in that test. Among thousands of
 	// losses, a rate that is a tenth too low would make every window unlikely.
 	churnHeadroom = 2
-	// maxFalseHoldShare is the share of all keys that may be held because servers
-	// of one replica set crashed together by chance.
-	maxFalseHoldShare = 2e-4
 )
 
 // splitDetector tells losses that churn explains from a suspected split.
@@ -31,57 +29,16 @@ type splitDetector struct {
 	churnRate float64
 }
 
+func (l *leader) newSplitDetector() splitDetector {
+	return splitDetector{&l.network.Parameters, l.churn.getRate(&l.network.Parameters)}
+}
+
 // exceedsChurn reports whether churn among serverCount servers is too unlikely to
 // cause lossCount losses: expiries within the expiry window, and overdue members.
 func (d splitDetector) exceedsChurn(lossCount, serverCount int) bool {
 	window := roster.GetExpiryWindow(d.parameters) + d.parameters.GetLeaseBound() - getOverdueSilence(d.parameters)
 	mean := churnHeadroom * d.churnRate * window.Hours() * float64(serverCount)
 	return lossCount >= quorum.MinHolderCount && boundPoissonTail(mean, lossCount) < splitProbability
-}
-
-// getCoincidenceWindow returns how far apart the last renewals of servers that
-// are cut off together can be.
-func (d splitDetector) getCoincidenceWindow() time.Duration {
-	return d.parameters.RenewInterval * 11 / 10
-}
-
-// getMinCoincidenceCount returns how many servers of one replica set are a suspected
-// split if they fall silent together. Each false suspicion holds that set for WriteGrace.
-func (d splitDetector) getMinCoincidenceCount() int {
-	crashesPerHold := keyspace.ReplicaCount * d.churnRate * d.parameters.WriteGrace.Hours()
-	mean := (keyspace.ReplicaCount - 1) * d.churnRate * d.getCoincidenceWindow().Hours()
-	count := quorum.MinHolderCount
-	for count < keyspace.ReplicaCount && crashesPerHold*boundPoissonTail(mean, count-1) > maxFalseHoldShare {
-		count++
-	}
-	return count
-}
-
-// hasCoincidence reports whether too many replicas of one key, among the silent
-// members of region, fell silent together. It reorders silent.
-func (d splitDetector) hasCoincidence(region *roster.Region, silent []silentMember) bool {
-	minCount := d.getMinCoincidenceCount()
-	if len(silent) < minCount {
-		return false
-	}
-	var positions []keyspace.Position
-	for _, server := range region.GetServers() {
-		if server.IsMember() {
-			positions = append(positions, server.GetPosition())
-		}
-	}
-	slices.SortFunc(silent, func(a, b silentMember) int { return cmp.Compare(a.silence, b.silence) })
-	keys, first := make([]keyspace.Set, len(silent)), 0
-	for last, member := range silent {
-		keys[last] = keyspace.NewReplicaKeys(member.server.GetPosition(), positions)
-		for member.silence-silent[first].silence > d.getCoincidenceWindow() {
-			first++
-		}
-		if !keyspace.SelectAtLeast(minCount, keys[first:last+1]).IsEmpty() {
-			return true
-		}
-	}
-	return false
 }
 
 // boundPoissonTail bounds from above, by a geometric series, the chance that a
@@ -95,36 +52,66 @@ func boundPoissonTail(mean float64, minCount int) float64 {
 	return math.Exp(count*math.Log(mean)-mean-logFactorial) / (1 - mean/(count+1))
 }
 
-// newSplitTest returns whether a server lies where the losses exceed churn.
-func (d splitDetector) newSplitTest(membership *roster.Membership, removed []*roster.Server, silent []silentMember) func(*roster.Server) bool {
-	if d.exceedsChurn(len(removed)+len(silent), len(removed)+membership.GetMemberCount()) {
+// newSplitTest returns whether a server lies where the losses exceed churn, or may be one of the last 3 holders of a record.
+func (l *leader) newSplitTest(membership *roster.Membership, removed []*roster.Server, silent []silentMember) func(*roster.Server) bool {
+	detector := l.newSplitDetector()
+	if detector.exceedsChurn(len(removed)+len(silent), len(removed)+membership.GetMemberCount()) {
 		return func(*roster.Server) bool { return true }
 	}
-	type losses struct {
-		removedCount int
-		silent       []silentMember
-	}
-	regions := map[*roster.Region]*losses{}
-	getLosses := func(server *roster.Server) *losses {
-		region := membership.FindRegion(server.GetPosition())
-		if regions[region] == nil {
-			regions[region] = &losses{}
-		}
-		return regions[region]
-	}
-	for _, server := range removed {
-		getLosses(server).removedCount++
-	}
+	lost := slices.Clone(removed)
 	for _, member := range silent {
-		lost := getLosses(member.server)
-		lost.silent = append(lost.silent, member)
+		lost = append(lost, member.server)
 	}
-	isSplit := map[*roster.Region]bool{}
-	for region, lost := range regions {
-		isSplit[region] = d.exceedsChurn(lost.removedCount+len(lost.silent), lost.removedCount+region.GetMemberCount()) ||
-			d.hasCoincidence(region, lost.silent)
+	lossCounts, removedCounts := map[*roster.Region]int{}, map[*roster.Region]int{}
+	for _, server := range lost {
+		region := membership.FindRegion(server.GetPosition())
+		if lossCounts[region]++; !server.IsMember() {
+			removedCounts[region]++
+		}
 	}
-	return func(server *roster.Server) bool { return isSplit[membership.FindRegion(server.GetPosition())] }
+	isConcurrent := l.findConcurrentLosses(membership, lost)
+	return func(server *roster.Server) bool {
+		region := membership.FindRegion(server.GetPosition())
+		return isConcurrent[server] || l.isUnspreadReturn(server) || detector.exceedsChurn(lossCounts[region], removedCounts[region]+region.GetMemberCount())
+	}
+}
+
+// findConcurrentLosses applies quorum.SelectConcurrentLosses to lost, and to the disks
+// that were replaced in their regions within the expiry window.
+func (l *leader) findConcurrentLosses(membership *roster.Membership, lost []*roster.Server) map[*roster.Server]bool {
+	epoch, window := l.roster.GetEpoch(), roster.GetExpiryWindow(&l.network.Parameters)
+	var servers []*roster.Server
+	var prefixes []keyspace.Prefix
+	addLoss := func(server *roster.Server, endEpoch view.Epoch) { // joins may have split its region since it fell silent
+		servers, prefixes = append(servers, server), append(prefixes, membership.FindWidestRegion(server, endEpoch.Subtract(window), endEpoch))
+	}
+	for _, server := range lost {
+		addLoss(server, cmp.Or(server.GetRemovalEpoch(), epoch))
+	}
+	isScanned := map[*roster.Region]bool{}
+	for _, server := range lost {
+		if region := membership.FindRegion(server.GetPosition()); !isScanned[region] {
+			isScanned[region] = true
+			for _, member := range region.GetServers() {
+				if endEpoch := member.FindReplacedDisk(epoch.Subtract(window)); endEpoch != 0 {
+					addLoss(member, endEpoch)
+				}
+			}
+		}
+	}
+	isConcurrent := map[*roster.Server]bool{}
+	for index, isSelected := range quorum.SelectConcurrentLosses(len(servers), func(a, b int) bool {
+		if !prefixes[a].Overlaps(prefixes[b]) || servers[a] == servers[b] {
+			return false
+		}
+		isReplaced := b >= len(lost) // its confirmations may be those of the new disk
+		return isReplaced || !l.hasConfirmedSpread(servers[a], servers[b]) && !l.hasConfirmedSpread(servers[b], servers[a])
+	}) {
+		if isSelected {
+			isConcurrent[servers[index]] = true
+		}
+	}
+	return isConcurrent
 }
 
 // judgeExpiries returns the silent members to remove now, and the servers to
@@ -136,7 +123,7 @@ func (d splitDetector) newSplitTest(membership *roster.Membership, removed []*ro
 func (l *leader) judgeExpiries(membership *roster.Membership, silent []silentMember) (expired, suspects []*roster.Server) {
 	parameters := &l.network.Parameters
 	removed := membership.GetExpiries(l.roster.GetEpoch().Subtract(roster.GetExpiryWindow(parameters)))
-	isInSplit := splitDetector{parameters, l.churn.getRate(parameters)}.newSplitTest(membership, removed, silent)
+	isInSplit := l.newSplitTest(membership, removed, silent)
 	var longestSilence time.Duration
 	var hasUnexpired bool
 	for _, member := range silent {

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/view"
 )
 
 // cause is why a replica does not count towards the absence quorum.
@@ -37,6 +38,14 @@ func (s *directSearch) isHeld() bool {
 	return s.view.GetSuspectKeys(quorum.MinHolderCount).Contains(s.position)
 }
 
+// hasHeldSources reports whether 3 of the key's replicas in past are suspects. A server with a gap
+// there holds the key, but it may not have the reader's view yet.
+func (s *directSearch) hasHeldSources(past *view.View) bool {
+	return len(s.view.Suspects) >= quorum.MinHolderCount && len(slices.DeleteFunc(past.SelectReplicas(s.position), func(index int) bool {
+		return !slices.Contains(s.view.Suspects, past.Members[index].Endpoint.ID)
+	})) >= quorum.MinHolderCount
+}
+
 func (s *directSearch) findCause(state *server, isHeld bool) cause {
 	switch {
 	case s.hasAnswered(state):
@@ -49,7 +58,7 @@ func (s *directSearch) findCause(state *server, isHeld bool) cause {
 		return causeOutdated
 	case state.evidence.isReplica && !state.isBlocker && !s.lookup.isCurrent(state.evidence.answer):
 		return causeLapsed
-	case isHeld:
+	case isHeld || len(s.view.Suspects) > 0 && state.evidence.standing == nil: // servers also hold the suspects' earlier keys
 		return causeHeld
 	}
 	return causeOther
@@ -99,7 +108,7 @@ func (s *directSearch) describeRemedy(main cause, gaps *quorum.Evidence) string 
 		return "These servers cannot reach a majority of the coordinators: restart the coordinators, or repair the network between them"
 	case causeHeld:
 		return fmt.Sprintf("The key's region lost %d servers at once, which may hold a record. The hold ends when they return, after %v, or when an operator runs `wayfern membership declare-crashed%s`",
-			len(s.view.Suspects), network.WriteGrace, prefixOption)
+			len(s.view.Suspects), network.GetHorizon(), prefixOption)
 	case causeGap:
 		for _, shortfall := range gaps.Shortfalls {
 			if listedCount := shortfall.SourceCount - shortfall.RemovedCount; shortfall.RemovedCount > 0 && max(listedCount, shortfall.CompleteCount) < gaps.GetSourceQuorum() {
@@ -108,6 +117,9 @@ func (s *directSearch) describeRemedy(main cause, gaps *quorum.Evidence) string 
 			}
 		}
 		return fmt.Sprintf("Too few of the servers that they replace have answered. Retry in %v, when servers that have stopped are removed", network.MembershipLease)
+	}
+	if main == causeOther && s.view.Prefix.Len() > 0 { // the view lacks the suspects of a region that has split
+		return fmt.Sprintf("Retry in %v. If that fails too and `wayfern membership list` shows suspected servers, restart them or have an operator run `wayfern membership declare-crashed`", network.RenewInterval)
 	}
 	return fmt.Sprintf("Retry in %v", network.RenewInterval)
 }

@@ -177,6 +177,9 @@ func (s *directSearch) listSources(e *evidence, first view.Epoch) (sources []quo
 			past.Members = append(past.Members, s.view.Members[i])
 		}
 	}
+	if s.hasHeldSources(&past) {
+		return nil
+	}
 	var previous identity.PeerID
 	for _, index := range past.SelectReplicas(s.position) {
 		member := &past.Members[index]

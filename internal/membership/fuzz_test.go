@@ -22,6 +22,6 @@ func FuzzDurableState(f *testing.F) {
 			Sources: []PastReplica{{Member: member, Keys: keyspace.FullSet(), RestartEpoch: 9}},
 		},
 		hasStoppedCleanly: true,
-		suspects:          wire.SuspectList{{ID: member.Endpoint.ID, Keys: keyspace.FullSet()}},
+		suspects:          wire.SuspectList{{ID: member.Endpoint.ID, Incarnation: 5, Keys: keyspace.FullSet()}},
 	})
 }

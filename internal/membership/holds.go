@@ -34,7 +34,7 @@ func (m *Member) SetForeignView(v *view.View) {
 	m.updateHolds()
 }
 
-// InheritSuspects adds those of a server from which this one copies.
+// InheritSuspects adds those of a server from which this one copies, or of a past view.
 func (m *Member) InheritSuspects(inherited wire.SuspectList) {
 	if m.state.view != nil { // otherwise the disk is a new incarnation, and the copy counts for nothing
 		m.addSuspects(inherited)
@@ -42,10 +42,10 @@ func (m *Member) InheritSuspects(inherited wire.SuspectList) {
 	}
 }
 
-// ReleaseSuspect records that all records of the server with id in keys are durable here.
-func (m *Member) ReleaseSuspect(id identity.PeerID, keys keyspace.Set) {
+// ReleaseSuspect records that all records of returned in keys are durable here.
+func (m *Member) ReleaseSuspect(returned *view.Member, keys keyspace.Set) {
 	m.state.suspects = m.state.suspects.MapKeys(func(suspect wire.Suspect) keyspace.Set {
-		if suspect.ID == id {
+		if suspect.MatchesDisk(returned.Endpoint.ID, returned.Incarnation) {
 			return suspect.Keys.Subtract(keys)
 		}
 		return suspect.Keys
@@ -56,7 +56,8 @@ func (m *Member) ReleaseSuspect(id identity.PeerID, keys keyspace.Set) {
 func (m *Member) addSuspects(added wire.SuspectList) {
 	suspects := slices.Clone(m.state.suspects)
 	for _, suspect := range added {
-		if index := slices.IndexFunc(suspects, func(known wire.Suspect) bool { return known.ID == suspect.ID }); index >= 0 {
+		if index := slices.IndexFunc(suspects, func(known wire.Suspect) bool { return known.MatchesDisk(suspect.ID, suspect.Incarnation) }); index >= 0 {
+			suspects[index].Incarnation = max(suspects[index].Incarnation, suspect.Incarnation)
 			suspects[index].Keys = suspects[index].Keys.Union(suspect.Keys)
 		} else {
 			suspects = append(suspects, suspect)
@@ -69,11 +70,11 @@ func (m *Member) addSuspects(added wire.SuspectList) {
 func (m *Member) noteSuspects(previous, v *view.View) {
 	var added wire.SuspectList
 	for index, keys := range v.ListSuspectKeys() {
-		id := v.Suspects[index]
-		if previous != nil && previous.FindMember(id) != nil {
-			keys = keys.Union(previous.GetKeys(previous.FindMember(id)))
+		suspect := wire.Suspect{ID: v.Suspects[index], Keys: keys}
+		if member := suspect.FindListing(previous); member != nil {
+			suspect.Incarnation, suspect.Keys = member.Incarnation, keys.Union(previous.GetKeys(member))
 		}
-		added = append(added, wire.Suspect{ID: id, Keys: keys})
+		added = append(added, suspect)
 	}
 	m.addSuspects(added)
 }
@@ -90,13 +91,13 @@ func (m *Member) updateHolds() {
 	for _, suspect := range m.state.suspects {
 		v := m.FindRegionView(suspect.ID)
 		loss := quorum.Loss{Keys: suspect.Keys.Intersect(relevantKeys), IsSuspect: v == nil || slices.Contains(v.Suspects, suspect.ID)}
-		if v != nil && v.FindMember(suspect.ID) != nil {
-			loss.IsListed, loss.ReplicaKeys = true, v.GetKeys(v.FindMember(suspect.ID))
+		if member := suspect.FindListing(v); member != nil {
+			loss.IsListed, loss.ReplicaKeys = true, v.GetKeys(member)
 		}
 		if v != m.state.view {
 			views[suspect.ID] = v
 		}
-		if isSuspect[suspect.ID] = loss.IsSuspect; suspect.ID != m.config.Self.ID {
+		if isSuspect[suspect.ID] = loss.IsSuspect; !suspect.MatchesDisk(m.config.Self.ID, m.state.incarnation) {
 			losses = append(losses, loss)
 		}
 	}

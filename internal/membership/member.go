@@ -77,6 +77,7 @@ func (s *durableState) Code(c *codec.Codec) {
 	}
 	if version >= 5 {
 		s.dependencies.Code(c)
+		s.suspects.CodeIncarnations(c)
 	}
 }
 

@@ -13,8 +13,8 @@ const minLaggardShare = 0.02
 var errLaggard = errors.New("the server lacks too many records")
 
 // getLaggardShare returns the share of localCount that a laggard lacks, and 0 for any other server.
-func getLaggardShare(localCount, remoteCount int) float64 {
-	if missingCount := localCount - remoteCount; missingCount > max(pageSize, int(minLaggardShare*float64(localCount))) {
+func getLaggardShare(localCount, remoteCount, toleratedCount int) float64 {
+	if missingCount := localCount - remoteCount; missingCount > max(toleratedCount, int(minLaggardShare*float64(localCount))) {
 		return float64(missingCount) / float64(localCount)
 	}
 	return 0

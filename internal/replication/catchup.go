@@ -110,6 +110,7 @@ func addOwnEpochs(source *wire.Source, member *view.Member, past *view.View, las
 // startCopy copies keys from every server that may hold them.
 func (h *Holder) startCopy(history *wire.History, epoch view.Epoch, keys keyspace.Set, done func(coverage.Map)) {
 	past, current := &history.View, h.Member.GetView()
+	h.noteGapSuspects(past, history.LastEpoch, history.SuspectBits)
 	c := &copyRun{holder: h, history: history, epoch: epoch, keys: keys, view: current, copies: h.catchUp.copies, done: done}
 	// The current view comes first, since it has the newest addresses.
 	for _, v := range slices.Concat([]*view.View{current, past}, h.catchUp.pastViews) {

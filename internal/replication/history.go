@@ -47,6 +47,7 @@ type history struct {
 func (h *Holder) recordPreviousView() {
 	if previous, lastEpoch := h.Member.GetPreviousView(); previous != nil && previous != h.history.previous {
 		h.history.previous = previous
+		h.recordRecentRemovals(previous)
 		if epoch := h.Member.GetView().Epoch; lastEpoch+1 < epoch && previous.FindMember(h.self) != nil {
 			h.history.skipped = append(h.history.skipped, coverage.Interval{First: lastEpoch + 1, Last: epoch - 1})
 		}
@@ -55,6 +56,7 @@ func (h *Holder) recordPreviousView() {
 	for _, past := range h.history.views { // a waiver may be new
 		h.Member.CoverPastView(past.View, past.lastEpoch)
 	}
+	h.notePastSuspects()
 	h.history.retryCount = 0
 	h.updateHistory()
 }

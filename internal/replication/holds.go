@@ -25,6 +25,9 @@ type holds struct {
 	isLocating bool
 	// returnTimes has when each of those suspects was first seen to be listed again.
 	returnTimes map[identity.PeerID]time.Duration
+	// removals is those of the last expiry window, and isSpreading means that Spread is running.
+	removals    []recentRemoval
+	isSpreading bool
 }
 
 func (h *Holder) scheduleHoldCheck() {
@@ -46,12 +49,13 @@ func (h *Holder) checkHolds() {
 		if v != h.Member.GetView() {
 			foreign = append(foreign, suspect.ID)
 		}
-		if v == nil || v.FindMember(suspect.ID) == nil {
+		returned := suspect.FindListing(v)
+		if returned == nil {
 			continue
 		}
 		h.holds.returnTimes[suspect.ID] = cmp.Or(previous[suspect.ID], now)
 		if now-h.holds.returnTimes[suspect.ID] >= h.Router.Network.MembershipLease && !h.holds.isPulling[suspect.ID] {
-			h.pullFromSuspect(v.FindMember(suspect.ID).Endpoint, suspect.Keys)
+			h.pullFromSuspect(returned, suspect.Keys)
 		}
 	}
 	if len(foreign) > 0 && !h.holds.isLocating {
@@ -82,11 +86,12 @@ func (h *Holder) listHeldSuspects(keys keyspace.Set) wire.SuspectList {
 	return h.Member.GetSuspects().MapKeys(func(suspect wire.Suspect) keyspace.Set { return suspect.Keys.Intersect(keys) })
 }
 
-func (h *Holder) pullFromSuspect(endpoint identity.Endpoint, keys keyspace.Set) {
+func (h *Holder) pullFromSuspect(returned *view.Member, keys keyspace.Set) {
+	endpoint := returned.Endpoint
 	generation, pull := h.Member.GetGeneration(), h.newPullSession(wire.PurposeCatchUp, endpoint, keys)
 	release := func(released keyspace.Set) {
 		if delete(h.holds.isPulling, endpoint.ID); generation == h.Member.GetGeneration() {
-			h.Member.ReleaseSuspect(endpoint.ID, released)
+			h.Member.ReleaseSuspect(returned, released)
 		}
 	}
 	h.holds.isPulling[endpoint.ID], pull.getNeededKeys = true, h.Member.GetHeldKeys

@@ -41,6 +41,7 @@ func (h *Holder) recordRemovals(past *pastView, reply *wire.History) {
 		past.memberKeys = nil
 	}
 	past.View = &reply.View
+	h.noteGapSuspects(past.View, past.lastEpoch, reply.SuspectBits)
 	past.removals = removals{listed: reply.Listed, suspectBits: reply.SuspectBits, displaced: reply.Displaced.GetList(), epoch: reply.CurrentEpoch, callTime: h.Router.Uptime()}
 }
 

@@ -53,6 +53,8 @@ type session struct {
 	isSkippedIfEmpty bool
 	// skipsLaggard ends the session after its first reply if the server lacks many records.
 	skipsLaggard bool
+	// toleratedCount is the records that any server may lack without being a laggard. 0 means pageSize.
+	toleratedCount int
 	// isObsolete, if not nil, ends the session before its next step once it returns true.
 	isObsolete func() bool
 	// onSplit, if not nil, takes over the keys that the server has never copied, for
@@ -257,7 +259,7 @@ func (s *session) handleReply(r *round, reply *wire.ReconcileReply, sendTime tim
 		}
 	}
 	if s.skipsLaggard && s.roundCount == 1 && len(reply.Differences) == 1 {
-		if s.outcome.missingShare = getLaggardShare(r.localCount, reply.Differences[0].Digest.Count); s.outcome.missingShare > 0 {
+		if s.outcome.missingShare = getLaggardShare(r.localCount, reply.Differences[0].Digest.Count, cmp.Or(s.toleratedCount, pageSize)); s.outcome.missingShare > 0 {
 			s.finish(errLaggard)
 			return
 		}

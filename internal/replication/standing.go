@@ -18,8 +18,10 @@ func (h *Holder) newStanding(query *wire.Query, prefix keyspace.Prefix, snapshot
 	}
 	incarnation, covered := h.Member.GetCoverage(snapshot)
 	var narrowed coverage.Map
+	// A successor learns of a hold only from a copy, so no reader may close its gap before.
+	omitted := authoritative.Union(narrowKeys(h.Member.GetHeldKeys(), prefix))
 	for _, cell := range covered {
-		if cell.Keys = narrowKeys(cell.Keys, prefix).Subtract(authoritative); !cell.Keys.IsEmpty() {
+		if cell.Keys = narrowKeys(cell.Keys, prefix).Subtract(omitted); !cell.Keys.IsEmpty() {
 			narrowed = append(narrowed, cell)
 		}
 	}

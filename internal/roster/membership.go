@@ -2,6 +2,7 @@ package roster
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -67,7 +68,7 @@ func (m *Membership) GetSuspectCount() int {
 func (m *Membership) GetExpiries(epoch view.Epoch) []*Server {
 	var servers []*Server
 	for server := range m.expired {
-		if server.expiryEpoch > epoch {
+		if server.GetRemovalEpoch() > epoch {
 			servers = append(servers, server)
 		}
 	}
@@ -145,13 +146,13 @@ func (m *Membership) declareCrashed(prefix keyspace.Prefix, epoch view.Epoch) {
 	}
 }
 
-// ageExpiries clears suspects after the write grace, and forgets other expiries
-// after the expiry window.
+// ageExpiries clears the suspects that RenewHolds has not renewed for the write grace, and
+// forgets other expiries after the expiry window.
 func (m *Membership) ageExpiries(parameters *config.Parameters, epoch view.Epoch) {
 	for server := range m.expired {
 		duration := GetExpiryWindow(parameters)
 		if server.IsSuspect() {
-			duration = parameters.WriteGrace
+			duration = max(parameters.WriteGrace, time.Millisecond) // which leaves an epoch for a renewal
 		}
 		if epoch.Since(server.expiryEpoch) >= duration {
 			m.update(server, status{}, 0, epoch)

@@ -22,3 +22,45 @@ func (s *Server) GetRemovalEpoch() (epoch view.Epoch) {
 	}
 	return epoch
 }
+
+// FindReplacedDisk returns when the previous incarnation of a member ceased to be listed,
+// or 0 if that was not after epoch.
+func (s *Server) FindReplacedDisk(epoch view.Epoch) view.Epoch {
+	for i := len(s.changes) - 1; i > 0 && s.joinEpoch > epoch && s.changes[i].epoch > epoch && s.IsMember(); i-- {
+		if previous := s.changes[i-1].status; previous.isMember && previous.incarnation != s.GetIncarnation() {
+			return s.changes[i].epoch
+		}
+	}
+	return 0
+}
+
+// FindWidestRegion returns the shortest prefix of the views from first to last that listed server.
+func (m *Membership) FindWidestRegion(server *Server, first, last view.Epoch) keyspace.Prefix {
+	widest := m.FindRegion(server.position).prefix
+	for {
+		prefix, s, exists := m.findSpan(server.position, last)
+		if exists && server.getStatusAt(s.first).isMember && prefix.Len() < widest.Len() {
+			widest = prefix
+		}
+		if !exists || s.first <= first {
+			return widest
+		}
+		last = s.first - 1
+	}
+}
+
+// IsReturnedSuspect reports whether the server is a member that was a suspect before its present
+// listing, with the same disk. It becomes false once that time has been pruned.
+func (s *Server) IsReturnedSuspect() bool {
+	i := len(s.changes) - 1
+	for i >= 0 && s.changes[i].status.isMember && s.changes[i].status.incarnation == s.GetIncarnation() {
+		i--
+	}
+	if !s.IsMember() || i < 0 || !s.changes[i].status.isSuspect {
+		return false
+	}
+	for i >= 0 && !s.changes[i].status.isMember {
+		i--
+	}
+	return i < 0 || s.changes[i].status.incarnation == s.GetIncarnation()
+}

@@ -193,4 +193,5 @@ func (m *ReconcileReply) Code(c *codec.Codec) {
 	codec.Extension(c, suspectsExtension, &m.Suspects)
 	codec.Extension(c, dependenciesExtension, &m.Dependencies)
 	codec.Extension(c, departureExtension, &m.Departed)
+	m.Suspects.CodeIncarnations(c)
 }

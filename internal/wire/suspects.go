@@ -1,14 +1,16 @@
 package wire
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
-// suspectsExtension is the number of ReconcileReply.Suspects.
-const suspectsExtension = 4
+// suspectsExtension is the number of ReconcileReply.Suspects, and incarnationsExtension that of their incarnations.
+const suspectsExtension, incarnationsExtension = 4, 10
 
 // MaxSuspectCount bounds a decoded SuspectList.
 const MaxSuspectCount = view.MaxMemberCount
@@ -16,19 +18,69 @@ const MaxSuspectCount = view.MaxMemberCount
 // Suspect is a server that was removed in a suspected split, and whose records in Keys
 // have not been pulled since. Later joins do not change Keys.
 type Suspect struct {
-	ID   identity.PeerID
-	Keys keyspace.Set
+	ID identity.PeerID
+	// Incarnation is that of the disk with those records, or 0 if it is unknown.
+	Incarnation uint64
+	Keys        keyspace.Set
+}
+
+// MatchesDisk reports whether the suspect may be the disk with id and incarnation, which is 0 if unknown.
+func (m Suspect) MatchesDisk(id identity.PeerID, incarnation uint64) bool {
+	return m.ID == id && (m.Incarnation == incarnation || m.Incarnation == 0 || incarnation == 0)
+}
+
+// FindListing returns the member of v, which may be nil, that has the suspect's disk, or nil.
+func (m Suspect) FindListing(v *view.View) *view.Member {
+	if v != nil {
+		if member := v.FindMember(m.ID); member != nil && m.MatchesDisk(m.ID, member.Incarnation) {
+			return member
+		}
+	}
+	return nil
 }
 
 // SuspectList is immutable once shared.
 type SuspectList []Suspect
 
-// Code implements codec.Value.
+// Code implements codec.Value. It omits the incarnations.
 func (m *SuspectList) Code(c *codec.Codec) {
 	codec.SliceFunc(c, (*[]Suspect)(m), MaxSuspectCount, func(suspect *Suspect) {
 		suspect.ID.Code(c)
 		suspect.Keys.Code(c)
 	})
+}
+
+type incarnationList []uint64
+
+// Code implements codec.Value.
+func (m *incarnationList) Code(c *codec.Codec) {
+	codec.SliceFunc(c, (*[]uint64)(m), MaxSuspectCount, func(incarnation *uint64) { codec.Uint(c, incarnation) })
+}
+
+// CodeIncarnations codes the incarnations as an extension of the outermost value that has m,
+// which may be nil. The extension is omitted if all are unknown.
+func (m *SuspectList) CodeIncarnations(c *codec.Codec) {
+	var suspects SuspectList
+	if m != nil {
+		suspects = *m
+	}
+	var incarnations *incarnationList
+	if slices.ContainsFunc(suspects, func(suspect Suspect) bool { return suspect.Incarnation != 0 }) {
+		incarnations = new(incarnationList)
+		for _, suspect := range suspects {
+			*incarnations = append(*incarnations, suspect.Incarnation)
+		}
+	}
+	if codec.Extension(c, incarnationsExtension, &incarnations); !c.IsDecoding() || incarnations == nil {
+		return
+	}
+	if len(*incarnations) != len(suspects) || !slices.ContainsFunc(*incarnations, func(incarnation uint64) bool { return incarnation != 0 }) {
+		c.Fail("%d incarnations follow %d suspects, expected one for each, and not only zeros", len(*incarnations), len(suspects))
+		return
+	}
+	for index, incarnation := range *incarnations {
+		suspects[index].Incarnation = incarnation
+	}
 }
 
 // ListKeys returns the keys of each suspect.

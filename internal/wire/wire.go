@@ -59,6 +59,7 @@ var messageTypes = [...]Message{
 	44: (*SampleReply)(nil),
 	45: (*Presence)(nil),
 	46: (*PresenceReply)(nil),
+	47: (*Spread)(nil),
 	52: (*GetUpdate)(nil),
 	53: (*Update)(nil),
 	54: (*GetServers)(nil),

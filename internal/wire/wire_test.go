@@ -180,6 +180,13 @@ func removeLastExtension(message Message) Message {
 		return &reply
 	case *ReconcileReply:
 		reply := *message
+		if message.Suspects != nil && slices.ContainsFunc(*message.Suspects, func(suspect Suspect) bool { return suspect.Incarnation != 0 }) {
+			reply.Suspects = new(slices.Clone(*message.Suspects))
+			for index := range *reply.Suspects {
+				(*reply.Suspects)[index].Incarnation = 0
+			}
+			return &reply
+		}
 		if reply.Departed = nil; message.Departed != nil {
 			return &reply
 		}

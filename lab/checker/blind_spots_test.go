@@ -21,6 +21,16 @@ func TestMissOfARecordOnThreeHoldersInASplitIsAViolation(t *testing.T) {
 	b.addRecord(unconfirmed)
 	b.addFault(20, 40, history.FaultPartition, 0, 1, 2)
 	b.addMiss(30)
+	if report := checkFitHistory(t, b); report.ViolationCount != 1 {
+		t.Errorf("the report has %d violations and %d stated exceptions, expected 1 violation", report.ViolationCount, report.StatedExceptions.Count)
+	}
+}
+
+func TestMissAfterAStaggeredSplitIsAViolation(t *testing.T) {
+	b := newBuilder(serveBoth)
+	b.addRecord(unconfirmed)
+	b.addStaggeredSplit(24)
+	b.addMiss(30)
 	report := checkFitHistory(t, b)
 	knownbug.ExpectFailure(t, 28, func(t testing.TB) {
 		if report.ViolationCount == 0 {

@@ -2,6 +2,7 @@ package checker
 
 import (
 	"slices"
+	"time"
 
 	"github.com/wayfern/wayfern/lab/history"
 )
@@ -32,6 +33,19 @@ func listHolds(events []history.Event, header history.Header, report *Report) in
 	return newIntervalSet(holds)
 }
 
+// getHorizon returns H, the duration of a hold.
+func (c *checker) getHorizon() time.Duration {
+	return c.header.RecordLifetime + c.header.MembershipLease + c.header.WriteGrace + 2*c.header.ClockTolerance
+}
+
+// isHoldOwed reports whether the last 3 holders of stored, which were lost within losses, must be
+// suspects throughout span. After staggered losses the record may have spread beyond the split.
+func (c *checker) isHoldOwed(stored *record, losses, span interval) bool {
+	isConcurrent := losses.start == losses.end || stored.storedAt <= losses.start && losses.end-losses.start <= c.header.MembershipLease
+	isDeclared := c.migration.findLastCommand(history.CommandDeclareCrash, span.end) >= losses.start
+	return isConcurrent && !isDeclared && span.end <= losses.start+c.getHorizon()
+}
+
 // isHeldAfterFault reports whether a hold excuses call: its key, in some keyspace,
 // lacks 3 replicas that stopped during an injected fault which preceded that hold.
 // A hold is the product's own decision, so it is no evidence of a fault.
@@ -59,7 +73,7 @@ func (c *checker) listSuspectedLossTimes(span interval) intervalSet {
 	for _, hold := range c.faults.holds {
 		for _, f := range c.faults.faults {
 			window := f.widen(margin)
-			isCleared := c.header.WriteGrace > 0 && span.start > window.end+c.header.WriteGrace
+			isCleared := c.header.WriteGrace > 0 && span.start > window.end+c.getHorizon()
 			if hold.overlaps(span) && hold.overlaps(window) && f.start <= span.end && !isCleared {
 				lossTimes = append(lossTimes, window)
 			}

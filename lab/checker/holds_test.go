@@ -21,6 +21,15 @@ func (b *builder) addCrash(at float64, peers ...history.Peer) {
 	b.addStops(at, peers...)
 }
 
+// addStaggeredSplit cuts off the first holder of addRecord at 20 s and the others at laterStart, until 40 s.
+func (b *builder) addStaggeredSplit(laterStart float64) {
+	b.addFault(20, 40, history.FaultPartition, 0)
+	b.addFault(laterStart, 40, history.FaultPartition, 1, 2)
+}
+
+// addDeclaration ends the hold of the servers that were lost until at.
+func (b *builder) addDeclaration(at float64) { b.addCommand(at, history.CommandDeclareCrash) }
+
 func TestHoldExcusesOnlyCoveredKeysAfterAnInjectedFault(t *testing.T) {
 	const coveredKey, distantKey = 0, 31 // servers 0 to 2 are not among the 20 closest to distantKey
 	crash := func(b *builder) { b.addCrash(20, 0, 1, 2) }
@@ -33,7 +42,8 @@ func TestHoldExcusesOnlyCoveredKeysAfterAnInjectedFault(t *testing.T) {
 	}{
 		{"a covered key", crash, 60, coveredKey, true},
 		{"another key", crash, 60, distantKey, false},
-		{"after the write grace", crash, 140, coveredKey, false},
+		{"after the write grace", crash, 110, coveredKey, true},
+		{"after the horizon", crash, 140, coveredKey, false},
 		{"no fault", func(*builder) {}, 60, coveredKey, false},
 		{"churn without a fault", func(b *builder) { b.addStops(20, 0, 1, 2) }, 60, coveredKey, false},
 		{"two lost replicas", func(b *builder) { b.addCrash(20, 0, 1) }, 60, coveredKey, false},
@@ -46,7 +56,7 @@ func TestHoldExcusesOnlyCoveredKeysAfterAnInjectedFault(t *testing.T) {
 		{"an ended hold", func(b *builder) { crash(b); b.add(50, history.Event{HoldEnd: &history.Hold{}}) }, 60, coveredKey, false},
 	} {
 		b := newBuilder(serveBoth)
-		b.header.WriteGrace = 100 * time.Second
+		b.header.WriteGrace, b.header.RecordLifetime = 20*time.Second, 73*time.Second // H is 100 s
 		test.inject(b)
 		b.add(24, history.Event{HoldStart: &history.Hold{}})
 		b.addAbsentFailure(test.at, test.key)

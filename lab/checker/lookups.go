@@ -188,7 +188,7 @@ func (c *checker) findOwedRecord(call lookup, readerTime interval) (*record, ava
 		}
 		state := c.classifyLoss(stored, call.Reader, call.span)
 		confirmed := stored.confirmedExpiry > readerTime.end
-		if state == holdersAvailable || state == holdersCutOff && confirmed {
+		if state == holdersAvailable || state != holdersDestroyed && confirmed || state == holdersSuspected && call.Outcome == history.NotFound {
 			return stored, holdersAvailable
 		}
 		if state == holdersDestroyed {

@@ -12,6 +12,7 @@ type availability int
 
 const (
 	holdersAvailable availability = iota
+	holdersSuspected              // holdersCutOff, and coordinators must hold the key
 	holdersCutOff                 // partitioned, silent, or down with a disk that returns
 	holdersDestroyed              // no disk returns
 )
@@ -64,6 +65,9 @@ func (c *checker) classifyKeyspaceLoss(stored *record, keyspace history.Version,
 	// three were lost slowly, repair had the time to replace them.
 	if stored.confirmationStart > lastLosses.end || c.faults.disturbance.measureOutside(lastLosses) > c.getRepairDeadline() {
 		return holdersAvailable
+	}
+	if best == holdersCutOff && c.isHoldOwed(stored, lastLosses, span) {
+		return holdersSuspected
 	}
 	return best
 }

@@ -26,7 +26,8 @@ type Report struct {
 	// Promises holds the seven promises, in order.
 	Promises []PromiseReport `json:"promises"`
 	// StatedExceptions tallies NOT_FOUND for a never-confirmed record whose
-	// holders were all cut off. These are not violations.
+	// holders were all cut off, if that was one by one, over a horizon ago or
+	// before a declared crash. These are not violations.
 	StatedExceptions Tally `json:"stated_exceptions"`
 	// StalePolicyCases tallies old readers served, and multihashes sent
 	// before any status said new-only, under an earlier policy by a peer that could not

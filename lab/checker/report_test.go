@@ -103,7 +103,7 @@ func TestRecoveryIgnoresLateTimeoutsAndNeedsASuccess(t *testing.T) {
 func TestExcusedMissesAreCountedApart(t *testing.T) {
 	cutOff := newBuilder(serveBoth)
 	cutOff.addRecord(unconfirmed)
-	cutOff.addFault(20, 40, history.FaultPartition, 0, 1, 2)
+	cutOff.addStaggeredSplit(24)
 	cutOff.addMiss(30)
 	destroyed := newBuilder(serveBoth)
 	destroyed.addRecord(stored)
@@ -137,6 +137,7 @@ func TestRejoiningHoldersExcuseOnlyAnUnconfirmedRecordBriefly(t *testing.T) {
 		b := newBuilder(serveBoth)
 		b.addRecord(test.outcome)
 		b.addSplit(test.splitStart, 40, 0, 1, 2, readerPeer)
+		b.addDeclaration(test.splitStart)
 		b.addMiss(test.missTime)
 		assertEqual(t, name, Check(b.events).ViolationCount, test.expectedViolationCount)
 	}

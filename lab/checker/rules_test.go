@@ -377,16 +377,37 @@ var splitCases = []ruleCase{
 	{"confirmed record with all holders cut off", RuleMissingInSplit, serveBoth, 0, 1, func(b *builder, outcome float64) {
 		b.addRecord([]history.Outcome{stored, unconfirmed}[int(outcome)])
 		b.addFault(20, 40, history.FaultPartition, 0, 1, 2)
+		b.addDeclaration(25)
 		b.addMiss(30)
+	}},
+	{"never-confirmed record before a declared crash", RuleMissingInSplit, serveBoth, 35, 25, func(b *builder, at float64) {
+		b.addRecord(unconfirmed)
+		b.addFault(20, 40, history.FaultPartition, 0, 1, 2)
+		b.addDeclaration(at)
+		b.addMiss(30)
+	}},
+	{"never-confirmed record with holders cut off within a lease", RuleMissingInSplit, serveBoth, 23, 23.1, func(b *builder, laterStart float64) {
+		b.addRecord(unconfirmed)
+		b.addStaggeredSplit(laterStart)
+		b.addMiss(30)
+	}},
+	{"never-confirmed renewal within the horizon", RuleMissingInSplit, serveBoth, 620, 630, func(b *builder, at float64) {
+		b.addRecord(stored)
+		b.addSplit(20, 720, 0, 1, 2)
+		b.addLease(600, 1200)
+		b.addHolders(610, v1, 0, 1, 2).Expiry = convertSeconds(1200)
+		b.addMiss(at)
 	}},
 	{"never-confirmed record with a reachable holder", RuleMissingInSplit, serveBoth, 3, 2, func(b *builder, third float64) {
 		b.addRecord(unconfirmed)
 		b.addFault(20, 40, history.FaultPartition, 0, 1, history.Peer(third))
+		b.addDeclaration(25)
 		b.addMiss(30)
 	}},
 	{"never-confirmed record after the recovery allowance", RuleStoredMissing, serveBoth, 45.1, 45, func(b *builder, at float64) {
 		b.addRecord(unconfirmed)
 		b.addFault(20, 40, history.FaultMute, 0, 1, 2)
+		b.addDeclaration(25)
 		b.addMiss(at)
 	}},
 }

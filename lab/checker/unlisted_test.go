@@ -7,8 +7,10 @@ import (
 )
 
 // addIncompleteSplit is addSplit from 20 to 40 s, except that unassigned is on no side and reaches all peers.
+// A declared crash prevents its hold.
 func (b *builder) addIncompleteSplit(unassigned history.Peer, side ...history.Peer) {
 	split := b.addSplit(20, 40, side...)
+	b.addDeclaration(21)
 	split.Sides[1] = slices.DeleteFunc(split.Sides[1], func(peer history.Peer) bool { return peer == unassigned })
 }
 
@@ -45,6 +47,7 @@ var unlistedHolderCases = []ruleCase{
 		}
 		b.addHolders(640, v1, 0, 1, 2).Expiry = convertSeconds(1200)
 		b.addSplit(650, 720, 0, 1, 2)
+		b.addDeclaration(660)
 		b.addMiss(700)
 	}},
 	{"holders seen a lease after their restart", RuleStoredMissing, serveBoth, 33.1, 33, func(b *builder, at float64) {
@@ -65,6 +68,7 @@ var unlistedHolderCases = []ruleCase{
 func (b *builder) addRestartOfAllHolders(outcome history.Outcome, stopTime float64) {
 	b.addRecord(outcome)
 	b.addStops(stopTime, 0, 1, 2)
+	b.addDeclaration(29)
 	for holder := range history.Peer(3) {
 		b.addServerStart(30, holder, v2, history.DiskKept)
 	}

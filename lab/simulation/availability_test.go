@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -65,11 +66,29 @@ func TestTwoIncompleteKeyspacesProveAbsenceAfterOneRecovers(t *testing.T) {
 
 func TestLookupLearnsTheRemovalOfItsSilentReplicas(t *testing.T) {
 	// No heartbeat brings the view during the lookup, and churn explains three crashes.
-	n := newNetwork(t, 20, 0, func(p *config.Parameters) { p.HeartbeatInterval, p.ChurnRate = time.Minute, 15 })
-	n.expectAbsent(n.newContents(1))
-	n.Run(2 * time.Minute)
-	crash(n.getServers()[:3]...)
-	n.expectAbsent(n.newContents(1), n.oldClient)
+	newIdleNetwork := func(t *testing.T) *network {
+		n := newNetwork(t, 20, 0, func(p *config.Parameters) { p.HeartbeatInterval, p.ChurnRate = time.Minute, 15 })
+		n.expectAbsent(n.newContents(1))
+		n.Run(2 * time.Minute)
+		return n
+	}
+	t.Run("staggered crashes", func(t *testing.T) {
+		n := newIdleNetwork(t)
+		servers := n.getServers()
+		crash(servers[0])
+		n.Run(3 * n.Config.RenewInterval / 2) // it is still listed, but the others have spread their records
+		crash(servers[1:3]...)
+		n.expectAbsent(n.newContents(1), n.oldClient)
+	})
+	t.Run("simultaneous crashes", func(t *testing.T) {
+		n := newIdleNetwork(t)
+		crash(n.getServers()[:3]...)
+		if result := n.oldClient.Find(n.newContents(1)[0]); result.Outcome != lookup.Unavailable || !strings.Contains(result.Reason, "17 held by a suspected split") {
+			t.Errorf("the lookup ended %s (%s), expected %s because of a hold", result.Outcome, result.Reason, lookup.Unavailable)
+		}
+		n.declareCrashed()
+		n.expectAbsent(n.newContents(1), n.oldClient)
+	})
 }
 
 func TestBridgesFinishTheirRoundAfterAViewChange(t *testing.T) {

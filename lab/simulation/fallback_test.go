@@ -140,7 +140,7 @@ func TestUnavailableNamesItsCauseAndTheRemedy(t *testing.T) {
 	n.expectReason(n.oldClient, absent, "16 did not reply", "Retry in 3s")
 	n.Run(n.Config.MembershipLease)
 	n.expectReason(n.oldClient, absent, "20 held by a suspected split", "wayfern membership declare-crashed")
-	n.Run(n.Config.WriteGrace)
+	n.declareCrashed()
 	n.expectReason(n.oldClient, absent, "16 of the key's 20 earlier replicas are lost", "wayfern membership waive")
 }
 

@@ -75,6 +75,9 @@ func TestRecordsOutliveAllTheirHolders(t *testing.T) {
 			}
 			n.Run(n.Config.WriteGrace + n.Config.RepairInterval)
 			n.expectFound(contents, provider)
+			if name == "crash" {
+				n.declareCrashed()
+			}
 			n.expectAbsent(n.newContents(20))
 			n.expectHolders(oldVersion, contents)
 			n.expectHolders(newVersion, contents)
@@ -225,7 +228,7 @@ func TestLossOfThirtyPercent(t *testing.T) {
 		t.Errorf("announces recovered after %v", elapsed)
 	}
 	n.expectFound(contents, provider)
-	n.Run(n.Config.WriteGrace)
+	n.declareCrashed()
 	n.expectAbsent(n.newContents(50))
 }
 

@@ -49,6 +49,7 @@ func TestStaggeredLossOfThreeHoldersLosesNothing(t *testing.T) {
 				n.Run(removalDelay)
 				holders := n.getReplicas(oldVersion, contents[0])[17:]
 				provider := n.plant(contents[0], holders)
+				refuseRequestedSpreads(holders)
 				crash(holders[0])
 				if n.Run(removalDelay); isSplit {
 					n.Partition(holders[1:])

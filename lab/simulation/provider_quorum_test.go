@@ -34,3 +34,19 @@ func TestSplitDoesNotLowerTheWriteQuorum(t *testing.T) {
 	n.Run(3 * n.Config.MembershipLease)
 	n.store(n.oldClient, 1)
 }
+
+func TestSplitLongerThanTheWriteGraceLowersNoQuorumUntilServersJoin(t *testing.T) {
+	const serverCount, listedCount = 20, 14
+	n := newNetwork(t, serverCount, 0)
+	cutOff := n.getServers()[listedCount:]
+	n.Partition(cutOff)
+	n.Run(2 * n.Config.WriteGrace)
+	contents := n.newContents(1)
+	if results, err := n.oldClient.Provide(contents...); err != nil || results[0].IsStored {
+		t.Errorf("with %d of %d servers the announce returned %+v and error %v, expected UNCONFIRMED", listedCount, serverCount, results, err)
+	}
+	n.addClosestServers(contents[0], 1)
+	n.Partition(cutOff)
+	n.Run(3 * n.Config.MembershipLease)
+	n.store(n.oldClient, 1)
+}

@@ -188,14 +188,14 @@ func TestShrinkSessionsEndWithTheirView(t *testing.T) {
 	source.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, message wire.Message, send func(wire.Message)) {
 		request, isReconcile := message.(*wire.Reconcile)
 		if isReconcile && caller.ID == puller.Peer.Router.GetSelf().Endpoint.ID {
-			if heldRequest == nil {
+			if heldRequest == nil && request.NeedsSource {
 				heldRequest = request
 				source.Peer.HandleRequest(caller, request, func(reply wire.Message) {
 					sendDifferences = func() { send(claimDifferences(request, reply.(*wire.ReconcileReply))) }
 				})
 				return
 			}
-			if request.Context.ViewEpoch == heldRequest.Context.ViewEpoch {
+			if heldRequest != nil && request.Context.ViewEpoch == heldRequest.Context.ViewEpoch {
 				staleCount++
 			}
 		}

@@ -2,10 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/devnet"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -26,10 +29,12 @@ func TestRecordsOutliveTheirHoldersUntilExpiry(t *testing.T) {
 			network.runDevnet("stop", providers.Names()...)
 			expiry := getLastExpiry(t, readers[0], records)
 
+			var lastRemovalTime time.Time
 			for batch := range slices.Chunk(network.getPeers(roleServer), batchSize) {
 				network.addPeers(roleServer, batch[0].Version, len(batch))
 				removeServers(network, batch)
 				network.waitUntilStable()
+				lastRemovalTime = time.Now()
 				t.Logf("replaced %v %v before the expiry", batch.Names(), time.Until(expiry).Round(time.Second))
 				requireFound(t, records, readers...)
 			}
@@ -52,6 +57,9 @@ func TestRecordsOutliveTheirHoldersUntilExpiry(t *testing.T) {
 			})
 
 			time.Sleep(time.Until(expiry))
+			if name == "crash" {
+				awaitHoldEnd(network, readers, records, lastRemovalTime)
+			}
 			for _, stored := range records {
 				requireNotFound(t, stored.cid, readers...)
 			}
@@ -74,4 +82,25 @@ func getLastExpiry(t *testing.T, reader devnet.Peer, records []storedRecord) (la
 		}
 	}
 	return lastExpiry.Add(time.Millisecond)
+}
+
+// awaitHoldEnd follows the expiry of records. Servers that crash together may be cut off with the only
+// copies of another record, so absence is withheld for one horizon after lastRemovalTime, and no longer.
+func awaitHoldEnd(network *testNetwork, readers devnet.Peers, records []storedRecord, lastRemovalTime time.Time) {
+	t := network.t
+	t.Helper()
+	parameters, err := config.LoadNetwork(filepath.Join(network.Directory, config.NetworkFileName))
+	requireNoError(t, err)
+	var group sync.WaitGroup
+	for _, reader := range readers {
+		for _, stored := range records {
+			group.Go(func() {
+				if answer := findCID(t, reader, stored.cid, shortFindTimeout); answer.Outcome != lookup.Unavailable && answer.Outcome != lookup.NotFound {
+					t.Errorf("%s got %s for an expired record, expected %s or %s", reader.Name, answer.Outcome, lookup.Unavailable, lookup.NotFound)
+				}
+			})
+		}
+	}
+	group.Wait()
+	time.Sleep(time.Until(lastRemovalTime.Add(parameters.GetHorizon())))
 }

@@ -1,0 +1,113 @@
+package coordinator
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/roster"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// spreadsPerRepairInterval limits the spreads that one member causes by renewing late again and again.
+const spreadsPerRepairInterval = 8
+
+// spreadRound is the spreads that the leader requests because one member's renewal is late.
+type spreadRound struct {
+	// renewalTime is that of the member's last renewal before the round.
+	startTime, renewalTime time.Duration
+	// hasEnded means that the member has renewed since.
+	hasEnded bool
+	// isRequested and isConfirmed have the other members of its region.
+	isRequested, isConfirmed map[*roster.Server]bool
+}
+
+// getLateSilence returns the silence after which the leader requests spreads.
+func getLateSilence(parameters *config.Parameters) time.Duration {
+	return parameters.RenewInterval * 11 / 10
+}
+
+// hasConfirmedSpread reports whether server has spread its records since lost fell silent.
+func (l *leader) hasConfirmedSpread(server, lost *roster.Server) bool {
+	round := l.spreadRounds[lost]
+	return round != nil && !round.hasEnded && round.isConfirmed[server]
+}
+
+// updateSpreadRounds ends the rounds of members that have renewed, and deletes those that no decision needs.
+func (l *leader) updateSpreadRounds() {
+	maps.DeleteFunc(l.spreadRounds, func(server *roster.Server, round *spreadRound) bool {
+		if !server.IsMember() {
+			return l.roster.GetEpoch().Since(server.GetRemovalEpoch()) > roster.GetExpiryWindow(&l.network.Parameters)
+		}
+		if held := l.leases[server]; held != nil && held.renewalTime != round.renewalTime {
+			round.hasEnded = true
+		}
+		return round.hasEnded && l.scanTime-round.startTime >= l.network.RepairInterval/spreadsPerRepairInterval
+	})
+}
+
+// requestSpreads asks the neighbors of the late members, which are in ascending order of position,
+// to spread their records. It asks nobody if they exceed churn: they are then overloaded, or
+// become suspects anyway. An omitted request can only cause a hold.
+func (l *leader) requestSpreads(membership *roster.Membership, late []silentMember) {
+	if l.newSplitDetector().exceedsChurn(len(late), membership.GetMemberCount()) {
+		return
+	}
+	for len(late) > 0 {
+		region, count := membership.FindRegion(late[0].server.GetPosition()), 1
+		for count < len(late) && membership.FindRegion(late[count].server.GetPosition()) == region {
+			count++
+		}
+		l.requestRegionSpreads(membership, region, late[:count])
+		late = late[count:]
+	}
+}
+
+func (l *leader) requestRegionSpreads(membership *roster.Membership, region *roster.Region, late []silentMember) {
+	request := &wire.Spread{Keyspace: membership.GetVersion()}
+	var rounds []*spreadRound
+	for _, member := range late {
+		if l.spreadRounds[member.server] == nil {
+			l.spreadRounds[member.server] = &spreadRound{
+				startTime: l.scanTime, renewalTime: l.scanTime - member.silence, isRequested: map[*roster.Server]bool{}, isConfirmed: map[*roster.Server]bool{},
+			}
+		}
+		if round := l.spreadRounds[member.server]; !round.hasEnded {
+			rounds = append(rounds, round)
+		}
+		request.Excluded = append(request.Excluded, member.server.GetEndpoint().ID)
+	}
+	for _, server := range region.GetServers() {
+		isNeeded := slices.ContainsFunc(rounds, func(round *spreadRound) bool { return !round.isRequested[server] })
+		if isNeeded && server.IsMember() && !slices.Contains(request.Excluded, server.GetEndpoint().ID) {
+			l.requestSpread(server, request, rounds)
+		}
+	}
+}
+
+// requestSpread discards the confirmation if another member of the region has become late
+// meanwhile, since that one may be a target of the spread. The next epoch then asks again.
+func (l *leader) requestSpread(server *roster.Server, request *wire.Spread, rounds []*spreadRound) {
+	for _, round := range rounds {
+		round.isRequested[server] = true
+	}
+	sendTime := l.scanTime
+	host.Call(l.host, server.GetEndpoint(), request, roster.GetExpiryWindow(&l.network.Parameters), func(_ *wire.Empty, err error) {
+		region := l.roster.GetMembership(request.Keyspace).FindRegion(server.GetPosition())
+		isOutdated := slices.ContainsFunc(region.GetServers(), func(other *roster.Server) bool {
+			round := l.spreadRounds[other]
+			return round != nil && round.startTime > sendTime
+		})
+		failure, isFailure := errors.AsType[*wire.Failure](err)
+		for _, round := range rounds {
+			if isOutdated || isFailure && failure.Reason == wire.FailureBusy {
+				round.isRequested[server] = round.isConfirmed[server]
+			} else if err == nil {
+				round.isRequested[server], round.isConfirmed[server] = true, true
+			}
+		}
+	})
+}

@@ -1,0 +1,92 @@
+package quorum
+
+import (
+	"math/bits"
+	"testing"
+)
+
+const lossServerCount = 5
+
+// lossState is a state of the model of staggered losses. Its sets have a bit for each server.
+type lossState struct {
+	holders, cutOff uint8
+	// late is the servers for which the leader has begun to request spreads.
+	late uint8
+	// confirmed has, for each server, those for which it has confirmed a spread.
+	confirmed [lossServerCount]uint8
+	spreads   [lossServerCount]modelSpread
+}
+
+// modelSpread is a spread in progress, or zero.
+type modelSpread struct {
+	late, targets uint8
+	hasRecord     bool
+}
+
+func (s lossState) listSuccessors(acceptsOutdated bool) (successors []lossState) {
+	for server := range lossServerCount {
+		bit, spread, next := uint8(1)<<server, s.spreads[server], s
+		if s.cutOff&bit != 0 {
+			next.late |= bit
+			successors = append(successors, next)
+			continue
+		}
+		next.cutOff, next.spreads[server] = s.cutOff|bit, modelSpread{}
+		successors, next = append(successors, next), s
+		switch {
+		case spread.late == 0 && s.late != s.confirmed[server]:
+			next.spreads[server] = modelSpread{late: s.late, hasRecord: s.holders&bit != 0}
+			successors = append(successors, next)
+		case bits.OnesCount8(spread.targets) == SpareCount:
+			if next.spreads[server] = (modelSpread{}); spread.late == s.late || acceptsOutdated {
+				next.confirmed[server] = spread.late
+			}
+			successors = append(successors, next)
+		case spread.late != 0:
+			for target := uint8(1); target < 1<<lossServerCount; target <<= 1 {
+				if next = s; target&(bit|spread.targets|s.cutOff) == 0 {
+					if next.spreads[server].targets |= target; spread.hasRecord {
+						next.holders |= target
+					}
+					successors = append(successors, next)
+				}
+			}
+		}
+	}
+	return successors
+}
+
+// findUnheldLoss returns a reachable state in which all holders are cut off and fewer than 3 are suspects.
+func findUnheldLoss(acceptsOutdated bool) (lossState, bool) {
+	pending, isSeen := []lossState{{holders: 1<<MinHolderCount - 1}}, map[lossState]bool{}
+	for len(pending) > 0 {
+		s := pending[len(pending)-1]
+		pending = pending[:len(pending)-1]
+		suspectCount := 0
+		for server, isSelected := range SelectConcurrentLosses(lossServerCount, func(a, b int) bool {
+			return s.cutOff>>a&(s.cutOff>>b)&1 == 1 && (s.confirmed[a]>>b|s.confirmed[b]>>a)&1 == 0
+		}) {
+			if isSelected && s.holders>>server&1 == 1 {
+				suspectCount++
+			}
+		}
+		if s.holders&^s.cutOff == 0 && suspectCount < MinHolderCount {
+			return s, true
+		}
+		for _, next := range s.listSuccessors(acceptsOutdated) {
+			if !isSeen[next] {
+				isSeen[next], pending = true, append(pending, next)
+			}
+		}
+	}
+	return lossState{}, false
+}
+
+func TestThreeHoldersAreSuspectsAfterEveryOrderOfLossesAndSpreads(t *testing.T) {
+	if state, isFound := findUnheldLoss(false); isFound {
+		t.Errorf("fewer than 3 holders are suspects in %+v", state)
+	}
+	if _, isFound := findUnheldLoss(true); !isFound {
+		t.Error("the model has no violation if a spread counts although another member became late during it, expected one")
+	}
+}

@@ -1,0 +1,73 @@
+package replication
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// recentLeaseCount is the lease bounds for which a removal is kept. Coordinators count it for two.
+const recentLeaseCount = 3
+
+// recentRemoval is a member that the view of epoch no longer lists, and the last known view that does.
+type recentRemoval struct {
+	member *view.Member
+	former *view.View
+	epoch  view.Epoch
+}
+
+func (h *Holder) recordRecentRemovals(previous *view.View) {
+	v := h.Member.GetView()
+	h.holds.removals = slices.DeleteFunc(h.holds.removals, func(removal recentRemoval) bool {
+		return v.Epoch.Since(removal.epoch) > recentLeaseCount*h.Router.Network.GetLeaseBound()
+	})
+	for _, member := range v.ListRemoved(previous) {
+		h.holds.removals = append(h.holds.removals, recentRemoval{member, previous, v.Epoch})
+	}
+}
+
+// isLost reports whether the present view shows a past member as a suspect, or with another disk.
+func (h *Holder) isLost(member *view.Member) bool {
+	v := h.Member.GetView()
+	return v != nil && (slices.Contains(v.Suspects, member.Endpoint.ID) || v.FindMember(member.Endpoint.ID) != nil && !v.HasIncarnation(member))
+}
+
+// notePastSuspects runs after a view change. It adds the losses that the last two views do not show.
+func (h *Holder) notePastSuspects() {
+	if len(h.Member.GetView().Suspects) == 0 {
+		return
+	}
+	var suspects wire.SuspectList
+	for _, removal := range h.holds.removals {
+		if member := removal.member; slices.Contains(h.Member.GetView().Suspects, member.Endpoint.ID) {
+			suspects = append(suspects, wire.Suspect{ID: member.Endpoint.ID, Incarnation: member.Incarnation, Keys: removal.former.GetKeys(member)})
+		}
+	}
+	h.Member.InheritSuspects(suspects)
+	for _, past := range h.history.views {
+		h.noteGapSuspects(past.View, past.lastEpoch, nil)
+	}
+}
+
+// noteGapSuspects adds the lost sources of the gaps that end in past, which was in force through
+// lastEpoch. A join may have displaced them before their removal. suspectBits is as in wire.History.
+func (h *Holder) noteGapSuspects(past *view.View, lastEpoch view.Epoch, suspectBits []byte) {
+	var keys keyspace.Set
+	for _, gap := range h.Member.ListGaps() {
+		if past.Epoch <= gap.Epoch && gap.Epoch <= lastEpoch {
+			keys = keys.Union(gap.Keys)
+		}
+	}
+	var suspects wire.SuspectList
+	for i := range past.Members {
+		if member := &past.Members[i]; !keys.IsEmpty() && (wire.GetBit(suspectBits, i) || h.isLost(member)) {
+			suspects = append(suspects, wire.Suspect{ID: member.Endpoint.ID, Incarnation: member.Incarnation, Keys: past.GetKeys(member).Intersect(keys)})
+		}
+	}
+	if len(suspects) > 0 {
+		h.Member.InheritSuspects(suspects)
+		h.scheduleHoldCheck()
+	}
+}
