@@ -33,7 +33,15 @@ Each test was run with other seeds of the simulated cluster. [Test changes](test
 
 **The failing lookup.** The test counted every `Relay` of the reader, including those of heartbeats and of requests for seeds. It also counted a lookup's relayed attempt three times, where [its figures](admission.md) say twice. The corrected count depends on which dead servers the reader draws: with dead replicas, a new reader sent up to 3.77 times the requests of a calm lookup, against a limit of 3.75, and usually about 3.3.
 
-**What is left.**
+**What is left.** All of `lab/simulation` was then run with seeds 2 and 3, which failed five more tests. They are unchanged, and pass with their own seed. None gave a wrong answer or lost a record, and other seeds would probably show more.
+
+| Test | Failed | Cause |
+|---|---|---|
+| `TestBrokenLinksCostNoAnswerAndNoLease` | 4 of 24 | The product. A server that is cut off from every coordinator spends 2 of a call's 4 relayed attempts on [other coordinators](bug-75-leader-cut-from-servers.md), and its lease lapses if the other 2 meet cut links. With one such attempt a call, 3 of 48 seeds still failed, so that change was not kept. |
+| `TestGracefulStopOfAWholeReplicaSetLosesNothing` | 3 of 24 | The product. After 20 of 44 servers stop at once, a client asks the stopped contacts near the key, one at a time and with growing delays, and reaches no running one within 10 s. The lookup is `UNAVAILABLE`; in the traced run the next one was `FOUND`. |
+| `TestNewKeyspaceIsFilledWithinOneIntervalOverSlowLinks` | 2 of 24 | The fill begins 10 to 15 s after the step and takes about its interval of 60 s, against a limit of 75 s. That delay was not traced. |
+| `TestStandInsSendOnlyTheRecordsThatOthersLack` | 2 of 16 | Up to 84 records against 80; not traced. |
+| `TestCopyFromANearlyEmptySourceListsNoRecords` | 1 of 16 | 123 records were listed instead of 0; not traced. |
 
 - A rolling restart misses its target of 1% of the stored bytes. It now sends [3.6%](restart-bytes.md#after-the-fixes-of-losses), and `TestBytesMoved` fails from 4%. That test takes minutes, so it needs its flag.
 - `flash-crowd.json`, which needs 8 idle cores, and `test/e2e` on 2 cores were not examined.
