@@ -74,7 +74,7 @@ func (l *lookup) isSingleRoundOver() bool {
 	for _, s := range l.searches {
 		if direct, isDirect := s.(*directSearch); isDirect && l.isBridged && l.attempt > 0 {
 			repliedCount, _ := direct.countReplicas()
-			isWaiting := repliedCount < len(direct.replicas) || direct.fetchCount > 0 || direct.isAwaitingSources() || direct.isFollowingChange()
+			isWaiting := repliedCount < len(direct.replicas) || direct.isFetching() || direct.isAwaitingSources() || direct.isFollowingChange()
 			return repliedCount > 0 && (!isWaiting || l.attempt > walkAttempt)
 		}
 	}

@@ -85,6 +85,8 @@ type directSearch struct {
 	timer               *host.Timer
 	// fetchCount is the servers that are isFetching.
 	fetchCount int
+	// deferredReplies wait for one of those fetches.
+	deferredReplies []deferredReply
 	// hasAuthority means that some server has replied with authority.
 	hasAuthority bool
 	// gaps caches the result of judgeGaps, or is nil.
@@ -230,7 +232,7 @@ func (s *directSearch) hasReplicaReply() bool {
 func (s *directSearch) getProof() proof {
 	quorum := s.router.Network.GetQuorums().GetAbsenceQuorum(len(s.replicas))
 	switch repliedCount, answerCount := s.countReplicas(); {
-	case s.fetchCount > 0: // a record on one holder is still found
+	case s.isFetching(): // a record on one holder is still found
 	case answerCount >= quorum:
 		return proofExhaustive
 	case repliedCount >= quorum:

@@ -301,9 +301,14 @@ func (l *lookup) evaluate() {
 		l.collector.emit(l.options.OnProvider)
 	}
 	// After the first answer, silent servers are awaited briefly if they are fewer
-	// than 3, and for half a request timeout after the last provider otherwise.
+	// than 3, and for half a request timeout after the last provider otherwise. A
+	// further page gets the whole timeout of its request.
+	idleTimeout := l.Router.Network.RequestTimeout / 2
+	if l.isPaging() {
+		idleTimeout = l.Router.Network.RequestTimeout
+	}
 	isExpired := now >= l.startTime+l.options.Timeout || l.isSingleRoundOver() || l.shedReason != ""
-	isLate := isExpired || l.answerTime != 0 && now >= max(l.answerTime, l.progressTime)+l.Router.Network.RequestTimeout/2
+	isLate := isExpired || l.answerTime != 0 && now >= max(l.answerTime, l.progressTime)+idleTimeout
 	isHedged := l.answerTime != 0 && now >= l.answerTime+l.Router.GetHedgeDelay() && !l.isPaging()
 	switch {
 	case isRefused:

@@ -40,6 +40,7 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 	if err != nil {
 		l.recordFailure(from, err)
 		l.traceReply(query, err)
+		l.resumeDeferredReplies()
 		l.evaluate()
 		s.advance()
 		return
@@ -62,6 +63,7 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 	}
 	if query.Read != nil {
 		s.handleRead(from, reply, previous, traced)
+		l.resumeDeferredReplies()
 	}
 	l.evaluate()
 	s.followRecovery(state)
@@ -84,12 +86,12 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		traced.Reason = s.describeReply(from, reply, page, isMissing, isUsable)
 		traced.IsAuthoritative = traced.Reason == ""
 	}
-	if isMissing || !isUsable {
-		if state.received, state.needsPages = nil, true; isMissing {
-			state.isFetching = true
-			s.fetchCount++
-			s.read(from, nil, false)
-		}
+	if isMissing {
+		s.handleMissingPage(deferredReply{from, reply, previous, traced})
+		return
+	}
+	if !isUsable {
+		state.received, state.needsPages = nil, true
 		return
 	}
 	state.received, state.isLeased = &reply.Context, reply.IsLeased
@@ -113,8 +115,11 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 			if previous != nil {
 				next.after = page.Claims[len(page.Claims)-1].ClaimID
 			}
-			state.isPaging = true
-			s.read(from, next, false)
+			if state.isPaging = true; s.fetchCount == 0 && l.canFetch(next) {
+				s.fetchPage(from, next)
+			} else {
+				s.read(from, next, true)
+			}
 		}
 	case judged.standing != nil:
 		s.setEvidence(state, judged)

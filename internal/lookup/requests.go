@@ -217,7 +217,7 @@ func (s *directSearch) fetchView() {
 func (s *directSearch) read(to identity.Endpoint, previous *continuation, prefersDigests bool) {
 	query := s.router.NewQuery(s.scheme.Version(), s.position)
 	query.Read = s.lookup.newRead()
-	if query.Read.NeedsDigests = prefersDigests && !s.getServer(to).needsPages; previous != nil {
+	if query.Read.NeedsDigests = prefersDigests && (previous != nil || !s.getServer(to).needsPages); previous != nil {
 		query.Read.After = &previous.after
 	}
 	s.send(to, query, false, previous)

@@ -1,0 +1,74 @@
+package lookup
+
+import (
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/routing"
+)
+
+// Replicas mostly have the same pages, and a copy from each would time out on a slow
+// link. So a lookup starts a fetch only while it has fewer than these in flight.
+const (
+	maxFirstPageFetchCount = 3
+	// maxLaterPageFetchCount leaves one in reserve for a replica that falls silent.
+	maxLaterPageFetchCount = 2
+)
+
+// deferredReply has the digest of an unknown page. It is handled again, as if it had
+// arrived later, whenever another read ends.
+type deferredReply struct {
+	from     identity.Endpoint
+	reply    *routing.Reply
+	previous *continuation
+	traced   *TracedRequest
+}
+
+// canFetch reports whether the lookup may start to fetch the page that follows previous.
+func (l *lookup) canFetch(previous *continuation) bool {
+	fetchCount := 0
+	for _, s := range l.searches {
+		if direct, isDirect := s.(*directSearch); isDirect {
+			fetchCount += direct.fetchCount
+		}
+	}
+	return fetchCount < maxLaterPageFetchCount || previous == nil && fetchCount < maxFirstPageFetchCount
+}
+
+// isFetching reports whether some replica has named a page that the lookup still lacks.
+func (s *directSearch) isFetching() bool { return s.fetchCount > 0 || len(s.deferredReplies) > 0 }
+
+// fetchPage reads the page of from that follows previous, or its first if that is nil.
+func (s *directSearch) fetchPage(from identity.Endpoint, previous *continuation) {
+	if state := s.getServer(from); !state.isFetching {
+		state.isFetching = true
+		s.fetchCount++
+	}
+	s.read(from, previous, false)
+}
+
+// handleMissingPage fetches the page that missing names, or defers it behind other fetches.
+func (s *directSearch) handleMissingPage(missing deferredReply) {
+	state := s.getServer(missing.from)
+	state.received, state.isPaging = nil, missing.previous != nil
+	if s.lookup.canFetch(missing.previous) {
+		state.needsPages = true
+		s.fetchPage(missing.from, missing.previous)
+		return
+	}
+	state.isWaiting = true
+	s.deferredReplies = append(s.deferredReplies, missing)
+}
+
+// resumeDeferredReplies covers every keyspace, since they have the same pages.
+func (l *lookup) resumeDeferredReplies() {
+	for _, s := range l.searches {
+		if direct, isDirect := s.(*directSearch); isDirect {
+			replies := direct.deferredReplies
+			direct.deferredReplies = nil
+			for _, deferred := range replies {
+				state := direct.getServer(deferred.from)
+				state.isWaiting, state.isPaging = false, false
+				direct.handleRead(deferred.from, deferred.reply, deferred.previous, deferred.traced)
+			}
+		}
+	}
+}
