@@ -113,7 +113,7 @@ func Open(config Config) (_ *Loop, err error) {
 	if l.logger == nil {
 		l.logger = slog.New(slog.DiscardHandler)
 	}
-	transportConfig := transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn, AllowsLegacyFormat: config.AllowsLegacyFormat}
+	transportConfig := transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn, AllowsLegacyFormat: config.AllowsLegacyFormat, ReadUptime: readUptime}
 	if config.IsCoordinator {
 		transportConfig.MaxInboundSessionCount = maxCoordinatorSessionCount
 	}

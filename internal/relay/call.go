@@ -148,6 +148,9 @@ func (c *call) send(relay identity.Endpoint, timeout time.Duration, isPaid bool)
 const maxSealRepeatCount = 3
 
 func (c *call) sendSealed(relay identity.Endpoint, timeout time.Duration, isPaid bool, repeatCount int) {
+	if c.getRemaining() <= 0 { // as after a pause; the call's timeout is due
+		return
+	}
 	sealed, open, err := c.inner.Seal(c.to, c.request, c.getRemaining())
 	if err != nil {
 		c.handleRelayFailure(relay)
@@ -168,7 +171,7 @@ func (c *call) sendSealed(relay identity.Endpoint, timeout time.Duration, isPaid
 			if relay == c.paths[len(c.paths)-1] { // the path works, so the reply is not overdue
 				c.scheduleCheck(c.getReplyDelay(relay))
 			}
-			c.sendSealed(relay, min(timeout, max(c.getRemaining(), 0)), isPaid, repeatCount-1)
+			c.sendSealed(relay, min(timeout, c.getRemaining()), isPaid, repeatCount-1)
 		case errors.Is(err, host.ErrSealAgain) || errors.Is(err, host.ErrNotAuthentic):
 			c.handleRelayFailure(relay)
 		default:

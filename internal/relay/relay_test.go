@@ -358,3 +358,23 @@ func TestOneCallerCannotFillARelay(t *testing.T) {
 	n.cut(n.client, target)
 	n.mustCall(target, newQuery()) // only the first server can relay it
 }
+
+func TestPausedCallerSendsNothingAfterTheDeadline(t *testing.T) {
+	n := newTestNetwork(t, 6)
+	target := n.servers[0]
+	n.cut(n.client, target)
+	n.mustCall(target, newStore())
+	relay := n.client.getRelay(target.Endpoint)
+	n.cuts[[2]identity.Endpoint{n.client.Endpoint, relay}] = true
+	n.client.Call(target.Endpoint, newStore(), 3*time.Second, func(wire.Message, error) {})
+	n.client.forgetRelay(target.Endpoint, relay) // as after another call's failure
+	n.client.virtual.Pause()
+	n.Run(time.Minute)
+
+	clear(n.cuts)
+	storeCount := n.storeCount
+	n.client.virtual.Resume()
+	if n.Run(time.Minute); n.storeCount != storeCount {
+		t.Errorf("the caller sent %d requests after their deadline", n.storeCount-storeCount)
+	}
+}

@@ -166,7 +166,9 @@ func (call *outboundCall) addReplyFragment(token addressToken, body *responseBod
 // startTransfer replaces the call's transfer. Polls continue meanwhile: they keep
 // the call cached, detect a restart, and obtain the offer again after a failure.
 func (c *client) startTransfer(call *outboundCall, offer transferOffer, isDownload bool) {
-	call.stopTransfer()
+	if call.stopTransfer(); c.isExpired(call) {
+		return
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	call.ticket, call.isDownloading, call.cancelTransfer = offer.ticket, isDownload, cancel
 	session := &call.session.sessionSecrets

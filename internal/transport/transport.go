@@ -52,6 +52,9 @@ type Config struct {
 	// AllowsLegacyFormat, if not nil, reports whether peers that have only packet format 1
 	// now get sessions, which lack forward secrecy. It runs on any goroutine.
 	AllowsLegacyFormat func() bool
+	// ReadUptime, if not nil, is a clock that also runs while the system is suspended,
+	// unlike Go's timers. It runs on any goroutine.
+	ReadUptime func() time.Duration
 }
 
 // CallOptions are the options of one call.

@@ -100,7 +100,7 @@ type call struct {
 func (h *Host) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
 	c := &call{caller: h, to: to, done: done}
 	c.timeout = h.startTimer(timeout, func() { c.finish(nil, 0, host.ErrTimeout) })
-	if h.isCrashed {
+	if h.isCrashed || timeout <= 0 {
 		return c.timeout.cancel
 	}
 	received, size, delay, isDelivered := h.network.transmit(h.endpoint, to, request)
