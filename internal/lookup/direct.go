@@ -259,6 +259,7 @@ func (s *directSearch) retry(attempt int) {
 		return
 	}
 	repliedCount, _ := s.countReplicas()
+	repliedCount += s.fetchCount + len(s.deferredReplies) // a walk would read their pages again
 	if !s.lookup.isProbing() {
 		s.askReplicas(true)
 	}

@@ -58,6 +58,29 @@ func TestDistantReaderGetsEveryPage(t *testing.T) {
 	}
 }
 
+// The list takes about an eighth of a request timeout on this link, and a copy from every replica over two.
+func TestReaderOnASlowLinkGetsEveryPage(t *testing.T) {
+	const providerCount = 150
+	n := newNetwork(t, 22, 0, useProductionLeases)
+	content := n.newContents(1)[0]
+	n.plantProviders(oldVersion, content, providerCount)
+	var size, totalSize int
+	var idleTime time.Duration
+	byteTime := n.Config.RequestTimeout / 8 / (providerCount * 200)
+	n.Observe = func(_, _ identity.Endpoint, _ wire.Message, encoded []byte) { size = len(encoded) }
+	n.Link = func(_, to identity.Endpoint) (time.Duration, bool) {
+		if to != n.oldClient.Endpoint {
+			return time.Millisecond, true
+		}
+		idleTime, totalSize = max(idleTime, n.Elapsed())+time.Duration(size)*byteTime, totalSize+size
+		return idleTime - n.Elapsed() + time.Millisecond, true
+	}
+	if result := n.findWithOptions(n.oldClient, content, lookup.Options{Limit: 1000}); len(result.Providers) != providerCount || result.IsPartial {
+		t.Errorf("the lookup returned %d of %d providers after %d bytes, and IsPartial is %t", len(result.Providers), providerCount, totalSize, result.IsPartial)
+	}
+	t.Logf("the reader received %d bytes", totalSize)
+}
+
 func TestOldReaderGetsMoreThanOnePageThroughBridges(t *testing.T) {
 	n := newNetwork(t, 10, 10)
 	n.moveToNewOnly()
