@@ -190,11 +190,11 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 		s.failUnsent(r, release, errKeyspaceDropped)
 		return
 	}
-	timeout := replication.GetTimeout(s.router.Network.RequestTimeout, r.recordCount)
+	request, timeout := r.build(), replication.GetTimeout(s.router.Network.RequestTimeout, r.recordCount)
 	if s.needsPolicyCheck(r) {
 		timeout = min(timeout, s.router.GetMaxDisclosureTimeout())
 	}
-	s.router.Call(r.server, r.build(), timeout, func(reply wire.Message, err error) {
+	s.router.Call(r.server, request, timeout, func(reply wire.Message, err error) {
 		release()
 		s.finish(r, reply, err)
 	})

@@ -72,7 +72,9 @@ type Loop struct {
 	// Only the runner uses these fields.
 	random      *rand.Rand
 	currentLane laneID
-	hasPriority bool
+	// callbackUptime is when the running callback began, or 0.
+	callbackUptime time.Duration
+	hasPriority    bool
 	// sendBatch is flushed after each callback.
 	sendBatch transport.SendBatch
 

@@ -104,7 +104,7 @@ func (l *Loop) runAndCharge(next *lane, start time.Duration) (end time.Duration)
 }
 
 func (l *Loop) runNext(next *lane, now time.Duration) {
-	l.currentLane = next.id
+	l.currentLane, l.callbackUptime = next.id, readUptime()
 	if next.callbacks.Len() > 0 {
 		callback := next.callbacks.Pop()
 		l.mutex.Unlock()
@@ -115,5 +115,6 @@ func (l *Loop) runNext(next *lane, now time.Duration) {
 		request.dispatch(handler, now)
 	}
 	l.sendBatch.Flush()
+	l.callbackUptime = 0
 	l.mutex.Lock()
 }

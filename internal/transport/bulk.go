@@ -40,6 +40,7 @@ type bulkTransport struct {
 
 	inbound, outbound           connectionPool
 	inboundBytes, outboundBytes *semaphore.Weighted
+	uploads                     uploadDeadlines
 
 	mutex      sync.Mutex
 	conn       *quicPacketConn
@@ -58,6 +59,7 @@ func newBulkTransport(config Config, socket *socket) *bulkTransport {
 		bootID:        binary.BigEndian.Uint64(bootID[:]),
 		inboundBytes:  semaphore.NewWeighted(maxTransferBytes),
 		outboundBytes: semaphore.NewWeighted(maxTransferBytes),
+		uploads:       uploadDeadlines{readUptime: config.readUptime, deadlines: map[netip.AddrPort][]time.Duration{}},
 	}
 }
 
@@ -83,7 +85,7 @@ func (b *bulkTransport) startQUIC() (*quic.Transport, error) {
 		// A stateless reset tells a client at once that its connection was evicted.
 		var resetKey quic.StatelessResetKey
 		_, _ = rand.Read(resetKey[:]) // never fails
-		b.conn = newQUICPacketConn(b.socket)
+		b.conn = newQUICPacketConn(b.socket, &b.uploads)
 		b.quic = &quic.Transport{
 			Conn:                             b.conn,
 			StatelessResetKey:                &resetKey,

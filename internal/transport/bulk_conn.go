@@ -23,6 +23,7 @@ type queuedPacket struct {
 // packets. quic-go cannot demultiplex, because it queues only 32 other packets.
 type quicPacketConn struct {
 	socket    *socket
+	uploads   *uploadDeadlines
 	packets   chan queuedPacket
 	closed    chan struct{}
 	closeOnce sync.Once
@@ -34,8 +35,8 @@ type quicPacketConn struct {
 	pendingAddress netip.AddrPort
 }
 
-func newQUICPacketConn(socket *socket) *quicPacketConn {
-	return &quicPacketConn{socket: socket, packets: make(chan queuedPacket, quicQueueLength), closed: make(chan struct{}), flusher: workqueue.NewResident(1, 1)}
+func newQUICPacketConn(socket *socket, uploads *uploadDeadlines) *quicPacketConn {
+	return &quicPacketConn{socket: socket, uploads: uploads, packets: make(chan queuedPacket, quicQueueLength), closed: make(chan struct{}), flusher: workqueue.NewResident(1, 1)}
 }
 
 func (c *quicPacketConn) enqueuePacket(packet []byte, from netip.AddrPort) {
@@ -58,6 +59,9 @@ func (c *quicPacketConn) ReadFrom(buffer []byte) (int, net.Addr, error) {
 // WriteTo treats a failed write as a lost packet, because quic-go would close the connection.
 func (c *quicPacketConn) WriteTo(packet []byte, to net.Addr) (int, error) {
 	address := udp.ConvertAddress(to)
+	if c.uploads.hasExpired(address) {
+		return len(packet), nil
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.pending != nil && (c.pendingAddress != address || len(c.pending.sizes) == maxFlightLength) {
@@ -77,10 +81,10 @@ func (c *quicPacketConn) WriteTo(packet []byte, to net.Addr) (int, error) {
 
 // sendPending needs the lock.
 func (c *quicPacketConn) sendPending() {
-	if c.pending != nil {
+	if c.pending != nil && !c.uploads.hasExpired(c.pendingAddress) {
 		_ = c.pending.sendTo(c.socket, c.pendingAddress) // see WriteTo
-		c.pending = nil
 	}
+	c.pending = nil
 }
 
 // Close ends reads and leaves the socket open.

@@ -176,6 +176,8 @@ func (c *client) startTransfer(call *outboundCall, offer transferOffer, isDownlo
 		upload, downloadSize := call.payload, 0
 		if isDownload {
 			upload, downloadSize = nil, offer.payloadSize
+		} else {
+			defer c.bulk.uploads.addDeadline(call.to.Address, call.deadlineUptime)()
 		}
 		reply, err := c.bulk.runTransfer(ctx, call.to, session, offer, upload, downloadSize)
 		if err == nil && isDownload {

@@ -36,3 +36,33 @@ func TestCallSendsNothingAfterItsDeadline(t *testing.T) {
 		}
 	}
 }
+
+func TestUploadStopsAtItsDeadline(t *testing.T) {
+	const size, sentSizeAtSuspension = 1 << 20, 100_000
+	var uptime, sentSize atomic.Int64
+	server, filtered := openPeer(t), &filteredConn{PacketConn: listenUDP(t, loopbackIPv4)}
+	client, _ := openTransport(t, Config{Key: identity.GenerateKey(), Network: testNetwork, Conn: filtered, ReadUptime: func() time.Duration { return time.Duration(uptime.Load()) }})
+	filtered.setFilter(func(packet []byte, send func()) {
+		if send(); sentSize.Add(int64(len(packet))) >= sentSizeAtSuspension {
+			uptime.Store(int64(time.Hour))
+		}
+	})
+	options := CallOptions{Timeout: time.Minute, ExpectedHandlingTime: time.Second}
+	if err := (<-startCall(client, server.endpoint, newPayload(size, 100), options)).err; !errors.Is(err, ErrTimeout) {
+		t.Errorf("the call returned the error %v, expected ErrTimeout", err)
+	}
+	if limit := int64(sentSizeAtSuspension + 2*maxFlightLength*maxPacketSize); sentSize.Load() > limit {
+		t.Errorf("the client sent %d bytes, expected at most %d", sentSize.Load(), limit)
+	}
+	checkRequestCount(t, server, 0)
+}
+
+func TestTimeoutCountsFromTheStartUptime(t *testing.T) {
+	server := openPeer(t)
+	client, _ := openTransport(t, Config{Key: identity.GenerateKey(), Network: testNetwork, Listen: loopbackIPv4, ReadUptime: func() time.Duration { return time.Hour }})
+	options := CallOptions{Timeout: time.Minute, StartUptime: time.Hour - time.Minute}
+	if err := (<-startCall(client, server.endpoint, newPayload(100, 100), options)).err; !errors.Is(err, ErrTimeout) {
+		t.Errorf("the call returned the error %v, expected ErrTimeout", err)
+	}
+	checkRequestCount(t, server, 0)
+}

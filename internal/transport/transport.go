@@ -61,6 +61,8 @@ type Config struct {
 type CallOptions struct {
 	// Timeout bounds the whole call. Zero means DefaultTimeout.
 	Timeout time.Duration
+	// StartUptime, if not zero, is an earlier Config.ReadUptime from which Timeout counts.
+	StartUptime time.Duration
 	// Authenticated proves the caller's id and address to the handler and
 	// prevents replay.
 	Authenticated bool
