@@ -202,6 +202,10 @@ func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, re
 	case *wire.GetHistory:
 		reply(c.getHistory(request))
 	case *wire.Renew:
+		if c.mayBeFormerMachine(request) {
+			reply(&wire.Redirect{LeaderIndex: c.index})
+			return
+		}
 		c.recordWitness(caller.ID, request)
 		c.handleRenewals(caller.ID, request, c.attachRevisions(request, reply))
 	case *wire.GetUpdate:

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"errors"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -111,6 +112,17 @@ func (c *Coordinator) queryProcessAt(index int, endpoint identity.Endpoint, done
 		}
 		done(err)
 	})
+}
+
+// mayBeFormerMachine reports whether request may have been sent to an earlier address of
+// the only coordinator. No other coordinator would keep a process there from certifying
+// views of its own, so the caller must first follow the revision to the listed address.
+func (c *Coordinator) mayBeFormerMachine(request *wire.Renew) bool {
+	if len(c.network.Coordinators) > 1 || request.RevisionSequence >= c.configuration.GetSequence() {
+		return false
+	}
+	file := c.configuration.GetChain().GetFile()
+	return file.Revision > max(request.RevisionSequence, 1) || !slices.Equal(file.NameEndpoints(file.Coordinators), c.network.NameEndpoints(c.network.Coordinators))
 }
 
 // isMovePending reports whether the coordinator with index, without which there is no quorum, has answered

@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/routing"
 )
@@ -33,8 +35,12 @@ func (l *lookup) canFetch(previous *continuation) bool {
 	return fetchCount < maxLaterPageFetchCount || previous == nil && fetchCount < maxFirstPageFetchCount
 }
 
-// isFetching reports whether some replica has named a page that the lookup still lacks.
-func (s *directSearch) isFetching() bool { return s.fetchCount > 0 || len(s.deferredReplies) > 0 }
+// isFetching reports whether some server has named a first page that the lookup still
+// lacks. Later pages do not count, since a faulty server can invent them without end.
+func (s *directSearch) isFetching() bool {
+	return s.fetchCount > 0 && slices.ContainsFunc(s.servers, func(state *server) bool { return state.isFetching && !state.isPaging }) ||
+		slices.ContainsFunc(s.deferredReplies, func(deferred deferredReply) bool { return deferred.previous == nil })
+}
 
 // fetchPage reads the page of from that follows previous, or its first if that is nil.
 func (s *directSearch) fetchPage(from identity.Endpoint, previous *continuation) {

@@ -152,8 +152,9 @@ func (m *Member) finishRenewal(err error, delay time.Duration) {
 	}
 	m.renewal.isRunning, m.renewal.hasFailed, m.renewal.isFailing = false, err != nil, isFailing
 	m.renewal.err = err
-	if isFailing && m.config.Client.redirectCount >= maxRedirectCount {
-		m.config.Client.RefreshConfiguration(m.config.Directory.Configuration, func() {})
+	// A single coordinator redirects only a caller that lacks a revision.
+	if client := m.config.Client; isFailing && client.redirectCount >= maxRedirectCount || len(*client.committee) == 1 && client.redirectCount > 0 {
+		client.RefreshConfiguration(m.config.Directory.Configuration, func() {})
 	}
 	m.renewal.timer.Schedule(delay)
 	m.OnRenewal()

@@ -291,7 +291,8 @@ type Execute struct{ Command policy.Command }
 func (m *Execute) Code(c *codec.Codec) { m.Command.Code(c) }
 
 // Redirect is a follower's reply to a request for the leader. A coordinator
-// that knows no leader replies with FailureBusy.
+// that knows no leader replies with FailureBusy. A single one names itself to
+// a server that must fetch the revisions first.
 type Redirect struct {
 	// LeaderIndex is an index in the network file.
 	LeaderIndex int

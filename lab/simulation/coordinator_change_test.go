@@ -79,6 +79,34 @@ func TestServersFindASingleCoordinatorThatMovedAtOnce(t *testing.T) {
 	n.waitUntilReady()
 }
 
+func TestFormerMachineOfASingleCoordinatorGrantsNoLease(t *testing.T) {
+	n := newCoordinatedNetwork(t, 1)
+	former := n.Coordinators[0]
+	moved := n.newTwin(former)
+	if err := n.Configure(config.Change{Replaced: former.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: moved.Endpoint}}); err != nil {
+		t.Fatal(err)
+	}
+	if !n.RunUntil(10*time.Second, func() bool { return former.Coordinator.GetConfiguration().GetSequence() == 2 }) {
+		t.Fatal("the move never took effect")
+	}
+	former.Crash()
+	moved.Disk, n.Coordinators[0] = former.Disk.Clone(), moved
+	former.Start()
+	n.Run(time.Minute) // so that its epochs are ahead
+	moved.Start()
+	n.waitUntilReady()
+
+	servers, joiner := n.getServers(), n.AddPeer(config.RoleServer, oldVersion) // with the first network file
+	if n.WaitUntil(20*time.Second, func() bool {
+		return slices.ContainsFunc(servers, func(server *simulation.Node) bool { return !server.Peer.GetStatus().Keyspaces[0].IsLeased })
+	}) {
+		t.Fatal("a server has lost its lease")
+	}
+	if status := joiner.Peer.GetStatus(); !status.IsReady || status.Keyspaces[0].MemberCount != len(servers)+1 {
+		t.Errorf("the new server has the status %+v, expected a ready one of %d members", status, len(servers)+1)
+	}
+}
+
 func TestClientLeavesACoordinatorWhoseSeedsAreAllGone(t *testing.T) {
 	n := newCoordinatedNetwork(t, 3)
 	outdated := n.Coordinators[2]

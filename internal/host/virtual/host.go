@@ -100,8 +100,12 @@ type call struct {
 func (h *Host) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
 	c := &call{caller: h, to: to, done: done}
 	c.timeout = h.startTimer(timeout, func() { c.finish(nil, 0, host.ErrTimeout) })
-	if h.isCrashed || timeout <= 0 {
+	if h.isCrashed {
 		return c.timeout.cancel
+	}
+	if timeout <= 0 { // the transport sends nothing after a deadline
+		c.counters = h.network.Calls.CountCall(request, 0)
+		return c.cancel
 	}
 	received, size, delay, isDelivered := h.network.transmit(h.endpoint, to, request)
 	if c.counters = h.network.Calls.CountCall(request, size); isDelivered {
