@@ -107,6 +107,26 @@ func TestFormerMachineOfASingleCoordinatorGrantsNoLease(t *testing.T) {
 	}
 }
 
+func TestOutdatedCopyOfOneOfTwoCoordinatorsCanBeReplacedByTheIntactDisk(t *testing.T) {
+	n := newCoordinatedNetwork(t, 2)
+	former := n.Coordinators[1]
+	moved := n.newTwin(former)
+	n.configure(config.Change{Replaced: former.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: moved.Endpoint}})
+	former.Crash()
+	moved.Disk, moved.NetworkFile, n.Coordinators[1] = former.Disk.Clone(), n.getLiveNetwork(), moved
+	former.Start()
+	n.Run(10 * time.Second)
+	moved.Start()
+	if n.Run(10 * time.Second); moved.Coordinator.GetStatus().IsReady {
+		t.Fatal("the coordinator with the outdated copy is ready")
+	}
+	crash(former, moved)
+	moved.Disk = former.Disk.Clone()
+	moved.Start()
+	n.waitForCoordinators()
+	n.waitUntilReady()
+}
+
 func TestClientLeavesACoordinatorWhoseSeedsAreAllGone(t *testing.T) {
 	n := newCoordinatedNetwork(t, 3)
 	outdated := n.Coordinators[2]

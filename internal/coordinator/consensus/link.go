@@ -104,6 +104,8 @@ func (n *Node) sendChunk(index int, k *chunk, done func(error)) {
 		}
 		if err == nil && !n.hasFailed {
 			n.acceptHeader(index, &reply)
+		}
+		if err == nil && !n.hasFailed {
 			n.peers[index].hasReplied, n.peers[index].isWitness = true, reply.hasHistory
 			n.peers[index].replyTime = n.config.Host.Uptime()
 			n.advanceRecovery()

@@ -51,8 +51,14 @@ func (n *Node) startIncarnation() error {
 	return n.start(unique<<indexBitCount|uint64(n.config.Index), raft.NewMemoryStorage())
 }
 
-// discardStaleDisk starts an incarnation whose counters exceed reportedCounter.
+// discardStaleDisk starts an incarnation whose counters exceed reportedCounter. If the
+// other coordinators are no majority, it fails instead: they could not admit the new
+// incarnation, which would also make the intact disk stale.
 func (n *Node) discardStaleDisk(reportedCounter uint64) {
+	if n.config.Count == 2 && len(n.membership.GetVoters()) == 2 {
+		n.fail(fmt.Errorf("this disk has counter %d, but the other coordinator has heard of %d, and cannot restore it alone; start with the latest copy of the data directory", n.recovery.counter, reportedCounter))
+		return
+	}
 	n.config.Logger.Warn("the coordinator's disk is new, wiped or rolled back; it will catch up before it votes",
 		"counter", n.recovery.counter, "reported_counter", reportedCounter)
 	n.recovery.counter = (getGeneration(reportedCounter) + 1) << writeBitCount
@@ -83,6 +89,9 @@ func (n *Node) acceptHeader(index int, h *header) bool {
 		} else if counter > r.counter {
 			n.discardStaleDisk(counter)
 		}
+	}
+	if n.hasFailed {
+		return false
 	}
 	generation := getGeneration(h.counters[index])
 	if generation < getGeneration(r.counters[index]) {
