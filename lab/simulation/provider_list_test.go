@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/record"
@@ -58,27 +59,38 @@ func TestDistantReaderGetsEveryPage(t *testing.T) {
 	}
 }
 
-// The list takes about an eighth of a request timeout on this link, and a copy from every replica over two.
-func TestReaderOnASlowLinkGetsEveryPage(t *testing.T) {
-	const providerCount = 150
-	n := newNetwork(t, 22, 0, useProductionLeases)
+// prepareSlowLookup returns the check of a lookup of 150 providers, on a downlink that carries one copy of them in about listTime.
+func (n *network) prepareSlowLookup(listTime time.Duration) func(testing.TB) {
+	const providerCount, providerSize = 150, 200
 	content := n.newContents(1)[0]
 	n.plantProviders(oldVersion, content, providerCount)
 	var size, totalSize int
 	var idleTime time.Duration
-	byteTime := n.Config.RequestTimeout / 8 / (providerCount * 200)
 	n.Observe = func(_, _ identity.Endpoint, _ wire.Message, encoded []byte) { size = len(encoded) }
 	n.Link = func(_, to identity.Endpoint) (time.Duration, bool) {
 		if to != n.oldClient.Endpoint {
 			return time.Millisecond, true
 		}
-		idleTime, totalSize = max(idleTime, n.Elapsed())+time.Duration(size)*byteTime, totalSize+size
+		idleTime, totalSize = max(idleTime, n.Elapsed())+time.Duration(size)*listTime/(providerCount*providerSize), totalSize+size
 		return idleTime - n.Elapsed() + time.Millisecond, true
 	}
-	if result := n.findWithOptions(n.oldClient, content, lookup.Options{Limit: 1000}); len(result.Providers) != providerCount || result.IsPartial {
-		t.Errorf("the lookup returned %d of %d providers after %d bytes, and IsPartial is %t", len(result.Providers), providerCount, totalSize, result.IsPartial)
+	result := n.findWithOptions(n.oldClient, content, lookup.Options{Limit: 1000, Timeout: time.Minute})
+	n.t.Logf("the reader received %d bytes", totalSize)
+	return func(t testing.TB) {
+		if len(result.Providers) != providerCount || result.IsPartial {
+			t.Errorf("the lookup returned %d of %d providers, and IsPartial is %t", len(result.Providers), providerCount, result.IsPartial)
+		}
 	}
-	t.Logf("the reader received %d bytes", totalSize)
+}
+
+func TestReaderOnASlowLinkGetsEveryPage(t *testing.T) {
+	n := newNetwork(t, 22, 0, useProductionLeases)
+	n.prepareSlowLookup(n.Config.RequestTimeout / 8)(t)
+}
+
+func TestReaderGetsPagesThatOutlastARequestTimeout(t *testing.T) {
+	n := newNetwork(t, 22, 0, useProductionLeases)
+	knownbug.ExpectFailure(t, 161, n.prepareSlowLookup(3*n.Config.RequestTimeout))
 }
 
 func TestOldReaderGetsMoreThanOnePageThroughBridges(t *testing.T) {
