@@ -164,3 +164,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [158](bug-158-stalled-request-bodies.md) | stalled request bodies failed a valid provide call | fixed |
 | [159](bug-159-distant-original.md) | a copy took the listing of a distant server | fixed |
 | [160](bug-160-membership-state-format.md) | a field was added to a stored format without a new version | fixed |
+| [161](bug-161-pages-from-every-replica.md) | a reader on a slow link never got most providers of a long list | partly fixed; the rest not reached |
+| [162](bug-162-requests-after-their-deadline.md) | a resumed provider sent expired requests, with multihashes, in new-only | fixed |
+| [163](bug-163-former-machine-of-a-single-coordinator.md) | the former machine of a single coordinator led a second history | fixed |
+| [164](bug-164-stale-copy-of-one-of-two.md) | an outdated copy of one of two coordinators ended all elections | fixed |
