@@ -1,6 +1,6 @@
 # Bug 20: servers or a relay can forge the census
 
-State: partly fixed
+State: partly fixed; the rest shown impossible
 
 **Found by** a model's review of the journal and documents.
 

@@ -1,6 +1,6 @@
 # Bug 21: disclosures by fallback and by old peers
 
-State: partly fixed
+State: partly fixed; the rest shown impossible
 
 **Found by** a model's review of the journal and documents.
 

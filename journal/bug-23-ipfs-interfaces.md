@@ -1,6 +1,6 @@
 # Bug 23: a failed lookup looks like no providers in IPFS interfaces
 
-State: partly fixed
+State: partly fixed; the rest shown impossible
 
 **Found by** a model's review of the journal and the documents.
 

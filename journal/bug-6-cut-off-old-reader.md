@@ -1,6 +1,6 @@
 # Bug 6: a cut-off old reader followed a stale policy
 
-State: partly fixed
+State: partly fixed; the rest shown impossible
 
 **Found by** a model's review of the journal and documents.
 

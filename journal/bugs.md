@@ -9,7 +9,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | partly fixed; the rest shown impossible or not reached |
 | [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | partly fixed |
 | [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |
-| [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed |
+| [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed; the rest shown impossible |
 | [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | partly fixed; the rest tried and failed |
 | [8](bug-8-lapse-under-overload.md) | a running provider's records lapsed under lasting overload | tried and failed |
 | [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | tried and failed |
@@ -23,10 +23,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [17](bug-17-dead-ends.md) | dead ends after large losses | partly fixed; the rest shown impossible |
 | [18](bug-18-open-membership.md) | anyone can join and lie | partly fixed; the rest shown impossible |
 | [19](bug-19-misplaced-conversions.md) | three colluding bridges misplaced records for good | fixed |
-| [20](bug-20-forged-census.md) | servers or a relay can forge the census | partly fixed |
-| [21](bug-21-forced-prefixes-and-old-peers.md) | disclosures by fallback and by old peers | partly fixed |
+| [20](bug-20-forged-census.md) | servers or a relay can forge the census | partly fixed; the rest shown impossible |
+| [21](bug-21-forced-prefixes-and-old-peers.md) | disclosures by fallback and by old peers | partly fixed; the rest shown impossible |
 | [22](bug-22-stolen-server-key.md) | a stolen server key opens recorded datagrams | fixed |
-| [23](bug-23-ipfs-interfaces.md) | a failed lookup looks like no providers in IPFS interfaces | partly fixed |
+| [23](bug-23-ipfs-interfaces.md) | a failed lookup looks like no providers in IPFS interfaces | partly fixed; the rest shown impossible |
 | [24](bug-24-incomplete-found.md) | FOUND can omit a provider | partly fixed; the rest shown impossible |
 | [25](bug-25-stricter-models.md) | the models were stricter than the product | fixed |
 | [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed; the rest not reached |
