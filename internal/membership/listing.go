@@ -33,6 +33,12 @@ func (m *Member) MayBeListed() bool {
 	return m.IsListedInNewestView() && (m.IsLeased() || !m.renewal.isRefused)
 }
 
+// IsUnvalidatedAfterCrash reports whether the disk is that of a former member that did not stop
+// cleanly, and the coordinators have not accepted it yet.
+func (m *Member) IsUnvalidatedAfterCrash() bool {
+	return !m.isValidated && !m.hasLeft && m.state.view != nil && !m.state.hasStoppedCleanly
+}
+
 // IsGrantedWithin reports whether the server holds a lease whose grant arrived less than maxAge ago.
 func (m *Member) IsGrantedWithin(maxAge time.Duration) bool {
 	return m.IsLeased() && m.config.Host.Uptime()-m.renewal.successTime < maxAge

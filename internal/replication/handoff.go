@@ -41,6 +41,8 @@ type transfer struct {
 	probesFirst bool
 	// isUrgent makes the replicas that have not caught up copy now.
 	isUrgent bool
+	// isObsolete, if not nil, ends the pass and its sessions once it returns true.
+	isObsolete func() bool
 	// hasRecords means that some region was visited.
 	hasRecords  bool
 	transferred keyspace.Set
@@ -67,7 +69,7 @@ func (t *transfer) visitNextRegion() {
 			})
 		}
 	}, func() {
-		if !exists {
+		if !exists || t.isObsolete != nil && t.isObsolete() {
 			t.done(t.transferred)
 			return
 		}
@@ -113,7 +115,7 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 			member, shared := v.FindMember(replicas[index].endpoint.ID), replicas[index].keys
 			s := h.newSession(wire.PurposeHandoff, member.Endpoint, v, shared)
 			s.canPush, s.needsSource, s.isProbe, s.isSkippedIfEmpty = true, true, isProbe, t.goal.Union(t.visitedKeys).Intersect(shared).IsEmpty()
-			if s.isUrgent = t.isUrgent; !goal.IsEmpty() {
+			if s.isUrgent, s.isObsolete = t.isUrgent, t.isObsolete; !goal.IsEmpty() {
 				s.viewDelta = view.NewDelta(h.Member.GetCredential(), v) // which has just removed this server
 			}
 			s.start(func(result outcome) {

@@ -110,6 +110,7 @@ func NewHolder(config Config) *Holder {
 	h.spread.view, h.deferrals.view = h.Member.GetView(), h.Member.GetView()
 	h.retention.hiddenKeys = h.Member.GetRetainedKeys()
 	h.Member.OnChange, h.Member.OnUnhealthy, h.Member.OnRenewal = h.handleViewChange, h.pushOwnKeys, h.handleRenewal
+	h.Router.AfterFunc(0, h.checkListingAfterCrash)
 	return h
 }
 

@@ -195,7 +195,7 @@ func (h *Holder) pushOwnKeys() {
 	h.unlistedPush = state
 	var push func(keys keyspace.Set)
 	push = func(keys keyspace.Set) {
-		t := &transfer{holder: h, remaining: keys, sampleCount: quorum.MinHolderCount}
+		t := &transfer{holder: h, remaining: keys, sampleCount: quorum.MinHolderCount, isObsolete: func() bool { return h.unlistedPush != state }}
 		t.getQuorum = func(v *view.View) int { return min(v.GetReplicaCount(), quorum.MinHolderCount) }
 		t.pushRecords(func(remaining keyspace.Set) {
 			h.Router.AfterFunc(flow.GetBackoff(h.Router.GetHedgeDelay(), h.Router.Network.MembershipLease, state.retryCount), func() {

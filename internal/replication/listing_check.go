@@ -119,6 +119,24 @@ func (h *Holder) handleRenewal() {
 	}
 }
 
+// checkListingAfterCrash pushes the records of a removed server without waiting for its first
+// renewal, which takes an epoch to list it, or the timeout of a dial-back to fail.
+func (h *Holder) checkListingAfterCrash() {
+	switch {
+	case !h.Member.IsUnvalidatedAfterCrash() || h.Member.GetRenewalError() != nil || h.Records.GetCount() == 0:
+	case !h.Member.IsListedInNewestView():
+		h.pushOwnKeys()
+	default:
+		h.Router.Revalidate(h.version, h.self.Position(), func(_ *view.View, closest []identity.Endpoint) {
+			if !h.Member.IsListedInNewestView() {
+				h.checkListingAfterCrash()
+			} else if len(closest) == 0 { // the routing table is still empty
+				h.Router.AfterFunc(h.Router.Network.RenewInterval/16, h.checkListingAfterCrash)
+			}
+		})
+	}
+}
+
 // pushIfUnlisted passes on the records of a server that has learned of its removal, and has failed to rejoin.
 func (h *Holder) pushIfUnlisted() {
 	if h.Member.GetRenewalError() != nil && !h.Member.MayBeListed() && !h.Member.HasLeft() && h.Member.GetView() != nil {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -82,14 +83,27 @@ func TestUnlistedServersTakeNoWrite(t *testing.T) {
 	}
 }
 
-// The record is on their disks when they start. The lookup follows their first renewal, and precedes any repair.
+// The record is on their disks when they start, and each lookup precedes any repair.
 func TestRecordOnThreeUnlistedServersIsNotReportedMissing(t *testing.T) {
-	n := newNetwork(t, 24, 0, disableTimedRepair)
-	content := n.newContents(1)[0]
-	holders := n.getReplicas(oldVersion, content)[:3]
-	n.restartUnlisted(holders, func() { n.plant(content, holders) })
-	n.Run(n.Config.RenewInterval * 3 / 2)
-	n.expectOutcome(n.oldClient, content, lookup.Found)
+	findAfterStart := func(t *testing.T, delay time.Duration) lookup.Result {
+		n := newNetwork(t, 24, 0, disableTimedRepair)
+		content := n.newContents(1)[0]
+		holders := n.getReplicas(oldVersion, content)[:3]
+		n.restartUnlisted(holders, func() { n.plant(content, holders) })
+		n.Run(delay)
+		return n.oldClient.Find(content)
+	}
+	for _, delay := range []time.Duration{250 * time.Millisecond, time.Second, 1500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) { expectOutcomeOrReport(t, findAfterStart(t, delay), lookup.Found) })
+	}
+	t.Run("at their start", func(t *testing.T) {
+		result := findAfterStart(t, 0)
+		knownbug.ExpectFailure(t, 4, func(t testing.TB) {
+			if result.Outcome == lookup.NotFound {
+				t.Errorf("the lookup ended %s, expected %s or %s", result.Outcome, lookup.Found, lookup.Unavailable)
+			}
+		})
+	})
 }
 
 // The leader crashes before it has committed the counter that followed the first grant.
