@@ -44,6 +44,9 @@ func (c *Coordinator) getHistory(request *wire.GetHistory) wire.Message {
 		member.Endpoint = server.GetEndpoint()
 		history.Listed = append(history.Listed, server.IsListedWith(member.Incarnation))
 		isSuspect[i] = server.IsSuspect()
+		if member.Position() == request.Position {
+			history.Counter = new(wire.DiskCounter(server.GetCounter(member.Incarnation)))
+		}
 	}
 	history.SuspectBits, history.CurrentEpoch = wire.PackBits(isSuspect), c.roster.GetEpoch()
 	var displaced wire.PossibleHolders

@@ -18,11 +18,11 @@ const (
 // renewal reports at once, so that two copies of a disk never renew in step.
 func (m *Member) advanceCounter() {
 	if m.counterState != counterInherited {
-		m.counterState = counterAccepted
+		m.counterState, m.acceptedCounter = counterAccepted, wire.DiskCounter(m.state.counter)
 		m.state.counter++
 		return
 	}
-	m.counterState, m.state.hasStoppedCleanly = counterRaised, false
+	m.counterState, m.acceptedCounter, m.state.hasStoppedCleanly = counterRaised, 0, false
 	m.state.counter += wire.MinCounterJump + m.config.Client.process.ID%wire.MinCounterJump
 	m.renewal.timer.Schedule(0)
 }

@@ -152,6 +152,7 @@ func (m *Member) Drop(keys keyspace.Set, remove func() error, done func(error)) 
 	m.generation++
 	m.deletingKeys = keys
 	m.ConfirmCoverage(keys)
+	m.removeDepartedKeys(keys)
 	m.state.floor = m.state.knownEpoch + 1
 	m.setCoverage(m.state.coverage.Restrict(keyspace.FullSet().Subtract(keys)))
 	m.saver.Save(func(err error) {

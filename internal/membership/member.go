@@ -51,6 +51,8 @@ type durableState struct {
 	verification Verification
 	suspects     wire.SuspectList
 	dependencies wire.PossibleHolders
+	// departures is nil if there are none.
+	departures *departureList
 	// hasStoppedCleanly means that the server has left, and acknowledged no write since.
 	hasStoppedCleanly bool
 }
@@ -78,6 +80,7 @@ func (s *durableState) Code(c *codec.Codec) {
 	if version >= 5 {
 		s.dependencies.Code(c)
 		s.suspects.CodeIncarnations(c)
+		codec.Extension(c, departuresExtension, &s.departures)
 	}
 }
 
@@ -115,6 +118,8 @@ type Member struct {
 	// waivers is those of the latest grant.
 	waivers      []policy.Waiver
 	counterState counterState
+	// acceptedCounter is that of the latest granted renewal, or 0 if the coordinators may lack the jump of this process.
+	acceptedCounter wire.DiskCounter
 
 	// previous is the view before state.view, or nil. It was in force through previousEpoch.
 	previous      *view.View

@@ -7,41 +7,23 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// maxDepartedCount bounds Holder.departed. Only a stop during an outage adds to it.
-const maxDepartedCount = keyspace.ReplicaCount
-
-// pushToSurvivors is the handoff of a server that stops while too many replicas are down for a full
-// one. The replicas that get its records stand for it when the others return and verify their stores.
-func (h *Holder) pushToSurvivors(done func()) {
-	h.pushToSurvivorsBefore(h.Router.Uptime()+2*h.Router.Network.MembershipLease, done)
-}
-
-// pushToSurvivorsBefore waits until deadline for a view without the silent replicas, if too few
-// others can vouch for the present one. A departure covers only the views before its own.
-func (h *Holder) pushToSurvivorsBefore(deadline time.Duration, done func()) {
+// pushToSurvivors is the handoff of a server that stops while too many replicas or the coordinators are down
+// for a full one. The replicas that get its records stand for it when the others return and verify their stores.
+func (h *Holder) pushToSurvivors(stopTimeout time.Duration, done func()) {
 	v := h.Member.GetView()
-	if v == nil || h.Member.NewSource(keyspace.Set{}, v.Epoch, true) == nil { // the disk is unchecked
+	if v == nil || !h.Member.HasLeft() || h.Member.NewSource(keyspace.Set{}, v.Epoch, true) == nil { // the disk is unchecked
 		done()
 		return
 	}
 	var survivors []neighbor
 	replicas := h.listLiveReplicas(v, h.Member.GetKeysIn(h.Member.GetCredential()))
-	timer := host.NewTimer(h.Router, func() {
-		rules := h.Router.Network.GetQuorums()
-		needsView := len(survivors) > 0 && len(survivors) < rules.GetSourceQuorum() && len(v.Members) >= rules.GetMinMemberCount() && v.FindMember(h.self) != nil
-		compareWithSample(slices.Clone(survivors), quorum.MinHolderCount, h.pushToSurvivor, func() {
-			if needsView && h.Router.Uptime() < deadline {
-				h.Router.AfterFunc(h.Router.Network.RenewInterval/2, func() { h.pushToSurvivorsBefore(deadline, done) })
-			} else {
-				done()
-			}
-		})
-	})
-	timer.Schedule(h.Router.Network.RequestTimeout / 4) // a stop does not wait for silent replicas
+	timer := host.NewTimer(h.Router, func() { compareWithSample(slices.Clone(survivors), quorum.MinHolderCount, h.pushToSurvivor, done) })
+	timer.Schedule(min(h.Router.Network.RequestTimeout/4, stopTimeout/8)) // a stop does not wait for silent replicas
 	host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
 		probe := h.newSession(wire.PurposeHandoff, replicas[index].endpoint, v, replicas[index].keys)
 		probe.isProbe = true
@@ -63,7 +45,7 @@ func (h *Holder) pushToSurvivor(survivor neighbor, finish func(outcome)) {
 			return
 		}
 		notice := h.newSession(wire.PurposeHandoff, survivor.endpoint, push.view, result.comparedKeys)
-		notice.isProbe, notice.departureNotice = true, &wire.Departure{Generation: result.source.Generation}
+		notice.isProbe, notice.departureNotice = true, h.Member.NewDepartureNotice(result.source.Generation)
 		notice.start(finish)
 	})
 }
@@ -73,21 +55,46 @@ func (h *Holder) recordDeparture(caller host.Caller, request *wire.Reconcile) {
 	if request.Departure == nil || request.Departure.Generation != h.Member.GetGeneration() || request.Context.ViewEpoch == 0 {
 		return
 	}
-	departed := slices.DeleteFunc(h.listDeparted(keyspace.FullSet()), func(known wire.PossibleHolder) bool { return known.Endpoint.ID == caller.ID })
-	departed = append(departed[max(len(departed)-maxDepartedCount+1, 0):],
-		wire.PossibleHolder{Endpoint: identity.Endpoint{ID: caller.ID, Address: caller.Address}, Keys: request.Keys, LastEpoch: request.Context.ViewEpoch - 1})
-	if keyspace.NewOverlay(maxMessageNodeCount / 4).TryAdd(departed.ListKeys()...) {
-		h.departed, h.departedGeneration = departed, request.Departure.Generation
+	holder := wire.PossibleHolder{Endpoint: identity.Endpoint{ID: caller.ID, Address: caller.Address}, Keys: request.Keys, LastEpoch: request.Context.ViewEpoch - 1}
+	if isReportable(append(h.listDeparted(keyspace.FullSet()), holder)) {
+		h.Member.PutDeparture(membership.Departure{PossibleHolder: holder, Incarnation: request.Departure.Incarnation, Counter: request.Departure.Counter})
 	}
 }
 
+// isReportable reports whether the keys of departed leave room for the other sets of a reply.
+func isReportable(departed wire.PossibleHolders) bool {
+	return keyspace.NewOverlay(maxMessageNodeCount / 4).TryAdd(departed.ListKeys()...)
+}
+
 // listDeparted returns the stopped servers whose records in keys are all here.
-func (h *Holder) listDeparted(keys keyspace.Set) wire.PossibleHolders {
-	return h.departed.MapKeys(func(departed wire.PossibleHolder) keyspace.Set {
-		if departed.LastEpoch <= h.Member.GetHorizon() || h.departedGeneration != h.Member.GetGeneration() {
-			return keyspace.Set{}
+func (h *Holder) listDeparted(keys keyspace.Set) (departed wire.PossibleHolders) {
+	for _, d := range h.Member.GetDepartures() {
+		if d.LastEpoch > h.Member.GetHorizon() && isReportable(append(departed, d.PossibleHolder)) {
+			departed = append(departed, d.PossibleHolder)
 		}
-		return departed.Keys.Intersect(keys)
+	}
+	return departed.MapKeys(func(holder wire.PossibleHolder) keyspace.Set { return holder.Keys.Intersect(keys) })
+}
+
+// checkDepartures runs after each grant. A notice covers only the views before the leaver's, because that server
+// could restart under the same one. The coordinators' history shows through which later view it has not.
+func (h *Holder) checkDepartures() {
+	for _, d := range h.Member.GetDepartures() {
+		h.checkDeparture(d.Endpoint.ID)
+	}
+}
+
+func (h *Holder) checkDeparture(id identity.PeerID) {
+	departures := h.Member.GetDepartures()
+	index := slices.IndexFunc(departures, func(d membership.Departure) bool { return d.Endpoint.ID == id && d.Counter != 0 })
+	if index < 0 {
+		return
+	}
+	request := &wire.GetHistory{Keyspace: h.version, Position: id.Position(), Epoch: h.Member.GetNextEpoch(departures[index])}
+	membership.CallCoordinator(h.Client, request, h.Router.Network.RenewInterval, func(history *wire.History, err error) {
+		if err == nil && h.Member.AdvanceDeparture(id, request.Epoch, history) {
+			h.checkDeparture(id)
+		}
 	})
 }
 

@@ -51,9 +51,6 @@ type Holder struct {
 	// unlistedPush is the push that has begun since the last grant, or nil.
 	unlistedPush *unlistedPush
 	dependencies dependencyUpkeep
-	// departed is as in wire.ReconcileReply, while the member has departedGeneration.
-	departed           wire.PossibleHolders
-	departedGeneration uint64
 	// departure is the latest one, or nil if there is none or it was reversed.
 	departure *departure
 	// credentialEpochs has an epoch in which a view was still in force, or 0 if it ended before the horizon.

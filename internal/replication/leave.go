@@ -17,6 +17,8 @@ import (
 type departure struct {
 	isPermanent bool
 	isComplete  bool
+	// timeout is that of the first call.
+	timeout time.Duration
 	// missingStep is what a call that times out reports.
 	missingStep string
 	calls       []*leaveCall
@@ -41,7 +43,7 @@ func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)
 		done(nil)
 		return
 	case previous == nil || len(previous.calls) == 0 || previous.isPermanent != isPermanent:
-		h.departure = &departure{isPermanent: isPermanent, missingStep: "no coordinator confirmed the departure"}
+		h.departure = &departure{isPermanent: isPermanent, timeout: timeout, missingStep: "no coordinator confirmed the departure"}
 	}
 	d, call := h.departure, &leaveCall{done: done}
 	d.calls = append(d.calls, call)
@@ -67,15 +69,15 @@ func (h *Holder) Leave(isPermanent bool, timeout time.Duration, done func(error)
 			fail()
 		case err != nil:
 			d.missingStep = "the remaining replicas did not take this server's records"
-			h.pushToSurvivors(fail)
+			h.pushToSurvivors(timeout, fail)
 		default:
 			d.missingStep = "the successors did not take over this server's records"
 			h.handOffAllKeys(d)
-			h.Router.AfterFunc(timeout/2, func() {
-				if len(d.calls) > 0 && !isPermanent {
-					h.pushToSurvivors(func() {})
-				}
-			})
+		}
+	})
+	h.Router.AfterFunc(timeout/2, func() { // the coordinators or the successors may never answer
+		if len(d.calls) > 0 && !isPermanent {
+			h.pushToSurvivors(timeout, func() {})
 		}
 	})
 }
@@ -109,7 +111,7 @@ func (h *Holder) handOffAllKeys(d *departure) {
 		switch v := h.Member.GetView(); {
 		case remainingCount > 0:
 		case v != nil && v.GetReplicaCount() < h.Router.Network.GetQuorums().GetSourceQuorum():
-			h.pushToSurvivors(func() { h.endDeparture(d, nil) })
+			h.pushToSurvivors(d.timeout, func() { h.endDeparture(d, nil) })
 		default:
 			h.endDeparture(d, nil)
 		}

@@ -111,6 +111,7 @@ func (h *Holder) handleRenewal() {
 	switch c := &h.listingCheck; {
 	case h.Member.GetRenewalError() == nil:
 		h.unlistedPush, c.hasFetchedView = nil, false
+		h.checkDepartures()
 	case !h.Member.IsLeased() && h.Member.MayBeListed() && !c.hasFetchedView: // the removal may precede this process
 		c.hasFetchedView = true
 		h.Router.Revalidate(h.version, h.self.Position(), func(*view.View, []identity.Endpoint) { h.pushIfUnlisted() })

@@ -88,9 +88,12 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 			reply.Source = nil
 		}
 		// A server that leaves waits for this reply. After a crash, the saved view decides which replicas are awaited.
-		if isHandoff := request.NeedsSource && !request.NeedsRecords; isHandoff && reply.Receipt.IsAcknowledged {
+		switch isHandoff := request.NeedsSource && !request.NeedsRecords; {
+		case request.Departure != nil:
+			h.Member.SaveState(func() { send(reply) })
+		case isHandoff && reply.Receipt.IsAcknowledged:
 			h.Member.SaveView(func() { send(reply) })
-		} else {
+		default:
 			send(reply)
 		}
 	})

@@ -211,6 +211,8 @@ type History struct {
 	CurrentEpoch view.Epoch
 	// Displaced, an extension, is the members of CurrentEpoch for which removed replicas of View may have stood, or nil.
 	Displaced *PossibleHolders
+	// Counter, an extension, is the committed one of the member of View at exactly the requested position, or nil.
+	Counter *DiskCounter
 }
 
 // Code implements codec.Value.
@@ -221,6 +223,7 @@ func (m *History) Code(c *codec.Codec) {
 	codec.Bytes(c, &m.SuspectBits, view.MaxMemberCount/8)
 	codec.Uint(c, &m.CurrentEpoch)
 	codec.Extension(c, displacedExtension, &m.Displaced)
+	codec.Extension(c, counterExtension, &m.Counter)
 	if len(m.Listed) != len(m.View.Members) {
 		c.Fail("history has %d flags for %d members", len(m.Listed), len(m.View.Members))
 	}

@@ -176,7 +176,9 @@ func removeLastExtension(message Message) Message {
 		return &request
 	case *History:
 		reply := *message
-		reply.Displaced = nil
+		if reply.Counter = nil; message.Counter == nil {
+			reply.Displaced = nil
+		}
 		return &reply
 	case *ReconcileReply:
 		reply := *message

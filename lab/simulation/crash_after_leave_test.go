@@ -1,10 +1,10 @@
 package simulation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -59,5 +59,86 @@ func TestStopDuringAnOutageBlocksNoAbsenceAfterTheSurvivorsRestart(t *testing.T)
 	start(servers[7:]...)
 	start(servers[:6]...)
 	n.Run(20 * n.Config.MembershipLease)
-	knownbug.ExpectFailure(t, 139, func(t testing.TB) { expectOutcomeOrReport(t, n.oldClient.Find(n.newContents(1)[0]), lookup.NotFound) })
+	expectOutcomeOrReport(t, n.oldClient.Find(n.newContents(1)[0]), lookup.NotFound)
+}
+
+// stopWithin stops server with a handoff of at most timeout, whose failure is expected.
+func (n *network) stopWithin(server *simulation.Node, timeout time.Duration) {
+	hasStopped := false
+	server.Peer.Leave(timeout, func(error) { hasStopped = true })
+	n.RunUntil(2*timeout, func() bool { return hasStopped })
+	server.Crash()
+}
+
+// The leaver stops under the view that the crashed servers have saved. Only it has the record.
+func TestStopWithoutANewerViewBlocksNoAbsence(t *testing.T) {
+	for name, fault := range map[string]struct {
+		serverCount                              int
+		hasCoordinatorOutage, hasSurvivorRestart bool
+	}{
+		"refused leave":                          {serverCount: 12},
+		"no coordinators":                        {serverCount: 12, hasCoordinatorOutage: true},
+		"no coordinators, and full replica sets": {serverCount: 21, hasCoordinatorOutage: true},
+		"no coordinators, and survivors restart": {serverCount: 12, hasCoordinatorOutage: true, hasSurvivorRestart: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, fault.serverCount, 0, disableTimedRepair)
+			n.Run(2 * n.Config.MembershipLease)
+			content := n.newContents(1)[0]
+			servers := n.GetClosest(oldVersion, simulation.GetScheme(oldVersion).Locate(content))
+			leaver, survivors, crashed := servers[0], servers[1:4], servers[4:]
+			if crash(crashed...); fault.hasCoordinatorOutage {
+				crash(n.Coordinators...)
+			}
+			n.Run(2 * n.Config.RenewInterval)
+			provider := n.plant(content, []*simulation.Node{leaver})
+			n.stopWithin(leaver, n.Config.RenewInterval/2)
+			if fault.hasSurvivorRestart {
+				crash(survivors...)
+				start(survivors...)
+			}
+			if fault.hasCoordinatorOutage {
+				start(n.Coordinators...)
+			}
+			start(crashed...)
+			n.waitUntilReady()
+			n.expectFound([][]byte{content}, provider, n.oldClient)
+			n.expectAbsent(n.newContents(5), n.oldClient)
+		})
+	}
+}
+
+// The leaver restarts under the view of its notice, and acknowledges a write that the restored disks lose.
+func TestNoticeOfAStopCoversNoWriteAfterARestart(t *testing.T) {
+	n := newNetwork(t, 8, 0, disableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease)
+	leaver, others := n.getServers()[0], n.getServers()[1:]
+	member := others[0].Peer.GetHolder(oldVersion).Member
+	savedView := member.GetView()
+	n.stopWithin(leaver, n.Config.RenewInterval) // the coordinators refuse to remove one of 8 members
+	leaver.Start()
+	n.Run(n.Config.MembershipLease)
+	if member.GetView() != savedView || !slices.ContainsFunc(others, func(server *simulation.Node) bool {
+		return len(server.Peer.GetHolder(oldVersion).Member.GetDepartures()) > 0
+	}) {
+		t.Fatal("the view has changed, or no server has the notice")
+	}
+	crash(n.Coordinators...)
+	n.Run(n.Config.RenewInterval)
+	var backups []simulation.Disk
+	for _, server := range others {
+		backups = append(backups, server.Disk.Clone())
+	}
+	contents := n.store(n.oldClient, 1)
+	crash(n.getServers()...)
+	for index, server := range others {
+		server.Disk = backups[index]
+	}
+	start(n.Coordinators...)
+	start(others...)
+	n.Run(10 * n.Config.MembershipLease)
+	n.expectOutcome(n.newClient, contents[0], lookup.Unavailable)
+	leaver.Start()
+	n.waitUntilReady()
+	n.expectFound(contents, n.oldClient)
 }
