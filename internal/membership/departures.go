@@ -89,10 +89,12 @@ func (m *Member) AdvanceDeparture(id identity.PeerID, epoch view.Epoch, history 
 		return false
 	case listed == nil || listed.Incarnation != d.Incarnation:
 		d.Counter = 0
-	case history.Counter == nil || history.LastEpoch >= history.CurrentEpoch: // the server could still restart under that view
+	case history.Counter == nil: // from a coordinator of an earlier release
 		return false
-	case *history.Counter == 0 || *history.Counter >= d.Counter+wire.MinCounterJump/2:
+	case *history.Counter == 0 || *history.Counter >= d.Counter+wire.MinCounterJump/2: // the server may have restarted
 		d.Counter = 0
+	case history.LastEpoch >= history.CurrentEpoch: // it could still restart under that view
+		return false
 	default:
 		d.LastEpoch = history.LastEpoch
 	}
