@@ -109,6 +109,7 @@ func (h *Holder) startVerificationPass() {
 		h.Logger.Warn("cannot verify the store against the other replicas", "keyspace", h.version, "reason", reason)
 	}
 	run.passCount++
+	awaitedKeys := h.selectAwaitedKeys(run)
 	for _, source := range h.listVerificationSources(run) {
 		state := run.getSource(source.endpoint.ID)
 		if state.runningCount > 0 {
@@ -118,16 +119,17 @@ func (h *Holder) startVerificationPass() {
 			h.pullForVerification(run, source.endpoint, keys)
 		}
 		if h.Router.Uptime() >= state.probeTime {
-			h.probeSource(run, source)
+			h.probeSource(run, source, awaitedKeys)
 		}
 	}
 }
 
 // probeSource repeats a finished pull only if the source has gained coverage or a handoff that
 // the evidence counts. Servers that wait for each other would otherwise compare their stores continuously.
-func (h *Holder) probeSource(run *verifierRun, source verificationSource) {
+func (h *Holder) probeSource(run *verifierRun, source verificationSource, awaitedKeys keyspace.Set) {
 	state := run.getSource(source.endpoint.ID)
-	keys := source.getKeys().Intersect(state.pulledKeys).Subtract(h.getCompleteKeys(state))
+	// A complete source can still learn that it stands for an awaited one.
+	keys := source.getKeys().Intersect(state.pulledKeys).Subtract(h.getCompleteKeys(state).Subtract(awaitedKeys))
 	if keys.IsEmpty() {
 		return
 	}
@@ -150,6 +152,14 @@ func (h *Holder) probeSource(run *verifierRun, source verificationSource) {
 			}
 		}
 	})
+}
+
+// selectAwaitedKeys returns the keys for which a removed replica is awaited and not pulled.
+func (h *Holder) selectAwaitedKeys(run *verifierRun) (keys keyspace.Set) {
+	for _, source := range h.listVerificationSources(run) {
+		keys = keys.Union(source.awaitedKeys.Subtract(run.getSource(source.endpoint.ID).pulledKeys))
+	}
+	return keys
 }
 
 // selectGainedKeys returns the keys in which only current has an interval that quorum.PullEvidence asks for.
