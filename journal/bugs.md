@@ -7,7 +7,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [1](bug-1-v1-writes-beyond-a-split.md) | a provider beyond a split wrote multihashes in new-only | fixed |
 | [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | partly fixed; the rest shown impossible |
 | [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | partly fixed; the rest shown impossible or not reached |
-| [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | partly fixed |
+| [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | partly fixed; the rest shown impossible |
 | [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |
 | [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed; the rest shown impossible |
 | [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | partly fixed; the rest tried and failed |
@@ -142,7 +142,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [136](bug-136-step-back-stayed-in-prefer-new.md) | step-back stayed in prefer-new while v1 writes stopped | fixed |
 | [137](bug-137-join-before-removal.md) | a join before the removal of cut-off holders prevents their hold | fixed |
 | [138](bug-138-wiped-suspect-ends-hold.md) | a suspect that returns with an empty store ends the hold of two others | fixed |
-| [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | partly fixed |
+| [139](bug-139-crash-after-leave.md) | servers that crash just after another has left wait for it | fixed |
 | [140](bug-140-secondary-address-stays-listed.md) | a busy unreachable server that advertises a secondary address stays listed | fixed |
 | [141](bug-141-streak-of-a-former-gate.md) | a dwell measured against a former gate caused a step | fixed |
 | [142](bug-142-displaced-from-the-sample.md) | other providers' misses displaced a live provider from the sample | fixed |

@@ -59,3 +59,7 @@ The first plan kept them as ordinary records. They fall behind by 4.5% an hour, 
 | Reading that code. | A wiped server counted its own former disk as copied. | `TestCopyNeedsTheLastListedHolder` gave a false `NOT_FOUND` without the fix. |
 
 By reading, both false answers were possible before copies waited.
+
+## A restart during a spread
+
+A reviewing model suspected that a restart forgets a spread. It does, since only the view is saved, but no wrong answer follows: a reader closes the successor's gap from the former replicas, and the first repair round after a start restores 3 holders. `TestRestartBeforeASpreadLosesNoRecord` shows both, and needed no change of the product.

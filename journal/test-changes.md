@@ -370,7 +370,7 @@ The fourth [promise checker](promise-check.md) wrote none of these. It read thei
 | Test | Before | Now |
 |---|---|---|
 | `TestRecordOnThreeHoldersIsHeldInAStaggeredSplit` | Three servers that were cut off one by one had to take a write, which must then not be `NOT_FOUND`. | They refuse it. `TestServersThatAreCutOffOneByOneTakeNoWrite` has the same cuts and a shorter one, and demands 0 holders, and `FOUND` after the heal. |
-| `TestRecordOnThreeUnlistedServersIsNotReportedMissing` | The record was put into running unlisted servers 1 s after their start, and must not be `NOT_FOUND` at once. | `TestUnlistedServersTakeNoWrite` demands that they refuse that write. The record is instead on their disks at the start, and must be `FOUND` after 1.5 s. |
+| `TestRecordOnThreeUnlistedServersIsNotReportedMissing` | The record was put into running unlisted servers 1 s after their start, and must not be `NOT_FOUND` at once. | `TestUnlistedServersTakeNoWrite` demands that they refuse that write. The record is instead on their disks at the start, and must be `FOUND` after 0.25, 1 and 1.5 s. For a while only the last was tested, because it was `NOT_FOUND` at 1 s. A lookup at the start is an expected failure. |
 | The mutation "the present replicas of a gap" | The recovery model had to fail. | The displaced servers now include those replicas, except under an earlier release. `TestGapWithThreeRemovedSourcesNeedsEveryPossibleHolder` must fail instead, and the model must fail without the displaced servers. |
 
 ## Restored bounds
