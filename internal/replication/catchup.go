@@ -69,7 +69,10 @@ func (h *Holder) startCatchUp() {
 	h.catchUp.isRunning = true
 	generation := h.Member.GetGeneration()
 	if h.catchUp.copies == nil || h.catchUp.copies.generation != generation {
-		h.catchUp.copies = &copies{generation: generation, startTime: h.Router.Uptime(), running: map[identity.PeerID][]*sourceCopy{}, finished: map[identity.PeerID][]*sourceCopy{}}
+		h.catchUp.copies = &copies{
+			generation: generation, startTime: h.Router.Uptime(),
+			running: map[identity.PeerID][]*sourceCopy{}, finished: map[identity.PeerID][]*sourceCopy{}, silenceEnds: map[identity.PeerID]time.Duration{},
+		}
 	}
 	h.catchUp.copies.attemptCount++
 	finish := func(added coverage.Map) {

@@ -1,6 +1,7 @@
 package replication
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -16,6 +17,9 @@ import (
 // maxRunTimeoutCount is the request timeouts after which a run ends, so that
 // slow sources cannot delay the retry of failed ones. Its copies go on.
 const maxRunTimeoutCount = 2
+
+// maxSilenceLeaseCount bounds the time between two calls to a removed source that does not answer.
+const maxSilenceLeaseCount = 4
 
 // source is a server that may hold some keys of a gap.
 type source struct {
@@ -36,13 +40,18 @@ type sourceCopy struct {
 	local *selection
 	// fenceEpoch is the copier's epoch. The copy has the writes of all earlier ones.
 	fenceEpoch view.Epoch
-	startTime  time.Duration
 	// session is nil once the copy has ended.
 	session *session
 	// state is set once all those records are durable here.
 	state *wire.Source
 	// retryTime is when the copies have run twice as long as they had at the end of this one.
 	retryTime time.Duration
+}
+
+// isAnswered reports whether the source of a running copy has replied, and not timed out since.
+// The repeats of a request to a dead source take several timeouts, which must hold up nothing else.
+func (c *sourceCopy) isAnswered() bool {
+	return c.session.received != nil && c.session.timeoutCount == 0
 }
 
 // getCopiedKeys returns the keys for which copies have a source's writes of epoch.
@@ -60,6 +69,8 @@ func getCopiedKeys(copies []*sourceCopy, epoch view.Epoch) (keys keyspace.Set) {
 type copies struct {
 	generation        uint64
 	running, finished map[identity.PeerID][]*sourceCopy
+	// silenceEnds has, for a source that has not answered, the uptime before which it is called only if it is listed.
+	silenceEnds map[identity.PeerID]time.Duration
 
 	// The other fields are for the log.
 	startTime                                                          time.Duration
@@ -68,7 +79,7 @@ type copies struct {
 
 func (c *copies) isTransferring() bool {
 	for _, running := range c.running {
-		if slices.ContainsFunc(running, func(c *sourceCopy) bool { return c.session.received != nil }) {
+		if slices.ContainsFunc(running, (*sourceCopy).isAnswered) {
 			return true
 		}
 	}
@@ -124,6 +135,9 @@ func (c *copyRun) start(isRetry bool) {
 		return
 	}
 	for _, s := range c.sources {
+		if router.Uptime() < c.copies.silenceEnds[s.endpoint.ID] && c.isRemoved(s.endpoint.ID) {
+			continue
+		}
 		if covered, isCopied := c.getCoverage(s, keyspace.NewOverlay(maxCombinedNodeCount)); isCopied && isRetry && c.copies.canRepeat(s.endpoint.ID, router.Uptime()) {
 			s.keys = s.keys.Subtract(covered.GetKeys(coverage.Interval{First: c.epoch, Last: c.epoch}))
 			s.needsRepeat = func(state *wire.Source) bool { return c.hasNewEvidence(s, state) }
@@ -151,7 +165,7 @@ func (c *copyRun) hasNewEvidence(s source, state *wire.Source) bool {
 func (h *Holder) startSourceCopy(all *copies, s source) {
 	id := s.endpoint.ID
 	session := h.newPullSession(wire.PurposeCatchUp, s.endpoint, s.keys)
-	started := &sourceCopy{local: &session.local, fenceEpoch: session.view.Epoch, startTime: h.Router.Uptime(), session: session}
+	started := &sourceCopy{local: &session.local, fenceEpoch: session.view.Epoch, session: session}
 	all.running[id], session.needsSource, session.getNeededKeys = append(all.running[id], started), true, h.Member.GetKeys
 	if session.isProbe = s.needsRepeat != nil; !s.isSplitOff {
 		session.onSplit = func(keys keyspace.Set) {
@@ -167,6 +181,9 @@ func (h *Holder) startSourceCopy(all *copies, s source) {
 			all.failedCount++
 			h.Logger.Debug("cannot copy from a source", "keyspace", h.version, "source", id, "error", result.err)
 		}
+		if session.received == nil && errors.Is(result.err, host.ErrTimeout) {
+			all.silenceEnds[id] = h.getSilenceEnd(all.startTime)
+		}
 		started.session, started.state, started.retryTime = nil, result.source, 2*h.Router.Uptime()-all.startTime
 		all.running[id] = slices.DeleteFunc(all.running[id], func(c *sourceCopy) bool { return c == started })
 		if session.isProbe {
@@ -180,26 +197,33 @@ func (h *Holder) startSourceCopy(all *copies, s source) {
 			}), started)
 		}
 		if run := h.catchUp.run; run != nil && !run.isDone {
-			run.handleCopyEnd()
+			run.handleCopyEnd(started.state != nil)
 		} else if started.state != nil {
 			h.catchUp.timer.Schedule(h.Router.GetHedgeDelay())
 		}
 	})
 }
 
-func (c *copyRun) handleCopyEnd() {
-	if c.hasProgress = true; !c.isWaiting() {
+// getSilenceEnd returns when to call a removed source again that has just timed out, in
+// work that began at startTime. One that returns is listed again, and then called at once.
+func (h *Holder) getSilenceEnd(startTime time.Duration) time.Duration {
+	now := h.Router.Uptime()
+	return now + min((now-startTime)/2, maxSilenceLeaseCount*h.Router.Network.MembershipLease)
+}
+
+func (c *copyRun) handleCopyEnd(isFinished bool) {
+	if c.hasProgress = c.hasProgress || isFinished; !c.isWaiting() {
 		c.finish()
 	}
 }
 
-// isWaiting ignores a removed source whose first reply is overdue. Most of those are dead, and
+// isWaiting ignores a removed source whose reply is overdue. Most of those are dead, and
 // their timeouts would delay each of many gaps. If one finishes its copy, another run follows.
 func (c *copyRun) isWaiting() bool {
 	router := c.holder.Router
 	return slices.ContainsFunc(c.sources, func(s source) bool {
 		return slices.ContainsFunc(c.copies.running[s.endpoint.ID], func(running *sourceCopy) bool {
-			return running.session.received != nil || router.Uptime()-running.startTime < router.GetHedgeDelay() || !c.isRemoved(s.endpoint.ID)
+			return running.isAnswered() || router.Uptime()-running.session.startTime < router.GetHedgeDelay() || !c.isRemoved(s.endpoint.ID)
 		})
 	})
 }

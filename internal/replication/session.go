@@ -71,10 +71,11 @@ type session struct {
 	// is 0 until a request needs it.
 	shortIDSalt uint64
 
-	ticket   downloadTicket
-	done     func(outcome)
-	outcome  outcome
-	hasEnded bool
+	startTime time.Duration
+	ticket    downloadTicket
+	done      func(outcome)
+	outcome   outcome
+	hasEnded  bool
 	// defect describes a record that one side has refused. The session moves the others, and then fails.
 	defect error
 	// received is the context of the last reply, or nil before the first.
@@ -132,7 +133,7 @@ func (h *Holder) newPullSession(purpose wire.Purpose, server identity.Endpoint, 
 // number of rounds is bounded whatever the server answers, and each range is
 // compared once, so writes that arrive meanwhile cannot prolong the session.
 func (s *session) start(done func(outcome)) {
-	s.done, s.outcome.isAcknowledged = done, true
+	s.done, s.outcome.isAcknowledged, s.startTime = done, true, s.Router.Uptime()
 	s.bounds = record.NewPrefixRange(s.local.keys.GetEnclosingPrefix())
 	first := &round{acceptsPoints: !s.canPush}
 	s.readSummaries(func() error {

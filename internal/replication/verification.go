@@ -45,6 +45,8 @@ type pullState struct {
 	runningCount int
 	// probeTime is the earliest uptime for the next probe of the pulled keys.
 	probeTime time.Duration
+	// silenceEnd is as in copies.silenceEnds.
+	silenceEnd time.Duration
 	// pulledKeys is where all its records are durable here, and refusedKeys where a quota refused some.
 	pulledKeys, refusedKeys keyspace.Set
 	// handedOffKeys is where its records from before the restart are here without a pull of this
@@ -112,7 +114,7 @@ func (h *Holder) startVerificationPass() {
 	awaitedKeys := h.selectAwaitedKeys(run)
 	for _, source := range h.listVerificationSources(run) {
 		state := run.getSource(source.endpoint.ID)
-		if state.runningCount > 0 {
+		if state.runningCount > 0 || source.requiredKeys.IsEmpty() && h.Router.Uptime() < state.silenceEnd {
 			continue
 		}
 		if keys := source.getKeys().Subtract(state.pulledKeys); !keys.IsEmpty() {
@@ -208,6 +210,9 @@ func (h *Holder) pullForVerification(run *verifierRun, endpoint identity.Endpoin
 			state.pulledKeys = state.pulledKeys.Union(result.comparedKeys)
 			h.countDeparted(run, result)
 		case h.verifier.run == run:
+			if pull.received == nil && errors.Is(result.err, host.ErrTimeout) {
+				state.silenceEnd = h.getSilenceEnd(run.startTime)
+			}
 			h.locateSource(run, endpoint.ID)
 		}
 		finish(result)

@@ -117,3 +117,72 @@ func TestShrinkKeepsThePullFromAnAwaitedReplica(t *testing.T) {
 	n.expectFound(stored, n.newClient)
 	n.expectAbsent(n.newContents(5))
 }
+
+func TestDeadRemovedSourcesAreCalledRarely(t *testing.T) {
+	for name, prepare := range map[string]func(n *network) (caller, dead *simulation.Node){
+		"a verification": func(n *network) (caller, dead *simulation.Node) {
+			servers := n.getServers()
+			crash(servers...)
+			start(servers[1:]...)
+			return servers[1], servers[0]
+		},
+		"a copy": func(n *network) (caller, dead *simulation.Node) {
+			servers := n.getServers()
+			crash(servers[:7]...)
+			return n.AddPeer(config.RoleServer, oldVersion), servers[0]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 12, 0, disableTimedRepair)
+			caller, dead := prepare(n)
+			n.Run(10 * n.Config.MembershipLease)
+			callCount := 0
+			n.Observe = func(from, to identity.Endpoint, message wire.Message, _ []byte) {
+				if _, isReconcile := message.(*wire.Reconcile); isReconcile && from == caller.Endpoint && to == dead.Endpoint {
+					callCount++
+				}
+			}
+			if n.Run(20 * n.Config.MembershipLease); callCount == 0 || callCount > 5 {
+				t.Errorf("%d calls to a dead source in 20 leases, expected 1 to 5", callCount)
+			}
+		})
+	}
+}
+
+// The sources of a joiner's gap await a crashed replica, which returns. Another source dies after its first reply.
+func TestSourceThatDiesDuringACopyDelaysNoRepeat(t *testing.T) {
+	n := newNetwork(t, 12, 0, disableTimedRepair)
+	founders := n.getServers()
+	crash(founders...)
+	start(founders[1:]...)
+	dying := n.AddPeer(config.RoleServer, oldVersion)
+	n.Run(4 * n.Config.MembershipLease)
+	joiner := n.AddPeer(config.RoleServer, oldVersion)
+	n.Run(n.Config.MembershipLease)
+	joiner.Crash()
+	sources := n.getServers()
+	stallCopies(sources...)
+	joiner.Start()
+	n.Run(8 * n.Config.MembershipLease) // the older a catch-up, the longer a repeat waits for other transfers
+	for _, content := range n.newContents(300) {
+		n.plant(content, []*simulation.Node{dying})
+	}
+	hasReplied := false
+	n.Observe = func(from, to identity.Endpoint, message wire.Message, _ []byte) {
+		_, isReply := message.(*wire.ReconcileReply)
+		hasReplied = hasReplied || isReply && from == dying.Endpoint && to == joiner.Endpoint
+	}
+	for _, server := range sources {
+		server.Faults.SetBehavior(faulty.Honest)
+	}
+	if !n.RunUntil(time.Minute, func() bool { return hasReplied }) {
+		t.Fatal("the joiner has started no copy from the source")
+	}
+	n.Run(time.Millisecond)
+	dying.Crash()
+	n.Run(3 * n.Config.MembershipLease)
+	start(founders[0])
+	if timeout := 3 * n.Config.MembershipLease; !n.WaitUntil(timeout, joiner.Peer.GetHolder(oldVersion).IsCaughtUp) {
+		t.Errorf("the joiner has not caught up %v after the awaited replica has returned", timeout)
+	}
+}
