@@ -157,29 +157,25 @@ func TestSourceThatDiesDuringACopyDelaysNoRepeat(t *testing.T) {
 	start(founders[1:]...)
 	dying := n.AddPeer(config.RoleServer, oldVersion)
 	n.Run(4 * n.Config.MembershipLease)
-	joiner := n.AddPeer(config.RoleServer, oldVersion)
-	n.Run(n.Config.MembershipLease)
-	joiner.Crash()
 	sources := n.getServers()
 	stallCopies(sources...)
-	joiner.Start()
+	joiner := n.AddPeer(config.RoleServer, oldVersion)
 	n.Run(8 * n.Config.MembershipLease) // the older a catch-up, the longer a repeat waits for other transfers
 	for _, content := range n.newContents(300) {
 		n.plant(content, []*simulation.Node{dying})
 	}
-	hasReplied := false
 	n.Observe = func(from, to identity.Endpoint, message wire.Message, _ []byte) {
-		_, isReply := message.(*wire.ReconcileReply)
-		hasReplied = hasReplied || isReply && from == dying.Endpoint && to == joiner.Endpoint
+		if request, isReconcile := message.(*wire.Reconcile); isReconcile && from == joiner.Endpoint && to == dying.Endpoint &&
+			request.Purpose == wire.PurposeCatchUp && slices.ContainsFunc(request.Parts, func(part wire.Part) bool { return part.IsListed }) {
+			dying.Crash()
+		}
 	}
 	for _, server := range sources {
 		server.Faults.SetBehavior(faulty.Honest)
 	}
-	if !n.RunUntil(time.Minute, func() bool { return hasReplied }) {
-		t.Fatal("the joiner has started no copy from the source")
+	if !n.RunUntil(time.Minute, func() bool { return dying.Peer == nil }) {
+		t.Fatal("the joiner has asked the source for no records")
 	}
-	n.Run(time.Millisecond)
-	dying.Crash()
 	n.Run(3 * n.Config.MembershipLease)
 	start(founders[0])
 	if timeout := 3 * n.Config.MembershipLease; !n.WaitUntil(timeout, joiner.Peer.GetHolder(oldVersion).IsCaughtUp) {
