@@ -44,6 +44,9 @@ func (m *Member) IsGrantedWithin(maxAge time.Duration) bool {
 	return m.IsLeased() && m.config.Host.Uptime()-m.renewal.successTime < maxAge
 }
 
+// IsWithinWriteGrace reports whether this process has held a lease within the last WriteGrace.
+func (m *Member) IsWithinWriteGrace() bool { return m.config.Host.Uptime() < m.leaseEnd+m.writeGrace }
+
 // SaveView runs done once the present view is durable, or its save has failed.
 func (m *Member) SaveView(done func()) {
 	v := m.state.view

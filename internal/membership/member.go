@@ -329,6 +329,6 @@ func (m *Member) GetConditionalKeys(s Snapshot) keyspace.Set {
 // is now durable. A successor that fences later will copy the write.
 func (m *Member) NewReceipt(s Snapshot, epoch view.Epoch) wire.Receipt {
 	isAcknowledged := m.isCurrent(s) && s.view.Epoch == epoch && m.fenceEpoch <= m.state.knownEpoch &&
-		m.config.Host.Uptime() < m.leaseEnd+m.writeGrace && m.counterState == counterAccepted
+		m.IsWithinWriteGrace() && m.counterState == counterAccepted
 	return wire.Receipt{IsAcknowledged: isAcknowledged, IsSettled: isAcknowledged && m.isSettled}
 }

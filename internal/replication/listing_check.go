@@ -13,8 +13,8 @@ import (
 // listingCheck limits which servers become holders of a provider's records. Readers ask only
 // listed servers, and a server that falls silent alone is presumed crashed. So a server takes new
 // records only while a recent grant, or a majority of its replicas, shows that it is listed and not
-// cut off alone. It renews the records that it holds unless the check shows its removal, because
-// the survivors of an outage cannot be told from the small side of a split.
+// cut off alone. It renews the records that it holds for WriteGrace longer, unless the check shows
+// its removal. A later renewal would outlast the hold of a split, which it cannot tell from an outage.
 type listingCheck struct {
 	// waiters is the writes that wait for the running check.
 	waiters   []func(isConfirmed bool)
@@ -32,6 +32,12 @@ func (h *Holder) isListingConfirmed() bool {
 	return h.Member.MayBeListed() && (h.Member.IsGrantedWithin(h.getMaxListingAge()) || h.Router.Uptime() < h.listingCheck.expiryTime)
 }
 
+func (h *Holder) mayRenewRecords() bool {
+	expiryTime := h.listingCheck.expiryTime
+	return h.Member.IsListedInNewestView() &&
+		(h.Member.IsWithinWriteGrace() || expiryTime > 0 && h.Router.Uptime() < expiryTime+h.Router.Network.WriteGrace)
+}
+
 func (h *Holder) newListingFailure() *wire.Failure {
 	return wire.NewFailure(wire.FailureRefused, "the server is not listed in keyspace %d, or reaches neither the coordinators nor a majority of its replicas", h.version)
 }
@@ -43,7 +49,7 @@ func (h *Holder) checkListing(send func(wire.Message), write, renew func()) {
 		switch {
 		case isConfirmed:
 			write()
-		case h.Member.IsListedInNewestView():
+		case h.mayRenewRecords():
 			renew()
 		default:
 			send(h.newListingFailure())

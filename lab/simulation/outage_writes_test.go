@@ -14,6 +14,8 @@ func shortenRecordLifetime(p *config.Parameters) {
 	p.RecordLifetime, p.ReannounceInterval = p.RecordLifetime/10, p.ReannounceInterval/10
 }
 
+func extendWriteGrace(p *config.Parameters) { p.WriteGrace = 2 * p.RecordLifetime }
+
 func TestMajorityOfReplicasTakesWritesWithoutCoordinators(t *testing.T) {
 	for _, crashedCount := range []int{6, 9} {
 		t.Run(fmt.Sprintf("%d crashed", crashedCount), func(t *testing.T) {
@@ -34,10 +36,18 @@ func TestMajorityOfReplicasTakesWritesWithoutCoordinators(t *testing.T) {
 }
 
 func TestRecordsAreRenewedOnEverySurvivorOfAnOutage(t *testing.T) {
-	for _, survivorCount := range []int{14, 10, 3, 1} {
+	for _, survivorCount := range []int{14, 11, 10, 3, 1} {
 		for _, isRestarted := range []bool{false, true} {
+			isMinority := survivorCount <= 10
+			if isMinority && isRestarted {
+				continue
+			}
 			t.Run(fmt.Sprintf("%d survivors, restarted %t", survivorCount, isRestarted), func(t *testing.T) {
-				n := newNetwork(t, 20, 20, shortenRecordLifetime)
+				n := newNetwork(t, 20, 20, shortenRecordLifetime, func(p *config.Parameters) {
+					if isMinority {
+						extendWriteGrace(p)
+					}
+				})
 				n.Run(2 * n.Config.MembershipLease)
 				contents := map[*simulation.Node][][]byte{n.oldClient: n.store(n.oldClient, 10), n.newClient: n.store(n.newClient, 40)}
 				n.Run(n.Config.RepairInterval)
@@ -61,6 +71,29 @@ func TestRecordsAreRenewedOnEverySurvivorOfAnOutage(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+func TestMinorityOfReplicasRenewsNothingAfterTheWriteGraceOrARestart(t *testing.T) {
+	for name, isRestarted := range map[string]bool{"after the write grace": false, "after a restart": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 20, 0, shortenRecordLifetime)
+			n.Run(2 * n.Config.MembershipLease)
+			content, servers := n.store(n.oldClient, 1)[0], n.getServers()
+			crash(servers[10:]...)
+			crash(n.Coordinators...)
+			if isRestarted {
+				crash(servers[:10]...)
+				start(servers[:10]...)
+			} else {
+				n.Run(n.Config.MembershipLease + n.Config.WriteGrace)
+			}
+			n.Run(n.Config.RecordLifetime + 2*n.Config.ClockTolerance)
+			n.expectOutcome(n.oldClient, content, lookup.Unavailable)
+			start(servers[10])
+			n.Run(n.Config.ReannounceInterval)
+			n.expectFound([][]byte{content}, n.oldClient, n.oldClient)
+		})
 	}
 }
 
@@ -88,7 +121,7 @@ func TestMinorityOfReplicasRenewsRecordsOfAStoreAndTakesNoNewOne(t *testing.T) {
 
 // The server that is cut off last cannot tell the split from an outage, and repair copies its renewals to the others.
 func TestRenewalOnServersThatAreCutOffOneByOneIsNotReportedMissing(t *testing.T) {
-	n := newNetwork(t, 24, 0, shortenRecordLifetime)
+	n := newNetwork(t, 24, 0, shortenRecordLifetime, extendWriteGrace)
 	content, provider := n.store(n.oldClient, 1)[0], n.oldClient
 	servers := n.getReplicas(oldVersion, content)[:3]
 	for index := range 2 {

@@ -263,13 +263,13 @@ func refuseRequestedSpreads(servers []*simulation.Node) {
 	}
 }
 
-func (n *network) expectKnownThinRecordMiss(bugNumber int, content []byte) {
+func (n *network) expectKnownThinRecordMiss(content []byte) {
 	n.t.Helper()
 	if count := len(n.GetHolders(oldVersion, content)); count < quorum.MinHolderCount {
 		n.t.Fatalf("the record has %d holders, expected at least %d", count, quorum.MinHolderCount)
 	}
 	result := n.oldClient.Find(content)
-	knownbug.ExpectFailure(n.t, bugNumber, func(t testing.TB) {
+	knownbug.ExpectFailure(n.t, 3, func(t testing.TB) {
 		if result.Outcome == lookup.NotFound {
 			t.Errorf("the lookup ended %s, expected %s or %s", result.Outcome, lookup.Found, lookup.Unavailable)
 		}
@@ -287,7 +287,7 @@ func TestRecordThatSpreadsAmongCutOffServersIsNotMissing(t *testing.T) {
 		n.Run(5 * n.Config.MembershipLease)
 	}
 	n.Run(n.Config.RepairInterval)
-	n.expectKnownThinRecordMiss(3, content)
+	n.expectKnownThinRecordMiss(content)
 }
 
 func TestRecordWrittenLateInASplitLongerThanTheHorizonIsNotMissing(t *testing.T) {
@@ -303,11 +303,15 @@ func TestRecordWrittenLateInASplitLongerThanTheHorizonIsNotMissing(t *testing.T)
 	n.expectNeverMissing(content, n.Config.GetHorizon())
 }
 
-// The holders cannot tell the split from an outage of the other servers, so they keep renewing the record.
+// The holders cannot tell the split from an outage of the other servers, but stop renewing in time for the end of the hold.
 func TestRecordRenewedOnThreeSuspectsBeyondTheHorizonIsNotMissing(t *testing.T) {
 	n := newNetwork(t, 24, 0, shortenRecordLifetime)
 	content, provider := n.store(n.newClient, 1)[0], n.newClient
 	n.Partition(append(n.getReplicas(oldVersion, content)[:3], provider))
-	n.Run(n.Config.GetHorizon() + 5*n.Config.MembershipLease)
-	n.expectKnownThinRecordMiss(2, content)
+	for end := n.Elapsed() + 2*n.Config.GetHorizon(); n.Elapsed() < end; n.Run(time.Second) {
+		if result := n.oldClient.Find(content); result.Outcome == lookup.NotFound && n.newClient.Find(content).Outcome == lookup.Found {
+			t.Fatalf("the record is %s at %v, but %s beyond the split", result.Outcome, n.Elapsed(), lookup.Found)
+		}
+	}
+	n.expectOutcome(n.oldClient, content, lookup.NotFound)
 }
