@@ -5,7 +5,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Bug | Subject | State |
 |---|---|---|
 | [1](bug-1-v1-writes-beyond-a-split.md) | a provider beyond a split wrote multihashes in new-only | fixed |
-| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | partly fixed; the rest shown impossible |
+| [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | fixed |
 | [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | partly fixed; the rest shown impossible or not reached |
 | [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | partly fixed; the rest shown impossible |
 | [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |

@@ -476,4 +476,6 @@ For [bug 2](bug-2-hold-ends-at-write-grace.md) and [bug 3](bug-3-staggered-split
 | The checker's cases of the stated exception | 3 holders cut off together | The same boundaries after a declared crash, since the miss is otherwise a violation. Three new cases test that rule. |
 | `TestShrinkSessionsEndWithTheirView` | delays the first `Reconcile` | the first with `NeedsSource`, since a requested spread precedes it |
 | `TestStaggeredLossOfThreeHoldersLosesNothing` | | The holders refuse requested spreads, which would hide a missing spread after the removal. |
+| `TestRecordsAreRenewedOnEverySurvivorOfAnOutage` | 10, 3 and 1 survivors renew for two lifetimes, beyond G and also after a restart | They do so with a G of two lifetimes. `TestMinorityOfReplicasRenewsNothingAfterTheWriteGraceOrARestart` demands the opposite beyond G and after a restart. 14 survivors are unchanged, and 11 are added. |
+| `TestRenewalOnServersThatAreCutOffOneByOneIsNotReportedMissing` | G of 20 s | G of two lifetimes, so that it still shows bug 3 |
 | `TestChurnIsNoSplit` | no spreads | A spread is confirmed in 500 ms. The bounds are the same. |
