@@ -158,10 +158,10 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 				})
 				return
 			}
-			if options.sendsOnlyLeases && !options.hasStoredClaims {
-				p.extendStoredSerials(w, b, finish)
+			if options.hasStoredClaims {
+				finish()
 			} else {
-				p.renewStoredClaims(w, b, finish)
+				p.renewStoredClaims(w, b, func() { p.extendStoredSerials(w, b, finish) })
 			}
 		})
 	})

@@ -10,7 +10,7 @@ import (
 
 // Each run without a catalog, and each announce after a withdrawal, gives an id a new serial
 // and so a new entry. Once its key is full, the provider renews one of the earlier entries
-// instead. Each refusal names an entry again, and storedSerials has it for writes of only leases.
+// instead. Each refusal names an entry again, and storedSerials has it for writes that get none.
 
 // namedClaim is a stored claim that is not yet verified, and the number of refusals that named it.
 type namedClaim struct {

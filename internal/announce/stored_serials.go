@@ -26,7 +26,7 @@ type storedSerial struct {
 	expiry int64
 }
 
-// storedSerials lets a write that sends only leases, which no server refuses for a full key, renew stored claims.
+// storedSerials lets a write renew stored claims that no refusal names: it sends only leases, or servers take no entries.
 type storedSerials map[itemKey]storedSerial
 
 func (s *storedSerials) Code(c *codec.Codec) {
@@ -62,8 +62,8 @@ func (s storedSerials) getUnexpired(now int64) *storedSerials {
 	return new(maps.Clone(s))
 }
 
-// extendStoredSerials follows w, which has sent only the leases of b. It sends leases of the
-// same expiry for the stored claims of its items. If that fails, those items are unconfirmed.
+// extendStoredSerials follows w, the write of b. It sends leases of the same expiry for the stored claims
+// of the unconfirmed items, or of all if w sent only leases. If that fails, those items are unconfirmed.
 func (p *Provider) extendStoredSerials(w *Write, b batch, done func()) {
 	extended := batch{leaseTime: b.leaseTime, replacementCount: maxLeaseReplacementCount}
 	var indexes []int
@@ -71,7 +71,7 @@ func (p *Provider) extendStoredSerials(w *Write, b batch, done func()) {
 	_, expiry := getExpiryRange(b.leases)
 	for index := 0; index < len(b.items) && len(p.storedSerials) > 0; index++ {
 		item := b.items[index]
-		if stored, exists := p.storedSerials[itemKey{w.Keyspace, item.Serial}]; exists {
+		if stored, exists := p.storedSerials[itemKey{w.Keyspace, item.Serial}]; exists && (w.sendsOnlyLeases || !w.placements[index].IsConfirmed) {
 			item.Serial, stored.expiry = stored.serial, expiry
 			p.storedSerials.add(stored)
 			extended.items, indexes, serials = append(extended.items, item), append(indexes, index), append(serials, item.Serial)
@@ -97,7 +97,7 @@ func (p *Provider) extendStoredSerials(w *Write, b batch, done func()) {
 			return
 		}
 		options := p.newLeaseOptions()
-		options.hasStoredClaims = true
+		options.hasStoredClaims, options.timeout = true, max(w.deadline-p.Router.Uptime(), 0)
 		p.startWrite(w.Keyspace, extended, options, placements, finish)
 	})
 }

@@ -122,3 +122,23 @@ func TestShortStreamDoesNotEndThePacingOfConversions(t *testing.T) {
 		t.Errorf("%d ids were stored and bridges converted %d, expected 1 and at most %d", progress.StoredCount, convertedCount, idCount/2)
 	}
 }
+
+func TestFullKeyIsRenewedOnTheSurvivorsOfAnOutage(t *testing.T) {
+	for _, restarts := range []bool{false, true} {
+		t.Run(map[bool]string{false: "running", true: "restarted"}[restarts], func(t *testing.T) {
+			n := newNetwork(t, 10, 0, useLifetime(2*time.Minute, 55*time.Second))
+			contents := n.storeInFullKey(0)
+			n.Run(2 * n.Config.MembershipLease)
+			crash(n.getServers()[4:]...)
+			if crash(n.Coordinators...); restarts {
+				n.oldClient.Crash()
+				n.oldClient.Start()
+			}
+			n.expectFindableFor(3*n.Config.RecordLifetime, contents)
+			n.withdraw(n.oldClient, contents)
+			if n.Run(n.Config.RecordLifetime + time.Second); n.getFindableExpiry(contents[0]).After(n.Now()) {
+				t.Error("the record outlasts its withdrawal by more than the lifetime")
+			}
+		})
+	}
+}
