@@ -10,6 +10,17 @@ const conversionDivisor = 6
 type conversionPacing struct {
 	// duration is that for the whole catalog, and endTime an uptime. It is 0 before the first chunk.
 	duration, endTime time.Duration
+	// delaySum is the time by which the pacing has postponed the fill.
+	delaySum time.Duration
+}
+
+// getMaxLapDuration returns the milliseconds for a lap. A fill shares one interval with its conversions.
+func (r *rotation) getMaxLapDuration() int64 {
+	interval := r.provider.timing.interval
+	if r.resendCount == 0 {
+		return interval
+	}
+	return interval - min(r.conversionPacing.delaySum.Milliseconds(), interval/conversionDivisor)
 }
 
 // convertChunk converts some ids. It runs done after the last ones or an error, and
@@ -36,7 +47,7 @@ func (r *rotation) convertChunk(c *converter, done func(error)) {
 			r.awaitConversions(c, done)
 		default:
 			r.cursorTime = max(r.cursorTime, p.getNow().Add(delay).UnixMilli()) // or the fill would begin late, with a burst
-			r.hasFailed, r.dueTime = false, 0
+			r.hasFailed, r.dueTime, pacing.delaySum = false, 0, pacing.delaySum+max(delay, p.Router.Uptime()-startTime)
 			r.timer.Schedule(max(startTime+delay-p.Router.Uptime(), 0))
 		}
 	})

@@ -263,7 +263,7 @@ func (r *rotation) seekPage(start uint64) {
 			r.seekPage(0)
 		case err != nil || !exists:
 			r.retryLater(err)
-		case !r.wait(r.getDueTime(&r.provider.timing, offset)):
+		case !r.wait(r.getDueTime(&r.provider.timing, offset, r.getMaxLapDuration())):
 			pageSize := maxPageSize
 			if r.isResending {
 				// A page can take longer than resendSlot, so the next one also has what became due meanwhile.
@@ -299,7 +299,7 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 	startTime := max(r.dueTime, now-(network.ReannounceInterval/freshDivisor).Milliseconds())
 	next := previous
 	next.advance(loaded.last, expiry)
-	slot := time.Duration(getFraction(loaded.first, loaded.last) * next.getLapDuration(&p.timing, startTime) * float64(time.Millisecond))
+	slot := time.Duration(getFraction(loaded.first, loaded.last) * next.getLapDuration(&p.timing, startTime, r.getMaxLapDuration()) * float64(time.Millisecond))
 	finish := func() {
 		r.advance(loaded.last, min(expiry, r.maxPageExpiry))
 		r.cursorTime = startTime + slot.Milliseconds()

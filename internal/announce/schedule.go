@@ -99,9 +99,9 @@ func (s *schedule) getEarliestExpiry() (earliest int64) {
 
 // getLapDuration returns the milliseconds for a lap at the lowest speed that,
 // from the cursor at startTime, passes every bucket by its deadline. It is 0 while
-// one is overdue.
-func (s *schedule) getLapDuration(t *timing, startTime int64) float64 {
-	duration := float64(t.interval)
+// one is overdue, and at most maxDuration.
+func (s *schedule) getLapDuration(t *timing, startTime, maxDuration int64) float64 {
+	duration := float64(maxDuration)
 	passedShare := getFraction(0, s.cursor<<bucketBitCount) // of the cursor's bucket
 	for step := range bucketCount {
 		deadline := s.getDeadline(t, s.expiries[(getBucket(s.cursor)+step)%bucketCount])
@@ -111,10 +111,10 @@ func (s *schedule) getLapDuration(t *timing, startTime int64) float64 {
 }
 
 // getDueTime returns when the next item, which is at offset, is due.
-func (s *schedule) getDueTime(t *timing, offset uint64) int64 {
-	lapDuration := float64(t.interval)
+func (s *schedule) getDueTime(t *timing, offset uint64, maxLapDuration int64) int64 {
+	lapDuration := float64(maxLapDuration)
 	if s.freshUntil != 0 { // all buckets have one deadline, at which no cursors must pile up
-		lapDuration = s.getLapDuration(t, s.cursorTime)
+		lapDuration = s.getLapDuration(t, s.cursorTime, maxLapDuration)
 	}
 	dueTime := s.cursorTime + int64(getFraction(s.cursor, offset)*lapDuration)
 	return min(dueTime, s.getDeadline(t, s.expiries[getBucket(offset)]))

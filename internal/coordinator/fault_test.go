@@ -66,6 +66,28 @@ func TestRestartOfAllAfterCompaction(t *testing.T) {
 	}
 }
 
+// In 2% to 3% of the restarts both survivors campaign at once, which costs one more election timeout.
+func TestFewRestartsWithBareMajorityHaveASplitVote(t *testing.T) {
+	const restartCount, maxSlowCount = 200, 16
+	t.Parallel()
+	slowCount := 0
+	for seed := range uint64(restartCount) {
+		c := newStoppedCluster(t, 1+seed, 3)
+		c.startAll()
+		c.addServers(3)
+		c.crash(0)
+		c.start(1)
+		c.start(2)
+		startTime := c.world.Elapsed()
+		if c.waitUntil(4*c.network.RenewInterval, "ready coordinators", c.isReady); c.world.Elapsed()-startTime > 2*c.network.RenewInterval {
+			slowCount++
+		}
+	}
+	if t.Logf("%d of %d restarts took over two renewal intervals", slowCount, restartCount); slowCount > maxSlowCount {
+		t.Errorf("expected at most %d", maxSlowCount)
+	}
+}
+
 func TestRestartWithBareMajority(t *testing.T) {
 	c := newCluster(t, 3, 3)
 	c.crash(0)

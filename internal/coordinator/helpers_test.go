@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"errors"
-	"io"
-	"log/slog"
 	"slices"
 	"testing"
 	"time"
@@ -42,8 +40,6 @@ type cluster struct {
 	// verified is the views whose certificates were checked.
 	verified map[view.ID]bool
 	operator *testServer
-	// leaderTerm is the latest term in which a coordinator has logged its election, or Raft's initial term.
-	leaderTerm uint64
 }
 
 // newStoppedCluster returns a cluster whose coordinators have not been started.
@@ -56,7 +52,6 @@ func newStoppedCluster(t testing.TB, seed uint64, count int) *cluster {
 		coordinators: make([]*Coordinator, count),
 		isolated:     map[identity.PeerID]bool{},
 		verified:     map[view.ID]bool{},
-		leaderTerm:   1,
 	}
 	for i := range count {
 		c.network.Coordinators = append(c.network.Coordinators, virtual.NewEndpoint(virtual.NewKey(i), i))
@@ -95,22 +90,12 @@ func (c *cluster) start(index int) {
 func (c *cluster) startWith(index int, hasLostHistory bool) {
 	c.t.Helper()
 	h := c.world.AddHost(c.network.Coordinators[index])
-	coordinator, err := New(h, Config{Network: c.network, Key: virtual.NewKey(index), Storage: c.storages[index], HasLostHistory: hasLostHistory, Governor: c.governor, Logger: c.newTermLogger()})
+	coordinator, err := New(h, Config{Network: c.network, Key: virtual.NewKey(index), Storage: c.storages[index], HasLostHistory: hasLostHistory, Governor: c.governor})
 	if err != nil {
 		c.t.Fatal(err)
 	}
 	h.SetHandler(coordinator)
 	c.hosts[index], c.coordinators[index] = h, coordinator
-}
-
-// newTermLogger returns a logger that only updates leaderTerm.
-func (c *cluster) newTermLogger() *slog.Logger {
-	return slog.New(slog.NewTextHandler(io.Discard, &slog.HandlerOptions{ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
-		if attribute.Key == "term" {
-			c.leaderTerm = max(c.leaderTerm, attribute.Value.Uint64())
-		}
-		return attribute
-	}}))
 }
 
 func (c *cluster) crash(index int) {
@@ -145,18 +130,14 @@ func (c *cluster) assertNever(duration time.Duration, description string, condit
 	}
 }
 
-// waitUntilReady waits for a leader and for every running coordinator to vote. That may take two
-// renewal intervals, and one election timeout more for each of up to two split votes.
+// waitUntilReady waits for a leader and for every running coordinator to vote.
 func (c *cluster) waitUntilReady() {
 	c.t.Helper()
-	startTime, startTerm := c.world.Elapsed(), c.leaderTerm
-	c.waitUntil(4*c.network.RenewInterval, "ready coordinators", func() bool {
-		return c.hasLeader() && !slices.ContainsFunc(c.coordinators, func(other *Coordinator) bool { return other != nil && !other.GetStatus().IsReady })
-	})
-	splitVoteCount := max(c.leaderTerm-startTerm, 1) - 1
-	if duration, maxDuration := c.world.Elapsed()-startTime, time.Duration(2+splitVoteCount)*c.network.RenewInterval; duration > maxDuration {
-		c.t.Fatalf("the coordinators were ready after %v and %d split votes, expected at most %v", duration, splitVoteCount, maxDuration)
-	}
+	c.waitUntil(2*c.network.RenewInterval, "ready coordinators", c.isReady)
+}
+
+func (c *cluster) isReady() bool {
+	return c.hasLeader() && !slices.ContainsFunc(c.coordinators, func(other *Coordinator) bool { return other != nil && !other.GetStatus().IsReady })
 }
 
 func (c *cluster) getLeaderIndex() int {

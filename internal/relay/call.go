@@ -15,6 +15,8 @@ const (
 	// maxRelayCount is the relays that one call tries. With 15% of the links
 	// broken, each fails in 15% to 28% of the cases.
 	maxRelayCount = 4
+	// maxTurnCount is the attempts through other coordinators that a call to a coordinator makes in addition.
+	maxTurnCount = 2
 	// handlingDivisor gives the share of a timeout that a handler may take before its route is tested.
 	handlingDivisor = 6
 	// stallDivisor gives the share of a timeout after which no queue explains the silence of an admitted read.
@@ -258,7 +260,7 @@ func (c *call) tryNewPath() {
 		c.send(direct, c.getRemaining(), false)
 	}
 	r, hasRoute := c.routes.Peek(c.to)
-	if hasRoute && c.Uptime() < r.retryTime || c.newRelayCount == maxRelayCount {
+	if hasRoute && c.Uptime() < r.retryTime || c.newRelayCount >= maxRelayCount+c.countTurns(c.paths) {
 		return
 	}
 	if query, isQuery := c.request.(*wire.Query); isQuery && !c.isListed(c.to) {

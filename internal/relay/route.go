@@ -120,6 +120,16 @@ func (h *Host) canRelay(target identity.Endpoint) bool {
 	return h.isCoordinator(target.ID) || h.Topology != nil && len(h.Topology.ListRelays(target, false, h.random)) > 0
 }
 
+// countTurns returns the coordinators among relays, up to maxTurnCount.
+func (h *Host) countTurns(relays []identity.Endpoint) (count int) {
+	for _, relay := range relays {
+		if h.isCoordinator(relay.ID) {
+			count++
+		}
+	}
+	return min(count, maxTurnCount)
+}
+
 // selectRelay returns about the nearest candidate that is not among tried.
 func (h *Host) selectRelay(target identity.Endpoint, tried []identity.Endpoint) (best Candidate, isFound bool) {
 	var candidates []Candidate
@@ -130,7 +140,7 @@ func (h *Host) selectRelay(target identity.Endpoint, tried []identity.Endpoint) 
 	r, hasRoute := h.routes.Peek(target)
 	if isCoordinator { // they have little time to spare, but are all that a new network has
 		cost := h.network.RenewInterval / 8
-		if hasRoute && len(r.triedRelays) > 0 && !h.isCoordinator(r.triedRelays[len(r.triedRelays)-1]) {
+		if h.countTurns(tried) < maxTurnCount && hasRoute && len(r.triedRelays) > 0 && !h.isCoordinator(r.triedRelays[len(r.triedRelays)-1]) {
 			cost = -SharedHostCost // they take turns with the servers, which the target may be cut off from
 		}
 		for _, coordinator := range h.network.Coordinators {

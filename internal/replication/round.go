@@ -147,8 +147,8 @@ func (r *round) addComparison(s *session, summaries *summary.Reader, d differenc
 	if deficit < 0 || !s.canPull {
 		deficit = 0
 	}
-	// The server has sent no points. Pulling all its records costs less than listing the local ones.
-	if !s.canPush && isSparse(d.remote.Count, localCount) && d.remote.Count <= pageSize {
+	// The server has sent no points, or its short IDs have collided. Pulling all its records costs less than listing the local ones.
+	if !s.canPush && (isSparse(d.remote.Count, localCount) || d.needsFullList && d.remote.Count <= localCount/sparseFactor) && d.remote.Count <= pageSize {
 		r.addList(d, nil, s.local.cutoff)
 		r.deficit, r.listedDeficit = r.deficit+d.remote.Count/sparseFactor, r.listedDeficit+d.remote.Count
 		return nil

@@ -32,7 +32,9 @@ type silence struct {
 	sendTime, probeTime time.Duration
 	// lastServer has sent the last reply. It is zero once it has been probed.
 	lastServer identity.Endpoint
-	timer      *host.Timer
+	// drawCount counts the servers that probeOtherServer has drawn since the last reply.
+	drawCount int
+	timer     *host.Timer
 }
 
 type heldQuery struct {
@@ -77,10 +79,16 @@ func (r *Router) isSilent() bool {
 
 // probeOtherServer tests whether only the servers asked so far are silent, as in a split or
 // when a whole replica set is down. It tries the last server that replied, then random ones.
+// Every other one is from the half of the keyspace that the newest held query is not about.
 func (r *Router) probeOtherServer() {
-	server := r.silence.lastServer
-	if r.silence.lastServer = (identity.Endpoint{}); !server.Address.IsValid() {
-		target := keyspace.NewRandomPosition(r.Random(), keyspace.Prefix{})
+	s := &r.silence
+	server := s.lastServer
+	if s.lastServer = (identity.Endpoint{}); !server.Address.IsValid() {
+		var prefix keyspace.Prefix
+		if s.drawCount++; s.drawCount%2 == 1 && len(s.held) > 0 {
+			prefix = keyspace.NewPrefix(s.held[len(s.held)-1].query.Prefix.First().FlipBit(0), 1)
+		}
+		target := keyspace.NewRandomPosition(r.Random(), prefix)
 		entries := r.getSpace(keyspace.BaseVersion).table.findClosest(target, 1, (*entry).isResponsive)
 		if len(entries) == 0 {
 			return
@@ -92,7 +100,7 @@ func (r *Router) probeOtherServer() {
 
 // endSilence follows a reply or a refusal of server, which is not this peer.
 func (r *Router) endSilence(server identity.Endpoint) {
-	if r.silence.hasStarted, r.silence.lastServer = false, server; len(r.silence.held) > 0 {
+	if r.silence.hasStarted, r.silence.lastServer, r.silence.drawCount = false, server, 0; len(r.silence.held) > 0 {
 		r.silence.timer.Schedule(0)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -115,6 +116,15 @@ func TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort(t *testing.T) {
 	}
 }
 
+// About 5% of the messages wait behind the initial window, so this limit is near the result.
+func TestInitialWindowDelaysFewMessagesOfAVerySlowLink(t *testing.T) {
+	const bytesPerSecond, maxQueueDelay = 125_000, 150 * time.Millisecond
+	_, delays := newNetwork(t, 8, 0, useProductionLifetime).announceOverLink(bytesPerSecond, 0, 0)
+	if queueDelay := delays[len(delays)*95/100]; queueDelay > maxQueueDelay {
+		t.Errorf("the 95th percentile of the queueing delay is %v, expected at most %v", queueDelay, maxQueueDelay)
+	}
+}
+
 // Readers choose their prefixes by a server's mean density, so no part of its range may fill first.
 func TestProvidersBeginAtDifferentKeys(t *testing.T) {
 	const announceCount = 8
@@ -140,19 +150,24 @@ func TestProvidersBeginAtDifferentKeys(t *testing.T) {
 }
 
 // The window follows random delays, so the rate of one announce varies by about a fifth.
+// The limit applies to the mean and to all seeds but one, which must reach half of it.
 func TestJitterIsNotTakenForAQueue(t *testing.T) {
-	const seedCount, minMeanRate = 8, 1_000_000
+	const seedCount, minRate = 8, 1_000_000
 	t.Parallel()
+	var rates []int
 	rateSum := 0
 	for seed := range uint64(seedCount) {
 		rate, _ := newSeededNetwork(t, 1+seed, 20, 0).announceOverLink(100_000_000, 50*time.Millisecond, 0)
-		if rateSum += rate; rate < minMeanRate/2 {
-			t.Errorf("with seed %d the announce sent %d B/s, expected at least %d", 1+seed, rate, minMeanRate/2)
+		rates, rateSum = append(rates, rate), rateSum+rate
+	}
+	if sorted := slices.Sorted(slices.Values(rates)); sorted[0] < minRate/2 || sorted[1] < minRate || rateSum/seedCount < minRate {
+		t.Fatalf("the announces sent %v B/s, expected %d for the mean and for all but one, and half of it for that one", rates, minRate)
+	}
+	knownbug.AllowFailure(t, 26, func(t testing.TB) {
+		if slices.Min(rates) < minRate {
+			t.Errorf("the announces sent %v B/s, expected at least %d each", rates, minRate)
 		}
-	}
-	if meanRate := rateSum / seedCount; meanRate < minMeanRate {
-		t.Errorf("the announces sent a mean of %d B/s, expected at least %d", meanRate, minMeanRate)
-	}
+	})
 }
 
 func TestLongerRouteIsNotTakenForAQueue(t *testing.T) {

@@ -170,7 +170,11 @@ func TestSilentRegionOfHoldersBlocksNoOtherRecordOfAnOldProvider(t *testing.T) {
 
 // A page takes three round trips of 600 ms, which is longer than its share of the interval.
 func TestNewKeyspaceIsFilledWithinOneIntervalOverSlowLinks(t *testing.T) {
-	n := newNetwork(t, 8, 8, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 10*time.Minute, time.Minute })
+	runWithSeeds(t, []uint64{1, 3}, checkFillOverSlowLinks)
+}
+
+func checkFillOverSlowLinks(t *testing.T, seed uint64) {
+	n := newSeededNetwork(t, seed, 8, 8, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 10*time.Minute, time.Minute })
 	for range 4 { // so that adoption reaches the gate
 		n.AddPeer(config.RoleClient, newVersion)
 	}

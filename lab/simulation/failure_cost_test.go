@@ -80,7 +80,7 @@ func (n *network) measureFailingLookups(deadCount int, isSteppedBack bool) (cost
 const maxOtherRelayCount = keyspace.ReplicaCount
 
 // The relayed attempts depend on which dead servers a reader draws, so the limits apply to
-// the mean of several networks. One of them may exceed a limit by half a calm lookup.
+// seed 1 and to the mean of several seeds. Another seed may exceed a limit by half a calm lookup.
 func TestFailingLookupCostsAFewCalmOnes(t *testing.T) {
 	const seedCount = 4
 	for name, fault := range map[string]struct {
@@ -97,8 +97,8 @@ func TestFailingLookupCostsAFewCalmOnes(t *testing.T) {
 				var means [2]lookupCost
 				for seed := range uint64(seedCount) {
 					for index, cost := range newSeededNetwork(t, 1+seed, 60, 60).measureFailingLookups(fault.deadCount, isSteppedBack) {
-						if !isWithinLimits(cost, 0.5) {
-							t.Errorf("with seed %d, the cost of reader %d is %+v, expected it within half a calm lookup of %+v", 1+seed, index, cost, fault)
+						if margin := min(float64(seed), 0.5); !isWithinLimits(cost, margin) {
+							t.Errorf("with seed %d, the cost of reader %d is %+v, expected it within %v calm lookups of %+v", 1+seed, index, cost, margin, fault)
 						}
 						means[index].calmCount += cost.calmCount / seedCount
 						means[index].count += cost.count / seedCount

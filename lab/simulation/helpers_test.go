@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -57,6 +58,17 @@ func newSeededNetwork(t *testing.T, seed uint64, serverCount, upgradedCount int,
 	n.oldClient, n.newClient = n.AddPeer(config.RoleClient, oldVersion), n.AddPeer(config.RoleClient, newVersion)
 	n.waitUntilReady()
 	return n
+}
+
+// runWithSeeds runs test in a parallel subtest for each of seeds.
+func runWithSeeds(t *testing.T, seeds []uint64, test func(t *testing.T, seed uint64)) {
+	t.Parallel()
+	for _, seed := range seeds {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			test(t, seed)
+		})
+	}
 }
 
 func (n *network) waitUntilReady() {

@@ -139,7 +139,12 @@ func TestRestartSendsNoWholeView(t *testing.T) {
 }
 
 func TestGracefulStopOfAWholeReplicaSetLosesNothing(t *testing.T) {
-	n := newSettledNetwork(t, 44)
+	runWithSeeds(t, []uint64{1, 2, 4}, checkGracefulStopOfAReplicaSet)
+}
+
+func checkGracefulStopOfAReplicaSet(t *testing.T, seed uint64) {
+	n := newSeededNetwork(t, seed, 44, 0, useProductionTimers)
+	n.Run(2 * n.Config.MembershipLease)
 	contents, provider := n.storeAndExit(oldVersion, 1)
 	n.stop(n.getReplicas(oldVersion, contents[0])...)
 	n.expectFound(contents, provider)

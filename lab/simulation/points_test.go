@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -23,8 +24,21 @@ func (n *network) plantAtReplicas(count int, keys map[*simulation.Node]keyspace.
 
 // A server restarts. Its stand-ins have a few of the common records, and some that no other server has.
 func TestStandInsSendOnlyTheRecordsThatOthersLack(t *testing.T) {
+	newSettledNetwork(t, 21).restartServerWithStandIns()(t)
+}
+
+// With this seed, a repair and a handoff find at the same time that a replica lacks a record, and both send it.
+func TestSimultaneousSessionsSendARecordOnce(t *testing.T) {
+	t.Parallel()
+	n := newSeededNetwork(t, 3, 21, 0, useProductionTimers)
+	n.Run(2 * n.Config.MembershipLease)
+	knownbug.AllowFailure(t, 26, n.restartServerWithStandIns())
+}
+
+// restartServerWithStandIns checks that the stand-ins' records spread, and returns the assertion about the records sent.
+func (n *network) restartServerWithStandIns() (assertRecordCount func(testing.TB)) {
 	const commonCount, sharedCount, uniqueCount = 30_000, 200, 4
-	n := newSettledNetwork(t, 21)
+	t := n.t
 	servers := n.getServers()
 	keys := map[*simulation.Node]keyspace.Set{}
 	n.plantAtReplicas(commonCount, keys)
@@ -51,7 +65,9 @@ func TestStandInsSendOnlyTheRecordsThatOthersLack(t *testing.T) {
 			t.Errorf("%d replicas have a record of a stand-in, expected at least 3", holderCount)
 		}
 	}
-	if count.recordCount > uniqueCount*keyspace.ReplicaCount {
-		t.Errorf("servers sent each other %d records, expected at most %d", count.recordCount, uniqueCount*keyspace.ReplicaCount)
+	return func(t testing.TB) {
+		if count.recordCount > uniqueCount*keyspace.ReplicaCount {
+			t.Errorf("servers sent each other %d records, expected at most %d", count.recordCount, uniqueCount*keyspace.ReplicaCount)
+		}
 	}
 }

@@ -13,7 +13,11 @@ import (
 )
 
 func TestBrokenLinksCostNoAnswerAndNoLease(t *testing.T) {
-	n := newNetwork(t, 30, 30)
+	runWithSeeds(t, []uint64{1, 2, 11}, checkBrokenLinks)
+}
+
+func checkBrokenLinks(t *testing.T, seed uint64) {
+	n := newSeededNetwork(t, seed, 30, 30)
 	incumbent := n.getServers()[0]
 	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
 		isCut := from != to && from.ID[0]^to.ID[0] < 38 // 15% of the pairs

@@ -192,9 +192,14 @@ func delayReconcile(source *simulation.Node) {
 	replaceReconcile(source, func(_ *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply { return reply })
 }
 
+// With seed 3, a short ID of the source collides with one of the joiner.
 func TestCopyFromANearlyEmptySourceListsNoRecords(t *testing.T) {
+	runWithSeeds(t, []uint64{1, 3}, checkCopyFromANearlyEmptySource)
+}
+
+func checkCopyFromANearlyEmptySource(t *testing.T, seed uint64) {
 	const commonCount, uniqueCount = 1000, 10
-	n := newNetwork(t, 10, 0, disableRepair)
+	n := newSeededNetwork(t, seed, 10, 0, disableRepair)
 	n.Run(2 * n.Config.MembershipLease) // past the first repair round
 	servers := n.getServers()
 	n.plantMany(uniqueCount, servers[:1])
