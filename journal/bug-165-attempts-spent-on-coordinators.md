@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** Up to 2 attempts through coordinators come in addition to the 4. Allowing only one of the 4 had been tried first, and 3 of 48 seeds still failed.
 
-**Tests.** `TestAttemptsThroughCoordinatorsCostNoAttemptThroughAServer`, and seeds 2 and 11 of `TestBrokenLinksCostNoAnswerAndNoLease`, fail without the fix. With it, no lease lapsed in 200 seeds.
+**Tests.** `TestAttemptsThroughCoordinatorsCostNoAttemptThroughAServer`, and seeds 2 and 11 of `TestBrokenLinksCostNoAnswerAndNoLease`, fail without the fix. With it, no lease lapsed in 64 seeds.
 
 **Cost.** A search for a crashed coordinator makes up to 6 attempts instead of 4, within the same budget.

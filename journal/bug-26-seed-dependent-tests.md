@@ -1,6 +1,6 @@
 # Bug 26: tests that failed when random draws shifted
 
-State: partly fixed; the rest not reached
+State: partly fixed; the rest tried and failed
 
 **Found by** a model's review of the journal and the documents.
 
@@ -12,10 +12,10 @@ Each test was run with other seeds of the simulated cluster. [Test changes](test
 | `TestSplitCostsNoLookupOfAReachableRegion` | 2 of 16 | the product, and one seed without a second region | that seed has its own test |
 | `TestProviderOfALaggingServerHidesIDsOnceTheStatusSaysNewOnly` | 1 of 8 | its set-up | 12 of 12 pass |
 | `TestBusyServersGetEachEntryAboutOnce` | 3 of 40 | its mock server | 40 of 40 pass, in 9.95 to 11.8 s against 12.5 s |
-| `TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort` | 5 of 40 | a percentile at the edge of the start | 40 of 40 pass, with at most 111 ms against 150 ms |
-| `TestRestartWithBareMajority` | 9 of 400 | a split vote | the limit allows for it |
-| `TestJitterIsNotTakenForAQueue` | 4 of 40 | one sample of a random rate | the mean of 8 seeds |
-| `TestFailingLookupCostsAFewCalmOnes` | 4 of 8; later 2 of 50 | its count; one sample of a random cost | the mean of 4 seeds |
+| `TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort` | 5 of 40 | a percentile at the edge of the start | after the start, at most 111 ms in 40 seeds against 150 ms; the percentile has its own test |
+| `TestRestartWithBareMajority` | 9 of 400 | a split vote | the same limit, and a test of the share of split votes |
+| `TestJitterIsNotTakenForAQueue` | 4 of 40 | one sample of a random rate | 7 of 8 seeds, and their mean |
+| `TestFailingLookupCostsAFewCalmOnes` | 4 of 8; later 2 of 50 | its count; one sample of a random cost | seed 1, and the mean of 4 seeds |
 
 **The silent region.** After a timeout, a provider drew its next bridges from the whole keyspace, and could draw the silent region until the call ended. It now draws them from the other half.
 
@@ -33,15 +33,23 @@ Each test was run with other seeds of the simulated cluster. [Test changes](test
 
 **The failing lookup.** The test counted every `Relay` of the reader, including those of heartbeats and of requests for seeds. It also counted a lookup's relayed attempt three times, where [its figures](admission.md) say twice. The corrected count depends on which dead servers the reader draws: with dead replicas, a new reader sent up to 3.77 times the requests of a calm lookup, against a limit of 3.75, and usually about 3.3.
 
-**What is left.** All of `lab/simulation` was then run with seeds 2 and 3, which failed five more tests. They are unchanged, and pass with their own seed. None gave a wrong answer or lost a record, and other seeds would probably show more.
+All of `lab/simulation` was then run with seeds 2 and 3, which failed five more tests. None gave a wrong answer or lost a record. Four were faults of the product, and those tests now run their failing seeds too.
 
 | Test | Failed | Cause |
 |---|---|---|
-| `TestBrokenLinksCostNoAnswerAndNoLease` | 4 of 24 | The product. A server that is cut off from every coordinator spends 2 of a call's 4 relayed attempts on [other coordinators](bug-75-leader-cut-from-servers.md), and its lease lapses if the other 2 meet cut links. With one such attempt a call, 3 of 48 seeds still failed, so that change was not kept. |
-| `TestGracefulStopOfAWholeReplicaSetLosesNothing` | 3 of 24 | The product. After 20 of 44 servers stop at once, a client asks the stopped contacts near the key, one at a time and with growing delays, and reaches no running one within 10 s. The lookup is `UNAVAILABLE`; in the traced run the next one was `FOUND`. |
-| `TestNewKeyspaceIsFilledWithinOneIntervalOverSlowLinks` | 2 of 24 | The fill begins 10 to 15 s after the step and takes about its interval of 60 s, against a limit of 75 s. That delay was not traced. |
-| `TestStandInsSendOnlyTheRecordsThatOthersLack` | 2 of 16 | Up to 84 records against 80; not traced. |
-| `TestCopyFromANearlyEmptySourceListsNoRecords` | 1 of 16 | 123 records were listed instead of 0; not traced. |
+| `TestBrokenLinksCostNoAnswerAndNoLease` | 4 of 24 | [bug 165](bug-165-attempts-spent-on-coordinators.md) |
+| `TestGracefulStopOfAWholeReplicaSetLosesNothing` | 3 of 24 | [bug 166](bug-166-probes-among-stopped-replicas.md) |
+| `TestNewKeyspaceIsFilledWithinOneIntervalOverSlowLinks` | 2 of 24 | [bug 167](bug-167-fill-after-paced-conversions.md) |
+| `TestCopyFromANearlyEmptySourceListsNoRecords` | 1 of 16 | [bug 172](bug-172-collision-lists-a-range.md) |
+| `TestStandInsSendOnlyTheRecordsThatOthersLack` | 2 of 16 | simultaneous sessions |
 
-- A rolling restart misses its target of 1% of the stored bytes. It now sends [3.6%](restart-bytes.md#after-the-fixes-of-losses), and `TestBytesMoved` fails from 4%. That test takes minutes, so it needs its flag.
+## What is left
+
+All of it concerns bytes and rates. Other seeds would probably fail more tests.
+
+- **Simultaneous sessions.** The returning server's repair and a stand-in's handoff can find at the same time that a replica lacks a record, and both send it: up to 84 records, where 80 allows no duplicate. A later handoff only moves the overlap. With 1 s more, 1 of 24 seeds failed, and with 3 s more, 2 of 48. A random 1.5 to 4.5 s passed 32, but rules out no overlap either. None was kept. `TestSimultaneousSessionsSendARecordOnce` has a failing seed.
+- **The jitter.** Seed 1 now reaches 0.89 MB/s, which `TestJitterIsNotTakenForAQueue` reports as an expected failure. A jitter estimate of up to 7 ms instead of 5 left 2 of 16 seeds below 1 MB/s, against 1 of 16, and was not kept.
+- **A rolling restart** [misses its target](../docs/performance.md#data-movement). [Its bytes](restart-bytes.md) has the attempts. `TestBytesMoved` takes minutes, so it needs its flag.
+- **Limits near a random result.** The bare majority, the failing lookup and the slow link's percentile keep their original limits for seed 1, so a shift of the draws can still fail them. No test can both reject every run that these limits reject and pass with every seed.
+- In 4 of 200 seeds, `TestBrokenLinksCostNoAnswerAndNoLease` cuts a joiner off from all three coordinators. That [needs a bootstrap server](../docs/transport.md), which its set-up lacks.
 - `flash-crowd.json`, which needs 8 idle cores, and `test/e2e` on 2 cores were not examined.

@@ -29,7 +29,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [23](bug-23-ipfs-interfaces.md) | a failed lookup looks like no providers in IPFS interfaces | partly fixed; the rest shown impossible |
 | [24](bug-24-incomplete-found.md) | FOUND can omit a provider | partly fixed; the rest shown impossible |
 | [25](bug-25-stricter-models.md) | the models were stricter than the product | fixed |
-| [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed; the rest not reached |
+| [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed; the rest tried and failed |
 | [27](bug-27-miss-after-stored.md) | lookups on separate machines missed just after STORED | tried and failed |
 | [28](bug-28-checker-excuses.md) | the checker excuses misses that the brief forbids | partly fixed |
 | [29](bug-29-eased-scenarios.md) | scenarios were eased after they failed | partly fixed; the rest tried and failed |
@@ -168,3 +168,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [162](bug-162-requests-after-their-deadline.md) | a resumed provider sent expired requests, with multihashes, in new-only | fixed |
 | [163](bug-163-former-machine-of-a-single-coordinator.md) | the former machine of a single coordinator led a second history | fixed |
 | [164](bug-164-stale-copy-of-one-of-two.md) | an outdated copy of one of two coordinators ended all elections | fixed |
+| [165](bug-165-attempts-spent-on-coordinators.md) | a server that was cut off from all coordinators lost its lease | fixed |
+| [166](bug-166-probes-among-stopped-replicas.md) | a lookup was unavailable just after its replica set had stopped | fixed |
+| [167](bug-167-fill-after-paced-conversions.md) | an old provider took more than an interval to fill v2 | fixed |
+| [172](bug-172-collision-lists-a-range.md) | a collision of short IDs made a joiner list a whole range | fixed |
