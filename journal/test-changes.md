@@ -450,7 +450,7 @@ A model that wrote none of these compared each with the test that it replaced.
 | Test | Original | Replacement | As strict? |
 |---|---|---|---|
 | `TestBusyServersGetEachEntryAboutOnce` | 12.5 s; a write's duration counted as a wait | 12.5 s; the same rate, on the disk. It fails with twice the retry delay for older waiters. | Yes. The rate, the refusals and the limits are the same, and the mock reports a wait as a real server does. |
-| `TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort` | 150 ms for 95% of all messages | 150 ms for 99% of those after 4.2 s. It fails with three times the smallest window. | **No.** It ignored the start, so a larger initial window could pass. `TestInitialWindowDelaysFewMessagesOfAVerySlowLink` restores the original limit and seed: 4.2% of the messages are late. |
+| `TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort` | 150 ms for 95% of all messages | 150 ms for 99% of those after 4.2 s. It fails with three times the smallest window. | **No.** It ignored the start, so a larger initial window could pass. `TestInitialWindowDelaysFewMessagesOfAVerySlowLink` applies the original limit to all messages of seeds 1 to 16 together, and fails with an initial window of 320 KiB. Seed 1 alone now misses it, with 5.2% of its messages late, so the original assertion is an expected failure. |
 | `TestJitterIsNotTakenForAQueue` | 1 MB/s with seed 1 | 1 MB/s for the mean of seeds 1 to 8, and half of it for each. It fails with a jitter estimate of at most 3 ms. | **No.** Most seeds could miss the limit, and seed 1 does, at 0.89 MB/s. Now 7 of the 8 must reach it too, which fails more often than one seed would once 5% of all seeds miss it. The original assertion is an expected failure. |
 | `TestFailingLookupCostsAFewCalmOnes` | its limits with seed 1 | the same for the mean of seeds 1 to 4, and half a calm lookup more for each | **No.** Seed 1 had that margin too. It has none again. |
 | `waitUntilReady` of the coordinator's tests | 2 s | 1 s more for each of up to two further terms | **No.** It excused terms that had a leader, and a split vote in every election. The tests are deterministic and pass within 2 s, so that is restored. `TestFewRestartsWithBareMajorityHaveASplitVote` allows 16 slow restarts in 200 seeds, and has 6. |

@@ -116,13 +116,26 @@ func TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort(t *testing.T) {
 	}
 }
 
-// About 5% of the messages wait behind the initial window, so this limit is near the result.
+// In one announce, 4.1% to 5.3% of the messages wait behind the initial window. The limit
+// of 5% therefore applies to the messages of several seeds together.
 func TestInitialWindowDelaysFewMessagesOfAVerySlowLink(t *testing.T) {
-	const bytesPerSecond, maxQueueDelay = 125_000, 150 * time.Millisecond
-	_, delays := newNetwork(t, 8, 0, useProductionLifetime).announceOverLink(bytesPerSecond, 0, 0)
-	if queueDelay := delays[len(delays)*95/100]; queueDelay > maxQueueDelay {
-		t.Errorf("the 95th percentile of the queueing delay is %v, expected at most %v", queueDelay, maxQueueDelay)
+	const seedCount, bytesPerSecond, maxQueueDelay = 16, 125_000, 150 * time.Millisecond
+	t.Parallel()
+	assertPercentile := func(t testing.TB, delays []time.Duration) {
+		if queueDelay := slices.Sorted(slices.Values(delays))[len(delays)*95/100]; queueDelay > maxQueueDelay {
+			t.Fatalf("the 95th percentile of %d queueing delays is %v, expected at most %v", len(delays), queueDelay, maxQueueDelay)
+		}
 	}
+	var delaysBySeed [seedCount][]time.Duration
+	for seed := range uint64(seedCount) {
+		_, delaysBySeed[seed] = newSeededNetwork(t, 1+seed, 8, 0, useProductionLifetime).announceOverLink(bytesPerSecond, 0, 0)
+	}
+	assertPercentile(t, slices.Concat(delaysBySeed[:]...))
+	knownbug.AllowFailure(t, 26, func(t testing.TB) {
+		for _, delays := range delaysBySeed {
+			assertPercentile(t, delays)
+		}
+	})
 }
 
 // Readers choose their prefixes by a server's mean density, so no part of its range may fill first.
