@@ -24,6 +24,9 @@ const (
 type cell struct {
 	indexes []int
 	digest  wire.CellDigest
+	// partialDigest omits the records at fullKeyIndexes, which holders have under other serials.
+	partialDigest  wire.CellDigest
+	fullKeyIndexes []int
 	tally
 	isConfirmed bool
 }
@@ -59,6 +62,9 @@ type regionAttempt struct {
 	hasDifference  bool
 	// isLong means that the records for some server have waited for its reply to earlier ones.
 	isLong bool
+	// hasTransferTimedOut means that the write's transferDeadline has ended the attempt.
+	hasTransferTimedOut bool
+	cancelTransferTimer func()
 }
 
 // divide fills shares for serverCount servers. It may run outside the host's callbacks.
@@ -74,13 +80,20 @@ func (a *regionAttempt) divide(serverCount int) {
 		r := &a.write.Records[index]
 		number := finder.Find(&r.Position)
 		if number == len(cells) {
-			cells = append(cells, &cell{digest: wire.CellDigest{Cell: finder.Cells[number].ID}})
+			empty := wire.CellDigest{Cell: finder.Cells[number].ID}
+			cells = append(cells, &cell{digest: empty, partialDigest: empty})
 			for _, i := range finder.Cells[number].Replicas {
 				a.shares[i] = append(a.shares[i], cells[number])
 			}
 		}
-		if cells[number].indexes = append(cells[number].indexes, index); a.leases != nil {
-			cells[number].digest.Add(r.Position, r.Entry.Claim.Serial)
+		c := cells[number]
+		if c.indexes = append(c.indexes, index); a.leases == nil {
+			continue
+		}
+		if c.digest.Add(r.Position, r.Entry.Claim.Serial); a.write.hasFullKey[index] {
+			c.fullKeyIndexes = append(c.fullKeyIndexes, index)
+		} else if len(a.write.hasFullKey) > 0 {
+			c.partialDigest.Add(r.Position, r.Entry.Claim.Serial)
 		}
 	}
 	a.unconfirmedCount = len(cells)
@@ -90,6 +103,7 @@ func (a *regionAttempt) divide(serverCount int) {
 func (a *regionAttempt) start(servers []identity.Endpoint, spread time.Duration) {
 	a.startTime, a.timer, a.onReply = a.router.Uptime(), host.NewTimer(a.router, a.finish), a.stopIfSuperseded
 	a.refusalCounts = map[int]int{}
+	a.startTransferTimer()
 	var asked []int
 	var skipped []identity.Endpoint
 	for i, share := range a.shares {
@@ -120,12 +134,22 @@ func (a *regionAttempt) start(servers []identity.Endpoint, spread time.Duration)
 	}
 }
 
+func (a *regionAttempt) startTransferTimer() {
+	if a.cancelTransferTimer = func() {}; !a.canPush || a.write.transferDeadline == 0 {
+		return
+	}
+	a.cancelTransferTimer = a.router.AfterFunc(max(a.write.transferDeadline-a.startTime, a.router.Network.RequestTimeout), func() {
+		a.hasTransferTimedOut = true
+		a.finish()
+	})
+}
+
 func (a *regionAttempt) send(server identity.Endpoint, share []*cell) {
 	e := a.newExchange(server)
 	if a.startedCount++; a.leases != nil {
 		a.extend(e, share)
 	} else {
-		a.push(e, share)
+		a.push(e, share, nil)
 	}
 }
 
@@ -149,7 +173,7 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 		}
 		a.addReceipt(equal, e.receipt)
 		if a.hasDifference = a.hasDifference || len(different) > 0; len(different) == 0 || a.canPush {
-			a.push(e, different)
+			a.push(e, different, digests)
 		} else {
 			a.finishServer()
 		}
@@ -211,5 +235,6 @@ func (a *regionAttempt) scheduleEnd() {
 func (a *regionAttempt) finish() {
 	a.isStopped = true
 	a.timer.Stop()
+	a.cancelTransferTimer()
 	a.done()
 }

@@ -60,6 +60,8 @@ type writeOptions struct {
 	// hasStoredClaims marks the write of renewStoredClaims or extendStoredSerials, which no other follows.
 	hasStoredClaims bool
 	timeout, spread time.Duration
+	// transferDeadline is as in Write.
+	transferDeadline time.Duration
 	// onNewLeases, if not nil, gets the leases that replace outdated ones.
 	onNewLeases func([]*record.Lease)
 }
@@ -125,9 +127,10 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			Router: p.Router, Keyspace: version, Records: records, Timeout: options.timeout,
 			leases: b.leases, isRenewal: options.isRenewal, sendsOnlyLeases: options.sendsOnlyLeases, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
 			isExpired: isExpired, sign: sign, throttle: p.throttle, spread: options.spread, placements: placements, ignoresDigests: options.ignoresDigests,
+			transferDeadline: options.transferDeadline,
 		}
 		if !options.hasStoredClaims {
-			w.storedClaims = map[int][]namedClaim{}
+			w.storedClaims, w.hasFullKey = map[int][]namedClaim{}, p.storedSerials.findItems(version, b.items)
 		}
 		finish := func() {
 			now := p.getNow().UnixMilli()

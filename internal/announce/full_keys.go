@@ -92,7 +92,7 @@ func (p *Provider) renewStoredClaims(w *Write, b batch, done func()) {
 		}
 		p.saveTimer.Schedule(0)
 		placements := make([]placement, len(indexes))
-		options := writeOptions{hasStoredClaims: true, timeout: max(w.deadline-p.Router.Uptime(), 0)}
+		options := writeOptions{hasStoredClaims: true, timeout: max(w.deadline-p.Router.Uptime(), 0), transferDeadline: w.transferDeadline}
 		p.startWrite(w.Keyspace, renewed, options, placements, func(bool) {
 			for i, index := range indexes {
 				w.placements[index] = placement{HolderCount: max(w.placements[index].HolderCount, placements[i].HolderCount), IsConfirmed: placements[i].IsConfirmed}

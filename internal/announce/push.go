@@ -50,12 +50,17 @@ type storeRequest struct {
 	leases  []*record.Lease
 }
 
-// push sends the records of cells, and then counts the server's receipt for them.
-func (a *regionAttempt) push(e *exchange, cells []*cell) {
+// push sends the records of cells, and then counts the server's receipt for them. If the server's
+// digests show that a cell lacks only the records whose keys are full, it sends only those.
+func (a *regionAttempt) push(e *exchange, cells []*cell, digests []wire.CellDigest) {
 	// If all providers began with the same cells, those would be denser than the prefixes of readers allow for.
 	first := a.router.Random().IntN(len(cells) + 1)
 	t := &transfer{attempt: a, exchange: e, cells: cells, unsent: slices.Concat(cells[first:], cells[:first]), concurrency: 1}
-	for _, c := range cells {
+	for i, c := range t.unsent {
+		if len(c.fullKeyIndexes) > 0 && slices.Contains(digests, c.partialDigest) {
+			c = &cell{indexes: c.fullKeyIndexes}
+			t.unsent[i] = c
+		}
 		a.write.hasPushed, t.unsentCount = true, t.unsentCount+len(c.indexes)
 	}
 	t.advance()

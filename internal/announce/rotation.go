@@ -310,7 +310,10 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 		finish()
 		return
 	}
-	options := writeOptions{isRenewal: true, timeout: min(r.getStallTimeout(getFraction(loaded.first, loaded.last)), DefaultTimeout), spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
+	stallTimeout := r.getStallTimeout(getFraction(loaded.first, loaded.last))
+	options := writeOptions{isRenewal: true, timeout: min(stallTimeout, DefaultTimeout), spread: min(slot*7/8, maxSpread, network.RepairInterval/repairDivisor)}
+	// The leases precede a transfer. The backlog, for which no page waits, sends what is unconfirmed by this deadline.
+	options.transferDeadline = p.Router.Uptime() + options.spread + stallTimeout
 	r.writePage(loaded.batch, options, previous.getEarliestExpiry(), func(hasPushed, hasFailure bool) {
 		if r.isRemoved() {
 			return

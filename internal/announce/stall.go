@@ -7,7 +7,7 @@ import (
 )
 
 // A rotation runs one page at a time, and the backlog one retry. These bounds keep a
-// region or a conversion that fails from delaying other records until they lapse.
+// failing region, a failing conversion or a long transfer from delaying other records until they lapse.
 
 // getRetryTimeout returns the timeout of a write that later retries wait for.
 func (p *Provider) getRetryTimeout() time.Duration {
@@ -15,7 +15,7 @@ func (p *Provider) getRetryTimeout() time.Duration {
 	return min(max(margin/2, p.Router.Network.RequestTimeout), DefaultTimeout)
 }
 
-// getStallTimeout returns how long a step for fraction of the keyspace may make no progress.
+// getStallTimeout returns how long a step for fraction of the keyspace may stall or send records.
 // That is until the rotation is overdue by half of the margin. Later steps share one more
 // margin, and each gets at least a request timeout.
 func (r *rotation) getStallTimeout(fraction float64) time.Duration {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/store"
 )
 
 // maxStoredSerialCount keeps the saved state, which every addition writes, below 40 kB.
@@ -52,6 +53,17 @@ func (s storedSerials) add(stored storedSerial) {
 		stored.expiry = max(stored.expiry, previous.expiry)
 		s[stored.item] = stored
 	}
+}
+
+// findItems returns the indexes of the items that have a stored serial in version.
+func (s storedSerials) findItems(version keyspace.Version, items []store.Provided) map[int]bool {
+	indexes := map[int]bool{}
+	for index := 0; index < len(items) && len(s) > 0; index++ {
+		if _, exists := s[itemKey{version, items[index].Serial}]; exists {
+			indexes[index] = true
+		}
+	}
+	return indexes
 }
 
 // getUnexpired removes the serials that have expired by now, and returns a copy of the others, or nil.

@@ -60,6 +60,10 @@ type Write struct {
 	sendsOnlyLeases bool
 	// ignoresDigests confirms a record once its replicas have acknowledged the leases, even if they lack it.
 	ignoresDigests bool
+	// transferDeadline, if not 0, is the uptime at which a running transfer is stopped. Each gets at least a request timeout.
+	transferDeadline time.Duration
+	// hasFullKey marks the indexes of the records that holders have under the serial of a stored claim.
+	hasFullKey map[int]bool
 	// isBestEffort allows retries only until the peer has reached the network.
 	isBestEffort bool
 	// isEnabled ends the write as soon as it returns false.
@@ -243,7 +247,7 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 	awaitsStepBack := w.Keyspace != keyspace.BaseVersion && w.Router.Directory.GetPolicy().Required.ContainsAll(keyspace.NewVersions(keyspace.BaseVersion, w.Keyspace))
 	a.revalidate(a.isAcknowledged)
 	switch {
-	case len(remaining) == 0 || a.hasDifference && w.sendsOnlyLeases:
+	case len(remaining) == 0 || a.hasDifference && w.sendsOnlyLeases || a.hasTransferTimedOut:
 		done()
 	case a.hasDifference && !a.canPush:
 		retry()
