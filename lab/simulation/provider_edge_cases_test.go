@@ -126,7 +126,8 @@ func TestShortStreamDoesNotEndThePacingOfConversions(t *testing.T) {
 func TestFullKeyIsRenewedOnTheSurvivorsOfAnOutage(t *testing.T) {
 	for _, restarts := range []bool{false, true} {
 		t.Run(map[bool]string{false: "running", true: "restarted"}[restarts], func(t *testing.T) {
-			n := newNetwork(t, 10, 0, useLifetime(2*time.Minute, 55*time.Second))
+			// A minority of the replicas renews records only for the write grace.
+			n := newNetwork(t, 10, 0, useLifetime(2*time.Minute, 55*time.Second), func(p *config.Parameters) { p.WriteGrace = 5 * p.RecordLifetime })
 			contents := n.storeInFullKey(0)
 			n.Run(2 * n.Config.MembershipLease)
 			crash(n.getServers()[4:]...)
