@@ -430,7 +430,7 @@ A model that wrote none of these changes read them. Those of the holds are answe
 
 The script cut 13 of 22 servers off, required `STORED` as a step of its set-up, and showed the bug if that had fewer than 15 holders. Only 9 servers can answer, so with the fix the announce is `UNCONFIRMED`, and the script ends with a harness error.
 
-`TestSplitOfMostServersConfirmsNoRecordOnTheRest` replaces it on real processes, with the same counts and the same 15 s for the announce. It pauses the 13 instead of dropping their packets, and waits for their removal instead of 8 s. It demands `UNCONFIRMED` on exactly the 9 others, `FOUND` meanwhile, and the script's control after the heal: `STORED` on at least 15. Only its author has judged it.
+`TestSplitOfMostServersConfirmsNoRecordOnTheRest` replaces it on real processes, with the same counts and the same 15 s for the announce. It pauses the 13 instead of dropping their packets, and waits for their removal instead of 8 s. It demands `UNCONFIRMED` on exactly the 9 others, `FOUND` meanwhile, and the script's control after the heal: `STORED` on at least 15. A model that tested renewal, and did not write it, judged it stricter than the script.
 
 ## Successors of expected failures
 
@@ -459,7 +459,9 @@ The tests of bugs 165 to 167 and 172 keep their limits and seed 1, and have gain
 
 ## The provider's tests, with bugs 150 and 153
 
-`TestFirstBridgedRenewalIsEven` expected every record in v2 within 67 s of the step, and now within 70 s: the interval of 60 s, and the sixth of it that bug 125 gives the conversions. Over 12 seeds the fill ended after 66.6 to 68.0 s without the fix of bug 153, and after 66.6 to 67.8 s with it. Its bound on the peak is unchanged. Only its author has judged this.
+`TestFirstBridgedRenewalIsEven` expected every record in v2 within 67 s of the step, and now within 70 s: the interval of 60 s, and the sixth of it that bug 125 gives the conversions. Over 12 seeds the fill ended after 66.6 to 68.0 s without the fix of bug 153, and after 66.6 to 67.8 s with it. A model that tested renewal, and did not write it, judged the new bound justified, but found that the check of the peak covered only seconds 2 to 62. The same bound of 1.5 now also applies to 7 bins over the 70 s.
+
+`TestFullKeyIsRenewedOnTheSurvivorsOfAnOutage` had 4 of 10 servers renew beyond G, which the fix of bug 2 forbids. It now has a G of five lifetimes, with the same faults and assertions, and still fails without the fix of bug 154. Only its author has judged this.
 
 `TestSurvivorsOfAnOutageRenewRecordsWithoutCoordinators` has a lifetime of 12 s instead of 40 s, and `TestSeededBatchViolatesNoPromise` allows no failure. Both are stricter.
 

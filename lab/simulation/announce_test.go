@@ -326,6 +326,9 @@ func TestFirstBridgedRenewalIsEven(t *testing.T) {
 		t.Errorf("the peak is %.2f times the mean, expected at most 1.5", ratio)
 	}
 	n.Run(n.Config.ReannounceInterval/6 - 2*time.Second) // the conversions precede the fill
+	if ratio := n.getPeakOverMean(traffic, 7); ratio > 1.5 {
+		t.Errorf("the peak of the whole fill is %.2f times the mean, expected at most 1.5", ratio)
+	}
 	n.expectHolders(newVersion, contents)
 }
 
