@@ -64,6 +64,14 @@ func (d *Directory) RestorePolicy(p *policy.Policy) {
 	}
 }
 
+// RestoreSavedPolicy is RestorePolicy for a state file, which may be that of another
+// network. So p, or a revision that was absorbed from that file, must be certified here.
+func (d *Directory) RestoreSavedPolicy(p *policy.Policy) {
+	if p != nil && (d.Configuration.GetSequence() > 0 || d.isCertified(p)) {
+		d.RestorePolicy(p)
+	}
+}
+
 // FollowPolicy adopts the policy of another directory of this process if that is newer.
 // source may be nil, or belong to another host.
 func (d *Directory) FollowPolicy(source *Directory) {

@@ -59,7 +59,7 @@ func New(h host.Host, config Config) (*Peer, error) {
 	if saved.revisions != nil {
 		directory.Configuration.Absorb(&wire.Update{Revisions: *saved.revisions})
 	}
-	directory.RestorePolicy(saved.policy)
+	directory.RestoreSavedPolicy(saved.policy)
 	client := membership.NewClient(h, &config.Network.Coordinators)
 	self := identity.Contact{Endpoint: identity.Endpoint{ID: config.Key.ID(), Address: config.Address}}
 	for _, scheme := range config.Software.Schemes {

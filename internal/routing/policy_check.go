@@ -22,7 +22,10 @@ type graceReply struct {
 // RecordPolicyCheck notes that a leased server had no newer policy than this peer
 // when it answered a request that was sent at the uptime sendTime.
 func (r *Router) RecordPolicyCheck(sendTime time.Duration) {
-	r.policyCheckTime, r.hasCheckedPolicy = max(r.policyCheckTime, sendTime), true
+	if !r.hasCheckedPolicy || sendTime > r.policyCheckTime {
+		r.policyCheckTime, r.hasCheckedPolicy = sendTime, true
+		r.maxPolicyAge, r.maxDisclosureAge = r.Network.GetMaxPolicyAge(), r.Network.GetMaxDisclosureAge()
+	}
 	r.wakePolicyWaiters()
 }
 
@@ -58,13 +61,13 @@ func (r *Router) probeWriteGrace(server identity.Endpoint, viewEpoch view.Epoch,
 // policy. Coordinators rely on this rule when they report that no provider writes the
 // base keyspace any more.
 func (r *Router) IsPolicyChecked() bool {
-	return r.hasCheckedPolicy && r.Uptime()-r.policyCheckTime <= r.Network.GetMaxPolicyAge()
+	return r.hasCheckedPolicy && r.Uptime()-r.policyCheckTime <= min(r.maxPolicyAge, r.Network.GetMaxPolicyAge())
 }
 
 // GetMaxDisclosureTimeout returns the longest timeout of such a request, since the
 // transport and relays repeat it until then.
 func (r *Router) GetMaxDisclosureTimeout() time.Duration {
-	return r.policyCheckTime + r.Network.GetMaxDisclosureAge() - r.Uptime()
+	return r.policyCheckTime + min(r.maxDisclosureAge, r.Network.GetMaxDisclosureAge()) - r.Uptime()
 }
 
 // CheckPolicy walks toward position until IsPolicyChecked holds. done learns whether it does.

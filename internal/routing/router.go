@@ -90,6 +90,8 @@ type Router struct {
 	// policyCheckTime is the latest argument of RecordPolicyCheck, if hasCheckedPolicy is set.
 	policyCheckTime  time.Duration
 	hasCheckedPolicy bool
+	// maxPolicyAge and maxDisclosureAge are those at that check, which no later revision extends.
+	maxPolicyAge, maxDisclosureAge time.Duration
 	// graceReplies has the latest of distinct servers, newest first.
 	graceReplies []graceReply
 	policyWait   policyWait

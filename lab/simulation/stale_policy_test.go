@@ -58,6 +58,50 @@ func TestProviderBeyondASplitHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) {
 	}
 }
 
+func TestRaisedHeartbeatIntervalRevivesNoPolicyCheck(t *testing.T) {
+	n := newNetwork(t, 12, 12, useGatesBelowASplit)
+	n.AddPeer(config.RoleClient, newVersion)
+	n.store(n.newClient, 1)
+	n.Partition([]*simulation.Node{n.newClient})
+	n.execute(policy.CommandResume)
+	n.waitForReportedPhase(migration.NewOnly)
+	if err := n.Configure(config.Change{Parameters: []config.Parameter{{Key: "heartbeat_interval", Value: "2m"}, {Key: "probe_interval", Value: "30s"}}}); err != nil {
+		t.Fatal(err)
+	}
+	n.Run(5 * time.Second)
+	update, router := n.Coordinators[0].Coordinator.GetConfiguration().NewUpdate(0), n.newClient.Peer.Router
+	if router.Directory.Configuration.Absorb(&update); router.Network.HeartbeatInterval != 2*time.Minute { // as "network show" does
+		t.Fatalf("the provider has heartbeat_interval %v, expected that of the revision", router.Network.HeartbeatInterval)
+	}
+	n.expectNoExposure(n.newClient)
+}
+
+func TestPolicyThatAnotherNetworkSavedIsIgnored(t *testing.T) {
+	n := newNetwork(t, 10, 10)
+	n.waitUntilReady()
+	for range 2 {
+		n.execute(policy.CommandResume)
+		n.waitForPhase("prefer-new")
+		n.execute(policy.CommandStepBack)
+		n.waitForPhase("serve-both")
+	}
+	n.Run(5 * time.Second)
+
+	parameters := config.NewDevelopmentParameters(recordLifetime)
+	parameters.StartNewOnly = true
+	other := &network{Cluster: simulation.NewCluster(2, parameters, 3), t: t}
+	for range 9 {
+		other.AddPeer(config.RoleServer, newVersion)
+	}
+	provider := other.AddPeer(config.RoleClient, newVersion)
+	other.waitUntilReady()
+	provider.Crash()
+	provider.Disk.State = n.newClient.Disk.State.Clone()
+	provider.Start()
+	other.Run(10 * time.Second)
+	other.expectNoExposure(provider)
+}
+
 func TestOldReadersAreServedUntilProvidersHaveStoppedWritingV1(t *testing.T) {
 	n := newNetwork(t, 30, 30, useGatesBelowASplit, func(p *config.Parameters) { p.WriteGrace = time.Minute })
 	n.waitForPhase("prefer-new")
