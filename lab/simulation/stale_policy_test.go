@@ -77,8 +77,7 @@ func TestRaisedHeartbeatIntervalRevivesNoPolicyCheck(t *testing.T) {
 }
 
 func TestPolicyThatAnotherNetworkSavedIsIgnored(t *testing.T) {
-	n := newNetwork(t, 10, 10)
-	n.waitUntilReady()
+	n := newNetwork(t, 10, 10, func(p *config.Parameters) { p.PreferNewGate = 0.1 })
 	for range 2 {
 		n.execute(policy.CommandResume)
 		n.waitForPhase("prefer-new")
