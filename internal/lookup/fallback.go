@@ -50,6 +50,9 @@ func (l *lookup) limitEarlierKeyspaces(versions keyspace.Versions) keyspace.Vers
 	own, policy := l.getVersion(), l.getPolicy()
 	var unstarted keyspace.Versions
 	for version := keyspace.BaseVersion; version < own; version++ {
+		if direct, isDirect := l.searches[version].(*directSearch); isDirect && direct.isStopped {
+			l.searches[version] = nil
+		}
 		switch s := l.searches[version]; {
 		case s == nil:
 			unstarted |= keyspace.NewVersions(version)
@@ -63,6 +66,16 @@ func (l *lookup) limitEarlierKeyspaces(versions keyspace.Versions) keyspace.Vers
 	}
 	l.cancelPolicyWait = l.Router.AwaitPolicy(l.preferenceTimer)
 	return versions &^ unstarted
+}
+
+// checkPolicy reports whether the search of an earlier keyspace may send a query. Once the
+// policy is no longer known, as after a pause, it stops, and limitEarlierKeyspaces starts another.
+func (s *directSearch) checkPolicy() bool {
+	if !s.isStopped && !s.router.IsPolicyKnown() {
+		s.stop()
+		s.lookup.preferenceTimer.Schedule(0)
+	}
+	return !s.isStopped
 }
 
 func (l *lookup) stopPolicyWait() {

@@ -232,6 +232,9 @@ func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query, nee
 	state := s.getServer(to)
 	s.lookup.recordRequest(query, TracedRequest{Server: to, Keyspace: s.scheme.Version(), HopCount: state.hopCount})
 	query.Priority, query.IsAbandoned = s.lookup.getPriority(), &s.lookup.isAbandoned
+	if s.scheme.Version() < s.lookup.getVersion() {
+		query.CanSend = s.checkPolicy
+	}
 	query.Context = s.router.Directory.NewContext(s.scheme.Version(), s.view, state.received)
 	if state.received != nil && state.received.ViewEpoch == 0 {
 		query.Context.View = nil // the server is in another region

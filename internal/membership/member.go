@@ -318,6 +318,13 @@ func (m *Member) GetAuthority(s Snapshot) keyspace.Set {
 	return s.authoritative
 }
 
+// GetSampledKeys is GetAuthority with the held keys: the server has every confirmed
+// record there, and may lack only those that suspects alone have.
+func (m *Member) GetSampledKeys(s Snapshot) keyspace.Set {
+	s.authoritative = s.coverage.GetKeys(coverage.Interval{Last: m.state.knownEpoch}).Intersect(m.keys)
+	return m.GetAuthority(s)
+}
+
 // GetConditionalKeys returns the keys for which that read proves absence if the
 // reader closes the server's gaps or, where it withholds coverage, hears from every replica.
 func (m *Member) GetConditionalKeys(s Snapshot) keyspace.Set {

@@ -192,6 +192,9 @@ func (r *Router) shortenPrefix(query *wire.Query) {
 }
 
 func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*Reply, error)) {
+	if query.CanSend != nil && !query.CanSend() {
+		return
+	}
 	if r.isServer() && query.Read == nil {
 		query.Sender = &r.config.Self
 	}

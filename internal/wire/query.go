@@ -132,6 +132,9 @@ type Query struct {
 	// IsAbandoned, if not nil, is set once the sender needs the reply only as a
 	// measurement. It is not encoded.
 	IsAbandoned *atomic.Bool
+	// CanSend, if not nil, runs just before the query is sent. If it returns false, the
+	// query is dropped without a result. It is not encoded.
+	CanSend func() bool
 	// RetransmissionDelay is added to the retransmission timeout. It is not encoded.
 	RetransmissionDelay time.Duration
 	// ExpectedRoundTrip and ExpectedGroupsSize are the sender's estimates for its

@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -38,6 +39,42 @@ func TestStartingReaderReadsNoV1OnceThatIsNotWritten(t *testing.T) {
 	if count := n.countReads(n.newClient, oldVersion, func() { n.expectAbsent(n.newContents(1), n.newClient) }); count > 0 {
 		t.Errorf("a client beside a restarted server made %d reads in v1, expected none", count)
 	}
+}
+
+func TestLookupThatIsPausedAcrossNewOnlySendsNothingMoreInV1(t *testing.T) {
+	n := newNetwork(t, 10, 10, useShortLifetime, useGatesBelowASplit)
+	reader := n.AddPeer(config.RoleClient, newVersion)
+	n.waitUntilReady()
+	n.expectAbsent(n.newContents(1), reader)
+	n.Partition([]*simulation.Node{reader})
+	var outcome lookup.Outcome
+	if n.countReads(reader, oldVersion, func() {
+		reader.Peer.Find(n.newContents(1)[0], lookup.Options{Timeout: time.Hour}, func(result lookup.Result) { outcome = result.Outcome })
+		n.Run(time.Second)
+	}) == 0 {
+		t.Fatal("the lookup did not read v1 before the step")
+	}
+	reader.Host.Pause()
+	n.moveToNewOnly()
+	n.oldClient.Crash()
+	n.waitUntilComplete(keyspace.NewVersions(newVersion))
+	n.Heal()
+	if count := n.countReads(reader, oldVersion, func() { reader.Host.Resume(); n.Run(20 * time.Second) }); count > 0 || outcome != lookup.NotFound {
+		t.Errorf("the lookup made %d reads in v1 and has the outcome %v, expected none and %v", count, outcome, lookup.NotFound)
+	}
+}
+
+func TestHoldDoesNotKeepV2FromBecomingComplete(t *testing.T) {
+	n := newNetwork(t, 28, 28, useShortLifetime, func(p *config.Parameters) { p.AwaitComplete = true })
+	n.oldClient.Crash()
+	contents := n.store(n.newClient, 50)
+	crash(n.getServers()[:11]...)
+	n.Run(3 * n.Config.MembershipLease)
+	n.execute(policy.CommandResume)
+	if !n.WaitUntil(5*n.Config.GetHorizon(), func() bool { return n.getMigrationStatus().Phase == migration.NewOnly }) {
+		t.Fatalf("the network has not reached new-only:\n%s", n.getMigrationStatus().Format())
+	}
+	n.expectFound(contents, n.newClient, n.newClient)
 }
 
 func TestAddedFinderFollowsThePolicyOfItsPeer(t *testing.T) {

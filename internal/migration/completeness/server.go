@@ -104,7 +104,7 @@ func (h *handler) serveSample(caller host.Caller, request *wire.Sample, send fun
 		send(wire.NewFailure(wire.FailureUnsupported, "a sample is for keyspace %d, not %d", newVersion, request.Keyspace))
 		return
 	}
-	bounds, next, isHeld := narrowBounds(request.Bounds, holder.Member.GetAuthority(holder.Member.NewSnapshot()))
+	bounds, next, isHeld := narrowBounds(request.Bounds, holder.Member.GetSampledKeys(holder.Member.NewSnapshot()))
 	if !isHeld || holder.IsFull() {
 		send(wire.NewFailure(wire.FailureRefused, "this server may lack records at the start of the range"))
 		return
