@@ -47,7 +47,7 @@ func (l *lookup) isOwnKeyspaceEmpty() bool {
 // ones have multihashes, so they wait until the policy is known, and their searches end
 // once it no longer needs them.
 func (l *lookup) limitEarlierKeyspaces(versions keyspace.Versions) keyspace.Versions {
-	own, policy := l.getVersion(), l.getPolicy()
+	own := l.getVersion()
 	var unstarted keyspace.Versions
 	for version := keyspace.BaseVersion; version < own; version++ {
 		if direct, isDirect := l.searches[version].(*directSearch); isDirect && direct.isStopped {
@@ -56,7 +56,7 @@ func (l *lookup) limitEarlierKeyspaces(versions keyspace.Versions) keyspace.Vers
 		switch s := l.searches[version]; {
 		case s == nil:
 			unstarted |= keyspace.NewVersions(version)
-		case !(policy.GetReadKeyspaces(own) | policy.Required).Contains(version):
+		case !l.isInUse(version):
 			s.stop()
 			l.searches[version] = nil
 		}
@@ -68,10 +68,16 @@ func (l *lookup) limitEarlierKeyspaces(versions keyspace.Versions) keyspace.Vers
 	return versions &^ unstarted
 }
 
-// checkPolicy reports whether the search of an earlier keyspace may send a query. Once the
-// policy is no longer known, as after a pause, it stops, and limitEarlierKeyspaces starts another.
+// isInUse reports whether the policy has this reader read version, or providers write it.
+func (l *lookup) isInUse(version keyspace.Version) bool {
+	return (l.getPolicy().GetReadKeyspaces(l.getVersion()) | l.getPolicy().Required).Contains(version)
+}
+
+// checkPolicy reports whether the search of an earlier keyspace may send a query. It stops
+// if the policy has dropped that keyspace, or is no longer known, as after a pause.
+// limitEarlierKeyspaces then starts another when it may.
 func (s *directSearch) checkPolicy() bool {
-	if !s.isStopped && !s.router.IsPolicyKnown() {
+	if !s.isStopped && (!s.router.IsPolicyKnown() || !s.lookup.isInUse(s.scheme.Version())) {
 		s.stop()
 		s.lookup.preferenceTimer.Schedule(0)
 	}

@@ -229,12 +229,14 @@ func (s *directSearch) send(to identity.Endpoint, query *wire.Query, needsView b
 }
 
 func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query, needsView bool) {
+	if s.scheme.Version() < s.lookup.getVersion() {
+		if query.CanSend = s.checkPolicy; !query.CanSend() { // the router drops it, so it is not traced
+			return
+		}
+	}
 	state := s.getServer(to)
 	s.lookup.recordRequest(query, TracedRequest{Server: to, Keyspace: s.scheme.Version(), HopCount: state.hopCount})
 	query.Priority, query.IsAbandoned = s.lookup.getPriority(), &s.lookup.isAbandoned
-	if s.scheme.Version() < s.lookup.getVersion() {
-		query.CanSend = s.checkPolicy
-	}
 	query.Context = s.router.Directory.NewContext(s.scheme.Version(), s.view, state.received)
 	if state.received != nil && state.received.ViewEpoch == 0 {
 		query.Context.View = nil // the server is in another region
