@@ -143,6 +143,7 @@ func (r *inboundRequest) dispatch(handler host.Handler, now time.Duration) {
 		return
 	}
 	caller := host.Caller{Address: r.From.Address, IsRelayed: r.IsRelayed, QueueDelay: r.QueueDelay + now - r.arrivalTime}
+	caller.Timeout = max(r.Timeout-(now-r.arrivalTime), time.Nanosecond)
 	if wire.IsAuthenticated(r.message) {
 		caller.ID = r.From.ID
 	}

@@ -50,6 +50,8 @@ type Caller struct {
 	IsRelayed bool
 	// QueueDelay is how long the request has waited for the handler.
 	QueueDelay time.Duration
+	// Timeout is how long the caller will still wait, or 0 if that is unknown.
+	Timeout time.Duration
 }
 
 // Handler serves requests as a callback of the host.

@@ -74,10 +74,10 @@ func (l *lookup) isInUse(version keyspace.Version) bool {
 }
 
 // checkPolicy reports whether the search of an earlier keyspace may send a query. It stops
-// if the policy has dropped that keyspace, or is no longer known, as after a pause.
+// if the policy has dropped that keyspace, or is no longer recent, as after a pause.
 // limitEarlierKeyspaces then starts another when it may.
 func (s *directSearch) checkPolicy() bool {
-	if !s.isStopped && (!s.router.IsPolicyKnown() || !s.lookup.isInUse(s.scheme.Version())) {
+	if !s.isStopped && (!s.router.IsPolicyRecent() || !s.lookup.isInUse(s.scheme.Version())) {
 		s.stop()
 		s.lookup.preferenceTimer.Schedule(0)
 	}

@@ -378,3 +378,18 @@ func TestPausedCallerSendsNothingAfterTheDeadline(t *testing.T) {
 		t.Errorf("the caller sent %d requests after their deadline", n.storeCount-storeCount)
 	}
 }
+
+func TestRelayForwardsOnlyForTheTimeThatItsCallerHasLeft(t *testing.T) {
+	n := newTestNetwork(t, 2)
+	relay, target := n.servers[0], n.servers[1]
+	n.cut(relay, target)
+	hasReplied := false
+	request := &wire.Relay{Target: target.Endpoint, Timeout: 30_000, Sealed: []byte{1}}
+	relay.ServeRequest(host.Caller{Address: n.client.Address, Timeout: time.Second}, request, func(wire.Message) { hasReplied = true })
+	if n.Run(time.Second / 2); hasReplied {
+		t.Fatal("the relay refused the request")
+	}
+	if n.Run(time.Second); !hasReplied {
+		t.Error("the relay still forwards the request after its caller's deadline")
+	}
+}

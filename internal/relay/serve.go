@@ -1,6 +1,7 @@
 package relay
 
 import (
+	"cmp"
 	"errors"
 	"net/netip"
 	"time"
@@ -91,7 +92,9 @@ func (h *Host) forwardRequest(caller host.Caller, request *wire.Relay, reply fun
 		if reply = pending.reserve(caller.Address, len(request.Sealed), reply); reply == nil {
 			return
 		}
-		host.Call(inner, target, &wire.Relayed{Origin: caller.Address, Sealed: request.Sealed}, min(request.GetTimeout(), maxForwardTimeout), func(carried *wire.RelayReply, err error) {
+		// request has the timeout of its first transmission, which may have been lost.
+		timeout := min(request.GetTimeout(), cmp.Or(caller.Timeout, maxForwardTimeout), maxForwardTimeout)
+		host.Call(inner, target, &wire.Relayed{Origin: caller.Address, Sealed: request.Sealed}, timeout, func(carried *wire.RelayReply, err error) {
 			if err != nil {
 				reply(wire.NewFailure(wire.FailureRefused, "relay to %s: %v", target.Address, err))
 			} else {

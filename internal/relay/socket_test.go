@@ -84,7 +84,7 @@ func TestCallsOfEverySizeAreRelayedOnSockets(t *testing.T) {
 			t.Fatalf("the reply to %d bytes differs from the request, error %v", size, err)
 		}
 		caller := <-callers
-		if expected := (host.Caller{ID: client.ID, Address: client.Address, IsRelayed: true, QueueDelay: caller.QueueDelay}); caller != expected {
+		if expected := (host.Caller{ID: client.ID, Address: client.Address, IsRelayed: true, QueueDelay: caller.QueueDelay, Timeout: caller.Timeout}); caller != expected {
 			t.Errorf("the caller is %v, expected %v", caller, expected)
 		}
 	}

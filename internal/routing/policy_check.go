@@ -34,6 +34,7 @@ func (r *Router) recordPolicyReply(reply *Reply) {
 	if !reply.IsCountable {
 		return
 	}
+	r.policyWait.sendTime = max(r.policyWait.sendTime, reply.SendTime)
 	if r.policyWait.replyTime = r.Uptime(); reply.IsLeased {
 		r.RecordPolicyCheck(reply.SendTime)
 	}

@@ -18,6 +18,8 @@ type policyWait struct {
 	// replyTime is that of the last countable reply, and standInEnd the time until which
 	// such replies stand in for a policy check that has failed.
 	replyTime, standInEnd time.Duration
+	// sendTime is the latest of a query with a countable reply.
+	sendTime time.Duration
 	// failureTime is the start of the first such check since the last successful one.
 	failureTime time.Duration
 }
@@ -27,6 +29,12 @@ type policyWait struct {
 // after a check in which servers answered, but none could confirm the policy.
 func (r *Router) IsPolicyKnown() bool {
 	return r.IsPolicyChecked() || r.Uptime() < r.policyWait.standInEnd
+}
+
+// IsPolicyRecent reports whether a reader may go on in the keyspaces that it has chosen:
+// the policy is known, or servers still answer and name no newer one.
+func (r *Router) IsPolicyRecent() bool {
+	return r.IsPolicyKnown() || r.policyWait.sendTime > 0 && r.Uptime()-r.policyWait.sendTime <= r.Network.GetMaxPolicyAge()
 }
 
 // AwaitPolicy schedules timer once IsPolicyKnown holds, unless cancel is called first.
