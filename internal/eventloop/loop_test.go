@@ -84,8 +84,9 @@ func TestCallerIsProvenOnlyForAuthenticatedRequests(t *testing.T) {
 			if err := callPeer(t, loop, to, request, testTimeout); err != nil {
 				t.Fatal(err)
 			}
-			if caller := <-callers; caller != expected {
-				t.Errorf("%T: caller is %v, expected %v", request, caller, expected)
+			caller := <-callers
+			if expected.Timeout = caller.Timeout; caller != expected || caller.Timeout <= 0 || caller.Timeout > testTimeout+time.Millisecond {
+				t.Errorf("%T: caller is %v, expected %v with a Timeout within %v", request, caller, expected, testTimeout)
 			}
 		}
 	}
