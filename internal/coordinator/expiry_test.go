@@ -155,6 +155,16 @@ func TestSuspectsThatCanTakeWritesAreKeptUntilAHorizonAfterTooFewRemain(t *testi
 	c.assertCounts(1, 20, 0)
 }
 
+func TestJoinsDoNotEndTheHoldOfSuspectsThatCanTakeWrites(t *testing.T) {
+	c := newCluster(t, 3, 16)
+	c.world.Run(3 * c.network.MembershipLease)
+	c.setIsolated(c.servers[:9], true)
+	c.waitForMemberCount(1, 7)
+	c.addServers(6)
+	c.assertNever(2*c.network.GetHorizon(), "cleared suspect", func() bool { return c.getBase().GetSuspectCount() < 9 })
+	c.assertCounts(1, 13, 9)
+}
+
 func TestDeclareCrashedClearsSuspectsUnderPrefix(t *testing.T) {
 	c := newSplitCluster(t)
 	assertNoError(t, c.execute(c.newCommand(policy.CommandDeclareCrashed, keyspace.NewPrefix(c.servers[0].endpoint.ID.Position(), 64))))

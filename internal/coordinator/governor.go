@@ -55,8 +55,12 @@ func (c *Coordinator) newObserver() (o observer) {
 // observe returns an observation that is valid until the next call.
 func (l *leader) observe() *policy.Observation {
 	now, servers := l.host.Uptime(), l.observer.servers[:0]
+	var suspectCounts [keyspace.MaxVersion + 1]int
+	for _, m := range l.roster.GetMemberships() {
+		suspectCounts[m.GetVersion()] = m.GetSuspectCount()
+	}
 	others := slices.DeleteFunc(slices.Clone(l.roster.GetMemberships()), func(m *roster.Membership) bool {
-		return m.GetVersion() == keyspace.BaseVersion || m.GetMemberCount() == 0 && m.GetSuspectCount() == 0
+		return m.GetVersion() == keyspace.BaseVersion || m.GetMemberCount() == 0 && suspectCounts[m.GetVersion()] == 0
 	})
 	for region := range l.roster.GetMembership(keyspace.BaseVersion).GetRegions() {
 		for _, server := range region.GetServers() {
@@ -82,14 +86,15 @@ func (l *leader) observe() *policy.Observation {
 		}
 	}
 	return &policy.Observation{
-		OutageEpoch:  l.observer.outageEpoch,
-		ShortageEnds: l.observer.shortageEnds,
-		Epoch:        l.roster.GetEpoch(),
-		Policy:       new(l.roster.GetPolicy()),
-		IsInstalled:  l.roster.IsPolicyInstalled(),
-		IsEnforced:   l.isPolicyEnforced(),
-		LeaderAge:    now - l.electionTime,
-		Servers:      servers,
+		OutageEpoch:   l.observer.outageEpoch,
+		ShortageEnds:  l.observer.shortageEnds,
+		Epoch:         l.roster.GetEpoch(),
+		Policy:        new(l.roster.GetPolicy()),
+		IsInstalled:   l.roster.IsPolicyInstalled(),
+		IsEnforced:    l.isPolicyEnforced(),
+		LeaderAge:     now - l.electionTime,
+		SuspectCounts: suspectCounts,
+		Servers:       servers,
 	}
 }
 

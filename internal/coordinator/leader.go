@@ -147,10 +147,10 @@ func (l *leader) proposeEpoch() {
 		}
 	}
 	entry.Changes = slices.DeleteFunc(changes, func(c roster.Changes) bool { return c.IsEmpty() })
-	l.roster.RenewHolds(entry)
 	if l.govern(entry); entry.Reconfiguration == nil {
 		entry.Reconfiguration = l.advanceRevisions()
 	}
+	l.roster.RenewHolds(entry)
 	if err := l.node.Propose(codec.Encode(entry)); err != nil {
 		l.logger.Debug("deposed before proposing an epoch", "epoch", entry.Epoch, "error", err)
 	}

@@ -21,6 +21,17 @@ type serverCounts struct {
 	upgraded int
 	// joining servers are reporting and run the new software, but are not in v2.
 	joining int
+	// newSuspects is the suspects of v2, however old.
+	newSuspects int
+}
+
+// getMinUpgradedCount returns the upgraded servers with which v2 confirms a write. Its quorum counts suspects.
+func (c serverCounts) getMinUpgradedCount(parameters *config.Parameters) int {
+	rules := parameters.GetQuorums()
+	if c.newSuspects <= rules.FaultCount {
+		return rules.GetMinMemberCount()
+	}
+	return max(rules.GetMinMemberCount(), rules.GetWriteQuorum(keyspace.ReplicaCount))
 }
 
 func (c serverCounts) getUnknownCount() int { return c.total - c.reporting }
@@ -65,7 +76,7 @@ func isReporting(parameters *config.Parameters, server *policy.Server) bool {
 
 // takeReading costs one hash per server.
 func takeReading(parameters *config.Parameters, observation *policy.Observation, s *state) *reading {
-	r := &reading{servers: serverCounts{total: len(observation.Servers)}}
+	r := &reading{servers: serverCounts{total: len(observation.Servers), newSuspects: observation.SuspectCounts[newVersion]}}
 	samples := make([]sample, 0, len(observation.Servers))
 	for i := range observation.Servers {
 		server := &observation.Servers[i]

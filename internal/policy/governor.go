@@ -45,6 +45,8 @@ type Observation struct {
 	// ShortageEnds has, for each keyspace, when it last regained F+3 members before this
 	// term, or 0 if all writes of that time have expired.
 	ShortageEnds [keyspace.MaxVersion + 1]view.Epoch
+	// SuspectCounts has the suspects of each keyspace, including those that Servers omits after WriteGrace.
+	SuspectCounts [keyspace.MaxVersion + 1]int
 	// Servers is in ascending order of position.
 	Servers []Server
 }

@@ -91,13 +91,16 @@ func (r *Roster) applyReconfiguration(step *Reconfiguration) {
 }
 
 func (r *Roster) updateParameters() {
-	latest := r.GetRevisions().GetLatest()
-	if latest == nil {
-		return
+	if latest := r.GetRevisions().GetLatest(); latest != nil {
+		r.parameters = r.getRevisedParameters(latest)
 	}
-	if network, err := latest.Override(&config.Network{Parameters: *r.parameters}); err == nil { // the leader has validated it
-		r.parameters = new(latest.Retained.Widen(network.Parameters))
+}
+
+func (r *Roster) getRevisedParameters(revision *config.Revision) *config.Parameters {
+	if network, err := revision.Override(&config.Network{Parameters: *r.parameters}); err == nil { // the leader has validated it
+		return new(revision.Retained.Widen(network.Parameters))
 	}
+	return r.parameters
 }
 
 func (r *Region) markDirty() {

@@ -12,6 +12,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -314,4 +315,34 @@ func TestRecordRenewedOnThreeSuspectsBeyondTheHorizonIsNotMissing(t *testing.T) 
 		}
 	}
 	n.expectOutcome(n.oldClient, content, lookup.NotFound)
+}
+
+func TestHoldOutlastsTheEndOfARetainedWriteGrace(t *testing.T) {
+	n := newNetwork(t, 12, 0, shortenRecordLifetime)
+	n.configure(newChange(t, "write_grace=1s"))
+	retentionEnd := time.UnixMilli(n.getLiveNetwork().RetainedExpiry)
+	n.Run(retentionEnd.Sub(n.Now()) - 15*time.Second)
+	content := n.newContents(1)[0]
+	holders := n.getReplicas(oldVersion, content)[:3]
+	n.Partition(holders)
+	n.plantUntil(content, holders, n.Now().Add(n.Config.RecordLifetime))
+	n.expectNeverMissing(content, n.Config.RecordLifetime-5*time.Second)
+	if expiry := n.getLiveNetwork().RetainedExpiry; expiry != 0 {
+		t.Errorf("RetainedExpiry is %d, expected the end of the retention during the hold", expiry)
+	}
+}
+
+// With 12 members and 6 suspects, v2 needs 13 acknowledgements.
+func TestNoStepRequiresAKeyspaceWhoseSuspectsPreventConfirmation(t *testing.T) {
+	n := newNetwork(t, 22, 18, func(p *config.Parameters) { p.StartHeld, p.PreferNewGate = true, 0.4 })
+	n.Run(2 * n.Config.MembershipLease)
+	upgraded := slices.DeleteFunc(n.getServers(), func(server *simulation.Node) bool { return server.Peer.GetHolder(newVersion) == nil })
+	crash(upgraded[:6]...)
+	n.Run(4 * n.Config.MembershipLease)
+	n.execute(policy.CommandResume)
+	n.Run(4 * n.Config.WriteGrace)
+	n.store(n.newClient, 1)
+	n.declareCrashed()
+	n.waitForReportedPhase(migration.PreferNew)
+	n.store(n.newClient, 1)
 }
