@@ -16,9 +16,11 @@ import (
 
 func TestRecordsOutliveTheirHoldersUntilExpiry(t *testing.T) {
 	t.Parallel()
+	killServers := func(network *testNetwork, servers devnet.Peers) { network.killPeers(servers...) }
 	for name, removeServers := range map[string]func(*testNetwork, devnet.Peers){
-		"handoff": func(network *testNetwork, servers devnet.Peers) { network.runDevnet("stop", servers.Names()...) },
-		"crash":   func(network *testNetwork, servers devnet.Peers) { network.killPeers(servers...) },
+		"handoff":        func(network *testNetwork, servers devnet.Peers) { network.runDevnet("stop", servers.Names()...) },
+		"crash":          killServers,
+		"declared crash": killServers,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -57,8 +59,11 @@ func TestRecordsOutliveTheirHoldersUntilExpiry(t *testing.T) {
 			})
 
 			time.Sleep(time.Until(expiry))
-			if name == "crash" {
+			switch name {
+			case "crash":
 				awaitHoldEnd(network, readers, records, lastRemovalTime)
+			case "declared crash":
+				network.runOperatorCommand("membership", "declare-crashed", "--yes")
 			}
 			for _, stored := range records {
 				requireNotFound(t, stored.cid, readers...)
