@@ -263,7 +263,7 @@ func (m *churnModel) assertSplitsAreNoticed() {
 
 func TestChurnIsNoSplit(t *testing.T) {
 	const sampleInterval = 10 * time.Minute
-	parameters, crashRates, minDuration, timeout := config.NewProductionParameters(), []float64{0.15, 0.3, 0.45, 0.6}, 48*time.Hour, 96*time.Hour
+	parameters, crashRates, minDuration, timeout := config.NewProductionParameters(), []float64{0.15, 0.3, 0.45, 0.6}, 48*time.Hour, 144*time.Hour
 	if !*isFullSoak {
 		parameters.Dwell, parameters.ReadingInterval, parameters.AwaitComplete = 10*time.Minute, 5*time.Minute, false
 		crashRates, minDuration, timeout = []float64{0.3, 0.6}, time.Hour, time.Hour
@@ -282,6 +282,9 @@ func TestChurnIsNoSplit(t *testing.T) {
 				m.run(sampleInterval)
 				share := m.measureHeldShare()
 				shares, shareSum, maxSuspectCount = append(shares, share), shareSum+share, max(maxSuspectCount, m.getBase().GetSuspectCount())
+				if len(shares)%int(6*time.Hour/sampleInterval) == 0 {
+					t.Logf("at %v: %.4f%% of keys held; %d suspects", m.world.Elapsed(), 100*share, m.getBase().GetSuspectCount())
+				}
 			}
 			mean := shareSum / float64(len(shares))
 			t.Logf("after %v: %.4f%% of keys held on average and %.4f%% at most; at most %d suspects", m.world.Elapsed(), 100*mean, 100*slices.Max(shares), maxSuspectCount)
