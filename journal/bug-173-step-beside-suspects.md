@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The gates forget a suspect after G, but the [write quorum](bug-10-quorum-in-a-split.md) counts it for the whole hold: 13 of 12 servers.
 
-**Fix.** With over F suspects of any age in v2, a forward gate needs a full write quorum of upgraded servers. The status names the remedies.
+**Fix.** With over F suspects of any age in v2, the gate of prefer-new needs a full write quorum of upgraded servers. That of new-only does not, since v2 is already required by then. The status names the remedies.
 
 **Test.** `TestNoStepRequiresAKeyspaceWhoseSuspectsPreventConfirmation`.
 

@@ -158,9 +158,9 @@ func (g *governor) describeForwardWait(s *state, input *planInput, r *reading) s
 			formatDuration(g.getRetention()))
 	case r.servers.upgraded < minCount:
 		return fmt.Sprintf("more servers in v2: it has %d, and needs %d to confirm a write", r.servers.upgraded, minCount)
-	case r.servers.upgraded < r.servers.getMinUpgradedCount(g.parameters):
+	case r.servers.upgraded < r.servers.getMinUpgradedCount(g.parameters, next):
 		return fmt.Sprintf("more servers in v2, or `wayfern membership declare-crashed`: it has %d, and needs %d to confirm a write beside %d suspects",
-			r.servers.upgraded, r.servers.getMinUpgradedCount(g.parameters), r.servers.newSuspects)
+			r.servers.upgraded, r.servers.getMinUpgradedCount(g.parameters, next), r.servers.newSuspects)
 	case !s.getGate(next).isOpen(g.getForwardDwell()):
 		return fmt.Sprintf("adoption to stay at or above %s for another %s", goal, formatDuration(g.getForwardDwell()-s.getGate(next).above.duration))
 	case g.isAwaitingComplete(s):

@@ -78,7 +78,7 @@ func (g *gate) addReading(parameters *config.Parameters, phase Phase, r *reading
 	isBelow := !meetsThreshold(high, threshold)
 	// A step back gains nothing if v1 is as short of servers, as when a network starts.
 	cannotConfirm := r.servers.getMaxNewCount() < min(minCount, r.servers.total)
-	g.above.update(meetsThreshold(r.low.getAdoption(), threshold) && r.servers.upgraded >= r.servers.getMinUpgradedCount(parameters), elapsed)
+	g.above.update(meetsThreshold(r.low.getAdoption(), threshold) && r.servers.upgraded >= r.servers.getMinUpgradedCount(parameters, phase), elapsed)
 	g.below.update(isBelow, elapsed)
 	if meetsThreshold(threshold-fastStepBackMargin, high) || cannotConfirm {
 		g.farBelowCount++

@@ -25,10 +25,11 @@ type serverCounts struct {
 	newSuspects int
 }
 
-// getMinUpgradedCount returns the upgraded servers with which v2 confirms a write. Its quorum counts suspects.
-func (c serverCounts) getMinUpgradedCount(parameters *config.Parameters) int {
+// getMinUpgradedCount returns the upgraded servers that the step to phase needs. PreferNew
+// begins to require v2, whose write quorum counts suspects.
+func (c serverCounts) getMinUpgradedCount(parameters *config.Parameters, phase Phase) int {
 	rules := parameters.GetQuorums()
-	if c.newSuspects <= rules.FaultCount {
+	if phase != PreferNew || c.newSuspects <= rules.FaultCount {
 		return rules.GetMinMemberCount()
 	}
 	return max(rules.GetMinMemberCount(), rules.GetWriteQuorum(keyspace.ReplicaCount))
