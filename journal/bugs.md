@@ -172,4 +172,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [166](bug-166-probes-among-stopped-replicas.md) | a lookup was unavailable just after its replica set had stopped | fixed |
 | [167](bug-167-fill-after-paced-conversions.md) | an old provider took more than an interval to fill v2 | fixed |
 | [172](bug-172-collision-lists-a-range.md) | a collision of short IDs made a joiner list a whole range | fixed |
+| [173](bug-173-step-beside-suspects.md) | a step required a keyspace that its suspects kept from confirming | fixed |
+| [174](bug-174-joins-end-an-untimed-hold.md) | joins ended the hold of suspects that still took writes | fixed |
+| [175](bug-175-lowered-grace-ends-holds.md) | a lowered write grace ended all holds at once | fixed |
 | [177](bug-177-page-resends-the-catalog.md) | a renewal that resent its page stopped all later renewals | fixed |

@@ -43,6 +43,19 @@ Only the chosen one was built; the others' figures are computed.
 
 One false alarm holds up to 0.046% of the keys, so two or three at once pass 0.05% for a while. After each run, splits of a replica set, of 4 replicas and of 1% of the servers were all noticed, and so was one of 3 replicas at up to 30%.
 
+## Holds until expiry
+
+Since [bug 2](bug-2-hold-ends-at-write-grace.md) and [bug 3](bug-3-staggered-splits.md), a false alarm lasts H, and requested spreads replace the coincidence count, so the figures above are outdated. This is the same soak at 30% crashes an hour, with spreads that are confirmed in 500 ms, stopped after 42 simulated hours. It has one sample of 100,000 keys for each row.
+
+| Hours | Keys held | Suspects |
+|---|---|---|
+| 12 | 0.035% | 30 |
+| 24 | 0.049% | 51 |
+| 36 | 0.086% | 83 |
+| 42 | 0.102% | 94 |
+
+The share grows until H, and exceeds the soak's bound of 0.05%, which was left as it is: `-full-soak` is expected to fail it. Another run had 124 suspects after 96 hours. Other rates were not measured over H. With 1,000 servers the soak reached new-only after 123.7 hours, the dwell time and two horizons, so its timeout rose from 96 to 144 hours.
+
 ## A coordinator that cannot write
 
 Raft's output waits for the disk, but its input did not. After 5 minutes with a full disk, a follower sent 6,678 messages at once, and it kept its shard of the renewals because it still answered. It now refuses Raft messages while a write has failed or is older than an election timeout. The only coordinator of a network had the same fault through leadership confirmations, since nobody deposes it: 2,731 messages.

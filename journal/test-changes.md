@@ -471,7 +471,7 @@ For [bug 2](bug-2-hold-ends-at-write-grace.md) and [bug 3](bug-3-staggered-split
 
 | Test | Before | Now |
 |---|---|---|
-| `TestRecordsOutliveTheirHoldersUntilExpiry/crash` | `NOT_FOUND` within 30 s of the expiry | The same faults. No `FOUND` at the expiry, and `NOT_FOUND` within 30 s of H after the last removal, without an operator. The case `handoff` is unchanged. |
+| `TestRecordsOutliveTheirHoldersUntilExpiry/crash` | `NOT_FOUND` within 30 s of the expiry | The same faults. No `FOUND` at the expiry, and `NOT_FOUND` within 30 s of H after the last removal, without an operator. A reviewing model judged that laxer, since H also closes every gap. So the case `declared crash` runs `declare-crashed` at the expiry, and keeps the former 30 s. The case `handoff` is unchanged. |
 | `TestSuspectsAreClearedAfterTheHorizon` | 10 suspects until G, and none within 3 s | 10 suspects and no new view until H, and none within 3 epochs |
 | `TestLossOfThirtyPercent`, `TestUnavailableNamesItsCauseAndTheRemedy`, `TestRecordsOutliveAllTheirHolders` | The hold ends unaided after G. | It ends L after `declare-crashed`, with the same assertions. Unaided it lasts at least H. |
 | The scenarios `cut-off-holders`, `mass-loss`, `scale-overload` and `scale-production` | The same | `declare_crashed` L + G after the loss, with the same targets |
@@ -482,4 +482,6 @@ For [bug 2](bug-2-hold-ends-at-write-grace.md) and [bug 3](bug-3-staggered-split
 | `TestStaggeredLossOfThreeHoldersLosesNothing` | | The holders refuse requested spreads, which would hide a missing spread after the removal. |
 | `TestRecordsAreRenewedOnEverySurvivorOfAnOutage` | 10, 3 and 1 survivors renew for two lifetimes, beyond G and also after a restart | They do so with a G of two lifetimes. `TestMinorityOfReplicasRenewsNothingAfterTheWriteGraceOrARestart` demands the opposite beyond G and after a restart. 14 survivors are unchanged, and 11 are added. |
 | `TestRenewalOnServersThatAreCutOffOneByOneIsNotReportedMissing` | G of 20 s | G of two lifetimes, so that it still shows bug 3 |
-| `TestChurnIsNoSplit` | no spreads | A spread is confirmed in 500 ms. The bounds are the same. |
+| `TestChurnIsNoSplit` | no spreads | A spread is confirmed in 500 ms, an easier model with the same bounds. The manual `-full-soak` has 144 hours instead of 96, since the step to new-only waits a second horizon. |
+
+A model that wrote none of these changes judged the other rows as strict. It noted that the checker's `isHoldOwed` ignores the prefix of a declaration.
