@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/faulty"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -181,4 +182,26 @@ func TestSourceThatDiesDuringACopyDelaysNoRepeat(t *testing.T) {
 	if timeout := 3 * n.Config.MembershipLease; !n.WaitUntil(timeout, joiner.Peer.GetHolder(oldVersion).IsCaughtUp) {
 		t.Errorf("the joiner has not caught up %v after the awaited replica has returned", timeout)
 	}
+}
+
+// The stores are equal, so a comparison takes one request.
+func TestReturningServerComparesOnceWithEachSource(t *testing.T) {
+	n := newNetwork(t, 24, 0, disableTimedRepair)
+	n.storeAndExit(oldVersion, 5)
+	returning, sourceCount := n.getServers()[0], len(n.getServers())-1
+	returning.Crash()
+	n.Run(6 * n.Config.MembershipLease)
+	count := 0
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if request, isReconcile := message.(*wire.Reconcile); isReconcile && from == returning.Endpoint && request.Purpose == wire.PurposeCatchUp && len(request.Parts) > 0 {
+			count++
+		}
+	}
+	returning.Start()
+	n.waitUntilReady()
+	knownbug.ExpectFailure(t, 149, func(t testing.TB) {
+		if count > sourceCount {
+			t.Errorf("%d comparisons with %d sources, expected at most one with each", count, sourceCount)
+		}
+	})
 }
