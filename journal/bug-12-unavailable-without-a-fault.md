@@ -1,15 +1,21 @@
 # Bug 12: UNAVAILABLE with no fault in progress
 
-State: partly fixed
+State: partly fixed; the rest tried and failed, or not reached
 
 **Found by** a model's review of the journal and documents.
 
 **How it showed.** 0.15% of lookups failed with 5% of links cut, and 288 of 4,000 seeds have such a call. After two steps back with v1 writes stopped, old readers' absent lookups timed out under churn.
 
-**Cause.** One rule is confirmed. While no keyspace is complete, an answer counts only for ε, so a reader whose reads take longer never has both quorums at once. That needs an ε near the duration of a lookup, as in development networks. The failures with cut links, and the missing relay for a gap's source in another region, were not traced.
+**First cause.** While no keyspace is complete, an answer counts only for ε, so a reader whose reads take longer never has both quorums at once. That needs an ε near the duration of a lookup, as in development networks.
 
 **Fix.** While only v2 is written, a record can only move from v1 to v2. So v1's answers no longer lapse, and v2's count unless they are over ε older than v1's last reply. A provider that still writes v1 beyond a split also needs v2 for `STORED`.
 
 **Tests.** `TestDistantOldReaderProvesAbsenceWhileNoKeyspaceIsComplete` fails without the fix. `TestRecordThatMovesDuringALookupIsFound` gets `NOT_FOUND` without the remaining bound.
 
-**Cost.** None.
+**Second cause.** Only the members of a view that lists a server relay to it, and a reader had no view of a gap's source in another region. Three broken links to such sources blocked absence until the copy ended.
+
+**Fix.** A reader fetches the view of a silent listed source, and its pending read then tries relays. `TestSourcesInAnotherRegionAreReadThroughRelays` gets `UNAVAILABLE` without that. The share of 0.15% was not measured again.
+
+**Cost.** One walk for each such source, one at a time.
+
+**What is left.** The [survey of seeds](seed-survey.md#failed-calls-outside-faults) traces most failed calls to lasting damage, such as lost disks ([bug 16](bug-16-mass-loss-blocks-absence.md)) or too few servers. It was not repeated. One rule remains: an absence quorum needs answers under one view, so it fails while views change faster than the reader's round trip. `TestDistantReaderProvesAbsenceWhileEachEpochHasAJoin` shows that. Also counting the answers under earlier views with the same replica set was tried, and the test still failed. Counting answers across different replica sets needs a new proof that the quorums intersect, which was not attempted.
