@@ -29,9 +29,9 @@ State: partly fixed; the rest not reached
 | | `3646a0d` | **fails**: 31 unready, and the last copy ends 78 s after the heal |
 | long splits | `3646a0d` | passes |
 | coordinator faults | `3646a0d` | passes |
-| default, 100 servers | `3646a0d` | DEFAULT |
+| default, 100 servers | `3646a0d` | **fails**: 4 unready, and the last copy ends 55 s after the heal |
 
-No run had a wrong answer.
+No run missed an unexpired record. With long splits, 4 lookups met a lapsed record, which the checker attributes to [bug 8](bug-8-lapse-under-overload.md); they were not traced.
 
 **What is left.** In the runs that recorded it, the cores were saturated, and no function dominated the profile. A returning server compares with each source for its verification, again for its gap, and again for further keys: 69 comparisons with 23 sources in `TestReturningServerComparesOnceWithEachSource`. Those sessions share one queue, so a verification can take over a minute, and copies from that server must be repeated after it. Letting one session serve both purposes, or running the verification first, was not tried.
 

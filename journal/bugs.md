@@ -15,7 +15,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | tried and failed |
 | [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
 | [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | partly fixed; the rest shown impossible |
-| [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed |
+| [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed; the rest tried and failed, or not reached |
 | [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed; the rest shown impossible |
 | [14](bug-14-small-provider-only-in-v1.md) | a small provider that was only in v1 was NOT_FOUND | fixed |
 | [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | fixed |
@@ -152,7 +152,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [146](bug-146-waiting-replacements.md) | waiting replacements ran in random order, or hung | fixed |
 | [147](bug-147-unknown-flag-panic.md) | a Renew or Grant with an unknown flag crashed its receiver | fixed |
 | [148](bug-148-writes-refused-in-an-outage.md) | without coordinators, 6 silent replicas make the others refuse writes | fixed |
-| [149](bug-149-slow-recovery.md) | recovery from mass faults overloads the servers | not reached |
+| [149](bug-149-slow-recovery.md) | recovery from mass faults overloads the servers | partly fixed; the rest not reached |
 | [150](bug-150-renewals-stall.md) | a running provider stops renewing | fixed |
 | [151](bug-151-return-to-the-coordinators.md) | suspects that regained only the coordinators lost their hold | fixed |
 | [152](bug-152-catalog-check-of-earlier-servers.md) | servers of an earlier release ended the check of a restored catalog | fixed |
