@@ -83,6 +83,7 @@ func (p *Provider) write(version keyspace.Version, b batch, options writeOptions
 				p.noteWriteEnd(version, placements, err)
 				p.Router.AfterFunc(0, func() { done(false) })
 			} else {
+				c.addUnsaved(b.items)
 				p.startWrite(version, b, options, placements, done)
 			}
 		})

@@ -49,12 +49,16 @@ type converter struct {
 	hasRandomDelegates bool
 	// updates runs one update of the index at a time.
 	updates flow.Window
+	// unsaved has the conversions of writes by serial, until the index has them or those of a later serial.
+	unsaved map[uint64]*record.Conversion
+	// isSaveQueued means that a run of saveConversions waits in updates.
+	isSaveQueued bool
 }
 
 // getConverter returns nil if the peer has the scheme of version.
 func (p *Provider) getConverter(version keyspace.Version) *converter {
 	if version > p.getVersion() && p.converters[version] == nil {
-		p.converters[version] = &converter{provider: p, version: version}
+		p.converters[version] = &converter{provider: p, version: version, unsaved: map[uint64]*record.Conversion{}}
 		startConversionCheck(p.converters[version])
 	}
 	return p.converters[version]

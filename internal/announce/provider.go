@@ -96,6 +96,7 @@ func NewProvider(config Config) (*Provider, error) {
 		p.timing = *saved.timing
 	}
 	p.timing.update(p.Router.Network, p.getNow())
+	p.scheduleExtensionRemoval(&saved)
 	if config.Catalog.GetCount() > 0 {
 		p.resumeRotations(&saved)
 		// The pending ids include stored ones after a failed renewal or a change of addresses.

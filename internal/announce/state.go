@@ -143,6 +143,7 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 		if p.timing.priorExpiry > e.now.UnixMilli() {
 			e.state.timing = new(p.timing)
 		}
+		p.scheduleExtensionRemoval(&e.state)
 		for version, r := range p.rotations {
 			if r != nil {
 				// After the clock is set back, a retry confirms an earlier expiry than its page had.
@@ -162,6 +163,23 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 
 // scheduleSave saves progress, whose loss would only repeat work.
 func (p *Provider) scheduleSave() { p.saveTimer.Schedule(p.Router.Network.ProbeInterval) }
+
+// scheduleExtensionRemoval saves again once the extensions of saved have expired, since
+// earlier releases do not open a state that has any.
+func (p *Provider) scheduleExtensionRemoval(saved *savedState) {
+	var expiry int64
+	if saved.timing != nil {
+		expiry = saved.timing.priorExpiry
+	}
+	if saved.storedSerials != nil {
+		for _, stored := range *saved.storedSerials {
+			expiry = max(expiry, stored.expiry)
+		}
+	}
+	if expiry != 0 {
+		p.saveTimer.Schedule(max(time.UnixMilli(expiry).Sub(p.getNow()), 0))
+	}
+}
 
 func (p *Provider) saveState() {
 	p.editCatalog(func(e *edit) error { return p.Catalog.SaveState(e.encodeState()) }, func(err error) {

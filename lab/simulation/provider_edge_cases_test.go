@@ -143,3 +143,30 @@ func TestFullKeyIsRenewedOnTheSurvivorsOfAnOutage(t *testing.T) {
 		})
 	}
 }
+
+func TestSavedStateLosesTheExpiredSerialOfAFullKey(t *testing.T) {
+	for _, stops := range []bool{false, true} {
+		t.Run(map[bool]string{false: "running", true: "stopped"}[stops], func(t *testing.T) {
+			n := newNetwork(t, 8, 0, useShortLifetime)
+			getState := func() []byte {
+				state, err := n.oldClient.Disk.Catalog.LoadState()
+				if err != nil {
+					t.Fatal(err)
+				}
+				return state
+			}
+			n.withdraw(n.oldClient, n.storeInFullKey(0))
+			n.Run(n.Config.RecordLifetime / 2) // the rotation ends
+			size := len(getState())
+			if stops {
+				n.oldClient.Crash()
+			}
+			if n.Run(n.Config.RecordLifetime / 2); stops {
+				n.oldClient.Start()
+			}
+			if n.Run(2 * time.Second); len(getState()) >= size {
+				t.Errorf("the state has %d bytes, expected fewer than the %d with the stored serial", len(getState()), size)
+			}
+		})
+	}
+}

@@ -79,7 +79,7 @@ func TestFailingConversionStallsNoRenewalOfConvertedIDs(t *testing.T) {
 			n.moveToNewOnly()
 			n.Run(2 * time.Second) // the client learns the policy
 			converted := n.storeAndAwaitRenewal(n.oldClient, 5)
-			unconverted := n.store(n.oldClient, 1) // only a renewal saves its conversion
+			unconverted := n.storeBehindUnconvertedID()
 			interceptRequests(n.getServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
 				_, isConversion := request.(*wire.Convert)
 				return isConversion
