@@ -12,6 +12,6 @@ State: partly fixed; the rest not reached
 
 **What is left.** The index grows in serial order. A conversion waits in memory until every earlier id has one, so an id is still not renewed without bridges if an earlier id is unconverted, or if the provider crashes before that save. Saving out of order would need another cursor format and other page leases; it was not tried.
 
-**Tests.** `TestOldProviderRenewsItsLatestIDWithoutBridges` fails without the fix, with and without a restart. Its third case shows the rest, and is expected to fail. The tester's `unconverted_in_outage.py` passes, and so does its control.
+**Tests.** `TestOldProviderRenewsItsLatestIDWithoutBridges` fails without the fix, with and without a restart. Its third case shows the rest, and is expected to fail. The tester's `unconverted_in_outage.py` needs a `write_grace` of 120 s since the fix of bug 2, which ends a minority's renewals after that time. With it, the script fails without this fix and passes with it, as does its control.
 
 **Cost.** One more catalog write for an old provider's announce, which the call does not wait for. Its ids are converted once less.

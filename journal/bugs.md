@@ -176,3 +176,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [174](bug-174-joins-end-an-untimed-hold.md) | joins ended the hold of suspects that still took writes | fixed |
 | [175](bug-175-lowered-grace-ends-holds.md) | a lowered write grace ended all holds at once | fixed |
 | [177](bug-177-page-resends-the-catalog.md) | a renewal that resent its page stopped all later renewals | fixed |
+| [178](bug-178-unsaved-conversion.md) | an old provider's latest id was not renewed during an outage | partly fixed; the rest not reached |
+| [179](bug-179-catalog-downgrade.md) | a catalog did not go back to an earlier release when the upgrade step said so | fixed |
