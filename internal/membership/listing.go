@@ -39,6 +39,10 @@ func (m *Member) IsUnvalidatedAfterCrash() bool {
 	return !m.isValidated && !m.hasLeft && m.state.view != nil && !m.state.hasStoppedCleanly
 }
 
+// IsUnvalidatedAfterLeave reports whether the disk is that of a member that asked for its
+// removal, and the coordinators have not accepted it since. Its saved view still lists it.
+func (m *Member) IsUnvalidatedAfterLeave() bool { return !m.isValidated && m.state.hasStoppedCleanly }
+
 // IsGrantedWithin reports whether the server holds a lease whose grant arrived less than maxAge ago.
 func (m *Member) IsGrantedWithin(maxAge time.Duration) bool {
 	return m.IsLeased() && m.config.Host.Uptime()-m.renewal.successTime < maxAge

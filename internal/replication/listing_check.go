@@ -58,6 +58,8 @@ func (h *Holder) checkListing(send func(wire.Message), write, renew func()) {
 	switch c := &h.listingCheck; {
 	case h.isListingConfirmed():
 		decide(true)
+	case h.Member.IsUnvalidatedAfterLeave(): // it is no suspect, and others that left with it would pass its check
+		send(h.newListingFailure())
 	case !h.Member.IsListedInNewestView() || !c.isRunning && h.Router.Uptime() < c.retryTime:
 		decide(false)
 	default:

@@ -44,6 +44,32 @@ func TestServersThatAreCutOffOneByOneTakeNoWrite(t *testing.T) {
 	}
 }
 
+// The servers have left, so they are no suspects, and their saved views list a majority of them.
+func TestServersThatLeftAndRestartBeyondASplitTakeNoWrite(t *testing.T) {
+	n := newNetwork(t, 16, 0, disableTimedRepair)
+	content, servers := n.newContents(1)[0], n.getServers()[:9]
+	runningCount := len(servers)
+	for _, server := range servers {
+		server.Stop(func(err error) {
+			if runningCount--; err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	if !n.WaitUntil(time.Minute, func() bool { return runningCount == 0 }) {
+		t.Fatalf("%d servers have not stopped", runningCount)
+	}
+	n.Partition(servers)
+	start(servers...)
+	n.Run(5 * time.Second)
+	if _, err := servers[0].Provide(content); err != nil {
+		t.Fatal(err)
+	}
+	if count := len(n.GetHolders(oldVersion, content)); count > 0 {
+		t.Errorf("the record has %d holders that no reader waits for, expected 0", count)
+	}
+}
+
 // restartUnlisted removes servers one by one, runs prepare, and starts them at addresses that no coordinator can dial.
 func (n *network) restartUnlisted(servers []*simulation.Node, prepare func()) {
 	for _, server := range servers {
