@@ -46,8 +46,8 @@ func TestServersThatAreCutOffOneByOneTakeNoWrite(t *testing.T) {
 
 // The servers have left, so they are no suspects, and their saved views list a majority of them.
 func TestServersThatLeftAndRestartBeyondASplitTakeNoWrite(t *testing.T) {
-	n := newNetwork(t, 16, 0, disableTimedRepair)
-	content, servers := n.newContents(1)[0], n.getServers()[:9]
+	n := newNetwork(t, 20, 0, disableTimedRepair)
+	content, servers := n.newContents(1)[0], n.getServers()[:11]
 	runningCount := len(servers)
 	for _, server := range servers {
 		server.Stop(func(err error) {
