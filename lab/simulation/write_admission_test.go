@@ -47,7 +47,8 @@ func TestServersThatAreCutOffOneByOneTakeNoWrite(t *testing.T) {
 // The servers have left, so they are no suspects, and their saved views list a majority of them.
 func TestServersThatLeftAndRestartBeyondASplitTakeNoWrite(t *testing.T) {
 	n := newNetwork(t, 20, 0, disableTimedRepair)
-	content, servers := n.newContents(1)[0], n.getServers()[:11]
+	content, servers := n.newContents(1)[0], n.getServers()[:11:11]
+	n.store(n.oldClient, 1)
 	runningCount := len(servers)
 	for _, server := range servers {
 		server.Stop(func(err error) {
@@ -59,10 +60,10 @@ func TestServersThatLeftAndRestartBeyondASplitTakeNoWrite(t *testing.T) {
 	if !n.WaitUntil(time.Minute, func() bool { return runningCount == 0 }) {
 		t.Fatalf("%d servers have not stopped", runningCount)
 	}
-	n.Partition(servers)
+	n.Partition(append(servers, n.oldClient))
 	start(servers...)
 	n.Run(5 * time.Second)
-	if _, err := servers[0].Provide(content); err != nil {
+	if _, err := n.oldClient.Provide(content); err != nil {
 		t.Fatal(err)
 	}
 	if count := len(n.GetHolders(oldVersion, content)); count > 0 {
