@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -37,4 +38,19 @@ func TestFullKeyCausesNoResendOfOtherRecords(t *testing.T) {
 	if traffic.entryCount >= idCount {
 		t.Errorf("the renewals sent %d entries, expected fewer than the catalog's %d", traffic.entryCount, idCount)
 	}
+}
+
+func TestLeasesOfAFragmentedCatalogWaitBehindNoStore(t *testing.T) {
+	n := newNetwork(t, 8, 0, useShortLifetime)
+	var kept, withdrawn [][]byte
+	for pair := range slices.Chunk(n.store(n.oldClient, 6000), 2) {
+		kept, withdrawn = append(kept, pair[0]), append(withdrawn, pair[1])
+	}
+	n.withdraw(n.oldClient, withdrawn)
+	n.Run(3 * time.Second)
+	n.storeAtRate(100_000, 1)
+	for range 16 {
+		n.oldClient.Peer.Provide(n.newContents(1100), time.Hour, func([]announce.Result, error) {})
+	}
+	n.expectFindableFor(2*n.Config.RecordLifetime, kept[:20])
 }

@@ -101,6 +101,22 @@ func TestPolicyThatAnotherNetworkSavedIsIgnored(t *testing.T) {
 	other.expectNoExposure(provider)
 }
 
+func TestSavedPolicyOutlastsANetworkFileWithMoreCoordinators(t *testing.T) {
+	n := newNetwork(t, 10, 10)
+	n.moveToNewOnly()
+	n.oldClient.Crash()
+	n.Run(5 * time.Second)
+	expected := n.newClient.Peer.GetStatus().Policy.Sequence
+	n.newClient.Crash()
+	n.addCoordinators(n.NewCoordinator(), n.NewCoordinator())
+	n.newClient.NetworkFile = n.getLiveNetwork()
+	n.Partition([]*simulation.Node{n.newClient})
+	n.newClient.Start()
+	if sequence := n.newClient.Peer.GetStatus().Policy.Sequence; sequence != expected {
+		t.Errorf("the restarted peer has policy %d, expected %d", sequence, expected)
+	}
+}
+
 func TestOldReadersAreServedUntilProvidersHaveStoppedWritingV1(t *testing.T) {
 	n := newNetwork(t, 30, 30, useGatesBelowASplit, func(p *config.Parameters) { p.WriteGrace = time.Minute })
 	n.waitForPhase("prefer-new")

@@ -46,9 +46,11 @@ func TestServersThatAreCutOffOneByOneTakeNoWrite(t *testing.T) {
 
 // The servers have left, so they are no suspects, and their saved views list a majority of them.
 func TestServersThatLeftAndRestartBeyondASplitTakeNoWrite(t *testing.T) {
-	n := newNetwork(t, 20, 0, disableTimedRepair)
+	n := newNetwork(t, 20, 20, disableTimedRepair)
+	n.moveToNewOnly() // where a write needs no policy check
+	n.oldClient.Crash()
 	content, servers := n.newContents(1)[0], n.getServers()[:11:11]
-	n.store(n.oldClient, 1)
+	n.store(n.newClient, 1)
 	runningCount := len(servers)
 	for _, server := range servers {
 		server.Stop(func(err error) {
@@ -60,13 +62,13 @@ func TestServersThatLeftAndRestartBeyondASplitTakeNoWrite(t *testing.T) {
 	if !n.WaitUntil(time.Minute, func() bool { return runningCount == 0 }) {
 		t.Fatalf("%d servers have not stopped", runningCount)
 	}
-	n.Partition(append(servers, n.oldClient))
+	n.Partition(append(servers, n.newClient))
 	start(servers...)
 	n.Run(5 * time.Second)
-	if _, err := n.oldClient.Provide(content); err != nil {
+	if _, err := n.newClient.Provide(content); err != nil {
 		t.Fatal(err)
 	}
-	if count := len(n.GetHolders(oldVersion, content)); count > 0 {
+	if count := len(n.GetHolders(newVersion, content)); count > 0 {
 		t.Errorf("the record has %d holders that no reader waits for, expected 0", count)
 	}
 }
