@@ -138,7 +138,7 @@ func (s *sender) callReserve(server identity.Endpoint, request wire.Reserve, siz
 // sendThrottled sends a probe ahead of some requests. The reply to either shows that r has crossed the links.
 func (s *sender) sendThrottled(r *outboundRequest) {
 	s.unsentCount++
-	s.throttle.submit(r.server, r.getFinalSize, &s.isStopped, func(release func()) {
+	s.throttle.submit(r.server, r.hasOnlyLeases, r.getFinalSize, &s.isStopped, func(release func()) {
 		if size := s.throttle.takeProbedSize(r.size); size > 0 {
 			s.callReserve(r.server, wire.Reserve{}, size, func(*wire.ReserveReply, error) { release() })
 		}

@@ -45,9 +45,12 @@ type throttle struct {
 	// maxRate is in bytes per second, or 0 for no limit.
 	maxRate      int
 	nextSendTime time.Duration
-	// pacer has one request at a time wait for nextSendTime and for window.
-	pacer, window flow.Window
-	limit         int
+	// nextLeaseTime is nextSendTime for requests with only leases, which no Store postpones.
+	nextLeaseTime time.Duration
+	// pacer has one request at a time wait for nextSendTime and for window. leasePacer
+	// does so for those with only leases, so that no queue of Stores outlasts an expiry.
+	pacer, leasePacer, window flow.Window
+	limit                     int
 	// score is high while nearly all samples are prompt.
 	score int
 	// hasMetQueue means that score has been low once. The window then grows by a quarter instead of doubling.
@@ -79,8 +82,12 @@ func (t *throttle) getStoreSize() int {
 // submit runs send once there is room for a request to server, unless *isStopped by then.
 // getSize runs when the request is the next one. send must call release, any number of times,
 // once the request has arrived.
-func (t *throttle) submit(server identity.Endpoint, getSize func() int, isStopped *bool, send func(release func())) {
-	t.pacer.Submit(1, func(releasePacer func()) {
+func (t *throttle) submit(server identity.Endpoint, hasOnlyLeases bool, getSize func() int, isStopped *bool, send func(release func())) {
+	pacer, nextTime := &t.pacer, &t.nextSendTime
+	if hasOnlyLeases {
+		pacer, nextTime = &t.leasePacer, &t.nextLeaseTime
+	}
+	pacer.Submit(1, func(releasePacer func()) {
 		enter := func() {
 			if *isStopped {
 				releasePacer()
@@ -93,11 +100,13 @@ func (t *throttle) submit(server identity.Endpoint, getSize func() int, isStoppe
 					releaseWindow()
 					return
 				}
-				t.chargeRate(size)
+				if t.chargeRate(&t.nextSendTime, size); hasOnlyLeases {
+					t.chargeRate(&t.nextLeaseTime, size)
+				}
 				send(t.releaseWhenOverdue(server, size, releaseWindow))
 			})
 		}
-		if delay := t.nextSendTime - t.router.Uptime(); delay > 0 {
+		if delay := *nextTime - t.router.Uptime(); delay > 0 {
 			t.router.AfterFunc(delay, enter)
 		} else {
 			enter()
@@ -122,14 +131,14 @@ func (t *throttle) releaseWhenOverdue(server identity.Endpoint, size int, releas
 	}
 }
 
-// chargeRate postpones the next request.
-func (t *throttle) chargeRate(size int) {
+// chargeRate postpones *nextTime by the time that size bytes take.
+func (t *throttle) chargeRate(nextTime *time.Duration, size int) {
 	if t.maxRate > 0 {
-		t.nextSendTime = max(t.nextSendTime, t.router.Uptime()-targetQueueDelay) + time.Duration(size)*time.Second/time.Duration(t.maxRate)
+		*nextTime = max(*nextTime, t.router.Uptime()-targetQueueDelay) + time.Duration(size)*time.Second/time.Duration(t.maxRate)
 	}
 }
 
-func (t *throttle) hasWaiters() bool    { return t.pacer.GetLoad() > 0 }
+func (t *throttle) hasWaiters() bool    { return t.pacer.GetLoad()+t.leasePacer.GetLoad() > 0 }
 func (t *throttle) recordFullServer()   { t.fullServerEnd = t.router.Uptime() + fullServerMemory }
 func (t *throttle) hasFullServer() bool { return t.router.Uptime() < t.fullServerEnd }
 

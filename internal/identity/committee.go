@@ -2,6 +2,7 @@ package identity
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
 )
@@ -35,6 +36,13 @@ func (committee Committee) GetMajority() int { return GetMajority(len(committee)
 
 // GetMajority returns the smallest majority of count coordinators.
 func GetMajority(count int) int { return count/2 + 1 }
+
+// HasSigner reports whether any member of the committee signed preimage.
+func (committee Committee) HasSigner(preimage []byte, certificate Certificate) bool {
+	return slices.ContainsFunc(certificate, func(endorsement Endorsement) bool {
+		return endorsement.Index < len(committee) && committee[endorsement.Index].ID.Verify(preimage, endorsement.Signature)
+	})
+}
 
 // Verify checks that a majority of the committee signed preimage.
 func (committee Committee) Verify(preimage []byte, certificate Certificate) error {

@@ -65,9 +65,9 @@ func (d *Directory) RestorePolicy(p *policy.Policy) {
 }
 
 // RestoreSavedPolicy is RestorePolicy for a state file, which may be that of another
-// network. So p, or a revision that was absorbed from that file, must be certified here.
+// network. So a revision from that file must have verified here, or one signature of p.
 func (d *Directory) RestoreSavedPolicy(p *policy.Policy) {
-	if p != nil && (d.Configuration.GetSequence() > 0 || d.isCertified(p)) {
+	if p != nil && (d.Configuration.GetSequence() > 0 || d.network.Coordinators.HasSigner(p.NewPreimage(d.network.ID), p.Certificate)) {
 		d.RestorePolicy(p)
 	}
 }

@@ -46,7 +46,7 @@ func TestServersThatAreCutOffOneByOneTakeNoWrite(t *testing.T) {
 
 // The servers have left, so they are no suspects, and their saved views list a majority of them.
 func TestServersThatLeftAndRestartBeyondASplitTakeNoWrite(t *testing.T) {
-	n := newNetwork(t, 20, 20, disableTimedRepair)
+	n := newNetwork(t, 20, 20, useGatesBelowASplit)
 	n.moveToNewOnly() // where a write needs no policy check
 	n.oldClient.Crash()
 	content, servers := n.newContents(1)[0], n.getServers()[:11:11]
