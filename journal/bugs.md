@@ -171,10 +171,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [165](bug-165-attempts-spent-on-coordinators.md) | a server that was cut off from all coordinators lost its lease | fixed |
 | [166](bug-166-probes-among-stopped-replicas.md) | a lookup was unavailable just after its replica set had stopped | fixed |
 | [167](bug-167-fill-after-paced-conversions.md) | an old provider took more than an interval to fill v2 | fixed |
+| [168](bug-168-revision-revives-policy-check.md) | a raised heartbeat interval revived an expired policy check | fixed |
+| [169](bug-169-policy-of-another-network.md) | a saved policy of another network was trusted | fixed |
+| [170](bug-170-hold-blocks-the-sample.md) | a hold kept v2 from becoming complete | fixed |
+| [171](bug-171-started-search-reads-v1.md) | a lookup that had started in v1 kept reading there in new-only | fixed |
 | [172](bug-172-collision-lists-a-range.md) | a collision of short IDs made a joiner list a whole range | fixed |
 | [173](bug-173-step-beside-suspects.md) | a step required a keyspace that its suspects kept from confirming | fixed |
 | [174](bug-174-joins-end-an-untimed-hold.md) | joins ended the hold of suspects that still took writes | fixed |
 | [175](bug-175-lowered-grace-ends-holds.md) | a lowered write grace ended all holds at once | fixed |
+| [176](bug-176-relay-outlasts-deadline.md) | a relay repeated a request after its caller's deadline | fixed |
 | [177](bug-177-page-resends-the-catalog.md) | a renewal that resent its page stopped all later renewals | fixed |
 | [178](bug-178-unsaved-conversion.md) | an old provider's latest id was not renewed during an outage | partly fixed; the rest not reached |
 | [179](bug-179-catalog-downgrade.md) | a catalog did not go back to an earlier release when the upgrade step said so | fixed |
+| [180](bug-180-writes-after-a-leave.md) | servers that had left took writes after a restart beyond a split | fixed |
+| [181](bug-181-refreshed-file-drops-policy.md) | a newer network file made a peer discard its saved policy | fixed |
+| [182](bug-182-leases-behind-stores.md) | a fragmented catalog's renewals waited behind new records | fixed |
