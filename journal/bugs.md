@@ -186,3 +186,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [180](bug-180-writes-after-a-leave.md) | servers that had left took writes after a restart beyond a split | fixed |
 | [181](bug-181-refreshed-file-drops-policy.md) | a newer network file made a peer discard its saved policy | fixed |
 | [182](bug-182-leases-behind-stores.md) | a fragmented catalog's renewals waited behind new records | fixed |
+| [183](bug-183-one-way-link-ends-hold.md) | a one-way link ends the hold of servers that still take writes | not reached |
+| [184](bug-184-lowered-lifetime-in-a-split.md) | a lifetime that was lowered during a split shortened its hold | fixed |

@@ -152,7 +152,7 @@ func (l *leader) advanceRevisions() *roster.Reconfiguration {
 		}
 	case latest == nil:
 		return &roster.Reconfiguration{Proposal: config.NewFirstRevision(l.configuration.GetChain().GetFile())}
-	case latest.Retained != config.Retention{} && l.roster.GetHorizon() > l.roster.GetRevisionEpoch():
+	case latest.Retained != config.Retention{} && l.roster.GetHorizon() > l.roster.GetRevisionEpoch() && !l.roster.HasSuspectWithoutRevision():
 		next := latest.NewSuccessor()
 		next.Retained = config.Retention{}
 		return &roster.Reconfiguration{Proposal: next}

@@ -88,3 +88,18 @@ func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoc
 	}
 	return false
 }
+
+// HasSuspectWithoutRevision reports whether a suspect may have been cut off before the latest revision.
+// It can accept records under the earlier parameters, so its hold needs their retention.
+func (r *Roster) HasSuspectWithoutRevision() bool {
+	// One window is for the expiry. After pruning, the removal epoch is that of the suspicion, up to another window later.
+	maxDelay := 2 * GetExpiryWindow(r.parameters)
+	for _, m := range r.memberships {
+		for server := range m.expired {
+			if server.IsSuspect() && server.GetRemovalEpoch().Since(r.GetRevisionEpoch()) <= maxDelay {
+				return true
+			}
+		}
+	}
+	return false
+}
