@@ -44,3 +44,17 @@ func TestEmptyListBesideAnotherWithdrawsNothing(t *testing.T) {
 		t.Errorf("the catalog lists %q, expected the earlier id and the added one", listed)
 	}
 }
+
+func TestReplacementReportsAPeerErrorThatPrecedesTheEndOfItsList(t *testing.T) {
+	t.Parallel()
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		controller := http.NewResponseController(w)
+		_ = controller.EnableFullDuplex()
+		_, _ = io.WriteString(w, `{"is_final":true,"error":"the disk is full"}`+"\n")
+		_ = controller.Flush()
+		_, _ = io.Copy(io.Discard, r.Body)
+	}))
+	defer server.Close()
+	list := writeFile(t, strings.Repeat(cidV0+"\n", 500_000))
+	expectRun(t, cli.ExitUnavailable, "the disk is full", "provide", "--api="+server.URL, "--replace", "--from-file", list)
+}

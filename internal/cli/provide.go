@@ -151,7 +151,7 @@ func (p *provideCommand) send(command *cobra.Command, client *httpapi.Client, ar
 	}
 	_ = writer.Close() // always nil
 	request.Wait()
-	if isIncomplete && (last.IsFinal || len(spellings) == 0) {
+	if isIncomplete && (last.Error == httpapi.InvalidLinesMessage || len(spellings) == 0) {
 		requestErr, inputErr = nil, errors.Join(inputErr, newExitError(ExitUsage, "nothing was withdrawn, because a list is empty or has errors"))
 	}
 	bar.finish()

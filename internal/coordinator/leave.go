@@ -55,8 +55,15 @@ func (l *leader) countRemainingMembers(leaver serverKey, maxCount int) (count in
 // checkRemainingMembers refuses a leave after which the keyspace could confirm no write.
 func (l *leader) checkRemainingMembers(leaver serverKey, request *wire.Leave) *wire.Failure {
 	version, minCount := request.Disk.Keyspace, l.network.GetQuorums().GetMinMemberCount()
-	remainingCount := l.countRemainingMembers(leaver, minCount)
+	suspectCount := l.roster.GetMembership(version).GetSuspectCount()
+	quorumCount := l.network.GetQuorums().GetMinMemberCountWithSuspects(suspectCount)
+	remainingCount := l.countRemainingMembers(leaver, quorumCount)
 	switch {
+	// No step back follows such a leave. A stop is accepted, since it would otherwise add a suspect.
+	case request.IsPermanent && remainingCount >= minCount && remainingCount < quorumCount && l.roster.GetPolicy().Required.Contains(version):
+		return wire.NewFailure(wire.FailureRefused,
+			"keyspace v%d would be left with %d servers, but needs %d to confirm writes while %d are suspects: reconnect or add servers, or run `wayfern membership declare-crashed` first",
+			version, remainingCount, quorumCount, suspectCount)
 	case remainingCount >= minCount:
 		return nil
 	case !request.IsPermanent:

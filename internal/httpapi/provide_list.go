@@ -22,6 +22,8 @@ const (
 	progressInterval = 200 * time.Millisecond
 	// maxLineErrorCount bounds ProvideProgress.LineErrors.
 	maxLineErrorCount = 100
+	// InvalidLinesMessage is ProvideProgress.Error of a replacement that failed only because of its list.
+	InvalidLinesMessage = "the list has invalid lines, so nothing was withdrawn"
 )
 
 // ProvideProgress is one line of the response to a list of CIDs. The counts are
@@ -91,7 +93,7 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 			}
 		}
 		if isReplacement && invalidCount > 0 {
-			yield(nil, errors.New("the list has invalid lines, so nothing was withdrawn"))
+			yield(nil, errors.New(InvalidLinesMessage))
 		}
 	}
 	onProgress := func(progress announce.Progress) {

@@ -12,10 +12,13 @@ import (
 // remains a source for its successors. It retries until they answer or Rejoin runs.
 func (m *Member) Leave(isPermanent bool, done func(error)) {
 	// A leave raises the counter, which would hide a stale disk, and an unchecked disk is no source.
-	if !m.isValidated && !m.renewal.isRefused {
+	// After Rejoin the server counts for no write until its next grant, so a leave that can
+	// be reversed does not begin during an outage.
+	if !m.renewal.isRefused && (!m.isValidated || isPermanent && m.isGrantOverdue()) {
 		m.renewal.resumeLeave = func() { m.Leave(isPermanent, done) }
 		return
 	}
+	m.renewal.resumeLeave = nil
 	if !m.isValidated && isPermanent && m.credential != nil {
 		done(fmt.Errorf("the coordinators have not accepted this server's disk: %w", m.renewal.err))
 		return
@@ -57,6 +60,12 @@ func (m *Member) Leave(isPermanent bool, done func(error)) {
 		}
 		send()
 	})
+}
+
+// isGrantOverdue reports whether the coordinators have answered no renewal for two intervals.
+func (m *Member) isGrantOverdue() bool {
+	isUnanswered := m.renewal.err == nil || errors.Is(m.renewal.err, ErrNoCoordinator)
+	return isUnanswered && m.config.Host.Uptime()-m.renewal.successTime > 2*m.config.Network.RenewInterval
 }
 
 // Rejoin reverses Leave.

@@ -220,7 +220,7 @@ func (g *governor) Execute(data []byte, observation *policy.Observation, command
 		s.target--
 		s.isHeld = true // otherwise an open gate would undo the step
 	case policy.CommandResumeOldWrites:
-		err = s.requestResume(input)
+		err = s.requestResume(input, g.checkOldQuorum(observation))
 	case policy.CommandWaiveProvider:
 		err = s.waiveProvider(input, command.Provider)
 	default:

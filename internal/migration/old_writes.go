@@ -3,6 +3,8 @@ package migration
 import (
 	"errors"
 	"fmt"
+
+	"github.com/wayfern/wayfern/internal/policy"
 )
 
 // ResumeCommand is the command line that resumes v1 writes.
@@ -19,8 +21,8 @@ type OldWritesStatus struct {
 	Description string `json:"description"`
 }
 
-// requestResume runs policy.CommandResumeOldWrites.
-func (s *state) requestResume(input *planInput) error {
+// requestResume runs policy.CommandResumeOldWrites. quorumErr is from checkOldQuorum.
+func (s *state) requestResume(input *planInput, quorumErr error) error {
 	switch {
 	case !input.isOldStopped():
 		return errors.New("cannot resume v1 writes: they have not stopped")
@@ -28,8 +30,25 @@ func (s *state) requestResume(input *planInput) error {
 		return fmt.Errorf("cannot resume v1 writes during the step to %s: run `wayfern migration hold` first", NewOnly)
 	case s.target == NewOnly:
 		return fmt.Errorf("cannot resume v1 writes in %s: run `wayfern migration step-back` first", NewOnly)
+	case quorumErr != nil:
+		return fmt.Errorf("cannot resume v1 writes: %w", quorumErr)
 	}
 	s.planner.isResumeRequested = true
+	return nil
+}
+
+// checkOldQuorum fails if suspects keep v1 from confirming writes.
+func (g *governor) checkOldQuorum(observation *policy.Observation) error {
+	rules, suspectCount, memberCount := g.parameters.GetQuorums(), observation.SuspectCounts[oldVersion], 0
+	for i := range observation.Servers {
+		if observation.Servers[i].Listed.Contains(oldVersion) {
+			memberCount++
+		}
+	}
+	if minCount := rules.GetMinMemberCountWithSuspects(suspectCount); minCount > rules.GetMinMemberCount() && memberCount < minCount {
+		return fmt.Errorf("v1 has %d servers, but needs %d to confirm writes while %d are suspects: reconnect or add servers, or run `wayfern membership declare-crashed` first",
+			memberCount, minCount, suspectCount)
+	}
 	return nil
 }
 

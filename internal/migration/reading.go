@@ -29,10 +29,10 @@ type serverCounts struct {
 // begins to require v2, whose write quorum counts suspects.
 func (c serverCounts) getMinUpgradedCount(parameters *config.Parameters, phase Phase) int {
 	rules := parameters.GetQuorums()
-	if phase != PreferNew || c.newSuspects <= rules.FaultCount {
+	if phase != PreferNew {
 		return rules.GetMinMemberCount()
 	}
-	return max(rules.GetMinMemberCount(), rules.GetWriteQuorum(keyspace.ReplicaCount))
+	return rules.GetMinMemberCountWithSuspects(c.newSuspects)
 }
 
 func (c serverCounts) getUnknownCount() int { return c.total - c.reporting }

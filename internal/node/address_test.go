@@ -180,3 +180,27 @@ func TestFailedCopyOfTheAddressesDoesNotFailClose(t *testing.T) {
 	storetest.RequireNoError(t, os.MkdirAll(filepath.Join(c.DataDirectory, "catalog", "addresses.state", "obstacle"), 0o700))
 	closeNode(t, provider)
 }
+
+// No test dials these addresses.
+func TestReportOfAnOfflineHostKeepsItsRoutableAddresses(t *testing.T) {
+	t.Parallel()
+	const loopback, otherLoopback = "/ip4/127.0.0.1/tcp/4001", "/ip4/127.0.0.1/tcp/4002"
+	const private, bridge = "/ip4/192.168.1.5/tcp/4001", "/ip4/172.17.0.1/tcp/4001"
+	network := nodetest.StartForTest(t)
+	for name, test := range map[string]struct{ first, second, expected []string }{
+		"only loopback remains":  {[]string{private, loopback}, []string{loopback}, []string{private, loopback}},
+		"restart while offline":  {[]string{private, loopback}, []string{otherLoopback}, []string{private, otherLoopback}},
+		"only a bridge remains":  {[]string{reportedAddress, bridge}, []string{bridge}, []string{reportedAddress, bridge}},
+		"move behind a NAT":      {[]string{reportedAddress}, []string{private}, []string{private}},
+		"one address is removed": {[]string{reportedAddress, otherAddress}, []string{otherAddress}, []string{otherAddress}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			provider := startNode(t, newConfig(t, network.Config, config.RoleClient))
+			storetest.RequireNoError(t, provider.SetProviderAddresses(t.Context(), parseAddresses(test.first...)))
+			storetest.RequireNoError(t, provider.SetProviderAddresses(t.Context(), parseAddresses(test.second...)))
+			if published := getPublishedAddresses(t, network, provider); !slices.Equal(published, test.expected) {
+				t.Errorf("the record has addresses %v, expected %v", published, test.expected)
+			}
+		})
+	}
+}

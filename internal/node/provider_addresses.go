@@ -144,6 +144,7 @@ func (n *Node) SetProviderAddresses(ctx context.Context, addresses []multiaddr.M
 	if err := n.checkOpen(); err != nil || len(reported.files) == 0 || len(list) == 0 {
 		return err
 	}
+	list = keepRoutableAddresses(reported.list, list)
 	isChanged := !slices.EqualFunc(list, reported.list, bytes.Equal)
 	if err := ctx.Err(); err != nil && isChanged {
 		return err
@@ -164,18 +165,49 @@ func (n *Node) replaceAddresses(ctx context.Context, addresses [][]byte) error {
 	return err
 }
 
+// The ranks of addresses, by how many readers can dial them.
+const (
+	rankPublic = iota
+	rankPrivate
+	rankLoopback
+)
+
+func getRank(address multiaddr.Multiaddr) int {
+	switch {
+	case manet.IsPublicAddr(address):
+		return rankPublic
+	case manet.IsIPLoopback(address):
+		return rankLoopback
+	}
+	return rankPrivate
+}
+
+// keepRoutableAddresses returns reported, unless that has lost the best rank of previous and
+// gained only loopback addresses. Such a host is offline, and may return without another
+// report, so the result then also has the addresses of previous that are not loopback.
+func keepRoutableAddresses(previous, reported addressList) addressList {
+	if len(previous) == 0 || getRank(multiaddr.Cast(reported[0])) <= getRank(multiaddr.Cast(previous[0])) {
+		return reported
+	}
+	var addresses []multiaddr.Multiaddr
+	for _, encoded := range previous {
+		if address := multiaddr.Cast(encoded); getRank(address) != rankLoopback {
+			addresses = append(addresses, address)
+		}
+	}
+	for _, encoded := range reported {
+		if address := multiaddr.Cast(encoded); getRank(address) == rankLoopback {
+			addresses = append(addresses, address)
+		} else if !slices.ContainsFunc(addresses, address.Equal) {
+			return reported
+		}
+	}
+	return selectAddresses(addresses)
+}
+
 // selectAddresses returns the dialable addresses that fit in a lease: public ones
 // first and loopback last, in an order that does not depend on the argument's.
 func selectAddresses(addresses []multiaddr.Multiaddr) (list addressList) {
-	getRank := func(address multiaddr.Multiaddr) int {
-		switch {
-		case manet.IsPublicAddr(address):
-			return 0
-		case manet.IsIPLoopback(address):
-			return 2
-		}
-		return 1
-	}
 	addresses = slices.CompactFunc(slices.SortedFunc(slices.Values(addresses), func(a, b multiaddr.Multiaddr) int {
 		return cmp.Or(getRank(a)-getRank(b), a.Compare(b))
 	}), multiaddr.Multiaddr.Equal)

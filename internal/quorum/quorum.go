@@ -24,6 +24,15 @@ type Rules struct {
 // MinHolderCount servers. A keyspace with fewer members confirms nothing.
 func (r Rules) GetMinMemberCount() int { return r.FaultCount + MinHolderCount }
 
+// GetMinMemberCountWithSuspects is GetMinMemberCount for a keyspace with suspectCount
+// suspects, which the write quorum counts as replicas.
+func (r Rules) GetMinMemberCountWithSuspects(suspectCount int) int {
+	if suspectCount <= r.FaultCount {
+		return r.GetMinMemberCount()
+	}
+	return max(r.GetMinMemberCount(), r.GetWriteQuorum(keyspace.ReplicaCount))
+}
+
 // GetWriteQuorum returns the acknowledgements that a write needs from replicaCount replicas.
 func (r Rules) GetWriteQuorum(replicaCount int) int { return replicaCount - r.FaultCount }
 

@@ -2,12 +2,16 @@ package simulation_test
 
 import (
 	"errors"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/memory"
 	"github.com/wayfern/wayfern/internal/store/storetest"
@@ -166,4 +170,50 @@ func TestServerRenewsAfterADowngradeThatTimedOutBeforeItsFirstGrant(t *testing.T
 	}
 	start(n.Coordinators...)
 	n.waitUntilReady()
+}
+
+func TestDowngradesThatFailInACoordinatorOutageCostNoConfirmation(t *testing.T) {
+	n := newNetwork(t, 16, 16, useLowGates)
+	n.moveToNewOnly()
+	crash(n.Coordinators...)
+	n.Run(n.Config.MembershipLease)
+	for _, server := range n.getServers()[:n.Config.FaultCount+1] {
+		if err := n.prepareDowngrade(server, 200*time.Millisecond); err == nil {
+			t.Fatal("a downgrade succeeded without a coordinator")
+		}
+	}
+	n.store(n.newClient, 1)
+}
+
+// With 6 suspects, v2 needs 15 acknowledgements.
+func TestDowngradeLeavesTheWriteQuorumThatSuspectsNeed(t *testing.T) {
+	n := newNetwork(t, 22, 22, useLowGates)
+	n.moveToNewOnly()
+	servers := n.getServers()
+	crash(servers[:6]...)
+	n.Run(4 * n.Config.MembershipLease)
+	storetest.RequireNoError(t, n.prepareDowngrade(servers[6], time.Minute))
+	if err := n.prepareDowngrade(servers[7], time.Minute); err == nil || !strings.Contains(err.Error(), "declare-crashed") {
+		t.Fatalf("the downgrade of one of 15 members returned %v, expected a refusal with the remedy", err)
+	}
+	n.Run(2 * n.Config.MembershipLease)
+	n.store(n.newClient, 1)
+	n.declareCrashed()
+	storetest.RequireNoError(t, n.prepareDowngrade(servers[7], time.Minute))
+}
+
+// With 12 members and 6 suspects, v1 needs 13 acknowledgements.
+func TestOldWritesDoNotResumeWhileSuspectsPreventTheirConfirmation(t *testing.T) {
+	n := newNetwork(t, 18, 12, useLowGates)
+	n.waitForPhase("new-only")
+	n.execute(policy.CommandStepBack)
+	n.waitForReportedPhase(migration.PreferNew)
+	crash(slices.DeleteFunc(n.getServers(), func(server *simulation.Node) bool { return server.Peer.GetHolder(newVersion) != nil })...)
+	n.Run(4 * n.Config.MembershipLease)
+	if err := n.Execute(policy.CommandResumeOldWrites); err == nil || !strings.Contains(err.Error(), "declare-crashed") {
+		t.Fatalf("resuming v1 writes returned %v, expected a refusal with the remedy", err)
+	}
+	n.store(n.newClient, 1)
+	n.declareCrashed()
+	n.execute(policy.CommandResumeOldWrites)
 }
