@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"strings"
 	"time"
@@ -105,6 +106,6 @@ func (d *positiveDuration) Set(text string) error {
 	if err != nil || parsed <= 0 {
 		return fmt.Errorf("expected a positive duration with a unit, such as %s", d)
 	}
-	*d = positiveDuration(parsed)
+	*d = positiveDuration(min(parsed, math.MaxInt64-ResponseMargin))
 	return nil
 }

@@ -58,3 +58,18 @@ func TestReplacementReportsAPeerErrorThatPrecedesTheEndOfItsList(t *testing.T) {
 	list := writeFile(t, strings.Repeat(cidV0+"\n", 500_000))
 	expectRun(t, cli.ExitUnavailable, "the disk is full", "provide", "--api="+server.URL, "--replace", "--from-file", list)
 }
+
+func TestPinsThatAShellJoinedOnOneLineWithdrawNothing(t *testing.T) {
+	t.Parallel()
+	api := startMockAPI(t, func(*http.Request) any {
+		return httpapi.ProvideProgress{IsFinal: true, Accepted: 1, Stored: 1, Withdrawn: 1}
+	})
+	list := writeFile(t, cidV0+" recursive "+otherCID+" indirect\n")
+	expectRun(t, cli.ExitUsage, "more than one pin", "provide", api, "--replace", "--from-file", list)
+}
+
+func TestLargestTimeoutDoesNotExpireAtOnce(t *testing.T) {
+	t.Parallel()
+	api := startMockAPI(t, func(*http.Request) any { return httpapi.FindResponse{Outcome: "not_found"} })
+	expectRun(t, cli.ExitNotFound, "", "find", api, "--timeout=2562047h47m16s", cidV0)
+}

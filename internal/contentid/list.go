@@ -39,7 +39,7 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 			if strings.TrimSpace(strings.Trim(text, cellDelimiters)) == "" {
 				continue
 			}
-			id, err := Parse(strings.Trim(trimPinType(text), cellDelimiters))
+			id, err := parseLine(text)
 			if err != nil {
 				err = fmt.Errorf("line %d: %w", lineNumber, err)
 			}
@@ -50,12 +50,24 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 	}
 }
 
-// trimPinType returns the CID of a line such as "CID recursive NAME", or else line.
-func trimPinType(line string) string {
-	if fields := strings.Fields(line); len(fields) > 1 && slices.Contains([]string{"recursive", "direct", "indirect"}, fields[1]) {
-		return fields[0]
+func isPinType(field string) bool {
+	return slices.Contains([]string{"recursive", "direct", "indirect"}, field)
+}
+
+// parseLine parses a CID, or a line such as "CID recursive NAME".
+func parseLine(line string) (cid.Cid, error) {
+	if fields := strings.Fields(line); len(fields) > 1 && isPinType(fields[1]) {
+		for i := 3; i < len(fields); i++ {
+			if !isPinType(fields[i]) {
+				continue
+			}
+			if _, err := Parse(fields[i-1]); err == nil {
+				return cid.Undef, fmt.Errorf("%w: the line has more than one pin, expected one per line", ErrInvalid)
+			}
+		}
+		line = fields[0]
 	}
-	return line
+	return Parse(strings.Trim(line, cellDelimiters))
 }
 
 // lineReader splits text at LF, CRLF or CR.

@@ -23,6 +23,8 @@ type sourceIP struct {
 	state store.State
 	// ip is invalid until there has been a route.
 	ip netip.Addr
+	// isDualStack means that the socket has no fixed port, and so sends to both address families.
+	isDualStack bool
 }
 
 func (s *sourceIP) load(state store.State) error {
@@ -63,8 +65,9 @@ func (n *Node) listSourceIPs() (ips []netip.Addr, lastErr error) {
 		return slices.Concat(n.live.Coordinators, n.live.Bootstrap), nil
 	})
 	ips = make([]netip.Addr, len(endpoints))
+	isIPv4Only := n.endpoint.Address.Addr().Is4() && (!n.sourceIP.isDualStack || n.sourceIP.ip.Is4())
 	for i, endpoint := range endpoints {
-		if !endpoint.Address.IsValid() || n.endpoint.Address.Addr().Is4() && !endpoint.Address.Addr().Unmap().Is4() {
+		if !endpoint.Address.IsValid() || isIPv4Only && !endpoint.Address.Addr().Unmap().Is4() {
 			continue
 		}
 		if ip, err := n.hooks.getSourceIP(endpoint.Address); err != nil {

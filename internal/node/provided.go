@@ -22,8 +22,9 @@ const replacementPollInterval = 100 * time.Millisecond
 func (n *Node) ListProvided(ctx context.Context) iter.Seq2[[][]byte, error] {
 	return func(yield func([][]byte, error) bool) {
 		for start := uint64(0); ; {
+			partStart := start // after a cancellation, the event loop may still read it
 			listing, err := await(ctx, &n.process, func(done func(announce.Listing, error)) func() {
-				n.peer.GetProvider().List(start, done)
+				n.peer.GetProvider().List(partStart, done)
 				return nil
 			})
 			if start = listing.Next; !yield(listing.Multihashes, err) || err != nil || start == 0 {

@@ -162,3 +162,18 @@ func TestStreamCountsTheWriteDuringWhichItsPeerStops(t *testing.T) {
 		t.Errorf("ProvideStream returned %+v and error %v, expected 10 accepted ids and ErrClosed", progress, err)
 	}
 }
+
+// The race detector checks the event loop's part of a listing that has returned.
+func TestListingThatIsCanceledSharesNoVariableWithTheEventLoop(t *testing.T) {
+	t.Parallel()
+	provider := startNode(t, newConfig(t, nodetest.NewSilentConfig(t), config.RoleClient))
+	for range 2000 {
+		ctx, cancel := context.WithCancel(t.Context())
+		go cancel()
+		for _, err := range provider.ListProvided(ctx) {
+			if err != nil && !errors.Is(err, context.Canceled) {
+				t.Fatalf("ListProvided yielded %v, expected no error or context.Canceled", err)
+			}
+		}
+	}
+}

@@ -126,6 +126,7 @@ func (n *Node) loadProviderAddresses(c Config) ([][]byte, error) {
 	if err := n.sourceIP.load(openStateFile(c, sourceIPName)); err != nil {
 		return nil, fmt.Errorf("load the last local address: %w; delete %s", err, sourceIPName)
 	}
+	n.sourceIP.isDualStack = c.Settings.Listen.Port() == 0
 	addresses, err := n.getDefaultAddresses()
 	if errors.Is(err, errNoRoute) {
 		n.logger.Warn("records will have no address until there is a route; set advertise or provider_addresses", "error", err)

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"net"
 	"net/netip"
 	"sync"
@@ -43,6 +44,15 @@ func TestNetworkOnIPv6(t *testing.T) {
 	clientConfig := newConfig(t, network.Config, config.RoleClient)
 	clientConfig.Settings.Listen = netip.MustParseAddrPort("[::1]:0")
 	checkAnnounceAndLookups(t, network.Servers[0], startNode(t, clientConfig))
+
+	// This is the default of the Go API, whose socket has both families.
+	clientConfig = newConfig(t, network.Config, config.RoleClient)
+	clientConfig.Settings.Listen = netip.MustParseAddrPort("0.0.0.0:0")
+	provider := startNode(t, clientConfig)
+	expected := fmt.Sprint("/ip6/::1/udp/", provider.Endpoint().Address.Port())
+	if published := getPublishedAddresses(t, network, provider); len(published) != 1 || published[0] != expected {
+		t.Errorf("the record has addresses %v, expected %s", published, expected)
+	}
 }
 
 // heartbeatHost reports the first heartbeat that a server accepts.
