@@ -71,7 +71,8 @@ func (l *leader) reportStatus(reply func(wire.Message)) {
 		}
 	}
 	sequence := l.roster.GetInstalledPolicy().Sequence
-	if l.observer.isAwaitingEnforcement {
+	// Without a governor, the leader does not know what an earlier one has reported.
+	if l.observer.isAwaitingEnforcement || l.governor == nil && l.roster.AddsRequiredKeyspace() && !l.isPolicyEnforced() {
 		sequence = l.roster.GetPolicy().Sequence - 1
 	}
 	installed := l.certify(subject{isPolicy: true, policySequence: sequence}, status.Epoch)

@@ -91,9 +91,12 @@ func (t *Timer) Schedule(delay time.Duration) {
 }
 
 // Expedite moves the scheduled run, if any, to now.
-func (t *Timer) Expedite() {
+func (t *Timer) Expedite() { t.LimitDelay(0) }
+
+// LimitDelay makes the scheduled run, if any, happen after delay at the latest.
+func (t *Timer) LimitDelay(delay time.Duration) {
 	if t.cancel != nil {
-		t.Schedule(0)
+		t.Schedule(delay)
 	}
 }
 

@@ -105,6 +105,7 @@ func (m *Member) startRenewal(send renewalSender) {
 			if err == nil {
 				err = m.acceptGrant(request, grant, sendTime)
 			}
+			interval = m.config.Network.RenewInterval // the grant may have changed it
 			delay := DrawRenewalPeriod(m.config.Host, interval) - (m.config.Host.Uptime() - sendTime)
 			if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure && failure.Reason == wire.FailureStaleDisk {
 				m.reincarnate()

@@ -10,6 +10,7 @@ import (
 // heartbeat is a client's part of the census. The replies also keep its policy
 // and the view of its own region current.
 type heartbeat struct {
+	timer       *host.Timer
 	lookupCount uint64
 	isResolving bool
 }
@@ -18,16 +19,16 @@ func (p *Peer) sendHeartbeats() {
 	router, position := p.Router, p.config.Key.ID().Position()
 	// A server that is only unhealthy or cut off belongs to the server share.
 	if holder := p.holders[keyspace.BaseVersion]; holder != nil && !holder.Member.IsRefused() {
-		router.AfterFunc(router.Network.HeartbeatInterval, p.sendHeartbeats)
+		p.heartbeat.timer.Schedule(router.Network.HeartbeatInterval)
 		return
 	}
 	v := router.Directory.FindView(keyspace.BaseVersion, position)
 	if v == nil {
-		router.AfterFunc(min(router.Network.ProbeInterval, router.Network.HeartbeatInterval)/4, p.sendHeartbeats)
+		p.heartbeat.timer.Schedule(min(router.Network.ProbeInterval, router.Network.HeartbeatInterval) / 4)
 		p.revalidateOwnRegion()
 		return
 	}
-	router.AfterFunc(host.Jitter(router, router.Network.HeartbeatInterval), p.sendHeartbeats)
+	p.heartbeat.timer.Schedule(host.Jitter(router, router.Network.HeartbeatInterval))
 	request := &wire.Heartbeat{Context: router.Directory.NewContext(keyspace.BaseVersion, v, nil), Version: p.config.Software.Version(), LookupCount: p.heartbeat.lookupCount}
 	p.heartbeat.lookupCount = 0
 	servers := router.RankServers(keyspace.BaseVersion, position, v, nil)

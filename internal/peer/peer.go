@@ -9,6 +9,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/census"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -92,19 +93,39 @@ func New(h host.Host, config Config) (*Peer, error) {
 		}
 	}
 	followParameters()
+	p.heartbeat.timer = host.NewTimer(h, p.sendHeartbeats)
+	previous := config.Network.Parameters
 	directory.OnRevision = func() {
 		p.saveState()
 		followParameters()
+		p.followIntervals(&previous)
+		previous = config.Network.Parameters
 		if config.OnRevision != nil {
 			config.OnRevision()
 		}
 	}
 	if len(config.Stores) == 0 {
-		h.AfterFunc(0, p.sendHeartbeats)
+		p.heartbeat.timer.Schedule(0)
 	} else if err := p.startServer(h, client); err != nil {
 		return nil, err
 	}
 	return p, nil
+}
+
+// followIntervals applies to running timers the intervals that are shorter than those of previous.
+func (p *Peer) followIntervals(previous *config.Parameters) {
+	live := p.Router.Network
+	if live.ProbeInterval < previous.ProbeInterval || live.RefreshInterval < previous.RefreshInterval {
+		p.Router.FollowIntervals()
+	}
+	if live.HeartbeatInterval < previous.HeartbeatInterval {
+		p.heartbeat.timer.LimitDelay(host.Jitter(p.Router, live.HeartbeatInterval))
+	}
+	for _, holder := range p.holders {
+		if holder != nil && (live.RepairInterval < previous.RepairInterval || live.ProbeInterval < previous.ProbeInterval) {
+			holder.FollowIntervals()
+		}
+	}
 }
 
 func (p *Peer) startServer(h host.Host, client *membership.Client) error {
@@ -141,7 +162,7 @@ func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 		}
 	}
 	// A server counts as a client while the coordinators refuse to list it.
-	h.AfterFunc(2*config.Network.MembershipLease, p.sendHeartbeats)
+	p.heartbeat.timer.Schedule(2 * config.Network.MembershipLease)
 	if config.Software.NewDelegate != nil {
 		p.delegate = config.Software.NewDelegate(p)
 	}

@@ -52,6 +52,12 @@ func (h *Holder) HandleNeighborChange() {
 	}
 }
 
+// FollowIntervals shortens the waits that began under longer intervals.
+func (h *Holder) FollowIntervals() {
+	h.repair.timer.LimitDelay(host.Jitter(h.Router, h.Router.Network.RepairInterval*3/4))
+	h.handoff.timer.LimitDelay(host.Jitter(h.Router, h.Router.Network.RepairInterval/2))
+}
+
 func (h *Holder) requestRepair() {
 	network := h.Router.Network
 	h.repair.isRequested = true

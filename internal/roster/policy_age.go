@@ -14,3 +14,8 @@ func GetGraceBound(parameters *config.Parameters) time.Duration {
 
 // GetPolicyAge returns a lower bound of the time since the latest policy was committed.
 func (r *Roster) GetPolicyAge() time.Duration { return r.epoch.Since(r.policyEpoch) }
+
+// AddsRequiredKeyspace reports whether the latest policy requires a keyspace that its predecessor did not.
+func (r *Roster) AddsRequiredKeyspace() bool {
+	return r.policy.Sequence > 0 && !r.previousPolicy.Required.ContainsAll(r.policy.Required)
+}

@@ -96,7 +96,8 @@ type Router struct {
 	graceReplies []graceReply
 	policyWait   policyWait
 	// tickCount counts the runs of maintain.
-	tickCount int
+	tickCount        int
+	maintenanceTimer *host.Timer
 	// parkedWalks wait for the first contact.
 	parkedWalks []*Walk
 	// clockOrigins are servers' wall clocks when this peer's uptime was 0, in Unix milliseconds.
@@ -120,7 +121,8 @@ func NewRouter(routerConfig Config) *Router {
 	}
 	r.silence.timer = host.NewTimer(r.Host, r.sendHeld)
 	r.upkeep.timer = host.NewTimer(r.Host, r.runUpkeep)
-	r.AfterFunc(0, r.maintain)
+	r.maintenanceTimer = host.NewTimer(r.Host, r.maintain)
+	r.maintenanceTimer.Schedule(0)
 	return r
 }
 

@@ -36,9 +36,17 @@ func (r *Router) IsConnected() bool {
 	return r.replyTime > 0 && r.Uptime()-r.replyTime < 2*idleProbeTickCount*r.Network.ProbeInterval
 }
 
+// FollowIntervals shortens the waits that began under longer intervals.
+func (r *Router) FollowIntervals() {
+	r.maintenanceTimer.LimitDelay(host.Jitter(r, r.Network.ProbeInterval))
+	for _, s := range r.spaces {
+		s.refresh.timer.LimitDelay(host.Jitter(r, r.Network.RefreshInterval))
+	}
+}
+
 // maintain runs once per ProbeInterval.
 func (r *Router) maintain() {
-	r.AfterFunc(host.Jitter(r, r.Network.ProbeInterval), r.maintain)
+	r.maintenanceTimer.Schedule(host.Jitter(r, r.Network.ProbeInterval))
 	for _, version := range r.getActiveVersions().List() {
 		if s := r.getSpace(version); s.refresh.interval == 0 || s.table.getLiveCount() == 0 && !s.refresh.isWaitingForSeed {
 			s.refresh.interval = r.Network.ProbeInterval

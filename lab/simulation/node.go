@@ -92,6 +92,9 @@ func (n *Node) startOnHost(h host.Host, logger *slog.Logger) (handler host.Handl
 	var err error
 	if n.Role == config.RoleCoordinator {
 		governor := migration.NewGovernor(&network.Parameters)
+		if n.Version == OldVersion {
+			governor = nil
+		}
 		n.Coordinator, err = coordinator.New(h, coordinator.Config{
 			Network: network, Key: n.Key, Storage: n.Disk.Raft, State: n.Disk.State, Governor: governor, Logger: logger,
 			IsFoundingForbidden: n.isFoundingForbidden, OnRevision: func() { n.isFoundingForbidden = true },

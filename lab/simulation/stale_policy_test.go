@@ -218,3 +218,30 @@ func TestCutOffProviderIsStoredOnlyWithEveryKeyspaceThatTheStatusRequires(t *tes
 		})
 	}
 }
+
+func TestLeaderWithTheOldSoftwareReportsNoPolicyBeforeItIsEnforced(t *testing.T) {
+	n := newNetwork(t, 40, 40, useGatesBelowASplit, func(p *config.Parameters) { p.WriteGrace = 30 * time.Second })
+	n.AddPeer(config.RoleClient, newVersion)
+	content := n.newContents(1)[0]
+	n.store(n.oldClient, 1)
+	replicas := n.getReplicas(oldVersion, content)
+	n.Partition(append(slices.Clone(replicas[:16]), n.oldClient))
+	n.execute(policy.CommandResume)
+	if !n.WaitUntil(time.Minute, func() bool { return replicas[16].Peer.Router.Directory.GetPolicy().Required.Contains(newVersion) }) {
+		t.Fatal("no policy requires v2")
+	}
+	for _, coordinator := range n.Coordinators {
+		coordinator.Crash()
+		coordinator.Version = oldVersion
+		coordinator.Start()
+	}
+	if !n.WaitUntil(5*time.Minute, func() bool {
+		status, err := n.GetStatus()
+		return err == nil && status.InstalledPolicy.Required.Contains(newVersion)
+	}) {
+		t.Fatal("no status requires v2")
+	}
+	if results, err := n.oldClient.Provide(content); err != nil || results[0].IsStored {
+		t.Errorf("the announce returned %+v (error %v), expected UNCONFIRMED", results, err)
+	}
+}
