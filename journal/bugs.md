@@ -188,3 +188,13 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [182](bug-182-leases-behind-stores.md) | a fragmented catalog's renewals waited behind new records | fixed |
 | [183](bug-183-one-way-link-ends-hold.md) | a one-way link ends the hold of servers that still take writes | not reached |
 | [184](bug-184-lowered-lifetime-in-a-split.md) | a lifetime that was lowered during a split shortened its hold | fixed |
+| [185](bug-185-offline-report.md) | a report from an offline host left only loopback in its records | fixed |
+| [186](bug-186-error-of-a-long-list.md) | `provide` hid the error of its peer during a long list | fixed |
+| [187](bug-187-commands-beside-suspects.md) | an operator command left a required keyspace without its write quorum | fixed |
+| [188](bug-188-downgrade-in-an-outage.md) | a failed downgrade kept a server out of the write quorum | fixed |
+| [195](bug-195-pins-on-one-line.md) | pins that were joined on one line counted as one | fixed |
+| [196](bug-196-race-in-a-canceled-listing.md) | a canceled `ListProvided` had a data race | fixed |
+| [197](bug-197-default-address-on-ipv6.md) | a default Go client published no address in an IPv6 network | fixed |
+| [198](bug-198-largest-timeout.md) | the largest `--timeout` expired at once | fixed |
+| [199](bug-199-lowered-intervals.md) | a lowered interval left the longer timers running | fixed |
+| [200](bug-200-policy-from-an-old-leader.md) | a `wayfern-v1` leader reported a policy before it was enforced | fixed |
