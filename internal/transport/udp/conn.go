@@ -3,10 +3,12 @@
 package udp
 
 import (
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
@@ -56,8 +58,10 @@ func (c *Conn) GetQueueDelay() time.Duration {
 // WriteSegments sends buffer as packets of segmentSize and a shorter last one.
 func (c *Conn) WriteSegments(buffer []byte, segmentSize int, to netip.AddrPort) error {
 	isOffloaded := len(buffer) > segmentSize && c.canSegment.Load()
-	if isOffloaded && c.write(buffer, segmentSize, to) == nil {
-		return nil
+	if isOffloaded {
+		if err := c.write(buffer, segmentSize, to); err == nil || errors.Is(err, syscall.EAGAIN) {
+			return err
+		}
 	}
 	for packet := range slices.Chunk(buffer, segmentSize) {
 		if err := c.write(packet, 0, to); err != nil {

@@ -11,6 +11,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -24,6 +25,13 @@ import (
 // write of the process counts as a sign of load; see workqueue.WakeMonitor.
 const monitorWakeCount = 64
 
+const (
+	// maxWriteWait lets a fast link drain a burst that has filled the send buffer.
+	maxWriteWait = 50 * time.Millisecond
+	// writeWaitInterval is how long a full buffer drops packets at once after a wait has failed.
+	writeWaitInterval = time.Second
+)
+
 var writeCount atomic.Uint32
 
 type platformConn struct {
@@ -35,6 +43,8 @@ type platformConn struct {
 	read    func(descriptor uintptr) (isDone bool)
 	receive Receiver
 	readErr error
+	// nextWaitTime is the earliest for waitUntilWritable. The write lock of raw guards it.
+	nextWaitTime time.Time
 }
 
 // New wraps conn, which the caller still closes.
@@ -143,6 +153,7 @@ func (c *Conn) readBatches(descriptor uintptr) (isDone bool) {
 
 // writeBatch is the arguments and the results of sendmmsg.
 type writeBatch struct {
+	conn             *Conn
 	count, sentCount uintptr
 	errno            unix.Errno
 	// send is a closure, which would otherwise be allocated for each write.
@@ -160,11 +171,32 @@ var writePool = sync.Pool{New: func() any {
 		b.headers[index].Control = &b.controls[index].bytes[0]
 	}
 	b.send = func(descriptor uintptr) bool {
-		b.sentCount, _, b.errno = unix.RawSyscall6(unix.SYS_SENDMMSG, descriptor, uintptr(unsafe.Pointer(&b.headers)), b.count, 0, 0, 0) //nolint:gosec // the layout is that of the kernel
-		return b.errno != unix.EAGAIN
+		for isFirst := true; ; isFirst = false {
+			b.sentCount, _, b.errno = unix.RawSyscall6(unix.SYS_SENDMMSG, descriptor, uintptr(unsafe.Pointer(&b.headers)), b.count, 0, 0, 0) //nolint:gosec // the layout is that of the kernel
+			if b.errno != unix.EAGAIN || !isFirst || !b.conn.waitUntilWritable(descriptor) {
+				return true
+			}
+		}
 	}
 	return b
 }}
+
+// waitUntilWritable reports whether the send buffer has drained within maxWriteWait. The
+// writer may be an event loop or the socket's reader, which a slow link must not stall.
+func (c *Conn) waitUntilWritable(descriptor uintptr) bool {
+	now := time.Now()
+	if now.Before(c.nextWaitTime) {
+		return false
+	}
+	for deadline := now.Add(maxWriteWait); now.Before(deadline); now = time.Now() { // a signal ends a poll early
+		requests := []unix.PollFd{{Fd: int32(descriptor), Events: unix.POLLOUT}}
+		if count, _ := unix.Poll(requests, int(deadline.Sub(now).Milliseconds())+1); count > 0 {
+			return true
+		}
+	}
+	c.nextWaitTime = now.Add(writeWaitInterval)
+	return false
+}
 
 // canEncode is false if the standard library must resolve the zone of to, or describe a mismatch of families.
 func (c *Conn) canEncode(to netip.AddrPort) bool {
@@ -210,7 +242,7 @@ func (c *Conn) sendMessages(messages []Packet, segmentSize int) (sentCount int, 
 		b.vectors[index].SetLen(len(message.Data))
 		b.headers[index].SetControllen(c.encodeControls(&b.controls[index], c.sources.findSource(message.To), segmentSize))
 	}
-	b.count = uintptr(len(messages))
+	b.conn, b.count = c, uintptr(len(messages))
 	if err := c.raw.Write(b.send); err != nil {
 		return 0, err
 	}
