@@ -51,7 +51,11 @@ func (m *queueMeter) measureLateness(server identity.Endpoint, roundTrip time.Du
 	}
 	delay, lastDelay := max(roundTrip-baseline, 0), m.lastDelay
 	if isKnown {
-		m.updateDecile(delay, isIdle)
+		// Among a server's first 10 samples, over a tenth lower its baseline, whatever the jitter.
+		// Only a drop beyond any jitter counts, since that shows a former queue.
+		if roundTrip >= baseline || baseline-roundTrip > 10*maxDecile {
+			m.updateDecile(delay, isIdle)
+		}
 		m.detectLongerRoute(delay, roundTrip)
 	}
 	lateness := int(max(delay-10*m.decile, 0) / targetQueueDelay)

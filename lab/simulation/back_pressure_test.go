@@ -117,23 +117,24 @@ func TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort(t *testing.T) {
 }
 
 // In one announce, 4.1% to 5.3% of the messages wait behind the initial window. The limit
-// of 5% therefore applies to the messages of several seeds together.
+// of 5% therefore applies to the messages of several seeds together, and one of 6% to each.
 func TestInitialWindowDelaysFewMessagesOfAVerySlowLink(t *testing.T) {
 	const seedCount, bytesPerSecond, maxQueueDelay = 16, 125_000, 150 * time.Millisecond
 	t.Parallel()
-	assertPercentile := func(t testing.TB, delays []time.Duration) {
-		if queueDelay := slices.Sorted(slices.Values(delays))[len(delays)*95/100]; queueDelay > maxQueueDelay {
-			t.Fatalf("the 95th percentile of %d queueing delays is %v, expected at most %v", len(delays), queueDelay, maxQueueDelay)
+	assertPercentile := func(t testing.TB, delays []time.Duration, percentile int) {
+		if queueDelay := slices.Sorted(slices.Values(delays))[len(delays)*percentile/100]; queueDelay > maxQueueDelay {
+			t.Fatalf("the %dth percentile of %d queueing delays is %v, expected at most %v", percentile, len(delays), queueDelay, maxQueueDelay)
 		}
 	}
 	var delaysBySeed [seedCount][]time.Duration
 	for seed := range uint64(seedCount) {
 		_, delaysBySeed[seed] = newSeededNetwork(t, 1+seed, 8, 0, useProductionLifetime).announceOverLink(bytesPerSecond, 0, 0)
+		assertPercentile(t, delaysBySeed[seed], 94)
 	}
-	assertPercentile(t, slices.Concat(delaysBySeed[:]...))
+	assertPercentile(t, slices.Concat(delaysBySeed[:]...), 95)
 	knownbug.AllowFailure(t, 26, func(t testing.TB) {
 		for _, delays := range delaysBySeed {
-			assertPercentile(t, delays)
+			assertPercentile(t, delays, 95)
 		}
 	})
 }
@@ -162,23 +163,11 @@ func TestProvidersBeginAtDifferentKeys(t *testing.T) {
 	}
 }
 
-// The window follows random delays, so the rate of one announce varies by about a fifth.
-// The limit applies to the mean and to all seeds but one, which must reach half of it.
 func TestJitterIsNotTakenForAQueue(t *testing.T) {
-	const seedCount, minRate = 8, 1_000_000
-	t.Parallel()
-	var rates []int
-	rateSum := 0
-	for seed := range uint64(seedCount) {
-		rate, _ := newSeededNetwork(t, 1+seed, 20, 0).announceOverLink(100_000_000, 50*time.Millisecond, 0)
-		rates, rateSum = append(rates, rate), rateSum+rate
-	}
-	if sorted := slices.Sorted(slices.Values(rates)); sorted[0] < minRate/2 || sorted[1] < minRate || rateSum/seedCount < minRate {
-		t.Fatalf("the announces sent %v B/s, expected %d for the mean and for all but one, and half of it for that one", rates, minRate)
-	}
-	knownbug.AllowFailure(t, 26, func(t testing.TB) {
-		if slices.Min(rates) < minRate {
-			t.Errorf("the announces sent %v B/s, expected at least %d each", rates, minRate)
+	const minRate = 1_000_000
+	runWithSeeds(t, []uint64{1, 2, 3, 4, 5, 6, 7, 8}, func(t *testing.T, seed uint64) {
+		if rate, _ := newSeededNetwork(t, seed, 20, 0).announceOverLink(100_000_000, 50*time.Millisecond, 0); rate < minRate {
+			t.Errorf("the announce sent %d B/s, expected at least %d", rate, minRate)
 		}
 	})
 }
