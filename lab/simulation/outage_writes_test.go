@@ -38,9 +38,9 @@ func TestMajorityOfReplicasTakesWritesWithoutCoordinators(t *testing.T) {
 func TestRecordsAreRenewedOnEverySurvivorOfAnOutage(t *testing.T) {
 	for _, survivorCount := range []int{14, 11, 10, 3, 1} {
 		for _, isRestarted := range []bool{false, true} {
-			isMinority := survivorCount <= 10
+			isMinority, checkCount := survivorCount <= 10, 4
 			if isMinority && isRestarted {
-				continue
+				checkCount = 1 // it renews nothing, but serves what has not expired
 			}
 			t.Run(fmt.Sprintf("%d survivors, restarted %t", survivorCount, isRestarted), func(t *testing.T) {
 				n := newNetwork(t, 20, 20, shortenRecordLifetime, func(p *config.Parameters) {
@@ -58,7 +58,7 @@ func TestRecordsAreRenewedOnEverySurvivorOfAnOutage(t *testing.T) {
 					crash(survivors...)
 					start(survivors...)
 				}
-				for range 4 {
+				for range checkCount {
 					n.Run(n.Config.RecordLifetime / 2)
 					for provider, provided := range contents {
 						for _, content := range provided {
@@ -121,7 +121,17 @@ func TestMinorityOfReplicasRenewsRecordsOfAStoreAndTakesNoNewOne(t *testing.T) {
 
 // The server that is cut off last cannot tell the split from an outage, and repair copies its renewals to the others.
 func TestRenewalOnServersThatAreCutOffOneByOneIsNotReportedMissing(t *testing.T) {
-	n := newNetwork(t, 24, 0, shortenRecordLifetime, extendWriteGrace)
+	t.Parallel()
+	t.Run("after the write grace", func(t *testing.T) {
+		newNetwork(t, 24, 0, shortenRecordLifetime).prepareStaggeredRenewal()(t)
+	})
+	t.Run("within the write grace", func(t *testing.T) {
+		knownbug.ExpectFailure(t, 3, newNetwork(t, 24, 0, shortenRecordLifetime, extendWriteGrace).prepareStaggeredRenewal())
+	})
+}
+
+// prepareStaggeredRenewal cuts off 3 holders one by one, the last with the provider, and returns the check of a lookup.
+func (n *network) prepareStaggeredRenewal() func(testing.TB) {
 	content, provider := n.store(n.oldClient, 1)[0], n.oldClient
 	servers := n.getReplicas(oldVersion, content)[:3]
 	for index := range 2 {
@@ -131,9 +141,9 @@ func TestRenewalOnServersThatAreCutOffOneByOneIsNotReportedMissing(t *testing.T)
 	n.Partition(append(servers, provider))
 	n.Run(2 * n.Config.RecordLifetime)
 	holderCount, result := len(n.GetHolders(oldVersion, content)), n.newClient.Find(content)
-	knownbug.ExpectFailure(t, 3, func(t testing.TB) {
+	return func(t testing.TB) {
 		if holderCount >= 3 && result.Outcome == lookup.NotFound {
 			t.Errorf("the record has %d holders and is %s", holderCount, result.Outcome)
 		}
-	})
+	}
 }

@@ -86,6 +86,9 @@ func TestFailingConversionStallsNoRenewalOfConvertedIDs(t *testing.T) {
 			})
 			expiry := n.getFindableExpiry(unconverted[0])
 			n.expectFindableFor(2*lifetime, converted)
+			if n.getFindableExpiry(unconverted[0]).After(n.Now()) {
+				t.Fatal("the unconverted id was renewed, expected its conversion to fail")
+			}
 			if status := n.oldClient.Peer.GetStatus().Provider; !status.IsAtRisk || status.EarliestExpiry.After(expiry) {
 				t.Errorf("the status is %+v, but an id lapsed at %v", status, expiry)
 			}
