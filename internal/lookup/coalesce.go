@@ -15,6 +15,8 @@ type batchKey struct {
 	multihash string
 	timeout   time.Duration
 	limit     int
+	// hasLongTimeout is that of the calls before any Options.ShortenTimeout.
+	hasLongTimeout bool
 }
 
 type call struct {
@@ -41,7 +43,7 @@ type batch struct {
 // findShared starts a lookup at once, unless one of the same key has just started.
 // A crowd of calls thus costs a few lookups per round trip.
 func (f *Finder) findShared(multihash []byte, options Options, done func(Result)) (cancel func()) {
-	key, now := batchKey{string(multihash), options.Timeout, options.Limit}, f.Router.Uptime()
+	key, now := batchKey{string(multihash), options.Timeout, options.Limit, options.isTimeoutLong()}, f.Router.Uptime()
 	if f.batches == nil {
 		f.batches = map[batchKey][]*batch{}
 	}
@@ -79,8 +81,9 @@ func (f *Finder) findShared(multihash []byte, options Options, done func(Result)
 
 func (b *batch) start() {
 	f := b.finder
-	timeout := b.key.timeout - min(f.Router.Uptime()-b.createTime, b.key.timeout/spacingDivisor)
-	b.lookup = f.newLookup([]byte(b.key.multihash), Options{Timeout: timeout, Limit: b.key.limit, OnProvider: b.emit}, f.Router.Directory.GetPolicy)
+	options := Options{Timeout: b.key.timeout, Limit: b.key.limit, OnProvider: b.emit, hadLongTimeout: b.key.hasLongTimeout}
+	options.ShortenTimeout(min(f.Router.Uptime()-b.createTime, b.key.timeout/spacingDivisor))
+	b.lookup = f.newLookup([]byte(b.key.multihash), options, f.Router.Directory.GetPolicy)
 	b.lookup.done = func(result Result, _ []record.Record) { b.handleResult(result) }
 	b.stop = b.lookup.start()
 }

@@ -2,6 +2,7 @@ package lookup
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -33,10 +34,15 @@ type delegatedSearch struct {
 	reason string
 	// partialCount is the replies of bridges that had no quorum.
 	partialCount int
+	// timeout is that of the next call, and timeoutCount the calls that have exceeded it.
+	timeout      time.Duration
+	timeoutCount int
+	// cancels end the calls with an extended timeout, which must not go on disclosing the multihash.
+	cancels []func()
 }
 
 func startDelegatedSearch(l *lookup, version keyspace.Version) *delegatedSearch {
-	s := &delegatedSearch{lookup: l, version: version}
+	s := &delegatedSearch{lookup: l, version: version, timeout: l.getBridgeTimeout()}
 	s.start()
 	return s
 }
@@ -52,11 +58,14 @@ func (s *delegatedSearch) start() {
 		}
 		sendTime := router.Uptime()
 		l.recordRequest(request, TracedRequest{Server: delegate, Keyspace: s.version, HopCount: 1, IsDelegated: true})
-		host.Call(router, delegate, request, 2*router.Network.RequestTimeout, func(reply *wire.DelegatedReadReply, err error) {
+		timeout := s.timeout
+		cancel := host.Call(router, delegate, request, timeout, func(reply *wire.DelegatedReadReply, err error) {
 			traced := l.traceReply(request, err)
 			if err != nil || l.isDone {
 				if l.recordFailure(delegate, err); wire.GetBusyFailure(err) != nil {
 					s.recordPartialAnswer()
+				} else if errors.Is(err, host.ErrTimeout) && timeout == s.timeout {
+					s.recordTimeout()
 				}
 				l.evaluate()
 				report(false)
@@ -79,9 +88,24 @@ func (s *delegatedSearch) start() {
 			l.evaluate()
 			report(isExhaustive)
 		})
+		if timeout > l.getBridgeTimeout() && request.Read.Multihash != nil {
+			s.cancels = append(s.cancels, cancel)
+		}
 	}
 	delegation = router.StartDelegation(s.version, l.Schemes[0].Locate(l.multihash), delegatedHedgeFactor*router.GetHedgeDelay(), try)
 	s.delegation, s.answers = delegation, nil
+}
+
+func (l *lookup) getBridgeTimeout() time.Duration { return 2 * l.Router.Network.RequestTimeout }
+
+// recordTimeout extends the timeout once a round of bridges has exceeded it. Each sends the
+// whole list, so a pause leaves a slow link to the pages of the replicas.
+func (s *delegatedSearch) recordTimeout() {
+	l := s.lookup
+	if s.timeoutCount++; s.timeoutCount == wire.DelegateCount && l.hasLongTimeout {
+		s.timeout, s.timeoutCount = min(pageTimeoutFactor*s.timeout, maxPageTimeoutFactor*l.getBridgeTimeout()), 0
+		s.delegation.Pause(min(s.timeout/2, (l.options.Timeout-l.getAge())/4))
+	}
 }
 
 // addPages is lookup.addPage for all pages of reply.
@@ -131,7 +155,7 @@ func (s *delegatedSearch) getProof() proof {
 // retry starts over if an answer no longer counts. Otherwise the delegation
 // retries by itself.
 func (s *delegatedSearch) retry(int) {
-	if s.hasStaleAnswer() {
+	if s.hasStaleAnswer() || len(s.cancels) > 0 && s.lookup.isRefused() {
 		s.stop()
 		s.start()
 	}
@@ -139,7 +163,13 @@ func (s *delegatedSearch) retry(int) {
 
 func (s *delegatedSearch) pause(delay time.Duration) { s.delegation.Pause(delay) }
 
-func (s *delegatedSearch) stop() { s.delegation.Stop() }
+func (s *delegatedSearch) stop() {
+	s.delegation.Stop()
+	for _, cancel := range s.cancels {
+		cancel()
+	}
+	s.cancels = nil
+}
 
 func (s *delegatedSearch) describe() string {
 	text := fmt.Sprintf("%d upgraded servers proved absence there, and %d are needed", len(s.answers), wire.DelegateCount)

@@ -49,6 +49,8 @@ type server struct {
 	isBlocker bool
 	// isLeased is that of its last reply to a read.
 	isLeased bool
+	// hasKey means that it has replied to a read.
+	hasKey bool
 	// needsPages means that it has a page which the lookup lacks.
 	needsPages bool
 	// isFetching means that the read of that page is in flight.
@@ -169,10 +171,11 @@ func (s *directSearch) startWalk(approaches bool) {
 			if !approaches && s.lookup.hasReply {
 				s.lookup.chargeWalk()
 			}
-			s.getServer(to).hopCount = s.walk.GetHopCount(to)
+			state := s.getServer(to)
+			state.hopCount = s.walk.GetHopCount(to)
 			mayBeInRegion := s.walk.MayBeInRegion(to)
 			needsView := mayBeInRegion && (!s.walk.IsApproaching() || s.needsViewEarly()) && s.isBestViewSource(to)
-			if s.isReading && (mayBeInRegion || s.lookup.isRefused()) {
+			if s.isReading && (mayBeInRegion || s.lookup.isRefused()) && !state.isFetching && !state.isPaging {
 				query.Read = s.lookup.newRead()
 			}
 			// A view takes several packets, and the loss of one must not delay a page.
@@ -267,7 +270,7 @@ func (s *directSearch) retry(attempt int) {
 	s.pollView()
 	// The cached view may be stale, or a record may be on servers that are not members.
 	isLost := repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt)
-	isWidening := attempt >= walkAttempt && !s.hasWidened && 2*repliedCount <= len(s.replicas) && s.lookup.canWiden()
+	isWidening := attempt >= walkAttempt && !s.hasWidened && 2*repliedCount <= len(s.replicas) && s.lookup.canWiden() && !s.lookup.isLinkSlow()
 	if (s.walk == nil || !s.walk.IsRunning()) && (isLost || isWidening) && !s.lookup.isProbing() && s.lookup.canWalk(isLost) {
 		s.hasWidened = isWidening || s.hasWidened
 		s.startWalk(false)

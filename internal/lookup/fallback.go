@@ -24,6 +24,9 @@ func (l *lookup) selectFallbackKeyspaces() (versions keyspace.Versions) {
 	if l.refusedCount > 0 || l.Router.Limiter.IsCongested() { // both keyspaces run on the same servers
 		return 0
 	}
+	if own.fetchCount+len(own.deferredReplies) > l.Router.Network.GetQuorums().GetSourceQuorum() { // further copies would delay these pages
+		return 0
+	}
 	// An earlier keyspace has multihashes, so even a prefix says more there. It is read
 	// only while providers must send it those anyway.
 	policy, earlier := l.getPolicy(), keyspace.NewVersions(l.getVersion())-1
@@ -51,14 +54,13 @@ func (l *lookup) limitEarlierKeyspaces(versions keyspace.Versions) keyspace.Vers
 	var unstarted keyspace.Versions
 	for version := keyspace.BaseVersion; version < own; version++ {
 		if direct, isDirect := l.searches[version].(*directSearch); isDirect && direct.isStopped {
-			l.searches[version] = nil
+			l.removeSearch(version)
 		}
 		switch s := l.searches[version]; {
 		case s == nil:
 			unstarted |= keyspace.NewVersions(version)
 		case !l.isInUse(version):
-			s.stop()
-			l.searches[version] = nil
+			l.removeSearch(version)
 		}
 	}
 	if l.stopPolicyWait(); versions&unstarted == 0 || l.Router.IsPolicyKnown() {
@@ -66,6 +68,13 @@ func (l *lookup) limitEarlierKeyspaces(versions keyspace.Versions) keyspace.Vers
 	}
 	l.cancelPolicyWait = l.Router.AwaitPolicy(l.preferenceTimer)
 	return versions &^ unstarted
+}
+
+// removeSearch ends the search of version, for whose fetches the other searches may be waiting.
+func (l *lookup) removeSearch(version keyspace.Version) {
+	l.searches[version].stop()
+	l.searches[version] = nil
+	l.resumeDeferredReplies()
 }
 
 // isInUse reports whether the policy has this reader read version, or providers write it.

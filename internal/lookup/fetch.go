@@ -32,6 +32,9 @@ func (l *lookup) canFetch(previous *continuation) bool {
 			fetchCount += direct.fetchCount
 		}
 	}
+	if l.isLinkSlow() {
+		return fetchCount == 0
+	}
 	return fetchCount < maxLaterPageFetchCount || previous == nil && fetchCount < maxFirstPageFetchCount
 }
 
@@ -47,6 +50,9 @@ func (s *directSearch) fetchPage(from identity.Endpoint, previous *continuation)
 	if state := s.getServer(from); !state.isFetching {
 		state.isFetching = true
 		s.fetchCount++
+	}
+	if s.lookup.pageReads.hasFetched = true; s.lookup.isLinkSlow() && s.view != nil {
+		s.stopWalk() // its replies would delay the page
 	}
 	s.read(from, previous, false)
 }

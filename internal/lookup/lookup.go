@@ -106,7 +106,12 @@ type lookup struct {
 	searches  [keyspace.MaxVersion + 1]search
 	collector *collector
 	// pages has the pages received so far, which digests can name.
-	pages        knownPages
+	pages     knownPages
+	pageReads pageReads
+	// continuedPages has the pages whose successor some server has been asked for.
+	continuedPages []*record.Page
+	// hasLastPage means that some page has had claims and no successor.
+	hasLastPage  bool
 	hasReply     bool
 	refusers     map[identity.PeerID]bool
 	requestCount int
@@ -301,14 +306,9 @@ func (l *lookup) evaluate() {
 		l.collector.emit(l.options.OnProvider)
 	}
 	// After the first answer, silent servers are awaited briefly if they are fewer
-	// than 3, and for half a request timeout after the last provider otherwise. A
-	// further page gets the whole timeout of its request.
-	idleTimeout := l.Router.Network.RequestTimeout / 2
-	if l.isPaging() {
-		idleTimeout = l.Router.Network.RequestTimeout
-	}
+	// than 3, and for the idle timeout otherwise.
 	isExpired := now >= l.startTime+l.options.Timeout || l.isSingleRoundOver() || l.shedReason != ""
-	isLate := isExpired || l.answerTime != 0 && now >= max(l.answerTime, l.progressTime)+idleTimeout
+	isLate := isExpired || l.answerTime != 0 && now >= max(l.answerTime, l.progressTime)+l.getIdleTimeout()
 	isHedged := l.answerTime != 0 && now >= l.answerTime+l.Router.GetHedgeDelay() && !l.isPaging()
 	switch {
 	case isRefused:

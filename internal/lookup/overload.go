@@ -77,7 +77,7 @@ func (l *lookup) start() (cancel func()) {
 	l.release = func() {}
 	l.timer.Schedule(l.options.Timeout - l.options.Timeout/startDeadlineDivisor)
 	refuse := l.timer.Expedite
-	if l.hasLongTimeout = l.options.Timeout > DefaultTimeout; l.hasLongTimeout {
+	if l.hasLongTimeout = l.options.isTimeoutLong(); l.hasLongTimeout {
 		refuse = nil
 	}
 	l.cancelWait = l.Router.Limiter.Submit(l.admit, refuse)

@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
@@ -32,6 +34,8 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 	}
 	if query.Read != nil {
 		state.isWaiting, state.isPaging = false, false
+		state.hasKey = state.hasKey || err == nil
+		l.recordPageRead(query, err)
 		if s.reads.Remove(from); state.isFetching {
 			state.isFetching = false
 			s.fetchCount--
@@ -95,6 +99,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		return
 	}
 	state.received, state.isLeased = &reply.Context, reply.IsLeased
+	l.hasLastPage = l.hasLastPage || page != nil && !page.HasMore && len(page.Claims) > 0
 	judged := s.newEvidence(reply, previous)
 	if state.isBlocker && judged.isReplica {
 		s.hasAskedAll = false // it has recovered, so the other blockers may have too
@@ -115,7 +120,11 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 			if previous != nil {
 				next.after = page.Claims[len(page.Claims)-1].ClaimID
 			}
-			if state.isPaging = true; s.fetchCount == 0 && l.canFetch(next) {
+			isNew := !slices.Contains(l.continuedPages, page)
+			if isNew && len(l.continuedPages) < maxKnownPageCount {
+				l.continuedPages = append(l.continuedPages, page)
+			}
+			if state.isPaging = true; isNew && s.fetchCount == 0 && l.canFetch(next) {
 				s.fetchPage(from, next)
 			} else {
 				s.read(from, next, true)

@@ -245,6 +245,8 @@ func (s *directSearch) prepareQuery(to identity.Endpoint, query *wire.Query, nee
 		s.viewRequests.AddDirect(s.router, to)
 	}
 	if query.Read != nil {
+		s.lookup.limitPageReads(query.Read, state.isFetching)
+		query.Timeout = s.lookup.getReadTimeout(state)
 		if state.isWaiting, state.wasRead = true, true; query.Read.NeedsDigests {
 			query.Read.OmitsHashes, query.Read.Salt = s.expectsNoPage(), record.NewPageSalt()
 		}

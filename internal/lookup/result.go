@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
@@ -40,7 +41,18 @@ type Options struct {
 	OnProvider func(Provider)
 	// IsTraced fills Result.Trace.
 	IsTraced bool
+	// hadLongTimeout means that Timeout exceeded DefaultTimeout before ShortenTimeout.
+	hadLongTimeout bool
 }
+
+// ShortenTimeout subtracts a wait that preceded the lookup, and must be below the timeout.
+// The original timeout still decides whether overload may refuse the lookup.
+func (o *Options) ShortenTimeout(waitTime time.Duration) {
+	o.hadLongTimeout = o.isTimeoutLong()
+	o.Timeout = cmp.Or(o.Timeout, DefaultTimeout) - waitTime
+}
+
+func (o *Options) isTimeoutLong() bool { return o.hadLongTimeout || o.Timeout > DefaultTimeout }
 
 // The defaults of Options.
 const (

@@ -102,7 +102,7 @@ func (p *readerPool) runLookup(ctx context.Context, multihash []byte, options lo
 		case <-time.After(min(timeout/8, maxStartWait)):
 		case <-ctx.Done():
 		}
-		options.Timeout = max(timeout-time.Since(startTime).Truncate(rateInterval), timeout/2)
+		options.ShortenTimeout(min(time.Since(startTime).Truncate(rateInterval), timeout/2))
 	}
 	r := p.selectReader(multihash)
 	return await(ctx, r.process, func(done func(lookup.Result, error)) func() {

@@ -29,10 +29,10 @@ const (
 type call struct {
 	*Host
 	// inner has the call's priority.
-	inner    host.Host
-	to       identity.Endpoint
-	request  wire.Message
-	deadline time.Duration
+	inner               host.Host
+	to                  identity.Endpoint
+	request             wire.Message
+	startTime, deadline time.Duration
 	// done is nil once the call has ended.
 	done func(wire.Message, error)
 	// paths has the relays on which the request was sent, and direct.
@@ -53,8 +53,10 @@ func isAnswer(err error) bool {
 }
 
 func isPrompt(request wire.Message) bool {
-	switch request.(type) {
-	case *wire.Query, *wire.Ping:
+	switch request := request.(type) {
+	case *wire.Query:
+		return request.Timeout == 0
+	case *wire.Ping:
 		return true
 	}
 	return false
@@ -69,7 +71,8 @@ func (h *Host) Call(to identity.Endpoint, request wire.Message, timeout time.Dur
 }
 
 func (h *Host) startCall(inner host.Host, to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) *call {
-	c := &call{Host: h, inner: inner, to: to, request: request, deadline: h.Uptime() + timeout, done: done, cancelTimer: func() {}}
+	now := h.Uptime()
+	c := &call{Host: h, inner: inner, to: to, request: request, startTime: now, deadline: now + timeout, done: done, cancelTimer: func() {}}
 	c.paths, c.cancels = c.firstPath[:0], c.firstCancel[:0]
 	relay := h.getRelay(to)
 	if relay != direct { // a direct call reports its own timeout
@@ -109,8 +112,7 @@ func (c *call) handleTimeout(err error) {
 
 func (c *call) getRemaining() time.Duration { return c.deadline - c.Uptime() }
 
-// getQueryAge returns the age of a call whose timeout is RequestTimeout.
-func (c *call) getQueryAge() time.Duration { return c.network.RequestTimeout - c.getRemaining() }
+func (c *call) getQueryAge() time.Duration { return c.Uptime() - c.startTime }
 
 func (c *call) scheduleCheck(delay time.Duration) {
 	if c.cancelTimer(); delay < c.getRemaining() {

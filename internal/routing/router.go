@@ -208,7 +208,7 @@ func (r *Router) callQuery(to identity.Endpoint, query *wire.Query, done func(*R
 		}
 		query.ExpectedRoundTrip += query.RetransmissionDelay
 	}
-	host.Call(r.Host, to, query, r.Network.RequestTimeout, func(message *wire.QueryReply, err error) {
+	host.Call(r.Host, to, query, max(query.Timeout, r.Network.RequestTimeout), func(message *wire.QueryReply, err error) {
 		if err != nil {
 			isTimeout := errors.Is(err, host.ErrTimeout)
 			if isTimeout {

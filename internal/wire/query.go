@@ -135,6 +135,9 @@ type Query struct {
 	// CanSend, if not nil, runs just before the query is sent. If it returns false, the
 	// query is dropped without a result. It is not encoded.
 	CanSend func() bool
+	// Timeout, if not 0, replaces the request timeout, and means that the reply may be
+	// late because of its size. It is not encoded.
+	Timeout time.Duration
 	// RetransmissionDelay is added to the retransmission timeout. It is not encoded.
 	RetransmissionDelay time.Duration
 	// ExpectedRoundTrip and ExpectedGroupsSize are the sender's estimates for its

@@ -116,7 +116,7 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 			value.Salt = record.PageSalt{}
 		}
 	case *Query:
-		value.IsAbandoned, value.RetransmissionDelay, value.ExpectedRoundTrip, value.ExpectedGroupsSize = nil, 0, 0, 0 // not encoded
+		value.IsAbandoned, value.Timeout, value.RetransmissionDelay, value.ExpectedRoundTrip, value.ExpectedGroupsSize = nil, 0, 0, 0, 0 // not encoded
 	case *Purpose:
 		*value = "" // not encoded
 	case *Relay:

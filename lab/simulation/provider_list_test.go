@@ -11,7 +11,6 @@ import (
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/record"
@@ -61,9 +60,14 @@ func TestDistantReaderGetsEveryPage(t *testing.T) {
 
 // prepareSlowLookup returns the check of a lookup of 150 providers, on a downlink that carries one copy of them in about listTime.
 func (n *network) prepareSlowLookup(listTime time.Duration) func(testing.TB) {
+	return n.prepareSlowLookupIn(oldVersion, listTime, time.Minute)
+}
+
+// prepareSlowLookupIn is prepareSlowLookup for records that only version has.
+func (n *network) prepareSlowLookupIn(version keyspace.Version, listTime, timeout time.Duration) func(testing.TB) {
 	const providerCount, providerSize = 150, 200
 	content := n.newContents(1)[0]
-	n.plantProviders(oldVersion, content, providerCount)
+	n.plantProviders(version, content, providerCount)
 	var size, totalSize int
 	var idleTime time.Duration
 	n.Observe = func(_, _ identity.Endpoint, _ wire.Message, encoded []byte) { size = len(encoded) }
@@ -74,7 +78,7 @@ func (n *network) prepareSlowLookup(listTime time.Duration) func(testing.TB) {
 		idleTime, totalSize = max(idleTime, n.Elapsed())+time.Duration(size)*listTime/(providerCount*providerSize), totalSize+size
 		return idleTime - n.Elapsed() + time.Millisecond, true
 	}
-	result := n.findWithOptions(n.oldClient, content, lookup.Options{Limit: 1000, Timeout: time.Minute})
+	result := n.findWithOptions(n.oldClient, content, lookup.Options{Limit: 1000, Timeout: timeout})
 	n.t.Logf("the reader received %d bytes", totalSize)
 	return func(t testing.TB) {
 		if len(result.Providers) != providerCount || result.IsPartial {
@@ -89,8 +93,18 @@ func TestReaderOnASlowLinkGetsEveryPage(t *testing.T) {
 }
 
 func TestReaderGetsPagesThatOutlastARequestTimeout(t *testing.T) {
-	n := newNetwork(t, 22, 0, useProductionLeases)
-	knownbug.ExpectFailure(t, 161, n.prepareSlowLookup(3*n.Config.RequestTimeout))
+	runWithSeeds(t, []uint64{1, 30}, func(t *testing.T, seed uint64) {
+		n := newSeededNetwork(t, seed, 22, 0, useProductionLeases)
+		n.prepareSlowLookup(3 * n.Config.RequestTimeout)(t)
+	})
+}
+
+func TestOldReaderGetsBridgedPagesThatOutlastTheirTimeout(t *testing.T) {
+	n := newNetwork(t, 10, 10)
+	n.moveToNewOnly()
+	n.execute(policy.CommandStepBack)
+	n.Run(3 * n.Config.MembershipLease)
+	n.prepareSlowLookupIn(newVersion, 3*n.Config.RequestTimeout, 8*time.Minute)(t)
 }
 
 func TestOldReaderGetsMoreThanOnePageThroughBridges(t *testing.T) {
@@ -147,10 +161,8 @@ func TestLookupAcceptsTheLongestTimeout(t *testing.T) {
 	}
 }
 
-func TestLookupWithALongTimeoutOutlastsShedding(t *testing.T) {
-	n := newNetwork(t, 10, 0)
-	content := n.store(n.oldClient, 1)[0]
-	endTime := n.Elapsed() + 30*time.Second
+// shedReadsUntil makes every server refuse the reads of all priorities until endTime.
+func (n *network) shedReadsUntil(endTime time.Duration) {
 	for _, server := range n.getServers() {
 		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
 			if query, isQuery := request.(*wire.Query); isQuery && query.Read != nil && query.Priority > 0 && n.Elapsed() < endTime {
@@ -160,6 +172,30 @@ func TestLookupWithALongTimeoutOutlastsShedding(t *testing.T) {
 			}
 		}))
 	}
+}
+
+// The second lookup of a key waits briefly for others to share it.
+func TestDelayedLookupKeepsItsLongTimeout(t *testing.T) {
+	const timeout = lookup.DefaultTimeout + time.Millisecond
+	n := newNetwork(t, 10, 0)
+	contents, options := n.store(n.oldClient, 2), lookup.Options{Timeout: timeout}
+	n.shedReadsUntil(n.Elapsed() + timeout/3)
+	var outcomes []lookup.Outcome
+	addOutcome := func(result lookup.Result) { outcomes = append(outcomes, result.Outcome) }
+	n.oldClient.Peer.Find(contents[0], options, addOutcome)
+	n.oldClient.Peer.Find(contents[0], options, addOutcome)
+	options.ShortenTimeout(time.Second)
+	n.oldClient.Peer.Find(contents[1], options, addOutcome)
+	if n.Run(timeout); !slices.Equal(outcomes, []lookup.Outcome{lookup.Found, lookup.Found, lookup.Found}) {
+		t.Errorf("the outcomes are %v, expected %s for all 3 lookups", outcomes, lookup.Found)
+	}
+}
+
+func TestLookupWithALongTimeoutOutlastsShedding(t *testing.T) {
+	n := newNetwork(t, 10, 0)
+	content := n.store(n.oldClient, 1)[0]
+	endTime := n.Elapsed() + 30*time.Second
+	n.shedReadsUntil(endTime)
 	n.expectOutcome(n.oldClient, content, lookup.Unavailable)
 	if result := n.findWithOptions(n.oldClient, content, lookup.Options{Timeout: time.Minute}); result.Outcome != lookup.Found {
 		t.Errorf("the lookup ended %s at %v (%s), and the servers refused it until %v", result.Outcome, n.Elapsed(), result.Reason, endTime)
