@@ -31,10 +31,6 @@ type server struct {
 	received *wire.Context
 	// evidence is that of its last complete read that had any.
 	evidence evidence
-	// firstAnswer is the first that still counts, and lastAnswer the latest.
-	firstAnswer, lastAnswer viewAnswer
-	// wasReplica means that some view of the search has had it as a replica.
-	wasReplica bool
 	// witness is evidence in the terms of the view of witnessEpoch, or empty if that is 0.
 	witness      quorum.Witness
 	witnessEpoch view.Epoch
@@ -77,8 +73,6 @@ type directSearch struct {
 	isStopped bool
 
 	view *view.View
-	// pastViews is in ascending order of epoch.
-	pastViews []pastView
 	// viewHopCount is that of the server that supplied view, or 0 if it was cached.
 	viewHopCount int
 	// viewSources have announced a view without sending it.
@@ -207,13 +201,11 @@ func (s *directSearch) updateView() {
 		return
 	}
 	s.stopWalk()
-	s.savePastView()
 	endpoints := s.router.SortReplicas(v, s.position)
 	s.view, s.replicas, s.hasAskedAll, s.nextIndex = v, make([]*server, len(endpoints)), false, 0
 	s.servers, s.gaps = slices.Grow(s.servers, len(endpoints)), nil
 	for i, endpoint := range endpoints {
 		s.replicas[i] = s.getServer(endpoint)
-		s.replicas[i].wasReplica = true
 	}
 }
 
@@ -244,7 +236,7 @@ func (s *directSearch) getProof() proof {
 	quorum := s.router.Network.GetQuorums().GetAbsenceQuorum(len(s.replicas))
 	switch repliedCount, answerCount := s.countReplicas(); {
 	case s.isFetching(): // a record on one holder is still found
-	case answerCount >= quorum || s.hasPastQuorum():
+	case answerCount >= quorum:
 		return proofExhaustive
 	case repliedCount >= quorum:
 		return proofAdequate

@@ -134,7 +134,6 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		s.setEvidence(state, judged)
 	case judged.isReplica:
 		s.setEvidence(state, judged)
-		s.recordViewAnswer(state, &judged)
 		s.hasAuthority = true
 		if l.answerHopCount = max(l.answerHopCount, state.hopCount); s.walk != nil && s.walk.IsApproaching() {
 			s.walk.Stop() // this server has the view
