@@ -14,7 +14,7 @@ Each test was run with other seeds of the simulated cluster. [Test changes](test
 | `TestBusyServersGetEachEntryAboutOnce` | 3 of 40 | its mock server | 40 of 40 pass, in 9.95 to 11.8 s against 12.5 s |
 | `TestBulkAnnounceKeepsTheQueueOfAVerySlowLinkShort` | 5 of 40 | a percentile at the edge of the start | after the start, at most 111 ms in 40 seeds against 150 ms; the percentile has its own test |
 | `TestRestartWithBareMajority` | 9 of 400 | a split vote | the same limit, and a test of the share of split votes |
-| `TestJitterIsNotTakenForAQueue` | 4 of 40 | one sample of a random rate | 7 of 8 seeds, and their mean |
+| `TestJitterIsNotTakenForAQueue` | 4 of 40 | the product | 40 of 40 pass |
 | `TestFailingLookupCostsAFewCalmOnes` | 4 of 8; later 2 of 50 | its count; one sample of a random cost | seed 1, and the mean of 4 seeds |
 
 **The silent region.** After a timeout, a provider drew its next bridges from the whole keyspace, and could draw the silent region until the call ended. It now draws them from the other half.
@@ -29,7 +29,7 @@ Each test was run with other seeds of the simulated cluster. [Test changes](test
 
 **The bare majority.** In each slow run the new leader skipped a term: both survivors had campaigned at once.
 
-**The jitter.** The window follows random delays, and the rate was 0.80 to 2.07 MB/s, with a median of 1.26.
+**The jitter.** The rate was 0.83 to 2.12 MB/s. A provider estimates jitter by the lowest decile of the delays above each server's baseline. A sample that lowered the baseline counted as a delay of 0, and over a tenth of a server's first 10 samples do that. So the estimate stayed near 0 for about 200 samples, and jitter was taken for a queue. Such samples now count only if they lower the baseline by over 50 ms. The rate is now 1.9 to 3.9 MB/s.
 
 **The failing lookup.** The test counted every `Relay` of the reader, including those of heartbeats and of requests for seeds. It also counted a lookup's relayed attempt three times, where [its figures](admission.md) say twice. The corrected count depends on which dead servers the reader draws: with dead replicas, a new reader sent up to 3.77 times the requests of a calm lookup, against a limit of 3.75, and usually about 3.3.
 
@@ -48,8 +48,7 @@ All of `lab/simulation` was then run with seeds 2 and 3, which failed five more 
 All of it concerns bytes and rates. Other seeds would probably fail more tests.
 
 - **Simultaneous sessions.** The returning server's repair and a stand-in's handoff can find at the same time that a replica lacks a record, and both send it: up to 84 records, where 80 allows no duplicate. A later handoff only moves the overlap. With 1 s more, 1 of 24 seeds failed, and with 3 s more, 2 of 48. A random 1.5 to 4.5 s passed 32, but rules out no overlap either. None was kept. `TestSimultaneousSessionsSendARecordOnce` has a failing seed.
-- **The jitter.** Seed 1 now reaches 0.89 MB/s, which `TestJitterIsNotTakenForAQueue` reports as an expected failure. A jitter estimate of up to 7 ms instead of 5 left 2 of 16 seeds below 1 MB/s, against 1 of 16, and was not kept.
-- **The slow link's start.** With 7 of 32 seeds, seed 1 among them, 5.0% to 5.3% of the messages wait over 150 ms, against a limit of 5%. `TestInitialWindowDelaysFewMessagesOfAVerySlowLink` reports that as an expected failure. An initial window of 224 KiB instead of 256 passed all its 16 seeds, but 2 of the 8 with jitter then missed their rate, so it was not kept.
+- **The slow link's start.** With 2 of 16 seeds, and earlier 7 of 32, 5.0% to 5.3% of the messages wait over 150 ms, against a limit of 5%. `TestInitialWindowDelaysFewMessagesOfAVerySlowLink` reports that as an expected failure. An initial window of 224 KiB instead of 256 passed all its 16 seeds, but 2 of the 8 with jitter then missed their rate, so it was not kept. With the corrected estimate of jitter, it fails 13 of 16 seeds.
 - **A rolling restart** [misses its target](../docs/performance.md#data-movement). [Its bytes](restart-bytes.md) has the attempts. `TestBytesMoved` takes minutes, so it needs its flag.
 - **Limits near a random result.** The bare majority and the failing lookup keep their original limits for seed 1, so a shift of the draws can still fail them. No test can both reject every run that these limits reject and pass with every seed.
 - In 4 of 200 seeds, `TestBrokenLinksCostNoAnswerAndNoLease` cuts a joiner off from all three coordinators. That [needs a bootstrap server](../docs/transport.md#relays), which its set-up lacks.

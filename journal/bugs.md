@@ -15,7 +15,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | tried and failed |
 | [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
 | [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | partly fixed; the rest shown impossible |
-| [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed; the rest tried and failed, or not reached |
+| [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed; the rest tried and failed |
 | [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed; the rest shown impossible |
 | [14](bug-14-small-provider-only-in-v1.md) | a small provider that was only in v1 was NOT_FOUND | fixed |
 | [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | fixed |
@@ -164,7 +164,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [158](bug-158-stalled-request-bodies.md) | stalled request bodies failed a valid provide call | fixed |
 | [159](bug-159-distant-original.md) | a copy took the listing of a distant server | fixed |
 | [160](bug-160-membership-state-format.md) | a field was added to a stored format without a new version | fixed |
-| [161](bug-161-pages-from-every-replica.md) | a reader on a slow link never got most providers of a long list | partly fixed; the rest not reached |
+| [161](bug-161-pages-from-every-replica.md) | a reader on a slow link never got most providers of a long list | fixed |
 | [162](bug-162-requests-after-their-deadline.md) | a resumed provider sent expired requests, with multihashes, in new-only | fixed |
 | [163](bug-163-former-machine-of-a-single-coordinator.md) | the former machine of a single coordinator led a second history | fixed |
 | [164](bug-164-stale-copy-of-one-of-two.md) | an outdated copy of one of two coordinators ended all elections | fixed |
@@ -192,6 +192,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [186](bug-186-error-of-a-long-list.md) | `provide` hid the error of its peer during a long list | fixed |
 | [187](bug-187-commands-beside-suspects.md) | an operator command left a required keyspace without its write quorum | fixed |
 | [188](bug-188-downgrade-in-an-outage.md) | a failed downgrade kept a server out of the write quorum | fixed |
+| [192](bug-192-deferred-pages-after-a-stopped-search.md) | a lookup waited for the fetches of a search that had stopped | fixed |
+| [193](bug-193-shortened-long-timeout.md) | overload refused lookups with a timeout just above 10 s | fixed |
+| [194](bug-194-full-send-buffer-stalls-the-loop.md) | a full send buffer stalled the event loop | fixed |
 | [195](bug-195-pins-on-one-line.md) | pins that were joined on one line counted as one | fixed |
 | [196](bug-196-race-in-a-canceled-listing.md) | a canceled `ListProvided` had a data race | fixed |
 | [197](bug-197-default-address-on-ipv6.md) | a default Go client published no address in an IPv6 network | fixed |

@@ -375,7 +375,7 @@ The fourth [promise checker](promise-check.md) wrote none of these. It read thei
 
 ## Restored bounds
 
-A reviewing model judged these laxer than their originals. Only their author has judged the restorations.
+A reviewing model judged these laxer than their originals. [Another has judged the restorations](#verdicts-on-the-remaining-changes).
 
 | Test | Eased | Now |
 |---|---|---|
@@ -461,9 +461,9 @@ The tests of bugs 165 to 167 and 172 keep their limits and seed 1, and have gain
 
 `TestFirstBridgedRenewalIsEven` expected every record in v2 within 67 s of the step, and now within 70 s: the interval of 60 s, and the sixth of it that bug 125 gives the conversions. Over 12 seeds the fill ended after 66.6 to 68.0 s without the fix of bug 153, and after 66.6 to 67.8 s with it. A model that tested renewal, and did not write it, judged the new bound justified, but found that the check of the peak covered only seconds 2 to 62. The same bound of 1.5 now also applies to 7 bins over the 70 s.
 
-`TestFailingConversionStallsNoRenewalOfConvertedIDs` needs a stored id with no saved conversion. Since the fix of bug 178, it stores that id after one that bridges do not convert. Its assertions are unchanged. Only its author has judged this.
+`TestFailingConversionStallsNoRenewalOfConvertedIDs` needs a stored id with no saved conversion. Since the fix of bug 178, it stores that id after one that bridges do not convert. Its assertions are unchanged. [Another model has judged it](#verdicts-on-the-remaining-changes).
 
-`TestFullKeyIsRenewedOnTheSurvivorsOfAnOutage` had 4 of 10 servers renew beyond G, which the fix of bug 2 forbids. It now has a G of five lifetimes, with the same faults and assertions, and still fails without the fix of bug 154. Only its author has judged this.
+`TestFullKeyIsRenewedOnTheSurvivorsOfAnOutage` had 4 of 10 servers renew beyond G, which the fix of bug 2 forbids. It now has a G of five lifetimes, with the same faults and assertions, and still fails without the fix of bug 154. [Another model has judged it](#verdicts-on-the-remaining-changes).
 
 `TestSurvivorsOfAnOutageRenewRecordsWithoutCoordinators` has a lifetime of 12 s instead of 40 s, and `TestSeededBatchViolatesNoPromise` allows no failure. Both are stricter.
 
@@ -487,3 +487,21 @@ For [bug 2](bug-2-hold-ends-at-write-grace.md) and [bug 3](bug-3-staggered-split
 | `TestChurnIsNoSplit` | no spreads | A spread is confirmed in 500 ms, an easier model with the same bounds. The manual `-full-soak` has 144 hours instead of 96, since the step to new-only waits a second horizon. |
 
 A model that wrote none of these changes judged the other rows as strict. It noted that the checker's `isHoldOwed` ignores the prefix of a declaration.
+
+## Verdicts on the remaining changes
+
+A model that wrote none of these changes read them, and made the corrections in the last column. It ran the simulator's tests, but not the soak, the mutations or those on real processes.
+
+| Change | As strict? |
+|---|---|
+| `TestJitterIsNotTakenForAQueue`: 7 of 8 seeds | **No**, since one seed could reach half of the rate. [The cause](bug-26-seed-dependent-tests.md) was in the product. Each of the 8 must now reach the original 1 MB/s, with no expected failure. |
+| `TestInitialWindowDelaysFewMessagesOfAVerySlowLink`: 5% of 16 seeds together | **No.** Nothing bounded a single announce. Each now fails from 6%. The original 5% for each remains an expected failure of bug 26. |
+| `TestRecordsAreRenewedOnEverySurvivorOfAnOutage` | **No**, and needed beyond G, where the opposite is tested on both sides of the majority. Its checks outlast G. But it skipped the restarted minorities, which must still serve their unexpired records. Those cases are back, with one check each. |
+| `TestRenewalOnServersThatAreCutOffOneByOneIsNotReportedMissing` | **No.** The original case passes since the fix of bug 2, and was dropped instead of asserted. It now runs beside the expected failure. |
+| The soak's timeout of 144 hours | Yes, for the new rule. The step takes 50.4 hours longer, and the margin fell from 22.7 to 20.3 hours. CI's form is unchanged. |
+| `TestFailingConversionStallsNoRenewalOfConvertedIDs` | Yes. The added id could alone put the status at risk, so the test now also requires that the stored one lapses. |
+| `TestFullKeyIsRenewedOnTheSurvivorsOfAnOutage` (fe63fc7) | Yes, but for the renewals beyond G that bug 2 forbids. G outlasts the withdrawal, so its check can still fail. |
+| The restored bounds (318dc3b) | Stricter: the census step, `v1_stopped_early`, the relays of a failing lookup, the handoff and the conditional keys each gain an assertion or lose an allowance. |
+| `TestServersThatAreCutOffOneByOneTakeNoWrite`, `TestUnlistedServersTakeNoWrite` | Stricter: the same faults, with exact counts instead of expected failures. |
+| The mutation "the present replicas of a gap" | Yes: the same rule is removed, and a second mutation covers its successor. |
+| The case `declared crash` | Yes: the original faults and bound, after one command. |
