@@ -43,7 +43,7 @@ func (f *Finder) FindIn(version keyspace.Version, request *wire.DelegatedRead, t
 		if expired := l.collector.lastExpired; len(records) == 0 && expired.Lease != nil {
 			records = append(records, expired) // see isCurrent
 		}
-		pages, hasAll := newPages(records)
+		pages, hasAll := newPages(l.collector.appendNewest(records, l.options.Limit))
 		bridged := BridgedResult{Page: pages[0], MorePages: pages[1:], IsExhaustive: result.Outcome != Unavailable && hasAll && !l.isPartial()}
 		if direct := l.searches[version]; result.Outcome == Unavailable && direct != nil {
 			bridged.Reason = direct.describe()

@@ -9,13 +9,16 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 )
 
-// collector verifies the records of one lookup and keeps the newest of each provider.
+// collector verifies the records of one lookup and keeps, for each provider, the one that
+// expires last and the one with the newest addresses.
 type collector struct {
 	network   identity.NetworkID
 	multihash []byte
 	// records is in order of arrival, and has only Entry.Claim and Lease.
 	records []record.Record
 	indexes map[identity.PeerID]int
+	// newest has a provider's record with the highest sequence, if that is not the one in records.
+	newest map[identity.PeerID]record.Record
 	// emittedCount is the length of the prefix of records that emit has handled.
 	emittedCount int
 	// emitted keeps a provider that expires and is found again from being passed on twice.
@@ -44,7 +47,7 @@ func (c *collector) addPage(page *record.Page, now time.Time, limit int) {
 		}
 		for _, lease := range page.Leases {
 			isExpired := !lease.GetExpiryTime().After(now)
-			isNewer := !isKnown || lease.Sequence > c.records[index].Lease.Sequence
+			isNewer := !isKnown || lease.Expiry > c.records[index].Lease.Expiry || lease.Sequence > c.getNewest(c.records[index]).Lease.Sequence
 			if isExpired {
 				isNewer = lease.Outlasts(c.lastExpired.Lease)
 			}
@@ -55,13 +58,49 @@ func (c *collector) addPage(page *record.Page, now time.Time, limit int) {
 				c.lastExpired = record.Record{Entry: record.Entry{Claim: claim}, Lease: lease}
 				continue
 			}
-			if !isKnown {
+			if added := (record.Record{Entry: record.Entry{Claim: claim}, Lease: lease}); isKnown {
+				c.mergeRecord(index, added)
+			} else {
 				index, isKnown = len(c.records), true
-				c.indexes[claim.Provider], c.records = index, append(c.records, record.Record{})
+				c.indexes[claim.Provider], c.records = index, append(c.records, added)
 			}
-			c.records[index] = record.Record{Entry: record.Entry{Claim: claim}, Lease: lease}
 		}
 	}
+}
+
+// mergeRecord adds a further record of the provider at index.
+func (c *collector) mergeRecord(index int, added record.Record) {
+	newest := c.getNewest(c.records[index])
+	if added.Lease.Sequence > newest.Lease.Sequence {
+		newest = added
+	}
+	if added.Lease.Outlasts(c.records[index].Lease) {
+		c.records[index] = added
+	}
+	if delete(c.newest, added.Lease.Provider); newest.Lease != c.records[index].Lease {
+		if c.newest == nil {
+			c.newest = map[identity.PeerID]record.Record{}
+		}
+		c.newest[added.Lease.Provider] = newest
+	}
+}
+
+// getNewest returns the record with the highest sequence of the provider of r, which is in records.
+func (c *collector) getNewest(r record.Record) record.Record {
+	if newest, exists := c.newest[r.Lease.Provider]; exists {
+		return newest
+	}
+	return r
+}
+
+// appendNewest appends to records those in newest, up to a length of limit.
+func (c *collector) appendNewest(records []record.Record, limit int) []record.Record {
+	for _, r := range records {
+		if newest, exists := c.newest[r.Lease.Provider]; exists && len(records) < limit {
+			records = append(records, newest)
+		}
+	}
+	return records
 }
 
 // dropExpired removes the records that have expired since they arrived, and
@@ -80,7 +119,7 @@ func (c *collector) dropExpired(now time.Time) bool {
 			if index < emittedCount {
 				c.emittedCount++
 			}
-		} else if r.Lease.Outlasts(c.lastExpired.Lease) {
+		} else if delete(c.newest, r.Lease.Provider); r.Lease.Outlasts(c.lastExpired.Lease) {
 			c.lastExpired = r
 		}
 	}
@@ -92,11 +131,11 @@ func (c *collector) emit(onProvider func(Provider)) {
 	for ; c.emittedCount < len(c.records); c.emittedCount++ {
 		if r := c.records[c.emittedCount]; onProvider != nil && !c.emitted[r.Lease.Provider] {
 			c.emitted[r.Lease.Provider] = true
-			onProvider(newProvider(r))
+			onProvider(c.newProvider(r))
 		}
 	}
 }
 
-func newProvider(r record.Record) Provider {
-	return Provider{ID: r.Lease.Provider, Addresses: r.Lease.Addresses, Expiry: r.Lease.GetExpiryTime()}
+func (c *collector) newProvider(r record.Record) Provider {
+	return Provider{ID: r.Lease.Provider, Addresses: c.getNewest(r).Lease.Addresses, Expiry: r.Lease.GetExpiryTime()}
 }

@@ -347,7 +347,7 @@ func (l *lookup) finish(outcome Outcome) {
 		result.Reason = l.describeOutcome(outcome)
 	}
 	for _, r := range records {
-		result.Providers = append(result.Providers, newProvider(r))
+		result.Providers = append(result.Providers, l.collector.newProvider(r))
 	}
 	if l.tracer != nil {
 		result.Trace = &Trace{HopCount: result.HopCount, Duration: l.Router.Uptime() - l.startTime, Reason: l.describeOutcome(outcome), Requests: l.tracer.Requests}

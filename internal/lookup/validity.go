@@ -47,18 +47,17 @@ func (l *lookup) addPage(page *record.Page, hopCount int, traced *TracedRequest)
 }
 
 // isCurrent reports whether an answer still counts. It must be under the newest
-// policy. To prove absence it must also be younger than the last expiry that was
+// policy. It must also be younger than the last expiry that was
 // seen, because a renewal may have arrived between the answer and that expiry.
 func (l *lookup) isCurrent(a answer) bool {
 	if a.policySequence != l.Router.Directory.GetPolicy().Sequence {
 		return false
 	}
 	expired := l.collector.lastExpired.Lease
-	if len(l.collector.records) > 0 || expired == nil && l.getPolicy().Complete != 0 {
-		return true
+	if expired != nil && l.Router.Now().Sub(expired.GetExpiryTime()) < l.Router.Uptime()-a.sendTime {
+		return false
 	}
-	age := l.Router.Uptime() - a.sendTime
-	return !l.mayPrecedeMove(a) && (expired == nil || l.Router.Now().Sub(expired.GetExpiryTime()) >= age)
+	return len(l.collector.records) > 0 || !l.mayPrecedeMove(a)
 }
 
 // mayPrecedeMove reports whether a renewal may have moved a record unseen: it arrives in
