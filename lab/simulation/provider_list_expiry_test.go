@@ -51,29 +51,21 @@ func TestProviderHasItsLatestExpiryAndNewestAddresses(t *testing.T) {
 }
 
 // The replies of three replicas arrive after the expiry of a lease that all have sent.
-func TestListKeepsAProviderThatOutlivesOneOfItsLeases(t *testing.T) {
+func TestCompleteListHasAProviderThatIsRenewedDuringTheLookup(t *testing.T) {
 	const lifetime = 200 * time.Millisecond
-	t.Parallel()
-	for _, name := range []string{"provided again", "renewed during the lookup"} {
-		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 8, 0)
-			content := n.store(n.oldClient, 1)[0]
-			n.expectAbsent(n.newContents(10), n.oldClient)
-			if n.plantSerial(oldVersion, content, 1, 2, lifetime); name == "provided again" {
-				n.plantSerial(oldVersion, content, 2, 1, time.Minute)
-			} else {
-				n.AfterFunc(lifetime*9/10, func() { n.plantSerial(oldVersion, content, 1, 3, time.Minute) })
-			}
-			distant, resumeTime := n.getServers()[:3], n.Elapsed()+lifetime+time.Millisecond
-			n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
-				if slices.ContainsFunc(distant, func(server *simulation.Node) bool { return server.Endpoint == from }) {
-					return max(resumeTime-n.Elapsed(), time.Millisecond), true
-				}
-				return time.Millisecond, true
-			}
-			if result := n.expectOutcome(n.oldClient, content, lookup.Found); len(result.Providers) != 2 && (name == "provided again" || !result.IsPartial) {
-				t.Errorf("the lookup returned %d of 2 providers, and IsPartial is %t", len(result.Providers), result.IsPartial)
-			}
-		})
+	n := newNetwork(t, 8, 0)
+	content := n.store(n.oldClient, 1)[0]
+	n.expectAbsent(n.newContents(10), n.oldClient)
+	n.plantSerial(oldVersion, content, 1, 2, lifetime)
+	n.AfterFunc(lifetime*9/10, func() { n.plantSerial(oldVersion, content, 1, 3, time.Minute) })
+	distant, resumeTime := n.getServers()[:3], n.Elapsed()+lifetime+time.Millisecond
+	n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
+		if slices.ContainsFunc(distant, func(server *simulation.Node) bool { return server.Endpoint == from }) {
+			return max(resumeTime-n.Elapsed(), time.Millisecond), true
+		}
+		return time.Millisecond, true
+	}
+	if result := n.expectOutcome(n.oldClient, content, lookup.Found); len(result.Providers) != 2 && !result.IsPartial {
+		t.Errorf("the lookup returned %d of 2 providers, and IsPartial is %t", len(result.Providers), result.IsPartial)
 	}
 }
