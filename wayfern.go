@@ -150,8 +150,7 @@ func (p *Peer) ID() PeerID { return PeerID(p.node.Endpoint().ID.String()) }
 // SetProviderAddresses replaces the addresses in all of this peer's records, and
 // keeps them across restarts. Of more than 16 it prefers the public ones. It does
 // nothing if they are unchanged, if none can be dialed, or if
-// Config.ProviderAddresses is set. A list that has lost all public addresses, or all but
-// loopback, and gained no other, is that of an offline host: the lost ones stay.
+// Config.ProviderAddresses is set.
 func (p *Peer) SetProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error {
 	return p.node.SetProviderAddresses(ctx, addresses)
 }

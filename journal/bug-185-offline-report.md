@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** Any report with a dialable address replaced the previous one, and Kubo reports again only at its next provide call.
 
-**Fix.** A report that has lost the best class of address, public or private, and has no new address but loopback, keeps the previous routable addresses. That also covers a host whose container bridge stays up.
+**Fix.** A provide call that has lost routable addresses, and gained none, keeps them until they have been missing for `record_lifetime`, and for as long as only loopback would remain. The Go API still replaces the list, because the adapter reports again within seconds.
 
-**Tests.** `TestReportOfAnOfflineHostKeepsItsRoutableAddresses` fails without the fix. The tester's `kubo_offline_add.py` passes.
+A first fix kept them only if the best class of address was lost. A second tester broke it with a container bridge that stays up beside a LAN address. Accepting a loss when the call is `STORED` was rejected, since the link can return within the call's timeout.
 
-**Cost.** A provider that gives up its last public address on purpose, and gains no other, keeps publishing it until it sets `provider_addresses`.
+**Tests.** `TestReportOfAnOfflineHostKeepsItsRoutableAddresses` fails without the fix, and `TestAddressThatIsMissingForALifetimeIsRemoved` checks the bound. The testers' `kubo_offline_add.py` and `kubo_offline_with_bridge.py` pass.
+
+**Cost.** An address that Kubo gives up, with no new one, is published until the first provide call after 48 h. A restart of the peer restarts that time. `provider_addresses` removes it at once.

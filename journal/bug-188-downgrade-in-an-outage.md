@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** A leave raises the disk's counter, and the coordinators may have received it. So the server rightly counts for no write until its next grant.
 
-**Fix.** A downgrade waits, without any change, while the coordinators have answered no renewal for two intervals.
+**Fix.** A downgrade waits, without any change, while the coordinators have answered no renewal for two intervals. A second tester found that a failed joint renewal of both keyspaces hid that from v2; it now passes the cause on.
 
 **Tests.** `TestDowngradesThatFailInACoordinatorOutageCostNoConfirmation` fails without the fix. The tester's `failed_downgrade_stops_acknowledgements.py` passes.
 

@@ -6,9 +6,9 @@ State: fixed
 
 **How it showed.** The client announced, but warned that it had no route, and its records had no address. This came with the fix of bug 65.
 
-**Cause.** Routes to IPv6 servers were skipped for the listen address `0.0.0.0:0`, although that socket has both families.
+**Cause.** Routes to IPv6 servers were skipped for the listen address `0.0.0.0`, although calls go to both families.
 
-**Fix.** They count for such a socket, unless it has already published an IPv4 address.
+**Fix.** They count, unless the peer has already published an IPv4 address.
 
 **Test.** `TestNetworkOnIPv6` fails without the fix.
 

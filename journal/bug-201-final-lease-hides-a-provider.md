@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A reader keeps each provider's latest expiry and its newest addresses, and a bridge passes both leases on if its pages have room. Answers from before an expiry lapse whatever other providers there are.
 
-**Tests.** `TestProviderHasItsLatestExpiryAndNewestAddresses` and `TestCompleteListHasAProviderThatIsRenewedDuringTheLookup` fail without the fix. The tester's `final_lease_hides_provider.py` requires the early expiry as a step of its set-up, so it now ends with a harness error. A copy that instead requires that no renewal has raised the expiry had no omission in 3 runs of about 4,100 lookups. Only its author has judged that change. The unchanged control passes.
+**Tests.** `TestProviderHasItsLatestExpiryAndNewestAddresses` and `TestCompleteListHasAProviderThatIsRenewedDuringTheLookup` fail without the fix. The tester's `final_lease_hides_provider.py` requires the early expiry as a step of its set-up, so it now ends with a harness error. A copy that instead requires that no renewal has raised the expiry had no omission in 3 runs of about 4,100 lookups. A second model judged it as strict: only the guard of the set-up differs. The unchanged control passes.
 
 **Cost.** A list can be partial if one of its providers expires during the lookup.

@@ -106,6 +106,6 @@ func (d *positiveDuration) Set(text string) error {
 	if err != nil || parsed <= 0 {
 		return fmt.Errorf("expected a positive duration with a unit, such as %s", d)
 	}
-	*d = positiveDuration(min(parsed, math.MaxInt64-ResponseMargin))
+	*d = positiveDuration(min(parsed, math.MaxInt64/2)) // commands add a margin
 	return nil
 }

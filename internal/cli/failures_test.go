@@ -64,7 +64,7 @@ func TestPinsThatAShellJoinedOnOneLineWithdrawNothing(t *testing.T) {
 	api := startMockAPI(t, func(*http.Request) any {
 		return httpapi.ProvideProgress{IsFinal: true, Accepted: 1, Stored: 1, Withdrawn: 1}
 	})
-	list := writeFile(t, cidV0+" recursive "+otherCID+" indirect\n")
+	list := writeFile(t, cidV0+" recursive #1 "+otherCID+" indirect\n")
 	expectRun(t, cli.ExitUsage, "more than one pin", "provide", api, "--replace", "--from-file", list)
 }
 

@@ -39,7 +39,7 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 			if strings.TrimSpace(strings.Trim(text, cellDelimiters)) == "" {
 				continue
 			}
-			id, err := parseLine(text)
+			id, err := parseLine(line, text)
 			if err != nil {
 				err = fmt.Errorf("line %d: %w", lineNumber, err)
 			}
@@ -54,9 +54,10 @@ func isPinType(field string) bool {
 	return slices.Contains([]string{"recursive", "direct", "indirect"}, field)
 }
 
-// parseLine parses a CID, or a line such as "CID recursive NAME".
-func parseLine(line string) (cid.Cid, error) {
-	if fields := strings.Fields(line); len(fields) > 1 && isPinType(fields[1]) {
+// parseLine parses text, which is line without its comment: a CID, or "CID recursive NAME".
+func parseLine(line, text string) (cid.Cid, error) {
+	if fields := strings.Fields(text); len(fields) > 1 && isPinType(fields[1]) {
+		text, fields = fields[0], strings.Fields(line)
 		for i := 3; i < len(fields); i++ {
 			if !isPinType(fields[i]) {
 				continue
@@ -65,9 +66,8 @@ func parseLine(line string) (cid.Cid, error) {
 				return cid.Undef, fmt.Errorf("%w: the line has more than one pin, expected one per line", ErrInvalid)
 			}
 		}
-		line = fields[0]
 	}
-	return Parse(strings.Trim(line, cellDelimiters))
+	return Parse(strings.Trim(text, cellDelimiters))
 }
 
 // lineReader splits text at LF, CRLF or CR.

@@ -34,35 +34,37 @@ func (l *leader) leave(id identity.PeerID, request *wire.Leave, reply func(wire.
 }
 
 // countRemainingMembers returns, up to maxCount, the members besides leaver that are
-// neither being removed nor overdue, and so about to expire.
-func (l *leader) countRemainingMembers(leaver serverKey, maxCount int) (count int) {
+// neither being removed nor overdue, and so about to expire. It also counts the overdue ones.
+func (l *leader) countRemainingMembers(leaver serverKey, maxCount int) (count, overdueCount int) {
 	now := l.host.Uptime()
 	for region := range l.roster.GetMembership(leaver.keyspace).GetRegions() {
 		for _, server := range region.GetServers() {
 			key := serverKey{leaver.keyspace, server.GetEndpoint().ID}
 			pending := l.changes[key]
-			if key == leaver || !server.IsMember() || pending != nil && pending.join == nil || l.isOverdue(l.getLease(server), now) {
+			if key == leaver || !server.IsMember() || pending != nil && pending.join == nil {
 				continue
 			}
-			if count++; count == maxCount {
-				return count
+			if l.isOverdue(l.getLease(server), now) {
+				overdueCount++
+			} else if count++; count == maxCount {
+				return count, overdueCount
 			}
 		}
 	}
-	return count
+	return count, overdueCount
 }
 
 // checkRemainingMembers refuses a leave after which the keyspace could confirm no write.
 func (l *leader) checkRemainingMembers(leaver serverKey, request *wire.Leave) *wire.Failure {
 	version, minCount := request.Disk.Keyspace, l.network.GetQuorums().GetMinMemberCount()
-	suspectCount := l.roster.GetMembership(version).GetSuspectCount()
+	remainingCount, overdueCount := l.countRemainingMembers(leaver, keyspace.ReplicaCount)
+	suspectCount := l.roster.GetMembership(version).GetSuspectCount() + overdueCount
 	quorumCount := l.network.GetQuorums().GetMinMemberCountWithSuspects(suspectCount)
-	remainingCount := l.countRemainingMembers(leaver, quorumCount)
 	switch {
 	// No step back follows such a leave. A stop is accepted, since it would otherwise add a suspect.
 	case request.IsPermanent && remainingCount >= minCount && remainingCount < quorumCount && l.roster.GetPolicy().Required.Contains(version):
 		return wire.NewFailure(wire.FailureRefused,
-			"keyspace v%d would be left with %d servers, but needs %d to confirm writes while %d are suspects: reconnect or add servers, or run `wayfern membership declare-crashed` first",
+			"keyspace v%d would be left with %d servers, but needs %d to confirm writes while %d are silent or suspects: reconnect or add servers, or run `wayfern membership declare-crashed` first",
 			version, remainingCount, quorumCount, suspectCount)
 	case remainingCount >= minCount:
 		return nil

@@ -39,7 +39,7 @@ type mockPeer struct {
 	find    func(context.Context, lookup.Options) lookup.Result
 	err     error
 	command policy.Command
-	// addresses is the argument of SetProviderAddresses.
+	// addresses is the argument of ReportProviderAddresses.
 	addresses []multiaddr.Multiaddr
 
 	writeCount, leaveCount, stopCount atomic.Int64
@@ -105,7 +105,7 @@ func (m *mockPeer) ProvideStream(_ context.Context, multihashes iter.Seq2[[]byte
 	return progress, m.err
 }
 
-func (m *mockPeer) SetProviderAddresses(_ context.Context, addresses []multiaddr.Multiaddr) error {
+func (m *mockPeer) ReportProviderAddresses(_ context.Context, addresses []multiaddr.Multiaddr) error {
 	m.addresses = addresses
 	m.writeCount.Add(1)
 	return m.err

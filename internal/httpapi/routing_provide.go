@@ -86,7 +86,7 @@ func (a *api) acceptProvideCall(w http.ResponseWriter, r *http.Request) (any, er
 		}
 	}
 	// A caller that disconnects must not consume the Timestamp without its addresses.
-	setAddresses := func() error { return a.peer.SetProviderAddresses(context.WithoutCancel(r.Context()), addresses) }
+	setAddresses := func() error { return a.peer.ReportProviderAddresses(context.WithoutCancel(r.Context()), addresses) }
 	var waitForResults func() ([]announce.Result, error)
 	recordVersion := a.peer.GetAddressWithdrawalCount() + 1
 	startProvide := func(multihashes [][]byte) (err error) {

@@ -43,7 +43,7 @@ type Peer interface {
 	Find(ctx context.Context, multihash []byte, options lookup.Options) (lookup.Result, error)
 	Provide(ctx context.Context, multihashes [][]byte, timeout time.Duration) ([]announce.Result, error)
 	StartProvide(ctx context.Context, multihashes [][]byte) (wait func() ([]announce.Result, error), err error)
-	SetProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error
+	ReportProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error
 	ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, error)
 	ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), onWithdraw func([][]byte)) (announce.Progress, int, error)
 	GetAddressWithdrawalCount() uint64

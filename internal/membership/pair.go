@@ -82,9 +82,12 @@ func (p *renewalPair) add(request *wire.Renew, done func(*wire.Grant, error)) {
 	joint := *first
 	joint.Companion = &wire.CompanionRenewal{Disk: second.Disk, ViewEpoch: second.ViewEpoch}
 	p.send(&joint, func(grant *wire.Grant, err error) {
-		if firstDone(grant, err); err == nil && grant.Companion != nil {
+		switch firstDone(grant, err); {
+		case err == nil && grant.Companion != nil:
 			secondDone(grant.Companion, nil)
-		} else { // err may be about the first one's disk
+		case errors.Is(err, ErrNoCoordinator):
+			secondDone(nil, err)
+		default: // err may be about the first one's disk
 			secondDone(nil, errCompanionRefused)
 		}
 	})

@@ -41,12 +41,14 @@ func (s *state) requestResume(input *planInput, quorumErr error) error {
 func (g *governor) checkOldQuorum(observation *policy.Observation) error {
 	rules, suspectCount, memberCount := g.parameters.GetQuorums(), observation.SuspectCounts[oldVersion], 0
 	for i := range observation.Servers {
-		if observation.Servers[i].Listed.Contains(oldVersion) {
+		if server := &observation.Servers[i]; isReporting(g.parameters, server) {
 			memberCount++
+		} else if server.Listed.Contains(oldVersion) {
+			suspectCount++
 		}
 	}
 	if minCount := rules.GetMinMemberCountWithSuspects(suspectCount); minCount > rules.GetMinMemberCount() && memberCount < minCount {
-		return fmt.Errorf("v1 has %d servers, but needs %d to confirm writes while %d are suspects: reconnect or add servers, or run `wayfern membership declare-crashed` first",
+		return fmt.Errorf("v1 has %d servers, but needs %d to confirm writes while %d are silent or suspects: reconnect or add servers, or run `wayfern membership declare-crashed` first",
 			memberCount, minCount, suspectCount)
 	}
 	return nil

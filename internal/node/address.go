@@ -23,8 +23,6 @@ type sourceIP struct {
 	state store.State
 	// ip is invalid until there has been a route.
 	ip netip.Addr
-	// isDualStack means that the socket has no fixed port, and so sends to both address families.
-	isDualStack bool
 }
 
 func (s *sourceIP) load(state store.State) error {
@@ -65,7 +63,8 @@ func (n *Node) listSourceIPs() (ips []netip.Addr, lastErr error) {
 		return slices.Concat(n.live.Coordinators, n.live.Bootstrap), nil
 	})
 	ips = make([]netip.Addr, len(endpoints))
-	isIPv4Only := n.endpoint.Address.Addr().Is4() && (!n.sourceIP.isDualStack || n.sourceIP.ip.Is4())
+	// Calls go to both address families, so a client on 0.0.0.0 can be in an IPv6 network.
+	isIPv4Only := n.endpoint.Address.Addr().Is4() && n.sourceIP.ip.Is4()
 	for i, endpoint := range endpoints {
 		if !endpoint.Address.IsValid() || isIPv4Only && !endpoint.Address.Addr().Unmap().Is4() {
 			continue

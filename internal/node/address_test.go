@@ -187,20 +187,38 @@ func TestReportOfAnOfflineHostKeepsItsRoutableAddresses(t *testing.T) {
 	const loopback, otherLoopback = "/ip4/127.0.0.1/tcp/4001", "/ip4/127.0.0.1/tcp/4002"
 	const private, bridge = "/ip4/192.168.1.5/tcp/4001", "/ip4/172.17.0.1/tcp/4001"
 	network := nodetest.StartForTest(t)
+	var full []string
+	for port := range 16 {
+		full = append(full, fmt.Sprint("/dns4/ports.example.com/tcp/", 4000+port))
+	}
 	for name, test := range map[string]struct{ first, second, expected []string }{
-		"only loopback remains":  {[]string{private, loopback}, []string{loopback}, []string{private, loopback}},
-		"restart while offline":  {[]string{private, loopback}, []string{otherLoopback}, []string{private, otherLoopback}},
-		"only a bridge remains":  {[]string{reportedAddress, bridge}, []string{bridge}, []string{reportedAddress, bridge}},
-		"move behind a NAT":      {[]string{reportedAddress}, []string{private}, []string{private}},
-		"one address is removed": {[]string{reportedAddress, otherAddress}, []string{otherAddress}, []string{otherAddress}},
+		"only loopback remains":     {[]string{private, loopback}, []string{loopback}, []string{private, loopback}},
+		"restart while offline":     {[]string{private, loopback}, []string{otherLoopback}, []string{private, otherLoopback}},
+		"only a bridge remains":     {[]string{reportedAddress, bridge}, []string{bridge}, []string{reportedAddress, bridge}},
+		"move behind a NAT":         {[]string{reportedAddress}, []string{private}, []string{private}},
+		"a bridge beside a LAN":     {[]string{bridge, private}, []string{bridge}, []string{bridge, private}},
+		"a bridge that had no room": {append([]string{bridge}, full...), []string{bridge}, full},
 	} {
 		t.Run(name, func(t *testing.T) {
 			provider := startNode(t, newConfig(t, network.Config, config.RoleClient))
-			storetest.RequireNoError(t, provider.SetProviderAddresses(t.Context(), parseAddresses(test.first...)))
-			storetest.RequireNoError(t, provider.SetProviderAddresses(t.Context(), parseAddresses(test.second...)))
+			storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(test.first...)))
+			storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(test.second...)))
 			if published := getPublishedAddresses(t, network, provider); !slices.Equal(published, test.expected) {
 				t.Errorf("the record has addresses %v, expected %v", published, test.expected)
 			}
 		})
+	}
+}
+
+func TestAddressThatIsMissingForALifetimeIsRemoved(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartForTest(t)
+	provider := startNode(t, newConfig(t, network.Config, config.RoleClient))
+	storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(reportedAddress, otherAddress)))
+	storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(otherAddress)))
+	provider.BackdateAddressLoss(network.Config.RecordLifetime)
+	storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(otherAddress)))
+	if published := getPublishedAddresses(t, network, provider); !slices.Equal(published, []string{otherAddress}) {
+		t.Errorf("the record has addresses %v, expected only %s", published, otherAddress)
 	}
 }

@@ -38,3 +38,10 @@ func (n *Node) BlockLoop() (release func()) {
 
 // GetAddedReaderCount returns the number of loops that the lookup rate has started.
 func (n *Node) GetAddedReaderCount() int { return len(n.readers.getAddedReaders()) }
+
+// BackdateAddressLoss adds age to the time for which reports have lacked an address.
+func (n *Node) BackdateAddressLoss(age time.Duration) {
+	n.reportedAddresses.mutex.Lock()
+	defer n.reportedAddresses.mutex.Unlock()
+	n.reportedAddresses.lossTime = n.reportedAddresses.lossTime.Add(-age)
+}

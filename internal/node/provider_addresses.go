@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/multiformats/go-multiaddr"
 	manet "github.com/multiformats/go-multiaddr/net"
@@ -39,6 +40,8 @@ type reportedAddresses struct {
 	files []addressFile
 	// list is in use, unless it is empty.
 	list addressList
+	// lossTime is when reports began to lack addresses of list, or zero.
+	lossTime time.Time
 }
 
 type addressFile struct {
@@ -126,7 +129,6 @@ func (n *Node) loadProviderAddresses(c Config) ([][]byte, error) {
 	if err := n.sourceIP.load(openStateFile(c, sourceIPName)); err != nil {
 		return nil, fmt.Errorf("load the last local address: %w; delete %s", err, sourceIPName)
 	}
-	n.sourceIP.isDualStack = c.Settings.Listen.Port() == 0
 	addresses, err := n.getDefaultAddresses()
 	if errors.Is(err, errNoRoute) {
 		n.logger.Warn("records will have no address until there is a route; set advertise or provider_addresses", "error", err)
@@ -139,13 +141,18 @@ func (n *Node) loadProviderAddresses(c Config) ([][]byte, error) {
 // the content into all of this peer's records. It does nothing if the
 // configuration has provider addresses, or if no address is usable.
 func (n *Node) SetProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error {
+	return n.updateProviderAddresses(ctx, addresses, func(list addressList) addressList { return list })
+}
+
+// updateProviderAddresses passes the usable addresses through adjust, under the mutex of reportedAddresses.
+func (n *Node) updateProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr, adjust func(addressList) addressList) error {
 	reported, list := &n.reportedAddresses, selectAddresses(addresses)
 	reported.mutex.Lock()
 	defer reported.mutex.Unlock()
 	if err := n.checkOpen(); err != nil || len(reported.files) == 0 || len(list) == 0 {
 		return err
 	}
-	list = keepRoutableAddresses(reported.list, list)
+	list = adjust(list)
 	isChanged := !slices.EqualFunc(list, reported.list, bytes.Equal)
 	if err := ctx.Err(); err != nil && isChanged {
 		return err
@@ -181,29 +188,6 @@ func getRank(address multiaddr.Multiaddr) int {
 		return rankLoopback
 	}
 	return rankPrivate
-}
-
-// keepRoutableAddresses returns reported, unless that has lost the best rank of previous and
-// gained only loopback addresses. Such a host is offline, and may return without another
-// report, so the result then also has the addresses of previous that are not loopback.
-func keepRoutableAddresses(previous, reported addressList) addressList {
-	if len(previous) == 0 || getRank(multiaddr.Cast(reported[0])) <= getRank(multiaddr.Cast(previous[0])) {
-		return reported
-	}
-	var addresses []multiaddr.Multiaddr
-	for _, encoded := range previous {
-		if address := multiaddr.Cast(encoded); getRank(address) != rankLoopback {
-			addresses = append(addresses, address)
-		}
-	}
-	for _, encoded := range reported {
-		if address := multiaddr.Cast(encoded); getRank(address) == rankLoopback {
-			addresses = append(addresses, address)
-		} else if !slices.ContainsFunc(addresses, address.Equal) {
-			return reported
-		}
-	}
-	return selectAddresses(addresses)
 }
 
 // selectAddresses returns the dialable addresses that fit in a lease: public ones

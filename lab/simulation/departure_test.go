@@ -173,47 +173,62 @@ func TestServerRenewsAfterADowngradeThatTimedOutBeforeItsFirstGrant(t *testing.T
 }
 
 func TestDowngradesThatFailInACoordinatorOutageCostNoConfirmation(t *testing.T) {
-	n := newNetwork(t, 16, 16, useLowGates)
+	n := newNetwork(t, 16, 16, useLowGates, func(p *config.Parameters) { p.WriteGrace = 5 * time.Minute })
 	n.moveToNewOnly()
 	crash(n.Coordinators...)
 	n.Run(n.Config.MembershipLease)
-	for _, server := range n.getServers()[:n.Config.FaultCount+1] {
-		if err := n.prepareDowngrade(server, 200*time.Millisecond); err == nil {
-			t.Fatal("a downgrade succeeded without a coordinator")
-		}
+	for _, server := range n.getServers() {
+		server.Peer.PrepareDowngrade(20*time.Second, func(err error) {
+			if err == nil {
+				t.Error("a downgrade succeeded without a coordinator")
+			}
+		})
 	}
+	n.Run(30 * time.Second)
 	n.store(n.newClient, 1)
+}
+
+// forEachCrashAge runs test with the times after which crashed servers are overdue, and suspects.
+func forEachCrashAge(t *testing.T, test func(t *testing.T, age time.Duration)) {
+	lease := config.NewDevelopmentParameters(recordLifetime).MembershipLease
+	for name, age := range map[string]time.Duration{"overdue": lease * 7 / 10, "suspected": 4 * lease} {
+		t.Run(name, func(t *testing.T) { test(t, age) })
+	}
 }
 
 // With 6 suspects, v2 needs 15 acknowledgements.
 func TestDowngradeLeavesTheWriteQuorumThatSuspectsNeed(t *testing.T) {
-	n := newNetwork(t, 22, 22, useLowGates)
-	n.moveToNewOnly()
-	servers := n.getServers()
-	crash(servers[:6]...)
-	n.Run(4 * n.Config.MembershipLease)
-	storetest.RequireNoError(t, n.prepareDowngrade(servers[6], time.Minute))
-	if err := n.prepareDowngrade(servers[7], time.Minute); err == nil || !strings.Contains(err.Error(), "declare-crashed") {
-		t.Fatalf("the downgrade of one of 15 members returned %v, expected a refusal with the remedy", err)
-	}
-	n.Run(2 * n.Config.MembershipLease)
-	n.store(n.newClient, 1)
-	n.declareCrashed()
-	storetest.RequireNoError(t, n.prepareDowngrade(servers[7], time.Minute))
+	forEachCrashAge(t, func(t *testing.T, age time.Duration) {
+		n := newNetwork(t, 21, 21, useLowGates)
+		n.moveToNewOnly()
+		servers := n.getServers()
+		crash(servers[:6]...)
+		n.Run(age)
+		if err := n.prepareDowngrade(servers[6], time.Minute); err == nil || !strings.Contains(err.Error(), "declare-crashed") {
+			t.Fatalf("the downgrade of one of 15 members returned %v, expected a refusal with the remedy", err)
+		}
+		n.Run(4 * n.Config.MembershipLease)
+		n.store(n.newClient, 1)
+		n.declareCrashed()
+		storetest.RequireNoError(t, n.prepareDowngrade(servers[6], time.Minute))
+	})
 }
 
 // With 12 members and 6 suspects, v1 needs 13 acknowledgements.
 func TestOldWritesDoNotResumeWhileSuspectsPreventTheirConfirmation(t *testing.T) {
-	n := newNetwork(t, 18, 12, useLowGates)
-	n.waitForPhase("new-only")
-	n.execute(policy.CommandStepBack)
-	n.waitForReportedPhase(migration.PreferNew)
-	crash(slices.DeleteFunc(n.getServers(), func(server *simulation.Node) bool { return server.Peer.GetHolder(newVersion) != nil })...)
-	n.Run(4 * n.Config.MembershipLease)
-	if err := n.Execute(policy.CommandResumeOldWrites); err == nil || !strings.Contains(err.Error(), "declare-crashed") {
-		t.Fatalf("resuming v1 writes returned %v, expected a refusal with the remedy", err)
-	}
-	n.store(n.newClient, 1)
-	n.declareCrashed()
-	n.execute(policy.CommandResumeOldWrites)
+	forEachCrashAge(t, func(t *testing.T, age time.Duration) {
+		n := newNetwork(t, 18, 12, useLowGates)
+		n.waitForPhase("new-only")
+		n.execute(policy.CommandStepBack)
+		n.waitForReportedPhase(migration.PreferNew)
+		crash(slices.DeleteFunc(n.getServers(), func(server *simulation.Node) bool { return server.Peer.GetHolder(newVersion) != nil })...)
+		n.Run(age)
+		if err := n.Execute(policy.CommandResumeOldWrites); err == nil || !strings.Contains(err.Error(), "declare-crashed") {
+			t.Fatalf("resuming v1 writes returned %v, expected a refusal with the remedy", err)
+		}
+		n.Run(4 * n.Config.MembershipLease)
+		n.store(n.newClient, 1)
+		n.declareCrashed()
+		n.execute(policy.CommandResumeOldWrites)
+	})
 }
