@@ -202,3 +202,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [199](bug-199-lowered-intervals.md) | a lowered interval left the longer timers running | fixed |
 | [200](bug-200-policy-from-an-old-leader.md) | a `wayfern-v1` leader reported a policy before it was enforced | fixed |
 | [201](bug-201-final-lease-hides-a-provider.md) | a complete list lacked a provider that had provided its id again | fixed |
+| [207](bug-207-status-names-a-dropped-keyspace.md) | the status required v2 while providers confirmed in v1 alone | fixed |

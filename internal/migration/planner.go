@@ -174,6 +174,8 @@ func (p *planner) planPolicy(input *planInput, target Phase) *policy.Policy {
 	required := goal | latest.Complete
 	if !input.canConfirmNew {
 		required |= latest.Required & keyspace.NewVersions(oldVersion)
+	} else if !latest.Required.ContainsAll(required) { // statuses show latest until the successor is enforced
+		required |= latest.Required
 	}
 	// A sample misses small providers, so v2 is complete only once their last v1 records have expired.
 	if !input.isOldStopped() && !required.Contains(oldVersion) && (input.awaitsComplete || !latest.Complete.Contains(newVersion)) {

@@ -14,6 +14,9 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 )
 
+// maxAddressCheckInterval limits the probe interval of the network file, which may no longer be in force.
+const maxAddressCheckInterval = 10 * time.Second
+
 // addressWatcher keeps the addresses in a node's records current as those of its host change.
 type addressWatcher struct {
 	// getAddresses is the argument of FollowProviderAddresses.
@@ -37,7 +40,7 @@ func (n *Node) startAddressWatcher(settings config.Peer, interval time.Duration,
 	ctx, cancel := context.WithCancel(context.Background())
 	w.cancel, n.resources = cancel, append(n.resources, w)
 	w.running.Go(func() {
-		ticker := time.NewTicker(interval)
+		ticker := time.NewTicker(min(interval, maxAddressCheckInterval))
 		defer ticker.Stop()
 		for {
 			select {

@@ -108,3 +108,15 @@ func TestDefaultAddressFollowsTheLocalAddress(t *testing.T) {
 		})
 	}
 }
+
+func TestLongProbeIntervalOfTheFileDelaysNoAddressCheck(t *testing.T) {
+	t.Parallel()
+	c := newConfig(t, nodetest.NewSilentConfig(t), config.RoleClient)
+	c.Network.ProbeInterval = c.Network.RecordLifetime
+	var isChecked atomic.Bool
+	startNode(t, c).FollowProviderAddresses(func() []multiaddr.Multiaddr {
+		isChecked.Store(true)
+		return nil
+	})
+	waitUntil(t, "the addresses are checked", isChecked.Load)
+}

@@ -245,3 +245,23 @@ func TestLeaderWithTheOldSoftwareReportsNoPolicyBeforeItIsEnforced(t *testing.T)
 		t.Errorf("the announce returned %+v (error %v), expected UNCONFIRMED", results, err)
 	}
 }
+
+// The split keeps the policy that resumes v1 writes from being enforced, and so from the status.
+func TestKeyspaceStaysRequiredWhileTheStatusNamesIt(t *testing.T) {
+	n := newNetwork(t, 16, 16, useGatesBelowASplit, func(p *config.Parameters) { p.WriteGrace = time.Minute })
+	n.moveToNewOnly()
+	n.execute(policy.CommandStepBack)
+	n.execute(policy.CommandStepBack)
+	n.Run(6 * n.Config.MembershipLease)
+	n.Partition(n.getServers()[:3])
+	n.execute(policy.CommandResumeOldWrites)
+	n.Run(6 * n.Config.MembershipLease)
+	status, err := n.GetStatus()
+	getFollowed := func() keyspace.Versions { return n.newClient.Peer.Router.Directory.GetPolicy().Required }
+	if err != nil || !getFollowed().Contains(oldVersion) || !getFollowed().ContainsAll(status.InstalledPolicy.Required) {
+		t.Fatalf("a provider requires keyspaces %v, and the status is %+v (error %v); expected v1 and those of the status", getFollowed().List(), status, err)
+	}
+	if !n.WaitUntil(2*time.Minute, func() bool { return !getFollowed().Contains(newVersion) }) {
+		t.Error("serve-both still requires v2")
+	}
+}
