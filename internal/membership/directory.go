@@ -64,14 +64,6 @@ func (d *Directory) RestorePolicy(p *policy.Policy) {
 	}
 }
 
-// RestoreSavedPolicy is RestorePolicy for a state file, which may be that of another
-// network. So a revision from that file must have verified here, or one signature of p.
-func (d *Directory) RestoreSavedPolicy(p *policy.Policy) {
-	if p != nil && (d.Configuration.GetSequence() > 0 || d.network.Coordinators.HasSigner(p.NewPreimage(d.network.ID), p.Certificate)) {
-		d.RestorePolicy(p)
-	}
-}
-
 // FollowPolicy adopts the policy of another directory of this process if that is newer.
 // source may be nil, or belong to another host.
 func (d *Directory) FollowPolicy(source *Directory) {

@@ -10,5 +10,5 @@ import (
 )
 
 func FuzzSavedState(f *testing.F) {
-	codectest.FuzzRoundTrip(f, &savedState{policy: policy.NewGenesis(), contacts: []identity.Endpoint{virtual.NewEndpoint(virtual.NewKey(1), 1)}})
+	codectest.FuzzRoundTrip(f, &savedState{policy: policy.NewGenesis(), network: &savedNetworkID{1}, contacts: []identity.Endpoint{virtual.NewEndpoint(virtual.NewKey(1), 1)}})
 }

@@ -60,7 +60,9 @@ func New(h host.Host, config Config) (*Peer, error) {
 	if saved.revisions != nil {
 		directory.Configuration.Absorb(&wire.Update{Revisions: *saved.revisions})
 	}
-	directory.RestoreSavedPolicy(saved.policy)
+	if saved.hasPolicyOf(config.Network) {
+		directory.RestorePolicy(saved.policy)
+	}
 	client := membership.NewClient(h, &config.Network.Coordinators)
 	self := identity.Contact{Endpoint: identity.Endpoint{ID: config.Key.ID(), Address: config.Address}}
 	for _, scheme := range config.Software.Schemes {

@@ -89,6 +89,9 @@ func TestPolicyThatAnotherNetworkSavedIsIgnored(t *testing.T) {
 	parameters := config.NewDevelopmentParameters(recordLifetime)
 	parameters.StartNewOnly = true
 	other := &network{Cluster: simulation.NewCluster(2, parameters, 3), t: t}
+	crash(other.Coordinators...)
+	other.Config.ID[0]++ // all clusters start with the same id
+	start(other.Coordinators...)
 	for range 9 {
 		other.AddPeer(config.RoleServer, newVersion)
 	}
