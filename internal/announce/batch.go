@@ -78,12 +78,11 @@ func (p *Provider) write(version keyspace.Version, b batch, options writeOptions
 	placements := make([]placement, len(b.items))
 	if c := p.getConverter(version); c != nil && len(b.items) > 0 && b.items[0].Conversion == nil {
 		b.items = slices.Clone(b.items) // other keyspaces share them
-		c.convert(b.items, options.timeout, func(err error) {
+		c.convertAndSave(b.items, options.timeout, func(err error) {
 			if err != nil {
 				p.noteWriteEnd(version, placements, err)
 				p.Router.AfterFunc(0, func() { done(false) })
 			} else {
-				c.addUnsaved(b.items)
 				p.startWrite(version, b, options, placements, done)
 			}
 		})

@@ -49,16 +49,12 @@ type converter struct {
 	hasRandomDelegates bool
 	// updates runs one update of the index at a time.
 	updates flow.Window
-	// unsaved has the conversions of writes by serial, until the index has them or those of a later serial.
-	unsaved map[uint64]*record.Conversion
-	// isSaveQueued means that a run of saveConversions waits in updates.
-	isSaveQueued bool
 }
 
 // getConverter returns nil if the peer has the scheme of version.
 func (p *Provider) getConverter(version keyspace.Version) *converter {
 	if version > p.getVersion() && p.converters[version] == nil {
-		p.converters[version] = &converter{provider: p, version: version, unsaved: map[uint64]*record.Conversion{}}
+		p.converters[version] = &converter{provider: p, version: version}
 		startConversionCheck(p.converters[version])
 	}
 	return p.converters[version]
@@ -70,19 +66,26 @@ func (c *converter) updateIndex(chunkSize int, done func(isCurrent bool, err err
 	c.updates.Submit(1, func(release func()) {
 		var items []store.Provided
 		var err error
-		finish := func() {
-			done(err == nil && len(items) < chunkSize, err)
-			release()
-		}
 		p.Router.Offload(func() { items, err = p.Catalog.ListUnconverted(c.version, chunkSize) }, func() {
-			c.convert(items, DefaultTimeout, func(conversionErr error) {
-				if err = errors.Join(err, conversionErr); err != nil || len(items) == 0 {
-					finish()
-				} else {
-					p.Router.Offload(func() { err = p.Catalog.AddConversions(c.version, items) }, finish)
-				}
+			c.convertAndSave(items, DefaultTimeout, func(conversionErr error) {
+				err = errors.Join(err, conversionErr)
+				done(err == nil && len(items) < chunkSize, err)
+				release()
 			})
 		})
+	})
+}
+
+// convertAndSave is convert that also makes the conversions durable in the catalog's index.
+// Renewals of items then need no bridges, of which an outage may leave too few.
+func (c *converter) convertAndSave(items []store.Provided, timeout time.Duration, done func(error)) {
+	p := c.provider
+	c.convert(items, timeout, func(err error) {
+		if err != nil || len(items) == 0 {
+			done(err)
+		} else {
+			p.Router.Offload(func() { err = p.Catalog.AddConversions(c.version, items) }, func() { done(err) })
+		}
 	})
 }
 

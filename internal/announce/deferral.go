@@ -94,7 +94,7 @@ func (p *Provider) startDeferredSweep() {
 // of a long transfer, and leaves those ids out of the page.
 func (r *rotation) awaitConversions(c *converter, done func(error)) {
 	p, firstDeferred := r.provider, r.provider.getFirstDeferredSerial()
-	r.indexLimit, r.omitsUnconverted = p.lastSerial, false
+	r.indexLimit, r.firstUnconvertedSerial = p.lastSerial, 0
 	if firstDeferred == 0 {
 		r.convertChunk(c, done)
 		return
@@ -108,7 +108,7 @@ func (r *rotation) awaitConversions(c *converter, done func(error)) {
 		case unconverted[0].Serial < firstDeferred:
 			r.convertChunk(c, done)
 		default:
-			r.indexLimit, r.omitsUnconverted = min(r.indexLimit, unconverted[0].Serial-1), true
+			r.firstUnconvertedSerial = unconverted[0].Serial
 			p.updateIndexes(true)
 			done(nil)
 		}

@@ -38,7 +38,7 @@ type pager struct {
 	// splitSerial, if not 0, is a serial that no lease spans: each lies below it or starts from it.
 	splitSerial uint64
 
-	// indexLimit, if not 0, is the last serial for a seek, through which the index is current.
+	// indexLimit, if not 0, is the last serial for a seek, which then takes the index as it is.
 	indexLimit uint64
 
 	// indexedSerial is the last serial that the index had at the last seek.

@@ -36,8 +36,8 @@ type rotation struct {
 	// maxPageExpiry bounds what the present page may record. Ids that were added since
 	// its seek are not in it, and may have a shorter lease.
 	maxPageExpiry int64
-	// omitsUnconverted means that the catalog has ids beyond indexLimit which the present page lacks.
-	omitsUnconverted bool
+	// firstUnconvertedSerial, if not 0, is the lowest serial that the present page may lack. Later ids get only their leases.
+	firstUnconvertedSerial uint64
 	// isConversionStalled means that an update of the index is running, for which pages no longer wait.
 	isConversionStalled bool
 	conversionPacing    conversionPacing
@@ -270,7 +270,7 @@ func (r *rotation) seekPage(start uint64) {
 				slot := resendSlot + r.provider.getNow().Sub(time.UnixMilli(r.dueTime))
 				pageSize = min(max(int(float64(r.provider.Catalog.GetCount())*slot.Seconds()/network.ReannounceInterval.Seconds()), minResendPageSize), pageSize)
 			}
-			r.setSplitSerial(r.provider.getFirstDeferredSerial())
+			r.setSplitSerial(getEarlier(r.provider.getFirstDeferredSerial(), r.firstUnconvertedSerial))
 			r.load(offset, pageSize, r.renewPage)
 		}
 	})
@@ -336,8 +336,8 @@ func (r *rotation) writePage(b batch, options writeOptions, confirmedExpiry int6
 		lower, upper := b.split(r.splitSerial)
 		parts = []batch{lower, upper}
 	}
-	if r.omitsUnconverted {
-		p.addDeferred(r.indexLimit+1, confirmedExpiry)
+	if r.firstUnconvertedSerial != 0 {
+		p.addDeferred(r.firstUnconvertedSerial, confirmedExpiry)
 	}
 	var hasPushed, hasFailure bool
 	host.ForEach(len(parts), len(parts), func(index int, finish func()) {

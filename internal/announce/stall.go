@@ -62,8 +62,8 @@ func (r *rotation) omitUnconverted(done func(isCurrent bool, err error)) {
 			done(err == nil, err)
 			return
 		}
-		r.indexLimit, r.omitsUnconverted = min(r.indexLimit, unconverted[0].Serial-1), true
-		p.addDeferred(r.indexLimit+1, r.getEarliestExpiry()) // before a seek raises the expiries of their buckets
+		r.firstUnconvertedSerial = unconverted[0].Serial
+		p.addDeferred(r.firstUnconvertedSerial, r.getEarliestExpiry()) // before a seek raises the expiries of their buckets
 		done(true, nil)
 	})
 }

@@ -40,14 +40,14 @@ type Catalog interface {
 	// from start onwards. An offset is the first 8 bytes of a position. The
 	// multihash is valid only during the visit.
 	Scan(scheme record.Scheme, start uint64, visit func(offset uint64, item Provided) bool) error
-	// ListUnconverted returns, by ascending serial, up to maxCount items after the
-	// last one that AddConversions was given for version.
+	// ListUnconverted returns, by ascending serial, up to maxCount items without a conversion for version.
 	ListUnconverted(version keyspace.Version, maxCount int) ([]Provided, error)
-	// AddConversions takes a result of ListUnconverted, with every Conversion set.
-	// It skips the items that were removed meanwhile.
+	// AddConversions takes items in any order, with every Conversion set. It skips those
+	// that were removed meanwhile, and those that have a conversion.
 	AddConversions(version keyspace.Version, items []Provided) error
 	// ListUnchecked returns, by ascending serial and with their conversions, up to maxCount
-	// converted items after the last serial that AddChecks was given for version.
+	// converted items after the last serial that AddChecks was given for version. It stops
+	// at the first unconverted item.
 	ListUnchecked(version keyspace.Version, maxCount int) ([]Provided, error)
 	// AddChecks marks the conversions up to lastSerial as checked, and replaces those of
 	// corrected. It skips the items that were removed meanwhile.

@@ -8,12 +8,10 @@ import (
 
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/host"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// storeBehindUnconvertedID returns a stored id of the old client whose conversion is not
-// saved, because bridges do not answer for the id before it.
+// storeBehindUnconvertedID returns a stored id of the old client. Bridges do not answer for the id before it.
 func (n *network) storeBehindUnconvertedID() [][]byte {
 	earlier := n.newContents(1)
 	interceptRequests(n.getServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
@@ -27,14 +25,18 @@ func (n *network) storeBehindUnconvertedID() [][]byte {
 
 func TestOldProviderRenewsItsLatestIDWithoutBridges(t *testing.T) {
 	t.Parallel()
-	for _, variant := range []string{"running", "restarted", "behind an unconverted id"} {
-		t.Run(variant, func(t *testing.T) {
+	for name, variant := range map[string]struct{ isRestarted, isBehindUnconverted bool }{
+		"running": {}, "restarted": {isRestarted: true},
+		"behind an unconverted id":           {isBehindUnconverted: true},
+		"restarted behind an unconverted id": {isRestarted: true, isBehindUnconverted: true},
+	} {
+		t.Run(name, func(t *testing.T) {
 			n := newNetwork(t, 8, 8, useLifetime(2*time.Minute, 55*time.Second))
 			n.moveToNewOnly()
 			n.Run(2 * time.Second) // the client learns the policy
 			n.storeAndAwaitRenewal(n.oldClient, 5)
 			var recent [][]byte
-			if variant == "behind an unconverted id" {
+			if variant.isBehindUnconverted {
 				recent = n.storeBehindUnconvertedID()
 			} else {
 				recent = n.store(n.oldClient, 1)
@@ -43,20 +45,13 @@ func TestOldProviderRenewsItsLatestIDWithoutBridges(t *testing.T) {
 				_, isConversion := request.(*wire.Convert)
 				return isConversion
 			})
-			if variant == "restarted" {
+			if variant.isRestarted {
 				n.oldClient.Crash()
 				n.oldClient.Start()
 			}
 			n.Run(2 * n.Config.RecordLifetime)
-			expectRenewed := func(t testing.TB) {
-				if !n.getFindableExpiry(recent[0]).After(n.Now()) {
-					t.Error("the STORED id has lapsed, expected its renewal")
-				}
-			}
-			if variant == "behind an unconverted id" {
-				knownbug.ExpectFailure(t, 178, expectRenewed)
-			} else {
-				expectRenewed(t)
+			if !n.getFindableExpiry(recent[0]).After(n.Now()) {
+				t.Error("the STORED id has lapsed, expected its renewal")
 			}
 		})
 	}

@@ -112,7 +112,7 @@ func (c *Catalog) Withdraw(multihashes [][]byte, expiry int64) (int, error) {
 	list := newKeyList(multihashes)
 	difference, err := c.updateCounted(func(reader kv.Reader, batch *kv.Batch) (difference int) {
 		serials, firstIndexes := list.findSerials(reader)
-		cursors, conversionCursors, bitmaps := getCursors(reader, cursorTable), getCursors(reader, conversionCursorTable), serialEditor{}
+		cursors, bitmaps := getCursors(reader, cursorTable), serialEditor{}
 		for i, serial := range serials {
 			if serial != 0 && firstIndexes[i] == i {
 				difference--
@@ -120,7 +120,7 @@ func (c *Catalog) Withdraw(multihashes [][]byte, expiry int64) (int, error) {
 				batch.Delete(newItemKey(serial))
 				bitmaps.setPresence(reader, serial, false)
 				cursors.recordRemoval(batch, multihashes[i], serial)
-				conversionCursors.removeConversions(reader, batch, serial)
+				removeConversions(reader, batch, serial)
 				if expiry != 0 {
 					batch.Set(newWithdrawalKey(expiry, serial), bytes.Clone(multihashes[i]))
 				}

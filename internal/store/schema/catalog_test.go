@@ -180,6 +180,47 @@ func TestCatalogIndexCatchesUpInSeveralChunks(t *testing.T) {
 	})
 }
 
+func TestCatalogTakesConversionsInAnyOrder(t *testing.T) {
+	runOnBackends(t, func(t *testing.T, b backend) {
+		catalog, scheme, multihashes := b.newCatalogOpener(t)(), v2.Scheme{}, newMultihashes(1, 2, 3, 4, 5)
+		_, err := catalog.Add(multihashes, 1, nil)
+		storetest.RequireNoError(t, err)
+		addConversion := func(serial uint64, multihash []byte) {
+			conversion := record.NewConversion(scheme, identity.NetworkID{}, multihash, record.ClaimID{Serial: serial})
+			storetest.RequireNoError(t, catalog.AddConversions(scheme.Version(), []store.Provided{{Multihash: multihashes[serial-1], Serial: serial, Conversion: &conversion}}))
+		}
+		getSerials := func(items []store.Provided, err error) (serials []uint64) {
+			storetest.RequireNoError(t, err)
+			for _, item := range items {
+				serials = append(serials, item.Serial)
+			}
+			return serials
+		}
+		expectSerials := func(unconverted, unchecked, indexed []uint64) {
+			t.Helper()
+			var scanned []uint64
+			storetest.RequireNoError(t, catalog.ScanConverted(scheme.Version(), 0, func(_ uint64, item store.Provided) bool {
+				scanned = append(scanned, item.Serial)
+				return true
+			}))
+			slices.Sort(scanned)
+			found := [][]uint64{getSerials(catalog.ListUnconverted(scheme.Version(), 9)), getSerials(catalog.ListUnchecked(scheme.Version(), 9)), scanned}
+			if expected := [][]uint64{unconverted, unchecked, indexed}; !reflect.DeepEqual(found, expected) {
+				t.Fatalf("the unconverted, unchecked and indexed serials are %v, expected %v", found, expected)
+			}
+		}
+		for _, serial := range []uint64{4, 1, 3} {
+			addConversion(serial, multihashes[serial-1])
+		}
+		addConversion(3, multihashes[0]) // a different conversion adds no second row
+		expectSerials([]uint64{2, 5}, []uint64{1}, []uint64{1, 3, 4})
+		_, err = catalog.Remove(multihashes[3:4])
+		storetest.RequireNoError(t, err)
+		addConversion(2, multihashes[1])
+		expectSerials([]uint64{5}, []uint64{1, 2, 3}, []uint64{1, 2, 3})
+	})
+}
+
 func TestCatalogRefusesOversizedMultihash(t *testing.T) {
 	catalog := memory.NewCatalog()
 	if _, err := catalog.Add([][]byte{make([]byte, record.MaxMultihashLength+1)}, 1, nil); err == nil || catalog.GetCount() != 0 {

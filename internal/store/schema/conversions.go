@@ -13,8 +13,8 @@ import (
 
 // Software that lacks the scheme of a keyspace orders its items by conversions.
 // A row of conversionTable has the version, the offset and the serial as its key.
-// offsetTable finds it by version and serial, and conversionCursorTable has the
-// highest converted serial of each version, and under a longer key the highest checked one.
+// offsetTable finds it by version and serial, and conversionCursorTable has a serial of
+// each version up to which all items are converted, and under a longer key the highest checked one.
 
 func newCheckCursorKey(version keyspace.Version) []byte {
 	return conversionCursorTable.newKey([]byte{byte(version), 'c'})
@@ -36,13 +36,19 @@ func (row *convertedRow) Code(c *codec.Codec) {
 	row.Conversion.Code(c)
 }
 
-// removeConversions deletes the conversions of an item. c has the cursors of conversionCursorTable.
-func (c *cursors) removeConversions(reader kv.Reader, batch *kv.Batch, serial uint64) {
-	for index, cursor := range c {
-		if version := keyspace.Version(index); serial <= cursor {
-			key := newOffsetKey(version, serial)
-			batch.Delete(newConversionKey(version, getCounter(reader, key), serial))
+// findConversionKey returns the key of an item's row in conversionTable.
+func findConversionKey(reader kv.Reader, version keyspace.Version, serial uint64) (key []byte, exists bool) {
+	key = newConversionKey(version, getCounter(reader, newOffsetKey(version, serial)), serial)
+	_, exists = reader.Get(key)
+	return key, exists
+}
+
+// removeConversions deletes the conversions of an item.
+func removeConversions(reader kv.Reader, batch *kv.Batch, serial uint64) {
+	for version := keyspace.BaseVersion + 1; version <= keyspace.MaxVersion; version++ {
+		if key, exists := findConversionKey(reader, version, serial); exists {
 			batch.Delete(key)
+			batch.Delete(newOffsetKey(version, serial))
 		}
 	}
 }
@@ -51,6 +57,9 @@ func (c *cursors) removeConversions(reader kv.Reader, batch *kv.Batch, serial ui
 func (c *Catalog) ListUnconverted(version keyspace.Version, maxCount int) (items []store.Provided, err error) {
 	err = c.database.View(func(reader kv.Reader) {
 		for serial, multihash := range scanItemsAfter(reader, getCursors(reader, conversionCursorTable)[version]) {
+			if _, isConverted := findConversionKey(reader, version, serial); isConverted {
+				continue
+			}
 			if items = append(items, store.Provided{Multihash: bytes.Clone(multihash), Serial: serial}); len(items) == maxCount {
 				return
 			}
@@ -65,8 +74,27 @@ func (c *Catalog) AddConversions(version keyspace.Version, items []store.Provide
 		return nil
 	}
 	return c.database.Update(func(reader kv.Reader, batch *kv.Batch) {
-		setConversions(reader, batch, version, items)
-		setCounter(batch, conversionCursorTable.newKey([]byte{byte(version)}), items[len(items)-1].Serial)
+		var added []store.Provided
+		isGiven := make(map[uint64]bool, len(items))
+		for _, item := range items {
+			isGiven[item.Serial] = true
+			if _, isConverted := findConversionKey(reader, version, item.Serial); !isConverted {
+				added = append(added, item)
+			}
+		}
+		setConversions(reader, batch, version, added)
+		var cursor uint64
+		for serial := range scanItemsAfter(reader, getCursors(reader, conversionCursorTable)[version]) {
+			if !isGiven[serial] {
+				if _, isConverted := findConversionKey(reader, version, serial); !isConverted {
+					break
+				}
+			}
+			cursor = serial
+		}
+		if cursor != 0 {
+			setCounter(batch, conversionCursorTable.newKey([]byte{byte(version)}), cursor)
+		}
 	})
 }
 
@@ -88,10 +116,11 @@ func (c *Catalog) ListUnchecked(version keyspace.Version, maxCount int) (items [
 	err = c.database.View(func(reader kv.Reader) {
 		lastSerial := getCursors(reader, conversionCursorTable)[version]
 		for serial := range scanItemsAfter(reader, getCounter(reader, newCheckCursorKey(version))) {
-			if serial > lastSerial || len(items) == maxCount {
+			key, isConverted := findConversionKey(reader, version, serial)
+			if !isConverted && serial > lastSerial || len(items) == maxCount {
 				return
 			}
-			key, row := newConversionKey(version, getCounter(reader, newOffsetKey(version, serial)), serial), convertedRow{Serial: serial, Conversion: &record.Conversion{}}
+			row := convertedRow{Serial: serial, Conversion: &record.Conversion{}}
 			if data, exists := reader.Get(key); exists && decodeRow(reader, key, data, &row) {
 				items = append(items, store.Provided(row))
 			}
