@@ -167,7 +167,7 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 			// Without a view there is nothing to compare, and the leases were the point.
 			if a.write.ignoresDigests || slices.Contains(digests, c.digest) || a.view == nil && len(digests) > 0 {
 				equal = append(equal, c)
-			} else {
+			} else if !e.hasRegionBounds {
 				different = append(different, c)
 			}
 		}

@@ -81,6 +81,9 @@ type exchange struct {
 	received *wire.Context
 	// pressure is that of the last StoreReply.
 	pressure *wire.Pressure
+	// hasRegionBounds means that the last Extend named the whole region instead of its records'
+	// offsets, which a newer policy may hide. The reply's digests may then count other records.
+	hasRegionBounds bool
 }
 
 func (r *round) newExchange(server identity.Endpoint) *exchange {
@@ -106,6 +109,11 @@ func (e *exchange) extend(message wire.Extend, recordCount int, done func([]wire
 	r.newMessage = func(context wire.Context) wire.Message {
 		sent := message
 		sent.Context = context
+		if e.hasRegionBounds = e.keyspace == keyspace.BaseVersion && !e.router.IsPolicyChecked(); e.hasRegionBounds {
+			if sent.Bounds = (record.Range{}); e.view != nil {
+				sent.Bounds = record.NewPrefixRange(e.view.Prefix)
+			}
+		}
 		return &sent
 	}
 	e.send(r)

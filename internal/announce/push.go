@@ -60,6 +60,10 @@ func (a *regionAttempt) push(e *exchange, cells []*cell, digests []wire.CellDige
 		if len(c.fullKeyIndexes) > 0 && slices.Contains(digests, c.partialDigest) {
 			c = &cell{indexes: c.fullKeyIndexes}
 			t.unsent[i] = c
+		} else if len(c.indexes) > minResendPageSize && slices.ContainsFunc(digests, func(d wire.CellDigest) bool { return d.Cell == c.digest.Cell }) {
+			// The server has a part of the cell. Transfers that keep being interrupted must not all send that part.
+			start := a.router.Random().IntN(len(c.indexes))
+			t.unsent[i] = &cell{indexes: slices.Concat(c.indexes[start:], c.indexes[:start])}
 		}
 		a.write.hasPushed, t.unsentCount = true, t.unsentCount+len(c.indexes)
 	}

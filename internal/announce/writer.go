@@ -149,13 +149,14 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 
 // resolve finds the servers of position. A write to the base keyspace checks the
 // policy first, because a newer one may forbid it to reveal multihashes there. A
-// renewal goes on without the check, since its leases reveal none.
+// renewal goes on without the check, since its leases reveal none. The check walks to
+// the peer's own position, since its queries would reveal a prefix of position.
 func (w *Write) resolve(position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
 	if w.Keyspace != keyspace.BaseVersion || w.Router.IsPolicyChecked() {
 		w.findServers(position, done)
 		return
 	}
-	w.Router.CheckPolicy(position, func(isChecked bool) {
+	w.Router.CheckPolicy(w.Router.GetSelf().Endpoint.ID.Position(), func(isChecked bool) {
 		if isChecked || w.isRenewal {
 			w.findServers(position, done)
 		} else {
