@@ -145,6 +145,9 @@ func (a *regionAttempt) startTransferTimer() {
 }
 
 func (a *regionAttempt) send(server identity.Endpoint, share []*cell) {
+	if a.write.lateLeases != nil && !a.isStopped {
+		a.write.lateLeases.checkServer(server)
+	}
 	e := a.newExchange(server)
 	if a.startedCount++; a.leases != nil {
 		a.extend(e, share)

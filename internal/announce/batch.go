@@ -129,6 +129,9 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			isExpired: isExpired, sign: sign, throttle: p.throttle, spread: options.spread, placements: placements, ignoresDigests: options.ignoresDigests,
 			transferDeadline: options.transferDeadline,
 		}
+		if !options.ignoresDigests { // withdrawn ids must get no later expiry
+			w.lateLeases = p.newLateLeaseReplacer(version, b.leases)
+		}
 		if !options.hasStoredClaims {
 			w.storedClaims, w.hasFullKey = map[int][]namedClaim{}, p.storedSerials.findItems(version, b.items)
 		}

@@ -45,6 +45,8 @@ type Provider struct {
 	queue       queue
 	backlog     backlog
 	finalLeases finalLeaseSender
+	// lastOutdatedExpiry is the signer's outdatedExpiry after the last edit.
+	lastOutdatedExpiry int64
 	// latestPageExpiry is the highest of any page, whose leases may not be signed yet.
 	latestPageExpiry int64
 	// rotations renews the catalog in each keyspace that the policy names.

@@ -75,7 +75,7 @@ func (e *edit) signLeases(serials []record.SerialRange, expiry int64) (leases []
 // serve the latest expiry, so after a fall of the lifetime or of the clock it must match theirs.
 func (e *edit) renewLeases(serials []record.SerialRange, expiry int64) []*record.Lease {
 	outdatedExpiry := e.outdatedExpiry
-	if outdatedExpiry > e.network.GetMaxExpiry(e.now).UnixMilli() { // holders have refused that lease
+	if outdatedExpiry > e.network.GetMaxExpiry(e.now).UnixMilli() { // servers refuse it, apart from those of lateLeaseReplacer
 		outdatedExpiry = e.network.RetainedExpiry
 	}
 	return e.signLeases(serials, max(expiry, outdatedExpiry))

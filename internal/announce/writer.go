@@ -74,6 +74,8 @@ type Write struct {
 	// sign completes the entries at indexes, which a renewal seldom needs.
 	sign     func(indexes []int, done func())
 	throttle *throttle
+	// lateLeases, if not nil, checks each server that the write asks.
+	lateLeases *lateLeaseReplacer
 	// spread is the time over which a region's first requests are sent.
 	spread time.Duration
 

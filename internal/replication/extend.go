@@ -88,6 +88,18 @@ func (h *Holder) storeLeases(provider identity.PeerID, validator record.Validato
 	if err := h.Records.ScanProviderIDs(provider, request.Bounds, func(*record.ID) bool { hasEntries = true; return false }); err != nil || !hasEntries {
 		return false, err
 	}
+	// A lease from before a fall of the lifetime may exceed the limit, and only one of the same expiry replaces its addresses.
+	if slices.ContainsFunc(request.Leases, func(lease *record.Lease) bool { return lease.GetExpiryTime().After(validator.MaxExpiry) }) {
+		stored, err := h.Records.ListLongestLeases(provider, wire.MaxStoredLeaseCount)
+		if err != nil {
+			return false, err
+		}
+		for _, lease := range stored {
+			if lease.GetExpiryTime().After(validator.MaxExpiry) {
+				validator.MaxExpiry = lease.GetExpiryTime()
+			}
+		}
+	}
 	if err := validator.ValidateLeases(request.Leases); err != nil {
 		return false, wire.NewFailure(wire.FailureInvalid, "%v", err)
 	}

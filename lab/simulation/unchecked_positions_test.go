@@ -14,10 +14,11 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-func newNetworkWithProviderCutOffFromNewOnly(t *testing.T) *network {
+func newNetworkWithProviderCutOffFromNewOnly(t *testing.T, storedCount int) *network {
 	n := newNetwork(t, 12, 12, useGatesBelowASplit, useLifetime(2*time.Minute, 55*time.Second))
 	n.AddPeer(config.RoleClient, newVersion)
-	n.store(n.newClient, 1)
+	n.store(n.newClient, storedCount)
+	n.Run(n.Config.RefreshInterval)
 	n.Partition(append(n.getServers()[:2], n.newClient))
 	n.execute(policy.CommandResume)
 	n.waitForReportedPhase(migration.NewOnly)
@@ -25,7 +26,7 @@ func newNetworkWithProviderCutOffFromNewOnly(t *testing.T) *network {
 }
 
 func TestProviderBeyondASplitSendsNoV1OffsetInNewOnly(t *testing.T) {
-	n := newNetworkWithProviderCutOffFromNewOnly(t)
+	n := newNetworkWithProviderCutOffFromNewOnly(t, 1)
 	contents, disclosureCounts, extendCount := n.newContents(8), map[string]int{}, 0
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, encoded []byte) {
 		if _, isExtend := message.(*wire.Extend); isExtend && from.Address == n.newClient.Endpoint.Address {
@@ -47,7 +48,7 @@ func TestProviderBeyondASplitSendsNoV1OffsetInNewOnly(t *testing.T) {
 }
 
 func TestPolicyCheckBeyondASplitRevealsNoV1Prefix(t *testing.T) {
-	n := newNetworkWithProviderCutOffFromNewOnly(t)
+	n := newNetworkWithProviderCutOffFromNewOnly(t, 4000) // servers then suggest prefixes of at least 8 bits
 	content, queryCount := n.newContents(1)[0], 0
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
 		query, isQuery := message.(*wire.Query)
