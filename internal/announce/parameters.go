@@ -23,6 +23,6 @@ func (p *Provider) FollowParameters() {
 		r.timer.Expedite()
 	}
 	if p.checkTimer.Expedite(); p.hasRotations() {
-		p.scheduleSave()
+		p.saveTimer.Schedule(0) // the peer saves the revision now, and then no longer has the former parameters
 	}
 }

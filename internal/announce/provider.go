@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -26,7 +27,9 @@ type Config struct {
 	Addresses [][]byte
 	// MaxRate limits bulk requests, in bytes per second. 0 is no limit.
 	MaxRate int
-	Logger  *slog.Logger
+	// FormerNetwork, if not nil, is the configuration under which the peer last ran.
+	FormerNetwork *config.Network
+	Logger        *slog.Logger
 }
 
 // Provider owns a peer's catalog.
@@ -96,8 +99,13 @@ func NewProvider(config Config) (*Provider, error) {
 	}
 	if saved.timing != nil {
 		p.timing = *saved.timing
+	} else if config.FormerNetwork != nil && p.Catalog.GetCount() > 0 {
+		p.timing.update(config.FormerNetwork, p.getNow())
 	}
-	p.timing.update(p.Router.Network, p.getNow())
+	priorExpiry := p.timing.priorExpiry
+	if p.timing.update(p.Router.Network, p.getNow()); p.timing.priorExpiry != priorExpiry {
+		p.saveTimer.Schedule(0)
+	}
 	p.scheduleExtensionRemoval(&saved)
 	if config.Catalog.GetCount() > 0 {
 		p.resumeRotations(&saved)

@@ -90,6 +90,16 @@ func (s *schedule) capUnfilledExpiries(maxExpiry int64) {
 	}
 }
 
+// findUnfilledEnd reports whether the lap that resendCount counts has certainly yet to pass offset,
+// and returns the last such offset before any wraparound. The lap's last bucket is also its first.
+func (s *schedule) findUnfilledEnd(offset uint64) (last uint64, isUnfilled bool) {
+	last = uint64(getBucket(s.cursor)+s.resendCount-1)<<(64-bucketBitCount) - 1
+	if isUnfilled = s.resendCount > 1 && offset-s.cursor <= last-s.cursor; last < offset {
+		last = math.MaxUint64
+	}
+	return last, isUnfilled
+}
+
 func (s *schedule) getEarliestExpiry() (earliest int64) {
 	for _, expiry := range s.expiries {
 		earliest = getEarlier(earliest, expiry)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -68,6 +69,27 @@ func (s *sweep) start(done func()) {
 
 func (s *sweep) isMember(serial uint64) bool { return s.members == nil || s.members.contains(serial) }
 
+// findFill returns the rotation whose paced fill of version stands in for the sweep, or nil. A retry of
+// failed renewals selects most of the catalog. Another required keyspace serves its ids meanwhile.
+func (s *sweep) findFill(version keyspace.Version) *rotation {
+	p := s.provider
+	isFilled := func(r *rotation) bool { return r != nil && r.resendCount == 0 && p.isRequired(r.version) }
+	if r := p.rotations[version]; r != nil && r.resendCount > 1 && s.confirmedExpiry != 0 && s.serials != allSerials && slices.ContainsFunc(p.rotations[:], isFilled) {
+		return r
+	}
+	return nil
+}
+
+// skipUnfilled reports whether the sweep leaves the offsets from first to last to a fill.
+func (s *sweep) skipUnfilled(version keyspace.Version, first uint64) (last uint64, isSkipped bool) {
+	if fill := s.findFill(version); fill != nil {
+		if last, isSkipped = fill.findUnfilledEnd(first); isSkipped {
+			fill.capUnfilledExpiries(s.confirmedExpiry)
+		}
+	}
+	return last, isSkipped
+}
+
 // writePages loads a page while earlier ones are written, with bounded memory.
 func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()) {
 	p, pageSize := s.provider, maxPageSize
@@ -89,6 +111,10 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 			finish(err)
 			return
 		}
+		if fill := s.findFill(version); fill != nil && loaded.first < fill.cursor && fill.cursor <= loaded.last {
+			loaded.last = fill.cursor - 1
+			loaded.items = loaded.items[:sort.Search(len(loaded.items), func(i int) bool { return record.GetOffset(p.locateItem(version, loaded.items[i])) > loaded.last })]
+		}
 		pages.add(max(len(loaded.items), maxPageSize/regionConcurrency+1), func(finishPage func()) {
 			var placements []placement
 			placements = p.write(version, loaded.batch, writeOptions{isRenewal: isRenewal, timeout: s.timeout}, func(bool) {
@@ -109,9 +135,12 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 			return
 		}
 		g.seek(cursor, func(offset uint64, exists bool, err error) {
-			if err != nil || !exists {
+			switch last, isSkipped := s.skipUnfilled(version, offset); {
+			case err != nil || !exists || isSkipped && last == math.MaxUint64:
 				finish(err)
-			} else {
+			case isSkipped:
+				loadPage(last + 1)
+			default:
 				g.load(offset, pageSize, writePage)
 			}
 		})

@@ -82,7 +82,7 @@ func New(h host.Host, config Config) (*Peer, error) {
 	var err error
 	p.provider, err = announce.NewProvider(announce.Config{
 		Router: p.Router, Schemes: config.Software.Schemes, Key: config.Key, Catalog: config.Catalog,
-		Addresses: config.ProviderAddresses, MaxRate: config.MaxAnnounceRate, Logger: config.Logger,
+		Addresses: config.ProviderAddresses, MaxRate: config.MaxAnnounceRate, FormerNetwork: saved.findNetwork(config.Network), Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err

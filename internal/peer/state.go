@@ -63,6 +63,18 @@ func (s *savedState) hasPolicyOf(network *config.Network) bool {
 	return network.Coordinators.HasSigner(preimage, s.policy.Certificate) || s.revisions != nil && slices.ContainsFunc(*s.revisions, hasSigner)
 }
 
+// findNetwork returns network as the latest saved revision overrides it, or nil.
+func (s *savedState) findNetwork(network *config.Network) *config.Network {
+	if s.revisions == nil || len(*s.revisions) == 0 || !s.hasPolicyOf(network) {
+		return nil
+	}
+	former, err := s.revisions.GetLatest().Override(network)
+	if err != nil {
+		return nil
+	}
+	return former
+}
+
 func (p *Peer) encodeState() []byte {
 	contacts := p.Router.GetLiveContacts(keyspace.BaseVersion, keyspace.Prefix{})
 	return codec.Encode(&savedState{

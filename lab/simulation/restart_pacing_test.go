@@ -1,0 +1,69 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+func TestRestartAroundARaiseOfTheLifetimeKeepsTheRenewalPaced(t *testing.T) {
+	t.Parallel()
+	for name, hasRefreshedFile := range map[string]bool{"crash after the revision": false, "refreshed network file": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 90, 0, useLifetime(240*time.Second, 110*time.Second))
+			provider := n.oldClient
+			n.store(provider, 200)
+			n.Run(2 * n.Config.ProbeInterval)
+			if hasRefreshedFile {
+				provider.Crash()
+				n.changeLifetime(time.Hour)
+				provider.NetworkFile = n.getLiveNetwork()
+			} else {
+				directory := provider.Peer.Router.Directory
+				onRevision := directory.OnRevision
+				directory.OnRevision = func() {
+					onRevision()
+					n.AfterFunc(n.Config.ProbeInterval/10, provider.Crash)
+				}
+				n.changeLifetime(time.Hour)
+				n.Run(n.Config.ProbeInterval)
+			}
+			traffic := n.observeWrites(provider)
+			provider.Start()
+			n.Run(3 * time.Second)
+			provider.Crash() // the peer's state no longer has the former revision
+			provider.Start()
+			if n.Run(7 * time.Second); traffic.extendCount > len(n.getServers())/2 || provider.Peer.GetStatus().Provider.IsAtRisk {
+				t.Errorf("%d of %d servers got a renewal at once, and the status is %+v", traffic.extendCount, len(n.getServers()), provider.Peer.GetStatus().Provider)
+			}
+		})
+	}
+}
+
+func TestRestartAfterAFailedPageKeepsTheFillPaced(t *testing.T) {
+	n := newNetwork(t, 8, 8, useLifetime(20*time.Minute, 9*time.Minute), func(p *config.Parameters) { p.PreferNewGate, p.NewOnlyGate = 0.1, 0.99 })
+	provider := n.oldClient
+	contents := n.store(provider, 2000)
+	n.execute(policy.CommandResume)
+	n.waitForPhase("prefer-new")
+	n.Run(n.Config.ReannounceInterval / 4)
+	n.Partition([]*simulation.Node{provider})
+	if !n.WaitUntil(2*time.Minute, func() bool { return provider.Peer.GetStatus().Provider.UnconfirmedCount > 0 }) {
+		t.Fatal("no page has failed")
+	}
+	n.Run(2 * n.Config.ProbeInterval)
+	provider.Crash()
+	n.Heal()
+	provider.Start()
+	n.Run(10 * time.Second)
+	if missingCount, status := n.countLapsed(newVersion, contents), provider.Peer.GetStatus().Provider; missingCount < len(contents)/2 || status.UnconfirmedCount > 0 {
+		t.Errorf("v2 lacks %d of %d ids after the restart, expected at least half; the status is %+v", missingCount, len(contents), status)
+	}
+	n.Run(n.Config.ReannounceInterval * 7 / 8)
+	if missingCount := n.countLapsed(newVersion, contents); missingCount > 0 {
+		t.Errorf("v2 lacks %d ids at the end of the fill", missingCount)
+	}
+}
