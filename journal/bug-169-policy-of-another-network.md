@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** A saved policy needed no valid certificate, since the coordinators' keys may have changed since.
 
-**Fix.** A listed coordinator must have signed the policy ([bug 181](bug-181-refreshed-file-drops-policy.md)), or a revision saved with it must verify. Otherwise the peer starts as a new one does, and waits for the policy.
+**Fix.** The state must be of the peer's network ([bug 181](bug-181-refreshed-file-drops-policy.md)). Otherwise the peer starts as a new one does, and waits for the policy.
 
 **Tests.** `TestPolicyThatAnotherNetworkSavedIsIgnored` fails without the fix. The tester's `foreign_saved_policy.py` and its control pass.
 
-**Cost.** A peer whose new network file has replaced every signer of its policy must learn the policy again.
+**Cost.** None.

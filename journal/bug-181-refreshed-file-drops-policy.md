@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** Such a file supersedes the saved revisions, and the policy's certificate was no longer one of a majority.
 
-**Fix.** One valid signature of a listed coordinator is enough to show the policy's network.
+**Fix.** The peer state has its network id, in an extension that earlier releases skip. A state without one shows its network by one signature, of a coordinator in the network file or in the saved revisions, since signatures cover the id.
 
-**Tests.** `TestSavedPolicyOutlastsANetworkFileWithMoreCoordinators` fails without the fix. The tester's `refreshed_file_forgets_new_only.py` passes.
+A first fix accepted only a signer in the network file. It still lost the policy after 2 of 3 coordinators were replaced.
 
-**Cost.** None.
+**Tests.** `TestSavedPolicyOutlastsANetworkFileWithMoreCoordinators` fails without either fix. `TestSavedPolicyOutlastsAMissedReplacementOfAllCoordinators` fails with the first; it has servers, an old reader and a new provider, in both formats. The tester's `refreshed_file_forgets_new_only.py` passes with 3 replacements, as does its control.
+
+**Cost.** 18 bytes of state.
