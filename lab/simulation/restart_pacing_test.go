@@ -19,7 +19,7 @@ func TestRestartAroundARaiseOfTheLifetimeKeepsTheRenewalPaced(t *testing.T) {
 			n.Run(2 * n.Config.ProbeInterval)
 			if hasRefreshedFile {
 				provider.Crash()
-				n.changeLifetime(time.Hour)
+				n.changeLifetime(2 * time.Hour)
 				provider.NetworkFile = n.getLiveNetwork()
 			} else {
 				directory := provider.Peer.Router.Directory
@@ -28,7 +28,7 @@ func TestRestartAroundARaiseOfTheLifetimeKeepsTheRenewalPaced(t *testing.T) {
 					onRevision()
 					n.AfterFunc(n.Config.ProbeInterval/10, provider.Crash)
 				}
-				n.changeLifetime(time.Hour)
+				n.changeLifetime(2 * time.Hour)
 				n.Run(n.Config.ProbeInterval)
 			}
 			traffic := n.observeWrites(provider)

@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -41,7 +42,7 @@ func TestSavedPolicyOutlastsAMissedReplacementOfAllCoordinators(t *testing.T) {
 			n.moveToNewOnly()
 			n.Run(5 * time.Second)
 			expected := n.oldClient.Peer.GetStatus().Policy.Sequence
-			site := append(n.getServers()[9:], n.oldClient, n.newClient)
+			site := append(slices.Clone(n.getServers()[9:]), n.oldClient, n.newClient)
 			crash(site...)
 			for index := range n.Coordinators {
 				n.replaceCoordinator(index).Crash()
