@@ -131,9 +131,19 @@ func (p *Provider) isRequired(version keyspace.Version) bool {
 	return p.Router.Directory.GetPolicy().Required.Contains(version)
 }
 
-// isWritten reports whether the newest policy has this provider write version.
+// isWritten reports whether the newest policy has this provider write version, or isRetained holds.
 func (p *Provider) isWritten(version keyspace.Version) bool {
-	return p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).Contains(version)
+	return p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).Contains(version) || p.isRetained(version)
+}
+
+// isRetained reports whether the rotation of a later keyspace goes on as best effort after a step
+// back, because the base keyspace may still lack records that would otherwise lapse.
+func (p *Provider) isRetained(version keyspace.Version) bool {
+	base := p.rotations[keyspace.BaseVersion]
+	if version == keyspace.BaseVersion || p.rotations[version] == nil || base == nil || !p.Router.Directory.GetPolicy().Populated.Contains(version) {
+		return false
+	}
+	return base.resendCount > 0 || p.getPending().expiry != 0 || p.getDeferred().expiry != 0
 }
 
 // Provide adds multihashes to the catalog and announces them. done gets one
