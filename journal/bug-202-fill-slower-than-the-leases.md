@@ -1,6 +1,6 @@
 # Bug 202: records lapse if a fill is slower than their leases
 
-State: not reached
+State: partly fixed; the rest not reached
 
 **Found by** a model that tested histories of requests, on real processes (`throttled_step.py`).
 
@@ -8,11 +8,13 @@ State: not reached
 
 **Cause.** In both cases a keyspace stops being written before the other is filled. The rate sufficed for leases, but not for all records within the remaining lease, which can be as short as 26 h by default.
 
-**Why the provider cannot fix it.** The fill already runs at the rate's limit, so only the dropped keyspace could keep the records.
+**Fix.** After a step back, an old provider goes on renewing v2 as best effort until it has filled v1. A new provider always did.
 
-- Forward, renewing v1 would break the promise that new-only ends v1 writes. `await_complete`, the default, keeps them until v2 is filled.
-- Back, v1 is marked complete after one horizon, and then proves absence whatever v2 has. So renewing v2 only postpones the miss.
+**What is left.**
 
-A fix needs the coordinators to sample v2 against v1 before they mark v1 complete, and v2 to be written until then. That was not tried.
+- Back, v1 is marked complete after one horizon, and then proves absence whatever v2 has. A fill that takes longer still gives `NOT_FOUND`: up to 4 of 60 sampled ids of a new provider at 60 kB/s. A fix needs the coordinators to sample v2 against v1 first. That was not tried.
+- Forward without `await_complete`, only v1 could keep the records, and renewing it would break the promise that new-only ends v1 writes.
 
-**Tests.** `TestRecordsOutlastAFillThatIsSlowerThanTheirLeases` shows the forward case, and is expected to fail.
+**Tests.** `TestOldProviderRenewsV2UntilItHasFilledV1` fails without the fix. The script's step back passed once each at 60 and 120 kB/s, as did its control. `TestRecordsOutlastAFillThatIsSlowerThanTheirLeases` shows the forward case, and is expected to fail.
+
+**Cost.** During that fill, the provider also sends v2 its leases, and the ids that it adds.

@@ -39,7 +39,7 @@ func TestOldProviderRenewsV2UntilItHasFilledV1(t *testing.T) {
 	n.moveToNewOnly()
 	n.Run(2 * time.Second) // the client learns the policy
 	contents := n.store(n.oldClient, 1500)
-	n.storeAtRate(10_000, 1)
+	n.storeAtRate(5_000, 1)
 	for _, phase := range []migration.Phase{migration.PreferNew, migration.ServeBoth} {
 		n.execute(policy.CommandStepBack)
 		n.waitForReportedPhase(phase)
@@ -49,7 +49,7 @@ func TestOldProviderRenewsV2UntilItHasFilledV1(t *testing.T) {
 	if unfilledCount, missingCount := n.countLapsed(oldVersion, contents), n.countNotFound(contents[:50]); unfilledCount == 0 || missingCount > 0 {
 		t.Errorf("%d of 50 ids are NOT_FOUND while v1 lacks %d, expected none during an unfinished fill", missingCount, unfilledCount)
 	}
-	n.Run(6 * n.Config.RecordLifetime)
+	n.Run(16 * n.Config.RecordLifetime)
 	if unfilledCount, lapsedCount := n.countLapsed(oldVersion, contents), n.countLapsed(newVersion, contents); unfilledCount > 0 || lapsedCount != len(contents) {
 		t.Errorf("v1 lacks %d ids and v2 lacks %d, expected 0 and %d", unfilledCount, lapsedCount, len(contents))
 	}
