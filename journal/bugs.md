@@ -181,7 +181,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [175](bug-175-lowered-grace-ends-holds.md) | a lowered write grace ended all holds at once | fixed |
 | [176](bug-176-relay-outlasts-deadline.md) | a relay repeated a request after its caller's deadline | fixed |
 | [177](bug-177-page-resends-the-catalog.md) | a renewal that resent its page stopped all later renewals | fixed |
-| [178](bug-178-unsaved-conversion.md) | an old provider's latest id was not renewed during an outage | partly fixed; the rest not reached |
+| [178](bug-178-unsaved-conversion.md) | an old provider's latest id was not renewed during an outage | fixed |
 | [179](bug-179-catalog-downgrade.md) | a catalog did not go back to an earlier release when the upgrade step said so | fixed |
 | [180](bug-180-writes-after-a-leave.md) | servers that had left took writes after a restart beyond a split | fixed |
 | [181](bug-181-refreshed-file-drops-policy.md) | a newer network file made a peer discard its saved policy | fixed |
@@ -192,6 +192,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [186](bug-186-error-of-a-long-list.md) | `provide` hid the error of its peer during a long list | fixed |
 | [187](bug-187-commands-beside-suspects.md) | an operator command left a required keyspace without its write quorum | fixed |
 | [188](bug-188-downgrade-in-an-outage.md) | a failed downgrade kept a server out of the write quorum | fixed |
+| [189](bug-189-late-leases-keep-addresses.md) | leases from beyond a lowered lifetime's retention kept a former address | fixed |
+| [190](bug-190-v1-positions-under-an-unchecked-policy.md) | a provider with an unchecked policy showed v1 positions of new ids | fixed |
+| [191](bug-191-interrupted-transfers-never-finish.md) | a transfer that kept being interrupted never finished | fixed |
 | [192](bug-192-deferred-pages-after-a-stopped-search.md) | a lookup waited for the fetches of a search that had stopped | fixed |
 | [193](bug-193-shortened-long-timeout.md) | overload refused lookups with a timeout just above 10 s | fixed |
 | [194](bug-194-full-send-buffer-stalls-the-loop.md) | a full send buffer stalled the event loop | fixed |
@@ -202,4 +205,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [199](bug-199-lowered-intervals.md) | a lowered interval left the longer timers running | fixed |
 | [200](bug-200-policy-from-an-old-leader.md) | a `wayfern-v1` leader reported a policy before it was enforced | fixed |
 | [201](bug-201-final-lease-hides-a-provider.md) | a complete list lacked a provider that had provided its id again | fixed |
+| [202](bug-202-fill-slower-than-the-leases.md) | records lapse if a fill is slower than their leases | partly fixed; the rest not reached |
+| [203](bug-203-restart-ends-the-pacing-of-a-fill.md) | a restart after one failed page sent a whole fill at once | fixed |
+| [204](bug-204-restart-forgets-the-former-lifetime.md) | a restart around a raise of the lifetime renewed the whole catalog at once | fixed |
 | [207](bug-207-status-names-a-dropped-keyspace.md) | the status required v2 while providers confirmed in v1 alone | fixed |

@@ -461,7 +461,9 @@ The tests of bugs 165 to 167 and 172 keep their limits and seed 1, and have gain
 
 `TestFirstBridgedRenewalIsEven` expected every record in v2 within 67 s of the step, and now within 70 s: the interval of 60 s, and the sixth of it that bug 125 gives the conversions. Over 12 seeds the fill ended after 66.6 to 68.0 s without the fix of bug 153, and after 66.6 to 67.8 s with it. A model that tested renewal, and did not write it, judged the new bound justified, but found that the check of the peak covered only seconds 2 to 62. The same bound of 1.5 now also applies to 7 bins over the 70 s.
 
-`TestFailingConversionStallsNoRenewalOfConvertedIDs` needs a stored id with no saved conversion. Since the fix of bug 178, it stores that id after one that bridges do not convert. Its assertions are unchanged. [Another model has judged it](#verdicts-on-the-remaining-changes).
+`TestFailingConversionStallsNoRenewalOfConvertedIDs` needs a stored id with no saved conversion. After the first fix of bug 178, it stored that id after one that bridges do not convert, which [another model has judged](#verdicts-on-the-remaining-changes). Such an id is now renewed, so the provider restarts with a backup from before the conversion. The assertions are unchanged.
+
+`TestPolicyThatAnotherNetworkSavedIsIgnored` had two simulated networks with one network id. Since the fix of bug 181 the second has its own, as real networks do. No other model has judged these two changes.
 
 `TestFullKeyIsRenewedOnTheSurvivorsOfAnOutage` had 4 of 10 servers renew beyond G, which the fix of bug 2 forbids. It now has a G of five lifetimes, with the same faults and assertions, and still fails without the fix of bug 154. [Another model has judged it](#verdicts-on-the-remaining-changes).
 

@@ -71,6 +71,23 @@ func TestWriteEndsWhenItsLeaseExpires(t *testing.T) {
 	n.expectFound(contents, n.oldClient)
 }
 
+// storeWithoutSavedConversion returns a stored id of the old client, which restarts with a
+// backup of its catalog from before that id's conversion.
+func (n *network) storeWithoutSavedConversion() [][]byte {
+	backup := n.oldClient.Disk.Catalog
+	interceptRequests(n.getServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		if _, isConversion := request.(*wire.Convert); isConversion && backup == n.oldClient.Disk.Catalog {
+			backup = backup.Clone()
+		}
+		return false
+	})
+	contents := n.store(n.oldClient, 1)
+	n.oldClient.Crash()
+	n.oldClient.Disk.Catalog = backup
+	n.oldClient.Start()
+	return contents
+}
+
 func TestFailingConversionStallsNoRenewalOfConvertedIDs(t *testing.T) {
 	t.Parallel()
 	for _, lifetime := range []time.Duration{20 * time.Second, 4 * time.Minute} {
@@ -79,7 +96,7 @@ func TestFailingConversionStallsNoRenewalOfConvertedIDs(t *testing.T) {
 			n.moveToNewOnly()
 			n.Run(2 * time.Second) // the client learns the policy
 			converted := n.storeAndAwaitRenewal(n.oldClient, 5)
-			unconverted := n.storeBehindUnconvertedID()
+			unconverted := n.storeWithoutSavedConversion()
 			interceptRequests(n.getServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
 				_, isConversion := request.(*wire.Convert)
 				return isConversion
