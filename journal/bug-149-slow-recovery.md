@@ -1,6 +1,6 @@
 # Bug 149: recovery from mass faults overloads the servers
 
-State: partly fixed; the rest not reached
+State: partly fixed; the rest tried and failed
 
 **Found by** a model that tested client histories.
 
@@ -16,8 +16,16 @@ State: partly fixed; the rest not reached
 | A source that died during a copy counted as a transfer for 30 s or more, which held back all repeats. | It stops counting at its first timeout. | `TestSourceThatDiesDuringACopyDelaysNoRepeat` |
 | A quarter of all sessions went to dead servers. | Calls to a silent removed source back off to 4 L. | `TestDeadRemovedSourcesAreCalledRarely` |
 | A shrink discarded the pull from a replica that was then lost, so all restarted servers awaited it for H. | That pull still ends the wait. | `TestShrinkKeepsThePullFromAnAwaitedReplica` |
+| Servers inherited released suspects from each other, and pulled from them every second: 17,837 sessions in one run. | A copy or a verification counts as that pull, and stands for the rest of the view. | `TestCopiedSuspectIsNotPulledAgain` |
+| Each session's second round took the whole download window, so sessions took up to 150 s. | That ends half a request timeout after a session's start. | `TestSlowSourcesWithDistinctRecordsArePulledConcurrently` |
+| Copies, repair, spreads and pulls from suspects competed with the verifications that they depend on. | They wait while 3 sources answer a verification. | `TestVerificationPrecedesTheCopiesOfAReturningServer`, for the copies only |
+| A returned suspect's spread that outlasted the leader's timeout was requested again at once. | The leader pauses for 4 timeouts. | `TestLateSpreadOfAReturnedSuspectIsRequestedRarely` |
+| A pull from a former address held up the one from the new address for 130 s. | Sessions are counted by address. | `TestVerificationDoesNotWaitForAFormerAddress` |
+| A long session compared records that had expired since its start. | It advances its cutoff. | `TestLongSessionAdvancesItsCutoff` |
 
-`Overlay.TryAdd` also uses fewer map entries. A time limit on a session's exclusive use of the download window was dropped, since no test showed a gain.
+These have no test of their own: a verification's rounds go first in the download queue; it sends no probes while 3 replicas are unpulled; a copy, or a pull that a shrink overtakes, ends the wait for its source; at most 8 suspects are pulled at once; and `Overlay.TryAdd` uses fewer map entries.
+
+Offloading 32 summary reads together was dropped. With 100 servers, the pulls from suspects that failed rose from 11,310 to 38,877.
 
 **Runs** of the tester's `load.py`, one each, on 4 cores that other work also loaded, so they vary widely.
 
@@ -31,8 +39,25 @@ State: partly fixed; the rest not reached
 | coordinator faults | `3646a0d` | passes |
 | default, 100 servers | `3646a0d` | **fails**: 4 unready, and the last copy ends 55 s after the heal |
 
-No run missed an unexpired record. With long splits, 4 lookups met a lapsed record, which the checker attributes to [bug 8](bug-8-lapse-under-overload.md); they were not traced.
+Later runs also polled every status, and logged each session. The faults depend on timing, so no two runs have the same ones.
 
-**What is left.** In the runs that recorded it, the cores were saturated, and no function dominated the profile. A returning server compares with each source for its verification, again for its gap, and again for further keys: 69 comparisons with 23 sources in `TestReturningServerComparesOnceWithEachSource`. Those sessions share one queue, so a verification can take over a minute, and copies from that server must be repeated after it. Letting one session serve both purposes, or running the verification first, was not tried.
+| Arguments | Code | All ready after the heal | Result |
+|---|---|---|---|
+| 44 servers | `e1c6e05`, two runs | 13 and 40 s | passes |
+| | `8631067`, three runs | 73 s, and twice over 78 s | **fails** |
+| | all fixes | 71 s; the cores are idle from 31 s on | **fails** on both waits below |
+| 100 servers | `e1c6e05`, with one power loss | 22 s | passes |
+| | parts of the fixes, three runs | over 100 s | **fails** |
+| | all but part of the window's fix, two runs with two power losses, one without the cutoff's fix | 28 and 37 s | **fails**: 18 and 32 lookups `UNAVAILABLE` in a hold |
+| | all fixes, with one power loss | 30 s | passes |
 
-**Cost.** A repeated copy takes one more round trip. A removed source that returns without a listing is noticed up to 4 L later.
+No run missed an unexpired record. In four runs with 100 servers, the checker noted [bug 5](bugs.md): in the one examined, a v1 provider got `STORED` during a step back while `installed_policy` still required v2. That was not traced. With long splits, 4 lookups met a lapsed record, which the checker attributes to [bug 8](bug-8-lapse-under-overload.md); they were not traced.
+
+**What is left.** `load.py` still fails in some runs. Two waits remain once the cores are idle, and both come from safety rules that `e1c6e05` lacks:
+
+- Five of 24 servers had crashed, and replicas of their saved view then died before they were pulled. Only 4 servers vouched for that view, and F+1 must. The five stayed unready until H, and kept 16 others from closing their gaps. `TestStalledVerificationRepeatsNoComparison` shows such a wait.
+- One or two suspects hold keys together with losses that are presumed crashed. Those have no age: they last as long as any hold does, and copiers inherit them. One server had 23. Dropping those older than H needs a stored and transmitted time, and was not tried.
+
+A returning server also still compares with each source for its verification, and again for its gap: `TestReturningServerComparesOnceWithEachSource`.
+
+**Cost.** A repeated copy takes one more round trip. A removed source that returns without a listing is noticed up to 4 L later. Copies and repair wait for a verification's pulls, and a server that is lost meanwhile has confirmed no spread. Slow sources may send the same few records.

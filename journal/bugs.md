@@ -152,7 +152,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [146](bug-146-waiting-replacements.md) | waiting replacements ran in random order, or hung | fixed |
 | [147](bug-147-unknown-flag-panic.md) | a Renew or Grant with an unknown flag crashed its receiver | fixed |
 | [148](bug-148-writes-refused-in-an-outage.md) | without coordinators, 6 silent replicas make the others refuse writes | fixed |
-| [149](bug-149-slow-recovery.md) | recovery from mass faults overloads the servers | partly fixed; the rest not reached |
+| [149](bug-149-slow-recovery.md) | recovery from mass faults overloads the servers | partly fixed; the rest tried and failed |
 | [150](bug-150-renewals-stall.md) | a running provider stops renewing | fixed |
 | [151](bug-151-return-to-the-coordinators.md) | suspects that regained only the coordinators lost their hold | fixed |
 | [152](bug-152-catalog-check-of-earlier-servers.md) | servers of an earlier release ended the check of a restored catalog | fixed |

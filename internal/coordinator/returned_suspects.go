@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"errors"
+
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
@@ -10,6 +12,9 @@ import (
 
 // maxReturnSpreadCount limits the requests of requestReturnSpreads in one epoch and keyspace.
 const maxReturnSpreadCount = 64
+
+// lateSpreadDelayFactor is the pause after a returned suspect's spread has timed out, as a multiple of that timeout.
+const lateSpreadDelayFactor = 4
 
 // isUnspreadReturn reports whether server is a returned suspect that has confirmed no spread in this
 // term. It may reach only the coordinators, so it becomes a suspect again even if it expires alone.
@@ -33,6 +38,9 @@ func (l *leader) requestReturnSpreads(membership *roster.Membership) {
 			held.nextSpreadTime = l.scanTime + timeout
 			host.Call(l.host, server.GetEndpoint(), request, timeout, func(_ *wire.Empty, err error) {
 				held.hasSpread = held.hasSpread || err == nil
+				if errors.Is(err, host.ErrTimeout) { // the server is busy, and its next spread would be late too
+					held.nextSpreadTime = l.scanTime + lateSpreadDelayFactor*timeout
+				}
 			})
 			if requestCount++; requestCount == maxReturnSpreadCount {
 				return

@@ -42,6 +42,13 @@ func (w *Window) Submit(load int, start func(release func())) (cancel func()) {
 	return func() { w.waiters.Remove(element) }
 }
 
+// SubmitFirst is Submit ahead of all waiting tasks.
+func (w *Window) SubmitFirst(load int, start func(release func())) (cancel func()) {
+	element := w.waiters.PushFront(task{load, start})
+	w.startWaiters()
+	return func() { w.waiters.Remove(element) }
+}
+
 // startWaiters does not recurse when a task is released at once.
 func (w *Window) startWaiters() {
 	if w.isStarting {

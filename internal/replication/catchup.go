@@ -66,6 +66,10 @@ func (h *Holder) startCatchUp() {
 	if keys = keys.Subtract(h.history.subtractDescribed(coverage.Gap{Keys: keys, Epoch: epoch})); keys.IsEmpty() {
 		return // the gap may need no copy; fetchPastView schedules the next attempt
 	}
+	if h.isVerifying() {
+		h.catchUp.timer.Schedule(h.Router.GetHedgeDelay())
+		return
+	}
 	h.catchUp.isRunning = true
 	generation := h.Member.GetGeneration()
 	if h.catchUp.copies == nil || h.catchUp.copies.generation != generation {

@@ -50,9 +50,7 @@ type sourceCopy struct {
 
 // isAnswered reports whether the source of a running copy has replied, and not timed out since.
 // The repeats of a request to a dead source take several timeouts, which must hold up nothing else.
-func (c *sourceCopy) isAnswered() bool {
-	return c.session.received != nil && c.session.timeoutCount == 0
-}
+func (c *sourceCopy) isAnswered() bool { return c.session.isAnswered() }
 
 // getCopiedKeys returns the keys for which copies have a source's writes of epoch.
 func getCopiedKeys(copies []*sourceCopy, epoch view.Epoch) (keys keyspace.Set) {
@@ -144,7 +142,8 @@ func (c *copyRun) start(isRetry bool) {
 		} else {
 			s.keys = s.keys.Subtract(getCopiedKeys(c.copies.finished[s.endpoint.ID], c.epoch))
 		}
-		if s.keys = s.keys.Subtract(getCopiedKeys(c.copies.running[s.endpoint.ID], c.epoch)); !s.keys.IsEmpty() {
+		running := slices.DeleteFunc(slices.Clone(c.copies.running[s.endpoint.ID]), func(other *sourceCopy) bool { return other.session.server != s.endpoint })
+		if s.keys = s.keys.Subtract(getCopiedKeys(running, c.epoch)); !s.keys.IsEmpty() {
 			c.holder.startSourceCopy(c.copies, s)
 		}
 	}
@@ -177,6 +176,10 @@ func (h *Holder) startSourceCopy(all *copies, s source) {
 	}
 	all.startedCount++
 	session.start(func(result outcome) {
+		if !session.isProbe && result.source != nil {
+			h.noteAwaitedPull(all.generation, id, result.comparedKeys)
+			h.releasePulledSource(all.generation, session)
+		}
 		if all.requestCount, all.pulledCount = all.requestCount+session.roundCount, all.pulledCount+result.pulledCount; result.source == nil {
 			all.failedCount++
 			h.Logger.Debug("cannot copy from a source", "keyspace", h.version, "source", id, "error", result.err)

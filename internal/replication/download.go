@@ -13,6 +13,8 @@ const (
 	// maxDownloadLoad admits four full rounds, since most of a round's time is spent in the
 	// queues of a busy source. A request to every source at once would time out and be repeated.
 	maxDownloadLoad = 4 * maxRoundLoad
+	// maxPriorityRoundCount bounds the rounds that go first, so that a long session starves no other.
+	maxPriorityRoundCount = 16
 	// comparisonsPerLoad is the compared records that count as one missing record.
 	comparisonsPerLoad = 200
 	// minCopyShare is the share of its unpaced rate that a copy keeps under any load,
@@ -54,14 +56,29 @@ func (s *session) acquireDownload(load int) bool {
 	if s.releaseDownload(); load == 0 {
 		return true
 	}
-	isWaiting := false
-	s.downloads.window.Submit(load, func(release func()) {
+	isWaiting, submit := false, s.downloads.window.Submit
+	if s.hasPriority && s.roundCount <= maxPriorityRoundCount {
+		submit = s.downloads.window.SubmitFirst
+	}
+	submit(load, func(release func()) {
+		if isWaiting && load == maxDownloadLoad && !s.canBeExclusive() {
+			s.lastLoad = 0
+			release()
+			s.startRound()
+			return
+		}
 		if s.ticket = (downloadTicket{load, s.Router.Uptime() + s.Router.Network.RequestTimeout, release}); isWaiting {
 			s.startRound()
 		}
 	})
 	isWaiting = s.ticket.load == 0
 	return !isWaiting
+}
+
+// canBeExclusive reports whether the next round may take the whole window. That saves traffic if
+// one session pulls what the others would. A long wait shows that the sources differ, or are slow.
+func (s *session) canBeExclusive() bool {
+	return s.roundCount == 1 && s.Router.Uptime()-s.startTime < s.getReleaseDelay()
 }
 
 // renewDownload is acquireDownload before a round is planned, since a wait would outdate the

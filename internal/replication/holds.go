@@ -3,6 +3,7 @@ package replication
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/coverage"
@@ -16,6 +17,9 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
+// maxSuspectPullCount bounds the pulls from suspects at one time. After a power loss, every server of a region is one.
+const maxSuspectPullCount = 8
+
 // holds pulls from the suspects that have returned while others have not. Such a server
 // may be the only listed holder of a record, and an absence quorum can omit it.
 type holds struct {
@@ -25,9 +29,33 @@ type holds struct {
 	isLocating bool
 	// returnTimes has when each of those suspects was first seen to be listed again.
 	returnTimes map[identity.PeerID]time.Duration
+	pulled      pulledSuspects
 	// removals is those of the last expiry window, and isSpreading means that Spread is running.
 	removals    []recentRemoval
 	isSpreading bool
+}
+
+// pulledSuspects has the keys in which each member of view was pulled, in that view and generation.
+// Servers that copy from each other would otherwise pass a released suspect back and forth, and pull from it each time.
+type pulledSuspects struct {
+	view       *view.View
+	generation uint64
+	keys       map[identity.PeerID]keyspace.Set
+}
+
+// getPulledSuspects starts over in each view, since a member may have been removed again before it.
+func (h *Holder) getPulledSuspects() pulledSuspects {
+	if v, generation := h.Member.GetView(), h.Member.GetGeneration(); h.holds.pulled.view != v || h.holds.pulled.generation != generation {
+		h.holds.pulled = pulledSuspects{v, generation, map[identity.PeerID]keyspace.Set{}}
+	}
+	return h.holds.pulled
+}
+
+func (p pulledSuspects) getUnpulledKeys(suspect wire.Suspect) keyspace.Set {
+	if suspect.FindListing(p.view) == nil {
+		return suspect.Keys
+	}
+	return suspect.Keys.Subtract(p.keys[suspect.ID])
 }
 
 func (h *Holder) scheduleHoldCheck() {
@@ -44,6 +72,7 @@ func (h *Holder) checkHolds() {
 		return
 	}
 	var foreign []identity.PeerID
+	var due wire.SuspectList
 	for _, suspect := range h.listHeldSuspects(keyspace.FullSet()) {
 		v := h.Member.FindRegionView(suspect.ID)
 		if v != h.Member.GetView() {
@@ -55,9 +84,10 @@ func (h *Holder) checkHolds() {
 		}
 		h.holds.returnTimes[suspect.ID] = cmp.Or(previous[suspect.ID], now)
 		if now-h.holds.returnTimes[suspect.ID] >= h.Router.Network.MembershipLease && !h.holds.isPulling[suspect.ID] {
-			h.pullFromSuspect(returned, suspect.Keys)
+			due = append(due, suspect)
 		}
 	}
+	h.startSuspectPulls(due)
 	if len(foreign) > 0 && !h.holds.isLocating {
 		h.holds.isLocating = true
 		h.fetchPresentView(foreign[h.Router.Random().IntN(len(foreign))].Position(), func(v *view.View, _ view.Epoch) {
@@ -86,8 +116,22 @@ func (h *Holder) listHeldSuspects(keys keyspace.Set) wire.SuspectList {
 	return h.Member.GetSuspects().MapKeys(func(suspect wire.Suspect) keyspace.Set { return suspect.Keys.Intersect(keys) })
 }
 
+// startSuspectPulls takes due in random order, so that unreachable suspects block no other.
+func (h *Holder) startSuspectPulls(due wire.SuspectList) {
+	if h.isVerifying() {
+		return
+	}
+	if freeCount := maxSuspectPullCount - len(h.holds.isPulling); len(due) > freeCount {
+		h.Router.Random().Shuffle(len(due), func(i, j int) { due[i], due[j] = due[j], due[i] })
+		due = due[:freeCount]
+	}
+	for _, suspect := range due {
+		h.pullFromSuspect(suspect.FindListing(h.Member.FindRegionView(suspect.ID)), suspect.Keys)
+	}
+}
+
 func (h *Holder) pullFromSuspect(returned *view.Member, keys keyspace.Set) {
-	endpoint := returned.Endpoint
+	endpoint, pulled := returned.Endpoint, h.getPulledSuspects()
 	generation, pull := h.Member.GetGeneration(), h.newPullSession(wire.PurposeCatchUp, endpoint, keys)
 	release := func(released keyspace.Set) {
 		if delete(h.holds.isPulling, endpoint.ID); generation == h.Member.GetGeneration() {
@@ -99,9 +143,31 @@ func (h *Holder) pullFromSuspect(returned *view.Member, keys keyspace.Set) {
 		if errors.Is(result.err, store.ErrQuota) && h.Member.CanCopy() {
 			h.findReleasedKeys(keys, release)
 		} else {
-			release(result.comparedKeys)
+			pulled.keys[endpoint.ID] = pulled.keys[endpoint.ID].Union(result.comparedKeys)
+			if release(result.comparedKeys); !result.comparedKeys.IsEmpty() {
+				h.holds.timer.Schedule(0)
+			}
 		}
 	})
+}
+
+// releasePulledSource lets a finished copy or verification pull, begun in generation, serve as that of a returned suspect.
+func (h *Holder) releasePulledSource(generation uint64, pull *session) {
+	pulled, id, result := h.getPulledSuspects(), pull.server.ID, pull.outcome
+	if pulled.view != pull.view || pulled.generation != generation || result.source == nil {
+		return
+	}
+	member := pull.view.FindMember(id)
+	if member == nil || member.Incarnation != result.source.Incarnation || !isUsableResult(result.comparedKeys, pulled.keys[id]) {
+		return
+	}
+	pulled.keys[id] = pulled.keys[id].Union(result.comparedKeys)
+	suspects := h.Member.GetSuspects()
+	if slices.ContainsFunc(suspects, func(suspect wire.Suspect) bool {
+		return suspect.ID == id && !suspect.Keys.Intersect(result.comparedKeys).IsEmpty()
+	}) {
+		h.Member.ReleaseSuspect(member, result.comparedKeys)
+	}
 }
 
 // findReleasedKeys passes done those of keys that 3 complete replicas no longer hold. They
@@ -125,10 +191,15 @@ func (h *Holder) findReleasedKeys(keys keyspace.Set, done func(keyspace.Set)) {
 
 // inheritSuspects takes over the holds of a source, unless their sets are too large together with the known ones.
 func (h *Holder) inheritSuspects(suspects wire.SuspectList) error {
+	known := h.Member.GetSuspects()
+	suspects = slices.DeleteFunc(suspects.MapKeys(h.getPulledSuspects().getUnpulledKeys), func(suspect wire.Suspect) bool {
+		return slices.ContainsFunc(known, func(other wire.Suspect) bool {
+			return other.ID == suspect.ID && other.Incarnation == suspect.Incarnation && suspect.Keys.Subtract(other.Keys).IsEmpty()
+		})
+	})
 	if len(suspects) == 0 {
 		return nil
 	}
-	known := h.Member.GetSuspects()
 	if len(known)+len(suspects) > wire.MaxSuspectCount || !keyspace.NewOverlay(maxCombinedNodeCount).TryAdd(append(known.ListKeys(), suspects.ListKeys()...)...) {
 		return errors.New("the source's suspects exceed the limits together with the known ones")
 	}

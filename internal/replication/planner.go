@@ -18,7 +18,23 @@ type plan struct {
 	err              error
 }
 
+// advanceCutoff keeps a long session from comparing and pulling records that have expired since its start.
+// Each server deletes those at another time.
+func (s *session) advanceCutoff() {
+	step := s.Router.GetRetentionCutoff() - s.local.cutoff
+	if step <= s.Router.Network.RequestTimeout.Milliseconds() {
+		return
+	}
+	s.local.cutoff += step
+	for _, d := range s.pending {
+		if d.shortList != nil && len(d.shortList.Records) > 0 {
+			d.shortList.Records[0].ExpiryStep -= step // which is relative to the cutoff
+		}
+	}
+}
+
 func (s *session) requestPlan() {
+	s.advanceCutoff()
 	next := &round{salt: s.Router.Random().Uint64(), acceptsPoints: !s.canPush}
 	s.planner.queue = append(s.planner.queue, &plan{session: s, round: next})
 	s.startPlans()
@@ -50,7 +66,7 @@ func (h *Holder) startPlans() {
 // runPlan sends the round, unless it must wait. It is then planned again, since
 // another session pulls meanwhile.
 func (s *session) runPlan(p *plan) {
-	if !s.proceed(p.err) || !s.acquireDownload(p.round.getLoad(s.roundCount)) {
+	if !s.proceed(p.err) || !s.acquireDownload(p.round.getLoad(s.canBeExclusive())) {
 		return
 	}
 	s.setPending(p.unlocked[p.round.consumedCount:], p.locked)

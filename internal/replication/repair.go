@@ -144,7 +144,7 @@ func (h *Holder) startRepair() {
 	h.repair.isRunning, h.repair.isRequested, h.repair.startTime = true, false, h.Router.Uptime()
 	var neighbors []neighbor
 	switch usesTable := h.checkViewStaleness(); {
-	case h.Member.HasLeft() || h.isCopying():
+	case h.isVerifying() || h.Member.HasLeft() || h.isCopying():
 	case usesTable:
 		neighbors = h.findNeighbors()
 		h.Router.Random().Shuffle(len(neighbors), func(i, j int) { neighbors[i], neighbors[j] = neighbors[j], neighbors[i] })

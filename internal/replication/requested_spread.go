@@ -23,6 +23,10 @@ func (h *Holder) Spread(caller identity.PeerID, request *wire.Spread, send func(
 		send(wire.NewFailure(wire.FailureRefused, "the server is taking bulk writes"))
 		return
 	}
+	if h.isVerifying() {
+		send(wire.NewFailure(wire.FailureRefused, "the server is verifying its store"))
+		return
+	}
 	if h.holds.isSpreading || !h.Member.CanCopy() {
 		send(wire.NewFailure(wire.FailureBusy, "the server cannot start a spread now"))
 		return

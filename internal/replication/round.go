@@ -102,9 +102,9 @@ func (r *round) isFull() bool {
 // getExpectedCount returns the records for which the reply needs room.
 func (r *round) getExpectedCount() int { return r.listedDeficit + r.filteredCount }
 
-// getLoad returns the share of the download queue of the round that follows previousCount others.
-func (r *round) getLoad(previousCount int) int {
-	if previousCount == 1 && 0 < r.deficit && r.deficit <= pageSize {
+// getLoad returns the share of the download queue of the round.
+func (r *round) getLoad(canBeExclusive bool) int {
+	if canBeExclusive && 0 < r.deficit && r.deficit <= pageSize {
 		return maxDownloadLoad // otherwise several sources would bisect for the same few records
 	}
 	return min(r.deficit+r.filteredCount+(r.listedCount+len(r.parts)*leafSize/2)/comparisonsPerLoad, maxRoundLoad)

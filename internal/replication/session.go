@@ -47,6 +47,8 @@ type session struct {
 	needsSource bool
 	// isUrgent asks the server to copy the keys now, if it has not.
 	isUrgent bool
+	// hasPriority puts the session first in the download queue, because other servers' copies wait for its end.
+	hasPriority bool
 	// isProbe asks only for the receipt and the coverage, and compares nothing.
 	isProbe bool
 	// isSkippedIfEmpty ends the session at once, unacknowledged, if local is empty.
@@ -85,6 +87,8 @@ type session struct {
 	// pending is the ranges that differ, in ascending order.
 	pending    []difference
 	roundCount int
+	// replyTime is the uptime of the last reply.
+	replyTime time.Duration
 	// lastLoad is the load of the latest round in the download queue.
 	lastLoad int
 	// busyCount and timeoutCount are the failures since the last reply.
@@ -191,8 +195,24 @@ func (s *session) proceed(err error) bool {
 }
 
 func (s *session) absorb(context *wire.Context, receipt wire.Receipt) {
+	s.replyTime = s.Router.Uptime()
 	isCountable := s.Router.Directory.Absorb(context) && context.Keyspace == s.version
 	s.received, s.outcome.isAcknowledged = context, s.outcome.isAcknowledged && receipt.IsAcknowledged && isCountable
+}
+
+func (s *session) isAnswered() bool {
+	return s.received != nil && s.timeoutCount == 0 && !s.isServerGone()
+}
+
+// isServerGone reports whether the server has been silent for a request timeout, and the view
+// has removed or moved it. The timeout of a page can be many times longer.
+func (s *session) isServerGone() bool {
+	v := s.Member.GetView()
+	if s.Router.Uptime()-s.replyTime < s.Router.Network.RequestTimeout || v == nil || !v.Prefix.Contains(s.server.ID.Position()) {
+		return false
+	}
+	member := v.FindMember(s.server.ID)
+	return member == nil || member.Endpoint != s.server
 }
 
 // startRound compares the next pending ranges that still differ.

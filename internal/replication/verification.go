@@ -28,6 +28,8 @@ type verifier struct {
 	timer, checkTimer *host.Timer
 	// run is nil while nothing is withheld.
 	run *verifierRun
+	// pulls is the running ones, without probes.
+	pulls []*session
 }
 
 // verifierRun has the pulls since the latest shrink, in one generation.
@@ -42,7 +44,8 @@ type verifierRun struct {
 
 // pullState is the sessions with one source.
 type pullState struct {
-	runningCount int
+	// runningCounts is by address, so that the timeouts at a former one delay no pull.
+	runningCounts map[identity.Endpoint]int
 	// probeTime is the earliest uptime for the next probe of the pulled keys.
 	probeTime time.Duration
 	// silenceEnd is as in copies.silenceEnds.
@@ -50,7 +53,7 @@ type pullState struct {
 	// pulledKeys is where all its records are durable here, and refusedKeys where a quota refused some.
 	pulledKeys, refusedKeys keyspace.Set
 	// handedOffKeys is where its records from before the restart are here without a pull of this
-	// run: it has stopped and a pulled server had them, or it was pulled before a shrink.
+	// run: it has stopped and a pulled server had them, or it was copied, or pulled before a shrink.
 	handedOffKeys keyspace.Set
 	// covered is what it vouched for in those sessions.
 	covered coverage.Map
@@ -70,7 +73,7 @@ func (s *pullState) addCoverage(added coverage.Map) {
 
 func (r *verifierRun) getSource(id identity.PeerID) *pullState {
 	if r.sources[id] == nil {
-		r.sources[id] = &pullState{}
+		r.sources[id] = &pullState{runningCounts: map[identity.Endpoint]int{}}
 	}
 	return r.sources[id]
 }
@@ -87,7 +90,10 @@ func (h *Holder) updateVerification() {
 		if run != nil && run.generation == h.Member.GetGeneration() {
 			// A shrink voids the pulls as evidence of its own epochs only, and may have removed their sources.
 			for id, state := range run.sources {
-				h.verifier.run.getSource(id).handedOffKeys = state.handedOffKeys.Union(state.pulledKeys)
+				next := h.verifier.run.getSource(id)
+				if next.handedOffKeys = state.handedOffKeys.Union(state.pulledKeys); pending.Causes&membership.CauseRestart != 0 {
+					next.runningCounts = state.runningCounts // those pulls go on
+				}
 			}
 		}
 	}
@@ -111,35 +117,35 @@ func (h *Holder) startVerificationPass() {
 		h.Logger.Warn("cannot verify the store against the other replicas", "keyspace", h.version, "reason", reason)
 	}
 	run.passCount++
-	awaitedKeys := h.selectAwaitedKeys(run)
+	awaitedKeys, unpulledKeys := h.selectAwaitedKeys(run), h.selectUnpulledKeys(run)
 	for _, source := range h.listVerificationSources(run) {
 		state := run.getSource(source.endpoint.ID)
-		if state.runningCount > 0 || source.requiredKeys.IsEmpty() && h.Router.Uptime() < state.silenceEnd {
+		if state.runningCounts[source.endpoint] > 0 || source.requiredKeys.IsEmpty() && h.Router.Uptime() < state.silenceEnd {
 			continue
 		}
 		if keys := source.getKeys().Subtract(state.pulledKeys); !keys.IsEmpty() {
 			h.pullForVerification(run, source.endpoint, keys)
 		}
 		if h.Router.Uptime() >= state.probeTime {
-			h.probeSource(run, source, awaitedKeys)
+			h.probeSource(run, source, awaitedKeys, unpulledKeys)
 		}
 	}
 }
 
 // probeSource repeats a finished pull only if the source has gained coverage or a handoff that
 // the evidence counts. Servers that wait for each other would otherwise compare their stores continuously.
-func (h *Holder) probeSource(run *verifierRun, source verificationSource, awaitedKeys keyspace.Set) {
+func (h *Holder) probeSource(run *verifierRun, source verificationSource, awaitedKeys, unpulledKeys keyspace.Set) {
 	state := run.getSource(source.endpoint.ID)
 	// A complete source can still learn that it stands for an awaited one.
 	keys := source.getKeys().Intersect(state.pulledKeys).Subtract(h.getCompleteKeys(state).Subtract(awaitedKeys))
-	if keys.IsEmpty() {
+	if keys.Subtract(unpulledKeys).IsEmpty() {
 		return
 	}
 	probe := h.newPullSession(wire.PurposeCatchUp, source.endpoint, keys)
 	probe.needsSource, probe.isProbe = true, true
-	state.runningCount++
+	state.runningCounts[source.endpoint]++
 	probe.start(func(result outcome) {
-		state.runningCount--
+		state.runningCounts[source.endpoint]--
 		now := h.Router.Uptime()
 		state.probeTime = now + min((now-run.startTime)/2, h.Router.Network.MembershipLease)
 		switch {
@@ -162,6 +168,19 @@ func (h *Holder) selectAwaitedKeys(run *verifierRun) (keys keyspace.Set) {
 		keys = keys.Union(source.awaitedKeys.Subtract(run.getSource(source.endpoint.ID).pulledKeys))
 	}
 	return keys
+}
+
+// selectUnpulledKeys returns the keys with so many unpulled replicas that no coverage of the others verifies them.
+func (h *Holder) selectUnpulledKeys(run *verifierRun) keyspace.Set {
+	var unpulled []keyspace.Set
+	for _, source := range h.listVerificationSources(run) {
+		state := run.getSource(source.endpoint.ID)
+		if !state.refusedKeys.IsEmpty() { // 3 complete replicas may then suffice
+			return keyspace.Set{}
+		}
+		unpulled = append(unpulled, source.replicaKeys.Subtract(state.pulledKeys))
+	}
+	return keyspace.SelectAtLeast(quorum.MinHolderCount, unpulled)
 }
 
 // selectGainedKeys returns the keys in which only current has an interval that quorum.PullEvidence asks for.
@@ -187,17 +206,22 @@ func (h *Holder) selectGainedKeys(previous, current coverage.Map) (keys keyspace
 
 func (h *Holder) pullForVerification(run *verifierRun, endpoint identity.Endpoint, keys keyspace.Set) {
 	state, pull := run.getSource(endpoint.ID), h.newPullSession(wire.PurposeCatchUp, endpoint, keys)
-	pull.needsSource, pull.isObsolete = true, func() bool { return h.verifier.run != run }
+	pull.needsSource, pull.hasPriority = true, true
+	pull.isObsolete = func() bool {
+		return h.verifier.run != run && h.Member.GetVerification().Causes&membership.CauseRestart == 0 || run.generation != h.Member.GetGeneration()
+	}
 	pull.getNeededKeys = func() keyspace.Set { return h.Member.GetVerification().Keys }
 	pull.onSplit = func(sparseKeys keyspace.Set) { h.pullForVerification(run, endpoint, sparseKeys) }
 	finish := func(result outcome) {
-		if state.runningCount--; result.source != nil {
+		if state.runningCounts[endpoint]--; result.source != nil {
 			state.addCoverage(result.source.Coverage.Restrict(result.comparedKeys))
 		}
 		h.verifier.checkTimer.Schedule(h.Router.GetHedgeDelay() / 4)
 	}
-	state.runningCount++
+	state.runningCounts[endpoint]++
+	h.verifier.pulls = append(h.verifier.pulls, pull)
 	pull.start(func(result outcome) {
+		h.verifier.pulls = slices.DeleteFunc(h.verifier.pulls, func(other *session) bool { return other == pull })
 		switch {
 		case errors.Is(result.err, store.ErrQuota):
 			state.refusedKeys = state.refusedKeys.Union(keys)
@@ -209,6 +233,10 @@ func (h *Holder) pullForVerification(run *verifierRun, endpoint identity.Endpoin
 		case result.err == nil:
 			state.pulledKeys = state.pulledKeys.Union(result.comparedKeys)
 			h.countDeparted(run, result)
+			h.releasePulledSource(run.generation, pull)
+			if h.verifier.run != run {
+				h.noteAwaitedPull(run.generation, endpoint.ID, result.comparedKeys)
+			}
 		case h.verifier.run == run:
 			if pull.received == nil && errors.Is(result.err, host.ErrTimeout) {
 				state.silenceEnd = h.getSilenceEnd(run.startTime)
@@ -217,6 +245,29 @@ func (h *Holder) pullForVerification(run *verifierRun, endpoint identity.Endpoin
 		}
 		finish(result)
 	})
+}
+
+// noteAwaitedPull follows a pull outside the present run, begun in generation. It has
+// the source's records from before the restart, so a later loss of that source blocks nothing.
+func (h *Holder) noteAwaitedPull(generation uint64, id identity.PeerID, keys keyspace.Set) {
+	if run := h.verifier.run; run != nil && run.generation == generation {
+		if state := run.getSource(id); isUsableResult(keys, state.handedOffKeys) {
+			state.handedOffKeys = state.handedOffKeys.Union(keys)
+		}
+	}
+}
+
+// isVerifying reports whether more than SpareCount pulls of a verification are making progress. Other comparisons
+// wait meanwhile: they would move the same records, and delay the verifications that all servers' copies need.
+func (h *Holder) isVerifying() bool {
+	sources := map[identity.PeerID]bool{}
+	for _, pull := range h.verifier.pulls {
+		isNew := h.verifier.run != nil && h.Router.Uptime()-h.verifier.run.startTime < h.Router.Network.RequestTimeout
+		if pull.isAnswered() || isNew && pull.received == nil {
+			sources[pull.server.ID] = true
+		}
+	}
+	return len(sources) > quorum.SpareCount
 }
 
 // locateSource asks a coordinator about a source that the server's own view cannot describe.
