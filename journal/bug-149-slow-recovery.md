@@ -51,6 +51,8 @@ Later runs also polled every status, and logged each session. The faults depend 
 | | all but part of the window's fix, two runs with two power losses, one without the cutoff's fix | 28 and 37 s | **fails**: 18 and 32 lookups `UNAVAILABLE` in a hold |
 | | all fixes, with one power loss | 30 s | passes |
 
+The unchanged script then ran once each on `88f8626`, and **failed** both times. With 100 servers, all were ready, and 22 lookups were `UNAVAILABLE`, the two examined in a hold. With 44, one server was copying at the check, and no final lookup failed.
+
 No run missed an unexpired record. In four runs with 100 servers, the checker noted [bug 5](bugs.md): in the one examined, a v1 provider got `STORED` during a step back while `installed_policy` still required v2. That was not traced. With long splits, 4 lookups met a lapsed record, which the checker attributes to [bug 8](bug-8-lapse-under-overload.md); they were not traced.
 
 **What is left.** `load.py` still fails in some runs. Two waits remain once the cores are idle, and both come from safety rules that `e1c6e05` lacks:
