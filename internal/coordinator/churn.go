@@ -50,7 +50,7 @@ func (m *churnMeter) addEntry(parameters *config.Parameters, r *roster.Roster, e
 // countNewExpiries omits the expiries of Roster.RenewHolds, whose servers were removed in an earlier epoch.
 func countNewExpiries(r *roster.Roster, expiries []identity.PeerID) (count int) {
 	for _, id := range expiries {
-		if server := r.GetMembership(keyspace.BaseVersion).FindServer(id); !server.IsSuspect() || server.GetRemovalEpoch() == r.GetEpoch() {
+		if server := r.GetMembership(keyspace.BaseVersion).FindServer(id); !server.HasExpiry() || server.GetRemovalEpoch() == r.GetEpoch() {
 			count++
 		}
 	}

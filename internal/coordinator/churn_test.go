@@ -46,6 +46,8 @@ type churnModel struct {
 	// silent has the servers that no longer renew and are still listed.
 	silent  []silentServer
 	spreads []spreadCall
+	// renewed is the lease of all running servers.
+	renewed lease
 }
 
 type silentServer struct {
@@ -126,6 +128,9 @@ func (m *churnModel) addJoin() identity.PeerID {
 func (m *churnModel) replaceServer(index int, stopTime time.Duration) {
 	age := time.Duration(m.random.Float64() * float64(m.leader.network.RenewInterval))
 	m.silent = append(m.silent, silentServer{m.running[index], stopTime - age, stopTime})
+	// The last request reported the view of the grant before it.
+	viewEpoch := view.Epoch(stopTime.Milliseconds()).Subtract(age + m.leader.network.RenewInterval)
+	m.leader.leases[m.getBase().FindServer(m.running[index])] = &lease{renewalTime: stopTime - age, hasRenewed: true, software: upgradedVersion, viewEpoch: viewEpoch}
 	m.running[index] = m.addJoin()
 }
 
@@ -162,6 +167,7 @@ func (m *churnModel) advanceEpoch() {
 	m.confirmSpreads()
 	l.scanTime = m.world.Elapsed()
 	entry := &roster.Entry{Base: l.roster.GetEpoch(), Epoch: view.Epoch(l.scanTime.Milliseconds())}
+	m.renewed = lease{renewalTime: l.scanTime, hasRenewed: true, software: upgradedVersion, viewEpoch: entry.Base}
 	var late []silentMember
 	m.silent = slices.DeleteFunc(m.silent, func(s silentServer) bool { return !m.getBase().FindServer(s.id).IsMember() })
 	for _, s := range m.silent {
@@ -172,30 +178,26 @@ func (m *churnModel) advanceEpoch() {
 	changes := roster.Changes{Keyspace: keyspace.BaseVersion, Joins: m.joins}
 	l.updateSpreadRounds()
 	l.requestSpreads(m.getBase(), late)
+	l.repeatSpreads(m.getBase())
 	l.expireMembers(m.getBase(), l.selectOverdue(late), &changes)
 	upgraded := changes // both keyspaces have the same members, and so the same decisions
 	upgraded.Keyspace = upgradedVersion
 	entry.Changes, m.joins, l.proposed = []roster.Changes{changes, upgraded}, nil, nil
 	clear(l.changes)
-	l.roster.RenewHolds(entry)
+	l.roster.RenewHolds(entry, func(_ *roster.Membership, lost *roster.Server) bool {
+		return l.isLossPending(m.getBase(), m.getBase().FindServer(lost.GetEndpoint().ID))
+	})
 	if l.scanTime%l.network.ReadingInterval == 0 {
-		m.governEntry(entry)
+		l.govern(entry)
 	}
 	assertNoError(m.t, l.roster.Apply(entry))
 	l.churn.addEntry(&l.network.Parameters, l.roster, entry)
-}
-
-func (m *churnModel) governEntry(entry *roster.Entry) {
-	l := m.leader
-	renewed := &lease{renewalTime: l.scanTime, hasRenewed: true, software: upgradedVersion}
-	for _, id := range m.running {
-		l.leases[m.getBase().FindServer(id)] = renewed
+	for _, join := range changes.Joins {
+		l.leases[m.getBase().FindServer(join.Endpoint.ID)] = &m.renewed
 	}
-	for _, s := range m.silent {
-		l.leases[m.getBase().FindServer(s.id)] = &lease{renewalTime: s.renewalTime, hasRenewed: true, software: upgradedVersion}
+	for _, id := range changes.Expiries {
+		delete(l.leases, m.getBase().FindServer(id))
 	}
-	l.govern(entry)
-	clear(l.leases)
 }
 
 func (m *churnModel) isNewOnly() bool {

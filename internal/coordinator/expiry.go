@@ -45,6 +45,7 @@ func (l *leader) scanLeases() []roster.Changes {
 		late, renewingCount := l.scanMembers(membership, target)
 		l.requestSpreads(membership, late)
 		l.requestReturnSpreads(membership)
+		l.repeatSpreads(membership)
 		silent := l.selectOverdue(late)
 		l.overdueCounts[target.Keyspace] = membership.GetMemberCount() - renewingCount
 		if target.Keyspace == keyspace.BaseVersion && renewingCount < getMinRenewingCount(membership) {

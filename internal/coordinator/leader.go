@@ -150,7 +150,7 @@ func (l *leader) proposeEpoch() {
 	if l.govern(entry); entry.Reconfiguration == nil {
 		entry.Reconfiguration = l.advanceRevisions()
 	}
-	l.roster.RenewHolds(entry)
+	l.roster.RenewHolds(entry, l.isLossPending)
 	if err := l.node.Propose(codec.Encode(entry)); err != nil {
 		l.logger.Debug("deposed before proposing an epoch", "epoch", entry.Epoch, "error", err)
 	}

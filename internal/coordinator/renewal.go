@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/roster"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -27,6 +28,12 @@ type lease struct {
 	// hasSpread means that a returned suspect has confirmed a spread, and nextSpreadTime is the earliest next request.
 	hasSpread      bool
 	nextSpreadTime time.Duration
+	// nextRepeatTime is the earliest next request of repeatSpreads.
+	nextRepeatTime      time.Duration
+	isSpreadUnsupported bool
+	// viewEpoch is that of the last granted request. sentViewEpoch is the first later view that a grant had, at sentViewTime.
+	viewEpoch, sentViewEpoch view.Epoch
+	sentViewTime             time.Duration
 }
 
 // getLease returns the lease of a member.
@@ -105,7 +112,7 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 		return
 	}
 	endpoint, pending := getListedEndpoint(id, request), l.changes[key]
-	if pending == nil && (request.NeedsDialBack && !isReachable || !isListedAs(server, endpoint, request)) {
+	if pending == nil && ((request.NeedsDialBack || l.isMissingGrants(server, request)) && !isReachable || !isListedAs(server, endpoint, request)) {
 		if failure := l.admitToSubnet(key, endpoint.Address, isReachable); failure != nil {
 			reply(failure)
 			return
@@ -146,10 +153,12 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew) *decisio
 		granted.streakStart = now
 	}
 	granted.renewalTime, granted.hasRenewed = now, true
+	granted.isSpreadUnsupported = granted.isSpreadUnsupported && !request.NeedsDialBack // a new process may be an upgrade
 	l.recordGrantee(server.GetEndpoint().ID, request)
 	granted.counter, granted.software, granted.report = request.Disk.Counter, request.Software, request.Report
 
 	viewID := l.roster.GetMembership(request.Disk.Keyspace).GetViewID(server.GetPosition())
+	l.recordViews(granted, request.ViewEpoch, viewID.Epoch)
 	grant := &wire.Grant{
 		Epoch:     l.roster.GetEpoch(),
 		Horizon:   l.roster.GetHorizon(),

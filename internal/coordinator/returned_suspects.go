@@ -54,8 +54,7 @@ func (l *leader) newReturnSpread(membership *roster.Membership, region *roster.R
 	request := &wire.Spread{Keyspace: membership.GetVersion()}
 	maxExcludedCount := min(region.GetMemberCount(), keyspace.ReplicaCount) - quorum.MinHolderCount
 	for _, server := range region.GetServers() {
-		isLate := server.IsMember() && l.scanTime-l.getLease(server).renewalTime > getLateSilence(&l.network.Parameters)
-		if len(request.Excluded) < maxExcludedCount && (isLate || l.isUnspreadReturn(server)) {
+		if len(request.Excluded) < maxExcludedCount && (l.isLate(server) || l.isUnspreadReturn(server)) {
 			request.Excluded = append(request.Excluded, server.GetEndpoint().ID)
 		}
 	}

@@ -52,8 +52,9 @@ func boundPoissonTail(mean float64, minCount int) float64 {
 	return math.Exp(count*math.Log(mean)-mean-logFactorial) / (1 - mean/(count+1))
 }
 
-// newSplitTest returns whether a server lies where the losses exceed churn, or may be one of the last 3 holders of a record.
-func (l *leader) newSplitTest(membership *roster.Membership, removed []*roster.Server, silent []silentMember) func(*roster.Server) bool {
+// newSplitTest returns whether a server lies where the losses exceed churn, may be one of the last 3 holders of
+// a record, or may take writes. removed is the expiries of the expiry window, and earlier those before it.
+func (l *leader) newSplitTest(membership *roster.Membership, removed, earlier []*roster.Server, silent []silentMember) func(*roster.Server) bool {
 	detector := l.newSplitDetector()
 	if detector.exceedsChurn(len(removed)+len(silent), len(removed)+membership.GetMemberCount()) {
 		return func(*roster.Server) bool { return true }
@@ -69,10 +70,11 @@ func (l *leader) newSplitTest(membership *roster.Membership, removed []*roster.S
 			removedCounts[region]++
 		}
 	}
-	isConcurrent := l.findConcurrentLosses(membership, lost)
+	lost = append(lost, earlier...)
+	isConcurrent, canTakeWrites := l.findConcurrentLosses(membership, lost), l.findLostListingQuorums(membership, lost)
 	return func(server *roster.Server) bool {
 		region := membership.FindRegion(server.GetPosition())
-		return isConcurrent[server] || l.isUnspreadReturn(server) || detector.exceedsChurn(lossCounts[region], removedCounts[region]+region.GetMemberCount())
+		return isConcurrent[server] || canTakeWrites[server] || l.isUnspreadReturn(server) || detector.exceedsChurn(lossCounts[region], removedCounts[region]+region.GetMemberCount())
 	}
 }
 
@@ -105,13 +107,30 @@ func (l *leader) findConcurrentLosses(membership *roster.Membership, lost []*ros
 			return false
 		}
 		isReplaced := b >= len(lost) // its confirmations may be those of the new disk
-		return isReplaced || !l.hasConfirmedSpread(servers[a], servers[b]) && !l.hasConfirmedSpread(servers[b], servers[a])
+		return isReplaced || !l.isLaterLoss(servers[a], servers[b]) && !l.isLaterLoss(servers[b], servers[a])
 	}) {
 		if isSelected {
 			isConcurrent[servers[index]] = true
 		}
 	}
 	return isConcurrent
+}
+
+// isLaterLoss reports whether server and lost cannot both be among the last 3 holders of a record.
+func (l *leader) isLaterLoss(server, lost *roster.Server) bool {
+	return l.hasConfirmedSpread(server, lost) || !lost.IsMember() && !server.WasListedBy(lost.GetRemovalEpoch())
+}
+
+// listEarlierExpiries returns the suspects and pending losses until lastEpoch in the regions of silent.
+func listEarlierExpiries(membership *roster.Membership, lastEpoch view.Epoch, silent []silentMember) []*roster.Server {
+	hasSilentMember := map[*roster.Region]bool{}
+	for _, member := range silent {
+		hasSilentMember[membership.FindRegion(member.server.GetPosition())] = true
+	}
+	return slices.DeleteFunc(membership.GetExpiries(0), func(server *roster.Server) bool {
+		return server.GetRemovalEpoch() > lastEpoch ||
+			!slices.ContainsFunc(membership.ListFormerRegions(server), func(region *roster.Region) bool { return hasSilentMember[region] })
+	})
 }
 
 // judgeExpiries returns the silent members to remove now, and the servers to
@@ -122,8 +141,9 @@ func (l *leader) findConcurrentLosses(membership *roster.Membership, lost []*ros
 // suspected split wait that long for each other.
 func (l *leader) judgeExpiries(membership *roster.Membership, silent []silentMember) (expired, suspects []*roster.Server) {
 	parameters := &l.network.Parameters
-	removed := membership.GetExpiries(l.roster.GetEpoch().Subtract(roster.GetExpiryWindow(parameters)))
-	isInSplit := l.newSplitTest(membership, removed, silent)
+	windowStart := l.roster.GetEpoch().Subtract(roster.GetExpiryWindow(parameters))
+	removed, earlier := membership.GetExpiries(windowStart), listEarlierExpiries(membership, windowStart, silent)
+	isInSplit := l.newSplitTest(membership, removed, earlier, silent)
 	var longestSilence time.Duration
 	var hasUnexpired bool
 	for _, member := range silent {
@@ -140,7 +160,7 @@ func (l *leader) judgeExpiries(membership *roster.Membership, silent []silentMem
 		suspects = nil
 	}
 	expired = append(expired, suspects...)
-	for _, server := range removed {
+	for _, server := range slices.Concat(removed, earlier) {
 		if !server.IsSuspect() && isInSplit(server) {
 			suspects = append(suspects, server)
 		}

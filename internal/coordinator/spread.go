@@ -23,11 +23,21 @@ type spreadRound struct {
 	hasEnded bool
 	// isRequested and isConfirmed have the other members of its region.
 	isRequested, isConfirmed map[*roster.Server]bool
+	// isComplete means that the member has been removed, and no spread is owed for it.
+	isComplete bool
+}
+
+func newSpreadRound(startTime, renewalTime time.Duration) *spreadRound {
+	return &spreadRound{startTime: startTime, renewalTime: renewalTime, isRequested: map[*roster.Server]bool{}, isConfirmed: map[*roster.Server]bool{}}
 }
 
 // getLateSilence returns the silence after which the leader requests spreads.
 func getLateSilence(parameters *config.Parameters) time.Duration {
 	return parameters.RenewInterval * 11 / 10
+}
+
+func (l *leader) isLate(server *roster.Server) bool {
+	return server.IsMember() && l.scanTime-l.getLease(server).renewalTime > getLateSilence(&l.network.Parameters)
 }
 
 // hasConfirmedSpread reports whether server has spread its records since lost fell silent.
@@ -40,7 +50,7 @@ func (l *leader) hasConfirmedSpread(server, lost *roster.Server) bool {
 func (l *leader) updateSpreadRounds() {
 	maps.DeleteFunc(l.spreadRounds, func(server *roster.Server, round *spreadRound) bool {
 		if !server.IsMember() {
-			return l.roster.GetEpoch().Since(server.GetRemovalEpoch()) > roster.GetExpiryWindow(&l.network.Parameters)
+			return !server.HasExpiry() && l.roster.GetEpoch().Since(server.GetRemovalEpoch()) > roster.GetExpiryWindow(&l.network.Parameters)
 		}
 		if held := l.leases[server]; held != nil && held.renewalTime != round.renewalTime {
 			round.hasEnded = true
@@ -71,9 +81,7 @@ func (l *leader) requestRegionSpreads(membership *roster.Membership, region *ros
 	var rounds []*spreadRound
 	for _, member := range late {
 		if l.spreadRounds[member.server] == nil {
-			l.spreadRounds[member.server] = &spreadRound{
-				startTime: l.scanTime, renewalTime: l.scanTime - member.silence, isRequested: map[*roster.Server]bool{}, isConfirmed: map[*roster.Server]bool{},
-			}
+			l.spreadRounds[member.server] = newSpreadRound(l.scanTime, l.scanTime-member.silence)
 		}
 		if round := l.spreadRounds[member.server]; !round.hasEnded {
 			rounds = append(rounds, round)
@@ -102,6 +110,9 @@ func (l *leader) requestSpread(server *roster.Server, request *wire.Spread, roun
 			return round != nil && round.startTime > sendTime
 		})
 		failure, isFailure := errors.AsType[*wire.Failure](err)
+		if held := l.leases[server]; held != nil && hasReason(err, wire.FailureUnsupported) {
+			held.isSpreadUnsupported = true
+		}
 		for _, round := range rounds {
 			if isOutdated || isFailure && failure.Reason == wire.FailureBusy {
 				round.isRequested[server] = round.isConfirmed[server]

@@ -44,6 +44,9 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 		} else if reply.Context.View != nil {
 			reply.MemberRoundTrips = h.Router.GetMemberRoundTrips(reply.Context.View)
 		}
+		if isListingQuery(query) && (h.Member.HasLeft() || h.Member.IsUnvalidatedAfterLeave()) {
+			reply.Context.ViewEpoch = 0 // it is no suspect, so no listing check may count it
+		}
 		reply.PrefixLength = h.suggestPrefixLength()
 		send(reply)
 	}
@@ -161,4 +164,9 @@ func (h *Holder) readPages(network identity.NetworkID, prefix keyspace.Prefix, r
 		}
 		return true
 	})
+}
+
+// isListingQuery reports whether query asks for nothing but the view, as a listing check does.
+func isListingQuery(query *wire.Query) bool {
+	return query.NeedsView && query.Read == nil && !query.NeedsContacts
 }

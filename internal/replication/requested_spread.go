@@ -12,6 +12,11 @@ import (
 // toleratedSpreadCount makes a requested spread prefer the replicas that lack almost nothing, so that it ends soon.
 const toleratedSpreadCount = 16
 
+func (h *Holder) isRemoved(id identity.PeerID) bool {
+	v := h.Member.GetView()
+	return v != nil && v.FindMember(id) == nil
+}
+
 // Spread serves a coordinator's request. Its confirmation keeps this server from becoming a
 // suspect, so it needs 2 other holders of every record in the present and former keys.
 func (h *Holder) Spread(caller identity.PeerID, request *wire.Spread, send func(wire.Message)) {
@@ -19,7 +24,8 @@ func (h *Holder) Spread(caller identity.PeerID, request *wire.Spread, send func(
 		send(wire.NewFailure(wire.FailureForbidden, "peer %s is not a coordinator", caller))
 		return
 	}
-	if h.hasBulkWrites() { // a spread would repeat the writes in flight
+	// A spread repeats the writes in flight, so under bulk writes it waits for a request that follows the removal.
+	if h.hasBulkWrites() && !slices.ContainsFunc(request.Excluded, h.isRemoved) {
 		send(wire.NewFailure(wire.FailureRefused, "the server is taking bulk writes"))
 		return
 	}

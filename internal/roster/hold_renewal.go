@@ -17,21 +17,49 @@ const maxEarlyRenewalCount = 1024
 // Apply clears a suspect WriteGrace after its last expiry. A renewal lists the server, and
 // expires and suspects it again in the same epoch. That changes no view, and coordinators
 // of all releases apply it alike. It comes first, so a real join or a declaration overrides it.
-func (r *Roster) RenewHolds(entry *Entry) {
+//
+// Another expiry is renewed likewise at the end of its expiry window, if isPending returns true.
+func (r *Roster) RenewHolds(entry *Entry, isPending func(*Membership, *Server) bool) {
 	parameters := r.parameters
 	if step := entry.Reconfiguration; step != nil && step.Proposal == nil { // Apply ages the suspects by the certified revision
 		parameters = r.getRevisedParameters(r.configuration.proposal)
 	}
 	for _, m := range r.memberships {
 		listing, removal := Changes{Keyspace: m.version}, Changes{Keyspace: m.version}
-		for _, server := range r.listDueSuspects(parameters, m, entry.Epoch) {
+		for _, server := range slices.Concat(r.listDueSuspects(parameters, m, entry.Epoch), m.listDueExpiries(parameters, entry, isPending)) {
 			listing.Joins = append(listing.Joins, Join{Endpoint: server.endpoint, Incarnation: server.getStatusAt(server.GetRemovalEpoch() - 1).incarnation})
 			removal.Expiries = append(removal.Expiries, server.endpoint.ID)
+			if server.IsSuspect() {
+				removal.Suspects = append(removal.Suspects, server.endpoint.ID)
+			}
 		}
-		if removal.Suspects = removal.Expiries; !removal.IsEmpty() && len(entry.Changes)+2 <= int(keyspace.MaxVersion) {
+		if !removal.IsEmpty() && len(entry.Changes)+2 <= int(keyspace.MaxVersion) {
 			entry.Changes = slices.Insert(entry.Changes, 0, listing, removal)
 		}
 	}
+}
+
+// listDueExpiries returns the expiries that Apply would forget although they are pending and
+// within the horizon, and those that entry makes suspects but Apply would clear at once.
+func (m *Membership) listDueExpiries(parameters *config.Parameters, entry *Entry, isPending func(*Membership, *Server) bool) (due []*Server) {
+	isNewSuspect := map[*Server]bool{}
+	for _, changes := range entry.Changes {
+		for _, id := range changes.Suspects {
+			if changes.Keyspace == m.version {
+				isNewSuspect[m.byID[id]] = true
+			}
+		}
+	}
+	for server := range m.expired {
+		switch age := entry.Epoch.Since(server.expiryEpoch); {
+		case server.IsSuspect():
+		case isNewSuspect[server] && age >= parameters.WriteGrace,
+			age >= GetExpiryWindow(parameters) && entry.Epoch.Since(server.GetRemovalEpoch()) < parameters.GetHorizon() && isPending(m, server):
+			due = append(due, server)
+		}
+	}
+	slices.SortFunc(due, comparePositions)
+	return due
 }
 
 // listDueSuspects returns the suspects to renew in epoch. A renewal is due after half of
@@ -59,30 +87,59 @@ func (r *Roster) listDueSuspects(parameters *config.Parameters, m *Membership, e
 	return append(lapsing, early[:min(len(early), maxEarlyRenewalCount)]...)
 }
 
-// hadListingQuorum reports whether enough neighbors of server to pass a listing check among themselves
-// became suspects together with it, and still were after epoch. Those take writes for as long as they are cut off.
+// suspicion is one period in which a server was a suspect.
+type suspicion struct {
+	server       *Server
+	removalEpoch view.Epoch
+	// isCleared means that it ended without a return.
+	isCleared bool
+}
+
+// listSuspicions returns those that lasted beyond epoch.
+func (s *Server) listSuspicions(epoch view.Epoch) (suspicions []suspicion) {
+	for i, change := range s.changes {
+		isLast := i == len(s.changes)-1
+		if !change.status.isSuspect || !isLast && s.changes[i+1].epoch <= epoch {
+			continue
+		}
+		if i > 0 && !s.changes[i-1].status.isMember {
+			change = s.changes[i-1]
+		}
+		suspicions = append(suspicions, suspicion{s, change.epoch, !isLast && !s.changes[i+1].status.isMember})
+	}
+	return suspicions
+}
+
+// hadListingQuorum reports whether server and enough members of one view to pass a listing check among themselves were
+// suspects after epoch. Those take writes for as long as they are cut off, however far apart their removals were.
 func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoch) bool {
-	window, ownEpoch, region := GetExpiryWindow(r.parameters), server.changes[len(server.changes)-1].epoch, m.FindRegion(server.position)
-	var startEpochs []view.Epoch
-	// memberCount is a lower bound of the members in their last views. Pruning can only lower it.
-	memberCount, removalEpoch := 0, server.GetRemovalEpoch()
 	// The parent prefix allows for joins that have split the region since.
-	for other := range m.byPosition.scan(keyspace.NewPrefix(server.position, max(region.prefix.Len()-1, 0))) {
-		isMember := other.getStatusAt(removalEpoch.Subtract(window)).isMember && other.getStatusAt(removalEpoch-1).isMember
-		for i, change := range other.changes {
-			isRecent := i == len(other.changes)-1 || other.changes[i+1].epoch > epoch
-			if change.status.isSuspect && isRecent && max(change.epoch.Since(ownEpoch), ownEpoch.Since(change.epoch)) <= window {
-				startEpochs, isMember = append(startEpochs, change.epoch), true
+	neighbors := slices.Collect(m.byPosition.scan(keyspace.NewPrefix(server.position, max(m.FindRegion(server.position).prefix.Len()-1, 0))))
+	var suspicions []suspicion
+	for _, other := range neighbors {
+		suspicions = append(suspicions, other.listSuspicions(epoch)...)
+	}
+	isChecked := map[view.Epoch]bool{}
+	for _, first := range suspicions {
+		if first.isCleared || isChecked[first.removalEpoch] {
+			continue
+		}
+		isChecked[first.removalEpoch] = true
+		isInSide := map[*Server]bool{}
+		for _, other := range suspicions {
+			isPruned := !other.server.changes[0].status.isMember
+			if other.removalEpoch >= first.removalEpoch && (isPruned || other.server.WasListedBy(first.removalEpoch-1)) {
+				isInSide[other.server] = true
 			}
 		}
-		if isMember {
-			memberCount++
+		// memberCount is a lower bound of the members in their last views. Pruning can only lower it.
+		memberCount, windowStart := 0, first.removalEpoch.Subtract(GetExpiryWindow(r.parameters))
+		for _, other := range neighbors {
+			if isInSide[other] || other.getStatusAt(windowStart).isMember && other.getStatusAt(first.removalEpoch-1).isMember {
+				memberCount++
+			}
 		}
-	}
-	slices.Sort(startEpochs)
-	minCount := r.parameters.GetQuorums().GetListingQuorum(min(memberCount, keyspace.ReplicaCount))
-	for last := minCount - 1; last < len(startEpochs); last++ {
-		if startEpochs[last].Since(startEpochs[last-minCount+1]) <= window {
+		if isInSide[server] && len(isInSide) >= r.parameters.GetQuorums().GetListingQuorum(min(memberCount, keyspace.ReplicaCount)) {
 			return true
 		}
 	}

@@ -2,6 +2,7 @@ package roster
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/view"
@@ -21,6 +22,37 @@ func (s *Server) GetRemovalEpoch() (epoch view.Epoch) {
 		epoch = s.changes[i].epoch
 	}
 	return epoch
+}
+
+// HasExpiry reports whether the server is a suspect or can become one. It is false for nil.
+func (s *Server) HasExpiry() bool { return s != nil && s.expiryEpoch != 0 }
+
+// WasListedBy reports whether the server's unpruned history begins in epoch or before.
+func (s *Server) WasListedBy(epoch view.Epoch) bool {
+	return len(s.changes) > 0 && s.changes[0].epoch <= epoch
+}
+
+// ListFormerRegions returns the present regions that overlap the one from which server was removed.
+func (m *Membership) ListFormerRegions(server *Server) []*Region {
+	lastEpoch := server.GetRemovalEpoch() - 1
+	subtree, length := m.root, m.FindWidestRegion(server, lastEpoch, lastEpoch).Len()
+	for subtree.prefix.Len() < length {
+		subtree = subtree.getChild(&server.position)
+	}
+	return slices.Collect(subtree.getLeaves())
+}
+
+// ListFormerNeighbors returns the members of ListFormerRegions that were listed by the removal of server.
+func (m *Membership) ListFormerNeighbors(server *Server) (neighbors []*Server) {
+	removalEpoch := server.GetRemovalEpoch()
+	for _, region := range m.ListFormerRegions(server) {
+		for _, other := range region.servers {
+			if other.IsMember() && other.WasListedBy(removalEpoch) {
+				neighbors = append(neighbors, other)
+			}
+		}
+	}
+	return neighbors
 }
 
 // FindReplacedDisk returns when the previous incarnation of a member ceased to be listed,

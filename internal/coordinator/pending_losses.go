@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/roster"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// maxRepeatedSpreadCount limits the requests of repeatSpreads in one epoch and keyspace.
+const maxRepeatedSpreadCount = 1024
+
+// isLossPending reports whether a neighbor of the removed server lost owes a spread for it, or has
+// reported no view without it. Its expiry is then renewed, so that it can still become a suspect.
+func (l *leader) isLossPending(membership *roster.Membership, lost *roster.Server) bool {
+	removalEpoch := lost.GetRemovalEpoch()
+	return slices.ContainsFunc(membership.ListFormerNeighbors(lost), func(server *roster.Server) bool {
+		return l.isSpreadOwed(server, lost) || l.getLease(server).viewEpoch < removalEpoch
+	})
+}
+
+// isSpreadOwed exempts a release that serves no Spread, or any three crashes of a region would cause a hold during an upgrade.
+func (l *leader) isSpreadOwed(server, lost *roster.Server) bool {
+	return !l.hasConfirmedSpread(server, lost) && !l.getLease(server).isSpreadUnsupported
+}
+
+// repeatSpreads requests the spreads that are still owed a lease after a removal: those that
+// failed, that requestSpreads omitted, or that an earlier leader requested.
+func (l *leader) repeatSpreads(membership *roster.Membership) {
+	var servers []*roster.Server
+	losses := map[*roster.Server][]*roster.Server{}
+	for _, lost := range membership.GetExpiries(0) {
+		round := l.spreadRounds[lost]
+		if !l.roster.IsSettled(lost.GetRemovalEpoch()) {
+			continue
+		}
+		if round == nil || round.hasEnded {
+			round = newSpreadRound(0, 0)
+			l.spreadRounds[lost] = round
+		}
+		if round.isComplete {
+			continue
+		}
+		round.isComplete = true
+		for _, server := range membership.ListFormerNeighbors(lost) {
+			if !l.isSpreadOwed(server, lost) {
+				continue
+			}
+			if round.isComplete = false; !l.isLate(server) && l.scanTime >= l.getLease(server).nextRepeatTime {
+				if losses[server] = append(losses[server], lost); len(losses[server]) == 1 {
+					servers = append(servers, server)
+				}
+			}
+		}
+	}
+	for _, server := range servers[:min(len(servers), maxRepeatedSpreadCount)] {
+		l.repeatSpread(membership, server, losses[server])
+	}
+}
+
+// repeatSpread names losses in the request, so that server serves it even under bulk writes.
+func (l *leader) repeatSpread(membership *roster.Membership, server *roster.Server, losses []*roster.Server) {
+	request := &wire.Spread{Keyspace: membership.GetVersion()}
+	var rounds []*spreadRound
+	for _, lost := range losses {
+		request.Excluded, rounds = append(request.Excluded, lost.GetEndpoint().ID), append(rounds, l.spreadRounds[lost])
+	}
+	for _, other := range membership.FindRegion(server.GetPosition()).GetServers() {
+		if l.isLate(other) {
+			request.Excluded = append(request.Excluded, other.GetEndpoint().ID)
+		}
+	}
+	l.getLease(server).nextRepeatTime = l.scanTime + roster.GetExpiryWindow(&l.network.Parameters)
+	l.requestSpread(server, request, rounds)
+}
