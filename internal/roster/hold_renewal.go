@@ -146,15 +146,18 @@ func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoc
 	return false
 }
 
-// HasSuspectWithoutRevision reports whether a suspect may have been cut off before the latest revision.
-// It can accept records under the earlier parameters, so its hold needs their retention.
+// HasSuspectWithoutRevision reports whether a suspect, or one that has returned within the horizon, may have been
+// cut off before the latest revision. It can accept records under the earlier parameters, and those need their retention.
 func (r *Roster) HasSuspectWithoutRevision() bool {
 	// One window is for the expiry. After pruning, the removal epoch is that of the suspicion, up to another window later.
-	maxDelay := 2 * GetExpiryWindow(r.parameters)
+	maxDelay, revisionEpoch, horizon := 2*GetExpiryWindow(r.parameters), r.GetRevisionEpoch(), r.GetHorizon()
 	for _, m := range r.memberships {
-		for server := range m.expired {
-			if server.IsSuspect() && server.GetRemovalEpoch().Since(r.GetRevisionEpoch()) <= maxDelay {
-				return true
+		for region := range m.GetRegions() {
+			for _, server := range region.servers {
+				suspicions := server.listSuspicions(horizon)
+				if len(suspicions) > 0 && (suspicions[0].removalEpoch.Since(revisionEpoch) <= maxDelay || r.hadListingQuorum(m, server, horizon)) {
+					return true
+				}
 			}
 		}
 	}

@@ -3,7 +3,6 @@ package checker
 import (
 	"testing"
 
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/lab/history"
 )
 
@@ -29,12 +28,9 @@ func TestMissOfARecordOnThreeHoldersInASplitIsAViolation(t *testing.T) {
 func TestMissAfterAStaggeredSplitIsAViolation(t *testing.T) {
 	b := newBuilder(serveBoth)
 	b.addRecord(unconfirmed)
-	b.addStaggeredSplit(24)
+	b.addStaggeredSplit(20, 24)
 	b.addMiss(30)
-	report := checkFitHistory(t, b)
-	knownbug.ExpectFailure(t, 28, func(t testing.TB) {
-		if report.ViolationCount == 0 {
-			t.Errorf("the miss is excused: %d stated exceptions", report.StatedExceptions.Count)
-		}
-	})
+	if report := checkFitHistory(t, b); report.ViolationCount != 1 {
+		t.Errorf("the report has %d violations and %d stated exceptions, expected 1 violation", report.ViolationCount, report.StatedExceptions.Count)
+	}
 }

@@ -11,6 +11,8 @@ type storage struct {
 	// the keyspaces that were required then.
 	storedAt history.Time
 	storedIn keyspaceSet
+	// sampledPeriods has, for each lease that holder lists showed as stored, the time from then to its expiry.
+	sampledPeriods []interval
 	// lossReported is true once the record is in Report.UncoveredLosses.
 	lossReported bool
 	// confirmationStart is when the last confirmed write began.

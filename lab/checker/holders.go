@@ -95,6 +95,7 @@ func (c *checker) establishStored(at history.Time, sampled *record) {
 		expiry = min(expiry, state.expiry)
 	}
 	sampled.markStored(at, expiry, required)
+	sampled.sampledPeriods = append(sampled.sampledPeriods, interval{at, expiry})
 }
 
 // countCurrentHolders counts the holders of the last list that have run without

@@ -39,11 +39,13 @@ func (c *checker) getHorizon() time.Duration {
 }
 
 // isHoldOwed reports whether the last 3 holders of stored, which were lost within losses, must be
-// suspects throughout span. After staggered losses the record may have spread beyond the split.
+// suspects throughout span. They need not if it became stored only between staggered losses or after them.
 func (c *checker) isHoldOwed(stored *record, losses, span interval) bool {
-	isConcurrent := losses.start == losses.end || stored.storedAt <= losses.start && losses.end-losses.start <= c.header.MembershipLease
+	wasStored := stored.storedAt <= losses.start || slices.ContainsFunc(stored.sampledPeriods, func(period interval) bool {
+		return period.start <= losses.start && period.end > span.end+2*c.header.ClockTolerance
+	})
 	isDeclared := c.migration.findLastCommand(history.CommandDeclareCrash, span.end) >= losses.start
-	return isConcurrent && !isDeclared && span.end <= losses.start+c.getHorizon()
+	return (wasStored || losses.start == losses.end) && !isDeclared
 }
 
 // isHeldAfterFault reports whether a hold excuses call: its key, in some keyspace,

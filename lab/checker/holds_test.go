@@ -21,9 +21,9 @@ func (b *builder) addCrash(at float64, peers ...history.Peer) {
 	b.addStops(at, peers...)
 }
 
-// addStaggeredSplit cuts off the first holder of addRecord at 20 s and the others at laterStart, until 40 s.
-func (b *builder) addStaggeredSplit(laterStart float64) {
-	b.addFault(20, 40, history.FaultPartition, 0)
+// addStaggeredSplit cuts off the first holder of addRecord at firstStart and the others at laterStart, until 40 s.
+func (b *builder) addStaggeredSplit(firstStart, laterStart float64) {
+	b.addFault(firstStart, 40, history.FaultPartition, 0)
 	b.addFault(laterStart, 40, history.FaultPartition, 1, 2)
 }
 

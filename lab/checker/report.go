@@ -26,8 +26,8 @@ type Report struct {
 	// Promises holds the seven promises, in order.
 	Promises []PromiseReport `json:"promises"`
 	// StatedExceptions tallies NOT_FOUND for a never-confirmed record whose
-	// holders were all cut off, if that was one by one, over a horizon ago or
-	// before a declared crash. These are not violations.
+	// holders were all cut off, if it became stored only after the first of staggered losses,
+	// or an operator has declared a crash since. These are not violations.
 	StatedExceptions Tally `json:"stated_exceptions"`
 	// StalePolicyCases tallies old readers served, and multihashes sent
 	// before any status said new-only, under an earlier policy by a peer that could not

@@ -103,7 +103,7 @@ func TestRecoveryIgnoresLateTimeoutsAndNeedsASuccess(t *testing.T) {
 func TestExcusedMissesAreCountedApart(t *testing.T) {
 	cutOff := newBuilder(serveBoth)
 	cutOff.addRecord(unconfirmed)
-	cutOff.addStaggeredSplit(24)
+	cutOff.addStaggeredSplit(5, 24)
 	cutOff.addMiss(30)
 	destroyed := newBuilder(serveBoth)
 	destroyed.addRecord(stored)

@@ -386,12 +386,20 @@ var splitCases = []ruleCase{
 		b.addDeclaration(at)
 		b.addMiss(30)
 	}},
-	{"never-confirmed record with holders cut off within a lease", RuleMissingInSplit, serveBoth, 23, 23.1, func(b *builder, laterStart float64) {
+	{"never-confirmed record from before staggered losses", RuleMissingInSplit, serveBoth, 20, 5, func(b *builder, firstStart float64) {
 		b.addRecord(unconfirmed)
-		b.addStaggeredSplit(laterStart)
+		b.addStaggeredSplit(firstStart, 24)
 		b.addMiss(30)
 	}},
-	{"never-confirmed renewal within the horizon", RuleMissingInSplit, serveBoth, 620, 630, func(b *builder, at float64) {
+	{"never-confirmed record that is renewed after staggered losses", RuleMissingInSplit, serveBoth, 100, 700, func(b *builder, at float64) {
+		b.addRecord(unconfirmed)
+		b.addFault(20, 720, history.FaultPartition, 0)
+		b.addFault(24, 720, history.FaultPartition, 1, 2)
+		b.addLease(50, 750)
+		b.addHolders(60, v1, 0, 1, 2).Expiry = convertSeconds(750)
+		b.addMiss(at)
+	}},
+	{"never-confirmed renewal beyond the horizon", RuleMissingInSplit, serveBoth, 630, 1200, func(b *builder, at float64) {
 		b.addRecord(stored)
 		b.addSplit(20, 720, 0, 1, 2)
 		b.addLease(600, 1200)

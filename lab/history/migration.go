@@ -51,7 +51,7 @@ type Adoption struct {
 // Command is an operator's request to the coordinators.
 type Command string
 
-// The operator commands.
+// The operator commands. CommandDeclareCrash and CommandWaiveLoss cover the whole keyspace: the lab sends no prefix.
 const (
 	CommandHoldPhase      Command = "hold_phase"
 	CommandReleasePhase   Command = "release_phase"

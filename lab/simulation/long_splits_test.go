@@ -81,7 +81,11 @@ func TestListingQuorumThatIsCutOffWithinALeaseIsHeld(t *testing.T) {
 		n.Partition(servers[:index+1])
 		n.Run(3 * time.Second)
 	}
-	n.Run(3 * n.Config.MembershipLease)
+	for range 3 { // or too few are left to prove absence
+		n.AddPeer(config.RoleServer, newVersion)
+	}
+	n.Partition(servers[:3])
+	n.Run(2 * n.Config.GetHorizon())
 	if _, err := servers[0].Provide(content); err != nil {
 		t.Fatal(err)
 	}
@@ -172,5 +176,32 @@ func TestDeclareCrashedEndsARetentionThatASplitProlonged(t *testing.T) {
 	n.declareCrashed()
 	if !n.WaitUntil(10*time.Second, func() bool { return n.getLiveNetwork().RetainedExpiry == 0 }) {
 		t.Error("RetainedExpiry is not 0, expected the end of the retention after the declaration")
+	}
+}
+
+func TestRecordWithTheFormerLifetimeIsFoundAfterTheSplitHeals(t *testing.T) {
+	n, farSide := newLongSplitNetwork(t, 3)
+	n.lowerLifetimeInSplit(farSide, 0)
+	content := n.provideBeyondSplit()
+	crash(n.newClient)
+	n.Heal()
+	n.Run(5 * n.Config.MembershipLease)
+	for end := n.Elapsed() + 45*time.Second; n.Elapsed() < end; n.Run(time.Second) {
+		n.expectOutcome(n.getServers()[0], content, lookup.Found)
+	}
+}
+
+// With 12 of 17 servers silent, none is removed until the joins.
+func TestRetentionLastsForServersThatAreRemovedLongAfterTheRevision(t *testing.T) {
+	n, _ := newLongSplitNetwork(t, 3)
+	farSide := append(slices.Clone(n.getServers()[5:]), n.newClient)
+	n.lowerLifetimeInSplit(farSide, 0)
+	for range 4 {
+		n.AddPeer(config.RoleServer, newVersion)
+	}
+	n.Partition(farSide)
+	n.waitForMemberCount(n.getServers()[0], 9)
+	if n.Run(n.Config.GetHorizon()); n.getLiveNetwork().RetainedExpiry == 0 {
+		t.Error("RetainedExpiry is 0, expected a retention while servers without the revision take writes")
 	}
 }

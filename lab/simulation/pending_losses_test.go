@@ -3,8 +3,10 @@ package simulation_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -65,4 +67,21 @@ func TestSpreadThatSucceedsLatePreventsAHold(t *testing.T) {
 	}
 	n.expectOutcome(n.oldClient, content, lookup.Found)
 	n.expectAbsent(n.newContents(20), n.oldClient)
+}
+
+// Each holder is leased when it takes the record, and no server copies it beyond the split.
+func TestRecordThatEachHolderTakesJustBeforeItsCutIsNotMissing(t *testing.T) {
+	n := newNetwork(t, 24, 0, disableTimedRepair)
+	content, expiry := n.newContents(1)[0], n.Now().Add(n.Config.RecordLifetime)
+	holders := n.getReplicas(oldVersion, content)[:3]
+	for index := range holders {
+		n.plantLease(n.newClient, content, holders[index:index+1], 1, expiry)
+		n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+			return time.Millisecond, !slices.ContainsFunc(holders[:index+1], func(holder *simulation.Node) bool {
+				return (from.ID == holder.Key.ID()) != (to.ID == holder.Key.ID())
+			})
+		}
+		n.Run(5 * n.Config.MembershipLease)
+	}
+	n.expectKnownThinRecordMiss(content)
 }

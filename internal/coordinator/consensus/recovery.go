@@ -52,11 +52,11 @@ func (n *Node) startIncarnation() error {
 }
 
 // discardStaleDisk starts an incarnation whose counters exceed reportedCounter. If the
-// other coordinators are no majority, it fails instead: they could not admit the new
+// other voters are no majority, it fails instead: they could not admit the new
 // incarnation, which would also make the intact disk stale.
 func (n *Node) discardStaleDisk(reportedCounter uint64) {
-	if n.config.Count == 2 && len(n.membership.GetVoters()) == 2 {
-		n.fail(fmt.Errorf("this disk has counter %d, but the other coordinator has heard of %d, and cannot restore it alone; start with the latest copy of the data directory", n.recovery.counter, reportedCounter))
+	if len(n.membership.GetVoters()) == 2 {
+		n.fail(fmt.Errorf("this disk has counter %d, but the other coordinator has heard of %d, and cannot restore it alone; start with the latest copy of the data directory, or with an empty one if two other coordinators are ready", n.recovery.counter, reportedCounter))
 		return
 	}
 	n.config.Logger.Warn("the coordinator's disk is new, wiped or rolled back; it will catch up before it votes",
