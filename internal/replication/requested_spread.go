@@ -6,6 +6,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -38,13 +39,44 @@ func (h *Holder) Spread(caller identity.PeerID, request *wire.Spread, send func(
 		return
 	}
 	h.holds.isSpreading = true
-	v, keys := h.Member.GetView(), h.Member.GetKeys().Union(h.Member.GetCoveredKeys())
-	targets := slices.DeleteFunc(h.listLiveReplicas(v, keys), func(n neighbor) bool { return slices.Contains(request.Excluded, n.endpoint.ID) })
+	h.spreadKeys(h.Member.GetView(), h.Member.GetKeys().Union(h.Member.GetCoveredKeys()), request.Excluded, func(isComplete bool) {
+		if h.holds.isSpreading = false; isComplete {
+			send(&wire.Empty{})
+		} else {
+			send(wire.NewFailure(wire.FailureRefused, "some keys reached fewer than %d other replicas", quorum.SpareCount))
+		}
+	})
+}
+
+// spreadKeys pushes the keys in the region of v, and then those of each other region.
+func (h *Holder) spreadKeys(v *view.View, keys keyspace.Set, excluded []identity.PeerID, done func(isComplete bool)) {
+	h.spreadInRegion(v, keys.Intersect(v.Prefix.Set()), excluded, func(isComplete bool) {
+		remaining := keys.Subtract(v.Prefix.Set())
+		if !isComplete || remaining.IsEmpty() {
+			done(isComplete)
+			return
+		}
+		h.Router.Resolve(h.version, remaining.First(), func(next *view.View, _ []identity.Endpoint) {
+			if next == nil {
+				done(false)
+			} else {
+				h.spreadKeys(next, remaining, excluded, done)
+			}
+		})
+	})
+}
+
+func (h *Holder) spreadInRegion(v *view.View, keys keyspace.Set, excluded []identity.PeerID, done func(isComplete bool)) {
+	targetCount := quorum.SpareCount
+	if !v.Prefix.Contains(h.self.Position()) { // the loss of this server would not count there
+		targetCount = quorum.MinHolderCount
+	}
+	targets := slices.DeleteFunc(h.listLiveReplicas(v, keys), func(n neighbor) bool { return slices.Contains(excluded, n.endpoint.ID) })
 	var pushed []keyspace.Set
 	overlay := keyspace.NewOverlay(maxCombinedNodeCount)
 	push := func(n neighbor, finish func(outcome)) {
 		session := h.newRepairPush(n)
-		session.toleratedCount = toleratedSpreadCount
+		session.view, session.toleratedCount = v, toleratedSpreadCount
 		h.runRepairSession(session, func(result outcome) {
 			if overlay.TryAdd(result.comparedKeys) {
 				pushed = append(pushed, result.comparedKeys)
@@ -52,11 +84,7 @@ func (h *Holder) Spread(caller identity.PeerID, request *wire.Spread, send func(
 			finish(result)
 		})
 	}
-	compareWithSample(h.separateSparseKeys(targets), quorum.SpareCount, push, func() {
-		if h.holds.isSpreading = false; keys.Subtract(keyspace.SelectAtLeast(quorum.SpareCount, pushed)).IsEmpty() {
-			send(&wire.Empty{})
-		} else {
-			send(wire.NewFailure(wire.FailureRefused, "some keys reached fewer than %d other replicas", quorum.SpareCount))
-		}
+	compareWithSample(h.separateSparseKeys(targets), targetCount, push, func() {
+		done(keys.Subtract(keyspace.SelectAtLeast(targetCount, pushed)).IsEmpty())
 	})
 }

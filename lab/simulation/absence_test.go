@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -28,6 +29,17 @@ func useProductionLeases(p *config.Parameters) {
 func stallCopies(servers ...*simulation.Node) {
 	for _, server := range servers {
 		server.Faults.SetBehavior(faulty.StalledCopies)
+	}
+}
+
+// stallPulls is stallCopies, but serves pushes. Without a spread, 3 losses cause a hold however far apart they are.
+func stallPulls(servers ...*simulation.Node) {
+	for _, server := range servers {
+		server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, message wire.Message, send func(wire.Message)) {
+			if request, isReconcile := message.(*wire.Reconcile); !isReconcile || !request.NeedsRecords && !request.NeedsSource {
+				server.Peer.HandleRequest(caller, message, send)
+			}
+		}))
 	}
 }
 
@@ -151,7 +163,7 @@ func TestRollingRestartFailsNoLookupWithoutACopy(t *testing.T) {
 func TestAbsenceNeedsNoCopyAfterLosses(t *testing.T) {
 	n := newNetwork(t, 40, 0, useProductionLeases)
 	stored := n.store(n.oldClient, 50)
-	stallCopies(n.getServers()...)
+	stallPulls(n.getServers()...)
 	// Each loss is one that churn explains, so no range is held.
 	for range 4 {
 		crash(n.selectServers(2)...)
@@ -262,9 +274,9 @@ func TestAbsenceNeedsNoCopyAfterLossesInAnotherRegion(t *testing.T) {
 	n := newNetwork(t, 20, 0, useProductionLeases, func(p *config.Parameters) { p.WriteGrace = 20 * time.Second })
 	founders := n.getServers()
 	stored := n.store(n.oldClient, 50)
-	stallCopies(founders...)
+	stallPulls(founders...)
 	for range 40 {
-		stallCopies(n.AddPeer(config.RoleServer, oldVersion))
+		stallPulls(n.AddPeer(config.RoleServer, oldVersion))
 	}
 	n.Run(2 * n.Config.MembershipLease)
 	for _, founder := range founders[:4] {

@@ -189,6 +189,12 @@ func TestRecordWithTheFormerLifetimeIsFoundAfterTheSplitHeals(t *testing.T) {
 	for end := n.Elapsed() + 45*time.Second; n.Elapsed() < end; n.Run(time.Second) {
 		n.expectOutcome(n.getServers()[0], content, lookup.Found)
 	}
+	if n.getLiveNetwork().RetainedExpiry == 0 {
+		t.Error("RetainedExpiry is 0, expected a retention while servers must accept copies with the former lifetime")
+	}
+	if !n.WaitUntil(n.Config.GetHorizon(), func() bool { return n.getLiveNetwork().RetainedExpiry == 0 }) {
+		t.Error("RetainedExpiry is not 0, expected the end of the retention a horizon after the split")
+	}
 }
 
 // With 12 of 17 servers silent, none is removed until the joins.

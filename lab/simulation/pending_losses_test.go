@@ -2,6 +2,7 @@ package simulation_test
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -84,4 +85,28 @@ func TestRecordThatEachHolderTakesJustBeforeItsCutIsNotMissing(t *testing.T) {
 		n.Run(5 * n.Config.MembershipLease)
 	}
 	n.expectKnownThinRecordMiss(content)
+}
+
+// The servers refuse the first request for each spread, and serve the one that follows the removal.
+func TestCrashesFarApartDuringBulkWritesCauseNoHold(t *testing.T) {
+	n := newNetwork(t, 24, 0)
+	n.Run(2 * n.Config.MembershipLease)
+	refusalCount := 0
+	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if failure, isFailure := message.(*wire.Failure); isFailure && strings.Contains(failure.Error(), "bulk writes") {
+			refusalCount++
+		}
+	}
+	for _, server := range n.getServers()[:3] {
+		for second := range 12 {
+			if n.store(n.oldClient, 700); second == 0 {
+				crash(server)
+			}
+			n.Run(time.Second)
+		}
+	}
+	if refusalCount == 0 {
+		t.Error("no server refused a spread, expected some under bulk writes")
+	}
+	n.expectAbsent(n.newContents(20), n.oldClient)
 }
