@@ -12,6 +12,8 @@ type lossState struct {
 	holders, cutOff uint8
 	// late is the servers for which the leader has begun to request spreads.
 	late uint8
+	// forgotten is the losses that can no longer become suspects.
+	forgotten uint8
 	// confirmed has, for each server, those for which it has confirmed a spread.
 	confirmed [lossServerCount]uint8
 	spreads   [lossServerCount]modelSpread
@@ -23,7 +25,21 @@ type modelSpread struct {
 	hasRecord     bool
 }
 
-func (s lossState) listSuccessors(acceptsOutdated bool) (successors []lossState) {
+// lossMutation removes one mechanism from the model.
+type lossMutation struct{ acceptsOutdated, forgetsPending bool }
+
+// getForgettable returns the losses for which every remaining server has confirmed a spread.
+func (s lossState) getForgettable(mutation lossMutation) uint8 {
+	forgettable := s.late
+	for server, confirmed := range s.confirmed {
+		if s.cutOff>>server&1 == 0 && !mutation.forgetsPending {
+			forgettable &= confirmed
+		}
+	}
+	return forgettable
+}
+
+func (s lossState) listSuccessors(mutation lossMutation) (successors []lossState) {
 	for server := range lossServerCount {
 		bit, spread, next := uint8(1)<<server, s.spreads[server], s
 		if s.cutOff&bit != 0 {
@@ -31,14 +47,14 @@ func (s lossState) listSuccessors(acceptsOutdated bool) (successors []lossState)
 			successors = append(successors, next)
 			continue
 		}
-		next.cutOff, next.spreads[server] = s.cutOff|bit, modelSpread{}
+		next.cutOff, next.spreads[server], next.forgotten = s.cutOff|bit, modelSpread{}, s.getForgettable(mutation)
 		successors, next = append(successors, next), s
 		switch {
 		case spread.late == 0 && s.late != s.confirmed[server]:
 			next.spreads[server] = modelSpread{late: s.late, hasRecord: s.holders&bit != 0}
 			successors = append(successors, next)
 		case bits.OnesCount8(spread.targets) == SpareCount:
-			if next.spreads[server] = (modelSpread{}); spread.late == s.late || acceptsOutdated {
+			if next.spreads[server] = (modelSpread{}); spread.late == s.late || mutation.acceptsOutdated {
 				next.confirmed[server] = spread.late
 			}
 			successors = append(successors, next)
@@ -57,23 +73,26 @@ func (s lossState) listSuccessors(acceptsOutdated bool) (successors []lossState)
 }
 
 // findUnheldLoss returns a reachable state in which all holders are cut off and fewer than 3 are suspects.
-func findUnheldLoss(acceptsOutdated bool) (lossState, bool) {
+func findUnheldLoss(mutation lossMutation) (lossState, bool) {
 	pending, isSeen := []lossState{{holders: 1<<MinHolderCount - 1}}, map[lossState]bool{}
 	for len(pending) > 0 {
 		s := pending[len(pending)-1]
 		pending = pending[:len(pending)-1]
-		suspectCount := 0
+		suspectCount, lost := 0, s.cutOff&^s.forgotten
 		for server, isSelected := range SelectConcurrentLosses(lossServerCount, func(a, b int) bool {
-			return s.cutOff>>a&(s.cutOff>>b)&1 == 1 && (s.confirmed[a]>>b|s.confirmed[b]>>a)&1 == 0
+			return lost>>a&(lost>>b)&1 == 1 && (s.confirmed[a]>>b|s.confirmed[b]>>a)&1 == 0
 		}) {
 			if isSelected && s.holders>>server&1 == 1 {
 				suspectCount++
 			}
 		}
-		if s.holders&^s.cutOff == 0 && suspectCount < MinHolderCount {
-			return s, true
+		if s.holders&^s.cutOff == 0 {
+			if suspectCount < MinHolderCount {
+				return s, true
+			}
+			continue // a suspect is never forgotten
 		}
-		for _, next := range s.listSuccessors(acceptsOutdated) {
+		for _, next := range s.listSuccessors(mutation) {
 			if !isSeen[next] {
 				isSeen[next], pending = true, append(pending, next)
 			}
@@ -83,10 +102,13 @@ func findUnheldLoss(acceptsOutdated bool) (lossState, bool) {
 }
 
 func TestThreeHoldersAreSuspectsAfterEveryOrderOfLossesAndSpreads(t *testing.T) {
-	if state, isFound := findUnheldLoss(false); isFound {
+	if state, isFound := findUnheldLoss(lossMutation{}); isFound {
 		t.Errorf("fewer than 3 holders are suspects in %+v", state)
 	}
-	if _, isFound := findUnheldLoss(true); !isFound {
+	if _, isFound := findUnheldLoss(lossMutation{forgetsPending: true}); !isFound {
+		t.Error("the model has no violation if a loss is forgotten before its spreads are confirmed, expected one")
+	}
+	if _, isFound := findUnheldLoss(lossMutation{acceptsOutdated: true}); !isFound {
 		t.Error("the model has no violation if a spread counts although another member became late during it, expected one")
 	}
 }

@@ -188,7 +188,8 @@ func (c *checker) findOwedRecord(call lookup, readerTime interval) (*record, ava
 		}
 		state := c.classifyLoss(stored, call.Reader, call.span)
 		confirmed := stored.confirmedExpiry > readerTime.end
-		if state == holdersAvailable || state != holdersDestroyed && confirmed || state == holdersSuspected && call.Outcome == history.NotFound {
+		forbidsAbsence := state == holdersSuspected || state == holdersDestroyed && c.isLostOnlyToDowngrades(stored, call.Reader, call.span)
+		if state == holdersAvailable || state != holdersDestroyed && confirmed || forbidsAbsence && call.Outcome == history.NotFound {
 			return stored, holdersAvailable
 		}
 		if state == holdersDestroyed {

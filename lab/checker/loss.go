@@ -72,6 +72,27 @@ func (c *checker) classifyKeyspaceLoss(stored *record, keyspace history.Version,
 	return best
 }
 
+// isLostOnlyToDowngrades reports whether, in each keyspace with destroyed holders, fewer than 3 of
+// them were lost otherwise than by a downgrade. That is no crash, so it excuses no NOT_FOUND.
+func (c *checker) isLostOnlyToDowngrades(stored *record, reader history.Peer, span interval) bool {
+	if stored.holders == nil {
+		return false
+	}
+	for _, keyspace := range keyspaces {
+		if !stored.storedIn.contains(keyspace) || stored.holders[keyspace] == nil || c.classifyKeyspaceLoss(stored, keyspace, reader, span) != holdersDestroyed {
+			continue
+		}
+		crashed := slices.DeleteFunc(slices.Clone(stored.holders[keyspace].known), func(seen sighting) bool {
+			runs := c.peers.getSessionsFrom(seen.peer, seen.at)
+			return len(runs) > 1 && runs[1].version < keyspace && !runs[1].lostDisk
+		})
+		if len(crashed) >= storedThreshold {
+			return false
+		}
+	}
+	return true
+}
+
 // classifyHolder returns the state of one holder's process and disk during span,
 // and when it was lost.
 func (c *checker) classifyHolder(seen sighting, keyspace history.Version, span interval) (availability, history.Time) {

@@ -386,6 +386,15 @@ var splitCases = []ruleCase{
 		b.addDeclaration(at)
 		b.addMiss(30)
 	}},
+	{"holders that were downgraded, not destroyed", RuleStoredMissing, serveBoth, 1, 0, func(b *builder, downgradeCount float64) {
+		b.addAnnounce(10, stored)
+		b.addHolders(15, v2, 0, 1, 2)
+		b.addStops(20, 0, 1, 2)
+		for holder := range history.Peer(downgradeCount) {
+			b.addServerStart(20, holder, v1, history.DiskKept)
+		}
+		b.addMiss(30)
+	}},
 	{"never-confirmed record from before staggered losses", RuleMissingInSplit, serveBoth, 20, 5, func(b *builder, firstStart float64) {
 		b.addRecord(unconfirmed)
 		b.addStaggeredSplit(firstStart, 24)
