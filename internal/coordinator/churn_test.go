@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -28,7 +29,10 @@ var isFullSoak = flag.Bool("full-soak", false, "run TestChurnIsNoSplit at four r
 const (
 	soakServerCount = 60_000
 	maxHeldShare    = 0.0005
-	upgradedVersion = keyspace.BaseVersion + 1
+	// maxSteadyHeldShare bounds a run longer than H at 30% crashes an hour. A false alarm needs
+	// 3 crashes, so the share rises with the third power of the rate.
+	maxSteadyHeldShare = 0.0035
+	upgradedVersion    = keyspace.BaseVersion + 1
 )
 
 // churnModel drives a leader's expiry decisions, its roster and its governor with
@@ -290,8 +294,12 @@ func TestChurnIsNoSplit(t *testing.T) {
 			}
 			mean := shareSum / float64(len(shares))
 			t.Logf("after %v: %.4f%% of keys held on average and %.4f%% at most; at most %d suspects", m.world.Elapsed(), 100*mean, 100*slices.Max(shares), maxSuspectCount)
-			if mean >= maxHeldShare {
-				t.Errorf("%.4f%% of keys were held, expected under %.2f%%", 100*mean, 100*maxHeldShare)
+			maxShare := maxHeldShare
+			if *isFullSoak {
+				maxShare = max(maxShare, maxSteadyHeldShare*math.Pow(crashRate/0.3, 3))
+			}
+			if mean >= maxShare {
+				t.Errorf("%.4f%% of keys were held, expected under %.2f%%", 100*mean, 100*maxShare)
 			}
 			m.assertSplitsAreNoticed()
 		})

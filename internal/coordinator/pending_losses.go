@@ -38,15 +38,12 @@ func (l *leader) repeatSpreads(membership *roster.Membership) {
 			round = newSpreadRound(0, 0)
 			l.spreadRounds[lost] = round
 		}
-		if round.isComplete {
+		if l.scanTime < round.nextCheckTime {
 			continue
 		}
-		round.isComplete = true
+		round.nextCheckTime = l.scanTime + l.network.RenewInterval
 		for _, server := range membership.ListFormerNeighbors(lost) {
-			if !l.isSpreadOwed(server, lost) {
-				continue
-			}
-			if round.isComplete = false; !l.isLate(server) && l.scanTime >= l.getLease(server).nextRepeatTime {
+			if l.isSpreadOwed(server, lost) && !l.isLate(server) && l.scanTime >= l.getLease(server).nextRepeatTime {
 				if losses[server] = append(losses[server], lost); len(losses[server]) == 1 {
 					servers = append(servers, server)
 				}

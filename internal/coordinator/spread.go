@@ -23,8 +23,8 @@ type spreadRound struct {
 	hasEnded bool
 	// isRequested and isConfirmed have the other members of its region.
 	isRequested, isConfirmed map[*roster.Server]bool
-	// isComplete means that the member has been removed, and no spread is owed for it.
-	isComplete bool
+	// nextCheckTime is when repeatSpreads next looks for owed spreads. A merge of regions can add some.
+	nextCheckTime time.Duration
 }
 
 func newSpreadRound(startTime, renewalTime time.Duration) *spreadRound {

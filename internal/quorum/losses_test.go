@@ -25,12 +25,24 @@ type modelSpread struct {
 	hasRecord     bool
 }
 
+func (s lossState) getSuspects() (suspects uint8) {
+	lost := s.cutOff &^ s.forgotten
+	for server, isSelected := range SelectConcurrentLosses(lossServerCount, func(a, b int) bool {
+		return lost>>a&(lost>>b)&1 == 1 && (s.confirmed[a]>>b|s.confirmed[b]>>a)&1 == 0
+	}) {
+		if isSelected {
+			suspects |= 1 << server
+		}
+	}
+	return suspects
+}
+
 // lossMutation removes one mechanism from the model.
 type lossMutation struct{ acceptsOutdated, forgetsPending bool }
 
-// getForgettable returns the losses for which every remaining server has confirmed a spread.
+// getForgettable returns the losses, other than suspects, for which every remaining server has confirmed a spread.
 func (s lossState) getForgettable(mutation lossMutation) uint8 {
-	forgettable := s.late
+	forgettable := s.late &^ s.getSuspects()
 	for server, confirmed := range s.confirmed {
 		if s.cutOff>>server&1 == 0 && !mutation.forgetsPending {
 			forgettable &= confirmed
@@ -78,16 +90,8 @@ func findUnheldLoss(mutation lossMutation) (lossState, bool) {
 	for len(pending) > 0 {
 		s := pending[len(pending)-1]
 		pending = pending[:len(pending)-1]
-		suspectCount, lost := 0, s.cutOff&^s.forgotten
-		for server, isSelected := range SelectConcurrentLosses(lossServerCount, func(a, b int) bool {
-			return lost>>a&(lost>>b)&1 == 1 && (s.confirmed[a]>>b|s.confirmed[b]>>a)&1 == 0
-		}) {
-			if isSelected && s.holders>>server&1 == 1 {
-				suspectCount++
-			}
-		}
 		if s.holders&^s.cutOff == 0 {
-			if suspectCount < MinHolderCount {
+			if bits.OnesCount8(s.getSuspects()&s.holders) < MinHolderCount {
 				return s, true
 			}
 			continue // a suspect is never forgotten

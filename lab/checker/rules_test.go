@@ -386,7 +386,7 @@ var splitCases = []ruleCase{
 		b.addDeclaration(at)
 		b.addMiss(30)
 	}},
-	{"holders that were downgraded, not destroyed", RuleStoredMissing, serveBoth, 1, 0, func(b *builder, downgradeCount float64) {
+	{"holders that were downgraded, not destroyed", RuleStoredMissing, preferNew, 1, 0, func(b *builder, downgradeCount float64) {
 		b.addAnnounce(10, stored)
 		b.addHolders(15, v2, 0, 1, 2)
 		b.addStops(20, 0, 1, 2)
