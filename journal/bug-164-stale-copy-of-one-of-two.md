@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The copy was rightly taken for a rollback, and started a new incarnation. One coordinator of two cannot admit that, and its higher generation made the intact disk stale too.
 
-**Fix.** A stale disk of a group of two stays as it is. The process takes no part in consensus, and logs that it needs the latest copy.
+**Fix.** A stale disk of a group of two stays as it is. The process takes no part in consensus, and logs that it needs the latest copy. The first fix missed a group of two whose third coordinator is listed but not admitted yet, as a model found by reading.
 
-**Tests.** `TestOutdatedCopyOfOneOfTwoCoordinatorsCanBeReplacedByTheIntactDisk` fails without the fix. The tester's `two_coordinators_former_machine.py` passes.
+**Tests.** `TestOutdatedCopyOfOneOfTwoCoordinatorsCanBeReplacedByTheIntactDisk` and `TestOutdatedCopyDuringGrowthFromTwoCoordinatorsCanBeReplacedByTheIntactDisk` fail without the fix. The tester's `two_coordinators_former_machine.py` passes.
 
-**Cost.** None: without that copy, the network could not continue before either.
+**Cost.** In a larger network, a backup from a time with two voters no longer recovers by itself, and must be wiped.

@@ -14,4 +14,4 @@ State: fixed
 
 **Cost.** The coordinators keep the former values for as long as those suspects are held, which for a crashed listing quorum is until `declare-crashed`.
 
-**Limit.** By reasoning, the fix misses servers that are cut off before the revision and removed over two expiry windows after it, as while under a third of the servers renew. `RetainedExpiry` is not raised for the records of the far side, and the retention ends as soon as all suspects have returned. None of this was tested.
+[Bug 206](bug-206-retention-ends-at-the-heal.md) has two cases that this fix missed.
