@@ -16,4 +16,4 @@ Skipping such a record silently would be unsafe, since a source sends only the l
 
 **Cost.** A faulty member can spread a lease of the longest such lifetime.
 
-**Limits.** By reading: if a split outlasts H after the change, and the network file no longer has the old lifetime, holders of such a lease count as no source until it is within the limit.
+[Bug 206](bug-206-retention-ends-at-the-heal.md) had the same effect after the end of a retention.
