@@ -5,7 +5,6 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
-	"math"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -296,7 +295,8 @@ func TestChurnIsNoSplit(t *testing.T) {
 			t.Logf("after %v: %.4f%% of keys held on average and %.4f%% at most; at most %d suspects", m.world.Elapsed(), 100*mean, 100*slices.Max(shares), maxSuspectCount)
 			maxShare := maxHeldShare
 			if *isFullSoak {
-				maxShare = max(maxShare, maxSteadyHeldShare*math.Pow(crashRate/0.3, 3))
+				ratio := crashRate / 0.3
+				maxShare = max(maxShare, maxSteadyHeldShare*ratio*ratio*ratio)
 			}
 			if mean >= maxShare {
 				t.Errorf("%.4f%% of keys were held, expected under %.2f%%", 100*mean, 100*maxShare)
