@@ -11,7 +11,7 @@ State: fixed
 **Fix.** The leader goes by the view that each renewal reports.
 
 - A silent member, and the lost neighbors whose removal it has not reported, are suspects if they are a listing quorum. Until all neighbors have reported a removal, it stays [pending](bug-3-staggered-splits.md).
-- Suspects that were listed together count as a quorum however far apart they were removed.
+- Suspects that were listed together count as a quorum however far apart they were removed, unless the leader has heard the later ones report the first removal.
 - A member that still lacks a view a lease after it was sent needs a dial-back, so a lasting one-way link keeps nobody listed.
 
 An earlier expiry that became a suspect was also cleared at once if it was older than `write_grace`. It is now renewed in that entry. No format changes.
@@ -20,4 +20,4 @@ Refusing all writes after G without coordinators would have been one rule instea
 
 **Tests.** `TestHoldLastsInASplitWhoseListingQuorumHadAOneWayLink` (1, 7 and 8 links, brief and lasting) and `TestListingQuorumThatIsCutOffWithinALeaseIsHeld` fail without the fix. The script and its control pass. `TestLoweredLeaseDoesNotEndTheHoldOfAListingQuorum` passed before too. The quorum model has no listing check.
 
-**Cost.** Separate losses within H can add up to a listing quorum, which is held until `declare-crashed`. In a keyspace of 8 servers, 3 crashes within a lease are one.
+**Cost.** Reports are not replicated. So after a leader change, separate losses within H can add up to a listing quorum, which is held until `declare-crashed`; `TestSeparateLossesAreHeldOnlyForTheHorizon` has one leader. In a keyspace of 8 servers, 3 crashes within a lease are one.

@@ -187,9 +187,9 @@ func (m *churnModel) advanceEpoch() {
 	upgraded.Keyspace = upgradedVersion
 	entry.Changes, m.joins, l.proposed = []roster.Changes{changes, upgraded}, nil, nil
 	clear(l.changes)
-	l.roster.RenewHolds(entry, func(_ *roster.Membership, lost *roster.Server) bool {
+	l.roster.RenewHolds(entry, roster.Reports{IsPending: func(_ *roster.Membership, lost *roster.Server) bool {
 		return l.isLossPending(m.getBase(), m.getBase().FindServer(lost.GetEndpoint().ID))
-	})
+	}})
 	if l.scanTime%l.network.ReadingInterval == 0 {
 		l.govern(entry)
 	}

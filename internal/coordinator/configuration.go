@@ -153,7 +153,7 @@ func (l *leader) advanceRevisions() *roster.Reconfiguration {
 	case latest == nil:
 		return &roster.Reconfiguration{Proposal: config.NewFirstRevision(l.configuration.GetChain().GetFile())}
 	case l.host.Uptime() < l.holdEnd+roster.GetExpiryWindow(&l.network.Parameters): // members without the revision may be about to become suspects
-	case latest.Retained != config.Retention{} && l.roster.GetHorizon() > l.roster.GetRevisionEpoch() && !l.roster.HasSuspectWithoutRevision():
+	case latest.Retained != config.Retention{} && l.roster.GetHorizon() > l.roster.GetRevisionEpoch() && !l.roster.HasSuspectWithoutRevision(l.getReports()):
 		next := latest.NewSuccessor()
 		next.Retained = config.Retention{}
 		return &roster.Reconfiguration{Proposal: next}

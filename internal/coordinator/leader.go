@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -34,6 +35,8 @@ type leader struct {
 	declarationEnd time.Duration
 	// spreadRounds has the latest round of each server whose renewal was late.
 	spreadRounds map[*roster.Server]*spreadRound
+	// removedViewEpochs is roster.Reports.ViewEpochs.
+	removedViewEpochs map[*roster.Server]view.Epoch
 	// overdueCounts has the overdue members of each keyspace at scanTime.
 	overdueCounts [keyspace.MaxVersion + 1]int
 
@@ -88,6 +91,7 @@ func newLeader(c *Coordinator) *leader {
 		observer:     c.newObserver(),
 		enforcement:  enforcement{grantees: map[identity.PeerID]grantee{}, electionEpoch: c.roster.GetEpoch()},
 	}
+	l.removedViewEpochs = map[*roster.Server]view.Epoch{}
 	l.holdExpiries()
 	l.limitGroup()
 	l.updateShards()
@@ -150,7 +154,7 @@ func (l *leader) proposeEpoch() {
 	if l.govern(entry); entry.Reconfiguration == nil {
 		entry.Reconfiguration = l.advanceRevisions()
 	}
-	l.roster.RenewHolds(entry, l.isLossPending)
+	l.roster.RenewHolds(entry, l.getReports())
 	if err := l.node.Propose(codec.Encode(entry)); err != nil {
 		l.logger.Debug("deposed before proposing an epoch", "epoch", entry.Epoch, "error", err)
 	}
@@ -167,9 +171,11 @@ func (l *leader) finishEpoch() {
 		if server := l.findServer(c.key); c.join != nil {
 			l.leases[server] = &lease{renewalTime: l.applyTime, streakStart: l.applyTime}
 		} else {
+			l.removedViewEpochs[server] = l.getLease(server).viewEpoch
 			delete(l.leases, server)
 		}
 	}
+	maps.DeleteFunc(l.removedViewEpochs, func(server *roster.Server, _ view.Epoch) bool { return !server.HasExpiry() })
 	for _, c := range applied {
 		if c.retry != nil {
 			c.retry()

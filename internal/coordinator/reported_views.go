@@ -10,6 +10,10 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
+func (l *leader) getReports() roster.Reports {
+	return roster.Reports{IsPending: l.isLossPending, ViewEpochs: l.removedViewEpochs}
+}
+
 // recordViews notes the view that a member has reported, and the one that its grant has.
 func (l *leader) recordViews(granted *lease, reportedEpoch, grantedEpoch view.Epoch) {
 	if granted.viewEpoch = reportedEpoch; reportedEpoch >= granted.sentViewEpoch {

@@ -11,6 +11,14 @@ import (
 // maxEarlyRenewalCount divides the renewals of a large split among entries of about 128 KiB per keyspace.
 const maxEarlyRenewalCount = 1024
 
+// Reports is what a leader has heard from the servers. It is not replicated, and a missing report only prolongs a hold.
+type Reports struct {
+	// IsPending reports whether a removed server that is no suspect may still have to become one.
+	IsPending func(*Membership, *Server) bool
+	// ViewEpochs has the last view that each removed server had reported.
+	ViewEpochs map[*Server]view.Epoch
+}
+
 // RenewHolds adds to entry the decisions that keep each suspect until its records have expired: H after
 // its removal, or after its side of the split could last take writes. entry must have all its other Changes and its Reconfiguration.
 //
@@ -18,15 +26,15 @@ const maxEarlyRenewalCount = 1024
 // expires and suspects it again in the same epoch. That changes no view, and coordinators
 // of all releases apply it alike. It comes first, so a real join or a declaration overrides it.
 //
-// Another expiry is renewed likewise at the end of its expiry window, if isPending returns true.
-func (r *Roster) RenewHolds(entry *Entry, isPending func(*Membership, *Server) bool) {
+// Another expiry is renewed likewise at the end of its expiry window, if it is pending.
+func (r *Roster) RenewHolds(entry *Entry, reports Reports) {
 	parameters := r.parameters
 	if step := entry.Reconfiguration; step != nil && step.Proposal == nil { // Apply ages the suspects by the certified revision
 		parameters = r.getRevisedParameters(r.configuration.proposal)
 	}
 	for _, m := range r.memberships {
 		listing, removal := Changes{Keyspace: m.version}, Changes{Keyspace: m.version}
-		for _, server := range slices.Concat(r.listDueSuspects(parameters, m, entry.Epoch), m.listDueExpiries(parameters, entry, isPending)) {
+		for _, server := range slices.Concat(r.listDueSuspects(parameters, m, entry.Epoch, reports), m.listDueExpiries(parameters, entry, reports.IsPending)) {
 			listing.Joins = append(listing.Joins, Join{Endpoint: server.endpoint, Incarnation: server.getStatusAt(server.GetRemovalEpoch() - 1).incarnation})
 			removal.Expiries = append(removal.Expiries, server.endpoint.ID)
 			if server.IsSuspect() {
@@ -64,7 +72,7 @@ func (m *Membership) listDueExpiries(parameters *config.Parameters, entry *Entry
 
 // listDueSuspects returns the suspects to renew in epoch. A renewal is due after half of
 // WriteGrace, and the last one WriteGrace before the end of the hold.
-func (r *Roster) listDueSuspects(parameters *config.Parameters, m *Membership, epoch view.Epoch) []*Server {
+func (r *Roster) listDueSuspects(parameters *config.Parameters, m *Membership, epoch view.Epoch, reports Reports) []*Server {
 	grace := parameters.WriteGrace
 	lastRenewalAge := parameters.GetHorizon() - grace
 	var early, lapsing []*Server
@@ -73,7 +81,7 @@ func (r *Roster) listDueSuspects(parameters *config.Parameters, m *Membership, e
 		case !server.IsSuspect():
 		case r.GetMembership(keyspace.BaseVersion).FindServer(server.endpoint.ID).IsMember(): // downgraded, and not cut off
 		case server.expiryEpoch.Since(removalEpoch) >= lastRenewalAge:
-			if age >= grace && r.hadListingQuorum(m, server, epoch.Subtract(parameters.GetHorizon())) {
+			if age >= grace && r.hadListingQuorum(m, server, epoch.Subtract(parameters.GetHorizon()), reports) {
 				lapsing = append(lapsing, server)
 			}
 		case age >= grace:
@@ -112,7 +120,7 @@ func (s *Server) listSuspicions(epoch view.Epoch) (suspicions []suspicion) {
 
 // hadListingQuorum reports whether server and enough members of one view to pass a listing check among themselves were
 // suspects after epoch. Those take writes for as long as they are cut off, however far apart their removals were.
-func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoch) bool {
+func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoch, reports Reports) bool {
 	// The parent prefix allows for joins that have split the region since.
 	neighbors := slices.Collect(m.byPosition.scan(keyspace.NewPrefix(server.position, max(m.FindRegion(server.position).prefix.Len()-1, 0))))
 	var suspicions []suspicion
@@ -128,7 +136,8 @@ func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoc
 		isInSide := map[*Server]bool{}
 		for _, other := range suspicions {
 			isPruned := !other.server.changes[0].status.isMember
-			if other.removalEpoch >= first.removalEpoch && (isPruned || other.server.WasListedBy(first.removalEpoch-1)) {
+			hasReportedRemoval := other.removalEpoch == other.server.GetRemovalEpoch() && reports.ViewEpochs[other.server] >= first.removalEpoch
+			if other.removalEpoch >= first.removalEpoch && !hasReportedRemoval && (isPruned || other.server.WasListedBy(first.removalEpoch-1)) {
 				isInSide[other.server] = true
 			}
 		}
@@ -148,14 +157,14 @@ func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoc
 
 // HasSuspectWithoutRevision reports whether a suspect, or one that has returned within the horizon, may have been
 // cut off before the latest revision. It can accept records under the earlier parameters, and those need their retention.
-func (r *Roster) HasSuspectWithoutRevision() bool {
+func (r *Roster) HasSuspectWithoutRevision(reports Reports) bool {
 	// One window is for the expiry. After pruning, the removal epoch is that of the suspicion, up to another window later.
 	maxDelay, revisionEpoch, horizon := 2*GetExpiryWindow(r.parameters), r.GetRevisionEpoch(), r.GetHorizon()
 	for _, m := range r.memberships {
 		for region := range m.GetRegions() {
 			for _, server := range region.servers {
 				suspicions := server.listSuspicions(horizon)
-				if len(suspicions) > 0 && (suspicions[0].removalEpoch.Since(revisionEpoch) <= maxDelay || r.hadListingQuorum(m, server, horizon)) {
+				if len(suspicions) > 0 && (suspicions[0].removalEpoch.Since(revisionEpoch) <= maxDelay || r.hadListingQuorum(m, server, horizon, reports)) {
 					return true
 				}
 			}

@@ -211,3 +211,14 @@ func TestRetentionLastsForServersThatAreRemovedLongAfterTheRevision(t *testing.T
 		t.Error("RetainedExpiry is 0, expected a retention while servers without the revision take writes")
 	}
 }
+
+// Each group has reported the removal of the previous one, so they can pass no listing check together.
+func TestSeparateLossesAreHeldOnlyForTheHorizon(t *testing.T) {
+	n, servers := newLongSplitNetwork(t, 1)
+	for group := range slices.Chunk(servers[:9], 3) {
+		crash(group...)
+		n.Run(2 * n.Config.MembershipLease)
+	}
+	n.Run(n.Config.GetHorizon() + 2*n.Config.MembershipLease)
+	n.expectAbsent(n.newContents(5), n.newClient)
+}
