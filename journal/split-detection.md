@@ -45,16 +45,17 @@ One false alarm holds up to 0.046% of the keys, so two or three at once pass 0.0
 
 ## Holds until expiry
 
-Since [bug 2](bug-2-hold-ends-at-write-grace.md) and [bug 3](bug-3-staggered-splits.md), a false alarm lasts H, and requested spreads replace the coincidence count, so the figures above are outdated. This is the same soak at 30% crashes an hour, with spreads that are confirmed in 500 ms, stopped after 42 simulated hours. It has one sample of 100,000 keys for each row.
+Since [bug 2](bug-2-hold-ends-at-write-grace.md) and [bug 3](bug-3-staggered-splits.md), a false alarm lasts H, and requested spreads replace the coincidence count, so the figures above are outdated. This is the same soak at 30% crashes an hour, with spreads that are confirmed in 500 ms and with pending losses. It has one sample of 100,000 keys for each row.
 
 | Hours | Keys held | Suspects |
 |---|---|---|
-| 12 | 0.035% | 30 |
-| 24 | 0.049% | 51 |
-| 36 | 0.086% | 83 |
-| 42 | 0.102% | 94 |
+| 24 | 0.049% | 52 |
+| 48 | 0.152% | 109 |
+| 72 | 0.426% | 151 |
+| 96 | 0.278% | 121 |
+| 120 | 0.391% | 117 |
 
-The share grows until H, and exceeds the soak's bound of 0.05%, which was left as it is: `-full-soak` is expected to fail it. Another run had 124 suspects after 96 hours. Other rates were not measured over H. With 1,000 servers the soak reached new-only after 123.7 hours, the dwell time and two horizons, so its timeout rose from 96 to 144 hours.
+It reached new-only after 124.7 hours. The mean was 0.207%, and the highest sample 0.479%. From 54 hours on, the 12 logged samples have a mean of 0.34%, which is 49 times the 0.0071% of holds that lasted 1 h, to within the noise. The former bound of 0.05% would need holds that end before their records, so it was [replaced](test-changes.md#pending-losses). Other rates were not measured over H, and their bounds are computed. With 1,000 servers the soak reached new-only after 123.7 hours, the dwell time and two horizons, so its timeout rose from 96 to 144 hours.
 
 ## A coordinator that cannot write
 
