@@ -55,7 +55,7 @@ Since [bug 2](bug-2-hold-ends-at-write-grace.md) and [bug 3](bug-3-staggered-spl
 | 96 | 0.278% | 121 |
 | 120 | 0.391% | 117 |
 
-It reached new-only after 124.7 hours. The mean was 0.207%, and the highest sample 0.479%. From 54 hours on, the 12 logged samples have a mean of 0.34%, which is 49 times the 0.0071% of holds that lasted 1 h, to within the noise. The former bound of 0.05% would need holds that end before their records, so it was [replaced](test-changes.md#pending-losses). Other rates were not measured over H, and their bounds are computed. With 1,000 servers the soak reached new-only after 123.7 hours, the dwell time and two horizons, so its timeout rose from 96 to 144 hours.
+It reached new-only after 124.7 hours. The mean was 0.207%, and the highest sample 0.479%. From 54 hours on, the 12 logged samples have a mean of 0.34%, against 0.0071% for holds that lasted 1 h. The former bound of 0.05% would need holds that end before their records, so it was [replaced](test-changes.md#pending-losses). Other rates were not measured over H, and their bounds are computed. With 1,000 servers the soak reached new-only after 123.7 hours, the dwell time and two horizons, so its timeout rose from 96 to 144 hours.
 
 ## A coordinator that cannot write
 
