@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** A suspect counts for H after its return. A listing quorum counts whenever it was removed. No retention ends while expiries are postponed, or within an expiry window after that.
 
-**Tests.** `TestRecordWithTheFormerLifetimeIsFoundAfterTheSplitHeals` and `TestRetentionLastsForServersThatAreRemovedLongAfterTheRevision` fail without the fix.
+**Tests.** `TestRecordWithTheFormerLifetimeIsFoundAfterTheSplitHeals` and `TestRetentionLastsForServersThatAreRemovedLongAfterTheRevision` fail without the fix. The script passes.
 
 **Cost.** Former values stay in force for up to H longer after a split.

@@ -6,7 +6,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 |---|---|---|
 | [1](bug-1-v1-writes-beyond-a-split.md) | a provider beyond a split wrote multihashes in new-only | fixed |
 | [2](bug-2-hold-ends-at-write-grace.md) | the hold of a split ends before its records expire | fixed |
-| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | partly fixed; the rest shown impossible or not reached |
+| [3](bug-3-staggered-splits.md) | small or staggered splits count as churn | partly fixed; the rest shown impossible |
 | [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | partly fixed; the rest shown impossible |
 | [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |
 | [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed; the rest shown impossible |
@@ -31,7 +31,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [25](bug-25-stricter-models.md) | the models were stricter than the product | fixed |
 | [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed; the rest tried and failed |
 | [27](bug-27-miss-after-stored.md) | lookups on separate machines missed just after STORED | tried and failed |
-| [28](bug-28-checker-excuses.md) | the checker excuses misses that the brief forbids | partly fixed |
+| [28](bug-28-checker-excuses.md) | the checker excuses misses that the brief forbids | fixed |
 | [29](bug-29-eased-scenarios.md) | scenarios were eased after they failed | partly fixed; the rest tried and failed |
 | [30](bug-30-checker-blind-spots.md) | the checker cannot see some wrong answers | fixed |
 | [31](bug-31-scattered-leases.md) | one Kubo reprovide made every store impossible to copy | fixed |
@@ -186,7 +186,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [180](bug-180-writes-after-a-leave.md) | servers that had left took writes after a restart beyond a split | fixed |
 | [181](bug-181-refreshed-file-drops-policy.md) | a newer network file made a peer discard its saved policy | fixed |
 | [182](bug-182-leases-behind-stores.md) | a fragmented catalog's renewals waited behind new records | fixed |
-| [183](bug-183-one-way-link-ends-hold.md) | a one-way link ends the hold of servers that still take writes | not reached |
+| [183](bug-183-one-way-link-ends-hold.md) | a one-way link ends the hold of servers that still take writes | fixed |
 | [184](bug-184-lowered-lifetime-in-a-split.md) | a lifetime that was lowered during a split shortened its hold | fixed |
 | [185](bug-185-offline-report.md) | a report from an offline host left only loopback in its records | fixed |
 | [186](bug-186-error-of-a-long-list.md) | `provide` hid the error of its peer during a long list | fixed |
@@ -208,4 +208,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [202](bug-202-fill-slower-than-the-leases.md) | records lapse if a fill is slower than their leases | partly fixed; the rest not reached |
 | [203](bug-203-restart-ends-the-pacing-of-a-fill.md) | a restart after one failed page sent a whole fill at once | fixed |
 | [204](bug-204-restart-forgets-the-former-lifetime.md) | a restart around a raise of the lifetime renewed the whole catalog at once | fixed |
+| [205](bug-205-leavers-pass-a-listing-check.md) | servers that had left let others pass a listing check | fixed |
+| [206](bug-206-retention-ends-at-the-heal.md) | a retention ended before the records from beyond a split had expired | fixed |
 | [207](bug-207-status-names-a-dropped-keyspace.md) | the status required v2 while providers confirmed in v1 alone | fixed |

@@ -507,3 +507,16 @@ A model that wrote none of these changes read them, and made the corrections in 
 | `TestServersThatAreCutOffOneByOneTakeNoWrite`, `TestUnlistedServersTakeNoWrite` | Stricter: the same faults, with exact counts instead of expected failures. |
 | The mutation "the present replicas of a gap" | Yes: the same rule is removed, and a second mutation covers its successor. |
 | The case `declared crash` | Yes: the original faults and bound, after one command. |
+
+## Pending losses
+
+For [bug 3](bug-3-staggered-splits.md) and [bug 28](bug-28-checker-excuses.md).
+
+| Test | Before | Now |
+|---|---|---|
+| `TestAbsenceNeedsNoCopyAfterLosses`, `TestAbsenceNeedsNoCopyAfterLossesInAnotherRegion` | `NOT_FOUND` after 8 and 4 losses with every comparison stalled, which can hide a record on 3 of them | Pulls are stalled and pushes are served, with the same losses and bounds. `TestHoldersThatAreLostFarApartWithoutASpreadAreHeld` demands a hold where pushes fail too. |
+| `TestChurnIsNoSplit` with `-full-soak` | a mean of under 0.05% of keys held, for holds of 1 h | For holds of 49 h, 0.35% at 30% crashes an hour, times the third power of the rate's ratio to that, and at least 0.05%. The run in CI keeps 0.05%. The model's servers now report views. |
+| The checker's boundary of staggered losses | a violation within a lease | a violation whenever the record was stored before the first loss |
+| Its boundary of the horizon | no violation beyond H | a violation until the record's expiry |
+| `TestExcusedMissesAreCountedApart` | a record from before the losses | one from between them, since the former is now a violation |
+| `TestThreeHoldersAreSuspectsAfterEveryOrderOfLossesAndSpreads` | | Its model also forgets losses, and has a second mutation. |
