@@ -520,3 +520,9 @@ For [bug 3](bug-3-staggered-splits.md) and [bug 28](bug-28-checker-excuses.md).
 | Its boundary of the horizon | no violation beyond H | a violation until the record's expiry |
 | `TestExcusedMissesAreCountedApart` | a record from before the losses | one from between them, since the former is now a violation |
 | `TestThreeHoldersAreSuspectsAfterEveryOrderOfLossesAndSpreads` | | Its model also forgets losses, and has a second mutation. |
+
+## The time for new-only in faults.json
+
+The scenario lowered adoption 50 s after it had reached 98%, with a partition and crashes in between, and expected new-only before that. `e1c6e05` met this with 27 s to spare, by reporting new-only while cut-off providers could still send multihashes. Since the fix of bug 1 the step waits up to 1.05 (L + G + W + 2 L), here 24 s. On an idle machine it then came 26 and 29 s later in two runs, and too late in the third.
+
+The decline of adoption and the three later faults are now 25 s later, so the bound is 75 s instead of 50 s. The run lasts 245 s instead of 220 s, and the two continuing record groups grow in proportion. Faults, rates, targets and the seed are unchanged.
