@@ -64,8 +64,10 @@ func TestPinsThatAShellJoinedOnOneLineWithdrawNothing(t *testing.T) {
 	api := startMockAPI(t, func(*http.Request) any {
 		return httpapi.ProvideProgress{IsFinal: true, Accepted: 1, Stored: 1, Withdrawn: 1}
 	})
-	list := writeFile(t, cidV0+" recursive #1 "+otherCID+" indirect\n")
-	expectRun(t, cli.ExitUsage, "more than one pin", "provide", api, "--replace", "--from-file", list)
+	for _, pinName := range []string{"", "#1 "} {
+		list := writeFile(t, cidV0+" recursive "+pinName+otherCID+" indirect\n")
+		expectRun(t, cli.ExitUsage, "more than one pin", "provide", api, "--replace", "--from-file", list)
+	}
 }
 
 func TestLargestTimeoutDoesNotExpireAtOnce(t *testing.T) {

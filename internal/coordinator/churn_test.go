@@ -245,11 +245,7 @@ func (m *churnModel) listReplicas(key keyspace.Position) (replicas []*roster.Ser
 }
 
 func (m *churnModel) assertSplitsAreNoticed() {
-	replicaCounts := []int{keyspace.ReplicaCount, quorum.MinHolderCount + 1}
-	if m.crashRate <= m.leader.network.ChurnRate {
-		replicaCounts = append(replicaCounts, quorum.MinHolderCount)
-	}
-	for _, count := range replicaCounts {
+	for _, count := range []int{keyspace.ReplicaCount, quorum.MinHolderCount + 1, quorum.MinHolderCount} {
 		key := m.drawPosition()
 		replicas := m.listReplicas(key)
 		if m.cutOff(replicas[:min(count, len(replicas))]); !m.getHeldKeys(key).Contains(key) {

@@ -222,3 +222,15 @@ func TestAddressThatIsMissingForALifetimeIsRemoved(t *testing.T) {
 		t.Errorf("the record has addresses %v, expected only %s", published, otherAddress)
 	}
 }
+
+func TestSetProviderAddressesRemovesAnAddressAtOnce(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartForTest(t)
+	provider := startNode(t, newConfig(t, network.Config, config.RoleClient))
+	for _, addresses := range [][]string{{reportedAddress, otherAddress}, {otherAddress}} {
+		storetest.RequireNoError(t, provider.SetProviderAddresses(t.Context(), parseAddresses(addresses...)))
+	}
+	if published := getPublishedAddresses(t, network, provider); !slices.Equal(published, []string{otherAddress}) {
+		t.Errorf("the record has addresses %v, expected only %s", published, otherAddress)
+	}
+}

@@ -160,19 +160,29 @@ func TestRollingRestartFailsNoLookupWithoutACopy(t *testing.T) {
 	load.finish(28)
 }
 
+// forEachStall runs test with stalled pulls, where separate losses must cause no hold, and with
+// all comparisons stalled, where a declaration must suffice to end the holds.
+func forEachStall(t *testing.T, test func(t *testing.T, stall func(...*simulation.Node), endHolds func(*network))) {
+	t.Parallel()
+	t.Run("pulls", func(t *testing.T) { test(t, stallPulls, func(*network) {}) })
+	t.Run("all comparisons", func(t *testing.T) { test(t, stallCopies, (*network).declareCrashed) })
+}
+
 func TestAbsenceNeedsNoCopyAfterLosses(t *testing.T) {
-	n := newNetwork(t, 40, 0, useProductionLeases)
-	stored := n.store(n.oldClient, 50)
-	stallPulls(n.getServers()...)
-	// Each loss is one that churn explains, so no range is held.
-	for range 4 {
-		crash(n.selectServers(2)...)
-		n.Run(15 * time.Second)
-		load := n.startLookups(stored)
-		n.Run(10 * time.Second)
-		load.finish(24)
-		n.Run(time.Minute)
-	}
+	forEachStall(t, func(t *testing.T, stall func(...*simulation.Node), endHolds func(*network)) {
+		n := newNetwork(t, 40, 0, useProductionLeases)
+		stored := n.store(n.oldClient, 50)
+		stall(n.getServers()...)
+		for range 4 {
+			crash(n.selectServers(2)...)
+			n.Run(15 * time.Second)
+			endHolds(n)
+			load := n.startLookups(stored)
+			n.Run(10 * time.Second)
+			load.finish(24)
+			n.Run(time.Minute)
+		}
+	})
 }
 
 // addClosestServers adds servers until they are the count closest to content.
@@ -271,24 +281,27 @@ func TestSurveyAgreesWithLookupsAboutGapsAndHolds(t *testing.T) {
 // Joins split the region, so the first joiners' gaps have sources in the other half.
 // The reader's view cannot show that those are removed.
 func TestAbsenceNeedsNoCopyAfterLossesInAnotherRegion(t *testing.T) {
-	n := newNetwork(t, 20, 0, useProductionLeases, func(p *config.Parameters) { p.WriteGrace = 20 * time.Second })
-	founders := n.getServers()
-	stored := n.store(n.oldClient, 50)
-	stallPulls(founders...)
-	for range 40 {
-		stallPulls(n.AddPeer(config.RoleServer, oldVersion))
-	}
-	n.Run(2 * n.Config.MembershipLease)
-	for _, founder := range founders[:4] {
-		founder.Crash()
-		n.Run(time.Minute)
-	}
-	if prefix := founders[4].Peer.GetHolder(oldVersion).Member.GetView().Prefix; prefix.Len() == 0 {
-		t.Fatalf("the region is %v, expected one that has split", prefix)
-	}
-	load := n.startLookups(stored)
-	n.Run(10 * time.Second)
-	load.finish(35)
+	forEachStall(t, func(t *testing.T, stall func(...*simulation.Node), endHolds func(*network)) {
+		n := newNetwork(t, 20, 0, useProductionLeases, func(p *config.Parameters) { p.WriteGrace = 20 * time.Second })
+		founders := n.getServers()
+		stored := n.store(n.oldClient, 50)
+		stall(founders...)
+		for range 40 {
+			stall(n.AddPeer(config.RoleServer, oldVersion))
+		}
+		n.Run(2 * n.Config.MembershipLease)
+		for _, founder := range founders[:4] {
+			founder.Crash()
+			n.Run(time.Minute)
+		}
+		if prefix := founders[4].Peer.GetHolder(oldVersion).Member.GetView().Prefix; prefix.Len() == 0 {
+			t.Fatalf("the region is %v, expected one that has split", prefix)
+		}
+		endHolds(n)
+		load := n.startLookups(stored)
+		n.Run(10 * time.Second)
+		load.finish(35)
+	})
 }
 
 // A gap with two removed sources needs a reply from every other one, so its copy is early.

@@ -177,14 +177,17 @@ func TestDowngradesThatFailInACoordinatorOutageCostNoConfirmation(t *testing.T) 
 	n.moveToNewOnly()
 	crash(n.Coordinators...)
 	n.Run(n.Config.MembershipLease)
+	failureCount := 0
 	for _, server := range n.getServers() {
 		server.Peer.PrepareDowngrade(20*time.Second, func(err error) {
-			if err == nil {
-				t.Error("a downgrade succeeded without a coordinator")
+			if err != nil {
+				failureCount++
 			}
 		})
 	}
-	n.Run(30 * time.Second)
+	if n.Run(30 * time.Second); failureCount != 16 {
+		t.Fatalf("%d downgrades failed without a coordinator, expected 16", failureCount)
+	}
 	n.store(n.newClient, 1)
 }
 
@@ -212,6 +215,20 @@ func TestDowngradeLeavesTheWriteQuorumThatSuspectsNeed(t *testing.T) {
 		n.declareCrashed()
 		storetest.RequireNoError(t, n.prepareDowngrade(servers[6], time.Minute))
 	})
+}
+
+func TestDowngradeThatLeavesExactlyTheWriteQuorumIsAccepted(t *testing.T) {
+	n := newNetwork(t, 22, 22, useLowGates)
+	n.moveToNewOnly()
+	servers := n.getServers()
+	crash(servers[:6]...)
+	n.Run(4 * n.Config.MembershipLease)
+	storetest.RequireNoError(t, n.prepareDowngrade(servers[6], time.Minute))
+	if err := n.prepareDowngrade(servers[7], time.Minute); err == nil {
+		t.Fatal("the downgrade of one of 15 members succeeded, expected a refusal")
+	}
+	n.Run(2 * n.Config.MembershipLease)
+	n.store(n.newClient, 1)
 }
 
 // With 12 members and 6 suspects, v1 needs 13 acknowledgements.
