@@ -53,7 +53,7 @@ Later runs also polled every status, and logged each session. The faults depend 
 
 The unchanged script then ran once each on `88f8626`, and **failed** both times. With 100 servers, all were ready, and 22 lookups were `UNAVAILABLE`, the two examined in a hold. With 44, one server was copying at the check, and no final lookup failed.
 
-No run missed an unexpired record. In four runs with 100 servers, the checker noted [bug 5](bugs.md): in the one examined, a v1 provider got `STORED` during a step back while `installed_policy` still required v2. That was not traced. With long splits, 4 lookups met a lapsed record, which the checker attributes to [bug 8](bug-8-lapse-under-overload.md); they were not traced.
+No run missed an unexpired record. In four runs with 100 servers, the checker noted a confirmation without a required keyspace. In the one examined, a v1 provider got `STORED` during a step back while `installed_policy` still required v2, which is [bug 207](bug-207-status-names-a-dropped-keyspace.md). With long splits, 4 lookups met a lapsed record, which the checker attributes to [bug 8](bug-8-lapse-under-overload.md); they were not traced.
 
 **What is left.** `load.py` still fails in some runs. Two waits remain once the cores are idle, and both come from safety rules that `e1c6e05` lacks:
 
