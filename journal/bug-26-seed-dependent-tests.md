@@ -45,11 +45,12 @@ All of `lab/simulation` was then run with seeds 2 and 3, which failed five more 
 
 ## What is left
 
-All of it concerns bytes and rates. Other seeds would probably fail more tests.
+None of it is a wrong answer. Other seeds would probably fail more tests.
 
 - **Simultaneous sessions.** The returning server's repair and a stand-in's handoff can find at the same time that a replica lacks a record, and both send it: up to 84 records, where 80 allows no duplicate. A later handoff only moves the overlap. With 1 s more, 1 of 24 seeds failed, and with 3 s more, 2 of 48. A random 1.5 to 4.5 s passed 32, but rules out no overlap either. None was kept. `TestSimultaneousSessionsSendARecordOnce` has a failing seed.
 - **The slow link's start.** With 2 of 16 seeds, and earlier 7 of 32, 5.0% to 5.3% of the messages wait over 150 ms, against a limit of 5%. `TestInitialWindowDelaysFewMessagesOfAVerySlowLink` reports that as an expected failure. An initial window of 224 KiB instead of 256 passed all its 16 seeds, but 2 of the 8 with jitter then missed their rate, so it was not kept. With the corrected estimate of jitter, it fails 13 of 16 seeds.
 - **A rolling restart** [misses its target](../docs/performance.md#data-movement). [Its bytes](restart-bytes.md) has the attempts. `TestBytesMoved` takes minutes, so it needs its flag.
 - **Limits near a random result.** The bare majority and the failing lookup keep their original limits for seed 1, so a shift of the draws can still fail them. No test can both reject every run that these limits reject and pass with every seed.
 - In 4 of 200 seeds, `TestBrokenLinksCostNoAnswerAndNoLease` cuts a joiner off from all three coordinators. That [needs a bootstrap server](../docs/transport.md#relays), which its set-up lacks.
+- **Two scenarios** miss targets that they met earlier: [`faults.json`](test-changes.md#the-time-for-new-only-in-faultsjson) and [`slow-copies.json`](bug-3-staggered-splits.md). No fix was tried for either.
 - `flash-crowd.json`, which needs 8 idle cores, and `test/e2e` on 2 cores were not examined.

@@ -463,7 +463,7 @@ The tests of bugs 165 to 167 and 172 keep their limits and seed 1, and have gain
 
 `TestFailingConversionStallsNoRenewalOfConvertedIDs` needs a stored id with no saved conversion. After the first fix of bug 178, it stored that id after one that bridges do not convert, which [another model has judged](#verdicts-on-the-remaining-changes). Such an id is now renewed, so the provider restarts with a backup from before the conversion. The assertions are unchanged.
 
-`TestPolicyThatAnotherNetworkSavedIsIgnored` had two simulated networks with one network id. Since the fix of bug 181 the second has its own, as real networks do. No other model has judged these two changes.
+`TestPolicyThatAnotherNetworkSavedIsIgnored` had two simulated networks with one network id. Since the fix of bug 181 the second has its own, as real networks do. [Another model has judged both](#verdicts-on-the-changes-since-213646b).
 
 `TestFullKeyIsRenewedOnTheSurvivorsOfAnOutage` had 4 of 10 servers renew beyond G, which the fix of bug 2 forbids. It now has a G of five lifetimes, with the same faults and assertions, and still fails without the fix of bug 154. [Another model has judged it](#verdicts-on-the-remaining-changes).
 
@@ -525,4 +525,30 @@ For [bug 3](bug-3-staggered-splits.md) and [bug 28](bug-28-checker-excuses.md).
 
 The scenario lowered adoption 50 s after it had reached 98%, with a partition and crashes in between, and expected new-only before that. `e1c6e05` met this with 27 s to spare, by reporting new-only while cut-off providers could still send multihashes. Since the fix of bug 1 the step waits up to 1.05 (L + G + W + 2 L), here 24 s. On an idle machine it then came 26 and 29 s later in two runs, and too late in the third.
 
-The decline of adoption and the three later faults are now 25 s later, so the bound is 75 s instead of 50 s. The run lasts 245 s instead of 220 s, and the two continuing record groups grow in proportion. Faults, rates, targets and the seed are unchanged.
+`197a095` moved the decline of adoption and the three later faults by 25 s. A model that did not write that change found it **not justified**, and restored the file:
+
+- The original demands nothing unsafe. The former 23 s and the wait of 24 s fit into its 50 s, and two of the three runs reached new-only in time.
+- It eased more than that bound. The stale disks came 81 s after the wiped ones instead of 56 s, beyond the record lifetime of 60 s, so no lease met both faults.
+
+One simulated run of the original, with the code of `197a095`, had all four phases, with new-only after 47.2 s of the 50, and no violation in 32,909 lookups. But it **failed**: 12 of 10,685 absent lookups outside faults were `UNAVAILABLE`, where the target allows 10. Both misses are listed under [bug 26](bug-26-seed-dependent-tests.md).
+
+## Verdicts on the changes since 213646b
+
+A model that wrote none of the changes up to `197a095` read them, and made the corrections in the last column. It ran the tests that it corrected, but not the full soak.
+
+| Change | As strict? |
+|---|---|
+| `faults.json` | **No**, and [restored](#the-time-for-new-only-in-faultsjson). |
+| `TestAbsenceNeedsNoCopyAfterLosses`, and `...InAnotherRegion` | **No**, but the originals demanded unsafe behavior. If an owed spread keeps no loss pending, both pass, and `TestHoldersThatAreLostFarApartWithoutASpreadAreHeld` gets `NOT_FOUND` for a record on 3 holders. Each now also runs its original faults, and must meet its original bounds after `declare-crashed`. |
+| The bound of `-full-soak` | **No**, but needed. The former mean of 0.0071% for holds of 1 h is 0.35% for holds of 49 h, and shorter holds are bug 2. The bound is 1.7 times the measured mean, where the former was 7 times. Those for 15%, 45% and 60% have never been run. The last two rest on noticing 3 lost replicas at any rate, which the test demanded only up to `churn_rate`. It now demands that at every rate. |
+| The checker, and its boundaries of staggered losses, the horizon and downgrades | Stricter. Each changed condition only adds violations. Both formerly excused cases are violations, and each boundary still has a case on either side. |
+| `TestMissAfterAStaggeredSplitIsAViolation`, `TestExcusedMissesAreCountedApart` | Stricter, and yes. The history that the second excused is a violation in the first. |
+| `TestThreeHoldersAreSuspectsAfterEveryOrderOfLossesAndSpreads` | Stricter. It stops once all holders are lost, but no later step can clear a suspect. |
+| `TestHoldLastsInASplitWhoseListingQuorumHadAOneWayLink`, `TestOldProviderRenewsItsLatestIDWithoutBridges` | Stricter: the original cases and more, with no expected failure. |
+| `TestDowngradeLeavesTheWriteQuorumThatSuspectsNeed` | **No.** It gained overdue servers, but lost the downgrade from 16 members to 15. `TestDowngradeThatLeavesExactlyTheWriteQuorumIsAccepted` restores it. |
+| `TestOldWritesDoNotResumeWhileSuspectsPreventTheirConfirmation` | Stricter: the original case, and overdue servers. |
+| `TestDowngradesThatFailInACoordinatorOutageCostNoConfirmation` | **No.** It has 16 downgrades instead of 6, and a G that outlasts them, but passed if they never ended. It now counts 16 failures. |
+| `TestPinsThatAShellJoinedOnOneLineWithdrawNothing` | **No.** A line with `#` replaced the reported one. It now has both. |
+| `TestReportOfAnOfflineHostKeepsItsRoutableAddresses` | The case of one removed address demanded bug 185 of a provide call, but still holds for the Go API. `TestSetProviderAddressesRemovesAnAddressAtOnce` restores it there. |
+| `TestFailingConversionStallsNoRenewalOfConvertedIDs`, `TestPolicyThatAnotherNetworkSavedIsIgnored` | Yes. Only the set-ups differ. The first still requires that the id lapses, and the second has two network ids, as the manual requires. |
+| The seed of `FuzzSavedState`, and the HTTP API's mock | Yes: one more field, and a renamed method. |
