@@ -530,7 +530,7 @@ The scenario lowered adoption 50 s after it had reached 98%, with a partition an
 - The original demands nothing unsafe. The former 23 s and the wait of 24 s fit into its 50 s, and two of the three runs reached new-only in time.
 - It eased more than that bound. The stale disks came 81 s after the wiped ones instead of 56 s, beyond the record lifetime of 60 s, so no lease met both faults.
 
-One simulated run of the original, with the code of `197a095`, had all four phases, with new-only after 47.2 s of the 50, and no violation in 32,909 lookups. But it **failed**: 12 of 10,685 absent lookups outside faults were `UNAVAILABLE`, where the target allows 10. Both misses are listed under [bug 26](bug-26-seed-dependent-tests.md).
+One simulated run of the original, with the code of `197a095`, had all four phases, with new-only after 47.2 s of the 50, and no violation in 32,909 lookups. But it **failed**: 12 of 10,685 absent lookups outside faults were `UNAVAILABLE`, where the target allows 10. The five examined met a hold with a single suspect, the symptom of [bug 208](bug-208-expired-losses-hold-keys.md). Both misses are listed under [bug 26](bug-26-seed-dependent-tests.md).
 
 ## Verdicts on the changes since 213646b
 
