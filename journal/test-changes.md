@@ -552,3 +552,7 @@ A model that wrote none of the changes up to `197a095` read them, and made the c
 | `TestReportOfAnOfflineHostKeepsItsRoutableAddresses` | The case of one removed address demanded bug 185 of a provide call, but still holds for the Go API. `TestSetProviderAddressesRemovesAnAddressAtOnce` restores it there. |
 | `TestFailingConversionStallsNoRenewalOfConvertedIDs`, `TestPolicyThatAnotherNetworkSavedIsIgnored` | Yes. Only the set-ups differ. The first still requires that the id lapses, and the second has two network ids, as the manual requires. |
 | The seed of `FuzzSavedState`, and the HTTP API's mock | Yes: one more field, and a renamed method. |
+
+## Restarts after a declared crash
+
+Seed 800082 declares 10 running, cut-off servers crashed. They then take an unconfirmed renewal, which is `NOT_FOUND` on the other side: the command gives such records up. The checker still reported a violation, because five holders restarted beyond the split after the command, and it dated their loss from the restart. For the comparison with a declaration alone, it now dates the loss of a holder that is still cut off from the cut. A new boundary case requires the violation if the declaration precedes the cut.

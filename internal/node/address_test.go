@@ -196,6 +196,7 @@ func TestReportOfAnOfflineHostKeepsItsRoutableAddresses(t *testing.T) {
 		"restart while offline":     {[]string{private, loopback}, []string{otherLoopback}, []string{private, otherLoopback}},
 		"only a bridge remains":     {[]string{reportedAddress, bridge}, []string{bridge}, []string{reportedAddress, bridge}},
 		"move behind a NAT":         {[]string{reportedAddress}, []string{private}, []string{private}},
+		"move from a full list":     {full, []string{private}, []string{private}},
 		"a bridge beside a LAN":     {[]string{bridge, private}, []string{bridge}, []string{bridge, private}},
 		"a bridge that had no room": {append([]string{bridge}, full...), []string{bridge}, full},
 	} {
@@ -212,14 +213,15 @@ func TestReportOfAnOfflineHostKeepsItsRoutableAddresses(t *testing.T) {
 
 func TestAddressThatIsMissingForALifetimeIsRemoved(t *testing.T) {
 	t.Parallel()
+	const bridge = "/ip4/172.17.0.1/tcp/4001"
 	network := nodetest.StartForTest(t)
 	provider := startNode(t, newConfig(t, network.Config, config.RoleClient))
-	storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(reportedAddress, otherAddress)))
-	storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(otherAddress)))
+	storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(reportedAddress, otherAddress, bridge)))
+	storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(otherAddress, bridge)))
 	provider.BackdateAddressLoss(network.Config.RecordLifetime)
-	storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(otherAddress)))
-	if published := getPublishedAddresses(t, network, provider); !slices.Equal(published, []string{otherAddress}) {
-		t.Errorf("the record has addresses %v, expected only %s", published, otherAddress)
+	storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(bridge)))
+	if published := getPublishedAddresses(t, network, provider); !slices.Equal(published, []string{otherAddress, bridge}) {
+		t.Errorf("the record has addresses %v, expected only %s and %s", published, otherAddress, bridge)
 	}
 }
 

@@ -43,5 +43,7 @@ func (n *Node) GetAddedReaderCount() int { return len(n.readers.getAddedReaders(
 func (n *Node) BackdateAddressLoss(age time.Duration) {
 	n.reportedAddresses.mutex.Lock()
 	defer n.reportedAddresses.mutex.Unlock()
-	n.reportedAddresses.lossTime = n.reportedAddresses.lossTime.Add(-age)
+	for address, lossTime := range n.reportedAddresses.lossTimes {
+		n.reportedAddresses.lossTimes[address] = lossTime.Add(-age)
+	}
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -16,47 +18,39 @@ import (
 // a record lifetime, and for as long as only loopback addresses would remain.
 func (n *Node) ReportProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error {
 	return n.updateProviderAddresses(ctx, addresses, func(list addressList) addressList {
-		reported := &n.reportedAddresses
-		merged := addLostAddresses(reported.list, list)
-		switch {
-		case merged == nil:
-		case reported.lossTime.IsZero():
-			reported.lossTime = time.Now()
-			return merged
-		case time.Since(reported.lossTime) < n.network.RecordLifetime || getRank(multiaddr.Cast(list[0])) == rankLoopback:
-			return merged
+		reported, now := &n.reportedAddresses, time.Now()
+		if reported.hasGained(list) {
+			reported.lossTimes, reported.known = nil, addresses
+			return list
 		}
-		reported.lossTime = time.Time{}
-		return list
+		kept, lossTimes := slices.Clone(addresses), map[string]time.Time{}
+		for _, encoded := range reported.list {
+			address := multiaddr.Cast(encoded)
+			if getRank(address) == rankLoopback || slices.ContainsFunc(addresses, address.Equal) {
+				continue
+			}
+			lossTime := cmp.Or(reported.lossTimes[string(encoded)], now)
+			if now.Sub(lossTime) < n.network.RecordLifetime || getRank(multiaddr.Cast(list[0])) == rankLoopback {
+				kept, lossTimes[string(encoded)] = append(kept, address), lossTime
+			}
+		}
+		if reported.lossTimes = lossTimes; len(lossTimes) == 0 {
+			reported.known = addresses
+		}
+		return selectAddresses(kept)
 	})
 }
 
-// addLostAddresses returns reported with the routable addresses of previous. It
-// returns nil if reported has lost none of them, or has gained one.
-func addLostAddresses(previous, reported addressList) addressList {
-	var addresses []multiaddr.Multiaddr
-	// A full list may have omitted addresses of a worse rank than its last one, which are no gain.
+// hasGained reports whether list has a routable address that the host did not have.
+func (r *reportedAddresses) hasGained(list addressList) bool {
+	// After a restart only the saved list is known. If that is full, it may have omitted worse ranks.
 	maxRank := rankPrivate
-	for index, encoded := range previous {
-		if address := multiaddr.Cast(encoded); getRank(address) != rankLoopback {
-			if addresses = append(addresses, address); index == record.MaxAddressCount-1 {
-				maxRank = getRank(address)
-			}
-		}
+	if r.known == nil && len(r.list) == record.MaxAddressCount {
+		maxRank = min(maxRank, getRank(multiaddr.Cast(r.list[len(r.list)-1])))
 	}
-	lostCount := len(addresses)
-	for _, encoded := range reported {
-		switch address := multiaddr.Cast(encoded); {
-		case slices.ContainsFunc(addresses, address.Equal):
-			lostCount--
-		case getRank(address) <= maxRank:
-			return nil
-		default:
-			addresses = append(addresses, address)
-		}
-	}
-	if lostCount == 0 {
-		return nil
-	}
-	return selectAddresses(addresses)
+	return slices.ContainsFunc(list, func(encoded []byte) bool {
+		address := multiaddr.Cast(encoded)
+		return getRank(address) <= maxRank && !slices.ContainsFunc(r.known, address.Equal) &&
+			!slices.ContainsFunc(r.list, func(used []byte) bool { return bytes.Equal(used, encoded) })
+	})
 }

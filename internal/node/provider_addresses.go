@@ -40,8 +40,10 @@ type reportedAddresses struct {
 	files []addressFile
 	// list is in use, unless it is empty.
 	list addressList
-	// lossTime is when reports began to lack addresses of list, or zero.
-	lossTime time.Time
+	// lossTimes has, for addresses of list, when reports began to lack them.
+	lossTimes map[string]time.Time
+	// known is the latest report that lacked none or gained one, before the selection for a lease.
+	known []multiaddr.Multiaddr
 }
 
 type addressFile struct {

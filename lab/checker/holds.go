@@ -44,8 +44,7 @@ func (c *checker) isHoldOwed(stored *record, losses, span interval) bool {
 	wasStored := stored.storedAt <= losses.start || slices.ContainsFunc(stored.sampledPeriods, func(period interval) bool {
 		return period.start <= losses.start && period.end > span.end+2*c.header.ClockTolerance
 	})
-	isDeclared := c.migration.findLastCommand(history.CommandDeclareCrash, span.end) >= losses.start
-	return (wasStored || losses.start == losses.end) && !isDeclared
+	return wasStored || losses.start == losses.end
 }
 
 // isHeldAfterFault reports whether a hold excuses call: its key, in some keyspace,

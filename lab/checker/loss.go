@@ -48,25 +48,32 @@ func (c *checker) classifyKeyspaceLoss(stored *record, keyspace history.Version,
 		return holdersAvailable
 	}
 	best := holdersDestroyed
-	lossTimes := make([]history.Time, len(known))
+	// firstLossTimes differs from lossTimes for a holder that restarts while it is cut off.
+	lossTimes, firstLossTimes := make([]history.Time, len(known)), make([]history.Time, len(known))
 	for i, seen := range known {
 		state, lostAt := c.classifyHolder(seen, keyspace, span)
-		if cutAt, isCut := c.findCutoff(seen.peer, reader, span); isCut && state == holdersAvailable {
+		cutAt, isCut := c.findCutoff(seen.peer, reader, span)
+		if isCut && state == holdersAvailable {
 			state, lostAt = holdersCutOff, cutAt
 		}
 		if state == holdersAvailable {
 			return holdersAvailable
 		}
-		best, lossTimes[i] = min(best, state), lostAt
+		best, lossTimes[i], firstLossTimes[i] = min(best, state), lostAt, lostAt
+		if isCut {
+			firstLossTimes[i] = min(lostAt, cutAt)
+		}
 	}
 	slices.Sort(lossTimes)
+	slices.Sort(firstLossTimes)
 	lastLosses := interval{lossTimes[len(known)-storedThreshold], lossTimes[len(known)-1]}
 	// A later confirmation proves that there are other holders. If the last
 	// three were lost slowly, repair had the time to replace them.
 	if stored.confirmationStart > lastLosses.end || c.faults.disturbance.measureOutside(lastLosses) > c.getRepairDeadline() {
 		return holdersAvailable
 	}
-	if best == holdersCutOff && c.isHoldOwed(stored, lastLosses, span) {
+	isDeclared := c.migration.findLastCommand(history.CommandDeclareCrash, span.end) >= firstLossTimes[len(known)-storedThreshold]
+	if best == holdersCutOff && !isDeclared && c.isHoldOwed(stored, lastLosses, span) {
 		return holdersSuspected
 	}
 	return best

@@ -386,6 +386,16 @@ var splitCases = []ruleCase{
 		b.addDeclaration(at)
 		b.addMiss(30)
 	}},
+	{"holders that restart beyond a split after a declared crash", RuleMissingInSplit, serveBoth, 19, 25, func(b *builder, at float64) {
+		b.addRecord(unconfirmed)
+		b.addFault(20, 40, history.FaultPartition, 0, 1, 2)
+		b.addDeclaration(at)
+		b.addStops(27, 0, 1, 2)
+		for holder := range history.Peer(3) {
+			b.addServerStart(27, holder, v1, history.DiskKept)
+		}
+		b.addMiss(30)
+	}},
 	{"holders that were downgraded, not destroyed", RuleStoredMissing, preferNew, 1, 0, func(b *builder, downgradeCount float64) {
 		b.addAnnounce(10, stored)
 		b.addHolders(15, v2, 0, 1, 2)
