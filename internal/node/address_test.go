@@ -195,10 +195,11 @@ func TestReportOfAnOfflineHostKeepsItsRoutableAddresses(t *testing.T) {
 		"only loopback remains":     {[]string{private, loopback}, []string{loopback}, []string{private, loopback}},
 		"restart while offline":     {[]string{private, loopback}, []string{otherLoopback}, []string{private, otherLoopback}},
 		"only a bridge remains":     {[]string{reportedAddress, bridge}, []string{bridge}, []string{reportedAddress, bridge}},
-		"move behind a NAT":         {[]string{reportedAddress}, []string{private}, []string{private}},
-		"move from a full list":     {full, []string{private}, []string{private}},
+		"move behind a NAT":         {[]string{reportedAddress}, []string{private}, []string{reportedAddress, private}},
+		"move to another LAN":       {[]string{bridge}, []string{private}, []string{private}},
+		"move from a full list":     {full, []string{private}, append(slices.Clone(full[:15]), private)},
 		"a bridge beside a LAN":     {[]string{bridge, private}, []string{bridge}, []string{bridge, private}},
-		"a bridge that had no room": {append([]string{bridge}, full...), []string{bridge}, full},
+		"a bridge that had no room": {append([]string{bridge}, full...), []string{bridge}, append(slices.Clone(full[:15]), bridge)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			provider := startNode(t, newConfig(t, network.Config, config.RoleClient))

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -13,44 +12,38 @@ import (
 )
 
 // ReportProviderAddresses is SetProviderAddresses for software that reports only when it
-// announces. A list that has only lost addresses may be that of an offline host, which
-// sends no report when it returns. So those stay until they have been missing for
-// a record lifetime, and for as long as only loopback addresses would remain.
+// announces. A list with no replacement for its lost addresses may be that of an offline host,
+// which sends no report when it returns. So those stay beside the reported ones until they have
+// been missing for a record lifetime, and for as long as only loopback addresses would remain.
 func (n *Node) ReportProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error {
 	return n.updateProviderAddresses(ctx, addresses, func(list addressList) addressList {
 		reported, now := &n.reportedAddresses, time.Now()
-		if reported.hasGained(list) {
-			reported.lossTimes, reported.known = nil, addresses
+		previous, current, lossTimes := listRoutable(reported.list), listRoutable(list), reported.lossTimes
+		reported.lossTimes = map[string]time.Time{}
+		// An offline Kubo can report private addresses that it omitted while it had public ones.
+		if len(previous) == 0 || slices.ContainsFunc(current, func(address multiaddr.Multiaddr) bool {
+			return getRank(address) <= getRank(previous[0]) && !slices.ContainsFunc(previous, address.Equal)
+		}) {
 			return list
 		}
-		kept, lossTimes := slices.Clone(addresses), map[string]time.Time{}
-		for _, encoded := range reported.list {
-			address := multiaddr.Cast(encoded)
-			if getRank(address) == rankLoopback || slices.ContainsFunc(addresses, address.Equal) {
-				continue
-			}
-			lossTime := cmp.Or(reported.lossTimes[string(encoded)], now)
-			if now.Sub(lossTime) < n.network.RecordLifetime || getRank(multiaddr.Cast(list[0])) == rankLoopback {
-				kept, lossTimes[string(encoded)] = append(kept, address), lossTime
+		var lost []multiaddr.Multiaddr
+		for _, address := range previous {
+			lossTime := cmp.Or(lossTimes[address.String()], now)
+			if !slices.ContainsFunc(addresses, address.Equal) && (now.Sub(lossTime) < n.network.RecordLifetime || len(current) == 0) {
+				lost, reported.lossTimes[address.String()] = append(lost, address), lossTime
 			}
 		}
-		if reported.lossTimes = lossTimes; len(lossTimes) == 0 {
-			reported.known = addresses
-		}
-		return selectAddresses(kept)
+		maxLostCount := record.MaxAddressCount - min(len(current), record.MaxAddressCount/2)
+		return selectAddresses(append(listRoutable(selectAddresses(lost, maxLostCount)), addresses...), record.MaxAddressCount)
 	})
 }
 
-// hasGained reports whether list has a routable address that the host did not have.
-func (r *reportedAddresses) hasGained(list addressList) bool {
-	// After a restart only the saved list is known. If that is full, it may have omitted worse ranks.
-	maxRank := rankPrivate
-	if r.known == nil && len(r.list) == record.MaxAddressCount {
-		maxRank = min(maxRank, getRank(multiaddr.Cast(r.list[len(r.list)-1])))
+// listRoutable returns the addresses that are not loopback.
+func listRoutable(list addressList) (addresses []multiaddr.Multiaddr) {
+	for _, encoded := range list {
+		if address := multiaddr.Cast(encoded); getRank(address) != rankLoopback {
+			addresses = append(addresses, address)
+		}
 	}
-	return slices.ContainsFunc(list, func(encoded []byte) bool {
-		address := multiaddr.Cast(encoded)
-		return getRank(address) <= maxRank && !slices.ContainsFunc(r.known, address.Equal) &&
-			!slices.ContainsFunc(r.list, func(used []byte) bool { return bytes.Equal(used, encoded) })
-	})
+	return addresses
 }

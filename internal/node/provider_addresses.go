@@ -42,8 +42,6 @@ type reportedAddresses struct {
 	list addressList
 	// lossTimes has, for addresses of list, when reports began to lack them.
 	lossTimes map[string]time.Time
-	// known is the latest report that lacked none or gained one, before the selection for a lease.
-	known []multiaddr.Multiaddr
 }
 
 type addressFile struct {
@@ -148,7 +146,7 @@ func (n *Node) SetProviderAddresses(ctx context.Context, addresses []multiaddr.M
 
 // updateProviderAddresses passes the usable addresses through adjust, under the mutex of reportedAddresses.
 func (n *Node) updateProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr, adjust func(addressList) addressList) error {
-	reported, list := &n.reportedAddresses, selectAddresses(addresses)
+	reported, list := &n.reportedAddresses, selectAddresses(addresses, record.MaxAddressCount)
 	reported.mutex.Lock()
 	defer reported.mutex.Unlock()
 	if err := n.checkOpen(); err != nil || len(reported.files) == 0 || len(list) == 0 {
@@ -192,9 +190,9 @@ func getRank(address multiaddr.Multiaddr) int {
 	return rankPrivate
 }
 
-// selectAddresses returns the dialable addresses that fit in a lease: public ones
+// selectAddresses returns up to maxCount dialable addresses that fit in a lease: public ones
 // first and loopback last, in an order that does not depend on the argument's.
-func selectAddresses(addresses []multiaddr.Multiaddr) (list addressList) {
+func selectAddresses(addresses []multiaddr.Multiaddr, maxCount int) (list addressList) {
 	addresses = slices.CompactFunc(slices.SortedFunc(slices.Values(addresses), func(a, b multiaddr.Multiaddr) int {
 		return cmp.Or(getRank(a)-getRank(b), a.Compare(b))
 	}), multiaddr.Multiaddr.Equal)
@@ -212,7 +210,7 @@ func selectAddresses(addresses []multiaddr.Multiaddr) (list addressList) {
 		}
 	}
 	countSharing := func(index int) int { return hostCounts[hosts[index]] + protocolCounts[protocols[index]] }
-	for range min(len(addresses), record.MaxAddressCount) {
+	for range min(len(addresses), maxCount) {
 		best := slices.Index(isSelected, false)
 		for i, rank := best+1, getRank(addresses[best]); i < len(addresses) && getRank(addresses[i]) == rank; i++ {
 			if !isSelected[i] && countSharing(i) < countSharing(best) {
