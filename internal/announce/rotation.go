@@ -177,7 +177,7 @@ func (r *rotation) startResending() {
 // keyspaces that the policy has dropped and may name again.
 func (p *Provider) noteSkippedKeyspaces() {
 	for _, r := range p.rotations {
-		if r != nil && !p.isWritten(r.version) {
+		if r != nil && !p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).Contains(r.version) {
 			r.startResending()
 		}
 	}

@@ -70,9 +70,13 @@ func (s *sweep) start(done func()) {
 func (s *sweep) isMember(serial uint64) bool { return s.members == nil || s.members.contains(serial) }
 
 // findFill returns the rotation whose paced fill of version stands in for the sweep, or nil. A retry of
-// failed renewals selects most of the catalog. Another required keyspace serves its ids meanwhile.
+// failed renewals selects most of the catalog. Another required keyspace serves its ids meanwhile,
+// unless version is complete, so that readers may ask it alone.
 func (s *sweep) findFill(version keyspace.Version) *rotation {
 	p := s.provider
+	if p.Router.Directory.GetPolicy().Complete.Contains(version) {
+		return nil
+	}
 	isFilled := func(r *rotation) bool { return r != nil && r.resendCount == 0 && p.isRequired(r.version) }
 	if r := p.rotations[version]; r != nil && r.resendCount > 1 && s.confirmedExpiry != 0 && s.serials != allSerials && slices.ContainsFunc(p.rotations[:], isFilled) {
 		return r

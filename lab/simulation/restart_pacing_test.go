@@ -67,3 +67,51 @@ func TestRestartAfterAFailedPageKeepsTheFillPaced(t *testing.T) {
 		t.Errorf("v2 lacks %d ids at the end of the fill", missingCount)
 	}
 }
+
+func TestRetryAfterARestartSkipsNoCompleteKeyspace(t *testing.T) {
+	n := newNetwork(t, 8, 8, useLifetime(4*time.Minute, 110*time.Second), func(p *config.Parameters) { p.PreferNewGate, p.NewOnlyGate = 0.1, 0.99 })
+	n.execute(policy.CommandResume)
+	if !n.WaitUntil(10*time.Minute, func() bool { return n.newClient.Peer.Router.Directory.GetPolicy().Complete.Contains(newVersion) }) {
+		t.Fatal("v2 is not complete")
+	}
+	provider, contents := n.AddPeer(config.RoleClient, oldVersion), n.newContents(800)
+	n.Partition([]*simulation.Node{provider})
+	if _, err := provider.Provide(contents...); err != nil || !n.WaitUntil(3*time.Minute, func() bool { return provider.Peer.GetStatus().Provider.IsAtRisk }) {
+		t.Fatalf("the announce returned %v, expected no error and then a failed page", err)
+	}
+	n.Run(2 * n.Config.ProbeInterval)
+	provider.Crash()
+	n.Heal()
+	provider.Start()
+	n.Run(10 * time.Second)
+	if missingCount := n.countLapsed(newVersion, contents); missingCount > 0 {
+		t.Errorf("v2 lacks %d ids, and the status is %+v", missingCount, provider.Peer.GetStatus().Provider)
+	}
+}
+
+func TestIDsAddedDuringAFillOfV1ReachV2AtThePaceOfAFill(t *testing.T) {
+	n := newNetwork(t, 8, 8, useLifetime(20*time.Minute, 9*time.Minute), useLowGates)
+	n.moveToNewOnly()
+	n.Run(2 * time.Second) // the client learns the policy
+	n.store(n.oldClient, 300)
+	n.execute(policy.CommandStepBack)
+	n.execute(policy.CommandStepBack)
+	n.Run(6 * n.Config.MembershipLease)
+	n.execute(policy.CommandResumeOldWrites)
+	if !n.WaitUntil(time.Minute, func() bool { return !n.oldClient.Peer.Router.Directory.GetPolicy().Required.Contains(newVersion) }) {
+		t.Fatal("serve-both still requires v2")
+	}
+	contents := n.store(n.oldClient, 2000)
+	n.execute(policy.CommandResume)
+	missingCount := len(contents)
+	for range 2 * n.Config.ReannounceInterval / (20 * time.Second) {
+		previousCount := missingCount
+		n.Run(20 * time.Second)
+		if missingCount = n.countLapsed(newVersion, contents); previousCount-missingCount > len(contents)/2 {
+			t.Fatalf("%d of %d ids reached v2 within 20 s", previousCount-missingCount, len(contents))
+		}
+	}
+	if missingCount > 0 {
+		t.Errorf("v2 lacks %d ids after two re-announce intervals", missingCount)
+	}
+}
