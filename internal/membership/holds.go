@@ -53,6 +53,14 @@ func (m *Member) ReleaseSuspect(returned *view.Member, keys keyspace.Set) {
 	m.updateHolds()
 }
 
+// RemoveSuspects forgets the suspects whose writes have all expired, as isExpired reports.
+func (m *Member) RemoveSuspects(isExpired func(wire.Suspect) bool) {
+	if slices.ContainsFunc(m.state.suspects, isExpired) {
+		m.state.suspects = slices.DeleteFunc(slices.Clone(m.state.suspects), isExpired)
+		m.updateHolds()
+	}
+}
+
 func (m *Member) addSuspects(added wire.SuspectList) {
 	suspects := slices.Clone(m.state.suspects)
 	for _, suspect := range added {

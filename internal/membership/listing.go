@@ -33,10 +33,10 @@ func (m *Member) MayBeListed() bool {
 	return m.IsListedInNewestView() && (m.IsLeased() || !m.renewal.isRefused)
 }
 
-// IsUnvalidatedAfterCrash reports whether the disk is that of a former member that did not stop
-// cleanly, and the coordinators have not accepted it yet.
-func (m *Member) IsUnvalidatedAfterCrash() bool {
-	return !m.isValidated && !m.hasLeft && m.state.view != nil && !m.state.hasStoppedCleanly
+// IsUnvalidatedAfterRestart reports whether the disk is that of a former member, and the
+// coordinators have not accepted it yet. The saved state does not show whether its handoff was complete.
+func (m *Member) IsUnvalidatedAfterRestart() bool {
+	return !m.isValidated && !m.hasLeft && m.state.view != nil
 }
 
 // IsUnvalidatedAfterLeave reports whether the disk is that of a member that asked for its

@@ -103,11 +103,12 @@ func NewHolder(config Config) *Holder {
 	h.downloads.window.SetLimit(maxDownloadLoad)
 	h.verifier.timer, h.verifier.checkTimer = host.NewTimer(h.Router, h.startVerificationPass), host.NewTimer(h.Router, h.checkVerification)
 	h.holds = holds{timer: host.NewTimer(h.Router, h.checkHolds), isPulling: map[identity.PeerID]bool{}}
+	h.holds.expiry.scans = map[diskID]historyScan{}
 	h.dependencies.timer = host.NewTimer(h.Router, h.checkDependencies)
 	h.spread.view, h.deferrals.view = h.Member.GetView(), h.Member.GetView()
 	h.retention.hiddenKeys = h.Member.GetRetainedKeys()
 	h.Member.OnChange, h.Member.OnUnhealthy, h.Member.OnRenewal = h.handleViewChange, h.pushOwnKeys, h.handleRenewal
-	h.Router.AfterFunc(0, h.checkListingAfterCrash)
+	h.Router.AfterFunc(0, h.checkListingAfterRestart)
 	return h
 }
 

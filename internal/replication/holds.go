@@ -30,6 +30,7 @@ type holds struct {
 	// returnTimes has when each of those suspects was first seen to be listed again.
 	returnTimes map[identity.PeerID]time.Duration
 	pulled      pulledSuspects
+	expiry      lossExpiry
 	// removals is those of the last expiry window, and isSpreading means that Spread is running.
 	removals    []recentRemoval
 	isSpreading bool
@@ -71,6 +72,7 @@ func (h *Holder) checkHolds() {
 	if h.scheduleHoldCheck(); !h.Member.CanCopy() || !h.Member.IsLeased() {
 		return
 	}
+	h.expireLosses()
 	var foreign []identity.PeerID
 	var due wire.SuspectList
 	for _, suspect := range h.listHeldSuspects(keyspace.FullSet()) {

@@ -128,19 +128,19 @@ func (h *Holder) handleRenewal() {
 	}
 }
 
-// checkListingAfterCrash pushes the records of a removed server without waiting for its first
+// checkListingAfterRestart pushes the records of a removed server without waiting for its first
 // renewal, which takes an epoch to list it, or the timeout of a dial-back to fail.
-func (h *Holder) checkListingAfterCrash() {
+func (h *Holder) checkListingAfterRestart() {
 	switch {
-	case !h.Member.IsUnvalidatedAfterCrash() || h.Member.GetRenewalError() != nil || h.Records.GetCount() == 0:
+	case !h.Member.IsUnvalidatedAfterRestart() || h.Member.GetRenewalError() != nil || h.Records.GetCount() == 0:
 	case !h.Member.IsListedInNewestView():
 		h.pushOwnKeys()
 	default:
 		h.Router.Revalidate(h.version, h.self.Position(), func(_ *view.View, closest []identity.Endpoint) {
 			if !h.Member.IsListedInNewestView() {
-				h.checkListingAfterCrash()
+				h.checkListingAfterRestart()
 			} else if len(closest) == 0 { // the routing table is still empty
-				h.Router.AfterFunc(h.Router.Network.RenewInterval/16, h.checkListingAfterCrash)
+				h.Router.AfterFunc(h.Router.Network.RenewInterval/16, h.checkListingAfterRestart)
 			}
 		})
 	}

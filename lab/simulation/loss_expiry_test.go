@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 )
 
@@ -43,8 +42,48 @@ func TestExpiredLossesHoldNoKeyWithOneSuspect(t *testing.T) {
 			if count := len(servers[9].Peer.GetHolder(newVersion).Member.GetView().Suspects); count != 1 {
 				t.Fatalf("the view has %d suspects, expected 1", count)
 			}
-			result := n.newClient.Find(n.newContents(1)[0])
-			knownbug.ExpectFailure(t, 208, func(t testing.TB) { expectOutcomeOrReport(t, result, lookup.NotFound) })
+			n.expectAbsent(n.newContents(20), n.newClient)
 		})
 	}
+}
+
+// The disks were removed over a horizon before the write, but took it as suspects with a listing quorum.
+func TestWipedSuspectsCountUntilTheirLastWriteHasExpired(t *testing.T) {
+	n, farSide := newLongSplitNetwork(t, 1)
+	n.Partition(farSide)
+	n.Run(2 * n.Config.GetHorizon())
+	expiryTime := n.Elapsed() + n.Config.RecordLifetime
+	content := n.provideBeyondSplit()
+	for _, server := range farSide[:8] {
+		server.Crash()
+		server.WipeDisk()
+	}
+	reader := n.AddPeer(config.RoleClient, newVersion)
+	n.Partition(farSide[8:])
+	start(farSide[:8]...)
+	for ; n.Elapsed() < expiryTime; n.Run(time.Second) {
+		n.expectOutcome(reader, content, lookup.Unavailable)
+	}
+}
+
+// The oldest view after the horizon lacks the holders, because they joined later.
+func TestWipedSuspectsThatJoinedAfterTheHorizonCount(t *testing.T) {
+	n := newNetwork(t, 12, 0, disableTimedRepair, shortenRecordLifetime, func(p *config.Parameters) { p.WriteGrace = 10 * time.Second })
+	n.Run(2 * n.Config.GetHorizon())
+	for range 3 {
+		n.AddPeer(config.RoleServer, oldVersion)
+	}
+	n.waitUntilReady()
+	n.Run(2 * n.Config.MembershipLease) // past the first repair round
+	content, holders := n.newContents(1)[0], n.getServers()[12:]
+	n.Partition(holders)
+	n.plantUntil(content, holders, n.Now().Add(n.Config.RecordLifetime))
+	n.Run(3 * n.Config.MembershipLease)
+	for _, server := range holders[:2] {
+		server.Crash()
+		server.WipeDisk()
+	}
+	n.Partition(holders[2:])
+	start(holders[:2]...)
+	n.expectNeverMissing(content, n.Config.RecordLifetime-3*n.Config.MembershipLease)
 }

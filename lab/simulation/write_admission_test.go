@@ -160,3 +160,28 @@ func TestBackupFromBeforeTheFirstGrantIsANewIncarnation(t *testing.T) {
 		t.Error("the backup was accepted, expected a new incarnation")
 	}
 }
+
+// The holders reach only the coordinators while they stop, so their leaves succeed and their handoffs fail.
+func TestRecordOfFailedHandoffsIsPushedAtTheRestart(t *testing.T) {
+	for _, delay := range []time.Duration{250 * time.Millisecond, time.Second, 1500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			n := newNetwork(t, 24, 0, disableTimedRepair)
+			n.Run(2 * n.Config.MembershipLease) // past the first repair round
+			content := n.newContents(1)[0]
+			holders := n.getReplicas(oldVersion, content)[:3]
+			n.cutFromPeers(holders...)
+			n.plant(content, holders)
+			for _, holder := range holders {
+				if simulation.Await(n.Cluster, holder.Stop) == nil {
+					t.Fatalf("the handoff of %s succeeded, expected an error", holder.Name)
+				}
+			}
+			n.Heal()
+			n.Run(n.Config.MembershipLease)
+			n.expectOutcome(n.oldClient, content, lookup.NotFound) // no holder is running
+			n.restartUnlisted(holders, func() {})
+			n.Run(delay)
+			n.expectOutcome(n.oldClient, content, lookup.Found)
+		})
+	}
+}
