@@ -66,7 +66,19 @@ With copies that never end (`lab/simulation/absence_test.go`, production leases)
 
 The preload kept the two waves clean before, at the price of the second row. The cost now is in the last row: a lookup that needs a displaced server takes a second round.
 
-With late data movement (02f5aff) the scenario again met every target at 100%. Steady churn was then run for an hour: 150 servers in six regions, 30% silent crashes an hour, fresh identities.
+With late data movement (02f5aff) the scenario again met every target at 100%. Later code can **miss** 99.9%. Absent lookups that end `NOT_FOUND` outside faults, one run each:
+
+| Code | Seed 1 | Seeds 2 to 4 |
+|---|---|---|
+| `e1c6e05` | 7,204 of 7,204 | |
+| `ecb265a` | **6,926 of 7,012** | |
+| `dc10088`, just before [pending losses](bug-3-staggered-splits.md) | **7,077 of 7,094** | all |
+| `d13eae5`, with them | **6,986 of 6,993** | all |
+| with the fixes of bugs 208 and 209 | 7,053 of 7,053 | |
+
+So pending losses did not introduce the miss. An earlier run with them had 99.0%, on a commit that was not recorded. In both `dc10088` and `d13eae5`, a server that fell silent seconds before the split stays a suspect. It holds keys together with returned suspects until those are pulled, and absent lookups recover 33 and 32 s after the heal, where 15 s are allowed. In `d13eae5`, one server had not ended its pulls 160 s after the heal; joiners then held the same suspects, and 6 more lookups failed. That is part of [bug 149](bug-149-slow-recovery.md). Every change alters the random draws, and neither fix of the last row addresses this wait, so that pass does not show it gone.
+
+At 02f5aff, steady churn was run for an hour: 150 servers in six regions, 30% silent crashes an hour, fresh identities.
 
 | | Absent lookups definite | Reads a lookup | p50, p99 |
 |---|---|---|---|

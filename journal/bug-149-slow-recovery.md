@@ -58,7 +58,7 @@ No run missed an unexpired record. In four runs with 100 servers, the checker no
 **What is left.** `load.py` still fails in some runs. Two waits remain once the cores are idle, and both come from safety rules that `e1c6e05` lacks:
 
 - Five of 24 servers had crashed, and replicas of their saved view then died before they were pulled. Only 4 servers vouched for that view, and F+1 must. The five stayed unready until H, and kept 16 others from closing their gaps. `TestStalledVerificationRepeatsNoComparison` shows such a wait.
-- One or two suspects hold keys together with losses that are presumed crashed. Those have no age: they last as long as any hold does, and copiers inherit them. One server had 23. Dropping those older than H needs a stored and transmitted time, and was not tried.
+- One or two suspects hold keys together with losses that are presumed crashed. Those had no age, which was [bug 208](bug-208-expired-losses-hold-keys.md). They still count for H after their suspicion has ended.
 
 A returning server also still compares with each source for its verification, and again for its gap: `TestReturningServerComparesOnceWithEachSource`.
 

@@ -19,7 +19,7 @@ A missing confirmation, as from an earlier release, under bulk writes or after a
 
 **Tests.** `TestRecordFromBeforeAStaggeredSplitIsNeverMissing`. `TestThreeHoldersAreSuspectsAfterEveryOrderOfLossesAndSpreads` checks every order among 5 servers, that a confirmation must be discarded if another member became late during the spread, and that a loss must stay pending. `TestHoldersThatAreLostFarApartWithoutASpreadAreHeld` and `TestSpreadThatSucceedsLatePreventsAHold` fail without pending losses. `TestCrashesFarApartDuringBulkWritesCauseNoHold` bounds their cost.
 
-**Cost.** Each crash costs its region one more push. Three crashes of a region within seconds now hold their keys at any churn rate; [split detection](split-detection.md#holds-until-expiry) has the share. A large loss, and an election, cost the neighbors of suspects one more push each. Where no spread can finish, as among full servers, any three crashes within H cause a hold. `slow-copies.json` passed before pending losses, and now misses its target with 99.0% of absent lookups. Its random draws differ, and a server that crashes during its split stays a suspect; whether the rule itself contributes was not settled.
+**Cost.** Each crash costs its region one more push. Three crashes of a region within seconds now hold their keys at any churn rate; [split detection](split-detection.md#holds-until-expiry) has the share. A large loss, and an election, cost the neighbors of suspects one more push each. Where no spread can finish, as among full servers, any three crashes within H cause a hold. `slow-copies.json` [can miss its target](absence-without-copies.md) with or without pending losses.
 
 **What is left.** A record or renewal that was never `STORED`, and reaches its third holder only after the first was lost.
 

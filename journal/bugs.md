@@ -211,5 +211,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [205](bug-205-leavers-pass-a-listing-check.md) | servers that had left let others pass a listing check | fixed |
 | [206](bug-206-retention-ends-at-the-heal.md) | a retention ended before the records from beyond a split had expired | fixed |
 | [207](bug-207-status-names-a-dropped-keyspace.md) | the status required v2 while providers confirmed in v1 alone | fixed |
-| [208](bug-208-expired-losses-hold-keys.md) | losses whose records have expired hold keys together with one suspect | not reached |
+| [208](bug-208-expired-losses-hold-keys.md) | losses whose records have expired hold keys together with one suspect | fixed |
+| [209](bug-209-no-push-after-a-failed-handoff.md) | a server whose handoff had failed pushed its records late | fixed |
 | [210](bug-210-retained-rotation-unpaced.md) | ids added during a fill of v1 later reached v2 without pacing | fixed |
