@@ -10,8 +10,8 @@ State: fixed
 
 **Fix.** A provide call that has lost routable addresses, and gained none of as wide a reach, keeps them beside the reported ones until they have been missing for `record_lifetime`, and for as long as only loopback would remain. The Go API still replaces the list, because the adapter reports again within seconds.
 
-A first fix kept them only if the best class of address was lost. A second tester broke it with a container bridge that stays up beside a LAN address. A third broke the next version with a move from 16 public addresses to a private one, and with one loss time for all addresses; the reported addresses now get up to half of the list, and each lost one has its own time. Judging gains by the whole earlier report failed with a real Kubo that had public addresses. Accepting a loss when the call is `STORED` was rejected, since the link can return within the call's timeout.
+A first fix kept them only if the best class of address was lost. A second tester broke it with a container bridge that stays up beside a LAN address. A third broke the next version with a move from 16 public addresses to a private one, and with one loss time for all addresses; the reported addresses now get up to half of the list, and each lost one has its own time. A fourth found that addresses which had had no room counted as gained; those of the earlier report no longer do. That rule alone failed with a real Kubo that had public addresses. Accepting a loss when the call is `STORED` was rejected, since the link can return within the call's timeout.
 
 **Tests.** `TestReportOfAnOfflineHostKeepsItsRoutableAddresses` fails without the fix, and `TestAddressThatIsMissingForALifetimeIsRemoved` checks the bound. The testers' `kubo_offline_add.py` and `kubo_offline_with_bridge.py` pass.
 
-**Cost.** An address that Kubo gives up, with no new one of as wide a reach, is published until the first provide call after 48 h. A restart of the peer restarts that time. `provider_addresses` removes it at once.
+**Cost.** An address that Kubo gives up, with no new one of as wide a reach, is published until the first provide call after 48 h. A restart of the peer restarts that time, and forgets which addresses had no room. `provider_addresses` removes it at once.

@@ -237,3 +237,20 @@ func TestSetProviderAddressesRemovesAnAddressAtOnce(t *testing.T) {
 		t.Errorf("the record has addresses %v, expected only %s", published, otherAddress)
 	}
 }
+
+func TestAddressesThatHadNoRoomReplaceNoLostOne(t *testing.T) {
+	t.Parallel()
+	const private = "/ip4/192.168.1.5/tcp/4001"
+	var bridges []string
+	for port := range 16 {
+		bridges = append(bridges, fmt.Sprint("/ip4/172.17.0.1/tcp/", 4000+port))
+	}
+	network := nodetest.StartForTest(t)
+	provider := startNode(t, newConfig(t, network.Config, config.RoleClient))
+	for _, addresses := range [][]string{append([]string{private}, bridges...), bridges, bridges} {
+		storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(addresses...)))
+	}
+	if published := getPublishedAddresses(t, network, provider); !slices.Contains(published, private) {
+		t.Errorf("the record has addresses %v, expected %s among them", published, private)
+	}
+}

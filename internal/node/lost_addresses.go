@@ -22,8 +22,9 @@ func (n *Node) ReportProviderAddresses(ctx context.Context, addresses []multiadd
 		reported.lossTimes = map[string]time.Time{}
 		// An offline Kubo can report private addresses that it omitted while it had public ones.
 		if len(previous) == 0 || slices.ContainsFunc(current, func(address multiaddr.Multiaddr) bool {
-			return getRank(address) <= getRank(previous[0]) && !slices.ContainsFunc(previous, address.Equal)
+			return getRank(address) <= getRank(previous[0]) && !slices.ContainsFunc(previous, address.Equal) && !slices.ContainsFunc(reported.known, address.Equal)
 		}) {
+			reported.known = addresses
 			return list
 		}
 		var lost []multiaddr.Multiaddr
@@ -32,6 +33,9 @@ func (n *Node) ReportProviderAddresses(ctx context.Context, addresses []multiadd
 			if !slices.ContainsFunc(addresses, address.Equal) && (now.Sub(lossTime) < n.network.RecordLifetime || len(current) == 0) {
 				lost, reported.lossTimes[address.String()] = append(lost, address), lossTime
 			}
+		}
+		if len(lost) == 0 {
+			reported.known = addresses
 		}
 		maxLostCount := record.MaxAddressCount - min(len(current), record.MaxAddressCount/2)
 		return selectAddresses(append(listRoutable(selectAddresses(lost, maxLostCount)), addresses...), record.MaxAddressCount)

@@ -42,6 +42,8 @@ type reportedAddresses struct {
 	list addressList
 	// lossTimes has, for addresses of list, when reports began to lack them.
 	lossTimes map[string]time.Time
+	// known is the latest report that was used without lost addresses, including those that had no room in list.
+	known []multiaddr.Multiaddr
 }
 
 type addressFile struct {
