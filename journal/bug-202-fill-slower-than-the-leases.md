@@ -12,7 +12,7 @@ State: partly fixed; the rest not reached
 
 **What is left.**
 
-- Back, v1 is marked complete after one horizon, and then proves absence whatever v2 has. A fill that takes longer still gives `NOT_FOUND`: up to 4 of 60 sampled ids of a new provider at 60 kB/s. A fix needs the coordinators to sample v2 against v1 first. That was not tried.
+- Back, v1 is marked complete after one horizon, and then proves absence whatever v2 has. A fill that takes longer still gives `NOT_FOUND`: up to 4 of 60 sampled ids of a new provider at 60 kB/s. `TestRecordsOutlastAFillOfV1ThatExceedsTheHorizon` shows it, and is expected to fail. It passed when readers needed absence in an incomplete v2 as well. That change was left out for lack of time to test it, and because it would allow no `NOT_FOUND` once v2 has lost its servers. A sample of v2 against v1 was not tried.
 - Forward without `await_complete`, only v1 could keep the records, and renewing it would break the promise that new-only ends v1 writes.
 
 **Tests.** `TestOldProviderRenewsV2UntilItHasFilledV1` fails without the fix. The script's step back passed once each at 60 and 120 kB/s, as did its control. `TestRecordsOutlastAFillThatIsSlowerThanTheirLeases` shows the forward case, and is expected to fail.

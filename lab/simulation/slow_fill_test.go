@@ -54,3 +54,28 @@ func TestOldProviderRenewsV2UntilItHasFilledV1(t *testing.T) {
 		t.Errorf("v1 lacks %d ids and v2 lacks %d, expected 0 and %d", unfilledCount, lapsedCount, len(contents))
 	}
 }
+
+func TestRecordsOutlastAFillOfV1ThatExceedsTheHorizon(t *testing.T) {
+	n := newNetwork(t, 8, 8, useLifetime(time.Minute, 27*time.Second))
+	n.moveToNewOnly()
+	n.Run(2 * time.Second) // the client learns the policy
+	contents := n.store(n.oldClient, 1500)
+	n.storeAtRate(5_000, 1)
+	for _, phase := range []migration.Phase{migration.PreferNew, migration.ServeBoth} {
+		n.execute(policy.CommandStepBack)
+		n.waitForReportedPhase(phase)
+	}
+	n.execute(policy.CommandResumeOldWrites)
+	n.Run(n.Config.GetHorizon() + 15*time.Second)
+	newMissingCount, oldMissingCount := n.countNotFound(contents[:50]), 0
+	for _, content := range contents[:50] {
+		if n.expectOutcome(n.oldClient, content, lookup.Found, lookup.NotFound, lookup.Unavailable).Outcome == lookup.NotFound {
+			oldMissingCount++
+		}
+	}
+	knownbug.ExpectFailure(t, 202, func(t testing.TB) {
+		if oldMissingCount > 0 || newMissingCount > 0 {
+			t.Errorf("of 50 ids of a running provider, %d are NOT_FOUND for an old reader and %d for a new one", oldMissingCount, newMissingCount)
+		}
+	})
+}
