@@ -1,6 +1,6 @@
 # Bug 212: joins before a late removal end the hold of a listing quorum
 
-State: not reached
+State: fixed
 
 **Found by** a model that tested the latest fixes of holds, on real processes (`joins_before_late_removal.py --restart --restart`, 4 of 4 runs; it passes without the joins, or without the restarts).
 
@@ -8,4 +8,8 @@ State: not reached
 
 **Cause.** The leader assumes that a suspect's last view is at most an expiry window older than its removal, but each election restarts the leases. So it counted joiners that the 9 had never seen, and a quorum of 11 instead of 9.
 
-**Test.** `TestHoldOfAListingQuorumOutlastsJoinsBeforeALateRemoval` is expected to fail.
+**Fix.** If a suspect has reported no view to this leader, its hold lasts while the suspects may have been a listing quorum in any view since they joined. No format changes.
+
+**Tests.** `TestHoldOfAListingQuorumOutlastsJoinsBeforeALateRemoval` fails without the fix. `TestHoldOfThreeCrashesEndsAtTheHorizonAfterAnElection` bounds its cost. The script and its control pass.
+
+**Cost**, by reading. After a leader change, 3 or more suspects stay held until they return or `declare-crashed`, if they are a listing quorum among the neighbors that had joined no later than they had. The 3 oldest servers of a region are such a case.

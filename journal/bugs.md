@@ -215,4 +215,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [209](bug-209-no-push-after-a-failed-handoff.md) | a server whose handoff had failed pushed its records late | fixed |
 | [210](bug-210-retained-rotation-unpaced.md) | ids added during a fill of v1 later reached v2 without pacing | fixed |
 | [211](bug-211-restored-leavers-take-writes.md) | restored servers that had left take writes beyond a split | not reached |
-| [212](bug-212-joins-before-a-late-removal.md) | joins before a late removal end the hold of a listing quorum | not reached |
+| [212](bug-212-joins-before-a-late-removal.md) | joins before a late removal end the hold of a listing quorum | fixed |

@@ -5,6 +5,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -133,12 +134,12 @@ func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoc
 			continue
 		}
 		isChecked[first.removalEpoch] = true
-		isInSide := map[*Server]bool{}
+		isInSide, listingEpochs := map[*Server]bool{}, map[*Server]view.Epoch{}
 		for _, other := range suspicions {
 			isPruned := !other.server.changes[0].status.isMember
 			hasReportedRemoval := other.removalEpoch == other.server.GetRemovalEpoch() && reports.ViewEpochs[other.server] >= first.removalEpoch
 			if other.removalEpoch >= first.removalEpoch && !hasReportedRemoval && (isPruned || other.server.WasListedBy(first.removalEpoch-1)) {
-				isInSide[other.server] = true
+				isInSide[other.server], listingEpochs[other.server] = true, other.server.findListingEpoch(first.removalEpoch-1)
 			}
 		}
 		// memberCount is a lower bound of the members in their last views. Pruning can only lower it.
@@ -149,6 +150,42 @@ func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoc
 			}
 		}
 		if isInSide[server] && len(isInSide) >= r.parameters.GetQuorums().GetListingQuorum(min(memberCount, keyspace.ReplicaCount)) {
+			return true
+		}
+		// Without a report its last view may be of any age, since each election restarts the leases.
+		if isInSide[server] && reports.ViewEpochs[server] == 0 && r.hadEarlierListingQuorum(server, listingEpochs, neighbors, first.removalEpoch-1) {
+			return true
+		}
+	}
+	return false
+}
+
+// findListingEpoch returns the start of the last listing that began by lastEpoch, or 0 if that is pruned.
+func (s *Server) findListingEpoch(lastEpoch view.Epoch) (epoch view.Epoch) {
+	for i, change := range s.changes {
+		if change.epoch <= lastEpoch && change.status.isMember && (i == 0 || !s.changes[i-1].status.isMember) {
+			epoch = change.epoch
+		}
+	}
+	return epoch
+}
+
+// hadEarlierListingQuorum reports whether server and others in listingEpochs may have been a
+// listing quorum in any view through lastEpoch that listed them together.
+func (r *Roster) hadEarlierListingQuorum(server *Server, listingEpochs map[*Server]view.Epoch, neighbors []*Server, lastEpoch view.Epoch) bool {
+	for _, epoch := range listingEpochs {
+		if epoch < listingEpochs[server] {
+			continue
+		}
+		sideCount, otherCount := 0, 0
+		for _, other := range neighbors {
+			if listingEpoch, isInSide := listingEpochs[other]; isInSide && listingEpoch <= epoch {
+				sideCount++
+			} else if other.getStatusAt(epoch).isMember && other.getStatusAt(lastEpoch).isMember {
+				otherCount++
+			}
+		}
+		if sideCount >= max(r.parameters.GetQuorums().GetListingQuorum(min(sideCount+otherCount, keyspace.ReplicaCount)), quorum.MinHolderCount) {
 			return true
 		}
 	}

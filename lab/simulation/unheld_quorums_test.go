@@ -56,6 +56,16 @@ func TestHoldOfAListingQuorumOutlastsJoinsBeforeALateRemoval(t *testing.T) {
 	if count := len(n.getServers()[0].Peer.GetHolder(newVersion).Member.GetView().Members); count != 20 {
 		t.Fatalf("the view has %d members, expected 20", count)
 	}
-	result := n.findLateWrite()
-	knownbug.ExpectFailure(t, 212, func(t testing.TB) { expectOutcomeOrReport(t, result, lookup.Unavailable) })
+	expectOutcomeOrReport(t, n.findLateWrite(), lookup.Unavailable)
+}
+
+func TestHoldOfThreeCrashesEndsAtTheHorizonAfterAnElection(t *testing.T) {
+	n, servers := newLongSplitNetwork(t, 1)
+	crash(servers[:3]...)
+	n.Run(3 * n.Config.MembershipLease)
+	n.expectOutcome(n.newClient, n.newContents(1)[0], lookup.Unavailable)
+	crash(n.Coordinators...)
+	start(n.Coordinators...)
+	n.Run(n.Config.GetHorizon())
+	n.expectAbsent(n.newContents(5), n.newClient)
 }
