@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Announces skipped v2, but its rotation was still running, so it was not told that it lacked ids.
 
-**Fix.** A write starts a fill in each rotation whose keyspace the policy does not name.
+**Fix.** An announce starts a fill in each rotation whose keyspace the policy does not name. A first fix did so after renewals too, and restarted the pace; a second tester found that the rotation then never paused.
 
 **Tests.** `TestIDsAddedDuringAFillOfV1ReachV2AtThePaceOfAFill` fails without the fix.
 

@@ -556,3 +556,5 @@ A model that wrote none of the changes up to `197a095` read them, and made the c
 ## Restarts after a declared crash
 
 Seed 800082 declares 10 running, cut-off servers crashed. They then take an unconfirmed renewal, which is `NOT_FOUND` on the other side: the command gives such records up. The checker still reported a violation, because five holders restarted beyond the split after the command, and it dated their loss from the restart. For the comparison with a declaration alone, it now dates the loss of a holder that is still cut off from the cut. A new boundary case requires the violation if the declaration precedes the cut.
+
+A model that did not write the change judged it as strict, from the diff. It newly excuses a miss only if the declaration came between the holders' cut and their later loss, which was already excused without a restart.

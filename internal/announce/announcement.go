@@ -51,7 +51,7 @@ func (a *announcement) advance(hasWaited bool) {
 	case hasWaited || a.finished == a.started:
 		a.isDone = true
 		a.timer.Stop()
-		p.noteSkippedKeyspaces()
+		p.noteUnannouncedKeyspaces()
 		a.done()
 	default:
 		a.timer.Schedule(max(minBestEffortWaitFactor*p.Router.GetHedgeDelay(), p.Router.Uptime()-a.startTime))

@@ -177,8 +177,20 @@ func (r *rotation) startResending() {
 // keyspaces that the policy has dropped and may name again.
 func (p *Provider) noteSkippedKeyspaces() {
 	for _, r := range p.rotations {
-		if r != nil && !p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).Contains(r.version) {
+		if r != nil && !p.isWritten(r.version) {
 			r.startResending()
+		}
+	}
+}
+
+// noteUnannouncedKeyspaces follows an announce, which also skips the retained keyspaces.
+// Their rotations are running, so they keep their pace.
+func (p *Provider) noteUnannouncedKeyspaces() {
+	p.noteSkippedKeyspaces()
+	for _, r := range p.rotations {
+		if r != nil && !p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).Contains(r.version) {
+			r.resendCount, r.freshUntil, r.isResending = bucketCount+1, 0, true
+			p.scheduleSave()
 		}
 	}
 }

@@ -71,10 +71,10 @@ func (s *sweep) isMember(serial uint64) bool { return s.members == nil || s.memb
 
 // findFill returns the rotation whose paced fill of version stands in for the sweep, or nil. A retry of
 // failed renewals selects most of the catalog. Another required keyspace serves its ids meanwhile,
-// unless version is complete, so that readers may ask it alone.
+// unless version is complete, so that readers may ask it alone. The base keyspace gets that mark without a sample.
 func (s *sweep) findFill(version keyspace.Version) *rotation {
 	p := s.provider
-	if p.Router.Directory.GetPolicy().Complete.Contains(version) {
+	if version == keyspace.BaseVersion || p.Router.Directory.GetPolicy().Complete.Contains(version) {
 		return nil
 	}
 	isFilled := func(r *rotation) bool { return r != nil && r.resendCount == 0 && p.isRequired(r.version) }

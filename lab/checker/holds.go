@@ -39,7 +39,8 @@ func (c *checker) getHorizon() time.Duration {
 }
 
 // isHoldOwed reports whether the last 3 holders of stored, which were lost within losses, must be
-// suspects throughout span. They need not if it became stored only between staggered losses or after them.
+// suspects throughout span unless they are declared crashed.
+// They need not if it became stored only between staggered losses or after them.
 func (c *checker) isHoldOwed(stored *record, losses, span interval) bool {
 	wasStored := stored.storedAt <= losses.start || slices.ContainsFunc(stored.sampledPeriods, func(period interval) bool {
 		return period.start <= losses.start && period.end > span.end+2*c.header.ClockTolerance

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -74,7 +75,21 @@ func TestRetryAfterARestartSkipsNoCompleteKeyspace(t *testing.T) {
 	if !n.WaitUntil(10*time.Minute, func() bool { return n.newClient.Peer.Router.Directory.GetPolicy().Complete.Contains(newVersion) }) {
 		t.Fatal("v2 is not complete")
 	}
-	provider, contents := n.AddPeer(config.RoleClient, oldVersion), n.newContents(800)
+	n.expectRetryAfterRestart(n.AddPeer(config.RoleClient, oldVersion), newVersion)
+}
+
+func TestRetryAfterARestartNeverSkipsV1(t *testing.T) {
+	n := newNetwork(t, 8, 8, useLifetime(4*time.Minute, 110*time.Second), useLowGates)
+	n.moveToNewOnly()
+	n.Partition([]*simulation.Node{n.newClient})
+	n.execute(policy.CommandStepBack)
+	n.execute(policy.CommandResumeOldWrites)
+	n.expectRetryAfterRestart(n.newClient, oldVersion)
+}
+
+// expectRetryAfterRestart checks that ids that provider gets while it is offline reach version soon after a restart.
+func (n *network) expectRetryAfterRestart(provider *simulation.Node, version keyspace.Version) {
+	t, contents := n.t, n.newContents(800)
 	n.Partition([]*simulation.Node{provider})
 	if _, err := provider.Provide(contents...); err != nil || !n.WaitUntil(3*time.Minute, func() bool { return provider.Peer.GetStatus().Provider.IsAtRisk }) {
 		t.Fatalf("the announce returned %v, expected no error and then a failed page", err)
@@ -84,8 +99,8 @@ func TestRetryAfterARestartSkipsNoCompleteKeyspace(t *testing.T) {
 	n.Heal()
 	provider.Start()
 	n.Run(10 * time.Second)
-	if missingCount := n.countLapsed(newVersion, contents); missingCount > 0 {
-		t.Errorf("v2 lacks %d ids, and the status is %+v", missingCount, provider.Peer.GetStatus().Provider)
+	if missingCount := n.countLapsed(version, contents); missingCount > 0 {
+		t.Errorf("v%d lacks %d ids, and the status is %+v", version, missingCount, provider.Peer.GetStatus().Provider)
 	}
 }
 
@@ -100,6 +115,11 @@ func TestIDsAddedDuringAFillOfV1ReachV2AtThePaceOfAFill(t *testing.T) {
 	n.execute(policy.CommandResumeOldWrites)
 	if !n.WaitUntil(time.Minute, func() bool { return !n.oldClient.Peer.Router.Directory.GetPolicy().Required.Contains(newVersion) }) {
 		t.Fatal("serve-both still requires v2")
+	}
+	traffic := n.observeWrites(n.oldClient)
+	n.Run(n.Config.ReannounceInterval / 3)
+	if maxCount := 6 * len(n.getServers()); traffic.extendCount > maxCount {
+		t.Errorf("the provider sent %d renewals in a third of an interval, expected at most %d", traffic.extendCount, maxCount)
 	}
 	contents := n.store(n.oldClient, 2000)
 	n.execute(policy.CommandResume)
