@@ -14,4 +14,4 @@ A first fix kept them only if the best class of address was lost. A second teste
 
 **Tests.** `TestReportOfAnOfflineHostKeepsItsRoutableAddresses` fails without the fix, and `TestAddressThatIsMissingForALifetimeIsRemoved` checks the bound. The testers' `kubo_offline_add.py` and `kubo_offline_with_bridge.py` pass.
 
-**Cost.** An address that Kubo gives up, with no new one of as wide a reach, is published until the first provide call after 48 h. A restart of the peer restarts that time, and forgets which addresses had no room. `provider_addresses` removes it at once.
+**Cost.** An address that Kubo gives up, with no new one of as wide a reach, is published until the first provide call after 48 h. A restart of the peer restarts that time. It also forgets which addresses had no room, so a full list then keeps its lost addresses beside any new ones. `provider_addresses` removes it at once.

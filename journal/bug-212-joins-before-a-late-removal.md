@@ -12,4 +12,4 @@ State: fixed
 
 **Tests.** `TestHoldOfAListingQuorumOutlastsJoinsBeforeALateRemoval` fails without the fix. `TestHoldOfThreeCrashesEndsAtTheHorizonAfterAnElection` bounds its cost. The script and its control pass.
 
-**Cost**, by reading. After a leader change, 3 or more suspects stay held until they return or `declare-crashed`, if they are a listing quorum among the neighbors that had joined no later than they had. The 3 oldest servers of a region are such a case.
+**Cost**, by reading. After a leader change, 3 or more suspects stay held until they return or `declare-crashed`, if they are a listing quorum among the neighbors that had joined no later than they had. The 3 oldest servers of a region are such a case, and [bug 213](bug-213-election-extends-a-hold.md) has more.

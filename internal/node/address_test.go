@@ -246,8 +246,13 @@ func TestAddressesThatHadNoRoomReplaceNoLostOne(t *testing.T) {
 		bridges = append(bridges, fmt.Sprint("/ip4/172.17.0.1/tcp/", 4000+port))
 	}
 	network := nodetest.StartForTest(t)
-	provider := startNode(t, newConfig(t, network.Config, config.RoleClient))
-	for _, addresses := range [][]string{append([]string{private}, bridges...), bridges, bridges} {
+	c := newConfig(t, network.Config, config.RoleClient)
+	provider := startNode(t, c)
+	for index, addresses := range [][]string{append([]string{private}, bridges...), bridges, bridges, bridges} {
+		if index == 3 {
+			closeNode(t, provider)
+			provider = startNode(t, c)
+		}
 		storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(addresses...)))
 	}
 	if published := getPublishedAddresses(t, network, provider); !slices.Contains(published, private) {

@@ -20,8 +20,10 @@ func (n *Node) ReportProviderAddresses(ctx context.Context, addresses []multiadd
 		reported, now := &n.reportedAddresses, time.Now()
 		previous, current, lossTimes := listRoutable(reported.list), listRoutable(list), reported.lossTimes
 		reported.lossTimes = map[string]time.Time{}
+		// After a restart, the addresses that a full list omitted are unknown.
+		canDetectGain := reported.known != nil || len(previous) < record.MaxAddressCount
 		// An offline Kubo can report private addresses that it omitted while it had public ones.
-		if len(previous) == 0 || slices.ContainsFunc(current, func(address multiaddr.Multiaddr) bool {
+		if len(previous) == 0 || canDetectGain && slices.ContainsFunc(current, func(address multiaddr.Multiaddr) bool {
 			return getRank(address) <= getRank(previous[0]) && !slices.ContainsFunc(previous, address.Equal) && !slices.ContainsFunc(reported.known, address.Equal)
 		}) {
 			reported.known = addresses

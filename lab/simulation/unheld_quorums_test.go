@@ -69,3 +69,31 @@ func TestHoldOfThreeCrashesEndsAtTheHorizonAfterAnElection(t *testing.T) {
 	n.Run(n.Config.GetHorizon())
 	n.expectAbsent(n.newContents(5), n.newClient)
 }
+
+func TestHoldOfThreeCrashesEndsAfterARollingRestartAndAnElection(t *testing.T) {
+	n := newShortHorizonNetwork(t, 1, 16, 3*time.Second)
+	servers := n.getServers()
+	for _, server := range servers[:13] {
+		if err := n.leave(server, time.Minute); err != nil {
+			t.Fatal(err)
+		}
+		server.Crash()
+		server.Start()
+		n.waitUntilReady()
+	}
+	n.Run(2 * n.Config.MembershipLease)
+	crash(servers[13:]...)
+	n.Run(3 * n.Config.MembershipLease)
+	crash(n.Coordinators...)
+	start(n.Coordinators...)
+	n.Run(3 * n.Config.GetHorizon())
+	result := n.newClient.Find(n.newContents(1)[0])
+	n.declareCrashed()
+	n.Run(n.Config.MembershipLease)
+	n.expectAbsent(n.newContents(5), n.newClient)
+	knownbug.ExpectFailure(t, 213, func(t testing.TB) {
+		if result.Outcome != lookup.NotFound {
+			t.Errorf("the outcome is %v three horizons after 3 crashes, expected NOT_FOUND", result.Outcome)
+		}
+	})
+}
