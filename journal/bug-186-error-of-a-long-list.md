@@ -8,8 +8,8 @@ State: fixed
 
 **Causes.** The CLI took the pipe that the failed request had closed for an input error, and discarded the peer's. The peer closed a connection with unread input, so the reset could overtake the last line.
 
-**Fix.** The CLI discards only the peer's complaint about invalid lines. After it has aborted a read, the peer keeps the connection for 500 ms.
+**Fix.** The CLI discards only the peer's complaint about invalid lines. After it has aborted a read, the peer kept the connection for 500 ms, which [bug 214](bug-214-early-response-lost.md) replaces.
 
 **Tests.** `TestReplacementReportsAPeerErrorThatPrecedesTheEndOfItsList` and `TestErrorOfThePeerReachesACallerThatIsStillSending` fail without the fix. The tester's `replace_hides_peer_error.py` passes.
 
-**Cost.** Such a request ends 500 ms after its last line.
+**Cost.** See bug 214.

@@ -217,3 +217,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [211](bug-211-restored-leavers-take-writes.md) | restored servers that had left take writes beyond a split | not reached |
 | [212](bug-212-joins-before-a-late-removal.md) | joins before a late removal end the hold of a listing quorum | fixed |
 | [213](bug-213-election-extends-a-hold.md) | after an election, the hold of three crashes may never end | not reached |
+| [214](bug-214-early-response-lost.md) | a slow caller that was still sending lost the API's response | fixed |

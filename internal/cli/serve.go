@@ -129,7 +129,7 @@ func (d *daemon) serve(ctx context.Context, process closableProcess, newServer f
 	d.api.Public = statuspage.NewRoutes(statuspage.Config{SurveyKeyspaces: process.SurveyKeyspaces, Recorder: recorder, Panel: d.program.StatusPanel})
 	server := newServer(d.api)
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- server.Serve(listener) }()
+	go func() { serveErrors <- server.Serve(httpapi.NewLingeringListener(listener, drainTimeout)) }()
 	d.logger.Info("started", "role", d.settings.Role, "version", d.api.Version, "endpoint", process.Endpoint(), "api", "http://"+listener.Addr().String())
 	select {
 	case <-ctx.Done():

@@ -157,7 +157,9 @@ func newProvider(lifetime time.Duration, addresses ...string) lookup.Provider {
 
 func startServer(t *testing.T, handler http.Handler) *Client {
 	t.Helper()
-	server := httptest.NewServer(handler)
+	server := httptest.NewUnstartedServer(handler)
+	server.Listener, server.Config.ConnState = NewLingeringListener(server.Listener, 0), trackActiveState
+	server.Start()
 	t.Cleanup(server.Close)
 	client, err := NewClient(server.URL)
 	if err != nil {

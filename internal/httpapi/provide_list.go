@@ -20,8 +20,6 @@ const (
 	provideListPath = "/api/v1/provide-list"
 	// progressInterval is the least time between two lines of progress.
 	progressInterval = 200 * time.Millisecond
-	// lingerTime lets a caller read the last line before unread input resets its connection.
-	lingerTime = 500 * time.Millisecond
 	// maxLineErrorCount bounds ProvideProgress.LineErrors.
 	maxLineErrorCount = 100
 	// InvalidLinesMessage is ProvideProgress.Error of a replacement that failed only because of its list.
@@ -98,10 +96,8 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 			yield(nil, errors.New(InvalidLinesMessage))
 		}
 	}
-	isReadAborted := false
 	onProgress := func(progress announce.Progress) {
 		if progress.HasFailed { // an open pipe may never deliver the line that would end the read
-			isReadAborted = true
 			_ = controller.SetReadDeadline(time.Now()) // fails only if the read has
 		} else if time.Since(writeTime) >= progressInterval || progress.ProcessedCount == progress.AcceptedCount {
 			writeLine(newProvideProgress(progress))
@@ -131,9 +127,6 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	writeLine(line)
-	if isReadAborted {
-		time.Sleep(lingerTime)
-	}
 }
 
 // ProvideList announces a list with one CID per line, allowing timeout for each

@@ -4,6 +4,7 @@ import (
 	"context"
 	"iter"
 	"log/slog"
+	"net"
 	"net/http"
 	"sync/atomic"
 	"time"
@@ -111,13 +112,18 @@ func NewCoordinatorServer(c Coordinator, config Config) *http.Server {
 func (a *api) newServer() *http.Server {
 	mux := a.newMux(a.getRoutes())
 	mux.Handle(routingPath, a.newRoutingHandler())
+	limitConnections := newConnectionLimiter(maxRemoteConnectionCount)
+	onConnState := func(conn net.Conn, state http.ConnState) {
+		trackActiveState(conn, state)
+		limitConnections(conn, state)
+	}
 	return &http.Server{
 		Handler:           mux,
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
-		ConnState:         newConnectionLimiter(maxRemoteConnectionCount),
+		ConnState:         onConnState,
 		ErrorLog:          slog.NewLogLogger(a.config.Logger.Handler(), slog.LevelWarn),
 	}
 }
