@@ -158,6 +158,9 @@ func (p *Peer) SetProviderAddresses(ctx context.Context, addresses []multiaddr.M
 // FollowProviderAddresses passes the result of getAddresses, such as the Addrs
 // method of a libp2p host, to [Peer.SetProviderAddresses] every 10 seconds by
 // default. It calls getAddresses on another goroutine, until [Peer.Close].
+//
+// From then on, an address that is lost without a replacement stays in the records
+// while the host is offline and for 2 minutes more, since its link may return.
 func (p *Peer) FollowProviderAddresses(getAddresses func() []multiaddr.Multiaddr) {
 	p.node.FollowProviderAddresses(getAddresses)
 }

@@ -52,7 +52,7 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "Keyspace v{{ $labels.keyspace }} of {{ $labels.instance }} will soon refuse writes. Raise max_entries, or add servers."
+          summary: "Keyspace v{{ $labels.keyspace }} of {{ $labels.instance }} will soon refuse writes. Raise max_entries or max_lease_bytes, or add servers."
 
   # Only the leading coordinator exports the network's state. max() keeps an alert
   # firing when the leader changes.

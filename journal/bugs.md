@@ -218,3 +218,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [212](bug-212-joins-before-a-late-removal.md) | joins before a late removal end the hold of a listing quorum | fixed |
 | [213](bug-213-election-extends-a-hold.md) | after an election, the hold of three crashes may never end | not reached |
 | [214](bug-214-early-response-lost.md) | a slow caller that was still sending lost the API's response | fixed |
+| [215](bug-215-empty-start-voids-the-disk.md) | a start without the Raft directory made the intact one stale | fixed |
+| [216](bug-216-offline-host-gains-an-address.md) | an address that an offline host gained replaced its real one | fixed |
+| [217](bug-217-adapter-publishes-loopback.md) | a short link outage left a libp2p host's records with only loopback | fixed |
+| [218](bug-218-lost-address-ignores-revisions.md) | a lost address stayed for the file's record lifetime | fixed |
+| [219](bug-219-monitoring-ignores-suspects.md) | monitoring showed a healthy network while suspects prevented all writes | fixed |
+| [220](bug-220-quota-metric-ignores-leases.md) | no alert fired for stores at their lease quota | fixed |
+| [221](bug-221-grown-network-refuses-a-damaged-log.md) | a coordinator of a grown network refused to replace its damaged log | fixed |

@@ -59,7 +59,7 @@ func (r *round) isConfirmed(t tally) bool {
 
 // getQuorumWithSuspects counts suspects as replicas that do not answer, so that a split does not lower the write quorum.
 func (r *round) getQuorumWithSuspects() int {
-	return r.router.Network.GetQuorums().GetWriteQuorum(min(len(r.view.Members)+len(r.view.Suspects), keyspace.ReplicaCount))
+	return r.router.Network.GetQuorums().GetWriteQuorum(r.view.GetReplicaCountWithSuspects())
 }
 
 // newSuspectsError returns nil unless suspects raise the write quorum of a view that has enough members without them.

@@ -71,7 +71,7 @@ func getMinRenewingCount(membership *roster.Membership) int {
 // countSpareMembers returns Status.SpareCounts.
 func (l *leader) countSpareMembers() (counts [keyspace.MaxVersion + 1]int) {
 	for _, membership := range l.roster.GetMemberships() {
-		neededCount := max(l.network.GetQuorums().GetMinMemberCount(), getMinRenewingCount(membership))
+		neededCount := max(l.network.GetQuorums().GetMinMemberCountWithSuspects(membership.GetSuspectCount()), getMinRenewingCount(membership))
 		counts[membership.GetVersion()] = max(membership.GetMemberCount()-l.overdueCounts[membership.GetVersion()], 0) - neededCount
 	}
 	return counts

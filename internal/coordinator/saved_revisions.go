@@ -35,19 +35,24 @@ func (c *Coordinator) loadRevisions(state store.State) (revisions config.Revisio
 		return nil, false
 	}
 	var saved savedRevisions
-	data, err := state.LoadState()
-	if err == nil && data != nil {
-		err = codec.Decode(data, &saved)
-	}
-	if err != nil {
+	if err := store.Load(state, &saved); err != nil {
 		c.logger.Error("the saved revisions are damaged; fetching them from the other coordinators", "error", err)
 		return nil, true
 	}
-	if data == nil || saved.network != c.network.ID {
+	if saved.network != c.network.ID {
 		return nil, false
 	}
 	c.saver.sequence = saved.revisions.GetSequence()
 	return saved.revisions, true
+}
+
+// CountCoordinators returns the coordinators of file or of the latest revision in state, whichever are more. It blocks.
+func CountCoordinators(file *config.Network, state store.State) int {
+	var saved savedRevisions
+	if err := store.Load(state, &saved); err != nil || saved.network != file.ID || len(saved.revisions) == 0 { // New logs the error
+		return len(file.Coordinators)
+	}
+	return max(len(file.Coordinators), len(saved.revisions.GetLatest().Coordinators))
 }
 
 // saveRevisions starts a write if a revision is unsaved. pollRevisions retries a failed one.

@@ -39,7 +39,7 @@ func (n *Node) getDefaultAddresses() ([][]byte, error) {
 	ip, port := n.endpoint.Address.Addr(), n.endpoint.Address.Port()
 	if ip.IsUnspecified() {
 		routed, err := n.listSourceIPs()
-		if ip = selectSourceIP(n.sourceIP.ip, isInterfaceAddress(n.sourceIP.ip), routed); !ip.IsValid() {
+		if ip = selectSourceIP(n.sourceIP.ip, n.hooks.isInterfaceAddress(n.sourceIP.ip), routed); !ip.IsValid() {
 			return nil, errors.Join(errNoRoute, err)
 		}
 		if ip != n.sourceIP.ip {

@@ -1,9 +1,11 @@
 package node_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
@@ -14,8 +16,10 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/node"
 	"github.com/wayfern/wayfern/internal/node/nodetest"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
 // Under the race detector, this also shows that only the loops read the live configuration.
@@ -82,4 +86,47 @@ func TestRestartWithAnOldNetworkFileAllowsNoLegacyFormat(t *testing.T) {
 	if startNode(t, c).AllowsLegacyFormat() {
 		t.Error("the restarted server allows packet format 1, expected its saved revision to forbid it")
 	}
+}
+
+func TestCoordinatorOfAGrownNetworkStartsWithADamagedLogAndItsFirstFile(t *testing.T) {
+	t.Parallel()
+	var configs [2]node.CoordinatorConfig
+	var endpoints identity.Committee
+	for i := range configs {
+		settings, key := nodetest.NewSettings(config.RoleCoordinator), identity.GenerateKey()
+		conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(settings.Listen))
+		storetest.RequireNoError(t, err)
+		configs[i] = node.CoordinatorConfig{Settings: settings, Key: key, Conn: conn, DataDirectory: t.TempDir(), IsNewNetwork: true}
+		endpoints = append(endpoints, identity.Endpoint{ID: key.ID(), Address: conn.LocalAddr().(*net.UDPAddr).AddrPort()})
+	}
+	file, operator := nodetest.NewConfig(endpoints[0]), identity.GenerateKey()
+	file.Coordinators, file.Operators = endpoints, []identity.PeerID{operator.ID()}
+	startCoordinator := func(c node.CoordinatorConfig) *node.Coordinator {
+		c.Network = file
+		started, err := node.StartCoordinator(c)
+		storetest.RequireNoError(t, err)
+		t.Cleanup(func() { storetest.RequireNoError(t, started.Close()) })
+		return started
+	}
+	c, first := configs[0], startCoordinator(configs[0])
+	startCoordinator(configs[1])
+	added := config.NamedEndpoint{Endpoint: nodetest.NewSilentConfig(t).Coordinators[0]}
+	command := policy.Command{Kind: policy.CommandConfigure, Sequence: 1, Change: config.NewAddition(added)}
+	command.Sign(file.ID, operator)
+	waitUntil(t, "the addition is saved", func() bool {
+		_ = first.ExecuteCommand(t.Context(), command) // fails until the first revision exists
+		saved, err := os.ReadFile(filepath.Join(c.DataDirectory, "revisions.state"))
+		return err == nil && bytes.Contains(saved, added.Endpoint.ID[:])
+	})
+	storetest.RequireNoError(t, first.Close())
+
+	manifests, err := filepath.Glob(filepath.Join(c.DataDirectory, "raft", "MANIFEST-*"))
+	storetest.RequireNoError(t, err)
+	for _, path := range manifests {
+		storetest.RequireNoError(t, os.Truncate(path, 10))
+	}
+	c.Conn, c.IsNewNetwork = nil, false
+	startCoordinator(c)
+	_, err = os.Stat(filepath.Join(c.DataDirectory, "raft.damaged"))
+	storetest.RequireNoError(t, err)
 }

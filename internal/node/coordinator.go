@@ -75,8 +75,8 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	if bound := s.loop.Address(); s.endpoint.Address.IsValid() && bound.Port() != s.endpoint.Address.Port() && !c.Settings.Advertise.IsValid() {
 		s.logger.Warn("listen has another port than this coordinator has in the network file", "listen", bound, "expected", s.endpoint.Address)
 	}
-	hasLostHistory := false
-	storage, err := coordinator.RecoverStorage(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, raftName), len(c.Network.Coordinators), func(damage error) {
+	hasLostHistory, revisions := false, disk.NewStateFileOn(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, revisionsName))
+	storage, err := coordinator.RecoverStorage(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, raftName), coordinator.CountCoordinators(c.Network, revisions), func(damage error) {
 		hasLostHistory = true
 		s.logger.Error("the Raft log is damaged; returning as a new incarnation that catches up before it votes", "error", damage)
 	})
@@ -95,7 +95,7 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	}
 	s.coordinator, err = evaluate(context.Background(), &s.process, func() (*coordinator.Coordinator, error) {
 		coordinatorConfig := coordinator.Config{Network: s.live, OnRevision: onRevision, Key: c.Key, Storage: storage, HasLostHistory: hasLostHistory, Logger: s.logger}
-		coordinatorConfig.State = disk.NewStateFileOn(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, revisionsName))
+		coordinatorConfig.State = revisions
 		coordinatorConfig.IsFoundingForbidden = !hasFoundingFile && !c.IsNewNetwork
 		if c.NewGovernor != nil {
 			coordinatorConfig.Governor = c.NewGovernor(&s.live.Parameters)

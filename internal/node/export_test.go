@@ -47,3 +47,13 @@ func (n *Node) BackdateAddressLoss(age time.Duration) {
 		n.reportedAddresses.lossTimes[address] = lossTime.Add(-age)
 	}
 }
+
+// GetReportedAddresses returns the addresses for the next leases.
+func (n *Node) GetReportedAddresses() (addresses []string) {
+	n.reportedAddresses.mutex.Lock()
+	defer n.reportedAddresses.mutex.Unlock()
+	for _, address := range listRoutable(n.reportedAddresses.list) {
+		addresses = append(addresses, address.String())
+	}
+	return addresses
+}

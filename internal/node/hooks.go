@@ -27,6 +27,8 @@ type Hooks struct {
 	Calls *callstats.Table
 	// GetSourceIP replaces the kernel's choice of the local address for a destination.
 	GetSourceIP func(netip.AddrPort) (netip.Addr, error)
+	// IsInterfaceAddress replaces the kernel's list of local addresses.
+	IsInterfaceAddress func(netip.Addr) bool
 }
 
 func (h Hooks) getFileSystem() vfs.FS { return cmp.Or(h.FileSystem, vfs.Default) }
@@ -43,4 +45,11 @@ func (h Hooks) getSourceIP(destination netip.AddrPort) (netip.Addr, error) {
 		return getSourceIP(destination)
 	}
 	return h.GetSourceIP(destination)
+}
+
+func (h Hooks) isInterfaceAddress(ip netip.Addr) bool {
+	if h.IsInterfaceAddress == nil {
+		return isInterfaceAddress(ip)
+	}
+	return h.IsInterfaceAddress(ip)
 }

@@ -3,51 +3,86 @@ package node
 import (
 	"cmp"
 	"context"
+	"math"
+	"net/netip"
 	"slices"
 	"time"
 
 	"github.com/multiformats/go-multiaddr"
+	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/wayfern/wayfern/internal/record"
 )
 
-// ReportProviderAddresses is SetProviderAddresses for software that reports only when it
-// announces. A list with no replacement for its lost addresses may be that of an offline host,
-// which sends no report when it returns. So those stay beside the reported ones until they have
-// been missing for a record lifetime, and for as long as only loopback addresses would remain.
+// interfaceCacheBound exceeds the minute for which a libp2p host caches its interfaces.
+const interfaceCacheBound = 2 * time.Minute
+
+// ReportProviderAddresses is SetProviderAddresses for software that reports only when it announces,
+// and so sends no report when its link returns. Lost addresses stay for a record lifetime,
+// and for as long as no routable address would remain.
 func (n *Node) ReportProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error {
+	retention, err := evaluate(ctx, &n.process, func() (time.Duration, error) { return n.live.RecordLifetime, nil })
+	if err != nil {
+		return err
+	}
 	return n.updateProviderAddresses(ctx, addresses, func(list addressList) addressList {
-		reported, now := &n.reportedAddresses, time.Now()
-		previous, current, lossTimes := listRoutable(reported.list), listRoutable(list), reported.lossTimes
-		reported.lossTimes = map[string]time.Time{}
-		// After a restart, the addresses that a full list omitted are unknown.
-		canDetectGain := reported.known != nil || len(previous) < record.MaxAddressCount
-		// An offline Kubo can report private addresses that it omitted while it had public ones.
-		if len(previous) == 0 || canDetectGain && slices.ContainsFunc(current, func(address multiaddr.Multiaddr) bool {
-			return getRank(address) <= getRank(previous[0]) && !slices.ContainsFunc(previous, address.Equal) && !slices.ContainsFunc(reported.known, address.Equal)
-		}) {
-			reported.known = addresses
-			return list
+		if len(listRoutable(list)) == 0 {
+			retention = math.MaxInt64
 		}
-		var lost []multiaddr.Multiaddr
-		for _, address := range previous {
-			lossTime := cmp.Or(lossTimes[address.String()], now)
-			if !slices.ContainsFunc(addresses, address.Equal) && (now.Sub(lossTime) < n.network.RecordLifetime || len(current) == 0) {
-				lost, reported.lossTimes[address.String()] = append(lost, address), lossTime
-			}
-		}
-		if len(lost) == 0 {
-			reported.known = addresses
-		}
-		maxLostCount := record.MaxAddressCount - min(len(current), record.MaxAddressCount/2)
-		return selectAddresses(append(listRoutable(selectAddresses(lost, maxLostCount)), addresses...), record.MaxAddressCount)
+		return n.addLostAddresses(list, addresses, retention)
 	})
 }
 
-// listRoutable returns the addresses that are not loopback.
+// addLostAddresses returns list, the usable part of addresses. If that has no replacement for its
+// lost addresses, it may be the list of an offline host. Those then stay beside it until they have
+// been missing for retention, counted from the last call without a route to the network.
+func (n *Node) addLostAddresses(list addressList, addresses []multiaddr.Multiaddr, retention time.Duration) addressList {
+	reported, now := &n.reportedAddresses, time.Now()
+	previous, current, lossTimes := listRoutable(reported.list), listRoutable(list), reported.lossTimes
+	reported.lossTimes = map[string]time.Time{}
+	lost := slices.DeleteFunc(slices.Clone(previous), func(address multiaddr.Multiaddr) bool { return slices.ContainsFunc(addresses, address.Equal) })
+	if len(lost) == 0 {
+		reported.known = addresses
+		return list
+	}
+	sourceIPs, _ := n.listSourceIPs() // an error leaves an invalid address
+	sourceIPs = slices.DeleteFunc(sourceIPs, func(ip netip.Addr) bool { return !ip.IsValid() || ip.IsLinkLocalUnicast() })
+	// After a restart, the addresses that a full list omitted are unknown.
+	canDetectGain := reported.known != nil || len(previous) < record.MaxAddressCount
+	// An offline Kubo can report private addresses that it omitted while it had public ones.
+	isReplaced := canDetectGain && slices.ContainsFunc(current, func(address multiaddr.Multiaddr) bool {
+		return getRank(address) <= getRank(previous[0]) && !slices.ContainsFunc(previous, address.Equal) && !slices.ContainsFunc(reported.known, address.Equal) &&
+			!n.isOnOtherInterface(address, sourceIPs)
+	})
+	if len(sourceIPs) == 0 {
+		lossTimes = nil
+	}
+	var kept []multiaddr.Multiaddr
+	for _, address := range lost {
+		if lossTime := cmp.Or(lossTimes[address.String()], now); !isReplaced && now.Sub(lossTime) < retention {
+			kept, reported.lossTimes[address.String()] = append(kept, address), lossTime
+		}
+	}
+	if len(kept) == 0 {
+		reported.known = addresses
+	}
+	maxKeptCount := record.MaxAddressCount - min(len(current), record.MaxAddressCount/2)
+	return selectAddresses(append(listRoutable(selectAddresses(kept, maxKeptCount)), addresses...), record.MaxAddressCount)
+}
+
+// isOnOtherInterface reports whether address is a private one of this host that is not
+// among sourceIPs, such as that of a container bridge, which also appears while it is offline.
+func (n *Node) isOnOtherInterface(address multiaddr.Multiaddr, sourceIPs []netip.Addr) bool {
+	encoded, _ := manet.ToIP(address) // nil without an IP address
+	ip, isValid := netip.AddrFromSlice(encoded)
+	return isValid && getRank(address) == rankPrivate && !slices.Contains(sourceIPs, ip.Unmap()) && n.hooks.isInterfaceAddress(ip.Unmap())
+}
+
+// listRoutable returns the addresses that are neither loopback nor link-local.
 func listRoutable(list addressList) (addresses []multiaddr.Multiaddr) {
 	for _, encoded := range list {
-		if address := multiaddr.Cast(encoded); getRank(address) != rankLoopback {
+		address := multiaddr.Cast(encoded)
+		if ip, _ := manet.ToIP(address); getRank(address) != rankLoopback && !ip.IsLinkLocalUnicast() { // nil without an IP address
 			addresses = append(addresses, address)
 		}
 	}

@@ -36,7 +36,7 @@ var (
 	atRisk          = newDescription("provider_at_risk", "1 if a renewal has failed or is too slow.")
 	renewalLag      = newDescription("provider_renewal_lag_seconds", "How far the renewal is behind its schedule.")
 	storeEntries    = newDescription("store_entries", "Entries in the store.", "keyspace")
-	storeQuota      = newDescription("store_quota_used_ratio", "Entries in the store over max_entries, unless that is 0.", "keyspace")
+	storeQuota      = newDescription("store_quota_used_ratio", "The larger of the used shares of max_entries and of the part of max_lease_bytes that announces may use.", "keyspace")
 	contacts        = newDescription("routing_contacts", "Live contacts in the routing table.", "keyspace")
 	leased          = newDescription("membership_leased", "1 if the server holds a membership lease.", "keyspace")
 	repairBytes     = newDescription("repair_bytes_total", "Message bytes of the repair, catch-up and handoff sessions that the server started.", "keyspace")
@@ -107,8 +107,8 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	for _, space := range status.Keyspaces {
 		label := strconv.Itoa(int(space.Keyspace))
 		sendGauge(metrics, storeEntries, float64(space.EntryCount), label)
-		if space.MaxEntryCount > 0 {
-			sendGauge(metrics, storeQuota, float64(space.EntryCount)/float64(space.MaxEntryCount), label)
+		if space.QuotaRatio != nil {
+			sendGauge(metrics, storeQuota, *space.QuotaRatio, label)
 		}
 		sendGauge(metrics, contacts, float64(space.ContactCount), label)
 		sendGauge(metrics, leased, convertFlag(space.IsLeased), label)

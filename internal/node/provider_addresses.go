@@ -141,9 +141,15 @@ func (n *Node) loadProviderAddresses(c Config) ([][]byte, error) {
 
 // SetProviderAddresses puts the current addresses of the software that serves
 // the content into all of this peer's records. It does nothing if the
-// configuration has provider addresses, or if no address is usable.
+// configuration has provider addresses, or if no address is usable. After
+// FollowProviderAddresses it keeps lost addresses for interfaceCacheBound.
 func (n *Node) SetProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error {
-	return n.updateProviderAddresses(ctx, addresses, func(list addressList) addressList { return list })
+	return n.updateProviderAddresses(ctx, addresses, func(list addressList) addressList {
+		if n.addressWatcher.getAddresses.Load() == nil {
+			return list
+		}
+		return n.addLostAddresses(list, addresses, interfaceCacheBound)
+	})
 }
 
 // updateProviderAddresses passes the usable addresses through adjust, under the mutex of reportedAddresses.

@@ -58,6 +58,8 @@ type KeyspaceStatus struct {
 	EntryCount   int `json:"entry_count"`
 	// MaxEntryCount is the store's quota, or 0.
 	MaxEntryCount int `json:"max_entry_count,omitempty"`
+	// QuotaRatio is as in store.Records, or nil without those quotas.
+	QuotaRatio *float64 `json:"-"`
 	// WriteError says why the store has lately refused a write.
 	WriteError string `json:"write_error,omitempty"`
 	// ViewEpoch and MemberCount describe the server's region.

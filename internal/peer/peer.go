@@ -216,6 +216,9 @@ func (p *Peer) GetStatus() Status {
 			member := holder.Member
 			space.EntryCount, space.IsLeased, space.IsSettled, space.IsCaughtUp = holder.Records.GetCount(), member.IsLeased(), member.IsSettled(), holder.IsCaughtUp() && holder.IsVerified()
 			space.MaxEntryCount, space.WriteError = holder.Records.GetQuota().MaxEntries, holder.DescribeWriteError()
+			if space.MaxEntryCount > 0 || holder.Records.GetQuota().MaxLeaseBytes > 0 {
+				space.QuotaRatio = new(holder.Records.GetQuotaRatio())
+			}
 			space.VerificationError = holder.DescribeStalledVerification()
 			if err := member.GetRenewalError(); err != nil && !space.IsLeased {
 				space.LeaseError = err.Error()

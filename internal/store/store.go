@@ -104,6 +104,8 @@ type Records interface {
 	GetQuota() Quota
 	// IsLeaseQuotaFull reports, without blocking, whether announces have used up their part of MaxLeaseBytes.
 	IsLeaseQuotaFull() bool
+	// GetQuotaRatio returns, without blocking, the larger of the used shares of MaxEntries and of that part.
+	GetQuotaRatio() float64
 	// GetCount returns the number of entries without blocking.
 	GetCount() int
 }

@@ -177,7 +177,7 @@ func (s *Surveyor) queryReplicas(samples []sample, done func(Keyspace)) {
 		p := s.Parameters
 		for i := range surveyed.Cells {
 			cell := &surveyed.Cells[i]
-			cell.Replicas = rateHealth(cell.LiveCount-cell.FullCount, cell.ReplicaCount, p.GetQuorums().GetWriteQuorum(cell.ReplicaCount))
+			cell.Replicas = rateHealth(cell.LiveCount-cell.FullCount, cell.ReplicaCount, p.GetQuorums().GetWriteQuorum(samples[i].view.GetReplicaCountWithSuspects()))
 			if cell.ReplicaCount < p.GetQuorums().GetMinMemberCount() {
 				cell.Replicas = Failing
 			}

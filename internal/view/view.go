@@ -140,6 +140,11 @@ func (v *View) SelectReplicas(key keyspace.Position) []int {
 	return indexes[:v.GetReplicaCount()]
 }
 
+// GetReplicaCountWithSuspects returns the replica count of the write quorum.
+func (v *View) GetReplicaCountWithSuspects() int {
+	return min(len(v.Members)+len(v.Suspects), keyspace.ReplicaCount)
+}
+
 // GetReplicaCount returns the size of every replica set in the region.
 func (v *View) GetReplicaCount() int { return min(len(v.Members), keyspace.ReplicaCount) }
 

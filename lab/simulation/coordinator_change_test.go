@@ -184,3 +184,36 @@ func TestSecondAddressChangeDoesNotCountTheFirstMovedCoordinator(t *testing.T) {
 		t.Errorf("the error of the second move is %v, expected a refusal", err)
 	}
 }
+
+func TestIntactDisksWorkAfterAStartWithoutThem(t *testing.T) {
+	for _, count := range []int{2, 3} {
+		for _, isEmpty := range []bool{true, false} {
+			t.Run(fmt.Sprintf("%d coordinators, empty %t", count, isEmpty), func(t *testing.T) {
+				n := newCoordinatedNetwork(t, count)
+				restarted := n.Coordinators[1:]
+				var otherDisks []simulation.Disk
+				for _, node := range restarted {
+					otherDisks = append(otherDisks, node.Disk.Clone())
+				}
+				n.Run(10 * time.Second)
+				crash(restarted...)
+				for i, node := range restarted {
+					if node.Disk, otherDisks[i] = otherDisks[i], node.Disk; isEmpty {
+						node.WipeDisk()
+					}
+					node.Start()
+				}
+				if n.Run(10 * time.Second); slices.ContainsFunc(n.Coordinators, isLeader) {
+					t.Fatal("a leader was elected without a majority of intact disks")
+				}
+				crash(restarted...)
+				for i, node := range restarted {
+					node.Disk = otherDisks[i]
+					node.Start()
+				}
+				n.waitForCoordinators()
+				n.waitUntilReady()
+			})
+		}
+	}
+}

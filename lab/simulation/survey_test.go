@@ -51,3 +51,16 @@ func TestSurveyOfALargeNetworkWithProductionTimers(t *testing.T) {
 		t.Errorf("after the loss of 6 replicas of the first range, the survey is %+v", first)
 	}
 }
+
+func TestMonitoringShowsThatSuspectsPreventWrites(t *testing.T) {
+	n := newNetwork(t, 20, 0)
+	crash(n.getServers()[:6]...)
+	n.Run(3 * n.Config.MembershipLease)
+	if cell := n.runSurvey()[0].Cells[0]; cell.ReplicaCount != 14 || cell.Replicas != survey.Failing {
+		t.Errorf("the first cell is %+v, expected 14 replicas that cannot confirm writes", cell)
+	}
+	leader := n.Coordinators[slices.IndexFunc(n.Coordinators, isLeader)]
+	if count := leader.Coordinator.GetStatus().SpareCounts[oldVersion]; count != -1 {
+		t.Errorf("14 running servers of 15 that are needed count as %d spare ones", count)
+	}
+}

@@ -31,6 +31,8 @@ type peer struct {
 	hasReplied, isWitness bool
 	// replyTime is when it last answered, if hasReplied.
 	replyTime time.Duration
+	// firstCounter is its counter at its first message since this node discarded a stale disk.
+	firstCounter uint64
 	// isSendingChunks allows one message of several chunks at a time.
 	isSendingChunks bool
 	// received is the chunks so far of the message with transferID.

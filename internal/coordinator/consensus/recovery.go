@@ -23,6 +23,8 @@ const (
 	writeBitCount = 40
 	// maxLearnerLag is how many committed entries a learner may lack at its promotion.
 	maxLearnerLag = 2
+	// quorumWriteCount is more writes than a node makes while its group has no quorum. An epoch takes two.
+	quorumWriteCount = 6
 )
 
 func getCoordinatorIndex(id uint64) int { return int(id % (1 << indexBitCount)) }
@@ -41,6 +43,8 @@ type recovery struct {
 	startTime  time.Duration
 	// hasFollowedLeader means that the log has had every entry committed before this process started.
 	hasFollowedLeader bool
+	// staleCounter is the highest counter reported for a discarded disk, until counter exceeds it.
+	staleCounter uint64
 }
 
 // startIncarnation continues with an empty log under a new Raft id.
@@ -51,9 +55,8 @@ func (n *Node) startIncarnation() error {
 	return n.start(unique<<indexBitCount|uint64(n.config.Index), raft.NewMemoryStorage())
 }
 
-// discardStaleDisk starts an incarnation whose counters exceed reportedCounter. If the
-// other voters are no majority, it fails instead: they could not admit the new
-// incarnation, which would also make the intact disk stale.
+// discardStaleDisk starts an incarnation that stays unverified until supersedeStaleDisk.
+// If the other voters are no majority, it fails instead: they could not admit it.
 func (n *Node) discardStaleDisk(reportedCounter uint64) {
 	if len(n.membership.GetVoters()) == 2 {
 		n.fail(fmt.Errorf("this disk has counter %d, but the other coordinator has heard of %d, and cannot restore it alone; start with the latest copy of the data directory, or with an empty one if two other coordinators are ready", n.recovery.counter, reportedCounter))
@@ -61,7 +64,26 @@ func (n *Node) discardStaleDisk(reportedCounter uint64) {
 	}
 	n.config.Logger.Warn("the coordinator's disk is new, wiped or rolled back; it will catch up before it votes",
 		"counter", n.recovery.counter, "reported_counter", reportedCounter)
-	n.recovery.counter = (getGeneration(reportedCounter) + 1) << writeBitCount
+	n.recovery.isVerified, n.recovery.staleCounter = false, max(reportedCounter, 1)
+	for i := range n.peers {
+		n.peers[i].firstCounter = 0
+	}
+	if err := n.startIncarnation(); err != nil {
+		n.fail(err)
+	}
+}
+
+// supersedeStaleDisk takes a counter above staleCounter, which makes an intact copy of the disk
+// stale too. So it waits until the peerCounter of p shows a quorum that works without this node.
+func (n *Node) supersedeStaleDisk(p *peer, peerCounter uint64) {
+	if p.firstCounter == 0 || getGeneration(p.firstCounter) != getGeneration(peerCounter) {
+		p.firstCounter = peerCounter
+	}
+	r := &n.recovery
+	if r.hasHistory && peerCounter < p.firstCounter+quorumWriteCount {
+		return
+	}
+	r.counter, r.staleCounter = (getGeneration(r.staleCounter)+1)<<writeBitCount, 0
 	if err := n.startIncarnation(); err != nil {
 		n.fail(err)
 	}
@@ -86,9 +108,15 @@ func (n *Node) acceptHeader(index int, h *header) bool {
 	for i, counter := range h.counters {
 		if i != n.config.Index {
 			r.counters[i] = max(r.counters[i], counter)
+		} else if r.staleCounter > 0 {
+			r.staleCounter = max(r.staleCounter, counter)
 		} else if counter > r.counter {
 			n.discardStaleDisk(counter)
 		}
+	}
+	// A sender whose own disk is stale shows no writes of its own.
+	if r.staleCounter > 0 && (h.id != 0 || !r.hasHistory) {
+		n.supersedeStaleDisk(&n.peers[index], r.counters[index])
 	}
 	if n.hasFailed {
 		return false
@@ -119,7 +147,7 @@ func (n *Node) getPeerID(index int) uint64 {
 func (n *Node) advanceRecovery() {
 	r := &n.recovery
 	hasWaited := n.config.Host.Uptime()-r.startTime >= n.config.ElectionTimeout/2
-	if !r.isVerified && n.isCountPlausible(r.counters) {
+	if !r.isVerified && r.staleCounter == 0 && n.isCountPlausible(r.counters) {
 		replyCount, witnessCount := 1, 1
 		for i := range n.config.Count {
 			if n.peers[i].hasReplied {
@@ -244,7 +272,7 @@ func (n *Node) explainMissingLeader() string {
 	case !n.recovery.hasHistory:
 		return "a new network starts only when all its coordinators are running, each with the file " + config.FoundingFileName
 	case getLastIndex(n.log) == 0:
-		return "this disk was wiped, damaged or rolled back, and only a majority of coordinators with intact disks can restore it"
+		return "this disk was wiped, damaged or rolled back, and only a majority of coordinators with intact disks can restore it; if the latest data directory still exists, start with that"
 	}
 	return "a majority of the coordinators is unreachable or has lost its disks"
 }

@@ -86,6 +86,19 @@ func (r *Records) checkLeaseQuota(t *transaction, writer identity.PeerID, edits 
 
 func getAnnounceLimit(limit int) int { return limit - limit/4 }
 
+// GetQuotaRatio implements store.Records.
+func (r *Records) GetQuotaRatio() (ratio float64) {
+	if r.IsLeaseQuotaFull() {
+		ratio = 1
+	} else if limit := getAnnounceLimit(r.quota.MaxLeaseBytes); limit > 0 {
+		ratio = float64(r.leaseSize.Load()) / float64(limit)
+	}
+	if r.quota.MaxEntries > 0 {
+		ratio = max(ratio, float64(r.GetCount())/float64(r.quota.MaxEntries))
+	}
+	return ratio
+}
+
 // IsLeaseQuotaFull implements store.Records. The last lease that fits may leave over 1%
 // of a small quota, so a refusal counts too, unless the store was half empty.
 func (r *Records) IsLeaseQuotaFull() bool {

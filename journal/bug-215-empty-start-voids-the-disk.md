@@ -1,0 +1,15 @@
+# Bug 215: a start without the Raft directory made the intact one stale
+
+State: fixed
+
+**Found by** a model that tested deployment, disks and monitoring.
+
+**How it showed.** 1 of 2 coordinators, or 2 of 3, ran for 3 s before their volumes were mounted. With the intact directories back, no leader was ever elected.
+
+**Cause.** An empty or outdated disk took a higher generation at once. The others kept that counter although no quorum had admitted it, so the intact disk counted as rolled back. The fix of [bug 164](bug-164-stale-copy-of-one-of-two.md) covered only an outdated copy in a group of two.
+
+**Fix.** Such a coordinator takes the higher generation only after another's counter has risen by 6, which takes a quorum that commits without it. Until then it is unverified and takes no part. The messages are unchanged.
+
+**Test.** `TestIntactDisksWorkAfterAStartWithoutThem`; 3 of its 4 cases fail without the fix.
+
+**Cost.** A wiped coordinator starts to catch up about 3 epochs later.
