@@ -76,7 +76,7 @@ type Config struct {
 	// ProviderAddresses tell readers where to fetch the provided content. The
 	// default is those of [Peer.SetProviderAddresses], or the peer's UDP address.
 	ProviderAddresses []multiaddr.Multiaddr
-	// Logger never receives a CID or multihash. If it is nil, nothing is logged.
+	// Logger must not block, and never receives a CID or multihash. If it is nil, nothing is logged.
 	Logger *slog.Logger
 }
 

@@ -225,3 +225,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [219](bug-219-monitoring-ignores-suspects.md) | monitoring showed a healthy network while suspects prevented all writes | fixed |
 | [220](bug-220-quota-metric-ignores-leases.md) | no alert fired for stores at their lease quota | fixed |
 | [221](bug-221-grown-network-refuses-a-damaged-log.md) | a coordinator of a grown network refused to replace its damaged log | fixed |
+| [227](bug-227-stalled-log.md) | a stalled log stopped a provider, and no alert fired | fixed |
+| [228](bug-228-status-of-a-stalled-disk.md) | statuses hid a stalled disk | fixed |

@@ -51,7 +51,7 @@ var (
 type Config struct {
 	// GetAddresses, such as the Addrs method of a libp2p host, is called before each
 	// announce, and periodically on another goroutine. Its result replaces the
-	// addresses in all of the peer's records.
+	// addresses in all of the peer's records, as in [wayfern.Peer.FollowProviderAddresses].
 	GetAddresses func() []multiaddr.Multiaddr
 	// OnLookupError gets each error that FindProvidersAsync cannot return, before
 	// the channel closes. It is not called once the lookup's context has ended.

@@ -117,6 +117,7 @@ func (d *directoryFlags) loadDirectory(logOutput io.Writer) (loaded directory, e
 }
 
 func newLogger(output io.Writer, settings config.Peer) *slog.Logger {
+	output = &logWriter{output: output}
 	options := &slog.HandlerOptions{Level: settings.LogLevel}
 	if settings.LogFormat == config.LogFormatJSON {
 		return slog.New(slog.NewJSONHandler(output, options))

@@ -159,7 +159,7 @@ func (c *Coordinator) findCoordinator(id identity.PeerID) int {
 // GetStatus must be called as a callback of the host.
 func (c *Coordinator) GetStatus() Status {
 	status := Status{
-		IsLeader: c.leader != nil,
+		IsLeader: c.leader != nil && c.node.IsVoter(), // nobody deposes a single coordinator whose disk fails
 		IsReady:  c.isReady(),
 		Epoch:    c.roster.GetEpoch(),
 

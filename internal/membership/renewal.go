@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -32,6 +33,8 @@ type renewal struct {
 	successTime time.Duration
 	// readTime is when the server last served a reader, or 0.
 	readTime time.Duration
+	// saveStartTime is that of the health check's write in progress, or nil.
+	saveStartTime *time.Duration
 	// resumeLeave is a Leave that waits for the coordinators to check the disk, or nil.
 	resumeLeave func()
 }
@@ -61,8 +64,9 @@ func (m *Member) RecordRead() { m.renewal.readTime = m.config.Host.Uptime() }
 // handler. A server that can do only one of them, or only answer probes, must
 // not renew its lease.
 func (m *Member) checkHealth(done func(error)) {
+	m.renewal.saveStartTime = cmp.Or(m.renewal.saveStartTime, new(m.config.Host.Uptime()))
 	m.saver.Save(func(err error) {
-		if err != nil {
+		if m.renewal.saveStartTime = nil; err != nil {
 			done(fmt.Errorf("save the membership state: %w", err))
 			return
 		}
@@ -166,7 +170,12 @@ func (m *Member) finishRenewal(err error, delay time.Duration) {
 }
 
 // GetRenewalError returns why the latest renewal failed, or nil.
-func (m *Member) GetRenewalError() error { return m.renewal.err }
+func (m *Member) GetRenewalError() error {
+	if startTime, interval := m.renewal.saveStartTime, m.config.Network.RenewInterval; startTime != nil && m.config.Host.Uptime()-*startTime > interval {
+		return fmt.Errorf("the disk has not finished a write within %v", interval)
+	}
+	return m.renewal.err
+}
 
 // IsRefused reports whether the coordinators refuse to list the server, as when it cannot be dialled.
 func (m *Member) IsRefused() bool { return m.renewal.isRefused }

@@ -45,6 +45,7 @@ func (c coordinatorCollector) Collect(metrics chan<- prometheus.Metric) {
 	defer cancel()
 	status, err := c.coordinator.GetStatus(ctx)
 	if err != nil {
+		sendGauge(metrics, ready, 0)
 		return
 	}
 	sendGauge(metrics, ready, convertFlag(status.IsReady))

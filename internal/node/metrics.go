@@ -92,6 +92,7 @@ func (c statusCollector) Collect(metrics chan<- prometheus.Metric) {
 	defer cancel()
 	status, err := c.node.GetStatus(ctx)
 	if err != nil {
+		sendGauge(metrics, ready, 0)
 		return
 	}
 	sendGauge(metrics, ready, convertFlag(status.IsReady))
