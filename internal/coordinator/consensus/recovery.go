@@ -106,11 +106,12 @@ func (n *Node) acceptHeader(index int, h *header) bool {
 	r.hasHistory = r.hasHistory || h.hasHistory
 	n.extendCounters(len(h.counters))
 	for i, counter := range h.counters {
-		if i != n.config.Index {
+		switch {
+		case i != n.config.Index:
 			r.counters[i] = max(r.counters[i], counter)
-		} else if r.staleCounter > 0 {
+		case r.staleCounter > 0:
 			r.staleCounter = max(r.staleCounter, counter)
-		} else if counter > r.counter {
+		case counter > r.counter:
 			n.discardStaleDisk(counter)
 		}
 	}
