@@ -227,3 +227,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [221](bug-221-grown-network-refuses-a-damaged-log.md) | a coordinator of a grown network refused to replace its damaged log | fixed |
 | [227](bug-227-stalled-log.md) | a stalled log stopped a provider, and no alert fired | fixed |
 | [228](bug-228-status-of-a-stalled-disk.md) | statuses hid a stalled disk | fixed |
+| [229](bug-229-remedy-deletes-the-catalog.md) | an error told the operator to delete the only catalog | fixed |

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -129,4 +130,28 @@ func TestCoordinatorOfAGrownNetworkStartsWithADamagedLogAndItsFirstFile(t *testi
 	startCoordinator(c)
 	_, err = os.Stat(filepath.Join(c.DataDirectory, "raft.damaged"))
 	storetest.RequireNoError(t, err)
+}
+
+func TestRemedyForANewNetworkIDKeepsTheProvidedIDs(t *testing.T) {
+	t.Parallel()
+	c := newConfig(t, nodetest.StartForTest(t).Config, config.RoleClient)
+	provider := startNode(t, c)
+	provideAll(t, provider, newMultihashes("content", 3))
+	closeNode(t, provider)
+	c.Network = nodetest.NewSilentConfig(t)
+	_, refusal := node.Start(c)
+	if refusal == nil {
+		t.Fatal("the directory of another network was accepted")
+	}
+	_, keptNames, _ := strings.Cut(refusal.Error(), "delete everything in it but")
+	entries, err := os.ReadDir(c.DataDirectory)
+	storetest.RequireNoError(t, err)
+	for _, entry := range entries {
+		if !strings.Contains(keptNames, entry.Name()) {
+			storetest.RequireNoError(t, os.RemoveAll(filepath.Join(c.DataDirectory, entry.Name())))
+		}
+	}
+	if status, err := startNode(t, c).GetStatus(t.Context()); err != nil || status.ProvidedCount != 3 {
+		t.Errorf("%d ids are provided, with error %v, expected 3", status.ProvidedCount, err)
+	}
 }

@@ -55,8 +55,8 @@ func claimDirectory(directory string, id identity.PeerID, network identity.Netwo
 func checkOwner(directory, owner string) error {
 	previous, err := claimOwnerFile(disk.NewStateFile(filepath.Join(directory, ownerName)), owner)
 	if err == nil && previous != "" && previous != owner {
-		err = fmt.Errorf("data directory %s has the data of %s, not %s; restore its key and network file, or delete everything in it but %s, %s and %s",
-			directory, previous, owner, config.KeyFileName, config.NetworkFileName, config.PeerFileName)
+		err = fmt.Errorf("data directory %s has the data of %s, not %s; restore its key and network file, or delete everything in it but %s, %s, %s and a provider's %s",
+			directory, previous, owner, config.KeyFileName, config.NetworkFileName, config.PeerFileName, catalogName)
 	}
 	return err
 }
