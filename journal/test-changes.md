@@ -558,3 +558,15 @@ A model that wrote none of the changes up to `197a095` read them, and made the c
 Seed 800082 declares 10 running, cut-off servers crashed. They then take an unconfirmed renewal, which is `NOT_FOUND` on the other side: the command gives such records up. The checker still reported a violation, because five holders restarted beyond the split after the command, and it dated their loss from the restart. For the comparison with a declaration alone, it now dates the loss of a holder that is still cut off from the cut. A new boundary case requires the violation if the declaration precedes the cut.
 
 A model that did not write the change judged it as strict, from the diff. It newly excuses a miss only if the declaration came between the holders' cut and their later loss, which was already excused without a restart.
+
+## Set-ups that depended on the machine's load
+
+No assertion changed. The first three failed on starved cores; the others come from reading.
+
+| Test | Before | After |
+|---|---|---|
+| `TestConcurrentCallersFindWhatIsProvided` | 20 lookups with the default timeout, which a slow peer sheds by design | a timeout of 1 minute, so they wait |
+| Tests on the network of `nodetest` | a lease of 3 s, whose lapse made the coordinator rightly refuse a leave; a revision raised it to 4 s | 9 s, raised to 12 s |
+| `TestShardsGrantLeasesBeforeAndAfterALeaderCrash` | servers at niceness 15, with 36 s to join before the measurement | normal priority, and 5 minutes. The lease, the crash and the stages are the same |
+| `TestRestartWithAnOldNetworkFileAllowsNoLegacyFormat` | waited for any `peer.state` | waits for one with the revision |
+| The transport's tests, `TestOperatorCreatesAndControlsANetwork` | closed an ephemeral port and bound it again | ports that the kernel does not assign |

@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"encoding/hex"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -19,6 +18,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/httpapi"
 	"github.com/wayfern/wayfern/internal/node/nodetest"
+	"github.com/wayfern/wayfern/internal/transport/udp/udptest"
 )
 
 // process is a running serve command.
@@ -141,10 +141,7 @@ func TestSecondSignalInterruptsTheHandoff(t *testing.T) {
 
 func TestOperatorCreatesAndControlsANetwork(t *testing.T) {
 	t.Parallel()
-	conn, err := net.ListenPacket("udp", "127.0.0.1:0")
-	if err != nil {
-		t.Fatal(err)
-	}
+	conn := udptest.ListenOnStablePort(t, udptest.CLIPorts)
 	address, directory, operatorDirectory := conn.LocalAddr().String(), t.TempDir(), t.TempDir()
 	id := expectRun(t, 0, "copy the network file", "init", "--role=coordinator", "--data-dir", directory, "--listen", address, "--api=127.0.0.1:0")
 	operator := expectRun(t, 0, "", "init", "--role=operator", "--data-dir", operatorDirectory)

@@ -55,7 +55,7 @@ func TestRevisionsReachABusyPeerThatHasOnlyAHostName(t *testing.T) {
 			}
 		}
 	})
-	for index, parameter := range []config.Parameter{{Key: "record_lifetime", Value: "10m"}, {Key: "max_peer_request_rate", Value: "1000"}, {Key: "membership_lease", Value: "4s"}} {
+	for index, parameter := range []config.Parameter{{Key: "record_lifetime", Value: "10m"}, {Key: "max_peer_request_rate", Value: "1000"}, {Key: "membership_lease", Value: "12s"}} {
 		command := policy.Command{Kind: policy.CommandConfigure, Sequence: uint64(1 + index), Change: &config.Change{Parameters: []config.Parameter{parameter}}}
 		command.Sign(file.ID, network.OperatorKey)
 		if err := server.ExecuteCommand(t.Context(), command); err != nil {
@@ -77,8 +77,8 @@ func TestRestartWithAnOldNetworkFileAllowsNoLegacyFormat(t *testing.T) {
 	server := startNode(t, c)
 	waitUntil(t, "the revision forbids packet format 1", func() bool { return !server.AllowsLegacyFormat() })
 	waitUntil(t, "the revision is saved", func() bool {
-		_, err := os.Stat(filepath.Join(c.DataDirectory, "peer.state"))
-		return err == nil
+		state, err := os.ReadFile(filepath.Join(c.DataDirectory, "peer.state"))
+		return err == nil && bytes.Contains(state, []byte("require_forward_secrecy"))
 	})
 	closeNode(t, server)
 	if err := network.Close(); err != nil { // no peer can tell the revision again

@@ -100,7 +100,8 @@ func TestConcurrentCallersFindWhatIsProvided(t *testing.T) {
 	for _, multihash := range multihashes {
 		group.Go(func() {
 			var streamed []lookup.Provider
-			result, err := reader.Find(t.Context(), multihash, lookup.Options{OnProvider: func(provider lookup.Provider) {
+			// A Timeout above the default makes a lookup wait for a slow machine instead of being shed.
+			result, err := reader.Find(t.Context(), multihash, lookup.Options{Timeout: nodetest.ReadyTimeout, OnProvider: func(provider lookup.Provider) {
 				if _, err := reader.GetStatus(t.Context()); err == nil { // would deadlock on the loop
 					streamed = append(streamed, provider)
 				}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport/udp/udptest"
 )
 
 // testTimeout bounds operations that are expected to succeed.
@@ -82,8 +83,11 @@ type testPeer struct {
 
 func listenUDP(t testing.TB, address netip.AddrPort) *net.UDPConn {
 	t.Helper()
-	conn, err := net.ListenUDP("udp", net.UDPAddrFromAddrPort(address))
-	if err != nil {
+	var conn *net.UDPConn
+	var err error
+	if address == loopbackIPv4 {
+		conn = udptest.ListenOnStablePort(t, udptest.TransportPorts)
+	} else if conn, err = net.ListenUDP("udp", net.UDPAddrFromAddrPort(address)); err != nil {
 		t.Fatal(err)
 	}
 	_ = conn.SetReadBuffer(socketBufferSize)

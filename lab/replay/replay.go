@@ -42,6 +42,10 @@ type Config struct {
 	LoadFactor float64
 	// JoinDuration spreads the first start of the servers.
 	JoinDuration time.Duration
+	// JoinTimeout bounds the wait for the last joins after JoinDuration. 0 selects joinLeaseCount leases.
+	JoinTimeout time.Duration
+	// KeepsServerPriority runs the servers at the caller's CPU priority instead of a lower one, which other programs would starve.
+	KeepsServerPriority bool
 	// OnProgress, if not nil, gets a line each second.
 	OnProgress func(line string)
 }
@@ -137,7 +141,7 @@ func (r *replay) startWorkers(directory string) error {
 	}
 	workerCount := (r.ServerCount + serversPerWorker - 1) / serversPerWorker
 	for index := range workerCount {
-		j := job{Network: network, ServerCount: (r.ServerCount + index) / workerCount, JoinDuration: r.JoinDuration, LoadFactor: r.LoadFactor}
+		j := job{Network: network, ServerCount: (r.ServerCount + index) / workerCount, JoinDuration: r.JoinDuration, LoadFactor: r.LoadFactor, KeepsPriority: r.KeepsServerPriority}
 		if err := r.startWorker(&r.servers, j, 2); err != nil {
 			return err
 		}

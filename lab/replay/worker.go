@@ -40,7 +40,8 @@ type job struct {
 	ServerCount  int
 	JoinDuration time.Duration
 	// LoadFactor is already applied to the ChurnRate of Network.
-	LoadFactor float64
+	LoadFactor    float64
+	KeepsPriority bool
 }
 
 // report is a worker's state, once per reportInterval.
@@ -109,8 +110,10 @@ func runCoordinator(j job) error {
 // random ones, which fall silent as in a crash.
 func runServers(j job) error {
 	// Coordinators would have machines of their own. A process group names all threads.
-	if err := errors.Join(syscall.Setpgid(0, 0), syscall.Setpriority(syscall.PRIO_PGRP, 0, serverNiceness)); err != nil {
-		return fmt.Errorf("lower the priority of the servers: %w", err)
+	if !j.KeepsPriority {
+		if err := errors.Join(syscall.Setpgid(0, 0), syscall.Setpriority(syscall.PRIO_PGRP, 0, serverNiceness)); err != nil {
+			return fmt.Errorf("lower the priority of the servers: %w", err)
+		}
 	}
 	var servers []*server
 	startTime, owedCrashCount := time.Now(), rand.Float64()

@@ -29,6 +29,9 @@ const ServerCount = 8
 // ReadyTimeout allows for a loaded machine.
 const ReadyTimeout = time.Minute
 
+// membershipLease outlasts the stalls of a loaded machine, where a lapse would leave fewer than ServerCount members.
+const membershipLease = 9 * time.Second
+
 // Network is one coordinator and ServerCount upgraded servers, held in serve-both.
 type Network struct {
 	Config *config.Network
@@ -82,6 +85,7 @@ func (n *Network) start(listen netip.AddrPort) error {
 		return err
 	}
 	n.Config = NewConfig(identity.Endpoint{ID: key.ID(), Address: conn.LocalAddr().(*net.UDPAddr).AddrPort()})
+	n.Config.MembershipLease = membershipLease
 	n.Config.Operators = []identity.PeerID{n.OperatorKey.ID()}
 	n.Coordinator, err = node.StartCoordinator(node.CoordinatorConfig{
 		Network: n.Config, Settings: settings, Key: key, Conn: conn, IsNewNetwork: true,
