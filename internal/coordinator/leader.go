@@ -154,6 +154,7 @@ func (l *leader) proposeEpoch() {
 	if l.govern(entry); entry.Reconfiguration == nil {
 		entry.Reconfiguration = l.advanceRevisions()
 	}
+	l.roster.AddViewReports(entry, func(server *roster.Server) view.Epoch { return l.getLease(server).viewEpoch })
 	l.roster.RenewHolds(entry, l.getReports())
 	if err := l.node.Propose(codec.Encode(entry)); err != nil {
 		l.logger.Debug("deposed before proposing an epoch", "epoch", entry.Epoch, "error", err)

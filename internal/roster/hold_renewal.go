@@ -1,11 +1,11 @@
 package roster
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -101,7 +101,8 @@ type suspicion struct {
 	server       *Server
 	removalEpoch view.Epoch
 	// isCleared means that it ended without a return.
-	isCleared bool
+	isCleared   bool
+	minViewSize uint8
 }
 
 // listSuspicions returns those that lasted beyond epoch.
@@ -114,7 +115,7 @@ func (s *Server) listSuspicions(epoch view.Epoch) (suspicions []suspicion) {
 		if i > 0 && !s.changes[i-1].status.isMember {
 			change = s.changes[i-1]
 		}
-		suspicions = append(suspicions, suspicion{s, change.epoch, !isLast && !s.changes[i+1].status.isMember})
+		suspicions = append(suspicions, suspicion{s, change.epoch, !isLast && !s.changes[i+1].status.isMember, s.changes[i].minViewSize})
 	}
 	return suspicions
 }
@@ -134,62 +135,41 @@ func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoc
 			continue
 		}
 		isChecked[first.removalEpoch] = true
-		isInSide, listingEpochs := map[*Server]bool{}, map[*Server]view.Epoch{}
+		side := map[*Server]uint8{} // the values are minViewSize
 		for _, other := range suspicions {
 			isPruned := !other.server.changes[0].status.isMember
 			hasReportedRemoval := other.removalEpoch == other.server.GetRemovalEpoch() && reports.ViewEpochs[other.server] >= first.removalEpoch
 			if other.removalEpoch >= first.removalEpoch && !hasReportedRemoval && (isPruned || other.server.WasListedBy(first.removalEpoch-1)) {
-				isInSide[other.server], listingEpochs[other.server] = true, other.server.findListingEpoch(first.removalEpoch-1)
+				if size, isInSide := side[other.server]; !isInSide || other.minViewSize < size {
+					side[other.server] = other.minViewSize
+				}
 			}
 		}
-		// memberCount is a lower bound of the members in their last views. Pruning can only lower it.
-		memberCount, windowStart := 0, first.removalEpoch.Subtract(GetExpiryWindow(r.parameters))
-		for _, other := range neighbors {
-			if isInSide[other] || other.getStatusAt(windowStart).isMember && other.getStatusAt(first.removalEpoch-1).isMember {
-				memberCount++
-			}
-		}
-		if isInSide[server] && len(isInSide) >= r.parameters.GetQuorums().GetListingQuorum(min(memberCount, keyspace.ReplicaCount)) {
-			return true
-		}
-		// Without a report its last view may be of any age, since each election restarts the leases.
-		if isInSide[server] && reports.ViewEpochs[server] == 0 && r.hadEarlierListingQuorum(server, listingEpochs, neighbors, first.removalEpoch-1) {
-			return true
-		}
-	}
-	return false
-}
-
-// findListingEpoch returns the start of the last listing that began by lastEpoch, or 0 if that is pruned.
-func (s *Server) findListingEpoch(lastEpoch view.Epoch) (epoch view.Epoch) {
-	for i, change := range s.changes {
-		if change.epoch <= lastEpoch && change.status.isMember && (i == 0 || !s.changes[i-1].status.isMember) {
-			epoch = change.epoch
-		}
-	}
-	return epoch
-}
-
-// hadEarlierListingQuorum reports whether server and others in listingEpochs may have been a
-// listing quorum in any view through lastEpoch that listed them together.
-func (r *Roster) hadEarlierListingQuorum(server *Server, listingEpochs map[*Server]view.Epoch, neighbors []*Server, lastEpoch view.Epoch) bool {
-	for _, epoch := range listingEpochs {
-		if epoch < listingEpochs[server] {
+		if _, isInSide := side[server]; !isInSide {
 			continue
 		}
-		sideCount, otherCount := 0, 0
-		for _, other := range neighbors {
-			if listingEpoch, isInSide := listingEpochs[other]; isInSide && listingEpoch <= epoch {
-				sideCount++
-			} else if other.getStatusAt(epoch).isMember && other.getStatusAt(lastEpoch).isMember {
-				otherCount++
-			}
+		estimate := r.estimateViewSize(neighbors, side, first.removalEpoch)
+		var sizes []int
+		for _, size := range side {
+			sizes = append(sizes, cmp.Or(int(size), estimate))
 		}
-		if sideCount >= max(r.parameters.GetQuorums().GetListingQuorum(min(sideCount+otherCount, keyspace.ReplicaCount)), quorum.MinHolderCount) {
+		if r.parameters.GetQuorums().MayBeInListingQuorum(cmp.Or(int(side[server]), estimate), sizes) {
 			return true
 		}
 	}
 	return false
+}
+
+// estimateViewSize replaces an unknown minViewSize of side. It counts the neighbors that were
+// members throughout the expiry window before removalEpoch. Pruning can only lower it.
+func (r *Roster) estimateViewSize(neighbors []*Server, side map[*Server]uint8, removalEpoch view.Epoch) int {
+	memberCount, windowStart := 0, removalEpoch.Subtract(GetExpiryWindow(r.parameters))
+	for _, other := range neighbors {
+		if _, isInSide := side[other]; isInSide || other.getStatusAt(windowStart).isMember && other.getStatusAt(removalEpoch-1).isMember {
+			memberCount++
+		}
+	}
+	return min(memberCount, keyspace.ReplicaCount)
 }
 
 // HasSuspectWithoutRevision reports whether a suspect, or one that has returned within the horizon, may have been

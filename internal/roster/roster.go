@@ -77,7 +77,9 @@ func (r *Roster) Apply(entry *Entry) error {
 	}
 	for _, membership := range r.memberships {
 		membership.ageExpiries(r.parameters, r.epoch)
+		baseViewSize := membership.getViewSize()
 		membership.publishViews(r.epoch)
+		membership.updateViewSizes(entry, baseViewSize)
 	}
 	r.pruneHistory()
 	return nil

@@ -38,6 +38,9 @@ type status struct {
 type statusChange struct {
 	epoch  view.Epoch
 	status status
+	// minViewSize is the fewest replicas of a key in the views that listed the server, from
+	// its last reported one until the next change. It is 0 if an earlier release left it unknown.
+	minViewSize uint8
 }
 
 // disk is the highest counter that an incarnation has reported.
@@ -67,7 +70,11 @@ func (s *Server) setStatus(next status, epoch view.Epoch) {
 		s.changes = s.changes[:len(s.changes)-1]
 	}
 	if s.getStatus() != next {
-		s.changes = append(s.changes, statusChange{epoch, next})
+		change := statusChange{epoch: epoch, status: next}
+		if len(s.changes) > 0 {
+			change.minViewSize = s.getLastChange().minViewSize
+		}
+		s.changes = append(s.changes, change)
 	}
 }
 

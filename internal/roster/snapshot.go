@@ -39,6 +39,7 @@ func (r *Roster) code(c *codec.Codec) {
 		membership.codeServers(c, r.epoch)
 		membership.codeSpans(c)
 	}
+	r.codeViewSizes(c)
 	r.codeLeasePeriods(c)
 	r.codeConfiguration(c)
 	r.codeRecentCommands(c)

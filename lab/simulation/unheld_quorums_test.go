@@ -87,13 +87,39 @@ func TestHoldOfThreeCrashesEndsAfterARollingRestartAndAnElection(t *testing.T) {
 	crash(n.Coordinators...)
 	start(n.Coordinators...)
 	n.Run(3 * n.Config.GetHorizon())
-	result := n.newClient.Find(n.newContents(1)[0])
-	n.declareCrashed()
-	n.Run(n.Config.MembershipLease)
 	n.expectAbsent(n.newContents(5), n.newClient)
-	knownbug.ExpectFailure(t, 213, func(t testing.TB) {
-		if result.Outcome != lookup.NotFound {
-			t.Errorf("the outcome is %v three horizons after 3 crashes, expected NOT_FOUND", result.Outcome)
-		}
-	})
+}
+
+// The 9 suspects are a listing quorum only until the split heals.
+func TestHoldOfThreeCrashesEndsAfterAnOverlappingSplitAndAnElection(t *testing.T) {
+	n := newShortHorizonNetwork(t, 1, 16, 3*time.Second)
+	servers := n.getServers()
+	crash(servers[13:]...)
+	n.Partition(servers[:6])
+	n.Run(5 * n.Config.MembershipLease)
+	n.Heal()
+	n.Run(2 * n.Config.MembershipLease)
+	n.expectHoldToEndAfterElection()
+}
+
+// The 3 were a listing quorum of their first view, but have reported a larger one.
+func TestHoldOfTheThreeOldestServersEndsAfterAnElection(t *testing.T) {
+	n := newShortHorizonNetwork(t, 1, 8, 3*time.Second)
+	for range 8 {
+		n.AddPeer(config.RoleServer, newVersion)
+	}
+	n.waitUntilReady()
+	n.Run(3 * n.Config.MembershipLease)
+	crash(n.getServers()[:3]...)
+	n.Run(3 * n.Config.MembershipLease)
+	n.expectHoldToEndAfterElection()
+}
+
+func (n *network) expectHoldToEndAfterElection() {
+	n.t.Helper()
+	n.expectOutcome(n.newClient, n.newContents(1)[0], lookup.Unavailable)
+	crash(n.Coordinators...)
+	start(n.Coordinators...)
+	n.Run(n.Config.GetHorizon() + 3*n.Config.MembershipLease)
+	n.expectAbsent(n.newContents(5), n.newClient)
 }

@@ -1,0 +1,115 @@
+package roster
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+// testLeader proposes each entry from a snapshot, and without the reports of removed servers.
+type testLeader struct {
+	t                *testing.T
+	roster           *Roster
+	isEarlierRelease bool
+	// reportedEpoch is the view that every member has reported.
+	reportedEpoch view.Epoch
+}
+
+func (l *testLeader) commitChanges(changes Changes) {
+	l.t.Helper()
+	changes.Keyspace = keyspace.BaseVersion
+	entry := &Entry{Base: l.roster.GetEpoch(), Epoch: l.roster.GetEpoch() + 1000, Changes: []Changes{changes}}
+	if !l.isEarlierRelease {
+		l.roster.AddViewReports(entry, func(*Server) view.Epoch { return l.reportedEpoch })
+	}
+	l.roster.RenewHolds(entry, Reports{IsPending: func(*Membership, *Server) bool { return false }})
+	applyEncoded(l.t, l.roster, entry)
+	var err error
+	if l.roster, err = Decode(l.roster.parameters, l.roster.Encode()); err != nil {
+		l.t.Fatal(err)
+	}
+}
+
+func (l *testLeader) addServers(firstIndex, count int) {
+	var changes Changes
+	for index := range count {
+		changes.Joins = append(changes.Joins, Join{Endpoint: newTestEndpoint(firstIndex+index, 1), Incarnation: 1})
+	}
+	l.commitChanges(changes)
+}
+
+func (l *testLeader) advanceTwoHorizons() {
+	for start := l.roster.GetEpoch(); l.roster.GetEpoch().Since(start) < 2*l.roster.parameters.GetHorizon(); {
+		l.commitChanges(Changes{})
+	}
+}
+
+func listTestIDs(firstIndex, count int) (ids []identity.PeerID) {
+	for index := range count {
+		ids = append(ids, newTestEndpoint(firstIndex+index, 1).ID)
+	}
+	return ids
+}
+
+func TestHoldDependsOnTheSmallestViewSinceTheLastReport(t *testing.T) {
+	for name, test := range map[string]struct {
+		reportedCount, departureCount, joinCount, suspectCount int
+		isEarlierRelease, isHeld                               bool
+	}{
+		"3 of 16":                         {reportedCount: 16, suspectCount: 3},
+		"3 of 8":                          {reportedCount: 8, joinCount: 8, suspectCount: 3, isHeld: true},
+		"8 of 17":                         {reportedCount: 17, joinCount: 3, suspectCount: 8},
+		"9 of 17":                         {reportedCount: 17, joinCount: 3, suspectCount: 9, isHeld: true},
+		"9 of 20":                         {reportedCount: 20, suspectCount: 9},
+		"9 of 20 that were 17 meanwhile":  {reportedCount: 20, departureCount: 3, joinCount: 3, suspectCount: 9, isHeld: true},
+		"3 of 16 under an earlier leader": {reportedCount: 16, suspectCount: 3, isEarlierRelease: true},
+		"9 of 17 under an earlier leader": {reportedCount: 17, suspectCount: 9, isEarlierRelease: true, isHeld: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := &testLeader{t: t, roster: New(newTestParameters()), isEarlierRelease: test.isEarlierRelease}
+			l.addServers(0, 3)
+			l.addServers(3, test.reportedCount-3)
+			l.reportedEpoch = l.roster.GetEpoch()
+			l.commitChanges(Changes{Departures: listTestIDs(test.suspectCount, test.departureCount)})
+			l.addServers(test.reportedCount, test.joinCount)
+			l.advanceTwoHorizons()
+			suspects := listTestIDs(0, test.suspectCount)
+			l.commitChanges(Changes{Expiries: suspects, Suspects: suspects})
+			l.advanceTwoHorizons()
+			if count := l.roster.GetMembership(keyspace.BaseVersion).GetSuspectCount(); (count > 0) != test.isHeld {
+				t.Errorf("%d suspects remain after two horizons, expected isHeld = %t", count, test.isHeld)
+			}
+		})
+	}
+}
+
+func TestSuspectsWithoutAReportAreJudgedByTheirFirstView(t *testing.T) {
+	l := &testLeader{t: t, roster: New(newTestParameters())}
+	l.addServers(0, 17)
+	l.addServers(17, 3)
+	l.advanceTwoHorizons()
+	l.commitChanges(Changes{Expiries: listTestIDs(0, 9), Suspects: listTestIDs(0, 9)})
+	l.advanceTwoHorizons()
+	if count := l.roster.GetMembership(keyspace.BaseVersion).GetSuspectCount(); count != 9 {
+		t.Errorf("%d suspects remain after two horizons, expected 9", count)
+	}
+}
+
+func TestSnapshotWithTooFewViewSizesIsRefused(t *testing.T) {
+	l := &testLeader{t: t, roster: New(newTestParameters())}
+	l.addServers(0, 2)
+	encodeSizes := func(sizes *viewSizes) []byte {
+		return codec.Encode(codec.Func(func(c *codec.Codec) { codec.Extension(c, viewSizesExtension, &sizes) }))
+	}
+	snapshot, hasSizes := bytes.CutSuffix(l.roster.Encode(), encodeSizes(&viewSizes{2, 2}))
+	if !hasSizes {
+		t.Fatal("the snapshot does not end with the view sizes 2 and 2")
+	}
+	if _, err := Decode(newTestParameters(), append(snapshot, encodeSizes(&viewSizes{2})...)); err == nil {
+		t.Error("Decode accepted 1 view size for 2 status changes")
+	}
+}
