@@ -15,13 +15,11 @@ func (m *Member) findNewestView() *view.View {
 	return m.state.view
 }
 
-// GetNewestViewEpoch returns the epoch of the view that MayBeListed judges, or 0.
-func (m *Member) GetNewestViewEpoch() view.Epoch {
-	if newest := m.findNewestView(); newest != nil {
-		return newest.Epoch
-	}
-	return 0
-}
+// GetNewestView returns the view that MayBeListed judges, or nil.
+func (m *Member) GetNewestView() *view.View { return m.findNewestView() }
+
+// IsValidated reports whether the coordinators have accepted the disk since the start of this process.
+func (m *Member) IsValidated() bool { return m.isValidated }
 
 // IsListedInNewestView reports whether the server has been listed, and knows of no removal since.
 func (m *Member) IsListedInNewestView() bool {

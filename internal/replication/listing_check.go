@@ -15,12 +15,17 @@ import (
 // records only while a recent grant, or a majority of its replicas, shows that it is listed and not
 // cut off alone. It renews the records that it holds for WriteGrace longer, unless the check shows
 // its removal. A later renewal would outlast the hold of a split, which it cannot tell from an outage.
+//
+// A server that has restarted without a grant counts only for renewals. Its disk may be a backup
+// from before a leave or a removal, and then no hold counts it.
 type listingCheck struct {
 	// waiters is the writes that wait for the running check.
 	waiters   []func(isConfirmed bool)
 	isRunning bool
 	// expiryTime is when the latest passed check lapses, and retryTime the earliest start of the next.
 	expiryTime, retryTime time.Duration
+	// renewalExpiryTime is expiryTime for the checks that also count unvalidated servers.
+	renewalExpiryTime time.Duration
 	// hasFetchedView means that the server has asked its neighbors for their view since the last grant.
 	hasFetchedView bool
 }
@@ -33,7 +38,7 @@ func (h *Holder) isListingConfirmed() bool {
 }
 
 func (h *Holder) mayRenewRecords() bool {
-	expiryTime := h.listingCheck.expiryTime
+	expiryTime := h.listingCheck.renewalExpiryTime
 	return h.Member.IsListedInNewestView() &&
 		(h.Member.IsWithinWriteGrace() || expiryTime > 0 && h.Router.Uptime() < expiryTime+h.Router.Network.WriteGrace)
 }
@@ -70,31 +75,48 @@ func (h *Holder) checkListing(send func(wire.Message), write, renew func()) {
 }
 
 // startListingCheck asks the other replicas for their views. It passes once a listing quorum of some key has no newer one.
+// A newer view starts it again, since the hold of those servers assumes the quorum of that view.
 func (h *Holder) startListingCheck() {
-	c, v, network, startTime := &h.listingCheck, h.Member.GetView(), h.Router.Network, h.Router.Uptime()
+	c, v, network, startTime := &h.listingCheck, h.Member.GetNewestView(), h.Router.Network, h.Router.Uptime()
 	c.isRunning, c.retryTime = true, startTime+network.RenewInterval/2
-	replicas, confirmed := h.listReplicas(v, h.Member.GetKeys()), []keyspace.Set{h.Member.GetKeys()}
-	minCount := network.GetQuorums().GetListingQuorum(v.GetReplicaCount())
+	keys, minCount := v.GetKeys(v.FindMember(h.self)), network.GetQuorums().GetListingQuorum(v.GetReplicaCount())
+	hasQuorum := func(sets []keyspace.Set) bool {
+		return len(sets) >= minCount && !keyspace.SelectAtLeast(minCount, sets).IsEmpty()
+	}
+	replicas := h.listReplicas(v, keys)
 	remainingCount, isDone := len(replicas), false
+	var confirmed, validated []keyspace.Set
+	addConfirmation := func(keys keyspace.Set, isValidated bool) {
+		if confirmed = append(confirmed, keys); isValidated {
+			validated = append(validated, keys)
+		}
+	}
 	evaluate := func() {
 		if isDone {
 			return
 		}
-		hasPassed := len(confirmed) >= minCount && !keyspace.SelectAtLeast(minCount, confirmed).IsEmpty()
+		isOutdated := h.Member.GetNewestView() == nil || h.Member.GetNewestView().Epoch != v.Epoch
+		if !isOutdated && hasQuorum(confirmed) {
+			c.renewalExpiryTime = startTime + h.getMaxListingAge()
+		}
+		hasPassed := !isOutdated && hasQuorum(validated)
 		if hasPassed {
 			c.expiryTime = startTime + h.getMaxListingAge()
 		}
-		if isDone = hasPassed || remainingCount == 0; isDone {
+		switch isDone = hasPassed || isOutdated || remainingCount == 0; {
+		case isOutdated && h.Member.IsListedInNewestView():
+			h.startListingCheck()
+		case isDone:
 			c.isRunning = false
 			h.resumeWrites(hasPassed && h.Member.MayBeListed())
 		}
 	}
+	addConfirmation(keys, h.Member.IsValidated())
 	for _, replica := range replicas {
 		query := &wire.Query{Context: h.Router.Directory.NewContext(h.version, v, nil), Prefix: v.Prefix, NeedsView: true}
 		host.Call(h.Router, replica.endpoint, query, network.RequestTimeout/2, func(reply *wire.QueryReply, err error) {
-			// The reply carries a newer view, and MayBeListed then judges that.
-			if err == nil && h.Router.Directory.Absorb(&reply.Context) && reply.Context.ViewEpoch != 0 && reply.Context.ViewEpoch <= h.Member.GetNewestViewEpoch() {
-				confirmed = append(confirmed, replica.keys)
+			if err == nil && h.Router.Directory.Absorb(&reply.Context) && reply.Context.ViewEpoch != 0 && reply.Context.ViewEpoch <= v.Epoch {
+				addConfirmation(replica.keys, reply.Unvalidated == nil)
 			}
 			remainingCount--
 			evaluate()

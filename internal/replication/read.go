@@ -47,6 +47,9 @@ func (h *Holder) Answer(query *wire.Query, reply *wire.QueryReply, send func(wir
 		if isListingQuery(query) && (h.Member.HasLeft() || h.Member.IsUnvalidatedAfterLeave()) {
 			reply.Context.ViewEpoch = 0 // it is no suspect, so no listing check may count it
 		}
+		if isListingQuery(query) && !h.Member.IsValidated() {
+			reply.Unvalidated = &wire.Unvalidated{}
+		}
 		reply.PrefixLength = h.suggestPrefixLength()
 		send(reply)
 	}

@@ -245,7 +245,15 @@ type QueryReply struct {
 	FullStore *FullStore
 	// Requirements, an extension, is nil unless there is a Standing.
 	Requirements *Requirements
+	// Unvalidated, an extension, is set only in the reply to a listing check.
+	Unvalidated *Unvalidated
 }
+
+// Unvalidated says that the coordinators have not accepted the server's disk since its start.
+type Unvalidated struct{}
+
+// Code implements codec.Value.
+func (*Unvalidated) Code(*codec.Codec) {}
 
 // FullStore says that a store has 99% of its quota of entries.
 type FullStore struct{}
@@ -271,6 +279,7 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Threshold)
 	codec.Extension(c, 2, &m.FullStore)
 	codec.Extension(c, requirementsExtension, &m.Requirements)
+	codec.Extension(c, 8, &m.Unvalidated)
 }
 
 // Heartbeat tells a server that a client is online.

@@ -209,6 +209,9 @@ func removeLastExtension(message Message) Message {
 		return &reply
 	case *QueryReply:
 		reply := *message
+		if reply.Unvalidated = nil; message.Unvalidated != nil {
+			return &reply
+		}
 		if reply.Requirements = nil; message.Requirements != nil {
 			return &reply
 		}

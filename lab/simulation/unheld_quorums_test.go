@@ -7,6 +7,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/lab/simulation"
 )
 
 // findLateWrite looks up, on the near side, a record that the far side takes after two horizons.
@@ -16,28 +17,87 @@ func (n *network) findLateWrite() lookup.Result {
 	return n.getServers()[0].Find(n.provideBeyondSplit())
 }
 
-// The backups precede the leaves, and the 3 others are too few for a hold beyond the horizon.
-func TestRecordOnRestoredServersThatHadLeftIsNotMissing(t *testing.T) {
-	n, farSide := newLongSplitNetwork(t, 1)
-	crash(farSide[6:9]...)
-	runningCount := 6
+// restoreLeaversBeyondSplit stops leavers, cuts off farSide, and starts them from backups that precede their leaves.
+func (n *network) restoreLeaversBeyondSplit(leavers, farSide []*simulation.Node) {
+	n.t.Helper()
+	runningCount := len(leavers)
 	var restores []func()
-	for _, server := range farSide[:6] {
+	for _, server := range leavers {
 		backup := server.Disk.Clone()
 		restores = append(restores, func() { server.Disk = backup })
 		server.Stop(func(error) { runningCount-- })
 	}
-	n.Run(time.Second) // for their removal, but not that of the others
-	n.Partition(farSide)
 	if !n.WaitUntil(5*time.Minute, func() bool { return runningCount == 0 }) {
-		t.Fatalf("%d servers have not stopped", runningCount)
+		n.t.Fatalf("%d servers have not stopped", runningCount)
 	}
 	for _, restore := range restores {
 		restore()
 	}
-	start(farSide[:9]...)
-	result := n.findLateWrite()
-	knownbug.ExpectFailure(t, 211, func(t testing.TB) { expectOutcomeOrReport(t, result, lookup.Unavailable) })
+	n.Partition(farSide)
+	start(leavers...)
+}
+
+// The 3 servers that have not left are too few for a hold beyond the horizon.
+func TestRecordOnRestoredServersThatHadLeftIsNotMissing(t *testing.T) {
+	for name, hasCrashes := range map[string]bool{"restarted suspects": true, "running suspects": false} {
+		t.Run(name, func(t *testing.T) {
+			n, farSide := newLongSplitNetwork(t, 1)
+			if n.Partition(farSide[6:]); hasCrashes {
+				crash(farSide[6:9]...)
+			}
+			if n.restoreLeaversBeyondSplit(farSide[:6], farSide); hasCrashes {
+				start(farSide[6:9]...)
+			}
+			n.Run(2 * n.Config.GetHorizon())
+			content := n.newContents(1)[0]
+			if _, err := n.newClient.Provide(content); err != nil {
+				t.Fatal(err)
+			}
+			if count := len(n.GetHolders(newVersion, content)); count > 0 {
+				t.Errorf("the record has %d holders that no reader waits for, expected 0", count)
+			}
+			n.Heal()
+			n.Run(n.Config.RecordLifetime / 2)
+			n.expectOutcome(n.getServers()[0], content, lookup.Found)
+		})
+	}
+}
+
+// The far side receives the same messages as in TestRecordsAreRenewedOnEverySurvivorOfAnOutage.
+func TestRenewalOnRestoredServersThatHadLeftIsNotMissing(t *testing.T) {
+	n, farSide := newLongSplitNetwork(t, 1)
+	content := n.store(n.newClient, 1)[0]
+	n.Partition(farSide[6:])
+	n.restoreLeaversBeyondSplit(farSide[:6], farSide)
+	n.Run(2 * n.Config.GetHorizon())
+	result, holderCount := n.getServers()[0].Find(content), len(n.GetHolders(newVersion, content))
+	knownbug.ExpectFailure(t, 211, func(t testing.TB) {
+		if holderCount >= 3 && result.Outcome == lookup.NotFound {
+			t.Errorf("the outcome is NOT_FOUND for a record with %d holders", holderCount)
+		}
+	})
+}
+
+// The 9 are a listing quorum of 17 members, but one of them has the view with 20.
+func TestListingCheckUsesTheNewestViewOfItsReplies(t *testing.T) {
+	n := newShortHorizonNetwork(t, 1, 17, 15*time.Second)
+	farSide := n.getServers()[8:]
+	n.Partition(farSide[1:])
+	for range 3 {
+		n.AddPeer(config.RoleServer, newVersion)
+	}
+	n.Partition(farSide[1:])
+	n.waitForMemberCount(farSide[0], 20)
+	crash(n.Coordinators...)
+	n.Run(2 * n.Config.RenewInterval)
+	n.Partition(farSide)
+	content := n.newContents(1)[0]
+	if _, err := farSide[1].Provide(content); err != nil {
+		t.Fatal(err)
+	}
+	if count := len(n.GetHolders(newVersion, content)); count > 0 {
+		t.Errorf("the record has %d holders, expected 0", count)
+	}
 }
 
 // Each election restarts the leases, so the removal follows the joins by more than an expiry window.
