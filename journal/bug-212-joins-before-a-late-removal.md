@@ -8,8 +8,6 @@ State: fixed
 
 **Cause.** The leader assumes that a suspect's last view is at most an expiry window older than its removal, but each election restarts the leases. So it counted joiners that the 9 had never seen, and a quorum of 11 instead of 9.
 
-**Fix.** If a suspect has reported no view to this leader, its hold lasts while the suspects may have been a listing quorum in any view since they joined. No format changes.
+**Fix.** A suspect's hold lasts while it may be in a listing quorum of any view since its last reported one. The first fix took every view since its join, and caused [bug 213](bug-213-election-extends-a-hold.md), which has the present rule and its cost.
 
 **Tests.** `TestHoldOfAListingQuorumOutlastsJoinsBeforeALateRemoval` fails without the fix. `TestHoldOfThreeCrashesEndsAtTheHorizonAfterAnElection` bounds its cost. The script and its control pass.
-
-**Cost**, by reading. After a leader change, 3 or more suspects stay held until they return or `declare-crashed`, if they are a listing quorum among the neighbors that had joined no later than they had. The 3 oldest servers of a region are such a case, and [bug 213](bug-213-election-extends-a-hold.md) has more.

@@ -1,6 +1,6 @@
 # Bug 213: after an election, the hold of three crashes may never end
 
-State: not reached
+State: fixed
 
 **Found by** a model that tested the latest fixes of holds and fills, on real processes (`election_keeps_three_suspects.py`; its control passes).
 
@@ -8,6 +8,12 @@ State: not reached
 
 **Cause**, by reading. The fix of [bug 212](bug-212-joins-before-a-late-removal.md) asks whether the suspects may have been a listing quorum in any view since they joined. The neighbors' listings of that time are pruned, so the three count as all of its members.
 
-**Fix.** None was tried. Counting pruned neighbors as members may bring bug 212 back. That bug gave a wrong answer, so its fix stays.
+**Fix.** The roster keeps, for each server, the size of the smallest view that has listed it since its last reported one. A suspicion carries that number, so pruning, elections and late removals change nothing. The rule replaces those of bug 212 and [bug 174](bug-174-joins-end-an-untimed-hold.md). It needs a listing check to use the newest view among its servers, so a reply with a newer one now starts the check again.
 
-**Test.** `TestHoldOfThreeCrashesEndsAfterARollingRestartAndAnElection`, marked as expected to fail.
+Entries and snapshots have an optional extension, which earlier releases skip. No view depends on it. For a server that has reported only to leaders of such a release, the estimate of bug 174 remains.
+
+**Tests.** `TestHoldOfThreeCrashesEndsAfterARollingRestartAndAnElection`, `TestHoldOfThreeCrashesEndsAfterAnOverlappingSplitAndAnElection`, `TestHoldOfTheThreeOldestServersEndsAfterAnElection` and `TestListingCheckUsesTheNewestViewOfItsReplies` fail without the fix. `TestHoldDependsOnTheSmallestViewSinceTheLastReport` has the boundaries. In the quorum model, `TestEverySuspectThatTakesNewRecordsIsHeld` checks all states of 4 cut-off servers over 3 views, and finds a violation under each of four weaker rules. The script passes with `split` and with `rolling`, as do their controls and the script of bug 212.
+
+**Cost.** A byte for each status change in a snapshot, and a few bytes for each member whose view size rises: once after the upgrade, and while a keyspace grows to 20 servers.
+
+**Limit.** After an election, 11 neighboring suspects from separate losses within H still count as one side, as in [bug 183](bug-183-one-way-link-ends-hold.md).
