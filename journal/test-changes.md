@@ -570,3 +570,7 @@ No assertion changed. The first three failed on starved cores; the others come f
 | `TestShardsGrantLeasesBeforeAndAfterALeaderCrash` | servers at niceness 15, with 36 s to join before the measurement | normal priority, and 5 minutes. The lease, the crash and the stages are the same |
 | `TestRestartWithAnOldNetworkFileAllowsNoLegacyFormat` | waited for any `peer.state` | waits for one with the revision |
 | The transport's tests, `TestOperatorCreatesAndControlsANetwork` | closed an ephemeral port and bound it again | ports that the kernel does not assign |
+
+## Restored servers that had left
+
+`TestRecordOnRestoredServersThatHadLeftIsNotMissing` needed 9 holders of a new record, which the fix of [bug 211](bug-211-restored-leavers-take-writes.md) prevents. It now requires that no server takes the record, and that it is found after the heal, with restarted and with running suspects. Both cases fail without the fix.
