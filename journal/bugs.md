@@ -228,3 +228,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [227](bug-227-stalled-log.md) | a stalled log stopped a provider, and no alert fired | fixed |
 | [228](bug-228-status-of-a-stalled-disk.md) | statuses hid a stalled disk | fixed |
 | [229](bug-229-remedy-deletes-the-catalog.md) | an error told the operator to delete the only catalog | fixed |
+| [230](bug-230-bridges-displace-the-routed-address.md) | container bridges displaced a host's only reachable address | fixed |
+| [231](bug-231-new-only-misses-its-time.md) | the step to new-only came too late in `faults.json` | fixed |

@@ -57,7 +57,7 @@ func (g *governor) loadState(data []byte, observation *policy.Observation) (*sta
 		s.getGate(phase).setThreshold(getThreshold(g.parameters, phase))
 	}
 	s.observePolicy(input)
-	input.isStopDue = g.isStopDue(s, input)
+	g.updateStop(s, input)
 	return s, input, nil
 }
 
@@ -83,7 +83,7 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 		if g.recordReading(s, observation); s.isReadingValid {
 			s.target = g.chooseTarget(s, input)
 		}
-		input.isStopDue = g.isStopDue(s, input)
+		g.updateStop(s, input)
 	}
 	g.advanceSample(s, input, observation)
 	// Statuses show the predecessor of such a policy, so its successor waits, unless that
@@ -154,23 +154,28 @@ func (g *governor) chooseTarget(s *state, input *planInput) Phase {
 		return s.target
 	case phase > ServeBoth && s.getGate(phase).isStepBackDue(dwell):
 		return phase - 1
-	case g.isForwardStepDue(s, input) && !g.isAwaitingComplete(s) && (phase == ServeBoth || g.isRefusalDue(s, input)):
+	case g.isForwardStepDue(s, input, 0) && !g.isAwaitingComplete(s) && (phase == ServeBoth || g.isRefusalDue(s, input)):
 		return phase + 1
 	}
 	return phase
 }
 
-// isForwardStepDue reports whether the last reading allows the step out of input.phase.
-func (g *governor) isForwardStepDue(s *state, input *planInput) bool {
+// isForwardStepDue reports whether the last reading allows the step out of input.phase, but for up to dwellLeft of its dwell.
+func (g *governor) isForwardStepDue(s *state, input *planInput, dwellLeft time.Duration) bool {
 	phase := input.phase
 	return phase < NewOnly && s.installed.phase == phase && !s.isAwaitingEnforcement(input) && !s.isHeld && g.getMinPhaseTimeLeft(s, input) == 0 &&
-		s.isReadingValid && s.getGate(phase+1).isOpen(g.getForwardDwell()) && g.getWarmUpTimeLeft(s) == 0
+		s.isReadingValid && s.getGate(phase+1).isOpen(g.getForwardDwell()-dwellLeft) && g.getWarmUpTimeLeft(s) == 0
 }
 
 // isStopDue reports whether the step to NewOnly is in its first part. That can last for
 // a horizon, so it serves old readers, and ends if the gate closes.
-func (g *governor) isStopDue(s *state, input *planInput) bool {
-	return input.phase == PreferNew && s.target == PreferNew && g.isForwardStepDue(s, input) && (input.isOldStopped() || !g.isAwaitingComplete(s))
+func (g *governor) isStopDue(s *state, input *planInput, dwellLeft time.Duration) bool {
+	return input.phase == PreferNew && s.target == PreferNew && g.isForwardStepDue(s, input, dwellLeft) && (input.isOldStopped() || !g.isAwaitingComplete(s))
+}
+
+// updateStop sets input.isStopDue and input.isStopImminent.
+func (g *governor) updateStop(s *state, input *planInput) {
+	input.isStopDue, input.isStopImminent = g.isStopDue(s, input, 0), g.isStopDue(s, input, g.parameters.GetLeaseBound())
 }
 
 // isRefusalDue reports whether NewOnly can be reported once a policy that is issued now is installed.

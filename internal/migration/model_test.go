@@ -246,10 +246,10 @@ func (m *model) updateTimers(s *modelState) {
 }
 
 // planPolicy returns the next policy, if any, and the planner that commits with it.
-func (m *model) planPolicy(s *modelState, target Phase, hasSamplePassed, isStopDue bool) (*policy.Policy, planner) {
+func (m *model) planPolicy(s *modelState, target Phase, hasSamplePassed, isStopDue, isStopImminent bool) (*policy.Policy, planner) {
 	input, p := m.newPlanInput(s), s.getPlanner()
 	input.awaitsComplete = m.awaitsComplete
-	input.hasSamplePassed, input.isStopDue = hasSamplePassed, isStopDue
+	input.hasSamplePassed, input.isStopDue, input.isStopImminent = hasSamplePassed, isStopDue, isStopImminent
 	input.isInstalled = input.isInstalled || !m.hasRule(ruleAwaitInstalled)
 	p.isResumeRequested = p.isResumeRequested || !m.hasRule(ruleResumeNeedsCommand) && input.isOldStopped()
 	next := p.planPolicy(input, target)
@@ -344,13 +344,13 @@ func (m *model) addCoordinatorActions(s *modelState, add addAction) {
 	if isStopped && !s.hasResumeCommand {
 		add("an operator resumes v1 writes", 0, func(next *modelState) { next.isResumeRequested, next.hasResumeCommand = true, true })
 	}
-	for choice := Phase(0); choice < 2*(NewOnly+2) && s.latestIndex+1 < m.policyCount; choice++ {
+	for choice := Phase(0); choice < 2*(NewOnly+3) && s.latestIndex+1 < m.policyCount; choice++ {
 		target, hasSamplePassed := choice/2, choice%2 == 0
-		isStopDue := target > NewOnly
-		if isStopDue {
+		isStopDue, isStopImminent := target == NewOnly+1, target > NewOnly
+		if isStopImminent {
 			target = PreferNew
 		}
-		if planned, p := m.planPolicy(s, target, hasSamplePassed, isStopDue); planned != nil {
+		if planned, p := m.planPolicy(s, target, hasSamplePassed, isStopDue, isStopImminent); planned != nil {
 			add("issue a policy toward "+phaseNames[target], 0, func(next *modelState) {
 				isOldWritten := planned.Required.Contains(oldVersion)
 				if isStopped && isOldWritten && !s.hasResumeCommand {

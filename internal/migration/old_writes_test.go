@@ -130,3 +130,37 @@ func TestStateOfFormat1Continues(t *testing.T) {
 		t.Errorf("the file lacks the states %v", expectations)
 	}
 }
+
+// newSimulationAtLastGate returns a network in prefer-new whose last old servers have just been upgraded.
+func newSimulationAtLastGate(t *testing.T) *simulation {
+	s := newSimulation(t, 0, 40, 4, func(p *config.Parameters) { p.Dwell = 3 * p.MembershipLease })
+	s.upgradeAll()
+	s.setVersion(s.servers[:8], oldVersion)
+	s.runUntilPhase(PreferNew, time.Hour)
+	s.runFor(s.parameters.Dwell)
+	s.upgradeAll()
+	return s
+}
+
+func TestV1WritesStopAsTheDwellEnds(t *testing.T) {
+	s := newSimulationAtLastGate(t)
+	for !s.getStatus().IsStoppingOldWrites {
+		if s.now > time.Hour || !s.getLatestPolicy().Required.Contains(oldVersion) {
+			t.Fatalf("the step has not begun after %v, and the policy is %+v", s.now, s.getLatestPolicy())
+		}
+		s.runEpoch()
+	}
+	if s.runFor(s.parameters.ReadingInterval); s.getLatestPolicy().Required.Contains(oldVersion) {
+		t.Errorf("one reading after the dwell, the policy is %+v, expected one without v1 writes", s.getLatestPolicy())
+	}
+}
+
+func TestHoldInTheLastLeaseOfTheDwellRestoresTheMarkOfV1(t *testing.T) {
+	s := newSimulationAtLastGate(t)
+	for s.now < time.Hour && s.getLatestPolicy().Complete.Contains(oldVersion) {
+		s.runEpoch()
+	}
+	s.executeCommand(policy.CommandHold)
+	s.runFor(3 * s.parameters.MembershipLease)
+	s.expectPolicies(2, "prefer-new read 1 required [1 2] complete []", "prefer-new read 1 required [1 2] complete [1]")
+}

@@ -25,6 +25,8 @@ type planInput struct {
 	isEnforced bool
 	// isStopDue means that v1 writes are to stop in PreferNew, ahead of the step to NewOnly.
 	isStopDue bool
+	// isStopImminent means that it will be due once a policy that is issued now is installed.
+	isStopImminent bool
 	// awaitsComplete means that v2 must be complete before old readers are refused.
 	awaitsComplete bool
 	// canConfirmNew means that v2 has at least F+3 members.
@@ -182,6 +184,9 @@ func (p *planner) planPolicy(input *planInput, target Phase) *policy.Policy {
 		*p.getTimer(newVersion) = policyTimer{}
 	}
 	complete := goal & p.getEligibleKeyspaces(input)
+	if input.isStopImminent && phase == PreferNew && input.canConfirmNew { // v1 writes can stop only after readers have lost its mark
+		complete &^= keyspace.NewVersions(oldVersion)
+	}
 	reported := phase
 	if phase == NewOnly { // GetPhase needs the name of any other
 		reported = max(p.getReportedPhase(phase, latest.Required, input.now), PreferNew)

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/multiformats/go-multiaddr"
-	manet "github.com/multiformats/go-multiaddr/net"
 
 	"github.com/wayfern/wayfern/internal/record"
 )
@@ -67,22 +66,20 @@ func (n *Node) addLostAddresses(list addressList, addresses []multiaddr.Multiadd
 		reported.known = addresses
 	}
 	maxKeptCount := record.MaxAddressCount - min(len(current), record.MaxAddressCount/2)
-	return selectAddresses(append(listRoutable(selectAddresses(kept, maxKeptCount)), addresses...), record.MaxAddressCount)
+	return n.selectAddresses(append(listRoutable(n.selectAddresses(kept, maxKeptCount)), addresses...), record.MaxAddressCount)
 }
 
 // isOnOtherInterface reports whether address is a private one of this host that is not
 // among sourceIPs, such as that of a container bridge, which also appears while it is offline.
 func (n *Node) isOnOtherInterface(address multiaddr.Multiaddr, sourceIPs []netip.Addr) bool {
-	encoded, _ := manet.ToIP(address) // nil without an IP address
-	ip, isValid := netip.AddrFromSlice(encoded)
-	return isValid && getRank(address) == rankPrivate && !slices.Contains(sourceIPs, ip.Unmap()) && n.hooks.isInterfaceAddress(ip.Unmap())
+	ip := getIP(address)
+	return ip.IsValid() && getRank(address) == rankPrivate && !slices.Contains(sourceIPs, ip) && n.hooks.isInterfaceAddress(ip)
 }
 
 // listRoutable returns the addresses that are neither loopback nor link-local.
 func listRoutable(list addressList) (addresses []multiaddr.Multiaddr) {
 	for _, encoded := range list {
-		address := multiaddr.Cast(encoded)
-		if ip, _ := manet.ToIP(address); getRank(address) != rankLoopback && !ip.IsLinkLocalUnicast() { // nil without an IP address
+		if address := multiaddr.Cast(encoded); getRank(address) != rankLoopback && !getIP(address).IsLinkLocalUnicast() {
 			addresses = append(addresses, address)
 		}
 	}

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"net/netip"
 	"slices"
 	"sync/atomic"
@@ -88,5 +89,24 @@ func TestLostAddressStaysForTheRecordLifetimeInForce(t *testing.T) {
 	}
 	if published := getPublishedAddresses(t, network, provider); !slices.Equal(published, []string{bridgeAddress}) {
 		t.Errorf("the record has addresses %v, expected only %s", published, bridgeAddress)
+	}
+}
+
+func TestBridgesDisplaceNoAddressWithARoute(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartForTest(t)
+	for _, bridgeCount := range []int{8, 16} {
+		var public, bridges []string
+		for index := range bridgeCount {
+			public, bridges = append(public, fmt.Sprint("/dns4/ports.example.com/tcp/", 4000+index)), append(bridges, fmt.Sprintf("/ip4/172.17.%d.1/tcp/4001", index))
+		}
+		c := newConfig(t, network.Config, config.RoleClient)
+		c.Hooks.GetSourceIP = func(netip.AddrPort) (netip.Addr, error) { return netip.ParseAddr("192.168.1.5") }
+		provider := startNode(t, c)
+		storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(public[:16-bridgeCount]...)))
+		storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(append(bridges, lanAddress)...)))
+		if published := getPublishedAddresses(t, network, provider); !slices.Contains(published, lanAddress) {
+			t.Errorf("the record has addresses %v, expected %s among them", published, lanAddress)
+		}
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/netip"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -154,7 +155,7 @@ func (n *Node) SetProviderAddresses(ctx context.Context, addresses []multiaddr.M
 
 // updateProviderAddresses passes the usable addresses through adjust, under the mutex of reportedAddresses.
 func (n *Node) updateProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr, adjust func(addressList) addressList) error {
-	reported, list := &n.reportedAddresses, selectAddresses(addresses, record.MaxAddressCount)
+	reported, list := &n.reportedAddresses, n.selectAddresses(addresses, record.MaxAddressCount)
 	reported.mutex.Lock()
 	defer reported.mutex.Unlock()
 	if err := n.checkOpen(); err != nil || len(reported.files) == 0 || len(list) == 0 {
@@ -198,9 +199,16 @@ func getRank(address multiaddr.Multiaddr) int {
 	return rankPrivate
 }
 
+// getIP returns an invalid address if address has no IP address.
+func getIP(address multiaddr.Multiaddr) netip.Addr {
+	encoded, _ := manet.ToIP(address) // nil after an error
+	ip, _ := netip.AddrFromSlice(encoded)
+	return ip.Unmap()
+}
+
 // selectAddresses returns up to maxCount dialable addresses that fit in a lease: public ones
 // first and loopback last, in an order that does not depend on the argument's.
-func selectAddresses(addresses []multiaddr.Multiaddr, maxCount int) (list addressList) {
+func (n *Node) selectAddresses(addresses []multiaddr.Multiaddr, maxCount int) (list addressList) {
 	addresses = slices.CompactFunc(slices.SortedFunc(slices.Values(addresses), func(a, b multiaddr.Multiaddr) int {
 		return cmp.Or(getRank(a)-getRank(b), a.Compare(b))
 	}), multiaddr.Multiaddr.Equal)
@@ -215,6 +223,14 @@ func selectAddresses(addresses []multiaddr.Multiaddr, maxCount int) (list addres
 		hosts[i] = address[0].String()
 		for _, component := range address {
 			protocols[i] += "/" + component.Protocol().Name
+		}
+	}
+	if len(addresses) > maxCount {
+		sourceIPs, _ := n.listSourceIPs() // an error leaves an invalid address
+		for i, address := range addresses {
+			if ip := getIP(address); ip.IsValid() && slices.Contains(sourceIPs, ip) {
+				hostCounts[hosts[i]] = -1 // precedes container bridges
+			}
 		}
 	}
 	countSharing := func(index int) int { return hostCounts[hosts[index]] + protocolCounts[protocols[index]] }
