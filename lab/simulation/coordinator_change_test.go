@@ -217,3 +217,41 @@ func TestIntactDisksWorkAfterAStartWithoutThem(t *testing.T) {
 		}
 	}
 }
+
+func TestRemovalCountsNoWipedCoordinatorThatAwaitsItsAdmission(t *testing.T) {
+	n := newCoordinatedNetwork(t, 5)
+	n.electLeader(0)
+	for _, node := range n.Coordinators[1:3] {
+		node.Crash()
+		node.WipeDisk()
+		node.Start()
+	}
+	n.Run(n.Config.EpochInterval / 2)
+	if err := n.Configure(*config.NewRemoval(n.Coordinators[4].Key.ID())); err == nil || !strings.Contains(err.Error(), "running") {
+		t.Fatalf("the error is %v, expected a refusal", err)
+	}
+	n.waitForCoordinators()
+}
+
+func TestSwapOfOneDiskIsNoSignOfAQuorum(t *testing.T) {
+	n := newCoordinatedNetwork(t, 3)
+	restored, unmounted := n.Coordinators[2], n.Coordinators[1]
+	backup := restored.Disk.Clone()
+	n.Run(10 * time.Second)
+	crash(n.Coordinators...)
+	intactDisk := unmounted.Disk.Clone()
+	unmounted.WipeDisk()
+	unmounted.Start()
+	for _, disk := range []simulation.Disk{backup, restored.Disk} {
+		restored.Disk = disk
+		restored.Start()
+		n.Run(10 * time.Second)
+		restored.Crash()
+	}
+	unmounted.Crash()
+	unmounted.Disk = intactDisk
+	unmounted.Start()
+	restored.Start()
+	n.Coordinators = n.Coordinators[1:]
+	n.waitForCoordinators()
+}

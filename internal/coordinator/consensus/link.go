@@ -31,8 +31,8 @@ type peer struct {
 	hasReplied, isWitness bool
 	// replyTime is when it last answered, if hasReplied.
 	replyTime time.Duration
-	// firstCounter is its counter at its first message since this node discarded a stale disk.
-	firstCounter uint64
+	// counter and writeCount are from its own messages since this node discarded a stale disk.
+	counter, writeCount uint64
 	// isSendingChunks allows one message of several chunks at a time.
 	isSendingChunks bool
 	// received is the chunks so far of the message with transferID.
@@ -110,6 +110,9 @@ func (n *Node) sendChunk(index int, k *chunk, done func(error)) {
 		if err == nil && !n.hasFailed {
 			n.peers[index].hasReplied, n.peers[index].isWitness = true, reply.hasHistory
 			n.peers[index].replyTime = n.config.Host.Uptime()
+			if reply.id == 0 { // its disk may be stale, although its generation has not risen
+				n.peers[index].id = 0
+			}
 			n.advanceRecovery()
 		}
 		done(err)

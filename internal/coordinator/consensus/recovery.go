@@ -23,8 +23,10 @@ const (
 	writeBitCount = 40
 	// maxLearnerLag is how many committed entries a learner may lack at its promotion.
 	maxLearnerLag = 2
-	// quorumWriteCount is more writes than a node makes while its group has no quorum. An epoch takes two.
-	quorumWriteCount = 6
+	// epochWriteCount is a node's writes for one entry and its commit.
+	epochWriteCount = 2
+	// quorumWriteCount is more writes than a node makes while its group has no quorum.
+	quorumWriteCount = 3 * epochWriteCount
 )
 
 func getCoordinatorIndex(id uint64) int { return int(id % (1 << indexBitCount)) }
@@ -66,7 +68,7 @@ func (n *Node) discardStaleDisk(reportedCounter uint64) {
 		"counter", n.recovery.counter, "reported_counter", reportedCounter)
 	n.recovery.isVerified, n.recovery.staleCounter = false, max(reportedCounter, 1)
 	for i := range n.peers {
-		n.peers[i].firstCounter = 0
+		n.peers[i].counter, n.peers[i].writeCount = 0, 0
 	}
 	if err := n.startIncarnation(); err != nil {
 		n.fail(err)
@@ -76,11 +78,12 @@ func (n *Node) discardStaleDisk(reportedCounter uint64) {
 // supersedeStaleDisk takes a counter above staleCounter, which makes an intact copy of the disk
 // stale too. So it waits until the peerCounter of p shows a quorum that works without this node.
 func (n *Node) supersedeStaleDisk(p *peer, peerCounter uint64) {
-	if p.firstCounter == 0 || getGeneration(p.firstCounter) != getGeneration(peerCounter) {
-		p.firstCounter = peerCounter
+	if p.counter > 0 && peerCounter > p.counter { // a counter also jumps when its disk is swapped
+		p.writeCount += min(peerCounter-p.counter, epochWriteCount)
 	}
+	p.counter = max(p.counter, peerCounter)
 	r := &n.recovery
-	if r.hasHistory && peerCounter < p.firstCounter+quorumWriteCount {
+	if r.hasHistory && p.writeCount < quorumWriteCount {
 		return
 	}
 	r.counter, r.staleCounter = (getGeneration(r.staleCounter)+1)<<writeBitCount, 0
@@ -115,9 +118,8 @@ func (n *Node) acceptHeader(index int, h *header) bool {
 			n.discardStaleDisk(counter)
 		}
 	}
-	// A sender whose own disk is stale shows no writes of its own.
-	if r.staleCounter > 0 && (h.id != 0 || !r.hasHistory) {
-		n.supersedeStaleDisk(&n.peers[index], r.counters[index])
+	if r.staleCounter > 0 {
+		n.supersedeStaleDisk(&n.peers[index], h.counters[index])
 	}
 	if n.hasFailed {
 		return false
