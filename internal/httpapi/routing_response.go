@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"mime"
 	"net/http"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 )
 
@@ -35,6 +37,8 @@ type recordResponse struct {
 	filter recordFilter
 	// isStarted is set once a stream has sent its status and first record.
 	isStream, isStarted bool
+	// streamedIDs has the providers of a stream's lines.
+	streamedIDs []identity.PeerID
 	// records and maxAge are those of a JSON response.
 	records []peerRecord
 	maxAge  time.Duration
@@ -58,8 +62,12 @@ func newRecordHandler(listName string, find func(*http.Request, lookup.Options, 
 
 // add sends provider at once if the response is a stream.
 func (response *recordResponse) add(provider lookup.Provider) {
+	id := provider.ID
 	provider, isIncluded := response.filter.apply(provider)
 	if !isIncluded {
+		if slices.Contains(response.streamedIDs, id) { // its line has former addresses
+			response.markPartial()
+		}
 		return
 	}
 	if len(response.records) == jsonLimit {
@@ -72,6 +80,7 @@ func (response *recordResponse) add(provider lookup.Provider) {
 		response.maxAge = min(response.maxAge, time.Until(provider.Expiry))
 		return
 	}
+	response.streamedIDs = append(response.streamedIDs, id)
 	if !response.isStarted {
 		response.isStarted = true
 		// The expiries of later providers are unknown, so no lifetime is safe.

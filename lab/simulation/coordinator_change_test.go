@@ -243,15 +243,14 @@ func TestSwapOfOneDiskIsNoSignOfAQuorum(t *testing.T) {
 	unmounted.WipeDisk()
 	unmounted.Start()
 	for _, disk := range []simulation.Disk{backup, restored.Disk} {
+		restored.Crash()
 		restored.Disk = disk
 		restored.Start()
 		n.Run(10 * time.Second)
-		restored.Crash()
 	}
 	unmounted.Crash()
 	unmounted.Disk = intactDisk
 	unmounted.Start()
-	restored.Start()
 	n.Coordinators = n.Coordinators[1:]
 	n.waitForCoordinators()
 }
