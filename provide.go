@@ -115,7 +115,8 @@ func (p *Peer) Renew(ctx context.Context) (ProvideProgress, error) {
 }
 
 // Withdraw stops renewing the records of ids, and returns how many of them were
-// provided. The records stay findable until they expire.
+// provided. The records stay findable until they expire. After an error, any of ids
+// may be withdrawn, also from a running Provide, and the call can be repeated.
 func (p *Peer) Withdraw(ctx context.Context, ids ...cid.Cid) (int, error) {
 	return p.node.Withdraw(ctx, getMultihashes(ids))
 }

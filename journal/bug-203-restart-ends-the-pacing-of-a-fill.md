@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The saved state has only the lowest unconfirmed serial, so the retry sweeps most of the catalog. That costs only digests, unless the keyspace is not filled yet.
 
-**Fix.** A sweep that retries renewals skips the offsets that a fill has yet to pass, and gives the fill their deadline. It does so while another required keyspace is filled, and this one is not marked complete. A second tester found that last condition missing: ids that had been provided offline were then `NOT_FOUND` in new-only, with a clean status. A third found the same just before v1 is marked, so v1 is never skipped (`TestRetryAfterARestartNeverSkipsV1`). Otherwise the sweep may have ids that are stored nowhere, and stays an unpaced retry, as the [guarantees](../docs/guarantees.md) allow.
+**Fix.** A sweep that retries renewals skips the offsets that a fill has yet to pass, and gives the fill their deadline. It does so while another required keyspace is filled, and this one is not marked complete. A second tester found that last condition missing: ids that had been provided offline were then `NOT_FOUND` in new-only, with a clean status. A third found the same just before v1 is marked, so v1 is never skipped for such ids (`TestRetryAfterARestartNeverSkipsV1`, [bug 224](bug-224-restart-unpaces-v1-fill.md)). Otherwise the sweep may have ids that are stored nowhere, and stays an unpaced retry, as the [guarantees](../docs/guarantees.md) allow.
 
 **Tests.** `TestRestartAfterAFailedPageKeepsTheFillPaced` fails without the fix, and `TestRetryAfterARestartSkipsNoCompleteKeyspace` without that condition. The tester's `restart_after_failed_page_fills_at_once.py` passes, as does its control.
 

@@ -205,7 +205,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [199](bug-199-lowered-intervals.md) | a lowered interval left the longer timers running | fixed |
 | [200](bug-200-policy-from-an-old-leader.md) | a `wayfern-v1` leader reported a policy before it was enforced | fixed |
 | [201](bug-201-final-lease-hides-a-provider.md) | a complete list lacked a provider that had provided its id again | fixed |
-| [202](bug-202-fill-slower-than-the-leases.md) | records lapse if a fill is slower than their leases | partly fixed; the rest not reached |
+| [202](bug-202-fill-slower-than-the-leases.md) | records lapse if a fill is slower than their leases | partly fixed; the rest tried and failed |
 | [203](bug-203-restart-ends-the-pacing-of-a-fill.md) | a restart after one failed page sent a whole fill at once | fixed |
 | [204](bug-204-restart-forgets-the-former-lifetime.md) | a restart around a raise of the lifetime renewed the whole catalog at once | fixed |
 | [205](bug-205-leavers-pass-a-listing-check.md) | servers that had left let others pass a listing check | fixed |
@@ -225,6 +225,11 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [219](bug-219-monitoring-ignores-suspects.md) | monitoring showed a healthy network while suspects prevented all writes | fixed |
 | [220](bug-220-quota-metric-ignores-leases.md) | no alert fired for stores at their lease quota | fixed |
 | [221](bug-221-grown-network-refuses-a-damaged-log.md) | a coordinator of a grown network refused to replace its damaged log | fixed |
+| [222](bug-222-retained-rotation-stalls.md) | one unconverted id stalled the renewal of v2 after a step back | fixed |
+| [223](bug-223-sweep-skips-running-page.md) | a deferred sweep skipped the running page of a fill | fixed |
+| [224](bug-224-restart-unpaces-v1-fill.md) | a restart after one failed page sent a whole fill of v1 at once | fixed |
+| [225](bug-225-catalog-check-sends-v1-offset.md) | the check of a catalog showed v1 positions of new ids | fixed |
+| [226](bug-226-downgrade-converts-at-once.md) | a downgraded provider converted its whole catalog at once | fixed |
 | [227](bug-227-stalled-log.md) | a stalled log stopped a provider, and no alert fired | fixed |
 | [228](bug-228-status-of-a-stalled-disk.md) | statuses hid a stalled disk | fixed |
 | [229](bug-229-remedy-deletes-the-catalog.md) | an error told the operator to delete the only catalog | fixed |

@@ -574,3 +574,7 @@ No assertion changed. The first three failed on starved cores; the others come f
 ## Restored servers that had left
 
 `TestRecordOnRestoredServersThatHadLeftIsNotMissing` needed 9 holders of a new record, which the fix of [bug 211](bug-211-restored-leavers-take-writes.md) prevents. It now requires that no server takes the record, and that it is found after the heal, with restarted and with running suspects. Both cases fail without the fix.
+
+## Fills that exceed `max_announce_rate`
+
+`TestOldProviderRenewsV2UntilItHasFilledV1` kept v1 unfilled for over a lifetime with a rate of 5 kB/s, which the fix of bug 202 makes impossible. Servers now refuse its v1 Stores for that time instead, so v1 lacks all 1,500 ids rather than some. Its durations and assertions are unchanged, and it still fails without the retained rotation. The two `TestRecordsOutlastAFill...` tests that were expected to fail lost only their markers.

@@ -60,6 +60,8 @@ type regionAttempt struct {
 	// isAcknowledged means that some server acknowledged a request under view.
 	isAcknowledged bool
 	hasDifference  bool
+	// maxStoredCount is the most records that one server can have of its differing cells.
+	maxStoredCount int
 	// isLong means that the records for some server have waited for its reply to earlier ones.
 	isLong bool
 	// hasTransferTimedOut means that the write's transferDeadline has ended the attempt.
@@ -175,6 +177,7 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 			}
 		}
 		a.addReceipt(equal, e.receipt)
+		a.maxStoredCount = max(a.maxStoredCount, countStoredRecords(different, digests))
 		if a.hasDifference = a.hasDifference || len(different) > 0; len(different) == 0 || a.canPush {
 			a.push(e, different, digests)
 		} else {

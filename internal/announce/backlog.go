@@ -7,7 +7,6 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
-	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 )
 
@@ -67,7 +66,7 @@ func (p *Provider) addCatalogToBacklog() {
 	if count == 0 {
 		return
 	}
-	b.failureCount = 0
+	b.failureCount, p.watermark = 0, 0
 	if b.isSending {
 		b.failureCount = -1 // the end of that retry counts one
 	}
@@ -169,6 +168,5 @@ func (p *Provider) startBacklog() {
 	}
 	total := *unlisted
 	total.merge(*listed)
-	s := &sweep{provider: p, serials: record.SerialRange{First: total.firstSerial, Last: math.MaxUint64}, isRenewal: true, timeout: p.getRetryTimeout(), confirmedExpiry: total.expiry}
-	s.start(finish)
+	p.startRetrySweep(total, finish)
 }

@@ -1,6 +1,9 @@
 package announce
 
-import "time"
+import (
+	"fmt"
+	"time"
+)
 
 // conversionDivisor gives the conversions before a fill this part of the time for both.
 // They are about 7% of its bytes, so their rate stays below that of the fill.
@@ -23,6 +26,25 @@ func (r *rotation) getMaxLapDuration() int64 {
 	return interval - min(r.conversionPacing.delaySum.Milliseconds(), interval/conversionDivisor)
 }
 
+// paceMissingConversions follows resumeRotations. Software of a later version saves no conversions, so
+// after a downgrade its rotation starts over as a fill. pending is saved ids that a retry converts.
+func (p *Provider) paceMissingConversions(pending pendingSet) error {
+	for _, r := range p.rotations[p.getVersion()+1:] {
+		if r == nil || r.resendCount > 0 {
+			continue
+		}
+		unconverted, err := p.Catalog.ListUnconverted(r.version, minResendPageSize)
+		if err != nil {
+			return fmt.Errorf("load the unconverted ids: %w", err)
+		}
+		if len(unconverted) == minResendPageSize && (pending.firstSerial == 0 || unconverted[0].Serial < pending.firstSerial) {
+			r.startResending()
+			p.updateFillDeadline()
+		}
+	}
+	return nil
+}
+
 // convertChunk converts some ids. It runs done after the last ones or an error, and
 // otherwise continues the rotation when the next ones are due.
 func (r *rotation) convertChunk(c *converter, done func(error)) {
@@ -38,8 +60,9 @@ func (r *rotation) convertChunk(c *converter, done func(error)) {
 		chunkSize = min(max(catalogCount/bucketCount, minResendPageSize), conversionChunkSize)
 		delay = min(time.Duration(float64(pacing.duration)*float64(chunkSize)/float64(catalogCount)), p.Router.Network.ReannounceInterval/bucketCount)
 	}
-	// A fill that is not overdue has no records yet that a conversion could delay.
-	r.updateIndex(c, chunkSize, p.isRequired(r.version) && (r.resendCount == 0 || remaining <= 0), func(isCurrent bool, err error) {
+	// A fill that is not overdue has no records yet that a conversion could delay. A retained rotation has.
+	canOmit := !p.isRequired(r.version) || r.resendCount == 0 || remaining <= 0
+	r.updateIndex(c, chunkSize, canOmit, func(isCurrent bool, err error) {
 		switch {
 		case isCurrent || err != nil:
 			done(err)

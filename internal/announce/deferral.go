@@ -1,7 +1,6 @@
 package announce
 
 import (
-	"math"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
@@ -82,8 +81,7 @@ func (p *Provider) startDeferredSweep() {
 		return
 	}
 	d.sweeping, d.waiting, d.nextSweepTime = d.waiting, pendingSet{}, p.Router.Uptime()+p.Router.Network.ReannounceInterval/bucketCount
-	s := &sweep{provider: p, serials: record.SerialRange{First: d.sweeping.firstSerial, Last: math.MaxUint64}, isRenewal: true, timeout: p.getRetryTimeout(), confirmedExpiry: d.sweeping.expiry}
-	s.start(func() {
+	p.startRetrySweep(d.sweeping, func() {
 		d.sweeping = pendingSet{}
 		p.scheduleSave()
 		p.scheduleDeferredSweep()

@@ -25,7 +25,7 @@ type Config struct {
 	Catalog store.Catalog
 	// Addresses are the binary multiaddrs in the leases. SetAddresses replaces them.
 	Addresses [][]byte
-	// MaxRate limits bulk requests, in bytes per second. 0 is no limit.
+	// MaxRate limits bulk requests, in bytes per second. 0 is no limit. A fillDeadline can raise it.
 	MaxRate int
 	// FormerNetwork, if not nil, is the configuration under which the peer last ran.
 	FormerNetwork *config.Network
@@ -64,6 +64,10 @@ type Provider struct {
 	storedSerials         storedSerials
 	// hasCatalogCheck means that this run has started one.
 	hasCatalogCheck bool
+	// fillDeadline is nil without a MaxRate. getFillDeadline discards an outdated one.
+	fillDeadline        *fillDeadline
+	nextRateWarningTime time.Duration
+	watermark           serialWatermark
 }
 
 // NewProvider loads the saved state, which blocks, and resumes from it. It extends
@@ -77,7 +81,8 @@ func NewProvider(config Config) (*Provider, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the withdrawn ids: %w", err)
 	}
-	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, passes: map[*pass]bool{}, throttle: newThrottle(config.Router, config.MaxRate)}
+	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, passes: map[*pass]bool{}}
+	p.throttle = newThrottle(config.Router, p.getRateLimit)
 	saved.serial = getFirstSerial(p.Router, saved.serial)
 	p.deferral = deferral{transfers: map[*pendingSet]uint64{}, timer: host.NewTimer(p.Router, p.startDeferredSweep)}
 	p.queue.timer = host.NewTimer(p.Router, p.expireWaitingCalls)
@@ -109,6 +114,9 @@ func NewProvider(config Config) (*Provider, error) {
 	p.scheduleExtensionRemoval(&saved)
 	if config.Catalog.GetCount() > 0 {
 		p.resumeRotations(&saved)
+		if err := p.paceMissingConversions(saved.pending); err != nil {
+			return nil, err
+		}
 		// The pending ids include stored ones after a failed renewal or a change of addresses.
 		if p.addUnlisted(saved.pending); saved.pending.expiry != 0 || saved.pending.firstSerial == allSerials.First {
 			p.retryAllLeases()

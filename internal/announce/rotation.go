@@ -97,6 +97,7 @@ func (p *Provider) inheritExpiries() {
 			r.capUnfilledExpiries(p.getInheritedExpiry(r.version))
 		}
 	}
+	p.updateFillDeadline()
 }
 
 // followPolicy adapts the rotations to a new policy. It must run before any write is
@@ -147,6 +148,9 @@ func (p *Provider) resumeRotations(saved *savedState) {
 			r.setExpiries(r.getEarliestExpiry())
 			r.startResending()
 		}
+	}
+	if p.fillDeadline = saved.fillDeadline; saved.watermark != nil {
+		p.watermark = *saved.watermark
 	}
 	p.inheritExpiries()
 }
@@ -348,26 +352,29 @@ func (r *rotation) writePage(b batch, options writeOptions, confirmedExpiry int6
 		lower, upper := b.split(r.splitSerial)
 		parts = []batch{lower, upper}
 	}
-	if r.firstUnconvertedSerial != 0 {
-		p.addDeferred(r.firstUnconvertedSerial, confirmedExpiry)
-	}
-	var hasPushed, hasFailure bool
+	hasPushed, placements := false, make([][]placement, len(parts))
 	host.ForEach(len(parts), len(parts), func(index int, finish func()) {
-		part, partOptions, isDeferred := parts[index], options, index > 0
-		partOptions.sendsOnlyLeases = isDeferred
-		var placements []placement
-		placements = p.write(r.version, part, partOptions, func(hasPartPushed bool) {
+		partOptions := options
+		partOptions.sendsOnlyLeases = index > 0
+		placements[index] = p.write(r.version, parts[index], partOptions, func(hasPartPushed bool) {
+			hasPushed = hasPushed || hasPartPushed
+			finish()
+		})
+	}, func() {
+		// A sweep skips the running page of a fill, so the retries are added only as the cursor passes it.
+		r.deferUnconverted(confirmedExpiry)
+		hasFailure := r.firstUnconvertedSerial != 0 && !p.isRequired(r.version)
+		for index, part := range parts {
 			for i, item := range part.items {
-				switch hasFailure = hasFailure || !placements[i].IsConfirmed; {
-				case placements[i].IsConfirmed || !p.isRequired(r.version):
-				case isDeferred:
+				switch hasFailure = hasFailure || !placements[index][i].IsConfirmed; {
+				case placements[index][i].IsConfirmed || !p.isRequired(r.version):
+				case index > 0:
 					p.addDeferred(item.Serial, confirmedExpiry)
 				default:
 					p.addUnconfirmed(item, confirmedExpiry)
 				}
 			}
-			hasPushed = hasPushed || hasPartPushed
-			finish()
-		})
-	}, func() { done(hasPushed, hasFailure) })
+		}
+		done(hasPushed, hasFailure)
+	})
 }

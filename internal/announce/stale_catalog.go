@@ -32,7 +32,9 @@ type catalogCheck struct {
 	// unanswered has the positions at which too few holders have replied.
 	unanswered []keyspace.Position
 	// isScanned means that cursor has passed the whole catalog.
-	isScanned    bool
+	isScanned bool
+	// needsRescan means that the scan may have passed ids that were not yet converted.
+	needsRescan  bool
 	failureCount int
 }
 
@@ -68,7 +70,10 @@ func (c *catalogCheck) start() {
 		p.Router.AfterFunc(p.Router.Network.ProbeInterval, c.start)
 	case !c.isScanned:
 		c.seekPosition(func(position *keyspace.Position, err error) {
-			if c.isScanned = err == nil && position == nil; err != nil || position == nil {
+			if err == nil && position == nil && c.needsRescan {
+				c.cursor, c.unanswered, c.needsRescan = 0, nil, false
+				c.scheduleNext(false)
+			} else if c.isScanned = err == nil && position == nil; err != nil || position == nil {
 				c.scheduleNext(err == nil)
 			} else {
 				c.checkRegion(*position)
@@ -88,15 +93,30 @@ func (c *catalogCheck) scheduleNext(hasProgressed bool) {
 }
 
 // seekPosition passes the position of the first item from cursor onwards to done, or nil.
+// It leaves the conversions that precede a fill to the rotation, which paces them.
 func (c *catalogCheck) seekPosition(done func(*keyspace.Position, error)) {
 	p := c.provider
 	var position *keyspace.Position
-	p.readIndex(c.version, func() error {
+	scan := func() error {
 		return p.scanIndex(c.version, c.cursor, func(_ uint64, item store.Provided) bool {
 			position = new(p.locateItem(c.version, item))
 			return false
 		})
-	}, func(err error) { done(position, err) })
+	}
+	if r := p.rotations[c.version]; c.version <= p.getVersion() || r == nil || r.resendCount == 0 {
+		p.readIndex(c.version, scan, func(err error) { done(position, err) })
+		return
+	}
+	var unconverted []store.Provided
+	var err error
+	p.Router.Offload(func() {
+		if unconverted, err = p.Catalog.ListUnconverted(c.version, 1); err == nil {
+			err = scan()
+		}
+	}, func() {
+		c.needsRescan = c.needsRescan || len(unconverted) > 0
+		done(position, err)
+	})
 }
 
 func (c *catalogCheck) checkRegion(position keyspace.Position) {
@@ -113,7 +133,7 @@ func (c *catalogCheck) checkRegion(position keyspace.Position) {
 		if c.isScanned {
 			c.unanswered = c.unanswered[1:]
 		}
-		c.readLeases(p.Router.RankServers(c.version, position, v, closest), v, position, func(leases []*record.Lease, isAnswered bool) {
+		c.readLeases(p.Router.RankServers(c.version, position, v, closest), v, func(leases []*record.Lease, isAnswered bool) {
 			for _, lease := range leases {
 				if !c.isUnknown(lease) {
 					continue
@@ -133,9 +153,10 @@ func (c *catalogCheck) checkRegion(position keyspace.Position) {
 	})
 }
 
-// readLeases passes the unverified leases of the first servers that answer to done.
-func (c *catalogCheck) readLeases(servers []identity.Endpoint, v *view.View, position keyspace.Position, done func(leases []*record.Lease, isAnswered bool)) {
-	router, offset := c.provider.Router, record.GetOffset(position)
+// readLeases passes the unverified leases of the first servers that answer to done. It sends
+// no bounds, which would reveal a position that a newer policy may hide.
+func (c *catalogCheck) readLeases(servers []identity.Endpoint, v *view.View, done func(leases []*record.Lease, isAnswered bool)) {
+	router := c.provider.Router
 	var leases []*record.Lease
 	replyCount := 0
 	host.ForEach(len(servers), 1, func(index int, finish func()) {
@@ -143,7 +164,7 @@ func (c *catalogCheck) readLeases(servers []identity.Endpoint, v *view.View, pos
 			router.AfterFunc(0, finish)
 			return
 		}
-		request := &wire.Extend{Context: router.Directory.NewContext(c.version, v, nil), Bounds: record.NewOffsetRange(offset, offset)}
+		request := &wire.Extend{Context: router.Directory.NewContext(c.version, v, nil)}
 		host.Call(router, servers[index], request, router.Network.RequestTimeout, func(reply *wire.ExtendReply, err error) {
 			if err == nil {
 				if router.Directory.Absorb(&reply.Context); reply.StoredLeases != nil { // earlier releases report none

@@ -63,7 +63,19 @@ func (r *rotation) omitUnconverted(done func(isCurrent bool, err error)) {
 			return
 		}
 		r.firstUnconvertedSerial = unconverted[0].Serial
-		p.addDeferred(r.firstUnconvertedSerial, r.getEarliestExpiry()) // before a seek raises the expiries of their buckets
+		r.deferUnconverted(r.getEarliestExpiry()) // before a seek raises the expiries of their buckets
 		done(true, nil)
 	})
+}
+
+// deferUnconverted leaves the ids that the present page omits, which were confirmed until
+// expiry, to a sweep. In a keyspace that is not required, it leaves them to the next lap.
+func (r *rotation) deferUnconverted(expiry int64) {
+	switch {
+	case r.firstUnconvertedSerial == 0:
+	case r.provider.isRequired(r.version):
+		r.provider.addDeferred(r.firstUnconvertedSerial, expiry)
+	default:
+		r.resendCount = bucketCount + 1
+	}
 }

@@ -88,12 +88,16 @@ type savedState struct {
 	timing *timing
 	// storedSerials is nil unless it has an unexpired one.
 	storedSerials *storedSerials
+	fillDeadline  *fillDeadline
+	watermark     *serialWatermark
 }
 
 // These are the numbers of the codec.Extensions of savedState.
 const (
 	timingExtension        = 2
 	storedSerialsExtension = 4
+	fillDeadlineExtension  = 6
+	watermarkExtension     = 8
 )
 
 func (s *savedState) Code(c *codec.Codec) {
@@ -113,6 +117,8 @@ func (s *savedState) Code(c *codec.Codec) {
 		codec.Uint(c, &s.outdatedExpiry)
 		codec.Extension(c, timingExtension, &s.timing)
 		codec.Extension(c, storedSerialsExtension, &s.storedSerials)
+		codec.Extension(c, fillDeadlineExtension, &s.fillDeadline)
+		codec.Extension(c, watermarkExtension, &s.watermark)
 	}
 }
 
@@ -140,6 +146,7 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 		e.state = savedState{orderedVersion: keyspace.MaxVersion, originHash: p.hashOrigin(), pending: p.getPending()}
 		e.state.pending.merge(p.getDeferred())
 		e.state.storedSerials = p.storedSerials.getUnexpired(e.now.UnixMilli())
+		e.state.fillDeadline, e.state.watermark = p.getFillDeadline(), p.advanceWatermark(e.state.pending)
 		if p.timing.priorExpiry > e.now.UnixMilli() {
 			e.state.timing = new(p.timing)
 		}

@@ -23,6 +23,8 @@ type sweep struct {
 	timeout   time.Duration
 	// confirmedExpiry is the earliest that was confirmed for an item before, or 0.
 	confirmedExpiry int64
+	// canSkipBase means that all items are below the provider's watermark.
+	canSkipBase bool
 	// onProgress, if not nil, runs after each page.
 	onProgress func()
 
@@ -70,15 +72,16 @@ func (s *sweep) start(done func()) {
 func (s *sweep) isMember(serial uint64) bool { return s.members == nil || s.members.contains(serial) }
 
 // findFill returns the rotation whose paced fill of version stands in for the sweep, or nil. A retry of
-// failed renewals selects most of the catalog. Another required keyspace serves its ids meanwhile,
-// unless version is complete, so that readers may ask it alone. The base keyspace gets that mark without a sample.
+// failed renewals selects most of the catalog. Another keyspace serves its ids meanwhile,
+// unless version is complete, so that readers may ask it alone.
 func (s *sweep) findFill(version keyspace.Version) *rotation {
 	p := s.provider
-	if version == keyspace.BaseVersion || p.Router.Directory.GetPolicy().Complete.Contains(version) {
+	isBase := version == keyspace.BaseVersion
+	if isBase && !s.canSkipBase || p.Router.Directory.GetPolicy().Complete.Contains(version) {
 		return nil
 	}
 	isFilled := func(r *rotation) bool { return r != nil && r.resendCount == 0 && p.isRequired(r.version) }
-	if r := p.rotations[version]; r != nil && r.resendCount > 1 && s.confirmedExpiry != 0 && s.serials != allSerials && slices.ContainsFunc(p.rotations[:], isFilled) {
+	if r := p.rotations[version]; r != nil && r.resendCount > 1 && s.confirmedExpiry != 0 && s.serials != allSerials && (isBase || slices.ContainsFunc(p.rotations[:], isFilled)) {
 		return r
 	}
 	return nil

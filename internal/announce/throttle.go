@@ -42,8 +42,8 @@ const (
 type throttle struct {
 	router *routing.Router
 	meter  queueMeter
-	// maxRate is in bytes per second, or 0 for no limit.
-	maxRate      int
+	// getMaxRate returns bytes per second, or 0 for no limit.
+	getMaxRate   func() int
 	nextSendTime time.Duration
 	// nextLeaseTime is nextSendTime for requests with only leases, which no Store postpones.
 	nextLeaseTime time.Duration
@@ -63,8 +63,8 @@ type throttle struct {
 	fullServerEnd time.Duration
 }
 
-func newThrottle(router *routing.Router, maxRate int) *throttle {
-	t := &throttle{router: router, meter: queueMeter{router: router}, maxRate: maxRate, score: maxScore}
+func newThrottle(router *routing.Router, getMaxRate func() int) *throttle {
+	t := &throttle{router: router, meter: queueMeter{router: router}, getMaxRate: getMaxRate, score: maxScore}
 	t.setLimit(initialWindow)
 	return t
 }
@@ -133,8 +133,8 @@ func (t *throttle) releaseWhenOverdue(server identity.Endpoint, size int, releas
 
 // chargeRate postpones *nextTime by the time that size bytes take.
 func (t *throttle) chargeRate(nextTime *time.Duration, size int) {
-	if t.maxRate > 0 {
-		*nextTime = max(*nextTime, t.router.Uptime()-targetQueueDelay) + time.Duration(size)*time.Second/time.Duration(t.maxRate)
+	if maxRate := t.getMaxRate(); maxRate > 0 {
+		*nextTime = max(*nextTime, t.router.Uptime()-targetQueueDelay) + time.Duration(size)*time.Second/time.Duration(maxRate)
 	}
 }
 

@@ -237,7 +237,8 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 }
 
 func (w *Write) retryRegion(a *regionAttempt, done func()) {
-	remaining := slices.DeleteFunc(slices.Clone(a.indexes), func(index int) bool { return w.placements[index].IsConfirmed || a.needsStoredClaim(index) })
+	isFinished := func(index int) bool { return w.placements[index].IsConfirmed || a.needsStoredClaim(index) }
+	remaining := slices.DeleteFunc(slices.Clone(a.indexes), isFinished)
 	if len(remaining) < len(a.indexes) || a.isLong && a.number <= maxLongAttemptCount {
 		w.deadline = w.Router.Uptime() + w.Timeout
 	}
@@ -252,6 +253,8 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 	switch {
 	case len(remaining) == 0 || a.hasDifference && w.sendsOnlyLeases || a.hasTransferTimedOut:
 		done()
+	case a.hasDifference && !a.canPush && w.shouldCompareRanges(min(a.maxStoredCount, len(remaining))):
+		w.compareRanges(remaining, func() { w.sweep(slices.DeleteFunc(remaining, isFinished), a, done) })
 	case a.hasDifference && !a.canPush:
 		retry()
 	case w.Router.Uptime() >= w.deadline || w.isExpired():

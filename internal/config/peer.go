@@ -45,7 +45,7 @@ type Peer struct {
 	// is the protocol's own address.
 	ProviderAddresses []string `toml:"provider_addresses" flag:"provider-address" comment:"Multiaddrs in the records of this peer. The default is its UDP address."`
 	// MaxAnnounceRate adds a fixed limit to the one that follows the link's delay.
-	MaxAnnounceRate int `toml:"max_announce_rate" comment:"Bytes per second for bulk announces. 0 is what the link and the servers take."`
+	MaxAnnounceRate int `toml:"max_announce_rate" comment:"Bytes per second for bulk announces, unless records would lapse after a phase step. 0 is what the link and the servers take."`
 	// MaxEntries and MaxEntriesPerWriter are the quotas of each keyspace's store.
 	MaxEntries          int `toml:"max_entries" comment:"Quota of the store of each keyspace. 0 is no limit."`
 	MaxEntriesPerWriter int `toml:"max_entries_per_writer" comment:"Quota of one writer in each keyspace. 0 is no limit."`

@@ -26,7 +26,15 @@ func newNetworkWithProviderCutOffFromNewOnly(t *testing.T, storedCount int) *net
 }
 
 func TestProviderBeyondASplitSendsNoV1OffsetInNewOnly(t *testing.T) {
-	n := newNetworkWithProviderCutOffFromNewOnly(t, 1)
+	expectNoV1Offset(t, newNetworkWithProviderCutOffFromNewOnly(t, 1))
+}
+
+// The first addition to an empty catalog starts the check.
+func TestCatalogCheckBeyondASplitSendsNoV1Offset(t *testing.T) {
+	expectNoV1Offset(t, newNetworkWithProviderCutOffFromNewOnly(t, 0))
+}
+
+func expectNoV1Offset(t *testing.T, n *network) {
 	contents, disclosureCounts, extendCount := n.newContents(8), map[string]int{}, 0
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, encoded []byte) {
 		if _, isExtend := message.(*wire.Extend); isExtend && from.Address == n.newClient.Endpoint.Address {
