@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Closing a socket with unread input resets it. The fix of [bug 186](bug-186-error-of-a-long-list.md) only delayed that by 500 ms, as net/http does for the refusals.
 
-**Fix.** After its last response, any connection of the API shuts down its sending side, and discards input until the caller closes. That takes at most 1 minute. A stopping process still waits only 1 s, so a caller that is slower then sees a broken connection.
+**Fix.** After its last response, any connection of the API shuts down its sending side, and discards input until the caller closes. That takes at most 1 minute. A stopping process still waits only 1 s, so a caller that is slower then sees a broken connection. So does one that sends a malformed request line and a long body on a reused connection, which net/http refuses by itself.
 
 **Tests.** All five cases of `TestEarlyResponseReachesAPausedCallerThatSendsBeforeItReads` fail without the fix. `TestLingeringConnectionDelaysShutdownOnlyForTheDrainTimeout` checks the stop.
 

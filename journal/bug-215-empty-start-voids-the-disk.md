@@ -14,4 +14,4 @@ A model that tested the first version broke it twice. A removal counted the wait
 
 **Tests.** `TestIntactDisksWorkAfterAStartWithoutThem`, of whose 4 cases 3 fail without the fix; `TestRemovalCountsNoWipedCoordinatorThatAwaitsItsAdmission`; `TestSwapOfOneDiskIsNoSignOfAQuorum`.
 
-**Cost.** A wiped coordinator starts to catch up about 3 epochs later.
+**Cost.** A wiped coordinator starts to catch up about 3 epochs later. A leader of an earlier release counts it as a voter meanwhile, so the coordinators must all be upgraded before their list is changed.

@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The fix of bug 185 took any new private address for a replacement.
 
-**Fix.** A link-local address replaces nothing. Nor does a private address of this host that is not the source of a route to the network.
+**Fix.** Nothing is replaced while the host has no route to the network. A link-local address never replaces another, nor does a private one of this host that is not the source of such a route. A model that tested the fix found the first of these rules missing.
 
-**Test.** `TestOnlyAnAddressWithARouteReplacesALostOne`.
+**Tests.** `TestOnlyAnAddressWithARouteReplacesALostOne`, `TestOfflineHostKeepsItsLastRoutedAddress`.
 
-**Cost.** After a move of an interface that Wayfern does not use, the former address stays beside the new one for `record_lifetime`. A Kubo in another network namespace than its peer is not covered, since the peer cannot see its interfaces.
+**Cost.** After a move of an interface that Wayfern does not use, the former address stays beside the new one for `record_lifetime`. A Kubo that is offline while its peer has a route is covered only for the interfaces that the peer sees.

@@ -6,8 +6,8 @@ State: fixed
 
 **How it showed.** A host with 8 container bridges moved from public addresses to a private one. The lost addresses and the bridges filled the list of 16, without the new address. 16 bridges do the same alone.
 
-**Cause and fix.** Among private addresses, the lowest won. The one that routes to the network now does.
+**Cause and fix.** Among private addresses, the lowest won. The one that last routed to the network now does. The first version forgot it during an outage, as a model that tested it found.
 
-**Test.** `TestBridgesDisplaceNoAddressWithARoute`.
+**Tests.** `TestBridgesDisplaceNoAddressWithARoute`, `TestOfflineHostKeepsItsLastRoutedAddress`.
 
 **Cost.** A route lookup for each coordinator, when a list exceeds its limit.

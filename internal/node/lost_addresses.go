@@ -44,16 +44,15 @@ func (n *Node) addLostAddresses(list addressList, addresses []multiaddr.Multiadd
 		reported.known = addresses
 		return list
 	}
-	sourceIPs, _ := n.listSourceIPs() // an error leaves an invalid address
-	sourceIPs = slices.DeleteFunc(sourceIPs, func(ip netip.Addr) bool { return !ip.IsValid() || ip.IsLinkLocalUnicast() })
+	sourceIPs, isOnline := n.updateSourceIPs()
 	// After a restart, the addresses that a full list omitted are unknown.
 	canDetectGain := reported.known != nil || len(previous) < record.MaxAddressCount
 	// An offline Kubo can report private addresses that it omitted while it had public ones.
-	isReplaced := canDetectGain && slices.ContainsFunc(current, func(address multiaddr.Multiaddr) bool {
+	isReplaced := isOnline && canDetectGain && slices.ContainsFunc(current, func(address multiaddr.Multiaddr) bool {
 		return getRank(address) <= getRank(previous[0]) && !slices.ContainsFunc(previous, address.Equal) && !slices.ContainsFunc(reported.known, address.Equal) &&
 			!n.isOnOtherInterface(address, sourceIPs)
 	})
-	if len(sourceIPs) == 0 {
+	if !isOnline {
 		lossTimes = nil
 	}
 	var kept []multiaddr.Multiaddr
@@ -67,6 +66,15 @@ func (n *Node) addLostAddresses(list addressList, addresses []multiaddr.Multiadd
 	}
 	maxKeptCount := record.MaxAddressCount - min(len(current), record.MaxAddressCount/2)
 	return n.selectAddresses(append(listRoutable(n.selectAddresses(kept, maxKeptCount)), addresses...), record.MaxAddressCount)
+}
+
+// updateSourceIPs returns reportedAddresses.sourceIPs, and whether they have a route now. It needs that mutex.
+func (n *Node) updateSourceIPs() (sourceIPs []netip.Addr, isOnline bool) {
+	current, _ := n.listSourceIPs() // an error leaves an invalid address
+	if current = slices.DeleteFunc(current, func(ip netip.Addr) bool { return !ip.IsValid() || ip.IsLinkLocalUnicast() }); len(current) > 0 {
+		n.reportedAddresses.sourceIPs = current
+	}
+	return n.reportedAddresses.sourceIPs, len(current) > 0
 }
 
 // isOnOtherInterface reports whether address is a private one of this host that is not

@@ -110,3 +110,31 @@ func TestBridgesDisplaceNoAddressWithARoute(t *testing.T) {
 		}
 	}
 }
+
+func TestOfflineHostKeepsItsLastRoutedAddress(t *testing.T) {
+	t.Parallel()
+	network := nodetest.StartForTest(t)
+	var bridges []string
+	for index := range 16 {
+		bridges = append(bridges, fmt.Sprintf("/ip4/172.17.%d.1/tcp/4001", index))
+	}
+	for name, test := range map[string]struct{ online, offline []string }{
+		"a deleted bridge": {nil, []string{bridgeAddress}},
+		"a public address": {nil, []string{reportedAddress}},
+		"16 bridges":       {bridges, bridges},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var sourceIP atomic.Pointer[string]
+			sourceIP.Store(new("192.168.1.5"))
+			c := newConfig(t, network.Config, config.RoleClient)
+			c.Hooks.GetSourceIP = func(netip.AddrPort) (netip.Addr, error) { return netip.ParseAddr(*sourceIP.Load()) }
+			provider := startNode(t, c)
+			storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(append([]string{lanAddress}, test.online...)...)))
+			sourceIP.Store(new(""))
+			storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(test.offline...)))
+			if addresses := provider.GetReportedAddresses(); !slices.Contains(addresses, lanAddress) {
+				t.Errorf("the addresses are %v, expected %s among them", addresses, lanAddress)
+			}
+		})
+	}
+}

@@ -45,6 +45,8 @@ type reportedAddresses struct {
 	lossTimes map[string]time.Time
 	// known is the latest report that was used without lost addresses, including those that had no room in list.
 	known []multiaddr.Multiaddr
+	// sourceIPs are the local addresses that last had a route to the network.
+	sourceIPs []netip.Addr
 }
 
 type addressFile struct {
@@ -155,9 +157,10 @@ func (n *Node) SetProviderAddresses(ctx context.Context, addresses []multiaddr.M
 
 // updateProviderAddresses passes the usable addresses through adjust, under the mutex of reportedAddresses.
 func (n *Node) updateProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr, adjust func(addressList) addressList) error {
-	reported, list := &n.reportedAddresses, n.selectAddresses(addresses, record.MaxAddressCount)
+	reported := &n.reportedAddresses
 	reported.mutex.Lock()
 	defer reported.mutex.Unlock()
+	list := n.selectAddresses(addresses, record.MaxAddressCount)
 	if err := n.checkOpen(); err != nil || len(reported.files) == 0 || len(list) == 0 {
 		return err
 	}
@@ -226,9 +229,9 @@ func (n *Node) selectAddresses(addresses []multiaddr.Multiaddr, maxCount int) (l
 		}
 	}
 	if len(addresses) > maxCount {
-		sourceIPs, _ := n.listSourceIPs() // an error leaves an invalid address
+		sourceIPs, _ := n.updateSourceIPs()
 		for i, address := range addresses {
-			if ip := getIP(address); ip.IsValid() && slices.Contains(sourceIPs, ip) {
+			if slices.Contains(sourceIPs, getIP(address)) {
 				hostCounts[hosts[i]] = -1 // precedes container bridges
 			}
 		}
