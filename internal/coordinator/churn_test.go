@@ -181,7 +181,7 @@ func (m *churnModel) advanceEpoch() {
 	changes := roster.Changes{Keyspace: keyspace.BaseVersion, Joins: m.joins}
 	l.updateSpreadRounds()
 	l.requestSpreads(m.getBase(), late)
-	l.repeatSpreads(m.getBase())
+	l.repeatSpreads(m.getBase(), entry)
 	l.expireMembers(m.getBase(), l.selectOverdue(late), &changes)
 	upgraded := changes // both keyspaces have the same members, and so the same decisions
 	upgraded.Keyspace = upgradedVersion

@@ -29,8 +29,8 @@ func (l *leader) isOverdue(held *lease, now time.Duration) bool {
 func (l *leader) holdExpiries() { l.holdEnd = l.host.Uptime() + l.network.GetLeaseBound() }
 
 // scanLeases returns the counters, expiries and suspects of the next epoch,
-// indexed by keyspace, and adds the removals to l.proposed.
-func (l *leader) scanLeases() []roster.Changes {
+// indexed by keyspace, and adds the removals to l.proposed and the confirmed spreads to entry.
+func (l *leader) scanLeases(entry *roster.Entry) []roster.Changes {
 	now := l.host.Uptime()
 	if now-l.scanTime > l.network.EpochInterval+l.network.RenewInterval {
 		l.logger.Warn("the leader was paused or stalled; postponing expiries", "duration", now-l.scanTime)
@@ -45,7 +45,7 @@ func (l *leader) scanLeases() []roster.Changes {
 		late, renewingCount := l.scanMembers(membership, target)
 		l.requestSpreads(membership, late)
 		l.requestReturnSpreads(membership)
-		l.repeatSpreads(membership)
+		l.repeatSpreads(membership, entry)
 		silent := l.selectOverdue(late)
 		l.overdueCounts[target.Keyspace] = membership.GetMemberCount() - renewingCount
 		if target.Keyspace == keyspace.BaseVersion && renewingCount < getMinRenewingCount(membership) {

@@ -141,7 +141,7 @@ func (l *leader) proposeEpoch() {
 	entry := &roster.Entry{Base: base, Epoch: base + view.Epoch(max(1, (l.host.Uptime()-l.applyTime).Milliseconds()))}
 	l.proposed, l.queued = l.queued, nil
 	l.updateShards()
-	changes := l.scanLeases()
+	changes := l.scanLeases(entry)
 	for _, c := range l.proposed {
 		target := &changes[c.key.keyspace]
 		if c.join != nil {

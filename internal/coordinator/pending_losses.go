@@ -15,18 +15,18 @@ const maxRepeatedSpreadCount = 1024
 func (l *leader) isLossPending(membership *roster.Membership, lost *roster.Server) bool {
 	removalEpoch := lost.GetRemovalEpoch()
 	return slices.ContainsFunc(membership.ListFormerNeighbors(lost), func(server *roster.Server) bool {
-		return l.isSpreadOwed(server, lost) || l.getLease(server).viewEpoch < removalEpoch
+		return l.isSpreadOwed(membership, server, lost) || l.getLease(server).viewEpoch < removalEpoch
 	})
 }
 
 // isSpreadOwed exempts a release that serves no Spread, or any three crashes of a region would cause a hold during an upgrade.
-func (l *leader) isSpreadOwed(server, lost *roster.Server) bool {
-	return !l.hasConfirmedSpread(server, lost) && !l.getLease(server).isSpreadUnsupported
+func (l *leader) isSpreadOwed(membership *roster.Membership, server, lost *roster.Server) bool {
+	return !l.hasConfirmedSpread(membership, server, lost) && !l.getLease(server).isSpreadUnsupported
 }
 
 // repeatSpreads requests the spreads that are still owed a lease after a removal: those that
 // failed, that requestSpreads omitted, or that an earlier leader requested.
-func (l *leader) repeatSpreads(membership *roster.Membership) {
+func (l *leader) repeatSpreads(membership *roster.Membership, entry *roster.Entry) {
 	var servers []*roster.Server
 	losses := map[*roster.Server][]*roster.Server{}
 	for _, lost := range membership.GetExpiries(0) {
@@ -42,8 +42,10 @@ func (l *leader) repeatSpreads(membership *roster.Membership) {
 			continue
 		}
 		round.nextCheckTime = l.scanTime + l.network.RenewInterval
-		for _, server := range membership.ListFormerNeighbors(lost) {
-			if l.isSpreadOwed(server, lost) && !l.isLate(server) && l.scanTime >= l.getLease(server).nextRepeatTime {
+		neighbors := membership.ListFormerNeighbors(lost)
+		l.reportSpreads(membership, entry, lost, neighbors)
+		for _, server := range neighbors {
+			if l.isSpreadOwed(membership, server, lost) && !l.isLate(server) && l.scanTime >= l.getLease(server).nextRepeatTime {
 				if losses[server] = append(losses[server], lost); len(losses[server]) == 1 {
 					servers = append(servers, server)
 				}
@@ -52,6 +54,14 @@ func (l *leader) repeatSpreads(membership *roster.Membership) {
 	}
 	for _, server := range servers[:min(len(servers), maxRepeatedSpreadCount)] {
 		l.repeatSpread(membership, server, losses[server])
+	}
+}
+
+// reportSpreads replicates the confirmations for lost once all neighbors have given one. A later leader cannot ask those that crash with this one.
+func (l *leader) reportSpreads(membership *roster.Membership, entry *roster.Entry, lost *roster.Server, neighbors []*roster.Server) {
+	isOwed := slices.ContainsFunc(neighbors, func(server *roster.Server) bool { return !l.hasConfirmedSpread(membership, server, lost) })
+	if !isOwed && slices.ContainsFunc(neighbors, func(server *roster.Server) bool { return !membership.HasReportedSpread(server, lost) }) {
+		membership.AddSpreadReport(entry, lost)
 	}
 }
 

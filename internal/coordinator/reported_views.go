@@ -41,7 +41,8 @@ func (l *leader) findLostListingQuorums(membership *roster.Membership, lost []*r
 		if !server.IsMember() || len(byRegion[region]) < quorum.MinHolderCount {
 			continue
 		}
-		viewEpoch, memberCount := l.getLease(server).viewEpoch, 0
+		reportedEpoch, minViewSize := server.GetReportedView()
+		viewEpoch, memberCount := max(l.getLease(server).viewEpoch, reportedEpoch), 0
 		side := slices.DeleteFunc(slices.Clone(byRegion[region]), func(other *roster.Server) bool {
 			return !other.IsMember() && other.GetRemovalEpoch() <= viewEpoch
 		})
@@ -50,7 +51,7 @@ func (l *leader) findLostListingQuorums(membership *roster.Membership, lost []*r
 				memberCount++
 			}
 		}
-		if len(side) >= max(l.network.GetQuorums().GetListingQuorum(min(memberCount+len(side), keyspace.ReplicaCount)), quorum.MinHolderCount) {
+		if len(side) >= max(l.network.GetQuorums().GetListingQuorum(min(max(memberCount+len(side), minViewSize), keyspace.ReplicaCount)), quorum.MinHolderCount) {
 			for _, other := range side {
 				isSelected[other] = true
 			}

@@ -107,7 +107,7 @@ func (l *leader) findConcurrentLosses(membership *roster.Membership, lost []*ros
 			return false
 		}
 		isReplaced := b >= len(lost) // its confirmations may be those of the new disk
-		return isReplaced || !l.isLaterLoss(servers[a], servers[b]) && !l.isLaterLoss(servers[b], servers[a])
+		return isReplaced || !l.isLaterLoss(membership, servers[a], servers[b]) && !l.isLaterLoss(membership, servers[b], servers[a])
 	}) {
 		if isSelected {
 			isConcurrent[servers[index]] = true
@@ -117,8 +117,8 @@ func (l *leader) findConcurrentLosses(membership *roster.Membership, lost []*ros
 }
 
 // isLaterLoss reports whether server and lost cannot both be among the last 3 holders of a record.
-func (l *leader) isLaterLoss(server, lost *roster.Server) bool {
-	return l.hasConfirmedSpread(server, lost) || !lost.IsMember() && !server.WasListedBy(lost.GetRemovalEpoch())
+func (l *leader) isLaterLoss(membership *roster.Membership, server, lost *roster.Server) bool {
+	return l.hasConfirmedSpread(membership, server, lost) || !lost.IsMember() && !server.WasListedBy(lost.GetRemovalEpoch())
 }
 
 // listEarlierExpiries returns the suspects and pending losses until lastEpoch in the regions of silent.

@@ -41,9 +41,9 @@ func (l *leader) isLate(server *roster.Server) bool {
 }
 
 // hasConfirmedSpread reports whether server has spread its records since lost fell silent.
-func (l *leader) hasConfirmedSpread(server, lost *roster.Server) bool {
+func (l *leader) hasConfirmedSpread(membership *roster.Membership, server, lost *roster.Server) bool {
 	round := l.spreadRounds[lost]
-	return round != nil && !round.hasEnded && round.isConfirmed[server]
+	return round != nil && !round.hasEnded && round.isConfirmed[server] || membership.HasReportedSpread(server, lost)
 }
 
 // updateSpreadRounds ends the rounds of members that have renewed, and deletes those that no decision needs.

@@ -29,8 +29,8 @@ type Entry struct {
 	Policy *policy.Policy
 	// Reconfiguration is nil in most epochs.
 	Reconfiguration *Reconfiguration
-	// viewReports is set, even if empty, in each entry with a join, unless its leader runs an earlier release.
-	viewReports *viewReports
+	// reports is set, even if empty, in each entry with a join, unless its leader runs an earlier release.
+	reports *entryReports
 }
 
 // Code implements codec.Value.
@@ -43,7 +43,7 @@ func (e *Entry) Code(c *codec.Codec) {
 	c.Flags(&e.HasGovernorState)
 	codec.Bytes(c, &e.GovernorState, unbounded)
 	codec.Optional(c, &e.Policy)
-	codec.Extension(c, viewSizesExtension, &e.viewReports)
+	codec.Extension(c, reportsExtension, &e.reports)
 	codec.Extension(c, configurationExtension, &e.Reconfiguration)
 }
 

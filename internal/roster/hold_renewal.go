@@ -101,8 +101,8 @@ type suspicion struct {
 	server       *Server
 	removalEpoch view.Epoch
 	// isCleared means that it ended without a return.
-	isCleared   bool
-	minViewSize uint8
+	isCleared bool
+	reportState
 }
 
 // listSuspicions returns those that lasted beyond epoch.
@@ -115,16 +115,20 @@ func (s *Server) listSuspicions(epoch view.Epoch) (suspicions []suspicion) {
 		if i > 0 && !s.changes[i-1].status.isMember {
 			change = s.changes[i-1]
 		}
-		suspicions = append(suspicions, suspicion{s, change.epoch, !isLast && !s.changes[i+1].status.isMember, s.changes[i].minViewSize})
+		suspicions = append(suspicions, suspicion{s, change.epoch, !isLast && !s.changes[i+1].status.isMember, s.changes[i].reportState})
 	}
 	return suspicions
+}
+
+// getNeighborPrefix returns the parent of the region of server, which allows for joins that have split it since a removal.
+func (m *Membership) getNeighborPrefix(server *Server) keyspace.Prefix {
+	return keyspace.NewPrefix(server.position, max(m.FindRegion(server.position).prefix.Len()-1, 0))
 }
 
 // hadListingQuorum reports whether server and enough members of one view to pass a listing check among themselves were
 // suspects after epoch. Those take writes for as long as they are cut off, however far apart their removals were.
 func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoch, reports Reports) bool {
-	// The parent prefix allows for joins that have split the region since.
-	neighbors := slices.Collect(m.byPosition.scan(keyspace.NewPrefix(server.position, max(m.FindRegion(server.position).prefix.Len()-1, 0))))
+	neighbors := slices.Collect(m.byPosition.scan(m.getNeighborPrefix(server)))
 	var suspicions []suspicion
 	for _, other := range neighbors {
 		suspicions = append(suspicions, other.listSuspicions(epoch)...)
@@ -138,7 +142,8 @@ func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoc
 		side := map[*Server]uint8{} // the values are minViewSize
 		for _, other := range suspicions {
 			isPruned := !other.server.changes[0].status.isMember
-			hasReportedRemoval := other.removalEpoch == other.server.GetRemovalEpoch() && reports.ViewEpochs[other.server] >= first.removalEpoch
+			hasReportedRemoval := other.reportedEpoch >= first.removalEpoch ||
+				other.removalEpoch == other.server.GetRemovalEpoch() && reports.ViewEpochs[other.server] >= first.removalEpoch
 			if other.removalEpoch >= first.removalEpoch && !hasReportedRemoval && (isPruned || other.server.WasListedBy(first.removalEpoch-1)) {
 				if size, isInSide := side[other.server]; !isInSide || other.minViewSize < size {
 					side[other.server] = other.minViewSize

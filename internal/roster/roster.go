@@ -79,7 +79,8 @@ func (r *Roster) Apply(entry *Entry) error {
 		membership.ageExpiries(r.parameters, r.epoch)
 		baseViewSize := membership.getViewSize()
 		membership.publishViews(r.epoch)
-		membership.updateViewSizes(entry, baseViewSize)
+		membership.applyViewReports(entry, baseViewSize)
+		membership.applySpreadReports(entry)
 	}
 	r.pruneHistory()
 	return nil

@@ -38,9 +38,8 @@ type status struct {
 type statusChange struct {
 	epoch  view.Epoch
 	status status
-	// minViewSize is the fewest replicas of a key in the views that listed the server, from
-	// its last reported one until the next change. It is 0 if an earlier release left it unknown.
-	minViewSize uint8
+	// reportState is updated until the next change, which starts with a copy.
+	reportState
 }
 
 // disk is the highest counter that an incarnation has reported.
@@ -54,6 +53,8 @@ func (s *Server) getStatus() status {
 	}
 	return s.changes[len(s.changes)-1].status
 }
+
+func (s *Server) getLastChange() *statusChange { return &s.changes[len(s.changes)-1] }
 
 func (s *Server) getStatusAt(epoch view.Epoch) status {
 	for i := len(s.changes) - 1; i >= 0; i-- {
@@ -72,7 +73,7 @@ func (s *Server) setStatus(next status, epoch view.Epoch) {
 	if s.getStatus() != next {
 		change := statusChange{epoch: epoch, status: next}
 		if len(s.changes) > 0 {
-			change.minViewSize = s.getLastChange().minViewSize
+			change.reportState = s.getLastChange().reportState
 		}
 		s.changes = append(s.changes, change)
 	}

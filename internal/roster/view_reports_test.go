@@ -2,6 +2,7 @@ package roster
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -99,17 +100,42 @@ func TestSuspectsWithoutAReportAreJudgedByTheirFirstView(t *testing.T) {
 	}
 }
 
-func TestSnapshotWithTooFewViewSizesIsRefused(t *testing.T) {
+func TestSnapshotWithTooFewReportStatesIsRefused(t *testing.T) {
 	l := &testLeader{t: t, roster: New(newTestParameters())}
 	l.addServers(0, 2)
-	encodeSizes := func(sizes *viewSizes) []byte {
-		return codec.Encode(codec.Func(func(c *codec.Codec) { codec.Extension(c, viewSizesExtension, &sizes) }))
+	encodeStates := func(count int) []byte {
+		states := new(slices.Repeat(reportStates{{minViewSize: 2}}, count))
+		return codec.Encode(codec.Func(func(c *codec.Codec) { codec.Extension(c, reportsExtension, &states) }))
 	}
-	snapshot, hasSizes := bytes.CutSuffix(l.roster.Encode(), encodeSizes(&viewSizes{2, 2}))
-	if !hasSizes {
-		t.Fatal("the snapshot does not end with the view sizes 2 and 2")
+	snapshot, hasStates := bytes.CutSuffix(l.roster.Encode(), encodeStates(2))
+	if !hasStates {
+		t.Fatal("the snapshot does not end with 2 report states")
 	}
-	if _, err := Decode(newTestParameters(), append(snapshot, encodeSizes(&viewSizes{2})...)); err == nil {
-		t.Error("Decode accepted 1 view size for 2 status changes")
+	if _, err := Decode(newTestParameters(), append(snapshot, encodeStates(1)...)); err == nil {
+		t.Error("Decode accepted 1 report state for 2 status changes")
 	}
+}
+
+func TestSpreadReportCoversOnlyItsLossAndTheMembersOfItsEpoch(t *testing.T) {
+	l := &testLeader{t: t, roster: New(newTestParameters())}
+	expectSpread := func(index int, isExpected bool) {
+		t.Helper()
+		m := l.roster.GetMembership(keyspace.BaseVersion)
+		if m.HasReportedSpread(m.byNumber[uint64(index+1)], m.byNumber[1]) != isExpected {
+			t.Errorf("HasReportedSpread is %t for server %d", !isExpected, index)
+		}
+	}
+	l.addServers(0, 8)
+	l.commitChanges(Changes{Expiries: listTestIDs(0, 2)})
+	expectSpread(2, false)
+	entry, m := &Entry{Base: l.roster.GetEpoch(), Epoch: l.roster.GetEpoch() + 1}, l.roster.GetMembership(keyspace.BaseVersion)
+	m.AddSpreadReport(entry, m.byNumber[1])
+	applyEncoded(t, l.roster, entry)
+	l.addServers(1, 1)
+	expectSpread(1, false)
+	expectSpread(2, true)
+	l.addServers(0, 1)
+	expectSpread(2, false)
+	l.commitChanges(Changes{Expiries: listTestIDs(0, 1)})
+	expectSpread(2, false)
 }
