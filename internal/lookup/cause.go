@@ -107,8 +107,15 @@ func (s *directSearch) describeRemedy(main cause, gaps *quorum.Evidence) string 
 	case causeUnleased:
 		return "These servers cannot reach a majority of the coordinators: restart the coordinators, or repair the network between them"
 	case causeHeld:
-		return fmt.Sprintf("The key's region lost %d servers at once, which may hold a record. The hold ends when they return, after %v, or when an operator runs `wayfern membership declare-crashed%s`",
-			len(s.view.Suspects), network.GetHorizon(), prefixOption)
+		losses := fmt.Sprintf("%d suspects, which", len(s.view.Suspects))
+		if len(s.view.Suspects) == 1 {
+			losses = "1 suspect, which"
+		}
+		if len(s.view.Suspects) < quorum.MinHolderCount {
+			losses += " together with other lost servers or replaced disks"
+		}
+		return fmt.Sprintf("The key's region has %s may hold a record. The hold ends when they return, %v after they could last take writes, or when an operator runs `wayfern membership declare-crashed%s`",
+			losses, network.GetHorizon(), prefixOption)
 	case causeGap:
 		for _, shortfall := range gaps.Shortfalls {
 			if listedCount := shortfall.SourceCount - shortfall.RemovedCount; shortfall.RemovedCount > 0 && max(listedCount, shortfall.CompleteCount) < gaps.GetSourceQuorum() {

@@ -1,11 +1,14 @@
 package simulation_test
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/policy"
 )
 
 // Two groups crash in turn, so that a hold lasts from the first loss until long after its records have expired.
@@ -86,4 +89,48 @@ func TestWipedSuspectsThatJoinedAfterTheHorizonCount(t *testing.T) {
 	n.Partition(holders[2:])
 	start(holders[:2]...)
 	n.expectNeverMissing(content, n.Config.RecordLifetime-3*n.Config.MembershipLease)
+}
+
+// The first 3 suspects are no listing quorum, so their records expire a horizon after their removal.
+func TestLossesThatTookNoWritesCountForOneHorizon(t *testing.T) {
+	for name, areWiped := range map[string]bool{"crashed": false, "wiped later": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newShortHorizonNetwork(t, 1, 20, 3*time.Second)
+			servers, lease, endTime := n.getServers(), n.Config.MembershipLease, n.Elapsed()+n.Config.GetHorizon()
+			crash(servers[:3]...)
+			n.Run(n.Config.GetHorizon() / 2)
+			crash(servers[3:6]...)
+			if n.Run(3 * lease); areWiped {
+				restartWiped(servers[:3]...)
+			}
+			start(servers[4:6]...)
+			n.Run(5 * lease)
+			result := n.newClient.Find(n.newContents(1)[0])
+			if result.Outcome != lookup.Unavailable || areWiped && !strings.Contains(result.Reason, "has 1 suspect,") {
+				t.Errorf("the outcome before the horizon is %v (%s), expected a hold", result.Outcome, result.Reason)
+			}
+			n.Run(endTime + 5*lease - n.Elapsed())
+			n.expectAbsent(n.newContents(20), n.newClient)
+			n.expectSuspectsInView(servers[9], 1)
+		})
+	}
+}
+
+// The declaration clears 8 of the 9 holders, which looks like the end of their suspicion in the views.
+func TestDeclaredSuspectsCountUntilTheirLastWriteHasExpired(t *testing.T) {
+	n, farSide := newLongSplitNetwork(t, 1)
+	n.Partition(farSide)
+	n.Run(2 * n.Config.GetHorizon())
+	expiryTime := n.Elapsed() + n.Config.RecordLifetime
+	content := n.provideBeyondSplit()
+	for _, server := range farSide[:8] {
+		if err := n.ExecuteCommand(policy.Command{Kind: policy.CommandDeclareCrashed, Prefix: keyspace.NewPrefix(server.Key.ID().Position(), 32)}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	n.Run(n.Config.MembershipLease)
+	n.expectSuspectsInView(n.getServers()[0], 1)
+	for ; n.Elapsed() < expiryTime; n.Run(time.Second) {
+		n.expectOutcome(n.getServers()[0], content, lookup.Unavailable)
+	}
 }
