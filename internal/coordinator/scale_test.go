@@ -29,7 +29,7 @@ func BenchmarkJoin(b *testing.B) {
 				c.waitUntil(2*time.Second, "the end of an epoch", func() bool { return l.host.Uptime()-l.applyTime > 990*time.Millisecond })
 				var entry roster.Entry
 				var snapshot []byte
-				reportDuration(b, "scan-ms", func() { entry.Changes = l.scanLeases()[1:] })
+				reportDuration(b, "scan-ms", func() { entry.Changes = l.scanLeases(&roster.Entry{})[1:] })
 				l.observe()
 				reportDuration(b, "observe-ms", func() { l.observe() })
 				reportDuration(b, "snapshot-ms", func() { snapshot = l.roster.Encode() })

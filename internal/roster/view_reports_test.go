@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -138,4 +139,21 @@ func TestSpreadReportCoversOnlyItsLossAndTheMembersOfItsEpoch(t *testing.T) {
 	expectSpread(2, false)
 	l.commitChanges(Changes{Expiries: listTestIDs(0, 1)})
 	expectSpread(2, false)
+}
+
+func TestDeclaredListingQuorumMayHaveWrittenUntilTheHorizon(t *testing.T) {
+	for suspectCount, isQuorum := range map[int]bool{8: false, 9: true} {
+		l := &testLeader{t: t, roster: New(newTestParameters())}
+		l.addServers(0, 17)
+		l.commitChanges(Changes{Expiries: listTestIDs(0, suspectCount), Suspects: listTestIDs(0, suspectCount)})
+		applyEncoded(t, l.roster, &Entry{Base: l.roster.GetEpoch(), Epoch: l.roster.GetEpoch() + 1, Command: &policy.Command{Kind: policy.CommandDeclareCrashed, Sequence: 1}})
+		l.addServers(0, 1)
+		for _, isExpected := range []bool{isQuorum, false} {
+			m := l.roster.GetMembership(keyspace.BaseVersion)
+			if l.roster.MayHaveWrittenAsSuspect(m, m.byNumber[1]) != isExpected {
+				t.Errorf("MayHaveWrittenAsSuspect is %t for %d suspects in epoch %d", !isExpected, suspectCount, l.roster.GetEpoch())
+			}
+			l.advanceTwoHorizons()
+		}
+	}
 }
