@@ -20,4 +20,4 @@ Refusing all writes after G without coordinators would have been one rule instea
 
 **Tests.** `TestHoldLastsInASplitWhoseListingQuorumHadAOneWayLink` (1, 7 and 8 links, brief and lasting) and `TestListingQuorumThatIsCutOffWithinALeaseIsHeld` fail without the fix. The script and its control pass. `TestLoweredLeaseDoesNotEndTheHoldOfAListingQuorum` passed before too. The quorum model has no listing check.
 
-**Cost.** Reports are not replicated. So after a leader change, separate losses within H can add up to a listing quorum, which is held until `declare-crashed`; `TestSeparateLossesAreHeldOnlyForTheHorizon` has one leader. In a keyspace of 8 servers, 3 crashes within a lease are one.
+**Cost.** `TestSeparateLossesAreHeldOnlyForTheHorizon` bounds it with one leader, and [bug 213](bug-213-election-extends-a-hold.md) has elections. In a keyspace of 8 servers, 3 crashes within a lease are one.

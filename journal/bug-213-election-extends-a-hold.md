@@ -10,10 +10,10 @@ State: fixed
 
 **Fix.** The roster keeps, for each server, the size of the smallest view that has listed it since its last reported one. A suspicion carries that number, so pruning, elections and late removals change nothing. The rule replaces those of bug 212 and [bug 174](bug-174-joins-end-an-untimed-hold.md). It needs a listing check to use the newest view among its servers, so a reply with a newer one now starts the check again.
 
-Entries and snapshots have an optional extension, which earlier releases skip. No view depends on it. For a server that has reported only to leaders of such a release, the estimate of bug 174 remains.
+Entries and snapshots have an optional extension, which earlier releases skip. No view depends on it. For a server that has reported only to leaders of such a release, the size is the neighbors that were members throughout its listing. A first version used the estimate of bug 174 there, and a model that tested the fix showed bug 212 again across an upgrade (`upgrade_before_late_removal.py`).
+
+A second cause showed in `load.py`: the suspects of each later split counted in the side of the crashed servers, and restarted their horizon. The leader now also replicates which members have reported a view since a neighbor's suspicion. `TestLaterSplitsDoNotProlongAHold` fails without that.
 
 **Tests.** `TestHoldOfThreeCrashesEndsAfterARollingRestartAndAnElection`, `TestHoldOfThreeCrashesEndsAfterAnOverlappingSplitAndAnElection`, `TestHoldOfTheThreeOldestServersEndsAfterAnElection` and `TestListingCheckUsesTheNewestViewOfItsReplies` fail without the fix. `TestHoldDependsOnTheSmallestViewSinceTheLastReport` has the boundaries. In the quorum model, `TestEverySuspectThatTakesNewRecordsIsHeld` checks all states of 4 cut-off servers over 3 views, and finds a violation under each of four weaker rules. The script passes with `split` and with `rolling`, as do their controls and the script of bug 212.
 
-**Cost.** A byte for each status change in a snapshot, and a few bytes for each member whose view size rises: once after the upgrade, and while a keyspace grows to 20 servers.
-
-**Limit.** After an election, 11 neighboring suspects from separate losses within H still count as one side, as in [bug 183](bug-183-one-way-link-ends-hold.md).
+**Cost**, by reading. Three numbers for each status change in a snapshot. An entry has a few bytes for each neighbor of a new suspect, and for each member whose view size rises: once after the upgrade, and while a keyspace grows to 20 servers. Three servers that were lost before they reported to an upgraded leader can still be held until `declare-crashed`.

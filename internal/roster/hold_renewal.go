@@ -1,7 +1,7 @@
 package roster
 
 import (
-	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/config"
@@ -144,48 +144,47 @@ func (r *Roster) hasListingQuorumAmongSuspicions(m *Membership, server *Server, 
 	for _, other := range neighbors {
 		suspicions = append(suspicions, other.listSuspicions(epoch)...)
 	}
+	for i, other := range suspicions {
+		if other.minViewSize == 0 {
+			suspicions[i].minViewSize = other.boundViewSize(neighbors)
+		}
+	}
 	isChecked := map[view.Epoch]bool{}
 	for _, first := range suspicions {
 		if first.isCleared && !includesCleared || isChecked[first.removalEpoch] {
 			continue
 		}
 		isChecked[first.removalEpoch] = true
-		side := map[*Server]uint8{} // the values are minViewSize
+		side := map[*Server]int{} // the values are minViewSize
 		for _, other := range suspicions {
-			isPruned := !other.server.changes[0].status.isMember
+			mayHaveBeenListed := other.server.WasListedBy(max(first.removalEpoch-1, r.floor)) // pruning may have removed earlier listings
 			hasReportedRemoval := other.reportedEpoch >= first.removalEpoch ||
 				other.removalEpoch == other.server.GetRemovalEpoch() && reports.ViewEpochs[other.server] >= first.removalEpoch
-			if other.removalEpoch >= first.removalEpoch && !hasReportedRemoval && (isPruned || other.server.WasListedBy(first.removalEpoch-1)) {
-				if size, isInSide := side[other.server]; !isInSide || other.minViewSize < size {
-					side[other.server] = other.minViewSize
+			if other.removalEpoch >= first.removalEpoch && !hasReportedRemoval && mayHaveBeenListed {
+				if size, isInSide := side[other.server]; !isInSide || int(other.minViewSize) < size {
+					side[other.server] = int(other.minViewSize)
 				}
 			}
 		}
-		if _, isInSide := side[server]; !isInSide {
-			continue
-		}
-		estimate := r.estimateViewSize(neighbors, side, first.removalEpoch)
-		var sizes []int
-		for _, size := range side {
-			sizes = append(sizes, cmp.Or(int(size), estimate))
-		}
-		if r.parameters.GetQuorums().MayBeInListingQuorum(cmp.Or(int(side[server]), estimate), sizes) {
+		if size, isInSide := side[server]; isInSide && r.parameters.GetQuorums().MayBeInListingQuorum(size, slices.Collect(maps.Values(side))) {
 			return true
 		}
 	}
 	return false
 }
 
-// estimateViewSize replaces an unknown minViewSize of side. It counts the neighbors that were
-// members throughout the expiry window before removalEpoch. Pruning can only lower it.
-func (r *Roster) estimateViewSize(neighbors []*Server, side map[*Server]uint8, removalEpoch view.Epoch) int {
-	memberCount, windowStart := 0, removalEpoch.Subtract(GetExpiryWindow(r.parameters))
+// boundViewSize replaces an unknown minViewSize. It counts the neighbors that were members
+// from the server's first known listing until its removal, and returns 0 if that is pruned.
+func (s suspicion) boundViewSize(neighbors []*Server) uint8 {
+	listing, memberCount := s.server.changes[0], 0
 	for _, other := range neighbors {
-		if _, isInSide := side[other]; isInSide || other.getStatusAt(windowStart).isMember && other.getStatusAt(removalEpoch-1).isMember {
+		if listing.status.isMember && other.getStatusAt(listing.epoch).isMember && !slices.ContainsFunc(other.changes, func(change statusChange) bool {
+			return !change.status.isMember && change.epoch > listing.epoch && change.epoch < s.removalEpoch
+		}) {
 			memberCount++
 		}
 	}
-	return min(memberCount, keyspace.ReplicaCount)
+	return uint8(min(memberCount, keyspace.ReplicaCount))
 }
 
 // HasSuspectWithoutRevision reports whether a suspect, or one that has returned within the horizon, may have been

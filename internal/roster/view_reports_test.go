@@ -59,8 +59,8 @@ func listTestIDs(firstIndex, count int) (ids []identity.PeerID) {
 
 func TestHoldDependsOnTheSmallestViewSinceTheLastReport(t *testing.T) {
 	for name, test := range map[string]struct {
-		reportedCount, departureCount, joinCount, suspectCount int
-		isEarlierRelease, isHeld                               bool
+		reportedCount, departureCount, joinCount, firstIndex, suspectCount int
+		isEarlierRelease, isHeld                                           bool
 	}{
 		"3 of 16":                         {reportedCount: 16, suspectCount: 3},
 		"3 of 8":                          {reportedCount: 8, joinCount: 8, suspectCount: 3, isHeld: true},
@@ -68,8 +68,8 @@ func TestHoldDependsOnTheSmallestViewSinceTheLastReport(t *testing.T) {
 		"9 of 17":                         {reportedCount: 17, joinCount: 3, suspectCount: 9, isHeld: true},
 		"9 of 20":                         {reportedCount: 20, suspectCount: 9},
 		"9 of 20 that were 17 meanwhile":  {reportedCount: 20, departureCount: 3, joinCount: 3, suspectCount: 9, isHeld: true},
-		"3 of 16 under an earlier leader": {reportedCount: 16, suspectCount: 3, isEarlierRelease: true},
-		"9 of 17 under an earlier leader": {reportedCount: 17, suspectCount: 9, isEarlierRelease: true, isHeld: true},
+		"3 of 16 under an earlier leader": {reportedCount: 16, firstIndex: 3, suspectCount: 3, isEarlierRelease: true},
+		"9 of 17 under an earlier leader": {reportedCount: 17, joinCount: 3, firstIndex: 3, suspectCount: 9, isEarlierRelease: true, isHeld: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := &testLeader{t: t, roster: New(newTestParameters()), isEarlierRelease: test.isEarlierRelease}
@@ -79,7 +79,7 @@ func TestHoldDependsOnTheSmallestViewSinceTheLastReport(t *testing.T) {
 			l.commitChanges(Changes{Departures: listTestIDs(test.suspectCount, test.departureCount)})
 			l.addServers(test.reportedCount, test.joinCount)
 			l.advanceTwoHorizons()
-			suspects := listTestIDs(0, test.suspectCount)
+			suspects := listTestIDs(test.firstIndex, test.suspectCount)
 			l.commitChanges(Changes{Expiries: suspects, Suspects: suspects})
 			l.advanceTwoHorizons()
 			if count := l.roster.GetMembership(keyspace.BaseVersion).GetSuspectCount(); (count > 0) != test.isHeld {
@@ -155,5 +155,22 @@ func TestDeclaredListingQuorumMayHaveWrittenUntilTheHorizon(t *testing.T) {
 			}
 			l.advanceTwoHorizons()
 		}
+	}
+}
+
+// The listing lasts so long that a pruning leaves it as the server's first status.
+func TestListingWithoutAGrantDoesNotEndTheHoldOfAListingQuorum(t *testing.T) {
+	l := &testLeader{t: t, roster: New(newTestParameters())}
+	l.addServers(0, 17)
+	l.commitChanges(Changes{Expiries: listTestIDs(0, 9), Suspects: listTestIDs(0, 9)})
+	l.advanceTwoHorizons()
+	l.addServers(0, 1)
+	for start := l.roster.GetEpoch(); l.roster.GetEpoch().Since(start) < l.roster.parameters.GetHorizon()/4; {
+		l.commitChanges(Changes{})
+	}
+	l.commitChanges(Changes{Expiries: listTestIDs(0, 1), Suspects: listTestIDs(0, 1)})
+	l.advanceTwoHorizons()
+	if count := l.roster.GetMembership(keyspace.BaseVersion).GetSuspectCount(); count != 9 {
+		t.Errorf("%d suspects remain after two horizons, expected 9", count)
 	}
 }
