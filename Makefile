@@ -42,8 +42,10 @@ test:
 # finds nothing and is ten times slower. Only the parallel simulator needs it.
 SIMULATED := /(lab/(simulation|checker|runner|seeds)|internal/(migration|routing|roster)|test/mutation)$$
 
+# lab/replay runs alone, because it requires a rate of grants after a crash.
 test-unit:
-	go test $(RACE_FLAG) -timeout 30m $$(go list ./... | grep -vE '/wayfern/test/|$(SIMULATED)')
+	go test $(RACE_FLAG) -timeout 30m $$(go list ./... | grep -vE '/wayfern/test/|/lab/replay$$|$(SIMULATED)')
+	go test $(RACE_FLAG) ./lab/replay
 
 # -count=1: the test cache does not track the binaries that some tests build.
 test-simulated:

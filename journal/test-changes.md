@@ -567,7 +567,7 @@ No assertion changed. The first three failed on starved cores; the others come f
 |---|---|---|
 | `TestConcurrentCallersFindWhatIsProvided` | 20 lookups with the default timeout, which a slow peer sheds by design | a timeout of 1 minute, so they wait |
 | Tests on the network of `nodetest` | a lease of 3 s, whose lapse made the coordinator rightly refuse a leave; a revision raised it to 4 s | 9 s, raised to 12 s |
-| `TestShardsGrantLeasesBeforeAndAfterALeaderCrash` | servers at niceness 15, with 36 s to join before the measurement | normal priority, and 5 minutes. The lease, the crash and the stages are the same |
+| `TestShardsGrantLeasesBeforeAndAfterALeaderCrash` | servers at niceness 15, with 36 s to join before the measurement | normal priority, 5 minutes, and no other unit test beside it. The lease, the crash and the stages are the same |
 | `TestRestartWithAnOldNetworkFileAllowsNoLegacyFormat` | waited for any `peer.state` | waits for one with the revision |
 | The transport's tests, `TestOperatorCreatesAndControlsANetwork` | closed an ephemeral port and bound it again | ports that the kernel does not assign |
 
