@@ -63,6 +63,13 @@ func (h *Holder) startCatchUp() {
 		h.startSpread()
 		return
 	}
+	generation := h.Member.GetGeneration()
+	if h.catchUp.copies == nil || h.catchUp.copies.generation != generation {
+		h.catchUp.copies = &copies{
+			generation: generation, startTime: h.Router.Uptime(),
+			running: map[identity.PeerID][]*sourceCopy{}, finished: map[identity.PeerID][]*sourceCopy{}, silenceEnds: map[identity.PeerID]time.Duration{},
+		}
+	}
 	if keys = keys.Subtract(h.history.subtractDescribed(coverage.Gap{Keys: keys, Epoch: epoch})); keys.IsEmpty() {
 		return // the gap may need no copy; fetchPastView schedules the next attempt
 	}
@@ -71,13 +78,6 @@ func (h *Holder) startCatchUp() {
 		return
 	}
 	h.catchUp.isRunning = true
-	generation := h.Member.GetGeneration()
-	if h.catchUp.copies == nil || h.catchUp.copies.generation != generation {
-		h.catchUp.copies = &copies{
-			generation: generation, startTime: h.Router.Uptime(),
-			running: map[identity.PeerID][]*sourceCopy{}, finished: map[identity.PeerID][]*sourceCopy{}, silenceEnds: map[identity.PeerID]time.Duration{},
-		}
-	}
 	h.catchUp.copies.attemptCount++
 	finish := func(added coverage.Map) {
 		if !isUsableResult(keys, listCellKeys(added)...) {

@@ -84,6 +84,21 @@ func (c *copies) isTransferring() bool {
 	return false
 }
 
+// addFinished replaces the copies from id that added includes. Those of one source add up only if they are of one disk.
+func (c *copies) addFinished(id identity.PeerID, added *sourceCopy, now time.Duration) {
+	added.retryTime = 2*now - c.startTime
+	c.finished[id] = append(slices.DeleteFunc(c.finished[id], func(other *sourceCopy) bool {
+		return other.state.Incarnation != added.state.Incarnation || other.fenceEpoch <= added.fenceEpoch && other.local.keys.Subtract(added.local.keys).IsEmpty()
+	}), added)
+}
+
+// countPullAsCopy lets a finished pull of a verification, begun in generation, serve the gaps too. It fences its source as a copy does.
+func (h *Holder) countPullAsCopy(generation uint64, pull *session) {
+	if all := h.catchUp.copies; all != nil && all.generation == generation && pull.outcome.source != nil && !pull.local.keys.IsEmpty() {
+		all.addFinished(pull.server.ID, &sourceCopy{local: &pull.local, fenceEpoch: pull.view.Epoch, state: pull.outcome.source}, h.Router.Uptime())
+	}
+}
+
 // canRepeat keeps the repeats of a finished copy from crowding out the first copies of other sources.
 func (c *copies) canRepeat(id identity.PeerID, now time.Duration) bool {
 	return !c.isTransferring() || now >= c.finished[id][len(c.finished[id])-1].retryTime
@@ -187,17 +202,14 @@ func (h *Holder) startSourceCopy(all *copies, s source) {
 		if session.received == nil && errors.Is(result.err, host.ErrTimeout) {
 			all.silenceEnds[id] = h.getSilenceEnd(all.startTime)
 		}
-		started.session, started.state, started.retryTime = nil, result.source, 2*h.Router.Uptime()-all.startTime
+		started.session, started.state = nil, result.source
 		all.running[id] = slices.DeleteFunc(all.running[id], func(c *sourceCopy) bool { return c == started })
 		if session.isProbe {
 			if started.state = nil; result.source != nil && h.catchUp.copies == all && h.Member.CanCopy() && s.needsRepeat(result.source) {
 				h.startSourceCopy(all, source{endpoint: s.endpoint, keys: s.keys})
 			}
 		} else if started.state != nil {
-			// The copies of one source add up only if they are of one disk.
-			all.finished[id] = append(slices.DeleteFunc(all.finished[id], func(c *sourceCopy) bool {
-				return c.state.Incarnation != started.state.Incarnation || c.fenceEpoch <= started.fenceEpoch && c.local.keys.Subtract(started.local.keys).IsEmpty()
-			}), started)
+			all.addFinished(id, started, h.Router.Uptime())
 		}
 		if run := h.catchUp.run; run != nil && !run.isDone {
 			run.handleCopyEnd(started.state != nil)

@@ -234,6 +234,7 @@ func (h *Holder) pullForVerification(run *verifierRun, endpoint identity.Endpoin
 			state.pulledKeys = state.pulledKeys.Union(result.comparedKeys)
 			h.countDeparted(run, result)
 			h.releasePulledSource(run.generation, pull)
+			h.countPullAsCopy(run.generation, pull)
 			if h.verifier.run != run {
 				h.noteAwaitedPull(run.generation, endpoint.ID, result.comparedKeys)
 			}

@@ -7,7 +7,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/faulty"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -199,9 +198,7 @@ func TestReturningServerComparesOnceWithEachSource(t *testing.T) {
 	}
 	returning.Start()
 	n.waitUntilReady()
-	knownbug.ExpectFailure(t, 149, func(t testing.TB) {
-		if count > sourceCount {
-			t.Errorf("%d comparisons with %d sources, expected at most one with each", count, sourceCount)
-		}
-	})
+	if count > sourceCount {
+		t.Errorf("%d comparisons with %d sources, expected at most one with each", count, sourceCount)
+	}
 }
