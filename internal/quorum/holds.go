@@ -10,6 +10,8 @@ type Loss struct {
 	IsSuspect, IsListed bool
 	// ReplicaKeys is where it is a replica again.
 	ReplicaKeys keyspace.Set
+	// DuplicateKeys is where an earlier Loss is of the same server. Two of its disks are never holders at one time.
+	DuplicateKeys keyspace.Set
 }
 
 // SelectHeld returns the keys for which losses may be all holders of a record, unless
@@ -18,7 +20,7 @@ func SelectHeld(losses []Loss) keyspace.Set {
 	var absent, crashed, returned keyspace.Set
 	sets := make([]keyspace.Set, len(losses))
 	for i, loss := range losses {
-		if sets[i] = loss.Keys; loss.IsSuspect || loss.IsListed {
+		if sets[i] = loss.Keys.Subtract(loss.DuplicateKeys); loss.IsSuspect || loss.IsListed {
 			absent, returned = absent.Union(loss.Keys.Subtract(loss.ReplicaKeys)), returned.Union(loss.Keys.Intersect(loss.ReplicaKeys))
 		} else {
 			crashed = crashed.Union(loss.Keys)

@@ -35,3 +35,14 @@ func TestKeyIsHeldExactlyIfAnAbsenceQuorumCouldOmitALiveHolder(t *testing.T) {
 	}
 	visit(nil)
 }
+
+func TestTwoDisksOfOneServerCountAsOneHolder(t *testing.T) {
+	all := keyspace.FullSet()
+	losses := []Loss{{Keys: all, IsSuspect: true}, {Keys: all}, {Keys: all, DuplicateKeys: all}}
+	if !SelectHeld(losses).IsEmpty() {
+		t.Error("2 servers hold keys, expected none")
+	}
+	if SelectHeld(append(losses, Loss{Keys: all})) != all {
+		t.Error("3 servers do not hold all keys")
+	}
+}

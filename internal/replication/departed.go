@@ -9,11 +9,12 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// pushToSurvivors is the handoff of a server that stops while too many replicas or the coordinators are down
-// for a full one. The replicas that get its records stand for it when the others return and verify their stores.
+// pushToSurvivors is the handoff of a server that stops as a suspect, or while too many replicas or the coordinators are down
+// for a full one. The replicas that get its records stand for it when the others return and verify their stores, and in a hold.
 func (h *Holder) pushToSurvivors(stopTimeout time.Duration, done func()) {
 	v := h.Member.GetView()
 	if v == nil || !h.Member.HasLeft() || h.Member.NewSource(keyspace.Set{}, v.Epoch, true) == nil { // the disk is unchecked
@@ -21,8 +22,8 @@ func (h *Holder) pushToSurvivors(stopTimeout time.Duration, done func()) {
 		return
 	}
 	var survivors []neighbor
-	replicas := h.listLiveReplicas(v, h.Member.GetKeysIn(h.Member.GetCredential()))
-	timer := host.NewTimer(h.Router, func() { compareWithSample(slices.Clone(survivors), quorum.MinHolderCount, h.pushToSurvivor, done) })
+	replicas, push := h.listLiveReplicas(v, keyspace.FullSet()), &survivorPush{holder: h, pushedKeys: map[survivorID]keyspace.Set{}}
+	timer := host.NewTimer(h.Router, func() { push.start(v, slices.Clone(survivors), done) })
 	timer.Schedule(min(h.Router.Network.RequestTimeout/4, stopTimeout/8)) // a stop does not wait for silent replicas
 	host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
 		probe := h.newSession(wire.PurposeHandoff, replicas[index].endpoint, v, replicas[index].keys)
@@ -36,7 +37,43 @@ func (h *Holder) pushToSurvivors(stopTimeout time.Duration, done func()) {
 	}, timer.Expedite)
 }
 
-func (h *Holder) pushToSurvivor(survivor neighbor, finish func(outcome)) {
+// survivorID is a survivor in one generation.
+type survivorID struct {
+	server     identity.PeerID
+	generation uint64
+}
+
+// survivorPush is one run of pushToSurvivors.
+type survivorPush struct {
+	holder *Holder
+	// pushedKeys is where each survivor has all records of this server.
+	pushedKeys map[survivorID]keyspace.Set
+	// emptyKeys is the other regions if this server has no record there. It is a suspect of those too once regions merge.
+	emptyKeys keyspace.Set
+}
+
+// start pushes all keys of the region, since a suspect counts for more keys the fewer members remain. The server's
+// own keys have separate sessions, for the reason given at separateSparseKeys.
+func (p *survivorPush) start(v *view.View, survivors []neighbor, done func()) {
+	h, foreignKeys := p.holder, keyspace.FullSet().Subtract(v.Prefix.Set())
+	h.checkEmpty(foreignKeys, func(isEmpty bool) {
+		if isEmpty {
+			p.emptyKeys = foreignKeys
+		}
+		ownKeys := h.Member.GetKeysIn(h.Member.GetCredential())
+		groups := []keyspace.Set{ownKeys, keyspace.FullSet().Subtract(ownKeys)}
+		host.ForEach(len(groups), len(groups), func(index int, finish func()) {
+			var targets []neighbor
+			for _, survivor := range survivors {
+				targets = append(targets, survivor.replaceKeys(survivor.keys.Intersect(groups[index])))
+			}
+			compareWithSample(targets, quorum.MinHolderCount, p.pushToSurvivor, finish)
+		}, done)
+	})
+}
+
+func (p *survivorPush) pushToSurvivor(survivor neighbor, finish func(outcome)) {
+	h := p.holder
 	push := h.newSession(wire.PurposeHandoff, survivor.endpoint, h.Member.GetView(), survivor.keys)
 	push.canPush, push.needsSource = true, true
 	push.start(func(result outcome) {
@@ -44,9 +81,14 @@ func (h *Holder) pushToSurvivor(survivor neighbor, finish func(outcome)) {
 			finish(result)
 			return
 		}
-		notice := h.newSession(wire.PurposeHandoff, survivor.endpoint, push.view, result.comparedKeys)
+		id := survivorID{survivor.endpoint.ID, result.source.Generation}
+		p.pushedKeys[id] = p.pushedKeys[id].Union(result.comparedKeys)
+		notice := h.newSession(wire.PurposeHandoff, survivor.endpoint, push.view, p.pushedKeys[id].Union(p.emptyKeys))
 		notice.isProbe, notice.departureNotice = true, h.Member.NewDepartureNotice(result.source.Generation)
-		notice.start(finish)
+		notice.start(func(noticeResult outcome) {
+			noticeResult.comparedKeys = noticeResult.comparedKeys.Intersect(result.comparedKeys)
+			finish(noticeResult)
+		})
 	})
 }
 
@@ -85,12 +127,11 @@ func (h *Holder) checkDepartures() {
 }
 
 func (h *Holder) checkDeparture(id identity.PeerID) {
-	departures := h.Member.GetDepartures()
-	index := slices.IndexFunc(departures, func(d membership.Departure) bool { return d.Endpoint.ID == id && d.Counter != 0 })
-	if index < 0 {
+	d, v := h.Member.FindDeparture(id), h.Member.GetView()
+	if d.Counter == 0 || d.IsCurrentIn(v) && slices.Contains(v.Suspects, id) { // the server's own views advance the latter
 		return
 	}
-	request := &wire.GetHistory{Keyspace: h.version, Position: id.Position(), Epoch: h.Member.GetNextEpoch(departures[index])}
+	request := &wire.GetHistory{Keyspace: h.version, Position: id.Position(), Epoch: h.Member.GetNextEpoch(d)}
 	membership.CallCoordinator(h.Client, request, h.Router.Network.RenewInterval, func(history *wire.History, err error) {
 		if err == nil && h.Member.AdvanceDeparture(id, request.Epoch, history) {
 			h.checkDeparture(id)

@@ -31,6 +31,7 @@ type holds struct {
 	returnTimes map[identity.PeerID]time.Duration
 	pulled      pulledSuspects
 	expiry      lossExpiry
+	search      departureSearch
 	// removals is those of the last expiry window, and isSpreading means that Spread is running.
 	removals    []recentRemoval
 	isSpreading bool
@@ -90,6 +91,7 @@ func (h *Holder) checkHolds() {
 		}
 	}
 	h.startSuspectPulls(due)
+	h.searchDepartures()
 	if len(foreign) > 0 && !h.holds.isLocating {
 		h.holds.isLocating = true
 		h.fetchPresentView(foreign[h.Router.Random().IntN(len(foreign))].Position(), func(v *view.View, _ view.Epoch) {
@@ -153,8 +155,10 @@ func (h *Holder) pullFromSuspect(returned *view.Member, keys keyspace.Set) {
 	})
 }
 
-// releasePulledSource lets a finished copy or verification pull, begun in generation, serve as that of a returned suspect.
+// releasePulledSource lets a finished copy or verification pull, begun in generation, serve as that of a returned suspect,
+// and of the stopped ones for which its source stands.
 func (h *Holder) releasePulledSource(generation uint64, pull *session) {
+	h.inheritDepartures(generation, pull.outcome)
 	pulled, id, result := h.getPulledSuspects(), pull.server.ID, pull.outcome
 	if pulled.view != pull.view || pulled.generation != generation || result.source == nil {
 		return

@@ -59,6 +59,7 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 				return holder.Keys.Intersect(request.Keys)
 			}).GetExtension()
 			reply.Departed = h.listDeparted(request.Keys).GetExtension()
+			reply.DepartedDisks = h.listDepartedDisks(reply.Departed.GetList())
 		}
 	}
 	h.recordDeparture(caller, request)

@@ -35,6 +35,9 @@ func checkReplySets(keys keyspace.Set, reply *wire.ReconcileReply) error {
 		}
 		sets = append(sets, holders.ListKeys()...)
 	}
+	if disks := reply.DepartedDisks; disks != nil && len(*disks) != len(reply.Departed.GetList()) {
+		return fmt.Errorf("the reply has %d disks of %d departed servers, expected one for each", len(*disks), len(reply.Departed.GetList()))
+	}
 	if reply.Source != nil {
 		cells, intervalCount := reply.Source.Coverage, 0
 		for _, cell := range cells {

@@ -116,6 +116,10 @@ func (h *Holder) startVerificationPass() {
 		run.hasWarned = true
 		h.Logger.Warn("cannot verify the store against the other replicas", "keyspace", h.version, "reason", reason)
 	}
+	gapView, gapKeys := h.findGapView(h.Member.GetVerification().Keys.Intersect(h.getDueKeys()))
+	if gapView == nil && !gapKeys.IsEmpty() && h.Router.Uptime()-run.startTime < h.Router.GetHedgeDelay()/2 {
+		return // fetchPastView starts the next pass
+	}
 	run.passCount++
 	awaitedKeys, unpulledKeys := h.selectAwaitedKeys(run), h.selectUnpulledKeys(run)
 	for _, source := range h.listVerificationSources(run) {
@@ -124,12 +128,24 @@ func (h *Holder) startVerificationPass() {
 			continue
 		}
 		if keys := source.getKeys().Subtract(state.pulledKeys); !keys.IsEmpty() {
-			h.pullForVerification(run, source.endpoint, keys)
+			copiedKeys := getMemberKeys(gapView, source.endpoint.ID).Intersect(gapKeys).Subtract(state.pulledKeys) // for countPullAsCopy
+			h.pullForVerification(run, source.endpoint, keys.Union(copiedKeys))
 		}
 		if h.Router.Uptime() >= state.probeTime {
 			h.probeSource(run, source, awaitedKeys, unpulledKeys)
 		}
 	}
+}
+
+// findGapView returns those of keys that have the newest gap, and the view in which that ends, or nil if it is unknown.
+func (h *Holder) findGapView(keys keyspace.Set) (*view.View, keyspace.Set) {
+	epoch, gapKeys := h.Member.FindGap(keys)
+	for _, past := range h.history.views {
+		if hasAny, _ := gapKeys.Classify(past.Prefix); hasAny && past.containsEpoch(epoch) {
+			return past.View, gapKeys
+		}
+	}
+	return nil, gapKeys
 }
 
 // probeSource repeats a finished pull only if the source has gained coverage or a handoff that
@@ -207,6 +223,9 @@ func (h *Holder) selectGainedKeys(previous, current coverage.Map) (keys keyspace
 func (h *Holder) pullForVerification(run *verifierRun, endpoint identity.Endpoint, keys keyspace.Set) {
 	state, pull := run.getSource(endpoint.ID), h.newPullSession(wire.PurposeCatchUp, endpoint, keys)
 	pull.needsSource, pull.hasPriority = true, true
+	if past, _ := h.findGapView(keys.Intersect(h.Member.GetKeys())); run.passCount == 1 && past != nil && past.FindMember(h.self) == nil {
+		pull.viewDelta = view.NewDelta(past, pull.view) // which has just listed this server
+	}
 	pull.isObsolete = func() bool {
 		return h.verifier.run != run && h.Member.GetVerification().Causes&membership.CauseRestart == 0 || run.generation != h.Member.GetGeneration()
 	}

@@ -6,6 +6,9 @@ import "github.com/wayfern/wayfern/internal/codec"
 // counterExtension that of History.Counter.
 const departureExtension, counterExtension = 8, 6
 
+// departedDisksExtension is the number of ReconcileReply.DepartedDisks.
+const departedDisksExtension = 12
+
 // Departure says that the caller is stopping, and has pushed all its records in the request's
 // keys to the server in Generation. It acknowledges no write under a view before the request's,
 // and none under a later one until the coordinators have committed a jump of its disk's counter.
@@ -28,3 +31,21 @@ type DiskCounter uint64
 
 // Code implements codec.Value.
 func (m *DiskCounter) Code(c *codec.Codec) { codec.Uint(c, m) }
+
+// DepartedDisk is the disk of a stopped server. Counter is that of its Departure, or 0 once
+// that covers no further view.
+type DepartedDisk struct {
+	Incarnation uint64
+	Counter     DiskCounter
+}
+
+// DepartedDiskList has an element for each of ReconcileReply.Departed.
+type DepartedDiskList []DepartedDisk
+
+// Code implements codec.Value.
+func (m *DepartedDiskList) Code(c *codec.Codec) {
+	codec.SliceFunc(c, (*[]DepartedDisk)(m), MaxPossibleHolderCount, func(disk *DepartedDisk) {
+		codec.Uint(c, &disk.Incarnation)
+		disk.Counter.Code(c)
+	})
+}

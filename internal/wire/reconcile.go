@@ -177,6 +177,8 @@ type ReconcileReply struct {
 	Dependencies *PossibleHolders
 	// Departed, an extension, has the stopped servers whose records in those keys this one has, or is nil.
 	Departed *PossibleHolders
+	// DepartedDisks, an extension, is nil if Departed is, or if the server is of an earlier release.
+	DepartedDisks *DepartedDiskList
 }
 
 // Code implements codec.Value.
@@ -194,4 +196,5 @@ func (m *ReconcileReply) Code(c *codec.Codec) {
 	codec.Extension(c, dependenciesExtension, &m.Dependencies)
 	codec.Extension(c, departureExtension, &m.Departed)
 	m.Suspects.CodeIncarnations(c)
+	codec.Extension(c, departedDisksExtension, &m.DepartedDisks)
 }
