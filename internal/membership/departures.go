@@ -13,6 +13,9 @@ import (
 const (
 	// maxDepartureCount bounds a departureList. Only a stop during an outage or a split adds to it.
 	maxDepartureCount = 4 * keyspace.ReplicaCount
+	// leaveCounterOffset is from the last accepted counter to that of a Leave. The first renewal after
+	// a restart exceeds it, and its grant lets the server store records.
+	leaveCounterOffset = 2
 	// departuresExtension is the number of durableState.departures.
 	departuresExtension = 12
 )
@@ -129,7 +132,7 @@ func (m *Member) AdvanceDeparture(id identity.PeerID, epoch view.Epoch, history 
 		d.Counter = 0
 	case history.Counter == nil: // from a coordinator of an earlier release
 		return false
-	case *history.Counter == 0 || *history.Counter >= d.Counter+wire.MinCounterJump/2: // the server may have restarted
+	case *history.Counter == 0 || *history.Counter > d.Counter+leaveCounterOffset: // the server may have restarted
 		d.Counter = 0
 	case history.LastEpoch >= history.CurrentEpoch: // it could still restart under that view
 		return false

@@ -158,6 +158,7 @@ func (h *Holder) pullFromSuspect(returned *view.Member, keys keyspace.Set) {
 // releasePulledSource lets a finished copy or verification pull, begun in generation, serve as that of a returned suspect,
 // and of the stopped ones for which its source stands.
 func (h *Holder) releasePulledSource(generation uint64, pull *session) {
+	h.logPull(generation, pull)
 	h.inheritDepartures(generation, pull.outcome)
 	pulled, id, result := h.getPulledSuspects(), pull.server.ID, pull.outcome
 	if pulled.view != pull.view || pulled.generation != generation || result.source == nil {

@@ -58,8 +58,7 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 			reply.Dependencies = h.selectListed(h.Member.GetDependencies()).MapKeys(func(holder wire.PossibleHolder) keyspace.Set {
 				return holder.Keys.Intersect(request.Keys)
 			}).GetExtension()
-			reply.Departed = h.listDeparted(request.Keys).GetExtension()
-			reply.DepartedDisks = h.listDepartedDisks(reply.Departed.GetList())
+			h.addDeparted(request, reply)
 		}
 	}
 	h.recordDeparture(caller, request)

@@ -46,6 +46,9 @@ func (s *session) sendRound(r *round) {
 	} else if !isFirst {
 		request.Context.View = nil // a server of another region never names its epoch
 	}
+	if isFirst {
+		request.Awaited = s.awaited
+	}
 	if s.needsCredential {
 		request.Credential = s.credential
 	}

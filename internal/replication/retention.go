@@ -133,6 +133,7 @@ func (h *Holder) dropKeys(retainedKeys, deletedKeys keyspace.Set, done func()) {
 	}
 	h.retention.hiddenKeys, h.retention.revealedCount = h.getHiddenKeys().Union(retainedKeys), 0
 	h.Member.SetRetainedKeys(h.Member.GetRetainedKeys().Union(retainedKeys))
+	generation := h.Member.GetGeneration()
 	h.Member.Drop(keys, func() error {
 		if deletedKeys.IsEmpty() {
 			return nil
@@ -145,4 +146,5 @@ func (h *Holder) dropKeys(retainedKeys, deletedKeys keyspace.Set, done func()) {
 		h.catchUp.timer.Schedule(0)
 		h.countRetained(done)
 	})
+	h.pullLog.removeKeys(keys, generation, h.Member.GetGeneration())
 }

@@ -69,6 +69,8 @@ type session struct {
 	getNeededKeys func() keyspace.Set
 	// departureNotice, if not nil, is sent with each round.
 	departureNotice *wire.Departure
+	// awaited, if not nil, is sent with the first round.
+	awaited *wire.AwaitedReplicas
 	// needsCredential sends credential at once, and not only after a refusal.
 	needsCredential bool
 

@@ -6,12 +6,14 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const (
-	// departureProbeCount is the members that one checkHolds asks for their departures.
-	departureProbeCount = 3
+	// departureProbeCount is the members that one checkHolds asks for their departures. It
+	// falls to 1 once each member has been asked fastSearchPassCount times in a view.
+	departureProbeCount, fastSearchPassCount = 3, 2
 	// maxDepartureSessionCount bounds those probes and the pulls that follow them.
 	maxDepartureSessionCount = 8
 )
@@ -22,18 +24,24 @@ type departureSearch struct {
 	// probeCount selects the next member, in the order of the view from this server on.
 	probeCount   int
 	sessionCount int
+	// viewProbeCount is the probes in the view of viewEpoch.
+	viewProbeCount int
+	viewEpoch      view.Epoch
 }
 
-func (h *Holder) listDepartedDisks(departed wire.PossibleHolders) *wire.DepartedDiskList {
+// addDeparted fills reply.Departed and its disks. A replica that was only pulled has no notice, and so a zero disk.
+func (h *Holder) addDeparted(request *wire.Reconcile, reply *wire.ReconcileReply) {
+	stopped := h.listDeparted(request.Keys)
+	departed := h.appendPulledReplicas(stopped, request.Awaited, request.Keys)
 	if len(departed) == 0 {
-		return nil
+		return
 	}
 	disks := make(wire.DepartedDiskList, len(departed))
-	for i, holder := range departed {
+	for i, holder := range stopped {
 		d := h.Member.FindDeparture(holder.Endpoint.ID)
 		disks[i] = wire.DepartedDisk{Incarnation: d.Incarnation, Counter: d.Counter}
 	}
-	return &disks
+	reply.Departed, reply.DepartedDisks = &departed, &disks
 }
 
 // listReplyDepartures returns those of a reply that has passed checkReplySets.
@@ -84,10 +92,16 @@ func (h *Holder) searchDepartures() {
 	if keys.IsEmpty() || ownIndex < 0 || h.isVerifying() {
 		return
 	}
-	otherCount := len(v.Members) - 1
-	for range min(departureProbeCount, maxDepartureSessionCount-s.sessionCount, otherCount) {
+	if s.viewEpoch != v.Epoch {
+		s.viewEpoch, s.viewProbeCount = v.Epoch, 0
+	}
+	otherCount, count := len(v.Members)-1, departureProbeCount
+	if s.viewProbeCount >= fastSearchPassCount*otherCount {
+		count = 1
+	}
+	for range min(count, maxDepartureSessionCount-s.sessionCount, otherCount) {
 		member := &v.Members[(ownIndex+1+s.probeCount%otherCount)%len(v.Members)]
-		s.probeCount, s.sessionCount = s.probeCount+1, s.sessionCount+1
+		s.probeCount, s.viewProbeCount, s.sessionCount = s.probeCount+1, s.viewProbeCount+1, s.sessionCount+1
 		h.probeDepartures(member.Endpoint, keys, func() { s.sessionCount-- })
 	}
 }

@@ -40,6 +40,8 @@ type verifierRun struct {
 	sources     map[identity.PeerID]*pullState
 	passCount   int
 	hasWarned   bool
+	// awaited, which may be nil, is as of the latest pass. An outdated age only excludes more pulls.
+	awaited *wire.AwaitedReplicas
 }
 
 // pullState is the sessions with one source.
@@ -120,7 +122,7 @@ func (h *Holder) startVerificationPass() {
 	if gapView == nil && !gapKeys.IsEmpty() && h.Router.Uptime()-run.startTime < h.Router.GetHedgeDelay()/2 {
 		return // fetchPastView starts the next pass
 	}
-	run.passCount++
+	run.passCount, run.awaited = run.passCount+1, h.newAwaitedReplicas(run)
 	awaitedKeys, unpulledKeys := h.selectAwaitedKeys(run), h.selectUnpulledKeys(run)
 	for _, source := range h.listVerificationSources(run) {
 		state := run.getSource(source.endpoint.ID)
@@ -158,7 +160,7 @@ func (h *Holder) probeSource(run *verifierRun, source verificationSource, awaite
 		return
 	}
 	probe := h.newPullSession(wire.PurposeCatchUp, source.endpoint, keys)
-	probe.needsSource, probe.isProbe = true, true
+	probe.needsSource, probe.isProbe, probe.awaited = true, true, run.awaited
 	state.runningCounts[source.endpoint]++
 	probe.start(func(result outcome) {
 		state.runningCounts[source.endpoint]--
@@ -222,7 +224,7 @@ func (h *Holder) selectGainedKeys(previous, current coverage.Map) (keys keyspace
 
 func (h *Holder) pullForVerification(run *verifierRun, endpoint identity.Endpoint, keys keyspace.Set) {
 	state, pull := run.getSource(endpoint.ID), h.newPullSession(wire.PurposeCatchUp, endpoint, keys)
-	pull.needsSource, pull.hasPriority = true, true
+	pull.needsSource, pull.hasPriority, pull.awaited = true, true, run.awaited
 	if past, _ := h.findGapView(keys.Intersect(h.Member.GetKeys())); run.passCount == 1 && past != nil && past.FindMember(h.self) == nil {
 		pull.viewDelta = view.NewDelta(past, pull.view) // which has just listed this server
 	}

@@ -93,6 +93,8 @@ type Reconcile struct {
 	PageLimit *PageLimit
 	// Departure, an extension, may be nil.
 	Departure *Departure
+	// Awaited, an extension, may be nil.
+	Awaited *AwaitedReplicas
 	// Purpose is not encoded.
 	Purpose Purpose
 }
@@ -110,6 +112,7 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	codec.Extension(c, viewDeltaExtension, &m.ViewDelta)
 	codec.Extension(c, pageLimitExtension, &m.PageLimit)
 	codec.Extension(c, departureExtension, &m.Departure)
+	codec.Extension(c, awaitedExtension, &m.Awaited)
 }
 
 // PageLimit asks a server to truncate its reply after fewer records than a full page.

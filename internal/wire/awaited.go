@@ -1,0 +1,30 @@
+package wire
+
+import (
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+const (
+	// awaitedExtension is the number of Reconcile.Awaited.
+	awaitedExtension = 10
+	// MaxAwaitedCount bounds AwaitedReplicas.Servers.
+	MaxAwaitedCount = 64
+)
+
+// AwaitedReplicas is the removed replicas for which a restarted caller waits. The server adds to
+// ReconcileReply.Departed, with Epoch, those from which it has pulled since that restart.
+type AwaitedReplicas struct {
+	Servers []identity.PeerID
+	Epoch   view.Epoch
+	// AgeMilliseconds is the time since the restart.
+	AgeMilliseconds uint32
+}
+
+// Code implements codec.Value.
+func (m *AwaitedReplicas) Code(c *codec.Codec) {
+	codec.Slice(c, &m.Servers, MaxAwaitedCount)
+	codec.Uint(c, &m.Epoch)
+	codec.Uint(c, &m.AgeMilliseconds)
+}
