@@ -141,6 +141,9 @@ func (h *Holder) checkDeparture(id identity.PeerID) {
 
 // countDeparted counts the stopped servers that a pulled source stands for as pulled too.
 func (h *Holder) countDeparted(run *verifierRun, pull outcome) {
+	if pull.source == nil { // it may have lost those records since its first reply
+		return
+	}
 	h.visitUncountedDepartures(run, pull, func(state *pullState, keys keyspace.Set) { state.handedOffKeys = state.handedOffKeys.Union(keys) })
 }
 

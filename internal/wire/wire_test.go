@@ -164,6 +164,8 @@ func removeLastExtension(message Message) Message {
 	case *Reconcile:
 		request := *message
 		switch {
+		case message.Awaited != nil:
+			request.Awaited = nil
 		case message.Departure != nil:
 			request.Departure = nil
 		case message.PageLimit != nil:
@@ -189,6 +191,9 @@ func removeLastExtension(message Message) Message {
 		return &reply
 	case *ReconcileReply:
 		reply := *message
+		if reply.DepartedDisks = nil; message.DepartedDisks != nil {
+			return &reply
+		}
 		if message.Suspects != nil && slices.ContainsFunc(*message.Suspects, func(suspect Suspect) bool { return suspect.Incarnation != 0 }) {
 			reply.Suspects = new(slices.Clone(*message.Suspects))
 			for index := range *reply.Suspects {

@@ -5,7 +5,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
@@ -55,4 +57,40 @@ func TestPullFromBeforeARestartEndsNoWait(t *testing.T) {
 	n.Heal()
 	start(restored...)
 	n.expectNeverMissing(content, 40*time.Second)
+}
+
+// The survivor that has a leaver's records is wiped after it has said so, and before it has sent them.
+func TestSourceThatIsWipedDuringAPullStandsForNoLeaver(t *testing.T) {
+	n := newNetwork(t, 12, 0, disableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease)
+	servers := n.getServers()
+	leaver, survivor, crashed := servers[0], servers[1], servers[2:]
+	crash(crashed...)
+	n.Run(2 * n.Config.RenewInterval)
+	n.plant(n.newContents(1)[0], []*simulation.Node{leaver})
+	n.stopWithin(leaver, n.Config.RenewInterval/2)
+	n.cutFromPeers(survivor)
+	start(crashed...)
+	n.Run(4 * n.Config.MembershipLease)
+	var puller identity.Endpoint
+	n.Observe = func(from, to identity.Endpoint, message wire.Message, _ []byte) {
+		if request, isReconcile := message.(*wire.Reconcile); isReconcile && to == survivor.Endpoint && survivor.Peer != nil &&
+			request.Purpose == wire.PurposeCatchUp && asksForRecords(request) {
+			puller = from
+			survivor.Crash()
+		}
+	}
+	interceptRequests(crashed, func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool { return isWrite(request) })
+	n.Heal()
+	if !n.RunUntil(time.Minute, func() bool { return survivor.Peer == nil }) {
+		t.Fatal("no server has asked the survivor for records")
+	}
+	n.Observe = nil
+	survivor.WipeDisk()
+	survivor.Start()
+	n.Run(10 * n.Config.MembershipLease)
+	index := slices.IndexFunc(crashed, func(server *simulation.Node) bool { return server.Endpoint == puller })
+	if holder := crashed[index].Peer.GetHolder(oldVersion); holder.Records.GetCount() > 0 || holder.IsVerified() {
+		t.Errorf("the puller has %d records and is verified: %t, expected none and false", holder.Records.GetCount(), holder.IsVerified())
+	}
 }
