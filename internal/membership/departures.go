@@ -27,6 +27,8 @@ type Departure struct {
 	// Incarnation and Counter are as in wire.Departure. Counter is 0 once LastEpoch is final.
 	Incarnation uint64
 	Counter     wire.DiskCounter
+	// EmptyKeys is those of Keys in which it had no record. It is not saved, so after a restart a handoff removes them too.
+	EmptyKeys keyspace.Set
 }
 
 // departureList is immutable once shared.
@@ -104,6 +106,7 @@ func (m *Member) extendDepartures(old, v *view.View, epoch view.Epoch) {
 func (m *Member) PutDeparture(added Departure) {
 	if known := m.FindDeparture(added.Endpoint.ID); known.isSameStop(added) {
 		added.Keys, added.LastEpoch = added.Keys.Union(known.Keys), max(added.LastEpoch, known.LastEpoch)
+		added.EmptyKeys = added.EmptyKeys.Union(known.EmptyKeys)
 	}
 	others := slices.DeleteFunc(slices.Clone(m.GetDepartures()), func(d Departure) bool { return d.Endpoint.ID == added.Endpoint.ID })
 	m.setDepartures(append(others, added))
@@ -114,7 +117,7 @@ func (m *Member) PutDeparture(added Departure) {
 func (m *Member) removeDepartedKeys(keys keyspace.Set) {
 	departures := slices.Clone(m.GetDepartures())
 	for i := range departures {
-		departures[i].Keys = departures[i].Keys.Subtract(keys)
+		departures[i].Keys = departures[i].Keys.Subtract(keys).Union(departures[i].EmptyKeys)
 	}
 	m.setDepartures(departures)
 }

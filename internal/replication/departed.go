@@ -48,20 +48,27 @@ type survivorPush struct {
 	holder *Holder
 	// pushedKeys is where each survivor has all records of this server.
 	pushedKeys map[survivorID]keyspace.Set
-	// emptyKeys is the other regions if this server has no record there. It is a suspect of those too once regions merge.
+	// emptyKeys is as in wire.Reconcile. The server is a suspect of other regions too once those merge with its own.
 	emptyKeys keyspace.Set
 }
 
 // start pushes all keys of the region, since a suspect counts for more keys the fewer members remain. The server's
 // own keys have separate sessions, for the reason given at separateSparseKeys.
 func (p *survivorPush) start(v *view.View, survivors []neighbor, done func()) {
-	h, foreignKeys := p.holder, keyspace.FullSet().Subtract(v.Prefix.Set())
-	h.checkEmpty(foreignKeys, func(isEmpty bool) {
-		if isEmpty {
-			p.emptyKeys = foreignKeys
-		}
-		ownKeys := h.Member.GetKeysIn(h.Member.GetCredential())
-		groups := []keyspace.Set{ownKeys, keyspace.FullSet().Subtract(ownKeys)}
+	h := p.holder
+	ownKeys := h.Member.GetKeysIn(h.Member.GetCredential())
+	otherKeys := keyspace.FullSet().Subtract(ownKeys)
+	strayKeys := otherKeys.Subtract(h.Member.GetCoveredKeys())
+	parts := []keyspace.Set{otherKeys.Subtract(strayKeys), strayKeys.Intersect(v.Prefix.Set()), strayKeys.Subtract(v.Prefix.Set())}
+	host.ForEach(len(parts), len(parts), func(index int, finish func()) {
+		h.checkEmpty(parts[index], func(isEmpty bool) {
+			if isEmpty {
+				p.emptyKeys = p.emptyKeys.Union(parts[index])
+			}
+			finish()
+		})
+	}, func() {
+		groups := []keyspace.Set{ownKeys, otherKeys.Subtract(p.emptyKeys)}
 		host.ForEach(len(groups), len(groups), func(index int, finish func()) {
 			var targets []neighbor
 			for _, survivor := range survivors {
@@ -84,7 +91,7 @@ func (p *survivorPush) pushToSurvivor(survivor neighbor, finish func(outcome)) {
 		id := survivorID{survivor.endpoint.ID, result.source.Generation}
 		p.pushedKeys[id] = p.pushedKeys[id].Union(result.comparedKeys)
 		notice := h.newSession(wire.PurposeHandoff, survivor.endpoint, push.view, p.pushedKeys[id].Union(p.emptyKeys))
-		notice.isProbe, notice.departureNotice = true, h.Member.NewDepartureNotice(result.source.Generation)
+		notice.isProbe, notice.departureNotice, notice.emptyKeys = true, h.Member.NewDepartureNotice(result.source.Generation), &p.emptyKeys
 		notice.start(func(noticeResult outcome) {
 			noticeResult.comparedKeys = noticeResult.comparedKeys.Intersect(result.comparedKeys)
 			finish(noticeResult)
@@ -98,9 +105,22 @@ func (h *Holder) recordDeparture(caller host.Caller, request *wire.Reconcile) {
 		return
 	}
 	holder := wire.PossibleHolder{Endpoint: identity.Endpoint{ID: caller.ID, Address: caller.Address}, Keys: request.Keys, LastEpoch: request.Context.ViewEpoch - 1}
-	if isReportable(append(h.listDeparted(keyspace.FullSet()), holder)) {
-		h.Member.PutDeparture(membership.Departure{PossibleHolder: holder, Incarnation: request.Departure.Incarnation, Counter: request.Departure.Counter})
+	d := membership.Departure{PossibleHolder: holder, Incarnation: request.Departure.Incarnation, Counter: request.Departure.Counter}
+	if request.EmptyKeys != nil && isUsableResult(d.Keys, *request.EmptyKeys) {
+		d.EmptyKeys = request.EmptyKeys.Intersect(d.Keys)
 	}
+	if h.canAddDeparture(d) {
+		h.Member.PutDeparture(d)
+	}
+}
+
+// canAddDeparture reports whether all sets of the departures stay within the limit of isReportable.
+func (h *Holder) canAddDeparture(added membership.Departure) bool {
+	var sets wire.PossibleHolders
+	for _, d := range append(slices.Clone(h.Member.GetDepartures()), added) {
+		sets = append(sets, d.PossibleHolder, wire.PossibleHolder{Keys: d.EmptyKeys})
+	}
+	return isReportable(sets)
 }
 
 // isReportable reports whether the keys of departed leave room for the other sets of a reply.

@@ -67,8 +67,9 @@ type session struct {
 	onSplit func(sparseKeys keyspace.Set)
 	// getNeededKeys, if not nil, restricts local before each round.
 	getNeededKeys func() keyspace.Set
-	// departureNotice, if not nil, is sent with each round.
+	// departureNotice and emptyKeys, if not nil, are sent with each round.
 	departureNotice *wire.Departure
+	emptyKeys       *keyspace.Set
 	// awaited, if not nil, is sent with the first round.
 	awaited *wire.AwaitedReplicas
 	// needsCredential sends credential at once, and not only after a refusal.

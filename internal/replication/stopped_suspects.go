@@ -39,17 +39,17 @@ func (h *Holder) addDeparted(request *wire.Reconcile, reply *wire.ReconcileReply
 	disks := make(wire.DepartedDiskList, len(departed))
 	for i, holder := range stopped {
 		d := h.Member.FindDeparture(holder.Endpoint.ID)
-		disks[i] = wire.DepartedDisk{Incarnation: d.Incarnation, Counter: d.Counter}
+		disks[i] = wire.DepartedDisk{Incarnation: d.Incarnation, Counter: d.Counter, EmptyKeys: d.EmptyKeys}
 	}
 	reply.Departed, reply.DepartedDisks = &departed, &disks
 }
 
-// listReplyDepartures returns those of a reply that has passed checkReplySets.
+// listReplyDepartures returns those of reply, which must have no disks or one for each.
 func listReplyDepartures(reply *wire.ReconcileReply) (departures []membership.Departure) {
 	for i, holder := range reply.Departed.GetList() {
 		d := membership.Departure{PossibleHolder: holder}
 		if disks := reply.DepartedDisks; disks != nil {
-			d.Incarnation, d.Counter = (*disks)[i].Incarnation, (*disks)[i].Counter
+			d.Incarnation, d.Counter, d.EmptyKeys = (*disks)[i].Incarnation, (*disks)[i].Counter, (*disks)[i].EmptyKeys
 		}
 		departures = append(departures, d)
 	}
@@ -62,8 +62,8 @@ func (h *Holder) inheritDepartures(generation uint64, pull outcome) {
 		return
 	}
 	for _, d := range pull.departed {
-		d.Keys = d.Keys.Intersect(pull.comparedKeys)
-		if !h.selectReleasedKeys(h.Member.GetSuspects(), d).IsEmpty() && isReportable(append(h.listDeparted(keyspace.FullSet()), d.PossibleHolder)) {
+		d.Keys = d.Keys.Intersect(pull.comparedKeys).Union(d.EmptyKeys)
+		if !h.selectReleasedKeys(h.Member.GetSuspects(), d).IsEmpty() && h.canAddDeparture(d) {
 			h.Member.InheritDeparture(d)
 		}
 	}

@@ -1,13 +1,16 @@
 package wire
 
-import "github.com/wayfern/wayfern/internal/codec"
+import (
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/keyspace"
+)
 
 // departureExtension is the number of Reconcile.Departure and of ReconcileReply.Departed, and
 // counterExtension that of History.Counter.
 const departureExtension, counterExtension = 8, 6
 
-// departedDisksExtension is the number of ReconcileReply.DepartedDisks.
-const departedDisksExtension = 12
+// The numbers of Reconcile.EmptyKeys and ReconcileReply.DepartedDisks.
+const emptyKeysExtension, departedDisksExtension = 12, 12
 
 // Departure says that the caller is stopping, and has pushed all its records in the request's
 // keys to the server in Generation. It acknowledges no write under a view before the request's,
@@ -37,6 +40,8 @@ func (m *DiskCounter) Code(c *codec.Codec) { codec.Uint(c, m) }
 type DepartedDisk struct {
 	Incarnation uint64
 	Counter     DiskCounter
+	// EmptyKeys is as in Reconcile.
+	EmptyKeys keyspace.Set
 }
 
 // DepartedDiskList has an element for each of ReconcileReply.Departed.
@@ -47,5 +52,6 @@ func (m *DepartedDiskList) Code(c *codec.Codec) {
 	codec.SliceFunc(c, (*[]DepartedDisk)(m), MaxPossibleHolderCount, func(disk *DepartedDisk) {
 		codec.Uint(c, &disk.Incarnation)
 		disk.Counter.Code(c)
+		disk.EmptyKeys.Code(c)
 	})
 }

@@ -95,6 +95,8 @@ type Reconcile struct {
 	Departure *Departure
 	// Awaited, an extension, may be nil.
 	Awaited *AwaitedReplicas
+	// EmptyKeys, an extension, is those of Keys in which the sender of a Departure has no record, or nil.
+	EmptyKeys *keyspace.Set
 	// Purpose is not encoded.
 	Purpose Purpose
 }
@@ -113,6 +115,7 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	codec.Extension(c, pageLimitExtension, &m.PageLimit)
 	codec.Extension(c, departureExtension, &m.Departure)
 	codec.Extension(c, awaitedExtension, &m.Awaited)
+	codec.Extension(c, emptyKeysExtension, &m.EmptyKeys)
 }
 
 // PageLimit asks a server to truncate its reply after fewer records than a full page.

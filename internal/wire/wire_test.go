@@ -164,6 +164,8 @@ func removeLastExtension(message Message) Message {
 	case *Reconcile:
 		request := *message
 		switch {
+		case message.EmptyKeys != nil:
+			request.EmptyKeys = nil
 		case message.Awaited != nil:
 			request.Awaited = nil
 		case message.Departure != nil:

@@ -11,7 +11,7 @@ import (
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
-// All servers restart. The only holder reaches two of the others, and is then lost for good.
+// All servers restart. The only holder answers two of the others, and is then lost for good.
 func TestAnotherServersPullFromALostReplicaEndsTheWait(t *testing.T) {
 	for name, serverCount := range map[string]int{"with a shrink": 12, "with full replica sets": 21} {
 		t.Run(name, func(t *testing.T) {
@@ -19,16 +19,14 @@ func TestAnotherServersPullFromALostReplicaEndsTheWait(t *testing.T) {
 			n.Run(2 * n.Config.MembershipLease)
 			servers, content := n.getServers(), n.newContents(1)[0]
 			replicas := n.getReplicas(oldVersion, content)
-			lost, reached := replicas[0], []identity.Endpoint{replicas[1].Endpoint, replicas[len(replicas)-1].Endpoint} // together, these have all keys
-			n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
-				isReached := func(e identity.Endpoint) bool {
-					return slices.Contains(reached, e) || slices.Contains(n.Config.Coordinators, e)
-				}
-				return time.Millisecond, isReached(from) || isReached(to) || (from == lost.Endpoint) == (to == lost.Endpoint)
-			}
+			lost, reached := replicas[0], []identity.PeerID{replicas[1].Endpoint.ID, replicas[len(replicas)-1].Endpoint.ID} // together, these have all keys
 			provider := n.plant(content, []*simulation.Node{lost})
 			crash(servers...)
 			start(servers...)
+			interceptRequests([]*simulation.Node{lost}, func(caller host.Caller, request wire.Message, _ func(wire.Message)) bool {
+				_, isReconcile := request.(*wire.Reconcile)
+				return isReconcile && !slices.Contains(reached, caller.ID)
+			})
 			n.Run(n.Config.MembershipLease)
 			lost.Crash()
 			n.Run(4 * n.Config.MembershipLease)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
@@ -111,4 +112,25 @@ func TestNoticeOfAStopReleasesNoSuspectThatHasRejoined(t *testing.T) {
 	n.Partition(leavers)
 	n.Run(10 * n.Config.MembershipLease)
 	n.expectOutcome(n.oldClient, content, lookup.Unavailable)
+	for _, server := range n.getReplicas(oldVersion, content) {
+		if !slices.Contains(leavers, server) && !server.Peer.GetHolder(oldVersion).Member.GetHeldKeys().Contains(locate(content)) {
+			t.Errorf("%s does not hold the key", server.Name)
+		}
+	}
+}
+
+// After a merge of regions or more removals, a suspect counts for keys that it has never had.
+func TestNoticeOfAStopCoversTheLeaversEmptyKeysAtEveryHolder(t *testing.T) {
+	n := newNetwork(t, 70, 0, disableTimedRepair)
+	content, leavers, _, _ := n.cutOffLeavers()
+	n.stopTogether(leavers)
+	n.Heal()
+	n.Run(6 * n.Config.MembershipLease)
+	distant := locate(content)
+	distant[0] ^= 0x80
+	for _, server := range n.getReplicas(oldVersion, content)[:17] {
+		if !slices.ContainsFunc(server.Peer.GetHolder(oldVersion).Member.GetDepartures(), func(d membership.Departure) bool { return d.Keys.Contains(distant) }) {
+			t.Errorf("%s has no departure that covers another region", server.Name)
+		}
+	}
 }
