@@ -94,7 +94,8 @@ func NewHolder(config Config) *Holder {
 	h := &Holder{Config: config, version: config.Scheme.Version(), self: config.Router.GetSelf().Endpoint.ID}
 	h.history.timer, h.history.removalTimer = host.NewTimer(h.Router, h.updateHistory), host.NewTimer(h.Router, h.refreshRemovals)
 	h.catchUp.timer = host.NewTimer(h.Router, h.startCatchUp)
-	h.repair.startTime, h.pullLog.startTime = h.Router.Uptime(), h.Router.Uptime()
+	h.pullLog = pullLog{startTime: h.Router.Uptime(), process: h.Member.GetGeneration(), restarts: map[identity.PeerID]restartBound{}}
+	h.repair.startTime = h.Router.Uptime()
 	h.repair.sessions = map[identity.PeerID]*session{}
 	h.repair.timer = host.NewTimer(h.Router, h.startRepair)
 	h.trimTimer = host.NewTimer(h.Router, h.trimSummaries)

@@ -1,11 +1,13 @@
 package replication
 
 import (
+	"maps"
 	"math"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -19,8 +21,11 @@ const (
 // pullLog is the latest pulls whose records are all still here. One that began after another
 // server's restart is as good as that server's own, which its source may not live to answer.
 type pullLog struct {
-	// startTime is when this process opened the store.
+	// startTime is when this process opened the store, and process is its first generation.
 	startTime time.Duration
+	process   uint64
+	// restarts has the latest restart of each member that has reported one.
+	restarts map[identity.PeerID]restartBound
 	// pulls are valid only while generation is the member's.
 	generation uint64
 	pulls      []loggedPull
@@ -30,6 +35,26 @@ type loggedPull struct {
 	source    identity.Endpoint
 	keys      keyspace.Set
 	startTime time.Duration
+}
+
+// restartBound is a local uptime by which a process had started.
+type restartBound struct {
+	process uint64
+	time    time.Duration
+}
+
+// recordRestart returns the bound of caller's restart. It keeps the earliest one, since the allowance for drift grows with the age.
+func (h *Holder) recordRestart(caller identity.PeerID, awaited *wire.AwaitedReplicas) time.Duration {
+	age, restarts := time.Duration(awaited.AgeMilliseconds)*time.Millisecond, h.pullLog.restarts
+	bound := restartBound{awaited.Process, h.Router.Uptime() - age + age/clockDriftDivisor}
+	if known, exists := restarts[caller]; exists && known.process == bound.process {
+		bound.time = min(bound.time, known.time)
+	} else {
+		v := h.Member.GetView()
+		maps.DeleteFunc(restarts, func(id identity.PeerID, _ restartBound) bool { return v == nil || v.FindMember(id) == nil })
+	}
+	restarts[caller] = bound
+	return bound.time
 }
 
 // logPull adds a finished pull, begun in generation.
@@ -55,8 +80,11 @@ func (log *pullLog) removeKeys(keys keyspace.Set, previous, next uint64) {
 	}
 }
 
-// newAwaitedReplicas returns the extension for a request of run, or nil if it awaits no removed replica.
+// newAwaitedReplicas returns the extension for a request of run, or nil unless that follows a restart.
 func (h *Holder) newAwaitedReplicas(run *verifierRun) *wire.AwaitedReplicas {
+	if h.Member.GetVerification().Causes&membership.CauseRestart == 0 {
+		return nil
+	}
 	age := (h.Router.Uptime() - h.pullLog.startTime).Milliseconds()
 	awaited := &wire.AwaitedReplicas{Epoch: h.Member.GetKnownEpoch(), AgeMilliseconds: uint32(min(age, math.MaxUint32))}
 	for _, source := range h.listVerificationSources(run) {
@@ -64,19 +92,18 @@ func (h *Holder) newAwaitedReplicas(run *verifierRun) *wire.AwaitedReplicas {
 			awaited.Servers = append(awaited.Servers, source.endpoint.ID)
 		}
 	}
-	if len(awaited.Servers) == 0 {
-		return nil
-	}
 	return awaited
 }
 
 // appendPulledReplicas adds to departed those of awaited, which may be nil, that this server has pulled in keys since the caller's restart.
-func (h *Holder) appendPulledReplicas(departed wire.PossibleHolders, awaited *wire.AwaitedReplicas, keys keyspace.Set) wire.PossibleHolders {
-	if awaited == nil || h.pullLog.generation != h.Member.GetGeneration() {
+func (h *Holder) appendPulledReplicas(departed wire.PossibleHolders, caller identity.PeerID, awaited *wire.AwaitedReplicas, keys keyspace.Set) wire.PossibleHolders {
+	if awaited == nil {
 		return departed
 	}
-	age := time.Duration(awaited.AgeMilliseconds) * time.Millisecond
-	restartTime := h.Router.Uptime() - age + age/clockDriftDivisor
+	restartTime := h.recordRestart(caller, awaited)
+	if h.pullLog.generation != h.Member.GetGeneration() {
+		return departed
+	}
 	for _, id := range awaited.Servers {
 		pulled := wire.PossibleHolder{LastEpoch: awaited.Epoch}
 		for _, pull := range h.pullLog.pulls {

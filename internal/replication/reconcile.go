@@ -58,7 +58,7 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 			reply.Dependencies = h.selectListed(h.Member.GetDependencies()).MapKeys(func(holder wire.PossibleHolder) keyspace.Set {
 				return holder.Keys.Intersect(request.Keys)
 			}).GetExtension()
-			h.addDeparted(request, reply)
+			h.addDeparted(caller.ID, request, reply)
 		}
 	}
 	h.recordDeparture(caller, request)

@@ -30,9 +30,9 @@ type departureSearch struct {
 }
 
 // addDeparted fills reply.Departed and its disks. A replica that was only pulled has no notice, and so a zero disk.
-func (h *Holder) addDeparted(request *wire.Reconcile, reply *wire.ReconcileReply) {
+func (h *Holder) addDeparted(caller identity.PeerID, request *wire.Reconcile, reply *wire.ReconcileReply) {
 	stopped := h.listDeparted(request.Keys)
-	departed := h.appendPulledReplicas(stopped, request.Awaited, request.Keys)
+	departed := h.appendPulledReplicas(stopped, caller, request.Awaited, request.Keys)
 	if len(departed) == 0 {
 		return
 	}

@@ -20,6 +20,8 @@ type AwaitedReplicas struct {
 	Epoch   view.Epoch
 	// AgeMilliseconds is the time since the restart.
 	AgeMilliseconds uint32
+	// Process is random for each restart.
+	Process uint64
 }
 
 // Code implements codec.Value.
@@ -27,4 +29,5 @@ func (m *AwaitedReplicas) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Servers, MaxAwaitedCount)
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.AgeMilliseconds)
+	codec.Uint(c, &m.Process)
 }
