@@ -53,13 +53,40 @@ Later runs also polled every status, and logged each session. The faults depend 
 
 The unchanged script then ran once each on `88f8626`, and **failed** both times. With 100 servers, all were ready, and 22 lookups were `UNAVAILABLE`, the two examined in a hold. With 44, one server was copying at the check, and no final lookup failed.
 
-No run missed an unexpired record. In four runs with 100 servers, the checker noted a confirmation without a required keyspace. In the one examined, a v1 provider got `STORED` during a step back while `installed_policy` still required v2, which is [bug 207](bug-207-status-names-a-dropped-keyspace.md). With long splits, 4 lookups met a lapsed record, which the checker attributes to [bug 8](bug-8-lapse-under-overload.md); they were not traced.
+No run missed an unexpired record. In four runs with 100 servers, the checker noted a confirmation without a required keyspace. In the one examined, a v1 provider got `STORED` during a step back while `installed_policy` still required v2, which is [bug 207](bug-207-status-names-a-dropped-keyspace.md). With long splits, 4 lookups met a lapsed record, which the checker attributes to [bug 8](bug-8-lapse-under-overload.md).
 
-**What is left.** `load.py` still fails in some runs. Two waits remain once the cores are idle, and both come from safety rules that `e1c6e05` lacks:
+**The lapses are no loss.** That history was not kept, so the same arguments ran again, and 17 lookups met a lapsed record. All were of two providers that had been cut off for 70 and 81 s, with a lifetime of 40 s. Both reported `is_at_risk` and the past expiry. The checker took them for online: 11 lookups fell after a heal of 3 s, while `is_ready` was still true, and 6 within the 12 s from the last heal to the confirmation of all ids.
 
-- Five of 24 servers had crashed, and replicas of their saved view then died before they were pulled. Only 4 servers vouched for that view, and F+1 must. The five stayed unready until H, and kept 16 others from closing their gaps. `TestStalledVerificationRepeatsNoComparison` shows such a wait.
-- One or two suspects hold keys together with losses that are presumed crashed. Those had no age, which was [bug 208](bug-208-expired-losses-hold-keys.md). They still count for H after their suspicion has ended.
+**Holds after the load had ended.** Later runs logged each server's gaps, pulls and suspects. In those that had their cores alone, all servers were ready within about 20 s, and every failure was a hold.
 
-A returning server also still compares with each source for its verification, and again for its gap: `TestReturningServerComparesOnceWithEachSource`.
+| Cause | Fix | Test |
+|---|---|---|
+| Crashed servers counted as one side with the suspects of later splits, which restarted their H. | [Bug 213](bug-213-election-extends-a-hold.md) | |
+| A server that stopped gracefully while it was cut off stayed a suspect for H. Both fault schedules stop 15 servers during a split. | Its notice spreads with its records, and releases it at each server that has them. | `TestSuspectsThatStopBeyondASplitHoldNoKeyAfterTheHeal`, `TestSuspectsThatStopJustAfterTheHealHoldNoKey` |
+| After regions had merged, it counted for keys that it never had. | The notice names the keys without records, and no handoff removes those. | `TestNoticeOfAStopCoversTheLeaversEmptyKeysAtEveryHolder` |
+| Two disks of one server counted as two holders. | They count once. | `TestTwoDisksOfOneServerCountAsOneHolder`, for the rule only |
+| Presumed crashes counted for 2 H. | [Bug 208](bug-208-expired-losses-hold-keys.md) | |
+| Each restarted server needed its own pull from a replica that then died. | Another server's pull counts if it began after that restart. | `TestAnotherServersPullFromALostReplicaEndsTheWait` |
+| A returning server compared with each source for its verification, and again for its gap. | One pull serves both. | `TestReturningServerComparesOnceWithEachSource` |
 
-**Cost.** A repeated copy takes one more round trip. A removed source that returns without a listing is noticed up to 4 L later. Copies and repair wait for a verification's pulls, and a server that is lost meanwhile has confirmed no spread. Slow sources may send the same few records.
+Three tests fail under weaker rules: `TestServerReleasesAStoppedSuspectOnlyWithItsRecords`, `TestNoticeOfAStopReleasesNoSuspectThatHasRejoined` and `TestPullFromBeforeARestartEndsNoWait`. A tester, a model, found by reading that a source which was wiped during a pull still stood for a stopped server. `TestSourceThatIsWipedDuringAPullStandsForNoLeaver` fails without that fix.
+
+These runs had 7 cores of a loaded machine, and the added logging.
+
+| Servers | Code | Result |
+|---|---|---|
+| 44, two runs | before these fixes | **fails**: 32 final lookups held |
+| 100 | the same | **fails**: 32 held |
+| 44, two runs that overlapped with each other and with builds | parts of the fixes | **fails** on overload: 37 and 36 unready |
+| 44 | notices, and the first part of bug 213 | **fails**: 32 held |
+| 100 | the same | passes, but holds last until 52 s after the heal |
+| 44 | all but the empty keys | passes, but holds last until 70 s after the heal |
+| 100 | the same | passes; no lookup fails from 15 s after the heal on |
+
+**What is left.** `load.py` demands recovery within 45 s, and H is 117 s there. It can still fail, in three ways:
+
+- Servers are lost for good in its last 70 s, or stop while no server that they reach takes their keys. One that has yet to copy a key takes no push of it. The others then receive the same messages as in a long split, so [bug 2](bug-2-hold-ends-at-write-grace.md) needs the hold, which `e1c6e05` ended after 20 s. One such suspect suffices, together with two earlier losses.
+- A replica of a restarted server's saved view dies before anybody has pulled from it since that restart, and fewer than F+1 servers vouch for the view. That looks like [restored backups](bug-13-restored-disks.md) whose intact holder is cut off. An earlier pull cannot count, as `TestPullFromBeforeARestartEndsNoWait` shows.
+- On saturated cores, sessions take seconds and recovery over 45 s. Epochs then also lag, by a quarter in one run, and H with them.
+
+**Cost.** A repeated copy takes one more round trip. A removed source that returns without a listing is noticed up to 4 L later. Copies and repair wait for a verification's pulls, and a server that is lost meanwhile has confirmed no spread. Slow sources may send the same few records. During a hold, each server sends 3 probes a renewal interval after a view change, and later 1. A restarted server's first request to each source is about 15 B longer.
