@@ -86,7 +86,7 @@ These runs had 7 cores of a loaded machine, and the added logging.
 **What is left.** `load.py` demands recovery within 45 s, and H is 117 s there. It can still fail, in three ways:
 
 - Servers are lost for good in its last 70 s, or stop while no server that they reach takes their keys. One that has yet to copy a key takes no push of it. The others then receive the same messages as in a long split, so [bug 2](bug-2-hold-ends-at-write-grace.md) needs the hold, which `e1c6e05` ended after 20 s. One such suspect suffices, together with two earlier losses.
-- A replica of a restarted server's saved view dies before anybody has pulled from it since that restart, and fewer than F+1 servers vouch for the view. That looks like [restored backups](bug-13-restored-disks.md) whose intact holder is cut off. An earlier pull cannot count, as `TestPullFromBeforeARestartEndsNoWait` shows.
+- A replica of a restarted server's saved view dies before anybody has pulled from it since that restart, and fewer than F+1 servers vouch for the view. That looks like [restored backups](bug-13-restored-disks.md) whose intact holder is cut off. An earlier pull cannot count, as `TestPullFromBeforeARestartEndsNoWait` shows. `TestRestartedServersProveAbsenceWithoutAReplicaThatNobodyHasPulled` is expected to fail.
 - On saturated cores, sessions take seconds and recovery over 45 s. Epochs then also lag, by a quarter in one run, and H with them.
 
 **Cost.** A repeated copy takes one more round trip. A removed source that returns without a listing is noticed up to 4 L later. Copies and repair wait for a verification's pulls, and a server that is lost meanwhile has confirmed no spread. Slow sources may send the same few records. During a hold, each server sends 3 probes a renewal interval after a view change, and later 1. A restarted server's first request to each source is about 15 B longer.

@@ -7,6 +7,8 @@ import (
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/knownbug"
+	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -91,4 +93,14 @@ func TestSourceThatIsWipedDuringAPullStandsForNoLeaver(t *testing.T) {
 	if holder := crashed[index].Peer.GetHolder(oldVersion); holder.Records.GetCount() > 0 || holder.IsVerified() {
 		t.Errorf("the puller has %d records and is verified: %t, expected none and false", holder.Records.GetCount(), holder.IsVerified())
 	}
+}
+
+func TestRestartedServersProveAbsenceWithoutAReplicaThatNobodyHasPulled(t *testing.T) {
+	n := newNetwork(t, 12, 0, disableTimedRepair)
+	servers := n.getServers()
+	crash(servers...)
+	start(servers[1:]...)
+	n.Run(10 * n.Config.MembershipLease)
+	result := n.oldClient.Find(n.newContents(1)[0])
+	knownbug.ExpectFailure(t, 149, func(t testing.TB) { expectOutcomeOrReport(t, result, lookup.NotFound) })
 }
