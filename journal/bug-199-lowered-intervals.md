@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** The checks used the new interval at once, and the timers only after their next run. Repair, refresh and the renewal of leases had the same mistake.
 
-**Fix.** A revision that lowers one of these intervals shortens its timers. A second tester found that the check of the local address follows the network file alone; it now runs at least every 10 s. A provider's retries that are already waiting still keep their delay.
+**Fix.** A revision that lowers one of these intervals shortens its timers. A second tester found that the check of the local address follows the network file alone; it now runs at least every 10 s. A provider's timers are [bug 236](bug-236-lowered-probe-interval-delays-provider.md).
 
 **Tests.** `TestLoweredIntervalReplacesARunningLongerOne` and `TestLoweredRenewIntervalAppliesToTheGrantThatBringsIt` fail without the fix, as does `TestLongProbeIntervalOfTheFileDelaysNoAddressCheck`. The tester's `lowered_interval_keeps_timers.py` passes for both keys.
 

@@ -237,4 +237,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [231](bug-231-new-only-misses-its-time.md) | the step to new-only came too late in `faults.json` | fixed |
 | [233](bug-233-leader-losses-add-suspects.md) | servers that crashed with the leader joined an earlier hold | fixed |
 | [234](bug-234-filtered-stream-keeps-former-addresses.md) | a filtered stream ended with a provider's former addresses, unmarked | fixed |
+| [235](bug-235-withdrawal-during-v1-fill.md) | a record that is withdrawn during a fill of v1 is NOT_FOUND before its expiry | tried and failed |
+| [236](bug-236-lowered-probe-interval-delays-provider.md) | a provider kept waiting for a former, longer probe interval | fixed |
 | [237](bug-237-brief-listing-ends-a-hold.md) | a brief listing ended the hold of a listing quorum | fixed |

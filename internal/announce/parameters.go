@@ -1,5 +1,7 @@
 package announce
 
+import "github.com/wayfern/wayfern/internal/host"
+
 // FollowParameters adapts the renewal schedules to a new record lifetime or
 // re-announce interval. After a shorter lifetime, a record that is announced from
 // now on expires before the older ones that a schedule knows of.
@@ -24,5 +26,23 @@ func (p *Provider) FollowParameters() {
 	}
 	if p.checkTimer.Expedite(); p.hasRotations() {
 		p.saveTimer.Schedule(0) // the peer saves the revision now, and then no longer has the former parameters
+	}
+}
+
+// FollowProbeInterval shortens the waits that began under a longer probe interval.
+func (p *Provider) FollowProbeInterval() {
+	delay := host.Jitter(p.Router, p.Router.Network.ProbeInterval)
+	p.backlog.retryTime = min(p.backlog.retryTime, p.Router.Uptime()+delay)
+	timers := []*host.Timer{p.backlog.timer, p.finalLeases.timer, p.saveTimer}
+	if p.catalogCheckTimer != nil {
+		timers = append(timers, p.catalogCheckTimer)
+	}
+	for _, r := range p.rotations {
+		if r != nil {
+			timers = append(timers, r.timer, r.leaseRetry.timer)
+		}
+	}
+	for _, timer := range timers {
+		timer.LimitDelay(delay)
 	}
 }

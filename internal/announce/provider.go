@@ -62,8 +62,8 @@ type Provider struct {
 	nextWarningTime       time.Duration
 	writeError            host.LastError
 	storedSerials         storedSerials
-	// hasCatalogCheck means that this run has started one.
-	hasCatalogCheck bool
+	// catalogCheckTimer is nil until this run has started a catalogCheck.
+	catalogCheckTimer *host.Timer
 	// fillDeadline is nil without a MaxRate. getFillDeadline discards an outdated one.
 	fillDeadline        *fillDeadline
 	nextRateWarningTime time.Duration
@@ -126,8 +126,7 @@ func NewProvider(config Config) (*Provider, error) {
 			p.signer.outdatedExpiry = saved.highestExpiry
 			p.addCatalogToBacklog()
 		}
-		p.hasCatalogCheck = true
-		p.Router.AfterFunc(p.Router.Network.ProbeInterval, check.start)
+		p.scheduleCatalogCheck(check.start)
 	}
 	return p, nil
 }

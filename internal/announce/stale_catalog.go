@@ -41,13 +41,17 @@ type catalogCheck struct {
 // checkEmptyStart precedes each addition. After a start with an empty catalog all ids get new serials, so a
 // lost lease matters only if its sequence is ahead of the clock: readers prefer its addresses.
 func (p *Provider) checkEmptyStart() {
-	if p.hasCatalogCheck {
+	if p.catalogCheckTimer != nil {
 		return
 	}
-	p.hasCatalogCheck = true
 	sequence := getNanoseconds(p.Router.Now())
 	check := &catalogCheck{provider: p, saved: counters{sequence: sequence, highestExpiry: math.MaxInt64}, startSequence: sequence}
-	p.Router.AfterFunc(p.Router.Network.ProbeInterval, check.start)
+	p.scheduleCatalogCheck(check.start)
+}
+
+func (p *Provider) scheduleCatalogCheck(start func()) {
+	p.catalogCheckTimer = host.NewTimer(p.Router, start)
+	p.catalogCheckTimer.Schedule(p.Router.Network.ProbeInterval)
 }
 
 // selectKeyspace prefers a required keyspace whose order needs no conversions.
@@ -67,7 +71,7 @@ func (c *catalogCheck) start() {
 	}
 	switch {
 	case !p.Router.IsConnected(): // the policy may be stale
-		p.Router.AfterFunc(p.Router.Network.ProbeInterval, c.start)
+		p.catalogCheckTimer.Schedule(p.Router.Network.ProbeInterval)
 	case !c.isScanned:
 		c.seekPosition(func(position *keyspace.Position, err error) {
 			if err == nil && position == nil && c.needsRescan {
@@ -89,7 +93,7 @@ func (c *catalogCheck) scheduleNext(hasProgressed bool) {
 	if c.failureCount++; hasProgressed {
 		c.failureCount = 0
 	}
-	router.AfterFunc(host.Jitter(router, flow.GetBackoff(router.Network.ProbeInterval, router.Network.ReannounceInterval/retryDivisor, c.failureCount)), c.start)
+	c.provider.catalogCheckTimer.Schedule(host.Jitter(router, flow.GetBackoff(router.Network.ProbeInterval, router.Network.ReannounceInterval/retryDivisor, c.failureCount)))
 }
 
 // seekPosition passes the position of the first item from cursor onwards to done, or nil.

@@ -120,6 +120,9 @@ func (p *Peer) followIntervals(previous *config.Parameters) {
 	if live.ProbeInterval < previous.ProbeInterval || live.RefreshInterval < previous.RefreshInterval {
 		p.Router.FollowIntervals()
 	}
+	if live.ProbeInterval < previous.ProbeInterval {
+		p.provider.FollowProbeInterval()
+	}
 	if live.HeartbeatInterval < previous.HeartbeatInterval {
 		p.heartbeat.timer.LimitDelay(host.Jitter(p.Router, live.HeartbeatInterval))
 	}
