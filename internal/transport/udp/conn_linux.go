@@ -45,6 +45,7 @@ type platformConn struct {
 	readErr error
 	// nextWaitTime is the earliest for waitUntilWritable. The write lock of raw guards it.
 	nextWaitTime time.Time
+	limiter      sendLimiter
 }
 
 // New wraps conn, which the caller still closes.
@@ -143,6 +144,7 @@ func (c *Conn) readBatches(descriptor uintptr) (isDone bool) {
 		for index := range count {
 			header, from := &batch.headers[index], batch.sources[index].getAddress()
 			c.decodeControls(batch.controls[index].bytes[:header.Controllen], from)
+			c.limiter.recordReceipt(from.Addr())
 			header.Namelen = unix.SizeofSockaddrInet6
 			header.SetControllen(len(batch.controls[index].bytes))
 			isDone = !c.receive(batch.buffers[index][:header.size], from) || isDone
@@ -231,6 +233,11 @@ func (c *Conn) write(buffer []byte, segmentSize int, to netip.AddrPort) error {
 
 // sendMessages makes one system call. Unless segmentSize is 0, the kernel splits each message.
 func (c *Conn) sendMessages(messages []Packet, segmentSize int) (sentCount int, err error) {
+	if c.limiter.isActive.Load() {
+		if messages = messages[:c.limiter.admitMessages(messages, segmentSize, time.Now(), c.isSilentShareExhausted)]; len(messages) == 0 {
+			return 0, errSilentHost
+		}
+	}
 	if count := uint32(len(messages)); writeCount.Add(count)%monitorWakeCount < count {
 		workqueue.WakeMonitor()
 	}
@@ -245,6 +252,9 @@ func (c *Conn) sendMessages(messages []Packet, segmentSize int) (sentCount int, 
 	b.conn, b.count = c, uintptr(len(messages))
 	if err := c.raw.Write(b.send); err != nil {
 		return 0, err
+	}
+	if b.errno == unix.EAGAIN {
+		c.limiter.activate(messages[0].To.Addr(), time.Now())
 	}
 	if b.errno != 0 {
 		return 0, os.NewSyscallError("sendmmsg", b.errno)
