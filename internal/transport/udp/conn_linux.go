@@ -46,6 +46,7 @@ type platformConn struct {
 	// nextWaitTime is the earliest for waitUntilWritable. The write lock of raw guards it.
 	nextWaitTime time.Time
 	limiter      sendLimiter
+	neighbors    neighborFilter
 }
 
 // New wraps conn, which the caller still closes.
@@ -233,6 +234,9 @@ func (c *Conn) write(buffer []byte, segmentSize int, to netip.AddrPort) error {
 
 // sendMessages makes one system call. Unless segmentSize is 0, the kernel splits each message.
 func (c *Conn) sendMessages(messages []Packet, segmentSize int) (sentCount int, err error) {
+	if messages = messages[:c.neighbors.admitMessages(messages, segmentSize, c.isSilentShareExhausted)]; len(messages) == 0 {
+		return 0, errSilentHost
+	}
 	if c.limiter.isActive.Load() {
 		if messages = messages[:c.limiter.admitMessages(messages, segmentSize, time.Now(), c.isSilentShareExhausted)]; len(messages) == 0 {
 			return 0, errSilentHost
