@@ -1,6 +1,6 @@
 # Bug 213: after an election, the hold of three crashes may never end
 
-State: fixed
+State: partly fixed; the rest tried and failed
 
 **Found by** a model that tested the latest fixes of holds and fills, on real processes (`election_keeps_three_suspects.py`; its control passes).
 
@@ -16,4 +16,6 @@ A second cause showed in `load.py`: the suspects of each later split counted in 
 
 **Tests.** `TestHoldOfThreeCrashesEndsAfterARollingRestartAndAnElection`, `TestHoldOfThreeCrashesEndsAfterAnOverlappingSplitAndAnElection`, `TestHoldOfTheThreeOldestServersEndsAfterAnElection` and `TestListingCheckUsesTheNewestViewOfItsReplies` fail without the fix. `TestHoldDependsOnTheSmallestViewSinceTheLastReport` has the boundaries. In the quorum model, `TestEverySuspectThatTakesNewRecordsIsHeld` checks all states of 4 cut-off servers over 3 views, and finds a violation under each of four weaker rules. The script passes with `split` and with `rolling`, as do their controls and the script of bug 212.
 
-**Cost**, by reading. Three numbers for each status change in a snapshot. An entry has a few bytes for each neighbor of a new suspect, and for each member whose view size rises: once after the upgrade, and while a keyspace grows to 20 servers. Three servers that were lost before they reported to an upgraded leader can still be held until `declare-crashed`.
+**Cost**, by reading. Three numbers for each status change in a snapshot. An entry has a few bytes for each neighbor of a new suspect, and for each member whose view size rises: once after the upgrade, and while a keyspace grows to 20 servers.
+
+**What is left.** Three servers that were lost before they reported to an upgraded leader can still be held until `declare-crashed`. So can three whose sizes a snapshot of an earlier release has dropped. The tester of the fix showed both on real processes. Their last view is unknown, and the attempt to estimate it gave the wrong answer of bug 212. That case of `TestHoldDependsOnTheSmallestViewSinceTheLastReport` is expected to fail.

@@ -216,7 +216,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [210](bug-210-retained-rotation-unpaced.md) | ids added during a fill of v1 later reached v2 without pacing | fixed |
 | [211](bug-211-restored-leavers-take-writes.md) | restored servers that had left take writes beyond a split | partly fixed; the rest tried and failed |
 | [212](bug-212-joins-before-a-late-removal.md) | joins before a late removal end the hold of a listing quorum | fixed |
-| [213](bug-213-election-extends-a-hold.md) | after an election, the hold of three crashes may never end | fixed |
+| [213](bug-213-election-extends-a-hold.md) | after an election, the hold of three crashes may never end | partly fixed; the rest tried and failed |
 | [214](bug-214-early-response-lost.md) | a slow caller that was still sending lost the API's response | fixed |
 | [215](bug-215-empty-start-voids-the-disk.md) | a start without the Raft directory made the intact one stale | fixed |
 | [216](bug-216-offline-host-gains-an-address.md) | an address that an offline host gained replaced its real one | fixed |

@@ -573,7 +573,9 @@ No assertion changed. The first three failed on starved cores; the others come f
 
 ## Restored servers that had left
 
-`TestRecordOnRestoredServersThatHadLeftIsNotMissing` needed 9 holders of a new record, which the fix of [bug 211](bug-211-restored-leavers-take-writes.md) prevents. It now requires that no server takes the record, and that it is found after the heal, with restarted and with running suspects. Both cases fail without the fix.
+`TestRecordOnRestoredServersThatHadLeftIsNotMissing` needed 9 holders of a new record, which the fix of [bug 211](bug-211-restored-leavers-take-writes.md) prevents. It now requires that no server takes the record, and that it is found after the heal, with restarted and with running suspects. Both cases fail without the fix. A model that did not write the change judged it as strict, by mutations.
+
+That model found `TestHoldDependsOnTheSmallestViewSinceTheLastReport` **weakened**: one case had moved its suspects off the 3 oldest servers. The former case is back, as an expected failure of bug 213.
 
 ## Fills that exceed `max_announce_rate`
 

@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/view"
 )
@@ -60,7 +61,7 @@ func listTestIDs(firstIndex, count int) (ids []identity.PeerID) {
 func TestHoldDependsOnTheSmallestViewSinceTheLastReport(t *testing.T) {
 	for name, test := range map[string]struct {
 		reportedCount, departureCount, joinCount, firstIndex, suspectCount int
-		isEarlierRelease, isHeld                                           bool
+		isEarlierRelease, isHeld, isKnownBug                               bool
 	}{
 		"3 of 16":                         {reportedCount: 16, suspectCount: 3},
 		"3 of 8":                          {reportedCount: 8, joinCount: 8, suspectCount: 3, isHeld: true},
@@ -69,7 +70,8 @@ func TestHoldDependsOnTheSmallestViewSinceTheLastReport(t *testing.T) {
 		"9 of 20":                         {reportedCount: 20, suspectCount: 9},
 		"9 of 20 that were 17 meanwhile":  {reportedCount: 20, departureCount: 3, joinCount: 3, suspectCount: 9, isHeld: true},
 		"3 of 16 under an earlier leader": {reportedCount: 16, firstIndex: 3, suspectCount: 3, isEarlierRelease: true},
-		"9 of 17 under an earlier leader": {reportedCount: 17, joinCount: 3, firstIndex: 3, suspectCount: 9, isEarlierRelease: true, isHeld: true},
+		"the 3 oldest of 16 under an earlier leader": {reportedCount: 16, suspectCount: 3, isEarlierRelease: true, isKnownBug: true},
+		"9 of 17 under an earlier leader":            {reportedCount: 17, joinCount: 3, firstIndex: 3, suspectCount: 9, isEarlierRelease: true, isHeld: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := &testLeader{t: t, roster: New(newTestParameters()), isEarlierRelease: test.isEarlierRelease}
@@ -82,9 +84,15 @@ func TestHoldDependsOnTheSmallestViewSinceTheLastReport(t *testing.T) {
 			suspects := listTestIDs(test.firstIndex, test.suspectCount)
 			l.commitChanges(Changes{Expiries: suspects, Suspects: suspects})
 			l.advanceTwoHorizons()
-			if count := l.roster.GetMembership(keyspace.BaseVersion).GetSuspectCount(); (count > 0) != test.isHeld {
-				t.Errorf("%d suspects remain after two horizons, expected isHeld = %t", count, test.isHeld)
+			assertHold := func(t testing.TB) {
+				if count := l.roster.GetMembership(keyspace.BaseVersion).GetSuspectCount(); (count > 0) != test.isHeld {
+					t.Errorf("%d suspects remain after two horizons, expected isHeld = %t", count, test.isHeld)
+				}
 			}
+			if test.isKnownBug {
+				knownbug.ExpectFailure(t, 213, assertHold)
+			}
+			assertHold(t)
 		})
 	}
 }
