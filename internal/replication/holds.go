@@ -32,6 +32,7 @@ type holds struct {
 	pulled      pulledSuspects
 	expiry      lossExpiry
 	search      departureSearch
+	later       laterLosses
 	// removals is those of the last expiry window, and isSpreading means that Spread is running.
 	removals    []recentRemoval
 	isSpreading bool
@@ -74,6 +75,7 @@ func (h *Holder) checkHolds() {
 		return
 	}
 	h.expireLosses()
+	h.forgetLaterLosses()
 	var foreign []identity.PeerID
 	var due wire.SuspectList
 	for _, suspect := range h.listHeldSuspects(keyspace.FullSet()) {

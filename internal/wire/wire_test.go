@@ -184,6 +184,9 @@ func removeLastExtension(message Message) Message {
 		return &request
 	case *History:
 		reply := *message
+		if reply.LaterDisks = nil; message.LaterDisks != nil {
+			return &reply
+		}
 		if reply.InactiveBits = nil; message.InactiveBits != nil {
 			return &reply
 		}
