@@ -83,10 +83,15 @@ These runs had 7 cores of a loaded machine, and the added logging.
 | 44 | all but the empty keys | passes, but holds last until 70 s after the heal |
 | 100 | the same | passes; no lookup fails from 15 s after the heal on |
 
+The unchanged script then ran once each on `310e2db`, which has all these fixes, and **failed** both times. Neither run had a wrong answer.
+
+- With 44 servers, all were ready, and 32 final lookups were held. Seven servers had stopped in the last 40 s of faults without reaching a coordinator. The logs do not show whose notices were missing.
+- With 100, other work shared the cores: 97 processes were unready, and 1,731 lookups `UNAVAILABLE`, nearly all for overload. 88 servers awaited one of 4 dead replicas, which had been removed 2 s before a power loss of all. That was 220 s earlier, but the newest view's epoch was only 112 s after 19 terms and 62 stalls of a leader, and the wait lasts H in epochs.
+
 **What is left.** `load.py` demands recovery within 45 s, and H is 117 s there. It can still fail, in three ways:
 
-- Servers are lost for good in its last 70 s, or stop while no server that they reach takes their keys. One that has yet to copy a key takes no push of it. The others then receive the same messages as in a long split, so [bug 2](bug-2-hold-ends-at-write-grace.md) needs the hold, which `e1c6e05` ended after 20 s. One such suspect suffices, together with two earlier losses.
+- Servers are lost for good in its last 70 s, or stop while no server that they reach takes their keys. One that has yet to copy a key takes no push of it. The others then receive the same messages as in a long split, so [bug 2](bug-2-hold-ends-at-write-grace.md) needs the hold, which `e1c6e05` ended after 20 s. One such suspect suffices, together with two other lost disks; [bug 208](bug-208-expired-losses-hold-keys.md) says which count.
 - A replica of a restarted server's saved view dies before anybody has pulled from it since that restart, and fewer than F+1 servers vouch for the view. That looks like [restored backups](bug-13-restored-disks.md) whose intact holder is cut off. An earlier pull cannot count, as `TestPullFromBeforeARestartEndsNoWait` shows. `TestRestartedServersProveAbsenceWithoutAReplicaThatNobodyHasPulled` is expected to fail.
-- On saturated cores, sessions take seconds and recovery over 45 s. Epochs then also lag, by a quarter in one run, and H with them.
+- On saturated cores, sessions take seconds and recovery over 45 s. Epochs then also lag, and H with them.
 
 **Cost.** A repeated copy takes one more round trip. A removed source that returns without a listing is noticed up to 4 L later. Copies and repair wait for a verification's pulls, and a server that is lost meanwhile has confirmed no spread. Slow sources may send the same few records. During a hold, each server sends 3 probes a renewal interval after a view change, and later 1. A restarted server's first request to each source is about 15 B longer.
