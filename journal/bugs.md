@@ -241,3 +241,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [235](bug-235-withdrawal-during-v1-fill.md) | a record that is withdrawn during a fill of v1 is NOT_FOUND before its expiry | tried and failed |
 | [236](bug-236-lowered-probe-interval-delays-provider.md) | a provider kept waiting for a former, longer probe interval | fixed |
 | [237](bug-237-brief-listing-ends-a-hold.md) | a brief listing ended the hold of a listing quorum | fixed |
+| [241](bug-241-second-address-of-a-name.md) | every timeout moved a peer to a name's unused address | fixed |

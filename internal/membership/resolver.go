@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/netip"
@@ -28,6 +29,8 @@ type Resolver struct {
 	lookup LookupFunc
 	logger *slog.Logger
 	states map[config.HostName]*resolution
+	// answered has the address at which each named peer last answered.
+	answered map[identity.PeerID]netip.AddrPort
 }
 
 type resolution struct {
@@ -40,7 +43,7 @@ type resolution struct {
 
 // NewResolver returns a resolver for the names in live, none of which it has resolved.
 func NewResolver(h host.Host, live *config.Network, lookup LookupFunc, logger *slog.Logger) *Resolver {
-	return &Resolver{Host: h, OnAddress: func() {}, live: live, lookup: lookup, logger: logger, states: map[config.HostName]*resolution{}}
+	return &Resolver{Host: h, OnAddress: func() {}, live: live, lookup: lookup, logger: logger, states: map[config.HostName]*resolution{}, answered: map[identity.PeerID]netip.AddrPort{}}
 }
 
 // ResolveAll runs done once every name without an address has been tried.
@@ -61,6 +64,9 @@ func (r *Resolver) Call(to identity.Endpoint, request wire.Message, timeout time
 	}
 	return r.Host.Call(to, request, timeout, func(reply wire.Message, err error) {
 		_, isRefusal := err.(*wire.Failure) //nolint:errorlint // a host does not wrap a reply
+		if err == nil || isRefusal {
+			r.answered[to.ID] = to.Address
+		}
 		if _, isRedirect := reply.(*wire.Redirect); isRefusal || isRedirect {
 			r.RefreshAddress(to, func() {})
 		} else if err != nil {
@@ -107,7 +113,23 @@ func (r *Resolver) setAddress(failed identity.Endpoint, name config.HostName, ip
 		ips[i] = ips[i].Unmap()
 	}
 	slices.SortFunc(ips, netip.Addr.Compare) // IPv4 first, and the same order in every answer
-	next := netip.AddrPortFrom(ips[(slices.Index(ips, failed.Address.Addr())+1)%len(ips)], name.Port)
+	failedIndex := slices.Index(ips, failed.Address.Addr())
+	if failedIndex < 0 || r.answered[failed.ID] != failed.Address {
+		r.replaceAddress(failed, name, netip.AddrPortFrom(ips[(failedIndex+1)%len(ips)], name.Port))
+		return
+	}
+	// The peer may be restarting, or reachable through relays, so only an address that answers is better.
+	for _, ip := range slices.Delete(ips, failedIndex, failedIndex+1) {
+		other := identity.Endpoint{ID: failed.ID, Address: netip.AddrPortFrom(ip, name.Port)}
+		r.Host.Call(other, &wire.Ping{}, r.live.RequestTimeout, func(_ wire.Message, err error) {
+			if _, isRefusal := errors.AsType[*wire.Failure](err); (err == nil || isRefusal) && r.live.HostNames[failed.ID] == name {
+				r.replaceAddress(failed, name, other.Address)
+			}
+		})
+	}
+}
+
+func (r *Resolver) replaceAddress(failed identity.Endpoint, name config.HostName, next netip.AddrPort) {
 	for _, endpoints := range [][]identity.Endpoint{r.live.Coordinators, r.live.Bootstrap} {
 		if index := slices.Index(endpoints, failed); index >= 0 && next != failed.Address {
 			endpoints[index].Address = next

@@ -402,3 +402,39 @@ func TestNewAddressReplacesLeasesOfALongerLifetime(t *testing.T) {
 		t.Errorf("the record has the addresses %x, expected %x", addresses, address)
 	}
 }
+
+func TestCutOffServerKeepsTheAddressOfANameThatHasAnswered(t *testing.T) {
+	n := newNetwork(t, 9, 0)
+	addresses := map[string][]netip.Addr{}
+	n.LookupHost = func(name string) ([]netip.Addr, error) { return slices.Clone(addresses[name]), nil }
+	for _, node := range slices.Concat(n.Coordinators, n.Peers) {
+		node.Crash()
+		node.Start()
+	}
+	n.waitUntilReady()
+	for _, node := range n.Coordinators {
+		name := config.HostName{Name: node.Name + ".test", Port: node.Endpoint.Address.Port()}
+		addresses[name.Name] = []netip.Addr{node.Endpoint.Address.Addr(), n.NewCoordinator().Endpoint.Address.Addr()}
+		n.configure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: identity.Endpoint{ID: node.Key.ID()}, HostName: name}})
+		n.Run(2 * time.Second)
+	}
+	server := n.getServers()[0]
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		return time.Millisecond, !slices.ContainsFunc(n.Coordinators, func(node *simulation.Node) bool {
+			return from == server.Endpoint && to == node.Endpoint || from == node.Endpoint && to == server.Endpoint
+		})
+	}
+	n.Run(20 * time.Second)
+	if n.RunUntil(time.Minute, func() bool { return !server.Peer.GetStatus().IsReady }) {
+		t.Errorf("the server that renews through relays has the status %+v", server.Peer.GetStatus().Keyspaces)
+	}
+
+	n.Link = func(_, _ identity.Endpoint) (time.Duration, bool) { return time.Millisecond, true }
+	for _, node := range n.Coordinators {
+		node.Crash()
+		node.Endpoint.Address = netip.AddrPortFrom(addresses[node.Name+".test"][1], node.Endpoint.Address.Port())
+		node.Start()
+	}
+	n.Run(15 * time.Second)
+	n.waitUntilReady()
+}
