@@ -69,7 +69,7 @@ No run missed an unexpired record. In four runs with 100 servers, the checker no
 | Each restarted server needed its own pull from a replica that then died. | Another server's pull counts if it began after that restart. | `TestAnotherServersPullFromALostReplicaEndsTheWait` |
 | A returning server compared with each source for its verification, and again for its gap. | One pull serves both. | `TestReturningServerComparesOnceWithEachSource` |
 
-Three tests fail under weaker rules: `TestServerReleasesAStoppedSuspectOnlyWithItsRecords`, `TestNoticeOfAStopReleasesNoSuspectThatHasRejoined` and `TestPullFromBeforeARestartEndsNoWait`. A tester, a model, found by reading that a source which was wiped during a pull still stood for a stopped server. `TestSourceThatIsWipedDuringAPullStandsForNoLeaver` fails without that fix.
+Three tests fail under weaker rules: `TestServerReleasesAStoppedSuspectOnlyWithItsRecords`, `TestNoticeOfAStopReleasesNoSuspectThatHasRejoined` and `TestPullFromBeforeARestartEndsNoWait`. A tester, a model, found by reading that a source which was wiped during a pull still stood for a stopped server. `TestSourceThatIsWipedDuringAPullStandsForNoLeaver` fails without that fix. Another, on real processes, got `NOT_FOUND` for a `STORED` record: requests omitted their process, so a pull since an earlier restart counted for a later one. `TestPullFromBeforeARestartEndsNoWait` now has that case.
 
 These runs had 7 cores of a loaded machine, and the added logging.
 

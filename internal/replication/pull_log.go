@@ -86,7 +86,7 @@ func (h *Holder) newAwaitedReplicas(run *verifierRun) *wire.AwaitedReplicas {
 		return nil
 	}
 	age := (h.Router.Uptime() - h.pullLog.startTime).Milliseconds()
-	awaited := &wire.AwaitedReplicas{Epoch: h.Member.GetKnownEpoch(), AgeMilliseconds: uint32(min(age, math.MaxUint32))}
+	awaited := &wire.AwaitedReplicas{Epoch: h.Member.GetKnownEpoch(), Process: h.pullLog.process, AgeMilliseconds: uint32(min(age, math.MaxUint32))}
 	for _, source := range h.listVerificationSources(run) {
 		if !source.awaitedKeys.Subtract(run.getSource(source.endpoint.ID).pulledKeys).IsEmpty() && len(awaited.Servers) < wire.MaxAwaitedCount {
 			awaited.Servers = append(awaited.Servers, source.endpoint.ID)

@@ -44,19 +44,27 @@ func TestAnotherServersPullFromALostReplicaEndsTheWait(t *testing.T) {
 
 // One server pulls from the intact holder, and then misses the write that the restored servers lose.
 func TestPullFromBeforeARestartEndsNoWait(t *testing.T) {
-	n := newNetwork(t, 12, 0, disableTimedRepair)
-	servers := n.getServers()
-	puller, intact, restored := servers[0], servers[1], servers[2:]
-	puller.Crash()
-	puller.Start()
-	n.waitUntilReady()
-	n.Run(2 * n.Config.MembershipLease)
-	n.Partition([]*simulation.Node{puller})
-	content := n.restoreDuringCoordinatorOutage(restored)
-	intact.Crash()
-	n.Heal()
-	start(restored...)
-	n.expectNeverMissing(content, 40*time.Second)
+	for name, hasRestartedBefore := range map[string]bool{"first restart": false, "second restart": true} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 12, 0, disableTimedRepair)
+			servers := n.getServers()
+			puller, intact, restored := servers[0], servers[1], servers[2:]
+			puller.Crash()
+			if hasRestartedBefore {
+				crash(restored...)
+				start(restored...)
+			}
+			puller.Start()
+			n.waitUntilReady()
+			n.Run(2 * n.Config.MembershipLease)
+			n.Partition([]*simulation.Node{puller})
+			content := n.restoreDuringCoordinatorOutage(restored)
+			intact.Crash()
+			n.Heal()
+			start(restored...)
+			n.expectNeverMissing(content, 40*time.Second)
+		})
+	}
 }
 
 // The survivor that has a leaver's records is wiped after it has said so, and before it has sent them.
