@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** The fix of bug 185 took any new private address for a replacement.
 
-**Fix.** Nothing is replaced while the host has no route to the network. A link-local address never replaces another, nor does a private one of this host that is not the source of such a route. A model that tested the fix found the first of these rules missing.
+**Fix.** Nothing is replaced while the host has no route to the network. A link-local address never replaces another, nor does a private one of this host that is not the source of such a route. For 2 minutes after an outage only such a source does, since Kubo caches its list. Two models that tested the fix found the first and the last of these rules missing.
 
-**Tests.** `TestOnlyAnAddressWithARouteReplacesALostOne`, `TestOfflineHostKeepsItsLastRoutedAddress`.
+**Tests.** `TestOnlyAnAddressWithARouteReplacesALostOne`, `TestOfflineHostKeepsItsLastRoutedAddress`, `TestCachedListJustAfterAnOutageReplacesNoAddress`.
 
-**Cost.** After a move of an interface that Wayfern does not use, the former address stays beside the new one for `record_lifetime`. A Kubo that is offline while its peer has a route is covered only for the interfaces that the peer sees.
+**Cost.** The routes are checked every 10 s, so a shorter outage can go unnoticed. After a move of an interface that Wayfern does not use, the former address stays beside the new one for `record_lifetime`. A Kubo that is offline while its peer has a route is covered only for the interfaces that the peer sees.

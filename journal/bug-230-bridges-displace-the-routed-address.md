@@ -6,7 +6,7 @@ State: fixed
 
 **How it showed.** A host with 8 container bridges moved from public addresses to a private one. The lost addresses and the bridges filled the list of 16, without the new address. 16 bridges do the same alone.
 
-**Cause and fix.** Among private addresses, the lowest won. The one that last routed to the network now does. The first version forgot it during an outage, as a model that tested it found.
+**Cause and fix.** Among private addresses, the lowest won. The one that last routed to the network now does, and then a lost one. Models that tested earlier versions showed that an outage, and a restart during one, forgot it.
 
 **Tests.** `TestBridgesDisplaceNoAddressWithARoute`, `TestOfflineHostKeepsItsLastRoutedAddress`.
 

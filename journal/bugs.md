@@ -242,3 +242,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [236](bug-236-lowered-probe-interval-delays-provider.md) | a provider kept waiting for a former, longer probe interval | fixed |
 | [237](bug-237-brief-listing-ends-a-hold.md) | a brief listing ended the hold of a listing quorum | fixed |
 | [241](bug-241-second-address-of-a-name.md) | every timeout moved a peer to a name's unused address | fixed |
+| [242](bug-242-poll-overtakes-a-flight.md) | a test of the first contact failed under load | fixed |

@@ -567,9 +567,12 @@ No assertion changed. The first three failed on starved cores; the others come f
 |---|---|---|
 | `TestConcurrentCallersFindWhatIsProvided` | 20 lookups with the default timeout, which a slow peer sheds by design | a timeout of 1 minute, so they wait |
 | Tests on the network of `nodetest` | a lease of 3 s, whose lapse made the coordinator rightly refuse a leave; a revision raised it to 4 s | 9 s, raised to 12 s |
-| `TestShardsGrantLeasesBeforeAndAfterALeaderCrash` | servers at niceness 15, with 36 s to join before the measurement | normal priority, 5 minutes, and no other unit test beside it. The lease, the crash and the stages are the same |
+| `TestShardsGrantLeasesBeforeAndAfterALeaderCrash` | servers at niceness 15 | normal priority, and no other unit test beside it. The limits, the lease, the crash and the stages are the same |
 | `TestRestartWithAnOldNetworkFileAllowsNoLegacyFormat` | waited for any `peer.state` | waits for one with the revision |
 | The transport's tests, `TestOperatorCreatesAndControlsANetwork` | closed an ephemeral port and bound it again | ports that the kernel does not assign |
+| `TestFirstContactTakesTwoRoundTrips` | passed the first packets by their order | [by their counters](bug-242-poll-overtakes-a-flight.md) |
+
+A model that did not write them reviewed all but the last. It found the third weakened by a longer time to join, which is undone. It also judged the first two slightly weaker: they inject no fault, but now tolerate a slower machine. They stay, and `TestSimultaneousLookupsWithDefaultOptionsSucceed` requires the former result in virtual time. It judged `TestOldProviderRenewsV2UntilItHasFilledV1`, below, as strict, by mutations.
 
 ## Restored servers that had left
 

@@ -67,6 +67,7 @@ func (n *Node) updateDefaultAddresses(ctx context.Context, previous [][]byte) ([
 	reported.mutex.Lock()
 	defer reported.mutex.Unlock()
 	if len(reported.list) > 0 {
+		n.updateSourceIPs() // the next report may be from an outage that has ended by then
 		return previous, reported.save(reported.list)
 	}
 	// A host that has no route is offline, and may return with the same address.

@@ -45,12 +45,13 @@ func (n *Node) addLostAddresses(list addressList, addresses []multiaddr.Multiadd
 		return list
 	}
 	sourceIPs, isOnline := n.updateSourceIPs()
+	mayBeFromOutage := now.Sub(reported.offlineTime) < interfaceCacheBound
 	// After a restart, the addresses that a full list omitted are unknown.
 	canDetectGain := reported.known != nil || len(previous) < record.MaxAddressCount
 	// An offline Kubo can report private addresses that it omitted while it had public ones.
 	isReplaced := isOnline && canDetectGain && slices.ContainsFunc(current, func(address multiaddr.Multiaddr) bool {
 		return getRank(address) <= getRank(previous[0]) && !slices.ContainsFunc(previous, address.Equal) && !slices.ContainsFunc(reported.known, address.Equal) &&
-			!n.isOnOtherInterface(address, sourceIPs)
+			(slices.Contains(sourceIPs, getIP(address)) || !mayBeFromOutage && !n.isOnOtherInterface(address))
 	})
 	if !isOnline {
 		lossTimes = nil
@@ -73,15 +74,17 @@ func (n *Node) updateSourceIPs() (sourceIPs []netip.Addr, isOnline bool) {
 	current, _ := n.listSourceIPs() // an error leaves an invalid address
 	if current = slices.DeleteFunc(current, func(ip netip.Addr) bool { return !ip.IsValid() || ip.IsLinkLocalUnicast() }); len(current) > 0 {
 		n.reportedAddresses.sourceIPs = current
+	} else {
+		n.reportedAddresses.offlineTime = time.Now()
 	}
 	return n.reportedAddresses.sourceIPs, len(current) > 0
 }
 
-// isOnOtherInterface reports whether address is a private one of this host that is not
-// among sourceIPs, such as that of a container bridge, which also appears while it is offline.
-func (n *Node) isOnOtherInterface(address multiaddr.Multiaddr, sourceIPs []netip.Addr) bool {
+// isOnOtherInterface reports whether address, which has no route to the network, is a private
+// one of this host, such as that of a container bridge. Those also appear while it is offline.
+func (n *Node) isOnOtherInterface(address multiaddr.Multiaddr) bool {
 	ip := getIP(address)
-	return ip.IsValid() && getRank(address) == rankPrivate && !slices.Contains(sourceIPs, ip) && n.hooks.isInterfaceAddress(ip)
+	return ip.IsValid() && getRank(address) == rankPrivate && n.hooks.isInterfaceAddress(ip)
 }
 
 // listRoutable returns the addresses that are neither loopback nor link-local.

@@ -122,6 +122,7 @@ func TestOfflineHostKeepsItsLastRoutedAddress(t *testing.T) {
 		"a deleted bridge": {nil, []string{bridgeAddress}},
 		"a public address": {nil, []string{reportedAddress}},
 		"16 bridges":       {bridges, bridges},
+		"a restart":        {bridges, bridges},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var sourceIP atomic.Pointer[string]
@@ -131,10 +132,37 @@ func TestOfflineHostKeepsItsLastRoutedAddress(t *testing.T) {
 			provider := startNode(t, c)
 			storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(append([]string{lanAddress}, test.online...)...)))
 			sourceIP.Store(new(""))
+			if name == "a restart" {
+				closeNode(t, provider)
+				provider = startNode(t, c)
+			}
 			storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(test.offline...)))
 			if addresses := provider.GetReportedAddresses(); !slices.Contains(addresses, lanAddress) {
 				t.Errorf("the addresses are %v, expected %s among them", addresses, lanAddress)
 			}
 		})
+	}
+}
+
+func TestCachedListJustAfterAnOutageReplacesNoAddress(t *testing.T) {
+	t.Parallel()
+	var isOffline atomic.Bool
+	var failureCount atomic.Int64
+	c := newConfig(t, nodetest.NewSilentConfig(t), config.RoleClient)
+	c.Hooks.GetSourceIP = func(netip.AddrPort) (netip.Addr, error) {
+		if isOffline.Load() {
+			failureCount.Add(1)
+			return netip.Addr{}, syscall.ENETUNREACH
+		}
+		return netip.ParseAddr("192.168.1.5")
+	}
+	provider := startNode(t, c)
+	storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(lanAddress)))
+	isOffline.Store(true)
+	waitUntil(t, "the outage is noticed", func() bool { return failureCount.Load() > 0 })
+	isOffline.Store(false)
+	storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(reportedAddress)))
+	if addresses := provider.GetReportedAddresses(); !slices.Equal(addresses, []string{reportedAddress, lanAddress}) {
+		t.Errorf("the addresses are %v, expected %s and %s", addresses, reportedAddress, lanAddress)
 	}
 }

@@ -47,6 +47,8 @@ type reportedAddresses struct {
 	known []multiaddr.Multiaddr
 	// sourceIPs are the local addresses that last had a route to the network.
 	sourceIPs []netip.Addr
+	// offlineTime is when there last was no such route.
+	offlineTime time.Time
 }
 
 type addressFile struct {
@@ -232,7 +234,9 @@ func (n *Node) selectAddresses(addresses []multiaddr.Multiaddr, maxCount int) (l
 		sourceIPs, _ := n.updateSourceIPs()
 		for i, address := range addresses {
 			if slices.Contains(sourceIPs, getIP(address)) {
-				hostCounts[hosts[i]] = -1 // precedes container bridges
+				hostCounts[hosts[i]] = -2 // precedes container bridges
+			} else if _, isLost := n.reportedAddresses.lossTimes[address.String()]; isLost {
+				hostCounts[hosts[i]] = -1 // a restart forgets sourceIPs
 			}
 		}
 	}

@@ -106,11 +106,9 @@ func TestFirstContactTakesTwoRoundTrips(t *testing.T) {
 	for _, options := range callOptionSets {
 		for _, size := range []int{100, maxFlightLength * requestFragmentSize} {
 			client, server := openPeer(t), openPeer(t)
-			remainingCount := max(1, size/requestFragmentSize)
 			client.conn.setFilter(func(packet []byte, send func()) {
-				if packet[0] == longRequestType {
-					send()
-				} else if remainingCount--; remainingCount >= 0 {
+				// The poll after a timeout can overtake a flight that is still being written.
+				if header, _ := parseHeader(packet); packet[0] == longRequestType || int(header.counter) < max(1, size/requestFragmentSize) {
 					send()
 				}
 			})
@@ -177,5 +175,13 @@ func TestOvertakenRetrySendsNoFragmentAgain(t *testing.T) {
 	checkCall(t, client.Transport, server.endpoint, size, 100, options)
 	if sent := client.GetStatistics().SentBytes; sent > size*3/2 {
 		t.Errorf("the client sent %d bytes for a payload of %d without a loss", sent, size)
+	}
+}
+
+func TestTimeoutBeforeTheFirstFlightKeepsItsFragments(t *testing.T) {
+	message := make([]byte, maxFlightLength*requestFragmentSize)
+	call := &outboundCall{session: &outboundSession{}, payload: message, message: message}
+	if call.recordTimeout(); call.unsentFragments != call.getAllFragments() {
+		t.Errorf("the unsent fragments are %b, expected all %d", call.unsentFragments, maxFlightLength)
 	}
 }

@@ -1,7 +1,6 @@
 package replay
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,7 +11,7 @@ import (
 func (r *replay) measure() (result *Result, err error) {
 	result, startTime := &Result{}, time.Now()
 	hasJoined := func() bool { return float64(r.countLeased()) >= minLeasedShare*float64(r.ServerCount) }
-	if result.Join, err = r.measureStage(r.JoinDuration+cmp.Or(r.JoinTimeout, joinLeaseCount*r.Parameters.MembershipLease), hasJoined); err != nil {
+	if result.Join, err = r.measureStage(r.JoinDuration+joinLeaseCount*r.Parameters.MembershipLease, hasJoined); err != nil {
 		return nil, err
 	}
 	if result.JoinSeconds = time.Since(startTime).Seconds(); !hasJoined() {

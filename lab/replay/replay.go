@@ -42,8 +42,6 @@ type Config struct {
 	LoadFactor float64
 	// JoinDuration spreads the first start of the servers.
 	JoinDuration time.Duration
-	// JoinTimeout bounds the wait for the last joins after JoinDuration. 0 selects joinLeaseCount leases.
-	JoinTimeout time.Duration
 	// KeepsServerPriority runs the servers at the caller's CPU priority instead of a lower one, which other programs would starve.
 	KeepsServerPriority bool
 	// OnProgress, if not nil, gets a line each second.

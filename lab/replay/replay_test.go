@@ -18,7 +18,7 @@ func TestMain(m *testing.M) {
 func TestShardsGrantLeasesBeforeAndAfterALeaderCrash(t *testing.T) {
 	parameters := config.NewDevelopmentParameters(time.Minute)
 	parameters.ShardThreshold = 10
-	result, err := replay.Run(t.Context(), replay.Config{Parameters: parameters, ServerCount: 50, LoadFactor: 1, JoinTimeout: 5 * time.Minute, KeepsServerPriority: true})
+	result, err := replay.Run(t.Context(), replay.Config{Parameters: parameters, ServerCount: 50, LoadFactor: 1, KeepsServerPriority: true})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -188,3 +188,14 @@ func TestLeaveDoesNotHideAStaleDisk(t *testing.T) {
 		t.Error("the restored disk is listed with its former incarnation")
 	}
 }
+
+func TestSimultaneousLookupsWithDefaultOptionsSucceed(t *testing.T) {
+	n := newNetwork(t, 8, 8)
+	stored, outcomeCounts := n.store(n.newClient, 20), map[lookup.Outcome]int{}
+	for _, content := range append(n.newContents(20), stored...) {
+		n.newClient.Peer.Find(content, lookup.Options{}, func(result lookup.Result) { outcomeCounts[result.Outcome]++ })
+	}
+	if n.Run(lookup.DefaultTimeout); outcomeCounts[lookup.Found] != 20 || outcomeCounts[lookup.NotFound] != 20 {
+		t.Errorf("the outcomes are %v, expected 20 found and 20 not found", outcomeCounts)
+	}
+}
