@@ -52,7 +52,8 @@ func (p *Provider) updateFillDeadline() {
 		p.fillDeadline = nil
 	case base != nil && base != r: // base was renewed until now, so r has inherited outdated expiries
 		if base.resendCount == 0 || p.fillDeadline == nil { // an older policy at a restart also starts a fill of base
-			p.fillDeadline = &fillDeadline{base.getEarliestExpiry(), p.lastSerial}
+			// Pages defer the ids of a first announce with an expiry too, so only their serials exclude them.
+			p.fillDeadline = &fillDeadline{base.getEarliestExpiry(), max(r.lastOptionalSerial+1, uint64(p.watermark)) - 1}
 		}
 	case r.resendCount > 0 && p.getFillDeadline() == nil:
 		p.fillDeadline = &fillDeadline{r.getEarliestExpiry(), p.lastSerial}
@@ -66,10 +67,27 @@ func (p *Provider) getFillDeadline() *fillDeadline {
 		return nil
 	}
 	isFinished := r.resendCount == 0 && !d.mayOverlap(p.getPending()) && !d.mayOverlap(p.getDeferred())
-	if isFinished || p.getNow().UnixMilli() > d.expiry+p.timing.interval+p.timing.interval/uncertaintyDivisor {
+	if isFinished || p.hasLapExpired(d.expiry) {
 		p.fillDeadline = nil
 	}
 	return p.fillDeadline
+}
+
+// hasLapExpired reports whether all records of a lap with earliestExpiry have expired.
+func (p *Provider) hasLapExpired(earliestExpiry int64) bool {
+	return p.getNow().UnixMilli() > earliestExpiry+p.timing.interval+p.timing.interval/uncertaintyDivisor
+}
+
+// getFillExpiry returns d.expiry, or the earlier expiry of records whose renewal has failed. A schedule
+// omits those while they await a retry.
+func (p *Provider) getFillExpiry(d *fillDeadline) int64 {
+	expiry := d.expiry
+	for _, set := range []pendingSet{p.getPending(), p.getDeferred()} {
+		if d.mayOverlap(set) && !p.hasLapExpired(set.expiry) {
+			expiry = min(expiry, set.expiry)
+		}
+	}
+	return expiry
 }
 
 // estimateUnfilledSize returns the bytes that the fill of d has yet to send.
@@ -93,13 +111,14 @@ func (p *Provider) getRateLimit() int {
 	if d == nil {
 		return p.MaxRate
 	}
-	remaining, margin := d.expiry-p.getNow().UnixMilli(), p.timing.getMargin(d.expiry)
+	expiry := p.getFillExpiry(d)
+	remaining, margin := expiry-p.getNow().UnixMilli(), p.timing.getMargin(expiry)
 	duration := time.Duration(max(remaining-margin, (remaining-margin/2)/overdueFillDivisor, 1)) * time.Millisecond
 	rate := int(min(p.estimateUnfilledSize(d)/duration.Seconds(), math.MaxInt32))
 	if rate > p.MaxRate && p.Router.Uptime() >= p.nextRateWarningTime {
 		p.nextRateWarningTime = p.Router.Uptime() + p.Router.Network.ReannounceInterval/retryDivisor
 		p.Logger.Warn("exceeding max_announce_rate so that stored records reach a newly required keyspace before they expire",
-			"max_announce_rate", p.MaxRate, "rate", rate, "earliest_expiry", time.UnixMilli(d.expiry).UTC())
+			"max_announce_rate", p.MaxRate, "rate", rate, "earliest_expiry", time.UnixMilli(expiry).UTC())
 	}
 	return max(rate, p.MaxRate)
 }

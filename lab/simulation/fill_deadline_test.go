@@ -1,0 +1,109 @@
+package simulation_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// measureFirstAnnounceRate returns the bytes per second, in new-only, of an announce that began in prefer-new.
+func measureFirstAnnounceRate(t *testing.T, maxRate, storedCount int, hasRestart bool) int {
+	n := newNetwork(t, 8, 8, useLowGates, useLifetime(80*time.Second, 36*time.Second))
+	provider := n.newClient
+	n.store(provider, storedCount)
+	n.restartAtRate(provider, maxRate)
+	n.waitForPhase("prefer-new")
+	n.execute(policy.CommandHold)
+	n.waitForRequired(provider, oldVersion, newVersion)
+	bulk := provider.Peer.GetProvider().NewBulk(10*time.Minute, func(announce.Progress) {})
+	bulk.Add(n.newContents(2000), func(error) {})
+	bulk.Close()
+	if n.Run(2 * n.Config.ReannounceInterval); hasRestart { // a page has deferred the ids
+		n.restartAtRate(provider, maxRate)
+	}
+	n.execute(policy.CommandResume)
+	n.waitForRequired(provider, newVersion)
+	return n.measureWriteRate(provider, time.Minute)
+}
+
+func TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly(t *testing.T) {
+	t.Parallel()
+	for name, storedCount := range map[string]int{"empty catalog": 0, "filled catalog": 20} {
+		t.Run(name, func(t *testing.T) {
+			if rate := measureFirstAnnounceRate(t, 4_000, storedCount, false); rate == 0 || rate > 6_000 {
+				t.Errorf("the provider of %d stored ids sent %d B/s, expected 1 to 6000", storedCount, rate)
+			}
+		})
+	}
+}
+
+func TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly(t *testing.T) {
+	rate := measureFirstAnnounceRate(t, 4_000, 0, true)
+	knownbug.ExpectFailure(t, 202, func(t testing.TB) {
+		if rate > 6_000 {
+			t.Errorf("the provider sent %d B/s, expected at most 6000", rate)
+		}
+	})
+}
+
+func TestFailedRenewalDoesNotPostponeTheFillDeadline(t *testing.T) {
+	t.Parallel()
+	for name, version := range map[string]keyspace.Version{"v1": oldVersion, "v2": newVersion} {
+		for suffix, hasRestart := range map[string]bool{"": false, " with a restart": true} {
+			t.Run(name+suffix, func(t *testing.T) {
+				const rate = 2_000
+				n := newNetwork(t, 8, 8, useLowGates, useLifetime(10*time.Minute, 270*time.Second))
+				provider := n.oldClient
+				if version == oldVersion {
+					n.execute(policy.CommandResume)
+					n.waitForReportedPhase(migration.NewOnly)
+				}
+				contents := n.store(provider, 1500)
+				expiry := provider.Peer.GetStatus().Provider.EarliestExpiry
+				n.restartAtRate(provider, rate)
+				n.Run(5 * time.Second)
+				n.Partition([]*simulation.Node{provider})
+				n.Run(n.Config.ReannounceInterval + 30*time.Second)
+				simulation.Await(n.Cluster, func(done func(announce.Progress)) { provider.Peer.GetProvider().Renew(time.Second, done) })
+				if version == oldVersion {
+					n.resumeOldWritesInServeBoth()
+				} else {
+					n.execute(policy.CommandResume)
+					n.waitForReportedPhase(migration.NewOnly)
+				}
+				n.Heal()
+				if n.waitForRequired(provider, version); hasRestart {
+					n.restartAtRate(provider, rate)
+				}
+				t.Logf("%v until the expiry", expiry.Sub(n.Now()))
+				n.Run(expiry.Sub(n.Now()))
+				if missingCount := n.countLapsed(version, contents); missingCount > 0 || n.Now().After(expiry) {
+					t.Errorf("v%d lacks %d ids at %v, expected 0 at %v", version, missingCount, n.Now(), expiry)
+				}
+			})
+		}
+	}
+}
+
+func TestFailedBestEffortWriteGetsAFillDeadline(t *testing.T) {
+	n := newNetwork(t, 8, 8, useLowGates, useLifetime(time.Hour, 27*time.Minute))
+	provider := n.newClient
+	n.refuseStores(newVersion)
+	contents := n.store(provider, 1500)
+	n.Run(announce.DefaultTimeout)
+	n.restartAtRate(provider, 100)
+	n.acceptWrites()
+	expiry := provider.Peer.GetStatus().Provider.EarliestExpiry
+	n.execute(policy.CommandResume)
+	n.waitForRequired(provider, newVersion)
+	n.Run(expiry.Sub(n.Now()))
+	if missingCount := n.countLapsed(newVersion, contents); missingCount > 0 {
+		t.Errorf("v2 lacks %d ids at their expiry in v1, expected 0", missingCount)
+	}
+}
