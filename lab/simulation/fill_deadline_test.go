@@ -45,7 +45,7 @@ func TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly(t *testing.T) {
 
 func TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly(t *testing.T) {
 	rate := measureFirstAnnounceRate(t, 4_000, 0, true)
-	knownbug.ExpectFailure(t, 202, func(t testing.TB) {
+	knownbug.ExpectFailure(t, 238, func(t testing.TB) {
 		if rate > 6_000 {
 			t.Errorf("the provider sent %d B/s, expected at most 6000", rate)
 		}
