@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The rate limit also uses the earliest expiry of those ids, unless they have certainly expired.
 
-**Tests.** The v2 cases of `TestFailedRenewalDoesNotPostponeTheFillDeadline` fail without the fix.
+**Tests.** The v2 cases of `TestFailedRenewalDoesNotPostponeTheFillDeadline` fail without the fix. The script passes, as do its controls.
 
 **Cost.** A failed page has the earliest expiry of its whole schedule, so a fill can then be faster than it must be.

@@ -55,7 +55,7 @@ func TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly(t *testing.T) {
 func TestFailedRenewalDoesNotPostponeTheFillDeadline(t *testing.T) {
 	t.Parallel()
 	for name, version := range map[string]keyspace.Version{"v1": oldVersion, "v2": newVersion} {
-		for suffix, hasRestart := range map[string]bool{"": false, " with a restart": true} {
+		for suffix, hasRestart := range map[string]bool{"/no restart": false, "/restart": true} {
 			t.Run(name+suffix, func(t *testing.T) {
 				const rate = 2_000
 				n := newNetwork(t, 8, 8, useLowGates, useLifetime(10*time.Minute, 270*time.Second))
