@@ -18,6 +18,4 @@ State: fixed
 
 **Two horizons.** A suspect at first counted for H after its suspicion had ended, so for 2 H after its crash, which was part of bug 149. Views do not tell a suspicion that has run out from a `declare-crashed` of servers that were still taking writes. Coordinators now mark, in an optional extension, the suspects of a past view that were in no listing quorum, and those count for H from their removal. `TestLossesThatTookNoWritesCountForOneHorizon` fails without that, and `TestDeclaredSuspectsCountUntilTheirLastWriteHasExpired` gets a wrong `NOT_FOUND` if every suspect is marked.
 
-**Later losses.** In a simulated run of `faults.json`, one suspect held keys with two disks that were wiped a minute after its crash. A disk that has confirmed a spread for a suspect, and has reported a view without it, is not among the last 3 holders of a record with it. Coordinators now list those disks, and a server forgets a crashed one that is listed for every suspect of its keys. `TestWipedDisksHoldKeysWithAnEarlierSuspectOnlyWithoutASpread` fails without that. A suspect and two disks that were lost together must still hold their keys, as in [bug 138](bug-138-wiped-suspect-ends-hold.md).
-
 **Limit.** A replaced disk also counts while its id is a suspect, since views name no disk of a suspect.

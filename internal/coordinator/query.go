@@ -54,9 +54,6 @@ func (c *Coordinator) getHistory(request *wire.GetHistory) wire.Message {
 		displaced = append(displaced, wire.PossibleHolder{Endpoint: former.Server.GetEndpoint(), Keys: former.Keys, LastEpoch: history.View.Epoch - 1})
 	}
 	history.Displaced = displaced.GetExtension()
-	if disks := membership.ListLaterDisks(request.Position); len(disks) > 0 {
-		history.LaterDisks = new(wire.LaterDisks(disks))
-	}
 	if request.NeedsInactive != nil {
 		isInactive := make([]bool, len(history.View.Suspects))
 		for i, id := range history.View.Suspects {

@@ -53,21 +53,6 @@ func (m *Member) ReleaseSuspect(returned *view.Member, keys keyspace.Set) {
 	m.updateHolds()
 }
 
-// releaseDepartedSuspects is ReleaseSuspect for those that have stopped, and whose records are here.
-func (m *Member) releaseDepartedSuspects() {
-	m.state.suspects = m.state.suspects.MapKeys(func(suspect wire.Suspect) keyspace.Set {
-		return suspect.Keys.Subtract(m.GetReleasedKeys(suspect, m.FindDeparture(suspect.ID)))
-	})
-}
-
-// GetReleasedKeys returns the keys of suspect for which d stands.
-func (m *Member) GetReleasedKeys(suspect wire.Suspect, d Departure) keyspace.Set {
-	if !suspect.MatchesDisk(d.Endpoint.ID, d.Incarnation) || !d.IsCurrentIn(m.FindRegionView(suspect.ID)) {
-		return keyspace.Set{}
-	}
-	return suspect.Keys.Intersect(d.Keys)
-}
-
 // RemoveSuspects forgets the suspects whose writes have all expired, as isExpired reports.
 func (m *Member) RemoveSuspects(isExpired func(wire.Suspect) bool) {
 	if slices.ContainsFunc(m.state.suspects, isExpired) {
@@ -110,7 +95,6 @@ func (m *Member) updateHolds() {
 		return
 	}
 	relevantKeys, views, isSuspect := m.keys.Union(m.GetCoveredKeys()), map[identity.PeerID]*view.View{}, map[identity.PeerID]bool{}
-	m.releaseDepartedSuspects()
 	var losses []quorum.Loss
 	countedKeys := map[identity.PeerID]keyspace.Set{}
 	for _, suspect := range m.state.suspects {
@@ -124,10 +108,6 @@ func (m *Member) updateHolds() {
 		}
 		if isSuspect[suspect.ID] = loss.IsSuspect; !suspect.MatchesDisk(m.config.Self.ID, m.state.incarnation) {
 			loss.DuplicateKeys, countedKeys[suspect.ID] = countedKeys[suspect.ID], countedKeys[suspect.ID].Union(loss.Keys)
-			if d := m.FindDeparture(suspect.ID); d.IsCurrentIn(v) { // the suspicion is of a later disk, so this one has crashed
-				losses = append(losses, quorum.Loss{Keys: loss.Keys.Intersect(d.Keys), DuplicateKeys: loss.DuplicateKeys})
-				loss.Keys = loss.Keys.Subtract(d.Keys)
-			}
 			losses = append(losses, loss)
 		}
 	}

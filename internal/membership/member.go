@@ -193,7 +193,6 @@ func (m *Member) setView(v *view.View) {
 // extendView records that the view is in force through epoch.
 func (m *Member) extendView(epoch view.Epoch) {
 	m.state.knownEpoch = max(m.state.knownEpoch, epoch)
-	m.extendDepartures(m.state.view, m.state.view, m.state.knownEpoch)
 	m.setCoverage(m.state.coverage.Add(m.keys, coverage.Interval{First: m.state.view.Epoch, Last: m.state.knownEpoch}))
 }
 
@@ -223,7 +222,6 @@ func (m *Member) adopt(v *view.View) bool {
 	isSuccessor := old != nil && v.PreviousEpoch <= m.state.knownEpoch
 	if isSuccessor {
 		m.extendView(v.Epoch - 1)
-		m.extendDepartures(old, v, v.Epoch)
 	}
 	m.checkRemovals(v, isSuccessor)
 	m.isSettled = m.isSettled && isSuccessor && m.isListedIn(v)

@@ -9,12 +9,11 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/quorum"
-	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// pushToSurvivors is the handoff of a server that stops as a suspect, or while too many replicas or the coordinators are down
-// for a full one. The replicas that get its records stand for it when the others return and verify their stores, and in a hold.
+// pushToSurvivors is the handoff of a server that stops while too many replicas or the coordinators are down
+// for a full one. The replicas that get its records stand for it when the others return and verify their stores.
 func (h *Holder) pushToSurvivors(stopTimeout time.Duration, done func()) {
 	v := h.Member.GetView()
 	if v == nil || !h.Member.HasLeft() || h.Member.NewSource(keyspace.Set{}, v.Epoch, true) == nil { // the disk is unchecked
@@ -22,8 +21,8 @@ func (h *Holder) pushToSurvivors(stopTimeout time.Duration, done func()) {
 		return
 	}
 	var survivors []neighbor
-	replicas, push := h.listLiveReplicas(v, keyspace.FullSet()), &survivorPush{holder: h, pushedKeys: map[survivorID]keyspace.Set{}}
-	timer := host.NewTimer(h.Router, func() { push.start(v, slices.Clone(survivors), done) })
+	replicas := h.listLiveReplicas(v, h.Member.GetKeysIn(h.Member.GetCredential()))
+	timer := host.NewTimer(h.Router, func() { compareWithSample(slices.Clone(survivors), quorum.MinHolderCount, h.pushToSurvivor, done) })
 	timer.Schedule(min(h.Router.Network.RequestTimeout/4, stopTimeout/8)) // a stop does not wait for silent replicas
 	host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
 		probe := h.newSession(wire.PurposeHandoff, replicas[index].endpoint, v, replicas[index].keys)
@@ -37,50 +36,7 @@ func (h *Holder) pushToSurvivors(stopTimeout time.Duration, done func()) {
 	}, timer.Expedite)
 }
 
-// survivorID is a survivor in one generation.
-type survivorID struct {
-	server     identity.PeerID
-	generation uint64
-}
-
-// survivorPush is one run of pushToSurvivors.
-type survivorPush struct {
-	holder *Holder
-	// pushedKeys is where each survivor has all records of this server.
-	pushedKeys map[survivorID]keyspace.Set
-	// emptyKeys is as in wire.Reconcile. The server is a suspect of other regions too once those merge with its own.
-	emptyKeys keyspace.Set
-}
-
-// start pushes all keys of the region, since a suspect counts for more keys the fewer members remain. The server's
-// own keys have separate sessions, for the reason given at separateSparseKeys.
-func (p *survivorPush) start(v *view.View, survivors []neighbor, done func()) {
-	h := p.holder
-	ownKeys := h.Member.GetKeysIn(h.Member.GetCredential())
-	otherKeys := keyspace.FullSet().Subtract(ownKeys)
-	strayKeys := otherKeys.Subtract(h.Member.GetCoveredKeys())
-	parts := []keyspace.Set{otherKeys.Subtract(strayKeys), strayKeys.Intersect(v.Prefix.Set()), strayKeys.Subtract(v.Prefix.Set())}
-	host.ForEach(len(parts), len(parts), func(index int, finish func()) {
-		h.checkEmpty(parts[index], func(isEmpty bool) {
-			if isEmpty {
-				p.emptyKeys = p.emptyKeys.Union(parts[index])
-			}
-			finish()
-		})
-	}, func() {
-		groups := []keyspace.Set{ownKeys, otherKeys.Subtract(p.emptyKeys)}
-		host.ForEach(len(groups), len(groups), func(index int, finish func()) {
-			var targets []neighbor
-			for _, survivor := range survivors {
-				targets = append(targets, survivor.replaceKeys(survivor.keys.Intersect(groups[index])))
-			}
-			compareWithSample(targets, quorum.MinHolderCount, p.pushToSurvivor, finish)
-		}, done)
-	})
-}
-
-func (p *survivorPush) pushToSurvivor(survivor neighbor, finish func(outcome)) {
-	h := p.holder
+func (h *Holder) pushToSurvivor(survivor neighbor, finish func(outcome)) {
 	push := h.newSession(wire.PurposeHandoff, survivor.endpoint, h.Member.GetView(), survivor.keys)
 	push.canPush, push.needsSource = true, true
 	push.start(func(result outcome) {
@@ -88,14 +44,9 @@ func (p *survivorPush) pushToSurvivor(survivor neighbor, finish func(outcome)) {
 			finish(result)
 			return
 		}
-		id := survivorID{survivor.endpoint.ID, result.source.Generation}
-		p.pushedKeys[id] = p.pushedKeys[id].Union(result.comparedKeys)
-		notice := h.newSession(wire.PurposeHandoff, survivor.endpoint, push.view, p.pushedKeys[id].Union(p.emptyKeys))
-		notice.isProbe, notice.departureNotice, notice.emptyKeys = true, h.Member.NewDepartureNotice(result.source.Generation), &p.emptyKeys
-		notice.start(func(noticeResult outcome) {
-			noticeResult.comparedKeys = noticeResult.comparedKeys.Intersect(result.comparedKeys)
-			finish(noticeResult)
-		})
+		notice := h.newSession(wire.PurposeHandoff, survivor.endpoint, push.view, result.comparedKeys)
+		notice.isProbe, notice.departureNotice = true, h.Member.NewDepartureNotice(result.source.Generation)
+		notice.start(finish)
 	})
 }
 
@@ -105,22 +56,9 @@ func (h *Holder) recordDeparture(caller host.Caller, request *wire.Reconcile) {
 		return
 	}
 	holder := wire.PossibleHolder{Endpoint: identity.Endpoint{ID: caller.ID, Address: caller.Address}, Keys: request.Keys, LastEpoch: request.Context.ViewEpoch - 1}
-	d := membership.Departure{PossibleHolder: holder, Incarnation: request.Departure.Incarnation, Counter: request.Departure.Counter}
-	if request.EmptyKeys != nil && isUsableResult(d.Keys, *request.EmptyKeys) {
-		d.EmptyKeys = request.EmptyKeys.Intersect(d.Keys)
+	if isReportable(append(h.listDeparted(keyspace.FullSet()), holder)) {
+		h.Member.PutDeparture(membership.Departure{PossibleHolder: holder, Incarnation: request.Departure.Incarnation, Counter: request.Departure.Counter})
 	}
-	if h.canAddDeparture(d) {
-		h.Member.PutDeparture(d)
-	}
-}
-
-// canAddDeparture reports whether all sets of the departures stay within the limit of isReportable.
-func (h *Holder) canAddDeparture(added membership.Departure) bool {
-	var sets wire.PossibleHolders
-	for _, d := range append(slices.Clone(h.Member.GetDepartures()), added) {
-		sets = append(sets, d.PossibleHolder, wire.PossibleHolder{Keys: d.EmptyKeys})
-	}
-	return isReportable(sets)
 }
 
 // isReportable reports whether the keys of departed leave room for the other sets of a reply.
@@ -147,11 +85,12 @@ func (h *Holder) checkDepartures() {
 }
 
 func (h *Holder) checkDeparture(id identity.PeerID) {
-	d, v := h.Member.FindDeparture(id), h.Member.GetView()
-	if d.Counter == 0 || d.IsCurrentIn(v) && slices.Contains(v.Suspects, id) { // the server's own views advance the latter
+	departures := h.Member.GetDepartures()
+	index := slices.IndexFunc(departures, func(d membership.Departure) bool { return d.Endpoint.ID == id && d.Counter != 0 })
+	if index < 0 {
 		return
 	}
-	request := &wire.GetHistory{Keyspace: h.version, Position: id.Position(), Epoch: h.Member.GetNextEpoch(d)}
+	request := &wire.GetHistory{Keyspace: h.version, Position: id.Position(), Epoch: h.Member.GetNextEpoch(departures[index])}
 	membership.CallCoordinator(h.Client, request, h.Router.Network.RenewInterval, func(history *wire.History, err error) {
 		if err == nil && h.Member.AdvanceDeparture(id, request.Epoch, history) {
 			h.checkDeparture(id)

@@ -31,8 +31,6 @@ type holds struct {
 	returnTimes map[identity.PeerID]time.Duration
 	pulled      pulledSuspects
 	expiry      lossExpiry
-	search      departureSearch
-	later       laterLosses
 	// removals is those of the last expiry window, and isSpreading means that Spread is running.
 	removals    []recentRemoval
 	isSpreading bool
@@ -75,7 +73,6 @@ func (h *Holder) checkHolds() {
 		return
 	}
 	h.expireLosses()
-	h.forgetLaterLosses()
 	var foreign []identity.PeerID
 	var due wire.SuspectList
 	for _, suspect := range h.listHeldSuspects(keyspace.FullSet()) {
@@ -93,7 +90,6 @@ func (h *Holder) checkHolds() {
 		}
 	}
 	h.startSuspectPulls(due)
-	h.searchDepartures()
 	if len(foreign) > 0 && !h.holds.isLocating {
 		h.holds.isLocating = true
 		h.fetchPresentView(foreign[h.Router.Random().IntN(len(foreign))].Position(), func(v *view.View, _ view.Epoch) {
@@ -157,11 +153,9 @@ func (h *Holder) pullFromSuspect(returned *view.Member, keys keyspace.Set) {
 	})
 }
 
-// releasePulledSource lets a finished copy or verification pull, begun in generation, serve as that of a returned suspect,
-// and of the stopped ones for which its source stands.
+// releasePulledSource lets a finished copy or verification pull, begun in generation, serve as that of a returned suspect.
 func (h *Holder) releasePulledSource(generation uint64, pull *session) {
 	h.logPull(generation, pull)
-	h.inheritDepartures(generation, pull.outcome)
 	pulled, id, result := h.getPulledSuspects(), pull.server.ID, pull.outcome
 	if pulled.view != pull.view || pulled.generation != generation || result.source == nil {
 		return

@@ -110,7 +110,7 @@ func (h *Holder) handOffAllKeys(d *departure) {
 		remainingCount--
 		switch v := h.Member.GetView(); {
 		case remainingCount > 0:
-		case v != nil && (v.GetReplicaCount() < h.Router.Network.GetQuorums().GetSourceQuorum() || !d.isPermanent && slices.Contains(v.Suspects, h.self)):
+		case v != nil && v.GetReplicaCount() < h.Router.Network.GetQuorums().GetSourceQuorum():
 			h.pushToSurvivors(d.timeout, func() { h.endDeparture(d, nil) })
 		default:
 			h.endDeparture(d, nil)
@@ -169,24 +169,18 @@ func (h *Holder) handOffStrays(d *departure, keys keyspace.Set, done func()) {
 func (t *transfer) pushRecords(done func(remaining keyspace.Set)) {
 	h, keys := t.holder, t.remaining
 	t.done = func(transferred keyspace.Set) {
-		remaining := keys.Subtract(transferred)
-		h.checkEmpty(remaining, func(isEmpty bool) {
-			if isEmpty {
-				remaining = keyspace.Set{}
+		local, hasRecords := h.newSelection(keys.Subtract(transferred), h.Router.GetRetentionCutoff()), false
+		var err error
+		h.Router.Offload(func() {
+			err = local.scan(record.Range{}, func(*record.Record) bool { hasRecords = true; return false })
+		}, func() {
+			if err == nil && !hasRecords {
+				local.keys = keyspace.Set{}
 			}
-			done(remaining)
+			done(local.keys)
 		})
 	}
 	t.visitNextRegion()
-}
-
-// checkEmpty passes done whether the store has no record in keys. After a read error, that is false.
-func (h *Holder) checkEmpty(keys keyspace.Set, done func(isEmpty bool)) {
-	local, hasRecords := h.newSelection(keys, h.Router.GetRetentionCutoff()), false
-	var err error
-	h.Router.Offload(func() {
-		err = local.scan(record.Range{}, func(*record.Record) bool { hasRecords = true; return false })
-	}, func() { done(err == nil && !hasRecords) })
 }
 
 // unlistedPush is the progress of pushOwnKeys.

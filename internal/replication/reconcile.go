@@ -58,7 +58,7 @@ func (h *Holder) Reconcile(caller host.Caller, request *wire.Reconcile, send fun
 			reply.Dependencies = h.selectListed(h.Member.GetDependencies()).MapKeys(func(holder wire.PossibleHolder) keyspace.Set {
 				return holder.Keys.Intersect(request.Keys)
 			}).GetExtension()
-			h.addDeparted(caller.ID, request, reply)
+			reply.Departed = h.appendPulledReplicas(h.listDeparted(request.Keys), caller.ID, request.Awaited, request.Keys).GetExtension()
 		}
 	}
 	h.recordDeparture(caller, request)

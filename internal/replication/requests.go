@@ -40,7 +40,6 @@ func (s *session) sendRound(r *round) {
 		Parts:        r.parts,
 		Purpose:      s.purpose,
 		Departure:    s.departureNotice,
-		EmptyKeys:    s.emptyKeys,
 	}
 	if s.received == nil {
 		request.ViewDelta = s.viewDelta

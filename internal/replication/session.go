@@ -10,7 +10,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
@@ -46,8 +45,6 @@ type session struct {
 	canPull, canPush bool
 	// needsSource fences the server at view and asks for its coverage.
 	needsSource bool
-	// ignoresSuspects is for a pull that adds no coverage, and so inherits no hold.
-	ignoresSuspects bool
 	// isUrgent asks the server to copy the keys now, if it has not.
 	isUrgent bool
 	// hasPriority puts the session first in the download queue, because other servers' copies wait for its end.
@@ -67,9 +64,8 @@ type session struct {
 	onSplit func(sparseKeys keyspace.Set)
 	// getNeededKeys, if not nil, restricts local before each round.
 	getNeededKeys func() keyspace.Set
-	// departureNotice and emptyKeys, if not nil, are sent with each round.
+	// departureNotice, if not nil, is sent with each round.
 	departureNotice *wire.Departure
-	emptyKeys       *keyspace.Set
 	// awaited, if not nil, is sent with the first round.
 	awaited *wire.AwaitedReplicas
 	// needsCredential sends credential at once, and not only after a refusal.
@@ -111,7 +107,7 @@ type outcome struct {
 	source                   *wire.Source
 	pushedCount, pulledCount int
 	// suspects and departed are those of the server's first reply.
-	departed []membership.Departure
+	departed wire.PossibleHolders
 	suspects wire.SuspectList
 	// comparedKeys is the keys for which the transfer is complete.
 	comparedKeys keyspace.Set
@@ -276,12 +272,12 @@ func (s *session) selectKeys(reply *wire.ReconcileReply) keyspace.Set {
 
 func (s *session) handleReply(r *round, reply *wire.ReconcileReply, sendTime time.Duration) {
 	if s.roundCount == 1 && s.needsSource && reply.Suspects != nil {
-		if s.outcome.suspects = *reply.Suspects; !s.isProbe && !s.ignoresSuspects && !s.proceed(s.inheritSuspects(*reply.Suspects)) {
+		if s.outcome.suspects = *reply.Suspects; !s.isProbe && !s.proceed(s.inheritSuspects(*reply.Suspects)) {
 			return
 		}
 	}
 	if s.roundCount == 1 && s.needsSource && s.canPull {
-		if s.outcome.departed = listReplyDepartures(reply); !s.proceed(s.inheritDependencies(reply.Dependencies.GetList())) {
+		if s.outcome.departed = reply.Departed.GetList(); !s.proceed(s.inheritDependencies(reply.Dependencies.GetList())) {
 			return
 		}
 	}

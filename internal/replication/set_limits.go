@@ -35,12 +35,6 @@ func checkReplySets(keys keyspace.Set, reply *wire.ReconcileReply) error {
 		}
 		sets = append(sets, holders.ListKeys()...)
 	}
-	if disks := reply.DepartedDisks; disks != nil && len(*disks) != len(reply.Departed.GetList()) {
-		return fmt.Errorf("the reply has %d disks of %d departed servers, expected one for each", len(*disks), len(reply.Departed.GetList()))
-	}
-	for _, d := range listReplyDepartures(reply) {
-		sets = append(sets, d.EmptyKeys)
-	}
 	if reply.Source != nil {
 		cells, intervalCount := reply.Source.Coverage, 0
 		for _, cell := range cells {

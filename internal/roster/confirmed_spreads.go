@@ -1,11 +1,6 @@
 package roster
 
-import (
-	"slices"
-
-	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/view"
-)
+import "github.com/wayfern/wayfern/internal/view"
 
 // AddSpreadReport adds to entry that each of ListFormerNeighbors has confirmed a spread for the removed server lost.
 func (m *Membership) AddSpreadReport(entry *Entry, lost *Server) {
@@ -36,27 +31,4 @@ func (m *Membership) HasReportedSpread(server, lost *Server) bool {
 	}
 	spreadEpoch := lost.getLastChange().spreadEpoch
 	return spreadEpoch >= removalEpoch && server.getStatusAt(spreadEpoch).isMember && (sharesRegion(spreadEpoch) || sharesRegion(removalEpoch-1))
-}
-
-// ListLaterDisks returns the disks that have confirmed a spread for the suspect at exactly position, and have
-// reported a view without it. None is among the last 3 holders of a record together with that suspect.
-func (m *Membership) ListLaterDisks(position keyspace.Position) (disks []view.Member) {
-	for lost := range m.byPosition.scan(keyspace.NewPrefix(position, keyspace.BitCount)) {
-		if !lost.IsSuspect() {
-			continue
-		}
-		spreadEpoch := lost.getLastChange().spreadEpoch
-		for server := range m.byPosition.scan(m.getNeighborPrefix(lost)) {
-			if !m.HasReportedSpread(server, lost) {
-				continue
-			}
-			listing := server.getStatusAt(spreadEpoch)
-			if slices.ContainsFunc(server.changes, func(change statusChange) bool {
-				return change.status == listing && change.reportedEpoch >= lost.GetRemovalEpoch()
-			}) {
-				disks = append(disks, view.NewMember(server.endpoint, listing.incarnation))
-			}
-		}
-	}
-	return disks[:min(len(disks), view.MaxMemberCount)]
 }

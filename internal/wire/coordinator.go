@@ -218,15 +218,7 @@ type History struct {
 	Counter *DiskCounter
 	// InactiveBits, an extension, is nil unless the request asks for it.
 	InactiveBits *InactiveBits
-	// LaterDisks, an extension, is those of the suspect at exactly the requested position, or nil.
-	LaterDisks *LaterDisks
 }
-
-// LaterDisks have confirmed a spread for a suspect, and have reported a view without it.
-type LaterDisks []view.Member
-
-// Code implements codec.Value.
-func (m *LaterDisks) Code(c *codec.Codec) { codec.Slice(c, (*[]view.Member)(m), view.MaxMemberCount) }
 
 // InactiveBits has a bit for each suspect of a view that was in no listing quorum of suspects after the horizon.
 type InactiveBits []byte
@@ -244,7 +236,6 @@ func (m *History) Code(c *codec.Codec) {
 	codec.Extension(c, displacedExtension, &m.Displaced)
 	codec.Extension(c, counterExtension, &m.Counter)
 	codec.Extension(c, 8, &m.InactiveBits)
-	codec.Extension(c, 10, &m.LaterDisks)
 	if len(m.Listed) != len(m.View.Members) {
 		c.Fail("history has %d flags for %d members", len(m.Listed), len(m.View.Members))
 	}

@@ -1,16 +1,10 @@
 package wire
 
-import (
-	"github.com/wayfern/wayfern/internal/codec"
-	"github.com/wayfern/wayfern/internal/keyspace"
-)
+import "github.com/wayfern/wayfern/internal/codec"
 
 // departureExtension is the number of Reconcile.Departure and of ReconcileReply.Departed, and
 // counterExtension that of History.Counter.
 const departureExtension, counterExtension = 8, 6
-
-// The numbers of Reconcile.EmptyKeys and ReconcileReply.DepartedDisks.
-const emptyKeysExtension, departedDisksExtension = 12, 12
 
 // Departure says that the caller is stopping, and has pushed all its records in the request's
 // keys to the server in Generation. It acknowledges no write under a view before the request's,
@@ -34,24 +28,3 @@ type DiskCounter uint64
 
 // Code implements codec.Value.
 func (m *DiskCounter) Code(c *codec.Codec) { codec.Uint(c, m) }
-
-// DepartedDisk is the disk of a stopped server. Counter is that of its Departure, or 0 once
-// that covers no further view.
-type DepartedDisk struct {
-	Incarnation uint64
-	Counter     DiskCounter
-	// EmptyKeys is as in Reconcile.
-	EmptyKeys keyspace.Set
-}
-
-// DepartedDiskList has an element for each of ReconcileReply.Departed.
-type DepartedDiskList []DepartedDisk
-
-// Code implements codec.Value.
-func (m *DepartedDiskList) Code(c *codec.Codec) {
-	codec.SliceFunc(c, (*[]DepartedDisk)(m), MaxPossibleHolderCount, func(disk *DepartedDisk) {
-		codec.Uint(c, &disk.Incarnation)
-		disk.Counter.Code(c)
-		disk.EmptyKeys.Code(c)
-	})
-}

@@ -95,8 +95,6 @@ type Reconcile struct {
 	Departure *Departure
 	// Awaited, an extension, may be nil.
 	Awaited *AwaitedReplicas
-	// EmptyKeys, an extension, is those of Keys in which the sender of a Departure has no record, or nil.
-	EmptyKeys *keyspace.Set
 	// Purpose is not encoded.
 	Purpose Purpose
 }
@@ -115,7 +113,6 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	codec.Extension(c, pageLimitExtension, &m.PageLimit)
 	codec.Extension(c, departureExtension, &m.Departure)
 	codec.Extension(c, awaitedExtension, &m.Awaited)
-	codec.Extension(c, emptyKeysExtension, &m.EmptyKeys)
 }
 
 // PageLimit asks a server to truncate its reply after fewer records than a full page.
@@ -183,8 +180,6 @@ type ReconcileReply struct {
 	Dependencies *PossibleHolders
 	// Departed, an extension, has the stopped servers whose records in those keys this one has, or is nil.
 	Departed *PossibleHolders
-	// DepartedDisks, an extension, is nil if Departed is, or if the server is of an earlier release.
-	DepartedDisks *DepartedDiskList
 }
 
 // Code implements codec.Value.
@@ -202,5 +197,4 @@ func (m *ReconcileReply) Code(c *codec.Codec) {
 	codec.Extension(c, dependenciesExtension, &m.Dependencies)
 	codec.Extension(c, departureExtension, &m.Departed)
 	m.Suspects.CodeIncarnations(c)
-	codec.Extension(c, departedDisksExtension, &m.DepartedDisks)
 }

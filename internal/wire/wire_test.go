@@ -164,8 +164,6 @@ func removeLastExtension(message Message) Message {
 	case *Reconcile:
 		request := *message
 		switch {
-		case message.EmptyKeys != nil:
-			request.EmptyKeys = nil
 		case message.Awaited != nil:
 			request.Awaited = nil
 		case message.Departure != nil:
@@ -184,9 +182,6 @@ func removeLastExtension(message Message) Message {
 		return &request
 	case *History:
 		reply := *message
-		if reply.LaterDisks = nil; message.LaterDisks != nil {
-			return &reply
-		}
 		if reply.InactiveBits = nil; message.InactiveBits != nil {
 			return &reply
 		}
@@ -196,9 +191,6 @@ func removeLastExtension(message Message) Message {
 		return &reply
 	case *ReconcileReply:
 		reply := *message
-		if reply.DepartedDisks = nil; message.DepartedDisks != nil {
-			return &reply
-		}
 		if message.Suspects != nil && slices.ContainsFunc(*message.Suspects, func(suspect Suspect) bool { return suspect.Incarnation != 0 }) {
 			reply.Suspects = new(slices.Clone(*message.Suspects))
 			for index := range *reply.Suspects {

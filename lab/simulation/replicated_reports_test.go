@@ -5,9 +5,6 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/host"
-	"github.com/wayfern/wayfern/internal/lookup"
-	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
@@ -52,53 +49,4 @@ func TestServersThatCrashWithTheLeaderJoinNoEarlierHold(t *testing.T) {
 		n.expectSuspectsInView(n.getServers()[0], 3)
 	}
 	n.store(n.newClient, 1)
-}
-
-// A record can be on only the suspect and the two wiped disks unless those have spread their records since its loss.
-func TestWipedDisksHoldKeysWithAnEarlierSuspectOnlyWithoutASpread(t *testing.T) {
-	for name, hasSpread := range map[string]bool{"confirmed spreads": true, "refused spreads": false} {
-		t.Run(name, func(t *testing.T) {
-			n := newShortHorizonNetwork(t, 1, 20, 3*time.Second)
-			servers, lease, expected := n.getServers(), n.Config.MembershipLease, lookup.NotFound
-			if !hasSpread {
-				expected = lookup.Unavailable
-				for _, server := range servers[3:5] {
-					server.Host.SetHandler(requestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
-						if _, isSpread := request.(*wire.Spread); !isSpread {
-							server.Peer.HandleRequest(caller, request, send)
-						}
-					}))
-				}
-			}
-			crash(servers[:3]...)
-			n.Run(3 * lease)
-			start(servers[1:3]...)
-			n.Run(6 * lease)
-			crash(servers[3:6]...)
-			n.Run(3 * lease)
-			restartWiped(servers[3:5]...)
-			start(servers[5])
-			n.Run(5 * lease)
-			n.expectSuspectsInView(servers[9], 1)
-			n.expectOutcome(n.newClient, n.newContents(1)[0], expected)
-		})
-	}
-}
-
-// The disks have spread their records for the first suspect, but not for the third holder.
-func TestSpreadForOneSuspectReleasesNoHoldOfAnother(t *testing.T) {
-	n := newNetwork(t, 16, 0, disableTimedRepair)
-	servers, lease, content := n.getServers(), n.Config.MembershipLease, n.newContents(1)[0]
-	crash(servers[13:]...)
-	n.Run(3 * lease)
-	start(servers[14:]...)
-	n.Run(6 * lease)
-	holders := servers[10:13]
-	n.Partition(holders)
-	n.plantUntil(content, holders, n.Now().Add(n.Config.RecordLifetime))
-	n.Run(3 * lease)
-	restartWiped(holders[:2]...)
-	crash(holders[2]) // or it would repair the others
-	n.Heal()
-	n.expectNeverMissing(content, 10*lease)
 }
