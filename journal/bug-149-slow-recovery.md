@@ -62,16 +62,21 @@ No run missed an unexpired record. In four runs with 100 servers, the checker no
 | Cause | Fix | Test |
 |---|---|---|
 | Crashed servers counted as one side with the suspects of later splits, which restarted their H. | [Bug 213](bug-213-election-extends-a-hold.md) | |
-| A server that stopped gracefully while it was cut off stayed a suspect for H. Both fault schedules stop 15 servers during a split. | Its notice spreads with its records, and releases it at each server that has them. | `TestSuspectsThatStopBeyondASplitHoldNoKeyAfterTheHeal`, `TestSuspectsThatStopJustAfterTheHealHoldNoKey` |
-| After regions had merged, it counted for keys that it never had. | The notice names the keys without records, and no handoff removes those. | `TestNoticeOfAStopCoversTheLeaversEmptyKeysAtEveryHolder` |
 | Two disks of one server counted as two holders. | They count once. | `TestTwoDisksOfOneServerCountAsOneHolder`, for the rule only |
 | Presumed crashes counted for 2 H. | [Bug 208](bug-208-expired-losses-hold-keys.md) | |
 | Each restarted server needed its own pull from a replica that then died. | Another server's pull counts if it began after that restart. | `TestAnotherServersPullFromALostReplicaEndsTheWait` |
 | A returning server compared with each source for its verification, and again for its gap. | One pull serves both. | `TestReturningServerComparesOnceWithEachSource` |
 
-Three tests fail under weaker rules: `TestServerReleasesAStoppedSuspectOnlyWithItsRecords`, `TestNoticeOfAStopReleasesNoSuspectThatHasRejoined` and `TestPullFromBeforeARestartEndsNoWait`. A tester, a model, found by reading that a source which was wiped during a pull still stood for a stopped server. `TestSourceThatIsWipedDuringAPullStandsForNoLeaver` fails without that fix. Another, on real processes, got `NOT_FOUND` for a `STORED` record: requests omitted their process, so a pull since an earlier restart counted for a later one. `TestPullFromBeforeARestartEndsNoWait` now has that case.
+`TestPullFromBeforeARestartEndsNoWait` fails under a weaker rule. A tester, a model, found by reading that a source which was wiped during a pull still stood for a stopped server. `TestSourceThatIsWipedDuringAPullStandsForNoLeaver` fails without that fix. Another, on real processes, got `NOT_FOUND` for a `STORED` record: requests omitted their process, so a pull since an earlier restart counted for a later one. `TestPullFromBeforeARestartEndsNoWait` now has that case.
 
-These runs had 7 cores of a loaded machine, and the added logging.
+**Two attempts were tried and undone** (`26eb938`). A model that tested these fixes on real processes got a wrong `NOT_FOUND` from each, for a record on 3 holders. Both assumed that a suspect gains no records, but repair also runs beyond a split.
+
+| Attempt | Commits | Why it was wrong | Test that fails with it |
+|---|---|---|---|
+| **Notices.** A server that stops gracefully while it is cut off stays a suspect for H, and both fault schedules stop 15 during a split. Its notice spread with its records, named its empty keys, and released it at each server that had them. | `a6aade5`, `4047a8e` | It can restart beyond the split, unseen by coordinators, and take a renewal by repair (`restarted_leaver_takes_renewal.py`). | `TestSuspectThatRestartsBeyondASplitStillCountsInAHold` |
+| **Later losses.** In a simulated run of `faults.json`, one suspect held keys with two disks that were wiped a minute after its crash. A crashed disk stopped counting if it had confirmed a spread for every suspect of its keys. | `7069b5b` | A record can reach the suspect from those disks after that spread (`wiped_beside_old_suspect.py`). | `TestWipedDisksHoldKeysWithAnEarlierSuspectThatHasTheirRecord` |
+
+**The last runs of `load.py` had the notices,** and it has not run since their removal. So the passes below do not describe the present code. These runs had 7 cores of a loaded machine, and the added logging.
 
 | Servers | Code | Result |
 |---|---|---|
@@ -83,15 +88,15 @@ These runs had 7 cores of a loaded machine, and the added logging.
 | 44 | all but the empty keys | passes, but holds last until 70 s after the heal |
 | 100 | the same | passes; no lookup fails from 15 s after the heal on |
 
-The unchanged script then ran once each on `310e2db`, which has all these fixes, and **failed** both times. Neither run had a wrong answer.
+The unchanged script then ran once each on `310e2db`, which has these fixes and the notices, and **failed** both times. Neither run had a wrong answer.
 
 - With 44 servers, all were ready, and 32 final lookups were held. Seven servers had stopped in the last 40 s of faults without reaching a coordinator. The logs do not show whose notices were missing.
 - With 100, other work shared the cores: 97 processes were unready, and 1,731 lookups `UNAVAILABLE`, nearly all for overload. 88 servers awaited one of 4 dead replicas, which had been removed 2 s before a power loss of all. That was 220 s earlier, but the newest view's epoch was only 112 s after 19 terms and 62 stalls of a leader, and the wait lasts H in epochs.
 
 **What is left.** `load.py` demands recovery within 45 s, and H is 117 s there. It can still fail, in three ways:
 
-- Servers are lost for good in its last 70 s, or stop while no server that they reach takes their keys. One that has yet to copy a key takes no push of it. The others then receive the same messages as in a long split, so [bug 2](bug-2-hold-ends-at-write-grace.md) needs the hold, which `e1c6e05` ended after 20 s. One such suspect suffices, together with two other lost disks; [bug 208](bug-208-expired-losses-hold-keys.md) says which count.
+- Servers are lost for good in its last 70 s, or stop while they are suspects. The others then receive the same messages as in a long split, so [bug 2](bug-2-hold-ends-at-write-grace.md) needs the hold, which `e1c6e05` ended after 20 s. One such suspect suffices, together with two other lost disks; [bug 208](bug-208-expired-losses-hold-keys.md) says which count. `TestSuspectsThatStopJustAfterTheHealHoldNoKey` and `TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect` are expected to fail.
 - A replica of a restarted server's saved view dies before anybody has pulled from it since that restart, and fewer than F+1 servers vouch for the view. That looks like [restored backups](bug-13-restored-disks.md) whose intact holder is cut off. An earlier pull cannot count, as `TestPullFromBeforeARestartEndsNoWait` shows. `TestRestartedServersProveAbsenceWithoutAReplicaThatNobodyHasPulled` is expected to fail.
 - On saturated cores, sessions take seconds and recovery over 45 s. Epochs then also lag, and H with them.
 
-**Cost.** A repeated copy takes one more round trip. A removed source that returns without a listing is noticed up to 4 L later. Copies and repair wait for a verification's pulls, and a server that is lost meanwhile has confirmed no spread. Slow sources may send the same few records. During a hold, each server sends 3 probes a renewal interval after a view change, and later 1. A restarted server's first request to each source is about 15 B longer.
+**Cost.** A repeated copy takes one more round trip. A removed source that returns without a listing is noticed up to 4 L later. Copies and repair wait for a verification's pulls, and a server that is lost meanwhile has confirmed no spread. Slow sources may send the same few records. A restarted server's first request to each source is about 15 B longer.

@@ -583,3 +583,7 @@ That model found `TestHoldDependsOnTheSmallestViewSinceTheLastReport` **weakened
 ## Fills that exceed `max_announce_rate`
 
 `TestOldProviderRenewsV2UntilItHasFilledV1` kept v1 unfilled for over a lifetime with a rate of 5 kB/s, which the fix of bug 202 makes impossible. Servers now refuse its v1 Stores for that time instead, so v1 lacks all 1,500 ids rather than some. Its durations and assertions are unchanged, and it still fails without the retained rotation. The two `TestRecordsOutlastAFill...` tests that were expected to fail lost only their markers.
+
+## Two undone releases of a hold
+
+The seven tests of the two [undone attempts](bug-149-slow-recovery.md) at bug 149 went with their code. Two cases remain as expected failures, with their faults and durations unchanged: `TestSuspectsThatStopJustAfterTheHealHoldNoKey`, and the confirmed spreads as `TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect`. Both pass with the attempts. No second model has judged this change.
