@@ -63,13 +63,12 @@ No run missed an unexpired record. In four runs with 100 servers, the checker no
 |---|---|---|
 | Crashed servers counted as one side with the suspects of later splits, which restarted their H. | [Bug 213](bug-213-election-extends-a-hold.md) | |
 | Two disks of one server counted as two holders. | They count once. | `TestTwoDisksOfOneServerCountAsOneHolder`, for the rule only |
-| Presumed crashes counted for 2 H. | [Bug 208](bug-208-expired-losses-hold-keys.md) | |
 | Each restarted server needed its own pull from a replica that then died. | Another server's pull counts if it began after that restart. | `TestAnotherServersPullFromALostReplicaEndsTheWait` |
 | A returning server compared with each source for its verification, and again for its gap. | One pull serves both. | `TestReturningServerComparesOnceWithEachSource` |
 
 `TestPullFromBeforeARestartEndsNoWait` fails under a weaker rule. A tester, a model, found by reading that a source which was wiped during a pull still stood for a stopped server. `TestSourceThatIsWipedDuringAPullStandsForNoLeaver` fails without that fix. Another, on real processes, got `NOT_FOUND` for a `STORED` record: requests omitted their process, so a pull since an earlier restart counted for a later one. `TestPullFromBeforeARestartEndsNoWait` now has that case.
 
-**Two attempts were tried and undone** (`26eb938`). A model that tested these fixes on real processes got a wrong `NOT_FOUND` from each, for a record on 3 holders. Both assumed that a suspect gains no records, but repair also runs beyond a split.
+**Two attempts were tried and undone** (`26eb938`). A model that tested these fixes on real processes got a wrong `NOT_FOUND` from each, for a record on 3 holders. Both assumed that a suspect gains no records, but repair also runs beyond a split. So did a third, which [bug 208](bug-208-expired-losses-hold-keys.md) describes.
 
 | Attempt | Commits | Why it was wrong | Test that fails with it |
 |---|---|---|---|

@@ -16,6 +16,6 @@ State: fixed
 
 **Cost.** A server with such a loss fetches each past view of its region, one at a time; again after a restart, or for a loss that it learns of later.
 
-**Two horizons.** A suspect at first counted for H after its suspicion had ended, so for 2 H after its crash, which was part of bug 149. Views do not tell a suspicion that has run out from a `declare-crashed` of servers that were still taking writes. Coordinators now mark, in an optional extension, the suspects of a past view that were in no listing quorum, and those count for H from their removal. `TestLossesThatTookNoWritesCountForOneHorizon` fails without that, and `TestDeclaredSuspectsCountUntilTheirLastWriteHasExpired` gets a wrong `NOT_FOUND` if every suspect is marked.
+**Two horizons.** A suspect counts for H after its suspicion has ended, so for 2 H after its crash, which is part of bug 149. `206819b` counted one that was in no listing quorum for H from its removal, and is undone. A model that tested it got a wrong `NOT_FOUND`: such a suspect takes no provider's write, but still takes records by repair from later suspects. `TestFormerSuspectHoldsKeysWithLaterSuspectsOfItsSide` fails with that commit, and `TestLossesThatTookNoWritesCountForOneHorizon` is expected to fail.
 
 **Limit.** A replaced disk also counts while its id is a suspect, since views name no disk of a suspect.

@@ -54,13 +54,6 @@ func (c *Coordinator) getHistory(request *wire.GetHistory) wire.Message {
 		displaced = append(displaced, wire.PossibleHolder{Endpoint: former.Server.GetEndpoint(), Keys: former.Keys, LastEpoch: history.View.Epoch - 1})
 	}
 	history.Displaced = displaced.GetExtension()
-	if request.NeedsInactive != nil {
-		isInactive := make([]bool, len(history.View.Suspects))
-		for i, id := range history.View.Suspects {
-			isInactive[i] = !c.roster.MayHaveWrittenAsSuspect(membership, membership.FindServer(id))
-		}
-		history.InactiveBits = new(wire.InactiveBits(wire.PackBits(isInactive)))
-	}
 	return history
 }
 

@@ -11,7 +11,7 @@ import (
 )
 
 // lossExpiry finds the saved suspects that no view after the horizon shows, as a member or as
-// a suspect that may have taken writes. Their writes have all expired. The ages come from the coordinators' history,
+// a suspect. Their writes have all expired. The ages come from the coordinators' history,
 // so neither a restart nor an inheritance resets them.
 type lossExpiry struct {
 	// scans outlast their suspects, which a copy may add again.
@@ -29,11 +29,6 @@ type historyScan struct{ lastSeenEpoch, scannedEpoch view.Epoch }
 
 func showsDisk(v *view.View, suspect wire.Suspect) bool {
 	return slices.Contains(v.Suspects, suspect.ID) || suspect.FindListing(v) != nil
-}
-
-func isInactiveSuspect(history *wire.History, id identity.PeerID) bool {
-	index := slices.Index(history.View.Suspects, id)
-	return index >= 0 && history.InactiveBits != nil && wire.GetBit(*history.InactiveBits, index)
 }
 
 // findNextScanEpoch returns the first epoch whose view must still be checked for
@@ -58,7 +53,7 @@ func (h *Holder) expireLosses() {
 	var request *wire.GetHistory
 	for _, suspect := range h.Member.GetSuspects() {
 		if epoch, isDue := h.findNextScanEpoch(suspect); isDue && (request == nil || epoch < request.Epoch) {
-			request = &wire.GetHistory{Keyspace: h.version, Position: suspect.ID.Position(), Epoch: epoch, NeedsInactive: &wire.Empty{}}
+			request = &wire.GetHistory{Keyspace: h.version, Position: suspect.ID.Position(), Epoch: epoch}
 		}
 	}
 	if request == nil {
@@ -81,7 +76,7 @@ func (h *Holder) advanceScans(history *wire.History) (hasAdvanced bool) {
 			continue
 		}
 		scan := historyScan{scannedEpoch: history.LastEpoch}
-		if showsDisk(&history.View, suspect) && !isInactiveSuspect(history, suspect.ID) {
+		if showsDisk(&history.View, suspect) {
 			scan.lastSeenEpoch = history.LastEpoch
 		}
 		h.holds.expiry.scans[diskID{suspect.ID, suspect.Incarnation}], hasAdvanced = scan, true

@@ -128,17 +128,6 @@ func (m *Membership) getNeighborPrefix(server *Server) keyspace.Prefix {
 // hadListingQuorum reports whether server and enough members of one view to pass a listing check among themselves were
 // suspects after epoch. Those take writes for as long as they are cut off, however far apart their removals were.
 func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoch, reports Reports) bool {
-	return r.hasListingQuorumAmongSuspicions(m, server, epoch, reports, false)
-}
-
-// MayHaveWrittenAsSuspect reports whether server may have been in a listing quorum of suspects
-// after the horizon, even if they were declared crashed. If not, its records expire a horizon after its removal.
-func (r *Roster) MayHaveWrittenAsSuspect(m *Membership, server *Server) bool {
-	return r.hasListingQuorumAmongSuspicions(m, server, r.GetHorizon(), Reports{}, true)
-}
-
-// hasListingQuorumAmongSuspicions skips a side whose first suspicion is cleared, unless includesCleared is set.
-func (r *Roster) hasListingQuorumAmongSuspicions(m *Membership, server *Server, epoch view.Epoch, reports Reports, includesCleared bool) bool {
 	neighbors := slices.Collect(m.byPosition.scan(m.getNeighborPrefix(server)))
 	var suspicions []suspicion
 	for _, other := range neighbors {
@@ -151,7 +140,7 @@ func (r *Roster) hasListingQuorumAmongSuspicions(m *Membership, server *Server, 
 	}
 	isChecked := map[view.Epoch]bool{}
 	for _, first := range suspicions {
-		if first.isCleared && !includesCleared || isChecked[first.removalEpoch] {
+		if first.isCleared || isChecked[first.removalEpoch] {
 			continue
 		}
 		isChecked[first.removalEpoch] = true

@@ -9,7 +9,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/knownbug"
-	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -71,6 +70,7 @@ func TestHoldDependsOnTheSmallestViewSinceTheLastReport(t *testing.T) {
 		"9 of 20 that were 17 meanwhile":  {reportedCount: 20, departureCount: 3, joinCount: 3, suspectCount: 9, isHeld: true},
 		"3 of 16 under an earlier leader": {reportedCount: 16, firstIndex: 3, suspectCount: 3, isEarlierRelease: true},
 		"the 3 oldest of 16 under an earlier leader": {reportedCount: 16, suspectCount: 3, isEarlierRelease: true, isKnownBug: true},
+		"the 9 oldest of 17 under an earlier leader": {reportedCount: 17, joinCount: 3, suspectCount: 9, isEarlierRelease: true, isHeld: true},
 		"9 of 17 under an earlier leader":            {reportedCount: 17, joinCount: 3, firstIndex: 3, suspectCount: 9, isEarlierRelease: true, isHeld: true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -147,23 +147,6 @@ func TestSpreadReportCoversOnlyItsLossAndTheMembersOfItsEpoch(t *testing.T) {
 	expectSpread(2, false)
 	l.commitChanges(Changes{Expiries: listTestIDs(0, 1)})
 	expectSpread(2, false)
-}
-
-func TestDeclaredListingQuorumMayHaveWrittenUntilTheHorizon(t *testing.T) {
-	for suspectCount, isQuorum := range map[int]bool{8: false, 9: true} {
-		l := &testLeader{t: t, roster: New(newTestParameters())}
-		l.addServers(0, 17)
-		l.commitChanges(Changes{Expiries: listTestIDs(0, suspectCount), Suspects: listTestIDs(0, suspectCount)})
-		applyEncoded(t, l.roster, &Entry{Base: l.roster.GetEpoch(), Epoch: l.roster.GetEpoch() + 1, Command: &policy.Command{Kind: policy.CommandDeclareCrashed, Sequence: 1}})
-		l.addServers(0, 1)
-		for _, isExpected := range []bool{isQuorum, false} {
-			m := l.roster.GetMembership(keyspace.BaseVersion)
-			if l.roster.MayHaveWrittenAsSuspect(m, m.byNumber[1]) != isExpected {
-				t.Errorf("MayHaveWrittenAsSuspect is %t for %d suspects in epoch %d", !isExpected, suspectCount, l.roster.GetEpoch())
-			}
-			l.advanceTwoHorizons()
-		}
-	}
 }
 
 // The listing lasts so long that a pruning leaves it as the server's first status.

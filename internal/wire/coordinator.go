@@ -187,8 +187,6 @@ type GetHistory struct {
 	Keyspace keyspace.Version
 	Position keyspace.Position
 	Epoch    view.Epoch
-	// NeedsInactive, an extension, asks for History.InactiveBits.
-	NeedsInactive *Empty
 }
 
 // Code implements codec.Value.
@@ -196,7 +194,6 @@ func (m *GetHistory) Code(c *codec.Codec) {
 	m.Keyspace.Code(c)
 	c.Fixed(m.Position[:])
 	codec.Uint(c, &m.Epoch)
-	codec.Extension(c, 2, &m.NeedsInactive)
 }
 
 // History answers GetHistory. Before a keyspace had members, its view is the
@@ -216,15 +213,7 @@ type History struct {
 	Displaced *PossibleHolders
 	// Counter, an extension, is the committed one of the member of View at exactly the requested position, or nil.
 	Counter *DiskCounter
-	// InactiveBits, an extension, is nil unless the request asks for it.
-	InactiveBits *InactiveBits
 }
-
-// InactiveBits has a bit for each suspect of a view that was in no listing quorum of suspects after the horizon.
-type InactiveBits []byte
-
-// Code implements codec.Value.
-func (m *InactiveBits) Code(c *codec.Codec) { codec.Bytes(c, (*[]byte)(m), view.MaxMemberCount/8) }
 
 // Code implements codec.Value.
 func (m *History) Code(c *codec.Codec) {
@@ -235,7 +224,6 @@ func (m *History) Code(c *codec.Codec) {
 	codec.Uint(c, &m.CurrentEpoch)
 	codec.Extension(c, displacedExtension, &m.Displaced)
 	codec.Extension(c, counterExtension, &m.Counter)
-	codec.Extension(c, 8, &m.InactiveBits)
 	if len(m.Listed) != len(m.View.Members) {
 		c.Fail("history has %d flags for %d members", len(m.Listed), len(m.View.Members))
 	}

@@ -176,15 +176,8 @@ func removeLastExtension(message Message) Message {
 			request.ShortIDs = nil
 		}
 		return &request
-	case *GetHistory:
-		request := *message
-		request.NeedsInactive = nil
-		return &request
 	case *History:
 		reply := *message
-		if reply.InactiveBits = nil; message.InactiveBits != nil {
-			return &reply
-		}
 		if reply.Counter = nil; message.Counter == nil {
 			reply.Displaced = nil
 		}

@@ -48,3 +48,20 @@ func TestWipedDisksHoldKeysWithAnEarlierSuspectThatHasTheirRecord(t *testing.T) 
 	n.expectNeverMissing(content, 6*lease)
 	n.expectFound([][]byte{content}, provider, n.oldClient)
 }
+
+// Until its suspicion ends, the first suspect can take a record by repair from the two later ones.
+func TestFormerSuspectHoldsKeysWithLaterSuspectsOfItsSide(t *testing.T) {
+	n := newShortHorizonNetwork(t, 1, 20, 3*time.Second)
+	servers, lease, content := n.getServers(), n.Config.MembershipLease, n.newContents(1)[0]
+	holders, endTime := slices.Concat(servers[:1], servers[3:5]), n.Elapsed()+n.Config.GetHorizon()
+	n.Partition(servers[:3])
+	n.Run(3 * lease)
+	n.Partition(servers[:1])
+	n.Run(n.Config.GetHorizon() / 2)
+	n.Partition(slices.Concat(holders, servers[5:6]))
+	n.Run(3 * lease)
+	n.Partition(holders)
+	n.Run(endTime + 5*lease - n.Elapsed())
+	n.expectSuspectsInView(servers[9], 2)
+	n.expectOutcome(n.newClient, content, lookup.Unavailable)
+}

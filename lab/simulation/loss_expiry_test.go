@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 )
@@ -91,7 +92,7 @@ func TestWipedSuspectsThatJoinedAfterTheHorizonCount(t *testing.T) {
 	n.expectNeverMissing(content, n.Config.RecordLifetime-3*n.Config.MembershipLease)
 }
 
-// The first 3 suspects are no listing quorum, so their records expire a horizon after their removal.
+// The first 3 suspects have crashed, so their records expire a horizon after their removal.
 func TestLossesThatTookNoWritesCountForOneHorizon(t *testing.T) {
 	for name, areWiped := range map[string]bool{"crashed": false, "wiped later": true} {
 		t.Run(name, func(t *testing.T) {
@@ -110,8 +111,12 @@ func TestLossesThatTookNoWritesCountForOneHorizon(t *testing.T) {
 				t.Errorf("the outcome before the horizon is %v (%s), expected a hold", result.Outcome, result.Reason)
 			}
 			n.Run(endTime + 5*lease - n.Elapsed())
-			n.expectAbsent(n.newContents(20), n.newClient)
 			n.expectSuspectsInView(servers[9], 1)
+			knownbug.ExpectFailure(t, 149, func(t testing.TB) {
+				for _, content := range n.newContents(20) {
+					expectOutcomeOrReport(t, n.newClient.Find(content), lookup.NotFound)
+				}
+			})
 		})
 	}
 }
