@@ -70,7 +70,7 @@ func TestHoldDependsOnTheSmallestViewSinceTheLastReport(t *testing.T) {
 		"9 of 20 that were 17 meanwhile":  {reportedCount: 20, departureCount: 3, joinCount: 3, suspectCount: 9, isHeld: true},
 		"3 of 16 under an earlier leader": {reportedCount: 16, firstIndex: 3, suspectCount: 3, isEarlierRelease: true},
 		"the 3 oldest of 16 under an earlier leader": {reportedCount: 16, suspectCount: 3, isEarlierRelease: true, isKnownBug: true},
-		"the 9 oldest of 17 under an earlier leader": {reportedCount: 17, joinCount: 3, suspectCount: 9, isEarlierRelease: true, isHeld: true},
+		"the 9 oldest of 17 under an earlier leader": {reportedCount: 17, suspectCount: 9, isEarlierRelease: true, isHeld: true},
 		"9 of 17 under an earlier leader":            {reportedCount: 17, joinCount: 3, firstIndex: 3, suspectCount: 9, isEarlierRelease: true, isHeld: true},
 	} {
 		t.Run(name, func(t *testing.T) {
