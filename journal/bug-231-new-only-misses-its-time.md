@@ -1,6 +1,6 @@
 # Bug 231: the step to new-only came too late in `faults.json`
 
-State: fixed
+State: partly fixed; the rest tried and failed
 
 **Found by** runs of that scenario, which allows 50 s between 98% adoption and its decline. It was first listed under bug 26.
 
@@ -16,7 +16,11 @@ State: fixed
 |---|---|---|
 | `db6f8af` | never, on a contended host; 177.0 s; 176.7 s | several in the first |
 | with this fix | 172.0 s; never; 172.1 s | absence in the first two, through a hold of one suspect (bug 149) |
+| `db6f8af`, again | never in three runs, one on a contended host | absence in two |
+| `b6d3919` | never; 171.1 s; 178.5 s | absence in the second |
 
-So the margin is about 7 s, and one run still missed it: its gate opened 4 s later, and its dwell took 2 s longer.
+`b6d3919` also had three early releases of holds, which are [undone](bug-149-slow-recovery.md). Simulated, it passed seeds 1 to 6. Without them, at `5eaa1be`, all six had their phases, but three proved absence in only 98.9% to 99.3% of the lookups.
+
+**What is left.** The margin is about 7 s, and 2 of 6 runs still missed it, against 4 of 6 without the fix. In the one examined, the gate opened 4 s later, and the dwell took 2 s longer. The other waits protect the privacy and the gates, and epochs lag real time by a fifth or more there. Only the scenario shows this.
 
 **Cost.** Old readers need bridges to prove absence one lease sooner.

@@ -1,6 +1,6 @@
 # Bug 238: the step to new-only lifted the rate limit of a first announce
 
-State: partly fixed; the rest not reached
+State: tried and failed
 
 **Found by** a model that tested the fix of [bug 202](bug-202-fill-slower-than-the-leases.md), which caused it, on real processes (`step_lifts_rate_without_fill.py`).
 
@@ -8,10 +8,10 @@ State: partly fixed; the rest not reached
 
 **Cause.** A page defers the ids of a long transfer with its own confirmed expiry, even if they were never stored. The fill's deadline covered every serial at the step, so they counted as stored ids that v2 lacked.
 
-**Fix.** The deadline covers only the ids from before the provider's start or its last announce that did not require v2, and those below the watermark of [bug 224](bug-224-restart-unpaces-v1-fill.md).
+A model that tested the later fixes found a worse case. That expiry stays at the first deferral, and the fix of [bug 239](bug-239-failed-renewal-postpones-a-fill.md) uses it. So an announce that has lasted a `record_lifetime` loses its limit altogether, with peaks of 3.9 to 6.3 MB/s. Its status also says `is_at_risk`.
 
-**What is left.** A provider that restarts during such an announce, before the step, still exceeds its limit. Its saved state does not distinguish these ids from failed pages of a fill, which must not lapse. Saving that would keep earlier releases from opening the catalog meanwhile.
+**Tried and undone.** `1dc1361` left out the serials after the last announce that did not require v2. In the simulator, an announce that spanned both steps then lost 31 of 48 ids that had been `FOUND`, which is worse than a burst. `TestRecordsOfAnAnnounceThatSpansBothStepsStayFindable` fails with that rule.
 
-**Tests.** `TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly` fails without the fix. The script passes, as does its control. `TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly` shows what is left, and is expected to fail.
+Ignoring the expiry of deferred ids passes the worse case's test. It was not kept, because nothing yet shows that no such id lapses.
 
-**Cost.** None known.
+**Tests.** `TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly`, `TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly` and `TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit` are expected to fail.

@@ -1,6 +1,6 @@
 # Bug 240: a failed best-effort write started no fill
 
-State: fixed
+State: partly fixed; the rest not reached
 
 **Found by** a model that tested the fix of [bug 202](bug-202-fill-slower-than-the-leases.md), as a lead (`best_effort_gap_has_no_deadline.py`); reproduced in the simulator.
 
@@ -11,5 +11,7 @@ State: fixed
 **Fix.** Every failed write in a keyspace that is not required makes the next lap a fill.
 
 **Tests.** `TestFailedBestEffortWriteGetsAFillDeadline` fails without the fix.
+
+**What is left.** A provider that crashes before such a write has ended saves no failure. A model that tested the fix showed this in the simulator, where v2 lacked 256 of 1,500 ids. `TestInterruptedBestEffortWriteGetsAFillDeadline` is expected to fail.
 
 **Cost.** The provider does not count the missing ids. If new-only begins during that lap, its rate limit is raised as if v2 lacked the rest of the lap.

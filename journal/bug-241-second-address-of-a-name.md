@@ -8,8 +8,8 @@ State: fixed
 
 **Cause.** A call without a reply always selected the name's next address.
 
-**Fix.** An address that has answered stays while the name has it, unless another one answers a probe.
+**Fix.** An address that has answered within 6 leases, directly or through a relay, stays while the name has it, unless another one answers a probe. The first version had no such limit. A model that tested it showed that a cut-off server then never follows a move.
 
-**Test.** `TestCutOffServerKeepsTheAddressOfANameThatHasAnswered`.
+**Tests.** `TestCutOffServerKeepsTheAddressOfANameThatHasAnswered` has both cases.
 
-**Cost.** A move to another address of the same name takes one more round trip. A server that starts while it is cut off has no such address, and still tries each in turn.
+**Cost.** A move to another address of the same name takes one more round trip. A cut-off server follows it only after those 6 leases.

@@ -52,5 +52,5 @@ None of it is a wrong answer. Other seeds would probably fail more tests.
 - **A rolling restart** [misses its target](../docs/performance.md#data-movement). [Its bytes](restart-bytes.md) has the attempts. `TestBytesMoved` takes minutes, so it needs its flag.
 - **Limits near a random result.** The bare majority and the failing lookup keep their original limits for seed 1, so a shift of the draws can still fail them. No test can both reject every run that these limits reject and pass with every seed.
 - In 4 of 200 seeds, `TestBrokenLinksCostNoAnswerAndNoLease` cuts a joiner off from all three coordinators. That [needs a bootstrap server](../docs/transport.md#relays), which its set-up lacks.
-- **Two scenarios** miss targets that they met earlier: [`faults.json`](test-changes.md#the-time-for-new-only-in-faultsjson) and [`slow-copies.json`](bug-3-staggered-splits.md). No fix was tried for either. On real sockets and 32 idle cores, `faults.json` passed 6 of 6 runs at `e1c6e05`, 1 of 3 at `8631067` and 0 of 3 at `d13eae5`, always without a violation. In 2 of the 5 failures, adoption fell before the step to new-only had ended; it now takes about 28 s longer. In the other 3, absent lookups stayed `UNAVAILABLE` for 48 s or more after the wiped disks, which was not traced. These runs predate the fix of bug 208. One run of `8631067` on 16 cores missed both.
+- **Two scenarios** miss targets that they met earlier: [`faults.json`](test-changes.md#the-time-for-new-only-in-faultsjson) and [`slow-copies.json`](bug-3-staggered-splits.md). [Bug 231](bug-231-new-only-misses-its-time.md) and [bug 149](bug-149-slow-recovery.md) have the attempts and the later runs. On real sockets and 32 idle cores, `faults.json` passed 6 of 6 runs at `e1c6e05`, 1 of 3 at `8631067` and 0 of 3 at `d13eae5`, always without a violation. In 2 of the 5 failures, adoption fell before the step to new-only had ended; it now takes about 28 s longer. In the other 3, absent lookups stayed `UNAVAILABLE` for 48 s or more after the wiped disks, which was not traced. These runs predate the fix of bug 208. One run of `8631067` on 16 cores missed both.
 - `flash-crowd.json`, which needs 8 idle cores, and `test/e2e` on 2 cores were not examined.

@@ -234,15 +234,15 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [228](bug-228-status-of-a-stalled-disk.md) | statuses hid a stalled disk | fixed |
 | [229](bug-229-remedy-deletes-the-catalog.md) | an error told the operator to delete the only catalog | fixed |
 | [230](bug-230-bridges-displace-the-routed-address.md) | container bridges displaced a host's only reachable address | fixed |
-| [231](bug-231-new-only-misses-its-time.md) | the step to new-only came too late in `faults.json` | fixed |
+| [231](bug-231-new-only-misses-its-time.md) | the step to new-only came too late in `faults.json` | partly fixed; the rest tried and failed |
 | [232](bug-232-unresolved-neighbors-fill-the-send-buffer.md) | packets for powered-off hosts filled the send buffer | partly fixed; the rest tried and failed |
 | [233](bug-233-leader-losses-add-suspects.md) | servers that crashed with the leader joined an earlier hold | fixed |
 | [234](bug-234-filtered-stream-keeps-former-addresses.md) | a filtered stream ended with a provider's former addresses, unmarked | fixed |
 | [235](bug-235-withdrawal-during-v1-fill.md) | a record that is withdrawn during a fill of v1 is NOT_FOUND before its expiry | tried and failed |
 | [236](bug-236-lowered-probe-interval-delays-provider.md) | a provider kept waiting for a former, longer probe interval | fixed |
 | [237](bug-237-brief-listing-ends-a-hold.md) | a brief listing ended the hold of a listing quorum | fixed |
-| [238](bug-238-step-lifts-the-rate-of-a-first-announce.md) | the step to new-only lifted the rate limit of a first announce | partly fixed; the rest not reached |
+| [238](bug-238-step-lifts-the-rate-of-a-first-announce.md) | the step to new-only lifted the rate limit of a first announce | tried and failed |
 | [239](bug-239-failed-renewal-postpones-a-fill.md) | a failed renewal postponed the deadline of a fill | fixed |
-| [240](bug-240-failed-best-effort-write-starts-no-fill.md) | a failed best-effort write started no fill | fixed |
+| [240](bug-240-failed-best-effort-write-starts-no-fill.md) | a failed best-effort write started no fill | partly fixed; the rest not reached |
 | [241](bug-241-second-address-of-a-name.md) | every timeout moved a peer to a name's unused address | fixed |
 | [242](bug-242-poll-overtakes-a-flight.md) | a test of the first contact failed under load | fixed |

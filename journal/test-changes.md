@@ -572,7 +572,7 @@ No assertion changed. The first three failed on starved cores; the others come f
 | The transport's tests, `TestOperatorCreatesAndControlsANetwork` | closed an ephemeral port and bound it again | ports that the kernel does not assign |
 | `TestFirstContactTakesTwoRoundTrips` | passed the first packets by their order | [by their counters](bug-242-poll-overtakes-a-flight.md) |
 
-A model that did not write them reviewed all but the last. It found the third weakened by a longer time to join, which is undone. It also judged the first two slightly weaker: they inject no fault, but now tolerate a slower machine. They stay, and `TestSimultaneousLookupsWithDefaultOptionsSucceed` requires the former result in virtual time. It judged `TestOldProviderRenewsV2UntilItHasFilledV1`, below, as strict, by mutations.
+Models that did not write them reviewed these. One found the third weakened by a longer time to join, which is undone. It also judged the first two slightly weaker: they inject no fault, but now tolerate a slower machine. They stay, and `TestSimultaneousLookupsWithDefaultOptionsSucceed` requires the former result in virtual time. It judged `TestOldProviderRenewsV2UntilItHasFilledV1`, below, as strict, by mutations.
 
 ## Restored servers that had left
 

@@ -52,8 +52,8 @@ func (p *Provider) updateFillDeadline() {
 		p.fillDeadline = nil
 	case base != nil && base != r: // base was renewed until now, so r has inherited outdated expiries
 		if base.resendCount == 0 || p.fillDeadline == nil { // an older policy at a restart also starts a fill of base
-			// Pages defer the ids of a first announce with an expiry too, so only their serials exclude them.
-			p.fillDeadline = &fillDeadline{base.getEarliestExpiry(), max(r.lastOptionalSerial+1, uint64(p.watermark)) - 1}
+			// A first announce counts too, since some of its ids may be in base alone.
+			p.fillDeadline = &fillDeadline{base.getEarliestExpiry(), p.lastSerial}
 		}
 	case r.resendCount > 0 && p.getFillDeadline() == nil:
 		p.fillDeadline = &fillDeadline{r.getEarliestExpiry(), p.lastSerial}

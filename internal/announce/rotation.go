@@ -42,14 +42,12 @@ type rotation struct {
 	isConversionStalled bool
 	conversionPacing    conversionPacing
 	leaseRetry          *leaseRetry
-	// lastOptionalSerial is at least the serial of every id that was stored without a confirmation in this keyspace.
-	lastOptionalSerial uint64
 }
 
 func (p *Provider) addRotation(version keyspace.Version, s schedule) *rotation {
 	r := &rotation{schedule: s, pager: pager{provider: p, version: version, serials: allSerials}, isResending: s.resendCount > 0}
 	r.timer, p.rotations[version] = host.NewTimer(p.Router, r.step), r
-	r.leaseRetry, r.lastOptionalSerial = newLeaseRetry(r), p.lastSerial
+	r.leaseRetry = newLeaseRetry(r)
 	remaining := time.UnixMilli(s.getEarliestExpiry()).Sub(p.getNow())
 	r.timer.Schedule(min(p.Router.Network.ReannounceInterval/bucketCount/bucketCount, max(remaining/4, 0)))
 	p.checkTimer.Schedule(host.Jitter(p.Router, p.Router.Network.ReannounceInterval/bucketCount))
@@ -194,9 +192,6 @@ func (p *Provider) noteSkippedKeyspaces() {
 func (p *Provider) noteUnannouncedKeyspaces() {
 	p.noteSkippedKeyspaces()
 	for _, r := range p.rotations {
-		if r != nil && !p.isRequired(r.version) {
-			r.lastOptionalSerial = p.lastSerial
-		}
 		if r != nil && !p.Router.Directory.GetPolicy().GetWriteKeyspaces(p.getVersion()).Contains(r.version) {
 			r.resendCount, r.freshUntil, r.isResending = bucketCount+1, 0, true
 			p.scheduleSave()

@@ -29,8 +29,16 @@ type Resolver struct {
 	lookup LookupFunc
 	logger *slog.Logger
 	states map[config.HostName]*resolution
-	// answered has the address at which each named peer last answered.
-	answered map[identity.PeerID]netip.AddrPort
+	// answers has each named peer's latest, direct or relayed.
+	answers map[identity.PeerID]answer
+}
+
+// answerLeaseCount is the leases for which an answer shows that its address is right. It exceeds a restart.
+const answerLeaseCount = 6
+
+type answer struct {
+	address netip.AddrPort
+	time    time.Duration
 }
 
 type resolution struct {
@@ -43,7 +51,7 @@ type resolution struct {
 
 // NewResolver returns a resolver for the names in live, none of which it has resolved.
 func NewResolver(h host.Host, live *config.Network, lookup LookupFunc, logger *slog.Logger) *Resolver {
-	return &Resolver{Host: h, OnAddress: func() {}, live: live, lookup: lookup, logger: logger, states: map[config.HostName]*resolution{}, answered: map[identity.PeerID]netip.AddrPort{}}
+	return &Resolver{Host: h, OnAddress: func() {}, live: live, lookup: lookup, logger: logger, states: map[config.HostName]*resolution{}, answers: map[identity.PeerID]answer{}}
 }
 
 // ResolveAll runs done once every name without an address has been tried.
@@ -54,6 +62,15 @@ func (r *Resolver) ResolveAll(done func()) {
 
 // Call implements host.Host.
 func (r *Resolver) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+	if relayed, isRelayed := request.(*wire.Relay); isRelayed && r.live.HostNames[relayed.Target.ID].Name != "" {
+		finish := done
+		done = func(reply wire.Message, err error) {
+			if err == nil {
+				r.answers[relayed.Target.ID] = answer{relayed.Target.Address, r.Uptime()}
+			}
+			finish(reply, err)
+		}
+	}
 	name, hasName := r.live.HostNames[to.ID]
 	switch {
 	case !hasName:
@@ -65,7 +82,7 @@ func (r *Resolver) Call(to identity.Endpoint, request wire.Message, timeout time
 	return r.Host.Call(to, request, timeout, func(reply wire.Message, err error) {
 		_, isRefusal := err.(*wire.Failure) //nolint:errorlint // a host does not wrap a reply
 		if err == nil || isRefusal {
-			r.answered[to.ID] = to.Address
+			r.answers[to.ID] = answer{to.Address, r.Uptime()}
 		}
 		if _, isRedirect := reply.(*wire.Redirect); isRefusal || isRedirect {
 			r.RefreshAddress(to, func() {})
@@ -114,7 +131,7 @@ func (r *Resolver) setAddress(failed identity.Endpoint, name config.HostName, ip
 	}
 	slices.SortFunc(ips, netip.Addr.Compare) // IPv4 first, and the same order in every answer
 	failedIndex := slices.Index(ips, failed.Address.Addr())
-	if failedIndex < 0 || r.answered[failed.ID] != failed.Address {
+	if last := r.answers[failed.ID]; failedIndex < 0 || last.address != failed.Address || r.Uptime()-last.time > answerLeaseCount*r.live.MembershipLease {
 		r.replaceAddress(failed, name, netip.AddrPortFrom(ips[(failedIndex+1)%len(ips)], name.Port))
 		return
 	}

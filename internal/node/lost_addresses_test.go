@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"net/netip"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -119,10 +120,11 @@ func TestOfflineHostKeepsItsLastRoutedAddress(t *testing.T) {
 		bridges = append(bridges, fmt.Sprintf("/ip4/172.17.%d.1/tcp/4001", index))
 	}
 	for name, test := range map[string]struct{ online, offline []string }{
-		"a deleted bridge": {nil, []string{bridgeAddress}},
-		"a public address": {nil, []string{reportedAddress}},
-		"16 bridges":       {bridges, bridges},
-		"a restart":        {bridges, bridges},
+		"a deleted bridge":             {nil, []string{bridgeAddress}},
+		"a public address":             {nil, []string{reportedAddress}},
+		"16 bridges":                   {bridges, bridges},
+		"a restart":                    {bridges, bridges},
+		"a restart with a cached list": {bridges, append([]string{lanAddress}, bridges...)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var sourceIP atomic.Pointer[string]
@@ -132,7 +134,7 @@ func TestOfflineHostKeepsItsLastRoutedAddress(t *testing.T) {
 			provider := startNode(t, c)
 			storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(append([]string{lanAddress}, test.online...)...)))
 			sourceIP.Store(new(""))
-			if name == "a restart" {
+			if strings.HasPrefix(name, "a restart") {
 				closeNode(t, provider)
 				provider = startNode(t, c)
 			}

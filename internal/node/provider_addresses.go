@@ -232,10 +232,11 @@ func (n *Node) selectAddresses(addresses []multiaddr.Multiaddr, maxCount int) (l
 	}
 	if len(addresses) > maxCount {
 		sourceIPs, _ := n.updateSourceIPs()
+		published := listRoutable(n.reportedAddresses.list)
 		for i, address := range addresses {
 			if slices.Contains(sourceIPs, getIP(address)) {
 				hostCounts[hosts[i]] = -2 // precedes container bridges
-			} else if _, isLost := n.reportedAddresses.lossTimes[address.String()]; isLost {
+			} else if slices.ContainsFunc(published, address.Equal) {
 				hostCounts[hosts[i]] = -1 // a restart forgets sourceIPs
 			}
 		}

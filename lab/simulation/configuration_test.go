@@ -418,6 +418,10 @@ func TestCutOffServerKeepsTheAddressOfANameThatHasAnswered(t *testing.T) {
 		n.configure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: identity.Endpoint{ID: node.Key.ID()}, HostName: name}})
 		n.Run(2 * time.Second)
 	}
+	for index := range n.Coordinators {
+		n.electLeader(index)
+		n.Run(n.Config.MembershipLease)
+	}
 	server := n.getServers()[0]
 	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
 		return time.Millisecond, !slices.ContainsFunc(n.Coordinators, func(node *simulation.Node) bool {
@@ -429,12 +433,11 @@ func TestCutOffServerKeepsTheAddressOfANameThatHasAnswered(t *testing.T) {
 		t.Errorf("the server that renews through relays has the status %+v", server.Peer.GetStatus().Keyspaces)
 	}
 
-	n.Link = func(_, _ identity.Endpoint) (time.Duration, bool) { return time.Millisecond, true }
 	for _, node := range n.Coordinators {
 		node.Crash()
 		node.Endpoint.Address = netip.AddrPortFrom(addresses[node.Name+".test"][1], node.Endpoint.Address.Port())
 		node.Start()
+		n.Run(15 * time.Second)
 	}
-	n.Run(15 * time.Second)
 	n.waitUntilReady()
 }

@@ -1,14 +1,18 @@
 package simulation_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/knownbug"
+	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
@@ -36,9 +40,12 @@ func TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly(t *testing.T) {
 	t.Parallel()
 	for name, storedCount := range map[string]int{"empty catalog": 0, "filled catalog": 20} {
 		t.Run(name, func(t *testing.T) {
-			if rate := measureFirstAnnounceRate(t, 4_000, storedCount, false); rate == 0 || rate > 6_000 {
-				t.Errorf("the provider of %d stored ids sent %d B/s, expected 1 to 6000", storedCount, rate)
-			}
+			rate := measureFirstAnnounceRate(t, 4_000, storedCount, false)
+			knownbug.ExpectFailure(t, 238, func(t testing.TB) {
+				if rate == 0 || rate > 6_000 {
+					t.Errorf("the provider of %d stored ids sent %d B/s, expected 1 to 6000", storedCount, rate)
+				}
+			})
 		})
 	}
 }
@@ -106,4 +113,75 @@ func TestFailedBestEffortWriteGetsAFillDeadline(t *testing.T) {
 	if missingCount := n.countLapsed(newVersion, contents); missingCount > 0 {
 		t.Errorf("v2 lacks %d ids at their expiry in v1, expected 0", missingCount)
 	}
+}
+
+func (n *network) startThrottledAnnounce(provider *simulation.Node, count, maxRate int) [][]byte {
+	n.restartAtRate(provider, maxRate)
+	n.Run(5 * time.Second)
+	contents := n.newContents(count)
+	bulk := provider.Peer.GetProvider().NewBulk(10*time.Minute, func(announce.Progress) {})
+	bulk.Add(contents, func(error) {})
+	bulk.Close()
+	return contents
+}
+
+func TestRecordsOfAnAnnounceThatSpansBothStepsStayFindable(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 8, 8, useLowGates, useLifetime(80*time.Second, 36*time.Second))
+	contents := n.startThrottledAnnounce(n.newClient, 8000, 16_000)
+	n.Run(time.Minute)
+	found := slices.DeleteFunc(slices.Clone(contents[:300]), func(content []byte) bool { return n.oldClient.Find(content).Outcome != lookup.Found })
+	n.waitForPhase("prefer-new")
+	n.execute(policy.CommandHold)
+	n.Run(3 * n.Config.ReannounceInterval) // the lap that began in serve-both ends
+	n.execute(policy.CommandResume)
+	n.waitForRequired(n.newClient, newVersion)
+	t.Logf("%d ids were FOUND; the provider sends %d B/s", len(found), n.measureWriteRate(n.newClient, n.Config.RecordLifetime))
+	if missingCount := n.countLapsed(newVersion, found); missingCount > 0 || len(found) == 0 {
+		t.Errorf("v2 lacks %d of %d ids that were FOUND in serve-both and have expired in v1, expected 0", missingCount, len(found))
+	}
+}
+
+func TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 8, 8, useLowGates, useLifetime(10*time.Minute, 270*time.Second))
+	n.startThrottledAnnounce(n.oldClient, 5000, 2_000)
+	n.Run(n.Config.RecordLifetime)
+	n.execute(policy.CommandResume)
+	n.waitForRequired(n.oldClient, newVersion)
+	peakRate := 0
+	for range 120 {
+		peakRate = max(peakRate, n.measureWriteRate(n.oldClient, time.Second))
+	}
+	knownbug.ExpectFailure(t, 238, func(t testing.TB) {
+		if peakRate > 500_000 {
+			t.Errorf("the provider sent %d B/s, expected at most 500000", peakRate)
+		}
+	})
+}
+
+func TestInterruptedBestEffortWriteGetsAFillDeadline(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t, 8, 8, useLowGates, useLifetime(time.Hour, 27*time.Minute))
+	provider := n.newClient
+	interceptRequests(n.getServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		store, isStore := request.(*wire.Store)
+		return isStore && store.Context.Keyspace == newVersion // no reply
+	})
+	contents := n.store(provider, 1500)
+	n.Run(200 * time.Millisecond) // the provider saves its state
+	provider.Crash()
+	n.acceptWrites()
+	provider.MaxAnnounceRate = 100
+	provider.Start()
+	expiry := provider.Peer.GetStatus().Provider.EarliestExpiry
+	n.execute(policy.CommandResume)
+	n.waitForRequired(provider, newVersion)
+	n.Run(expiry.Sub(n.Now()))
+	missingCount := n.countLapsed(newVersion, contents)
+	knownbug.ExpectFailure(t, 240, func(t testing.TB) {
+		if missingCount > 0 {
+			t.Errorf("v2 lacks %d ids at their expiry in v1, expected 0", missingCount)
+		}
+	})
 }
