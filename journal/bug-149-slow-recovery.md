@@ -92,6 +92,8 @@ The unchanged script then ran once each on `310e2db`, which has these fixes and 
 - With 44 servers, all were ready, and 32 final lookups were held. Seven servers had stopped in the last 40 s of faults without reaching a coordinator. The logs do not show whose notices were missing.
 - With 100, other work shared the cores: 97 processes were unready, and 1,731 lookups `UNAVAILABLE`, nearly all for overload. 88 servers awaited one of 4 dead replicas, which had been removed 2 s before a power loss of all. That was 220 s earlier, but the newest view's epoch was only 112 s after 19 terms and 62 stalls of a leader, and the wait lasts H in epochs.
 
+At `5eaa1be`, the simulated `slow-copies.json` proved absence in 97.9% of the lookups with its own seed, and in all with seeds 2 and 3. `db6f8af` passed those three.
+
 **What is left.** `load.py` demands recovery within 45 s, and H is 117 s there. It can still fail, in three ways:
 
 - Servers are lost for good in its last 70 s, or stop while they are suspects. The others then receive the same messages as in a long split, so [bug 2](bug-2-hold-ends-at-write-grace.md) needs the hold, which `e1c6e05` ended after 20 s. One such suspect suffices, together with two other lost disks; [bug 208](bug-208-expired-losses-hold-keys.md) says which count. `TestSuspectsThatStopJustAfterTheHealHoldNoKey` and `TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect` are expected to fail.

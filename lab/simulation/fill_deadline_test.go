@@ -126,7 +126,6 @@ func (n *network) startThrottledAnnounce(provider *simulation.Node, count, maxRa
 }
 
 func TestRecordsOfAnAnnounceThatSpansBothStepsStayFindable(t *testing.T) {
-	t.Parallel()
 	n := newNetwork(t, 8, 8, useLowGates, useLifetime(80*time.Second, 36*time.Second))
 	contents := n.startThrottledAnnounce(n.newClient, 8000, 16_000)
 	n.Run(time.Minute)
@@ -143,7 +142,6 @@ func TestRecordsOfAnAnnounceThatSpansBothStepsStayFindable(t *testing.T) {
 }
 
 func TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit(t *testing.T) {
-	t.Parallel()
 	n := newNetwork(t, 8, 8, useLowGates, useLifetime(10*time.Minute, 270*time.Second))
 	n.startThrottledAnnounce(n.oldClient, 5000, 2_000)
 	n.Run(n.Config.RecordLifetime)
@@ -161,7 +159,6 @@ func TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit(t *testing.T) {
 }
 
 func TestInterruptedBestEffortWriteGetsAFillDeadline(t *testing.T) {
-	t.Parallel()
 	n := newNetwork(t, 8, 8, useLowGates, useLifetime(time.Hour, 27*time.Minute))
 	provider := n.newClient
 	interceptRequests(n.getServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
