@@ -10,7 +10,7 @@ State: tried and failed
 
 A model that tested the later fixes found a worse case. That expiry stays at the first deferral, and the fix of [bug 239](bug-239-failed-renewal-postpones-a-fill.md) uses it. So an announce that has lasted a `record_lifetime` loses its limit altogether, with peaks of 3.9 to 6.3 MB/s. Its status also says `is_at_risk`.
 
-**Tried and undone.** `1dc1361` left out the serials after the last announce that did not require v2. In the simulator, an announce that spanned both steps then lost 31 of 48 ids that had been `FOUND`, which is worse than a burst. `TestRecordsOfAnAnnounceThatSpansBothStepsStayFindable` fails with that rule.
+**Tried and undone.** `1dc1361` left out the serials after the last announce that did not require v2. In the simulator, an announce that spanned both steps then lost 31 of 48 ids that had been `FOUND`, which is worse than a burst. That model showed it on real processes too. `TestRecordsOfAnAnnounceThatSpansBothStepsStayFindable` fails with that rule.
 
 Ignoring the expiry of deferred ids passes the worse case's test. It was not kept, because nothing yet shows that no such id lapses.
 

@@ -12,6 +12,6 @@ State: partly fixed; the rest not reached
 
 **Tests.** `TestFailedBestEffortWriteGetsAFillDeadline` fails without the fix.
 
-**What is left.** A provider that crashes before such a write has ended saves no failure. A model that tested the fix showed this in the simulator, where v2 lacked 256 of 1,500 ids. `TestInterruptedBestEffortWriteGetsAFillDeadline` is expected to fail.
+**What is left.** A provider that crashes before such a write has ended saves no failure. A model that tested the fix showed this on real processes that restarted with a lower `max_announce_rate`. In the simulator, v2 lacks 256 of 1,500 ids. `TestInterruptedBestEffortWriteGetsAFillDeadline` is expected to fail.
 
 **Cost.** The provider does not count the missing ids. If new-only begins during that lap, its rate limit is raised as if v2 lacked the rest of the lap.
