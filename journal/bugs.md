@@ -246,3 +246,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [240](bug-240-failed-best-effort-write-starts-no-fill.md) | a failed best-effort write started no fill | partly fixed; the rest not reached |
 | [241](bug-241-second-address-of-a-name.md) | every timeout moved a peer to a name's unused address | fixed |
 | [242](bug-242-poll-overtakes-a-flight.md) | a test of the first contact failed under load | fixed |
+| [243](bug-243-pass-with-a-missed-target.md) | `wayfern-lab run` printed PASS for a failed scenario | fixed |

@@ -5,6 +5,8 @@ import (
 	"os"
 	"path/filepath"
 	"reflect"
+	"regexp"
+	"slices"
 	"strings"
 	"testing"
 
@@ -68,6 +70,25 @@ func TestMissedTargetExitsWith1(t *testing.T) {
 	output, _ := runCommand(t, cli.ExitError, "run", writeScenario(t, `, "expected_phases": ["serve-both", "prefer-new"]`), "--simulate")
 	if !strings.Contains(string(output), "Missed: the phases were [serve-both]") {
 		t.Errorf("the report does not name the target:\n%s", output)
+	}
+}
+
+func TestPrintedVerdictsMatchTheExitCode(t *testing.T) {
+	for name, test := range map[string]struct {
+		members, expectedVerdict string
+		exitCode                 int
+	}{
+		"all targets met": {`, "expected_phases": ["serve-both"]`, "PASS", cli.ExitSuccess},
+		"missed phase":    {`, "expected_phases": ["serve-both", "prefer-new"]`, "FAIL", cli.ExitError},
+		"missed share":    {`, "targets": [{"metric": "stored", "min_share": 1, "from": "3s"}]`, "FAIL", cli.ExitError},
+	} {
+		t.Run(name, func(t *testing.T) {
+			output, _ := runCommand(t, test.exitCode, "run", writeScenario(t, test.members), "--simulate")
+			verdicts := regexp.MustCompile("PASS|FAIL").FindAllString(string(output), -1)
+			if !slices.Equal(slices.Compact(verdicts), []string{test.expectedVerdict}) {
+				t.Errorf("expected only the verdict %s:\n%s", test.expectedVerdict, output)
+			}
+		})
 	}
 }
 

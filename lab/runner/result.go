@@ -106,8 +106,10 @@ func (t TargetResult) String() string {
 
 // String renders the result for a terminal.
 func (r *Result) String() string {
+	report := r.Check
+	report.Passed = r.Passed // the checker does not know the scenario's targets
 	var text strings.Builder
-	fmt.Fprintf(&text, "Scenario %s, seed %d: %.1f s, of which %.1f s of warm-up\n\n%s\n\nPhases: %v\n", r.Scenario, r.Seed, r.TotalSeconds, r.WarmUpSeconds, strings.TrimSpace(r.Check.String()), r.Phases)
+	fmt.Fprintf(&text, "Scenario %s, seed %d: %.1f s, of which %.1f s of warm-up\n\n%s\n\nPhases: %v\n", r.Scenario, r.Seed, r.TotalSeconds, r.WarmUpSeconds, strings.TrimSpace(report.String()), r.Phases)
 	fmt.Fprintf(&text, "Cost: %d packets, %.1f MB", r.Cost.PacketCount, float64(r.Cost.ByteCount)/1e6)
 	if r.Cost.CPUTime > 0 {
 		fmt.Fprintf(&text, ", %.1f s of CPU, %.0f MB resident", r.Cost.CPUTime.Seconds(), float64(r.Cost.ResidentBytes)/1e6)
