@@ -12,6 +12,6 @@ State: partly fixed; the rest shown impossible
 
 **What no fix can change.** A streamed line must leave before the other replicas answer, so a line with newer addresses follows it. Only a list at its limit is cached, and any such list omits providers. No record shows whether its provider is alive, so dead ones can outrank live ones there. These lists are marked, and break no promise.
 
-**Tests.** Both cases of `TestListIncludesAProviderOnThreeHolders` fail without the fix. `TestListWithoutAnAbsenceQuorumIsPartial` has the mark. One test was [replaced](test-changes.md#reads-of-saturated-servers).
+**Tests.** Both cases of `TestListIncludesAProviderOnThreeHolders` fail without the fix. `TestListWithoutAnAbsenceQuorumIsPartial` has the mark. One test was [replaced](test-changes.md#reads-of-saturated-servers). Two tests show what is left, and are expected to fail: `TestListAtItsLimitIncludesTheRunningProviders`, where 200 crashed providers displace most of 12 running ones, and `TestFirstStreamedProviderHasItsConfirmedAddress`. Outside their markers, they require the partial mark and the newer address in the final list.
 
 **Cost.** Among saturated servers, a lookup of stored content sends 20 requests instead of at most 7 (simulator, 20 servers). With over 2 silent replicas, it ends half a request timeout after its last provider. The first provider comes no later.
