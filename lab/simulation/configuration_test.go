@@ -404,6 +404,11 @@ func TestNewAddressReplacesLeasesOfALongerLifetime(t *testing.T) {
 }
 
 func TestCutOffServerKeepsTheAddressOfANameThatHasAnswered(t *testing.T) {
+	t.Run("all coordinators move after the heal", func(t *testing.T) { checkMoveOfNamedCoordinators(t, false) })
+	t.Run("former leaders move in turn during the cut", func(t *testing.T) { checkMoveOfNamedCoordinators(t, true) })
+}
+
+func checkMoveOfNamedCoordinators(t *testing.T, isMoveDuringCut bool) {
 	n := newNetwork(t, 9, 0)
 	addresses := map[string][]netip.Addr{}
 	n.LookupHost = func(name string) ([]netip.Addr, error) { return slices.Clone(addresses[name]), nil }
@@ -418,9 +423,11 @@ func TestCutOffServerKeepsTheAddressOfANameThatHasAnswered(t *testing.T) {
 		n.configure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: identity.Endpoint{ID: node.Key.ID()}, HostName: name}})
 		n.Run(2 * time.Second)
 	}
-	for index := range n.Coordinators {
-		n.electLeader(index)
-		n.Run(n.Config.MembershipLease)
+	if isMoveDuringCut {
+		for index := range n.Coordinators {
+			n.electLeader(index)
+			n.Run(n.Config.MembershipLease)
+		}
 	}
 	server := n.getServers()[0]
 	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
@@ -433,11 +440,16 @@ func TestCutOffServerKeepsTheAddressOfANameThatHasAnswered(t *testing.T) {
 		t.Errorf("the server that renews through relays has the status %+v", server.Peer.GetStatus().Keyspaces)
 	}
 
-	for _, node := range n.Coordinators {
+	if !isMoveDuringCut {
+		n.Link = func(_, _ identity.Endpoint) (time.Duration, bool) { return time.Millisecond, true }
+	}
+	for index, node := range n.Coordinators {
 		node.Crash()
 		node.Endpoint.Address = netip.AddrPortFrom(addresses[node.Name+".test"][1], node.Endpoint.Address.Port())
 		node.Start()
-		n.Run(15 * time.Second)
+		if isMoveDuringCut || index == len(n.Coordinators)-1 {
+			n.Run(15 * time.Second)
+		}
 	}
 	n.waitUntilReady()
 }

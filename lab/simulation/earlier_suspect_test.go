@@ -9,9 +9,8 @@ import (
 	"github.com/wayfern/wayfern/internal/lookup"
 )
 
-// The two wiped disks have spread their records since the crash of the only suspect.
-func TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect(t *testing.T) {
-	n := newShortHorizonNetwork(t, 1, 20, 3*time.Second)
+// wipeTwoDisksAfterACrash leaves server 0 as the only suspect, and later wipes the disks of servers 3 and 4.
+func (n *network) wipeTwoDisksAfterACrash() {
 	servers, lease := n.getServers(), n.Config.MembershipLease
 	crash(servers[:3]...)
 	n.Run(3 * lease)
@@ -23,6 +22,12 @@ func TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect(t *testing.T) {
 	start(servers[5])
 	n.Run(5 * lease)
 	n.expectSuspectsInView(servers[9], 1)
+}
+
+// The two wiped disks have spread their records since the crash of the only suspect.
+func TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect(t *testing.T) {
+	n := newShortHorizonNetwork(t, 1, 20, 3*time.Second)
+	n.wipeTwoDisksAfterACrash()
 	result := n.newClient.Find(n.newContents(1)[0])
 	knownbug.ExpectFailure(t, 149, func(t testing.TB) { expectOutcomeOrReport(t, result, lookup.NotFound) })
 }

@@ -5,6 +5,9 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
@@ -49,4 +52,33 @@ func TestServersThatCrashWithTheLeaderJoinNoEarlierHold(t *testing.T) {
 		n.expectSuspectsInView(n.getServers()[0], 3)
 	}
 	n.store(n.newClient, 1)
+}
+
+// A record can be on only the suspect and the two wiped disks unless those have spread their records since its loss.
+func TestWipedDisksWithRefusedSpreadsHoldKeysWithAnEarlierSuspect(t *testing.T) {
+	n := newShortHorizonNetwork(t, 1, 20, 3*time.Second)
+	interceptRequests(n.getServers()[3:5], func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		_, isSpread := request.(*wire.Spread)
+		return isSpread // no reply
+	})
+	n.wipeTwoDisksAfterACrash()
+	n.expectOutcome(n.newClient, n.newContents(1)[0], lookup.Unavailable)
+}
+
+// The disks have spread their records for the first suspect, but not for the third holder.
+func TestSpreadForOneSuspectReleasesNoHoldOfAnother(t *testing.T) {
+	n := newNetwork(t, 16, 0, disableTimedRepair)
+	servers, lease, content := n.getServers(), n.Config.MembershipLease, n.newContents(1)[0]
+	crash(servers[13:]...)
+	n.Run(3 * lease)
+	start(servers[14:]...)
+	n.Run(6 * lease)
+	holders := servers[10:13]
+	n.Partition(holders)
+	n.plantUntil(content, holders, n.Now().Add(n.Config.RecordLifetime))
+	n.Run(3 * lease)
+	restartWiped(holders[:2]...)
+	crash(holders[2]) // or it would repair the others
+	n.Heal()
+	n.expectNeverMissing(content, 10*lease)
 }
