@@ -247,3 +247,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [241](bug-241-second-address-of-a-name.md) | every timeout moved a peer to a name's unused address | fixed |
 | [242](bug-242-poll-overtakes-a-flight.md) | a test of the first contact failed under load | fixed |
 | [243](bug-243-pass-with-a-missed-target.md) | `wayfern-lab run` printed PASS for a failed scenario | fixed |
+| [251](bug-251-confirmation-covers-later-losses.md) | a confirmation covered losses that its preview had not shown | fixed |
+| [252](bug-252-declaration-lost-with-the-leader.md) | a change of leader voided `declare-crashed` | fixed |
+| [253](bug-253-retired-coordinator-never-returns.md) | a retired coordinator could not be listed again | fixed |

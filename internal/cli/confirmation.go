@@ -6,6 +6,7 @@ import (
 	"context"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -15,19 +16,16 @@ import (
 	"github.com/wayfern/wayfern/internal/policy"
 )
 
+// LossPreview writes what a command would give up. It returns a name for each loss that needs a confirmation.
+type LossPreview func(context.Context, io.Writer, *httpapi.Client) (losses []string, err error)
+
 // NewLossCommand is NewOperatorCommand for a command that gives up records.
 // Without --yes, it has preview write which, and asks first.
-func NewLossCommand(summary string, unsigned *policy.Command, preview func(context.Context, io.Writer, *httpapi.Client) error) *cobra.Command {
+func NewLossCommand(summary string, unsigned *policy.Command, preview LossPreview) *cobra.Command {
 	var isConfirmed bool
 	command := newSigningCommand(unsigned.Kind.String(), summary, cobra.NoArgs, func(command *cobra.Command, o *operator, _ []string) error {
 		if !isConfirmed {
-			ctx, cancel := context.WithTimeout(command.Context(), 2*RequestTimeout)
-			defer cancel()
-			table := tabwriter.NewWriter(command.ErrOrStderr(), 0, 0, 2, ' ', 0)
-			if err := cmp.Or(preview(ctx, table, o.client), table.Flush()); err != nil {
-				return err
-			}
-			if err := askForConfirmation(command); err != nil {
+			if err := confirmLosses(command, o.client, preview); err != nil {
 				return err
 			}
 		}
@@ -35,6 +33,34 @@ func NewLossCommand(summary string, unsigned *policy.Command, preview func(conte
 	})
 	command.Flags().BoolVarP(&isConfirmed, "yes", "y", false, "do not show what is given up, and do not ask")
 	return command
+}
+
+// confirmLosses repeats preview after the answer, because the prompt has no timeout.
+func confirmLosses(command *cobra.Command, client *httpapi.Client, preview LossPreview) error {
+	listLosses := func(output io.Writer) ([]string, error) {
+		ctx, cancel := context.WithTimeout(command.Context(), 2*RequestTimeout)
+		defer cancel()
+		return preview(ctx, output, client)
+	}
+	table := tabwriter.NewWriter(command.ErrOrStderr(), 0, 0, 2, ' ', 0)
+	confirmedLosses, err := listLosses(table)
+	if err := cmp.Or(err, table.Flush()); err != nil {
+		return err
+	}
+	if err := askForConfirmation(command); err != nil {
+		return err
+	}
+	losses, err := listLosses(io.Discard)
+	if err != nil {
+		return err
+	}
+	slices.Sort(confirmedLosses)
+	for _, loss := range losses {
+		if _, isConfirmed := slices.BinarySearch(confirmedLosses, loss); !isConfirmed {
+			return newExitError(ExitUsage, "%s was not in the preview, so nothing has changed; repeat the command", loss)
+		}
+	}
+	return nil
 }
 
 // askForConfirmation reads no answer from a file or a pipe, which may be the script that runs the command.

@@ -110,49 +110,56 @@ func writeServers(table io.Writer, servers []httpapi.Server) {
 	}
 }
 
-// previewFunc writes what a command would give up under prefix.
-type previewFunc func(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) error
+// previewFunc is a LossPreview of the keys under prefix.
+type previewFunc func(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) ([]string, error)
 
 func newMembershipLossCommand(summary string, kind policy.CommandKind, preview previewFunc) *cobra.Command {
 	unsigned := &policy.Command{Kind: kind}
-	command := NewLossCommand(summary, unsigned, func(ctx context.Context, output io.Writer, client *httpapi.Client) error {
+	command := NewLossCommand(summary, unsigned, func(ctx context.Context, output io.Writer, client *httpapi.Client) ([]string, error) {
 		return preview(ctx, output, client, unsigned.Prefix)
 	})
 	addPrefixFlag(command, &unsigned.Prefix)
 	return command
 }
 
-func previewServers(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix, states ...string) error {
+// previewServers returns only the suspects as losses, because churn adds lost servers all the time.
+func previewServers(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix, states ...string) (losses []string, err error) {
 	list, err := client.ListServers(ctx, httpapi.ServerFilter{States: states, Prefix: prefix})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	fmt.Fprintf(output, "Prefix %s is %.3g%% of all keys, and has %d %s servers.\n", prefix, math.Ldexp(100, -prefix.Len()), len(list.Servers), strings.Join(states, " or "))
 	writeServers(output, list.Servers[:min(len(list.Servers), maxPreviewCount)])
 	if len(list.Servers) > maxPreviewCount {
 		fmt.Fprintf(output, "\"membership list\" shows the other %d.\n", len(list.Servers)-maxPreviewCount)
 	}
-	return nil
+	for _, server := range list.Servers {
+		if server.State == "suspected" {
+			losses = append(losses, "the suspected server "+server.ID.String())
+		}
+	}
+	return losses, nil
 }
 
-func previewDeclareCrashed(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) error {
-	err := previewServers(ctx, output, client, prefix, "suspected")
+func previewDeclareCrashed(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) ([]string, error) {
+	losses, err := previewServers(ctx, output, client, prefix, "suspected")
 	if err == nil {
 		fmt.Fprintln(output, "If they are only cut off, a record that they alone hold will be reported as not found.")
 	}
 	if err == nil && prefix.Len() == 0 {
 		fmt.Fprintln(output, "If over two thirds of the servers are silent, those are removed and become suspects.")
 	}
-	return err
+	return losses, err
 }
 
-func previewWaive(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) error {
-	if err := previewServers(ctx, output, client, prefix, "suspected", "lost"); err != nil {
-		return err
+func previewWaive(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) ([]string, error) {
+	losses, err := previewServers(ctx, output, client, prefix, "suspected", "lost")
+	if err != nil {
+		return nil, err
 	}
 	result, err := client.GetSurvey(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, space := range result.Keyspaces {
 		cells := slices.DeleteFunc(space.Cells, func(cell survey.Cell) bool {
@@ -162,10 +169,13 @@ func previewWaive(ctx context.Context, output io.Writer, client *httpapi.Client,
 		sampledCount := len(cells)
 		cells = slices.DeleteFunc(cells, func(cell survey.Cell) bool { return cell.Coverage != survey.Failing })
 		fmt.Fprintf(output, "In keyspace v%d, %d of its %d sampled ranges cannot prove absence.\n", space.Keyspace, len(cells), sampledCount)
+		for _, cell := range cells {
+			losses = append(losses, fmt.Sprintf("the failing range %s of keyspace v%d", cell.Prefix, space.Keyspace))
+		}
 	}
 	if prefix.Len() > 0 {
 		fmt.Fprintln(output, "Replicas of its keys can lie outside the prefix; \"membership list\" shows those.")
 	}
 	fmt.Fprintln(output, "A STORED record that no remaining server holds will be reported as not found, until its provider renews it.")
-	return nil
+	return losses, nil
 }

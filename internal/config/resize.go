@@ -62,7 +62,7 @@ func checkRemoval(coordinators []NamedEndpoint, id string) error {
 	case last < minReplaceableCount:
 		return fmt.Errorf("the removal would leave fewer than %d coordinators, which cannot replace a lost key or disk", minReplaceableCount)
 	case index != last:
-		return fmt.Errorf("only the last coordinator, %s, can be removed, because the others' disks have their indexes; remove it, empty its raft directory, and let it replace %s", coordinators[last].Endpoint.ID, id)
+		return fmt.Errorf("only the last coordinator, %s, can be removed, because the others' disks have their indexes; remove it, stop it, let it replace %s, and start it with an empty raft directory and the file of \"network show\"", coordinators[last].Endpoint.ID, id)
 	}
 	return nil
 }

@@ -40,11 +40,12 @@ func (c *Coordinator) applyRevision() {
 func (c *Coordinator) isReplaced() bool { return c.findCoordinator(c.key.ID()) != c.index }
 
 // pollRevisions lets a coordinator that has missed a replacement recognize the new
-// one, which may be the leader, and tells a replaced one so.
+// one, which may be the leader, and tells a replaced one so. That one polls on, since a later
+// revision may list it again.
 func (c *Coordinator) pollRevisions() {
 	c.host.AfterFunc(c.network.RenewInterval, c.pollRevisions)
 	c.forgetWitnesses()
-	if c.saveRevisions(); c.isReplaced() || c.isReady() {
+	if c.saveRevisions(); c.isReady() {
 		return
 	}
 	for index, other := range c.network.Coordinators {

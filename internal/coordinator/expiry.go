@@ -50,6 +50,8 @@ func (l *leader) scanLeases(entry *roster.Entry) []roster.Changes {
 		l.overdueCounts[target.Keyspace] = membership.GetMemberCount() - renewingCount
 		if target.Keyspace == keyspace.BaseVersion && renewingCount < getMinRenewingCount(membership) {
 			l.handleMassSilence(silent)
+		} else if target.Keyspace == keyspace.BaseVersion && now >= l.holdEnd { // a new leader knows of no overdue member yet
+			l.renewingEpoch = entry.Epoch
 		}
 		if now >= l.holdEnd {
 			l.expireMembers(membership, silent, target)

@@ -31,8 +31,8 @@ type leader struct {
 	holdEnd time.Duration
 	// nextShardHoldTime is when the loss of a shard may postpone holdEnd again.
 	nextShardHoldTime time.Duration
-	// declarationEnd is the time before which members expire even if most are silent.
-	declarationEnd time.Duration
+	// renewingEpoch is the last epoch in which a third of the servers were known to renew.
+	renewingEpoch view.Epoch
 	// spreadRounds has the latest round of each server whose renewal was late.
 	spreadRounds map[*roster.Server]*spreadRound
 	// removedViewEpochs is roster.Reports.ViewEpochs.

@@ -35,7 +35,6 @@ func (m *machine) Apply(data []byte) error {
 	m.churn.addEntry(&m.network.Parameters, m.roster, entry)
 	(*Coordinator)(m).resumeEpochWaiters()
 	if m.leader != nil {
-		m.leader.recordDeclaration(entry)
 		m.leader.finishEpoch()
 	}
 	return nil

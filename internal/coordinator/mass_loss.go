@@ -2,8 +2,6 @@ package coordinator
 
 import (
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/policy"
-	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -17,7 +15,7 @@ const (
 // handleMassSilence runs in each epoch in which over two thirds of the servers are overdue.
 // This leader may be the one that is cut off, so only an operator can let them expire.
 func (l *leader) handleMassSilence(silent []silentMember) {
-	if l.host.Uptime() >= l.declarationEnd {
+	if !l.isSilenceDeclared() {
 		l.holdExpiries()
 	}
 	// They may be calling the addresses of an earlier revision.
@@ -32,12 +30,9 @@ func (l *leader) handleMassSilence(silent []silentMember) {
 	}
 }
 
-// recordDeclaration follows an applied entry. The members that it lets expire become
-// suspects as after any large loss, so it gives up none of their records.
-func (l *leader) recordDeclaration(entry *roster.Entry) {
-	base := l.roster.GetMembership(keyspace.BaseVersion)
-	isMassSilence := base.GetMemberCount()-l.overdueCounts[keyspace.BaseVersion] < getMinRenewingCount(base)
-	if command := entry.Command; isMassSilence && command != nil && command.Kind == policy.CommandDeclareCrashed && command.Prefix.Len() == 0 {
-		l.declarationEnd = l.host.Uptime() + declarationLeaseCount*l.network.GetLeaseBound()
-	}
+// isSilenceDeclared reports whether a recent declaration covers the present mass silence. The members
+// that it lets expire become suspects as after any large loss, so it gives up none of their records.
+func (l *leader) isSilenceDeclared() bool {
+	epoch := l.roster.GetDeclarationEpoch()
+	return epoch > l.renewingEpoch && l.roster.GetEpoch().Since(epoch) < declarationLeaseCount*l.network.GetLeaseBound()
 }

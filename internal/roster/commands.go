@@ -7,11 +7,14 @@ import (
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/view"
 )
 
 const (
 	// recentCommandsExtension is the codec.Extension of snapshots that has the recentCommands.
 	recentCommandsExtension = 54
+	// declarationExtension is the one that has the declarationEpoch. It is even, so earlier releases skip it.
+	declarationExtension = 56
 	// maxRecentCommandCount covers the retries of one call, since an epoch takes at most one command.
 	maxRecentCommandCount = 64
 )
@@ -33,6 +36,24 @@ func (r *Roster) codeRecentCommands(c *codec.Codec) {
 	}
 }
 
+// declarationEpoch is the epoch of the last policy.CommandDeclareCrashed for all keys, or 0.
+type declarationEpoch view.Epoch
+
+func (epoch *declarationEpoch) Code(c *codec.Codec) { codec.Uint(c, epoch) }
+
+func (r *Roster) codeDeclaration(c *codec.Codec) {
+	var present *declarationEpoch
+	if r.declarationEpoch > 0 {
+		present = &r.declarationEpoch
+	}
+	if codec.Extension(c, declarationExtension, &present); present != nil {
+		r.declarationEpoch = *present
+	}
+}
+
+// GetDeclarationEpoch returns the epoch of the last policy.CommandDeclareCrashed for all keys, or 0.
+func (r *Roster) GetDeclarationEpoch() view.Epoch { return view.Epoch(r.declarationEpoch) }
+
 // HasCommand reports whether command, which must be verified, is among the last committed ones.
 func (r *Roster) HasCommand(command *policy.Command) bool {
 	return slices.Contains(r.recentCommands, command.Signature)
@@ -53,6 +74,9 @@ func (r *Roster) applyCommand(command *policy.Command) {
 	case policy.CommandDeclareCrashed:
 		for _, membership := range r.memberships {
 			membership.declareCrashed(command.Prefix, r.epoch)
+		}
+		if command.Prefix.Len() == 0 {
+			r.declarationEpoch = declarationEpoch(r.epoch)
 		}
 	case policy.CommandWaive:
 		r.waivers = append(r.waivers, policy.Waiver{Prefix: command.Prefix, Epoch: r.epoch})

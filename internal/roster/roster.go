@@ -32,10 +32,11 @@ type Roster struct {
 	policyEpoch    view.Epoch
 	governorState  []byte
 
-	commandSequence uint64
-	recentCommands  recentCommands
-	configuration   configuration
-	leasePeriods    leasePeriods
+	commandSequence  uint64
+	recentCommands   recentCommands
+	declarationEpoch declarationEpoch
+	configuration    configuration
+	leasePeriods     leasePeriods
 }
 
 // New returns the state of epoch 0. parameters apply until the first revision.

@@ -254,3 +254,69 @@ func TestSwapOfOneDiskIsNoSignOfAQuorum(t *testing.T) {
 	n.Coordinators = n.Coordinators[1:]
 	n.waitForCoordinators()
 }
+
+func TestDeclareCrashedOutlastsAChangeOfLeader(t *testing.T) {
+	for name, declareCrashed := range map[string]func(*network){
+		"new leader before": func(n *network) { n.restartLeader(); n.waitForCoordinators(); n.execute(policy.CommandDeclareCrashed) },
+		"new leader after":  func(n *network) { n.execute(policy.CommandDeclareCrashed); n.restartLeader() },
+		"outage after": func(n *network) {
+			n.execute(policy.CommandDeclareCrashed)
+			crash(n.Coordinators...)
+			n.Run(2 * time.Minute)
+			start(n.Coordinators...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 40, 0, useProductionLeases)
+			crash(n.getServers()[10:]...)
+			n.Run(time.Minute)
+			declareCrashed(n)
+			if !n.WaitUntil(time.Minute, func() bool { return n.getServers()[0].Peer.GetStatus().Keyspaces[0].MemberCount == 10 }) {
+				t.Error("the 30 crashed servers are still listed")
+			}
+		})
+	}
+}
+
+func TestDeclareCrashedDoesNotCoverALaterMassSilence(t *testing.T) {
+	n := newNetwork(t, 40, 0, useProductionLeases)
+	n.Run(time.Minute)
+	n.execute(policy.CommandDeclareCrashed)
+	crash(n.getServers()[10:]...)
+	n.Run(time.Minute)
+	if memberCount := n.getServers()[0].Peer.GetStatus().Keyspaces[0].MemberCount; memberCount != 40 {
+		t.Errorf("%d servers are listed, expected all 40", memberCount)
+	}
+}
+
+func TestRetiredCoordinatorCanBeListedAgain(t *testing.T) {
+	for name, relist := range map[string]func(*network){
+		"removed": func(n *network) {
+			removed := n.removeLastCoordinator()
+			n.configure(newAddition(removed))
+			n.Coordinators = append(n.Coordinators, removed)
+		},
+		"replaced": func(n *network) {
+			replaced := n.replaceCoordinator(3)
+			n.Run(10 * time.Second)
+			n.configure(config.Change{Replaced: n.Coordinators[3].Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: replaced.Endpoint}})
+			n.Coordinators[3] = replaced
+		},
+	} {
+		for _, leaderIndex := range []int{0, 3} {
+			t.Run(fmt.Sprintf("%s, leader %d", name, leaderIndex), func(t *testing.T) {
+				n := newCoordinatedNetwork(t, 4)
+				contents := n.store(n.oldClient, 10)
+				n.electLeader(leaderIndex)
+				relist(n)
+				n.SetObservedCoordinators(n.getLiveNetwork())
+				n.waitForCoordinators()
+				n.Coordinators[0].Crash() // the quorum now needs coordinator 3
+				n.Run(20 * time.Second)
+				n.waitUntilReady()
+				n.expectFound(contents, n.oldClient, n.oldClient)
+				n.expectAbsent(n.newContents(5), n.oldClient)
+			})
+		}
+	}
+}

@@ -61,12 +61,12 @@ func newResumeOldWritesCommand() *cobra.Command {
 
 func newWaiveProviderCommand() *cobra.Command {
 	unsigned := &policy.Command{Kind: policy.CommandWaiveProvider}
-	command := cli.NewLossCommand("Let version 2 become complete without a provider's records", unsigned, func(ctx context.Context, output io.Writer, client *httpapi.Client) error {
+	command := cli.NewLossCommand("Let version 2 become complete without a provider's records", unsigned, func(ctx context.Context, output io.Writer, client *httpapi.Client) ([]string, error) {
 		status, _, err := fetchStatus(ctx, client)
 		if err == nil {
 			_, err = fmt.Fprint(output, status.FormatWaiver(unsigned.Provider))
 		}
-		return err
+		return nil, err // the command itself names the provider
 	})
 	command.Long = `Let version 2 become complete without the records of a provider that the status names
 as blocking. Readers will then get "not found" for those of its records that only v1 has.`
