@@ -96,7 +96,7 @@ func (d *database) openFiles(config databaseConfig, durableNumber uint64) error 
 	}
 	options := newOptions(config.fileSystem, d.failure, d.watermark, config.tune)
 	d.split = options.Comparer.Split
-	if d.pebble, err = pebble.Open(config.directory, options); err != nil {
+	if d.pebble, err = openPebble(config.directory, options); err != nil {
 		return err
 	}
 	var numbers []uint64

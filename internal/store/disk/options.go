@@ -3,6 +3,7 @@ package disk
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -82,10 +83,25 @@ func newOptions(fileSystem vfs.FS, failure *failure, mark *watermark, tune tunin
 	}
 	options.Levels[0].FilterPolicy = bloom.FilterPolicy(bloomBitsPerKey) // the other levels inherit it
 	// The default scheduler wakes every 100 ms to notice a higher concurrency
-	// limit. Here the limit is constant, so this variant loses nothing.
-	options.Experimental.CompactionScheduler = compactionScheduler{pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), failure}
+	// limit. Here only openPebble raises it, so this variant loses nothing.
+	options.Experimental.CompactionScheduler = &compactionScheduler{CompactionScheduler: pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest(), failure: failure}
 	tune(options)
 	return options
+}
+
+// openPebble takes the result of newOptions, and enables compactions only after a success. A
+// failed pebble.Open releases its lock and its caches without waiting for those that it has started.
+func openPebble(directory string, options *pebble.Options) (*pebble.DB, error) {
+	database, err := pebble.Open(directory, options)
+	if err != nil {
+		return nil, err
+	}
+	scheduler := options.Experimental.CompactionScheduler.(*compactionScheduler)
+	scheduler.isEnabled.Store(true)
+	if isGranted, grant := scheduler.TrySchedule(); isGranted {
+		grant.Done() // starts the waiting compactions, which Pebble does not request again
+	}
+	return database, nil
 }
 
 // deletingCleaner has the methods of DeleteCleaner, and the unexported marker by
@@ -113,19 +129,21 @@ func (l logger) Fatalf(format string, arguments ...any) {
 type compactionScheduler struct {
 	pebble.CompactionScheduler
 	failure *failure
+	// isEnabled is set by openPebble.
+	isEnabled atomic.Bool
 }
 
-func (s compactionScheduler) Register(goroutineCount int, db pebble.DBForCompaction) {
-	s.CompactionScheduler.Register(goroutineCount, compactionLimit{db, s.failure})
+func (s *compactionScheduler) Register(goroutineCount int, db pebble.DBForCompaction) {
+	s.CompactionScheduler.Register(goroutineCount, compactionLimit{db, s})
 }
 
 type compactionLimit struct {
 	pebble.DBForCompaction
-	failure *failure
+	scheduler *compactionScheduler
 }
 
 func (l compactionLimit) GetAllowedWithoutPermission() int {
-	if l.failure.get() != nil {
+	if !l.scheduler.isEnabled.Load() || l.scheduler.failure.get() != nil {
 		return 0
 	}
 	return l.DBForCompaction.GetAllowedWithoutPermission()
