@@ -47,6 +47,8 @@ type resolution struct {
 	nextTime time.Duration
 	// err is that of the last lookup.
 	err error
+	// ips is the result of the last successful lookup, so that all addresses are still tried during a DNS outage.
+	ips []netip.Addr
 }
 
 // NewResolver returns a resolver for the names in live, none of which it has resolved.
@@ -117,7 +119,10 @@ func (r *Resolver) lookUpName(endpoint identity.Endpoint, hasFailed bool, done f
 		if err != nil && state.err == nil {
 			r.logger.Warn("cannot resolve a host name of the network", "name", name.Name, "error", err)
 		}
-		*state = resolution{nextTime: r.Uptime() + r.live.RenewInterval, err: err}
+		if len(ips) == 0 {
+			ips = state.ips
+		}
+		*state = resolution{nextTime: r.Uptime() + r.live.RenewInterval, err: err, ips: slices.Clone(ips)}
 		isKept := !hasFailed && slices.ContainsFunc(ips, func(ip netip.Addr) bool { return ip.Unmap() == endpoint.Address.Addr() })
 		if len(ips) > 0 && !isKept && r.live.HostNames[endpoint.ID] == name {
 			r.setAddress(endpoint, name, ips)
