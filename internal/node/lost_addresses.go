@@ -18,13 +18,21 @@ const interfaceCacheBound = 2 * time.Minute
 
 // ReportProviderAddresses is SetProviderAddresses for software that reports only when it announces,
 // and so sends no report when its link returns. Lost addresses stay for a record lifetime,
-// and for as long as no routable address would remain.
+// and for as long as no routable address would remain. Link-local ones stay after a report of only loopback addresses.
 func (n *Node) ReportProviderAddresses(ctx context.Context, addresses []multiaddr.Multiaddr) error {
 	retention, err := evaluate(ctx, &n.process, func() (time.Duration, error) { return n.live.RecordLifetime, nil })
 	if err != nil {
 		return err
 	}
 	return n.updateProviderAddresses(ctx, addresses, func(list addressList) addressList {
+		if getRank(multiaddr.Cast(list[0])) == rankLoopback { // list is sorted by rank
+			for _, encoded := range n.reportedAddresses.list {
+				if address := multiaddr.Cast(encoded); getIP(address).IsLinkLocalUnicast() {
+					addresses = append(slices.Clip(addresses), address)
+				}
+			}
+			list = n.selectAddresses(addresses, record.MaxAddressCount)
+		}
 		if len(listRoutable(list)) == 0 {
 			retention = math.MaxInt64
 		}

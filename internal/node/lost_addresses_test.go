@@ -47,6 +47,24 @@ func TestOnlyAnAddressWithARouteReplacesALostOne(t *testing.T) {
 	}
 }
 
+func TestLoopbackOnlyReportKeepsALinkLocalAddress(t *testing.T) {
+	t.Parallel()
+	const loopback, linkLocal, nextLinkLocal = "/ip4/127.0.0.1/tcp/4001", "/ip4/169.254.7.7/tcp/4001", "/ip4/169.254.8.8/tcp/4001"
+	network := nodetest.StartForTest(t)
+	provider := startNode(t, newConfig(t, network.Config, config.RoleClient))
+	for _, step := range []struct{ reported, expected []string }{
+		{[]string{linkLocal, loopback}, []string{linkLocal, loopback}},
+		{[]string{loopback}, []string{linkLocal, loopback}},
+		{[]string{nextLinkLocal, loopback}, []string{nextLinkLocal, loopback}},
+		{[]string{lanAddress, loopback}, []string{lanAddress, loopback}},
+	} {
+		storetest.RequireNoError(t, provider.ReportProviderAddresses(t.Context(), parseAddresses(step.reported...)))
+		if published := getPublishedAddresses(t, network, provider); !slices.Equal(published, step.expected) {
+			t.Errorf("the addresses are %v after a report of %v, expected %v", published, step.reported, step.expected)
+		}
+	}
+}
+
 func TestFollowedAddressOutlastsALinkOutage(t *testing.T) {
 	t.Parallel()
 	network := nodetest.StartForTest(t)
