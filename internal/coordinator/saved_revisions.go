@@ -46,11 +46,15 @@ func (c *Coordinator) loadRevisions(state store.State) (revisions config.Revisio
 	return saved.revisions, true
 }
 
-// CountCoordinators returns the coordinators of file or of the latest revision in state, whichever are more. It blocks.
+// CountCoordinators returns the coordinators of file or of the latest revision in state, whichever are more.
+// If state has no readable revision, it returns the most that the network may have grown to. It blocks.
 func CountCoordinators(file *config.Network, state store.State) int {
 	var saved savedRevisions
 	if err := store.Load(state, &saved); err != nil || saved.network != file.ID || len(saved.revisions) == 0 { // New logs the error
-		return len(file.Coordinators)
+		if len(file.Coordinators) == 1 { // a single coordinator cannot sign an addition
+			return 1
+		}
+		return identity.MaxCommitteeSize
 	}
 	return max(len(file.Coordinators), len(saved.revisions.GetLatest().Coordinators))
 }

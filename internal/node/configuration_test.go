@@ -90,6 +90,19 @@ func TestRestartWithAnOldNetworkFileAllowsNoLegacyFormat(t *testing.T) {
 }
 
 func TestCoordinatorOfAGrownNetworkStartsWithADamagedLogAndItsFirstFile(t *testing.T) {
+	checkLogReplacementAfterGrowth(t, func(string) error { return nil })
+}
+
+func TestCoordinatorOfAGrownNetworkStartsWithADamagedLogAndNoRevisions(t *testing.T) {
+	t.Parallel()
+	t.Run("corrupt", func(t *testing.T) {
+		checkLogReplacementAfterGrowth(t, func(path string) error { return os.Truncate(path, 10) })
+	})
+	t.Run("missing", func(t *testing.T) { checkLogReplacementAfterGrowth(t, os.Remove) })
+}
+
+// checkLogReplacementAfterGrowth passes the path of revisions.state to modifyRevisions before the restart.
+func checkLogReplacementAfterGrowth(t *testing.T, modifyRevisions func(path string) error) {
 	t.Parallel()
 	var configs [2]node.CoordinatorConfig
 	var endpoints identity.Committee
@@ -121,6 +134,7 @@ func TestCoordinatorOfAGrownNetworkStartsWithADamagedLogAndItsFirstFile(t *testi
 	})
 	storetest.RequireNoError(t, first.Close())
 
+	storetest.RequireNoError(t, modifyRevisions(filepath.Join(c.DataDirectory, "revisions.state")))
 	manifests, err := filepath.Glob(filepath.Join(c.DataDirectory, "raft", "MANIFEST-*"))
 	storetest.RequireNoError(t, err)
 	for _, path := range manifests {
