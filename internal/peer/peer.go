@@ -223,7 +223,9 @@ func (p *Peer) GetStatus() Status {
 				space.QuotaRatio = new(holder.Records.GetQuotaRatio())
 			}
 			space.VerificationError = holder.DescribeStalledVerification()
-			if err := member.GetRenewalError(); err != nil && !space.IsLeased {
+			if member.HasLeft() {
+				space.LeaseError = "this server has left it for prepare-downgrade or a graceful stop"
+			} else if err := member.GetRenewalError(); err != nil && !space.IsLeased {
 				space.LeaseError = err.Error()
 			}
 			space.RepairByteCount, space.RepairRecordCount = holder.GetTraffic().ByteCount, holder.GetTraffic().RecordCount
