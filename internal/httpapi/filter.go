@@ -13,6 +13,10 @@ import (
 // unknownName selects providers without addresses, or without transfer protocols.
 const unknownName = "unknown"
 
+// nonPortableProtocols have a text form that the JavaScript multiaddr library rejects.
+// Helia drops a whole record if one of its addresses has such a protocol.
+var nonPortableProtocols = map[string]bool{"unix": true, "plaintextv2": true}
+
 // recordFilter is the parameters filter-addrs and filter-protocols of IPIP-484.
 type recordFilter struct {
 	// hasAddressFilter is set if filter-addrs has an element.
@@ -65,6 +69,17 @@ func (f *recordFilter) apply(provider lookup.Provider) (lookup.Provider, bool) {
 		return hasProtocol(address, f.excluded) || f.included != nil && !hasProtocol(address, f.included)
 	})
 	return provider, len(provider.Addresses) > 0
+}
+
+// removeNonPortableAddresses removes each address with one of nonPortableProtocols that filter-addrs does not name.
+func (f *recordFilter) removeNonPortableAddresses(provider lookup.Provider) lookup.Provider {
+	provider.Addresses = slices.DeleteFunc(slices.Clone(provider.Addresses), func(encoded []byte) bool {
+		return slices.ContainsFunc(multiaddr.Cast(encoded), func(component multiaddr.Component) bool {
+			name := component.Protocol().Name
+			return nonPortableProtocols[name] && !f.included[name]
+		})
+	})
+	return provider
 }
 
 func hasProtocol(address multiaddr.Multiaddr, names map[string]bool) bool {

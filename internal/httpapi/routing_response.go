@@ -74,7 +74,7 @@ func (response *recordResponse) add(provider lookup.Provider) {
 		response.markPartial()
 		return
 	}
-	w, record := response.writer, peerRecord{Schema: "peer", ID: provider.ID.String(), Addrs: formatAddresses(provider)}
+	w, record := response.writer, peerRecord{Schema: "peer", ID: provider.ID.String(), Addrs: formatAddresses(response.filter.removeNonPortableAddresses(provider))}
 	if !response.isStream {
 		response.records = append(response.records, record)
 		response.maxAge = min(response.maxAge, time.Until(provider.Expiry))

@@ -213,6 +213,24 @@ func TestRoutingFiltersRecords(t *testing.T) {
 	}
 }
 
+func TestRoutingOmitsNonPortableAddressesUnlessRequested(t *testing.T) {
+	const tcp, unix, plaintext = "/ip4/127.0.0.1/tcp/1", "/unix/run/ipfs.sock", "/ip4/127.0.0.1/tcp/2/plaintextv2"
+	handler := newFinder(lookup.Found, newProvider(time.Hour, unix, tcp, plaintext), newProvider(time.Hour, unix)).newHandler()
+	for query, expected := range map[string][][]string{
+		"":                         {{tcp}, {}},
+		"filter-addrs=tcp":         {{tcp}},
+		"filter-addrs=unix,tcp":    {{unix, tcp}, {unix}},
+		"filter-addrs=plaintextv2": {{plaintext}},
+	} {
+		listed, streamed := fetchRecords(t, handler, providersPath+"?"+query)
+		for _, records := range [][]peerRecord{listed, streamed} {
+			if !slices.EqualFunc(records, expected, func(record peerRecord, addresses []string) bool { return slices.Equal(record.Addrs, addresses) }) {
+				t.Errorf("%q returned %v, expected the addresses %v", query, records, expected)
+			}
+		}
+	}
+}
+
 func TestRoutingFiltersBeforeItLimits(t *testing.T) {
 	providers := slices.Repeat([]lookup.Provider{newProvider(time.Hour, "/ip4/127.0.0.1/tcp/1")}, 150)
 	handler := newFinder(lookup.Found, append(providers, newProvider(time.Hour, "/ip6/::1/tcp/1"))...).newHandler()
