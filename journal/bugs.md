@@ -247,6 +247,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [241](bug-241-second-address-of-a-name.md) | every timeout moved a peer to a name's unused address | fixed |
 | [242](bug-242-poll-overtakes-a-flight.md) | a test of the first contact failed under load | fixed |
 | [243](bug-243-pass-with-a-missed-target.md) | `wayfern-lab run` printed PASS for a failed scenario | fixed |
+| [244](bug-244-compaction-after-a-failed-open.md) | a process that lacked descriptors crashed while it reopened a store | fixed |
+| [245](bug-245-unused-address-in-a-dns-outage.md) | a DNS outage kept a process at the unused address of a name | fixed |
+| [246](bug-246-damaged-log-and-revisions.md) | a coordinator of a grown network refused to start without its log and its revisions | fixed |
+| [247](bug-247-offline-link-local-host.md) | an offline host lost its link-local address from all records | fixed |
+| [248](bug-248-unready-reason-after-a-departure.md) | `/readyz` blamed the coordinators after `prepare-downgrade` | fixed |
+| [249](bug-249-unix-address-hides-a-provider.md) | Helia omitted a provider that had a `/unix` address | fixed |
 | [251](bug-251-confirmation-covers-later-losses.md) | a confirmation covered losses that its preview had not shown | fixed |
 | [252](bug-252-declaration-lost-with-the-leader.md) | a change of leader voided `declare-crashed` | fixed |
 | [253](bug-253-retired-coordinator-never-returns.md) | a retired coordinator could not be listed again | fixed |

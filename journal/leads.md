@@ -1,0 +1,17 @@
+# Suspected bugs that did not show
+
+Models that tested the system left these suspicions, and another model tried to reproduce them.
+
+## A log that cannot be replayed after I/O errors
+
+**Suspicion.** Two coordinators once failed to replay their logs after transient `EIO`. If a torn write counted as corruption, a majority could discard its logs.
+
+**On real processes.** Coordinators, servers and a provider ran on ext4 loop devices, of which a subset failed for 3 s in each of 32 rounds. In one round two servers refused to start, with the same read error. `cat` could not read those files either, and both started after a remount. No store was classified as damaged, and no stored id was `NOT_FOUND`. So the file system still failed, and the refusal kept the data.
+
+**With injected errors.** `TestRepeatedIOErrorsAreNeverClassifiedAsDamage` combines failed reads, partial writes and losses of power over 12 starts. A run of 3,000 seeds found [bug 244](bug-244-compaction-after-a-failed-open.md), and after its fix neither damage nor a lost row.
+
+**Not shown on a real file system.** An earlier version of that test also let the database create its parent directory, and 26 of its 3,000 seeds lost rows. Pebble syncs the ancestors only up to the first that exists, so a first start that fails after `mkdir` leaves the parent's entry unsynced. A process does not sync the entry of a data directory that it creates, either. This matters only on a file system where a later `fsync` inside a new directory does not make that directory durable.
+
+## A restart during a DNS outage
+
+A process saves no resolved address, so one that starts during an outage cannot call a named coordinator. A restarted coordinator and server stayed unready, while a restarted client still found stored content. In each run, every process was ready 3 to 7 s after DNS returned. That costs time and no right answer. The missing leader of the original report was [bug 245](bug-245-unused-address-in-a-dns-outage.md).
