@@ -256,3 +256,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [251](bug-251-confirmation-covers-later-losses.md) | a confirmation covered losses that its preview had not shown | fixed |
 | [252](bug-252-declaration-lost-with-the-leader.md) | a change of leader voided `declare-crashed` | fixed |
 | [253](bug-253-retired-coordinator-never-returns.md) | a retired coordinator could not be listed again | fixed |
+| [255](bug-255-disk-loss-during-a-replacement.md) | a disk loss during `replace-coordinator` ended all elections | partly fixed; the rest shown impossible |
+| [256](bug-256-refused-command-stays-valid.md) | a refused command could be replayed later | fixed |
+| [257](bug-257-lapsed-change-reported-as-committed.md) | a lapsed change was reported as committed | fixed |
+| [264](bug-264-sample-asks-former-replicas.md) | the completeness sample asked replicas that had left | fixed |

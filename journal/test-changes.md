@@ -587,3 +587,14 @@ That model found `TestHoldDependsOnTheSmallestViewSinceTheLastReport` **weakened
 ## Two undone releases of a hold
 
 The seven tests of the two [undone attempts](bug-149-slow-recovery.md) at bug 149 went with their code. Two cases remain as expected failures, with their faults and durations unchanged: `TestSuspectsThatStopJustAfterTheHealHoldNoKey`, and the confirmed spreads as `TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect`. Both pass with the attempts. No second model has judged this change.
+
+## Refused commands
+
+Since [bug 256](bug-256-refused-command-stays-valid.md), a refusal uses up a sequence number. No limit, timing or seed changed.
+
+| Test | Before | After |
+|---|---|---|
+| `TestOperatorCreatesAndControlsANetwork` | commands 3 to 5 follow the refusal | 4 to 6 |
+| `TestPolicyFollowsInstalledPredecessorAtomically` | sequence 1 after a command and a refusal | 2 |
+| `TestExecuteVerifiesCommands` | the unsupported command comes before the accepted one | after it |
+| `TestCoordinatorOfAGrownNetworkStartsWithADamagedLogAndItsFirstFile` | its set-up repeats a refused signature | it signs again |

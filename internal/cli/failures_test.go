@@ -4,7 +4,9 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/cli"
@@ -74,4 +76,20 @@ func TestLargestTimeoutDoesNotExpireAtOnce(t *testing.T) {
 	t.Parallel()
 	api := startMockAPI(t, func(*http.Request) any { return httpapi.FindResponse{Outcome: "not_found"} })
 	expectRun(t, cli.ExitNotFound, "", "find", api, "--timeout=2562047h47m16s", cidV0)
+}
+
+func TestChangeThatIsNotInForceIsNotReportedAsCommitted(t *testing.T) {
+	directory := t.TempDir()
+	expectRun(t, 0, "", "init", "--role", "client", "--data-dir", directory)
+	var isSubmitted atomic.Bool
+	api := startMockAPI(t, func(request *http.Request) any {
+		if isSubmitted.Swap(request.Method == http.MethodPost) {
+			return "no configuration" // ends the wait for the revision
+		}
+		return struct{}{}
+	})
+	result := runWithInput(t.Context(), strings.NewReader(""), "network", "set", "dwell=1h", api, "--operator-key", filepath.Join(directory, "identity.key"))
+	if result.exitCode == 0 || strings.Contains(result.stderr, "is committed") || !strings.Contains(result.stderr, "lapses") {
+		t.Errorf("the result is %+v, expected an error that names the lapse", result)
+	}
 }

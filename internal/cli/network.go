@@ -96,7 +96,7 @@ func newChangeCommand(usage, summary string, checkArguments cobra.PositionalArgs
 			time.Sleep(readyPollInterval)
 		}
 		if err != nil {
-			return fmt.Errorf(`the change is committed, but not yet signed by a majority of the coordinators; check it with "network show": %w`, err)
+			return fmt.Errorf(`the change was not seen in force; it lapses unless the coordinators sign it within two membership leases, so check "network show" and repeat it if needed: %w`, err)
 		}
 		_, err = fmt.Fprintf(command.OutOrStdout(), "revision %d is in force: %s\n", after.Revision, change)
 		return err

@@ -164,11 +164,11 @@ func TestOperatorCreatesAndControlsANetwork(t *testing.T) {
 	expectRun(t, 0, `"held":false`, "migration", "status", "--json", api)
 	expectRun(t, 0, "serve-both", "migration", "status", api)
 	expectRun(t, cli.ExitError, "serve-both", "migration", "step-back", api, key)
-	expectRun(t, 0, "committed as command 3", "membership", "declare-crashed", api, key, "--yes", "--prefix=01")
-	expectRun(t, 0, "committed as command 4", "membership", "waive", api, key, "--yes")
+	expectRun(t, 0, "committed as command 4", "membership", "declare-crashed", api, key, "--yes", "--prefix=01")
+	expectRun(t, 0, "committed as command 5", "membership", "waive", api, key, "--yes")
 	expectRun(t, cli.ExitUsage, "Prefix 01* is 25% of all keys, and has 0 suspected servers", "membership", "declare-crashed", api, key, "--prefix=01")
 	expectRun(t, cli.ExitUsage, "a script passes --yes", "membership", "waive", api, key)
-	if result := runWithInput(t.Context(), strings.NewReader("yes\n"), "membership", "waive", api, key); !strings.Contains(result.stdout, "committed as command 5") || !strings.Contains(result.stderr, "64 of its 64 sampled ranges") {
+	if result := runWithInput(t.Context(), strings.NewReader("yes\n"), "membership", "waive", api, key); !strings.Contains(result.stdout, "committed as command 6") || !strings.Contains(result.stderr, "64 of its 64 sampled ranges") {
 		t.Errorf("a confirmed waive = %+v", result)
 	}
 	expectRun(t, 0, id+"  "+namedAddress+"  leader\n\nservers: 0 active", "membership", "list", api)

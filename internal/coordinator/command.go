@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/policy"
@@ -11,6 +12,8 @@ import (
 type pendingCommand struct {
 	command *policy.Command
 	reply   func(wire.Message)
+	// result is the reply once the entry that uses its sequence has been applied.
+	result wire.Message
 }
 
 // commandQueue holds verified commands. An epoch takes at most one.
@@ -21,7 +24,7 @@ type commandQueue struct {
 
 func (q *commandQueue) finishProposed() {
 	if q.proposed != nil {
-		q.proposed.reply(&wire.Empty{})
+		q.proposed.reply(q.proposed.result)
 		q.proposed = nil
 	}
 }
@@ -46,40 +49,59 @@ func (c *Coordinator) checkCommand(command *policy.Command) *wire.Failure {
 		return wire.NewFailure(wire.FailureForbidden, "peer id %s is not an operator in the network files of a majority of the coordinators", command.Operator)
 	case !command.Verify(c.network.ID):
 		return wire.NewFailure(wire.FailureInvalid, "the command has no valid signature of operator %s for network %s", command.Operator, c.network.ID)
-	case isGovernorCommand(command.Kind) && c.governor == nil:
-		return wire.NewFailure(wire.FailureUnsupported, "command %s needs a governor of the phases, and this coordinator's software has none", command.Kind)
 	}
 	return nil
 }
 
 func (l *leader) queueCommand(command *policy.Command, reply func(wire.Message)) {
-	l.commands.queued = append(l.commands.queued, pendingCommand{command, reply})
+	l.commands.queued = append(l.commands.queued, pendingCommand{command, reply, &wire.Empty{}})
 }
 
-// takeCommand returns the first queued command that is accepted, or nil, and
-// the governor's state after it. It answers the commands before that one, and
-// adds to entry the revision that the command proposes.
+// takeCommand returns the first queued command that has the next sequence, or nil, and the governor's
+// state after it. It answers the commands before that one. In place of a refused command it returns
+// a policy.CommandRefused, so that a replay cannot run that command under other conditions.
 func (l *leader) takeCommand(entry *roster.Entry) (*policy.Command, []byte) {
 	for q := &l.commands; len(q.queued) > 0; {
-		pending, state := q.queued[0], l.roster.GetGovernorState()
+		pending := q.queued[0]
 		q.queued = q.queued[1:]
 		if l.roster.HasCommand(pending.command) { // a retry after a lost reply or a change of leader
-			pending.reply(&wire.Empty{})
+			pending.reply(pending.result)
 			continue
 		}
-		err := l.roster.CheckCommand(pending.command)
-		if err == nil && isGovernorCommand(pending.command.Kind) {
-			state, err = l.governor.Execute(slices.Clone(state), l.observe(), pending.command)
+		if err := l.roster.CheckCommand(pending.command); err != nil {
+			pending.reply(l.refuseCommand(pending.command, err))
+			continue
 		}
-		if err == nil && pending.command.Kind == policy.CommandConfigure {
-			entry.Reconfiguration, err = l.proposeChange(pending.command.Change)
-		}
+		q.proposed = &pending
+		state, err := l.evaluateCommand(pending.command, entry)
 		if err == nil {
-			q.proposed = &pending
 			return pending.command, state
 		}
-		l.logger.Warn("refused an operator's command", append(describeCommand(pending.command), "error", err)...)
-		pending.reply(wire.NewFailure(wire.FailureRefused, "%v", err))
+		pending.result = l.refuseCommand(pending.command, err)
+		return &policy.Command{Kind: policy.CommandRefused, Sequence: pending.command.Sequence}, l.roster.GetGovernorState()
 	}
 	return nil, l.roster.GetGovernorState()
+}
+
+// evaluateCommand returns the governor's state after command, and adds to entry the revision that it proposes.
+func (l *leader) evaluateCommand(command *policy.Command, entry *roster.Entry) (state []byte, err error) {
+	state = l.roster.GetGovernorState()
+	switch {
+	case command.Kind == policy.CommandConfigure:
+		entry.Reconfiguration, err = l.proposeChange(command.Change)
+	case !isGovernorCommand(command.Kind):
+	case l.governor == nil:
+		err = wire.NewFailure(wire.FailureUnsupported, "command %s needs a governor of the phases, and this coordinator's software has none", command.Kind)
+	default:
+		state, err = l.governor.Execute(slices.Clone(state), l.observe(), command)
+	}
+	return state, err
+}
+
+func (l *leader) refuseCommand(command *policy.Command, err error) *wire.Failure {
+	l.logger.Warn("refused an operator's command", append(describeCommand(command), "error", err)...)
+	if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure {
+		return failure
+	}
+	return wire.NewFailure(wire.FailureRefused, "%v", err)
 }

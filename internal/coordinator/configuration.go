@@ -119,14 +119,20 @@ func (l *leader) proposeChange(change *config.Change) (*roster.Reconfiguration, 
 	return &roster.Reconfiguration{Proposal: next}, nil
 }
 
-// limitGroup has Raft drop the coordinators that the proposed revision removes. They stop
-// voting when it takes effect, and must by then no longer count towards the quorum.
+// limitGroup has Raft drop the coordinators that the proposed revision removes or replaces. They
+// stop voting when it takes effect, and must by then no longer count towards the quorum.
 func (l *leader) limitGroup() {
-	count := identity.MaxCommitteeSize
+	count, retiredIndex := identity.MaxCommitteeSize, -1
 	if proposal := l.findProposal(); proposal != nil {
 		count = len(proposal.Coordinators)
+		for index := range min(count, len(l.network.Coordinators)) {
+			if !l.canEndorse(proposal, index) && count%2 == 0 { // an odd group keeps its quorum without one member
+				retiredIndex = index
+			}
+		}
 	}
 	l.node.LimitGroup(count)
+	l.node.RetireMember(retiredIndex)
 }
 
 // canEndorse reports whether the coordinator with index keeps its key in revision, which may be nil.

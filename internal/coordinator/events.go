@@ -15,7 +15,7 @@ func (c *Coordinator) logEntry(entry *roster.Entry) {
 	if _, hasLeader := c.node.FindLeader(); !hasLeader {
 		return
 	}
-	if entry.Command != nil {
+	if entry.Command != nil && entry.Command.Kind != policy.CommandRefused {
 		c.logger.Info("committed an operator's command", describeCommand(entry.Command)...)
 	}
 	if p := entry.Policy; p != nil {

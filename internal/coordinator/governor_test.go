@@ -71,7 +71,7 @@ func TestPolicyFollowsInstalledPredecessorAtomically(t *testing.T) {
 	status, err := callLeader[*wire.NetworkStatus](c.operator, &wire.GetStatus{})
 	assertNoError(t, err)
 	c.verifyPolicy(&status.InstalledPolicy)
-	if status.InstalledPolicy.Sequence != 5 || string(status.Governor) != `"ppppph"` || status.CommandSequence != 1 {
+	if status.InstalledPolicy.Sequence != 5 || string(status.Governor) != `"ppppph"` || status.CommandSequence != 2 {
 		t.Fatalf("got policy %d, description %s and command %d", status.InstalledPolicy.Sequence, status.Governor, status.CommandSequence)
 	}
 }
@@ -128,7 +128,6 @@ func TestExecuteVerifiesCommands(t *testing.T) {
 	foreign.Command.Sign(c.network.ID, virtual.NewKey(firstServerKeyIndex))
 	assertFailure(t, c.execute(&altered), wire.FailureInvalid)
 	assertFailure(t, c.execute(&foreign), wire.FailureForbidden)
-	assertFailure(t, c.execute(c.newCommand(policy.CommandHold, keyspace.Prefix{})), wire.FailureUnsupported)
 	assertNoError(t, c.execute(request))
 	waivers := c.getRoster().GetWaivers(keyspace.Prefix{})
 	assertNoError(t, c.execute(request))
@@ -136,6 +135,7 @@ func TestExecuteVerifiesCommands(t *testing.T) {
 		t.Errorf("after a replay the sequence is %d and the waivers are %v, expected 1 and %v", r.GetCommandSequence(), r.GetWaivers(keyspace.Prefix{}), waivers)
 	}
 	assertFailure(t, c.execute(simultaneous), wire.FailureRefused)
+	assertFailure(t, c.execute(c.newCommand(policy.CommandHold, keyspace.Prefix{})), wire.FailureUnsupported)
 }
 
 func TestRetryOfACommittedCommandSucceedsAtAnyLeader(t *testing.T) {
@@ -170,4 +170,26 @@ func TestWaiverReachesOverlappingRegions(t *testing.T) {
 			t.Fatalf("region %s has waivers %v and horizon %d, expected %v and 0", s.view.Prefix, s.grant.Waivers, s.grant.Horizon, expected)
 		}
 	}
+}
+
+// refusingGovernor refuses every command with err, unless that is nil.
+type refusingGovernor struct {
+	eagerGovernor
+	err error
+}
+
+func (g *refusingGovernor) Execute(state []byte, _ *policy.Observation, _ *policy.Command) ([]byte, error) {
+	return state, g.err
+}
+
+func TestRefusedCommandCannotBeReplayedOnceItWouldBeAccepted(t *testing.T) {
+	governor := &refusingGovernor{eagerGovernor{sequenceStep: 1}, errors.New("the phase is new-only")}
+	c := newGovernedCluster(t, governor)
+	refused := c.newCommand(policy.CommandResumeOldWrites, keyspace.Prefix{})
+	assertFailure(t, c.execute(refused), wire.FailureRefused)
+	governor.err = nil
+	c.crash(c.getLeaderIndex())
+	c.waitUntil(time.Minute, "a leader", c.hasLeader)
+	assertFailure(t, c.execute(refused), wire.FailureRefused)
+	assertNoError(t, c.execute(c.newCommand(policy.CommandResumeOldWrites, keyspace.Prefix{})))
 }

@@ -125,9 +125,14 @@ func checkLogReplacementAfterGrowth(t *testing.T, modifyRevisions func(path stri
 	c, first := configs[0], startCoordinator(configs[0])
 	startCoordinator(configs[1])
 	added := config.NamedEndpoint{Endpoint: nodetest.NewSilentConfig(t).Coordinators[0]}
-	command := policy.Command{Kind: policy.CommandConfigure, Sequence: 1, Change: config.NewAddition(added)}
-	command.Sign(file.ID, operator)
+	command := policy.Command{Kind: policy.CommandConfigure, Change: config.NewAddition(added)}
 	waitUntil(t, "the addition is saved", func() bool {
+		status, err := first.GetNetworkStatus(t.Context())
+		if err != nil {
+			return false
+		}
+		command.Sequence = status.CommandSequence + 1
+		command.Sign(file.ID, operator)
 		_ = first.ExecuteCommand(t.Context(), command) // fails until the first revision exists
 		saved, err := os.ReadFile(filepath.Join(c.DataDirectory, "revisions.state"))
 		return err == nil && bytes.Contains(saved, added.Endpoint.ID[:])

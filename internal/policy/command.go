@@ -34,6 +34,9 @@ const (
 	CommandWaiveProvider
 )
 
+// CommandRefused only uses up the sequence of a command that the leader has refused. It has no signature.
+const CommandRefused CommandKind = 0
+
 // CommandConfigure proposes a revision of the network's configuration.
 const CommandConfigure CommandKind = 16
 

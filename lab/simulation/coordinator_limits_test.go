@@ -1,6 +1,7 @@
 package simulation_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -142,4 +143,46 @@ func TestMistypedAddressCanBeCorrectedAfterBothCoordinatorsRestart(t *testing.T)
 			t.Errorf("the correction fails: %v", err)
 		}
 	})
+}
+
+func TestDiskLossDuringAReplacementLeavesAMajority(t *testing.T) {
+	for _, test := range []struct {
+		count, leaderIndex int
+		isStartedFirst     bool
+	}{{4, 0, false}, {4, 1, false}, {4, 2, false}, {5, 0, false}, {3, 0, true}, {3, 1, true}, {3, 2, true}, {3, 0, false}} {
+		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
+			n := newCoordinatedNetwork(t, test.count)
+			n.electLeader(test.leaderIndex)
+			replaced, replacement, wiped := n.Coordinators[2], n.NewCoordinator(), n.Coordinators[1]
+			replacement.NetworkFile = n.getLiveNetwork().Clone()
+			replacement.NetworkFile.Coordinators[2] = replacement.Endpoint
+			replacement.NetworkFile.Revision++
+			if test.isStartedFirst {
+				replacement.Start()
+				n.Run(10 * time.Second)
+			}
+			n.configure(config.Change{Replaced: replaced.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: replacement.Endpoint}})
+			n.Coordinators[2] = replacement
+			n.SetObservedCoordinators(replacement.NetworkFile)
+			n.Run(5 * time.Second)
+			wiped.Crash()
+			wiped.WipeDisk()
+			if wiped.Start(); !test.isStartedFirst {
+				replacement.Start()
+			}
+			isReady := n.WaitUntil(time.Minute, func() bool {
+				return !slices.ContainsFunc(n.Coordinators, func(node *simulation.Node) bool { return !node.Coordinator.GetStatus().IsReady })
+			})
+			expectReady := func(t testing.TB) {
+				if !isReady {
+					t.Error("a coordinator is unready a minute after the loss of one disk")
+				}
+			}
+			if test.count == 3 && !test.isStartedFirst {
+				knownbug.ExpectFailure(t, 255, expectReady)
+			} else {
+				expectReady(t)
+			}
+		})
+	}
 }

@@ -87,6 +87,8 @@ type Node struct {
 	isCountCommitted bool
 	// groupLimit is the argument of LimitGroup.
 	groupLimit int
+	// retiredIndex is the argument of RetireMember.
+	retiredIndex int
 
 	readyTimer *host.Timer
 	writer     writer
@@ -99,7 +101,7 @@ type Node struct {
 
 // New loads the storage, which blocks, and starts the node.
 func New(config Config) (*Node, error) {
-	n := &Node{config: config, groupLimit: identity.MaxCommitteeSize}
+	n := &Node{config: config, groupLimit: identity.MaxCommitteeSize, retiredIndex: -1}
 	n.readyTimer = host.NewTimer(config.Host, n.processReady)
 	n.reads.timer = host.NewTimer(config.Host, n.startReadRound)
 	n.recovery = recovery{counters: make([]uint64, config.Count), hasHistory: config.HasLostHistory, startTime: config.Host.Uptime()}

@@ -224,7 +224,7 @@ func (n *Node) reconfigure() {
 	}
 	for index := range n.getGroupSize() {
 		id := n.getPeerID(index)
-		if id == 0 || slices.Contains(n.membership.GetVoters(), id) {
+		if id == 0 || index == n.retiredIndex || slices.Contains(n.membership.GetVoters(), id) {
 			continue
 		}
 		if change := n.planReplacement(id); change != nil {

@@ -35,6 +35,9 @@ func (n *Node) isCountPlausible(counters []uint64) bool {
 // before a revision does. It adds them again once the limit has been raised.
 func (n *Node) LimitGroup(count int) { n.groupLimit = count }
 
+// RetireMember is LimitGroup for the member with index alone, or for none if index is -1.
+func (n *Node) RetireMember(index int) { n.retiredIndex = index }
+
 func (n *Node) getGroupSize() int { return min(n.config.Count, n.groupLimit) }
 
 // HasRemovedMember reports whether the Raft group has yet to shrink.
@@ -45,7 +48,7 @@ func (n *Node) HasRemovedMember() bool {
 
 func (n *Node) findRemovedMember() (id uint64, exists bool) {
 	for _, id := range slices.Concat(n.membership.GetVoters(), n.membership.GetLearners()) {
-		if n.isCountCommitted && getCoordinatorIndex(id) >= n.getGroupSize() {
+		if index := getCoordinatorIndex(id); n.isCountCommitted && (index >= n.getGroupSize() || index == n.retiredIndex) {
 			return id, true
 		}
 	}

@@ -25,18 +25,48 @@ type presenceCheck struct {
 	views  []*view.View
 	asked  [][]identity.Endpoint
 	isHeld []bool
+	// isUnanswered marks the keys for which some replica gave no answer under a view of their region.
+	isUnanswered []bool
+	// isFinal marks the keys that need no second check.
+	isFinal []bool
 }
 
 // checkPresence passes to done whether some replica has each of keys. One that cannot
 // be reached has none, which can delay the mark but never hasten it.
 func checkPresence(router *routing.Router, keys []wire.ProviderKey, done func(isHeld []bool)) {
 	p := &presenceCheck{router: router, keys: keys, views: make([]*view.View, len(keys)), asked: make([][]identity.Endpoint, len(keys)), isHeld: make([]bool, len(keys))}
-	host.ForEach(len(keys), walkConcurrency, func(index int, finish func()) {
-		router.ResolveSerially(newVersion, keys[index].Position, func(v *view.View, _ []identity.Endpoint) {
+	p.isUnanswered, p.isFinal = make([]bool, len(keys)), make([]bool, len(keys))
+	p.checkKeys(func() { p.revalidateViews(func() { p.checkKeys(func() { done(p.isHeld) }) }) })
+}
+
+// checkKeys asks up to F+1 further replicas for each key that is not final.
+func (p *presenceCheck) checkKeys(done func()) {
+	host.ForEach(len(p.keys), walkConcurrency, func(index int, finish func()) {
+		if p.isFinal[index] {
+			finish()
+			return
+		}
+		p.router.ResolveSerially(newVersion, p.keys[index].Position, func(v *view.View, _ []identity.Endpoint) {
 			p.views[index] = v
 			finish()
 		})
-	}, func() { p.checkMissing(router.Network.GetQuorums().GetSourceQuorum(), func() { done(p.isHeld) }) })
+	}, func() { p.checkMissing(p.router.Network.GetQuorums().GetSourceQuorum(), done) })
+}
+
+// revalidateViews makes final all keys but the missing ones whose cached view may have been outdated. Only
+// a reply from the key's region replaces that view, and the asked replicas may all have left the region.
+func (p *presenceCheck) revalidateViews(done func()) {
+	isRevalidated := map[*view.View]bool{}
+	var indexes []int
+	for index, v := range p.views {
+		p.isFinal[index] = p.isHeld[index] || !p.isUnanswered[index]
+		if !p.isFinal[index] && !isRevalidated[v] {
+			isRevalidated[v], indexes = true, append(indexes, index)
+		}
+	}
+	host.ForEach(len(indexes), walkConcurrency, func(number int, finish func()) {
+		p.router.Revalidate(newVersion, p.keys[indexes[number]].Position, func(*view.View, []identity.Endpoint) { finish() })
+	}, done)
 }
 
 // checkMissing makes up to passCount passes over the keys that no replica has shown.
@@ -62,7 +92,7 @@ func (p *presenceCheck) checkMissing(passCount int, done func()) {
 // selectReplica returns the next replica to ask for a missing key, from the newest view
 // that replies have brought.
 func (p *presenceCheck) selectReplica(index int) (server identity.Endpoint, exists bool) {
-	if p.isHeld[index] {
+	if p.isHeld[index] || p.isFinal[index] {
 		return server, false
 	}
 	position := p.keys[index].Position
@@ -82,9 +112,11 @@ func (p *presenceCheck) askServer(server identity.Endpoint, indexes []int, done 
 		request.Keys = append(request.Keys, p.keys[index])
 	}
 	host.Call(p.router, server, request, p.router.Network.RequestTimeout, func(reply *wire.PresenceReply, err error) {
-		if err == nil && p.router.Directory.Absorb(&reply.Context) && len(reply.IsHeld) == len(indexes) {
-			for i, index := range indexes {
-				p.isHeld[index] = reply.IsHeld[i]
+		isAnswered := err == nil && p.router.Directory.Absorb(&reply.Context) && len(reply.IsHeld) == len(indexes)
+		for i, index := range indexes {
+			p.isHeld[index] = isAnswered && reply.IsHeld[i]
+			if !isAnswered || p.router.Directory.FindView(newVersion, p.keys[index].Position) == nil {
+				p.isUnanswered[index] = true
 			}
 		}
 		done()
