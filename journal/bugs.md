@@ -253,6 +253,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [247](bug-247-offline-link-local-host.md) | an offline host lost its link-local address from all records | fixed |
 | [248](bug-248-unready-reason-after-a-departure.md) | `/readyz` blamed the coordinators after `prepare-downgrade` | fixed |
 | [249](bug-249-unix-address-hides-a-provider.md) | Helia omitted a provider that had a `/unix` address | fixed |
+| [250](bug-250-live-host-answered-once.md) | a test of the send buffer failed under load | fixed |
 | [251](bug-251-confirmation-covers-later-losses.md) | a confirmation covered losses that its preview had not shown | fixed |
 | [252](bug-252-declaration-lost-with-the-leader.md) | a change of leader voided `declare-crashed` | fixed |
 | [253](bug-253-retired-coordinator-never-returns.md) | a retired coordinator could not be listed again | fixed |

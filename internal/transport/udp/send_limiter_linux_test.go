@@ -80,12 +80,15 @@ func TestSilentHostsDoNotRefillSendBuffer(t *testing.T) {
 	for errors.Is(conn.WriteSegments(data, len(data), liveAddress), syscall.EAGAIN) {
 		time.Sleep(time.Millisecond)
 	}
-	_, from, readErr := liveSocket.ReadFrom(data)
-	_, writeErr := liveSocket.WriteTo(data, from)
-	if err := errors.Join(readErr, writeErr, conn.ReadPackets(func([]byte, netip.AddrPort) bool { return false })); err != nil {
-		t.Fatal(err)
+	answerPacket := func() {
+		_, from, readErr := liveSocket.ReadFrom(data)
+		_, writeErr := liveSocket.WriteTo(data, from)
+		if err := errors.Join(readErr, writeErr, conn.ReadPackets(func([]byte, netip.AddrPort) bool { return false })); err != nil {
+			t.Fatal(err)
+		}
 	}
 	for index := range 20 {
+		answerPacket() // the loop may outlast silenceTimeout
 		writeToOfflineHosts(t, conn, 1)
 		if err := conn.WriteSegments(data, len(data), liveAddress); err != nil {
 			t.Fatalf("write %d to the live host failed: %v", index, err)
@@ -143,6 +146,8 @@ func TestSendLimiterAdmission(t *testing.T) {
 	isExhausted = true
 	limiter.recordReceipt(silentPacket.To.Addr())
 	checkCount("after an answer", 2, silentPacket, silentPacket)
+	now = now.Add(silenceTimeout - time.Nanosecond)
+	checkCount("unanswered within silenceTimeout", 2, silentPacket, silentPacket)
 	now = now.Add(limiterDuration + time.Second)
 	checkCount("after limiterDuration", 2, silentPacket, silentPacket)
 	if limiter.isActive.Load() {
