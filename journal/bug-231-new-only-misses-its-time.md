@@ -21,6 +21,8 @@ State: partly fixed; the rest tried and failed
 
 `b6d3919` also had three early releases of holds, which are [undone](bug-149-slow-recovery.md). Simulated, it passed seeds 1 to 6. Without them, at `5eaa1be`, all six had their phases, but three proved absence in only 98.9% to 99.3% of the lookups.
 
-**What is left.** The margin is about 7 s, and 2 of 6 runs still missed it, against 4 of 6 without the fix. In the one examined, the gate opened 4 s later, and the dwell took 2 s longer. The other waits protect the privacy and the gates, and epochs lag real time by a fifth or more there. Only the scenario shows this.
+**What is left.** The margin is about 7 s, and 2 of 6 runs still missed it, against 4 of 6 without the fix. In the one examined, the gate opened 4 s later, and the dwell took 2 s longer. The other waits protect the privacy and the gates, and epochs lag real time by a fifth or more there.
+
+`TestFaultsScenarioReachesNewOnlyBeforeAdoptionDeclines` simulates the file at `--scale 0.15`, and is expected to fail. Faults with a `count` are not scaled, so they hit a larger share there. At `3fdd3c1`, seeds 1 to 3 missed new-only, and seeds 4 to 6 passed. Seed 1 had stopped v1 writes when adoption fell, and passes if that comes 25 s later.
 
 **Cost.** Old readers need bridges to prove absence one lease sooner.

@@ -43,6 +43,20 @@ All of `lab/simulation` was then run with seeds 2 and 3, which failed five more 
 | `TestCopyFromANearlyEmptySourceListsNoRecords` | 1 of 16 | [bug 172](bug-172-collision-lists-a-range.md) |
 | `TestStandInsSendOnlyTheRecordsThatOthersLack` | 2 of 16 | simultaneous sessions |
 
+## The flash crowd
+
+On 8 idle cores, other keys' p99 in `flash-crowd.json` rose 2.65 to 2.86 times in three runs of `3fdd3c1`, and not at all in three of `e1c6e05`. The median stayed at 36 ms, and no answer was wrong.
+
+A copy with 3/8 of the servers, the crowd and its rate ran twice on 3 cores, with temporary code that listed slow lookups. It repeated the stage with the same clients.
+
+| | First crowd | Second crowd |
+|---|---|---|
+| other keys' p99 over calm | 2.37, 2.00 | 1.00, 1.05 |
+| their lookups over 200 ms, of about 1,500 | 36, 14 | 1, 0 |
+| of those, in the crowd's first second | 36, 10 | 0, 0 |
+
+In the second run, all 3 cores were busy for the first 0.5 s of the first crowd, against a mean of 1.2. The second crowd saturated none. So the cause is neither packet loss nor the hot key's steady load: all clients make their first lookup at once, on the cores of every other peer. Half a second has 3% of the samples, which decides the p99. The [handshake](bug-22-stolen-server-key.md) makes a first contact dearer, and probably explains the difference from `e1c6e05`; no profile was taken. What is left is speed, and the scenario is unchanged.
+
 ## What is left
 
 None of it is a wrong answer. Other seeds would probably fail more tests.
@@ -53,4 +67,5 @@ None of it is a wrong answer. Other seeds would probably fail more tests.
 - **Limits near a random result.** The bare majority and the failing lookup keep their original limits for seed 1, so a shift of the draws can still fail them. No test can both reject every run that these limits reject and pass with every seed.
 - In 4 of 200 seeds, `TestBrokenLinksCostNoAnswerAndNoLease` cuts a joiner off from all three coordinators. That [needs a bootstrap server](../docs/transport.md#relays), which its set-up lacks.
 - **Two scenarios** miss targets that they met earlier: [`faults.json`](test-changes.md#the-time-for-new-only-in-faultsjson) and [`slow-copies.json`](bug-3-staggered-splits.md). [Bug 231](bug-231-new-only-misses-its-time.md) and [bug 149](bug-149-slow-recovery.md) have the attempts and the later runs. On real sockets and 32 idle cores, `faults.json` passed 6 of 6 runs at `e1c6e05`, 1 of 3 at `8631067` and 0 of 3 at `d13eae5`, always without a violation. In 2 of the 5 failures, adoption fell before the step to new-only had ended; it now takes about 28 s longer. In the other 3, absent lookups stayed `UNAVAILABLE` for 48 s or more after the wiped disks, which was not traced. These runs predate the fix of bug 208. One run of `8631067` on 16 cores missed both.
-- `flash-crowd.json`, which needs 8 idle cores, and `test/e2e` on 2 cores were not examined.
+- **The flash crowd** misses its target.
+- `test/e2e` on 2 cores was not examined.

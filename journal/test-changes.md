@@ -586,7 +586,27 @@ That model found `TestHoldDependsOnTheSmallestViewSinceTheLastReport` **weakened
 
 ## Two undone releases of a hold
 
-The seven tests of the two [undone attempts](bug-149-slow-recovery.md) at bug 149 went with their code. Two cases remain as expected failures, with their faults and durations unchanged: `TestSuspectsThatStopJustAfterTheHealHoldNoKey`, and the confirmed spreads as `TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect`. Both pass with the attempts. No second model has judged this change.
+The seven tests of the two [undone attempts](bug-149-slow-recovery.md) at bug 149 went with their code. Two cases remained as expected failures, with their faults and durations unchanged: `TestSuspectsThatStopJustAfterTheHealHoldNoKey`, and the confirmed spreads as `TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect`. Both pass with the attempts.
+
+## Verdicts on 26eb938, 601846c, 5eaa1be, 9eb7074 and a70695f
+
+A model that wrote none of these changes judged them, and made the corrections. The restored tests keep their faults, durations and seeds.
+
+| Change | As strict? |
+|---|---|
+| Removed: `TestSpreadForOneSuspectReleasesNoHoldOfAnother`, `TestNoticeOfAStopReleasesNoSuspectThatHasRejoined`, and the case of refused spreads | **No.** They require a hold, need none of the undone code, and pass. All are restored, the last as `TestWipedDisksWithRefusedSpreadsHoldKeysWithAnEarlierSuspect`. Each fails if no key is held. |
+| Removed: `TestServerReleasesAStoppedSuspectOnlyWithItsRecords`, `TestSuspectsThatStopBeyondASplitHoldNoKeyAfterTheHeal` | **No.** No test was left for servers that stop during a split, which is an open case of bug 149. Both are restored. The release is expected to fail, and the assertions about the record stay outside the marker. |
+| Removed: `TestNoticeOfAStopCoversTheLeaversEmptyKeysAtEveryHolder`, `TestDeclaredListingQuorumMayHaveWrittenUntilTheHorizon`, and five wire extensions | Yes. They tested only fields and functions that are gone, and were in no release. |
+| Marked: `TestSuspectsThatStopJustAfterTheHealHoldNoKey`, `TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect`, `TestLossesThatTookNoWritesCountForOneHorizon` | Rightly marked as bug 149. Only the proof of absence is inside the marker. |
+| `TestHoldDependsOnTheSmallestViewSinceTheLastReport` | Stricter. It has the inputs of `7eb3f32` again, beside the later ones. |
+| `TestCutOffServerKeepsTheAddressOfANameThatHasAnswered` | **No.** It gained moves during the cut, but lost the simultaneous move of all coordinators, and the cut from coordinators that had never led. It now has both cases, which pass. |
+| Marked: `TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly` | The upper bound was rightly marked as bug 238. **Not** the lower one: a provider that sent nothing counted as the expected failure. |
+| `TestOfflineHostKeepsItsLastRoutedAddress` | Stricter: one more case. |
+| The new tests of holds and fills, and their `t.Parallel` | They replace nothing. The three that require a hold fail without one. |
+
+## The live host of a send buffer's test
+
+In `TestSilentHostsDoNotRefillSendBuffer`, the live host now answers in each iteration instead of once ([bug 250](bug-250-live-host-answered-once.md)). The writes, the buffer and the assertion are unchanged. The former test also required that unanswered writes pass for as long as its loop took. `TestSendLimiterAdmission` now requires that for all of `silenceTimeout`.
 
 ## Refused commands
 
