@@ -75,7 +75,7 @@ No run missed an unexpired record. In four runs with 100 servers, the checker no
 | **Notices.** A server that stops gracefully while it is cut off stays a suspect for H, and both fault schedules stop 15 during a split. Its notice spread with its records, named its empty keys, and released it at each server that had them. | `a6aade5`, `4047a8e` | It can restart beyond the split, unseen by coordinators, and take a renewal by repair (`restarted_leaver_takes_renewal.py`). | `TestSuspectThatRestartsBeyondASplitStillCountsInAHold` |
 | **Later losses.** In a simulated run of `faults.json`, one suspect held keys with two disks that were wiped a minute after its crash. A crashed disk stopped counting if it had confirmed a spread for every suspect of its keys. | `7069b5b` | A record can reach the suspect from those disks after that spread (`wiped_beside_old_suspect.py`). | `TestWipedDisksHoldKeysWithAnEarlierSuspectThatHasTheirRecord` |
 
-**The last runs of `load.py` had the notices,** and it has not run since their removal. So the passes below do not describe the present code. These runs had 7 cores of a loaded machine, and the added logging.
+**The following runs of `load.py` had the notices,** so their passes do not describe the present code. Without them, its one default run passed at `3fdd3c1`. These runs had 7 cores of a loaded machine, and the added logging.
 
 | Servers | Code | Result |
 |---|---|---|

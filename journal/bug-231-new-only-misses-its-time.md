@@ -19,7 +19,7 @@ State: partly fixed; the rest tried and failed
 | `db6f8af`, again | never in three runs, one on a contended host | absence in two |
 | `b6d3919` | never; 171.1 s; 178.5 s | absence in the second |
 
-`b6d3919` also had three early releases of holds, which are [undone](bug-149-slow-recovery.md). Simulated, it passed seeds 1 to 6. Without them, at `5eaa1be`, all six had their phases, but three proved absence in only 98.9% to 99.3% of the lookups.
+`b6d3919` also had three early releases of holds, which are [undone](bug-149-slow-recovery.md). Simulated, it passed seeds 1 to 6. Without them, at `5eaa1be`, all six had their phases, but three proved absence in only 98.9% to 99.3% of the lookups. On real sockets, `5eaa1be` passed three of three runs, with new-only at 172.3 to 177.8 s against 148.7 to 149.5 s for `e1c6e05`, and 4,259 to 4,459 s of CPU against 3,062 to 3,415.
 
 **What is left.** The margin is about 7 s, and 2 of 6 runs still missed it, against 4 of 6 without the fix. In the one examined, the gate opened 4 s later, and the dwell took 2 s longer. The other waits protect the privacy and the gates, and epochs lag real time by a fifth or more there.
 

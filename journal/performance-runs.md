@@ -4,7 +4,7 @@ This was docs/performance.md at `50857f7`. [Performance](../docs/performance.md)
 
 Wayfern beside go-libp2p-kad-dht v0.43.1 ("kad-dht") on go-libp2p v0.52.0. Benchmarks has the commands and the method. Figures are for commit `228782a` on a 32-core AMD EPYC virtual machine, unless a row names another commit. The machine was otherwise idle unless noted; a † marks a run on a part of the cores while other jobs used the rest. A cell lists each run. A speedup or a reduction is kad-dht's figure over Wayfern's.
 
-The [HTTP API](http-api.md#gateway-capacity) has a gateway's throughput, and Scale the runs of whole migrations.
+The HTTP API has a gateway's throughput, and Scale the runs of whole migrations.
 
 ## Lookups
 

@@ -606,7 +606,7 @@ A model that wrote none of these changes judged them, and made the corrections. 
 
 ## The live host of a send buffer's test
 
-In `TestSilentHostsDoNotRefillSendBuffer`, the live host now answers in each iteration instead of once ([bug 250](bug-250-live-host-answered-once.md)). The writes, the buffer and the assertion are unchanged. The former test also required that unanswered writes pass for as long as its loop took. `TestSendLimiterAdmission` now requires that for all of `silenceTimeout`.
+In `TestSilentHostsDoNotRefillSendBuffer`, the live host now answers in each iteration instead of once ([bug 250](bug-250-live-host-answered-once.md)). The writes, the buffer and the assertion are unchanged. The former test also required that unanswered writes pass for as long as its loop took. `TestSendLimiterAdmission` now requires that for all of `silenceTimeout`. A model that did not write the change judged the pair as strict.
 
 ## Refused commands
 
