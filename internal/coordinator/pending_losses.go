@@ -14,6 +14,13 @@ const maxRepeatedSpreadCount = 1024
 // reported no view without it. Its expiry is then renewed, so that it can still become a suspect.
 func (l *leader) isLossPending(membership *roster.Membership, lost *roster.Server) bool {
 	removalEpoch := lost.GetRemovalEpoch()
+	for _, region := range membership.ListRegions(lost.GetListingPrefix()) { // its region may have split before the removal
+		if slices.ContainsFunc(region.GetServers(), func(server *roster.Server) bool {
+			return server.IsMember() && server.MayShareView(lost) && server.WasListedBy(removalEpoch) && l.getLease(server).viewEpoch < removalEpoch
+		}) {
+			return true
+		}
+	}
 	return slices.ContainsFunc(membership.ListFormerNeighbors(lost), func(server *roster.Server) bool {
 		return l.isSpreadOwed(membership, server, lost) || l.getLease(server).viewEpoch < removalEpoch
 	})

@@ -33,8 +33,9 @@ func (l *leader) isMissingGrants(server *roster.Server, request *wire.Renew) boo
 func (l *leader) findLostListingQuorums(membership *roster.Membership, lost []*roster.Server) map[*roster.Server]bool {
 	byRegion, isSelected := map[*roster.Region][]*roster.Server{}, map[*roster.Server]bool{}
 	for _, server := range lost {
-		region := membership.FindRegion(server.GetPosition())
-		byRegion[region] = append(byRegion[region], server)
+		for _, region := range membership.ListRegions(server.GetListingPrefix()) {
+			byRegion[region] = append(byRegion[region], server)
+		}
 	}
 	for _, server := range lost {
 		region := membership.FindRegion(server.GetPosition())

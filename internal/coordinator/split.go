@@ -129,7 +129,7 @@ func listEarlierExpiries(membership *roster.Membership, lastEpoch view.Epoch, si
 	}
 	return slices.DeleteFunc(membership.GetExpiries(0), func(server *roster.Server) bool {
 		return server.GetRemovalEpoch() > lastEpoch ||
-			!slices.ContainsFunc(membership.ListFormerRegions(server), func(region *roster.Region) bool { return hasSilentMember[region] })
+			!slices.ContainsFunc(membership.ListRegions(server.GetListingPrefix()), func(region *roster.Region) bool { return hasSilentMember[region] })
 	})
 }
 

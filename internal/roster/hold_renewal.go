@@ -120,9 +120,20 @@ func (s *Server) listSuspicions(epoch view.Epoch) (suspicions []suspicion) {
 	return suspicions
 }
 
-// getNeighborPrefix returns the parent of the region of server, which allows for joins that have split it since a removal.
-func (m *Membership) getNeighborPrefix(server *Server) keyspace.Prefix {
+// getParentPrefix returns the parent of the region of server.
+func (m *Membership) getParentPrefix(server *Server) keyspace.Prefix {
 	return keyspace.NewPrefix(server.position, max(m.FindRegion(server.position).prefix.Len()-1, 0))
+}
+
+// getNeighborPrefix returns the widest of getParentPrefix and the listing prefixes that server has had as a suspect.
+func (m *Membership) getNeighborPrefix(server *Server) keyspace.Prefix {
+	length := m.getParentPrefix(server).Len()
+	for _, change := range server.changes {
+		if change.status.isSuspect {
+			length = min(length, int(change.minPrefixLength))
+		}
+	}
+	return keyspace.NewPrefix(server.position, length)
 }
 
 // hadListingQuorum reports whether server and enough members of one view to pass a listing check among themselves were

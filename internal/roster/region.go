@@ -127,6 +127,7 @@ func (m *Membership) rebuildDirty(r *Region, epoch view.Epoch) {
 	*r = *buildRegion(r.prefix, servers)
 	for leaf := range r.getLeaves() {
 		leaf.viewEpoch = epoch
+		leaf.updateListingPrefixes()
 		m.spans[leaf.prefix] = append(m.spans[leaf.prefix], span{first: epoch, previous: previous})
 	}
 }
@@ -143,13 +144,19 @@ func (m *Membership) FindRegion(position keyspace.Position) *Region {
 	return r
 }
 
-// SampleMembers returns up to maxCount distinct, uniformly random members of the
-// regions that overlap prefix.
-func (m *Membership) SampleMembers(random *rand.Rand, prefix keyspace.Prefix, maxCount int) []identity.Endpoint {
+// findSubtree returns the node whose leaves are the regions that overlap prefix.
+func (m *Membership) findSubtree(prefix keyspace.Prefix) *Region {
 	subtree, first := m.root, prefix.First()
 	for subtree.children != nil && subtree.prefix.Len() < prefix.Len() {
 		subtree = subtree.getChild(&first)
 	}
+	return subtree
+}
+
+// SampleMembers returns up to maxCount distinct, uniformly random members of the
+// regions that overlap prefix.
+func (m *Membership) SampleMembers(random *rand.Rand, prefix keyspace.Prefix, maxCount int) []identity.Endpoint {
+	subtree := m.findSubtree(prefix)
 	var sample []identity.Endpoint
 	for len(sample) < min(maxCount, subtree.memberCount) {
 		r := subtree

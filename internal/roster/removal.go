@@ -2,7 +2,6 @@ package roster
 
 import (
 	"iter"
-	"slices"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/view"
@@ -35,11 +34,7 @@ func (s *Server) WasListedBy(epoch view.Epoch) bool {
 // ListFormerRegions returns the present regions that overlap the one from which server was removed.
 func (m *Membership) ListFormerRegions(server *Server) []*Region {
 	lastEpoch := server.GetRemovalEpoch() - 1
-	subtree, length := m.root, m.FindWidestRegion(server, lastEpoch, lastEpoch).Len()
-	for subtree.prefix.Len() < length {
-		subtree = subtree.getChild(&server.position)
-	}
-	return slices.Collect(subtree.getLeaves())
+	return m.ListRegions(m.FindWidestRegion(server, lastEpoch, lastEpoch))
 }
 
 // ListFormerNeighbors returns the members of ListFormerRegions that were listed by the removal of server.

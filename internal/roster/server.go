@@ -38,8 +38,10 @@ type status struct {
 type statusChange struct {
 	epoch  view.Epoch
 	status status
-	// reportState is updated until the next change, which starts with a copy.
+	// reportState and minPrefixLength are updated until the next change, which starts with a copy.
 	reportState
+	// minPrefixLength is the length of GetListingPrefix.
+	minPrefixLength uint8
 }
 
 // disk is the highest counter that an incarnation has reported.
@@ -73,7 +75,7 @@ func (s *Server) setStatus(next status, epoch view.Epoch) {
 	if s.getStatus() != next {
 		change := statusChange{epoch: epoch, status: next}
 		if len(s.changes) > 0 {
-			change.reportState = s.getLastChange().reportState
+			change.reportState, change.minPrefixLength = s.getLastChange().reportState, s.getLastChange().minPrefixLength
 		}
 		s.changes = append(s.changes, change)
 	}

@@ -39,6 +39,7 @@ func (r *Roster) code(c *codec.Codec) {
 		membership.codeServers(c, r.epoch)
 		membership.codeSpans(c)
 	}
+	r.codePrefixLengths(c)
 	r.codeReportStates(c)
 	r.codeLeasePeriods(c)
 	r.codeConfiguration(c)

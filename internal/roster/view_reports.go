@@ -25,11 +25,7 @@ func (m *Membership) findLatestSuspicions() map[*Region]view.Epoch {
 		if !server.IsSuspect() {
 			continue
 		}
-		subtree := m.root
-		for range m.getNeighborPrefix(server).Len() {
-			subtree = subtree.getChild(&server.position)
-		}
-		for region := range subtree.getLeaves() {
+		for region := range m.findSubtree(m.getNeighborPrefix(server)).getLeaves() {
 			epochs[region] = max(epochs[region], server.getLastChange().epoch)
 		}
 	}
@@ -37,7 +33,7 @@ func (m *Membership) findLatestSuspicions() map[*Region]view.Epoch {
 }
 
 // AddViewReports adds to entry the members that have their region's current view, as getViewEpoch shows,
-// if that raises their minViewSize or follows a neighbor's suspicion. entry must have all its joins.
+// if that raises their minViewSize or minPrefixLength, or follows a neighbor's suspicion. entry must have all its joins.
 func (r *Roster) AddViewReports(entry *Entry, getViewEpoch func(*Server) view.Epoch) {
 	var reports []serverNumber
 	for _, m := range r.memberships {
@@ -46,7 +42,7 @@ func (r *Roster) AddViewReports(entry *Entry, getViewEpoch func(*Server) view.Ep
 			suspicionEpoch := suspicionEpochs[region]
 			for _, server := range region.servers {
 				last := server.getLastChange()
-				isNeeded := last.minViewSize < m.getViewSize() || last.reportedEpoch < suspicionEpoch
+				isNeeded := last.minViewSize < m.getViewSize() || int(last.minPrefixLength) < region.prefix.Len() || last.reportedEpoch < suspicionEpoch
 				if isNeeded && server.IsMember() && getViewEpoch(server) == region.viewEpoch {
 					reports = append(reports, serverNumber{m.version, server.number})
 				}
@@ -65,6 +61,8 @@ func (m *Membership) applyViewReports(entry *Entry, baseViewSize uint8) {
 			if server := m.byNumber[report.number]; report.keyspace == m.version && server.IsMember() {
 				last := server.getLastChange()
 				last.reportedEpoch, last.minViewSize = entry.Base, baseViewSize
+				reportedPrefix, _, _ := m.findSpan(server.position, entry.Base)
+				last.minPrefixLength = uint8(min(reportedPrefix.Len(), m.FindRegion(server.position).prefix.Len()))
 			}
 		}
 		for _, changes := range entry.Changes {
