@@ -3,6 +3,7 @@ package roster
 import (
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -76,13 +77,15 @@ func (m *Membership) listDueExpiries(parameters *config.Parameters, entry *Entry
 func (r *Roster) listDueSuspects(parameters *config.Parameters, m *Membership, epoch view.Epoch, reports Reports) []*Server {
 	grace := parameters.WriteGrace
 	lastRenewalAge := parameters.GetHorizon() - grace
+	horizon := epoch.Subtract(parameters.GetHorizon())
+	getQuorumMembers := sync.OnceValue(func() quorumMembers { return r.findQuorumMembers(m, horizon, reports) })
 	var early, lapsing []*Server
 	for server := range m.expired {
 		switch removalEpoch, age := server.GetRemovalEpoch(), epoch.Since(server.expiryEpoch); {
 		case !server.IsSuspect():
 		case r.GetMembership(keyspace.BaseVersion).FindServer(server.endpoint.ID).IsMember(): // downgraded, and not cut off
 		case server.expiryEpoch.Since(removalEpoch) >= lastRenewalAge:
-			if age >= grace && r.hadListingQuorum(m, server, epoch.Subtract(parameters.GetHorizon()), reports) {
+			if age >= grace && (getQuorumMembers().mayHaveRepaired(server) || r.hadListingQuorum(m, server, horizon, reports)) {
 				lapsing = append(lapsing, server)
 			}
 		case age >= grace:
@@ -125,15 +128,9 @@ func (m *Membership) getParentPrefix(server *Server) keyspace.Prefix {
 	return keyspace.NewPrefix(server.position, max(m.FindRegion(server.position).prefix.Len()-1, 0))
 }
 
-// getNeighborPrefix returns the widest of getParentPrefix and the listing prefixes that server has had as a suspect.
+// getNeighborPrefix returns the wider of getParentPrefix and getSuspectPrefix.
 func (m *Membership) getNeighborPrefix(server *Server) keyspace.Prefix {
-	length := m.getParentPrefix(server).Len()
-	for _, change := range server.changes {
-		if change.status.isSuspect {
-			length = min(length, int(change.minPrefixLength))
-		}
-	}
-	return keyspace.NewPrefix(server.position, length)
+	return keyspace.NewPrefix(server.position, min(m.getParentPrefix(server).Len(), server.getSuspectPrefix().Len()))
 }
 
 // hadListingQuorum reports whether server and enough members of one view to pass a listing check among themselves were
@@ -142,7 +139,9 @@ func (r *Roster) hadListingQuorum(m *Membership, server *Server, epoch view.Epoc
 	neighbors := slices.Collect(m.byPosition.scan(m.getNeighborPrefix(server)))
 	var suspicions []suspicion
 	for _, other := range neighbors {
-		suspicions = append(suspicions, other.listSuspicions(epoch)...)
+		if added := other.listSuspicions(epoch); len(added) > 0 && server.mayHaveSharedViewAsSuspect(other) {
+			suspicions = append(suspicions, added...)
+		}
 	}
 	for i, other := range suspicions {
 		if other.minViewSize == 0 {

@@ -21,6 +21,22 @@ func (s *Server) MayShareView(other *Server) bool {
 	return s.GetListingPrefix().Contains(other.position) && other.GetListingPrefix().Contains(s.position)
 }
 
+// getSuspectPrefix returns the widest listing prefix that the server has now, or has had as a suspect.
+func (s *Server) getSuspectPrefix() keyspace.Prefix {
+	length := s.getLastChange().minPrefixLength
+	for _, change := range s.changes {
+		if change.status.isSuspect {
+			length = min(length, change.minPrefixLength)
+		}
+	}
+	return keyspace.NewPrefix(s.position, int(length))
+}
+
+// mayHaveSharedViewAsSuspect is MayShareView, but also true for suspects that have returned since.
+func (s *Server) mayHaveSharedViewAsSuspect(other *Server) bool {
+	return s.getSuspectPrefix().Contains(other.position) && other.getSuspectPrefix().Contains(s.position)
+}
+
 // ListRegions returns the present regions that overlap prefix.
 func (m *Membership) ListRegions(prefix keyspace.Prefix) []*Region {
 	return slices.Collect(m.findSubtree(prefix).getLeaves())
