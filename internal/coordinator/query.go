@@ -37,18 +37,21 @@ func (c *Coordinator) getHistory(request *wire.GetHistory) wire.Message {
 	if end := membership.FindViewEnd(request.Position, request.Epoch); end != 0 {
 		history.LastEpoch = end - 1
 	}
-	isSuspect := make([]bool, len(history.View.Members))
+	isLost, hasSuspect := make([]bool, len(history.View.Members)), false
 	for i := range history.View.Members {
 		member := &history.View.Members[i]
 		server := membership.FindServer(member.Endpoint.ID)
 		member.Endpoint = server.GetEndpoint()
 		history.Listed = append(history.Listed, server.IsListedWith(member.Incarnation))
-		isSuspect[i] = server.IsSuspect()
+		isLost[i], hasSuspect = server.IsSuspect() || server.IsMember() && !history.Listed[i], hasSuspect || server.IsSuspect()
 		if member.Position() == request.Position {
 			history.Counter = new(wire.DiskCounter(server.GetCounter(member.Incarnation)))
 		}
 	}
-	history.SuspectBits, history.CurrentEpoch = wire.PackBits(isSuspect), c.roster.GetEpoch()
+	if !hasSuspect {
+		clear(isLost)
+	}
+	history.SuspectBits, history.CurrentEpoch = wire.PackBits(isLost), c.roster.GetEpoch()
 	var displaced wire.PossibleHolders
 	for _, former := range membership.ListDisplaced(&history.View, c.roster.GetHorizon(), history.LastEpoch) {
 		displaced = append(displaced, wire.PossibleHolder{Endpoint: former.Server.GetEndpoint(), Keys: former.Keys, LastEpoch: history.View.Epoch - 1})

@@ -79,25 +79,34 @@ func (l *leader) newSplitTest(membership *roster.Membership, removed, earlier []
 }
 
 // findConcurrentLosses applies quorum.SelectConcurrentLosses to lost, and to the disks
-// that were replaced in their regions within the expiry window.
+// that were replaced in their regions since getReplacementCutoff.
 func (l *leader) findConcurrentLosses(membership *roster.Membership, lost []*roster.Server) map[*roster.Server]bool {
 	epoch, window := l.roster.GetEpoch(), roster.GetExpiryWindow(&l.network.Parameters)
 	var servers []*roster.Server
 	var prefixes []keyspace.Prefix
+	var endEpochs []view.Epoch
 	addLoss := func(server *roster.Server, endEpoch view.Epoch) { // joins may have split its region since it fell silent
-		servers, prefixes = append(servers, server), append(prefixes, membership.FindWidestRegion(server, endEpoch.Subtract(window), endEpoch))
+		length := min(membership.FindWidestRegion(server, endEpoch.Subtract(window), endEpoch).Len(), server.GetListingPrefix().Len())
+		servers, prefixes, endEpochs = append(servers, server), append(prefixes, keyspace.NewPrefix(server.GetPosition(), length)), append(endEpochs, endEpoch)
 	}
 	for _, server := range lost {
 		addLoss(server, cmp.Or(server.GetRemovalEpoch(), epoch))
 	}
-	isScanned := map[*roster.Region]bool{}
-	for _, server := range lost {
-		if region := membership.FindRegion(server.GetPosition()); !isScanned[region] {
-			isScanned[region] = true
-			for _, member := range region.GetServers() {
-				if endEpoch := member.FindReplacedDisk(epoch.Subtract(window)); endEpoch != 0 {
-					addLoss(member, endEpoch)
-				}
+	var regions []*roster.Region
+	minCutoffs := map[*roster.Region]view.Epoch{}
+	for index, server := range lost {
+		cutoff := l.getReplacementCutoff(server)
+		for _, region := range membership.ListRegions(prefixes[index]) {
+			if _, isListed := minCutoffs[region]; !isListed {
+				regions, minCutoffs[region] = append(regions, region), cutoff
+			}
+			minCutoffs[region] = min(minCutoffs[region], cutoff)
+		}
+	}
+	for _, region := range regions {
+		for _, member := range region.GetServers() {
+			if endEpoch := member.FindReplacedDisk(minCutoffs[region]); endEpoch != 0 {
+				addLoss(member, endEpoch)
 			}
 		}
 	}
@@ -106,14 +115,27 @@ func (l *leader) findConcurrentLosses(membership *roster.Membership, lost []*ros
 		if !prefixes[a].Overlaps(prefixes[b]) || servers[a] == servers[b] {
 			return false
 		}
-		isReplaced := b >= len(lost) // its confirmations may be those of the new disk
-		return isReplaced || !l.isLaterLoss(membership, servers[a], servers[b]) && !l.isLaterLoss(membership, servers[b], servers[a])
+		if b >= len(lost) { // it is replaced, so its confirmations may be those of the new disk
+			return a >= len(lost) || endEpochs[b] > l.getReplacementCutoff(servers[a])
+		}
+		return !l.isLaterLoss(membership, servers[a], servers[b]) && !l.isLaterLoss(membership, servers[b], servers[a])
 	}) {
 		if isSelected {
 			isConcurrent[servers[index]] = true
 		}
 	}
 	return isConcurrent
+}
+
+// getReplacementCutoff returns the epoch after which a replaced disk counts together with lost: the start
+// of the expiry window, or that of its last reported view if earlier, since elections delay an expiry.
+func (l *leader) getReplacementCutoff(lost *roster.Server) view.Epoch {
+	reportedEpoch, _ := lost.GetReportedView()
+	viewEpoch := l.removedViewEpochs[lost]
+	if lost.IsMember() {
+		viewEpoch = l.getLease(lost).viewEpoch
+	}
+	return min(l.roster.GetEpoch().Subtract(roster.GetExpiryWindow(&l.network.Parameters)), max(viewEpoch, reportedEpoch, lost.GetJoinEpoch()))
 }
 
 // isLaterLoss reports whether server and lost cannot both be among the last 3 holders of a record.

@@ -33,16 +33,19 @@ func (m *Membership) findLatestSuspicions() map[*Region]view.Epoch {
 }
 
 // AddViewReports adds to entry the members that have their region's current view, as getViewEpoch shows,
-// if that raises their minViewSize or minPrefixLength, or follows a neighbor's suspicion. entry must have all its joins.
+// if that raises their minViewSize or minPrefixLength, or follows a neighbor's suspicion or replaced disk. entry must have all its joins.
 func (r *Roster) AddViewReports(entry *Entry, getViewEpoch func(*Server) view.Epoch) {
 	var reports []serverNumber
 	for _, m := range r.memberships {
 		suspicionEpochs := m.findLatestSuspicions()
 		for region := range m.GetRegions() {
-			suspicionEpoch := suspicionEpochs[region]
+			lossEpoch := suspicionEpochs[region]
+			for _, server := range region.servers {
+				lossEpoch = max(lossEpoch, server.FindReplacedDisk(lossEpoch))
+			}
 			for _, server := range region.servers {
 				last := server.getLastChange()
-				isNeeded := last.minViewSize < m.getViewSize() || int(last.minPrefixLength) < region.prefix.Len() || last.reportedEpoch < suspicionEpoch
+				isNeeded := last.minViewSize < m.getViewSize() || int(last.minPrefixLength) < region.prefix.Len() || last.reportedEpoch < lossEpoch
 				if isNeeded && server.IsMember() && getViewEpoch(server) == region.viewEpoch {
 					reports = append(reports, serverNumber{m.version, server.number})
 				}

@@ -1,0 +1,64 @@
+package simulation_test
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+func (n *network) expectHoldUntilHeal(content []byte) {
+	n.t.Helper()
+	n.expectNeverMissing(content, 4*n.Config.MembershipLease)
+	n.Heal()
+	n.Run(4 * n.Config.MembershipLease)
+	n.expectOutcome(n.oldClient, content, lookup.Found)
+	n.expectAbsent(n.newContents(20), n.oldClient)
+}
+
+// Joins split the region of 3 cut-off holders, and leave foreignCount of them outside the region of the key.
+func TestWipedHolderCountsInAHoldAfterARegionSplit(t *testing.T) {
+	for name, test := range map[string]struct{ foreignCount, wipedIndex int }{
+		"all in the sibling region":            {3, 2},
+		"the wiped disk in the sibling region": {1, 2},
+		"the suspects in the sibling region":   {2, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 10, 0, useProductionLeases, disableTimedRepair)
+			content := n.newContents(1)[0]
+			position := simulation.GetScheme(oldVersion).Locate(content)
+			n.fillPrefix(keyspace.NewPrefix(position, 1), 17)
+			n.fillPrefix(keyspace.NewPrefix(position.FlipBit(0), 1), 24)
+			n.waitUntilReady()
+			n.Run(3 * n.Config.MembershipLease)
+			holders := n.getReplicas(oldVersion, content)[14+test.foreignCount:][:3]
+			n.plant(content, holders)
+			n.Partition(holders)
+			joiner := n.fillPrefix(keyspace.NewPrefix(position, 1), 23-test.foreignCount)
+			n.Run(n.Config.RenewInterval)
+			n.waitForMemberCount(joiner, 23-test.foreignCount)
+			restartWiped(holders[test.wipedIndex])
+			n.Partition(slices.Delete(holders, test.wipedIndex, test.wipedIndex+1))
+			n.expectHoldUntilHeal(content)
+		})
+	}
+}
+
+// Each election restarts the leases, so the two holders expire over an expiry window after the wipe.
+func TestWipedHolderCountsInAHoldAfterALateRemoval(t *testing.T) {
+	n := newNetwork(t, 24, 0, useProductionLeases, disableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease) // past the first repair round
+	content := n.newContents(1)[0]
+	holders := n.getReplicas(oldVersion, content)[:3]
+	n.plant(content, holders)
+	n.Partition(holders[1:])
+	restartWiped(holders[0])
+	for range 4 {
+		n.Run(n.Config.MembershipLease * 4 / 5)
+		crash(n.Coordinators...)
+		start(n.Coordinators...)
+	}
+	n.expectHoldUntilHeal(content)
+}
