@@ -3,6 +3,7 @@ package simulation_test
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -61,4 +62,17 @@ func TestWipedHolderCountsInAHoldAfterALateRemoval(t *testing.T) {
 		start(n.Coordinators...)
 	}
 	n.expectHoldUntilHeal(content)
+}
+
+func TestReportedWipeMakesNoSuspectAfterAnElection(t *testing.T) {
+	n := newShortHorizonNetwork(t, 1, 24, 3*time.Second)
+	servers := n.getServers()
+	restartWiped(servers[0])
+	n.Run(4 * n.Config.MembershipLease)
+	crash(servers[1:3]...)
+	crash(n.Coordinators...)
+	start(n.Coordinators...)
+	n.Run(4 * n.Config.MembershipLease)
+	n.waitForMemberCount(servers[3], 22)
+	n.expectSuspectsInView(servers[3], 0)
 }
