@@ -2,7 +2,7 @@
 
 State: fixed
 
-**Found by** the model that fixed [bug 262](bug-262-wiped-holder-in-another-region.md), by reading, and then in the simulator and with that bug's script.
+**Found by** the model that fixed [bug 262](bug-262-wiped-holder-in-another-region.md), by reading, and then on real processes (`wipe_before_late_removal.py`, 1 run).
 
 **How it showed.** Two holders of a record that was never `STORED` were cut off, and the third was wiped. Restarts of the coordinators delayed the removal of the two. They did not become suspects, and the record was `NOT_FOUND`.
 
@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** It also counts with each lost server that has reported no view since. Those reports are replicated, so an election revives no earlier replacement.
 
-**Test.** `TestWipedHolderCountsInAHoldAfterALateRemoval` fails without the fix. `TestReportedWipeMakesNoSuspectAfterAnElection` bounds its cost.
+**Test.** `TestWipedHolderCountsInAHoldAfterALateRemoval` fails without the fix. `TestReportedWipeMakesNoSuspectAfterAnElection` bounds its cost. The script passes.
 
 **Cost**, by reading. A few bytes in an entry for each neighbor of a replaced disk.
