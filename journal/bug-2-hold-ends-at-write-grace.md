@@ -27,4 +27,4 @@ The first version was taken back, because two fault tests on real processes fail
 
 A minority cannot tell a split from an outage, and the coordinators cannot tell it from a crash. So either its records expire, or every 3 crashes hold their keys until an operator acts. The first was chosen; [bug 148](bug-148-writes-refused-in-an-outage.md) has that cost.
 
-**Limit.** The listing quorum is sought in the parent of a suspect's present region. By reasoning, that is too narrow if the keyspace more than doubles during a split that is longer than H. This was not tested.
+The listing quorum was sought in the parent of a suspect's present region, which caused [bug 258](bug-258-region-splits-end-a-hold.md).

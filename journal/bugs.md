@@ -260,4 +260,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [255](bug-255-disk-loss-during-a-replacement.md) | a disk loss during `replace-coordinator` ended all elections | partly fixed; the rest shown impossible |
 | [256](bug-256-refused-command-stays-valid.md) | a refused command could be replayed later | fixed |
 | [257](bug-257-lapsed-change-reported-as-committed.md) | a lapsed change was reported as committed | fixed |
+| [258](bug-258-region-splits-end-a-hold.md) | splits of a region ended the hold of a listing quorum | fixed |
+| [259](bug-259-repair-renews-another-region.md) | repair renewed the records of suspects whose hold had ended | fixed |
+| [260](bug-260-sibling-suspects-are-never-cleared.md) | suspects of sibling regions counted as one listing quorum | fixed |
+| [262](bug-262-wiped-holder-in-another-region.md) | a wiped holder did not count after its region had split | fixed |
+| [263](bug-263-wiped-holder-before-a-late-removal.md) | a wiped holder did not count after elections | fixed |
 | [264](bug-264-sample-asks-former-replicas.md) | the completeness sample asked replicas that had left | fixed |
