@@ -29,7 +29,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [23](bug-23-ipfs-interfaces.md) | a failed lookup looks like no providers in IPFS interfaces | partly fixed; the rest shown impossible |
 | [24](bug-24-incomplete-found.md) | FOUND can omit a provider | partly fixed; the rest shown impossible |
 | [25](bug-25-stricter-models.md) | the models were stricter than the product | fixed |
-| [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed; the rest tried and failed, or not reached |
+| [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed; the rest tried and failed, or a matter of speed |
 | [27](bug-27-miss-after-stored.md) | lookups on separate machines missed just after STORED | tried and failed |
 | [28](bug-28-checker-excuses.md) | the checker excuses misses that the brief forbids | fixed |
 | [29](bug-29-eased-scenarios.md) | scenarios were eased after they failed | partly fixed; the rest tried and failed |
