@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** The roster has the declaration's epoch. For 4 lease bounds of epochs, a leader lets the silent members expire, unless it has seen a third of the servers renew since.
 
-**Tests.** `TestDeclareCrashedOutlastsAChangeOfLeader` fails without the fix. `TestDeclareCrashedDoesNotCoverALaterMassSilence` guards the limit.
+**Tests.** `TestDeclareCrashedOutlastsAChangeOfLeader` fails without the fix. `TestDeclareCrashedDoesNotCoverALaterMassSilence` guards the limit. A model that tested the fix showed that earlier releases refused its snapshots, since the extension came last. `TestSnapshotHasTheDeclarationBeforeTheRecentCommands` guards its new number.
 
 **Cost.** Snapshots get an extension that earlier releases skip. A leader that is elected within those 4 lease bounds cannot tell a new mass silence from the declared one. Its members then become suspects, as after a smaller loss.

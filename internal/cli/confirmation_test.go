@@ -7,6 +7,7 @@ import (
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/cli"
 	"github.com/wayfern/wayfern/internal/httpapi"
@@ -41,6 +42,7 @@ func TestConfirmationCoversOnlyThePreviewedLosses(t *testing.T) {
 		{"a failing range", "waive", []string{"suspected", "lost"}, survey.Failing, true},
 	} {
 		t.Run(test.command+" with "+test.name, func(t *testing.T) {
+			t.Parallel()
 			var input confirmingInput
 			var isSubmitted atomic.Bool
 			api := startMockAPI(t, func(request *http.Request) any {
@@ -71,5 +73,23 @@ func TestConfirmationCoversOnlyThePreviewedLosses(t *testing.T) {
 				t.Errorf("the result is %+v with isSubmitted = %t, expected exit code %d", result, isSubmitted.Load(), expectedCode)
 			}
 		})
+	}
+}
+
+func TestWaiveRepeatsItsSurveyOnlyOnceTheCachedOneHasExpired(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	expectRun(t, 0, "", "init", "--role", "client", "--data-dir", directory)
+	requestTimes := make(chan time.Time, 2)
+	api := startMockAPI(t, func(request *http.Request) any {
+		if request.URL.Path == httpapi.SurveyPath {
+			requestTimes <- time.Now()
+		}
+		return struct{}{}
+	})
+	runWithInput(t.Context(), &confirmingInput{}, "membership", "waive", api, "--operator-key", filepath.Join(directory, "identity.key"))
+	close(requestTimes)
+	if first, second := <-requestTimes, <-requestTimes; second.Sub(first) < survey.CacheLifetime {
+		t.Errorf("the surveys were requested %v apart, expected at least %v", second.Sub(first), survey.CacheLifetime)
 	}
 }

@@ -28,7 +28,7 @@ func newMembershipCommand() *cobra.Command {
 	command.AddCommand(
 		newMembershipListCommand(),
 		newMembershipLossCommand("Declare that the servers lost in a suspected split have crashed", policy.CommandDeclareCrashed, previewDeclareCrashed),
-		newMembershipLossCommand("Give up the records of key ranges that have lost too many holders", policy.CommandWaive, previewWaive),
+		newMembershipLossCommand("Give up the records of key ranges that have lost too many holders", policy.CommandWaive, newWaivePreview()),
 	)
 	return command
 }
@@ -150,6 +150,21 @@ func previewDeclareCrashed(ctx context.Context, output io.Writer, client *httpap
 		fmt.Fprintln(output, "If over two thirds of the servers are silent, those are removed and become suspects.")
 	}
 	return losses, err
+}
+
+// newWaivePreview returns a previewWaive that waits until the process no longer reuses the survey of its last call.
+func newWaivePreview() previewFunc {
+	var cacheExpiry time.Time
+	return func(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) ([]string, error) {
+		select {
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		case <-time.After(time.Until(cacheExpiry)):
+		}
+		losses, err := previewWaive(ctx, output, client, prefix)
+		cacheExpiry = time.Now().Add(survey.CacheLifetime)
+		return losses, err
+	}
 }
 
 func previewWaive(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) ([]string, error) {

@@ -64,7 +64,7 @@ func (f *recordFilter) apply(provider lookup.Provider) (lookup.Provider, bool) {
 	if len(provider.Addresses) == 0 {
 		return provider, f.included[unknownName]
 	}
-	provider.Addresses = slices.DeleteFunc(slices.Clone(provider.Addresses), func(encoded []byte) bool {
+	provider.Addresses = slices.DeleteFunc(f.removeNonPortableAddresses(provider).Addresses, func(encoded []byte) bool {
 		address := multiaddr.Cast(encoded)
 		return hasProtocol(address, f.excluded) || f.included != nil && !hasProtocol(address, f.included)
 	})

@@ -219,6 +219,7 @@ func TestRoutingOmitsNonPortableAddressesUnlessRequested(t *testing.T) {
 	for query, expected := range map[string][][]string{
 		"":                         {{tcp}, {}},
 		"filter-addrs=tcp":         {{tcp}},
+		"filter-addrs=!tcp":        {},
 		"filter-addrs=unix,tcp":    {{unix, tcp}, {unix}},
 		"filter-addrs=plaintextv2": {{plaintext}},
 	} {

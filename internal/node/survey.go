@@ -7,9 +7,6 @@ import (
 	"github.com/wayfern/wayfern/internal/survey"
 )
 
-// surveyLifetime bounds the traffic that callers of SurveyKeyspaces can cause.
-const surveyLifetime = 5 * time.Second
-
 // surveyCache shares one survey among its callers. It is used only on the loop.
 type surveyCache struct {
 	surveyor *survey.Surveyor
@@ -26,7 +23,7 @@ type surveyRun struct {
 }
 
 // SurveyKeyspaces returns the health of every keyspace, as measured at most
-// surveyLifetime ago. Callers must not modify the result.
+// survey.CacheLifetime ago. Callers must not modify the result.
 func (p *process) SurveyKeyspaces(ctx context.Context) (survey.Result, error) {
 	run, err := evaluate(ctx, p, func() (*surveyRun, error) { return p.startSurveyIfDue(), nil })
 	if err != nil {
@@ -45,7 +42,7 @@ func (p *process) startSurveyIfDue() *surveyRun {
 	if c.surveyor == nil {
 		c.surveyor = &survey.Surveyor{Host: p.loop, Client: p.coordinators, Parameters: &p.live.Parameters}
 	}
-	if c.latest == nil || c.latest.endTime != 0 && p.loop.Uptime()-c.latest.endTime >= surveyLifetime {
+	if c.latest == nil || c.latest.endTime != 0 && p.loop.Uptime()-c.latest.endTime >= survey.CacheLifetime {
 		run := &surveyRun{finished: make(chan struct{})}
 		c.latest = run
 		c.surveyor.Run(func(result survey.Result, err error) {

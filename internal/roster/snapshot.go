@@ -39,12 +39,12 @@ func (r *Roster) code(c *codec.Codec) {
 		membership.codeServers(c, r.epoch)
 		membership.codeSpans(c)
 	}
+	r.codeDeclaration(c)
 	r.codePrefixLengths(c)
 	r.codeReportStates(c)
 	r.codeLeasePeriods(c)
 	r.codeConfiguration(c)
 	r.codeRecentCommands(c)
-	r.codeDeclaration(c)
 }
 
 func (m *Membership) codeServers(c *codec.Codec, epoch view.Epoch) {

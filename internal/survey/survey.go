@@ -5,6 +5,7 @@ package survey
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
@@ -20,6 +21,8 @@ const (
 	cellBitCount = 6
 	// CellCount is the number of equal ranges in which a keyspace is sampled.
 	CellCount = 1 << cellBitCount
+	// CacheLifetime is how long a process reuses a Result, which bounds the traffic that its callers can cause.
+	CacheLifetime = 5 * time.Second
 	// queryConcurrency lets a few dozen silent servers time out together.
 	queryConcurrency = 64
 )

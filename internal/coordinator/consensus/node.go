@@ -107,6 +107,7 @@ func New(config Config) (*Node, error) {
 	n.recovery = recovery{counters: make([]uint64, config.Count), hasHistory: config.HasLostHistory, startTime: config.Host.Uptime()}
 	n.election.reportTime = config.Host.Uptime()
 	if err := n.load(); err != nil {
+		n.readyTimer.Stop()
 		return nil, fmt.Errorf("load the coordinator's storage: %w", err)
 	}
 	config.Host.AfterFunc(0, n.tick)
