@@ -18,7 +18,7 @@ import (
 )
 
 const (
-	// conversionConcurrency is the batches of one update of the catalog's index.
+	// conversionConcurrency bounds the unfinished batches of a conversionWindow.
 	conversionConcurrency = 16
 	conversionChunkSize   = conversionConcurrency * record.MaxBatchSize
 	// maxDelegatedCount is the ids after which other delegates are chosen, so
@@ -49,6 +49,17 @@ type converter struct {
 	hasRandomDelegates bool
 	// updates runs one update of the index at a time.
 	updates flow.Window
+	// window is nil before the first job that is not small.
+	window *conversionWindow
+	// saves is the running calls of convertAndSave that are not small.
+	saves []*conversionSave
+}
+
+// conversionSave is a running call of convertAndSave.
+type conversionSave struct {
+	items []store.Provided
+	// onEnd, if not nil, resumes the update of the index that waits for it.
+	onEnd func()
 }
 
 // getConverter returns nil if the peer has the scheme of version.
@@ -62,11 +73,8 @@ func (p *Provider) getConverter(version keyspace.Version) *converter {
 
 // updateIndex is Catalog.UpdateIndex for the order of the conversions. It converts up to chunkSize ids.
 func (c *converter) updateIndex(chunkSize int, done func(isCurrent bool, err error)) {
-	p := c.provider
 	c.updates.Submit(1, func(release func()) {
-		var items []store.Provided
-		var err error
-		p.Router.Offload(func() { items, err = p.Catalog.ListUnconverted(c.version, chunkSize) }, func() {
+		c.listUnconverted(chunkSize, true, func(items []store.Provided, err error) {
 			c.convertAndSave(items, DefaultTimeout, func(conversionErr error) {
 				err = errors.Join(err, conversionErr)
 				done(err == nil && len(items) < chunkSize, err)
@@ -76,56 +84,96 @@ func (c *converter) updateIndex(chunkSize int, done func(isCurrent bool, err err
 	})
 }
 
+// listUnconverted is Catalog.ListUnconverted. With canWait it first waits for one
+// of c.saves that has the first item, so that a slow link does not carry those ids twice.
+func (c *converter) listUnconverted(maxCount int, canWait bool, done func([]store.Provided, error)) {
+	p := c.provider
+	var items []store.Provided
+	var err error
+	p.Router.Offload(func() { items, err = p.Catalog.ListUnconverted(c.version, maxCount) }, func() {
+		for _, save := range c.saves {
+			if canWait && len(items) > 0 && slices.ContainsFunc(save.items, func(item store.Provided) bool { return item.Serial == items[0].Serial }) {
+				save.onEnd = func() { c.listUnconverted(maxCount, false, done) }
+				return
+			}
+		}
+		done(items, err)
+	})
+}
+
 // convertAndSave is convert that also makes the conversions durable in the catalog's index.
 // Renewals of items then need no bridges, of which an outage may leave too few.
+// After an error it saves the converted batches, so that a retry does not repeat them.
 func (c *converter) convertAndSave(items []store.Provided, timeout time.Duration, done func(error)) {
-	p := c.provider
+	p, save := c.provider, &conversionSave{items: items}
+	if !isSmallConversion(items) {
+		c.saves = append(c.saves, save)
+	}
+	finish := func(err error) {
+		if c.saves = slices.DeleteFunc(c.saves, func(other *conversionSave) bool { return other == save }); save.onEnd != nil {
+			save.onEnd()
+		}
+		done(err)
+	}
 	c.convert(items, timeout, func(err error) {
-		if err != nil || len(items) == 0 {
-			done(err)
+		converted := items
+		if err != nil {
+			converted = slices.DeleteFunc(slices.Clone(items), func(item store.Provided) bool { return item.Conversion == nil })
+		}
+		if len(converted) == 0 {
+			finish(err)
 		} else {
-			p.Router.Offload(func() { err = p.Catalog.AddConversions(c.version, items) }, func() { done(err) })
+			p.Router.Offload(func() { err = cmp.Or(p.Catalog.AddConversions(c.version, converted), err) }, func() { finish(err) })
 		}
 	})
 }
 
-// convert sets the Conversion of items. It fails once no batch has been converted
-// for timeout, apart from the time that the batch has waited for the throttle.
+// convert sets the Conversion of items, or after an error of some of them. It fails once no batch
+// has been converted for timeout, apart from the time that batches have waited for the throttle.
 func (c *converter) convert(items []store.Provided, timeout time.Duration, done func(error)) {
-	router, batches := c.provider.Router, slices.Collect(slices.Chunk(items, record.MaxBatchSize))
-	deadline := router.Uptime() + timeout
-	var err error
-	var tryBatch func(index int, throttledTime time.Duration, finish func())
-	tryBatch = func(index int, throttledTime time.Duration, finish func()) {
-		remaining := deadline + throttledTime - router.Uptime()
-		if remaining <= 0 || !c.provider.isWritten(c.version) {
-			err = errUnconverted
-			finish()
-			return
-		}
-		if c.remainingCount <= 0 {
-			c.position, c.remainingCount = keyspace.NewRandomPosition(router.Random(), keyspace.Prefix{}), maxDelegatedCount
-		}
-		position := c.position
-		c.remainingCount -= len(batches[index])
-		c.convertBatch(batches[index], min(remaining, 2*router.Network.RequestTimeout), func(isConverted bool, pausedTime time.Duration) {
-			if isConverted {
-				deadline = router.Uptime() + timeout
-				finish()
-				return
-			}
-			if c.position == position { // its region may be down, so the next is in the other half of the keyspace
-				c.position, c.remainingCount = keyspace.NewRandomPosition(router.Random(), keyspace.Prefix{}.Child(1-position.Bit(0))), maxDelegatedCount
-			}
-			tryBatch(index, throttledTime+pausedTime, finish)
-		})
+	if len(items) == 0 {
+		done(nil)
+		return
 	}
-	host.ForEach(len(batches), conversionConcurrency, func(index int, finish func()) { tryBatch(index, 0, finish) }, func() { done(err) })
+	router := c.provider.Router
+	j := &conversionJob{converter: c, isSmall: isSmallConversion(items), startTime: router.Uptime(), timeout: timeout, pending: []pendingConversions{{items: items}}, done: done}
+	j.timer, j.window = host.NewTimer(router, j.updateState), &conversionWindow{router: router, limit: initialConversionWindow}
+	if !j.isSmall {
+		c.window = cmp.Or(c.window, j.window)
+		j.window = c.window
+	}
+	j.updateState()
+	j.window.startBatches()
 }
 
-// convertBatch asks the delegates of c.position until enough of them agree, or for timeout.
-// That is paused while a request waits for the throttle, and done learns for how long.
-func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, done func(isConverted bool, pausedTime time.Duration)) {
+// selectDelegates returns the c.position for a batch of idCount ids.
+func (c *converter) selectDelegates(idCount int) keyspace.Position {
+	if c.remainingCount <= 0 {
+		c.position, c.remainingCount = keyspace.NewRandomPosition(c.provider.Router.Random(), keyspace.Prefix{}), maxDelegatedCount
+	}
+	c.remainingCount -= idCount
+	return c.position
+}
+
+// replaceDelegates follows a failed batch. The region of its position may be down, so the next is in the other half of the keyspace.
+func (c *converter) replaceDelegates(position keyspace.Position) {
+	if c.position == position {
+		c.position, c.remainingCount = keyspace.NewRandomPosition(c.provider.Router.Random(), keyspace.Prefix{}.Child(1-position.Bit(0))), maxDelegatedCount
+	}
+}
+
+// conversionOptions is the parameters of convertBatch.
+type conversionOptions struct {
+	timeout time.Duration
+	// getMinHedgeDelay, if not nil, returns the time without a request or a reply that precedes a hedge.
+	getMinHedgeDelay func() time.Duration
+	// onLatency gets the latency of the second reply, which one slow delegate cannot raise.
+	onLatency func(time.Duration)
+}
+
+// convertBatch asks the delegates of c.position until enough of them agree, or for options.timeout.
+// It returns the timer of that, which is paused while a request waits for the throttle. done runs in a later callback.
+func (c *converter) convertBatch(items []store.Provided, options conversionOptions, done func(isConverted bool)) *pausableTimer {
 	router := c.provider.Router
 	entries, size := make([]wire.ConvertedEntry, len(items)), 0
 	for i, item := range items {
@@ -141,7 +189,7 @@ func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, 
 		s.isStopped = true
 		timer.stop()
 		delegation.Stop()
-		done(isConverted, timer.pausedTime)
+		done(isConverted)
 	}
 	// countVote reports whether conversions equal the first reply. The Delegation
 	// thus goes on while a faulty reply keeps the others from agreeing with it.
@@ -158,17 +206,26 @@ func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, 
 		}
 		return vote == firstVote
 	}
-	timer = startPausableTimer(router, timeout, func() { finish(false) })
-	delegation = router.StartDelegation(c.version, c.position, conversionHedgeFactor*router.GetHedgeDelay(), func(delegate identity.Endpoint, report func(isSuccess bool)) {
+	timer = startPausableTimer(router, options.timeout, func() { finish(false) })
+	// activityTime is the uptime of the last request or reply.
+	hedgeDelay, activityTime, replyCount := conversionHedgeFactor*router.GetHedgeDelay(), router.Uptime(), 0
+	delegation = router.StartDelegation(c.version, c.position, hedgeDelay, func(delegate identity.Endpoint, report func(isSuccess bool)) {
 		resume := timer.pause()
+		var sendTime time.Duration
 		s.send(&outboundRequest{server: delegate, size: size, build: func() wire.Message {
 			resume()
+			sendTime = router.Uptime()
+			activityTime = sendTime
 			return &wire.Convert{Context: router.Directory.NewContext(c.version, nil, nil), Entries: entries}
 		}, onResult: func(message wire.Message, _ error) {
 			resume()
 			reply, isReply := message.(*wire.ConvertReply)
 			if isReply {
 				router.Directory.Absorb(&reply.Context)
+				activityTime = router.Uptime()
+				if replyCount++; replyCount == wire.DelegateCount-1 {
+					options.onLatency(activityTime - sendTime)
+				}
 			}
 			report(isReply && len(reply.Conversions) == len(items) && countVote(delegate.ID, reply.Conversions))
 		}})
@@ -177,4 +234,11 @@ func (c *converter) convertBatch(items []store.Provided, timeout time.Duration, 
 	if len(items) <= maxUrgentCount && !c.hasRandomDelegates {
 		delegation.SpareCount = spareDelegateCount
 	}
+	if options.getMinHedgeDelay != nil {
+		delegation.GetIdleTime = func() time.Duration {
+			remaining := activityTime + options.getMinHedgeDelay() - router.Uptime()
+			return min(timer.getRunTime(), hedgeDelay-remaining)
+		}
+	}
+	return timer
 }

@@ -1,0 +1,159 @@
+package simulation_test
+
+import (
+	"fmt"
+	"net/netip"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+// linkRates is the bytes per second of each direction of a link.
+type linkRates struct{ uplink, downlink int }
+
+var slowLinkRates = []linkRates{{16_000, 500_000}, {64_000, 500_000}, {500_000, 16_000}, {500_000, 64_000}}
+
+// limitLink queues the messages from and to node. It returns a counter of the ids in the Convert requests of node.
+func (n *network) limitLink(node *simulation.Node, rates linkRates) (requestedCount *int) {
+	var size int
+	var uplinkIdleTime, downlinkIdleTime time.Duration
+	requestedCount = new(int)
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, encoded []byte) {
+		size = len(encoded)
+		if request, isConvert := message.(*wire.Convert); isConvert && from == node.Endpoint {
+			*requestedCount += len(request.Entries)
+		}
+	}
+	n.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
+		idleTime, rate := &uplinkIdleTime, rates.uplink
+		if to == node.Endpoint {
+			idleTime, rate = &downlinkIdleTime, rates.downlink
+		} else if from != node.Endpoint {
+			return time.Millisecond, true
+		}
+		*idleTime = max(*idleTime, n.Elapsed()) + time.Duration(size)*time.Second/time.Duration(rate)
+		return *idleTime - n.Elapsed() + 10*time.Millisecond, true
+	}
+	return requestedCount
+}
+
+// getConversionTime returns the time that the link needs for the requests and replies of idCount ids.
+func (r linkRates) getConversionTime(idCount int) time.Duration {
+	const requestEntrySize, replyEntrySize = 38, 50
+	return time.Duration(idCount*wire.DelegateCount) * max(requestEntrySize*time.Second/time.Duration(r.uplink), replyEntrySize*time.Second/time.Duration(r.downlink))
+}
+
+func newNewOnlyNetwork(t *testing.T, setLifetime func(*config.Parameters)) *network {
+	n := newNetwork(t, 8, 8, setLifetime, func(p *config.Parameters) { p.RequestTimeout = 3 * time.Second })
+	n.moveToNewOnly()
+	n.Run(2 * time.Second) // the client learns the policy
+	return n
+}
+
+func (n *network) countUnconverted(provider *simulation.Node) int {
+	items, err := provider.Disk.Catalog.ListUnconverted(newVersion, provider.Disk.Catalog.GetCount())
+	if err != nil {
+		n.t.Fatal(err)
+	}
+	return len(items)
+}
+
+func TestOldProviderConvertsAListOverASlowLink(t *testing.T) {
+	const idCount = 10_000
+	t.Parallel()
+	for _, rates := range slowLinkRates {
+		t.Run(fmt.Sprintf("%+v", rates), func(t *testing.T) {
+			n := newNewOnlyNetwork(t, useProductionLifetime)
+			requestedCount, maxDuration := n.limitLink(n.oldClient, rates), rates.getConversionTime(idCount)*3/2
+			n.oldClient.Peer.Provide(n.newContents(idCount), 0, func([]announce.Result, error) {})
+			n.Run(maxDuration)
+			if unconvertedCount, maxCount := n.countUnconverted(n.oldClient), wire.DelegateCount*idCount*11/10; unconvertedCount > 0 || *requestedCount > maxCount {
+				t.Errorf("after %v, %d ids were unconverted and %d requested, expected 0 and at most %d", maxDuration, unconvertedCount, *requestedCount, maxCount)
+			}
+		})
+	}
+}
+
+func TestOldProviderConvertsAListAfterItsLinkSlowsDown(t *testing.T) {
+	const idCount = 10_000
+	t.Parallel()
+	for _, rates := range slowLinkRates {
+		t.Run(fmt.Sprintf("%+v", rates), func(t *testing.T) {
+			n := newNewOnlyNetwork(t, useProductionLifetime)
+			n.store(n.oldClient, idCount/2)
+			n.limitLink(n.oldClient, rates)
+			n.oldClient.Peer.Provide(n.newContents(idCount), 0, func([]announce.Result, error) {})
+			n.Run(time.Second)
+			for deadline := n.Elapsed() + 5*rates.getConversionTime(idCount); n.countUnconverted(n.oldClient) > 0; n.Run(5 * time.Second) {
+				if n.Elapsed() > deadline {
+					t.Fatalf("%d ids were unconverted after 5 times their transfer time, expected 0", n.countUnconverted(n.oldClient))
+				}
+			}
+		})
+	}
+}
+
+func TestDowngradedProviderWithANewAddressKeepsItsCatalogOverASlowLink(t *testing.T) {
+	n := newNewOnlyNetwork(t, useLifetime(150*time.Second, time.Minute))
+	provider := n.newClient
+	contents := n.store(provider, 5000)
+	n.limitLink(provider, linkRates{32_000, 500_000})
+	provider.Crash()
+	provider.Version = oldVersion
+	provider.Endpoint.Address = netip.AddrPortFrom(provider.Endpoint.Address.Addr(), provider.Endpoint.Address.Port()+1)
+	provider.Start()
+	n.Run(n.Config.RecordLifetime + time.Second)
+	if lapsedCount := n.countLapsed(newVersion, contents); lapsedCount > 0 {
+		t.Errorf("%d of %d STORED ids have lapsed, expected 0", lapsedCount, len(contents))
+	}
+}
+
+func TestFailedConversionSavesItsConvertedBatches(t *testing.T) {
+	const idCount, lastAnsweredIndex = 4000, 3000
+	n := newNewOnlyNetwork(t, useProductionLifetime)
+	contents, isUnanswered := n.newContents(idCount), map[string]bool{}
+	for _, content := range contents[lastAnsweredIndex+1:] {
+		isUnanswered[string(content)] = true
+	}
+	isAnswered := map[uint64]bool{}
+	interceptRequests(n.getServers(), func(_ host.Caller, message wire.Message, _ func(wire.Message)) bool {
+		request, isConvert := message.(*wire.Convert)
+		if !isConvert || slices.ContainsFunc(request.Entries, func(entry wire.ConvertedEntry) bool { return isUnanswered[string(entry.Multihash)] }) {
+			return isConvert
+		}
+		for _, entry := range request.Entries {
+			isAnswered[entry.Serial] = true
+		}
+		return false
+	})
+	if results, err := n.oldClient.Provide(contents...); err != nil || results[idCount-1].IsStored {
+		t.Fatalf("expected UNCONFIRMED for the last id, got STORED or the error %v", err)
+	}
+	if savedCount := idCount - n.countUnconverted(n.oldClient); savedCount == 0 || savedCount != len(isAnswered) {
+		t.Errorf("%d conversions were saved, expected the %d that bridges returned", savedCount, len(isAnswered))
+	}
+}
+
+func TestConversionBehindStalledBatchesKeepsItsTimeout(t *testing.T) {
+	n := newNewOnlyNetwork(t, useProductionLifetime)
+	n.dropConversions()
+	startTime, durations := n.Elapsed(), map[time.Duration]time.Duration{}
+	timeouts := []time.Duration{40 * time.Second, 15 * time.Second, 2 * time.Second}
+	for _, timeout := range timeouts {
+		n.oldClient.Peer.Provide(n.newContents(1000), timeout, func([]announce.Result, error) { durations[timeout] = n.Elapsed() - startTime })
+		n.Run(100 * time.Millisecond)
+	}
+	n.Run(time.Minute)
+	for _, timeout := range timeouts {
+		if duration := durations[timeout]; duration < timeout || duration > timeout+time.Second {
+			t.Errorf("the call with a timeout of %v ended after %v", timeout, duration)
+		}
+	}
+}
