@@ -266,4 +266,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [262](bug-262-wiped-holder-in-another-region.md) | a wiped holder did not count after its region had split | fixed |
 | [263](bug-263-wiped-holder-before-a-late-removal.md) | a wiped holder did not count after elections | fixed |
 | [264](bug-264-sample-asks-former-replicas.md) | the completeness sample asked replicas that had left | fixed |
+| [265](bug-265-conversions-on-a-slow-link.md) | an old provider on a slow link never converted a long list | fixed |
 | [270](bug-270-failed-restore-keeps-running.md) | a coordinator that could not read its snapshot panicked | fixed |
