@@ -12,13 +12,13 @@ State: partly fixed; the rest tried and failed
 
 **Tests.** `TestMigrationAndSplitDuringTheFirstAnnounce` runs `scale-overload.json`, the original of `scale-production.json`, with its timeline and the default request timeout. `TestCutoverWithUnqueuedSavesOfAllClients` runs `scale.json`, and no save is queued. Both pass, in 64 s and 11 s.
 
-**With all records.** `scale-overload.json` fits one machine at `--scale 0.01`: 18 servers, 182 clients and 600,000 records, which is the size for 10 machines of one core. Each run had all four phases and no violation.
+**With all records.** `scale-overload.json` fits one machine at `--scale 0.01`: 18 servers, 182 clients and 600,000 records, which is the size for 10 machines of one core. Each complete run had all four phases and no violation.
 
 | Run | Absence proven outside faults | Its recovery from the split | Needs |
 |---|---|---|---|
 | simulated, twice: the first test with `-overload-scale 0.01`, or the file with `machines` | at least 99.9% | 0 s in the one examined | 9 to 11 minutes, 23 GB |
 | real, once at `c29e644`: `run --scale 0.01 --processes 0` on 5 cores and one disk of a shared machine | **90.6%: missed** | 89 s | 12 minutes, 10 GB |
 
-The real run has the original timeline, timeout and load for each peer, and no queued saves, since each peer has its own process. It has half the cores, so it is at least as strict as the original of that size. Its miss has the symptom of [bug 9](bug-9-bulk-calls-at-scale.md), and was not traced.
+The real run has the original timeline, timeout and load for each peer, and no queued saves, since each peer has its own process. It has half the cores, so it is at least as strict as the original of that size. A second one, with `--verbose`, still had `UNAVAILABLE` absent lookups when it was stopped, 107 s after the heal. Most replicas had not yet read the earlier ones, and all 5 cores were busy in the one sample after the heal, as in [bug 9](bug-9-bulk-calls-at-scale.md).
 
 **What is left.** The original still misses its availability on real processes. No test of `make test` shows that, because the simulated run passes and the real one takes too long. The two that it runs are less strict than their originals: the first has a fiftieth of the background records, and the second no shared disk, which the simulator does not model. `scale.json` without queued saves needs 32 idle cores and 60 GB, and was not rerun. The full size of `scale-overload.json` needs 1,000 cores.
