@@ -29,6 +29,8 @@ type cell struct {
 	fullKeyIndexes []int
 	tally
 	isConfirmed bool
+	// leaseTally counts the replies to a write with sendsOnlyLeases, whatever their digests.
+	leaseTally tally
 }
 
 // regionAttempt sends records of one region to their replicas. Each server
@@ -176,7 +178,9 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 				different = append(different, c)
 			}
 		}
-		a.addReceipt(equal, e.receipt)
+		if a.addReceipt(equal, e.receipt); a.write.sendsOnlyLeases {
+			a.addLeaseReceipt(share, e.receipt)
+		}
 		a.maxStoredCount = max(a.maxStoredCount, countStoredRecords(different, digests))
 		if a.hasDifference = a.hasDifference || len(different) > 0; len(different) == 0 || a.canPush {
 			a.push(e, different, digests)
@@ -207,7 +211,18 @@ func (a *regionAttempt) addReceipt(cells []*cell, receipt wire.Receipt) {
 			if count := a.refusalCounts[index]; count > 0 {
 				holderCount, isConfirmed = holderCount-count, a.isConfirmed(tally{acknowledgedCount: c.acknowledgedCount - count, settledCount: c.settledCount - count})
 			}
-			*result = placement{HolderCount: max(result.HolderCount, holderCount), IsConfirmed: result.IsConfirmed || isConfirmed}
+			result.HolderCount, result.IsConfirmed = max(result.HolderCount, holderCount), result.IsConfirmed || isConfirmed
+		}
+	}
+}
+
+// addLeaseReceipt sets isExtended. Up to FaultCount of the servers that acknowledge may lack a confirmed record.
+func (a *regionAttempt) addLeaseReceipt(cells []*cell, receipt wire.Receipt) {
+	for _, c := range cells {
+		if c.leaseTally.add(receipt); a.isConfirmed(c.leaseTally) && c.leaseTally.acknowledgedCount >= a.router.Network.GetQuorums().GetMinMemberCount() {
+			for _, index := range c.indexes {
+				a.write.placements[index].isExtended = true
+			}
 		}
 	}
 }

@@ -53,7 +53,15 @@ func (p *Provider) getDeferred() pendingSet {
 	return total
 }
 
+// isRenewedIfStored reports whether a page that sent only leases has renewed the id with serial, in case
+// it was stored until confirmedExpiry. The schedule then has its expiry, so its deferral needs none.
+func (r *rotation) isRenewedIfStored(serial uint64, placed placement, confirmedExpiry int64) bool {
+	p := r.provider
+	return placed.isExtended && !r.mayLackSerial(serial) && confirmedExpiry > p.getNow().UnixMilli() && len(p.storedSerials) < maxStoredSerialCount
+}
+
 // addDeferred leaves the ids from firstSerial on, which were confirmed until expiry, to a sweep.
+// expiry is 0 if no stored id depends on that sweep.
 func (p *Provider) addDeferred(firstSerial uint64, expiry int64) {
 	d := &p.deferral
 	if d.waiting.firstSerial == 0 {

@@ -48,14 +48,14 @@ func (p *Provider) getLowestRequiredRotation() *rotation {
 // updateFillDeadline follows a new policy, and must precede the removal of the rotations that it drops.
 func (p *Provider) updateFillDeadline() {
 	switch r, base := p.getLowestRequiredRotation(), p.rotations[keyspace.BaseVersion]; {
-	case r == nil || p.MaxRate == 0:
+	case r == nil:
 		p.fillDeadline = nil
 	case base != nil && base != r: // base was renewed until now, so r has inherited outdated expiries
 		if base.resendCount == 0 || p.fillDeadline == nil { // an older policy at a restart also starts a fill of base
 			// A first announce counts too, since some of its ids may be in base alone.
 			p.fillDeadline = &fillDeadline{base.getEarliestExpiry(), p.lastSerial}
 		}
-	case r.resendCount > 0 && p.getFillDeadline() == nil:
+	case r.getUnfilledCount() > 0 && p.getFillDeadline() == nil:
 		p.fillDeadline = &fillDeadline{r.getEarliestExpiry(), p.lastSerial}
 	}
 }
@@ -66,7 +66,7 @@ func (p *Provider) getFillDeadline() *fillDeadline {
 	if d == nil || r == nil {
 		return nil
 	}
-	isFinished := r.resendCount == 0 && !d.mayOverlap(p.getPending()) && !d.mayOverlap(p.getDeferred())
+	isFinished := r.getUnfilledCount() == 0 && !d.mayOverlap(p.getPending()) && !d.mayOverlap(p.getDeferred())
 	if isFinished || p.hasLapExpired(d.expiry) {
 		p.fillDeadline = nil
 	}
@@ -93,7 +93,7 @@ func (p *Provider) getFillExpiry(d *fillDeadline) int64 {
 // estimateUnfilledSize returns the bytes that the fill of d has yet to send.
 func (p *Provider) estimateUnfilledSize(d *fillDeadline) float64 {
 	r, catalogCount, replicaCount := p.getLowestRequiredRotation(), p.Catalog.GetCount(), keyspace.ReplicaCount
-	count := catalogCount * r.resendCount / bucketCount
+	count := catalogCount * r.getUnfilledCount() / bucketCount
 	if pending := p.getPending(); d.mayOverlap(p.getDeferred()) { // a deferral has no count
 		count = catalogCount
 	} else if d.mayOverlap(pending) {
@@ -108,7 +108,7 @@ func (p *Provider) estimateUnfilledSize(d *fillDeadline) float64 {
 // getRateLimit returns MaxRate, or the higher rate in bytes per second at which a fill meets its deadline.
 func (p *Provider) getRateLimit() int {
 	d := p.getFillDeadline()
-	if d == nil {
+	if d == nil || p.MaxRate == 0 {
 		return p.MaxRate
 	}
 	expiry := p.getFillExpiry(d)

@@ -38,6 +38,8 @@ type Provider struct {
 	signer signer
 	// edits runs one edit of the catalog at a time.
 	edits flow.Window
+	// startSerial is the lowest serial that this run can add.
+	startSerial uint64
 	// lastSerial is at least every serial that a finished edit has added.
 	lastSerial  uint64
 	pending     map[*pendingSet]bool
@@ -64,7 +66,7 @@ type Provider struct {
 	storedSerials         storedSerials
 	// catalogCheckTimer is nil until this run has started a catalogCheck.
 	catalogCheckTimer *host.Timer
-	// fillDeadline is nil without a MaxRate. getFillDeadline discards an outdated one.
+	// fillDeadline is kept without a MaxRate too, which a restart may set. getFillDeadline discards an outdated one.
 	fillDeadline        *fillDeadline
 	nextRateWarningTime time.Duration
 	watermark           serialWatermark
@@ -84,6 +86,7 @@ func NewProvider(config Config) (*Provider, error) {
 	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, passes: map[*pass]bool{}}
 	p.throttle = newThrottle(config.Router, p.getRateLimit)
 	saved.serial = getFirstSerial(p.Router, saved.serial)
+	p.startSerial = saved.serial
 	p.deferral = deferral{transfers: map[*pendingSet]uint64{}, timer: host.NewTimer(p.Router, p.startDeferredSweep)}
 	p.queue.timer = host.NewTimer(p.Router, p.expireWaitingCalls)
 	p.signer, p.lastSerial = signer{counters: saved.counters, network: p.Router.Network, key: p.Key, addresses: p.Addresses}, saved.serial-1

@@ -42,12 +42,15 @@ type rotation struct {
 	isConversionStalled bool
 	conversionPacing    conversionPacing
 	leaseRetry          *leaseRetry
+	// verification is never nil. The present page counts for it if pageVerification is the same lap.
+	verification, pageVerification *verificationLap
 }
 
 func (p *Provider) addRotation(version keyspace.Version, s schedule) *rotation {
 	r := &rotation{schedule: s, pager: pager{provider: p, version: version, serials: allSerials}, isResending: s.resendCount > 0}
 	r.timer, p.rotations[version] = host.NewTimer(p.Router, r.step), r
-	r.leaseRetry = newLeaseRetry(r)
+	r.leaseRetry, r.verification = newLeaseRetry(r), newVerificationLap()
+	r.updateVerification()
 	remaining := time.UnixMilli(s.getEarliestExpiry()).Sub(p.getNow())
 	r.timer.Schedule(min(p.Router.Network.ReannounceInterval/bucketCount/bucketCount, max(remaining/4, 0)))
 	p.checkTimer.Schedule(host.Jitter(p.Router, p.Router.Network.ReannounceInterval/bucketCount))
@@ -73,6 +76,8 @@ func (p *Provider) startRotations() {
 		}
 		if r := p.addRotation(version, *s); s.freshUntil == 0 {
 			r.startResending()
+		} else if p.isRequired(version) { // the catalog is empty
+			r.verification.remainingCount = 0
 		}
 	}
 }
@@ -93,7 +98,10 @@ func (p *Provider) getInheritedExpiry(version keyspace.Version) int64 {
 func (p *Provider) inheritExpiries() {
 	p.startRotations()
 	for _, r := range p.rotations {
-		if r != nil && p.isRequired(r.version) {
+		if r == nil {
+			continue
+		}
+		if r.updateVerification(); p.isRequired(r.version) {
 			r.capUnfilledExpiries(p.getInheritedExpiry(r.version))
 		}
 	}
@@ -144,6 +152,9 @@ func (p *Provider) resumeRotations(saved *savedState) {
 		}
 		version := keyspace.Version(index)
 		r := p.addRotation(version, *s)
+		if saved.verifications != nil && saved.verifications[version] != nil {
+			r.verification = saved.verifications[version]
+		}
 		if version > saved.orderedVersion { // the buckets are of another order
 			r.setExpiries(r.getEarliestExpiry())
 			r.startResending()
@@ -232,7 +243,7 @@ func (r *rotation) step() {
 		r.timer.Schedule(p.Router.Network.ReannounceInterval / freshDivisor)
 		return
 	}
-	r.maxPageExpiry = math.MaxInt64
+	r.maxPageExpiry, r.pageVerification = math.MaxInt64, p.getActiveVerification(r.version)
 	r.cursorTime = min(r.cursorTime, p.getNow().Add(p.Router.Network.ReannounceInterval).UnixMilli()) // the clock may have been set back
 	c := p.getConverter(r.version)
 	if c == nil {
@@ -317,6 +328,9 @@ func (r *rotation) passPage(loaded *page, isSkipped bool) {
 	next.advance(loaded.last, expiry)
 	slot := time.Duration(getFraction(loaded.first, loaded.last) * next.getLapDuration(&p.timing, startTime, r.getMaxLapDuration()) * float64(time.Millisecond))
 	finish := func() {
+		if r.pageVerification == r.verification {
+			r.verification.advance(r.cursor, loaded.last, isSkipped)
+		}
 		r.advance(loaded.last, min(expiry, r.maxPageExpiry))
 		r.cursorTime = startTime + slot.Milliseconds()
 		p.scheduleSave()
@@ -368,6 +382,8 @@ func (r *rotation) writePage(b batch, options writeOptions, confirmedExpiry int6
 			for i, item := range part.items {
 				switch hasFailure = hasFailure || !placements[index][i].IsConfirmed; {
 				case placements[index][i].IsConfirmed || !p.isRequired(r.version):
+				case index > 0 && r.isRenewedIfStored(item.Serial, placements[index][i], confirmedExpiry):
+					p.addDeferred(item.Serial, 0)
 				case index > 0:
 					p.addDeferred(item.Serial, confirmedExpiry)
 				default:

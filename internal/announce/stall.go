@@ -74,6 +74,9 @@ func (r *rotation) deferUnconverted(expiry int64) {
 	switch {
 	case r.firstUnconvertedSerial == 0:
 	case r.provider.isRequired(r.version):
+		if r.firstUnconvertedSerial >= r.provider.startSerial && !r.mayLackSerial(r.firstUnconvertedSerial) {
+			expiry = 0 // this run stores no id in a required keyspace before it has saved the conversion
+		}
 		r.provider.addDeferred(r.firstUnconvertedSerial, expiry)
 	default:
 		r.resendCount = bucketCount + 1

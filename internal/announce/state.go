@@ -90,6 +90,7 @@ type savedState struct {
 	storedSerials *storedSerials
 	fillDeadline  *fillDeadline
 	watermark     *serialWatermark
+	verifications *verificationLaps
 }
 
 // These are the numbers of the codec.Extensions of savedState.
@@ -98,6 +99,7 @@ const (
 	storedSerialsExtension = 4
 	fillDeadlineExtension  = 6
 	watermarkExtension     = 8
+	verificationExtension  = 10
 )
 
 func (s *savedState) Code(c *codec.Codec) {
@@ -119,6 +121,7 @@ func (s *savedState) Code(c *codec.Codec) {
 		codec.Extension(c, storedSerialsExtension, &s.storedSerials)
 		codec.Extension(c, fillDeadlineExtension, &s.fillDeadline)
 		codec.Extension(c, watermarkExtension, &s.watermark)
+		codec.Extension(c, verificationExtension, &s.verifications)
 	}
 }
 
@@ -150,6 +153,7 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 		if p.timing.priorExpiry > e.now.UnixMilli() {
 			e.state.timing = new(p.timing)
 		}
+		e.state.verifications = p.copyVerificationLaps()
 		p.scheduleExtensionRemoval(&e.state)
 		for version, r := range p.rotations {
 			if r != nil {

@@ -97,6 +97,7 @@ func (p *Provider) extendStoredSerials(w *Write, b batch, done func()) {
 	finish := func(bool) {
 		for i, index := range indexes {
 			w.placements[index].IsConfirmed = w.placements[index].IsConfirmed && placements[i].IsConfirmed
+			w.placements[index].isExtended = w.placements[index].isExtended && placements[i].isExtended
 		}
 		done()
 	}

@@ -58,10 +58,13 @@ func (s *sweep) start(done func()) {
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {
 		started := &pass{version: version, expiry: getExpiry(p.Router.Network, p.getNow()), failed: serialSet{}}
 		s.passes[version], p.passes[started] = started, true
+		verification := p.getActiveVerification(version)
 		s.writePages(version, s.isRenewal || isRepeat, func() {
 			delete(p.passes, started)
 			if r := p.rotations[version]; r != nil && s.serials == allSerials && !started.hasOmitted {
-				r.recordFullRenewal(started.expiry)
+				if r.recordFullRenewal(started.expiry); verification == r.verification {
+					verification.remainingCount = 0
+				}
 			}
 			done()
 		})

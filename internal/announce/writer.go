@@ -42,6 +42,8 @@ type placement struct {
 	// HolderCount is the number of servers that made the record durable.
 	HolderCount int
 	IsConfirmed bool
+	// isExtended means that a write with sendsOnlyLeases was acknowledged by a quorum that has 3 holders of any confirmed record.
+	isExtended bool
 }
 
 // Write stores records in one keyspace, region by region.

@@ -6,13 +6,12 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
-	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
-	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
@@ -41,22 +40,18 @@ func TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly(t *testing.T) {
 	for name, storedCount := range map[string]int{"empty catalog": 0, "filled catalog": 20} {
 		t.Run(name, func(t *testing.T) {
 			rate := measureFirstAnnounceRate(t, 4_000, storedCount, false)
-			knownbug.ExpectFailure(t, 238, func(t testing.TB) {
-				if rate == 0 || rate > 6_000 {
-					t.Errorf("the provider of %d stored ids sent %d B/s, expected 1 to 6000", storedCount, rate)
-				}
-			})
+			if rate == 0 || rate > 6_000 {
+				t.Errorf("the provider of %d stored ids sent %d B/s, expected 1 to 6000", storedCount, rate)
+			}
 		})
 	}
 }
 
 func TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly(t *testing.T) {
 	rate := measureFirstAnnounceRate(t, 4_000, 0, true)
-	knownbug.ExpectFailure(t, 238, func(t testing.TB) {
-		if rate > 6_000 {
-			t.Errorf("the provider sent %d B/s, expected at most 6000", rate)
-		}
-	})
+	if rate > 6_000 {
+		t.Errorf("the provider sent %d B/s, expected at most 6000", rate)
+	}
 }
 
 func TestFailedRenewalDoesNotPostponeTheFillDeadline(t *testing.T) {
@@ -151,20 +146,15 @@ func TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit(t *testing.T) {
 	for range 120 {
 		peakRate = max(peakRate, n.measureWriteRate(n.oldClient, time.Second))
 	}
-	knownbug.ExpectFailure(t, 238, func(t testing.TB) {
-		if peakRate > 500_000 {
-			t.Errorf("the provider sent %d B/s, expected at most 500000", peakRate)
-		}
-	})
+	if peakRate > 500_000 {
+		t.Errorf("the provider sent %d B/s, expected at most 500000", peakRate)
+	}
 }
 
 func TestInterruptedBestEffortWriteGetsAFillDeadline(t *testing.T) {
 	n := newNetwork(t, 8, 8, useLowGates, useLifetime(time.Hour, 27*time.Minute))
 	provider := n.newClient
-	interceptRequests(n.getServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
-		store, isStore := request.(*wire.Store)
-		return isStore && store.Context.Keyspace == newVersion // no reply
-	})
+	n.dropStores(newVersion)
 	contents := n.store(provider, 1500)
 	n.Run(200 * time.Millisecond) // the provider saves its state
 	provider.Crash()
@@ -176,9 +166,117 @@ func TestInterruptedBestEffortWriteGetsAFillDeadline(t *testing.T) {
 	n.waitForRequired(provider, newVersion)
 	n.Run(expiry.Sub(n.Now()))
 	missingCount := n.countLapsed(newVersion, contents)
-	knownbug.ExpectFailure(t, 240, func(t testing.TB) {
-		if missingCount > 0 {
-			t.Errorf("v2 lacks %d ids at their expiry in v1, expected 0", missingCount)
+	if missingCount > 0 {
+		t.Errorf("v2 lacks %d ids at their expiry in v1, expected 0", missingCount)
+	}
+}
+
+// expectFilledAtExpiry steps to new-only, runs afterStep, and expects contents in v2 at their expiry in v1.
+func (n *network) expectFilledAtExpiry(provider *simulation.Node, contents [][]byte, afterStep func()) {
+	n.t.Helper()
+	n.execute(policy.CommandResume)
+	n.waitForRequired(provider, newVersion)
+	afterStep()
+	unfilledCount := n.countLapsed(newVersion, contents)
+	n.Run(n.getStoredExpiry(oldVersion, contents[0]).Sub(n.Now()))
+	if missingCount := n.countLapsed(newVersion, contents); unfilledCount == 0 || missingCount > 0 {
+		n.t.Errorf("v2 lacks %d ids after the step and %d at their expiry in v1, expected some and 0", unfilledCount, missingCount)
+	}
+}
+
+func TestBestEffortRecordsThatV2LacksGetAFillDeadline(t *testing.T) {
+	t.Parallel()
+	const rate = 100
+	lifetime := useLifetime(4*time.Minute, 110*time.Second)
+	t.Run("rate limit after the step", func(t *testing.T) {
+		n := newNetwork(t, 8, 8, useLowGates, lifetime)
+		n.dropStores(newVersion)
+		contents := n.store(n.newClient, 1100)
+		n.Run(200 * time.Millisecond) // the provider saves its state
+		n.newClient.Crash()
+		n.newClient.Start()
+		n.expectFilledAtExpiry(n.newClient, contents, func() {
+			n.restartAtRate(n.newClient, rate)
+			n.acceptWrites()
+		})
+	})
+	t.Run("confirmed by servers that have left", func(t *testing.T) {
+		n := newNetwork(t, 8, 8, useLowGates, lifetime)
+		contents := n.store(n.newClient, 1100)
+		n.restartAtRate(n.newClient, rate)
+		for _, server := range n.getServers() {
+			n.runAll([]*simulation.Node{server}, (*simulation.Node).Downgrade)
+			n.waitUntilReady()
+		}
+		for range 8 {
+			n.AddPeer(config.RoleServer, newVersion)
+		}
+		n.execute(policy.CommandResume)
+		n.waitForRequired(n.newClient, newVersion)
+		n.Run(n.Config.GetHorizon() + 15*time.Second)
+		n.expectFound(contents[:50], n.newClient, n.newClient)
+	})
+}
+
+func TestRateLimitThatIsSetDuringTheRetryOfAFillKeepsItsDeadline(t *testing.T) {
+	n := newNetwork(t, 8, 8, useLowGates, useLifetime(4*time.Minute, 110*time.Second))
+	contents := n.store(n.oldClient, 600)
+	n.refuseStores(newVersion)
+	n.waitForPhase("prefer-new")
+	n.waitForRequired(n.oldClient, oldVersion, newVersion)
+	simulation.Await(n.Cluster, func(done func(announce.Progress)) { n.oldClient.Peer.GetProvider().Renew(time.Second, done) })
+	n.expectFilledAtExpiry(n.oldClient, contents, func() {
+		n.restartAtRate(n.oldClient, 200)
+		n.acceptWrites()
+	})
+}
+
+// findAlarm runs for duration, and returns the first status of provider that is at risk or has a past expiry, or nil.
+func (n *network) findAlarm(provider *simulation.Node, duration time.Duration) *announce.Status {
+	for end := n.Elapsed() + duration; n.Elapsed() < end; {
+		n.Run(time.Second)
+		if status := provider.Peer.GetProvider().GetStatus(); status.UnconfirmedCount == 0 {
+			n.t.Fatalf("the announce has ended at %v, expected it to last for %v", n.Elapsed(), duration)
+		} else if status.IsAtRisk || !status.EarliestExpiry.After(n.Now()) {
+			return &status
+		}
+	}
+	return nil
+}
+
+func TestLongFirstAnnounceIsAtRiskOnlyIfItsLeasesFail(t *testing.T) {
+	t.Parallel()
+	for name, scenario := range map[string]struct{ software, required keyspace.Version }{
+		"serve-both": {newVersion, oldVersion}, "new-only": {newVersion, newVersion}, "old provider in new-only": {oldVersion, newVersion},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 8, 8, useLowGates, useLifetime(80*time.Second, 36*time.Second))
+			provider := n.AddPeer(config.RoleClient, scenario.software)
+			if scenario.required == newVersion {
+				n.execute(policy.CommandResume)
+				n.waitForRequired(provider, newVersion)
+			}
+			n.store(provider, 20)
+			n.startThrottledAnnounce(provider, 3000, 8_000)
+			if status := n.findAlarm(provider, 2*n.Config.RecordLifetime); status != nil {
+				t.Fatalf("the status at %v is %+v, expected no risk", n.Now(), *status)
+			}
+			n.refuseWrites()
+			if n.findAlarm(provider, n.Config.RecordLifetime*3/4) == nil {
+				t.Error("the status shows no risk while servers refuse all leases")
+			}
+		})
+	}
+}
+
+func TestLongFirstAnnounceThatSpansAStepIsNotAtRisk(t *testing.T) {
+	n := newNetwork(t, 8, 8, useLowGates, useLifetime(80*time.Second, 36*time.Second))
+	n.startThrottledAnnounce(n.newClient, 3000, 4_000)
+	n.waitForPhase("prefer-new")
+	status := n.findAlarm(n.newClient, 2*n.Config.RecordLifetime)
+	knownbug.ExpectFailure(t, 238, func(t testing.TB) {
+		if status != nil {
+			t.Errorf("the status at %v is %+v, expected no risk", n.Now(), *status)
 		}
 	})
 }

@@ -1,0 +1,134 @@
+package simulation_test
+
+import (
+	"flag"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+)
+
+var fillSeedCount = flag.Int("fill-seeds", 0, "additional seeds of TestStoredIDsOutlastRandomStepsRestartsAndRates")
+
+// dropStores leaves the Stores of version without a reply, until acceptWrites.
+func (n *network) dropStores(version keyspace.Version) {
+	interceptRequests(n.getServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		store, isStore := request.(*wire.Store)
+		return isStore && store.Context.Keyspace == version
+	})
+}
+
+// fillScenario applies random events to one provider.
+type fillScenario struct {
+	*network
+	random   *rand.Rand
+	provider *simulation.Node
+	// sampled has some ids of each announce that reported them STORED.
+	sampled [][]byte
+}
+
+// runAndCheck runs for a random time up to maxDuration, and expects no NOT_FOUND for a sampled id.
+func (s *fillScenario) runAndCheck(maxDuration time.Duration) {
+	for end := s.Elapsed() + time.Duration(s.random.Int64N(int64(maxDuration))); s.Elapsed() < end; {
+		s.Run(min(2*time.Second, end-s.Elapsed()))
+		for index, content := range s.sampled {
+			if !s.getFindableExpiry(content).After(s.Now()) && s.newClient.Find(content).Outcome == lookup.NotFound {
+				s.t.Fatalf("STORED id %d is NOT_FOUND at %v under %s", index, s.Elapsed(), s.describePolicy())
+			}
+		}
+	}
+}
+
+func (s *fillScenario) logEvent(format string, arguments ...any) {
+	s.t.Logf("%v, required %v: "+format, append([]any{s.Elapsed().Round(time.Millisecond), s.getServerPolicy().Required.List()}, arguments...)...)
+}
+
+func (s *fillScenario) startAnnounce() {
+	const sampleCount = 12
+	contents := s.newContents([]int{sampleCount, 300, 1100}[s.random.IntN(3)])
+	s.logEvent("announce of %d ids", len(contents))
+	s.provider.Peer.Provide(contents, []time.Duration{0, 10 * time.Minute}[s.random.IntN(2)], func(results []announce.Result, err error) {
+		for index, content := range contents[:sampleCount] {
+			if err == nil && results[index].IsStored {
+				s.sampled = append(s.sampled, content)
+			}
+		}
+		s.logEvent("end of the announce of %d ids; %d ids are sampled", len(contents), len(s.sampled))
+	})
+}
+
+// restartProvider keeps the outage far below the safe one.
+func (s *fillScenario) restartProvider() {
+	if s.random.IntN(3) == 0 {
+		s.stop(s.provider)
+	} else {
+		s.provider.Crash()
+	}
+	s.runAndCheck(s.Config.ReannounceInterval / 16)
+	s.provider.MaxAnnounceRate = []int{0, 100, 500, 2_000, 8_000}[s.random.IntN(5)]
+	s.logEvent("restart at %d B/s", s.provider.MaxAnnounceRate)
+	s.provider.Start()
+}
+
+// stepPhase sends commands that the coordinators may refuse.
+func (s *fillScenario) stepPhase(isForward bool) {
+	if s.logEvent("step, forward: %t", isForward); isForward {
+		_ = s.Execute(policy.CommandResume)
+		s.runAndCheck(time.Minute)
+		_ = s.Execute(policy.CommandHold)
+		return
+	}
+	for range 1 + s.random.IntN(2) {
+		_ = s.Execute(policy.CommandStepBack)
+		s.runAndCheck(15 * time.Second)
+	}
+	_ = s.Execute(policy.CommandResumeOldWrites)
+}
+
+func (s *fillScenario) applyRandomEvent() {
+	switch choice := s.random.IntN(10); {
+	case choice < 3 && s.contentCount < 2500 || s.contentCount == 0:
+		if !s.getServerPolicy().Required.Contains(newVersion) && s.random.IntN(2) == 0 {
+			s.logEvent("v2 drops Stores")
+			s.dropStores(newVersion)
+		}
+		s.startAnnounce()
+		if s.runAndCheck(3 * time.Second); s.random.IntN(4) > 0 {
+			s.restartProvider()
+		}
+		s.acceptWrites()
+	case choice < 4:
+		s.restartProvider()
+	case choice < 8:
+		s.stepPhase(s.getServerPolicy().Required.Contains(oldVersion) == (choice < 7))
+	default:
+		s.runAndCheck(2 * s.Config.RecordLifetime)
+	}
+}
+
+func TestStoredIDsOutlastRandomStepsRestartsAndRates(t *testing.T) {
+	seeds := []uint64{14, 28, 33, 53} // each loses records without a verification lap
+	for index := range *fillSeedCount {
+		seeds = append(seeds, uint64(1000+index))
+	}
+	runWithSeeds(t, seeds, func(t *testing.T, seed uint64) {
+		n := newSeededNetwork(t, seed, 8, 8, useLowGates, useLifetime(4*time.Minute, 110*time.Second))
+		s := &fillScenario{network: n, random: rand.New(rand.NewPCG(seed, 0))}
+		s.provider = n.AddPeer(config.RoleClient, []keyspace.Version{oldVersion, newVersion, newVersion}[seed%3])
+		n.waitUntilReady()
+		for range 2 + s.random.IntN(10) {
+			s.applyRandomEvent()
+		}
+		for end := n.Elapsed() + 3*n.Config.RecordLifetime/2; n.Elapsed() < end; {
+			s.runAndCheck(time.Minute)
+		}
+	})
+}
