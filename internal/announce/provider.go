@@ -126,7 +126,7 @@ func NewProvider(config Config) (*Provider, error) {
 		}
 		check := &catalogCheck{provider: p, saved: saved.counters, startSequence: getNanoseconds(p.Router.Now())}
 		if !p.isCurrentOrigin(saved.originHash) {
-			p.signer.outdatedExpiry = saved.highestExpiry
+			p.signer.outdatedExpiry, check.saved.outdatedExpiry = saved.highestExpiry, saved.highestExpiry
 			p.addCatalogToBacklog()
 		}
 		p.scheduleCatalogCheck(check.start)

@@ -45,7 +45,7 @@ func (p *Provider) checkEmptyStart() {
 		return
 	}
 	sequence := getNanoseconds(p.Router.Now())
-	check := &catalogCheck{provider: p, saved: counters{sequence: sequence, highestExpiry: math.MaxInt64}, startSequence: sequence}
+	check := &catalogCheck{provider: p, saved: counters{sequence: sequence, highestExpiry: math.MaxInt64, outdatedExpiry: math.MaxInt64}, startSequence: sequence}
 	p.scheduleCatalogCheck(check.start)
 }
 
@@ -181,9 +181,12 @@ func (c *catalogCheck) readLeases(servers []identity.Endpoint, v *view.View, don
 }
 
 // isUnknown reports whether the provider signed lease, and neither the saved state nor this run accounts for it.
+// A run that stopped before its check may have saved counters above those of a lost lease, so one
+// with other addresses must also be from before a known change of addresses.
 func (c *catalogCheck) isUnknown(lease *record.Lease) bool {
 	p := c.provider
-	isSaved := lease.Sequence <= c.saved.sequence && lease.Expiry <= c.saved.highestExpiry
+	isSaved := lease.Sequence <= c.saved.sequence && lease.Expiry <= c.saved.highestExpiry &&
+		(p.hasCurrentAddresses(lease) || lease.Expiry <= max(c.saved.outdatedExpiry, p.lastOutdatedExpiry))
 	isRecent := lease.Sequence >= c.startSequence && p.hasCurrentAddresses(lease)
 	return lease.Provider == p.Key.ID() && !isSaved && !isRecent && lease.Verify(p.Router.Network.ID)
 }

@@ -92,6 +92,25 @@ func TestRestoredCatalogReplacesTheAddressOfALaterRun(t *testing.T) {
 	n.expectAddress(n.failBack(provider), provider.GetProviderAddress())
 }
 
+func TestRestartBeforeTheCatalogCheckReplacesTheAddressOfALaterRun(t *testing.T) {
+	n := newNetwork(t, 8, 0, useProductionLifetime)
+	provider := n.oldClient
+	contents, port := n.store(provider, 20), provider.Endpoint.Address.Port()
+	backup := n.takeBackup(provider)
+	restartAtPort(provider, 1)
+	n.Run(5 * time.Second)
+	lostAddress := provider.GetProviderAddress()
+	provider.Crash()
+	provider.Disk = backup
+	restartAtPort(provider, port)
+	n.store(provider, 1) // saves counters above those of the lost run
+	provider.Crash()
+	provider.Start()
+	n.expectAddress(contents[:1], lostAddress)
+	n.Run(8 * time.Second)
+	n.expectAddress(contents, provider.GetProviderAddress())
+}
+
 func TestRestoredCatalogReusesNoSerialAfterAFastClock(t *testing.T) {
 	n := newNetwork(t, 8, 0, useShortLifetime)
 	provider := n.oldClient
