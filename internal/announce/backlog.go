@@ -159,7 +159,7 @@ func (p *Provider) startBacklog() {
 			}
 		}, func(err error) {
 			if err != nil {
-				p.Logger.Error("cannot sign leases for unconfirmed records", "error", err)
+				p.reportCatalogError("cannot sign leases for unconfirmed records", err)
 				p.addUnlisted(*listed)
 			}
 			finish()

@@ -90,7 +90,7 @@ func (c *converter) listUnconverted(maxCount int, canWait bool, done func([]stor
 	p := c.provider
 	var items []store.Provided
 	var err error
-	p.Router.Offload(func() { items, err = p.Catalog.ListUnconverted(c.version, maxCount) }, func() {
+	p.offloadCatalog(func() { items, err = p.Catalog.ListUnconverted(c.version, maxCount) }, func() {
 		for _, save := range c.saves {
 			if canWait && len(items) > 0 && slices.ContainsFunc(save.items, func(item store.Provided) bool { return item.Serial == items[0].Serial }) {
 				save.onEnd = func() { c.listUnconverted(maxCount, false, done) }
@@ -123,7 +123,7 @@ func (c *converter) convertAndSave(items []store.Provided, timeout time.Duration
 		if len(converted) == 0 {
 			finish(err)
 		} else {
-			p.Router.Offload(func() { err = cmp.Or(p.Catalog.AddConversions(c.version, converted), err) }, func() { finish(err) })
+			p.offloadCatalog(func() { err = cmp.Or(p.Catalog.AddConversions(c.version, converted), err) }, func() { finish(err) })
 		}
 	})
 }

@@ -107,7 +107,7 @@ func (r *rotation) awaitConversions(c *converter, done func(error)) {
 	}
 	var unconverted []store.Provided
 	var err error
-	p.Router.Offload(func() { unconverted, err = p.Catalog.ListUnconverted(r.version, 1) }, func() {
+	p.offloadCatalog(func() { unconverted, err = p.Catalog.ListUnconverted(r.version, 1) }, func() {
 		switch {
 		case err != nil || len(unconverted) == 0:
 			done(err)

@@ -47,7 +47,7 @@ func (p *Provider) scanIndex(version keyspace.Version, start uint64, visit func(
 func (p *Provider) readIndex(version keyspace.Version, read func() error, done func(error)) {
 	c := p.getConverter(version)
 	offload := func(isCurrent bool, err error) {
-		p.Router.Offload(func() {
+		p.offloadCatalog(func() {
 			if c == nil {
 				isCurrent, err = p.Catalog.UpdateIndex(p.getScheme(version))
 			}

@@ -70,7 +70,7 @@ func (g *pager) seek(start uint64, done func(offset uint64, exists bool, err err
 		return
 	}
 	var err error
-	p.Router.Offload(func() { err = scan() }, func() { done(offset, exists, err) })
+	p.offloadCatalog(func() { err = scan() }, func() { done(offset, exists, err) })
 }
 
 // load returns up to about maxCount items from first, the result of a seek, to
@@ -90,7 +90,7 @@ func (g *pager) load(first uint64, maxCount int, done func(*page, error)) {
 		p.latestPageExpiry = max(p.latestPageExpiry, g.expiry)
 		var ranges []record.SerialRange
 		var err error
-		p.Router.Offload(func() {
+		p.offloadCatalog(func() {
 			if err = g.readItems(result, maxCount); err == nil && len(result.items) > 0 {
 				ranges, err = g.selectRanges(result)
 			}

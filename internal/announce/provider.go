@@ -64,6 +64,8 @@ type Provider struct {
 	nextWarningTime       time.Duration
 	writeError            host.LastError
 	storedSerials         storedSerials
+	// catalogStartTimes has the uptime at which each running operation of offloadCatalog began.
+	catalogStartTimes map[*time.Duration]bool
 	// catalogCheckTimer is nil until this run has started a catalogCheck.
 	catalogCheckTimer *host.Timer
 	// fillDeadline is kept without a MaxRate too, which a restart may set. getFillDeadline discards an outdated one.
@@ -83,7 +85,7 @@ func NewProvider(config Config) (*Provider, error) {
 	if err != nil {
 		return nil, fmt.Errorf("load the withdrawn ids: %w", err)
 	}
-	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, passes: map[*pass]bool{}}
+	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, passes: map[*pass]bool{}, catalogStartTimes: map[*time.Duration]bool{}}
 	p.throttle = newThrottle(config.Router, p.getRateLimit)
 	saved.serial = getFirstSerial(p.Router, saved.serial)
 	p.startSerial = saved.serial

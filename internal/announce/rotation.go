@@ -273,7 +273,7 @@ func (r *rotation) wait(dueTime int64) bool {
 
 func (r *rotation) retryLater(err error) {
 	if r.hasFailed = err != nil; r.hasFailed {
-		r.provider.Logger.Error("cannot prepare a page of the catalog", "error", err)
+		r.provider.reportCatalogError("cannot prepare a page of the catalog", err)
 	}
 	r.timer.Schedule(r.provider.Router.Network.ProbeInterval)
 }

@@ -57,7 +57,7 @@ func (r *rotation) omitUnconverted(done func(isCurrent bool, err error)) {
 	p := r.provider
 	var unconverted []store.Provided
 	var err error
-	p.Router.Offload(func() { unconverted, err = p.Catalog.ListUnconverted(r.version, 1) }, func() {
+	p.offloadCatalog(func() { unconverted, err = p.Catalog.ListUnconverted(r.version, 1) }, func() {
 		if err != nil || len(unconverted) == 0 {
 			done(err == nil, err)
 			return

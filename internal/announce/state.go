@@ -163,7 +163,7 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 			}
 		}
 		var err error
-		p.Router.Offload(func() { err = work(e) }, func() {
+		p.offloadCatalog(func() { err = work(e) }, func() {
 			p.lastSerial, p.lastOutdatedExpiry = p.signer.serial-1, p.signer.outdatedExpiry
 			done(err)
 			p.observeBacklog()

@@ -85,6 +85,9 @@ func (p *Provider) GetStatus() Status {
 	if p.backlog.isRunning || status.IsAtRisk {
 		status.WriteError = p.writeError.Describe(p.Router, 2*p.Router.Network.ReannounceInterval/retryDivisor)
 	}
+	if status.UnconfirmedCount > 0 || status.IsAtRisk {
+		status.WriteError = cmp.Or(p.describeCatalogStall(), status.WriteError)
+	}
 	return status
 }
 

@@ -110,7 +110,7 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 	pages := newPipeline(maxPageSize + 1)
 	finish := func(err error) {
 		if err != nil {
-			p.Logger.Error("cannot prepare a page of the catalog", "error", err)
+			p.reportCatalogError("cannot prepare a page of the catalog", err)
 			p.addUnlisted(pendingSet{firstSerial: s.serials.First, count: p.Catalog.GetCount(), expiry: s.confirmedExpiry})
 		}
 		pages.close(func() { p.Router.AfterFunc(0, done) })
