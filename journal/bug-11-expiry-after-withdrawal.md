@@ -12,6 +12,8 @@ State: partly fixed; the rest shown impossible
 
 **What cannot be fixed.** For (b), a holder and a reader that are cut off see the same signed lease whether or not the id was withdrawn, and must serve it. Such leases are not made equal either, since that would extend a withdrawn record beyond the new lifetime. And a provider that stays offline leaves two expiries, because writes to two replica sets are not atomic.
 
-**Tests.** `TestWithdrawnRecordLastsEquallyLongInBothKeyspaces`, `TestFinalLeasesOutlastAnOutageAndARestartOfAnOldProvider`. `TestWithdrawnRecordLapsesWithinALoweredLifetime` is expected to fail.
+A model that tested the operator's tools showed that those two also differ by a recent rise of `record_lifetime`: 3,555 s, from 40 s to 1 h (`raised_lifetime_expiries.py`). One keyspace must get the longer lease first. Renewing both at once would only shorten the time in which a stop has that effect, and would make all providers renew together. No `STORED` expiry is missed.
+
+**Tests.** `TestWithdrawnRecordLastsEquallyLongInBothKeyspaces`, `TestFinalLeasesOutlastAnOutageAndARestartOfAnOldProvider`. `TestWithdrawnRecordLapsesWithinALoweredLifetime` and `TestStoppedProviderLapsesInBothKeyspacesTogetherAfterARaisedLifetime` are expected to fail.
 
 **Cost.** While two keyspaces are written, a withdrawn record lasts up to a re-announce interval longer, within `record_lifetime`. A batch of withdrawals costs one `Extend` to each holder in each keyspace, and an old provider converts those ids again.

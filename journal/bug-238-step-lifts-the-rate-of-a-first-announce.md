@@ -1,6 +1,6 @@
 # Bug 238: the step to new-only lifted the rate limit of a first announce
 
-State: tried and failed
+State: partly fixed; the rest tried and failed
 
 **Found by** a model that tested the fix of [bug 202](bug-202-fill-slower-than-the-leases.md), which caused it, on real processes (`step_lifts_rate_without_fill.py`).
 
@@ -12,6 +12,20 @@ A model that tested the later fixes found a worse case. That expiry stays at the
 
 **Tried and undone.** `1dc1361` left out the serials after the last announce that did not require v2. In the simulator, an announce that spanned both steps then lost 31 of 48 ids that had been `FOUND`, which is worse than a burst. That model showed it on real processes too. `TestRecordsOfAnAnnounceThatSpansBothStepsStayFindable` fails with that rule.
 
-Ignoring the expiry of deferred ids passes the worse case's test. It was not kept, because nothing yet shows that no such id lapses.
+**Fix.** A page defers an id without an expiry if it has renewed whatever was stored of it. That needs all of these:
 
-**Tests.** `TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly`, `TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly` and `TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit` are expected to fail.
+- A write quorum of at least F+3 replicas acknowledged the leases. At most F of them lack a confirmed record, so 3 holders have the new expiry, which the schedule then records.
+- The previous expiry has not passed.
+- The keyspace is not being filled, and no [verification lap](bug-240-failed-best-effort-write-starts-no-fill.md) covers the id. So it is not stored in the other keyspace alone.
+
+An id that an old provider has added since its start, and not yet converted, needs only the last condition. Every other deferral keeps its expiry, and no serial is left out of a deadline.
+
+**What is left.**
+
+- An announce that is running when its keyspace becomes required, or during a fill, keeps the expiry of its first deferral. Some of its ids are in the other keyspace alone, and the provider does not know which. Its status says `is_at_risk`, and at new-only it can lose its limit: `announce_spans_both_steps.py --long-prefer-new` had peaks of 4.4 to 9.0 MB/s. Such an announce must exceed the limit, though by less.
+- One page without those acknowledgements has the same effect until the announce ends.
+- An old provider's status also says `is_at_risk` if the conversion of one call takes most of a `record_lifetime`.
+
+**Tests.** `TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly`, `TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly`, `TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit` and `TestLongFirstAnnounceIsAtRiskOnlyIfItsLeasesFail` fail without the fix. The first script passes. `TestLongFirstAnnounceThatSpansAStepIsNotAtRisk` is expected to fail.
+
+**Cost.** If all holders lose a record that was added after a long announce began, the status shows no risk for it until that announce has ended.
