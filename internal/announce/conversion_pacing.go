@@ -3,6 +3,8 @@ package announce
 import (
 	"fmt"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/record"
 )
 
 // conversionDivisor gives the conversions before a fill this part of the time for both.
@@ -37,12 +39,32 @@ func (p *Provider) paceMissingConversions(pending pendingSet) error {
 		if err != nil {
 			return fmt.Errorf("load the unconverted ids: %w", err)
 		}
-		if len(unconverted) == minResendPageSize && (pending.firstSerial == 0 || unconverted[0].Serial < pending.firstSerial) {
+		if len(unconverted) < minResendPageSize {
+			continue
+		}
+		hasStoredIDs, err := p.mayHaveStoredIDs(unconverted[0].Serial, pending)
+		if err != nil {
+			return fmt.Errorf("load the serials of the catalog: %w", err)
+		}
+		if hasStoredIDs {
 			r.startResending()
 			p.updateFillDeadline()
 		}
 	}
 	return nil
+}
+
+// mayHaveStoredIDs returns false if pending has only first announces, and all ids from firstSerial on. It blocks.
+func (p *Provider) mayHaveStoredIDs(firstSerial uint64, pending pendingSet) (bool, error) {
+	if pending.firstSerial <= allSerials.First || pending.expiry != 0 || firstSerial < pending.firstSerial {
+		return true, nil
+	}
+	count := 0
+	err := p.Catalog.ScanSerials(record.SerialRange{First: pending.firstSerial, Last: allSerials.Last}, func(r record.SerialRange) bool {
+		count += int(r.Last - r.First + 1)
+		return count <= pending.count
+	})
+	return count > pending.count, err
 }
 
 // convertChunk converts some ids. It runs done after the last ones or an error, and

@@ -35,6 +35,8 @@ const (
 	maxStoreSize = 56_000
 	// fullServerMemory is how long short transfers ask for room after a server had none.
 	fullServerMemory = time.Minute
+	// rateCheckInterval is how often a waiting request reads the rate limit again.
+	rateCheckInterval = time.Second
 )
 
 // throttle fits a provider's large requests to the links on their way. Its window
@@ -42,8 +44,9 @@ const (
 type throttle struct {
 	router *routing.Router
 	meter  queueMeter
-	// getMaxRate returns bytes per second, or 0 for no limit.
+	// getMaxRate returns bytes per second, or 0 for no limit. rate is its last result.
 	getMaxRate   func() int
+	rate         int
 	nextSendTime time.Duration
 	// nextLeaseTime is nextSendTime for requests with only leases, which no Store postpones.
 	nextLeaseTime time.Duration
@@ -106,12 +109,33 @@ func (t *throttle) submit(server identity.Endpoint, hasOnlyLeases bool, getSize 
 				send(t.releaseWhenOverdue(server, size, releaseWindow))
 			})
 		}
-		if delay := *nextTime - t.router.Uptime(); delay > 0 {
-			t.router.AfterFunc(delay, enter)
-		} else {
-			enter()
-		}
+		t.waitUntil(nextTime, *nextTime, enter)
 	})
+}
+
+// waitUntil runs done at the uptime *nextTime, which may move closer meanwhile but no further than maxEndTime.
+func (t *throttle) waitUntil(nextTime *time.Duration, maxEndTime time.Duration, done func()) {
+	t.updateRate()
+	switch delay := min(*nextTime, maxEndTime) - t.router.Uptime(); {
+	case delay > rateCheckInterval:
+		t.router.AfterFunc(rateCheckInterval, func() { t.waitUntil(nextTime, maxEndTime, done) })
+	case delay > 0:
+		t.router.AfterFunc(delay, done)
+	default:
+		done()
+	}
+}
+
+// updateRate applies a higher limit to the bytes that have been charged. At a low
+// rate, the wait after one request could otherwise outlast the deadline of a fill.
+func (t *throttle) updateRate() {
+	rate, now := t.getMaxRate(), t.router.Uptime()
+	for _, nextTime := range []*time.Duration{&t.nextSendTime, &t.nextLeaseTime} {
+		if rate > t.rate && *nextTime > now {
+			*nextTime = now + time.Duration(float64(*nextTime-now)*float64(t.rate)/float64(rate))
+		}
+	}
+	t.rate = rate
 }
 
 // releaseWhenOverdue keeps slow or silent servers from filling the window. If no later
@@ -133,8 +157,8 @@ func (t *throttle) releaseWhenOverdue(server identity.Endpoint, size int, releas
 
 // chargeRate postpones *nextTime by the time that size bytes take.
 func (t *throttle) chargeRate(nextTime *time.Duration, size int) {
-	if maxRate := t.getMaxRate(); maxRate > 0 {
-		*nextTime = max(*nextTime, t.router.Uptime()-targetQueueDelay) + time.Duration(size)*time.Second/time.Duration(maxRate)
+	if t.updateRate(); t.rate > 0 {
+		*nextTime = max(*nextTime, t.router.Uptime()-targetQueueDelay) + time.Duration(size)*time.Second/time.Duration(t.rate)
 	}
 }
 

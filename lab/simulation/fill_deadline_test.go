@@ -280,3 +280,38 @@ func TestLongFirstAnnounceThatSpansAStepIsNotAtRisk(t *testing.T) {
 		}
 	})
 }
+
+func TestDowngradeWithPendingIDsKeepsStoredRecords(t *testing.T) {
+	t.Parallel()
+	const idCount = 2000
+	// Each returns stored ids, and leaves a pending serial that is at most theirs.
+	for name, prepare := range map[string]func(*network) [][]byte{
+		"failed renewal": func(n *network) [][]byte {
+			contents := n.store(n.newClient, idCount)
+			n.refuseWrites()
+			simulation.Await(n.Cluster, func(done func(announce.Progress)) { n.newClient.Peer.GetProvider().Renew(time.Second, done) })
+			return contents
+		},
+		"address change": func(n *network) [][]byte {
+			contents := n.store(n.newClient, idCount)
+			n.refuseWrites()
+			n.newClient.Peer.GetProvider().SetAddresses([][]byte{n.oldClient.GetProviderAddress()}, func() {})
+			return contents
+		},
+		"open stream": func(n *network) [][]byte {
+			n.newClient.Peer.GetProvider().NewBulk(0, func(announce.Progress) {}).Add(n.newContents(1), func(error) {})
+			return n.store(n.newClient, idCount)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, 8, 8, useLowGates, useLifetime(80*time.Second, 36*time.Second))
+			n.execute(policy.CommandResume)
+			n.waitForRequired(n.newClient, newVersion)
+			contents := prepare(n)
+			n.newClient.Version = oldVersion
+			n.restartAtRate(n.newClient, 1_000)
+			n.acceptWrites()
+			n.expectFindableFor(2*n.Config.RecordLifetime, contents[idCount-20:])
+		})
+	}
+}

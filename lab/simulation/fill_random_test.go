@@ -115,9 +115,9 @@ func (s *fillScenario) applyRandomEvent() {
 }
 
 func TestStoredIDsOutlastRandomStepsRestartsAndRates(t *testing.T) {
-	seeds := []uint64{14, 28, 33, 53} // each loses records without a verification lap
+	seeds := []uint64{14, 28, 33, 53, 1126, 1221, 1242} // each has lost records
 	for index := range *fillSeedCount {
-		seeds = append(seeds, uint64(1000+index))
+		seeds = append(seeds, uint64(2000+index))
 	}
 	runWithSeeds(t, seeds, func(t *testing.T, seed uint64) {
 		n := newSeededNetwork(t, seed, 8, 8, useLowGates, useLifetime(4*time.Minute, 110*time.Second))

@@ -1,0 +1,15 @@
+# Bug 269: a provider that was downgraded during a retry lost its records
+
+State: fixed
+
+**Found by** a model that tested the clients, on real processes (`downgrade_after_failed_renewal.py`, 2 of 2 runs).
+
+**How it showed.** A provider of 15,000 ids, limited to 12 kB/s, was downgraded in new-only while a failed renewal awaited its retry. 30 of 30 sampled ids were `NOT_FOUND` for over a lifetime of 80 s. In the simulator, a change of addresses or an open stream had the same effect.
+
+**Cause.** The fix of [bug 226](bug-226-downgrade-converts-at-once.md) started no fill for unconverted ids from the first pending serial on, since a retry converts them. That retry had no deadline, and converted all ids before it sent a lease.
+
+**Fix.** They start a fill unless all of them are pending, and none has a confirmed expiry or new addresses.
+
+**Tests.** The three cases of `TestDowngradeWithPendingIDsKeepsStoredRecords` fail without the fix.
+
+**Cost.** A catalog does not say which software wrote it. So an old provider that restarts with 64 unconverted ids, and a failed renewal or later stored ids, also starts a fill. In new-only that can exceed `max_announce_rate`.
