@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Conversions were paced only before a fill, and the saved schedule of v2 had none. In new-only, the check of the catalog also converted everything.
 
-**Fix.** A start with 64 or more unconverted ids begins a fill, unless they all await a retry. During a fill, the check reads only the converted ids, and repeats until that is all of them.
+**Fix.** A start with 64 or more unconverted ids begins a fill, unless they all await a first announce ([bug 269](bug-269-downgrade-with-pending-ids.md)). During a fill, the check reads only the converted ids, and repeats until that is all of them.
 
 **Tests.** `TestDowngradedProviderPacesItsConversions` fails without the fix in both phases. `TestRestoredCatalogIsDetectedDuringPacedConversions` covers the check. The script passes, as does its control.
 

@@ -18,14 +18,15 @@ A model that tested the later fixes found a worse case. That expiry stays at the
 - The previous expiry has not passed.
 - The keyspace is not being filled, and no [verification lap](bug-240-failed-best-effort-write-starts-no-fill.md) covers the id. So it is not stored in the other keyspace alone.
 
-An id that an old provider has added since its start, and not yet converted, needs only the last condition. Every other deferral keeps its expiry, and no serial is left out of a deadline.
+An id that an old provider has added since its start, and not yet converted, needs only the last condition. Every other deferral keeps its expiry, and no serial is left out of a deadline. A write that starts under an expired lease confirms nothing, so it no longer lowers the schedule's expiries.
 
 **What is left.**
 
 - An announce that is running when its keyspace becomes required, or during a fill, keeps the expiry of its first deferral. Some of its ids are in the other keyspace alone, and the provider does not know which. Its status says `is_at_risk`, and at new-only it can lose its limit: `announce_spans_both_steps.py --long-prefer-new` had peaks of 4.4 to 9.0 MB/s. Such an announce must exceed the limit, though by less.
 - One page without those acknowledgements has the same effect until the announce ends.
-- An old provider's status also says `is_at_risk` if the conversion of one call takes most of a `record_lifetime`.
+- So does a write that starts when little of its lease is left, after long conversions or a long write in the other keyspace.
+- A provider that is downgraded in new-only gets the limit of a whole fill, 11 times its own in `downgrade_lifts_rate.py`, although only conversions are due. A model that tested the clients found this. A lower limit would lose records if v2 does lack them, which the provider learns only after the conversions.
 
-**Tests.** `TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly`, `TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly`, `TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit` and `TestLongFirstAnnounceIsAtRiskOnlyIfItsLeasesFail` fail without the fix. The first script passes. `TestLongFirstAnnounceThatSpansAStepIsNotAtRisk` is expected to fail.
+**Tests.** `TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly`, `TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly`, `TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit` and `TestLongFirstAnnounceIsAtRiskOnlyIfItsLeasesFail` fail without the fix. The first script passes. `TestLongFirstAnnounceThatSpansAStepIsNotAtRisk` and `TestDowngradeKeepsARateLimitThatSufficesForItsConversions` are expected to fail.
 
 **Cost.** If all holders lose a record that was added after a long announce began, the status shows no risk for it until that announce has ended.

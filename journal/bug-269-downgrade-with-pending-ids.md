@@ -10,6 +10,6 @@ State: fixed
 
 **Fix.** They start a fill unless all of them are pending, and none has a confirmed expiry or new addresses.
 
-**Tests.** The three cases of `TestDowngradeWithPendingIDsKeepsStoredRecords` fail without the fix.
+**Tests.** The three cases of `TestDowngradeWithPendingIDsKeepsStoredRecords` fail without the fix. The script passes, as does its control.
 
 **Cost.** A catalog does not say which software wrote it. So an old provider that restarts with 64 unconverted ids, and a failed renewal or later stored ids, also starts a fill. In new-only that can exceed `max_announce_rate`.

@@ -97,8 +97,10 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 	isOutdated := p.newOutdatedCheck(b)
 	earliestExpiry, _ := getExpiryRange(b.leases)
 	isExpired := func() bool { return earliestExpiry <= p.getNow().UnixMilli() }
-	if !options.ignoresDigests {
-		p.limitExpiries(version, earliestExpiry)
+	if !options.ignoresDigests { // an expired lease confirms nothing
+		now := p.getNow().UnixMilli()
+		expiry, _ := getExpiryRange(slices.DeleteFunc(slices.Clone(b.leases), func(lease *record.Lease) bool { return lease.Expiry <= now }))
+		p.limitExpiries(version, expiry)
 	}
 	network, provider, records := p.Router.Network.ID, p.Key.ID(), make([]record.Record, len(b.items))
 	sign := func(indexes []int, done func()) {

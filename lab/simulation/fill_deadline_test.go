@@ -315,3 +315,21 @@ func TestDowngradeWithPendingIDsKeepsStoredRecords(t *testing.T) {
 		})
 	}
 }
+
+func TestDowngradeKeepsARateLimitThatSufficesForItsConversions(t *testing.T) {
+	n := newNetwork(t, 8, 8, useLowGates, useLifetime(4*time.Minute, 110*time.Second))
+	n.execute(policy.CommandResume)
+	n.waitForRequired(n.newClient, newVersion)
+	n.store(n.newClient, 1500)
+	n.newClient.Version = oldVersion
+	n.restartAtRate(n.newClient, 3_000) // the conversions take about 70 s
+	rate := n.measureWriteRate(n.newClient, 20*time.Second)
+	if rate == 0 {
+		t.Fatal("the provider sent no conversion")
+	}
+	knownbug.ExpectFailure(t, 238, func(t testing.TB) {
+		if rate > 4_500 {
+			t.Errorf("the provider sent %d B/s, expected at most 4500", rate)
+		}
+	})
+}
