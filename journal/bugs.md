@@ -241,9 +241,9 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [235](bug-235-withdrawal-during-v1-fill.md) | a record that is withdrawn during a fill of v1 is NOT_FOUND before its expiry | tried and failed |
 | [236](bug-236-lowered-probe-interval-delays-provider.md) | a provider kept waiting for a former, longer probe interval | fixed |
 | [237](bug-237-brief-listing-ends-a-hold.md) | a brief listing ended the hold of a listing quorum | fixed |
-| [238](bug-238-step-lifts-the-rate-of-a-first-announce.md) | the step to new-only lifted the rate limit of a first announce | tried and failed |
+| [238](bug-238-step-lifts-the-rate-of-a-first-announce.md) | the step to new-only lifted the rate limit of a first announce | partly fixed; the rest tried and failed |
 | [239](bug-239-failed-renewal-postpones-a-fill.md) | a failed renewal postponed the deadline of a fill | fixed |
-| [240](bug-240-failed-best-effort-write-starts-no-fill.md) | a failed best-effort write started no fill | partly fixed; the rest not reached |
+| [240](bug-240-failed-best-effort-write-starts-no-fill.md) | a failed best-effort write started no fill | fixed |
 | [241](bug-241-second-address-of-a-name.md) | every timeout moved a peer to a name's unused address | fixed |
 | [242](bug-242-poll-overtakes-a-flight.md) | a test of the first contact failed under load | fixed |
 | [243](bug-243-pass-with-a-missed-target.md) | `wayfern-lab run` printed PASS for a failed scenario | fixed |
@@ -257,14 +257,18 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [251](bug-251-confirmation-covers-later-losses.md) | a confirmation covered losses that its preview had not shown | fixed |
 | [252](bug-252-declaration-lost-with-the-leader.md) | a change of leader voided `declare-crashed` | fixed |
 | [253](bug-253-retired-coordinator-never-returns.md) | a retired coordinator could not be listed again | fixed |
+| [254](bug-254-restart-forgets-the-catalog-check.md) | a restart before the catalog check kept a lost run's address | fixed |
 | [255](bug-255-disk-loss-during-a-replacement.md) | a disk loss during `replace-coordinator` ended all elections | partly fixed; the rest shown impossible |
 | [256](bug-256-refused-command-stays-valid.md) | a refused command could be replayed later | fixed |
 | [257](bug-257-lapsed-change-reported-as-committed.md) | a lapsed change was reported as committed | fixed |
 | [258](bug-258-region-splits-end-a-hold.md) | splits of a region ended the hold of a listing quorum | fixed |
 | [259](bug-259-repair-renews-another-region.md) | repair renewed the records of suspects whose hold had ended | fixed |
 | [260](bug-260-sibling-suspects-are-never-cleared.md) | suspects of sibling regions counted as one listing quorum | fixed |
+| [261](bug-261-status-omits-catalog-errors.md) | the provider's status named no cause for a full or stalled catalog | fixed |
 | [262](bug-262-wiped-holder-in-another-region.md) | a wiped holder did not count after its region had split | fixed |
 | [263](bug-263-wiped-holder-before-a-late-removal.md) | a wiped holder did not count after elections | fixed |
 | [264](bug-264-sample-asks-former-replicas.md) | the completeness sample asked replicas that had left | fixed |
 | [265](bug-265-conversions-on-a-slow-link.md) | an old provider on a slow link never converted a long list | fixed |
+| [268](bug-268-throttle-wait-outlasts-a-fill.md) | a wait at a low rate outlasted the deadline of a fill | fixed |
+| [269](bug-269-downgrade-with-pending-ids.md) | a provider that was downgraded during a retry lost its records | fixed |
 | [270](bug-270-failed-restore-keeps-running.md) | a coordinator that could not read its snapshot panicked | fixed |
