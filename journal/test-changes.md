@@ -600,7 +600,7 @@ A model that wrote none of these changes judged them, and made the corrections. 
 | Marked: `TestSuspectsThatStopJustAfterTheHealHoldNoKey`, `TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect`, `TestLossesThatTookNoWritesCountForOneHorizon` | Rightly marked as bug 149. Only the proof of absence is inside the marker. |
 | `TestHoldDependsOnTheSmallestViewSinceTheLastReport` | Stricter. It has the inputs of `7eb3f32` again, beside the later ones. |
 | `TestCutOffServerKeepsTheAddressOfANameThatHasAnswered` | **No.** It gained moves during the cut, but lost the simultaneous move of all coordinators, and the cut from coordinators that had never led. It now has both cases, which pass. |
-| Marked: `TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly` | The upper bound was rightly marked as bug 238. **Not** the lower one: a provider that sent nothing counted as the expected failure. |
+| Marked: `TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly` | The upper bound was rightly marked as bug 238. **Not** the lower one: a provider that sent nothing counted as the expected failure. The marker has since gone with a fix, and both bounds apply. |
 | `TestOfflineHostKeepsItsLastRoutedAddress` | Stricter: one more case. |
 | The new tests of holds and fills, and their `t.Parallel` | They replace nothing. The three that require a hold fail without one. |
 
