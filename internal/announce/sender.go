@@ -191,6 +191,9 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 		return
 	}
 	request, timeout := r.build(), replication.GetTimeout(s.router.Network.RequestTimeout, r.recordCount)
+	if store, isStore := request.(*wire.Store); isStore && r.size > maxUnthrottledSize {
+		store.ResentSize = &s.throttle.loss.resentSize
+	}
 	if s.needsPolicyCheck(r) {
 		timeout = min(timeout, s.router.GetMaxDisclosureTimeout())
 	}

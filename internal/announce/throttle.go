@@ -40,10 +40,11 @@ const (
 )
 
 // throttle fits a provider's large requests to the links on their way. Its window
-// shrinks while round trips show a queue, and grows otherwise.
+// shrinks while round trips show a queue or many packets are lost, and grows otherwise.
 type throttle struct {
 	router *routing.Router
 	meter  queueMeter
+	loss   lossMeter
 	// getMaxRate returns bytes per second, or 0 for no limit. rate is its last result.
 	getMaxRate   func() int
 	rate         int
@@ -105,6 +106,9 @@ func (t *throttle) submit(server identity.Endpoint, hasOnlyLeases bool, getSize 
 				}
 				if t.chargeRate(&t.nextSendTime, size); hasOnlyLeases {
 					t.chargeRate(&t.nextLeaseTime, size)
+				}
+				if t.loss.addRequest(size, t.limit) {
+					t.halveLimit()
 				}
 				send(t.releaseWhenOverdue(server, size, releaseWindow))
 			})
@@ -201,6 +205,11 @@ func (t *throttle) adjustLimit(lateness, size int) {
 	default:
 		t.setLimit(t.limit + size/8)
 	}
+}
+
+func (t *throttle) halveLimit() {
+	t.score, t.hasMetQueue = 0, true
+	t.setLimit(t.limit / 2)
 }
 
 // decreaseLimit weighs long delays most on a slow link. On a fast one they come mostly from schedulers.

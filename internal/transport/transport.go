@@ -86,6 +86,8 @@ type CallOptions struct {
 	IsAbandoned *atomic.Bool
 	// Retransmissions, if not nil, counts the flights sent after a retransmission timeout.
 	Retransmissions *atomic.Int64
+	// ResentSize, if not nil, counts the bytes of request fragments that are sent again after a response.
+	ResentSize *atomic.Int64
 	// Batch, if not nil, may hold the first flight until the caller flushes it.
 	Batch *SendBatch
 }

@@ -117,6 +117,8 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		}
 	case *Query:
 		value.IsAbandoned, value.Timeout, value.RetransmissionDelay, value.ExpectedRoundTrip, value.ExpectedGroupsSize = nil, 0, 0, 0, 0 // not encoded
+	case *Store:
+		value.ResentSize = nil // not encoded
 	case *Purpose:
 		*value = "" // not encoded
 	case *Relay:

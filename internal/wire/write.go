@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"sync/atomic"
+
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/view"
@@ -15,6 +17,8 @@ type Store struct {
 	Batch      record.Batch
 	// Purpose is not encoded.
 	Purpose Purpose
+	// ResentSize, if not nil, counts the bytes that the transport sends again. It is not encoded.
+	ResentSize *atomic.Int64
 }
 
 // Code implements codec.Value.
