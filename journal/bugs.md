@@ -273,3 +273,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [269](bug-269-downgrade-with-pending-ids.md) | a provider that was downgraded during a retry lost its records | fixed |
 | [270](bug-270-failed-restore-keeps-running.md) | a coordinator that could not read its snapshot panicked | fixed |
 | [273](bug-273-announce-ignores-packet-loss.md) | a bulk announce flooded an uplink with a short queue | fixed |
+| [275](bug-275-unstable-path-taken-for-overload.md) | an unstable path makes a reader refuse its own lookups | not reached |

@@ -1,0 +1,11 @@
+# Bug 275: an unstable path makes a reader refuse its own lookups
+
+State: not reached
+
+**Found by** a model that tested network paths.
+
+**How it showed.** With 22 lightly loaded servers, 7 to 30% of a reader's lookups of stored records were `UNAVAILABLE` while its round trip drifted between 40 and 300 ms every 8 s, and 3 to 20% while its link dropped everything for 1 s in each 10 s. Some reasons said that the servers were overloaded, although none had reported that.
+
+**Cause.** Late or missing replies lower the limit on lookups in flight, so the queue grows. After 750 ms of growth the reader counts as overloaded and refuses lookups that have waited 100 ms, and each refusal prolongs that state. The probe of [bug 133](bug-133-longer-path.md) runs once in 10 s, so it covers one step only.
+
+**Tests.** `TestDriftingRoundTripCostsNoLookup`, `TestShortLinkOutagesCostNoLookup`.
