@@ -116,6 +116,10 @@ func (h *Holder) handOffAllKeys(d *departure) {
 			h.endDeparture(d, nil)
 		}
 	}
+	if h.hasHoldBeyondView(ownKeys) { // the successors' copies must still reach this server
+		remainingCount++
+		h.Router.AfterFunc(min(h.Router.Network.RequestTimeout, d.timeout/4), finish)
+	}
 	h.handOffGoal(d, ownKeys, finish)
 	h.handOffGoal(d, formerKeys, finish)
 	h.handOffStrays(d, keyspace.FullSet().Subtract(ownKeys).Subtract(formerKeys), finish)
@@ -126,8 +130,8 @@ func (h *Holder) handOffGoal(d *departure, goal keyspace.Set, done func()) {
 	if len(d.calls) == 0 {
 		return
 	}
-	t := &transfer{holder: h, remaining: goal, goal: goal, sampleCount: h.getUrgentCount() + 1 + quorum.SpareCount, isUrgent: d.isPermanent}
-	if d.isPermanent {
+	t := &transfer{holder: h, remaining: goal, goal: goal, sampleCount: h.getUrgentCount() + 1 + quorum.SpareCount}
+	if t.isUrgent = d.isPermanent || h.hasHoldBeyondView(goal); t.isUrgent {
 		t.sampleCount = keyspace.ReplicaCount
 	}
 	t.getQuorum = func(v *view.View) int {
@@ -145,6 +149,13 @@ func (h *Holder) handOffGoal(d *departure, goal keyspace.Set, done func()) {
 		}
 	}
 	t.visitNextRegion()
+}
+
+// hasHoldBeyondView reports whether some of keys are held without 3 suspects in the view. A successor
+// inherits such a hold only from a copy, so it must copy while servers with that hold remain.
+func (h *Holder) hasHoldBeyondView(keys keyspace.Set) bool {
+	v, heldKeys := h.Member.GetView(), h.Member.GetHeldKeys().Intersect(keys)
+	return v != nil && !heldKeys.IsEmpty() && !heldKeys.Subtract(v.GetSuspectKeys(quorum.MinHolderCount)).IsEmpty()
 }
 
 // handOffStrays runs done once a stray quorum has each record in keys, unless d ends first.

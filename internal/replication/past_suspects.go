@@ -41,8 +41,12 @@ func (h *Holder) notePastSuspects() {
 	}
 	var suspects wire.SuspectList
 	for _, removal := range h.holds.removals {
-		if member := removal.member; slices.Contains(h.Member.GetView().Suspects, member.Endpoint.ID) {
-			suspects = append(suspects, wire.Suspect{ID: member.Endpoint.ID, Incarnation: member.Incarnation, Keys: removal.former.GetKeys(member)})
+		if member := removal.member; h.isLost(member) {
+			keys := removal.former.GetKeys(member)
+			if !slices.Contains(h.Member.GetView().Suspects, member.Endpoint.ID) { // a gap's view may already list the new disk
+				keys = keys.Intersect(h.Member.GetGapKeys())
+			}
+			suspects = append(suspects, wire.Suspect{ID: member.Endpoint.ID, Incarnation: member.Incarnation, Keys: keys})
 		}
 	}
 	h.Member.InheritSuspects(suspects)

@@ -76,3 +76,44 @@ func TestReportedWipeMakesNoSuspectAfterAnElection(t *testing.T) {
 	n.waitForMemberCount(servers[3], 22)
 	n.expectSuspectsInView(servers[3], 0)
 }
+
+// newHoldOfWipedHolder returns a record on two suspects, and the 3 replicas that have replaced its holders.
+func newHoldOfWipedHolder(t *testing.T) (n *network, content []byte, successors []*simulation.Node) {
+	n = newNetwork(t, 28, 0, useProductionLeases, disableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease) // past the first repair round
+	content = n.newContents(1)[0]
+	closest := n.GetClosest(oldVersion, simulation.GetScheme(oldVersion).Locate(content))
+	n.plant(content, closest[:3])
+	n.Partition(closest[1:3])
+	restartWiped(closest[0])
+	n.expectNeverMissing(content, 4*n.Config.MembershipLease)
+	return n, content, slices.Concat(closest[:1], closest[keyspace.ReplicaCount:][:2])
+}
+
+func TestHoldOfAWipedHolderOutlastsStopsOfAllSuccessors(t *testing.T) {
+	for name, batchSize := range map[string]int{"one at a time": 1, "together": 3} {
+		t.Run(name, func(t *testing.T) {
+			n, content, successors := newHoldOfWipedHolder(t)
+			for batch := range slices.Chunk(successors, batchSize) {
+				n.stop(batch...)
+				n.expectNeverMissing(content, n.Config.RenewInterval)
+			}
+			n.expectHoldUntilHeal(content)
+		})
+	}
+}
+
+func TestHoldOfAWipedHolderOutlastsCrashesOfAllSuccessors(t *testing.T) {
+	n, content, successors := newHoldOfWipedHolder(t)
+	for _, successor := range successors {
+		crash(successor)
+		n.Run(2 * n.Config.MembershipLease) // so that they are no suspected split
+	}
+	n.expectNeverMissing(content, 2*n.Config.MembershipLease)
+}
+
+func TestHoldOutlastsACrashOfTheWipedHolder(t *testing.T) {
+	n, content, successors := newHoldOfWipedHolder(t)
+	crash(successors[0])
+	n.expectHoldUntilHeal(content)
+}
