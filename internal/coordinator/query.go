@@ -1,7 +1,11 @@
 package coordinator
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/roster"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -37,27 +41,40 @@ func (c *Coordinator) getHistory(request *wire.GetHistory) wire.Message {
 	if end := membership.FindViewEnd(request.Position, request.Epoch); end != 0 {
 		history.LastEpoch = end - 1
 	}
-	isLost, hasSuspect := make([]bool, len(history.View.Members)), false
 	for i := range history.View.Members {
 		member := &history.View.Members[i]
 		server := membership.FindServer(member.Endpoint.ID)
 		member.Endpoint = server.GetEndpoint()
 		history.Listed = append(history.Listed, server.IsListedWith(member.Incarnation))
-		isLost[i], hasSuspect = server.IsSuspect() || server.IsMember() && !history.Listed[i], hasSuspect || server.IsSuspect()
 		if member.Position() == request.Position {
 			history.Counter = new(wire.DiskCounter(server.GetCounter(member.Incarnation)))
 		}
 	}
-	if !hasSuspect {
-		clear(isLost)
-	}
-	history.SuspectBits, history.CurrentEpoch = wire.PackBits(isLost), c.roster.GetEpoch()
+	history.SuspectBits, history.CurrentEpoch = c.newSuspectBits(membership, history), c.roster.GetEpoch()
 	var displaced wire.PossibleHolders
 	for _, former := range membership.ListDisplaced(&history.View, c.roster.GetHorizon(), history.LastEpoch) {
 		displaced = append(displaced, wire.PossibleHolder{Endpoint: former.Server.GetEndpoint(), Keys: former.Keys, LastEpoch: history.View.Epoch - 1})
 	}
 	history.Displaced = displaced.GetExtension()
 	return history
+}
+
+// newSuspectBits returns wire.History.SuspectBits. A new disk that has left stands for the one that it replaced.
+func (c *Coordinator) newSuspectBits(membership *roster.Membership, history *wire.History) []byte {
+	var cutoffs []view.Epoch
+	for _, member := range history.View.Members {
+		if server := membership.FindServer(member.Endpoint.ID); server.IsSuspect() {
+			reportedEpoch, _ := server.GetReportedView()
+			cutoffs = append(cutoffs, reportedEpoch, server.GetRemovalEpoch().Subtract(roster.GetExpiryWindow(&c.network.Parameters)))
+		}
+	}
+	isLost := make([]bool, len(history.View.Members))
+	for i, member := range history.View.Members {
+		if server := membership.FindServer(member.Endpoint.ID); len(cutoffs) > 0 && !history.Listed[i] {
+			isLost[i] = server.IsSuspect() || server.IsMember() || server.FindReplacedDisk(slices.Min(cutoffs)) != 0
+		}
+	}
+	return wire.PackBits(isLost)
 }
 
 func (l *leader) reportStatus(reply func(wire.Message)) {

@@ -104,9 +104,9 @@ func (l *leader) findConcurrentLosses(membership *roster.Membership, lost []*ros
 		}
 	}
 	for _, region := range regions {
-		for _, member := range region.GetServers() {
-			if endEpoch := member.FindReplacedDisk(minCutoffs[region]); endEpoch != 0 {
-				addLoss(member, endEpoch)
+		for server := range membership.GetHistoricServersIn(region) {
+			if endEpoch := server.FindReplacedDisk(minCutoffs[region]); endEpoch != 0 {
+				addLoss(server, endEpoch)
 			}
 		}
 	}

@@ -16,15 +16,19 @@ type recentRemoval struct {
 	member *view.Member
 	former *view.View
 	epoch  view.Epoch
+	// isReplaced means that the view of epoch lists the server with another disk. While the
+	// view has a suspect, that removal is kept for the horizon.
+	isReplaced bool
 }
 
 func (h *Holder) recordRecentRemovals(previous *view.View) {
 	v := h.Member.GetView()
 	h.holds.removals = slices.DeleteFunc(h.holds.removals, func(removal recentRemoval) bool {
-		return v.Epoch.Since(removal.epoch) > recentLeaseCount*h.Router.Network.GetLeaseBound()
+		isKept := removal.isReplaced && len(v.Suspects) > 0 && removal.epoch > h.Member.GetHorizon()
+		return !isKept && v.Epoch.Since(removal.epoch) > recentLeaseCount*h.Router.Network.GetLeaseBound()
 	})
 	for _, member := range v.ListRemoved(previous) {
-		h.holds.removals = append(h.holds.removals, recentRemoval{member, previous, v.Epoch})
+		h.holds.removals = append(h.holds.removals, recentRemoval{member, previous, v.Epoch, v.FindMember(member.Endpoint.ID) != nil})
 	}
 }
 
@@ -41,9 +45,9 @@ func (h *Holder) notePastSuspects() {
 	}
 	var suspects wire.SuspectList
 	for _, removal := range h.holds.removals {
-		if member := removal.member; h.isLost(member) {
+		if member := removal.member; removal.isReplaced || h.isLost(member) {
 			keys := removal.former.GetKeys(member)
-			if !slices.Contains(h.Member.GetView().Suspects, member.Endpoint.ID) { // a gap's view may already list the new disk
+			if h.Member.GetView().FindMember(member.Endpoint.ID) != nil { // the new disk has the hold, unless it has copied the records
 				keys = keys.Intersect(h.Member.GetGapKeys())
 			}
 			suspects = append(suspects, wire.Suspect{ID: member.Endpoint.ID, Incarnation: member.Incarnation, Keys: keys})

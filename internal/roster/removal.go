@@ -12,6 +12,11 @@ func (m *Membership) GetHistoricServers() iter.Seq[*Server] {
 	return m.byPosition.scan(keyspace.Prefix{})
 }
 
+// GetHistoricServersIn is GetHistoricServers for one region.
+func (m *Membership) GetHistoricServersIn(region *Region) iter.Seq[*Server] {
+	return m.byPosition.scan(region.prefix)
+}
+
 // GetRemovalEpoch returns when the server ceased to be a member, or 0 if it is one. It is 0 for nil.
 func (s *Server) GetRemovalEpoch() (epoch view.Epoch) {
 	if s == nil {
@@ -50,11 +55,18 @@ func (m *Membership) ListFormerNeighbors(server *Server) (neighbors []*Server) {
 	return neighbors
 }
 
-// FindReplacedDisk returns when the previous incarnation of a member ceased to be listed,
+func (s *Server) getLastListing() status {
+	if s.IsMember() {
+		return s.getStatus()
+	}
+	return s.getStatusAt(s.GetRemovalEpoch() - 1)
+}
+
+// FindReplacedDisk returns when the incarnation before the server's last listed one ceased to be listed,
 // or 0 if that was not after epoch.
 func (s *Server) FindReplacedDisk(epoch view.Epoch) view.Epoch {
-	for i := len(s.changes) - 1; i > 0 && s.joinEpoch > epoch && s.changes[i].epoch > epoch && s.IsMember(); i-- {
-		if previous := s.changes[i-1].status; previous.isMember && previous.incarnation != s.GetIncarnation() {
+	for i := len(s.changes) - 1; i > 0 && s.joinEpoch > epoch && s.changes[i].epoch > epoch; i-- {
+		if previous := s.changes[i-1].status; previous.isMember && previous.incarnation != s.getLastListing().incarnation {
 			return s.changes[i].epoch
 		}
 	}

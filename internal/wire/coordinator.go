@@ -205,7 +205,7 @@ type History struct {
 	LastEpoch view.Epoch
 	// Listed has, for each member, whether that incarnation is listed now.
 	Listed []bool
-	// SuspectBits has a bit for each member that is a suspect now and, if there is one, for each that is listed with another disk.
+	// SuspectBits has a bit for each member that is a suspect now and, if there is one, for each unlisted one whose server has replaced a disk.
 	SuspectBits []byte
 	// CurrentEpoch is that of Listed and SuspectBits.
 	CurrentEpoch view.Epoch

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -19,7 +20,21 @@ func (n *network) expectHoldUntilHeal(content []byte) {
 	n.expectAbsent(n.newContents(20), n.oldClient)
 }
 
-// Joins split the region of 3 cut-off holders, and leave foreignCount of them outside the region of the key.
+// newSplittableRegion cuts off the 3 holders of a record. Joins near its key leave foreignCount of them in the sibling region.
+func newSplittableRegion(t *testing.T, foreignCount int) (*network, []byte, []*simulation.Node) {
+	n := newNetwork(t, 10, 0, useProductionLeases, disableTimedRepair)
+	content := n.newContents(1)[0]
+	position := simulation.GetScheme(oldVersion).Locate(content)
+	n.fillPrefix(keyspace.NewPrefix(position, 1), 17)
+	n.fillPrefix(keyspace.NewPrefix(position.FlipBit(0), 1), 24)
+	n.waitUntilReady()
+	n.Run(3 * n.Config.MembershipLease)
+	holders := n.getReplicas(oldVersion, content)[14+foreignCount:][:3]
+	n.plant(content, holders)
+	n.Partition(holders)
+	return n, content, holders
+}
+
 func TestWipedHolderCountsInAHoldAfterARegionSplit(t *testing.T) {
 	for name, test := range map[string]struct{ foreignCount, wipedIndex int }{
 		"all in the sibling region":            {3, 2},
@@ -27,16 +42,8 @@ func TestWipedHolderCountsInAHoldAfterARegionSplit(t *testing.T) {
 		"the suspects in the sibling region":   {2, 0},
 	} {
 		t.Run(name, func(t *testing.T) {
-			n := newNetwork(t, 10, 0, useProductionLeases, disableTimedRepair)
-			content := n.newContents(1)[0]
+			n, content, holders := newSplittableRegion(t, test.foreignCount)
 			position := simulation.GetScheme(oldVersion).Locate(content)
-			n.fillPrefix(keyspace.NewPrefix(position, 1), 17)
-			n.fillPrefix(keyspace.NewPrefix(position.FlipBit(0), 1), 24)
-			n.waitUntilReady()
-			n.Run(3 * n.Config.MembershipLease)
-			holders := n.getReplicas(oldVersion, content)[14+test.foreignCount:][:3]
-			n.plant(content, holders)
-			n.Partition(holders)
 			joiner := n.fillPrefix(keyspace.NewPrefix(position, 1), 23-test.foreignCount)
 			n.Run(n.Config.RenewInterval)
 			n.waitForMemberCount(joiner, 23-test.foreignCount)
@@ -47,15 +54,20 @@ func TestWipedHolderCountsInAHoldAfterARegionSplit(t *testing.T) {
 	}
 }
 
-// Each election restarts the leases, so the two holders expire over an expiry window after the wipe.
-func TestWipedHolderCountsInAHoldAfterALateRemoval(t *testing.T) {
-	n := newNetwork(t, 24, 0, useProductionLeases, disableTimedRepair)
-	n.Run(2 * n.Config.MembershipLease) // past the first repair round
+func (n *network) cutTwoHoldersAndWipeThird() ([]byte, *simulation.Node) {
 	content := n.newContents(1)[0]
 	holders := n.getReplicas(oldVersion, content)[:3]
 	n.plant(content, holders)
 	n.Partition(holders[1:])
 	restartWiped(holders[0])
+	return content, holders[0]
+}
+
+// Each election restarts the leases, so the two holders expire over an expiry window after the wipe.
+func TestWipedHolderCountsInAHoldAfterALateRemoval(t *testing.T) {
+	n := newNetwork(t, 24, 0, useProductionLeases, disableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease) // past the first repair round
+	content, _ := n.cutTwoHoldersAndWipeThird()
 	for range 4 {
 		n.Run(n.Config.MembershipLease * 4 / 5)
 		crash(n.Coordinators...)
@@ -103,17 +115,53 @@ func TestHoldOfAWipedHolderOutlastsStopsOfAllSuccessors(t *testing.T) {
 	}
 }
 
-func TestHoldOfAWipedHolderOutlastsCrashesOfAllSuccessors(t *testing.T) {
+func TestHoldOutlastsAnInterruptedStopOfTheWipedHolder(t *testing.T) {
 	n, content, successors := newHoldOfWipedHolder(t)
-	for _, successor := range successors {
-		crash(successor)
-		n.Run(2 * n.Config.MembershipLease) // so that they are no suspected split
-	}
-	n.expectNeverMissing(content, 2*n.Config.MembershipLease)
+	crash(n.GetHolders(oldVersion, content)...) // cutFromPeers ends the partition
+	n.cutFromPeers(successors[0])
+	successors[0].Stop(func(error) {})
+	n.waitForMemberCount(successors[1], 25)
+	crash(successors[0])
+	n.expectNeverMissing(content, n.Config.MembershipLease)
 }
 
-func TestHoldOutlastsACrashOfTheWipedHolder(t *testing.T) {
+func TestHoldOfAWipedHolderOutlastsCrashesOfAllSuccessors(t *testing.T) {
 	n, content, successors := newHoldOfWipedHolder(t)
-	crash(successors[0])
+	n.stop(successors[0])
+	for _, successor := range n.GetClosest(oldVersion, simulation.GetScheme(oldVersion).Locate(content))[keyspace.ReplicaCount-1:][:3] {
+		crash(successor)
+		n.Run(3 * n.Config.MembershipLease) // so that they are no suspected split
+	}
 	n.expectHoldUntilHeal(content)
+}
+
+// The joiners are far from the key, so only the first few are replicas and have the hold.
+func TestHoldOfForeignSuspectsOutlastsCrashesOfAllSuccessors(t *testing.T) {
+	n, content, _ := newSplittableRegion(t, 3)
+	position := simulation.GetScheme(oldVersion).Locate(content)
+	for range 9 {
+		n.addServerUnder(keyspace.NewPrefix(position.FlipBit(1).FlipBit(2).FlipBit(3).FlipBit(4).FlipBit(5), 6))
+	}
+	n.expectNeverMissing(content, 4*n.Config.MembershipLease)
+	for _, server := range n.getReplicas(oldVersion, content) {
+		if server.Peer.GetHolder(oldVersion).Member.GetHeldKeys().Contains(position) {
+			crash(server)
+			n.Run(3 * n.Config.MembershipLease)
+		}
+	}
+	result := n.oldClient.Find(content)
+	knownbug.ExpectFailure(t, 271, func(t testing.TB) { expectOutcomeOrReport(t, result, lookup.Unavailable) })
+}
+
+func TestWipedHolderCountsInAHoldAfterItsDeparture(t *testing.T) {
+	for name, serverCount := range map[string]int{"no successors": 12, "successors": 24} {
+		t.Run(name, func(t *testing.T) {
+			n := newNetwork(t, serverCount, 0, useProductionLeases, disableTimedRepair)
+			n.Run(2 * n.Config.MembershipLease) // past the first repair round
+			content, wiped := n.cutTwoHoldersAndWipeThird()
+			n.Run(n.Config.RenewInterval)
+			n.stop(wiped)
+			n.expectHoldUntilHeal(content)
+		})
+	}
 }
