@@ -135,7 +135,7 @@ func (l *leader) getReplacementCutoff(lost *roster.Server) view.Epoch {
 	if lost.IsMember() {
 		viewEpoch = l.getLease(lost).viewEpoch
 	}
-	return min(l.roster.GetEpoch().Subtract(roster.GetExpiryWindow(&l.network.Parameters)), max(viewEpoch, reportedEpoch, lost.GetJoinEpoch()))
+	return min(l.roster.GetEpoch().Subtract(roster.GetExpiryWindow(&l.network.Parameters)), max(viewEpoch, reportedEpoch, lost.GetFirstStatusEpoch()))
 }
 
 // isLaterLoss reports whether server and lost cannot both be among the last 3 holders of a record.

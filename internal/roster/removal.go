@@ -31,6 +31,9 @@ func (s *Server) GetRemovalEpoch() (epoch view.Epoch) {
 // HasExpiry reports whether the server is a suspect or can become one. It is false for nil.
 func (s *Server) HasExpiry() bool { return s != nil && s.expiryEpoch != 0 }
 
+// GetFirstStatusEpoch returns the start of the server's unpruned history. Unlike GetJoinEpoch, no renewal of an expiry changes it.
+func (s *Server) GetFirstStatusEpoch() view.Epoch { return s.changes[0].epoch }
+
 // WasListedBy reports whether the server's unpruned history begins in epoch or before.
 func (s *Server) WasListedBy(epoch view.Epoch) bool {
 	return len(s.changes) > 0 && s.changes[0].epoch <= epoch

@@ -63,16 +63,20 @@ func (n *network) cutTwoHoldersAndWipeThird() ([]byte, *simulation.Node) {
 	return content, holders[0]
 }
 
-// Each election restarts the leases, so the two holders expire over an expiry window after the wipe.
-func TestWipedHolderCountsInAHoldAfterALateRemoval(t *testing.T) {
-	n := newNetwork(t, 24, 0, useProductionLeases, disableTimedRepair)
-	n.Run(2 * n.Config.MembershipLease) // past the first repair round
-	content, _ := n.cutTwoHoldersAndWipeThird()
+// delayExpiries lasts over an expiry window. Each election restarts the leases.
+func (n *network) delayExpiries() {
 	for range 4 {
 		n.Run(n.Config.MembershipLease * 4 / 5)
 		crash(n.Coordinators...)
 		start(n.Coordinators...)
 	}
+}
+
+func TestWipedHolderCountsInAHoldAfterALateRemoval(t *testing.T) {
+	n := newNetwork(t, 24, 0, useProductionLeases, disableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease) // past the first repair round
+	content, _ := n.cutTwoHoldersAndWipeThird()
+	n.delayExpiries()
 	n.expectHoldUntilHeal(content)
 }
 
@@ -164,4 +168,20 @@ func TestWipedHolderCountsInAHoldAfterItsDeparture(t *testing.T) {
 			n.expectHoldUntilHeal(content)
 		})
 	}
+}
+
+// The first holder's expiry is renewed during the elections, because the others cannot spread their records.
+func TestWipedHolderCountsWithARenewedPendingLoss(t *testing.T) {
+	n := newNetwork(t, 24, 0, useProductionLeases, disableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease) // past the first repair round
+	content := n.newContents(1)[0]
+	holders := n.getReplicas(oldVersion, content)[:3]
+	n.plant(content, holders)
+	n.cutFromPeers(holders...)
+	crash(holders[0])
+	n.Run(n.Config.MembershipLease * 3 / 2)
+	n.Partition(holders[1:2])
+	restartWiped(holders[2])
+	n.delayExpiries()
+	n.expectNeverMissing(content, 4*n.Config.MembershipLease)
 }
