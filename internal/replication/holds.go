@@ -74,6 +74,7 @@ func (h *Holder) checkHolds() {
 	}
 	h.expireLosses()
 	var foreign []identity.PeerID
+	var foreignKeys keyspace.Set
 	var due wire.SuspectList
 	for _, suspect := range h.listHeldSuspects(keyspace.FullSet()) {
 		v := h.Member.FindRegionView(suspect.ID)
@@ -82,6 +83,9 @@ func (h *Holder) checkHolds() {
 		}
 		returned := suspect.FindListing(v)
 		if returned == nil {
+			if v != h.Member.GetView() {
+				foreignKeys = foreignKeys.Union(suspect.Keys)
+			}
 			continue
 		}
 		h.holds.returnTimes[suspect.ID] = cmp.Or(previous[suspect.ID], now)
@@ -90,6 +94,7 @@ func (h *Holder) checkHolds() {
 		}
 	}
 	h.startSuspectPulls(due)
+	h.expediteSuccessors(foreignKeys)
 	if len(foreign) > 0 && !h.holds.isLocating {
 		h.holds.isLocating = true
 		h.fetchPresentView(foreign[h.Router.Random().IntN(len(foreign))].Position(), func(v *view.View, _ view.Epoch) {

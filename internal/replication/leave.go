@@ -116,7 +116,7 @@ func (h *Holder) handOffAllKeys(d *departure) {
 			h.endDeparture(d, nil)
 		}
 	}
-	if h.hasHoldBeyondView(ownKeys) { // the successors' copies must still reach this server
+	if !h.selectHoldsBeyondView(ownKeys).IsEmpty() { // the successors' copies must still reach this server
 		remainingCount++
 		h.Router.AfterFunc(min(h.Router.Network.RequestTimeout, d.timeout/4), finish)
 	}
@@ -131,7 +131,7 @@ func (h *Holder) handOffGoal(d *departure, goal keyspace.Set, done func()) {
 		return
 	}
 	t := &transfer{holder: h, remaining: goal, goal: goal, sampleCount: h.getUrgentCount() + 1 + quorum.SpareCount}
-	if t.isUrgent = d.isPermanent || h.hasHoldBeyondView(goal); t.isUrgent {
+	if t.isUrgent = d.isPermanent || !h.selectHoldsBeyondView(goal).IsEmpty(); t.isUrgent {
 		t.sampleCount = keyspace.ReplicaCount
 	}
 	t.getQuorum = func(v *view.View) int {
@@ -149,13 +149,6 @@ func (h *Holder) handOffGoal(d *departure, goal keyspace.Set, done func()) {
 		}
 	}
 	t.visitNextRegion()
-}
-
-// hasHoldBeyondView reports whether some of keys are held without 3 suspects in the view. A successor
-// inherits such a hold only from a copy, so it must copy while servers with that hold remain.
-func (h *Holder) hasHoldBeyondView(keys keyspace.Set) bool {
-	v, heldKeys := h.Member.GetView(), h.Member.GetHeldKeys().Intersect(keys)
-	return v != nil && !heldKeys.IsEmpty() && !heldKeys.Subtract(v.GetSuspectKeys(quorum.MinHolderCount)).IsEmpty()
 }
 
 // handOffStrays runs done once a stray quorum has each record in keys, unless d ends first.

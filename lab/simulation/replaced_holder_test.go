@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -143,18 +142,22 @@ func TestHoldOfAWipedHolderOutlastsCrashesOfAllSuccessors(t *testing.T) {
 func TestHoldOfForeignSuspectsOutlastsCrashesOfAllSuccessors(t *testing.T) {
 	n, content, _ := newSplittableRegion(t, 3)
 	position := simulation.GetScheme(oldVersion).Locate(content)
-	for range 9 {
-		n.addServerUnder(keyspace.NewPrefix(position.FlipBit(1).FlipBit(2).FlipBit(3).FlipBit(4).FlipBit(5), 6))
+	firstIndex := len(n.Peers)
+	for _, joinCount := range []int{3, 9} {
+		for range joinCount {
+			n.addServerUnder(keyspace.NewPrefix(position.FlipBit(1).FlipBit(2).FlipBit(3).FlipBit(4).FlipBit(5), 6))
+		}
+		n.expectNeverMissing(content, 3*n.Config.MembershipLease)
 	}
-	n.expectNeverMissing(content, 4*n.Config.MembershipLease)
+	n.stop(n.Peers[firstIndex:][:3]...) // they were listed with the holders, so a crash would make them suspects
+	n.expectNeverMissing(content, n.Config.MembershipLease)
 	for _, server := range n.getReplicas(oldVersion, content) {
 		if server.Peer.GetHolder(oldVersion).Member.GetHeldKeys().Contains(position) {
 			crash(server)
 			n.Run(3 * n.Config.MembershipLease)
 		}
 	}
-	result := n.oldClient.Find(content)
-	knownbug.ExpectFailure(t, 271, func(t testing.TB) { expectOutcomeOrReport(t, result, lookup.Unavailable) })
+	n.expectHoldUntilHeal(content)
 }
 
 func TestWipedHolderCountsInAHoldAfterItsDeparture(t *testing.T) {
