@@ -14,4 +14,4 @@ Snapshots have the prefixes in an optional extension, which earlier releases ski
 
 **Tests.** `TestRegionSplitsDoNotEndTheHoldOfAListingQuorum`, `TestUnreportedViewOfMergedRegionsCountsInAHold` and `TestListingQuorumIsSuspectedIfItsRegionSplitsBeforeTheRemoval` fail without the fix. The wider search for pending losses has no test of its own. The script and its control pass.
 
-**Cost**, by reading. One byte for each status change in a snapshot, and a few in an entry for each member of a region that has split. Suspects from before the upgrade can have too wide a prefix, so 11 of them in different regions can stay until `declare-crashed`.
+**Cost**, by reading. One byte for each status change in a snapshot, and a few in an entry for each member of a region that has split. A server that was listed with two suspects becomes one if it crashes in another region of their prefix, since it was asked for no spread. Suspects from before the upgrade can have too wide a prefix, so 11 of them in different regions can stay until `declare-crashed`.

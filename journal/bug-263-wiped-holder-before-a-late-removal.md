@@ -10,6 +10,8 @@ State: fixed
 
 **Fix.** It also counts with each lost server that has reported no view since. Those reports are replicated, so an election revives no earlier replacement.
 
+A first version ignored replacements before the lost server's last join, but each renewal of a pending loss is a join. A model that tested the fix showed that on real processes (`wiped_holder.py`), and `TestWipedHolderCountsWithARenewedPendingLoss` fails with it.
+
 **Test.** `TestWipedHolderCountsInAHoldAfterALateRemoval` fails without the fix. `TestReportedWipeMakesNoSuspectAfterAnElection` bounds its cost. The script passes.
 
 **Cost**, by reading. A few bytes in an entry for each neighbor of a replaced disk.
