@@ -272,5 +272,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [268](bug-268-throttle-wait-outlasts-a-fill.md) | a wait at a low rate outlasted the deadline of a fill | fixed |
 | [269](bug-269-downgrade-with-pending-ids.md) | a provider that was downgraded during a retry lost its records | fixed |
 | [270](bug-270-failed-restore-keeps-running.md) | a coordinator that could not read its snapshot panicked | fixed |
+| [271](bug-271-hold-is-lost-with-its-successors.md) | a hold ended with the few servers that had it | fixed |
+| [272](bug-272-wiped-holder-leaves.md) | a wiped holder did not count after a graceful stop | fixed |
 | [273](bug-273-announce-ignores-packet-loss.md) | a bulk announce flooded an uplink with a short queue | fixed |
 | [275](bug-275-unstable-path-taken-for-overload.md) | an unstable path makes a reader refuse its own lookups | not reached |
