@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/keyspace"
 )
 
 // conversionDivisor gives the conversions before a fill this part of the time for both.
@@ -29,8 +29,8 @@ func (r *rotation) getMaxLapDuration() int64 {
 }
 
 // paceMissingConversions follows resumeRotations. Software of a later version saves no conversions, so
-// after a downgrade its rotation starts over as a fill. pending is saved ids that a retry converts.
-func (p *Provider) paceMissingConversions(pending pendingSet) error {
+// after a downgrade its rotation starts over as a fill. Otherwise a retry converts the pending ids.
+func (p *Provider) paceMissingConversions(saved *savedState) error {
 	for _, r := range p.rotations[p.getVersion()+1:] {
 		if r == nil || r.resendCount > 0 {
 			continue
@@ -39,32 +39,13 @@ func (p *Provider) paceMissingConversions(pending pendingSet) error {
 		if err != nil {
 			return fmt.Errorf("load the unconverted ids: %w", err)
 		}
-		if len(unconverted) < minResendPageSize {
-			continue
-		}
-		hasStoredIDs, err := p.mayHaveStoredIDs(unconverted[0].Serial, pending)
-		if err != nil {
-			return fmt.Errorf("load the serials of the catalog: %w", err)
-		}
-		if hasStoredIDs {
+		isDowngrade := saved.orderedVersion < keyspace.MaxVersion
+		if len(unconverted) == minResendPageSize && (isDowngrade || saved.pending.firstSerial == 0 || unconverted[0].Serial < saved.pending.firstSerial) {
 			r.startResending()
 			p.updateFillDeadline()
 		}
 	}
 	return nil
-}
-
-// mayHaveStoredIDs returns false if pending has only first announces, and all ids from firstSerial on. It blocks.
-func (p *Provider) mayHaveStoredIDs(firstSerial uint64, pending pendingSet) (bool, error) {
-	if pending.firstSerial <= allSerials.First || pending.expiry != 0 || firstSerial < pending.firstSerial {
-		return true, nil
-	}
-	count := 0
-	err := p.Catalog.ScanSerials(record.SerialRange{First: pending.firstSerial, Last: allSerials.Last}, func(r record.SerialRange) bool {
-		count += int(r.Last - r.First + 1)
-		return count <= pending.count
-	})
-	return count > pending.count, err
 }
 
 // convertChunk converts some ids. It runs done after the last ones or an error, and

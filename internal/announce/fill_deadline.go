@@ -79,9 +79,12 @@ func (p *Provider) hasLapExpired(earliestExpiry int64) bool {
 }
 
 // getFillExpiry returns d.expiry, or the earlier expiry of records whose renewal has failed. A schedule
-// omits those while they await a retry.
+// omits those while they await a retry. That of the base keyspace has them if the retry has left them to its fill.
 func (p *Provider) getFillExpiry(d *fillDeadline) int64 {
 	expiry := d.expiry
+	if r := p.getLowestRequiredRotation(); r.version == keyspace.BaseVersion && r.resendCount > 0 && !p.hasLapExpired(r.getEarliestExpiry()) {
+		expiry = min(expiry, r.getEarliestExpiry())
+	}
 	for _, set := range []pendingSet{p.getPending(), p.getDeferred()} {
 		if d.mayOverlap(set) && !p.hasLapExpired(set.expiry) {
 			expiry = min(expiry, set.expiry)

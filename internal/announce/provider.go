@@ -119,7 +119,7 @@ func NewProvider(config Config) (*Provider, error) {
 	p.scheduleExtensionRemoval(&saved)
 	if config.Catalog.GetCount() > 0 {
 		p.resumeRotations(&saved)
-		if err := p.paceMissingConversions(saved.pending); err != nil {
+		if err := p.paceMissingConversions(&saved); err != nil {
 			return nil, err
 		}
 		// The pending ids include stored ones after a failed renewal or a change of addresses.

@@ -79,6 +79,7 @@ type savedState struct {
 	counters
 	// orderedVersion is the last keyspace whose schedule follows its own positions.
 	// Software without a converter used those of the base keyspace for later ones.
+	// It is keyspace.MaxVersion if a schedule follows conversions, and always in releases up to 3fdd3c1 that have a converter.
 	orderedVersion keyspace.Version
 	// originHash is that under which the rest holds.
 	originHash [8]byte
@@ -95,11 +96,12 @@ type savedState struct {
 
 // These are the numbers of the codec.Extensions of savedState.
 const (
+	// verificationExtension precedes the others, since a release skips only those below one that it knows.
+	verificationExtension  = 0
 	timingExtension        = 2
 	storedSerialsExtension = 4
 	fillDeadlineExtension  = 6
 	watermarkExtension     = 8
-	verificationExtension  = 10
 )
 
 func (s *savedState) Code(c *codec.Codec) {
@@ -117,11 +119,11 @@ func (s *savedState) Code(c *codec.Codec) {
 	if formatVersion > 2 {
 		codec.Uint(c, &s.highestExpiry)
 		codec.Uint(c, &s.outdatedExpiry)
+		codec.Extension(c, verificationExtension, &s.verifications)
 		codec.Extension(c, timingExtension, &s.timing)
 		codec.Extension(c, storedSerialsExtension, &s.storedSerials)
 		codec.Extension(c, fillDeadlineExtension, &s.fillDeadline)
 		codec.Extension(c, watermarkExtension, &s.watermark)
-		codec.Extension(c, verificationExtension, &s.verifications)
 	}
 }
 
@@ -146,7 +148,7 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 	p.edits.Submit(1, func(release func()) {
 		p.signer.network = new(*p.Router.Network) // a revision may change the parameters during work
 		e := &edit{signer: &p.signer, now: p.getNow(), localTime: p.Router.Now(), uptime: p.Router.Uptime(), latestPageExpiry: p.latestPageExpiry}
-		e.state = savedState{orderedVersion: keyspace.MaxVersion, originHash: p.hashOrigin(), pending: p.getPending()}
+		e.state = savedState{orderedVersion: p.getVersion(), originHash: p.hashOrigin(), pending: p.getPending()}
 		e.state.pending.merge(p.getDeferred())
 		e.state.storedSerials = p.storedSerials.getUnexpired(e.now.UnixMilli())
 		e.state.fillDeadline, e.state.watermark = p.getFillDeadline(), p.advanceWatermark(e.state.pending)
@@ -160,6 +162,9 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 				// After the clock is set back, a retry confirms an earlier expiry than its page had.
 				p.limitExpiries(r.version, getExpiry(e.network, e.now))
 				e.state.schedules[version] = new(r.schedule)
+				if r.version > p.getVersion() {
+					e.state.orderedVersion = keyspace.MaxVersion
+				}
 			}
 		}
 		var err error

@@ -55,12 +55,16 @@ func TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly(t *testing.T) {
 }
 
 func TestFailedRenewalDoesNotPostponeTheFillDeadline(t *testing.T) {
-	t.Parallel()
+	runWithSeeds(t, []uint64{1, 16, 31}, testFillDeadlineAfterAFailedRenewal)
+}
+
+func testFillDeadlineAfterAFailedRenewal(t *testing.T, seed uint64) {
 	for name, version := range map[string]keyspace.Version{"v1": oldVersion, "v2": newVersion} {
 		for suffix, hasRestart := range map[string]bool{"/no restart": false, "/restart": true} {
 			t.Run(name+suffix, func(t *testing.T) {
+				t.Parallel()
 				const rate = 2_000
-				n := newNetwork(t, 8, 8, useLowGates, useLifetime(10*time.Minute, 270*time.Second))
+				n := newSeededNetwork(t, seed, 8, 8, useLowGates, useLifetime(10*time.Minute, 270*time.Second))
 				provider := n.oldClient
 				if version == oldVersion {
 					n.execute(policy.CommandResume)
@@ -332,4 +336,21 @@ func TestDowngradeKeepsARateLimitThatSufficesForItsConversions(t *testing.T) {
 			t.Errorf("the provider sent %d B/s, expected at most 4500", rate)
 		}
 	})
+}
+
+func TestMaxAnnounceRateHoldsWhenAnOldProviderRestartsWithUnconvertedIDs(t *testing.T) {
+	const maxRate = 2_000
+	n := newNetwork(t, 8, 8, useLowGates, useLifetime(80*time.Second, 36*time.Second))
+	n.execute(policy.CommandResume)
+	n.waitForRequired(n.oldClient, newVersion)
+	contents := n.store(n.oldClient, 20)
+	n.startThrottledAnnounce(n.oldClient, 8000, maxRate)
+	for range 2 {
+		n.Run(n.Config.ReannounceInterval)
+		n.restartAtRate(n.oldClient, maxRate)
+	}
+	if rate := n.measureWriteRate(n.oldClient, time.Minute); rate == 0 || rate > 3*maxRate/2 {
+		t.Errorf("the provider sent %d B/s, expected 1 to %d", rate, 3*maxRate/2)
+	}
+	n.expectFound(contents, n.oldClient, n.newClient)
 }
