@@ -24,7 +24,7 @@ An id that an old provider has added since its start, and not yet converted, nee
 
 - An announce that is running when its keyspace becomes required, or during a fill, keeps the expiry of its first deferral. Some of its ids are in the other keyspace alone, and the provider does not know which. Its status says `is_at_risk`, and at new-only it can lose its limit: `announce_spans_both_steps.py --long-prefer-new` had peaks of 4.4 to 9.0 MB/s. Such an announce must exceed the limit, though by less.
 - One page without those acknowledgements has the same effect until the announce ends.
-- So does a write that starts when little of its lease is left, after long conversions or a long write in the other keyspace.
+- So does a write that starts when little of its lease is left, after long conversions or a long write in the other keyspace. So does a restart of an old provider that has unconverted ids.
 - A provider that is downgraded in new-only gets the limit of a whole fill, 11 times its own in `downgrade_lifts_rate.py`, although only conversions are due. A model that tested the clients found this. A lower limit would lose records if v2 does lack them, which the provider learns only after the conversions.
 
 **Tests.** `TestMaxAnnounceRateHoldsForAFirstAnnounceAtNewOnly`, `TestMaxAnnounceRateHoldsForARestartedFirstAnnounceAtNewOnly`, `TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit` and `TestLongFirstAnnounceIsAtRiskOnlyIfItsLeasesFail` fail without the fix. The first script passes. `TestLongFirstAnnounceThatSpansAStepIsNotAtRisk` and `TestDowngradeKeepsARateLimitThatSufficesForItsConversions` are expected to fail.

@@ -14,4 +14,4 @@ The lap is saved while v2 is required and not complete. A start that finds none 
 
 **Tests.** `TestFailedBestEffortWriteGetsAFillDeadline`, `TestInterruptedBestEffortWriteGetsAFillDeadline`, `TestBestEffortRecordsThatV2LacksGetAFillDeadline` and `TestRateLimitThatIsSetDuringTheRetryOfAFillKeepsItsDeadline` fail without the fixes. The crash script passes, with its controls. `TestStoredIDsOutlastRandomStepsRestartsAndRates` failed for 4 of 60 seeds before, 2 of them also through [bug 268](bug-268-throttle-wait-outlasts-a-fill.md); `-fill-seeds` adds seeds.
 
-**Cost.** The provider does not count the missing ids. If v1 writes stop during that lap, its rate limit is raised as if v2 lacked the rest of the lap. The default `dwell` is longer than a lap. An earlier release does not open the catalog while v2 is required and not complete.
+**Cost.** The provider does not count the missing ids. If v1 writes stop during that lap, its rate limit is raised as if v2 lacked the rest of the lap. The default `dwell` is longer than a lap. Release `e1c6e05` does not open the catalog while v2 is required and not complete.

@@ -8,8 +8,10 @@ State: fixed
 
 **Cause.** The fix of [bug 226](bug-226-downgrade-converts-at-once.md) started no fill for unconverted ids from the first pending serial on, since a retry converts them. That retry had no deadline, and converted all ids before it sent a lease.
 
-**Fix.** They start a fill unless all of them are pending, and none has a confirmed expiry or new addresses.
+**Fix.** The saved state shows whether its schedule of v2 followed conversions. If not, unconverted ids start a fill even if they are pending.
+
+A first version judged by the pending ids' expiry and count instead. A model that tested it showed that an old provider in a long announce then lost its rate limit at an ordinary restart (`old_provider_restarts.py`). `TestMaxAnnounceRateHoldsWhenAnOldProviderRestartsWithUnconvertedIDs` fails with that version.
 
 **Tests.** The three cases of `TestDowngradeWithPendingIDsKeepsStoredRecords` fail without the fix. The script passes, as does its control.
 
-**Cost.** A catalog does not say which software wrote it. So an old provider that restarts with 64 unconverted ids, and a failed renewal or later stored ids, also starts a fill. In new-only that can exceed `max_announce_rate`.
+**Cost.** That fill can exceed `max_announce_rate`. An earlier release's state does not show which software wrote it, so run this release's `wayfern` before its `wayfern-v1`.
