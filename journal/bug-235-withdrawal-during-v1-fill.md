@@ -10,6 +10,8 @@ State: tried and failed
 
 **Tried.** Ids that the fill had yet to pass got no final lease in v2. The script still failed, and the test had 47 misses in 100 either way, because the ordinary renewal of v2 extends them too. The change was dropped.
 
+**Left to finish.** The test passes if v1 is marked complete after two horizons instead of one. That covers any fill that ends within a horizon, unless `record_lifetime` is raised meanwhile. It postpones the downgrade of the last v2 servers by 49 h, and `TestPoliciesOfAMigrationAndTwoStepsBack` expects the present wait. It was not run on real processes, and was not kept.
+
 **Rejected.**
 
 - Not renewing v2 during the fill lets ids that are still provided lapse, and prefer-new requires v2.
