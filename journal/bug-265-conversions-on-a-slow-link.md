@@ -20,6 +20,8 @@ Three bridges must still agree, and a record is still sent only after its conver
 
 **Tests.** These fail without the fix: `TestOldProviderConvertsAListOverASlowLink` and `TestOldProviderConvertsAListAfterItsLinkSlowsDown`, each with slow uplinks and downlinks, `TestDowngradedProviderWithANewAddressKeepsItsCatalogOverASlowLink` and `TestFailedConversionSavesItsConvertedBatches`. `TestConversionBehindStalledBatchesKeepsItsTimeout` checks that the window extends no call. The tester's `conversions_on_slow_link.py` and `downgrade_on_slow_link.py` pass, with and without the trigger.
 
+A model that tested this fix found two faults in it. Any wait for the throttle restarted the timeouts of all waiting calls, so 8 calls in a split took about 100 s each; now only the wait's duration is added. And the lowest latency never aged, so a longer path kept the window at its minimum; a batch at the minimum now replaces it. `TestShortThrottleWaitsOfFailedBatchesExtendNoCall` and `TestConversionWindowGrowsAgainAfterTheRoundTripRises` fail without these.
+
 Old readers do not share the mistake. With 32 lookups at once and 256 kbit/s in either direction, all 800 got the right answer. Long lists are [bug 161](bug-161-pages-from-every-replica.md).
 
 **Cost.** The window takes some round trips to grow. These are the milliseconds of one announce in the simulator, with 8 servers, a round trip of 80 ms and no limit on bandwidth:
@@ -32,6 +34,6 @@ Old readers do not share the mistake. With 32 lookups at once and 256 kbit/s in 
 | 16,000 | 890 | 1,211 | 493 | 573 |
 | 16,000, one silent bridge | 1,214 | 1,618 | 624 | 811 |
 
-If two of the first three bridges are silent, the first call of over 40 ids asks a fourth only after half a request timeout.
+If two of the first three bridges are silent, the first call of over 40 ids asks a fourth only after half a request timeout, and each further one after as long again. With 4 of 10 servers paused, 3 of 12 such calls were `UNCONFIRMED` at a timeout of 2 s.
 
 **Limit.** A repeated announce, and a retry of up to 65,536 unconfirmed ids, convert ids again although their conversions are saved. That costs about 150 B an id in each direction. A list's first `Store` follows its last conversion.

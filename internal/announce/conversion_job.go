@@ -35,7 +35,8 @@ type conversionJob struct {
 	converter *converter
 	window    *conversionWindow
 	// isSmall means that all items fit maxUnthrottledSize. Such a job has a window of its own.
-	isSmall            bool
+	isSmall bool
+	// startTime is a result of window.getUnpausedTime.
 	startTime, timeout time.Duration
 	// pending is a stack of the items that are neither converted nor in one of the runningCount batches.
 	pending      []pendingConversions
@@ -55,8 +56,7 @@ type pendingConversions struct {
 
 // getRemainingTime returns the part of timeout that is left for the next pending items.
 func (j *conversionJob) getRemainingTime() time.Duration {
-	stallDuration := min(j.window.router.Uptime()-j.startTime, j.window.getStallDuration())
-	return j.timeout - max(stallDuration, j.pending[len(j.pending)-1].failedDuration)
+	return j.timeout - max(j.window.getStallDuration(j.startTime), j.pending[len(j.pending)-1].failedDuration)
 }
 
 // updateState queues the job for its next batch, or runs done after its last one.

@@ -28,10 +28,12 @@ type conversionWindow struct {
 	batchTimers []*pausableTimer
 	// waitingJobs start one batch each, in round-robin order.
 	waitingJobs []*conversionJob
-	// minLatency is the lowest sample since the last failed batch, and peakLatency
+	// minLatency is the lowest sample since the limit was last at its minimum, and peakLatency
 	// a decaying maximum. Both are 0 without a sample.
 	minLatency, peakLatency time.Duration
-	// progressTime is the last uptime at which a finished batch was converted or waited for the throttle.
+	// pausedTime is how long the finished batches have waited for the throttle.
+	pausedTime time.Duration
+	// progressTime is the getUnpausedTime at which a batch was last converted.
 	progressTime time.Duration
 }
 
@@ -66,17 +68,19 @@ func (w *conversionWindow) addBatch(size int, timer *pausableTimer) {
 func (w *conversionWindow) removeBatch(size int, timer *pausableTimer, isConverted bool) {
 	w.load -= size
 	w.batchTimers = slices.DeleteFunc(w.batchTimers, func(other *pausableTimer) bool { return other == timer })
-	if isConverted {
-		w.progressTime = w.router.Uptime()
+	if w.pausedTime += timer.pausedTime; isConverted {
+		w.progressTime = w.getUnpausedTime()
 		return
 	}
-	w.progressTime = max(w.progressTime, timer.resumeTime)
 	w.limit, w.minLatency, w.peakLatency = minConversionWindow, 0, 0
 }
 
 // addSample takes the latency of a batch of size bytes that started under startLimit. Of the time
 // from minLatency to the request timeout, over a third halves the limit, and under a sixth raises it.
 func (w *conversionWindow) addSample(latency time.Duration, size, startLimit int) {
+	if startLimit == minConversionWindow { // no other batch has delayed it, so the path may be longer
+		w.minLatency = latency
+	}
 	w.minLatency, w.peakLatency = min(cmp.Or(w.minLatency, latency), latency), max(w.peakLatency*3/4, latency)
 	switch queueDelay, maxQueueDelay := latency-w.minLatency, w.router.Network.RequestTimeout-w.minLatency; {
 	case queueDelay > maxQueueDelay/3:
@@ -92,11 +96,19 @@ func (w *conversionWindow) getMinHedgeDelay() time.Duration {
 	return min(cmp.Or(2*w.peakLatency, timeout/2), timeout)
 }
 
-// getStallDuration returns how long no batch has been converted or has waited for the throttle.
-func (w *conversionWindow) getStallDuration() time.Duration {
-	duration := w.router.Uptime() - w.progressTime
+// getUnpausedTime returns the uptime minus the batches' finished waits for the throttle.
+func (w *conversionWindow) getUnpausedTime() time.Duration {
+	unpausedTime := w.router.Uptime() - w.pausedTime
 	for _, timer := range w.batchTimers {
-		duration = min(duration, timer.getRunTime())
+		unpausedTime -= timer.pausedTime
 	}
-	return duration
+	return unpausedTime
+}
+
+// getStallDuration returns the unpaused time since startTime or the last converted batch. It is 0 during a pause.
+func (w *conversionWindow) getStallDuration(startTime time.Duration) time.Duration {
+	if slices.ContainsFunc(w.batchTimers, func(timer *pausableTimer) bool { return timer.pauseCount > 0 }) {
+		return 0
+	}
+	return max(w.getUnpausedTime()-max(startTime, w.progressTime), 0)
 }

@@ -136,12 +136,13 @@ func (c *converter) convert(items []store.Provided, timeout time.Duration, done 
 		return
 	}
 	router := c.provider.Router
-	j := &conversionJob{converter: c, isSmall: isSmallConversion(items), startTime: router.Uptime(), timeout: timeout, pending: []pendingConversions{{items: items}}, done: done}
+	j := &conversionJob{converter: c, isSmall: isSmallConversion(items), timeout: timeout, pending: []pendingConversions{{items: items}}, done: done}
 	j.timer, j.window = host.NewTimer(router, j.updateState), &conversionWindow{router: router, limit: initialConversionWindow}
 	if !j.isSmall {
 		c.window = cmp.Or(c.window, j.window)
 		j.window = c.window
 	}
+	j.startTime = j.window.getUnpausedTime()
 	j.updateState()
 	j.window.startBatches()
 }

@@ -157,3 +157,42 @@ func TestConversionBehindStalledBatchesKeepsItsTimeout(t *testing.T) {
 		}
 	}
 }
+
+func TestShortThrottleWaitsOfFailedBatchesExtendNoCall(t *testing.T) {
+	const callCount, timeout = 12, 15 * time.Second
+	n := newNewOnlyNetwork(t, useProductionLifetime)
+	n.oldClient.Crash()
+	n.oldClient.MaxAnnounceRate = 200_000
+	n.oldClient.Start()
+	n.waitUntilReady()
+	n.dropConversions()
+	finishedCount := 0
+	for range callCount {
+		n.oldClient.Peer.Provide(n.newContents(100), timeout, func([]announce.Result, error) { finishedCount++ })
+	}
+	if n.Run(timeout + 2*n.Config.RequestTimeout); finishedCount < callCount {
+		t.Errorf("%d of %d calls have ended", finishedCount, callCount)
+	}
+}
+
+func TestConversionWindowGrowsAgainAfterTheRoundTripRises(t *testing.T) {
+	n := newNewOnlyNetwork(t, useProductionLifetime)
+	n.store(n.oldClient, 1000)
+	roundTrip := n.Config.RequestTimeout * 2 / 5
+	n.Link = func(from, _ identity.Endpoint) (time.Duration, bool) {
+		if from == n.oldClient.Endpoint {
+			return roundTrip, true
+		}
+		return time.Millisecond, true
+	}
+	startTime, endTime := n.Elapsed(), n.Elapsed()
+	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if _, isConvert := message.(*wire.Convert); isConvert {
+			endTime = n.Elapsed()
+		}
+	}
+	n.store(n.oldClient, 8000)
+	if roundTripCount := (endTime - startTime) / roundTrip; roundTripCount > 30 {
+		t.Errorf("the conversions took %d round trips, expected at most 30", int(roundTripCount))
+	}
+}
