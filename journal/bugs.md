@@ -277,3 +277,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [273](bug-273-announce-ignores-packet-loss.md) | a bulk announce flooded an uplink with a short queue | fixed |
 | [274](bug-274-retry-leaves-its-expiry-to-a-fill.md) | a retry that left its ids to a fill of v1 postponed their deadline | fixed |
 | [275](bug-275-unstable-path-taken-for-overload.md) | an unstable path makes a reader refuse its own lookups | not reached |
+| [277](bug-277-restart-discards-conversions.md) | a restart discarded the conversions of an unfinished list | fixed |

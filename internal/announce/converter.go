@@ -115,7 +115,9 @@ func (c *converter) convertAndSave(items []store.Provided, timeout time.Duration
 		}
 		done(err)
 	}
+	stopSaving := c.savePeriodically(items)
 	c.convert(items, timeout, func(err error) {
+		stopSaving()
 		converted := items
 		if err != nil {
 			converted = slices.DeleteFunc(slices.Clone(items), func(item store.Provided) bool { return item.Conversion == nil })
@@ -126,6 +128,28 @@ func (c *converter) convertAndSave(items []store.Provided, timeout time.Duration
 			p.offloadCatalog(func() { err = cmp.Or(p.Catalog.AddConversions(c.version, converted), err) }, func() { finish(err) })
 		}
 	})
+}
+
+// conversionSaveInterval bounds the conversions that a restart discards.
+const conversionSaveInterval = 3 * time.Second
+
+// savePeriodically saves the new conversions of items until stop. The caller saves all at the end, and reports errors.
+func (c *converter) savePeriodically(items []store.Provided) (stop func()) {
+	p, isSaved := c.provider, make([]bool, len(items))
+	var timer *host.Timer
+	timer = host.NewTimer(p.Router, func() {
+		var unsaved []store.Provided
+		for i, item := range items {
+			if item.Conversion != nil && !isSaved[i] {
+				unsaved, isSaved[i] = append(unsaved, item), true
+			}
+		}
+		if timer.Schedule(conversionSaveInterval); len(unsaved) > 0 {
+			p.offloadCatalog(func() { _ = p.Catalog.AddConversions(c.version, unsaved) }, func() {})
+		}
+	})
+	timer.Schedule(conversionSaveInterval)
+	return timer.Stop
 }
 
 // convert sets the Conversion of items, or after an error of some of them. It fails once no batch

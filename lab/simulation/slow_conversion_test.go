@@ -196,3 +196,15 @@ func TestConversionWindowGrowsAgainAfterTheRoundTripRises(t *testing.T) {
 		t.Errorf("the conversions took %d round trips, expected at most 30", int(roundTripCount))
 	}
 }
+
+func TestRestartKeepsTheConversionsOfAnUnfinishedList(t *testing.T) {
+	const idCount = 6000
+	n, rates := newNewOnlyNetwork(t, useProductionLifetime), linkRates{32_000, 500_000}
+	n.limitLink(n.oldClient, rates)
+	n.oldClient.Peer.Provide(n.newContents(idCount), 0, func([]announce.Result, error) {})
+	n.Run(rates.getConversionTime(idCount) * 3 / 4)
+	n.oldClient.Crash()
+	if savedCount := idCount - n.countUnconverted(n.oldClient); savedCount < idCount/4 || savedCount == idCount {
+		t.Errorf("%d of %d conversions were saved, expected at least a quarter and not all", savedCount, idCount)
+	}
+}
