@@ -10,7 +10,7 @@ State: fixed
 
 **Fix.** The roster keeps each server's listing prefix: the widest region of the views that have listed it since its last reported one. The hold, the detection of a quorum and the pending losses use it. The past views could not serve, since they are pruned after H.
 
-Snapshots have the prefixes in an optional extension, which earlier releases skip. Without it, a prefix is that of the widest unpruned view, or the parent region if wider. That can be too narrow only for a split that is over H old at the upgrade.
+Snapshots have the prefixes in an optional extension, which earlier releases skip. Without it, a prefix is that of the widest unpruned view, or the parent region if wider. It is the whole keyspace for a suspect whose listing is pruned. A model that tested a first version without that rule got `NOT_FOUND` after a follower had briefly run `3fdd3c1` (`follower_rollback_ends_hold.py`).
 
 **Tests.** `TestRegionSplitsDoNotEndTheHoldOfAListingQuorum`, `TestUnreportedViewOfMergedRegionsCountsInAHold` and `TestListingQuorumIsSuspectedIfItsRegionSplitsBeforeTheRemoval` fail without the fix. The wider search for pending losses has no test of its own. The script and its control pass.
 

@@ -55,6 +55,9 @@ func (r *Region) updateListingPrefixes() {
 // estimatePrefixLength replaces a minPrefixLength that a snapshot lacks. It is that of the widest
 // unpruned view of the server's position, and allows for one pruned split of the region.
 func (m *Membership) estimatePrefixLength(server *Server) uint8 {
+	if len(server.changes) > 0 && server.changes[0].status.isSuspect { // every view that listed it is pruned
+		return 0
+	}
 	maxLength := m.getParentPrefix(server).Len()
 	for length := range maxLength {
 		if len(m.spans[keyspace.NewPrefix(server.position, length)]) > 0 {

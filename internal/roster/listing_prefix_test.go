@@ -63,10 +63,11 @@ func (l *testLeader) replacePrefixLengths(replacement *prefixLengths) []byte {
 }
 
 func TestRegionSplitsDoNotEndTheHoldOfAListingQuorum(t *testing.T) {
-	for name, test := range map[string]struct{ isRemovalLate, isEarlierSnapshot bool }{
+	for name, test := range map[string]struct{ isRemovalLate, isEarlierSnapshot, isPruned bool }{
 		"splits after the removal":       {},
 		"splits before a late removal":   {isRemovalLate: true},
 		"snapshot of an earlier release": {isEarlierSnapshot: true},
+		"the same after two horizons":    {isEarlierSnapshot: true, isPruned: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			l := &testLeader{t: t, roster: New(newTestParameters())}
@@ -79,6 +80,9 @@ func TestRegionSplitsDoNotEndTheHoldOfAListingQuorum(t *testing.T) {
 				l.addSuspects(side)
 			}
 			if l.reportCurrentViews(); test.isEarlierSnapshot {
+				if test.isPruned {
+					l.advanceTwoHorizons()
+				}
 				var err error
 				if l.roster, err = Decode(newTestParameters(), l.replacePrefixLengths(nil)); err != nil {
 					t.Fatal(err)

@@ -3,6 +3,7 @@ package roster
 import (
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -11,22 +12,28 @@ import (
 // coordinators cannot tell which suspects share a side.
 type quorumMembers struct {
 	servers []*Server
-	// holdsAllSuspects means that a quorum is still cut off, or that two have disjoint regions. servers is then incomplete.
+	// holdsAllSuspects means that a quorum is still cut off, that two have disjoint regions, or that fewer
+	// than 3 of servers are known to have returned with their disks. servers may then be incomplete.
 	holdsAllSuspects bool
 }
 
 func (r *Roster) findQuorumMembers(m *Membership, horizon view.Epoch, reports Reports) (members quorumMembers) {
+	returnCount := 0
 	for server := range m.GetHistoricServers() {
 		isUncleared := slices.ContainsFunc(server.listSuspicions(horizon), func(s suspicion) bool { return !s.isCleared })
 		if !isUncleared || !r.hadListingQuorum(m, server, horizon, reports) {
 			continue
 		}
 		members.servers = append(members.servers, server)
+		if server.IsReturnedSuspect() && server.changes[0].status.isMember { // otherwise its former incarnation is pruned
+			returnCount++
+		}
 		if !server.getSuspectPrefix().Overlaps(members.servers[0].getSuspectPrefix()) || r.hadListingQuorum(m, server, r.epoch, reports) {
 			members.holdsAllSuspects = true
-			break
+			return members
 		}
 	}
+	members.holdsAllSuspects = len(members.servers) > 0 && returnCount < quorum.MinHolderCount
 	return members
 }
 

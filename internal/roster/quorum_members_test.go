@@ -52,8 +52,15 @@ func TestLaterListingQuorumProlongsAHoldOfItsRegionUntilItReturns(t *testing.T) 
 	l, ids := newFourRegionLeader(t, 39)
 	l.addSuspects(ids[0][11:14])
 	l.reportCurrentViews()
-	l.addSuspects(ids[0][:11])
-	l.expectLastingSuspects(14)
+	for _, suspects := range [][]identity.PeerID{nil, ids[0][:11]} {
+		start := l.roster.GetEpoch()
+		for l.addSuspects(suspects); l.roster.GetEpoch().Since(start) < l.roster.parameters.GetHorizon()*2/3; {
+			l.commitChanges(Changes{})
+		}
+	}
+	if count := l.getBase().GetSuspectCount(); count != 14 {
+		t.Fatalf("%d suspects remain before the return, expected 14", count)
+	}
 	l.rejoinServers(ids[0][:11])
 	l.expectNoSuspectAfterWriteGrace()
 }
@@ -74,4 +81,24 @@ func TestSuspectsOfSiblingRegionsAreNoListingQuorum(t *testing.T) {
 		l.addSuspects(ids[0][:6], ids[1][:5])
 		l.expectLastingSuspects(0)
 	}
+}
+
+func TestLaterListingQuorumProlongsAHoldUnlessThreeDisksReturn(t *testing.T) {
+	l, ids := newFourRegionLeader(t, 39)
+	l.addSuspects(ids[0][11:14])
+	l.reportCurrentViews()
+	l.addSuspects(ids[0][:11])
+	l.expectLastingSuspects(14)
+	var wipes Changes
+	for _, id := range ids[0][2:5] {
+		wipes.Joins = append(wipes.Joins, Join{Endpoint: l.getBase().FindServer(id).endpoint, Incarnation: 2})
+	}
+	start := l.roster.GetEpoch()
+	l.commitChanges(wipes)
+	for l.rejoinServers(ids[0][:2]); l.roster.GetEpoch().Since(start) < l.roster.parameters.GetHorizon(); l.commitChanges(Changes{}) {
+		if count := l.getBase().GetSuspectCount(); count != 9 {
+			t.Fatalf("%d suspects remain within a horizon of the returns, expected 9", count)
+		}
+	}
+	l.expectLastingSuspects(0)
 }
