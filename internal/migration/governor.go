@@ -219,10 +219,13 @@ func (g *governor) Execute(data []byte, observation *policy.Observation, command
 	case policy.CommandResume:
 		s.isHeld = false
 	case policy.CommandStepBack:
-		if s.target == ServeBoth {
+		switch {
+		case !s.isHeld && s.target < s.getReportedPhase(input.now): // an automatic step to the previous phase is in progress
+		case s.target == ServeBoth:
 			return nil, fmt.Errorf("cannot step back: %s is the first phase", ServeBoth)
+		default:
+			s.target--
 		}
-		s.target--
 		s.isHeld = true // otherwise an open gate would undo the step
 	case policy.CommandResumeOldWrites:
 		err = s.requestResume(input, g.checkOldQuorum(observation))

@@ -124,6 +124,22 @@ func TestStepBackHoldsThePhase(t *testing.T) {
 	s.runUntilPhase(NewOnly, maxStepDelay)
 }
 
+func TestStepBackDuringAnAutomaticStepBackOnlyHolds(t *testing.T) {
+	s := newSimulation(t, 0, 40, 4)
+	s.upgradeAll()
+	s.runUntilPhase(NewOnly, s.getRetention()+maxStepDelay+s.getMaxStepDelay(NewOnly))
+	s.setVersion(s.clients, oldVersion)
+	for deadline := s.now + 2*time.Minute; s.getStatus().PendingPhase == nil && s.now < deadline; {
+		s.runEpoch()
+	}
+	if status := s.getStatus(); status.Phase != NewOnly || status.PendingPhase == nil {
+		t.Fatalf("expected a pending step back from new-only:\n%s", status.Format())
+	}
+	s.executeCommand(policy.CommandStepBack)
+	s.runFor(time.Minute)
+	s.expectPhases(ServeBoth, PreferNew, NewOnly, PreferNew)
+}
+
 func TestInvalidInputIsRejected(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4)
 	for _, kind := range []policy.CommandKind{policy.CommandStepBack, policy.CommandWaive, 99} {
