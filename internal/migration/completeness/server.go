@@ -104,12 +104,26 @@ func (h *handler) serveSample(caller host.Caller, request *wire.Sample, send fun
 		send(wire.NewFailure(wire.FailureUnsupported, "a sample is for keyspace %d, not %d", newVersion, request.Keyspace))
 		return
 	}
-	bounds, next, isHeld := narrowBounds(request.Bounds, holder.Member.GetSampledKeys(holder.Member.NewSnapshot()))
-	if !isHeld || holder.IsFull() {
-		send(wire.NewFailure(wire.FailureRefused, "this server may lack records at the start of the range"))
+	held := holder.Member.GetSampledKeys(holder.Member.NewSnapshot())
+	if !held.Contains(getPosition(request.Bounds)) {
+		send(newSampleRefusal())
 		return
 	}
-	if send = replication.Admit(&h.sampleLoad, 1, maxSampleLoad, send); send == nil {
+	if send = replication.Admit(&h.sampleLoad, 1, maxSampleLoad, send); send != nil {
+		holder.FindUnreachableKeys(held, func(unreachable keyspace.Set) { h.scanSample(request, held.Subtract(unreachable), send) })
+	}
+}
+
+func newSampleRefusal() *wire.Failure {
+	return wire.NewFailure(wire.FailureRefused, "this server may lack records at the start of the range")
+}
+
+// scanSample answers request for those of reachableKeys that the server still holds.
+func (h *handler) scanSample(request *wire.Sample, reachableKeys keyspace.Set, send func(wire.Message)) {
+	router, holder := h.peer.Router, h.peer.GetHolder(oldVersion)
+	bounds, next, isHeld := narrowBounds(request.Bounds, holder.Member.GetSampledKeys(holder.Member.NewSnapshot()).Intersect(reachableKeys))
+	if !isHeld || holder.IsFull() {
+		send(newSampleRefusal())
 		return
 	}
 	scheme, now := h.peer.GetHolder(newVersion).Scheme, router.Now().UnixMilli()
