@@ -15,3 +15,13 @@ Models that tested the system left these suspicions, and another model tried to 
 ## A restart during a DNS outage
 
 A process saves no resolved address, so one that starts during an outage cannot call a named coordinator. A restarted coordinator and server stayed unready, while a restarted client still found stored content. In each run, every process was ready 3 to 7 s after DNS returned. That costs time and no right answer. The missing leader of the original report was [bug 245](bug-245-unused-address-in-a-dns-outage.md).
+
+## A new network id after the migration
+
+A provider moved its catalog from a new-only network to one with a new id. With the defaults of `init network`, v1 stores got all 20 of its multihashes. With `--new-only` they got none, and all were found. A new network starts in serve-both by design, but the manual's remedy for lost coordinator disks did not name the flag. It now does. Nothing enforces it.
+
+## Not tried
+
+- Raising `membership_lease` just after a policy may log "discarding the governor's decision", and delay the next policy by the new lease.
+- The time at which a reported address was lost is not saved. A client that restarts more often than `record_lifetime` may keep publishing that address beside its current ones.
+- A server that has too few sources may report only "copying the records of its ranges", without a remedy.
