@@ -20,6 +20,10 @@ A process saves no resolved address, so one that starts during an outage cannot 
 
 A provider moved its catalog from a new-only network to one with a new id. With the defaults of `init network`, v1 stores got all 20 of its multihashes. With `--new-only` they got none, and all were found. A new network starts in serve-both by design, but the manual's remedy for lost coordinator disks did not name the flag. It now does. Nothing enforces it.
 
+## A fill of v1 that ends after its deadline
+
+This one showed in the simulator only, and is not fixed. At commit `0bf5df6`, the case `v1/restart` of `TestFailedRenewalDoesNotPostponeTheFillDeadline` failed with 10 of 32 cluster seeds: v1 lacked 26 to 144 of 1,500 ids at the deadline. The test uses seed 1, which passed, as did `v2/restart` with all 32. With seed 4 the fill paused for up to a minute at a time, and ended within 8 s after the deadline. v2 had every id throughout, and v1 became complete 6 minutes later. The cause of the pauses is unknown.
+
 ## Not tried
 
 - Raising `membership_lease` just after a policy may log "discarding the governor's decision", and delay the next policy by the new lease.
