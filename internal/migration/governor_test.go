@@ -47,7 +47,7 @@ func TestPoliciesOfAMigrationAndTwoStepsBack(t *testing.T) {
 	s.executeCommand(policy.CommandStepBack)
 	s.executeCommand(policy.CommandStepBack)
 	s.executeCommand(policy.CommandResumeOldWrites)
-	s.runFor(horizon)
+	s.runFor(2*horizon + s.parameters.GetLeaseBound())
 	s.expectPolicies(7,
 		"prefer-new read 1 required [2] complete [2]",
 		"serve-both read 1 required [1 2] complete []",

@@ -12,7 +12,7 @@ import (
 // planInput is all that the safety of a policy depends on.
 type planInput struct {
 	now view.Epoch
-	// horizon is how long installed policies must require a keyspace before its mark is set.
+	// horizon is how long installed policies must require v2 before its mark is set. v1 needs oldFillHorizonCount.
 	horizon time.Duration
 	// maxPolicyAge is how long a provider may send multihashes under a superseded
 	// policy after its successor is enforced.
@@ -76,6 +76,10 @@ func (t *policyTimer) Code(c *codec.Codec) {
 // expiredTimer is a timer whose condition has held since the network began.
 var expiredTimer = policyTimer{isRunning: true}
 
+// oldFillHorizonCount is the horizons until v1 is complete again: one for providers to fill it, and one
+// for the v2 leases of ids that are withdrawn during that fill, which v1 never gets.
+const oldFillHorizonCount = 2
+
 // planner chooses policies. It is safe for every sequence of target phases, so
 // no gate or command can cause a wrong answer. See journal/phase-rules.md.
 type planner struct {
@@ -109,7 +113,7 @@ func (p *planner) updateTimers(input *planInput) {
 	// A record counts as stored by what its phase requires, even while the phase's
 	// first policy requires more.
 	required := input.latest.Required & input.getRequired(input.phase)
-	p.getTimer(oldVersion).update(input, required.Contains(oldVersion), input.horizon)
+	p.getTimer(oldVersion).update(input, required.Contains(oldVersion), oldFillHorizonCount*input.horizon)
 	// Below F+3 members, the holders of v2 records may have left for good, unless no
 	// other keyspace has ever had records.
 	hasHolders := input.canConfirmNew || !input.latest.Populated.Contains(oldVersion)

@@ -261,6 +261,8 @@ func TestRecordsOutlastAFillThatTheNetworkDelays(t *testing.T) {
 			n.Run(n.Config.GetHorizon() + 15*time.Second)
 			reader, missingCount := n.newClient, 0
 			if version == oldVersion {
+				n.waitForPolicy("a complete v1", func(p *policy.Policy) bool { return p.Complete.Contains(oldVersion) })
+				n.Run(2 * time.Second) // the reader learns the policy
 				reader = n.oldClient
 			}
 			for _, content := range contents[:50] {

@@ -4,7 +4,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 )
@@ -31,9 +30,7 @@ func TestRecordWithdrawnDuringAFillOfV1IsFoundUntilItsExpiry(t *testing.T) {
 	contents := n.startFillAtRate(n.newClient, oldVersion, 0)[:100]
 	n.Run(n.Config.ReannounceInterval / 2)
 	missCount := n.countEarlyMisses(contents)
-	knownbug.ExpectFailure(t, 235, func(t testing.TB) {
-		if missCount > 0 {
-			t.Errorf("%d of %d withdrawn ids are NOT_FOUND before their expiry", missCount, len(contents))
-		}
-	})
+	if missCount > 0 {
+		t.Errorf("%d of %d withdrawn ids are NOT_FOUND before their expiry", missCount, len(contents))
+	}
 }
