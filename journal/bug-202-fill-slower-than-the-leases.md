@@ -16,8 +16,7 @@ State: partly fixed; the rest tried and failed
 
 **What is left.** A link, or servers, that cannot take the records before their last confirmed expiry. The records are then `NOT_FOUND` until the fill reaches them, as those of any provider whose renewals fail.
 
-- Back, v1 is marked complete after one horizon, although v2 may still have such records. Readers that need absence in v2 as well were tried. The test's v1 case passed, but after the last v2 server was downgraded, absent content was still `UNAVAILABLE` for both readers three horizons later. A reader cannot tell that rollback from a split.
-- Marking v1 complete after [two horizons](bug-235-withdrawal-during-v1-fill.md) passes the v1 case too, but only moves the limit to 98 h.
+- Back, v1 is marked complete after [two horizons](bug-235-withdrawal-during-v1-fill.md), although v2 may still have such records. Readers that need absence in v2 as well were tried. The test's v1 case passed, but after the last v2 server was downgraded, absent content was still `UNAVAILABLE` for both readers three horizons later. A reader cannot tell that rollback from a split.
 - A sample of v2 against v1 is impossible. A v2 holder lacks the multihash, so it cannot compute a record's v1 position. That is the privacy promise.
 - Forward without `await_complete`, the provider could keep the records only by renewing v1, which would break the promise that new-only ends v1 writes. Waiting for it is what `await_complete`, the default, does.
 - Not tried, since both are new protocols: v1 holders that copy records to v2, and a policy that retires v2.

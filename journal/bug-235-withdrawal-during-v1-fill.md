@@ -1,6 +1,6 @@
 # Bug 235: a record that is withdrawn during a fill of v1 is NOT_FOUND before its expiry
 
-State: tried and failed
+State: fixed
 
 **Found by** a model that checked client histories through migrations, on real processes (`withdrawal_during_v1_fill.py`, 3 of 3 runs).
 
@@ -10,7 +10,7 @@ State: tried and failed
 
 **Tried.** Ids that the fill had yet to pass got no final lease in v2. The script still failed, and the test had 47 misses in 100 either way, because the ordinary renewal of v2 extends them too. The change was dropped.
 
-**Left to finish.** The test passes if v1 is marked complete after two horizons instead of one. That covers any fill that ends within a horizon, unless `record_lifetime` is raised meanwhile. It postpones the downgrade of the last v2 servers by 49 h, and `TestPoliciesOfAMigrationAndTwoStepsBack` expects the present wait. It was not run on real processes, and was not kept.
+**Fix.** v1 is marked complete after two horizons instead of one: the first for the fill, and the second for the v2 leases of ids that are withdrawn during it. Readers ask v2 until then. A fill that takes over a horizon is [bug 202](bug-202-fill-slower-than-the-leases.md), and a `record_lifetime` that is raised meanwhile is [bug 11](bug-11-expiry-after-withdrawal.md).
 
 **Rejected.**
 
@@ -18,4 +18,6 @@ State: tried and failed
 - Sending the withdrawn ids to v1 discloses their multihashes for good. A withdrawal is how a user keeps an id from that.
 - Readers that need absence in v2 too get no `NOT_FOUND` after a rollback, as measured for [bug 202](bug-202-fill-slower-than-the-leases.md).
 
-**Tests.** `TestRecordWithdrawnDuringAFillOfV1IsFoundUntilItsExpiry` is expected to fail.
+**Tests.** `TestRecordWithdrawnDuringAFillOfV1IsFoundUntilItsExpiry` fails without the fix. The script passes with a longer wait for the mark, as does its control.
+
+**Cost.** After `resume-v1-writes`, v1 is complete 49 h later. For that time `NOT_FOUND` still needs v2, old readers still use bridges, and the last 8 v2 servers refuse a downgrade.

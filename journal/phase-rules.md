@@ -75,7 +75,7 @@ The random search alone, measured once, found 14 of the 18. It missed the bridge
 
 - **Does a step back to serve-both keep v2 required for one policy?** Only if v2 is marked complete. Always keeping it costs one more installation (L) and protects nothing. Never keeping it is the first row above. It cannot be skipped when v2 is short of members either: 6 or 7 leased servers still form an absence quorum.
 - **v2 short of members while required.** No write is confirmed. The gate counts this as far below its threshold, because 7 of 9 servers is 78% and adoption alone would never step back. The planner clears v2's mark and does not drop v1. The price is that a split that leaves under F+3 listed v2 servers restarts the timer.
-- **The timer runs for H + L.** The governor's clock is the committed epoch, which can precede the installation that it observes. The model has no such lag; this margin is reasoned.
+- **The timer runs for H + L.** The governor's clock is the committed epoch, which can precede the installation that it observes. The model has no such lag; this margin is reasoned. That of v1 runs twice as long, for [withdrawn records](bug-235-withdrawal-during-v1-fill.md).
 - **An operator's step back holds**, and does not wait for the dwell time. Otherwise the open gate would undo it one dwell later.
 
 ## Wrong guesses

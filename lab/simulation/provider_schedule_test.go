@@ -118,6 +118,9 @@ func TestProviderThatMissedAStepFillsTheRequiredKeyspaceAtOnce(t *testing.T) {
 		n.execute(policy.CommandResumeOldWrites)
 		n.Run(n.getStoredExpiry(newVersion, contents[0]).Sub(n.Now()) - 8*time.Second)
 		provider.Start()
+		if n.expectFindableFor(8*time.Second, contents); n.countLapsed(oldVersion, contents) > 0 {
+			t.Error("v1 lacks ids at their last confirmed expiry in v2")
+		}
 		n.expectFindableFor(n.Config.ReannounceInterval, contents)
 		n.expectFound(contents[:20], provider, n.oldClient)
 	})

@@ -60,6 +60,13 @@ func TestOldProviderRenewsV2UntilItHasFilledV1(t *testing.T) {
 	}
 }
 
+// waitForCompleteV1 also gives readers the time to learn that policy.
+func (n *network) waitForCompleteV1() {
+	n.t.Helper()
+	n.waitForPolicy("a complete v1", func(p *policy.Policy) bool { return p.Complete.Contains(oldVersion) })
+	n.Run(2 * time.Second)
+}
+
 func TestRecordsOutlastAFillOfV1ThatExceedsTheHorizon(t *testing.T) {
 	n := newNetwork(t, 8, 8, useLifetime(time.Minute, 27*time.Second))
 	n.moveToNewOnly()
@@ -72,6 +79,7 @@ func TestRecordsOutlastAFillOfV1ThatExceedsTheHorizon(t *testing.T) {
 	}
 	n.execute(policy.CommandResumeOldWrites)
 	n.Run(n.Config.GetHorizon() + 15*time.Second)
+	n.waitForCompleteV1()
 	newMissingCount, oldMissingCount := n.countNotFound(contents[:50]), 0
 	for _, content := range contents[:50] {
 		if n.expectOutcome(n.oldClient, content, lookup.Found, lookup.NotFound, lookup.Unavailable).Outcome == lookup.NotFound {
@@ -261,8 +269,7 @@ func TestRecordsOutlastAFillThatTheNetworkDelays(t *testing.T) {
 			n.Run(n.Config.GetHorizon() + 15*time.Second)
 			reader, missingCount := n.newClient, 0
 			if version == oldVersion {
-				n.waitForPolicy("a complete v1", func(p *policy.Policy) bool { return p.Complete.Contains(oldVersion) })
-				n.Run(2 * time.Second) // the reader learns the policy
+				n.waitForCompleteV1()
 				reader = n.oldClient
 			}
 			for _, content := range contents[:50] {

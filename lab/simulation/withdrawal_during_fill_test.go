@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/lookup"
-	"github.com/wayfern/wayfern/internal/policy"
 )
 
 // countEarlyMisses withdraws contents, and returns how many are NOT_FOUND before their expiry once v1 is complete.
@@ -15,8 +14,7 @@ func (n *network) countEarlyMisses(contents [][]byte) (missCount int) {
 	if n.Run(5 * time.Second); n.countLapsed(oldVersion, contents) == 0 {
 		n.t.Fatal("v1 has all withdrawn ids, expected an unfinished fill")
 	}
-	n.waitForPolicy("a complete v1", func(p *policy.Policy) bool { return p.Complete.Contains(oldVersion) })
-	n.Run(2 * time.Second)
+	n.waitForCompleteV1()
 	for _, content := range contents {
 		if n.oldClient.Find(content).Outcome == lookup.NotFound && n.getStoredExpiry(newVersion, content).After(n.Now()) {
 			missCount++
