@@ -203,6 +203,7 @@ func TestV1WritesResumeOnlyOnCommand(t *testing.T) {
 		n.expectFound(contents, n.newClient)
 	}
 	n.expectHolders(oldVersion, contents)
+	n.Run(n.Config.GetHorizon() + n.Config.GetLeaseBound())
 	n.runAll(n.getServers(), (*simulation.Node).Downgrade)
 	n.waitUntilReady()
 	n.expectFound(contents, n.newClient)

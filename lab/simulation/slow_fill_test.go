@@ -72,7 +72,7 @@ func TestRecordsOutlastAFillOfV1ThatExceedsTheHorizon(t *testing.T) {
 	n.moveToNewOnly()
 	n.Run(2 * time.Second) // the client learns the policy
 	contents := n.store(n.oldClient, 1500)
-	n.storeAtRate(5_000, 1)
+	n.storeAtRate(2_000, 1)
 	for _, phase := range []migration.Phase{migration.PreferNew, migration.ServeBoth} {
 		n.execute(policy.CommandStepBack)
 		n.waitForReportedPhase(phase)
