@@ -238,7 +238,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [232](bug-232-unresolved-neighbors-fill-the-send-buffer.md) | packets for powered-off hosts filled the send buffer | partly fixed; the rest tried and failed |
 | [233](bug-233-leader-losses-add-suspects.md) | servers that crashed with the leader joined an earlier hold | fixed |
 | [234](bug-234-filtered-stream-keeps-former-addresses.md) | a filtered stream ended with a provider's former addresses, unmarked | fixed |
-| [235](bug-235-withdrawal-during-v1-fill.md) | a record that is withdrawn during a fill of v1 is NOT_FOUND before its expiry | tried and failed |
+| [235](bug-235-withdrawal-during-v1-fill.md) | a record that is withdrawn during a fill of v1 is NOT_FOUND before its expiry | fixed |
 | [236](bug-236-lowered-probe-interval-delays-provider.md) | a provider kept waiting for a former, longer probe interval | fixed |
 | [237](bug-237-brief-listing-ends-a-hold.md) | a brief listing ended the hold of a listing quorum | fixed |
 | [238](bug-238-step-lifts-the-rate-of-a-first-announce.md) | the step to new-only lifted the rate limit of a first announce | partly fixed; the rest tried and failed |

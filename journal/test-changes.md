@@ -618,3 +618,15 @@ Since [bug 256](bug-256-refused-command-stays-valid.md), a refusal uses up a seq
 | `TestPolicyFollowsInstalledPredecessorAtomically` | sequence 1 after a command and a refusal | 2 |
 | `TestExecuteVerifiesCommands` | the unsupported command comes before the accepted one | after it |
 | `TestCoordinatorOfAGrownNetworkStartsWithADamagedLogAndItsFirstFile` | its set-up repeats a refused signature | it signs again |
+
+## Two horizons until v1 is complete
+
+The fix of [bug 235](bug-235-withdrawal-during-v1-fill.md) postpones the mark of v1, so these tests run until the later mark. A second model judged the first four as strict as before, and asked for the lower rate.
+
+- `TestPoliciesOfAMigrationAndTwoStepsBack` expected no mark for H and then one within `maxStepDelay`. The first time is now 2 H plus the lease bound.
+- `TestRecordsOutlastAFillOfV1ThatExceedsTheHorizon` and the v1 case of `TestRecordsOutlastAFillThatTheNetworkDelays` read after H + 15 s, and now 2 s after the mark. The rate of the first falls from 5 to 2 kB/s, so that its fill still exceeds that time.
+- The step back of `TestProviderThatMissedAStepFillsTheRequiredKeyspaceAtOnce` ends before the mark, so it also expects every id in v1 at its last confirmed expiry.
+- `resume-v1-writes.json` lasts 225 s instead of 150 s. It keeps its events, continues its announces, and repeats its last two faults 70 s later.
+- `TestV1WritesResumeOnlyOnCommand` downgraded all servers after H + 5 L. It checks the holders then, and downgrades H plus the lease bound later.
+
+For bug 274, `TestFailedRenewalDoesNotPostponeTheFillDeadline` runs seeds 16 and 31 beside seed 1.
