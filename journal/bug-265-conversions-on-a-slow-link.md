@@ -20,7 +20,7 @@ Three bridges must still agree, and a record is still sent only after its conver
 
 **Tests.** These fail without the fix: `TestOldProviderConvertsAListOverASlowLink` and `TestOldProviderConvertsAListAfterItsLinkSlowsDown`, each with slow uplinks and downlinks, `TestDowngradedProviderWithANewAddressKeepsItsCatalogOverASlowLink` and `TestFailedConversionSavesItsConvertedBatches`. `TestConversionBehindStalledBatchesKeepsItsTimeout` checks that the window extends no call. The tester's `conversions_on_slow_link.py` and `downgrade_on_slow_link.py` pass, with and without the trigger.
 
-A model that tested this fix found two faults in it. Any wait for the throttle restarted the timeouts of all waiting calls, so 8 calls in a split took about 100 s each; now only the wait's duration is added. And the lowest latency never aged, so a longer path kept the window at its minimum; a batch at the minimum now replaces it. `TestShortThrottleWaitsOfFailedBatchesExtendNoCall` and `TestConversionWindowGrowsAgainAfterTheRoundTripRises` fail without these.
+A model that tested this fix found two faults in it. Any wait for the throttle restarted the timeouts of all waiting calls, so 8 calls in a split took about 100 s each; now only the wait's duration is added. And the lowest latency never aged, so a longer path kept the window at its minimum; a batch at the minimum now replaces it. `TestShortThrottleWaitsOfFailedBatchesExtendNoCall` and `TestConversionWindowGrowsAgainAfterTheRoundTripRises` fail without these. [Bug 278](bug-278-conversions-outlast-their-timeout.md) is what remains of the first.
 
 Old readers do not share the mistake. With 32 lookups at once and 256 kbit/s in either direction, all 800 got the right answer. Long lists are [bug 161](bug-161-pages-from-every-replica.md).
 

@@ -8,16 +8,17 @@ State: fixed
 
 **Cause.** The window shrank only for delay, and a short queue adds little.
 
-**Fix.** The transport counts the bytes of a provider's large `Store` requests that it sends again. If they exceed a fifth of a window's bytes, or of 64 kB if that is more, the window halves and then grows slowly.
+**Fix.** The transport counts the bytes of a provider's large `Store` requests that it sends again. If they exceed 45% of a window's bytes, or of 64 kB if that is more, the window halves and then grows slowly.
 
-**Tests.** Without the fix, the link of `TestBulkAnnounceSlowsDownForTheLossesOfAShortQueue` drops 89% of the bytes, and with it 10%. `TestRandomLossIsNotTakenForAShortQueue` has the same rate either way. The lab's simulated transport does not count such bytes. The tester's script, one run each with a round trip of 40 ms, stored every id:
+**Tests.** Without the fix, the link of `TestBulkAnnounceSlowsDownForTheLossesOfAShortQueue` drops 89% of the bytes. `TestRandomLossIsNotTakenForAShortQueue` has the same rate either way. The lab's simulated transport does not count such bytes. The tester's script, one run each with a round trip of 40 ms, stored every id:
 
 | Mbit/s | Queue, ms | Ids | Seconds | Packets dropped per packet sent |
 |---|---|---|---|---|
-| 10 | 800, the control | 20,000 | 44, as before | 0 |
-| 10 | 51 | 20,000 | 48 | 0.08 |
-| 10 | 20 | 20,000 | 63 | 0.22 |
-| 20 | 5 | 20,000 | 68 | 0.39 |
-| 2 | 40 | 4,000 | 51 | 0.62 |
+| 10 | 51 | 20,000 | 49 | 0.16 |
+| 10 | 20 | 20,000 | 60 | 0.34 |
+| 20 | 5 | 20,000 | 62 | 0.63 |
+| 2 | 40 | 4,000 | 54 | 0.65 |
 
-**Cost.** Random loss near 20% or above lowers the window to its minimum, 8 kB a round trip. The threshold and that minimum still let a provider cause more loss than TCP would.
+The first threshold was a fifth, which dropped 0.08 to 0.62 packets. A model that tested it found announces 10 times slower at a random loss of 15%, and `UNCONFIRMED` at 20%.
+
+**Cost.** In one run of that model's script, 3,000 ids took as long as before at a random loss of 15%, and up to a quarter longer at 20%. With a threshold of half, another run took twice as long at 20%, so runs vary widely. A provider still causes more loss on a short queue than TCP would.

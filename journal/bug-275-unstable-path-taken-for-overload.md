@@ -1,6 +1,6 @@
 # Bug 275: an unstable path makes a reader refuse its own lookups
 
-State: not reached
+State: tried and failed
 
 **Found by** a model that tested network paths.
 
@@ -9,3 +9,5 @@ State: not reached
 **Cause.** Late or missing replies lower the limit on lookups in flight, so the queue grows. After 750 ms of growth the reader counts as overloaded and refuses lookups that have waited 100 ms, and each refusal prolongs that state. The probe of [bug 133](bug-133-longer-path.md) runs once in 10 s, so it covers one step only.
 
 **Tests.** `TestDriftingRoundTripCostsNoLookup`, `TestShortLinkOutagesCostNoLookup`.
+
+**Tried and not kept.** While no server had been saturated for 10 s, the queue could grow for 4 s before refusals began. Both tests and the tester's script then passed. But a model that tested it found a collapse: a reader with a timeout of 2 s that overloaded its own downlink found nothing after 5 s, against 10 lookups a second before. Its waiting lookups timed out, so the queue stopped growing and the overload never started.

@@ -269,6 +269,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [263](bug-263-wiped-holder-before-a-late-removal.md) | a wiped holder did not count after elections | fixed |
 | [264](bug-264-sample-asks-former-replicas.md) | the completeness sample asked replicas that had left | fixed |
 | [265](bug-265-conversions-on-a-slow-link.md) | an old provider on a slow link never converted a long list | fixed |
+| [266](bug-266-sample-behind-a-partition.md) | the sample passed while only unreachable old servers had the records | fixed |
+| [267](bug-267-step-back-during-an-automatic-one.md) | `step-back` during an automatic step back went back two phases | fixed |
 | [268](bug-268-throttle-wait-outlasts-a-fill.md) | a wait at a low rate outlasted the deadline of a fill | fixed |
 | [269](bug-269-downgrade-with-pending-ids.md) | a provider that was downgraded during a retry lost its records | fixed |
 | [270](bug-270-failed-restore-keeps-running.md) | a coordinator that could not read its snapshot panicked | fixed |
@@ -276,5 +278,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [272](bug-272-wiped-holder-leaves.md) | a wiped holder did not count after a graceful stop | fixed |
 | [273](bug-273-announce-ignores-packet-loss.md) | a bulk announce flooded an uplink with a short queue | fixed |
 | [274](bug-274-retry-leaves-its-expiry-to-a-fill.md) | a retry that left its ids to a fill of v1 postponed their deadline | fixed |
-| [275](bug-275-unstable-path-taken-for-overload.md) | an unstable path makes a reader refuse its own lookups | not reached |
+| [275](bug-275-unstable-path-taken-for-overload.md) | an unstable path makes a reader refuse its own lookups | tried and failed |
+| [276](bug-276-servers-of-another-address-family.md) | servers that advertise IPv6 degrade a network of IPv4 peers | not reached |
 | [277](bug-277-restart-discards-conversions.md) | a restart discarded the conversions of an unfinished list | fixed |
+| [278](bug-278-conversions-outlast-their-timeout.md) | an old provider's concurrent calls outlast their timeout in an outage | tried and failed |

@@ -3,9 +3,9 @@ package announce
 import "sync/atomic"
 
 const (
-	// maxLossShare exceeds the random loss that the transport's retransmission budget covers.
-	maxLossShare = 0.2
-	// minLossPeriodSize has enough packets that a random loss of 10% rarely reaches maxLossShare.
+	// maxLossShare exceeds what is sent again at a random loss of 20%, which a smaller window does not lower.
+	maxLossShare = 0.45
+	// minLossPeriodSize has enough packets that random loss rarely reaches maxLossShare.
 	minLossPeriodSize = 64_000
 )
 

@@ -46,7 +46,7 @@ func TestBulkAnnounceSlowsDownForTheLossesOfAShortQueue(t *testing.T) {
 }
 
 func TestRandomLossIsNotTakenForAShortQueue(t *testing.T) {
-	if rate, _ := announceOverLossyLink(t, 1_000_000, 0.1); rate < 625_000 {
+	if rate, _ := announceOverLossyLink(t, 1_000_000, 0.25); rate < 625_000 {
 		t.Errorf("the link accepted %.0f B/s, expected at least 625000", rate)
 	}
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 )
@@ -207,4 +208,25 @@ func TestRestartKeepsTheConversionsOfAnUnfinishedList(t *testing.T) {
 	if savedCount := idCount - n.countUnconverted(n.oldClient); savedCount < idCount/4 || savedCount == idCount {
 		t.Errorf("%d of %d conversions were saved, expected at least a quarter and not all", savedCount, idCount)
 	}
+}
+
+func TestThrottledCallsEndSoonAfterBridgesFallSilent(t *testing.T) {
+	const callCount, timeout = 12, 15 * time.Second
+	n := newNewOnlyNetwork(t, useProductionLifetime)
+	n.oldClient.Crash()
+	n.oldClient.MaxAnnounceRate = 100_000
+	n.oldClient.Start()
+	n.waitUntilReady()
+	finishedCount := 0
+	for range callCount {
+		n.oldClient.Peer.Provide(n.newContents(3000), timeout, func([]announce.Result, error) { finishedCount++ })
+	}
+	n.Run(8 * time.Second)
+	n.dropConversions()
+	n.Run(4 * timeout)
+	knownbug.ExpectFailure(t, 278, func(t testing.TB) {
+		if finishedCount < callCount {
+			t.Errorf("%d of %d calls have ended after 4 timeouts", finishedCount, callCount)
+		}
+	})
 }
