@@ -610,7 +610,7 @@ In `TestSilentHostsDoNotRefillSendBuffer`, the live host now answers in each ite
 
 ## Refused commands
 
-Since [bug 256](bug-256-refused-command-stays-valid.md), a refusal uses up a sequence number. No limit, timing or seed changed.
+Since [bug 256](bug-256-refused-command-stays-valid.md), a refusal uses up a sequence number. No limit, timing or seed changed. A second model judged all four as strict as before.
 
 | Test | Before | After |
 |---|---|---|
@@ -627,6 +627,6 @@ The fix of [bug 235](bug-235-withdrawal-during-v1-fill.md) postpones the mark of
 - `TestRecordsOutlastAFillOfV1ThatExceedsTheHorizon` and the v1 case of `TestRecordsOutlastAFillThatTheNetworkDelays` read after H + 15 s, and now 2 s after the mark. The rate of the first falls from 5 to 2 kB/s, so that its fill still exceeds that time.
 - The step back of `TestProviderThatMissedAStepFillsTheRequiredKeyspaceAtOnce` ends before the mark, so it also expects every id in v1 at its last confirmed expiry.
 - `resume-v1-writes.json` lasts 225 s instead of 150 s. It keeps its events, continues its announces, and repeats its last two faults 70 s later.
-- `TestV1WritesResumeOnlyOnCommand` downgraded all servers after H + 5 L. It checks the holders then, and downgrades H plus the lease bound later.
+- `TestV1WritesResumeOnlyOnCommand` downgraded all servers after H + 5 L. It checks the holders then, and downgrades H plus the lease bound later. A model that did not write that judged it as strict.
 
 For bug 274, `TestFailedRenewalDoesNotPostponeTheFillDeadline` runs seeds 16 and 31 beside seed 1.
