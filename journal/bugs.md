@@ -282,3 +282,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [276](bug-276-servers-of-another-address-family.md) | servers that advertise IPv6 degrade a network of IPv4 peers | not reached |
 | [277](bug-277-restart-discards-conversions.md) | a restart discarded the conversions of an unfinished list | fixed |
 | [278](bug-278-conversions-outlast-their-timeout.md) | an old provider's concurrent calls outlast their timeout in an outage | tried and failed |
+| [279](bug-279-simulated-multihash-leak.md) | a simulated new peer sent multihashes that it should withhold | not reached |
+| [280](bug-280-simulated-step-below-the-gate.md) | a simulated step to new-only missed its gate | not reached |
+| [281](bug-281-simulated-record-stays-unavailable.md) | a simulated stored record stayed unavailable to old readers | not reached |
