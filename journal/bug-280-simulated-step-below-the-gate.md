@@ -8,4 +8,4 @@ State: not reached
 
 **Cause.** Not traced; it may be in the product or the checker. It has not been tried on real processes.
 
-**Test.** `wayfern-lab seeds --first 924122 --count 1`, which `make test` does not run.
+**Test.** `TestSeedStepsToNewOnlyAtItsGate` is expected to fail.

@@ -1,0 +1,36 @@
+package seeds
+
+import (
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/knownbug"
+)
+
+// newSeedCheck runs seed, and returns the assertion that it has violated no promise.
+func newSeedCheck(t *testing.T, seed uint64) func(testing.TB) {
+	t.Helper()
+	summary, err := RunBatch(t.Context(), seed, 1, 1, func(*Failure) {})
+	if err != nil || summary.CheckCounts["Stored"] == 0 {
+		t.Fatalf("seed %d has checked no stored record, error %v", seed, err)
+	}
+	return func(t testing.TB) {
+		if !summary.Passed {
+			t.Errorf("seed %d has the failures %v", seed, summary.Failures)
+		}
+	}
+}
+
+func TestSeedWithASplitLeaksNoMultihash(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 279, newSeedCheck(t, 924278))
+}
+
+func TestSeedStepsToNewOnlyAtItsGate(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 280, newSeedCheck(t, 924122))
+}
+
+func TestSeedWithFailingLookupsLosesNoRecord(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 281, newSeedCheck(t, 925112))
+}
