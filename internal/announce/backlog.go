@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
@@ -152,7 +153,7 @@ func (p *Provider) startBacklog() {
 		p.scheduleBacklog()
 	}
 	if unlisted.firstSerial == 0 {
-		options := writeOptions{isRenewal: len(multihashes) > maxBlindRepeatCount, timeout: p.getRetryTimeout()}
+		options := writeOptions{isRenewal: len(multihashes) > writer.MaxBlindRepeatCount, timeout: p.getRetryTimeout()}
 		p.announceProvided(multihashes, options, func(index int, item store.Provided, result Result) {
 			if !result.IsStored {
 				p.addUnconfirmed(item, expiries[index])

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -55,12 +56,12 @@ func (b batch) split(serial uint64) (lower, upper batch) {
 type writeOptions struct {
 	// isRenewal means that holders may have the records already.
 	isRenewal bool
-	// sendsOnlyLeases and ignoresDigests are as in Write.
+	// sendsOnlyLeases and ignoresDigests are as in writer.Write.
 	sendsOnlyLeases, ignoresDigests bool
 	// hasStoredClaims marks the write of renewStoredClaims or extendStoredSerials, which no other follows.
 	hasStoredClaims bool
 	timeout, spread time.Duration
-	// transferDeadline is as in Write.
+	// transferDeadline is as in writer.Write.
 	transferDeadline time.Duration
 	// onNewLeases, if not nil, gets the leases that replace outdated ones.
 	onNewLeases func([]*record.Lease)
@@ -74,8 +75,8 @@ func (p *Provider) newLeaseOptions() writeOptions {
 // write stores a batch in one keyspace. The result has one placement per item,
 // and keeps being updated until done runs, in a later callback. done learns
 // whether any record was sent.
-func (p *Provider) write(version keyspace.Version, b batch, options writeOptions, done func(hasPushed bool)) []placement {
-	placements := make([]placement, len(b.items))
+func (p *Provider) write(version keyspace.Version, b batch, options writeOptions, done func(hasPushed bool)) []writer.Placement {
+	placements := make([]writer.Placement, len(b.items))
 	if c := p.getConverter(version); c != nil && len(b.items) > 0 && b.items[0].Conversion == nil {
 		b.items = slices.Clone(b.items) // other keyspaces share them
 		c.convertAndSave(b.items, options.timeout, func(err error) {
@@ -93,7 +94,7 @@ func (p *Provider) write(version keyspace.Version, b batch, options writeOptions
 }
 
 // startWrite is write for items that have their conversion, if they need one.
-func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOptions, placements []placement, done func(hasPushed bool)) {
+func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOptions, placements []writer.Placement, done func(hasPushed bool)) {
 	isOutdated := p.newOutdatedCheck(b)
 	earliestExpiry, _ := getExpiryRange(b.leases)
 	isExpired := func() bool { return earliestExpiry <= p.getNow().UnixMilli() }
@@ -106,7 +107,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 	sign := func(indexes []int, done func()) {
 		chunks := slices.Collect(slices.Chunk(indexes, signChunkSize))
 		host.ForEach(len(chunks), signConcurrency, func(number int, finish func()) {
-			runForRecords(p.Router, maxInlineCount/4*len(chunks[number]), func() {
+			writer.RunForRecords(p.Router, writer.MaxInlineCount/4*len(chunks[number]), func() {
 				for i, index := range chunks[number] {
 					if i%signYieldCount == signYieldCount-1 {
 						runtime.Gosched()
@@ -118,24 +119,26 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			}, finish)
 		}, done)
 	}
-	runForRecords(p.Router, len(records), func() {
+	writer.RunForRecords(p.Router, len(records), func() {
 		leases := record.NewLeaseIndex(b.leases)
 		for i, item := range b.items {
 			id := record.ClaimID{Provider: provider, Serial: item.Serial}
 			records[i] = record.Record{Position: p.locateItem(version, item), Entry: record.Entry{Claim: record.Claim{ClaimID: id}}, Lease: leases.Find(id)}
 		}
 	}, func() {
-		w := &Write{
+		w := &writer.Write{
 			Router: p.Router, Keyspace: version, Records: records, Timeout: options.timeout,
-			leases: b.leases, isRenewal: options.isRenewal, sendsOnlyLeases: options.sendsOnlyLeases, isBestEffort: !p.isRequired(version), isEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
-			isExpired: isExpired, sign: sign, throttle: p.throttle, spread: options.spread, placements: placements, ignoresDigests: options.ignoresDigests,
-			transferDeadline: options.transferDeadline,
+			Leases: b.leases, IsRenewal: options.isRenewal, SendsOnlyLeases: options.sendsOnlyLeases, IsBestEffort: !p.isRequired(version), IsEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
+			IsExpired: isExpired, Sign: sign, Throttle: p.throttle, Spread: options.spread, Placements: placements, IgnoresDigests: options.ignoresDigests,
+			TransferDeadline: options.transferDeadline,
 		}
 		if !options.ignoresDigests { // withdrawn ids must get no later expiry
-			w.lateLeases = p.newLateLeaseReplacer(version, b.leases)
+			if replacer := p.newLateLeaseReplacer(version, b.leases); replacer != nil {
+				w.OnServer = replacer.checkServer
+			}
 		}
 		if !options.hasStoredClaims {
-			w.storedClaims, w.hasFullKey = map[int][]namedClaim{}, p.storedSerials.findItems(version, b.items)
+			w.StoredClaims, w.HasFullKey = map[int][]writer.NamedClaim{}, p.storedSerials.findItems(version, b.items)
 		}
 		finish := func() {
 			now := p.getNow().UnixMilli()
@@ -143,12 +146,12 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 				placements[i].IsConfirmed = placements[i].IsConfirmed && records[i].Lease.Expiry > now // a pause can outlast a lease
 			}
 			if isExpired() {
-				w.refusal = cmp.Or(w.refusal, errLeaseExpired)
+				w.Refusal = cmp.Or(w.Refusal, errLeaseExpired)
 			}
 			if !options.sendsOnlyLeases {
-				p.noteWriteEnd(version, placements, cmp.Or(w.refusal, w.suspectsError))
+				p.noteWriteEnd(version, placements, cmp.Or(w.Refusal, w.SuspectsError))
 			}
-			done(w.hasPushed)
+			done(w.HasPushed)
 		}
 		w.Start(func() {
 			if isOutdated() && p.isWritten(version) && b.replacementCount < maxLeaseReplacementCount {
@@ -156,7 +159,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 				p.replaceLeases(b, func(b batch, err error) {
 					if err != nil {
 						p.noteWriteEnd(version, placements, err)
-						done(w.hasPushed)
+						done(w.HasPushed)
 						return
 					}
 					if options.onNewLeases != nil {
@@ -178,7 +181,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 // announceBatch writes a batch in every keyspace, and passes one result per item
 // to done. release is as in announcement.
 func (p *Provider) announceBatch(b batch, options writeOptions, done func([]Result), release func()) {
-	var placements [keyspace.MaxVersion + 1][]placement
+	var placements [keyspace.MaxVersion + 1][]writer.Placement
 	var leases [keyspace.MaxVersion + 1]record.LeaseIndex
 	a := &announcement{provider: p, release: release}
 	a.write = func(version keyspace.Version, isRepeat bool, done func()) {

@@ -3,6 +3,7 @@ package announce
 import (
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
@@ -25,7 +26,7 @@ func selectBatch(items []store.Provided, maxSize int) (count, size int) {
 }
 
 func isSmallConversion(items []store.Provided) bool {
-	count, _ := selectBatch(items, maxUnthrottledSize)
+	count, _ := selectBatch(items, writer.MaxUnthrottledSize)
 	return count == len(items)
 }
 
@@ -34,7 +35,7 @@ func isSmallConversion(items []store.Provided) bool {
 type conversionJob struct {
 	converter *converter
 	window    *conversionWindow
-	// isSmall means that all items fit maxUnthrottledSize. Such a job has a window of its own.
+	// isSmall means that all items fit writer.MaxUnthrottledSize. Such a job has a window of its own.
 	isSmall bool
 	// startTime is a result of window.getUnpausedTime.
 	startTime, timeout time.Duration
@@ -85,7 +86,7 @@ func (j *conversionJob) startBatch() {
 		return
 	}
 	next := &j.pending[len(j.pending)-1]
-	count, size := selectBatch(next.items, min(w.getMaxBatchSize(), c.provider.throttle.getStoreSize()))
+	count, size := selectBatch(next.items, min(w.getMaxBatchSize(), c.provider.throttle.GetStoreSize()))
 	items, failedDuration, startLimit := next.items[:count], next.failedDuration, w.limit
 	if next.items = next.items[count:]; len(next.items) == 0 {
 		j.pending = j.pending[:len(j.pending)-1]

@@ -5,16 +5,17 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/routing"
 )
 
 // Sizes are in bytes for one delegate, as getConversionSize counts them.
 const (
 	// minConversionWindow is also the lowest limit of a batch. It exceeds
-	// maxUnthrottledSize, so that max_announce_rate applies to full batches.
-	minConversionWindow     = 2 * maxUnthrottledSize
+	// writer.MaxUnthrottledSize, so that max_announce_rate applies to full batches.
+	minConversionWindow     = 2 * writer.MaxUnthrottledSize
 	initialConversionWindow = minBatchesPerWindow * minConversionWindow
-	maxConversionWindow     = conversionConcurrency * maxStoreSize
+	maxConversionWindow     = conversionConcurrency * writer.MaxStoreSize
 	// minBatchesPerWindow keeps the link in use while one batch awaits its last reply.
 	minBatchesPerWindow = 4
 )

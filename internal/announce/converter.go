@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
@@ -27,7 +28,7 @@ const (
 	// convertedEntryOverhead is the encoding of a wire.ConvertedEntry without its multihash.
 	convertedEntryOverhead = 10
 	// spareDelegateCount keeps one crashed delegate or lost packet from delaying an
-	// announce of up to maxUrgentCount ids (journal/bridged-announces.md).
+	// announce of up to writer.MaxUrgentCount ids (journal/bridged-announces.md).
 	spareDelegateCount = 1
 	// conversionHedgeFactor is the hedge delays after which one more delegate is asked.
 	conversionHedgeFactor = 4
@@ -206,12 +207,11 @@ func (c *converter) convertBatch(items []store.Provided, options conversionOptio
 	}
 	// voters has the delegates that returned each encoded list of conversions.
 	voters, firstVote := map[string][]identity.PeerID{}, ""
-	s := &sender{router: router, throttle: c.provider.throttle, keyspace: c.version, operationTime: router.Uptime()}
-	s.isEnabled = func() bool { return c.provider.isWritten(c.version) }
+	s := writer.NewDirectSender(router, c.provider.throttle, c.version, 0, func() bool { return c.provider.isWritten(c.version) })
 	var delegation *routing.Delegation
 	var timer *pausableTimer
 	finish := func(isConverted bool) {
-		s.isStopped = true
+		s.Stop()
 		timer.stop()
 		delegation.Stop()
 		done(isConverted)
@@ -237,12 +237,12 @@ func (c *converter) convertBatch(items []store.Provided, options conversionOptio
 	delegation = router.StartDelegation(c.version, c.position, hedgeDelay, func(delegate identity.Endpoint, report func(isSuccess bool)) {
 		resume := timer.pause()
 		var sendTime time.Duration
-		s.send(&outboundRequest{server: delegate, size: size, build: func() wire.Message {
+		s.Send(delegate, size, func() wire.Message {
 			resume()
 			sendTime = router.Uptime()
 			activityTime = sendTime
 			return &wire.Convert{Context: router.Directory.NewContext(c.version, nil, nil), Entries: entries}
-		}, onResult: func(message wire.Message, _ error) {
+		}, func(message wire.Message, _ error) {
 			resume()
 			reply, isReply := message.(*wire.ConvertReply)
 			if isReply {
@@ -253,10 +253,10 @@ func (c *converter) convertBatch(items []store.Provided, options conversionOptio
 				}
 			}
 			report(isReply && len(reply.Conversions) == len(items) && countVote(delegate.ID, reply.Conversions))
-		}})
+		})
 	})
 	delegation.GetIdleTime, delegation.IsRandom = timer.getRunTime, c.hasRandomDelegates
-	if len(items) <= maxUrgentCount && !c.hasRandomDelegates {
+	if len(items) <= writer.MaxUrgentCount && !c.hasRandomDelegates {
 		delegation.SpareCount = spareDelegateCount
 	}
 	if options.getMinHedgeDelay != nil {

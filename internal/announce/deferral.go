@@ -3,6 +3,7 @@ package announce
 import (
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
@@ -55,9 +56,9 @@ func (p *Provider) getDeferred() pendingSet {
 
 // isRenewedIfStored reports whether a page that sent only leases has renewed the id with serial, in case
 // it was stored until confirmedExpiry. The schedule then has its expiry, so its deferral needs none.
-func (r *rotation) isRenewedIfStored(serial uint64, placed placement, confirmedExpiry int64) bool {
+func (r *rotation) isRenewedIfStored(serial uint64, placed writer.Placement, confirmedExpiry int64) bool {
 	p := r.provider
-	return placed.isExtended && !r.mayLackSerial(serial) && confirmedExpiry > p.getNow().UnixMilli() && len(p.storedSerials) < maxStoredSerialCount
+	return placed.IsExtended && !r.mayLackSerial(serial) && confirmedExpiry > p.getNow().UnixMilli() && len(p.storedSerials) < maxStoredSerialCount
 }
 
 // addDeferred leaves the ids from firstSerial on, which were confirmed until expiry, to a sweep.

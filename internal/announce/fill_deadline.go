@@ -4,14 +4,13 @@ import (
 	"math"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 )
 
 const (
-	// typicalEntrySize has a key of 34 bytes. The rate is computed again for each request, which corrects the estimate.
-	typicalEntrySize = maxEntryOverhead + 34
 	// overdueFillDivisor gives a late fill this part of the time until half of its margin is left. It has no limit from then on.
 	overdueFillDivisor = 4
 )
@@ -105,7 +104,7 @@ func (p *Provider) estimateUnfilledSize(d *fillDeadline) float64 {
 	if v := p.Router.Directory.FindView(r.version, record.GetFirstPosition(r.cursor)); v != nil {
 		replicaCount = v.GetReplicaCount()
 	}
-	return float64(min(count+1, catalogCount)) * float64(replicaCount) * typicalEntrySize
+	return float64(min(count+1, catalogCount)) * float64(replicaCount) * writer.TypicalEntrySize // the rate is computed again for each request, which corrects the estimate
 }
 
 // getRateLimit returns MaxRate, or the higher rate in bytes per second at which a fill meets its deadline.

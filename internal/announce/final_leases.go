@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -102,7 +103,7 @@ func (s *finalLeaseSender) sendItems(version keyspace.Version, items []store.Pro
 			done()
 			return
 		}
-		runForRecords(p.Router, len(items), func() {
+		writer.RunForRecords(p.Router, len(items), func() {
 			positions := make(map[uint64]keyspace.Position, len(items))
 			for _, item := range items {
 				positions[item.Serial] = p.locateItem(version, item)
@@ -128,7 +129,7 @@ func (s *finalLeaseSender) sendRegions(version keyspace.Version, items []store.P
 	p.Router.ResolveSerially(version, first, func(v *view.View, closest []identity.Endpoint) {
 		var b batch
 		p.editCatalog(func(e *edit) error {
-			prefix, serials := getSharedPrefix(first, v, closest), []uint64{items[0].Serial}
+			prefix, serials := writer.GetSharedPrefix(first, v, closest), []uint64{items[0].Serial}
 			for len(serials) < min(len(items), MaxCallSize) && prefix.Contains(p.locateItem(version, items[len(serials)])) {
 				serials = append(serials, items[len(serials)].Serial)
 			}
@@ -136,7 +137,7 @@ func (s *finalLeaseSender) sendRegions(version keyspace.Version, items []store.P
 			b = batch{items: items[:len(serials)], leases: e.signLeases(newSerialRanges(serials), expiry), leaseTime: e.uptime - age, replacementCount: maxLeaseReplacementCount}
 			return p.Catalog.SaveState(e.encodeState())
 		}, func(err error) {
-			var placements []placement
+			var placements []writer.Placement
 			finish := func(bool) {
 				for i, item := range b.items {
 					if err != nil || !placements[i].IsConfirmed && p.isRequired(version) {

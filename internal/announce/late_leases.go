@@ -3,6 +3,7 @@ package announce
 import (
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -79,12 +80,7 @@ func (r *lateLeaseReplacer) sendReplacements(server identity.Endpoint, expiry in
 		if err != nil {
 			return
 		}
-		requests := &round{onReply: func() {}, sender: sender{
-			router: p.Router, throttle: p.throttle, keyspace: r.version, operationTime: p.Router.Uptime(),
-			busyTimeout: p.getRetryTimeout(), isEnabled: func() bool { return p.isWritten(r.version) },
-		}}
-		for chunk := range slices.Chunk(leases, wire.MaxExtendLeaseCount) {
-			requests.newExchange(server).extend(wire.Extend{Leases: chunk}, 0, func([]wire.CellDigest, error) {})
-		}
+		isEnabled := func() bool { return p.isWritten(r.version) }
+		writer.NewDirectSender(p.Router, p.throttle, r.version, p.getRetryTimeout(), isEnabled).SendLeases(server, leases)
 	})
 }

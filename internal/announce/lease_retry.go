@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/host"
 )
 
@@ -82,9 +83,9 @@ func (l *leaseRetry) sendNextPage() {
 				finish(current.last, true)
 				return
 			}
-			var placements []placement
+			var placements []writer.Placement
 			placements = p.write(l.version, loaded.batch, p.newLeaseOptions(), func(bool) {
-				finish(loaded.last, slices.ContainsFunc(placements, func(placed placement) bool { return !placed.IsConfirmed }))
+				finish(loaded.last, slices.ContainsFunc(placements, func(placed writer.Placement) bool { return !placed.IsConfirmed }))
 			})
 		})
 	})

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
@@ -44,7 +45,7 @@ type Provider struct {
 	lastSerial  uint64
 	pending     map[*pendingSet]bool
 	deferral    deferral
-	throttle    *throttle
+	throttle    *writer.Throttle
 	isIndexing  [keyspace.MaxVersion + 1]bool
 	converters  [keyspace.MaxVersion + 1]*converter
 	queue       queue
@@ -86,7 +87,7 @@ func NewProvider(config Config) (*Provider, error) {
 		return nil, fmt.Errorf("load the withdrawn ids: %w", err)
 	}
 	p := &Provider{Config: config, pending: map[*pendingSet]bool{}, passes: map[*pass]bool{}, catalogStartTimes: map[*time.Duration]bool{}}
-	p.throttle = newThrottle(config.Router, p.getRateLimit)
+	p.throttle = writer.NewThrottle(config.Router, p.getRateLimit)
 	saved.serial = getFirstSerial(p.Router, saved.serial)
 	p.startSerial = saved.serial
 	p.deferral = deferral{transfers: map[*pendingSet]uint64{}, timer: host.NewTimer(p.Router, p.startDeferredSweep)}

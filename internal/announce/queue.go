@@ -45,6 +45,16 @@ type queue struct {
 	timer *host.Timer
 }
 
+// popCalls removes the first count calls, in a time that does not depend on the others.
+func (q *queue) popCalls(count int) []call {
+	calls := slices.Clone(q.calls[:count])
+	clear(q.calls[:count]) // the array outlives them
+	if q.calls = q.calls[count:]; len(q.calls) == 0 {
+		q.calls = nil
+	}
+	return calls
+}
+
 // findLastCall returns the last waiting call that has one of multihashes, or nil.
 func (q *queue) findLastCall(multihashes [][]byte) *call {
 	if len(q.calls) == 0 {
@@ -94,8 +104,7 @@ func (p *Provider) startWaitingCalls() {
 			q.waitingIDCount -= len(q.calls[count].multihashes)
 			list.addAll(q.calls[count].multihashes)
 		}
-		calls := q.calls[:count:count]
-		q.calls = append([]call(nil), q.calls[count:]...)
+		calls := q.popCalls(count)
 		q.runningCount, q.runningIDCount = q.runningCount+1, q.runningIDCount+len(list.items)
 		p.announceCalls(calls, list, func() {
 			q.runningCount, q.runningIDCount = q.runningCount-1, q.runningIDCount-len(list.items)

@@ -11,7 +11,7 @@ const minExpiryInterval = 100 * time.Millisecond
 
 // getQueueDeadline returns the uptime at which the waiting call c has seen no progress for its timeout.
 func (p *Provider) getQueueDeadline(c *call) time.Duration {
-	return max(c.arrivalTime, p.queue.progressTime, p.throttle.answeredTime) + c.timeout
+	return max(c.arrivalTime, p.queue.progressTime, p.throttle.GetAnsweredTime()) + c.timeout
 }
 
 // expireWaitingCalls ends the calls whose deadline has passed in the queue.

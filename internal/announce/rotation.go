@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 )
@@ -366,7 +367,7 @@ func (r *rotation) writePage(b batch, options writeOptions, confirmedExpiry int6
 		lower, upper := b.split(r.splitSerial)
 		parts = []batch{lower, upper}
 	}
-	hasPushed, placements := false, make([][]placement, len(parts))
+	hasPushed, placements := false, make([][]writer.Placement, len(parts))
 	host.ForEach(len(parts), len(parts), func(index int, finish func()) {
 		partOptions := options
 		partOptions.sendsOnlyLeases = index > 0

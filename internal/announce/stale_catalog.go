@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -150,7 +151,7 @@ func (c *catalogCheck) checkRegion(position keyspace.Position) {
 				c.unanswered = append(c.unanswered, position)
 			}
 			if c.scheduleNext(isAnswered || !c.isScanned); !c.isScanned {
-				last := record.GetOffset(getSharedPrefix(position, v, closest).Last())
+				last := record.GetOffset(writer.GetSharedPrefix(position, v, closest).Last())
 				c.cursor, c.isScanned = last+1, last == math.MaxUint64
 			}
 		})

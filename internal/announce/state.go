@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -61,7 +62,7 @@ func (p *Provider) untrack(set *pendingSet) {
 	delete(p.deferral.transfers, set)
 	p.scheduleDeferredSweep()
 	// A restart before the save would repeat the announce.
-	if p.scheduleSave(); set.count > maxBlindRepeatCount {
+	if p.scheduleSave(); set.count > writer.MaxBlindRepeatCount {
 		p.saveTimer.Schedule(0)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/keyspace"
 )
 
@@ -29,11 +30,11 @@ type Status struct {
 
 // noteWriteEnd keeps the cause of a required write that was not confirmed. cause may be nil.
 // A failed best-effort write has no retry, so it makes the next lap a fill.
-func (p *Provider) noteWriteEnd(version keyspace.Version, placements []placement, cause error) {
-	if slices.ContainsFunc(placements, func(placed placement) bool { return placed.IsConfirmed }) {
+func (p *Provider) noteWriteEnd(version keyspace.Version, placements []writer.Placement, cause error) {
+	if slices.ContainsFunc(placements, func(placed writer.Placement) bool { return placed.IsConfirmed }) {
 		p.queue.progressTime = p.Router.Uptime()
 	}
-	index := slices.IndexFunc(placements, func(placed placement) bool { return !placed.IsConfirmed })
+	index := slices.IndexFunc(placements, func(placed writer.Placement) bool { return !placed.IsConfirmed })
 	if r := p.rotations[version]; r != nil && index >= 0 && !p.isRequired(version) {
 		r.resendCount, r.freshUntil = bucketCount+1, 0
 		p.scheduleSave()

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/store"
@@ -76,14 +77,14 @@ func (s storedSerials) getUnexpired(now int64) *storedSerials {
 
 // extendStoredSerials follows w, the write of b. It sends leases of the same expiry for the stored claims
 // of the unconfirmed items, or of all if w sent only leases. If that fails, those items are unconfirmed.
-func (p *Provider) extendStoredSerials(w *Write, b batch, done func()) {
+func (p *Provider) extendStoredSerials(w *writer.Write, b batch, done func()) {
 	extended := batch{leaseTime: b.leaseTime, replacementCount: maxLeaseReplacementCount}
 	var indexes []int
 	var serials []uint64
 	_, expiry := getExpiryRange(b.leases)
 	for index := 0; index < len(b.items) && len(p.storedSerials) > 0; index++ {
 		item := b.items[index]
-		if stored, exists := p.storedSerials[itemKey{w.Keyspace, item.Serial}]; exists && (w.sendsOnlyLeases || !w.placements[index].IsConfirmed) {
+		if stored, exists := p.storedSerials[itemKey{w.Keyspace, item.Serial}]; exists && (w.SendsOnlyLeases || !w.Placements[index].IsConfirmed) {
 			item.Serial, stored.expiry = stored.serial, expiry
 			p.storedSerials.add(stored)
 			extended.items, indexes, serials = append(extended.items, item), append(indexes, index), append(serials, item.Serial)
@@ -93,11 +94,11 @@ func (p *Provider) extendStoredSerials(w *Write, b batch, done func()) {
 		done()
 		return
 	}
-	placements := make([]placement, len(indexes))
+	placements := make([]writer.Placement, len(indexes))
 	finish := func(bool) {
 		for i, index := range indexes {
-			w.placements[index].IsConfirmed = w.placements[index].IsConfirmed && placements[i].IsConfirmed
-			w.placements[index].isExtended = w.placements[index].isExtended && placements[i].isExtended
+			w.Placements[index].IsConfirmed = w.Placements[index].IsConfirmed && placements[i].IsConfirmed
+			w.Placements[index].IsExtended = w.Placements[index].IsExtended && placements[i].IsExtended
 		}
 		done()
 	}
@@ -110,7 +111,7 @@ func (p *Provider) extendStoredSerials(w *Write, b batch, done func()) {
 			return
 		}
 		options := p.newLeaseOptions()
-		options.hasStoredClaims, options.timeout = true, max(w.deadline-p.Router.Uptime(), 0)
+		options.hasStoredClaims, options.timeout = true, w.GetRemainingTime()
 		p.startWrite(w.Keyspace, extended, options, placements, finish)
 	})
 }

@@ -7,6 +7,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/writer"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
@@ -107,13 +109,13 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 		pageSize /= 2
 	}
 	g := &pager{provider: p, version: version, serials: s.serials}
-	pages := newPipeline(maxPageSize + 1)
+	pages := flow.NewPipeline(maxPageSize + 1)
 	finish := func(err error) {
 		if err != nil {
 			p.reportCatalogError("cannot prepare a page of the catalog", err)
 			p.addUnlisted(pendingSet{firstSerial: s.serials.First, count: p.Catalog.GetCount(), expiry: s.confirmedExpiry})
 		}
-		pages.close(func() { p.Router.AfterFunc(0, done) })
+		pages.Close(func() { p.Router.AfterFunc(0, done) })
 	}
 	var loadPage func(cursor uint64)
 	writePage := func(loaded *page, err error) {
@@ -125,8 +127,8 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 			loaded.last = fill.cursor - 1
 			loaded.items = loaded.items[:sort.Search(len(loaded.items), func(i int) bool { return record.GetOffset(p.locateItem(version, loaded.items[i])) > loaded.last })]
 		}
-		pages.add(max(len(loaded.items), maxPageSize/regionConcurrency+1), func(finishPage func()) {
-			var placements []placement
+		pages.Add(max(len(loaded.items), maxPageSize/writer.RegionConcurrency+1), func(finishPage func()) {
+			var placements []writer.Placement
 			placements = p.write(version, loaded.batch, writeOptions{isRenewal: isRenewal, timeout: s.timeout}, func(bool) {
 				s.count(version, loaded.items, placements)
 				finishPage()
@@ -135,7 +137,7 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 		if loaded.last == math.MaxUint64 {
 			finish(nil)
 		} else {
-			pages.awaitRoom(func() { loadPage(loaded.last + 1) })
+			pages.AwaitRoom(func() { loadPage(loaded.last + 1) })
 		}
 	}
 	loadPage = func(cursor uint64) {
@@ -158,7 +160,7 @@ func (s *sweep) writePages(version keyspace.Version, isRenewal bool, done func()
 	loadPage(0)
 }
 
-func (s *sweep) count(version keyspace.Version, items []store.Provided, placements []placement) {
+func (s *sweep) count(version keyspace.Version, items []store.Provided, placements []writer.Placement) {
 	pass, isRequired := s.passes[version], s.provider.isRequired(version)
 	for i, item := range items {
 		isFailure := !placements[i].IsConfirmed && isRequired

@@ -31,7 +31,7 @@ var mutations = []mutation{
 	{"fencing", "stale-writers", checker.RuleStoredMissing, []replacement{
 		{"internal/membership/member.go", "s.view.Epoch == epoch && m.fenceEpoch <= m.state.knownEpoch", "true"},
 		{"internal/replication/write.go", "!snapshot.GetWritableKeys().Contains(r.Position)", "false"},
-		{"internal/announce/exchange.go", "r.view == nil || newest.Epoch > r.view.Epoch", "r.view == nil"},
+		{"internal/announce/writer/exchange.go", "r.view == nil || newest.Epoch > r.view.Epoch", "r.view == nil"},
 	}},
 	{"settled acknowledgements", "displaced-leases", checker.RuleMissingInSplit, []replacement{
 		{"internal/quorum/quorum.go", "settledCount >= MinHolderCount", "settledCount >= 0"},

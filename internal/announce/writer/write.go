@@ -1,9 +1,12 @@
-package announce
+// Package writer sends a provider's records to their replicas in one keyspace. It batches, paces and
+// retries the requests, and leaves the verdict on the replies to package confirm.
+package writer
 
 import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -14,22 +17,22 @@ import (
 )
 
 const (
-	// regionConcurrency bounds a write to about 160 requests in flight.
-	regionConcurrency = 4
-	// maxBlindRepeatCount is the number of records up to which a retry resends them
+	// RegionConcurrency bounds a write to about 160 requests in flight.
+	RegionConcurrency = 4
+	// MaxBlindRepeatCount is the number of records up to which a retry resends them
 	// instead of comparing digests.
-	maxBlindRepeatCount = 16
-	// maxUrgentCount is the number of records up to which latency matters more than bytes.
-	maxUrgentCount = 16
+	MaxBlindRepeatCount = 16
+	// MaxUrgentCount is the number of records up to which latency matters more than bytes.
+	MaxUrgentCount = 16
 	// maxLongAttemptCount is the attempts whose transfers do not count towards Timeout.
 	maxLongAttemptCount = 2
-	// maxInlineCount is the number of records whose hashes are cheaper than an Offload.
-	maxInlineCount = 256
+	// MaxInlineCount is the number of records whose hashes are cheaper than an Offload.
+	MaxInlineCount = 256
 )
 
-// runForRecords runs work, whose cost follows recordCount, and then done.
-func runForRecords(h host.Host, recordCount int, work, done func()) {
-	if recordCount > maxInlineCount {
+// RunForRecords runs work, whose cost follows recordCount, and then done.
+func RunForRecords(h host.Host, recordCount int, work, done func()) {
+	if recordCount > MaxInlineCount {
 		h.Offload(work, done)
 		return
 	}
@@ -37,13 +40,13 @@ func runForRecords(h host.Host, recordCount int, work, done func()) {
 	done()
 }
 
-// placement is the result of writing one record in one keyspace.
-type placement struct {
+// Placement is the result of writing one record in one keyspace.
+type Placement struct {
 	// HolderCount is the number of servers that made the record durable.
 	HolderCount int
 	IsConfirmed bool
-	// isExtended means that a write with sendsOnlyLeases was acknowledged by a quorum that has 3 holders of any confirmed record.
-	isExtended bool
+	// IsExtended means that a write with SendsOnlyLeases was acknowledged by a quorum that has 3 holders of any confirmed record.
+	IsExtended bool
 }
 
 // Write stores records in one keyspace, region by region.
@@ -54,58 +57,62 @@ type Write struct {
 	Records []record.Record
 	// Timeout ends the retries when no record has been confirmed for this long.
 	Timeout time.Duration
-	// leases is those of Records. It lets a retry compare digests first.
-	leases []*record.Lease
-	// isRenewal compares digests from the start, since holders should have the records.
-	isRenewal bool
-	// sendsOnlyLeases ends a renewal instead of sending the records that holders lack.
-	sendsOnlyLeases bool
-	// ignoresDigests confirms a record once its replicas have acknowledged the leases, even if they lack it.
-	ignoresDigests bool
-	// transferDeadline, if not 0, is the uptime at which a running transfer is stopped. Each gets at least a request timeout.
-	transferDeadline time.Duration
-	// hasFullKey marks the indexes of the records that holders have under the serial of a stored claim.
-	hasFullKey map[int]bool
-	// isBestEffort allows retries only until the peer has reached the network.
-	isBestEffort bool
-	// isEnabled ends the write as soon as it returns false.
-	isEnabled func() bool
-	// isExpired ends the retries, which servers would not acknowledge. A running transfer goes
+	// Leases is those of Records. It lets a retry compare digests first.
+	Leases []*record.Lease
+	// IsRenewal compares digests from the start, since holders should have the records.
+	IsRenewal bool
+	// SendsOnlyLeases ends a renewal instead of sending the records that holders lack.
+	SendsOnlyLeases bool
+	// IgnoresDigests confirms a record once its replicas have acknowledged the leases, even if they lack it.
+	IgnoresDigests bool
+	// TransferDeadline, if not 0, is the uptime at which a running transfer is stopped. Each gets at least a request timeout.
+	TransferDeadline time.Duration
+	// HasFullKey marks the indexes of the records that holders have under the serial of a stored claim.
+	HasFullKey map[int]bool
+	// IsBestEffort allows retries only until the peer has reached the network.
+	IsBestEffort bool
+	// IsEnabled ends the write as soon as it returns false.
+	IsEnabled func() bool
+	// IsExpired ends the retries, which servers would not acknowledge. A running transfer goes
 	// on, since the rotation's leases keep its records alive.
-	isExpired func() bool
-	// sign completes the entries at indexes, which a renewal seldom needs.
-	sign     func(indexes []int, done func())
-	throttle *throttle
-	// lateLeases, if not nil, checks each server that the write asks.
-	lateLeases *lateLeaseReplacer
-	// spread is the time over which a region's first requests are sent.
-	spread time.Duration
+	IsExpired func() bool
+	// Sign completes the entries at indexes, which a renewal seldom needs.
+	Sign     func(indexes []int, done func())
+	Throttle *Throttle
+	// OnServer, if not nil, runs before each attempt's first request to a server.
+	OnServer func(identity.Endpoint)
+	// Spread is the time over which a region's first requests are sent.
+	Spread time.Duration
 
-	// placements has one result per record, and is updated until the write ends.
-	placements          []placement
+	// Placements has one result per record, and is updated until the write ends.
+	Placements          []Placement
 	startTime, deadline time.Duration
-	hasPushed           bool
-	// refusal is the latest one of any server.
-	refusal error
-	// suspectsError is that of the latest attempt that left a record unconfirmed.
-	suspectsError error
-	// storedClaims, if not nil, collects the claims that servers name for the records whose keys are full.
-	storedClaims map[int][]namedClaim
+	// HasPushed means that some server was sent a record.
+	HasPushed bool
+	// Refusal is the latest one of any server.
+	Refusal error
+	// SuspectsError is that of the latest attempt that left a record unconfirmed.
+	SuspectsError error
+	// StoredClaims, if not nil, collects the claims that servers name for the records whose keys are full.
+	StoredClaims map[int][]NamedClaim
 }
 
 func (w *Write) getPurpose() wire.Purpose {
-	if w.isRenewal {
+	if w.IsRenewal {
 		return wire.PurposeRenewal
 	}
 	return wire.PurposeAnnounce
 }
 
+// GetRemainingTime returns the part of Timeout that the retries have not used.
+func (w *Write) GetRemainingTime() time.Duration { return max(w.deadline-w.Router.Uptime(), 0) }
+
 // Start begins the write. done runs in a later callback.
 func (w *Write) Start(done func()) {
 	w.startTime = w.Router.Uptime()
-	w.deadline = w.startTime + w.spread + w.Timeout
+	w.deadline = w.startTime + w.Spread + w.Timeout
 	var indexes []int
-	runForRecords(w.Router, len(w.Records), func() {
+	RunForRecords(w.Router, len(w.Records), func() {
 		indexes = newIndexes(len(w.Records))
 		slices.SortFunc(indexes, func(a, b int) int { return w.Records[a].Position.Compare(w.Records[b].Position) })
 	}, func() {
@@ -124,28 +131,28 @@ func newIndexes(count int) []int {
 // sweep writes the records at indexes, which ascend by position. previous is
 // their last attempt, or the zero value.
 func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
-	regions := newPipeline(regionConcurrency)
+	regions := flow.NewPipeline(RegionConcurrency)
 	var startRegion func()
 	startRegion = func() {
 		if len(indexes) == 0 {
-			regions.close(done)
+			regions.Close(done)
 			return
 		}
 		first := w.Records[indexes[0]].Position
 		w.resolve(first, func(v *view.View, closest []identity.Endpoint) {
-			if !w.isEnabled() {
-				regions.close(done)
+			if !w.IsEnabled() {
+				regions.Close(done)
 				return
 			}
-			prefix := getSharedPrefix(first, v, closest)
+			prefix := GetSharedPrefix(first, v, closest)
 			count := 1
 			for count < len(indexes) && prefix.Contains(w.Records[indexes[count]].Position) {
 				count++
 			}
 			region := indexes[:count]
 			indexes = indexes[count:]
-			regions.add(1, func(finish func()) { w.writeRegion(region, v, closest, previous, finish) })
-			regions.awaitRoom(startRegion)
+			regions.Add(1, func(finish func()) { w.writeRegion(region, v, closest, previous, finish) })
+			regions.AwaitRoom(startRegion)
 		})
 	}
 	startRegion()
@@ -161,10 +168,10 @@ func (w *Write) resolve(position keyspace.Position, done func(*view.View, []iden
 		return
 	}
 	w.Router.CheckPolicy(w.Router.GetSelf().Endpoint.ID.Position(), func(isChecked bool) {
-		if isChecked || w.isRenewal {
+		if isChecked || w.IsRenewal {
 			w.findServers(position, done)
 		} else {
-			w.refusal = errPolicyUnchecked
+			w.Refusal = errPolicyUnchecked
 			done(nil, nil)
 		}
 	})
@@ -179,16 +186,16 @@ func (w *Write) findServers(position keyspace.Position, done func(*view.View, []
 			}
 			done(v, closest)
 		})
-	case len(w.Records) > maxUrgentCount:
+	case len(w.Records) > MaxUrgentCount:
 		w.Router.ResolveSerially(w.Keyspace, position, done)
 	default:
 		w.Router.Resolve(w.Keyspace, position, done)
 	}
 }
 
-// getSharedPrefix returns the keys around position that can be written together:
+// GetSharedPrefix returns the keys around position that can be written together:
 // its region or, without a view, the range that the closest servers span.
-func getSharedPrefix(position keyspace.Position, v *view.View, closest []identity.Endpoint) keyspace.Prefix {
+func GetSharedPrefix(position keyspace.Position, v *view.View, closest []identity.Endpoint) keyspace.Prefix {
 	switch {
 	case v != nil:
 		return v.Prefix
@@ -204,15 +211,15 @@ func getSharedPrefix(position keyspace.Position, v *view.View, closest []identit
 func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endpoint, previous *regionAttempt, done func()) {
 	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, settled: map[identity.PeerID]bool{}, canPush: true}
 	a.round = round{position: w.Records[indexes[0]].Position, view: v}
-	a.sender = sender{router: w.Router, throttle: w.throttle, keyspace: w.Keyspace, operationTime: w.startTime, busyTimeout: w.Timeout, isEnabled: w.isEnabled}
+	a.sender = sender{router: w.Router, throttle: w.Throttle, keyspace: w.Keyspace, operationTime: w.startTime, busyTimeout: w.Timeout, isEnabled: w.IsEnabled}
 	if previous.hasBusyTimedOut { // the next wait ends at the deadline, instead of doubling the timeout
 		a.progressTime = w.deadline - w.Timeout
 	}
-	a.onRefusal = func(err error) { w.refusal = err }
-	if (w.isRenewal || previous.number > 0 && len(indexes) > maxBlindRepeatCount) && len(w.leases) <= wire.MaxExtendLeaseCount {
-		a.leases, a.canPush = w.leases, !w.isRenewal || previous.hasDifference
+	a.onRefusal = func(err error) { w.Refusal = err }
+	if (w.IsRenewal || previous.number > 0 && len(indexes) > MaxBlindRepeatCount) && len(w.Leases) <= wire.MaxExtendLeaseCount {
+		a.leases, a.canPush = w.Leases, !w.IsRenewal || previous.hasDifference
 	}
-	if w.ignoresDigests && a.canPush { // no request has room for the leases
+	if w.IgnoresDigests && a.canPush { // no request has room for the leases
 		w.Router.AfterFunc(0, done)
 		return
 	}
@@ -223,29 +230,29 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 	}
 	a.done = func() { w.retryRegion(a, done) }
 	start := func() {
-		runForRecords(w.Router, len(indexes), func() { a.divide(len(servers)) }, func() {
+		RunForRecords(w.Router, len(indexes), func() { a.divide(len(servers)) }, func() {
 			if a.number == 1 {
-				a.start(servers, w.spread)
+				a.start(servers, w.Spread)
 			} else {
 				a.start(servers, 0)
 			}
 		})
 	}
 	if a.canPush && len(servers) > 0 {
-		w.sign(indexes, start)
+		w.Sign(indexes, start)
 	} else {
 		start()
 	}
 }
 
 func (w *Write) retryRegion(a *regionAttempt, done func()) {
-	isFinished := func(index int) bool { return w.placements[index].IsConfirmed || a.needsStoredClaim(index) }
+	isFinished := func(index int) bool { return w.Placements[index].IsConfirmed || a.needsStoredClaim(index) }
 	remaining := slices.DeleteFunc(slices.Clone(a.indexes), isFinished)
 	if len(remaining) < len(a.indexes) || a.isLong && a.number <= maxLongAttemptCount {
 		w.deadline = w.Router.Uptime() + w.Timeout
 	}
 	if len(remaining) > 0 {
-		w.suspectsError = a.newSuspectsError()
+		w.SuspectsError = a.newSuspectsError()
 	}
 	retry := func() { w.sweep(remaining, a, done) }
 	isTooSmall := a.view != nil && len(a.view.Members) < w.Router.Network.GetQuorums().GetMinMemberCount() && a.isAcknowledged
@@ -253,17 +260,17 @@ func (w *Write) retryRegion(a *regionAttempt, done func()) {
 	awaitsStepBack := w.Keyspace != keyspace.BaseVersion && w.Router.Directory.GetPolicy().Required.ContainsAll(keyspace.NewVersions(keyspace.BaseVersion, w.Keyspace))
 	a.revalidate(a.isAcknowledged)
 	switch {
-	case len(remaining) == 0 || a.hasDifference && w.sendsOnlyLeases || a.hasTransferTimedOut:
+	case len(remaining) == 0 || a.hasDifference && w.SendsOnlyLeases || a.hasTransferTimedOut:
 		done()
 	case a.hasDifference && !a.canPush && w.shouldCompareRanges(min(a.maxStoredCount, len(remaining))):
 		w.compareRanges(remaining, func() { w.sweep(slices.DeleteFunc(remaining, isFinished), a, done) })
 	case a.hasDifference && !a.canPush:
 		retry()
-	case w.Router.Uptime() >= w.deadline || w.isExpired():
+	case w.Router.Uptime() >= w.deadline || w.IsExpired():
 		done()
 	case (a.view != nil || a.serverCount > 0) && a.isSuperseded():
 		retry()
-	case isTooSmall && !awaitsStepBack || w.isBestEffort && w.Router.IsConnected():
+	case isTooSmall && !awaitsStepBack || w.IsBestEffort && w.Router.IsConnected():
 		done()
 	default:
 		w.Router.AfterFunc(getRetryDelay(w.Router, a.number-1), retry)

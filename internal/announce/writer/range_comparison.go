@@ -1,4 +1,4 @@
-package announce
+package writer
 
 import (
 	"slices"
@@ -28,19 +28,19 @@ func countStoredRecords(cells []*cell, digests []wire.CellDigest) (count int) {
 // transferDeadline has no time for more round trips, and leaves what it cannot send to a retry.
 func (w *Write) shouldCompareRanges(storedCount int) bool {
 	leaseSize := 0
-	for _, lease := range w.leases {
+	for _, lease := range w.Leases {
 		leaseSize += getLeaseSize(lease)
 	}
-	return w.transferDeadline == 0 && storedCount*typicalEntrySize > minSavingFactor*comparedRangeCount*leaseSize
+	return w.TransferDeadline == 0 && storedCount*TypicalEntrySize > minSavingFactor*comparedRangeCount*leaseSize
 }
 
 // compareRanges confirms those of the records at indexes whose ranges have equal digests. A fill
 // ascends by position, so an interrupted one leaves most ranges of a cell whole or empty.
 func (w *Write) compareRanges(indexes []int, done func()) {
-	ranges := slices.Collect(slices.Chunk(indexes, max(len(indexes)/comparedRangeCount+1, minResendPageSize)))
-	host.ForEach(len(ranges), regionConcurrency, func(index int, finish func()) {
+	ranges := slices.Collect(slices.Chunk(indexes, max(len(indexes)/comparedRangeCount+1, minPartSize)))
+	host.ForEach(len(ranges), RegionConcurrency, func(index int, finish func()) {
 		comparison := *w // shares the placements, and makes one attempt
-		comparison.sendsOnlyLeases, comparison.Timeout, comparison.deadline, comparison.spread = true, 0, 0, 0
+		comparison.SendsOnlyLeases, comparison.Timeout, comparison.deadline, comparison.Spread = true, 0, 0, 0
 		comparison.sweep(ranges[index], &regionAttempt{}, finish)
 	}, done)
 }

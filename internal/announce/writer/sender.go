@@ -1,4 +1,4 @@
-package announce
+package writer
 
 import (
 	"cmp"
@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// maxUnthrottledSize lets a single announce pass a bulk transfer, in one round trip.
-	maxUnthrottledSize = 2000
+	// MaxUnthrottledSize lets a single announce pass a bulk transfer, in one round trip.
+	MaxUnthrottledSize = 2000
 	// overdueMargin is added to two round trips for a reply that waits in queues.
 	overdueMargin = 100 * time.Millisecond
 )
@@ -31,7 +31,7 @@ var (
 // the server's admission, and then for the throttle.
 type sender struct {
 	router   *routing.Router
-	throttle *throttle
+	throttle *Throttle
 	keyspace keyspace.Version
 	// isEnabled reports whether the newest policy still has the provider write keyspace.
 	isEnabled func() bool
@@ -95,7 +95,7 @@ func getRetryDelay(router *routing.Router, failureCount int) time.Duration {
 func (s *sender) send(r *outboundRequest) {
 	switch entryCount := r.countUnadmitted(); {
 	case s.isStopped:
-	case r.size <= maxUnthrottledSize || !s.isEnabled():
+	case r.size <= MaxUnthrottledSize || !s.isEnabled():
 		s.call(r, func() {})
 	case entryCount > 0:
 		s.reserve(r, entryCount)
@@ -191,7 +191,7 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 		return
 	}
 	request, timeout := r.build(), replication.GetTimeout(s.router.Network.RequestTimeout, r.recordCount)
-	if store, isStore := request.(*wire.Store); isStore && r.size > maxUnthrottledSize {
+	if store, isStore := request.(*wire.Store); isStore && r.size > MaxUnthrottledSize {
 		store.ResentSize = &s.throttle.loss.resentSize
 	}
 	if s.needsPolicyCheck(r) {

@@ -1,9 +1,10 @@
-package announce
+package writer
 
 import (
 	"errors"
 	"fmt"
 
+	"github.com/wayfern/wayfern/internal/announce/confirm"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
@@ -39,36 +40,23 @@ func (r *round) revalidate(isAcknowledged bool) {
 	}
 }
 
-// tally counts the servers that have some records, in one round.
-type tally struct{ holderCount, acknowledgedCount, settledCount int }
-
-func (t *tally) add(receipt wire.Receipt) {
-	t.holderCount++
-	if receipt.IsAcknowledged {
-		t.acknowledgedCount++
+// getRule returns the write quorum of the round's view.
+func (r *round) getRule() confirm.Rule {
+	rule := confirm.Rule{Quorums: r.router.Network.GetQuorums()}
+	if r.view != nil {
+		rule.MemberCount, rule.SuspectCount = len(r.view.Members), len(r.view.Suspects)
 	}
-	if receipt.IsSettled {
-		t.settledCount++
-	}
-}
-
-func (r *round) isConfirmed(t tally) bool {
-	return r.view != nil && r.router.Network.GetQuorums().IsConfirmed(r.view.GetReplicaCount(), t.acknowledgedCount, t.settledCount) &&
-		t.acknowledgedCount >= r.getQuorumWithSuspects()
-}
-
-// getQuorumWithSuspects counts suspects as replicas that do not answer, so that a split does not lower the write quorum.
-func (r *round) getQuorumWithSuspects() int {
-	return r.router.Network.GetQuorums().GetWriteQuorum(r.view.GetReplicaCountWithSuspects())
+	return rule
 }
 
 // newSuspectsError returns nil unless suspects raise the write quorum of a view that has enough members without them.
 func (r *round) newSuspectsError() error {
-	if r.view == nil || len(r.view.Suspects) == 0 || len(r.view.Members) >= keyspace.ReplicaCount || len(r.view.Members) < r.router.Network.GetQuorums().GetMinMemberCount() {
+	rule := r.getRule()
+	if !rule.IsRaisedBySuspects() {
 		return nil
 	}
 	return fmt.Errorf("it needs %d, because the quorum counts %d suspects of a split as well as the %d listed servers. Reconnect or restart the suspects, add servers, or have an operator run `wayfern membership declare-crashed`",
-		r.getQuorumWithSuspects(), len(r.view.Suspects), len(r.view.Members))
+		rule.GetWriteQuorum(), rule.SuspectCount, rule.MemberCount)
 }
 
 // exchange is a round's requests to one server.

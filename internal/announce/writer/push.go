@@ -1,4 +1,4 @@
-package announce
+package writer
 
 import (
 	"errors"
@@ -19,6 +19,10 @@ const (
 	contendedStoreSize = 30_000
 	// maxEntryOverhead is the encoding of an entry without its key, tag and provider.
 	maxEntryOverhead = 77
+	// TypicalEntrySize is the encoding of an entry with a key of 34 bytes.
+	TypicalEntrySize = maxEntryOverhead + 34
+	// minPartSize is the fewest records that are worth comparing or resending separately.
+	minPartSize = 64
 )
 
 // transfer sends the records of some cells to one server.
@@ -60,12 +64,12 @@ func (a *regionAttempt) push(e *exchange, cells []*cell, digests []wire.CellDige
 		if len(c.fullKeyIndexes) > 0 && slices.Contains(digests, c.partialDigest) {
 			c = &cell{indexes: c.fullKeyIndexes}
 			t.unsent[i] = c
-		} else if len(c.indexes) > minResendPageSize && slices.ContainsFunc(digests, func(d wire.CellDigest) bool { return d.Cell == c.digest.Cell }) {
+		} else if len(c.indexes) > minPartSize && slices.ContainsFunc(digests, func(d wire.CellDigest) bool { return d.Cell == c.digest.Cell }) {
 			// The server has a part of the cell. Transfers that keep being interrupted must not all send that part.
 			start := a.router.Random().IntN(len(c.indexes))
 			t.unsent[i] = &cell{indexes: slices.Concat(c.indexes[start:], c.indexes[:start])}
 		}
-		a.write.hasPushed, t.unsentCount = true, t.unsentCount+len(c.indexes)
+		a.write.HasPushed, t.unsentCount = true, t.unsentCount+len(c.indexes)
 	}
 	t.advance()
 }
@@ -90,7 +94,7 @@ func (t *transfer) sendNext() {
 	isFilling := t.unsentCount > 0
 	t.isFilling = isFilling
 	r.fill = func() {
-		size := t.attempt.throttle.getStoreSize()
+		size := t.attempt.throttle.GetStoreSize()
 		if t.isContended {
 			size = max(size, contendedStoreSize)
 		}

@@ -1,10 +1,11 @@
-package announce
+package writer
 
 import (
 	"cmp"
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/announce/confirm"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
@@ -27,10 +28,10 @@ type cell struct {
 	// partialDigest omits the records at fullKeyIndexes, which holders have under other serials.
 	partialDigest  wire.CellDigest
 	fullKeyIndexes []int
-	tally
-	isConfirmed bool
+	tally          confirm.Tally
+	isConfirmed    bool
 	// leaseTally counts the replies to a write with sendsOnlyLeases, whatever their digests.
-	leaseTally tally
+	leaseTally confirm.Tally
 }
 
 // regionAttempt sends records of one region to their replicas. Each server
@@ -94,9 +95,9 @@ func (a *regionAttempt) divide(serverCount int) {
 		if c.indexes = append(c.indexes, index); a.leases == nil {
 			continue
 		}
-		if c.digest.Add(r.Position, r.Entry.Claim.Serial); a.write.hasFullKey[index] {
+		if c.digest.Add(r.Position, r.Entry.Claim.Serial); a.write.HasFullKey[index] {
 			c.fullKeyIndexes = append(c.fullKeyIndexes, index)
-		} else if len(a.write.hasFullKey) > 0 {
+		} else if len(a.write.HasFullKey) > 0 {
 			c.partialDigest.Add(r.Position, r.Entry.Claim.Serial)
 		}
 	}
@@ -139,18 +140,18 @@ func (a *regionAttempt) start(servers []identity.Endpoint, spread time.Duration)
 }
 
 func (a *regionAttempt) startTransferTimer() {
-	if a.cancelTransferTimer = func() {}; !a.canPush || a.write.transferDeadline == 0 {
+	if a.cancelTransferTimer = func() {}; !a.canPush || a.write.TransferDeadline == 0 {
 		return
 	}
-	a.cancelTransferTimer = a.router.AfterFunc(max(a.write.transferDeadline-a.startTime, a.router.Network.RequestTimeout), func() {
+	a.cancelTransferTimer = a.router.AfterFunc(max(a.write.TransferDeadline-a.startTime, a.router.Network.RequestTimeout), func() {
 		a.hasTransferTimedOut = true
 		a.finish()
 	})
 }
 
 func (a *regionAttempt) send(server identity.Endpoint, share []*cell) {
-	if a.write.lateLeases != nil && !a.isStopped {
-		a.write.lateLeases.checkServer(server)
+	if a.write.OnServer != nil && !a.isStopped {
+		a.write.OnServer(server)
 	}
 	e := a.newExchange(server)
 	if a.startedCount++; a.leases != nil {
@@ -172,13 +173,13 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 		var equal, different []*cell
 		for _, c := range share {
 			// Without a view there is nothing to compare, and the leases were the point.
-			if a.write.ignoresDigests || slices.Contains(digests, c.digest) || a.view == nil && len(digests) > 0 {
+			if a.write.IgnoresDigests || slices.Contains(digests, c.digest) || a.view == nil && len(digests) > 0 {
 				equal = append(equal, c)
 			} else if !e.hasRegionBounds {
 				different = append(different, c)
 			}
 		}
-		if a.addReceipt(equal, e.receipt); a.write.sendsOnlyLeases {
+		if a.addReceipt(equal, e.receipt); a.write.SendsOnlyLeases {
 			a.addLeaseReceipt(share, e.receipt)
 		}
 		a.maxStoredCount = max(a.maxStoredCount, countStoredRecords(different, digests))
@@ -201,27 +202,25 @@ func (a *regionAttempt) stopIfSuperseded() {
 
 func (a *regionAttempt) addReceipt(cells []*cell, receipt wire.Receipt) {
 	a.isAcknowledged = a.isAcknowledged || receipt.IsAcknowledged
+	rule := a.getRule()
 	for _, c := range cells {
-		if c.add(receipt); !c.isConfirmed && a.isConfirmed(c.tally) {
+		if c.tally.Add(receipt.IsAcknowledged, receipt.IsSettled); !c.isConfirmed && rule.IsConfirmed(c.tally) {
 			c.isConfirmed = true
 			a.unconfirmedCount--
 		}
 		for _, index := range c.indexes {
-			result, holderCount, isConfirmed := &a.write.placements[index], c.holderCount, c.isConfirmed
-			if count := a.refusalCounts[index]; count > 0 {
-				holderCount, isConfirmed = holderCount-count, a.isConfirmed(tally{acknowledgedCount: c.acknowledgedCount - count, settledCount: c.settledCount - count})
-			}
-			result.HolderCount, result.IsConfirmed = max(result.HolderCount, holderCount), result.IsConfirmed || isConfirmed
+			result, tally := &a.write.Placements[index], c.tally.SubtractRefusals(a.refusalCounts[index])
+			result.HolderCount, result.IsConfirmed = max(result.HolderCount, tally.HolderCount), result.IsConfirmed || rule.IsConfirmed(tally)
 		}
 	}
 }
 
-// addLeaseReceipt sets isExtended. Up to FaultCount of the servers that acknowledge may lack a confirmed record.
+// addLeaseReceipt sets IsExtended.
 func (a *regionAttempt) addLeaseReceipt(cells []*cell, receipt wire.Receipt) {
 	for _, c := range cells {
-		if c.leaseTally.add(receipt); a.isConfirmed(c.leaseTally) && c.leaseTally.acknowledgedCount >= a.router.Network.GetQuorums().GetMinMemberCount() {
+		if c.leaseTally.Add(receipt.IsAcknowledged, receipt.IsSettled); a.getRule().IsExtended(c.leaseTally) {
 			for _, index := range c.indexes {
-				a.write.placements[index].isExtended = true
+				a.write.Placements[index].IsExtended = true
 			}
 		}
 	}

@@ -1,4 +1,4 @@
-package announce
+package writer
 
 import (
 	"time"
@@ -31,17 +31,17 @@ const (
 	requestsPerWindow = 8
 	// minStoreSize keeps the cost of a request and its fsync below that of its records.
 	minStoreSize = 8000
-	// maxStoreSize keeps a Store, with a view, in datagrams.
-	maxStoreSize = 56_000
+	// MaxStoreSize keeps a Store, with a view, in datagrams.
+	MaxStoreSize = 56_000
 	// fullServerMemory is how long short transfers ask for room after a server had none.
 	fullServerMemory = time.Minute
 	// rateCheckInterval is how often a waiting request reads the rate limit again.
 	rateCheckInterval = time.Second
 )
 
-// throttle fits a provider's large requests to the links on their way. Its window
+// Throttle fits a provider's large requests to the links on their way. Its window
 // shrinks while round trips show a queue or many packets are lost, and grows otherwise.
-type throttle struct {
+type Throttle struct {
 	router *routing.Router
 	meter  queueMeter
 	loss   lossMeter
@@ -67,26 +67,30 @@ type throttle struct {
 	fullServerEnd time.Duration
 }
 
-func newThrottle(router *routing.Router, getMaxRate func() int) *throttle {
-	t := &throttle{router: router, meter: queueMeter{router: router}, getMaxRate: getMaxRate, score: maxScore}
+// NewThrottle takes a function that returns the rate limit in bytes per second, or 0 for none.
+func NewThrottle(router *routing.Router, getMaxRate func() int) *Throttle {
+	t := &Throttle{router: router, meter: queueMeter{router: router}, getMaxRate: getMaxRate, score: maxScore}
 	t.setLimit(initialWindow)
 	return t
 }
 
-func (t *throttle) setLimit(limit int) {
+// GetAnsweredTime returns the uptime at which the latest answered probe was sent.
+func (t *Throttle) GetAnsweredTime() time.Duration { return t.answeredTime }
+
+func (t *Throttle) setLimit(limit int) {
 	t.limit = min(max(limit, minWindow), maxWindow)
 	t.window.SetLimit(t.limit)
 }
 
-// getStoreSize returns the size at which a Store is full.
-func (t *throttle) getStoreSize() int {
-	return min(max(t.limit/requestsPerWindow, minStoreSize), maxStoreSize)
+// GetStoreSize returns the size at which a Store is full.
+func (t *Throttle) GetStoreSize() int {
+	return min(max(t.limit/requestsPerWindow, minStoreSize), MaxStoreSize)
 }
 
 // submit runs send once there is room for a request to server, unless *isStopped by then.
 // getSize runs when the request is the next one. send must call release, any number of times,
 // once the request has arrived.
-func (t *throttle) submit(server identity.Endpoint, hasOnlyLeases bool, getSize func() int, isStopped *bool, send func(release func())) {
+func (t *Throttle) submit(server identity.Endpoint, hasOnlyLeases bool, getSize func() int, isStopped *bool, send func(release func())) {
 	pacer, nextTime := &t.pacer, &t.nextSendTime
 	if hasOnlyLeases {
 		pacer, nextTime = &t.leasePacer, &t.nextLeaseTime
@@ -118,7 +122,7 @@ func (t *throttle) submit(server identity.Endpoint, hasOnlyLeases bool, getSize 
 }
 
 // waitUntil runs done at the uptime *nextTime, which may move closer meanwhile but no further than maxEndTime.
-func (t *throttle) waitUntil(nextTime *time.Duration, maxEndTime time.Duration, done func()) {
+func (t *Throttle) waitUntil(nextTime *time.Duration, maxEndTime time.Duration, done func()) {
 	t.updateRate()
 	switch delay := min(*nextTime, maxEndTime) - t.router.Uptime(); {
 	case delay > rateCheckInterval:
@@ -132,7 +136,7 @@ func (t *throttle) waitUntil(nextTime *time.Duration, maxEndTime time.Duration, 
 
 // updateRate applies a higher limit to the bytes that have been charged. At a low
 // rate, the wait after one request could otherwise outlast the deadline of a fill.
-func (t *throttle) updateRate() {
+func (t *Throttle) updateRate() {
 	rate, now := t.getMaxRate(), t.router.Uptime()
 	for _, nextTime := range []*time.Duration{&t.nextSendTime, &t.nextLeaseTime} {
 		if rate > t.rate && *nextTime > now {
@@ -144,7 +148,7 @@ func (t *throttle) updateRate() {
 
 // releaseWhenOverdue keeps slow or silent servers from filling the window. If no later
 // request has been answered by then, the link is full, and the window shrinks by size.
-func (t *throttle) releaseWhenOverdue(server identity.Endpoint, size int, releaseWindow func()) (release func()) {
+func (t *Throttle) releaseWhenOverdue(server identity.Endpoint, size int, releaseWindow func()) (release func()) {
 	sendTime := t.router.Uptime()
 	roundTrip := max(min(t.router.GetOverdueDelay(server), t.router.Network.RequestTimeout/8), t.meter.baselines[server])
 	cancelTimer := t.router.AfterFunc(overdueMargin+2*roundTrip, func() {
@@ -160,28 +164,28 @@ func (t *throttle) releaseWhenOverdue(server identity.Endpoint, size int, releas
 }
 
 // chargeRate postpones *nextTime by the time that size bytes take.
-func (t *throttle) chargeRate(nextTime *time.Duration, size int) {
+func (t *Throttle) chargeRate(nextTime *time.Duration, size int) {
 	if t.updateRate(); t.rate > 0 {
 		*nextTime = max(*nextTime, t.router.Uptime()-targetQueueDelay) + time.Duration(size)*time.Second/time.Duration(t.rate)
 	}
 }
 
-func (t *throttle) hasWaiters() bool    { return t.pacer.GetLoad()+t.leasePacer.GetLoad() > 0 }
-func (t *throttle) recordFullServer()   { t.fullServerEnd = t.router.Uptime() + fullServerMemory }
-func (t *throttle) hasFullServer() bool { return t.router.Uptime() < t.fullServerEnd }
+func (t *Throttle) hasWaiters() bool    { return t.pacer.GetLoad()+t.leasePacer.GetLoad() > 0 }
+func (t *Throttle) recordFullServer()   { t.fullServerEnd = t.router.Uptime() + fullServerMemory }
+func (t *Throttle) hasFullServer() bool { return t.router.Uptime() < t.fullServerEnd }
 
 // takeProbedSize counts a request of size bytes. If a probe is due, it returns the bytes since the last one.
-func (t *throttle) takeProbedSize(size int) (probedSize int) {
-	if t.unprobedSize += size; t.unprobedSize >= t.getStoreSize() {
+func (t *Throttle) takeProbedSize(size int) (probedSize int) {
+	if t.unprobedSize += size; t.unprobedSize >= t.GetStoreSize() {
 		probedSize, t.unprobedSize = t.unprobedSize, 0
 	}
 	return probedSize
 }
 
 // addSample takes the reply to a probe that stands for size bytes, or with 0 that to a request for admission.
-func (t *throttle) addSample(server identity.Endpoint, sendTime time.Duration, size int) {
+func (t *Throttle) addSample(server identity.Endpoint, sendTime time.Duration, size int) {
 	t.answeredTime = max(t.answeredTime, sendTime)
-	lateness := t.meter.measureLateness(server, t.router.Uptime()-sendTime, t.getStoreSize() == minStoreSize)
+	lateness := t.meter.measureLateness(server, t.router.Uptime()-sendTime, t.GetStoreSize() == minStoreSize)
 	if size > 0 {
 		t.adjustLimit(lateness, size)
 	} else if lateness >= minAdmissionLateness {
@@ -189,7 +193,7 @@ func (t *throttle) addSample(server identity.Endpoint, sendTime time.Duration, s
 	}
 }
 
-func (t *throttle) adjustLimit(lateness, size int) {
+func (t *Throttle) adjustLimit(lateness, size int) {
 	t.score = max(min(t.score+1, maxScore)-latePenalty*lateness, 0)
 	isCalm := t.score >= minFastGrowthScore
 	switch t.hasMetQueue = t.hasMetQueue || !isCalm; {
@@ -207,16 +211,16 @@ func (t *throttle) adjustLimit(lateness, size int) {
 	}
 }
 
-func (t *throttle) halveLimit() {
+func (t *Throttle) halveLimit() {
 	t.score, t.hasMetQueue = 0, true
 	t.setLimit(t.limit / 2)
 }
 
 // decreaseLimit weighs long delays most on a slow link. On a fast one they come mostly from schedulers.
-func (t *throttle) decreaseLimit(lateness, size int) {
+func (t *Throttle) decreaseLimit(lateness, size int) {
 	floor := min(t.limit, jitterWindow)
 	if lateness > maxLateness {
 		floor, lateness = minWindow, maxLateness
 	}
-	t.setLimit(max(t.limit-lateness*(size/8+lateness*fixedDecrease*minStoreSize/t.getStoreSize()), floor))
+	t.setLimit(max(t.limit-lateness*(size/8+lateness*fixedDecrease*minStoreSize/t.GetStoreSize()), floor))
 }
