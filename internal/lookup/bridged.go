@@ -41,7 +41,7 @@ func (f *Finder) FindIn(version keyspace.Version, request *wire.DelegatedRead, t
 	l.priority, l.isBridged, l.budget, l.walkBudget = priority, true, flow.Budget{Burst: 1}, flow.Budget{Burst: 1}
 	l.done = func(result Result, records []record.Record) {
 		if expired := l.collector.lastExpired; len(records) == 0 && expired.Lease != nil {
-			records = append(records, expired) // see isCurrent
+			records = append(records, expired) // see proof.Freshness.IsCurrent
 		}
 		pages, hasAll := newPages(l.collector.appendNewest(records, l.options.Limit))
 		bridged := BridgedResult{Page: pages[0], MorePages: pages[1:], IsExhaustive: result.Outcome != Unavailable && hasAll && !l.isPartial()}
@@ -73,7 +73,7 @@ func newPages(records []record.Record) (pages wire.Pages, hasAll bool) {
 func (l *lookup) isSingleRoundOver() bool {
 	for _, s := range l.searches {
 		if direct, isDirect := s.(*directSearch); isDirect && l.isBridged && l.attempt > 0 {
-			repliedCount, _ := direct.countReplicas()
+			repliedCount, _ := direct.tracker.CountReplicas()
 			isWaiting := repliedCount < len(direct.replicas) || direct.isFetching() || direct.isAwaitingSources() || direct.isFollowingChange()
 			return repliedCount > 0 && (!isWaiting || l.attempt > walkAttempt)
 		}

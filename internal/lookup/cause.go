@@ -6,7 +6,6 @@ import (
 	"strings"
 
 	"github.com/wayfern/wayfern/internal/quorum"
-	"github.com/wayfern/wayfern/internal/view"
 )
 
 // cause is why a replica does not count towards the absence quorum.
@@ -38,14 +37,6 @@ func (s *directSearch) isHeld() bool {
 	return s.view.GetSuspectKeys(quorum.MinHolderCount).Contains(s.position)
 }
 
-// hasHeldSources reports whether 3 of the key's replicas in past are suspects. A server with a gap
-// there holds the key, but it may not have the reader's view yet.
-func (s *directSearch) hasHeldSources(past *view.View) bool {
-	return len(s.view.Suspects) >= quorum.MinHolderCount && len(slices.DeleteFunc(past.SelectReplicas(s.position), func(index int) bool {
-		return !slices.Contains(s.view.Suspects, past.Members[index].Endpoint.ID)
-	})) >= quorum.MinHolderCount
-}
-
 func (s *directSearch) findCause(state *server, isHeld bool) cause {
 	switch {
 	case s.hasAnswered(state):
@@ -56,9 +47,9 @@ func (s *directSearch) findCause(state *server, isHeld bool) cause {
 		return causeUnleased
 	case state.received.ViewEpoch != s.view.Epoch || state.received.PolicySequence < s.router.Directory.GetPolicy().Sequence:
 		return causeOutdated
-	case state.evidence.isReplica && !state.isBlocker && !s.lookup.isCurrent(state.evidence.answer):
+	case !state.isBlocker && s.tracker.HasLapsed(&state.Server):
 		return causeLapsed
-	case isHeld || len(s.view.Suspects) > 0 && state.evidence.standing == nil: // servers also hold the suspects' earlier keys
+	case isHeld || len(s.view.Suspects) > 0 && !state.GetEvidence().HasStanding(): // servers also hold the suspects' earlier keys
 		return causeHeld
 	}
 	return causeOther
@@ -69,11 +60,11 @@ func (s *directSearch) describe() string {
 	if s.view == nil {
 		return "no server that replied has a signed membership list of the key's region. Check that a majority of the coordinators is running, and that servers of this version have joined"
 	}
-	rules, gaps, isHeld := s.router.Network.GetQuorums(), s.judgeGaps(), s.isHeld()
+	rules, gaps, isHeld := s.router.Network.GetQuorums(), s.tracker.JudgeGaps(), s.isHeld()
 	var counts [causeCount]int
 	answerCount, neededCount := 0, rules.GetAbsenceQuorum(len(s.replicas))
 	for _, state := range s.replicas {
-		if s.isCounted(state, gaps) {
+		if s.tracker.IsCounted(&state.Server, gaps) {
 			answerCount++
 		} else {
 			counts[s.findCause(state, isHeld)]++

@@ -20,7 +20,7 @@ func (s *directSearch) pollView() {
 	answered := slices.DeleteFunc(slices.Clone(s.replicas), func(state *server) bool { return !s.hasAnswered(state) })
 	if len(answered) > 0 {
 		s.lookup.budget.Spend(1)
-		s.requestView(answered[s.router.Random().IntN(len(answered))].endpoint)
+		s.requestView(answered[s.router.Random().IntN(len(answered))].Endpoint)
 	}
 }
 

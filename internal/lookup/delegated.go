@@ -4,13 +4,13 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup/proof"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -29,7 +29,7 @@ type delegatedSearch struct {
 	version    keyspace.Version
 	delegation *routing.Delegation
 	// answers are those of the present delegation, one for each delegate.
-	answers []answer
+	answers []proof.Answer
 	// reason is the latest that a delegate gave for having no quorum.
 	reason string
 	// partialCount is the replies of bridges that had no quorum.
@@ -79,7 +79,7 @@ func (s *delegatedSearch) start() {
 				}
 			}
 			if isExhaustive && delegation == s.delegation {
-				s.answers = append(s.answers, answer{sendTime: sendTime, policySequence: reply.Context.PolicySequence, version: s.version})
+				s.answers = append(s.answers, proof.Answer{SendTime: sendTime, PolicySequence: reply.Context.PolicySequence, Keyspace: s.version})
 			}
 			if !isExhaustive {
 				s.reason = cmp.Or(reply.Reason, s.reason)
@@ -141,21 +141,14 @@ func (s *delegatedSearch) getRoundPause() time.Duration {
 	return pause
 }
 
-func (s *delegatedSearch) hasStaleAnswer() bool {
-	return slices.ContainsFunc(s.answers, func(a answer) bool { return !s.lookup.isCurrent(a) })
-}
-
-func (s *delegatedSearch) getProof() proof {
-	if len(s.answers) >= wire.DelegateCount && !s.hasStaleAnswer() {
-		return proofExhaustive
-	}
-	return proofNone
+func (s *delegatedSearch) getProof() proof.Level {
+	return proof.JudgeBridges(s.answers, &s.lookup.freshness)
 }
 
 // retry starts over if an answer no longer counts. Otherwise the delegation
 // retries by itself.
 func (s *delegatedSearch) retry(int) {
-	if s.hasStaleAnswer() || len(s.cancels) > 0 && s.lookup.isRefused() {
+	if !s.lookup.freshness.AreCurrent(s.answers) || len(s.cancels) > 0 && s.lookup.isRefused() {
 		s.stop()
 		s.start()
 	}
@@ -174,7 +167,7 @@ func (s *delegatedSearch) stop() {
 func (s *delegatedSearch) describe() string {
 	text := fmt.Sprintf("%d upgraded servers proved absence there, and %d are needed", len(s.answers), wire.DelegateCount)
 	switch {
-	case s.getProof() == proofExhaustive:
+	case s.getProof() == proof.Exhaustive:
 		return text
 	case s.reason != "": // quoted, since it is another peer's text
 		return fmt.Sprintf("%s. One reports %q", text, s.reason)

@@ -7,7 +7,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/lookup/proof"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/view"
@@ -23,22 +23,15 @@ const (
 
 // server is a search's exchange with one server.
 type server struct {
-	endpoint identity.Endpoint
+	proof.Server
 	// isWaiting means that a read is in flight, and wasRead that one has been sent.
 	isWaiting, wasRead bool
 	hopCount           int
 	// received is the context of its last reply to a read, or nil.
 	received *wire.Context
-	// evidence is that of its last complete read that had any.
-	evidence evidence
-	// witness is evidence in the terms of the view of witnessEpoch, or empty if that is 0.
-	witness      quorum.Witness
-	witnessEpoch view.Epoch
 	// sourceRound is that in which it has been asked as a source, or zero.
 	sourceRound     sourceRound
 	minPrefixLength int
-	// namedCount is the servers that its gaps have added to the search.
-	namedCount int
 	// isSourceDue means that it has not been asked as a source since the last retry.
 	isSourceDue bool
 	// isLocated means that the search has asked for the view of its region.
@@ -79,8 +72,9 @@ type directSearch struct {
 	viewSources []viewSource
 	// replicas is in ascending order of round trip.
 	replicas []*server
-	// servers includes replicas. A list of this length is faster than a map.
+	// servers includes replicas, and has the indexes of tracker.
 	servers []*server
+	tracker proof.Tracker
 	walk    *routing.Walk
 	// reads races the reads of pages, and viewRequests those that ask for the view.
 	reads, viewRequests routing.Race
@@ -91,8 +85,6 @@ type directSearch struct {
 	deferredReplies []deferredReply
 	// hasAuthority means that some server has replied with authority.
 	hasAuthority bool
-	// gaps caches the result of judgeGaps, or is nil.
-	gaps *quorum.Evidence
 	// hasAskedAll means that every replica of view has been asked.
 	hasAskedAll bool
 	// needsWalk means that a pause has stopped the walk to the view.
@@ -112,6 +104,7 @@ type viewSource struct {
 
 func newDirectSearch(l *lookup, scheme record.Scheme) *directSearch {
 	s := &directSearch{lookup: l, router: l.Router, scheme: scheme, position: scheme.Locate(l.multihash)}
+	s.tracker = proof.Tracker{Keyspace: scheme.Version(), Position: s.position, Rules: s.router.Network.GetQuorums(), Freshness: &l.freshness, NewServer: s.appendServer}
 	s.timer = host.NewTimer(s.router, s.advance)
 	// A near server may know a near replica among those of unknown round trip.
 	if s.updateView(); len(s.replicas) == 0 || s.router.IsOutgrown(s.view) || s.needsExploration() {
@@ -151,15 +144,18 @@ func (s *directSearch) stop() {
 }
 
 func (s *directSearch) getServer(endpoint identity.Endpoint) *server {
-	for _, state := range s.servers {
-		if state.endpoint.ID[0] == endpoint.ID[0] && state.endpoint == endpoint {
-			return state
-		}
-	}
-	state := &server{endpoint: endpoint, hopCount: s.viewHopCount + 1}
-	s.servers = append(s.servers, state)
-	return state
+	index := s.tracker.AddServer(endpoint)
+	return s.servers[index]
 }
+
+// appendServer is proof.Tracker.NewServer.
+func (s *directSearch) appendServer() *proof.Server {
+	state := &server{hopCount: s.viewHopCount + 1}
+	s.servers = append(s.servers, state)
+	return &state.Server
+}
+
+func (s *directSearch) hasAnswered(state *server) bool { return s.tracker.HasAnswered(&state.Server) }
 
 func (s *directSearch) startWalk(approaches bool) {
 	s.walk = s.router.StartWalk(routing.WalkOptions{
@@ -203,24 +199,11 @@ func (s *directSearch) updateView() {
 	s.stopWalk()
 	endpoints := s.router.SortReplicas(v, s.position)
 	s.view, s.replicas, s.hasAskedAll, s.nextIndex = v, make([]*server, len(endpoints)), false, 0
-	s.servers, s.gaps = slices.Grow(s.servers, len(endpoints)), nil
+	s.servers = slices.Grow(s.servers, len(endpoints))
+	s.tracker.SetView(v, endpoints)
 	for i, endpoint := range endpoints {
 		s.replicas[i] = s.getServer(endpoint)
 	}
-}
-
-// countReplicas returns how many replicas have replied, and how many of those
-// count towards the absence quorum.
-func (s *directSearch) countReplicas() (repliedCount, answerCount int) {
-	gaps := s.judgeGaps()
-	for _, state := range s.replicas {
-		if state.received != nil {
-			if repliedCount++; s.isCounted(state, gaps) {
-				answerCount++
-			}
-		}
-	}
-	return repliedCount, answerCount
 }
 
 // hasReplicaReply reports whether the nearest replicas have had their chance to end the lookup.
@@ -228,21 +211,11 @@ func (s *directSearch) hasReplicaReply() bool {
 	if s.hasAuthority {
 		return true
 	}
-	repliedCount, _ := s.countReplicas()
+	repliedCount, _ := s.tracker.CountReplicas()
 	return repliedCount >= routing.RaceWidth
 }
 
-func (s *directSearch) getProof() proof {
-	quorum := s.router.Network.GetQuorums().GetAbsenceQuorum(len(s.replicas))
-	switch repliedCount, answerCount := s.countReplicas(); {
-	case s.isFetching(): // a record on one holder is still found
-	case answerCount >= quorum:
-		return proofExhaustive
-	case repliedCount >= quorum:
-		return proofAdequate
-	}
-	return proofNone
-}
+func (s *directSearch) getProof() proof.Level { return s.tracker.GetLevel(s.isFetching()) }
 
 // canProve reports whether an absence quorum in this keyspace counts.
 func (s *directSearch) canProve() bool {
@@ -258,10 +231,10 @@ func (s *directSearch) retry(attempt int) {
 	s.updateView()
 	s.advance()
 	// A keyspace that cannot prove absence has nothing more to give once it has replied.
-	if !s.canProve() && (s.getProof() == proofAdequate || attempt < wideAttempt && s.hasReplicaReply()) {
+	if !s.canProve() && (s.getProof() == proof.Adequate || attempt < wideAttempt && s.hasReplicaReply()) {
 		return
 	}
-	repliedCount, _ := s.countReplicas()
+	repliedCount, _ := s.tracker.CountReplicas()
 	repliedCount += s.fetchCount + len(s.deferredReplies) // a walk would read their pages again
 	if !s.lookup.isProbing() {
 		s.askReplicas(true)

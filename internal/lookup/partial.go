@@ -1,11 +1,15 @@
 package lookup
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/lookup/proof"
+)
 
 // isPartial reports whether a stored record or address change may be missing. Fewer
 // answers than an absence quorum can miss 3 holders, or the writes of a newer view.
 func (l *lookup) isPartial() bool {
-	return len(l.collector.records) >= l.options.Limit || !l.isProven(proofExhaustive)
+	return len(l.collector.records) >= l.options.Limit || !l.isProven(proof.Exhaustive)
 }
 
 // isPaging reports whether some replica is still sending its pages.

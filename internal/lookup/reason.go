@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/lookup/proof"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
 )
@@ -25,7 +26,7 @@ func (l *lookup) describeOutcome(outcome Outcome) string {
 		return "no record verified, and an absence quorum answered" + l.describeSearches(true)
 	case count >= l.options.Limit:
 		return fmt.Sprintf("the verified providers reached the limit of %d", count)
-	case l.isProven(proofExhaustive):
+	case l.isProven(proof.Exhaustive):
 		return "a record verified, and an absence quorum has no other" + l.describeSearches(true)
 	}
 	return "a record verified, and the wait for slow replicas ended" + l.describeSearches(false)
@@ -34,7 +35,7 @@ func (l *lookup) describeOutcome(outcome Outcome) string {
 // describeSearches describes the searches that have, or lack, an exhaustive proof.
 func (l *lookup) describeSearches(isExhaustive bool) (text string) {
 	for version, s := range l.searches {
-		if s != nil && (s.getProof() == proofExhaustive) == isExhaustive {
+		if s != nil && (s.getProof() == proof.Exhaustive) == isExhaustive {
 			description := s.describe()
 			if strings.HasSuffix(text, ": "+description) {
 				description = "the same"

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/lookup/proof"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -21,7 +22,7 @@ const (
 type continuation struct {
 	after record.ClaimID
 	// evidence is that of all earlier pages.
-	evidence evidence
+	evidence proof.Evidence
 }
 
 func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, reply *routing.Reply, err error, previous *continuation) {
@@ -79,7 +80,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 	if reply.IsRefused && reply.IsLeased && reply.IsCountable {
 		l.refusers[from.ID] = true
 	}
-	l.replyTimes[s.scheme.Version()] = l.Router.Uptime()
+	l.freshness.RecordReply(s.scheme.Version())
 	page, isMissing := s.findPage(reply)
 	previousCount := len(l.collector.records)
 	isUsable := page == nil || l.addPage(page, state.hopCount, traced)
@@ -89,6 +90,9 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 	if traced != nil {
 		traced.Reason = s.describeReply(from, reply, page, isMissing, isUsable)
 		traced.IsAuthoritative = traced.Reason == ""
+	}
+	if isMissing || !isUsable {
+		s.tracker.AddUnusableRead(&state.Server)
 	}
 	if isMissing {
 		s.handleMissingPage(deferredReply{from, reply, previous, traced})
@@ -100,20 +104,24 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 	}
 	state.received, state.isLeased = &reply.Context, reply.IsLeased
 	l.hasLastPage = l.hasLastPage || page != nil && !page.HasMore && len(page.Claims) > 0
-	judged := s.newEvidence(reply, previous)
-	if state.isBlocker && judged.isReplica {
+	read := proof.Read{QueryReply: reply.QueryReply, SendTime: reply.SendTime, IsCountable: reply.IsCountable && !l.isRefused(), Page: page}
+	if previous != nil {
+		read.Previous = &previous.evidence
+	}
+	judged := s.tracker.AddRead(&state.Server, read)
+	if state.isBlocker && judged.IsReplica() {
 		s.hasAskedAll = false // it has recovered, so the other blockers may have too
 	}
 	state.isBlocker = !reply.Authoritative.Contains(s.position) && (reply.Standing == nil || !reply.Standing.Conditional.Contains(s.position))
 	switch {
-	case page == nil && reply.IsTruncated:
+	case read.IsTruncatedBeforeKey():
 		state.minPrefixLength = reply.Query.Prefix.Len() + prefixExtension
 		if state.minPrefixLength <= maxPrefixLength {
 			s.read(from, previous, reply.Query.Read.NeedsDigests)
 		} else {
 			state.minPrefixLength = 0
 		}
-	case page != nil && page.HasMore && len(page.Claims) > 0:
+	case read.HasNextPage():
 		if len(l.collector.records) < l.options.Limit {
 			// A first page has the claims that expire last. All follow in order of id.
 			next := &continuation{evidence: judged}
@@ -130,16 +138,11 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 				s.read(from, next, true)
 			}
 		}
-	case judged.standing != nil:
-		s.setEvidence(state, judged)
-	case judged.isReplica:
-		s.setEvidence(state, judged)
+	case judged.IsAuthoritative():
 		s.hasAuthority = true
 		if l.answerHopCount = max(l.answerHopCount, state.hopCount); s.walk != nil && s.walk.IsApproaching() {
 			s.walk.Stop() // this server has the view
 		}
-	case judged.isRead && state.evidence.isEmpty():
-		s.setEvidence(state, judged)
 	}
 	if s.needsHandover(state, reply) && !state.isWaiting && len(l.collector.records) < l.options.Limit {
 		s.read(from, nil, true)

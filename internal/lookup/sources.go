@@ -20,7 +20,7 @@ type sourceRound struct {
 // to the slowest replica's. Removed servers are mostly dead, so it asks them late, and
 // leaves the retries to the listed ones.
 func (s *directSearch) askSources() {
-	gaps := s.judgeGaps()
+	gaps := s.tracker.JudgeGaps()
 	if gaps == nil || !s.hasAskedAll {
 		return
 	}
@@ -32,13 +32,13 @@ func (s *directSearch) askSources() {
 			if !isNeeded && s.lookup.attempt < wideAttempt || slices.Contains(gaps.Replicas, source.Witness) {
 				continue
 			}
-			state := s.servers[slices.IndexFunc(s.servers, func(state *server) bool { return &state.witness == source.Witness })]
+			state := s.servers[slices.IndexFunc(s.servers, func(state *server) bool { return state.HasWitness(source.Witness) })]
 			if state.isWaiting && state.isSourceDue && source.IsListed {
 				s.locateSource(state)
 			}
 			if !state.isWaiting && (state.sourceRound != round || isNeeded && state.isSourceDue && s.lookup.tryRetry()) {
 				state.sourceRound, state.isSourceDue = round, false
-				s.read(state.endpoint, nil, true)
+				s.read(state.Endpoint, nil, true)
 			}
 		}
 	}
@@ -47,12 +47,12 @@ func (s *directSearch) askSources() {
 // locateSource fetches the view of a silent source in another region, since only the
 // members of a view that lists it can relay to it.
 func (s *directSearch) locateSource(state *server) {
-	if _, isListed := s.router.FindListed(state.endpoint.ID); isListed || state.isLocated || s.isLocating || !s.lookup.canWalk(false) {
+	if _, isListed := s.router.FindListed(state.Endpoint.ID); isListed || state.isLocated || s.isLocating || !s.lookup.canWalk(false) {
 		return
 	}
 	state.isLocated, s.isLocating = true, true
 	s.lookup.chargeWalk()
-	s.router.Revalidate(s.scheme.Version(), state.endpoint.ID.Position(), func(*view.View, []identity.Endpoint) { s.isLocating = false })
+	s.router.Revalidate(s.scheme.Version(), state.Endpoint.ID.Position(), func(*view.View, []identity.Endpoint) { s.isLocating = false })
 }
 
 func (s *directSearch) isAwaitingSources() bool {
@@ -62,7 +62,7 @@ func (s *directSearch) isAwaitingSources() bool {
 // retrySources asks the missing sources again, the replicas that named no sources,
 // and a few others whose gaps are open, which may have caught up.
 func (s *directSearch) retrySources() {
-	gaps := s.judgeGaps()
+	gaps := s.tracker.JudgeGaps()
 	if gaps == nil {
 		return
 	}
@@ -76,12 +76,12 @@ func (s *directSearch) retrySources() {
 	}
 	for _, index := range s.router.Random().Perm(len(s.replicas)) {
 		state := s.replicas[index]
-		if state.isWaiting || !s.hasAnswered(state) || s.isCounted(state, gaps) {
+		if state.isWaiting || !s.hasAnswered(state) || s.tracker.IsCounted(&state.Server, gaps) {
 			continue
 		}
-		if spans := state.witness.Spans; (!spans[len(spans)-1].IsDescribed() || pollCount > 0) && s.lookup.tryRetry() {
+		if (!state.HasDescribedGap() || pollCount > 0) && s.lookup.tryRetry() {
 			pollCount--
-			s.read(state.endpoint, nil, true)
+			s.read(state.Endpoint, nil, true)
 		}
 	}
 }

@@ -11,10 +11,10 @@ import (
 // recordSizes notes what a reply says about the numbers of servers and keys.
 func (s *space) recordSizes(reply *Reply, server identity.PeerID) {
 	if reply.PrefixLength > 0 {
-		s.suggestions.add(server, min(reply.PrefixLength, maxSuggestedPrefixLength))
+		s.suggestions.Add(server, min(reply.PrefixLength, maxSuggestedPrefixLength))
 	}
 	if reply.ServerCount > 0 {
-		s.serverCounts.add(server, min(reply.ServerCount, maxServerCount))
+		s.serverCounts.Add(server, min(reply.ServerCount, maxServerCount))
 	}
 	if read := reply.Query.Read; read != nil && !read.NeedsDigests && reply.Context.ViewEpoch != 0 {
 		size := 0

@@ -22,7 +22,7 @@ var mutations = []mutation{
 		{"internal/membership/member.go", "covered.GetKeys(coverage.Interval{Last: m.state.knownEpoch}).Intersect(m.keys)", "m.keys"},
 	}},
 	{"the gaps of replicas", "cut-off-holders", checker.RuleMissingInSplit, []replacement{
-		{"internal/lookup/evidence.go", "state.evidence.isAuthoritative() || ", "state.evidence.isReplica || "},
+		{"internal/lookup/proof/tracker.go", "server.evidence.IsAuthoritative() || ", "server.evidence.isReplica || "},
 	}},
 	{"the source quorum", "cut-off-holders", checker.RuleMissingInSplit, []replacement{
 		{"internal/quorum/evidence.go", "shortfall.CompleteCount >= e.GetSourceQuorum()", "true"},

@@ -37,7 +37,7 @@ var ruleMutations = []ruleMutation{
 	{"unchanged coverage", "internal/membership", "TestReadReportsOnlyCoverageThatLastedThroughIt", replacement{"internal/membership/coverage.go", "s.generation != m.generation", "false"}},
 	{"coverage from before the read", "internal/membership", "TestReadReportsOnlyCoverageThatLastedThroughIt", replacement{"internal/membership/coverage.go", "return s.incarnation, s.coverage", "return s.incarnation, m.state.coverage"}},
 	{"the hold of conditional answers", "internal/membership", "TestConditionalKeysNeedAllOfAuthorityButCoverage", replacement{"internal/membership/member.go", "snapshot.writable.Subtract(m.suspectKeys)", "snapshot.writable"}},
-	{"sources of other regions", "internal/lookup", "TestSourceIsListedUnlessTheViewShowsItsRemoval", replacement{"internal/lookup/evidence.go", "!s.view.Prefix.Contains(member.Position())", "false"}},
+	{"sources of other regions", "internal/lookup/proof", "TestSourceIsListedUnlessTheViewShowsItsRemoval", replacement{"internal/lookup/proof/gaps.go", "!t.view.Prefix.Contains(member.Position())", "false"}},
 	{"the epoch of a reported removal", "internal/quorum", "TestModelHasNoAbsenceQuorumByAnOldRemoval", replacement{"internal/quorum/evidence.go", "removalEpoch >= viewEpoch", "true"}},
 	{"the suspects of other regions", "internal/replication", "TestGapReportsNoSuspectRemovedAmongThreeSuspects", replacement{"internal/replication/removals.go", "suspectCount >= quorum.MinHolderCount", "suspectCount > quorum.MinHolderCount"}},
 	{"the gaps of copied sources", "lab/simulation", "TestCopyFromAServerWithAGapLeavesThatGap", replacement{"internal/replication/copy.go", "sourceCoverage.GetKeys(epochs)", "sourceCoverage.GetKeys(epochs).Union(keyspace.FullSet())"}},

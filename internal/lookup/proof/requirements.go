@@ -1,4 +1,4 @@
-package lookup
+package proof
 
 import (
 	"github.com/wayfern/wayfern/internal/quorum"
@@ -7,26 +7,26 @@ import (
 
 // addRequirements adds to a server's witness the other servers that its reply asks the
 // reader to read. If those exceed its share, the server counts for nothing.
-func (s *directSearch) addRequirements(state *server) {
-	e, witness := &state.evidence, &state.witness
+func (t *Tracker) addRequirements(server *Server) {
+	e, witness := &server.evidence, &server.witness
 	if e.requirements == nil {
 		return
 	}
 	isWithinLimit := len(e.requirements.Gaps) == len(e.standing.Gaps)
 	listWitnesses := func(holders wire.PossibleHolders) (witnesses []*quorum.Witness) {
 		for _, holder := range holders {
-			endpoint, serverCount := holder.Endpoint, len(s.servers)
-			if !isWithinLimit || !holder.Keys.Contains(s.position) {
+			endpoint, serverCount := holder.Endpoint, len(t.servers)
+			if !isWithinLimit || !holder.Keys.Contains(t.Position) {
 				continue
 			}
-			if listed := s.view.FindMember(endpoint.ID); listed != nil {
+			if listed := t.view.FindMember(endpoint.ID); listed != nil {
 				endpoint = listed.Endpoint
-			} else if s.view.Prefix.Contains(endpoint.ID.Position()) {
+			} else if t.view.Prefix.Contains(endpoint.ID.Position()) {
 				continue
 			}
-			if isWithinLimit = max(state.namedCount, len(witnesses)) < maxNamedCount && serverCount < maxServerCount; isWithinLimit {
-				witnesses = append(witnesses, &s.getServer(endpoint).witness)
-				state.namedCount += len(s.servers) - serverCount
+			if isWithinLimit = max(server.namedCount, len(witnesses)) < maxNamedCount && serverCount < maxServerCount; isWithinLimit {
+				witnesses = append(witnesses, &t.getServer(endpoint).witness)
+				server.namedCount += len(t.servers) - serverCount
 			}
 		}
 		return witnesses
@@ -34,8 +34,8 @@ func (s *directSearch) addRequirements(state *server) {
 	witness.Dependencies = listWitnesses(e.requirements.Dependencies)
 	for i := range witness.Spans {
 		if span := &witness.Spans[i]; span.Sources != nil && isWithinLimit {
-			displacement := e.requirements.Gaps[s.findGap(e, span.First)]
-			span.Displaced, span.IsDisplacedOutdated = listWitnesses(displacement.Displaced), !quorum.IsRemovalCurrent(displacement.CurrentEpoch, s.view.Epoch)
+			displacement := e.requirements.Gaps[t.findGap(e, span.First)]
+			span.Displaced, span.IsDisplacedOutdated = listWitnesses(displacement.Displaced), !quorum.IsRemovalCurrent(displacement.CurrentEpoch, t.view.Epoch)
 		}
 	}
 	if !isWithinLimit {

@@ -1,4 +1,4 @@
-package lookup
+package proof
 
 import (
 	"slices"
@@ -10,6 +10,8 @@ import (
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
+
+func newServer() *Server { return &Server{} }
 
 // newMembers returns count members under prefix, with incarnation 1.
 func newMembers(prefix keyspace.Prefix, count int) (members []view.Member) {
@@ -25,14 +27,14 @@ func TestSourceIsListedUnlessTheViewShowsItsRemoval(t *testing.T) {
 	region := keyspace.Prefix{}.Child(0)
 	members := newMembers(region, 3)
 	listed, wiped, removed, outsider := members[0], members[1], members[2], newMembers(keyspace.Prefix{}.Child(1), 1)[0]
-	s := &directSearch{view: &view.View{ID: view.ID{Prefix: region, Epoch: 20}, Members: []view.Member{listed, view.NewMember(wiped.Endpoint, 2)}}}
+	tracker := &Tracker{NewServer: newServer, view: &view.View{ID: view.ID{Prefix: region, Epoch: 20}, Members: []view.Member{listed, view.NewMember(wiped.Endpoint, 2)}}}
 	gap := wire.Gap{Epoch: 9, MemberBits: []byte{1}, Others: []view.Member{wiped, removed, outsider}}
-	sources := s.listSources(&evidence{viewEpoch: 20, standing: &wire.Standing{Gaps: []wire.Gap{gap}}}, 10)
+	sources := tracker.listSources(&Evidence{viewEpoch: 20, standing: &wire.Standing{Gaps: []wire.Gap{gap}}}, 10)
 	if len(sources) != 4 {
 		t.Fatalf("the gap has %d sources, expected 4", len(sources))
 	}
 	for _, source := range sources {
-		expected := source.Witness == &s.getServer(listed.Endpoint).witness || source.Witness == &s.getServer(outsider.Endpoint).witness
+		expected := source.Witness == &tracker.getServer(listed.Endpoint).witness || source.Witness == &tracker.getServer(outsider.Endpoint).witness
 		if source.IsListed != expected || source.Incarnation != 1 {
 			t.Errorf("a source is %+v, expected incarnation 1 and IsListed %t", source, expected)
 		}
@@ -43,14 +45,14 @@ func TestSourceOfAnotherRegionIsRemovedOnlyByAReportSinceTheViewBegan(t *testing
 	region := keyspace.Prefix{}.Child(0)
 	members, outsiders := newMembers(region, 1), newMembers(keyspace.Prefix{}.Child(1), 2)
 	for removalEpoch, isCurrent := range map[view.Epoch]bool{19: false, 20: true, 25: true} {
-		s := &directSearch{view: &view.View{ID: view.ID{Prefix: region, Epoch: 20}, Members: members}}
+		tracker := &Tracker{NewServer: newServer, view: &view.View{ID: view.ID{Prefix: region, Epoch: 20}, Members: members}}
 		gap := wire.Gap{Epoch: 9, Others: slices.Concat(outsiders, members), RemovedBits: []byte{0b101}, RemovalEpoch: removalEpoch}
-		sources := s.listSources(&evidence{viewEpoch: 20, standing: &wire.Standing{Gaps: []wire.Gap{gap}}}, 10)
+		sources := tracker.listSources(&Evidence{viewEpoch: 20, standing: &wire.Standing{Gaps: []wire.Gap{gap}}}, 10)
 		if len(sources) != 3 {
 			t.Fatalf("the gap has %d sources, expected 3", len(sources))
 		}
 		for _, source := range sources {
-			if expected := !isCurrent || source.Witness != &s.getServer(outsiders[0].Endpoint).witness; source.IsListed != expected {
+			if expected := !isCurrent || source.Witness != &tracker.getServer(outsiders[0].Endpoint).witness; source.IsListed != expected {
 				t.Errorf("with removalEpoch %d a source is %+v, expected IsListed %t", removalEpoch, source, expected)
 			}
 		}
@@ -59,7 +61,7 @@ func TestSourceOfAnotherRegionIsRemovedOnlyByAReportSinceTheViewBegan(t *testing
 
 func TestUnusableGapHasNoSources(t *testing.T) {
 	members := newMembers(keyspace.Prefix{}, 2)
-	s := &directSearch{view: &view.View{ID: view.ID{Epoch: 20}, Members: members}}
+	tracker := &Tracker{NewServer: newServer, view: &view.View{ID: view.ID{Epoch: 20}, Members: members}}
 	for name, test := range map[string]struct {
 		viewEpoch view.Epoch
 		gap       wire.Gap
@@ -69,21 +71,21 @@ func TestUnusableGapHasNoSources(t *testing.T) {
 		"another region":       {20, wire.Gap{Epoch: 9, Prefix: keyspace.Prefix{}.Child(1), MemberBits: []byte{3}}},
 		"a repeated server":    {20, wire.Gap{Epoch: 9, MemberBits: []byte{3}, Others: members[:1]}},
 	} {
-		if sources := s.listSources(&evidence{viewEpoch: test.viewEpoch, standing: &wire.Standing{Gaps: []wire.Gap{test.gap}}}, 10); sources != nil {
+		if sources := tracker.listSources(&Evidence{viewEpoch: test.viewEpoch, standing: &wire.Standing{Gaps: []wire.Gap{test.gap}}}, 10); sources != nil {
 			t.Errorf("a gap with %s has %d sources, expected none", name, len(sources))
 		}
 	}
 }
 
 func TestEveryPageNeedsTheCoverageOfTheFirst(t *testing.T) {
-	newEvidence := func(incarnation uint64, epochs ...coverage.Interval) *evidence {
-		return &evidence{viewEpoch: 20, standing: &wire.Standing{Incarnation: incarnation}, epochs: epochs}
+	newEvidence := func(incarnation uint64, epochs ...coverage.Interval) *Evidence {
+		return &Evidence{viewEpoch: 20, standing: &wire.Standing{Incarnation: incarnation}, epochs: epochs}
 	}
 	first := newEvidence(1, coverage.Interval{First: 10, Last: 20})
 	if !first.isContinuedBy(newEvidence(1, coverage.Interval{First: 10, Last: 25})) {
 		t.Error("a page after a renewal does not continue the first")
 	}
-	for name, next := range map[string]*evidence{
+	for name, next := range map[string]*Evidence{
 		"a deletion":         {viewEpoch: 20},
 		"a wipe":             newEvidence(2, coverage.Interval{First: 10, Last: 20}),
 		"a later interval":   newEvidence(1, coverage.Interval{First: 15, Last: 20}),
