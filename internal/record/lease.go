@@ -15,10 +15,12 @@ const (
 	MaxAddressCount = 16
 	// MaxAddressLength is the highest number of bytes in one of them.
 	MaxAddressLength = 256
+	// withdrawalMarker is coded, and signed, instead of the address count of a withdrawal.
+	withdrawalMarker = 127
 )
 
 // Lease is a provider's signed statement that its claims with these serials
-// are alive until Expiry. It is immutable once signed.
+// are alive until Expiry or, with IsWithdrawal, that they have ended. It is immutable once signed.
 type Lease struct {
 	Provider identity.PeerID
 	// Sequence identifies the lease. The highest one has the newest addresses.
@@ -29,7 +31,11 @@ type Lease struct {
 	Serials []SerialRange
 	// Addresses holds binary multiaddrs.
 	Addresses [][]byte
-	Signature identity.Signature
+	// IsWithdrawal overrides every other lease of the serials, for good: an id that is announced again
+	// gets a new serial. A withdrawal has no Addresses. Holders keep and repair it until its Expiry,
+	// which its provider sets after that of every earlier lease.
+	IsWithdrawal bool
+	Signature    identity.Signature
 }
 
 // LeaseID identifies a lease. A provider never reuses a sequence number.
@@ -49,9 +55,12 @@ func (lease *Lease) Covers(id ClaimID) bool {
 	return lease.Provider == id.Provider && ContainsSerial(lease.Serials, id.Serial)
 }
 
-// Outlasts reports whether a holder prefers lease to other, which may be nil:
-// it expires later, or at the same time with a higher sequence.
+// Outlasts reports whether a holder prefers lease to other, which may be nil: it alone is a
+// withdrawal, or it expires later, or at the same time with a higher sequence.
 func (lease *Lease) Outlasts(other *Lease) bool {
+	if other != nil && lease.IsWithdrawal != other.IsWithdrawal {
+		return lease.IsWithdrawal
+	}
 	return other == nil || lease.Expiry > other.Expiry || lease.Expiry == other.Expiry && lease.Sequence > other.Sequence
 }
 
@@ -71,7 +80,26 @@ func (lease *Lease) codeSignedFields(c *codec.Codec) {
 	codec.Uint(c, &lease.Sequence)
 	codec.Uint(c, &lease.Expiry)
 	codeSerials(c, &lease.Serials)
-	codec.SliceFunc(c, &lease.Addresses, MaxAddressCount, func(address *[]byte) { codec.Bytes(c, address, MaxAddressLength) })
+	lease.codeAddresses(c)
+}
+
+func (lease *Lease) codeAddresses(c *codec.Codec) {
+	count := len(lease.Addresses)
+	if lease.IsWithdrawal {
+		count = withdrawalMarker
+	}
+	switch codec.Uint(c, &count); {
+	case c.IsEncoding():
+	case count == withdrawalMarker:
+		lease.IsWithdrawal = true
+	case count > MaxAddressCount:
+		c.Fail("a lease has %d addresses, expected at most %d", count, MaxAddressCount)
+	case count > 0:
+		lease.Addresses = make([][]byte, count)
+	}
+	for index := 0; index < len(lease.Addresses) && !lease.IsWithdrawal; index++ {
+		codec.Bytes(c, &lease.Addresses[index], MaxAddressLength)
+	}
 }
 
 // Code implements codec.Value.

@@ -36,16 +36,23 @@ func NewRecord(scheme Scheme, network identity.NetworkID, multihash []byte, clai
 // MaxPageSize is the highest number of claims in a page.
 const MaxPageSize = 64
 
+// MaxPageWithdrawalCount is the highest number of withdrawals in a page.
+const MaxPageWithdrawalCount = 16
+
 // Page is claims of one position, with their leases. A page that continues
 // another is in ascending order of ID.
 type Page struct {
 	Claims []Claim
 	Leases []*Lease
+	// Withdrawals are those of the position's withdrawn claims, which the page omits.
+	// They let a reader discard what a replica that has missed them still serves.
+	Withdrawals []*Lease
 	// HasMore means that the holder has claims after the last one.
 	HasMore bool
 }
 
-// NewPage packs at most MaxPageSize records of one position.
+// NewPage packs at most MaxPageSize live records of one position, and
+// at most MaxPageWithdrawalCount withdrawn ones.
 func NewPage(records []Record, hasMore bool) *Page {
 	page := &Page{}
 	page.Fill(records, hasMore)
@@ -54,13 +61,17 @@ func NewPage(records []Record, hasMore bool) *Page {
 
 // Fill is NewPage that reuses the slices of page.
 func (page *Page) Fill(records []Record, hasMore bool) {
-	page.Claims, page.Leases, page.HasMore = page.Claims[:0], page.Leases[:0], hasMore
+	page.Claims, page.Leases, page.Withdrawals, page.HasMore = page.Claims[:0], page.Leases[:0], page.Withdrawals[:0], hasMore
 	for i := range records {
-		lease := records[i].Lease
-		if !slices.ContainsFunc(page.Leases, func(other *Lease) bool { return other.Sequence == lease.Sequence && other.Provider == lease.Provider }) {
-			page.Leases = append(page.Leases, lease)
+		lease, leases := records[i].Lease, &page.Leases
+		if lease.IsWithdrawal {
+			leases = &page.Withdrawals
+		} else {
+			page.Claims = append(page.Claims, records[i].Entry.Claim)
 		}
-		page.Claims = append(page.Claims, records[i].Entry.Claim)
+		if !slices.ContainsFunc(*leases, func(other *Lease) bool { return other.Sequence == lease.Sequence && other.Provider == lease.Provider }) {
+			*leases = append(*leases, lease)
+		}
 	}
 }
 
@@ -68,7 +79,13 @@ func (page *Page) Fill(records []Record, hasMore bool) {
 func (page *Page) Code(c *codec.Codec) {
 	codec.Pointers(c, &page.Leases, MaxPageSize)
 	codec.SliceFunc(c, &page.Claims, MaxPageSize, func(claim *Claim) { page.codeClaim(c, claim) })
-	c.Flags(&page.HasMore)
+	hasWithdrawals := len(page.Withdrawals) > 0
+	if c.Flags(&page.HasMore, &hasWithdrawals); !hasWithdrawals {
+		return
+	}
+	if codec.Pointers(c, &page.Withdrawals, MaxPageWithdrawalCount); len(page.Withdrawals) == 0 {
+		c.Fail("a page with the flag for withdrawals has none")
+	}
 }
 
 // codeClaim names the claim's provider and serial by a lease of the page, if one covers it.

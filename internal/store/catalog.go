@@ -14,6 +14,14 @@ type Provided struct {
 	Conversion *record.Conversion
 }
 
+// PendingWithdrawal is a claim whose signed withdrawal the holders have yet to confirm.
+type PendingWithdrawal struct {
+	Provided
+	// NextSerial is the provider's next serial at the withdrawal, so it separates the earlier
+	// claims for the multihash from later ones. It is 0 if only this claim is withdrawn.
+	NextSerial uint64
+}
+
 // Catalog is the content that a peer provides. No serial is 0.
 type Catalog interface {
 	State
@@ -25,7 +33,15 @@ type Catalog interface {
 	Add(multihashes [][]byte, firstSerial uint64, state []byte) ([]uint64, error)
 	// Remove deletes the multihashes and returns how many were present.
 	Remove(multihashes [][]byte) (int, error)
-	// Withdraw is Remove. Unless expiry is 0, it keeps the items for ListWithdrawn, atomically.
+	// RemoveAndWithdraw is Remove that keeps the items as pending withdrawals, atomically.
+	RemoveAndWithdraw(multihashes [][]byte, nextSerial uint64) (int, error)
+	// ListPendingWithdrawals returns up to maxCount, by ascending serial, from minSerial onwards.
+	ListPendingWithdrawals(minSerial uint64, maxCount int) ([]PendingWithdrawal, error)
+	// UpdatePendingWithdrawals deletes the serials of confirmed, and adds those of added that are
+	// not pending, atomically. The serials are distinct. It returns the change in their number.
+	UpdatePendingWithdrawals(confirmed, added []PendingWithdrawal) (int, error)
+	// Withdraw is Remove for ids that lapse at their expiry. Unless expiry is 0, it
+	// keeps the items for ListWithdrawn, atomically.
 	Withdraw(multihashes [][]byte, expiry int64) (int, error)
 	// ListWithdrawn returns up to maxCount items that have one expiry, in ascending order
 	// of expiry and then serial, from minExpiry and minSerial onwards.

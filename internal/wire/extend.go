@@ -76,6 +76,10 @@ type ExtendReply struct {
 	Receipt Receipt
 	// Cells omits the empty cells, and those of which the server is no replica.
 	Cells []CellDigest
+	// Withdrawals override the request's leases for some of the entries in Cells.
+	Withdrawals Withdrawals
+	// RemainingClaims answers the withdrawals among the request's leases.
+	RemainingClaims []RemainingClaim
 	// StoredLeases, an extension, answers an Extend without leases. It has the longest lease
 	// for each of the caller's latest address lists, whatever the request's Bounds.
 	StoredLeases *LeaseList
@@ -86,6 +90,8 @@ func (m *ExtendReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Receipt.Code(c)
 	codec.Slice(c, &m.Cells, MaxCellCount)
+	m.Withdrawals.Code(c)
+	codec.Slice(c, &m.RemainingClaims, MaxRemainingClaimCount)
 	codec.Extension(c, storedLeasesExtension, &m.StoredLeases)
 }
 

@@ -72,6 +72,9 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 	case *view.Member:
 		*value = view.NewMember(value.Endpoint, value.Incarnation)
 	case *record.Lease:
+		if value.IsWithdrawal {
+			value.Addresses = nil
+		}
 		var previous uint64
 		for i, serials := range value.Serials {
 			first := previous + 1 + serials.First>>8
@@ -160,9 +163,9 @@ func removeLastExtension(message Message) Message {
 		failure.StoredClaims = nil
 		return &failure
 	case *ExtendReply:
-		return &ExtendReply{Context: message.Context, Receipt: message.Receipt, Cells: message.Cells}
+		return &ExtendReply{Context: message.Context, Receipt: message.Receipt, Cells: message.Cells, Withdrawals: message.Withdrawals, RemainingClaims: message.RemainingClaims}
 	case *StoreReply:
-		return &StoreReply{Context: message.Context, Receipt: message.Receipt}
+		return &StoreReply{Context: message.Context, Receipt: message.Receipt, Withdrawals: message.Withdrawals}
 	case *Reconcile:
 		request := *message
 		switch {

@@ -76,6 +76,8 @@ func (m *Receipt) Code(c *codec.Codec) { c.Flags(&m.IsAcknowledged, &m.IsSettled
 type StoreReply struct {
 	Context Context
 	Receipt Receipt
+	// Withdrawals override the request's leases for some of its entries.
+	Withdrawals Withdrawals
 	// Pressure is nil while the server has room.
 	Pressure *Pressure
 }
@@ -84,6 +86,7 @@ type StoreReply struct {
 func (m *StoreReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Receipt.Code(c)
+	m.Withdrawals.Code(c)
 	codec.Extension(c, 2, &m.Pressure)
 }
 

@@ -109,6 +109,15 @@ func (c *Catalog) Remove(multihashes [][]byte) (int, error) { return c.Withdraw(
 
 // Withdraw implements store.Catalog.
 func (c *Catalog) Withdraw(multihashes [][]byte, expiry int64) (int, error) {
+	return c.removeItems(multihashes, func(batch *kv.Batch, item store.Provided) {
+		if expiry != 0 {
+			batch.Set(newWithdrawalKey(expiry, item.Serial), bytes.Clone(item.Multihash))
+		}
+	})
+}
+
+// removeItems runs onItem for each removed item, within the update.
+func (c *Catalog) removeItems(multihashes [][]byte, onItem func(*kv.Batch, store.Provided)) (int, error) {
 	list := newKeyList(multihashes)
 	difference, err := c.updateCounted(func(reader kv.Reader, batch *kv.Batch) (difference int) {
 		serials, firstIndexes := list.findSerials(reader)
@@ -121,9 +130,7 @@ func (c *Catalog) Withdraw(multihashes [][]byte, expiry int64) (int, error) {
 				bitmaps.setPresence(reader, serial, false)
 				cursors.recordRemoval(batch, multihashes[i], serial)
 				removeConversions(reader, batch, serial)
-				if expiry != 0 {
-					batch.Set(newWithdrawalKey(expiry, serial), bytes.Clone(multihashes[i]))
-				}
+				onItem(batch, store.Provided{Multihash: multihashes[i], Serial: serial})
 			}
 		}
 		bitmaps.writeRows(batch)
