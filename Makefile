@@ -40,7 +40,7 @@ test:
 
 # These packages run in virtual time on one goroutine, where the race detector
 # finds nothing and is ten times slower. Only the parallel simulator needs it.
-SIMULATED := /(lab/(simulation|checker|runner|seeds)|internal/(migration|routing|roster)|test/mutation)$$
+SIMULATED := /(lab/(simulation|checker|runner|seeds)|internal/(migration|routing|roster)|test/(mutation|sim/[a-z]+))$$
 
 # lab/replay runs alone, because it requires a rate of grants after a crash.
 test-unit:
@@ -72,7 +72,8 @@ figures: build-figures
 build-figures: export CGO_ENABLED = 0
 build-figures: build-compare
 	go build -o bin/ ./lab/gateway
-	go test -c -o bin/ ./test/e2e ./lab/simulation ./internal/node ./internal/migration ./internal/roster
+	go test -c -o bin/ ./test/e2e ./internal/node ./internal/migration ./internal/roster
+	go test -c -o bin/sim-migration.test ./test/sim/migration
 	echo '$(VERSION)' >bin/figures-version
 
 demo: build

@@ -43,7 +43,7 @@ Two limits remain for a record that was never confirmed. Both existed before, an
 
 ## Results
 
-With copies that never end (`lab/simulation/absence_test.go`, production leases), no lookup fails:
+With copies that never end (`test/sim/recovery/absence_test.go`, production leases), no lookup fails:
 
 | Event | Requests for an absent key, of 20 when calm |
 |---|---|
@@ -113,7 +113,7 @@ A server is **complete** through an epoch if it covers the epochs up to that one
 
 A standing adds about 45 B to a reply, and 50 B for each source that has left the region. In the simulator an absent key takes 20.2 reads at 30% churn an hour, and about 26 after a split of 30% or a wave of 50% more servers, if no copy ends:
 
-    go test ./lab/simulation -run AbsenceNeedsNoCopy -v
+    go test ./test/sim/recovery -run AbsenceNeedsNoCopy -v
 
 ## Dead sources in another region
 

@@ -87,7 +87,7 @@ An old provider cannot compute v2 positions, so it has bridges **convert** its i
 A conversion counts once three bridges have returned the same. It costs about 290 B an id in all. A call of up to 16 ids asks four bridges, so that a crashed one costs no time. The catalog keeps the conversions, in the order of v2, so renewals need no bridge. When v2 becomes required, the provider converts its whole catalog, and then fills v2 over one interval.
 
 ```sh
-go test ./lab/simulation -run OldProviderCosts -v -timeout 0 -cost-servers 4200 -cost-ids 65536
+go test ./test/sim/migration -run OldProviderCosts -v -timeout 0 -cost-servers 4200 -cost-ids 65536
 ```
 
 | 4,200 simulated servers, cold caches | New provider | Old provider |

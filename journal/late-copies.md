@@ -20,7 +20,7 @@ The design lacked the push: a replica that waits for its copy still acknowledges
 
 ## Figures
 
-`go test ./lab/simulation -run BytesMoved -v -timeout 0 -movement-servers 50 -movement-entries N`, with default timers, 30% churn an hour, production's share of writes, and two hours of churn beforehand. One run each. Splits and restarts are the excess over a control run, as shares of the stored records and of their bytes. Bytes are whole messages. Churn is bytes over what joiners must download, entries and leases.
+`go test ./test/sim/recovery -run BytesMoved -v -timeout 0 -movement-servers 50 -movement-entries N`, with default timers, 30% churn an hour, production's share of writes, and two hours of churn beforehand. One run each. Splits and restarts are the excess over a control run, as shares of the stored records and of their bytes. Bytes are whole messages. Churn is bytes over what joiners must download, entries and leases.
 
 | Code, entries a server | Churn | 25 s split of 30%: records, bytes | Rolling restart: records, bytes | 20 copies after a loss of 5% |
 |---|---|---|---|---|

@@ -76,7 +76,7 @@ After a handoff, a displaced holder **retains** its records, since it is the lik
 
 One simulated run with 50 servers of 33,000 entries, default timers and 30% churn an hour:
 
-    go test ./lab/simulation -run BytesMoved -v -timeout 0 -movement-servers 50
+    go test ./test/sim/recovery -run BytesMoved -v -timeout 0 -movement-servers 50
 
 | Condition | Cost |
 |---|---|

@@ -29,7 +29,7 @@ pacing            8 $announce,pacing --system wayfern
 simulated        32 $compare/lookup-60000.json --simulate
 simulated-sparse 32 $compare/lookup-60000-sparse.json --simulate
 cut-links         8 bin/wayfern-lab run lab/scenarios/cut-links-wide.json --simulate
-old-provider      8 bin/simulation.test -test.run OldProviderCosts -test.v -cost-servers 4200 -cost-ids 65536
+old-provider      8 bin/sim-migration.test -test.run OldProviderCosts -test.v -cost-servers 4200 -cost-ids 65536
 coordinators     16 bin/wayfern-lab coordinators --servers 60000 --load-factor 3
 snapshot          8 bin/roster.test $benchmark Churn -test.benchtime 2000x
 census            8 bin/migration.test -test.run ClientShareIsWithinOnePoint -test.v

@@ -14,7 +14,7 @@ import (
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
 )
 
-// Packets are encrypted, so lab/simulation checks what servers receive.
+// Packets are encrypted, so test/sim/migration checks what servers receive.
 func TestMigrationEndsWithNoMultihashOnServers(t *testing.T) {
 	t.Parallel()
 	const lifetime = 20 * time.Second

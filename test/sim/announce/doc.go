@@ -1,0 +1,2 @@
+// Package announce tests announces, renewals and withdrawals in a simulated network.
+package announce

@@ -1,0 +1,2 @@
+// Package coordinator tests coordinators, listing and configuration in a simulated network.
+package coordinator

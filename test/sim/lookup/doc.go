@@ -1,0 +1,2 @@
+// Package lookup tests lookups and routing in a simulated network.
+package lookup

@@ -1,0 +1,2 @@
+// Package migration tests the migration between keyspaces in a simulated network.
+package migration

@@ -1,0 +1,138 @@
+package migration_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/coordinator"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/host/virtual"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+	"github.com/wayfern/wayfern/test/sim/simtest"
+)
+
+// restartCoordinatorsWithoutGovernor runs them as the old software does, until they next crash.
+func restartCoordinatorsWithoutGovernor(n *simtest.Network) {
+	n.T.Helper()
+	simtest.Crash(n.Coordinators...)
+	for _, node := range n.Coordinators {
+		node.Host = n.AddHost(node.Endpoint)
+		var err error
+		node.Coordinator, err = coordinator.New(node.Host, coordinator.Config{
+			Network: n.Config.Clone(), Key: node.Key, Storage: node.Disk.Raft, State: node.Disk.State, Logger: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			n.T.Fatal(err)
+		}
+		node.Host.SetHandler(node.Coordinator)
+	}
+}
+
+func TestHorizonOfV2RestartsAfterItEmptiesUnderAnOldLeader(t *testing.T) {
+	n := simtest.NewNetwork(t, 10, 10, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 2*time.Minute, 50*time.Second })
+	n.OldClient.Crash()
+	n.WaitForPhase("prefer-new")
+	n.Run(time.Minute)
+	restartCoordinatorsWithoutGovernor(n)
+	n.Run(2 * n.Config.MembershipLease)
+	n.RunAll(n.GetServers(), (*simulation.Node).Downgrade)
+	n.Run(n.Config.MembershipLease)
+	upgradeTime := n.Elapsed()
+	for _, server := range n.GetServers() {
+		server.Upgrade()
+	}
+	n.Run(2 * n.Config.MembershipLease)
+	simtest.Crash(n.Coordinators...)
+	simtest.Start(n.Coordinators...)
+	n.Run(2 * n.Config.MembershipLease)
+	n.WaitForStatus("v2 to be complete", 2*n.Config.GetHorizon(), func(s migration.Status) bool { return s.Keyspaces[1].Complete })
+	if delay := n.Elapsed() - upgradeTime; delay < n.Config.GetHorizon() {
+		t.Errorf("v2 was complete %v after it had no members, expected at least %v", delay, n.Config.GetHorizon())
+	}
+}
+
+func TestForwardDwellRestartsAfterACoordinatorOutage(t *testing.T) {
+	const dwell, outage = time.Minute, 30 * time.Second
+	for name, test := range map[string]struct {
+		interrupt func(*simtest.Network)
+		restarts  bool
+	}{
+		"one election": {func(n *simtest.Network) { n.RestartLeader() }, false},
+		"all crash": {func(n *simtest.Network) {
+			simtest.Crash(n.Coordinators...)
+			n.Run(outage)
+			simtest.Start(n.Coordinators...)
+		}, true},
+		"no majority": {func(n *simtest.Network) {
+			n.Partition(n.Coordinators[:1])
+			simtest.Crash(n.Coordinators[1])
+			n.Run(outage)
+			n.Heal()
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			n := simtest.NewNetwork(t, 10, 10, simtest.UseGatesBelowASplit, func(p *config.Parameters) { p.Dwell = dwell })
+			n.MustExecute(policy.CommandResume)
+			n.WaitForStatus("most of the dwell", 2*dwell, func(s migration.Status) bool { return s.NextGate.ElapsedSeconds > 45 })
+			test.interrupt(n)
+			endTime := n.Elapsed()
+			if !n.WaitUntil(3*dwell, func() bool { return n.NewClient.Peer.GetStatus().Policy.Sequence > 0 }) {
+				t.Fatalf("no step:\n%s", n.GetMigrationStatus().Format())
+			}
+			if delay := n.Elapsed() - endTime; delay >= dwell != test.restarts {
+				t.Errorf("the step began %v after the interruption, with a dwell of %v", delay, dwell)
+			}
+		})
+	}
+}
+
+func TestMissBlocksTheMarkAfterTheLifetimeIsRaised(t *testing.T) {
+	n := simtest.NewNetwork(t, 12, 12, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 90*time.Second, 40*time.Second })
+	n.OldClient.Crash()
+	n.WaitForPhase("prefer-new")
+	n.Run(n.Config.GetHorizon() - 10*time.Second)
+	expiry := n.Elapsed() + n.Config.RecordLifetime
+	writeOnlyV1(n, virtual.NewKey(9000), n.NewContents(3))
+	if err := n.ExecuteCommand(policy.Command{Kind: policy.CommandConfigure, Change: &config.Change{Parameters: []config.Parameter{{Key: "record_lifetime", Value: "10m"}}}}); err != nil {
+		t.Fatal(err)
+	}
+	expectMarkOnlyAfter(n, expiry)
+}
+
+func TestReplicaThatLacksAMissDoesNotSettleIt(t *testing.T) {
+	n := simtest.NewNetwork(t, 12, 12, func(p *config.Parameters) {
+		p.RecordLifetime, p.ReannounceInterval, p.RepairInterval = 90*time.Second, 40*time.Second, time.Second
+	})
+	n.OldClient.Crash()
+	n.WaitForPhase("prefer-new")
+	n.Run(n.Config.GetHorizon() - 5*time.Second)
+	expiry := n.Elapsed() + n.Config.RecordLifetime
+	writeOnlyV1(n, virtual.NewKey(9000), n.NewContents(1))
+	n.WaitForStatus("a deciding sample with a miss", time.Minute, func(s migration.Status) bool {
+		return s.Keyspaces[1].IsAwaitingSample() && s.Sample != nil && s.Sample.MissingCount > 0
+	})
+	n.Run(5 * time.Second)
+	for _, server := range n.GetServers()[:n.Config.FaultCount] { // as many as may lack a confirmed record
+		server.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+			if _, isSample := request.(*wire.Sample); isSample {
+				send(&wire.SampleReply{})
+			} else {
+				server.Peer.HandleRequest(caller, request, send)
+			}
+		}))
+	}
+	expectMarkOnlyAfter(n, expiry)
+}
+
+func expectMarkOnlyAfter(n *simtest.Network, expiry time.Duration) {
+	n.T.Helper()
+	n.WaitForStatus("v2 to be complete", 3*time.Minute, func(s migration.Status) bool { return s.Keyspaces[1].Complete })
+	if n.Elapsed() < expiry {
+		n.T.Errorf("v2 was complete %v before the expiry of a record that it lacks", expiry-n.Elapsed())
+	}
+}

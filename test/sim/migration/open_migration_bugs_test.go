@@ -1,0 +1,52 @@
+package migration_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/knownbug"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/lab/simulation"
+	"github.com/wayfern/wayfern/test/sim/simtest"
+)
+
+func TestOldReaderBeyondASplitIsRefusedInNewOnly(t *testing.T) {
+	n := simtest.NewNetwork(t, 30, 30, simtest.UseGatesBelowASplit)
+	content := n.Store(n.NewClient, 1)[0]
+	n.Partition(append(n.GetReplicas(simtest.OldVersion, content)[:2], n.OldClient))
+	n.MustExecute(policy.CommandResume)
+	n.WaitForReportedPhase(migration.NewOnly)
+	knownbug.ExpectFailure(t, 6, func(t testing.TB) { simtest.ExpectOutcomeOrReport(t, n.OldClient.Find(content), lookup.VersionRefused) })
+}
+
+func TestOldClientsThatAreCutOffForLongCauseNoStep(t *testing.T) {
+	n := simtest.NewNetwork(t, 10, 10)
+	n.Run(10 * time.Second)
+	n.Partition([]*simulation.Node{n.OldClient})
+	n.MustExecute(policy.CommandResume)
+	n.Run(2 * n.Config.WriteGrace)
+	phase := n.GetMigrationStatus().Phase
+	knownbug.ExpectFailure(t, 7, func(t testing.TB) {
+		if phase != migration.ServeBoth {
+			t.Errorf("the phase is %s, although half of the running clients are old", phase)
+		}
+	})
+}
+
+func TestOldProviderSendsNoMultihashInNewOnly(t *testing.T) {
+	n := simtest.NewNetwork(t, 10, 10)
+	n.MoveToNewOnly()
+	var results []announce.Result
+	counts := n.CountExposures(func() { results, _ = n.OldClient.Provide(n.NewContents(1)...) })
+	if len(results) != 1 || !results[0].IsStored {
+		t.Fatalf("the announce returned %+v, expected STORED", results)
+	}
+	knownbug.ExpectFailure(t, 21, func(t testing.TB) {
+		if len(counts) > 0 {
+			t.Errorf("messages with a multihash: %v", counts)
+		}
+	})
+}

@@ -1,0 +1,94 @@
+package simtest
+
+import (
+	"encoding/json"
+	"fmt"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/migration"
+	"github.com/wayfern/wayfern/internal/policy"
+)
+
+func (n *Network) WaitUntilComplete(expected keyspace.Versions) {
+	n.T.Helper()
+	if !n.WaitUntil(2*n.Config.GetHorizon(), func() bool { return n.NewClient.Peer.GetStatus().Policy.Complete == expected }) {
+		n.T.Fatalf("the complete keyspaces did not become %v", expected.List())
+	}
+}
+
+// WaitForPhase lets the gates move the network to phase, and holds it there.
+func (n *Network) WaitForPhase(phase string) {
+	n.T.Helper()
+	n.MustExecute(policy.CommandResume)
+	if !n.WaitUntil(time.Minute, func() bool {
+		status, err := n.GetStatus()
+		return err == nil && string(status.InstalledPolicy.Extension) == phase
+	}) {
+		status, _ := n.GetStatus()
+		n.T.Fatalf("the network did not reach %s: %s", phase, status.Governor)
+	}
+	n.MustExecute(policy.CommandHold)
+}
+
+func (n *Network) GetMigrationStatus() (status migration.Status) {
+	n.T.Helper()
+	network, err := n.GetStatus()
+	if err == nil {
+		err = json.Unmarshal(network.Governor, &status)
+	}
+	if err != nil {
+		n.T.Fatal(err)
+	}
+	return status
+}
+
+func (n *Network) WaitForStatus(description string, timeout time.Duration, isExpected func(migration.Status) bool) {
+	n.T.Helper()
+	if !n.WaitUntil(timeout, func() bool { return isExpected(n.GetMigrationStatus()) }) {
+		n.T.Fatalf("expected %s:\n%s", description, n.GetMigrationStatus().Format())
+	}
+}
+
+func (n *Network) WaitForReportedPhase(phase migration.Phase) {
+	n.T.Helper()
+	n.WaitForStatus(phase.String(), 2*time.Minute, func(s migration.Status) bool { return s.Phase == phase })
+}
+
+// MoveToNewOnly upgrades every server, with the old client offline meanwhile.
+func (n *Network) MoveToNewOnly() {
+	n.T.Helper()
+	n.OldClient.Crash()
+	for _, server := range n.GetServers() {
+		if server.Version == OldVersion {
+			server.Upgrade()
+			n.Run(100 * time.Millisecond)
+		}
+	}
+	n.WaitForPhase("new-only")
+	n.Run(2 * n.Config.MembershipLease) // the second policy drops v1 writes
+	n.OldClient.Start()
+}
+
+func (n *Network) WaitForNewOnly() {
+	n.T.Helper()
+	n.WaitForPhase("new-only")
+	n.WaitForPolicy("no v1 writes", func(p *policy.Policy) bool { return !p.Required.Contains(OldVersion) })
+}
+
+// GetServerPolicy returns the policy of the first server.
+func (n *Network) GetServerPolicy() *policy.Policy {
+	return n.GetServers()[0].Peer.Router.Directory.GetPolicy()
+}
+
+func (n *Network) DescribePolicy() string {
+	p := n.GetServerPolicy()
+	return fmt.Sprintf("policy %d (%s, required %v, complete %v)", p.Sequence, p.Extension, p.Required.List(), p.Complete.List())
+}
+
+func (n *Network) WaitForPolicy(description string, isExpected func(*policy.Policy) bool) {
+	n.T.Helper()
+	if !n.WaitUntil(5*n.Config.GetHorizon(), func() bool { return isExpected(n.GetServerPolicy()) }) {
+		n.T.Fatalf("expected %s, got %s", description, n.DescribePolicy())
+	}
+}
