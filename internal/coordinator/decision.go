@@ -19,9 +19,7 @@ type decision struct {
 }
 
 func (d *decision) Code(c *codec.Codec) {
-	failure := (*wire.EmbeddedFailure)(d.failure)
-	codec.Optional(c, &failure)
-	d.failure = (*wire.Failure)(failure)
+	codec.Optional(c, &d.failure)
 	codec.Optional(c, &d.grant)
 	codec.Slice(c, &d.needed, maxNeededCount)
 }

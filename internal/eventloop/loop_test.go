@@ -144,7 +144,7 @@ func TestReplyInAnotherFormatIsReported(t *testing.T) {
 	server, endpoint := openLoop(t, nil)
 	server.inbound.SetHandler(func(request transport.Request) { _ = request.Reply([]byte{1, 1, 1, 0, 0}) })
 	for _, err := range []error{callPeer(t, client, endpoint, &wire.GetStatus{}, testTimeout), client.GetIncompatibility()} {
-		if err == nil || !strings.Contains(err.Error(), "format version 1, but only version 2") {
+		if err == nil || !strings.Contains(err.Error(), "format version 1, but only version 3") {
 			t.Errorf("error is %v, expected one that names both format versions", err)
 		}
 	}

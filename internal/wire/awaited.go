@@ -6,12 +6,8 @@ import (
 	"github.com/wayfern/wayfern/internal/view"
 )
 
-const (
-	// awaitedExtension is the number of Reconcile.Awaited.
-	awaitedExtension = 10
-	// MaxAwaitedCount bounds AwaitedReplicas.Servers.
-	MaxAwaitedCount = 64
-)
+// MaxAwaitedCount bounds AwaitedReplicas.Servers.
+const MaxAwaitedCount = 64
 
 // AwaitedReplicas is the removed replicas for which a restarted caller waits. The server adds to
 // ReconcileReply.Departed, with Epoch, those from which it has pulled since that restart.

@@ -33,7 +33,7 @@ type DelegatedRead struct {
 	Read    Read
 	// Priority is passed on in the requests of the bridge.
 	Priority flow.Priority
-	// PageCount, an extension, is nil for one page.
+	// PageCount is nil for one page.
 	PageCount *PageCount
 }
 
@@ -42,7 +42,7 @@ func (m *DelegatedRead) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Read.Code(c)
 	codec.Uint(c, &m.Priority)
-	codec.Extension(c, 2, &m.PageCount)
+	codec.Optional(c, &m.PageCount)
 }
 
 // MaxReasonLength bounds DelegatedReadReply.Reason.
@@ -56,7 +56,7 @@ type DelegatedReadReply struct {
 	Page         record.Page
 	// Reason tells a user why there was no quorum, or is empty.
 	Reason string
-	// MorePages, an extension, continues Page.
+	// MorePages continues Page.
 	MorePages *Pages
 }
 
@@ -66,7 +66,7 @@ func (m *DelegatedReadReply) Code(c *codec.Codec) {
 	c.Flags(&m.IsExhaustive)
 	m.Page.Code(c)
 	c.String(&m.Reason, MaxReasonLength)
-	codec.Extension(c, 2, &m.MorePages)
+	codec.Optional(c, &m.MorePages)
 }
 
 // Convert asks a server of a later version for the form in which the keyspace of

@@ -2,9 +2,8 @@ package wire
 
 import "github.com/wayfern/wayfern/internal/codec"
 
-// departureExtension is the number of Reconcile.Departure and of ReconcileReply.Departed, and
-// counterExtension that of History.Counter.
-const departureExtension, counterExtension = 8, 6
+// counterExtension is the number of History.Counter.
+const counterExtension = 6
 
 // Departure says that the caller is stopping, and has pushed all its records in the request's
 // keys to the server in Generation. It acknowledges no write under a view before the request's,

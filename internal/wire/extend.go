@@ -17,8 +17,6 @@ const (
 	MaxCellCount = 1 << 14
 	// MaxStoredLeaseCount bounds a LeaseList.
 	MaxStoredLeaseCount = 4
-	// storedLeasesExtension is the number of ExtendReply.StoredLeases.
-	storedLeasesExtension = 2
 )
 
 // Extend gives a server the caller's new leases, and asks what they cover there.
@@ -80,7 +78,7 @@ type ExtendReply struct {
 	Withdrawals Withdrawals
 	// RemainingClaims answers the withdrawals among the request's leases.
 	RemainingClaims []RemainingClaim
-	// StoredLeases, an extension, answers an Extend without leases. It has the longest lease
+	// StoredLeases answers an Extend without leases. It has the longest lease
 	// for each of the caller's latest address lists, whatever the request's Bounds.
 	StoredLeases *LeaseList
 }
@@ -92,7 +90,7 @@ func (m *ExtendReply) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Cells, MaxCellCount)
 	m.Withdrawals.Code(c)
 	codec.Slice(c, &m.RemainingClaims, MaxRemainingClaimCount)
-	codec.Extension(c, storedLeasesExtension, &m.StoredLeases)
+	codec.Optional(c, &m.StoredLeases)
 }
 
 // LeaseList is leases of one provider.

@@ -100,14 +100,13 @@ func (*GetHealth) Code(*codec.Codec) {}
 // Health answers GetHealth.
 type Health struct {
 	IsLeader, IsReady bool
-	// Operators is nil in the replies of earlier releases.
-	Operators *Operators
+	Operators         *Operators
 }
 
 // Code implements codec.Value.
 func (m *Health) Code(c *codec.Codec) {
 	c.Flags(&m.IsLeader, &m.IsReady)
-	codec.Extension(c, 2, &m.Operators)
+	codec.Optional(c, &m.Operators)
 }
 
 // Operators is the operators in a coordinator's network file.

@@ -7,8 +7,8 @@ import (
 	"github.com/wayfern/wayfern/internal/view"
 )
 
-// The numbers of History.Displaced, QueryReply.Requirements and ReconcileReply.Dependencies.
-const displacedExtension, requirementsExtension, dependenciesExtension = 4, 6, 6
+// The numbers of History.Displaced and QueryReply.Requirements.
+const displacedExtension, requirementsExtension = 4, 6
 
 // MaxPossibleHolderCount bounds a PossibleHolders.
 const MaxPossibleHolderCount = view.MaxMemberCount
@@ -32,7 +32,7 @@ func (m *PossibleHolders) Code(c *codec.Codec) {
 	})
 }
 
-// GetExtension returns the value of an extension field with m, which is nil if m is empty.
+// GetExtension returns the value of an optional field with m, which is nil if m is empty.
 func (m PossibleHolders) GetExtension() *PossibleHolders {
 	if len(m) == 0 {
 		return nil

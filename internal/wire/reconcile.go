@@ -15,10 +15,6 @@ const (
 	MaxListSize = 1024
 	// MaxListedCount is the highest number of records that all parts of a Reconcile list.
 	MaxListedCount = 4096
-	// viewDeltaExtension is even, since a server that skips it is sent the whole view.
-	viewDeltaExtension = 4
-	// pageLimitExtension is even, since a caller also takes a full page.
-	pageLimitExtension = 6
 )
 
 // Digest summarizes a set of records. That of the empty set is the zero value.
@@ -85,15 +81,15 @@ type Reconcile struct {
 	Salt     uint64
 	// Parts is ascending and disjoint.
 	Parts []Part
-	// ShortIDs, an extension, is nil if the caller needs none.
+	// ShortIDs is nil if the caller needs none.
 	ShortIDs *ShortIDRequest
-	// ViewDelta, an extension, may describe the view that Context names.
+	// ViewDelta may describe the view that Context names.
 	ViewDelta *view.Delta
-	// PageLimit, an extension, is nil for full pages.
+	// PageLimit is nil for full pages.
 	PageLimit *PageLimit
-	// Departure, an extension, may be nil.
+	// Departure may be nil.
 	Departure *Departure
-	// Awaited, an extension, may be nil.
+	// Awaited may be nil.
 	Awaited *AwaitedReplicas
 	// Purpose is not encoded.
 	Purpose Purpose
@@ -108,11 +104,11 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	c.Flags(&m.NeedsRecords, &m.NeedsSource, &m.IsUrgent)
 	codec.Uint(c, &m.Salt)
 	codec.Slice(c, &m.Parts, MaxPartCount)
-	codec.Extension(c, shortIDExtension, &m.ShortIDs)
-	codec.Extension(c, viewDeltaExtension, &m.ViewDelta)
-	codec.Extension(c, pageLimitExtension, &m.PageLimit)
-	codec.Extension(c, departureExtension, &m.Departure)
-	codec.Extension(c, awaitedExtension, &m.Awaited)
+	codec.Optional(c, &m.ShortIDs)
+	codec.Optional(c, &m.ViewDelta)
+	codec.Optional(c, &m.PageLimit)
+	codec.Optional(c, &m.Departure)
+	codec.Optional(c, &m.Awaited)
 }
 
 // PageLimit asks a server to truncate its reply after fewer records than a full page.
@@ -172,13 +168,13 @@ type ReconcileReply struct {
 	Missing []byte
 	// Batch is in ascending order of ID.
 	Batch record.Batch
-	// ShortIDs, an extension, is nil if it would be empty.
+	// ShortIDs is nil if it would be empty.
 	ShortIDs *ShortIDReply
-	// Suspects, an extension, has those that hold keys of a request with NeedsSource and NeedsRecords, or is nil.
+	// Suspects has those that hold keys of a request with NeedsSource and NeedsRecords, or is nil.
 	Suspects *SuspectList
-	// Dependencies, an extension, has the server's in the keys of such a request, or is nil.
+	// Dependencies has the server's in the keys of such a request, or is nil.
 	Dependencies *PossibleHolders
-	// Departed, an extension, has the stopped servers whose records in those keys this one has, or is nil.
+	// Departed has the stopped servers whose records in those keys this one has, or is nil.
 	Departed *PossibleHolders
 }
 
@@ -192,9 +188,8 @@ func (m *ReconcileReply) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Differences, MaxPartCount)
 	codec.Bytes(c, &m.Missing, MaxListedCount/8)
 	m.Batch.Code(c)
-	codec.Extension(c, shortIDExtension, &m.ShortIDs)
-	codec.Extension(c, suspectsExtension, &m.Suspects)
-	codec.Extension(c, dependenciesExtension, &m.Dependencies)
-	codec.Extension(c, departureExtension, &m.Departed)
-	m.Suspects.CodeIncarnations(c)
+	codec.Optional(c, &m.ShortIDs)
+	codeSuspects(c, &m.Suspects)
+	codec.Optional(c, &m.Dependencies)
+	codec.Optional(c, &m.Departed)
 }

@@ -12,8 +12,6 @@ const (
 	MaxShortIDCount = 256
 	// MaxPointCount is the most points of one PointList.
 	MaxPointCount = 512
-	// shortIDExtension is even, since a server that skips it still compares the digests.
-	shortIDExtension = 2
 )
 
 // ShortRecord names a record by record.Item.ComputeShortID.

@@ -6,9 +6,6 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 )
 
-// storedClaimsExtension is the number of Failure.StoredClaims.
-const storedClaimsExtension = 2
-
 // StoredClaim is a claim of the caller under a key that has no room for another.
 type StoredClaim struct {
 	// EntryIndex is the refused entry of the Store.

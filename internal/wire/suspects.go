@@ -9,8 +9,8 @@ import (
 	"github.com/wayfern/wayfern/internal/view"
 )
 
-// suspectsExtension is the number of ReconcileReply.Suspects, and incarnationsExtension that of their incarnations.
-const suspectsExtension, incarnationsExtension = 4, 10
+// incarnationsExtension is the number of the suspects' incarnations in a stored membership state.
+const incarnationsExtension = 10
 
 // MaxSuspectCount bounds a decoded SuspectList.
 const MaxSuspectCount = view.MaxMemberCount
@@ -42,12 +42,21 @@ func (m Suspect) FindListing(v *view.View) *view.Member {
 // SuspectList is immutable once shared.
 type SuspectList []Suspect
 
-// Code implements codec.Value. It omits the incarnations.
+// Code implements codec.Value. It is the stored form, which omits the incarnations.
 func (m *SuspectList) Code(c *codec.Codec) {
 	codec.SliceFunc(c, (*[]Suspect)(m), MaxSuspectCount, func(suspect *Suspect) {
 		suspect.ID.Code(c)
 		suspect.Keys.Code(c)
 	})
+}
+
+// codeSuspects codes the list of a message, which may be nil, and then its incarnations.
+func codeSuspects(c *codec.Codec, list **SuspectList) {
+	if codec.Optional(c, list); *list != nil {
+		for index := range **list {
+			codec.Uint(c, &(**list)[index].Incarnation)
+		}
+	}
 }
 
 type incarnationList []uint64

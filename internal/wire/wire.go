@@ -13,9 +13,9 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 )
 
-// FormatVersion starts every message. A new field needs no new version: it is a
-// codec.Extension at the end of its message.
-const FormatVersion = 2
+// FormatVersion starts every message. A later release can add a field without a new
+// version, as a codec.Extension at the end of its message.
+const FormatVersion = 3
 
 // Message is a request or a reply.
 type Message interface {
@@ -155,7 +155,7 @@ type Failure struct {
 	EntryIndexes []int
 	// Threshold is the server's, with a FailureBusy that refuses the request's priority.
 	Threshold flow.Threshold
-	// StoredClaims, an extension, may accompany EntryIndexes.
+	// StoredClaims may accompany EntryIndexes.
 	StoredClaims *StoredClaimList
 }
 
@@ -173,20 +173,11 @@ func (m *Failure) Error() string {
 
 // Code implements codec.Value.
 func (m *Failure) Code(c *codec.Codec) {
-	(*EmbeddedFailure)(m).Code(c)
-	codec.Extension(c, storedClaimsExtension, &m.StoredClaims)
-}
-
-// EmbeddedFailure is a Failure inside another value. It encodes no extension,
-// because extensions run to the end of a message.
-type EmbeddedFailure Failure
-
-// Code implements codec.Value.
-func (m *EmbeddedFailure) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Reason)
 	c.String(&m.Detail, maxFailureLength)
 	codec.SliceFunc(c, &m.EntryIndexes, record.MaxBatchSize, func(index *int) { codec.Uint(c, index) })
 	codec.Uint(c, &m.Threshold)
+	codec.Optional(c, &m.StoredClaims)
 }
 
 // Empty is a reply without content.

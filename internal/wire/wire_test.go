@@ -158,61 +158,11 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 // removeLastExtension returns a copy of message without the last optional field that it has.
 func removeLastExtension(message Message) Message {
 	switch message := message.(type) {
-	case *Failure:
-		failure := *message
-		failure.StoredClaims = nil
-		return &failure
-	case *ExtendReply:
-		return &ExtendReply{Context: message.Context, Receipt: message.Receipt, Cells: message.Cells, Withdrawals: message.Withdrawals, RemainingClaims: message.RemainingClaims}
-	case *StoreReply:
-		return &StoreReply{Context: message.Context, Receipt: message.Receipt, Withdrawals: message.Withdrawals}
-	case *Reconcile:
-		request := *message
-		switch {
-		case message.Awaited != nil:
-			request.Awaited = nil
-		case message.Departure != nil:
-			request.Departure = nil
-		case message.PageLimit != nil:
-			request.PageLimit = nil
-		case message.ViewDelta != nil:
-			request.ViewDelta = nil
-		default:
-			request.ShortIDs = nil
-		}
-		return &request
 	case *History:
 		reply := *message
 		if reply.Counter = nil; message.Counter == nil {
 			reply.Displaced = nil
 		}
-		return &reply
-	case *ReconcileReply:
-		reply := *message
-		if message.Suspects != nil && slices.ContainsFunc(*message.Suspects, func(suspect Suspect) bool { return suspect.Incarnation != 0 }) {
-			reply.Suspects = new(slices.Clone(*message.Suspects))
-			for index := range *reply.Suspects {
-				(*reply.Suspects)[index].Incarnation = 0
-			}
-			return &reply
-		}
-		if reply.Departed = nil; message.Departed != nil {
-			return &reply
-		}
-		if reply.Dependencies = nil; message.Dependencies != nil {
-			return &reply
-		}
-		if reply.Suspects = nil; message.Suspects == nil {
-			reply.ShortIDs = nil
-		}
-		return &reply
-	case *DelegatedRead:
-		request := *message
-		request.PageCount = nil
-		return &request
-	case *DelegatedReadReply:
-		reply := *message
-		reply.MorePages = nil
 		return &reply
 	case *QueryReply:
 		reply := *message
@@ -240,8 +190,6 @@ func removeLastExtension(message Message) Message {
 		return &request
 	case *Consensus:
 		return &Consensus{Payload: message.Payload}
-	case *Health:
-		return &Health{IsLeader: message.IsLeader, IsReady: message.IsReady}
 	}
 	return message
 }

@@ -87,7 +87,7 @@ func (m *StoreReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Receipt.Code(c)
 	m.Withdrawals.Code(c)
-	codec.Extension(c, 2, &m.Pressure)
+	codec.Optional(c, &m.Pressure)
 }
 
 // Pressure says that writes queue at a server.
