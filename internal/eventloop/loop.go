@@ -39,8 +39,6 @@ type Config struct {
 	RateLimits         RateLimits
 	// IsCoordinator raises the number of sessions to that of a large network's servers.
 	IsCoordinator bool
-	// AllowsLegacyFormat is as in transport.Config.
-	AllowsLegacyFormat func() bool
 	// Owner, if not nil, is the loop of the peer for which this one runs lookups. Calls to it
 	// are that peer's calls to itself, so it cannot mistake them for another host's.
 	Owner *Loop
@@ -115,7 +113,8 @@ func Open(config Config) (_ *Loop, err error) {
 	if l.logger == nil {
 		l.logger = slog.New(slog.DiscardHandler)
 	}
-	transportConfig := transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn, AllowsLegacyFormat: config.AllowsLegacyFormat, ReadUptime: readUptime}
+	transportConfig := transport.Config{Key: config.Key, Network: config.Network, Listen: config.Listen, Conn: config.Conn, ReadUptime: readUptime}
+	transportConfig.OnVersionRefusal = func(from netip.AddrPort, err error) { l.recordIncompatibility(&l.incompatibleCaller, from, err) }
 	if config.IsCoordinator {
 		transportConfig.MaxInboundSessionCount = maxCoordinatorSessionCount
 	}

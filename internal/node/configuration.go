@@ -54,7 +54,6 @@ func (p *process) lookupHost(name string, done func([]netip.Addr, error)) {
 
 // applyRevision runs on the loop after the live configuration has changed.
 func (p *process) applyRevision() {
-	p.allowsLegacyFormat.Store(!p.live.RequireForwardSecrecy)
 	p.loop.SetRateLimits(getRateLimits(p.live))
 	p.host.OnAddress()
 	p.host.ResolveAll(func() {})

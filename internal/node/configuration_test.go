@@ -68,14 +68,14 @@ func TestRevisionsReachABusyPeerThatHasOnlyAHostName(t *testing.T) {
 	}
 }
 
-func TestRestartWithAnOldNetworkFileAllowsNoLegacyFormat(t *testing.T) {
+func TestRestartWithAnOldNetworkFileKeepsTheSavedRevision(t *testing.T) {
 	t.Parallel()
 	network := nodetest.StartForTest(t)
 	file := network.Config.Clone()
 	file.RequireForwardSecrecy = false
 	c := newConfig(t, file, config.RoleServer)
 	server := startNode(t, c)
-	waitUntil(t, "the revision forbids packet format 1", func() bool { return !server.AllowsLegacyFormat() })
+	waitUntil(t, "the revision sets require_forward_secrecy", server.RequiresForwardSecrecy)
 	waitUntil(t, "the revision is saved", func() bool {
 		state, err := os.ReadFile(filepath.Join(c.DataDirectory, "peer.state"))
 		return err == nil && bytes.Contains(state, []byte("require_forward_secrecy"))
@@ -84,8 +84,8 @@ func TestRestartWithAnOldNetworkFileAllowsNoLegacyFormat(t *testing.T) {
 	if err := network.Close(); err != nil { // no peer can tell the revision again
 		t.Fatal(err)
 	}
-	if startNode(t, c).AllowsLegacyFormat() {
-		t.Error("the restarted server allows packet format 1, expected its saved revision to forbid it")
+	if !startNode(t, c).RequiresForwardSecrecy() {
+		t.Error("the restarted server has the parameter of its file, expected that of its saved revision")
 	}
 }
 

@@ -22,8 +22,12 @@ func (n *Node) AddPendingLookups(count int) {
 	n.readers.pendingCount += count
 }
 
-// AllowsLegacyFormat reports whether the node's transport accepts packet format 1.
-func (n *Node) AllowsLegacyFormat() bool { return n.allowsLegacyFormat.Load() }
+// RequiresForwardSecrecy returns that parameter of the live configuration.
+func (n *Node) RequiresForwardSecrecy() bool {
+	result := make(chan bool)
+	n.loop.Post(func() { result <- n.live.RequireForwardSecrecy })
+	return <-result
+}
 
 // BlockLoop occupies the node's own loop until release is called.
 func (n *Node) BlockLoop() (release func()) {

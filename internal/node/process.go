@@ -12,7 +12,6 @@ import (
 	"net"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -43,8 +42,6 @@ type process struct {
 	loop          *eventloop.Loop
 	registry      *prometheus.Registry
 	calls         *callstats.Table
-	// allowsLegacyFormat follows live. The node's applies to its added loops too.
-	allowsLegacyFormat atomic.Bool
 	// getAddedStatistics, if set, returns the traffic of sockets other than the loop's.
 	getAddedStatistics func() transport.Statistics
 	// coordinators is used only on the loop.
@@ -78,9 +75,6 @@ func (p *process) open(network *config.Network, settings config.Peer, directory 
 	p.calls = cmp.Or(loopConfig.Calls, &callstats.Table{})
 	loopConfig.Network, loopConfig.Listen, loopConfig.Calls = network.ID, settings.Listen, p.calls
 	loopConfig.RateLimits = getRateLimits(network)
-	if p.allowsLegacyFormat.Store(!network.RequireForwardSecrecy); loopConfig.AllowsLegacyFormat == nil {
-		loopConfig.AllowsLegacyFormat = p.allowsLegacyFormat.Load
-	}
 	if p.loop, err = eventloop.Open(loopConfig); err != nil {
 		return fmt.Errorf("open the UDP socket: %w", err)
 	}

@@ -191,7 +191,7 @@ func (p *readerPool) startReader(ctx context.Context) (*reader, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := added.open(n.network, p.settings, "", eventloop.Config{Key: key, Owner: n.loop, AllowsLegacyFormat: n.allowsLegacyFormat.Load, Calls: n.calls, Logger: n.logger}); err != nil {
+	if err := added.open(n.network, p.settings, "", eventloop.Config{Key: key, Owner: n.loop, Calls: n.calls, Logger: n.logger}); err != nil {
 		return nil, added.abortStart(err, nil)
 	}
 	finder, err := evaluate(ctx, added, func() (*lookup.Finder, error) { return newFinder(added.host, added.live, key.ID()), nil })

@@ -52,11 +52,7 @@ func newClientTLSConfig(network identity.NetworkID, id identity.PeerID) *tls.Con
 
 // computeTicketBinding returns the MAC that follows t on a stream of conn. Whoever poses as
 // the server with its stolen key learns t, but cannot use it on a connection of their own.
-// The result is empty in a legacy session.
 func (s *sessionSecrets) computeTicketBinding(conn *quic.Conn, t ticket) ([]byte, error) {
-	if s.isLegacy {
-		return nil, nil
-	}
 	state := conn.ConnectionState().TLS
 	exported, err := state.ExportKeyingMaterial("EXPORTER-wayfern-ticket", t[:], len(t))
 	return computeMAC(s.transferKey[:], exported), err

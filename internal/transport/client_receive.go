@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"net/netip"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/transport/workqueue"
@@ -13,11 +12,7 @@ import (
 const maxRetryCount = 4
 
 // handlePacket processes a response packet and reports whether it is well-formed.
-func (c *client) handlePacket(header *packetHeader, packet []byte, from netip.AddrPort) bool {
-	if header.isLegacy && header.call.getSequence() == 0 {
-		c.handleHandshakeResponse(packet, from)
-		return true
-	}
+func (c *client) handlePacket(header *packetHeader, packet []byte) bool {
 	c.mutex.Lock()
 	call := c.calls[header.call]
 	if call == nil || call.packetCount == 0 { // late or duplicate, or its session has no key
@@ -112,7 +107,7 @@ func (call *outboundCall) recordResponse(header *packetHeader, body *responseBod
 	}
 	call.lateness.addSample(sample, session.rtt.getTimeout(&call.options, 0))
 	session.rtt.addSample(sample)
-	call.hasResponse, session.responseTime = true, now
+	call.hasResponse = true
 	if header.packetType == longResponseType {
 		session.setToken(header.token)
 	}

@@ -9,53 +9,41 @@ import (
 
 // The second server has only the first one's key, and the packets that a client once sent.
 func TestStolenServerKeyOpensNoRecordedRequest(t *testing.T) {
-	for _, allowsLegacyFormat := range []bool{false, true} {
-		client, relayedClient, server := openPeer(t), openPeer(t), openPeer(t)
-		client.allowsLegacyFormat.Store(allowsLegacyFormat)
-		relayedClient.allowsLegacyFormat.Store(allowsLegacyFormat)
-		checkCall(t, client.Transport, server.endpoint, 100, 100, CallOptions{})
-		sealedRequests := checkSealedCall(t, relayedClient, server, CallOptions{})
-		thief := server.restartAt(t, loopbackIPv4)
-		thief.allowsLegacyFormat.Store(true)
-		injectPackets(thief.Transport, client.Address(), client.conn.getPackets()...)
-		for _, sealed := range sealedRequests {
-			serveSealed(thief, sealed)
-		}
-		checkRequestCount(t, thief, 0)
+	client, relayedClient, server := openPeer(t), openPeer(t), openPeer(t)
+	checkCall(t, client.Transport, server.endpoint, 100, 100, CallOptions{})
+	sealedRequests := checkSealedCall(t, relayedClient, server, CallOptions{})
+	thief := server.restartAt(t, loopbackIPv4)
+	injectPackets(thief.Transport, client.Address(), client.conn.getPackets()...)
+	for _, sealed := range sealedRequests {
+		serveSealed(thief, sealed)
+	}
+	checkRequestCount(t, thief, 0)
 
-		// The replayed handshakes must differ in their keys, not only in their session ids.
-		replayed := thief.server.unconfirmedSessions.entries.Values()
-		if len(replayed) != 2 {
-			t.Fatalf("%d initiations were accepted, expected 2", len(replayed))
-		}
-		for _, entry := range replayed {
-			if secret := entry.session.key.secret; secret == client.getSession(server).key.secret || secret == relayedClient.getSession(server).key.secret {
-				t.Error("the server's key and a recorded initiation gave the key of the recorded session")
-			}
+	// The replayed handshakes must differ in their keys, not only in their session ids.
+	replayed := thief.server.unconfirmedSessions.entries.Values()
+	if len(replayed) != 2 {
+		t.Fatalf("%d initiations were accepted, expected 2", len(replayed))
+	}
+	for _, entry := range replayed {
+		if secret := entry.session.key.secret; secret == client.getSession(server).key.secret || secret == relayedClient.getSession(server).key.secret {
+			t.Error("the server's key and a recorded initiation gave the key of the recorded session")
 		}
 	}
 }
 
-// A holder of the server's key obtains a proof by answering the victim, in either packet format.
+// A holder of the server's key obtains a proof by answering the victim.
 func TestStolenServerKeyCannotPoseAsACaller(t *testing.T) {
-	for _, isLegacy := range []bool{false, true} {
-		victim, server, thief := openPeer(t), openPeer(t), openPeer(t)
-		victim.allowsLegacyFormat.Store(true)
-		server.allowsLegacyFormat.Store(true)
-		impostor := openPeerAt(t, server.key, loopbackIPv4)
-		if isLegacy {
-			impostor = openLegacyServer(t, server.key, loopbackIPv4)
-		}
-		checkCall(t, victim.Transport, impostor.endpoint, 100, 100, CallOptions{Authenticated: true})
-		checkCall(t, thief.Transport, server.endpoint, 100, 100, CallOptions{})
-		stolen := victim.getSession(impostor)
-		body := requestBody{isAuthenticated: true, isReplayable: true, isPoll: true, proof: stolen.getProof(testNetwork, victim.key)}
-		for _, session := range []*outboundSession{stolen, thief.getSession(server)} {
-			injectPackets(server.Transport, thief.Address(), sealRequest(session, 5, body, newPayload(100, 100)))
-			serveSealed(server, sealMessage(&session.key, session.newRequestHeader(6, true), &sealedRequest{body, newPayload(100, 100)}))
-		}
-		checkRequestCount(t, server, 1)
+	victim, server, thief := openPeer(t), openPeer(t), openPeer(t)
+	impostor := openPeerAt(t, server.key, loopbackIPv4)
+	checkCall(t, victim.Transport, impostor.endpoint, 100, 100, CallOptions{Authenticated: true})
+	checkCall(t, thief.Transport, server.endpoint, 100, 100, CallOptions{})
+	stolen := victim.getSession(impostor)
+	body := requestBody{isAuthenticated: true, isReplayable: true, isPoll: true, proof: stolen.getProof(testNetwork, victim.key)}
+	for _, session := range []*outboundSession{stolen, thief.getSession(server)} {
+		injectPackets(server.Transport, thief.Address(), sealRequest(session, 5, body, newPayload(100, 100)))
+		serveSealed(server, sealMessage(&session.key, session.newRequestHeader(6), &sealedRequest{body, newPayload(100, 100)}))
 	}
+	checkRequestCount(t, server, 1)
 }
 
 // A holder of the server's key that answers the client's QUIC handshake learns a ticket and its binding.

@@ -8,7 +8,6 @@ import (
 	"net/netip"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -75,8 +74,6 @@ type testPeer struct {
 	endpoint identity.Endpoint
 	conn     *filteredConn
 
-	allowsLegacyFormat atomic.Bool
-
 	mutex    sync.Mutex
 	requests []Request
 }
@@ -109,7 +106,7 @@ func openTransport(t testing.TB, config Config) (*Transport, identity.Endpoint) 
 func openPeerAt(t testing.TB, key identity.Key, address netip.AddrPort) *testPeer {
 	t.Helper()
 	peer := &testPeer{key: key, conn: &filteredConn{PacketConn: listenUDP(t, address)}}
-	peer.Transport, peer.endpoint = openTransport(t, Config{Key: key, Network: testNetwork, Conn: peer.conn, AllowsLegacyFormat: peer.allowsLegacyFormat.Load})
+	peer.Transport, peer.endpoint = openTransport(t, Config{Key: key, Network: testNetwork, Conn: peer.conn})
 	peer.SetHandler(func(request Request) {
 		peer.recordRequest(request)
 		replyToRequest(request)
@@ -128,7 +125,6 @@ func (p *testPeer) restartAt(t testing.TB, address netip.AddrPort) *testPeer {
 		t.Fatal(err)
 	}
 	restarted := openPeerAt(t, p.key, address)
-	restarted.allowsLegacyFormat.Store(p.allowsLegacyFormat.Load())
 	return restarted
 }
 

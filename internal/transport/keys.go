@@ -3,8 +3,6 @@ package transport
 import (
 	"crypto/aes"
 	"crypto/cipher"
-	"crypto/hkdf"
-	"crypto/rand"
 	"crypto/sha256"
 	"crypto/sha512"
 	"errors"
@@ -30,7 +28,7 @@ var (
 
 var errLowOrderPoint = errors.New("the public key has low order")
 
-// sessionID names a session or a handshake. That of a handshake or a legacy session is a
+// sessionID names a session or a handshake. That of a handshake is a
 // hash of the network, the server and the ephemeral key. It lets a server reject a
 // misdirected packet without public-key work.
 type sessionID [8]byte
@@ -88,18 +86,6 @@ func (s *sessionContext) computeVersionID(version byte) sessionID {
 	return sessionID(digest[:])
 }
 
-// deriveKey sets the key of a legacy session. It does one X25519 operation, with either
-// side's private key and the other side's public key.
-func (s *sessionContext) deriveKey(key *sessionKey, private, public *x25519.Key) error {
-	var shared x25519.Key
-	if !x25519.Shared(&shared, private, public) {
-		return errLowOrderPoint
-	}
-	secret, err := hkdf.Key(sha256.New, shared[:], nil, string(s.newVersionPreimage("transport/key", legacyFormatVersion)), len(key.secret))
-	copy(key.secret[:], secret)
-	return err
-}
-
 // convertPublicKey returns the X25519 form of id (RFC 7748, section 4.1).
 func convertPublicKey(id identity.PeerID) (x25519.Key, error) {
 	point, err := new(edwards25519.Point).SetBytes(id[:])
@@ -118,29 +104,18 @@ func convertPrivateKey(key identity.Key) x25519.Key {
 	return x25519.Key(digest[:])
 }
 
-// ephemeralKey is a client's key pair for one legacy session.
-type ephemeralKey struct{ private, public x25519.Key }
-
-func newEphemeralKey() *ephemeralKey {
-	k := &ephemeralKey{}
-	_, _ = rand.Read(k.private[:]) // never fails
-	x25519.KeyGen(&k.public, &k.private)
-	return k
-}
-
 // sessionSecrets is the result of a key agreement, which is constant and equal on both sides.
 type sessionSecrets struct {
 	id  sessionID
 	key sessionKey
-	// binding is the handshake hash, or the ephemeral public key of a legacy session.
+	// binding is the handshake hash.
 	binding [32]byte
 	// transferKey binds the session's QUIC transfers to their connection.
 	transferKey [16]byte
-	isLegacy    bool
 }
 
 // newProofPreimage returns what a caller signs. The handshake hash covers the server's
 // id and both ephemeral keys, so the proof is valid in no other session.
 func (s *sessionSecrets) newProofPreimage(network identity.NetworkID) []byte {
-	return (&sessionContext{network: network, ephemeral: s.binding}).newVersionPreimage("transport/proof", getFormatVersion(s.isLegacy))
+	return (&sessionContext{network: network, ephemeral: s.binding}).newPreimage("transport/proof")
 }

@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	formatVersion = 2
+	formatVersion = 3
 	// The first byte of a datagram is 00vvvvrl: format version, response and long header.
 	// Version 0 has the version refusal, the acceptance and the reset.
 	shortRequestType  = formatVersion << 2
@@ -29,13 +29,6 @@ const (
 	shortResponseHeaderSize = 1 + len(callID{}) + 4
 	longResponseHeaderSize  = shortResponseHeaderSize + len(addressToken{})
 )
-
-func getFormatVersion(isLegacy bool) byte {
-	if isLegacy {
-		return legacyFormatVersion
-	}
-	return formatVersion
-}
 
 // callID is a sessionID and a big-endian sequence number.
 type callID [10]byte
@@ -56,13 +49,11 @@ type packetHeader struct {
 	packetType byte
 	// isSealed adds sealedBit to the encoded type.
 	isSealed bool
-	// isLegacy puts legacyFormatVersion into the encoded type.
-	isLegacy bool
 	call     callID
 	// counter numbers the request packets of a call, or the response packets
 	// of a session instance.
 	counter uint32
-	// ephemeral is in a long request.
+	// ephemeral is in an initiation.
 	ephemeral x25519.Key
 	// token is in a long response. The receiver of a short one must fill it in.
 	token addressToken
@@ -75,7 +66,7 @@ func (h *packetHeader) getSize() int {
 }
 
 func (h *packetHeader) appendTo(buffer []byte) []byte {
-	first := getFormatVersion(h.isLegacy)<<2 | h.packetType&3
+	first := h.packetType
 	if h.isSealed {
 		first |= sealedBit
 	}
@@ -98,9 +89,6 @@ func (h *packetHeader) appendTo(buffer []byte) []byte {
 func parseHeader(packet []byte) (packetHeader, bool) { return parseHeaderAs(packet, packet[0]) }
 
 func parseHeaderAs(packet []byte, packetType byte) (h packetHeader, isValid bool) {
-	if h.isLegacy = packetType>>2 == legacyFormatVersion; h.isLegacy {
-		packetType = shortRequestType | packetType&3
-	}
 	if h.packetType = packetType; h.packetType&^3 != shortRequestType || len(packet) < h.getSize()+tagSize {
 		return h, false
 	}
@@ -116,8 +104,7 @@ func parseHeaderAs(packet []byte, packetType byte) (h packetHeader, isValid bool
 }
 
 // getNonce is unique under the session key. The client never repeats a sequence
-// number and counter. A server that derives a legacy key again restarts its counter,
-// but issues other tokens.
+// number and counter. The server never repeats a counter.
 func (h *packetHeader) getNonce() (nonce [12]byte) {
 	if h.isRequest() {
 		binary.BigEndian.PutUint32(nonce[8:], uint32(h.call.getSequence())<<16|h.counter)

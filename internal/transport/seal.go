@@ -67,12 +67,12 @@ func parseSealedHeader(sealed []byte) (header packetHeader, isValid bool) {
 
 // sealInitiation is Seal without a session. open establishes one and returns ErrSealAgain.
 func (c *client) sealInitiation(to identity.Endpoint) (sealed []byte, open func(sealed []byte) ([]byte, error), err error) {
-	handshake := &outboundHandshake{to: to, allowsLegacyFormat: c.allowsLegacyFormat(), isSealed: true}
+	handshake := &outboundHandshake{to: to}
 	if err := handshake.preparePacket(c.network); err != nil {
 		return nil, nil, err
 	}
-	return handshake.packet, func(sealed []byte) ([]byte, error) {
-		session, token := handshake.readResponse(sealed)
+	return handshake.initiator.initiation, func(sealed []byte) ([]byte, error) {
+		session, token := handshake.initiator.readAcceptance(sealed)
 		if session == nil {
 			return nil, ErrNotAuthentic
 		}
@@ -90,20 +90,20 @@ func (c *client) sealInitiation(to identity.Endpoint) (sealed []byte, open func(
 // an acceptance, a reset, or nil for an invalid request.
 func (s *server) openSealed(sealed []byte, body *sealedRequest) (session *inboundSession, controlPacket []byte) {
 	header, isValid := parseSealedHeader(sealed)
-	id, now := sessionID(header.call[:]), time.Now()
-	switch {
-	case !isValid:
+	if !isValid {
 		return nil, s.acceptInitiation(sealed, netip.AddrPort{})
-	case !header.isRequest() || header.isLegacy != (header.packetType == longRequestType):
+	}
+	if header.packetType != shortRequestType {
 		return nil, nil
-	case hasUpgradeBit(&header.ephemeral):
-		return nil, s.answerUpgradedClient(&header, sealed, body, &body.requestBody, netip.AddrPort{})
-	case header.isLegacy && !s.allowsLegacyFormat():
-		return nil, nil
-	case !header.isLegacy && s.getSession(id, now) == nil:
+	}
+	id := sessionID(header.call[:])
+	if session = s.getSession(id, time.Now()); session == nil {
 		return nil, newReset(header.call, s.computeResetToken(id))
 	}
-	return s.openHandshake(&header, sealed, body, now), nil
+	if !openPacket(session.key.getAEAD(), &header, sealed, body) {
+		return nil, nil
+	}
+	return session, nil
 }
 
 // Seal returns a request for Transport.ServeSealed of to, in the session of direct
@@ -120,13 +120,12 @@ func (t *Transport) Seal(to identity.Endpoint, payload []byte, options CallOptio
 		c.mutex.Unlock()
 		return c.sealInitiation(to)
 	}
-	header := session.newRequestHeader(session.callCount, true)
+	header := session.newRequestHeader(session.callCount)
 	request := sealedRequest{requestBody{
 		isAuthenticated: options.Authenticated, isReplayable: options.Replayable, isPoll: true, token: session.sealedToken,
 		timeout: convertTimeout(options.Timeout), payloadSize: len(payload),
 	}, payload}
 	session.callCount++
-	c.recordSealedRequest(session, time.Now())
 	c.mutex.Unlock()
 	if options.Authenticated {
 		request.proof = session.getProof(c.network, c.key)
@@ -144,7 +143,7 @@ func (t *Transport) Seal(to identity.Endpoint, payload []byte, options CallOptio
 			session.isLost = true
 			return nil, ErrSealAgain
 		}
-		if session.sealedToken, session.sealTime = response.token, (time.Time{}); reply.needsToken {
+		if session.sealedToken = response.token; reply.needsToken {
 			return nil, ErrSealAgain
 		}
 		return reply.payload, nil
@@ -173,7 +172,7 @@ func (t *Transport) ServeSealed(origin netip.AddrPort, sealed []byte, reply func
 		if end := session.responseCount.Add(1); end > math.MaxUint32 {
 			reply(nil) // the instance has used up its nonces
 		} else {
-			reply(sealMessage(&session.key, packetHeader{packetType: longResponseType, isLegacy: session.isLegacy, call: header.call, counter: uint32(end - 1), token: token}, response))
+			reply(sealMessage(&session.key, packetHeader{packetType: longResponseType, call: header.call, counter: uint32(end - 1), token: token}, response))
 		}
 	}
 	if body.isAuthenticated && !body.isReplayable && body.token != token {

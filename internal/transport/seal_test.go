@@ -48,98 +48,88 @@ func checkSealedCall(t *testing.T, client, server *testPeer, options CallOptions
 }
 
 func TestSealedCallSurvivesRestart(t *testing.T) {
-	for _, allowsLegacyFormat := range []bool{false, true} {
-		client, server := openPeer(t), openPeer(t)
-		client.allowsLegacyFormat.Store(allowsLegacyFormat)
-		for _, options := range callOptionSets {
-			checkSealedCall(t, client, server, options)
-			checkRequestCount(t, server, 1)
-			server = server.restartAt(t, server.Address())
-		}
+	client, server := openPeer(t), openPeer(t)
+	for _, options := range callOptionSets {
+		checkSealedCall(t, client, server, options)
+		checkRequestCount(t, server, 1)
+		server = server.restartAt(t, server.Address())
 	}
 }
 
 func TestRelayCanNeitherReadNorChangeACall(t *testing.T) {
-	forEachPacketFormat(t, func(t *testing.T, format packetFormat) {
-		client, server, other := format.openPeer(t), format.openPeer(t), format.openPeer(t)
-		payload, options := newPayload(40, 40), CallOptions{Authenticated: true, Replayable: true}
-		format.establishSession(t, client, server)
-		isAccepted := func(server *testPeer, sealed []byte) bool {
-			reply := serveSealed(server, sealed)
-			return reply != nil && (format.isLegacy() || reply[0] != resetType) || len(server.getRequests()) > 0
-		}
-		sealed, open := mustSeal(t, client, server, payload, options)
-		for index := range sealed {
-			changed := slices.Clone(sealed)
-			if changed[index] ^= 1; isAccepted(server, changed) || isAccepted(server, sealed[:index]) {
-				t.Fatalf("the request was accepted with byte %d changed or cut off", index)
-			}
-		}
-		if isAccepted(other, sealed) {
-			t.Fatal("another server accepted the request")
-		}
+	client, server, other := openPeer(t), openPeer(t), openPeer(t)
+	payload, options := newPayload(40, 40), CallOptions{Authenticated: true, Replayable: true}
+	runSealedHandshake(t, client, server)
+	isAccepted := func(server *testPeer, sealed []byte) bool {
 		reply := serveSealed(server, sealed)
-		if bytes.Contains(sealed, payload) || bytes.Contains(sealed, client.endpoint.ID[:]) || bytes.Contains(reply, computeReply(payload)) {
-			t.Error("a sealed message has a payload or the caller's id in plain form")
+		return reply != nil && reply[0] != resetType || len(server.getRequests()) > 0
+	}
+	sealed, open := mustSeal(t, client, server, payload, options)
+	for index := range sealed {
+		changed := slices.Clone(sealed)
+		if changed[index] ^= 1; isAccepted(server, changed) || isAccepted(server, sealed[:index]) {
+			t.Fatalf("the request was accepted with byte %d changed or cut off", index)
 		}
-		otherSealed, _ := mustSeal(t, client, server, payload, options)
-		forgeries := [][]byte{nil, sealed, serveSealed(server, otherSealed), serveSealed(other, sealed)}
-		for index := range reply {
-			forgeries = append(forgeries, slices.Clone(reply))
-			forgeries[len(forgeries)-1][index] ^= 1
+	}
+	if isAccepted(other, sealed) {
+		t.Fatal("another server accepted the request")
+	}
+	reply := serveSealed(server, sealed)
+	if bytes.Contains(sealed, payload) || bytes.Contains(sealed, client.endpoint.ID[:]) || bytes.Contains(reply, computeReply(payload)) {
+		t.Error("a sealed message has a payload or the caller's id in plain form")
+	}
+	otherSealed, _ := mustSeal(t, client, server, payload, options)
+	forgeries := [][]byte{nil, sealed, serveSealed(server, otherSealed), serveSealed(other, sealed)}
+	for index := range reply {
+		forgeries = append(forgeries, slices.Clone(reply))
+		forgeries[len(forgeries)-1][index] ^= 1
+	}
+	for _, forged := range forgeries {
+		if _, err := open(forged); !errors.Is(err, ErrNotAuthentic) {
+			t.Fatalf("error for the forged reply %x is %v, expected ErrNotAuthentic", forged, err)
 		}
-		for _, forged := range forgeries {
-			if _, err := open(forged); !errors.Is(err, ErrNotAuthentic) {
-				t.Fatalf("error for the forged reply %x is %v, expected ErrNotAuthentic", forged, err)
-			}
-		}
-		opened, err := open(reply)
-		checkResult(t, payload, callResult{opened, err})
-		if request := server.getRequests()[0]; request.From.ID != client.endpoint.ID || request.From.Address != attestedOrigin || !request.IsRelayed {
-			t.Errorf("the handler got %+v, expected the caller's id and the attested address", request)
-		}
-	})
+	}
+	opened, err := open(reply)
+	checkResult(t, payload, callResult{opened, err})
+	if request := server.getRequests()[0]; request.From.ID != client.endpoint.ID || request.From.Address != attestedOrigin || !request.IsRelayed {
+		t.Errorf("the handler got %+v, expected the caller's id and the attested address", request)
+	}
 }
 
 func TestRelayCannotReplayACall(t *testing.T) {
-	forEachPacketFormat(t, func(t *testing.T, format packetFormat) {
-		client, server := format.openPeer(t), format.openPeer(t)
-		payload, options := newPayload(12, 1), CallOptions{Authenticated: true}
-		format.establishSession(t, client, server)
-		client.getSession(server).sealedToken = addressToken{} // as after a direct handshake
-		sealed, open := mustSeal(t, client, server, payload, options)
-		if _, err := open(serveSealed(server, sealed)); !errors.Is(err, ErrSealAgain) {
-			t.Fatalf("error without a token is %v, expected ErrSealAgain", err)
-		}
-		sealed, open = mustSeal(t, client, server, payload, options)
-		reply, err := open(serveSealed(server, sealed))
-		checkResult(t, payload, callResult{reply, err})
-		serveSealed(server, sealed)
-		injectPackets(server.Transport, client.endpoint.Address, append([]byte{sealed[0] &^ sealedBit}, sealed[1:]...))
-		checkRequestCount(t, server, 1)
-		restarted := server.restartAt(t, server.endpoint.Address)
-		serveSealed(restarted, sealed)
-		checkRequestCount(t, restarted, 0)
-	})
+	client, server := openPeer(t), openPeer(t)
+	payload, options := newPayload(12, 1), CallOptions{Authenticated: true}
+	runSealedHandshake(t, client, server)
+	client.getSession(server).sealedToken = addressToken{} // as after a direct handshake
+	sealed, open := mustSeal(t, client, server, payload, options)
+	if _, err := open(serveSealed(server, sealed)); !errors.Is(err, ErrSealAgain) {
+		t.Fatalf("error without a token is %v, expected ErrSealAgain", err)
+	}
+	sealed, open = mustSeal(t, client, server, payload, options)
+	reply, err := open(serveSealed(server, sealed))
+	checkResult(t, payload, callResult{reply, err})
+	serveSealed(server, sealed)
+	injectPackets(server.Transport, client.endpoint.Address, append([]byte{sealed[0] &^ sealedBit}, sealed[1:]...))
+	checkRequestCount(t, server, 1)
+	restarted := server.restartAt(t, server.endpoint.Address)
+	serveSealed(restarted, sealed)
+	checkRequestCount(t, restarted, 0)
 }
 
 func TestSealedCallValidatesNoDatagram(t *testing.T) {
-	forEachPacketFormat(t, func(t *testing.T, format packetFormat) {
-		client, server := format.openPeer(t), format.openPeer(t)
-		format.selectFormat(t, client, server)
-		for len(server.getRequests()) == 0 { // a handshake may precede the call
-			sealed, open := mustSeal(t, client, server, newPayload(12, 1), CallOptions{})
-			server.ServeSealed(client.endpoint.Address, sealed, func(reply []byte) {
-				if _, err := open(reply); err != nil && !errors.Is(err, ErrSealAgain) {
-					t.Fatal(err)
-				}
-			})
-		}
-		session := client.client.sessions.entries.Values()[0].session
-		session.token = session.sealedToken
-		checkCall(t, client.Transport, server.endpoint, 12, 1, CallOptions{})
-		if request := server.getRequests()[1]; request.IsAddressValidated {
-			t.Error("the token of a sealed reply validated the attested address for a datagram")
-		}
-	})
+	client, server := openPeer(t), openPeer(t)
+	for len(server.getRequests()) == 0 { // a handshake may precede the call
+		sealed, open := mustSeal(t, client, server, newPayload(12, 1), CallOptions{})
+		server.ServeSealed(client.endpoint.Address, sealed, func(reply []byte) {
+			if _, err := open(reply); err != nil && !errors.Is(err, ErrSealAgain) {
+				t.Fatal(err)
+			}
+		})
+	}
+	session := client.client.sessions.entries.Values()[0].session
+	session.token = session.sealedToken
+	checkCall(t, client.Transport, server.endpoint, 12, 1, CallOptions{})
+	if request := server.getRequests()[1]; request.IsAddressValidated {
+		t.Error("the token of a sealed reply validated the attested address for a datagram")
+	}
 }

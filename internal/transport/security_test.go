@@ -13,11 +13,11 @@ import (
 )
 
 // captureFirstFlight returns the first transmission of a call, which has no token and is not delivered.
-func captureFirstFlight(t *testing.T, format packetFormat, server *testPeer, replySize int, options CallOptions) [][]byte {
+func captureFirstFlight(t *testing.T, server *testPeer, replySize int, options CallOptions) [][]byte {
 	t.Helper()
-	client := format.openPeer(t)
+	client := openPeer(t)
 	client.conn.setFilter(dropPacket)
-	format.establishSession(t, client, server)
+	runSealedHandshake(t, client, server)
 	startCall(client.Transport, server.endpoint, newPayload(100, replySize), options)
 	waitUntil(t, "the client transmits", func() bool { return len(client.conn.getPackets()) > 0 })
 	_ = client.Close() // waits for the transmission
@@ -30,96 +30,75 @@ func captureFirstFlight(t *testing.T, format packetFormat, server *testPeer, rep
 }
 
 func TestWrongKeyOrNetworkIsRejected(t *testing.T) {
-	forEachPacketFormat(t, func(t *testing.T, format packetFormat) {
-		server := format.openPeer(t)
-		for name, test := range map[string]struct {
-			network identity.NetworkID
-			id      identity.PeerID
-		}{"key": {testNetwork, identity.GenerateKey().ID()}, "network": {identity.NetworkID{2}, server.endpoint.ID}} {
-			client, _ := openTransport(t, Config{Key: identity.GenerateKey(), Network: test.network, Listen: loopbackIPv4, AllowsLegacyFormat: format.isLegacy})
-			to := identity.Endpoint{ID: test.id, Address: server.Address()}
-			malformedCount := server.GetStatistics().MalformedPackets
-			startCall(client, to, newPayload(100, 100), CallOptions{})
-			waitUntil(t, "the packet is counted", func() bool { return server.GetStatistics().MalformedPackets > malformedCount })
-			if err := (<-startCall(client, to, newPayload(100, 100), CallOptions{Timeout: 200 * time.Millisecond})).err; !errors.Is(err, ErrTimeout) {
-				t.Errorf("wrong %s: error is %v, expected ErrTimeout", name, err)
-			}
-			_ = client.Close()
-
-			// A correct handshake id does not help: the key depends on both values.
-			initiation := mustInitiate(t, test.network, test.id).initiation
-			header := newInitiationHeader(testNetwork, server.endpoint.ID, [32]byte(initiation[shortRequestHeaderSize:]))
-			injectPackets(server.Transport, client.Address(), append(header.appendTo(nil), initiation[longRequestHeaderSize:]...))
-
-			if !format.isLegacy() {
-				continue
-			}
-			// Neither does a correct legacy session id.
-			static, err := convertPublicKey(test.id)
-			ephemeral, session := newEphemeralKey(), &outboundSession{}
-			if err := errors.Join(err, session.deriveLegacySecrets(&sessionContext{test.network, test.id, ephemeral.public}, &ephemeral.private, &static)); err != nil {
-				t.Fatal(err)
-			}
-			for _, session.id = range []sessionID{session.id, (&sessionContext{testNetwork, server.endpoint.ID, ephemeral.public}).computeVersionID(legacyFormatVersion)} {
-				injectPackets(server.Transport, client.Address(), sealRequest(session, 0, requestBody{}, newPayload(100, 100)))
-			}
+	server := openPeer(t)
+	for name, test := range map[string]struct {
+		network identity.NetworkID
+		id      identity.PeerID
+	}{"key": {testNetwork, identity.GenerateKey().ID()}, "network": {identity.NetworkID{2}, server.endpoint.ID}} {
+		client, _ := openTransport(t, Config{Key: identity.GenerateKey(), Network: test.network, Listen: loopbackIPv4})
+		to := identity.Endpoint{ID: test.id, Address: server.Address()}
+		malformedCount := server.GetStatistics().MalformedPackets
+		startCall(client, to, newPayload(100, 100), CallOptions{})
+		waitUntil(t, "the packet is counted", func() bool { return server.GetStatistics().MalformedPackets > malformedCount })
+		if err := (<-startCall(client, to, newPayload(100, 100), CallOptions{Timeout: 200 * time.Millisecond})).err; !errors.Is(err, ErrTimeout) {
+			t.Errorf("wrong %s: error is %v, expected ErrTimeout", name, err)
 		}
-		checkRequestCount(t, server, 0)
-		if count := server.GetStatistics().SentPackets; count != 0 {
-			t.Errorf("server sent %d packets, expected none", count)
-		}
-	})
+		_ = client.Close()
+
+		// A correct handshake id does not help: the key depends on both values.
+		initiation := mustInitiate(t, test.network, test.id).initiation
+		header := newInitiationHeader(testNetwork, server.endpoint.ID, [32]byte(initiation[shortRequestHeaderSize:]))
+		injectPackets(server.Transport, client.Address(), append(header.appendTo(nil), initiation[longRequestHeaderSize:]...))
+	}
+	checkRequestCount(t, server, 0)
+	if count := server.GetStatistics().SentPackets; count != 0 {
+		t.Errorf("server sent %d packets, expected none", count)
+	}
 }
 
 func TestQUICAuthenticatesServerAndTicket(t *testing.T) {
-	forEachPacketFormat(t, func(t *testing.T, format packetFormat) {
-		client, server := format.openPeer(t), format.openPeer(t)
-		format.selectFormat(t, client, server)
-		checkCall(t, client.Transport, server.endpoint, 100, quicPayloadSize, CallOptions{})
-		if _, err := client.bulk.dialPeer(identity.Endpoint{ID: client.key.ID(), Address: server.Address()}); err == nil {
-			t.Error("dial succeeded with the wrong server key")
-		}
-		stranger, _ := openTransport(t, Config{Key: client.key, Network: identity.NetworkID{2}, Listen: loopbackIPv4})
-		if _, err := stranger.bulk.dialPeer(server.endpoint); err == nil {
-			t.Error("dial succeeded from the wrong network")
-		}
-		if _, err := client.bulk.runTransfer(t.Context(), server.endpoint, &client.getSession(server).sessionSecrets, transferOffer{ticket: ticket{1}}, nil, 60_000); err == nil {
-			t.Error("download succeeded with an unknown ticket")
-		}
-	})
+	client, server := openPeer(t), openPeer(t)
+	checkCall(t, client.Transport, server.endpoint, 100, quicPayloadSize, CallOptions{})
+	if _, err := client.bulk.dialPeer(identity.Endpoint{ID: client.key.ID(), Address: server.Address()}); err == nil {
+		t.Error("dial succeeded with the wrong server key")
+	}
+	stranger, _ := openTransport(t, Config{Key: client.key, Network: identity.NetworkID{2}, Listen: loopbackIPv4})
+	if _, err := stranger.bulk.dialPeer(server.endpoint); err == nil {
+		t.Error("dial succeeded from the wrong network")
+	}
+	if _, err := client.bulk.runTransfer(t.Context(), server.endpoint, &client.getSession(server).sessionSecrets, transferOffer{ticket: ticket{1}}, nil, 60_000); err == nil {
+		t.Error("download succeeded with an unknown ticket")
+	}
 }
 
 // sealRequest returns a request of one fragment.
 func sealRequest(session *outboundSession, sequence uint16, body requestBody, payload []byte) []byte {
 	body.isPoll, body.payloadSize, body.fragment = true, len(payload), fragment{count: 1, data: payload}
-	return sealPacket(&session.key, session.newRequestHeader(sequence, true), &body)
+	return sealPacket(&session.key, session.newRequestHeader(sequence), &body)
 }
 
 func TestAuthenticatedCallNeedsValidProof(t *testing.T) {
-	forEachPacketFormat(t, func(t *testing.T, format packetFormat) {
-		for _, isReplayable := range []bool{false, true} {
-			client, server := format.openPeer(t), format.openPeer(t)
-			format.selectFormat(t, client, server)
-			checkCall(t, client.Transport, server.endpoint, 100, 100, CallOptions{})
-			_ = client.Close()
-			session := client.client.sessions.getSession(server.endpoint, time.Now())
-			sendProof := func(proof *identityProof) {
-				body := requestBody{isAuthenticated: true, isReplayable: isReplayable, proof: proof}
-				if !isReplayable {
-					body.token = session.token
-				}
-				injectPackets(server.Transport, client.Address(), sealRequest(session, session.callCount, body, newPayload(100, 100)))
+	for _, isReplayable := range []bool{false, true} {
+		client, server := openPeer(t), openPeer(t)
+		checkCall(t, client.Transport, server.endpoint, 100, 100, CallOptions{})
+		_ = client.Close()
+		session := client.client.sessions.getSession(server.endpoint, time.Now())
+		sendProof := func(proof *identityProof) {
+			body := requestBody{isAuthenticated: true, isReplayable: isReplayable, proof: proof}
+			if !isReplayable {
+				body.token = session.token
 			}
-			valid := session.getProof(testNetwork, client.key)
-			sendProof(nil)
-			sendProof(&identityProof{identity.GenerateKey().ID(), valid.signature})
-			sendProof((&outboundSession{sessionSecrets: sessionSecrets{isLegacy: session.isLegacy}}).getProof(testNetwork, client.key)) // as another server would have received it
-			sendProof((&outboundSession{sessionSecrets: sessionSecrets{binding: session.binding, isLegacy: session.isLegacy}}).getProof(identity.NetworkID{2}, client.key))
-			checkRequestCount(t, server, 1)
-			sendProof(valid)
-			checkRequestCount(t, server, 2)
+			injectPackets(server.Transport, client.Address(), sealRequest(session, session.callCount, body, newPayload(100, 100)))
 		}
-	})
+		valid := session.getProof(testNetwork, client.key)
+		sendProof(nil)
+		sendProof(&identityProof{identity.GenerateKey().ID(), valid.signature})
+		sendProof((&outboundSession{}).getProof(testNetwork, client.key)) // as another server would have received it
+		sendProof((&outboundSession{sessionSecrets: sessionSecrets{binding: session.binding}}).getProof(identity.NetworkID{2}, client.key))
+		checkRequestCount(t, server, 1)
+		sendProof(valid)
+		checkRequestCount(t, server, 2)
+	}
 }
 
 func TestNoEphemeralKeyIsUsedTwice(t *testing.T) {
@@ -160,130 +139,102 @@ func TestResponseBeforeKeyAgreementIsIgnored(t *testing.T) {
 }
 
 func TestNoncesAreUnique(t *testing.T) {
-	forEachPacketFormat(t, func(t *testing.T, format packetFormat) {
-		client, server := format.openPeer(t), format.openPeer(t)
-		format.selectFormat(t, client, server)
-		type keyAndNonce struct {
-			key   [16]byte
-			nonce [12]byte
+	client, server := openPeer(t), openPeer(t)
+	type keyAndNonce struct {
+		key   [16]byte
+		nonce [12]byte
+	}
+	var packets [][]byte
+	var tokens []addressToken
+	sessions, nonces := map[sessionID]*outboundSession{}, map[keyAndNonce]bool{}
+	for range 3 {
+		for _, options := range callOptionSets {
+			checkCall(t, client.Transport, server.endpoint, 40_000, 40_000, options)
 		}
-		var packets [][]byte
-		var tokens []addressToken // a legacy session outlasts a restart, with a new token
-		sessions, nonces := map[sessionID]*outboundSession{}, map[keyAndNonce]bool{}
-		for range 3 {
-			for _, options := range callOptionSets {
-				checkCall(t, client.Transport, server.endpoint, 40_000, 40_000, options)
-			}
-			previous, session := server, client.getSession(server)
-			server, sessions[session.id] = server.restartAt(t, server.Address()), session
-			packets, tokens = append(packets, previous.conn.getPackets()...), append(tokens, session.token)
+		previous, session := server, client.getSession(server)
+		server, sessions[session.id] = server.restartAt(t, server.Address()), session
+		packets, tokens = append(packets, previous.conn.getPackets()...), append(tokens, session.token)
+	}
+	for _, packet := range append(packets, client.conn.getPackets()...) {
+		header, isValid := parseHeader(packet)
+		if !isValid || header.packetType == longRequestType {
+			continue // a handshake or a reset
 		}
-		for _, packet := range append(packets, client.conn.getPackets()...) {
-			header, isValid := parseHeader(packet)
-			if !isValid || header.packetType == longRequestType && !header.isLegacy {
-				continue // a handshake or a reset
-			}
-			session := sessions[sessionID(header.call[:])]
-			isOpenedBy := func(token addressToken) bool {
-				header.token = token
-				return openPacket(session.key.getAEAD(), &header, slices.Clone(packet), &responseBody{})
-			}
-			if header.isLegacy != format.isLegacy() || !header.isRequest() && !slices.ContainsFunc(tokens, isOpenedBy) {
-				t.Fatalf("packet %x has another format than %d, or the nonce of none of the tokens %x", packet[:header.getSize()], format, tokens)
-			}
-			used := keyAndNonce{session.key.secret, header.getNonce()}
-			if nonces[used] {
-				t.Fatalf("nonce %x was used twice", used.nonce)
-			}
-			nonces[used] = true
+		session := sessions[sessionID(header.call[:])]
+		isOpenedBy := func(token addressToken) bool {
+			header.token = token
+			return openPacket(session.key.getAEAD(), &header, slices.Clone(packet), &responseBody{})
 		}
-	})
+		if !header.isRequest() && !slices.ContainsFunc(tokens, isOpenedBy) {
+			t.Fatalf("packet %x has the nonce of none of the tokens %x", packet[:header.getSize()], tokens)
+		}
+		used := keyAndNonce{session.key.secret, header.getNonce()}
+		if nonces[used] {
+			t.Fatalf("nonce %x was used twice", used.nonce)
+		}
+		nonces[used] = true
+	}
 }
 
 func TestAuthenticatedCallIsNotReplayable(t *testing.T) {
-	forEachPacketFormat(t, func(t *testing.T, format packetFormat) {
-		client, server, other := format.openPeer(t), format.openPeer(t), listenUDP(t, loopbackIPv4)
-		format.selectFormat(t, client, server)
-		checkCall(t, client.Transport, server.endpoint, 3000, 100, CallOptions{Authenticated: true})
-		_ = client.Close()
-		replayPackets := func() {
-			injectPackets(server.Transport, client.Address(), client.conn.getPackets()...)
-			injectPackets(server.Transport, udp.ConvertAddress(other.LocalAddr()), client.conn.getPackets()...)
-		}
-		replayPackets()
-		server.server.mutex.Lock()
-		server.server.calls.removeExpired(time.Now().Add(callRetention))
-		server.server.mutex.Unlock()
-		replayPackets()
-		checkRequestCount(t, server, 1)
-		server = server.restartAt(t, server.Address())
-		replayPackets()
-		checkRequestCount(t, server, 0)
-	})
-}
-
-func TestReplayedFirstFlightGetsFreshNonce(t *testing.T) {
-	server, source := openPeer(t), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
-	packets := [][]byte{sealRequest(newLegacyClientSession(t, server), 0, requestBody{}, newPayload(100, 100))}
-	var nonces [2][12]byte
-	for index := range nonces {
-		server = server.restartAt(t, server.Address())
-		server.allowsLegacyFormat.Store(true)
-		injectPackets(server.Transport, source, slices.Concat(packets, packets)...)
-		checkRequestCount(t, server, 1)
-		header, _ := parseHeader(server.conn.getPackets()[0])
-		nonces[index] = header.getNonce()
+	client, server, other := openPeer(t), openPeer(t), listenUDP(t, loopbackIPv4)
+	checkCall(t, client.Transport, server.endpoint, 3000, 100, CallOptions{Authenticated: true})
+	_ = client.Close()
+	replayPackets := func() {
+		injectPackets(server.Transport, client.Address(), client.conn.getPackets()...)
+		injectPackets(server.Transport, udp.ConvertAddress(other.LocalAddr()), client.conn.getPackets()...)
 	}
-	if nonces[0] == nonces[1] {
-		t.Errorf("restarted server reused nonce %x under the same key", nonces[0])
-	}
+	replayPackets()
+	server.server.mutex.Lock()
+	server.server.calls.removeExpired(time.Now().Add(callRetention))
+	server.server.mutex.Unlock()
+	replayPackets()
+	checkRequestCount(t, server, 1)
+	server = server.restartAt(t, server.Address())
+	replayPackets()
+	checkRequestCount(t, server, 0)
 }
 
 const maxFlightSize = maxFlightLength * replyFragmentSize
 
 func TestAmplificationLimit(t *testing.T) {
-	forEachPacketFormat(t, func(t *testing.T, format packetFormat) {
-		for _, replySize := range []int{0, 300, 1000, 4000, maxFlightSize, maxDatagramReplySize, 500_000} {
-			for index, expectedReplySize := range []int{0, replySize / 2, replySize, 0, replySize} {
-				options := CallOptions{ExpectedReplySize: expectedReplySize, Authenticated: index > 2, Replayable: true}
-				server, source := format.openPeer(t), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
-				packets := captureFirstFlight(t, format, server, replySize, options)
-				for round := 1; round <= 3; round++ {
-					injectPackets(server.Transport, source, packets...)
-					sent, received := int(server.GetStatistics().SentBytes), round*len(bytes.Join(packets, nil))
-					if sent == 0 || sent > amplificationFactor*received {
-						t.Errorf("reply size %d, expected size %d: server sent %d bytes for %d", replySize, expectedReplySize, sent, received)
-					}
-					if replySize == expectedReplySize && replySize <= maxFlightSize && sent < replySize {
-						t.Errorf("first flight padded for %d bytes got only %d", replySize, sent)
-					}
+	for _, replySize := range []int{0, 300, 1000, 4000, maxFlightSize, maxDatagramReplySize, 500_000} {
+		for index, expectedReplySize := range []int{0, replySize / 2, replySize, 0, replySize} {
+			options := CallOptions{ExpectedReplySize: expectedReplySize, Authenticated: index > 2, Replayable: true}
+			server, source := openPeer(t), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
+			packets := captureFirstFlight(t, server, replySize, options)
+			for round := 1; round <= 3; round++ {
+				injectPackets(server.Transport, source, packets...)
+				sent, received := int(server.GetStatistics().SentBytes), round*len(bytes.Join(packets, nil))
+				if sent == 0 || sent > amplificationFactor*received {
+					t.Errorf("reply size %d, expected size %d: server sent %d bytes for %d", replySize, expectedReplySize, sent, received)
+				}
+				if replySize == expectedReplySize && replySize <= maxFlightSize && sent < replySize {
+					t.Errorf("first flight padded for %d bytes got only %d", replySize, sent)
 				}
 			}
 		}
-	})
+	}
 }
 
 func TestTokenIsBoundToAddress(t *testing.T) {
-	forEachPacketFormat(t, func(t *testing.T, format packetFormat) {
-		server := format.openPeer(t)
-		owner, other := udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr()), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
-		session, inbound := installSession(server.Transport)
-		session.isLegacy, inbound.isLegacy = format.isLegacy(), format.isLegacy()
-		newPoll := func(timestamp uint32) []byte {
-			return sealRequest(session, 0, requestBody{token: inbound.computeToken(owner), timestamp: timestamp}, newPayload(100, maxFlightSize))
-		}
-		injectPackets(server.Transport, other, newPoll(0), newPoll(1))
-		limited := server.GetStatistics().SentBytes
-		if limited > uint64(amplificationFactor*2*len(newPoll(0))) {
-			t.Errorf("server sent %d bytes to an address with another address's token", limited)
-		}
-		injectPackets(server.Transport, owner, newPoll(2), newPoll(2), newPoll(2))
-		injectPackets(server.Transport, other, newPoll(3))
-		if sent := server.GetStatistics().SentBytes - limited; sent < uint64(maxFlightSize) || sent >= uint64(2*maxFlightSize) {
-			t.Errorf("server sent %d bytes for a poll and its replays, expected one reply", sent)
-		}
-		checkRequestCount(t, server, 1)
-	})
+	server := openPeer(t)
+	owner, other := udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr()), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
+	session, inbound := installSession(server.Transport)
+	newPoll := func(timestamp uint32) []byte {
+		return sealRequest(session, 0, requestBody{token: inbound.computeToken(owner), timestamp: timestamp}, newPayload(100, maxFlightSize))
+	}
+	injectPackets(server.Transport, other, newPoll(0), newPoll(1))
+	limited := server.GetStatistics().SentBytes
+	if limited > uint64(amplificationFactor*2*len(newPoll(0))) {
+		t.Errorf("server sent %d bytes to an address with another address's token", limited)
+	}
+	injectPackets(server.Transport, owner, newPoll(2), newPoll(2), newPoll(2))
+	injectPackets(server.Transport, other, newPoll(3))
+	if sent := server.GetStatistics().SentBytes - limited; sent < uint64(maxFlightSize) || sent >= uint64(2*maxFlightSize) {
+		t.Errorf("server sent %d bytes for a poll and its replays, expected one reply", sent)
+	}
+	checkRequestCount(t, server, 1)
 }
 
 // installSession adds a session with zero keys to server, and returns both sides.
@@ -296,37 +247,35 @@ func installSession(server *Transport) (*outboundSession, *inboundSession) {
 }
 
 func TestCorruptPacketsAreCounted(t *testing.T) {
-	forEachPacketFormat(t, func(t *testing.T, format packetFormat) {
-		server, source := format.openPeer(t), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
-		request := captureFirstFlight(t, format, server, 100, CallOptions{})[0]
-		corrupt := [][]byte{make([]byte, maxPacketSize+1), {shortResponseType}, {quicHeaderBits}, {acceptanceType}, {resetType}}
-		var unknownSessionRequests [][]byte
-		handshake := &outboundHandshake{to: server.endpoint, allowsLegacyFormat: format.isLegacy()}
-		if err := handshake.preparePacket(testNetwork); err != nil {
-			t.Fatal(err)
-		}
-		for _, packet := range [][]byte{handshake.packet, request} {
-			for index := range packet {
-				corrupt = append(corrupt, packet[:index])
-				flipped := slices.Clone(packet)
-				if flipped[index] ^= 0x10; packet[0] == shortRequestType && index > 0 && index <= len(sessionID{}) {
-					unknownSessionRequests = append(unknownSessionRequests, flipped)
-				} else {
-					corrupt = append(corrupt, flipped)
-				}
+	server, source := openPeer(t), udp.ConvertAddress(listenUDP(t, loopbackIPv4).LocalAddr())
+	request := captureFirstFlight(t, server, 100, CallOptions{})[0]
+	corrupt := [][]byte{make([]byte, maxPacketSize+1), {shortResponseType}, {quicHeaderBits}, {acceptanceType}, {resetType}}
+	var unknownSessionRequests [][]byte
+	handshake := &outboundHandshake{to: server.endpoint}
+	if err := handshake.preparePacket(testNetwork); err != nil {
+		t.Fatal(err)
+	}
+	for _, packet := range [][]byte{handshake.initiator.initiation, request} {
+		for index := range packet {
+			corrupt = append(corrupt, packet[:index])
+			flipped := slices.Clone(packet)
+			if flipped[index] ^= 0x10; packet[0] == shortRequestType && index > 0 && index <= len(sessionID{}) {
+				unknownSessionRequests = append(unknownSessionRequests, flipped)
+			} else {
+				corrupt = append(corrupt, flipped)
 			}
 		}
-		injectPackets(server.Transport, source, corrupt...)
-		if statistics := server.GetStatistics(); statistics.MalformedPackets != uint64(len(corrupt)) || statistics.SentPackets != 0 {
-			t.Errorf("statistics are %+v after %d corrupt packets", statistics, len(corrupt))
-		}
-		injectPackets(server.Transport, source, unknownSessionRequests...)
-		isResetOf := func(response, request []byte) bool {
-			return bytes.Equal(response, newReset(callID(request[1:]), server.server.computeResetToken(sessionID(request[1:]))))
-		}
-		if responses := server.conn.getPackets(); !slices.EqualFunc(responses, unknownSessionRequests, isResetOf) {
-			t.Errorf("the server sent %x, expected one reset for each of %d changed session ids", responses, len(unknownSessionRequests))
-		}
-		checkRequestCount(t, server, 0)
-	})
+	}
+	injectPackets(server.Transport, source, corrupt...)
+	if statistics := server.GetStatistics(); statistics.MalformedPackets != uint64(len(corrupt)) || statistics.SentPackets != 0 {
+		t.Errorf("statistics are %+v after %d corrupt packets", statistics, len(corrupt))
+	}
+	injectPackets(server.Transport, source, unknownSessionRequests...)
+	isResetOf := func(response, request []byte) bool {
+		return bytes.Equal(response, newReset(callID(request[1:]), server.server.computeResetToken(sessionID(request[1:]))))
+	}
+	if responses := server.conn.getPackets(); !slices.EqualFunc(responses, unknownSessionRequests, isResetOf) {
+		t.Errorf("the server sent %x, expected one reset for each of %d changed session ids", responses, len(unknownSessionRequests))
+	}
+	checkRequestCount(t, server, 0)
 }

@@ -10,7 +10,6 @@ import (
 
 	"github.com/cloudflare/circl/dh/x25519"
 
-	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
 )
 
@@ -31,7 +30,7 @@ type server struct {
 	// keep a known peer from authenticating.
 	agreements, proofs, preferred *handshakeQueue
 	preferredSources              atomic.Pointer[[]netip.Addr]
-	allowsLegacyFormat            func() bool
+	onVersionRefusal              func(from netip.AddrPort, err error)
 
 	mutex    sync.Mutex
 	sessions sessionCache[sessionID, inboundSession]
@@ -48,8 +47,7 @@ type server struct {
 func newServer(config Config, socket *socket, bulk *bulkTransport) *server {
 	maxSessionCount := cmp.Or(config.MaxInboundSessionCount, defaultInboundSessionCount)
 	s := &server{
-		allowsLegacyFormat: config.isLegacyFormatAllowed,
-
+		onVersionRefusal:    config.OnVersionRefusal,
 		network:             config.Network,
 		id:                  config.Key.ID(),
 		privateKey:          convertPrivateKey(config.Key),
@@ -104,30 +102,13 @@ func (s *server) handlePacket(header *packetHeader, packet []byte, from netip.Ad
 	if s.getHandler() == nil || time.Duration(s.socket.queueDelay.Load()) > MaxQueueDelay {
 		return true
 	}
+	if header.packetType == longRequestType {
+		return s.handleInitiation(packet, from)
+	}
 	id, now := sessionID(header.call[:]), time.Now()
-	isLong := header.packetType == longRequestType
-	if isLong && !header.isLegacy {
-		return isFormatCheck(packet) || s.handleInitiation(packet, from)
-	}
-	if header.isLegacy && !hasUpgradeBit(&header.ephemeral) && !s.allowsLegacyFormat() {
-		if isLong {
-			s.refuseVersion(packet, from)
-		}
-		return true
-	}
 	session := s.getSession(id, now)
-	switch {
-	case session != nil && session.isLegacy != header.isLegacy:
-		return false
-	case session == nil && !header.isLegacy:
+	if session == nil {
 		return s.sendControlPacket(newReset(header.call, s.computeResetToken(id)), from)
-	case session == nil && !isLong:
-		return true // the client's retransmission has a long header
-	case session == nil && id != (&sessionContext{s.network, s.id, header.ephemeral}).computeVersionID(legacyFormatVersion):
-		return false
-	case session == nil:
-		s.selectQueue(s.agreements, from).addPacket(id, packet, from)
-		return true
 	}
 	var original [maxPacketSize]byte
 	mayHaveProof := session.caller.Load() == nil
@@ -152,51 +133,20 @@ func (s *server) selectQueue(usual *handshakeQueue, from netip.AddrPort) *handsh
 
 // handleQueuedPacket does the public-key work for a packet that handlePacket has checked.
 func (s *server) handleQueuedPacket(packet []byte, from netip.AddrPort) bool {
-	switch header, _ := parseHeader(packet); {
-	case header.packetType == longRequestType && !header.isLegacy:
+	header, _ := parseHeader(packet)
+	if header.packetType == longRequestType {
 		return s.sendControlPacket(s.acceptInitiation(packet, from), from)
-	case hasUpgradeBit(&header.ephemeral):
-		var body requestBody
-		return s.sendControlPacket(s.answerUpgradedClient(&header, packet, &body, &body, from), from)
 	}
-	return s.handleHandshakePacket(packet, from)
-}
-
-// handleHandshakePacket is handlePacket with legacy key agreement and proof verification.
-func (s *server) handleHandshakePacket(packet []byte, from netip.AddrPort) bool {
-	header, _ := parseHeader(packet) // handlePacket has checked it
-	request, now := &inboundPacket{from: from, size: len(packet)}, time.Now()
-	session := s.openHandshake(&header, packet, &request.requestBody, now)
+	now := time.Now()
+	session := s.getSession(sessionID(header.call[:]), now)
 	if session == nil {
-		return false
+		return true // it was evicted meanwhile, so the retransmission gets a reset
 	}
-	request.key, request.expectedToken = callKey{session, header.call.getSequence()}, session.computeToken(from)
-	if request.hasUnverifiedProof() && !s.acceptProof(session, request.proof) {
+	request := openRequest(session, &header, packet, from)
+	if request == nil || request.hasUnverifiedProof() && !s.acceptProof(session, request.proof) {
 		return false
 	}
 	return s.handleRequest(request, now)
-}
-
-// openHandshake decrypts a request into body and returns its session. It creates a
-// legacy session if needed. It returns nil if the request is not authentic.
-func (s *server) openHandshake(header *packetHeader, packet []byte, body codec.Value, now time.Time) *inboundSession {
-	id := sessionID(header.call[:])
-	session := s.getSession(id, now)
-	isNew := session == nil
-	if isNew {
-		context := sessionContext{s.network, s.id, header.ephemeral}
-		session = newInboundSession()
-		if !header.isLegacy || id != context.computeVersionID(legacyFormatVersion) || session.deriveLegacySecrets(&context, &s.privateKey, &header.ephemeral) != nil {
-			return nil
-		}
-	}
-	switch {
-	case session.isLegacy != header.isLegacy || !openPacket(session.key.getAEAD(), header, packet, body):
-		return nil
-	case isNew:
-		return s.addSession(session, now)
-	}
-	return session
 }
 
 // acceptProof reports whether session has a caller, or proof gives it one.
@@ -215,17 +165,6 @@ func (s *server) getSession(id sessionID, now time.Time) *inboundSession {
 		return session
 	}
 	return s.unconfirmedSessions.moveSession(id, &s.sessions, now)
-}
-
-// addSession returns session, or the instance that another goroutine added first.
-func (s *server) addSession(session *inboundSession, now time.Time) *inboundSession {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if existing := s.sessions.getSession(session.id, now); existing != nil {
-		return existing
-	}
-	s.sessions.addSession(session.id, session, now)
-	return session
 }
 
 // openRequest returns nil if packet is not authentic or not well-formed.

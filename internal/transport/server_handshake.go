@@ -37,7 +37,7 @@ func (s *server) handleInitiation(packet []byte, from netip.AddrPort) (isWellFor
 	return true
 }
 
-// sendControlPacket sends an acceptance or a reset. It returns false if packet is nil.
+// sendControlPacket sends an acceptance, a reset or a version refusal. It returns false if packet is nil.
 func (s *server) sendControlPacket(packet []byte, to netip.AddrPort) bool {
 	if packet != nil {
 		_ = s.socket.writeSegments(packet, len(packet), to) // a failed write is a lost packet

@@ -42,7 +42,7 @@ func (s *server) sendResponses(action *serverAction) {
 	if end > math.MaxUint32 {
 		return // the instance has used up its nonces
 	}
-	header := packetHeader{packetType: longResponseType, isLegacy: session.isLegacy, call: newCallID(session.id, action.key.sequence), token: action.token}
+	header := packetHeader{packetType: longResponseType, call: newCallID(session.id, action.key.sequence), token: action.token}
 	if action.isTokenKnown {
 		header.packetType = shortResponseType
 	}

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"crypto/rand"
 	"crypto/sha256"
 	"encoding/binary"
 	"net/netip"
@@ -24,9 +23,6 @@ const (
 	defaultInboundSessionCount = 1 << 15
 	// maxOutboundSessionCount lets a gateway stay warm with 60,000 servers.
 	maxOutboundSessionCount = 1 << 16
-	// shortHeaderLifetime is how long after a response a client assumes that the server
-	// still has a legacy session. If it is wrong, it loses one retransmission.
-	shortHeaderLifetime = 5 * time.Minute
 	// maxFinishedCallCount bounds the calls that a session has yet to report as finished.
 	maxFinishedCallCount = 256
 )
@@ -78,19 +74,13 @@ func (c *sessionCache[K, V]) moveSession(key K, target *sessionCache[K, V], now 
 type outboundSession struct {
 	sessionSecrets
 	resetToken resetToken
-	// handshake is not nil in a pending session. That has no key, and isLegacy means
-	// that the session which replaces it may be a legacy one.
+	// handshake is not nil in a pending session. That has no key.
 	handshake *outboundHandshake
 	signing   sync.Once
 	proof     *identityProof
 
 	// isLost keeps new calls out of a session that the server does not have.
-	isLost          bool
-	formatCheckTime time.Time
-	// sealTime is that of the first sealed request since the latest sealed reply, or zero.
-	sealTime time.Time
-	// responseTime is that of the latest response, or zero after a timeout.
-	responseTime time.Time
+	isLost bool
 	// token is the latest from the server, or zero.
 	token addressToken
 	// sealedToken is the latest from a sealed reply, or zero.
@@ -117,13 +107,8 @@ func (s *outboundSession) getProof(network identity.NetworkID, key identity.Key)
 	return s.proof
 }
 
-// newRequestHeader returns a long header if the server of a legacy session needsKey.
-func (s *outboundSession) newRequestHeader(sequence uint16, needsKey bool) packetHeader {
-	header := packetHeader{packetType: shortRequestType, isLegacy: s.isLegacy, call: newCallID(s.id, sequence)}
-	if s.isLegacy && needsKey {
-		header.packetType, header.ephemeral = longRequestType, s.binding
-	}
-	return header
+func (s *outboundSession) newRequestHeader(sequence uint16) packetHeader {
+	return packetHeader{packetType: shortRequestType, call: newCallID(s.id, sequence)}
 }
 
 func (s *outboundSession) addFinishedCall(sequence uint16) {
@@ -156,12 +141,6 @@ type inboundSession struct {
 	// dispatched is a bitmap of the sequence numbers that reached the handler.
 	// server.mutex guards it.
 	dispatched []byte
-}
-
-func newInboundSession() *inboundSession {
-	s := &inboundSession{}
-	_, _ = rand.Read(s.tokenSecret[:]) // never fails
-	return s
 }
 
 // computeToken is a MAC of address. Its input has a fixed length and its output

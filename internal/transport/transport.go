@@ -49,9 +49,9 @@ type Config struct {
 	Conn net.PacketConn
 	// MaxInboundSessionCount replaces the default of 32,768 unless it is 0.
 	MaxInboundSessionCount int
-	// AllowsLegacyFormat, if not nil, reports whether peers that have only packet format 1
-	// now get sessions, which lack forward secrecy. It runs on any goroutine.
-	AllowsLegacyFormat func() bool
+	// OnVersionRefusal, if not nil, gets the reason for each initiation of another packet
+	// format. from is not authenticated. It runs on the socket's goroutine, and must not block.
+	OnVersionRefusal func(from netip.AddrPort, err error)
 	// ReadUptime, if not nil, is a clock that also runs while the system is suspended,
 	// unlike Go's timers. It runs on any goroutine.
 	ReadUptime func() time.Duration
@@ -67,7 +67,7 @@ type CallOptions struct {
 	// prevents replay.
 	Authenticated bool
 	// Replayable lets an idempotent authenticated call run without an address token. The
-	// handler may then get a spoofed address, and in a legacy session a replay after a restart.
+	// handler may then get a spoofed address.
 	Replayable bool
 	// ValidatesAddress makes an anonymous call obtain an address token first.
 	ValidatesAddress bool
@@ -226,16 +226,16 @@ func (t *Transport) handlePacket(packet []byte, from netip.AddrPort) {
 		isWellFormed = t.client.handleVersionRefusal(packet, from)
 	case isAcceptance(packet):
 		isWellFormed = true
-		t.client.handleHandshakeResponse(packet, from)
+		t.client.handleAcceptance(packet, from)
 	case packet[0] == resetType:
 		isWellFormed = t.client.handleReset(packet)
 	case isForeignRequest(packet):
-		t.server.refuseVersion(packet, from)
+		t.server.handleForeignRequest(packet, from)
 	default:
 		if header, isValid := parseHeader(packet); isValid && header.isRequest() {
 			isWellFormed = t.server.handlePacket(&header, packet, from)
 		} else if isValid {
-			isWellFormed = t.client.handlePacket(&header, packet, from)
+			isWellFormed = t.client.handlePacket(&header, packet)
 		}
 	}
 	if !isWellFormed {

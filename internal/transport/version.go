@@ -3,6 +3,7 @@ package transport
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"time"
 
 	"github.com/cloudflare/circl/dh/x25519"
@@ -12,7 +13,7 @@ import (
 
 // A version refusal is versionRefusalType, the first byte and the call id of the
 // refused request, and the sender's format version. Every format version keeps
-// this layout and that of a long request header.
+// this layout and those of the request headers and the reset.
 const (
 	versionRefusalType = 0
 	refusedPrefixSize  = 1 + len(callID{})
@@ -23,25 +24,35 @@ func newVersionError(address netip.AddrPort, version byte) error {
 	return fmt.Errorf("%w: the peer at %s uses packet format %d, but this peer uses packet format %d", codec.ErrUnsupported, address, version, formatVersion)
 }
 
-// isForeignRequest reports whether packet starts like a long request of a later format version.
+// isForeignRequest reports whether packet starts like a request of another format version.
 func isForeignRequest(packet []byte) bool {
-	version := packet[0] >> 2
-	return version > formatVersion && packet[0]&3 == longRequestType&3 && len(packet) >= longRequestHeaderSize+tagSize
+	version, header := packet[0]>>2, packetHeader{packetType: shortRequestType | packet[0]&3}
+	return version != 0 && version != formatVersion && header.isRequest() && len(packet) >= header.getSize()+tagSize
 }
 
-// refuseVersion answers a foreign request for this server with a smaller packet.
-func (s *server) refuseVersion(packet []byte, from netip.AddrPort) {
-	context := sessionContext{s.network, s.id, x25519.Key(packet[shortRequestHeaderSize:])}
-	if sessionID(packet[1:]) != context.computeVersionID(packet[0]>>2) {
+// handleForeignRequest answers with a smaller packet. An initiation for this server gets a
+// version refusal. Any other request belongs to a session of a binary that this one has
+// replaced. It gets a reset, so that its sender starts a handshake and learns the format.
+func (s *server) handleForeignRequest(packet []byte, from netip.AddrPort) {
+	id, version := sessionID(packet[1:]), packet[0]>>2
+	if packet[0]&3 == shortRequestType&3 {
+		if s.getSession(id, time.Now()) == nil { // the reset token of a session that exists is secret
+			s.sendControlPacket(newReset(callID(packet[1:]), s.computeResetToken(id)), from)
+		}
 		return
 	}
-	refusal := append(append([]byte{versionRefusalType}, packet[:refusedPrefixSize]...), formatVersion)
-	_ = s.socket.writeSegments(refusal, len(refusal), from) // a failed write is a lost packet
+	context := sessionContext{s.network, s.id, x25519.Key(packet[shortRequestHeaderSize:])}
+	if id != context.computeVersionID(version) {
+		return
+	}
+	s.sendControlPacket(slices.Concat([]byte{versionRefusalType}, packet[:refusedPrefixSize], []byte{formatVersion}), from)
+	if s.onVersionRefusal != nil {
+		s.onVersionRefusal(from, newVersionError(from, version))
+	}
 }
 
 // handleVersionRefusal fails the calls of the refused handshake. A refusal is not
-// authentic, so it selects no format. That of a format check only makes later calls
-// start a handshake.
+// authentic, so it selects no format.
 func (c *client) handleVersionRefusal(packet []byte, from netip.AddrPort) (isWellFormed bool) {
 	version := packet[len(packet)-1]
 	if len(packet) != versionRefusalSize || version == formatVersion {
@@ -49,11 +60,7 @@ func (c *client) handleVersionRefusal(packet []byte, from netip.AddrPort) (isWel
 	}
 	var refusedCalls []*outboundCall
 	c.mutex.Lock()
-	switch session := c.handshakes.getSession(sessionID(packet[2:]), time.Now()); {
-	case session == nil:
-	case session.handshake == nil:
-		session.isLost = true
-	case session.handshake.to.Address == from:
+	if session := c.handshakes.getSession(sessionID(packet[2:]), time.Now()); session != nil && session.handshake.to.Address == from {
 		session.isLost, refusedCalls = true, session.handshake.listWaitingCalls()
 	}
 	c.mutex.Unlock()
