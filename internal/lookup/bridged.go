@@ -1,6 +1,7 @@
 package lookup
 
 import (
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -44,6 +45,12 @@ func (f *Finder) FindIn(version keyspace.Version, request *wire.DelegatedRead, t
 			records = append(records, expired) // see proof.Freshness.IsCurrent
 		}
 		pages, hasAll := newPages(l.collector.appendNewest(records, l.options.Limit))
+		// The reader may have a claim from another keyspace, whose holders have missed its withdrawal.
+		for index, withdrawals := range slices.Collect(slices.Chunk(l.collector.withdrawals, record.MaxPageWithdrawalCount)) {
+			if index < len(pages) {
+				pages[index].Withdrawals = withdrawals
+			}
+		}
 		bridged := BridgedResult{Page: pages[0], MorePages: pages[1:], IsExhaustive: result.Outcome != Unavailable && hasAll && !l.isPartial()}
 		if direct := l.searches[version]; result.Outcome == Unavailable && direct != nil {
 			bridged.Reason = direct.describe()

@@ -26,6 +26,9 @@ type collector struct {
 	// lastExpired is the authentic record that expired most recently, if Lease is set.
 	lastExpired record.Record
 	signatures  *signatureCache
+	// withdrawals has the authentic ones, and pages every page with claims, whose records a withdrawal may bring forward.
+	withdrawals []*record.Lease
+	pages       []*record.Page
 }
 
 func newCollector(network identity.NetworkID, multihash []byte, signatures *signatureCache) *collector {
@@ -33,16 +36,46 @@ func newCollector(network identity.NetworkID, multihash []byte, signatures *sign
 }
 
 func (c *collector) isAuthentic(claim record.Claim, lease *record.Lease) bool {
-	return c.signatures.check(append(codec.Append([]byte("claim"), &claim), c.multihash...), func() bool { return claim.Verify(c.network, c.multihash) }) &&
-		c.signatures.check(codec.Append([]byte("lease"), lease), func() bool { return lease.Verify(c.network) })
+	return c.signatures.check(append(codec.Append([]byte("claim"), &claim), c.multihash...), func() bool { return claim.Verify(c.network, c.multihash) }) && c.isSigned(lease)
 }
 
-// addPage discards every claim that is forged, for other content, or without an
-// authentic unexpired lease. It stops adding providers at limit.
+func (c *collector) isSigned(lease *record.Lease) bool {
+	return c.signatures.check(codec.Append([]byte("lease"), lease), func() bool { return lease.Verify(c.network) })
+}
+
+func (c *collector) isWithdrawn(id record.ClaimID) bool {
+	return slices.ContainsFunc(c.withdrawals, func(withdrawal *record.Lease) bool { return withdrawal.Covers(id) })
+}
+
+// addPage applies the withdrawals of page to the records of all pages, and then adds its claims.
 func (c *collector) addPage(page *record.Page, now time.Time, limit int) {
+	previousCount := len(c.withdrawals)
+	for _, withdrawal := range page.Withdrawals {
+		isKnown := slices.ContainsFunc(c.withdrawals, func(known *record.Lease) bool { return known.ID() == withdrawal.ID() })
+		if withdrawal.IsWithdrawal && !isKnown && c.isSigned(withdrawal) {
+			c.withdrawals = append(c.withdrawals, withdrawal)
+		}
+	}
+	isHidden := func(r record.Record) bool {
+		return c.isWithdrawn(r.Entry.Claim.ClaimID) || c.isWithdrawn(c.getNewest(r).Entry.Claim.ClaimID)
+	}
+	if len(c.withdrawals) > previousCount && c.dropRecords(isHidden) {
+		// The provider may have announced the id again, under a claim that lost to the withdrawn one.
+		for _, earlier := range c.pages {
+			c.addClaims(earlier, now, limit)
+		}
+	}
+	if c.addClaims(page, now, limit); len(page.Claims) > 0 && !slices.Contains(c.pages, page) {
+		c.pages = append(c.pages, page)
+	}
+}
+
+// addClaims discards every claim that is forged, withdrawn, for other content, or without an
+// authentic unexpired lease. It stops adding providers at limit.
+func (c *collector) addClaims(page *record.Page, now time.Time, limit int) {
 	for _, claim := range page.Claims {
 		index, isKnown := c.indexes[claim.Provider]
-		if !isKnown && len(c.records) >= limit {
+		if !isKnown && len(c.records) >= limit || c.isWithdrawn(claim.ClaimID) {
 			continue
 		}
 		for _, lease := range page.Leases {
@@ -51,7 +84,7 @@ func (c *collector) addPage(page *record.Page, now time.Time, limit int) {
 			if isExpired {
 				isNewer = lease.Outlasts(c.lastExpired.Lease)
 			}
-			if !isNewer || !lease.Covers(claim.ClaimID) || !c.isAuthentic(claim, lease) {
+			if !isNewer || lease.IsWithdrawal || !lease.Covers(claim.ClaimID) || !c.isAuthentic(claim, lease) {
 				continue
 			}
 			if isExpired {
@@ -106,21 +139,31 @@ func (c *collector) appendNewest(records []record.Record, limit int) []record.Re
 // dropExpired removes the records that have expired since they arrived, and
 // reports whether there were any.
 func (c *collector) dropExpired(now time.Time) bool {
-	isExpired := func(r record.Record) bool { return !r.Lease.GetExpiryTime().After(now) }
-	if !slices.ContainsFunc(c.records, isExpired) {
+	return c.dropRecords(func(r record.Record) bool {
+		isExpired := !r.Lease.GetExpiryTime().After(now)
+		if isExpired && r.Lease.Outlasts(c.lastExpired.Lease) {
+			c.lastExpired = r
+		}
+		return isExpired
+	})
+}
+
+// dropRecords removes the providers of the selected records, and reports whether there were any.
+func (c *collector) dropRecords(isSelected func(record.Record) bool) bool {
+	if !slices.ContainsFunc(c.records, isSelected) {
 		return false
 	}
 	previous, emittedCount := c.records, c.emittedCount
 	c.records, c.emittedCount = nil, 0
 	clear(c.indexes)
 	for index, r := range previous {
-		if !isExpired(r) {
-			c.indexes[r.Lease.Provider], c.records = len(c.records), append(c.records, r)
-			if index < emittedCount {
-				c.emittedCount++
-			}
-		} else if delete(c.newest, r.Lease.Provider); r.Lease.Outlasts(c.lastExpired.Lease) {
-			c.lastExpired = r
+		if isSelected(r) {
+			delete(c.newest, r.Lease.Provider)
+			continue
+		}
+		c.indexes[r.Lease.Provider], c.records = len(c.records), append(c.records, r)
+		if index < emittedCount {
+			c.emittedCount++
 		}
 	}
 	return true

@@ -25,9 +25,11 @@ func (l *lookup) addPage(page *record.Page, hopCount int, traced *TracedRequest)
 	}
 	if previousCount == 0 && len(l.collector.records) > 0 {
 		l.providerHopCount = hopCount
+	} else if previousCount > 0 && len(l.collector.records) == 0 { // withdrawals have removed them
+		l.startOver()
 	}
 	if traced != nil {
-		traced.ClaimCount, traced.ProviderCount = traced.ClaimCount+len(page.Claims), traced.ProviderCount+len(l.collector.records)-previousCount
+		traced.ClaimCount, traced.ProviderCount = traced.ClaimCount+len(page.Claims), traced.ProviderCount+max(len(l.collector.records)-previousCount, 0)
 	}
 	return isUsable
 }
@@ -52,7 +54,12 @@ func (r *proofReader) GetLastExpiryAge() (age time.Duration, exists bool) {
 // remains, the lookup starts over: it finds a renewal or proves absence.
 func (l *lookup) dropExpired() {
 	if len(l.collector.records) > 0 && l.collector.dropExpired(l.Router.Now()) && len(l.collector.records) == 0 {
-		l.answerTime = 0
-		l.timer.Schedule(0)
+		l.startOver()
 	}
+}
+
+// startOver follows the loss of the last record.
+func (l *lookup) startOver() {
+	l.answerTime = 0
+	l.timer.Schedule(0)
 }

@@ -31,7 +31,7 @@ type Quota struct {
 	MaxEntries int
 	// MaxEntriesPerWriter binds neither CopyWriter nor RepairWriter.
 	MaxEntriesPerWriter int
-	// MaxEntriesPerKey limits the entries that a provider itself writes under one key.
+	// MaxEntriesPerKey limits the entries that a provider itself writes under one key, apart from withdrawn ones.
 	MaxEntriesPerKey int
 	// MaxLeaseBytes limits all leases, and MaxLeaseBytesPerProvider a provider's
 	// when it writes them itself. The last quarter of each is kept for renewals.
@@ -59,7 +59,7 @@ type State interface {
 //
 // A read gives each entry the stored lease that covers it and outlasts the
 // others, and skips the entry if there is none or its Expiry is at or before
-// cutoff. Visited records may be retained but not modified. A visit function
+// cutoff. That lease may be a withdrawal. Visited records may be retained but not modified. A visit function
 // returns false to stop.
 type Records interface {
 	State
@@ -72,8 +72,9 @@ type Records interface {
 	// Scan visits the records in bounds in ascending order of ID.
 	Scan(bounds record.Range, cutoff int64, visit func(*record.Record) bool) error
 	// ReadPages visits, for each position under prefix that has entries, a page of
-	// up to pageSize records, at most record.MaxPageSize. A page may be empty, and
-	// is valid only during its visit.
+	// up to pageSize live records, at most record.MaxPageSize. Up to
+	// record.MaxPageWithdrawalCount withdrawn ones follow them, without an Entry.
+	// A page may be empty, and is valid only during its visit.
 	//
 	// If after is nil and the records do not fit, the page has those that expire
 	// last, and the rest follow from after = &ClaimID{}. Otherwise it has the claims
@@ -86,8 +87,11 @@ type Records interface {
 	// without a lease, in ascending order. It reads only an index. An ID is valid
 	// only during its visit.
 	ScanProviderIDs(provider identity.PeerID, bounds record.Range, visit func(*record.ID) bool) error
+	// FindWithdrawals returns up to maxCount distinct withdrawals that cover claims, with or without an entry.
+	FindWithdrawals(claims []record.ClaimID, maxCount int) ([]*record.Lease, error)
 	// ListLongestLeases returns, for up to maxCount address lists of provider, the stored
 	// lease that outlasts the others with that list, in descending order of sequence.
+	// It omits withdrawals.
 	ListLongestLeases(provider identity.PeerID, maxCount int) ([]*record.Lease, error)
 	// NewSummaryReader reads the hashes of what Scan would visit at the positions
 	// in keys, at a cost that follows the changes since earlier readers.

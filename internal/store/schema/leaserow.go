@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"cmp"
 	"encoding/binary"
 	"iter"
 	"math"
@@ -52,7 +53,10 @@ func scanLeaseRows(reader kv.Reader, provider providerKey, serial uint64) iter.S
 	return reader.Scan(newLeaseKey(provider, serial), leaseTable.newKey(provider[:], maxKeySuffix[:9]))
 }
 
-func (row *leaseRow) getEarliestExpiry() int64 { return row.leases[len(row.leases)-1].Expiry }
+// getEarliestExpiry cannot use the order of preference, in which withdrawals come first.
+func (row *leaseRow) getEarliestExpiry() int64 {
+	return slices.MinFunc(row.leases, func(a, b *storedLease) int { return cmp.Compare(a.Expiry, b.Expiry) }).Expiry
+}
 
 func (row *leaseRow) isShared(lease *storedLease) bool { return row.sharedDigests[lease.digest] }
 

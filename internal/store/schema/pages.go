@@ -9,6 +9,9 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 )
 
+// maxWithdrawnScanCount is the withdrawn entries of a position after which a first page comes from its ranking.
+const maxWithdrawnScanCount = 256
+
 // pageBuffer is the records of one page, and the bytes of their keys and tags.
 type pageBuffer struct {
 	records []record.Record
@@ -21,7 +24,8 @@ var pageBuffers = sync.Pool{New: func() any { return &pageBuffer{} }}
 type pageReader struct {
 	*leaseReader
 	*pageBuffer
-	rankings *rankingCache
+	rankings  *rankingCache
+	withdrawn withdrawnRecords
 	// changeCount is that of rankings before the snapshot.
 	changeCount uint64
 	after       *record.ClaimID
@@ -72,13 +76,17 @@ func (p *pageReader) readUntilSeek(lower, upper []byte) (next []byte) {
 		if lease == nil || lease.Expiry <= p.cutoff {
 			continue
 		}
-		if len(p.records) == p.pageSize {
-			page := p.records
-			if p.after == nil {
-				page = p.rankings.getFreshest(p.leaseReader, p.changeCount, position, p.pageSize)
-				page = slices.DeleteFunc(page, func(r record.Record) bool { return r.Lease.Expiry <= p.cutoff })
+		if lease.IsWithdrawal {
+			if p.withdrawn.add(position, lease); p.after != nil || p.withdrawn.addedCount < maxWithdrawnScanCount {
+				continue
 			}
-			if !checkKeySize(p.Reader, key, entryKeySize) || !p.finishPage(page, true) {
+		}
+		if len(p.records) == p.pageSize || lease.IsWithdrawal {
+			page, hasMore := p.records, true
+			if p.after == nil {
+				page, hasMore = p.readFreshest(position)
+			}
+			if !checkKeySize(p.Reader, key, entryKeySize) || !p.finishPage(page, hasMore || !lease.IsWithdrawal) {
 				return nil
 			}
 			return newPositionEnd(position)
@@ -93,7 +101,15 @@ func (p *pageReader) readUntilSeek(lower, upper []byte) (next []byte) {
 	return nil
 }
 
+// readFreshest returns the unexpired records of position that expire last.
+func (p *pageReader) readFreshest(position keyspace.Position) (page []record.Record, hasMore bool) {
+	page = p.rankings.getFreshest(p.leaseReader, p.changeCount, position, p.pageSize)
+	page = slices.DeleteFunc(page, func(r record.Record) bool { return r.Lease.Expiry <= p.cutoff })
+	return page, len(page) == p.pageSize
+}
+
 func (p *pageReader) finishPage(page []record.Record, hasMore bool) (isContinued bool) {
-	p.records, p.fields = p.records[:0], p.fields[:0]
+	page = append(page, p.withdrawn.records...)
+	p.records, p.fields, p.withdrawn = p.records[:0], p.fields[:0], withdrawnRecords{records: p.withdrawn.records[:0]}
 	return p.Err() == nil && p.visit(page, hasMore)
 }

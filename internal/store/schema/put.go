@@ -115,15 +115,17 @@ func (r *Records) logRenewals(t *transaction, change *summary.Change, edit *leas
 }
 
 // selectNewEntries returns the entries that are not stored. It fails if they give
-// a provider too many entries of its own writing under one key.
+// a provider too many live entries of its own writing under one key.
 func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID, entries []*pendingEntry) ([]*pendingEntry, error) {
 	added := make([]*pendingEntry, 0, len(entries))
 	var upper []byte
 	var full store.KeyQuotaError
+	var ownIDs []entryID
 	isRangeEmpty := t.isRangeEmpty(entries)
 	for run := range splitRuns(entries, func(a, b **pendingEntry) bool { return bytes.Equal((*a).id[:serialOffset], (*b).id[:serialOffset]) }) {
 		upper = append(append(append(upper[:0], byte(entryTable)), run[0].id[:serialOffset]...), maxKeySuffix[:9]...)
-		isOwn, ownCount, previousCount := run[0].record.Entry.Claim.Provider == writer, 0, len(added)
+		isOwn, previousCount := run[0].record.Entry.Claim.Provider == writer, len(added)
+		ownIDs = ownIDs[:0]
 		lower, position := upper[:1+serialOffset], run[0].record.Position
 		if isRangeEmpty {
 			lower = upper
@@ -135,11 +137,17 @@ func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID
 				}
 			}
 			if value, _ := parseEntryValue(t.Reader, key, data); len(value.writer) == 0 {
-				ownCount++
+				ownIDs = append(ownIDs, parseEntryKey(key))
 			}
 		}
 		if added = append(added, run...); isOwn {
-			if err := checkLimit(len(added)-previousCount, quota.MaxEntriesPerKey, "entries per key and provider", func() int { return ownCount }); err != nil {
+			liveCount := 0
+			for _, entry := range added[previousCount:] {
+				if !entry.record.Lease.IsWithdrawal {
+					liveCount++
+				}
+			}
+			if err := checkLimit(liveCount, quota.MaxEntriesPerKey, "entries per key and provider", func() int { return t.countLive(ownIDs) }); err != nil {
 				full.Positions, full.Cause = append(full.Positions, position), err
 			}
 		}

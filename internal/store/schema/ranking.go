@@ -18,13 +18,15 @@ const (
 	changeLogSize = 4096
 )
 
-// ranking is the records with the latest expiry at one position. Expiries only
-// grow, so a ranking follows writes by reading the entries of their providers.
+// ranking is the live records with the latest expiry at one position. Expiries only
+// grow, so a ranking follows writes by reading the entries of their providers. The
+// withdrawal of one of its records has it built anew.
 type ranking struct {
 	mutex sync.Mutex
 	// records has up to record.MaxPageSize, in the order of compareFreshness.
 	records []*record.Record
-	// changeCount is the number of changes that records reflects, if it has any.
+	// isValid means that records reflects the first changeCount changes.
+	isValid     bool
 	changeCount uint64
 	// entryCount, as of the last scan, measures the cost of building it anew.
 	entryCount atomic.Int64
@@ -41,6 +43,10 @@ func (k *ranking) scan(leases *leaseReader, prefix []byte) (count int64) {
 		claim := record.ClaimID{Provider: lease.Provider, Serial: id.getSerial()}
 		index, _ := slices.BinarySearchFunc(k.records, claim, func(r *record.Record, claim record.ClaimID) int { return compareFreshness(r, lease.Expiry, claim) })
 		previousIndex := slices.IndexFunc(k.records, func(r *record.Record) bool { return r.Entry.Claim.ClaimID == claim })
+		if lease.IsWithdrawal {
+			k.isValid = k.isValid && previousIndex < 0
+			return true
+		}
 		if previousIndex >= 0 && !k.records[previousIndex].Lease.Outlasts(lease) {
 			k.records = slices.Delete(k.records, previousIndex, previousIndex+1)
 		} else if previousIndex >= 0 || index == record.MaxPageSize {
@@ -90,7 +96,7 @@ func (c *rankingCache) removeExpired(cutoff int64) {
 	for _, k := range rankings {
 		k.mutex.Lock()
 		if len(k.records) > 0 && k.records[len(k.records)-1].Lease.Expiry <= cutoff {
-			k.records = nil
+			k.records, k.isValid = nil, false
 		}
 		k.mutex.Unlock()
 	}
@@ -148,18 +154,19 @@ func (c *rankingCache) getFreshest(leases *leaseReader, changeCount uint64, posi
 	k := c.getRanking(position)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	if len(k.records) == 0 || k.changeCount < changeCount {
-		if providers, isLogged := c.getChanges(k.changeCount, changeCount); isLogged && len(k.records) > 0 && int64(len(providers)) < k.entryCount.Load() {
-			for _, provider := range providers {
-				k.scan(leases, slices.Concat(position[:], provider[:]))
-			}
-		} else {
-			k.records = nil
-			k.entryCount.Store(k.scan(leases, position[:]))
+	if k.isValid && k.changeCount < changeCount {
+		providers, isLogged := c.getChanges(k.changeCount, changeCount)
+		k.isValid, k.changeCount = isLogged && int64(len(providers)) < k.entryCount.Load(), changeCount
+		for index := 0; index < len(providers) && k.isValid; index++ {
+			k.scan(leases, slices.Concat(position[:], providers[index][:]))
 		}
-		if k.changeCount = changeCount; leases.Err() != nil {
-			k.records = nil
-		}
+	}
+	if !k.isValid {
+		k.records, k.isValid, k.changeCount = nil, true, changeCount
+		k.entryCount.Store(k.scan(leases, position[:]))
+	}
+	if leases.Err() != nil {
+		k.records, k.isValid = nil, false
 	}
 	page := make([]record.Record, min(count, len(k.records)))
 	for i := range page {

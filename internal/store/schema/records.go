@@ -130,7 +130,9 @@ func (r *Records) ListLongestLeases(provider identity.PeerID, maxCount int) (lon
 				return
 			}
 			for _, lease := range row.leases {
-				addLease(&lease.Lease)
+				if !lease.IsWithdrawal {
+					addLease(&lease.Lease)
+				}
 			}
 		}
 	})
