@@ -60,6 +60,8 @@ type writeOptions struct {
 	sendsOnlyLeases, ignoresDigests bool
 	// hasStoredClaims marks the write of renewStoredClaims or extendStoredSerials, which no other follows.
 	hasStoredClaims bool
+	// isReplacement marks the announce of announceReplacements, which no other follows.
+	isReplacement   bool
 	timeout, spread time.Duration
 	// transferDeadline is as in writer.Write.
 	transferDeadline time.Duration
@@ -93,16 +95,10 @@ func (p *Provider) write(version keyspace.Version, b batch, options writeOptions
 	return placements
 }
 
-// startWrite is write for items that have their conversion, if they need one.
-func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOptions, placements []writer.Placement, done func(hasPushed bool)) {
+// prepareWrite passes the write of b, which has not started, to done.
+func (p *Provider) prepareWrite(version keyspace.Version, b batch, options writeOptions, placements []writer.Placement, done func(*writer.Write)) {
 	isOutdated := p.newOutdatedCheck(b)
 	earliestExpiry, _ := getExpiryRange(b.leases)
-	isExpired := func() bool { return earliestExpiry <= p.getNow().UnixMilli() }
-	if !options.ignoresDigests { // an expired lease confirms nothing
-		now := p.getNow().UnixMilli()
-		expiry, _ := getExpiryRange(slices.DeleteFunc(slices.Clone(b.leases), func(lease *record.Lease) bool { return lease.Expiry <= now }))
-		p.limitExpiries(version, expiry)
-	}
 	network, provider, records := p.Router.Network.ID, p.Key.ID(), make([]record.Record, len(b.items))
 	sign := func(indexes []int, done func()) {
 		chunks := slices.Collect(slices.Chunk(indexes, signChunkSize))
@@ -126,12 +122,25 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			records[i] = record.Record{Position: p.locateItem(version, item), Entry: record.Entry{Claim: record.Claim{ClaimID: id}}, Lease: leases.Find(id)}
 		}
 	}, func() {
-		w := &writer.Write{
-			Router: p.Router, Keyspace: version, Records: records, Timeout: options.timeout,
-			Leases: b.leases, IsRenewal: options.isRenewal, SendsOnlyLeases: options.sendsOnlyLeases, IsBestEffort: !p.isRequired(version), IsEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
-			IsExpired: isExpired, Sign: sign, Throttle: p.throttle, Spread: options.spread, Placements: placements, IgnoresDigests: options.ignoresDigests,
-			TransferDeadline: options.transferDeadline,
-		}
+		done(&writer.Write{
+			Router: p.Router, Keyspace: version, Records: records, Leases: b.leases, Placements: placements, Sign: sign,
+			IsRenewal: options.isRenewal, SendsOnlyLeases: options.sendsOnlyLeases, IgnoresDigests: options.ignoresDigests, IsBestEffort: !p.isRequired(version),
+			Throttle: p.throttle, Timeout: options.timeout, Spread: options.spread, TransferDeadline: options.transferDeadline,
+			IsEnabled: func() bool { return p.isWritten(version) && !isOutdated() },
+			IsExpired: func() bool { return earliestExpiry <= p.getNow().UnixMilli() },
+		})
+	})
+}
+
+// startWrite is write for items that have their conversion, if they need one.
+func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOptions, placements []writer.Placement, done func(hasPushed bool)) {
+	isOutdated := p.newOutdatedCheck(b)
+	if !options.ignoresDigests { // an expired lease confirms nothing
+		now := p.getNow().UnixMilli()
+		expiry, _ := getExpiryRange(slices.DeleteFunc(slices.Clone(b.leases), func(lease *record.Lease) bool { return lease.Expiry <= now }))
+		p.limitExpiries(version, expiry)
+	}
+	p.prepareWrite(version, b, options, placements, func(w *writer.Write) {
 		if !options.ignoresDigests { // withdrawn ids must get no later expiry
 			if replacer := p.newLateLeaseReplacer(version, b.leases); replacer != nil {
 				w.OnServer = replacer.checkServer
@@ -143,9 +152,9 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 		finish := func() {
 			now := p.getNow().UnixMilli()
 			for i := range placements {
-				placements[i].IsConfirmed = placements[i].IsConfirmed && records[i].Lease.Expiry > now // a pause can outlast a lease
+				placements[i].IsConfirmed = placements[i].IsConfirmed && w.Records[i].Lease.Expiry > now // a pause can outlast a lease
 			}
-			if isExpired() {
+			if w.IsExpired() {
 				w.Refusal = cmp.Or(w.Refusal, errLeaseExpired)
 			}
 			if !options.sendsOnlyLeases {
@@ -154,6 +163,7 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			done(w.HasPushed)
 		}
 		w.Start(func() {
+			p.adoptWithdrawals(version, b.items, placements)
 			if isOutdated() && p.isWritten(version) && b.replacementCount < maxLeaseReplacementCount {
 				clear(placements)
 				p.replaceLeases(b, func(b batch, err error) {
@@ -191,23 +201,28 @@ func (p *Provider) announceBatch(b batch, options writeOptions, done func([]Resu
 	}
 	a.done = func() {
 		results := make([]Result, len(b.items))
+		var withdrawnIndexes []int
 		versions, required := a.started.List(), p.Router.Directory.GetPolicy().Required
 		for i, item := range b.items {
 			var confirmed keyspace.Versions
 			var expiry int64
+			isWithdrawn := false
 			id := record.ClaimID{Provider: p.Key.ID(), Serial: item.Serial}
 			for _, version := range versions {
 				if results[i].HolderCounts[version] = placements[version][i].HolderCount; placements[version][i].IsConfirmed {
 					confirmed |= keyspace.NewVersions(version)
 				}
+				isWithdrawn = isWithdrawn || placements[version][i].IsWithdrawn
 				if required.Contains(version) {
 					expiry = getEarlier(expiry, leases[version].Find(id).Expiry)
 				}
 			}
-			results[i].IsStored = confirmed.ContainsAll(required)
+			if results[i].IsStored = confirmed.ContainsAll(required) && !isWithdrawn; isWithdrawn && !options.isReplacement {
+				withdrawnIndexes = append(withdrawnIndexes, i)
+			}
 			results[i].Expiry = time.UnixMilli(expiry)
 		}
-		done(results)
+		p.announceReplacements(b, withdrawnIndexes, options.timeout, results, done)
 	}
 	a.start()
 }

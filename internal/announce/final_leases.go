@@ -7,13 +7,11 @@ import (
 	"github.com/wayfern/wayfern/internal/announce/writer"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/store"
-	"github.com/wayfern/wayfern/internal/view"
 )
 
-// finalLeaseSender gives withdrawn ids one expiry in all keyspaces. Each has its own
+// finalLeaseSender gives the ids of WithdrawAtExpiry one expiry in all keyspaces. Each has its own
 // rotation, so a record would otherwise lapse in one before the expiry that a reader
 // saw in the other. It sends no entry, so it publishes nothing that holders lack.
 type finalLeaseSender struct {
@@ -94,63 +92,35 @@ func (s *finalLeaseSender) sendFrom(minExpiry int64, minSerial uint64, hasFailur
 
 // sendItems adds to failed the serials that must be sent again.
 func (s *finalLeaseSender) sendItems(version keyspace.Version, items []store.Provided, expiry int64, failed serialSet, done func()) {
-	p := s.provider
-	sendSorted := func(err error) {
+	visit := func(r region, finish func()) { s.sendRegion(version, r, expiry, failed, finish) }
+	regionVisitor{s.provider, version, MaxCallSize, 1, visit}.start(items, func(err error) {
 		if err != nil {
-			for _, item := range items {
-				failed.add(item.Serial)
-			}
+			failed.addItems(items)
+		}
+		done()
+	})
+}
+
+func (s *finalLeaseSender) sendRegion(version keyspace.Version, r region, expiry int64, failed serialSet, done func()) {
+	p, b := s.provider, batch{items: r.items, replacementCount: maxLeaseReplacementCount}
+	p.editCatalog(func(e *edit) error {
+		age := time.Duration(getExpiry(e.network, e.now)-expiry) * time.Millisecond
+		b.leases, b.leaseTime = e.signLeases(r.getSerials(), expiry), e.uptime-age
+		return p.Catalog.SaveState(e.encodeState())
+	}, func(err error) {
+		if err != nil {
+			failed.addItems(r.items)
 			done()
 			return
 		}
-		writer.RunForRecords(p.Router, len(items), func() {
-			positions := make(map[uint64]keyspace.Position, len(items))
-			for _, item := range items {
-				positions[item.Serial] = p.locateItem(version, item)
-			}
-			slices.SortFunc(items, func(a, b store.Provided) int { return positions[a.Serial].Compare(positions[b.Serial]) })
-		}, func() { s.sendRegions(version, items, expiry, failed, done) })
-	}
-	if c := p.getConverter(version); c != nil {
-		c.convert(items, DefaultTimeout, sendSorted)
-	} else {
-		sendSorted(nil)
-	}
-}
-
-// sendRegions is sendItems for items that ascend by position. Each region gets leases for only its own serials.
-func (s *finalLeaseSender) sendRegions(version keyspace.Version, items []store.Provided, expiry int64, failed serialSet, done func()) {
-	p := s.provider
-	if len(items) == 0 || !p.isWritten(version) {
-		done()
-		return
-	}
-	first := p.locateItem(version, items[0])
-	p.Router.ResolveSerially(version, first, func(v *view.View, closest []identity.Endpoint) {
-		var b batch
-		p.editCatalog(func(e *edit) error {
-			prefix, serials := writer.GetSharedPrefix(first, v, closest), []uint64{items[0].Serial}
-			for len(serials) < min(len(items), MaxCallSize) && prefix.Contains(p.locateItem(version, items[len(serials)])) {
-				serials = append(serials, items[len(serials)].Serial)
-			}
-			age := time.Duration(getExpiry(e.network, e.now)-expiry) * time.Millisecond
-			b = batch{items: items[:len(serials)], leases: e.signLeases(newSerialRanges(serials), expiry), leaseTime: e.uptime - age, replacementCount: maxLeaseReplacementCount}
-			return p.Catalog.SaveState(e.encodeState())
-		}, func(err error) {
-			var placements []writer.Placement
-			finish := func(bool) {
-				for i, item := range b.items {
-					if err != nil || !placements[i].IsConfirmed && p.isRequired(version) {
-						failed.add(item.Serial)
-					}
+		var placements []writer.Placement
+		placements = p.write(version, b, p.newLeaseOptions(), func(bool) {
+			for i, item := range r.items {
+				if !placements[i].IsConfirmed && !placements[i].IsWithdrawn && p.isRequired(version) {
+					failed.add(item.Serial)
 				}
-				s.sendRegions(version, items[len(b.items):], expiry, failed, done)
 			}
-			if err != nil {
-				finish(false)
-			} else {
-				placements = p.write(version, b, p.newLeaseOptions(), finish)
-			}
+			done()
 		})
 	})
 }

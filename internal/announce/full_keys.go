@@ -8,7 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 )
 
-// Each run without a catalog, and each announce after a withdrawal, gives an id a new serial
+// Each run without a catalog, and each announce after a withdrawal at expiry, gives an id a new serial
 // and so a new entry. Once its key is full, the provider renews one of the earlier entries
 // instead. Each refusal names an entry again, and storedSerials has it for writes that get none.
 
@@ -28,7 +28,10 @@ func (e *edit) selectStoredClaim(multihash []byte, named []writer.NamedClaim) *w
 // renewStoredClaims follows w, the write of b. It writes the unconfirmed items whose
 // keys are full under the serials of stored claims, and updates their placements.
 func (p *Provider) renewStoredClaims(w *writer.Write, b batch, done func()) {
-	maps.DeleteFunc(w.StoredClaims, func(index int, _ []writer.NamedClaim) bool { return w.Placements[index].IsConfirmed })
+	maps.DeleteFunc(w.StoredClaims, func(index int, _ []writer.NamedClaim) bool {
+		// A withdrawal that is under way would hide the stored claim, and then makes room for the new one.
+		return w.Placements[index].IsConfirmed || w.Placements[index].IsWithdrawn || p.withdrawals.mayCoverEarlierClaims(b.items[index].Serial)
+	})
 	if len(w.StoredClaims) == 0 {
 		done()
 		return

@@ -51,6 +51,7 @@ type Provider struct {
 	queue       queue
 	backlog     backlog
 	finalLeases finalLeaseSender
+	withdrawals withdrawalSender
 	// lastOutdatedExpiry is the signer's outdatedExpiry after the last edit.
 	lastOutdatedExpiry int64
 	// latestPageExpiry is the highest of any page, whose leases may not be signed yet.
@@ -92,12 +93,15 @@ func NewProvider(config Config) (*Provider, error) {
 	p.startSerial = saved.serial
 	p.deferral = deferral{transfers: map[*pendingSet]uint64{}, timer: host.NewTimer(p.Router, p.startDeferredSweep)}
 	p.queue.timer = host.NewTimer(p.Router, p.expireWaitingCalls)
-	p.signer, p.lastSerial = signer{counters: saved.counters, network: p.Router.Network, key: p.Key, addresses: p.Addresses}, saved.serial-1
+	p.signer, p.lastSerial = signer{counters: saved.counters, network: p.Router.Network, key: p.Key, addresses: p.Addresses, requested: serialSet{}}, saved.serial-1
 	p.saveTimer, p.checkTimer = host.NewTimer(p.Router, p.saveState), host.NewTimer(p.Router, p.checkRotations)
 	p.backlog = backlog{timer: host.NewTimer(p.Router, p.checkBacklog), listed: p.track(pendingSet{}), unlisted: p.track(pendingSet{})}
 	p.finalLeases = finalLeaseSender{provider: p, timer: host.NewTimer(p.Router, p.finalLeases.startPass)}
 	if len(withdrawn) > 0 {
 		p.finalLeases.schedulePass()
+	}
+	if err := p.withdrawals.start(p); err != nil {
+		return nil, fmt.Errorf("load the pending withdrawals: %w", err)
 	}
 	notifyOwner := p.Router.Directory.OnPolicy
 	p.Router.Directory.OnPolicy = func() {
@@ -184,15 +188,18 @@ func checkCallSize(count int) error {
 	return nil
 }
 
-// Withdraw leaves multihashes out of later leases, so that their records lapse.
-// done gets how many were in the catalog. It takes effect after every earlier
-// Provide of one of multihashes, even if that call is still in the queue.
-func (p *Provider) Withdraw(multihashes [][]byte, done func(int, error)) {
+// WithdrawAtExpiry is Withdraw that only leaves multihashes out of later leases, so that their records lapse.
+func (p *Provider) WithdrawAtExpiry(multihashes [][]byte, done func(int, error)) {
+	p.runAfterWaitingCalls(multihashes, func() { p.removeItems(multihashes, done) })
+}
+
+// runAfterWaitingCalls runs withdraw once every queued Provide of one of multihashes has started its edit.
+func (p *Provider) runAfterWaitingCalls(multihashes [][]byte, withdraw func()) {
 	if c := p.queue.findLastCall(multihashes); c != nil {
-		c.withdrawals = append(c.withdrawals, func() { p.removeItems(multihashes, done) })
-		return
+		c.withdrawals = append(c.withdrawals, withdraw)
+	} else {
+		withdraw()
 	}
-	p.removeItems(multihashes, done)
 }
 
 func (p *Provider) removeItems(multihashes [][]byte, done func(int, error)) {

@@ -3,6 +3,8 @@ package announce
 import (
 	"math"
 	"math/bits"
+
+	"github.com/wayfern/wayfern/internal/store"
 )
 
 const serialsPerBlock = 4096
@@ -34,6 +36,12 @@ func (s serialSet) add(serial uint64) bool {
 		s[number] = &fullBlock
 	}
 	return true
+}
+
+func (s serialSet) addItems(items []store.Provided) {
+	for _, item := range items {
+		s.add(item.Serial)
+	}
 }
 
 func (s serialSet) contains(serial uint64) bool {

@@ -38,6 +38,8 @@ type signer struct {
 	// rangeLeases pays for the leases of single ranges that are announced again.
 	rangeLeases flow.Budget
 	spans       spanCache
+	// requested has the serials of the ids that were in the catalog when this run was asked to provide them.
+	requested serialSet
 }
 
 func getExpiry(network *config.Network, now time.Time) int64 {
@@ -63,12 +65,17 @@ func newSerialRanges(serials []uint64) (ranges []record.SerialRange) {
 // some time at or after the one that expiry was computed from.
 func (e *edit) signLeases(serials []record.SerialRange, expiry int64) (leases []*record.Lease) {
 	for _, list := range record.SplitSerials(serials) {
-		e.sequence = max(e.sequence+1, getNanoseconds(e.localTime))
-		lease := &record.Lease{Sequence: e.sequence, Expiry: expiry, Serials: list, Addresses: e.addresses}
-		lease.Sign(e.network.ID, e.key)
-		leases, e.highestExpiry = append(leases, lease), max(e.highestExpiry, expiry)
+		leases, e.highestExpiry = append(leases, e.sign(&record.Lease{Expiry: expiry, Serials: list, Addresses: e.addresses})), max(e.highestExpiry, expiry)
 	}
 	return leases
+}
+
+// sign gives lease the next sequence and its signature, and returns it.
+func (e *edit) sign(lease *record.Lease) *record.Lease {
+	e.sequence = max(e.sequence+1, getNanoseconds(e.localTime))
+	lease.Sequence = e.sequence
+	lease.Sign(e.network.ID, e.key)
+	return lease
 }
 
 // renewLeases is signLeases for serials that may have a lease with earlier addresses. Holders

@@ -214,7 +214,9 @@ func (p *Provider) addItems(e *edit, multihashes [][]byte) (serials []uint64, fi
 	if serials, err = p.Catalog.Add(multihashes, firstNewSerial, e.encodeState()); err == nil {
 		e.serial = firstNewSerial
 		for _, serial := range serials {
-			e.serial = max(e.serial, serial+1)
+			if e.serial = max(e.serial, serial+1); serial < firstNewSerial {
+				e.requested.add(serial)
+			}
 		}
 	}
 	return serials, firstNewSerial, err

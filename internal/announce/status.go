@@ -16,6 +16,8 @@ type Status struct {
 	UnconfirmedCount int `json:"unconfirmed_count"`
 	// PeakUnconfirmedCount is the highest UnconfirmedCount since the start.
 	PeakUnconfirmedCount int `json:"-"`
+	// PendingWithdrawalCount is the withdrawn ids whose records may still be found, since holders have yet to confirm the withdrawal.
+	PendingWithdrawalCount int `json:"pending_withdrawal_count,omitempty"`
 	// EarliestExpiry is at most the time until which every stored record is
 	// confirmed. It is zero if nothing is provided.
 	EarliestExpiry time.Time `json:"earliest_expiry,omitzero"`
@@ -34,7 +36,7 @@ func (p *Provider) noteWriteEnd(version keyspace.Version, placements []writer.Pl
 	if slices.ContainsFunc(placements, func(placed writer.Placement) bool { return placed.IsConfirmed }) {
 		p.queue.progressTime = p.Router.Uptime()
 	}
-	index := slices.IndexFunc(placements, func(placed writer.Placement) bool { return !placed.IsConfirmed })
+	index := slices.IndexFunc(placements, func(placed writer.Placement) bool { return !placed.IsConfirmed && !placed.IsWithdrawn })
 	if r := p.rotations[version]; r != nil && index >= 0 && !p.isRequired(version) {
 		r.resendCount, r.freshUntil = bucketCount+1, 0
 		p.scheduleSave()
@@ -70,7 +72,7 @@ func (p *Provider) observeBacklog() int {
 // GetStatus returns a snapshot.
 func (p *Provider) GetStatus() Status {
 	pending, now, count := p.getPending(), p.getNow(), p.Catalog.GetCount()
-	status := Status{UnconfirmedCount: p.observeBacklog()}
+	status := Status{UnconfirmedCount: p.observeBacklog(), PendingWithdrawalCount: max(p.withdrawals.pendingCount, 0)}
 	status.PeakUnconfirmedCount = p.peakUnconfirmedCount
 	if expiry := p.getEarliestExpiry(); count > 0 && expiry != 0 {
 		status.EarliestExpiry = time.UnixMilli(expiry).UTC()

@@ -195,7 +195,7 @@ func (p *Peer) Provide(multihashes [][]byte, timeout time.Duration, done func([]
 
 // Withdraw removes multihashes from the catalog. done gets how many were in it.
 func (p *Peer) Withdraw(multihashes [][]byte, done func(int, error)) {
-	p.provider.Withdraw(multihashes, done)
+	p.provider.WithdrawAtExpiry(multihashes, done)
 }
 
 // FindClosest walks to target using routing tables alone, without views or coordinators.

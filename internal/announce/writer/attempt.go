@@ -210,7 +210,9 @@ func (a *regionAttempt) addReceipt(cells []*cell, receipt wire.Receipt) {
 		}
 		for _, index := range c.indexes {
 			result, tally := &a.write.Placements[index], c.tally.SubtractRefusals(a.refusalCounts[index])
-			result.HolderCount, result.IsConfirmed = max(result.HolderCount, tally.HolderCount), result.IsConfirmed || rule.IsConfirmed(tally)
+			if !result.IsWithdrawn {
+				result.HolderCount, result.IsConfirmed = max(result.HolderCount, tally.HolderCount), result.IsConfirmed || rule.IsConfirmed(tally)
+			}
 		}
 	}
 }
@@ -220,7 +222,7 @@ func (a *regionAttempt) addLeaseReceipt(cells []*cell, receipt wire.Receipt) {
 	for _, c := range cells {
 		if c.leaseTally.Add(receipt.IsAcknowledged, receipt.IsSettled); a.getRule().IsExtended(c.leaseTally) {
 			for _, index := range c.indexes {
-				a.write.Placements[index].IsExtended = true
+				a.write.Placements[index].IsExtended = !a.write.Placements[index].IsWithdrawn
 			}
 		}
 	}

@@ -24,6 +24,9 @@ type round struct {
 	view *view.View
 	// onReply runs after each reply, and may set isStopped.
 	onReply func()
+	// onWithdrawals and onRemainingClaims, if not nil, get those fields of each reply, before its receipt counts.
+	onWithdrawals     func(wire.Withdrawals)
+	onRemainingClaims func([]wire.RemainingClaim)
 }
 
 // isSuperseded reports whether a newer view of the region is known.
@@ -139,14 +142,21 @@ func (e *exchange) send(r *request) {
 func (e *exchange) handleReply(r *request, message wire.Message) {
 	var receipt wire.Receipt
 	var cells []wire.CellDigest
+	var withdrawals wire.Withdrawals
 	switch reply := message.(type) {
 	case *wire.StoreReply:
-		e.received, receipt, e.pressure = &reply.Context, reply.Receipt, reply.Pressure
+		e.received, receipt, e.pressure, withdrawals = &reply.Context, reply.Receipt, reply.Pressure, reply.Withdrawals
 	case *wire.ExtendReply:
-		e.received, receipt, cells = &reply.Context, reply.Receipt, reply.Cells
+		e.received, receipt, cells, withdrawals = &reply.Context, reply.Receipt, reply.Cells, reply.Withdrawals
+		if e.onRemainingClaims != nil {
+			e.onRemainingClaims(reply.RemainingClaims)
+		}
 	default:
 		r.done(nil, fmt.Errorf("peer %s answered a write with %T", e.server.ID, message))
 		return
+	}
+	if e.onWithdrawals != nil {
+		e.onWithdrawals(withdrawals)
 	}
 	isCountable := e.router.Directory.Absorb(e.received) && e.received.Keyspace == e.keyspace
 	if e.onReply(); e.isStopped {

@@ -45,6 +45,8 @@ type Placement struct {
 	// HolderCount is the number of servers that made the record durable.
 	HolderCount int
 	IsConfirmed bool
+	// IsWithdrawn means that a server has shown the provider's withdrawal of the record. The other fields are then zero.
+	IsWithdrawn bool
 	// IsExtended means that a write with SendsOnlyLeases was acknowledged by a quorum that has 3 holders of any confirmed record.
 	IsExtended bool
 }
@@ -81,6 +83,8 @@ type Write struct {
 	Throttle *Throttle
 	// OnServer, if not nil, runs before each attempt's first request to a server.
 	OnServer func(identity.Endpoint)
+	// OnRemainingClaims, if not nil, gets those of each reply to withdrawals. They are not verified.
+	OnRemainingClaims func([]wire.RemainingClaim)
 	// Spread is the time over which a region's first requests are sent.
 	Spread time.Duration
 
@@ -89,6 +93,8 @@ type Write struct {
 	startTime, deadline time.Duration
 	// HasPushed means that some server was sent a record.
 	HasPushed bool
+	// withdrawals has those that addWithdrawals has applied.
+	withdrawals map[record.LeaseID]bool
 	// Refusal is the latest one of any server.
 	Refusal error
 	// SuspectsError is that of the latest attempt that left a record unconfirmed.
@@ -109,7 +115,7 @@ func (w *Write) GetRemainingTime() time.Duration { return max(w.deadline-w.Route
 
 // Start begins the write. done runs in a later callback.
 func (w *Write) Start(done func()) {
-	w.startTime = w.Router.Uptime()
+	w.startTime, w.withdrawals = w.Router.Uptime(), map[record.LeaseID]bool{}
 	w.deadline = w.startTime + w.Spread + w.Timeout
 	var indexes []int
 	RunForRecords(w.Router, len(w.Records), func() {
@@ -215,6 +221,7 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 	if previous.hasBusyTimedOut { // the next wait ends at the deadline, instead of doubling the timeout
 		a.progressTime = w.deadline - w.Timeout
 	}
+	a.onWithdrawals, a.onRemainingClaims = w.addWithdrawals, w.OnRemainingClaims
 	a.onRefusal = func(err error) { w.Refusal = err }
 	if (w.IsRenewal || previous.number > 0 && len(indexes) > MaxBlindRepeatCount) && len(w.Leases) <= wire.MaxExtendLeaseCount {
 		a.leases, a.canPush = w.Leases, !w.IsRenewal || previous.hasDifference
@@ -246,7 +253,9 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 }
 
 func (w *Write) retryRegion(a *regionAttempt, done func()) {
-	isFinished := func(index int) bool { return w.Placements[index].IsConfirmed || a.needsStoredClaim(index) }
+	isFinished := func(index int) bool {
+		return w.Placements[index].IsConfirmed || w.Placements[index].IsWithdrawn || a.needsStoredClaim(index)
+	}
 	remaining := slices.DeleteFunc(slices.Clone(a.indexes), isFinished)
 	if len(remaining) < len(a.indexes) || a.isLong && a.number <= maxLongAttemptCount {
 		w.deadline = w.Router.Uptime() + w.Timeout
