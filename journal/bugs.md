@@ -285,3 +285,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [279](bug-279-simulated-multihash-leak.md) | a simulated new peer sent multihashes that it should withhold | not reached |
 | [280](bug-280-simulated-step-below-the-gate.md) | a simulated step to new-only missed its gate | not reached |
 | [281](bug-281-simulated-record-stays-unavailable.md) | a simulated stored record stayed unavailable to old readers | not reached |
+| [282](bug-282-unprepared-downgrade-ends-a-hold.md) | a downgrade without a handoff counted as no loss | fixed |
+| [283](bug-283-replaced-disk-is-judged-late.md) | a disk that was replaced after two expiries caused no hold | fixed |
+| [284](bug-284-leave-precedes-the-handoff.md) | a leave is committed before its handoff | open |
+| [285](bug-285-keyspaces-admit-different-servers.md) | each keyspace admitted different servers of a full subnet | fixed |
+| [286](bug-286-hold-renewals-are-dropped.md) | a hold could end after 1 h instead of 49 h | fixed |

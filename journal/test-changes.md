@@ -630,3 +630,5 @@ The fix of [bug 235](bug-235-withdrawal-during-v1-fill.md) postpones the mark of
 - `TestV1WritesResumeOnlyOnCommand` downgraded all servers after H + 5 L. It checks the holders then, and downgrades H plus the lease bound later. A model that did not write that judged it as strict.
 
 For bug 274, `TestFailedRenewalDoesNotPostponeTheFillDeadline` runs seeds 16 and 31 beside seed 1.
+
+For bug 283, the servers of `TestListingFollowsServersWithProductionTimers` confirm spreads. They answered them as unsupported, which exempted them. Its assertions are unchanged.

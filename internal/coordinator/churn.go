@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/roster"
 )
@@ -35,7 +34,7 @@ type churnMeter struct {
 func (m *churnMeter) addEntry(parameters *config.Parameters, r *roster.Roster, entry *roster.Entry) {
 	for i := range entry.Changes {
 		if entry.Changes[i].Keyspace == keyspace.BaseVersion {
-			m.expiryCount += countNewExpiries(r, entry.Changes[i].Expiries)
+			m.expiryCount += len(entry.Changes[i].Expiries)
 		}
 	}
 	if m.duration += entry.Epoch.Since(entry.Base); m.duration < roster.GetExpiryWindow(parameters) {
@@ -45,16 +44,6 @@ func (m *churnMeter) addEntry(parameters *config.Parameters, r *roster.Roster, e
 	count, memberCount := float64(m.expiryCount), r.GetMembership(keyspace.BaseVersion).GetMemberCount()
 	m.rates[m.nextIndex] = (count - math.Sqrt(count)) / float64(max(memberCount, 1)) / m.duration.Hours()
 	m.nextIndex, m.duration, m.expiryCount = (m.nextIndex+1)%churnSampleCount, 0, 0
-}
-
-// countNewExpiries omits the expiries of Roster.RenewHolds, whose servers were removed in an earlier epoch.
-func countNewExpiries(r *roster.Roster, expiries []identity.PeerID) (count int) {
-	for _, id := range expiries {
-		if server := r.GetMembership(keyspace.BaseVersion).FindServer(id); !server.HasExpiry() || server.GetRemovalEpoch() == r.GetEpoch() {
-			count++
-		}
-	}
-	return count
 }
 
 // getRate returns the share of servers that crash in an hour. It is at least ChurnRate.

@@ -53,9 +53,10 @@ func (l *leader) scanLeases(entry *roster.Entry) []roster.Changes {
 		} else if target.Keyspace == keyspace.BaseVersion && now >= l.holdEnd { // a new leader knows of no overdue member yet
 			l.renewingEpoch = entry.Epoch
 		}
-		if now >= l.holdEnd {
-			l.expireMembers(membership, silent, target)
+		if now < l.holdEnd {
+			silent = nil
 		}
+		l.expireMembers(membership, silent, target)
 	}
 	return changes
 }
@@ -107,24 +108,48 @@ func (l *leader) hasExpired(member silentMember) bool {
 	return member.silence >= l.network.GetLeaseBound()
 }
 
-func (l *leader) expireMembers(membership *roster.Membership, silent []silentMember, target *roster.Changes) {
-	var unreachable []silentMember
+// selectLosses returns the members of silent that count as losses. It proposes the departure
+// of one that runs without a redundant keyspace, since no lookup needs the records that it had there.
+func (l *leader) selectLosses(version keyspace.Version, silent []silentMember) (losses []silentMember) {
 	for _, member := range silent {
-		// A server that renews the base keyspace is not cut off. But right
-		// after a split heals, its other renewals may be about to arrive.
 		id := member.server.GetEndpoint().ID
 		base := l.leases[l.findServer(serverKey{keyspace.BaseVersion, id})]
+		renewsBase := base != nil && !l.isOverdue(base, l.scanTime)
+		if renewsBase && base.renewalTime-base.streakStart < l.network.RenewInterval {
+			// Right after a split heals, its other renewals may be about to arrive.
+			member.silence = min(member.silence, l.network.MembershipLease)
+		}
 		switch {
-		case base == nil || l.isOverdue(base, l.scanTime):
-			unreachable = append(unreachable, member)
-		case l.hasExpired(member) && base.renewalTime-base.streakStart >= l.network.RenewInterval:
-			l.proposed = append(l.proposed, l.addChange(serverKey{target.Keyspace, id}, nil))
+		case !renewsBase || !l.roster.IsRedundant(version):
+			losses = append(losses, member)
+		case l.hasExpired(member):
+			l.proposed = append(l.proposed, l.addChange(serverKey{version, id}, nil))
 		}
 	}
-	if !slices.ContainsFunc(unreachable, l.hasExpired) {
+	return losses
+}
+
+// listReplacedMembers returns the members that the proposed entry lists with another disk.
+func (l *leader) listReplacedMembers(membership *roster.Membership) (replaced []*roster.Server) {
+	for _, c := range l.proposed {
+		if c.key.keyspace != membership.GetVersion() || c.join == nil {
+			continue
+		}
+		if server := membership.FindServer(c.key.id); server.IsMember() && !server.IsListedWith(c.join.Incarnation) {
+			replaced = append(replaced, server)
+		}
+	}
+	return replaced
+}
+
+// expireMembers judges the losses in each epoch that removes a disk: by an expiry, or by its
+// replacement, which may be the third loss after two expiries.
+func (l *leader) expireMembers(membership *roster.Membership, silent []silentMember, target *roster.Changes) {
+	losses, replaced := l.selectLosses(target.Keyspace, silent), l.listReplacedMembers(membership)
+	if len(replaced) == 0 && !slices.ContainsFunc(losses, l.hasExpired) {
 		return
 	}
-	expired, suspects := l.judgeExpiries(membership, unreachable)
+	expired, suspects := l.judgeExpiries(membership, losses, replaced)
 	for _, server := range expired {
 		removal := l.addChange(serverKey{target.Keyspace, server.GetEndpoint().ID}, nil)
 		removal.isExpiry = true

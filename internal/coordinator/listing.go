@@ -64,12 +64,13 @@ func (l *leader) buildListing() *listing {
 	return built
 }
 
-// describeServer takes a server of the base keyspace.
+// describeServer takes a server of the base keyspace. As in the measured adoption, its version
+// is that of the newest keyspace that lists it, whatever software it runs.
 func (l *leader) describeServer(server *roster.Server) wire.ServerStatus {
 	status := wire.ServerStatus{Endpoint: server.GetEndpoint(), State: wire.ServerLost, Software: keyspace.BaseVersion, Age: l.roster.GetEpoch().Since(server.GetRemovalEpoch())}
 	if server.IsMember() {
 		held, now := l.getLease(server), l.host.Uptime()
-		status.State, status.Software, status.Age = wire.ServerActive, max(status.Software, held.software), now-held.renewalTime
+		status.State, status.Age = wire.ServerActive, now-held.renewalTime
 		if l.isOverdue(held, now) {
 			status.State = wire.ServerSilent
 		}

@@ -6,11 +6,19 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const allStates = 1<<wire.ServerStateCount - 1
+
+// spreadConfirmer is a server that confirms every spread.
+type spreadConfirmer struct{}
+
+func (spreadConfirmer) HandleRequest(_ host.Caller, _ wire.Message, reply func(wire.Message)) {
+	reply(&wire.Empty{})
+}
 
 func (c *cluster) listServers(request wire.GetServers) *wire.Servers {
 	c.t.Helper()
@@ -39,6 +47,9 @@ func TestListingFollowsServersWithProductionTimers(t *testing.T) {
 	c.network.MaxServersPerSubnet = 0
 	c.startAll()
 	servers := c.addServers(serverCount)
+	for _, s := range servers {
+		s.host.SetHandler(spreadConfirmer{})
+	}
 	c.world.Run(c.network.GetLeaseBound())
 
 	first := c.listServers(wire.GetServers{States: allStates, Limit: 5000})
@@ -86,4 +97,14 @@ func TestListingNamesOldServersAndForgetsLosses(t *testing.T) {
 	c.assertListed(wire.ServerLost, false, []*testServer{servers[0], servers[9]})
 	c.world.Run(2 * time.Minute)
 	c.assertListed(wire.ServerLost, false, nil)
+}
+
+func TestListingOfOldServersHasThoseThatOnlyV1Lists(t *testing.T) {
+	c := newCluster(t, 1, 0)
+	s := c.newServer()
+	request := s.newRenew()
+	request.Software = 2
+	_, err := callLeader[*wire.Grant](s, request)
+	assertNoError(t, err)
+	c.assertListed(wire.ServerActive, true, c.servers)
 }

@@ -22,13 +22,8 @@ func (l *leader) isLossPending(membership *roster.Membership, lost *roster.Serve
 		}
 	}
 	return slices.ContainsFunc(membership.ListFormerNeighbors(lost), func(server *roster.Server) bool {
-		return l.isSpreadOwed(membership, server, lost) || l.getLease(server).viewEpoch < removalEpoch
+		return !l.hasConfirmedSpread(membership, server, lost) || l.getLease(server).viewEpoch < removalEpoch
 	})
-}
-
-// isSpreadOwed exempts a release that serves no Spread, or any three crashes of a region would cause a hold during an upgrade.
-func (l *leader) isSpreadOwed(membership *roster.Membership, server, lost *roster.Server) bool {
-	return !l.hasConfirmedSpread(membership, server, lost) && !l.getLease(server).isSpreadUnsupported
 }
 
 // repeatSpreads requests the spreads that are still owed a lease after a removal: those that
@@ -52,7 +47,7 @@ func (l *leader) repeatSpreads(membership *roster.Membership, entry *roster.Entr
 		neighbors := membership.ListFormerNeighbors(lost)
 		l.reportSpreads(membership, entry, lost, neighbors)
 		for _, server := range neighbors {
-			if l.isSpreadOwed(membership, server, lost) && !l.isLate(server) && l.scanTime >= l.getLease(server).nextRepeatTime {
+			if !l.hasConfirmedSpread(membership, server, lost) && !l.isLate(server) && l.scanTime >= l.getLease(server).nextRepeatTime {
 				if losses[server] = append(losses[server], lost); len(losses[server]) == 1 {
 					servers = append(servers, server)
 				}

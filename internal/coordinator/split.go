@@ -54,7 +54,8 @@ func boundPoissonTail(mean float64, minCount int) float64 {
 
 // newSplitTest returns whether a server lies where the losses exceed churn, may be one of the last 3 holders of
 // a record, or may take writes. removed is the expiries of the expiry window, and earlier those before it.
-func (l *leader) newSplitTest(membership *roster.Membership, removed, earlier []*roster.Server, silent []silentMember) func(*roster.Server) bool {
+// replaced is the members whose disks this epoch replaces.
+func (l *leader) newSplitTest(membership *roster.Membership, removed, earlier, replaced []*roster.Server, silent []silentMember) func(*roster.Server) bool {
 	detector := l.newSplitDetector()
 	if detector.exceedsChurn(len(removed)+len(silent), len(removed)+membership.GetMemberCount()) {
 		return func(*roster.Server) bool { return true }
@@ -71,7 +72,7 @@ func (l *leader) newSplitTest(membership *roster.Membership, removed, earlier []
 		}
 	}
 	lost = append(lost, earlier...)
-	isConcurrent, canTakeWrites := l.findConcurrentLosses(membership, lost), l.findLostListingQuorums(membership, lost)
+	isConcurrent, canTakeWrites := l.findConcurrentLosses(membership, slices.Concat(lost, replaced)), l.findLostListingQuorums(membership, lost)
 	return func(server *roster.Server) bool {
 		region := membership.FindRegion(server.GetPosition())
 		return isConcurrent[server] || canTakeWrites[server] || l.isUnspreadReturn(server) || detector.exceedsChurn(lossCounts[region], removedCounts[region]+region.GetMemberCount())
@@ -143,15 +144,18 @@ func (l *leader) isLaterLoss(membership *roster.Membership, server, lost *roster
 	return l.hasConfirmedSpread(membership, server, lost) || !lost.IsMember() && !server.WasListedBy(lost.GetRemovalEpoch())
 }
 
-// listEarlierExpiries returns the suspects and pending losses until lastEpoch in the regions of silent.
-func listEarlierExpiries(membership *roster.Membership, lastEpoch view.Epoch, silent []silentMember) []*roster.Server {
-	hasSilentMember := map[*roster.Region]bool{}
+// listEarlierExpiries returns the suspects and pending losses until lastEpoch in the regions of silent and of replaced.
+func listEarlierExpiries(membership *roster.Membership, lastEpoch view.Epoch, silent []silentMember, replaced []*roster.Server) []*roster.Server {
+	hasLoss := map[*roster.Region]bool{}
 	for _, member := range silent {
-		hasSilentMember[membership.FindRegion(member.server.GetPosition())] = true
+		hasLoss[membership.FindRegion(member.server.GetPosition())] = true
+	}
+	for _, server := range replaced {
+		hasLoss[membership.FindRegion(server.GetPosition())] = true
 	}
 	return slices.DeleteFunc(membership.GetExpiries(0), func(server *roster.Server) bool {
 		return server.GetRemovalEpoch() > lastEpoch ||
-			!slices.ContainsFunc(membership.ListRegions(server.GetListingPrefix()), func(region *roster.Region) bool { return hasSilentMember[region] })
+			!slices.ContainsFunc(membership.ListRegions(server.GetListingPrefix()), func(region *roster.Region) bool { return hasLoss[region] })
 	})
 }
 
@@ -161,11 +165,11 @@ func listEarlierExpiries(membership *roster.Membership, lastEpoch view.Epoch, si
 // Servers that are cut off together expire up to a renewal interval apart. So
 // overdue members count as losses before they expire, and the expiries of a
 // suspected split wait that long for each other.
-func (l *leader) judgeExpiries(membership *roster.Membership, silent []silentMember) (expired, suspects []*roster.Server) {
+func (l *leader) judgeExpiries(membership *roster.Membership, silent []silentMember, replaced []*roster.Server) (expired, suspects []*roster.Server) {
 	parameters := &l.network.Parameters
 	windowStart := l.roster.GetEpoch().Subtract(roster.GetExpiryWindow(parameters))
-	removed, earlier := membership.GetExpiries(windowStart), listEarlierExpiries(membership, windowStart, silent)
-	isInSplit := l.newSplitTest(membership, removed, earlier, silent)
+	removed, earlier := membership.GetExpiries(windowStart), listEarlierExpiries(membership, windowStart, silent, replaced)
+	isInSplit := l.newSplitTest(membership, removed, earlier, replaced, silent)
 	var longestSilence time.Duration
 	var hasUnexpired bool
 	for _, member := range silent {

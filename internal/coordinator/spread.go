@@ -110,9 +110,6 @@ func (l *leader) requestSpread(server *roster.Server, request *wire.Spread, roun
 			return round != nil && round.startTime > sendTime
 		})
 		failure, isFailure := errors.AsType[*wire.Failure](err)
-		if held := l.leases[server]; held != nil && hasReason(err, wire.FailureUnsupported) {
-			held.isSpreadUnsupported = true
-		}
 		for _, round := range rounds {
 			if isOutdated || isFailure && failure.Reason == wire.FailureBusy {
 				round.isRequested[server] = round.isConfirmed[server]

@@ -13,8 +13,7 @@ import (
 const (
 	// recentCommandsExtension is the codec.Extension of snapshots that has the recentCommands.
 	recentCommandsExtension = 54
-	// declarationExtension is the one that has the declarationEpoch. Earlier releases skip it, because
-	// it is even and precedes recentCommandsExtension.
+	// declarationExtension is the one that has the declarationEpoch.
 	declarationExtension = 46
 	// maxRecentCommandCount covers the retries of one call, since an epoch takes at most one command.
 	maxRecentCommandCount = 64

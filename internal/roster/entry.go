@@ -29,8 +29,10 @@ type Entry struct {
 	Policy *policy.Policy
 	// Reconfiguration is nil in most epochs.
 	Reconfiguration *Reconfiguration
-	// reports is set, even if empty, in each entry with a join, unless its leader runs an earlier release.
+	// reports is set, even if empty, in each entry with a join. Old logs have entries without it.
 	reports *entryReports
+	// renewedHolds apply before Changes, so a join or a declaration overrides them. It is nil if there are none.
+	renewedHolds *holdRenewals
 }
 
 // Code implements codec.Value.
@@ -45,6 +47,7 @@ func (e *Entry) Code(c *codec.Codec) {
 	codec.Optional(c, &e.Policy)
 	codec.Extension(c, reportsExtension, &e.reports)
 	codec.Extension(c, configurationExtension, &e.Reconfiguration)
+	codec.Extension(c, holdRenewalsExtension, &e.renewedHolds)
 }
 
 // Changes is the decisions for one keyspace. They apply in the order of the fields.

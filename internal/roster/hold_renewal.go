@@ -5,13 +5,31 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
-// maxEarlyRenewalCount divides the renewals of a large split among entries of about 128 KiB per keyspace.
-const maxEarlyRenewalCount = 1024
+const (
+	// holdRenewalsExtension is the codec.Extension of entries that has the holdRenewals.
+	holdRenewalsExtension = 55
+	// maxEarlyRenewalCount divides the renewals of a large split among several entries.
+	maxEarlyRenewalCount = 1024
+)
+
+// holdRenewals is the removed servers whose expiryEpoch becomes that of the entry.
+type holdRenewals []serverNumber
+
+func (list *holdRenewals) Code(c *codec.Codec) { codec.Slice(c, (*[]serverNumber)(list), unbounded) }
+
+func (r *Roster) applyHoldRenewals(renewals holdRenewals) {
+	for _, renewal := range renewals {
+		if server := r.GetMembership(renewal.keyspace).byNumber[renewal.number]; server.HasExpiry() {
+			server.expiryEpoch = r.epoch
+		}
+	}
+}
 
 // Reports is what a leader has heard from the servers. It is not replicated, and a missing report only prolongs a hold.
 type Reports struct {
@@ -24,28 +42,21 @@ type Reports struct {
 // RenewHolds adds to entry the decisions that keep each suspect until its records have expired: H after
 // its removal, or after its side of the split could last take writes. entry must have all its other Changes and its Reconfiguration.
 //
-// Apply clears a suspect WriteGrace after its last expiry. A renewal lists the server, and
-// expires and suspects it again in the same epoch. That changes no view, and coordinators
-// of all releases apply it alike. It comes first, so a real join or a declaration overrides it.
-//
-// Another expiry is renewed likewise at the end of its expiry window, if it is pending.
+// Apply clears a suspect WriteGrace after its expiry or its last renewal, and forgets another
+// expiry after the expiry window. That one is renewed likewise, if it is pending.
 func (r *Roster) RenewHolds(entry *Entry, reports Reports) {
 	parameters := r.parameters
 	if step := entry.Reconfiguration; step != nil && step.Proposal == nil { // Apply ages the suspects by the certified revision
 		parameters = r.getRevisedParameters(r.configuration.proposal)
 	}
+	var renewals holdRenewals
 	for _, m := range r.memberships {
-		listing, removal := Changes{Keyspace: m.version}, Changes{Keyspace: m.version}
 		for _, server := range slices.Concat(r.listDueSuspects(parameters, m, entry.Epoch, reports), m.listDueExpiries(parameters, entry, reports.IsPending)) {
-			listing.Joins = append(listing.Joins, Join{Endpoint: server.endpoint, Incarnation: server.getStatusAt(server.GetRemovalEpoch() - 1).incarnation})
-			removal.Expiries = append(removal.Expiries, server.endpoint.ID)
-			if server.IsSuspect() {
-				removal.Suspects = append(removal.Suspects, server.endpoint.ID)
-			}
+			renewals = append(renewals, serverNumber{m.version, server.number})
 		}
-		if !removal.IsEmpty() && len(entry.Changes)+2 <= int(keyspace.MaxVersion) {
-			entry.Changes = slices.Insert(entry.Changes, 0, listing, removal)
-		}
+	}
+	if len(renewals) > 0 {
+		entry.renewedHolds = &renewals
 	}
 }
 
@@ -79,11 +90,12 @@ func (r *Roster) listDueSuspects(parameters *config.Parameters, m *Membership, e
 	lastRenewalAge := parameters.GetHorizon() - grace
 	horizon := epoch.Subtract(parameters.GetHorizon())
 	getQuorumMembers := sync.OnceValue(func() quorumMembers { return r.findQuorumMembers(m, horizon, reports) })
+	isRedundant := r.IsRedundant(m.version)
 	var early, lapsing []*Server
 	for server := range m.expired {
 		switch removalEpoch, age := server.GetRemovalEpoch(), epoch.Since(server.expiryEpoch); {
 		case !server.IsSuspect():
-		case r.GetMembership(keyspace.BaseVersion).FindServer(server.endpoint.ID).IsMember(): // downgraded, and not cut off
+		case isRedundant && r.GetMembership(keyspace.BaseVersion).FindServer(server.endpoint.ID).IsMember(): // downgraded, and not cut off
 		case server.expiryEpoch.Since(removalEpoch) >= lastRenewalAge:
 			if age >= grace && (getQuorumMembers().mayHaveRepaired(server) || r.hadListingQuorum(m, server, horizon, reports)) {
 				lapsing = append(lapsing, server)

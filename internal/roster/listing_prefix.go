@@ -7,7 +7,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 )
 
-// prefixLengthsExtension is even and precedes reportsExtension in snapshots, so earlier releases skip it.
+// prefixLengthsExtension is the codec.Extension of snapshots that has the prefixLengths.
 const prefixLengthsExtension = 48
 
 // GetListingPrefix returns the widest region of the views that have listed the server since its

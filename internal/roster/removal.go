@@ -31,7 +31,7 @@ func (s *Server) GetRemovalEpoch() (epoch view.Epoch) {
 // HasExpiry reports whether the server is a suspect or can become one. It is false for nil.
 func (s *Server) HasExpiry() bool { return s != nil && s.expiryEpoch != 0 }
 
-// GetFirstStatusEpoch returns the start of the server's unpruned history. Unlike GetJoinEpoch, no renewal of an expiry changes it.
+// GetFirstStatusEpoch returns the start of the server's unpruned history.
 func (s *Server) GetFirstStatusEpoch() view.Epoch { return s.changes[0].epoch }
 
 // WasListedBy reports whether the server's unpruned history begins in epoch or before.

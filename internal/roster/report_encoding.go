@@ -8,8 +8,8 @@ import (
 	"github.com/wayfern/wayfern/internal/view"
 )
 
-// reportsExtension is even and precedes configurationExtension in entries and snapshots, so earlier
-// releases skip it. Apply derives no view from it: only a leader reads it, for its decisions.
+// reportsExtension is the codec.Extension of entries and snapshots that has the reports.
+// Apply derives no view from it: only a leader reads it, for its decisions.
 const reportsExtension = 50
 
 // serverNumber names a server by the result of its GetNumber.

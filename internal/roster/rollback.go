@@ -15,15 +15,21 @@ type depletion struct {
 	rootEpoch, epoch view.Epoch
 }
 
+// IsRedundant reports whether no lookup depends on a keyspace: under both the latest and the installed
+// policy, the base keyspace has every record, and this one proves no absence alone.
+func (r *Roster) IsRedundant(version keyspace.Version) bool {
+	latest, installed := r.GetPolicy().Complete, r.GetInstalledPolicy().Complete
+	return (latest & installed).Contains(keyspace.BaseVersion) && !(latest | installed).Contains(version)
+}
+
 // GetKeyspaceWaivers is GetWaivers for a member of one keyspace.
 //
 // A rollback may leave a later keyspace with fewer than F+3 servers, which may be too few
-// sources for the epochs before. Those are waived while the base keyspace has every record
-// and the later one proves nothing alone. It is complete only after a whole horizon with
-// F+3 members, by when their writes have expired.
+// sources for the epochs before. Those are waived while it is redundant. It is complete only
+// after a whole horizon with F+3 members, by when their writes have expired.
 func (r *Roster) GetKeyspaceWaivers(version keyspace.Version, region keyspace.Prefix) []policy.Waiver {
-	waivers, latest, installed := r.GetWaivers(region), r.GetPolicy().Complete, r.GetInstalledPolicy().Complete
-	if !(latest & installed).Contains(keyspace.BaseVersion) || (latest | installed).Contains(version) {
+	waivers := r.GetWaivers(region)
+	if !r.IsRedundant(version) {
 		return waivers
 	}
 	if epoch := r.GetMembership(version).findDepletion(r.parameters.GetQuorums().GetMinMemberCount()); epoch > r.floor {

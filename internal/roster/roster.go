@@ -60,6 +60,9 @@ func (r *Roster) Apply(entry *Entry) error {
 		return err
 	}
 	r.epoch = entry.Epoch
+	if entry.renewedHolds != nil {
+		r.applyHoldRenewals(*entry.renewedHolds)
+	}
 	for i := range entry.Changes {
 		r.GetMembership(entry.Changes[i].Keyspace).apply(&entry.Changes[i], r.epoch)
 	}
@@ -110,8 +113,7 @@ func (r *Roster) CheckPolicy(next *policy.Policy) error {
 	if next.Sequence != r.policy.Sequence+1 {
 		return fmt.Errorf("policy has sequence %d, expected %d", next.Sequence, r.policy.Sequence+1)
 	}
-	// Not IsPolicyInstalled: a coordinator of an earlier release has no leasePeriods, and must accept the same entries.
-	if r.policy.Sequence > 0 && r.epoch.Since(r.policyEpoch) < r.parameters.GetLeaseBound() {
+	if !r.IsPolicyInstalled() {
 		return fmt.Errorf("policy %d cannot follow policy %d, which is not installed", next.Sequence, r.policy.Sequence)
 	}
 	return nil

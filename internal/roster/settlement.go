@@ -8,7 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/view"
 )
 
-// leasePeriodsExtension is even and precedes configurationExtension, so earlier releases skip it.
+// leasePeriodsExtension is the codec.Extension of snapshots that has the leasePeriods.
 const leasePeriodsExtension = 52
 
 // leasePeriod is the epochs before a revision raised the lease. Their grants were shorter.
