@@ -31,7 +31,12 @@ type process struct {
 
 func startProcess(t *testing.T, directory string, flags ...string) *process {
 	t.Helper()
-	p := &process{command: exec.CommandContext(t.Context(), os.Args[0], append([]string{"serve", "--data-dir", directory, "--log-level=debug"}, flags...)...)}
+	return startCommand(t, exec.CommandContext(t.Context(), os.Args[0], append([]string{"serve", "--data-dir", directory, "--log-level=debug"}, flags...)...))
+}
+
+func startCommand(t *testing.T, command *exec.Cmd) *process {
+	t.Helper()
+	p := &process{command: command}
 	p.command.Env = append(os.Environ(), mainVariable+"=1")
 	stderr, err := p.command.StderrPipe()
 	if err != nil {

@@ -4,15 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
-	"net/http"
+	"log/slog"
+	"os"
+	"os/signal"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 
+	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/heap"
 	"github.com/wayfern/wayfern/internal/httpapi"
@@ -22,8 +25,12 @@ import (
 	"github.com/wayfern/wayfern/internal/survey"
 )
 
-// drainTimeout bounds the wait for the last HTTP responses of a stopped process.
-const drainTimeout = time.Second
+const (
+	// requestDrainTimeout lets a lookup or an announce with its default timeout finish at a stop.
+	requestDrainTimeout = announce.DefaultTimeout + time.Second
+	// drainTimeout bounds the wait for the last HTTP responses of a stopped process.
+	drainTimeout = time.Second
+)
 
 // provideCallStateName is the file of httpapi.Config.ProvideCallState.
 const provideCallStateName = "provide-call.state"
@@ -52,11 +59,12 @@ A flag overrides the environment variable WAYFERN_KEY, which overrides the key i
 		if err != nil {
 			return err
 		}
+		defer logHangups(loaded.logger)()
 		stopContext, stop := context.WithCancel(context.Background())
 		defer stop()
 		d := &daemon{directory: loaded, program: program, stopRequested: stopContext.Done()}
 		d.api = httpapi.Config{Role: d.settings.Role, Version: program.Software.Version(), NetworkID: d.network.ID, Stop: stop, Logger: d.logger}
-		d.api.IsTokenRequired = d.settings.IsAPITokenRequired
+		d.api.IsTokenRequired, d.api.DescriptorLimit = d.settings.IsAPITokenRequired, disk.GetDescriptorLimit()
 		if d.api.Token, err = config.LoadOrCreateToken(d.path); err != nil {
 			return err
 		}
@@ -66,6 +74,21 @@ A flag overrides the environment variable WAYFERN_KEY, which overrides the key i
 		return d.runPeer(command.Context())
 	}
 	return command
+}
+
+// logHangups keeps SIGHUP, which a closed terminal or a log rotation sends, from ending the process.
+func logHangups(logger *slog.Logger) (stop func()) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGHUP)
+	go func() {
+		for range signals {
+			logger.Warn("ignoring SIGHUP; restart the process to apply a changed configuration")
+		}
+	}()
+	return func() {
+		signal.Stop(signals)
+		close(signals)
+	}
 }
 
 func (d *daemon) runPeer(ctx context.Context) error {
@@ -85,7 +108,7 @@ func (d *daemon) runPeer(ctx context.Context) error {
 		return err
 	}
 	d.api.ProvideCallState = disk.NewStateFile(filepath.Join(d.path, provideCallStateName))
-	return d.serve(ctx, n, func(api httpapi.Config) *http.Server { return httpapi.NewPeerServer(n, api) }, func() {
+	return d.serve(ctx, n, func(api httpapi.Config) *httpapi.HTTPServer { return httpapi.NewPeerServer(n, api) }, func() {
 		if err := n.Leave(context.WithoutCancel(ctx), time.Duration(d.settings.HandoffTimeout)); err != nil {
 			d.logger.Warn("stopping without a complete handoff", "error", err)
 		}
@@ -100,7 +123,7 @@ func (d *daemon) runCoordinator(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return d.serve(ctx, c, func(api httpapi.Config) *http.Server { return httpapi.NewCoordinatorServer(c, api) }, func() {})
+	return d.serve(ctx, c, func(api httpapi.Config) *httpapi.HTTPServer { return httpapi.NewCoordinatorServer(c, api) }, func() {})
 }
 
 type closableProcess interface {
@@ -111,10 +134,15 @@ type closableProcess interface {
 
 // serve runs the API until a stop request or the end of ctx, and closes process.
 // At the end of ctx it calls handOff first.
-func (d *daemon) serve(ctx context.Context, process closableProcess, newServer func(httpapi.Config) *http.Server, handOff func()) error {
-	listener, err := net.Listen("tcp", d.settings.API)
+func (d *daemon) serve(ctx context.Context, process closableProcess, newServer func(httpapi.Config) *httpapi.HTTPServer, handOff func()) error {
+	listener, err := openAPIListener(d.settings.API)
 	if err != nil {
 		return errors.Join(fmt.Errorf("open the HTTP API: %w", err), process.Close())
+	}
+	if stopTokenSocket, err := httpapi.ServeLocalToken(listener.Addr(), d.api); err != nil {
+		d.logger.Warn("cannot open the socket for local commands, so they need --api-token-file; a systemd unit must allow AF_UNIX", "error", err)
+	} else {
+		defer stopTokenSocket()
 	}
 	process.Registry().MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
@@ -129,7 +157,11 @@ func (d *daemon) serve(ctx context.Context, process closableProcess, newServer f
 	d.api.Public = statuspage.NewRoutes(statuspage.Config{SurveyKeyspaces: process.SurveyKeyspaces, Recorder: recorder, Panel: d.program.StatusPanel})
 	server := newServer(d.api)
 	serveErrors := make(chan error, 1)
-	go func() { serveErrors <- server.Serve(httpapi.NewLingeringListener(listener, drainTimeout)) }()
+	listener = httpapi.NewLingeringListener(listener, drainTimeout)
+	go func() {
+		defer close(serveErrors)
+		serveErrors <- server.Serve(listener)
+	}()
 	d.logger.Info("started", "role", d.settings.Role, "version", d.api.Version, "endpoint", process.Endpoint(), "api", "http://"+listener.Addr().String())
 	select {
 	case <-ctx.Done():
@@ -138,7 +170,11 @@ func (d *daemon) serve(ctx context.Context, process closableProcess, newServer f
 	case <-d.stopRequested:
 	case err = <-serveErrors:
 	}
-	// Closing the process first ends the requests that wait for it.
+	_, _ = listener.Close(), <-serveErrors // Serve returns after its last accepted connection is registered
+	requestContext, cancelRequests := context.WithTimeout(context.WithoutCancel(ctx), requestDrainTimeout)
+	defer cancelRequests()
+	server.Drain(requestContext)
+	// Closing the process first ends the requests that still wait for it.
 	err = errors.Join(err, process.Close())
 	drainContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()

@@ -30,10 +30,11 @@ var httpClient = &http.Client{
 // by the process is an *Error. A timeout parameter of 0 selects the default of
 // the process; only the context bounds the wait for a process that hangs.
 type Client struct {
-	// Token, if set, is sent as a bearer token. Write and admin calls to another
-	// host need it.
+	// Token, if set, is sent as a bearer token. Without it, write and admin calls
+	// use the local token of a process on this host.
 	Token   string
 	baseURL string
+	target  *url.URL
 }
 
 // NewClient returns a client for a URL such as "http://127.0.0.1:4180". The
@@ -50,7 +51,7 @@ func NewClient(baseURL string) (*Client, error) {
 	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || strings.ContainsAny(text, "?#") {
 		return nil, fmt.Errorf("API URL %q must have the form http://HOST:PORT", baseURL)
 	}
-	return &Client{baseURL: strings.TrimRight(text, "/")}, nil
+	return &Client{baseURL: strings.TrimRight(text, "/"), target: parsed}, nil
 }
 
 // GetStatus describes the process.
@@ -147,6 +148,13 @@ func call[R any](ctx context.Context, c *Client, path string, body any) (result 
 
 // send returns only a response with status 200.
 func (c *Client) send(request *http.Request) (*http.Response, error) {
+	token, path := c.Token, request.URL.Path
+	if token == "" && (request.Method != http.MethodGet || path == providedPath || isProfilePath(path)) {
+		token = c.fetchLocalToken(request.Context())
+	}
+	if token != "" {
+		request.Header.Set("Authorization", "Bearer "+token)
+	}
 	response, err := httpClient.Do(request)
 	if err != nil {
 		// The cause is unwrapped because the URL may contain a CID.
@@ -178,9 +186,6 @@ func (c *Client) newRequest(ctx context.Context, path string, body any) (*http.R
 	}
 	if body != nil {
 		request.Header.Set("Content-Type", jsonType)
-	}
-	if c.Token != "" {
-		request.Header.Set("Authorization", "Bearer "+c.Token)
 	}
 	return request, nil
 }

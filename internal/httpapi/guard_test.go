@@ -1,8 +1,6 @@
 package httpapi
 
 import (
-	"context"
-	"net"
 	"net/http"
 	"strings"
 	"testing"
@@ -11,20 +9,23 @@ import (
 	"github.com/wayfern/wayfern/internal/lookup"
 )
 
-func TestWriteEndpointsRefuseAllButLocalPrograms(t *testing.T) {
+func TestWriteEndpointsRefuseCallersWithoutAToken(t *testing.T) {
 	for name, change := range map[string]func(*http.Request){
-		"other host":       func(r *http.Request) { r.RemoteAddr = "192.0.2.1:50000" },
-		"cross-origin":     func(r *http.Request) { r.Header.Set("Origin", "https://example.com") },
-		"same-origin page": func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "same-origin") },
-		"rebound name":     func(r *http.Request) { r.Host = "localhost.example.com:4180" },
-		"image in a page":  func(r *http.Request) { r.Host, r.Header["User-Agent"] = "0.0.0.0:4180", []string{"Mozilla/5.0"} },
-		"HTTP/1.0 proxy":   func(r *http.Request) { r.ProtoMinor = 0 },
-		"reverse proxy":    func(r *http.Request) { r.Header.Set("X-Forwarded-For", "192.0.2.1") },
+		"HTTP/1.1 proxy":        func(*http.Request) {},
+		"proxy with a password": func(r *http.Request) { r.SetBasicAuth("user", testToken) },
+		"other host":            func(r *http.Request) { r.RemoteAddr = "192.0.2.1:50000" },
+		"cross-origin":          func(r *http.Request) { r.Header.Set("Origin", "https://example.com") },
+		"same-origin page":      func(r *http.Request) { r.Header.Set("Sec-Fetch-Site", "same-origin") },
+		"rebound name":          func(r *http.Request) { r.Host = "localhost.example.com:4180" },
+		"image in a page":       func(r *http.Request) { r.Host, r.Header["User-Agent"] = "0.0.0.0:4180", []string{"Mozilla/5.0"} },
+		"HTTP/1.0 proxy":        func(r *http.Request) { r.ProtoMinor = 0 },
+		"reverse proxy":         func(r *http.Request) { r.Header.Set("X-Forwarded-For", "192.0.2.1") },
 	} {
 		mock := newFinder(lookup.NotFound)
 		handler := mock.newHandler()
 		for _, path := range []string{providePath, provideListPath, withdrawPath, stopPath, prepareDowngradePath, commandPath} {
 			request := newLocalRequest(http.MethodPost, path, "")
+			request.Header.Del("Authorization")
 			change(request)
 			if response := serve(handler, request); response.Code != http.StatusForbidden {
 				t.Errorf("%s: POST %s = %d, expected 403", name, path, response.Code)
@@ -38,6 +39,7 @@ func TestWriteEndpointsRefuseAllButLocalPrograms(t *testing.T) {
 		}
 		for _, path := range []string{providersPath, "/metrics", statusPath} {
 			request := newLocalRequest(http.MethodGet, path, "")
+			request.Header.Del("Authorization")
 			change(request)
 			if response := serve(handler, request); response.Code != http.StatusOK {
 				t.Errorf("%s: GET %s = %d, expected 200", name, path, response.Code)
@@ -46,20 +48,9 @@ func TestWriteEndpointsRefuseAllButLocalPrograms(t *testing.T) {
 	}
 }
 
-func TestWriteEndpointsAdmitLocalPrograms(t *testing.T) {
-	handler := (&mockPeer{}).newHandler()
-	ctx := context.WithValue(t.Context(), http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP("192.0.2.7"), Port: 4180})
-	for host, remoteAddress := range map[string]string{"LOCALHOST:4180": "127.0.0.1:1", "[::1]:4180": "[::1]:1", "192.0.2.7": "192.0.2.7:1"} {
-		request := newLocalRequest(http.MethodPost, stopPath, "").WithContext(ctx)
-		request.Host, request.RemoteAddr = host, remoteAddress
-		if response := serve(handler, request); response.Code != http.StatusOK {
-			t.Errorf("Host %s from %s = %d, expected 200", host, remoteAddress, response.Code)
-		}
-	}
-}
-
 func TestTokenAdmitsAnyCallerToAdminRoutes(t *testing.T) {
 	const local, remote = "127.0.0.1:1", "192.0.2.1:1"
+	localToken := (&Config{Token: "secret"}).getLocalToken()
 	for _, test := range []struct {
 		token                        string
 		isTokenRequired              bool
@@ -70,9 +61,12 @@ func TestTokenAdmitsAnyCallerToAdminRoutes(t *testing.T) {
 		{"secret", false, remote, "bearer secret", 200},
 		{"secret", false, remote, "", 403},
 		{"secret", false, remote, "Bearer secre", 401},
-		{"secret", false, remote, "Basic secret", 401},
+		{"secret", false, remote, "Basic secret", 403},
 		{"", false, remote, "Bearer ", 401},
-		{"secret", false, local, "", 200},
+		{"secret", false, local, "", 403},
+		{"secret", false, local, "Bearer " + localToken, 200},
+		{"secret", true, local, "Bearer " + localToken, 401},
+		{"changed", false, local, "Bearer " + localToken, 401},
 		{"secret", true, local, "", 403},
 		{"secret", true, local, "Bearer secret", 200},
 	} {
@@ -95,6 +89,7 @@ func TestClientSendsItsToken(t *testing.T) {
 	settings := mock.newConfig(config.RoleServer)
 	settings.Token, settings.IsTokenRequired = "secret", true
 	client := startServer(t, NewPeerServer(mock, settings).Handler)
+	client.Token = ""
 	if err := client.Stop(t.Context(), false); err == nil || mock.stopCount.Load() != 0 {
 		t.Error("Stop without the token succeeded")
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"io"
 	"net/http"
 	"net/http/pprof"
 	"slices"
@@ -16,13 +17,17 @@ import (
 // healthTimeout is how long a healthy process may take to report its status.
 const healthTimeout = 5 * time.Second
 
+const profilePath = "/debug/pprof/"
+
+func isProfilePath(path string) bool { return strings.HasPrefix(path, profilePath) }
+
 func (a *api) getHealthRoutes() []route {
 	return []route{
 		{"GET /healthz", accessMonitor, jsonHandler(a.checkHealth)},
 		{"GET /readyz", accessMonitor, jsonHandler(a.checkReadiness)},
-		{"GET /debug/pprof/", accessAdmin, http.HandlerFunc(pprof.Index)},
-		{"GET /debug/pprof/profile", accessAdmin, http.HandlerFunc(pprof.Profile)},
-		{"GET /debug/pprof/trace", accessAdmin, http.HandlerFunc(pprof.Trace)},
+		{"GET " + profilePath, accessAdmin, http.HandlerFunc(pprof.Index)},
+		{"GET " + profilePath + "profile", accessAdmin, http.HandlerFunc(pprof.Profile)},
+		{"GET " + profilePath + "trace", accessAdmin, http.HandlerFunc(pprof.Trace)},
 	}
 }
 
@@ -105,4 +110,18 @@ func listWarnings(status *Status) (warnings []string) {
 		warnings = append(warnings, "retrying unconfirmed records: "+status.Provider.WriteError)
 	}
 	return warnings
+}
+
+// FetchProfile returns a runtime profile, such as "heap" or "profile?seconds=10".
+func (c *Client) FetchProfile(ctx context.Context, name string) ([]byte, error) {
+	request, err := c.newRequest(ctx, profilePath+name, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := c.send(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	return io.ReadAll(response.Body)
 }

@@ -30,6 +30,9 @@ import (
 const (
 	testCID       = "bafybeigdyrzt5sfp7udm7hu76uh7y26nf3efuylqabf3oclgtqy55fbzdi"
 	providersPath = "/routing/v1/providers/" + testCID
+	testToken     = "secret"
+	// tokenHeader is for requests that a test writes to a socket.
+	tokenHeader = "Authorization: Bearer " + testToken + "\r\n"
 )
 
 var testEndpoint = identity.Endpoint{ID: identity.NewKey([32]byte{1}).ID(), Address: netip.MustParseAddrPort("127.0.0.1:4100")}
@@ -127,7 +130,7 @@ func (m *mockPeer) PrepareDowngrade(context.Context, time.Duration) error {
 }
 
 func (m *mockPeer) newConfig(role config.Role) Config {
-	return Config{Role: role, Version: 2, NetworkID: identity.NetworkID{5}, Stop: func() { m.stopCount.Add(1) }, Logger: slog.New(slog.DiscardHandler)}
+	return Config{Token: testToken, Role: role, Version: 2, NetworkID: identity.NetworkID{5}, Stop: func() { m.stopCount.Add(1) }, Logger: slog.New(slog.DiscardHandler)}
 }
 
 func (m *mockPeer) newHandler() http.Handler {
@@ -165,13 +168,15 @@ func startServer(t *testing.T, handler http.Handler) *Client {
 	if err != nil {
 		t.Fatal(err)
 	}
+	client.Token = testToken
 	return client
 }
 
-// newLocalRequest returns a request as a local program sends it.
+// newLocalRequest returns a request as a local program with the token sends it.
 func newLocalRequest(method, path, body string) *http.Request {
 	request := httptest.NewRequest(method, "http://127.0.0.1:4180"+path, strings.NewReader(body))
 	request.RemoteAddr = "127.0.0.1:50000"
+	request.Header.Set("Authorization", "Bearer "+testToken)
 	return request
 }
 

@@ -2,9 +2,7 @@ package httpapi
 
 import (
 	"math"
-	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 )
 
@@ -17,8 +15,6 @@ const (
 	writeTimeout  = 30 * time.Second
 	idleTimeout   = 2 * time.Minute
 	maxHeaderSize = 16 << 10
-	// maxRemoteConnectionCount leaves file descriptors for local callers and the stores.
-	maxRemoteConnectionCount = 16384
 )
 
 // maxRequestCounts is the limit on running requests. Each access class has its
@@ -53,20 +49,4 @@ func (a *api) limitRequests(access accessClass, next http.Handler) http.Handler 
 func extendWriteDeadline(w http.ResponseWriter) {
 	// This fails only if the connection is closed, and then so does the write.
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(writeTimeout))
-}
-
-// newConnectionLimiter returns an http.Server.ConnState hook that closes a new
-// connection from another host if limit of them are open.
-func newConnectionLimiter(limit int64) func(net.Conn, http.ConnState) {
-	var count atomic.Int64
-	return func(conn net.Conn, state http.ConnState) {
-		if state == http.StateActive || state == http.StateIdle || isSameHost(conn.RemoteAddr().String(), conn.LocalAddr()) {
-			return
-		}
-		if state != http.StateNew {
-			count.Add(-1)
-		} else if count.Add(1) > limit {
-			_ = conn.Close() // the server's next read fails, and it reports StateClosed
-		}
-	}
 }

@@ -2,7 +2,6 @@ package httpapi
 
 import (
 	"context"
-	"net"
 	"net/http"
 	"sync"
 	"testing"
@@ -39,40 +38,5 @@ func TestLookupsBeyondTheLimitAreRefusedAndBlockNothingElse(t *testing.T) {
 	started.Add(1)
 	if response := serve(handler, newLocalRequest(http.MethodGet, providersPath, "")); response.Code != http.StatusOK {
 		t.Errorf("a lookup after the load = %d, expected 200", response.Code)
-	}
-}
-
-// mockConn has only addresses, and records Close.
-type mockConn struct {
-	net.Conn
-	remoteIP string
-	isClosed bool
-}
-
-func (c *mockConn) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.ParseIP(c.remoteIP), Port: 1} }
-func (*mockConn) LocalAddr() net.Addr    { return &net.TCPAddr{IP: net.ParseIP("192.0.2.7"), Port: 4180} }
-
-func (c *mockConn) Close() error {
-	c.isClosed = true
-	return nil
-}
-
-func TestConnectionLimitAppliesOnlyToOtherHosts(t *testing.T) {
-	onState := newConnectionLimiter(1)
-	connect := func(remoteIP string) *mockConn {
-		conn := &mockConn{remoteIP: remoteIP}
-		for _, state := range []http.ConnState{http.StateNew, http.StateActive, http.StateIdle} {
-			onState(conn, state)
-		}
-		return conn
-	}
-	first, second, local := connect("192.0.2.1"), connect("192.0.2.1"), connect("127.0.0.1")
-	if first.isClosed || !second.isClosed || local.isClosed {
-		t.Errorf("got %+v, %+v and %+v, expected only the second to be closed", first, second, local)
-	}
-	onState(second, http.StateClosed)
-	onState(first, http.StateClosed)
-	if connect("192.0.2.1").isClosed {
-		t.Error("a connection was refused although none is open")
 	}
 }

@@ -23,7 +23,7 @@ func startChunkedRequest(t *testing.T, address, target, extraHeader, firstLine s
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = conn.Close() })
-	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n%s\r\n", target, address, extraHeader)
+	fmt.Fprintf(conn, "%s HTTP/1.1\r\nHost: %s\r\nTransfer-Encoding: chunked\r\n%s"+tokenHeader+"\r\n", target, address, extraHeader)
 	body := httputil.NewChunkedWriter(conn)
 	if _, err := fmt.Fprintln(body, firstLine); err != nil {
 		t.Fatal(err)

@@ -36,7 +36,7 @@ func startClientNode(t *testing.T, network *config.Network, hooks node.Hooks) (*
 	started, err := node.Start(node.Config{Network: network, Settings: nodetest.NewSettings(config.RoleClient), Key: testKey, Software: software.NewSoftware(), Hooks: hooks})
 	storetest.RequireNoError(t, err)
 	t.Cleanup(func() { _ = started.Close() })
-	return started, NewPeerServer(started, Config{Role: config.RoleClient, Logger: slog.New(slog.DiscardHandler)}).Handler
+	return started, NewPeerServer(started, Config{Token: testToken, Role: config.RoleClient, Logger: slog.New(slog.DiscardHandler)}).Handler
 }
 
 func listProvidedCIDs(t *testing.T, client *Client) string {
@@ -158,7 +158,7 @@ func TestListThatEndsEarlyLogsNoPanic(t *testing.T) {
 	for range 20 {
 		conn, err := net.Dial("tcp", server.Listener.Addr().String())
 		storetest.RequireNoError(t, err)
-		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", provideListPath, len(testCID), testCID)
+		fmt.Fprintf(conn, "POST %s HTTP/1.1\r\nHost: localhost\r\n"+tokenHeader+"Transfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n0\r\n\r\n", provideListPath, len(testCID), testCID)
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 		storetest.RequireNoError(t, err)
 		_, _ = io.Copy(io.Discard, response.Body)
@@ -216,7 +216,7 @@ func TestWaitingReplacementEndsWhenItsCallerDisconnects(t *testing.T) {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(client.baseURL, "http://"))
 	storetest.RequireNoError(t, err)
 	list := strings.Repeat(testCID+"\n", 200)
-	fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s", providedPath, len(list), list)
+	fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: localhost\r\n"+tokenHeader+"Content-Length: %d\r\n\r\n%s", providedPath, len(list), list)
 	storetest.RequireNoError(t, conn.Close())
 	select {
 	case <-ended:
@@ -240,7 +240,7 @@ func TestWaitingReplacementGetsTheContinueThatItExpects(t *testing.T) {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(client.baseURL, "http://"))
 	storetest.RequireNoError(t, err)
 	defer conn.Close()
-	fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: localhost\r\nExpect: 100-continue\r\nContent-Length: 1\r\n\r\n", providedPath)
+	fmt.Fprintf(conn, "PUT %s HTTP/1.1\r\nHost: localhost\r\n"+tokenHeader+"Expect: 100-continue\r\nContent-Length: 1\r\n\r\n", providedPath)
 	var protocol, statusCode string
 	if _, err := fmt.Fscan(conn, &protocol, &statusCode); err != nil || statusCode != "100" {
 		t.Errorf("the first response has the status %q and error %v, expected 100", statusCode, err)

@@ -3,14 +3,14 @@ package httpapi
 import (
 	"net/http"
 	"slices"
+	"strings"
 )
 
 // accessClass says who may call a route. The zero value is the strictest.
 type accessClass int
 
 const (
-	// accessAdmin admits a local program other than a browser, and any caller
-	// with the token. It is for requests that change or profile the process.
+	// accessAdmin admits a caller with a token. It is for requests that change or profile the process.
 	accessAdmin accessClass = iota
 	// accessMonitor admits every caller. It is for status, metrics and health,
 	// which stay available when lookups are refused.
@@ -69,4 +69,24 @@ func (a *api) requirePeer(next http.Handler) http.Handler {
 		return next
 	}
 	return newErrorHandler(http.StatusNotImplemented, "a coordinator does not serve this request; use the API of a server or client")
+}
+
+// newUnknownPathHandler is the route "/" of mux. It never answers 404, which Delegated
+// Routing clients with a wrong base URL would read as proof that there is no provider.
+func newUnknownPathHandler(mux *http.ServeMux) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var allowed []string
+		for _, method := range []string{http.MethodGet, http.MethodHead, http.MethodPost, http.MethodPut} {
+			if _, pattern := mux.Handler(&http.Request{Method: method, Host: r.Host, URL: r.URL}); pattern != "/" {
+				allowed = append(allowed, method)
+			}
+		}
+		if len(allowed) > 0 {
+			w.Header().Set("Allow", strings.Join(allowed, ", "))
+			writeError(w, newError(http.StatusMethodNotAllowed, "the method is %.20s, expected %s", r.Method, strings.Join(allowed, " or ")))
+			return
+		}
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		writeError(w, newError(http.StatusBadRequest, "unknown path, expected one under /routing/v1/ or /api/v1/; give clients the base URL http://HOST:PORT, without a path"))
+	})
 }

@@ -139,7 +139,7 @@ func TestProvideCallsWaitInsteadOfBeingRefused(t *testing.T) {
 func TestStalledBodiesFailNoProvideCall(t *testing.T) {
 	peer := &storingPeer{}
 	server := httptest.NewUnstartedServer(nil)
-	server.Config = NewPeerServer(peer, peer.newConfig(config.RoleClient))
+	server.Config = NewPeerServer(peer, peer.newConfig(config.RoleClient)).Server
 	server.Config.ReadTimeout = 2 * time.Second
 	server.Start()
 	defer server.Close()

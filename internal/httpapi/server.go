@@ -70,8 +70,10 @@ type Config struct {
 	Logger *slog.Logger
 	// Token admits any caller to the admin routes. An empty one admits nobody.
 	Token string
-	// IsTokenRequired makes local programs need Token too.
+	// IsTokenRequired disables the token of ServeLocalToken, so local programs need Token too.
 	IsTokenRequired bool
+	// DescriptorLimit is how many files the process may open, or 0 if that is unknown.
+	DescriptorLimit uint64
 	// ProvideCallState keeps provide calls from being replayed after a restart. It may be nil.
 	ProvideCallState store.State
 	// Public and Admin map more http.ServeMux patterns to their handlers. Every
@@ -93,10 +95,20 @@ type api struct {
 	provideOrder         provideOrder
 	// unverifiedCalls has an element for each provide call whose body is being read.
 	unverifiedCalls chan struct{}
+	connections     *connectionTable
+	isDraining      atomic.Bool
+	// drainedRequestCount is the running requests that Drain waits for.
+	drainedRequestCount atomic.Int64
+}
+
+// HTTPServer is the server of one process.
+type HTTPServer struct {
+	*http.Server
+	api *api
 }
 
 // NewPeerServer returns the HTTP server of a server or a client.
-func NewPeerServer(p Peer, config Config) *http.Server {
+func NewPeerServer(p Peer, config Config) *HTTPServer {
 	a := &api{config: config, process: p, peer: p, unverifiedCalls: make(chan struct{}, maxUnverifiedCallCount)}
 	if err := a.provideOrder.load(config.ProvideCallState); err != nil {
 		config.Logger.Warn("ignoring the saved Timestamp of the latest provide call", "error", err)
@@ -105,25 +117,26 @@ func NewPeerServer(p Peer, config Config) *http.Server {
 }
 
 // NewCoordinatorServer returns the HTTP server of a coordinator.
-func NewCoordinatorServer(c Coordinator, config Config) *http.Server {
+func NewCoordinatorServer(c Coordinator, config Config) *HTTPServer {
 	return (&api{config: config, process: c, coordinator: c}).newServer()
 }
 
-func (a *api) newServer() *http.Server {
+func (a *api) newServer() *HTTPServer {
 	mux := a.newMux(a.getRoutes())
 	mux.Handle(routingPath, a.newRoutingHandler())
-	limitConnections := newConnectionLimiter(maxRemoteConnectionCount)
+	mux.Handle("/", newUnknownPathHandler(mux))
+	a.connections = newConnectionTable(a.config.DescriptorLimit)
 	onConnState := func(conn net.Conn, state http.ConnState) {
 		trackActiveState(conn, state)
-		limitConnections(conn, state)
+		a.connections.recordState(conn, state)
 	}
-	return &http.Server{
-		Handler:           mux,
+	return &HTTPServer{api: a, Server: &http.Server{
+		Handler:           a.trackForDrain(mux),
 		ReadHeaderTimeout: readHeaderTimeout,
 		ReadTimeout:       readTimeout,
 		IdleTimeout:       idleTimeout,
 		MaxHeaderBytes:    maxHeaderSize,
 		ConnState:         onConnState,
 		ErrorLog:          slog.NewLogLogger(a.config.Logger.Handler(), slog.LevelWarn),
-	}
+	}}
 }

@@ -134,6 +134,11 @@ func TestBoxoAndHeliaClientsSeeAllFourOutcomes(t *testing.T) {
 		checkRoutingClients(t, reader, request, expected, "")
 	}
 
+	// A base URL with a path must not look like absence.
+	for _, path := range []string{"/routing/v1", "/api/v1"} {
+		checkRoutingClients(t, devnet.Peer{API: reader.API + path}, routingRequest{endpoint: "providers", cid: content}, "", "400")
+	}
+
 	network.waitForPhase(migration.NewOnly.String())
 	network.runOperatorCommand("migration", "hold")
 	oldReader, _ := startClient(network, oldVersion)

@@ -44,7 +44,9 @@ func TestIsolatedProcessesAreHealthyButNotReady(t *testing.T) {
 	coordinators, servers, client := network.getPeers(roleCoordinator), network.getPeers(roleServer), network.getPeers(roleClient)[0]
 	for _, peer := range (devnet.Peers{coordinators[0], servers[0], client}) {
 		waitForResponse(t, peer, "/readyz", http.StatusOK, "")
-		waitForResponse(t, peer, "/debug/pprof/goroutine?debug=1", http.StatusOK, "eventloop")
+		if profile, err := peer.NewClient().FetchProfile(newCommandContext(t), "goroutine?debug=1"); !strings.Contains(string(profile), "eventloop") {
+			t.Errorf("the goroutine profile of %s is %.300q with error %v, expected the event loop", peer.Name, profile, err)
+		}
 	}
 	waitForResponse(t, client, "/api/v1/survey", http.StatusOK, `"is_stale":false`)
 

@@ -2,4 +2,5 @@
 
 package disk
 
-func getDescriptorLimit() uint64 { return 0 }
+// GetDescriptorLimit returns 0, since the limit on open files is unknown.
+func GetDescriptorLimit() uint64 { return 0 }

@@ -4,8 +4,8 @@ package disk
 
 import "syscall"
 
-// getDescriptorLimit returns how many files the process may open, or 0 if that is unknown.
-func getDescriptorLimit() uint64 {
+// GetDescriptorLimit returns how many files the process may open, or 0 if that is unknown.
+func GetDescriptorLimit() uint64 {
 	var limit syscall.Rlimit
 	if err := syscall.Getrlimit(syscall.RLIMIT_NOFILE, &limit); err != nil {
 		return 0

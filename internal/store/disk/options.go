@@ -28,7 +28,7 @@ const (
 
 // The file cache lives as long as the process.
 var getFileCache = sync.OnceValue(func() *pebble.FileCache {
-	return pebble.NewFileCache(fileCacheShardCount, int(min(max(getDescriptorLimit()/4, minOpenTableCount), maxOpenTableCount)))
+	return pebble.NewFileCache(fileCacheShardCount, int(min(max(GetDescriptorLimit()/4, minOpenTableCount), maxOpenTableCount)))
 })
 
 // tuning adapts the options to one kind of store. A memtable reaches its size by
