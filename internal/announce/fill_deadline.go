@@ -2,6 +2,7 @@ package announce
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce/writer"
@@ -16,7 +17,7 @@ const (
 )
 
 // fillDeadline describes an unfinished fill of the lowest required keyspace. Absence there can prove
-// NOT_FOUND, and no sample waits for the fill, so MaxRate must not delay it beyond expiry.
+// NOT_FOUND or end the renewals of another, so MaxRate must not delay it beyond expiry.
 type fillDeadline struct {
 	// expiry is the earliest that was confirmed for a record that the keyspace may lack, in Unix milliseconds.
 	expiry int64
@@ -59,14 +60,31 @@ func (p *Provider) updateFillDeadline() {
 	}
 }
 
-// getFillDeadline returns nil from when the fill and the retries of its pages have ended, or all its records have expired.
+// getFillDeadline returns nil from when the fill has ended, or all its confirmed leases have expired.
 func (p *Provider) getFillDeadline() *fillDeadline {
+	if d := p.getUnfinishedFill(); d != nil && !p.hasLapExpired(d.expiry) {
+		return d
+	}
+	return nil
+}
+
+// isBaseFillAwaited reports whether the base keyspace is on its way to complete while a later one has
+// unexpired records of this provider. The coordinators then wait for its fill.
+func (p *Provider) isBaseFillAwaited() bool {
+	if !p.isRequired(keyspace.BaseVersion) || p.Router.Directory.GetPolicy().Complete.Contains(keyspace.BaseVersion) {
+		return false
+	}
+	return slices.ContainsFunc(p.rotations[keyspace.BaseVersion+1:], func(r *rotation) bool { return r != nil && !p.hasLapExpired(r.getEarliestExpiry()) })
+}
+
+// getUnfinishedFill returns nil from when the fill and the retries of its pages have ended, or all its records have expired.
+func (p *Provider) getUnfinishedFill() *fillDeadline {
 	d, r := p.fillDeadline, p.getLowestRequiredRotation()
 	if d == nil || r == nil {
 		return nil
 	}
 	isFinished := r.getUnfilledCount() == 0 && !d.mayOverlap(p.getPending()) && !d.mayOverlap(p.getDeferred())
-	if isFinished || p.hasLapExpired(d.expiry) {
+	if isFinished || p.hasLapExpired(d.expiry) && !p.isBaseFillAwaited() {
 		p.fillDeadline = nil
 	}
 	return p.fillDeadline

@@ -70,7 +70,7 @@ type Provider struct {
 	catalogStartTimes map[*time.Duration]bool
 	// catalogCheckTimer is nil until this run has started a catalogCheck.
 	catalogCheckTimer *host.Timer
-	// fillDeadline is kept without a MaxRate too, which a restart may set. getFillDeadline discards an outdated one.
+	// fillDeadline is kept without a MaxRate too, which a restart may set. getUnfinishedFill discards an outdated one.
 	fillDeadline        *fillDeadline
 	nextRateWarningTime time.Duration
 	watermark           serialWatermark
@@ -121,7 +121,6 @@ func NewProvider(config Config) (*Provider, error) {
 	if p.timing.update(p.Router.Network, p.getNow()); p.timing.priorExpiry != priorExpiry {
 		p.saveTimer.Schedule(0)
 	}
-	p.scheduleExtensionRemoval(&saved)
 	if config.Catalog.GetCount() > 0 {
 		p.resumeRotations(&saved)
 		if err := p.paceMissingConversions(&saved); err != nil {

@@ -65,7 +65,7 @@ func newSerialRanges(serials []uint64) (ranges []record.SerialRange) {
 // some time at or after the one that expiry was computed from.
 func (e *edit) signLeases(serials []record.SerialRange, expiry int64) (leases []*record.Lease) {
 	for _, list := range record.SplitSerials(serials) {
-		leases, e.highestExpiry = append(leases, e.sign(&record.Lease{Expiry: expiry, Serials: list, Addresses: e.addresses})), max(e.highestExpiry, expiry)
+		leases, e.highestExpiry = append(leases, e.sign(&record.Lease{Expiry: expiry, Serials: list, Addresses: e.addresses, IsFillPending: e.isFillPending})), max(e.highestExpiry, expiry)
 	}
 	return leases
 }

@@ -97,7 +97,6 @@ type savedState struct {
 
 // These are the numbers of the codec.Extensions of savedState.
 const (
-	// verificationExtension precedes the others, since a release skips only those below one that it knows.
 	verificationExtension  = 0
 	timingExtension        = 2
 	storedSerialsExtension = 4
@@ -136,6 +135,8 @@ type edit struct {
 	uptime           time.Duration
 	state            savedState
 	latestPageExpiry int64
+	// isFillPending is record.Lease.IsFillPending of the leases that the edit signs.
+	isFillPending bool
 }
 
 // encodeState returns the state to save, with the counters as they are now.
@@ -152,12 +153,12 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 		e.state = savedState{orderedVersion: p.getVersion(), originHash: p.hashOrigin(), pending: p.getPending()}
 		e.state.pending.merge(p.getDeferred())
 		e.state.storedSerials = p.storedSerials.getUnexpired(e.now.UnixMilli())
-		e.state.fillDeadline, e.state.watermark = p.getFillDeadline(), p.advanceWatermark(e.state.pending)
+		e.state.fillDeadline, e.state.watermark = p.getUnfinishedFill(), p.advanceWatermark(e.state.pending)
 		if p.timing.priorExpiry > e.now.UnixMilli() {
 			e.state.timing = new(p.timing)
 		}
 		e.state.verifications = p.copyVerificationLaps()
-		p.scheduleExtensionRemoval(&e.state)
+		e.isFillPending = e.state.fillDeadline != nil && p.isBaseFillAwaited()
 		for version, r := range p.rotations {
 			if r != nil {
 				// After the clock is set back, a retry confirms an earlier expiry than its page had.
@@ -180,23 +181,6 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 
 // scheduleSave saves progress, whose loss would only repeat work.
 func (p *Provider) scheduleSave() { p.saveTimer.Schedule(p.Router.Network.ProbeInterval) }
-
-// scheduleExtensionRemoval saves again once the extensions of saved have expired, since
-// earlier releases do not open a state that has any.
-func (p *Provider) scheduleExtensionRemoval(saved *savedState) {
-	var expiry int64
-	if saved.timing != nil {
-		expiry = saved.timing.priorExpiry
-	}
-	if saved.storedSerials != nil {
-		for _, stored := range *saved.storedSerials {
-			expiry = max(expiry, stored.expiry)
-		}
-	}
-	if expiry != 0 {
-		p.saveTimer.Schedule(max(time.UnixMilli(expiry).Sub(p.getNow()), 0))
-	}
-}
 
 func (p *Provider) saveState() {
 	p.editCatalog(func(e *edit) error { return p.Catalog.SaveState(e.encodeState()) }, func(err error) {

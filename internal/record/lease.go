@@ -17,6 +17,8 @@ const (
 	MaxAddressLength = 256
 	// withdrawalMarker is coded, and signed, instead of the address count of a withdrawal.
 	withdrawalMarker = 127
+	// fillPendingMarker is added to the address count of a lease with IsFillPending.
+	fillPendingMarker = 64
 )
 
 // Lease is a provider's signed statement that its claims with these serials
@@ -35,7 +37,10 @@ type Lease struct {
 	// gets a new serial. A withdrawal has no Addresses. Holders keep and repair it until its Expiry,
 	// which its provider sets after that of every earlier lease.
 	IsWithdrawal bool
-	Signature    identity.Signature
+	// IsFillPending says that the base keyspace, which is required again, may still lack records
+	// that the provider keeps alive in a later one. A withdrawal does not have it.
+	IsFillPending bool
+	Signature     identity.Signature
 }
 
 // LeaseID identifies a lease. A provider never reuses a sequence number.
@@ -87,8 +92,13 @@ func (lease *Lease) codeAddresses(c *codec.Codec) {
 	count := len(lease.Addresses)
 	if lease.IsWithdrawal {
 		count = withdrawalMarker
+	} else if lease.IsFillPending {
+		count += fillPendingMarker
 	}
-	switch codec.Uint(c, &count); {
+	if codec.Uint(c, &count); c.IsDecoding() && count >= fillPendingMarker && count <= fillPendingMarker+MaxAddressCount {
+		lease.IsFillPending, count = true, count-fillPendingMarker
+	}
+	switch {
 	case c.IsEncoding():
 	case count == withdrawalMarker:
 		lease.IsWithdrawal = true

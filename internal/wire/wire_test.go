@@ -72,6 +72,7 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 	case *view.Member:
 		*value = view.NewMember(value.Endpoint, value.Incarnation)
 	case *record.Lease:
+		value.IsFillPending = value.IsFillPending && !value.IsWithdrawal
 		if value.IsWithdrawal {
 			value.Addresses = nil
 		}

@@ -171,7 +171,7 @@ func (t *transfer) send(r *storeRequest, canSplit bool, done func()) {
 		for i, index := range r.indexes {
 			entries[i] = a.write.Records[index].Entry
 		}
-		return &wire.Store{Context: context, Batch: record.Batch{Entries: entries, Leases: r.leases}, Purpose: a.write.getPurpose()}
+		return &wire.Store{Context: context, Credential: a.write.Credential, Batch: record.Batch{Entries: entries, Leases: r.leases}, Purpose: a.write.getPurpose()}
 	}
 	r.done = func(_ []wire.CellDigest, err error) {
 		remainder := &storeRequest{leases: r.leases}

@@ -55,8 +55,10 @@ type Placement struct {
 type Write struct {
 	Router   *routing.Router
 	Keyspace keyspace.Version
-	// Records must have one provider and distinct IDs.
+	// Records must have distinct IDs and, without a Credential, this peer as their provider.
 	Records []record.Record
+	// Credential, if not nil, lists this server in Keyspace, so that it may write converted records of any provider.
+	Credential *view.View
 	// Timeout ends the retries when no record has been confirmed for this long.
 	Timeout time.Duration
 	// Leases is those of Records. It lets a retry compare digests first.
@@ -104,6 +106,9 @@ type Write struct {
 }
 
 func (w *Write) getPurpose() wire.Purpose {
+	if w.Credential != nil {
+		return wire.PurposeSample
+	}
 	if w.IsRenewal {
 		return wire.PurposeRenewal
 	}
