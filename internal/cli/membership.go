@@ -51,7 +51,7 @@ type memberList struct {
 
 func newMembershipListCommand() *cobra.Command {
 	var filter httpapi.ServerFilter
-	var isJSON bool
+	var isJSON, isUncertified bool
 	isSelected := make([]bool, len(httpapi.ServerStates))
 	command := NewAPICommand("list", "Show the coordinators' health and the servers", cobra.NoArgs,
 		func(command *cobra.Command, client *httpapi.Client, _ []string) (err error) {
@@ -68,6 +68,7 @@ func newMembershipListCommand() *cobra.Command {
 			}
 			servers, serversErr := client.ListServers(ctx, filter)
 			if serversErr == nil {
+				servers.Servers = slices.DeleteFunc(servers.Servers, func(server httpapi.Server) bool { return isUncertified && server.Owner != "" })
 				list.ServerList = &servers
 			}
 			if isJSON {
@@ -78,7 +79,8 @@ func newMembershipListCommand() *cobra.Command {
 	for index, usage := range []string{"renew their lease", "are listed but overdue", "were removed in a suspected split", "left or expired in the last hour"} {
 		command.Flags().BoolVar(&isSelected[index], httpapi.ServerStates[index], false, "list the servers that "+usage)
 	}
-	command.Flags().BoolVar(&filter.IsOld, "old", false, "list only servers that run the old software")
+	command.Flags().BoolVar(&filter.IsOld, "old", false, "list only servers that do not count as upgraded")
+	command.Flags().BoolVar(&isUncertified, "uncertified", false, "list only servers without a certificate")
 	addPrefixFlag(command, &filter.Prefix)
 	AddJSONFlag(command, &isJSON)
 	return command
@@ -103,10 +105,17 @@ func (list *memberList) write(output io.Writer) error {
 
 func writeServers(table io.Writer, servers []httpapi.Server) {
 	if len(servers) > 0 {
-		fmt.Fprintln(table, "SERVER\tADDRESS\tVERSION\tSTATE\tLAST SEEN")
+		fmt.Fprintln(table, "SERVER\tADDRESS\tVERSION\tSTATE\tLAST SEEN\tOWNER")
 	}
 	for _, s := range servers {
-		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s ago\n", s.ID, s.Address, s.Version, s.State, time.Duration(s.AgeSeconds)*time.Second)
+		fmt.Fprintf(table, "%s\t%s\t%d\t%s\t%s ago\t%s\n", s.ID, s.Address, s.Version, s.State, time.Duration(s.AgeSeconds)*time.Second, cmp.Or(s.Owner, "-"))
+	}
+}
+
+func writeServerPreview(table io.Writer, servers []httpapi.Server) {
+	writeServers(table, servers[:min(len(servers), maxPreviewCount)])
+	if len(servers) > maxPreviewCount {
+		fmt.Fprintf(table, "\"membership list\" shows the other %d.\n", len(servers)-maxPreviewCount)
 	}
 }
 
@@ -129,10 +138,7 @@ func previewServers(ctx context.Context, output io.Writer, client *httpapi.Clien
 		return nil, err
 	}
 	fmt.Fprintf(output, "Prefix %s is %.3g%% of all keys, and has %d %s servers.\n", prefix, math.Ldexp(100, -prefix.Len()), len(list.Servers), strings.Join(states, " or "))
-	writeServers(output, list.Servers[:min(len(list.Servers), maxPreviewCount)])
-	if len(list.Servers) > maxPreviewCount {
-		fmt.Fprintf(output, "\"membership list\" shows the other %d.\n", len(list.Servers)-maxPreviewCount)
-	}
+	writeServerPreview(output, list.Servers)
 	for _, server := range list.Servers {
 		if server.State == "suspected" {
 			losses = append(losses, "the suspected server "+server.ID.String())

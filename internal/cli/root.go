@@ -43,7 +43,7 @@ func NewRootCommand(program Program) *cobra.Command {
 	root.AddCommand(
 		newInitCommand(), newServeCommand(program), newConfigCommand(),
 		newProvideCommand(), newUnprovideCommand(), newFindCommand(), newStatusCommand(),
-		newMembershipCommand(), newNetworkCommand(), devnet.NewCommand(),
+		newMembershipCommand(), newNetworkCommand(), newCertificateCommand(), devnet.NewCommand(),
 	)
 	root.AddCommand(program.Commands...)
 	return root

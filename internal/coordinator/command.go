@@ -39,7 +39,7 @@ func (q *commandQueue) replyToAll(message wire.Message) {
 }
 
 func isGovernorCommand(kind policy.CommandKind) bool {
-	return kind != policy.CommandDeclareCrashed && kind != policy.CommandWaive && kind != policy.CommandConfigure
+	return kind != policy.CommandDeclareCrashed && kind != policy.CommandWaive && kind != policy.CommandConfigure && kind != policy.CommandRevoke
 }
 
 func (c *Coordinator) checkCommand(command *policy.Command) *wire.Failure {

@@ -38,6 +38,8 @@ func describeCommand(command *policy.Command) []any {
 		return append(attributes, "provider", command.Provider)
 	case policy.CommandConfigure:
 		return append(attributes, "change", command.Change.String())
+	case policy.CommandRevoke:
+		return append(attributes, "servers", fmt.Sprint(command.Revocation.Servers), "owner", command.Revocation.Owner)
 	default:
 		return attributes
 	}

@@ -68,6 +68,7 @@ func (l *leader) buildListing() *listing {
 // is that of the newest keyspace that lists it, whatever software it runs.
 func (l *leader) describeServer(server *roster.Server) wire.ServerStatus {
 	status := wire.ServerStatus{Endpoint: server.GetEndpoint(), State: wire.ServerLost, Software: keyspace.BaseVersion, Age: l.roster.GetEpoch().Since(server.GetRemovalEpoch())}
+	status.Owner = l.roster.GetAdmissions().GetCertificate(status.Endpoint.ID).Owner
 	if server.IsMember() {
 		held, now := l.getLease(server), l.host.Uptime()
 		status.State, status.Age = wire.ServerActive, now-held.renewalTime

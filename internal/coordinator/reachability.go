@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/admission"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -39,7 +40,7 @@ func (c *Coordinator) dialBack(endpoint identity.Endpoint, request *wire.Renew, 
 			}))
 		}
 	}
-	cancels = append(cancels, direct.Call(endpoint, query, timeout, finish), direct.AfterFunc(timeout/4, func() { askDialers(c.selectDialers(endpoint.ID)) }),
+	cancels = append(cancels, direct.Call(endpoint, query, timeout, finish), direct.AfterFunc(timeout/4, func() { askDialers(c.selectDialers(endpoint)) }),
 		direct.AfterFunc(timeout/2, func() { cancels = append(cancels, direct.Call(endpoint, query, timeout/2, finish)) }),
 		direct.AfterFunc(timeout*5/8, func() { askDialers(c.selectResponsiveCoordinators()) }))
 }
@@ -54,11 +55,15 @@ func (c *Coordinator) selectResponsiveCoordinators() (selected []identity.Endpoi
 	return selected
 }
 
-// selectDialers returns random members, or other coordinators while there are too few.
-func (c *Coordinator) selectDialers(target identity.PeerID) []identity.Endpoint {
+// selectDialers returns random members, or other coordinators while there are too few. A local
+// address needs no certificate, so no member with a routable address may vouch for one.
+func (c *Coordinator) selectDialers(target identity.Endpoint) []identity.Endpoint {
 	members := c.roster.GetMembership(keyspace.BaseVersion).SampleMembers(c.host.Random(), keyspace.Prefix{}, dialerCount+1)
+	if !admission.IsRoutable(target.Address) {
+		members = slices.DeleteFunc(members, func(member identity.Endpoint) bool { return admission.IsRoutable(member.Address) })
+	}
 	dialers := slices.DeleteFunc(slices.Concat(members, c.network.Coordinators), func(dialer identity.Endpoint) bool {
-		return dialer.ID == target || dialer.ID == c.key.ID()
+		return dialer.ID == target.ID || dialer.ID == c.key.ID()
 	})
 	return dialers[:min(len(dialers), dialerCount)]
 }

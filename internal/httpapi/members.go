@@ -34,6 +34,8 @@ type Server struct {
 	Version keyspace.Version `json:"version"`
 	// AgeSeconds is wire.ServerStatus.Age.
 	AgeSeconds float64 `json:"age_seconds"`
+	// Owner is that of its certificate, or empty without one.
+	Owner string `json:"owner,omitempty"`
 }
 
 // ServerList is wire.Servers. Servers is never nil.
@@ -106,7 +108,7 @@ func (a *api) listServers(r *http.Request) (any, error) {
 	}
 	for _, s := range reply.List {
 		if s.State < wire.ServerStateCount {
-			list.Servers = append(list.Servers, Server{s.Endpoint.ID, s.Endpoint.Address, ServerStates[s.State], s.Software, s.Age.Seconds()})
+			list.Servers = append(list.Servers, Server{s.Endpoint.ID, s.Endpoint.Address, ServerStates[s.State], s.Software, s.Age.Seconds(), s.Owner})
 		}
 	}
 	return list, nil

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/admission"
 	"github.com/wayfern/wayfern/internal/census"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
@@ -31,7 +32,9 @@ type Config struct {
 	State store.State
 	// GetReport returns the census report of a renewal. It may be nil.
 	GetReport func() census.Report
-	Logger    *slog.Logger
+	// GetCertificate returns the server's certificate, or nil. It may be nil.
+	GetCertificate func() *admission.Certificate
+	Logger         *slog.Logger
 }
 
 // durableState is what a member saves before each renewal. Losing a recent

@@ -101,7 +101,7 @@ func (n *Node) start(c Config) (err error) {
 	}
 	peerConfig := peer.Config{Network: n.live, OnRevision: n.applyRevision, Software: c.Software, Key: c.Key, MaxAnnounceRate: c.Settings.MaxAnnounceRate, Logger: n.logger}
 	if c.Settings.Role == config.RoleServer {
-		peerConfig.Address = n.endpoint.Address
+		peerConfig.Address, peerConfig.GetCertificate = n.endpoint.Address, n.startCertificateWatcher(c)
 	}
 	if err := n.openStores(c, &peerConfig); err != nil {
 		return err

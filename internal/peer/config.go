@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net/netip"
 
+	"github.com/wayfern/wayfern/internal/admission"
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
@@ -37,6 +38,8 @@ type Config struct {
 	Key        identity.Key
 	// Address is where others reach a server. A client leaves it zero.
 	Address netip.AddrPort
+	// GetCertificate, if not nil, returns a server's present certificate, or nil.
+	GetCertificate func() *admission.Certificate
 	// Stores has a server's store for each scheme. A client leaves it empty.
 	Stores  map[keyspace.Version]store.Records
 	Catalog store.Catalog

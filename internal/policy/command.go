@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"strconv"
 
+	"github.com/wayfern/wayfern/internal/admission"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -40,9 +41,12 @@ const CommandRefused CommandKind = 0
 // CommandConfigure proposes a revision of the network's configuration.
 const CommandConfigure CommandKind = 16
 
+// CommandRevoke expels servers, and revokes their certificates.
+const CommandRevoke CommandKind = 17
+
 var commandNames = map[CommandKind]string{
 	CommandDeclareCrashed: "declare-crashed", CommandWaive: "waive", CommandHold: "hold", CommandResume: "resume", CommandStepBack: "step-back",
-	CommandResumeOldWrites: "resume-v1-writes", CommandWaiveProvider: "waive-provider", CommandConfigure: "configure",
+	CommandResumeOldWrites: "resume-v1-writes", CommandWaiveProvider: "waive-provider", CommandConfigure: "configure", CommandRevoke: "revoke",
 }
 
 // String returns the name that operators know the command by.
@@ -79,6 +83,8 @@ type Command struct {
 	Signature identity.Signature
 	// Change is set only, and always, with CommandConfigure.
 	Change *config.Change
+	// Revocation is set only, and always, with CommandRevoke.
+	Revocation *admission.Revocation
 }
 
 func (command *Command) codeSignedFields(c *codec.Codec) {
@@ -94,6 +100,12 @@ func (command *Command) codeSignedFields(c *codec.Codec) {
 			command.Change = &config.Change{}
 		}
 		command.Change.Code(c)
+	}
+	if command.Kind == CommandRevoke {
+		if !c.IsEncoding() {
+			command.Revocation = &admission.Revocation{}
+		}
+		command.Revocation.Code(c)
 	}
 }
 

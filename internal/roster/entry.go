@@ -33,6 +33,8 @@ type Entry struct {
 	reports *entryReports
 	// renewedHolds apply before Changes, so a join or a declaration overrides them. It is nil if there are none.
 	renewedHolds *holdRenewals
+	// certificates is nil in most epochs.
+	certificates *certificateList
 }
 
 // Code implements codec.Value.
@@ -48,6 +50,7 @@ func (e *Entry) Code(c *codec.Codec) {
 	codec.Extension(c, reportsExtension, &e.reports)
 	codec.Extension(c, configurationExtension, &e.Reconfiguration)
 	codec.Extension(c, holdRenewalsExtension, &e.renewedHolds)
+	codec.Extension(c, admissionsExtension, &e.certificates)
 }
 
 // Changes is the decisions for one keyspace. They apply in the order of the fields.

@@ -1,6 +1,6 @@
 // Package roster is the state that coordinators replicate: the members,
-// suspects and past views of each keyspace, the policy and the operators'
-// commands. It is a pure function of the parameters and the applied entries.
+// suspects and past views of each keyspace, the policy, the servers' certificates
+// and the operators' commands. It is a pure function of the parameters and the applied entries.
 package roster
 
 import (
@@ -37,11 +37,12 @@ type Roster struct {
 	declarationEpoch declarationEpoch
 	configuration    configuration
 	leasePeriods     leasePeriods
+	admissions       Admissions
 }
 
 // New returns the state of epoch 0. parameters apply until the first revision.
 func New(parameters *config.Parameters) *Roster {
-	r := &Roster{parameters: parameters, policy: *policy.NewGenesis(), previousPolicy: *policy.NewGenesis()}
+	r := &Roster{parameters: parameters, policy: *policy.NewGenesis(), previousPolicy: *policy.NewGenesis(), admissions: newAdmissions()}
 	for i := range r.memberships {
 		r.memberships[i] = newMembership(keyspace.BaseVersion + keyspace.Version(i))
 	}
@@ -65,6 +66,9 @@ func (r *Roster) Apply(entry *Entry) error {
 	}
 	for i := range entry.Changes {
 		r.GetMembership(entry.Changes[i].Keyspace).apply(&entry.Changes[i], r.epoch)
+	}
+	if entry.certificates != nil {
+		r.admissions.applyCertificates(*entry.certificates, r.epoch)
 	}
 	if entry.Command != nil {
 		r.applyCommand(entry.Command)
@@ -132,6 +136,7 @@ func (r *Roster) pruneHistory() {
 	for _, membership := range r.memberships {
 		membership.prune(floor)
 	}
+	r.pruneAdmissions()
 }
 
 // GetEpoch returns the epoch of the last applied entry.

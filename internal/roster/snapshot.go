@@ -45,6 +45,7 @@ func (r *Roster) code(c *codec.Codec) {
 	r.codeLeasePeriods(c)
 	r.codeConfiguration(c)
 	r.codeRecentCommands(c)
+	r.codeAdmissions(c)
 }
 
 func (m *Membership) codeServers(c *codec.Codec, epoch view.Epoch) {

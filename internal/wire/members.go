@@ -3,6 +3,7 @@ package wire
 import (
 	"time"
 
+	"github.com/wayfern/wayfern/internal/admission"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -36,7 +37,7 @@ const (
 type GetServers struct {
 	// States has bit i set to include ServerState i.
 	States uint8
-	// IsOld includes only software that lacks every keyspace but the base one.
+	// IsOld includes only the servers that no keyspace but the base one lists.
 	IsOld  bool
 	Prefix keyspace.Prefix
 	// After skips the servers up to and including this position, unless it is zero.
@@ -60,6 +61,8 @@ type ServerStatus struct {
 	Software keyspace.Version
 	// Age is the time since the last renewal of a listed server, or since the removal of another.
 	Age time.Duration
+	// Owner is that of its certificate, or empty without one.
+	Owner string
 }
 
 // Code implements codec.Value.
@@ -68,6 +71,7 @@ func (m *ServerStatus) Code(c *codec.Codec) {
 	codec.Uint(c, &m.State)
 	m.Software.Code(c)
 	codec.Uint(c, &m.Age)
+	admission.CodeOwner(c, &m.Owner)
 }
 
 // Servers answers GetServers.

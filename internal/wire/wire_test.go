@@ -10,6 +10,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/wayfern/wayfern/internal/admission"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -98,10 +99,18 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		if value.Replacement == nil {
 			value.Replaced = identity.PeerID{}
 		}
+	case *admission.Terms:
+		value.Owner, value.IssueTime = "a"+strings.Repeat("b", len(value.Owner)), max(value.IssueTime, 1)
+	case *admission.Revocation:
+		value.Owner = strings.Repeat("a", len(value.Owner))
+	case *ServerStatus:
+		value.Owner = strings.Repeat("a", len(value.Owner))
 	case *policy.Command:
-		if value.Change != nil {
+		if value.Revocation != nil && value.Kind%3 == 0 {
+			value.Kind, value.Change = policy.CommandRevoke, nil
+		} else if value.Revocation = nil; value.Change != nil {
 			value.Kind = policy.CommandConfigure
-		} else if value.Kind == policy.CommandConfigure || value.Kind%2 == 0 {
+		} else if value.Kind == policy.CommandConfigure || value.Kind == policy.CommandRevoke || value.Kind%2 == 0 {
 			value.Kind = policy.CommandWaiveProvider
 		}
 		if value.Kind != policy.CommandWaiveProvider {
