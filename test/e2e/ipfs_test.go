@@ -134,9 +134,12 @@ func TestBoxoAndHeliaClientsSeeAllFourOutcomes(t *testing.T) {
 		checkRoutingClients(t, reader, request, expected, "")
 	}
 
-	// A base URL with a path must not look like absence.
+	// A base URL with a path must not look like absence. boxo corrects or rejects it itself.
 	for _, path := range []string{"/routing/v1", "/api/v1"} {
-		checkRoutingClients(t, devnet.Peer{API: reader.API + path}, routingRequest{endpoint: "providers", cid: content}, "", "400")
+		output, err := runProgram(newCommandContext(t), "node", "../clients/helia/client.js", reader.API+path, "providers", content, "", "")
+		if err == nil || !strings.Contains(err.Error(), "status code: 400") {
+			t.Errorf("with the base path %s, Helia printed %q with error %v, expected status 400", path, output, err)
+		}
 	}
 
 	network.waitForPhase(migration.NewOnly.String())
