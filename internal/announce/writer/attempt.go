@@ -9,8 +9,8 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/replication"
 	"github.com/wayfern/wayfern/internal/routing"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -80,7 +80,7 @@ func (a *regionAttempt) divide(serverCount int) {
 		return
 	}
 	var cells []*cell
-	finder := replication.NewCellFinder(a.view)
+	finder := view.NewCellFinder(a.view)
 	for _, index := range a.indexes {
 		r := &a.write.Records[index]
 		number := finder.Find(&r.Position)

@@ -10,7 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/replication"
+	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -32,7 +32,7 @@ func (b *bridge) HandleRequest(caller host.Caller, request wire.Message, send fu
 		if !b.acceptContext(&request.Context, send) {
 			return
 		}
-		if finish := replication.Admit(&b.readCount, 1, maxReadCount, send); finish != nil {
+		if finish := replica.Admit(&b.readCount, 1, maxReadCount, send); finish != nil {
 			b.read(request, finish)
 		}
 	case *wire.Convert:

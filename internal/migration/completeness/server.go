@@ -14,7 +14,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/replication"
+	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -71,7 +71,7 @@ func (h *handler) servePresence(request *wire.Presence, send func(wire.Message))
 		send(wire.NewFailure(wire.FailureUnsupported, "a presence check is for keyspace %d, not %d", newVersion, request.Context.Keyspace))
 		return
 	}
-	if send = replication.Admit(&h.presenceLoad, 1, maxPresenceLoad, send); send == nil {
+	if send = replica.Admit(&h.presenceLoad, 1, maxPresenceLoad, send); send == nil {
 		return
 	}
 	holder, now := h.peer.GetHolder(newVersion), router.Now().UnixMilli()
@@ -109,7 +109,7 @@ func (h *handler) serveSample(caller host.Caller, request *wire.Sample, send fun
 		send(newSampleRefusal())
 		return
 	}
-	if send = replication.Admit(&h.sampleLoad, 1, maxSampleLoad, send); send != nil {
+	if send = replica.Admit(&h.sampleLoad, 1, maxSampleLoad, send); send != nil {
 		holder.FindUnreachableKeys(held, func(unreachable keyspace.Set) { h.scanSample(request, held.Subtract(unreachable), send) })
 	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/replication"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -28,7 +27,7 @@ func delayRecords(n *simtest.Network) {
 	n.Link = func(_, _ identity.Endpoint) (time.Duration, bool) {
 		delay := time.Millisecond + time.Duration(recordCount)*delayPerRecord
 		_, isPush := lastMessage.(*wire.Store)
-		return delay, !isPush || delay < replication.GetTimeout(n.Config.RequestTimeout, recordCount) // a timeout aborts the transfer
+		return delay, !isPush || delay < wire.GetTimeout(n.Config.RequestTimeout, recordCount) // a timeout aborts the transfer
 	}
 }
 

@@ -1,0 +1,92 @@
+package rebalance
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/replication/reconcile"
+	"github.com/wayfern/wayfern/internal/replication/replica"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// toleratedSpreadCount makes a requested spread prefer the replicas that lack almost nothing, so that it ends soon.
+const toleratedSpreadCount = 16
+
+func (rb *Rebalancer) isRemoved(id identity.PeerID) bool {
+	v := rb.Member.GetView()
+	return v != nil && v.FindMember(id) == nil
+}
+
+// Spread serves a coordinator's request. Its confirmation keeps this server from becoming a
+// suspect, so it needs 2 other holders of every record in the present and former keys.
+func (rb *Rebalancer) Spread(caller identity.PeerID, request *wire.Spread, send func(wire.Message)) {
+	if !slices.ContainsFunc(rb.Router.Network.Coordinators, func(coordinator identity.Endpoint) bool { return coordinator.ID == caller }) {
+		send(wire.NewFailure(wire.FailureForbidden, "peer %s is not a coordinator", caller))
+		return
+	}
+	// A spread repeats the writes in flight, so under bulk writes it waits for a request that follows the removal.
+	if rb.HasBulkWrites() && !slices.ContainsFunc(request.Excluded, rb.isRemoved) {
+		send(wire.NewFailure(wire.FailureRefused, "the server is taking bulk writes"))
+		return
+	}
+	if rb.recovery.IsVerifying() {
+		send(wire.NewFailure(wire.FailureRefused, "the server is verifying its store"))
+		return
+	}
+	if rb.spread.isServingRequest || !rb.Member.CanCopy() {
+		send(wire.NewFailure(wire.FailureBusy, "the server cannot start a spread now"))
+		return
+	}
+	rb.spread.isServingRequest = true
+	rb.spreadKeys(rb.Member.GetView(), rb.Member.GetKeys().Union(rb.Member.GetCoveredKeys()), request.Excluded, func(isComplete bool) {
+		if rb.spread.isServingRequest = false; isComplete {
+			send(&wire.Empty{})
+		} else {
+			send(wire.NewFailure(wire.FailureRefused, "some keys reached fewer than %d other replicas", quorum.SpareCount))
+		}
+	})
+}
+
+// spreadKeys pushes the keys in the region of v, and then those of each other region.
+func (rb *Rebalancer) spreadKeys(v *view.View, keys keyspace.Set, excluded []identity.PeerID, done func(isComplete bool)) {
+	rb.spreadInRegion(v, keys.Intersect(v.Prefix.Set()), excluded, func(isComplete bool) {
+		remaining := keys.Subtract(v.Prefix.Set())
+		if !isComplete || remaining.IsEmpty() {
+			done(isComplete)
+			return
+		}
+		rb.Router.Resolve(rb.Version, remaining.First(), func(next *view.View, _ []identity.Endpoint) {
+			if next == nil {
+				done(false)
+			} else {
+				rb.spreadKeys(next, remaining, excluded, done)
+			}
+		})
+	})
+}
+
+func (rb *Rebalancer) spreadInRegion(v *view.View, keys keyspace.Set, excluded []identity.PeerID, done func(isComplete bool)) {
+	targetCount := quorum.SpareCount
+	if !v.Prefix.Contains(rb.Self.Position()) { // the loss of this server would not count there
+		targetCount = quorum.MinHolderCount
+	}
+	targets := slices.DeleteFunc(rb.ListLiveReplicas(v, keys), func(n replica.Neighbor) bool { return slices.Contains(excluded, n.Endpoint.ID) })
+	var pushed []keyspace.Set
+	overlay := keyspace.NewOverlay(reconcile.MaxCombinedNodeCount)
+	push := func(n replica.Neighbor, finish func(reconcile.Outcome)) {
+		session := rb.newRepairPush(n)
+		session.View, session.ToleratedCount = v, toleratedSpreadCount
+		rb.runRepairSession(session, func(result reconcile.Outcome) {
+			if overlay.TryAdd(result.ComparedKeys) {
+				pushed = append(pushed, result.ComparedKeys)
+			}
+			finish(result)
+		})
+	}
+	compareWithSample(rb.separateSparseKeys(targets), targetCount, push, func() {
+		done(keys.Subtract(keyspace.SelectAtLeast(targetCount, pushed)).IsEmpty())
+	})
+}

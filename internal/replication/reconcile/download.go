@@ -1,0 +1,124 @@
+package reconcile
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/flow"
+)
+
+const (
+	// maxRoundLoad is the missing records with which a round counts as full.
+	maxRoundLoad = 32
+	// maxDownloadLoad admits four full rounds, since most of a round's time is spent in the
+	// queues of a busy source. A request to every source at once would time out and be repeated.
+	maxDownloadLoad = 4 * maxRoundLoad
+	// maxPriorityRoundCount bounds the rounds that go first, so that a long session starves no other.
+	maxPriorityRoundCount = 16
+	// comparisonsPerLoad is the compared records that count as one missing record.
+	comparisonsPerLoad = 200
+	// minCopyShare is the share of its unpaced rate that a copy keeps under any load,
+	// and that of a server that has been ready.
+	minCopyShare = 0.25
+	// loadSampleCount is the pages over which downloads.busyShare is smoothed.
+	loadSampleCount = 8
+)
+
+// downloads limits the rounds that the sessions of a store have in flight, and keeps them
+// to separate ranges. Each record is then downloaded and verified about once.
+type downloads struct {
+	window flow.Window
+	locks  rangeLocks
+	// pageLimits applies to pushes too.
+	pageLimits pageLimits
+	// busyShare is the share of recent pages during which this server or the source
+	// had reads or writes in progress.
+	busyShare float64
+	// pageDuration is the shortest recent time of a page, which has the least queueing in it.
+	pageDuration time.Duration
+	// resumeTime is the end of the latest pause.
+	resumeTime time.Duration
+}
+
+// downloadTicket is a session's share of the window. The zero value is none.
+type downloadTicket struct {
+	load     int
+	deadline time.Duration
+	release  func()
+}
+
+// acquireDownload reports whether s may send a round of load now. If not, its next
+// round starts once it may.
+func (s *Session) acquireDownload(load int) bool {
+	if s.lastLoad = load; 0 < load && load <= s.ticket.load {
+		return true
+	}
+	if s.releaseDownload(); load == 0 {
+		return true
+	}
+	isWaiting, submit := false, s.downloads.window.Submit
+	if s.HasPriority && s.RoundCount <= maxPriorityRoundCount {
+		submit = s.downloads.window.SubmitFirst
+	}
+	submit(load, func(release func()) {
+		if isWaiting && load == maxDownloadLoad && !s.canBeExclusive() {
+			s.lastLoad = 0
+			release()
+			s.startRound()
+			return
+		}
+		if s.ticket = (downloadTicket{load, s.Router.Uptime() + s.Router.Network.RequestTimeout, release}); isWaiting {
+			s.startRound()
+		}
+	})
+	isWaiting = s.ticket.load == 0
+	return !isWaiting
+}
+
+// canBeExclusive reports whether the next round may take the whole window. That saves traffic if
+// one session pulls what the others would. A long wait shows that the sources differ, or are slow.
+func (s *Session) canBeExclusive() bool {
+	return s.RoundCount == 1 && s.Router.Uptime()-s.StartTime < s.getReleaseDelay()
+}
+
+// renewDownload is acquireDownload before a round is planned, since a wait would outdate the
+// plan. After a request timeout, a session gives way to the waiters.
+func (s *Session) renewDownload() bool {
+	load := min(max(s.lastLoad, s.ticket.load), maxRoundLoad)
+	if s.Router.Uptime() >= s.ticket.deadline && s.downloads.window.GetWaitingCount() > 0 {
+		s.releaseDownload()
+	}
+	return s.acquireDownload(load)
+}
+
+func (s *Session) releaseDownload() {
+	s.unlockRanges()
+	if release := s.ticket.release; release != nil {
+		s.ticket = downloadTicket{}
+		release()
+	}
+}
+
+// paceDownload runs next after a full page that took duration. All sessions together get
+// a share of the rate of one with an idle source, which takes about one core. Until the server is
+// first ready, that is the time that reads and writes leave at both ends. A copy does not yield to
+// bulk writes, which use whatever it leaves. The session keeps its ticket, so no other fills the pause.
+func (s *Session) paceDownload(duration time.Duration, isSourceBusy bool, next func()) {
+	d, now, sample := &s.downloads, s.Router.Uptime(), 0.0
+	if isSourceBusy || s.IsBusy() {
+		sample = 1
+	}
+	if d.busyShare += (sample - d.busyShare) / loadSampleCount; s.recovery.IsCatchUpUrgent() || s.NeedsSource && s.HasBulkWrites() {
+		next()
+		return
+	}
+	d.pageDuration = min(cmp.Or(d.pageDuration+d.pageDuration/loadSampleCount, duration), duration)
+	share := minCopyShare
+	if !s.recovery.HasCaughtUp() {
+		share = max(1-d.busyShare, share)
+	}
+	interval := time.Duration(float64(d.pageDuration) / share)
+	pause := max(d.resumeTime+interval-now, 0)
+	d.resumeTime = now + min(pause, s.Router.Network.RequestTimeout)
+	s.Router.AfterFunc(d.resumeTime-now, next)
+}

@@ -1,0 +1,81 @@
+package reconcile
+
+import "slices"
+
+// planner plans the next rounds of all waiting sessions in one piece of offloaded work.
+// Each plan must see the locks of those before it, and on a busy server a plan waits
+// far longer for a worker than it takes.
+type planner struct {
+	queue     []*plan
+	isRunning bool
+}
+
+// plan is the next round of a session, and how it divides the pending ranges.
+type plan struct {
+	session          *Session
+	round            *round
+	unlocked, locked []difference
+	err              error
+}
+
+// advanceCutoff keeps a long session from comparing and pulling records that have expired since its start.
+// Each server deletes those at another time.
+func (s *Session) advanceCutoff() {
+	step := s.Router.GetRetentionCutoff() - s.Local.cutoff
+	if step <= s.Router.Network.RequestTimeout.Milliseconds() {
+		return
+	}
+	s.Local.cutoff += step
+	for _, d := range s.pending {
+		if d.shortList != nil && len(d.shortList.Records) > 0 {
+			d.shortList.Records[0].ExpiryStep -= step // which is relative to the cutoff
+		}
+	}
+}
+
+func (s *Session) requestPlan() {
+	s.advanceCutoff()
+	next := &round{salt: s.Router.Random().Uint64(), acceptsPoints: !s.CanPush}
+	s.planner.queue = append(s.planner.queue, &plan{session: s, round: next})
+	s.startPlans()
+}
+
+func (rc *Reconciler) startPlans() {
+	if rc.planner.isRunning || len(rc.planner.queue) == 0 {
+		return
+	}
+	count := min(len(rc.planner.queue), maxDownloadLoad/maxRoundLoad)
+	plans, locks := rc.planner.queue[:count], slices.Clone(rc.downloads.locks.held)
+	rc.planner = planner{queue: slices.Clone(rc.planner.queue[count:]), isRunning: true}
+	rc.readSummaries(func() error {
+		for _, p := range plans {
+			p.unlocked, p.locked = p.session.selectUnlocked(locks)
+			p.err = p.round.plan(p.session, p.unlocked)
+			locks = p.session.appendLock(locks, p.round)
+		}
+		return nil
+	}, func(error) {
+		for _, p := range plans {
+			p.session.runPlan(p)
+		}
+		rc.planner.isRunning = false
+		rc.startPlans()
+	})
+}
+
+// runPlan sends the round, unless it must wait. It is then planned again, since
+// another session pulls meanwhile.
+func (s *Session) runPlan(p *plan) {
+	if !s.proceed(p.err) || !s.acquireDownload(p.round.getLoad(s.canBeExclusive())) {
+		return
+	}
+	s.setPending(p.unlocked[p.round.consumedCount:], p.locked)
+	s.pushRanges(p.round.absentRanges, maxPushedPageCount, func() {
+		if len(p.round.parts) == 0 {
+			s.startRound()
+		} else {
+			s.downloads.locks.held = s.appendLock(s.downloads.locks.held, p.round)
+			s.sendRound(p.round)
+		}
+	})
+}

@@ -1,0 +1,156 @@
+package reconcile
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// maxBusyCount bounds the consecutive refusals after which a copy or a handoff
+	// repeats a request. The delay doubles from an eighth of a request timeout to two.
+	maxBusyCount = 8
+	// maxTimeoutCount bounds the consecutive timeouts after which a copy repeats a request.
+	maxTimeoutCount = 2
+)
+
+func (s *Session) sendRound(r *round) {
+	isFirst, sendTime := s.RoundCount == 0, s.Router.Uptime()
+	request := &wire.Reconcile{
+		Context:      s.Router.Directory.NewContext(s.Version, s.View, s.Received),
+		Keys:         s.Local.Keys,
+		Cutoff:       s.Local.cutoff,
+		NeedsRecords: s.CanPull,
+		NeedsSource:  s.NeedsSource,
+		IsUrgent:     s.IsUrgent,
+		Salt:         r.salt,
+		Parts:        r.parts,
+		Purpose:      s.purpose,
+		Departure:    s.DepartureNotice,
+	}
+	if s.Received == nil {
+		request.ViewDelta = s.ViewDelta
+	} else if !isFirst {
+		request.Context.View = nil // a server of another region never names its epoch
+	}
+	if isFirst {
+		request.Awaited = s.Awaited
+	}
+	if s.needsCredential {
+		request.Credential = s.credential
+	}
+	if r.needsShortIDs || r.acceptsPoints && r.localCount > wire.MaxListSize || len(r.filters) > 0 {
+		if s.shortIDSalt == 0 {
+			s.shortIDSalt = s.Router.Random().Uint64() | 1
+		}
+		request.ShortIDs = &wire.ShortIDRequest{Salt: s.shortIDSalt, Filters: r.filters}
+	}
+	// Digesting a record costs about a hundredth of verifying it.
+	recordCount := min(r.deficit+r.filteredCount, pageSize) + r.localCount/100
+	callServer(s, request, r, recordCount, func(reply *wire.ReconcileReply) {
+		if !s.proceed(checkReplySets(request.Keys, reply)) {
+			return
+		}
+		// A server needs the view to be fenced by it, to acknowledge under it, or to
+		// know that it will copy keys.
+		isRefused := s.NeedsSource && (reply.Source == nil || !s.CanPull && !reply.Receipt.IsAcknowledged)
+		mayBePending := s.CanPush && len(reply.Differences) > 0
+		if s.Received == nil && (isRefused || mayBePending) && s.View != nil && reply.Context.ViewEpoch < s.View.Epoch {
+			s.offerView(&reply.Context)
+			s.sendRound(r)
+			return
+		}
+		if s.RoundCount++; isFirst {
+			s.Outcome.Source = reply.Source
+		} else if first := s.Outcome.Source; first != nil && (reply.Source == nil || reply.Source.Generation != first.Generation) {
+			s.Outcome.Source = nil
+		}
+		s.absorb(&reply.Context, reply.Receipt)
+		s.handleReply(r, reply, sendTime)
+	})
+}
+
+// offerView makes the next request carry the view, which is newer than that of
+// received: as a delta, or whole if the server has ignored one or cannot apply it.
+func (s *Session) offerView(received *wire.Context) {
+	if previous, _ := s.Member.GetPreviousView(); s.ViewDelta == nil && received.ViewEpoch == s.View.PreviousEpoch {
+		if s.ViewDelta = view.NewDelta(previous, s.View); s.ViewDelta != nil {
+			return
+		}
+	}
+	s.Received = received
+}
+
+// callServer sends a request that moves recordCount records, and runs next
+// unless the session has ended. If the server refuses a record of a Store, next gets nil.
+// r is the round of a Reconcile, and nil for a Store.
+func callServer[R wire.Message](s *Session, request wire.Message, r *round, recordCount int, next func(R)) {
+	cancelRelease := func() {}
+	if s.RoundCount > 0 { // a slow server must not hold up the others
+		cancelRelease = s.Router.AfterFunc(s.getReleaseDelay(), s.releaseDownload)
+	}
+	request, expectedCount := s.limitPage(request, r)
+	extraCount, sendTime := 0, s.Router.Uptime()
+	if expectedCount > 0 {
+		extraCount = s.downloads.pageLimits.getExtraCount(s.Server.ID)
+	}
+	s.traffic.addMessage(request)
+	host.Call(s.Router, s.Server, request, wire.GetTimeout(s.Router.Network.RequestTimeout, recordCount+extraCount), func(reply R, err error) {
+		if cancelRelease(); expectedCount > 0 && errors.Is(err, host.ErrTimeout) {
+			s.noteTimeout(expectedCount)
+		}
+		failure, isFailure := errors.AsType[*wire.Failure](err)
+		reconcile, isReconcile := request.(*wire.Reconcile)
+		switch {
+		case isFailure && failure.Reason == wire.FailureForbidden && isReconcile && reconcile.Credential == nil && s.Member.GetCredential() != nil:
+			// The server may not have the view that lists both yet.
+			s.credential, s.needsCredential = s.Member.GetCredential(), true
+			repeated := *reconcile
+			repeated.Credential = s.credential
+			callServer(s, &repeated, r, recordCount, next)
+		case isFailure && failure.Reason == wire.FailureBusy && s.NeedsSource && s.busyCount < maxBusyCount:
+			delay := flow.GetBackoff(s.Router.Network.RequestTimeout/8, 2*s.Router.Network.RequestTimeout, s.busyCount)
+			s.busyCount++
+			s.releaseDownload()
+			s.Router.AfterFunc(host.Jitter(s.Router, delay), func() { callServer(s, request, r, recordCount, next) })
+		case isFailure && failure.Reason == wire.FailureInvalid && !isReconcile:
+			var none R
+			if s.defect = cmp.Or(s.defect, err); s.proceed(nil) {
+				next(none)
+			}
+		case errors.Is(err, host.ErrTimeout) && s.NeedsSource && s.CanPull && s.Received != nil && s.timeoutCount < maxTimeoutCount:
+			// A new session would compare all ranges again, and add to the server's load.
+			s.timeoutCount++
+			callServer(s, request, r, recordCount+pageSize, next)
+		case s.proceed(err):
+			s.busyCount, s.timeoutCount = 0, 0
+			s.traffic.addMessage(reply)
+			if pulled, isPull := any(reply).(*wire.ReconcileReply); isPull {
+				expectedCount = len(pulled.Batch.Entries)
+			}
+			s.notePage(expectedCount, s.Router.Uptime()-sendTime)
+			next(reply)
+		}
+	})
+}
+
+// limitPage returns request with the server's present page size, and the records that it may move.
+func (s *Session) limitPage(request wire.Message, r *round) (limited wire.Message, recordCount int) {
+	if store, isStore := request.(*wire.Store); isStore {
+		return store, len(store.Batch.Entries)
+	}
+	reconcile, _ := request.(*wire.Reconcile)
+	r.pageSize, reconcile = s.downloads.pageLimits.getPageSize(s.Server.ID), new(*reconcile)
+	if !reconcile.NeedsRecords || !slices.ContainsFunc(r.parts, func(part wire.Part) bool { return part.IsListed }) {
+		return reconcile, 0
+	}
+	if reconcile.PageLimit = nil; r.pageSize < pageSize {
+		reconcile.PageLimit = &wire.PageLimit{RecordCount: r.pageSize}
+	}
+	return reconcile, r.pageSize
+}

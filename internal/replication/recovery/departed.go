@@ -1,0 +1,83 @@
+package recovery
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/replication/reconcile"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// RecordDeparture takes note of the wire.Departure of a member's request.
+func (rv *Recoverer) RecordDeparture(caller host.Caller, request *wire.Reconcile) {
+	if request.Departure == nil || request.Departure.Generation != rv.Member.GetGeneration() || request.Context.ViewEpoch == 0 {
+		return
+	}
+	holder := wire.PossibleHolder{Endpoint: identity.Endpoint{ID: caller.ID, Address: caller.Address}, Keys: request.Keys, LastEpoch: request.Context.ViewEpoch - 1}
+	if isReportable(append(rv.listDeparted(keyspace.FullSet()), holder)) {
+		rv.Member.PutDeparture(membership.Departure{PossibleHolder: holder, Incarnation: request.Departure.Incarnation, Counter: request.Departure.Counter})
+	}
+}
+
+// isReportable reports whether the keys of departed leave room for the other sets of a reply.
+func isReportable(departed wire.PossibleHolders) bool {
+	return keyspace.NewOverlay(reconcile.MaxMessageNodeCount / 4).TryAdd(departed.ListKeys()...)
+}
+
+// listDeparted returns the stopped servers whose records in keys are all here.
+func (rv *Recoverer) listDeparted(keys keyspace.Set) (departed wire.PossibleHolders) {
+	for _, d := range rv.Member.GetDepartures() {
+		if d.LastEpoch > rv.Member.GetHorizon() && isReportable(append(departed, d.PossibleHolder)) {
+			departed = append(departed, d.PossibleHolder)
+		}
+	}
+	return departed.MapKeys(func(holder wire.PossibleHolder) keyspace.Set { return holder.Keys.Intersect(keys) })
+}
+
+// CheckDepartures runs after each grant. A notice covers only the views before the leaver's, because that server
+// could restart under the same one. The coordinators' history shows through which later view it has not.
+func (rv *Recoverer) CheckDepartures() {
+	for _, d := range rv.Member.GetDepartures() {
+		rv.checkDeparture(d.Endpoint.ID)
+	}
+}
+
+func (rv *Recoverer) checkDeparture(id identity.PeerID) {
+	departures := rv.Member.GetDepartures()
+	index := slices.IndexFunc(departures, func(d membership.Departure) bool { return d.Endpoint.ID == id && d.Counter != 0 })
+	if index < 0 {
+		return
+	}
+	request := &wire.GetHistory{Keyspace: rv.Version, Position: id.Position(), Epoch: rv.Member.GetNextEpoch(departures[index])}
+	membership.CallCoordinator(rv.Client, request, rv.Router.Network.RenewInterval, func(history *wire.History, err error) {
+		if err == nil && rv.Member.AdvanceDeparture(id, request.Epoch, history) {
+			rv.checkDeparture(id)
+		}
+	})
+}
+
+// countDeparted counts the stopped servers that a pulled source stands for as pulled too.
+func (rv *Recoverer) countDeparted(run *verifierRun, pull reconcile.Outcome) {
+	if pull.Source == nil { // it may have lost those records since its first reply
+		return
+	}
+	rv.visitUncountedDepartures(run, pull, func(state *pullState, keys keyspace.Set) { state.handedOffKeys = state.handedOffKeys.Union(keys) })
+}
+
+// visitUncountedDepartures calls visit for each source that pull reports as departed with keys beyond its handedOffKeys.
+func (rv *Recoverer) visitUncountedDepartures(run *verifierRun, pull reconcile.Outcome, visit func(*pullState, keyspace.Set)) {
+	for _, past := range rv.Member.GetVerification().Sources {
+		for _, departed := range pull.Departed {
+			if departed.Endpoint.ID != past.Member.Endpoint.ID || departed.LastEpoch < past.RestartEpoch {
+				continue
+			}
+			state := run.getSource(departed.Endpoint.ID)
+			if keys := departed.Keys.Intersect(pull.ComparedKeys); reconcile.IsUsableResult(keys, state.handedOffKeys) && !keys.Subtract(state.handedOffKeys).IsEmpty() {
+				visit(state, keys)
+			}
+		}
+	}
+}

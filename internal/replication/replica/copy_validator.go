@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/routing"
+)
+
+// copyToleranceCount is the clock tolerances by which a copied lease may exceed its lifetime:
+// one for its provider's clock, one for its first holder's, and one for the estimate of the network's time.
+const copyToleranceCount = 3
+
+// CopyValidator checks records that another holder has accepted. That holder may have had
+// an earlier revision or another clock, so the limit for a provider's own writes is too strict.
+type CopyValidator struct {
+	record.Validator
+	maxExpiry int64
+}
+
+func (rp *Replica) NewCopyValidator() CopyValidator {
+	chain := rp.Router.Directory.Configuration.GetChain()
+	parameters := rp.Router.Network.Parameters
+	if latest := chain.GetRevisions().GetLatest(); latest != nil {
+		parameters = latest.Retained.Widen(parameters)
+	}
+	networkTime, _ := rp.Router.GetNetworkTime()
+	lifetime := max(parameters.RecordLifetime, chain.GetFile().RecordLifetime)
+	maxExpiry := networkTime.Add(lifetime + copyToleranceCount*parameters.ClockTolerance).UnixMilli()
+	validator := NewValidator(rp.Router, rp.Scheme)
+	maxExpiry = max(maxExpiry, validator.MaxExpiry.UnixMilli())
+	validator.MaxExpiry = time.UnixMilli(math.MaxInt64)
+	return CopyValidator{validator, maxExpiry}
+}
+
+// RemoveLate removes the records whose leases no holder can have accepted, and describes the first.
+func (v CopyValidator) RemoveLate(records []record.Record) (remaining []record.Record, defect error) {
+	remaining = slices.DeleteFunc(records, func(r record.Record) bool {
+		isLate := r.Lease.Expiry > v.maxExpiry
+		if isLate && defect == nil {
+			defect = fmt.Errorf("provider %s: %w", r.Lease.Provider, record.ErrExpiryTooLate)
+		}
+		return isLate
+	})
+	return remaining, defect
+}
+
+// ValidateCopies returns the records of batch that may be stored, and the first defect of the rest.
+func (v CopyValidator) ValidateCopies(batch record.Batch) ([]record.Record, error) {
+	records, defect := v.Validate(batch)
+	records, lateDefect := v.RemoveLate(records)
+	return records, cmp.Or(defect, lateDefect)
+}
+
+// NewValidator returns the checks for records of scheme that arrive now.
+func NewValidator(router *routing.Router, scheme record.Scheme) record.Validator {
+	return record.Validator{Scheme: scheme, Network: router.Network.ID, MaxExpiry: router.GetMaxExpiry()}
+}

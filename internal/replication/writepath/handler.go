@@ -1,0 +1,27 @@
+// Package writepath serves a server's Reserve, Store and Extend requests. It
+// acknowledges a write only once it is durable, and only for keys of which the server
+// was a replica throughout.
+package writepath
+
+import (
+	"time"
+
+	"github.com/wayfern/wayfern/internal/replication/replica"
+)
+
+// Rebalancer passes on the records that were written outside the server's keys.
+type Rebalancer interface {
+	ScheduleHandoff(delay time.Duration)
+}
+
+// WriteHandler serves the writes of one keyspace.
+type WriteHandler struct {
+	*replica.Replica
+	rebalancer   Rebalancer
+	listingCheck listingCheck
+}
+
+// New returns the write handler of local.
+func New(local *replica.Replica, rebalancer Rebalancer) *WriteHandler {
+	return &WriteHandler{Replica: local, rebalancer: rebalancer}
+}
