@@ -236,7 +236,7 @@ func (r *rotation) step() {
 	case p.Catalog.GetCount() == 0 && p.getPending().firstSerial == 0:
 		r.remove()
 		return
-	case !p.isWritten(r.version) && p.Router.IsPolicyChecked(): // the schedule is that of other software
+	case !p.isWritten(r.version) && p.Router.Policy.IsChecked(): // the schedule is that of other software
 		r.remove()
 		return
 	case !p.isWritten(r.version):

@@ -171,16 +171,27 @@ func (p *Parameters) GetLeaseBound() time.Duration { return p.MembershipLease + 
 // GetQuorums returns the quorum sizes of the network.
 func (p *Parameters) GetQuorums() quorum.Rules { return quorum.Rules{FaultCount: p.FaultCount} }
 
-// GetMaxPolicyAge returns how long a provider relies on a policy that a leased
-// server has confirmed. Heartbeats confirm it more often.
+// GetMaxPolicyAge returns how long a peer relies on a reply that has named no newer
+// policy. Heartbeats get such replies more often.
 func (p *Parameters) GetMaxPolicyAge() time.Duration {
 	return max(p.MembershipLease, 2*p.HeartbeatInterval)
 }
 
-// GetMaxDisclosureAge returns how long after that confirmation a request with
-// multihashes may still be retransmitted.
-func (p *Parameters) GetMaxDisclosureAge() time.Duration {
-	return p.GetMaxPolicyAge() + 2*p.MembershipLease
+// GetTimestampInterval returns the time between two policy timestamps. It adds a sixtieth to their lifetime.
+func (p *Parameters) GetTimestampInterval() time.Duration {
+	return max(p.MembershipLease/3, p.WriteGrace/60)
+}
+
+// GetTimestampLifetime lets every clock accept the last policy timestamp for as long as servers acknowledge writes.
+func (p *Parameters) GetTimestampLifetime() time.Duration {
+	return p.GetTimestampInterval() + p.MembershipLease + p.WriteGrace + p.ClockTolerance
+}
+
+// GetTimestampBound returns the time after a policy's commit at which the timestamps of
+// all earlier ones have expired by every clock. It allows for 5% of clock-rate drift.
+func (p *Parameters) GetTimestampBound() time.Duration {
+	bound := p.GetTimestampLifetime() + p.ClockTolerance
+	return bound + bound/20
 }
 
 // GetRetentionCutoff returns the expiry, in Unix milliseconds, at or before

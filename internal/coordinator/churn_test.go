@@ -267,7 +267,7 @@ func TestChurnIsNoSplit(t *testing.T) {
 	parameters, crashRates, minDuration, timeout := config.NewProductionParameters(), []float64{0.15, 0.3, 0.45, 0.6}, 48*time.Hour, 144*time.Hour
 	if !*isFullSoak {
 		parameters.Dwell, parameters.ReadingInterval, parameters.AwaitComplete = 10*time.Minute, 5*time.Minute, false
-		crashRates, minDuration, timeout = []float64{0.3, 0.6}, time.Hour, time.Hour
+		crashRates, minDuration, timeout = []float64{0.3, 0.6}, time.Hour, time.Hour+parameters.GetTimestampBound()
 	}
 	for _, crashRate := range crashRates {
 		t.Run(fmt.Sprint(crashRate), func(t *testing.T) {

@@ -17,6 +17,7 @@ const (
 	serviceSigning
 	serviceRelay
 	serviceProcess
+	serviceTimestamp
 )
 
 // updatesPerInterval bounds how often callers with unknown keys can cost the verification of revisions.
@@ -112,6 +113,8 @@ func (c *Coordinator) serveConsensus(index int, request *wire.Consensus, reply f
 		}
 	case len(payload) > 0 && payload[0] == serviceSigning:
 		c.handleSigning(payload[1:], reply)
+	case len(payload) > 0 && payload[0] == serviceTimestamp:
+		c.handleTimestamp(payload[1:], reply)
 	case len(payload) > 0 && payload[0] == serviceRelay:
 		c.handleRelay(payload[1:], reply)
 	default:

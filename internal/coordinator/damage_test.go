@@ -71,8 +71,8 @@ func TestCoordinatorThatLostDurableWritesDoesNotVote(t *testing.T) {
 	}
 	c.assertNever(20*time.Second, "leader without the committed join", c.hasLeader)
 	c.reopen(leader)
-	c.world.Run(2 * c.network.RenewInterval)
-	c.waitUntilReady()
+	c.waitUntil(7*c.network.RenewInterval/2, "a leader after the wait for witnesses", c.hasLeader)
+	c.waitUntil(3*c.network.RenewInterval/2, "ready coordinators", c.isReady)
 	if c.assertConverged(); server.getListing() == nil {
 		t.Error("the committed join is lost")
 	}

@@ -49,8 +49,9 @@ type leader struct {
 	// subnetSizes caches countSubnetMembers within an epoch, or is nil.
 	subnetSizes map[subnetKey]subnetSize
 
-	commands commandQueue
-	observer observer
+	commands    commandQueue
+	observer    observer
+	timestamper timestamper
 	enforcement
 	// governor replaces that of the Coordinator for this term.
 	governor policy.Governor
@@ -183,6 +184,7 @@ func (l *leader) finishEpoch() {
 		}
 	}
 	l.commands.finishProposed()
+	l.refreshTimestamp()
 	l.limitGroup()
 	if l.findProposal() != nil {
 		l.certifyProposal() // in time for the next epoch

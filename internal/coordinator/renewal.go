@@ -165,6 +165,7 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew) *decisio
 		Update:    wire.Update{Sequence: l.roster.GetRevisions().GetSequence()},
 		Waivers:   l.roster.GetKeyspaceWaivers(request.Disk.Keyspace, viewID.Prefix),
 		IsSettled: l.roster.IsSettled(server.GetJoinEpoch()),
+		Timestamp: l.selectTimestamp(request),
 
 		CoordinatorIndex: l.findShard(server.GetPosition()),
 	}

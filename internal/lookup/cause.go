@@ -13,6 +13,7 @@ type cause int
 
 const (
 	causeSilent cause = iota
+	causePageMissing
 	causeUnleased
 	causeOutdated
 	causeLapsed
@@ -24,13 +25,14 @@ const (
 
 // causePhrases follow a number of replicas.
 var causePhrases = [causeCount]string{
-	causeSilent:   "did not reply",
-	causeUnleased: "without a membership lease",
-	causeOutdated: "with another membership list or policy",
-	causeLapsed:   "with an answer that expired during the lookup",
-	causeHeld:     "held by a suspected split",
-	causeGap:      "new to the key, with earlier replicas unread",
-	causeOther:    "restarting, repairing or sending incomplete replies",
+	causeSilent:      "did not reply",
+	causePageMissing: "with a page that has not arrived",
+	causeUnleased:    "without a membership lease",
+	causeOutdated:    "with another membership list or policy",
+	causeLapsed:      "with an answer that expired during the lookup",
+	causeHeld:        "held by a suspected split",
+	causeGap:         "new to the key, with earlier replicas unread",
+	causeOther:       "restarting, repairing or sending incomplete replies",
 }
 
 func (s *directSearch) isHeld() bool {
@@ -39,6 +41,8 @@ func (s *directSearch) isHeld() bool {
 
 func (s *directSearch) findCause(state *server, isHeld bool) cause {
 	switch {
+	case state.received == nil && state.hasKey:
+		return causePageMissing
 	case s.hasAnswered(state):
 		return causeGap
 	case state.received == nil:
@@ -64,7 +68,7 @@ func (s *directSearch) describe() string {
 	var counts [causeCount]int
 	answerCount, neededCount := 0, rules.GetAbsenceQuorum(len(s.replicas))
 	for _, state := range s.replicas {
-		if s.tracker.IsCounted(&state.Server, gaps) {
+		if state.received != nil && s.tracker.IsCounted(&state.Server, gaps) {
 			answerCount++
 		} else {
 			counts[s.findCause(state, isHeld)]++
@@ -74,6 +78,8 @@ func (s *directSearch) describe() string {
 	switch {
 	case len(s.replicas) < neededCount:
 		return text + fmt.Sprintf(". Start more servers of this version: a keyspace needs %d", rules.GetMinMemberCount())
+	case answerCount >= neededCount && s.isFetching():
+		return text + fmt.Sprintf(", but a server has named a page of providers that has not arrived. Retry with a timeout above %v", s.router.Network.RequestTimeout)
 	case answerCount >= neededCount || !s.isReading || !s.hasAskedAll:
 		return text
 	}

@@ -39,6 +39,8 @@ type delegatedSearch struct {
 	timeoutCount int
 	// cancels end the calls with an extended timeout, which must not go on disclosing the multihash.
 	cancels []func()
+	// lacksTimestamp means that a call was not sent, for lack of a policy timestamp.
+	lacksTimestamp bool
 }
 
 func startDelegatedSearch(l *lookup, version keyspace.Version) *delegatedSearch {
@@ -51,8 +53,17 @@ func (s *delegatedSearch) start() {
 	l, router := s.lookup, s.lookup.Router
 	var delegation *routing.Delegation
 	try := func(delegate identity.Endpoint, report func(isSuccess bool)) {
+		if !l.canReadOtherKeyspaces() {
+			s.lacksTimestamp = true
+			l.preferenceTimer.Schedule(0)
+			return
+		}
+		read := wire.Read{ReaderVersion: l.getVersion()}
+		if !l.isRefused() {
+			read.Multihash = l.multihash
+		}
 		// The policy is always attached, since a delegate may not know of a step back yet.
-		request := &wire.DelegatedRead{Context: router.Directory.NewContext(s.version, nil, &wire.Context{}), Read: *l.newRead(), Priority: l.getPriority()}
+		request := &wire.DelegatedRead{Context: router.Directory.NewContext(s.version, nil, &wire.Context{}), Read: read, Priority: l.getPriority()}
 		if l.options.Limit > record.MaxPageSize {
 			request.PageCount = new(wire.PageCount(min((l.options.Limit-1)/record.MaxPageSize+1, wire.MaxDelegatedPageCount)))
 		}
@@ -155,6 +166,8 @@ func (s *delegatedSearch) retry(int) {
 }
 
 func (s *delegatedSearch) pause(delay time.Duration) { s.delegation.Pause(delay) }
+
+func (s *delegatedSearch) isSuspended() bool { return s.lacksTimestamp }
 
 func (s *delegatedSearch) stop() {
 	s.delegation.Stop()

@@ -28,6 +28,7 @@ type Directory struct {
 	// OnRevision, if not nil, runs after Configuration has changed the network.
 	OnRevision    func()
 	Configuration *Configuration
+	Timestamps    Timestamps
 
 	network *config.Network
 	policy  *policy.Policy
@@ -46,6 +47,7 @@ type Directory struct {
 // takes over network, as NewConfiguration does.
 func NewDirectory(network *config.Network) *Directory {
 	d := &Directory{Configuration: NewConfiguration(network), network: network, policy: policy.NewGenesis(), views: map[regionID]*view.View{}}
+	d.Timestamps.directory = d
 	d.Configuration.OnChange = func() {
 		d.RestorePolicy(d.policy)
 		if d.OnRevision != nil {

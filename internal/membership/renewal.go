@@ -131,6 +131,7 @@ func (m *Member) newRenew() *wire.Renew {
 		Software:         m.config.Software,
 		PolicySequence:   m.config.Directory.getCertifiedSequence(),
 		RevisionSequence: m.config.Directory.Configuration.GetSequence(),
+		TimestampTime:    m.config.Directory.Timestamps.GetTrusted().GetTime(),
 		NeedsDialBack:    m.config.Client.measureSilence() > silentProbeCount*m.config.Network.ProbeInterval || !m.isValidated,
 		Process:          m.getProcess(),
 		Witness:          &wire.Witness{Epoch: m.state.knownEpoch},
@@ -188,6 +189,7 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 	if directory.AddPolicy(grant.Policy); grant.Policy != nil && grant.Policy.Sequence > directory.GetPolicy().Sequence {
 		return errors.New("the grant's policy is not certified")
 	}
+	directory.Timestamps.addGranted(grant.Timestamp, m.config.Host.Now())
 	grantedEpoch := request.ViewEpoch
 	if grant.View != nil {
 		granted := directory.AddView(grant.View)

@@ -92,9 +92,7 @@ func (g *governor) describeWait(s *state, input *planInput, r *reading) string {
 			s.target, formatDuration(g.parameters.GetLeaseBound()))
 	case input.isStopDue && input.isOldStopped() && g.isAwaitingComplete(s):
 		return g.describeMarkWait(s, input)
-	case (input.isStopDue || s.getReportedPhase(input.now) != phase) && input.isOldStopped() && !s.planner.noticeTimer.isRunning:
-		return g.describeEnforcementWait()
-	case (input.isStopDue || s.getReportedPhase(input.now) != phase) && input.isOldStopped():
+	case (input.isStopDue || s.getReportedPhase(input.now) != phase) && input.isOldStopped() && s.planner.noticeTimer.isRunning:
 		return "every provider to learn that v1 writes have stopped, in " + formatDuration(s.planner.noticeTimer.deadline.Since(input.now))
 	case input.isStopDue && input.canConfirmNew:
 		return "every server to learn the policy that stops v1 writes, which takes up to " + formatDuration(2*g.parameters.GetLeaseBound())

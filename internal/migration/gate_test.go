@@ -206,6 +206,9 @@ func TestSplitCausesNoStep(t *testing.T) {
 				s.setVersion(s.servers[:test.newServerCount], newVersion)
 				s.setVersion(s.clients[:test.newClientCount], newVersion)
 				s.runFor(s.getRetention() + 30*time.Second)
+				if slices.Contains(test.phases, NewOnly) {
+					s.runUntilPhase(NewOnly, s.parameters.GetTimestampBound())
+				}
 				farSide := slices.Concat(s.servers[test.cutServers[0]:test.cutServers[1]], s.clients[test.cutClients[0]:test.cutClients[1]])
 				setOffline(farSide, true)
 				s.runFor(splitDuration)

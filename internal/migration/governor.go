@@ -40,7 +40,7 @@ func (g *governor) loadState(data []byte, observation *policy.Observation) (*sta
 		now: observation.Epoch,
 		// The committed epoch can precede the installation by up to one lease.
 		horizon:        g.parameters.GetHorizon() + g.parameters.GetLeaseBound(),
-		maxPolicyAge:   g.parameters.GetMaxDisclosureAge() + g.parameters.GetMaxDisclosureAge()/20, // for clock-rate drift
+		noticeDuration: g.parameters.GetTimestampBound() - g.parameters.GetLeaseBound(),
 		latest:         observation.Policy,
 		phase:          phase,
 		isInstalled:    observation.IsInstalled,

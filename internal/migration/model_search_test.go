@@ -139,7 +139,7 @@ func TestModelFindsViolationWithoutEachRule(t *testing.T) {
 		ruleWriteSequence, ruleReadSequence, ruleAbsenceNeedsLease, ruleBridgeRelaysPolicy, ruleRefusalNeedsReply,
 		ruleAdoptDropsWrites, ruleAdoptDropsAbsences, ruleExpiryDuringLookup,
 		ruleResumeNeedsCommand, ruleCommandLapses, ruleResumeAfterStepBack, ruleStoppedIsIncomplete,
-		ruleReportAfterNotice, ruleNoticeCoversRequest, ruleNoticeFromEnforced,
+		ruleReportAfterNotice, ruleNoticeCoversRequest, ruleNoticeCoversGrace,
 	} {
 		t.Run(string(removedRule), func(t *testing.T) {
 			t.Parallel()

@@ -19,8 +19,8 @@ import (
 // adoption followed by a reply. The target phase, whether v1 writes are to stop, and whether a sample has
 // passed, may change before every policy.
 //
-// A new provider's policy check passes for as long as its policy is acknowledged. It
-// may start a request for checkTicks afterwards, which lasts for requestTicks.
+// A timestamp of a new provider's policy lasts while that policy is acknowledged, and for
+// checkTicks afterwards. A request that starts under it lasts for requestTicks.
 //
 // Times count down and policies are indexed from the oldest that still matters,
 // so the state space is finite although executions are not.
@@ -53,7 +53,7 @@ const (
 	ruleStoppedIsIncomplete rule = "v1 is not complete while its writes are stopped"
 	ruleReportAfterNotice   rule = "new-only is reported only once providers' policy checks have lapsed"
 	ruleNoticeCoversRequest rule = "new-only is reported only once providers' requests have timed out"
-	ruleNoticeFromEnforced  rule = "the notice starts once cut-off servers pass no policy check"
+	ruleNoticeCoversGrace   rule = "new-only is reported only once the timestamps have outlasted the write grace"
 )
 
 const (
@@ -212,21 +212,23 @@ func (m *model) newPlanInput(s *modelState) *planInput {
 	if m.hasRule(ruleHorizonHasGrace) {
 		horizon += m.graceTicks
 	}
-	maxPolicyAge := 0
+	noticeTicks := 0
+	if m.hasRule(ruleNoticeCoversGrace) {
+		noticeTicks += int(m.graceTicks) + 1
+	}
 	if m.hasRule(ruleReportAfterNotice) {
-		maxPolicyAge += checkTicks
+		noticeTicks += checkTicks
 	}
 	if m.hasRule(ruleNoticeCoversRequest) {
-		maxPolicyAge += requestTicks
+		noticeTicks += requestTicks
 	}
 	return &planInput{
-		maxPolicyAge:  time.Duration(maxPolicyAge) * time.Millisecond,
-		horizon:       time.Duration(horizon) * time.Millisecond,
-		latest:        latest.getPolicy(),
-		phase:         latest.phase,
-		isInstalled:   s.installedIndex == s.latestIndex,
-		isEnforced:    s.latestIndex == 0 || !m.hasRule(ruleNoticeFromEnforced),
-		canConfirmNew: s.membership == membersPresent,
+		noticeDuration: time.Duration(noticeTicks) * time.Millisecond,
+		horizon:        time.Duration(horizon) * time.Millisecond,
+		latest:         latest.getPolicy(),
+		phase:          latest.phase,
+		isInstalled:    s.installedIndex == s.latestIndex,
+		canConfirmNew:  s.membership == membersPresent,
 	}
 }
 

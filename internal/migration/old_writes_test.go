@@ -79,15 +79,15 @@ func TestResumeCommandAppliesToOneStepBack(t *testing.T) {
 	s.expectPolicies(12, "prefer-new read 1 required [2] complete [2]")
 }
 
-func TestNewOnlyIsReportedOnceEveryPolicyCheckHasLapsed(t *testing.T) {
-	s := newSimulation(t, 0, 40, 4, func(p *config.Parameters) { p.HeartbeatInterval = 10 * time.Second })
+func TestNewOnlyIsReportedOnceEveryTimestampHasExpired(t *testing.T) {
+	s := newSimulation(t, 0, 40, 4, func(p *config.Parameters) { p.HeartbeatInterval, p.ClockTolerance = 10*time.Second, 10*time.Second })
 	s.upgradeAll()
 	for s.getLatestPolicy().Required.Contains(oldVersion) && s.now < time.Hour {
 		s.runEpoch()
 	}
 	s.runFor(10 * time.Second)
 	s.expectWaitingFor("every provider to learn that v1 writes have stopped")
-	minDelay := s.parameters.GetLeaseBound() + s.parameters.GetMaxDisclosureAge()
+	minDelay := s.parameters.GetTimestampLifetime() + s.parameters.ClockTolerance
 	if delay := 10*time.Second + s.runUntilPhase(NewOnly, time.Minute); delay < minDelay {
 		t.Errorf("the status said new-only %v after v1 writes stopped, expected at least %v", delay, minDelay)
 	}

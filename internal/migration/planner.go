@@ -14,9 +14,8 @@ type planInput struct {
 	now view.Epoch
 	// horizon is how long installed policies must require v2 before its mark is set. v1 needs oldFillHorizonCount.
 	horizon time.Duration
-	// maxPolicyAge is how long a provider may send multihashes under a superseded
-	// policy after its successor is enforced.
-	maxPolicyAge time.Duration
+	// noticeDuration is how long after a policy's installation the timestamps of earlier ones can last.
+	noticeDuration time.Duration
 	// latest is the latest committed policy, which has the rules of phase.
 	latest      *policy.Policy
 	phase       Phase
@@ -122,7 +121,7 @@ func (p *planner) updateTimers(input *planInput) {
 	if timer := p.getTimer(newVersion); timer.isRunning && input.shortageEnd > 0 && input.latest.Populated.Contains(oldVersion) {
 		timer.deadline = max(timer.deadline, input.shortageEnd+view.Epoch(input.horizon.Milliseconds()))
 	}
-	p.noticeTimer.update(input, input.isOldStopped() && (input.isEnforced || p.noticeTimer.isRunning), input.maxPolicyAge)
+	p.noticeTimer.update(input, input.isOldStopped(), input.noticeDuration)
 }
 
 // getEligibleKeyspaces returns the keyspaces that may be marked complete.

@@ -22,10 +22,10 @@ import (
 const maxStepDelay = 15 * time.Second
 
 // getMaxStepDelay is maxStepDelay for the step to phase. That to NewOnly also waits for
-// requests with multihashes to time out.
+// the timestamps of the policies that require v1 to expire.
 func (s *simulation) getMaxStepDelay(phase Phase) time.Duration {
 	if phase == NewOnly {
-		return maxStepDelay + s.parameters.GetMaxDisclosureAge()
+		return maxStepDelay + s.parameters.GetTimestampBound()
 	}
 	return maxStepDelay
 }

@@ -49,7 +49,7 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			p.counter.Record(p.Router.Uptime(), caller.ID, getCensusAddress(caller), request.Version, request.LookupCount)
 			context := holder.NewReplyContext(&request.Context, keyspace.NewPrefix(caller.ID.Position(), keyspace.BitCount))
-			send(&wire.HeartbeatReply{Context: context, IsLeased: holder.Member.IsLeased()})
+			send(&wire.HeartbeatReply{Context: context, Timestamp: p.Router.Policy.AnswerRequest(request.TimestampRequest)})
 		}
 	default:
 		if p.delegate == nil {

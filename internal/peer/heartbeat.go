@@ -30,14 +30,14 @@ func (p *Peer) sendHeartbeats() {
 	}
 	p.heartbeat.timer.Schedule(host.Jitter(router, router.Network.HeartbeatInterval))
 	request := &wire.Heartbeat{Context: router.Directory.NewContext(keyspace.BaseVersion, v, nil), Version: p.config.Software.Version(), LookupCount: p.heartbeat.lookupCount}
-	p.heartbeat.lookupCount = 0
+	request.TimestampRequest, p.heartbeat.lookupCount = router.Policy.NewTimestampRequest(), 0
 	servers := router.RankServers(keyspace.BaseVersion, position, v, nil)
 	servers = servers[:min(len(servers), census.ServerCount)]
 	failureCount, sendTime := 0, router.Uptime()
 	for _, server := range servers {
 		host.Call(router, server, request, router.Network.RequestTimeout, func(reply *wire.HeartbeatReply, err error) {
-			if err == nil && router.Directory.Absorb(&reply.Context) && reply.IsLeased {
-				router.RecordPolicyCheck(sendTime)
+			if err == nil && router.Directory.Absorb(&reply.Context) {
+				router.Policy.RecordReply(server.ID, sendTime, reply.Timestamp)
 			}
 			// A server with no view of this position has moved to another region.
 			if err != nil || reply.Context.ViewEpoch == 0 {

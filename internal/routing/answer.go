@@ -27,6 +27,7 @@ func (r *Router) AnswerQuery(from netip.AddrPort, query *wire.Query, reply *wire
 	}
 	s := r.getSpace(query.Context.Keyspace)
 	reply.Versions, reply.Time = r.config.Self.Versions, r.Now().UnixMilli()
+	reply.Timestamp = r.Policy.AnswerRequest(query.TimestampRequest)
 	if v := r.findOwnView(s.version); v != nil {
 		reply.ServerCount = v.EstimateServerCount()
 	}

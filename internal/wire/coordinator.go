@@ -41,6 +41,8 @@ type Renew struct {
 	ViewEpoch        view.Epoch
 	PolicySequence   uint64
 	RevisionSequence uint64
+	// TimestampTime is that of the caller's policy.Timestamp, or 0.
+	TimestampTime int64
 	// Report is sent in the base keyspace only.
 	Report census.Report
 	// NeedsDialBack means that the caller has just started, or has received no request for a long time.
@@ -98,6 +100,7 @@ func (m *Renew) CodeFields(c *codec.Codec) {
 	codec.Uint(c, &m.ViewEpoch)
 	codec.Uint(c, &m.PolicySequence)
 	codec.Uint(c, &m.RevisionSequence)
+	codec.Uint(c, &m.TimestampTime)
 	m.Report.Code(c)
 	hasCompanion := m.Companion != nil
 	if c.Flags(&hasCompanion, &m.NeedsDialBack); hasCompanion {
@@ -121,6 +124,8 @@ type Grant struct {
 	// IsSettled means that every lease granted before the caller was listed
 	// has expired.
 	IsSettled bool
+	// Timestamp is nil if the caller named the latest, and outside the base keyspace.
+	Timestamp *policy.Timestamp
 	// CoordinatorIndex is where, in the network file, to send the next renewal.
 	CoordinatorIndex int
 	// Shards has bit i set if coordinator i takes renewals, and so is worth trying
@@ -152,7 +157,9 @@ func (m *Grant) codeLease(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Horizon)
 	codec.Slice(c, &m.Waivers, policy.MaxWaiverCount)
-	c.Flags(&m.IsSettled)
+	hasTimestamp := m.Timestamp != nil
+	c.Flags(&m.IsSettled, &hasTimestamp)
+	codeFlagged(c, hasTimestamp, &m.Timestamp)
 	codec.Uint(c, &m.CoordinatorIndex)
 	codec.Uint(c, &m.Shards)
 	codec.Optional(c, &m.View)

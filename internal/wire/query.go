@@ -121,7 +121,9 @@ type Query struct {
 	Sender        *identity.Contact
 	NeedsContacts bool
 	NeedsView     bool
-	Selection     ContactSelection
+	// TimestampRequest may be nil.
+	TimestampRequest *TimestampRequest
+	Selection        ContactSelection
 	// MaxRoundTrip limits SelectNearest, unless it is 0.
 	MaxRoundTrip RoundTrip
 	Read         *Read
@@ -153,7 +155,9 @@ func (m *Query) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Prefix.Code(c)
 	codec.Optional(c, &m.Sender)
-	c.Flags(&m.NeedsContacts, &m.NeedsView)
+	needsTimestamp := m.TimestampRequest != nil
+	c.Flags(&m.NeedsContacts, &m.NeedsView, &needsTimestamp)
+	codeFlagged(c, needsTimestamp, &m.TimestampRequest)
 	codec.Uint(c, &m.Selection)
 	m.MaxRoundTrip.Code(c)
 	codec.Optional(c, &m.Read)
@@ -173,6 +177,9 @@ func GetExpectedReplySize(request Message) int {
 		return MaxContactCount * contactSize
 	}
 	size := headerSize
+	if query.TimestampRequest != nil {
+		size += expectedTimestampSize
+	}
 	switch {
 	case !query.NeedsContacts:
 	case query.Selection == SelectNextHops:
@@ -222,12 +229,14 @@ type QueryReply struct {
 	Contacts    []Referral
 	// MemberRoundTrips is empty, or has one for each member of the view in Context.
 	MemberRoundTrips []RoundTrip
-	// IsLeased means that the server's policy is at most one lease old.
+	// IsLeased means that the server's policy is at most one lease old. It is unsigned, so it permits no disclosure.
 	IsLeased bool
 	// IsRefused means that the server's policy does not serve the reader.
 	IsRefused bool
 	// IsTruncated means that the prefix has more positions than Groups.
 	IsTruncated bool
+	// Timestamp answers the query's TimestampRequest, or is nil.
+	Timestamp *policy.Timestamp
 	// Authoritative is the keys for which a missing group proves absence from
 	// this server, under the view in Context, unless IsTruncated. It says
 	// nothing about keys that the query did not ask for.
@@ -270,7 +279,9 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ServerCount)
 	codec.Slice(c, &m.Contacts, MaxContactCount)
 	codec.Slice(c, &m.MemberRoundTrips, view.MaxMemberCount)
-	c.Flags(&m.IsLeased, &m.IsRefused, &m.IsTruncated)
+	hasTimestamp := m.Timestamp != nil
+	c.Flags(&m.IsLeased, &m.IsRefused, &m.IsTruncated, &hasTimestamp)
+	codeFlagged(c, hasTimestamp, &m.Timestamp)
 	m.Authoritative.Code(c)
 	codec.Optional(c, &m.Standing)
 	codec.Slice(c, &m.Groups, MaxGroupCount)
@@ -289,6 +300,8 @@ type Heartbeat struct {
 	Version keyspace.Version
 	// LookupCount is the number of lookups since its previous heartbeat.
 	LookupCount uint64
+	// TimestampRequest may be nil.
+	TimestampRequest *TimestampRequest
 }
 
 // Code implements codec.Value.
@@ -296,17 +309,18 @@ func (m *Heartbeat) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Version.Code(c)
 	codec.Uint(c, &m.LookupCount)
+	codec.Optional(c, &m.TimestampRequest)
 }
 
 // HeartbeatReply answers a Heartbeat.
 type HeartbeatReply struct {
 	Context Context
-	// IsLeased is as in QueryReply.
-	IsLeased bool
+	// Timestamp is as in QueryReply.
+	Timestamp *policy.Timestamp
 }
 
 // Code implements codec.Value.
 func (m *HeartbeatReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
-	c.Flags(&m.IsLeased)
+	codec.Optional(c, &m.Timestamp)
 }

@@ -46,6 +46,9 @@ const (
 	WrongMessageType Behavior = "wrong_message_type"
 	// BadReplies draws one of ListReplyBehaviors for each request.
 	BadReplies Behavior = "bad_replies"
+	// FalseLease claims a lease in every reply, and answers a request for a policy
+	// timestamp with its own, of which half have the present time in place of the signed one.
+	FalseLease Behavior = "false_lease"
 	// FalseCensus reports a million upgraded clients and no old one.
 	FalseCensus Behavior = "false_census"
 	// FalseOldCensus reports a million old clients and no upgraded one.
@@ -62,7 +65,7 @@ func ListReplyBehaviors() []Behavior {
 
 // ListBehaviors returns every behavior but Honest.
 func ListBehaviors() []Behavior {
-	return append(ListReplyBehaviors(), BadReplies, Mute, PingOnly, StalledCopies, FalseCensus, FalseOldCensus)
+	return append(ListReplyBehaviors(), BadReplies, Mute, PingOnly, StalledCopies, FalseLease, FalseCensus, FalseOldCensus)
 }
 
 // Validate fails for an unknown behavior.

@@ -42,6 +42,8 @@ func (h *handler) HandleRequest(caller host.Caller, request wire.Message, send f
 	case behavior == Mute, behavior == PingOnly && !isProbe(request), behavior == StalledCopies && isReconcile:
 		h.falseReplyCount.Add(1)
 		h.host.AfterFunc(muteDelay, func() { send(wire.NewFailure(wire.FailureBusy, "the server is mute")) })
+	case behavior == FalseLease:
+		h.claimLease(caller, request, send)
 	default:
 		if behavior == BadReplies {
 			choices := ListReplyBehaviors()

@@ -99,7 +99,7 @@ func (r *runner) waitForStartPhase(done func()) {
 	}
 	timeout := r.getReadyTimeout() + 4*r.parameters.Dwell
 	if phase == history.NewOnly {
-		timeout += r.parameters.GetMaxDisclosureAge()
+		timeout += r.parameters.GetTimestampBound()
 	}
 	if r.parameters.AwaitComplete && phase == history.NewOnly {
 		timeout += 2 * r.parameters.GetHorizon()

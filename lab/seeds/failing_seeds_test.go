@@ -22,7 +22,7 @@ func newSeedCheck(t *testing.T, seed uint64) func(testing.TB) {
 
 func TestSeedWithASplitLeaksNoMultihash(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 279, newSeedCheck(t, 924278))
+	newSeedCheck(t, 924278)(t)
 }
 
 func TestSeedStepsToNewOnlyAtItsGate(t *testing.T) {

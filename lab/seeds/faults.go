@@ -16,6 +16,8 @@ const (
 	// minSnapshotAgeSeconds is two renewals: a disk restored to a later time
 	// has the write counter that its server last reported.
 	minSnapshotAgeSeconds = 2
+	// falseLeasePeriod gives the share of the seeds in which servers claim a lease during each partition.
+	falseLeasePeriod = 3
 )
 
 // drawTimeline draws faults that overlap freely.
@@ -92,6 +94,10 @@ func (g *generator) addPartition(event scenario.Event) {
 	}
 	if g.addEvent(event); g.drawChance(0.1) {
 		g.addEvent(scenario.Event{At: event.At + event.Duration/2, Action: scenario.ActionDeclareCrashed})
+	}
+	if g.scenario.Seed%falseLeasePeriod == 0 { // a claim of a lease is false only beyond a split
+		servers := scenario.Selection{{Role: config.RoleServer, Share: 0.3}}
+		g.addEvent(scenario.Event{At: event.At, Duration: event.Duration, Action: scenario.ActionBadReplies, Behavior: faulty.FalseLease, Select: servers})
 	}
 }
 

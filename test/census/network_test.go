@@ -175,7 +175,11 @@ func (f *fixture) checkStep(t *testing.T, share float64, phase migration.Phase) 
 	for _, peers := range [][]*fleet.Node{f.servers, f.clients} {
 		f.upgradePeers(t, peers, getMinUpgradedCount(peers, share))
 	}
-	fleettest.WaitUntil(t, fleettest.Timeout, func() error {
+	timeout := fleettest.Timeout
+	if phase == migration.NewOnly {
+		timeout += f.parameters.GetTimestampBound()
+	}
+	fleettest.WaitUntil(t, timeout, func() error {
 		status, err := f.getStatus()
 		if err == nil && status.Phase != phase {
 			err = fmt.Errorf("expected %s at a true adoption of %.3f, got\n%s", phase, f.getTrueAdoption(), status.Format())

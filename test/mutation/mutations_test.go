@@ -48,6 +48,12 @@ var mutations = []mutation{
 	{"the command that resumes v1 writes", "step-back", checker.RuleV1ResumedWithoutCommand, []replacement{
 		{"internal/migration/planner.go", "if p.isResumeRequested && input.phase < NewOnly {", "if target < NewOnly && !input.isStopDue {"},
 	}},
+	{"the signatures of a policy timestamp", "false-lease-one", checker.RuleMultihashLeaked, []replacement{
+		{"internal/membership/timestamps.go", "t.unverified.IsAuthentic(t.directory.network.ID, t.directory.network.Coordinators)", "true"},
+	}},
+	{"the expiry of a policy timestamp", "false-lease-three", checker.RuleMultihashLeaked, []replacement{
+		{"internal/policy/timestamp.go", "Add(t.Lifetime)", "Add(time.Hour)"},
+	}},
 	{"the later providers of a page", "renewing-providers", checker.RuleOmittedProvider, []replacement{
 		{"internal/lookup/collector.go", "!isKnown && len(c.records) >= limit", "!isKnown && len(c.records) >= 1"},
 	}},

@@ -100,7 +100,7 @@ func (e *exchange) extend(message wire.Extend, recordCount int, done func([]wire
 	r.newMessage = func(context wire.Context) wire.Message {
 		sent := message
 		sent.Context = context
-		if e.hasRegionBounds = e.keyspace == keyspace.BaseVersion && !e.router.IsPolicyChecked(); e.hasRegionBounds {
+		if e.hasRegionBounds = e.keyspace == keyspace.BaseVersion && !e.router.Policy.IsChecked(); e.hasRegionBounds {
 			if sent.Bounds = (record.Range{}); e.view != nil {
 				sent.Bounds = record.NewPrefixRange(e.view.Prefix)
 			}

@@ -24,7 +24,7 @@ const (
 
 var (
 	errKeyspaceDropped = errors.New("the policy no longer has this provider write the keyspace")
-	errPolicyUnchecked = errors.New("the provider withholds its multihashes until servers confirm its policy: one with a lease, or 3 within write_grace of theirs. Check this peer's connection, its network file and the coordinators")
+	errPolicyUnchecked = errors.New("the provider withholds its multihashes until servers confirm its policy with a timestamp that the coordinators have signed within write_grace. Check this peer's connection, its network file, the coordinators, and the clocks of both")
 )
 
 // sender sends the requests of one operation in one keyspace. A large one waits for
@@ -46,8 +46,6 @@ type sender struct {
 	// unsentCount is the large requests that wait for the throttle or for a server.
 	unsentCount int
 	isStopped   bool
-	// policyWaiters is the requests that share the running policy check.
-	policyWaiters []func(isChecked bool)
 }
 
 // outboundRequest is a request and its attempts.
@@ -154,28 +152,15 @@ func (s *sender) needsPolicyCheck(r *outboundRequest) bool {
 
 // call repeats the policy check of the operation if that has lapsed while r waited.
 func (s *sender) call(r *outboundRequest, release func()) {
-	if !s.needsPolicyCheck(r) || !s.isEnabled() || s.router.IsPolicyChecked() {
+	if !s.needsPolicyCheck(r) || !s.isEnabled() || s.router.Policy.IsChecked() {
 		s.callIfEnabled(r, release)
 		return
 	}
-	s.awaitPolicyCheck(r.server.ID.Position(), func(isChecked bool) {
+	s.router.Policy.Check(func(isChecked bool) {
 		if isChecked && !s.isStopped {
 			s.callIfEnabled(r, release)
 		} else {
 			s.failUnsent(r, release, errPolicyUnchecked)
-		}
-	})
-}
-
-func (s *sender) awaitPolicyCheck(position keyspace.Position, done func(isChecked bool)) {
-	if s.policyWaiters = append(s.policyWaiters, done); len(s.policyWaiters) > 1 {
-		return
-	}
-	s.router.CheckPolicy(position, func(isChecked bool) {
-		waiters := s.policyWaiters
-		s.policyWaiters = nil
-		for _, done := range waiters {
-			done(isChecked)
 		}
 	})
 }
@@ -195,7 +180,7 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 		store.ResentSize = &s.throttle.loss.resentSize
 	}
 	if s.needsPolicyCheck(r) {
-		timeout = min(timeout, s.router.GetMaxDisclosureTimeout())
+		timeout = min(timeout, s.router.Policy.GetDisclosureTimeout())
 	}
 	s.router.Call(r.server, request, timeout, func(reply wire.Message, err error) {
 		release()

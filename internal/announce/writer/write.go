@@ -174,11 +174,11 @@ func (w *Write) sweep(indexes []int, previous *regionAttempt, done func()) {
 // renewal goes on without the check, since its leases reveal none. The check walks to
 // the peer's own position, since its queries would reveal a prefix of position.
 func (w *Write) resolve(position keyspace.Position, done func(*view.View, []identity.Endpoint)) {
-	if w.Keyspace != keyspace.BaseVersion || w.Router.IsPolicyChecked() {
+	if w.Keyspace != keyspace.BaseVersion || w.Router.Policy.IsChecked() {
 		w.findServers(position, done)
 		return
 	}
-	w.Router.CheckPolicy(w.Router.GetSelf().Endpoint.ID.Position(), func(isChecked bool) {
+	w.Router.Policy.Check(func(isChecked bool) {
 		if isChecked || w.IsRenewal {
 			w.findServers(position, done)
 		} else {

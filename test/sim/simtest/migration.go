@@ -21,7 +21,11 @@ func (n *Network) WaitUntilComplete(expected keyspace.Versions) {
 func (n *Network) WaitForPhase(phase string) {
 	n.T.Helper()
 	n.MustExecute(policy.CommandResume)
-	if !n.WaitUntil(time.Minute, func() bool {
+	timeout := time.Minute
+	if phase == migration.NewOnly.String() {
+		timeout += n.Config.GetTimestampBound()
+	}
+	if !n.WaitUntil(timeout, func() bool {
 		status, err := n.GetStatus()
 		return err == nil && string(status.InstalledPolicy.Extension) == phase
 	}) {
