@@ -114,14 +114,21 @@ func (p *Peer) Renew(ctx context.Context) (ProvideProgress, error) {
 	return newProvideProgress(progress), err
 }
 
-// Withdraw stops renewing the records of ids, and returns how many of them were
-// provided. The records stay findable until they expire. After an error, any of ids
+// Withdraw stops providing ids, and returns how many of them were provided. Lookups
+// stop returning their records within a minute, once the peer reaches their holders.
+// With a DataDirectory, it retries across restarts until then. After an error, any of ids
 // may be withdrawn, also from a running Provide, and the call can be repeated.
 func (p *Peer) Withdraw(ctx context.Context, ids ...cid.Cid) (int, error) {
 	return p.node.Withdraw(ctx, getMultihashes(ids))
 }
 
-// GetAddressWithdrawalCount returns a number that changes whenever Withdraw gets the
+// WithdrawAtExpiry is Withdraw that only stops renewing the records. They stay findable
+// until they expire, so another provider has time to take over.
+func (p *Peer) WithdrawAtExpiry(ctx context.Context, ids ...cid.Cid) (int, error) {
+	return p.node.WithdrawAtExpiry(ctx, getMultihashes(ids))
+}
+
+// GetAddressWithdrawalCount returns a number that changes whenever a withdrawal gets the
 // peer's own id. Package libp2prouting then announces that record again.
 func (p *Peer) GetAddressWithdrawalCount() uint64 { return p.node.GetAddressWithdrawalCount() }
 

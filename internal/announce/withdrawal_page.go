@@ -87,7 +87,7 @@ func (g *withdrawalPage) sendRegion(version keyspace.Version, r region, done fun
 			done()
 			return
 		}
-		options := writeOptions{isRenewal: true, timeout: DefaultTimeout}
+		options := writeOptions{isRenewal: true, timeout: p.getRetryTimeout()}
 		if version == keyspace.BaseVersion {
 			options.sendsOnlyLeases, options.ignoresDigests = true, true
 		}

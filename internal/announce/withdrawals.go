@@ -42,6 +42,11 @@ func (p *Provider) Withdraw(multihashes [][]byte, done func(int, error)) {
 	})
 }
 
+// IsSendingWithdrawals reports whether some withdrawal has yet to end its first attempt, or a retry is under way.
+func (p *Provider) IsSendingWithdrawals() bool {
+	return p.withdrawals.isRunning || p.withdrawals.needsPass
+}
+
 // withdrawalSender passes over the catalog's pending withdrawals until every written keyspace has confirmed them.
 type withdrawalSender struct {
 	provider *Provider
@@ -95,7 +100,8 @@ func (s *withdrawalSender) finishPass() {
 	case s.failedCount == 0:
 		s.pendingCount, s.minNextSerial, s.failureCount = 0, 0, 0
 	default:
-		delay := host.Jitter(s.provider.Router, flow.GetBackoff(minPassInterval, maxPassDelay, s.failureCount))
+		maxDelay := max(min(maxPassDelay, s.provider.Router.Network.ReannounceInterval/retryDivisor), minPassInterval)
+		delay := host.Jitter(s.provider.Router, flow.GetBackoff(minPassInterval, maxDelay, s.failureCount))
 		s.timer.Schedule(delay + time.Duration(s.failedCount)*passDelayPerFailure)
 		s.failureCount++
 	}

@@ -57,6 +57,9 @@ func newProvideStatusCommand() *cobra.Command {
 func (s *provideStatus) write(output io.Writer) error {
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
 	fmt.Fprintf(table, "provided\t%d\nunconfirmed\t%d\n", s.ProvidedCount, s.UnconfirmedCount)
+	if s.PendingWithdrawalCount > 0 {
+		fmt.Fprintf(table, "pending withdrawals\t%d\n", s.PendingWithdrawalCount)
+	}
 	if !s.EarliestExpiry.IsZero() {
 		fmt.Fprintf(table, "earliest expiry\t%s (%s left)\n", s.EarliestExpiry.Format(time.RFC3339), max(time.Until(s.EarliestExpiry), 0).Round(time.Second))
 	}

@@ -19,14 +19,18 @@ type unprovideSummary struct {
 
 func newUnprovideCommand() *cobra.Command {
 	var input cidInput
-	var isJSON bool
-	command := NewAPICommand("unprovide (CID... | --from-file FILE)", "Stop renewing records, which then lapse at their expiry", input.validateArguments,
+	var isJSON, isAtExpiry bool
+	command := NewAPICommand("unprovide (CID... | --from-file FILE)", "Withdraw records, so that lookups stop returning them", input.validateArguments,
 		func(command *cobra.Command, client *httpapi.Client, arguments []string) error {
 			var summary unprovideSummary
 			ctx, cancel := watchProcess(command.Context(), client, RequestTimeout)
 			defer cancel()
+			withdraw := client.Withdraw
+			if isAtExpiry {
+				withdraw = client.WithdrawAtExpiry
+			}
 			err := input.forEachBatch(ctx, command, arguments, func(ids []cid.Cid) error {
-				withdrawnCount, err := client.Withdraw(ctx, formatCIDs(ids))
+				withdrawnCount, err := withdraw(ctx, formatCIDs(ids))
 				summary.Withdrawn += withdrawnCount
 				return err
 			})
@@ -42,6 +46,7 @@ func newUnprovideCommand() *cobra.Command {
 			return cmp.Or(err, input.getInvalidError())
 		})
 	input.addFlag(command)
+	command.Flags().BoolVar(&isAtExpiry, "at-expiry", false, "only stop renewing the records, which stay findable until they expire")
 	AddJSONFlag(command, &isJSON)
 	return command
 }

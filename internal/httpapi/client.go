@@ -80,10 +80,19 @@ func (c *Client) Provide(ctx context.Context, cids []string, timeout time.Durati
 	return total, nil
 }
 
-// Withdraw stops providing any number of CIDs, and returns how many were provided.
+// Withdraw stops providing any number of CIDs, which hides their records, and returns how many were provided.
 func (c *Client) Withdraw(ctx context.Context, cids []string) (withdrawnCount int, err error) {
+	return c.withdraw(ctx, withdrawPath, cids)
+}
+
+// WithdrawAtExpiry is Withdraw that leaves the records findable until they expire.
+func (c *Client) WithdrawAtExpiry(ctx context.Context, cids []string) (withdrawnCount int, err error) {
+	return c.withdraw(ctx, withdrawPath+"?at_expiry=true", cids)
+}
+
+func (c *Client) withdraw(ctx context.Context, path string, cids []string) (withdrawnCount int, err error) {
 	for chunk := range slices.Chunk(cids, MaxCIDCount) {
-		response, err := call[withdrawResponse](ctx, c, withdrawPath, cidsRequest{chunk})
+		response, err := call[withdrawResponse](ctx, c, path, cidsRequest{chunk})
 		if err != nil {
 			return withdrawnCount, err
 		}

@@ -45,7 +45,7 @@ type mockPeer struct {
 	// addresses is the argument of ReportProviderAddresses.
 	addresses []multiaddr.Multiaddr
 
-	writeCount, leaveCount, stopCount atomic.Int64
+	writeCount, atExpiryCount, leaveCount, stopCount atomic.Int64
 }
 
 func (*mockPeer) Endpoint() identity.Endpoint    { return testEndpoint }
@@ -117,6 +117,11 @@ func (m *mockPeer) ReportProviderAddresses(_ context.Context, addresses []multia
 func (m *mockPeer) Withdraw(_ context.Context, multihashes [][]byte) (int, error) {
 	m.writeCount.Add(1)
 	return len(multihashes), m.err
+}
+
+func (m *mockPeer) WithdrawAtExpiry(ctx context.Context, multihashes [][]byte) (int, error) {
+	m.atExpiryCount.Add(1)
+	return m.Withdraw(ctx, multihashes)
 }
 
 func (m *mockPeer) Leave(context.Context, time.Duration) error {

@@ -3,9 +3,10 @@ package httpapi
 import (
 	"fmt"
 	"net/http"
+	"slices"
+	"strings"
 
 	"github.com/multiformats/go-multiaddr"
-
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/contentid"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -104,6 +105,14 @@ func newHolderCounts(result announce.Result) map[keyspace.Version]int {
 }
 
 func (a *api) withdraw(r *http.Request) (any, error) {
+	withdraw := a.peer.Withdraw
+	// A misspelled value must not hide records that were meant to stay.
+	switch values := r.URL.Query()["at_expiry"]; {
+	case slices.Equal(values, []string{"true"}):
+		withdraw = a.peer.WithdrawAtExpiry
+	case values != nil && !slices.Equal(values, []string{"false"}):
+		return nil, newError(http.StatusBadRequest, "at_expiry is %q, expected true or false", strings.Join(values, ","))
+	}
 	_, multihashes, err := decodeCIDs(r)
 	if err != nil {
 		return nil, err
@@ -111,6 +120,6 @@ func (a *api) withdraw(r *http.Request) (any, error) {
 	a.provideOrder.noteWithdrawal(multihashes)
 	// A call that is first admitted during Withdraw may precede it in the catalog.
 	defer a.provideOrder.noteWithdrawal(multihashes)
-	withdrawnCount, err := a.peer.Withdraw(r.Context(), multihashes)
+	withdrawnCount, err := withdraw(r.Context(), multihashes)
 	return withdrawResponse{Withdrawn: withdrawnCount}, err
 }

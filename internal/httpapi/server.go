@@ -50,6 +50,7 @@ type Peer interface {
 	GetAddressWithdrawalCount() uint64
 	ListProvided(ctx context.Context) iter.Seq2[[][]byte, error]
 	Withdraw(ctx context.Context, multihashes [][]byte) (int, error)
+	WithdrawAtExpiry(ctx context.Context, multihashes [][]byte) (int, error)
 	Leave(ctx context.Context, timeout time.Duration) error
 	PrepareDowngrade(ctx context.Context, timeout time.Duration) error
 }

@@ -164,6 +164,7 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 // Close stops the node at once, as a crash would, except that a stream learns the result of
 // its write in flight. It releases the socket and the directory, and may be called more than once.
 func (n *Node) Close() error {
+	n.flushWithdrawals()
 	n.additions.Lock()
 	defer n.additions.Unlock()
 	return n.process.Close()

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -118,41 +117,6 @@ func (n *Node) StartProvide(ctx context.Context, multihashes [][]byte) (wait fun
 		return completeResults, nil
 	}, nil
 }
-
-// Withdraw removes any number of multihashes from the catalog, and from what running calls have
-// received for it. It returns how many were in either. Their records lapse at their last signed expiry.
-func (n *Node) Withdraw(ctx context.Context, multihashes [][]byte) (withdrawnCount int, err error) {
-	if err := cmp.Or(validateMultihashes(multihashes), ctx.Err()); err != nil {
-		return 0, err
-	}
-	if self := n.endpoint.ID.Multihash(); slices.ContainsFunc(multihashes, func(multihash []byte) bool { return bytes.Equal(multihash, self) }) {
-		defer n.addressWithdrawalCount.Add(1)
-	}
-	discarded, others := n.inputs.discard(multihashes)
-	if _, err := n.withdrawFromCatalog(ctx, discarded); err != nil {
-		return 0, err
-	}
-	withdrawnCount, err = n.withdrawFromCatalog(ctx, others)
-	return withdrawnCount + len(discarded), err
-}
-
-func (n *Node) withdrawFromCatalog(ctx context.Context, multihashes [][]byte) (withdrawnCount int, err error) {
-	for chunk := range slices.Chunk(multihashes, announce.MaxCallSize) {
-		count, err := await(ctx, &n.process, func(done func(int, error)) func() {
-			n.peer.Withdraw(chunk, done)
-			return nil
-		})
-		if err != nil {
-			return withdrawnCount, err
-		}
-		withdrawnCount += count
-	}
-	return withdrawnCount, nil
-}
-
-// GetAddressWithdrawalCount returns how many calls of Withdraw had the peer's own id.
-// A caller that has announced that record must do so again once the count changes.
-func (n *Node) GetAddressWithdrawalCount() uint64 { return n.addressWithdrawalCount.Load() }
 
 func validateMultihashes(multihashes [][]byte) error {
 	for index, multihash := range multihashes {

@@ -193,8 +193,13 @@ func (p *Peer) Provide(multihashes [][]byte, timeout time.Duration, done func([]
 	p.provider.Provide(multihashes, timeout, done)
 }
 
-// Withdraw removes multihashes from the catalog. done gets how many were in it.
+// Withdraw removes multihashes from the catalog, and hides their records. done gets how many were in it.
 func (p *Peer) Withdraw(multihashes [][]byte, done func(int, error)) {
+	p.provider.Withdraw(multihashes, done)
+}
+
+// WithdrawAtExpiry is Withdraw that leaves the records findable until they expire.
+func (p *Peer) WithdrawAtExpiry(multihashes [][]byte, done func(int, error)) {
 	p.provider.WithdrawAtExpiry(multihashes, done)
 }
 

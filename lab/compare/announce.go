@@ -156,7 +156,7 @@ func (d *driver) restart(ctx context.Context, node *fleet.Node) (*fleet.Node, er
 
 func renewCatalog(provider *fleet.Node, withdrawn, added []world.Content) (err error) {
 	if len(withdrawn) > 0 {
-		_, err = provider.Withdraw(withdrawn)
+		_, err = provider.WithdrawAtExpiry(withdrawn)
 	}
 	if err == nil {
 		err = provider.Renew()

@@ -110,6 +110,11 @@ func (n *Node) Withdraw(contents []world.Content) (int, error) {
 	return callNode[int](n, "Withdraw", contents)
 }
 
+// WithdrawAtExpiry is Withdraw that leaves the records to lapse.
+func (n *Node) WithdrawAtExpiry(contents []world.Content) (int, error) {
+	return callNode[int](n, "WithdrawAtExpiry", contents)
+}
+
 // GetStatus returns a snapshot of a server or a client.
 func (n *Node) GetStatus() (peer.Status, error) {
 	return callNode[peer.Status](n, "GetStatus", worker.None{})

@@ -156,6 +156,11 @@ func (w *World) Withdraw(id world.NodeID, contents []world.Content, done func(er
 	runOnNode(w, id, func(node *Node) (int, error) { return node.Withdraw(contents) }, func(_ int, err error) { done(err) })
 }
 
+// WithdrawAtExpiry implements world.World.
+func (w *World) WithdrawAtExpiry(id world.NodeID, contents []world.Content, done func(error)) {
+	runOnNode(w, id, func(node *Node) (int, error) { return node.WithdrawAtExpiry(contents) }, func(_ int, err error) { done(err) })
+}
+
 // GetPeerStatus implements world.World.
 func (w *World) GetPeerStatus(id world.NodeID, done func(peer.Status, error)) {
 	runOnNode(w, id, (*Node).GetStatus, done)

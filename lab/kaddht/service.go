@@ -102,8 +102,8 @@ func (s *Service) Renew(request worker.Request[worker.None], _ *worker.None) err
 	return s.runOnNode(request.Run, (*node).renew)
 }
 
-// Withdraw removes contents from the keystore.
-func (s *Service) Withdraw(request worker.Request[[]world.Content], _ *int) error {
+// WithdrawAtExpiry removes contents from the keystore.
+func (s *Service) WithdrawAtExpiry(request worker.Request[[]world.Content], _ *int) error {
 	return s.runOnNode(request.Run, func(n *node) error {
 		if err := n.startSweeper(); err != nil {
 			return err

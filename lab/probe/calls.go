@@ -49,7 +49,7 @@ func (s *session) announceContent(ctx context.Context, provider *peer, content h
 	}
 	s.recordEvent(s.getTime(), history.Event{AnnounceEnd: &history.AnnounceEnd{Provider: provider.number, Call: uint64(content), Results: []history.AnnounceResult{result}}})
 	if shouldWithdraw && result.Outcome == history.Stored {
-		if _, err := provider.client.Withdraw(ctx, cids); err == nil {
+		if _, err := provider.client.WithdrawAtExpiry(ctx, cids); err == nil {
 			s.recordEvent(s.getTime(), history.Event{Withdrawal: &history.Withdrawal{Provider: provider.number, Contents: contents}})
 		}
 	}

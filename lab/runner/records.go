@@ -144,7 +144,7 @@ func (r *runner) applyEnding(provider *node, g *group, batch []*content, isLastB
 	switch {
 	case g.Then == scenario.EndingStop:
 		ids := listContentIDs(batch)
-		r.world.Withdraw(provider.id, ids, func(err error) {
+		r.world.WithdrawAtExpiry(provider.id, ids, func(err error) {
 			// It fails after a stop, or on a full disk.
 			r.record(history.Event{Withdrawal: &history.Withdrawal{Provider: provider.getPeer(), Contents: convertContents(ids), HasFailed: err != nil}})
 		})

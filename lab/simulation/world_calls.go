@@ -74,6 +74,13 @@ func (w *World) Withdraw(id world.NodeID, contents []world.Content, done func(er
 	callPeer(w, id, func(finish func(int, error)) { w.nodes[id].Peer.Withdraw(world.NewMultihashes(contents), finish) }, func(_ int, err error) { done(err) })
 }
 
+// WithdrawAtExpiry implements world.World.
+func (w *World) WithdrawAtExpiry(id world.NodeID, contents []world.Content, done func(error)) {
+	callPeer(w, id, func(finish func(int, error)) {
+		w.nodes[id].Peer.WithdrawAtExpiry(world.NewMultihashes(contents), finish)
+	}, func(_ int, err error) { done(err) })
+}
+
 // GetPeerStatus implements world.World.
 func (w *World) GetPeerStatus(id world.NodeID, done func(peer.Status, error)) {
 	callPeer(w, id, func(finish func(peer.Status, error)) { finish(w.nodes[id].Peer.GetStatus(), nil) }, done)

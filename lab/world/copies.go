@@ -51,11 +51,13 @@ type Copy struct {
 }
 
 // ReadCopies returns the copies in records, the store of server in the query's
-// keyspace, that are unexpired at now. It blocks.
+// keyspace, that are neither withdrawn nor expired at now. It blocks.
 func (q CopyQuery) ReadCopies(server NodeID, records store.Records, now time.Time) (copies []Copy, err error) {
 	position := GetScheme(q.Keyspace).Locate(NewMultihash(q.Content))
 	err = records.Scan(record.NewPrefixRange(keyspace.NewPrefix(position, keyspace.BitCount)), now.UnixMilli(), func(r *record.Record) bool {
-		copies = append(copies, Copy{Server: server, Provider: r.Lease.Provider, Expiry: r.Lease.GetExpiryTime()})
+		if !r.Lease.IsWithdrawal {
+			copies = append(copies, Copy{Server: server, Provider: r.Lease.Provider, Expiry: r.Lease.GetExpiryTime()})
+		}
 		return true
 	})
 	return copies, err

@@ -82,6 +82,8 @@ type World interface {
 	Provide(node NodeID, contents []Content, timeout time.Duration, done func([]announce.Result, error))
 	// Withdraw runs peer.Peer.Withdraw.
 	Withdraw(node NodeID, contents []Content, done func(error))
+	// WithdrawAtExpiry runs peer.Peer.WithdrawAtExpiry.
+	WithdrawAtExpiry(node NodeID, contents []Content, done func(error))
 	// GetPeerStatus runs peer.Peer.GetStatus. Status.Policy may be nil.
 	GetPeerStatus(node NodeID, done func(peer.Status, error))
 

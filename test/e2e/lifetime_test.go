@@ -18,7 +18,7 @@ func TestReannounceKeepsRecordsAndWithdrawnOnesLapse(t *testing.T) {
 	requireFound(t, withdrawn, readers...)
 
 	for _, stored := range withdrawn {
-		checkExit(t, runCommand(t, stored.provider.Version, "unprovide", "--api", stored.provider.API, stored.cid), 0, "")
+		checkExit(t, runCommand(t, stored.provider.Version, "unprovide", "--at-expiry", "--api", stored.provider.API, stored.cid), 0, "")
 	}
 	// No lease that covers a withdrawn record was signed after this moment.
 	withdrawnExpiry := time.Now().Add(lifetime)

@@ -131,6 +131,22 @@ func (s *Session) pushRecords(records []record.Record, next func()) {
 			s.traffic.RecordCount += int64(len(page))
 			s.absorb(&reply.Context, reply.Receipt)
 		}
-		s.pushRecords(records[len(page):], next)
+		pushRest := func() { s.pushRecords(records[len(page):], next) }
+		if reply == nil || len(reply.Withdrawals) == 0 {
+			pushRest()
+		} else {
+			s.storeWithdrawals(record.Batch{Entries: request.Batch.Entries, Leases: reply.Withdrawals}, pushRest)
+		}
 	})
+}
+
+// storeWithdrawals takes pushed entries with the server's withdrawals of some. A comparison of expiries
+// would not fetch those once a restored catalog has given this server a later lease.
+func (s *Session) storeWithdrawals(batch record.Batch, next func()) {
+	validator := s.NewCopyValidator()
+	s.offload(func() error {
+		records, _ := validator.ValidateCopies(batch) // the entries that are not withdrawn have no lease
+		_, err := s.Records.Put(store.RepairWriter, records, nil)
+		return err
+	}, next)
 }

@@ -60,7 +60,7 @@ func (h *WriteHandler) extendLeases(caller host.Caller, request *wire.Extend, se
 		// The leases come first, so that no entry expires after it was counted.
 		var isStored bool
 		if isStored, err = h.storeLeases(caller.ID, validator, request); isStored && v != nil {
-			reply.Cells, err = h.digestCells(caller.ID, request, v, snapshot.GetWritableKeys(), func(position keyspace.Position) {
+			err = h.describeEntries(caller.ID, request, v, snapshot.GetWritableKeys(), reply, func(position keyspace.Position) {
 				if hiddenKeys.Contains(position) {
 					renewed = append(renewed, position)
 				}
@@ -77,16 +77,19 @@ func (h *WriteHandler) extendLeases(caller host.Caller, request *wire.Extend, se
 		var first keyspace.Position
 		copy(first[:], request.Bounds.Lower)
 		reply.Context = h.NewReplyContext(&request.Context, keyspace.NewPrefix(first, keyspace.BitCount))
-		reply.Receipt = h.Member.NewReceipt(snapshot, request.Context.ViewEpoch)
+		if len(reply.Withdrawals) < wire.MaxWithdrawalCount {
+			reply.Receipt = h.Member.NewReceipt(snapshot, request.Context.ViewEpoch)
+		}
 		send(reply)
 	})
 }
 
-// storeLeases stores nothing for a provider without entries in the request's
-// bounds, since leases alone count against no quota. It blocks.
+// storeLeases stores no renewal for a provider without entries in the request's bounds. It stores
+// every withdrawal, since a slow announce, a repair or a conversion may bring the entry later. It blocks.
 func (h *WriteHandler) storeLeases(provider identity.PeerID, validator record.Validator, request *wire.Extend) (isStored bool, err error) {
 	hasEntries := false
-	if err := h.Records.ScanProviderIDs(provider, request.Bounds, func(*record.ID) bool { hasEntries = true; return false }); err != nil || !hasEntries {
+	if err := h.Records.ScanProviderIDs(provider, request.Bounds, func(*record.ID) bool { hasEntries = true; return false }); err != nil ||
+		!hasEntries && !slices.ContainsFunc(request.Leases, isWithdrawal) {
 		return false, err
 	}
 	// A lease from before a fall of the lifetime may exceed the limit, and only one of the same expiry replaces its addresses.
@@ -108,12 +111,16 @@ func (h *WriteHandler) storeLeases(provider identity.PeerID, validator record.Va
 	return err == nil, err
 }
 
-// digestCells reads only the provider's index, and passes each counted entry to visit. It blocks.
-func (h *WriteHandler) digestCells(provider identity.PeerID, request *wire.Extend, v *view.View, keys keyspace.Set, visit func(keyspace.Position)) (digests []wire.CellDigest, err error) {
+// describeEntries fills the cells, withdrawals and remaining claims of reply. It passes each entry
+// that the cells count to visit. It reads the provider's index and leases, and blocks.
+func (h *WriteHandler) describeEntries(provider identity.PeerID, request *wire.Extend, v *view.View, keys keyspace.Set, reply *wire.ExtendReply, visit func(keyspace.Position)) error {
 	finder, leases := view.NewCellFinder(v), record.NewLeaseIndex(request.Leases)
-	err = h.Records.ScanProviderIDs(provider, request.Bounds, func(id *record.ID) bool {
+	var digests []wire.CellDigest
+	var entries extendedEntries
+	err := h.Records.ScanProviderIDs(provider, request.Bounds, func(id *record.ID) bool {
 		position, claim := keyspace.Position(id[:]), id.GetClaimID()
-		if !keys.Contains(position) || leases.Find(claim) == nil {
+		lease := leases.Find(claim)
+		if entries.add(id, lease); lease == nil || !keys.Contains(position) {
 			return true
 		}
 		visit(position)
@@ -124,5 +131,11 @@ func (h *WriteHandler) digestCells(provider identity.PeerID, request *wire.Exten
 		digests[index].Add(position, claim.Serial)
 		return true
 	})
-	return slices.Clip(digests[:min(len(digests), wire.MaxCellCount)]), err
+	if reply.Cells = slices.Clip(digests[:min(len(digests), wire.MaxCellCount)]); err == nil {
+		reply.Withdrawals, err = h.findWithdrawals(entries.renewed)
+	}
+	if err == nil {
+		reply.RemainingClaims, err = h.listRemainingClaims(entries.sharedKeys)
+	}
+	return err
 }

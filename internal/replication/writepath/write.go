@@ -2,7 +2,6 @@ package writepath
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -38,14 +37,12 @@ func (h *WriteHandler) newKeyQuotaFailure(full *store.KeyQuotaError, records []r
 	return failure
 }
 
-// findEarliestRecord returns the record of provider at position that expires first, or nil. It blocks.
+// findEarliestRecord returns the live record of provider at position that expires first, or nil. It blocks.
 func (h *WriteHandler) findEarliestRecord(position keyspace.Position, provider identity.PeerID) (earliest *record.Record) {
-	lower, upper := record.NewID(position, record.ClaimID{Provider: provider}), record.NewID(position, record.ClaimID{Provider: provider, Serial: math.MaxUint64})
-	if err := h.Records.Scan(record.Range{Lower: lower[:], Upper: upper[:]}, 0, func(r *record.Record) bool {
+	if err := h.scanLiveRecords(position, provider, func(r *record.Record) {
 		if earliest == nil || r.Lease.Expiry < earliest.Lease.Expiry {
 			earliest = r
 		}
-		return true
 	}); err != nil {
 		return nil
 	}
@@ -101,6 +98,7 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 		writer, validate = store.RepairWriter, h.NewCopyValidator().ValidateCopies
 	}
 	var records []record.Record
+	var withdrawals wire.Withdrawals
 	var err error
 	h.Router.Offload(func() {
 		var defect error
@@ -109,6 +107,9 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 		}
 		if err == nil && defect != nil {
 			err = wire.NewFailure(wire.FailureInvalid, "%v", defect)
+		}
+		if err == nil {
+			withdrawals, err = h.findWithdrawals(listLiveClaims(records))
 		}
 		if full, isKeyQuota := errors.AsType[*store.KeyQuotaError](err); isKeyQuota {
 			err = h.newKeyQuotaFailure(full, records)
@@ -119,6 +120,7 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 			return
 		}
 		stored := h.newStoreReply(&request.Context, snapshot, records)
+		stored.Withdrawals = withdrawals
 		// The entries stay, since a later lease may cover those of a long transfer.
 		if isProvider && h.checkUnexpired(request.Batch.Leases) != nil {
 			stored.Receipt = wire.Receipt{}

@@ -61,6 +61,13 @@ func (s *Service) Withdraw(request Request[[]world.Content], withdrawnCount *int
 	})
 }
 
+// WithdrawAtExpiry runs node.Node.WithdrawAtExpiry.
+func (s *Service) WithdrawAtExpiry(request Request[[]world.Content], withdrawnCount *int) error {
+	return callPeer(s, request.Run, withdrawnCount, func(ctx context.Context, n *node.Node) (int, error) {
+		return n.WithdrawAtExpiry(ctx, world.NewMultihashes(request.Argument))
+	})
+}
+
 // GetStatus runs node.Node.GetStatus.
 func (s *Service) GetStatus(request Request[None], status *peer.Status) error {
 	return callPeer(s, request.Run, status, func(ctx context.Context, n *node.Node) (peer.Status, error) { return n.GetStatus(ctx) })

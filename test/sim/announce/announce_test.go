@@ -122,7 +122,7 @@ func TestWithdrawnRecordsLapseEvenOnAStaleDisk(t *testing.T) {
 			kept = append(kept, content)
 		}
 	}
-	n.Withdraw(n.NewClient, withdrawn)
+	n.WithdrawAtExpiry(n.NewClient, withdrawn)
 	deadline := n.Elapsed() + n.Config.RecordLifetime
 	kept = append(kept, n.Store(n.NewClient, 5)...)
 	n.Run(n.Config.RecordLifetime / 2)
@@ -187,7 +187,7 @@ func TestOldProviderRenewsWithoutResendingItsClaims(t *testing.T) {
 	n.Run(2 * time.Second) // the client learns the policy
 	contents := n.Store(n.OldClient, 1000)
 	withdrawn, kept := contents[500:510], slices.Concat(contents[:500], contents[510:])
-	n.Withdraw(n.OldClient, withdrawn)
+	n.WithdrawAtExpiry(n.OldClient, withdrawn)
 	n.Run(100 * time.Millisecond)
 	n.OldClient.Crash()
 	simtest.Crash(n.GetServers()[:2]...)

@@ -28,7 +28,7 @@ func TestIDBeyondItsKeyQuotaDoesNotBlockOtherIDs(t *testing.T) {
 		if results, err := n.OldClient.Provide(repeated...); err != nil || !results[0].IsStored {
 			t.Fatalf("expected STORED, got %+v and error %v", results, err)
 		}
-		n.Withdraw(n.OldClient, repeated)
+		n.WithdrawAtExpiry(n.OldClient, repeated)
 	}
 	// A server of an earlier release names no claim to renew.
 	editFailures(n.GetServers(), func(failure *wire.Failure) { failure.StoredClaims = nil })

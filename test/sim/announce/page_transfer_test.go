@@ -47,7 +47,7 @@ func TestLeasesOfAFragmentedCatalogWaitBehindNoStore(t *testing.T) {
 	for pair := range slices.Chunk(n.Store(n.OldClient, 6000), 2) {
 		kept, withdrawn = append(kept, pair[0]), append(withdrawn, pair[1])
 	}
-	n.Withdraw(n.OldClient, withdrawn)
+	n.WithdrawAtExpiry(n.OldClient, withdrawn)
 	n.Run(3 * time.Second)
 	n.StoreAtRate(100_000, 1)
 	for range 16 {

@@ -20,7 +20,7 @@ func TestStreamStoresAnIDThatWasWithdrawnBetweenItsOccurrences(t *testing.T) {
 	n := simtest.NewNetwork(t, 8, 0, simtest.UseProductionLifetime)
 	contents, bulk := n.NewContents(10), n.OldClient.Peer.GetProvider().NewBulk(0, func(announce.Progress) {})
 	n.AddToBulk(bulk, contents)
-	n.Withdraw(n.OldClient, contents[:1])
+	n.WithdrawAtExpiry(n.OldClient, contents[:1])
 	n.AddToBulk(bulk, contents[:1])
 	n.Run(time.Second)
 	n.Store(n.OldClient, 1) // replaces the shared lease

@@ -64,7 +64,7 @@ func storeInFullKey(n *simtest.Network, rate int) [][]byte {
 		n.WaitUntilReady()
 	}
 	contents := n.StoreAtRate(rate, 1)
-	n.Withdraw(n.OldClient, contents)
+	n.WithdrawAtExpiry(n.OldClient, contents)
 	if results, err := n.OldClient.Provide(contents...); err != nil || !results[0].IsStored {
 		n.T.Fatalf("the announce returned %+v and error %v, expected STORED", results, err)
 	}
@@ -96,7 +96,7 @@ func TestWithdrawnRecordOfAFullKeyGetsItsFinalLease(t *testing.T) {
 	contents := storeInFullKey(n, 0)
 	n.Run(time.Minute)
 	later := n.Store(n.OldClient, 1)[0]
-	n.Withdraw(n.OldClient, contents)
+	n.WithdrawAtExpiry(n.OldClient, contents)
 	n.Run(5 * time.Second)
 	for version := simtest.OldVersion; version <= simtest.NewVersion; version++ {
 		if expiry, expected := n.GetStoredExpiry(version, contents[0]), n.GetStoredExpiry(version, later); expiry.Before(expected) {
@@ -137,7 +137,7 @@ func TestFullKeyIsRenewedOnTheSurvivorsOfAnOutage(t *testing.T) {
 				n.OldClient.Start()
 			}
 			n.ExpectFindableFor(3*n.Config.RecordLifetime, contents)
-			n.Withdraw(n.OldClient, contents)
+			n.WithdrawAtExpiry(n.OldClient, contents)
 			if n.Run(n.Config.RecordLifetime + time.Second); n.GetFindableExpiry(contents[0]).After(n.Now()) {
 				t.Error("the record outlasts its withdrawal by more than the lifetime")
 			}
@@ -156,7 +156,7 @@ func TestSavedStateLosesTheExpiredSerialOfAFullKey(t *testing.T) {
 				}
 				return state
 			}
-			n.Withdraw(n.OldClient, storeInFullKey(n, 0))
+			n.WithdrawAtExpiry(n.OldClient, storeInFullKey(n, 0))
 			n.Run(n.Config.RecordLifetime / 2) // the rotation ends
 			size := len(getState())
 			if stops {

@@ -18,7 +18,7 @@ func TestRepeatedCallsShareLeasesThatDoNotInterleave(t *testing.T) {
 			contents := n.Store(n.OldClient, 3000)
 			n.Random().Shuffle(len(contents), func(a, b int) { contents[a], contents[b] = contents[b], contents[a] })
 			withdrawn, kept := contents[:c.withdrawnCount], contents[c.withdrawnCount:]
-			n.Withdraw(n.OldClient, withdrawn)
+			n.WithdrawAtExpiry(n.OldClient, withdrawn)
 			firstExpiry := n.GetStoredExpiry(simtest.OldVersion, kept[0])
 			n.Run(2 * time.Second)
 			n.OldClient.Crash()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
@@ -17,7 +16,7 @@ func TestWithdrawnRecordLastsEquallyLongInBothKeyspaces(t *testing.T) {
 	n.WaitForPolicy("two required keyspaces", func(p *policy.Policy) bool { return len(p.Required.List()) == 2 })
 	contents := n.Store(n.NewClient, 40)
 	n.Run(n.Config.RecordLifetime)
-	n.Withdraw(n.NewClient, contents)
+	n.WithdrawAtExpiry(n.NewClient, contents)
 	n.Run(5 * time.Second)
 	for _, content := range contents {
 		if oldExpiry, newExpiry := n.GetStoredExpiry(simtest.OldVersion, content), n.GetStoredExpiry(simtest.NewVersion, content); !oldExpiry.Equal(newExpiry) {
@@ -62,7 +61,7 @@ func TestFinalLeasesOutlastAnOutageAndARestartOfAnOldProvider(t *testing.T) {
 		return []time.Time{n.GetStoredExpiry(simtest.OldVersion, contents[0]), n.GetStoredExpiry(simtest.NewVersion, contents[0])}
 	}
 	n.Partition([]*simulation.Node{provider})
-	n.Withdraw(provider, contents)
+	n.WithdrawAtExpiry(provider, contents)
 	before, maxExpiry := getExpiries(), n.Now().Add(n.Config.RecordLifetime)
 	if before[0].Equal(before[1]) {
 		t.Fatal("both keyspaces have one expiry before the withdrawal, expected two")
@@ -112,10 +111,7 @@ func TestWithdrawnRecordLapsesWithinALoweredLifetime(t *testing.T) {
 	n.MustConfigure(simtest.NewChange(t, "record_lifetime=48s"))
 	n.Withdraw(n.OldClient, contents)
 	n.Run(time.Minute)
-	result := n.NewClient.Find(contents[0])
-	knownbug.ExpectFailure(t, 11, func(t testing.TB) {
-		if len(result.Providers) > 0 {
-			t.Error("a record is found over a record_lifetime after its withdrawal")
-		}
-	})
+	if result := n.NewClient.Find(contents[0]); len(result.Providers) > 0 {
+		t.Error("a record is found over a record_lifetime after its withdrawal")
+	}
 }

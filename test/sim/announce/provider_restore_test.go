@@ -117,7 +117,7 @@ func TestRestoredCatalogReusesNoSerialAfterAFastClock(t *testing.T) {
 	provider.Crash()
 	provider.Start()
 	withdrawn := n.Store(provider, 10)
-	n.Withdraw(provider, withdrawn)
+	n.WithdrawAtExpiry(provider, withdrawn)
 	provider.Crash()
 	provider.Disk = backup
 	provider.Start()

@@ -53,7 +53,7 @@ func TestProviderWithoutACatalogIsConfirmedAfterAnyNumberOfRestarts(t *testing.T
 			n.ExpectAddress(contents, provider.GetProviderAddress())
 		}
 		n.ExpectFindableFor(2*n.Config.RecordLifetime, contents)
-		n.Withdraw(provider, contents)
+		n.WithdrawAtExpiry(provider, contents)
 		n.Run(n.Config.RecordLifetime + 2*n.Config.ClockTolerance)
 		n.ExpectOutcome(n.NewClient, contents[0], lookup.NotFound)
 	}
@@ -66,7 +66,7 @@ func TestFalseStoredClaimRevivesNoWithdrawnRecord(t *testing.T) {
 	n := simtest.NewNetwork(t, 8, 0, simtest.UseProductionLifetime)
 	n.SetQuota(store.Quota{MaxEntriesPerKey: 1}, n.GetServers()...)
 	contents := n.Store(n.OldClient, 2)
-	n.Withdraw(n.OldClient, contents)
+	n.WithdrawAtExpiry(n.OldClient, contents)
 	expiry, other := n.GetStoredExpiry(simtest.OldVersion, contents[1]), n.GetServers()[0].GetRecords(simtest.OldVersion, contents[1])[0].Entry.Claim
 	editFailures(n.GetServers(), func(failure *wire.Failure) {
 		failure.StoredClaims = &wire.StoredClaimList{{Serial: other.Serial, Signature: other.Signature}, {EntryIndex: 1000}}

@@ -85,7 +85,9 @@ func TestRenewalSendsNoEntriesAndOmitsWithdrawnContent(t *testing.T) {
 	for i := 0; i < 100; i += 2 { // fragment the serials over several leases
 		withdrawn[i], kept[i] = kept[i], withdrawn[i]
 	}
-	simulation.Await(n.Cluster, func(done func(int)) { n.NewClient.Peer.Withdraw(withdrawn, func(count int, _ error) { done(count) }) })
+	simulation.Await(n.Cluster, func(done func(int)) {
+		n.NewClient.Peer.WithdrawAtExpiry(withdrawn, func(count int, _ error) { done(count) })
+	})
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
 		if _, isStore := message.(*wire.Store); isStore && from == n.NewClient.Endpoint {
 			t.Error("the renewal of an unchanged set sent entries")

@@ -67,7 +67,7 @@ func TestOldProviderCostsAboutAsMuchAsANewOne(t *testing.T) {
 		// Ids that needed no sweep are converted again for the catalog's index.
 		first.byteCount += measureCost(n, provider, func() { n.Renew(provider) }).byteCount
 		for _, index := range n.Random().Perm(len(contents))[:len(contents)/10] {
-			n.Withdraw(provider, contents[index:index+1])
+			n.WithdrawAtExpiry(provider, contents[index:index+1])
 		}
 		renewal = measureCost(n, provider, func() { n.Renew(provider) })
 		t.Logf("version %d: first announce %v, and %d B an id with one renewal; renewal after 10%% withdrawals %v and %d B an id",

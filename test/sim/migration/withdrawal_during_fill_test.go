@@ -11,7 +11,7 @@ import (
 // countEarlyMisses withdraws contents, and returns how many are NOT_FOUND before their expiry once v1 is complete.
 func countEarlyMisses(n *simtest.Network, contents [][]byte) (missCount int) {
 	n.T.Helper()
-	n.Withdraw(n.NewClient, contents)
+	n.WithdrawAtExpiry(n.NewClient, contents)
 	if n.Run(5 * time.Second); n.CountLapsed(simtest.OldVersion, contents) == 0 {
 		n.T.Fatal("v1 has all withdrawn ids, expected an unfinished fill")
 	}

@@ -72,7 +72,9 @@ func TestWithdrawnRecordLapsesDespiteStaleDisks(t *testing.T) {
 		disks = append(disks, server.Disk.Clone())
 	}
 	expiry := n.GetReplicas(simtest.OldVersion, withdrawn[0])[0].GetRecords(simtest.OldVersion, withdrawn[0])[0].Lease.GetExpiryTime()
-	simulation.Await(n.Cluster, func(done func(int)) { n.NewClient.Peer.Withdraw(withdrawn, func(count int, _ error) { done(count) }) })
+	simulation.Await(n.Cluster, func(done func(int)) {
+		n.NewClient.Peer.WithdrawAtExpiry(withdrawn, func(count int, _ error) { done(count) })
+	})
 	for index, server := range servers {
 		n.Run(n.Config.RecordLifetime / 3)
 		server.Crash()

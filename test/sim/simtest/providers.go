@@ -106,6 +106,12 @@ func (n *Network) Withdraw(provider *simulation.Node, contents [][]byte) {
 	simulation.Await(n.Cluster, func(done func(int)) { provider.Peer.Withdraw(contents, func(count int, _ error) { done(count) }) })
 }
 
+func (n *Network) WithdrawAtExpiry(provider *simulation.Node, contents [][]byte) {
+	simulation.Await(n.Cluster, func(done func(int)) {
+		provider.Peer.WithdrawAtExpiry(contents, func(count int, _ error) { done(count) })
+	})
+}
+
 // StoreAndExit announces from a new client, which then goes offline.
 func (n *Network) StoreAndExit(version keyspace.Version, count int) ([][]byte, *simulation.Node) {
 	n.T.Helper()

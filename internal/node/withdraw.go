@@ -1,0 +1,79 @@
+package node
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/peer"
+)
+
+const (
+	// withdrawalFlushTimeout bounds the wait of Close for withdrawals that are being sent.
+	withdrawalFlushTimeout = 3 * time.Second
+	withdrawalPollInterval = 5 * time.Millisecond
+)
+
+// withdrawalMode is peer.Peer.Withdraw or peer.Peer.WithdrawAtExpiry.
+type withdrawalMode func(p *peer.Peer, multihashes [][]byte, done func(int, error))
+
+// Withdraw removes any number of multihashes from the catalog, and from what running calls have
+// received for it. It returns how many were in either. The peer then has their holders hide the records.
+func (n *Node) Withdraw(ctx context.Context, multihashes [][]byte) (withdrawnCount int, err error) {
+	return n.withdraw(ctx, (*peer.Peer).Withdraw, multihashes)
+}
+
+// WithdrawAtExpiry is Withdraw that leaves the records findable until their last signed expiry.
+func (n *Node) WithdrawAtExpiry(ctx context.Context, multihashes [][]byte) (withdrawnCount int, err error) {
+	return n.withdraw(ctx, (*peer.Peer).WithdrawAtExpiry, multihashes)
+}
+
+func (n *Node) withdraw(ctx context.Context, mode withdrawalMode, multihashes [][]byte) (withdrawnCount int, err error) {
+	if err := cmp.Or(validateMultihashes(multihashes), ctx.Err()); err != nil {
+		return 0, err
+	}
+	if self := n.endpoint.ID.Multihash(); slices.ContainsFunc(multihashes, func(multihash []byte) bool { return bytes.Equal(multihash, self) }) {
+		defer n.addressWithdrawalCount.Add(1)
+	}
+	discarded, others := n.inputs.discard(multihashes)
+	if _, err := n.withdrawFromCatalog(ctx, mode, discarded); err != nil {
+		return 0, err
+	}
+	withdrawnCount, err = n.withdrawFromCatalog(ctx, mode, others)
+	return withdrawnCount + len(discarded), err
+}
+
+func (n *Node) withdrawFromCatalog(ctx context.Context, mode withdrawalMode, multihashes [][]byte) (withdrawnCount int, err error) {
+	for chunk := range slices.Chunk(multihashes, announce.MaxCallSize) {
+		count, err := await(ctx, &n.process, func(done func(int, error)) func() {
+			mode(n.peer, chunk, done)
+			return nil
+		})
+		if err != nil {
+			return withdrawnCount, err
+		}
+		withdrawnCount += count
+	}
+	return withdrawnCount, nil
+}
+
+// GetAddressWithdrawalCount returns how many withdrawals had the peer's own id.
+// A caller that has announced that record must do so again once the count changes.
+func (n *Node) GetAddressWithdrawalCount() uint64 { return n.addressWithdrawalCount.Load() }
+
+// flushWithdrawals lets a peer that stops right after a withdrawal send it. One that
+// takes longer is resumed at the next start.
+func (n *Node) flushWithdrawals() {
+	ctx, cancel := context.WithTimeout(context.Background(), withdrawalFlushTimeout)
+	defer cancel()
+	for {
+		isSending, err := evaluate(ctx, &n.process, func() (bool, error) { return n.peer.GetProvider().IsSendingWithdrawals(), nil })
+		if err != nil || !isSending {
+			return
+		}
+		time.Sleep(withdrawalPollInterval)
+	}
+}

@@ -1,0 +1,87 @@
+package writepath
+
+import (
+	"math"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+func isWithdrawal(lease *record.Lease) bool { return lease.IsWithdrawal }
+
+// findWithdrawals returns those that override the leases of a request for claims, which it reorders. It blocks.
+func (h *WriteHandler) findWithdrawals(claims []record.ClaimID) (wire.Withdrawals, error) {
+	if len(claims) == 0 {
+		return nil, nil
+	}
+	slices.SortFunc(claims, record.ClaimID.Compare)
+	return h.Records.FindWithdrawals(claims, wire.MaxWithdrawalCount)
+}
+
+// listLiveClaims returns the claims that their writer takes for live.
+func listLiveClaims(records []record.Record) []record.ClaimID {
+	claims := make([]record.ClaimID, 0, len(records))
+	for i := range records {
+		if !records[i].Lease.IsWithdrawal {
+			claims = append(claims, records[i].Entry.Claim.ClaimID)
+		}
+	}
+	return claims
+}
+
+// extendedEntries takes a provider's entries in ascending order of ID, each with the lease that an Extend has for it.
+type extendedEntries struct {
+	// renewed has the claims under an ordinary lease.
+	renewed []record.ClaimID
+	// sharedKeys has a withdrawn entry for each key that has one without a lease in the request too.
+	sharedKeys []record.ID
+
+	// position is that of the last entry. withdrawn is an entry there if hasWithdrawn.
+	position                   keyspace.Position
+	withdrawn                  record.ID
+	hasWithdrawn, hasUncovered bool
+}
+
+// add takes nil for an entry that the request does not cover.
+func (e *extendedEntries) add(id *record.ID, lease *record.Lease) {
+	if position := keyspace.Position(id[:]); position != e.position {
+		e.position, e.hasWithdrawn, e.hasUncovered = position, false, false
+	}
+	wasShared := e.hasWithdrawn && e.hasUncovered
+	switch {
+	case lease == nil:
+		e.hasUncovered = true
+	case lease.IsWithdrawal:
+		e.withdrawn, e.hasWithdrawn = *id, true
+	default:
+		e.renewed = append(e.renewed, id.GetClaimID())
+	}
+	if e.hasWithdrawn && e.hasUncovered && !wasShared {
+		e.sharedKeys = append(e.sharedKeys, e.withdrawn)
+	}
+}
+
+// listRemainingClaims returns the live claims that have the key and the provider of one of withdrawn. It blocks.
+func (h *WriteHandler) listRemainingClaims(withdrawn []record.ID) (claims []wire.RemainingClaim, err error) {
+	for index := 0; index < len(withdrawn) && len(claims) < wire.MaxRemainingClaimCount && err == nil; index++ {
+		id := withdrawn[index].GetClaimID()
+		err = h.scanLiveRecords(keyspace.Position(withdrawn[index][:]), id.Provider, func(r *record.Record) {
+			claims = append(claims, wire.RemainingClaim{WithdrawnSerial: id.Serial, Serial: r.Entry.Claim.Serial, Signature: r.Entry.Claim.Signature})
+		})
+	}
+	return claims[:min(len(claims), wire.MaxRemainingClaimCount)], err
+}
+
+// scanLiveRecords visits the records of provider at position that have no withdrawal. It blocks.
+func (h *WriteHandler) scanLiveRecords(position keyspace.Position, provider identity.PeerID, visit func(*record.Record)) error {
+	lower, upper := record.NewID(position, record.ClaimID{Provider: provider}), record.NewID(position, record.ClaimID{Provider: provider, Serial: math.MaxUint64})
+	return h.Records.Scan(record.Range{Lower: lower[:], Upper: upper[:]}, 0, func(r *record.Record) bool {
+		if !r.Lease.IsWithdrawal {
+			visit(r)
+		}
+		return true
+	})
+}
