@@ -56,6 +56,7 @@ type Checker struct {
 
 // check is a round of queries, which all callers of Check share.
 type check struct {
+	startTime   time.Duration
 	waiters     []func(isChecked bool)
 	stopQueries func()
 	isExhausted bool
@@ -89,7 +90,9 @@ func (c *Checker) RecordReply(server identity.PeerID, sendTime time.Duration, ti
 		c.config.Timestamps.Offer(timestamp, c.getTime())
 		c.nextRequestTime = c.replyTime + c.config.Network.GetTimestampInterval()
 	}
-	c.advanceCheck()
+	if c.check != nil && sendTime >= c.check.startTime { // an older reply would end the check only for a moment
+		c.advanceCheck()
+	}
 	c.wakeReaders()
 }
 
@@ -157,7 +160,7 @@ func (c *Checker) Check(done func(isChecked bool)) {
 		c.check.waiters = append(c.check.waiters, done)
 		return
 	}
-	started := &check{waiters: []func(bool){done}}
+	started := &check{startTime: c.config.Host.Uptime(), waiters: []func(bool){done}}
 	c.check = started
 	started.stopQueries = c.config.QueryServers(func() {
 		started.isExhausted = true

@@ -209,7 +209,7 @@ func TestPeersFollowTheReplacementOfEveryCoordinator(t *testing.T) {
 		t.Fatal(err)
 	}
 	n.OldClient.Crash()
-	if !n.WaitUntil(time.Minute, func() bool { return n.NewClient.Peer.GetStatus().Policy.MinReadVersion == simtest.NewVersion }) {
+	if !n.WaitUntil(time.Minute+n.Config.GetTimestampBound(), func() bool { return n.NewClient.Peer.GetStatus().Policy.MinReadVersion == simtest.NewVersion }) {
 		t.Fatal("the network did not reach new-only")
 	}
 	n.Run(10 * time.Second)
