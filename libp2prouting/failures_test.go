@@ -15,7 +15,6 @@ import (
 
 	"github.com/wayfern/wayfern"
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/node/nodetest"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 	"github.com/wayfern/wayfern/libp2prouting"
@@ -50,11 +49,9 @@ func TestFailedLookupWithoutADeadlineDiffersFromAbsence(t *testing.T) {
 	defer cancel()
 	defer time.AfterFunc(nodetest.ReadyTimeout, cancel).Stop()
 	count := countProviders(startIsolatedRouter(t, libp2prouting.Config{}).FindProvidersAsync(ctx, nodetest.NewCID("a"), 0))
-	knownbug.AllowFailure(t, 23, func(t testing.TB) {
-		if count == 0 && ctx.Err() == nil {
-			t.Error("the channel closed empty with a live context, as for absent content")
-		}
-	})
+	if count == 0 && ctx.Err() == nil {
+		t.Error("the channel closed empty with a live context, as for absent content")
+	}
 }
 
 func TestAnnounceRestoresAWithdrawnAddressRecord(t *testing.T) {

@@ -2,10 +2,9 @@
 // go-libp2p, for Bitswap, boxo's provider system and similar software. Programs
 // that do not import it link no libp2p code.
 //
-// FindProvidersAsync has no error result. With a deadline it repeats a lookup that is
-// unavailable, but without one, or after a refusal of this version, a failure looks
-// like absent content. Set [Config.OnLookupError] to log those, and call
-// [wayfern.Peer.Find] wherever "no providers" is cached or acted upon.
+// FindProvidersAsync has no error result. It repeats a failed lookup until its context
+// ends, so a channel that closes empty before then means that there is no provider.
+// Set [Config.OnLookupError] to log the failures.
 package libp2prouting
 
 import (
@@ -56,6 +55,9 @@ type Config struct {
 	// OnLookupError gets each error that FindProvidersAsync cannot return, before
 	// the channel closes. It is not called once the lookup's context has ended.
 	OnLookupError func(cid.Cid, error)
+	// ShouldCloseOnError makes FindProvidersAsync close its channel after one failed lookup,
+	// as for absent content. It is for callers whose context never ends.
+	ShouldCloseOnError bool
 }
 
 // Router implements routing.ContentRouting, routing.PeerRouting, and the
@@ -178,7 +180,7 @@ func (r *Router) announceStream(ctx context.Context, keys []multihash.Multihash)
 // count of them. A count of 0 selects the highest limit, 10,000. A provider whose
 // newer addresses arrive later is sent again. The caller must drain the channel or end ctx.
 //
-// If ctx has a deadline, the channel stays open until then while the network is unavailable.
+// While the network is unavailable or refuses this version, the channel stays open until ctx ends.
 func (r *Router) FindProvidersAsync(ctx context.Context, id cid.Cid, count int) <-chan peer.AddrInfo {
 	if count <= 0 || count > node.MaxLimit {
 		count = node.MaxLimit
@@ -197,7 +199,7 @@ func (r *Router) FindProvidersAsync(ctx context.Context, id cid.Cid, count int) 
 			case <-ctx.Done():
 			}
 		}
-		for _, hasDeadline := ctx.Deadline(); ; {
+		for {
 			found, err := r.find(ctx, id, &wayfern.FindOptions{Limit: count, OnProvider: send})
 			for _, provider := range found.Providers {
 				send(provider)
@@ -205,7 +207,8 @@ func (r *Router) FindProvidersAsync(ctx context.Context, id cid.Cid, count int) 
 			if err != nil && ctx.Err() == nil && r.config.OnLookupError != nil {
 				r.config.OnLookupError(id, err)
 			}
-			if !hasDeadline || len(sent) > 0 || !errors.Is(err, ErrUnavailable) && !errors.Is(err, wayfern.ErrQueueFull) {
+			isNetworkFailure := errors.Is(err, ErrUnavailable) || errors.Is(err, ErrVersionRefused) || errors.Is(err, wayfern.ErrQueueFull)
+			if r.config.ShouldCloseOnError || len(sent) > 0 || !isNetworkFailure {
 				return
 			}
 			select {

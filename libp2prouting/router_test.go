@@ -155,7 +155,7 @@ func TestIsolatedRouterReportsErrors(t *testing.T) {
 		t.Fatal(err)
 	}
 	var lookupErr error
-	router, id := startRouter(t, path, libp2prouting.Config{OnLookupError: func(_ cid.Cid, err error) { lookupErr = err }})
+	router, id := startRouter(t, path, libp2prouting.Config{ShouldCloseOnError: true, OnLookupError: func(_ cid.Cid, err error) { lookupErr = err }})
 	// The three calls wait for their default timeouts together.
 	providers, provideErrors := router.FindProvidersAsync(t.Context(), nodetest.NewCID("a"), 0), make(chan error)
 	go func() { provideErrors <- router.Provide(t.Context(), nodetest.NewCID("b"), true) }()

@@ -32,6 +32,8 @@ type cidInput struct {
 	distinctCount int
 	// hasEmptySource means that a list had no line but comments. It is set when forEachBatch succeeds.
 	hasEmptySource bool
+	// hasPipe means that a list is not a regular file. It is set before the first batch.
+	hasPipe bool
 }
 
 // parsedCID is a CID or the reason why an argument or line is not one.
@@ -70,6 +72,7 @@ func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, ar
 	for _, path := range in.paths {
 		if path == "-" {
 			sources = append(sources, cidSource{name: "standard input", ids: contentid.ReadList(command.InOrStdin())})
+			in.hasPipe = in.hasPipe || isPipe(command.InOrStdin())
 			continue
 		}
 		file, err := os.Open(path)
@@ -77,6 +80,7 @@ func (in *cidInput) forEachBatch(ctx context.Context, command *cobra.Command, ar
 			return markInvalidInput(err)
 		}
 		defer file.Close()
+		in.hasPipe = in.hasPipe || isPipe(file)
 		sources = append(sources, cidSource{name: path, ids: contentid.ReadList(file)})
 	}
 	ctx, cancel := context.WithCancel(ctx)

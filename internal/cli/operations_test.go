@@ -5,6 +5,7 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/cli"
 	"github.com/wayfern/wayfern/internal/node/nodetest"
+	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
 func TestProvideReplaceMakesTheCatalogEqualToAList(t *testing.T) {
@@ -46,6 +48,38 @@ func TestProvideReplaceMakesTheCatalogEqualToAList(t *testing.T) {
 	pins := ids[0] + " recursive\n" + ids[1] + " direct my photos\n" + ids[2] + " indirect through " + ids[0] + "\n"
 	expectRun(t, 0, `"stored":3,`, "provide", api, "--replace", "--json", "--from-file", writeFile(t, pins))
 	expectCatalog(ids[:3])
+}
+
+func TestLargeWithdrawalFromAPipeNeedsTheFlag(t *testing.T) {
+	t.Parallel()
+	directory, _ := initServer(t, nodetest.StartForTest(t).File)
+	server := startProcess(t, directory, "--role=client")
+	server.waitUntilReady(t)
+	api := "--api=" + server.apiURL
+	var ids []string
+	for index := range 34 {
+		ids = append(ids, nodetest.NewCID(fmt.Sprint(index)).String())
+	}
+	for _, step := range []struct {
+		listedCount, exitCode, providedCount int
+		flag, message                        string
+	}{
+		{34, 0, 34, "--yes=false", ""},
+		{24, cli.ExitUsage, 34, "--yes=false", "lacks 10 of the 34 provided ids"},
+		{33, 0, 33, "--yes=false", ""},
+		{24, 0, 24, "--yes", ""},
+	} {
+		reader, writer, err := os.Pipe()
+		storetest.RequireNoError(t, err)
+		fmt.Fprintln(writer, strings.Join(ids[:step.listedCount], " recursive\n"))
+		storetest.RequireNoError(t, writer.Close())
+		result := runWithInput(t.Context(), reader, "provide", api, "--replace", "--timeout=5m", "--from-file=-", step.flag)
+		storetest.RequireNoError(t, reader.Close())
+		providedCount := len(strings.Fields(expectRun(t, 0, "", "provide", "list", api)))
+		if result.exitCode != step.exitCode || !strings.Contains(result.stderr, step.message) || providedCount != step.providedCount {
+			t.Errorf("%+v: provide = %+v, and left %d ids", step, result, providedCount)
+		}
+	}
 }
 
 func TestAPIVariableMayBeAURL(t *testing.T) {
@@ -88,5 +122,20 @@ func TestOperatorCommandIsRetriedUnchanged(t *testing.T) {
 		if first, second := <-bodies, <-bodies; first != second {
 			t.Errorf("the retry is %s, expected %s", second, first)
 		}
+	}
+}
+
+func TestProvideSaysWhenNoContentAddressIsKnown(t *testing.T) {
+	t.Parallel()
+	directory, _ := initServer(t, nodetest.StartForTest(t).File)
+	for flag, isKnown := range map[string]bool{"--provider-address=": false, "--provider-address=/ip4/127.0.0.1/tcp/1": true} {
+		client := startProcess(t, directory, "--role=client", flag)
+		client.waitUntilReady(t)
+		result := runWithInput(t.Context(), strings.NewReader(cidV0), "provide", "--api", client.apiURL, "--timeout=5m", "--from-file=-")
+		if hasWarning := strings.Contains(result.stderr, "no content address is known") && strings.Contains(result.stderr, "--provider-address"); result.exitCode != 0 || hasWarning == isKnown {
+			t.Errorf("with %s, provide = %+v", flag, result)
+		}
+		client.sendSignal(t, os.Interrupt)
+		client.expectExit(t, 0)
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/maphash"
 	"io"
 	"strings"
 	"sync"
@@ -55,9 +56,9 @@ func (s *provideSummary) format() string {
 
 // provideCommand is the flags of the provide command.
 type provideCommand struct {
-	input                              cidInput
-	timeout                            time.Duration
-	isJSON, hasProgress, isReplacement bool
+	input                                           cidInput
+	timeout                                         time.Duration
+	isJSON, hasProgress, isReplacement, isConfirmed bool
 }
 
 func newProvideCommand() *cobra.Command {
@@ -68,6 +69,7 @@ func newProvideCommand() *cobra.Command {
 	AddJSONFlag(command, &p.isJSON)
 	command.Flags().BoolVar(&p.hasProgress, "progress", false, "show a progress bar on standard error (default: for a list, if that is a terminal)")
 	command.Flags().BoolVar(&p.isReplacement, "replace", false, "then withdraw every other id, unless a list is empty or has an error")
+	command.Flags().BoolVarP(&p.isConfirmed, "yes", "y", false, fmt.Sprintf("let --replace withdraw more than %d%% of the ids, or more than %d, for a list from a pipe", maxUnconfirmedPercent, maxUnconfirmedCount))
 	command.AddCommand(newProvideStatusCommand(), newProvideListCommand())
 	return command
 }
@@ -130,6 +132,8 @@ func (p *provideCommand) send(command *cobra.Command, client *httpapi.Client, ar
 	if p.isReplacement {
 		sendList = client.ReplaceProvided
 	}
+	listed := replacementList{seed: maphash.MakeSeed()}
+	needsSizeCheck := func() bool { return p.isReplacement && p.input.hasPipe && !p.isConfirmed }
 	inputErr := p.input.forEachBatch(ctx, command, arguments, func(ids []cid.Cid) error {
 		if len(spellings) == 0 {
 			request.Go(func() {
@@ -141,20 +145,30 @@ func (p *provideCommand) send(command *cobra.Command, client *httpapi.Client, ar
 			if _, exists := spellings[string(id.Hash())]; !exists && len(spellings) < maxSpellingCount {
 				spellings[string(id.Hash())] = id
 			}
+			if needsSizeCheck() {
+				listed.addID(id.Hash())
+			}
 		}
 		_, err := io.WriteString(writer, strings.Join(formatCIDs(ids), "\n")+"\n")
 		return err
 	})
-	isIncomplete := p.isReplacement && (inputErr != nil || p.input.invalidCount > 0 || p.input.hasEmptySource)
-	if isIncomplete && len(spellings) > 0 { // an invalid line lets the peer announce the others, and withdraw nothing
+	var incompleteErr error
+	if p.isReplacement && (inputErr != nil || p.input.invalidCount > 0 || p.input.hasEmptySource) {
+		incompleteErr = newExitError(ExitUsage, "nothing was withdrawn, because a list is empty or has errors")
+	} else if needsSizeCheck() {
+		incompleteErr = listed.checkWithdrawalSize(ctx, client)
+	}
+	if incompleteErr != nil && len(spellings) > 0 { // an invalid line lets the peer announce the others, and withdraw nothing
 		_, _ = io.WriteString(writer, "incomplete\n") // fails only if the request has
 	}
 	_ = writer.Close() // always nil
 	request.Wait()
-	if isIncomplete && (last.Error == httpapi.InvalidLinesMessage || len(spellings) == 0) {
-		requestErr, inputErr = nil, errors.Join(inputErr, newExitError(ExitUsage, "nothing was withdrawn, because a list is empty or has errors"))
+	if incompleteErr != nil && (last.Error == httpapi.InvalidLinesMessage || len(spellings) == 0) {
+		requestErr, inputErr = nil, errors.Join(inputErr, incompleteErr)
 	}
-	bar.finish()
+	if bar.finish(); last.Warning != "" {
+		command.PrintErrln("warning:", escapeControlCharacters(last.Warning))
+	}
 
 	summary := provideSummary{Stored: last.Stored, Unconfirmed: last.Unconfirmed, Invalid: p.input.invalidCount, UnconfirmedCIDs: []string{}}
 	if summary.Holders = append([]httpapi.HolderRange{}, last.Holders...); requestErr != nil {

@@ -19,6 +19,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/heap"
 	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/kubo"
 	"github.com/wayfern/wayfern/internal/node"
 	"github.com/wayfern/wayfern/internal/statuspage"
 	"github.com/wayfern/wayfern/internal/store/disk"
@@ -98,6 +99,10 @@ func (d *daemon) runPeer(ctx context.Context) error {
 	} else {
 		heap.RelaxUnderLoad(ctx)
 	}
+	kuboURL, err := d.settings.ParseKuboAPI()
+	if err != nil {
+		return markInvalidInput(err)
+	}
 	n, err := node.Start(node.Config{
 		Network: d.network, Settings: d.settings, Key: d.key, DataDirectory: d.path, Software: d.program.Software, Logger: d.logger,
 	})
@@ -106,6 +111,13 @@ func (d *daemon) runPeer(ctx context.Context) error {
 	}
 	if err != nil {
 		return err
+	}
+	if kuboURL != nil {
+		connector := kubo.NewConnector(n, kuboURL, d.logger)
+		connectorContext, stopConnector := context.WithCancel(ctx)
+		defer stopConnector()
+		go connector.Run(connectorContext)
+		d.api.GetWarning = connector.GetWarning
 	}
 	d.api.ProvideCallState = disk.NewStateFile(filepath.Join(d.path, provideCallStateName))
 	return d.serve(ctx, n, func(api httpapi.Config) *httpapi.HTTPServer { return httpapi.NewPeerServer(n, api) }, func() {

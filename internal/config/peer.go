@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net/netip"
+	"net/url"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/store"
@@ -44,6 +45,8 @@ type Peer struct {
 	// ProviderAddresses are the multiaddrs in this peer's records. The default
 	// is the protocol's own address.
 	ProviderAddresses []string `toml:"provider_addresses" flag:"provider-address" comment:"Multiaddrs in the records of this peer. The default is its UDP address."`
+	// KuboAPI is empty, or the RPC API of a Kubo node with this peer's identity.
+	KuboAPI string `toml:"kubo_api" comment:"URL of the RPC API of a Kubo node, whose repository this peer follows."`
 	// MaxAnnounceRate adds a fixed limit to the one that follows the link's delay.
 	MaxAnnounceRate int `toml:"max_announce_rate" comment:"Bytes per second for bulk announces, unless records would lapse after a phase step. 0 is what the link and the servers take."`
 	// MaxEntries and MaxEntriesPerWriter are the quotas of each keyspace's store.
@@ -94,4 +97,16 @@ func (p Peer) GetAdvertisedAddress(bound netip.AddrPort) (netip.AddrPort, error)
 		return bound, fmt.Errorf("%w: listen is %s, so set advertise to the IP:PORT where others reach this server", ErrNoAddress, p.Listen)
 	}
 	return netip.AddrPortFrom(ip, bound.Port()), nil
+}
+
+// ParseKuboAPI returns nil if KuboAPI is empty. Its error omits the value, which may have a password.
+func (p Peer) ParseKuboAPI() (*url.URL, error) {
+	if p.KuboAPI == "" {
+		return nil, nil //nolint:nilnil // the key is optional
+	}
+	parsed, err := url.Parse(p.KuboAPI)
+	if err != nil || parsed.Scheme != "http" && parsed.Scheme != "https" || parsed.Host == "" || p.Role == RoleCoordinator {
+		return nil, errors.New(`kubo_api is invalid, expected a URL such as "http://127.0.0.1:5001", on a client or a server`)
+	}
+	return parsed, nil
 }

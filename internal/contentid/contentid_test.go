@@ -78,14 +78,22 @@ func TestListVariantsEqualTheCleanList(t *testing.T) {
 	littleEndian, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(windows)
 	bigEndian, _ := unicode.UTF16(unicode.BigEndian, unicode.UseBOM).NewEncoder().String(windows)
 	for name, list := range map[string]string{
-		"no final newline": cidV1 + "\n" + otherCID,
-		"CR":               "# list\r" + cidV1 + "\r" + otherCID + "\r",
-		"BOM and CRLF":     "\ufeff" + windows,
-		"concatenated":     "\ufeff" + cidV1 + "\n\ufeff" + otherCID,
-		"one CSV column":   `"` + cidV1 + "\",\n,\n" + otherCID + ";\n",
-		"UTF-16LE":         littleEndian,
-		"UTF-16BE":         bigEndian,
-		"comments":         "# caf\xe9\n\n  " + cidV1 + " # first\n \n#" + strings.Repeat("x", 1<<18) + "\n\t" + otherCID + "\n\n",
+		"no final newline":  cidV1 + "\n" + otherCID,
+		"CR":                "# list\r" + cidV1 + "\r" + otherCID + "\r",
+		"BOM and CRLF":      "\ufeff" + windows,
+		"concatenated":      "\ufeff" + cidV1 + "\n\ufeff" + otherCID,
+		"one CSV column":    `"` + cidV1 + "\",\n,\n" + otherCID + ";\n",
+		"empty inline file": cidV1 + " recursive\nbafkqaaa recursive\n" + otherCID,
+		"ipfs-cluster-ctl":  cidV1 + " | photos | PIN | Repl. Factor: -1\n" + otherCID + " |  | PIN",
+		"ipfs add":          "added " + cidV1 + " my photo.jpg\nadded " + otherCID,
+		"RPC API":           `{"Ref":"` + cidV1 + `","Err":""}` + "\n" + `{"Name": "#1", "Hash": "` + otherCID + `"}`,
+		"CSV with a header": "name,CID\n\"a, #1\"," + cidV1 + "\n" + cidV0 + "," + otherCID,
+		"TSV with a header": "cid\tsize\n" + cidV1 + "\t1\n" + otherCID + "\t",
+		"gateway URLs":      "https://gateway.ipfs.example/ipfs/" + cidV1 + "/?download=true\nhttp://" + otherCID + ".ipfs.localhost:8080/",
+		"file names":        "ipfs://" + cidV1 + "?filename=a/b.txt\n/ipfs/" + otherCID + "?filename=c",
+		"UTF-16LE":          littleEndian,
+		"UTF-16BE":          bigEndian,
+		"comments":          "# caf\xe9\n\n  " + cidV1 + " # first\n \n#" + strings.Repeat("x", 1<<18) + "\n\t" + otherCID + "\n\n",
 	} {
 		if ids, errs := readAll(strings.NewReader(list)); len(errs) > 0 || !slices.Equal(ids, []string{cidV1, otherCID}) {
 			t.Errorf("%s: got %v and errors %v", name, ids, errs)
@@ -101,6 +109,25 @@ func TestListContinuesAfterBadLines(t *testing.T) {
 	for i, expected := range []string{"line 2: ", "line 4: "} {
 		if !errors.Is(errs[i], ErrInvalid) || !strings.HasPrefix(errs[i].Error(), expected) {
 			t.Errorf("error = %v, expected ErrInvalid with prefix %q", errs[i], expected)
+		}
+	}
+}
+
+func TestLinesThatOnlyMentionACIDAreBad(t *testing.T) {
+	for _, list := range []string{
+		"Error: cannot fetch " + cidV1, "removed " + cidV1, `{"Ref":"` + cidV1 + `","Err":"timeout"}`, `{"Ref":"` + cidV1 + `"}{"Ref":"` + otherCID + `"}`,
+		"https://example.com/ipfs/" + cidV1 + "/a.txt", "https://" + cidV1 + ".ipfs.example.com/ipfs/" + otherCID, "name,cid\n" + cidV1,
+	} {
+		if ids, errs := readAll(strings.NewReader(list)); len(ids) > 0 || len(errs) != 1 || !errors.Is(errs[0], ErrInvalid) {
+			t.Errorf("%q: got %v and errors %v, expected one bad line", list, ids, errs)
+		}
+	}
+}
+
+func TestCARFileIsNoList(t *testing.T) {
+	for _, header := range []string{"\x3a\xa2eroots\x81", "\x0a\xa1gversion\x02"} {
+		if ids, errs := readAll(strings.NewReader(header + "\n" + cidV1)); len(ids) > 0 || len(errs) != 1 || !strings.Contains(errs[0].Error(), "CAR file") {
+			t.Errorf("%q: got %v and errors %v, expected one error that names the format", header, ids, errs)
 		}
 	}
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"iter"
-	"slices"
 	"strings"
 
 	"github.com/ipfs/go-cid"
@@ -17,17 +16,15 @@ import (
 // maxLineLength bounds the memory for a file that is not a list.
 const maxLineLength = 1 << 16
 
-// cellDelimiters surround a CID in a spreadsheet's export of one column, or in the output of jq.
-const cellDelimiters = "\",; \t"
-
-// ReadList streams the CIDs of a UTF-8 list, or a UTF-16 one with a byte order
-// mark. It has one CID per line; "#" starts a comment, and so does the pin type
-// in the output of "ipfs pin ls". A bad line yields an error
-// that has its number and wraps ErrInvalid. Any other error ends the sequence.
+// ReadList streams the CIDs of a UTF-8 list, or a UTF-16 one with a byte order mark.
+// It has one CID per line, in a format of extractCID or under a header that names the
+// column "cid"; "#" starts a comment. Empty inline content needs no provider, and is skipped.
+// A bad line yields an error that has its number and wraps ErrInvalid. Any other error ends the sequence.
 func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 	return func(yield func(cid.Cid, error) bool) {
 		decoded := transform.NewReader(input, unicode.BOMOverride(transform.Nop))
 		reader := lineReader{input: bufio.NewReader(decoded)}
+		extract, isFirst := extractCID, true
 		for lineNumber, isLast := 1, false; !isLast; lineNumber++ {
 			line, err := reader.readLine()
 			if isLast = errors.Is(err, io.EOF); err != nil && !isLast {
@@ -35,11 +32,28 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 				return
 			}
 			// Concatenated files have a byte order mark at the start of a later line.
-			text, _, _ := strings.Cut(strings.TrimPrefix(line, "\ufeff"), "#")
+			line = strings.TrimPrefix(line, "\ufeff")
+			text, _, _ := strings.Cut(line, "#")
 			if strings.TrimSpace(strings.Trim(text, cellDelimiters)) == "" {
 				continue
 			}
-			id, err := parseLine(line, text)
+			if isFirst {
+				if isFirst = false; isCARHeader(line) {
+					yield(cid.Undef, errors.New("the input is a CAR file, expected one CID per line; list its blocks with `car ls`"))
+					return
+				}
+				if header := parseHeader(line); header != nil {
+					extract = header.extractCID
+					continue
+				}
+			}
+			id := cid.Undef
+			if text, err = extract(line, text); err == nil {
+				id, err = Parse(text)
+			}
+			if errors.Is(err, errEmptyInline) {
+				continue
+			}
 			if err != nil {
 				err = fmt.Errorf("line %d: %w", lineNumber, err)
 			}
@@ -48,26 +62,6 @@ func ReadList(input io.Reader) iter.Seq2[cid.Cid, error] {
 			}
 		}
 	}
-}
-
-func isPinType(field string) bool {
-	return slices.Contains([]string{"recursive", "direct", "indirect"}, field)
-}
-
-// parseLine parses text, which is line without its comment: a CID, or "CID recursive NAME".
-func parseLine(line, text string) (cid.Cid, error) {
-	if fields := strings.Fields(text); len(fields) > 1 && isPinType(fields[1]) {
-		text, fields = fields[0], strings.Fields(line)
-		for i := 3; i < len(fields); i++ {
-			if !isPinType(fields[i]) {
-				continue
-			}
-			if _, err := Parse(fields[i-1]); err == nil {
-				return cid.Undef, fmt.Errorf("%w: the line has more than one pin, expected one per line", ErrInvalid)
-			}
-		}
-	}
-	return Parse(strings.Trim(text, cellDelimiters))
 }
 
 // lineReader splits text at LF, CRLF or CR.

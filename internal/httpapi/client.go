@@ -75,7 +75,7 @@ func (c *Client) Provide(ctx context.Context, cids []string, timeout time.Durati
 		}
 		total.Stored += response.Stored
 		total.Unconfirmed += response.Unconfirmed
-		total.Results = append(total.Results, response.Results...)
+		total.Results, total.Warning = append(total.Results, response.Results...), response.Warning
 	}
 	return total, nil
 }

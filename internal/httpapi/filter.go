@@ -66,7 +66,8 @@ func (f *recordFilter) apply(provider lookup.Provider) (lookup.Provider, bool) {
 	}
 	provider.Addresses = slices.DeleteFunc(f.removeNonPortableAddresses(provider).Addresses, func(encoded []byte) bool {
 		address := multiaddr.Cast(encoded)
-		return hasProtocol(address, f.excluded) || f.included != nil && !hasProtocol(address, f.included)
+		// A /dnsaddr address may resolve to any transport.
+		return hasProtocol(address, f.excluded) || f.included != nil && !hasProtocol(address, f.included) && address[0].Code() != multiaddr.P_DNSADDR
 	})
 	return provider, len(provider.Addresses) > 0
 }

@@ -217,3 +217,4 @@ func (m *mockPeer) ListProvided(context.Context) iter.Seq2[[][]byte, error] {
 }
 
 func (*mockPeer) GetAddressWithdrawalCount() uint64 { return 0 }
+func (*mockPeer) HasContentAddress() bool           { return true }

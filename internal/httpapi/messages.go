@@ -118,6 +118,8 @@ type ProvideResponse struct {
 	Unconfirmed int `json:"unconfirmed"`
 	// Results has one entry for each CID of the request, in the same order.
 	Results []ProvideResult `json:"results"`
+	// Warning is set if the records have no address of a content server.
+	Warning string `json:"warning,omitempty"`
 }
 
 // ProvideResult is the end of announcing one CID.

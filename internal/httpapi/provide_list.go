@@ -45,6 +45,8 @@ type ProvideProgress struct {
 	// Holders has the keyspaces in which any record has a holder.
 	Holders []HolderRange `json:"holders,omitempty"`
 	Error   string        `json:"error,omitempty"`
+	// Warning is as in ProvideResponse.
+	Warning string `json:"warning,omitempty"`
 }
 
 // HolderRange is the fewest and the most holders of any record in one keyspace.
@@ -56,6 +58,15 @@ type HolderRange struct {
 
 func newProvideProgress(p announce.Progress) ProvideProgress {
 	return ProvideProgress{Accepted: p.AcceptedCount, Duplicate: p.DuplicateCount, Processed: p.ProcessedCount, Stored: p.StoredCount, Unconfirmed: p.UnconfirmedCount}
+}
+
+// getAddressWarning returns "" if the peer's records say where to fetch the content.
+func (a *api) getAddressWarning() string {
+	if a.peer.HasContentAddress() {
+		return ""
+	}
+	return "no content address is known, so the records have only this peer's own UDP address, which serves no content; " +
+		"set provider_addresses (--provider-address) or kubo_api (--kubo-api), and restart the peer"
 }
 
 // provideList reads a list of any length while it writes lines of progress. The
@@ -114,7 +125,7 @@ func (a *api) provideList(w http.ResponseWriter, r *http.Request) {
 		progress, err = a.peer.ProvideStream(r.Context(), multihashes, timeout, onProgress)
 	}
 	line := newProvideProgress(progress)
-	line.Withdrawn = withdrawnCount
+	line.Withdrawn, line.Warning = withdrawnCount, a.getAddressWarning()
 	if line.IsFinal, line.Invalid, line.LineErrors = true, invalidCount, lineErrors; err != nil {
 		line.Error = err.Error()
 	}

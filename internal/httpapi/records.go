@@ -82,7 +82,7 @@ func (a *api) provide(r *http.Request) (any, error) {
 	if err != nil {
 		return nil, err
 	}
-	response := ProvideResponse{Results: make([]ProvideResult, len(results))}
+	response := ProvideResponse{Results: make([]ProvideResult, len(results)), Warning: a.getAddressWarning()}
 	for i, result := range results {
 		if result.IsStored {
 			response.Stored++

@@ -26,7 +26,11 @@ const (
 // newRoutingHandler serves https://specs.ipfs.tech/routing/http-routing-v1/.
 func (a *api) newRoutingHandler() http.Handler {
 	provide := a.requirePeer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		jsonHandler(func(r *http.Request) (any, error) { return a.acceptProvideCall(w, r) }).ServeHTTP(w, r)
+		jsonHandler(func(r *http.Request) (any, error) {
+			result, err := a.acceptProvideCall(w, r)
+			a.recordProvideCall(r, err)
+			return result, err
+		}).ServeHTTP(w, r)
 	}))
 	mux := a.newMux([]route{
 		{"GET " + routingPath + "providers/{cid}", accessLookup, a.requirePeer(newRecordHandler("Providers", a.findProviders))},
@@ -35,9 +39,11 @@ func (a *api) newRoutingHandler() http.Handler {
 		{"PUT " + routingPath + "providers/{$}", accessSigned, provide},
 	})
 	const served = "GET /routing/v1/providers/{cid}, GET /routing/v1/peers/{peer-id} or PUT /routing/v1/providers"
+	notServed := newErrorHandler(http.StatusNotImplemented, "this request is not served, expected "+served)
 	for _, path := range []string{"providers", "providers/{cid}", "peers/{id}", "ipns/{name}", "dht/closest/peers/{key}"} {
-		mux.Handle(routingPath+path, newErrorHandler(http.StatusNotImplemented, "this request is not served, expected "+served))
+		mux.Handle(routingPath+path, notServed)
 	}
+	mux.Handle("PUT "+routingPath+"ipns/{name}", a.recordIPNSCall(notServed))
 	mux.Handle("/", newErrorHandler(http.StatusBadRequest, "unknown path, expected "+served))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		header := w.Header()

@@ -167,7 +167,8 @@ func readProvideCall(reader io.Reader, signer identity.PeerID) (payload provideP
 		return payload, newError(http.StatusUnprocessableEntity, "expected Providers with one record of Schema %q", bitswapSchema)
 	}
 	if !call.Providers[0].isSignedBy(signer) {
-		return payload, newError(http.StatusForbidden, "the record is not signed by %s; this peer announces only under its own identity, so create it with the key of the IPFS node", signer)
+		return payload, newError(http.StatusForbidden, "the record is from %s and not signed by %s; this peer announces only under its own identity, so create it with `wayfern init --identity` and the IPFS node's config file",
+			call.Providers[0].describeSender(), signer)
 	}
 	if err := json.Unmarshal(call.Providers[0].Payload, &payload); err != nil {
 		return payload, newError(http.StatusBadRequest, "invalid Payload: %v", err)
@@ -176,6 +177,17 @@ func readProvideCall(reader io.Reader, signer identity.PeerID) (payload provideP
 		return payload, newError(http.StatusForbidden, "Timestamp is %s from the clock of this peer, expected at most %s", age.Abs().Round(time.Second), maxProvideCallAge)
 	}
 	return payload, nil
+}
+
+// describeSender returns the peer id that the payload claims.
+func (s *signedProvide) describeSender() string {
+	var claimed struct{ ID string }
+	if json.Unmarshal(s.Payload, &claimed) == nil {
+		if key, err := parsePeerKey(claimed.ID); err == nil {
+			return key.B58String()
+		}
+	}
+	return "an unknown node"
 }
 
 func (s *signedProvide) isSignedBy(signer identity.PeerID) bool {

@@ -20,6 +20,9 @@ const (
 	notFoundMaxAge = 15 * time.Second
 )
 
+// maxRecordsSize keeps a response below 1 MiB, at which boxo and Kubo end with an error.
+const maxRecordsSize = 1<<20 - 1<<10
+
 // partialHeader is "true" for a list that may lack providers or their newest
 // addresses. A stream that has started sends it as a trailer.
 const partialHeader = "Wayfern-Partial"
@@ -39,6 +42,8 @@ type recordResponse struct {
 	isStream, isStarted bool
 	// streamedIDs has the providers of a stream's lines.
 	streamedIDs []identity.PeerID
+	// recordsSize is the length of the encoded records, with one separator each.
+	recordsSize int
 	// records and maxAge are those of a JSON response.
 	records []peerRecord
 	maxAge  time.Duration
@@ -70,12 +75,13 @@ func (response *recordResponse) add(provider lookup.Provider) {
 		}
 		return
 	}
-	if len(response.records) == jsonLimit {
+	w, record := response.writer, peerRecord{Schema: "peer", ID: provider.ID.String(), Addrs: formatAddresses(response.filter.removeNonPortableAddresses(provider))}
+	encoded, _ := json.Marshal(record) // strings always encode
+	if len(response.records) == jsonLimit || response.recordsSize+len(encoded) >= maxRecordsSize {
 		response.markPartial()
 		return
 	}
-	w, record := response.writer, peerRecord{Schema: "peer", ID: provider.ID.String(), Addrs: formatAddresses(response.filter.removeNonPortableAddresses(provider))}
-	if !response.isStream {
+	if response.recordsSize += len(encoded) + 1; !response.isStream {
 		response.records = append(response.records, record)
 		response.maxAge = min(response.maxAge, time.Until(provider.Expiry))
 		return
@@ -94,7 +100,7 @@ func (response *recordResponse) add(provider lookup.Provider) {
 	}
 	extendWriteDeadline(w)
 	// A failed write cancels the context of the request, and so the lookup.
-	_ = json.NewEncoder(w).Encode(record)
+	_, _ = w.Write(append(encoded, '\n'))
 	_ = http.NewResponseController(w).Flush()
 }
 

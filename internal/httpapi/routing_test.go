@@ -270,3 +270,25 @@ func TestPeersReturnsOnlyThePeersOwnRecord(t *testing.T) {
 		}
 	}
 }
+
+func TestAddressFilterKeepsADNSAddrProviderUnlessItIsExcluded(t *testing.T) {
+	handler := newFinder(lookup.Found, newProvider(time.Hour, "/dnsaddr/example.com")).newHandler()
+	for filter, isExpected := range map[string]bool{"tcp": true, "tcp,!ip6": true, "!dnsaddr": false, "tcp,!dnsaddr": false} {
+		if response := serve(handler, newLocalRequest(http.MethodGet, providersPath+"?filter-addrs="+filter, "")); strings.Contains(response.Body.String(), "/dnsaddr/") != isExpected {
+			t.Errorf("with filter-addrs=%s, the body is %s", filter, response.Body)
+		}
+	}
+}
+
+func TestResponsesFitTheLimitOfBoxo(t *testing.T) {
+	// JSON has 6 bytes for each "<".
+	providers := slices.Repeat([]lookup.Provider{newProvider(time.Hour, slices.Repeat([]string{"/dns/" + strings.Repeat("<", 200)}, 16)...)}, searchLimit-1)
+	for _, accept := range []string{jsonType, ndjsonType} {
+		request := newLocalRequest(http.MethodGet, providersPath, "")
+		request.Header.Set("Accept", accept)
+		response := serve(newFinder(lookup.Found, providers...).newHandler(), request)
+		if size := response.Body.Len(); size >= 1<<20 || size < 1<<19 || response.Header().Get(partialHeader) != "true" {
+			t.Errorf("the %s response has %d bytes and the headers %v, expected a partial list of almost 1 MiB", accept, size, response.Header())
+		}
+	}
+}

@@ -48,6 +48,7 @@ type Peer interface {
 	ProvideStream(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress)) (announce.Progress, error)
 	ReplaceProvided(ctx context.Context, multihashes iter.Seq2[[]byte, error], timeout time.Duration, onProgress func(announce.Progress), onWithdraw func([][]byte)) (announce.Progress, int, error)
 	GetAddressWithdrawalCount() uint64
+	HasContentAddress() bool
 	ListProvided(ctx context.Context) iter.Seq2[[][]byte, error]
 	Withdraw(ctx context.Context, multihashes [][]byte) (int, error)
 	WithdrawAtExpiry(ctx context.Context, multihashes [][]byte) (int, error)
@@ -75,6 +76,8 @@ type Config struct {
 	IsTokenRequired bool
 	// DescriptorLimit is how many files the process may open, or 0 if that is unknown.
 	DescriptorLimit uint64
+	// GetWarning, which may be nil, returns one more warning for a peer's status, or "".
+	GetWarning func() string
 	// ProvideCallState keeps provide calls from being replayed after a restart. It may be nil.
 	ProvideCallState store.State
 	// Public and Admin map more http.ServeMux patterns to their handlers. Every
@@ -95,9 +98,10 @@ type api struct {
 	addressRecordVersion atomic.Uint64
 	provideOrder         provideOrder
 	// unverifiedCalls has an element for each provide call whose body is being read.
-	unverifiedCalls chan struct{}
-	connections     *connectionTable
-	isDraining      atomic.Bool
+	unverifiedCalls               chan struct{}
+	provideRefusals, ipnsRefusals refusalLog
+	connections                   *connectionTable
+	isDraining                    atomic.Bool
 	// drainedRequestCount is the running requests that Drain waits for.
 	drainedRequestCount atomic.Int64
 }
@@ -111,6 +115,7 @@ type HTTPServer struct {
 // NewPeerServer returns the HTTP server of a server or a client.
 func NewPeerServer(p Peer, config Config) *HTTPServer {
 	a := &api{config: config, process: p, peer: p, unverifiedCalls: make(chan struct{}, maxUnverifiedCallCount)}
+	a.initRefusalLogs()
 	if err := a.provideOrder.load(config.ProvideCallState); err != nil {
 		config.Logger.Warn("ignoring the saved Timestamp of the latest provide call", "error", err)
 	}

@@ -55,6 +55,14 @@ func (a *api) newStatus(ctx context.Context) (Status, error) {
 	status.ProvidedCount, status.Provider = snapshot.ProvidedCount, snapshot.Provider
 	status.Keyspaces = append(status.Keyspaces, snapshot.Keyspaces...)
 	status.UnreadyReasons, status.Warnings = a.explainUnreadiness(&status), listWarnings(&status)
+	for _, getWarning := range []func() string{a.provideRefusals.getWarning, a.ipnsRefusals.getWarning, a.config.GetWarning} {
+		if getWarning == nil {
+			continue
+		}
+		if warning := getWarning(); warning != "" {
+			status.Warnings = append(status.Warnings, warning)
+		}
+	}
 	return status, nil
 }
 

@@ -144,6 +144,15 @@ func (n *Node) loadProviderAddresses(c Config) ([][]byte, error) {
 	return addresses, err
 }
 
+// HasContentAddress reports whether the records have configured or reported
+// addresses, instead of the address of this peer's own socket.
+func (n *Node) HasContentAddress() bool {
+	reported := &n.reportedAddresses
+	reported.mutex.Lock()
+	defer reported.mutex.Unlock()
+	return len(reported.files) == 0 || len(reported.list) > 0
+}
+
 // SetProviderAddresses puts the current addresses of the software that serves
 // the content into all of this peer's records. It does nothing if the
 // configuration has provider addresses, or if no address is usable. After

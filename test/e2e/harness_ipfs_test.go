@@ -21,7 +21,7 @@ import (
 // the test binary is killed.
 const daemonScript = `"$@" </dev/null & cat >/dev/null; kill $!; wait`
 
-// kuboRouting makes the HTTP endpoint %q the only router, as in docs/ipfs.md.
+// kuboRouting makes the HTTP endpoint %q the only router.
 const kuboRouting = `{"Type": "custom",
 	"Routers": {"wayfern": {"Type": "http", "Parameters": {"Endpoint": %q}}},
 	"Methods": {"provide": {"RouterName": "wayfern"}, "find-providers": {"RouterName": "wayfern"},
@@ -91,17 +91,23 @@ func startDaemon(t *testing.T, readyPattern *regexp.Regexp, arguments ...string)
 
 // startClient adds a client to network with "init" and "serve", as an operator does.
 func startClient(network *testNetwork, version keyspace.Version, initFlags ...string) (client devnet.Peer, peerID string) {
+	network.t.Helper()
+	directory, peerID := initClient(network, version, initFlags...)
+	client.Version = version
+	client.API = startDaemon(network.t, apiPattern, workspace.Binaries.GetPath(version), "serve", "--data-dir", directory)
+	return client, peerID
+}
+
+func initClient(network *testNetwork, version keyspace.Version, initFlags ...string) (directory, peerID string) {
 	t := network.t
 	t.Helper()
-	directory := t.TempDir()
+	directory = t.TempDir()
 	result, err := workspace.Binaries.RunChecked(newCommandContext(t), version, append([]string{
 		"init", "--data-dir", directory, "--role", "client", "--listen", "127.0.0.1:0", "--api", "127.0.0.1:0",
 		"--network", filepath.Join(network.Directory, config.NetworkFileName),
 	}, initFlags...)...)
 	requireNoError(t, err)
-	client.Version = version
-	client.API = startDaemon(t, apiPattern, workspace.Binaries.GetPath(version), "serve", "--data-dir", directory)
-	return client, strings.TrimSpace(result.Stdout)
+	return directory, strings.TrimSpace(result.Stdout)
 }
 
 // kuboNode is a Kubo daemon on loopback, whose only router is a Wayfern client
@@ -122,17 +128,30 @@ func startKubo(network *testNetwork, version keyspace.Version) *kuboNode {
 
 // initKubo creates the repository and starts its router.
 func initKubo(network *testNetwork, version keyspace.Version) *kuboNode {
-	t := network.t
+	network.t.Helper()
+	k := newKubo(network.t)
+	router, peerID := startClient(network, version, "--identity", filepath.Join(k.repository, "config"))
+	k.peerID = peerID
+	k.setRouter(router)
+	return k
+}
+
+// newKubo creates a repository whose daemon dials nothing.
+func newKubo(t *testing.T) *kuboNode {
 	t.Helper()
 	k := &kuboNode{t: t, repository: t.TempDir()}
 	// The profile listens on loopback, and turns off the bootstrap peers, mDNS,
 	// port mapping, AutoTLS and AutoConf.
 	k.run("init", "--profile", "test", "--empty-repo")
-	k.router, k.peerID = startClient(network, version, "--identity", filepath.Join(k.repository, "config"))
-	k.run("config", "--json", "Routing", fmt.Sprintf(kuboRouting, k.router.API))
 	k.run("config", "--json", "HTTPRetrieval.Enabled", "false")
 	k.run("config", "AutoNAT.ServiceMode", "disabled")
 	return k
+}
+
+func (k *kuboNode) setRouter(router devnet.Peer) {
+	k.t.Helper()
+	k.router = router
+	k.run("config", "--json", "Routing", fmt.Sprintf(kuboRouting, router.API))
 }
 
 func (k *kuboNode) startDaemon() {

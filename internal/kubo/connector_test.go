@@ -1,0 +1,240 @@
+package kubo
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"log/slog"
+	"maps"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/ipfs/go-cid"
+	"github.com/multiformats/go-multiaddr"
+	"github.com/multiformats/go-multihash"
+
+	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/store/storetest"
+)
+
+var selfID = identity.NewKey([32]byte{1}).ID()
+
+// newCID returns the CID of the block that a test calls name.
+func newCID(name rune) cid.Cid {
+	hash, _ := multihash.Sum([]byte{byte(name)}, multihash.SHA2_256, -1)
+	return cid.NewCidV1(cid.Raw, hash)
+}
+
+// mockPeer has a catalog, and counts the ids of its writes.
+type mockPeer struct {
+	catalog    map[string]bool
+	addresses  []multiaddr.Multiaddr
+	writeCount int
+}
+
+func newMockPeer(names string) *mockPeer {
+	p := &mockPeer{catalog: map[string]bool{}}
+	for _, name := range names {
+		p.catalog[string(newCID(name).Hash())] = true
+	}
+	return p
+}
+
+func (p *mockPeer) listNames() (names string) {
+	for name := 'a'; name <= 'z'; name++ {
+		if p.catalog[string(newCID(name).Hash())] {
+			names += string(name)
+		}
+	}
+	return names
+}
+
+func (*mockPeer) Endpoint() identity.Endpoint { return identity.Endpoint{ID: selfID} }
+func (p *mockPeer) HasContentAddress() bool   { return len(p.addresses) > 0 }
+
+func (p *mockPeer) ReportProviderAddresses(_ context.Context, addresses []multiaddr.Multiaddr) error {
+	p.addresses = addresses
+	return nil
+}
+
+func (p *mockPeer) ListProvided(context.Context) iter.Seq2[[][]byte, error] {
+	return func(yield func([][]byte, error) bool) {
+		for _, key := range slices.Sorted(maps.Keys(p.catalog)) {
+			if !yield([][]byte{[]byte(key)}, nil) {
+				return
+			}
+		}
+	}
+}
+
+func (p *mockPeer) ProvideStream(_ context.Context, multihashes iter.Seq2[[]byte, error], _ time.Duration, _ func(announce.Progress)) (announce.Progress, error) {
+	for key := range multihashes {
+		p.catalog[string(key)] = true
+		p.writeCount++
+	}
+	return announce.Progress{}, nil
+}
+
+func (p *mockPeer) Withdraw(_ context.Context, multihashes [][]byte) (int, error) {
+	for _, key := range multihashes {
+		delete(p.catalog, string(key))
+		p.writeCount++
+	}
+	return len(multihashes), nil
+}
+
+func writeListing(w http.ResponseWriter, field, names string) {
+	for _, name := range names {
+		fmt.Fprintf(w, "{%q: %q}\n", field, newCID(name))
+	}
+}
+
+// newMockKubo has the blocks a to e. It pins a, which links to b, and its file system is c, which links to d.
+func newMockKubo(overrides map[string]http.HandlerFunc) http.Handler {
+	handlers := map[string]http.HandlerFunc{
+		"id": func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprintf(w, `{"ID": "%s", "Addresses": ["/ip4/127.0.0.1/tcp/1/p2p/%[1]s", "/future-transport"]}`, selfID)
+		},
+		"config/show": respondWith(`{"Addresses": {"Swarm": []}}`),
+		"refs/local":  func(w http.ResponseWriter, _ *http.Request) { writeListing(w, "Ref", "abcde") },
+		"refs":        func(w http.ResponseWriter, _ *http.Request) { writeListing(w, "Ref", "d") },
+		"files/stat":  func(w http.ResponseWriter, _ *http.Request) { writeListing(w, "Hash", "c") },
+		"pin/ls": func(w http.ResponseWriter, r *http.Request) {
+			writeListing(w, "Cid", map[string]string{"all": "ab", "recursive": "a"}[r.FormValue("type")])
+		},
+		"block/stat": func(w http.ResponseWriter, r *http.Request) {
+			if strings.ContainsFunc("abcde", func(name rune) bool { return newCID(name).String() == r.FormValue("arg") }) {
+				fmt.Fprint(w, `{"Size": 1}`)
+			} else {
+				http.Error(w, `{"Type": "error", "Message": "block was not found locally (offline): ipld: could not find"}`, http.StatusInternalServerError)
+			}
+		},
+	}
+	maps.Copy(handlers, overrides)
+	mux := http.NewServeMux()
+	for command, handler := range handlers {
+		mux.Handle("POST /api/v0/"+command, handler)
+	}
+	return mux
+}
+
+func respondWith(body string) http.HandlerFunc {
+	return func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, body) }
+}
+
+func newTestConnector(t *testing.T, peer Peer, overrides map[string]http.HandlerFunc) *Connector {
+	t.Helper()
+	server := httptest.NewServer(newMockKubo(overrides))
+	t.Cleanup(server.Close)
+	baseURL, err := url.Parse(server.URL)
+	storetest.RequireNoError(t, err)
+	return NewConnector(peer, baseURL, slog.New(slog.DiscardHandler))
+}
+
+func TestPassAnnouncesOnlyWhatTheStrategyDoes(t *testing.T) {
+	for settings, expected := range map[string]string{
+		`{"Provide": {"Strategy": null}}`:                  "abcde",
+		`{"Provide": {"Strategy": "pinned"}}`:              "abe",
+		`{"Provide": {"Strategy": "roots"}}`:               "ae",
+		`{"Reprovider": {"Strategy": "roots"}}`:            "ae",
+		`{"Provide": {"Strategy": "mfs+unique"}}`:          "cde",
+		`{"Provide": {"Strategy": "pinned+mfs+entities"}}`: "ace",
+		`{"Provide": {"Enabled": false}}`:                  "e",
+	} {
+		peer := newMockPeer("ex")
+		connector := newTestConnector(t, peer, map[string]http.HandlerFunc{"config/show": respondWith(settings)})
+		storetest.RequireNoError(t, connector.runPass(t.Context()))
+		if peer.listNames() != expected || peer.catalog[string(selfID.Multihash())] != (expected != "e") || fmt.Sprint(peer.addresses) != "[/ip4/127.0.0.1/tcp/1]" {
+			t.Errorf("with %s, the peer provides %q at %v, expected %q", settings, peer.listNames(), peer.addresses, expected)
+		}
+		peer.writeCount = 0
+		if err := connector.runPass(t.Context()); err != nil || peer.writeCount > 0 {
+			t.Errorf("with %s, a repeated pass wrote %d ids with error %v, expected none", settings, peer.writeCount, err)
+		}
+	}
+}
+
+func TestFailedPassWithdrawsNothing(t *testing.T) {
+	listThen := func(end http.HandlerFunc) map[string]http.HandlerFunc {
+		return map[string]http.HandlerFunc{"refs/local": func(w http.ResponseWriter, r *http.Request) {
+			writeListing(w, "Ref", "a")
+			_ = http.NewResponseController(w).Flush()
+			end(w, r)
+		}}
+	}
+	abort := func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) }
+	for message, overrides := range map[string]map[string]http.HandlerFunc{
+		"refs/local: read the response: unexpected EOF": listThen(abort),
+		"trailer": listThen(func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set(http.TrailerPrefix+"X-Stream-Error", "trailer")
+		}),
+		"read error":          listThen(respondWith(`{"Err": "read error"}`)),
+		"unexpected EOF":      listThen(respondWith(`{"Ref": "`)),
+		"invalid character":   listThen(respondWith(`<html>`)),
+		"without a valid CID": listThen(respondWith(`{"Ref": "nonsense"}`)),
+		"read the response":   listThen(respondWith(strings.Repeat(" ", 2*maxValueSize))),
+		"the status is 404":   {"refs/local": http.NotFound},
+		"block/stat":          {"block/stat": abort},
+		"has 0 values":        {"config/show": respondWith("")},
+		`unknown part "new"`:  {"config/show": respondWith(`{"Provide": {"Strategy": "new"}}`)},
+		"no usable address":   {"id": respondWith(`{"ID": "` + selfID.String() + `"}`)},
+		`"other", expected this peer's id ` + selfID.String(): {"id": respondWith(`{"ID": "other"}`)},
+	} {
+		peer := newMockPeer("abx")
+		if err := newTestConnector(t, peer, overrides).runPass(t.Context()); err == nil || !strings.Contains(err.Error(), message) || !strings.HasPrefix(peer.listNames(), "ab") || !strings.HasSuffix(peer.listNames(), "x") {
+			t.Errorf("the pass returned %v and left %q, expected %q and no withdrawal", err, peer.listNames(), message)
+		}
+	}
+}
+
+func TestListingThatEndsEarlyWithoutAnErrorWithdrawsNoHeldBlock(t *testing.T) {
+	peer := newMockPeer("abx")
+	storetest.RequireNoError(t, newTestConnector(t, peer, map[string]http.HandlerFunc{"refs/local": respondWith("")}).runPass(t.Context()))
+	if peer.listNames() != "ab" {
+		t.Errorf("the peer provides %q, expected ab", peer.listNames())
+	}
+}
+
+func TestWarningHasNoCID(t *testing.T) {
+	connector := newTestConnector(t, newMockPeer(""), map[string]http.HandlerFunc{"refs/local": respondWith(`{"Err": "cannot read ` + newCID('a').String() + `"}`)})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	go connector.Run(ctx)
+	for connector.GetWarning() == "" {
+		time.Sleep(time.Millisecond)
+	}
+	if warning := connector.GetWarning(); !strings.HasSuffix(warning, `refs/local: "cannot read CID"`) {
+		t.Errorf("the warning is %q", warning)
+	}
+}
+
+// roundTripper implements http.RoundTripper without a socket.
+type roundTripper struct{ handler http.Handler }
+
+func (r roundTripper) RoundTrip(request *http.Request) (*http.Response, error) {
+	recorder := httptest.NewRecorder()
+	r.handler.ServeHTTP(recorder, request)
+	return recorder.Result(), nil
+}
+
+func FuzzResponseWithdrawsNoHeldBlock(f *testing.F) {
+	for _, body := range []string{"", `{"Ref": "bafkqaaa"}`, `{"Ref": "` + newCID('a').String() + `"}`, `{"Provide": {"Strategy": "pinned+"}}`} {
+		f.Add(body)
+	}
+	f.Fuzz(func(t *testing.T, body string) {
+		for _, command := range []string{"id", "config/show", "refs/local"} {
+			peer := newMockPeer("abcde")
+			connector := NewConnector(peer, &url.URL{Scheme: "http", Host: "localhost", Path: "/"}, slog.New(slog.DiscardHandler))
+			connector.rpc.client.Transport = roundTripper{newMockKubo(map[string]http.HandlerFunc{command: respondWith(body)})}
+			if err := connector.runPass(t.Context()); !strings.HasPrefix(peer.listNames(), "abcde") {
+				t.Errorf("with %q from %s, the peer provides %q after error %v", body, command, peer.listNames(), err)
+			}
+		}
+	})
+}
