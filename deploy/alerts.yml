@@ -88,13 +88,13 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "v2 is losing its servers while v1 writes are stopped. Upgrade servers, or run wayfern migration resume-v1-writes."
-      # A miss can take 48 hours to settle, with the default record_lifetime.
+      # The lease of a pending fill can take 48 hours to expire, with the default record_lifetime.
       - alert: WayfernV2LacksRecords
         expr: max(wayfern_migration_awaiting_sample) == 1
         for: 49h
         labels: {severity: warning}
         annotations:
-          summary: "v2 cannot become complete. wayfern migration status names the providers that block it."
+          summary: "A keyspace cannot become complete. wayfern migration status says what blocks it."
       - alert: WayfernAdoptionUnknown
         expr: max(wayfern_migration_reading_valid) == 0
         for: 15m

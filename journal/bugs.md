@@ -205,7 +205,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [199](bug-199-lowered-intervals.md) | a lowered interval left the longer timers running | fixed |
 | [200](bug-200-policy-from-an-old-leader.md) | a `wayfern-v1` leader reported a policy before it was enforced | fixed |
 | [201](bug-201-final-lease-hides-a-provider.md) | a complete list lacked a provider that had provided its id again | fixed |
-| [202](bug-202-fill-slower-than-the-leases.md) | records lapse if a fill is slower than their leases | partly fixed; the rest tried and failed |
+| [202](bug-202-fill-slower-than-the-leases.md) | records lapse if a fill is slower than their leases | fixed |
 | [203](bug-203-restart-ends-the-pacing-of-a-fill.md) | a restart after one failed page sent a whole fill at once | fixed |
 | [204](bug-204-restart-forgets-the-former-lifetime.md) | a restart around a raise of the lifetime renewed the whole catalog at once | fixed |
 | [205](bug-205-leavers-pass-a-listing-check.md) | servers that had left let others pass a listing check | fixed |

@@ -632,3 +632,30 @@ The fix of [bug 235](bug-235-withdrawal-during-v1-fill.md) postpones the mark of
 For bug 274, `TestFailedRenewalDoesNotPostponeTheFillDeadline` runs seeds 16 and 31 beside seed 1.
 
 For bug 283, the servers of `TestListingFollowsServersWithProductionTimers` confirm spreads. They answered them as unsupported, which exempted them. Its assertions are unchanged.
+
+## Formats 3
+
+Tests of packet format 1 went with it: `legacy_test.go`, `TestReplayedFirstFlightGetsFreshNonce`, and the format 1 case of the security, seal and forward secrecy tests. Their other case is unchanged. `TestEarlierReleasesAreToldTheFormat` sends the released packets of both earlier formats.
+
+| Test | Before | Now |
+|---|---|---|
+| `TestRestartWithAnOldNetworkFileAllowsNoLegacyFormat`, now `TestRestartWithAnOldNetworkFileKeepsTheSavedRevision` | read the transport's setting | reads the same parameter in the live configuration |
+| `TestDecodeRejectsMalformedMessages` | accepted a message cut before an extension | refuses it where that is now a plain field |
+| `TestSavedStateLosesTheExpiredSerialOfAFullKey` | demanded an extra save, so that an earlier binary could open the catalog | removed with that save |
+
+## Passes in place of the sample
+
+A record that only v1 has used to block the mark of v2, and is now [converted](proven-completeness.md). Tests that demanded no mark without the record demand the record on a write quorum of v2 at the mark. The unit tests of the sampler went with it.
+
+| Before | Now |
+|---|---|
+| `TestProviderThatMissesV2BlocksTheMarkUntilWaived` | `TestHoldersConvertOnlyTheRecordsThatV2Lacks` has its privacy check, and `TestRecordWithoutAWriteQuorumBlocksTheMarkUntilWaived` the status and the waiver |
+| `TestUnconfirmedRecordOfDepartedProviderOnlyDelaysTheMark` | `TestRecordsOfDepartedProvidersDoNotDelayTheMark` |
+| `TestProviderThatRenewsLateInV1AloneBlocksTheMark` | `TestLaterRenewalsAndWithdrawalsInV1AreConverted` |
+| `TestLeaderChangesDoNotRestartTheSample` | `TestPassContinuesAfterLeaderChanges` |
+| `TestOldProviderWithoutConversionsBlocksTheMarkAcrossLeaderChanges` | `TestRecordsOfAnOldProviderWithoutConversionsStayInV2AcrossLeaderChanges` |
+| `TestMissBlocksTheMarkAfterTheLifetimeIsRaised` | `TestConvertedRecordsLastAfterTheLifetimeIsRaised` |
+| `TestReplicaThatLacksAMissDoesNotSettleIt` | `TestRecordsOnThreeOldServersAreConverted`, in which all upgraded replicas lack the records |
+| `TestSampleNamesAProviderThatCanBeWaived`, on real processes | `TestHoldersConvertTheRecordsOfAStoppedProviderUnlessItIsWaived`; `TestBlockedPassesAreInTheMetricsAndTheWaiverPreview` has its metrics and preview |
+| Tests of a provider's own fill of v2 after v1 writes stop, in `fill_deadline_test.go` and `slow_fill_test.go`, and `TestProviderBeyondASplitHidesIDsOnceTheStatusSaysNewOnly` | They first waive the provider. Otherwise the step would wait, or holders would do the fill. Their assertions are unchanged. |
+| The v1 case of `TestRecordsOutlastAFillThatTheNetworkDelays` read once, after the mark | The mark now waits for the fill. It reads after each of 3 more horizons, ends the delay, and reads after the mark. |

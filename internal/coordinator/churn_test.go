@@ -72,7 +72,7 @@ func (h emptyStoreHost) Call(server identity.Endpoint, request wire.Message, _ t
 		h.model.spreads = append(h.model.spreads, spreadCall{server.ID, done})
 		return func() {}
 	}
-	return h.AfterFunc(0, func() { done(&wire.SampleReply{}, nil) })
+	return h.AfterFunc(0, func() { done(&wire.ScanReply{}, nil) })
 }
 
 type spreadCall struct {

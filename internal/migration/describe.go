@@ -25,7 +25,8 @@ func (g *governor) newStatus(s *state, input *planInput, r *reading) Status {
 		UpgradedServerCount: r.servers.upgraded,
 		UnknownServerCount:  r.servers.getUnknownCount(),
 		ClientCount:         clients.getTotal(),
-		Sample:              g.getSampleStatus(),
+		Conversion:          getPassStatus(g.conversion),
+		FillCheck:           getPassStatus(g.fillCheck),
 		WaivedProviders:     append([]identity.PeerID{}, s.waivedProviders...),
 		OldWrites:           g.describeOldWrites(s, input, r.servers),
 		WaitingFor:          g.describeWait(s, input, r),
@@ -163,6 +164,8 @@ func (g *governor) describeForwardWait(s *state, input *planInput, r *reading) s
 		return fmt.Sprintf("adoption to stay at or above %s for another %s", goal, formatDuration(g.getForwardDwell()-s.getGate(next).above.duration))
 	case g.isAwaitingComplete(s):
 		return g.describeMarkWait(s, input)
+	case next == NewOnly && !s.canStopOldWrites(input):
+		return g.describeConversionWait()
 	case g.getMinPhaseTimeLeft(s, input) > 0:
 		return fmt.Sprintf("%s to last one dwell time, in %s", s.installed.phase, formatDuration(g.getMinPhaseTimeLeft(s, input)))
 	case g.getWarmUpTimeLeft(s) > 0:

@@ -14,8 +14,9 @@ import (
 
 type governor struct {
 	parameters *config.Parameters
-	// sampler is nil unless Lead has returned the governor. v2 is never marked complete without it.
-	sampler sampler
+	// conversion and fillCheck run the passes over v1 and v2. They are nil unless Lead has returned
+	// the governor, and no pass ends without them.
+	conversion, fillCheck passRunner
 	// servers has those that have reported in this term, within the retention.
 	servers map[identity.PeerID]serverSoftware
 }
@@ -85,7 +86,7 @@ func (g *governor) Advance(data []byte, observation *policy.Observation) ([]byte
 		}
 		g.updateStop(s, input)
 	}
-	g.advanceSample(s, input, observation)
+	g.advancePasses(s, input, observation)
 	// Statuses show the predecessor of such a policy, so its successor waits, unless that
 	// cancels the step to PreferNew or v2 confirms no write.
 	isCanceled := s.target < input.phase && s.installed.required.Contains(oldVersion)
@@ -170,7 +171,8 @@ func (g *governor) isForwardStepDue(s *state, input *planInput, dwellLeft time.D
 // isStopDue reports whether the step to NewOnly is in its first part. That can last for
 // a horizon, so it serves old readers, and ends if the gate closes.
 func (g *governor) isStopDue(s *state, input *planInput, dwellLeft time.Duration) bool {
-	return input.phase == PreferNew && s.target == PreferNew && g.isForwardStepDue(s, input, dwellLeft) && (input.isOldStopped() || !g.isAwaitingComplete(s))
+	return input.phase == PreferNew && s.target == PreferNew && g.isForwardStepDue(s, input, dwellLeft) && s.canStopOldWrites(input) &&
+		(input.isOldStopped() || !g.isAwaitingComplete(s))
 }
 
 // updateStop sets input.isStopDue and input.isStopImminent.

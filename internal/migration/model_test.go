@@ -16,8 +16,8 @@ import (
 // installed one on. A cut-off server acknowledges writes under an older policy
 // for graceTicks after the next one is installed. A caller may start with any of
 // these or with the genesis policy, and adopt a later one at any moment, so a reply with a newer policy is an
-// adoption followed by a reply. The target phase, whether v1 writes are to stop, and whether a sample has
-// passed, may change before every policy.
+// adoption followed by a reply. The target phase, whether v1 writes are to stop, and whether a pass has
+// ended, may change before every policy.
 //
 // A timestamp of a new provider's policy lasts while that policy is acknowledged, and for
 // checkTicks afterwards. A request that starts under it lasts for requestTicks.
@@ -248,10 +248,10 @@ func (m *model) updateTimers(s *modelState) {
 }
 
 // planPolicy returns the next policy, if any, and the planner that commits with it.
-func (m *model) planPolicy(s *modelState, target Phase, hasSamplePassed, isStopDue, isStopImminent bool) (*policy.Policy, planner) {
+func (m *model) planPolicy(s *modelState, target Phase, isNewProven, isStopDue, isStopImminent bool) (*policy.Policy, planner) {
 	input, p := m.newPlanInput(s), s.getPlanner()
 	input.awaitsComplete = m.awaitsComplete
-	input.hasSamplePassed, input.isStopDue, input.isStopImminent = hasSamplePassed, isStopDue, isStopImminent
+	input.isNewProven, input.isStopDue, input.isStopImminent = isNewProven, isStopDue, isStopImminent
 	input.isInstalled = input.isInstalled || !m.hasRule(ruleAwaitInstalled)
 	p.isResumeRequested = p.isResumeRequested || !m.hasRule(ruleResumeNeedsCommand) && input.isOldStopped()
 	next := p.planPolicy(input, target)
@@ -347,12 +347,12 @@ func (m *model) addCoordinatorActions(s *modelState, add addAction) {
 		add("an operator resumes v1 writes", 0, func(next *modelState) { next.isResumeRequested, next.hasResumeCommand = true, true })
 	}
 	for choice := Phase(0); choice < 2*(NewOnly+3) && s.latestIndex+1 < m.policyCount; choice++ {
-		target, hasSamplePassed := choice/2, choice%2 == 0
+		target, isNewProven := choice/2, choice%2 == 0
 		isStopDue, isStopImminent := target == NewOnly+1, target > NewOnly
 		if isStopImminent {
 			target = PreferNew
 		}
-		if planned, p := m.planPolicy(s, target, hasSamplePassed, isStopDue, isStopImminent); planned != nil {
+		if planned, p := m.planPolicy(s, target, isNewProven, isStopDue, isStopImminent); planned != nil {
 			add("issue a policy toward "+phaseNames[target], 0, func(next *modelState) {
 				isOldWritten := planned.Required.Contains(oldVersion)
 				if isStopped && isOldWritten && !s.hasResumeCommand {

@@ -32,8 +32,10 @@ type planInput struct {
 	canConfirmNew bool
 	// shortageEnd, unless it is 0, is when v2 last regained those before this leader's term.
 	shortageEnd view.Epoch
-	// hasSamplePassed means that v2 has had every record of a sample of v1 since its timer expired.
-	hasSamplePassed bool
+	// isNewProven means that a pass which began after the timer of v2 expired has converted all of v1.
+	isNewProven bool
+	// isFillPending means that no pass since the timer of v1 expired has found v2 free of pending fills.
+	isFillPending bool
 }
 
 // isOldStopped reports whether the latest policy has providers skip v1.
@@ -134,8 +136,11 @@ func (p *planner) getEligibleKeyspaces(input *planInput) keyspace.Versions {
 	}
 	// The timer speaks only for stored records. A provider that cannot reach v2 has
 	// unconfirmed ones, which readers find in v1 until the mark is set.
-	if !input.hasSamplePassed && !input.latest.Complete.Contains(newVersion) {
+	if !input.isNewProven && !input.latest.Complete.Contains(newVersion) {
 		eligible &^= keyspace.NewVersions(newVersion)
+	}
+	if input.isFillPending {
+		eligible &^= keyspace.NewVersions(oldVersion)
 	}
 	return eligible
 }
@@ -182,7 +187,7 @@ func (p *planner) planPolicy(input *planInput, target Phase) *policy.Policy {
 	} else if !latest.Required.ContainsAll(required) { // statuses show latest until the successor is enforced
 		required |= latest.Required
 	}
-	// A sample misses small providers, so v2 is complete only once their last v1 records have expired.
+	// A write to v1 alone can follow the last pass, so v2 is complete only once such records have expired.
 	if !input.isOldStopped() && !required.Contains(oldVersion) && (input.awaitsComplete || !latest.Complete.Contains(newVersion)) {
 		*p.getTimer(newVersion) = policyTimer{}
 	}

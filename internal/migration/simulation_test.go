@@ -61,7 +61,8 @@ type simulation struct {
 	random     *rand.Rand
 	parameters config.Parameters
 	governor   policy.Governor
-	sampler    fakeSampler
+	// conversion and fillCheck stand for the passes.
+	conversion, fillCheck fakeRunner
 
 	servers, clients []*simulatedPeer
 
@@ -92,7 +93,7 @@ func newSimulation(t *testing.T, seed uint64, serverCount, clientCount int, opti
 	for _, option := range options {
 		option(&s.parameters)
 	}
-	s.governor = &governor{parameters: &s.parameters, sampler: &s.sampler}
+	s.governor = &governor{parameters: &s.parameters, conversion: &s.conversion, fillCheck: &s.fillCheck}
 	s.servers, s.clients = newPeers(s.random, serverCount), newPeers(s.random, clientCount)
 	s.setVersion(s.servers, oldVersion)
 	s.runFor(10 * time.Second)

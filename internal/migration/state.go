@@ -14,7 +14,7 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-const stateFormatVersion = 2
+const stateFormatVersion = 3
 
 // installedPolicy summarizes the latest installed policy.
 type installedPolicy struct {
@@ -31,10 +31,12 @@ type state struct {
 	isHeld    bool
 	installed installedPolicy
 	planner   planner
-	// waivedProviders do not delay the mark of v2.
+	// waivedProviders are skipped by the passes.
 	waivedProviders []identity.PeerID
-	// sampleCheckpoint is nil unless the deciding sample has been read.
-	sampleCheckpoint *completeness.Checkpoint
+	// conversion and fillCheck are the progress of the passes over v1 and v2, or nil.
+	conversion, fillCheck *completeness.Checkpoint
+	// isConverted means that a pass over v1 has ended since the step to NewOnly began to wait for one.
+	isConverted bool
 
 	readingEpoch   view.Epoch
 	isReadingValid bool
@@ -92,10 +94,32 @@ func (s *state) Code(c *codec.Codec) {
 		s.planner.noticeTimer.Code(c)
 		c.Flags(&s.planner.isResumeRequested)
 		codec.Slice(c, &s.waivedProviders, wire.MaxWaivedProviderCount)
-		codec.Optional(c, &s.sampleCheckpoint)
 	} else if !s.installed.required.Contains(oldVersion) {
 		s.planner.noticeTimer = expiredTimer
 	}
+	if formatVersion == 2 {
+		skipSample(c)
+	} else if formatVersion > 2 {
+		codec.Optional(c, &s.conversion)
+		codec.Optional(c, &s.fillCheck)
+		c.Flags(&s.isConverted)
+	}
+}
+
+// skipSample decodes and discards the sample with which format version 2 ends. A pass replaces it.
+func skipSample(c *codec.Codec) {
+	const maxMissCount = 4096
+	var isPresent, isExhaustive bool
+	if c.Flags(&isPresent); !isPresent {
+		return
+	}
+	codec.Uint(c, new(int)) // the present records
+	codec.Uint(c, new(int)) // the abandoned ones
+	c.Flags(&isExhaustive)
+	codec.SliceFunc(c, new([]int64), maxMissCount, func(expiry *int64) {
+		c.Fixed(make([]byte, len(keyspace.Position{})+len(identity.PeerID{})))
+		codec.Uint(c, expiry)
+	})
 }
 
 // startNewOnly returns the first policy of a network that starts in new-only.

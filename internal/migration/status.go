@@ -50,9 +50,10 @@ type Status struct {
 	StepBackGate *GateStatus `json:"step_back_gate"`
 	// Keyspaces describes v1 and v2 under the installed policy.
 	Keyspaces []KeyspaceStatus `json:"keyspaces"`
-	// Sample is nil unless v2 is on its way to complete and a sample has been taken.
-	Sample *completeness.Status `json:"sample"`
-	// WaivedProviders are left out of samples.
+	// Conversion is the pass over v1, and FillCheck the one over v2. Each is nil while none is needed.
+	Conversion *completeness.Status `json:"sample"`
+	FillCheck  *completeness.Status `json:"fill_check"`
+	// WaivedProviders are left out of both.
 	WaivedProviders []identity.PeerID `json:"waived_providers"`
 	// OldWrites is nil while providers write v1.
 	OldWrites *OldWritesStatus `json:"v1_writes_stopped"`
@@ -79,14 +80,14 @@ type KeyspaceStatus struct {
 	Version  int  `json:"version"`
 	Required bool `json:"required"`
 	Complete bool `json:"complete"`
-	// CompleteInSeconds is the time until the mark is due, or nil if none is. That
-	// of v2 then waits for a sample.
+	// CompleteInSeconds is the time until the mark is due, or nil if none is. It then
+	// waits for a pass.
 	CompleteInSeconds *float64 `json:"complete_in_seconds,omitempty"`
 }
 
-// IsAwaitingSample reports whether only a sample without a miss keeps the keyspace from being complete.
-func (k KeyspaceStatus) IsAwaitingSample() bool {
-	return k.Version == int(newVersion) && k.CompleteInSeconds != nil && *k.CompleteInSeconds == 0
+// IsAwaitingPass reports whether only a pass keeps the keyspace from being complete.
+func (k KeyspaceStatus) IsAwaitingPass() bool {
+	return k.CompleteInSeconds != nil && *k.CompleteInSeconds == 0
 }
 
 // Format renders the status as lines for a terminal, each ending in a newline.
@@ -118,12 +119,16 @@ func (s Status) Format() string {
 	for _, keyspace := range s.Keyspaces {
 		addLine(fmt.Sprintf("Keyspace v%d", keyspace.Version), "%s", keyspace.formatMarks())
 	}
-	if s.Sample != nil {
-		addLine("Sample", "%s", formatSample(s.Sample))
-		if len(s.Sample.BlockingProviders) > 0 {
-			addLine("Blocking", "%s", formatBlockingProviders(s.Sample))
+	addPass := func(label string, pass *completeness.Status, format func(*completeness.Status) string) {
+		if pass == nil {
+			return
+		}
+		if addLine(label, "%s", format(pass)); len(pass.BlockingProviders) > 0 {
+			addLine("Blocking", "%s", formatBlockingProviders(pass))
 		}
 	}
+	addPass("Conversion", s.Conversion, formatConversion)
+	addPass("Fill check", s.FillCheck, formatFillCheck)
 	for _, provider := range s.WaivedProviders {
 		addLine("Waived", "%s", provider)
 	}
@@ -168,8 +173,8 @@ func (k KeyspaceStatus) formatMarks() string {
 	switch {
 	case k.Complete:
 		return text + ", complete"
-	case k.IsAwaitingSample():
-		return text + ", complete after a sample without a miss"
+	case k.IsAwaitingPass():
+		return text + ", complete after a pass without a miss"
 	case k.CompleteInSeconds != nil:
 		return text + ", complete in " + formatSeconds(*k.CompleteInSeconds)
 	}

@@ -28,7 +28,7 @@ func GetClass(request Message) Class {
 	switch request.(type) {
 	case *Store, *Extend, *Convert, *Reserve:
 		return ClassWrite
-	case *Reconcile, *Sample, *Presence, *Spread, *GetHistory:
+	case *Reconcile, *Scan, *Presence, *Spread, *GetHistory:
 		return ClassReconcile
 	case *Renew, *Leave, *Execute:
 		return ClassMembership

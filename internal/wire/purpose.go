@@ -44,7 +44,7 @@ func GetPurpose(request Message) Purpose {
 		}
 	case *Extend:
 		purpose = PurposeRenewal
-	case *Sample, *Presence:
+	case *Scan, *Presence:
 		purpose = PurposeSample
 	case *Heartbeat:
 		purpose = PurposeCensus

@@ -193,35 +193,34 @@ func waitForStatusOutput(t *testing.T, relay devnet.Peer, fields map[string]any,
 	})
 }
 
-func TestSampleNamesAProviderThatCanBeWaived(t *testing.T) {
+func TestHoldersConvertTheRecordsOfAStoppedProviderUnlessItIsWaived(t *testing.T) {
 	t.Parallel()
-	network := startNetwork(t, "--servers 10 --clients 2 --upgraded 0.8 --upgraded-clients 0.5 --hold --record-lifetime 1h")
+	network := startNetwork(t, "--servers 10 --clients 4 --upgraded 1 --upgraded-clients 0.5 --hold --record-lifetime 1h")
 	clients := network.getPeers(roleClient)
-	// In serve-both, only the new provider writes v2.
-	provideRecords(t, 300, clients[0])
-	provideRecords(t, 100, clients[1])
-	network.runDevnet("stop", clients[1].Name)
-	network.runOperatorCommand("migration", "resume")
-	waitForStatusOutput(t, clients[0], nil, "v2 lacks 25.0000% of 400 unexpired v1 records", fmt.Sprintf("Blocking: %s (100 missing)", clients[1].PeerID))
-	var metrics string
-	for _, coordinator := range network.getPeers(roleCoordinator) {
-		metrics += fetchPath(t, coordinator, "/metrics").body
-	}
-	for _, expected := range []string{"wayfern_migration_v2_missing_ratio 0.25", "wayfern_migration_blocking_providers 1"} {
-		if !strings.Contains(metrics, expected) {
-			t.Errorf("no coordinator has the metric %q", expected)
-		}
-	}
+	reader, converted, waived := clients[0], clients[2], clients[3]
+	// In serve-both, old providers write only v1.
+	records := provideRecords(t, 100, converted)
+	provideRecords(t, 50, waived)
+	network.runDevnet("stop", converted.Name, waived.Name)
 
 	operatorKey := network.getStatus().OperatorKey
-	checkExit(t, runSignedCommand(t, clients[0], operatorKey, "migration", "waive-provider"), 2, "provider")
-	for provider, preview := range map[string]string{clients[1].PeerID.String(): "v2 lacks 100 records of %s.", clients[0].PeerID.String(): "%s is not named as a blocking provider."} {
-		unconfirmed := runSignedCommand(t, clients[0], operatorKey, "migration", "waive-provider", "--provider", provider)
-		checkExit(t, unconfirmed, 2, fmt.Sprintf(preview, provider))
-		checkExit(t, unconfirmed, 2, "a script passes --yes")
+	checkExit(t, runSignedCommand(t, reader, operatorKey, "migration", "waive-provider"), 2, "provider")
+	unconfirmed := runSignedCommand(t, reader, operatorKey, "migration", "waive-provider", "--provider", waived.PeerID.String())
+	checkExit(t, unconfirmed, 2, waived.PeerID.String()+" is not named as a blocking provider.")
+	checkExit(t, unconfirmed, 2, "a script passes --yes")
+	checkWrongKeyIsRefused(network, "migration", "waive-provider", "--yes", "--provider", waived.PeerID.String())
+	network.runOperatorCommand("migration", "waive-provider", "--yes", "--provider", waived.PeerID.String())
+	waitForStatusOutput(t, reader, nil, "Waived: "+waived.PeerID.String())
+
+	network.runOperatorCommand("migration", "resume")
+	network.waitForPhase(devnet.PhaseNewOnly)
+	for _, server := range network.getPeers(roleServer) {
+		waitUntil(t, func() error {
+			if count := getPeerStatus(t, server).Keyspaces[1].EntryCount; count != len(records) {
+				return fmt.Errorf("%s has %d entries in v2, expected the %d of the provider that is not waived", server.Name, count, len(records))
+			}
+			return nil
+		})
 	}
-	waitForStatusOutput(t, clients[0], nil, fmt.Sprintf("Blocking: %s (100 missing)", clients[1].PeerID))
-	checkWrongKeyIsRefused(network, "migration", "waive-provider", "--yes", "--provider", clients[1].PeerID.String())
-	network.runOperatorCommand("migration", "waive-provider", "--yes", "--provider", clients[1].PeerID.String())
-	waitForStatusOutput(t, clients[0], nil, "v2 lacks 0.0000% of 300 unexpired v1 records", "Waived: "+clients[1].PeerID.String())
+	requireFound(t, records[:10], reader)
 }

@@ -52,7 +52,7 @@ func TestStatusPageShowsPeersTextAsText(t *testing.T) {
 		"network": `{"keyspaces": [], "governor": {"phase": TEXT, "waiting_for": TEXT, "adoption": 0, "server_share": 0, "server_count": 0,
 			"upgraded_server_count": 0, "client_share": null, "client_count": 0, "next_gate": null, "step_back_gate": null, "keyspaces": [],
 			"v1_writes_stopped": {"resume_needed": true, "description": TEXT},
-			"sample": {"checked_count": 8, "missing_share": 0.125, "blocking_providers": [{"id": TEXT, "missing_count": 1}]},
+			"sample": {"done_share": 0.5, "checked_count": 8, "missing_share": 0.125, "blocking_providers": [{"id": TEXT, "missing_count": 1}]},
 			"thresholds": {TEXT: 0.5}, "timeline": [{"age_seconds": 60, "phase": TEXT, "server_share": 0, "client_share": 1}]}}`,
 		"survey":               `{"keyspaces": [{"keyspace": TEXT, "cells": []}]}`,
 		"activity":             `{"error": TEXT}`,

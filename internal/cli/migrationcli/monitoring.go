@@ -22,10 +22,10 @@ var (
 	readingValid   = prometheus.NewDesc("wayfern_migration_reading_valid", "1 if the adoption counts toward the gates.", nil, nil)
 	oldStopped     = prometheus.NewDesc("wayfern_migration_v1_writes_stopped", "1 if providers skip v1.", nil, nil)
 	resumeNeeded   = prometheus.NewDesc("wayfern_migration_v1_resume_needed", "1 if v2 is losing its servers while providers skip v1.", nil, nil)
-	missingShare   = prometheus.NewDesc("wayfern_migration_v2_missing_ratio", "Sampled share of unexpired v1 records that v2 lacks.", nil, nil)
-	sampleSize     = prometheus.NewDesc("wayfern_migration_sampled_records", "Records in that sample.", nil, nil)
-	blockingCount  = prometheus.NewDesc("wayfern_migration_blocking_providers", "Providers with records in that sample that v2 lacks and that are not abandoned.", nil, nil)
-	awaitingSample = prometheus.NewDesc("wayfern_migration_awaiting_sample", "1 if only a sample without a miss keeps v2 from being complete.", nil, nil)
+	missingShare   = prometheus.NewDesc("wayfern_migration_v2_missing_ratio", "Share of the scanned v1 records that holders could not convert into v2.", nil, nil)
+	scannedCount   = prometheus.NewDesc("wayfern_migration_sampled_records", "v1 records that the current pass has scanned.", nil, nil)
+	blockingCount  = prometheus.NewDesc("wayfern_migration_blocking_providers", "Providers whose unconverted records or pending fills of v1 block a pass.", nil, nil)
+	awaitingPass   = prometheus.NewDesc("wayfern_migration_awaiting_sample", "1 if only a pass without a miss keeps a keyspace from being complete.", nil, nil)
 	stepBackMargin = prometheus.NewDesc("wayfern_migration_step_back_margin_ratio", "Adoption above the gate of the current phase; below 0, a step back is coming.", nil, nil)
 )
 
@@ -34,7 +34,7 @@ type collector struct{}
 
 // Describe implements node.GovernorCollector.
 func (collector) Describe(descriptions chan<- *prometheus.Desc) {
-	for _, description := range []*prometheus.Desc{phase, adoption, held, readingValid, oldStopped, resumeNeeded, missingShare, sampleSize, blockingCount, awaitingSample, stepBackMargin} {
+	for _, description := range []*prometheus.Desc{phase, adoption, held, readingValid, oldStopped, resumeNeeded, missingShare, scannedCount, blockingCount, awaitingPass, stepBackMargin} {
 		descriptions <- description
 	}
 }
@@ -47,15 +47,18 @@ func (collector) CollectState(description []byte, metrics chan<- prometheus.Metr
 	}
 	values := map[*prometheus.Desc]float64{phase: float64(status.Phase), adoption: status.Adoption}
 	for description, isSet := range map[*prometheus.Desc]bool{
-		held: status.Held, readingValid: status.IsReadingValid, awaitingSample: slices.ContainsFunc(status.Keyspaces, migration.KeyspaceStatus.IsAwaitingSample),
+		held: status.Held, readingValid: status.IsReadingValid, awaitingPass: slices.ContainsFunc(status.Keyspaces, migration.KeyspaceStatus.IsAwaitingPass),
 		oldStopped: status.OldWrites != nil, resumeNeeded: status.OldWrites != nil && status.OldWrites.IsResumeNeeded,
 	} {
 		if values[description] = 0; isSet {
 			values[description] = 1
 		}
 	}
-	if sample := status.Sample; sample != nil {
-		values[missingShare], values[sampleSize], values[blockingCount] = sample.MissingShare, float64(sample.CheckedCount), float64(sample.BlockingProviderCount)
+	if pass := status.Conversion; pass != nil {
+		values[missingShare], values[scannedCount], values[blockingCount] = pass.MissingShare, float64(pass.CheckedCount), float64(pass.BlockingProviderCount)
+	}
+	if pass := status.FillCheck; pass != nil {
+		values[blockingCount] += float64(pass.BlockingProviderCount)
 	}
 	if gate := status.StepBackGate; gate != nil {
 		values[stepBackMargin] = status.StepBackAdoption - gate.Threshold

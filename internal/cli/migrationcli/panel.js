@@ -29,7 +29,8 @@ import { createElement, createFigures, createNotice, createTable, createTitle, f
  * @property {Record<string, number>} thresholds by phase
  * @property {Point[]} timeline
  * @property {{resume_needed: boolean, description: string} | null} v1_writes_stopped
- * @property {{checked_count: number, missing_share: number, blocking_providers: {id: string, missing_count: number}[]} | null} sample
+ * @property {Pass | null} sample
+ * @property {Pass | null} [fill_check]
  * @property {string} waiting_for
  */
 
@@ -82,7 +83,7 @@ function describeServers({ server_count: count, upgraded_server_count: upgradedC
  * @returns {HTMLElement}
  */
 function drawSummary(migration, counts) {
-  const { v1_writes_stopped: stopped, sample } = migration;
+  const { v1_writes_stopped: stopped } = migration;
   return createElement("div", {},
     createTitle("Migration phase", migration.held && createElement("span", { class: "badge degraded" }, "held")),
     createElement("ol", { class: "steps" }, ...phases.map((phase) =>
@@ -98,14 +99,34 @@ function drawSummary(migration, counts) {
     createTable(["Keyspace", "Servers", "Suspected", "Writes", "Complete"], migration.keyspaces.map((space) => {
       const count = counts.find(({ keyspace }) => keyspace === space.version);
       const incomplete = space.complete_in_seconds === undefined ? "no" :
-        space.version === 2 && space.complete_in_seconds === 0 ? "after a sample" : `in ${formatDuration(space.complete_in_seconds)}`;
+        space.complete_in_seconds === 0 ? "after a pass" : `in ${formatDuration(space.complete_in_seconds)}`;
       return [`v${space.version}`, formatCount(count?.member_count ?? 0), formatCount(count?.suspect_count ?? 0),
         space.required ? "required" : "not required", space.complete ? "yes" : incomplete];
     })),
-    !!sample && createNotice(sample.blocking_providers.length > 0 ? "degraded" : sample.checked_count > 0 && sample.missing_share === 0 ? "healthy" : "second",
-      `v2 lacks ${(100 * sample.missing_share).toFixed(4)}% of ${formatCount(sample.checked_count)} sampled v1 records`),
-    !!sample && sample.blocking_providers.length > 0 &&
-      createTable(["Blocking provider", "Missing"], sample.blocking_providers.slice(0, 5).map(({ id, missing_count: count }) => [id, formatCount(count)])));
+    drawPass(migration.sample, "v1", "v2"),
+    drawPass(migration.fill_check, "v2", "v1"));
+}
+
+/**
+ * @typedef {object} Pass
+ * @property {number} done_share
+ * @property {number} checked_count
+ * @property {number} missing_share
+ * @property {{id: string, missing_count: number}[]} blocking_providers
+ */
+
+/**
+ * @param {Pass | null | undefined} pass
+ * @param {string} scanned the keyspace that it reads
+ * @param {string} lacking the keyspace that it proves complete
+ * @returns {HTMLElement | false}
+ */
+function drawPass(pass, scanned, lacking) {
+  return !!pass && createElement("div", {},
+    createNotice(pass.blocking_providers.length > 0 ? "degraded" : pass.done_share === 1 ? "healthy" : "second",
+      `${lacking} lacks ${(100 * pass.missing_share).toFixed(4)}% of ${formatCount(pass.checked_count)} records in the first ${formatShare(pass.done_share)} of a pass over ${scanned}`),
+    pass.blocking_providers.length > 0 &&
+      createTable(["Blocking provider", "Missing"], pass.blocking_providers.slice(0, 5).map(({ id, missing_count: count }) => [id, formatCount(count)])));
 }
 
 /**

@@ -4,7 +4,7 @@ package v2
 import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/migration/bridge"
-	"github.com/wayfern/wayfern/internal/migration/completeness"
+	"github.com/wayfern/wayfern/internal/migration/convert"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/record"
 	schemev1 "github.com/wayfern/wayfern/internal/scheme/v1"
@@ -16,4 +16,4 @@ func NewSoftware() peer.Software {
 	return peer.Software{Schemes: []record.Scheme{schemev1.Scheme{}, schemev2.Scheme{}}, NewDelegate: newDelegate}
 }
 
-func newDelegate(p *peer.Peer) host.Handler { return completeness.NewHandler(p, bridge.New(p)) }
+func newDelegate(p *peer.Peer) host.Handler { return convert.NewHandler(p, bridge.New(p)) }

@@ -144,30 +144,3 @@ func TestFullKeyIsRenewedOnTheSurvivorsOfAnOutage(t *testing.T) {
 		})
 	}
 }
-
-func TestSavedStateLosesTheExpiredSerialOfAFullKey(t *testing.T) {
-	for _, stops := range []bool{false, true} {
-		t.Run(map[bool]string{false: "running", true: "stopped"}[stops], func(t *testing.T) {
-			n := simtest.NewNetwork(t, 8, 0, simtest.UseShortLifetime)
-			getState := func() []byte {
-				state, err := n.OldClient.Disk.Catalog.LoadState()
-				if err != nil {
-					t.Fatal(err)
-				}
-				return state
-			}
-			n.WithdrawAtExpiry(n.OldClient, storeInFullKey(n, 0))
-			n.Run(n.Config.RecordLifetime / 2) // the rotation ends
-			size := len(getState())
-			if stops {
-				n.OldClient.Crash()
-			}
-			if n.Run(n.Config.RecordLifetime / 2); stops {
-				n.OldClient.Start()
-			}
-			if n.Run(2 * time.Second); len(getState()) >= size {
-				t.Errorf("the state has %d bytes, expected fewer than the %d with the stored serial", len(getState()), size)
-			}
-		})
-	}
-}

@@ -31,6 +31,7 @@ func measureFirstAnnounceRate(t *testing.T, maxRate, storedCount int, hasRestart
 	if n.Run(2 * n.Config.ReannounceInterval); hasRestart { // a page has deferred the ids
 		restartAtRate(n, provider, maxRate)
 	}
+	waiveProvider(n, provider.Key)
 	n.MustExecute(policy.CommandResume)
 	waitForRequired(n, provider, simtest.NewVersion)
 	return measureWriteRate(n, provider, time.Minute)
@@ -107,6 +108,7 @@ func TestFailedBestEffortWriteGetsAFillDeadline(t *testing.T) {
 	restartAtRate(n, provider, 100)
 	n.AcceptWrites()
 	expiry := provider.Peer.GetStatus().Provider.EarliestExpiry
+	waiveProvider(n, provider.Key)
 	n.MustExecute(policy.CommandResume)
 	waitForRequired(n, provider, simtest.NewVersion)
 	n.Run(expiry.Sub(n.Now()))
@@ -133,6 +135,7 @@ func TestRecordsOfAnAnnounceThatSpansBothStepsStayFindable(t *testing.T) {
 	n.WaitForPhase("prefer-new")
 	n.MustExecute(policy.CommandHold)
 	n.Run(3 * n.Config.ReannounceInterval) // the lap that began in serve-both ends
+	waiveProvider(n, n.NewClient.Key)
 	n.MustExecute(policy.CommandResume)
 	waitForRequired(n, n.NewClient, simtest.NewVersion)
 	t.Logf("%d ids were FOUND; the provider sends %d B/s", len(found), measureWriteRate(n, n.NewClient, n.Config.RecordLifetime))
@@ -145,6 +148,7 @@ func TestDeferredIDsWithRenewedLeasesDoNotRemoveTheRateLimit(t *testing.T) {
 	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseLifetime(10*time.Minute, 270*time.Second))
 	startThrottledAnnounce(n, n.OldClient, 5000, 2_000)
 	n.Run(n.Config.RecordLifetime)
+	waiveProvider(n, n.OldClient.Key)
 	n.MustExecute(policy.CommandResume)
 	waitForRequired(n, n.OldClient, simtest.NewVersion)
 	peakRate := 0
@@ -167,6 +171,7 @@ func TestInterruptedBestEffortWriteGetsAFillDeadline(t *testing.T) {
 	provider.MaxAnnounceRate = 100
 	provider.Start()
 	expiry := provider.Peer.GetStatus().Provider.EarliestExpiry
+	waiveProvider(n, provider.Key)
 	n.MustExecute(policy.CommandResume)
 	waitForRequired(n, provider, simtest.NewVersion)
 	n.Run(expiry.Sub(n.Now()))
@@ -179,6 +184,7 @@ func TestInterruptedBestEffortWriteGetsAFillDeadline(t *testing.T) {
 // expectFilledAtExpiry steps to new-only, runs afterStep, and expects contents in v2 at their expiry in v1.
 func expectFilledAtExpiry(n *simtest.Network, provider *simulation.Node, contents [][]byte, afterStep func()) {
 	n.T.Helper()
+	waiveProvider(n, provider.Key)
 	n.MustExecute(policy.CommandResume)
 	waitForRequired(n, provider, simtest.NewVersion)
 	afterStep()
@@ -216,6 +222,7 @@ func TestBestEffortRecordsThatV2LacksGetAFillDeadline(t *testing.T) {
 		for range 8 {
 			n.AddPeer(config.RoleServer, simtest.NewVersion)
 		}
+		waiveProvider(n, n.NewClient.Key)
 		n.MustExecute(policy.CommandResume)
 		waitForRequired(n, n.NewClient, simtest.NewVersion)
 		n.Run(n.Config.GetHorizon() + 15*time.Second)
@@ -258,6 +265,7 @@ func TestLongFirstAnnounceIsAtRiskOnlyIfItsLeasesFail(t *testing.T) {
 			n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseLifetime(80*time.Second, 36*time.Second))
 			provider := n.AddPeer(config.RoleClient, scenario.software)
 			if scenario.required == simtest.NewVersion {
+				waiveProvider(n, provider.Key)
 				n.MustExecute(policy.CommandResume)
 				waitForRequired(n, provider, simtest.NewVersion)
 			}
@@ -310,6 +318,7 @@ func TestDowngradeWithPendingIDsKeepsStoredRecords(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseLifetime(80*time.Second, 36*time.Second))
+			waiveProvider(n, n.NewClient.Key)
 			n.MustExecute(policy.CommandResume)
 			waitForRequired(n, n.NewClient, simtest.NewVersion)
 			contents := prepare(n)
@@ -323,6 +332,7 @@ func TestDowngradeWithPendingIDsKeepsStoredRecords(t *testing.T) {
 
 func TestDowngradeKeepsARateLimitThatSufficesForItsConversions(t *testing.T) {
 	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseLifetime(4*time.Minute, 110*time.Second))
+	waiveProvider(n, n.NewClient.Key)
 	n.MustExecute(policy.CommandResume)
 	waitForRequired(n, n.NewClient, simtest.NewVersion)
 	n.Store(n.NewClient, 1500)
@@ -342,6 +352,7 @@ func TestDowngradeKeepsARateLimitThatSufficesForItsConversions(t *testing.T) {
 func TestMaxAnnounceRateHoldsWhenAnOldProviderRestartsWithUnconvertedIDs(t *testing.T) {
 	const maxRate = 2_000
 	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseLifetime(80*time.Second, 36*time.Second))
+	waiveProvider(n, n.OldClient.Key)
 	n.MustExecute(policy.CommandResume)
 	waitForRequired(n, n.OldClient, simtest.NewVersion)
 	contents := n.Store(n.OldClient, 20)

@@ -7,11 +7,9 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/coordinator"
-	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
-	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -91,48 +89,13 @@ func TestForwardDwellRestartsAfterACoordinatorOutage(t *testing.T) {
 	}
 }
 
-func TestMissBlocksTheMarkAfterTheLifetimeIsRaised(t *testing.T) {
-	n := simtest.NewNetwork(t, 12, 12, func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = 90*time.Second, 40*time.Second })
-	n.OldClient.Crash()
-	n.WaitForPhase("prefer-new")
-	n.Run(n.Config.GetHorizon() - 10*time.Second)
-	expiry := n.Elapsed() + n.Config.RecordLifetime
-	writeOnlyV1(n, virtual.NewKey(9000), n.NewContents(3))
-	if err := n.ExecuteCommand(policy.Command{Kind: policy.CommandConfigure, Change: &config.Change{Parameters: []config.Parameter{{Key: "record_lifetime", Value: "10m"}}}}); err != nil {
-		t.Fatal(err)
-	}
-	expectMarkOnlyAfter(n, expiry)
-}
-
-func TestReplicaThatLacksAMissDoesNotSettleIt(t *testing.T) {
-	n := simtest.NewNetwork(t, 12, 12, func(p *config.Parameters) {
-		p.RecordLifetime, p.ReannounceInterval, p.RepairInterval = 90*time.Second, 40*time.Second, time.Second
-	})
-	n.OldClient.Crash()
-	n.WaitForPhase("prefer-new")
-	n.Run(n.Config.GetHorizon() - 5*time.Second)
-	expiry := n.Elapsed() + n.Config.RecordLifetime
-	writeOnlyV1(n, virtual.NewKey(9000), n.NewContents(1))
-	n.WaitForStatus("a deciding sample with a miss", time.Minute, func(s migration.Status) bool {
-		return s.Keyspaces[1].IsAwaitingSample() && s.Sample != nil && s.Sample.MissingCount > 0
-	})
-	n.Run(5 * time.Second)
-	for _, server := range n.GetServers()[:n.Config.FaultCount] { // as many as may lack a confirmed record
-		server.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
-			if _, isSample := request.(*wire.Sample); isSample {
-				send(&wire.SampleReply{})
-			} else {
-				server.Peer.HandleRequest(caller, request, send)
-			}
-		}))
-	}
-	expectMarkOnlyAfter(n, expiry)
-}
-
-func expectMarkOnlyAfter(n *simtest.Network, expiry time.Duration) {
-	n.T.Helper()
-	n.WaitForStatus("v2 to be complete", 3*time.Minute, func(s migration.Status) bool { return s.Keyspaces[1].Complete })
-	if n.Elapsed() < expiry {
-		n.T.Errorf("v2 was complete %v before the expiry of a record that it lacks", expiry-n.Elapsed())
-	}
+func TestConvertedRecordsLastAfterTheLifetimeIsRaised(t *testing.T) {
+	n := simtest.NewNetwork(t, 12, 12, simtest.UseLifetime(90*time.Second, 40*time.Second))
+	runUntilShortlyBeforeThePass(n)
+	contents, expiry := n.NewContents(3), n.Elapsed()+n.Config.RecordLifetime
+	writeOnlyV1(n, virtual.NewKey(9000), contents)
+	n.MustConfigure(simtest.NewChange(t, "record_lifetime=10m"))
+	waitForCompleteV2(n, time.Minute)
+	n.Run(expiry - n.Elapsed() - time.Second)
+	expectWriteQuorumInV2(n, contents)
 }

@@ -8,7 +8,6 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
@@ -31,6 +30,7 @@ func TestRecordsOutlastAFillThatIsSlowerThanTheirLeases(t *testing.T) {
 	n := simtest.NewNetwork(t, 8, 8, simtest.UseLifetime(time.Minute, 27*time.Second))
 	contents := n.Store(n.OldClient, 1500)
 	n.StoreAtRate(12_000, 1)
+	waiveProvider(n, n.OldClient.Key)
 	n.MoveToNewOnly()
 	n.Run(n.Config.RecordLifetime)
 	missingCount := countNotFound(n, contents[:50])
@@ -176,6 +176,9 @@ func TestFillExceedsMaxAnnounceRateToEndBeforeTheExpiry(t *testing.T) {
 				if fill.software == simtest.NewVersion {
 					provider = n.NewClient
 				}
+				if fill.filled == simtest.NewVersion {
+					waiveProvider(n, provider.Key)
+				}
 				contents := startFillAtRate(n, provider, fill.filled, rate)
 				expiry := provider.Peer.GetStatus().Provider.EarliestExpiry
 				injectFault(n, provider)
@@ -226,6 +229,7 @@ func TestMaxAnnounceRateIsExceededOnlyAsFarAsAFillNeeds(t *testing.T) {
 		n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, lifetime)
 		contents := n.Store(n.OldClient, 1500)
 		restartAtRate(n, n.OldClient, 500)
+		waiveProvider(n, n.OldClient.Key)
 		n.WaitForPhase("prefer-new")
 		n.MustExecute(policy.CommandHold)
 		expectRate(n, 7*time.Minute, 700)
@@ -268,21 +272,29 @@ func TestRecordsOutlastAFillThatTheNetworkDelays(t *testing.T) {
 				return isDropped
 			})
 			n.Run(n.Config.GetHorizon() + 15*time.Second)
-			reader, missingCount := n.NewClient, 0
-			if version == simtest.OldVersion {
-				waitForCompleteV1(n)
-				reader = n.OldClient
-			}
-			for _, content := range contents[:50] {
-				if reader.Find(content).Outcome == lookup.NotFound {
-					missingCount++
+			expectNoneMissing := func(reader *simulation.Node) {
+				t.Helper()
+				missingCount := 0
+				for _, content := range contents[:50] {
+					if reader.Find(content).Outcome == lookup.NotFound {
+						missingCount++
+					}
 				}
-			}
-			knownbug.ExpectFailure(t, 202, func(t testing.TB) {
 				if missingCount > 0 {
-					t.Errorf("%d of 50 ids of a running provider are NOT_FOUND", missingCount)
+					t.Errorf("%d of 50 ids of a running provider are NOT_FOUND at %v", missingCount, n.Elapsed())
 				}
-			})
+			}
+			if version == simtest.NewVersion {
+				expectNoneMissing(n.NewClient)
+				return
+			}
+			for range 3 { // the mark of v1 is due in the first
+				n.Run(n.Config.GetHorizon())
+				expectNoneMissing(n.OldClient)
+			}
+			n.AcceptWrites()
+			waitForCompleteV1(n)
+			expectNoneMissing(n.OldClient)
 		})
 	}
 }

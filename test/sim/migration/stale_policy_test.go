@@ -25,6 +25,7 @@ func TestProviderBeyondASplitHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) {
 			n.AddPeer(config.RoleClient, simtest.NewVersion)
 			n.Store(n.NewClient, 1)
 			n.Run(5 * time.Second)
+			waiveProvider(n, n.NewClient.Key) // the near side may have no write quorum for its record
 			n.Partition(append(n.GetServers()[:serverCount], n.NewClient))
 			n.MustExecute(policy.CommandResume)
 			n.WaitForReportedPhase(migration.NewOnly)

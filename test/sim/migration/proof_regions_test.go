@@ -11,7 +11,7 @@ import (
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
 
-func TestSampleMissesNoRecordOfARegionWhoseServersWereReplaced(t *testing.T) {
+func TestPassMissesNoRecordOfARegionWhoseServersWereReplaced(t *testing.T) {
 	n := simtest.NewNetwork(t, 8, 8, simtest.UseShortLifetime)
 	n.AddServersInHalf(0, 20)
 	n.AddServersInHalf(1, 20)
@@ -34,8 +34,8 @@ func TestSampleMissesNoRecordOfARegionWhoseServersWereReplaced(t *testing.T) {
 	n.OldClient.Crash()
 	n.WaitForPhase("prefer-new")
 	n.WaitForStatus("v2 to be complete", 2*n.Config.GetHorizon(), func(status migration.Status) bool {
-		if status.Sample != nil && status.Sample.MissingCount > 0 {
-			t.Fatalf("the sample misses stored records:\n%s", status.Format())
+		if status.Conversion != nil && status.Conversion.MissingCount > 0 {
+			t.Fatalf("the pass misses stored records:\n%s", status.Format())
 		}
 		return status.Keyspaces[1].Complete
 	})

@@ -12,7 +12,7 @@ import (
 )
 
 // The old servers stay listed, since they reach the coordinators, and can take renewals that no upgraded server sees.
-func TestSampleWaitsWhileThreeListedReplicasAreUnreachable(t *testing.T) {
+func TestPassWaitsWhileThreeListedReplicasAreUnreachable(t *testing.T) {
 	t.Parallel()
 	const upgradedCount = 12
 	for _, oldCount := range []int{quorum.MinHolderCount - 1, quorum.MinHolderCount} {
@@ -34,7 +34,7 @@ func TestSampleWaitsWhileThreeListedReplicasAreUnreachable(t *testing.T) {
 			if oldCount >= quorum.MinHolderCount {
 				for end := n.Elapsed() + 2*n.Config.GetHorizon(); n.Elapsed() < end; n.Run(time.Second) {
 					if status := n.GetMigrationStatus(); isComplete(status) {
-						t.Fatalf("v2 is complete although no sampled server reaches %d of the replicas:\n%s", oldCount, status.Format())
+						t.Fatalf("v2 is complete although no upgraded server reaches %d of the replicas:\n%s", oldCount, status.Format())
 					}
 				}
 				isPartitioned = false

@@ -1,0 +1,37 @@
+# Proven completeness
+
+## Problem
+
+[The sample](completeness-sample.md) could miss a provider with under 1 record in 100,000. One that it found blocked the mark until an operator gave its records up. Nothing checked a fill of v1, or a step to new-only without `await_complete` ([bug 202](bug-202-fill-slower-than-the-leases.md)).
+
+A v1 holder has the multihash, and claims and leases are the same in both keyspaces. So it can write the v2 record itself.
+
+## Decisions
+
+The alternatives were reasoned, not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| Who converts | One holder of each page, which the leader picks. A crash or a downgrade costs one retry. | Every holder: 20 times the requests. The closest one by itself: needs a takeover rule, and 60,000 reports. |
+| What it reads | Its own page, for which it has coverage, plus the differences of all but 2 other replicas. Equal pages cost one digest each. | Its own page alone, which can lack a confirmed record, or one that only 3 old servers have. |
+| What counts as present | A write quorum, in a pass that decides. | 3 holders: the retry of a failed write would find the copies of that write. |
+| How it writes | The providers' writer, with the server's view as its credential. It has their quorum rule and flow control. | A second writer. |
+| When | After the horizon, or when v1 writes are about to stop. | From the start of prefer-new. Providers batch by region. A holder's page scatters over all regions of v2, so each record needs its own 20 requests. |
+| Later writes and renewals | A pass every third of `record_lifetime` − `reannounce_interval`, which asks 3 replicas. | A check at each write: the same checks once per interval, and a second mechanism. |
+| Which lease is enough | One that lasts for three quarters of that margin, or as long as the one in v1. | The same lease. The two keyspaces are renewed at different times, so half of all records would be written again in each pass. |
+| A range without an upgraded holder | It blocks the pass, and the status says so. At 70% a replica set has none with probability 3.5 × 10⁻¹¹. | A fallback to v1 for single ranges, which would put ranges into the policy. |
+| A change of leader | The state has 16 bits of progress for each range, saved with each reading: at most 12 kB. | Finished ranges only. All ranges run at once, so all finish at the end. |
+
+Both horizons stay. They are the proof for stored records, also of offline providers, and the model checks them. A pass can only delay a policy.
+
+## Fills of v1
+
+No v2 holder can compute a v1 position, so only the provider knows whether it has filled v1. It says so in its leases, and a pass over v2 looks for them.
+
+The first idea was to mark leases whenever the provider has unconfirmed work. Among 600,000 clients some always have, so v1 would never be complete. The mark is tied to the one fill that the policy started, and needs unexpired records in v2. No pass is awaited once v2 has too few members and no suspects, so a rollback of all servers still ends.
+
+## Cost
+
+`TestHoldersConvertOnlyTheRecordsThatV2Lacks` has 605 records on 50 servers, of which v2 lacks 5. Holders send 100 entries, one for each replica.
+
+At full size this is estimated, not measured. Each server scans 33,000 records in a pass. It sends 20 presence requests for each in a deciding pass, and 3 in a refresh, which is 3.2 a second. Nearly all are first contacts.
