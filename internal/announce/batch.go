@@ -163,7 +163,9 @@ func (p *Provider) startWrite(version keyspace.Version, b batch, options writeOp
 			done(w.HasPushed)
 		}
 		w.Start(func() {
-			p.adoptWithdrawals(version, b.items, placements)
+			if p.adoptWithdrawals(version, b.items, placements); version == keyspace.BaseVersion {
+				p.baseCopies.addWrite(w)
+			}
 			if isOutdated() && p.isWritten(version) && b.replacementCount < maxLeaseReplacementCount {
 				clear(placements)
 				p.replaceLeases(b, func(b batch, err error) {

@@ -93,7 +93,8 @@ func (s *finalLeaseSender) sendFrom(minExpiry int64, minSerial uint64, hasFailur
 // sendItems adds to failed the serials that must be sent again.
 func (s *finalLeaseSender) sendItems(version keyspace.Version, items []store.Provided, expiry int64, failed serialSet, done func()) {
 	visit := func(r region, finish func()) { s.sendRegion(version, r, expiry, failed, finish) }
-	regionVisitor{s.provider, version, MaxCallSize, 1, visit}.start(items, func(err error) {
+	isEnabled := func() bool { return s.provider.isWritten(version) }
+	regionVisitor{s.provider, version, MaxCallSize, 1, isEnabled, visit}.start(items, func(err error) {
 		if err != nil {
 			failed.addItems(items)
 		}

@@ -52,6 +52,7 @@ type Provider struct {
 	backlog     backlog
 	finalLeases finalLeaseSender
 	withdrawals withdrawalSender
+	baseCopies  baseCopies
 	// lastOutdatedExpiry is the signer's outdatedExpiry after the last edit.
 	lastOutdatedExpiry int64
 	// latestPageExpiry is the highest of any page, whose leases may not be signed yet.
@@ -111,6 +112,9 @@ func NewProvider(config Config) (*Provider, error) {
 	}
 	if p.storedSerials = (storedSerials{}); saved.storedSerials != nil && p.Catalog.GetCount() > 0 {
 		p.storedSerials = *saved.storedSerials
+	}
+	if saved.baseCopies != nil {
+		p.baseCopies = *saved.baseCopies
 	}
 	if saved.timing != nil {
 		p.timing = *saved.timing

@@ -34,11 +34,13 @@ type regionVisitor struct {
 	version  keyspace.Version
 	// maxCount bounds the items of one visit, and concurrency the running visits.
 	maxCount, concurrency int
+	// isEnabled ends the visits as soon as it returns false.
+	isEnabled func() bool
 	// visit must run finish in a later callback.
 	visit func(r region, finish func())
 }
 
-// start reorders items. It stops when the policy drops the keyspace. After an error it has visited nothing.
+// start reorders items. After an error it has visited nothing.
 func (v regionVisitor) start(items []store.Provided, done func(error)) {
 	p := v.provider
 	sortItems := func(err error) {
@@ -63,7 +65,7 @@ func (v regionVisitor) start(items []store.Provided, done func(error)) {
 
 func (v regionVisitor) visitSorted(items []store.Provided, positions map[uint64]keyspace.Position, visits *flow.Pipeline, done func()) {
 	p := v.provider
-	if len(items) == 0 || !p.isWritten(v.version) {
+	if len(items) == 0 || !v.isEnabled() {
 		visits.Close(done)
 		return
 	}

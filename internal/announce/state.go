@@ -93,6 +93,8 @@ type savedState struct {
 	fillDeadline  *fillDeadline
 	watermark     *serialWatermark
 	verifications *verificationLaps
+	// baseCopies is nil once they have expired.
+	baseCopies *baseCopies
 }
 
 // These are the numbers of the codec.Extensions of savedState.
@@ -102,6 +104,7 @@ const (
 	storedSerialsExtension = 4
 	fillDeadlineExtension  = 6
 	watermarkExtension     = 8
+	baseCopiesExtension    = 10
 )
 
 func (s *savedState) Code(c *codec.Codec) {
@@ -124,6 +127,7 @@ func (s *savedState) Code(c *codec.Codec) {
 		codec.Extension(c, storedSerialsExtension, &s.storedSerials)
 		codec.Extension(c, fillDeadlineExtension, &s.fillDeadline)
 		codec.Extension(c, watermarkExtension, &s.watermark)
+		codec.Extension(c, baseCopiesExtension, &s.baseCopies)
 	}
 }
 
@@ -156,6 +160,9 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 		e.state.fillDeadline, e.state.watermark = p.getUnfinishedFill(), p.advanceWatermark(e.state.pending)
 		if p.timing.priorExpiry > e.now.UnixMilli() {
 			e.state.timing = new(p.timing)
+		}
+		if p.baseCopies.expiry > e.now.UnixMilli() {
+			e.state.baseCopies = new(p.baseCopies)
 		}
 		e.state.verifications = p.copyVerificationLaps()
 		e.isFillPending = e.state.fillDeadline != nil && p.isBaseFillAwaited()

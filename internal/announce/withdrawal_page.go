@@ -12,7 +12,7 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// withdrawalPage sends some pending withdrawals in every written keyspace.
+// withdrawalPage sends some pending withdrawals in every keyspace that may have their records.
 //
 // Holders may have further claims of the provider for these ids: from before a withdrawal at expiry, from
 // a run whose catalog is lost, or in place of one that a full key refused. They name those, and the page adds
@@ -43,26 +43,34 @@ func newWithdrawalPage(p *Provider, pending []store.PendingWithdrawal) *withdraw
 
 // send passes the number of withdrawals that stay pending to done.
 func (g *withdrawalPage) send(done func(failedCount int)) {
-	p := g.provider
-	var versions []keyspace.Version
-	for version := keyspace.BaseVersion; version <= keyspace.MaxVersion; version++ {
-		if p.isWritten(version) {
-			versions = append(versions, version)
-		}
-	}
-	host.ForEach(len(versions), len(versions), func(index int, finish func()) {
-		items := make([]store.Provided, 0, len(g.sent))
-		for _, serial := range slices.Sorted(maps.Keys(g.sent)) {
-			items = append(items, g.sent[serial].Provided)
-		}
-		visit := func(r region, finish func()) { g.sendRegion(versions[index], r, finish) }
-		regionVisitor{p, versions[index], len(items), withdrawalConcurrency, visit}.start(items, func(err error) {
-			if err != nil {
-				g.failed.addItems(items)
-			}
-			p.Router.AfterFunc(0, finish)
-		})
+	serials := slices.Sorted(maps.Keys(g.sent))
+	const versionCount = int(keyspace.MaxVersion-keyspace.BaseVersion) + 1
+	host.ForEach(versionCount, versionCount, func(index int, finish func()) {
+		g.sendIn(keyspace.BaseVersion+keyspace.Version(index), serials, func() { g.provider.Router.AfterFunc(0, finish) })
 	}, func() { g.saveResults(done) })
+}
+
+// sendIn takes the serials of sent in ascending order.
+func (g *withdrawalPage) sendIn(version keyspace.Version, serials []uint64, done func()) {
+	p := g.provider
+	var items []store.Provided
+	for index := 0; index < len(serials) && p.mayHaveCopies(version, serials[index]); index++ {
+		items = append(items, g.sent[serials[index]].Provided)
+	}
+	if len(items) == 0 {
+		done()
+		return
+	}
+	lastSerial := items[len(items)-1].Serial
+	// If the policy drops the keyspace meanwhile, the next pass selects the items again.
+	isEnabled := func() bool { return p.mayHaveCopies(version, lastSerial) }
+	visit := func(r region, finish func()) { g.sendRegion(version, r, isEnabled, finish) }
+	regionVisitor{p, version, len(items), withdrawalConcurrency, isEnabled, visit}.start(items, func(err error) {
+		if err != nil || !isEnabled() {
+			g.failed.addItems(items)
+		}
+		done()
+	})
 }
 
 // signWithdrawals covers serials until after the expiry of any lease that servers have accepted, even from a lost run.
@@ -75,7 +83,7 @@ func (e *edit) signWithdrawals(serials []record.SerialRange) (withdrawals []*rec
 
 // sendRegion sends no entry in the base keyspace, which would reveal a multihash that its servers may never have had.
 // Elsewhere it sends those that the replicas lack, so that repair keeps the withdrawal ahead of a late conversion.
-func (g *withdrawalPage) sendRegion(version keyspace.Version, r region, done func()) {
+func (g *withdrawalPage) sendRegion(version keyspace.Version, r region, isEnabled func() bool, done func()) {
 	p, b := g.provider, batch{items: r.items, replacementCount: maxLeaseReplacementCount}
 	p.editCatalog(func(e *edit) error {
 		b.leases, b.leaseTime = e.signWithdrawals(r.getSerials()), e.uptime
@@ -93,6 +101,7 @@ func (g *withdrawalPage) sendRegion(version keyspace.Version, r region, done fun
 		}
 		placements := make([]writer.Placement, len(r.items))
 		p.prepareWrite(version, b, options, placements, func(w *writer.Write) {
+			w.IsEnabled = isEnabled
 			w.OnRemainingClaims = func(claims []wire.RemainingClaim) { g.addRemainingClaims(claims, r.items) }
 			w.Start(func() {
 				for i, placed := range placements {

@@ -47,7 +47,7 @@ func (p *Provider) IsSendingWithdrawals() bool {
 	return p.withdrawals.isRunning || p.withdrawals.needsPass
 }
 
-// withdrawalSender passes over the catalog's pending withdrawals until every written keyspace has confirmed them.
+// withdrawalSender passes over the catalog's pending withdrawals until their holders have confirmed them.
 type withdrawalSender struct {
 	provider *Provider
 	timer    *host.Timer

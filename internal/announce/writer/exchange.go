@@ -73,7 +73,7 @@ type exchange struct {
 	// pressure is that of the last StoreReply.
 	pressure *wire.Pressure
 	// hasRegionBounds means that the last Extend named the whole region instead of its records'
-	// offsets, which a newer policy may hide. The reply's digests may then count other records.
+	// offsets, which the policy, or a newer one, may hide. The reply's digests may then count other records.
 	hasRegionBounds bool
 }
 
@@ -100,7 +100,8 @@ func (e *exchange) extend(message wire.Extend, recordCount int, done func([]wire
 	r.newMessage = func(context wire.Context) wire.Message {
 		sent := message
 		sent.Context = context
-		if e.hasRegionBounds = e.keyspace == keyspace.BaseVersion && !e.router.Policy.IsChecked(); e.hasRegionBounds {
+		canDisclose := e.router.Policy.IsChecked() && e.router.Directory.GetPolicy().Required.Contains(keyspace.BaseVersion)
+		if e.hasRegionBounds = e.keyspace == keyspace.BaseVersion && !canDisclose; e.hasRegionBounds {
 			if sent.Bounds = (record.Range{}); e.view != nil {
 				sent.Bounds = record.NewPrefixRange(e.view.Prefix)
 			}

@@ -112,6 +112,7 @@ func TestAnnounceThatOvertakesAWithdrawalStaysFindable(t *testing.T) {
 	for range 70 { // beyond max_entries_per_key, and a page
 		n.Withdraw(n.NewClient, contents)
 		provideAgain(n, n.NewClient, contents)
+		n.Run(100 * time.Millisecond) // the withdrawals of each second are sent together
 	}
 	waitUntilWithdrawn(n, n.NewClient)
 	n.ExpectFound(contents, n.NewClient)
@@ -236,17 +237,53 @@ func TestWithdrawalHidesAnEntryThatArrivesLater(t *testing.T) {
 	expectNoLiveCopy(n, contents)
 }
 
+func stepBackFromNewOnly(n *simtest.Network) {
+	n.MustExecute(policy.CommandStepBack)
+	n.WaitForPolicy("old readers are served", func(p *policy.Policy) bool { return p.MinReadVersion == simtest.OldVersion })
+	n.Run(2 * n.Config.MembershipLease)
+}
+
+func TestWithdrawalInNewOnlyReachesV1OnlyForIDsThatWereWrittenThere(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseProductionLifetime)
+	provider := n.NewClient
+	disclosed := n.Store(provider, 3)
+	n.WaitForNewOnly()
+	n.Run(2 * n.Config.MembershipLease)
+	provider.Crash()
+	provider.Start()
+	hidden, v1WriteCount := n.Store(provider, 3), 0
+	simtest.InterceptRequests(n.GetServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		if extend, isExtend := request.(*wire.Extend); isExtend && extend.Context.Keyspace == simtest.OldVersion {
+			if v1WriteCount++; len(extend.Bounds.Lower)+len(extend.Bounds.Upper) > 0 {
+				t.Errorf("a write in v1 has the bounds %x, expected those of its region", extend.Bounds)
+			}
+		}
+		return false
+	})
+	if withdrawAndWait(n, provider, hidden); v1WriteCount > 0 {
+		t.Errorf("ids that were never in v1 caused %d writes there", v1WriteCount)
+	}
+	if exposures := n.CountExposures(func() { withdrawAndWait(n, provider, disclosed) }); len(exposures) > 0 {
+		t.Errorf("a withdrawal in new-only has revealed multihashes in %v", exposures)
+	}
+	expectNoLiveCopy(n, slices.Concat(disclosed, hidden))
+	stepBackFromNewOnly(n)
+	n.ExpectAbsent(slices.Concat(disclosed, hidden))
+}
+
 func TestBridgesHideARecordThatV1StillHas(t *testing.T) {
 	n := simtest.NewNetwork(t, 8, 8, simtest.UseLowGates, simtest.UseProductionLifetime)
 	contents := n.Store(n.NewClient, 6)
 	n.WaitForNewOnly()
-	n.Run(2 * n.Config.MembershipLease)
-	if exposures := n.CountExposures(func() { withdrawAndWait(n, n.NewClient, contents[:3]) }); len(exposures) > 0 {
-		t.Errorf("a withdrawal in new-only has revealed multihashes in %v", exposures)
+	simtest.InterceptRequests(n.GetServers(), func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		extend, isExtend := request.(*wire.Extend)
+		return isExtend && extend.Context.Keyspace == simtest.OldVersion
+	})
+	n.Withdraw(n.NewClient, contents[:3])
+	stepBackFromNewOnly(n)
+	if count := countLiveCopies(n, contents[:3]); count != 3*len(n.GetServers()) {
+		t.Fatalf("there are %d live copies, expected all of those in v1", count)
 	}
-	n.MustExecute(policy.CommandStepBack)
-	n.WaitForPolicy("old readers are served", func(p *policy.Policy) bool { return p.MinReadVersion == simtest.OldVersion })
-	n.Run(2 * n.Config.MembershipLease)
 	n.ExpectAbsent(contents[:3])
 	n.ExpectFound(contents[3:], n.NewClient)
 }
