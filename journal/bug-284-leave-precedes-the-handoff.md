@@ -1,7 +1,24 @@
-# Bug 284: a leave is committed before its handoff
+# Bug 284: a crash during a leave hid a record in a split
 
-State: open
+State: fixed
 
 **Found by** a model that checked every removal after [bug 282](bug-282-unprepared-downgrade-ends-a-hold.md).
 
-**Cause.** Coordinators count a leave as no loss, but its server hands off only afterwards, and may crash or time out first.
+**How it showed.** Two of a record's 3 holders were cut off. The third began to stop, and crashed once the leader had its `Leave`. Lookups answered `NOT_FOUND` during the split. A handoff that times out does the same.
+
+**Cause.** Coordinators count a leave as no loss, but the handoff follows the removal, because successors copy only under a view without the leaver.
+
+**Fix.** A leaver stops taking writes, pushes the records of its region to 3 replicas that stay, and only then sends `Leave`. If it cannot, it retries until its timeout. A stop then ends as a crash, whose expiry counts, and a downgrade is reversed.
+
+| Option | Result |
+|---|---|
+| Count a leaver as lost until it confirms its handoff | Rejected on paper. One crash beside two restarts makes 3 suspects, and servers hold a key until they have pulled from a suspect, so the confirmation would end no hold. |
+| Push first, and fail at the first incomplete pass | `TestSuspectsThatStopJustAfterTheHealHoldNoKey` failed: replicas refuse a push under an outdated view. |
+| Push first, and retry | `TestV1WritesResumeOnlyOnCommand` failed: all servers downgrade at once, and a leaver takes no push. |
+| The same, exempting keys whose replicas answer but leave too | Chosen. |
+
+**Limit.** If fewer than 3 of a key's reachable replicas stay, its records go only to those before the leave.
+
+**Tests.** `TestCrashDuringALeaveHidesNoRecordInASplit`.
+
+**Cost.** A stop begins with a probe of each replica and a comparison with 3. If a replica is silent, it waits an eighth of its timeout, at most 750 ms by default. Three servers of a region that stop while they reach no other server become suspects.

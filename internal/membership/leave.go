@@ -10,12 +10,15 @@ import (
 
 // Leave gives up the lease and asks coordinators to remove the server, which
 // remains a source for its successors. It retries until they answer or Rejoin runs.
-func (m *Member) Leave(isPermanent bool, done func(error)) {
+//
+// Coordinators count no leave as a loss. So it first runs replicate, once the server takes no
+// more writes. Unless that finishes, it sends no request, and the lease expires as after a crash.
+func (m *Member) Leave(isPermanent bool, replicate func(done func()), done func(error)) {
 	// A leave raises the counter, which would hide a stale disk, and an unchecked disk is no source.
 	// After Rejoin the server counts for no write until its next grant, so a leave that can
 	// be reversed does not begin during an outage.
 	if !m.renewal.isRefused && (!m.isValidated || isPermanent && m.isGrantOverdue()) {
-		m.renewal.resumeLeave = func() { m.Leave(isPermanent, done) }
+		m.renewal.resumeLeave = func() { m.Leave(isPermanent, replicate, done) }
 		return
 	}
 	m.renewal.resumeLeave = nil
@@ -58,7 +61,7 @@ func (m *Member) Leave(isPermanent bool, done func(error)) {
 			done(fmt.Errorf("save the membership state: %w", err))
 			return
 		}
-		send()
+		replicate(send)
 	})
 }
 

@@ -61,7 +61,15 @@ func (rb *Rebalancer) Leave(isPermanent bool, timeout time.Duration, done func(e
 	if previous != nil {
 		rb.endDeparture(previous, errStopping)
 	}
-	rb.Member.Leave(isPermanent, func(err error) {
+	replicate := func(done func()) {
+		nextStep := d.missingStep
+		d.missingStep = "too few other replicas took this server's records"
+		rb.spreadBeforeLeave(d, func() {
+			d.missingStep = nextStep
+			done()
+		})
+	}
+	rb.Member.Leave(isPermanent, replicate, func(err error) {
 		fail := func() { rb.endDeparture(d, fmt.Errorf("leave keyspace %d: %w", rb.Version, err)) }
 		switch {
 		case err != nil && isPermanent:

@@ -74,6 +74,11 @@ func (rb *Rebalancer) spreadInRegion(v *view.View, keys keyspace.Set, excluded [
 		targetCount = quorum.MinHolderCount
 	}
 	targets := slices.DeleteFunc(rb.ListLiveReplicas(v, keys), func(n replica.Neighbor) bool { return slices.Contains(excluded, n.Endpoint.ID) })
+	rb.pushToSample(v, keys, rb.separateSparseKeys(targets), targetCount, done)
+}
+
+// pushToSample pushes each of keys to the first targetCount of targets that take it.
+func (rb *Rebalancer) pushToSample(v *view.View, keys keyspace.Set, targets []replica.Neighbor, targetCount int, done func(isComplete bool)) {
 	var pushed []keyspace.Set
 	overlay := keyspace.NewOverlay(reconcile.MaxCombinedNodeCount)
 	push := func(n replica.Neighbor, finish func(reconcile.Outcome)) {
@@ -86,7 +91,7 @@ func (rb *Rebalancer) spreadInRegion(v *view.View, keys keyspace.Set, excluded [
 			finish(result)
 		})
 	}
-	compareWithSample(rb.separateSparseKeys(targets), targetCount, push, func() {
+	compareWithSample(targets, targetCount, push, func() {
 		done(keys.Subtract(keyspace.SelectAtLeast(targetCount, pushed)).IsEmpty())
 	})
 }

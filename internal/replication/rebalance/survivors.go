@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/replication/reconcile"
 	"github.com/wayfern/wayfern/internal/replication/replica"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -20,20 +21,69 @@ func (rb *Rebalancer) pushToSurvivors(stopTimeout time.Duration, done func()) {
 		done()
 		return
 	}
-	var survivors []replica.Neighbor
-	replicas := rb.ListLiveReplicas(v, rb.Member.GetKeysIn(rb.Member.GetCredential()))
-	timer := host.NewTimer(rb.Router, func() { compareWithSample(slices.Clone(survivors), quorum.MinHolderCount, rb.pushToSurvivor, done) })
-	timer.Schedule(min(rb.Router.Network.RequestTimeout/4, stopTimeout/8)) // a stop does not wait for silent replicas
+	rb.findSurvivors(v, rb.Member.GetKeysIn(rb.Member.GetCredential()), stopTimeout, func(leased, unleased []replica.Neighbor) {
+		compareWithSample(slices.Concat(leased, unleased), quorum.MinHolderCount, rb.pushToSurvivor, done)
+	})
+}
+
+// findSurvivors passes done the replicas of keys that answer soon, since a stop does not wait for silent ones.
+func (rb *Rebalancer) findSurvivors(v *view.View, keys keyspace.Set, stopTimeout time.Duration, done func(leased, unleased []replica.Neighbor)) {
+	var leased, unleased []replica.Neighbor
+	replicas := rb.ListLiveReplicas(v, keys)
+	timer := host.NewTimer(rb.Router, func() { done(slices.Clone(leased), slices.Clone(unleased)) })
+	timer.Schedule(min(rb.Router.Network.RequestTimeout/4, stopTimeout/8))
 	host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
 		probe := rb.reconciler.NewSession(wire.PurposeHandoff, replicas[index].Endpoint, v, replicas[index].Keys)
 		probe.IsProbe = true
 		probe.Start(func(result reconcile.Outcome) {
-			if result.Err == nil {
-				survivors = append(survivors, replicas[index])
+			if result.Err == nil && result.IsAcknowledged {
+				leased = append(leased, replicas[index])
+			} else if result.Err == nil {
+				unleased = append(unleased, replicas[index])
 			}
 			finish()
 		})
 	}, timer.Expedite)
+}
+
+// selectReplicatedKeys returns the keys that at least count of neighbors have.
+func selectReplicatedKeys(count int, neighbors []replica.Neighbor) keyspace.Set {
+	var sets []keyspace.Set
+	for _, n := range neighbors {
+		sets = append(sets, n.Keys)
+	}
+	return keyspace.SelectAtLeast(count, sets)
+}
+
+// spreadBeforeLeave puts each record of this server's region on 3 other replicas, or on all if there
+// are fewer, and then runs done, unless d ends first. The handoff follows the removal, so a crash or a
+// timeout could otherwise leave a record on 2 holders that are cut off, which cause no hold.
+//
+// A replica that is leaving too takes nothing. So keys whose replicas answer but nearly all leave go to those that stay.
+func (rb *Rebalancer) spreadBeforeLeave(d *departure, done func()) {
+	v := rb.Member.GetView()
+	if len(d.calls) == 0 {
+		return
+	}
+	if v == nil || v.FindMember(rb.Self) == nil || len(v.Members) == 1 || rb.Records.GetCount() == 0 {
+		done()
+		return
+	}
+	keys, count := rb.Member.GetKeys().Union(rb.Member.GetCoveredKeys()).Intersect(v.Prefix.Set()), min(quorum.MinHolderCount, len(v.Members)-1)
+	rb.findSurvivors(v, keys, d.timeout, func(leased, unleased []replica.Neighbor) {
+		answering := slices.Concat(leased, unleased)
+		slow := slices.DeleteFunc(rb.ListLiveReplicas(v, keys), func(n replica.Neighbor) bool {
+			return slices.ContainsFunc(answering, func(other replica.Neighbor) bool { return other.Endpoint == n.Endpoint })
+		})
+		abandonedKeys := selectReplicatedKeys(count, answering).Subtract(selectReplicatedKeys(count, leased))
+		rb.pushToSample(v, keys.Subtract(abandonedKeys), slices.Concat(rb.separateSparseKeys(leased), unleased, slow), count, func(isComplete bool) {
+			if isComplete {
+				done()
+			} else {
+				rb.Router.AfterFunc(2*rb.Router.GetHedgeDelay(), func() { rb.spreadBeforeLeave(d, done) })
+			}
+		})
+	})
 }
 
 func (rb *Rebalancer) pushToSurvivor(survivor replica.Neighbor, finish func(reconcile.Outcome)) {

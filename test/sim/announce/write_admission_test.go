@@ -162,7 +162,7 @@ func TestBackupFromBeforeTheFirstGrantIsANewIncarnation(t *testing.T) {
 	}
 }
 
-// The holders reach only the coordinators while they stop, so their leaves succeed and their handoffs fail.
+// The holders reach only the coordinators while they stop, so they can pass no record on, and do not leave.
 func TestRecordOfFailedHandoffsIsPushedAtTheRestart(t *testing.T) {
 	for _, delay := range []time.Duration{250 * time.Millisecond, time.Second, 1500 * time.Millisecond} {
 		t.Run(delay.String(), func(t *testing.T) {
@@ -179,7 +179,7 @@ func TestRecordOfFailedHandoffsIsPushedAtTheRestart(t *testing.T) {
 			}
 			n.Heal()
 			n.Run(n.Config.MembershipLease)
-			n.ExpectOutcome(n.OldClient, content, lookup.NotFound) // no holder is running
+			n.ExpectOutcome(n.OldClient, content, lookup.Unavailable) // they have expired as suspects
 			restartUnlisted(n, holders, func() {})
 			n.Run(delay)
 			n.ExpectOutcome(n.OldClient, content, lookup.Found)

@@ -1,0 +1,55 @@
+package recovery_test
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/lookup"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+	"github.com/wayfern/wayfern/test/sim/simtest"
+)
+
+// Two of a record's 3 holders are cut off. The third begins to stop, and crashes before its handoff.
+func TestCrashDuringALeaveHidesNoRecordInASplit(t *testing.T) {
+	for _, isPushRefused := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isPushRefused=%t", isPushRefused), func(t *testing.T) {
+			n := simtest.NewNetwork(t, 24, 0, simtest.DisableTimedRepair)
+			n.Run(2 * n.Config.MembershipLease)
+			content := n.NewContents(1)[0]
+			holders := n.GetReplicas(simtest.OldVersion, content)[:3]
+			leaver := holders[2]
+			n.Plant(content, holders)
+			n.Partition(holders[:2])
+			simtest.InterceptRequests(n.GetServers(), func(caller host.Caller, request wire.Message, send func(wire.Message)) bool {
+				_, isComparison := request.(*wire.Reconcile)
+				isRefused := isPushRefused && isComparison && caller.ID == leaver.Key.ID()
+				if isRefused {
+					send(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
+				}
+				return isRefused
+			})
+			for _, node := range n.Coordinators {
+				crashAtLeave(node, leaver)
+			}
+			leaver.Stop(func(error) {})
+			for end := n.Elapsed() + 10*n.Config.MembershipLease; n.Elapsed() < end; n.Run(n.Config.RenewInterval) {
+				n.ExpectOutcome(n.OldClient, content, lookup.Found, lookup.Unavailable)
+			}
+			n.Heal()
+			n.WaitUntilReady()
+			n.ExpectOutcome(n.OldClient, content, lookup.Found)
+		})
+	}
+}
+
+// crashAtLeave crashes leaver when the leader receives its request to leave.
+func crashAtLeave(coordinator, leaver *simulation.Node) {
+	coordinator.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
+		if _, isLeave := request.(*wire.Leave); isLeave && coordinator.Coordinator.GetStatus().IsLeader {
+			leaver.Crash()
+		}
+		coordinator.Coordinator.HandleRequest(caller, request, send)
+	}))
+}
