@@ -1,6 +1,6 @@
 # Bug 18: anyone can join and lie
 
-State: partly fixed; the rest shown impossible
+State: fixed by [admission](admission.md); the rest shown impossible
 
 **Found by** a model's review of the journal and the documents.
 
@@ -10,8 +10,8 @@ State: partly fixed; the rest shown impossible
 
 **Fix.** A subnet now gets at most half of a lane, whatever its priorities ([bug 54](bug-54-padded-renewals.md)). A server that sheds also refuses a subnet that has had more than an equal share of its reads, and more than random priorities would give it. Of 8,000 reads each, a subnet with priority 0 or 255 had all admitted and one with random priorities 2,357; now the two are within 10%.
 
-The lies cannot be prevented. "I hold nothing" has no proof, and 20 servers of one operator send the same messages as 20 of different ones. Only admission by an authority would tell them apart, which is another product.
+The lies cannot be prevented. "I hold nothing" has no proof, and 20 servers of one operator send the same messages as 20 of different ones. Only an authority can tell them apart, so operators now [certify servers](admission.md) with routable addresses, and limit each owner. What an operator cannot know remains: whether two owners collude.
 
-**Tests.** `TestOneSubnetCannotFillALane`, `TestPriorityGivesNoSubnetMoreThanItsShare` and `TestSubnetBelowItsShareKeepsItsPriority`. `TestServersThatJoinAndDenyARecordCannotHideIt` is expected to fail.
+**Tests.** `TestOneSubnetCannotFillALane`, `TestPriorityGivesNoSubnetMoreThanItsShare` and `TestSubnetBelowItsShareKeepsItsPriority`. `TestServersThatJoinAndDenyARecordCannotHideIt` passes with admission.
 
 **Cost.** That of bug 54. Under overload, a busy subnet can lose the later reads of admitted lookups; `TestOverloadCostsOnlyTheExcess` still passes.

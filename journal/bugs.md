@@ -21,7 +21,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | fixed |
 | [16](bug-16-mass-loss-blocks-absence.md) | a mass loss blocked absence until a waiver | partly fixed; the rest shown impossible |
 | [17](bug-17-dead-ends.md) | dead ends after large losses | partly fixed; the rest shown impossible |
-| [18](bug-18-open-membership.md) | anyone can join and lie | partly fixed; the rest shown impossible |
+| [18](bug-18-open-membership.md) | anyone can join and lie | fixed by admission; the rest shown impossible |
 | [19](bug-19-misplaced-conversions.md) | three colluding bridges misplaced records for good | fixed |
 | [20](bug-20-forged-census.md) | servers or a relay can forge the census | partly fixed; the rest shown impossible |
 | [21](bug-21-forced-prefixes-and-old-peers.md) | disclosures by fallback and by old peers | partly fixed; the rest shown impossible |
@@ -287,6 +287,6 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [281](bug-281-simulated-record-stays-unavailable.md) | a simulated stored record stayed unavailable to old readers | not reached |
 | [282](bug-282-unprepared-downgrade-ends-a-hold.md) | a downgrade without a handoff counted as no loss | fixed |
 | [283](bug-283-replaced-disk-is-judged-late.md) | a disk that was replaced after two expiries caused no hold | fixed |
-| [284](bug-284-leave-precedes-the-handoff.md) | a leave is committed before its handoff | open |
+| [284](bug-284-leave-precedes-the-handoff.md) | a crash during a leave hid a record in a split | fixed |
 | [285](bug-285-keyspaces-admit-different-servers.md) | each keyspace admitted different servers of a full subnet | fixed |
 | [286](bug-286-hold-renewals-are-dropped.md) | a hold could end after 1 h instead of 49 h | fixed |

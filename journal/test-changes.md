@@ -659,3 +659,10 @@ A record that only v1 has used to block the mark of v2, and is now [converted](p
 | `TestSampleNamesAProviderThatCanBeWaived`, on real processes | `TestHoldersConvertTheRecordsOfAStoppedProviderUnlessItIsWaived`; `TestBlockedPassesAreInTheMetricsAndTheWaiverPreview` has its metrics and preview |
 | Tests of a provider's own fill of v2 after v1 writes stop, in `fill_deadline_test.go` and `slow_fill_test.go`, and `TestProviderBeyondASplitHidesIDsOnceTheStatusSaysNewOnly` | They first waive the provider. Otherwise the step would wait, or holders would do the fill. Their assertions are unchanged. |
 | The v1 case of `TestRecordsOutlastAFillThatTheNetworkDelays` read once, after the mark | The mark now waits for the fill. It reads after each of 3 more horizons, ends the delay, and reads after the mark. |
+
+For bug 284, `TestRecordOfFailedHandoffsIsPushedAtTheRestart` expects `UNAVAILABLE` instead of `NOT_FOUND` while its 3 holders are stopped, since they now expire as suspects. It still expects the record after their restart.
+
+For bug 18:
+
+- `TestServersThatJoinAndDenyARecordCannotHideIt` is no longer expected to fail. Its 20 liars have routable addresses and the closest ids, without certificates and with those of one owner. The honest servers keep running, and it expects `FOUND` for 5 minutes instead of anything but `NOT_FOUND` once.
+- The coordinator's tests of subnets use 192.168.2.0/24 instead of 192.0.2.0/24, which needs certificates.

@@ -114,7 +114,7 @@ func TestOmittedParametersTakeDefaultsInEveryEncoding(t *testing.T) {
 	utf16, _ := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(content)
 	expected := NewProductionParameters()
 	expected.RecordLifetime, expected.ReannounceInterval = 96*time.Hour, 44*time.Hour
-	expected.RequireForwardSecrecy = false // as in the files of earlier releases
+	expected.RequireForwardSecrecy, expected.RequireCertificates = false, false // as in the files of earlier releases
 	for _, variant := range []string{content, "\ufeff" + strings.ReplaceAll(content, "\n", "\r\n"), utf16} {
 		network, err := LoadNetwork(writeFile(t, variant))
 		if err != nil || network.Parameters != expected {

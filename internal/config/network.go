@@ -61,8 +61,12 @@ type Parameters struct {
 	// ShardThreshold is the number of servers above which the followers among the
 	// coordinators share their renewals.
 	ShardThreshold int
-	// MaxServersPerSubnet caps the members of a keyspace in one /24 or /48. 0 is no cap.
+	// MaxServersPerSubnet caps the members in one /24 or /48. 0 is no cap.
 	MaxServersPerSubnet int
+	// RequireCertificates admits a server with a routable address only with an operator's certificate.
+	RequireCertificates bool
+	// MaxServersPerOwner caps the certified servers of one owner among the replicas of a key. 0 is no cap.
+	MaxServersPerOwner int
 
 	// RecordLifetime is the duration of a record lease.
 	RecordLifetime time.Duration
@@ -86,7 +90,7 @@ type Parameters struct {
 	// bytes count as one more request. 0 is no cap.
 	MaxPeerRequestRate   int
 	MaxSubnetRequestRate int
-	// RequireForwardSecrecy refuses the peers that have only packet format 1.
+	// RequireForwardSecrecy has no effect. Stored files and revisions have its key.
 	RequireForwardSecrecy bool
 	// PreferNewGate and NewOnlyGate are the adoption that each phase needs.
 	PreferNewGate float64
@@ -123,6 +127,8 @@ func NewProductionParameters() Parameters {
 		MaxClientsPerSubnet:  8,
 		ShardThreshold:       2000,
 		MaxServersPerSubnet:  16,
+		RequireCertificates:  true,
+		MaxServersPerOwner:   5,
 		MaxPeerRequestRate:   25_000,
 		MaxSubnetRequestRate: 50_000,
 		PreferNewGate:        0.70,

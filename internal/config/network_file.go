@@ -37,6 +37,8 @@ type parametersTable struct {
 	HeartbeatInterval    *duration `toml:"heartbeat_interval"`
 	ShardThreshold       *int      `toml:"shard_threshold"`
 	MaxServersPerSubnet  *int      `toml:"max_servers_per_subnet"`
+	RequireCertificates  *bool     `toml:"require_certificates" comment:"Servers with routable addresses need the output of \"certificate issue\". False if omitted."`
+	MaxServersPerOwner   *int      `toml:"max_servers_per_owner"`
 	MaxClientsPerSubnet  *int      `toml:"max_clients_per_subnet"`
 	MaxPeerRequestRate   *int      `toml:"max_peer_request_rate"`
 	MaxSubnetRequestRate *int      `toml:"max_subnet_request_rate"`
@@ -76,6 +78,8 @@ func newNetworkFile(n *Network) *networkFile {
 			HeartbeatInterval:    &duration{&n.HeartbeatInterval},
 			ShardThreshold:       &n.ShardThreshold,
 			MaxServersPerSubnet:  &n.MaxServersPerSubnet,
+			RequireCertificates:  &n.RequireCertificates,
+			MaxServersPerOwner:   &n.MaxServersPerOwner,
 			MaxClientsPerSubnet:  &n.MaxClientsPerSubnet,
 			MaxPeerRequestRate:   &n.MaxPeerRequestRate,
 			MaxSubnetRequestRate: &n.MaxSubnetRequestRate,
@@ -98,11 +102,11 @@ func getDefaultReannounceInterval(recordLifetime time.Duration) time.Duration {
 }
 
 // LoadNetwork reads and validates a network file. Omitted parameters take
-// their production defaults, but a file without require_forward_secrecy is that
-// of a network that may still have peers with packet format 1.
+// their production defaults, but a file without require_certificates is that
+// of a network that was founded without them.
 func LoadNetwork(path string) (*Network, error) {
 	network := &Network{Parameters: NewProductionParameters()}
-	network.RequireForwardSecrecy = false
+	network.RequireForwardSecrecy, network.RequireCertificates = false, false
 	file := newNetworkFile(network)
 	if err := decodeFile(path, file, `it needs the id and the coordinators: restore it, or copy the output of "network show" on another peer`); err != nil {
 		return nil, err
@@ -131,7 +135,7 @@ func EncodeNetwork(network *Network) ([]byte, error) {
 		file.Parameters.ReannounceInterval = &duration{&network.ReannounceInterval}
 	}
 	if !network.RequireForwardSecrecy {
-		file.Parameters.RequireForwardSecrecy = nil // peers with packet format 1 refuse the key
+		file.Parameters.RequireForwardSecrecy = nil
 	}
 	return toml.Marshal(file)
 }

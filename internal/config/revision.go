@@ -117,6 +117,7 @@ func (r *Revision) Override(file *Network) (*Network, error) {
 		delete(n.HostNames, coordinator.ID)
 	}
 	n.Revision, n.RetainedExpiry, n.Coordinators = r.Sequence, r.Retained.Expiry, n.AddHostNames(r.Coordinators)
+	n.RequireCertificates = false // as in a revision that lacks the key, whatever a file says
 	for _, parameter := range r.Parameters {
 		if err := n.setParameter(parameter); err != nil && !errors.Is(err, unknownKeyError(parameter.Key)) {
 			return nil, fmt.Errorf("revision %d: %w", r.Sequence, err)

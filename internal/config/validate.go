@@ -103,6 +103,7 @@ func (p *Parameters) checkParameters(c *checker) {
 	c.require(p.ChurnRate >= 0 && p.ChurnRate <= 3600, "churn_rate is %g, expected a share of servers per hour from 0 to 3600", p.ChurnRate)
 	c.require(p.ShardThreshold >= 0, "shard_threshold is %d, expected 0 or more", p.ShardThreshold)
 	c.require(p.MaxServersPerSubnet >= 0, "max_servers_per_subnet is %d, expected 0 (no cap) or more", p.MaxServersPerSubnet)
+	c.require(p.MaxServersPerOwner >= 0, "max_servers_per_owner is %d, expected 0 (no cap) or more", p.MaxServersPerOwner)
 	c.require(p.MaxPeerRequestRate >= 0, "max_peer_request_rate is %d, expected 0 (no cap) or more", p.MaxPeerRequestRate)
 	c.require(p.MaxSubnetRequestRate >= 0, "max_subnet_request_rate is %d, expected 0 (no cap) or more", p.MaxSubnetRequestRate)
 	c.require(p.MaxClientsPerSubnet >= 0, "max_clients_per_subnet is %d, expected 0 (no cap) or more", p.MaxClientsPerSubnet)

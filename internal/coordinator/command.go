@@ -89,6 +89,8 @@ func (l *leader) evaluateCommand(command *policy.Command, entry *roster.Entry) (
 	switch {
 	case command.Kind == policy.CommandConfigure:
 		entry.Reconfiguration, err = l.proposeChange(command.Change)
+	case command.Kind == policy.CommandRevoke:
+		err = l.checkOperatorTime(command.Revocation.Time)
 	case !isGovernorCommand(command.Kind):
 	case l.governor == nil:
 		err = wire.NewFailure(wire.FailureUnsupported, "command %s needs a governor of the phases, and this coordinator's software has none", command.Kind)

@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"errors"
-	"math"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -62,15 +61,17 @@ func (c *Coordinator) callRaft(index int, payload []byte, timeout time.Duration,
 }
 
 func (c *Coordinator) handleConsensus(caller identity.PeerID, request *wire.Consensus, reply func(wire.Message)) {
-	if request.Sender != nil {
-		c.absorbUpdate(caller, &request.Sender.Update)
+	if request.Sender == nil {
+		reply(wire.NewFailure(wire.FailureInvalid, "the consensus request has no sender"))
+		return
 	}
+	c.absorbUpdate(caller, &request.Sender.Update)
 	switch index := c.findCoordinator(caller); {
 	case index < 0 || index == c.index || c.isReplaced():
 		reply(wire.NewFailure(wire.FailureForbidden, "peer %s is not another coordinator of this network", caller))
 	case len(request.Payload) > 0 && request.Payload[0] == serviceProcess:
 		reply(&wire.Consensus{Payload: codec.Encode(&process{c.processID, c.network.Operators})})
-	case len(request.Payload) > 0 && request.Payload[0] == serviceRaft && request.Sender != nil && request.Sender.Update.Sequence != c.configuration.GetSequence():
+	case len(request.Payload) > 0 && request.Payload[0] == serviceRaft && request.Sender.Update.Sequence != c.configuration.GetSequence():
 		// One that has missed a move would pass on the disk counter of the former machine.
 		reply(wire.NewFailure(wire.FailureBusy, "coordinator %d has revision %d, and the caller has %d", c.index, c.configuration.GetSequence(), request.Sender.Update.Sequence))
 	default:
@@ -101,9 +102,7 @@ func (c *Coordinator) absorbUpdate(caller identity.PeerID, update *wire.Update) 
 
 // serveConsensus serves the verified process of the coordinator with index.
 func (c *Coordinator) serveConsensus(index int, request *wire.Consensus, reply func(wire.Message)) {
-	if c.fellows[index].epoch = math.MaxUint64; request.Sender != nil {
-		c.fellows[index].epoch, c.fellows[index].witnessedEpoch = request.Sender.Epoch, request.Sender.WitnessedEpoch
-	}
+	c.fellows[index].epoch, c.fellows[index].witnessedEpoch = request.Sender.Epoch, request.Sender.WitnessedEpoch
 	switch payload := request.Payload; {
 	case len(payload) > 0 && payload[0] == serviceRaft:
 		if result, err := c.node.HandlePayload(index, payload[1:]); err != nil {

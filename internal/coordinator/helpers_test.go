@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/admission"
 	"github.com/wayfern/wayfern/internal/census"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
@@ -186,6 +187,8 @@ type testServer struct {
 	endpoint identity.Endpoint
 	disk     wire.Disk
 	report   census.Report
+	// certificate is sent in every renewal.
+	certificate *admission.Certificate
 
 	isStopped  bool
 	view       *view.View
@@ -264,7 +267,7 @@ func (s *testServer) getListing() *roster.Server {
 }
 
 func (s *testServer) newRenew() *wire.Renew {
-	return &wire.Renew{Disk: s.disk, Address: s.endpoint.Address, Software: s.disk.Keyspace, ViewEpoch: s.view.Epoch, PolicySequence: s.policy.Sequence, Report: s.report}
+	return &wire.Renew{Disk: s.disk, Address: s.endpoint.Address, Software: s.disk.Keyspace, ViewEpoch: s.view.Epoch, PolicySequence: s.policy.Sequence, Report: s.report, Certificate: s.certificate}
 }
 
 func (s *testServer) renewForever() {

@@ -2,9 +2,11 @@ package coordinator
 
 import (
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/admission"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -47,7 +49,9 @@ type leader struct {
 	// shards has the coordinators that take renewals.
 	shards []int
 	// subnetSizes caches countSubnetMembers within an epoch, or is nil.
-	subnetSizes map[subnetKey]subnetSize
+	subnetSizes map[netip.Prefix]subnetSize
+	// pendingCertificates are verified but not applied. proposedCertificates is those of the entry in flight.
+	pendingCertificates, proposedCertificates map[identity.PeerID]admission.Terms
 
 	commands    commandQueue
 	observer    observer
@@ -93,6 +97,7 @@ func newLeader(c *Coordinator) *leader {
 		enforcement:  enforcement{grantees: map[identity.PeerID]grantee{}, electionEpoch: c.roster.GetEpoch()},
 	}
 	l.removedViewEpochs = map[*roster.Server]view.Epoch{}
+	l.pendingCertificates = map[identity.PeerID]admission.Terms{}
 	l.holdExpiries()
 	l.limitGroup()
 	l.updateShards()
@@ -152,6 +157,7 @@ func (l *leader) proposeEpoch() {
 		}
 	}
 	entry.Changes = slices.DeleteFunc(changes, func(c roster.Changes) bool { return c.IsEmpty() })
+	l.addCertificates(entry)
 	if l.govern(entry); entry.Reconfiguration == nil {
 		entry.Reconfiguration = l.advanceRevisions()
 	}
@@ -168,6 +174,7 @@ func (l *leader) finishEpoch() {
 	l.epochTimer.Schedule(l.network.EpochInterval)
 	applied := l.proposed
 	l.proposed, l.subnetSizes = nil, nil
+	l.removeAppliedCertificates()
 	for _, c := range applied {
 		delete(l.changes, c.key)
 		if server := l.findServer(c.key); c.join != nil {

@@ -30,7 +30,7 @@ func TestFlappingFollowerPostponesNoRemovalForLong(t *testing.T) {
 func (c *cluster) newServersInSubnet(count int) (servers []*testServer) {
 	for range count {
 		s := c.newServer()
-		s.endpoint.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(len(c.servers))}), 4100)
+		s.endpoint.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 168, 2, byte(len(c.servers))}), 4100)
 		s.changeAddress()
 		servers = append(servers, s)
 	}

@@ -12,15 +12,8 @@ import (
 func (c *Coordinator) isOperator(id identity.PeerID) bool {
 	count := 0
 	for index, coordinator := range c.network.Coordinators {
-		operators := c.network.Operators // also stands for an earlier release, which reports none
-		switch f := &c.fellows[index]; {
-		case index == c.index:
-		case f.endpoint.ID != coordinator.ID:
-			continue
-		case f.process.id != 0:
-			operators = f.process.operators
-		}
-		if slices.Contains(operators, id) {
+		f := &c.fellows[index]
+		if index == c.index && slices.Contains(c.network.Operators, id) || index != c.index && f.endpoint.ID == coordinator.ID && slices.Contains(f.process.operators, id) {
 			count++
 		}
 	}

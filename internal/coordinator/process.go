@@ -2,7 +2,6 @@ package coordinator
 
 import (
 	"errors"
-	"math"
 	"slices"
 	"time"
 
@@ -21,7 +20,6 @@ const displacementLogIntervalCount = 10
 
 // process is the reply of serviceProcess.
 type process struct {
-	// id is 0 for a release without that service.
 	id        uint64
 	operators wire.Operators
 }
@@ -36,7 +34,7 @@ type fellow struct {
 	// process has answered at endpoint.
 	endpoint identity.Endpoint
 	process  process
-	// epoch is wire.Sender.Epoch of its latest request, or math.MaxUint64 if that had none.
+	// epoch is wire.Sender.Epoch of its latest request.
 	epoch view.Epoch
 	// witnessedEpoch is wire.Sender.WitnessedEpoch of that request.
 	witnessedEpoch view.Epoch
@@ -50,11 +48,8 @@ type addressRefresher interface {
 }
 
 // verifyProcess runs done, possibly at once, with nil if sender is the process at the
-// listed address of the coordinator with index. sender is nil in an earlier release.
+// listed address of the coordinator with index.
 func (c *Coordinator) verifyProcess(index int, sender *wire.Sender, done func(*wire.Failure)) {
-	if sender == nil {
-		sender = &wire.Sender{}
-	}
 	f := &c.fellows[index]
 	if (c.isAtListedAddress(index) || c.isMovePending(index)) && f.process.id == sender.ProcessID {
 		done(nil)
@@ -99,9 +94,7 @@ func (c *Coordinator) queryProcess(index int, done func(error)) {
 func (c *Coordinator) queryProcessAt(index int, endpoint identity.Endpoint, done func(error)) {
 	c.callServiceAt(index, endpoint, serviceProcess, nil, c.network.RenewInterval, func(payload []byte, err error) {
 		var answering process
-		if hasReason(err, wire.FailureInvalid) { // an earlier release
-			err = nil
-		} else if err == nil {
+		if err == nil {
 			err = codec.Decode(payload, &answering)
 		}
 		if err == nil && (c.findCoordinator(endpoint.ID) != index || endpoint != c.network.Coordinators[index] && endpoint != c.getCallEndpoint(index)) {
@@ -172,6 +165,5 @@ func (c *Coordinator) logDisplacement(refusal error) {
 
 // isLagging reports whether the leader, which has leaderIndex, is more than a lease ahead.
 func (c *Coordinator) isLagging(leaderIndex int) bool {
-	epoch := c.fellows[leaderIndex].epoch
-	return leaderIndex != c.index && epoch != math.MaxUint64 && epoch.Since(c.roster.GetEpoch()) > c.network.MembershipLease
+	return leaderIndex != c.index && c.fellows[leaderIndex].epoch.Since(c.roster.GetEpoch()) > c.network.MembershipLease
 }

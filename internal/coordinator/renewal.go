@@ -29,8 +29,7 @@ type lease struct {
 	hasSpread      bool
 	nextSpreadTime time.Duration
 	// nextRepeatTime is the earliest next request of repeatSpreads.
-	nextRepeatTime      time.Duration
-	isSpreadUnsupported bool
+	nextRepeatTime time.Duration
 	// viewEpoch is that of the last granted request. sentViewEpoch is the first later view that a grant had, at sentViewTime.
 	viewEpoch, sentViewEpoch view.Epoch
 	sentViewTime             time.Duration
@@ -107,7 +106,7 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 	}
 	key := serverKey{request.Disk.Keyspace, id}
 	server := l.findServer(key)
-	if failure := cmp.Or(l.checkDuplicate(getListedEndpoint(id, request), request.Disk), l.checkCounter(server, request.Disk)); failure != nil {
+	if failure := cmp.Or(l.admitServer(id, request), l.checkDuplicate(getListedEndpoint(id, request), request.Disk), l.checkCounter(server, request.Disk)); failure != nil {
 		reply(failure)
 		return
 	}
@@ -153,7 +152,6 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew) *decisio
 		granted.streakStart = now
 	}
 	granted.renewalTime, granted.hasRenewed = now, true
-	granted.isSpreadUnsupported = granted.isSpreadUnsupported && !request.NeedsDialBack // a new process may be an upgrade
 	l.recordGrantee(server.GetEndpoint().ID, request)
 	granted.counter, granted.software, granted.report = request.Disk.Counter, request.Software, request.Report
 
@@ -167,6 +165,7 @@ func (l *leader) grantLease(server *roster.Server, request *wire.Renew) *decisio
 		IsSettled: l.roster.IsSettled(server.GetJoinEpoch()),
 		Timestamp: l.selectTimestamp(request),
 
+		CertificateTime:  l.roster.GetAdmissions().GetCertificate(server.GetEndpoint().ID).IssueTime,
 		CoordinatorIndex: l.findShard(server.GetPosition()),
 	}
 	for _, index := range l.shards {

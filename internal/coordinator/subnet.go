@@ -10,8 +10,6 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-type subnetKey = netip.Prefix
-
 // subnetSize counts the servers of a subnet that are members or are joining, each once for all its keyspaces.
 type subnetSize struct {
 	// expiredCount is the members that are listed only because expiries are postponed.

@@ -17,7 +17,7 @@ func TestMembersPerSubnetAreLimited(t *testing.T) {
 	var admitted, refused []*testServer
 	for index := range limit + 2 { // all joins fall in one epoch
 		s := c.newServer()
-		s.endpoint.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 0, 2, byte(1 + index)}), 4100)
+		s.endpoint.Address = netip.AddrPortFrom(netip.AddrFrom4([4]byte{192, 168, 2, byte(1 + index)}), 4100)
 		s.changeAddress()
 		membership.CallCoordinator(s.client, s.newRenew(), c.network.RenewInterval, func(_ *wire.Grant, err error) {
 			if err == nil {

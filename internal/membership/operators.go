@@ -10,19 +10,13 @@ import (
 )
 
 // FetchOperators passes done the keys that most of the answering coordinators have in their
-// network files, or none if none answers. This process's own file may have revoked ones,
-// and counts only if all that answer run an earlier release, which reports none.
+// network files, or none if none answers. This process's own file may have revoked ones.
 func (c *Client) FetchOperators(live *config.Network, done func([]identity.PeerID)) {
 	committee, isDone := slices.Clone(*c.committee), false
 	var lists []wire.Operators
-	var fallback []identity.PeerID
 	finish := func() {
-		if isDone {
-			return
-		}
-		if isDone = true; len(lists) == 0 {
-			done(fallback)
-		} else {
+		if !isDone {
+			isDone = true
 			done(selectListed(lists, identity.GetMajority(len(lists))))
 		}
 	}
@@ -30,8 +24,6 @@ func (c *Client) FetchOperators(live *config.Network, done func([]identity.PeerI
 		host.Call(c.host, committee[index], &wire.GetHealth{}, live.RequestTimeout, func(reply *wire.Health, err error) {
 			if err == nil && reply.Operators != nil {
 				lists = append(lists, *reply.Operators)
-			} else if err == nil {
-				fallback = live.Operators
 			}
 			// The other replies cannot outvote a unanimous majority.
 			if len(lists) >= identity.GetMajority(len(committee)) && len(selectListed(lists, 1)) == len(selectListed(lists, len(lists))) {

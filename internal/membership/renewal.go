@@ -27,10 +27,14 @@ type renewal struct {
 	err error
 	// isRefused is about the latest attempt that the coordinators answered.
 	isRefused bool
+	// loggedRefusal is the reason of that refusal, or empty.
+	loggedRefusal string
 	// isFailing limits the log to one line for each run of failures.
 	isFailing bool
 	// successTime is that of the last grant, or of the start.
 	successTime time.Duration
+	// certificateTime is that of the last grant, or 0 after a failure.
+	certificateTime int64
 	// readTime is when the server last served a reader, or 0.
 	readTime time.Duration
 	// saveStartTime is that of the health check's write in progress, or nil.
@@ -114,6 +118,7 @@ func (m *Member) startRenewal(send renewalSender) {
 			if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure && failure.Reason == wire.FailureStaleDisk {
 				m.reincarnate()
 			} else if !errors.Is(err, ErrNoCoordinator) {
+				m.logRefusal(failure)
 				m.renewal.isRefused = isFailure
 			}
 			if err != nil || m.fenceEpoch > m.state.knownEpoch {
@@ -122,6 +127,18 @@ func (m *Member) startRenewal(send renewalSender) {
 			m.finishRenewal(err, max(delay, 0))
 		})
 	})
+}
+
+// logRefusal logs each new reason at once, since a refusal needs an operator. failure may be nil.
+func (m *Member) logRefusal(failure *wire.Failure) {
+	var reason string
+	if failure != nil && failure.Reason == wire.FailureRefused {
+		reason = failure.Error()
+	}
+	if reason != "" && reason != m.renewal.loggedRefusal {
+		m.config.Logger.Warn("the coordinators refuse this server", "keyspace", m.config.Keyspace, "error", reason)
+	}
+	m.renewal.loggedRefusal = reason
 }
 
 func (m *Member) newRenew() *wire.Renew {
@@ -142,12 +159,19 @@ func (m *Member) newRenew() *wire.Renew {
 	if m.config.GetReport != nil {
 		request.Report = m.config.GetReport()
 	}
+	if m.config.GetCertificate != nil {
+		if certificate := m.config.GetCertificate(); certificate != nil && certificate.IssueTime > m.renewal.certificateTime {
+			request.Certificate = certificate
+		}
+	}
 	return request
 }
 
 func (m *Member) finishRenewal(err error, delay time.Duration) {
 	if err == nil {
 		m.renewal.successTime = m.config.Host.Uptime()
+	} else {
+		m.renewal.certificateTime = 0
 	}
 	// Shorter failures are normal during an election.
 	isFailing := m.config.Host.Uptime()-m.renewal.successTime >= m.config.Network.MembershipLease
@@ -203,6 +227,7 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 		return errors.New("the grant has no view of this server's region")
 	}
 	m.isValidated, m.leaseEnd, m.writeGrace = true, sendTime+m.config.Network.MembershipLease, m.config.Network.WriteGrace
+	m.renewal.certificateTime = grant.CertificateTime
 	m.advanceCounter()
 	hasNewWaiver := false
 	if m.state.view.Epoch == grantedEpoch { // otherwise a peer handed over a newer view meanwhile

@@ -3,6 +3,7 @@ package wire
 import (
 	"net/netip"
 
+	"github.com/wayfern/wayfern/internal/admission"
 	"github.com/wayfern/wayfern/internal/census"
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -43,6 +44,8 @@ type Renew struct {
 	RevisionSequence uint64
 	// TimestampTime is that of the caller's policy.Timestamp, or 0.
 	TimestampTime int64
+	// Certificate is nil if the caller has none, or its last grant has shown that it is recorded.
+	Certificate *admission.Certificate
 	// Report is sent in the base keyspace only.
 	Report census.Report
 	// NeedsDialBack means that the caller has just started, or has received no request for a long time.
@@ -101,6 +104,7 @@ func (m *Renew) CodeFields(c *codec.Codec) {
 	codec.Uint(c, &m.PolicySequence)
 	codec.Uint(c, &m.RevisionSequence)
 	codec.Uint(c, &m.TimestampTime)
+	codec.Optional(c, &m.Certificate)
 	m.Report.Code(c)
 	hasCompanion := m.Companion != nil
 	if c.Flags(&hasCompanion, &m.NeedsDialBack); hasCompanion {
@@ -126,6 +130,8 @@ type Grant struct {
 	IsSettled bool
 	// Timestamp is nil if the caller named the latest, and outside the base keyspace.
 	Timestamp *policy.Timestamp
+	// CertificateTime is the issue time of the caller's recorded certificate, or 0.
+	CertificateTime int64
 	// CoordinatorIndex is where, in the network file, to send the next renewal.
 	CoordinatorIndex int
 	// Shards has bit i set if coordinator i takes renewals, and so is worth trying
@@ -160,6 +166,7 @@ func (m *Grant) codeLease(c *codec.Codec) {
 	hasTimestamp := m.Timestamp != nil
 	c.Flags(&m.IsSettled, &hasTimestamp)
 	codeFlagged(c, hasTimestamp, &m.Timestamp)
+	codec.Uint(c, &m.CertificateTime)
 	codec.Uint(c, &m.CoordinatorIndex)
 	codec.Uint(c, &m.Shards)
 	codec.Optional(c, &m.View)
