@@ -666,3 +666,5 @@ For bug 18:
 
 - `TestServersThatJoinAndDenyARecordCannotHideIt` is no longer expected to fail. Its 20 liars have routable addresses and the closest ids, without certificates and with those of one owner. The honest servers keep running, and it expects `FOUND` for 5 minutes instead of anything but `NOT_FOUND` once.
 - The coordinator's tests of subnets use 192.168.2.0/24 instead of 192.0.2.0/24, which needs certificates.
+
+`TestOperatorsOfTheOwnFileStandInForEarlierReleases` is removed with the fallback that it tested, since no coordinator of an earlier release can answer.

@@ -62,7 +62,7 @@ func (c *Coordinator) callRaft(index int, payload []byte, timeout time.Duration,
 
 func (c *Coordinator) handleConsensus(caller identity.PeerID, request *wire.Consensus, reply func(wire.Message)) {
 	if request.Sender == nil {
-		reply(wire.NewFailure(wire.FailureInvalid, "the consensus request has no sender"))
+		reply(wire.NewFailure(wire.FailureForbidden, "peer %s names no coordinator's process as the sender", caller))
 		return
 	}
 	c.absorbUpdate(caller, &request.Sender.Update)

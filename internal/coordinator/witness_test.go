@@ -5,10 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // The restored disk needs no vote to commit the entries of a leader that has missed its deposition.
@@ -75,27 +73,4 @@ func TestRestoredCoordinatorsWaitForTheFirstServer(t *testing.T) {
 	}
 	c.world.AfterFunc(c.network.RenewInterval*5/4, func() { clear(c.isolated) })
 	c.assertNever(20*time.Second, "leader", c.hasLeader)
-}
-
-func TestOperatorsOfTheOwnFileStandInForEarlierReleases(t *testing.T) {
-	c := newCluster(t, 3, 0)
-	for index, coordinator := range c.coordinators {
-		c.hosts[index].SetHandler(earlierRelease{coordinator})
-	}
-	var operators []identity.PeerID
-	c.operator.client.FetchOperators(c.network, func(fetched []identity.PeerID) { operators = fetched })
-	if c.world.Run(time.Minute); !slices.Equal(operators, c.network.Operators) {
-		t.Errorf("the operators are %v, expected %v", operators, c.network.Operators)
-	}
-}
-
-// earlierRelease reports no operators.
-type earlierRelease struct{ *Coordinator }
-
-func (e earlierRelease) HandleRequest(caller host.Caller, request wire.Message, reply func(wire.Message)) {
-	if _, isGetHealth := request.(*wire.GetHealth); isGetHealth {
-		reply(&wire.Health{IsReady: true})
-	} else {
-		e.Coordinator.HandleRequest(caller, request, reply)
-	}
 }
