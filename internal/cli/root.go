@@ -41,7 +41,7 @@ func NewRootCommand(program Program) *cobra.Command {
 		SilenceUsage:  true,
 	}
 	root.AddCommand(
-		newInitCommand(), newServeCommand(program), newConfigCommand(),
+		newInitCommand(), newServeCommand(program), newConfigCommand(), newAcceptCopyCommand(),
 		newProvideCommand(), newUnprovideCommand(), newFindCommand(), newStatusCommand(),
 		newMembershipCommand(), newNetworkCommand(), newCertificateCommand(), devnet.NewCommand(),
 	)

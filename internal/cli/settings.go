@@ -57,7 +57,7 @@ func (f *settingFlag) Set(text string) error {
 	return nil
 }
 
-func addDirectoryFlags(command *cobra.Command) *directoryFlags {
+func addDataDirectoryFlag(command *cobra.Command) *directoryFlags {
 	d := &directoryFlags{}
 	command.Flags().StringVar(&d.path, "data-dir", "", "data `directory` (required, or "+dataDirectoryVariable+")")
 	cobra.CheckErr(command.MarkFlagDirname("data-dir"))
@@ -67,6 +67,11 @@ func addDirectoryFlags(command *cobra.Command) *directoryFlags {
 		}
 		return nil
 	}
+	return d
+}
+
+func addDirectoryFlags(command *cobra.Command) *directoryFlags {
+	d := addDataDirectoryFlag(command)
 	for _, setting := range config.ListSettings() {
 		value := &settingFlag{setting: setting}
 		d.settings = append(d.settings, value)

@@ -26,9 +26,13 @@ type DiskStorage struct {
 	firstSequence, nextSequence uint64
 }
 
-// OpenStorageOn opens or creates the database in directory.
+// OpenStorageOn opens or creates the database in directory. It fails with disk.ErrRestored for a copy.
 func OpenStorageOn(fileSystem vfs.FS, directory string) (*DiskStorage, error) {
-	database, err := disk.OpenDatabase(fileSystem, directory, storageContent)
+	return openStorage(disk.OpenOriginalDatabase(fileSystem, directory, storageContent))
+}
+
+// openStorage takes the results of opening a database.
+func openStorage(database disk.Database, err error) (*DiskStorage, error) {
 	if err != nil {
 		return nil, err
 	}
@@ -40,16 +44,26 @@ func OpenStorageOn(fileSystem vfs.FS, directory string) (*DiskStorage, error) {
 }
 
 // RecoverStorage is OpenStorageOn for one of coordinatorCount coordinators. If the
-// database is damaged or has lost durable writes, it passes the cause to onDamage and
+// database is damaged, has lost durable writes or is a copy, it passes the cause to onDamage and
 // returns an empty one, unless the other coordinators are no majority that could refill it.
 func RecoverStorage(fileSystem vfs.FS, directory string, coordinatorCount int, onDamage func(error)) (*DiskStorage, error) {
 	open := func() (*DiskStorage, error) { return OpenStorageOn(fileSystem, directory) }
 	if coordinatorCount-1 > coordinatorCount/2 {
-		return disk.OpenOrReplace(fileSystem, directory, onDamage, open)
+		storage, cause := disk.OpenOrReplace(fileSystem, directory, onDamage, open)
+		if !errors.Is(cause, disk.ErrRestored) {
+			return storage, cause
+		}
+		if err := setCopyAside(fileSystem, directory); err != nil {
+			return nil, errors.Join(cause, err)
+		}
+		onDamage(fmt.Errorf(`%w; moved the log to %s. If a majority of the coordinators were moved with their latest data, stop them and run "accept-copy" on each`, cause, directory+restoredSuffix))
+		return open()
 	}
 	storage, err := open()
 	if errors.Is(err, disk.ErrDamaged) {
 		err = fmt.Errorf("%w; fewer than 3 coordinators cannot restore it, so the network needs a new id", err)
+	} else if errors.Is(err, disk.ErrRestored) {
+		err = fmt.Errorf(`%w; fewer than 3 coordinators cannot restore lost writes, so start with the original, or run "accept-copy" if this is its latest state`, err)
 	}
 	return storage, err
 }

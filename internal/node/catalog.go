@@ -30,5 +30,10 @@ func (n *Node) openCatalog(fileSystem vfs.FS, directory string) (*disk.Catalog, 
 	if err == nil && catalog.Damage != nil {
 		n.logger.Warn("kept the readable CIDs of a damaged catalog; check `wayfern provide list`", "provided_count", catalog.GetCount(), "error", catalog.Damage)
 	}
+	if err == nil && catalog.Damage == nil {
+		if isRestored, _ := catalog.IsRestored(); isRestored { // the provider reports a failed read
+			n.logger.Warn("the catalog was copied or restored from a backup, and may have CIDs that were withdrawn since", "provided_count", catalog.GetCount())
+		}
+	}
 	return catalog, err
 }

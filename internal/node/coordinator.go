@@ -78,7 +78,7 @@ func (s *Coordinator) start(c CoordinatorConfig) error {
 	hasLostHistory, revisions := false, disk.NewStateFileOn(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, revisionsName))
 	storage, err := coordinator.RecoverStorage(c.Hooks.getFileSystem(), filepath.Join(c.DataDirectory, raftName), coordinator.CountCoordinators(c.Network, revisions), func(damage error) {
 		hasLostHistory = true
-		s.logger.Error("the Raft log is damaged; returning as a new incarnation that catches up before it votes", "error", damage)
+		s.logger.Error("the Raft log is damaged or restored; returning as a new incarnation that catches up before it votes", "error", damage)
 	})
 	if err != nil {
 		return fmt.Errorf("open the Raft log: %w", err)

@@ -11,6 +11,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/disk"
 )
@@ -29,6 +30,10 @@ const (
 
 // ErrDirectoryInUse marks a data directory that another process has open.
 var ErrDirectoryInUse = errors.New("in use by another process")
+
+func getStoreDirectory(dataDirectory string, version keyspace.Version) string {
+	return filepath.Join(dataDirectory, storeName, fmt.Sprintf("v%d", version))
+}
 
 // claimDirectory creates and locks a data directory, and checks that its data
 // belongs to this peer and network.

@@ -149,8 +149,8 @@ func (n *Node) openStores(c Config, peerConfig *peer.Config) error {
 	peerConfig.Stores = map[keyspace.Version]store.Records{}
 	quota := c.Settings.GetQuota()
 	for _, scheme := range c.Software.Schemes {
-		records, err := disk.RecoverRecords(fileSystem, filepath.Join(c.DataDirectory, storeName, fmt.Sprintf("v%d", scheme.Version())), scheme, quota, func(damage error) {
-			n.logger.Error("the store is damaged; rejoining as a new incarnation", "keyspace", scheme.Version(), "error", damage)
+		records, err := disk.RecoverRecords(fileSystem, getStoreDirectory(c.DataDirectory, scheme.Version()), scheme, quota, func(damage error) {
+			n.logger.Error("the store is damaged or restored; rejoining as a new incarnation", "keyspace", scheme.Version(), "error", damage)
 		})
 		if err != nil {
 			return fmt.Errorf("open the store of keyspace %d: %w", scheme.Version(), err)

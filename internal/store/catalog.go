@@ -25,6 +25,10 @@ type PendingWithdrawal struct {
 // Catalog is the content that a peer provides. No serial is 0.
 type Catalog interface {
 	State
+	// IsRestored reports whether the catalog came from a backup or from damaged files, and so may have
+	// ids that were withdrawn since. That lasts, also across restarts, until SetRestored(false).
+	IsRestored() (bool, error)
+	SetRestored(isRestored bool) error
 	// Get returns the serial of each multihash, or 0 where there is none.
 	Get(multihashes [][]byte) ([]uint64, error)
 	// Add returns the serial of each multihash. The absent ones get consecutive

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"sync"
 	"syscall"
 	"testing"
@@ -123,6 +124,7 @@ func fillServers(b *testing.B, servers devnet.Peers) {
 				useRecords(directory, scheme, func(records *disk.Records) (err error) { state, err = records.LoadState(); return err }),
 				os.RemoveAll(directory),
 				os.CopyFS(directory, os.DirFS(templates[i])),
+				os.Remove(filepath.Join(directory, disk.MarkerName)),
 				useRecords(directory, scheme, func(records *disk.Records) error { return records.SaveState(state) }),
 			))
 		}

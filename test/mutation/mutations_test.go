@@ -30,14 +30,14 @@ var mutations = []mutation{
 	// The server's two checks and the writer's retry each suffice in this scenario.
 	{"fencing", "stale-writers", checker.RuleStoredMissing, []replacement{
 		{"internal/membership/member.go", "s.view.Epoch == epoch && m.fenceEpoch <= m.state.knownEpoch", "true"},
-		{"internal/replication/write.go", "!snapshot.GetWritableKeys().Contains(r.Position)", "false"},
+		{"internal/replication/writepath/write.go", "!snapshot.GetWritableKeys().Contains(r.Position)", "false"},
 		{"internal/announce/writer/exchange.go", "r.view == nil || newest.Epoch > r.view.Epoch", "r.view == nil"},
 	}},
 	{"settled acknowledgements", "displaced-leases", checker.RuleMissingInSplit, []replacement{
 		{"internal/quorum/quorum.go", "settledCount >= MinHolderCount", "settledCount >= 0"},
 	}},
 	{"repair", "thin-record", checker.RuleUnderReplicated, []replacement{
-		{"internal/replication/repair.go", "h.Member.HasLeft() || h.isCopying():", "true || usesTable:"},
+		{"internal/replication/rebalance/repair.go", "rb.Member.HasLeft() || rb.recovery.IsCopying():", "true || usesTable:"},
 	}},
 	{"bridged reads", "step-back", checker.RuleMissingAfterStepBack, []replacement{
 		{"internal/migration/bridge/bridge.go", "b.peer.Finder.FindIn(request.Context.Keyspace, request, router.Network.RequestTimeout, finish)", "finish(lookup.BridgedResult{Page: &record.Page{}, IsExhaustive: true})"},

@@ -10,7 +10,6 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/replication"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -175,7 +174,7 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 		s.failUnsent(r, release, errKeyspaceDropped)
 		return
 	}
-	request, timeout := r.build(), replication.GetTimeout(s.router.Network.RequestTimeout, r.recordCount)
+	request, timeout := r.build(), wire.GetTimeout(s.router.Network.RequestTimeout, r.recordCount)
 	if store, isStore := request.(*wire.Store); isStore && r.size > MaxUnthrottledSize {
 		store.ResentSize = &s.throttle.loss.resentSize
 	}

@@ -35,7 +35,7 @@ func OpenCatalogOn(fileSystem vfs.FS, directory string, checkDirectory func() er
 	} else if damage != nil {
 		damage = fmt.Errorf("%w; moved them to %s, which may be deleted", damage, directory+damagedSuffix)
 	}
-	database, err := openLazyDatabase(fileSystem, directory, func() (*reopeningDatabase, error) {
+	database, err := openLazyDatabase(fileSystem, directory, func() (*markedDatabase, error) {
 		opened, err := openReopeningDatabase(config)
 		if err != nil {
 			return nil, err
@@ -43,7 +43,13 @@ func OpenCatalogOn(fileSystem vfs.FS, directory string, checkDirectory func() er
 		if err := checkDirectory(); err != nil {
 			return nil, errors.Join(err, opened.Close())
 		}
-		return opened, nil
+		if err = flagRestoredCatalog(opened, damage != nil); err == nil {
+			err = opened.startMarking()
+		}
+		if err != nil {
+			return nil, errors.Join(err, opened.Close())
+		}
+		return &markedDatabase{opened}, nil
 	})
 	if err != nil {
 		return nil, addRemedy(err, fileSystem, directory)
@@ -53,6 +59,18 @@ func OpenCatalogOn(fileSystem vfs.FS, directory string, checkDirectory func() er
 		return nil, errors.Join(addRemedy(classifyOpenError(err), fileSystem, directory), database.Close())
 	}
 	return &Catalog{Catalog: catalog, Damage: damage, database: database}, nil
+}
+
+// flagRestoredCatalog also flags a salvaged catalog, which can lack withdrawals as a backup does.
+func flagRestoredCatalog(database *reopeningDatabase, isSalvaged bool) error {
+	if err := database.checkMarker(); !errors.Is(err, ErrRestored) && (err != nil || !isSalvaged) {
+		return err
+	}
+	catalog, err := schema.OpenCatalog(database)
+	if err != nil {
+		return classifyOpenError(err)
+	}
+	return catalog.SetRestored(true)
 }
 
 func addRemedy(err error, fileSystem vfs.FS, directory string) error {

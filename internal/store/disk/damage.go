@@ -50,10 +50,15 @@ func OpenOrReplace[T any](fileSystem vfs.FS, directory string, onDamage func(err
 }
 
 func moveDamagedDirectory(fileSystem vfs.FS, directory string) error {
-	if err := fileSystem.RemoveAll(directory + damagedSuffix); err != nil {
+	return ReplaceDirectory(fileSystem, directory, directory+damagedSuffix)
+}
+
+// ReplaceDirectory deletes newPath, and durably renames oldPath to it.
+func ReplaceDirectory(fileSystem vfs.FS, oldPath, newPath string) error {
+	if err := fileSystem.RemoveAll(newPath); err != nil {
 		return err
 	}
-	return renameDirectory(fileSystem, directory, directory+damagedSuffix)
+	return renameDirectory(fileSystem, oldPath, newPath)
 }
 
 func renameDirectory(fileSystem vfs.FS, oldPath, newPath string) error {

@@ -48,6 +48,7 @@ func copyDirectory(t *testing.T, source string) string {
 	t.Helper()
 	directory := filepath.Join(t.TempDir(), "copy")
 	storetest.RequireNoError(t, os.CopyFS(directory, os.DirFS(source)))
+	storetest.RequireNoError(t, AcceptCopy(vfs.Default, directory))
 	return directory
 }
 

@@ -34,39 +34,60 @@ type Records struct {
 	bulk     bulkState
 }
 
-// OpenRecords opens or creates the records of the keyspace of scheme. It fails with ErrDamaged.
+// OpenRecords opens or creates the records of the keyspace of scheme. It fails with ErrDamaged,
+// and with ErrRestored for a copy.
 func OpenRecords(directory string, scheme record.Scheme, quota store.Quota) (*Records, error) {
 	return OpenRecordsOn(vfs.Default, directory, scheme, quota)
 }
 
 // OpenRecordsOn is OpenRecords on fileSystem.
 func OpenRecordsOn(fileSystem vfs.FS, directory string, scheme record.Scheme, quota store.Quota) (*Records, error) {
-	return openRecords(databaseConfig{fileSystem: fileSystem, directory: directory}, scheme, quota)
+	return openRecords(databaseConfig{fileSystem: fileSystem, directory: directory}, scheme, quota, nil)
 }
 
-// RecoverRecords is OpenRecordsOn, except that a damaged store opens without its
-// state, which makes its server a new incarnation. It keeps its records if only the
-// latest updates are lost, and is otherwise empty. onDamage gets the cause.
+// RecoverRecords is OpenRecordsOn, except that a damaged or restored store opens without its
+// state, which makes its server a new incarnation. It keeps its records unless more than the
+// latest updates are lost. onDamage gets the cause.
 func RecoverRecords(fileSystem vfs.FS, directory string, scheme record.Scheme, quota store.Quota, onDamage func(error)) (*Records, error) {
 	config := databaseConfig{fileSystem: fileSystem, directory: directory, onTruncation: func(cause error, repair *kv.Batch) {
 		onDamage(cause)
 		schema.DeleteState(repair)
 	}}
-	return OpenOrReplace(fileSystem, directory, onDamage, func() (*Records, error) { return openRecords(config, scheme, quota) })
+	return OpenOrReplace(fileSystem, directory, onDamage, func() (*Records, error) { return openRecords(config, scheme, quota, onDamage) })
 }
 
-func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota) (*Records, error) {
+func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota, onRestore func(error)) (*Records, error) {
 	config.content, config.tune = fmt.Sprintf("%s v%d", recordsContent, scheme.Version()), tuneForRecords
 	config.formatVersion = schema.RecordsFormatVersion
 	database, err := openReopeningDatabase(config)
 	if err != nil {
 		return nil, err
 	}
+	if err = database.checkMarker(); errors.Is(err, ErrRestored) && onRestore != nil {
+		onRestore(err)
+		err = database.Update(func(_ kv.Reader, batch *kv.Batch) { schema.DeleteState(batch) })
+	}
+	if err == nil {
+		err = database.startMarking()
+	}
+	if err != nil {
+		return nil, errors.Join(err, database.Close())
+	}
 	records, err := schema.OpenRecords(database, quota)
 	if err != nil {
 		return nil, errors.Join(classifyOpenError(err), database.Close())
 	}
 	return &Records{Records: records, database: database}, nil
+}
+
+// SaveState implements store.State. A server calls it before each renewal of its lease, so the
+// marker is replaced here, and not in the far more frequent writes of records.
+func (r *Records) SaveState(state []byte) error {
+	err := r.Records.SaveState(state)
+	if err == nil {
+		err = r.database.replaceMarker()
+	}
+	return err
 }
 
 // Close waits for the calls in progress and releases the directory.

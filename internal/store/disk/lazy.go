@@ -16,14 +16,14 @@ var emptyDatabase = kv.NewMemory()
 // lazyDatabase is a kv.Database that is created by the first update with a
 // mutation. It runs the function of that update twice.
 type lazyDatabase struct {
-	open func() (*reopeningDatabase, error)
+	open func() (*markedDatabase, error)
 
 	mutex    sync.Mutex
-	opened   *reopeningDatabase
+	opened   *markedDatabase
 	isClosed bool
 }
 
-func openLazyDatabase(fileSystem vfs.FS, directory string, open func() (*reopeningDatabase, error)) (*lazyDatabase, error) {
+func openLazyDatabase(fileSystem vfs.FS, directory string, open func() (*markedDatabase, error)) (*lazyDatabase, error) {
 	l := &lazyDatabase{open: open}
 	_, err := fileSystem.Stat(directory)
 	_, err = l.getDatabase(!errors.Is(err, fs.ErrNotExist))
@@ -31,7 +31,7 @@ func openLazyDatabase(fileSystem vfs.FS, directory string, open func() (*reopeni
 }
 
 // getDatabase returns nil if the database is neither open nor required.
-func (l *lazyDatabase) getDatabase(isRequired bool) (_ *reopeningDatabase, err error) {
+func (l *lazyDatabase) getDatabase(isRequired bool) (_ *markedDatabase, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.isClosed {

@@ -23,6 +23,7 @@ const drainDelay = 5 * reopenInterval
 // While it cannot be opened for writing, a read-only database serves the views.
 type reopeningDatabase struct {
 	config databaseConfig
+	marker marker
 
 	mutex   sync.Mutex
 	current *database
@@ -37,7 +38,7 @@ type reopeningDatabase struct {
 }
 
 func openReopeningDatabase(config databaseConfig) (_ *reopeningDatabase, err error) {
-	r := &reopeningDatabase{config: config}
+	r := &reopeningDatabase{config: config, marker: marker{fileSystem: config.fileSystem, path: config.fileSystem.PathJoin(config.directory, MarkerName)}}
 	if r.current, err = openDatabase(config, 0); err != nil {
 		return nil, err
 	}
@@ -108,9 +109,11 @@ func (r *reopeningDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
 
 // Close may be called more than once.
 func (r *reopeningDatabase) Close() error {
+	markerErr := r.replaceMarker()
+	r.marker.setActive(false)
 	r.mutex.Lock()
 	r.isClosed = true
 	current := r.current
 	r.mutex.Unlock()
-	return current.Close()
+	return errors.Join(current.Close(), markerErr)
 }

@@ -7,6 +7,8 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+
+	"github.com/wayfern/wayfern/internal/store/disk"
 )
 
 // tableExtension marks Pebble's tables, which never change once they are closed.
@@ -14,7 +16,8 @@ const tableExtension = ".sst"
 
 // Copy replaces the directory destination with the state of source at one
 // instant. With dropsUnsynced it omits the data that was not synced, and the
-// files whose directory was not synced after their creation.
+// files whose directory was not synced after their creation. Like a snapshot of a
+// block device, it keeps the inodes of the markers, so the stores take it for the original.
 func (f *FS) Copy(source, destination string, dropsUnsynced bool) error {
 	if err := os.RemoveAll(destination); err != nil {
 		return err
@@ -34,7 +37,7 @@ func (f *FS) Copy(source, destination string, dropsUnsynced bool) error {
 			return nil
 		case dropsUnsynced && state != nil:
 			return copyFile(path, target, state.syncedSize.Load())
-		case filepath.Ext(path) == tableExtension && (state == nil || state.isClosed.Load()):
+		case (filepath.Ext(path) == tableExtension || entry.Name() == disk.MarkerName) && (state == nil || state.isClosed.Load()):
 			return os.Link(path, target) //nolint:gosec // the lab owns both directories
 		}
 		return copyFile(path, target, math.MaxInt64)
