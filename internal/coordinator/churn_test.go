@@ -280,7 +280,9 @@ func TestChurnIsNoSplit(t *testing.T) {
 				if m.world.Elapsed() >= timeout {
 					t.Fatalf("new-only is not installed after %v, with %d suspects", timeout, m.getBase().GetSuspectCount())
 				}
-				m.run(sampleInterval)
+				if m.run(sampleInterval); !*isFullSoak && m.world.Elapsed() >= minDuration+sampleInterval {
+					continue // maxHeldShare is for the first hour
+				}
 				share := m.measureHeldShare()
 				shares, shareSum, maxSuspectCount = append(shares, share), shareSum+share, max(maxSuspectCount, m.getBase().GetSuspectCount())
 				if len(shares)%int(6*time.Hour/sampleInterval) == 0 {

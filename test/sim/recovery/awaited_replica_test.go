@@ -28,7 +28,8 @@ func TestAnotherServersPullFromALostReplicaEndsTheWait(t *testing.T) {
 			simtest.Start(servers...)
 			simtest.InterceptRequests([]*simulation.Node{lost}, func(caller host.Caller, request wire.Message, _ func(wire.Message)) bool {
 				_, isReconcile := request.(*wire.Reconcile)
-				return isReconcile && !slices.Contains(reached, caller.ID)
+				// A pull stands for other servers only if the coordinators had accepted the disk of its source.
+				return isReconcile && (!slices.Contains(reached, caller.ID) || !lost.Peer.GetHolder(simtest.OldVersion).Member.IsLeased())
 			})
 			n.Run(n.Config.MembershipLease)
 			lost.Crash()

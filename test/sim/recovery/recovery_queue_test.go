@@ -148,7 +148,9 @@ func TestLongSessionAdvancesItsCutoff(t *testing.T) {
 	servers[1].Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
 		pull, isReconcile := request.(*wire.Reconcile)
 		switch {
-		case !isReconcile || caller.ID != servers[0].Endpoint.ID || !pull.NeedsSource || len(pull.Parts) == 0:
+		case isReconcile && !pull.NeedsSource: // a repair would bring the record before the long session does
+			send(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
+		case !isReconcile || caller.ID != servers[0].Endpoint.ID || len(pull.Parts) == 0:
 			servers[1].Peer.HandleRequest(caller, request, send)
 		case len(pull.Parts) > 1 && n.Elapsed() < resumeTime: // the reply to this round has short IDs
 			send(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
