@@ -51,6 +51,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [Census and gates](census.md)
 - [Admission of servers](admission.md)
 - [Stopping and resuming v1 writes](v1-writes.md)
+- [Policy timestamps](policy-timestamps.md)
 - [The sample before v2's mark](completeness-sample.md), and [the passes that replace it](proven-completeness.md)
 
 ## Transport and overload

@@ -282,7 +282,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [276](bug-276-servers-of-another-address-family.md) | servers that advertise IPv6 degrade a network of IPv4 peers | not reached |
 | [277](bug-277-restart-discards-conversions.md) | a restart discarded the conversions of an unfinished list | fixed |
 | [278](bug-278-conversions-outlast-their-timeout.md) | an old provider's concurrent calls outlast their timeout in an outage | tried and failed |
-| [279](bug-279-simulated-multihash-leak.md) | a simulated new peer sent multihashes that it should withhold | not reached |
+| [279](bug-279-simulated-multihash-leak.md) | a server's unsigned claim of a lease let a provider send multihashes in new-only | fixed |
 | [280](bug-280-simulated-step-below-the-gate.md) | a simulated step to new-only missed its gate | not reached |
 | [281](bug-281-simulated-record-stays-unavailable.md) | a simulated stored record stayed unavailable to old readers | not reached |
 | [282](bug-282-unprepared-downgrade-ends-a-hold.md) | a downgrade without a handoff counted as no loss | fixed |
@@ -290,3 +290,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [284](bug-284-leave-precedes-the-handoff.md) | a crash during a leave hid a record in a split | fixed |
 | [285](bug-285-keyspaces-admit-different-servers.md) | each keyspace admitted different servers of a full subnet | fixed |
 | [286](bug-286-hold-renewals-are-dropped.md) | a hold could end after 1 h instead of 49 h | fixed |
+| [298](bug-298-reason-omits-missing-page.md) | the reason of an UNAVAILABLE reported a quorum | fixed |

@@ -668,3 +668,20 @@ For bug 18:
 - The coordinator's tests of subnets use 192.168.2.0/24 instead of 192.0.2.0/24, which needs certificates.
 
 `TestOperatorsOfTheOwnFileStandInForEarlierReleases` is removed with the fallback that it tested, since no coordinator of an earlier release can answer.
+
+For [policy timestamps](policy-timestamps.md), the step to new-only waits for `GetTimestampBound`:
+
+| Test | Change |
+|---|---|
+| `getMaxStepDelay` of the governor's tests, `WaitForPhase`, `TestPeersFollowTheReplacementOfEveryCoordinator`, `TestChurnIsNoSplit`, the census test's `checkStep`, the lab's warm-up | The timeout for new-only includes that bound. `TestChurnIsNoSplit` still samples the held keys of the first hour. |
+| `TestSplitCausesNoStep`, with an upgraded network | It waits for new-only before the split, which a fixed delay used to ensure. |
+| `TestNewOnlyIsReportedOnceEveryPolicyCheckHasLapsed` | It is `TestNewOnlyIsReportedOnceEveryTimestampHasExpired`, and expects the longer wait, with an ε of 10 s. |
+| The phase model | The notice starts at installation and covers G, instead of starting at enforcement. Removing that rule still finds a violation. |
+| `scale-overload.json`, `scale-production.json` | They shorten `clock_tolerance` to 5 s, like their other timers. With 5 minutes the step outlasts the run. |
+| Random seeds that are divisible by 3 | 30% of the servers claim a lease during each partition. |
+
+The timestamps' messages moved the schedules of three tests, which had depended on their seed:
+
+- `TestCoordinatorThatLostDurableWritesDoesNotVote` allowed 4 s for a recovery that takes 3.83 to 4.15 s, and failed with 6 of 40 seeds without timestamps. It allows 3.5 s for the election and 1.5 s for the learner.
+- `TestLongSessionAdvancesItsCutoff` failed with 6 of 40 seeds without timestamps, when a repair brought its record first. The source refuses repairs.
+- `TestAnotherServersPullFromALostReplicaEndsTheWait` assumed that the restarted source had its grant before the first pull. With timestamps it did not in 2 of 20 seeds, and without them in none of 40. The source now answers pulls only once it is leased. The other case is in the [leads](leads.md).
