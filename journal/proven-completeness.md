@@ -30,6 +30,10 @@ No v2 holder can compute a v1 position, so only the provider knows whether it ha
 
 The first idea was to mark leases whenever the provider has unconfirmed work. Among 600,000 clients some always have, so v1 would never be complete. The mark is tied to the one fill that the policy started, and needs unexpired records in v2. No pass is awaited once v2 has too few members and no suspects, so a rollback of all servers still ends.
 
+## Reads without v1
+
+With a complete v2, a new reader needs no v1 read for a stored record: the horizon proves that. For an unconfirmed one it cannot be made safe. A write can reach v1 just after the pass has left its range, and a reader of v2 alone then sees what it would see without that write. Converting at each write would shorten that time, but not while the holder cannot reach v2, which is the likely reason for such a record. [Bug 14](bug-14-small-provider-only-in-v1.md) was that `NOT_FOUND`, and it is worse than a leaked prefix. So `skip_v1_reads` is off. With it, the time is at most one refresh instead of unbounded.
+
 ## Cost
 
 `TestHoldersConvertOnlyTheRecordsThatV2Lacks` has 605 records on 50 servers, of which v2 lacks 5. Holders send 100 entries, one for each replica.

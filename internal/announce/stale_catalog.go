@@ -172,7 +172,7 @@ func (c *catalogCheck) readLeases(servers []identity.Endpoint, v *view.View, don
 		request := &wire.Extend{Context: router.Directory.NewContext(c.version, v, nil)}
 		host.Call(router, servers[index], request, router.Network.RequestTimeout, func(reply *wire.ExtendReply, err error) {
 			if err == nil {
-				if router.Directory.Absorb(&reply.Context); reply.StoredLeases != nil { // earlier releases report none
+				if router.Directory.Absorb(&reply.Context); reply.StoredLeases != nil {
 					leases, replyCount = append(leases, *reply.StoredLeases...), replyCount+1
 				}
 			}

@@ -123,7 +123,6 @@ func TestOmittedParametersTakeDefaultsInEveryEncoding(t *testing.T) {
 	}
 }
 
-// Earlier releases refuse a file with the key.
 func TestRequireForwardSecrecyIsWrittenOnlyIfSet(t *testing.T) {
 	network := newNetwork()
 	for _, expected := range []bool{true, false} {

@@ -221,7 +221,7 @@ func (s *directSearch) getProof() proof.Level { return s.tracker.GetLevel(s.isFe
 func (s *directSearch) canProve() bool {
 	policy := s.lookup.getPolicy()
 	return policy.Complete == 0 || policy.Complete.Contains(s.scheme.Version()) || s.lookup.isRefused() ||
-		policy.GetEarlierRequired(s.lookup.getVersion()).Contains(s.scheme.Version()) && s.lookup.isOwnKeyspaceEmpty()
+		s.lookup.getEarlierKeyspaces().Contains(s.scheme.Version()) && s.lookup.isOwnKeyspaceEmpty()
 }
 
 func (s *directSearch) retry(attempt int) {

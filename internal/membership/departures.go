@@ -92,7 +92,7 @@ func (m *Member) AdvanceDeparture(id identity.PeerID, epoch view.Epoch, history 
 		return false
 	case listed == nil || listed.Incarnation != d.Incarnation:
 		d.Counter = 0
-	case history.Counter == nil: // from a coordinator of an earlier release
+	case history.Counter == nil: // an honest coordinator sends that of a listed server
 		return false
 	case *history.Counter == 0 || *history.Counter > d.Counter+leaveCounterOffset: // the server may have restarted
 		d.Counter = 0

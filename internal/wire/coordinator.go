@@ -53,9 +53,9 @@ type Renew struct {
 	NeedsDialBack bool
 	// Companion, if not nil, renews the lease of another keyspace as well.
 	Companion *CompanionRenewal
-	// Witness is nil in the requests of earlier releases.
+	// Witness is nil in a request that a follower has relayed.
 	Witness *Witness
-	// Process, an extension, is sent while the caller has no lease.
+	// Process is sent while the caller has no lease.
 	Process *Process
 }
 
@@ -91,11 +91,11 @@ func (m *CompanionRenewal) Code(c *codec.Codec) {
 // Code implements codec.Value.
 func (m *Renew) Code(c *codec.Codec) {
 	m.CodeFields(c)
-	codec.Extension(c, 2, &m.Witness)
-	codec.Extension(c, 4, &m.Process)
+	codec.Optional(c, &m.Witness)
+	codec.Optional(c, &m.Process)
 }
 
-// CodeFields is Code without the extensions, for a request within another value.
+// CodeFields is Code without Witness and Process, which only the coordinator that the server calls needs.
 func (m *Renew) CodeFields(c *codec.Codec) {
 	m.Disk.Code(c)
 	identity.CodeAddress(c, &m.Address)
@@ -223,9 +223,9 @@ type History struct {
 	SuspectBits []byte
 	// CurrentEpoch is that of Listed and SuspectBits.
 	CurrentEpoch view.Epoch
-	// Displaced, an extension, is the members of CurrentEpoch for which removed replicas of View may have stood, or nil.
+	// Displaced is the members of CurrentEpoch for which removed replicas of View may have stood, or nil.
 	Displaced *PossibleHolders
-	// Counter, an extension, is the committed one of the member of View at exactly the requested position, or nil.
+	// Counter is the committed one of the member of View at exactly the requested position, or nil.
 	Counter *DiskCounter
 }
 
@@ -236,8 +236,8 @@ func (m *History) Code(c *codec.Codec) {
 	codec.SliceFunc(c, &m.Listed, view.MaxMemberCount, func(isListed *bool) { c.Flags(isListed) })
 	codec.Bytes(c, &m.SuspectBits, view.MaxMemberCount/8)
 	codec.Uint(c, &m.CurrentEpoch)
-	codec.Extension(c, displacedExtension, &m.Displaced)
-	codec.Extension(c, counterExtension, &m.Counter)
+	codec.Optional(c, &m.Displaced)
+	codec.Optional(c, &m.Counter)
 	if len(m.Listed) != len(m.View.Members) {
 		c.Fail("history has %d flags for %d members", len(m.Listed), len(m.View.Members))
 	}
@@ -328,5 +328,5 @@ type Consensus struct {
 // Code implements codec.Value.
 func (m *Consensus) Code(c *codec.Codec) {
 	codec.Bytes(c, &m.Payload, 1<<22)
-	codec.Extension(c, 2, &m.Sender)
+	codec.Optional(c, &m.Sender)
 }

@@ -2,9 +2,6 @@ package wire
 
 import "github.com/wayfern/wayfern/internal/codec"
 
-// counterExtension is the number of History.Counter.
-const counterExtension = 6
-
 // Departure says that the caller is stopping, and has pushed all its records in the request's
 // keys to the server in Generation. It acknowledges no write under a view before the request's,
 // and none under a later one until the coordinators have committed a jump of its disk's counter.

@@ -7,9 +7,6 @@ import (
 	"github.com/wayfern/wayfern/internal/view"
 )
 
-// The numbers of History.Displaced and QueryReply.Requirements.
-const displacedExtension, requirementsExtension = 4, 6
-
 // MaxPossibleHolderCount bounds a PossibleHolders.
 const MaxPossibleHolderCount = view.MaxMemberCount
 

@@ -128,7 +128,7 @@ type Query struct {
 	MaxRoundTrip RoundTrip
 	Read         *Read
 	Priority     flow.Priority
-	// Process, an extension, is set only in a dial-back.
+	// Process is set only in a dial-back.
 	Process *Process
 
 	// IsAbandoned, if not nil, is set once the sender needs the reply only as a
@@ -162,7 +162,7 @@ func (m *Query) Code(c *codec.Codec) {
 	m.MaxRoundTrip.Code(c)
 	codec.Optional(c, &m.Read)
 	codec.Uint(c, &m.Priority)
-	codec.Extension(c, 2, &m.Process)
+	codec.Optional(c, &m.Process)
 }
 
 // GetExpectedRoundTrip returns ExpectedRoundTrip.
@@ -252,9 +252,9 @@ type QueryReply struct {
 	Threshold flow.Threshold
 	// FullStore is set only in the reply to a health query.
 	FullStore *FullStore
-	// Requirements, an extension, is nil unless there is a Standing.
+	// Requirements is nil unless there is a Standing.
 	Requirements *Requirements
-	// Unvalidated, an extension, is set only in the reply to a listing check.
+	// Unvalidated is set only in the reply to a listing check.
 	Unvalidated *Unvalidated
 }
 
@@ -288,9 +288,9 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	codec.Slice(c, &m.Digests, MaxGroupCount)
 	codec.Slice(c, &m.Labels, MaxGroupCount)
 	codec.Uint(c, &m.Threshold)
-	codec.Extension(c, 2, &m.FullStore)
-	codec.Extension(c, requirementsExtension, &m.Requirements)
-	codec.Extension(c, 8, &m.Unvalidated)
+	codec.Optional(c, &m.FullStore)
+	codec.Optional(c, &m.Requirements)
+	codec.Optional(c, &m.Unvalidated)
 }
 
 // Heartbeat tells a server that a client is online.

@@ -165,56 +165,12 @@ func TestEveryMessageRoundTrips(t *testing.T) {
 	}
 }
 
-// removeLastExtension returns a copy of message without the last optional field that it has.
-func removeLastExtension(message Message) Message {
-	switch message := message.(type) {
-	case *History:
-		reply := *message
-		if reply.Counter = nil; message.Counter == nil {
-			reply.Displaced = nil
-		}
-		return &reply
-	case *QueryReply:
-		reply := *message
-		if reply.Unvalidated = nil; message.Unvalidated != nil {
-			return &reply
-		}
-		if reply.Requirements = nil; message.Requirements != nil {
-			return &reply
-		}
-		reply.FullStore = nil
-		return &reply
-	case *Renew:
-		request := *message
-		if request.Process = nil; message.Process == nil {
-			request.Witness = nil
-		}
-		return &request
-	case *Query:
-		request := *message
-		request.Process = nil
-		return &request
-	case *DialBack:
-		request := *message
-		request.Query.Process = nil
-		return &request
-	case *Consensus:
-		return &Consensus{Payload: message.Payload}
-	}
-	return message
-}
-
 func TestDecodeRejectsMalformedMessages(t *testing.T) {
 	inputs := [][]byte{{FormatVersion + 1, 2}, {FormatVersion, 0}, {FormatVersion - 1, 2}, {FormatVersion, 127}, Encode(&History{View: view.View{ID: view.ID{Keyspace: 1}}, Listed: []bool{true}})}
 	for _, message := range drawMessages(2) {
-		encoded, isValidLength := Encode(message), map[int]bool{}
-		for shorter := message; !isValidLength[len(Encode(shorter))]; shorter = removeLastExtension(shorter) {
-			isValidLength[len(Encode(shorter))] = true
-		}
+		encoded := Encode(message)
 		for length := range encoded {
-			if !isValidLength[length] {
-				inputs = append(inputs, encoded[:length])
-			}
+			inputs = append(inputs, encoded[:length])
 		}
 		inputs = append(inputs, append(encoded, 0))
 	}

@@ -35,10 +35,19 @@ const (
 	Exhaustive
 )
 
-// IsAbsent reports whether a reader of readerVersion that has found no record, and whose
-// proofs are Exhaustive in the keyspaces exhaustive, may report NOT_FOUND under p.
-func IsAbsent(p *policy.Policy, readerVersion keyspace.Version, exhaustive keyspace.Versions) bool {
-	return p.ProvesAbsence(exhaustive) && exhaustive.ContainsAll(p.GetEarlierRequired(readerVersion))
+// GetEarlierKeyspaces returns those in which a reader of readerVersion needs absence beside its own.
+// With skipsOldReads a complete keyspace is enough, since it has every stored record.
+func GetEarlierKeyspaces(p *policy.Policy, readerVersion keyspace.Version, skipsOldReads bool) keyspace.Versions {
+	if skipsOldReads && p.Complete.Contains(readerVersion) {
+		return 0
+	}
+	return p.GetEarlierRequired(readerVersion)
+}
+
+// IsAbsent reports whether a reader that has found no record, and whose proofs are Exhaustive
+// in the keyspaces exhaustive, may report NOT_FOUND under p. earlier is from GetEarlierKeyspaces.
+func IsAbsent(p *policy.Policy, earlier, exhaustive keyspace.Versions) bool {
+	return p.ProvesAbsence(exhaustive) && exhaustive.ContainsAll(earlier)
 }
 
 // JudgeBridges returns the level of a keyspace that the reader cannot read itself. answers

@@ -168,7 +168,8 @@ func TestAbsenceIncludesTheEarlierRequiredKeyspaces(t *testing.T) {
 		required, complete, exhaustive keyspace.Versions
 		isAbsent                       bool
 	}{{both, v1, v1, true}, {both, v1, v2, false}, {both, both, v2, false}, {both, both, both, true}, {v2, v2, v2, true}, {v2, 0, v2, false}, {v2, 0, both, true}} {
-		if IsAbsent(&policy.Policy{Required: test.required, Complete: test.complete, Populated: both}, 2, test.exhaustive) != test.isAbsent {
+		p := &policy.Policy{Required: test.required, Complete: test.complete, Populated: both}
+		if IsAbsent(p, GetEarlierKeyspaces(p, 2, false), test.exhaustive) != test.isAbsent {
 			t.Errorf("IsAbsent is %t for %+v", !test.isAbsent, test)
 		}
 	}
