@@ -1,6 +1,6 @@
 # Bug 120: Kubo drops the blocks that it announces while its client is down
 
-State: shown impossible
+State: fixed
 
 **Found by** a model that tested the clients and connectors.
 
@@ -8,6 +8,14 @@ State: shown impossible
 
 **Cause.** Kubo discards a key whose provide call fails, and drains its queue at full speed against a closed port.
 
-**What was done.** The keys never reach any Wayfern process, and Delegated Routing has no way to ask for them again, so only Kubo can mend this. `docs/ipfs.md` names a remedy, which the test runs.
+**A wrong guess.** The bug was first closed as impossible, because the keys never reach a Wayfern process. But the port need not close, and Kubo's RPC API can list the keys.
 
-**Tests.** `TestBlockThatKuboAddsDuringARestartOfItsClientIsFound` is expected to fail.
+**Fix.** There are three parts.
+
+- `serve` takes an inherited listening socket, so calls wait in its queue during a restart.
+- A stopping process closes its listener and finishes the accepted requests before it closes the peer. `http.Server.Shutdown` could not do that: it drops a request that it has not read, and closes idle connections while a caller is sending. So a connection gets 250 ms for one more request, whose response has `Connection: close`.
+- With `kubo_api`, a connector compares the catalog with Kubo's repository. That covers crashes, long outages, and calls refused after a restart as possible replays.
+
+**Design of the connector.** It runs in the peer, so that its failures are in the status, and saves nothing. `refs/local` also ends without an error when Kubo's datastore fails, so a complete response proves no absence. A threshold on the size of a withdrawal would block every large garbage collection. Instead, `block/stat` confirms each missing block, which also covers one that was added again during the listing. Announcing all of `refs/local` would disclose blocks that `Provide.Strategy` withholds, so other strategies use the pins and MFS.
+
+**Tests.** `TestBlockThatKuboAddsDuringARestartOfItsClientIsFound`, `TestKuboCallsWaitForTheNextProcessOnAnInheritedSocket`, `TestConnectorFollowsKuboThroughCrashesAndFailedListings`, `TestCallsWaitThroughARestartOnAnInheritedSocket`, `TestRunningLookupFinishesAtAStop`, and those of `internal/kubo`. The tests pass the socket themselves; the unit has not run under systemd.

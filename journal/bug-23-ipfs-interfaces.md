@@ -1,6 +1,6 @@
 # Bug 23: a failed lookup looks like no providers in IPFS interfaces
 
-State: partly fixed; the rest shown impossible
+State: fixed; the error handling of other software is a limit
 
 **Found by** a model's review of the journal and the documents.
 
@@ -8,10 +8,10 @@ State: partly fixed; the rest shown impossible
 
 **Cause.** libp2p's interface has no error result, and Kubo's protocol has no withdrawal.
 
-**Fix.** With a deadline, the adapter repeats an unavailable lookup until then. An empty channel with a live context then means absence, unless this version is refused, which no retry mends.
+**Fix.** The adapter repeats a lookup that is unavailable or refused until its context ends, so an empty channel with a live context means absence. At first it did so only with a deadline, but Bitswap cancels instead. The [connector](bug-120-kubo-drops-failed-calls.md) withdraws Kubo's deleted content.
 
-The rest cannot be fixed here. Without a deadline the call must either block for ever or close the channel; it closes it, and calls `OnLookupError`. Kubo, boxo's `contentrouter` and Helia's `getPeers` turn an HTTP error and an empty list into the same result, so no response separates them. Kubo drops its remaining keys after any status but 200, so another status for a saved record would lose the others. Deleted content looks the same as disabled reproviding.
+**Limit.** Kubo, boxo's `contentrouter` and Helia's `getPeers` turn an HTTP error and an empty list into the same result, so no response separates them. Kubo drops its remaining keys after any status but 200, so another status for a saved but unconfirmed record would lose the others.
 
-**Tests.** `TestFailedLookupKeepsItsChannelOpenUntilTheDeadline`. `TestFailedLookupWithoutADeadlineDiffersFromAbsence` is expected to fail.
+**Tests.** `TestFailedLookupKeepsItsChannelOpenUntilTheDeadline`, `TestFailedLookupWithoutADeadlineDiffersFromAbsence`, `TestConnectorFollowsKuboThroughCrashesAndFailedListings`.
 
-**Cost.** During an outage, a caller with a deadline waits until it, instead of 10 s.
+**Cost.** During an outage, a caller waits until its context ends, instead of 10 s. `ShouldCloseOnError` is for one whose context never does.

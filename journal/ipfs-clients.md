@@ -23,7 +23,7 @@ A call has an advisory lifetime, and Kubo sends no withdrawal. Withdrawing after
 
 ## Admin access
 
-`wayfern provide --api URL CID` must work with no other flag, so local programs need no token by default. The first guard recognized a browser by `Origin` and `Sec-Fetch-Site`. That is enough for POST, but a browser need not send either with a GET to `http://0.0.0.0`, which matters for pprof. The guard now also refuses a `Mozilla/` user agent. This is tested with those headers, not with a browser.
+`wayfern provide --api URL CID` must work with no other flag, so local programs need no token by default. The first guard recognized a browser by `Origin` and `Sec-Fetch-Site`. That is enough for POST, but a browser need not send either with a GET to `http://0.0.0.0`, which matters for pprof. The guard now also refuses a `Mozilla/` user agent. This was tested with those headers, not with a browser. [Bug 287](bug-287-proxy-looks-local.md) replaced these rules with a token.
 
 ## Modules
 

@@ -42,6 +42,7 @@ func TestUsageErrorsExitWith2(t *testing.T) {
 		"--data-dir is required":                  {"serve"},
 		"is not initialized":                      {"serve", "--data-dir", missing},
 		"set advertise":                           {"init", "--data-dir", missing},
+		"kubo_api is invalid":                     {"init", "--data-dir", missing, "--role=client", "--kubo-api=/ip4/127.0.0.1/tcp/5001"},
 		`role is "relay"`:                         {"init", "--data-dir", missing, "--role=relay"},
 		"coordinators has 0 entries":              {"init", "network", "--output", missing},
 		`--coordinator: endpoint "x"`:             {"init", "network", "--output", missing, "--coordinator=x"},

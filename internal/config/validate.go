@@ -134,7 +134,8 @@ func (p Peer) Validate() error {
 		`handoff_timeout is %s, expected 1ms or more, as a string with a unit such as "30s"`, p.HandoffTimeout)
 	c.require(p.LogFormat == LogFormatText || p.LogFormat == LogFormatJSON, "log_format is %q, expected %q or %q", p.LogFormat, LogFormatText, LogFormatJSON)
 	_, err := p.EncodeProviderAddresses()
-	return errors.Join(append(c.defects, err)...)
+	_, kuboErr := p.ParseKuboAPI()
+	return errors.Join(append(c.defects, err, kuboErr)...)
 }
 
 // EncodeProviderAddresses returns ProviderAddresses as binary multiaddrs, or an

@@ -16,7 +16,7 @@ import (
 )
 
 // nginxConfiguration has only the defaults of nginx 1.31 in its location, and a cache.
-const nginxConfiguration = `daemon off; master_process off; pid nginx.pid; error_log stderr notice; events {}
+const nginxConfiguration = `user root root; daemon off; master_process off; pid nginx.pid; error_log stderr notice; events {}
 http {
 	access_log off;
 	client_body_temp_path temp; proxy_temp_path temp; fastcgi_temp_path temp; uwsgi_temp_path temp; scgi_temp_path temp;
