@@ -1,19 +1,25 @@
 package writer
 
 import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // addWithdrawals marks the records that a server's withdrawals cover. It stops at one
-// that the provider has not signed, so a faulty server costs one verification.
+// that no provider of the records has signed, so a faulty server costs one verification.
 func (w *Write) addWithdrawals(withdrawals wire.Withdrawals) {
+	isProvider := func(id identity.PeerID) bool {
+		return slices.ContainsFunc(w.Records, func(r record.Record) bool { return r.Entry.Claim.Provider == id })
+	}
 	var added []*record.Lease
 	for _, withdrawal := range withdrawals {
 		if w.withdrawals[withdrawal.ID()] {
 			continue
 		}
-		if !withdrawal.IsWithdrawal || withdrawal.Provider != w.Records[0].Entry.Claim.Provider || !withdrawal.Verify(w.Router.Network.ID) {
+		if !withdrawal.IsWithdrawal || !isProvider(withdrawal.Provider) || !withdrawal.Verify(w.Router.Network.ID) {
 			break
 		}
 		added, w.withdrawals[withdrawal.ID()] = append(added, withdrawal), true
