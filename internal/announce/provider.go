@@ -141,7 +141,7 @@ func NewProvider(config Config) (*Provider, error) {
 		}
 		p.scheduleCatalogCheck(check.start)
 	}
-	return p, nil
+	return p, p.renewIfRestored()
 }
 
 func (p *Provider) getVersion() keyspace.Version { return p.Schemes[len(p.Schemes)-1].Version() }

@@ -2,6 +2,7 @@ package announce
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -14,6 +15,30 @@ import (
 // A catalog from a backup has ids that a later run has withdrawn. Holders keep hiding those, and answer
 // every write of them with the signed withdrawal. The provider then adopts it: the id leaves the catalog, or gets
 // a new serial if this run has been asked to provide it.
+
+// renewIfRestored renews a catalog that is known to be restored at once, while holders still have those
+// withdrawals. An undetected one adopts them as its cursors pass. It blocks.
+func (p *Provider) renewIfRestored() error {
+	isRestored, err := p.Catalog.IsRestored()
+	if err != nil {
+		return fmt.Errorf("check whether the catalog is restored: %w", err)
+	}
+	if !isRestored {
+		return nil
+	}
+	p.addCatalogToBacklog()
+	p.editCatalog(func(e *edit) error {
+		if err := p.Catalog.SaveState(e.encodeState()); err != nil { // a restart then resumes the backlog
+			return err
+		}
+		return p.Catalog.SetRestored(false)
+	}, func(err error) {
+		if err != nil {
+			p.reportCatalogError("cannot save the state of the restored catalog", err)
+		}
+	})
+	return nil
+}
 
 // adoptWithdrawals follows a write of items with placements.
 func (p *Provider) adoptWithdrawals(version keyspace.Version, items []store.Provided, placements []writer.Placement) {

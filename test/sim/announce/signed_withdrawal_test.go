@@ -311,6 +311,22 @@ func TestRestoredCatalogAdoptsWithdrawals(t *testing.T) {
 	}
 }
 
+func TestDetectedRestoreAdoptsWithdrawalsBeforeItsCursorPasses(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 8, simtest.UseProductionLifetime)
+	provider := n.NewClient
+	contents := n.Store(provider, 30)
+	n.Run(3 * n.Config.ProbeInterval)
+	backup := provider.Disk.CopyFiles()
+	withdrawAndWait(n, provider, contents[:20])
+	restoreCatalog(provider, backup)
+	n.Run(time.Minute)
+	if isRestored, err := provider.Disk.Catalog.IsRestored(); isRestored || err != nil || provider.Disk.Catalog.GetCount() != 10 {
+		t.Errorf("the catalog has %d ids, and IsRestored returns %t and %v; expected 10 and false", provider.Disk.Catalog.GetCount(), isRestored, err)
+	}
+	expectNoLiveCopy(n, contents[:20])
+	n.ExpectFound(contents[20:], provider)
+}
+
 func TestRestoredCatalogProvidesAWithdrawnIDOnRequest(t *testing.T) {
 	n := simtest.NewNetwork(t, 8, 8, simtest.UseShortLifetime)
 	provider := n.NewClient
