@@ -69,6 +69,9 @@ type Result struct {
 	IsPartial bool
 	// Reason explains Unavailable and VersionRefused to a user.
 	Reason string
+	// IsRefusedLocally marks an Unavailable that the reader's own limiter never admitted.
+	// No server was asked.
+	IsRefusedLocally bool
 	// RequestCount is the number of requests sent.
 	RequestCount int
 	// HopCount is the length of the referral chain to the holder of the first

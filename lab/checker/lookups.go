@@ -78,16 +78,19 @@ func (c *checker) judgeLookup(call lookup) {
 		c.report.AbortedLookupCount++
 		return
 	}
-	c.report.LookupCount++
 	// A hold withholds only absence, so it excuses no miss of a record with an available holder.
 	isFindable := expected == expectFound && excuse == holdersAvailable
 	insideFault := c.faults.disturbance.overlaps(call.span) || !isFindable && c.isHeldAfterFault(call)
+	c.updateStreak(call, isFindable && call.Outcome == history.Unavailable && !insideFault)
+	if call.IsFinal {
+		return
+	}
+	c.report.LookupCount++
 	succeeded := !wrong && !isStale && excuse == holdersAvailable && call.Outcome != history.Unavailable
 	c.addLatency(call, expected, succeeded, insideFault)
 	if excuse != holdersDestroyed {
 		c.countLookup(call, expected, succeeded, insideFault)
 	}
-	c.updateStreak(call, isFindable && call.Outcome == history.Unavailable && !insideFault)
 }
 
 func (c *checker) getExpectation(call lookup, readerTime interval, policies policyView) expectation {

@@ -177,6 +177,22 @@ var storedCases = []ruleCase{
 			b.addLookup(failure, v2, history.Unavailable).IsReaderIsolated = isIsolated == 1
 		}
 	}},
+	{"refused by the reader's own limiter", RuleRecordLost, serveBoth, 0, 1, func(b *builder, isRefused float64) {
+		b.addAnnounce(10, stored)
+		for _, failure := range []float64{20, 30, 40} {
+			b.addLookup(failure, v2, history.Unavailable).IsRefusedLocally = isRefused == 1
+		}
+	}},
+	{"unavailable in the final lookups", RuleRecordLost, serveBoth, 0, 1, func(b *builder, isFoundAtLast float64) {
+		b.addAnnounce(10, stored)
+		b.addLookup(20, v2, history.Unavailable)
+		for _, failure := range []float64{39, 40} {
+			b.addLookup(failure, v2, history.Unavailable).IsFinal = true
+		}
+		if isFoundAtLast == 1 {
+			b.addHit(41, trackedExpiry)
+		}
+	}},
 	{"unavailable after the heal", RuleRecordLost, serveBoth, 14.9, 15, func(b *builder, end float64) {
 		b.addAnnounce(10, stored)
 		b.addFault(12, end, history.FaultPartition, 0)

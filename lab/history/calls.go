@@ -107,6 +107,11 @@ type Lookup struct {
 	// IsReaderIsolated means that, at the start of the call, the lab's links had separated
 	// the reader from every address that it knows since its disk was empty.
 	IsReaderIsolated bool `json:"reader_isolated,omitempty"`
+	// IsRefusedLocally is the reader's mark on an Unavailable for which it asked no server.
+	IsRefusedLocally bool `json:"refused_locally,omitempty"`
+	// IsFinal marks a lookup of a tracked record after the load. Its answer is judged,
+	// but it counts in no success rate and no latency.
+	IsFinal bool `json:"final,omitempty"`
 	// HopCount and RequestCount are those of lookup.Result.
 	HopCount     int `json:"hops,omitempty"`
 	RequestCount int `json:"requests,omitempty"`

@@ -52,7 +52,7 @@ func (r *runner) allocateAbsentID() world.Content {
 
 func (r *runner) findFromCohort(load *scenario.LookupLoad, scheduled history.Time, c *content) {
 	if reader := drawAvailable(r.loadRandom, r.population.localSlots[load.Cohort]); reader != nil {
-		r.find(reader, load, scheduled, c, func() {})
+		r.find(reader, load, newLookupEvent(reader, scheduled, c), c, func() {})
 	} else {
 		r.skippedLookupCount++
 	}
@@ -62,13 +62,19 @@ func (r *runner) findFromNewClient(load *scenario.LookupLoad, scheduled history.
 	cohort := r.findCohort(load.Cohort)
 	reader := r.newSlot(cohort, 1-r.loadRandom.Float64(), cohort.Upgraded.GetShare(r.getElapsed())).node
 	r.startNew(reader, func() {
-		r.find(reader, load, scheduled, c, func() { r.stop(reader, world.StopCrash, func(bool) {}) })
+		r.find(reader, load, newLookupEvent(reader, scheduled, c), c, func() { r.stop(reader, world.StopCrash, func(bool) {}) })
 	})
 }
 
-func (r *runner) find(reader *node, load *scenario.LookupLoad, scheduled history.Time, c *content, done func()) {
-	event := &history.Lookup{Scheduled: scheduled, Reader: reader.getPeer(), Version: history.Version(reader.version), Content: history.Content(c.id), Outcome: history.Aborted}
-	event.IsReaderIsolated = reader.isIsolated
+func newLookupEvent(reader *node, scheduled history.Time, c *content) *history.Lookup {
+	return &history.Lookup{
+		Scheduled: scheduled, Reader: reader.getPeer(), Version: history.Version(reader.version), Content: history.Content(c.id),
+		Outcome: history.Aborted, IsReaderIsolated: reader.isIsolated,
+	}
+}
+
+// find runs a lookup, and completes and records event.
+func (r *runner) find(reader *node, load *scenario.LookupLoad, event *history.Lookup, c *content, done func()) {
 	abort := func() { r.record(history.Event{Lookup: event}) }
 	closeCall := r.openCall(abort)
 	r.world.Find(reader.id, c.id, world.FindOptions{Timeout: load.Timeout.Get(), Limit: load.Limit}, func(result world.FindResult, err error) {
@@ -93,6 +99,7 @@ func (r *runner) recordLookup(event *history.Lookup, c *content, result world.Fi
 	}
 	if event.Outcome == history.Unavailable {
 		event.Reason, event.Positions = result.Reason, world.ListPositions(world.NewMultihash(c.id))
+		event.IsRefusedLocally = result.IsRefusedLocally
 	}
 	for _, provider := range result.Providers {
 		returned := history.ProviderRecord{Provider: history.UnknownPeer, Expiry: r.convertTime(provider.Expiry), Addresses: formatAddresses(provider.Addresses)}
@@ -103,7 +110,7 @@ func (r *runner) recordLookup(event *history.Lookup, c *content, result world.Fi
 	}
 	r.recordAt(end, history.Event{Lookup: event})
 	switch {
-	case result.Outcome == lookup.VersionRefused: // the checker judges refusals
+	case event.IsFinal, result.Outcome == lookup.VersionRefused: // only the checker judges these
 	case c.group == nil:
 		r.addSample(scenario.MetricNotFound, event.Scheduled, result.Outcome == lookup.NotFound)
 	case c.isStoredDuring(event.Scheduled, end+r.parameters.ClockTolerance):

@@ -175,7 +175,10 @@ func (r *runner) startLoad() {
 		r.reportProgress("%s, %d servers (%d upgraded), %d clients (%d upgraded), %d calls", r.monitor.getPhase(),
 			servers.runningCount, servers.upgradedCount, clients.runningCount, clients.upgradedCount, r.callCount)
 	})
-	r.runAt(r.scenario.Duration.Get(), r.drain)
+	r.runAt(r.scenario.Duration.Get(), func() {
+		r.startFinalLookups()
+		r.drain()
+	})
 }
 
 // drain waits for the calls and the phase step in flight, and ends the run.

@@ -32,5 +32,5 @@ func TestSeedStepsToNewOnlyAtItsGate(t *testing.T) {
 
 func TestSeedWithFailingLookupsLosesNoRecord(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 281, newSeedCheck(t, 925112))
+	newSeedCheck(t, 925112)(t)
 }
