@@ -39,6 +39,8 @@ func (c *checker) findForgery(call lookup, readerTime interval, returned history
 		return RuleUnsignedExpiry, true
 	case deadline < call.span.end && !c.canHaveSigned(claimed.provider, returned.Expiry, deadline):
 		return RuleOutlivedWithdrawal, true
+	case c.mustHideRecord(claimed, call.span):
+		return RuleWithdrawnRecord, true
 	case slices.ContainsFunc(returned.Addresses, isForgedAddress):
 		return RuleForgedAddress, true
 	}

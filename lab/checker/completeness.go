@@ -46,7 +46,7 @@ func (c *checker) judgeCompleteness(call lookup, readerTime interval) {
 // isRenewalOwed reports whether the provider still provides a record that was confirmed,
 // and has run outside faults during span and for the renewal delay before it.
 func (c *checker) isRenewalOwed(provided *record, span interval) bool {
-	if c.header.RenewalDelay == 0 || provided.renewableSince == farFuture {
+	if c.header.RenewalDelay == 0 || provided.renewableSince == farFuture || provided.isWithdrawnDuring(span) {
 		return false
 	}
 	span.start -= c.header.RenewalDelay

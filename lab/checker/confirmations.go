@@ -21,12 +21,13 @@ type storage struct {
 	// farFuture if the provider's renewals need not cover the record.
 	renewableSince history.Time
 	droppedAt      history.Time // the last withdrawal or loss of the provider's disk
+	withdrawnAt    history.Time // the end of the last withdrawal that was not at expiry
 	holders        *holderState // nil for a record that was never sampled
 }
 
 func newStorage() storage {
 	return storage{storedExpiry: farPast, confirmedExpiry: farPast, confirmationStart: farPast,
-		renewableSince: farFuture, droppedAt: farPast}
+		renewableSince: farFuture, droppedAt: farPast, withdrawnAt: farPast}
 }
 
 func (r *record) markStored(at, expiry history.Time, required keyspaceSet) {
@@ -37,6 +38,9 @@ func (r *record) markStored(at, expiry history.Time, required keyspaceSet) {
 }
 
 func (r *record) markConfirmed(write interval, expiry history.Time, required keyspaceSet) {
+	if write.start <= r.withdrawnAt {
+		return
+	}
 	if r.droppedAt < write.start && (r.renewableSince == farFuture || r.confirmedExpiry < write.start) {
 		r.renewableSince = write.end
 	}
@@ -128,10 +132,12 @@ func (c *checker) applyLeaseConfirmed(at history.Time, lease *history.LeaseConfi
 	}
 }
 
-// applyWithdrawal ends renewals only: a withdrawn record stays stored until its expiry.
+// applyWithdrawal ends the promise. One at expiry ends only renewals, so the record stays stored until then.
 func (c *checker) applyWithdrawal(at history.Time, withdrawal *history.Withdrawal) {
 	for _, id := range withdrawal.Contents {
-		if withdrawn := c.providers.records[recordKey{withdrawal.Provider, id}]; withdrawn != nil {
+		if withdrawn := c.providers.records[recordKey{withdrawal.Provider, id}]; withdrawn != nil && withdrawal.IsImmediate {
+			withdrawn.endPromise(at)
+		} else if withdrawn != nil {
 			withdrawn.markDropped(at)
 		}
 	}

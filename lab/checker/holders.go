@@ -79,7 +79,7 @@ func (k *keyspaceHolders) addSample(at history.Time, sample *history.Holders, ho
 func (c *checker) establishStored(at history.Time, sampled *record) {
 	now := newInstant(at).widen(c.header.RecorderUncertainty)
 	required := c.migration.viewPolicies(now).maybeRequired
-	if required == 0 {
+	if required == 0 || sampled.withdrawnAt != farPast { // a list may show copies of the withdrawn claim
 		return
 	}
 	expiry := farFuture
@@ -122,7 +122,7 @@ func (c *checker) judgeReplication(at history.Time, sampled *record, keyspace hi
 	if stillRequired := owed & c.getRequiredKeyspaces(newInstant(at)); stillRequired != 0 {
 		owed = stillRequired
 	}
-	if !owed.contains(keyspace) || sampled.storedExpiry <= now.end+c.header.ClockTolerance {
+	if !owed.contains(keyspace) || sampled.storedExpiry <= now.end+c.header.ClockTolerance || sampled.isWithdrawnDuring(now) {
 		state.thinSince = farFuture
 		return
 	}

@@ -106,7 +106,7 @@ func (c *checker) getExpectation(call lookup, readerTime interval, policies poli
 	if asked == nil {
 		return expectNotFound
 	}
-	if asked.storedExpiry > readerTime.end {
+	if asked.isStoredThrough(call, readerTime) {
 		return expectFound
 	}
 	for _, candidate := range asked.records {
@@ -186,7 +186,7 @@ func (c *checker) judgeStoredLookup(call lookup, readerTime interval, policies p
 func (c *checker) findOwedRecord(call lookup, readerTime interval) (*record, availability) {
 	best := holdersDestroyed
 	for _, stored := range c.providers.contents[call.Content].records {
-		if stored.storedExpiry <= readerTime.end || call.hasProvider(stored.provider.peer) {
+		if !stored.isStoredThrough(call, readerTime) || call.hasProvider(stored.provider.peer) {
 			continue
 		}
 		state := c.classifyLoss(stored, call.Reader, call.span)

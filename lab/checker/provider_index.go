@@ -11,6 +11,11 @@ type record struct {
 	// announced lists when a lease could cover the record: from each announce
 	// start to the next withdrawal.
 	announced []interval
+	// withdrawals omits those at expiry.
+	withdrawals []withdrawal
+	// runningAnnounceCount and lastAnnounceEnd describe the announces so far, while the index is built.
+	runningAnnounceCount int
+	lastAnnounceEnd      history.Time
 	storage
 }
 
@@ -19,7 +24,8 @@ type content struct {
 	id      history.Content
 	records []*record
 	// storedExpiry is the latest expiry of any record stored so far in the sweep.
-	storedExpiry history.Time
+	storedExpiry   history.Time
+	hasWithdrawals bool
 }
 
 type signedLease struct {
@@ -31,6 +37,8 @@ type provider struct {
 	peer    history.Peer
 	records []*record
 	leases  []signedLease
+	// diskLossTimes has the starts with a wiped or restored disk.
+	diskLossTimes []history.Time
 	// expiries and addresses map each value to when it was first signed or announced.
 	expiries  map[history.Time]history.Time
 	addresses map[string]history.Time
@@ -68,14 +76,9 @@ func buildProviderIndex(events []history.Event, report *Report) *providerIndex {
 		case event.AnnounceStart != nil:
 			index.addAnnounceStart(event.Time, event.AnnounceStart, report)
 		case event.AnnounceEnd != nil:
-			index.addAnnounceEnd(event.AnnounceEnd)
-		case event.Withdrawal != nil && !event.Withdrawal.HasFailed:
-			for _, id := range event.Withdrawal.Contents {
-				if withdrawn := index.records[recordKey{event.Withdrawal.Provider, id}]; withdrawn != nil {
-					last := withdrawn.getLastAnnounced()
-					last.end = min(last.end, event.Time)
-				}
-			}
+			index.addAnnounceEnd(event.Time, event.AnnounceEnd)
+		case event.Withdrawal != nil:
+			index.addWithdrawal(event.Time, event.Withdrawal)
 		case event.LeaseSigned != nil:
 			index.getProvider(event.LeaseSigned.Provider).addLease(event.Time, event.LeaseSigned)
 		}
@@ -91,9 +94,25 @@ func (x *providerIndex) getProvider(peer history.Peer) *provider {
 	return x.providers[peer]
 }
 
+func (x *providerIndex) addWithdrawal(at history.Time, event *history.Withdrawal) {
+	for _, id := range event.Contents {
+		withdrawn := x.records[recordKey{event.Provider, id}]
+		if withdrawn != nil && !event.HasFailed {
+			last := withdrawn.getLastAnnounced()
+			last.end = min(last.end, at)
+		}
+		if withdrawn != nil && event.IsImmediate {
+			withdrawn.addWithdrawal(at, event)
+		}
+	}
+}
+
 func (x *providerIndex) addPeerStart(at history.Time, start *history.PeerStart) {
 	started := x.getProvider(start.Peer)
 	started.addAddresses(at, start.Addresses)
+	if hasLostDisk(start) {
+		started.diskLossTimes = append(started.diskLossTimes, at)
+	}
 	if start.Disk == history.DiskStale { // the disk may predate any withdrawal
 		for _, restored := range started.records {
 			restored.markAnnounced(at)
@@ -121,16 +140,18 @@ func (x *providerIndex) addAnnounceStart(at history.Time, start *history.Announc
 			announcer.records = append(announcer.records, announced)
 		}
 		announced.markAnnounced(at)
+		announced.startAnnounce(at)
 	}
 }
 
 // addAnnounceEnd cancels withdrawals that overlapped the call, because the
 // provider may have applied the announce last.
-func (x *providerIndex) addAnnounceEnd(end *history.AnnounceEnd) {
+func (x *providerIndex) addAnnounceEnd(at history.Time, end *history.AnnounceEnd) {
 	for _, result := range end.Results {
 		for _, id := range result.Contents {
 			if announced := x.records[recordKey{end.Provider, id}]; announced != nil {
 				announced.getLastAnnounced().end = farFuture
+				announced.runningAnnounceCount, announced.lastAnnounceEnd = announced.runningAnnounceCount-1, at
 			}
 		}
 	}

@@ -39,6 +39,8 @@ const (
 	RuleUnsignedExpiry Rule = "unsigned_expiry"
 	// RuleOutlivedWithdrawal is an expiry signed only after the withdrawal.
 	RuleOutlivedWithdrawal Rule = "outlived_withdrawal"
+	// RuleWithdrawnRecord is a record that its provider has withdrawn, and has had the time to hide.
+	RuleWithdrawnRecord Rule = "withdrawn_record_returned"
 	// RuleForgedAddress is an address that the provider had not announced.
 	RuleForgedAddress Rule = "address_never_announced"
 )
@@ -112,7 +114,7 @@ var promiseDefinitions = [...]struct {
 	promiseStored: {"Stored", []Rule{RuleStoredMissing, RuleFalseConfirmation, RuleUnderReplicated, RuleRecordLost,
 		RuleOmittedProvider, RuleLapsedRecord, RuleOutdatedAddress}},
 	promiseAuthentic: {"Authentic", []Rule{RuleEmptyFound, RuleForgedProvider, RuleExpiredRecord,
-		RuleUnsignedExpiry, RuleOutlivedWithdrawal, RuleForgedAddress}},
+		RuleUnsignedExpiry, RuleOutlivedWithdrawal, RuleWithdrawnRecord, RuleForgedAddress}},
 	promisePhases: {"Phases", []Rule{RuleSkippedPhase, RuleGateNotMet, RuleUnjustifiedStepBack,
 		RuleHeldPhaseChanged, RuleMissingAfterStepBack, RuleV1StoppedEarly, RuleV1CompleteEarly}},
 	promiseRefusal: {"Refusal", []Rule{RuleWrongRefusal, RuleSilentEmptyAnswer, RuleOldReaderServed}},

@@ -250,6 +250,12 @@ var authenticCases = []ruleCase{
 		b.addLease(30, 630)
 		b.addHit(620, 630)
 	}},
+	{"hit after a signed withdrawal", RuleWithdrawnRecord, serveBoth, 81, 80.9, func(b *builder, at float64) {
+		b.header.WithdrawalDelay = time.Minute
+		b.addAnnounce(10, stored)
+		b.addImmediateWithdrawal(20)
+		b.addHit(at, trackedExpiry)
+	}},
 	{"address announced later", RuleForgedAddress, serveBoth, 21.1, 21, func(b *builder, at float64) {
 		b.addAnnounce(10, stored)
 		b.addLease(at, 620, "second")

@@ -65,6 +65,10 @@ type Withdrawal struct {
 	Contents []Content `json:"contents"`
 	// HasFailed means that the call returned an error, so the ids may or may not be withdrawn.
 	HasFailed bool `json:"failed,omitempty"`
+	// IsImmediate marks a signed withdrawal, which ends the records' promise from the call's Start
+	// on, and hides them. Otherwise they are only no longer renewed.
+	IsImmediate bool `json:"immediate,omitempty"`
+	Start       Time `json:"start,omitempty"`
 }
 
 // LeaseSigned is emitted when a provider signs a record lease, for an announce

@@ -87,6 +87,9 @@ type Header struct {
 	// RenewalDelay bounds the time in which a provider outside faults renews records that
 	// are overdue or have other addresses. If it is zero, only confirmed renewals are owed.
 	RenewalDelay time.Duration `json:"renewal_delay,omitempty"`
+	// WithdrawalDelay bounds the time in which a provider outside faults hides the records that it has
+	// withdrawn. If it is zero, they may be returned until their expiry.
+	WithdrawalDelay time.Duration `json:"withdrawal_delay,omitempty"`
 
 	// PreferNewGate and NewOnlyGate are adoption shares in [0, 1].
 	PreferNewGate float64 `json:"prefer_new_gate,omitempty"`

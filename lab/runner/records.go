@@ -142,11 +142,16 @@ func (r *runner) scheduleAnnounces(g *group) {
 
 func (r *runner) applyEnding(provider *node, g *group, batch []*content, isLastBatch bool) {
 	switch {
-	case g.Then == scenario.EndingStop:
-		ids := listContentIDs(batch)
-		r.world.WithdrawAtExpiry(provider.id, ids, func(err error) {
-			// It fails after a stop, or on a full disk.
-			r.record(history.Event{Withdrawal: &history.Withdrawal{Provider: provider.getPeer(), Contents: convertContents(ids), HasFailed: err != nil}})
+	case g.Then == scenario.EndingStop, g.Then == scenario.EndingWithdraw:
+		r.withdraw(provider, batch, g.Then == scenario.EndingWithdraw, func() {})
+	case g.Then == scenario.EndingProvideAgain:
+		r.withdraw(provider, batch, true, func() {
+			// The announce may overtake the withdrawal, or follow it.
+			r.runAfter(time.Millisecond+openloop.ScaleDuration(maxRaceDelay, r.loadRandom.Float64()), func() {
+				if provider.isAvailable() {
+					r.announce(provider, g, batch, func() {})
+				}
+			})
 		})
 	case g.Then == scenario.EndingLeave && isLastBatch:
 		r.stop(provider, world.StopCrash, func(wasRunning bool) {
@@ -155,6 +160,19 @@ func (r *runner) applyEnding(provider *node, g *group, batch []*content, isLastB
 			}
 		})
 	}
+}
+
+func (r *runner) withdraw(provider *node, batch []*content, isImmediate bool, done func()) {
+	ids := listContentIDs(batch)
+	event, withdraw := &history.Withdrawal{Provider: provider.getPeer(), Contents: convertContents(ids)}, r.world.WithdrawAtExpiry
+	if isImmediate {
+		event.IsImmediate, event.Start, withdraw = true, r.getTime(), r.world.Withdraw
+	}
+	withdraw(provider.id, ids, func(err error) {
+		event.HasFailed = err != nil // after a stop, or on a full disk
+		r.record(history.Event{Withdrawal: event})
+		done()
+	})
 }
 
 // recordAnnounceStart returns the event's call number.

@@ -145,6 +145,8 @@ func (r *runner) newHeader() *history.Header {
 		Pacing:      checks.Pacing, SignedLeasesRecorded: true,
 		// A provider reconnects, has one write time out, and retries after its longest backoff.
 		RenewalDelay: p.MembershipLease + p.RequestTimeout + p.ReannounceInterval/16,
+		// So does one that withdraws, whose backoff is at least a second, and at most keeps the promise of a minute.
+		WithdrawalDelay: min(p.MembershipLease+p.RequestTimeout+max(p.ReannounceInterval/16, time.Second), time.Minute),
 	}
 	if share := r.options.Share; share != nil {
 		header.MachineCount, header.RecorderUncertainty, header.SignedLeasesRecorded = share.MachineCount, share.ClockUncertainty, false

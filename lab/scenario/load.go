@@ -7,8 +7,12 @@ type Ending string
 const (
 	// EndingStay keeps renewing the records. It is the default.
 	EndingStay Ending = "stay"
-	// EndingStop withdraws the records, which then lapse.
+	// EndingStop withdraws the records at expiry, so they lapse.
 	EndingStop Ending = "stop"
+	// EndingWithdraw withdraws the records, which hides them.
+	EndingWithdraw Ending = "withdraw"
+	// EndingProvideAgain is EndingWithdraw, followed by a second announce.
+	EndingProvideAgain Ending = "provide-again"
 	// EndingLeave crashes the provider for good; a new peer replaces it.
 	EndingLeave Ending = "leave"
 )

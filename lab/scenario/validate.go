@@ -207,7 +207,7 @@ func (v validator) checkGroup(index int) {
 	}
 	requireRange(v, "batch_size", group.BatchSize, 0, announce.MaxCallSize)
 	v.requireDuration("timeout", group.Timeout)
-	requireOption(v, "then", group.Then, EndingStay, EndingStop, EndingLeave)
+	requireOption(v, "then", group.Then, EndingStay, EndingStop, EndingWithdraw, EndingProvideAgain, EndingLeave)
 	v.requireShare("race_share", group.RaceShare)
 }
 

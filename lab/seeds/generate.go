@@ -61,6 +61,10 @@ func Generate(seed uint64) *scenario.Scenario {
 	}
 	g.drawCut()
 	g.drawOverload()
+	// A third of the seeds have none, among them those that tests of earlier bugs name.
+	if seed%3 != 2 {
+		g.drawWithdrawals()
+	}
 	slices.SortStableFunc(g.scenario.Timeline, func(a, b scenario.Event) int { return int(a.At - b.At) })
 	return g.scenario
 }
@@ -196,5 +200,17 @@ func (g *generator) drawLoad() {
 	}
 	if g.drawChance(0.15) {
 		s.Lookups = append(s.Lookups, scenario.LookupLoad{Rate: 0.1, Cohort: clientCohort, AbsentShare: 0.2, IsCold: true})
+	}
+}
+
+// drawWithdrawals adds ids that are withdrawn before and during the faults.
+func (g *generator) drawWithdrawals() {
+	for _, group := range []scenario.RecordGroup{
+		{Name: "hidden-early", Count: 3, Over: newDuration(2), Then: scenario.EndingWithdraw},
+		{Name: "hidden", Count: 4, Over: newDuration(g.faultSeconds), Then: scenario.EndingWithdraw, ProvidersPerCID: []scenario.WeightedCount{{Count: 1, Weight: 3}, {Count: 2, Weight: 1}}},
+		{Name: "provided-again", Count: 3, Over: newDuration(g.faultSeconds), Then: scenario.EndingProvideAgain},
+	} {
+		group.ProviderCount, group.BatchSize, group.TrackedCount = 3, g.drawCount(1, 2), group.Count
+		g.scenario.Records = append(g.scenario.Records, group)
 	}
 }
