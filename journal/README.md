@@ -18,6 +18,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 
 - [The sweep, renewal and flow control](announcing.md)
 - [Leases under random withdrawals](lease-designs.md)
+- [Signed withdrawals](signed-withdrawals.md)
 - [Renewal for intermittent providers](intermittent-providers.md)
 - [An old provider's announce through bridges](bridged-announces.md)
 - [Back-pressure on writes](write-back-pressure.md)

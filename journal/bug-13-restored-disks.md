@@ -23,7 +23,7 @@ A tester (a model) then showed a way around the vote: a leader that was paused b
 - All holders restored: `TestRecordWhoseHoldersAreAllRestoredIsNotReportedMissing`. Only blocking absence for H after every power loss of a replica set would turn this into `UNAVAILABLE`, and the record would still be lost.
 - Restored stores that are full cannot take the write back. Once its intact holders are removed too, it looks like any write that the quota refused. Waiting for them would block absence for H after every later loss in a network at its quota.
 - A log entry of which no reachable coordinator or server has heard: `TestRestoredCoordinatorLosesNoCommandWhileAllServersAreDown`.
-- A restored catalog provides withdrawn ids again. A withdrawal writes only to the catalog, which has one copy. Servers see an id missing from later leases, but a lease that was never sent looks the same, and once the record lapses they keep nothing.
+- A catalog that is restored over `record_lifetime` after a withdrawal provides its id again, since holders have then dropped the [signed withdrawal](signed-withdrawals.md). An earlier restore adopts it.
 
 **What a second tester, a model, found in the fix.**
 

@@ -14,7 +14,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [8](bug-8-lapse-under-overload.md) | a running provider's records lapsed under lasting overload | tried and failed |
 | [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | tried and failed |
 | [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
-| [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | partly fixed; the rest shown impossible |
+| [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | fixed for withdrawals; open for a provider that stays offline |
 | [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed; the rest tried and failed |
 | [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed; the rest shown impossible |
 | [14](bug-14-small-provider-only-in-v1.md) | a small provider that was only in v1 was NOT_FOUND | fixed |

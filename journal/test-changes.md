@@ -685,3 +685,11 @@ The timestamps' messages moved the schedules of three tests, which had depended 
 - `TestCoordinatorThatLostDurableWritesDoesNotVote` allowed 4 s for a recovery that takes 3.83 to 4.15 s, and failed with 6 of 40 seeds without timestamps. It allows 3.5 s for the election and 1.5 s for the learner.
 - `TestLongSessionAdvancesItsCutoff` failed with 6 of 40 seeds without timestamps, when a repair brought its record first. The source refuses repairs.
 - `TestAnotherServersPullFromALostReplicaEndsTheWait` assumed that the restarted source had its grant before the first pull. With timestamps it did not in 2 of 20 seeds, and without them in none of 40. The source now answers pulls only once it is leased. The other case is in the [leads](leads.md).
+
+## Signed withdrawals
+
+A withdrawal now hides its record ([bug 11](bug-11-expiry-after-withdrawal.md)), and the former behavior is a withdrawal at expiry.
+
+- These use the latter, with every assertion unchanged: each earlier caller of `simtest.Network.Withdraw`, `TestRenewalSendsNoEntriesAndOmitsWithdrawnContent`, `TestWithdrawnRecordLapsesDespiteStaleDisks`, `TestReannounceKeepsRecordsAndWithdrawnOnesLapse`, scenarios with `"then": "stop"`, the comparison's `renew` stage, and the probe's `--withdraw`.
+- `TestWithdrawnRecordLapsesWithinALoweredLifetime` keeps the signed withdrawal and its assertion, and is no longer expected to fail.
+- Two thirds of the random seeds have three more groups of records, which are withdrawn. The scenarios of seeds with a remainder of 2 modulo 3, which include all that tests name, are unchanged.
