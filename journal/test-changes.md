@@ -658,6 +658,7 @@ A record that only v1 has used to block the mark of v2, and is now [converted](p
 | `TestReplicaThatLacksAMissDoesNotSettleIt` | `TestRecordsOnThreeOldServersAreConverted`, in which all upgraded replicas lack the records |
 | `TestSampleNamesAProviderThatCanBeWaived`, on real processes | `TestHoldersConvertTheRecordsOfAStoppedProviderUnlessItIsWaived`; `TestBlockedPassesAreInTheMetricsAndTheWaiverPreview` has its metrics and preview |
 | Tests of a provider's own fill of v2 after v1 writes stop, in `fill_deadline_test.go` and `slow_fill_test.go`, and `TestProviderBeyondASplitHidesIDsOnceTheStatusSaysNewOnly` | They first waive the provider. Otherwise the step would wait, or holders would do the fill. Their assertions are unchanged. |
+| `TestIDsAddedDuringAFillOfV1ReachV2AtThePaceOfAFill` allowed 48 renewals in both keyspaces together | It waives the provider too, and allows 48 in v1 and 16 in v2, whose rotation is its subject. The sum depends on two random cursors: 30 seeds gave 16 to 51 before the passes, and 16 to 55 with them. |
 | The v1 case of `TestRecordsOutlastAFillThatTheNetworkDelays` read once, after the mark | The mark now waits for the fill. It reads after each of 3 more horizons, ends the delay, and reads after the mark. |
 
 For bug 284, `TestRecordOfFailedHandoffsIsPushedAtTheRestart` expects `UNAVAILABLE` instead of `NOT_FOUND` while its 3 holders are stopped, since they now expire as suspects. It still expects the record after their restart.

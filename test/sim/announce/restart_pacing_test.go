@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -121,10 +123,22 @@ func TestIDsAddedDuringAFillOfV1ReachV2AtThePaceOfAFill(t *testing.T) {
 	}) {
 		t.Fatal("serve-both still requires v2")
 	}
-	traffic := n.ObserveWrites(n.OldClient)
+	extendCounts := map[keyspace.Version]int{}
+	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
+		if extend, isExtend := message.(*wire.Extend); isExtend && from == n.OldClient.Endpoint && len(extend.Leases) > 0 {
+			extendCounts[extend.Context.Keyspace]++
+		}
+	}
 	n.Run(n.Config.ReannounceInterval / 3)
-	if maxCount := 6 * len(n.GetServers()); traffic.ExtendCount > maxCount {
-		t.Errorf("the provider sent %d renewals in a third of an interval, expected at most %d", traffic.ExtendCount, maxCount)
+	// Up to 3 pages of the fill and one of the retained rotation are due, and each server gets a page twice at most.
+	for version, pageCount := range map[keyspace.Version]int{simtest.OldVersion: 3, simtest.NewVersion: 1} {
+		if maxCount := 2 * pageCount * len(n.GetServers()); extendCounts[version] > maxCount {
+			t.Errorf("the provider sent %d renewals to v%d in a third of an interval, expected at most %d", extendCounts[version], version, maxCount)
+		}
+	}
+	// Otherwise holders would convert the ids at the step.
+	if err := n.ExecuteCommand(policy.Command{Kind: policy.CommandWaiveProvider, Provider: n.OldClient.Key.ID()}); err != nil {
+		t.Fatal(err)
 	}
 	contents := n.Store(n.OldClient, 2000)
 	n.MustExecute(policy.CommandResume)
