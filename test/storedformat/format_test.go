@@ -31,6 +31,7 @@ var releaseArchives = map[string]string{
 	"e1c6e05": "testdata/format-1-e1c6e05.tar.gz",
 	"ecb265a": "testdata/format-1-ecb265a.tar.gz",
 	"3fdd3c1": "testdata/format-1-3fdd3c1.tar.gz",
+	"9970e67": "testdata/format-1-9970e67.tar.gz",
 }
 
 func runForEachRelease(t *testing.T, check func(*testing.T, *fixture)) {
