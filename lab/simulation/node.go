@@ -9,6 +9,7 @@ import (
 
 	"github.com/multiformats/go-multiaddr"
 
+	"github.com/wayfern/wayfern/internal/admission"
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/coordinator"
@@ -59,6 +60,8 @@ type Node struct {
 	Coordinator *coordinator.Coordinator
 
 	cluster *Cluster
+	// certificate is nil until Cluster.Certify.
+	certificate *admission.Certificate
 	// isFoundingForbidden means that the coordinator has known a revision, and so has lost config.FoundingFileName.
 	isFoundingForbidden bool
 }
@@ -116,6 +119,7 @@ func (n *Node) newPeerConfig(network *config.Network, logger *slog.Logger) peer.
 		ProviderAddresses: [][]byte{n.GetProviderAddress()}, MaxAnnounceRate: n.MaxAnnounceRate, Logger: logger,
 	}
 	if n.Role == config.RoleServer {
+		peerConfig.GetCertificate = func() *admission.Certificate { return n.certificate }
 		peerConfig.Address, peerConfig.Stores = cmp.Or(n.AdvertisedAddress, n.Endpoint.Address), map[keyspace.Version]store.Records{}
 		for version := OldVersion; version <= n.Version; version++ {
 			if n.Disk.Stores[version] == nil {
