@@ -40,7 +40,7 @@ test:
 
 # These packages run in virtual time on one goroutine, where the race detector
 # finds nothing and is ten times slower. Only the parallel simulator needs it.
-SIMULATED := /(lab/(simulation|checker|runner|seeds)|internal/(migration|routing|roster)|test/(mutation|sim/[a-z]+))$$
+SIMULATED := /(lab/(simulation|checker|runner|seeds|filtermodel)|internal/(migration|routing|roster)|test/(mutation|sim/[a-z]+))$$
 
 # lab/replay runs alone, because it requires a rate of grants after a crash.
 test-unit:
