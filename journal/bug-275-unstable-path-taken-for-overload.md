@@ -10,4 +10,6 @@ State: tried and failed
 
 **Tests.** `TestDriftingRoundTripCostsNoLookup`, `TestShortLinkOutagesCostNoLookup`.
 
+Since the second fix of [bug 88](bug-88-split-refused-reachable-records.md), short outages cost no lookup. The drifting round trip still does, and so can replies that are all late for 700 ms.
+
 **Tried and not kept.** While no server had been saturated for 10 s, the queue could grow for 4 s before refusals began. Both tests and the tester's script then passed. But a model that tested it found a collapse: a reader with a timeout of 2 s that overloaded its own downlink found nothing after 5 s, against 10 lookups a second before. Its waiting lookups timed out, so the queue stopped growing and the overload never started.

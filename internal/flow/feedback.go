@@ -62,7 +62,7 @@ func (f *feedback) addReply(queueDelay time.Duration, threshold Threshold, now t
 	weight := max(f.addSample(queueDelay >= LateDelay, now), minDelayWeight)
 	f.queueDelay += time.Duration(weight * float64(min(queueDelay, maxDelaySample)-f.queueDelay))
 	if f.replyCount++; threshold > 0 {
-		if f.thresholdCount++; f.thresholdCount > minSaturatedShare*f.replyCount {
+		if f.thresholdCount++; f.hasSaturatedReplies() {
 			f.saturationEnd = now + saturationMemory
 		}
 	}
@@ -77,6 +77,18 @@ func (f *feedback) addReply(queueDelay time.Duration, threshold Threshold, now t
 
 // IsCongested reports whether most recent replies were late or busy.
 func (f *feedback) IsCongested() bool { return f.lateShare > 0.5 }
+
+// hasSaturatedReplies reports whether the latest replies name thresholds. Unlike
+// Limiter.HasSaturatedServers, it ends as soon as other replies outweigh them.
+func (f *feedback) hasSaturatedReplies() bool {
+	return f.thresholdCount > minSaturatedShare*f.replyCount
+}
+
+// hasSpareCapacity reports whether the latest replies met no queue. Operations that wait
+// then do so for a limit that has not recovered yet, which is no overload.
+func (f *feedback) hasSpareCapacity() bool {
+	return !f.IsCongested() && f.queueDelay < PromptDelay
+}
 
 // GetQueueDelay returns the mean time that the last few calls have spent in queues.
 func (f *feedback) GetQueueDelay() time.Duration { return f.queueDelay }

@@ -138,7 +138,7 @@ func (l *Limiter) refuseExcess(now time.Duration) {
 			l.startPathProbe(now)
 		}
 		l.periodStart, l.periodWaitingCount = now, l.waiters.Len()
-		if l.excessPeriodCount >= maxBurstPeriodCount || l.excessPeriodCount >= maxExcessPeriodCount && !l.hasBurst && !l.IsProbingPath() {
+		if l.excessPeriodCount >= maxBurstPeriodCount || l.excessPeriodCount >= maxExcessPeriodCount && !l.hasBurst && !l.IsProbingPath() && !l.hasSpareCapacity() {
 			l.overloadEnd = now + overloadMemory
 		}
 	}
@@ -165,10 +165,12 @@ func (l *Limiter) getMaxWait(now time.Duration) (maxWait time.Duration, isLimite
 		return 0, false
 	case l.wasOverloaded(now):
 		return maxOverloadedWait, true
+	case l.hasSpareCapacity():
+		return 0, false
 	case hasGrown && now < l.networkSaturationEnd:
 		return maxSaturatedWait, true
 	default:
-		return maxCongestedWait, hasGrown && now < l.saturationEnd && now >= l.localDelayEnd
+		return maxCongestedWait, hasGrown && now < l.saturationEnd && now >= l.localDelayEnd && l.waiters.Len() >= minExcessLength
 	}
 }
 

@@ -52,8 +52,8 @@ type overload struct {
 	// hasThreshold means that a served read has named one.
 	hasThreshold bool
 	// isServedLate means that servers are saturated, and no served read was prompt.
-	isServedLate  bool
-	overloadTimer *host.Timer
+	isServedLate                bool
+	overloadTimer, silenceTimer *host.Timer
 	// servedCount and refusedCount count the reads that were served, and the refusals of priority.
 	servedCount, refusedCount int
 	pauseCount                int
@@ -74,6 +74,7 @@ func (l *lookup) start() (cancel func()) {
 	l.timer = host.NewTimer(l.Router, l.handleTimer)
 	l.preferenceTimer = host.NewTimer(l.Router, l.startSearches)
 	l.overloadTimer = host.NewTimer(l.Router, l.shedIfOverloaded)
+	l.silenceTimer = host.NewTimer(l.Router, l.releaseIfUnreachable)
 	l.release = func() {}
 	l.timer.Schedule(l.options.Timeout - l.options.Timeout/startDeadlineDivisor)
 	refuse := l.timer.Expedite
@@ -121,8 +122,21 @@ func (l *lookup) releaseAfterIdleTime() {
 // releaseIfWaiting frees the limiter's slot once the lookup mostly waits for a few servers.
 // A congested network keeps it for longer, since that is what slows the caller down.
 func (l *lookup) releaseIfWaiting() {
-	if l.attempt >= wideAttempt && !l.Router.Limiter.IsOverloaded() && (l.hasReply && !l.Router.Limiter.IsCongested() || l.getAge() >= l.getProbeTimeout()) {
+	if l.releaseIfUnreachable(); l.attempt >= wideAttempt && !l.Router.Limiter.IsOverloaded() && (l.hasReply && !l.Router.Limiter.IsCongested() || l.getAge() >= l.getProbeTimeout()) {
 		l.release()
+	}
+}
+
+// releaseIfUnreachable frees the slot of a lookup whose replicas are silent while other
+// servers are prompt. If such lookups fill all slots, only probes can show that.
+func (l *lookup) releaseIfUnreachable() {
+	switch {
+	case !l.isSilent():
+	case l.Router.HasPromptReplySince(l.startTime):
+		l.release()
+	case l.Router.Limiter.HasWaiters():
+		l.Router.ProbeSilence(l.startTime)
+		l.silenceTimer.Schedule(flow.PromptDelay)
 	}
 }
 

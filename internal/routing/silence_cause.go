@@ -12,12 +12,28 @@ const spreadProbeBitCount = 2
 
 // silenceCause tells an overloaded network from one of which a part is unreachable.
 type silenceCause struct {
-	// promptTime is the send time of the last query that met no queue, while no server was saturated.
+	// promptTime is the send time of the last query that met no queue.
 	promptTime time.Duration
 	// silentTimes has the start of each silence that awaits the running probes.
 	silentTimes []time.Duration
-	// nextProbeTime follows probes that had no prompt reply.
-	nextProbeTime time.Duration
+	// failedProbeCount is the rounds of probes in a row that had no prompt reply. The next
+	// one starts at nextProbeTime at the earliest.
+	failedProbeCount int
+	nextProbeTime    time.Duration
+}
+
+// recordPromptReply follows recordQueueDelay.
+func (r *Router) recordPromptReply(reply *Reply) {
+	if reply.QueueDelay < flow.PromptDelay && reply.Threshold == 0 {
+		c := &r.silenceCause
+		c.promptTime, c.failedProbeCount, c.nextProbeTime = max(c.promptTime, reply.SendTime), 0, 0
+	}
+}
+
+// HasPromptReplySince reports whether a query sent after the uptime startTime has met no queue.
+// Servers that have been silent since then are probably unreachable, and not overloaded.
+func (r *Router) HasPromptReplySince(startTime time.Duration) bool {
+	return r.silenceCause.promptTime > startTime
 }
 
 // ReportSilence notes that the servers of an operation have not answered since the uptime
@@ -26,13 +42,20 @@ type silenceCause struct {
 func (r *Router) ReportSilence(startTime time.Duration) {
 	c := &r.silenceCause
 	switch {
-	case c.promptTime > startTime:
-	case r.Limiter.HasSaturatedServers() || r.Uptime() < c.nextProbeTime || r.Limiter.IsAtMinimum() && !r.Limiter.HasWaiters():
+	case r.HasPromptReplySince(startTime):
+	case r.Uptime() < c.nextProbeTime || r.Limiter.IsAtMinimum() && !r.Limiter.HasWaiters():
 		r.Limiter.AddRefusal()
 	default:
 		if c.silentTimes = append(c.silentTimes, startTime); len(c.silentTimes) == 1 {
 			r.probeKeyspace()
 		}
+	}
+}
+
+// ProbeSilence is ReportSilence for a caller that polls. It does nothing unless a round of probes is due.
+func (r *Router) ProbeSilence(startTime time.Duration) {
+	if c := &r.silenceCause; !r.HasPromptReplySince(startTime) && len(c.silentTimes) == 0 && r.Uptime() >= c.nextProbeTime {
+		r.ReportSilence(startTime)
 	}
 }
 
@@ -46,10 +69,13 @@ func (r *Router) probeKeyspace() {
 	}
 	r.AfterFunc(r.Limiter.RoundTrip+flow.PromptDelay, func() {
 		c := &r.silenceCause
+		if c.promptTime < sendTime {
+			c.nextProbeTime = r.Uptime() + flow.GetBackoff(flow.PromptDelay, r.Network.RequestTimeout, c.failedProbeCount)
+			c.failedProbeCount++
+		}
 		for _, startTime := range c.silentTimes {
 			// A prompt probe also explains a silence that began after it was sent.
 			if c.promptTime <= startTime && c.promptTime < sendTime {
-				c.nextProbeTime = r.Uptime() + r.Network.RequestTimeout
 				r.Limiter.AddRefusal()
 			}
 		}

@@ -72,12 +72,9 @@ func TestDriftingRoundTripCostsNoLookup(t *testing.T) {
 func TestShortLinkOutagesCostNoLookup(t *testing.T) {
 	for _, rate := range []int{20, 60} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
-			failureCounts := countFailuresOnLink(t, getInterruptedLinkState, rate)
-			knownbug.ExpectFailure(t, 275, func(t testing.TB) {
-				if len(failureCounts) > 0 {
-					t.Errorf("the failures are %v, expected none", failureCounts)
-				}
-			})
+			if failureCounts := countFailuresOnLink(t, getInterruptedLinkState, rate); len(failureCounts) > 0 {
+				t.Errorf("the failures are %v, expected none", failureCounts)
+			}
 		})
 	}
 }
