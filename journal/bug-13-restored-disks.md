@@ -1,6 +1,6 @@
 # Bug 13: a restored disk vouched for writes that it had lost
 
-State: partly fixed; the rest shown impossible
+State: fixed for files; shown impossible for snapshots
 
 **Found by** a model's review of the documents, and shown by the models that tested client histories and servers.
 
@@ -18,7 +18,7 @@ A tester (a model) then showed a way around the vote: a leader that was paused b
 
 **Tests for servers.** `TestRestoredServersWaitForTheIntactHolders`, `TestBackupOfAStoppedServerIsRefusedAfterItsFirstAcknowledgement`, `TestWaiverEndsTheWaitForAReplicaThatNeverReturns`. The tester's `backup_during_coordinator_outage.py` passes. `known_bugs.py 13` still shows the bug, since it restores every holder.
 
-**What cannot be fixed.** If every copy of a write is rolled back, every disk equals that of a run without the write, and nothing remains to compare with.
+**What cannot be fixed.** A restore of files is now [detected by a marker](restore-detection.md), so this holds only for snapshots of a block device. If every copy of a write is rolled back, every disk equals that of a run without the write, and nothing remains to compare with.
 
 - All holders restored: `TestRecordWhoseHoldersAreAllRestoredIsNotReportedMissing`. Only blocking absence for H after every power loss of a replica set would turn this into `UNAVAILABLE`, and the record would still be lost.
 - Restored stores that are full cannot take the write back. Once its intact holders are removed too, it looks like any write that the quota refused. Waiting for them would block absence for H after every later loss in a network at its quota.

@@ -1,6 +1,6 @@
 # Bug 211: restored servers that had left take writes beyond a split
 
-State: partly fixed; the rest tried and failed
+State: fixed for files; tried and failed for snapshots
 
 **Found by** a model that tested the latest fixes of holds, on real processes (`leavers_pass_listing_check.py --restore --cut`, 2 of 2 runs; it passes without the restore).
 
@@ -14,7 +14,9 @@ State: partly fixed; the rest tried and failed
 
 **Cost.** If half of a key's replicas are down or have restarted during a coordinator outage, they take no new record until it ends. It would have been `UNCONFIRMED`, and its provider retries. Graceful restarts had this cost already.
 
-**What is left.** Such servers still renew the records that they hold. Those renewals are never `STORED`, and after the hold the other side reports `NOT_FOUND`. `TestRenewalOnRestoredServersThatHadLeftIsNotMissing` is expected to fail.
+**Restored files** are [detected by a marker](restore-detection.md). The server is then a new incarnation without a view, which renews nothing (`TestLeaversThatAreRestoredFromFilesRenewNothingBeyondASplit`).
+
+**What is left.** After a snapshot of a block device, such servers still renew the records that they hold. Those renewals are never `STORED`, and after the hold the other side reports `NOT_FOUND`. `TestRenewalOnRestoredServersThatHadLeftIsNotMissing` is expected to fail.
 
 The same rule for renewals was tried. It passes that test, but brings back [bug 148](bug-148-writes-refused-in-an-outage.md): in `TestRecordsAreRenewedOnEverySurvivorOfAnOutage`, `STORED` records of running providers expired on 11 and on 14 restarted servers. That bug takes fewer faults and loses records, and here the reader would still get `NOT_FOUND`, since the record would have expired. So the attempt was undone.
 

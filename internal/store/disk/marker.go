@@ -7,6 +7,7 @@ import (
 	"hash/crc32"
 	"io/fs"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +25,10 @@ import (
 // MarkerName is the file in a database's directory that reveals a copy. A database
 // without one counts as the original, since earlier releases wrote none.
 const MarkerName = "MARKER"
+
+// minMarkerAge limits how often updates replace the marker, which costs more than their syncs.
+// A restore in place after a crash can hide the updates of this long.
+const minMarkerAge = 100 * time.Millisecond
 
 // ErrRestored marks a database whose files are a copy, and so may lack confirmed writes.
 var ErrRestored = errors.New("the files were copied or restored from a backup")
@@ -62,10 +67,11 @@ func (m *markerContent) Code(c *codec.Codec) {
 type marker struct {
 	fileSystem vfs.FS
 	path       string
-	// mutex guards the temporary file and isActive.
+	// mutex guards the temporary file and the fields below.
 	mutex sync.Mutex
 	// isActive is set once the owner has made its reaction to a restore durable, and until the database closes.
-	isActive bool
+	isActive    bool
+	replaceTime time.Time
 }
 
 // check fails with ErrRestored if the marker is a copy, or is ahead of the database's updateNumber.
@@ -102,12 +108,14 @@ func (m *marker) setActive(isActive bool) {
 
 // replace needs no sync: a crash leaves an earlier marker or an invalid one, and neither reports
 // a restore. For the same reason it ignores a lack of space, which must not keep a store from opening.
-func (m *marker) replace(updateNumber uint64) error {
+// It keeps a marker that is younger than minAge.
+func (m *marker) replace(updateNumber uint64, minAge time.Duration) error {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.isActive {
+	if !m.isActive || time.Since(m.replaceTime) < minAge {
 		return nil
 	}
+	m.replaceTime = time.Now()
 	if err := m.writeFile(updateNumber); err != nil && !isTransient(err) {
 		return fmt.Errorf("replace %s: %w", m.path, err)
 	}
@@ -139,7 +147,7 @@ func (r *reopeningDatabase) startMarking() error {
 	return r.replaceMarker()
 }
 
-func (r *reopeningDatabase) replaceMarker() error { return r.marker.replace(r.getDurableNumber()) }
+func (r *reopeningDatabase) replaceMarker() error { return r.marker.replace(r.getDurableNumber(), 0) }
 
 func (r *reopeningDatabase) getDurableNumber() uint64 {
 	r.mutex.Lock()
@@ -160,7 +168,7 @@ func AcceptCopy(fileSystem vfs.FS, directory string) error {
 	return syncDirectory(fileSystem, directory)
 }
 
-// markedDatabase replaces the marker after each update.
+// markedDatabase replaces the marker after its updates.
 type markedDatabase struct{ *reopeningDatabase }
 
 func (d markedDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
@@ -170,7 +178,7 @@ func (d markedDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
 		hasMutations = len(*batch) > 0
 	})
 	if err == nil && hasMutations {
-		err = d.replaceMarker()
+		err = d.marker.replace(d.getDurableNumber(), minMarkerAge)
 	}
 	return err
 }

@@ -141,8 +141,8 @@ func TestRestoreInPlaceAfterACrashIsDetected(t *testing.T) {
 				opened, path := open(t, vfs.Default, directory), filepath.Join(directory, MarkerName)
 				backup, err := os.ReadFile(path)
 				storetest.RequireNoError(t, err)
-				time.Sleep(20 * time.Millisecond) // the resolution of birth times
 				for range saveCount {
+					time.Sleep(minMarkerAge)
 					storetest.RequireNoError(t, opened.save([]byte("state")))
 				}
 				storetest.RequireNoError(t, os.WriteFile(path, backup, 0o600))
@@ -166,6 +166,7 @@ func TestLackOfSpaceForTheMarkerFailsNoSaveAndReportsNoRestore(t *testing.T) {
 		for _, open := range markedOpeners {
 			directory := filepath.Join(writeBackupAndMore(t, open), "data")
 			opened := open(t, fileSystem, directory)
+			time.Sleep(minMarkerAge)
 			storetest.RequireNoError(t, errors.Join(opened.save([]byte("state")), opened.close()))
 			expectRestored(t, open, vfs.Default, directory, false)
 		}
@@ -202,6 +203,6 @@ func FuzzMarker(f *testing.F) {
 func BenchmarkReplaceMarker(b *testing.B) {
 	m := &marker{fileSystem: vfs.Default, path: filepath.Join(b.TempDir(), MarkerName), isActive: true}
 	for b.Loop() {
-		storetest.RequireNoError(b, m.replace(1))
+		storetest.RequireNoError(b, m.replace(1, 0))
 	}
 }
