@@ -27,6 +27,8 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 
 ## Storage and repair
 
+- [Detecting a restored directory](restore-detection.md)
+- [The packages of a holder](holder-packages.md)
 - [The stores](store.md)
 - [Layout and memory of the record store](store-layout.md)
 - [Detecting lost durable writes](lost-writes.md)

@@ -16,7 +16,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
 | [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | fixed for withdrawals; open for a provider that stays offline |
 | [12](bug-12-unavailable-without-a-fault.md) | UNAVAILABLE with no fault in progress | partly fixed; the rest tried and failed |
-| [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | partly fixed; the rest shown impossible |
+| [13](bug-13-restored-disks.md) | a restored disk vouched for writes that it had lost | fixed for files; shown impossible for snapshots |
 | [14](bug-14-small-provider-only-in-v1.md) | a small provider that was only in v1 was NOT_FOUND | fixed |
 | [15](bug-15-displaced-holders.md) | a displaced holder was overlooked once its successor was gone | fixed |
 | [16](bug-16-mass-loss-blocks-absence.md) | a mass loss blocked absence until a waiver | partly fixed; the rest shown impossible |
@@ -214,7 +214,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [208](bug-208-expired-losses-hold-keys.md) | losses whose records have expired hold keys together with one suspect | fixed |
 | [209](bug-209-no-push-after-a-failed-handoff.md) | a server whose handoff had failed pushed its records late | fixed |
 | [210](bug-210-retained-rotation-unpaced.md) | ids added during a fill of v1 later reached v2 without pacing | fixed |
-| [211](bug-211-restored-leavers-take-writes.md) | restored servers that had left take writes beyond a split | partly fixed; the rest tried and failed |
+| [211](bug-211-restored-leavers-take-writes.md) | restored servers that had left take writes beyond a split | fixed for files; tried and failed for snapshots |
 | [212](bug-212-joins-before-a-late-removal.md) | joins before a late removal end the hold of a listing quorum | fixed |
 | [213](bug-213-election-extends-a-hold.md) | after an election, the hold of three crashes may never end | partly fixed; the rest tried and failed |
 | [214](bug-214-early-response-lost.md) | a slow caller that was still sending lost the API's response | fixed |
@@ -290,4 +290,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [284](bug-284-leave-precedes-the-handoff.md) | a crash during a leave hid a record in a split | fixed |
 | [285](bug-285-keyspaces-admit-different-servers.md) | each keyspace admitted different servers of a full subnet | fixed |
 | [286](bug-286-hold-renewals-are-dropped.md) | a hold could end after 1 h instead of 49 h | fixed |
+| [295](bug-295-copy-splits-without-a-view.md) | a copy that split after a reincarnation crashed its server | fixed |
+| [296](bug-296-every-store-error-is-a-write-error.md) | a failed read or one provider's quota counted as a full store | fixed |
+| [297](bug-297-leave-retries-without-a-backoff.md) | a refused leave repeated its requests without a backoff | fixed |
 | [298](bug-298-reason-omits-missing-page.md) | the reason of an UNAVAILABLE reported a quorum | fixed |

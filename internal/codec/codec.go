@@ -8,6 +8,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/bits"
 	"slices"
 	"sync"
 )
@@ -27,6 +28,9 @@ type Codec struct {
 	buffer   []byte
 	decoding bool
 	err      error
+	// An encoder with isSizing adds to size, and leaves buffer empty.
+	isSizing bool
+	size     int
 	// scratch is the buffer that Encode reuses.
 	scratch []byte
 }
@@ -57,6 +61,17 @@ func Append(buffer []byte, value Value) []byte {
 	value.Code(c)
 	buffer, _ = c.release() // an encoder has no error
 	return buffer
+}
+
+// GetSize returns the length of the encoding of value.
+func GetSize(value Value) int {
+	c := acquireCodec()
+	c.isSizing, c.size = true, 0
+	value.Code(c)
+	size := c.size
+	c.isSizing = false
+	_, _ = c.release() // an encoder has no error
+	return size
 }
 
 // Encode returns the encoding of value. Up to maxScratchSize it allocates once.
@@ -113,9 +128,12 @@ func (c *Codec) consume(length int) []byte {
 
 // Fixed codes exactly len(data) bytes.
 func (c *Codec) Fixed(data []byte) {
-	if c.decoding {
+	switch {
+	case c.decoding:
 		copy(data, c.consume(len(data)))
-	} else {
+	case c.isSizing:
+		c.size += len(data)
+	default:
 		c.buffer = append(c.buffer, data...)
 	}
 }
@@ -123,7 +141,11 @@ func (c *Codec) Fixed(data []byte) {
 // Uint codes a non-negative integer as an unsigned LEB128 varint.
 func Uint[T ~uint8 | ~uint16 | ~uint32 | ~uint64 | ~int | ~int64](c *Codec, value *T) {
 	if !c.decoding {
-		c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
+		if c.isSizing {
+			c.size += (bits.Len64(uint64(*value)|1) + 6) / 7
+		} else {
+			c.buffer = binary.AppendUvarint(c.buffer, uint64(*value))
+		}
 		return
 	}
 	decoded, length := binary.Uvarint(c.buffer)

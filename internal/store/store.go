@@ -15,6 +15,12 @@ import (
 // ErrQuota refuses a write that would exceed a quota. Nothing is evicted.
 var ErrQuota = errors.New("storage quota is full")
 
+// WriterQuotaError is an ErrQuota of one writer or provider. The store has room for others.
+type WriterQuotaError struct{ Cause error }
+
+func (e *WriterQuotaError) Error() string { return e.Cause.Error() }
+func (e *WriterQuotaError) Unwrap() error { return e.Cause }
+
 // KeyQuotaError is an ErrQuota for a write of which only some keys are full.
 type KeyQuotaError struct {
 	// Positions is those keys, in ascending order.

@@ -84,6 +84,9 @@ var typeNumbers = func() map[reflect.Type]int {
 // Encode returns the format version, the type number and the fields of message.
 func Encode(message Message) []byte { return codec.Encode(&envelope{message}) }
 
+// GetSize returns the length of Encode(message), without copying its bytes.
+func GetSize(message Message) int { return codec.GetSize(&envelope{message}) }
+
 // Decode reverses Encode.
 func Decode(data []byte) (Message, error) {
 	var e envelope

@@ -16,8 +16,8 @@ import (
 type departure struct {
 	isPermanent bool
 	isComplete  bool
-	// timeout is that of the first call.
-	timeout time.Duration
+	// startTime and timeout are those of the first call.
+	startTime, timeout time.Duration
 	// missingStep is what a call that times out reports.
 	missingStep string
 	calls       []*leaveCall
@@ -42,7 +42,7 @@ func (rb *Rebalancer) Leave(isPermanent bool, timeout time.Duration, done func(e
 		done(nil)
 		return
 	case previous == nil || len(previous.calls) == 0 || previous.isPermanent != isPermanent:
-		rb.departure = &departure{isPermanent: isPermanent, timeout: timeout, missingStep: "no coordinator confirmed the departure"}
+		rb.departure = &departure{startTime: rb.Router.Uptime(), isPermanent: isPermanent, timeout: timeout, missingStep: "no coordinator confirmed the departure"}
 	}
 	d, call := rb.departure, &leaveCall{done: done}
 	d.calls = append(d.calls, call)
@@ -132,6 +132,14 @@ func (rb *Rebalancer) handOffAllKeys(d *departure) {
 	rb.handOffStrays(d, keyspace.FullSet().Subtract(ownKeys).Subtract(formerKeys), finish)
 }
 
+// retryDelayDivisor bounds the share by which the waits between attempts prolong a departure.
+const retryDelayDivisor = 8
+
+// getRetryDelay grows with the age of d, so its attempts back off exponentially.
+func (rb *Rebalancer) getRetryDelay(d *departure) time.Duration {
+	return max(min((rb.Router.Uptime()-d.startTime)/retryDelayDivisor, rb.Router.Network.MembershipLease), 2*rb.Router.GetHedgeDelay())
+}
+
 // handOffGoal runs done once enough replicas of each key in goal have caught up, unless d ends first.
 func (rb *Rebalancer) handOffGoal(d *departure, goal keyspace.Set, done func()) {
 	if len(d.calls) == 0 {
@@ -152,7 +160,7 @@ func (rb *Rebalancer) handOffGoal(d *departure, goal keyspace.Set, done func()) 
 		if goal = goal.Subtract(transferred); goal.IsEmpty() {
 			done()
 		} else {
-			rb.Router.AfterFunc(2*rb.Router.GetHedgeDelay(), func() { rb.handOffGoal(d, goal, done) })
+			rb.Router.AfterFunc(rb.getRetryDelay(d), func() { rb.handOffGoal(d, goal, done) })
 		}
 	}
 	t.visitNextRegion()
@@ -170,7 +178,7 @@ func (rb *Rebalancer) handOffStrays(d *departure, keys keyspace.Set, done func()
 		if remaining.IsEmpty() {
 			done()
 		} else {
-			rb.Router.AfterFunc(2*rb.Router.GetHedgeDelay(), func() { rb.handOffStrays(d, remaining, done) })
+			rb.Router.AfterFunc(rb.getRetryDelay(d), func() { rb.handOffStrays(d, remaining, done) })
 		}
 	})
 }

@@ -80,7 +80,7 @@ func (rb *Rebalancer) spreadBeforeLeave(d *departure, done func()) {
 			if isComplete {
 				done()
 			} else {
-				rb.Router.AfterFunc(2*rb.Router.GetHedgeDelay(), func() { rb.spreadBeforeLeave(d, done) })
+				rb.Router.AfterFunc(rb.getRetryDelay(d), func() { rb.spreadBeforeLeave(d, done) })
 			}
 		})
 	})

@@ -95,12 +95,9 @@ func callServer[R wire.Message](s *Session, request wire.Message, r *round, reco
 		cancelRelease = s.Router.AfterFunc(s.getReleaseDelay(), s.releaseDownload)
 	}
 	request, expectedCount := s.limitPage(request, r)
-	extraCount, sendTime := 0, s.Router.Uptime()
-	if expectedCount > 0 {
-		extraCount = s.downloads.pageLimits.getExtraCount(s.Server.ID)
-	}
+	sendTime := s.Router.Uptime()
 	s.traffic.addMessage(request)
-	host.Call(s.Router, s.Server, request, wire.GetTimeout(s.Router.Network.RequestTimeout, recordCount+extraCount), func(reply R, err error) {
+	host.Call(s.Router, s.Server, request, wire.GetTimeout(s.Router.Network.RequestTimeout, recordCount), func(reply R, err error) {
 		if cancelRelease(); expectedCount > 0 && errors.Is(err, host.ErrTimeout) {
 			s.noteTimeout(expectedCount)
 		}

@@ -11,7 +11,7 @@ type Traffic struct {
 	RecordCount int64
 }
 
-func (t *Traffic) addMessage(message wire.Message) { t.ByteCount += int64(len(wire.Encode(message))) }
+func (t *Traffic) addMessage(message wire.Message) { t.ByteCount += int64(wire.GetSize(message)) }
 
 // GetTraffic returns the totals since the server started.
 func (rc *Reconciler) GetTraffic() Traffic { return rc.traffic }

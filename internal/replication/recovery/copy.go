@@ -184,7 +184,9 @@ func (rv *Recoverer) startSourceCopy(all *copies, s source) {
 	all.running[id], session.NeedsSource, session.GetNeededKeys = append(all.running[id], started), true, rv.Member.GetKeys
 	if session.IsProbe = s.needsRepeat != nil; !s.isSplitOff {
 		session.OnSplit = func(keys keyspace.Set) {
-			rv.startSourceCopy(all, source{endpoint: s.endpoint, keys: keys, isSplitOff: true})
+			if rv.Member.CanCopy() { // a new incarnation has no view yet
+				rv.startSourceCopy(all, source{endpoint: s.endpoint, keys: keys, isSplitOff: true})
+			}
 		}
 	}
 	if run := rv.catchUp.run; run != nil && len(all.running[id])+len(all.finished[id]) == 1 && run.history.View.FindMember(rv.Self) == nil {

@@ -3,15 +3,36 @@ package replica
 import (
 	"errors"
 
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
+// writeFailure is an error of Put that any writer could get.
+type writeFailure struct{ error }
+
+func (f writeFailure) Unwrap() error { return f.error }
+
+// PutRecords is Records.Put for a request, whose error goes to NewStoreFailure. It blocks.
+func (rp *Replica) PutRecords(writer identity.PeerID, records []record.Record, leases []*record.Lease) error {
+	_, err := rp.Records.Put(writer, records, leases)
+	if _, isWriterQuota := errors.AsType[*store.WriterQuotaError](err); err == nil || isWriterQuota {
+		return err
+	}
+	return writeFailure{err}
+}
+
+// NewStoreFailure returns the reply for an error of the store. A failed read, or the quota of one
+// writer, shows no lack of space, so it neither counts as a write error nor starts a handoff.
 func (rp *Replica) NewStoreFailure(err error) *wire.Failure {
 	if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure {
 		return failure
 	}
-	if rp.NoteFailedWrite(err); errors.Is(err, store.ErrQuota) {
+	if _, isWrite := errors.AsType[writeFailure](err); isWrite {
+		rp.NoteFailedWrite(err)
+	}
+	if errors.Is(err, store.ErrQuota) {
 		return wire.NewFailure(wire.FailureQuota, "%v", err)
 	}
 	rp.Logger.Error("the record store failed", "keyspace", rp.Version, "error", err)

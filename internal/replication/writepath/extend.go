@@ -107,7 +107,7 @@ func (h *WriteHandler) storeLeases(provider identity.PeerID, validator record.Va
 	if err := validator.ValidateLeases(request.Leases); err != nil {
 		return false, wire.NewFailure(wire.FailureInvalid, "%v", err)
 	}
-	_, err = h.Records.Put(provider, nil, request.Leases)
+	err = h.PutRecords(provider, nil, request.Leases)
 	return err == nil, err
 }
 

@@ -103,7 +103,7 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 	h.Router.Offload(func() {
 		var defect error
 		if records, defect = validate(request.Batch); len(records) > 0 && (defect == nil || !isProvider) {
-			_, err = h.Records.Put(writer, records, nil)
+			err = h.PutRecords(writer, records, nil)
 		}
 		if err == nil && defect != nil {
 			err = wire.NewFailure(wire.FailureInvalid, "%v", defect)

@@ -19,11 +19,19 @@ func checkLimit(growth, limit int, unit string, getUsed func() int) error {
 	return nil
 }
 
+// checkWriterLimit is checkLimit for a limit that binds one writer.
+func checkWriterLimit(growth, limit int, unit string, getUsed func() int) error {
+	if err := checkLimit(growth, limit, unit, getUsed); err != nil {
+		return &store.WriterQuotaError{Cause: err}
+	}
+	return nil
+}
+
 func (t *transaction) checkEntryQuota(quota store.Quota, writer identity.PeerID, addedCount int) error {
 	if err := checkLimit(addedCount, quota.MaxEntries, "entries (max_entries)", func() int { return int(getCounter(t.Reader, countTable.newKey())) }); err != nil || writer == store.CopyWriter || writer == store.RepairWriter {
 		return err
 	}
-	return checkLimit(addedCount, quota.MaxEntriesPerWriter, "entries per writer (max_entries_per_writer)", func() int { return getUsage(t.Reader, account(writer[:])).entryCount })
+	return checkWriterLimit(addedCount, quota.MaxEntriesPerWriter, "entries per writer (max_entries_per_writer)", func() int { return getUsage(t.Reader, account(writer[:])).entryCount })
 }
 
 // leaseGrowth is what the edits of a Put add.
@@ -81,7 +89,7 @@ func (r *Records) checkLeaseQuota(t *transaction, writer identity.PeerID, edits 
 		r.refusedLeaseSize.Store(r.leaseSize.Load())
 		return err
 	}
-	return checkLimit(growth.ownSize, getLimit(quota.MaxLeaseBytesPerProvider), "bytes of leases per provider (max_lease_bytes_per_provider)", func() int { return getUsage(t.Reader, account(writer[:])).leaseSize })
+	return checkWriterLimit(growth.ownSize, getLimit(quota.MaxLeaseBytesPerProvider), "bytes of leases per provider (max_lease_bytes_per_provider)", func() int { return getUsage(t.Reader, account(writer[:])).leaseSize })
 }
 
 func getAnnounceLimit(limit int) int { return limit - limit/4 }

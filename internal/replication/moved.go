@@ -1,8 +1,0 @@
-package replication
-
-import (
-	"github.com/wayfern/wayfern/internal/replication/replica"
-)
-
-// Deprecated: use replica.Admit.
-var Admit = replica.Admit
