@@ -101,11 +101,11 @@ type Parameters struct {
 	ReadingInterval time.Duration
 	// AwaitComplete delays new-only until v2 is complete.
 	AwaitComplete bool
-	// SkipOldReads keeps new readers out of v1 once v2 is complete, so that they send no v1 prefix, and
+	// SkipV1Reads keeps new readers out of v1 once v2 is complete, so that they send no v1 prefix, and
 	// an absent lookup reads one keyspace. Stored records are found as before. It is off because an
 	// unconfirmed record that has reached only v1 is then NOT_FOUND until the next pass converts it. Set it
 	// if readers' privacy matters more than such records. See journal/proven-completeness.md.
-	SkipOldReads bool
+	SkipV1Reads bool
 	// StartHeld starts the network as if an operator had held the phase.
 	StartHeld bool
 	// StartNewOnly starts a new network in new-only. It has no effect on an existing one.

@@ -47,7 +47,7 @@ type parametersTable struct {
 	Dwell                *duration `toml:"dwell"`
 	ReadingInterval      *duration `toml:"reading_interval"`
 	AwaitComplete        *bool     `toml:"await_complete"`
-	SkipOldReads         *bool     `toml:"skip_v1_reads"`
+	SkipV1Reads          *bool     `toml:"skip_v1_reads"`
 	StartHeld            *bool     `toml:"start_held"`
 	StartNewOnly         *bool     `toml:"start_new_only"`
 
@@ -89,7 +89,7 @@ func newNetworkFile(n *Network) *networkFile {
 			Dwell:                &duration{&n.Dwell},
 			ReadingInterval:      &duration{&n.ReadingInterval},
 			AwaitComplete:        &n.AwaitComplete,
-			SkipOldReads:         &n.SkipOldReads,
+			SkipV1Reads:          &n.SkipV1Reads,
 			StartHeld:            &n.StartHeld,
 			StartNewOnly:         &n.StartNewOnly,
 

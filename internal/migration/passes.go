@@ -32,7 +32,7 @@ func (g *governor) Lead(h host.Host) policy.Governor {
 // mayOldHaveRecords reports whether v1 can have unexpired records although v2 is complete.
 func (s *state) mayOldHaveRecords(input *planInput) bool {
 	isExpired := input.awaitsComplete || s.planner.noticeTimer.hasExpired(input.now.Subtract(input.horizon))
-	return input.latest.Populated.Contains(oldVersion) && !(input.isOldStopped() && isExpired)
+	return input.latest.Populated.Contains(oldVersion) && (!input.isOldStopped() || !isExpired)
 }
 
 // isStopAwaitingConversion reports whether the gate to NewOnly will let v1 writes stop before v2 is complete.

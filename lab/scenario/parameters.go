@@ -33,7 +33,7 @@ func (p Parameters) Set(key string, value any) {
 	p[key], _ = json.Marshal(value) // these types always encode
 }
 
-var wordBoundary = regexp.MustCompile(`([a-z])([A-Z])`)
+var wordBoundary = regexp.MustCompile(`([a-z0-9])([A-Z])`)
 
 // getParameterTargets returns a pointer to each field of parameters, by its key.
 func getParameterTargets(parameters *config.Parameters) map[string]any {
