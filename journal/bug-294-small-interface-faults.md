@@ -12,3 +12,9 @@ State: fixed
 | A pinned empty inline file stopped `--replace`. | Lists skip it. | `TestListVariantsEqualTheCleanList` |
 | Lists of other tools were rejected. | Each format is recognized. Taking any CID from a line would accept error messages as lists. | the same, and `TestLinesThatOnlyMentionACIDAreBad` |
 | A CAR file was parsed as text. | One error names the format. | `TestCARFileIsNoList` |
+| A key of mode 0440 on a read-only mount prevented a start. | If the mode cannot be changed, its group may read it. | `TestKeyOnAReadOnlyMountMayBeReadableOnlyByItsGroup` |
+| `WAYFERN_API` was both the target of commands and the address of `serve`. | `WAYFERN_API_URL` is only the target. | `TestURLVariableSelectsOnlyTheTargetOfCommands` |
+| "Waiting for" named only the servers while clients limited adoption. | It names both. | `TestWaitNamesTheClientsIfTheyLimitAdoption` |
+| The status page's tables broke words at 360 px. | Only peer ids break. | `TestStatusPageFollowsItsProcess` |
+
+A proxy still cannot cache NDJSON. Its headers precede all but the first provider, so no lifetime is known to end before every expiry.

@@ -26,7 +26,8 @@ const (
 	RequestTimeout = 45 * time.Second
 	// probeInterval is the time between the status requests of watchProcess.
 	probeInterval = time.Second
-	// apiVariable is the default of --api, and also where serve listens.
+	// urlVariable is the default of --api. Without it, that is apiVariable, where serve listens.
+	urlVariable = config.VariablePrefix + "API_URL"
 	apiVariable = config.VariablePrefix + "API"
 	// tokenFileVariable is the default of --api-token-file.
 	tokenFileVariable = config.VariablePrefix + "API_TOKEN_FILE"
@@ -38,10 +39,10 @@ type APIAction func(command *cobra.Command, client *httpapi.Client, arguments []
 // NewAPICommand returns a command with the --api flag.
 func NewAPICommand(usage, summary string, validateArguments cobra.PositionalArgs, run APIAction) *cobra.Command {
 	command := &cobra.Command{Use: usage, Short: summary, Args: validateArguments}
-	baseURL := command.Flags().String("api", "http://"+config.NewPeer(config.RoleServer).API, "base `URL` of the HTTP API of a running process (or "+apiVariable+")")
+	baseURL := command.Flags().String("api", "http://"+config.NewPeer(config.RoleServer).API, "base `URL` of the HTTP API of a running process (or "+urlVariable+", or "+apiVariable+")")
 	tokenPath := command.Flags().String("api-token-file", "", "copy of the process's "+config.TokenFileName+" `file`, for changes from another host (or "+tokenFileVariable+")")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if text := strings.TrimSpace(os.Getenv(apiVariable)); text != "" && !command.Flags().Changed("api") {
+		if text := cmp.Or(strings.TrimSpace(os.Getenv(urlVariable)), strings.TrimSpace(os.Getenv(apiVariable))); text != "" && !command.Flags().Changed("api") {
 			*baseURL = text
 		}
 		client, err := httpapi.NewClient(*baseURL)

@@ -92,6 +92,16 @@ func TestAPIVariableMayBeAURL(t *testing.T) {
 	expectRun(t, cli.ExitUsage, "WAYFERN_API", "config", "--data-dir", directory)
 }
 
+func TestURLVariableSelectsOnlyTheTargetOfCommands(t *testing.T) {
+	api := startMockAPI(t, func(*http.Request) any { return map[string]int{"pid": 4242} })
+	t.Setenv("WAYFERN_API", "127.0.0.1:1")
+	t.Setenv("WAYFERN_API_URL", strings.TrimPrefix(api, "--api="))
+	expectRun(t, 0, "4242", "status")
+	if result := runWithInput(t.Context(), nil, "config", "--data-dir", initIsolatedServer(t)); !strings.Contains(result.stdout, "api = '127.0.0.1:1'") || result.stderr != "" {
+		t.Errorf("config = %+v, expected the address of WAYFERN_API and no warning", result)
+	}
+}
+
 func TestOperatorCommandIsRetriedUnchanged(t *testing.T) {
 	t.Parallel()
 	directory := t.TempDir()

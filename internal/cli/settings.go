@@ -112,7 +112,9 @@ func (d *directoryFlags) loadDirectory(logOutput io.Writer) (loaded directory, e
 	}
 	loaded.logger = newLogger(logOutput, loaded.settings)
 	// Not an error: orchestrators derive variables such as WAYFERN_PORT from a service's name.
-	for _, name := range slices.DeleteFunc(unknownNames, func(name string) bool { return name == dataDirectoryVariable || name == tokenFileVariable }) {
+	for _, name := range slices.DeleteFunc(unknownNames, func(name string) bool {
+		return name == dataDirectoryVariable || name == tokenFileVariable || name == urlVariable
+	}) {
 		loaded.logger.Warn("ignoring an environment variable that names no key of "+config.PeerFileName, "variable", name)
 	}
 	if exposure != "" {

@@ -76,15 +76,16 @@ func parseFile[T any](path string, read func(string) ([]byte, error), parse func
 }
 
 // readPrivateFile first revokes the access of other users, which a copy or a
-// restore may have granted. It refuses the file if that is not possible.
+// restore may have granted. If that is not possible, it refuses a file that
+// more than its group can read. Kubernetes mounts a Secret read-only, for a group.
 func readPrivateFile(path string) ([]byte, error) {
 	info, err := os.Stat(path)
 	if err != nil {
 		return nil, err
 	}
 	if mode := info.Mode(); isExposed(mode) {
-		if err := os.Chmod(path, mode.Perm()&0o700); err != nil {
-			return nil, fmt.Errorf("%s has mode %04o, expected 0600 so that only its owner can read it: %w", path, mode.Perm(), err)
+		if err := os.Chmod(path, mode.Perm()&0o700); err != nil && mode.Perm()&0o037 != 0 {
+			return nil, fmt.Errorf("%s has mode %04o, expected 0600, or 0440 on a read-only mount: %w", path, mode.Perm(), err)
 		}
 	}
 	return os.ReadFile(path)
@@ -103,13 +104,13 @@ func createPrivateFile(path string, data []byte) error {
 }
 
 // DescribeExposure returns a warning if users other than its owner have access
-// to the file at path, or else "". Loading a key or a token revokes that access.
+// to the file at path, or else "". Loading a key or a token revokes that access if it can.
 func DescribeExposure(path string) string {
 	info, err := os.Stat(path)
 	if err != nil || !isExposed(info.Mode()) {
 		return ""
 	}
-	return fmt.Sprintf("%s had mode %04o and is private now; replace it if another user may have read it", path, info.Mode().Perm())
+	return fmt.Sprintf("%s had mode %04o and is private now, unless its mount is read-only; replace it if another user may have read it", path, info.Mode().Perm())
 }
 
 func isExposed(mode fs.FileMode) bool {

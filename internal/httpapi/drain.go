@@ -15,7 +15,7 @@ const (
 
 // Drain returns once the accepted requests have finished, or at the end of ctx. The
 // caller must have closed the listener. Drain does not wait for lists and profiles,
-// whose callers decide how long they last.
+// whose callers decide how long they last. Admin requests may be refused afterwards.
 //
 // http.Server.Shutdown is no substitute, since it drops the requests that it has not read.
 func (s *HTTPServer) Drain(ctx context.Context) {
@@ -25,6 +25,12 @@ func (s *HTTPServer) Drain(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-time.After(drainPollInterval):
+		}
+	}
+	// The lock is never released, so no withdrawal follows the save. It fails while a list is running.
+	if s.api.adminLock.TryLock() {
+		if err := s.api.provideOrder.saveAtStop(); err != nil {
+			s.api.config.Logger.Warn("the next start will refuse provide calls that have waited for it", "error", err)
 		}
 	}
 }

@@ -15,6 +15,11 @@ func (a *api) requireAdmin(next http.Handler) http.Handler {
 			writeError(w, err)
 			return
 		}
+		if !a.adminLock.TryRLock() {
+			writeError(w, newError(http.StatusServiceUnavailable, "the process is stopping"))
+			return
+		}
+		defer a.adminLock.RUnlock()
 		next.ServeHTTP(w, r)
 	})
 }

@@ -11,7 +11,6 @@ import (
 	"net/url"
 	"os"
 	"runtime"
-	"slices"
 	"strings"
 	"time"
 )
@@ -109,15 +108,19 @@ func listTokenSockets(target *url.URL) (names []string) {
 	return names
 }
 
+// isOwnAddress asks the routing table, since a local route can have addresses of no interface. It sends nothing.
 func isOwnAddress(ip netip.Addr) bool {
 	if ip.IsLoopback() {
 		return true
 	}
-	addresses, _ := net.InterfaceAddrs() // none after an error
-	return slices.ContainsFunc(addresses, func(address net.Addr) bool {
-		network, isNetwork := address.(*net.IPNet)
-		return isNetwork && network.IP.Equal(ip.AsSlice())
-	})
+	const discardPort = 9
+	conn, err := net.DialUDP("udp", nil, net.UDPAddrFromAddrPort(netip.AddrPortFrom(ip, discardPort)))
+	if err != nil {
+		return false
+	}
+	defer conn.Close()
+	source, _ := conn.LocalAddr().(*net.UDPAddr)
+	return source.AddrPort().Addr().Unmap() == ip.Unmap()
 }
 
 // fetchLocalToken returns "" unless the API is on this host and serves a local token.

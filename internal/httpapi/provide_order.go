@@ -20,13 +20,13 @@ var withdrawalSeed = maphash.MakeSeed()
 // withdrawal. It compares only the signer's timestamps, so clock skew is harmless.
 type provideOrder struct {
 	mutex sync.Mutex
-	// state has newestTimestamp. It is nil if nothing outlasts the process.
+	// state has savedOrder. It is nil if nothing outlasts the process.
 	state store.State
 	// newestTimestamp is the highest Timestamp of an admitted call.
 	newestTimestamp int64
 	// appliedTimestamp is the highest Timestamp that was saved and whose addresses were set.
 	appliedTimestamp int64
-	// closedTimestamp was newestTimestamp at the start, or when withdrawals was last emptied.
+	// closedTimestamp is the highest Timestamp of a call that a forgotten withdrawal may have followed.
 	closedTimestamp int64
 	// withdrawals has newestTimestamp as of the withdrawal of a multihash, by its hash.
 	// The signer's calls for other content may be in flight then, and must not fail.
@@ -35,10 +35,20 @@ type provideOrder struct {
 	withdrawalTimestamp int64
 }
 
+// savedOrder is what a restart keeps. While the process runs, both fields are equal, because a
+// withdrawal may follow any call without a save. Only saveAtStop lowers closedTimestamp.
+type savedOrder struct {
+	newestTimestamp, closedTimestamp int64
+}
+
 // Code implements codec.Value.
-func (o *provideOrder) Code(c *codec.Codec) {
-	c.FormatVersion("provide call timestamp", 1)
-	codec.Uint(c, &o.newestTimestamp)
+func (s *savedOrder) Code(c *codec.Codec) {
+	version := c.FormatVersions("provide call timestamp", 1, 2)
+	if codec.Uint(c, &s.newestTimestamp); version == 1 {
+		s.closedTimestamp = s.newestTimestamp
+	} else {
+		codec.Uint(c, &s.closedTimestamp)
+	}
 }
 
 // load reads state, which may be nil.
@@ -46,9 +56,36 @@ func (o *provideOrder) load(state store.State) error {
 	if o.state = state; state == nil {
 		return nil
 	}
-	err := store.Load(state, o)
-	o.closedTimestamp = o.newestTimestamp
+	var saved savedOrder
+	err := store.Load(state, &saved)
+	o.newestTimestamp, o.appliedTimestamp, o.closedTimestamp = saved.newestTimestamp, saved.newestTimestamp, saved.newestTimestamp
+	if err == nil && saved.closedTimestamp < saved.newestTimestamp {
+		if err = o.save(o.newestTimestamp); err == nil {
+			o.closedTimestamp = saved.closedTimestamp
+		}
+	}
 	return err
+}
+
+func (o *provideOrder) save(closedTimestamp int64) error {
+	if o.state == nil {
+		return nil
+	}
+	if err := o.state.SaveState(codec.Encode(&savedOrder{o.newestTimestamp, closedTimestamp})); err != nil {
+		return fmt.Errorf("save the Timestamp of the latest provide call: %w", err)
+	}
+	return nil
+}
+
+// saveAtStop lets the next process admit the calls that were signed before the newest one but have
+// waited for it, unless a withdrawal followed them.
+func (o *provideOrder) saveAtStop() error {
+	o.mutex.Lock()
+	defer o.mutex.Unlock()
+	if closedTimestamp := max(o.closedTimestamp, o.withdrawalTimestamp); closedTimestamp < o.newestTimestamp {
+		return o.save(closedTimestamp)
+	}
+	return nil
 }
 
 // noteWithdrawal removes multihashes from every call that is no newer than those admitted so far.
@@ -80,7 +117,7 @@ func (o *provideOrder) admit(timestamp int64, multihashes [][]byte, setAddresses
 	defer o.mutex.Unlock()
 	maxSpread := 2 * maxProvideCallAge.Milliseconds()
 	if o.newestTimestamp-timestamp > maxSpread {
-		o.newestTimestamp, o.appliedTimestamp, o.closedTimestamp, o.withdrawals = 0, 0, 0, nil // this peer's clock was set back
+		o.newestTimestamp, o.appliedTimestamp, o.closedTimestamp, o.withdrawalTimestamp, o.withdrawals = 0, 0, 0, 0, nil // this peer's clock was set back
 	}
 	if o.withdrawals != nil && timestamp-o.withdrawalTimestamp > maxSpread {
 		o.closedTimestamp, o.withdrawals = o.withdrawalTimestamp, nil
@@ -89,15 +126,14 @@ func (o *provideOrder) admit(timestamp int64, multihashes [][]byte, setAddresses
 		return timestamp <= o.withdrawals[maphash.Bytes(withdrawalSeed, multihash)]
 	})
 	if timestamp <= o.closedTimestamp || len(remaining) == 0 && len(multihashes) > 0 {
-		return newError(http.StatusForbidden, "Timestamp is %d, no later than that of a call before the latest restart or the withdrawal of these keys; sign the call again", timestamp)
+		return newError(http.StatusForbidden, "Timestamp is %d, no later than that of a call before the latest crash or the withdrawal of these keys; sign the call again", timestamp)
 	}
 	if timestamp <= o.appliedTimestamp {
 		return startProvide(remaining)
 	}
-	if o.newestTimestamp = max(o.newestTimestamp, timestamp); o.state != nil {
-		if err := o.state.SaveState(codec.Encode(o)); err != nil {
-			return fmt.Errorf("save the Timestamp of the provide call: %w", err)
-		}
+	o.newestTimestamp = max(o.newestTimestamp, timestamp)
+	if err := o.save(o.newestTimestamp); err != nil {
+		return err
 	}
 	if err := setAddresses(); err != nil {
 		return err

@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -52,6 +53,45 @@ func TestReplayedProvideCallUndoesNothing(t *testing.T) {
 	}
 	expectResult("replay after a withdrawal", third, http.StatusForbidden, 3)
 	expectResult("new call after a withdrawal", newProvideCallWithPort(0, 4), http.StatusOK, 4)
+}
+
+// Of Kubo's concurrent calls, an older one can wait in an inherited socket's queue while a newer one is served.
+func TestCallThatWaitedThroughAStopIsAdmittedUnlessAWithdrawalFollowedIt(t *testing.T) {
+	for events, expectedStatus := range map[string]int{
+		"stop": 200, "stop stop": 200, "crash": 403, "withdraw stop": 403, "stop withdraw stop": 403, "stop withdraw crash": 403,
+	} {
+		peer := &storingPeer{}
+		settings := peer.newConfig(config.RoleClient)
+		settings.ProvideCallState = memory.NewState()
+		server := NewPeerServer(peer, settings)
+		decodeProvideResult(t, putProvideCall(server.Handler, newProvideCallWithPort(0, 2)))
+		withdraw := func() int {
+			return serve(server.Handler, newLocalRequest(http.MethodPost, withdrawPath, `{"cids":["`+testCID+`"]}`)).Code
+		}
+		for event := range strings.FieldsSeq(events) {
+			if event == "withdraw" {
+				withdraw()
+				continue
+			}
+			if event == "stop" {
+				if server.Drain(t.Context()); withdraw() != http.StatusServiceUnavailable {
+					t.Errorf("%s: a withdrawal has followed the last save", events)
+				}
+			}
+			server = NewPeerServer(peer, settings)
+		}
+		if response := putProvideCall(server.Handler, newProvideCallWithPort(time.Second, 1)); response.Code != expectedStatus || fmt.Sprint(peer.addresses) != "[/ip4/127.0.0.1/tcp/2]" {
+			t.Errorf("after %s, the older call got %d and left %v, expected %d and the newer address", events, response.Code, peer.addresses, expectedStatus)
+		}
+	}
+}
+
+func TestStateOfFormat1ClosesItsTimestamp(t *testing.T) {
+	var order provideOrder
+	state := memory.NewState()
+	if err := errors.Join(state.SaveState([]byte{1, 100}), order.load(state)); err != nil || order.newestTimestamp != 100 || order.closedTimestamp != 100 {
+		t.Errorf("load gave the timestamps %d and %d with error %v, expected 100", order.newestTimestamp, order.closedTimestamp, err)
+	}
 }
 
 // Kubo's concurrent calls arrive in any order, also while its garbage is withdrawn.
@@ -126,7 +166,7 @@ func TestWithdrawalFollowsAnAdmittedCallWithoutWaitingForItsAnnounce(t *testing.
 
 func TestProvideCallIsAdmittedAfterTheClockIsSetBack(t *testing.T) {
 	peer, state := &storingPeer{}, memory.NewState()
-	if err := state.SaveState(codec.Encode(&provideOrder{newestTimestamp: time.Now().Add(time.Hour).UnixMilli()})); err != nil {
+	if err := state.SaveState(codec.Encode(&savedOrder{time.Now().Add(time.Hour).UnixMilli(), time.Now().Add(time.Hour).UnixMilli()})); err != nil {
 		t.Fatal(err)
 	}
 	if response := putProvideCall(newHandlerWithState(peer, state), newProvideCallWithPort(0, 1)); response.Code != http.StatusOK || len(peer.addresses) != 1 {
@@ -136,7 +176,7 @@ func TestProvideCallIsAdmittedAfterTheClockIsSetBack(t *testing.T) {
 
 // FuzzProvideCallState starts a server from any saved state.
 func FuzzProvideCallState(f *testing.F) {
-	f.Add(codec.Encode(&provideOrder{newestTimestamp: 1}))
+	f.Add(codec.Encode(&savedOrder{1, 1}))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		state := memory.NewState()
 		if err := state.SaveState(data); err != nil {

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/multiformats/go-multiaddr"
+
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/contentid"
 	"github.com/wayfern/wayfern/internal/keyspace"

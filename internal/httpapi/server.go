@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -102,6 +103,8 @@ type api struct {
 	provideRefusals, ipnsRefusals refusalLog
 	connections                   *connectionTable
 	isDraining                    atomic.Bool
+	// adminLock has a reader for each running admin request.
+	adminLock sync.RWMutex
 	// drainedRequestCount is the running requests that Drain waits for.
 	drainedRequestCount atomic.Int64
 }

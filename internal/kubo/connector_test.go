@@ -74,7 +74,10 @@ func (p *mockPeer) ListProvided(context.Context) iter.Seq2[[][]byte, error] {
 }
 
 func (p *mockPeer) ProvideStream(_ context.Context, multihashes iter.Seq2[[]byte, error], _ time.Duration, _ func(announce.Progress)) (announce.Progress, error) {
-	for key := range multihashes {
+	for key, err := range multihashes {
+		if err != nil {
+			return announce.Progress{}, err
+		}
 		p.catalog[string(key)] = true
 		p.writeCount++
 	}

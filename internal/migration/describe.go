@@ -148,6 +148,8 @@ func (g *governor) describeForwardWait(s *state, input *planInput, r *reading) s
 	case !meetsThreshold(serverShare, threshold) && meetsThreshold(r.servers.getShare(r.servers.getMaxNewCount()), threshold):
 		return fmt.Sprintf("%d suspected, silent or joining servers to report: %s of servers are known to be upgraded, and %s needs %s",
 			r.servers.getUnknownCount()+r.servers.joining, formatShare(serverShare), next, goal)
+	case !meetsThreshold(serverShare, threshold) && clientShare < serverShare:
+		return fmt.Sprintf("more servers to upgrade, and more clients: %s and %s have, and %s needs %s of each", formatShare(serverShare), formatShare(clientShare), next, goal)
 	case !meetsThreshold(serverShare, threshold):
 		return fmt.Sprintf("more servers to upgrade: %s have, and %s needs %s", formatShare(serverShare), next, goal)
 	case !meetsThreshold(clientShare, threshold):

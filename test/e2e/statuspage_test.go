@@ -119,6 +119,15 @@ func TestStatusPageFollowsItsProcess(t *testing.T) {
 	if overflow := p.evaluate(`document.documentElement.scrollWidth > innerWidth`); overflow != "false" {
 		t.Error("the page is wider than 390 px")
 	}
+	p.send("Emulation.setDeviceMetricsOverride", map[string]any{"width": 360, "height": 800, "deviceScaleFactor": 1, "mobile": false})
+	const listBrokenWords = `[...document.querySelectorAll("td")].filter((cell) => {
+		const range = new Range();
+		range.selectNodeContents(cell);
+		return cell.children.length === 0 && range.getClientRects().length > cell.textContent.split(" ").length;
+	}).map((cell) => cell.textContent).join() + (document.documentElement.scrollWidth > innerWidth ? " overflow" : "")`
+	if broken := p.evaluate(listBrokenWords); broken != "" {
+		t.Errorf("at 360 px, these cells break within a word: %s", broken)
+	}
 
 	network.sendSignal(syscall.SIGSTOP, newClient)
 	document := p.waitFor(`badge failing">stale<`)

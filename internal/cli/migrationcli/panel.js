@@ -126,7 +126,7 @@ function drawPass(pass, scanned, lacking) {
     createNotice(pass.blocking_providers.length > 0 ? "degraded" : pass.done_share === 1 ? "healthy" : "second",
       `${lacking} lacks ${(100 * pass.missing_share).toFixed(4)}% of ${formatCount(pass.checked_count)} records in the first ${formatShare(pass.done_share)} of a pass over ${scanned}`),
     pass.blocking_providers.length > 0 &&
-      createTable(["Blocking provider", "Missing"], pass.blocking_providers.slice(0, 5).map(({ id, missing_count: count }) => [id, formatCount(count)])));
+      createTable(["Blocking provider", "Missing"], pass.blocking_providers.slice(0, 5).map(({ id, missing_count: count }) => [createElement("span", { class: "breakable" }, id), formatCount(count)])));
 }
 
 /**
