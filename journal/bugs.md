@@ -26,7 +26,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [20](bug-20-forged-census.md) | servers or a relay can forge the census | partly fixed; the rest shown impossible |
 | [21](bug-21-forced-prefixes-and-old-peers.md) | disclosures by fallback and by old peers | partly fixed; the rest shown impossible |
 | [22](bug-22-stolen-server-key.md) | a stolen server key opens recorded datagrams | fixed |
-| [23](bug-23-ipfs-interfaces.md) | a failed lookup looks like no providers in IPFS interfaces | partly fixed; the rest shown impossible |
+| [23](bug-23-ipfs-interfaces.md) | a failed lookup looks like no providers in IPFS interfaces | fixed; the error handling of other software is a limit |
 | [24](bug-24-incomplete-found.md) | FOUND can omit a provider | partly fixed; the rest shown impossible |
 | [25](bug-25-stricter-models.md) | the models were stricter than the product | fixed |
 | [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed; the rest tried and failed, or a matter of speed |
@@ -123,7 +123,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [117](bug-117-addresses-after-close.md) | SetProviderAddresses wrote to the directory after Close | fixed |
 | [118](bug-118-queue-full-after-first-chunk.md) | Provide returned ErrQueueFull after it had saved ids | fixed |
 | [119](bug-119-dual-stack-address.md) | a coordinator's restart put an IPv6 address into the records of an IPv4 socket | fixed |
-| [120](bug-120-kubo-drops-failed-calls.md) | Kubo drops the blocks that it announces while its client is down | shown impossible |
+| [120](bug-120-kubo-drops-failed-calls.md) | Kubo drops the blocks that it announces while its client is down | fixed |
 | [121](bug-121-slow-listing.md) | provide list was cut off for a slow reader | fixed |
 | [122](bug-122-empty-list-among-several.md) | an empty list beside another withdrew its ids | fixed |
 | [123](bug-123-bulk-blocks-renewal.md) | a long bulk announce stopped the renewal of earlier ids | fixed |
@@ -290,6 +290,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [284](bug-284-leave-precedes-the-handoff.md) | a crash during a leave hid a record in a split | fixed |
 | [285](bug-285-keyspaces-admit-different-servers.md) | each keyspace admitted different servers of a full subnet | fixed |
 | [286](bug-286-hold-renewals-are-dropped.md) | a hold could end after 1 h instead of 49 h | fixed |
+| [287](bug-287-proxy-looks-local.md) | a proxy on the peer's host gave every caller admin access | fixed |
+| [288](bug-288-wrong-base-url.md) | a wrong base URL looked like no providers | fixed |
+| [289](bug-289-connections-exhaust-descriptors.md) | idle connections used up the descriptors of the store | fixed |
+| [290](bug-290-cut-off-pipe-withdraws.md) | a list that was cut off in a pipe withdrew live ids | fixed |
+| [291](bug-291-no-content-address.md) | `provide` did not say that its records lack a content address | fixed |
+| [292](bug-292-kubo-configurations.md) | the manual's Kubo configuration published no IPNS record, and a DHT router stopped its announces | fixed |
+| [293](bug-293-silent-provide-refusals.md) | refused provide calls left no trace | fixed |
+| [294](bug-294-small-interface-faults.md) | smaller faults of the routing API, lists and signals | fixed |
 | [295](bug-295-copy-splits-without-a-view.md) | a copy that split after a reincarnation crashed its server | fixed |
 | [296](bug-296-every-store-error-is-a-write-error.md) | a failed read or one provider's quota counted as a full store | fixed |
 | [297](bug-297-leave-retries-without-a-backoff.md) | a refused leave repeated its requests without a backoff | fixed |

@@ -694,3 +694,11 @@ A withdrawal now hides its record ([bug 11](bug-11-expiry-after-withdrawal.md)),
 - These use the latter, with every assertion unchanged: each earlier caller of `simtest.Network.Withdraw`, `TestRenewalSendsNoEntriesAndOmitsWithdrawnContent`, `TestWithdrawnRecordLapsesDespiteStaleDisks`, `TestReannounceKeepsRecordsAndWithdrawnOnesLapse`, scenarios with `"then": "stop"`, the comparison's `renew` stage, and the probe's `--withdraw`.
 - `TestWithdrawnRecordLapsesWithinALoweredLifetime` keeps the signed withdrawal and its assertion, and is no longer expected to fail.
 - Two thirds of the random seeds have three more groups of records, which are withdrawn. The scenarios of seeds with a remainder of 2 modulo 3, which include all that tests name, are unchanged.
+
+For bugs 287, 289, 120 and 23:
+
+- Admin requests in the tests of `httpapi` and the profile request of `TestIsolatedProcessesAreHealthyButNotReady` carry a token. `TestWriteEndpointsRefuseCallersWithoutAToken` keeps its cases and adds two. `TestLocalClientGetsATokenUnlessOneIsRequired` replaces `TestWriteEndpointsAdmitLocalPrograms`. In `TestTokenAdmitsAnyCallerToAdminRoutes`, a local caller without a token gets 403 instead of 200, and a `Basic` credential 403 instead of 401.
+- `TestStatusPageFollowsItsProcess` also checks the page at 360 px.
+- `TestOtherHostsLeaveConnectionsForLocalCallers` has the assertions of `TestConnectionLimitAppliesOnlyToOtherHosts`.
+- `TestBlockThatKuboAddsDuringARestartOfItsClientIsFound` drops every call instead of those of 3 s, runs the connector instead of the manual remedy, and must pass.
+- `TestFailedLookupWithoutADeadlineDiffersFromAbsence` must pass. `TestIsolatedRouterReportsErrors` sets `ShouldCloseOnError`, and keeps its assertions.
