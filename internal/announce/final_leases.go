@@ -117,7 +117,7 @@ func (s *finalLeaseSender) sendRegion(version keyspace.Version, r region, expiry
 		var placements []writer.Placement
 		placements = p.write(version, b, p.newLeaseOptions(), func(bool) {
 			for i, item := range r.items {
-				if !placements[i].IsConfirmed && !placements[i].IsWithdrawn && p.isRequired(version) {
+				if placements[i].NeedsRetry() && p.isRequired(version) {
 					failed.add(item.Serial)
 				}
 			}

@@ -85,7 +85,7 @@ func (l *leaseRetry) sendNextPage() {
 			}
 			var placements []writer.Placement
 			placements = p.write(l.version, loaded.batch, p.newLeaseOptions(), func(bool) {
-				finish(loaded.last, slices.ContainsFunc(placements, func(placed writer.Placement) bool { return !placed.IsConfirmed }))
+				finish(loaded.last, slices.ContainsFunc(placements, writer.Placement.NeedsRetry))
 			})
 		})
 	})

@@ -381,8 +381,8 @@ func (r *rotation) writePage(b batch, options writeOptions, confirmedExpiry int6
 		hasFailure := r.firstUnconvertedSerial != 0 && !p.isRequired(r.version)
 		for index, part := range parts {
 			for i, item := range part.items {
-				switch hasFailure = hasFailure || !placements[index][i].IsConfirmed; {
-				case placements[index][i].IsConfirmed || !p.isRequired(r.version):
+				switch hasFailure = hasFailure || placements[index][i].NeedsRetry(); {
+				case !placements[index][i].NeedsRetry() || !p.isRequired(r.version):
 				case index > 0 && r.isRenewedIfStored(item.Serial, placements[index][i], confirmedExpiry):
 					p.addDeferred(item.Serial, 0)
 				case index > 0:

@@ -36,7 +36,7 @@ func (p *Provider) noteWriteEnd(version keyspace.Version, placements []writer.Pl
 	if slices.ContainsFunc(placements, func(placed writer.Placement) bool { return placed.IsConfirmed }) {
 		p.queue.progressTime = p.Router.Uptime()
 	}
-	index := slices.IndexFunc(placements, func(placed writer.Placement) bool { return !placed.IsConfirmed && !placed.IsWithdrawn })
+	index := slices.IndexFunc(placements, writer.Placement.NeedsRetry)
 	if r := p.rotations[version]; r != nil && index >= 0 && !p.isRequired(version) {
 		r.resendCount, r.freshUntil = bucketCount+1, 0
 		p.scheduleSave()

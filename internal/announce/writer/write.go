@@ -51,6 +51,9 @@ type Placement struct {
 	IsExtended bool
 }
 
+// NeedsRetry reports whether the write has failed for a record that is still provided.
+func (p Placement) NeedsRetry() bool { return !p.IsConfirmed && !p.IsWithdrawn }
+
 // Write stores records in one keyspace, region by region.
 type Write struct {
 	Router   *routing.Router

@@ -311,6 +311,18 @@ func TestRestoredCatalogAdoptsWithdrawals(t *testing.T) {
 	}
 }
 
+func TestRenewalOfWithdrawnIDsIsNoFailure(t *testing.T) {
+	n := simtest.NewNetwork(t, 8, 0, simtest.UseShortLifetime)
+	provider := n.OldClient
+	contents := n.Store(provider, 20)
+	backup := takeBackup(n, provider)
+	withdrawAndWait(n, provider, contents[:10])
+	restoreCatalog(provider, backup)
+	if n.WaitUntil(n.Config.RecordLifetime, func() bool { return provider.Peer.GetStatus().Provider.IsAtRisk }) || provider.Disk.Catalog.GetCount() != 10 {
+		t.Errorf("the status is %+v at %v, expected 10 ids and no risk", provider.Peer.GetStatus(), n.Elapsed())
+	}
+}
+
 func TestDetectedRestoreAdoptsWithdrawalsBeforeItsCursorPasses(t *testing.T) {
 	n := simtest.NewNetwork(t, 8, 8, simtest.UseProductionLifetime)
 	provider := n.NewClient
