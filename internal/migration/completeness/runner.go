@@ -1,6 +1,6 @@
 // Package completeness is the leader's side of the proof that a keyspace is complete. A pass has
 // upgraded holders scan a whole keyspace, page by page, with package convert. It ends only when every
-// page has had no miss. The leader sees no key. See journal/proven-completeness.md.
+// page has had no miss. The leader sees no multihash. See journal/proven-completeness.md.
 package completeness
 
 import (
