@@ -23,7 +23,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [17](bug-17-dead-ends.md) | dead ends after large losses | partly fixed; the rest shown impossible |
 | [18](bug-18-open-membership.md) | anyone can join and lie | fixed by admission; the rest shown impossible |
 | [19](bug-19-misplaced-conversions.md) | three colluding bridges misplaced records for good | fixed |
-| [20](bug-20-forged-census.md) | servers or a relay can forge the census | partly fixed; the rest shown impossible |
+| [20](bug-20-forged-census.md) | servers or a relay can forge the census | fixed for large networks; the rest shown impossible |
 | [21](bug-21-forced-prefixes-and-old-peers.md) | disclosures by fallback and by old peers | partly fixed; the rest shown impossible |
 | [22](bug-22-stolen-server-key.md) | a stolen server key opens recorded datagrams | fixed |
 | [23](bug-23-ipfs-interfaces.md) | a failed lookup looks like no providers in IPFS interfaces | fixed; the error handling of other software is a limit |

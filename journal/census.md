@@ -55,7 +55,7 @@ A gap remains for a client that loses reports before three readings have shown i
 
 - With 4 clients, one report is a twelfth of the evidence. One server can raise 2 of 4 to 9/13 = 69.2% before rounding and 2/3 after it, which happens to stay below 70%, and cannot hide the last old client. But at 3 of 4 it can add old clients that look like late heartbeats, and so keep the 70% gate closed or cause a step back.
 - Losing two of a client's three reports removes it from a reading: errors reached 50 points with 10% loss. Retention and the dwell time absorb that, not the estimator.
-- Three colluding servers of one region look exactly like clients, at any size.
+- Three colluding servers of one region look exactly like clients. In a large network, a [later bound](bug-20-forged-census.md) limits how many.
 
 ## Peers that disappear
 

@@ -702,3 +702,5 @@ For bugs 287, 289, 120 and 23:
 - `TestOtherHostsLeaveConnectionsForLocalCallers` has the assertions of `TestConnectionLimitAppliesOnlyToOtherHosts`.
 - `TestBlockThatKuboAddsDuringARestartOfItsClientIsFound` drops every call instead of those of 3 s, runs the connector instead of the manual remedy, and must pass.
 - `TestFailedLookupWithoutADeadlineDiffersFromAbsence` must pass. `TestIsolatedRouterReportsErrors` sets `ShouldCloseOnError`, and keeps its assertions.
+
+For bug 20, the case "new crowded" of `TestClientShareIsWithinOnePointOn2000Servers` limits only an overestimate, since such clients look like a false report. `TestCrowdedClientsCauseNoStepBack` checks the other direction. `TestThreeColludingServersCauseNoStep` is no longer expected to fail.

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/census"
-	"github.com/wayfern/wayfern/internal/knownbug"
 )
 
 func TestThreeColludingServersCauseNoStep(t *testing.T) {
@@ -17,9 +16,7 @@ func TestThreeColludingServersCauseNoStep(t *testing.T) {
 		server.falseReport = census.Report{{Version: newVersion, Clients: 1000 * census.ClientWeight}}
 	}
 	s.runFor(time.Minute)
-	knownbug.ExpectFailure(t, 20, func(t testing.TB) {
-		if len(s.phases) > 1 {
-			t.Errorf("the phases are %v, although every client is old", s.phases)
-		}
-	})
+	if len(s.phases) > 1 {
+		t.Errorf("the phases are %v, although every client is old", s.phases)
+	}
 }

@@ -19,6 +19,12 @@ const (
 	maxSkew = 3
 	// discardFactor times the limit is more than late heartbeats can explain.
 	discardFactor = 2
+	// maxLoadFactor times the network's median, plus one client, bounds a server's count. Client ids
+	// are hashes, so no server has that many by chance.
+	maxLoadFactor = 8
+	// A crowd is more servers than one owner has among a key's replicas, and one in crowdDivisor of all.
+	minCrowdSize = 6
+	crowdDivisor = 200
 	// roundingSlack is half of one report of one client. A smaller fraction of a
 	// client comes from the weights of a capped subnet.
 	roundingSlack = 0.5 / census.ServerCount
@@ -73,8 +79,9 @@ func splitRegions(samples []sample, minSize int) [][]sample {
 }
 
 // estimateTotal returns the network's total of one reported quantity, counting
-// only what witnessCount servers of a region corroborate. See journal/census.md.
-func estimateTotal(regions [][]sample, witnessCount int, getValue func(*sample) float64) float64 {
+// only what witnessCount servers of a region corroborate. maxValue bounds the limit of
+// every region. See journal/census.md.
+func estimateTotal(regions [][]sample, witnessCount int, maxValue float64, getValue func(*sample) float64) float64 {
 	var total float64
 	var values []float64
 	for _, region := range regions {
@@ -85,8 +92,9 @@ func estimateTotal(regions [][]sample, witnessCount int, getValue func(*sample) 
 		slices.Sort(values)
 		limit := getCorroboratedLimit(values, witnessCount)
 		for _, value := range values {
-			if value <= discardFactor*limit {
-				total += min(value, limit)
+			// A count that argues against a step is only clipped by maxValue, since it may be true.
+			if value <= discardFactor*limit && (witnessCount < strictWitnessCount || value <= discardFactor*maxValue) {
+				total += min(value, limit, maxValue)
 			}
 		}
 	}
@@ -110,6 +118,23 @@ func getCorroboratedLimit(values []float64, witnessCount int) float64 {
 	return min(limit, maxSkew*values[len(values)-witnessCount])
 }
 
+// getMaxCounts returns the most clients that one server can add to a count that argues for a step,
+// and to one that argues against it. Neighbors corroborate each other's false counts, so the bounds
+// come from the whole network. The second yields to a crowd of busy servers, whose clients may be real.
+func getMaxCounts(samples []sample) (strict, lenient float64) {
+	if len(samples) == 0 {
+		return 0, 0
+	}
+	counts := make([]float64, len(samples))
+	for i := range samples {
+		counts[i] = samples[i].clients.getTotal()
+	}
+	slices.Sort(counts)
+	strict = maxLoadFactor * (counts[len(counts)/2] + 1)
+	crowdSize := min(max(minCrowdSize, len(counts)/crowdDivisor), len(counts))
+	return strict, max(strict, maxSkew*counts[len(counts)-crowdSize])
+}
+
 // clientEstimate is the result of the census.
 type clientEstimate struct {
 	// strict and lenient are the clients under each witness count.
@@ -119,17 +144,18 @@ type clientEstimate struct {
 
 func estimateClients(samples []sample, minRegionSize int) clientEstimate {
 	regions := splitRegions(samples, minRegionSize)
-	estimateTally := func(witnessCount int, getTally func(*sample) tally) tally {
+	estimateTally := func(witnessCount int, maxValue float64, getTally func(*sample) tally) tally {
 		return tally{
-			old: estimateTotal(regions, witnessCount, func(s *sample) float64 { return getTally(s).old }),
-			new: estimateTotal(regions, witnessCount, func(s *sample) float64 { return getTally(s).new }),
+			old: estimateTotal(regions, witnessCount, maxValue, func(s *sample) float64 { return getTally(s).old }),
+			new: estimateTotal(regions, witnessCount, maxValue, func(s *sample) float64 { return getTally(s).new }),
 		}
 	}
 	getClients := func(s *sample) tally { return s.clients }
+	maxStrictCount, maxLenientCount := getMaxCounts(samples)
 	return clientEstimate{
-		strict:  estimateTally(strictWitnessCount, getClients),
-		lenient: estimateTally(lenientWitnessCount, getClients),
-		lookups: estimateTally(lenientWitnessCount, func(s *sample) tally { return s.lookups }),
+		strict:  estimateTally(strictWitnessCount, maxStrictCount, getClients),
+		lenient: estimateTally(lenientWitnessCount, maxLenientCount, getClients),
+		lookups: estimateTally(lenientWitnessCount, math.Inf(1), func(s *sample) tally { return s.lookups }),
 	}
 }
 

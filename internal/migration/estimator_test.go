@@ -53,7 +53,9 @@ type censusCase struct {
 	// falseReports replace those of adjacent servers, or of evenly spaced ones.
 	falseReports []tally
 	isScattered  bool
-	maxError     float64
+	// mayUnderestimate limits maxError to the direction that could cause a forward step.
+	mayUnderestimate bool
+	maxError         float64
 }
 
 func (p population) newSamples(random *rand.Rand, c censusCase, share float64) []sample {
@@ -97,7 +99,7 @@ func (p population) newSamples(random *rand.Rand, c censusCase, share float64) [
 var censusCases = []censusCase{
 	{name: "uniform", maxError: 0.001},
 	{name: "clustered", isClustered: true, maxError: 0.001},
-	{name: "new crowded", crowdedVersion: newVersion, maxError: 0.01},
+	{name: "new crowded", crowdedVersion: newVersion, mayUnderestimate: true, maxError: 0.01},
 	{name: "old crowded", crowdedVersion: oldVersion, maxError: 0.01},
 	{name: "10% loss", lossRate: 0.1, maxError: 0.01},
 	{name: "huge new", falseReports: []tally{{new: 1e15}}, maxError: 0.002},
@@ -113,7 +115,10 @@ func getMaxError(populations []population, c censusCase, estimate func([]sample)
 	for _, p := range populations {
 		for _, share := range []float64{0, 0.25, 0.5, 0.68, 0.75, 0.93, 1} {
 			truth := math.Round(share*float64(len(p.serverIndexes))) / float64(len(p.serverIndexes))
-			maxError = max(maxError, math.Abs(estimate(p.newSamples(random, c, share))-truth))
+			difference := estimate(p.newSamples(random, c, share)) - truth
+			if maxError = max(maxError, difference); !c.mayUnderestimate {
+				maxError = max(maxError, -difference)
+			}
 		}
 	}
 	return maxError
@@ -139,6 +144,41 @@ func TestClientShareIsWithinOnePointOn2000Servers(t *testing.T) {
 		t.Logf("%s: largest error %.2f points", c.name, 100*maxError)
 		if maxError > c.maxError {
 			t.Errorf("%s: the error is %.4f, expected at most %.4f", c.name, maxError, c.maxError)
+		}
+	}
+}
+
+// The servers are adjacent, so they corroborate each other, and try every size of a false count.
+func TestColludingServersCannotMoveTheCensusOfALargeNetwork(t *testing.T) {
+	t.Parallel()
+	populations := newPopulations(1, 2000, 20000)
+	for _, test := range []struct {
+		serverCount int
+		maxError    float64
+	}{{3, 0.015}, {5, 0.025}} {
+		var maxError float64
+		for count := 60.0; count < 1e5; count *= 2 {
+			for _, report := range []tally{{new: count}, {old: count}} {
+				c := censusCase{falseReports: slices.Repeat([]tally{report}, test.serverCount)}
+				for _, getTally := range []func(clientEstimate) tally{clientEstimate.getLow, clientEstimate.getHigh} {
+					maxError = max(maxError, getMaxError(populations, c, func(samples []sample) float64 {
+						return getTally(estimateClients(samples, keyspace.ReplicaCount)).getShare()
+					}))
+				}
+			}
+		}
+		if t.Logf("%d servers: largest error %.2f points", test.serverCount, 100*maxError); maxError > test.maxError {
+			t.Errorf("%d servers cause an error of %.4f, expected at most %.4f", test.serverCount, maxError, test.maxError)
+		}
+	}
+}
+
+func TestCrowdedClientsCauseNoStepBack(t *testing.T) {
+	t.Parallel()
+	p, random := newPopulations(1, 2000, 20000)[0], rand.New(rand.NewPCG(1, 2))
+	for _, version := range []keyspace.Version{oldVersion, newVersion} {
+		if share := estimateClients(p.newSamples(random, censusCase{crowdedVersion: version}, 0.75), keyspace.ReplicaCount).getHigh().getShare(); share < 0.74 {
+			t.Errorf("with crowded clients of version %d, the share for a step back is %.3f, expected at least 0.74", version, share)
 		}
 	}
 }
