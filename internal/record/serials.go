@@ -1,6 +1,7 @@
 package record
 
 import (
+	"encoding/binary"
 	"math"
 	"math/bits"
 	"sort"
@@ -138,37 +139,63 @@ type bitStream struct {
 	isMalformed bool
 }
 
+// wordBitCount is the bits that one access of 8 bytes reaches at any offset.
+const wordBitCount = 56
+
 func (s *bitStream) writeBits(value uint64, count int) {
-	for count > 0 {
-		if s.offset%8 == 0 {
-			s.data = append(s.data, 0)
+	for ; count > 0; count -= wordBitCount {
+		step, start := min(count, wordBitCount), s.offset/8
+		word := value & (1<<step - 1) << (s.offset % 8)
+		if start < len(s.data) {
+			word |= uint64(s.data[start])
 		}
-		step := min(count, 8-s.offset%8)
-		s.data[s.offset/8] |= byte(value&(1<<step-1)) << (s.offset % 8)
-		value, count, s.offset = value>>step, count-step, s.offset+step
+		value, s.offset = value>>step, s.offset+step
+		s.data = binary.LittleEndian.AppendUint64(s.data[:start], word)[:(s.offset+7)/8]
 	}
 }
 
 func (s *bitStream) writeNumber(number uint64, order int) {
 	excess := bits.Len64(number >> order)
+	length := order + max(excess-1, 0)
+	if excess+1+length <= wordBitCount {
+		s.writeBits((number<<1|1)<<excess, excess+1+length)
+		return
+	}
 	s.writeBits(0, excess)
 	s.writeBits(1, 1)
-	s.writeBits(number, order+max(excess-1, 0))
+	s.writeBits(number, length)
+}
+
+// peekBits returns at least the next wordBitCount bits, with zeros after the end.
+func (s *bitStream) peekBits() uint64 {
+	rest := s.data[s.offset/8:]
+	if len(rest) >= 8 {
+		return binary.LittleEndian.Uint64(rest) >> (s.offset % 8)
+	}
+	var padded [8]byte
+	copy(padded[:], rest)
+	return binary.LittleEndian.Uint64(padded[:]) >> (s.offset % 8)
 }
 
 func (s *bitStream) readBits(count int) (value uint64) {
 	if s.isMalformed = s.isMalformed || s.offset+count > 8*len(s.data); s.isMalformed {
 		return 0
 	}
-	for readCount := 0; readCount < count; {
-		step := min(count-readCount, 8-s.offset%8)
-		value |= uint64(s.data[s.offset/8]>>(s.offset%8)) & (1<<step - 1) << readCount
-		readCount, s.offset = readCount+step, s.offset+step
+	for readCount := 0; readCount < count; readCount += wordBitCount {
+		step := min(count-readCount, wordBitCount)
+		value |= s.peekBits() & (1<<step - 1) << readCount
+		s.offset += step
 	}
 	return value
 }
 
 func (s *bitStream) readNumber(order int) uint64 {
+	word := s.peekBits()
+	excess := bits.TrailingZeros64(word)
+	if count := order + max(excess-1, 0); excess+1+count <= min(wordBitCount, 8*len(s.data)-s.offset) {
+		s.offset += excess + 1 + count
+		return uint64(min(excess, 1))<<count | word>>(excess+1)&(1<<count-1)
+	}
 	length := order
 	for s.readBits(1) == 0 && !s.isMalformed {
 		length++

@@ -27,14 +27,15 @@ func (span *orphanSpan) Code(c *codec.Codec) {
 func (r *Records) Expire(cutoff int64) error {
 	r.expireMutex.Lock()
 	defer r.expireMutex.Unlock()
-	if cutoff < r.earliestExpiry.Load() {
+	earliestExpiry := r.earliestExpiry.Load()
+	if cutoff < earliestExpiry {
 		return nil
 	}
 	change := &summary.Change{ExpiredCutoff: cutoff}
 	r.summaries.BeginChange(change)
 	defer r.summaries.FinishChange(change, nil)
 	r.earliestExpiry.Store(math.MaxInt64)
-	err := r.removeExpired(cutoff)
+	err := r.removeExpired(cutoff, earliestExpiry == 0)
 	if err != nil {
 		r.earliestExpiry.Store(0)
 	}
@@ -49,12 +50,12 @@ func (r *Records) lowerEarliestExpiry(expiry int64) {
 
 // removeExpired removes the leases first. A concurrent Put brings its own lease, so
 // the search for orphans that follows cannot miss one.
-func (r *Records) removeExpired(cutoff int64) error {
-	if err := r.expireLeases(cutoff); err != nil {
+func (r *Records) removeExpired(cutoff int64, isFirstRun bool) error {
+	if err := r.expireLeases(cutoff, isFirstRun); err != nil {
 		return err
 	}
 	err := updateInChunks(r, findOrphans, func(t *transaction, id *entryID) {
-		if t.findLease(id) == nil {
+		if !t.findExpiry(id).exists {
 			t.deleteEntry(id)
 		}
 	})
@@ -63,17 +64,17 @@ func (r *Records) removeExpired(cutoff int64) error {
 	}
 	return updateInChunks(r,
 		func(leases *leaseReader) iter.Seq[[]byte] {
-			return findKeys(leases.Reader, orphanTable, func([]byte) bool { return true })
+			return findKeys(leases.Reader, orphanTable, func(_, _ []byte) bool { return true })
 		},
 		func(t *transaction, key *[]byte) { t.batch.Delete(*key) },
 	)
 }
 
-// findKeys yields the keys in a table whose value is selected.
-func findKeys(reader kv.Reader, t table, isSelected func(value []byte) bool) iter.Seq[[]byte] {
+// findKeys yields the keys in a table whose row is selected.
+func findKeys(reader kv.Reader, t table, isSelected func(key, value []byte) bool) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
 		for key, value := range kv.ScanPrefix(reader, t.newKey()) {
-			if isSelected(value) && !yield(bytes.Clone(key)) {
+			if isSelected(key, value) && !yield(bytes.Clone(key)) {
 				return
 			}
 		}
@@ -81,17 +82,17 @@ func findKeys(reader kv.Reader, t table, isSelected func(value []byte) bool) ite
 }
 
 // expireLeases removes the leases that end at or before cutoff. Their serials
-// have no later lease, or it would have been preferred. It also repacks the rows of
-// format 1 that reach maxLeaseRowSize, whose leases have a copy in many rows.
-func (r *Records) expireLeases(cutoff int64) error {
+// have no later lease, or it would have been preferred. With isFirstRun it also
+// repacks the fragmented rows of earlier formats, which have no index.
+func (r *Records) expireLeases(cutoff int64, isFirstRun bool) error {
 	findExpired := func(leases *leaseReader) iter.Seq[[]byte] {
-		return findKeys(leases.Reader, leaseTable, func(value []byte) bool {
+		return findKeys(leases.Reader, leaseTable, func(key, value []byte) bool {
 			earliestExpiry, _ := binary.Uvarint(value)
 			isExpired := int64(earliestExpiry) <= cutoff
 			if !isExpired {
 				r.lowerEarliestExpiry(int64(earliestExpiry))
 			}
-			return isExpired || len(value) >= maxLeaseRowSize
+			return isExpired || isFirstRun && leases.lacksIndex(key, value)
 		})
 	}
 	// The rows arrive in ascending order, so one provider's span is open at a time.
@@ -103,7 +104,7 @@ func (r *Records) expireLeases(cutoff int64) error {
 		if !exists {
 			return
 		}
-		row := decodeLeaseRow(t.Reader, &t.cache.shared, *key, data)
+		row := decodeLeaseRow(t.Reader, &t.cache.decoded, *key, data)
 		if row == nil {
 			return
 		}
@@ -125,6 +126,15 @@ func (r *Records) expireLeases(cutoff int64) error {
 	})
 }
 
+// lacksIndex reports whether a stored row is plain although it is fragmented.
+func (l *leaseReader) lacksIndex(key, data []byte) bool {
+	if _, isIndexed := parseIndexedRow(l.Reader, key, data); isIndexed {
+		return false
+	}
+	row := l.cache.decodeRow(l.Reader, key, data)
+	return row != nil && row.needsIndex()
+}
+
 func findOrphans(leases *leaseReader) iter.Seq[entryID] {
 	return func(yield func(entryID) bool) {
 		for key, data := range kv.ScanPrefix(leases.Reader, orphanTable.newKey()) {
@@ -133,7 +143,7 @@ func findOrphans(leases *leaseReader) iter.Seq[entryID] {
 				return
 			}
 			for id := range scanIndex(leases.Reader, providerKey(key[1:]), record.Range{}) {
-				if serial := id.getSerial(); span.First <= serial && serial <= span.Last && leases.findLease(id) == nil && !yield(*id) {
+				if serial := id.getSerial(); span.First <= serial && serial <= span.Last && !leases.findExpiry(id).exists && !yield(*id) {
 					return
 				}
 			}

@@ -38,6 +38,13 @@ func FuzzRecordRows(f *testing.F) {
 	storetest.RequireNoError(f, err)
 	_, err = records.Put(storetest.NewPeerID(1), storetest.NewRecords(v1.Scheme{}, storetest.NewLease(providerID, 1, 2, 10)), nil)
 	storetest.RequireNoError(f, err)
+	// Fragmented leases give a row with an index.
+	fragmented := storetest.NewLease(providerID, 10, 10, 30)
+	for serial := uint64(12); serial < 40; serial += 2 {
+		fragmented.Serials = record.AppendSerial(fragmented.Serials, serial)
+	}
+	_, err = records.Put(providerID, []record.Record{storetest.NewRecord(v1.Scheme{}, fragmented, 20, 20)}, []*record.Lease{storetest.NewLease(providerID, 11, 30, 10)})
+	storetest.RequireNoError(f, err)
 	fuzzRows(f, database, "records", func(damaged kv.Database) {
 		records, err := schema.OpenRecords(damaged, store.Quota{MaxEntries: 100, MaxEntriesPerWriter: 100})
 		if err != nil {

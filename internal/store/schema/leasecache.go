@@ -2,7 +2,6 @@ package schema
 
 import (
 	"hash/maphash"
-	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -90,7 +89,7 @@ func (set *leaseRowSet) add(provider providerKey, row *leaseRow) {
 // transaction began. Other rows serve only a transaction that has read their
 // encoding, so a slow fsync costs readers a seek but no decoding.
 type leaseCache struct {
-	shared sharedLeaseCache
+	decoded digestCache
 
 	mutex sync.Mutex
 	set   leaseRowSet
@@ -142,7 +141,7 @@ func (c *leaseCache) decodeRow(reader kv.Reader, key, data []byte) *leaseRow {
 	c.mutex.Unlock()
 	hash := maphash.Bytes(rowHashSeed, data)
 	if row == nil || row.Last != lastSerial || row.encodingHash != hash {
-		if row = decodeLeaseRow(reader, &c.shared, key, data); row != nil {
+		if row = decodeLeaseRow(reader, &c.decoded, key, data); row != nil {
 			row.encodingHash = hash
 		}
 	}
@@ -162,52 +161,4 @@ func (c *leaseCache) add(provider providerKey, row *leaseRow, changeCount uint64
 		c.set.add(provider, row)
 	}
 	return row.isCurrent
-}
-
-// leaseReader finds leases for one transaction. In a view it may find a lease
-// that became durable after the snapshot.
-type leaseReader struct {
-	// Reader is set once the transaction has begun.
-	kv.Reader
-	cache       *leaseCache
-	changeCount uint64
-	// uncached has the rows that are not current in the cache, and empty rows for gaps.
-	uncached leaseRowSet
-}
-
-// newLeaseReader must run before the transaction begins.
-func (c *leaseCache) newLeaseReader() *leaseReader {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return &leaseReader{cache: c, changeCount: c.changeCount}
-}
-
-// findLease returns the preferred lease of an entry, or nil.
-func (l *leaseReader) findLease(id *entryID) *record.Lease {
-	provider, serial := id.getProvider(), id.getSerial()
-	row := l.cache.get(provider, serial)
-	if row == nil {
-		row = l.uncached.get(provider, serial)
-	}
-	if row == nil {
-		row = l.readRow(provider, serial)
-	}
-	return row.find(serial)
-}
-
-// readRow returns the row that spans serial, or an empty one for its gap.
-func (l *leaseReader) readRow(provider providerKey, serial uint64) *leaseRow {
-	row := &leaseRow{SerialRange: record.SerialRange{First: serial, Last: math.MaxUint64}}
-	for key, data := range scanLeaseRows(l.Reader, provider, serial) {
-		if next := l.cache.decodeRow(l.Reader, key, data); next != nil && next.First > serial {
-			row.Last = next.First - 1
-		} else if next != nil {
-			row = next
-		}
-		break
-	}
-	if len(row.leases) == 0 || !l.cache.add(provider, row, l.changeCount) {
-		l.uncached.add(provider, row)
-	}
-	return row
 }

@@ -55,7 +55,7 @@ func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*storedLease) [
 	provider, pool := newProviderKey(leases[0].Provider), leasePool{}
 	var added []segment
 	for _, lease := range leases {
-		if row := t.cache.get(provider, lease.Serials[0].First); (row == nil || !row.hasAllOf(lease)) && !hasSharedLease(t.Reader, provider, lease.digest) {
+		if !t.isStored(provider, lease) {
 			added = pool.appendSegments(added, lease, record.SerialRange{Last: math.MaxUint64})
 		}
 	}
@@ -66,12 +66,29 @@ func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*storedLease) [
 			edits = append(edits, leaseEdit{provider: provider, removed: rows, added: packRows(merged)})
 		} else {
 			for _, row := range rows { // so that the next Put of these leases reads nothing
-				t.cache.add(provider, row, t.changeCount)
+				if !row.needsIndex() {
+					t.cache.add(provider, row, t.changeCount)
+				}
 			}
 		}
 		added = added[count:]
 	}
 	return edits
+}
+
+// isStored reports whether an earlier Put has merged all serials of lease into the rows. It decodes
+// no row, so it misses a lease in a plain row that is not cached.
+func (t *transaction) isStored(provider providerKey, lease *storedLease) bool {
+	if row := t.cache.get(provider, lease.Serials[0].First); row != nil {
+		return row.hasAllOf(lease) || hasSharedLease(t.Reader, provider, lease.digest)
+	}
+	for key, data := range scanLeaseRows(t.Reader, provider, lease.Serials[0].First) {
+		if row, isIndexed := parseIndexedRow(t.Reader, key, data); isIndexed && row.hasAllOf(lease) {
+			return true
+		}
+		break
+	}
+	return hasSharedLease(t.Reader, provider, lease.digest)
 }
 
 // readOverlappedRows returns consecutive rows, and the count of segments that are
@@ -110,7 +127,7 @@ func (t *transaction) applyLeaseEdit(edit *leaseEdit) {
 		}
 	}
 	for _, row := range edit.added {
-		t.batch.Set(newLeaseKey(edit.provider, row.Last), codec.Encode(row))
+		t.batch.Set(newLeaseKey(edit.provider, row.Last), encodeLeaseRow(row))
 		t.earliestExpiry = min(t.earliestExpiry, row.getEarliestExpiry())
 	}
 	t.references.addEdit(edit)

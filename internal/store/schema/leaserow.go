@@ -15,10 +15,14 @@ import (
 
 const (
 	leaseKeySize = 1 + len(providerKey{}) + 8
-	// smallRowLeaseCount keeps what one lookup decodes, and what one changed serial rewrites, small.
+	// smallRowLeaseCount keeps what one changed serial rewrites small.
 	smallRowLeaseCount = 4
 	// maxLeaseRowSize bounds the leases of a row. In format 1 the row's last lease could exceed it.
 	maxLeaseRowSize = 64 << 10
+	// maxRowSegmentCount keeps a row with its index within about one block of the database. Where many
+	// leases alternate, a row may have minSegmentsPerLease for each, so that few rows name one lease.
+	maxRowSegmentCount  = 640
+	minSegmentsPerLease = 16
 )
 
 // leaseRow is an immutable span of one provider's serials, with the leases that
@@ -71,7 +75,7 @@ func (row *leaseRow) spansLease(lease *storedLease) bool {
 	return row.First <= lease.Serials[0].First && lease.getLastSerial() <= row.Last
 }
 
-// Code starts with the earliest expiry, which is all that Expire reads of most rows.
+// Code codes a row without an index. Both kinds start with the earliest expiry, which is all that Expire reads of most rows.
 // It decodes only the digest of a shared lease. Any encoded lease is longer.
 func (row *leaseRow) Code(c *codec.Codec) {
 	var earliestExpiry int64
@@ -114,7 +118,10 @@ func decodeStoredLease(encoded []byte) *storedLease {
 }
 
 // decodeLeaseRow returns nil if it fails reader. It may call reader.Get.
-func decodeLeaseRow(reader kv.Reader, shared *sharedLeaseCache, key, data []byte) *leaseRow {
+func decodeLeaseRow(reader kv.Reader, cache *digestCache, key, data []byte) *leaseRow {
+	if indexed, isIndexed := parseIndexedRow(reader, key, data); isIndexed {
+		return indexed.decode(reader, cache)
+	}
 	provider, lastSerial := parseLeaseKey(reader, key)
 	row := &leaseRow{SerialRange: record.SerialRange{Last: lastSerial}}
 	if reader.Err() != nil || !decodeRow(reader, key, data, row) {
@@ -122,7 +129,7 @@ func decodeLeaseRow(reader kv.Reader, shared *sharedLeaseCache, key, data []byte
 	}
 	for i, lease := range row.leases {
 		if row.isShared(lease) {
-			if row.leases[i] = shared.readLease(reader, provider, lease.digest); row.leases[i] == nil {
+			if row.leases[i] = cache.readLease(reader, provider, lease.digest, nil); row.leases[i] == nil {
 				return nil
 			}
 		}
@@ -223,7 +230,7 @@ func packRows(segments []segment) (rows []*leaseRow) {
 func packRow(segments []segment, maxLeaseCount int) (row *leaseRow, count int) {
 	row = &leaseRow{SerialRange: segments[0].SerialRange}
 	isAdded, size := map[*storedLease]bool{}, 0
-	for ; count < len(segments); count++ {
+	for ; count < min(len(segments), max(maxRowSegmentCount, minSegmentsPerLease*len(row.leases))); count++ {
 		if lease := segments[count].lease; !isAdded[lease] {
 			if size += lease.getQuotaSize(); count > 0 && (len(row.leases) == maxLeaseCount || size >= maxLeaseRowSize) {
 				break

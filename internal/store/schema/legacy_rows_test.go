@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/record"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
 	"github.com/wayfern/wayfern/internal/store"
@@ -39,6 +40,9 @@ func TestExpireRepacksTheRowsOfFormat1(t *testing.T) {
 			edit.added = append(edit.added, &leaseRow{SerialRange: record.SerialRange{First: first, Last: first + leaseCount - 1}, leases: stored})
 		}
 		t.applyLeaseEdit(&edit)
+		for _, row := range edit.added {
+			t.batch.Set(newLeaseKey(edit.provider, row.Last), codec.Encode(row)) // without an index
+		}
 		t.writeEntries(provider, entries)
 	})
 	storetest.RequireNoError(t, err)
@@ -62,11 +66,11 @@ func TestExpireRepacksTheRowsOfFormat1(t *testing.T) {
 	}))
 }
 
-func TestRecordStoreOfFormat1IsLabeledAsFormat2(t *testing.T) {
+func TestRecordStoreOfFormat1IsLabeledAsFormat3(t *testing.T) {
 	database := kv.NewMemory()
 	storetest.RequireNoError(t, CheckFormat(database, "records"))
 	storetest.RequireNoError(t, UpgradeFormat(database, "records", RecordsFormatVersion))
-	if err := CheckFormat(database, "records"); err == nil || !strings.Contains(err.Error(), "format version 2") {
-		t.Fatalf("a reader of format 1 got %v, expected an error that names version 2", err)
+	if err := CheckFormat(database, "records"); err == nil || !strings.Contains(err.Error(), "format version 3") {
+		t.Fatalf("a reader of format 1 got %v, expected an error that names version 3", err)
 	}
 }

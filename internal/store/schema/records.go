@@ -61,41 +61,13 @@ func (l *leaseReader) scanEntries(lower, upper []byte, cutoff int64, visit func(
 	}
 }
 
-// scanRange is scanEntries of bounds in a snapshot of its own.
-func (r *Records) scanRange(bounds record.Range, cutoff int64, visit func(*entryID, *record.Lease, entryValue) bool) error {
+// Scan implements store.Records.
+func (r *Records) Scan(bounds record.Range, cutoff int64, visit func(*record.Record) bool) error {
 	lower, upper, isExact := newKeyBounds(entryTable.newKey(), bounds, sharedIDSize)
 	return r.view(func(leases *leaseReader) {
 		leases.scanEntries(lower, upper, cutoff, func(id *entryID, lease *record.Lease, value entryValue) bool {
-			return !isExact && !bounds.Contains(id.expand(lease.Provider)) || visit(id, lease, value)
+			return !isExact && !bounds.Contains(id.expand(lease.Provider)) || visit(value.newRetainedRecord(id, lease))
 		})
-	})
-}
-
-// Scan implements store.Records.
-func (r *Records) Scan(bounds record.Range, cutoff int64, visit func(*record.Record) bool) error {
-	return r.scanRange(bounds, cutoff, func(id *entryID, lease *record.Lease, value entryValue) bool {
-		return visit(value.newRetainedRecord(id, lease))
-	})
-}
-
-// ScanExpiries implements summary.Source.
-func (r *Records) ScanExpiries(bounds record.Range, visit func(id *record.ID, expiry int64) bool) error {
-	var whole record.ID
-	return r.scanRange(bounds, -1, func(id *entryID, lease *record.Lease, _ entryValue) bool {
-		whole = id.expand(lease.Provider)
-		return visit(&whole, lease.Expiry)
-	})
-}
-
-// ReadExpiries implements summary.Source.
-func (r *Records) ReadExpiries(ids []record.ID, visit func(index int, expiry int64)) error {
-	return r.view(func(leases *leaseReader) {
-		for index := range ids {
-			id := newEntryID(keyspace.Position(ids[index][:]), ids[index].GetClaimID())
-			if lease := leases.findLease(&id); lease != nil {
-				visit(index, lease.Expiry)
-			}
-		}
 	})
 }
 

@@ -14,8 +14,9 @@ import (
 const (
 	// FormatVersion is that of every database but a record store.
 	FormatVersion = 1
-	// RecordsFormatVersion adds shared leases. Every row of FormatVersion is valid in it.
-	RecordsFormatVersion = 2
+	// RecordsFormatVersion adds shared leases (2), and indexed rows and withdrawals (3).
+	// Every row of an earlier version is valid in it.
+	RecordsFormatVersion = 3
 )
 
 // table is the first byte of a key.

@@ -26,26 +26,27 @@ func hasSharedLease(reader kv.Reader, provider providerKey, leaseDigest digest) 
 	return exists
 }
 
-// sharedLeaseCache holds decoded leases up to maxLeaseCacheSize. A digest always
+// digestCache holds decoded leases up to maxLeaseCacheSize. A digest always
 // names the same lease, so no write invalidates one. The zero value is empty.
-type sharedLeaseCache struct {
+type digestCache struct {
 	mutex  sync.Mutex
 	leases map[digest]*storedLease
 	size   int
 }
 
-// readLease returns nil if it fails reader.
-func (c *sharedLeaseCache) readLease(reader kv.Reader, provider providerKey, leaseDigest digest) *storedLease {
+// readLease decodes encoded, or the shared lease if that is empty. It returns nil if it fails reader.
+func (c *digestCache) readLease(reader kv.Reader, provider providerKey, leaseDigest digest, encoded []byte) *storedLease {
 	c.mutex.Lock()
 	lease := c.leases[leaseDigest]
 	c.mutex.Unlock()
 	if lease != nil {
 		return lease
 	}
-	key := sharedLeaseTable.newDigestKey(provider, leaseDigest)
-	encoded, _ := reader.Get(key)
+	if len(encoded) == 0 {
+		encoded, _ = reader.Get(sharedLeaseTable.newDigestKey(provider, leaseDigest))
+	}
 	if lease = decodeStoredLease(encoded); lease == nil || lease.digest != leaseDigest {
-		reader.Fail(fmt.Errorf("stored row %x is corrupt: its %d bytes are not the lease with that digest", key, len(encoded)))
+		reader.Fail(fmt.Errorf("a stored lease of provider %x is corrupt: its %d bytes do not have the digest %x", provider, len(encoded), leaseDigest))
 		return nil
 	}
 	c.addLease(lease)
@@ -53,7 +54,7 @@ func (c *sharedLeaseCache) readLease(reader kv.Reader, provider providerKey, lea
 }
 
 // addLease evicts random leases to make room for lease.
-func (c *sharedLeaseCache) addLease(lease *storedLease) {
+func (c *digestCache) addLease(lease *storedLease) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.leases[lease.digest] != nil {

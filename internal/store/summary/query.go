@@ -5,8 +5,8 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 )
 
-// maxScanSize is the most entries from which one scan builds a subtree.
-const maxScanSize = 4096
+// MaxScanSize is the most entries from which one scan builds a subtree.
+const MaxScanSize = 4096
 
 // query is one read of the tree, which refreshes the nodes that it needs.
 type query struct {
@@ -99,7 +99,7 @@ func (q *query) refreshLeaf(n *node, prefix span, needsItems bool) {
 	isTooLarge := false
 	q.err = q.source.ScanExpiries(prefix.getRange(), func(id *record.ID, expiry int64) bool {
 		items = append(items, record.NewItem(id, expiry))
-		isTooLarge = len(items) > maxScanSize && prefix.depth < maxDepth
+		isTooLarge = len(items) > MaxScanSize && prefix.depth < maxDepth
 		return !isTooLarge
 	})
 	if isTooLarge {
