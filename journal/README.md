@@ -46,6 +46,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [Coordinators](coordinators.md)
 - [Sharding the coordinators](coordinator-shards.md)
 - [Telling churn from a split](split-detection.md)
+- [A model of the key filter](key-filter-model.md)
 - [Changing a running network](live-configuration.md)
 
 ## Migration
@@ -69,6 +70,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [Short queues under overload](queue-delay.md)
 - [A cold start beyond the cores](cold-start.md)
 - [CPU time per lookup, and `scale.json` on 32 cores](lookup-cpu.md)
+- [Why `scale.json` collapsed](scale-collapse.md)
 
 ## Interfaces
 

@@ -1,0 +1,98 @@
+# A model of the key filter
+
+The filter is not built yet. This entry has its rules, and the model in `lab/filtermodel` that checks them.
+
+## The problem
+
+Any 3 lost replicas might hold a record that nobody else knows of, so their range proves no absence for a horizon, 49 h. After the loss of a quarter of 60 servers, no lookup of absent content was definite. The filter is a second proof of absence that needs no hold: a key that no replica has ever been told of has no record.
+
+Two simpler designs, which drop an entry after a comparison with the other replicas, were unsafe in an earlier model. That model had one keyspace, one clock, no quota and no existing store. It also did not ask whether the deadlines, which make the filter safe, can end a confirmed record.
+
+## The rules
+
+With 20 replicas, P = 11, Q = 10 and R = 18. K is two horizons, and ε the clock tolerance. Each keyspace has its own filter, deadlines and coverage.
+
+| Rule | |
+|---|---|
+| Intent | P replicas of one view sync an entry for the key, until a time at most K ahead. That time is then the key's **deadline**. At least 20 − R + 1 of them are settled. |
+| Claim | A server stores, serves and copies a claim only until its deadline. A merge keeps the later deadline. |
+| Acknowledgement | A server acknowledges a lease only if the claim's deadline reaches its expiry. |
+| Refresh | A holder extends a deadline only by a new intent, in that keyspace. |
+| Conversion | A holder's conversion is a first announce in v2: an intent, and then the claim. |
+| Entry | It lasts 2ε beyond its deadline. A full filter makes every key a hit until that time, and copies inherit that. |
+| Coverage | An epoch is covered by a copy from Q fenced sources. A record quota refuses no entry. An unclean start gives up the saved epoch. |
+| Gap | It ends K + 4ε after Q of its replicas were fenced. |
+| Read | R leased replicas of one view, with no gap and no hit, prove absence. Q sources that cover a gap close it. R never falls below 10. |
+| Existing claims | Their deadline is K after the coordinators' upgrade. Filters prove nothing until 2ε after that. |
+| Withdrawal | A server stores it even without the claim, and copies carry it. No announce reuses its serial, and a restored catalog adopts it before it renews. |
+
+## Method
+
+A schedule has 240 ticks, with K = 40 and ε = 2. It draws its own rates, and a subset of 15 faults: crashes, restarts, undetected restores, wipes, stops without a handoff, joins, upgrades and downgrades, three kinds of split, coordinator outages, clock steps and quotas. Writes and copies span ticks, stop at the smallest quorum, and can be delayed by up to K. Three in ten schedules start from stores of the earlier release.
+
+After each tick the model checks the three properties of its package comment. The reader reaches both sides of a split, accepts any view, and loses exactly the replies with a hit.
+
+```sh
+go test -v ./lab/filtermodel -schedules 1000
+```
+
+## Results
+
+The design had no violation in 1,000 schedules of each configuration. The other columns count checks, one for each record and tick.
+
+| Replicas, R | Served records | … that only the filter protected | Confirmed expiries | Withdrawn, and still served somewhere |
+|---|---|---|---|---|
+| 7, 4 | 1,523,746 | 5,694 | 2,217,754 | 4,389 |
+| 20, 18 | 1,447,915 | 5,906 | 2,143,757 | 4,644 |
+| 20, 12 | 1,445,529 | 6,294 | 2,128,913 | 4,429 |
+
+Each mutation breaks one rule, with 7 replicas:
+
+| Mutation | Violation | Schedules |
+|---|---|---|
+| a server acknowledges a lease beyond the deadline | early end | 656 of 1,000 |
+| an announce reuses a withdrawn serial | early end | 340 of 1,000 |
+| a copy overwrites a later deadline | early end | 64 of 1,000 |
+| a copy takes the deadline of its first source | early end | 6 of 1,000 |
+| a claim needs no intent | false absence | 758 of 1,000 |
+| an entry ends at its deadline | false absence | 273 of 1,000 |
+| existing stores prove absence at once | false absence | 266 of 1,000 |
+| a full filter acknowledges and drops an entry | false absence | 262 of 1,000 |
+| a holder extends a deadline alone | false absence | 232 of 1,000 |
+| a conversion keeps the deadline of v1 | false absence | 210 of 1,000 |
+| an answer needs no membership lease | false absence | 61 of 1,000 |
+| a refresh extends the deadline in both keyspaces | false absence | 60 of 1,000 |
+| an existing claim lasts K from its server's upgrade | false absence | 47 of 1,000 |
+| R shrinks with the replica set | false absence | 41 of 1,000 |
+| a gap ends K after its epoch, fenced or not | false absence | 24 of 1,000 |
+| a restart keeps the coverage of the saved epoch | false absence | 20 of 1,000 |
+| an intent needs one acknowledgement fewer | false absence | 10 of 1,000 |
+| a copy needs one source fewer | false absence | 9 of 1,000 |
+| a copy omits that its source's filter is full | false absence | 4 of 1,000 |
+| an intent needs no settled server | false absence | 3 of 1,000 |
+| a copy does not fence its sources | false absence | 1 of 1,000 |
+| a gap ends exactly K after its fence | false absence | 1 of 1,664 |
+| a record quota also refuses copied entries | false absence | 1 of 1,207 |
+| a server without the claim discards a withdrawal | revived record | 209 of 1,000 |
+| a restored catalog renews withdrawn serials | revived record | 90 of 1,000 |
+| a copy omits withdrawals | revived record | 24 of 1,000 |
+
+## What the model changed
+
+- **An existing claim cannot get K from its own server's upgrade,** as the design had it. A server that is upgraded late, or restored from a backup of the earlier release, then serves a record after filters have begun to prove absence. One deadline for the network removes the need to know that no earlier server is left.
+- **A gap needs a margin for clocks,** which the design lacked. Four clocks are involved: the writer's, the holder's, that of whoever notes the fence, and that of the server with the gap. The model shows that no margin fails and that 4ε passes; it did not try values between.
+- **A copy must inherit a full filter's mark.** Otherwise a successor with space covers the epoch without the entry.
+- **A withdrawal that lasts K does not stop a restored catalog.** Its lease revives the claim on a holder that missed the withdrawal, and that holder's refreshes then outlast any retention.
+- **Settled acknowledgements are needed.** The earlier model never failed without that rule.
+
+## Wrong guesses
+
+Random faults alone did not show that copies must inherit the mark of a full filter: no failure in 3,000 schedules. It took a fault that fills all filters and then adds servers. Adding that fault shifted the schedules, and the missing fence stopped failing in 3,000. Servers learn a new view within 3 ticks, so a stale intent has little time; a wave of joins directly before a coordinator outage gives it more. Both show that a clean run says little about interleavings that no fault aims at.
+
+## Limits
+
+- One replica set a keyspace, one provider, and exact keys, so no collisions of fingerprints.
+- Today's proof of absence, with its holds, is not modelled. Neither is the rule that combines the two keyspaces' answers.
+- No lowered lifetime, waiver or dishonest peer.
+- The time of a fence comes from global knowledge. The product must learn it from reports, which can only make gaps last longer.
+- The search is random, so a rare defect can remain.

@@ -1,0 +1,66 @@
+# Why `scale.json` collapsed
+
+## The problem
+
+On 32 cores, `e1c6e05` answers over 99.6% of the lookups of `scale.json`, and `9970e67` answers 58 to 69%. Neither gives a wrong answer. The scenario runs 20,000 peers on one machine, and `e1c6e05` already keeps 26 of the 32 cores busy, so little extra CPU time saturates it.
+
+## Profile
+
+One run of each commit at full size, with `perf record -a -g` for 15 s during the steady load. Each figure is a share of all 32 cores, in percent.
+
+| | `e1c6e05` | `9970e67` |
+|---|---|---|
+| X25519 | 6.5 | 15.9 |
+| the rest of session set-up | 6.7 | 12.1 |
+| stores | 16.6 | 11.2 |
+| replication | 3.2 | 3.9 |
+| garbage collection | 4.4 | 6.1 |
+| idle | 15.7 | 6.1 |
+
+Session set-up takes 15 points more, which is all the idle time that there was. A client among 1,800 servers rarely meets one twice, so nearly each of a lookup's 20 reads is a first contact. The stores' share falls only because fewer reads are served.
+
+## Bisection and ablation
+
+The collapse also shows at a quarter of the size on 8 cores. Four variants ran at once on an otherwise idle 32-core AMD EPYC, each on its own cores, in two groups that alternated three times:
+
+```sh
+taskset -c 0-7 wayfern-lab run lab/scenarios/scale.json --scale 0.25 --processes 8
+```
+
+| Variant | Lookups answered, % | CPU, s | Packets, millions | Repair calls, thousands |
+|---|---|---|---|---|
+| `e1c6e05` | 99.98, 99.97, 100.00 | 1,372 to 1,527 | 6.7 to 6.9 | 11 |
+| `8bcc010`, just before the handshake | 99.70, 100.00, 100.00 | 1,449 to 1,639 | 6.9 to 7.5 | 10 to 12 |
+| `bf4f6f6`, the handshake | 80.8, 94.8, 90.7 | 1,807 to 1,997 | 9.9 to 10.7 | 8 to 9 |
+| `dc10088`, with requested spreads | 59.4, 86.8, 71.7 | 1,890 to 2,071 | 10.3 to 10.9 | 51 to 85 |
+| `9970e67` | 82.6, 64.8, 78.4 | 1,862 to 1,906 | 10.5 to 10.8 | 86 to 100 |
+| … without requested spreads | 89.7, 78.4, 88.3 | 1,819 to 1,883 | 10.1 | 7 to 8 |
+| … without the handshake | 99.91, 98.16, 99.92 | 1,530 to 1,614 | 7.3 to 7.7 | 29 to 40 |
+| … without both | 99.90, 99.52, 99.89 | 1,603 to 1,662 | 7.4 to 7.5 | 9 |
+
+"Without the handshake" uses packet format 1 for every session. Neither switch is fit for release.
+
+## Causes
+
+1. **The handshake.** One commit takes the result from 99.7% or more to between 81 and 95%. It adds over 40% to the packets and about a quarter to the CPU time. A first contact makes five X25519 operations instead of three, and takes two round trips.
+2. **Requested spreads feed the saturation.** A late renewal makes the leader ask the whole region to spread, and it repeats a spread that fails. Saturation makes renewals late and spreads fail. In the full-size run, about 200 requests a second caused 2,000 repair calls a second, until the load ended. This costs 7 to 14 points once the handshake has saturated the cores. Without the handshake it cost nothing in two runs, and 1.4 points in the third.
+3. **Failure adds work.** Under saturation, walks, requests for views, relays and retransmitted reads grow by factors of about 1.3, 3, 8 and 7.
+4. **A remainder.** Without both, `9970e67` takes about 13% more CPU time than `e1c6e05`, in the medians, and is at the edge of the target of 99.9%. About half of that is there before the handshake. It is not traced further.
+
+**Wrong guess.** One earlier run without the handshake answered 85% at full size, which suggested a second cause of similar weight. Here that variant answers 98 to 99.9%. The runs spread widely, since the load is close to the capacity, so single runs mislead. The ablation was not repeated at full size.
+
+## The handoff calls
+
+Both commits make about 250,000 handoff calls in a run with under 20 graceful stops. They are no cause of the regression, and have little to do with stops. A simulated run of `9970e67` at a tenth of the size logged each of its 26,577 handoff sessions:
+
+| Sessions | Purpose |
+|---|---|
+| 22,840 | ask a replica whether it has caught up on keys that this server once covered |
+| 3,162 | compare such keys with a sample of the replicas |
+| 269 | hand off at a stop |
+
+Only 51 pushed a record. The network grows from nothing within a minute, so each server has covered far more keys than it ends up with. A handoff skips an empty store, so all servers begin with their first record, and again in v2 after the cutover. Each attempt probes all 20 replicas of each former key's region, and half of the probes are in repeated attempts. If a replica's renewal reported that it has caught up, the probes could go.
+
+## What follows
+
+The causes are not fixed yet. Reads in the first packet remove the first, and must cost no more than format 1 did. Spreads belong under the budget of background work, with a backoff for those that fail. The remainder then decides whether the scenario passes reliably.
