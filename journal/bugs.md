@@ -283,7 +283,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [277](bug-277-restart-discards-conversions.md) | a restart discarded the conversions of an unfinished list | fixed |
 | [278](bug-278-conversions-outlast-their-timeout.md) | an old provider's concurrent calls outlast their timeout in an outage | tried and failed |
 | [279](bug-279-simulated-multihash-leak.md) | a server's unsigned claim of a lease let a provider send multihashes in new-only | fixed |
-| [280](bug-280-simulated-step-below-the-gate.md) | a simulated step to new-only missed its gate | not reached |
+| [280](bug-280-simulated-step-below-the-gate.md) | a step after an outage missed a client that had not rejoined | fixed |
 | [281](bug-281-simulated-record-stays-unavailable.md) | a simulated stored record stayed unavailable to old readers | not reached |
 | [282](bug-282-unprepared-downgrade-ends-a-hold.md) | a downgrade without a handoff counted as no loss | fixed |
 | [283](bug-283-replaced-disk-is-judged-late.md) | a disk that was replaced after two expiries caused no hold | fixed |

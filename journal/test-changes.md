@@ -704,3 +704,5 @@ For bugs 287, 289, 120 and 23:
 - `TestFailedLookupWithoutADeadlineDiffersFromAbsence` must pass. `TestIsolatedRouterReportsErrors` sets `ShouldCloseOnError`, and keeps its assertions.
 
 For bug 20, the case "new crowded" of `TestClientShareIsWithinOnePointOn2000Servers` limits only an overestimate, since such clients look like a false report. `TestCrowdedClientsCauseNoStepBack` checks the other direction. `TestThreeColludingServersCauseNoStep` is no longer expected to fail.
+
+The end-to-end tests' timeout for a condition is 2 minutes instead of 90 s, since the step to new-only waits for timestamps, and after an outage for clients to rejoin (bug 280). `TestStatusFormat` restarts 30 of 40 servers at once, and allows that time too.

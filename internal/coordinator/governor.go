@@ -73,7 +73,7 @@ func (l *leader) observe() *policy.Observation {
 			}
 			observed.Software = (observed.Listed | observed.Suspected).Max()
 			if held := l.leases[server]; held != nil && held.hasRenewed {
-				observed.Software = max(observed.Software, held.software)
+				observed.Software = held.software // a downgraded server stays listed in the later keyspace for a lease
 				observed.Silence, observed.Report, observed.HasReport = now-held.renewalTime, held.report, true
 			}
 			servers = append(servers, observed)

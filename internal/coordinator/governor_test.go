@@ -193,3 +193,17 @@ func TestRefusedCommandCannotBeReplayedOnceItWouldBeAccepted(t *testing.T) {
 	assertFailure(t, c.execute(refused), wire.FailureRefused)
 	assertNoError(t, c.execute(c.newCommand(policy.CommandResumeOldWrites, keyspace.Prefix{})))
 }
+
+func TestDowngradedServerIsObservedAsOldWhileV2StillListsIt(t *testing.T) {
+	governor := &eagerGovernor{sequenceStep: 1}
+	c := newGovernedCluster(t, governor)
+	server := c.servers[0]
+	c.upgrade(c.servers[:1])
+	server.software = keyspace.BaseVersion
+	assertNoError(t, server.renew())
+	c.world.Run(2 * c.network.EpochInterval)
+	observed := governor.observed[slices.IndexFunc(governor.observed, func(s policy.Server) bool { return s.Endpoint == server.endpoint })]
+	if observed.Software != keyspace.BaseVersion || !observed.Listed.Contains(2) {
+		t.Errorf("observed %+v, expected software version 1 and a listing in keyspace 2", observed)
+	}
+}

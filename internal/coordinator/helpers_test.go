@@ -181,6 +181,8 @@ func (c *cluster) setIsolated(servers []*testServer, isIsolated bool) {
 
 // testServer renews in one keyspace, and checks every grant.
 type testServer struct {
+	// software, if above the keyspace of disk, is the version that renewals report.
+	software keyspace.Version
 	cluster  *cluster
 	host     *virtual.Host
 	client   *membership.Client
@@ -229,6 +231,7 @@ func (c *cluster) upgrade(servers []*testServer) []*testServer {
 	c.t.Helper()
 	var upgraded []*testServer
 	for _, s := range servers {
+		s.software = 2
 		upgraded = append(upgraded, &testServer{
 			cluster: c, host: s.host, client: s.client, endpoint: s.endpoint,
 			disk: wire.Disk{Keyspace: 2, Incarnation: 2}, view: &view.View{}, policy: policy.NewGenesis(),
@@ -267,7 +270,7 @@ func (s *testServer) getListing() *roster.Server {
 }
 
 func (s *testServer) newRenew() *wire.Renew {
-	return &wire.Renew{Disk: s.disk, Address: s.endpoint.Address, Software: s.disk.Keyspace, ViewEpoch: s.view.Epoch, PolicySequence: s.policy.Sequence, Report: s.report, Certificate: s.certificate}
+	return &wire.Renew{Disk: s.disk, Address: s.endpoint.Address, Software: max(s.software, s.disk.Keyspace), ViewEpoch: s.view.Epoch, PolicySequence: s.policy.Sequence, Report: s.report, Certificate: s.certificate}
 }
 
 func (s *testServer) renewForever() {

@@ -357,6 +357,24 @@ func TestEmptyCensusAfterABlackoutCausesNoStep(t *testing.T) {
 	s.expectPhases(ServeBoth)
 }
 
+// The old client has started during the blackout, and has only the servers' former addresses.
+func TestClientThatRejoinsLateAfterABlackoutPreventsTheStep(t *testing.T) {
+	s := newSimulation(t, 0, 40, 3, func(p *config.Parameters) { p.StartHeld = true })
+	late := s.clients[:1]
+	setOffline(late, true)
+	s.setVersion(s.servers, newVersion)
+	s.setVersion(s.clients[1:], newVersion)
+	s.runFor(s.getRetention() + 30*time.Second) // the dwell time is served
+	setOffline(s.servers, true)
+	s.runFor(5 * time.Second)
+	s.executeCommand(policy.CommandResume)
+	setOffline(s.servers, false)
+	s.runFor(3*s.parameters.RequestTimeout + s.parameters.ProbeInterval)
+	setOffline(late, false)
+	s.runFor(30 * time.Second)
+	s.expectPhases(ServeBoth)
+}
+
 func TestCensusWarmsUpAfterAShortLeaderPause(t *testing.T) {
 	s := newSimulation(t, 0, 40, 4, func(p *config.Parameters) { p.StartHeld = true })
 	// Two old clients start during the pause, and bootstrap only after it.

@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -103,22 +104,25 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 	elapsed := observation.Epoch.Since(s.validEpoch)
 	// A stalled leader skips the readings that would have been invalid, and no new client can bootstrap meanwhile.
 	isConsecutive := s.isReadingValid && elapsed <= g.parameters.ReadingInterval+getMaxSilence(g.parameters)
+	if s.isReadingValid && !isConsecutive {
+		g.restartWarmUp(s, true)
+	}
 	s.readingEpoch, s.isReadingValid = observation.Epoch, r.invalidReason == ""
 	if !s.isReadingValid {
-		s.validDuration = 0
+		g.restartWarmUp(s, 2*r.servers.reporting <= r.servers.listed)
 		return
 	}
 	if elapsed > g.getMaxReadingGap() {
 		s.restartForwardDwells()
 	}
 	if !isConsecutive {
-		elapsed, s.validDuration = 0, 0 // only time between consecutive valid readings counts
+		elapsed = 0 // only time between consecutive valid readings counts
 	}
 	s.validEpoch, s.validDuration = observation.Epoch, s.validDuration+elapsed
 	// When many servers join or leave, their clients are counted only some heartbeats later.
 	if recent := s.serverHistory.recent; len(recent) > 0 {
 		if previous, count := recent[len(recent)-1].getTotal(), float64(r.servers.reporting); min(previous, count) < minReportShare*max(previous, count) {
-			s.validDuration = 0
+			g.restartWarmUp(s, 2*min(previous, count) <= max(previous, count))
 		}
 	}
 	aging := elapsed
@@ -197,11 +201,18 @@ func (g *governor) getMinPhaseTimeLeft(s *state, input *planInput) time.Duration
 	return max(0, g.parameters.Dwell-input.now.Since(s.installed.phaseEpoch))
 }
 
+// restartWarmUp omits the time to rejoin unless mayBeCutOff. While most servers answer, every client reaches some.
+func (g *governor) restartWarmUp(s *state, mayBeCutOff bool) {
+	if s.validDuration = min(s.validDuration, routing.GetRejoinBound(g.parameters)); mayBeCutOff {
+		s.validDuration = 0
+	}
+}
+
 // getWarmUpTimeLeft returns the time until the census is known to count clients
-// again after an invalid reading. A restarted server needs one heartbeat interval
-// to hear from a client, two more to count it, and a renewal to report it.
+// again after an invalid reading. A client may first have to find the servers. One of those then
+// needs a heartbeat interval to hear from it, two more to count it, and a renewal to report it.
 func (g *governor) getWarmUpTimeLeft(s *state) time.Duration {
-	return max(0, 3*g.parameters.HeartbeatInterval+g.parameters.RenewInterval-s.validDuration)
+	return max(0, routing.GetRejoinBound(g.parameters)+3*g.parameters.HeartbeatInterval+g.parameters.RenewInterval-s.validDuration)
 }
 
 // isAwaitingComplete reports whether AwaitComplete blocks the next forward step.

@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/routing"
 )
 
 // expectPolicies compares the policies from firstSequence on.
@@ -178,7 +179,7 @@ func TestStateChangesOnlyAtReadings(t *testing.T) {
 func TestStatusFormat(t *testing.T) {
 	s := newSimulation(t, 0, 40, 0)
 	s.setVersion(s.servers[:30], newVersion)
-	s.runUntilPhase(PreferNew, maxStepDelay)
+	s.runUntilPhase(PreferNew, maxStepDelay+routing.GetRejoinBound(&s.parameters))
 	const expected = `Phase:       prefer-new
 Servers:     75.0% upgraded (30 of 40, 0 suspected or silent)
 Clients:     none online

@@ -42,7 +42,7 @@ type state struct {
 	isReadingValid bool
 	// validEpoch is that of the last valid reading.
 	validEpoch view.Epoch
-	// validDuration is the time since the first of the current series of valid readings.
+	// validDuration is the progress of the census's warm-up, which consecutive valid readings advance.
 	validDuration time.Duration
 	// gates has the gates of PreferNew and NewOnly.
 	gates         [NewOnly]gate

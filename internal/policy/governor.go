@@ -16,7 +16,7 @@ type Server struct {
 	Listed keyspace.Versions
 	// Suspected is the keyspaces that removed it in a suspected split.
 	Suspected keyspace.Versions
-	// Software is the highest version that its last renewal or its listing shows.
+	// Software is that of its last renewal, or without HasReport the highest version that lists it.
 	Software keyspace.Version
 	// Silence is the time since this leader received its last renewal, or since
 	// the leader was elected if HasReport is false.

@@ -2,7 +2,9 @@ package routing
 
 import (
 	"slices"
+	"time"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -26,9 +28,15 @@ type rejoin struct {
 	isRunning bool
 }
 
-// IsCutOff reports whether a peer that once had replies has had none for a RequestTimeout of querying.
+// GetRejoinBound returns the time within which a client that is cut off finds servers that are
+// back on other addresses: the longest wait for seeds, a query that is still pending, and a probe.
+func GetRejoinBound(parameters *config.Parameters) time.Duration {
+	return (maxSeedDelayTimeoutCount+1)*parameters.RequestTimeout + parameters.ProbeInterval*3/2
+}
+
+// IsCutOff reports whether a peer has had no reply for a RequestTimeout of querying.
 func (r *Router) IsCutOff() bool {
-	return r.replyTime > 0 && r.silence.hasStarted && r.Uptime()-r.silence.startTime >= r.Network.RequestTimeout
+	return r.silence.hasStarted && r.Uptime()-r.silence.startTime >= r.Network.RequestTimeout
 }
 
 // startRejoin follows the timeout of a query.

@@ -30,6 +30,20 @@ func TestClientRejoinsAfterAllServersChangeAddress(t *testing.T) {
 	}
 }
 
+func walkRepeatedly(client *testPeer, interval time.Duration) {
+	client.Revalidate(oldVersion, keyspace.NewRandomPosition(client.network.Random(), keyspace.Prefix{}), func(*view.View, []identity.Endpoint) {})
+	client.AfterFunc(interval, func() { walkRepeatedly(client, interval) })
+}
+
+// moveServers restarts every server on a new address.
+func (n *testNetwork) moveServers() {
+	for index, server := range n.servers {
+		moved := identity.Endpoint{ID: server.endpoint.ID, Address: n.newEndpoint(keyspace.Prefix{}).Address}
+		n.servers[index] = n.addPeer(identity.Contact{Endpoint: moved, Versions: server.GetSelf().Versions}, moved)
+		n.servers[index].host.SetHandler(n.servers[index])
+	}
+}
+
 func testRejoin(t *testing.T, walkInterval time.Duration) {
 	n := newTestNetwork(t, 10, 1)
 	client := n.addClient()
@@ -37,12 +51,7 @@ func testRejoin(t *testing.T, walkInterval time.Duration) {
 	for _, server := range n.servers {
 		server.host.Crash()
 	}
-	var startWalk func()
-	startWalk = func() {
-		client.Revalidate(oldVersion, keyspace.NewRandomPosition(n.Random(), keyspace.Prefix{}), func(*view.View, []identity.Endpoint) {})
-		client.AfterFunc(walkInterval, startWalk)
-	}
-	startWalk()
+	walkRepeatedly(client, walkInterval)
 	n.Run(time.Minute) // exhausts the budget's burst
 
 	startTime, queryCount, seedRequestCount := n.Elapsed(), 0, 0
@@ -62,14 +71,36 @@ func testRejoin(t *testing.T, walkInterval time.Duration) {
 	}
 	t.Logf("%d queries and %d requests for seeds in a minute", queryCount, seedRequestCount)
 
-	for index, server := range n.servers {
-		moved := identity.Endpoint{ID: server.endpoint.ID, Address: n.newEndpoint(keyspace.Prefix{}).Address}
-		n.servers[index] = n.addPeer(identity.Contact{Endpoint: moved, Versions: server.GetSelf().Versions}, moved)
-		n.servers[index].host.SetHandler(n.servers[index])
-	}
+	n.moveServers()
 	hasRejoined := func() bool { return slices.ContainsFunc(n.servers, client.hasLiveContact) }
 	if timeout := 4 * n.config.RequestTimeout; !n.RunUntil(timeout, hasRejoined) {
 		t.Errorf("the client has no live contact %v after the servers returned on new addresses", timeout)
 	}
 	t.Logf("rejoined after %v", n.Elapsed()-startTime-time.Minute)
+}
+
+func TestClientThatStartsDuringAnOutageRejoinsWithinTheBound(t *testing.T) {
+	n := newTestNetwork(t, 10, 1)
+	n.AddHost(n.config.Coordinators[0]).SetHandler(seedCoordinator{n})
+	for _, server := range n.servers {
+		server.host.Crash()
+	}
+	var clients []*testPeer
+	for range 20 {
+		client := n.addClient()
+		clients = append(clients, client)
+		walkRepeatedly(client, time.Second)
+		n.Run(time.Second)
+	}
+	n.Run(n.config.ProbeInterval)
+	if slices.ContainsFunc(clients, func(client *testPeer) bool { return !client.rejoin.isRunning }) {
+		t.Error("a client that has never had a reply does not try to rejoin")
+	}
+	n.moveServers()
+	startTime, isAlone := n.Elapsed(), func(client *testPeer) bool { return !slices.ContainsFunc(n.servers, client.hasLiveContact) }
+	n.RunUntil(time.Hour, func() bool { return !slices.ContainsFunc(clients, isAlone) })
+	elapsed, timeout := n.Elapsed()-startTime, 4*n.config.RequestTimeout
+	if t.Logf("rejoined after %v", elapsed); elapsed > min(timeout, GetRejoinBound(&n.config.Parameters)) {
+		t.Errorf("the last client rejoined after %v, expected at most %v", elapsed, timeout)
+	}
 }

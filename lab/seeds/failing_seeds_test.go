@@ -2,8 +2,6 @@ package seeds
 
 import (
 	"testing"
-
-	"github.com/wayfern/wayfern/internal/knownbug"
 )
 
 // newSeedCheck runs seed, and returns the assertion that it has violated no promise.
@@ -27,7 +25,7 @@ func TestSeedWithASplitLeaksNoMultihash(t *testing.T) {
 
 func TestSeedStepsToNewOnlyAtItsGate(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 280, newSeedCheck(t, 924122))
+	newSeedCheck(t, 924122)(t)
 }
 
 func TestSeedWithFailingLookupsLosesNoRecord(t *testing.T) {

@@ -29,7 +29,7 @@ const (
 // The timeouts only detect a hang; they are not speed limits.
 const (
 	commandTimeout   = 5 * time.Minute
-	conditionTimeout = 90 * time.Second
+	conditionTimeout = 2 * time.Minute
 	findTimeout      = 30 * time.Second
 	pollInterval     = 100 * time.Millisecond
 )
