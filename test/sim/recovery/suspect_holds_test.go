@@ -219,7 +219,7 @@ func TestFullServersEndAHoldOnceOthersHavePulled(t *testing.T) {
 	n := simtest.NewNetwork(t, 20, 0, simtest.DisableTimedRepair)
 	servers := n.GetServers()
 	for _, server := range servers[:4] {
-		limitEntries(n, server, 10)
+		limitEntries(server, 10)
 	}
 	n.Run(time.Second)
 	n.WaitUntilReady()

@@ -224,7 +224,7 @@ func TestFullServersRegainAuthorityAfterAShrinkAndARestart(t *testing.T) {
 	n := simtest.NewNetwork(t, 10, 0)
 	servers := n.GetServers()
 	for _, server := range servers[:3] {
-		limitEntries(n, server, 10)
+		limitEntries(server, 10)
 	}
 	n.WaitUntilReady()
 	for range 6 {
@@ -242,7 +242,7 @@ func TestFullServersRegainAuthorityAfterAShrinkAndARestart(t *testing.T) {
 }
 
 // limitEntries restarts server with an empty store of at most maxEntries.
-func limitEntries(n *simtest.Network, server *simulation.Node, maxEntries int) {
+func limitEntries(server *simulation.Node, maxEntries int) {
 	server.Crash()
 	server.Disk.Stores[simtest.OldVersion] = memory.NewRecords(store.Quota{MaxEntries: maxEntries})
 	server.Start()
@@ -276,7 +276,7 @@ func TestFullJoinersOfASmallKeyspaceBecomeReady(t *testing.T) {
 	epoch := n.Coordinators[0].Coordinator.GetStatus().Epoch // all join within the next one
 	n.RunUntil(time.Second, func() bool { return n.Coordinators[0].Coordinator.GetStatus().Epoch > epoch })
 	for _, joiner := range n.AddClosestServers(content, 19) {
-		limitEntries(n, joiner, 1)
+		limitEntries(joiner, 1)
 		plantMany(n, 1, []*simulation.Node{joiner})
 	}
 	n.WaitUntilReady()

@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
+// MustExecute runs an operator's command, and ends the test if it fails.
 func (n *Network) MustExecute(kind policy.CommandKind) {
 	n.T.Helper()
 	if err := n.Execute(kind); err != nil {
@@ -17,6 +18,7 @@ func (n *Network) MustExecute(kind policy.CommandKind) {
 	}
 }
 
+// NewAddition returns the change that makes nodes coordinators.
 func NewAddition(nodes ...*simulation.Node) config.Change {
 	var endpoints []config.NamedEndpoint
 	for _, node := range nodes {
@@ -44,6 +46,7 @@ func (n *Network) StartAddedCoordinators(nodes ...*simulation.Node) {
 	n.SetObservedCoordinators(n.GetLiveNetwork())
 }
 
+// AddCoordinators adds nodes to the configuration, starts them, and waits for all coordinators.
 func (n *Network) AddCoordinators(nodes ...*simulation.Node) {
 	n.T.Helper()
 	n.MustConfigure(NewAddition(nodes...))
@@ -51,6 +54,7 @@ func (n *Network) AddCoordinators(nodes ...*simulation.Node) {
 	n.WaitForCoordinators()
 }
 
+// RestartLeader crashes the leading coordinator and starts it again.
 func (n *Network) RestartLeader() {
 	for _, node := range n.Coordinators {
 		if node.Coordinator.GetStatus().IsLeader {
@@ -63,6 +67,7 @@ func (n *Network) RestartLeader() {
 // maxSurveyDuration is the time after which the status page calls its map outdated.
 const maxSurveyDuration = 20 * time.Second
 
+// RunSurvey surveys all keyspaces from OldClient.
 func (n *Network) RunSurvey() []survey.Keyspace {
 	n.T.Helper()
 	h, startTime := n.OldClient.Host, n.Elapsed()

@@ -15,6 +15,7 @@ import (
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
+// ExpectOutcome ends the test unless a lookup has one of the expected outcomes.
 func (n *Network) ExpectOutcome(reader *simulation.Node, content []byte, expected ...lookup.Outcome) lookup.Result {
 	n.T.Helper()
 	result := reader.Find(content)
@@ -40,6 +41,7 @@ func (n *Network) ExpectFound(contents [][]byte, provider *simulation.Node, read
 	}
 }
 
+// ExpectAbsent expects NOT_FOUND from each reader, by default both clients.
 func (n *Network) ExpectAbsent(contents [][]byte, readers ...*simulation.Node) {
 	n.T.Helper()
 	if len(readers) == 0 {
@@ -84,6 +86,7 @@ func (n *Network) CountLapsed(version keyspace.Version, contents [][]byte) (laps
 	return lapsedCount
 }
 
+// ExpectOutcomeOrReport fails t, without ending it, unless result has the expected outcome.
 func ExpectOutcomeOrReport(t testing.TB, result lookup.Result, expected lookup.Outcome) {
 	t.Helper()
 	if result.Outcome != expected {
@@ -159,6 +162,7 @@ func (n *Network) ExpectFindableFor(duration time.Duration, contents [][]byte) {
 	}
 }
 
+// ExpectNoExposure expects an announce of a new id by provider to reveal no multihash.
 func (n *Network) ExpectNoExposure(provider *simulation.Node) {
 	n.T.Helper()
 	if counts := n.CountExposures(func() {

@@ -20,6 +20,7 @@ func StallCopies(servers ...*simulation.Node) {
 	}
 }
 
+// RestartWiped crashes nodes, and starts them with empty disks.
 func RestartWiped(nodes ...*simulation.Node) {
 	Crash(nodes...)
 	for _, node := range nodes {
@@ -28,8 +29,10 @@ func RestartWiped(nodes ...*simulation.Node) {
 	Start(nodes...)
 }
 
+// RequestHandlerFunc adapts a function to host.Handler.
 type RequestHandlerFunc func(host.Caller, wire.Message, func(wire.Message))
 
+// HandleRequest implements host.Handler.
 func (f RequestHandlerFunc) HandleRequest(caller host.Caller, request wire.Message, send func(wire.Message)) {
 	f(caller, request, send)
 }
@@ -107,6 +110,7 @@ func (n *Network) RefuseWrites() {
 	}
 }
 
+// AcceptWrites undoes RefuseWrites.
 func (n *Network) AcceptWrites() {
 	for _, server := range n.GetServers() {
 		server.Host.SetHandler(server.Peer)
@@ -134,6 +138,7 @@ func InterceptRequests(servers []*simulation.Node, intercept func(caller host.Ca
 	}
 }
 
+// IsWrite reports whether request is a Store or an Extend.
 func IsWrite(request wire.Message) bool {
 	switch request.(type) {
 	case *wire.Store, *wire.Extend:

@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/policy"
 )
 
+// WaitUntilComplete waits until NewClient's policy has exactly the expected complete keyspaces.
 func (n *Network) WaitUntilComplete(expected keyspace.Versions) {
 	n.T.Helper()
 	if !n.WaitUntil(2*n.Config.GetHorizon(), func() bool { return n.NewClient.Peer.GetStatus().Policy.Complete == expected }) {
@@ -35,6 +36,7 @@ func (n *Network) WaitForPhase(phase string) {
 	n.MustExecute(policy.CommandHold)
 }
 
+// GetMigrationStatus asks the leader for the governor's status.
 func (n *Network) GetMigrationStatus() (status migration.Status) {
 	n.T.Helper()
 	network, err := n.GetStatus()
@@ -47,6 +49,7 @@ func (n *Network) GetMigrationStatus() (status migration.Status) {
 	return status
 }
 
+// WaitForStatus ends the test unless the governor's status is as expected within timeout.
 func (n *Network) WaitForStatus(description string, timeout time.Duration, isExpected func(migration.Status) bool) {
 	n.T.Helper()
 	if !n.WaitUntil(timeout, func() bool { return isExpected(n.GetMigrationStatus()) }) {
@@ -54,6 +57,7 @@ func (n *Network) WaitForStatus(description string, timeout time.Duration, isExp
 	}
 }
 
+// WaitForReportedPhase waits until the governor's status names phase.
 func (n *Network) WaitForReportedPhase(phase migration.Phase) {
 	n.T.Helper()
 	n.WaitForStatus(phase.String(), 2*time.Minute, func(s migration.Status) bool { return s.Phase == phase })
@@ -74,6 +78,7 @@ func (n *Network) MoveToNewOnly() {
 	n.OldClient.Start()
 }
 
+// WaitForNewOnly waits for the phase new-only, and for a policy that does not require v1.
 func (n *Network) WaitForNewOnly() {
 	n.T.Helper()
 	n.WaitForPhase("new-only")
@@ -85,11 +90,13 @@ func (n *Network) GetServerPolicy() *policy.Policy {
 	return n.GetServers()[0].Peer.Router.Directory.GetPolicy()
 }
 
+// DescribePolicy formats GetServerPolicy for a failure message.
 func (n *Network) DescribePolicy() string {
 	p := n.GetServerPolicy()
 	return fmt.Sprintf("policy %d (%s, required %v, complete %v)", p.Sequence, p.Extension, p.Required.List(), p.Complete.List())
 }
 
+// WaitForPolicy ends the test unless GetServerPolicy is as expected within 5 horizons.
 func (n *Network) WaitForPolicy(description string, isExpected func(*policy.Policy) bool) {
 	n.T.Helper()
 	if !n.WaitUntil(5*n.Config.GetHorizon(), func() bool { return isExpected(n.GetServerPolicy()) }) {

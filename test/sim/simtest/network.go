@@ -12,10 +12,13 @@ import (
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
+// OldVersion is the old software and its keyspace.
 const OldVersion = simulation.OldVersion
 
+// NewVersion is the upgraded software and its keyspace.
 const NewVersion = simulation.NewVersion
 
+// RecordLifetime is that of a Network, unless its test changes it.
 const RecordLifetime = 10 * time.Minute
 
 // Network is a ready cluster, held in serve-both, with one client of each version.
@@ -26,6 +29,7 @@ type Network struct {
 	ContentCount         int
 }
 
+// NewNetwork makes the test parallel, and starts serverCount servers, of which upgradedCount run the new software.
 func NewNetwork(t *testing.T, serverCount, upgradedCount int, edits ...func(*config.Parameters)) *Network {
 	t.Helper()
 	t.Parallel()
@@ -70,6 +74,7 @@ func RunWithSeeds(t *testing.T, seeds []uint64, test func(t *testing.T, seed uin
 	}
 }
 
+// WaitUntilReady ends the test unless every running peer is ready within 30 s.
 func (n *Network) WaitUntilReady() {
 	n.T.Helper()
 	if !n.WaitUntil(30*time.Second, n.IsReady) {

@@ -17,10 +17,12 @@ func UseProductionLeases(p *config.Parameters) {
 	p.WriteGrace, p.RepairInterval, p.RecordLifetime, p.ReannounceInterval = production.WriteGrace, production.RepairInterval, production.RecordLifetime, production.ReannounceInterval
 }
 
+// UseProductionLifetime sets the default record lifetime and re-announce interval.
 func UseProductionLifetime(p *config.Parameters) {
 	p.RecordLifetime, p.ReannounceInterval = 48*time.Hour, 22*time.Hour
 }
 
+// NewChange parses assignments such as "record_lifetime=15s".
 func NewChange(t *testing.T, assignments ...string) (change config.Change) {
 	t.Helper()
 	for _, assignment := range assignments {
@@ -54,6 +56,7 @@ func (n *Network) MustConfigure(change config.Change) {
 	}
 }
 
+// UseMinuteInterval renews records of 10 minutes every minute.
 func UseMinuteInterval(p *config.Parameters) {
 	p.RecordLifetime, p.ReannounceInterval = 10*time.Minute, time.Minute
 }
@@ -69,11 +72,13 @@ func (n *Network) LowerLifetimeInSplit(farSide []*simulation.Node, delay time.Du
 	n.Run(3 * n.Config.GetHorizon())
 }
 
+// UseProductionTimers replaces all parameters by the defaults, held and without a subnet limit.
 func UseProductionTimers(p *config.Parameters) {
 	*p = config.NewProductionParameters()
 	p.MaxServersPerSubnet, p.StartHeld = 0, true
 }
 
+// ShortenRecordLifetime divides the record lifetime and the re-announce interval by 10.
 func ShortenRecordLifetime(p *config.Parameters) {
 	p.RecordLifetime, p.ReannounceInterval = p.RecordLifetime/10, p.ReannounceInterval/10
 }
@@ -81,10 +86,12 @@ func ShortenRecordLifetime(p *config.Parameters) {
 // UseLowGates lets the network step although some clients are old.
 func UseLowGates(p *config.Parameters) { p.PreferNewGate, p.NewOnlyGate = 0.1, 0.15 }
 
+// UseLifetime returns an edit that sets the record lifetime and the re-announce interval.
 func UseLifetime(lifetime, interval time.Duration) func(*config.Parameters) {
 	return func(p *config.Parameters) { p.RecordLifetime, p.ReannounceInterval = lifetime, interval }
 }
 
+// UseShortLifetime scales the default lifetime and interval from hours to seconds.
 func UseShortLifetime(p *config.Parameters) {
 	p.RecordLifetime, p.ReannounceInterval = 48*time.Second, 22*time.Second
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
+// NewContents returns count content ids that the test has not used before.
 func (n *Network) NewContents(count int) (contents [][]byte) {
 	for range count {
 		n.ContentCount++
@@ -46,6 +47,7 @@ type WriteTraffic struct {
 	ByteCounts map[int]int
 }
 
+// ObserveWrites counts the writes of providers from now on. It replaces Observe.
 func (n *Network) ObserveWrites(providers ...*simulation.Node) *WriteTraffic {
 	traffic, isProvider := &WriteTraffic{Leases: map[record.LeaseID]bool{}, ByteCounts: map[int]int{}}, map[identity.PeerID]bool{}
 	for _, provider := range providers {
@@ -77,6 +79,7 @@ func (n *Network) ObserveWrites(providers ...*simulation.Node) *WriteTraffic {
 	return traffic
 }
 
+// AddToBulk saves contents in the catalog of bulk.
 func (n *Network) AddToBulk(bulk *announce.Bulk, contents [][]byte) {
 	n.T.Helper()
 	for chunk := range slices.Chunk(contents, announce.MaxCallSize) {
@@ -86,6 +89,7 @@ func (n *Network) AddToBulk(bulk *announce.Bulk, contents [][]byte) {
 	}
 }
 
+// ProvideInBulk announces contents as a stream, and waits for its end.
 func (n *Network) ProvideInBulk(provider *simulation.Node, contents [][]byte) announce.Progress {
 	bulk := provider.Peer.GetProvider().NewBulk(0, func(announce.Progress) {})
 	n.AddToBulk(bulk, contents)
@@ -94,6 +98,7 @@ func (n *Network) ProvideInBulk(provider *simulation.Node, contents [][]byte) an
 	})
 }
 
+// Renew renews the whole catalog at once, and expects every id to be stored.
 func (n *Network) Renew(provider *simulation.Node) {
 	n.T.Helper()
 	progress := simulation.Await(n.Cluster, func(done func(announce.Progress)) { provider.Peer.GetProvider().Renew(0, done) })
@@ -102,10 +107,12 @@ func (n *Network) Renew(provider *simulation.Node) {
 	}
 }
 
+// Withdraw returns once the signed withdrawal of contents is in the catalog.
 func (n *Network) Withdraw(provider *simulation.Node, contents [][]byte) {
 	simulation.Await(n.Cluster, func(done func(int)) { provider.Peer.Withdraw(contents, func(count int, _ error) { done(count) }) })
 }
 
+// WithdrawAtExpiry ends the renewals of contents.
 func (n *Network) WithdrawAtExpiry(provider *simulation.Node, contents [][]byte) {
 	simulation.Await(n.Cluster, func(done func(int)) {
 		provider.Peer.WithdrawAtExpiry(contents, func(count int, _ error) { done(count) })
@@ -128,6 +135,7 @@ func (n *Network) Plant(content []byte, holders []*simulation.Node) *simulation.
 	return n.PlantUntil(content, holders, n.Now().Add(RecordLifetime))
 }
 
+// PlantUntil is Plant with a chosen expiry.
 func (n *Network) PlantUntil(content []byte, holders []*simulation.Node, expiry time.Time) *simulation.Node {
 	n.T.Helper()
 	provider := n.AddPeer(config.RoleClient, OldVersion)
@@ -136,6 +144,7 @@ func (n *Network) PlantUntil(content []byte, holders []*simulation.Node, expiry 
 	return provider
 }
 
+// PlantLease writes a v1 record of provider directly into the stores of holders.
 func (n *Network) PlantLease(provider *simulation.Node, content []byte, holders []*simulation.Node, sequence uint64, expiry time.Time) {
 	n.T.Helper()
 	lease := &record.Lease{
@@ -159,6 +168,7 @@ func (n *Network) StoreAtRate(rate, count int) [][]byte {
 	return n.Store(n.OldClient, count)
 }
 
+// SetAddress replaces the address in the leases that provider signs from now on.
 func (n *Network) SetAddress(provider *simulation.Node, address []byte) {
 	simulation.Await(n.Cluster, func(done func(bool)) {
 		provider.Peer.GetProvider().SetAddresses([][]byte{address}, func() { done(true) })

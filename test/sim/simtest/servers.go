@@ -10,18 +10,22 @@ import (
 	"github.com/wayfern/wayfern/lab/simulation"
 )
 
+// GetServers returns the running servers.
 func (n *Network) GetServers() []*simulation.Node { return n.GetRunning(config.RoleServer) }
 
+// GetReplicas returns the running servers that should hold content, closest first.
 func (n *Network) GetReplicas(version keyspace.Version, content []byte) []*simulation.Node {
 	closest := n.GetClosest(version, simulation.GetScheme(version).Locate(content))
 	return closest[:min(len(closest), keyspace.ReplicaCount)]
 }
 
+// Stop stops nodes gracefully, all at once.
 func (n *Network) Stop(nodes ...*simulation.Node) {
 	n.T.Helper()
 	n.RunAll(nodes, (*simulation.Node).Stop)
 }
 
+// RunAll starts operation on all nodes, and expects each to succeed within a minute.
 func (n *Network) RunAll(nodes []*simulation.Node, operation func(*simulation.Node, func(error))) {
 	n.T.Helper()
 	remainingCount := len(nodes)
@@ -37,18 +41,21 @@ func (n *Network) RunAll(nodes []*simulation.Node, operation func(*simulation.No
 	}
 }
 
+// Crash stops nodes without a handoff.
 func Crash(nodes ...*simulation.Node) {
 	for _, node := range nodes {
 		node.Crash()
 	}
 }
 
+// Start runs nodes on their disks.
 func Start(nodes ...*simulation.Node) {
 	for _, node := range nodes {
 		node.Start()
 	}
 }
 
+// SelectServers returns count random running servers.
 func (n *Network) SelectServers(count int) []*simulation.Node {
 	servers := n.GetServers()
 	n.Random().Shuffle(len(servers), func(i, j int) { servers[i], servers[j] = servers[j], servers[i] })
@@ -79,6 +86,7 @@ func (n *Network) AddServersInHalf(bit, count int) (servers []*simulation.Node) 
 	return servers
 }
 
+// PrepareDowngrade returns once server has handed off v2, or has failed to.
 func (n *Network) PrepareDowngrade(server *simulation.Node, timeout time.Duration) error {
 	return simulation.Await(n.Cluster, func(done func(error)) { server.Peer.PrepareDowngrade(timeout, done) })
 }
@@ -98,6 +106,7 @@ func (n *Network) FillPrefix(prefix keyspace.Prefix, count int) (last *simulatio
 	return last
 }
 
+// GetIncarnation returns the incarnation that the server's own v1 view lists for it.
 func GetIncarnation(server *simulation.Node) uint64 {
 	return server.Peer.GetHolder(OldVersion).Member.GetView().FindMember(server.Key.ID()).Incarnation
 }
