@@ -7,7 +7,7 @@ LINT := .tools/golangci-lint-$(LINT_VERSION)/golangci-lint
 # The race detector needs cgo, which Go disables when there is no C compiler.
 RACE_FLAG ?= $(if $(filter 1,$(shell go env CGO_ENABLED)),-race)
 
-.PHONY: build build-compare build-clients build-figures figures test test-unit test-simulated test-compare test-e2e lint demo install release clean
+.PHONY: check build build-compare build-clients build-figures figures test test-unit test-simulated test-compare test-e2e lint demo install release clean
 .NOTPARALLEL:
 
 build:
@@ -24,6 +24,18 @@ build-clients: test/clients/helia/node_modules/.package-lock.json
 test/clients/helia/node_modules/.package-lock.json: test/clients/helia/package-lock.json
 	@command -v npm >/dev/null || { echo "The test of Helia's client needs Node.js 20 or later, with npm." >&2; exit 1; }
 	cd test/clients/helia && npm ci --ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel=error
+
+# A first verdict in about a minute: the fast packages whole, and the main paths in the simulator.
+SLOW := /wayfern(/cmd/.*|/libp2prouting|/test/.*|/lab/(fleet|replay|runner|seeds)|/internal/(cli|coordinator|eventloop|httpapi|migration(/completeness)?|node|quorum|routing|store/(disk|schema)|transport))?$$
+CORE_TESTS := EveryPairingFindsContent TooFewServersConfirmNothing RecordExpiresWithoutItsProvider \
+	BulkReportsUnconfirmedIDsAndRetriesThem RenewalSendsNoEntriesAndOmitsWithdrawnContent \
+	CutOffReplicaSetIsNeverReportedMissing RecordOnThreeHoldersSurvivesLosingTwo RestartOfEverythingLosesNothing \
+	ThreeCoordinatorsGrowToFiveAndShrinkAgain MigrationForwardBackAndForward NewKeyspaceNeverCarriesTheMultihash
+
+check:
+	go vet ./...
+	go test -vet=off $$(go list ./... | grep -vE '$(SLOW)')
+	go test -vet=off -run "^Test($$(echo $(CORE_TESTS) | tr ' ' '|'))$$" ./test/sim/...
 
 # The real-time stages run one at a time, because their peers must renew leases.
 # They mostly wait, so with enough cores the stages that only compute run beside
