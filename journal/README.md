@@ -84,6 +84,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [The history checker](checker.md), and [holders that are not listed](unlisted-holders.md)
 - [Showing that the checker can fail](mutations.md)
 - [CPU time and link queues in the simulator](simulated-capacity.md)
+- [Handshakes and fsyncs in the simulator](simulated-handshakes.md)
 - [One comparison driver and one load generator](one-load-generator.md)
 - [One scenario on many machines](many-machines.md)
 - Failing seeds: [3739](seed-3739.md), [6876](seed-6876.md), [9084](rejoin.md), and [5247](census.md)

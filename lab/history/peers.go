@@ -59,6 +59,7 @@ const (
 	FaultMute       FaultKind = "mute"
 	FaultBadReplies FaultKind = "bad_replies"
 	FaultFullDisk   FaultKind = "full_disk"
+	FaultSlowDisk   FaultKind = "slow_disk"
 	// FaultClockSkew sets clocks further apart than ClockTolerance. Skew
 	// within the tolerance is not a fault and has no event.
 	FaultClockSkew FaultKind = "clock_skew"

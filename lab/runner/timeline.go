@@ -97,6 +97,8 @@ func newConditionFault(event *scenario.Event) (history.FaultKind, *conditionFaul
 		return history.FaultBadReplies, setBehavior(cmp.Or(world.Behavior(event.Behavior), world.BehaviorBadReplies))
 	case scenario.ActionFullDisk:
 		return history.FaultFullDisk, &conditionFault{apply: func(c *world.Conditions) { c.IsDiskFull = true }}
+	case scenario.ActionSlowDisk:
+		return history.FaultSlowDisk, &conditionFault{apply: func(c *world.Conditions) { c.FsyncDelay = event.FsyncDelay.Get() }}
 	default:
 		return history.FaultClockSkew, &conditionFault{apply: func(c *world.Conditions) { c.ClockOffset += event.Offset.Get() }}
 	}

@@ -19,6 +19,7 @@ const (
 	ActionPingOnly   Action = "ping_only"
 	ActionBadReplies Action = "bad_replies"
 	ActionFullDisk   Action = "full_disk"
+	ActionSlowDisk   Action = "slow_disk"
 	ActionClockSkew  Action = "clock_skew"
 	ActionSlowLink   Action = "slow_link"
 	ActionUpgrade    Action = "upgrade"
@@ -73,6 +74,8 @@ type Event struct {
 	Behavior faulty.Behavior `json:"behavior,omitempty"`
 	// Offset is added to the clocks by ActionClockSkew.
 	Offset Duration `json:"offset,omitempty"`
+	// FsyncDelay is added to every fsync by ActionSlowDisk.
+	FsyncDelay Duration `json:"fsync_delay,omitempty"`
 	// Link replaces the nodes' own during ActionSlowLink.
 	Link *Link `json:"link,omitempty"`
 
@@ -106,6 +109,7 @@ var (
 		ActionPause: conditionKeys, ActionMute: conditionKeys, ActionPingOnly: conditionKeys, ActionFullDisk: conditionKeys,
 		ActionBadReplies: {[]string{"select"}, []string{"duration", "behavior"}},
 		ActionClockSkew:  {[]string{"select", "offset"}, []string{"duration"}},
+		ActionSlowDisk:   {[]string{"select", "fsync_delay"}, []string{"duration"}},
 		ActionSlowLink:   {[]string{"select", "link"}, []string{"duration"}},
 		ActionUpgrade:    versionKeys, ActionDowngrade: versionKeys,
 		ActionPartition: {[]string{"sides"}, []string{"duration", "drop", "flap_interval"}},

@@ -45,6 +45,7 @@ func (v validator) checkEvent(event Event) {
 	requireRange(v, "snapshot_age", event.SnapshotAge, 0, max(event.At, 0))
 	requireOption(v, "behavior", event.Behavior, faulty.ListBehaviors()...)
 	requireRange(v, "offset", event.Offset, -maxDuration, maxDuration)
+	requireRange(v, "fsync_delay", event.FsyncDelay, 0, maxDuration)
 	if event.Link != nil {
 		v.enterObject("link").checkLink(*event.Link)
 	}
@@ -89,7 +90,7 @@ func (v validator) checkSelector(selector Selector, action Action) {
 	}
 	if selector.Role == config.RoleCoordinator {
 		v.checkKeys(selector, "coordinators", eventKeys{optional: []string{"role", "region", "leader", "share", "count"}})
-		actions := []Action{ActionCrash, ActionPowerLoss, ActionStop, ActionPause, ActionClockSkew, ActionSlowLink, ActionPartition}
+		actions := []Action{ActionCrash, ActionPowerLoss, ActionStop, ActionPause, ActionSlowDisk, ActionClockSkew, ActionSlowLink, ActionPartition}
 		v.require(slices.Contains(actions, action), "role is %q, which only the actions %q accept", selector.Role, actions)
 	}
 }

@@ -13,13 +13,11 @@ import (
 	"github.com/multiformats/go-multihash"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/coordinator"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
-	"github.com/wayfern/wayfern/internal/store/memory"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/faulty"
 )
@@ -199,24 +197,4 @@ func (c *Cluster) ExecuteCommand(command policy.Command) error {
 func NewContent(index int) []byte {
 	hash, _ := multihash.Sum(binary.BigEndian.AppendUint64(nil, uint64(index)), multihash.SHA2_256, -1) // SHA-256 is always registered
 	return hash
-}
-
-// Disk is what a node keeps across restarts.
-type Disk struct {
-	Stores  map[keyspace.Version]*memory.Records
-	Catalog *memory.Catalog
-	State   *memory.State
-	Raft    coordinator.Storage
-}
-
-// Clone returns an independent copy, like a backup.
-func (d Disk) Clone() Disk {
-	clone := Disk{Stores: map[keyspace.Version]*memory.Records{}, Catalog: d.Catalog.Clone(), State: d.State.Clone()}
-	for version, records := range d.Stores {
-		clone.Stores[version] = records.Clone()
-	}
-	if d.Raft != nil {
-		clone.Raft, _ = coordinator.CopyToMemory(d.Raft) // memory never fails
-	}
-	return clone
 }

@@ -24,21 +24,34 @@ const (
 	mappingLifetime = 30 * time.Second
 )
 
+// flightKind tells the datagrams of a call from those that manage its session.
+type flightKind uint8
+
+const (
+	kindCall flightKind = iota
+	// kindHandshake is an initiation, or as a response an acceptance.
+	kindHandshake
+	kindReset
+)
+
 // flight is the datagrams of a call that one side sends at once.
 type flight struct {
 	*call
-	sender     *linkedHost
-	receiver   *worldNode
-	isResponse bool
+	kind flightKind
+	// session is that of the call when the flight was sent, and sessionServer the run that has its keys.
+	session       *session
+	sessionServer *linkedHost
+	sender        *linkedHost
+	receiver      *worldNode
+	isResponse    bool
 	// payload is the whole message, or nil in a flight without fragments.
 	payload []byte
 	// offset is the fragments that the receiver had, and arrivedCount those of sentCount that were not dropped.
 	offset, sentCount, arrivedCount int
 	// packet stands for each datagram.
 	packet world.Packet
-	// acknowledged is what the sender has of the other side's message. A caller has it from replier.
+	// acknowledged is what the sender has of the other side's message.
 	acknowledged progress
-	replier      *linkedHost
 	// timestamp is when the caller sent this flight, or the one that it answers.
 	timestamp time.Duration
 	// timeout is how much longer the caller waits, and serverDelay how long the server had the poll.
@@ -76,12 +89,23 @@ func (f *flight) addFragments(payload []byte, received progress) {
 	}
 }
 
+func (f *flight) getPacketSize() int {
+	switch f.kind {
+	case kindHandshake:
+		return handshakePacketSize
+	case kindReset:
+		return resetPacketSize
+	default:
+		return len(f.payload)/countFragments(f.payload) + datagramOverhead
+	}
+}
+
 // send runs on the sender's shard.
 func (f *flight) send() {
 	from := f.sender.node
 	links, s := f.sender.world.links, from.shard
 	// The receiver's shard decides whether a request is solicited.
-	f.packet = world.Packet{From: from.id, To: f.receiver.id, Size: len(f.payload)/countFragments(f.payload) + datagramOverhead, IsSolicited: true}
+	f.packet = world.Packet{From: from.id, To: f.receiver.id, Size: f.getPacketSize(), IsSolicited: true}
 	f.sentCount = max(f.sentCount, 1)
 	s.countPackets(f)
 	count, queueing := f.sentCount, time.Duration(f.sentCount-1)*links.GetSerializationTime(f.packet)
@@ -131,10 +155,19 @@ func (f *flight) deliver() {
 
 // handle runs once the receiver has read the flight from its socket.
 func (f *flight) handle() {
-	if f.isResponse {
+	switch h := f.receiver.linked; {
+	case f.kind == kindHandshake && f.isResponse:
+		h.handleAcceptance(f)
+	case f.kind == kindHandshake:
+		h.handleInitiation(f)
+	case f.kind == kindReset:
+		f.handleReset(f)
+	case f.isResponse:
 		f.handleResponse(f)
-	} else {
-		f.receiver.linked.handleRequest(f)
+	case f.sessionServer != h:
+		h.sendSessionResponse(f, kindReset)
+	default:
+		h.handleRequest(f)
 	}
 }
 

@@ -15,8 +15,10 @@ import (
 
 // CPU times on a core of speed 1. journal/simulated-capacity.md has their sources.
 const (
-	// handshakeTime is a key agreement, at each end of a first contact.
-	handshakeTime = 70 * time.Microsecond
+	// initiationTime is a key generation and a key agreement. Each end of a
+	// handshake also needs a second key agreement.
+	initiationTime   = 70 * time.Microsecond
+	keyAgreementTime = 43 * time.Microsecond
 	// callbackTime is a callback of the event loop or a timer.
 	callbackTime = 8 * time.Microsecond
 	// storeAccessTime is offloaded work, apart from the records that it receives.
@@ -25,12 +27,8 @@ const (
 	recordByteTime = 200 * time.Nanosecond
 )
 
-const (
-	// fsyncDelay is the wait of offloaded work outside the lane of reads.
-	fsyncDelay = time.Millisecond
-	// socketCapacity is the datagrams in a socket's buffer of 4 MiB.
-	socketCapacity = 4096
-)
+// socketCapacity is the datagrams in a socket's buffer of 4 MiB.
+const socketCapacity = 4096
 
 // process is a node's real event loop, with its lanes and its shedding, on the
 // cores of a machine. It implements host.Host.
@@ -42,6 +40,8 @@ type process struct {
 	timers            *jobQueue
 	// recordTime is the work for the message of the running callback. The next Offload is charged with it.
 	recordTime time.Duration
+	// syncDelay is the wait for the disk of the job that is being submitted.
+	syncDelay time.Duration
 }
 
 // socket is a receive buffer and the goroutine that reads it.
@@ -165,26 +165,25 @@ func (d driver) StartTimer(delay time.Duration, callback func()) (cancel func())
 
 func (d driver) GetCoreCount() int { return d.linked.node.machine.CoreCount }
 
-func (d driver) NewWorkers(_ int, isResident bool) eventloop.Workers {
-	return &workers{process: d.process, queue: d.linked.node.machine.newJobQueue(d.linked), waitsForDisk: !isResident}
+func (d driver) NewWorkers(int, bool) eventloop.Workers {
+	return &workers{process: d.process, queue: d.linked.node.machine.newJobQueue(d.linked)}
 }
 
 // workers is the workers of a lane, which share one time slice as the real ones do.
 type workers struct {
-	process      *process
-	queue        *jobQueue
-	waitsForDisk bool
+	process *process
+	queue   *jobQueue
 }
 
 // Submit implements eventloop.Workers.
 func (w *workers) Submit(task func()) bool {
-	h, cpuTime := w.process.linked, storeAccessTime+w.process.recordTime
-	for w.process.recordTime = 0; cpuTime > timeSlice; cpuTime -= timeSlice {
+	h, cpuTime, syncDelay := w.process.linked, storeAccessTime+w.process.recordTime, w.process.syncDelay
+	for w.process.recordTime, w.process.syncDelay = 0, 0; cpuTime > timeSlice; cpuTime -= timeSlice {
 		w.queue.push(func() { h.charge(timeSlice) })
 	}
 	w.queue.push(func() {
-		if h.charge(cpuTime); w.waitsForDisk {
-			h.AfterFunc(h.node.machine.jobTime+fsyncDelay, task)
+		if h.charge(cpuTime); syncDelay > 0 {
+			h.AfterFunc(h.node.machine.jobTime+syncDelay, task)
 		} else {
 			task()
 		}

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/lab/faulty"
@@ -51,7 +52,7 @@ func (w *World) assignMachine(n *worldNode, index int) {
 
 func (w *World) addHost(n *worldNode) {
 	n.Host, n.startTime = n.shard.AddHost(n.Endpoint), n.shard.Elapsed()
-	n.linked = &linkedHost{Host: n.Host, world: w, node: n, sendTimes: map[world.NodeID]time.Duration{}}
+	n.linked = &linkedHost{Host: n.Host, world: w, node: n, sessions: map[identity.Endpoint]*session{}, sendTimes: map[world.NodeID]time.Duration{}}
 	if n.machine != nil {
 		n.linked.process = newProcess(n.linked)
 	}
@@ -81,6 +82,7 @@ func (w *World) Start(spec world.NodeSpec, done func(world.Started, error)) {
 	case world.DiskSnapshot:
 		n.Disk = n.snapshot.Clone()
 	}
+	n.Disk.countLogCommits()
 	n.Version = spec.Version
 	w.addHost(n)
 	w.applyConditions(n, spec.Conditions)

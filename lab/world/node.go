@@ -111,5 +111,7 @@ type Conditions struct {
 	ClockDrift float64
 	// IsDiskFull makes every write to a server's stores fail.
 	IsDiskFull bool
+	// FsyncDelay is added to every fsync of the node.
+	FsyncDelay time.Duration
 	Behavior   Behavior
 }

@@ -18,7 +18,8 @@ type row struct{ key, value []byte }
 type Memory struct {
 	updateMutex sync.Mutex
 	// tree is replaced by an update, and its rows never change.
-	tree atomic.Pointer[btree.BTreeG[row]]
+	tree        atomic.Pointer[btree.BTreeG[row]]
+	commitCount atomic.Uint64
 }
 
 // NewMemory returns an empty database.
@@ -61,8 +62,12 @@ func (m *Memory) Update(write func(Reader, *Batch)) error {
 		}
 	}
 	m.tree.Store(tree)
+	m.commitCount.Add(1)
 	return nil
 }
+
+// GetCommitCount returns the updates that a database on disk would have synced.
+func (m *Memory) GetCommitCount() uint64 { return m.commitCount.Load() }
 
 type memoryReader struct {
 	Status

@@ -29,6 +29,9 @@ func openRecords(database *kv.Memory, quota store.Quota) *Records {
 // Clone returns an independent copy, like a backup of a disk, in constant time.
 func (r *Records) Clone() *Records { return openRecords(r.database.Clone(), r.quota) }
 
+// GetCommitCount returns the writes that a store on disk would have synced.
+func (r *Records) GetCommitCount() uint64 { return r.database.GetCommitCount() }
+
 // Catalog implements store.Catalog.
 type Catalog struct {
 	*schema.Catalog
@@ -46,10 +49,14 @@ func openCatalog(database *kv.Memory) *Catalog {
 // Clone returns an independent copy in constant time.
 func (c *Catalog) Clone() *Catalog { return openCatalog(c.database.Clone()) }
 
+// GetCommitCount returns the writes that a catalog on disk would have synced.
+func (c *Catalog) GetCommitCount() uint64 { return c.database.GetCommitCount() }
+
 // State implements store.State.
 type State struct {
-	mutex sync.Mutex
-	data  []byte
+	mutex       sync.Mutex
+	data        []byte
+	commitCount uint64
 }
 
 // NewState returns a state in which nothing is saved.
@@ -63,7 +70,15 @@ func (s *State) SaveState(state []byte) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.data = append([]byte{}, state...)
+	s.commitCount++
 	return nil
+}
+
+// GetCommitCount returns the number of saves.
+func (s *State) GetCommitCount() uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.commitCount
 }
 
 // Clone returns an independent copy.

@@ -6,6 +6,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -25,10 +26,20 @@ type FS struct {
 	// mutex is held shared to append, and exclusively to change files or to copy.
 	mutex sync.RWMutex
 	files map[string]*fileState
+	// syncDelay is a time.Duration.
+	syncDelay atomic.Int64
 }
 
 // New returns a file system that has tracked nothing yet.
 func New() *FS { return &FS{FS: vfs.Default, files: map[string]*fileState{}} }
+
+// SetSyncDelay makes each later sync of a file or directory take delay longer.
+func (f *FS) SetSyncDelay(delay time.Duration) { f.syncDelay.Store(int64(delay)) }
+
+func (f *FS) runDelayedSync(sync func() error) error {
+	time.Sleep(time.Duration(f.syncDelay.Load()))
+	return sync()
+}
 
 // Create implements vfs.FS.
 func (f *FS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -65,6 +76,9 @@ func (f *overwrittenFile) WriteAt(data []byte, offset int64) (int, error) {
 	defer f.fileSystem.mutex.RUnlock()
 	return f.File.WriteAt(data, offset)
 }
+
+func (f *overwrittenFile) Sync() error     { return f.fileSystem.runDelayedSync(f.File.Sync) }
+func (f *overwrittenFile) SyncData() error { return f.fileSystem.runDelayedSync(f.File.SyncData) }
 
 // ReuseForWrite creates a new file, as vfs.FS permits, so that no file is overwritten.
 func (f *FS) ReuseForWrite(oldName, newName string, category vfs.DiskWriteCategory) (vfs.File, error) {
@@ -124,7 +138,7 @@ func (d *directory) Sync() error {
 		state.isListed = state.isListed || filepath.Dir(name) == d.path
 	}
 	d.fileSystem.mutex.Unlock()
-	return d.File.Sync()
+	return d.fileSystem.runDelayedSync(d.File.Sync)
 }
 
 type file struct {
@@ -144,7 +158,7 @@ func (f *file) Write(data []byte) (int, error) {
 
 func (f *file) runSync(sync func() error) error {
 	size := f.size.Load()
-	err := sync()
+	err := f.fileSystem.runDelayedSync(sync)
 	if err == nil {
 		f.state.syncedSize.Store(size)
 	}

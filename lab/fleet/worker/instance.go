@@ -130,6 +130,7 @@ func validateConditions(conditions world.Conditions) error {
 func (i *instance) applyFaults(conditions world.Conditions) {
 	i.clock.setClock(conditions.ClockOffset, conditions.ClockDrift)
 	i.injector.SetDiskFull(conditions.IsDiskFull)
+	i.fileSystem.SetSyncDelay(conditions.FsyncDelay)
 	i.injector.SetBehavior(faulty.Behavior(conditions.Behavior))
 }
 

@@ -1,0 +1,105 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+)
+
+// The sessions of the real transport, as docs/transport.md describes them.
+const (
+	sessionLifetime = 30 * time.Minute
+	// handshakePacketSize is an initiation or an acceptance, and resetPacketSize a reset.
+	handshakePacketSize = 89
+	resetPacketSize     = 27
+)
+
+// session is a caller's state for one endpoint. Only the caller's shard uses it, apart from acceptor.
+type session struct {
+	// server is the run that has the keys. It is nil until the handshake has ended.
+	server *linkedHost
+	// expiry is a true time, after which new calls start another session.
+	expiry time.Duration
+	// isProven means that the server has answered an authenticated call.
+	isProven bool
+
+	// waitingCalls share the initiations, of which the latest was sent at sendTime.
+	waitingCalls []*call
+	sendTime     time.Duration
+	sendCount    int
+
+	// acceptor is the run that has cached its acceptance. Only the server's shard uses it.
+	acceptor *linkedHost
+}
+
+// joinSession starts c from the beginning, in the current session with its server or a new one.
+func (c *call) joinSession() {
+	h := c.caller
+	s := h.sessions[c.to]
+	if s == nil || h.getTrueTime() >= s.expiry {
+		s = &session{expiry: h.getTrueTime() + sessionLifetime}
+		h.sessions[c.to] = s
+		h.charge(initiationTime)
+	}
+	if s.server == nil {
+		s.waitingCalls = append(slices.DeleteFunc(s.waitingCalls, func(waiting *call) bool { return waiting.done == nil }), c)
+	}
+	c.session = s
+	c.restart()
+}
+
+func (c *call) restart() {
+	c.hasResponse, c.timeoutCount, c.retryCount, c.uploadedCount, c.download = false, 0, 0, 0, reassembly{}
+	c.transmit(progress{}, true)
+}
+
+// sendInitiation sends none if another call of the session has just done so.
+func (c *call) sendInitiation() {
+	h, s := c.caller, c.session
+	if s.sendCount > 0 && c.sendTime-s.sendTime < h.retransmissions.GetTimeout(c.server, &c.options, 0)/2 {
+		return
+	}
+	s.sendTime, s.sendCount = c.sendTime, s.sendCount+1
+	(&flight{call: c, kind: kindHandshake, session: s, sender: h, receiver: c.server}).send()
+}
+
+// handleInitiation runs on the server's shard.
+func (h *linkedHost) handleInitiation(f *flight) {
+	if f.session.acceptor != h {
+		f.session.acceptor = h
+		h.charge(initiationTime + keyAgreementTime)
+	}
+	h.sendSessionResponse(f, kindHandshake)
+}
+
+func (h *linkedHost) sendSessionResponse(request *flight, kind flightKind) {
+	(&flight{call: request.call, kind: kind, session: request.session, sender: h, receiver: request.caller.node, isResponse: true}).send()
+}
+
+// handleAcceptance establishes the session even if the call of the initiation has ended.
+func (h *linkedHost) handleAcceptance(f *flight) {
+	s := f.session
+	if s.server != nil {
+		return
+	}
+	h.charge(keyAgreementTime)
+	now := h.getTrueTime()
+	if s.sendCount == 1 { // otherwise the sample is ambiguous
+		h.retransmissions.AddSample(f.server, &f.options, now-s.sendTime)
+	}
+	h.retransmissions.RecordResponse(&f.options, false, now)
+	waitingCalls := s.waitingCalls
+	s.server, s.expiry, s.waitingCalls = f.sender, now+sessionLifetime, nil
+	for _, c := range waitingCalls {
+		if c.done != nil {
+			c.restart()
+		}
+	}
+}
+
+// handleReset repeats the call in a new session, because the server has restarted.
+func (c *call) handleReset(f *flight) {
+	if c.done != nil && c.session == f.session {
+		c.session.expiry = 0
+		c.joinSession()
+	}
+}
