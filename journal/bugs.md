@@ -11,7 +11,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |
 | [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed; the rest shown impossible |
 | [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | partly fixed; the rest tried and failed |
-| [8](bug-8-lapse-under-overload.md) | a running provider's records lapsed under lasting overload | tried and failed |
+| [8](bug-8-lapse-under-overload.md) | a running provider's records lapsed under lasting overload | fixed |
 | [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | tried and failed |
 | [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
 | [11](bug-11-expiry-after-withdrawal.md) | a withdrawn record lapses earlier in one keyspace | fixed for withdrawals; open for a provider that stays offline |
@@ -30,7 +30,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [24](bug-24-incomplete-found.md) | FOUND can omit a provider | partly fixed; the rest shown impossible |
 | [25](bug-25-stricter-models.md) | the models were stricter than the product | fixed |
 | [26](bug-26-seed-dependent-tests.md) | tests that failed when random draws shifted | partly fixed; the rest tried and failed, or a matter of speed |
-| [27](bug-27-miss-after-stored.md) | lookups on separate machines missed just after STORED | tried and failed |
+| [27](bug-27-miss-after-stored.md) | lookups on separate machines missed just after STORED | closed, no defect found |
 | [28](bug-28-checker-excuses.md) | the checker excuses misses that the brief forbids | fixed |
 | [29](bug-29-eased-scenarios.md) | scenarios were eased after they failed | partly fixed; the rest tried and failed |
 | [30](bug-30-checker-blind-spots.md) | the checker cannot see some wrong answers | fixed |
@@ -284,7 +284,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [278](bug-278-conversions-outlast-their-timeout.md) | an old provider's concurrent calls outlast their timeout in an outage | tried and failed |
 | [279](bug-279-simulated-multihash-leak.md) | a server's unsigned claim of a lease let a provider send multihashes in new-only | fixed |
 | [280](bug-280-simulated-step-below-the-gate.md) | a step after an outage missed a client that had not rejoined | fixed |
-| [281](bug-281-simulated-record-stays-unavailable.md) | a simulated stored record stayed unavailable to old readers | not reached |
+| [281](bug-281-simulated-record-stays-unavailable.md) | a simulated stored record stayed unavailable to old readers | fixed |
 | [282](bug-282-unprepared-downgrade-ends-a-hold.md) | a downgrade without a handoff counted as no loss | fixed |
 | [283](bug-283-replaced-disk-is-judged-late.md) | a disk that was replaced after two expiries caused no hold | fixed |
 | [284](bug-284-leave-precedes-the-handoff.md) | a crash during a leave hid a record in a split | fixed |
@@ -302,3 +302,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [296](bug-296-every-store-error-is-a-write-error.md) | a failed read or one provider's quota counted as a full store | fixed |
 | [297](bug-297-leave-retries-without-a-backoff.md) | a refused leave repeated its requests without a backoff | fixed |
 | [298](bug-298-reason-omits-missing-page.md) | the reason of an UNAVAILABLE reported a quorum | fixed |
+| [300](bug-300-probes-time-out-in-a-cold-start.md) | the first probes of an overloaded cold start time out | not reached |

@@ -99,7 +99,7 @@ func (g *pager) load(first uint64, maxCount int, done func(*page, error)) {
 				done(result, err)
 				return
 			}
-			p.editCatalog(func(e *edit) error { return g.sign(e, result, ranges) }, func(err error) { done(result, err) })
+			p.editCatalogFirst(func(e *edit) error { return g.sign(e, result, ranges) }, func(err error) { done(result, err) })
 		})
 	}
 	p.Router.ResolveSerially(g.version, record.GetFirstPosition(first), read)

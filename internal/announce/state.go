@@ -151,7 +151,17 @@ func (e *edit) encodeState() []byte {
 
 // editCatalog offloads work after all earlier edits.
 func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
-	p.edits.Submit(1, func(release func()) {
+	p.edits.Submit(1, p.newEditTask(work, done))
+}
+
+// editCatalogFirst is editCatalog ahead of the waiting edits, so work must not depend on them.
+// On a slow disk each of those takes a commit, and they would delay renewals until records lapse.
+func (p *Provider) editCatalogFirst(work func(*edit) error, done func(error)) {
+	p.edits.SubmitFirst(1, p.newEditTask(work, done))
+}
+
+func (p *Provider) newEditTask(work func(*edit) error, done func(error)) func(release func()) {
+	return func(release func()) {
 		p.signer.network = new(*p.Router.Network) // a revision may change the parameters during work
 		e := &edit{signer: &p.signer, now: p.getNow(), localTime: p.Router.Now(), uptime: p.Router.Uptime(), latestPageExpiry: p.latestPageExpiry}
 		e.state = savedState{orderedVersion: p.getVersion(), originHash: p.hashOrigin(), pending: p.getPending()}
@@ -183,7 +193,7 @@ func (p *Provider) editCatalog(work func(*edit) error, done func(error)) {
 			p.observeBacklog()
 			release()
 		})
-	})
+	}
 }
 
 // scheduleSave saves progress, whose loss would only repeat work.
