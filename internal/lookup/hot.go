@@ -56,7 +56,7 @@ func (f *Finder) findHot(key hotKey) []Provider {
 	}
 	entry, _ := f.hot.Get(key)
 	if entry.lookupCount < minHotCount || f.Router.Uptime()-entry.startTime > f.getHotLifetime() ||
-		entry.policySequence != f.Router.Directory.GetPolicy().Sequence || !f.Router.Clock.IsWithinTolerance() {
+		entry.policySequence != f.Router.Directory.GetPolicy().Sequence || !f.Router.IsWithinTolerance() {
 		return nil
 	}
 	if now := f.Router.Now(); slices.ContainsFunc(entry.providers, func(p Provider) bool { return !p.Expiry.After(now) }) {
