@@ -64,7 +64,7 @@ func (rb *Rebalancer) Leave(isPermanent bool, timeout time.Duration, done func(e
 	replicate := func(done func()) {
 		nextStep := d.missingStep
 		d.missingStep = "too few other replicas took this server's records"
-		rb.spreadBeforeLeave(d, func() {
+		rb.spreadBeforeLeave(d, false, func() {
 			d.missingStep = nextStep
 			done()
 		})

@@ -21,20 +21,21 @@ func (rb *Rebalancer) pushToSurvivors(stopTimeout time.Duration, done func()) {
 		done()
 		return
 	}
-	rb.findSurvivors(v, rb.Member.GetKeysIn(rb.Member.GetCredential()), stopTimeout, func(leased, unleased []replica.Neighbor) {
+	rb.findSurvivors(v, rb.Member.GetKeysIn(rb.Member.GetCredential()), stopTimeout, false, func(leased, unleased []replica.Neighbor) {
 		compareWithSample(slices.Concat(leased, unleased), quorum.MinHolderCount, rb.pushToSurvivor, done)
 	})
 }
 
 // findSurvivors passes done the replicas of keys that answer soon, since a stop does not wait for silent ones.
-func (rb *Rebalancer) findSurvivors(v *view.View, keys keyspace.Set, stopTimeout time.Duration, done func(leased, unleased []replica.Neighbor)) {
+// With isUrgent, those that have deferred their copies of keys start them.
+func (rb *Rebalancer) findSurvivors(v *view.View, keys keyspace.Set, stopTimeout time.Duration, isUrgent bool, done func(leased, unleased []replica.Neighbor)) {
 	var leased, unleased []replica.Neighbor
 	replicas := rb.ListLiveReplicas(v, keys)
 	timer := host.NewTimer(rb.Router, func() { done(slices.Clone(leased), slices.Clone(unleased)) })
 	timer.Schedule(min(rb.Router.Network.RequestTimeout/4, stopTimeout/8))
 	host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
 		probe := rb.reconciler.NewSession(wire.PurposeHandoff, replicas[index].Endpoint, v, replicas[index].Keys)
-		probe.IsProbe = true
+		probe.IsProbe, probe.IsUrgent = true, isUrgent
 		probe.Start(func(result reconcile.Outcome) {
 			if result.Err == nil && result.IsAcknowledged {
 				leased = append(leased, replicas[index])
@@ -59,8 +60,9 @@ func selectReplicatedKeys(count int, neighbors []replica.Neighbor) keyspace.Set 
 // are fewer, and then runs done, unless d ends first. The handoff follows the removal, so a crash or a
 // timeout could otherwise leave a record on 2 holders that are cut off, which cause no hold.
 //
-// A replica that is leaving too takes nothing. So keys whose replicas answer but nearly all leave go to those that stay.
-func (rb *Rebalancer) spreadBeforeLeave(d *departure, done func()) {
+// A replica that is leaving too takes nothing. So keys whose replicas answer but nearly all leave go to those
+// that stay. One that has yet to copy takes nothing either, so a retry makes it copy.
+func (rb *Rebalancer) spreadBeforeLeave(d *departure, isRetry bool, done func()) {
 	v := rb.Member.GetView()
 	if len(d.calls) == 0 {
 		return
@@ -70,7 +72,7 @@ func (rb *Rebalancer) spreadBeforeLeave(d *departure, done func()) {
 		return
 	}
 	keys, count := rb.Member.GetKeys().Union(rb.Member.GetCoveredKeys()).Intersect(v.Prefix.Set()), min(quorum.MinHolderCount, len(v.Members)-1)
-	rb.findSurvivors(v, keys, d.timeout, func(leased, unleased []replica.Neighbor) {
+	rb.findSurvivors(v, keys, d.timeout, isRetry, func(leased, unleased []replica.Neighbor) {
 		answering := slices.Concat(leased, unleased)
 		slow := slices.DeleteFunc(rb.ListLiveReplicas(v, keys), func(n replica.Neighbor) bool {
 			return slices.ContainsFunc(answering, func(other replica.Neighbor) bool { return other.Endpoint == n.Endpoint })
@@ -80,7 +82,7 @@ func (rb *Rebalancer) spreadBeforeLeave(d *departure, done func()) {
 			if isComplete {
 				done()
 			} else {
-				rb.Router.AfterFunc(rb.getRetryDelay(d), func() { rb.spreadBeforeLeave(d, done) })
+				rb.Router.AfterFunc(rb.getRetryDelay(d), func() { rb.spreadBeforeLeave(d, true, done) })
 			}
 		})
 	})

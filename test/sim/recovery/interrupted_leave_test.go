@@ -53,3 +53,20 @@ func crashAtLeave(coordinator, leaver *simulation.Node) {
 		coordinator.Coordinator.HandleRequest(caller, request, send)
 	}))
 }
+
+// The only replicas that stay are successors, which refuse pushes while they defer their copies.
+func TestLeaveExpeditesTheCopiesOfTheReplicasThatStay(t *testing.T) {
+	n := simtest.NewNetwork(t, 28, 0, simtest.UseProductionTimers)
+	n.Run(2 * n.Config.MembershipLease)
+	contents := n.Store(n.OldClient, 200)
+	replicas := n.GetReplicas(simtest.OldVersion, contents[0])
+	n.Stop(replicas[:4]...)
+	n.Run(n.Config.RenewInterval)
+	n.RunAll(replicas[4:], func(server *simulation.Node, done func(error)) {
+		server.Peer.Leave(n.Config.MembershipLease, func(err error) {
+			server.Crash()
+			done(err)
+		})
+	})
+	n.ExpectFound(contents[:20], n.OldClient)
+}
