@@ -15,10 +15,11 @@ State: fixed
 | Count a leaver as lost until it confirms its handoff | Rejected on paper. One crash beside two restarts makes 3 suspects, and servers hold a key until they have pulled from a suspect, so the confirmation would end no hold. |
 | Push first, and fail at the first incomplete pass | `TestSuspectsThatStopJustAfterTheHealHoldNoKey` failed: replicas refuse a push under an outdated view. |
 | Push first, and retry | `TestV1WritesResumeOnlyOnCommand` failed: all servers downgrade at once, and a leaver takes no push. |
-| The same, exempting keys whose replicas answer but leave too | Chosen. |
+| The same, exempting keys whose replicas answer but leave too | 16 replicas that stopped at once timed out, because the other 4 were successors that deferred their copies. |
+| The same, and a retry makes successors copy | Chosen. |
 
 **Limit.** If fewer than 3 of a key's reachable replicas stay, its records go only to those before the leave.
 
-**Tests.** `TestCrashDuringALeaveHidesNoRecordInASplit`.
+**Tests.** `TestCrashDuringALeaveHidesNoRecordInASplit`, `TestLeaveExpeditesTheCopiesOfTheReplicasThatStay`.
 
-**Cost.** A stop begins with a probe of each replica and a comparison with 3. If a replica is silent, it waits an eighth of its timeout, at most 750 ms by default. Three servers of a region that stop while they reach no other server become suspects.
+**Cost.** A stop begins with a probe of each replica and a comparison with 3. If a replica is silent, it waits an eighth of its timeout, at most 750 ms by default. Three servers of a region that stop while they reach no other server become suspects. So can servers that are too slow: with 24 servers and 35,000 records on 3 shared cores, 12 that stopped at once all exceeded 5 s, before and after the fix, and 4 became suspects after it. With 4,000 records, all 12 finished.

@@ -1,6 +1,6 @@
 # Bug 7: steps on the wrong side of the gate
 
-State: partly fixed; the rest tried and failed
+State: fixed for clients that the census has counted; the rest impossible, or tried and failed
 
 **Found by** a model's review of the journal and documents.
 
@@ -12,12 +12,14 @@ Seed 700419 at `e1c6e05` is case (b). A split from 12 s to 46 s cut off 20 serve
 
 **Fix.** The history does not age while over a tenth of the servers are suspects, and [newcomers replace nobody](bug-72-newcomers-counted-as-conversions.md).
 
-**Impossible:** a split of clients alone, and (c). The coordinators' side gets the same messages whether those clients are cut off or have gone offline for good, and in the second case the step is due.
+A missing client now counts against a forward step for `client_retention`, which defaults to the dwell: 24 h instead of 1 h. With the dwell that follows, known old clients must be silent for two days. A fixed default of 24 h would also have applied to every development network whose file lacks the key. A step back keeps L + G, since it strands nobody.
+
+**Impossible:** a split of clients alone that outlasts any retention, and (c). The coordinators' side gets the same messages whether those clients are cut off or have gone offline for good, and in the second case the step is due.
 
 **Tried for (a):** counting an old client from its first heartbeat, in the governor's simulation with 40 servers and heartbeats of 1 s. A client cut off 1.5 s after its start then prevented the step, and one cut off after 0.5 s still did not. But clients that ran one after another overlapped in the count. With 3 new clients and one old one that was replaced every 2 s, adoption read 60% instead of 75%, and the network stepped back above its gate of 70%. Also retaining the highest recent count of old clients counted them twice during server restarts, and `TestRollingUpgradeAndDowngradeStepInTime` missed its bound in 2 seeds. Neither was kept.
 
 **Tried for (d):** a forward dwell of at least 10 s plus five heartbeats. It failed 11 of the governor's tests, among them the bound on a step's delay, and changes nothing at the default of 24 h. No dwell closes the case: a client that has sent no heartbeat yet is (c), and can start at any time before the step.
 
-**Tests.** `TestCutOffClientsCountForAsLongAsTheSplitIsSuspected` has the seed's cause. `TestOldClientsThatAreCutOffForLongCauseNoStep` is expected to fail. The tester's `known_bugs.py 7b`, which cuts off clients alone, still shows the bug, and passes without the trigger.
+**Tests.** `TestCutOffClientsCountForAsLongAsTheSplitIsSuspected` has the seed's cause. `TestSilentOldClientsCauseNoStepForTheirRetention` and `TestOldClientsThatAreCutOffForLongCauseNoStep` cut off clients alone.
 
-**Cost.** After a suspected split of that size, a step comes up to L + G after the suspects are gone.
+**Cost.** After a suspected split of that size, a step comes up to L + G after the suspects are gone. An upgraded client also counts as old for the retention, so a forward step that waits for clients comes 23 h later by default.

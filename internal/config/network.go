@@ -97,6 +97,8 @@ type Parameters struct {
 	NewOnlyGate   float64
 	// Dwell is how long adoption must stay beyond a gate before a step.
 	Dwell time.Duration
+	// ClientRetention is how long a missing client counts against a forward step. 0 means Dwell.
+	ClientRetention time.Duration
 	// ReadingInterval is the time between adoption readings.
 	ReadingInterval time.Duration
 	// AwaitComplete delays new-only until v2 is complete.

@@ -45,6 +45,7 @@ type parametersTable struct {
 	PreferNewGate        *float64  `toml:"prefer_new_gate"`
 	NewOnlyGate          *float64  `toml:"new_only_gate"`
 	Dwell                *duration `toml:"dwell"`
+	ClientRetention      *duration `toml:"client_retention" comment:"How long a silent client counts against a forward step. 0s means dwell."`
 	ReadingInterval      *duration `toml:"reading_interval"`
 	AwaitComplete        *bool     `toml:"await_complete"`
 	SkipV1Reads          *bool     `toml:"skip_v1_reads"`
@@ -87,6 +88,7 @@ func newNetworkFile(n *Network) *networkFile {
 			PreferNewGate:        &n.PreferNewGate,
 			NewOnlyGate:          &n.NewOnlyGate,
 			Dwell:                &duration{&n.Dwell},
+			ClientRetention:      &duration{&n.ClientRetention},
 			ReadingInterval:      &duration{&n.ReadingInterval},
 			AwaitComplete:        &n.AwaitComplete,
 			SkipV1Reads:          &n.SkipV1Reads,

@@ -86,6 +86,7 @@ func (p *Parameters) checkParameters(c *checker) {
 		{"request_timeout", p.RequestTimeout, time.Millisecond},
 		{"heartbeat_interval", p.HeartbeatInterval, time.Millisecond},
 		{"dwell", p.Dwell, 0},
+		{"client_retention", p.ClientRetention, 0},
 		{"reading_interval", p.ReadingInterval, time.Millisecond},
 	} {
 		c.require(parameter.value >= parameter.minimum && parameter.value <= maxDuration,

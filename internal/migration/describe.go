@@ -155,8 +155,11 @@ func (g *governor) describeForwardWait(s *state, input *planInput, r *reading) s
 	case !meetsThreshold(clientShare, threshold):
 		return fmt.Sprintf("more clients to upgrade: %s have, and %s needs %s", formatShare(clientShare), next, goal)
 	case !meetsThreshold(r.low.getAdoption(), threshold):
-		return fmt.Sprintf("old peers that stopped reporting to return, or to stay offline for %s: they may be cut off by a split",
-			formatDuration(g.getRetention()))
+		retention := g.getRetention()
+		if !meetsThreshold(r.low.client, threshold) {
+			retention = g.getForwardClientRetention()
+		}
+		return fmt.Sprintf("old peers that stopped reporting to return, or to stay offline for %s: they may be cut off by a split", formatDuration(retention))
 	case r.servers.upgraded < minCount:
 		return fmt.Sprintf("more servers in v2: it has %d, and needs %d to confirm a write", r.servers.upgraded, minCount)
 	case r.servers.upgraded < r.servers.getMinUpgradedCount(g.parameters, next):

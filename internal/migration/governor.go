@@ -1,6 +1,7 @@
 package migration
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"time"
@@ -130,7 +131,7 @@ func (g *governor) recordReading(s *state, observation *policy.Observation) {
 		aging = 0
 	}
 	s.serverHistory.addReading(r.servers.getKnownTally(), aging, g.getRetention())
-	s.lowClientHistory.addReading(r.clients.getLow(), aging, g.getRetention())
+	s.lowClientHistory.addReading(r.clients.getLow(), aging, g.getForwardClientRetention())
 	s.highClientHistory.addReading(r.clients.getHigh(), aging, g.getRetention())
 	s.timeline.addReading(observation.Epoch, s.getReportedPhase(observation.Epoch), r.low)
 	for phase := PreferNew; phase <= NewOnly; phase++ {
@@ -148,6 +149,12 @@ func (g *governor) getMaxReadingGap() time.Duration {
 // that was lost in a suspected split.
 func (g *governor) getRetention() time.Duration {
 	return g.parameters.GetLeaseBound() + g.parameters.WriteGrace
+}
+
+// getForwardClientRetention is getRetention for the clients of a forward step, which would strand those that
+// are only cut off. A step back strands nobody, and must not wait that long for downgraded clients.
+func (g *governor) getForwardClientRetention() time.Duration {
+	return max(g.getRetention(), cmp.Or(g.parameters.ClientRetention, g.parameters.Dwell))
 }
 
 // chooseTarget returns the target after a valid reading. It steps only when the

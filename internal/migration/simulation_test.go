@@ -33,7 +33,7 @@ func (s *simulation) getMaxStepDelay(phase Phase) time.Duration {
 // getRetention is what clients that change version add to a step's delay, since their
 // former selves look like clients beyond a split.
 func (s *simulation) getRetention() time.Duration {
-	return s.parameters.GetLeaseBound() + s.parameters.WriteGrace
+	return max(s.parameters.GetLeaseBound()+s.parameters.WriteGrace, s.parameters.Dwell)
 }
 
 type simulatedPeer struct {

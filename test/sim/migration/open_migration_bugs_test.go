@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/migration"
@@ -23,17 +24,14 @@ func TestOldReaderBeyondASplitIsRefusedInNewOnly(t *testing.T) {
 }
 
 func TestOldClientsThatAreCutOffForLongCauseNoStep(t *testing.T) {
-	n := simtest.NewNetwork(t, 10, 10)
+	n := simtest.NewNetwork(t, 10, 10, func(p *config.Parameters) { p.ClientRetention = 24 * time.Hour }) // as with the production dwell
 	n.Run(10 * time.Second)
 	n.Partition([]*simulation.Node{n.OldClient})
 	n.MustExecute(policy.CommandResume)
 	n.Run(2 * n.Config.WriteGrace)
-	phase := n.GetMigrationStatus().Phase
-	knownbug.ExpectFailure(t, 7, func(t testing.TB) {
-		if phase != migration.ServeBoth {
-			t.Errorf("the phase is %s, although half of the running clients are old", phase)
-		}
-	})
+	if phase := n.GetMigrationStatus().Phase; phase != migration.ServeBoth {
+		t.Errorf("the phase is %s, although half of the running clients are old", phase)
+	}
 }
 
 func TestOldProviderSendsNoMultihashInNewOnly(t *testing.T) {
