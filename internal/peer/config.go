@@ -76,7 +76,7 @@ type KeyspaceStatus struct {
 	IsCaughtUp bool `json:"is_caught_up"`
 	// VerificationError says why the server has long withheld its coverage.
 	VerificationError string `json:"verification_error,omitempty"`
-	// RepairByteCount and RepairRecordCount are as in replication.Traffic.
+	// RepairByteCount and RepairRecordCount are as in reconcile.Traffic.
 	RepairByteCount   int64 `json:"repair_byte_count"`
 	RepairRecordCount int64 `json:"repair_record_count"`
 }

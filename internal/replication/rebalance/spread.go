@@ -48,6 +48,7 @@ func (s *spread) restrictLosses(getKeys func(loss) keyspace.Set) {
 	s.losses = slices.DeleteFunc(s.losses, func(l loss) bool { return l.keys.IsEmpty() })
 }
 
+// NoteRemovals runs after a change to the view v, and spreads the keys of the members that it has removed.
 func (rb *Rebalancer) NoteRemovals(v *view.View) {
 	s := &rb.spread
 	if s.view != nil {

@@ -25,6 +25,7 @@ type Selection struct {
 	cutoff           int64
 }
 
+// NewSelection returns the records in keys that expire after cutoff, without the retained ones.
 func (rc *Reconciler) NewSelection(keys keyspace.Set, cutoff int64) Selection {
 	return Selection{rc.Records, keys, rc.GetHiddenKeys(), cutoff}
 }

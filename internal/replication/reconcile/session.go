@@ -115,6 +115,7 @@ type Outcome struct {
 	MissingShare float64
 }
 
+// HasMovedRecords reports whether the session has pushed or pulled a record.
 func (o Outcome) HasMovedRecords() bool { return o.PushedCount+o.PulledCount > 0 }
 
 // NewSession returns a session with server about the stored records in keys.
@@ -202,6 +203,7 @@ func (s *Session) absorb(context *wire.Context, receipt wire.Receipt) {
 	s.Received, s.Outcome.IsAcknowledged = context, s.Outcome.IsAcknowledged && receipt.IsAcknowledged && isCountable
 }
 
+// IsAnswered reports whether the server has replied, and has neither timed out nor gone since.
 func (s *Session) IsAnswered() bool {
 	return s.Received != nil && s.timeoutCount == 0 && !s.isServerGone()
 }

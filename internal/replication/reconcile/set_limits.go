@@ -58,6 +58,7 @@ func IsUsableResult(keys keyspace.Set, parts ...keyspace.Set) bool {
 	return keyspace.NewOverlay(MaxMessageNodeCount / 2).TryAdd(append(parts, keys)...)
 }
 
+// ListCellKeys returns the keys of each cell of covered.
 func ListCellKeys(covered coverage.Map) (sets []keyspace.Set) {
 	for _, cell := range covered {
 		sets = append(sets, cell.Keys)

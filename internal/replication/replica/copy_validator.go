@@ -22,6 +22,7 @@ type CopyValidator struct {
 	maxExpiry int64
 }
 
+// NewCopyValidator returns the checks for records that other holders send now.
 func (rp *Replica) NewCopyValidator() CopyValidator {
 	chain := rp.Router.Directory.Configuration.GetChain()
 	parameters := rp.Router.Network.Parameters

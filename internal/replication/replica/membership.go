@@ -7,6 +7,7 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
+// SyncNeighbors passes the members of the server's view to the routing table.
 func (rp *Replica) SyncNeighbors() {
 	if v := rp.Member.GetView(); v != nil {
 		rp.Router.SyncNeighbors(rp.Version, v.Prefix, v.GetEndpoints())

@@ -22,6 +22,7 @@ func (rp *Replica) ListLiveReplicas(v *view.View, keys keyspace.Set) []Neighbor 
 	return slices.DeleteFunc(rp.ListReplicas(v, keys), func(n Neighbor) bool { return rp.Router.IsDead(rp.Version, n.Endpoint) })
 }
 
+// Neighbor is another server that shares keys with this one.
 type Neighbor struct {
 	Endpoint identity.Endpoint
 	// Keys is where both servers are replicas.
@@ -32,6 +33,7 @@ type Neighbor struct {
 	MissingShare float64
 }
 
+// ReplaceKeys returns a copy of n with keys.
 func (n Neighbor) ReplaceKeys(keys keyspace.Set) Neighbor {
 	n.Keys = keys
 	return n

@@ -29,6 +29,7 @@ type retention struct {
 	hasFailedWrite bool
 }
 
+// GetHiddenKeys returns the keys whose retained records sessions must not see.
 func (rp *Replica) GetHiddenKeys() keyspace.Set {
 	if r := &rp.retention; len(r.written) > 0 {
 		length := revealedBitCount
