@@ -711,3 +711,9 @@ The end-to-end tests' timeout for a condition is 2 minutes instead of 90 s, sinc
 
 - `TestOverloadedColdStartIsOnlySlower` keeps its scenario and its limit. With [handshakes](simulated-handshakes.md) the product misses that limit, so the assertion over all upkeep is now an allowed failure of [bug 300](bug-300-probes-time-out-in-a-cold-start.md). **That is weaker than before.** Walks and heartbeats must still meet the limit.
 - `TestSeedWithFailingLookupsLosesNoRecord` is no longer expected to fail ([bug 281](bug-281-simulated-record-stays-unavailable.md)).
+
+## Restored directories and ranks
+
+- `TestListAtItsLimitIncludesTheRunningProviders` is no longer expected to fail. Its running providers were seconds old, so no record distinguished them from the crashed ones. They now run for 90 minutes first, with production timers and a lifetime of 2 h. The assertions are the same, for a new reader too. Without the uptime in leases, 8 of the 12 are displaced.
+- The model of the record store sorts a first page by `Lease.GetRank`, and a third each of its leases have 0, 1 and 2 hours of uptime.
+- `copyDirectory` in the damage tests of `store/disk`, and the footprint benchmark, remove the [marker](restore-detection.md) of a copy that stands for the original.

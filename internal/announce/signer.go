@@ -17,7 +17,7 @@ const (
 	reuseDivisor = 48
 	// sharedSerialCount is the serials that a shared lease covers.
 	sharedSerialCount = 1 << 16
-	// Holders rank the providers of a key by expiry, so a new id gets a new lease,
+	// Holders rank the providers of a key by expiry and uptime, so a new id gets a new lease,
 	// up to freshLeaseBurst at once and freshLeaseCount per re-announce interval.
 	// With one address, that many leases take about 600 kB on a server.
 	freshLeaseBurst = 8
@@ -64,8 +64,10 @@ func newSerialRanges(serials []uint64) (ranges []record.SerialRange) {
 // signLeases covers serials. They must have been in the catalog, or unused, at
 // some time at or after the one that expiry was computed from.
 func (e *edit) signLeases(serials []record.SerialRange, expiry int64) (leases []*record.Lease) {
+	uptimeHours := uint8(min(min(e.uptime, e.network.RecordLifetime)/time.Hour, record.MaxUptimeHours))
 	for _, list := range record.SplitSerials(serials) {
-		leases, e.highestExpiry = append(leases, e.sign(&record.Lease{Expiry: expiry, Serials: list, Addresses: e.addresses, IsFillPending: e.isFillPending})), max(e.highestExpiry, expiry)
+		lease := &record.Lease{Expiry: expiry, Serials: list, Addresses: e.addresses, IsFillPending: e.isFillPending, UptimeHours: uptimeHours}
+		leases, e.highestExpiry = append(leases, e.sign(lease)), max(e.highestExpiry, expiry)
 	}
 	return leases
 }

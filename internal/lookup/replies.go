@@ -123,7 +123,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		}
 	case read.HasNextPage():
 		if len(l.collector.records) < l.options.Limit {
-			// A first page has the claims that expire last. All follow in order of id.
+			// A first page has the claims of highest rank. All follow in order of id.
 			next := &continuation{evidence: judged}
 			if previous != nil {
 				next.after = page.Claims[len(page.Claims)-1].ClaimID

@@ -19,6 +19,11 @@ const (
 	withdrawalMarker = 127
 	// fillPendingMarker is added to the address count of a lease with IsFillPending.
 	fillPendingMarker = 64
+	// uptimeFactor times UptimeHours is added to it too.
+	uptimeFactor = 128
+	// MaxUptimeHours is the production lifetime of a record. With more, a provider that has
+	// missed its renewal would rank above fresh ones until its record expires.
+	MaxUptimeHours = 48
 )
 
 // Lease is a provider's signed statement that its claims with these serials
@@ -40,7 +45,9 @@ type Lease struct {
 	// IsFillPending says that the base keyspace, which is required again, may still lack records
 	// that the provider keeps alive in a later one. A withdrawal does not have it.
 	IsFillPending bool
-	Signature     identity.Signature
+	// UptimeHours is how long the provider had run when it signed, at most MaxUptimeHours. It is 0 in a withdrawal.
+	UptimeHours uint8
+	Signature   identity.Signature
 }
 
 // LeaseID identifies a lease. A provider never reuses a sequence number.
@@ -54,6 +61,13 @@ func (lease *Lease) ID() LeaseID { return LeaseID{lease.Provider, lease.Sequence
 
 // GetExpiryTime returns Expiry as a time.
 func (lease *Lease) GetExpiryTime() time.Time { return time.UnixMilli(lease.Expiry) }
+
+// GetRank orders the providers of a key that has too many for one page, highest first. A
+// provider that has run for some time is likely to run about as long again, so each hour of
+// uptime counts like a renewal an hour later.
+func (lease *Lease) GetRank() int64 {
+	return lease.Expiry + int64(lease.UptimeHours)*time.Hour.Milliseconds()
+}
 
 // Covers reports whether the lease applies to the claim.
 func (lease *Lease) Covers(id ClaimID) bool {
@@ -92,10 +106,13 @@ func (lease *Lease) codeAddresses(c *codec.Codec) {
 	count := len(lease.Addresses)
 	if lease.IsWithdrawal {
 		count = withdrawalMarker
-	} else if lease.IsFillPending {
+	} else if count += uptimeFactor * int(lease.UptimeHours); lease.IsFillPending {
 		count += fillPendingMarker
 	}
-	if codec.Uint(c, &count); c.IsDecoding() && count >= fillPendingMarker && count <= fillPendingMarker+MaxAddressCount {
+	if codec.Uint(c, &count); c.IsDecoding() && count/uptimeFactor <= MaxUptimeHours && count%uptimeFactor != withdrawalMarker {
+		lease.UptimeHours, count = uint8(count/uptimeFactor), count%uptimeFactor
+	}
+	if c.IsDecoding() && count >= fillPendingMarker && count <= fillPendingMarker+MaxAddressCount {
 		lease.IsFillPending, count = true, count-fillPendingMarker
 	}
 	switch {

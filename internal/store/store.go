@@ -82,8 +82,8 @@ type Records interface {
 	// record.MaxPageWithdrawalCount withdrawn ones follow them, without an Entry.
 	// A page may be empty, and is valid only during its visit.
 	//
-	// If after is nil and the records do not fit, the page has those that expire
-	// last, and the rest follow from after = &ClaimID{}. Otherwise it has the claims
+	// If after is nil and the records do not fit, the page has those with the highest
+	// Lease.GetRank, and the rest follow from after = &ClaimID{}. Otherwise it has the claims
 	// above after in ascending order, which no renewal between pages changes.
 	ReadPages(prefix keyspace.Prefix, after *record.ClaimID, pageSize int, cutoff int64, visit func(page []record.Record, hasMore bool) bool) error
 	// ScanPositions visits the positions under prefix that have entries, with or

@@ -74,6 +74,9 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		*value = view.NewMember(value.Endpoint, value.Incarnation)
 	case *record.Lease:
 		value.IsFillPending = value.IsFillPending && !value.IsWithdrawal
+		if value.UptimeHours %= record.MaxUptimeHours + 1; value.IsWithdrawal {
+			value.UptimeHours = 0
+		}
 		if value.IsWithdrawal {
 			value.Addresses = nil
 		}

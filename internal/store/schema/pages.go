@@ -2,7 +2,6 @@ package schema
 
 import (
 	"bytes"
-	"slices"
 	"sync"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -84,7 +83,8 @@ func (p *pageReader) readUntilSeek(lower, upper []byte) (next []byte) {
 		if len(p.records) == p.pageSize || lease.IsWithdrawal {
 			page, hasMore := p.records, true
 			if p.after == nil {
-				page, hasMore = p.readFreshest(position)
+				page = p.rankings.getHighest(p.leaseReader, p.changeCount, position, p.pageSize, p.cutoff)
+				hasMore = len(page) == p.pageSize
 			}
 			if !checkKeySize(p.Reader, key, entryKeySize) || !p.finishPage(page, hasMore || !lease.IsWithdrawal) {
 				return nil
@@ -99,13 +99,6 @@ func (p *pageReader) readUntilSeek(lower, upper []byte) (next []byte) {
 		p.finishPage(p.records, false)
 	}
 	return nil
-}
-
-// readFreshest returns the unexpired records of position that expire last.
-func (p *pageReader) readFreshest(position keyspace.Position) (page []record.Record, hasMore bool) {
-	page = p.rankings.getFreshest(p.leaseReader, p.changeCount, position, p.pageSize)
-	page = slices.DeleteFunc(page, func(r record.Record) bool { return r.Lease.Expiry <= p.cutoff })
-	return page, len(page) == p.pageSize
 }
 
 func (p *pageReader) finishPage(page []record.Record, hasMore bool) (isContinued bool) {

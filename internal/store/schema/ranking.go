@@ -18,36 +18,46 @@ const (
 	changeLogSize = 4096
 )
 
-// ranking is the live records with the latest expiry at one position. Expiries only
-// grow, so a ranking follows writes by reading the entries of their providers. The
-// withdrawal of one of its records has it built anew.
+// ranking is the live records with the highest Lease.GetRank at one position. A renewal
+// nearly always raises a rank, so a ranking follows writes by reading the entries of their
+// providers. It is built anew if one of its records expires, is withdrawn or loses rank.
 type ranking struct {
 	mutex sync.Mutex
-	// records has up to record.MaxPageSize, in the order of compareFreshness.
+	// records has up to record.MaxPageSize, in the order of compareRanks.
 	records []*record.Record
 	// isValid means that records reflects the first changeCount changes.
 	isValid     bool
 	changeCount uint64
+	// skippedExpiry is the latest expiry of a record that was left out as expired, or -1.
+	skippedExpiry int64
 	// entryCount, as of the last scan, measures the cost of building it anew.
 	entryCount atomic.Int64
 }
 
-func compareFreshness(a *record.Record, expiry int64, claim record.ClaimID) int {
-	return cmp.Or(cmp.Compare(expiry, a.Lease.Expiry), a.Entry.Claim.Compare(claim))
+func compareRanks(a *record.Record, rank int64, claim record.ClaimID) int {
+	return cmp.Or(cmp.Compare(rank, a.Lease.GetRank()), a.Entry.Claim.Compare(claim))
 }
 
-// scan merges the records whose entryID starts with prefix, and returns their number.
-func (k *ranking) scan(leases *leaseReader, prefix []byte) (count int64) {
+// scan merges the records whose entryID starts with prefix and that expire after cutoff. It returns the number that it has read.
+func (k *ranking) scan(leases *leaseReader, prefix []byte, cutoff int64) (count int64) {
 	leases.scanEntries(entryTable.newKey(prefix), entryTable.newKey(prefix, maxKeySuffix), -1, func(id *entryID, lease *record.Lease, value entryValue) bool {
 		count++
 		claim := record.ClaimID{Provider: lease.Provider, Serial: id.getSerial()}
-		index, _ := slices.BinarySearchFunc(k.records, claim, func(r *record.Record, claim record.ClaimID) int { return compareFreshness(r, lease.Expiry, claim) })
+		index, _ := slices.BinarySearchFunc(k.records, claim, func(r *record.Record, claim record.ClaimID) int { return compareRanks(r, lease.GetRank(), claim) })
 		previousIndex := slices.IndexFunc(k.records, func(r *record.Record) bool { return r.Entry.Claim.ClaimID == claim })
 		if lease.IsWithdrawal {
 			k.isValid = k.isValid && previousIndex < 0
 			return true
 		}
+		if lease.Expiry <= cutoff {
+			k.skippedExpiry = max(k.skippedExpiry, lease.Expiry)
+			return true
+		}
 		if previousIndex >= 0 && !k.records[previousIndex].Lease.Outlasts(lease) {
+			if index > previousIndex { // the provider has restarted, so an unranked record may be higher now
+				k.isValid = false
+				return true
+			}
 			k.records = slices.Delete(k.records, previousIndex, previousIndex+1)
 		} else if previousIndex >= 0 || index == record.MaxPageSize {
 			return true
@@ -56,6 +66,10 @@ func (k *ranking) scan(leases *leaseReader, prefix []byte) (count int64) {
 		return true
 	})
 	return count
+}
+
+func (k *ranking) hasExpired(cutoff int64) bool {
+	return slices.ContainsFunc(k.records, func(r *record.Record) bool { return r.Lease.Expiry <= cutoff })
 }
 
 // rankingCache holds the rankings of the positions with the most entries.
@@ -95,7 +109,7 @@ func (c *rankingCache) removeExpired(cutoff int64) {
 	c.mutex.Unlock()
 	for _, k := range rankings {
 		k.mutex.Lock()
-		if len(k.records) > 0 && k.records[len(k.records)-1].Lease.Expiry <= cutoff {
+		if k.hasExpired(cutoff) {
 			k.records, k.isValid = nil, false
 		}
 		k.mutex.Unlock()
@@ -148,9 +162,9 @@ func (c *rankingCache) findSmallest() (smallest keyspace.Position) {
 	return smallest
 }
 
-// getFreshest returns the count records at position that expire last. The
+// getHighest returns the count records of highest rank at position that expire after cutoff. The
 // snapshot of leases must have the first changeCount changes.
-func (c *rankingCache) getFreshest(leases *leaseReader, changeCount uint64, position keyspace.Position, count int) []record.Record {
+func (c *rankingCache) getHighest(leases *leaseReader, changeCount uint64, position keyspace.Position, count int, cutoff int64) []record.Record {
 	k := c.getRanking(position)
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
@@ -158,12 +172,12 @@ func (c *rankingCache) getFreshest(leases *leaseReader, changeCount uint64, posi
 		providers, isLogged := c.getChanges(k.changeCount, changeCount)
 		k.isValid, k.changeCount = isLogged && int64(len(providers)) < k.entryCount.Load(), changeCount
 		for index := 0; index < len(providers) && k.isValid; index++ {
-			k.scan(leases, slices.Concat(position[:], providers[index][:]))
+			k.scan(leases, slices.Concat(position[:], providers[index][:]), cutoff)
 		}
 	}
-	if !k.isValid {
-		k.records, k.isValid, k.changeCount = nil, true, changeCount
-		k.entryCount.Store(k.scan(leases, position[:]))
+	if !k.isValid || k.hasExpired(cutoff) || k.skippedExpiry > cutoff {
+		k.records, k.isValid, k.changeCount, k.skippedExpiry = nil, true, changeCount, -1
+		k.entryCount.Store(k.scan(leases, position[:], cutoff))
 	}
 	if leases.Err() != nil {
 		k.records, k.isValid = nil, false

@@ -96,7 +96,7 @@ func (g *generator) drawPeer() identity.PeerID {
 
 func (g *generator) drawLease() *record.Lease {
 	g.sequence++
-	lease := &record.Lease{Provider: g.drawPeer(), Sequence: g.sequence, Expiry: g.now + g.Int64N(12)}
+	lease := &record.Lease{Provider: g.drawPeer(), Sequence: g.sequence, Expiry: g.now + g.Int64N(12), UptimeHours: uint8(g.sequence % 3)}
 	next := []uint64{0, math.MaxUint64 - 47}[g.IntN(2)] + g.Uint64N(16)
 	for range 1 + g.IntN(4) {
 		first := next + 1 + g.Uint64N(3)
@@ -224,7 +224,7 @@ func getExpectedPages(live []record.Record, after *record.ClaimID, pageSize int)
 	for i, p := range pages {
 		if len(p.records) > pageSize {
 			if after == nil {
-				slices.SortStableFunc(p.records, func(a, b record.Record) int { return cmp.Compare(b.Lease.Expiry, a.Lease.Expiry) })
+				slices.SortStableFunc(p.records, func(a, b record.Record) int { return cmp.Compare(b.Lease.GetRank(), a.Lease.GetRank()) })
 			}
 			pages[i] = page{p.records[:pageSize], true}
 		}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/knownbug"
@@ -23,14 +24,16 @@ func requireStored(n *simtest.Network, provider *simulation.Node, content []byte
 	}
 }
 
-// The servers provide the content before the crashed providers, whose records therefore expire later.
+// The servers have run for over an hour, and renew before the visits of the crashed providers, whose records therefore expire later.
 func TestListAtItsLimitIncludesTheRunningProviders(t *testing.T) {
-	n := simtest.NewNetwork(t, 12, 0, simtest.UseProductionLifetime)
+	n := simtest.NewNetwork(t, 12, 0, simtest.UseProductionTimers, func(p *config.Parameters) {
+		p.RecordLifetime, p.ReannounceInterval = 2*time.Hour, 30*time.Minute
+	})
 	content, servers := n.NewContents(1)[0], n.GetServers()
 	for _, server := range servers {
 		requireStored(n, server, content)
 	}
-	n.Run(time.Second)
+	n.Run(time.Hour + n.Config.ReannounceInterval)
 	for range 2 * lookup.DefaultLimit {
 		n.PlantUntil(content, servers, n.Now().Add(n.Config.RecordLifetime))
 	}
@@ -42,15 +45,15 @@ func TestListAtItsLimitIncludesTheRunningProviders(t *testing.T) {
 	if count := countOmittedServers(findWithOptions(n, n.OldClient, content, lookup.Options{Limit: 3 * lookup.DefaultLimit})); count > 0 {
 		t.Fatalf("a list below its limit omits %d running providers, expected 0", count)
 	}
-	result := n.ExpectOutcome(n.OldClient, content, lookup.Found)
-	if len(result.Providers) != lookup.DefaultLimit || !result.IsPartial {
-		t.Fatalf("got %d providers with IsPartial %t, expected a partial list of %d", len(result.Providers), result.IsPartial, lookup.DefaultLimit)
-	}
-	knownbug.ExpectFailure(t, 24, func(t testing.TB) {
-		if count := countOmittedServers(result); count > 0 {
-			t.Errorf("crashed providers displace %d of %d running ones, expected 0", count, len(servers))
+	for _, reader := range []*simulation.Node{n.OldClient, n.NewClient} {
+		result := n.ExpectOutcome(reader, content, lookup.Found)
+		if len(result.Providers) != lookup.DefaultLimit || !result.IsPartial {
+			t.Fatalf("got %d providers with IsPartial %t, expected a partial list of %d", len(result.Providers), result.IsPartial, lookup.DefaultLimit)
 		}
-	})
+		if count := countOmittedServers(result); count > 0 {
+			t.Errorf("for %s, crashed providers displace %d of %d running ones, expected 0", reader.Name, count, len(servers))
+		}
+	}
 }
 
 // The reader's nearest replica misses the writes of the provider's new address.
