@@ -10,7 +10,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [4](bug-4-unlisted-holders.md) | a record on running but unlisted servers is missed | partly fixed; the rest shown impossible |
 | [5](bug-5-stored-under-a-stale-policy.md) | a cut-off provider got STORED without a required keyspace | fixed |
 | [6](bug-6-cut-off-old-reader.md) | a cut-off old reader followed a stale policy | partly fixed; the rest shown impossible |
-| [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | partly fixed; the rest tried and failed |
+| [7](bug-7-steps-on-the-wrong-side-of-the-gate.md) | steps on the wrong side of the gate | fixed for counted clients; the rest impossible, or tried and failed |
 | [8](bug-8-lapse-under-overload.md) | a running provider's records lapsed under lasting overload | fixed |
 | [9](bug-9-bulk-calls-at-scale.md) | bulk calls nearly stopped ending after a split | tried and failed |
 | [10](bug-10-quorum-in-a-split.md) | a split lowered the write quorum | fixed |
