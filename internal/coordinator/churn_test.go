@@ -67,7 +67,7 @@ type emptyStoreHost struct {
 	model *churnModel
 }
 
-func (h emptyStoreHost) Call(server identity.Endpoint, request wire.Message, _ time.Duration, done func(wire.Message, error)) (cancel func()) {
+func (h emptyStoreHost) Call(server identity.Endpoint, request wire.Message, _ host.CallOptions, done func(wire.Message, error)) (cancel func()) {
 	if _, isSpread := request.(*wire.Spread); isSpread {
 		h.model.spreads = append(h.model.spreads, spreadCall{server.ID, done})
 		return func() {}

@@ -3,6 +3,7 @@ package coordinator
 import (
 	"net/netip"
 
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -39,7 +40,7 @@ func (c *Coordinator) checkProcess(endpoint identity.Endpoint, request *wire.Ren
 	if target != endpoint { // dialBack will not ask target again, and a first contact takes two round trips
 		timeout *= 2
 	}
-	c.relays.Host.Call(target, request.NewDialBackQuery(endpoint.ID), timeout, func(_ wire.Message, err error) {
+	c.relays.Host.Call(target, request.NewDialBackQuery(endpoint.ID), host.CallOptions{Timeout: timeout}, func(_ wire.Message, err error) {
 		switch {
 		case wire.IsOtherProcess(err):
 			refuse(newDuplicateFailure(target.Address))

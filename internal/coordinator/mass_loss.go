@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -26,7 +27,7 @@ func (l *leader) handleMassSilence(silent []silentMember) {
 		endpoint := silent[l.host.Random().IntN(len(silent))].server.GetEndpoint()
 		query := wire.NewHealthQuery(keyspace.BaseVersion, endpoint.ID.Position())
 		query.Context.Update = l.configuration.NewUpdate(0)
-		l.relays.Host.Call(endpoint, query, l.network.RenewInterval, func(wire.Message, error) {})
+		l.relays.Host.Call(endpoint, query, host.CallOptions{Timeout: l.network.RenewInterval}, func(wire.Message, error) {})
 	}
 }
 

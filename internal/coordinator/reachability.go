@@ -40,8 +40,10 @@ func (c *Coordinator) dialBack(endpoint identity.Endpoint, request *wire.Renew, 
 			}))
 		}
 	}
-	cancels = append(cancels, direct.Call(endpoint, query, timeout, finish), direct.AfterFunc(timeout/4, func() { askDialers(c.selectDialers(endpoint)) }),
-		direct.AfterFunc(timeout/2, func() { cancels = append(cancels, direct.Call(endpoint, query, timeout/2, finish)) }),
+	cancels = append(cancels, direct.Call(endpoint, query, host.CallOptions{Timeout: timeout}, finish), direct.AfterFunc(timeout/4, func() { askDialers(c.selectDialers(endpoint)) }),
+		direct.AfterFunc(timeout/2, func() {
+			cancels = append(cancels, direct.Call(endpoint, query, host.CallOptions{Timeout: timeout / 2}, finish))
+		}),
 		direct.AfterFunc(timeout*5/8, func() { askDialers(c.selectResponsiveCoordinators()) }))
 }
 

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -64,7 +65,7 @@ func TestFalseEpochsOfTwoServersPreventNoElection(t *testing.T) {
 		request := s.newRenew()
 		request.Witness = &wire.Witness{Epoch: 1 << 40}
 		for _, coordinator := range c.network.Coordinators {
-			s.host.Call(coordinator, request, time.Second, func(wire.Message, error) {})
+			s.host.Call(coordinator, request, host.CallOptions{Timeout: time.Second}, func(wire.Message, error) {})
 		}
 	}
 	c.waitUntilReady()

@@ -162,7 +162,9 @@ func TestUnansweredRequestsAreShed(t *testing.T) {
 		}
 	})
 	for range maxPendingRequestCount {
-		loop.Post(func() { loop.Call(local, &wire.Empty{}, testTimeout, func(wire.Message, error) {}) })
+		loop.Post(func() {
+			loop.Call(local, &wire.Empty{}, host.CallOptions{Timeout: testTimeout}, func(wire.Message, error) {})
+		})
 		<-dispatched
 	}
 	checkFailure(t, callPeer(t, loop, local, &wire.Empty{}, testTimeout), wire.FailureBusy, "overloaded")
@@ -179,7 +181,7 @@ func TestCancelSuppressesQueuedCallbacks(t *testing.T) {
 		cancels := []func(){
 			loop.AfterFunc(0, func() { order = append(order, -1) }),
 			loop.AfterFunc(time.Microsecond, func() { order = append(order, -2) }),
-			loop.Call(identity.Endpoint{}, &wire.Empty{}, 0, func(wire.Message, error) { order = append(order, -3) }),
+			loop.Call(identity.Endpoint{}, &wire.Empty{}, host.CallOptions{Timeout: 0}, func(wire.Message, error) { order = append(order, -3) }),
 		}
 		time.Sleep(20 * time.Millisecond) // lets the timer post its callback
 		for index, cancel := range cancels {

@@ -43,7 +43,9 @@ func TestOnlyBackgroundWorkYieldsToSlowReads(t *testing.T) {
 			results <- [2][]laneID{before, listYieldingLanes()}
 		})
 	}))
-	client.Post(func() { client.Call(endpoint, newLaneRequests()[laneRead], testTimeout, func(wire.Message, error) {}) })
+	client.Post(func() {
+		client.Call(endpoint, newLaneRequests()[laneRead], host.CallOptions{Timeout: testTimeout}, func(wire.Message, error) {})
+	})
 	expected := []laneID{laneLocal, laneBackground, laneRenewal, laneBulkWrite, laneReconcile}
 	if result := <-results; len(result[0]) > 0 || !slices.Equal(result[1], expected) {
 		t.Errorf("lanes %v shared workers before a slow read and %v after it, expected none and %v", result[0], result[1], expected)

@@ -55,7 +55,7 @@ func TestSaturatedLaneBlocksNoOtherWork(t *testing.T) {
 		waitUntil(t, "the lane refuses requests", func() bool {
 			client.Post(func() {
 				for range 10 {
-					client.Call(endpoint, blocked, testTimeout, func(wire.Message, error) {})
+					client.Call(endpoint, blocked, host.CallOptions{Timeout: testTimeout}, func(wire.Message, error) {})
 				}
 			})
 			return server.GetShedCounts().Overloaded > 0
@@ -76,7 +76,7 @@ func TestSaturatedLaneBlocksNoOtherWork(t *testing.T) {
 			h := host.Prioritize(server)
 			h.AfterFunc(time.Millisecond, func() {
 				h.Offload(func() {}, func() {
-					h.Call(coordinator, &wire.Empty{}, testTimeout, func(_ wire.Message, err error) { done(err) })
+					h.Call(coordinator, &wire.Empty{}, host.CallOptions{Timeout: testTimeout}, func(_ wire.Message, err error) { done(err) })
 				})
 			})
 		}); err != nil {
@@ -152,7 +152,7 @@ func TestTenfoldOverloadIsShedAndEndsAtOnce(t *testing.T) {
 	for range stepCount {
 		client.Post(func() {
 			for range overloadFactor {
-				client.Call(endpoint, &wire.GetStatus{}, testTimeout, func(_ wire.Message, err error) { results <- err })
+				client.Call(endpoint, &wire.GetStatus{}, host.CallOptions{Timeout: testTimeout}, func(_ wire.Message, err error) { results <- err })
 			}
 		})
 		permits <- struct{}{}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"net/netip"
 	"slices"
-	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -13,8 +12,8 @@ import (
 )
 
 // Seal implements host.Host.
-func (l *Loop) Seal(to identity.Endpoint, request wire.Message, timeout time.Duration) ([]byte, func([]byte) (wire.Message, error), error) {
-	sealed, open, err := l.outbound.Seal(to, wire.Encode(request), NewCallOptions(request, timeout))
+func (l *Loop) Seal(to identity.Endpoint, request wire.Message, options host.CallOptions) ([]byte, func([]byte) (wire.Message, error), error) {
+	sealed, open, err := l.outbound.Seal(to, wire.Encode(request), NewCallOptions(request, options))
 	return sealed, func(sealedReply []byte) (wire.Message, error) {
 		switch payload, err := open(slices.Clone(sealedReply)); {
 		case errors.Is(err, transport.ErrSealAgain):

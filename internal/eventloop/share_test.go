@@ -23,7 +23,7 @@ func TestPaddedRenewIsRefused(t *testing.T) {
 	renew := &wire.Renew{Disk: wire.Disk{Keyspace: 1}, Address: server.Address, Software: 1}
 	callPadded := func(paddingSize int) error {
 		results := make(chan error)
-		if _, err := client.outbound.Call(server, padRequest(renew, paddingSize), NewCallOptions(renew, testTimeout), func(payload []byte, err error) {
+		if _, err := client.outbound.Call(server, padRequest(renew, paddingSize), NewCallOptions(renew, host.CallOptions{Timeout: testTimeout}), func(payload []byte, err error) {
 			_, err = DecodeReply(payload, err)
 			results <- err
 		}); err != nil {

@@ -2,6 +2,7 @@ package host
 
 import (
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -9,9 +10,32 @@ import (
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
+// CallOptions is what only the sender's side knows about a call. Its estimates may be 0.
+type CallOptions struct {
+	Timeout time.Duration
+	// IsAbandoned, if not nil, is set once the sender needs the reply only as a measurement.
+	IsAbandoned *atomic.Bool
+	// HasLargeReply means that the reply to a query may be late because of its size.
+	HasLargeReply bool
+	// RetransmissionDelay is added to the retransmission timeout.
+	RetransmissionDelay time.Duration
+	// ExpectedRoundTrip includes RetransmissionDelay.
+	ExpectedRoundTrip time.Duration
+	// ExpectedGroupsSize is the bytes of the groups in the reply to a read.
+	ExpectedGroupsSize int
+}
+
+// IsAwaited reports whether the sender still waits for the reply.
+func (o *CallOptions) IsAwaited() bool { return o.IsAbandoned == nil || !o.IsAbandoned.Load() }
+
 // Call is Host.Call for a request whose reply must have type R.
 func Call[R wire.Message](h Host, to identity.Endpoint, request wire.Message, timeout time.Duration, done func(R, error)) (cancel func()) {
-	return h.Call(to, request, timeout, func(message wire.Message, err error) {
+	return CallWithOptions(h, to, request, CallOptions{Timeout: timeout}, done)
+}
+
+// CallWithOptions is Call with more options than a timeout.
+func CallWithOptions[R wire.Message](h Host, to identity.Endpoint, request wire.Message, options CallOptions, done func(R, error)) (cancel func()) {
+	return h.Call(to, request, options, func(message wire.Message, err error) {
 		reply, hasType := message.(R)
 		if err == nil && !hasType {
 			err = fmt.Errorf("peer %s answered %T with %T, expected %T", to.ID, request, message, reply)

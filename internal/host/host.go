@@ -31,7 +31,7 @@ type Host interface {
 	// first. A *wire.Failure reply arrives as the error. The request must not
 	// change afterwards. It reaches the handler once, or again if the server
 	// restarts during the call or it is also relayed, so every request is idempotent.
-	Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func())
+	Call(to identity.Endpoint, request wire.Message, options CallOptions, done func(wire.Message, error)) (cancel func())
 	// Offload runs work, which may block and must not touch the state machines,
 	// concurrently with callbacks and with other work. Then it runs done.
 	Offload(work func(), done func())

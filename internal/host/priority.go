@@ -21,9 +21,9 @@ func (h priorityHost) AfterFunc(delay time.Duration, callback func()) (cancel fu
 }
 
 // Call implements Host.
-func (h priorityHost) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+func (h priorityHost) Call(to identity.Endpoint, request wire.Message, options CallOptions, done func(wire.Message, error)) (cancel func()) {
 	defer h.SetPriority(h.SetPriority(true))
-	return h.Host.Call(to, request, timeout, done)
+	return h.Host.Call(to, request, options, done)
 }
 
 // Offload implements Host.

@@ -3,7 +3,6 @@ package host
 import (
 	"errors"
 	"net/netip"
-	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -20,7 +19,7 @@ var (
 type Sealer interface {
 	// Seal encrypts request for to. open returns the result of Host.Call, or
 	// ErrSealAgain or ErrNotAuthentic.
-	Seal(to identity.Endpoint, request wire.Message, timeout time.Duration) (sealed []byte, open func(sealedReply []byte) (wire.Message, error), err error)
+	Seal(to identity.Endpoint, request wire.Message, options CallOptions) (sealed []byte, open func(sealedReply []byte) (wire.Message, error), err error)
 	// ServeSealed admits and serves sealed like a request from the validated address
 	// origin. It runs reply once, with nil if sealed is not authentic or a replay.
 	ServeSealed(origin netip.AddrPort, sealed []byte, reply func(sealedReply []byte))

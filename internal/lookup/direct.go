@@ -163,7 +163,7 @@ func (s *directSearch) startWalk(approaches bool) {
 		Target:       s.position,
 		Approaches:   approaches,
 		WaitsForSeed: true,
-		OnSend: func(to identity.Endpoint, query *wire.Query) {
+		OnSend: func(to identity.Endpoint, query *routing.Query) {
 			if !approaches && s.lookup.hasReply {
 				s.lookup.chargeWalk()
 			}
@@ -179,7 +179,7 @@ func (s *directSearch) startWalk(approaches bool) {
 				s.requestView(to)
 			}
 		},
-		OnReply: func(from identity.Endpoint, query *wire.Query, reply *routing.Reply, err error) {
+		OnReply: func(from identity.Endpoint, query *routing.Query, reply *routing.Reply, err error) {
 			s.handleReply(from, query, reply, err, nil)
 		},
 		OnDone: func(result routing.WalkResult) {

@@ -32,7 +32,7 @@ func TestDigestNamesAKnownPageOnlyWithoutAmbiguity(t *testing.T) {
 		"truncated reply":     {wire.QueryReply{Digests: []record.PageDigest{matching}, IsTruncated: true}, nil, false},
 		"label without hash":  {wire.QueryReply{Labels: []record.PageLabel{label}}, nil, true},
 	} {
-		reply := &routing.Reply{QueryReply: &c.reply, Query: &wire.Query{Read: &wire.Read{NeedsDigests: true, Salt: salt}}}
+		reply := &routing.Reply{QueryReply: &c.reply, Query: &routing.Query{Query: wire.Query{Read: &wire.Read{NeedsDigests: true, Salt: salt}}}}
 		if page, isMissing := s.findPage(reply); page != c.page || isMissing != c.isMissing {
 			t.Errorf("%s: findPage returned %+v, %t, expected %+v, %t", name, page, isMissing, c.page, c.isMissing)
 		}

@@ -7,7 +7,6 @@ import (
 	"github.com/wayfern/wayfern/internal/lookup/proof"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
-	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const (
@@ -25,7 +24,7 @@ type continuation struct {
 	evidence proof.Evidence
 }
 
-func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, reply *routing.Reply, err error, previous *continuation) {
+func (s *directSearch) handleReply(from identity.Endpoint, query *routing.Query, reply *routing.Reply, err error, previous *continuation) {
 	state, l := s.getServer(from), s.lookup
 	if s.isStopped {
 		return
@@ -44,7 +43,7 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 	}
 	if err != nil {
 		l.recordFailure(from, err)
-		l.traceReply(query, err)
+		l.traceReply(&query.Query, err)
 		l.resumeDeferredReplies()
 		l.evaluate()
 		s.advance()
@@ -53,7 +52,7 @@ func (s *directSearch) handleReply(from identity.Endpoint, query *wire.Query, re
 	if query.Read != nil && reply.Context.ViewEpoch != 0 {
 		l.recordService(reply)
 	}
-	traced := l.traceReply(query, nil)
+	traced := l.traceReply(&query.Query, nil)
 	if l.hasReply = true; traced != nil {
 		traced.ContactCount, traced.HasView, traced.Reason = len(reply.Contacts), reply.Context.View != nil, "the request was for the route or the view only"
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -37,7 +38,7 @@ func (l *lookup) limitPageReads(read *wire.Read, isFetch bool) {
 }
 
 // recordPageRead follows the end of query, which has a read.
-func (l *lookup) recordPageRead(query *wire.Query, err error) {
+func (l *lookup) recordPageRead(query *routing.Query, err error) {
 	switch reads, timeout := &l.pageReads, l.Router.Network.RequestTimeout; {
 	case query.Read.NeedsDigests:
 	case !errors.Is(err, host.ErrTimeout):
@@ -50,7 +51,7 @@ func (l *lookup) recordPageRead(query *wire.Query, err error) {
 // isLinkSlow reports whether the size of pages may explain the timeouts so far.
 func (l *lookup) isLinkSlow() bool { return l.pageReads.extendedTimeout > 0 && l.pageReads.hasFetched }
 
-// getReadTimeout returns the wire.Query.Timeout of a read of state. It is extended only if that
+// getReadTimeout returns the routing.Query.Timeout of a read of state. It is extended only if that
 // server has the key already, since a late retransmission could otherwise disclose it. Half of
 // the remaining time is left for other servers.
 func (l *lookup) getReadTimeout(state *server) time.Duration {

@@ -35,7 +35,7 @@ func (c *coordinatorCall[R]) startAttempt(index int) {
 	if remainingCount > 0 {
 		timeout, cancelTimer = 2*c.timeout, host.Prioritize(c.host).AfterFunc(c.timeout, func() { c.handleFailure(index, nil, host.ErrTimeout) })
 	}
-	c.host.Call((*c.committee)[index], c.request, timeout, func(message wire.Message, err error) {
+	c.host.Call((*c.committee)[index], c.request, host.CallOptions{Timeout: timeout}, func(message wire.Message, err error) {
 		cancelTimer()
 		reply, isExpected := message.(R)
 		switch failure, isFailure := errors.AsType[*wire.Failure](err); {

@@ -63,7 +63,7 @@ func (r *Resolver) ResolveAll(done func()) {
 }
 
 // Call implements host.Host.
-func (r *Resolver) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+func (r *Resolver) Call(to identity.Endpoint, request wire.Message, options host.CallOptions, done func(wire.Message, error)) (cancel func()) {
 	if relayed, isRelayed := request.(*wire.Relay); isRelayed && r.live.HostNames[relayed.Target.ID].Name != "" {
 		finish := done
 		done = func(reply wire.Message, err error) {
@@ -76,12 +76,12 @@ func (r *Resolver) Call(to identity.Endpoint, request wire.Message, timeout time
 	name, hasName := r.live.HostNames[to.ID]
 	switch {
 	case !hasName:
-		return r.Host.Call(to, request, timeout, done)
+		return r.Host.Call(to, request, options, done)
 	case !to.Address.IsValid():
 		r.resolve(to, func() {})
 		return r.AfterFunc(0, func() { done(nil, fmt.Errorf("host name %s has not been resolved", name.Name)) })
 	}
-	return r.Host.Call(to, request, timeout, func(reply wire.Message, err error) {
+	return r.Host.Call(to, request, options, func(reply wire.Message, err error) {
 		_, isRefusal := err.(*wire.Failure) //nolint:errorlint // a host does not wrap a reply
 		if err == nil || isRefusal {
 			r.answers[to.ID] = answer{to.Address, r.Uptime()}
@@ -143,7 +143,7 @@ func (r *Resolver) setAddress(failed identity.Endpoint, name config.HostName, ip
 	// The peer may be restarting, or reachable through relays, so only an address that answers is better.
 	for _, ip := range slices.Delete(ips, failedIndex, failedIndex+1) {
 		other := identity.Endpoint{ID: failed.ID, Address: netip.AddrPortFrom(ip, name.Port)}
-		r.Host.Call(other, &wire.Ping{}, r.live.RequestTimeout, func(_ wire.Message, err error) {
+		r.Host.Call(other, &wire.Ping{}, host.CallOptions{Timeout: r.live.RequestTimeout}, func(_ wire.Message, err error) {
 			if _, isRefusal := errors.AsType[*wire.Failure](err); (err == nil || isRefusal) && r.live.HostNames[failed.ID] == name {
 				r.replaceAddress(failed, name, other.Address)
 			}

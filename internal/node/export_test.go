@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -11,7 +12,7 @@ import (
 func (n *Node) CallFromAddedLoop(ctx context.Context, request wire.Message, timeout time.Duration) (wire.Message, error) {
 	added := n.readers.getAddedReaders()[0].process
 	return await(ctx, added, func(done func(wire.Message, error)) func() {
-		return added.host.Call(n.endpoint, request, timeout, done)
+		return added.host.Call(n.endpoint, request, host.CallOptions{Timeout: timeout}, done)
 	})
 }
 

@@ -1,8 +1,6 @@
 package node
 
 import (
-	"time"
-
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -17,14 +15,14 @@ type localCoordinatorHost struct {
 }
 
 // Call implements host.Host.
-func (h *localCoordinatorHost) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+func (h *localCoordinatorHost) Call(to identity.Endpoint, request wire.Message, options host.CallOptions, done func(wire.Message, error)) (cancel func()) {
 	if to.ID != h.id {
-		return h.Host.Call(to, request, timeout, done)
+		return h.Host.Call(to, request, options, done)
 	}
 	var reply wire.Message
 	err := host.ErrTimeout
 	timer := host.NewTimer(h.Host, func() { done(reply, err) })
-	timer.Schedule(timeout)
+	timer.Schedule(options.Timeout)
 	h.handler.HandleRequest(host.Caller{ID: h.id}, request, func(message wire.Message) {
 		// The caller reads the reply outside the loop, so it gets a copy.
 		reply, err = wire.Decode(wire.Encode(message))

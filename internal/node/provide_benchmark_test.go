@@ -29,13 +29,13 @@ type sinkHost struct {
 	copyCount int
 }
 
-func (h *sinkHost) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+func (h *sinkHost) Call(to identity.Endpoint, request wire.Message, options host.CallOptions, done func(wire.Message, error)) (cancel func()) {
 	if reserve, isReserve := request.(*wire.Reserve); isReserve {
 		return h.AfterFunc(0, func() { done(&wire.ReserveReply{Context: reserve.Context}, nil) })
 	}
 	store, isStore := request.(*wire.Store)
 	if !isStore {
-		return h.Loop.Call(to, request, timeout, done)
+		return h.Loop.Call(to, request, options, done)
 	}
 	h.copyCount += len(store.Batch.Entries)
 	return h.AfterFunc(0, func() {

@@ -61,8 +61,8 @@ type heartbeatHost struct {
 	onAccepted func()
 }
 
-func (h heartbeatHost) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) func() {
-	return h.Host.Call(to, request, timeout, func(reply wire.Message, err error) {
+func (h heartbeatHost) Call(to identity.Endpoint, request wire.Message, options host.CallOptions, done func(wire.Message, error)) func() {
+	return h.Host.Call(to, request, options, func(reply wire.Message, err error) {
 		if _, isAccepted := reply.(*wire.HeartbeatReply); isAccepted {
 			h.onAccepted()
 		}

@@ -32,6 +32,7 @@ type call struct {
 	inner               host.Host
 	to                  identity.Endpoint
 	request             wire.Message
+	options             host.CallOptions
 	startTime, deadline time.Duration
 	// done is nil once the call has ended.
 	done func(wire.Message, error)
@@ -52,27 +53,29 @@ func isAnswer(err error) bool {
 	return err == nil || isFailure
 }
 
-func isPrompt(request wire.Message) bool {
-	switch request := request.(type) {
-	case *wire.Query:
-		return request.Timeout == 0
-	case *wire.Ping:
-		return true
-	}
-	return false
+func (c *call) isPrompt() bool {
+	_, isPing := c.request.(*wire.Ping)
+	return isPing || c.isQuery() && !c.options.HasLargeReply
+}
+
+// getOptions returns those of one path of the call.
+func (c *call) getOptions(timeout time.Duration) host.CallOptions {
+	options := c.options
+	options.Timeout = timeout
+	return options
 }
 
 // Call implements host.Host. A request that is sent on two paths may reach the handler twice.
-func (h *Host) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+func (h *Host) Call(to identity.Endpoint, request wire.Message, options host.CallOptions, done func(wire.Message, error)) (cancel func()) {
 	if to.ID == h.self {
-		return h.Host.Call(to, request, timeout, done)
+		return h.Host.Call(to, request, options, done)
 	}
-	return h.startCall(h.selectHost(request), to, request, timeout, done).cancel
+	return h.startCall(h.selectHost(request), to, request, options, done).cancel
 }
 
-func (h *Host) startCall(inner host.Host, to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) *call {
-	now := h.Uptime()
-	c := &call{Host: h, inner: inner, to: to, request: request, startTime: now, deadline: now + timeout, done: done, cancelTimer: func() {}}
+func (h *Host) startCall(inner host.Host, to identity.Endpoint, request wire.Message, options host.CallOptions, done func(wire.Message, error)) *call {
+	now, timeout := h.Uptime(), options.Timeout
+	c := &call{Host: h, inner: inner, to: to, request: request, options: options, startTime: now, deadline: now + timeout, done: done, cancelTimer: func() {}}
 	c.paths, c.cancels = c.firstPath[:0], c.firstCancel[:0]
 	relay := h.getRelay(to)
 	if relay != direct { // a direct call reports its own timeout
@@ -101,7 +104,7 @@ func (c *call) finish(reply wire.Message, err error) {
 }
 
 func (c *call) handleTimeout(err error) {
-	if isPrompt(c.request) && c.paths[0] != direct { // a dead relay reports no failure
+	if c.isPrompt() && c.paths[0] != direct { // a dead relay reports no failure
 		c.forgetRelay(c.to, c.paths[0])
 	}
 	if c.newRelayCount > 0 {
@@ -122,7 +125,7 @@ func (c *call) scheduleCheck(delay time.Duration) {
 
 // getReplyDelay returns the wait after which the reply through relay is overdue.
 func (c *call) getReplyDelay(relay identity.Endpoint) time.Duration {
-	if isPrompt(c.request) {
+	if c.isPrompt() {
 		return c.getPathDelay(c.to, relay)
 	}
 	return c.getPathDelay(c.to, relay) + min(c.getRemaining(), c.network.RenewInterval)/handlingDivisor
@@ -135,7 +138,7 @@ func (c *call) send(relay identity.Endpoint, timeout time.Duration, isPaid bool)
 		c.sendSealed(relay, timeout, isPaid, maxSealRepeatCount)
 		return
 	}
-	c.cancels = append(c.cancels, c.inner.Call(c.to, c.request, timeout, func(reply wire.Message, err error) {
+	c.cancels = append(c.cancels, c.inner.Call(c.to, c.request, c.getOptions(timeout), func(reply wire.Message, err error) {
 		if errors.Is(err, host.ErrTimeout) {
 			c.handleTimeout(err)
 			return
@@ -155,7 +158,7 @@ func (c *call) sendSealed(relay identity.Endpoint, timeout time.Duration, isPaid
 	if c.getRemaining() <= 0 { // as after a pause; the call's timeout is due
 		return
 	}
-	sealed, open, err := c.inner.Seal(c.to, c.request, c.getRemaining())
+	sealed, open, err := c.inner.Seal(c.to, c.request, c.getOptions(c.getRemaining()))
 	if err != nil {
 		c.handleRelayFailure(relay)
 		return
@@ -199,7 +202,7 @@ func (c *call) handleSilence() {
 	switch relay := c.getRelay(c.to); {
 	case !slices.Contains(c.paths, relay): // another call has found it, or the remembered relay has failed
 		c.send(relay, c.getRemaining(), false)
-	case isPrompt(c.request):
+	case c.isPrompt():
 		c.tryNewPath()
 	case c.isCongested() && slices.Contains(c.paths, direct): // a Ping would only add to the load
 		c.scheduleCheck(c.network.RequestTimeout / 4)
@@ -231,7 +234,7 @@ func (c *call) isCongested() bool {
 func (c *call) getPostponement(query *wire.Query) time.Duration {
 	timeout := c.network.RequestTimeout
 	switch {
-	case !wire.IsAwaited(query):
+	case !c.options.IsAwaited():
 		return timeout
 	case query.Priority != 0:
 		return timeout/16 - c.getQueryAge()
@@ -266,7 +269,7 @@ func (c *call) tryNewPath() {
 		return
 	}
 	if query, isQuery := c.request.(*wire.Query); isQuery && !c.isListed(c.to) {
-		if query.Read != nil && wire.IsAwaited(query) { // its lookup may be fetching a view that lists the target
+		if query.Read != nil && c.options.IsAwaited() { // its lookup may be fetching a view that lists the target
 			c.scheduleCheck(c.network.RequestTimeout / 16)
 		}
 		return // a walk has other next hops
@@ -294,7 +297,7 @@ func (c *call) awaitSearch() {
 	if h.searches[to] = append(waiting, c); isRunning {
 		return
 	}
-	h.startCall(c.inner, to, &wire.Ping{}, h.network.RequestTimeout, func(_ wire.Message, err error) {
+	h.startCall(c.inner, to, &wire.Ping{}, host.CallOptions{Timeout: h.network.RequestTimeout}, func(_ wire.Message, err error) {
 		waiting := h.searches[to]
 		delete(h.searches, to)
 		for _, c := range waiting {

@@ -3,6 +3,7 @@ package relay
 import (
 	"testing"
 
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -26,7 +27,7 @@ func TestAttemptsThroughCoordinatorsCostNoAttemptThroughAServer(t *testing.T) {
 	}
 	var err error
 	isDone := false
-	n.client.Call(n.coordinator.Endpoint, &wire.Ping{}, 2*network.RenewInterval, func(_ wire.Message, callErr error) { err, isDone = callErr, true })
+	n.client.Call(n.coordinator.Endpoint, &wire.Ping{}, host.CallOptions{Timeout: 2 * network.RenewInterval}, func(_ wire.Message, callErr error) { err, isDone = callErr, true })
 	if n.Run(3 * network.RenewInterval); !isDone || err != nil {
 		t.Errorf("the call failed after attempts through %d servers, expected a reply through server %d: %v", len(triedServers), maxRelayCount, err)
 	}

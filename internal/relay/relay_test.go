@@ -115,7 +115,7 @@ func (n *testNetwork) cutWithFirstRelay(target *testPeer) {
 func (n *testNetwork) runCall(from *Host, to identity.Endpoint, request wire.Message) (elapsed time.Duration, err error) {
 	n.t.Helper()
 	start, doneCount := n.Elapsed(), 0
-	from.Call(to, request, 3*time.Second, func(_ wire.Message, callErr error) { elapsed, err, doneCount = n.Elapsed()-start, callErr, doneCount+1 })
+	from.Call(to, request, host.CallOptions{Timeout: 3 * time.Second}, func(_ wire.Message, callErr error) { elapsed, err, doneCount = n.Elapsed()-start, callErr, doneCount+1 })
 	if n.Run(4 * time.Second); doneCount != 1 {
 		n.t.Fatalf("done of %T ran %d times", request, doneCount)
 	}
@@ -213,11 +213,11 @@ func TestSilenceExhaustsTheBudgetButNotThatOfLeases(t *testing.T) {
 	n.cut(n.client, n.coordinator)
 	renewalErr := host.ErrTimeout
 	n.AfterFunc(5*time.Second, func() {
-		n.client.Call(n.coordinator.Endpoint, &wire.Leave{Disk: wire.Disk{Keyspace: 1}}, 3*time.Second, func(_ wire.Message, err error) { renewalErr = err })
+		n.client.Call(n.coordinator.Endpoint, &wire.Leave{Disk: wire.Disk{Keyspace: 1}}, host.CallOptions{Timeout: 3 * time.Second}, func(_ wire.Message, err error) { renewalErr = err })
 	})
 	for range roundCount {
 		for _, server := range n.servers {
-			n.client.Call(server.Endpoint, newQuery(), 3*time.Second, func(wire.Message, error) {})
+			n.client.Call(server.Endpoint, newQuery(), host.CallOptions{Timeout: 3 * time.Second}, func(wire.Message, error) {})
 		}
 		n.Run(100 * time.Millisecond)
 	}
@@ -231,7 +231,7 @@ func TestOutageOfTheCoordinatorsCostsOneAttemptPerRenewal(t *testing.T) {
 	n := newTestNetwork(t, 20)
 	n.coordinator.virtual.Crash()
 	for range renewalCount {
-		n.client.Call(n.coordinator.Endpoint, &wire.Leave{Disk: wire.Disk{Keyspace: 1}}, 3*time.Second, func(wire.Message, error) {})
+		n.client.Call(n.coordinator.Endpoint, &wire.Leave{Disk: wire.Disk{Keyspace: 1}}, host.CallOptions{Timeout: 3 * time.Second}, func(wire.Message, error) {})
 		n.Run(3 * time.Second)
 	}
 	if n.relayCount == 0 || n.relayCount > maxUnansweredCount+renewalCount {
@@ -243,7 +243,7 @@ func TestLateRepliesDoNotDelayTheNextRoute(t *testing.T) {
 	n := newTestNetwork(t, 20)
 	n.servers[10].delay = 4 * linkDelay
 	for index := range 200 {
-		n.client.Call(n.servers[index%len(n.servers)].Endpoint, newQuery(), 3*time.Second, func(wire.Message, error) {})
+		n.client.Call(n.servers[index%len(n.servers)].Endpoint, newQuery(), host.CallOptions{Timeout: 3 * time.Second}, func(wire.Message, error) {})
 		n.Run(linkDelay)
 	}
 	n.Run(time.Second)
@@ -281,7 +281,7 @@ func TestWritesToADeadServerDoNotDelayTheRouteOfAQuery(t *testing.T) {
 	dead, target := n.servers[18], n.servers[19]
 	dead.virtual.Crash()
 	for n.relayCount < maxUnansweredCount {
-		n.client.Call(dead.Endpoint, newStore(), 3*time.Second, func(wire.Message, error) {})
+		n.client.Call(dead.Endpoint, newStore(), host.CallOptions{Timeout: 3 * time.Second}, func(wire.Message, error) {})
 		n.Run(9 * time.Second)
 	}
 	n.cutWithFirstRelay(target)
@@ -297,7 +297,7 @@ func TestRemovedServersDoNotUseUpTheAttemptsOfLiveOnes(t *testing.T) {
 	for _, removed := range n.servers[17:] {
 		removed.virtual.Crash()
 		for range 20 { // the rest of a lookup
-			n.client.Call(n.servers[0].Endpoint, newQuery(), 3*time.Second, func(wire.Message, error) {})
+			n.client.Call(n.servers[0].Endpoint, newQuery(), host.CallOptions{Timeout: 3 * time.Second}, func(wire.Message, error) {})
 		}
 		_, _ = n.runCall(n.client.Host, removed.Endpoint, newQuery())
 	}
@@ -322,7 +322,7 @@ func TestEachLookupMayTryOneRelayBesideDeadServers(t *testing.T) {
 func TestOnlyListedPeersAreTargetsRelaysAndDialBackCallers(t *testing.T) {
 	n := newTestNetwork(t, 3)
 	relay, target := n.servers[0], n.servers[1]
-	sealed, _, _ := n.client.Seal(target.Endpoint, newQuery(), time.Second)
+	sealed, _, _ := n.client.Seal(target.Endpoint, newQuery(), host.CallOptions{Timeout: time.Second})
 	for name, refused := range map[string]struct {
 		to      *testPeer
 		request wire.Message
@@ -350,7 +350,7 @@ func TestOneCallerCannotFillARelay(t *testing.T) {
 	dead.virtual.Crash()
 	for _, size := range []int{1 << 18, 1 << 10, 1} {
 		for range maxPendingCount / max(size>>12, 1) {
-			faulty.virtual.Call(relay.Endpoint, &wire.Relay{Target: dead.Endpoint, Timeout: 60_000, Sealed: make([]byte, size)}, time.Minute, func(wire.Message, error) {})
+			faulty.virtual.Call(relay.Endpoint, &wire.Relay{Target: dead.Endpoint, Timeout: 60_000, Sealed: make([]byte, size)}, host.CallOptions{Timeout: time.Minute}, func(wire.Message, error) {})
 		}
 	}
 	n.Run(time.Second)
@@ -366,7 +366,7 @@ func TestPausedCallerSendsNothingAfterTheDeadline(t *testing.T) {
 	n.mustCall(target, newStore())
 	relay := n.client.getRelay(target.Endpoint)
 	n.cuts[[2]identity.Endpoint{n.client.Endpoint, relay}] = true
-	n.client.Call(target.Endpoint, newStore(), 3*time.Second, func(wire.Message, error) {})
+	n.client.Call(target.Endpoint, newStore(), host.CallOptions{Timeout: 3 * time.Second}, func(wire.Message, error) {})
 	n.client.forgetRelay(target.Endpoint, relay) // as after another call's failure
 	n.client.virtual.Pause()
 	n.Run(time.Minute)

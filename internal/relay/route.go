@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -109,7 +110,7 @@ func (h *Host) recheckLink(target identity.Endpoint) {
 	}
 	r.recheckTime = now + flow.GetBackoff(h.network.RequestTimeout, maxRecheckInterval, r.recheckCount)
 	r.recheckCount++
-	h.Host.Call(target, &wire.Ping{}, h.getAttemptTimeout(target, direct), func(_ wire.Message, err error) {
+	h.Host.Call(target, &wire.Ping{}, host.CallOptions{Timeout: h.getAttemptTimeout(target, direct)}, func(_ wire.Message, err error) {
 		if isAnswer(err) {
 			h.recordReply(target, direct)
 		}

@@ -124,7 +124,7 @@ func (h *Host) dialBack(caller host.Caller, request *wire.DialBack, reply func(w
 		reply(wire.NewFailure(wire.FailureForbidden, "peer %s is not a coordinator", caller.ID))
 		return
 	}
-	host.Prioritize(h.Host).Call(request.Target, &request.Query, h.network.RenewInterval/2, func(_ wire.Message, err error) {
+	host.Prioritize(h.Host).Call(request.Target, &request.Query, host.CallOptions{Timeout: h.network.RenewInterval / 2}, func(_ wire.Message, err error) {
 		if errors.Is(err, host.ErrTimeout) || wire.IsOtherProcess(err) {
 			reply(wire.NewFailure(wire.FailureRefused, "%s does not answer", request.Target.Address))
 		} else {

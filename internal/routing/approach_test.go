@@ -29,7 +29,7 @@ func (p *testPeer) approachReplica(target keyspace.Position) (elapsed time.Durat
 	n := p.network
 	replicas, start := n.findTrueClosest(oldVersion, target), n.Elapsed()
 	var walk *Walk
-	walk = p.StartWalk(WalkOptions{Version: oldVersion, Target: target, Approaches: true, OnReply: func(from identity.Endpoint, _ *wire.Query, reply *Reply, _ error) {
+	walk = p.StartWalk(WalkOptions{Version: oldVersion, Target: target, Approaches: true, OnReply: func(from identity.Endpoint, _ *Query, reply *Reply, _ error) {
 		if reply != nil && slices.Contains(replicas, from) {
 			walk.Stop()
 		}

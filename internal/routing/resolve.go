@@ -8,7 +8,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/view"
-	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // Resolve passes the cached view of position to done, possibly before it
@@ -48,8 +47,8 @@ func (r *Router) walkToView(options WalkOptions, done func(*view.View, []identit
 	cached := r.Directory.FindView(version, position)
 	var walk *Walk
 	options.Approaches = cached == nil
-	options.OnSend = func(to identity.Endpoint, query *wire.Query) { query.NeedsView = walk.MayBeInRegion(to) }
-	options.OnReply = func(identity.Endpoint, *wire.Query, *Reply, error) {
+	options.OnSend = func(to identity.Endpoint, query *Query) { query.NeedsView = walk.MayBeInRegion(to) }
+	options.OnReply = func(identity.Endpoint, *Query, *Reply, error) {
 		if v := r.Directory.FindView(version, position); v != cached && walk.IsRunning() {
 			walk.Stop()
 			done(v, nil)

@@ -9,7 +9,6 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const (
@@ -39,13 +38,13 @@ type silence struct {
 
 type heldQuery struct {
 	to       identity.Endpoint
-	query    *wire.Query
+	query    *Query
 	done     func(*Reply, error)
 	deadline time.Duration
 }
 
 // SendQuery sends query, learns from the reply, and passes it or the error on.
-func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*Reply, error)) {
+func (r *Router) SendQuery(to identity.Endpoint, query *Query, done func(*Reply, error)) {
 	if to == r.config.Self.Endpoint || r.trySend(query) {
 		r.callQuery(to, query, done)
 		return
@@ -57,7 +56,7 @@ func (r *Router) SendQuery(to identity.Endpoint, query *wire.Query, done func(*R
 // trySend reports whether query may be sent now. A silent peer doubles the time between
 // its queries, since the budgets of many peers together would sustain an overload. Only
 // the reads of a lookup that a replica has served may draw on the budget.
-func (r *Router) trySend(query *wire.Query) bool {
+func (r *Router) trySend(query *Query) bool {
 	s, now := &r.silence, r.Uptime()
 	if !s.hasStarted {
 		s.startTime, s.hasStarted = now, true
@@ -116,7 +115,7 @@ func (r *Router) sendHeld() {
 	r.silence.held = nil
 	for _, h := range slices.Backward(held) {
 		switch now := r.Uptime(); {
-		case now >= h.deadline || !wire.IsAwaited(h.query):
+		case now >= h.deadline || !h.query.IsAwaited():
 			h.done(nil, errHeld)
 		case (!isFull || h.query.Priority == 0) && r.trySend(h.query):
 			isFull = r.Limiter.HasSaturatedServers()

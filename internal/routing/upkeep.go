@@ -122,8 +122,8 @@ func (r *Router) probe(endpoint identity.Endpoint) bool {
 }
 
 // newProbeQuery returns a query that asks for nothing but a reply.
-func (r *Router) newProbeQuery() *wire.Query {
-	return &wire.Query{Context: r.Directory.NewContext(keyspace.BaseVersion, nil, nil)}
+func (r *Router) newProbeQuery() *Query {
+	return &Query{Query: wire.Query{Context: r.Directory.NewContext(keyspace.BaseVersion, nil, nil)}}
 }
 
 func (r *Router) sendProbe(endpoint identity.Endpoint) {

@@ -34,9 +34,9 @@ type WalkOptions struct {
 	// IsUpkeep means that no caller waits for the walk, so congestion delays its queries.
 	IsUpkeep bool
 	// OnSend may add to each query before it is sent.
-	OnSend func(identity.Endpoint, *wire.Query)
+	OnSend func(identity.Endpoint, *Query)
 	// OnReply gets each reply, or the error, even after the walk has ended.
-	OnReply func(identity.Endpoint, *wire.Query, *Reply, error)
+	OnReply func(identity.Endpoint, *Query, *Reply, error)
 	// OnDone runs in a later callback, unless the walk is stopped first.
 	OnDone func(WalkResult)
 }

@@ -38,7 +38,7 @@ func TestWalkFindsTrueClosestAmongClusteredIDs(t *testing.T) {
 func TestWalkRevealsOnlyShortPrefix(t *testing.T) {
 	n := newTestNetwork(t, 200, 1)
 	client, target := n.addClient(), keyspace.NewRandomPosition(n.Random(), keyspace.Prefix{})
-	result := client.walk(WalkOptions{Version: newVersion, Target: target, OnSend: func(_ identity.Endpoint, query *wire.Query) {
+	result := client.walk(WalkOptions{Version: newVersion, Target: target, OnSend: func(_ identity.Endpoint, query *Query) {
 		if expected := keyspace.NewPrefix(target, 8); query.Prefix != expected {
 			t.Errorf("a query has prefix %s, expected the suggested %s", query.Prefix, expected)
 		}
@@ -92,8 +92,8 @@ func TestStoppedWalkSendsNothingMore(t *testing.T) {
 	var walk *Walk
 	walk = n.addClient().StartWalk(WalkOptions{
 		Version: oldVersion,
-		OnSend:  func(identity.Endpoint, *wire.Query) { sentCount++ },
-		OnReply: func(identity.Endpoint, *wire.Query, *Reply, error) { walk.Stop() },
+		OnSend:  func(identity.Endpoint, *Query) { sentCount++ },
+		OnReply: func(identity.Endpoint, *Query, *Reply, error) { walk.Stop() },
 		OnDone:  func(WalkResult) { t.Error("a stopped walk called OnDone") },
 	})
 	if n.Run(settleTime); sentCount != concurrency {

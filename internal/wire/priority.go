@@ -29,6 +29,3 @@ func GetBusyFailure(err error) *Failure {
 	}
 	return nil
 }
-
-// IsAwaited reports whether the sender of query still waits for the reply.
-func IsAwaited(query *Query) bool { return query.IsAbandoned == nil || !query.IsAbandoned.Load() }

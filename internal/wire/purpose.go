@@ -68,8 +68,8 @@ func GetPurpose(request Message) Purpose {
 
 func (m *Query) getPurpose() Purpose {
 	switch {
-	case m.Purpose != "":
-		return m.Purpose
+	case m.IsHealthQuery():
+		return PurposeHealth
 	case m.Read != nil:
 		return PurposeRead
 	case m.NeedsContacts:

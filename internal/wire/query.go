@@ -2,7 +2,6 @@ package wire
 
 import (
 	"math"
-	"sync/atomic"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
@@ -130,24 +129,6 @@ type Query struct {
 	Priority     flow.Priority
 	// Process is set only in a dial-back.
 	Process *Process
-
-	// IsAbandoned, if not nil, is set once the sender needs the reply only as a
-	// measurement. It is not encoded.
-	IsAbandoned *atomic.Bool
-	// CanSend, if not nil, runs just before the query is sent. If it returns false, the
-	// query is dropped without a result. It is not encoded.
-	CanSend func() bool
-	// Timeout, if not 0, replaces the request timeout, and means that the reply may be
-	// late because of its size. It is not encoded.
-	Timeout time.Duration
-	// RetransmissionDelay is added to the retransmission timeout. It is not encoded.
-	RetransmissionDelay time.Duration
-	// ExpectedRoundTrip and ExpectedGroupsSize are the sender's estimates for its
-	// own transport, or 0. They are not encoded.
-	ExpectedRoundTrip  time.Duration
-	ExpectedGroupsSize int
-	// Purpose may be empty, and is not encoded.
-	Purpose Purpose
 }
 
 // Code implements codec.Value.
@@ -165,12 +146,10 @@ func (m *Query) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Process)
 }
 
-// GetExpectedRoundTrip returns ExpectedRoundTrip.
-func (m *Query) GetExpectedRoundTrip() time.Duration { return m.ExpectedRoundTrip }
-
 // GetExpectedReplySize estimates the encoded reply to an anonymous request, so
 // that the transport can pad a first request enough to be answered at once.
-func GetExpectedReplySize(request Message) int {
+// groupsSize is the sender's estimate for a read, or 0.
+func GetExpectedReplySize(request Message, groupsSize int) int {
 	const headerSize, contactSize, viewSize, pageSize, digestsSize, nextHopCount = 50, 44, 3000, 400, 100, 6
 	query, isQuery := request.(*Query)
 	if !isQuery {
@@ -195,7 +174,7 @@ func GetExpectedReplySize(request Message) int {
 	case query.Read.NeedsDigests:
 		size += digestsSize
 	default:
-		size += pageSize + min(query.ExpectedGroupsSize*3/2, MaxGroupCount*pageSize/4)
+		size += pageSize + min(groupsSize*3/2, MaxGroupCount*pageSize/4)
 	}
 	return size
 }
@@ -207,7 +186,6 @@ func NewHealthQuery(version keyspace.Version, position keyspace.Position) *Query
 		Context: Context{Keyspace: version, PolicySequence: math.MaxUint64, Update: Update{Sequence: math.MaxUint64}},
 		Prefix:  keyspace.NewPrefix(position, keyspace.BitCount),
 		Read:    &Read{ReaderVersion: keyspace.MaxVersion},
-		Purpose: PurposeHealth,
 	}
 }
 

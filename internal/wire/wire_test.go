@@ -131,8 +131,6 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		if !value.NeedsHashes() {
 			value.Salt = record.PageSalt{}
 		}
-	case *Query:
-		value.IsAbandoned, value.Timeout, value.RetransmissionDelay, value.ExpectedRoundTrip, value.ExpectedGroupsSize = nil, 0, 0, 0, 0 // not encoded
 	case *Store:
 		value.ResentSize = nil // not encoded
 	case *Purpose:

@@ -73,7 +73,7 @@ func (s *server) HandleRequest(_ host.Caller, request wire.Message, send func(wi
 }
 
 func (s *server) call(request wire.Message) (reply wire.Message, err error) {
-	s.host.Call(s.endpoint, request, time.Second, func(message wire.Message, callErr error) { reply, err = message, callErr })
+	s.host.Call(s.endpoint, request, host.CallOptions{Timeout: time.Second}, func(message wire.Message, callErr error) { reply, err = message, callErr })
 	s.network.Run(2 * time.Second)
 	return reply, err
 }

@@ -9,7 +9,6 @@ package faulty
 import (
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/wayfern/wayfern/internal/census"
 	"github.com/wayfern/wayfern/internal/config"
@@ -75,7 +74,7 @@ type censusHost struct {
 }
 
 // Call implements host.Host.
-func (h *censusHost) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+func (h *censusHost) Call(to identity.Endpoint, request wire.Message, options host.CallOptions, done func(wire.Message, error)) (cancel func()) {
 	if renew, isRenew := request.(*wire.Renew); isRenew && renew.Disk.Keyspace == keyspace.BaseVersion {
 		if behavior := h.injector.GetBehavior(); behavior == FalseCensus || behavior == FalseOldCensus {
 			count := census.Count{Version: keyspace.BaseVersion, Clients: falseClientWeight, Lookups: falseClientWeight}
@@ -87,5 +86,5 @@ func (h *censusHost) Call(to identity.Endpoint, request wire.Message, timeout ti
 			h.injector.falseReplyCount.Add(1)
 		}
 	}
-	return h.Host.Call(to, request, timeout, done)
+	return h.Host.Call(to, request, options, done)
 }

@@ -7,6 +7,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/eventloop"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/policy"
@@ -57,7 +58,9 @@ func awaitReply[R wire.Message](c *Caller, send func(done func(R, error))) (R, e
 
 // Call sends request to one node. A refusal is a *wire.Failure.
 func (c *Caller) Call(to identity.Endpoint, request wire.Message) (wire.Message, error) {
-	return awaitReply(c, func(done func(wire.Message, error)) { c.loop.Call(to, request, c.network.RequestTimeout, done) })
+	return awaitReply(c, func(done func(wire.Message, error)) {
+		c.loop.Call(to, request, host.CallOptions{Timeout: c.network.RequestTimeout}, done)
+	})
 }
 
 func callLeader[R wire.Message](c *Caller, request wire.Message) (R, error) {

@@ -134,8 +134,8 @@ func (*server) HandleRequest(_ host.Caller, request wire.Message, reply func(wir
 }
 
 // Call counts timeouts.
-func (s *server) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
-	return s.Loop.Call(to, request, timeout, func(reply wire.Message, err error) {
+func (s *server) Call(to identity.Endpoint, request wire.Message, options host.CallOptions, done func(wire.Message, error)) (cancel func()) {
+	return s.Loop.Call(to, request, options, func(reply wire.Message, err error) {
 		if errors.Is(err, host.ErrTimeout) && s.leases[0].Disk.Counter > 0 {
 			s.mutex.Lock()
 			s.counts.TimeoutCount++

@@ -85,11 +85,11 @@ func (p *process) HandleRequest(caller host.Caller, request wire.Message, send f
 }
 
 // Call implements host.Host.
-func (p *process) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+func (p *process) Call(to identity.Endpoint, request wire.Message, options host.CallOptions, done func(wire.Message, error)) (cancel func()) {
 	if h := p.linked; to.ID == h.Endpoint().ID { // the loop bypasses its driver
 		h.observe(h.node, request, wire.Encode(request))
 	}
-	return p.Stepped.Call(to, request, timeout, func(reply wire.Message, err error) {
+	return p.Stepped.Call(to, request, options, func(reply wire.Message, err error) {
 		if err == nil {
 			p.expectRecords(request, reply)
 		}

@@ -2,9 +2,9 @@ package simulation
 
 import (
 	"net/netip"
-	"time"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/transport"
@@ -12,11 +12,11 @@ import (
 )
 
 // Seal implements host.Host. The probe sees a relayed call as if it were direct.
-func (h *linkedHost) Seal(to identity.Endpoint, request wire.Message, timeout time.Duration) ([]byte, func([]byte) (wire.Message, error), error) {
+func (h *linkedHost) Seal(to identity.Endpoint, request wire.Message, options host.CallOptions) ([]byte, func([]byte) (wire.Message, error), error) {
 	if server := h.world.addresses[to.Address]; server != nil {
 		h.observe(server, request, wire.Encode(request))
 	}
-	return h.Host.Seal(to, request, timeout)
+	return h.Host.Seal(to, request, options)
 }
 
 // ServeSealed implements host.Host.
@@ -34,8 +34,8 @@ func (h *linkedHost) ServeSealed(origin netip.AddrPort, sealed []byte, reply fun
 }
 
 // Seal implements host.Host.
-func (p *process) Seal(to identity.Endpoint, request wire.Message, timeout time.Duration) ([]byte, func([]byte) (wire.Message, error), error) {
-	return p.linked.Seal(to, request, timeout)
+func (p *process) Seal(to identity.Endpoint, request wire.Message, options host.CallOptions) ([]byte, func([]byte) (wire.Message, error), error) {
+	return p.linked.Seal(to, request, options)
 }
 
 // ServeSealed implements host.Host.

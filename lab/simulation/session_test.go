@@ -64,7 +64,7 @@ func TestCallWithoutASessionWaitsForAHandshake(t *testing.T) {
 			t.Helper()
 			packetsBefore := client.shard.packetCount
 			duration := measureOperations(t, w, client, callCount, func(h host.Host, done func()) {
-				h.Call(server.Endpoint, &wire.GetStatus{}, time.Second, func(_ wire.Message, err error) {
+				h.Call(server.Endpoint, &wire.GetStatus{}, host.CallOptions{Timeout: time.Second}, func(_ wire.Message, err error) {
 					if done(); err != nil {
 						t.Errorf("%s: %v", description, err)
 					}

@@ -181,7 +181,7 @@ func (s *sender) callIfEnabled(r *outboundRequest, release func()) {
 	if s.needsPolicyCheck(r) {
 		timeout = min(timeout, s.router.Policy.GetDisclosureTimeout())
 	}
-	s.router.Call(r.server, request, timeout, func(reply wire.Message, err error) {
+	s.router.Call(r.server, request, host.CallOptions{Timeout: timeout}, func(reply wire.Message, err error) {
 		release()
 		s.finish(r, reply, err)
 	})

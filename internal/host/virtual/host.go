@@ -97,13 +97,14 @@ type call struct {
 
 // Call implements host.Host. A request that is lost, or for which no host has
 // both the id and the address when it arrives, ends with host.ErrTimeout.
-func (h *Host) Call(to identity.Endpoint, request wire.Message, timeout time.Duration, done func(wire.Message, error)) (cancel func()) {
+func (h *Host) Call(to identity.Endpoint, request wire.Message, options host.CallOptions, done func(wire.Message, error)) (cancel func()) {
+	h.network.observeCall(request, options)
 	c := &call{caller: h, to: to, done: done}
-	c.timeout = h.startTimer(timeout, func() { c.finish(nil, 0, host.ErrTimeout) })
+	c.timeout = h.startTimer(options.Timeout, func() { c.finish(nil, 0, host.ErrTimeout) })
 	if h.isCrashed {
 		return c.timeout.cancel
 	}
-	if timeout <= 0 { // the transport sends nothing after a deadline
+	if options.Timeout <= 0 { // the transport sends nothing after a deadline
 		c.counters = h.network.Calls.CountCall(request, 0)
 		return c.cancel
 	}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/callstats"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -25,6 +26,8 @@ type Network struct {
 	Link func(from, to identity.Endpoint) (delay time.Duration, isDelivered bool)
 	// Observe, if not nil, sees every message when it is sent, even if it is lost.
 	Observe func(from, to identity.Endpoint, message wire.Message, encoded []byte)
+	// ObserveCall, if not nil, sees the options of every call or sealed request, before Observe.
+	ObserveCall func(request wire.Message, options host.CallOptions)
 	// DiskDelay returns the time from an Offload call to its done callback. The
 	// work runs at a random moment in between. If nil, it is up to 2 ms.
 	DiskDelay func() time.Duration
@@ -150,4 +153,10 @@ func (n *Network) transmit(from, to identity.Endpoint, message wire.Message) (re
 	}
 	delay, isDelivered = n.Link(from, to)
 	return received, len(encoded), delay, isDelivered
+}
+
+func (n *Network) observeCall(request wire.Message, options host.CallOptions) {
+	if n.ObserveCall != nil {
+		n.ObserveCall(request, options)
+	}
 }

@@ -34,8 +34,9 @@ func openMessage(sealed []byte) (envelope Envelope, message wire.Message, err er
 }
 
 // Seal implements host.Host. Network.Observe sees the request, and the reply when it is opened.
-func (h *Host) Seal(to identity.Endpoint, request wire.Message, timeout time.Duration) ([]byte, func([]byte) (wire.Message, error), error) {
-	envelope, observe := Envelope{Timeout: max(timeout, 0), Payload: wire.Encode(request)}, h.network.Observe
+func (h *Host) Seal(to identity.Endpoint, request wire.Message, options host.CallOptions) ([]byte, func([]byte) (wire.Message, error), error) {
+	h.network.observeCall(request, options)
+	envelope, observe := Envelope{Timeout: max(options.Timeout, 0), Payload: wire.Encode(request)}, h.network.Observe
 	if wire.IsAuthenticated(request) {
 		envelope.Caller = h.endpoint.ID
 	}

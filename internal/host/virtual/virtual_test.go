@@ -35,7 +35,7 @@ func newPair(seed uint64) (network *Network, client, server *Host, handler *echo
 func runCall(t *testing.T, client *Host, to identity.Endpoint, request wire.Message) (reply wire.Message, err error) {
 	t.Helper()
 	doneCount := 0
-	client.Call(to, request, time.Second, func(message wire.Message, callErr error) { reply, err, doneCount = message, callErr, doneCount+1 })
+	client.Call(to, request, host.CallOptions{Timeout: time.Second}, func(message wire.Message, callErr error) { reply, err, doneCount = message, callErr, doneCount+1 })
 	if client.network.Run(time.Minute); doneCount != 1 {
 		t.Fatalf("done ran %d times", doneCount)
 	}
@@ -87,7 +87,7 @@ func TestNothingRunsAfterCancelOrCrash(t *testing.T) {
 	network, client, server, handler := newPair(1)
 	fail := func() { t.Error("a callback ran") }
 	start := func() []func() {
-		return []func(){client.AfterFunc(0, fail), client.Call(server.Endpoint(), &wire.Empty{}, time.Second, func(wire.Message, error) { fail() })}
+		return []func(){client.AfterFunc(0, fail), client.Call(server.Endpoint(), &wire.Empty{}, host.CallOptions{Timeout: time.Second}, func(wire.Message, error) { fail() })}
 	}
 	for _, cancel := range start() {
 		cancel()
@@ -159,7 +159,7 @@ func BenchmarkCallAmong60000Hosts(b *testing.B) {
 	for _, h := range hosts {
 		var startCall func()
 		startCall = func() {
-			h.Call(hosts[h.Random().IntN(len(hosts))].Endpoint(), &wire.GetStatus{}, 3*time.Second, func(wire.Message, error) { doneCount++ })
+			h.Call(hosts[h.Random().IntN(len(hosts))].Endpoint(), &wire.GetStatus{}, host.CallOptions{Timeout: 3 * time.Second}, func(wire.Message, error) { doneCount++ })
 			h.AfterFunc(host.Jitter(h, time.Second), startCall)
 		}
 		h.AfterFunc(host.Jitter(h, time.Second), startCall)

@@ -53,7 +53,7 @@ func (f *fakeHolders) Uptime() time.Duration { return f.now }
 
 func (f *fakeHolders) Random() *rand.Rand { return f.random }
 
-func (f *fakeHolders) Call(_ identity.Endpoint, request wire.Message, _ time.Duration, done func(wire.Message, error)) func() {
+func (f *fakeHolders) Call(_ identity.Endpoint, request wire.Message, _ host.CallOptions, done func(wire.Message, error)) func() {
 	scan, reply := request.(*wire.Scan), &wire.ScanReply{CheckedCount: 1}
 	page, first := scan.Bounds, record.GetOffset(getPosition(scan.Bounds.Lower))
 	if next := record.GetFirstPosition(first + f.pageSpan); first+f.pageSpan > first && (len(page.Upper) == 0 || record.GetOffset(next) < record.GetOffset(getPosition(page.Upper))) {

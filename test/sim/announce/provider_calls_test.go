@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/announce"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/record"
@@ -163,7 +164,7 @@ func TestServersAcknowledgeNoExpiredLease(t *testing.T) {
 			&wire.Extend{Context: context, Leases: []*record.Lease{stored.Lease}},
 		} {
 			reply := simulation.Await(n.Cluster, func(done func(wire.Message)) {
-				provider.Host.Call(server.Endpoint, request, time.Second, func(reply wire.Message, _ error) { done(reply) })
+				provider.Host.Call(server.Endpoint, request, host.CallOptions{Timeout: time.Second}, func(reply wire.Message, _ error) { done(reply) })
 			})
 			var receipt wire.Receipt
 			switch reply := reply.(type) {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/record"
@@ -100,7 +101,7 @@ func TestUnlistedServersTakeNoWrite(t *testing.T) {
 	requests := []wire.Message{&wire.Store{Context: context, Batch: record.NewBatch([]record.Record{written})}, &wire.Extend{Context: context, Leases: []*record.Lease{lease}}}
 	for _, server := range servers {
 		for _, request := range requests {
-			provider.Host.Call(server.Endpoint, request, n.Config.RequestTimeout, func(_ wire.Message, err error) {
+			provider.Host.Call(server.Endpoint, request, host.CallOptions{Timeout: n.Config.RequestTimeout}, func(_ wire.Message, err error) {
 				if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure && failure.Reason == wire.FailureRefused {
 					refusalCount++
 				}

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -22,10 +23,12 @@ import (
 func countLookupRequests(n *simtest.Network, reader *simulation.Node, content []byte, expected lookup.Outcome) (count, otherRelayCount int) {
 	n.T.Helper()
 	isCounted := false // about the previous message, which a Relay carries
+	isFromLookup := false
+	n.ObserveCall = func(_ wire.Message, options host.CallOptions) { isFromLookup = options.IsAbandoned != nil } // only a lookup sets it
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
-		switch message := message.(type) {
+		switch message.(type) {
 		case *wire.Query:
-			isCounted = message.IsAbandoned != nil // only a lookup sets it
+			isCounted = isFromLookup
 		case *wire.DelegatedRead:
 			isCounted = true
 		case *wire.Relay:
@@ -42,7 +45,7 @@ func countLookupRequests(n *simtest.Network, reader *simulation.Node, content []
 	}
 	n.ExpectOutcome(reader, content, expected)
 	n.Run(n.Config.RequestTimeout)
-	n.Observe = nil
+	n.Observe, n.ObserveCall = nil, nil
 	return count, otherRelayCount
 }
 

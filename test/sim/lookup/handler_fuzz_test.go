@@ -113,7 +113,7 @@ func FuzzRequestHandlers(f *testing.F) {
 		for _, caller := range slices.Concat(c.servers[:1], c.clients) {
 			for _, target := range slices.Concat(c.servers[1:2], c.Coordinators) {
 				pendingCount++
-				caller.Host.Call(target.Endpoint, request, 2*time.Minute, func(wire.Message, error) { pendingCount-- })
+				caller.Host.Call(target.Endpoint, request, host.CallOptions{Timeout: 2 * time.Minute}, func(wire.Message, error) { pendingCount-- })
 			}
 		}
 		if !c.RunUntil(90*time.Second, func() bool { return pendingCount == 0 }) {

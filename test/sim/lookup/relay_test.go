@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -60,13 +61,13 @@ func TestTimeoutsOfAnIdleServerDoNotStopItsRelaying(t *testing.T) {
 		return time.Millisecond, from != caller.Endpoint || to != target
 	}
 	for range 6 { // these end before any relay is tried
-		caller.Peer.Router.Call(target, &wire.Ping{}, time.Millisecond, func(wire.Message, error) {})
+		caller.Peer.Router.Call(target, &wire.Ping{}, host.CallOptions{Timeout: time.Millisecond}, func(wire.Message, error) {})
 	}
 	if n.Run(2 * time.Millisecond); !caller.Peer.Router.IsCongested() {
 		t.Fatal("6 timeouts do not count as congestion")
 	}
 	isAnswered := false
-	caller.Peer.Router.Call(target, &wire.Ping{}, n.Config.RequestTimeout, func(_ wire.Message, err error) { isAnswered = err == nil })
+	caller.Peer.Router.Call(target, &wire.Ping{}, host.CallOptions{Timeout: n.Config.RequestTimeout}, func(_ wire.Message, err error) { isAnswered = err == nil })
 	if !n.WaitUntil(n.Config.RequestTimeout, func() bool { return isAnswered }) {
 		t.Error("the call over the broken link was not answered")
 	}

@@ -51,7 +51,7 @@ func TestUrgentRequestsDoNotGrowTheDeferredKeys(t *testing.T) {
 	}
 	observeSetSizes(n)
 	for index := range pairSetCount {
-		caller.Host.Call(target.Endpoint, &wire.Reconcile{Context: wire.Context{Keyspace: simtest.OldVersion}, Keys: keyspacetest.NewPairSet(index), IsUrgent: true}, time.Second, func(wire.Message, error) {})
+		caller.Host.Call(target.Endpoint, &wire.Reconcile{Context: wire.Context{Keyspace: simtest.OldVersion}, Keys: keyspacetest.NewPairSet(index), IsUrgent: true}, host.CallOptions{Timeout: time.Second}, func(wire.Message, error) {})
 	}
 	if !n.WaitUntil(n.Config.MembershipLease, member.IsCaughtUp) {
 		t.Errorf("the target has not copied the deferred keys: %+v", target.Peer.GetStatus())

@@ -40,7 +40,7 @@ func (f RequestHandlerFunc) HandleRequest(caller host.Caller, request wire.Messa
 // SendRequest runs the network until server replies.
 func (n *Network) SendRequest(sender, server *simulation.Node, request wire.Message) (reply wire.Message, err error) {
 	err = simulation.Await(n.Cluster, func(done func(error)) {
-		sender.Host.Call(server.Endpoint, request, time.Minute, func(message wire.Message, err error) {
+		sender.Host.Call(server.Endpoint, request, host.CallOptions{Timeout: time.Minute}, func(message wire.Message, err error) {
 			reply = message
 			done(err)
 		})
