@@ -302,4 +302,5 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [296](bug-296-every-store-error-is-a-write-error.md) | a failed read or one provider's quota counted as a full store | fixed |
 | [297](bug-297-leave-retries-without-a-backoff.md) | a refused leave repeated its requests without a backoff | fixed |
 | [298](bug-298-reason-omits-missing-page.md) | the reason of an UNAVAILABLE reported a quorum | fixed |
+| [299](bug-299-fragmented-leases-slow-reads.md) | withdrawals of scattered ids slowed every lookup and stalled repair | fixed |
 | [300](bug-300-probes-time-out-in-a-cold-start.md) | the first probes of an overloaded cold start time out | not reached |
