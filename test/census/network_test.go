@@ -42,7 +42,7 @@ func newParameters(peerCount int) config.Parameters {
 		parameters.MembershipLease, parameters.RenewInterval, parameters.EpochInterval = 45*time.Second, 15*time.Second, 5*time.Second
 		parameters.HeartbeatInterval, parameters.ReadingInterval, parameters.Dwell = 15*time.Second, 5*time.Second, 20*time.Second
 		parameters.RequestTimeout, parameters.AwaitComplete, parameters.StartHeld = 10*time.Second, false, true
-		parameters.WriteGrace = time.Minute // steps wait for it
+		parameters.WriteGrace, parameters.ClockTolerance = time.Minute, 10*time.Second // steps wait for both
 	}
 	return parameters
 }
