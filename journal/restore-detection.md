@@ -23,4 +23,4 @@ The first version ignored every error of a replacement. `TestWriteErrorAtAnyOper
 
 **The lab** copies a directory to model a crash. It hard-links the markers, so its crashes and snapshots stay undetectable, and a false alarm there would show. In the simulator, `Disk.Clone` is a snapshot and `Disk.CopyFiles` a detected copy.
 
-**Tests.** `TestOnlyCopiesCountAsRestored` has 8 ways to copy and 6 events that are no copy, for each kind of database. The reactions are in `TestServersThatAreAllRestoredFromFilesProveNoAbsenceUntilAWaiver`, `TestCoordinatorThatIsRestoredFromFilesDoesNotVote`, `TestCoordinatorsThatAreAllMovedResumeOnceTheirCopiesAreAccepted`, and on real processes `TestServersThatAreAllRestoredFromBackupsProveNoAbsence` and `TestNetworkThatIsMovedWholeResumesAfterAcceptCopy`. All ran on ext4; the code for macOS has only been compiled.
+**Tests.** `TestOnlyCopiesCountAsRestored` has 8 ways to copy and 6 events that are no copy, for each kind of database. The reactions are in `TestServersThatAreAllRestoredFromFilesProveNoAbsenceUntilAWaiver`, `TestCoordinatorThatIsRestoredFromFilesDoesNotVote`, `TestCoordinatorsThatAreAllMovedResumeOnceTheirCopiesAreAccepted`, and on real processes `TestServersThatAreAllRestoredFromBackupsProveNoAbsence` and `TestNetworkThatIsMovedWholeResumesAfterAcceptCopy`. A separate run on a devnet detected `rsync -a` with and without `--inplace` and `--delete`, and `cp -a` over the old files, and reported nothing after `chgrp -R`. All ran on ext4; the code for macOS has only been compiled.
