@@ -2,6 +2,7 @@ package migration_test
 
 import (
 	"bytes"
+	"slices"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func cutOffWithFalseLeases(n *simtest.Network, client *simulation.Node, servers 
 	n.Partition(append([]*simulation.Node{client}, servers[:3]...))
 }
 
-// The split begins just before v1 writes stop, so the provider has the last timestamp that permits them.
+// The split begins as the first server learns that v1 writes stop, so the provider has the last timestamp that permits them.
 func TestNewOnlyIsReportedAfterTheLastTimestampHasExpiredByASlowClock(t *testing.T) {
 	const clockTolerance = 10 * time.Second
 	n := simtest.NewNetwork(t, 30, 30, simtest.UseGatesBelowASplit, func(p *config.Parameters) { p.ClockTolerance = clockTolerance })
@@ -40,10 +41,15 @@ func TestNewOnlyIsReportedAfterTheLastTimestampHasExpiredByASlowClock(t *testing
 	n.NewClient.Host.SetClockOffset(time.Second - clockTolerance)
 	n.Store(n.NewClient, 1)
 	n.MustExecute(policy.CommandResume)
-	n.WaitForPolicy("the last that requires v1", func(p *policy.Policy) bool { return !p.Complete.Contains(simtest.OldVersion) })
-	cutOffWithFalseLeases(n, n.NewClient, n.GetServers())
+	hasStopped := func(node *simulation.Node) bool {
+		return !node.Peer.Router.Directory.GetPolicy().Required.Contains(simtest.OldVersion)
+	}
+	if !n.WaitUntil(2*time.Minute, func() bool { return slices.ContainsFunc(n.GetServers(), hasStopped) }) {
+		t.Fatal("v1 writes have not stopped")
+	}
+	cutOffWithFalseLeases(n, n.NewClient, slices.DeleteFunc(n.GetServers(), hasStopped))
 	n.WaitForReportedPhase(migration.NewOnly)
-	if router := n.NewClient.Peer.Router; !router.Directory.GetPolicy().Required.Contains(simtest.OldVersion) {
+	if hasStopped(n.NewClient) {
 		t.Fatal("the provider has learned that v1 writes have stopped")
 	}
 	n.ExpectNoExposure(n.NewClient)
