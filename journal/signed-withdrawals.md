@@ -28,6 +28,20 @@ Each of these has a test in `test/sim/announce/signed_withdrawal_test.go` or `in
 - **v1 keeps its copies after its writes stop,** and old readers stream them. The first version relied on the bridges' withdrawals there. Now the provider saves the last serial that v1 holds, and withdraws only those ids there.
 - **Withdrawn entries do not count against a key's quota,** so a key can have any number. After 256 of them a first page comes from the key's cached ranking.
 
+## Measurements
+
+A provider withdrew a random half of a million ids from 3 servers in both keyspaces. All processes shared 3 cores of a machine with other load, and each figure is from one run.
+
+| | Before the index of lease rows (bug 299) | With it |
+|---|---|---|
+| `unprovide` returns | 50 s | 42 s |
+| No withdrawal is pending | 16 s later | 15 s later |
+| Bytes that the provider sends; the announce took 670 MB | 4.3 MB | 4.0 MB |
+| Lookups a second of the other half, before and after | 1,994 and 23 | 1,289 and 1,077 |
+| Server CPU time for an absent id, before and after | 0.38 ms and not measured | 0.47 and 0.87 ms |
+
+The servers used 75 s of CPU time during the second withdrawal, which is not profiled. Each call of 16,384 random ids is sent as it arrives, so their leases interleave over the whole catalog. Waiting for the last call would avoid that, and delay the first.
+
 ## Limits
 
 - Holders forget a withdrawal after `record_lifetime`, and a backup that is restored later provides the id again. Keeping withdrawals for good would make every store grow without bound. The provider could instead renew the gaps in its serials under its own id, but gaps also hold the live serials of other runs.

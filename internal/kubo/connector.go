@@ -18,7 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multiaddr"
 
 	"github.com/wayfern/wayfern/internal/announce"
@@ -195,34 +194,4 @@ func (c *Connector) checkIdentity(ctx context.Context) error {
 		return err
 	}
 	return errors.New("it has no usable address; run its daemon online, or set provider_addresses")
-}
-
-// withdrawMissing asks Kubo for each id that it has not listed, because Kubo also
-// ends a listing without an error when its datastore fails.
-func (c *Connector) withdrawMissing(ctx context.Context, snapshot *catalogSnapshot) (withdrawnCount int, err error) {
-	for part, err := range c.peer.ListProvided(ctx) {
-		if err != nil {
-			return withdrawnCount, err
-		}
-		var missing [][]byte
-		for _, multihash := range part {
-			if index, exists := snapshot.findIndex(multihash); !exists || snapshot.isListed[index] || isInline(multihash) {
-				continue
-			}
-			_, err := c.rpc.fetchValue(ctx, "block/stat", url.Values{"arg": {cid.NewCidV1(cid.Raw, multihash).String()}})
-			if isBlockMissing(err) {
-				missing = append(missing, multihash)
-			} else if _, isReported := errors.AsType[rpcError](err); err != nil && !isReported {
-				return withdrawnCount, err
-			} // after another error, such as for a hash function that Kubo rejects, the id stays
-		}
-		if len(missing) == 0 {
-			continue
-		}
-		count, err := c.peer.Withdraw(ctx, missing)
-		if withdrawnCount += count; err != nil {
-			return withdrawnCount, err
-		}
-	}
-	return withdrawnCount, nil
 }

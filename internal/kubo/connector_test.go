@@ -11,13 +11,13 @@ import (
 	"net/url"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/ipfs/go-cid"
 	"github.com/multiformats/go-multiaddr"
 	"github.com/multiformats/go-multihash"
-
 	"github.com/wayfern/wayfern/internal/announce"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/store/storetest"
@@ -201,6 +201,23 @@ func TestListingThatEndsEarlyWithoutAnErrorWithdrawsNoHeldBlock(t *testing.T) {
 	storetest.RequireNoError(t, newTestConnector(t, peer, map[string]http.HandlerFunc{"refs/local": respondWith("")}).runPass(t.Context()))
 	if peer.listNames() != "ab" {
 		t.Errorf("the peer provides %q, expected ab", peer.listNames())
+	}
+}
+
+func TestBlockThatReturnsJustBeforeItsWithdrawalIsProvidedAgain(t *testing.T) {
+	var hasReturned atomic.Bool
+	peer := newMockPeer("axy")
+	storetest.RequireNoError(t, newTestConnector(t, peer, map[string]http.HandlerFunc{
+		"refs/local": func(w http.ResponseWriter, _ *http.Request) {
+			writeListing(w, "Ref", map[bool]string{false: "a", true: "ax"}[hasReturned.Load()])
+		},
+		"block/stat": func(w http.ResponseWriter, _ *http.Request) {
+			hasReturned.Store(true)
+			http.Error(w, `{"Type": "error", "Message": "ipld: could not find"}`, http.StatusInternalServerError)
+		},
+	}).runPass(t.Context()))
+	if peer.listNames() != "ax" {
+		t.Errorf("the peer provides %q, expected ax", peer.listNames())
 	}
 }
 

@@ -86,10 +86,11 @@ func TestWithdrawalHidesRecordsUntilTheyAreProvidedAgain(t *testing.T) {
 					p.PreferNewGate, p.NewOnlyGate = 0.1, map[string]float64{"prefer-new": 1, "new-only": 0.15, "serve-both": 1}[phase]
 				})
 				provider, readers := n.AddPeer(config.RoleClient, version), []*simulation.Node{n.OldClient, n.NewClient}
-				if phase == "new-only" {
+				switch phase {
+				case "new-only":
 					n.WaitForNewOnly()
 					readers = readers[1:]
-				} else if phase == "prefer-new" {
+				case "prefer-new":
 					n.WaitForPhase(phase)
 				}
 				contents := n.Store(provider, 12)

@@ -1,0 +1,85 @@
+package kubo
+
+import (
+	"context"
+	"errors"
+	"net/url"
+	"slices"
+	"time"
+
+	"github.com/ipfs/go-cid"
+)
+
+// withdrawalChunkSize bounds the calls between Kubo's statement that it lacks a block and that block's withdrawal.
+const withdrawalChunkSize = 256
+
+// withdrawMissing withdraws the ids of snapshot whose blocks Kubo lacks.
+func (c *Connector) withdrawMissing(ctx context.Context, snapshot *catalogSnapshot) (withdrawnCount int, err error) {
+	isWithdrawn := make([]bool, len(snapshot.hashes))
+	for part, err := range c.peer.ListProvided(ctx) {
+		if err != nil {
+			return withdrawnCount, err
+		}
+		unlisted := slices.DeleteFunc(part, func(multihash []byte) bool {
+			index, exists := snapshot.findIndex(multihash)
+			return !exists || snapshot.isListed[index] || isInline(multihash)
+		})
+		for chunk := range slices.Chunk(unlisted, withdrawalChunkSize) {
+			missing, err := c.selectMissing(ctx, chunk)
+			if err != nil {
+				return withdrawnCount, err
+			}
+			if len(missing) == 0 {
+				continue
+			}
+			count, err := c.peer.Withdraw(ctx, missing)
+			if withdrawnCount += count; err != nil {
+				return withdrawnCount, err
+			}
+			for _, multihash := range missing {
+				index, _ := snapshot.findIndex(multihash)
+				isWithdrawn[index] = true
+			}
+		}
+	}
+	if withdrawnCount == 0 {
+		return 0, nil
+	}
+	return withdrawnCount, c.provideReturned(ctx, func(multihash []byte) bool {
+		index, exists := snapshot.findIndex(multihash)
+		return exists && isWithdrawn[index]
+	})
+}
+
+// selectMissing asks Kubo for each id, because Kubo also ends a listing without an error when its datastore
+// fails. The calls follow deletions, not the repository's size, so they do not lengthen the pause.
+func (c *Connector) selectMissing(ctx context.Context, multihashes [][]byte) (missing [][]byte, err error) {
+	defer func(waitDuration time.Duration) { c.rpc.waitDuration = waitDuration }(c.rpc.waitDuration)
+	for _, multihash := range multihashes {
+		_, err := c.rpc.fetchValue(ctx, "block/stat", url.Values{"arg": {cid.NewCidV1(cid.Raw, multihash).String()}})
+		if isBlockMissing(err) {
+			missing = append(missing, multihash)
+		} else if _, isReported := errors.AsType[rpcError](err); err != nil && !isReported {
+			return nil, err
+		} // after another error, such as for a hash function that Kubo rejects, the id stays
+	}
+	return missing, nil
+}
+
+// provideReturned announces the withdrawn blocks that Kubo has again. Its provide call for one
+// that was added just before the withdrawal has changed nothing, and is not repeated.
+func (c *Connector) provideReturned(ctx context.Context, isWithdrawn func(multihash []byte) bool) error {
+	var listErr error
+	_, err := c.peer.ProvideStream(ctx, func(yield func([]byte, error) bool) {
+		listErr = c.rpc.newListing("refs/local", nil)(ctx, func(multihash []byte) error {
+			if isWithdrawn(multihash) && !yield(multihash, nil) {
+				return context.Canceled
+			}
+			return nil
+		})
+	}, 0, nil)
+	if err != nil {
+		return err // listErr may still be written
+	}
+	return listErr
+}
