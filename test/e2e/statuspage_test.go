@@ -72,7 +72,7 @@ func TestStatusPageShowsPeersTextAsText(t *testing.T) {
 	text := strings.ReplaceAll(html.EscapeString(markup), "&#34;", `"`)
 	// The second poll has replaced the content of the first.
 	for _, expected := range []string{">poll 2<", text + " at " + text, `degraded">` + text, "Waiting for </strong>" + text, text + " gate, 50%", ">v" + text + " replicas", "Not updated: " + text,
-		"v1 writes are </strong>" + text, "v2 lacks 12.5000% of 8", `<td class="breakable">` + text + "</td><td>1<", text + ", " + text, text + "@" + text, "1 of 1 coordinators not ready"} {
+		"v1 writes are </strong>" + text, "v2 lacks 12.5000% of 8", `<td><span class="breakable">` + text + "</span></td><td>1<", text + ", " + text, text + "@" + text, "1 of 1 coordinators not ready"} {
 		if !strings.Contains(document, expected) {
 			t.Errorf("the page lacks %s", expected)
 		}
