@@ -674,11 +674,12 @@ For [policy timestamps](policy-timestamps.md), the step to new-only waits for `G
 
 | Test | Change |
 |---|---|
-| `getMaxStepDelay` of the governor's tests, `WaitForPhase`, `TestPeersFollowTheReplacementOfEveryCoordinator`, `TestChurnIsNoSplit`, the census test's `checkStep`, the lab's warm-up | The timeout for new-only includes that bound. `TestChurnIsNoSplit` still samples the held keys of the first hour. |
+| `getMaxStepDelay` of the governor's tests, `WaitForPhase`, `TestPeersFollowTheReplacementOfEveryCoordinator`, the census test's `checkStep`, the lab's warm-up | The timeout for new-only includes that bound. |
+| `TestChurnIsNoSplit` | Its short soak expects within the same hour that v1 writes have stopped, which is the part of the step that the gate starts. The full soak still expects new-only. |
 | `TestSplitCausesNoStep`, with an upgraded network | It waits for new-only before the split, which a fixed delay used to ensure. |
 | `TestNewOnlyIsReportedOnceEveryPolicyCheckHasLapsed` | It is `TestNewOnlyIsReportedOnceEveryTimestampHasExpired`, and expects the longer wait, with an ε of 10 s. |
 | The phase model | The notice starts at installation and covers G, instead of starting at enforcement. Removing that rule still finds a violation. |
-| `scale-overload.json`, `scale-production.json` | They shorten `clock_tolerance` to 5 s, like their other timers. With 5 minutes the step outlasts the run. |
+| `scale-overload.json`, `scale-production.json`, the census test with over 200 peers | They shorten `clock_tolerance` to 5 or 10 s, like their other timers. With 5 minutes the step outlasts the run. |
 | Random seeds that are divisible by 3 | 30% of the servers claim a lease during each partition. |
 
 The timestamps' messages moved the schedules of three tests, which had depended on their seed:
