@@ -31,6 +31,7 @@ On real processes, 10 providers replaced half of their ids three times on 3 serv
 | new-only, signed | 30,000 | 305 µs | 575 and 631 µs |
 | new-only, signed | 30,000 | 411 µs | 662 and 546 µs |
 | serve-both, at expiry | 30,000 | 691 µs | 972 µs; 1,258 µs after a restart |
+| prefer-new, signed | 20,000 | 1,664 µs, soon after the step began | 1,976 and 1,101 µs |
 
 Lookups of absent ids rose 2.2 and 1.6 times in the first two runs, and 1.8 times after the restart in the third. The stores then also have 2.5 times the entries, since withdrawn ones stay until they expire. In a profile, finding and encoding leases took about a third of a server's time. The third run also measured 1,580 and 2,401 µs while background work, which was not profiled, took up to one core. After the restart, its servers were ready within 30 s and idle after 35 s, having used 28 s of CPU time each.
 
