@@ -718,3 +718,11 @@ The end-to-end tests' timeout for a condition is 2 minutes instead of 90 s, sinc
 - `TestListAtItsLimitIncludesTheRunningProviders` is no longer expected to fail. Its running providers were seconds old, so no record distinguished them from the crashed ones. They now run for 90 minutes first, with production timers and a lifetime of 2 h. The assertions are the same, for a new reader too. Without the uptime in leases, 8 of the 12 are displaced.
 - The model of the record store sorts a first page by `Lease.GetRank`, and a third each of its leases have 0, 1 and 2 hours of uptime.
 - `copyDirectory` in the damage tests of `store/disk`, and the footprint benchmark, remove the [marker](restore-detection.md) of a copy that stands for the original.
+
+## Indexed lease rows
+
+Record stores have format 3 ([bug 299](bug-299-fragmented-leases-slow-reads.md)).
+
+- `TestRecordStoreOfFormat1IsLabeledAsFormat3` expects version 3 instead of 2.
+- `TestExpireRepacksTheRowsOfFormat1` writes its rows without an index, as format 1 did. Its assertions are unchanged.
+- `FuzzRecordRows` also starts from a row with an index.
