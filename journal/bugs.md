@@ -304,3 +304,4 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [298](bug-298-reason-omits-missing-page.md) | the reason of an UNAVAILABLE reported a quorum | fixed |
 | [299](bug-299-fragmented-leases-slow-reads.md) | withdrawals of scattered ids slowed every lookup and stalled repair | fixed |
 | [300](bug-300-probes-time-out-in-a-cold-start.md) | the first probes of an overloaded cold start time out | not reached |
+| [301](bug-301-connector-withdraws-returned-blocks.md) | the connector withdrew blocks that Kubo had again | fixed |
