@@ -26,7 +26,7 @@ test/clients/helia/node_modules/.package-lock.json: test/clients/helia/package-l
 	cd test/clients/helia && npm ci --ignore-scripts --no-audit --no-fund --no-update-notifier --loglevel=error
 
 # A first verdict in about a minute: the fast packages whole, and the main paths in the simulator.
-SLOW := /wayfern(/cmd/.*|/libp2prouting|/test/.*|/lab/(fleet|replay|runner|seeds)|/internal/(cli|coordinator|eventloop|httpapi|migration(/completeness)?|node|quorum|routing|store/(disk|schema)|transport))?$$
+SLOW := /wayfern(/cmd/.*|/libp2prouting|/test/.*|/lab/(filtermodel|fleet|replay|runner|seeds)|/internal/(cli|coordinator|eventloop|httpapi|migration(/completeness)?|node|quorum|routing|store/(disk|schema)|transport))?$$
 CORE_TESTS := EveryPairingFindsContent TooFewServersConfirmNothing RecordExpiresWithoutItsProvider \
 	BulkReportsUnconfirmedIDsAndRetriesThem RenewalSendsNoEntriesAndOmitsWithdrawnContent \
 	CutOffReplicaSetIsNeverReportedMissing RecordOnThreeHoldersSurvivesLosingTwo RestartOfEverythingLosesNothing \

@@ -10,4 +10,4 @@ State: not reached
 
 **Not tried.** Fewer probes until the first reply. That would delay a calm start's choice of a near server, so it needs a measurement of cold clients.
 
-**Test.** That assertion may fail. The test still requires readiness within 2 minutes, and the same limit for walks and heartbeats.
+**Test.** That assertion is expected to fail. The test still requires readiness within 2 minutes, and the same limit for walks and heartbeats.

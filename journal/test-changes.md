@@ -710,7 +710,7 @@ The end-to-end tests' timeout for a condition is 2 minutes instead of 90 s, sinc
 
 ## Handshakes in the simulator
 
-- `TestOverloadedColdStartIsOnlySlower` keeps its scenario and its limit. With [handshakes](simulated-handshakes.md) the product misses that limit, so the assertion over all upkeep is now an allowed failure of [bug 300](bug-300-probes-time-out-in-a-cold-start.md). **That is weaker than before.** Walks and heartbeats must still meet the limit.
+- `TestOverloadedColdStartIsOnlySlower` keeps its scenario and its limit. With [handshakes](simulated-handshakes.md) the product misses that limit, so the assertion over all upkeep is now an expected failure of [bug 300](bug-300-probes-time-out-in-a-cold-start.md). **That is weaker than before.** Walks and heartbeats must still meet the limit.
 - `TestSeedWithFailingLookupsLosesNoRecord` is no longer expected to fail ([bug 281](bug-281-simulated-record-stays-unavailable.md)).
 
 ## Restored directories and ranks

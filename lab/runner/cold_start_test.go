@@ -26,5 +26,5 @@ func TestOverloadedColdStartIsOnlySlower(t *testing.T) {
 		}
 	}
 	expectFewTimeouts(t, "walk", "census")
-	knownbug.AllowFailure(t, 300, func(t testing.TB) { expectFewTimeouts(t, "probe", "walk", "census") })
+	knownbug.ExpectFailure(t, 300, func(t testing.TB) { expectFewTimeouts(t, "probe", "walk", "census") })
 }
