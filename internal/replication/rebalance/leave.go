@@ -11,6 +11,12 @@ import (
 	"github.com/wayfern/wayfern/internal/view"
 )
 
+// The first values of departure.missingStep.
+const (
+	missingSpreadStep  = "too few other replicas took this server's records"
+	missingRemovalStep = "no coordinator confirmed the departure"
+)
+
 // departure is the work that overlapping calls of Leave share. It goes on until it
 // is complete or refused, or its last call has timed out.
 type departure struct {
@@ -42,7 +48,7 @@ func (rb *Rebalancer) Leave(isPermanent bool, timeout time.Duration, done func(e
 		done(nil)
 		return
 	case previous == nil || len(previous.calls) == 0 || previous.isPermanent != isPermanent:
-		rb.departure = &departure{startTime: rb.Router.Uptime(), isPermanent: isPermanent, timeout: timeout, missingStep: "no coordinator confirmed the departure"}
+		rb.departure = &departure{startTime: rb.Router.Uptime(), isPermanent: isPermanent, timeout: timeout, missingStep: missingSpreadStep}
 	}
 	d, call := rb.departure, &leaveCall{done: done}
 	d.calls = append(d.calls, call)
@@ -61,14 +67,50 @@ func (rb *Rebalancer) Leave(isPermanent bool, timeout time.Duration, done func(e
 	if previous != nil {
 		rb.endDeparture(previous, errStopping)
 	}
-	replicate := func(done func()) {
-		nextStep := d.missingStep
-		d.missingStep = "too few other replicas took this server's records"
-		rb.spreadBeforeLeave(d, false, func() {
-			d.missingStep = nextStep
-			done()
-		})
+	rb.startDeparture(d)
+}
+
+// startDeparture makes the first push while the server still renews, so that a large store costs no lease.
+func (rb *Rebalancer) startDeparture(d *departure) {
+	hasGivenUpLease := false
+	giveUpLease := func(isSpread bool) {
+		if !hasGivenUpLease && len(d.calls) > 0 {
+			hasGivenUpLease = true
+			rb.leaveMembership(d, isSpread)
+		}
 	}
+	rb.Router.AfterFunc(d.timeout/2, func() { // the replicas, the coordinators or the successors may never answer
+		if len(d.calls) > 0 && !d.isPermanent {
+			giveUpLease(false)
+			rb.pushToSurvivors(d.timeout, func() {})
+		}
+	})
+	switch complete := rb.Router.Directory.GetPolicy().Complete; {
+	case d.isPermanent && complete.Contains(keyspace.BaseVersion) && !complete.Contains(rb.Version): // no lookup depends on this keyspace
+		giveUpLease(true)
+	case rb.Member.IsLeased():
+		rb.spreadBeforeLeave(d, false, giveUpLease)
+	default:
+		giveUpLease(false)
+	}
+}
+
+// leaveMembership has the server removed, and then hands off. isSpread means that no spreadBeforeLeave is needed.
+func (rb *Rebalancer) leaveMembership(d *departure, isSpread bool) {
+	isPermanent, timeout := d.isPermanent, d.timeout
+	replicate := func(done func()) {
+		remove := func() {
+			d.missingStep = missingRemovalStep
+			done()
+		}
+		if isSpread {
+			remove()
+		} else {
+			d.missingStep = missingSpreadStep
+			rb.repeatSpreadBeforeLeave(d, remove)
+		}
+	}
+	d.missingStep = missingRemovalStep
 	rb.Member.Leave(isPermanent, replicate, func(err error) {
 		fail := func() { rb.endDeparture(d, fmt.Errorf("leave keyspace %d: %w", rb.Version, err)) }
 		switch {
@@ -80,11 +122,6 @@ func (rb *Rebalancer) Leave(isPermanent bool, timeout time.Duration, done func(e
 		default:
 			d.missingStep = "the successors did not take over this server's records"
 			rb.handOffAllKeys(d)
-		}
-	})
-	rb.Router.AfterFunc(timeout/2, func() { // the coordinators or the successors may never answer
-		if len(d.calls) > 0 && !isPermanent {
-			rb.pushToSurvivors(timeout, func() {})
 		}
 	})
 }

@@ -56,35 +56,40 @@ func selectReplicatedKeys(count int, neighbors []replica.Neighbor) keyspace.Set 
 	return keyspace.SelectAtLeast(count, sets)
 }
 
-// spreadBeforeLeave puts each record of this server's region on 3 other replicas, or on all if there
-// are fewer, and then runs done, unless d ends first. The handoff follows the removal, so a crash or a
-// timeout could otherwise leave a record on 2 holders that are cut off, which cause no hold.
+// spreadBeforeLeave tries once to put each record of this server's region on 3 other replicas, or on all if
+// there are fewer. The handoff follows the removal, so a crash or a timeout could otherwise leave a
+// record on 2 holders that are cut off, which cause no hold.
 //
-// A replica that is leaving too takes nothing. So keys whose replicas answer but nearly all leave go to those
-// that stay. One that has yet to copy takes nothing either, so a retry makes it copy.
-func (rb *Rebalancer) spreadBeforeLeave(d *departure, isRetry bool, done func()) {
+// A replica that has left takes nothing. So keys whose replicas answer but have nearly all left go to those
+// that stay. One that has yet to copy takes nothing either, so a retry makes it copy, and also asks slow ones.
+func (rb *Rebalancer) spreadBeforeLeave(d *departure, isRetry bool, done func(isComplete bool)) {
 	v := rb.Member.GetView()
-	if len(d.calls) == 0 {
-		return
-	}
 	if v == nil || v.FindMember(rb.Self) == nil || len(v.Members) == 1 || rb.Records.GetCount() == 0 {
-		done()
+		done(true)
 		return
 	}
 	keys, count := rb.Member.GetKeys().Union(rb.Member.GetCoveredKeys()).Intersect(v.Prefix.Set()), min(quorum.MinHolderCount, len(v.Members)-1)
 	rb.findSurvivors(v, keys, d.timeout, isRetry, func(leased, unleased []replica.Neighbor) {
 		answering := slices.Concat(leased, unleased)
 		slow := slices.DeleteFunc(rb.ListLiveReplicas(v, keys), func(n replica.Neighbor) bool {
-			return slices.ContainsFunc(answering, func(other replica.Neighbor) bool { return other.Endpoint == n.Endpoint })
+			return !isRetry || slices.ContainsFunc(answering, func(other replica.Neighbor) bool { return other.Endpoint == n.Endpoint })
 		})
 		abandonedKeys := selectReplicatedKeys(count, answering).Subtract(selectReplicatedKeys(count, leased))
-		rb.pushToSample(v, keys.Subtract(abandonedKeys), slices.Concat(rb.separateSparseKeys(leased), unleased, slow), count, func(isComplete bool) {
-			if isComplete {
-				done()
-			} else {
-				rb.Router.AfterFunc(rb.getRetryDelay(d), func() { rb.spreadBeforeLeave(d, true, done) })
-			}
-		})
+		rb.pushToSample(v, keys.Subtract(abandonedKeys), slices.Concat(rb.separateSparseKeys(leased), unleased, slow), count, done)
+	})
+}
+
+// repeatSpreadBeforeLeave runs done once a spreadBeforeLeave has succeeded, unless d ends first.
+func (rb *Rebalancer) repeatSpreadBeforeLeave(d *departure, done func()) {
+	if len(d.calls) == 0 {
+		return
+	}
+	rb.spreadBeforeLeave(d, true, func(isComplete bool) {
+		if isComplete {
+			done()
+		} else {
+			rb.Router.AfterFunc(rb.getRetryDelay(d), func() { rb.repeatSpreadBeforeLeave(d, done) })
+		}
 	})
 }
 

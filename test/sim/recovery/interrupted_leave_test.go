@@ -3,6 +3,7 @@ package recovery_test
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/lookup"
@@ -69,4 +70,20 @@ func TestLeaveExpeditesTheCopiesOfTheReplicasThatStay(t *testing.T) {
 		})
 	})
 	n.ExpectFound(contents[:20], n.OldClient)
+}
+
+func TestLeaverKeepsItsLeaseDuringItsFirstPush(t *testing.T) {
+	n := simtest.NewNetwork(t, 24, 0, simtest.DisableTimedRepair)
+	n.Run(2 * n.Config.MembershipLease)
+	leaver := n.GetServers()[0]
+	n.Plant(n.NewContents(1)[0], []*simulation.Node{leaver})
+	simtest.DelayRequests(n.GetServers()[1:], leaver, n.Config.RequestTimeout/5)
+	member := leaver.Peer.GetHolder(simtest.OldVersion).Member
+	leaver.Stop(func(error) {})
+	if n.Run(n.Config.RequestTimeout / 3); !member.IsLeased() || member.HasLeft() {
+		t.Error("the server has given up its lease before the end of its push")
+	}
+	if !n.RunUntil(time.Minute, member.HasLeft) {
+		t.Error("the server has not left")
+	}
 }
