@@ -8,7 +8,7 @@ State: fixed
 
 **Cause.** Coordinators count a leave as no loss, but the handoff follows the removal, because successors copy only under a view without the leaver.
 
-**Fix.** A leaver stops taking writes, pushes the records of its region to 3 replicas that stay, and only then sends `Leave`. If it cannot, it retries until its timeout. A stop then ends as a crash, whose expiry counts, and a downgrade is reversed.
+**Fix.** A leaver pushes the records of its region to 3 replicas, and only then sends `Leave`. If it cannot, it gives up its lease and retries until its timeout. A stop then ends as a crash, whose expiry counts, and a downgrade is reversed.
 
 | Option | Result |
 |---|---|
@@ -16,10 +16,12 @@ State: fixed
 | Push first, and fail at the first incomplete pass | `TestSuspectsThatStopJustAfterTheHealHoldNoKey` failed: replicas refuse a push under an outdated view. |
 | Push first, and retry | `TestV1WritesResumeOnlyOnCommand` failed: all servers downgrade at once, and a leaver takes no push. |
 | The same, exempting keys whose replicas answer but leave too | 16 replicas that stopped at once timed out, because the other 4 were successors that deferred their copies. |
-| The same, and a retry makes successors copy | Chosen. |
+| The same, and a retry makes successors copy | `TestMigrationRollingUpgrade` failed on a loaded machine. Ten servers stopped renewing for their pushes, counted as silent, and were refused. |
+| The same, with the lease kept during the first pass | `TestV1WritesResumeOnlyOnCommand` failed: the leaves of all servers were no longer simultaneous, and their handoffs timed out. The cause was not traced. |
+| The same, without a push in a downgrade while v2 is redundant | Chosen. |
 
-**Limit.** If fewer than 3 of a key's reachable replicas stay, its records go only to those before the leave.
+**Limit.** If fewer than 3 of a key's reachable replicas stay, its records go only to those before the leave. The first pass can miss a write that arrives during it, and its targets may be about to leave too. A confirmed write is on 15 replicas anyway.
 
-**Tests.** `TestCrashDuringALeaveHidesNoRecordInASplit`, `TestLeaveExpeditesTheCopiesOfTheReplicasThatStay`.
+**Tests.** `TestCrashDuringALeaveHidesNoRecordInASplit`, `TestLeaveExpeditesTheCopiesOfTheReplicasThatStay`, `TestLeaverKeepsItsLeaseDuringItsFirstPush`.
 
-**Cost.** A stop begins with a probe of each replica and a comparison with 3. If a replica is silent, it waits an eighth of its timeout, at most 750 ms by default. Three servers of a region that stop while they reach no other server become suspects. So can servers that are too slow: with 24 servers and 35,000 records on 3 shared cores, 12 that stopped at once all exceeded 5 s, before and after the fix, and 4 became suspects after it. With 4,000 records, all 12 finished.
+**Cost.** A stop begins with a probe of each replica and a comparison with 3. If a replica is silent, it waits an eighth of its timeout, at most 750 ms by default. Three servers of a region that stop while they reach no other server become suspects. So can servers that are too slow: with 24 servers and 35,000 records on 3 shared cores, 12 that stopped at once all exceeded 5 s, before and after the fix, and 4 became suspects in the version that kept no lease during the push. With 4,000 records, all 12 finished.

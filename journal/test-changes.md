@@ -726,3 +726,8 @@ Record stores have format 3 ([bug 299](bug-299-fragmented-leases-slow-reads.md))
 - `TestRecordStoreOfFormat1IsLabeledAsFormat3` expects version 3 instead of 2.
 - `TestExpireRepacksTheRowsOfFormat1` writes its rows without an index, as format 1 did. Its assertions are unchanged.
 - `FuzzRecordRows` also starts from a row with an index.
+
+For bug 7:
+
+- `TestOldClientsThatAreCutOffForLongCauseNoStep` sets `client_retention` to its production value, and is no longer expected to fail.
+- The governor's tests wait for the longer of L + G and the dwell after clients change version. That moves both bounds of the first step in `TestEachPhaseLastsOneDwellTime`, and the start of `TestInvalidReadingsNeitherExtendNorEndTheDwell`.
