@@ -142,8 +142,8 @@ type clientEstimate struct {
 	lookups         tally
 }
 
-func estimateClients(samples []sample, minRegionSize int) clientEstimate {
-	regions := splitRegions(samples, minRegionSize)
+func estimateClients(samples []sample) clientEstimate {
+	regions := splitRegions(samples, keyspace.ReplicaCount)
 	estimateTally := func(witnessCount int, maxValue float64, getTally func(*sample) tally) tally {
 		return tally{
 			old: estimateTotal(regions, witnessCount, maxValue, func(s *sample) float64 { return getTally(s).old }),

@@ -133,7 +133,7 @@ func newPopulations(count, serverCount, clientCount int) (populations []populati
 }
 
 func estimateShare(samples []sample) float64 {
-	return estimateClients(samples, keyspace.ReplicaCount).getLow().getShare()
+	return estimateClients(samples).getLow().getShare()
 }
 
 func TestClientShareIsWithinOnePointOn2000Servers(t *testing.T) {
@@ -162,7 +162,7 @@ func TestColludingServersCannotMoveTheCensusOfALargeNetwork(t *testing.T) {
 				c := censusCase{falseReports: slices.Repeat([]tally{report}, test.serverCount)}
 				for _, getTally := range []func(clientEstimate) tally{clientEstimate.getLow, clientEstimate.getHigh} {
 					maxError = max(maxError, getMaxError(populations, c, func(samples []sample) float64 {
-						return getTally(estimateClients(samples, keyspace.ReplicaCount)).getShare()
+						return getTally(estimateClients(samples)).getShare()
 					}))
 				}
 			}
@@ -177,7 +177,7 @@ func TestCrowdedClientsCauseNoStepBack(t *testing.T) {
 	t.Parallel()
 	p, random := newPopulations(1, 2000, 20000)[0], rand.New(rand.NewPCG(1, 2))
 	for _, version := range []keyspace.Version{oldVersion, newVersion} {
-		if share := estimateClients(p.newSamples(random, censusCase{crowdedVersion: version}, 0.75), keyspace.ReplicaCount).getHigh().getShare(); share < 0.74 {
+		if share := estimateClients(p.newSamples(random, censusCase{crowdedVersion: version}, 0.75)).getHigh().getShare(); share < 0.74 {
 			t.Errorf("with crowded clients of version %d, the share for a step back is %.3f, expected at least 0.74", version, share)
 		}
 	}
@@ -200,7 +200,7 @@ func TestMissingOrSurplusReportWidensTheShareRange(t *testing.T) {
 			changed = &samples[0].clients
 		}
 		changed.old, changed.new = changed.old+change.old, changed.new+change.new
-		estimate := estimateClients(samples, keyspace.ReplicaCount)
+		estimate := estimateClients(samples)
 		if low, high := estimate.getLow().getShare(), estimate.getHigh().getShare(); low > share || high < share {
 			t.Errorf("change %+v: the share is in [%.3f, %.3f], expected a range that includes %.3f", change, low, high, share)
 		}

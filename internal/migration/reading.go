@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 )
 
@@ -97,7 +96,7 @@ func takeReading(parameters *config.Parameters, observation *policy.Observation,
 			r.servers.joining++
 		}
 	}
-	r.clients = estimateClients(samples, keyspace.ReplicaCount)
+	r.clients = estimateClients(samples)
 	r.low.client, _ = s.lowClientHistory.getShareRange(r.clients.getLow())
 	_, r.high.client = s.highClientHistory.getShareRange(r.clients.getHigh())
 	r.low.server, r.high.server = r.servers.getShare(r.servers.upgraded), r.servers.getShare(r.servers.getMaxNewCount())
