@@ -731,3 +731,28 @@ For bug 7:
 
 - `TestOldClientsThatAreCutOffForLongCauseNoStep` sets `client_retention` to its production value, and is no longer expected to fail.
 - The governor's tests wait for the longer of L + G and the dwell after clients change version. That moves both bounds of the first step in `TestEachPhaseLastsOneDwellTime`, and the start of `TestInvalidReadingsNeitherExtendNorEndTheDwell`.
+
+## Review of the changes since `9970e67`
+
+A model that wrote none of them compared this list with the diffs, by reading. The move of the simulation tests lost none of 588, no mutation was dropped, and no scenario's faults or load were eased. `scale-overload.json` and `scale-production.json` no longer cover the production clock tolerance.
+
+It found three unlisted weakenings, which are undone:
+
+- Servers with a false lease counted as unreachable, which could excuse failures during the partitions of a third of the seeds. They now have a fault kind of their own.
+- A limiter that never recovered would have escaped `record_lost`. A refusal of a final lookup now counts.
+- No test still had a new reader find a record that only v1 has before the pass. `TestHoldersConvertOnlyTheRecordsThatV2Lacks` does.
+
+These were unlisted, and follow from changed behavior: `TestOldClientsThatAreCutOffForLongCauseNoStep` sets the production `client_retention`, the governor tests' retention includes the dwell, and the tests of bugs 279 and 280 and `TestShortLinkOutagesCostNoLookup` must now pass.
+
+These remain weaker than at `9970e67`:
+
+| Test | What it no longer checks |
+|---|---|
+| `TestOverloadedColdStartIsOnlySlower` | the timeouts of probes, which are bug 300 |
+| every end-to-end wait | 90 s; the timeout is 2 minutes |
+| `TestCoordinatorThatLostDurableWritesDoesNotVote` | 4 s; it allows 5 s |
+| `TestIDsAddedDuringAFillOfV1ReachV2AtThePaceOfAFill` | 48 renewals in all; it allows 64 |
+| `TestChurnIsNoSplit` | new-only, except with `-full-soak` |
+| `TestClientShareIsWithinOnePointOn2000Servers` | an underestimate in the case "new crowded" |
+| `TestListAtItsLimitIncludesTheRunningProviders` | running providers that started as recently as the dead ones |
+| `TestAnotherServersPullFromALostReplicaEndsTheWait` | a pull before the source's grant |

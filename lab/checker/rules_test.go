@@ -183,6 +183,13 @@ var storedCases = []ruleCase{
 			b.addLookup(failure, v2, history.Unavailable).IsRefusedLocally = isRefused == 1
 		}
 	}},
+	{"refused by the reader's own limiter after the load", RuleRecordLost, serveBoth, 1, 0, func(b *builder, isFinal float64) {
+		b.addAnnounce(10, stored)
+		for _, failure := range []float64{20, 30, 40} {
+			call := b.addLookup(failure, v2, history.Unavailable)
+			call.IsRefusedLocally, call.IsFinal = true, isFinal == 1
+		}
+	}},
 	{"unavailable in the final lookups", RuleRecordLost, serveBoth, 0, 1, func(b *builder, isFoundAtLast float64) {
 		b.addAnnounce(10, stored)
 		b.addLookup(20, v2, history.Unavailable)

@@ -28,7 +28,8 @@ func (c *checker) updateStreak(call lookup, failedOutsideFaults bool) {
 	key := streakKey{call.Content, call.Version}
 	if call.Outcome == history.Found {
 		delete(c.streaks, key)
-	} else if failedOutsideFaults && !call.IsReaderIsolated && !call.IsRefusedLocally { // those fail whatever the servers hold
+	} else if failedOutsideFaults && !call.IsReaderIsolated && (!call.IsRefusedLocally || call.IsFinal) {
+		// An isolated or overloaded reader fails whatever the servers hold. After the load, a refusal counts.
 		streak := c.streaks[key]
 		if streak.count == 0 {
 			streak.start = call.Scheduled

@@ -60,6 +60,8 @@ const (
 	FaultBadReplies FaultKind = "bad_replies"
 	FaultFullDisk   FaultKind = "full_disk"
 	FaultSlowDisk   FaultKind = "slow_disk"
+	// FaultFalseLease makes servers claim a lease. They still serve their records.
+	FaultFalseLease FaultKind = "false_lease"
 	// FaultClockSkew sets clocks further apart than ClockTolerance. Skew
 	// within the tolerance is not a fault and has no event.
 	FaultClockSkew FaultKind = "clock_skew"

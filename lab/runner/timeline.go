@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/lab/faulty"
 	"github.com/wayfern/wayfern/lab/history"
 	"github.com/wayfern/wayfern/lab/scenario"
 	"github.com/wayfern/wayfern/lab/world"
@@ -94,6 +95,9 @@ func newConditionFault(event *scenario.Event) (history.FaultKind, *conditionFaul
 	case scenario.ActionPingOnly:
 		return history.FaultMute, setBehavior(world.BehaviorPingOnly)
 	case scenario.ActionBadReplies:
+		if event.Behavior == faulty.FalseLease {
+			return history.FaultFalseLease, setBehavior(world.Behavior(event.Behavior))
+		}
 		return history.FaultBadReplies, setBehavior(cmp.Or(world.Behavior(event.Behavior), world.BehaviorBadReplies))
 	case scenario.ActionFullDisk:
 		return history.FaultFullDisk, &conditionFault{apply: func(c *world.Conditions) { c.IsDiskFull = true }}

@@ -113,6 +113,9 @@ func TestHoldersConvertOnlyTheRecordsThatV2Lacks(t *testing.T) {
 		}
 	}
 	writeOnlyV1(n, virtual.NewKey(9999), missing)
+	if providers := n.NewClient.Find(missing[0]).Providers; len(providers) != 1 {
+		t.Errorf("a new reader found %v, expected the provider that is only in v1", providers)
+	}
 	waitForCompleteV2(n, 20*time.Second)
 	if expectWriteQuorumInV2(n, missing); writtenCount != missingCount*keyspace.ReplicaCount {
 		t.Errorf("holders sent %d entries, expected %d: one for each replica of each missing record", writtenCount, missingCount*keyspace.ReplicaCount)
