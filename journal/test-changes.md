@@ -732,6 +732,13 @@ For bug 7:
 - `TestOldClientsThatAreCutOffForLongCauseNoStep` sets `client_retention` to its production value, and is no longer expected to fail.
 - The governor's tests wait for the longer of L + G and the dwell after clients change version. That moves both bounds of the first step in `TestEachPhaseLastsOneDwellTime`, and the start of `TestInvalidReadingsNeitherExtendNorEndTheDwell`.
 
+## The longer warm-up of the census
+
+The fix of bug 280 moved three schedules. Their assertions are unchanged, and no second model has checked these edits.
+
+- `TestProviderBeyondASplitHidesIDsOnceTheStatusSaysNewOnly` and `TestAddedFinderFollowsThePolicyOfItsPeer` wait for the added part of the warm-up before they begin.
+- `TestLookupThatIsPausedAcrossNewOnlySendsNothingMoreInV1` resumed its reader while some servers still had the policy before the mark of v2, under which a v1 read is right. It waits one more lease.
+
 ## Review of the changes since `9970e67`
 
 A model that wrote none of them compared this list with the diffs, by reading. The move of the simulation tests lost none of 588, no mutation was dropped, and no scenario's faults or load were eased. `scale-overload.json` and `scale-production.json` no longer cover the production clock tolerance.

@@ -13,7 +13,7 @@ const minClockCount = 3
 // isClockTrusted reports whether the local clock, which judges expiry, is within
 // ε of the servers' median. Only a tiny network leaves it with too few servers.
 func (l *lookup) isClockTrusted() bool {
-	return (l.Router.GetClockSampleCount() >= minClockCount || l.attempt >= walkAttempt) && l.Router.Clock.IsWithinTolerance()
+	return (l.Router.GetClockSampleCount() >= minClockCount || l.attempt >= walkAttempt) && l.Router.IsWithinTolerance()
 }
 
 // addPage returns false if it cannot judge the expiries of page. The reply must

@@ -61,6 +61,7 @@ func TestLookupThatIsPausedAcrossNewOnlySendsNothingMoreInV1(t *testing.T) {
 	n.MoveToNewOnly()
 	n.OldClient.Crash()
 	n.WaitUntilComplete(keyspace.NewVersions(simtest.NewVersion))
+	n.Run(n.Config.MembershipLease) // until then, some servers rightly name the policy under which v1 is still read
 	n.Heal()
 	if count := countReads(n, reader, simtest.OldVersion, func() { reader.Host.Resume(); n.Run(20 * time.Second) }); count > 0 || outcome != lookup.NotFound {
 		t.Errorf("the lookup made %d reads in v1 and has the outcome %v, expected none and %v", count, outcome, lookup.NotFound)
@@ -82,6 +83,7 @@ func TestHoldDoesNotKeepV2FromBecomingComplete(t *testing.T) {
 
 func TestAddedFinderFollowsThePolicyOfItsPeer(t *testing.T) {
 	n := simtest.NewNetwork(t, 22, 22, simtest.UseShortLifetime, func(p *config.Parameters) { p.ProbeInterval = time.Minute })
+	n.Run(routing.GetRejoinBound(&n.Config.Parameters)) // the census's warm-up grows with ProbeInterval
 	n.MoveToNewOnly()
 	n.OldClient.Crash()
 	key := virtual.NewKey(9000)

@@ -24,7 +24,7 @@ func TestProviderBeyondASplitHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) {
 			n := simtest.NewNetwork(t, 30, 30, simtest.UseGatesBelowASplit)
 			n.AddPeer(config.RoleClient, simtest.NewVersion)
 			n.Store(n.NewClient, 1)
-			n.Run(5 * time.Second)
+			n.Run(routing.GetRejoinBound(&n.Config.Parameters) + 5*time.Second) // the census's warm-up
 			waiveProvider(n, n.NewClient.Key) // the near side may have no write quorum for its record
 			n.Partition(append(n.GetServers()[:serverCount], n.NewClient))
 			n.MustExecute(policy.CommandResume)
