@@ -38,3 +38,5 @@ Lookups of absent ids rose 2.2 and 1.6 times in the first two runs, and 1.8 time
 **Tests.** `TestReadCostIsIndependentOfFragmentation` counts allocations for each record. The turnovers added 245 to a lookup, 249 to a summary and 1,706 to a repair's write, and now add about 8, 4 and 5. `TestIndexedRowsHaveThePreferredLeasesAndABoundedSize` compares the index with a plain search, and `TestFirstExpireIndexesTheFragmentedRowsOfFormat2` has the migration.
 
 **Cost.** Record stores get format 3. The index takes 3 to 4 bytes for each run of serials, and up to 20 with serials that lie far apart, outside the lease quotas. A read of a fragmented row always seeks, even if the provider has few leases. Rows of earlier formats stay slow until the first expiry pass.
+
+**A defect of the first version.** `Expire` decoded an indexed row from the value of a `Get`, while the reads of its shared leases invalidated that value. The store then reported an intact row as corrupt. It showed once, in `TestRecordsMatchModel` under the race detector. `decodeLeaseRow` now copies the value, and `TestIndexedRowFromGetOutlastsTheReadsOfItsSharedLeases` fails without that.

@@ -24,13 +24,12 @@ const (
 	mappingLifetime = 30 * time.Second
 )
 
-// flightKind tells the datagrams of a call from those that manage its session.
+// flightKind tells the datagrams of a call from those that manage its session. It is 0 for the former.
 type flightKind uint8
 
 const (
-	kindCall flightKind = iota
 	// kindHandshake is an initiation, or as a response an acceptance.
-	kindHandshake
+	kindHandshake flightKind = iota + 1
 	kindReset
 )
 

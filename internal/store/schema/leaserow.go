@@ -119,7 +119,9 @@ func decodeStoredLease(encoded []byte) *storedLease {
 
 // decodeLeaseRow returns nil if it fails reader. It may call reader.Get.
 func decodeLeaseRow(reader kv.Reader, cache *digestCache, key, data []byte) *leaseRow {
-	if indexed, isIndexed := parseIndexedRow(reader, key, data); isIndexed {
+	if _, isIndexed := parseIndexedRow(reader, key, data); isIndexed {
+		// data may be the value of a Get, which the read of a shared lease invalidates.
+		indexed, _ := parseIndexedRow(reader, key, slices.Clone(data))
 		return indexed.decode(reader, cache)
 	}
 	provider, lastSerial := parseLeaseKey(reader, key)

@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"math"
 	"math/rand/v2"
 	"reflect"
@@ -111,4 +112,35 @@ func TestFirstExpireIndexesTheFragmentedRowsOfFormat2(t *testing.T) {
 	if indexedCount, _ := measureRows(t, reopened); previousCount != 0 || indexedCount == 0 {
 		t.Fatalf("%d rows had an index and %d have one, expected none and some", previousCount, indexedCount)
 	}
+}
+
+// overwritingReader destroys the previous value at each Get, as kv.Reader permits.
+type overwritingReader struct {
+	kv.Reader
+	value    []byte
+	getCount int
+}
+
+func (r *overwritingReader) Get(key []byte) ([]byte, bool) {
+	clear(r.value)
+	value, exists := r.Reader.Get(key)
+	r.value, r.getCount = bytes.Clone(value), r.getCount+1
+	return r.value, exists
+}
+
+func TestIndexedRowFromGetOutlastsTheReadsOfItsSharedLeases(t *testing.T) {
+	leases, _ := newInterleavedLeases(6, 3000, 2)
+	storetest.RequireNoError(t, openWithLeases(t, leases).database.View(func(reader kv.Reader) {
+		overwriting, rowCount := &overwritingReader{Reader: reader}, 0
+		for key, stored := range kv.ScanPrefix(reader, leaseTable.newKey()) {
+			data, _ := overwriting.Get(key)
+			actual, expected := decodeLeaseRow(overwriting, &digestCache{}, key, data), decodeLeaseRow(reader, &digestCache{}, key, stored)
+			if rowCount++; actual == nil || !reflect.DeepEqual(actual, expected) {
+				t.Fatalf("row %x differs when it is decoded from the value of Get, with error %v", key, reader.Err())
+			}
+		}
+		if overwriting.getCount == rowCount {
+			t.Error("no row has a shared lease")
+		}
+	}))
 }

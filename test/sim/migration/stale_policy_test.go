@@ -25,7 +25,7 @@ func TestProviderBeyondASplitHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) {
 			n.AddPeer(config.RoleClient, simtest.NewVersion)
 			n.Store(n.NewClient, 1)
 			n.Run(routing.GetRejoinBound(&n.Config.Parameters) + 5*time.Second) // the census's warm-up
-			waiveProvider(n, n.NewClient.Key) // the near side may have no write quorum for its record
+			waiveProvider(n, n.NewClient.Key)                                   // the near side may have no write quorum for its record
 			n.Partition(append(n.GetServers()[:serverCount], n.NewClient))
 			n.MustExecute(policy.CommandResume)
 			n.WaitForReportedPhase(migration.NewOnly)
