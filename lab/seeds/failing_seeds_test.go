@@ -2,6 +2,8 @@ package seeds
 
 import (
 	"testing"
+
+	"github.com/wayfern/wayfern/internal/knownbug"
 )
 
 // newSeedCheck runs seed, and returns the assertion that it has violated no promise.
@@ -31,4 +33,9 @@ func TestSeedStepsToNewOnlyAtItsGate(t *testing.T) {
 func TestSeedWithFailingLookupsLosesNoRecord(t *testing.T) {
 	t.Parallel()
 	newSeedCheck(t, 925112)(t)
+}
+
+func TestSeedReportsResumedV1WritesOnlyOnceProvidersFollowThem(t *testing.T) {
+	t.Parallel()
+	knownbug.ExpectFailure(t, 302, newSeedCheck(t, 4121070))
 }
