@@ -739,6 +739,10 @@ The fix of bug 280 moved three schedules. Their assertions are unchanged, and no
 - `TestProviderBeyondASplitHidesIDsOnceTheStatusSaysNewOnly` and `TestAddedFinderFollowsThePolicyOfItsPeer` wait for the added part of the warm-up before they begin.
 - `TestLookupThatIsPausedAcrossNewOnlySendsNothingMoreInV1` resumed its reader while some servers still had the policy before the mark of v2, under which a v1 read is right. It waits one more lease.
 
+## Idle connections
+
+`TestIdleConnectionsLeaveDescriptorsForTheStore` failed once on a loaded machine, with a reset of the command's connection. It did not wait for the responses to its 300 requests, so the table could be full of running requests instead of idle connections. It now needs each response.
+
 ## Review of the changes since `9970e67`
 
 A model that wrote none of them compared this list with the diffs, by reading. The move of the simulation tests lost none of 588, no mutation was dropped, and no scenario's faults or load were eased. `scale-overload.json` and `scale-production.json` no longer cover the production clock tolerance.

@@ -33,6 +33,10 @@ func TestIdleConnectionsLeaveDescriptorsForTheStore(t *testing.T) {
 		defer conn.Close()
 		// After a request, only the idle timeout of 2 minutes would close the connection.
 		fmt.Fprint(conn, "GET /healthz HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		// The connection is idle only after the response. A table full of running requests refuses new callers.
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		storetest.RequireNoError(t, err)
+		storetest.RequireNoError(t, response.Body.Close())
 	}
 	// The first announce creates the catalog's files.
 	expectRun(t, 0, "stored 1,", "provide", "--api", server.apiURL, cidV0)

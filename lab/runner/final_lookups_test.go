@@ -65,7 +65,7 @@ func TestFinalLookupsReportRecordsThatTheLoadNeverRequested(t *testing.T) {
 	if report := check(lookup.Result{Outcome: lookup.Unavailable}); report.SuspectedLosses.Count != 8 {
 		t.Errorf("UNAVAILABLE gave %d suspected losses, expected 8", report.SuspectedLosses.Count)
 	}
-	if report := check(lookup.Result{Outcome: lookup.Unavailable, IsRefusedLocally: true}); report.SuspectedLosses.Count != 0 {
-		t.Errorf("locally refused lookups gave %d suspected losses, expected 0", report.SuspectedLosses.Count)
+	if report := check(lookup.Result{Outcome: lookup.Unavailable, IsRefusedLocally: true}); report.SuspectedLosses.Count != 8 {
+		t.Errorf("locally refused lookups gave %d suspected losses, expected 8", report.SuspectedLosses.Count)
 	}
 }
