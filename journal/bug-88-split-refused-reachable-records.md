@@ -28,7 +28,7 @@ The script still failed in some runs: 14 to 48% of the reachable lookups in 3 ru
 
 **Fix.** No overload begins while the latest replies are prompt. A prompt, unmarked reply explains silence, whatever other servers have reported. A lookup whose silence is explained gives up its slot. While lookups wait behind silent ones, probes repeat with a backoff from 50 ms.
 
-**Result.** A first version, without the repeated probes, passed 20 of 20 runs of the script, and still failed in the simulator once the schedule shifted. That showed the third cause. `TestShortStallInASplitCostsNoLookupOfAReachableRegion` failed in 4 of its 6 cases before the fix, with 104 to 129 of about 190 lookups refused. The short link outages of [bug 275](bug-275-unstable-path-taken-for-overload.md) now cost no lookup either.
+**Result.** A first version, without the repeated probes, passed 20 of 20 runs of the script, and still failed in the simulator once the schedule shifted. That showed the third cause. The final version passed 19 of 20 runs, on 2 cores each and beside other work. A failed run refused 7% of the lookups; it was not traced, and fits what is left below. `TestShortStallInASplitCostsNoLookupOfAReachableRegion` failed in 4 of its 6 cases before the fix, with 104 to 129 of about 190 lookups refused. The short link outages of [bug 275](bug-275-unstable-path-taken-for-overload.md) now cost no lookup either.
 
 **Left.** A stall of 700 ms or more under a growing queue can be an overload by the limiter's definition, with or without a split. So is a shorter one in which all replicas report saturation. Refusals then continue for 2 to 5 s after it. That is bug 275.
 
