@@ -17,6 +17,7 @@ import (
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/relay"
 	"github.com/wayfern/wayfern/internal/replication"
+	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
@@ -33,8 +34,9 @@ type Peer struct {
 	relays   *relay.Host
 	provider *announce.Provider
 	saver    *store.Saver
-	// holders, coordinators, counter and delegate are nil on a client.
+	// holders, budget, coordinators, counter and delegate are nil on a client.
 	holders      [keyspace.MaxVersion + 1]*replication.Holder
+	budget       *replica.Budget
 	coordinators *membership.Client
 	counter      *census.Counter
 	delegate     host.Handler
@@ -135,7 +137,7 @@ func (p *Peer) followIntervals(previous *config.Parameters) {
 
 func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 	config, directory := &p.config, p.Router.Directory
-	p.coordinators, p.counter = client, census.NewCounter(&config.Network.Parameters)
+	p.coordinators, p.counter, p.budget = client, census.NewCounter(&config.Network.Parameters), replica.NewBudget(h)
 	for _, scheme := range config.Software.Schemes {
 		version := scheme.Version()
 		records := config.Stores[version]
@@ -154,7 +156,7 @@ func (p *Peer) startServer(h host.Host, client *membership.Client) error {
 			return err
 		}
 		directory.AddView(member.GetView())
-		p.holders[version] = replication.NewHolder(replication.Config{Router: p.Router, Client: client, Member: member, Scheme: scheme, Records: records, Logger: config.Logger})
+		p.holders[version] = replication.NewHolder(replication.Config{Router: p.Router, Client: client, Member: member, Scheme: scheme, Records: records, Budget: p.budget, Logger: config.Logger})
 	}
 	directory.OnView = func(v *view.View) {
 		if holder := p.holders[v.Keyspace]; holder != nil {
