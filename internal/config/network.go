@@ -177,6 +177,10 @@ func (p *Parameters) GetHorizon() time.Duration {
 	return p.RecordLifetime + p.MembershipLease + p.WriteGrace + 2*p.ClockTolerance
 }
 
+// GetRetention returns K: the longest time for which an intent makes replicas keep a filter entry.
+// A deadline must outlast a lease, and the second H leaves time to refresh it.
+func (p *Parameters) GetRetention() time.Duration { return 2 * p.GetHorizon() }
+
 // GetLeaseBound returns a time after which a lease has expired by every clock.
 // It allows for 5% of clock-rate drift.
 func (p *Parameters) GetLeaseBound() time.Duration { return p.MembershipLease + p.MembershipLease/20 }

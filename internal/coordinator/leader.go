@@ -158,6 +158,7 @@ func (l *leader) proposeEpoch() {
 	}
 	entry.Changes = slices.DeleteFunc(changes, func(c roster.Changes) bool { return c.IsEmpty() })
 	l.addCertificates(entry)
+	l.roster.AddLegacyDeadline(entry, l.host.Now())
 	if l.govern(entry); entry.Reconfiguration == nil {
 		entry.Reconfiguration = l.advanceRevisions()
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -58,6 +59,7 @@ type durableState struct {
 	departures *departureList
 	// hasStoppedCleanly means that the server has left, and acknowledged no write since.
 	hasStoppedCleanly bool
+	legacyDeadline    record.LegacyDeadline
 }
 
 func (s *durableState) Code(c *codec.Codec) {
@@ -84,6 +86,7 @@ func (s *durableState) Code(c *codec.Codec) {
 		s.dependencies.Code(c)
 		s.suspects.CodeIncarnations(c)
 		codec.Extension(c, departuresExtension, &s.departures)
+		s.legacyDeadline.CodeExtension(c, legacyDeadlineExtension)
 	}
 }
 
@@ -338,7 +341,15 @@ func (m *Member) GetConditionalKeys(s Snapshot) keyspace.Set {
 // NewReceipt judges a write of writable keys that named epoch, began at s and
 // is now durable. A successor that fences later will copy the write.
 func (m *Member) NewReceipt(s Snapshot, epoch view.Epoch) wire.Receipt {
-	isAcknowledged := m.isCurrent(s) && s.view.Epoch == epoch && m.fenceEpoch <= m.state.knownEpoch &&
-		m.IsWithinWriteGrace() && m.counterState == counterAccepted
+	if !m.IsWithinWriteGrace() {
+		return wire.Receipt{}
+	}
+	return m.NewIntentReceipt(s, epoch)
+}
+
+// NewIntentReceipt is NewReceipt for an intent. That needs no lease, since a gap
+// in a filter ends only after the replicas of its epochs have been fenced.
+func (m *Member) NewIntentReceipt(s Snapshot, epoch view.Epoch) wire.Receipt {
+	isAcknowledged := m.isCurrent(s) && s.view.Epoch == epoch && m.fenceEpoch <= m.state.knownEpoch && m.counterState == counterAccepted
 	return wire.Receipt{IsAcknowledged: isAcknowledged, IsSettled: isAcknowledged && m.isSettled}
 }

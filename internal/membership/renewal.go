@@ -227,7 +227,7 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 		return errors.New("the grant has no view of this server's region")
 	}
 	m.isValidated, m.leaseEnd, m.writeGrace = true, sendTime+m.config.Network.MembershipLease, m.config.Network.WriteGrace
-	m.renewal.certificateTime = grant.CertificateTime
+	m.renewal.certificateTime, m.state.legacyDeadline = grant.CertificateTime, max(m.state.legacyDeadline, grant.LegacyDeadline)
 	m.advanceCounter()
 	hasNewWaiver := false
 	if m.state.view.Epoch == grantedEpoch { // otherwise a peer handed over a newer view meanwhile
@@ -247,7 +247,7 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 // stay, because readers verify them.
 func (m *Member) reincarnate() {
 	m.config.Logger.Warn("the disk is older than the last renewal; rejoining without coverage", "keyspace", m.config.Keyspace)
-	m.state = durableState{incarnation: m.config.Host.Random().Uint64()}
+	m.state = durableState{incarnation: m.config.Host.Random().Uint64(), legacyDeadline: m.state.legacyDeadline}
 	m.isValidated, m.isSettled, m.previous, m.counterState = false, false, nil, counterInherited
 	m.generation++
 	m.setView(nil)

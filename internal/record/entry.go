@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/binary"
+	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -20,25 +21,66 @@ type Entry struct {
 }
 
 // Code implements codec.Value, as for the first entry of a batch without a lease.
-func (entry *Entry) Code(c *codec.Codec) { entry.codeAfter(c, ClaimID{}) }
+func (entry *Entry) Code(c *codec.Codec) { entry.codeAfter(c, ClaimID{}, &providerCodes{}) }
 
-// codeAfter omits the provider if previous has the same, and codes the serial as
-// a signed difference from that of previous, with the sign in the lowest bit.
-func (entry *Entry) codeAfter(c *codec.Codec, previous ClaimID) {
+// The codes of an entry's provider. firstLeaseProviderCode+i is the provider of the batch's lease i.
+const (
+	previousProviderCode = iota
+	explicitProviderCode
+	firstLeaseProviderCode
+)
+
+// providerCodes names the providers of a batch's entries by its leases.
+type providerCodes struct {
+	leases []*Lease
+	// codes is built on first use, since a batch of one provider needs none.
+	codes map[identity.PeerID]int
+}
+
+func (p *providerCodes) findCode(provider identity.PeerID) int {
+	if p.codes == nil {
+		p.codes = make(map[identity.PeerID]int, len(p.leases))
+		for index, lease := range slices.Backward(p.leases) {
+			p.codes[lease.Provider] = firstLeaseProviderCode + index
+		}
+	}
+	return max(p.codes[provider], explicitProviderCode)
+}
+
+// codeAfter omits the provider if previous or a lease has the same, and codes the serial relative to that
+// of previous or, if a lease names the provider, to its first one.
+func (entry *Entry) codeAfter(c *codec.Codec, previous ClaimID, providers *providerCodes) {
 	codec.Bytes(c, &entry.Key, MaxMultihashLength)
 	codec.Bytes(c, &entry.Tag, len(Tag{}))
-	id := entry.Claim.ClaimID
-	hasProvider, difference := id.Provider != previous.Provider, int64(id.Serial-previous.Serial)
-	if c.Flags(&hasProvider); hasProvider {
-		id.Provider.Code(c)
-	} else {
-		id.Provider = previous.Provider
+	id, providerCode := entry.Claim.ClaimID, previousProviderCode
+	if c.IsEncoding() && id.Provider != previous.Provider {
+		providerCode = providers.findCode(id.Provider)
 	}
-	encoded := uint64(difference<<1 ^ difference>>63)
-	if codec.Uint(c, &encoded); c.IsDecoding() {
-		entry.Claim.ClaimID = ClaimID{id.Provider, previous.Serial + (encoded>>1 ^ -(encoded & 1))}
+	switch codec.Uint(c, &providerCode); {
+	case providerCode == previousProviderCode:
+	case providerCode == explicitProviderCode:
+		id.Provider.Code(c)
+		previous.Provider = id.Provider
+	case providerCode-firstLeaseProviderCode < len(providers.leases):
+		previous = providers.leases[providerCode-firstLeaseProviderCode].getFirstClaimID()
+	default:
+		c.Fail("an entry names the provider of lease %d, but the batch has %d leases", providerCode-firstLeaseProviderCode, len(providers.leases))
+	}
+	if serial := codeRelative(c, id.Serial, previous.Serial); c.IsDecoding() {
+		entry.Claim.ClaimID = ClaimID{previous.Provider, serial}
 	}
 	c.Fixed(entry.Claim.Signature[:])
+}
+
+// getFirstClaimID returns zeros for a nil lease, and serial 0 for one without serials.
+func (lease *Lease) getFirstClaimID() ClaimID {
+	if lease == nil {
+		return ClaimID{}
+	}
+	if len(lease.Serials) == 0 {
+		return ClaimID{Provider: lease.Provider}
+	}
+	return ClaimID{lease.Provider, lease.Serials[0].First}
 }
 
 // Record is an entry with its position and its longest lease.
@@ -46,6 +88,9 @@ type Record struct {
 	Position keyspace.Position
 	Entry    Entry
 	Lease    *Lease
+	// Deadline is the time, in Unix milliseconds, until which a majority of the key's replicas have
+	// synced a filter entry for it, or 0 if unknown. It is unsigned, and holds for one keyspace.
+	Deadline int64
 }
 
 // ID identifies and orders the records of a keyspace: position, provider and
@@ -98,11 +143,13 @@ const MaxBatchSize = 1024
 type Batch struct {
 	Entries []Entry
 	Leases  []*Lease
+	// Deadlines has the Record.Deadline of the first entries. That of the others is 0.
+	Deadlines []int64
 }
 
 // NewBatch packs at most MaxBatchSize records.
 func NewBatch(records []Record) Batch {
-	batch := Batch{Leases: CollectLeases(records)}
+	batch := Batch{Leases: CollectLeases(records), Deadlines: collectDeadlines(records)}
 	for i := range records {
 		batch.Entries = append(batch.Entries, records[i].Entry)
 	}
@@ -130,11 +177,13 @@ func CompareRecords(a, b Record) int {
 func (batch *Batch) Code(c *codec.Codec) {
 	var previous ClaimID
 	codec.Pointers(c, &batch.Leases, MaxBatchSize)
-	if len(batch.Leases) > 0 && batch.Leases[0] != nil && len(batch.Leases[0].Serials) > 0 {
-		previous = ClaimID{batch.Leases[0].Provider, batch.Leases[0].Serials[0].First}
+	if len(batch.Leases) > 0 {
+		previous = batch.Leases[0].getFirstClaimID()
 	}
+	providers := providerCodes{leases: batch.Leases}
 	codec.SliceFunc(c, &batch.Entries, MaxBatchSize, func(entry *Entry) {
-		entry.codeAfter(c, previous)
+		entry.codeAfter(c, previous, &providers)
 		previous = entry.Claim.ClaimID
 	})
+	batch.codeDeadlines(c)
 }

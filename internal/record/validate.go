@@ -86,7 +86,7 @@ func (v Validator) filter(batch Batch, isAuthentic func(identity.SignedMessage) 
 		case !isAuthentic(identity.SignedMessage{Signer: claim.Provider, Preimage: preimage, Signature: claim.Signature}):
 			defect = cmp.Or(defect, fmt.Errorf("claim %d of provider %s has an invalid signature", claim.Serial, claim.Provider))
 		default:
-			records = append(records, Record{Position: position, Entry: batch.Entries[i], Lease: lease})
+			records = append(records, Record{Position: position, Entry: batch.Entries[i], Lease: lease, Deadline: batch.getDeadline(i)})
 		}
 	}
 	return records, defect

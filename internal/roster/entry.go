@@ -7,6 +7,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -35,6 +36,8 @@ type Entry struct {
 	renewedHolds *holdRenewals
 	// certificates is nil in most epochs.
 	certificates *certificateList
+	// legacyDeadline is known in one entry.
+	legacyDeadline record.LegacyDeadline
 }
 
 // Code implements codec.Value.
@@ -51,6 +54,7 @@ func (e *Entry) Code(c *codec.Codec) {
 	codec.Extension(c, configurationExtension, &e.Reconfiguration)
 	codec.Extension(c, holdRenewalsExtension, &e.renewedHolds)
 	codec.Extension(c, admissionsExtension, &e.certificates)
+	e.legacyDeadline.CodeExtension(c, legacyDeadlineExtension)
 }
 
 // Changes is the decisions for one keyspace. They apply in the order of the fields.

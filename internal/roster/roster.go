@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -38,6 +39,7 @@ type Roster struct {
 	configuration    configuration
 	leasePeriods     leasePeriods
 	admissions       Admissions
+	legacyDeadline   record.LegacyDeadline
 }
 
 // New returns the state of epoch 0. parameters apply until the first revision.
@@ -60,7 +62,7 @@ func (r *Roster) Apply(entry *Entry) error {
 	if err := r.checkEntry(entry); err != nil {
 		return err
 	}
-	r.epoch = entry.Epoch
+	r.epoch, r.legacyDeadline = entry.Epoch, max(r.legacyDeadline, entry.legacyDeadline)
 	if entry.renewedHolds != nil {
 		r.applyHoldRenewals(*entry.renewedHolds)
 	}

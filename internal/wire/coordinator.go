@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -123,6 +124,8 @@ type Grant struct {
 	Epoch view.Epoch
 	// Horizon is the highest epoch whose writes have all expired: H before Epoch.
 	Horizon view.Epoch
+	// LegacyDeadline is unknown until the first epoch after the coordinators' upgrade.
+	LegacyDeadline record.LegacyDeadline
 	// Waivers are those that overlap the caller's region.
 	Waivers []policy.Waiver
 	// IsSettled means that every lease granted before the caller was listed
@@ -162,6 +165,7 @@ func (m *Grant) Code(c *codec.Codec) {
 func (m *Grant) codeLease(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Horizon)
+	m.LegacyDeadline.Code(c)
 	codec.Slice(c, &m.Waivers, policy.MaxWaiverCount)
 	hasTimestamp := m.Timestamp != nil
 	c.Flags(&m.IsSettled, &hasTimestamp)
