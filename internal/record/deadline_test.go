@@ -11,7 +11,7 @@ import (
 )
 
 func TestBatchCarriesDeadlinesAndNamesProvidersByLease(t *testing.T) {
-	const recordCount, maxEntrySize = 64, 2 + 32 + 16 + 2 + 64 + 6
+	const recordCount, maxEntrySize = 64, 2 + 32 + 16 + 2 + 64 + 7
 	var records []record.Record
 	for index := range recordCount {
 		key, multihash := identity.NewKey([32]byte{byte(index % 2)}), []byte{0, 1, byte(index)}
