@@ -1,0 +1,193 @@
+// Package sorted is an ordered multimap for millions of small values. Its keys and values lie in
+// arrays of up to maxChunkLength, so values without pointers cost the garbage collector nothing.
+package sorted
+
+import (
+	"iter"
+	"slices"
+	"sort"
+)
+
+// maxChunkLength bounds the elements that one insertion moves.
+const maxChunkLength = 256
+
+// Map holds values in ascending order of their keys. The caller chooses the order among equal
+// keys. The zero value is empty. Only reads are safe for concurrent use.
+type Map[V any] struct {
+	// lastKeys has the highest key of each chunk. No chunk is empty.
+	lastKeys []uint64
+	chunks   []chunk[V]
+	length   int
+}
+
+type chunk[V any] struct {
+	keys   []uint64
+	values []V
+}
+
+// Cursor points at an element of a Map, or at its end. Any change of the Map invalidates it.
+type Cursor[V any] struct {
+	source            *Map[V]
+	chunkIndex, index int
+}
+
+// IsValid reports whether c points at an element.
+func (c Cursor[V]) IsValid() bool { return c.chunkIndex < len(c.source.chunks) }
+
+// HasKey reports whether c points at an element with key.
+func (c Cursor[V]) HasKey(key uint64) bool { return c.IsValid() && c.GetKey() == key }
+
+// GetKey returns the key at a valid cursor.
+func (c Cursor[V]) GetKey() uint64 { return c.source.chunks[c.chunkIndex].keys[c.index] }
+
+// GetValue returns the value at a valid cursor, which the caller may modify.
+func (c Cursor[V]) GetValue() *V { return &c.source.chunks[c.chunkIndex].values[c.index] }
+
+// Next returns the cursor that follows a valid one.
+func (c Cursor[V]) Next() Cursor[V] {
+	if c.index++; c.index == len(c.source.chunks[c.chunkIndex].keys) {
+		c.chunkIndex, c.index = c.chunkIndex+1, 0
+	}
+	return c
+}
+
+// Len returns the number of elements.
+func (m *Map[V]) Len() int { return m.length }
+
+// Seek returns the cursor of the first element whose key is at least key.
+func (m *Map[V]) Seek(key uint64) Cursor[V] {
+	c := Cursor[V]{source: m}
+	if c.chunkIndex, _ = slices.BinarySearch(m.lastKeys, key); c.IsValid() {
+		c.index, _ = slices.BinarySearch(m.chunks[c.chunkIndex].keys, key)
+	}
+	return c
+}
+
+// SeekFunc is Seek, but also skips the elements with key for which isBefore is true. Those must precede the others.
+func (m *Map[V]) SeekFunc(key uint64, isBefore func(*V) bool) Cursor[V] {
+	c := m.Seek(key)
+	if !c.HasKey(key) || !isBefore(c.GetValue()) {
+		return c
+	}
+	if c = c.Next(); !c.HasKey(key) {
+		return c
+	}
+	isFound := func(part *chunk[V], index int) bool {
+		return part.keys[index] > key || part.keys[index] == key && !isBefore(&part.values[index])
+	}
+	rest := m.chunks[c.chunkIndex:]
+	c.chunkIndex, c.index = c.chunkIndex+sort.Search(len(rest), func(i int) bool { return isFound(&rest[i], len(rest[i].keys)-1) }), 0
+	if c.IsValid() {
+		part := &m.chunks[c.chunkIndex]
+		c.index = sort.Search(len(part.keys), func(i int) bool { return isFound(part, i) })
+	}
+	return c
+}
+
+// ScanChunks yields the elements from the cursor c up to the key last, inclusive, in runs that are
+// not empty. The caller may modify the values, but not the keys.
+func (m *Map[V]) ScanChunks(c Cursor[V], last uint64) iter.Seq2[[]uint64, []V] {
+	return func(yield func([]uint64, []V) bool) {
+		for ; c.IsValid() && c.GetKey() <= last; c.chunkIndex, c.index = c.chunkIndex+1, 0 {
+			part := &m.chunks[c.chunkIndex]
+			end := len(part.keys)
+			if m.lastKeys[c.chunkIndex] > last {
+				end, _ = slices.BinarySearch(part.keys, last+1)
+			}
+			if !yield(part.keys[c.index:end], part.values[c.index:end]) {
+				return
+			}
+		}
+	}
+}
+
+// Insert adds an element before c, which must be the result of a seek of key.
+func (m *Map[V]) Insert(c Cursor[V], key uint64, value V) {
+	// The end of the previous chunk is the same position, and lets ascending insertions fill their chunks.
+	if c.index == 0 && c.chunkIndex > 0 {
+		c.chunkIndex, c.index = c.chunkIndex-1, len(m.chunks[c.chunkIndex-1].keys)
+	}
+	if len(m.chunks) == 0 {
+		m.chunks, m.lastKeys = make([]chunk[V], 1), make([]uint64, 1)
+	} else if len(m.chunks[c.chunkIndex].keys) == maxChunkLength {
+		c = m.splitChunk(c)
+	}
+	part := &m.chunks[c.chunkIndex]
+	if length := len(part.keys); length == cap(part.keys) {
+		*part = part.resize(min(length+max(length/8, min(length+1, 16)), maxChunkLength))
+	}
+	part.keys, part.values = slices.Insert(part.keys, c.index, key), slices.Insert(part.values, c.index, value)
+	m.lastKeys[c.chunkIndex] = part.keys[len(part.keys)-1]
+	m.length++
+}
+
+// splitChunk divides the full chunk of c, and returns the same position. The
+// caller must insert there, since the second part may be empty.
+func (m *Map[V]) splitChunk(c Cursor[V]) Cursor[V] {
+	const halfLength, spareLength = maxChunkLength / 2, maxChunkLength / 16
+	full := m.chunks[c.chunkIndex]
+	lower, upper := full, chunk[V]{}
+	if c.index < maxChunkLength || c.chunkIndex < len(m.chunks)-1 {
+		lower = chunk[V]{full.keys[:halfLength], full.values[:halfLength]}.resize(halfLength + spareLength)
+		upper = chunk[V]{full.keys[halfLength:], full.values[halfLength:]}.resize(halfLength + spareLength)
+	} else if m.length > 16*maxChunkLength {
+		upper = upper.resize(maxChunkLength) // a large map that grows at its end is being loaded
+	}
+	m.chunks[c.chunkIndex] = upper
+	m.chunks, m.lastKeys = slices.Insert(m.chunks, c.chunkIndex, lower), slices.Insert(m.lastKeys, c.chunkIndex, lower.keys[len(lower.keys)-1])
+	if c.index >= len(lower.keys) {
+		c.chunkIndex, c.index = c.chunkIndex+1, c.index-len(lower.keys)
+	}
+	return c
+}
+
+// resize returns a copy of part with the given capacity.
+func (part chunk[V]) resize(capacity int) chunk[V] {
+	return chunk[V]{append(make([]uint64, 0, capacity), part.keys...), append(make([]V, 0, capacity), part.values...)}
+}
+
+// Delete removes the element at a valid cursor.
+func (m *Map[V]) Delete(c Cursor[V]) {
+	part := &m.chunks[c.chunkIndex]
+	part.keys, part.values = slices.Delete(part.keys, c.index, c.index+1), slices.Delete(part.values, c.index, c.index+1)
+	m.length--
+	m.shrinkChunk(c.chunkIndex)
+}
+
+// DeleteFunc removes the elements with a key from first to last, inclusive, for which isDeleted is true.
+func (m *Map[V]) DeleteFunc(first, last uint64, isDeleted func(key uint64, value *V) bool) {
+	for chunkIndex := m.Seek(first).chunkIndex; chunkIndex < len(m.chunks) && m.chunks[chunkIndex].keys[0] <= last; {
+		part, keptCount := &m.chunks[chunkIndex], 0
+		for i, key := range part.keys {
+			if key < first || key > last || !isDeleted(key, &part.values[i]) {
+				part.keys[keptCount], part.values[keptCount] = key, part.values[i]
+				keptCount++
+			}
+		}
+		m.length -= len(part.keys) - keptCount
+		part.keys, part.values = part.keys[:keptCount], slices.Delete(part.values, keptCount, len(part.values))
+		if !m.shrinkChunk(chunkIndex) {
+			chunkIndex++
+		}
+	}
+}
+
+// shrinkChunk frees the memory that a chunk no longer needs. It removes the chunk if
+// that is empty, or so small that its predecessor can take its elements.
+func (m *Map[V]) shrinkChunk(chunkIndex int) (isRemoved bool) {
+	part := &m.chunks[chunkIndex]
+	length := len(part.keys)
+	if length > 0 && (chunkIndex == 0 || length+len(m.chunks[chunkIndex-1].keys) > maxChunkLength/2) {
+		if m.lastKeys[chunkIndex] = part.keys[length-1]; cap(part.keys) > length+length/4+16 {
+			*part = part.resize(length + length/16)
+		}
+		return false
+	}
+	if length > 0 {
+		previous := &m.chunks[chunkIndex-1]
+		merged := previous.resize(len(previous.keys) + length)
+		*previous, m.lastKeys[chunkIndex-1] = chunk[V]{append(merged.keys, part.keys...), append(merged.values, part.values...)}, part.keys[length-1]
+	}
+	m.chunks, m.lastKeys = slices.Delete(m.chunks, chunkIndex, chunkIndex+1), slices.Delete(m.lastKeys, chunkIndex, chunkIndex+1)
+	return true
+}
