@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"syscall"
 	"testing"
@@ -118,17 +120,34 @@ func fillServers(b *testing.B, servers devnet.Peers) {
 	storetest.RequireNoError(b, errors.Join(errs...))
 	for _, server := range servers {
 		for i, scheme := range schemes {
-			var state []byte
-			directory := getStoreDirectory(server, scheme.Version())
-			storetest.RequireNoError(b, errors.Join(
-				useRecords(directory, scheme, func(records *disk.Records) (err error) { state, err = records.LoadState(); return err }),
-				os.RemoveAll(directory),
-				os.CopyFS(directory, os.DirFS(templates[i])),
-				os.Remove(filepath.Join(directory, disk.MarkerName)),
-				useRecords(directory, scheme, func(records *disk.Records) error { return records.SaveState(state) }),
-			))
+			replaceStore(b, server, scheme, templates[i])
 		}
 	}
+}
+
+// replaceStore gives a stopped server the records of the store in template, and keeps its state.
+// Table files are immutable, so the stores share them.
+func replaceStore(b *testing.B, server devnet.Peer, scheme record.Scheme, template string) {
+	var state []byte
+	directory := getStoreDirectory(server, scheme.Version())
+	storetest.RequireNoError(b, errors.Join(
+		useRecords(directory, scheme, func(records *disk.Records) (err error) { state, err = records.LoadState(); return err }),
+		os.RemoveAll(directory),
+		filepath.WalkDir(template, func(path string, entry fs.DirEntry, err error) error {
+			target := filepath.Join(directory, strings.TrimPrefix(path, template))
+			switch {
+			case err != nil || entry.Name() == disk.MarkerName:
+				return err
+			case entry.IsDir():
+				return os.Mkdir(target, 0o700)
+			case filepath.Ext(path) == ".sst" && os.Link(path, target) == nil:
+				return nil
+			}
+			data, err := os.ReadFile(path)
+			return errors.Join(err, os.WriteFile(target, data, 0o600))
+		}),
+		useRecords(directory, scheme, func(records *disk.Records) error { return records.SaveState(state) }),
+	))
 }
 
 func useRecords(directory string, scheme record.Scheme, use func(*disk.Records) error) error {
