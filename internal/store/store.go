@@ -43,6 +43,8 @@ type Quota struct {
 	// when it writes them itself. The last quarter of each is kept for renewals.
 	MaxLeaseBytes            int
 	MaxLeaseBytesPerProvider int
+	// MaxIntents limits the filter entries without a deadline. Zero is DefaultMaxIntentCount.
+	MaxIntents int
 }
 
 // The writers of records that other holders have accepted. No quota per writer, key or
@@ -110,6 +112,8 @@ type Records interface {
 	// Expire removes the leases and entries that a read with cutoff would skip.
 	// It neither blocks Put for long nor removes what a concurrent Put renews.
 	Expire(cutoff int64) error
+	// GetFilter returns the key filter. Put merges each record's Deadline into it, in the same commit.
+	GetFilter() Filter
 	// GetQuota returns the limits that Put enforces, without blocking.
 	GetQuota() Quota
 	// IsLeaseQuotaFull reports, without blocking, whether announces have used up their part of MaxLeaseBytes.

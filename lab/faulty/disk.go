@@ -5,6 +5,7 @@ import (
 	"syscall"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/record"
@@ -71,6 +72,23 @@ func (w *recordsWrapper) Delete(keys keyspace.Set) error {
 
 func (w *recordsWrapper) Expire(cutoff int64) error {
 	return w.injector.runWrite(func() error { return w.Records.Expire(cutoff) })
+}
+
+func (w *recordsWrapper) GetFilter() store.Filter {
+	return &filterWrapper{w.Records.GetFilter(), w.injector}
+}
+
+type filterWrapper struct {
+	store.Filter
+	injector *Injector
+}
+
+func (w *filterWrapper) Merge(entries []keyfilter.Entry) error {
+	return w.injector.runWrite(func() error { return w.Filter.Merge(entries) })
+}
+
+func (w *filterWrapper) MarkFull(expiry int64) error {
+	return w.injector.runWrite(func() error { return w.Filter.MarkFull(expiry) })
 }
 
 type catalogWrapper struct {

@@ -1,6 +1,7 @@
 package rebalance
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -209,7 +210,7 @@ func (rb *Rebalancer) finishRepair() {
 	maps.DeleteFunc(rb.repair.sessions, func(_ identity.PeerID, s *reconcile.Session) bool { return s.HasEnded })
 	cutoff := rb.Router.GetRetentionCutoff()
 	var err error
-	rb.Router.Offload(func() { err = rb.Records.Expire(cutoff) }, func() {
+	rb.Router.Offload(func() { err = cmp.Or(rb.Records.Expire(cutoff), rb.Records.GetFilter().Expire(cutoff)) }, func() {
 		if err != nil {
 			rb.Logger.Error("cannot remove expired records", "keyspace", rb.Version, "error", err)
 		}

@@ -58,6 +58,7 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 	r.summaries.BeginChange(change)
 	defer r.rankings.logChanges(leaseGroups)
 	var quotaErr error
+	var deadlines filterWrite
 	addedCount, err := r.update(func(t *transaction) {
 		var edits []leaseEdit
 		for _, group := range leaseGroups {
@@ -75,7 +76,9 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 			r.logAdditions(change, added)
 			t.writeEntries(writer, added)
 		}
+		deadlines = r.filter.planDeadlines(t.Reader, t.batch, records, quotaErr != nil)
 	})
+	r.filter.finish(deadlines, err)
 	r.summaries.FinishChange(change, err)
 	return addedCount, cmp.Or(err, quotaErr)
 }

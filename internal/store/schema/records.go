@@ -20,6 +20,7 @@ import (
 type Records struct {
 	base
 	quota      store.Quota
+	filter     filter
 	leaseCache leaseCache
 	rankings   rankingCache
 	summaries  *summary.Index
@@ -35,11 +36,14 @@ type Records struct {
 
 var _ store.Records = (*Records)(nil)
 
-// OpenRecords returns the records in database. It reads two rows.
+// OpenRecords returns the records in database. It reads two rows, and the key filter.
 func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
 	r := &Records{quota: quota}
 	r.summaries = summary.NewIndex(r)
 	if err := r.open(database); err != nil {
+		return r, err
+	}
+	if err := r.filter.open(database, quota); err != nil {
 		return r, err
 	}
 	return r, database.View(func(reader kv.Reader) { r.leaseSize.Store(int64(getCounter(reader, leaseSizeTable.newKey()))) })

@@ -1,0 +1,98 @@
+package keyfilter
+
+import (
+	"maps"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/codec/codectest"
+)
+
+func listEntries(table *Table, first, last Fingerprint, cutoff int64) (entries []Entry) {
+	table.Scan(first, last, cutoff, func(entry Entry) bool {
+		entries = append(entries, entry)
+		return true
+	})
+	return entries
+}
+
+// drawEntry repeats fingerprints, in few shards and at both ends of a shard.
+func drawEntry(random *rand.Rand) Entry {
+	fingerprint := (Fingerprint(random.IntN(5))<<32 + Fingerprint(random.IntN(1000)) - 500) & MaxFingerprint
+	return Entry{fingerprint, random.Int64N(100_000), random.Int64N(2) * random.Int64N(100_000)}
+}
+
+func TestTableMatchesAMap(t *testing.T) {
+	random, table, model := rand.New(rand.NewPCG(1, 2)), &Table{}, map[Fingerprint]Entry{}
+	for step := range 30_000 {
+		entry, cutoff := drawEntry(random), random.Int64N(100_000)
+		stored := model[entry.Fingerprint]
+		if stored.Fingerprint = entry.Fingerprint; table.Get(entry.Fingerprint) != stored {
+			t.Fatalf("step %d: Get = %v, expected %v", step, table.Get(entry.Fingerprint), stored)
+		}
+		if random.IntN(3) > 0 {
+			table.Add(entry)
+			model[entry.Fingerprint] = stored.Merge(entry)
+		} else if isExpired := stored.Expiry != 0 && stored.Expiry <= cutoff; table.Remove(entry.Fingerprint, cutoff) != isExpired {
+			t.Fatalf("step %d: Remove of %v at cutoff %d did not return %v", step, stored, cutoff, isExpired)
+		} else if isExpired {
+			delete(model, entry.Fingerprint)
+		}
+		if step%500 != 0 {
+			continue
+		}
+		for _, bounds := range [][2]Fingerprint{{0, MaxFingerprint}, {entry.Fingerprint, drawEntry(random).Fingerprint}} {
+			expected := slices.DeleteFunc(slices.Collect(maps.Values(model)), func(e Entry) bool {
+				return e.Fingerprint < bounds[0] || e.Fingerprint > bounds[1] || e.Expiry <= cutoff
+			})
+			Entries(expected).Sort()
+			if actual := listEntries(table, bounds[0], bounds[1], cutoff); !slices.Equal(actual, expected) {
+				t.Fatalf("step %d: Scan of %x visited %d entries, expected %d", step, bounds, len(actual), len(expected))
+			}
+		}
+	}
+}
+
+func TestEntriesAreEncodedWithRoundedTimes(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 4))
+	entries := Entries{{MaxFingerprint, 1 << 62, 1}, {0, 1, 0}, {7, 0, 1001}}
+	for range 1000 {
+		entries = append(entries, drawEntry(random))
+	}
+	var decoded Entries
+	if err := codec.Decode(codec.Encode(&entries), &decoded); err != nil || len(decoded) != len(entries) {
+		t.Fatalf("decoded %d of %d entries: %v", len(decoded), len(entries), err)
+	}
+	if expected := (Entry{7, 2000, 2000}); decoded[2] != expected {
+		t.Errorf("%v decoded to %v, expected %v", entries[2], decoded[2], expected)
+	}
+	for i, entry := range entries {
+		if decoded[i] != entry.Merge(Entry{}) {
+			t.Fatalf("%v decoded to %v", entry, decoded[i])
+		}
+	}
+}
+
+func BenchmarkFullTable(b *testing.B) {
+	const entryCount = 2_000_000
+	for b.Loop() {
+		var before, after runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&before)
+		random, table := rand.New(rand.NewPCG(5, 6)), &Table{}
+		for range entryCount {
+			table.Add(Entry{Fingerprint: Fingerprint(random.Uint64()) & MaxFingerprint, Deadline: 1 << 40})
+		}
+		runtime.GC()
+		runtime.ReadMemStats(&after)
+		count, _ := table.GetCounts()
+		b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/float64(count), "heap-B/entry")
+	}
+}
+
+func FuzzEntries(f *testing.F) {
+	codectest.FuzzRoundTrip(f, &Entries{{1, 5000, 5000}, {9, 4000, 0}, {MaxFingerprint, 9000, 2000}})
+}

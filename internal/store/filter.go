@@ -1,0 +1,24 @@
+package store
+
+import "github.com/wayfern/wayfern/internal/keyfilter"
+
+// DefaultMaxIntentCount is twice the filter entries of a full server, and takes 34 MB.
+const DefaultMaxIntentCount = 4 << 20
+
+// Filter is the key filter of one keyspace, which shares its fate with the records.
+// Its reads use only memory, never block, and see only durable writes.
+type Filter interface {
+	// Merge keeps, for each fingerprint, the latest of each time. No quota refuses it: a
+	// new entry beyond Quota.MaxIntents is left out, and raises GetFullUntil instead.
+	Merge(entries []keyfilter.Entry) error
+	// MarkFull raises GetFullUntil to at least expiry.
+	MarkFull(expiry int64) error
+	// Expire removes the entries that expire at or before cutoff.
+	Expire(cutoff int64) error
+
+	// The reads are those of keyfilter.Table.
+	Get(fingerprint keyfilter.Fingerprint) keyfilter.Entry
+	Scan(first, last keyfilter.Fingerprint, cutoff int64, visit func(keyfilter.Entry) bool)
+	GetCounts() (deadlineCount, intentCount int)
+	GetFullUntil() int64
+}
