@@ -1,6 +1,6 @@
 # Bug 302: the status names v1 as required before providers write it
 
-State: not reached
+State: fixed
 
 **Found by** seed 4121070.
 
@@ -10,6 +10,8 @@ State: not reached
 
 **Cause, from reading.** While the latest policy is not enforced, the status shows the one before it. That is right only if the governor issues no policy while an earlier one awaits enforcement. It makes an exception when v2 lists too few servers to confirm a write, but suspects still confirm writes for G. `9970e67` has both rules.
 
-**Not tried.** Ending the exception while v2 has suspects is one line, but would delay the remedy for a crashed v2 by up to 63 minutes. The status should instead show the last enforced policy, which the roster would have to keep.
+**Fix.** The status names the keyspaces of its policy that are not enforced yet, and its JSON omits them from `required`. A leader with the old software has no governor, so the roster remembers which keyspaces the policies of the last write grace added. The lab takes a policy as in force only once the status says that it is enforced.
 
-**Test.** `TestSeedReportsResumedV1WritesOnlyOnceProvidersFollowThem` is expected to fail. It depends on the seed's schedule, so the fix needs a directed test.
+**Rejected.** Ending the exception while v2 has suspects would delay the remedy for a crashed v2 by up to 63 minutes. Showing the last enforced policy is wrong too: once the step back drops v2, some providers write only v1 and others only v2, so no policy is true.
+
+**Tests.** `TestStatusRequiresNoKeyspaceThatAProviderBesideLostServersSkips` and `TestSeedReportsResumedV1WritesOnlyOnceProvidersFollowThem`.

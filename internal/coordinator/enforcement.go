@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/roster"
@@ -14,8 +15,8 @@ import (
 
 // enforcingGovernor is a governor that reports some policies only once they are enforced.
 type enforcingGovernor interface {
-	// IsAwaitingEnforcement reports whether statuses must not show observation.Policy yet.
-	IsAwaitingEnforcement(state []byte, observation *policy.Observation) (bool, error)
+	// GetUnenforcedKeyspaces returns those that observation.Policy requires, but a cut-off provider may still skip.
+	GetUnenforcedKeyspaces(state []byte, observation *policy.Observation) (keyspace.Versions, error)
 }
 
 // grantee is a server that may still acknowledge writes because of a grant of this term.
@@ -66,4 +67,13 @@ func (l *leader) isPolicyEnforced() bool {
 		}
 	}
 	return true
+}
+
+// getUnenforcedKeyspaces is as in enforcingGovernor, and must follow describeGovernor.
+// Without a governor, the leader does not know what an earlier one has seen enforced.
+func (l *leader) getUnenforcedKeyspaces() keyspace.Versions {
+	if l.governor == nil && !l.isPolicyEnforced() {
+		return l.roster.GetAddedKeyspaces()
+	}
+	return l.observer.unenforced
 }

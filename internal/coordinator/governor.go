@@ -32,8 +32,8 @@ type observer struct {
 	// description is cached for an epoch, because anyone may ask for it.
 	description      []byte
 	descriptionEpoch view.Epoch
-	// isAwaitingEnforcement belongs to description.
-	isAwaitingEnforcement bool
+	// unenforced belongs to description.
+	unenforced keyspace.Versions
 	// outageEpoch and shortageEnds are as in policy.Observation, at the election.
 	outageEpoch  view.Epoch
 	shortageEnds [keyspace.MaxVersion + 1]view.Epoch
@@ -146,7 +146,7 @@ func (l *leader) describeGovernor() ([]byte, error) {
 		observation := l.observe()
 		description, err := l.governor.Describe(slices.Clone(l.roster.GetGovernorState()), observation)
 		if enforcing, isEnforcing := l.governor.(enforcingGovernor); isEnforcing && err == nil {
-			o.isAwaitingEnforcement, err = enforcing.IsAwaitingEnforcement(slices.Clone(l.roster.GetGovernorState()), observation)
+			o.unenforced, err = enforcing.GetUnenforcedKeyspaces(slices.Clone(l.roster.GetGovernorState()), observation)
 		}
 		if err != nil {
 			return nil, err

@@ -90,14 +90,13 @@ func (l *leader) reportStatus(reply func(wire.Message)) {
 			status.Keyspaces = append(status.Keyspaces, counts)
 		}
 	}
-	sequence := l.roster.GetInstalledPolicy().Sequence
-	// Without a governor, the leader does not know what an earlier one has reported.
-	if l.observer.isAwaitingEnforcement || l.governor == nil && l.roster.AddsRequiredKeyspace() && !l.isPolicyEnforced() {
+	sequence, unenforced := l.roster.GetInstalledPolicy().Sequence, l.getUnenforcedKeyspaces()
+	if unenforced != 0 && (l.governor != nil || l.roster.AddsRequiredKeyspace()) {
 		sequence = l.roster.GetPolicy().Sequence - 1
 	}
 	installed := l.certify(subject{isPolicy: true, policySequence: sequence}, status.Epoch)
 	replyWhenCertified([]*certification{installed}, reply, func() wire.Message {
-		status.InstalledPolicy = *installed.policy
+		status.InstalledPolicy, status.Unenforced = *installed.policy, unenforced&installed.policy.Required
 		return status
 	})
 }

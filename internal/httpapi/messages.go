@@ -66,7 +66,9 @@ type Policy struct {
 	Sequence       uint64           `json:"sequence"`
 	MinReadVersion keyspace.Version `json:"min_read_version"`
 	Required       []int            `json:"required"`
-	Complete       []int            `json:"complete"`
+	// Unenforced is the keyspaces that Required omits until they hold for cut-off providers too.
+	Unenforced []int `json:"unenforced,omitempty"`
+	Complete   []int `json:"complete"`
 	// Extension is the name of the phase, or empty for the first phase.
 	Extension string `json:"extension"`
 }

@@ -78,6 +78,8 @@ func (a *api) getNetworkStatus(r *http.Request) (any, error) {
 		Keyspaces:       make([]NetworkKeyspace, len(reply.Keyspaces)),
 		Governor:        reply.Governor,
 	}
+	status.InstalledPolicy.Required = listVersions(reply.InstalledPolicy.Required &^ reply.Unenforced)
+	status.InstalledPolicy.Unenforced = listVersions(reply.Unenforced)
 	for i, counts := range reply.Keyspaces {
 		status.Keyspaces[i] = NetworkKeyspace(counts)
 	}

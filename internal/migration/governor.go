@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/view"
@@ -64,11 +65,13 @@ func (g *governor) loadState(data []byte, observation *policy.Observation) (*sta
 	return s, input, nil
 }
 
-// IsAwaitingEnforcement keeps the latest policy out of the coordinators' status while
-// a provider can be confirmed without a keyspace that it requires.
-func (g *governor) IsAwaitingEnforcement(data []byte, observation *policy.Observation) (bool, error) {
+// GetUnenforcedKeyspaces returns the required keyspaces without which a provider can still be confirmed.
+func (g *governor) GetUnenforcedKeyspaces(data []byte, observation *policy.Observation) (keyspace.Versions, error) {
 	s, input, err := g.loadState(data, observation)
-	return err == nil && s.isAwaitingEnforcement(input), err
+	if err != nil {
+		return 0, err
+	}
+	return input.latest.Required &^ s.installed.required, nil
 }
 
 // Advance implements policy.Governor. Between readings it returns equal bytes

@@ -31,7 +31,9 @@ type Roster struct {
 	policy         policy.Policy
 	previousPolicy policy.Policy
 	policyEpoch    view.Epoch
-	governorState  []byte
+	// earlierAdditions is the keyspaces that earlier policies began to require, if the latest followed within the grace bound.
+	earlierAdditions keyspace.Versions
+	governorState    []byte
 
 	commandSequence  uint64
 	recentCommands   recentCommands
@@ -82,8 +84,7 @@ func (r *Roster) Apply(entry *Entry) error {
 		r.governorState = entry.GovernorState
 	}
 	if entry.Policy != nil {
-		r.previousPolicy, r.policy, r.policyEpoch = r.policy, *entry.Policy, r.epoch
-		r.policy.Certificate = nil
+		r.applyPolicy(entry.Policy)
 	}
 	for _, membership := range r.memberships {
 		membership.ageExpiries(r.parameters, r.epoch)

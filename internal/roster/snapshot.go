@@ -46,6 +46,7 @@ func (r *Roster) code(c *codec.Codec) {
 	r.codeConfiguration(c)
 	r.codeRecentCommands(c)
 	r.codeAdmissions(c)
+	r.codeEarlierAdditions(c)
 	r.legacyDeadline.CodeExtension(c, legacyDeadlineExtension)
 }
 

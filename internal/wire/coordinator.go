@@ -284,6 +284,8 @@ type NetworkStatus struct {
 	Epoch view.Epoch
 	// InstalledPolicy is the latest policy that every leased server has.
 	InstalledPolicy policy.Policy
+	// Unenforced is the keyspaces that InstalledPolicy requires, but a cut-off provider may still skip.
+	Unenforced keyspace.Versions
 	// CommandSequence is that of the last accepted command.
 	CommandSequence uint64
 	Keyspaces       []KeyspaceStatus
@@ -295,6 +297,7 @@ type NetworkStatus struct {
 func (m *NetworkStatus) Code(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	m.InstalledPolicy.Code(c)
+	m.Unenforced.Code(c)
 	codec.Uint(c, &m.CommandSequence)
 	codec.SliceFunc(c, &m.Keyspaces, int(keyspace.MaxVersion), func(status *KeyspaceStatus) {
 		status.Keyspace.Code(c)

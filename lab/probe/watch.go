@@ -128,7 +128,7 @@ func (w *watcher) recordNetwork(network *httpapi.NetworkStatus, start history.Ti
 }
 
 func (w *watcher) recordPolicy(network *httpapi.NetworkStatus) {
-	if installed := network.InstalledPolicy; w.policy == nil || installed.Sequence > w.policy.Sequence {
+	if installed := network.InstalledPolicy; w.policy == nil || installed.Sequence > w.policy.Sequence && len(installed.Unenforced) == 0 {
 		now := w.getTime()
 		w.policy = &history.PolicyIssued{Sequence: installed.Sequence, Phase: history.ServeBoth,
 			V2Complete: slices.Contains(installed.Complete, int(history.V2)), V1Complete: slices.Contains(installed.Complete, int(history.V1)),

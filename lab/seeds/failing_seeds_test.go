@@ -1,10 +1,6 @@
 package seeds
 
-import (
-	"testing"
-
-	"github.com/wayfern/wayfern/internal/knownbug"
-)
+import "testing"
 
 // newSeedCheck runs seed, and returns the assertion that it has violated no promise.
 func newSeedCheck(t *testing.T, seed uint64) func(testing.TB) {
@@ -37,5 +33,5 @@ func TestSeedWithFailingLookupsLosesNoRecord(t *testing.T) {
 
 func TestSeedReportsResumedV1WritesOnlyOnceProvidersFollowThem(t *testing.T) {
 	t.Parallel()
-	knownbug.ExpectFailure(t, 302, newSeedCheck(t, 4121070))
+	newSeedCheck(t, 4121070)(t)
 }

@@ -249,3 +249,43 @@ func TestKeyspaceStaysRequiredWhileTheStatusNamesIt(t *testing.T) {
 		t.Error("serve-both still requires v2")
 	}
 }
+
+// The coordinators lose all of v2, so a step back follows the resumed v1 writes without waiting for their enforcement.
+func TestStatusRequiresNoKeyspaceThatAProviderBesideLostServersSkips(t *testing.T) {
+	for name, software := range map[string]keyspace.Version{"new leader": simtest.NewVersion, "old leader": simtest.OldVersion} {
+		t.Run(name, func(t *testing.T) {
+			n := simtest.NewNetwork(t, 20, 20, simtest.UseGatesBelowASplit, func(p *config.Parameters) { p.WriteGrace = 2 * time.Minute })
+			n.MoveToNewOnly()
+			n.MustExecute(policy.CommandStepBack)
+			for range 20 {
+				n.AddPeer(config.RoleServer, simtest.OldVersion)
+			}
+			n.Run(6 * n.Config.MembershipLease)
+			n.Store(n.NewClient, 1)
+			content := n.NewContents(1)[0]
+			n.Partition(append(n.GetReplicas(simtest.NewVersion, content), n.NewClient))
+			n.MustExecute(policy.CommandResumeOldWrites)
+			n.MustExecute(policy.CommandStepBack)
+			n.Run(6 * n.Config.MembershipLease)
+			for _, coordinator := range n.Coordinators {
+				coordinator.Crash()
+				coordinator.Version = software
+				coordinator.Start()
+			}
+			isOldRequired := func() bool {
+				status, err := n.GetStatus()
+				return err == nil && (status.InstalledPolicy.Required &^ status.Unenforced).Contains(simtest.OldVersion)
+			}
+			isRequiredEarly := n.WaitUntil(6*n.Config.MembershipLease, isOldRequired)
+			if results, err := n.NewClient.Provide(content); err != nil || !results[0].IsStored || len(n.GetHolders(simtest.OldVersion, content)) > 0 {
+				t.Fatalf("the announce returned %+v (error %v), expected STORED in v2 alone", results, err)
+			}
+			if isRequiredEarly {
+				t.Error("the status required v1 before an announce was STORED in v2 alone")
+			}
+			if !n.WaitUntil(5*time.Minute, isOldRequired) {
+				t.Error("no status requires v1 after the write grace")
+			}
+		})
+	}
+}
