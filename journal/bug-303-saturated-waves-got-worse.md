@@ -1,6 +1,6 @@
 # Bug 303: upgrade waves on saturated cores fail worse than at `9970e67`
 
-State: not reached
+State: fixed
 
 **Found by** one run of each scenario and commit on an idle 32-core machine. No run had a violation.
 
@@ -16,7 +16,7 @@ State: not reached
 
 The host withheld CPU time in both runs of `faults.json`, and more from `9970e67`. `smoke.json` passes on both commits.
 
-**Cause.** Not traced. These shortened runs of `faults.json` narrow it down. Each is one run unless it says otherwise.
+**First attempt.** These shortened runs of `faults.json` did not find the cause. Each is one run unless it says otherwise.
 
 | Run | Result |
 |---|---|
@@ -26,8 +26,20 @@ The host withheld CPU time in both runs of `faults.json`, and more from `9970e67
 | The first upgrade wave at full size, on a disk | About 4,100 timeouts in the wave's first 10 s, against 357, at the same CPU use. |
 | The same with the [marker](restore-detection.md) replaced once a minute instead of at each renewal | About 3,700 timeouts, and then holds without any fault. |
 
-**Wrong guess.** The marker's file operations looked like the cause, since coordinators had also lost their leader on a busy disk. The last row speaks against that.
+**Wrong guess.** The last row seemed to clear the marker, so the suspicion went to bugs 282 and 284. Why that variant failed is not known. One run of a system at its limit proves little.
 
-**Next.** Bisect with the first 30 s of `faults.json` at full size, by the timeouts of the wave; a run takes 70 s. Candidates that make holds more likely under load are bugs 282 and 284, which count more removals as losses. Others are the timestamps in replies, and the probes of bug 88.
+**Cause.** The marker, on a disk that is already near its limit of about 3,400 flushes a second. A server replaced it before each renewal, in each keyspace. That allocates a block, starts its write, and frees the old block, which this file system discards. Saves slowed down, restarts took seconds, leases lapsed, and the resulting holds added more work. The first 30 s of `faults.json` at full size, one run each, beside builds on the same machine:
 
-**Test.** The two scenarios, which `make test` does not run.
+| Variant | Lookups answered | Fewest listed servers, of 500 | Time that writes waited for the disk |
+|---|---|---|---|
+| `9970e67` | 99.95% | 497 | 193 s |
+| `9854a8a`, before the marker | 99.95% | 477 | 334 s |
+| `15b3784`, the marker | 83.6% | 373 | 875 s |
+| `79706d2` | 77.3% | 370 | not read |
+| … on tmpfs | 100% | 499 | |
+| … without a marker | 99.97% | 475 | 436 s |
+| … with the fix | 100% | 482 | 363 s |
+
+**Fix.** The marker is an empty file that is only [renamed](restore-detection.md). The rows without a marker still list fewer servers than `9970e67`, and that difference is not traced.
+
+**Test.** `BenchmarkAdvanceMarker`, and the two scenarios, which `make test` does not run.

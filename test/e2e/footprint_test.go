@@ -136,8 +136,10 @@ func replaceStore(b *testing.B, server devnet.Peer, scheme record.Scheme, templa
 		filepath.WalkDir(template, func(path string, entry fs.DirEntry, err error) error {
 			target := filepath.Join(directory, strings.TrimPrefix(path, template))
 			switch {
-			case err != nil || entry.Name() == disk.MarkerName:
+			case err != nil:
 				return err
+			case entry.Name() == disk.MarkerName:
+				return fs.SkipDir
 			case entry.IsDir():
 				return os.Mkdir(target, 0o700)
 			case filepath.Ext(path) == ".sst" && os.Link(path, target) == nil:

@@ -81,11 +81,11 @@ func openRecords(config databaseConfig, scheme record.Scheme, quota store.Quota,
 }
 
 // SaveState implements store.State. A server calls it before each renewal of its lease, so the
-// marker is replaced here, and not in the far more frequent writes of records.
+// marker advances here, and not in the far more frequent writes of records.
 func (r *Records) SaveState(state []byte) error {
 	err := r.Records.SaveState(state)
 	if err == nil {
-		err = r.database.replaceMarker()
+		err = r.database.advanceMarker()
 	}
 	return err
 }

@@ -1,13 +1,12 @@
 package disk
 
 import (
-	"bytes"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash/crc32"
 	"io/fs"
 	"sync"
-	"time"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,18 +16,15 @@ import (
 )
 
 // A backup has the same bytes as a disk after a crash, but cp, tar and rsync cannot copy
-// what the kernel assigns to a file. So each database has a marker file that contains its
-// own fileIdentity, and in a copy the two differ. A restore that overwrites files in place
-// keeps their identities. The marker is therefore replaced by a new file as the database
-// changes, and the backup's content then names a file that no longer exists.
+// what the kernel assigns to a file. So each database has a marker: an empty file whose name
+// has its own fileIdentity, and in a copy the two differ. A restore that overwrites files in
+// place keeps their identities. The name therefore also has the number of the last update, so
+// that the backup's marker cannot overwrite the present one. A rename allocates and frees no
+// block, which matters on a busy disk; see journal/bug-303-saturated-waves-got-worse.md.
 
-// MarkerName is the file in a database's directory that reveals a copy. A database
+// MarkerName is the subdirectory of a database that has its marker. A database
 // without one counts as the original, since earlier releases wrote none.
 const MarkerName = "MARKER"
-
-// minMarkerAge limits how often updates replace the marker, which costs more than their syncs.
-// A restore in place after a crash can hide the updates of this long.
-const minMarkerAge = 100 * time.Millisecond
 
 // ErrRestored marks a database whose files are a copy, and so may lack confirmed writes.
 var ErrRestored = errors.New("the files were copied or restored from a backup")
@@ -47,7 +43,7 @@ func (f fileIdentity) matches(other fileIdentity) bool {
 	return isCompatible(f.inode, other.inode) && isCompatible(f.birthTime, other.birthTime) && isCompatible(f.generation, other.generation)
 }
 
-// markerContent is followed by its checksum in the file.
+// markerContent is the marker's name, in hexadecimal.
 type markerContent struct {
 	identity fileIdentity
 	// updateNumber was durable when the marker was written. It reveals a restore that has skipped the marker.
@@ -63,41 +59,58 @@ func (m *markerContent) Code(c *codec.Codec) {
 	codec.Uint(c, &m.updateNumber)
 }
 
-// marker is the marker file of one open database.
+func (m *markerContent) formatName() string { return hex.EncodeToString(codec.Encode(m)) }
+
+// marker is the marker of one open database.
 type marker struct {
 	fileSystem vfs.FS
-	path       string
-	// mutex guards the temporary file and the fields below.
+	directory  string
+	// mutex guards the files and the fields below.
 	mutex sync.Mutex
 	// isActive is set once the owner has made its reaction to a restore durable, and until the database closes.
-	isActive    bool
-	replaceTime time.Time
+	isActive bool
+	// current is nil until advance has found or created the marker.
+	current *markerContent
 }
 
-// check fails with ErrRestored if the marker is a copy, or is ahead of the database's updateNumber.
-// An invalid marker, as a power loss can leave it, counts as none.
-func (m *marker) check(updateNumber uint64) error {
-	file, err := m.fileSystem.Open(m.path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+// read returns nil if there is no marker directory. It fails with ErrRestored if a marker is a copy or is ahead
+// of the database's updateNumber, or if the directory has none, as when a backup has run during a rename.
+func (m *marker) read(updateNumber uint64) (*markerContent, error) {
+	names, err := m.fileSystem.List(m.directory)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return nil, nil
 	} else if err != nil {
-		return err
+		return nil, fmt.Errorf("list %s: %w", m.directory, err)
 	}
-	defer file.Close()
-	identity, identityErr := readIdentity(file)
-	data, err := readFile(m.fileSystem, m.path)
-	if err = errors.Join(err, identityErr); err != nil {
-		return fmt.Errorf("read %s: %w", m.path, err)
+	var found *markerContent
+	for _, name := range names {
+		saved, path := &markerContent{}, m.fileSystem.PathJoin(m.directory, name)
+		if encoded, err := hex.DecodeString(name); err != nil || codec.Decode(encoded, saved) != nil {
+			continue
+		}
+		switch identity, err := identifyFile(m.fileSystem.Open(path)); {
+		case err != nil:
+			return nil, fmt.Errorf("read %s: %w", path, err)
+		case !saved.identity.matches(identity):
+			return nil, fmt.Errorf("%w: %s was written as another file", ErrRestored, path)
+		case saved.updateNumber > updateNumber:
+			return nil, fmt.Errorf("%w: the last update has number %d, and %s has %d", ErrRestored, updateNumber, path, saved.updateNumber)
+		}
+		found = saved
 	}
-	var saved markerContent
-	encoded := data[:max(len(data)-crc32.Size, 0)]
-	switch isValid := bytes.Equal(appendChecksum(bytes.Clone(encoded)), data) && codec.Decode(encoded, &saved) == nil; {
-	case isValid && !saved.identity.matches(identity):
-		return fmt.Errorf("%w: %s was written as another file", ErrRestored, m.path)
-	case isValid && saved.updateNumber > updateNumber:
-		return fmt.Errorf("%w: the last update has number %d, and %s has %d", ErrRestored, updateNumber, m.path, saved.updateNumber)
+	if found == nil {
+		return nil, fmt.Errorf("%w: %s has no marker", ErrRestored, m.directory)
 	}
-	return nil
+	return found, nil
+}
+
+// identifyFile takes the results of a call that opens a file, and closes it.
+func identifyFile(file vfs.File, err error) (fileIdentity, error) {
+	if err != nil {
+		return fileIdentity{}, err
+	}
+	identity, err := readIdentity(file)
+	return identity, errors.Join(err, file.Close())
 }
 
 func (m *marker) setActive(isActive bool) {
@@ -106,48 +119,74 @@ func (m *marker) setActive(isActive bool) {
 	m.isActive = isActive
 }
 
-// replace needs no sync: a crash leaves an earlier marker or an invalid one, and neither reports
-// a restore. For the same reason it ignores a lack of space, which must not keep a store from opening.
-// It keeps a marker that is younger than minAge.
-func (m *marker) replace(updateNumber uint64, minAge time.Duration) error {
+// advance needs no sync: a crash leaves an earlier name, which reports no restore.
+// For the same reason it ignores a lack of space, which must not keep a store from opening.
+func (m *marker) advance(getUpdateNumber func() uint64) (err error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if !m.isActive || time.Since(m.replaceTime) < minAge {
+	if !m.isActive {
 		return nil
 	}
-	m.replaceTime = time.Now()
-	if err := m.writeFile(updateNumber); err != nil && !isTransient(err) {
-		return fmt.Errorf("replace %s: %w", m.path, err)
+	updateNumber := getUpdateNumber()
+	if m.current == nil {
+		if m.current, err = m.read(updateNumber); errors.Is(err, ErrRestored) || err == nil && m.current == nil {
+			err = m.create(updateNumber)
+		}
+	}
+	if err == nil && updateNumber > m.current.updateNumber {
+		next := &markerContent{m.current.identity, updateNumber}
+		if err = m.fileSystem.Rename(m.fileSystem.PathJoin(m.directory, m.current.formatName()), m.fileSystem.PathJoin(m.directory, next.formatName())); err == nil {
+			m.current = next
+		}
+	}
+	if err != nil && !isTransient(err) {
+		return fmt.Errorf("update %s: %w", m.directory, err)
 	}
 	return nil
 }
 
-func (m *marker) writeFile(updateNumber uint64) error {
-	temporaryPath := m.path + ".tmp"
+// create replaces the directory. The new one gets its name only once its marker is durable.
+func (m *marker) create(updateNumber uint64) error {
+	temporaryDirectory := m.directory + ".tmp"
+	if err := errors.Join(m.fileSystem.RemoveAll(m.directory), m.fileSystem.RemoveAll(temporaryDirectory), m.fileSystem.MkdirAll(temporaryDirectory, 0o700)); err != nil {
+		return err
+	}
+	temporaryPath := m.fileSystem.PathJoin(temporaryDirectory, "new")
 	file, err := m.fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	identity, err := readIdentity(file)
+	syncErr := file.Sync()
+	identity, err := identifyFile(file, nil)
+	created := &markerContent{identity, updateNumber}
+	if err = errors.Join(syncErr, err); err == nil {
+		err = m.fileSystem.Rename(temporaryPath, m.fileSystem.PathJoin(temporaryDirectory, created.formatName()))
+	}
 	if err == nil {
-		_, err = file.Write(appendChecksum(codec.Encode(&markerContent{identity, updateNumber})))
+		err = syncDirectory(m.fileSystem, temporaryDirectory)
 	}
-	if err = errors.Join(err, file.Close()); err != nil {
-		return err
+	if err == nil {
+		err = m.fileSystem.Rename(temporaryDirectory, m.directory)
 	}
-	return m.fileSystem.Rename(temporaryPath, m.path)
+	if err == nil {
+		m.current = created
+	}
+	return err
 }
 
 // checkMarker fails with ErrRestored. It must precede startMarking.
-func (r *reopeningDatabase) checkMarker() error { return r.marker.check(r.getDurableNumber()) }
+func (r *reopeningDatabase) checkMarker() error {
+	_, err := r.marker.read(r.getDurableNumber())
+	return err
+}
 
 // startMarking makes the files count as the original from now on.
 func (r *reopeningDatabase) startMarking() error {
 	r.marker.setActive(true)
-	return r.replaceMarker()
+	return r.advanceMarker()
 }
 
-func (r *reopeningDatabase) replaceMarker() error { return r.marker.replace(r.getDurableNumber(), 0) }
+func (r *reopeningDatabase) advanceMarker() error { return r.marker.advance(r.getDurableNumber) }
 
 func (r *reopeningDatabase) getDurableNumber() uint64 {
 	r.mutex.Lock()
@@ -160,15 +199,17 @@ func (r *reopeningDatabase) getDurableNumber() uint64 {
 
 // AcceptCopy makes the closed database in directory, if there is one, count as the original.
 func AcceptCopy(fileSystem vfs.FS, directory string) error {
-	if err := fileSystem.Remove(fileSystem.PathJoin(directory, MarkerName)); errors.Is(err, fs.ErrNotExist) {
+	path := fileSystem.PathJoin(directory, MarkerName)
+	if _, err := fileSystem.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
+	}
+	if err := fileSystem.RemoveAll(path); err != nil {
 		return err
 	}
 	return syncDirectory(fileSystem, directory)
 }
 
-// markedDatabase replaces the marker after its updates.
+// markedDatabase advances the marker after its updates.
 type markedDatabase struct{ *reopeningDatabase }
 
 func (d markedDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
@@ -178,7 +219,7 @@ func (d markedDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
 		hasMutations = len(*batch) > 0
 	})
 	if err == nil && hasMutations {
-		err = d.marker.replace(d.getDurableNumber(), minMarkerAge)
+		err = d.advanceMarker()
 	}
 	return err
 }

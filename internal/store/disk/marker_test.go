@@ -7,9 +7,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strings"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -99,16 +99,19 @@ func TestOnlyCopiesCountAsRestored(t *testing.T) {
 		{"cp over the files", "cp -Rp backup/. data", true},
 		{"tar", "tar -C backup -cf backup.tar .; tar -C data -xf backup.tar", true},
 		{"renamed backup", "rm -r data; mv backup data", true},
-		{"new files, as from rsync", `cd backup; for name in *; do cp -p $name ../data/new; mv ../data/new ../data/$name; done`, true},
-		{"overwritten files, as from rsync --inplace", `cd backup; for name in *; do cat $name >../data/$name; done`, true},
-		{"skipped marker", "rm backup/MARKER; cp -Rp backup/. data", true},
+		{"new files, as from rsync", `cd backup; for name in $(find . -type f); do cp -p $name ../data/new; mv ../data/new ../data/$name; done`, true},
+		{"overwritten files, as from rsync --inplace", `cd backup; for name in $(find . -type f); do cat $name >../data/$name; done`, true},
+		{"rsync --inplace --delete", "rm data/MARKER/*; cp -Rp backup/. data", true},
+		{"skipped marker", "rm -r backup/MARKER; cp -Rp backup/. data", true},
+		{"backup during a rename", "rm backup/MARKER/* data/MARKER/*; cp -Rp backup/. data", true},
 		{"copy of the latest state", "mv data original; cp -Rp original data", true},
 		{"restart", "true", false},
 		{"chown, chmod and touch", `chown -R "$(id -u):$(id -g)" data; chmod -R g+rw data; touch data/*`, false},
 		{"rename", "mkdir other; mv data other/moved; mv other/moved data", false},
 		{"earlier release", "rm -r data backup/MARKER; cp -Rp backup data", false},
-		{"crash before the rename of a marker", "cp backup/MARKER data/MARKER.tmp", false},
-		{"power loss before the data of a marker", ": >data/MARKER", false},
+		{"crash during the creation of a marker", "rm -r data/MARKER; cp -Rp backup/MARKER data/MARKER.tmp", false},
+		{"power loss before the last rename", `mv data/MARKER/* "data/MARKER/$(ls backup/MARKER)"`, false},
+		{"file of a file manager", ": >data/MARKER/.DS_Store", false},
 	} {
 		for kind, open := range markedOpeners {
 			t.Run(test.name+"/"+kind, func(t *testing.T) {
@@ -132,21 +135,19 @@ func TestAcceptedCopyCountsAsTheOriginalUntilItIsCopiedAgain(t *testing.T) {
 	}
 }
 
-// Without a close, only the saves have replaced the marker.
+// Without a close, only the saves have advanced the marker.
 func TestRestoreInPlaceAfterACrashIsDetected(t *testing.T) {
 	for kind, open := range markedOpeners {
-		for saveCount := 1; saveCount <= 3; saveCount++ { // a file system reuses inodes in turn
+		for saveCount := 1; saveCount <= 3; saveCount++ {
 			t.Run(fmt.Sprint(kind, "/", saveCount), func(t *testing.T) {
-				directory := filepath.Join(writeBackupAndMore(t, open), "data")
-				opened, path := open(t, vfs.Default, directory), filepath.Join(directory, MarkerName)
-				backup, err := os.ReadFile(path)
-				storetest.RequireNoError(t, err)
+				parent := writeBackupAndMore(t, open)
+				opened := open(t, vfs.Default, filepath.Join(parent, "data"))
+				runShell(t, parent, "cp -Rp data/MARKER earlier")
 				for range saveCount {
-					time.Sleep(minMarkerAge)
 					storetest.RequireNoError(t, opened.save([]byte("state")))
 				}
-				storetest.RequireNoError(t, os.WriteFile(path, backup, 0o600))
-				if err := (&marker{fileSystem: vfs.Default, path: path}).check(corruptWatermark); !errors.Is(err, ErrRestored) {
+				runShell(t, parent, "cp -Rp earlier/. data/MARKER")
+				if _, err := (&marker{fileSystem: vfs.Default, directory: filepath.Join(parent, "data", MarkerName)}).read(corruptWatermark); !errors.Is(err, ErrRestored) {
 					t.Errorf("the check of the overwritten marker gave %v, expected ErrRestored", err)
 				}
 				storetest.RequireNoError(t, opened.close())
@@ -156,19 +157,21 @@ func TestRestoreInPlaceAfterACrashIsDetected(t *testing.T) {
 }
 
 func TestLackOfSpaceForTheMarkerFailsNoSaveAndReportsNoRestore(t *testing.T) {
-	for _, failed := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWrite, errorfs.OpRename} {
+	for _, failed := range []errorfs.OpKind{errorfs.OpMkdirAll, errorfs.OpCreate, errorfs.OpFileSync, errorfs.OpRename} {
 		fileSystem := errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
-			if op.Kind == failed && filepath.Base(op.Path) == MarkerName+".tmp" {
+			if op.Kind == failed && strings.Contains(op.Path, MarkerName) {
 				return syscall.ENOSPC
 			}
 			return nil
 		}))
 		for _, open := range markedOpeners {
-			directory := filepath.Join(writeBackupAndMore(t, open), "data")
-			opened := open(t, fileSystem, directory)
-			time.Sleep(minMarkerAge)
-			storetest.RequireNoError(t, errors.Join(opened.save([]byte("state")), opened.close()))
-			expectRestored(t, open, vfs.Default, directory, false)
+			for _, script := range []string{"true", "rm -r data/MARKER"} {
+				parent := writeBackupAndMore(t, open)
+				runShell(t, parent, script)
+				opened := open(t, fileSystem, filepath.Join(parent, "data"))
+				storetest.RequireNoError(t, errors.Join(opened.save([]byte("state")), opened.close()))
+				expectRestored(t, open, vfs.Default, filepath.Join(parent, "data"), false)
+			}
 		}
 	}
 }
@@ -200,9 +203,11 @@ func FuzzMarker(f *testing.F) {
 	codectest.FuzzRoundTrip(f, &markerContent{fileIdentity{1, 2, 3}, 4})
 }
 
-func BenchmarkReplaceMarker(b *testing.B) {
-	m := &marker{fileSystem: vfs.Default, path: filepath.Join(b.TempDir(), MarkerName), isActive: true}
+func BenchmarkAdvanceMarker(b *testing.B) {
+	m := &marker{fileSystem: vfs.Default, directory: filepath.Join(b.TempDir(), MarkerName), isActive: true}
+	var updateNumber uint64
 	for b.Loop() {
-		storetest.RequireNoError(b, m.replace(1, 0))
+		updateNumber++
+		storetest.RequireNoError(b, m.advance(func() uint64 { return updateNumber }))
 	}
 }

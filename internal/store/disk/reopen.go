@@ -38,7 +38,7 @@ type reopeningDatabase struct {
 }
 
 func openReopeningDatabase(config databaseConfig) (_ *reopeningDatabase, err error) {
-	r := &reopeningDatabase{config: config, marker: marker{fileSystem: config.fileSystem, path: config.fileSystem.PathJoin(config.directory, MarkerName)}}
+	r := &reopeningDatabase{config: config, marker: marker{fileSystem: config.fileSystem, directory: config.fileSystem.PathJoin(config.directory, MarkerName)}}
 	if r.current, err = openDatabase(config, 0); err != nil {
 		return nil, err
 	}
@@ -109,7 +109,7 @@ func (r *reopeningDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
 
 // Close may be called more than once.
 func (r *reopeningDatabase) Close() error {
-	markerErr := r.replaceMarker()
+	markerErr := r.advanceMarker()
 	r.marker.setActive(false)
 	r.mutex.Lock()
 	r.isClosed = true

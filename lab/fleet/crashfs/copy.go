@@ -33,11 +33,13 @@ func (f *FS) Copy(source, destination string, dropsUnsynced bool) error {
 		switch {
 		case entry.IsDir():
 			return os.MkdirAll(target, 0o700)
+		case filepath.Base(filepath.Dir(path)) == disk.MarkerName: // a link keeps its identity, so the result is no detected copy
+			return os.Link(path, target) //nolint:gosec // the lab owns both directories
 		case dropsUnsynced && state != nil && !state.isListed:
 			return nil
 		case dropsUnsynced && state != nil:
 			return copyFile(path, target, state.syncedSize.Load())
-		case (filepath.Ext(path) == tableExtension || entry.Name() == disk.MarkerName) && (state == nil || state.isClosed.Load()):
+		case filepath.Ext(path) == tableExtension && (state == nil || state.isClosed.Load()):
 			return os.Link(path, target) //nolint:gosec // the lab owns both directories
 		}
 		return copyFile(path, target, math.MaxInt64)
