@@ -46,10 +46,12 @@ type peerIndex struct {
 	servers  []server // every peer that was ever a server, sorted by position
 	// coordinators is every peer that was ever a coordinator.
 	coordinators []history.Peer
+	// cohorts has the cohort of each peer's last start.
+	cohorts map[history.Peer]string
 }
 
 func buildPeerIndex(events []history.Event, report *Report) *peerIndex {
-	index := &peerIndex{sessions: map[history.Peer][]session{}}
+	index := &peerIndex{sessions: map[history.Peer][]session{}, cohorts: map[history.Peer]string{}}
 	isServer := map[history.Peer]bool{}
 	for i := range events {
 		event := &events[i]
@@ -61,6 +63,7 @@ func buildPeerIndex(events []history.Event, report *Report) *peerIndex {
 			continue
 		}
 		index.endSession(start.Peer, event.Time)
+		index.cohorts[start.Peer] = start.Cohort
 		index.sessions[start.Peer] = append(index.sessions[start.Peer],
 			session{interval{event.Time, farFuture}, start.Role, start.Version, hasLostDisk(start), start.Addresses})
 		if start.Role == history.RoleCoordinator && !slices.Contains(index.coordinators, start.Peer) {

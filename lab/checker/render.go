@@ -42,6 +42,7 @@ func (r Report) String() string {
 	}
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	r.writeTables(table)
+	r.writeCohorts(table)
 	writeWindows(table, r.Windows)
 	r.Timeline.writeCallTotals(table)
 	_ = table.Flush() // a strings.Builder never fails

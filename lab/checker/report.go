@@ -51,6 +51,7 @@ type Report struct {
 	OutsideFaults Rates            `json:"outside_faults"`
 	InsideFaults  Rates            `json:"inside_faults"`
 	Latencies     []LatencySummary `json:"latencies"`
+	Cohorts       cohortSummaries  `json:"cohorts,omitempty"`
 	Recoveries    []Recovery       `json:"recoveries,omitempty"`
 	Windows       []*WindowSummary `json:"windows,omitempty"`
 	PhaseChanges  []PhaseChange    `json:"phase_changes,omitempty"`

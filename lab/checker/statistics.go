@@ -102,6 +102,7 @@ func (c *checker) addLatency(call lookup, expected expectation, succeeded, insid
 		latency = call.FirstProvider - call.Scheduled
 	}
 	c.statistics.latencies[key] = append(c.statistics.latencies[key], latency)
+	c.addCohortLookup(call, key.outcome, latency)
 	for _, summary := range c.listLookupSummaries(call, expected) {
 		summary.addLatency(key.outcome, latency)
 	}
@@ -117,6 +118,7 @@ func (c *checker) summarizeStatistics() {
 		}
 	}
 	c.report.WholeRun = c.report.OutsideFaults.add(c.report.InsideFaults)
+	c.report.Cohorts.setPercentiles()
 	c.summarizeRecoveries()
 	c.judgeFinalRecovery()
 }

@@ -26,6 +26,8 @@ type WindowSummary struct {
 	ListingSeconds  float64 `json:"listing_s"`
 	AdoptionSeconds float64 `json:"adoption_s"`
 	Movement
+	// Cohorts includes the lookups of HeldCount.
+	Cohorts cohortSummaries `json:"cohorts,omitempty"`
 
 	span interval
 }
@@ -79,6 +81,7 @@ func (c *checker) countFailedLookup(call lookup, expected expectation) {
 func (c *checker) summarizeWindows(events []history.Event) {
 	for _, w := range c.report.Windows {
 		w.setPercentiles()
+		w.Cohorts.setPercentiles()
 		c.measureMemberDelays(w, events)
 		c.measureMovement(w, events)
 	}
