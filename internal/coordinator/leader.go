@@ -36,7 +36,8 @@ type leader struct {
 	// renewingEpoch is the last epoch in which a third of the servers were known to renew.
 	renewingEpoch view.Epoch
 	// spreadRounds has the latest round of each server whose renewal was late.
-	spreadRounds map[*roster.Server]*spreadRound
+	spreadRounds  map[*roster.Server]*spreadRound
+	spreadPenalty spreadPenalty
 	// removedViewEpochs is roster.Reports.ViewEpochs.
 	removedViewEpochs map[*roster.Server]view.Epoch
 	// overdueCounts has the overdue members of each keyspace at scanTime.

@@ -79,6 +79,7 @@ func (l *leader) repeatSpread(membership *roster.Membership, server *roster.Serv
 			request.Excluded = append(request.Excluded, other.GetEndpoint().ID)
 		}
 	}
-	l.getLease(server).nextRepeatTime = l.scanTime + roster.GetExpiryWindow(&l.network.Parameters)
+	held := l.getLease(server)
+	held.nextRepeatTime, held.unconfirmedCount = l.scanTime+l.getSpreadRetryDelay(held.unconfirmedCount), held.unconfirmedCount+1
 	l.requestSpread(server, request, rounds)
 }

@@ -30,6 +30,8 @@ type lease struct {
 	nextSpreadTime time.Duration
 	// nextRepeatTime is the earliest next request of repeatSpreads.
 	nextRepeatTime time.Duration
+	// unconfirmedCount is the requests of either kind since the member last confirmed a spread.
+	unconfirmedCount int
 	// viewEpoch is that of the last granted request. sentViewEpoch is the first later view that a grant had, at sentViewTime.
 	viewEpoch, sentViewEpoch view.Epoch
 	sentViewTime             time.Duration

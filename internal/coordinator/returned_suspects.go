@@ -13,9 +13,6 @@ import (
 // maxReturnSpreadCount limits the requests of requestReturnSpreads in one epoch and keyspace.
 const maxReturnSpreadCount = 64
 
-// lateSpreadDelayFactor is the pause after a returned suspect's spread has timed out, as a multiple of that timeout.
-const lateSpreadDelayFactor = 4
-
 // isUnspreadReturn reports whether server is a returned suspect that has confirmed no spread in this
 // term. It may reach only the coordinators, so it becomes a suspect again even if it expires alone.
 func (l *leader) isUnspreadReturn(server *roster.Server) bool {
@@ -35,11 +32,12 @@ func (l *leader) requestReturnSpreads(membership *roster.Membership) {
 				request = l.newReturnSpread(membership, region)
 			}
 			held := l.getLease(server)
-			held.nextSpreadTime = l.scanTime + timeout
+			held.nextSpreadTime, held.unconfirmedCount = l.scanTime+l.getSpreadRetryDelay(held.unconfirmedCount), held.unconfirmedCount+1
 			host.Call(l.host, server.GetEndpoint(), request, timeout, func(_ *wire.Empty, err error) {
-				held.hasSpread = held.hasSpread || err == nil
-				if errors.Is(err, host.ErrTimeout) { // the server is busy, and its next spread would be late too
-					held.nextSpreadTime = l.scanTime + lateSpreadDelayFactor*timeout
+				if err == nil {
+					held.hasSpread, held.unconfirmedCount = true, 0
+				} else if errors.Is(err, host.ErrTimeout) { // the server is busy, and its next spread would be late too
+					held.nextSpreadTime = l.scanTime + maxSpreadRetryFactor*timeout
 				}
 			})
 			if requestCount++; requestCount == maxReturnSpreadCount {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -23,15 +24,20 @@ type spreadRound struct {
 	hasEnded bool
 	// isRequested and isConfirmed have the other members of its region.
 	isRequested, isConfirmed map[*roster.Server]bool
+	// retryCounts has the requests to each of them that were refused as busy, or outdated.
+	retryCounts map[*roster.Server]int
 	// nextCheckTime is when repeatSpreads next looks for owed spreads. A merge of regions can add some.
 	nextCheckTime time.Duration
 }
 
 func newSpreadRound(startTime, renewalTime time.Duration) *spreadRound {
-	return &spreadRound{startTime: startTime, renewalTime: renewalTime, isRequested: map[*roster.Server]bool{}, isConfirmed: map[*roster.Server]bool{}}
+	return &spreadRound{
+		startTime: startTime, renewalTime: renewalTime,
+		isRequested: map[*roster.Server]bool{}, isConfirmed: map[*roster.Server]bool{}, retryCounts: map[*roster.Server]int{},
+	}
 }
 
-// getLateSilence returns the silence after which the leader requests spreads.
+// getLateSilence returns the silence after which a member is no target of a spread.
 func getLateSilence(parameters *config.Parameters) time.Duration {
 	return parameters.RenewInterval * 11 / 10
 }
@@ -48,15 +54,19 @@ func (l *leader) hasConfirmedSpread(membership *roster.Membership, server, lost 
 
 // updateSpreadRounds ends the rounds of members that have renewed, and deletes those that no decision needs.
 func (l *leader) updateSpreadRounds() {
+	needlessCount := 0
 	maps.DeleteFunc(l.spreadRounds, func(server *roster.Server, round *spreadRound) bool {
 		if !server.IsMember() {
 			return !server.HasExpiry() && l.roster.GetEpoch().Since(server.GetRemovalEpoch()) > roster.GetExpiryWindow(&l.network.Parameters)
 		}
-		if held := l.leases[server]; held != nil && held.renewalTime != round.renewalTime {
-			round.hasEnded = true
+		if held := l.leases[server]; held != nil && held.renewalTime != round.renewalTime && !round.hasEnded {
+			if round.hasEnded = true; l.scanTime-round.renewalTime < l.network.GetLeaseBound()+l.network.EpochInterval { // it was never removed
+				needlessCount++
+			}
 		}
 		return round.hasEnded && l.scanTime-round.startTime >= l.network.RepairInterval/spreadsPerRepairInterval
 	})
+	l.updateSpreadPenalty(needlessCount)
 }
 
 // requestSpreads asks the neighbors of the late members, which are in ascending order of position,
@@ -80,10 +90,10 @@ func (l *leader) requestRegionSpreads(membership *roster.Membership, region *ros
 	request := &wire.Spread{Keyspace: membership.GetVersion()}
 	var rounds []*spreadRound
 	for _, member := range late {
-		if l.spreadRounds[member.server] == nil {
+		if l.spreadRounds[member.server] == nil && member.silence > l.getSpreadSilence() {
 			l.spreadRounds[member.server] = newSpreadRound(l.scanTime, l.scanTime-member.silence)
 		}
-		if round := l.spreadRounds[member.server]; !round.hasEnded {
+		if round := l.spreadRounds[member.server]; round != nil && !round.hasEnded {
 			rounds = append(rounds, round)
 		}
 		request.Excluded = append(request.Excluded, member.server.GetEndpoint().ID)
@@ -96,8 +106,8 @@ func (l *leader) requestRegionSpreads(membership *roster.Membership, region *ros
 	}
 }
 
-// requestSpread discards the confirmation if another member of the region has become late
-// meanwhile, since that one may be a target of the spread. The next epoch then asks again.
+// requestSpread discards the confirmation if a round for another member of the region has begun
+// meanwhile, since that one may be a target of the spread. A later epoch then asks again.
 func (l *leader) requestSpread(server *roster.Server, request *wire.Spread, rounds []*spreadRound) {
 	for _, round := range rounds {
 		round.isRequested[server] = true
@@ -110,12 +120,25 @@ func (l *leader) requestSpread(server *roster.Server, request *wire.Spread, roun
 			return round != nil && round.startTime > sendTime
 		})
 		failure, isFailure := errors.AsType[*wire.Failure](err)
+		if held := l.leases[server]; held != nil && err == nil {
+			held.unconfirmedCount = 0
+		}
 		for _, round := range rounds {
 			if isOutdated || isFailure && failure.Reason == wire.FailureBusy {
-				round.isRequested[server] = round.isConfirmed[server]
+				l.allowRetry(round, server)
 			} else if err == nil {
 				round.isRequested[server], round.isConfirmed[server] = true, true
 			}
 		}
 	})
+}
+
+// allowRetry lets the next epoch repeat the request to server, and waits twice as long after each further attempt.
+func (l *leader) allowRetry(round *spreadRound, server *roster.Server) {
+	allow := func() { round.isRequested[server] = round.isConfirmed[server] }
+	if round.retryCounts[server]++; round.retryCounts[server] == 1 {
+		allow()
+	} else {
+		l.host.AfterFunc(flow.GetBackoff(l.network.EpochInterval, l.network.MembershipLease, round.retryCounts[server]-2), allow)
+	}
 }

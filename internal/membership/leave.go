@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -39,7 +40,7 @@ func (m *Member) Leave(isPermanent bool, replicate func(done func()), done func(
 	m.state.counter++
 	request := &wire.Leave{Disk: m.getDisk(), IsPermanent: isPermanent}
 	m.state.counter++
-	attempt := m.renewal.attempt
+	attempt, failureCount := m.renewal.attempt, 0
 	var send func()
 	send = func() {
 		if attempt != m.renewal.attempt {
@@ -47,7 +48,9 @@ func (m *Member) Leave(isPermanent bool, replicate func(done func()), done func(
 		}
 		CallCoordinator(m.config.Client, request, m.config.Network.RenewInterval, func(reply *wire.LeaveReply, err error) {
 			if errors.Is(err, ErrNoCoordinator) {
-				m.config.Host.AfterFunc(host.Jitter(m.config.Host, m.config.Network.RenewInterval/2), send)
+				delay := flow.GetBackoff(m.config.Network.RenewInterval/2, m.config.Network.MembershipLease/2, failureCount)
+				failureCount++
+				m.config.Host.AfterFunc(host.Jitter(m.config.Host, delay), send)
 				return
 			}
 			if err == nil {

@@ -50,6 +50,6 @@ func New(local *replica.Replica, reconciler *reconcile.Reconciler, recovery Reco
 	rb.repair.timer.Schedule(host.Jitter(rb.Router, rb.Router.Network.MembershipLease*4/3)) // after the first lease, or its failure
 	rb.spread.view = rb.Member.GetView()
 	rb.handoff.timer = host.NewTimer(rb.Router, rb.startHandoff)
-	rb.Router.AfterFunc(0, rb.checkListingAfterRestart)
+	rb.Router.AfterFunc(0, func() { rb.checkListingAfterRestart(0) })
 	return rb
 }

@@ -37,7 +37,7 @@ func (rb *Rebalancer) PushOwnKeys() {
 
 // checkListingAfterRestart pushes the records of a removed server without waiting for its first
 // renewal, which takes an epoch to list it, or the timeout of a dial-back to fail.
-func (rb *Rebalancer) checkListingAfterRestart() {
+func (rb *Rebalancer) checkListingAfterRestart(retryCount int) {
 	switch {
 	case !rb.Member.IsUnvalidatedAfterRestart() || rb.Member.GetRenewalError() != nil || rb.Records.GetCount() == 0:
 	case !rb.Member.IsListedInNewestView():
@@ -45,9 +45,10 @@ func (rb *Rebalancer) checkListingAfterRestart() {
 	default:
 		rb.Router.Revalidate(rb.Version, rb.Self.Position(), func(_ *view.View, closest []identity.Endpoint) {
 			if !rb.Member.IsListedInNewestView() {
-				rb.checkListingAfterRestart()
+				rb.checkListingAfterRestart(retryCount)
 			} else if len(closest) == 0 { // the routing table is still empty
-				rb.Router.AfterFunc(rb.Router.Network.RenewInterval/16, rb.checkListingAfterRestart)
+				interval := rb.Router.Network.RenewInterval
+				rb.Router.AfterFunc(flow.GetBackoff(interval/16, interval, retryCount), func() { rb.checkListingAfterRestart(retryCount + 1) })
 			}
 		})
 	}
