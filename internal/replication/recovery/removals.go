@@ -1,8 +1,10 @@
 package recovery
 
 import (
+	"slices"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/coverage"
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/view"
@@ -21,7 +23,19 @@ type removals struct {
 	callTime time.Duration
 	// isOutdated means that a reader's view has been newer than epoch since that call.
 	isOutdated bool
+	demand     demand
 }
+
+// demand is whether readers use the removals of a past view.
+type demand uint8
+
+const (
+	// demandUnknown means that no reader has used them since the latest call.
+	demandUnknown demand = iota
+	demandPresent
+	// demandAbsent means that they were discarded unused, so that all members count as listed.
+	demandAbsent
+)
 
 // newRemovedBits returns wire.Gap.RemovedBits for the members at indexes. suspectCount
 // is the suspects among the gap's replicas. No view holds the key for those of other
@@ -47,14 +61,25 @@ func (rv *Recoverer) recordRemovals(past *pastView, reply *wire.History) {
 
 // requireRemovals starts a refresh if a reader with the view of viewEpoch cannot use those of past.
 func (rv *Recoverer) requireRemovals(past *pastView, viewEpoch view.Epoch) {
-	if past.removals.epoch < viewEpoch && !past.removals.isOutdated {
-		past.removals.isOutdated = true
+	r := &past.removals
+	isDue := r.demand == demandAbsent || r.epoch < viewEpoch && !r.isOutdated
+	if r.demand = demandPresent; isDue {
+		r.isOutdated = true
 		rv.refreshRemovals()
 	}
 }
 
+// hasOwnGap reports whether a gap of the server's present keys ends in past.
+func (rv *Recoverer) hasOwnGap(past *pastView) bool {
+	return slices.ContainsFunc(rv.Member.ListGaps(), func(gap coverage.Gap) bool {
+		hasAny, _ := gap.Keys.Intersect(rv.Member.GetKeys()).Classify(past.Prefix)
+		return hasAny && past.containsEpoch(gap.Epoch)
+	})
+}
+
 // refreshRemovals fetches the removals of the past views that reach beyond the server's region,
 // or may have displaced servers, one at a time. Each is due after a lease, or an epoch interval if it is outdated.
+// No copy fills the gaps of former keys, which last until the horizon, so those are fetched only for readers.
 func (rv *Recoverer) refreshRemovals() {
 	s, current, network := &rv.history, rv.Member.GetView(), rv.Router.Network
 	if s.isRefreshing || current == nil || rv.Member.HasLeft() {
@@ -69,7 +94,7 @@ func (rv *Recoverer) refreshRemovals() {
 		}
 		isWithinRegion := past.Prefix.Len() >= current.Prefix.Len() && past.Prefix.Overlaps(current.Prefix)
 		isNeeded := !isWithinRegion && len(past.Members) > 0 || len(current.ListRemoved(past.View)) > quorum.SpareCount
-		if isNeeded && (next == nil || dueTime < nextTime) {
+		if isNeeded && (next == nil || dueTime < nextTime) && (past.removals.demand != demandAbsent || rv.hasOwnGap(past)) {
 			next, nextTime = past, dueTime
 		}
 	}
@@ -78,6 +103,11 @@ func (rv *Recoverer) refreshRemovals() {
 	}
 	if delay := nextTime - rv.Router.Uptime(); delay > 0 {
 		s.removalTimer.Schedule(delay)
+		return
+	}
+	if next.removals.demand != demandPresent && !rv.hasOwnGap(next) {
+		next.removals = removals{demand: demandAbsent}
+		rv.refreshRemovals()
 		return
 	}
 	s.isRefreshing = true
