@@ -39,6 +39,8 @@ const (
 // server's backlog is short. The oldest operation goes first, on every server alike, so
 // that quorums complete one after the other. The zero value is ready for use.
 type Reservations[Writer comparable] struct {
+	// Budget, if not nil, adds its pause to the backlog.
+	Budget  *BackgroundBudget
 	backlog backlog
 	// grants are for writes that have not begun. They ascend by deadline.
 	grants      []reservation[Writer]
@@ -61,13 +63,18 @@ type reservation[Writer comparable] struct {
 // Reserve returns 0 if writer may begin to send load, in any number of writes. Otherwise it
 // should ask again, with the same id, after the returned time. Its operation began age before now.
 func (r *Reservations[Writer]) Reserve(writer Writer, id uint64, load int, age, now time.Duration) (retryDelay time.Duration) {
-	r.waiters = slices.DeleteFunc(r.waiters, func(w reservation[Writer]) bool { return w.deadline < now || w.writer == writer && w.id == id })
+	isRequest := func(w reservation[Writer]) bool { return w.writer == writer && w.id == id }
+	hasWaited := slices.ContainsFunc(r.waiters, isRequest)
+	r.waiters = slices.DeleteFunc(r.waiters, func(w reservation[Writer]) bool { return w.deadline < now || isRequest(w) })
 	rank, olderLoad := 0, 0
 	for ; rank < len(r.waiters) && r.waiters[rank].startTime <= now-age; rank++ {
 		olderLoad += r.waiters[rank].load
 	}
 	// Older waiters may never return, so they keep only the upper half of the room.
 	backlog, olderWork := r.getBacklog(now), r.backlog.estimateDuration(olderLoad)
+	if rank > 0 || !hasWaited { // the oldest writer pauses once, as a copy does, so that copies cannot starve it
+		backlog += r.getPause(now)
+	}
 	if backlog+min(olderWork, targetBacklog) < 2*targetBacklog {
 		r.addGrant(reservation[Writer]{writer: writer, load: min(load, maxGrantLoad), deadline: now + grantLifetime})
 		return 0
@@ -91,7 +98,7 @@ func (r *Reservations[Writer]) BeginWrite(writer Writer, load int, queueDelay, n
 
 // GetPressure returns the level for the reply to a write that has finished.
 func (r *Reservations[Writer]) GetPressure(now time.Duration) Pressure {
-	switch backlog := r.getBacklog(now); {
+	switch backlog := r.getBacklog(now) + r.getPause(now); {
 	case backlog >= maxBacklog:
 		return PressureFull
 	case backlog >= targetBacklog/2 || slices.ContainsFunc(r.waiters, func(w reservation[Writer]) bool { return w.deadline >= now }):
@@ -103,6 +110,13 @@ func (r *Reservations[Writer]) GetPressure(now time.Duration) Pressure {
 // IsContended reports whether writes queue, or wait for a grant.
 func (r *Reservations[Writer]) IsContended(now time.Duration) bool {
 	return r.GetPressure(now) != PressureNone
+}
+
+func (r *Reservations[Writer]) getPause(now time.Duration) time.Duration {
+	if r.Budget == nil {
+		return 0
+	}
+	return r.Budget.GetPause(now)
 }
 
 // getBacklog returns the time that the server needs for the writes that it has or expects.

@@ -157,8 +157,7 @@ type ReconcileReply struct {
 	Source *Source
 	// PendingKeys is those of the request that the server will copy or has lost, which need no push.
 	PendingKeys keyspace.Set
-	// IsBusy means that the server had reads or writes in progress.
-	IsBusy bool
+	Pause       Pause
 	// IsTruncated means that Batch omits the records after its last one.
 	IsTruncated bool
 	// Differences is in ascending order of PartIndex.
@@ -184,7 +183,8 @@ func (m *ReconcileReply) Code(c *codec.Codec) {
 	m.Receipt.Code(c)
 	codec.Optional(c, &m.Source)
 	m.PendingKeys.Code(c)
-	c.Flags(&m.IsBusy, &m.IsTruncated)
+	m.Pause.Code(c)
+	c.Flags(&m.IsTruncated)
 	codec.Slice(c, &m.Differences, MaxPartCount)
 	codec.Bytes(c, &m.Missing, MaxListedCount/8)
 	m.Batch.Code(c)

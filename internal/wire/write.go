@@ -94,7 +94,20 @@ func (m *StoreReply) Code(c *codec.Codec) {
 type Pressure struct {
 	// IsFull means that the caller's next large Store needs a Reserve.
 	IsFull bool
+	// Pause is for a member that pushes records. A provider gets its pause from a Reserve.
+	Pause Pause
 }
 
 // Code implements codec.Value.
-func (m *Pressure) Code(c *codec.Codec) { c.Flags(&m.IsFull) }
+func (m *Pressure) Code(c *codec.Codec) {
+	c.Flags(&m.IsFull)
+	m.Pause.Code(c)
+}
+
+// GetPause returns 0 if m is nil.
+func (m *Pressure) GetPause() Pause {
+	if m == nil {
+		return 0
+	}
+	return m.Pause
+}

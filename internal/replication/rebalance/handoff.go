@@ -53,7 +53,7 @@ type transfer struct {
 
 func (t *transfer) visitNextRegion() {
 	rb := t.rebalancer
-	if t.goal.IsEmpty() && !t.isUrgent && rb.Router.IsCongested() { // nothing waits for this transfer
+	if t.goal.IsEmpty() && !t.isUrgent && (rb.Budget.IsLimited() || rb.Router.IsCongested()) { // nothing waits for this transfer
 		rb.Router.AfterFunc(host.Jitter(rb.Router, rb.Router.Network.RequestTimeout), t.visitNextRegion)
 		return
 	}
@@ -62,7 +62,7 @@ func (t *transfer) visitNextRegion() {
 		position, exists = goal.First(), true
 	}
 	local := rb.reconciler.NewSelection(t.remaining, rb.Router.GetRetentionCutoff())
-	rb.Router.Offload(func() {
+	rb.Budget.Offload(func() {
 		if !exists {
 			// A failed scan only postpones the handoff; repair reports the error.
 			_ = local.Scan(record.Range{}, func(r *record.Record) bool {

@@ -27,6 +27,8 @@ const (
 	// maxRepairTimeoutCount is the request timeouts after which a round goes on
 	// without waiting for a session.
 	maxRepairTimeoutCount = 4
+	// maxExtensionCount bounds how often that time starts again.
+	maxExtensionCount = 4
 )
 
 // repair reconciles with the closest live servers, members or not, so it needs
@@ -120,7 +122,9 @@ func (rb *Rebalancer) findNeighbors() (neighbors []replica.Neighbor) {
 
 // isRepairYielding reports whether a round waits as long as it may, and then compares
 // only its sample. That still restores 3 holders of every record.
-func (rb *Rebalancer) isRepairYielding() bool { return rb.HasBulkWrites() && !rb.checkViewStaleness() }
+func (rb *Rebalancer) isRepairYielding() bool {
+	return (rb.HasBulkWrites() || rb.Budget.IsLimited()) && !rb.checkViewStaleness()
+}
 
 func (rb *Rebalancer) startRepair() {
 	if rb.repair.isRunning {
@@ -190,8 +194,9 @@ func (rb *Rebalancer) newRepairPush(n replica.Neighbor) *reconcile.Session {
 	return session
 }
 
-// runRepairSession runs done once: when the session ends, or with an empty outcome
-// after maxRepairTimeoutCount request timeouts.
+// runRepairSession starts session after the budget's pause. It runs done once: when the session ends, or with an empty
+// outcome after maxRepairTimeoutCount request timeouts. It waits longer while reads are late, since the caller
+// would start another session beside the paused one.
 func (rb *Rebalancer) runRepairSession(session *reconcile.Session, done func(reconcile.Outcome)) {
 	finish := func(result reconcile.Outcome) {
 		if first := done; first != nil {
@@ -199,10 +204,21 @@ func (rb *Rebalancer) runRepairSession(session *reconcile.Session, done func(rec
 			first(result)
 		}
 	}
-	cancelTimeout := rb.Router.AfterFunc(maxRepairTimeoutCount*rb.Router.Network.RequestTimeout, func() { finish(reconcile.Outcome{}) })
-	session.Start(func(result reconcile.Outcome) {
-		cancelTimeout()
-		finish(result)
+	rb.Budget.Wait(0, func() {
+		var timer *host.Timer
+		timeout, extensionCount := maxRepairTimeoutCount*rb.Router.Network.RequestTimeout, 0
+		timer = host.NewTimer(rb.Router, func() {
+			if extensionCount++; rb.Budget.IsLimited() && extensionCount <= maxExtensionCount {
+				timer.Schedule(timeout)
+			} else {
+				finish(reconcile.Outcome{})
+			}
+		})
+		timer.Schedule(timeout)
+		session.Start(func(result reconcile.Outcome) {
+			timer.Stop()
+			finish(result)
+		})
 	})
 }
 

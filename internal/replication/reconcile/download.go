@@ -1,7 +1,6 @@
 package reconcile
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/wayfern/wayfern/internal/flow"
@@ -17,11 +16,6 @@ const (
 	maxPriorityRoundCount = 16
 	// comparisonsPerLoad is the compared records that count as one missing record.
 	comparisonsPerLoad = 200
-	// minCopyShare is the share of its unpaced rate that a copy keeps under any load,
-	// and that of a server that has been ready.
-	minCopyShare = 0.25
-	// loadSampleCount is the pages over which downloads.busyShare is smoothed.
-	loadSampleCount = 8
 )
 
 // downloads limits the rounds that the sessions of a store have in flight, and keeps them
@@ -31,13 +25,6 @@ type downloads struct {
 	locks  rangeLocks
 	// pageLimits applies to pushes too.
 	pageLimits pageLimits
-	// busyShare is the share of recent pages during which this server or the source
-	// had reads or writes in progress.
-	busyShare float64
-	// pageDuration is the shortest recent time of a page, which has the least queueing in it.
-	pageDuration time.Duration
-	// resumeTime is the end of the latest pause.
-	resumeTime time.Duration
 }
 
 // downloadTicket is a session's share of the window. The zero value is none.
@@ -97,28 +84,4 @@ func (s *Session) releaseDownload() {
 		s.ticket = downloadTicket{}
 		release()
 	}
-}
-
-// paceDownload runs next after a full page that took duration. All sessions together get
-// a share of the rate of one with an idle source, which takes about one core. Until the server is
-// first ready, that is the time that reads and writes leave at both ends. A copy does not yield to
-// bulk writes, which use whatever it leaves. The session keeps its ticket, so no other fills the pause.
-func (s *Session) paceDownload(duration time.Duration, isSourceBusy bool, next func()) {
-	d, now, sample := &s.downloads, s.Router.Uptime(), 0.0
-	if isSourceBusy || s.IsBusy() {
-		sample = 1
-	}
-	if d.busyShare += (sample - d.busyShare) / loadSampleCount; s.recovery.IsCatchUpUrgent() || s.NeedsSource && s.HasBulkWrites() {
-		next()
-		return
-	}
-	d.pageDuration = min(cmp.Or(d.pageDuration+d.pageDuration/loadSampleCount, duration), duration)
-	share := minCopyShare
-	if !s.recovery.HasCaughtUp() {
-		share = max(1-d.busyShare, share)
-	}
-	interval := time.Duration(float64(d.pageDuration) / share)
-	pause := max(d.resumeTime+interval-now, 0)
-	d.resumeTime = now + min(pause, s.Router.Network.RequestTimeout)
-	s.Router.AfterFunc(d.resumeTime-now, next)
 }

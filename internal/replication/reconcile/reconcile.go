@@ -46,7 +46,7 @@ func (rc *Reconciler) Reconcile(caller host.Caller, request *wire.Reconcile, sen
 	if send = replica.Admit(&rc.reconcileLoad, 1, maxReconcileLoad, send); send == nil {
 		return
 	}
-	reply := &wire.ReconcileReply{IsBusy: rc.IsBusy()}
+	reply := &wire.ReconcileReply{}
 	if request.NeedsSource {
 		if v := rc.Router.Directory.AddView(request.Context.View); v != nil && v.Keyspace == rc.Version {
 			rc.Member.Fence(v)
@@ -63,7 +63,7 @@ func (rc *Reconciler) Reconcile(caller host.Caller, request *wire.Reconcile, sen
 	rc.trimTimer.Schedule(trimInterval)
 	snapshot, local := rc.Member.NewSnapshot(), rc.NewSelection(listableKeys, request.Cutoff)
 	var err error
-	rc.Router.Offload(func() { err = answerParts(local, request, reply) }, func() {
+	rc.Budget.Offload(func() { err = answerParts(local, request, reply) }, func() {
 		if err != nil {
 			send(rc.NewStoreFailure(err))
 			return
@@ -71,7 +71,7 @@ func (rc *Reconciler) Reconcile(caller host.Caller, request *wire.Reconcile, sen
 		if request.NeedsSource && request.NeedsRecords {
 			rc.NoteBulkWork(len(request.Parts) + len(reply.Batch.Entries))
 		}
-		reply.Context = rc.NewReplyContext(&request.Context, request.Keys.GetEnclosingPrefix())
+		reply.Context, reply.Pause = rc.NewReplyContext(&request.Context, request.Keys.GetEnclosingPrefix()), rc.Budget.GetPause()
 		// These are judged under the view that the context names.
 		if reply.PendingKeys = rc.recovery.GetPendingKeys().Intersect(request.Keys); rc.HasNewerView(request.Context.ViewEpoch) {
 			reply.PendingKeys = reply.PendingKeys.Union(request.Keys.Subtract(rc.Member.GetKeys()))

@@ -17,9 +17,6 @@ type Recovery interface {
 	// A session passes on what a source's first reply says about other holders.
 	InheritSuspects(suspects wire.SuspectList) error
 	InheritDependencies(inherited wire.PossibleHolders) error
-	// These two set the pace of downloads.
-	IsCatchUpUrgent() bool
-	HasCaughtUp() bool
 
 	// The others serve the sessions of other servers.
 	DescribeOtherHolders(caller identity.PeerID, request *wire.Reconcile, reply *wire.ReconcileReply)

@@ -20,7 +20,7 @@ const (
 )
 
 func (s *Session) sendRound(r *round) {
-	isFirst, sendTime := s.RoundCount == 0, s.Router.Uptime()
+	isFirst := s.RoundCount == 0
 	request := &wire.Reconcile{
 		Context:      s.Router.Directory.NewContext(s.Version, s.View, s.Received),
 		Keys:         s.Local.Keys,
@@ -71,7 +71,7 @@ func (s *Session) sendRound(r *round) {
 			s.Outcome.Source = nil
 		}
 		s.absorb(&reply.Context, reply.Receipt)
-		s.handleReply(r, reply, sendTime)
+		s.handleReply(r, reply)
 	})
 }
 

@@ -180,7 +180,7 @@ func (s *Session) finish(err error) {
 // offload runs work, and then next unless work has failed.
 func (s *Session) offload(work func() error, next func()) {
 	var err error
-	s.Router.Offload(func() { err = work() }, func() {
+	s.Budget.Offload(func() { err = work() }, func() {
 		if s.proceed(err) {
 			next()
 		}
@@ -272,7 +272,7 @@ func (s *Session) selectKeys(reply *wire.ReconcileReply) keyspace.Set {
 	return s.Local.Keys
 }
 
-func (s *Session) handleReply(r *round, reply *wire.ReconcileReply, sendTime time.Duration) {
+func (s *Session) handleReply(r *round, reply *wire.ReconcileReply) {
 	if s.RoundCount == 1 && s.NeedsSource && reply.Suspects != nil {
 		if s.Outcome.Suspects = *reply.Suspects; !s.IsProbe && !s.proceed(s.recovery.InheritSuspects(*reply.Suspects)) {
 			return
@@ -299,7 +299,13 @@ func (s *Session) handleReply(r *round, reply *wire.ReconcileReply, sendTime tim
 		differences, err := r.findDifferences(reply, last)
 		if s.proceed(err) {
 			s.setPending(differences, s.pending)
-			s.pushMissing(r, reply.Missing, last, s.startRound)
+			s.pushMissing(r, reply.Missing, last, func() {
+				if len(s.pending) == 0 {
+					s.startRound()
+				} else {
+					s.Budget.Wait(reply.Pause, s.startRound)
+				}
+			})
 		}
 	}
 	if !s.CanPull || len(reply.Batch.Entries) == 0 {
@@ -319,10 +325,6 @@ func (s *Session) handleReply(r *round, reply *wire.ReconcileReply, sendTime tim
 		if reply.IsTruncated {
 			last = &pulled.last
 		}
-		if reply.IsTruncated || pulled.storedCount >= pageSize/2 {
-			s.paceDownload(s.Router.Uptime()-sendTime, reply.IsBusy, func() { advance(last) })
-		} else {
-			advance(nil)
-		}
+		advance(last)
 	})
 }

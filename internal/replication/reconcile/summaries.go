@@ -23,7 +23,7 @@ func (rc *Reconciler) readSummaries(work func() error, done func(error)) {
 	rc.summaryReads.Submit(1, func(release func()) {
 		rc.trimTimer.Schedule(trimInterval)
 		var err error
-		rc.Router.Offload(func() { err = work() }, func() {
+		rc.Budget.Offload(func() { err = work() }, func() {
 			release()
 			done(err)
 		})

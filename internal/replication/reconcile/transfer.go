@@ -126,12 +126,14 @@ func (s *Session) pushRecords(records []record.Record, next func()) {
 		Purpose:    s.purpose,
 	}
 	callServer(s, request, nil, len(page), func(reply *wire.StoreReply) {
+		var pause wire.Pause
 		if reply != nil {
+			pause = reply.Pressure.GetPause()
 			s.Outcome.PushedCount += len(page)
 			s.traffic.RecordCount += int64(len(page))
 			s.absorb(&reply.Context, reply.Receipt)
 		}
-		pushRest := func() { s.pushRecords(records[len(page):], next) }
+		pushRest := func() { s.Budget.Wait(pause, func() { s.pushRecords(records[len(page):], next) }) }
 		if reply == nil || len(reply.Withdrawals) == 0 {
 			pushRest()
 		} else {

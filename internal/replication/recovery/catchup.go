@@ -24,12 +24,8 @@ type catchUp struct {
 	// retryCount is the attempts since the view changed or coverage grew.
 	retryCount int
 	isRunning  bool
-	// isUrgent suspends pacing until every due copy has been made.
-	isUrgent bool
 	// hasFailed means that the latest attempt added no coverage.
 	hasFailed bool
-	// HasCaughtUp means that IsCaughtUp has been true since the process started.
-	hasCaughtUp bool
 	// run and copies are nil while there is no gap.
 	run    *copyRun
 	copies *copies
@@ -59,8 +55,7 @@ func (rv *Recoverer) startCatchUp() {
 				"attempt_count", c.attemptCount, "copy_count", c.startedCount, "failed_copy_count", c.failedCount, "request_count", c.requestCount, "record_count", c.pulledCount)
 		}
 		rv.catchUp.pastViews, rv.catchUp.run, rv.catchUp.copies = nil, nil, nil
-		rv.catchUp.isUrgent, rv.catchUp.hasFailed = false, false
-		rv.catchUp.hasCaughtUp = rv.catchUp.hasCaughtUp || rv.IsCaughtUp()
+		rv.catchUp.hasFailed = false
 		rv.OnCatchUpStep()
 		return
 	}
@@ -152,12 +147,6 @@ func (rv *Recoverer) IsCopying() bool {
 
 // ScheduleCatchUp starts the next attempt to fill a gap now.
 func (rv *Recoverer) ScheduleCatchUp() { rv.catchUp.timer.Schedule(0) }
-
-// IsCatchUpUrgent reports whether copies must not be paced.
-func (rv *Recoverer) IsCatchUpUrgent() bool { return rv.catchUp.isUrgent }
-
-// HasCaughtUp reports whether IsCaughtUp has been true since the process started.
-func (rv *Recoverer) HasCaughtUp() bool { return rv.catchUp.hasCaughtUp }
 
 // ScheduleChecks runs after a view change, which may start or end a verification, a hold or a dependency.
 func (rv *Recoverer) ScheduleChecks() {

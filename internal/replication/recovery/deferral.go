@@ -68,9 +68,7 @@ func (rv *Recoverer) updateDeferrals() {
 		covering := rv.listCoveringKeys(deferred.former, d.view)
 		deferred.keys = deferred.keys.Intersect(gapKeys)
 		safeKeys := keyspace.SelectAtLeast(rv.GetUrgentCount()+1, covering).Subtract(deferred.selectRepeatedLosses(d.view, covering))
-		if urgent := deferred.keys.Subtract(safeKeys); !urgent.IsEmpty() {
-			deferred.keys, rv.catchUp.isUrgent = deferred.keys.Subtract(urgent), true
-		}
+		deferred.keys = deferred.keys.Intersect(safeKeys)
 		switch {
 		case now < deferred.earlyTime:
 			d.timer.Schedule(deferred.earlyTime - now)
@@ -115,13 +113,10 @@ func (rv *Recoverer) listCoveringKeys(former, v *view.View) (covering []keyspace
 	return covering
 }
 
-// ExpediteCopies copies keys now, and without pacing. It ends whole deferrals, because
+// ExpediteCopies copies keys now. It ends whole deferrals, because
 // keys is a caller's set: subtracting many of those could grow a deferral without bound.
 func (rv *Recoverer) ExpediteCopies(keys keyspace.Set) {
-	if keys.Intersect(rv.Member.GetGapKeys()).IsEmpty() {
-		return
-	}
-	if rv.catchUp.isUrgent = true; keys.Intersect(rv.deferrals.keys).IsEmpty() {
+	if keys.Intersect(rv.Member.GetGapKeys()).IsEmpty() || keys.Intersect(rv.deferrals.keys).IsEmpty() {
 		return
 	}
 	rv.deferrals.list = slices.DeleteFunc(rv.deferrals.list, func(deferred deferral) bool { return !deferred.keys.Intersect(keys).IsEmpty() })

@@ -2,9 +2,6 @@ package replica
 
 import "github.com/wayfern/wayfern/internal/wire"
 
-// IsBusy reports whether reads or writes are waiting for the store.
-func (rp *Replica) IsBusy() bool { return rp.ReadLoad+rp.WriteLoad+rp.RenewalLoad > 0 }
-
 // Admit adds cost to load until the returned function has sent the reply. Beyond
 // maxLoad it refuses the request and returns nil. A maxLoad is about half a second of work:
 // further requests would all time out, be sent again, and keep catch-up waiting behind them.

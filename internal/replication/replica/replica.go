@@ -51,8 +51,10 @@ type Replica struct {
 
 // New returns a replica. The caller must set OnFailedWrite.
 func New(config Config) *Replica {
-	return &Replica{
+	rp := &Replica{
 		Config: config, Version: config.Scheme.Version(), Self: config.Router.GetSelf().Endpoint.ID,
 		retention: retention{hiddenKeys: config.Member.GetRetainedKeys()},
 	}
+	rp.Reservations.Budget = &config.Budget.budget
+	return rp
 }

@@ -67,7 +67,7 @@ func (h *WriteHandler) Store(caller host.Caller, request *wire.Store, reply func
 		finishWrite(h.Router.Uptime())
 		if stored, isStored := message.(*wire.StoreReply); isStored {
 			if pressure := h.Reservations.GetPressure(h.Router.Uptime()); pressure != flow.PressureNone {
-				stored.Pressure = &wire.Pressure{IsFull: pressure == flow.PressureFull}
+				stored.Pressure = &wire.Pressure{IsFull: pressure == flow.PressureFull, Pause: h.Budget.GetPause()}
 			}
 		}
 		reply(message)
@@ -100,7 +100,11 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 	var records []record.Record
 	var withdrawals wire.Withdrawals
 	var err error
-	h.Router.Offload(func() {
+	offload := h.Budget.Offload
+	if isProvider && len(request.Batch.Entries) < minBulkEntryCount {
+		offload = h.Router.Offload
+	}
+	offload(func() {
 		var defect error
 		if records, defect = validate(request.Batch); len(records) > 0 && (defect == nil || !isProvider) {
 			err = h.PutRecords(writer, records, nil)
@@ -158,4 +162,6 @@ const (
 	// maxWriteLoad is in records, and a request counts as requestLoad more.
 	maxWriteLoad = 16 << 10
 	requestLoad  = 32
+	// minBulkEntryCount is the entries from which a provider's write is background work. Smaller ones mostly wait for an fsync.
+	minBulkEntryCount = 16
 )

@@ -260,41 +260,6 @@ func TestCopierSeesTheWritesToRetainedKeys(t *testing.T) {
 	}
 }
 
-func TestCopySlowsToAQuarterForBusySources(t *testing.T) {
-	const replyDelay, minPageSize = 100 * time.Millisecond, 256
-	n := simtest.NewNetwork(t, 8, 0, disableRepair)
-	n.Run(2 * n.Config.MembershipLease) // past the first repair round
-	plantMany(n, 12_000, n.GetServers())
-	var lastIntervals []time.Duration
-	for _, isBusy := range []bool{false, true} {
-		for _, server := range n.GetServers() {
-			server.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
-				server.Peer.HandleRequest(caller, request, func(message wire.Message) {
-					if reply, isReply := message.(*wire.ReconcileReply); isReply && len(reply.Batch.Entries) >= minPageSize {
-						reply.IsBusy = isBusy
-						server.Host.AfterFunc(replyDelay, func() { send(reply) })
-					} else {
-						send(message)
-					}
-				})
-			}))
-		}
-		var times []time.Duration
-		n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
-			if reply, isReply := message.(*wire.ReconcileReply); isReply && len(reply.Batch.Entries) >= minPageSize {
-				times = append(times, n.Elapsed())
-			}
-		}
-		if !n.WaitUntil(time.Minute, n.AddPeer(config.RoleServer, simtest.OldVersion).Peer.GetHolder(simtest.OldVersion).IsCaughtUp) {
-			t.Fatal("the joiner did not catch up")
-		}
-		lastIntervals = append(lastIntervals, (times[len(times)-1]-times[len(times)-6])/5)
-	}
-	if ratio := float64(lastIntervals[1]) / float64(lastIntervals[0]); ratio < 3 || ratio > 4.5 {
-		t.Errorf("pages came every %v from idle and from busy sources, expected a ratio of about 4", lastIntervals)
-	}
-}
-
 // Two of three holders return empty, and the third is listed but silent. If they were
 // removed meanwhile, their successors have not copied either.
 func TestCopyNeedsTheLastListedHolder(t *testing.T) {
