@@ -1,0 +1,176 @@
+// Package index keeps in memory what scans, duplicate checks and reads of absent keys need to know
+// about the entries of a record store. It takes 32 bytes an entry and 72 a lease, and has no
+// pointer for either. docs/storage.md describes how the store keeps it current.
+package index
+
+import (
+	"bytes"
+	"cmp"
+	"hash/maphash"
+	"math"
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store/sorted"
+)
+
+// maxLockedCount bounds the entries that a change handles while readers wait.
+const maxLockedCount = 256
+
+// Index is safe for any number of readers and one caller of Apply. The zero value is empty.
+type Index struct {
+	mutex sync.RWMutex
+	// entries has the offset as its key, and is in the order of store.CompareIndexEntries.
+	entries sorted.Map[entry]
+	// providers has a key of newProviderIndexKey for each entry.
+	providers sorted.Map[struct{}]
+	leases    leaseTable
+}
+
+type entry struct {
+	fingerprint uint64
+	// groupNumber is a row of Index.leases.
+	groupNumber uint32
+	serialLow   uint32
+}
+
+// newProviderIndexKey returns 32 bits of a hash of provider, and the first 32 bits of offset.
+func newProviderIndexKey(provider record.ProviderKey, offset uint64) uint64 {
+	return maphash.Comparable(hashSeed, provider)<<32 | offset>>32
+}
+
+// Key identifies an entry.
+type Key struct {
+	Offset      uint64
+	Provider    record.ProviderKey
+	Serial      uint64
+	Fingerprint uint64
+}
+
+// Addition is a new entry with its preferred lease.
+type Addition struct {
+	Key
+	Lease Lease
+}
+
+// Segment is consecutive serials with the same preferred lease.
+type Segment struct {
+	record.SerialRange
+	Lease Lease
+}
+
+// LeaseChange gives some serials of a provider their new preferred leases.
+type LeaseChange struct {
+	Provider record.ProviderKey
+	// Segments is ascending, disjoint and not empty.
+	Segments []Segment
+	// IsFirst means that every serial that had a lease keeps it, so only orphans can change.
+	IsFirst bool
+}
+
+// FindLease returns the lease of serial, if the change has that serial.
+func (change *LeaseChange) FindLease(serial uint64) (lease Lease, exists bool) {
+	segments := change.Segments
+	if serial < segments[0].First || serial > segments[len(segments)-1].Last {
+		return lease, false
+	}
+	found := &segments[sort.Search(len(segments), func(i int) bool { return segments[i].Last >= serial })]
+	return found.Lease, found.First <= serial
+}
+
+// Change is the effect of one update of the store. Its parts apply in the order of its fields.
+type Change struct {
+	Leases    []LeaseChange
+	Additions []Addition
+	Removals  []Key
+}
+
+// Apply makes change. Readers may see a part of it before it returns.
+func (x *Index) Apply(change *Change) {
+	for i := range change.Leases {
+		if !change.Leases[i].IsFirst || x.leases.orphanCount > 0 {
+			x.changeLeases(&change.Leases[i])
+		}
+	}
+	for additions := range slices.Chunk(change.Additions, maxLockedCount) {
+		x.add(additions)
+	}
+	for keys := range slices.Chunk(change.Removals, maxLockedCount) {
+		x.remove(keys)
+	}
+}
+
+// seek returns the cursor of the first entry that is not below key.
+func (x *Index) seek(key *Key) sorted.Cursor[entry] {
+	return x.entries.SeekFunc(key.Offset, func(e *entry) bool {
+		g := &x.leases.rows[e.groupNumber].group
+		return cmp.Or(bytes.Compare(g.provider[:], key.Provider[:]), cmp.Compare(g.getSerial(e), key.Serial), cmp.Compare(e.fingerprint, key.Fingerprint)) < 0
+	})
+}
+
+// seekProvider is seek. It also returns the group of that entry if it has the offset and the provider of key.
+func (x *Index) seekProvider(key *Key) (sorted.Cursor[entry], *group) {
+	c := x.seek(key)
+	if c.HasKey(key.Offset) {
+		if g := &x.leases.rows[c.GetValue().groupNumber].group; g.provider == key.Provider {
+			return c, g
+		}
+	}
+	return c, nil
+}
+
+func (x *Index) add(additions []Addition) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	var groupNumber uint32
+	for i := range additions {
+		added := &additions[i]
+		g, providerKey := newGroup(added.Provider, added.Serial, added.Lease), newProviderIndexKey(added.Provider, added.Offset)
+		groupNumber = x.leases.acquire(&g, groupNumber)
+		x.entries.Insert(x.seek(&added.Key), added.Offset, entry{added.Fingerprint, groupNumber, uint32(added.Serial)})
+		x.providers.Insert(x.providers.Seek(providerKey), providerKey, struct{}{})
+	}
+}
+
+func (x *Index) remove(keys []Key) {
+	x.mutex.Lock()
+	defer x.mutex.Unlock()
+	for i := range keys {
+		key := &keys[i]
+		if c, g := x.seekProvider(key); g != nil && g.getSerial(c.GetValue()) == key.Serial && c.GetValue().fingerprint == key.Fingerprint {
+			x.leases.release(c.GetValue().groupNumber)
+			x.entries.Delete(c)
+			x.providers.Delete(x.providers.Seek(newProviderIndexKey(key.Provider, key.Offset)))
+		}
+	}
+}
+
+// changeLeases reads without the lock, since only Apply writes.
+func (x *Index) changeLeases(change *LeaseChange) {
+	var groupNumber uint32
+	for _, entries := range x.scanProvider(change.Provider, 0, math.MaxUint64) {
+		isLocked := false
+		for i := range entries {
+			previous := &x.leases.rows[entries[i].groupNumber].group
+			if previous.provider != change.Provider {
+				continue
+			}
+			lease, exists := change.FindLease(previous.getSerial(&entries[i]))
+			if !exists || lease == previous.Lease {
+				continue
+			}
+			if !isLocked {
+				x.mutex.Lock()
+				isLocked = true
+			}
+			groupNumber = x.leases.acquire(&group{lease, change.Provider, previous.serialHigh}, groupNumber)
+			x.leases.release(entries[i].groupNumber)
+			entries[i].groupNumber = groupNumber
+		}
+		if isLocked {
+			x.mutex.Unlock()
+		}
+	}
+}
