@@ -25,3 +25,19 @@ func NewOffsetRange(first, last uint64) Range {
 	}
 	return Range{Lower: encode(first), Upper: encode(last + 1)}
 }
+
+// GetOffsets returns the lowest and the highest offset of the IDs in r. If it has none, first may exceed last.
+func (r Range) GetOffsets() (first, last uint64) {
+	var lower, upper keyspace.Position
+	copy(lower[:], r.Lower)
+	copy(upper[:], r.Upper)
+	switch first, last = GetOffset(lower), GetOffset(upper); {
+	case len(r.Upper) == 0:
+		return first, math.MaxUint64
+	case len(bytes.TrimRight(r.Upper, "\x00")) > 8 || len(r.Upper) > len(ID{}):
+		return first, last
+	case last == 0:
+		return 1, 0
+	}
+	return first, last - 1
+}

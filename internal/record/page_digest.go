@@ -13,9 +13,11 @@ import (
 // reader a read of the groups.
 type PageLabel [2]byte
 
-// GetPageLabel returns the last bytes of position.
+// GetPageLabel returns bits 28 to 43 of position, which follow a prefix of production length.
+// A server has them in memory, for its entries and for its key filter.
 func GetPageLabel(position keyspace.Position) PageLabel {
-	return PageLabel(position[len(position)-len(PageLabel{}):])
+	bits := GetOffset(position) >> 20
+	return PageLabel{byte(bits >> 8), byte(bits)}
 }
 
 // Code implements codec.Value.

@@ -88,13 +88,22 @@ type Records interface {
 	// Lease.GetRank, and the rest follow from after = &ClaimID{}. Otherwise it has the claims
 	// above after in ascending order, which no renewal between pages changes.
 	ReadPages(prefix keyspace.Prefix, after *record.ClaimID, pageSize int, cutoff int64, visit func(page []record.Record, hasMore bool) bool) error
-	// ScanPositions visits the positions under prefix that have entries, with or
-	// without a lease, in ascending order. It reads no lease.
-	ScanPositions(prefix keyspace.Prefix, visit func(keyspace.Position) bool) error
-	// ScanProviderIDs visits the IDs in bounds of one provider's entries, with or
-	// without a lease, in ascending order. It reads only an index. An ID is valid
-	// only during its visit.
-	ScanProviderIDs(provider identity.PeerID, bounds record.Range, visit func(*record.ID) bool) error
+	// ScanOffsets visits the distinct offsets that have entries and a position under prefix, in ascending
+	// order. With a cutoff of 0 or more it omits those whose entries are all expired or withdrawn. It uses
+	// only memory, and visit must not call the store.
+	ScanOffsets(prefix keyspace.Prefix, cutoff int64, visit func(offset uint64) bool) error
+	// ScanIndex visits what Scan would at the positions in keys whose offset is from first to last, inclusive,
+	// in the order of CompareIndexEntries. It uses only memory. A slice is not empty, has all entries of its offsets,
+	// and is valid only during its visit. It may show a part of a write that returns meanwhile.
+	ScanIndex(keys keyspace.Set, first, last uint64, cutoff int64, visit func([]IndexEntry) bool) error
+	// ScanProviderIndex is ScanIndex for all entries of one provider, with or without a lease.
+	ScanProviderIndex(provider identity.PeerID, first, last uint64, visit func(*IndexEntry) bool) error
+	// ReadIndexed is Scan for the records that have the Offset, Provider, Serial and Fingerprint of one of entries.
+	ReadIndexed(entries []IndexEntry, cutoff int64, visit func(*record.Record) bool) error
+	// Replace gives each stored entry that has the ID of one of records the tag and the signature of that record.
+	Replace(records []record.Record) error
+	// DeleteIndexed removes the entries that ReadIndexed would find, with or without a lease.
+	DeleteIndexed(entries []IndexEntry) error
 	// FindWithdrawals returns up to maxCount distinct withdrawals that cover claims, with or without an entry.
 	FindWithdrawals(claims []record.ClaimID, maxCount int) ([]*record.Lease, error)
 	// ListLongestLeases returns, for up to maxCount address lists of provider, the stored

@@ -41,10 +41,10 @@ type ClaimDigest struct {
 	Sum   [16]byte
 }
 
-// Add includes the claim with serial at position.
+// Add includes the claim with serial at position, of which only the offset counts: holders have that in memory.
 func (d *ClaimDigest) Add(position keyspace.Position, serial uint64) {
-	var preimage [len(position) + 8]byte
-	binary.BigEndian.PutUint64(preimage[copy(preimage[:], position[:]):], serial)
+	var preimage [16]byte
+	binary.BigEndian.PutUint64(preimage[copy(preimage[:8], position[:]):], serial)
 	hash := sha256.Sum256(preimage[:])
 	d.Count++
 	var word, carry uint64

@@ -51,12 +51,12 @@ func countMembersIn(v *view.View, prefix keyspace.Prefix) (count int) {
 	return count
 }
 
-// estimateKeyCount extrapolates from the first keys under prefix. It blocks.
-func estimateKeyCount(records store.Records, prefix keyspace.Prefix) (float64, error) {
+// estimateKeyCount extrapolates from the first keys under prefix that have a live record. It blocks.
+func estimateKeyCount(records store.Records, prefix keyspace.Prefix, cutoff int64) (float64, error) {
 	count, share := 0, math.Ldexp(1, -prefix.Len())
-	err := records.ScanPositions(prefix, func(position keyspace.Position) bool {
+	err := records.ScanOffsets(prefix, cutoff, func(offset uint64) bool {
 		if count++; count == sampledKeyCount {
-			share = math.Ldexp(float64(record.GetOffset(position)-record.GetOffset(prefix.First()))+1, -64)
+			share = math.Ldexp(float64(offset-record.GetOffset(prefix.First()))+1, -64)
 		}
 		return count < sampledKeyCount
 	})

@@ -76,7 +76,7 @@ func (h *ReadHandler) Answer(query *wire.Query, reply *wire.QueryReply, send fun
 	var err, estimateErr error
 	h.Router.Offload(func() {
 		if needsEstimate {
-			keyCount, estimateErr = estimateKeyCount(h.Records, sampledPrefix)
+			keyCount, estimateErr = estimateKeyCount(h.Records, sampledPrefix, cutoff)
 		}
 		if query.Read.NeedsDigests && query.Read.OmitsHashes {
 			err = h.readLabels(prefix, reply)
@@ -106,9 +106,9 @@ func (h *ReadHandler) Answer(query *wire.Query, reply *wire.QueryReply, send fun
 // readLabels adds to reply a label for each position under prefix. It blocks.
 func (h *ReadHandler) readLabels(prefix keyspace.Prefix, reply *wire.QueryReply) error {
 	reply.Labels = make([]record.PageLabel, 0, 2*anonymityKeyCount)
-	return h.Records.ScanPositions(prefix, func(position keyspace.Position) bool {
+	return h.Records.ScanOffsets(prefix, -1, func(offset uint64) bool {
 		if reply.IsTruncated = len(reply.Labels) == wire.MaxGroupCount; !reply.IsTruncated {
-			reply.Labels = append(reply.Labels, record.GetPageLabel(position))
+			reply.Labels = append(reply.Labels, record.GetPageLabel(record.GetFirstPosition(offset)))
 		}
 		return !reply.IsTruncated
 	})

@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/replication/replica"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -88,7 +89,8 @@ func (h *WriteHandler) extendLeases(caller host.Caller, request *wire.Extend, se
 // every withdrawal, since a slow announce, a repair or a conversion may bring the entry later. It blocks.
 func (h *WriteHandler) storeLeases(provider identity.PeerID, validator record.Validator, request *wire.Extend) (isStored bool, err error) {
 	hasEntries := false
-	if err := h.Records.ScanProviderIDs(provider, request.Bounds, func(*record.ID) bool { hasEntries = true; return false }); err != nil ||
+	first, last := request.Bounds.GetOffsets()
+	if err := h.Records.ScanProviderIndex(provider, first, last, func(*store.IndexEntry) bool { hasEntries = true; return false }); err != nil ||
 		!hasEntries && !slices.ContainsFunc(request.Leases, isWithdrawal) {
 		return false, err
 	}
@@ -111,16 +113,17 @@ func (h *WriteHandler) storeLeases(provider identity.PeerID, validator record.Va
 	return err == nil, err
 }
 
-// describeEntries fills the cells, withdrawals and remaining claims of reply. It passes each entry
-// that the cells count to visit. It reads the provider's index and leases, and blocks.
+// describeEntries fills the cells, withdrawals and remaining claims of reply. It passes the first position
+// of the offset of each entry that the cells count to visit. It reads the provider's index and leases, and blocks.
 func (h *WriteHandler) describeEntries(provider identity.PeerID, request *wire.Extend, v *view.View, keys keyspace.Set, reply *wire.ExtendReply, visit func(keyspace.Position)) error {
 	finder, leases := view.NewCellFinder(v), record.NewLeaseIndex(request.Leases)
 	var digests []wire.CellDigest
 	var entries extendedEntries
-	err := h.Records.ScanProviderIDs(provider, request.Bounds, func(id *record.ID) bool {
-		position, claim := keyspace.Position(id[:]), id.GetClaimID()
+	first, last := request.Bounds.GetOffsets()
+	err := h.Records.ScanProviderIndex(provider, first, last, func(entry *store.IndexEntry) bool {
+		position, claim := record.GetFirstPosition(entry.Offset), record.ClaimID{Provider: provider, Serial: entry.Serial}
 		lease := leases.Find(claim)
-		if entries.add(id, lease); lease == nil || !keys.Contains(position) {
+		if entries.add(entry, claim, lease); lease == nil || !keys.Contains(position) {
 			return true
 		}
 		visit(position)
@@ -132,7 +135,7 @@ func (h *WriteHandler) describeEntries(provider identity.PeerID, request *wire.E
 		return true
 	})
 	if reply.Cells = slices.Clip(digests[:min(len(digests), wire.MaxCellCount)]); err == nil {
-		reply.Withdrawals, err = h.findWithdrawals(entries.renewed)
+		reply.Withdrawals, err = h.findWithdrawals(entries.overridden)
 	}
 	if err == nil {
 		reply.RemainingClaims, err = h.listRemainingClaims(entries.sharedKeys)

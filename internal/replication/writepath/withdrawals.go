@@ -1,12 +1,14 @@
 package writepath
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -34,30 +36,30 @@ func listLiveClaims(records []record.Record) []record.ClaimID {
 
 // extendedEntries takes a provider's entries in ascending order of ID, each with the lease that an Extend has for it.
 type extendedEntries struct {
-	// renewed has the claims under an ordinary lease.
-	renewed []record.ClaimID
+	// overridden has the claims under an ordinary lease that a stored withdrawal covers.
+	overridden []record.ClaimID
 	// sharedKeys has a withdrawn entry for each key that has one without a lease in the request too.
-	sharedKeys []record.ID
+	sharedKeys []store.IndexEntry
 
-	// position is that of the last entry. withdrawn is an entry there if hasWithdrawn.
-	position                   keyspace.Position
-	withdrawn                  record.ID
+	// offset is that of the last entry. withdrawn is an entry there if hasWithdrawn.
+	offset                     uint64
+	withdrawn                  store.IndexEntry
 	hasWithdrawn, hasUncovered bool
 }
 
 // add takes nil for an entry that the request does not cover.
-func (e *extendedEntries) add(id *record.ID, lease *record.Lease) {
-	if position := keyspace.Position(id[:]); position != e.position {
-		e.position, e.hasWithdrawn, e.hasUncovered = position, false, false
+func (e *extendedEntries) add(entry *store.IndexEntry, claim record.ClaimID, lease *record.Lease) {
+	if entry.Offset != e.offset {
+		e.offset, e.hasWithdrawn, e.hasUncovered = entry.Offset, false, false
 	}
 	wasShared := e.hasWithdrawn && e.hasUncovered
 	switch {
 	case lease == nil:
 		e.hasUncovered = true
 	case lease.IsWithdrawal:
-		e.withdrawn, e.hasWithdrawn = *id, true
-	default:
-		e.renewed = append(e.renewed, id.GetClaimID())
+		e.withdrawn, e.hasWithdrawn = *entry, true
+	case entry.IsWithdrawn:
+		e.overridden = append(e.overridden, claim)
 	}
 	if e.hasWithdrawn && e.hasUncovered && !wasShared {
 		e.sharedKeys = append(e.sharedKeys, e.withdrawn)
@@ -65,14 +67,17 @@ func (e *extendedEntries) add(id *record.ID, lease *record.Lease) {
 }
 
 // listRemainingClaims returns the live claims that have the key and the provider of one of withdrawn. It blocks.
-func (h *WriteHandler) listRemainingClaims(withdrawn []record.ID) (claims []wire.RemainingClaim, err error) {
-	for index := 0; index < len(withdrawn) && len(claims) < wire.MaxRemainingClaimCount && err == nil; index++ {
-		id := withdrawn[index].GetClaimID()
-		err = h.scanLiveRecords(keyspace.Position(withdrawn[index][:]), id.Provider, func(r *record.Record) {
-			claims = append(claims, wire.RemainingClaim{WithdrawnSerial: id.Serial, Serial: r.Entry.Claim.Serial, Signature: r.Entry.Claim.Signature})
-		})
+func (h *WriteHandler) listRemainingClaims(withdrawn []store.IndexEntry) (claims []wire.RemainingClaim, err error) {
+	if len(withdrawn) == 0 {
+		return nil, nil
 	}
-	return claims[:min(len(claims), wire.MaxRemainingClaimCount)], err
+	readErr := h.Records.ReadIndexed(withdrawn, 0, func(ended *record.Record) bool {
+		err = h.scanLiveRecords(ended.Position, ended.Entry.Claim.Provider, func(r *record.Record) {
+			claims = append(claims, wire.RemainingClaim{WithdrawnSerial: ended.Entry.Claim.Serial, Serial: r.Entry.Claim.Serial, Signature: r.Entry.Claim.Signature})
+		})
+		return err == nil && len(claims) < wire.MaxRemainingClaimCount
+	})
+	return claims[:min(len(claims), wire.MaxRemainingClaimCount)], cmp.Or(err, readErr)
 }
 
 // scanLiveRecords visits the records of provider at position that have no withdrawal. It blocks.

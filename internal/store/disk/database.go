@@ -47,6 +47,7 @@ type database struct {
 
 type snapshot struct {
 	*pebble.Snapshot
+	updateNumber   uint64
 	referenceCount int
 }
 
@@ -128,7 +129,9 @@ func (d *database) describeError(err error) error {
 	return nil
 }
 
-func (d *database) newSnapshot() *snapshot { return &snapshot{d.pebble.NewSnapshot(), 1} }
+func (d *database) newSnapshot() *snapshot {
+	return &snapshot{d.pebble.NewSnapshot(), d.updateNumber, 1}
+}
 
 func (d *database) releaseSnapshot(released *snapshot) {
 	d.mutex.Lock()
@@ -161,7 +164,7 @@ func (d *database) View(read func(kv.Reader)) error {
 		durable.referenceCount++
 		d.mutex.Unlock()
 		defer d.releaseSnapshot(durable)
-		return runReader(durable, d.split, read)
+		return runReader(durable, d.split, durable.updateNumber, read)
 	})
 }
 
@@ -184,7 +187,7 @@ func (d *database) applyUpdate(write func(kv.Reader, *kv.Batch)) (waitUntilDurab
 	d.updateMutex.Lock()
 	defer d.updateMutex.Unlock()
 	var mutations kv.Batch
-	if err := cmp.Or(runReader(d.pebble, d.split, func(reader kv.Reader) { write(reader, &mutations) }), d.failure.get()); err != nil {
+	if err := cmp.Or(runReader(d.pebble, d.split, d.updateNumber, func(reader kv.Reader) { write(reader, &mutations) }), d.failure.get()); err != nil {
 		return nil, err
 	}
 	previousCommit, number := d.latestCommit, d.updateNumber+1
@@ -209,8 +212,9 @@ func (d *database) applyUpdate(write func(kv.Reader, *kv.Batch)) (waitUntilDurab
 	if err != nil {
 		return nil, errors.Join(err, batch.Close())
 	}
-	applied, commit := d.newSnapshot(), make(chan struct{})
+	commit := make(chan struct{})
 	d.latestCommit, d.updateNumber, d.repair = commit, number, nil
+	applied := d.newSnapshot()
 	return func() {
 		defer close(commit)
 		d.failure.set(batch.SyncWait())

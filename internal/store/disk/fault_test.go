@@ -3,6 +3,7 @@ package disk
 import (
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"strings"
 	"sync"
@@ -14,7 +15,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"github.com/wayfern/wayfern/internal/record"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/storetest"
@@ -42,15 +42,15 @@ func putBatch(records *Records, providerIndex, batchIndex int) error {
 func checkRecovery(t *testing.T, fileSystem vfs.FS, confirmedCounts []int) {
 	t.Helper()
 	records, totalCount := openTestRecords(t, fileSystem, store.Quota{}), 0
-	batchCounts, isReadable := make([]int, len(confirmedCounts)), map[record.ID]bool{}
+	batchCounts, isReadable := make([]int, len(confirmedCounts)), map[uint64]bool{}
 	for _, r := range storetest.ScanAll(t, records, 0) {
-		isReadable[r.ID()] = true
+		isReadable[r.ComputeFingerprint()] = true
 	}
 	for i, confirmedCount := range confirmedCounts {
 		count := 0
-		storetest.RequireNoError(t, records.ScanProviderIDs(storetest.NewPeerID(i), record.Range{}, func(id *record.ID) bool {
-			if count++; !isReadable[*id] {
-				t.Errorf("the index has %x, which lacks its entry or its lease", *id)
+		storetest.RequireNoError(t, records.ScanProviderIndex(storetest.NewPeerID(i), 0, math.MaxUint64, func(entry *store.IndexEntry) bool {
+			if count++; !isReadable[entry.Fingerprint] {
+				t.Errorf("the index has %x, which lacks its entry or its lease", entry.Fingerprint)
 			}
 			return true
 		}))

@@ -20,8 +20,8 @@ type reader struct {
 	idle *pebble.Iterator
 }
 
-func runReader(source pebble.Reader, split pebble.Split, read func(kv.Reader)) error {
-	r := reader{source: source, split: split}
+func runReader(source pebble.Reader, split pebble.Split, updateNumber uint64, read func(kv.Reader)) error {
+	r := reader{Status: kv.Status{UpdateNumber: updateNumber}, source: source, split: split}
 	read(&r)
 	r.closeIterator(r.lookup)
 	r.closeIterator(r.idle)

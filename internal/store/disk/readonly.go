@@ -19,9 +19,14 @@ func openReadOnlyDatabase(config databaseConfig, durableNumber uint64) (*databas
 	if d.pebble, d.split, err = openVerifiedFiles(config, d.failure, d.watermark, durableNumber); err != nil {
 		return nil, err
 	}
-	if err := syncFiles(config.fileSystem, config.directory, func(name string) bool { return strings.HasSuffix(name, logSuffix) }); err != nil {
+	numbers, err := readUpdateNumbers(d.pebble, d.split) // exactly one, since the files are verified
+	if err == nil {
+		err = syncFiles(config.fileSystem, config.directory, func(name string) bool { return strings.HasSuffix(name, logSuffix) })
+	}
+	if err != nil {
 		return nil, errors.Join(err, d.pebble.Close())
 	}
+	d.updateNumber = numbers[0]
 	d.durable = d.newSnapshot()
 	return d, nil
 }

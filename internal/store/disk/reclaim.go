@@ -15,7 +15,7 @@ import (
 
 const (
 	// minReclaimedRowCount, about 0.4 MB, is what is worth a compaction of its own.
-	minReclaimedRowCount = 4096
+	minReclaimedRowCount = 2048
 	// reclaimedTableCount is the tables of one step, which bounds the extra disk
 	// space and how long other compactions wait.
 	reclaimedTableCount = 2
@@ -83,10 +83,10 @@ func (r *Records) Expire(cutoff int64) error {
 	return r.Records.Expire(cutoff)
 }
 
-// reclaimDeleted frees the space of deleted entries, which have two rows each, once
+// reclaimDeleted frees the space of deleted entries once
 // they amount to a sixteenth of the live ones. Pebble alone would keep them until
 // later writes push their tombstones to the last level.
-func (r *Records) reclaimDeleted() { r.startReclaim(max(2*r.GetCount()/16, minReclaimedRowCount)) }
+func (r *Records) reclaimDeleted() { r.startReclaim(max(r.GetCount()/16, minReclaimedRowCount)) }
 
 func (r *Records) startReclaim(minDeletedCount int) {
 	if current, err := r.database.acquire(true); err == nil {

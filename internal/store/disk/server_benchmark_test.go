@@ -2,6 +2,7 @@ package disk
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/storetest"
+	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // reportCPU reports the CPU time of the process in run, with the flushes and
@@ -78,12 +80,12 @@ func benchmarkServer(b *testing.B, server storetest.Server) {
 			lease := server.NewLease(rand.IntN(storetest.LargeProviderCount), expiry)
 			_, err := records.Put(lease.Provider, nil, []*record.Lease{lease})
 			storetest.RequireNoError(b, err)
-			var summary record.Summary
-			storetest.RequireNoError(b, records.ScanProviderIDs(lease.Provider, record.Range{}, func(id *record.ID) bool {
-				summary.Add(record.NewItem(id, 0))
+			var digest wire.ClaimDigest
+			storetest.RequireNoError(b, records.ScanProviderIndex(lease.Provider, 0, math.MaxUint64, func(entry *store.IndexEntry) bool {
+				digest.Add(record.GetFirstPosition(entry.Offset), entry.Serial)
 				return true
 			}))
-			return summary.Count
+			return digest.Count
 		})
 	})
 	b.Run("ExpireNothing", func(b *testing.B) {
@@ -121,13 +123,19 @@ func benchmarkReads(b *testing.B, records *Records, positions []keyspace.Positio
 			})
 		})
 	}
-	b.Run("PrefixPositions", func(b *testing.B) {
+	b.Run("PrefixOffsets", func(b *testing.B) {
 		reportLoopCPU(b, records, "read", func() int {
 			count, prefix := 0, keyspace.NewPrefix(positions[rand.IntN(len(positions))], eightKeyPrefixLength)
-			if err := records.ScanPositions(prefix, func(keyspace.Position) bool { count++; return true }); err != nil || count == 0 {
-				b.Fatalf("read %d positions under %s, error %v", count, prefix, err)
+			if err := records.ScanOffsets(prefix, -1, func(uint64) bool { count++; return true }); err != nil || count == 0 {
+				b.Fatalf("read %d offsets under %s, error %v", count, prefix, err)
 			}
 			return 1
+		})
+	})
+	b.Run("ScanIndex", func(b *testing.B) {
+		reportLoopCPU(b, records, "copy", func() (count int) {
+			storetest.RequireNoError(b, records.ScanIndex(keyspace.FullSet(), 0, math.MaxUint64, 0, func(entries []store.IndexEntry) bool { count += len(entries); return true }))
+			return count
 		})
 	})
 	b.Run("Scan", func(b *testing.B) {

@@ -61,37 +61,57 @@ type Segment struct {
 	Lease Lease
 }
 
-// LeaseChange gives some serials of a provider their new preferred leases.
+// LeaseChange gives a span of a provider's serials their new preferred leases.
 type LeaseChange struct {
 	Provider record.ProviderKey
-	// Segments is ascending, disjoint and not empty.
+	Span     record.SerialRange
+	// Segments is ascending and disjoint. The other serials of Span get NoLease.
 	Segments []Segment
 	// IsFirst means that every serial that had a lease keeps it, so only orphans can change.
 	IsFirst bool
 }
 
-// FindLease returns the lease of serial, if the change has that serial.
-func (change *LeaseChange) FindLease(serial uint64) (lease Lease, exists bool) {
-	segments := change.Segments
-	if serial < segments[0].First || serial > segments[len(segments)-1].Last {
+func (change *LeaseChange) findLease(serial uint64) (lease Lease, isInSpan bool) {
+	if serial < change.Span.First || serial > change.Span.Last {
 		return lease, false
 	}
-	found := &segments[sort.Search(len(segments), func(i int) bool { return segments[i].Last >= serial })]
-	return found.Lease, found.First <= serial
+	segments := change.Segments
+	if i := sort.Search(len(segments), func(i int) bool { return segments[i].Last >= serial }); i < len(segments) && segments[i].First <= serial {
+		return segments[i].Lease, true
+	}
+	return NoLease, true
 }
 
 // Change is the effect of one update of the store. Its parts apply in the order of its fields.
 type Change struct {
-	Leases    []LeaseChange
+	// Leases is in ascending order of provider and span. The spans of a provider are disjoint.
+	Leases []LeaseChange
+	// Additions is in ascending order of offset.
 	Additions []Addition
 	Removals  []Key
 }
 
+// GetLeaseChanges returns those of provider.
+func (change *Change) GetLeaseChanges(provider record.ProviderKey) []LeaseChange {
+	all := change.Leases
+	first := sort.Search(len(all), func(i int) bool { return bytes.Compare(all[i].Provider[:], provider[:]) >= 0 })
+	return all[first : first+sort.Search(len(all)-first, func(i int) bool { return all[first+i].Provider != provider })]
+}
+
+// FindLease returns the new lease of serial, if one of the changes of a provider spans it.
+func FindLease(changes []LeaseChange, serial uint64) (lease Lease, isChanged bool) {
+	if i := sort.Search(len(changes), func(i int) bool { return changes[i].Span.Last >= serial }); i < len(changes) {
+		return changes[i].findLease(serial)
+	}
+	return lease, false
+}
+
 // Apply makes change. Readers may see a part of it before it returns.
 func (x *Index) Apply(change *Change) {
-	for i := range change.Leases {
-		if !change.Leases[i].IsFirst || x.leases.orphanCount > 0 {
-			x.changeLeases(&change.Leases[i])
+	for first := 0; first < len(change.Leases); {
+		changes := change.GetLeaseChanges(change.Leases[first].Provider)
+		if first += len(changes); x.leases.orphanCount > 0 || slices.ContainsFunc(changes, func(c LeaseChange) bool { return !c.IsFirst }) {
+			x.changeLeases(changes)
 		}
 	}
 	for additions := range slices.Chunk(change.Additions, maxLockedCount) {
@@ -147,17 +167,18 @@ func (x *Index) remove(keys []Key) {
 	}
 }
 
-// changeLeases reads without the lock, since only Apply writes.
-func (x *Index) changeLeases(change *LeaseChange) {
+// changeLeases takes the changes of one provider. It reads without the lock, since only Apply writes.
+func (x *Index) changeLeases(changes []LeaseChange) {
+	provider := changes[0].Provider
 	var groupNumber uint32
-	for _, entries := range x.scanProvider(change.Provider, 0, math.MaxUint64) {
+	for _, entries := range x.scanProvider(provider, 0, math.MaxUint64) {
 		isLocked := false
 		for i := range entries {
 			previous := &x.leases.rows[entries[i].groupNumber].group
-			if previous.provider != change.Provider {
+			if previous.provider != provider {
 				continue
 			}
-			lease, exists := change.FindLease(previous.getSerial(&entries[i]))
+			lease, exists := FindLease(changes, previous.getSerial(&entries[i]))
 			if !exists || lease == previous.Lease {
 				continue
 			}
@@ -165,7 +186,7 @@ func (x *Index) changeLeases(change *LeaseChange) {
 				x.mutex.Lock()
 				isLocked = true
 			}
-			groupNumber = x.leases.acquire(&group{lease, change.Provider, previous.serialHigh}, groupNumber)
+			groupNumber = x.leases.acquire(&group{lease, provider, previous.serialHigh}, groupNumber)
 			x.leases.release(entries[i].groupNumber)
 			entries[i].groupNumber = groupNumber
 		}

@@ -29,10 +29,19 @@ type Reader interface {
 	Fail(err error)
 	// Err returns the recorded error.
 	Err() error
+	// GetUpdateNumber returns the number of the last update in this state. The next update with
+	// a mutation gets the next number. That of an update which has failed may be used again.
+	GetUpdateNumber() uint64
 }
 
-// Status implements the Fail and Err methods of a Reader.
-type Status struct{ err error }
+// Status implements the methods of a Reader that read no row.
+type Status struct {
+	UpdateNumber uint64
+	err          error
+}
+
+// GetUpdateNumber implements Reader.
+func (s *Status) GetUpdateNumber() uint64 { return s.UpdateNumber }
 
 // Fail implements Reader.
 func (s *Status) Fail(err error) {

@@ -17,15 +17,19 @@ type row struct{ key, value []byte }
 // Memory is a Database in a copy-on-write B-tree.
 type Memory struct {
 	updateMutex sync.Mutex
-	// tree is replaced by an update, and its rows never change.
-	tree        atomic.Pointer[btree.BTreeG[row]]
-	commitCount atomic.Uint64
+	state       atomic.Pointer[memoryState]
+}
+
+// memoryState is replaced by an update, and its rows never change.
+type memoryState struct {
+	tree        *btree.BTreeG[row]
+	commitCount uint64
 }
 
 // NewMemory returns an empty database.
 func NewMemory() *Memory {
 	m := &Memory{}
-	m.tree.Store(btree.NewG(treeDegree, func(a, b row) bool { return bytes.Compare(a.key, b.key) < 0 }))
+	m.state.Store(&memoryState{tree: btree.NewG(treeDegree, func(a, b row) bool { return bytes.Compare(a.key, b.key) < 0 })})
 	return m
 }
 
@@ -34,13 +38,14 @@ func (m *Memory) Clone() *Memory {
 	m.updateMutex.Lock()
 	defer m.updateMutex.Unlock()
 	clone := &Memory{}
-	clone.tree.Store(m.tree.Load().Clone())
+	clone.state.Store(&memoryState{tree: m.state.Load().tree.Clone()})
 	return clone
 }
 
 // View implements Database.
 func (m *Memory) View(read func(Reader)) error {
-	reader := memoryReader{tree: m.tree.Load()}
+	state := m.state.Load()
+	reader := memoryReader{Status{UpdateNumber: state.commitCount}, state.tree}
 	read(&reader)
 	return reader.Err()
 }
@@ -53,7 +58,7 @@ func (m *Memory) Update(write func(Reader, *Batch)) error {
 	if err := m.View(func(reader Reader) { write(reader, &batch) }); err != nil || len(batch) == 0 {
 		return err
 	}
-	tree := m.tree.Load().Clone()
+	tree := m.state.Load().tree.Clone()
 	for _, mutation := range batch {
 		if mutation.IsDeletion {
 			tree.Delete(row{key: mutation.Key})
@@ -61,13 +66,12 @@ func (m *Memory) Update(write func(Reader, *Batch)) error {
 			tree.ReplaceOrInsert(row{mutation.Key, mutation.Value})
 		}
 	}
-	m.tree.Store(tree)
-	m.commitCount.Add(1)
+	m.state.Store(&memoryState{tree, m.GetCommitCount() + 1})
 	return nil
 }
 
 // GetCommitCount returns the updates that a database on disk would have synced.
-func (m *Memory) GetCommitCount() uint64 { return m.commitCount.Load() }
+func (m *Memory) GetCommitCount() uint64 { return m.state.Load().commitCount }
 
 type memoryReader struct {
 	Status

@@ -29,8 +29,13 @@ func (b *base) GetCount() int { return int(max(b.count.Load(), 0)) }
 
 // updateCounted runs an update that returns by how much it changes the count.
 func (b *base) updateCounted(write func(kv.Reader, *kv.Batch) int) (difference int, err error) {
+	return b.runCounted(b.database.Update, write)
+}
+
+// runCounted is updateCounted with another form of kv.Database.Update.
+func (b *base) runCounted(runUpdate func(func(kv.Reader, *kv.Batch)) error, write func(kv.Reader, *kv.Batch) int) (difference int, err error) {
 	var count, sequence uint64
-	err = b.database.Update(func(reader kv.Reader, batch *kv.Batch) {
+	err = runUpdate(func(reader kv.Reader, batch *kv.Batch) {
 		difference, sequence = write(reader, batch), b.updateSequence.Add(1)
 		if count = getCounter(reader, countTable.newKey()) + uint64(difference); difference != 0 {
 			setCounter(batch, countTable.newKey(), count)

@@ -68,9 +68,14 @@ func updateInChunks[T any](r *Records, findCandidates func(*leaseReader) iter.Se
 func (t *transaction) deleteEntry(id *entryID) {
 	key := appendEntryKey(make([]byte, 0, entryKeySize), id)
 	if data, exists := t.Get(key); exists {
-		value, _ := parseEntryValue(t.Reader, key, data)
-		t.addUsage(value.getWriter(id), usage{entryCount: -1})
-		t.batch.Delete(key)
-		t.batch.Delete(appendIndexKey(make([]byte, 0, entryKeySize), id))
+		if value, isValid := parseEntryValue(t.Reader, key, data); isValid {
+			t.deleteRow(id, value)
+		}
 	}
+}
+
+func (t *transaction) deleteRow(id *entryID, value entryValue) {
+	t.addUsage(value.getWriter(id), usage{entryCount: -1})
+	t.batch.Delete(appendEntryKey(make([]byte, 0, entryKeySize), id))
+	t.change.Removals = append(t.change.Removals, value.getIndexKey(id))
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store/index"
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
@@ -18,17 +19,21 @@ type entryValue struct {
 	writer, tag, key []byte
 }
 
-func appendEntryValue(buffer []byte, r *record.Record, writer *identity.PeerID) []byte {
-	buffer = append(buffer, r.Entry.Claim.Signature[:]...)
-	if header := byte(len(r.Entry.Tag) << 1); *writer == r.Entry.Claim.Provider {
-		buffer = append(buffer, header)
-	} else {
-		buffer = append(append(buffer, header|1), writer[:len(account{})]...)
+// newEntryValue returns slices of r and writer.
+func newEntryValue(r *record.Record, writer *identity.PeerID) entryValue {
+	value := entryValue{signature: r.Entry.Claim.Signature[:], tag: r.Entry.Tag}
+	if *writer != r.Entry.Claim.Provider {
+		value.writer = writer[:len(account{})]
 	}
-	if buffer = append(buffer, r.Entry.Tag...); bytes.Equal(r.Entry.Key, r.Position[:]) {
-		return buffer
+	if !bytes.Equal(r.Entry.Key, r.Position[:]) {
+		value.key = r.Entry.Key
 	}
-	return append(buffer, r.Entry.Key...)
+	return value
+}
+
+func (value *entryValue) appendEncoding(buffer []byte) []byte {
+	buffer = append(append(buffer, value.signature...), byte(len(value.tag)<<1|len(value.writer)/len(account{})))
+	return append(append(append(buffer, value.writer...), value.tag...), value.key...)
 }
 
 // parseEntryValue returns slices of data, or fails reader.
@@ -42,6 +47,12 @@ func parseEntryValue(reader kv.Reader, key, data []byte) (value entryValue, isVa
 	}
 	reader.Fail(fmt.Errorf("stored row %x is corrupt: its %d bytes end within a field", key, len(data)))
 	return value, false
+}
+
+func (value *entryValue) getIndexKey(id *entryID) index.Key {
+	key := id.getIndexKey()
+	key.Fingerprint = record.ComputeFingerprint(id.getPosition(), key.Provider, key.Serial, value.signature, value.tag)
+	return key
 }
 
 func (value *entryValue) getWriter(id *entryID) account {

@@ -7,23 +7,14 @@ import (
 	"math"
 	"slices"
 
-	"github.com/wayfern/wayfern/internal/codec"
-	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/index"
 	"github.com/wayfern/wayfern/internal/store/kv"
 	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
-// orphanSpan spans the serials of a provider whose leases were removed, and whose
-// entries may remain.
-type orphanSpan record.SerialRange
-
-func (span *orphanSpan) Code(c *codec.Codec) {
-	codec.Uint(c, &span.First)
-	codec.Uint(c, &span.Last)
-}
-
 // Expire implements store.Records. If a lease may have expired, it reads the start
-// of each row of leases, and the index of the providers that have an expired one.
+// of each row of leases.
 func (r *Records) Expire(cutoff int64) error {
 	r.expireMutex.Lock()
 	defer r.expireMutex.Unlock()
@@ -49,25 +40,29 @@ func (r *Records) lowerEarliestExpiry(expiry int64) {
 }
 
 // removeExpired removes the leases first. A concurrent Put brings its own lease, so
-// the search for orphans that follows cannot miss one.
+// the search for orphans that follows cannot miss one. With isFirstRun it
+// also removes the tables that only earlier formats used.
 func (r *Records) removeExpired(cutoff int64, isFirstRun bool) error {
 	if err := r.expireLeases(cutoff, isFirstRun); err != nil {
 		return err
 	}
 	err := updateInChunks(r, findOrphans, func(t *transaction, id *entryID) {
-		if !t.findExpiry(id).exists {
+		if lease, _ := t.findInRows(id.getProvider(), id.getSerial()); lease == nil {
 			t.deleteEntry(id)
 		}
 	})
-	if err != nil {
+	if err != nil || !isFirstRun {
 		return err
 	}
-	return updateInChunks(r,
-		func(leases *leaseReader) iter.Seq[[]byte] {
-			return findKeys(leases.Reader, orphanTable, func(_, _ []byte) bool { return true })
-		},
-		func(t *transaction, key *[]byte) { t.batch.Delete(*key) },
-	)
+	for _, obsolete := range []table{providerIndexTable, orphanTable} {
+		findAll := func(leases *leaseReader) iter.Seq[[]byte] {
+			return findKeys(leases.Reader, obsolete, func(_, _ []byte) bool { return true })
+		}
+		if err := updateInChunks(r, findAll, func(t *transaction, key *[]byte) { t.batch.Delete(*key) }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findKeys yields the keys in a table whose row is selected.
@@ -95,34 +90,22 @@ func (r *Records) expireLeases(cutoff int64, isFirstRun bool) error {
 			return isExpired || isFirstRun && leases.lacksIndex(key, value)
 		})
 	}
-	// The rows arrive in ascending order, so one provider's span is open at a time.
-	var orphanKey []byte
-	var span orphanSpan
 	defer r.rankings.removeExpired(cutoff)
 	return updateInChunks(r, findExpired, func(t *transaction, key *[]byte) {
 		data, exists := t.Get(*key)
 		if !exists {
 			return
 		}
-		row := decodeLeaseRow(t.Reader, &t.cache.decoded, *key, data)
+		row := decodeLeaseRow(t.Reader, t.decoded, *key, data)
 		if row == nil {
 			return
 		}
 		provider, _ := parseLeaseKey(t.Reader, *key)
 		edit := leaseEdit{provider: provider, removed: []*leaseRow{row}}
 		segments := leasePool{}.getSegments(edit.removed)
-		segmentCount := len(segments)
 		segments = slices.DeleteFunc(segments, func(part segment) bool { return part.lease.Expiry <= cutoff })
 		edit.added = packRows(segments)
-		if t.applyLeaseEdit(&edit); len(segments) == segmentCount {
-			return
-		}
-		if nextKey := orphanTable.newKey(provider[:]); !bytes.Equal(nextKey, orphanKey) {
-			orphanKey, span = nextKey, orphanSpan(row.SerialRange)
-			getRow(t.Reader, orphanKey, &span)
-		}
-		span = orphanSpan{min(span.First, row.First), max(span.Last, row.Last)}
-		t.batch.Set(orphanKey, codec.Append(nil, &span))
+		t.applyLeaseEdit(&edit)
 	})
 }
 
@@ -131,22 +114,18 @@ func (l *leaseReader) lacksIndex(key, data []byte) bool {
 	if _, isIndexed := parseIndexedRow(l.Reader, key, data); isIndexed {
 		return false
 	}
-	row := l.cache.decodeRow(l.Reader, key, data)
+	row := decodeLeaseRow(l.Reader, l.decoded, key, data)
 	return row != nil && row.needsIndex()
 }
 
+// findOrphans yields the entries that have no lease in the index.
 func findOrphans(leases *leaseReader) iter.Seq[entryID] {
 	return func(yield func(entryID) bool) {
-		for key, data := range kv.ScanPrefix(leases.Reader, orphanTable.newKey()) {
-			var span orphanSpan
-			if !checkKeySize(leases.Reader, key, 1+len(providerKey{})) || !decodeRow(leases.Reader, key, data, &span) {
-				return
-			}
-			for id := range scanIndex(leases.Reader, providerKey(key[1:]), record.Range{}) {
-				if serial := id.getSerial(); span.First <= serial && serial <= span.Last && !leases.findExpiry(id).exists && !yield(*id) {
-					return
-				}
-			}
+		if !leases.index.HasOrphans() {
+			return
 		}
+		leases.index.Scan(index.Query{Last: math.MaxUint64, MinExpiry: index.NoLease.Expiry, MaxExpiry: index.NoLease.Expiry}, func(orphans []store.IndexEntry) bool {
+			return findEntryRows(leases.Reader, orphans, func(_ *store.IndexEntry, id *entryID, _ entryValue) bool { return yield(*id) })
+		})
 	}
 }

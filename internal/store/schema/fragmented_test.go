@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -14,7 +15,6 @@ import (
 	"github.com/wayfern/wayfern/internal/store/kv"
 	"github.com/wayfern/wayfern/internal/store/schema"
 	"github.com/wayfern/wayfern/internal/store/storetest"
-	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
 const (
@@ -84,12 +84,10 @@ func TestReadCostIsIndependentOfFragmentation(t *testing.T) {
 					readRecord(t, records, &stored[i])
 				}
 			}),
-			"summary": countAllocations(func() {
+			"scan": countAllocations(func() {
 				count := 0
-				storetest.RequireNoError(t, records.ScanExpiries(record.Range{}, func(_ *record.ID, expiry int64) bool {
-					if expiry == int64(10+turnoverCount) {
-						count++
-					}
+				storetest.RequireNoError(t, records.ScanIndex(keyspace.FullSet(), 0, math.MaxUint64, int64(9+turnoverCount), func(entries []store.IndexEntry) bool {
+					count += len(entries)
 					return true
 				}))
 				if count != len(stored) {
@@ -105,7 +103,7 @@ func TestReadCostIsIndependentOfFragmentation(t *testing.T) {
 		}
 	}
 	// The limits allow a seek, and for a lookup one lease, and for a repair a lease's encoding and two seeks.
-	limits := map[string]float64{"lookup": 12, "summary": 6, "repair": 16}
+	limits := map[string]float64{"lookup": 12, "scan": 0.01, "repair": 16}
 	before, after := measure(0), measure(3)
 	for name, limit := range limits {
 		t.Logf("%s: %.1f allocations per record before the turnovers, and %.1f after", name, before[name], after[name])
@@ -125,10 +123,9 @@ func BenchmarkReadAfterTurnovers(b *testing.B) {
 				readRecord(b, records, &stored[index*7919%len(stored)])
 			}
 		})
-		b.Run(fmt.Sprint("summary/turnovers=", turnoverCount), func(b *testing.B) {
+		b.Run(fmt.Sprint("scan/turnovers=", turnoverCount), func(b *testing.B) {
 			for b.Loop() {
-				_, err := summary.NewIndex(records).NewReader(keyspace.FullSet(), 0).Summarize(record.Range{})
-				storetest.RequireNoError(b, err)
+				storetest.RequireNoError(b, records.ScanIndex(keyspace.FullSet(), 0, math.MaxUint64, 0, func([]store.IndexEntry) bool { return true }))
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*len(stored)), "ns/record")
 		})

@@ -2,6 +2,7 @@ package schema_test
 
 import (
 	"errors"
+	"math"
 	"testing"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -52,9 +53,11 @@ func FuzzRecordRows(f *testing.F) {
 		}
 		visit := func(*record.Record) bool { return true }
 		_ = records.Scan(record.Range{}, 0, visit)
-		_ = records.ScanProviderIDs(providerID, record.Range{}, func(*record.ID) bool { return true })
+		_ = records.ScanProviderIndex(providerID, 0, math.MaxUint64, func(entry *store.IndexEntry) bool {
+			return records.ReadIndexed([]store.IndexEntry{*entry}, 0, visit) == nil
+		})
 		for _, after := range []*record.ClaimID{nil, {Provider: providerID, Serial: 1}} {
-			_ = records.ScanPositions(keyspace.Prefix{}, func(keyspace.Position) bool { return true })
+			_ = records.ScanOffsets(keyspace.Prefix{}, 0, func(uint64) bool { return true })
 			_ = records.ReadPages(keyspace.Prefix{}, after, 1, 0, func([]record.Record, bool) bool { return true })
 		}
 		_, _ = records.NewSummaryReader(keyspace.FullSet(), 0).Summarize(record.Range{})

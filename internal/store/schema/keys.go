@@ -3,43 +3,31 @@ package schema
 import (
 	"bytes"
 	"encoding/binary"
-	"iter"
 
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/store/kv"
+	"github.com/wayfern/wayfern/internal/store/index"
 )
 
-// providerKey stands for a provider in keys, and sorts as its id does. Leases have
-// the whole id. It is the first 15 bytes of the Ed25519 key and the last one, whose
-// sign bit is all that tells a key from its negation. Any other collision takes
-// about 2^60 generated keys.
-type providerKey [16]byte
+type providerKey = record.ProviderKey
 
 const (
 	positionSize = len(keyspace.Position{})
 	// sharedIDSize is the bytes with which both a record.ID and its entryID start.
 	sharedIDSize = positionSize + len(providerKey{}) - 1
 	serialOffset = positionSize + len(providerKey{})
-	// entryKeySize is also the length of the key of an index row.
 	entryKeySize = 1 + len(entryID{})
 )
 
 // maxKeySuffix follows the start of a key to make a bound above all keys with that start.
 var maxKeySuffix = bytes.Repeat([]byte{0xff}, positionSize+8+1)
 
-func newProviderKey(provider identity.PeerID) providerKey {
-	key := providerKey(provider[:])
-	key[len(key)-1] = provider[len(provider)-1]
-	return key
-}
-
 // entryID is a record.ID with a providerKey in place of the provider.
 type entryID [serialOffset + 8]byte
 
 func newEntryID(position keyspace.Position, claim record.ClaimID) (id entryID) {
-	provider := newProviderKey(claim.Provider)
+	provider := record.NewProviderKey(claim.Provider)
 	binary.BigEndian.AppendUint64(append(append(id[:0], position[:]...), provider[:]...), claim.Serial)
 	return id
 }
@@ -47,6 +35,11 @@ func newEntryID(position keyspace.Position, claim record.ClaimID) (id entryID) {
 func (id *entryID) getPosition() keyspace.Position { return keyspace.Position(id[:]) }
 func (id *entryID) getProvider() providerKey       { return providerKey(id[positionSize:]) }
 func (id *entryID) getSerial() uint64              { return binary.BigEndian.Uint64(id[serialOffset:]) }
+
+// getIndexKey returns a key without a fingerprint.
+func (id *entryID) getIndexKey() index.Key {
+	return index.Key{Offset: binary.BigEndian.Uint64(id[:]), Provider: id.getProvider(), Serial: id.getSerial()}
+}
 
 // expand returns the whole ID.
 func (id *entryID) expand(provider identity.PeerID) record.ID {
@@ -59,20 +52,6 @@ func appendEntryKey(buffer []byte, id *entryID) []byte {
 
 func parseEntryKey(key []byte) (id entryID) {
 	copy(id[:], key[1:])
-	return id
-}
-
-// appendIndexKey appends the provider, the position and the serial.
-func appendIndexKey(buffer []byte, id *entryID) []byte {
-	buffer = append(append(buffer, byte(providerIndexTable)), id[positionSize:serialOffset]...)
-	return append(append(buffer, id[:positionSize]...), id[serialOffset:]...)
-}
-
-func parseIndexKey(key []byte) entryID {
-	id := parseEntryKey(key)
-	provider := providerKey(id[:])
-	copy(id[:], id[len(provider):serialOffset])
-	copy(id[positionSize:], provider[:])
 	return id
 }
 
@@ -89,20 +68,6 @@ func newKeyBounds(start []byte, bounds record.Range, sharedSize int) (lower, upp
 	return lower, upper, max(len(bounds.Lower), len(bounds.Upper)) <= sharedSize
 }
 
-// scanIndex yields the entries of a provider whose position may be in bounds. It
-// reuses the entryID.
-func scanIndex(reader kv.Reader, provider providerKey, bounds record.Range) iter.Seq[*entryID] {
-	lower, upper, _ := newKeyBounds(providerIndexTable.newKey(provider[:]), bounds, positionSize)
-	return func(yield func(*entryID) bool) {
-		var id entryID
-		for key := range reader.Scan(lower, upper) {
-			if id = parseIndexKey(key); !yield(&id) {
-				return
-			}
-		}
-	}
-}
-
 // GetFilterPrefixLength returns how much of a key a backend should put in its
 // filters. Most scans of a record store stay within one such prefix: the start of
 // a position, or a provider.
@@ -117,8 +82,8 @@ func GetFilterPrefixLength(key []byte) int {
 }
 
 // GetTableGroupEnd returns the key at which a backend should end a file that starts
-// at key, or nil. Entries and their index get files of their own, so that the
-// counters, which every write changes, make no file overlap them.
+// at key, or nil. Entries get files of their own, so that the counters, which
+// every write changes, make no file overlap them.
 func GetTableGroupEnd(key []byte) []byte {
 	for _, end := range []table{entryTable, entryTable + 1, providerIndexTable + 1} {
 		if len(key) == 0 || table(key[0]) < end {

@@ -1,21 +1,14 @@
 package schema
 
 import (
-	"hash/maphash"
 	"slices"
 	"sort"
-	"sync"
 
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
-const (
-	// maxLeaseCacheSize holds about 5,000 leases.
-	maxLeaseCacheSize = 3 << 20
-	// stripeCount is the number of groups of providers whose changes are tracked apart.
-	stripeCount = 64
-)
+// maxLeaseCacheSize holds about 8,000 leases.
+const maxLeaseCacheSize = 3 << 20
 
 // leaseRowSet holds decoded rows up to maxLeaseCacheSize. The zero value is empty.
 type leaseRowSet struct {
@@ -81,84 +74,4 @@ func (set *leaseRowSet) add(provider providerKey, row *leaseRow) {
 		}
 	}
 	set.replace(provider, row.SerialRange, row)
-}
-
-// leaseCache holds decoded rows. A current row is durable and no write is changing
-// it. A write evicts the rows that it replaces, and a row that a transaction adds
-// is current only if no write to that provider's stripe has run since the
-// transaction began. Other rows serve only a transaction that has read their
-// encoding, so a slow fsync costs readers a seek but no decoding.
-type leaseCache struct {
-	decoded digestCache
-
-	mutex sync.Mutex
-	set   leaseRowSet
-	// changeCount counts the changes that have ended.
-	changeCount uint64
-	stripes     [stripeCount]struct {
-		activeCount     int
-		lastChangeCount uint64
-	}
-}
-
-func getStripeIndex(provider providerKey) int { return int(provider[0]) % stripeCount }
-
-// beginChange must run before a change of the rows in span is visible, and
-// endChange after it is durable or has failed.
-func (c *leaseCache) beginChange(provider providerKey, span record.SerialRange) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.stripes[getStripeIndex(provider)].activeCount++
-	c.set.replace(provider, span)
-}
-
-func (c *leaseCache) endChange(provider providerKey) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.changeCount++
-	stripe := &c.stripes[getStripeIndex(provider)]
-	stripe.activeCount, stripe.lastChangeCount = stripe.activeCount-1, c.changeCount
-}
-
-// get returns the current row that spans serial, or nil.
-func (c *leaseCache) get(provider providerKey, serial uint64) *leaseRow {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if row := c.set.get(provider, serial); row != nil && row.isCurrent {
-		return row
-	}
-	return nil
-}
-
-// rowHashSeed is secret, so no provider can make two rows with one hash.
-var rowHashSeed = maphash.MakeSeed()
-
-// decodeRow is decodeLeaseRow, but returns a cached row that has this encoding.
-func (c *leaseCache) decodeRow(reader kv.Reader, key, data []byte) *leaseRow {
-	provider, lastSerial := parseLeaseKey(reader, key)
-	c.mutex.Lock()
-	row := c.set.get(provider, lastSerial)
-	c.mutex.Unlock()
-	hash := maphash.Bytes(rowHashSeed, data)
-	if row == nil || row.Last != lastSerial || row.encodingHash != hash {
-		if row = decodeLeaseRow(reader, &c.decoded, key, data); row != nil {
-			row.encodingHash = hash
-		}
-	}
-	return row
-}
-
-// add caches a row that was read after changeCount changes.
-func (c *leaseCache) add(provider providerKey, row *leaseRow, changeCount uint64) (isCurrent bool) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	stripe := &c.stripes[getStripeIndex(provider)]
-	isCurrent = stripe.activeCount == 0 && stripe.lastChangeCount <= changeCount
-	if c.set.get(provider, row.Last) == row {
-		row.isCurrent = row.isCurrent || isCurrent
-	} else {
-		row.isCurrent = isCurrent
-		c.set.add(provider, row)
-	}
-	return row.isCurrent
 }

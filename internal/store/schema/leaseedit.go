@@ -1,6 +1,7 @@
 package schema
 
 import (
+	"bytes"
 	"math"
 	"slices"
 
@@ -25,38 +26,54 @@ func (edit *leaseEdit) getGrowth() (growth int) {
 	return growth
 }
 
-// groupLeases returns the leases of a Put by provider, in ascending order of provider.
-func groupLeases(records []record.Record, leases []*record.Lease) (groups [][]*storedLease) {
-	var all []*storedLease
+// offeredLease is a lease of a Put.
+type offeredLease struct {
+	storedLease
+	// isInOwnRow is set by planLeaseEdits, to the result of transaction.isInOwnRow.
+	isInOwnRow bool
+}
+
+// groupLeases returns the leases of a Put by provider, in ascending order of their keys. It sets the lease of each of entries.
+func groupLeases(entries []pendingEntry, leases []*record.Lease) (groups [][]*offeredLease) {
+	var all []*offeredLease
 	var buffer []byte
-	isSeen := map[*record.Lease]bool{}
-	addLease := func(lease *record.Lease) {
-		if lease != nil && len(lease.Serials) > 0 && !isSeen[lease] {
-			stored := &storedLease{Lease: *lease}
-			buffer = codec.Append(buffer[:0], lease)
-			stored.setEncoding(buffer)
-			all, isSeen[lease] = append(all, stored), true
+	offers := map[*record.Lease]*offeredLease{}
+	addLease := func(lease *record.Lease) *offeredLease {
+		offered := offers[lease]
+		if offered == nil && lease != nil && len(lease.Serials) > 0 {
+			offered, buffer = &offeredLease{storedLease: storedLease{Lease: *lease}}, codec.Append(buffer[:0], lease)
+			offered.setEncoding(buffer)
+			all, offers[lease] = append(all, offered), offered
 		}
+		return offered
 	}
-	for i := range records {
-		addLease(records[i].Lease)
+	for i := range entries {
+		if i > 0 && entries[i].record.Lease == entries[i-1].record.Lease {
+			entries[i].lease = entries[i-1].lease
+		} else {
+			entries[i].lease = addLease(entries[i].record.Lease)
+		}
 	}
 	for _, lease := range leases {
 		addLease(lease)
 	}
-	slices.SortFunc(all, func(a, b *storedLease) int { return a.Provider.Compare(b.Provider) })
-	return slices.Collect(splitRuns(all, func(a, b **storedLease) bool { return (*a).Provider == (*b).Provider }))
+	compareProviders := func(a, b *offeredLease) int {
+		keyA, keyB := record.NewProviderKey(a.Provider), record.NewProviderKey(b.Provider)
+		return bytes.Compare(keyA[:], keyB[:])
+	}
+	slices.SortFunc(all, compareProviders)
+	return slices.Collect(splitRuns(all, func(a, b **offeredLease) bool { return compareProviders(*a, *b) == 0 }))
 }
 
 // planLeaseEdits appends the edits that store leases, all of one provider. Its
 // cost follows the rows that they overlap. A lease that is preferred for no
 // serial is dropped.
-func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*storedLease) []leaseEdit {
-	provider, pool := newProviderKey(leases[0].Provider), leasePool{}
+func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*offeredLease) []leaseEdit {
+	provider, pool := record.NewProviderKey(leases[0].Provider), leasePool{}
 	var added []segment
 	for _, lease := range leases {
-		if !t.isStored(provider, lease) {
-			added = pool.appendSegments(added, lease, record.SerialRange{Last: math.MaxUint64})
+		if lease.isInOwnRow = t.isInOwnRow(provider, &lease.storedLease); !lease.isInOwnRow && !t.isStored(provider, &lease.storedLease) {
+			added = pool.appendSegments(added, &lease.storedLease, record.SerialRange{Last: math.MaxUint64})
 		}
 	}
 	for added = sortSegments(added); len(added) > 0 && t.Err() == nil; {
@@ -65,10 +82,8 @@ func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*storedLease) [
 		if merged := mergeSegments(previous, added[:count]); !slices.Equal(previous, merged) {
 			edits = append(edits, leaseEdit{provider: provider, removed: rows, added: packRows(merged)})
 		} else {
-			for _, row := range rows { // so that the next Put of these leases reads nothing
-				if !row.needsIndex() {
-					t.cache.add(provider, row, t.changeCount)
-				}
+			for _, row := range rows { // the new entries need their leases
+				t.rows.add(provider, row)
 			}
 		}
 		added = added[count:]
@@ -77,18 +92,13 @@ func (t *transaction) planLeaseEdits(edits []leaseEdit, leases []*storedLease) [
 }
 
 // isStored reports whether an earlier Put has merged all serials of lease into the rows. It decodes
-// no row, so it misses a lease in a plain row that is not cached.
+// no row, so it misses a lease in a plain row.
 func (t *transaction) isStored(provider providerKey, lease *storedLease) bool {
-	if row := t.cache.get(provider, lease.Serials[0].First); row != nil {
-		return row.hasAllOf(lease) || hasSharedLease(t.Reader, provider, lease.digest)
-	}
 	for key, data := range scanLeaseRows(t.Reader, provider, lease.Serials[0].First) {
-		if row, isIndexed := parseIndexedRow(t.Reader, key, data); isIndexed && row.hasAllOf(lease) {
-			return true
-		}
-		break
+		row, isIndexed := parseIndexedRow(t.Reader, key, data)
+		return isIndexed && row.hasAllOf(lease) || hasSharedLease(t.Reader, provider, lease.digest)
 	}
-	return hasSharedLease(t.Reader, provider, lease.digest)
+	return false
 }
 
 // readOverlappedRows returns consecutive rows, and the count of segments that are
@@ -97,7 +107,7 @@ func (t *transaction) isStored(provider providerKey, lease *storedLease) bool {
 func (t *transaction) readOverlappedRows(provider providerKey, segments []segment) (rows []*leaseRow, count int) {
 	neededCount := 0
 	for key, data := range scanLeaseRows(t.Reader, provider, segments[0].First) {
-		row := t.cache.decodeRow(t.Reader, key, data)
+		row := decodeLeaseRow(t.Reader, t.decoded, key, data)
 		if row == nil {
 			break
 		}
@@ -114,13 +124,9 @@ func (t *transaction) readOverlappedRows(provider providerKey, segments []segmen
 	return rows, len(segments)
 }
 
+// applyLeaseEdit takes the edits of a transaction in ascending order.
 func (t *transaction) applyLeaseEdit(edit *leaseEdit) {
-	rows := edit.removed
-	if len(rows) == 0 {
-		rows = edit.added
-	}
-	t.cache.beginChange(edit.provider, record.SerialRange{First: rows[0].First, Last: rows[len(rows)-1].Last})
-	t.changedProviders = append(t.changedProviders, edit.provider)
+	t.change.Leases = append(t.change.Leases, newLeaseChange(edit))
 	for _, row := range edit.removed {
 		if index := findRow(edit.added, row.Last); index == len(edit.added) || edit.added[index].Last != row.Last {
 			t.batch.Delete(newLeaseKey(edit.provider, row.Last))

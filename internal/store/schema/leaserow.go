@@ -10,6 +10,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store/index"
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
@@ -34,10 +35,6 @@ type leaseRow struct {
 	leases []*storedLease
 	// sharedDigests names those of leases that are stored in sharedLeaseTable.
 	sharedDigests map[digest]bool
-	// encodingHash is set by leaseCache.decodeRow.
-	encodingHash uint64
-	// isCurrent is mutable, and belongs to the leaseCache and its mutex.
-	isCurrent bool
 }
 
 func newLeaseKey(provider providerKey, lastSerial uint64) []byte {
@@ -63,6 +60,20 @@ func (row *leaseRow) getEarliestExpiry() int64 {
 }
 
 func (row *leaseRow) isShared(lease *storedLease) bool { return row.sharedDigests[lease.digest] }
+
+func (row *leaseRow) getLocation(lease *storedLease) index.Location {
+	return getLocation(len(row.leases), row.isShared(lease))
+}
+
+func getLocation(rowLeaseCount int, isShared bool) index.Location {
+	switch {
+	case isShared:
+		return index.LocationShared
+	case rowLeaseCount == 1:
+		return index.LocationOwnRow
+	}
+	return index.LocationRow
+}
 
 func (row *leaseRow) markShared(lease *storedLease) {
 	if row.sharedDigests == nil {
@@ -159,18 +170,13 @@ func findRanges(lease *storedLease, serial uint64) []record.SerialRange {
 }
 
 // find returns the preferred lease of a serial in the row, or nil.
-func (row *leaseRow) find(serial uint64) *record.Lease {
+func (row *leaseRow) find(serial uint64) *storedLease {
 	for _, lease := range row.leases {
 		if ranges := findRanges(lease, serial); len(ranges) > 0 && ranges[0].First <= serial {
-			return &lease.Lease
+			return lease
 		}
 	}
 	return nil
-}
-
-// hasAllOf reports whether the row accounts for every serial of lease.
-func (row *leaseRow) hasAllOf(lease *storedLease) bool {
-	return row.spansLease(lease) && slices.ContainsFunc(row.leases, func(stored *storedLease) bool { return stored.digest == lease.digest })
 }
 
 // leasePool gives equal leases one address, by which segments are compared.

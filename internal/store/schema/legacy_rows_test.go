@@ -30,12 +30,15 @@ func TestExpireRepacksTheRowsOfFormat1(t *testing.T) {
 		}
 		leases = append(leases, lease)
 	}
-	entries, err := sortEntries(expected)
+	entries, err := newPendingEntries(expected)
 	storetest.RequireNoError(t, err)
-	stored := groupLeases(nil, leases)[0]
+	var stored []*storedLease
+	for _, offered := range groupLeases(entries, leases)[0] {
+		stored = append(stored, &offered.storedLease)
+	}
 	slices.SortFunc(stored, func(a, b *storedLease) int { return int(b.Sequence) - int(a.Sequence) })
 	_, err = records.update(func(t *transaction) {
-		edit := leaseEdit{provider: newProviderKey(provider)}
+		edit := leaseEdit{provider: record.NewProviderKey(provider)}
 		for first := uint64(0); first < leaseCount*rowCount; first += leaseCount {
 			edit.added = append(edit.added, &leaseRow{SerialRange: record.SerialRange{First: first, Last: first + leaseCount - 1}, leases: stored})
 		}
@@ -43,7 +46,12 @@ func TestExpireRepacksTheRowsOfFormat1(t *testing.T) {
 		for _, row := range edit.added {
 			t.batch.Set(newLeaseKey(edit.provider, row.Last), codec.Encode(row)) // without an index
 		}
-		t.writeEntries(provider, entries)
+		t.writeEntries(provider, sortEntries(entries))
+		for i := range entries {
+			id := &entries[i].id
+			t.batch.Set(providerIndexTable.newKey(edit.provider[:], id[:positionSize], id[serialOffset:]), nil)
+		}
+		t.batch.Set(orphanTable.newKey(edit.provider[:]), []byte{1, 2})
 	})
 	storetest.RequireNoError(t, err)
 

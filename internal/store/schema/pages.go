@@ -40,6 +40,11 @@ func (r *Records) ReadPages(prefix keyspace.Prefix, after *record.ClaimID, pageS
 	defer pageBuffers.Put(p.pageBuffer)
 	first, last := prefix.First(), prefix.Last()
 	return r.view(func(leases *leaseReader) {
+		hasEntries := false
+		leases.index.ScanOffsets(record.GetOffset(first), record.GetOffset(last), -1, func(uint64) bool { hasEntries = true; return false })
+		if !hasEntries {
+			return
+		}
 		p.leaseReader, p.records, p.fields = leases, p.records[:0], p.fields[:0]
 		// Unlike a successor, this upper bound keeps one position within one filter prefix.
 		for lower, upper := entryTable.newKey(first[:]), newPositionEnd(last); lower != nil; {

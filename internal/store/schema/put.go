@@ -10,13 +10,16 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/index"
 	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
 // pendingEntry is a record of a Put.
 type pendingEntry struct {
-	id     entryID
-	record *record.Record
+	id          entryID
+	fingerprint uint64
+	record      *record.Record
+	lease       *offeredLease
 }
 
 // splitRuns yields the longest runs of values that belong with their first one.
@@ -33,28 +36,38 @@ func splitRuns[T any](values []T, isSameRun func(first, other *T) bool) iter.Seq
 	}
 }
 
-// sortEntries returns the first record of each ID, in ascending order.
-func sortEntries(records []record.Record) ([]*pendingEntry, error) {
-	entries, sorted := make([]pendingEntry, len(records)), make([]*pendingEntry, len(records))
+// newPendingEntries fails if a record's lease does not cover it.
+func newPendingEntries(records []record.Record) ([]pendingEntry, error) {
+	entries := make([]pendingEntry, len(records))
 	for i := range records {
 		r := &records[i]
 		if r.Lease == nil || !r.Lease.Covers(r.Entry.Claim.ClaimID) {
 			return nil, fmt.Errorf("claim %d of provider %s has no lease", r.Entry.Claim.Serial, r.Entry.Claim.Provider)
 		}
-		entries[i], sorted[i] = pendingEntry{newEntryID(r.Position, r.Entry.Claim.ClaimID), r}, &entries[i]
+		entries[i] = pendingEntry{id: newEntryID(r.Position, r.Entry.Claim.ClaimID), record: r}
+		entries[i].fingerprint = r.ComputeFingerprint()
+	}
+	return entries, nil
+}
+
+// sortEntries returns the first entry of each ID, in ascending order.
+func sortEntries(entries []pendingEntry) []*pendingEntry {
+	sorted := make([]*pendingEntry, len(entries))
+	for i := range entries {
+		sorted[i] = &entries[i]
 	}
 	slices.SortStableFunc(sorted, func(a, b *pendingEntry) int { return bytes.Compare(a.id[:], b.id[:]) })
-	return slices.CompactFunc(sorted, func(a, b *pendingEntry) bool { return a.id == b.id }), nil
+	return slices.CompactFunc(sorted, func(a, b *pendingEntry) bool { return a.id == b.id })
 }
 
 // Put implements store.Records. It fails, and writes nothing, if a record's lease
 // does not cover it.
 func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error) {
-	entries, err := sortEntries(records)
+	pending, err := newPendingEntries(records)
 	if err != nil {
 		return 0, err
 	}
-	leaseGroups, change := groupLeases(records, leases), &summary.Change{}
+	leaseGroups, entries, change := groupLeases(pending, leases), sortEntries(pending), &summary.Change{}
 	r.summaries.BeginChange(change)
 	defer r.rankings.logChanges(leaseGroups)
 	var quotaErr error
@@ -97,7 +110,7 @@ func (r *Records) logAdditions(change *summary.Change, added []*pendingEntry) {
 // stored entry.
 func (r *Records) logRenewals(t *transaction, change *summary.Change, edit *leaseEdit) {
 	isLogged := map[digest]bool{}
-	if _, hasOrphans := t.Get(orphanTable.newKey(edit.provider[:])); !hasOrphans {
+	if !t.hasPendingLeaseChange(edit.provider) && !t.committed.HasOrphans() {
 		if len(edit.removed) == 0 {
 			return
 		}
@@ -121,27 +134,13 @@ func (r *Records) logRenewals(t *transaction, change *summary.Change, edit *leas
 // a provider too many live entries of its own writing under one key.
 func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID, entries []*pendingEntry) ([]*pendingEntry, error) {
 	added := make([]*pendingEntry, 0, len(entries))
-	var upper []byte
 	var full store.KeyQuotaError
-	var ownIDs []entryID
-	isRangeEmpty := t.isRangeEmpty(entries)
 	for run := range splitRuns(entries, func(a, b **pendingEntry) bool { return bytes.Equal((*a).id[:serialOffset], (*b).id[:serialOffset]) }) {
-		upper = append(append(append(upper[:0], byte(entryTable)), run[0].id[:serialOffset]...), maxKeySuffix[:9]...)
 		isOwn, previousCount := run[0].record.Entry.Claim.Provider == writer, len(added)
-		ownIDs = ownIDs[:0]
-		lower, position := upper[:1+serialOffset], run[0].record.Position
-		if isRangeEmpty {
-			lower = upper
-		}
-		for key, data := range t.Scan(lower, upper) {
-			for ; len(run) > 0 && bytes.Compare(run[0].id[:], key[1:]) <= 0; run = run[1:] {
-				if !bytes.Equal(run[0].id[:], key[1:]) {
-					added = append(added, run[0])
-				}
-			}
-			if value, _ := parseEntryValue(t.Reader, key, data); len(value.writer) == 0 {
-				ownIDs = append(ownIDs, parseEntryKey(key))
-			}
+		var ownIDs []entryID
+		position := run[0].record.Position
+		if t.mayHaveEntries(&run[0].id) {
+			added, run, ownIDs = t.skipStored(added, run)
 		}
 		if added = append(added, run...); isOwn {
 			liveCount := 0
@@ -161,37 +160,42 @@ func (t *transaction) selectNewEntries(quota store.Quota, writer identity.PeerID
 	return added, nil
 }
 
-// isRangeEmpty reports whether entries are many and no stored entry lies among
-// them, as when a range is copied. One seek then saves a lookup for each.
-func (t *transaction) isRangeEmpty(entries []*pendingEntry) bool {
-	const minEntryCount = 16
-	if len(entries) < minEntryCount {
-		return false
+// skipStored reads the stored entries with the position and the provider of run. It appends to added the new
+// entries of run up to the last of them. It also returns the rest of run, and those that the provider has written itself.
+func (t *transaction) skipStored(added, run []*pendingEntry) (_, rest []*pendingEntry, ownIDs []entryID) {
+	upper := entryTable.newKey(run[0].id[:serialOffset], maxKeySuffix[:9])
+	for key, data := range t.Scan(upper[:1+serialOffset], upper) {
+		for ; len(run) > 0 && bytes.Compare(run[0].id[:], key[1:]) <= 0; run = run[1:] {
+			if !bytes.Equal(run[0].id[:], key[1:]) {
+				added = append(added, run[0])
+			}
+		}
+		if value, _ := parseEntryValue(t.Reader, key, data); len(value.writer) == 0 {
+			ownIDs = append(ownIDs, parseEntryKey(key))
+		}
 	}
-	for range t.Scan(entryTable.newKey(entries[0].id[:serialOffset]), entryTable.newKey(entries[len(entries)-1].id[:serialOffset], maxKeySuffix)) {
-		return false
-	}
-	return true
+	return added, run, ownIDs
 }
 
-// writeEntries adds each table's rows in ascending order, which a backend inserts fastest.
+// writeEntries takes ascending entries, which a backend inserts fastest, after the lease edits.
 func (t *transaction) writeEntries(writer identity.PeerID, entries []*pendingEntry) {
 	const typicalValueSize = 108
-	buffer := make([]byte, 0, len(entries)*(2*entryKeySize+typicalValueSize))
+	buffer := make([]byte, 0, len(entries)*(entryKeySize+typicalValueSize))
 	take := func(appended []byte) []byte {
 		buffer = appended[len(appended):]
 		return slices.Clip(appended)
 	}
-	*t.batch = slices.Grow(*t.batch, 2*len(entries)+4)
-	for _, entry := range entries {
-		key := take(appendEntryKey(buffer, &entry.id))
-		t.batch.Set(key, take(appendEntryValue(buffer, entry.record, &writer)))
-	}
-	slices.SortStableFunc(entries, func(a, b *pendingEntry) int {
-		return bytes.Compare(a.id[positionSize:serialOffset], b.id[positionSize:serialOffset])
-	})
-	for _, entry := range entries {
-		t.batch.Set(take(appendIndexKey(buffer, &entry.id)), nil)
+	*t.batch, t.change.Additions = slices.Grow(*t.batch, 2*len(entries)+8), make([]index.Addition, len(entries))
+	for i, entry := range entries {
+		key, value := take(appendEntryKey(buffer, &entry.id)), newEntryValue(entry.record, &writer)
+		t.batch.Set(key, take(value.appendEncoding(buffer)))
+		added := &t.change.Additions[i]
+		added.Key = entry.id.getIndexKey()
+		if added.Fingerprint = entry.fingerprint; entry.lease.isInOwnRow && len(t.change.GetLeaseChanges(added.Provider)) == 0 {
+			added.Lease = entry.lease.describe(index.LocationOwnRow)
+		} else {
+			added.Lease = t.describeLease(added.Provider, added.Serial)
+		}
 	}
 	t.addUsage(account(writer[:]), usage{entryCount: len(entries)})
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 )
 
@@ -44,7 +45,7 @@ type leaseGrowth struct {
 
 func (t *transaction) measureLeaseGrowth(writer identity.PeerID, edits []leaseEdit) (growth leaseGrowth) {
 	add := func(provider providerKey, size, leaseCount int) {
-		if growth.size, growth.leaseCount = growth.size+size, growth.leaseCount+leaseCount; provider == newProviderKey(writer) {
+		if growth.size, growth.leaseCount = growth.size+size, growth.leaseCount+leaseCount; provider == record.NewProviderKey(writer) {
 			growth.ownSize += size
 		}
 	}

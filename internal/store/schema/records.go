@@ -15,16 +15,18 @@ import (
 	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
-// Records implements store.Records. Every entry has a stored lease, unless its
-// serial lies in its provider's row of orphanTable.
+// Records implements store.Records. Every entry has a stored lease, except
+// between the steps of an Expire.
 type Records struct {
 	base
-	quota      store.Quota
-	filter     filter
-	leaseCache leaseCache
-	rankings   rankingCache
-	summaries  *summary.Index
-	// expireMutex keeps one Expire from deleting a row of orphanTable that another has set.
+	quota  store.Quota
+	filter filter
+	// indexed is base.database.
+	indexed       indexedDatabase
+	decodedLeases digestCache
+	rankings      rankingCache
+	summaries     *summary.Index
+	// expireMutex lets one Expire at a time reset earliestExpiry.
 	expireMutex sync.Mutex
 	// earliestExpiry is at most that of any lease whose write has returned. It is 0
 	// until an Expire has succeeded.
@@ -36,9 +38,10 @@ type Records struct {
 
 var _ store.Records = (*Records)(nil)
 
-// OpenRecords returns the records in database. It reads two rows, and the key filter.
+// OpenRecords returns the records in database. It reads all entries, leases and the key filter.
 func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
-	r := &Records{quota: quota}
+	r := &Records{quota: quota, indexed: indexedDatabase{Database: database}}
+	database = &r.indexed
 	r.summaries = summary.NewIndex(r)
 	if err := r.open(database); err != nil {
 		return r, err
@@ -46,7 +49,10 @@ func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
 	if err := r.filter.open(database, quota); err != nil {
 		return r, err
 	}
-	return r, database.View(func(reader kv.Reader) { r.leaseSize.Store(int64(getCounter(reader, leaseSizeTable.newKey()))) })
+	return r, database.View(func(reader kv.Reader) {
+		r.leaseSize.Store(int64(getCounter(reader, leaseSizeTable.newKey())))
+		buildIndex(reader, &r.indexed.index)
+	})
 }
 
 // GetQuota implements store.Records.
@@ -75,18 +81,6 @@ func (r *Records) Scan(bounds record.Range, cutoff int64, visit func(*record.Rec
 	})
 }
 
-// ScanProviderIDs implements store.Records.
-func (r *Records) ScanProviderIDs(provider identity.PeerID, bounds record.Range, visit func(*record.ID) bool) error {
-	return r.database.View(func(reader kv.Reader) {
-		var whole record.ID
-		for id := range scanIndex(reader, newProviderKey(provider), bounds) {
-			if whole = id.expand(provider); bounds.Contains(whole) && !visit(&whole) {
-				return
-			}
-		}
-	})
-}
-
 // ListLongestLeases implements store.Records.
 func (r *Records) ListLongestLeases(provider identity.PeerID, maxCount int) (longest []*record.Lease, err error) {
 	addLease := func(lease *record.Lease) {
@@ -100,8 +94,8 @@ func (r *Records) ListLongestLeases(provider identity.PeerID, maxCount int) (lon
 		longest = longest[:min(len(longest), maxCount)]
 	}
 	err = r.database.View(func(reader kv.Reader) {
-		for key, data := range scanLeaseRows(reader, newProviderKey(provider), 0) {
-			row := r.leaseCache.decodeRow(reader, key, data)
+		for key, data := range scanLeaseRows(reader, record.NewProviderKey(provider), 0) {
+			row := decodeLeaseRow(reader, &r.decodedLeases, key, data)
 			if row == nil {
 				return
 			}

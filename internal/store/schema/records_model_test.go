@@ -117,6 +117,10 @@ func (g *generator) drawRecords() (records []record.Record) {
 			scheme := []record.Scheme{v1.Scheme{}, v2.Scheme{}}[g.IntN(2)]
 			r := storetest.NewRecord(scheme, lease, serials.First+g.Uint64N(serials.Last-serials.First+1), g.IntN(4))
 			r.Entry.Claim.Signature[0] = byte(g.Uint32()) // shows which write of an ID is kept
+			if scheme.Version() == 2 && g.IntN(3) == 0 {  // another position with the same offset
+				r.Position[len(r.Position)-1]++
+				r.Entry.Key = bytes.Clone(r.Position[:])
+			}
 			records = append(records, r)
 		}
 	}
@@ -165,7 +169,26 @@ func TestRecordsMatchModel(t *testing.T) {
 }
 
 func applyRandomWrite(t *testing.T, g *generator, model *recordsModel, records store.Records) {
-	switch choice := g.IntN(20); {
+	switch choice := g.IntN(22); {
+	case choice == 20:
+		deleted := selectIndexEntries(model.scan(record.Range{}, 0), func(*record.Record) bool { return g.IntN(8) == 0 })
+		for i := 0; i < len(deleted); i += 2 {
+			deleted[i].Fingerprint++
+		}
+		storetest.RequireNoError(t, records.DeleteIndexed(deleted))
+		for _, r := range model.scan(record.Range{}, 0) {
+			if slices.Contains(deleted, newIndexEntry(&r)) {
+				delete(model.entries, r.ID())
+			}
+		}
+	case choice == 21:
+		replacements := g.drawRecords()
+		storetest.RequireNoError(t, records.Replace(replacements))
+		for _, r := range slices.Backward(replacements) {
+			if stored, exists := model.entries[r.ID()]; exists {
+				model.entries[r.ID()] = modelEntry{r, stored.writer}
+			}
+		}
 	case choice == 0:
 		keys := g.drawKeys()
 		storetest.RequireNoError(t, records.Delete(keys))
@@ -195,20 +218,68 @@ func compareRandomScans(t *testing.T, g *generator, model *recordsModel, records
 	var found []record.Record
 	limit := 1 + g.IntN(150)
 	visit := func(r *record.Record) bool { found = append(found, *r); return len(found) < limit }
-	expected, provider := model.scan(bounds, cutoff), g.drawPeer()
+	expected := model.scan(bounds, cutoff)
 	expected = expected[:min(len(expected), limit)]
 	if err := records.Scan(bounds, cutoff, visit); err != nil || !slices.EqualFunc(found, expected, func(a, b record.Record) bool { return reflect.DeepEqual(a, b) }) {
 		t.Fatalf("Scan of %x at cutoff %d returned %d records and error %v, which differ from the %d expected", bounds, cutoff, len(found), err, len(expected))
 	}
-	var ids, expectedIDs []record.ID
-	for _, r := range model.scan(bounds, 0) {
-		if r.Entry.Claim.Provider == provider {
-			expectedIDs = append(expectedIDs, r.ID())
+	compareRandomIndexScans(t, g, model, records, bounds, cutoff)
+}
+
+func newIndexEntry(r *record.Record) store.IndexEntry {
+	return store.IndexEntry{
+		Offset: record.GetOffset(r.Position), Fingerprint: r.ComputeFingerprint(), Provider: record.NewProviderKey(r.Entry.Claim.Provider),
+		Serial: r.Entry.Claim.Serial, Expiry: r.Lease.Expiry, LeaseDigest: r.Lease.ComputeDigest(), IsWithdrawn: r.Lease.IsWithdrawal,
+	}
+}
+
+// selectIndexEntries returns those of the selected records, in the order of the index.
+func selectIndexEntries(records []record.Record, isSelected func(*record.Record) bool) (entries []store.IndexEntry) {
+	for i := range records {
+		if isSelected(&records[i]) {
+			entries = append(entries, newIndexEntry(&records[i]))
 		}
 	}
-	err := records.ScanProviderIDs(provider, bounds, func(id *record.ID) bool { ids = append(ids, *id); return true })
-	if err != nil || !slices.Equal(ids, expectedIDs) {
-		t.Fatalf("ScanProviderIDs of %x returned %d IDs and error %v, which differ from the %d expected", bounds, len(ids), err, len(expectedIDs))
+	slices.SortFunc(entries, store.CompareIndexEntries)
+	return entries
+}
+
+func compareRandomIndexScans(t *testing.T, g *generator, model *recordsModel, records store.Records, bounds record.Range, cutoff int64) {
+	all, live, provider, keys := model.scan(record.Range{}, 0), model.scan(record.Range{}, cutoff), g.drawPeer(), g.drawKeys()
+	if len(all) > 0 { // divides an offset
+		keys = keys.Union(keyspace.NewPrefix(all[g.IntN(len(all))].Position, keyspace.BitCount).Set())
+	}
+	first, last := bounds.GetOffsets()
+	isInRange := func(r *record.Record) bool {
+		return first <= record.GetOffset(r.Position) && record.GetOffset(r.Position) <= last
+	}
+	if slices.ContainsFunc(all, func(r record.Record) bool { return bounds.Contains(r.ID()) && !isInRange(&r) }) {
+		t.Fatalf("the offsets %x to %x omit a record in %x", first, last, bounds)
+	}
+	var found []store.IndexEntry
+	requireFound := func(name string, err error, expected []store.IndexEntry) {
+		if err != nil || !slices.Equal(found, expected) {
+			t.Fatalf("%s from %x to %x at cutoff %d returned %d entries and error %v, which differ from the %d expected", name, first, last, cutoff, len(found), err, len(expected))
+		}
+		found = nil
+	}
+	err := records.ScanIndex(keys, first, last, cutoff, func(entries []store.IndexEntry) bool { found = append(found, entries...); return true })
+	requireFound("ScanIndex", err, selectIndexEntries(live, func(r *record.Record) bool { return isInRange(r) && keys.Contains(r.Position) }))
+	err = records.ScanProviderIndex(provider, first, last, func(entry *store.IndexEntry) bool { found = append(found, *entry); return true })
+	requireFound("ScanProviderIndex", err, selectIndexEntries(all, func(r *record.Record) bool { return isInRange(r) && r.Entry.Claim.Provider == provider }))
+
+	requested := selectIndexEntries(all, func(*record.Record) bool { return g.IntN(8) == 0 })
+	err = records.ReadIndexed(requested, cutoff, func(r *record.Record) bool { found = append(found, newIndexEntry(r)); return true })
+	slices.SortFunc(found, store.CompareIndexEntries)
+	requireFound("ReadIndexed", err, slices.DeleteFunc(requested, func(entry store.IndexEntry) bool { return entry.Expiry <= cutoff }))
+
+	var offsets, expectedOffsets []uint64
+	for i := range live {
+		expectedOffsets = append(expectedOffsets, record.GetOffset(live[i].Position))
+	}
+	err = records.ScanOffsets(keyspace.Prefix{}, cutoff, func(offset uint64) bool { offsets = append(offsets, offset); return true })
+	if err != nil || !slices.Equal(offsets, slices.Compact(expectedOffsets)) {
+		t.Fatalf("ScanOffsets at cutoff %d returned %x and error %v, expected %x", cutoff, offsets, err, expectedOffsets)
 	}
 }
 

@@ -103,8 +103,8 @@ func (d *interruptedDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
 	return d.Database.Update(write)
 }
 
-// An Expire of 1,500 entries has four updates: leases, two chunks and the orphans' row.
-const expiredCount, expireUpdateCount = 1500, 4
+// An Expire of 1,500 entries has three updates: the leases, and two chunks.
+const expiredCount, expireUpdateCount = 1500, 3
 
 func TestExpireKeepsRecordsRenewedBetweenItsUpdates(t *testing.T) {
 	for updateNumber := 1; updateNumber <= expireUpdateCount; updateNumber++ {

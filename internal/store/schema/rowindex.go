@@ -130,7 +130,9 @@ func failIndex(reader kv.Reader, key []byte) bool {
 	return false
 }
 
-func (row *indexedRow) getKey() []byte { return newLeaseKey(newProviderKey(row.provider), row.Last) }
+func (row *indexedRow) getKey() []byte {
+	return newLeaseKey(record.NewProviderKey(row.provider), row.Last)
+}
 
 func (row *indexedRow) getLeaseCount() int { return len(row.descriptors) / descriptorSize }
 
@@ -176,7 +178,7 @@ func (row *indexedRow) readLease(reader kv.Reader, cache *digestCache, index int
 		failIndex(reader, row.getKey())
 		return nil
 	}
-	return cache.readLease(reader, newProviderKey(row.provider), row.getDigest(index), row.encodings[start:end])
+	return cache.readLease(reader, record.NewProviderKey(row.provider), row.getDigest(index), row.encodings[start:end])
 }
 
 // decode returns the whole row, which only writes need, or nil if it fails reader.
@@ -193,7 +195,7 @@ func (row *indexedRow) decode(reader kv.Reader, cache *digestCache) *leaseRow {
 	return decoded
 }
 
-// hasAllOf is leaseRow.hasAllOf.
+// hasAllOf reports whether the row accounts for every serial of lease.
 func (row *indexedRow) hasAllOf(lease *storedLease) bool {
 	if row.First > lease.Serials[0].First || lease.getLastSerial() > row.Last {
 		return false

@@ -52,9 +52,8 @@ func requirePreferredLeases(t *testing.T, records *Records, leases []*record.Lea
 	storetest.RequireNoError(t, records.view(func(reader *leaseReader) {
 		for _, serial := range serials {
 			claim := record.ClaimID{Provider: leases[0].Provider, Serial: serial}
-			id, expected := newEntryID(keyspace.Position{}, claim), newLeaseMatch(index.Find(claim))
-			match := reader.findExpiry(&id)
-			if match.lease = reader.findLease(&id); !reflect.DeepEqual(match, expected) {
+			id, expected := newEntryID(keyspace.Position{}, claim), index.Find(claim)
+			if match := reader.findLease(&id); !reflect.DeepEqual(match, expected) {
 				t.Fatalf("serial %d has %+v, expected %+v", serial, match, expected)
 			}
 		}

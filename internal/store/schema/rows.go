@@ -14,8 +14,8 @@ import (
 const (
 	// FormatVersion is that of every database but a record store.
 	FormatVersion = 1
-	// RecordsFormatVersion adds shared leases (2), and indexed rows and withdrawals (3).
-	// Every row of an earlier version is valid in it.
+	// RecordsFormatVersion adds shared leases (2), and indexed rows, withdrawals and the key filter (3),
+	// and drops two tables (3). Every row of an earlier version is valid in it.
 	RecordsFormatVersion = 3
 )
 
@@ -29,14 +29,15 @@ const (
 	countTable  table = 'c'
 	updateTable table = 'a'
 	// Records.
-	entryTable         table = 'e'
+	entryTable       table = 'e'
+	leaseTable       table = 'l'
+	sharedLeaseTable table = 'm'
+	referenceTable   table = 'q'
+	leaseSizeTable   table = 'd'
+	usageTable       table = 'w'
+	// Records of formats 1 and 2 only. The first Expire removes them.
 	providerIndexTable table = 'i'
-	leaseTable         table = 'l'
-	sharedLeaseTable   table = 'm'
-	referenceTable     table = 'q'
-	leaseSizeTable     table = 'd'
 	orphanTable        table = 'o'
-	usageTable         table = 'w'
 	// Catalog.
 	itemTable              table = 'n'
 	serialTable            table = 'b'

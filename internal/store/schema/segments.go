@@ -2,14 +2,13 @@ package schema
 
 import (
 	"bytes"
-	"crypto/sha256"
 	"math"
 
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store/index"
 )
 
-// digest identifies a lease by content.
-type digest [16]byte
+type digest = record.LeaseDigest
 
 type storedLease struct {
 	record.Lease
@@ -18,8 +17,11 @@ type storedLease struct {
 }
 
 func (lease *storedLease) setEncoding(encoded []byte) {
-	hash := sha256.Sum256(encoded)
-	lease.digest, lease.encodedSize = digest(hash[:]), len(encoded)
+	lease.digest, lease.encodedSize = record.ComputeLeaseDigest(encoded), len(encoded)
+}
+
+func (lease *storedLease) describe(location index.Location) index.Lease {
+	return index.Lease{Expiry: lease.Expiry, Digest: lease.digest, Location: location, IsWithdrawal: lease.IsWithdrawal}
 }
 
 func (lease *storedLease) getLastSerial() uint64 { return lease.Serials[len(lease.Serials)-1].Last }

@@ -34,11 +34,16 @@ type digestCache struct {
 	size   int
 }
 
+// get returns nil for a lease that is not cached.
+func (c *digestCache) get(leaseDigest digest) *storedLease {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.leases[leaseDigest]
+}
+
 // readLease decodes encoded, or the shared lease if that is empty. It returns nil if it fails reader.
 func (c *digestCache) readLease(reader kv.Reader, provider providerKey, leaseDigest digest, encoded []byte) *storedLease {
-	c.mutex.Lock()
-	lease := c.leases[leaseDigest]
-	c.mutex.Unlock()
+	lease := c.get(leaseDigest)
 	if lease != nil {
 		return lease
 	}

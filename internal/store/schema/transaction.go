@@ -2,11 +2,13 @@ package schema
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/store/index"
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
@@ -38,8 +40,11 @@ type transaction struct {
 	batch            *kv.Batch
 	usageDifferences map[account]usage
 	references       referenceChanges
-	// changedProviders has an element for each leaseCache.beginChange.
-	changedProviders []providerKey
+	// committed is the index of the durable updates. With pending it describes what the reads see.
+	committed *index.Index
+	pending   []pendingChange
+	// change is the effect of batch on the index.
+	change *index.Change
 	// earliestExpiry is that of the leases in the batch.
 	earliestExpiry int64
 }
@@ -69,14 +74,19 @@ func (t *transaction) writeUsage() (total usage) {
 
 // update runs write as one update, and returns the difference in the number of entries.
 func (r *Records) update(write func(*transaction)) (int, error) {
-	t := &transaction{leaseReader: r.leaseCache.newLeaseReader(), usageDifferences: map[account]usage{}, references: referenceChanges{}, earliestExpiry: math.MaxInt64}
-	defer func() {
-		r.lowerEarliestExpiry(t.earliestExpiry)
-		for _, provider := range t.changedProviders {
-			r.leaseCache.endChange(provider)
-		}
-	}()
-	return r.updateCounted(func(reader kv.Reader, batch *kv.Batch) int {
+	t := &transaction{
+		leaseReader: &leaseReader{decoded: &r.decodedLeases}, usageDifferences: map[account]usage{}, references: referenceChanges{},
+		committed: &r.indexed.index, change: &index.Change{}, earliestExpiry: math.MaxInt64,
+	}
+	defer func() { r.lowerEarliestExpiry(t.earliestExpiry) }()
+	runUpdate := func(writeCounted func(kv.Reader, *kv.Batch)) error {
+		return r.indexed.updateWithIndex(func(reader kv.Reader, batch *kv.Batch, pending []pendingChange) *index.Change {
+			t.pending = pending
+			writeCounted(reader, batch)
+			return t.change
+		})
+	}
+	return r.runCounted(runUpdate, func(reader kv.Reader, batch *kv.Batch) int {
 		t.Reader, t.batch = reader, batch
 		write(t)
 		t.writeReferences()
@@ -90,9 +100,36 @@ func (r *Records) update(write func(*transaction)) (int, error) {
 
 // view runs read on a snapshot.
 func (r *Records) view(read func(*leaseReader)) error {
-	leases := r.leaseCache.newLeaseReader()
 	return r.database.View(func(reader kv.Reader) {
-		leases.Reader = reader
-		read(leases)
+		read(&leaseReader{Reader: reader, decoded: &r.decodedLeases, index: &r.indexed.index})
 	})
+}
+
+// mayHaveEntries is false only if no entry has the position and the provider of id.
+func (t *transaction) mayHaveEntries(id *entryID) bool {
+	key := id.getIndexKey()
+	return t.committed.HasProviderAt(key.Offset, key.Provider) || slices.ContainsFunc(t.pending, func(change pendingChange) bool {
+		_, exists := slices.BinarySearchFunc(change.Additions, key.Offset, func(added index.Addition, offset uint64) int { return cmp.Compare(added.Offset, offset) })
+		return exists
+	})
+}
+
+// isInOwnRow is true only if lease is stored, and is the preferred lease of all its serials. It reads no row.
+func (t *transaction) isInOwnRow(provider providerKey, lease *storedLease) bool {
+	return !t.hasPendingLeaseChange(provider) && t.committed.HasLease(provider, lease.Serials[0].First, lease.describe(index.LocationOwnRow))
+}
+
+func (t *transaction) hasPendingLeaseChange(provider providerKey) bool {
+	return slices.ContainsFunc(t.pending, func(change pendingChange) bool { return len(change.GetLeaseChanges(provider)) > 0 })
+}
+
+// describeLease returns the lease that a serial has after the lease edits of this transaction.
+func (t *transaction) describeLease(provider providerKey, serial uint64) index.Lease {
+	if lease, isChanged := index.FindLease(t.change.GetLeaseChanges(provider), serial); isChanged {
+		return lease
+	}
+	if lease, location := t.findInRows(provider, serial); lease != nil {
+		return lease.describe(location)
+	}
+	return index.NoLease
 }

@@ -10,9 +10,9 @@ func (r *Records) FindWithdrawals(claims []record.ClaimID, maxCount int) (withdr
 	isListed := map[record.LeaseID]bool{}
 	err = r.view(func(leases *leaseReader) {
 		for index := 0; index < len(claims) && len(withdrawals) < maxCount; index++ {
-			id := newEntryID(keyspace.Position{}, claims[index])
-			if lease := leases.findLease(&id); lease != nil && lease.IsWithdrawal && !isListed[lease.ID()] {
-				withdrawals, isListed[lease.ID()] = append(withdrawals, lease), true
+			lease, _ := leases.findInRows(record.NewProviderKey(claims[index].Provider), claims[index].Serial)
+			if lease != nil && lease.IsWithdrawal && !isListed[lease.ID()] {
+				withdrawals, isListed[lease.ID()] = append(withdrawals, &lease.Lease), true
 			}
 		}
 	})

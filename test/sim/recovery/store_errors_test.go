@@ -64,7 +64,7 @@ func (r *unreadableRecords) ReadPages(keyspace.Prefix, *record.ClaimID, int, int
 	return r.fail()
 }
 
-func (r *unreadableRecords) ScanPositions(keyspace.Prefix, func(keyspace.Position) bool) error {
+func (r *unreadableRecords) ScanOffsets(keyspace.Prefix, int64, func(uint64) bool) error {
 	return r.fail()
 }
 
