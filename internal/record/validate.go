@@ -18,6 +18,8 @@ type Validator struct {
 	Network identity.NetworkID
 	// MaxExpiry is the latest acceptable expiry of a lease.
 	MaxExpiry time.Time
+	// IsVerified, unless it is nil, is true only for a lease whose signature needs no check.
+	IsVerified func(*Lease) bool
 }
 
 // messageBuffers is the signed messages of one batch.
@@ -40,10 +42,27 @@ func (v Validator) ValidateLeases(leases []*Lease) error {
 // Validate returns the valid records of batch, and the first defect of the rest.
 // It checks all signatures at once, and one by one only if that fails.
 func (v Validator) Validate(batch Batch) (records []Record, defect error) {
+	return v.validateSelected(batch, func(int) bool { return true })
+}
+
+// ValidateSample is Validate, but checks the signatures of about claimCount evenly spaced claims, which seed selects.
+// It is safe only for a batch from its own provider, or one that other holders vouch for.
+func (v Validator) ValidateSample(batch Batch, claimCount int, seed uint64) ([]Record, error) {
+	stride := max(1, len(batch.Entries)/claimCount)
+	return v.validateSelected(batch, func(index int) bool { return index%stride == int(seed%uint64(stride)) })
+}
+
+// ValidateWithoutClaims is Validate, but checks no claim's signature. Other holders must vouch for the batch.
+func (v Validator) ValidateWithoutClaims(batch Batch) ([]Record, error) {
+	return v.validateSelected(batch, func(int) bool { return false })
+}
+
+// validateSelected checks the signatures of the claims whose index is selected.
+func (v Validator) validateSelected(batch Batch, isSelected func(index int) bool) (records []Record, defect error) {
 	buffers, _ := messagePool.Get().(*messageBuffers)
 	defer messagePool.Put(buffers)
 	buffers.messages, buffers.preimages = buffers.messages[:0], buffers.preimages[:0]
-	records, defect = v.filter(batch, func(message identity.SignedMessage) bool {
+	records, defect = v.filter(batch, isSelected, func(message identity.SignedMessage) bool {
 		start := len(buffers.preimages)
 		buffers.preimages = append(buffers.preimages, message.Preimage...)
 		message.Preimage = buffers.preimages[start:]
@@ -53,17 +72,17 @@ func (v Validator) Validate(batch Batch) (records []Record, defect error) {
 	if identity.VerifyBatch(buffers.messages) {
 		return records, defect
 	}
-	return v.filter(batch, identity.SignedMessage.Verify)
+	return v.filter(batch, isSelected, identity.SignedMessage.Verify)
 }
 
-// filter is Validate with isAuthentic as the check of each signature. A message's
+// filter is validateSelected with isAuthentic as the check of each signature. A message's
 // preimage is valid only during its check.
-func (v Validator) filter(batch Batch, isAuthentic func(identity.SignedMessage) bool) (records []Record, defect error) {
+func (v Validator) filter(batch Batch, isSelected func(index int) bool, isAuthentic func(identity.SignedMessage) bool) (records []Record, defect error) {
 	var leases []*Lease
 	for _, lease := range batch.Leases {
-		preimage := v.Network.NewPreimage("lease", codec.Func(lease.codeSignedFields))
 		switch {
-		case !isAuthentic(identity.SignedMessage{Signer: lease.Provider, Preimage: preimage, Signature: lease.Signature}):
+		case (v.IsVerified == nil || !v.IsVerified(lease)) &&
+			!isAuthentic(identity.SignedMessage{Signer: lease.Provider, Preimage: v.Network.NewPreimage("lease", codec.Func(lease.codeSignedFields)), Signature: lease.Signature}):
 			defect = cmp.Or(defect, fmt.Errorf("lease %d of provider %s has an invalid signature", lease.Sequence, lease.Provider))
 		case lease.GetExpiryTime().After(v.MaxExpiry):
 			defect = cmp.Or(defect, fmt.Errorf("provider %s: %w", lease.Provider, ErrExpiryTooLate))
@@ -77,13 +96,16 @@ func (v Validator) filter(batch Batch, isAuthentic func(identity.SignedMessage) 
 	for i := range batch.Entries {
 		claim := &batch.Entries[i].Claim
 		position, tag, err := v.Scheme.ParseEntry(v.Network, &batch.Entries[i])
-		preimage = claim.appendPreimage(preimage[:0], v.Network, tag)
+		isChecked := isSelected(i)
+		if isChecked {
+			preimage = claim.appendPreimage(preimage[:0], v.Network, tag)
+		}
 		switch lease := index.Find(claim.ClaimID); {
 		case err != nil:
 			defect = cmp.Or(defect, err)
 		case lease == nil:
 			defect = cmp.Or(defect, fmt.Errorf("claim %d of provider %s has no lease", claim.Serial, claim.Provider))
-		case !isAuthentic(identity.SignedMessage{Signer: claim.Provider, Preimage: preimage, Signature: claim.Signature}):
+		case isChecked && !isAuthentic(identity.SignedMessage{Signer: claim.Provider, Preimage: preimage, Signature: claim.Signature}):
 			defect = cmp.Or(defect, fmt.Errorf("claim %d of provider %s has an invalid signature", claim.Serial, claim.Provider))
 		default:
 			records = append(records, Record{Position: position, Entry: batch.Entries[i], Lease: lease, Deadline: batch.getDeadline(i)})

@@ -104,6 +104,8 @@ type Records interface {
 	Replace(records []record.Record) error
 	// DeleteIndexed removes the entries that ReadIndexed would find, with or without a lease.
 	DeleteIndexed(entries []IndexEntry) error
+	// HasLease is true only if lease is stored, and for most stored leases that have an entry. It does not block.
+	HasLease(lease *record.Lease) bool
 	// FindWithdrawals returns up to maxCount distinct withdrawals that cover claims, with or without an entry.
 	FindWithdrawals(claims []record.ClaimID, maxCount int) ([]*record.Lease, error)
 	// ListLongestLeases returns, for up to maxCount address lists of provider, the stored

@@ -21,6 +21,15 @@ import (
 // maxSkippedEntryCount is about the entries whose iteration costs as much as a seek.
 const maxSkippedEntryCount = 32
 
+// HasLease implements store.Records.
+func (r *Records) HasLease(lease *record.Lease) bool {
+	described := index.Lease{Expiry: lease.Expiry, Digest: lease.ComputeDigest(), IsWithdrawal: lease.IsWithdrawal}
+	return len(lease.Serials) > 0 && slices.ContainsFunc([]index.Location{index.LocationOwnRow, index.LocationRow, index.LocationShared}, func(location index.Location) bool {
+		described.Location = location
+		return r.indexed.index.HasLease(record.NewProviderKey(lease.Provider), lease.Serials[0].First, described)
+	})
+}
+
 // ScanOffsets implements store.Records.
 func (r *Records) ScanOffsets(prefix keyspace.Prefix, cutoff int64, visit func(offset uint64) bool) error {
 	return r.indexed.View(func(kv.Reader) {

@@ -218,18 +218,21 @@ func TestPutRefusesEntryWithoutLease(t *testing.T) {
 	}
 }
 
-func TestCorruptRowFailsScan(t *testing.T) {
+func TestCorruptRowFailsScanAndOpen(t *testing.T) {
 	for _, prefix := range []string{"e", "l"} {
 		database := kv.NewMemory()
-		putLease(t, openRecords(t, database), storetest.NewLease(provider, 1, 1, 10))
+		records := openRecords(t, database)
+		putLease(t, records, storetest.NewLease(provider, 1, 1, 10))
 		storetest.RequireNoError(t, database.Update(func(reader kv.Reader, batch *kv.Batch) {
 			for key, value := range kv.ScanPrefix(reader, []byte(prefix)) {
 				batch.Set(key, value[:len(value)-1])
 			}
 		}))
-		err := openRecords(t, database).Scan(record.Range{}, 0, func(*record.Record) bool { return true })
-		if err == nil || !strings.Contains(err.Error(), "corrupt") {
-			t.Errorf("Scan with a truncated row in table %q returned %v", prefix, err)
+		_, openErr := schema.OpenRecords(database, store.Quota{})
+		for name, err := range map[string]error{"OpenRecords": openErr, "Scan": records.Scan(record.Range{}, 0, func(*record.Record) bool { return true })} {
+			if err == nil || !strings.Contains(err.Error(), "corrupt") {
+				t.Errorf("%s with a truncated row in table %q returned %v", name, prefix, err)
+			}
 		}
 	}
 }
