@@ -2,11 +2,10 @@ package schema
 
 import (
 	"cmp"
-	"encoding/binary"
-	"fmt"
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/keyfilter"
@@ -16,118 +15,129 @@ import (
 )
 
 const (
-	// filterTable has a row for each fingerprint, and filterFullTable the time of store.Filter.GetFullUntil.
-	filterTable     table = 'h'
-	filterFullTable table = 'j'
+	// filterLogTable has numbered rows of keyfilter.Entries, whose merge is the filter. A row for each
+	// fingerprint would cost an announce as much as its entries do.
+	filterLogTable table = 'h'
+	// filterFullTable has the time of store.Filter.GetFullUntil, and filterCutoffTable a filterCutoff.
+	filterFullTable   table = 'j'
+	filterCutoffTable table = 'k'
 
-	fingerprintSize = (keyfilter.BitCount + 7) / 8
 	// deadlinesPerEntry leaves room for the keys whose records have ended within the retention.
 	deadlinesPerEntry = 4
+	// maxLogFactor is the logged entries per entry of the filter above which Expire rewrites the log.
+	// An announce logs a key twice, for its intent and its deadline.
+	maxLogFactor = 3
+	// snapshotChunkSize is the entries that a rewrite of the log appends in one update.
+	snapshotChunkSize = 16 * chunkSize
 )
 
-// filter implements store.Filter. Its Table has the rows whose writes have returned.
+// filter implements store.Filter. Its Table has the entries whose writes are durable.
 type filter struct {
 	keyfilter.Table
-	database                         kv.Database
+	database                         *indexedDatabase
 	maxIntentCount, maxDeadlineCount int
-
-	mutex sync.Mutex
-	// pending has the rows of the updates in flight, which a later update must not lower.
-	pending map[keyfilter.Fingerprint]pendingFilterRow
+	// nextRowNumber is used only within updates.
+	nextRowNumber uint64
+	// loggedCount is about the number of entries in the log.
+	loggedCount atomic.Int64
+	// expireMutex lets one rewrite of the log run at a time.
+	expireMutex sync.Mutex
 }
 
-type pendingFilterRow struct {
-	entry      keyfilter.Entry
-	writeCount int
+// filterCutoff is the latest Expire that has removed an entry. It ran before the row with rowNumber.
+type filterCutoff struct {
+	rowNumber uint64
+	cutoff    int64
 }
 
-// filterWrite is the filter's part of one update.
-type filterWrite struct {
-	entries   []keyfilter.Entry
-	fullUntil int64
+func (f *filterCutoff) Code(c *codec.Codec) {
+	codec.Uint(c, &f.rowNumber)
+	codec.Uint(c, &f.cutoff)
 }
+
+func newFilterLogKey(rowNumber uint64) []byte { return filterLogTable.newKey(encodeKeyPart(rowNumber)) }
 
 // GetFilter implements store.Records.
 func (r *Records) GetFilter() store.Filter { return &r.filter }
 
-// open loads all rows.
-func (f *filter) open(database kv.Database, quota store.Quota) error {
+// open replays the log.
+func (f *filter) open(database *indexedDatabase, quota store.Quota) error {
 	f.database, f.maxIntentCount, f.maxDeadlineCount = database, cmp.Or(quota.MaxIntents, store.DefaultMaxIntentCount), math.MaxInt
 	if quota.MaxEntries > 0 && quota.MaxEntries < math.MaxInt/deadlinesPerEntry {
 		f.maxDeadlineCount = max(deadlinesPerEntry*quota.MaxEntries, store.DefaultMaxIntentCount)
 	}
 	return database.View(func(reader kv.Reader) {
 		f.RaiseFullUntil(int64(getCounter(reader, filterFullTable.newKey())))
-		for key, value := range kv.ScanPrefix(reader, filterTable.newKey()) {
-			entry, isValid := parseFilterRow(key, value)
-			if !isValid {
-				reader.Fail(fmt.Errorf("stored row %x is corrupt: %w: filter entry %x", key, codec.ErrMalformed, value))
-				return
-			}
-			f.Add(entry)
-		}
+		var expiry filterCutoff
+		getRow(reader, filterCutoffTable.newKey(), &expiry)
+		f.nextRowNumber = expiry.rowNumber
+		f.replayRows(reader, filterLogTable.newKey(), newFilterLogKey(expiry.rowNumber))
+		f.removeExpired(expiry.cutoff)
+		f.replayRows(reader, newFilterLogKey(expiry.rowNumber), kv.GetPrefixEnd(filterLogTable.newKey()))
 	})
 }
 
-func newFilterKey(fingerprint keyfilter.Fingerprint) []byte {
-	var number [8]byte
-	binary.BigEndian.PutUint64(number[:], uint64(fingerprint))
-	return filterTable.newKey(number[len(number)-fingerprintSize:])
-}
-
-// encodeFilterValue returns the expiry in seconds, and then the deadline if that is earlier.
-func encodeFilterValue(entry keyfilter.Entry) []byte {
-	value := binary.BigEndian.AppendUint32(make([]byte, 0, 8), uint32(entry.Expiry/1000))
-	if entry.Deadline < entry.Expiry {
-		value = binary.BigEndian.AppendUint32(value, uint32(entry.Deadline/1000))
+func (f *filter) replayRows(reader kv.Reader, lower, upper []byte) {
+	for key, value := range reader.Scan(lower, upper) {
+		var entries keyfilter.Entries
+		if f.nextRowNumber = max(f.nextRowNumber, decodeNumberKey(reader, key)+1); !decodeRow(reader, key, value, &entries) {
+			return
+		}
+		f.addLogged(entries)
 	}
-	return value
 }
 
-func parseFilterRow(key, value []byte) (entry keyfilter.Entry, isValid bool) {
-	if len(key) != 1+fingerprintSize || len(value) != 4 && len(value) != 8 {
-		return entry, false
-	}
-	var number [8]byte
-	copy(number[len(number)-fingerprintSize:], key[1:])
-	entry.Fingerprint = keyfilter.Fingerprint(binary.BigEndian.Uint64(number[:]))
-	entry.Expiry, entry.Deadline = 1000*int64(binary.BigEndian.Uint32(value)), 1000*int64(binary.BigEndian.Uint32(value[len(value)-4:]))
-	return entry, entry.Fingerprint <= keyfilter.MaxFingerprint
-}
-
-// plan adds to an update the rows that entries raise. finish must follow the update.
-func (f *filter) plan(reader kv.Reader, batch *kv.Batch, entries []keyfilter.Entry, fullUntil int64) (write filterWrite) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	deadlineCount, intentCount := f.GetCounts()
+func (f *filter) addLogged(entries keyfilter.Entries) {
 	for _, entry := range entries {
+		f.Add(entry)
+	}
+	f.loggedCount.Add(int64(len(entries)))
+}
+
+func (f *filter) appendRows(batch *kv.Batch, entries keyfilter.Entries) {
+	for row := range slices.Chunk(entries, chunkSize) {
+		batch.Set(newFilterLogKey(f.nextRowNumber), codec.Encode(&row))
+		f.nextRowNumber++
+	}
+}
+
+// plan adds to an update those of entries that raise the filter. It returns what must run once that is durable, or nil.
+func (f *filter) plan(reader kv.Reader, batch *kv.Batch, entries []keyfilter.Entry, fullUntil int64) (onCommit func()) {
+	deadlineCount, intentCount := f.GetCounts() // the updates in flight may exceed the limits
+	var raised keyfilter.Entries
+	for i, entry := range entries {
 		stored := f.Get(entry.Fingerprint)
 		merged := stored.Merge(entry)
-		if merged == stored {
+		switch {
+		case merged == stored:
 			continue
-		}
-		pending := f.pending[entry.Fingerprint]
-		merged = merged.Merge(pending.entry)
-		isFull := merged.Deadline == 0 && intentCount+len(f.pending) >= f.maxIntentCount || deadlineCount+len(f.pending) >= f.maxDeadlineCount
-		if isFull && stored.Expiry == 0 && pending.writeCount == 0 {
+		case stored.Expiry != 0:
+		case merged.Deadline == 0 && intentCount >= f.maxIntentCount || deadlineCount >= f.maxDeadlineCount:
 			fullUntil = max(fullUntil, merged.Expiry)
 			continue
+		case merged.Deadline == 0:
+			intentCount++
+		default:
+			deadlineCount++
 		}
-		if f.pending == nil {
-			f.pending = make(map[keyfilter.Fingerprint]pendingFilterRow, len(entries))
-		}
-		f.pending[entry.Fingerprint], write.entries = pendingFilterRow{merged, pending.writeCount + 1}, append(write.entries, merged)
-		batch.Set(newFilterKey(entry.Fingerprint), encodeFilterValue(merged))
+		raised = append(slices.Grow(raised, len(entries)-i), merged)
 	}
 	if fullUntil > f.GetFullUntil() {
-		write.fullUntil = max(fullUntil, int64(getCounter(reader, filterFullTable.newKey())))
-		setCounter(batch, filterFullTable.newKey(), uint64(write.fullUntil))
+		fullUntil = max(fullUntil, int64(getCounter(reader, filterFullTable.newKey())))
+		setCounter(batch, filterFullTable.newKey(), uint64(fullUntil))
+	} else if len(raised) == 0 {
+		return nil
 	}
-	return write
+	raised.Sort()
+	f.appendRows(batch, raised)
+	return func() {
+		f.addLogged(raised)
+		f.RaiseFullUntil(fullUntil)
+	}
 }
 
 // planDeadlines is plan for the deadlines of records. If a quota has refused them, it adds no fingerprint.
-func (f *filter) planDeadlines(reader kv.Reader, batch *kv.Batch, records []record.Record, isRefused bool) filterWrite {
+func (f *filter) planDeadlines(reader kv.Reader, batch *kv.Batch, records []record.Record, isRefused bool) (onCommit func()) {
 	var entries []keyfilter.Entry
 	for i := range records {
 		fingerprint := keyfilter.NewFingerprint(records[i].Position)
@@ -138,33 +148,10 @@ func (f *filter) planDeadlines(reader kv.Reader, batch *kv.Batch, records []reco
 	return f.plan(reader, batch, entries, 0)
 }
 
-// finish shows write to reads, unless its update has failed with err.
-func (f *filter) finish(write filterWrite, err error) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	for _, entry := range write.entries {
-		if err == nil {
-			f.Add(entry)
-		}
-		if pending := f.pending[entry.Fingerprint]; pending.writeCount > 1 {
-			f.pending[entry.Fingerprint] = pendingFilterRow{pending.entry, pending.writeCount - 1}
-		} else {
-			delete(f.pending, entry.Fingerprint)
-		}
-	}
-	if len(f.pending) == 0 {
-		f.pending = nil // a map never shrinks
-	}
-	if err == nil {
-		f.RaiseFullUntil(write.fullUntil)
-	}
-}
-
 func (f *filter) update(entries []keyfilter.Entry, fullUntil int64) error {
-	var write filterWrite
-	err := f.database.Update(func(reader kv.Reader, batch *kv.Batch) { write = f.plan(reader, batch, entries, fullUntil) })
-	f.finish(write, err)
-	return err
+	return f.database.updateWithMemory(func(reader kv.Reader, batch *kv.Batch, _ []pendingChange) *memoryChange {
+		return &memoryChange{onCommit: f.plan(reader, batch, entries, fullUntil)}
+	})
 }
 
 // Merge implements store.Filter.
@@ -173,30 +160,72 @@ func (f *filter) Merge(entries []keyfilter.Entry) error { return f.update(entrie
 // MarkFull implements store.Filter.
 func (f *filter) MarkFull(expiry int64) error { return f.update(nil, expiry) }
 
-// Expire implements store.Filter. The row of a failed deletion returns at the next start.
-func (f *filter) Expire(cutoff int64) (err error) {
-	var expired []keyfilter.Fingerprint
-	removeExpired := func(_ kv.Reader, batch *kv.Batch) {
-		f.mutex.Lock()
-		defer f.mutex.Unlock()
-		for _, fingerprint := range expired {
-			if f.pending[fingerprint].writeCount == 0 && f.Remove(fingerprint, cutoff) {
-				batch.Delete(newFilterKey(fingerprint))
-			}
+// removeExpired changes only the Table.
+func (f *filter) removeExpired(cutoff int64) (removedCount, keptCount int) {
+	f.Scan(0, keyfilter.MaxFingerprint, 0, func(entry keyfilter.Entry) bool {
+		if entry.Expiry <= cutoff && f.Remove(entry.Fingerprint, cutoff) {
+			removedCount++
+		} else {
+			keptCount++
 		}
-		expired = expired[:0]
+		return true
+	})
+	return removedCount, keptCount
+}
+
+// Expire implements store.Filter. After a failure the removed entries return at the next start.
+func (f *filter) Expire(cutoff int64) error {
+	f.expireMutex.Lock()
+	defer f.expireMutex.Unlock()
+	removedCount, keptCount := f.removeExpired(cutoff)
+	if f.loggedCount.Load() > int64(maxLogFactor*keptCount) {
+		return f.rewriteLog()
+	}
+	if removedCount == 0 {
+		return nil
+	}
+	return f.database.Update(func(_ kv.Reader, batch *kv.Batch) {
+		batch.Set(filterCutoffTable.newKey(), codec.Encode(&filterCutoff{f.nextRowNumber, cutoff}))
+	})
+}
+
+// rewriteLog appends the whole Table, and then deletes the earlier rows. A merge is idempotent, so an interruption loses nothing.
+func (f *filter) rewriteLog() error {
+	var firstKeptKey []byte
+	// Once this update has returned, the Table has all earlier rows.
+	if err := f.database.Update(func(kv.Reader, *kv.Batch) { firstKeptKey = newFilterLogKey(f.nextRowNumber) }); err != nil {
+		return err
+	}
+	var chunk keyfilter.Entries
+	var err error
+	replacedCount := f.loggedCount.Load()
+	appendChunk := func() {
+		err = f.database.Update(func(_ kv.Reader, batch *kv.Batch) { f.appendRows(batch, chunk) })
+		f.loggedCount.Add(int64(len(chunk)))
+		chunk = chunk[:0]
 	}
 	f.Scan(0, keyfilter.MaxFingerprint, 0, func(entry keyfilter.Entry) bool {
-		if entry.Expiry <= cutoff {
-			expired = append(expired, entry.Fingerprint)
-		}
-		if len(expired) == chunkSize {
-			err = f.database.Update(removeExpired)
+		if chunk = append(chunk, entry); len(chunk) == snapshotChunkSize {
+			appendChunk()
 		}
 		return err == nil
 	})
-	if err == nil && len(expired) > 0 {
-		err = f.database.Update(removeExpired)
+	if err == nil {
+		appendChunk()
+	}
+	for isDone := false; !isDone && err == nil; {
+		err = f.database.Update(func(reader kv.Reader, batch *kv.Batch) {
+			for key := range reader.Scan(filterLogTable.newKey(), firstKeptKey) {
+				if batch.Delete(slices.Clone(key)); len(*batch) == snapshotChunkSize {
+					return
+				}
+			}
+			batch.Delete(filterCutoffTable.newKey())
+			isDone = true
+		})
+	}
+	if err == nil {
+		f.loggedCount.Add(-replacedCount)
 	}
 	return err
 }

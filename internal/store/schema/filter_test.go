@@ -8,6 +8,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyfilter"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
 	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/kv"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
@@ -92,4 +93,44 @@ func TestPutMergesDeadlinesOnlyForAcceptedKeys(t *testing.T) {
 		}
 		requireFilterEntries(t, open(), newFilterEntry(first, 6, 6), newFilterEntry(second, 0, 0))
 	})
+}
+
+func TestFilterSurvivesARewriteOfItsLogThatFailsAtAnyUpdate(t *testing.T) {
+	const entryCount, rewriteUpdateCount = 20_000, 4
+	for updateNumber := 1; updateNumber <= rewriteUpdateCount+1; updateNumber++ {
+		database, injected := &interruptedDatabase{Database: kv.NewMemory()}, errors.New("injected")
+		filter, entries := openRecords(t, database).GetFilter(), make([]keyfilter.Entry, entryCount)
+		for seconds := range int64(4) {
+			for i := range entries {
+				entries[i] = newFilterEntry(keyfilter.Fingerprint(i), 10+seconds, 5)
+			}
+			storetest.RequireNoError(t, filter.Merge(entries))
+		}
+		rowCount := countRows(t, database)
+		database.remainingCount, database.beforeUpdate = updateNumber, func() error {
+			entries = append(entries, newFilterEntry(entryCount, 20, 0))
+			return errors.Join(filter.Merge(entries[entryCount:]), injected)
+		}
+		if err := filter.Expire(1000); errors.Is(err, injected) != (updateNumber <= rewriteUpdateCount) {
+			t.Fatalf("with a failure of update %d, Expire returned %v", updateNumber, err)
+		}
+		database.remainingCount = 0
+		reopened := openRecords(t, database)
+		requireFilterEntries(t, reopened, entries...)
+		storetest.RequireNoError(t, reopened.GetFilter().Expire(1000))
+		requireFilterEntries(t, openRecords(t, database), entries...)
+		if count := countRows(t, database); count > rowCount/3 {
+			t.Errorf("after a failure of update %d the log has %d rows, expected at most a third of %d", updateNumber, count, rowCount)
+		}
+	}
+}
+
+// A clock that was ahead must not cost the entries that follow its correction.
+func TestFilterKeepsAnEntryThatWasMergedAfterALaterCutoff(t *testing.T) {
+	database := kv.NewMemory()
+	filter := openRecords(t, database).GetFilter()
+	storetest.RequireNoError(t, errors.Join(
+		filter.Merge([]keyfilter.Entry{newFilterEntry(1, 5, 0), newFilterEntry(2, 20, 0)}), filter.Expire(10_000), filter.Merge([]keyfilter.Entry{newFilterEntry(3, 5, 0)}),
+	))
+	requireFilterEntries(t, openRecords(t, database), newFilterEntry(1, 0, 0), newFilterEntry(2, 20, 0), newFilterEntry(3, 5, 0))
 }

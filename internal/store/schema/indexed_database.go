@@ -27,8 +27,15 @@ type indexedDatabase struct {
 	pending []pendingChange
 }
 
+// memoryChange is the effect of one update on what the store keeps in memory.
+type memoryChange struct {
+	index.Change
+	// onCommit is nil, or runs before the index changes.
+	onCommit func()
+}
+
 type pendingChange struct {
-	*index.Change
+	*memoryChange
 	updateNumber uint64
 }
 
@@ -42,15 +49,15 @@ func (d *indexedDatabase) View(read func(kv.Reader)) error {
 }
 
 func (d *indexedDatabase) Update(write func(kv.Reader, *kv.Batch)) error {
-	return d.updateWithIndex(func(reader kv.Reader, batch *kv.Batch, _ []pendingChange) *index.Change {
+	return d.updateWithMemory(func(reader kv.Reader, batch *kv.Batch, _ []pendingChange) *memoryChange {
 		write(reader, batch)
 		return nil
 	})
 }
 
-// updateWithIndex is Update. write gets every change that its reader sees and that
+// updateWithMemory is Update. write gets every change that its reader sees and that
 // the index may still lack, and returns its own, or nil.
-func (d *indexedDatabase) updateWithIndex(write func(kv.Reader, *kv.Batch, []pendingChange) *index.Change) error {
+func (d *indexedDatabase) updateWithMemory(write func(kv.Reader, *kv.Batch, []pendingChange) *memoryChange) error {
 	var number uint64
 	err := d.Database.Update(func(reader kv.Reader, batch *kv.Batch) {
 		number = reader.GetUpdateNumber()
@@ -90,7 +97,10 @@ func (d *indexedDatabase) applyChanges(durableNumber uint64) {
 	d.applyMutex.Lock()
 	defer d.applyMutex.Unlock()
 	for change := d.getDurableChange(durableNumber); change != nil; change = d.getDurableChange(durableNumber) {
-		d.index.Apply(change)
+		if change.onCommit != nil {
+			change.onCommit()
+		}
+		d.index.Apply(&change.Change)
 		d.mutex.Lock()
 		d.pending = slices.Clone(d.pending[1:]) // frees the change
 		d.mutex.Unlock()
@@ -98,13 +108,13 @@ func (d *indexedDatabase) applyChanges(durableNumber uint64) {
 }
 
 // getDurableChange returns the first pending change if its number is at most durableNumber, and otherwise nil.
-func (d *indexedDatabase) getDurableChange(durableNumber uint64) *index.Change {
+func (d *indexedDatabase) getDurableChange(durableNumber uint64) *memoryChange {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if len(d.pending) == 0 {
 		d.hasFailedChange.Store(false)
 	} else if d.pending[0].updateNumber <= durableNumber {
-		return d.pending[0].Change
+		return d.pending[0].memoryChange
 	}
 	return nil
 }

@@ -82,10 +82,10 @@ func GetFilterPrefixLength(key []byte) int {
 }
 
 // GetTableGroupEnd returns the key at which a backend should end a file that starts
-// at key, or nil. Entries get files of their own, so that the counters, which
-// every write changes, make no file overlap them.
+// at key, or nil. Entries and the filter's log get files of their own, so that the
+// counters, which every write changes, make no file overlap them.
 func GetTableGroupEnd(key []byte) []byte {
-	for _, end := range []table{entryTable, entryTable + 1, providerIndexTable + 1} {
+	for _, end := range []table{entryTable, entryTable + 1, filterLogTable + 1} {
 		if len(key) == 0 || table(key[0]) < end {
 			return end.newKey()
 		}

@@ -71,7 +71,6 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 	r.summaries.BeginChange(change)
 	defer r.rankings.logChanges(leaseGroups)
 	var quotaErr error
-	var deadlines filterWrite
 	addedCount, err := r.update(func(t *transaction) {
 		var edits []leaseEdit
 		for _, group := range leaseGroups {
@@ -89,9 +88,8 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 			r.logAdditions(change, added)
 			t.writeEntries(writer, added)
 		}
-		deadlines = r.filter.planDeadlines(t.Reader, t.batch, records, quotaErr != nil)
+		t.change.onCommit = r.filter.planDeadlines(t.Reader, t.batch, records, quotaErr != nil)
 	})
-	r.filter.finish(deadlines, err)
 	r.summaries.FinishChange(change, err)
 	return addedCount, cmp.Or(err, quotaErr)
 }

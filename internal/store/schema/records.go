@@ -46,7 +46,7 @@ func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
 	if err := r.open(database); err != nil {
 		return r, err
 	}
-	if err := r.filter.open(database, quota); err != nil {
+	if err := r.filter.open(&r.indexed, quota); err != nil {
 		return r, err
 	}
 	return r, database.View(func(reader kv.Reader) {

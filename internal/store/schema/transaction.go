@@ -43,8 +43,8 @@ type transaction struct {
 	// committed is the index of the durable updates. With pending it describes what the reads see.
 	committed *index.Index
 	pending   []pendingChange
-	// change is the effect of batch on the index.
-	change *index.Change
+	// change is the effect of batch on the index and the key filter.
+	change *memoryChange
 	// earliestExpiry is that of the leases in the batch.
 	earliestExpiry int64
 }
@@ -76,11 +76,11 @@ func (t *transaction) writeUsage() (total usage) {
 func (r *Records) update(write func(*transaction)) (int, error) {
 	t := &transaction{
 		leaseReader: &leaseReader{decoded: &r.decodedLeases}, usageDifferences: map[account]usage{}, references: referenceChanges{},
-		committed: &r.indexed.index, change: &index.Change{}, earliestExpiry: math.MaxInt64,
+		committed: &r.indexed.index, change: &memoryChange{}, earliestExpiry: math.MaxInt64,
 	}
 	defer func() { r.lowerEarliestExpiry(t.earliestExpiry) }()
 	runUpdate := func(writeCounted func(kv.Reader, *kv.Batch)) error {
-		return r.indexed.updateWithIndex(func(reader kv.Reader, batch *kv.Batch, pending []pendingChange) *index.Change {
+		return r.indexed.updateWithMemory(func(reader kv.Reader, batch *kv.Batch, pending []pendingChange) *memoryChange {
 			t.pending = pending
 			writeCounted(reader, batch)
 			return t.change
