@@ -11,6 +11,7 @@ import (
 
 	"go.uber.org/goleak"
 
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
@@ -112,16 +113,18 @@ func TestCorruptTableFailsReads(t *testing.T) {
 	for batchIndex := range 20 {
 		storetest.RequireNoError(t, putBatch(records, 0, batchIndex))
 	}
-	storetest.RequireNoError(t, errors.Join(records.database.current.pebble.Flush(), records.Close()))
+	defer records.Close()
+	storetest.RequireNoError(t, records.database.current.pebble.Flush())
 	paths, _ := filepath.Glob(filepath.Join(directory, "*.sst"))
 	path := paths[1] // the first has the counters
 	data, err := os.ReadFile(path)
 	storetest.RequireNoError(t, err)
 	data[len(data)/4] ^= 1 // in a block of entries
 	storetest.RequireNoError(t, os.WriteFile(path, data, 0o600))
-	records, err = OpenRecords(directory, v2.Scheme{}, store.Quota{})
-	storetest.RequireNoError(t, err)
-	defer records.Close()
+	if _, err := OpenRecords(copyDirectory(t, directory), v2.Scheme{}, store.Quota{}); !errors.Is(err, ErrDamaged) {
+		t.Errorf("opening returned %v, expected ErrDamaged", err)
+	}
 	requireErrorText(t, records.Scan(record.Range{}, 0, func(*record.Record) bool { return true }), "checksum")
+	requireErrorText(t, records.ScanOffsets(keyspace.Prefix{}, -1, func(uint64) bool { return true }), "checksum")
 	requireErrorText(t, records.SaveState(nil), "checksum")
 }

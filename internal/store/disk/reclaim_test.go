@@ -73,7 +73,7 @@ func TestDiskStaysLevelOverCyclesAndEmptiesOnExpiry(t *testing.T) {
 // A compaction that a failure has stopped must not keep Close waiting.
 func TestWriteErrorDuringReclaimLosesNothing(t *testing.T) {
 	t.Parallel()
-	const entryCount = minReclaimedRowCount
+	const entryCount = 2 * minReclaimedRowCount
 	fileSystem, isInjecting := vfs.NewCrashableMem(), atomic.Bool{}
 	records := openTestRecords(t, errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if isInjecting.Load() && op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") {
