@@ -37,7 +37,7 @@ type conversionJob struct {
 	window    *conversionWindow
 	// isSmall means that all items fit writer.MaxUnthrottledSize. Such a job has a window of its own.
 	isSmall bool
-	// startTime is a result of window.getUnpausedTime.
+	// startTime is by window.clock.
 	startTime, timeout time.Duration
 	// pending is a stack of the items that are neither converted nor in one of the runningCount batches.
 	pending      []pendingConversions
@@ -65,7 +65,7 @@ func (j *conversionJob) updateState() {
 	j.timer.Stop()
 	if j.err == nil && len(j.pending) > 0 {
 		if remaining := j.getRemainingTime(); remaining > 0 {
-			j.timer.Schedule(remaining)
+			j.timer.Schedule(max(remaining, minExpiryInterval)) // remaining does not fall while the clock is stopped
 			j.window.addJob(j)
 			return
 		}
@@ -91,15 +91,14 @@ func (j *conversionJob) startBatch() {
 	if next.items = next.items[count:]; len(next.items) == 0 {
 		j.pending = j.pending[:len(j.pending)-1]
 	}
-	options := conversionOptions{timeout: timeout, onLatency: func(latency time.Duration) { w.addSample(latency, size, startLimit) }}
+	options := conversionOptions{timeout: timeout, clock: &w.clock, onLatency: func(latency time.Duration) { w.addSample(latency, size, startLimit) }}
 	if !j.isSmall {
 		options.getMinHedgeDelay = w.getMinHedgeDelay
 	}
 	position := c.selectDelegates(count)
-	var timer *pausableTimer
-	timer = c.convertBatch(items, options, func(isConverted bool) {
+	c.convertBatch(items, options, func(isConverted bool) {
 		j.runningCount--
-		if w.removeBatch(size, timer, isConverted); isConverted {
+		if w.removeBatch(size, isConverted); isConverted {
 			for i := range j.pending {
 				j.pending[i].failedDuration = 0
 			}
@@ -111,5 +110,5 @@ func (j *conversionJob) startBatch() {
 		w.startBatches()
 	})
 	j.runningCount++
-	w.addBatch(size, timer)
+	w.addBatch(size)
 }

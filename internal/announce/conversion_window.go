@@ -25,22 +25,21 @@ const (
 type conversionWindow struct {
 	router      *routing.Router
 	limit, load int
-	// batchTimers has the timeout of each unfinished batch.
-	batchTimers []*pausableTimer
+	// batchCount is the unfinished batches.
+	batchCount int
 	// waitingJobs start one batch each, in round-robin order.
 	waitingJobs []*conversionJob
 	// minLatency is the lowest sample since the limit was last at its minimum, and peakLatency
 	// a decaying maximum. Both are 0 without a sample.
 	minLatency, peakLatency time.Duration
-	// pausedTime is how long the finished batches have waited for the throttle.
-	pausedTime time.Duration
-	// progressTime is the getUnpausedTime at which a batch was last converted.
+	clock                   conversionClock
+	// progressTime is that of clock at which a batch was last converted.
 	progressTime time.Duration
 }
 
 // startBatches serves waitingJobs while load is below limit.
 func (w *conversionWindow) startBatches() {
-	for len(w.waitingJobs) > 0 && w.load+minConversionWindow/2 <= w.limit && len(w.batchTimers) < conversionConcurrency {
+	for len(w.waitingJobs) > 0 && w.load+minConversionWindow/2 <= w.limit && w.batchCount < conversionConcurrency {
 		job := w.waitingJobs[0]
 		w.removeJob(job)
 		job.startBatch()
@@ -61,16 +60,12 @@ func (w *conversionWindow) getMaxBatchSize() int {
 	return max(w.limit/minBatchesPerWindow, minConversionWindow)
 }
 
-func (w *conversionWindow) addBatch(size int, timer *pausableTimer) {
-	w.load, w.batchTimers = w.load+size, append(w.batchTimers, timer)
-}
+func (w *conversionWindow) addBatch(size int) { w.load, w.batchCount = w.load+size, w.batchCount+1 }
 
 // removeBatch leaves room for only one batch of the minimum size unless isConverted.
-func (w *conversionWindow) removeBatch(size int, timer *pausableTimer, isConverted bool) {
-	w.load -= size
-	w.batchTimers = slices.DeleteFunc(w.batchTimers, func(other *pausableTimer) bool { return other == timer })
-	if w.pausedTime += timer.pausedTime; isConverted {
-		w.progressTime = w.getUnpausedTime()
+func (w *conversionWindow) removeBatch(size int, isConverted bool) {
+	if w.load, w.batchCount = w.load-size, w.batchCount-1; isConverted {
+		w.progressTime = w.clock.getTime()
 		return
 	}
 	w.limit, w.minLatency, w.peakLatency = minConversionWindow, 0, 0
@@ -97,19 +92,7 @@ func (w *conversionWindow) getMinHedgeDelay() time.Duration {
 	return min(cmp.Or(2*w.peakLatency, timeout/2), timeout)
 }
 
-// getUnpausedTime returns the uptime minus the batches' finished waits for the throttle.
-func (w *conversionWindow) getUnpausedTime() time.Duration {
-	unpausedTime := w.router.Uptime() - w.pausedTime
-	for _, timer := range w.batchTimers {
-		unpausedTime -= timer.pausedTime
-	}
-	return unpausedTime
-}
-
-// getStallDuration returns the unpaused time since startTime or the last converted batch. It is 0 during a pause.
+// getStallDuration returns the time of clock since startTime or the last converted batch.
 func (w *conversionWindow) getStallDuration(startTime time.Duration) time.Duration {
-	if slices.ContainsFunc(w.batchTimers, func(timer *pausableTimer) bool { return timer.pauseCount > 0 }) {
-		return 0
-	}
-	return max(w.getUnpausedTime()-max(startTime, w.progressTime), 0)
+	return w.clock.getTime() - max(startTime, w.progressTime)
 }

@@ -154,7 +154,7 @@ func (c *converter) savePeriodically(items []store.Provided) (stop func()) {
 }
 
 // convert sets the Conversion of items, or after an error of some of them. It fails once no batch
-// has been converted for timeout, apart from the time that batches have waited for the throttle.
+// has been converted for timeout, by a conversionClock.
 func (c *converter) convert(items []store.Provided, timeout time.Duration, done func(error)) {
 	if len(items) == 0 {
 		done(nil)
@@ -162,12 +162,12 @@ func (c *converter) convert(items []store.Provided, timeout time.Duration, done 
 	}
 	router := c.provider.Router
 	j := &conversionJob{converter: c, isSmall: isSmallConversion(items), timeout: timeout, pending: []pendingConversions{{items: items}}, done: done}
-	j.timer, j.window = host.NewTimer(router, j.updateState), &conversionWindow{router: router, limit: initialConversionWindow}
+	j.timer, j.window = host.NewTimer(router, j.updateState), &conversionWindow{router: router, limit: initialConversionWindow, clock: conversionClock{host: router}}
 	if !j.isSmall {
 		c.window = cmp.Or(c.window, j.window)
 		j.window = c.window
 	}
-	j.startTime = j.window.getUnpausedTime()
+	j.startTime = j.window.clock.getTime()
 	j.updateState()
 	j.window.startBatches()
 }
@@ -191,6 +191,7 @@ func (c *converter) replaceDelegates(position keyspace.Position) {
 // conversionOptions is the parameters of convertBatch.
 type conversionOptions struct {
 	timeout time.Duration
+	clock   *conversionClock
 	// getMinHedgeDelay, if not nil, returns the time without a request or a reply that precedes a hedge.
 	getMinHedgeDelay func() time.Duration
 	// onLatency gets the latency of the second reply, which one slow delegate cannot raise.
@@ -198,8 +199,8 @@ type conversionOptions struct {
 }
 
 // convertBatch asks the delegates of c.position until enough of them agree, or for options.timeout.
-// It returns the timer of that, which is paused while a request waits for the throttle. done runs in a later callback.
-func (c *converter) convertBatch(items []store.Provided, options conversionOptions, done func(isConverted bool)) *pausableTimer {
+// That excludes the waits of its requests for which options.clock stops. done runs in a later callback.
+func (c *converter) convertBatch(items []store.Provided, options conversionOptions, done func(isConverted bool)) {
 	router := c.provider.Router
 	entries, size := make([]wire.ConvertedEntry, len(items)), 0
 	for i, item := range items {
@@ -210,9 +211,13 @@ func (c *converter) convertBatch(items []store.Provided, options conversionOptio
 	s := writer.NewDirectSender(router, c.provider.throttle, c.version, 0, func() bool { return c.provider.isWritten(c.version) })
 	var delegation *routing.Delegation
 	var timer *pausableTimer
+	var waitEnds []func()
 	finish := func(isConverted bool) {
 		s.Stop()
 		timer.stop()
+		for _, end := range waitEnds {
+			end()
+		}
 		delegation.Stop()
 		done(isConverted)
 	}
@@ -235,7 +240,8 @@ func (c *converter) convertBatch(items []store.Provided, options conversionOptio
 	// activityTime is the uptime of the last request or reply.
 	hedgeDelay, activityTime, replyCount := conversionHedgeFactor*router.GetHedgeDelay(), router.Uptime(), 0
 	delegation = router.StartDelegation(c.version, c.position, hedgeDelay, func(delegate identity.Endpoint, report func(isSuccess bool)) {
-		resume := timer.pause()
+		resume := options.clock.startWait(timer)
+		waitEnds = append(waitEnds, resume)
 		var sendTime time.Duration
 		s.Send(delegate, size, func() wire.Message {
 			resume()
@@ -245,7 +251,7 @@ func (c *converter) convertBatch(items []store.Provided, options conversionOptio
 		}, func(message wire.Message, _ error) {
 			resume()
 			reply, isReply := message.(*wire.ConvertReply)
-			if isReply {
+			if options.clock.recordResult(isReply); isReply {
 				router.Directory.Absorb(&reply.Context)
 				activityTime = router.Uptime()
 				if replyCount++; replyCount == wire.DelegateCount-1 {
@@ -265,5 +271,4 @@ func (c *converter) convertBatch(items []store.Provided, options conversionOptio
 			return min(timer.getRunTime(), hedgeDelay-remaining)
 		}
 	}
-	return timer
 }

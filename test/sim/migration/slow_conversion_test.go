@@ -11,7 +11,6 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
@@ -225,9 +224,7 @@ func TestThrottledCallsEndSoonAfterBridgesFallSilent(t *testing.T) {
 	n.Run(8 * time.Second)
 	dropConversions(n)
 	n.Run(4 * timeout)
-	knownbug.ExpectFailure(t, 278, func(t testing.TB) {
-		if finishedCount < callCount {
-			t.Errorf("%d of %d calls have ended after 4 timeouts", finishedCount, callCount)
-		}
-	})
+	if finishedCount < callCount {
+		t.Errorf("%d of %d calls have ended after 4 timeouts", finishedCount, callCount)
+	}
 }
