@@ -281,7 +281,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [275](bug-275-unstable-path-taken-for-overload.md) | an unstable path makes a reader refuse its own lookups | tried and failed |
 | [276](bug-276-servers-of-another-address-family.md) | servers that advertise IPv6 degrade a network of IPv4 peers | not reached |
 | [277](bug-277-restart-discards-conversions.md) | a restart discarded the conversions of an unfinished list | fixed |
-| [278](bug-278-conversions-outlast-their-timeout.md) | an old provider's concurrent calls outlast their timeout in an outage | tried and failed |
+| [278](bug-278-conversions-outlast-their-timeout.md) | an old provider's concurrent calls outlast their timeout in an outage | fixed |
 | [279](bug-279-simulated-multihash-leak.md) | a server's unsigned claim of a lease let a provider send multihashes in new-only | fixed |
 | [280](bug-280-simulated-step-below-the-gate.md) | a step after an outage missed a client that had not rejoined | fixed |
 | [281](bug-281-simulated-record-stays-unavailable.md) | a simulated stored record stayed unavailable to old readers | fixed |
