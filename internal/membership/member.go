@@ -60,6 +60,7 @@ type durableState struct {
 	// hasStoppedCleanly means that the server has left, and acknowledged no write since.
 	hasStoppedCleanly bool
 	legacyDeadline    record.LegacyDeadline
+	filter            filterState
 }
 
 func (s *durableState) Code(c *codec.Codec) {
@@ -88,6 +89,7 @@ func (s *durableState) Code(c *codec.Codec) {
 		codec.Extension(c, departuresExtension, &s.departures)
 		s.legacyDeadline.CodeExtension(c, legacyDeadlineExtension)
 	}
+	s.codeFilter(c)
 }
 
 // Member is a server's standing in one keyspace. It decides when the server
@@ -121,6 +123,8 @@ type Member struct {
 	generation uint64
 	// horizon is that of the latest grant.
 	horizon view.Epoch
+	// filterFloorTime is as in GetFilterFloor.
+	filterFloorTime time.Duration
 	// waivers is those of the latest grant.
 	waivers      []policy.Waiver
 	counterState counterState
@@ -199,7 +203,9 @@ func (m *Member) setView(v *view.View) {
 // extendView records that the view is in force through epoch.
 func (m *Member) extendView(epoch view.Epoch) {
 	m.state.knownEpoch = max(m.state.knownEpoch, epoch)
-	m.setCoverage(m.state.coverage.Add(m.keys, coverage.Interval{First: m.state.view.Epoch, Last: m.state.knownEpoch}))
+	epochs := coverage.Interval{First: m.state.view.Epoch, Last: m.state.knownEpoch}
+	m.setCoverage(m.state.coverage.Add(m.keys, epochs))
+	m.state.filter.coverOwnEpochs(m.keys, epochs)
 }
 
 func (m *Member) setCoverage(covered coverage.Map) {

@@ -235,6 +235,7 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 		region := m.state.view.Prefix.Set()
 		m.state.coverage = m.state.coverage.Add(region, coverage.Interval{Last: grant.Horizon}).Trim(grant.Horizon)
 		hasNewWaiver, m.waivers = !slices.Equal(m.waivers, grant.Waivers), grant.Waivers
+		m.acceptFilterGrant(grant)
 		m.extendView(grant.Epoch)
 	}
 	if !wasValidated || m.state.view != previous || hasNewWaiver {

@@ -130,6 +130,7 @@ func (m *Member) canConfirmWrites(v *view.View) bool {
 func (m *Member) checkRestart() {
 	if saved := m.state.view; saved != nil && !m.state.hasStoppedCleanly {
 		m.requireVerification(CauseRestart, m.GetKeysIn(saved), saved.Epoch, saved)
+		m.state.filter.withhold(saved)
 	}
 }
 

@@ -42,6 +42,10 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			holder.CheckCredential(caller.ID, request.Credential, send, func() { holder.Reconcile(caller, request, send) })
 		}
+	case *wire.PullFilter:
+		if holder := p.acceptContext(&request.Context, send); holder != nil {
+			holder.CheckCredential(caller.ID, request.Credential, send, func() { holder.AnswerFilterPull(caller, request, send) })
+		}
 	case *wire.Spread:
 		if holder := p.acceptContext(&wire.Context{Keyspace: request.Keyspace}, send); holder != nil {
 			holder.Spread(caller.ID, request, send)

@@ -1,9 +1,10 @@
 // Package replication assembles a server's side of one keyspace from its subpackages:
 // readpath and writepath serve clients, reconcile moves records between two servers,
-// recovery gains coverage, rebalance repairs and hands off, and replica is their shared state.
+// recovery and filtercopy gain coverage, rebalance repairs and hands off, and replica is their shared state.
 package replication
 
 import (
+	"github.com/wayfern/wayfern/internal/replication/filtercopy"
 	"github.com/wayfern/wayfern/internal/replication/readpath"
 	"github.com/wayfern/wayfern/internal/replication/rebalance"
 	"github.com/wayfern/wayfern/internal/replication/reconcile"
@@ -22,6 +23,7 @@ type Holder struct {
 	*readpath.ReadHandler
 	*writepath.WriteHandler
 	*reconcile.Reconciler
+	*filtercopy.Copier
 	*recovery.Recoverer
 	*rebalance.Rebalancer
 }
@@ -30,7 +32,8 @@ type Holder struct {
 func NewHolder(config Config) *Holder {
 	h := &Holder{Replica: replica.New(config)}
 	h.Reconciler = reconcile.New(h.Replica)
-	h.Recoverer = recovery.New(h.Replica, h.Reconciler)
+	h.Copier = filtercopy.New(h.Replica)
+	h.Recoverer = recovery.New(h.Replica, h.Reconciler, h.Copier)
 	h.SetRecovery(h.Recoverer)
 	h.Rebalancer = rebalance.New(h.Replica, h.Reconciler, h.Recoverer)
 	h.ReadHandler, h.WriteHandler = readpath.New(h.Replica, h.Recoverer), writepath.New(h.Replica, h.Rebalancer)
@@ -50,6 +53,7 @@ func (h *Holder) handleViewChange() {
 	h.DeferCopies(v)
 	h.NoteRemovals(v)
 	h.ScheduleChecks()
+	h.ScheduleFilterCopy()
 	h.PostponeHandoff()
 }
 
@@ -61,5 +65,6 @@ func (h *Holder) handleRenewal() {
 		return
 	}
 	h.HandleGrant()
+	h.ScheduleFilterCopy()
 	h.CheckDepartures()
 }

@@ -75,13 +75,16 @@ func (r *Roster) applyReconfiguration(step *Reconfiguration) {
 	}
 	certified := *s.proposal
 	certified.Certificate = step.Certificate
-	isFirst, leaseBound := len(s.revisions) == 0, r.parameters.GetLeaseBound()
+	isFirst, previous := len(s.revisions) == 0, r.parameters
 	if !isFirst { // before that, the parameters are each coordinator's own
 		s.minHorizon = r.GetHorizon()
 	}
 	s.revisions, s.revisionEpoch, s.proposal = s.revisions.Extend(&certified), r.epoch, nil
 	if r.updateParameters(); !isFirst {
-		r.recordLeaseChange(leaseBound)
+		r.recordLeaseChange(previous.GetLeaseBound())
+		if getFilterHorizonAge(r.parameters) < getFilterHorizonAge(previous) {
+			r.suspendFilterHorizon(previous)
+		}
 	}
 	if certified.ChangesKeys { // the certificates of the present views may have the old key
 		for _, membership := range r.memberships {

@@ -26,6 +26,9 @@ func (list *holdRenewals) Code(c *codec.Codec) { codec.Slice(c, (*[]serverNumber
 func (r *Roster) applyHoldRenewals(renewals holdRenewals) {
 	for _, renewal := range renewals {
 		if server := r.GetMembership(renewal.keyspace).byNumber[renewal.number]; server.HasExpiry() {
+			if server.IsSuspect() && server.expiryEpoch.Since(server.GetRemovalEpoch()) >= r.parameters.GetHorizon()-r.parameters.WriteGrace {
+				r.suspendFilterHorizon(r.parameters)
+			}
 			server.expiryEpoch = r.epoch
 		}
 	}

@@ -42,6 +42,8 @@ type Roster struct {
 	leasePeriods     leasePeriods
 	admissions       Admissions
 	legacyDeadline   record.LegacyDeadline
+	// filterSuspension is nil until the filter horizon is first suspended.
+	filterSuspension *filterSuspension
 }
 
 // New returns the state of epoch 0. parameters apply until the first revision.

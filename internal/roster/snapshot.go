@@ -48,6 +48,7 @@ func (r *Roster) code(c *codec.Codec) {
 	r.codeAdmissions(c)
 	r.codeEarlierAdditions(c)
 	r.legacyDeadline.CodeExtension(c, legacyDeadlineExtension)
+	codec.Extension(c, filterHorizonExtension, &r.filterSuspension)
 }
 
 func (m *Membership) codeServers(c *codec.Codec, epoch view.Epoch) {

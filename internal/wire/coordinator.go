@@ -124,6 +124,8 @@ type Grant struct {
 	Epoch view.Epoch
 	// Horizon is the highest epoch whose writes have all expired: H before Epoch.
 	Horizon view.Epoch
+	// FilterHorizon is an epoch whose deadlines have all passed, or 0.
+	FilterHorizon view.Epoch
 	// LegacyDeadline is unknown until the first epoch after the coordinators' upgrade.
 	LegacyDeadline record.LegacyDeadline
 	// Waivers are those that overlap the caller's region.
@@ -165,6 +167,7 @@ func (m *Grant) Code(c *codec.Codec) {
 func (m *Grant) codeLease(c *codec.Codec) {
 	codec.Uint(c, &m.Epoch)
 	codec.Uint(c, &m.Horizon)
+	codec.Uint(c, &m.FilterHorizon)
 	m.LegacyDeadline.Code(c)
 	codec.Slice(c, &m.Waivers, policy.MaxWaiverCount)
 	hasTimestamp := m.Timestamp != nil

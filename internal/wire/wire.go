@@ -71,6 +71,8 @@ var messageTypes = [...]Message{
 	62: (*RelayReply)(nil),
 	63: (*Ping)(nil),
 	64: (*DialBack)(nil),
+	65: (*PullFilter)(nil),
+	66: (*PullFilterReply)(nil),
 }
 
 var typeNumbers = func() map[reflect.Type]int {

@@ -36,10 +36,11 @@ func isProbe(request wire.Message) bool {
 // HandleRequest implements host.Handler.
 func (h *handler) HandleRequest(caller host.Caller, request wire.Message, send func(wire.Message)) {
 	_, isReconcile := request.(*wire.Reconcile)
+	_, isFilterPull := request.(*wire.PullFilter)
 	switch behavior := h.GetBehavior(); {
 	case behavior == Honest:
 		h.inner.HandleRequest(caller, request, send)
-	case behavior == Mute, behavior == PingOnly && !isProbe(request), behavior == StalledCopies && isReconcile:
+	case behavior == Mute, behavior == PingOnly && !isProbe(request), behavior == StalledCopies && (isReconcile || isFilterPull):
 		h.falseReplyCount.Add(1)
 		h.host.AfterFunc(muteDelay, func() { send(wire.NewFailure(wire.FailureBusy, "the server is mute")) })
 	case behavior == FalseLease:

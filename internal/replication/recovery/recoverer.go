@@ -17,6 +17,7 @@ type Recoverer struct {
 	OnCatchUpStep func()
 
 	reconciler   *reconcile.Reconciler
+	filter       FilterCopier
 	history      history
 	catchUp      catchUp
 	deferrals    deferrals
@@ -27,8 +28,8 @@ type Recoverer struct {
 }
 
 // New returns the recoverer of local. The caller must set OnCatchUpStep.
-func New(local *replica.Replica, reconciler *reconcile.Reconciler) *Recoverer {
-	rv := &Recoverer{Replica: local, reconciler: reconciler}
+func New(local *replica.Replica, reconciler *reconcile.Reconciler, filter FilterCopier) *Recoverer {
+	rv := &Recoverer{Replica: local, reconciler: reconciler, filter: filter}
 	rv.history.timer, rv.history.removalTimer = host.NewTimer(rv.Router, rv.updateHistory), host.NewTimer(rv.Router, rv.refreshRemovals)
 	rv.catchUp.timer = host.NewTimer(rv.Router, rv.startCatchUp)
 	rv.deferrals.timer, rv.deferrals.view = host.NewTimer(rv.Router, rv.updateDeferrals), rv.Member.GetView()

@@ -1,0 +1,151 @@
+// Package filtercopy gains the coverage of the key filter. It pulls entries and deadlines from
+// other servers until Q of them cover each gap, and answers their pulls. It starts at once, even
+// where the copy of the records is late, and no quota or waiver affects it.
+package filtercopy
+
+import (
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/membership"
+	"github.com/wayfern/wayfern/internal/replication/replica"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// intentLeaseCount is the leases after which every intent that an earlier process may have acknowledged has
+// ended. A writer counts the acknowledgements of one lease, and the second is for requests in flight.
+const intentLeaseCount = 2
+
+// Copier fills the gaps of one keyspace's filter.
+type Copier struct {
+	*replica.Replica
+	// roundTimer starts pulls, and checkTimer judges those that have ended.
+	roundTimer, checkTimer *host.Timer
+	evidence               evidence
+	// newestGapEpoch is that of the newest gap so far. progressTime is when it appeared, or coverage last grew.
+	newestGapEpoch view.Epoch
+	progressTime   time.Duration
+	// runningCounts has the pulls from each server.
+	runningCounts     map[identity.Endpoint]int
+	isFetchingHistory bool
+	streams           streamQueue
+	// answerLoad is the requests of other servers in progress.
+	answerLoad int
+}
+
+// New returns the copier of local.
+func New(local *replica.Replica) *Copier {
+	c := &Copier{Replica: local, runningCounts: map[identity.Endpoint]int{}}
+	c.roundTimer, c.checkTimer = host.NewTimer(c.Router, c.startRound), host.NewTimer(c.Router, func() { c.fillGaps() })
+	c.streams.timer = host.NewTimer(c.Router, c.startNextStream)
+	return c
+}
+
+// ScheduleFilterCopy runs after a view change or a grant, which may leave a new gap.
+func (c *Copier) ScheduleFilterCopy() {
+	if gaps := c.Member.ListFilterGaps(); len(gaps) > 0 && gaps[0].Epoch > c.newestGapEpoch {
+		c.newestGapEpoch, c.progressTime = gaps[0].Epoch, c.Router.Uptime()
+		// Meanwhile the sources get the view, and a copy of the records may make the same pulls.
+		c.roundTimer.Schedule(host.Jitter(c.Router, c.Router.Network.RenewInterval))
+	}
+}
+
+// fillGaps adds the coverage that the pulls so far give, and returns the remaining gaps.
+func (c *Copier) fillGaps() []coverage.Gap {
+	for {
+		gaps, hasProgress := c.Member.ListFilterGaps(), false
+		if len(gaps) == 0 {
+			c.evidence = evidence{}
+		}
+		for _, gap := range gaps {
+			if added := c.computeCoverage(gap); len(added) > 0 {
+				c.Member.CoverFilter(added)
+				hasProgress, c.progressTime = true, c.Router.Uptime()
+			}
+		}
+		if !hasProgress {
+			return gaps
+		}
+		c.roundTimer.Schedule(c.Router.Network.RenewInterval)
+	}
+}
+
+// startRound pulls from each present or former replica that does not count for a gap yet.
+// The rounds of a gap that lasts are ever further apart.
+func (c *Copier) startRound() {
+	gaps := c.fillGaps()
+	if len(gaps) == 0 {
+		return
+	}
+	network := c.Router.Network
+	c.roundTimer.Schedule(host.Jitter(c.Router, min(max((c.Router.Uptime()-c.progressTime)/2, network.RenewInterval), network.RepairInterval)))
+	if !c.Member.CanCopy() {
+		return
+	}
+	var sources []replica.Neighbor
+	for _, gap := range gaps {
+		if wait := c.getRestartWait(); wait > 0 && gap.Epoch >= c.Member.GetView().Epoch {
+			c.roundTimer.Schedule(wait)
+			continue
+		}
+		for _, source := range c.listSources(gap) {
+			source.Keys = source.Keys.Subtract(c.evidence.getCoveredKeys(source.Endpoint.ID, gap.Epoch))
+			if index := slices.IndexFunc(sources, func(other replica.Neighbor) bool { return other.Endpoint.ID == source.Endpoint.ID }); index >= 0 {
+				sources[index].Keys = sources[index].Keys.Union(source.Keys)
+			} else if !source.Keys.IsEmpty() {
+				sources = append(sources, source)
+			}
+		}
+	}
+	if len(c.evidence.sources) > 0 || len(sources) < keyspace.ReplicaCount/2 { // else the present replicas may suffice
+		c.fetchHistory()
+	}
+	for _, source := range sources {
+		if c.runningCounts[source.Endpoint] == 0 {
+			c.PullFilter(source.Endpoint, source.Keys, func(error) {})
+		}
+	}
+}
+
+// getRestartWait returns the time until a pull has the intents that were in flight at the latest unclean start.
+// No view change fences those, so an earlier pull could miss one that the disk has acknowledged and lost.
+func (c *Copier) getRestartWait() time.Duration {
+	_, floorTime := c.Member.GetFilterFloor()
+	return floorTime + intentLeaseCount*c.Router.Network.MembershipLease - c.Router.Uptime()
+}
+
+// listSources returns the present replicas of the keys of gap, and then those of its epoch as far as they are known.
+func (c *Copier) listSources(gap coverage.Gap) []replica.Neighbor {
+	sources := c.ListReplicas(c.Member.GetView(), gap.Keys)
+	for _, past := range c.evidence.listViews(gap) {
+		sources = append(sources, c.ListReplicas(past.View, gap.Keys)...)
+	}
+	return sources
+}
+
+// fetchHistory asks a coordinator for the views in which the gaps end, one at a time.
+func (c *Copier) fetchHistory() {
+	for _, gap := range c.fillGaps() {
+		for _, past := range c.evidence.listViews(gap) {
+			gap.Keys = gap.Keys.Subtract(past.Prefix.Set())
+		}
+		if c.isFetchingHistory || gap.Keys.IsEmpty() || gap.Epoch < c.Member.GetHorizon() { // coordinators keep no older view
+			continue
+		}
+		c.isFetchingHistory = true
+		request := &wire.GetHistory{Keyspace: c.Version, Position: gap.Keys.First(), Epoch: gap.Epoch}
+		membership.CallCoordinator(c.Client, request, c.Router.Network.RenewInterval, func(history *wire.History, err error) {
+			if c.isFetchingHistory = false; err == nil && history.View.Prefix.Contains(request.Position) && history.View.Epoch <= gap.Epoch && gap.Epoch <= history.LastEpoch {
+				c.evidence.addView(pastView{&history.View, history.LastEpoch}, c.Member.ListFilterGaps())
+				c.Member.CoverPastFilterView(&history.View, history.LastEpoch)
+				c.roundTimer.Schedule(c.Router.Network.RenewInterval)
+				c.fetchHistory()
+			}
+		})
+	}
+}

@@ -1,0 +1,158 @@
+package filtercopy
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/coverage"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/replication/reconcile"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// pastView is a view that was in force through lastEpoch.
+type pastView struct {
+	*view.View
+	lastEpoch view.Epoch
+}
+
+func (p pastView) describes(gap coverage.Gap) bool {
+	hasAny, _ := gap.Keys.Classify(p.Prefix)
+	return hasAny && p.Epoch <= gap.Epoch && gap.Epoch <= p.lastEpoch
+}
+
+// source is what the finished pulls from one disk show.
+type source struct {
+	id          identity.PeerID
+	incarnation uint64
+	// floor is the highest wire.Source.Floor.
+	floor view.Epoch
+	// pulled is the epochs of which every entry on that disk is durable here, and covered is those that it covers.
+	pulled, covered coverage.Map
+}
+
+// evidence is what the copier has learned since it last had no gap.
+type evidence struct {
+	sources []*source
+	views   []pastView
+}
+
+func (e *evidence) findSource(id identity.PeerID) *source {
+	if index := slices.IndexFunc(e.sources, func(s *source) bool { return s.id == id }); index >= 0 {
+		return e.sources[index]
+	}
+	return nil
+}
+
+// addPull records a pull that has the entries of pulled from the server id, which has reported state.
+func (e *evidence) addPull(id identity.PeerID, state *wire.Source, pulled coverage.Map) {
+	s := e.findSource(id)
+	if s == nil {
+		s = &source{id: id}
+		e.sources = append(e.sources, s)
+	}
+	// One server counts once, and the sets of its replies must not grow without bound.
+	if s.incarnation != state.Incarnation || !keyspace.NewOverlay(reconcile.MaxCombinedNodeCount).TryAdd(reconcile.ListCellKeys(slices.Concat(s.covered, state.Coverage))...) {
+		*s = source{id: id, incarnation: state.Incarnation}
+	}
+	s.floor, s.pulled = max(s.floor, state.Floor), s.pulled.Merge(pulled)
+	for _, cell := range pulled {
+		s.covered = s.covered.Merge(state.Coverage.Restrict(cell.Keys).Truncate(cell.Keys, cell.Epochs[0].Last+1))
+	}
+}
+
+// addView also forgets the views that none of gaps needs.
+func (e *evidence) addView(added pastView, gaps []coverage.Gap) {
+	e.views = append(slices.DeleteFunc(e.views, func(past pastView) bool { return past.ID == added.ID || !slices.ContainsFunc(gaps, past.describes) }), added)
+}
+
+// listViews returns the known views in which gap ends.
+func (e *evidence) listViews(gap coverage.Gap) []pastView {
+	return slices.DeleteFunc(slices.Clone(e.views), func(past pastView) bool { return !past.describes(gap) })
+}
+
+// getCoveredKeys returns the keys for which the server id counts in epoch.
+func (e *evidence) getCoveredKeys(id identity.PeerID, epoch view.Epoch) keyspace.Set {
+	if s := e.findSource(id); s != nil {
+		return s.covered.GetKeys(coverage.Interval{First: epoch, Last: epoch})
+	}
+	return keyspace.Set{}
+}
+
+// getPulledKeys returns the keys for which every entry of member's disk, up to epoch, is durable here.
+func (e *evidence) getPulledKeys(member *view.Member, epoch view.Epoch) keyspace.Set {
+	if s := e.findSource(member.Endpoint.ID); s != nil && s.incarnation == member.Incarnation {
+		return s.pulled.GetKeys(coverage.Interval{Last: epoch})
+	}
+	return keyspace.Set{}
+}
+
+// addOwnEpochs counts each source for the epochs of past, up to last, in which it was a replica. It may never have seen that view.
+func (e *evidence) addOwnEpochs(past *view.View, last view.Epoch) {
+	for i := range past.Members {
+		member := &past.Members[i]
+		if keys := e.getPulledKeys(member, last); !keys.IsEmpty() {
+			s := e.findSource(member.Endpoint.ID)
+			s.covered = s.covered.Add(keys.Intersect(past.GetKeys(member)), coverage.Interval{First: max(past.Epoch, s.floor), Last: last})
+		}
+	}
+}
+
+// selectQuorum returns, for each key of gap, the epochs up to the gap's that minCount sources cover.
+func (e *evidence) selectQuorum(gap coverage.Gap, minCount int) coverage.Map {
+	var covered []coverage.Map
+	overlay := keyspace.NewOverlay(reconcile.MaxCombinedNodeCount)
+	for _, s := range e.sources {
+		if overlay.TryAdd(reconcile.ListCellKeys(s.covered)...) {
+			covered = append(covered, s.covered)
+		}
+	}
+	if len(covered) < minCount {
+		return nil
+	}
+	return coverage.SelectQuorum(covered, minCount, gap.Keys, gap.Epoch, func(coverage.Interval) keyspace.Set { return keyspace.Set{} })
+}
+
+// computeCoverage returns what the evidence adds at the end of gap, by the first rule that adds anything:
+//
+//  1. Q sources of a full replica set cover the epochs. One of them has each entry, whatever the view was.
+//  2. The smaller Q of the gap's own view covers its epochs.
+//  3. Every replica of that view is pulled, with its disk of that time, and every present one. This
+//     is for servers that have all restarted, and so cover nothing. They lack an entry only if
+//     all its holders were rolled back, which also loses the record.
+func (c *Copier) computeCoverage(gap coverage.Gap) (added coverage.Map) {
+	views := c.evidence.listViews(gap)
+	for _, past := range views {
+		c.evidence.addOwnEpochs(past.View, gap.Epoch)
+	}
+	added = c.evidence.selectQuorum(gap, quorum.FilterSourceQuorum)
+	for _, past := range views {
+		if len(added) > 0 || len(past.Members) == 0 {
+			continue
+		}
+		part := coverage.Gap{Keys: gap.Keys.Intersect(past.Prefix.Set()), Epoch: gap.Epoch}
+		for _, cell := range c.evidence.selectQuorum(part, c.Router.Network.GetQuorums().GetFilterSourceQuorum(past.GetReplicaCount())) {
+			added = added.Add(cell.Keys, coverage.Interval{First: max(cell.Epochs[0].First, past.Epoch), Last: gap.Epoch})
+		}
+		if len(added) == 0 {
+			keys := c.selectFullyPulledKeys(c.Member.GetView(), c.selectFullyPulledKeys(past.View, part.Keys, gap.Epoch), gap.Epoch)
+			added = added.Add(keys, coverage.Interval{First: past.Epoch, Last: gap.Epoch})
+		}
+	}
+	if !reconcile.IsUsableResult(gap.Keys, reconcile.ListCellKeys(added)...) {
+		return nil
+	}
+	return added
+}
+
+// selectFullyPulledKeys returns those of keys for which each replica of v is this disk, or is pulled up to epoch.
+func (c *Copier) selectFullyPulledKeys(v *view.View, keys keyspace.Set, epoch view.Epoch) keyspace.Set {
+	for i := 0; i < len(v.Members) && !keys.IsEmpty(); i++ {
+		if member := &v.Members[i]; member.Endpoint.ID != c.Self || c.Member.GetKeysIn(v).IsEmpty() {
+			keys = keys.Subtract(v.GetKeys(member).Subtract(c.evidence.getPulledKeys(member, epoch)))
+		}
+	}
+	return keys
+}
