@@ -1,0 +1,72 @@
+package keyfilter
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"github.com/wayfern/wayfern/internal/codec/codectest"
+	"github.com/wayfern/wayfern/internal/keyspace"
+)
+
+func fillTables(random *rand.Rand, count int, tables ...*Table) {
+	for range count {
+		entry := Entry{Fingerprint: Fingerprint(random.Uint64()) & MaxFingerprint, Expiry: 1 + random.Int64N(100_000), Deadline: random.Int64N(100_000)}
+		for _, table := range tables {
+			table.Add(entry)
+		}
+	}
+}
+
+func TestSelectionHasEachFingerprintOfItsKeys(t *testing.T) {
+	random, table := rand.New(rand.NewPCG(1, 1)), &Table{}
+	fillTables(random, 5000, table)
+	all := listEntries(table, 0, MaxFingerprint, 0)
+	// The second part is one of the many keys of a fingerprint, and the third cuts a fingerprint out of a block.
+	partial := keyspace.NewPrefix(all[4000].Fingerprint.GetFirstPosition().FlipBit(100), 101)
+	keys := keyspace.Prefix{}.Child(0).Child(1).Set().Union(partial.Set()).Subtract(all[2000].Fingerprint.GetPrefix().Set())
+	expected := slices.DeleteFunc(all, func(entry Entry) bool { return keys.Intersect(entry.Fingerprint.GetPrefix().Set()).IsEmpty() })
+	selection := Selection{Filter: table, Keys: keys}
+	if actual := selection.Compare([]Part{{Range: Range{0, MaxFingerprint}}}, MaxEntryCount).Entries; !slices.Equal(actual, expected) {
+		t.Errorf("the selection has %d entries, expected %d", len(actual), len(expected))
+	}
+}
+
+func TestComparisonLocatesEachLaterTime(t *testing.T) {
+	for name, raise := range map[string]func(*Entry){
+		"a new entry":      func(e *Entry) { e.Fingerprint++ },
+		"a later expiry":   func(e *Entry) { e.Expiry += 1000 },
+		"a later deadline": func(e *Entry) { e.Deadline += 1000 },
+	} {
+		random, source, copied := rand.New(rand.NewPCG(2, 2)), &Table{}, &Table{}
+		fillTables(random, 20_000, source, copied)
+		raised := Entry{Fingerprint: 1 << 40, Expiry: 9000, Deadline: 5000}
+		source.Add(raised)
+		copied.Add(raised)
+		raise(&raised)
+		source.Add(raised)
+		remote, local := Selection{source, keyspace.FullSet(), 0, 7}, Selection{copied, keyspace.FullSet(), 0, 7}
+		var received Entries
+		for parts := []Part{local.ComputePart(Range{0, MaxFingerprint})}; len(parts) > 0; {
+			difference, compared := remote.Compare(parts, MaxEntryCount), parts
+			received, parts = append(received, difference.Entries...), nil
+			for _, index := range difference.NeedsSplit {
+				parts = local.AppendSplit(parts, compared[index])
+			}
+		}
+		if !slices.Contains(received, raised) || len(received) > MaxUnsplitCount+1 {
+			t.Errorf("with %s the comparison sent %v, expected %v among at most %d entries", name, received, raised, MaxUnsplitCount+1)
+		}
+	}
+}
+
+func TestLabelsDifferUnderAPrefix(t *testing.T) {
+	const fingerprint Fingerprint = 0xabcde123456
+	for prefixLength, expected := range map[int]Label{0: 0xabcd, 12: 0xde12, 28: 0x3456, 30: 0x3456, keyspace.BitCount: 0x3456} {
+		if label := fingerprint.GetLabel(prefixLength); label != expected {
+			t.Errorf("the label after %d bits is %#x, expected %#x", prefixLength, label, expected)
+		}
+	}
+}
+
+func FuzzPart(f *testing.F) { codectest.FuzzRoundTrip(f, &Part{Range{5, MaxFingerprint}, 3, 1 << 63}) }

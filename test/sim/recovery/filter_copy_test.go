@@ -1,0 +1,209 @@
+package recovery_test
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyfilter"
+	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
+	"github.com/wayfern/wayfern/test/sim/simtest"
+)
+
+func getFilter(server *simulation.Node) store.Filter {
+	return server.Disk.Stores[simtest.OldVersion].GetFilter()
+}
+
+func getFingerprint(content []byte) keyfilter.Fingerprint {
+	return keyfilter.NewFingerprint(simulation.GetScheme(simtest.OldVersion).Locate(content))
+}
+
+func mergeFilters(n *simtest.Network, servers []*simulation.Node, entries ...keyfilter.Entry) {
+	n.T.Helper()
+	for _, server := range servers {
+		if err := getFilter(server).Merge(entries); err != nil {
+			n.T.Fatal(err)
+		}
+	}
+}
+
+func hasFilterGap(server *simulation.Node) bool {
+	member := server.Peer.GetHolder(simtest.OldVersion).Member
+	return !member.IsLeased() || !member.GetFilterGapKeys().IsEmpty()
+}
+
+func waitForFilterCoverage(n *simtest.Network, timeout time.Duration, servers ...*simulation.Node) {
+	n.T.Helper()
+	if !n.WaitUntil(timeout, func() bool { return !slices.ContainsFunc(servers, hasFilterGap) }) {
+		n.T.Fatalf("the filter of %s has a gap after %v", servers[slices.IndexFunc(servers, hasFilterGap)].Name, timeout)
+	}
+}
+
+func expectFilterGapFor(n *simtest.Network, duration time.Duration, server *simulation.Node) {
+	n.T.Helper()
+	if n.WaitUntil(duration, func() bool { return !hasFilterGap(server) }) {
+		n.T.Fatalf("the filter of %s has no gap at %v", server.Name, n.Elapsed())
+	}
+}
+
+// newCoveredNetwork returns servers of the old keyspace whose filters have no gap.
+func newCoveredNetwork(t *testing.T, serverCount int, edits ...func(*config.Parameters)) *simtest.Network {
+	t.Helper()
+	n := simtest.NewNetwork(t, serverCount, 0, edits...)
+	n.Run(2 * n.Config.MembershipLease) // past the first repair round
+	waitForFilterCoverage(n, 10*time.Second, n.GetServers()...)
+	return n
+}
+
+func TestFiltersOfAGrowingNetworkHaveNoGap(t *testing.T) {
+	n := newCoveredNetwork(t, 1)
+	for range 24 {
+		waitForFilterCoverage(n, 10*time.Second, n.AddPeer(config.RoleServer, simtest.OldVersion))
+	}
+	waitForFilterCoverage(n, 0, n.GetServers()...)
+}
+
+func TestJoinerMergesTheLatestDeadlineBeforeItCoversRecords(t *testing.T) {
+	n := newCoveredNetwork(t, 19, simtest.DisableTimedRepair)
+	content := n.Store(n.OldClient, 1)[0]
+	later := getFilter(n.GetServers()[0]).Get(getFingerprint(content))
+	later = later.Merge(keyfilter.Entry{Deadline: n.Now().Add(n.Config.GetRetention() + time.Minute).UnixMilli()})
+	mergeFilters(n, n.GetServers()[:quorumOfHolders], later)
+	joiner := n.AddPeer(config.RoleServer, simtest.OldVersion)
+	if !n.RunUntil(time.Minute, joiner.Peer.GetHolder(simtest.OldVersion).Member.IsCaughtUp) {
+		t.Fatal("the joiner has not caught up")
+	}
+	if entry := getFilter(joiner).Get(later.Fingerprint); entry != later {
+		t.Errorf("the joiner has caught up with the filter entry %v, expected %v", entry, later)
+	}
+}
+
+// quorumOfHolders is the replicas of which a copy of the records omits at most 2.
+const quorumOfHolders = 3
+
+// newAgedEntries returns count entries whose deadlines are spread over the oldest share of the retention.
+func newAgedEntries(n *simtest.Network, count int, share float64) (entries []keyfilter.Entry) {
+	for range count {
+		deadline := n.Now().Add(time.Hour + time.Duration(n.Random().Float64()*share*float64(n.Config.GetRetention()-time.Hour)))
+		entries = append(entries, keyfilter.Entry{Fingerprint: keyfilter.Fingerprint(n.Random().Uint64()) & keyfilter.MaxFingerprint, Deadline: deadline.UnixMilli()})
+	}
+	return entries
+}
+
+// measureFilterCopy returns the bytes of filter pulls until server, which start runs, covers expected.
+func measureFilterCopy(n *simtest.Network, expected []keyfilter.Entry, start func() *simulation.Node) (size int) {
+	n.T.Helper()
+	n.Observe = func(_, _ identity.Endpoint, message wire.Message, encoded []byte) {
+		switch message.(type) {
+		case *wire.PullFilter, *wire.PullFilterReply:
+			size += len(encoded)
+		}
+	}
+	server := start()
+	waitForFilterCoverage(n, time.Minute, server)
+	for _, entry := range expected {
+		if stored := getFilter(server).Get(entry.Fingerprint); stored != stored.Merge(entry) {
+			n.T.Fatalf("the filter covers its keys with the entry %v, expected %v", stored, entry)
+		}
+	}
+	n.Run(3 * n.Config.MembershipLease)
+	return size
+}
+
+func TestFilterCopyMovesEachDifferenceAboutOnce(t *testing.T) {
+	const entryCount, refreshedCount, maxEntrySize = 60_000, 1500, 10
+	n := newCoveredNetwork(t, 12, simtest.UseProductionLeases)
+	entries := newAgedEntries(n, entryCount, 0.98)
+	mergeFilters(n, n.GetServers(), entries...)
+	var server *simulation.Node
+	size := measureFilterCopy(n, entries, func() *simulation.Node {
+		server = n.AddPeer(config.RoleServer, simtest.OldVersion)
+		return server
+	})
+	if t.Logf("a join moved %d B for %d entries", size, entryCount); size > maxEntrySize*entryCount {
+		t.Errorf("expected at most %d B an entry", maxEntrySize)
+	}
+
+	n.Stop(server)
+	for i := range refreshedCount {
+		entries[i].Deadline = n.Now().Add(n.Config.GetRetention() - time.Duration(n.Random().Float64()*float64(time.Hour))).UnixMilli()
+	}
+	mergeFilters(n, n.GetServers(), entries[:refreshedCount]...)
+	size = measureFilterCopy(n, entries, func() *simulation.Node {
+		server.Start()
+		return server
+	})
+	if t.Logf("a return moved %d B for %d refreshed entries", size, refreshedCount); size > entryCount {
+		t.Errorf("expected at most %d B, a tenth of a join", entryCount)
+	}
+}
+
+// muteFilters makes servers ignore the pulls of filters.
+func muteFilters(servers []*simulation.Node) {
+	simtest.InterceptRequests(servers, func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
+		_, isPull := request.(*wire.PullFilter)
+		return isPull
+	})
+}
+
+func TestFilterCoverageNeedsTenSources(t *testing.T) {
+	for name, mutedCount := range map[string]int{"9 sources": 11, "10 sources": 10} {
+		t.Run(name, func(t *testing.T) {
+			n := newCoveredNetwork(t, 20)
+			muteFilters(n.GetServers()[:mutedCount])
+			if joiner := n.AddPeer(config.RoleServer, simtest.OldVersion); mutedCount == 11 {
+				expectFilterGapFor(n, time.Minute, joiner)
+			} else {
+				waitForFilterCoverage(n, 10*time.Second, joiner)
+			}
+		})
+	}
+}
+
+func TestServersThatAllRestartedCoverTheirFiltersOnlyTogether(t *testing.T) {
+	n := newCoveredNetwork(t, 16)
+	servers := n.GetServers()
+	entry := keyfilter.Entry{Fingerprint: 5, Expiry: keyfilter.RoundTime(n.Now().Add(n.Config.GetRetention()).UnixMilli())}
+	mergeFilters(n, servers[:1], entry) // as if the others were backups
+	simtest.Crash(servers...)
+	simtest.Start(servers[1:]...)
+	expectFilterGapFor(n, time.Minute, servers[1])
+	servers[0].Start()
+	waitForFilterCoverage(n, time.Minute, servers...)
+	if stored := getFilter(servers[1]).Get(entry.Fingerprint); stored != entry {
+		t.Errorf("a restarted server covers its keys with the entry %v, expected %v", stored, entry)
+	}
+}
+
+// The restored server has acknowledged an intent whose other requests are still in flight, and the view does not change.
+func TestRestoredServerCopiesOnlyAfterIntentsInFlight(t *testing.T) {
+	n := newCoveredNetwork(t, 20, simtest.DisableTimedRepair)
+	restored, others := n.GetServers()[0], n.GetServers()[1:]
+	epoch := restored.Peer.GetHolder(simtest.OldVersion).Member.GetView().Epoch
+	restored.Crash()
+	restored.Start()
+	expectFilterGapFor(n, n.Config.MembershipLease, restored)
+	entry := keyfilter.Entry{Fingerprint: 5, Expiry: keyfilter.RoundTime(n.Now().Add(n.Config.GetRetention()).UnixMilli())}
+	mergeFilters(n, others[:10], entry)
+	waitForFilterCoverage(n, 3*n.Config.MembershipLease, restored)
+	if stored, v := getFilter(restored).Get(entry.Fingerprint), restored.Peer.GetHolder(simtest.OldVersion).Member.GetView(); stored != entry || v.Epoch != epoch {
+		t.Errorf("the server covers view %d with the entry %v, expected view %d and %v", v.Epoch, stored, epoch, entry)
+	}
+}
+
+func TestFilterGapOutlastsAWaiverAndEveryDeadline(t *testing.T) {
+	n := newCoveredNetwork(t, 20, simtest.UseShortLifetime)
+	simtest.Crash(n.GetServers()[:11]...)
+	lossTime, joiner := n.Elapsed(), n.AddPeer(config.RoleServer, simtest.OldVersion)
+	n.Run(3 * n.Config.MembershipLease)
+	n.DeclareCrashed()
+	n.MustExecute(policy.CommandWaive)
+	expectFilterGapFor(n, lossTime+n.Config.GetHorizon()+n.Config.GetRetention()-n.Elapsed(), joiner)
+	waitForFilterCoverage(n, time.Minute, joiner)
+}
