@@ -53,6 +53,7 @@ func (m *Member) ListGaps() []coverage.Gap {
 // an operator has waived the gap. The last two are withheld until the listed holders are pulled.
 func (m *Member) CoverPastView(past *view.View, lastEpoch view.Epoch) {
 	lastEpoch = min(lastEpoch, m.state.knownEpoch)
+	m.CoverPastFilterView(past, lastEpoch)
 	m.setCoverage(m.state.coverage.Add(m.GetKeysIn(past), coverage.Interval{First: max(past.Epoch, m.state.floor), Last: lastEpoch}))
 	for _, gap := range m.ListGaps() {
 		if gap.Epoch < past.Epoch || gap.Epoch > lastEpoch {
@@ -154,6 +155,7 @@ func (m *Member) Drop(keys keyspace.Set, remove func() error, done func(error)) 
 	m.ConfirmCoverage(keys)
 	m.removeDepartedKeys(keys)
 	m.state.floor = m.state.knownEpoch + 1
+	m.state.filter.coverage = m.state.filter.coverage.Restrict(keyspace.FullSet().Subtract(keys))
 	m.setCoverage(m.state.coverage.Restrict(keyspace.FullSet().Subtract(keys)))
 	m.saver.Save(func(err error) {
 		m.config.Host.Offload(func() {

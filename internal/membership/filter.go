@@ -19,7 +19,7 @@ const (
 )
 
 // filterState is the coverage of the key filter. Of the servers that cover an epoch for a key, fewer
-// than Q lack an entry that was confirmed in it. No handoff deletes entries, so only an unclean start reduces it.
+// than Q lack an entry that was confirmed in it. A handoff only forgets coverage: the entries stay until they expire.
 type filterState struct {
 	coverage coverage.Map
 	// floor is the lowest epoch for which being a replica implies coverage.

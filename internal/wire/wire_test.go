@@ -14,6 +14,7 @@ import (
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/record"
@@ -70,6 +71,12 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		*value = drawPrefix().Set().Subtract(drawPrefix().Set())
 	case *netip.AddrPort:
 		*value = netip.MustParseAddrPort([]string{"10.0.0.1:4100", "[fd00::1]:1"}[random.IntN(2)])
+	case *keyfilter.Fingerprint:
+		*value &= keyfilter.MaxFingerprint
+	case *keyfilter.Range:
+		value.First, value.Last = min(value.First, value.Last), max(value.First, value.Last)
+	case *keyfilter.Entry:
+		*value = value.Merge(keyfilter.Entry{})
 	case *view.Member:
 		*value = view.NewMember(value.Endpoint, value.Incarnation)
 	case *record.Lease:

@@ -62,7 +62,7 @@ func newCoveredNetwork(t *testing.T, serverCount int, edits ...func(*config.Para
 }
 
 func TestFiltersOfAGrowingNetworkHaveNoGap(t *testing.T) {
-	n := newCoveredNetwork(t, 1)
+	n := newCoveredNetwork(t, 2)
 	for range 24 {
 		waitForFilterCoverage(n, 10*time.Second, n.AddPeer(config.RoleServer, simtest.OldVersion))
 	}
