@@ -36,6 +36,9 @@ func (c *client) handlePacket(header *packetHeader, packet []byte) bool {
 		return true
 	}
 	reply := call.reply
+	if action == actionComplete && session.handshake != nil {
+		c.recordPrekeyReply(session)
+	}
 	c.mutex.Unlock()
 	switch action {
 	case actionComplete:
@@ -77,7 +80,9 @@ func (c *client) applyResponse(call *outboundCall, header *packetHeader, body *r
 			call.timeoutCount, call.retryCount = 0, 0
 		}
 		if body.timestamp >= call.minRetryTimestamp && call.takeRetry() {
-			call.minRetryTimestamp = call.timestamp + 1
+			if call.minRetryTimestamp = call.timestamp + 1; call.sentToken != header.token {
+				call.recordSetup(time.Now())
+			}
 			return call.planRetry(body.receivedFragments)
 		}
 	case kindUpload, kindDownload:

@@ -30,6 +30,9 @@ var cipherSuite = noise.NewCipherSuite(x25519Function{}, noise.CipherAESGCM, noi
 type x25519Function struct{}
 
 func (x25519Function) GenerateKeypair(random io.Reader) (noise.DHKey, error) {
+	if shared, isShared := random.(*ephemeralKey); isShared {
+		return noise.DHKey(*shared), nil
+	}
 	var private, public x25519.Key
 	_, err := io.ReadFull(random, private[:])
 	x25519.KeyGen(&public, &private)
@@ -66,32 +69,41 @@ func (s *sessionSecrets) setNoiseResult(state *noise.HandshakeState, first, seco
 // initiator is the client's side of one handshake. It is safe for concurrent use.
 type initiator struct {
 	// id is the handshake id, which the acceptance repeats.
-	id         sessionID
+	id sessionID
+	// initiation is nil for a prekey session, whose requests stand for it.
 	initiation []byte
+	network    identity.NetworkID
+	server     identity.PeerID
 
 	mutex sync.Mutex
 	// state has the ephemeral private key. It is nil after an authentic acceptance.
 	state *noise.HandshakeState
+	// fallbackKey is that of a prekey session. It becomes a state only if an acceptance arrives.
+	fallbackKey *ephemeralKey
 }
 
 // newInitiator does two X25519 operations.
 func newInitiator(network identity.NetworkID, server identity.PeerID, random io.Reader) (*initiator, error) {
-	static, err := convertPublicKey(server)
-	if err != nil {
-		return nil, err
-	}
-	config := newNoiseConfig(network, server, random)
-	config.Initiator, config.PeerStatic = true, static[:]
-	state, err := noise.NewHandshakeState(config)
-	if err != nil {
-		return nil, err
-	}
-	message, _, _, err := state.WriteMessage(nil, make([]byte, initiationPaddingSize))
+	state, message, err := writeFirstMessage(noise.HandshakeNK, network, server, random, make([]byte, initiationPaddingSize))
 	if err != nil {
 		return nil, err
 	}
 	header := newInitiationHeader(network, server, x25519.Key(message))
 	return &initiator{id: sessionID(header.call[:]), initiation: append(header.appendTo(nil), message[x25519.Size:]...), state: state}, nil
+}
+
+// writeFirstMessage starts a handshake whose static key is the server's identity key.
+func writeFirstMessage(pattern noise.HandshakePattern, network identity.NetworkID, server identity.PeerID, random io.Reader, payload []byte) (state *noise.HandshakeState, message []byte, err error) {
+	static, err := convertPublicKey(server)
+	if err != nil {
+		return nil, nil, err
+	}
+	config := newNoiseConfig(network, server, random)
+	config.Pattern, config.Initiator, config.PeerStatic = pattern, true, static[:]
+	if state, err = noise.NewHandshakeState(config); err == nil {
+		message, _, _, err = state.WriteMessage(nil, payload)
+	}
+	return state, message, err
 }
 
 func newInitiationHeader(network identity.NetworkID, server identity.PeerID, ephemeral x25519.Key) packetHeader {
@@ -107,6 +119,10 @@ func isAcceptance(packet []byte) bool {
 func (i *initiator) readAcceptance(packet []byte) (session *outboundSession, token addressToken) {
 	i.mutex.Lock()
 	defer i.mutex.Unlock()
+	if i.fallbackKey != nil {
+		i.state, _ = newFallbackState(i.network, i.server, i.fallbackKey) // the prekey has shown that the id is valid
+		i.fallbackKey = nil
+	}
 	if i.state == nil || !isAcceptance(packet) || sessionID(packet[1:]) != i.id {
 		return nil, token
 	}
@@ -123,9 +139,13 @@ func (i *initiator) readAcceptance(packet []byte) (session *outboundSession, tok
 
 // readInitiation returns a new session and the acceptance for the address from, or nil
 // if initiation is not authentic. It does three X25519 operations, or one for a forgery.
+// initiation may also be a prekey request.
 func (s *server) readInitiation(initiation []byte, from netip.AddrPort, random io.Reader) (session *inboundSession, acceptance []byte) {
 	config := newNoiseConfig(s.network, s.id, random)
 	config.StaticKeypair = noise.DHKey{Private: s.privateKey[:], Public: s.publicKey[:]}
+	if len(initiation) != handshakePacketSize {
+		config.Pattern, initiation = fallbackPattern, initiation[:longRequestHeaderSize]
+	}
 	state, err := noise.NewHandshakeState(config)
 	if err != nil {
 		return nil, nil

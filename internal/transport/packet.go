@@ -24,8 +24,10 @@ const (
 	maxPacketSize = 1200
 	tagSize       = 16
 
-	shortRequestHeaderSize  = 1 + len(callID{}) + 2
-	longRequestHeaderSize   = shortRequestHeaderSize + x25519.Size
+	shortRequestHeaderSize = 1 + len(callID{}) + 2
+	longRequestHeaderSize  = shortRequestHeaderSize + x25519.Size
+	// A long request that is longer than an initiation is a prekey request.
+	prekeyRequestHeaderSize = longRequestHeaderSize + len(prekeyFields{})
 	shortResponseHeaderSize = 1 + len(callID{}) + 4
 	longResponseHeaderSize  = shortResponseHeaderSize + len(addressToken{})
 )
@@ -53,8 +55,9 @@ type packetHeader struct {
 	// counter numbers the request packets of a call, or the response packets
 	// of a session instance.
 	counter uint32
-	// ephemeral is in an initiation.
+	// ephemeral is in an initiation and a prekey request, and prekey only in the latter.
 	ephemeral x25519.Key
+	prekey    *prekeyFields
 	// token is in a long response. The receiver of a short one must fill it in.
 	token addressToken
 }
@@ -62,6 +65,9 @@ type packetHeader struct {
 func (h *packetHeader) isRequest() bool { return h.packetType < shortResponseType }
 
 func (h *packetHeader) getSize() int {
+	if h.prekey != nil {
+		return prekeyRequestHeaderSize
+	}
 	return [...]int{shortRequestHeaderSize, longRequestHeaderSize, shortResponseHeaderSize, longResponseHeaderSize}[h.packetType&3]
 }
 
@@ -78,14 +84,16 @@ func (h *packetHeader) appendTo(buffer []byte) []byte {
 	}
 	switch h.packetType {
 	case longRequestType:
-		return append(buffer, h.ephemeral[:]...)
+		if buffer = append(buffer, h.ephemeral[:]...); h.prekey != nil {
+			return append(buffer, h.prekey[:]...)
+		}
 	case longResponseType:
 		return append(buffer, h.token[:]...)
 	}
 	return buffer
 }
 
-// parseHeader reports whether packet has a known type and room for a tag.
+// parseHeader reports whether packet has a known type and room for a tag. The header may alias packet.
 func parseHeader(packet []byte) (packetHeader, bool) { return parseHeaderAs(packet, packet[0]) }
 
 func parseHeaderAs(packet []byte, packetType byte) (h packetHeader, isValid bool) {
@@ -95,7 +103,9 @@ func parseHeaderAs(packet []byte, packetType byte) (h packetHeader, isValid bool
 	rest := packet[1+copy(h.call[:], packet[1:]) : h.getSize()]
 	if h.isRequest() {
 		h.counter = uint32(binary.BigEndian.Uint16(rest))
-		copy(h.ephemeral[:], rest[2:])
+		if copy(h.ephemeral[:], rest[2:]); packetType == longRequestType && len(packet) > handshakePacketSize {
+			h.prekey = (*prekeyFields)(packet[longRequestHeaderSize:])
+		}
 	} else {
 		h.counter = binary.BigEndian.Uint32(rest)
 		copy(h.token[:], rest[4:])

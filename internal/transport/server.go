@@ -20,6 +20,7 @@ const MaxQueueDelay = 750 * time.Millisecond
 // server runs inbound calls.
 type server struct {
 	network               identity.NetworkID
+	key                   identity.Key
 	id                    identity.PeerID
 	privateKey, publicKey x25519.Key
 	resetKey              []byte
@@ -38,7 +39,11 @@ type server struct {
 	// from forged addresses evict no session that is in use.
 	unconfirmedSessions sessionCache[sessionID, inboundSession]
 	acceptances         sessionCache[acceptanceKey, [handshakePacketSize]byte]
-	calls               callCache
+	// prekeys is in the order of generation.
+	prekeys []*inboundPrekey
+	// prekeySessions are reached only by prekey requests.
+	prekeySessions sessionCache[sessionID, inboundSession]
+	calls          callCache
 	// expiryTimer is nil while no call is cached.
 	expiryTimer *time.Timer
 	isClosed    bool
@@ -49,7 +54,9 @@ func newServer(config Config, socket *socket, bulk *bulkTransport) *server {
 	s := &server{
 		onVersionRefusal:    config.OnVersionRefusal,
 		network:             config.Network,
+		key:                 config.Key,
 		id:                  config.Key.ID(),
+		prekeySessions:      newSessionCache[sessionID, inboundSession](maxSessionCount, PrekeySessionLifetime),
 		privateKey:          convertPrivateKey(config.Key),
 		socket:              socket,
 		bulk:                bulk,
@@ -102,6 +109,9 @@ func (s *server) handlePacket(header *packetHeader, packet []byte, from netip.Ad
 	if s.getHandler() == nil || time.Duration(s.socket.queueDelay.Load()) > MaxQueueDelay {
 		return true
 	}
+	if header.prekey != nil {
+		return s.handlePrekeyRequest(header, packet, from)
+	}
 	if header.packetType == longRequestType {
 		return s.handleInitiation(packet, from)
 	}
@@ -134,6 +144,9 @@ func (s *server) selectQueue(usual *handshakeQueue, from netip.AddrPort) *handsh
 // handleQueuedPacket does the public-key work for a packet that handlePacket has checked.
 func (s *server) handleQueuedPacket(packet []byte, from netip.AddrPort) bool {
 	header, _ := parseHeader(packet)
+	if header.prekey != nil {
+		return s.handleQueuedPrekeyRequest(&header, packet, from)
+	}
 	if header.packetType == longRequestType {
 		return s.sendControlPacket(s.acceptInitiation(packet, from), from)
 	}
@@ -205,6 +218,9 @@ func (s *server) close() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
+	for len(s.prekeys) > 0 {
+		s.erasePrekey(s.prekeys[0])
+	}
 	if s.expiryTimer != nil {
 		s.expiryTimer.Stop()
 	}

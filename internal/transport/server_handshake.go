@@ -15,14 +15,15 @@ type acceptanceKey struct {
 	from      netip.AddrPort
 }
 
-// isInitiation reports whether packet is an initiation for this server, as far as
-// that shows without public-key work.
+// isInitiation reports whether packet is an initiation or a prekey request for this server,
+// as far as that shows without public-key work.
 func (s *server) isInitiation(packet []byte) bool {
-	if len(packet) != handshakePacketSize {
+	if len(packet) < handshakePacketSize {
 		return false
 	}
 	header, _ := parseHeader(packet)
-	return header == newInitiationHeader(s.network, s.id, header.ephemeral)
+	expected := newInitiationHeader(s.network, s.id, header.ephemeral)
+	return header == expected || header.prekey != nil && sessionID(header.call[:]) == sessionID(expected.call[:])
 }
 
 // handleInitiation queues the key agreement, unless packet is a retransmission.

@@ -54,7 +54,12 @@ func (c *sessionCache[K, V]) getSession(key K, now time.Time) *V {
 
 func (c *sessionCache[K, V]) addSession(key K, session *V, now time.Time) {
 	c.entries.Add(key, sessionEntry[V]{session, now.Add(c.lifetime)})
-	for _, oldest, _ := c.entries.GetOldest(); !now.Before(oldest.expiry); _, oldest, _ = c.entries.GetOldest() {
+	c.removeExpired(now)
+}
+
+// removeExpired stops at the least recently used entry that has not expired.
+func (c *sessionCache[K, V]) removeExpired(now time.Time) {
+	for _, oldest, exists := c.entries.GetOldest(); exists && !now.Before(oldest.expiry); _, oldest, exists = c.entries.GetOldest() {
 		c.entries.RemoveOldest()
 	}
 }
@@ -74,7 +79,7 @@ func (c *sessionCache[K, V]) moveSession(key K, target *sessionCache[K, V], now 
 type outboundSession struct {
 	sessionSecrets
 	resetToken resetToken
-	// handshake is not nil in a pending session. That has no key.
+	// handshake is not nil in a pending session. That has no key, unless it is a prekey session.
 	handshake *outboundHandshake
 	signing   sync.Once
 	proof     *identityProof
@@ -93,6 +98,16 @@ type outboundSession struct {
 	rtt           rttEstimator
 }
 
+// acceptsCalls is false for nil.
+func (s *outboundSession) acceptsCalls() bool {
+	return s != nil && s.callCount < maxSessionCallCount && !s.isLost
+}
+
+// hasKey reports whether the session can send requests.
+func (s *outboundSession) hasKey() bool {
+	return s.handshake == nil || s.handshake.isPrepared.Load() && s.handshake.initiator.initiation == nil
+}
+
 func (s *outboundSession) hasToken() bool { return s.token != addressToken{} }
 
 func (s *outboundSession) setToken(token addressToken) {
@@ -108,7 +123,12 @@ func (s *outboundSession) getProof(network identity.NetworkID, key identity.Key)
 }
 
 func (s *outboundSession) newRequestHeader(sequence uint16) packetHeader {
-	return packetHeader{packetType: shortRequestType, call: newCallID(s.id, sequence)}
+	header := packetHeader{packetType: shortRequestType, call: newCallID(s.id, sequence)}
+	if s.handshake != nil {
+		prekeySession := s.handshake.prekeySession
+		header.packetType, header.ephemeral, header.prekey = longRequestType, [32]byte(prekeySession.ephemeral.Public), prekeySession.fields
+	}
+	return header
 }
 
 func (s *outboundSession) addFinishedCall(sequence uint16) {

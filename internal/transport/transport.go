@@ -71,6 +71,12 @@ type CallOptions struct {
 	Replayable bool
 	// ValidatesAddress makes an anonymous call obtain an address token first.
 	ValidatesAddress bool
+	// Prekey, if not zero, lets an anonymous call without a session skip the handshake. If
+	// the server lacks it, the call takes as long as without one.
+	Prekey identity.Prekey
+	// SetupTime, if not nil, is set to the nanoseconds from the start of the call until the
+	// end of its last round trip for a handshake or an address token, if it needs any.
+	SetupTime *atomic.Int64
 	// ExpectedRoundTrip, if not zero, times the first retransmission to a
 	// server that has not been measured.
 	ExpectedRoundTrip time.Duration

@@ -1,0 +1,127 @@
+package routing
+
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// knownPrekey is the prekey that a peer uses for one server. A false one costs a handshake.
+type knownPrekey struct {
+	identity.Prekey
+	// isFromOwner means that the server itself has sent it. Only those are passed on,
+	// so a faulty server misleads only the peers that ask it.
+	isFromOwner bool
+}
+
+// prekeyTable has the prekeys of servers, by the start of their ids. The zero value is empty.
+type prekeyTable struct {
+	// current replaces previous when it is full, and at rotationTime, when all of previous has expired.
+	current, previous map[uint64]knownPrekey
+	rotationTime      time.Duration
+}
+
+func (t *prekeyTable) get(server identity.PeerID) knownPrekey {
+	key := binary.LittleEndian.Uint64(server[:])
+	if known, isKnown := t.current[key]; isKnown {
+		return known
+	}
+	return t.previous[key]
+}
+
+func (t *prekeyTable) set(server identity.PeerID, known knownPrekey, uptime time.Duration) {
+	if uptime >= t.rotationTime || len(t.current) >= maxGenerationSize {
+		t.current, t.previous, t.rotationTime = map[uint64]knownPrekey{}, t.current, uptime+identity.PrekeyLifetime
+	}
+	t.current[binary.LittleEndian.Uint64(server[:])] = known
+}
+
+// findPrekey returns an unexpired prekey of server, or the zero value.
+func (r *Router) findPrekey(server identity.PeerID, now time.Time) knownPrekey {
+	if known := r.prekeys.get(server); known.IsValidAt(now) {
+		return known
+	}
+	return knownPrekey{}
+}
+
+// findSharedPrekey returns the prekey of server for a reply, or the zero value.
+func (r *Router) findSharedPrekey(server identity.PeerID, now time.Time) identity.Prekey {
+	if server == r.config.Self.Endpoint.ID {
+		return r.GetPrekey()
+	}
+	if known := r.findPrekey(server, now); known.isFromOwner {
+		return known.Prekey
+	}
+	return identity.Prekey{}
+}
+
+// GetMemberPrekeys returns wire.QueryReply.MemberPrekeys for v.
+func (r *Router) GetMemberPrekeys(v *view.View) []identity.Prekey {
+	prekeys, now := make([]identity.Prekey, len(v.Members)), r.Now()
+	for i := range v.Members {
+		prekeys[i] = r.findSharedPrekey(v.Members[i].Endpoint.ID, now)
+	}
+	return prekeys
+}
+
+// preparePrekeys returns the prekey for a query to server, and makes the query ask for a
+// newer one if that is due. A server asks in all but its reads, to notice restarts.
+func (r *Router) preparePrekeys(server identity.PeerID, query *Query) identity.Prekey {
+	now := r.Now()
+	known := r.findPrekey(server, now)
+	if query.NeedsPrekey = !known.IsValidAt(now.Add(identity.PrekeyInterval)); r.isServer() {
+		query.NeedsPrekey = query.Read == nil || !known.isFromOwner || !known.IsCurrentAt(now)
+	}
+	if query.Sender != nil {
+		query.SenderPrekeyExpiry = r.GetPrekey().Expiry
+	}
+	return known.Prekey
+}
+
+// recordPrekeys keeps the prekeys in a reply of server.
+func (r *Router) recordPrekeys(server identity.PeerID, reply *wire.QueryReply) {
+	if reply.Prekey.Expiry != 0 {
+		r.prekeys.set(server, knownPrekey{reply.Prekey, true}, r.Uptime())
+	}
+	if len(reply.Contacts)+len(reply.MemberPrekeys) == 0 {
+		return
+	}
+	now, uptime := r.Now(), r.Uptime()
+	addReferred := func(owner identity.PeerID, prekey identity.Prekey) {
+		if known := r.findPrekey(owner, now); prekey.Expiry > known.Expiry && prekey.IsValidAt(now) && (!known.isFromOwner || !r.isServer()) {
+			r.prekeys.set(owner, knownPrekey{Prekey: prekey}, uptime)
+		}
+	}
+	for i := range reply.Contacts {
+		addReferred(reply.Contacts[i].Endpoint.ID, reply.Contacts[i].Prekey)
+	}
+	if v := reply.Context.View; v != nil && len(reply.MemberPrekeys) == len(v.Members) {
+		for i, prekey := range reply.MemberPrekeys {
+			addReferred(v.Members[i].Endpoint.ID, prekey)
+		}
+	}
+}
+
+// refreshMemberPrekey probes a member of this server's regions that names a later prekey
+// than the known one, as after its restart. Anyone can send that query, so it carries no prekey.
+func (r *Router) refreshMemberPrekey(sender identity.Endpoint, expiry int64) {
+	if known := r.prekeys.get(sender.ID); !known.isFromOwner || expiry <= known.Expiry {
+		return
+	}
+	for _, s := range r.spaces {
+		if v := r.findOwnView(s.version); v != nil {
+			if member := v.FindMember(sender.ID); member != nil && member.Endpoint == sender {
+				r.probe(sender)
+			}
+		}
+	}
+}
+
+// needsHandshake reports whether a query to server is expected to take two round trips.
+// Each reply leaves a prekey that outlasts its session, so no session exists without one.
+func (r *Router) needsHandshake(server identity.Endpoint) bool {
+	return r.findPrekey(server.ID, r.Now()).Expiry == 0
+}

@@ -1,0 +1,101 @@
+package transport
+
+import (
+	"io"
+
+	"github.com/cloudflare/circl/dh/x25519"
+	"github.com/flynn/noise"
+
+	"github.com/wayfern/wayfern/internal/identity"
+)
+
+// A prekey session has the keys of Noise_N_25519_AESGCM_SHA256, whose static key is a
+// prekey of the server. Each of its requests repeats that one Noise message. A server that
+// cannot open a request takes the ephemeral key for the first message of
+// Noise_NK1_25519_AESGCM_SHA256, and sends an acceptance.
+
+// fallbackPattern is NK1 of the Noise specification, revision 34: NK with "es" deferred
+// to the second message.
+var fallbackPattern = noise.HandshakePattern{
+	Name:                 "NK1",
+	ResponderPreMessages: []noise.MessagePattern{noise.MessagePatternS},
+	Messages: [][]noise.MessagePattern{
+		{noise.MessagePatternE},
+		{noise.MessagePatternE, noise.MessagePatternDHEE, noise.MessagePatternDHES},
+	},
+}
+
+// prekeyID is the start of a prekey's X25519 public key.
+type prekeyID [8]byte
+
+// prekeyFields follow the ephemeral key in the header of a prekey request: a prekeyID,
+// and the tag of the Noise message.
+type prekeyFields [len(prekeyID{}) + tagSize]byte
+
+// ephemeralKey is a key pair that several handshakes share. As their noise.Config.Random,
+// it makes x25519Function return itself.
+type ephemeralKey noise.DHKey
+
+// Read implements io.Reader.
+func (*ephemeralKey) Read([]byte) (int, error) { return 0, io.EOF }
+
+func newEphemeralKey(random io.Reader) *ephemeralKey {
+	pair, _ := x25519Function{}.GenerateKeypair(random) // random never fails
+	return (*ephemeralKey)(&pair)
+}
+
+func newPrekeyConfig(network identity.NetworkID, server identity.PeerID, random io.Reader) noise.Config {
+	config := newNoiseConfig(network, server, random)
+	config.Pattern = noise.HandshakeN
+	return config
+}
+
+// writePrekeyMessage sets the keys of secrets. It derives the prekey's public key, and
+// does one X25519 operation.
+func writePrekeyMessage(secrets *sessionSecrets, network identity.NetworkID, server identity.PeerID, prekey *identity.Prekey, ephemeral *ephemeralKey) (*prekeyFields, error) {
+	publicKey, err := prekey.DerivePublicKey(network, server)
+	if err != nil {
+		return nil, err
+	}
+	config := newPrekeyConfig(network, server, ephemeral)
+	config.Initiator, config.PeerStatic = true, publicKey[:]
+	state, err := noise.NewHandshakeState(config)
+	if err != nil {
+		return nil, err
+	}
+	message, first, second, err := state.WriteMessage(make([]byte, 0, x25519.Size+tagSize), nil)
+	if err != nil {
+		return nil, err
+	}
+	secrets.setNoiseResult(state, first, second)
+	fields := &prekeyFields{}
+	copy(fields[copy(fields[:], publicKey[:len(prekeyID{})]):], message[x25519.Size:])
+	return fields, nil
+}
+
+// readPrekeyMessage returns a new session, or nil if header was not made for pair. It
+// does one X25519 operation.
+func (s *server) readPrekeyMessage(header *packetHeader, pair *identity.PrekeyPair, random io.Reader) *inboundSession {
+	config := newPrekeyConfig(s.network, s.id, nil)
+	config.StaticKeypair = noise.DHKey{Private: pair.PrivateKey[:], Public: pair.PublicKey[:]}
+	state, err := noise.NewHandshakeState(config)
+	if err != nil {
+		return nil
+	}
+	message := append(append(make([]byte, 0, x25519.Size+tagSize), header.ephemeral[:]...), header.prekey[len(prekeyID{}):]...)
+	_, first, second, err := state.ReadMessage(nil, message)
+	if err != nil {
+		return nil
+	}
+	session := &inboundSession{}
+	session.id = sessionID(header.call[:])
+	session.setNoiseResult(state, first, second)
+	_, _ = io.ReadFull(random, session.tokenSecret[:]) // never fails
+	return session
+}
+
+// newFallbackState returns the client's state after the first message of fallbackPattern.
+func newFallbackState(network identity.NetworkID, server identity.PeerID, ephemeral *ephemeralKey) (*noise.HandshakeState, error) {
+	state, _, err := writeFirstMessage(fallbackPattern, network, server, ephemeral, nil)
+	return state, err
+}
