@@ -23,6 +23,11 @@ type CallOptions struct {
 	ExpectedRoundTrip time.Duration
 	// ExpectedGroupsSize is the bytes of the groups in the reply to a read.
 	ExpectedGroupsSize int
+	// Prekey, if not zero, is the server's. It saves an anonymous call the handshake.
+	Prekey identity.Prekey
+	// SetupTime, if not nil, gets the nanoseconds that the call has spent on round trips
+	// for a session or an address token.
+	SetupTime *atomic.Int64
 }
 
 // IsAwaited reports whether the sender still waits for the reply.

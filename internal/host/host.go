@@ -38,6 +38,8 @@ type Host interface {
 	// SetPriority sets whether the three methods above behave as Prioritize
 	// describes. A callback must restore the previous value.
 	SetPriority(hasPriority bool) (previous bool)
+	// GetPrekey returns the current key under which this peer accepts calls without a handshake.
+	GetPrekey() identity.Prekey
 	Sealer
 }
 

@@ -24,9 +24,13 @@ func (r *Router) AnswerQuery(from netip.AddrPort, query *wire.Query, reply *wire
 	// The address check keeps a query from directing probes at a third party.
 	if sender := query.Sender; sender != nil && sender.Endpoint.Address.Addr() == from.Addr().Unmap() {
 		r.Offer(*sender)
+		r.refreshMemberPrekey(sender.Endpoint, query.SenderPrekeyExpiry)
 	}
-	s := r.getSpace(query.Context.Keyspace)
-	reply.Versions, reply.Time = r.config.Self.Versions, r.Now().UnixMilli()
+	if query.NeedsPrekey {
+		reply.Prekey = r.GetPrekey()
+	}
+	s, now := r.getSpace(query.Context.Keyspace), r.Now()
+	reply.Versions, reply.Time = r.config.Self.Versions, now.UnixMilli()
 	reply.Timestamp = r.Policy.AnswerRequest(query.TimestampRequest)
 	if v := r.findOwnView(s.version); v != nil {
 		reply.ServerCount = v.EstimateServerCount()
@@ -45,7 +49,7 @@ func (r *Router) AnswerQuery(from netip.AddrPort, query *wire.Query, reply *wire
 	}
 	reply.Contacts = make([]wire.Referral, len(selected))
 	for i, e := range selected {
-		reply.Contacts[i] = wire.Referral{Contact: e.contact, RoundTrip: wire.NewRoundTrip(e.roundTrip)}
+		reply.Contacts[i] = wire.Referral{Contact: e.contact, RoundTrip: wire.NewRoundTrip(e.roundTrip), Prekey: r.findSharedPrekey(e.contact.Endpoint.ID, now)}
 	}
 }
 

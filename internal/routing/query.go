@@ -20,6 +20,9 @@ type Query struct {
 	Timeout time.Duration
 	// IsAbandoned is as in host.CallOptions.
 	IsAbandoned *atomic.Bool
+
+	// setupTime is host.CallOptions.SetupTime.
+	setupTime atomic.Int64
 }
 
 // IsAwaited reports whether the sender still waits for the reply.
@@ -29,6 +32,7 @@ func (r *Router) newCallOptions(to identity.Endpoint, query *Query, s *space) ho
 	options := host.CallOptions{
 		Timeout: max(query.Timeout, r.Network.RequestTimeout), IsAbandoned: query.IsAbandoned, HasLargeReply: query.Timeout != 0,
 		ExpectedGroupsSize: s.groupsSize, RetransmissionDelay: r.getRetransmissionDelay(query),
+		Prekey: r.preparePrekeys(to.ID, query), SetupTime: &query.setupTime,
 	}
 	if e, isKnown := r.latencies.get(to); isKnown && e.getRoundTrip() < r.Network.RequestTimeout {
 		if options.ExpectedRoundTrip = e.getRoundTrip(); !e.isMeasured {

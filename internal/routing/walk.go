@@ -197,6 +197,8 @@ func (w *Walk) sendQuery(c *candidate) {
 	hedgeDelay := r.GetHedgeDelay()
 	if w.approach != nil {
 		query.Selection, hedgeDelay = wire.SelectNextHops, w.approach.getOverdueDelay(r, c.endpoint)
+	} else if r.needsHandshake(c.endpoint) {
+		hedgeDelay = max(hedgeDelay, r.GetOverdueDelay(c.endpoint))
 	}
 	if options.OnSend != nil {
 		options.OnSend(c.endpoint, query)

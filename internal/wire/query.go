@@ -91,12 +91,15 @@ func (r *RoundTrip) Code(c *codec.Codec) { codec.Uint(c, r) }
 type Referral struct {
 	identity.Contact
 	RoundTrip RoundTrip
+	// Prekey may be zero.
+	Prekey identity.Prekey
 }
 
 // Code implements codec.Value.
 func (m *Referral) Code(c *codec.Codec) {
 	m.Contact.Code(c)
 	m.RoundTrip.Code(c)
+	m.Prekey.Code(c)
 }
 
 // ContactSelection says which contacts a query needs.
@@ -117,9 +120,12 @@ type Query struct {
 	Context Context
 	Prefix  keyspace.Prefix
 	// Sender is a server's offer to be probed and added to routing tables.
-	Sender        *identity.Contact
-	NeedsContacts bool
-	NeedsView     bool
+	Sender *identity.Contact
+	// SenderPrekeyExpiry is that of the current prekey of Sender.
+	SenderPrekeyExpiry int64
+	NeedsPrekey        bool
+	NeedsContacts      bool
+	NeedsView          bool
 	// TimestampRequest may be nil.
 	TimestampRequest *TimestampRequest
 	Selection        ContactSelection
@@ -135,9 +141,11 @@ type Query struct {
 func (m *Query) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Prefix.Code(c)
-	codec.Optional(c, &m.Sender)
+	if codec.Optional(c, &m.Sender); m.Sender != nil {
+		codec.Uint(c, &m.SenderPrekeyExpiry)
+	}
 	needsTimestamp := m.TimestampRequest != nil
-	c.Flags(&m.NeedsContacts, &m.NeedsView, &needsTimestamp)
+	c.Flags(&m.NeedsContacts, &m.NeedsView, &needsTimestamp, &m.NeedsPrekey)
 	codeFlagged(c, needsTimestamp, &m.TimestampRequest)
 	codec.Uint(c, &m.Selection)
 	m.MaxRoundTrip.Code(c)
@@ -150,12 +158,16 @@ func (m *Query) Code(c *codec.Codec) {
 // that the transport can pad a first request enough to be answered at once.
 // groupsSize is the sender's estimate for a read, or 0.
 func GetExpectedReplySize(request Message, groupsSize int) int {
-	const headerSize, contactSize, viewSize, pageSize, digestsSize, nextHopCount = 50, 44, 3000, 400, 100, 6
+	const headerSize, endpointSize, prekeySize, viewSize, pageSize, digestsSize, nextHopCount = 50, 44, 37, 5000, 400, 100, 6
+	const contactSize = endpointSize + prekeySize
 	query, isQuery := request.(*Query)
 	if !isQuery {
-		return MaxContactCount * contactSize
+		return MaxContactCount * endpointSize
 	}
 	size := headerSize
+	if query.NeedsPrekey {
+		size += prekeySize
+	}
 	if query.TimestampRequest != nil {
 		size += expectedTimestampSize
 	}
@@ -207,6 +219,10 @@ type QueryReply struct {
 	Contacts    []Referral
 	// MemberRoundTrips is empty, or has one for each member of the view in Context.
 	MemberRoundTrips []RoundTrip
+	// MemberPrekeys is like MemberRoundTrips. They are no part of the view, so that their rotation starts no epoch.
+	MemberPrekeys []identity.Prekey
+	// Prekey is the server's current one if the query needs it, and else zero.
+	Prekey identity.Prekey
 	// IsLeased means that the server's policy is at most one lease old. It is unsigned, so it permits no disclosure.
 	IsLeased bool
 	// IsRefused means that the server's policy does not serve the reader.
@@ -257,9 +273,14 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	codec.Uint(c, &m.ServerCount)
 	codec.Slice(c, &m.Contacts, MaxContactCount)
 	codec.Slice(c, &m.MemberRoundTrips, view.MaxMemberCount)
-	hasTimestamp := m.Timestamp != nil
-	c.Flags(&m.IsLeased, &m.IsRefused, &m.IsTruncated, &hasTimestamp)
-	codeFlagged(c, hasTimestamp, &m.Timestamp)
+	hasTimestamp, hasPrekeys := m.Timestamp != nil, m.Prekey.Expiry != 0 || len(m.MemberPrekeys) > 0
+	c.Flags(&m.IsLeased, &m.IsRefused, &m.IsTruncated, &hasTimestamp, &hasPrekeys)
+	if codeFlagged(c, hasTimestamp, &m.Timestamp); hasPrekeys {
+		m.Prekey.Code(c)
+		if codec.Slice(c, &m.MemberPrekeys, view.MaxMemberCount); m.Prekey.Expiry == 0 && len(m.MemberPrekeys) == 0 {
+			c.Fail("the reply has the flag of prekeys, but none")
+		}
+	}
 	m.Authoritative.Code(c)
 	codec.Optional(c, &m.Standing)
 	codec.Slice(c, &m.Groups, MaxGroupCount)

@@ -43,6 +43,8 @@ type flight struct {
 	sender        *linkedHost
 	receiver      *worldNode
 	isResponse    bool
+	// lacksToken marks a prekey request without an address token, and a response that asks for one.
+	isPrekeyRequest, lacksToken bool
 	// payload is the whole message, or nil in a flight without fragments.
 	payload []byte
 	// offset is the fragments that the receiver had, and arrivedCount those of sentCount that were not dropped.
@@ -95,8 +97,12 @@ func (f *flight) getPacketSize() int {
 	case kindReset:
 		return resetPacketSize
 	default:
-		return len(f.payload)/countFragments(f.payload) + datagramOverhead
 	}
+	size := len(f.payload)/countFragments(f.payload) + datagramOverhead
+	if f.isPrekeyRequest {
+		size += prekeyHeaderSize
+	}
+	return size
 }
 
 // send runs on the sender's shard.
@@ -163,6 +169,8 @@ func (f *flight) handle() {
 		f.handleReset(f)
 	case f.isResponse:
 		f.handleResponse(f)
+	case f.isPrekeyRequest:
+		h.handlePrekeyRequest(f)
 	case f.sessionServer != h:
 		h.sendSessionResponse(f, kindReset)
 	default:

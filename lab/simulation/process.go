@@ -19,6 +19,8 @@ const (
 	// handshake also needs a second key agreement.
 	initiationTime   = 70 * time.Microsecond
 	keyAgreementTime = 43 * time.Microsecond
+	// prekeyDerivationTime is identity.Prekey.DerivePublicKey.
+	prekeyDerivationTime = 45 * time.Microsecond
 	// callbackTime is a callback of the event loop or a timer.
 	callbackTime = 8 * time.Microsecond
 	// storeAccessTime is offloaded work, apart from the records that it receives.
@@ -70,6 +72,9 @@ func (p *process) Uptime() time.Duration { return p.linked.Uptime() }
 
 // Random implements host.Host.
 func (p *process) Random() *rand.Rand { return p.linked.Random() }
+
+// GetPrekey implements host.Host.
+func (p *process) GetPrekey() identity.Prekey { return p.linked.GetPrekey() }
 
 // HandleRequest implements host.Handler.
 func (p *process) HandleRequest(caller host.Caller, request wire.Message, send func(wire.Message)) {

@@ -3,6 +3,8 @@ package simulation
 import (
 	"slices"
 	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
 )
 
 // The sessions of the real transport, as docs/transport.md describes them.
@@ -13,7 +15,7 @@ const (
 	resetPacketSize     = 27
 )
 
-// session is a caller's state for one endpoint. Only the caller's shard uses it, apart from acceptor.
+// session is a caller's state for one endpoint. Only the caller's shard uses it, apart from acceptor and opener.
 type session struct {
 	// server is the run that has the keys. It is nil until the handshake has ended.
 	server *linkedHost
@@ -22,23 +24,27 @@ type session struct {
 	// isProven means that the server has answered an authenticated call.
 	isProven bool
 
+	// prekey is not zero in a prekey session, which runs its waiting calls until the server
+	// answers one with an acceptance. It has a token once the server has responded.
+	prekey     identity.Prekey
+	hasToken   bool
+	replyCount int
+
 	// waitingCalls share the initiations, of which the latest was sent at sendTime.
 	waitingCalls []*call
 	sendTime     time.Duration
 	sendCount    int
 
-	// acceptor is the run that has cached its acceptance. Only the server's shard uses it.
-	acceptor *linkedHost
+	// acceptor is the run that has cached its acceptance, and opener the one that has opened
+	// it with prekey. Only the server's shard uses them.
+	acceptor, opener *linkedHost
 }
 
 // joinSession starts c from the beginning, in the current session with its server or a new one.
 func (c *call) joinSession() {
-	h := c.caller
-	s := h.sessions[c.to]
-	if s == nil || h.getTrueTime() >= s.expiry {
-		s = &session{expiry: h.getTrueTime() + sessionLifetime}
-		h.sessions[c.to] = s
-		h.charge(initiationTime)
+	s := c.selectPrekeySession()
+	if s == nil {
+		s = c.caller.selectSession(c.to)
 	}
 	if s.server == nil {
 		s.waitingCalls = append(slices.DeleteFunc(s.waitingCalls, func(waiting *call) bool { return waiting.done == nil }), c)
@@ -47,18 +53,30 @@ func (c *call) joinSession() {
 	c.restart()
 }
 
+// selectSession returns the current session with to, which may lack its handshake.
+func (h *linkedHost) selectSession(to identity.Endpoint) *session {
+	s := h.sessions[to]
+	if s == nil || h.getTrueTime() >= s.expiry {
+		s = &session{expiry: h.getTrueTime() + sessionLifetime}
+		h.sessions[to] = s
+		h.charge(initiationTime)
+	}
+	return s
+}
+
 func (c *call) restart() {
+	c.message = c.buildMessage()
 	c.hasResponse, c.timeoutCount, c.retryCount, c.uploadedCount, c.download = false, 0, 0, 0, reassembly{}
 	c.transmit(progress{}, true)
 }
 
-// sendInitiation sends none if another call of the session has just done so.
-func (c *call) sendInitiation() {
-	h, s := c.caller, c.session
-	if s.sendCount > 0 && c.sendTime-s.sendTime < h.retransmissions.GetTimeout(c.server, &c.options, 0)/2 {
+// sendInitiation sends none if another call has just done so for s.
+func (c *call) sendInitiation(s *session) {
+	h := c.caller
+	if s.sendCount > 0 && h.getTrueTime()-s.sendTime < h.retransmissions.GetTimeout(c.server, &c.options, 0)/2 {
 		return
 	}
-	s.sendTime, s.sendCount = c.sendTime, s.sendCount+1
+	s.sendTime, s.sendCount = h.getTrueTime(), s.sendCount+1
 	(&flight{call: c, kind: kindHandshake, session: s, sender: h, receiver: c.server}).send()
 }
 
@@ -81,7 +99,10 @@ func (h *linkedHost) handleAcceptance(f *flight) {
 	if s.server != nil {
 		return
 	}
-	h.charge(keyAgreementTime)
+	if h.charge(keyAgreementTime); s.isPrekeySession() {
+		h.charge(keyAgreementTime)
+		h.sessions[f.to] = s
+	}
 	now := h.getTrueTime()
 	if s.sendCount == 1 { // otherwise the sample is ambiguous
 		h.retransmissions.AddSample(f.server, &f.options, now-s.sendTime)
@@ -91,6 +112,7 @@ func (h *linkedHost) handleAcceptance(f *flight) {
 	s.server, s.expiry, s.waitingCalls = f.sender, now+sessionLifetime, nil
 	for _, c := range waitingCalls {
 		if c.done != nil {
+			c.recordSetup()
 			c.restart()
 		}
 	}

@@ -18,6 +18,7 @@ type Host struct {
 	handler  host.Handler
 	random   *rand.Rand
 	clock    clock
+	prekeys  []identity.Prekey
 
 	isCrashed, isPaused bool
 	// backlog is the events that became due during a pause.

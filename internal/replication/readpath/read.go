@@ -45,6 +45,7 @@ func (h *ReadHandler) Answer(query *wire.Query, reply *wire.QueryReply, send fun
 			reply.Context.View = nil
 		} else if reply.Context.View != nil {
 			reply.MemberRoundTrips = h.Router.GetMemberRoundTrips(reply.Context.View)
+			reply.MemberPrekeys = h.Router.GetMemberPrekeys(reply.Context.View)
 		}
 		if isListingQuery(query) && (h.Member.HasLeft() || h.Member.IsUnvalidatedAfterLeave()) {
 			reply.Context.ViewEpoch = 0 // it is no suspect, so no listing check may count it

@@ -1,0 +1,85 @@
+package simulation
+
+import (
+	"maps"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/transport"
+)
+
+// The prekey sessions of the real transport, as docs/transport.md describes them.
+const (
+	// prekeyHeaderSize is what a prekey request adds to the header.
+	prekeyHeaderSize    = 56
+	amplificationFactor = 3
+)
+
+// prekeySessions is a caller's state for them. The zero value is ready.
+type prekeySessions struct {
+	latest   map[identity.Endpoint]*session
+	contacts transport.ContactCounter
+	// ephemeralExpiry and erasureTime are true times.
+	ephemeralExpiry, erasureTime time.Duration
+}
+
+func (s *session) isPrekeySession() bool { return s.server == nil && s.prekey.Expiry != 0 }
+
+// selectPrekeySession returns nil if c has no use for one.
+func (c *call) selectPrekeySession() *session {
+	h, p := c.caller, &c.caller.prekeySessions
+	now := h.getTrueTime()
+	if s := h.sessions[c.to]; !c.options.CanUsePrekey(len(c.request)) || s != nil && s.server != nil && now < s.expiry {
+		return nil
+	}
+	if s := p.latest[c.to]; s != nil && s.isPrekeySession() && now+c.options.Timeout <= s.expiry {
+		return s
+	}
+	if p.latest == nil {
+		p.latest = map[identity.Endpoint]*session{}
+	}
+	if now >= p.erasureTime {
+		maps.DeleteFunc(p.latest, func(_ identity.Endpoint, s *session) bool { return now >= s.expiry })
+		p.erasureTime = now + transport.PrekeySessionLifetime
+	}
+	if h.charge(prekeyDerivationTime + keyAgreementTime); now >= p.ephemeralExpiry {
+		h.charge(initiationTime - keyAgreementTime)
+		p.ephemeralExpiry = now + transport.EphemeralKeyLifetime
+	}
+	p.latest[c.to] = &session{prekey: c.options.Prekey, expiry: now + transport.PrekeySessionLifetime}
+	return p.latest[c.to]
+}
+
+// buildMessage pads a request without a token, so that it pays for the expected reply.
+func (c *call) buildMessage() []byte {
+	if size := c.options.GetPaddedSize(true); c.session.isPrekeySession() && !c.session.hasToken && size > len(c.request) {
+		return make([]byte, size)
+	}
+	return c.request
+}
+
+// handlePrekeyRequest runs on the server's shard.
+func (h *linkedHost) handlePrekeyRequest(f *flight) {
+	if f.session.opener != h {
+		if !h.HasPrekey(f.session.prekey) {
+			h.handleInitiation(f)
+			return
+		}
+		f.session.opener = h
+		h.charge(keyAgreementTime)
+	}
+	h.handleRequest(f)
+}
+
+// recordPrekeyReply starts a handshake if the server of c is called often.
+func (c *call) recordPrekeyReply() {
+	h, s := c.caller, c.session
+	if !s.isPrekeySession() {
+		return
+	}
+	if s.replyCount++; h.prekeySessions.contacts.AddReply(c.to.ID, s.replyCount, h.getTrueTime()) {
+		if pending := h.selectSession(c.to); pending.server == nil {
+			c.sendInitiation(pending)
+		}
+	}
+}
