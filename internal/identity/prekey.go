@@ -5,6 +5,7 @@ import (
 	"crypto/sha512"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	"filippo.io/edwards25519"
@@ -26,8 +27,8 @@ const (
 	PrekeyLifetime = 2 * time.Hour
 	// MaxPrekeyCount is the prekeys that a server holds at a time.
 	MaxPrekeyCount = int(PrekeyLifetime / PrekeyInterval)
-	// challengeSize in bytes matches the curve's security level.
-	challengeSize = 16
+	// windowBitCount is the digit size of multiplyByWeight.
+	windowBitCount = 4
 )
 
 var errInvalidPrekey = errors.New("the prekey or the peer id is not a valid point")
@@ -61,13 +62,12 @@ func (p *Prekey) IsCurrentAt(now time.Time) bool {
 	return p.IsValidAt(now) && p.Expiry > NewPrekeyExpiry(now.Add(-PrekeyInterval))
 }
 
-func (p *Prekey) computeChallenge(network NetworkID, owner PeerID) *edwards25519.Scalar {
+func (p *Prekey) computeChallenge(network NetworkID, owner PeerID) (challenge weight) {
 	digest := sha256.Sum256(network.NewPreimage("prekey", codec.Func(func(c *codec.Codec) {
 		owner.Code(c)
 		p.Code(c)
 	})))
-	clear(digest[challengeSize:])
-	challenge, _ := edwards25519.NewScalar().SetCanonicalBytes(digest[:]) // it is below the group order
+	copy(challenge[:], digest[:weightBitCount/8])
 	return challenge
 }
 
@@ -78,8 +78,33 @@ func (p *Prekey) DerivePublicKey(network NetworkID, owner PeerID) (publicKey [32
 	if key == nil || err != nil {
 		return publicKey, errInvalidPrekey
 	}
-	sum := new(edwards25519.Point).VarTimeDoubleScalarBaseMult(p.computeChallenge(network, owner), key, edwards25519.NewScalar())
-	return [32]byte(sum.Add(sum, commitment).BytesMontgomery()), nil
+	challenge := p.computeChallenge(network, owner)
+	return [32]byte(commitment.Add(commitment, multiplyByWeight(key, &challenge)).BytesMontgomery()), nil
+}
+
+// multiplyByWeight replaces point by its multiple, in variable time. The library's
+// multiplications take twice the doublings, whatever the length of the scalar.
+func multiplyByWeight(point *edwards25519.Point, factor *weight) *edwards25519.Point {
+	var oddMultiples [1 << (windowBitCount - 1)]edwards25519.Point
+	oddMultiples[0].Set(point)
+	point.Double(point)
+	for index := 1; index < len(oddMultiples); index++ {
+		oddMultiples[index].Add(&oddMultiples[index-1], point)
+	}
+	var digits [weightBitCount]uint16
+	for shift := 0; shift < weightBitCount; shift++ {
+		if digit := factor.getDigit(shift, windowBitCount); digit%2 == 1 {
+			digits[shift] = digit
+			shift += windowBitCount - 1
+		}
+	}
+	point.Set(edwards25519.NewIdentityPoint())
+	for _, digit := range slices.Backward(digits[:]) {
+		if point.Double(point); digit != 0 {
+			point.Add(point, &oddMultiples[digit/2])
+		}
+	}
+	return point
 }
 
 // PrekeyPair is a Prekey and its X25519 keys.
@@ -97,7 +122,8 @@ func (k Key) GeneratePrekey(network NetworkID, expiry int64, random io.Reader) P
 		_, _ = io.ReadFull(random, seed[:])
 		scalar, _ := edwards25519.NewScalar().SetUniformBytes(seed[:]) // the length is valid
 		pair := PrekeyPair{Prekey: Prekey{expiry, [32]byte(new(edwards25519.Point).ScalarBaseMult(scalar).Bytes())}}
-		scalar.MultiplyAdd(pair.computeChallenge(network, k.ID()), identityScalar, scalar)
+		challenge := pair.computeChallenge(network, k.ID())
+		scalar.MultiplyAdd(challenge.setScalar(edwards25519.NewScalar()), identityScalar, scalar)
 		if privateKey, exists := findClampedForm(scalar); exists {
 			pair.PublicKey, pair.PrivateKey = [32]byte(new(edwards25519.Point).ScalarBaseMult(scalar).BytesMontgomery()), privateKey
 			return pair

@@ -23,7 +23,24 @@ const (
 	initiationPaddingSize = handshakePacketSize - longRequestHeaderSize - tagSize
 )
 
-var cipherSuite = noise.NewCipherSuite(x25519Function{}, noise.CipherAESGCM, noise.HashSHA256)
+var cipherSuite = noise.NewCipherSuite(x25519Function{}, lazyCipherFunction{noise.CipherAESGCM}, noise.HashSHA256)
+
+// lazyCipherFunction expands a key only when it is used. Most keys of a handshake never are,
+// and an expansion allocates 1.3 kB.
+type lazyCipherFunction struct{ noise.CipherFunc }
+
+func (lazyCipherFunction) Cipher(key [32]byte) noise.Cipher { return lazyCipher(key) }
+
+// lazyCipher is a key that encrypts or decrypts one message.
+type lazyCipher [32]byte
+
+func (key lazyCipher) Encrypt(out []byte, nonce uint64, associatedData, plaintext []byte) []byte {
+	return noise.CipherAESGCM.Cipher(key).Encrypt(out, nonce, associatedData, plaintext)
+}
+
+func (key lazyCipher) Decrypt(out []byte, nonce uint64, associatedData, ciphertext []byte) ([]byte, error) {
+	return noise.CipherAESGCM.Cipher(key).Decrypt(out, nonce, associatedData, ciphertext)
+}
 
 // x25519Function implements noise.DHFunc with one scalar multiplication for each
 // key agreement. noise.DH25519 does two.
