@@ -68,12 +68,12 @@ func (r *Router) GetMemberPrekeys(v *view.View) []identity.Prekey {
 }
 
 // preparePrekeys returns the prekey for a query to server, and makes the query ask for a
-// newer one if that is due. A server asks in all but its reads, to notice restarts.
+// newer one if that is due. A server passes it on, so it asks as soon as the owner has replaced it.
 func (r *Router) preparePrekeys(server identity.PeerID, query *Query) identity.Prekey {
 	now := r.Now()
 	known := r.findPrekey(server, now)
 	if query.NeedsPrekey = !known.IsValidAt(now.Add(identity.PrekeyInterval)); r.isServer() {
-		query.NeedsPrekey = query.Read == nil || !known.isFromOwner || !known.IsCurrentAt(now)
+		query.NeedsPrekey = !known.isFromOwner || !known.IsCurrentAt(now)
 	}
 	if query.Sender != nil {
 		query.SenderPrekeyExpiry = r.GetPrekey().Expiry
@@ -108,12 +108,14 @@ func (r *Router) recordPrekeys(server identity.PeerID, reply *wire.QueryReply) {
 // refreshMemberPrekey probes a member of this server's regions that names a later prekey
 // than the known one, as after its restart. Anyone can send that query, so it carries no prekey.
 func (r *Router) refreshMemberPrekey(sender identity.Endpoint, expiry int64) {
-	if known := r.prekeys.get(sender.ID); !known.isFromOwner || expiry <= known.Expiry {
+	known := r.prekeys.get(sender.ID)
+	if known.Expiry == 0 || expiry <= known.Expiry {
 		return
 	}
 	for _, s := range r.spaces {
 		if v := r.findOwnView(s.version); v != nil {
 			if member := v.FindMember(sender.ID); member != nil && member.Endpoint == sender {
+				r.prekeys.set(sender.ID, knownPrekey{Prekey: known.Prekey}, r.Uptime()) // makes the probe ask for it
 				r.probe(sender)
 			}
 		}

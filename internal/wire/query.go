@@ -123,11 +123,11 @@ type Query struct {
 	Sender *identity.Contact
 	// SenderPrekeyExpiry is that of the current prekey of Sender.
 	SenderPrekeyExpiry int64
-	NeedsPrekey        bool
 	NeedsContacts      bool
 	NeedsView          bool
 	// TimestampRequest may be nil.
 	TimestampRequest *TimestampRequest
+	NeedsPrekey      bool
 	Selection        ContactSelection
 	// MaxRoundTrip limits SelectNearest, unless it is 0.
 	MaxRoundTrip RoundTrip
@@ -219,10 +219,6 @@ type QueryReply struct {
 	Contacts    []Referral
 	// MemberRoundTrips is empty, or has one for each member of the view in Context.
 	MemberRoundTrips []RoundTrip
-	// MemberPrekeys is like MemberRoundTrips. They are no part of the view, so that their rotation starts no epoch.
-	MemberPrekeys []identity.Prekey
-	// Prekey is the server's current one if the query needs it, and else zero.
-	Prekey identity.Prekey
 	// IsLeased means that the server's policy is at most one lease old. It is unsigned, so it permits no disclosure.
 	IsLeased bool
 	// IsRefused means that the server's policy does not serve the reader.
@@ -231,6 +227,10 @@ type QueryReply struct {
 	IsTruncated bool
 	// Timestamp answers the query's TimestampRequest, or is nil.
 	Timestamp *policy.Timestamp
+	// Prekey is the server's current one if the query needs it, and else zero.
+	Prekey identity.Prekey
+	// MemberPrekeys is like MemberRoundTrips. They are no part of the view, so that their rotation starts no epoch.
+	MemberPrekeys []identity.Prekey
 	// Authoritative is the keys for which a missing group proves absence from
 	// this server, under the view in Context, unless IsTruncated. It says
 	// nothing about keys that the query did not ask for.

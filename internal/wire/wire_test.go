@@ -77,6 +77,14 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		value.First, value.Last = min(value.First, value.Last), max(value.First, value.Last)
 	case *keyfilter.Entry:
 		*value = value.Merge(keyfilter.Entry{})
+	case *identity.Prekey:
+		if value.Expiry == 0 {
+			*value = identity.Prekey{}
+		}
+	case *Query:
+		if value.Sender == nil {
+			value.SenderPrekeyExpiry = 0
+		}
 	case *view.Member:
 		*value = view.NewMember(value.Endpoint, value.Incarnation)
 	case *record.Lease:
