@@ -1,6 +1,6 @@
 # Bug 129: an address change could leave no quorum
 
-State: partly fixed; the rest shown impossible
+State: fixed
 
 **Found by** a tester (a model) of the operator's tools.
 
@@ -15,8 +15,8 @@ Networks of 1 or 2 coordinators have no quorum without the moved one, and must b
 - A coordinator's own API calls it within the process, so it accepts the correction at any listed address.
 - Of 2 coordinators, each keeps using the address at which the other last answered, until it answers at the listed one.
 
-What is left: of 2 coordinators, the other one restarts before the correction, and forgets that address. It cannot take the address from its disk, because a restored disk may predate the answer at the new one. It would then form a quorum with the former machine, which is bug 36. The mistyped address then holds until a coordinator answers there.
+What that leaves: of 2 coordinators, the other one restarts before the correction, and forgets that address. It cannot take the address from its disk, because a restored disk may predate the answer at the new one. It would then form a quorum with the former machine, which is bug 36. [`network rebuild`](rebuild.md) now corrects the address in that case.
 
-**Tests.** `TestAddressChangeNeedsAQuorumOfTheOthers`, `TestMistypedAddressOfOneOfTwoCoordinatorsCanBeCorrected` and `TestOneOfTwoCoordinatorsCanReturnFromAnUnlistedAddress` fail without the fix. `TestOnlyCoordinatorCorrectsItsAddressAndFoundsOneHistory` runs a real process. `TestMistypedAddressCanBeCorrectedAfterBothCoordinatorsRestart` shows what is left. The tester's script `address_change_destroys_quorum.py` passes.
+**Tests.** `TestAddressChangeNeedsAQuorumOfTheOthers`, `TestMistypedAddressOfOneOfTwoCoordinatorsCanBeCorrected` and `TestOneOfTwoCoordinatorsCanReturnFromAnUnlistedAddress` fail without the fix. `TestOnlyCoordinatorCorrectsItsAddressAndFoundsOneHistory` runs a real process. `TestMistypedAddressCanBeCorrectedAfterBothCoordinatorsRestart` uses the rebuild. The tester's script `address_change_destroys_quorum.py` passes.
 
 **Cost.** None.

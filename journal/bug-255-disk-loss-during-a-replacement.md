@@ -1,6 +1,6 @@
 # Bug 255: a disk loss during `replace-coordinator` ended all elections
 
-State: partly fixed; the rest shown impossible
+State: fixed
 
 **Found by** a model that tested the operator's commands.
 
@@ -10,8 +10,8 @@ State: partly fixed; the rest shown impossible
 
 **Fix.** An even group drops it while the revision is only proposed, which lowers the quorum. The manual now says how to start the new coordinator first, which leaves only the time of its catch-up.
 
-**Tests.** `TestDiskLossDuringAReplacementLeavesAMajority` fails with 4 coordinators without the fix. Its case of 3, with the new one started last, is expected to fail.
+**Tests.** `TestDiskLossDuringAReplacementLeavesAMajority` fails with 4 coordinators without the fix. Its case of 3, with the new one started last, needs a rebuild.
 
-**What is left.** Of 3 listed coordinators, 2 then have empty disks. The third has no witness that its own disk is not rolled back. The only other copy is under the retired key, which may have been replaced because it was stolen. Trusting either would weaken a safety promise.
+**What needs an operator.** Of 3 listed coordinators, 2 then have empty disks. The third has no witness that its own disk is not rolled back. The only other copy is under the retired key, which may have been replaced because it was stolen. Trusting either would weaken a safety promise. [`network rebuild`](rebuild.md) trusts neither, and keeps the network id.
 
 **Cost.** With an even count, the command takes up to one more epoch, and an election if the replaced coordinator led.

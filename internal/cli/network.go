@@ -25,6 +25,7 @@ func newNetworkCommand() *cobra.Command {
 		newChangeCommand("replace-coordinator OLD_PEER_ID PEER_ID@HOST:PORT", "Give a coordinator another key or address", cobra.ExactArgs(2), parseReplacement),
 		newChangeCommand("add-coordinators PEER_ID@HOST:PORT...", "Add coordinators, which you start afterwards", cobra.MinimumNArgs(1), parseAddition),
 		newChangeCommand("remove-coordinator PEER_ID", "Remove the last coordinator", cobra.ExactArgs(1), parseRemoval),
+		newRebuildCommand(),
 	)
 	return command
 }

@@ -89,7 +89,7 @@ func (c *Chain) isNewer(r *Revision) bool {
 // and reports whether there is one.
 func (c *Chain) Follow(received Revisions) (isAdopted bool) {
 	for index, r := range received {
-		if c.isNewer(r) && c.network.Coordinators.Verify(r.NewPreimage(c.file.ID), r.Certificate) == nil {
+		if c.isNewer(r) && r.verify(c.network) == nil {
 			isAdopted = c.Adopt(slices.Concat(c.revisions, received[:index]).Extend(r)) || isAdopted
 		}
 	}
@@ -138,6 +138,6 @@ func (n *Network) Assign(source *Network) {
 			coordinators[index] = n.Coordinators[known]
 		}
 	}
-	n.Coordinators = coordinators
+	n.Coordinators, n.RebuildEpoch = coordinators, source.RebuildEpoch
 	n.Revision, n.RetainedExpiry, n.HostNames, n.Parameters = source.Revision, source.RetainedExpiry, source.HostNames, source.Parameters
 }

@@ -25,6 +25,8 @@ type Network struct {
 	HostNames map[identity.PeerID]HostName
 	// RetainedExpiry is Retention.Expiry.
 	RetainedExpiry int64
+	// RebuildEpoch is that of the Revision. No file has it.
+	RebuildEpoch uint64
 	Parameters
 }
 

@@ -27,9 +27,13 @@ type Revision struct {
 	Link         []byte
 	Coordinators []NamedEndpoint
 	// Parameters omits the pacing parameters that no operator has set.
-	Parameters  []Parameter
-	Retained    Retention
-	Certificate identity.Certificate
+	Parameters []Parameter
+	Retained   Retention
+	// RebuildEpoch is the first epoch of the coordinators' history, or 0 if they were never rebuilt.
+	RebuildEpoch uint64
+	// Certificate has only the surviving coordinator if IsRebuild is true. Authorization is set only then.
+	Certificate   identity.Certificate
+	Authorization Authorization
 }
 
 // Retention is what earlier revisions have promised beyond the present parameters.
@@ -56,7 +60,12 @@ func newRetention(p Parameters) Retention {
 
 func (r *Revision) codeSignedFields(c *codec.Codec) {
 	codec.Uint(c, &r.Sequence)
-	c.Flags(&r.ChangesKeys)
+	isRebuilt := r.RebuildEpoch != 0
+	if c.Flags(&r.ChangesKeys, &isRebuilt); isRebuilt {
+		if codec.Uint(c, &r.RebuildEpoch); r.RebuildEpoch == 0 {
+			c.Fail("revision %d has the flag of a rebuild, but the rebuild epoch 0", r.Sequence)
+		}
+	}
 	codec.Bytes(c, &r.Link, sha256.Size)
 	codec.Slice(c, &r.Coordinators, identity.MaxCommitteeSize)
 	codec.Slice(c, &r.Parameters, maxParameterCount)
@@ -69,7 +78,9 @@ func (r *Revision) codeSignedFields(c *codec.Codec) {
 // Code implements codec.Value.
 func (r *Revision) Code(c *codec.Codec) {
 	r.codeSignedFields(c)
-	r.Certificate.Code(c)
+	if r.Certificate.Code(c); r.IsRebuild() {
+		r.Authorization.Code(c)
+	}
 }
 
 // Code implements codec.Value.
@@ -102,7 +113,7 @@ func NewFirstRevision(file *Network) *Revision {
 
 // NewSuccessor returns the next revision, without a change or a certificate.
 func (r *Revision) NewSuccessor() *Revision {
-	next := &Revision{Sequence: r.Sequence + 1, Link: r.Link, Coordinators: slices.Clone(r.Coordinators), Parameters: slices.Clone(r.Parameters), Retained: r.Retained}
+	next := &Revision{Sequence: r.Sequence + 1, Link: r.Link, Coordinators: slices.Clone(r.Coordinators), Parameters: slices.Clone(r.Parameters), Retained: r.Retained, RebuildEpoch: r.RebuildEpoch}
 	if r.ChangesKeys {
 		next.Link = r.computeDigest()
 	}
@@ -117,6 +128,7 @@ func (r *Revision) Override(file *Network) (*Network, error) {
 		delete(n.HostNames, coordinator.ID)
 	}
 	n.Revision, n.RetainedExpiry, n.Coordinators = r.Sequence, r.Retained.Expiry, n.AddHostNames(r.Coordinators)
+	n.RebuildEpoch = r.RebuildEpoch
 	n.RequireCertificates = false // as in a revision that lacks the key, whatever a file says
 	for _, parameter := range r.Parameters {
 		if err := n.setParameter(parameter); err != nil && !errors.Is(err, unknownKeyError(parameter.Key)) {

@@ -74,7 +74,7 @@ func (c *Coordinator) certify(s subject, epoch view.Epoch) *certification {
 func (c *Coordinator) loadSubject(target *certification) bool {
 	if target.subject.isPolicy {
 		found, isKnown := c.roster.FindPolicy(target.subject.policySequence)
-		target.policy, target.certificate, target.preimage = &found, &found.Certificate, found.NewPreimage(c.network.ID)
+		target.policy, target.certificate, target.preimage = &found, &found.Certificate, found.NewPreimage(c.network.GetHistoryID())
 		return isKnown
 	}
 	if epoch := target.subject.proposalEpoch; epoch != 0 {
@@ -91,7 +91,7 @@ func (c *Coordinator) loadSubject(target *certification) bool {
 	if found == nil || found.ID != id {
 		return false
 	}
-	target.view, target.certificate, target.preimage = found, &found.Certificate, found.NewPreimage(c.network.ID)
+	target.view, target.certificate, target.preimage = found, &found.Certificate, found.NewPreimage(c.network.GetHistoryID())
 	return true
 }
 

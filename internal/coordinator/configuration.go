@@ -26,7 +26,7 @@ func (c *Coordinator) applyRevision() {
 	c.network.Parameters = latest.Retained.Widen(c.network.Parameters)
 	clear(c.signer.cache) // a certificate may have a replaced key
 	if c.node != nil {
-		c.node.ApplyRevision(len(c.network.Coordinators), c.network.RenewInterval)
+		c.node.ApplyRevision(len(c.network.Coordinators), c.network.RenewInterval, c.network.RebuildEpoch)
 	}
 	c.saveRevisions()
 	if c.isReplaced() {
@@ -45,14 +45,9 @@ func (c *Coordinator) isReplaced() bool { return c.findCoordinator(c.key.ID()) !
 func (c *Coordinator) pollRevisions() {
 	c.host.AfterFunc(c.network.RenewInterval, c.pollRevisions)
 	c.forgetWitnesses()
-	if c.saveRevisions(); c.isReady() {
-		return
-	}
-	for index, other := range c.network.Coordinators {
-		if index == c.index {
-			continue
-		}
-		host.Call(c.host, other, &wire.GetUpdate{Sequence: c.configuration.GetSequence()}, c.network.RenewInterval, func(update *wire.Update, err error) {
+	c.saveRevisions()
+	for _, index := range c.listPolledCoordinators() {
+		host.Call(c.host, c.network.Coordinators[index], &wire.GetUpdate{Sequence: c.configuration.GetSequence()}, c.network.RenewInterval, func(update *wire.Update, err error) {
 			if err == nil {
 				c.configuration.Absorb(update)
 			}
@@ -159,6 +154,8 @@ func (l *leader) advanceRevisions() *roster.Reconfiguration {
 		}
 	case latest == nil:
 		return &roster.Reconfiguration{Proposal: config.NewFirstRevision(l.configuration.GetChain().GetFile())}
+	case latest.IsRebuild(): // a majority's certificate also convinces the peers whose files lack the operator
+		return &roster.Reconfiguration{Proposal: latest.NewSuccessor()}
 	case l.host.Uptime() < l.holdEnd+roster.GetExpiryWindow(&l.network.Parameters): // members without the revision may be about to become suspects
 	case latest.Retained != config.Retention{} && l.roster.GetHorizon() > l.roster.GetRevisionEpoch() && !l.roster.HasSuspectWithoutRevision(l.getReports()):
 		next := latest.NewSuccessor()

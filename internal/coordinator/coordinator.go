@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -93,6 +94,8 @@ type Coordinator struct {
 	epochWaiters []*epochWaiter
 	signer       signer
 	relay        relay
+	// rebuildPlan is nil unless one awaits an operator's signature.
+	rebuildPlan *RebuildPlan
 }
 
 // New loads the storage, which blocks, and starts the coordinator. It must be
@@ -122,7 +125,7 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 	c.configuration, c.onRevision = membership.NewConfiguration(c.network), config.OnRevision
 	c.configuration.Logger, c.configuration.OnChange = c.logger, c.applyRevision
 	c.processID = (h.Random().Uint64() ^ uint64(h.Now().UnixNano())) | 1
-	c.witnesses = witnesses{members: map[identity.PeerID]view.Epoch{}, others: map[identity.PeerID]view.Epoch{}, startTime: h.Uptime()}
+	c.witnesses = witnesses{members: map[identity.PeerID]view.Epoch{}, others: map[identity.PeerID]view.Epoch{}, addresses: map[identity.PeerID]netip.AddrPort{}, startTime: h.Uptime()}
 	savedRevisions, hasHistory := c.loadRevisions(config.State)
 	var err error
 	c.node, err = consensus.New(consensus.Config{
@@ -142,7 +145,7 @@ func New(h host.Host, config Config) (*Coordinator, error) {
 		return nil, err
 	}
 	if c.configuration.GetSequence() > 0 { // from the snapshot, before c.node was set
-		c.node.ApplyRevision(len(c.network.Coordinators), c.network.RenewInterval)
+		c.node.ApplyRevision(len(c.network.Coordinators), c.network.RenewInterval, c.network.RebuildEpoch)
 	}
 	c.saver.state = config.State
 	c.configuration.Absorb(&wire.Update{Revisions: savedRevisions})
@@ -202,6 +205,10 @@ func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, re
 	case *wire.GetHistory:
 		reply(c.getHistory(request))
 	case *wire.Renew:
+		if request.RevisionSequence < c.network.RebuildEpoch { // its disk belongs to another history, so it gets only the revisions
+			reply(&wire.Grant{Update: c.configuration.NewUpdate(request.RevisionSequence)})
+			return
+		}
 		if c.mayBeFormerMachine(request) {
 			reply(&wire.Redirect{LeaderIndex: c.index})
 			return

@@ -87,7 +87,7 @@ func TestDamagedCoordinatorsFoundNoSecondHistory(t *testing.T) {
 			assertNoError(t, os.Truncate(path, size/2))
 		}
 		if count == 1 {
-			if _, err := RecoverStorage(vfs.Default, c.directories[0], count, nil); !errors.Is(err, disk.ErrDamaged) || !strings.Contains(err.Error(), "needs a new id") {
+			if _, err := RecoverStorage(vfs.Default, c.directories[0], count, nil); !errors.Is(err, disk.ErrDamaged) || !strings.Contains(err.Error(), "network rebuild") {
 				t.Errorf("the only coordinator opened its damaged log with error %v", err)
 			}
 			continue

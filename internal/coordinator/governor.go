@@ -86,6 +86,7 @@ func (l *leader) observe() *policy.Observation {
 		}
 	}
 	return &policy.Observation{
+		IsRebuilt:     l.network.RebuildEpoch != 0,
 		OutageEpoch:   l.observer.outageEpoch,
 		ShortageEnds:  l.observer.shortageEnds,
 		Epoch:         l.roster.GetEpoch(),

@@ -103,7 +103,7 @@ func isListedAs(server *roster.Server, endpoint identity.Endpoint, request *wire
 // that it has answered dialBack. reply gets a *decision in place of a *wire.Grant.
 func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool, reply func(wire.Message)) {
 	if epoch := l.roster.GetEpoch(); request.ViewEpoch > epoch {
-		reply(wire.NewFailure(wire.FailureRefused, "the caller has a view of epoch %d, but the current epoch is %d: the coordinators have lost their history, and the network needs a new id", request.ViewEpoch, epoch))
+		reply(wire.NewFailure(wire.FailureRefused, "the caller has a view of epoch %d, but the current epoch is %d: the coordinators have lost their history, and need `wayfern network rebuild`", request.ViewEpoch, epoch))
 		return
 	}
 	key := serverKey{request.Disk.Keyspace, id}

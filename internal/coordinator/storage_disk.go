@@ -61,7 +61,7 @@ func RecoverStorage(fileSystem vfs.FS, directory string, coordinatorCount int, o
 	}
 	storage, err := open()
 	if errors.Is(err, disk.ErrDamaged) {
-		err = fmt.Errorf("%w; fewer than 3 coordinators cannot restore it, so the network needs a new id", err)
+		err = fmt.Errorf(`%w; fewer than 3 coordinators cannot restore it, so move %s away, start the coordinators and run "network rebuild"`, err, directory)
 	} else if errors.Is(err, disk.ErrRestored) {
 		err = fmt.Errorf(`%w; fewer than 3 coordinators cannot restore lost writes, so start with the original, or run "accept-copy" if this is its latest state`, err)
 	}

@@ -54,7 +54,7 @@ func (l *leader) refreshTimestamp() {
 		}
 		l.callService(index, serviceTimestamp, codec.Encode(&request), l.network.RenewInterval, func(reply []byte, err error) {
 			var s policy.TimeSignature
-			if err == nil && codec.Decode(reply, &s) == nil && s.Index == index && signer.ID.Verify(collected.NewPreimage(l.network.ID, s.Time), s.Signature) {
+			if err == nil && codec.Decode(reply, &s) == nil && s.Index == index && signer.ID.Verify(collected.NewPreimage(l.network.GetHistoryID(), s.Time), s.Signature) {
 				addSignature(s)
 			}
 		})
@@ -81,7 +81,7 @@ func (l *leader) selectTimestamp(request *wire.Renew) *policy.Timestamp {
 
 func (c *Coordinator) signTime(request *timestampRequest) policy.TimeSignature {
 	now, unsigned := max(c.host.Now().UnixMilli(), 0), policy.Timestamp{PolicySequence: request.policySequence, Lifetime: request.lifetime}
-	return policy.TimeSignature{Index: c.index, Time: now, Signature: c.key.Sign(unsigned.NewPreimage(c.network.ID, now))}
+	return policy.TimeSignature{Index: c.index, Time: now, Signature: c.key.Sign(unsigned.NewPreimage(c.network.GetHistoryID(), now))}
 }
 
 func (c *Coordinator) handleTimestamp(payload []byte, reply func(wire.Message)) {

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"maps"
+	"net/netip"
 	"slices"
 	"time"
 
@@ -30,6 +31,8 @@ const (
 type witnesses struct {
 	// others counts only while members is empty, as when the roster predates every running server.
 	members, others map[identity.PeerID]view.Epoch
+	// addresses has the advertised ones of up to maxSurveyedCount of them.
+	addresses map[identity.PeerID]netip.AddrPort
 	// startTime is that of this process.
 	startTime time.Duration
 }
@@ -52,6 +55,9 @@ func (c *Coordinator) recordWitness(id identity.PeerID, request *wire.Renew) {
 	if _, isKnown := epochs[id]; isKnown || len(epochs) < maxWitnessCount {
 		epochs[id] = max(epochs[id], request.GetKnownEpoch(), 1)
 	}
+	if _, isKnown := c.witnesses.addresses[id]; (isKnown || len(c.witnesses.addresses) < maxSurveyedCount) && checkRenew(request) == nil {
+		c.witnesses.addresses[id] = getListedEndpoint(id, request).Address
+	}
 }
 
 // forgetWitnesses keeps the epochs of one election from vouching for a log in a later one.
@@ -59,6 +65,7 @@ func (c *Coordinator) forgetWitnesses() {
 	if !c.needsWitnesses() {
 		clear(c.witnesses.members)
 		clear(c.witnesses.others)
+		clear(c.witnesses.addresses)
 	}
 }
 

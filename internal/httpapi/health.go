@@ -75,7 +75,7 @@ func listUnreadyReasons(status *Status) (reasons []string) {
 	case status.Configuration.Conflict != "":
 		return []string{status.Configuration.Conflict}
 	case status.Role == config.RoleCoordinator:
-		return []string{"the coordinator knows no leader, is catching up before it votes, or cannot write its disk"}
+		return []string{"the coordinator knows no leader, is catching up before it votes, or cannot write its disk; if a majority of the disks is lost for good, run `wayfern network rebuild`"}
 	}
 	for _, space := range status.Keyspaces {
 		switch {

@@ -3,6 +3,7 @@ package httpapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"iter"
 	"log/slog"
 	"net/http"
@@ -54,6 +55,12 @@ func (*mockPeer) Registry() *prometheus.Registry { return prometheus.NewRegistry
 
 // mockCoordinator implements Coordinator.
 type mockCoordinator struct{ *mockPeer }
+
+func (mockCoordinator) PlanRebuild(context.Context, coordinator.RebuildRequest) (*coordinator.RebuildPlan, error) {
+	return nil, errors.ErrUnsupported
+}
+
+func (mockCoordinator) Rebuild(context.Context, *config.Revision) error { return errors.ErrUnsupported }
 
 func (mockCoordinator) GetStatus(context.Context) (coordinator.Status, error) {
 	return coordinator.Status{IsReady: true, IsLeader: true}, nil

@@ -39,6 +39,8 @@ func (a *api) getRoutes() []route {
 		{"PUT " + providedPath, accessAdmin, a.requirePeer(http.HandlerFunc(a.provideList))},
 		{"POST " + withdrawPath, accessAdmin, a.requirePeer(jsonHandler(a.withdraw))},
 		{"POST " + commandPath, accessAdmin, jsonHandler(a.executeCommand)},
+		{"POST " + rebuildPlanPath, accessAdmin, a.requireCoordinator(jsonHandler(a.planRebuild))},
+		{"POST " + rebuildPath, accessAdmin, a.requireCoordinator(jsonHandler(a.rebuild))},
 		{"POST " + stopPath, accessAdmin, jsonHandler(a.stop)},
 		{"POST " + prepareDowngradePath, accessAdmin, a.requirePeer(jsonHandler(a.prepareDowngrade))},
 	})

@@ -61,6 +61,8 @@ type Peer interface {
 type Coordinator interface {
 	Process
 	GetStatus(ctx context.Context) (coordinator.Status, error)
+	PlanRebuild(ctx context.Context, request coordinator.RebuildRequest) (*coordinator.RebuildPlan, error)
+	Rebuild(ctx context.Context, authorized *config.Revision) error
 }
 
 // Config describes the process that a server belongs to.

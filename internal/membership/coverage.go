@@ -60,10 +60,11 @@ func (m *Member) CoverPastView(past *view.View, lastEpoch view.Epoch) {
 			continue
 		}
 		keys, cause := gap.Keys.Intersect(past.Prefix.Set()), CauseSmallKeyspace
-		if m.canConfirmWrites(past) {
+		isLost := past.Epoch < m.GetRebuildEpoch()
+		if isLost || m.canConfirmWrites(past) {
 			keys, cause = keys.Intersect(m.GetWaivedKeys(gap.Epoch)), CauseWaiver
 		}
-		if len(past.Members) > 0 {
+		if isLost || len(past.Members) > 0 {
 			m.requireVerification(cause, keys, past.Epoch, past)
 		}
 		m.setCoverage(m.state.coverage.Add(keys, coverage.Interval{First: past.Epoch, Last: gap.Epoch}))

@@ -48,7 +48,12 @@ type Directory struct {
 func NewDirectory(network *config.Network) *Directory {
 	d := &Directory{Configuration: NewConfiguration(network), network: network, policy: policy.NewGenesis(), views: map[regionID]*view.View{}}
 	d.Timestamps.directory = d
+	rebuildEpoch := network.RebuildEpoch
 	d.Configuration.OnChange = func() {
+		if rebuildEpoch != network.RebuildEpoch { // the cached views belong to another history
+			rebuildEpoch, d.regions = network.RebuildEpoch, nil
+			clear(d.views)
+		}
 		d.RestorePolicy(d.policy)
 		if d.OnRevision != nil {
 			d.OnRevision()
@@ -78,7 +83,7 @@ func (d *Directory) FollowPolicy(source *Directory) {
 }
 
 func (d *Directory) isCertified(p *policy.Policy) bool {
-	return d.network.Coordinators.Verify(p.NewPreimage(d.network.ID), p.Certificate) == nil
+	return d.network.Coordinators.Verify(p.NewPreimage(d.network.GetHistoryID()), p.Certificate) == nil
 }
 
 // getCertifiedSequence returns the sequence of the policy, or 0 if it needs a new certificate.
@@ -126,7 +131,7 @@ func (d *Directory) AddView(v *view.View) *view.View {
 	if cached != nil && cached.Epoch == v.Epoch {
 		return cached
 	}
-	if d.network.Coordinators.Verify(v.NewPreimage(d.network.ID), v.Certificate) != nil {
+	if d.network.Coordinators.Verify(v.NewPreimage(d.network.GetHistoryID()), v.Certificate) != nil {
 		return nil
 	}
 	if cached != nil && cached.Epoch > v.Epoch {

@@ -90,7 +90,7 @@ func (m *Member) CoverFilter(added coverage.Map) {
 // through lastEpoch: where this disk was a replica, and where nobody was.
 func (m *Member) CoverPastFilterView(past *view.View, lastEpoch view.Epoch) {
 	epochs := coverage.Interval{First: past.Epoch, Last: min(lastEpoch, m.state.knownEpoch)}
-	if m.state.filter.coverOwnEpochs(m.GetKeysIn(past), epochs); len(past.Members) == 0 {
+	if m.state.filter.coverOwnEpochs(m.GetKeysIn(past), epochs); len(past.Members) == 0 && past.Epoch >= m.GetRebuildEpoch() {
 		m.CoverFilter(coverage.Map{}.Add(past.Prefix.Set(), epochs))
 	}
 }

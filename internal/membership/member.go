@@ -59,6 +59,7 @@ type durableState struct {
 	departures *departureList
 	// hasStoppedCleanly means that the server has left, and acknowledged no write since.
 	hasStoppedCleanly bool
+	rebuildEpoch      rebuildEpoch
 	legacyDeadline    record.LegacyDeadline
 	filter            filterState
 }
@@ -88,6 +89,7 @@ func (s *durableState) Code(c *codec.Codec) {
 		s.suspects.CodeIncarnations(c)
 		codec.Extension(c, departuresExtension, &s.departures)
 		s.legacyDeadline.CodeExtension(c, legacyDeadlineExtension)
+		s.rebuildEpoch.codeExtension(c)
 	}
 	s.codeFilter(c)
 }
@@ -162,8 +164,8 @@ func NewMember(memberConfig Config) (*Member, error) {
 		return nil, fmt.Errorf("load the membership state of keyspace %d: %w", memberConfig.Keyspace, err)
 	}
 	// A state without a view covers nothing, and may be a backup of a disk that was listed later.
-	if m.state.view == nil {
-		m.state = durableState{incarnation: incarnation}
+	if m.state.view == nil || m.isHistoryReplaced() {
+		m.state = durableState{incarnation: incarnation, rebuildEpoch: rebuildEpoch(m.GetRebuildEpoch())}
 	}
 	m.setView(m.state.view)
 	m.checkRestart()

@@ -116,6 +116,7 @@ func (m *Member) startRenewal(send renewalSender) {
 			interval = m.config.Network.RenewInterval // the grant may have changed it
 			delay := DrawRenewalPeriod(m.config.Host, interval) - (m.config.Host.Uptime() - sendTime)
 			if failure, isFailure := errors.AsType[*wire.Failure](err); isFailure && failure.Reason == wire.FailureStaleDisk {
+				m.config.Logger.Warn("the disk is older than the last renewal; rejoining without coverage", "keyspace", m.config.Keyspace)
 				m.reincarnate()
 			} else if !errors.Is(err, ErrNoCoordinator) {
 				m.logRefusal(failure)
@@ -210,6 +211,9 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 	if directory.Configuration.Absorb(&grant.Update); grant.Update.Sequence != directory.Configuration.GetSequence() {
 		return fmt.Errorf("the grant has revision %d of the network's configuration, and this server has %d", grant.Update.Sequence, directory.Configuration.GetSequence())
 	}
+	if epoch := m.GetRebuildEpoch(); request.RevisionSequence < uint64(epoch) || m.state.rebuildEpoch != rebuildEpoch(epoch) {
+		return fmt.Errorf("the renewal does not belong to the coordinators' history, which began in epoch %d", epoch)
+	}
 	if directory.AddPolicy(grant.Policy); grant.Policy != nil && grant.Policy.Sequence > directory.GetPolicy().Sequence {
 		return errors.New("the grant's policy is not certified")
 	}
@@ -247,8 +251,7 @@ func (m *Member) acceptGrant(request *wire.Renew, grant *wire.Grant, sendTime ti
 // reincarnate forgets everything that a rolled-back disk claims. Its records
 // stay, because readers verify them.
 func (m *Member) reincarnate() {
-	m.config.Logger.Warn("the disk is older than the last renewal; rejoining without coverage", "keyspace", m.config.Keyspace)
-	m.state = durableState{incarnation: m.config.Host.Random().Uint64(), legacyDeadline: m.state.legacyDeadline}
+	m.state = durableState{incarnation: m.config.Host.Random().Uint64(), rebuildEpoch: rebuildEpoch(m.GetRebuildEpoch()), legacyDeadline: m.state.legacyDeadline}
 	m.isValidated, m.isSettled, m.previous, m.counterState = false, false, nil, counterInherited
 	m.generation++
 	m.setView(nil)

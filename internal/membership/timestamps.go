@@ -42,7 +42,7 @@ func (t *Timestamps) GetTrusted() *policy.Timestamp { return t.trusted }
 
 // VerifyNewest is GetTrusted after it has verified or discarded the offered timestamp.
 func (t *Timestamps) VerifyNewest() *policy.Timestamp {
-	if t.unverified != nil && t.unverified.IsAuthentic(t.directory.network.ID, t.directory.network.Coordinators) {
+	if t.unverified != nil && t.unverified.IsAuthentic(t.directory.network.GetHistoryID(), t.directory.network.Coordinators) {
 		t.trusted = t.unverified
 	}
 	t.unverified = nil

@@ -40,6 +40,9 @@ func (g *governor) loadState(data []byte, observation *policy.Observation) (*sta
 	if err != nil {
 		return nil, nil, fmt.Errorf("policy %d: %w", observation.Policy.Sequence, err)
 	}
+	if len(data) == 0 && observation.IsRebuilt {
+		s.resumeAfterRebuild(observation, phase)
+	}
 	input := &planInput{
 		now: observation.Epoch,
 		// The committed epoch can precede the installation by up to one lease.

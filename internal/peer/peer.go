@@ -100,6 +100,11 @@ func New(h host.Host, config Config) (*Peer, error) {
 	p.heartbeat.timer = host.NewTimer(h, p.sendHeartbeats)
 	previous := config.Network.Parameters
 	directory.OnRevision = func() {
+		for _, holder := range p.holders {
+			if holder != nil {
+				holder.Member.FollowRebuild()
+			}
+		}
 		p.saveState()
 		followParameters()
 		p.followIntervals(&previous)
@@ -229,7 +234,9 @@ func (p *Peer) GetStatus() Status {
 			if space.MaxEntryCount > 0 || holder.Records.GetQuota().MaxLeaseBytes > 0 {
 				space.QuotaRatio = new(holder.Records.GetQuotaRatio())
 			}
-			space.VerificationError = holder.DescribeStalledVerification()
+			if space.VerificationError = holder.DescribeStalledVerification(); holder.Member.IsAwaitingRebuildWaiver() {
+				space.VerificationError = "the coordinators were rebuilt, so servers that have not rejoined may hold records; once they are back or lost for good, run `wayfern membership waive`"
+			}
 			if member.HasLeft() {
 				space.LeaseError = "this server has left it for prepare-downgrade or a graceful stop"
 			} else if err := member.GetRenewalError(); err != nil && !space.IsLeased {

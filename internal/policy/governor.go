@@ -37,6 +37,8 @@ type Observation struct {
 	// IsEnforced means that fewer than 3 servers, leased or not, can acknowledge writes
 	// under an older policy. They can neither confirm a write nor pass a policy check.
 	IsEnforced bool
+	// IsRebuilt means that the history began with a rebuild, so an empty state is not that of a new network.
+	IsRebuilt bool
 	// LeaderAge is the time since this leader was elected.
 	LeaderAge time.Duration
 	// OutageEpoch is the last epoch before this term if the time without a leader may

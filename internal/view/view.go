@@ -15,8 +15,8 @@ import (
 const MaxMemberCount = 1 << 15
 
 // Epoch numbers the membership lists. It counts the milliseconds for which the
-// coordinators have had a leader, so it never runs ahead of real time. Epoch 0
-// has no members.
+// coordinators have had a leader, so it never runs ahead of real time, except that a rebuild
+// of the coordinators starts at a far higher one. Epoch 0 has no members.
 type Epoch uint64
 
 // Subtract returns the epoch that is duration earlier, or 0.
@@ -26,7 +26,8 @@ func (e Epoch) Subtract(duration time.Duration) Epoch {
 
 // Since returns a lower bound of the time from an earlier epoch to e.
 func (e Epoch) Since(earlier Epoch) time.Duration {
-	return time.Duration(e-min(e, earlier)) * time.Millisecond
+	const maxDifference = Epoch(100 * 365 * 24 * time.Hour / time.Millisecond) // a rebuild skips more than a Duration holds
+	return time.Duration(min(e-min(e, earlier), maxDifference)) * time.Millisecond
 }
 
 // Member is a server with one disk.

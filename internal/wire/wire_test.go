@@ -134,6 +134,13 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		if value.Kind != policy.CommandWaiveProvider {
 			value.Provider = identity.PeerID{}
 		}
+	case *config.Revision:
+		if value.ChangesKeys {
+			value.RebuildEpoch = value.Sequence
+		}
+		if !value.IsRebuild() {
+			value.Authorization = config.Authorization{}
+		}
 	case *Grant:
 		if value.Companion != nil {
 			value.Companion.Companion = nil

@@ -46,6 +46,7 @@ type header struct {
 	id         uint64
 	counters   []uint64
 	hasHistory bool
+	history    history
 }
 
 func (h *header) Code(c *codec.Codec) {
@@ -53,6 +54,7 @@ func (h *header) Code(c *codec.Codec) {
 	codec.Uint(c, &h.id)
 	codeCounters(c, &h.counters)
 	c.Flags(&h.hasHistory)
+	codec.Uint(c, &h.history)
 }
 
 // chunk is a request: a part of a Raft message, or a greeting without data.
@@ -73,6 +75,9 @@ func (k *chunk) Code(c *codec.Codec) {
 }
 
 func (n *Node) checkHeader(index int, h *header) error {
+	if h.history != n.history {
+		return fmt.Errorf("coordinator %d has the rebuild epoch %d, expected %d", index, h.history, n.history)
+	}
 	if len(h.counters) <= index || !n.isCountPlausible(h.counters) || !n.isCountPlausible(n.recovery.counters) || h.id != 0 && getCoordinatorIndex(h.id) != index {
 		return fmt.Errorf("coordinator %d has another list of coordinators in its network file", index)
 	}

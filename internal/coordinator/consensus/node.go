@@ -89,6 +89,9 @@ type Node struct {
 	groupLimit int
 	// retiredIndex is the argument of RetireMember.
 	retiredIndex int
+	history      history
+	// pendingRebuild is nil unless one is not durable yet.
+	pendingRebuild *rebuild
 
 	readyTimer *host.Timer
 	writer     writer

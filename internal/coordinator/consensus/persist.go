@@ -34,6 +34,7 @@ type record struct {
 	hardState  *raftpb.HardState
 	snapshot   *raftpb.Snapshot
 	entries    []*raftpb.Entry
+	history    history
 }
 
 func (r *record) Code(c *codec.Codec) {
@@ -44,6 +45,7 @@ func (r *record) Code(c *codec.Codec) {
 	codeProto(c, &r.hardState)
 	codeProto(c, &r.snapshot)
 	codec.SliceFunc(c, &r.entries, math.MaxInt32, func(entry **raftpb.Entry) { codeProto(c, entry) })
+	r.history.codeExtension(c)
 }
 
 func codeCounters(c *codec.Codec, counters *[]uint64) {
@@ -146,6 +148,7 @@ func (n *Node) load() error {
 	}
 	r := &n.recovery
 	r.counters, r.counter, r.hasHistory, r.durableID = last.counters, last.counters[n.config.Index], last.hasHistory, last.id
+	n.history = last.history
 	return n.start(last.id, raftLog)
 }
 
@@ -169,10 +172,14 @@ func (n *Node) persist(ready *raft.Ready, done func()) error {
 		n.recovery.counter++
 	}
 	r.id, r.hasHistory, r.counters = n.id, n.recovery.hasHistory || getLastIndex(n.log) > 0, slices.Clone(n.recovery.counters)
-	r.counters[n.config.Index] = n.recovery.counter
-	n.writer.isWriting, n.writer.startTime, n.writer.needsCheckpoint = true, n.config.Host.Uptime(), false
-	n.writeRecord(r, isCheckpoint, done)
+	r.counters[n.config.Index], r.history, n.writer.needsCheckpoint = n.recovery.counter, n.history, false
+	n.startWrite(r, isCheckpoint, done)
 	return nil
+}
+
+func (n *Node) startWrite(r *record, isCheckpoint bool, done func()) {
+	n.writer.isWriting, n.writer.startTime = true, n.config.Host.Uptime()
+	n.writeRecord(r, isCheckpoint, done)
 }
 
 // writeRecord retries until the storage accepts the record. Meanwhile the node
@@ -195,8 +202,10 @@ func (n *Node) writeRecord(r *record, isCheckpoint bool, done func()) {
 		}
 		n.writer.isWriting = false
 		n.writer.countRecord(size, isCheckpoint)
-		n.recovery.durableID, n.recovery.counters[n.config.Index] = r.id, r.counters[n.config.Index]
-		n.recovery.hasHistory = n.recovery.hasHistory || r.hasHistory
+		if r.history == n.history {
+			n.recovery.durableID, n.recovery.counters[n.config.Index] = r.id, r.counters[n.config.Index]
+			n.recovery.hasHistory = n.recovery.hasHistory || r.hasHistory
+		}
 		done()
 	})
 }

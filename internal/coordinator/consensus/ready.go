@@ -11,6 +11,9 @@ import (
 // processReady handles Raft's next batch of output. No message leaves and no
 // entry is applied before the batch is durable.
 func (n *Node) processReady() {
+	if n.pendingRebuild != nil && !n.writer.isWriting {
+		n.writeRebuild()
+	}
 	if n.hasFailed || n.writer.isWriting || !n.raw.HasReady() && !n.writer.needsCheckpoint {
 		return
 	}

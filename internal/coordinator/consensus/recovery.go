@@ -51,10 +51,14 @@ type recovery struct {
 
 // startIncarnation continues with an empty log under a new Raft id.
 func (n *Node) startIncarnation() error {
+	n.writer.needsCheckpoint = true
+	return n.start(n.drawID(), raft.NewMemoryStorage())
+}
+
+func (n *Node) drawID() uint64 {
 	h := n.config.Host
 	unique := (h.Random().Uint64()^uint64(h.Now().UnixNano()))>>(indexBitCount+1) | 1
-	n.writer.needsCheckpoint = true
-	return n.start(unique<<indexBitCount|uint64(n.config.Index), raft.NewMemoryStorage())
+	return unique<<indexBitCount | uint64(n.config.Index)
 }
 
 // discardStaleDisk starts an incarnation that stays unverified until supersedeStaleDisk.
@@ -94,7 +98,7 @@ func (n *Node) supersedeStaleDisk(p *peer, peerCounter uint64) {
 
 func (n *Node) newHeader() header {
 	r := &n.recovery
-	h := header{counters: r.counters, hasHistory: r.hasHistory}
+	h := header{counters: r.counters, hasHistory: r.hasHistory, history: n.history}
 	// foundNetwork needs the id of every node.
 	if r.isVerified && r.durableID == n.id && (r.hasHistory || !n.config.IsFoundingForbidden) {
 		h.id = n.id
@@ -192,25 +196,35 @@ func (n *Node) foundNetwork() {
 			return
 		}
 	}
+	n.config.Logger.Info("all coordinators have empty disks; founding the network")
+	if err := n.startGroup(n.id, newFirstRecord(voters, nil)); err != nil {
+		n.fail(fmt.Errorf("found the network: %w", err))
+	}
+}
+
+// newFirstRecord returns the start of the log of a new group.
+func newFirstRecord(voters []uint64, snapshot []byte) *record {
 	const first uint64 = 1
-	genesis := record{
+	return &record{
 		hardState: &raftpb.HardState{Term: new(first), Commit: new(first)},
-		snapshot: &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{
+		snapshot: &raftpb.Snapshot{Data: snapshot, Metadata: &raftpb.SnapshotMetadata{
 			Index: new(first), Term: new(first), ConfState: &raftpb.ConfState{Voters: voters},
 		}},
 	}
+}
+
+// startGroup continues with the log of first under id, and campaigns.
+func (n *Node) startGroup(id uint64, first *record) error {
 	raftLog := raft.NewMemoryStorage()
-	err := genesis.addTo(raftLog)
-	if err == nil {
-		err = n.start(n.id, raftLog)
+	if err := first.addTo(raftLog); err != nil {
+		return err
 	}
-	if err != nil {
-		n.fail(fmt.Errorf("found the network: %w", err))
-		return
+	if err := n.start(id, raftLog); err != nil {
+		return err
 	}
-	n.config.Logger.Info("all coordinators have empty disks; founding the network")
 	n.writer.needsCheckpoint = true
 	n.campaign()
+	return nil
 }
 
 // reconfigure proposes the next step towards a Raft group of the latest incarnations.
@@ -264,18 +278,19 @@ func (n *Node) planReplacement(id uint64) *raftpb.ConfChange {
 }
 
 func (n *Node) explainMissingLeader() string {
+	const rebuildRemedy = "; if a majority of the disks is lost for good, run `wayfern network rebuild`"
 	switch {
 	case !n.isCountPlausible(n.recovery.counters):
 		return fmt.Sprintf("the network file has %d coordinators, but this disk belongs to a network of %d", n.config.Count, len(n.recovery.counters))
 	case n.IsVerified() && !n.canVoteFor(n.config.Index):
-		return "the servers know a later epoch than this disk has, or none has confirmed it yet; start the coordinators that have the missing entries"
+		return "the servers know a later epoch than this disk has, or none has confirmed it yet; start the coordinators that have the missing entries" + rebuildRemedy
 	case !n.recovery.hasHistory && n.config.IsFoundingForbidden:
 		return "this disk is empty and its key is not new, so only a majority of coordinators with intact disks can restore it; " +
-			"if this network id has never run, create the file " + config.FoundingFileName + " in the data directory and restart"
+			"if this network id has never run, create the file " + config.FoundingFileName + " in the data directory and restart" + rebuildRemedy
 	case !n.recovery.hasHistory:
 		return "a new network starts only when all its coordinators are running, each with the file " + config.FoundingFileName
 	case getLastIndex(n.log) == 0:
-		return "this disk was wiped, damaged or rolled back, and only a majority of coordinators with intact disks can restore it; if the latest data directory still exists, start with that"
+		return "this disk was wiped, damaged or rolled back, and only a majority of coordinators with intact disks can restore it; if the latest data directory still exists, start with that" + rebuildRemedy
 	}
-	return "a majority of the coordinators is unreachable or has lost its disks"
+	return "a majority of the coordinators is unreachable or has lost its disks" + rebuildRemedy
 }

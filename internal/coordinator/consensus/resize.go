@@ -12,11 +12,13 @@ import (
 // that takes the index of a removed coordinator starts a later generation.
 
 // ApplyRevision replaces Config.Count and Config.ElectionTimeout with committed values.
-func (n *Node) ApplyRevision(count int, electionTimeout time.Duration) {
+// It discards a log that does not belong to the history that began in rebuildEpoch.
+func (n *Node) ApplyRevision(count int, electionTimeout time.Duration, rebuildEpoch uint64) {
 	n.config.Count, n.config.ElectionTimeout, n.isCountCommitted = count, electionTimeout, true
 	n.recovery.hasHistory = true // only a founded network has revisions
 	n.extendCounters(count)
 	clear(n.peers[count:])
+	n.followHistory(history(rebuildEpoch))
 }
 
 func (n *Node) extendCounters(count int) {

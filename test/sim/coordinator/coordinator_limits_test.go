@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/coordinator"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/policy"
@@ -40,17 +41,6 @@ func TestRestoredCoordinatorLosesNoCommandWhileAllServersAreDown(t *testing.T) {
 	knownbug.ExpectFailure(t, 13, func(t testing.TB) {
 		if status, err := n.GetStatus(); err == nil && status.CommandSequence == 0 {
 			t.Error("the restored coordinator leads without the committed command")
-		}
-	})
-}
-
-func TestNetworkOutlivesTheLossOfMostCoordinatorDisks(t *testing.T) {
-	n := newCoordinatedNetwork(t, 3)
-	simtest.RestartWiped(n.Coordinators[:2]...)
-	n.Run(10 * time.Second)
-	knownbug.ExpectFailure(t, 17, func(t testing.TB) {
-		if !n.WaitUntil(time.Minute, n.IsReady) {
-			t.Error("no server gets a lease again")
 		}
 	})
 }
@@ -131,11 +121,8 @@ func TestMistypedAddressCanBeCorrectedAfterBothCoordinatorsRestart(t *testing.T)
 	simtest.Crash(n.Coordinators...)
 	simtest.Start(n.Coordinators...)
 	n.Run(15 * time.Second)
-	knownbug.ExpectFailure(t, 129, func(t testing.TB) {
-		if err := n.Configure(config.Change{Replaced: node.Key.ID(), Replacement: &config.NamedEndpoint{Endpoint: node.Endpoint}}); err != nil {
-			t.Errorf("the correction fails: %v", err)
-		}
-	})
+	mustRebuild(n, n.Coordinators[0], coordinator.RebuildRequest{Replacements: []config.Replacement{newReplacement(node, node)}})
+	expectRebuiltNetwork(n, nil)
 }
 
 func TestDiskLossDuringAReplacementLeavesAMajority(t *testing.T) {
@@ -163,18 +150,13 @@ func TestDiskLossDuringAReplacementLeavesAMajority(t *testing.T) {
 			if wiped.Start(); !test.isStartedFirst {
 				replacement.Start()
 			}
-			isReady := n.WaitUntil(time.Minute, func() bool {
-				return !slices.ContainsFunc(n.Coordinators, func(node *simulation.Node) bool { return !node.Coordinator.GetStatus().IsReady })
-			})
-			expectReady := func(t testing.TB) {
-				if !isReady {
-					t.Error("a coordinator is unready a minute after the loss of one disk")
-				}
+			if test.count == 3 && !test.isStartedFirst { // 2 of the 3 listed disks are empty
+				mustRebuild(n, n.Coordinators[0], coordinator.RebuildRequest{})
 			}
-			if test.count == 3 && !test.isStartedFirst {
-				knownbug.ExpectFailure(t, 255, expectReady)
-			} else {
-				expectReady(t)
+			if !n.WaitUntil(time.Minute, func() bool {
+				return !slices.ContainsFunc(n.Coordinators, func(node *simulation.Node) bool { return !node.Coordinator.GetStatus().IsReady })
+			}) {
+				t.Error("a coordinator is unready a minute after the loss of one disk")
 			}
 		})
 	}
