@@ -22,6 +22,7 @@ func FuzzDurableState(f *testing.F) {
 			Sources: []PastReplica{{Member: member, Keys: keyspace.FullSet(), RestartEpoch: 9}},
 		},
 		hasStoppedCleanly: true,
+		rebuildEpoch:      4,
 		departures:        &departureList{{PossibleHolder: wire.PossibleHolder{Endpoint: member.Endpoint, Keys: keyspace.FullSet(), LastEpoch: 6}, Incarnation: 5, Counter: 2}},
 		suspects:          wire.SuspectList{{ID: member.Endpoint.ID, Incarnation: 5, Keys: keyspace.FullSet()}},
 	})

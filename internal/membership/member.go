@@ -89,9 +89,9 @@ func (s *durableState) Code(c *codec.Codec) {
 		s.suspects.CodeIncarnations(c)
 		codec.Extension(c, departuresExtension, &s.departures)
 		s.legacyDeadline.CodeExtension(c, legacyDeadlineExtension)
-		s.rebuildEpoch.codeExtension(c)
 	}
 	s.codeFilter(c)
+	s.rebuildEpoch.codeExtension(c)
 }
 
 // Member is a server's standing in one keyspace. It decides when the server
