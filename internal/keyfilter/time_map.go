@@ -21,7 +21,7 @@ func newWord(fingerprint Fingerprint, seconds uint32) uint64 {
 	return uint64(fingerprint)<<32 | uint64(seconds)
 }
 
-// find returns the index of the fingerprint's shard and its cursor there, if seconds is not 0.
+// find returns the index of the fingerprint's shard and, if that exists, its cursor there.
 func (m *timeMap) find(fingerprint Fingerprint) (index int, cursor sorted.Cursor[struct{}], seconds uint32) {
 	index, exists := slices.BinarySearch(m.shardKeys, getShardKey(fingerprint))
 	if exists {
@@ -44,13 +44,13 @@ func (m *timeMap) raise(fingerprint Fingerprint, seconds uint32) uint32 {
 	case stored >= seconds:
 		return stored
 	case stored != 0:
-		m.shards[index].Delete(cursor)
-		m.count--
+		m.shards[index].ReplaceKey(cursor, newWord(fingerprint, seconds))
+		return seconds
 	case index == len(m.shards) || m.shardKeys[index] != getShardKey(fingerprint):
 		m.shardKeys, m.shards = slices.Insert(m.shardKeys, index, getShardKey(fingerprint)), slices.Insert(m.shards, index, &sorted.Map[struct{}]{})
+		cursor = m.shards[index].Seek(0)
 	}
-	shard, word := m.shards[index], newWord(fingerprint, seconds)
-	shard.Insert(shard.Seek(word), word, struct{}{})
+	m.shards[index].Insert(cursor, newWord(fingerprint, seconds), struct{}{})
 	m.count++
 	return seconds
 }

@@ -1,9 +1,11 @@
 package disk
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,11 +21,11 @@ import (
 )
 
 // reportCPU reports the CPU time of the process in run, with the flushes and
-// compactions that it causes, per unit that run counts.
+// compactions that it causes, per unit that run counts. A profile has the unit as a label.
 func reportCPU(b *testing.B, records *Records, unit string, run func() (unitCount int)) {
 	waitUntilCompacted(records)
-	start := storetest.GetCPUTime()
-	unitCount := run()
+	start, unitCount := storetest.GetCPUTime(), 0
+	pprof.Do(b.Context(), pprof.Labels("unit", unit), func(context.Context) { unitCount = run() })
 	waitUntilCompacted(records)
 	b.ReportMetric(float64(storetest.GetCPUTime()-start)/float64(unitCount), "cpu-ns/"+unit)
 }

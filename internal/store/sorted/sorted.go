@@ -4,12 +4,17 @@ package sorted
 
 import (
 	"iter"
+	"math/bits"
 	"slices"
 	"sort"
 )
 
-// maxChunkLength bounds the elements that one insertion moves.
-const maxChunkLength = 256
+const (
+	// maxChunkLength bounds the elements that one insertion moves.
+	maxChunkLength = 256
+	// windowRadius exceeds the error of most estimates of a random key's index in a chunk.
+	windowRadius = 10
+)
 
 // Map holds values in ascending order of their keys. The caller chooses the order among equal
 // keys. The zero value is empty. Only reads are safe for concurrent use.
@@ -57,10 +62,38 @@ func (m *Map[V]) Len() int { return m.length }
 // Seek returns the cursor of the first element whose key is at least key.
 func (m *Map[V]) Seek(key uint64) Cursor[V] {
 	c := Cursor[V]{source: m}
-	if c.chunkIndex, _ = slices.BinarySearch(m.lastKeys, key); c.IsValid() {
-		c.index, _ = slices.BinarySearch(m.chunks[c.chunkIndex].keys, key)
+	if c.chunkIndex = searchKeys(m.lastKeys, key); !c.IsValid() {
+		return c
 	}
+	keys, lower, upper := m.chunks[c.chunkIndex].keys, uint64(0), m.lastKeys[c.chunkIndex]
+	if c.chunkIndex > 0 {
+		lower = m.lastKeys[c.chunkIndex-1]
+	}
+	// Most keys are uniformly random, so interpolation finds a window of about two cache lines. A binary search reads five.
+	first, end := 0, len(keys)
+	if end > 2*windowRadius && lower < upper {
+		estimate := int(float64(key-lower) / float64(upper-lower) * float64(end))
+		below, above := max(estimate-windowRadius, 0), min(estimate+windowRadius, end-1)
+		switch belowKey, aboveKey := keys[below], keys[above]; {
+		case belowKey >= key:
+			end = below
+		case aboveKey < key:
+			first = above + 1
+		default:
+			first, end = below+1, above
+		}
+	}
+	c.index = first + searchKeys(keys[first:end], key)
 	return c
+}
+
+// searchKeys returns the number of ascending keys below key. Unlike slices.BinarySearch it has no branch to mispredict.
+func searchKeys(keys []uint64, key uint64) (count int) {
+	for length := len(keys); length > 0; length /= 2 {
+		_, isBelow := bits.Sub64(keys[count+(length-1)/2], key, 0)
+		count += (length + 1) / 2 & -int(isBelow)
+	}
+	return count
 }
 
 // SeekFunc is Seek, but also skips the elements with key for which isBefore is true. Those must precede the others.
@@ -92,7 +125,7 @@ func (m *Map[V]) ScanChunks(c Cursor[V], last uint64) iter.Seq2[[]uint64, []V] {
 			part := &m.chunks[c.chunkIndex]
 			end := len(part.keys)
 			if m.lastKeys[c.chunkIndex] > last {
-				end, _ = slices.BinarySearch(part.keys, last+1)
+				end = searchKeys(part.keys, last+1)
 			}
 			if !yield(part.keys[c.index:end], part.values[c.index:end]) {
 				return
@@ -144,6 +177,14 @@ func (m *Map[V]) splitChunk(c Cursor[V]) Cursor[V] {
 // resize returns a copy of part with the given capacity.
 func (part chunk[V]) resize(capacity int) chunk[V] {
 	return chunk[V]{append(make([]uint64, 0, capacity), part.keys...), append(make([]V, 0, capacity), part.values...)}
+}
+
+// ReplaceKey gives the element at a valid cursor a key that keeps the order.
+func (m *Map[V]) ReplaceKey(c Cursor[V], key uint64) {
+	keys := m.chunks[c.chunkIndex].keys
+	if keys[c.index] = key; c.index == len(keys)-1 {
+		m.lastKeys[c.chunkIndex] = key
+	}
 }
 
 // Delete removes the element at a valid cursor.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 )
@@ -25,6 +26,9 @@ const (
 	serialStride    = 3000
 	serverBatchSize = 400
 	neighborCount   = 24
+	// endedKeyFactor is the keys whose records have ended within the filter's retention, per live one.
+	endedKeyFactor  = 2
+	dayMilliseconds = 24 * 60 * 60 * 1000
 )
 
 // Server describes the entries of one keyspace on a server.
@@ -33,7 +37,8 @@ type Server struct {
 	EntryCount int
 	// SmallProviderCount providers, with a lease each, share the other half.
 	SmallProviderCount int
-	Expiry             int64
+	// Expiry is that of the latest lease. The deadlines follow one to two days later.
+	Expiry int64
 }
 
 // NewProductionServer returns half of the 1.33 million copies of a production server.
@@ -81,11 +86,27 @@ func (s Server) NewBatches() (batches []Batch) {
 			}
 			serial := getFirstSerial(providerIndex) + entryCounts[providerIndex]*serialStride + random.Uint64N(serialStride)
 			entryCounts[providerIndex]++
-			batch.Records = append(batch.Records, NewRecord(s.Scheme, leases[providerIndex], serial, contentIndex))
+			added := NewRecord(s.Scheme, leases[providerIndex], serial, contentIndex)
+			added.Deadline = s.Expiry + dayMilliseconds + int64(contentIndex)*7919%dayMilliseconds
+			batch.Records = append(batch.Records, added)
 		}
 		batches = append(batches, batch)
 	}
 	return batches
+}
+
+// MergeEndedKeys adds to the key filter what four days of ended records leave in it.
+func (s Server) MergeEndedKeys(records store.Records) error {
+	random, entries := rand.New(rand.NewPCG(2, 0)), make([]keyfilter.Entry, endedKeyFactor*s.EntryCount)
+	for i := range entries {
+		entries[i] = keyfilter.Entry{Fingerprint: keyfilter.ConvertOffset(random.Uint64()), Deadline: s.Expiry + random.Int64N(2*dayMilliseconds)}
+	}
+	for chunk := range slices.Chunk(entries, 16<<10) {
+		if err := records.GetFilter().Merge(chunk); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // PutBatches writes batches, whose records must all be new.
