@@ -24,7 +24,7 @@ import (
 )
 
 // BenchmarkServerFootprint reports the memory, disk and restart time of server
-// processes that hold 1.33 million copies each. All figures are the worst server's.
+// processes that hold 1.33 million copies and 4 million filter entries each. All figures are the worst server's.
 func BenchmarkServerFootprint(b *testing.B) {
 	const lookupCount, announceCount, repairTime = 10_000, 10_000, 20 * time.Second
 	for b.Loop() {
@@ -36,7 +36,7 @@ func BenchmarkServerFootprint(b *testing.B) {
 			storetest.RequireNoError(b, errors.Join(err, statusErr))
 			return status.Peers.WithRole(roleServer), status.Peers.WithRole(roleClient), result.Duration
 		}
-		servers, _, _ := runDevnet("up", "--servers=8", "--clients=1", "--coordinators=1", "--upgraded=1", "--record-lifetime=2h", "--hold")
+		servers, _, _ := runDevnet("up", "--servers=8", "--clients=1", "--coordinators=1", "--upgraded=1", "--record-lifetime=48h", "--hold")
 		time.Sleep(repairTime)
 		reportMemory(b, servers, "RssAnon", "empty-anonymous-MB")
 		reportMemory(b, servers, "VmRSS", "empty-RSS-MB")
@@ -106,7 +106,11 @@ func fillServers(b *testing.B, servers devnet.Peers) {
 	for i, scheme := range schemes {
 		group.Go(func() {
 			errs[i] = useRecords(templates[i], scheme, func(records *disk.Records) error {
-				for _, batch := range storetest.NewProductionServer(scheme, time.Now().Add(time.Hour).UnixMilli()).NewBatches() {
+				server := storetest.NewProductionServer(scheme, time.Now().Add(47*time.Hour).UnixMilli())
+				if err := server.MergeEndedKeys(records); err != nil {
+					return err
+				}
+				for _, batch := range server.NewBatches() {
 					if _, err := records.Put(batch.Writer, batch.Records, nil); err != nil {
 						return err
 					}
