@@ -115,9 +115,12 @@ func (m *Member) GetLastCompleteKeys() keyspace.Set {
 
 // GetCoveredKeys returns the keys for which the server accounts for some
 // epoch whose writes may be unexpired.
-func (m *Member) GetCoveredKeys() (keys keyspace.Set) {
+func (m *Member) GetCoveredKeys() keyspace.Set { return m.GetKeysCoveredAfter(m.horizon) }
+
+// GetKeysCoveredAfter returns the keys for which the server accounts for some epoch after epoch.
+func (m *Member) GetKeysCoveredAfter(epoch view.Epoch) (keys keyspace.Set) {
 	for _, cell := range m.state.coverage {
-		if count := len(cell.Epochs); count > 0 && cell.Epochs[count-1].Last > m.horizon {
+		if count := len(cell.Epochs); count > 0 && cell.Epochs[count-1].Last > epoch {
 			keys = keys.Union(cell.Keys)
 		}
 	}

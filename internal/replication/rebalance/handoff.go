@@ -25,6 +25,7 @@ type handoff struct {
 	retryCount int
 	// recentKeys is where the server has been a replica since the latest attempt started.
 	recentKeys keyspace.Set
+	progress   map[identity.PeerID]replicaProgress
 }
 
 // transfer is one pass over the regions of some keys.
@@ -37,8 +38,8 @@ type transfer struct {
 	getQuorum func(*view.View) int
 	// sampleCount is the random replicas with which each key is compared first.
 	sampleCount int
-	// probesFirst asks all replicas whether they have caught up, and compares only
-	// the keys for which the quorum has, and only with the sample. Without it, the
+	// probesFirst compares only the keys on which all replicas have caught up, and
+	// only with the sample. Without it, the
 	// other replicas are compared too if the sample lacked a record or failed.
 	probesFirst bool
 	// isUrgent makes the replicas that have not caught up copy now.
@@ -112,11 +113,11 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 		}
 	}
 	isSampleEqual, hasReply := true, false
-	visitAll := func(replicas []replica.Neighbor, isProbe bool, done func()) {
+	visitAll := func(replicas []replica.Neighbor, done func()) {
 		host.ForEach(len(replicas), max(len(replicas), 1), func(index int, finish func()) {
 			member, shared := v.FindMember(replicas[index].Endpoint.ID), replicas[index].Keys
 			s := rb.reconciler.NewSession(wire.PurposeHandoff, member.Endpoint, v, shared)
-			s.CanPush, s.NeedsSource, s.IsProbe, s.IsSkippedIfEmpty = true, true, isProbe, t.goal.Union(t.visitedKeys).Intersect(shared).IsEmpty()
+			s.CanPush, s.NeedsSource, s.IsSkippedIfEmpty = true, true, t.goal.Union(t.visitedKeys).Intersect(shared).IsEmpty()
 			if s.IsUrgent, s.IsObsolete = t.isUrgent, t.isObsolete; !goal.IsEmpty() {
 				s.ViewDelta = view.NewDelta(rb.Member.GetCredential(), v) // which has just removed this server
 			}
@@ -147,11 +148,11 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 			replicas = putSuccessorsLast(replicas, rb.Member.GetCredential())
 		}
 		sample, rest := selectSample(rb.separateSparseKeys(replicas), t.sampleCount)
-		visitAll(sample, false, func() {
+		visitAll(sample, func() {
 			if isDone || goal.IsEmpty() && (isSampleEqual || t.probesFirst) {
 				rest = nil
 			}
-			visitAll(rest, false, finish)
+			visitAll(rest, finish)
 		})
 	}
 	if !t.probesFirst {
@@ -160,20 +161,9 @@ func (t *transfer) visitRegion(v *view.View, keys keyspace.Set, position keyspac
 	}
 	// A comparison lists every record here once the replicas have newer ones, so
 	// it is worth its cost only if a deletion can follow.
-	replicas, firstCount := rb.ListReplicas(v, keys), 0
-	if v != rb.Member.GetView() { // v may be outdated, and every reply would then carry its successor
-		firstCount = min(1, len(replicas))
-	}
-	visitAll(replicas[:firstCount], true, func() {
-		if cached := rb.Router.Directory.FindView(rb.Version, position); cached != nil && cached.Epoch > v.Epoch {
-			check(true)
-			return
-		}
-		visitAll(replicas[firstCount:], true, func() {
-			keys = selectComplete()
-			complete, quorum = nil, t.sampleCount
-			compare()
-		})
+	rb.selectCaughtUpKeys(v, keys, t.isUrgent, v == rb.Member.GetView(), func(caughtUpKeys keyspace.Set) {
+		keys, hasReply = caughtUpKeys, v == rb.Member.GetView() // which needs no revalidation
+		compare()
 	})
 }
 
@@ -213,6 +203,7 @@ func (rb *Rebalancer) handOffForeignKeys(hasSpace bool, done func()) {
 			rb.handoff.timer.Schedule(rb.getHandoffDelay())
 		} else {
 			rb.handoff.retryCount = 0
+			rb.forgetProgress()
 		}
 		if rb.Member.GetGeneration() != generation || !isIdle() {
 			transferred = keyspace.Set{}
@@ -232,6 +223,7 @@ func (rb *Rebalancer) getHandoffDelay() time.Duration {
 // PostponeHandoff runs after a view change. Successors need time to catch up, so
 // a handoff waits until the view has been unchanged for at least a lease.
 func (rb *Rebalancer) PostponeHandoff() {
+	rb.advanceProgress()
 	rb.handoff.recentKeys = rb.handoff.recentKeys.Union(rb.Member.GetKeys())
 	rb.handoff.timer.Stop()
 	rb.handoff.timer.Schedule(rb.getHandoffDelay())
@@ -246,7 +238,7 @@ func (rb *Rebalancer) transferForeignKeys(ownKeys keyspace.Set, isUrgent, isBloc
 	transfers := []*transfer{
 		// The server is a source of its former keys until all successors have caught
 		// up. They have copied its records, so comparing with a few is enough.
-		{remaining: formerKeys, visitedKeys: rb.GetHiddenKeys(), sampleCount: quorum.MinHolderCount, probesFirst: true, isUrgent: isUrgent, getQuorum: func(*view.View) int { return keyspace.ReplicaCount }},
+		{remaining: formerKeys, visitedKeys: rb.GetHiddenKeys(), sampleCount: quorum.MinHolderCount, probesFirst: true, isUrgent: isUrgent, getQuorum: func(*view.View) int { return quorum.MinHolderCount }},
 		// It vouches for no other record. Those come from writers with a stale view or none.
 		{remaining: keyspace.FullSet().Subtract(formerKeys), sampleCount: strayQuorum, getQuorum: func(*view.View) int { return strayQuorum }},
 	}

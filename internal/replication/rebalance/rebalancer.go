@@ -49,7 +49,7 @@ func New(local *replica.Replica, reconciler *reconcile.Reconciler, recovery Reco
 	rb.repair = repair{timer: host.NewTimer(rb.Router, rb.startRepair), startTime: rb.Router.Uptime(), sessions: map[identity.PeerID]*reconcile.Session{}}
 	rb.repair.timer.Schedule(host.Jitter(rb.Router, rb.Router.Network.MembershipLease*4/3)) // after the first lease, or its failure
 	rb.spread.view = rb.Member.GetView()
-	rb.handoff.timer = host.NewTimer(rb.Router, rb.startHandoff)
+	rb.handoff = handoff{timer: host.NewTimer(rb.Router, rb.startHandoff), progress: map[identity.PeerID]replicaProgress{}}
 	rb.Router.AfterFunc(0, func() { rb.checkListingAfterRestart(0) })
 	return rb
 }
