@@ -53,9 +53,9 @@ func (batch *Batch) getDeadline(index int) int64 {
 }
 
 // codeDeadlines codes each deadline relative to the previous one, so the equal deadlines of an announce take one byte each.
-func (batch *Batch) codeDeadlines(c *codec.Codec) {
+func (batch *Batch) codeDeadlines(c *codec.Codec, maxCount int) {
 	var previous uint64
-	codec.SliceFunc(c, &batch.Deadlines, MaxBatchSize, func(deadline *int64) {
+	codec.SliceFunc(c, &batch.Deadlines, maxCount, func(deadline *int64) {
 		if previous = codeRelative(c, uint64(*deadline), previous); c.IsDecoding() {
 			*deadline = int64(previous)
 		}

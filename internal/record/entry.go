@@ -174,16 +174,19 @@ func CompareRecords(a, b Record) int {
 }
 
 // Code implements codec.Value. The first entry is relative to the first lease.
-func (batch *Batch) Code(c *codec.Codec) {
+func (batch *Batch) Code(c *codec.Codec) { batch.CodeUpTo(c, MaxBatchSize) }
+
+// CodeUpTo is Code for a batch of up to maxEntryCount entries.
+func (batch *Batch) CodeUpTo(c *codec.Codec, maxEntryCount int) {
 	var previous ClaimID
 	codec.Pointers(c, &batch.Leases, MaxBatchSize)
 	if len(batch.Leases) > 0 {
 		previous = batch.Leases[0].getFirstClaimID()
 	}
 	providers := providerCodes{leases: batch.Leases}
-	codec.SliceFunc(c, &batch.Entries, MaxBatchSize, func(entry *Entry) {
+	codec.SliceFunc(c, &batch.Entries, maxEntryCount, func(entry *Entry) {
 		entry.codeAfter(c, previous, &providers)
 		previous = entry.Claim.ClaimID
 	})
-	batch.codeDeadlines(c)
+	batch.codeDeadlines(c, maxEntryCount)
 }

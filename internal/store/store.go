@@ -9,7 +9,6 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
 // ErrQuota refuses a write that would exceed a quota. Nothing is evicted.
@@ -112,12 +111,6 @@ type Records interface {
 	// lease that outlasts the others with that list, in descending order of sequence.
 	// It omits withdrawals.
 	ListLongestLeases(provider identity.PeerID, maxCount int) ([]*record.Lease, error)
-	// NewSummaryReader reads the hashes of what Scan would visit at the positions
-	// in keys, at a cost that follows the changes since earlier readers.
-	NewSummaryReader(keys keyspace.Set, cutoff int64) *summary.Reader
-	// TrimSummaries frees what summary readers have cached but not used since the
-	// previous call, and reports whether a later call could free more.
-	TrimSummaries() bool
 	// Delete removes the entries whose position is in keys.
 	Delete(keys keyspace.Set) error
 	// Expire removes the leases and entries that a read with cutoff would skip.

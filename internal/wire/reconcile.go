@@ -8,61 +8,6 @@ import (
 	"github.com/wayfern/wayfern/internal/view"
 )
 
-const (
-	// MaxPartCount is the highest number of ranges in a Reconcile.
-	MaxPartCount = 256
-	// MaxListSize is the highest number of records that one part lists.
-	MaxListSize = 1024
-	// MaxListedCount is the highest number of records that all parts of a Reconcile list.
-	MaxListedCount = 4096
-)
-
-// Digest summarizes a set of records. That of the empty set is the zero value.
-type Digest struct {
-	Count int
-	Hash  [16]byte
-}
-
-// Code implements codec.Value.
-func (m *Digest) Code(c *codec.Codec) {
-	if codec.Uint(c, &m.Count); m.Count > 0 {
-		c.Fixed(m.Hash[:])
-	}
-}
-
-// ListedRecord names a record that the caller has.
-type ListedRecord struct {
-	// Fingerprint is that of record.Item, with the request's Salt.
-	Fingerprint [8]byte
-	// Lifetime is the record's expiry minus the request's Cutoff.
-	Lifetime int64
-}
-
-// Code implements codec.Value.
-func (m *ListedRecord) Code(c *codec.Codec) {
-	c.Fixed(m.Fingerprint[:])
-	codec.Uint(c, &m.Lifetime)
-}
-
-// Part describes the caller's records in a range, by Records if IsListed is set
-// and by Digest otherwise.
-type Part struct {
-	Range    record.Range
-	IsListed bool
-	Digest   Digest
-	Records  []ListedRecord
-}
-
-// Code implements codec.Value.
-func (m *Part) Code(c *codec.Codec) {
-	m.Range.Code(c)
-	if c.Flags(&m.IsListed); m.IsListed {
-		codec.Slice(c, &m.Records, MaxListSize)
-	} else {
-		m.Digest.Code(c)
-	}
-}
-
 // Reconcile is one round of comparing two sets of records by range digests.
 type Reconcile struct {
 	Context Context
@@ -78,14 +23,19 @@ type Reconcile struct {
 	NeedsSource bool
 	// IsUrgent asks the server to copy those of Keys that it has not, without delay.
 	IsUrgent bool
-	Salt     uint64
+	// IsStream asks for LeaseReferences in place of leases, and allows pages of up to MaxStreamPageSize.
+	IsStream bool
+	// Salt is that of all symbols in the request and its reply.
+	Salt uint64
 	// Parts is ascending and disjoint.
 	Parts []Part
-	// ShortIDs is nil if the caller needs none.
-	ShortIDs *ShortIDRequest
+	// Selection, if not nil, replaces the rule by which the listed parts select records.
+	Selection *Selection
+	// InvalidEntries are the server's whose claims have failed the caller's check.
+	InvalidEntries []EntryName
 	// ViewDelta may describe the view that Context names.
 	ViewDelta *view.Delta
-	// PageLimit is nil for full pages.
+	// PageLimit is nil for pages of the default size.
 	PageLimit *PageLimit
 	// Departure may be nil.
 	Departure *Departure
@@ -101,17 +51,18 @@ func (m *Reconcile) Code(c *codec.Codec) {
 	codec.Optional(c, &m.Credential)
 	m.Keys.Code(c)
 	codec.Uint(c, &m.Cutoff)
-	c.Flags(&m.NeedsRecords, &m.NeedsSource, &m.IsUrgent)
-	codec.Uint(c, &m.Salt)
+	c.Flags(&m.NeedsRecords, &m.NeedsSource, &m.IsUrgent, &m.IsStream)
+	codec.Word(c, &m.Salt)
 	codec.Slice(c, &m.Parts, MaxPartCount)
-	codec.Optional(c, &m.ShortIDs)
+	codec.Optional(c, &m.Selection)
+	codec.Slice(c, &m.InvalidEntries, MaxInvalidCount)
 	codec.Optional(c, &m.ViewDelta)
 	codec.Optional(c, &m.PageLimit)
 	codec.Optional(c, &m.Departure)
 	codec.Optional(c, &m.Awaited)
 }
 
-// PageLimit asks a server to truncate its reply after fewer records than a full page.
+// PageLimit is the records after which a server truncates its reply.
 type PageLimit struct{ RecordCount int }
 
 // Code implements codec.Value.
@@ -137,18 +88,6 @@ func (m *Source) Code(c *codec.Codec) {
 	m.Coverage.Code(c)
 }
 
-// Difference is the server's digest of a part whose digest differs.
-type Difference struct {
-	PartIndex int
-	Digest    Digest
-}
-
-// Code implements codec.Value.
-func (m *Difference) Code(c *codec.Codec) {
-	codec.Uint(c, &m.PartIndex)
-	m.Digest.Code(c)
-}
-
 // ReconcileReply says how the server's records differ from the parts of a request.
 type ReconcileReply struct {
 	Context Context
@@ -163,12 +102,12 @@ type ReconcileReply struct {
 	// Differences is in ascending order of PartIndex.
 	Differences []Difference
 	// Missing has a bit for each listed record of the request, lowest bit first.
-	// It is set if the server lacks the record, or has it with an earlier expiry.
+	// It is set if the server lacks the symbol, or has it with a lower Lifetime.
 	Missing []byte
 	// Batch is in ascending order of ID.
 	Batch record.Batch
-	// ShortIDs is nil if it would be empty.
-	ShortIDs *ShortIDReply
+	// References is nil unless the request has IsStream.
+	References *LeaseReferences
 	// Suspects has those that hold keys of a request with NeedsSource and NeedsRecords, or is nil.
 	Suspects *SuspectList
 	// Dependencies has the server's in the keys of such a request, or is nil.
@@ -187,8 +126,8 @@ func (m *ReconcileReply) Code(c *codec.Codec) {
 	c.Flags(&m.IsTruncated)
 	codec.Slice(c, &m.Differences, MaxPartCount)
 	codec.Bytes(c, &m.Missing, MaxListedCount/8)
-	m.Batch.Code(c)
-	codec.Optional(c, &m.ShortIDs)
+	m.Batch.CodeUpTo(c, MaxStreamPageSize)
+	codec.Optional(c, &m.References)
 	codeSuspects(c, &m.Suspects)
 	codec.Optional(c, &m.Dependencies)
 	codec.Optional(c, &m.Departed)

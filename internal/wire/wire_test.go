@@ -18,6 +18,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/view"
 )
 
@@ -103,9 +104,9 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		}
 	case *Part:
 		if value.IsListed {
-			value.Digest = Digest{}
+			value.Digest, value.CellCount = Digest{}, 0
 		} else {
-			value.Records = nil
+			value.Records, value.CellCount = nil, value.CellCount%sketch.MaxCellCount
 		}
 	case *config.NamedEndpoint:
 		if value.HostName.Name == "" {
@@ -145,9 +146,17 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		if value.Companion != nil {
 			value.Companion.Companion = nil
 		}
-	case *Digest:
+	case *SymbolSum:
 		if value.Count == 0 {
-			*value = Digest{}
+			value.Sum = 0
+		}
+	case *sketch.Sketch:
+		if len(value.Cells) > 0 {
+			value.Cells, value.Symbols = slices.Repeat(value.Cells, 4), nil
+		}
+	case *LeaseReferences:
+		for i := range value.Indexes {
+			value.Symbols, value.Indexes[i] = append(value.Symbols, random.Uint64()), random.IntN(i+1)
 		}
 	case *Read:
 		if !value.NeedsHashes() {

@@ -70,6 +70,14 @@ func (w *recordsWrapper) Delete(keys keyspace.Set) error {
 	return w.injector.runWrite(func() error { return w.Records.Delete(keys) })
 }
 
+func (w *recordsWrapper) Replace(records []record.Record) error {
+	return w.injector.runWrite(func() error { return w.Records.Replace(records) })
+}
+
+func (w *recordsWrapper) DeleteIndexed(entries []store.IndexEntry) error {
+	return w.injector.runWrite(func() error { return w.Records.DeleteIndexed(entries) })
+}
+
 func (w *recordsWrapper) Expire(cutoff int64) error {
 	return w.injector.runWrite(func() error { return w.Records.Expire(cutoff) })
 }

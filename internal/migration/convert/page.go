@@ -9,6 +9,7 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/replication/reconcile"
 	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/view"
@@ -161,30 +162,16 @@ func (r *pageReader) readReplica(server identity.Endpoint, keys keyspace.Set, do
 	request := wire.Reconcile{
 		Context: r.router.Directory.NewContext(r.view.Keyspace, r.view, nil), Keys: keys, Cutoff: r.cutoff, Salt: r.router.Random().Uint64(), Purpose: wire.PurposeSample,
 	}
-	var items []record.Item
-	var summary record.Summary
-	for index := range r.local {
-		if stored := &r.local[index]; keys.Contains(stored.Position) {
-			items = append(items, record.NewItem(new(stored.ID()), stored.Lease.Expiry))
-			summary.Add(items[len(items)-1])
-		}
-	}
+	local := slices.DeleteFunc(slices.Clone(r.local), func(stored record.Record) bool { return !keys.Contains(stored.Position) })
+	digest, list := reconcile.DescribeRecords(local, r.bounds, request.Salt, r.cutoff)
 	comparison, listing := request, request
-	comparison.Parts = []wire.Part{{Range: r.bounds}}
-	if summary.Count > 0 {
-		comparison.Parts[0].Digest = wire.Digest{Count: summary.Count, Hash: summary.ComputeHash()}
-	}
+	comparison.Parts, listing.Parts, listing.NeedsRecords = []wire.Part{digest}, []wire.Part{list}, true
 	timeout := wire.GetTimeout(r.router.Network.RequestTimeout, wire.MaxScanCount)
 	host.Call(r.router, server, &comparison, r.router.Network.RequestTimeout, func(reply *wire.ReconcileReply, err error) {
 		if err != nil || len(reply.Differences) == 0 {
 			done(err == nil)
 			return
 		}
-		part := wire.Part{Range: r.bounds, IsListed: true}
-		for _, item := range items {
-			part.Records = append(part.Records, wire.ListedRecord{Fingerprint: item.ComputeFingerprint(request.Salt), Lifetime: item.Expiry - r.cutoff})
-		}
-		listing.Parts, listing.NeedsRecords = []wire.Part{part}, true
 		host.Call(r.router, server, &listing, timeout, func(reply *wire.ReconcileReply, err error) {
 			if err != nil {
 				done(false)

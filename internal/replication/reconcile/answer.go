@@ -1,125 +1,160 @@
 package reconcile
 
 import (
-	"cmp"
+	"math"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/store/summary"
+	"github.com/wayfern/wayfern/internal/sketch"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
 // answer is a server's reply to the parts of one request, while it is built. Its methods block.
 type answer struct {
-	local     Selection
-	summaries *summary.Reader
-	request   *wire.Reconcile
+	local   Selection
+	namer   *namer
+	request *wire.Reconcile
 
 	differences []wire.Difference
-	shortIDs    wire.ShortIDReply
-	pointCount  int
 	isMissing   []bool
-	// page has one record more than pageSize if the reply is truncated.
+	// page has more than pageSize records if the reply is truncated.
 	page     []record.Record
 	pageSize int
+	// selectors are those of the request. selectedEntries match one, and leaseUsers has an entry for each lease that does.
+	selectors, selectedLeases   sketch.Set
+	selectedEntries, leaseUsers []store.IndexEntry
 }
 
 // answerParts compares the parts of request with the local records. It blocks.
-func answerParts(local Selection, request *wire.Reconcile, reply *wire.ReconcileReply) (err error) {
-	a := &answer{local: local, summaries: local.newSummaryReader(), request: request, pageSize: pageSize}
+func (rc *Reconciler) answerParts(local Selection, request *wire.Reconcile, reply *wire.ReconcileReply) (err error) {
+	a := &answer{local: local, namer: newNamer(request.Salt), request: request, pageSize: pageSize}
 	if request.PageLimit != nil {
-		a.pageSize = min(max(request.PageLimit.RecordCount, minPageSize), pageSize)
+		a.pageSize = min(max(request.PageLimit.RecordCount, minPageSize), getMaxPageSize(request.IsStream))
 	}
-	filters := cmp.Or(request.ShortIDs, &wire.ShortIDRequest{}).Filters
+	if request.Selection != nil && request.NeedsRecords {
+		for _, selector := range request.Selection.Selectors {
+			a.selectors.Add(uint64(selector))
+		}
+	}
 	for index, part := range request.Parts {
 		switch {
 		case !part.IsListed:
 			err = a.compareDigest(index, part)
-		case a.isTruncated(): // the caller lists the remaining parts again
-		case len(filters) > 0 && filters[0].PartIndex == index:
-			err, filters = a.compareListed(part, &filters[0]), filters[1:]
-		default:
-			err = a.compareListed(part, nil)
+		case len(a.page) <= a.pageSize: // otherwise the caller lists the remaining parts again
+			err = a.compareListed(part)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	reply.Differences, reply.IsTruncated = a.differences, a.isTruncated()
-	reply.Batch, reply.Missing = record.NewBatch(a.page[:min(len(a.page), a.pageSize)]), wire.PackBits(a.isMissing)
-	if len(a.shortIDs.Lists)+len(a.shortIDs.PointLists)+len(a.shortIDs.Checksums) > 0 {
-		reply.ShortIDs = new(a.shortIDs)
+	reply.Differences, reply.Missing, reply.IsTruncated = a.differences, wire.PackBits(a.isMissing), len(a.page) > a.pageSize
+	var leases []*record.Lease
+	if a.page = a.page[:min(len(a.page), a.pageSize)]; request.Selection != nil {
+		leases, reply.IsTruncated, err = a.readSelected()
 	}
+	if request.IsStream && request.Selection == nil {
+		reply.Batch, reply.References = newStreamedBatch(a.page, a.namer)
+	} else {
+		reply.Batch = record.NewBatch(a.page)
+		reply.Batch.Leases = appendOtherLeases(reply.Batch.Leases, leases)
+	}
+	return err
+}
+
+func (a *answer) compareDigest(index int, part wire.Part) error {
+	local, err := a.local.takeInventory(part.Range, a.namer, part.CellCount > 0)
+	defer local.release()
+	if err != nil || local.digest == part.Digest {
+		return err
+	}
+	difference := wire.Difference{PartIndex: index, Digest: local.digest}
+	if local.digest.Entries.Count > 0 {
+		if difference.MinLifetime = local.minExpiry - a.request.Cutoff; part.CellCount > 0 {
+			difference.Sketch = sketch.New(local.symbols, part.CellCount)
+		}
+	}
+	a.differences = append(a.differences, difference)
 	return nil
 }
 
-func (a *answer) isTruncated() bool { return len(a.page) > a.pageSize }
-
-func (a *answer) compareDigest(index int, part wire.Part) error {
-	digest, err := computeDigest(a.summaries, part.Range)
-	if err != nil || digest == part.Digest {
-		return err
+// compareListed notes which listed records this server needs, and which of its own the caller does.
+func (a *answer) compareListed(part wire.Part) error {
+	var symbols sketch.Set
+	indexes := make(map[uint64]int, len(part.Records))
+	for index, listed := range part.Records {
+		symbols.Add(listed.Symbol)
+		indexes[listed.Symbol] = index
 	}
-	a.differences = append(a.differences, wire.Difference{PartIndex: index, Digest: digest})
-	isPointList := a.request.NeedsRecords && isSparse(digest.Count, part.Digest.Count)
-	isShortList := part.Digest.Count <= wire.MaxListSize && canUseShortIDs(part.Digest.Count, digest.Count)
-	maxCount := wire.MaxShortIDCount
-	if isPointList {
-		maxCount = min(wire.MaxPointCount, wire.MaxListedCount-a.pointCount)
+	isMissing := slices.Repeat([]bool{true}, len(part.Records))
+	// current has the entries that the caller has with as late a lease, and currentOffsets their offsets.
+	var current, currentOffsets sketch.Set
+	compare := func(entries []store.IndexEntry) bool {
+		for i := range entries {
+			entry := &entries[i]
+			symbol, leaseSymbol := a.namer.nameEntry(entry), a.namer.nameLease(&entry.LeaseDigest)
+			if a.selectEntry(entry, symbol, leaseSymbol); symbols.Contains(leaseSymbol) {
+				isMissing[indexes[leaseSymbol]] = false
+			}
+			if !symbols.Contains(symbol) {
+				continue
+			}
+			ours, theirs := a.namer.newListedRecord(entry, a.request.Cutoff).Lifetime, part.Records[indexes[symbol]].Lifetime
+			if isMissing[indexes[symbol]] = ours < theirs; ours <= theirs {
+				current.Add(symbol)
+				currentOffsets.Add(entry.Offset)
+			}
+		}
+		return true
 	}
-	if a.request.ShortIDs == nil || digest.Count == 0 || digest.Count > maxCount || !isPointList && !isShortList {
-		return nil
-	}
-	items, err := a.summaries.ListItems(part.Range, maxCount+1)
-	switch {
-	case len(items) > maxCount: // writes have arrived since the digest
-	case isPointList:
-		a.shortIDs.PointLists, a.pointCount = append(a.shortIDs.PointLists, newPointList(index, items)), a.pointCount+len(items)
-	default:
-		a.shortIDs.Lists = append(a.shortIDs.Lists, newShortList(index, items, a.request))
-	}
-	return err
-}
-
-// compareListed sends only the records that pass filter, which may be nil.
-func (a *answer) compareListed(part wire.Part, filter *wire.Filter) error {
-	// So many items that their unlisted ones overflow a page.
-	maxItemCount := len(part.Records) + wire.MaxListSize
-	items, err := a.summaries.ListItems(part.Range, maxItemCount)
-	if err != nil {
-		return err
-	}
-	isNeeded, isMissing := compareList(items, part.Records, a.request)
-	if filter != nil {
-		a.shortIDs.Checksums = append(a.shortIDs.Checksums, applyFilter(items, isNeeded, filter.IDs, a.request.ShortIDs.Salt))
-	}
-	if a.isMissing = append(a.isMissing, isMissing...); !a.request.NeedsRecords {
-		return nil
-	}
-	if a.page, err = a.local.appendRecords(a.page, part.Range, items, isNeeded, a.pageSize+1); err == nil && filter == nil && !a.isTruncated() && len(items) == maxItemCount {
-		return wire.NewFailure(wire.FailureBusy, "records were removed while the server read them")
-	}
-	return err
-}
-
-// compareList reports which of items the caller needs, and which of its listed
-// records this server needs.
-func compareList(items []record.Item, listed []wire.ListedRecord, request *wire.Reconcile) (isNeeded, isMissing []bool) {
-	indexes := make(map[[8]byte]int, len(listed))
-	for i := range listed {
-		indexes[listed[i].Fingerprint] = i
-	}
-	isNeeded, isMissing = slices.Repeat([]bool{true}, len(items)), slices.Repeat([]bool{true}, len(listed))
-	for i := 0; i < len(items) && len(listed) > 0; i++ {
-		ours := newListedRecord(&items[i], request.Salt, request.Cutoff)
-		index, isListed := indexes[ours.Fingerprint]
-		if isNeeded[i] = !isListed || listed[index].Lifetime < ours.Lifetime; isListed {
-			isMissing[index] = ours.Lifetime < listed[index].Lifetime
+	if len(part.Records) > 0 || a.request.Selection != nil {
+		if err := a.local.scanIndex(part.Range, compare); err != nil {
+			return err
 		}
 	}
-	return isNeeded, isMissing
+	if a.isMissing = append(a.isMissing, isMissing...); !a.request.NeedsRecords || a.request.Selection != nil {
+		return nil
+	}
+	if a.request.IsStream {
+		a.page = slices.Grow(a.page, a.pageSize+1-len(a.page))
+	}
+	return a.local.Scan(part.Range, func(r *record.Record) bool {
+		if !currentOffsets.Contains(record.GetOffset(r.Position)) || !current.Contains(a.namer.nameRecord(r)) {
+			a.page = append(a.page, *r)
+		}
+		return len(a.page) <= a.pageSize
+	})
 }
 
-func newListedRecord(item *record.Item, salt uint64, cutoff int64) wire.ListedRecord {
-	return wire.ListedRecord{Fingerprint: item.ComputeFingerprint(salt), Lifetime: item.Expiry - cutoff}
+// selectEntry stops one beyond a page, which shows that the reply is truncated.
+func (a *answer) selectEntry(entry *store.IndexEntry, symbol, leaseSymbol uint64) {
+	if a.selectors.Contains(symbol&math.MaxUint32) && len(a.selectedEntries) <= a.pageSize {
+		a.selectedEntries = append(a.selectedEntries, *entry)
+	}
+	if a.selectors.Contains(leaseSymbol&math.MaxUint32) && len(a.leaseUsers) <= a.pageSize && a.selectedLeases.Add(leaseSymbol) {
+		a.leaseUsers = append(a.leaseUsers, *entry)
+	}
+}
+
+// readSelected fills the page with the selected entries, and returns the selected leases. Together they are at most pageSize.
+func (a *answer) readSelected() (leases []*record.Lease, isTruncated bool, err error) {
+	leaseCount := min(len(a.leaseUsers), a.pageSize)
+	entryCount := min(len(a.selectedEntries), a.pageSize-leaseCount)
+	users, err := a.local.readRecords(a.leaseUsers[:leaseCount])
+	if err == nil {
+		a.page, err = a.local.readRecords(a.selectedEntries[:entryCount])
+	}
+	return record.CollectLeases(users), leaseCount+entryCount < len(a.leaseUsers)+len(a.selectedEntries), err
+}
+
+// appendOtherLeases adds those of added that leases lacks.
+func appendOtherLeases(leases, added []*record.Lease) []*record.Lease {
+	if len(added) == 0 {
+		return leases
+	}
+	isPresent := make(map[record.LeaseID]bool, len(leases))
+	for _, lease := range leases {
+		isPresent[lease.ID()] = true
+	}
+	return append(leases, slices.DeleteFunc(added, func(lease *record.Lease) bool { return isPresent[lease.ID()] })...)
 }

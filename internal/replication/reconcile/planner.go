@@ -21,22 +21,14 @@ type plan struct {
 // advanceCutoff keeps a long session from comparing and pulling records that have expired since its start.
 // Each server deletes those at another time.
 func (s *Session) advanceCutoff() {
-	step := s.Router.GetRetentionCutoff() - s.Local.cutoff
-	if step <= s.Router.Network.RequestTimeout.Milliseconds() {
-		return
-	}
-	s.Local.cutoff += step
-	for _, d := range s.pending {
-		if d.shortList != nil && len(d.shortList.Records) > 0 {
-			d.shortList.Records[0].ExpiryStep -= step // which is relative to the cutoff
-		}
+	if cutoff := s.Router.GetRetentionCutoff(); cutoff-s.Local.cutoff > s.Router.Network.RequestTimeout.Milliseconds() {
+		s.Local.cutoff = cutoff
 	}
 }
 
 func (s *Session) requestPlan() {
 	s.advanceCutoff()
-	next := &round{salt: s.Router.Random().Uint64(), acceptsPoints: !s.CanPush}
-	s.planner.queue = append(s.planner.queue, &plan{session: s, round: next})
+	s.planner.queue = append(s.planner.queue, &plan{session: s, round: s.newRound()})
 	s.startPlans()
 }
 
@@ -47,7 +39,7 @@ func (rc *Reconciler) startPlans() {
 	count := min(len(rc.planner.queue), maxDownloadLoad/maxRoundLoad)
 	plans, locks := rc.planner.queue[:count], slices.Clone(rc.downloads.locks.held)
 	rc.planner = planner{queue: slices.Clone(rc.planner.queue[count:]), isRunning: true}
-	rc.readSummaries(func() error {
+	rc.queueScan(func() error {
 		for _, p := range plans {
 			p.unlocked, p.locked = p.session.selectUnlocked(locks)
 			p.err = p.round.plan(p.session, p.unlocked)
@@ -66,7 +58,11 @@ func (rc *Reconciler) startPlans() {
 // runPlan sends the round, unless it must wait. It is then planned again, since
 // another session pulls meanwhile.
 func (s *Session) runPlan(p *plan) {
-	if !s.proceed(p.err) || !s.acquireDownload(p.round.getLoad(s.canBeExclusive())) {
+	if !s.proceed(p.err) {
+		return
+	}
+	s.setPending(p.unlocked, p.locked)
+	if !s.acquireDownload(p.round.getLoad(s.canBeExclusive())) {
 		return
 	}
 	s.setPending(p.unlocked[p.round.consumedCount:], p.locked)
@@ -74,7 +70,7 @@ func (s *Session) runPlan(p *plan) {
 		if len(p.round.parts) == 0 {
 			s.startRound()
 		} else {
-			s.downloads.locks.held = s.appendLock(s.downloads.locks.held, p.round)
+			s.replaceLock(p.round)
 			s.sendRound(p.round)
 		}
 	})

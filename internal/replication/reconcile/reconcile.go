@@ -12,11 +12,16 @@ import (
 // may list all. While this server is cut off nobody can become a member, so repair then
 // also serves a server in the routing table, for the keys to which that is closest.
 func (rc *Reconciler) checkReconcile(caller identity.PeerID, request *wire.Reconcile) (keyspace.Set, *wire.Failure) {
-	listedCount := 0
-	for i := range request.Parts {
-		listedCount += len(request.Parts[i].Records)
+	listedCount, cellCount, isAscending := 0, 0, true
+	for i, part := range request.Parts {
+		listedCount, cellCount = listedCount+len(part.Records), cellCount+part.CellCount
+		isAscending = isAscending && (i == 0 || part.Range.Follows(request.Parts[i-1].Range))
 	}
 	switch {
+	case !isAscending: // so that a request scans each entry at most once
+		return keyspace.Set{}, wire.NewFailure(wire.FailureInvalid, "the %d parts of the request overlap or do not ascend", len(request.Parts))
+	case cellCount > wire.MaxTotalCellCount:
+		return keyspace.Set{}, wire.NewFailure(wire.FailureInvalid, "the request asks for %d cells, expected at most %d", cellCount, wire.MaxTotalCellCount)
 	case listedCount > wire.MaxListedCount:
 		return keyspace.Set{}, wire.NewFailure(wire.FailureInvalid, "the request lists %d records, expected at most %d", listedCount, wire.MaxListedCount)
 	case !keyspace.NewOverlay(MaxMessageNodeCount).TryAdd(request.Keys):
@@ -60,10 +65,14 @@ func (rc *Reconciler) Reconcile(caller host.Caller, request *wire.Reconcile, sen
 	if request.IsUrgent {
 		rc.recovery.ExpediteCopies(request.Keys)
 	}
-	rc.trimTimer.Schedule(trimInterval)
 	snapshot, local := rc.Member.NewSnapshot(), rc.NewSelection(listableKeys, request.Cutoff)
+	validator := replica.NewValidator(rc.Router, rc.Scheme)
 	var err error
-	rc.Budget.Offload(func() { err = answerParts(local, request, reply) }, func() {
+	rc.Budget.Offload(func() {
+		if err = local.deleteNamed(request.InvalidEntries, validator); err == nil {
+			err = rc.answerParts(local, request, reply)
+		}
+	}, func() {
 		if err != nil {
 			send(rc.NewStoreFailure(err))
 			return

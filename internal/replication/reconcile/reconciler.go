@@ -32,9 +32,10 @@ type Reconciler struct {
 	downloads downloads
 	planner   planner
 	traffic   Traffic
-	// summaryReads is for the sessions that this server starts.
-	summaryReads flow.Window
-	trimTimer    *host.Timer
+	// scans is for the sessions that this server starts.
+	scans       flow.Window
+	streams     streams
+	streamTimer *host.Timer
 	// reconcileLoad is the requests of other servers that wait for the store.
 	reconcileLoad int
 }
@@ -42,7 +43,7 @@ type Reconciler struct {
 // New returns the reconciler of local. SetRecovery must precede its first use.
 func New(local *replica.Replica) *Reconciler {
 	rc := &Reconciler{Replica: local}
-	rc.trimTimer = host.NewTimer(rc.Router, rc.trimSummaries)
+	rc.streamTimer = host.NewTimer(rc.Router, rc.releaseStreams)
 	rc.downloads.window.SetLimit(maxDownloadLoad)
 	return rc
 }

@@ -1,12 +1,11 @@
 package reconcile
 
 import (
-	"cmp"
 	"errors"
-	"slices"
 
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -17,21 +16,25 @@ const (
 	maxBusyCount = 8
 	// maxTimeoutCount bounds the consecutive timeouts after which a copy repeats a request.
 	maxTimeoutCount = 2
+	// scansPerRecord is the scanned entries that extend a timeout as much as one moved record.
+	scansPerRecord = 1000
 )
 
 func (s *Session) sendRound(r *round) {
 	isFirst := s.RoundCount == 0
 	request := &wire.Reconcile{
-		Context:      s.Router.Directory.NewContext(s.Version, s.View, s.Received),
-		Keys:         s.Local.Keys,
-		Cutoff:       s.Local.cutoff,
-		NeedsRecords: s.CanPull,
-		NeedsSource:  s.NeedsSource,
-		IsUrgent:     s.IsUrgent,
-		Salt:         r.salt,
-		Parts:        r.parts,
-		Purpose:      s.purpose,
-		Departure:    s.DepartureNotice,
+		Context:        s.Router.Directory.NewContext(s.Version, s.View, s.Received),
+		Keys:           s.Local.Keys,
+		Cutoff:         r.cutoff,
+		NeedsRecords:   s.CanPull,
+		NeedsSource:    s.NeedsSource,
+		IsUrgent:       s.IsUrgent,
+		IsStream:       r.isStream,
+		InvalidEntries: s.takeInvalidEntries(),
+		Salt:           r.salt,
+		Parts:          r.parts,
+		Purpose:        s.purpose,
+		Departure:      s.DepartureNotice,
 	}
 	if s.Received == nil {
 		request.ViewDelta = s.ViewDelta
@@ -44,15 +47,16 @@ func (s *Session) sendRound(r *round) {
 	if s.needsCredential {
 		request.Credential = s.credential
 	}
-	if r.needsShortIDs || r.acceptsPoints && r.localCount > wire.MaxListSize || len(r.filters) > 0 {
-		if s.shortIDSalt == 0 {
-			s.shortIDSalt = s.Router.Random().Uint64() | 1
+	if r.isSelective {
+		request.Selection = &wire.Selection{}
+		for _, local := range r.locals {
+			for _, symbol := range local.selected {
+				request.Selection.Selectors = append(request.Selection.Selectors, uint32(symbol))
+			}
 		}
-		request.ShortIDs = &wire.ShortIDRequest{Salt: s.shortIDSalt, Filters: r.filters}
 	}
-	// Digesting a record costs about a hundredth of verifying it.
-	recordCount := min(r.deficit+r.filteredCount, pageSize) + r.localCount/100
-	callServer(s, request, r, recordCount, func(reply *wire.ReconcileReply) {
+	recordCount := min(max(r.deficit, r.selectedCount, r.cellCount/cellsPerRecord), pageSize) + len(request.InvalidEntries) + r.localCount/scansPerRecord
+	callServer(s, request, r, recordCount, func(reply *wire.ReconcileReply, _ error) {
 		if !s.proceed(checkReplySets(request.Keys, reply)) {
 			return
 		}
@@ -71,7 +75,11 @@ func (s *Session) sendRound(r *round) {
 			s.Outcome.Source = nil
 		}
 		s.absorb(&reply.Context, reply.Receipt)
-		s.handleReply(r, reply)
+		if r.handleReply != nil {
+			r.handleReply(reply)
+		} else {
+			s.handleReply(r, reply)
+		}
 	})
 }
 
@@ -87,9 +95,12 @@ func (s *Session) offerView(received *wire.Context) {
 }
 
 // callServer sends a request that moves recordCount records, and runs next
-// unless the session has ended. If the server refuses a record of a Store, next gets nil.
+// unless the session has ended. If the server refuses a record of a Store, next gets that refusal.
 // r is the round of a Reconcile, and nil for a Store.
-func callServer[R wire.Message](s *Session, request wire.Message, r *round, recordCount int, next func(R)) {
+func callServer[R wire.Message](s *Session, request wire.Message, r *round, recordCount int, next func(reply R, refusal error)) {
+	if s.HasEnded {
+		return
+	}
 	cancelRelease := func() {}
 	if s.RoundCount > 0 { // a slow server must not hold up the others
 		cancelRelease = s.Router.AfterFunc(s.getReleaseDelay(), s.releaseDownload)
@@ -102,23 +113,20 @@ func callServer[R wire.Message](s *Session, request wire.Message, r *round, reco
 			s.noteTimeout(expectedCount)
 		}
 		failure, isFailure := errors.AsType[*wire.Failure](err)
-		reconcile, isReconcile := request.(*wire.Reconcile)
+		_, isReconcile := request.(*wire.Reconcile)
 		switch {
-		case isFailure && failure.Reason == wire.FailureForbidden && isReconcile && reconcile.Credential == nil && s.Member.GetCredential() != nil:
+		case isFailure && failure.Reason == wire.FailureForbidden && getCredential(request) == nil && s.Member.GetCredential() != nil:
 			// The server may not have the view that lists both yet.
 			s.credential, s.needsCredential = s.Member.GetCredential(), true
-			repeated := *reconcile
-			repeated.Credential = s.credential
-			callServer(s, &repeated, r, recordCount, next)
+			callServer(s, addCredential(request, s.credential), r, recordCount, next)
 		case isFailure && failure.Reason == wire.FailureBusy && s.NeedsSource && s.busyCount < maxBusyCount:
 			delay := flow.GetBackoff(s.Router.Network.RequestTimeout/8, 2*s.Router.Network.RequestTimeout, s.busyCount)
 			s.busyCount++
 			s.releaseDownload()
 			s.Router.AfterFunc(host.Jitter(s.Router, delay), func() { callServer(s, request, r, recordCount, next) })
 		case isFailure && failure.Reason == wire.FailureInvalid && !isReconcile:
-			var none R
-			if s.defect = cmp.Or(s.defect, err); s.proceed(nil) {
-				next(none)
+			if s.proceed(nil) {
+				next(reply, err)
 			}
 		case errors.Is(err, host.ErrTimeout) && s.NeedsSource && s.CanPull && s.Received != nil && s.timeoutCount < maxTimeoutCount:
 			// A new session would compare all ranges again, and add to the server's load.
@@ -128,12 +136,34 @@ func callServer[R wire.Message](s *Session, request wire.Message, r *round, reco
 			s.busyCount, s.timeoutCount = 0, 0
 			s.traffic.addMessage(reply)
 			if pulled, isPull := any(reply).(*wire.ReconcileReply); isPull {
-				expectedCount = len(pulled.Batch.Entries)
+				expectedCount = max(len(pulled.Batch.Entries), len(pulled.Batch.Leases))
 			}
 			s.notePage(expectedCount, s.Router.Uptime()-sendTime)
-			next(reply)
+			next(reply, nil)
 		}
 	})
+}
+
+// getCredential returns that of a Reconcile or a Store.
+func getCredential(request wire.Message) *view.View {
+	if store, isStore := request.(*wire.Store); isStore {
+		return store.Credential
+	}
+	reconcile, _ := request.(*wire.Reconcile)
+	return reconcile.Credential
+}
+
+// addCredential returns a copy of a Reconcile or a Store with credential.
+func addCredential(request wire.Message, credential *view.View) wire.Message {
+	if store, isStore := request.(*wire.Store); isStore {
+		store = new(*store)
+		store.Credential = credential
+		return store
+	}
+	reconcile, _ := request.(*wire.Reconcile)
+	reconcile = new(*reconcile)
+	reconcile.Credential = credential
+	return reconcile
 }
 
 // limitPage returns request with the server's present page size, and the records that it may move.
@@ -142,11 +172,14 @@ func (s *Session) limitPage(request wire.Message, r *round) (limited wire.Messag
 		return store, len(store.Batch.Entries)
 	}
 	reconcile, _ := request.(*wire.Reconcile)
-	r.pageSize, reconcile = s.downloads.pageLimits.getPageSize(s.Server.ID), new(*reconcile)
-	if !reconcile.NeedsRecords || !slices.ContainsFunc(r.parts, func(part wire.Part) bool { return part.IsListed }) {
-		return reconcile, 0
+	r.pageSize, reconcile = s.downloads.pageLimits.getPageSize(s.Server.ID, r.isStream), new(*reconcile)
+	if !reconcile.NeedsRecords || !r.hasListedPart() {
+		if r.cellCount <= maxSplitCount*sketch.MinCellCount {
+			return reconcile, 0
+		}
+		return reconcile, r.cellCount / cellsPerRecord
 	}
-	if reconcile.PageLimit = nil; r.pageSize < pageSize {
+	if reconcile.PageLimit = nil; r.pageSize != pageSize {
 		reconcile.PageLimit = &wire.PageLimit{RecordCount: r.pageSize}
 	}
 	return reconcile, r.pageSize

@@ -1,177 +1,203 @@
 package reconcile
 
 import (
-	"bytes"
-	"cmp"
-	"errors"
-	"fmt"
+	"math"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/store/summary"
+	"github.com/wayfern/wayfern/internal/sketch"
+	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const (
 	// maxSplitCount is the highest number of parts into which a round divides a range.
 	maxSplitCount = 16
-	// leafSize is the number of records whose list is about as long as the
-	// digests of a split and the list that would follow it.
-	leafSize = 24
-	// maxRemoteCount bounds a count that a server reports, so that sums cannot overflow.
-	maxRemoteCount = 1 << 30
+	// maxSketchCount is the sketches of one range that may fail to decode before it is listed or split.
+	maxSketchCount = 2
+	// cellsPerRecord is the cells of a sketch that take about as long to send as a record.
+	cellsPerRecord = 8
+	// minStreamCount is the missing records from which a range is streamed.
+	minStreamCount = 2 * pageSize
 )
 
-// difference is a range in which the server had other records than this peer.
-type difference struct {
-	bounds record.Range
-	remote wire.Digest
-	// isStale means that remote is outdated, or about other keys than the session has now.
-	isStale bool
-	// shortList, if not nil, names the server's records.
-	shortList *wire.ShortList
-	// needsFullList means that short IDs have failed to explain a difference in this range.
-	needsFullList bool
-}
-
-func newDifference(bounds record.Range, remote wire.Digest) difference {
-	remote.Count = min(remote.Count, maxRemoteCount)
-	return difference{bounds: bounds, remote: remote}
-}
-
-// round is one request of a session.
+// round is one request of a session. Its listed parts are all selective, or none is.
 type round struct {
 	salt  uint64
-	parts []wire.Part
+	namer *namer
+	// cutoff and now, the wall clock, are in Unix milliseconds.
+	cutoff, now int64
+	parts       []wire.Part
 	// locals has an element for each part.
-	locals  []localPart
-	filters []wire.Filter
-	// pageSize is the records after which the server may truncate its reply. It is set when the round is sent.
+	locals                []localPart
+	isSelective, isStream bool
+	// pageSize is the records after which the server may truncate its reply. It is set again when the round is sent.
 	pageSize int
-	// needsShortIDs means that some digest could use the server's short IDs.
-	needsShortIDs bool
-	// acceptsPoints means that the session only pulls.
-	acceptsPoints bool
+	// dictionary is that of the copies when the round was planned.
+	dictionary *leaseDictionary
+	// handleReply, if not nil, takes the reply in place of the session.
+	handleReply func(*wire.ReconcileReply)
 	// absentRanges is where the server has nothing, so that no comparison is needed.
 	absentRanges []record.Range
 	// consumedCount is the number of pending ranges that the round deals with.
 	consumedCount int
-	localCount    int
-	listedCount   int
+	// These are the sums over the parts.
+	localCount, listedCount, selectedCount, cellCount int
 	// deficit is a lower bound of the records to pull in those ranges, and
 	// listedDeficit of those in the reply.
 	deficit, listedDeficit int
-	// filteredCount is the short IDs in filters, which bounds the records that their parts pull.
-	filteredCount int
 }
 
 // localPart is what the initiator remembers of a part.
 type localPart struct {
-	// acceptsShortIDs and needsFullList are for a digest.
-	acceptsShortIDs, needsFullList bool
-	// items and remoteCount are for a listed part.
-	items       []record.Item
-	remoteCount int
-	// match is nil unless the part lists the remainder of a match.
-	match *match
+	// difference is the range as it will be pending if the reply does not settle it.
+	difference difference
+	// entries has, for each listed record, the entry to push if the server lacks it.
+	entries  []store.IndexEntry
+	selected []uint64
+}
+
+func (s *Session) newRound() *round {
+	return &round{
+		salt: s.salt, namer: newNamer(s.salt), cutoff: s.Local.cutoff, now: s.Router.Now().UnixMilli(), dictionary: s.streams.dictionary,
+		pageSize: s.downloads.pageLimits.getPageSize(s.Server.ID, false),
+	}
 }
 
 func (r *round) addPart(part wire.Part, local localPart) {
 	r.parts, r.locals = append(r.parts, part), append(r.locals, local)
+	r.listedCount, r.selectedCount, r.cellCount = r.listedCount+len(part.Records), r.selectedCount+len(local.selected), r.cellCount+part.CellCount
 }
 
-func (r *round) addDigest(bounds record.Range, digest wire.Digest, needsFullList bool) {
-	local := localPart{needsFullList: needsFullList, acceptsShortIDs: !needsFullList && 0 < digest.Count && digest.Count <= wire.MaxListSize}
-	r.addPart(wire.Part{Range: bounds, Digest: digest}, local)
-	r.localCount, r.needsShortIDs = r.localCount+digest.Count, r.needsShortIDs || local.acceptsShortIDs
-}
-
-func (r *round) addList(d difference, items []record.Item, cutoff int64) {
-	part := wire.Part{Range: d.bounds, IsListed: true, Records: make([]wire.ListedRecord, len(items))}
-	for i := range items {
-		part.Records[i] = newListedRecord(&items[i], r.salt, cutoff)
+// addDigest asks for a sketch of cellCount cells, unless the count of the server's entries will tell as much.
+func (r *round) addDigest(d difference, digest wire.Digest, cellCount int) {
+	if d.localCount = digest.Entries.Count; d.localCount == 0 {
+		cellCount = 0
 	}
-	r.addPart(part, localPart{items: items, remoteCount: d.remote.Count})
-	r.listedCount += len(items)
+	r.addPart(wire.Part{Range: d.bounds, Digest: digest, CellCount: cellCount}, localPart{difference: d})
+	r.localCount += digest.Entries.Count
 }
 
-func (r *round) isFull() bool {
-	return len(r.parts)+max(maxSplitCount, leafSize) > wire.MaxPartCount || r.listedCount+wire.MaxListSize > wire.MaxListedCount || r.getExpectedCount() >= pageSize
+func (r *round) hasListedPart() bool {
+	return slices.ContainsFunc(r.parts, func(part wire.Part) bool { return part.IsListed })
 }
+
+// isFull also ends a round after a large sketch, so that its differences move before the next one is taken.
+func (r *round) isFull() bool {
+	return len(r.parts)+maxSplitCount > wire.MaxPartCount || r.listedCount+wire.MaxListSize > wire.MaxListedCount ||
+		r.getExpectedCount() >= r.pageSize || r.cellCount >= r.getMaxCellCount()/2 || r.isStream
+}
+
+func (r *round) getMaxCellCount() int { return min(r.pageSize*cellsPerRecord, sketch.MaxCellCount) }
 
 // getExpectedCount returns the records for which the reply needs room.
-func (r *round) getExpectedCount() int { return r.listedDeficit + r.filteredCount }
+func (r *round) getExpectedCount() int { return r.listedDeficit + r.selectedCount }
 
 // getLoad returns the share of the download queue of the round.
 func (r *round) getLoad(canBeExclusive bool) int {
 	if canBeExclusive && 0 < r.deficit && r.deficit <= pageSize {
-		return maxDownloadLoad // otherwise several sources would bisect for the same few records
+		return maxDownloadLoad // otherwise several sources would send the same few records
 	}
-	return min(r.deficit+r.filteredCount+(r.listedCount+len(r.parts)*leafSize/2)/comparisonsPerLoad, maxRoundLoad)
+	return min(max(r.deficit, r.selectedCount)+(r.listedCount+r.cellCount)/comparisonsPerLoad, maxRoundLoad)
 }
 
-// plan fills the round from the first of differences, which are pending in s. It blocks.
+// plan fills the round from the first of differences, which are pending in s. It keeps what it has
+// decoded in them, since writes soon outdate a sketch. It blocks.
 func (r *round) plan(s *Session, differences []difference) error {
-	summaries := s.Local.newSummaryReader()
 	for ; r.consumedCount < len(differences) && !r.isFull(); r.consumedCount++ {
-		d := differences[r.consumedCount]
-		local, err := computeDigest(summaries, d.bounds)
-		canPull, canPush := s.CanPull && d.remote.Count > 0, s.CanPush && local.Count > 0
-		switch {
-		case err != nil:
-		case d.isStale:
-			r.addDigest(d.bounds, local, d.needsFullList)
-		case local == d.remote || !canPull && !canPush:
-		case d.remote.Count == 0:
-			r.absentRanges = append(r.absentRanges, d.bounds)
-		case d.shortList != nil:
-			if hasRoom, err := r.addRemainder(s, summaries, d); err != nil || !hasRoom {
-				return err
-			}
-		default:
-			err = r.addComparison(s, summaries, d, local.Count)
-		}
-		if err != nil {
+		if hasRoom, err := r.addDifference(s, &differences[r.consumedCount]); err != nil || !hasRoom {
 			return err
 		}
 	}
 	return nil
 }
 
-// addComparison lists a range that is small, or has a difference in most of its
-// leaves and no use for short IDs. It splits any other.
-func (r *round) addComparison(s *Session, summaries *summary.Reader, d difference, localCount int) error {
-	deficit, surplus := d.remote.Count-localCount, localCount-d.remote.Count
-	usesShortIDs := !d.needsFullList && canUseShortIDs(localCount, d.remote.Count)
-	isDense := !usesShortIDs && max(localCount, d.remote.Count) <= wire.MaxListSize && max(deficit, surplus)*leafSize >= localCount
-	if deficit < 0 || !s.CanPull {
-		deficit = 0
+// addDifference adds the next step for d, if it needs one. It returns false if that must wait for another round.
+func (r *round) addDifference(s *Session, d *difference) (hasRoom bool, err error) {
+	if d.stage == stageLeasesMoved && !d.needsRecheck(r.now) {
+		return true, nil
 	}
-	// The server has sent no points, or its short IDs have collided. Pulling all its records costs less than listing the local ones.
-	if !s.CanPush && (isSparse(d.remote.Count, localCount) || d.needsFullList && d.remote.Count <= localCount/sparseFactor) && d.remote.Count <= pageSize {
-		r.addList(d, nil, s.Local.cutoff)
-		r.deficit, r.listedDeficit = r.deficit+d.remote.Count/sparseFactor, r.listedDeficit+d.remote.Count
-		return nil
+	local, err := s.Local.takeInventory(d.bounds, r.namer, d.sketch != nil || d.stage == stageDecoded)
+	defer local.release()
+	localCount, remoteCount := local.digest.Entries.Count, d.remote.Entries.Count
+	switch d.localCount = localCount; {
+	case err != nil:
+		return false, err
+	case d.stage == stageStale || d.stage == stageLeasesMoved || d.stage == stageTruncated && localCount > min(remoteCount, wire.MaxListSize):
+		stale := d.newStale(d.bounds)
+		stale.isRechecked = d.isRechecked || d.stage == stageLeasesMoved
+		r.addDigest(stale, local.digest, sketch.MinCellCount)
+		return true, nil
+	case local.digest == d.remote || (!s.CanPull || remoteCount == 0) && (!s.CanPush || localCount == 0):
+		return true, nil
+	case remoteCount == 0:
+		r.absentRanges = append(r.absentRanges, d.bounds)
+		return true, nil
+	case d.stage == stageTruncated:
+		return r.addList(s, d, localCount)
+	case d.stage == stageDecoded:
+		return r.addSelection(s, d, local)
 	}
-	if r.deficit += deficit; localCount <= leafSize && !s.needsSplit(d) || isDense {
-		items, err := summaries.ListItems(d.bounds, wire.MaxListSize+1)
-		if !s.CanPull && len(items) <= leafSize && isSparse(len(items), d.remote.Count) {
-			r.addPointLists(d, items, s.Local.cutoff)
-			return err
+	d.isStreamed = d.isStreamed || remoteCount-localCount >= minStreamCount
+	differenceCount := getDistance(localCount, remoteCount) + getDistance(local.digest.Leases.Count, d.remote.Leases.Count)
+	if d.sketch != nil {
+		decoded, estimatedCount := d.sketch.Subtract(local.symbols)
+		if decoded != nil {
+			d.setDecoded(s, decoded, local.minExpiry)
+			return r.addSelection(s, d, local)
 		}
-		if err != nil || len(items) <= wire.MaxListSize { // writes may have arrived since the digest
-			r.addList(d, items, s.Local.cutoff)
-			r.listedDeficit += deficit
-			return err
+		// A sketch that is too small costs more than one that is too large.
+		differenceCount = max(differenceCount, estimatedCount+estimatedCount/8, len(d.sketch.Cells))
+	}
+	return r.addComparison(s, d, local.digest, differenceCount)
+}
+
+func getDistance(a, b int) int { return max(a-b, b-a) }
+
+// setDecoded keeps the symbols that s may move. localMinExpiry is that of the local records in d.
+func (d *difference) setDecoded(s *Session, decoded *sketch.Difference, localMinExpiry int64) {
+	remoteMinExpiry := d.minExpiry
+	d.stage, d.sketch, d.minExpiry = stageDecoded, nil, math.MaxInt64
+	if s.CanPull {
+		if d.remoteOnly = decoded.RemoteOnly; slices.ContainsFunc(d.remoteOnly, isLeaseSymbol) {
+			d.minExpiry = localMinExpiry
 		}
 	}
-	partCount, recordCount, partSize := 2, localCount, leafSize/2
-	if usesShortIDs || localCount <= leafSize {
-		recordCount, partSize = max(localCount, d.remote.Count), wire.MaxShortIDCount*3/4
+	if s.CanPush {
+		if d.localOnly = decoded.LocalOnly; slices.ContainsFunc(d.localOnly, isLeaseSymbol) {
+			d.minExpiry = min(d.minExpiry, remoteMinExpiry)
+		}
 	}
-	for partCount < maxSplitCount && partCount*partSize < recordCount {
+}
+
+// addComparison takes the shorter of the local list and the server's sketch, or splits d if that is too long.
+func (r *round) addComparison(s *Session, d *difference, local wire.Digest, differenceCount int) (hasRoom bool, err error) {
+	localCount, cellCount := local.Entries.Count, sketch.GetCellCount(countSymbols(d.remote), differenceCount)
+	// A listed record is as long as a cell, and saves a round trip.
+	isListShorter := localCount <= cellCount || d.sketchCount >= maxSketchCount
+	if isListShorter && localCount <= wire.MaxListSize && !s.needsSplit(d) {
+		return r.addList(s, d, localCount)
+	}
+	if s.CanPull {
+		r.deficit += max(d.remote.Entries.Count-localCount, 0)
+	}
+	if cellCount <= r.getMaxCellCount() && d.sketchCount < maxSketchCount {
+		next := d.newStale(d.bounds)
+		next.sketchCount = d.sketchCount + 1
+		r.addDigest(next, local, cellCount)
+		return true, nil
+	}
+	partCount := 2
+	for partCount < maxSplitCount && partCount*r.getMaxCellCount() < 2*cellCount {
 		partCount *= 2
 	}
+	if s.needsSplit(d) {
+		partCount = maxSplitCount
+	}
+	return true, r.addSplit(s, d, localCount, partCount)
+}
+
+func (r *round) addSplit(s *Session, d *difference, localCount, partCount int) error {
 	uppers, err := s.Local.split(d.bounds, localCount, partCount)
 	if err != nil {
 		return err
@@ -179,75 +205,86 @@ func (r *round) addComparison(s *Session, summaries *summary.Reader, d differenc
 	lower := d.bounds.Lower
 	for _, upper := range append(uppers, d.bounds.Upper) {
 		bounds := record.Range{Lower: lower, Upper: upper}
-		digest, err := computeDigest(summaries, bounds)
+		digest, err := s.Local.computeDigest(bounds, r.namer)
 		if err != nil {
 			return err
 		}
-		r.addDigest(bounds, digest, d.needsFullList)
+		r.addDigest(d.newStale(bounds), digest, sketch.MinCellCount)
 		lower = upper
 	}
 	return nil
 }
 
-// findDifferences returns the ranges that still differ after reply, in ascending
-// order. last is the last record of a truncated reply, and nil otherwise.
-func (r *round) findDifferences(reply *wire.ReconcileReply, last *record.ID) (differences []difference, err error) {
-	if reply.IsTruncated && (last == nil || len(reply.Batch.Entries) < r.pageSize) {
-		return nil, fmt.Errorf("the server truncated its reply after %d records, expected %d", len(reply.Batch.Entries), r.pageSize)
+// addList names all local records of d, of which there were localCount, so that the server sends its others.
+func (r *round) addList(s *Session, d *difference, localCount int) (hasRoom bool, err error) {
+	deficit := 0
+	if s.CanPull {
+		deficit = max(d.remote.Entries.Count-localCount, 0)
 	}
-	// Otherwise inflated counts would make a round of every leaf.
-	if r.listedDeficit >= pageSize && len(reply.Batch.Entries) < r.pageSize/2 {
-		return nil, fmt.Errorf("the server sent %d records after it reported at least %d more", len(reply.Batch.Entries), r.listedDeficit)
+	isStream := r.dictionary != nil && d.isStreamed && deficit >= minConfirmedCount/2
+	if r.isSelective || isStream && len(r.parts) > 0 {
+		return false, nil
 	}
-	remaining, shortIDs := reply.Differences, *cmp.Or(reply.ShortIDs, &wire.ShortIDReply{})
-	for index, part := range r.parts {
-		switch local := r.locals[index]; {
-		case local.match != nil && last != nil && bytes.Compare(last[:], part.Range.Lower) < 0:
-			differences = append(differences, local.match.difference)
-		case local.match != nil:
-			var remainder uint64
-			if len(shortIDs.Checksums) > 0 {
-				remainder, shortIDs.Checksums = shortIDs.Checksums[0], shortIDs.Checksums[1:]
-			}
-			if !local.match.isConfirmed(remainder) || last != nil && part.Range.Contains(*last) {
-				differences = append(differences, local.match.getFallback())
-			}
-		case !part.IsListed && len(remaining) > 0 && remaining[0].PartIndex == index:
-			if differences, err = r.appendDifference(differences, remaining[0], &shortIDs); err != nil {
-				return nil, err
-			}
-			remaining = remaining[1:]
-		case !part.IsListed || last == nil:
-		case part.Range.Contains(*last):
-			rest := record.Range{Lower: slices.Concat(last[:], []byte{0}), Upper: part.Range.Upper}
-			// More than a page means that the server has gained records since a digest of fewer.
-			remote := wire.Digest{Count: max(local.remoteCount-len(part.Records)-len(reply.Batch.Entries), 1)}
-			differences = append(differences, difference{bounds: rest, remote: remote, isStale: local.remoteCount <= len(reply.Batch.Entries)})
-		case bytes.Compare(last[:], part.Range.Lower) < 0:
-			differences = append(differences, difference{bounds: part.Range, remote: wire.Digest{Count: local.remoteCount}})
-		}
+	entries, err := s.Local.listEntries(d.bounds, wire.MaxListSize+1, func(*store.IndexEntry) bool { return true })
+	if err != nil || len(entries) > wire.MaxListSize { // writes may have arrived since the count
+		d.stage = stageStale
+		return false, err
 	}
-	if len(remaining) > 0 {
-		return nil, errors.New("the server's differences do not match the digests of the request")
+	if r.isStream = isStream; isStream {
+		r.salt, r.namer = r.dictionary.salt, newNamer(r.dictionary.salt)
 	}
-	return differences, nil
+	r.addPart(newListedPart(d.bounds, entries, r.namer, r.cutoff), localPart{difference: *d, entries: entries})
+	r.deficit, r.listedDeficit = r.deficit+deficit, r.listedDeficit+deficit
+	return true, nil
 }
 
-// appendDifference adds the ranges of a part whose digest differs, and removes its list from lists.
-func (r *round) appendDifference(differences []difference, reported wire.Difference, lists *wire.ShortIDReply) ([]difference, error) {
-	local, d := r.locals[reported.PartIndex], newDifference(r.parts[reported.PartIndex].Range, reported.Digest)
-	if len(lists.PointLists) > 0 && lists.PointLists[0].PartIndex == reported.PartIndex {
-		points := lists.PointLists[0].Points
-		if lists.PointLists = lists.PointLists[1:]; r.acceptsPoints && isSparse(len(points), r.parts[reported.PartIndex].Digest.Count) {
-			return appendPoints(differences, d.bounds, points)
-		}
+// addSelection asks for the server's symbols in d that have not arrived meanwhile, and offers the local ones.
+func (r *round) addSelection(s *Session, d *difference, local *inventory) (hasRoom bool, err error) {
+	if len(d.remoteOnly) > 0 {
+		d.remoteOnly = slices.DeleteFunc(sketch.SubtractList(d.remoteOnly, local.symbols), s.movedLeases.Contains)
 	}
-	if len(lists.Lists) > 0 && lists.Lists[0].PartIndex == reported.PartIndex {
-		if local.acceptsShortIDs {
-			d.shortList = &lists.Lists[0]
-		}
-		lists.Lists = lists.Lists[1:]
+	d.localOnly = slices.DeleteFunc(slices.Clone(d.localOnly), func(symbol uint64) bool {
+		return isLeaseSymbol(symbol) && (!local.leases.Contains(symbol) || s.movedLeases.Contains(symbol))
+	})
+	if len(d.remoteOnly)+len(d.localOnly) == 0 {
+		d.stage = stageLeasesMoved
+		return r.addDifference(s, d)
 	}
-	d.needsFullList = local.needsFullList
-	return append(differences, d), nil
+	if r.hasListedPart() && !r.isSelective {
+		return false, nil
+	}
+	next, selected := *d, d.remoteOnly[:min(len(d.remoteOnly), r.pageSize-r.selectedCount)]
+	next.remoteOnly = d.remoteOnly[len(selected):]
+	part, offered := wire.Part{Range: d.bounds, IsListed: true}, []store.IndexEntry(nil)
+	// The server's leases come first, since they replace most of the local ones that differ.
+	if len(d.localOnly) > 0 && !slices.ContainsFunc(d.remoteOnly, isLeaseSymbol) {
+		count := min(len(d.localOnly), wire.MaxListSize)
+		part.Records, offered, err = r.listOffers(s, d.bounds, d.localOnly[:count])
+		next.localOnly = d.localOnly[count:]
+	}
+	r.addPart(part, localPart{difference: next, entries: offered, selected: selected})
+	if r.isSelective = true; s.CanPull {
+		r.deficit += min(max(d.remote.Entries.Count-local.digest.Entries.Count, 0), len(selected))
+	}
+	r.localCount += local.digest.Entries.Count
+	return true, err
+}
+
+// listOffers returns the listed form of symbols, and for each its entry or one that uses its lease.
+func (r *round) listOffers(s *Session, bounds record.Range, symbols []uint64) (listed []wire.ListedRecord, offered []store.IndexEntry, err error) {
+	var expected, found sketch.Set
+	expected.AddAll(symbols)
+	err = s.Local.scanIndex(bounds, func(entries []store.IndexEntry) bool {
+		for i := range entries {
+			entry := &entries[i]
+			if symbol := r.namer.nameEntry(entry); expected.Contains(symbol) && found.Add(symbol) {
+				listed, offered = append(listed, r.namer.newListedRecord(entry, r.cutoff)), append(offered, *entry)
+			}
+			if symbol := r.namer.nameLease(&entry.LeaseDigest); expected.Contains(symbol) && found.Add(symbol) {
+				listed, offered = append(listed, wire.ListedRecord{Symbol: symbol}), append(offered, *entry)
+			}
+		}
+		return len(listed) < len(symbols)
+	})
+	return listed, offered, err
 }

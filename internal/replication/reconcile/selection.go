@@ -9,13 +9,15 @@ import (
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
-	"github.com/wayfern/wayfern/internal/store/summary"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
-// maxSkippedCount is the run of unneeded records after which a seek is cheaper
-// than reading on.
-const maxSkippedCount = 16
+const (
+	// maxSkippedCount is the run of unneeded records after which a seek is cheaper than reading on.
+	maxSkippedCount = 16
+	// offsetSize is the bytes of a position that the index has.
+	offsetSize = 8
+)
 
 // Selection is the stored records in keys, outside hiddenKeys, that expire after
 // cutoff. Its methods block.
@@ -55,64 +57,108 @@ func (s Selection) Scan(bounds record.Range, visit func(*record.Record) bool) er
 	return nil
 }
 
-func (s Selection) newSummaryReader() *summary.Reader {
-	return s.records.NewSummaryReader(s.Keys.Subtract(s.hiddenKeys), s.cutoff)
+// getOffset returns the first 8 bytes of a bound, padded with zeros.
+func getOffset(bound []byte) uint64 {
+	var offset [offsetSize]byte
+	copy(offset[:], bound)
+	return binary.BigEndian.Uint64(offset[:])
 }
 
-func newDigest(total record.Summary) wire.Digest {
-	if total.Count == 0 {
-		return wire.Digest{}
+// scanIndex visits what Scan would, in ascending order of offset. It reads the disk only
+// where a bound divides the records of one offset, which the index cannot order.
+func (s Selection) scanIndex(bounds record.Range, visit func([]store.IndexEntry) bool) error {
+	keys, isUnbounded := s.Keys.Subtract(s.hiddenKeys), len(bounds.Upper) == 0
+	if keys.IsEmpty() || !isUnbounded && bytes.Compare(bounds.Lower, bounds.Upper) >= 0 {
+		return nil
 	}
-	return wire.Digest{Count: total.Count, Hash: total.ComputeHash()}
-}
-
-func computeDigest(summaries *summary.Reader, bounds record.Range) (wire.Digest, error) {
-	total, err := summaries.Summarize(bounds)
-	return newDigest(total), err
-}
-
-// appendRecords adds the records of the needed ones of items, which were listed
-// in bounds, until page has maxCount records.
-func (s Selection) appendRecords(page []record.Record, bounds record.Range, items []record.Item, isNeeded []bool, maxCount int) ([]record.Record, error) {
-	for index := 0; index < len(items) && len(page) < maxCount; index++ {
-		if !isNeeded[index] {
-			continue
-		}
-		first, hashes := index, map[[16]byte]bool{}
-		for i := first; i < len(items) && (i-index <= maxSkippedCount || items[i].Position == items[index].Position); i++ {
-			if isNeeded[i] {
-				index, hashes[items[i].Hash] = i, true
+	isContinued := true
+	visitBatch := func(entries []store.IndexEntry) bool {
+		isContinued = visit(entries)
+		return isContinued
+	}
+	scanOffset := func(offset uint64) error {
+		var records []record.Record
+		err := s.Scan(bounds.Intersect(record.NewOffsetRange(offset, offset)), func(r *record.Record) bool {
+			if records = append(records, *r); len(records) == pageSize {
+				visitBatch(newIndexEntries(records))
+				records = records[:0]
 			}
-		}
-		run := record.NewWordRange(items[first].Position, items[index].Position)
-		remainingCount := len(hashes)
-		err := s.Scan(bounds.Intersect(run), func(r *record.Record) bool {
-			if hashes[record.NewItem(new(r.ID()), 0).Hash] {
-				page, remainingCount = append(page, *r), remainingCount-1
-			}
-			return remainingCount > 0 && len(page) < maxCount
+			return isContinued
 		})
-		if err != nil {
-			return nil, err
+		if len(records) > 0 {
+			visitBatch(newIndexEntries(records))
+		}
+		return err
+	}
+	first, end := getOffset(bounds.Lower), getOffset(bounds.Upper) // an empty Upper wraps around
+	if len(bounds.Lower) > offsetSize {
+		if err := scanOffset(first); err != nil || !isContinued || first == math.MaxUint64 || first == end && !isUnbounded {
+			return err
+		}
+		first++
+	}
+	if isUnbounded || first < end {
+		if err := s.records.ScanIndex(keys, first, end-1, s.cutoff, visitBatch); err != nil || !isContinued {
+			return err
 		}
 	}
-	return page, nil
+	if len(bounds.Upper) > offsetSize {
+		return scanOffset(end)
+	}
+	return nil
+}
+
+// takeInventory returns the inventory of bounds, which the caller must release even after an error.
+func (s Selection) takeInventory(bounds record.Range, n *namer, needsSymbols bool) (*inventory, error) {
+	local := acquireInventory(n, needsSymbols)
+	return local, s.scanIndex(bounds, local.addEntries)
+}
+
+func (s Selection) computeDigest(bounds record.Range, n *namer) (wire.Digest, error) {
+	local, err := s.takeInventory(bounds, n, false)
+	defer local.release()
+	return local.digest, err
+}
+
+// listEntries returns the entries in bounds that isListed accepts, and stops soon after maxCount.
+func (s Selection) listEntries(bounds record.Range, maxCount int, isListed func(*store.IndexEntry) bool) (listed []store.IndexEntry, err error) {
+	err = s.scanIndex(bounds, func(entries []store.IndexEntry) bool {
+		for i := range entries {
+			if isListed(&entries[i]) {
+				listed = append(listed, entries[i])
+			}
+		}
+		return len(listed) < maxCount
+	})
+	return listed, err
+}
+
+// readRecords returns the records of those of entries that are still stored, in ascending order of ID.
+func (s Selection) readRecords(entries []store.IndexEntry) (records []record.Record, err error) {
+	if len(entries) == 0 {
+		return nil, nil
+	}
+	records = make([]record.Record, 0, len(entries))
+	err = s.records.ReadIndexed(entries, s.cutoff, func(r *record.Record) bool {
+		if s.Keys.Contains(r.Position) { // the index resolves only 64 bits of the keys
+			records = append(records, *r)
+		}
+		return true
+	})
+	slices.SortFunc(records, record.CompareRecords)
+	return slices.CompactFunc(records, func(a, b record.Record) bool { return record.CompareRecords(a, b) == 0 }), err
 }
 
 // split returns the bounds between partCount parts of a range that has
-// recordCount records. It divides by position, which cached
-// summaries answer without a scan.
+// recordCount records. It divides by offset, which needs no scan.
 func (s Selection) split(whole record.Range, recordCount, partCount int) (bounds [][]byte, err error) {
-	getWord := func(bound []byte) uint64 {
-		return binary.BigEndian.Uint64(append(slices.Clip(bound), make([]byte, 8)...))
-	}
-	first, last := getWord(whole.Lower), getWord(whole.Upper)-1 // an empty Upper wraps around
+	first, last := getOffset(whole.Lower), getOffset(whole.Upper)-1 // an empty Upper wraps around
 	if last < first || last-first < maxSplitCount || len(whole.Upper) > 0 && last == math.MaxUint64 {
 		return s.splitByCount(whole, recordCount/partCount+1, partCount)
 	}
 	step := (last-first-uint64(partCount-1))/uint64(partCount) + 1
 	for i := 1; i < partCount; i++ {
-		bounds = append(bounds, record.NewWordRange(first+uint64(i)*step, last).Lower)
+		bounds = append(bounds, record.NewOffsetRange(first+uint64(i)*step, last).Lower)
 	}
 	return bounds, nil
 }
@@ -140,9 +186,24 @@ func (s Selection) splitByCount(whole record.Range, partSize, partCount int) (bo
 // CountRecords passes done the unexpired records in keys, hidden ones included.
 func (rc *Reconciler) CountRecords(keys keyspace.Set, done func(count int, err error)) {
 	counted := Selection{records: rc.Records, Keys: keys, cutoff: rc.Router.GetRetentionCutoff()}
-	var digest wire.Digest
-	rc.readSummaries(func() (err error) {
-		digest, err = computeDigest(counted.newSummaryReader(), record.Range{})
-		return err
-	}, func(err error) { done(digest.Count, err) })
+	count := 0
+	rc.queueScan(func() error {
+		return counted.scanIndex(record.Range{}, func(entries []store.IndexEntry) bool {
+			count += len(entries)
+			return true
+		})
+	}, func(err error) { done(count, err) })
+}
+
+// queueScan offloads work, which scans the index, after all earlier such work. A catch-up starts
+// 20 to 40 sessions at once, whose scans would take all offload workers. Those belong to
+// the callback that started the session, which may be the handler of a read or a write.
+func (rc *Reconciler) queueScan(work func() error, done func(error)) {
+	rc.scans.Submit(1, func(release func()) {
+		var err error
+		rc.Budget.Offload(func() { err = work() }, func() {
+			release()
+			done(err)
+		})
+	})
 }

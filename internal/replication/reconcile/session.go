@@ -11,6 +11,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -71,9 +72,17 @@ type Session struct {
 	// needsCredential sends credential at once, and not only after a refusal.
 	needsCredential bool
 
-	// shortIDSalt keeps providers from constructing records whose short IDs collide. It
-	// is 0 until a request needs it.
-	shortIDSalt uint64
+	// salt keeps providers and other sources from constructing entries whose symbols collide.
+	salt uint64
+	// movedLeases has the symbols of the leases that have moved either way. Many ranges use each.
+	movedLeases sketch.Set
+	// invalidEntries has yet to be named to the server. invalidCount includes those that have been.
+	invalidEntries []wire.EntryName
+	invalidCount   int
+	// storing is the streamed page that is not durable yet, or nil.
+	storing *storingPage
+	// repeatCount is the ranges that were asked for again because a lease had changed.
+	repeatCount int
 
 	StartTime time.Duration
 	ticket    downloadTicket
@@ -124,7 +133,7 @@ func (rc *Reconciler) NewSession(purpose wire.Purpose, server identity.Endpoint,
 	if v == nil || v.FindMember(server.ID) == nil {
 		v = nil // the server may have another view, which does not list this one
 	}
-	s.credential, s.needsCredential = rc.GetCredential(v), !rc.Router.HasContact(rc.Version, server.ID)
+	s.credential, s.needsCredential = rc.GetCredential(v), !rc.Router.HasContact(rc.Version, server.ID) || v != nil && !v.Prefix.Contains(rc.Self.Position())
 	return s
 }
 
@@ -141,14 +150,14 @@ func (rc *Reconciler) NewPullSession(purpose wire.Purpose, server identity.Endpo
 // compared once, so writes that arrive meanwhile cannot prolong the session.
 func (s *Session) Start(done func(Outcome)) {
 	s.done, s.Outcome.IsAcknowledged, s.StartTime = done, true, s.Router.Uptime()
-	s.bounds = record.NewPrefixRange(s.Local.Keys.GetEnclosingPrefix())
-	first := &round{acceptsPoints: !s.CanPush}
-	s.readSummaries(func() error {
+	s.bounds, s.salt = record.NewPrefixRange(s.Local.Keys.GetEnclosingPrefix()), s.Router.Random().Uint64()
+	first := s.newRound()
+	s.queueScan(func() error {
 		if s.IsProbe && !s.IsSkippedIfEmpty {
 			return nil
 		}
-		digest, err := computeDigest(s.Local.newSummaryReader(), s.bounds)
-		first.addDigest(s.bounds, digest, false)
+		digest, err := s.Local.computeDigest(s.bounds, first.namer)
+		first.addDigest(difference{bounds: s.bounds}, digest, sketch.MinCellCount)
 		return err
 	}, func(err error) {
 		switch {
@@ -156,7 +165,7 @@ func (s *Session) Start(done func(Outcome)) {
 		case s.IsSkippedIfEmpty && first.localCount == 0:
 			s.finish(nil)
 		case s.IsProbe:
-			s.sendRound(&round{})
+			s.sendRound(s.newRound())
 		default:
 			s.sendRound(first)
 		}
@@ -166,6 +175,7 @@ func (s *Session) Start(done func(Outcome)) {
 func (s *Session) finish(err error) {
 	s.HasEnded, err = true, cmp.Or(err, s.defect)
 	s.releaseDownload()
+	s.unlockPage()
 	if s.Outcome.Err = err; err != nil || s.Received == nil {
 		s.Outcome.IsAcknowledged, s.Outcome.Source = false, nil
 	}
@@ -187,7 +197,12 @@ func (s *Session) offload(work func() error, next func()) {
 	})
 }
 
+// proceed ends the session after an error, and reports whether it goes on. The storing of
+// a streamed page overlaps the next round, and either may have ended it.
 func (s *Session) proceed(err error) bool {
+	if s.HasEnded {
+		return false
+	}
 	if err == nil && s.IsObsolete != nil && s.IsObsolete() {
 		err = errObsolete
 	}
@@ -221,12 +236,25 @@ func (s *Session) isServerGone() bool {
 
 // startRound compares the next pending ranges that still differ.
 func (s *Session) startRound() {
-	s.unlockRanges()
+	if s.HasEnded {
+		s.releaseDownload()
+		return
+	}
 	if s.GetNeededKeys != nil && len(s.pending) > 0 {
 		s.dropUnneededKeys()
 	}
-	switch {
-	case len(s.pending) == 0 || s.Local.Keys.IsEmpty():
+	s.pending = slices.DeleteFunc(s.pending, func(d difference) bool {
+		return d.stage == stageLeasesMoved && !d.needsRecheck(s.Router.Now().UnixMilli())
+	})
+	switch isCompared := len(s.pending) == 0 || s.Local.Keys.IsEmpty(); {
+	case isCompared && s.storing != nil:
+		s.storing.next = s.startRound
+		s.releaseDownload()
+		return
+	case isCompared && len(s.invalidEntries) > 0:
+		s.sendRound(s.newRound())
+		return
+	case isCompared:
 		s.finish(nil)
 		return
 	case s.RoundCount >= maxRoundCount:
@@ -234,8 +262,7 @@ func (s *Session) startRound() {
 		return
 	}
 	if unlocked, _ := s.selectUnlocked(s.downloads.locks.held); len(unlocked) == 0 {
-		s.downloads.locks.waiters = append(s.downloads.locks.waiters, s)
-		s.releaseDownload()
+		s.waitForUnlock()
 	} else if s.renewDownload() {
 		s.requestPlan()
 	}
@@ -252,7 +279,7 @@ func (s *Session) setPending(lists ...[]difference) {
 func (s *Session) dropUnneededKeys() {
 	keys := s.Local.Keys.Intersect(s.GetNeededKeys())
 	for i := 0; keys != s.Local.Keys && i < len(s.pending); i++ {
-		s.pending[i].isStale = true
+		s.pending[i] = s.pending[i].newStale(s.pending[i].bounds)
 	}
 	s.Local.Keys = keys
 }
@@ -284,47 +311,32 @@ func (s *Session) handleReply(r *round, reply *wire.ReconcileReply) {
 		}
 	}
 	if s.SkipsLaggard && s.RoundCount == 1 && len(reply.Differences) == 1 {
-		if s.Outcome.MissingShare = getLaggardShare(r.localCount, reply.Differences[0].Digest.Count, cmp.Or(s.ToleratedCount, pageSize)); s.Outcome.MissingShare > 0 {
+		if s.Outcome.MissingShare = getLaggardShare(r.localCount, reply.Differences[0].Digest.Entries.Count, cmp.Or(s.ToleratedCount, pageSize)); s.Outcome.MissingShare > 0 {
 			s.finish(errLaggard)
 			return
 		}
 	}
+	if s.CanPull && s.RoundCount == 1 && len(reply.Differences) == 1 && reply.Differences[0].Digest.Entries.Count >= minConfirmedCount {
+		s.addWitness()
+	}
 	if keys := s.selectKeys(reply); keys != s.Local.Keys {
 		s.Local.Keys, s.bounds = keys, record.NewPrefixRange(keys.GetEnclosingPrefix())
-		s.pending = []difference{{bounds: s.bounds, isStale: true}}
+		s.pending = []difference{{bounds: s.bounds}}
 		s.startRound()
 		return
 	}
-	advance := func(last *record.ID) {
-		differences, err := r.findDifferences(reply, last)
-		if s.proceed(err) {
-			s.setPending(differences, s.pending)
-			s.pushMissing(r, reply.Missing, last, func() {
-				if len(s.pending) == 0 {
-					s.startRound()
-				} else {
-					s.Budget.Wait(reply.Pause, s.startRound)
-				}
-			})
+	s.pull(r, reply, func(pulled *pulledPage) {
+		differences, err := s.findDifferences(r, reply, pulled)
+		if !s.proceed(err) {
+			return
 		}
-	}
-	if !s.CanPull || len(reply.Batch.Entries) == 0 {
-		advance(nil)
-		return
-	}
-	var pulled pulledPage
-	validator := s.NewCopyValidator()
-	s.offload(func() (err error) {
-		pulled, err = s.pull(r, reply.Batch, validator)
-		return err
-	}, func() {
-		s.unlockRanges()
-		s.Outcome.PulledCount, s.defect = s.Outcome.PulledCount+pulled.storedCount, cmp.Or(s.defect, pulled.lateDefect)
-		s.traffic.RecordCount += int64(len(reply.Batch.Entries))
-		var last *record.ID
-		if reply.IsTruncated {
-			last = &pulled.last
-		}
-		advance(last)
+		s.setPending(differences, s.pending)
+		s.pushMissing(r, reply.Missing, func() {
+			if len(s.pending) == 0 {
+				s.startRound()
+			} else {
+				s.Budget.Wait(reply.Pause, s.startRound)
+			}
+		})
 	})
 }

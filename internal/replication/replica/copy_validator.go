@@ -34,20 +34,29 @@ func (rp *Replica) NewCopyValidator() CopyValidator {
 	maxExpiry := networkTime.Add(lifetime + copyToleranceCount*parameters.ClockTolerance).UnixMilli()
 	validator := NewValidator(rp.Router, rp.Scheme)
 	maxExpiry = max(maxExpiry, validator.MaxExpiry.UnixMilli())
-	validator.MaxExpiry = time.UnixMilli(math.MaxInt64)
+	validator.MaxExpiry, validator.IsVerified = time.UnixMilli(math.MaxInt64), rp.Records.HasLease
 	return CopyValidator{validator, maxExpiry}
 }
 
 // RemoveLate removes the records whose leases no holder can have accepted, and describes the first.
 func (v CopyValidator) RemoveLate(records []record.Record) (remaining []record.Record, defect error) {
-	remaining = slices.DeleteFunc(records, func(r record.Record) bool {
-		isLate := r.Lease.Expiry > v.maxExpiry
-		if isLate && defect == nil {
-			defect = fmt.Errorf("provider %s: %w", r.Lease.Provider, record.ErrExpiryTooLate)
-		}
-		return isLate
-	})
+	remaining = slices.DeleteFunc(records, func(r record.Record) bool { return v.isLate(r.Lease, &defect) })
 	return remaining, defect
+}
+
+// RemoveLateLeases is RemoveLate for leases alone.
+func (v CopyValidator) RemoveLateLeases(leases []*record.Lease) (remaining []*record.Lease, defect error) {
+	remaining = slices.DeleteFunc(leases, func(lease *record.Lease) bool { return v.isLate(lease, &defect) })
+	return remaining, defect
+}
+
+// isLate describes a late lease in defect, unless that is set.
+func (v CopyValidator) isLate(lease *record.Lease, defect *error) bool {
+	isLate := lease.Expiry > v.maxExpiry
+	if isLate && *defect == nil {
+		*defect = fmt.Errorf("provider %s: %w", lease.Provider, record.ErrExpiryTooLate)
+	}
+	return isLate
 }
 
 // ValidateCopies returns the records of batch that may be stored, and the first defect of the rest.

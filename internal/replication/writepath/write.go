@@ -109,6 +109,9 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 		if records, defect = validate(request.Batch); len(records) > 0 && (defect == nil || !isProvider) {
 			err = h.PutRecords(writer, records, nil)
 		}
+		if err == nil && !isProvider {
+			err = h.SettleConflicts(records, validator)
+		}
 		if err == nil && defect != nil {
 			err = wire.NewFailure(wire.FailureInvalid, "%v", defect)
 		}

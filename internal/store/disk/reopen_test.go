@@ -2,6 +2,7 @@ package disk
 
 import (
 	"errors"
+	"math"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -13,7 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 )
@@ -48,10 +48,10 @@ func runAfterWriteError(t *testing.T, writeErr error, isFailing func(errorfs.OpK
 
 func requireConsistentCounts(t *testing.T, records *Records) {
 	t.Helper()
-	summary, err := records.NewSummaryReader(keyspace.FullSet(), 0).Summarize(record.Range{})
-	storetest.RequireNoError(t, err)
-	if count := len(storetest.ScanAll(t, records, 0)); count < batchSize || records.GetCount() != count || summary.Count != count {
-		t.Fatalf("%d records were read, %d counted and %d summarized, expected equal counts of at least %d", count, records.GetCount(), summary.Count, batchSize)
+	indexedCount := 0
+	storetest.RequireNoError(t, records.ScanIndex(keyspace.FullSet(), 0, math.MaxUint64, 0, func(entries []store.IndexEntry) bool { indexedCount += len(entries); return true }))
+	if count := len(storetest.ScanAll(t, records, 0)); count < batchSize || records.GetCount() != count || indexedCount != count {
+		t.Fatalf("%d records were read, %d counted and %d indexed, expected equal counts of at least %d", count, records.GetCount(), indexedCount, batchSize)
 	}
 }
 

@@ -3,11 +3,9 @@ package schema
 import (
 	"slices"
 
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/index"
-	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
 // Replace implements store.Records.
@@ -39,9 +37,6 @@ func (r *Records) Replace(records []record.Record) error {
 
 // DeleteIndexed implements store.Records.
 func (r *Records) DeleteIndexed(entries []store.IndexEntry) error {
-	change := &summary.Change{Keys: keyspace.FullSet()}
-	r.summaries.BeginChange(change)
-	defer r.summaries.FinishChange(change, nil)
 	defer r.rankings.invalidate()
 	entries = slices.SortedFunc(slices.Values(entries), store.CompareIndexEntries)
 	_, err := r.update(func(t *transaction) {

@@ -5,15 +5,11 @@ import (
 
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/store/kv"
-	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
 // Delete implements store.Records. It is not atomic: a crash may leave some of
 // the entries.
 func (r *Records) Delete(keys keyspace.Set) error {
-	change := &summary.Change{Keys: keys}
-	r.summaries.BeginChange(change)
-	defer r.summaries.FinishChange(change, nil)
 	defer r.rankings.invalidate()
 	return updateInChunks(r,
 		func(leases *leaseReader) iter.Seq[entryID] { return findEntries(leases.Reader, keys) },

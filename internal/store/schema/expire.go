@@ -10,7 +10,6 @@ import (
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/index"
 	"github.com/wayfern/wayfern/internal/store/kv"
-	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
 // Expire implements store.Records. If a lease may have expired, it reads the start
@@ -22,9 +21,6 @@ func (r *Records) Expire(cutoff int64) error {
 	if cutoff < earliestExpiry {
 		return nil
 	}
-	change := &summary.Change{ExpiredCutoff: cutoff}
-	r.summaries.BeginChange(change)
-	defer r.summaries.FinishChange(change, nil)
 	r.earliestExpiry.Store(math.MaxInt64)
 	err := r.removeExpired(cutoff, earliestExpiry == 0)
 	if err != nil {

@@ -60,7 +60,7 @@ func FuzzRecordRows(f *testing.F) {
 			_ = records.ScanOffsets(keyspace.Prefix{}, 0, func(uint64) bool { return true })
 			_ = records.ReadPages(keyspace.Prefix{}, after, 1, 0, func([]record.Record, bool) bool { return true })
 		}
-		_, _ = records.NewSummaryReader(keyspace.FullSet(), 0).Summarize(record.Range{})
+		_ = records.ScanIndex(keyspace.FullSet(), 0, math.MaxUint64, 0, func([]store.IndexEntry) bool { return true })
 		_, _ = records.Put(providerID, storetest.NewRecords(v1.Scheme{}, storetest.NewLease(providerID, 2, 3, 20)), nil)
 		_ = records.Expire(10)
 		_ = records.Delete(keyspace.Prefix{}.Child(1).Set())

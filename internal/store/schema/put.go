@@ -11,7 +11,6 @@ import (
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/index"
-	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
 // pendingEntry is a record of a Put.
@@ -67,8 +66,7 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 	if err != nil {
 		return 0, err
 	}
-	leaseGroups, entries, change := groupLeases(pending, leases), sortEntries(pending), &summary.Change{}
-	r.summaries.BeginChange(change)
+	leaseGroups, entries := groupLeases(pending, leases), sortEntries(pending)
 	defer r.rankings.logChanges(leaseGroups)
 	var quotaErr error
 	addedCount, err := r.update(func(t *transaction) {
@@ -82,50 +80,13 @@ func (r *Records) Put(writer identity.PeerID, records []record.Record, leases []
 		}
 		for i := range edits {
 			t.applyLeaseEdit(&edits[i])
-			r.logRenewals(t, change, &edits[i])
 		}
 		if quotaErr = cmp.Or(keyErr, t.checkEntryQuota(r.quota, writer, len(added))); quotaErr == nil {
-			r.logAdditions(change, added)
 			t.writeEntries(writer, added)
 		}
 		t.change.onCommit = r.filter.planDeadlines(t.Reader, t.batch, records, quotaErr != nil)
 	})
-	r.summaries.FinishChange(change, err)
 	return addedCount, cmp.Or(err, quotaErr)
-}
-
-// logAdditions tells the summaries of new entries. A duplicate changes nothing,
-// since its first writer's change stays in the log until that write is visible.
-func (r *Records) logAdditions(change *summary.Change, added []*pendingEntry) {
-	ids := make([]record.ID, len(added))
-	for i, entry := range added {
-		ids[i] = entry.record.ID()
-	}
-	r.summaries.SetAdditions(change, ids)
-}
-
-// logRenewals tells the summaries of the leases that may change the expiry of a
-// stored entry.
-func (r *Records) logRenewals(t *transaction, change *summary.Change, edit *leaseEdit) {
-	isLogged := map[digest]bool{}
-	if !t.hasPendingLeaseChange(edit.provider) && !t.committed.HasOrphans() {
-		if len(edit.removed) == 0 {
-			return
-		}
-		for _, row := range edit.removed {
-			for _, lease := range row.leases {
-				isLogged[lease.digest] = true
-			}
-		}
-	}
-	for _, row := range edit.added {
-		for _, lease := range row.leases {
-			if !isLogged[lease.digest] {
-				isLogged[lease.digest] = true
-				r.summaries.AddRenewal(change, &lease.Lease)
-			}
-		}
-	}
 }
 
 // selectNewEntries returns the entries that are not stored. It fails if they give

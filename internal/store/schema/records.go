@@ -8,11 +8,9 @@ import (
 	"sync/atomic"
 
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/store/kv"
-	"github.com/wayfern/wayfern/internal/store/summary"
 )
 
 // Records implements store.Records. Every entry has a stored lease, except
@@ -25,7 +23,6 @@ type Records struct {
 	indexed       indexedDatabase
 	decodedLeases digestCache
 	rankings      rankingCache
-	summaries     *summary.Index
 	// expireMutex lets one Expire at a time reset earliestExpiry.
 	expireMutex sync.Mutex
 	// earliestExpiry is at most that of any lease whose write has returned. It is 0
@@ -42,7 +39,6 @@ var _ store.Records = (*Records)(nil)
 func OpenRecords(database kv.Database, quota store.Quota) (*Records, error) {
 	r := &Records{quota: quota, indexed: indexedDatabase{Database: database}}
 	database = &r.indexed
-	r.summaries = summary.NewIndex(r)
 	if err := r.open(database); err != nil {
 		return r, err
 	}
@@ -108,11 +104,3 @@ func (r *Records) ListLongestLeases(provider identity.PeerID, maxCount int) (lon
 	})
 	return longest, err
 }
-
-// NewSummaryReader implements store.Records.
-func (r *Records) NewSummaryReader(keys keyspace.Set, cutoff int64) *summary.Reader {
-	return r.summaries.NewReader(keys, cutoff)
-}
-
-// TrimSummaries implements store.Records.
-func (r *Records) TrimSummaries() bool { return r.summaries.TrimItems() }

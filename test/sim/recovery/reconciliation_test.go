@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"reflect"
 	"slices"
 	"testing"
 	"time"
@@ -118,16 +119,18 @@ func claimDifferences(request *wire.Reconcile, reply *wire.ReconcileReply) *wire
 	reply.Differences = nil
 	for index, part := range request.Parts {
 		if !part.IsListed {
-			reply.Differences = append(reply.Differences, wire.Difference{PartIndex: index, Digest: wire.Digest{Count: 1 << 40}})
+			reply.Differences = append(reply.Differences, wire.Difference{PartIndex: index, Digest: wire.Digest{Entries: wire.SymbolSum{Count: 1 << 40}}})
 		}
 	}
 	return reply
 }
 
+func isOdd(selector uint32) bool { return selector%2 == 1 }
+
 // Two of a joiner's sources are slow and faulty. The joiner catches up from the
 // others, and its sessions with those two end.
 func TestFaultySourcesCannotStallCatchUp(t *testing.T) {
-	var repeated record.Batch
+	var repeated wire.ReconcileReply
 	for name, answer := range map[string]func(*wire.Reconcile, *wire.ReconcileReply) *wire.ReconcileReply{
 		"every range differs": claimDifferences,
 		"huge count, then no reply": func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
@@ -139,15 +142,18 @@ func TestFaultySourcesCannotStallCatchUp(t *testing.T) {
 		"pages of one record": func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
 			if request.Parts[0].IsListed {
 				reply.IsTruncated, reply.Batch.Entries = true, reply.Batch.Entries[:min(len(reply.Batch.Entries), 1)]
+				if references := reply.References; references != nil && len(references.Indexes) > 0 {
+					reply.References = &wire.LeaseReferences{Symbols: references.Symbols[:1], Indexes: references.Indexes[:1]}
+				}
 			}
 			return claimDifferences(request, reply)
 		},
 		"the same page again": func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
-			if repeated.Entries == nil && reply.IsTruncated {
-				repeated = reply.Batch
+			if repeated.Batch.Entries == nil && reply.IsTruncated {
+				repeated = *reply
 			}
-			if slices.ContainsFunc(request.Parts, func(part wire.Part) bool { return part.IsListed }) {
-				reply.IsTruncated, reply.Batch = true, repeated
+			if asksForRecords(request) && (request.Selection == nil || !slices.ContainsFunc(request.Selection.Selectors, isOdd)) {
+				reply.IsTruncated, reply.Batch, reply.References = true, repeated.Batch, repeated.References
 			}
 			return claimDifferences(request, reply)
 		},
@@ -223,15 +229,16 @@ func TestCopyRepeatsARequestAfterATimeout(t *testing.T) {
 	n := simtest.NewNetwork(t, 10, 0, func(p *config.Parameters) { p.RepairInterval = time.Hour })
 	n.StoreAndExit(simtest.OldVersion, 1500)
 	var dropped *wire.Reconcile
+	var dropper *simulation.Node
 	repeatCount := 0
 	for _, server := range n.GetServers() {
 		server.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, message wire.Message, send func(wire.Message)) {
-			if request, isReconcile := message.(*wire.Reconcile); isReconcile && request.NeedsSource && request.Salt != 0 {
+			if request, isReconcile := message.(*wire.Reconcile); isReconcile && request.NeedsSource && !isFirstRound(request) {
 				if dropped == nil {
-					dropped = request
+					dropped, dropper = request, server
 					return
 				}
-				if request.Salt == dropped.Salt {
+				if server == dropper && request.Salt == dropped.Salt && reflect.DeepEqual(request.Parts, dropped.Parts) {
 					repeatCount++
 				}
 			}

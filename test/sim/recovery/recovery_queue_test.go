@@ -10,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
@@ -138,11 +139,12 @@ func TestVerificationDoesNotWaitForAFormerAddress(t *testing.T) {
 }
 
 func TestLongSessionAdvancesItsCutoff(t *testing.T) {
+	const missingCount = 2 * sketch.MinCellCount
 	n := simtest.NewNetwork(t, 12, 0, simtest.DisableTimedRepair)
 	servers := n.GetServers()
 	n.StoreAndExit(simtest.OldVersion, 300)
 	simtest.Crash(servers[0])
-	plantDistinctRecords(n, servers[1:2], 1)
+	plantMany(n, missingCount, servers[1:2])
 	var cutoffs []int64
 	pulledCount, resumeTime := 0, n.Elapsed()+2*n.Config.RequestTimeout
 	servers[1].Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
@@ -152,7 +154,7 @@ func TestLongSessionAdvancesItsCutoff(t *testing.T) {
 			send(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
 		case !isReconcile || caller.ID != servers[0].Endpoint.ID || len(pull.Parts) == 0:
 			servers[1].Peer.HandleRequest(caller, request, send)
-		case len(pull.Parts) > 1 && n.Elapsed() < resumeTime: // the reply to this round has short IDs
+		case pull.Parts[0].CellCount > sketch.MinCellCount && n.Elapsed() < resumeTime: // the reply to this round has a sketch
 			send(wire.NewFailure(wire.FailureBusy, "the server is overloaded"))
 		default:
 			servers[1].Peer.HandleRequest(caller, request, func(reply wire.Message) {
@@ -164,8 +166,8 @@ func TestLongSessionAdvancesItsCutoff(t *testing.T) {
 	simtest.StallCopies(servers[2:4]...) // so the verification needs servers[1]
 	simtest.Start(servers[0])
 	n.Run(6 * n.Config.RequestTimeout)
-	if len(cutoffs) < 2 || cutoffs[len(cutoffs)-1]-cutoffs[0] < n.Config.RequestTimeout.Milliseconds() || pulledCount != 1 {
-		t.Errorf("%d records were pulled with the cutoffs %v, expected 1 and a last cutoff at least %v after the first", pulledCount, cutoffs, n.Config.RequestTimeout)
+	if len(cutoffs) < 2 || cutoffs[len(cutoffs)-1]-cutoffs[0] < n.Config.RequestTimeout.Milliseconds() || pulledCount != missingCount {
+		t.Errorf("%d records were pulled with the cutoffs %v, expected %d and a last cutoff at least %v after the first", pulledCount, cutoffs, missingCount, n.Config.RequestTimeout)
 	}
 }
 

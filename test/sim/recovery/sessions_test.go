@@ -1,6 +1,7 @@
 package recovery_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/store/storetest"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
@@ -70,10 +72,15 @@ func holdReplies(servers []*simulation.Node, held *[]heldReply, isHeld func(call
 	}
 }
 
+// isFirstRound reports whether request compares one range, without a list or a large sketch.
+func isFirstRound(request *wire.Reconcile) bool {
+	return len(request.Parts) <= 1 && !slices.ContainsFunc(request.Parts, func(part wire.Part) bool { return part.IsListed || part.CellCount > sketch.MinCellCount })
+}
+
 // observeLaterRounds passes visit each Reconcile of initiator that is not the first of its session.
 func observeLaterRounds(n *simtest.Network, initiator *simulation.Node, visit func(to identity.Endpoint, request *wire.Reconcile)) {
 	n.Observe = func(from, to identity.Endpoint, message wire.Message, _ []byte) {
-		if request, isReconcile := message.(*wire.Reconcile); isReconcile && from == initiator.Endpoint && request.Salt != 0 {
+		if request, isReconcile := message.(*wire.Reconcile); isReconcile && from == initiator.Endpoint && !isFirstRound(request) {
 			visit(to, request)
 		}
 	}
@@ -181,10 +188,9 @@ func TestCopySkipsKeysThatTheMemberHasLost(t *testing.T) {
 	if !n.WaitUntil(2*n.Config.RequestTimeout, member.IsCaughtUp) {
 		t.Fatalf("the joiner has status %+v, expected a finished catch-up", joiner.Peer.GetStatus())
 	}
-	expected, err := sources[0].Disk.Stores[simtest.OldVersion].NewSummaryReader(member.GetKeys(), 0).Summarize(record.Range{})
-	storetest.RequireNoError(t, err)
-	if count := countEntries([]*simulation.Node{joiner}); count != expected.Count {
-		t.Errorf("the joiner has %d entries, expected the %d of its present keys", count, expected.Count)
+	expected := slices.DeleteFunc(storetest.ScanAll(t, sources[0].Disk.Stores[simtest.OldVersion], 0), func(r record.Record) bool { return !member.GetKeys().Contains(r.Position) })
+	if count := countEntries([]*simulation.Node{joiner}); count != len(expected) {
+		t.Errorf("the joiner has %d entries, expected the %d of its present keys", count, len(expected))
 	}
 }
 
@@ -193,7 +199,6 @@ func delayReconcile(source *simulation.Node) {
 	replaceReconcile(source, func(_ *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply { return reply })
 }
 
-// With seed 3, a short ID of the source collides with one of the joiner.
 func TestCopyFromANearlyEmptySourceListsNoRecords(t *testing.T) {
 	simtest.RunWithSeeds(t, []uint64{1, 3}, checkCopyFromANearlyEmptySource)
 }
@@ -223,16 +228,18 @@ func TestCopyComparesAgainWithASparseSourceThatHasGrown(t *testing.T) {
 	const recordCount = 3000
 	n, servers := newUnrepairedNetwork(t)
 	plantMany(n, recordCount, servers)
-	pulledCount := 0
+	pulledCount, requestCount := 0, 0
 	replaceReconcile(servers[0], func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
-		if pulledCount += len(reply.Batch.Entries); request.Salt == 0 {
-			reply.Differences = []wire.Difference{{Digest: wire.Digest{Count: 1}}}
+		if pulledCount += len(reply.Batch.Entries); request.NeedsSource {
+			if requestCount++; requestCount == 1 {
+				reply.Differences = []wire.Difference{{Digest: wire.Digest{Entries: wire.SymbolSum{Count: 1}}}}
+			}
 		}
 		return answerOnlyCopies(request, reply)
 	})
 	n.AddPeer(config.RoleServer, simtest.OldVersion)
-	if n.Run(4 * n.Config.MembershipLease); pulledCount == 0 || pulledCount > recordCount/4 {
-		t.Errorf("the joiner pulled %d records from that source, expected one page", pulledCount)
+	if n.Run(4 * n.Config.MembershipLease); requestCount < 2 || pulledCount > 0 {
+		t.Errorf("the joiner pulled %d records from that source in %d requests, expected none after a second comparison", pulledCount, requestCount)
 	}
 }
 

@@ -1,6 +1,7 @@
 package schema_test
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -13,35 +14,20 @@ import (
 	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
-// requireSummary compares Summarize and ListItems with the records in bounds.
-func requireSummary(t *testing.T, records store.Records, keys keyspace.Set, bounds record.Range, cutoff int64, inBounds []record.Record) {
+// requireIndex compares ScanIndex with Scan.
+func requireIndex(t *testing.T, records store.Records, keys keyspace.Set, cutoff int64) {
 	t.Helper()
-	var expected record.Summary
-	var expectedItems []record.Item
-	for _, r := range inBounds {
-		if keys.Contains(r.Position) {
-			expectedItems = append(expectedItems, record.NewItem(new(r.ID()), r.Lease.Expiry))
-			expected.Add(expectedItems[len(expectedItems)-1])
-		}
-	}
-	if summary, err := records.NewSummaryReader(keys, cutoff).Summarize(bounds); err != nil || summary != expected {
-		t.Fatalf("summary of %x at cutoff %d is %v with error %v, expected %v", bounds, cutoff, summary, err, expected)
-	}
-	for _, maxCount := range []int{len(expectedItems) + 1, len(expectedItems) / 2} {
-		if items, err := records.NewSummaryReader(keys, cutoff).ListItems(bounds, maxCount); err != nil || !slices.Equal(items, expectedItems[:min(maxCount, len(expectedItems))]) {
-			t.Fatalf("%d items of %x at cutoff %d with error %v, expected the first %d of %d", len(items), bounds, cutoff, err, maxCount, len(expectedItems))
-		}
+	var found []store.IndexEntry
+	err := records.ScanIndex(keys, 0, math.MaxUint64, cutoff, func(entries []store.IndexEntry) bool { found = append(found, entries...); return true })
+	expected := selectIndexEntries(storetest.ScanAll(t, records, cutoff), func(r *record.Record) bool { return keys.Contains(r.Position) })
+	if err != nil || !slices.Equal(found, expected) {
+		t.Fatalf("the index has %d entries at cutoff %d with error %v, expected the %d of a scan", len(found), cutoff, err, len(expected))
 	}
 }
 
-// The store is large enough for a tree of several levels, and one key has enough
-// providers to reach its maximal depth.
-func TestCachedSummariesFollowEveryChange(t *testing.T) {
+// The store has several chunks of the index, and one key has many providers.
+func TestIndexFollowsEveryChange(t *testing.T) {
 	g, records := &generator{Rand: rand.New(rand.NewPCG(1, 0)), now: 10}, memory.NewRecords(store.Quota{})
-	scan := func(bounds record.Range, cutoff int64) (found []record.Record) {
-		storetest.RequireNoError(t, records.Scan(bounds, cutoff, func(r *record.Record) bool { found = append(found, *r); return true }))
-		return found
-	}
 	var serial uint64
 	for step := range 150 {
 		lease := &record.Lease{Provider: g.drawPeer(), Sequence: uint64(step), Expiry: g.now + 1 + g.Int64N(60)}
@@ -67,15 +53,14 @@ func TestCachedSummariesFollowEveryChange(t *testing.T) {
 			_, err := records.Put(lease.Provider, batch, nil)
 			storetest.RequireNoError(t, err)
 		}
-		all, cutoff := scan(record.Range{}, 0), g.now-2+g.Int64N(5)
-		bounds := record.Range{Lower: g.drawBound(all), Upper: g.drawBound(all)}
-		requireSummary(t, records, g.drawKeys(), bounds, cutoff, scan(bounds, cutoff))
-		requireSummary(t, records, keyspace.FullSet(), record.Range{}, cutoff, scan(record.Range{}, cutoff))
+		cutoff := g.now - 2 + g.Int64N(5)
+		requireIndex(t, records, g.drawKeys(), cutoff)
+		requireIndex(t, records, keyspace.FullSet(), cutoff)
 	}
 }
 
-// No summary is read between the write of an entry, its expiry, and a new lease for its serial.
-func TestSummariesOmitAnEntryThatExpiredBeforeTheyAddedIt(t *testing.T) {
+// The index is not read between the write of an entry, its expiry, and a new lease for its serial.
+func TestIndexOmitsAnExpiredEntryWhoseSerialIsRenewed(t *testing.T) {
 	for name, isWrittenAgain := range map[string]bool{"lease only": false, "entry and lease": true} {
 		t.Run(name, func(t *testing.T) {
 			const cutoff = 20
@@ -85,7 +70,7 @@ func TestSummariesOmitAnEntryThatExpiredBeforeTheyAddedIt(t *testing.T) {
 				storetest.RequireNoError(t, err)
 			}
 			put(storetest.NewRecords(v2.Scheme{}, storetest.NewLease(provider, 1, 5, 100)))
-			requireSummary(t, records, keyspace.FullSet(), record.Range{}, 0, storetest.ScanAll(t, records, 0))
+			requireIndex(t, records, keyspace.FullSet(), 0)
 			put(storetest.NewRecords(v2.Scheme{}, storetest.NewLease(provider, 6, 6, cutoff)))
 			storetest.RequireNoError(t, records.Expire(cutoff))
 			if renewed := storetest.NewLease(provider, 6, 6, 100); isWrittenAgain {
@@ -93,7 +78,7 @@ func TestSummariesOmitAnEntryThatExpiredBeforeTheyAddedIt(t *testing.T) {
 			} else {
 				put(nil, renewed)
 			}
-			requireSummary(t, records, keyspace.FullSet(), record.Range{}, cutoff, storetest.ScanAll(t, records, cutoff))
+			requireIndex(t, records, keyspace.FullSet(), cutoff)
 		})
 	}
 }

@@ -1,7 +1,6 @@
 package recovery_test
 
 import (
-	"cmp"
 	"slices"
 	"testing"
 	"time"
@@ -10,8 +9,6 @@ import (
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/store/storetest"
 	"github.com/wayfern/wayfern/internal/wire"
 	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
@@ -62,27 +59,8 @@ func TestComparisonOfStoresThatDifferEverywhereTakesFourBytesARecord(t *testing.
 	}
 }
 
-// collideShortIDs makes server report the short IDs of initiator's records, as if all its own collided with them.
-func collideShortIDs(n *simtest.Network, server, initiator *simulation.Node) {
-	replaceReconcile(server, func(request *wire.Reconcile, reply *wire.ReconcileReply) *wire.ReconcileReply {
-		for i := 0; reply.ShortIDs != nil && i < len(reply.ShortIDs.Lists); i++ {
-			list := &reply.ShortIDs.Lists[i]
-			items, err := initiator.Disk.Stores[simtest.OldVersion].NewSummaryReader(request.Keys, request.Cutoff).ListItems(request.Parts[list.PartIndex].Range, wire.MaxShortIDCount)
-			storetest.RequireNoError(n.T, err)
-			slices.SortFunc(items, func(a, b record.Item) int { return cmp.Compare(a.Expiry, b.Expiry) })
-			list.Records = nil
-			previous := request.Cutoff
-			for _, item := range items {
-				list.Records = append(list.Records, wire.ShortRecord{ID: item.ComputeShortID(request.ShortIDs.Salt), ExpiryStep: item.Expiry - previous})
-				previous = item.Expiry
-			}
-		}
-		return reply
-	})
-}
-
 // Two servers have equally many records, and one each that the other lacks.
-func TestCollidingShortIDsHideNoRecord(t *testing.T) {
+func TestEqualCountsHideNoRecord(t *testing.T) {
 	const commonCount = 100
 	plant := func(n *simtest.Network, servers []*simulation.Node) {
 		plantMany(n, commonCount, servers)
@@ -93,16 +71,13 @@ func TestCollidingShortIDsHideNoRecord(t *testing.T) {
 		n, servers := newUnrepairedNetwork(t)
 		plant(n, servers)
 		joiner := n.AddPeer(config.RoleServer, simtest.OldVersion)
-		collideShortIDs(n, servers[0], joiner)
+		replaceReconcile(servers[0], answerOnlyCopies)
 		n.Run(2 * n.Config.MembershipLease)
 		expectEntryCount(n, joiner, commonCount+2)
 	})
 	t.Run("from a server that stops", func(t *testing.T) {
 		n, servers := newUnrepairedNetwork(t)
 		plant(n, servers)
-		for _, server := range servers[1:] {
-			collideShortIDs(n, server, servers[0])
-		}
 		n.Stop(servers[0])
 		if holderCount := countEntries(servers[1:]) - len(servers[1:])*(commonCount+1); holderCount < 3 {
 			t.Errorf("%d servers got the record, expected at least 3", holderCount)
@@ -110,7 +85,7 @@ func TestCollidingShortIDsHideNoRecord(t *testing.T) {
 	})
 }
 
-func TestCopyFromServersThatSkipTheExtensions(t *testing.T) {
+func TestCopyFromServersThatSendNoSketchAndIgnoreViewDeltas(t *testing.T) {
 	n, servers := newUnrepairedNetwork(t)
 	plantMany(n, 1000, servers)
 	for i, server := range servers {
@@ -118,7 +93,10 @@ func TestCopyFromServersThatSkipTheExtensions(t *testing.T) {
 		server.Host.SetHandler(simtest.RequestHandlerFunc(func(caller host.Caller, message wire.Message, send func(wire.Message)) {
 			if request, isReconcile := message.(*wire.Reconcile); isReconcile {
 				stripped := *request
-				stripped.ShortIDs, stripped.ViewDelta, message = nil, nil, &stripped
+				stripped.Parts, stripped.ViewDelta, message = slices.Clone(request.Parts), nil, &stripped
+				for i := range stripped.Parts {
+					stripped.Parts[i].CellCount = 0
+				}
 			}
 			server.Peer.HandleRequest(caller, message, send)
 		}))
@@ -129,7 +107,7 @@ func TestCopyFromServersThatSkipTheExtensions(t *testing.T) {
 }
 
 // One server has a renewal that the others have missed.
-func TestShortListsCarryALaterExpiry(t *testing.T) {
+func TestComparisonCarriesALaterExpiry(t *testing.T) {
 	for name, transfer := range map[string]func(*simtest.Network, *simulation.Node){
 		"to a copier": func(n *simtest.Network, renewed *simulation.Node) {
 			replaceReconcile(renewed, answerOnlyCopies)

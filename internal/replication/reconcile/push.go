@@ -1,15 +1,10 @@
 package reconcile
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/binary"
-	"errors"
-	"math"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/record"
-	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
 )
@@ -17,64 +12,37 @@ import (
 // maxPushedPageCount is the pages of absent ranges after which a session compares them again.
 const maxPushedPageCount = 4
 
-// pulledPage is the result of storing one reply.
-type pulledPage struct {
-	storedCount int
-	last        record.ID
-	// lateDefect describes a record that was left out for its expiry, or is nil.
-	lateDefect error
-}
-
-// pull stores the records of batch, which answers the listed parts of r. It blocks.
-func (s *Session) pull(r *round, batch record.Batch, validator replica.CopyValidator) (pulled pulledPage, err error) {
-	// A defect fails the session, because a copy that skips an entry proves nothing.
-	records, defect := validator.Validate(batch)
-	parts := r.parts
-	for i := range records {
-		id := records[i].ID()
-		for len(parts) > 0 && (!parts[0].IsListed || !parts[0].Range.Contains(id)) {
-			parts = parts[1:]
-		}
-		if len(parts) == 0 || i > 0 && bytes.Compare(id[:], pulled.last[:]) <= 0 {
-			return pulled, errors.New("the server's records are out of order or outside the listed ranges")
-		}
-		pulled.last = id
-	}
-	records, pulled.lateDefect = validator.RemoveLate(records)
-	pulled.storedCount = len(records)
-	writer := store.RepairWriter
-	if s.purpose == wire.PurposeCatchUp {
-		writer = store.CopyWriter
-	}
-	_, err = s.Records.Put(writer, records, nil)
-	return pulled, cmp.Or(err, defect)
-}
-
-// pushMissing sends the listed records of r whose bits are set in missing, and
-// then runs next. The ranges after last, which may be nil, are listed again.
-func (s *Session) pushMissing(r *round, missing []byte, last *record.ID, next func()) {
+// pushMissing sends the listed records of r whose bits are set in missing, and then runs next.
+func (s *Session) pushMissing(r *round, missing []byte, next func()) {
 	if !s.CanPush || len(missing) == 0 {
 		next()
 		return
 	}
-	lastPosition := uint64(math.MaxUint64)
-	if last != nil {
-		lastPosition = binary.BigEndian.Uint64(last[:])
+	var entries, leaseUsers []store.IndexEntry
+	bitIndex := 0
+	for index, part := range r.parts {
+		for i, listed := range part.Records {
+			switch entry := r.locals[index].entries[i]; {
+			case !wire.GetBit(missing, bitIndex+i):
+			case isLeaseSymbol(listed.Symbol):
+				leaseUsers = append(leaseUsers, entry)
+			default:
+				entries = append(entries, entry)
+			}
+		}
+		bitIndex += len(part.Records)
+	}
+	// A lease travels with one of its entries, by which the server finds the key that it acknowledges.
+	n, entryCount := newNamer(s.salt), len(entries)
+	for i, entry := range slices.Concat(entries, leaseUsers) {
+		if s.movedLeases.Add(n.nameLease(&entry.LeaseDigest)) && i >= entryCount {
+			entries = append(entries, entry)
+		}
 	}
 	var records []record.Record
 	s.offload(func() (err error) {
-		offset := 0
-		for index, l := range r.locals {
-			isNeeded := make([]bool, len(l.items))
-			for i := range isNeeded {
-				isNeeded[i] = wire.GetBit(missing, offset+i) && l.items[i].Position <= lastPosition
-			}
-			if records, err = s.Local.appendRecords(records, r.parts[index].Range, l.items, isNeeded, wire.MaxListedCount); err != nil {
-				return err
-			}
-			offset += len(l.items)
-		}
-		return nil
+		records, err = s.Local.readRecords(entries)
+		return err
 	}, func() { s.pushRecords(records, next) })
 }
 
@@ -84,7 +52,7 @@ func (s *Session) pushRanges(ranges []record.Range, pageCount int, next func()) 
 	if len(ranges) == 0 || pageCount == 0 {
 		unsent := make([]difference, len(ranges))
 		for i, bounds := range ranges {
-			unsent[i] = difference{bounds: bounds, isStale: true}
+			unsent[i] = difference{bounds: bounds}
 		}
 		s.setPending(s.pending, unsent)
 		next()
@@ -118,27 +86,45 @@ func (s *Session) pushRecords(records []record.Record, next func()) {
 		return
 	}
 	s.releaseDownload() // a push may take minutes
-	page := records[:min(len(records), s.downloads.pageLimits.getPageSize(s.Server.ID))]
+	page := records[:min(len(records), s.downloads.pageLimits.getPageSize(s.Server.ID, false))]
 	request := &wire.Store{
 		Context:    s.Router.Directory.NewContext(s.Version, s.View, s.Received),
 		Credential: s.credential,
 		Batch:      record.NewBatch(page),
 		Purpose:    s.purpose,
 	}
-	callServer(s, request, nil, len(page), func(reply *wire.StoreReply) {
+	callServer(s, request, nil, len(page), func(reply *wire.StoreReply, refusal error) {
 		var pause wire.Pause
-		if reply != nil {
+		if refusal == nil {
 			pause = reply.Pressure.GetPause()
 			s.Outcome.PushedCount += len(page)
 			s.traffic.RecordCount += int64(len(page))
 			s.absorb(&reply.Context, reply.Receipt)
 		}
 		pushRest := func() { s.Budget.Wait(pause, func() { s.pushRecords(records[len(page):], next) }) }
-		if reply == nil || len(reply.Withdrawals) == 0 {
-			pushRest()
-		} else {
+		switch {
+		case refusal != nil:
+			s.pushValid(page, refusal, pushRest)
+		case len(reply.Withdrawals) > 0:
 			s.storeWithdrawals(record.Batch{Entries: request.Batch.Entries, Leases: reply.Withdrawals}, pushRest)
+		default:
+			pushRest()
 		}
+	})
+}
+
+// pushValid follows the refusal of page. Invalid claims, which their own provider has written, must block no handoff,
+// so it deletes them and sends the others again. With any other cause the session goes on, and then fails.
+func (s *Session) pushValid(page []record.Record, refusal error, next func()) {
+	validator, valid := s.NewCopyValidator(), page
+	s.offload(func() (err error) {
+		valid, err = s.Local.deleteInvalid(page, validator.Validator)
+		return err
+	}, func() {
+		if len(valid) == len(page) {
+			s.defect, valid = cmp.Or(s.defect, refusal), nil
+		}
+		s.pushRecords(valid, next)
 	})
 }
 

@@ -1,0 +1,137 @@
+package reconcile
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// maxVerifiedCount keeps the signature checks of one piece of offloaded work under 50 ms.
+const maxVerifiedCount = 2048
+
+// pulledPage is the records of one reply, and the result of storing them.
+type pulledPage struct {
+	records []record.Record
+	// leases has those that a selective round has asked for.
+	leases []*record.Lease
+	// symbols has those of the records and leases of a selective round.
+	symbols []uint64
+	// entryCount is the entries of the reply that need no further request, and last, which may be nil, the last of them.
+	entryCount int
+	last       *record.ID
+	// isCut means that the reply had further entries.
+	isCut bool
+	// invalidIndexes are the indexes in records of the invalid claims that have been found.
+	invalidIndexes []int
+}
+
+// checkOrder sets entryCount and last. It fails unless the records ascend within the listed parts of r.
+func (p *pulledPage) checkOrder(r *round) error {
+	parts := r.parts
+	for i := range p.records {
+		for id := p.records[i].ID(); len(parts) > 0 && (!parts[0].IsListed || !parts[0].Range.Contains(id)); {
+			parts = parts[1:]
+		}
+		if len(parts) == 0 || i > 0 && record.CompareRecords(p.records[i-1], p.records[i]) >= 0 {
+			return errors.New("the server's records are out of order or outside the listed ranges")
+		}
+	}
+	if p.entryCount = len(p.records); p.entryCount > 0 {
+		p.last = new(p.records[p.entryCount-1].ID())
+	}
+	return nil
+}
+
+// pull stores the records and leases of reply, which answers the listed parts of r, and then runs done.
+func (s *Session) pull(r *round, reply *wire.ReconcileReply, done func(*pulledPage)) {
+	batch, pulled := &reply.Batch, &pulledPage{}
+	switch {
+	case !s.CanPull || len(batch.Entries)+len(batch.Leases) == 0:
+		done(pulled)
+		return
+	case r.isStream && len(batch.Entries) > 0:
+		s.pullStreamed(r, reply, done)
+		return
+	}
+	validator := s.NewCopyValidator()
+	s.offload(func() (err error) {
+		// Every holder verifies every lease, so an invalid one proves the server faulty.
+		if err := validator.ValidateLeases(batch.Leases); err != nil {
+			return err
+		}
+		leases := record.NewLeaseIndex(batch.Leases)
+		if pulled.records, err = validator.ParseRecords(batch, func(i int) *record.Lease { return leases.Find(batch.Entries[i].Claim.ClaimID) }); r.isSelective {
+			pulled.nameSelected(r, batch.Leases)
+		}
+		return cmp.Or(err, pulled.checkOrder(r))
+	}, func() {
+		doubted := make([]int, len(pulled.records))
+		for index := range doubted {
+			doubted[index] = index
+		}
+		s.storePage(pulled, doubted, done)
+	})
+}
+
+// nameSelected sets symbols, and leases to those of received that r has selected.
+func (p *pulledPage) nameSelected(r *round, received []*record.Lease) {
+	isSelected := make(map[uint64]bool, r.selectedCount)
+	for _, local := range r.locals {
+		for _, symbol := range local.selected {
+			isSelected[symbol] = true
+		}
+	}
+	for _, lease := range received {
+		if symbol := r.namer.nameLease(new(lease.ComputeDigest())); isSelected[symbol] {
+			p.leases, p.symbols = append(p.leases, lease), append(p.symbols, symbol)
+		}
+	}
+	for i := range p.records {
+		p.symbols = append(p.symbols, r.namer.nameRecord(&p.records[i]))
+	}
+}
+
+// storePage verifies the claims of the records at the doubted indexes, and stores all but the invalid ones.
+func (s *Session) storePage(pulled *pulledPage, doubted []int, done func(*pulledPage)) {
+	validator, verified := s.NewCopyValidator(), doubted[:min(len(doubted), maxVerifiedCount)]
+	verify := func() {
+		records := make([]record.Record, len(verified))
+		for i, index := range verified {
+			records[i] = pulled.records[index]
+		}
+		for _, i := range validator.FindInvalidClaims(records) {
+			pulled.invalidIndexes = append(pulled.invalidIndexes, verified[i])
+		}
+	}
+	if len(verified) < len(doubted) {
+		s.Budget.Offload(verify, func() { s.Budget.Wait(0, func() { s.storePage(pulled, doubted[len(verified):], done) }) })
+		return
+	}
+	writer := store.RepairWriter
+	if s.purpose == wire.PurposeCatchUp {
+		writer = store.CopyWriter
+	}
+	var names []wire.EntryName
+	var lateDefect, lateLeaseDefect error
+	s.offload(func() error {
+		verify()
+		valid, invalid := partitionRecords(pulled.records, pulled.invalidIndexes)
+		for i := range invalid {
+			names = append(names, wire.EntryName{Offset: record.GetOffset(invalid[i].Position), Fingerprint: invalid[i].ComputeFingerprint()})
+		}
+		pulled.records, lateDefect = validator.RemoveLate(valid)
+		pulled.leases, lateLeaseDefect = validator.RemoveLateLeases(pulled.leases)
+		return s.PutCopies(writer, pulled.records, pulled.leases, validator.Validator)
+	}, func() {
+		s.traffic.RecordCount += int64(pulled.entryCount)
+		s.Outcome.PulledCount, s.defect = s.Outcome.PulledCount+max(len(pulled.records), len(pulled.leases)), cmp.Or(s.defect, lateDefect, lateLeaseDefect)
+		s.movedLeases.AddAll(slices.DeleteFunc(slices.Clone(pulled.symbols), func(symbol uint64) bool { return !isLeaseSymbol(symbol) }))
+		if s.proceed(s.noteInvalid(names)) {
+			done(pulled)
+		}
+	})
+}

@@ -1,0 +1,235 @@
+package reconcile
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/sketch"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// streamStateTimeout is how long the state of the copies outlives their last page.
+	streamStateTimeout = 30 * time.Second
+	// maxDictionarySize bounds the memory of a dictionary, and holds about 80,000 typical leases.
+	maxDictionarySize = 32 << 20
+	// leaseOverhead is the bytes of a decoded lease in a dictionary beyond those of its encoding.
+	leaseOverhead = 240
+)
+
+// leaseDictionary has the leases that the streams from all sources have brought, so that each travels
+// and is verified once. The sources keep no state: they name a lease by its symbol under salt.
+type leaseDictionary struct {
+	salt   uint64
+	leases map[uint64]*record.Lease
+	size   int
+	// requestEnds has, for each lease that a page is fetching, the uptime until which the others wait for it.
+	requestEnds map[uint64]time.Duration
+	waiters     []*host.Timer
+}
+
+func (d *leaseDictionary) add(symbol uint64, lease *record.Lease) {
+	if size := d.size + leaseOverhead + codec.GetSize(lease); size <= maxDictionarySize && d.leases[symbol] == nil {
+		d.leases[symbol], d.size = lease, size
+	}
+}
+
+// streams is what the sessions of one catch-up share. The zero value is that of an idle server.
+type streams struct {
+	dictionary *leaseDictionary
+	witnesses  []*witness
+	useTime    time.Duration
+}
+
+// useStreams keeps the state of the streams for another streamStateTimeout.
+func (rc *Reconciler) useStreams() {
+	if rc.streams.dictionary == nil {
+		rc.streams.dictionary = &leaseDictionary{salt: rc.Router.Random().Uint64(), leases: map[uint64]*record.Lease{}, requestEnds: map[uint64]time.Duration{}}
+	}
+	rc.streams.useTime = rc.Router.Uptime()
+	rc.streamTimer.Schedule(streamStateTimeout)
+}
+
+func (rc *Reconciler) releaseStreams() {
+	if remaining := rc.streams.useTime + streamStateTimeout - rc.Router.Uptime(); remaining > 0 {
+		rc.streamTimer.Schedule(remaining)
+	} else {
+		rc.streams = streams{}
+	}
+}
+
+// newStreamedBatch packs records without their leases and providers.
+func newStreamedBatch(records []record.Record, n *namer) (record.Batch, *wire.LeaseReferences) {
+	batch, references := record.NewBatch(records), &wire.LeaseReferences{Indexes: make([]int, len(records))}
+	indexes := make(map[record.LeaseID]int, len(batch.Leases))
+	for index, lease := range batch.Leases {
+		indexes[lease.ID()], references.Symbols = index, append(references.Symbols, n.nameLease(new(lease.ComputeDigest())))
+	}
+	for i := range records {
+		lease := records[i].Lease
+		references.Indexes[i] = indexes[lease.ID()]
+		batch.Entries[i].Claim.ClaimID = record.ClaimID{Serial: records[i].Entry.Claim.Serial - lease.Serials[0].First}
+	}
+	batch.Leases = nil
+	return batch, references
+}
+
+// streamedPage is a reply to a round with isStream, on its way to the store.
+type streamedPage struct {
+	session *Session
+	round   *round
+	reply   *wire.ReconcileReply
+	// leases has an element for each symbol of the references, which is nil until it is known.
+	leases []*record.Lease
+	// maxWaitEnd is the uptime from which the page fetches even the leases that others are fetching.
+	maxWaitEnd time.Duration
+	done       func(*pulledPage)
+}
+
+// storingPage is a streamed page that witnesses confirm, and that is then stored, while the session requests the next one.
+type storingPage struct {
+	// next, if not nil, waits for that.
+	next func()
+}
+
+// pullStreamed fetches the unknown leases of reply, and runs done once it has begun to store the entries.
+func (s *Session) pullStreamed(r *round, reply *wire.ReconcileReply, done func(*pulledPage)) {
+	if reply.References == nil || len(reply.References.Indexes) != len(reply.Batch.Entries) || len(reply.References.Symbols) > len(reply.Batch.Entries) {
+		s.proceed(errors.New("the server's lease references do not match its entries"))
+		return
+	}
+	s.useStreams()
+	page := &streamedPage{session: s, round: r, reply: reply, leases: make([]*record.Lease, len(reply.References.Symbols)), done: done}
+	page.maxWaitEnd = s.Router.Uptime() + s.getReleaseDelay()
+	page.fetchLeases()
+}
+
+// fetchLeases asks for the next leases that neither the dictionary has nor another page is fetching.
+func (p *streamedPage) fetchLeases() {
+	s, dictionary, now := p.session, p.round.dictionary, p.session.Router.Uptime()
+	fetch := s.newRound()
+	fetch.salt, fetch.namer, fetch.cutoff, fetch.isSelective = p.round.salt, p.round.namer, p.round.cutoff, true
+	indexes, selected, waitEnd := map[uint64]int{}, []uint64(nil), now
+	for index, symbol := range p.reply.References.Symbols {
+		if p.leases[index] == nil {
+			p.leases[index] = dictionary.leases[symbol]
+		}
+		switch {
+		case p.leases[index] != nil || len(selected) == fetch.pageSize:
+		case dictionary.requestEnds[symbol] > now && now < p.maxWaitEnd:
+			waitEnd = p.maxWaitEnd
+		default:
+			indexes[symbol], selected, dictionary.requestEnds[symbol] = index, append(selected, symbol), now+s.getReleaseDelay()
+		}
+	}
+	switch {
+	case len(selected) > 0:
+		fetch.addPart(wire.Part{Range: p.getBounds(), IsListed: true}, localPart{selected: selected})
+		fetch.handleReply = func(reply *wire.ReconcileReply) { p.addLeases(reply.Batch.Leases, indexes) }
+		s.sendRound(fetch)
+	case waitEnd > now:
+		var timer *host.Timer
+		timer = host.NewTimer(s.Router, func() {
+			dictionary.waiters = slices.DeleteFunc(dictionary.waiters, func(other *host.Timer) bool { return other == timer })
+			p.fetchLeases()
+		})
+		timer.Schedule(waitEnd - now)
+		dictionary.waiters = append(dictionary.waiters, timer)
+	default:
+		p.parse()
+	}
+}
+
+// addLeases verifies received. indexes has the index in p.leases of each symbol that was asked for.
+func (p *streamedPage) addLeases(received []*record.Lease, indexes map[uint64]int) {
+	validator, dictionary, symbols := p.session.NewCopyValidator(), p.round.dictionary, make([]uint64, len(received))
+	p.session.offload(func() error {
+		for i, lease := range received {
+			symbols[i] = p.round.namer.nameLease(new(lease.ComputeDigest()))
+		}
+		return validator.ValidateLeases(received)
+	}, func() {
+		for symbol := range indexes {
+			delete(dictionary.requestEnds, symbol)
+		}
+		for i, symbol := range symbols {
+			if index, isAsked := indexes[symbol]; isAsked && len(received[i].Serials) > 0 {
+				p.leases[index] = received[i]
+				dictionary.add(symbol, received[i])
+				delete(indexes, symbol)
+			}
+		}
+		for _, waiter := range dictionary.waiters {
+			waiter.Schedule(0)
+		}
+		if len(indexes) > 0 { // the page ends before their first entry, so it needs no further lease
+			p.parse()
+		} else {
+			p.fetchLeases()
+		}
+	})
+}
+
+// getBounds returns the part of the round up to the offset of the last entry.
+func (p *streamedPage) getBounds() record.Range {
+	bounds, entries := p.round.parts[0].Range, p.reply.Batch.Entries
+	position, _, err := p.session.Scheme.ParseEntry(p.session.Router.Network.ID, &entries[len(entries)-1])
+	if upTo := record.NewOffsetRange(0, record.GetOffset(position)); err == nil && upTo.Overlaps(bounds) {
+		return bounds.Intersect(upTo)
+	}
+	return bounds
+}
+
+func (p *streamedPage) parse() {
+	s, indexes, pulled := p.session, p.reply.References.Indexes, &pulledPage{}
+	// A renewal may have replaced a lease since the page was read.
+	if count := slices.IndexFunc(indexes, func(index int) bool { return p.leases[index] == nil }); count >= 0 {
+		if indexes, pulled.isCut = indexes[:count], true; !s.proceed(s.countRepeat()) {
+			return
+		}
+	}
+	validator := s.NewCopyValidator()
+	s.offload(func() (err error) {
+		batch := record.Batch{Entries: slices.Clone(p.reply.Batch.Entries[:len(indexes)]), Deadlines: p.reply.Batch.Deadlines}
+		for i, index := range indexes {
+			claim, lease := &batch.Entries[i].Claim, p.leases[index]
+			claim.ClaimID = record.ClaimID{Provider: lease.Provider, Serial: lease.Serials[0].First + claim.Serial}
+		}
+		pulled.records, err = validator.ParseRecords(&batch, func(i int) *record.Lease { return p.leases[indexes[i]] })
+		return cmp.Or(err, pulled.checkOrder(p.round))
+	}, func() { p.store(pulled) })
+}
+
+// store follows that of the previous page.
+func (p *streamedPage) store(pulled *pulledPage) {
+	s := p.session
+	if s.storing != nil {
+		s.storing.next = func() { p.store(pulled) }
+		return
+	}
+	if len(pulled.records) > 0 {
+		// The rest of the last offset is a small difference for a witness, and saves it a read from its disk.
+		bounds, storing := p.round.parts[0].Range.Intersect(record.NewOffsetRange(0, getOffset(pulled.last[:]))), &storingPage{}
+		s.storing = storing
+		s.lockPage(bounds)
+		s.confirmPage(p.round, bounds, pulled.records, func(doubted []int) {
+			s.storePage(pulled, doubted, func(*pulledPage) {
+				s.storing = nil
+				if s.unlockPage(); storing.next != nil {
+					storing.next()
+				}
+			})
+		})
+	}
+	p.done(&pulledPage{entryCount: pulled.entryCount, last: pulled.last, isCut: pulled.isCut})
+}
+
+// listAbsent returns those of symbols that the page has not brought.
+func (p *pulledPage) listAbsent(symbols []uint64) []uint64 {
+	return sketch.SubtractList(symbols, p.symbols)
+}

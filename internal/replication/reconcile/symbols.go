@@ -1,0 +1,121 @@
+package reconcile
+
+import (
+	"encoding/binary"
+	"math"
+	"sync"
+
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/sketch"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// withdrawalLifetime puts a withdrawal above every other lease in wire.ListedRecord.Lifetime.
+const withdrawalLifetime = 1 << 48
+
+// namer gives entries and leases their symbols under one salt. Only those of leases are odd.
+type namer struct{ hasher sketch.Hasher }
+
+func newNamer(salt uint64) *namer { return &namer{sketch.NewHasher(salt)} }
+
+func (n *namer) nameEntry(entry *store.IndexEntry) uint64 {
+	return n.hasher.Hash(entry.Offset, entry.Fingerprint) &^ 1
+}
+
+func (n *namer) nameRecord(r *record.Record) uint64 {
+	return n.nameEntry(&store.IndexEntry{Offset: record.GetOffset(r.Position), Fingerprint: r.ComputeFingerprint()})
+}
+
+func (n *namer) nameLease(digest *record.LeaseDigest) uint64 {
+	return n.hasher.Hash(binary.LittleEndian.Uint64(digest[:]), binary.LittleEndian.Uint64(digest[8:])) | 1
+}
+
+func isLeaseSymbol(symbol uint64) bool { return symbol&1 == 1 }
+
+func (n *namer) newListedRecord(entry *store.IndexEntry, cutoff int64) wire.ListedRecord {
+	listed := wire.ListedRecord{Symbol: n.nameEntry(entry), Lifetime: max(entry.Expiry-cutoff, 0)}
+	if entry.IsWithdrawn {
+		listed.Lifetime += withdrawalLifetime
+	}
+	return listed
+}
+
+// newIndexEntries describes records as a store's index would.
+func newIndexEntries(records []record.Record) []store.IndexEntry {
+	entries, digests := make([]store.IndexEntry, len(records)), map[*record.Lease]record.LeaseDigest{}
+	for i := range records {
+		r := &records[i]
+		digest, isKnown := digests[r.Lease]
+		if !isKnown {
+			digest = r.Lease.ComputeDigest()
+			digests[r.Lease] = digest
+		}
+		entries[i] = store.IndexEntry{
+			Offset: record.GetOffset(r.Position), Fingerprint: r.ComputeFingerprint(), Provider: record.NewProviderKey(r.Entry.Claim.Provider),
+			Serial: r.Entry.Claim.Serial, Expiry: r.Lease.Expiry, LeaseDigest: digest, IsWithdrawn: r.Lease.IsWithdrawal,
+		}
+	}
+	return entries
+}
+
+// inventory is the symbols of some entries, and of the leases that they use.
+type inventory struct {
+	namer     *namer
+	digest    wire.Digest
+	minExpiry int64
+	// symbols stays empty unless hasSymbols.
+	symbols    []uint64
+	hasSymbols bool
+	leases     sketch.Set
+}
+
+var inventoryPool = sync.Pool{New: func() any { return &inventory{} }}
+
+// acquireInventory returns an empty inventory, which the caller must release.
+func acquireInventory(n *namer, hasSymbols bool) *inventory {
+	v, _ := inventoryPool.Get().(*inventory)
+	v.leases.Clear()
+	*v = inventory{namer: n, minExpiry: math.MaxInt64, symbols: v.symbols[:0], hasSymbols: hasSymbols, leases: v.leases}
+	return v
+}
+
+func (v *inventory) release() { inventoryPool.Put(v) }
+
+// addEntries always returns true, as the visitor of a whole scan.
+func (v *inventory) addEntries(entries []store.IndexEntry) bool {
+	for i := range entries {
+		entry := &entries[i]
+		symbol := v.namer.nameEntry(entry)
+		if v.digest.Entries.Add(symbol); v.hasSymbols {
+			v.symbols = append(v.symbols, symbol)
+		}
+		if symbol = v.namer.nameLease(&entry.LeaseDigest); !v.leases.Add(symbol) {
+			continue
+		}
+		if v.digest.Leases.Add(symbol); v.hasSymbols {
+			v.symbols = append(v.symbols, symbol)
+		}
+		v.minExpiry = min(v.minExpiry, entry.Expiry)
+	}
+	return true
+}
+
+func countSymbols(digest wire.Digest) int { return digest.Entries.Count + digest.Leases.Count }
+
+// DescribeRecords returns the two forms in which a request with salt and cutoff describes
+// records, which are all that the caller has in bounds and at most wire.MaxListSize.
+func DescribeRecords(records []record.Record, bounds record.Range, salt uint64, cutoff int64) (digest, list wire.Part) {
+	entries, local := newIndexEntries(records), acquireInventory(newNamer(salt), false)
+	defer local.release()
+	local.addEntries(entries)
+	return wire.Part{Range: bounds, Digest: local.digest}, newListedPart(bounds, entries, local.namer, cutoff)
+}
+
+func newListedPart(bounds record.Range, entries []store.IndexEntry, n *namer, cutoff int64) wire.Part {
+	part := wire.Part{Range: bounds, IsListed: true, Records: make([]wire.ListedRecord, len(entries))}
+	for i := range entries {
+		part.Records[i] = n.newListedRecord(&entries[i], cutoff)
+	}
+	return part
+}

@@ -1,0 +1,234 @@
+package reconcile
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/sketch"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/view"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+const (
+	// minConfirmedCount is the claims whose verification costs as much as asking the witnesses.
+	minConfirmedCount = 128
+	// maxWaveCount bounds how often a page asks other witnesses in place of those that have failed.
+	maxWaveCount = 2
+	// witnessTimeoutDivisor shortens the request timeout, since verifying a page takes only about 150 ms.
+	witnessTimeoutDivisor = 4
+	maxWitnessCount       = 256
+)
+
+// witness is a source of the present catch-up, which can confirm the pages of the others.
+type witness struct {
+	endpoint   identity.Endpoint
+	keys       keyspace.Set
+	credential *view.View
+	// failureCount is the pages since the last one that it has mostly confirmed.
+	failureCount int
+}
+
+// addWitness follows the first reply of a session that pulls many records.
+func (s *Session) addWitness() {
+	s.useStreams()
+	added := &witness{endpoint: s.Server, keys: s.Local.Keys}
+	if s.needsCredential {
+		added.credential = s.credential
+	}
+	// The sources of a catch-up have been replicas, so at most F of them are faulty. Repair also meets unlisted servers.
+	switch index := slices.IndexFunc(s.streams.witnesses, func(w *witness) bool { return w.endpoint.ID == s.Server.ID }); {
+	case s.purpose != wire.PurposeCatchUp:
+	case index >= 0:
+		if known := s.streams.witnesses[index]; IsUsableResult(known.keys, added.keys) {
+			known.endpoint, known.keys = s.Server, known.keys.Union(added.keys)
+		}
+	case len(s.streams.witnesses) < maxWitnessCount:
+		s.streams.witnesses = append(s.streams.witnesses, added)
+	}
+}
+
+// confirmation counts, for each entry of a streamed page, the other sources that show its fingerprint. With F of
+// them a correct server holds the entry, so it has been verified or its own provider has written it. This precedes
+// the write, so a store never holds another party's invalid entry, and a crash leaves nothing to verify.
+type confirmation struct {
+	session *Session
+	// request is without its keys and parts. Its salt is drawn after the page has arrived.
+	request wire.Reconcile
+	bounds  record.Range
+	records []record.Record
+	// entries describes records, and then the local entries in bounds.
+	entries       []store.IndexEntry
+	witnessCounts []int
+	neededCount   int
+	// unasked is the witnesses in order of preference, and confirmedKeys has the keys of each that has not failed.
+	unasked       []*witness
+	confirmedKeys []keyspace.Set
+	waveCount     int
+	done          func(doubted []int)
+}
+
+// confirmPage passes done the indexes of the records whose claims need verification. They are a reply to r, in bounds.
+func (s *Session) confirmPage(r *round, bounds record.Range, records []record.Record, done func(doubted []int)) {
+	c := &confirmation{
+		session: s, bounds: bounds, records: records, witnessCounts: make([]int, len(records)), done: done,
+		request:     wire.Reconcile{Cutoff: r.cutoff, Salt: s.Router.Random().Uint64(), Purpose: s.purpose},
+		neededCount: s.Router.Network.GetQuorums().GetSourceQuorum() - 1,
+		unasked:     slices.DeleteFunc(slices.Clone(s.streams.witnesses), func(w *witness) bool { return w.endpoint.ID == s.Server.ID }),
+	}
+	if len(c.records) < minConfirmedCount || len(c.unasked) < c.neededCount {
+		done(c.listDoubted())
+		return
+	}
+	s.Router.Random().Shuffle(len(c.unasked), func(i, j int) { c.unasked[i], c.unasked[j] = c.unasked[j], c.unasked[i] })
+	slices.SortStableFunc(c.unasked, func(a, b *witness) int { return a.failureCount - b.failureCount })
+	s.offload(func() error {
+		c.entries = newIndexEntries(c.records)
+		c.addListed(r.locals[0].entries, record.GetOffset(records[len(records)-1].Position))
+		return nil
+	}, c.askWitnesses)
+}
+
+// addListed adds the local entries up to lastOffset that the page has omitted, so that they are no difference.
+func (c *confirmation) addListed(listed []store.IndexEntry, lastOffset uint64) {
+	if len(listed) == 0 {
+		return
+	}
+	var fingerprints sketch.Set
+	for i := range c.entries {
+		fingerprints.Add(c.entries[i].Fingerprint)
+	}
+	for _, entry := range listed {
+		if entry.Offset <= lastOffset && !fingerprints.Contains(entry.Fingerprint) {
+			c.entries = append(c.entries, entry)
+		}
+	}
+}
+
+func (c *confirmation) listDoubted() (indexes []int) {
+	for index, count := range c.witnessCounts {
+		if count < c.neededCount {
+			indexes = append(indexes, index)
+		}
+	}
+	return indexes
+}
+
+// askWitnesses brings each key of the page to neededCount witnesses that have not failed.
+func (c *confirmation) askWitnesses() {
+	s, doubted := c.session, c.listDoubted()
+	if c.waveCount++; len(doubted) < minConfirmedCount || c.waveCount > maxWaveCount {
+		c.done(doubted)
+		return
+	}
+	first, last := c.records[0].Position, c.records[len(c.records)-1].Position
+	pageKeys := s.Local.Keys.Intersect(keyspace.NewPrefix(first, min(first.CountCommonBits(&last), 8*offsetSize)).Set())
+	overlay := keyspace.NewOverlay(MaxCombinedNodeCount)
+	overlay.TryAdd(c.confirmedKeys...) // the previous wave has checked these
+	var asked []*witness
+	askedKeys := slices.Clone(c.confirmedKeys)
+	c.unasked = slices.DeleteFunc(c.unasked, func(w *witness) bool {
+		keys := w.keys.Intersect(pageKeys).Subtract(keyspace.SelectAtLeast(c.neededCount, askedKeys))
+		if next, exists := keys.FindNext(first); !exists || next.Compare(last) > 0 || !overlay.TryAdd(keys) {
+			return false
+		}
+		asked, askedKeys = append(asked, w), append(askedKeys, keys)
+		return true
+	})
+	if askedKeys = askedKeys[len(c.confirmedKeys):]; len(asked) == 0 {
+		c.done(doubted)
+		return
+	}
+	statements := make([]statement, len(asked))
+	s.offload(func() error {
+		for i := range statements {
+			statements[i] = c.newStatement(askedKeys[i])
+		}
+		return nil
+	}, func() {
+		host.ForEach(len(asked), len(asked), func(i int, finish func()) {
+			c.askWitness(asked[i], &statements[i], sketch.MinCellCount, func(confirmedCount int) {
+				if asked[i].failureCount++; 2*confirmedCount >= len(statements[i].indexes) {
+					asked[i].failureCount, c.confirmedKeys = 0, append(c.confirmedKeys, askedKeys[i])
+				}
+				finish()
+			})
+		}, c.askWitnesses)
+	})
+}
+
+// statement is what one witness is asked to confirm: the entries of a confirmation in keys.
+type statement struct {
+	keys    keyspace.Set
+	digest  wire.Digest
+	symbols []uint64
+	// indexes has those entries that are records of the page.
+	indexes []int
+}
+
+// newStatement blocks.
+func (c *confirmation) newStatement(keys keyspace.Set) statement {
+	local, indexes := acquireInventory(newNamer(c.request.Salt), true), make([]int, 0, len(c.records))
+	defer local.release()
+	for i := range c.entries {
+		if hasAny, _ := keys.ClassifyWord(c.entries[i].Offset, 8*offsetSize); hasAny {
+			if local.addEntries(c.entries[i : i+1]); i < len(c.records) {
+				indexes = append(indexes, i)
+			}
+		}
+	}
+	return statement{keys, local.digest, slices.Clone(local.symbols), indexes}
+}
+
+// askWitness counts the entries of stated that w shows, and passes done their number.
+// If a sketch of the minimal size does not decode, it asks once for a larger one.
+func (c *confirmation) askWitness(w *witness, stated *statement, cellCount int, done func(confirmedCount int)) {
+	s, request := c.session, c.request
+	request.Context, request.Credential = s.Router.Directory.NewContext(s.Version, s.View, nil), w.credential
+	request.Keys, request.Parts = stated.keys, []wire.Part{{Range: c.bounds, Digest: stated.digest, CellCount: cellCount}}
+	// confirm counts all entries but those with a symbol in absent.
+	confirm := func(absent []uint64) {
+		var absentSet sketch.Set
+		absentSet.AddAll(absent)
+		n, confirmedCount := newNamer(request.Salt), 0
+		for _, index := range stated.indexes {
+			if len(absent) == 0 || !absentSet.Contains(n.nameEntry(&c.entries[index])) {
+				c.witnessCounts[index]++
+				confirmedCount++
+			}
+		}
+		done(confirmedCount)
+	}
+	s.traffic.addMessage(&request)
+	host.Call(s.Router, w.endpoint, &request, s.Router.Network.RequestTimeout/witnessTimeoutDivisor, func(reply *wire.ReconcileReply, err error) {
+		if err != nil {
+			done(0)
+			return
+		}
+		s.traffic.addMessage(reply)
+		if len(reply.Differences) == 0 || reply.Differences[0].Digest.Entries == stated.digest.Entries {
+			confirm(nil)
+			return
+		}
+		reported := &reply.Differences[0]
+		if reported.Sketch == nil {
+			done(0)
+			return
+		}
+		var decoded *sketch.Difference
+		var estimatedCount int
+		s.Budget.Offload(func() { decoded, estimatedCount = reported.Sketch.Subtract(stated.symbols) }, func() {
+			switch neededCount := sketch.GetCellCount(maxRemoteCount, estimatedCount*3/2); {
+			case decoded != nil:
+				confirm(decoded.LocalOnly)
+			case cellCount == sketch.MinCellCount && neededCount > cellCount && neededCount <= min(len(stated.indexes), sketch.MaxCellCount):
+				c.askWitness(w, stated, neededCount, done)
+			default:
+				done(0)
+			}
+		})
+	})
+}
