@@ -180,8 +180,8 @@ func (p *Parameters) GetHorizon() time.Duration {
 }
 
 // GetRetention returns K: the longest time for which an intent makes replicas keep a filter entry.
-// A deadline must outlast a lease, and the second H leaves time to refresh it.
-func (p *Parameters) GetRetention() time.Duration { return 2 * p.GetHorizon() }
+// Holders refresh a deadline after H/2, so records outlast an outage of about 2H without a refresh.
+func (p *Parameters) GetRetention() time.Duration { return p.GetHorizon() * 5 / 2 }
 
 // GetLeaseBound returns a time after which a lease has expired by every clock.
 // It allows for 5% of clock-rate drift.

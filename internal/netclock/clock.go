@@ -68,7 +68,12 @@ func (c *Clock) GetRetentionCutoff() int64 {
 
 // GetMaxExpiry is that of the network's parameters at the local time, capped at ε after the
 // network's. A lease that only a fast clock accepts would fail every copy from this server.
-func (c *Clock) GetMaxExpiry() time.Time {
+func (c *Clock) GetMaxExpiry() time.Time { return c.network.GetMaxExpiry(c.getCappedTime()) }
+
+// GetMaxDeadline is that of the network's parameters at the time of GetMaxExpiry.
+func (c *Clock) GetMaxDeadline() int64 { return c.network.GetMaxDeadline(c.getCappedTime()) }
+
+func (c *Clock) getCappedTime() time.Time {
 	networkTime, _ := c.GetNetworkTime()
-	return c.network.GetMaxExpiry(networkTime.Add(min(c.local.Now().Sub(networkTime), c.network.ClockTolerance)))
+	return networkTime.Add(min(c.local.Now().Sub(networkTime), c.network.ClockTolerance))
 }

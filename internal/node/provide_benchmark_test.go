@@ -23,7 +23,7 @@ import (
 
 var idCount = flag.Int("ids", 1_000_000, "content ids in BenchmarkProvideStream")
 
-// sinkHost grants every Reserve and acknowledges every Store, instead of sending them.
+// sinkHost grants every Reserve and acknowledges every Intent and Store, instead of sending them.
 type sinkHost struct {
 	*eventloop.Loop
 	copyCount int
@@ -32,6 +32,11 @@ type sinkHost struct {
 func (h *sinkHost) Call(to identity.Endpoint, request wire.Message, options host.CallOptions, done func(wire.Message, error)) (cancel func()) {
 	if reserve, isReserve := request.(*wire.Reserve); isReserve {
 		return h.AfterFunc(0, func() { done(&wire.ReserveReply{Context: reserve.Context}, nil) })
+	}
+	if intent, isIntent := request.(*wire.Intent); isIntent {
+		return h.AfterFunc(0, func() {
+			done(&wire.IntentReply{Context: intent.Context, Receipt: wire.Receipt{IsAcknowledged: true, IsSettled: true}}, nil)
+		})
 	}
 	store, isStore := request.(*wire.Store)
 	if !isStore {

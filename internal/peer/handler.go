@@ -34,6 +34,10 @@ func (p *Peer) HandleRequest(caller host.Caller, request wire.Message, send func
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			send(holder.Reserve(caller, request))
 		}
+	case *wire.Intent:
+		if holder := p.acceptContext(&request.Context, send); holder != nil {
+			holder.CheckCredential(caller.ID, request.Credential, send, func() { holder.Intent(caller, request, send) })
+		}
 	case *wire.Extend:
 		if holder := p.acceptContext(&request.Context, send); holder != nil {
 			holder.Extend(caller, request, send)

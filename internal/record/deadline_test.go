@@ -25,7 +25,7 @@ func TestBatchCarriesDeadlinesAndNamesProvidersByLease(t *testing.T) {
 	if err := codec.Decode(encoded, &decoded); err != nil {
 		t.Fatal(err)
 	}
-	validator := record.Validator{Scheme: v2.Scheme{}, MaxExpiry: records[0].Lease.GetExpiryTime()}
+	validator := record.Validator{Scheme: v2.Scheme{}, MaxExpiry: records[0].Lease.GetExpiryTime(), MaxDeadline: records[2].Deadline}
 	if validated, err := validator.Validate(decoded); err != nil || !reflect.DeepEqual(validated, records) {
 		t.Errorf("the decoded batch has the records %v and the error %v, expected %v", validated, err, records)
 	}

@@ -18,6 +18,8 @@ type Validator struct {
 	Network identity.NetworkID
 	// MaxExpiry is the latest acceptable expiry of a lease.
 	MaxExpiry time.Time
+	// MaxDeadline, in Unix milliseconds, replaces any later Record.Deadline. A deadline is unsigned.
+	MaxDeadline int64
 	// IsVerified, unless it is nil, is true only for a lease whose signature needs no check.
 	IsVerified func(*Lease) bool
 }
@@ -108,7 +110,7 @@ func (v Validator) filter(batch Batch, isSelected func(index int) bool, isAuthen
 		case isChecked && !isAuthentic(identity.SignedMessage{Signer: claim.Provider, Preimage: preimage, Signature: claim.Signature}):
 			defect = cmp.Or(defect, fmt.Errorf("claim %d of provider %s has an invalid signature", claim.Serial, claim.Provider))
 		default:
-			records = append(records, Record{Position: position, Entry: batch.Entries[i], Lease: lease, Deadline: batch.getDeadline(i)})
+			records = append(records, Record{Position: position, Entry: batch.Entries[i], Lease: lease, Deadline: min(batch.getDeadline(i), v.MaxDeadline)})
 		}
 	}
 	return records, defect

@@ -1,6 +1,7 @@
 // Package replication assembles a server's side of one keyspace from its subpackages:
 // readpath and writepath serve clients, reconcile moves records between two servers,
-// recovery and filtercopy gain coverage, rebalance repairs and hands off, and replica is their shared state.
+// recovery and filtercopy gain coverage, rebalance repairs and hands off, refresh extends deadlines, and
+// replica is their shared state.
 package replication
 
 import (
@@ -9,6 +10,7 @@ import (
 	"github.com/wayfern/wayfern/internal/replication/rebalance"
 	"github.com/wayfern/wayfern/internal/replication/reconcile"
 	"github.com/wayfern/wayfern/internal/replication/recovery"
+	"github.com/wayfern/wayfern/internal/replication/refresh"
 	"github.com/wayfern/wayfern/internal/replication/replica"
 	"github.com/wayfern/wayfern/internal/replication/writepath"
 )
@@ -26,6 +28,7 @@ type Holder struct {
 	*filtercopy.Copier
 	*recovery.Recoverer
 	*rebalance.Rebalancer
+	refresher *refresh.Refresher
 }
 
 // NewHolder returns a holder and schedules its upkeep.
@@ -37,6 +40,8 @@ func NewHolder(config Config) *Holder {
 	h.SetRecovery(h.Recoverer)
 	h.Rebalancer = rebalance.New(h.Replica, h.Reconciler, h.Recoverer)
 	h.ReadHandler, h.WriteHandler = readpath.New(h.Replica, h.Recoverer), writepath.New(h.Replica, h.Rebalancer)
+	h.refresher = refresh.New(h.Replica)
+	h.OnShortDeadline = h.refresher.RequestRefresh
 	h.OnCatchUpStep = h.StartSpread
 	h.OnFailedWrite = func() { h.ScheduleHandoff(h.Router.Network.ProbeInterval) }
 	h.Member.OnChange, h.Member.OnUnhealthy, h.Member.OnRenewal = h.handleViewChange, h.PushOwnKeys, h.handleRenewal
@@ -60,6 +65,7 @@ func (h *Holder) handleViewChange() {
 // handleRenewal runs after each attempt to renew the lease.
 func (h *Holder) handleRenewal() {
 	h.ResumeWritesIfListed()
+	h.refresher.CheckRetention()
 	if h.Member.GetRenewalError() != nil {
 		h.HandleFailedRenewal()
 		return

@@ -26,7 +26,7 @@ const (
 // GetClass depends only on the type of request, which may be a nil pointer.
 func GetClass(request Message) Class {
 	switch request.(type) {
-	case *Store, *Extend, *Convert, *Reserve:
+	case *Store, *Extend, *Convert, *Reserve, *Intent:
 		return ClassWrite
 	case *Reconcile, *PullFilter, *Scan, *Presence, *Spread, *GetHistory:
 		return ClassReconcile

@@ -74,6 +74,8 @@ type ExtendReply struct {
 	Receipt Receipt
 	// Cells omits the empty cells, and those of which the server is no replica.
 	Cells []CellDigest
+	// HasShortDeadline means that Cells omits an entry because its deadline ends before its lease.
+	HasShortDeadline bool
 	// Withdrawals override the request's leases for some of the entries in Cells.
 	Withdrawals Withdrawals
 	// RemainingClaims answers the withdrawals among the request's leases.
@@ -88,6 +90,7 @@ func (m *ExtendReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Receipt.Code(c)
 	codec.Slice(c, &m.Cells, MaxCellCount)
+	c.Flags(&m.HasShortDeadline)
 	m.Withdrawals.Code(c)
 	codec.Slice(c, &m.RemainingClaims, MaxRemainingClaimCount)
 	codec.Optional(c, &m.StoredLeases)

@@ -14,6 +14,7 @@ const (
 	PurposeSample    Purpose = "sample"
 	PurposeAnnounce  Purpose = "announce"
 	PurposeRenewal   Purpose = "renewal"
+	PurposeRefresh   Purpose = "refresh"
 	PurposeBridge    Purpose = "bridge"
 	PurposeRepair    Purpose = "repair"
 	PurposeCatchUp   Purpose = "catch-up"
@@ -31,6 +32,8 @@ func GetPurpose(request Message) Purpose {
 	case *Query:
 		purpose = request.getPurpose()
 	case *Store:
+		purpose = request.Purpose
+	case *Intent:
 		purpose = request.Purpose
 	case *Reconcile:
 		purpose = request.Purpose

@@ -60,6 +60,8 @@ var messageTypes = [...]Message{
 	45: (*Presence)(nil),
 	46: (*PresenceReply)(nil),
 	47: (*Spread)(nil),
+	48: (*Intent)(nil),
+	49: (*IntentReply)(nil),
 	52: (*GetUpdate)(nil),
 	53: (*Update)(nil),
 	54: (*GetServers)(nil),

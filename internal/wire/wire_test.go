@@ -164,6 +164,8 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		}
 	case *Store:
 		value.ResentSize = nil // not encoded
+	case *Intent:
+		value.ResentSize = nil // not encoded
 	case *Purpose:
 		*value = "" // not encoded
 	case *Relay:

@@ -28,6 +28,17 @@ func (m *Store) Code(c *codec.Codec) {
 	m.Batch.Code(c)
 }
 
+// GetResentSize returns the ResentSize of request, which is nil for other types than Store and Intent.
+func GetResentSize(request Message) *atomic.Int64 {
+	switch request := request.(type) {
+	case *Store:
+		return request.ResentSize
+	case *Intent:
+		return request.ResentSize
+	}
+	return nil
+}
+
 // Reserve asks whether the server has room for a provider's large writes, and
 // measures the queues on the way.
 type Reserve struct {
@@ -72,12 +83,14 @@ type Receipt struct {
 // Code implements codec.Value.
 func (m *Receipt) Code(c *codec.Codec) { c.Flags(&m.IsAcknowledged, &m.IsSettled) }
 
-// StoreReply says that all records of a Store are durable.
+// StoreReply says that the records of a Store are durable, except for a provider's whose deadlines have passed.
 type StoreReply struct {
 	Context Context
 	Receipt Receipt
 	// Withdrawals override the request's leases for some of its entries.
 	Withdrawals Withdrawals
+	// ShortIndexes is the entries, in ascending order, whose deadlines end before their leases. The receipt does not cover them.
+	ShortIndexes []int
 	// Pressure is nil while the server has room.
 	Pressure *Pressure
 }
@@ -87,6 +100,7 @@ func (m *StoreReply) Code(c *codec.Codec) {
 	m.Context.Code(c)
 	m.Receipt.Code(c)
 	m.Withdrawals.Code(c)
+	codec.SliceFunc(c, &m.ShortIndexes, record.MaxBatchSize, func(index *int) { codec.Uint(c, index) })
 	codec.Optional(c, &m.Pressure)
 }
 

@@ -25,6 +25,7 @@ func (r *runner) planPreload() (plantings []world.Planting) {
 		count := (preload.Count + index) / preload.ProviderCount
 		plantings = append(plantings, world.Planting{
 			Content: r.contents.count, Count: count, Servers: servers, Provider: r.drawKeySeed(), Addresses: listPlantedAddresses(), Expiry: expiry,
+			Deadline: r.getIntentExpiry(r.origin),
 		})
 		r.contents.count += world.Content(count)
 	}

@@ -93,6 +93,8 @@ func (p *Probe) Observe(o Observation) {
 		version, leases = message.Context.Keyspace, message.Batch.Leases
 	case *wire.Extend:
 		version, leases = message.Context.Keyspace, message.Leases
+	case *wire.Intent:
+		version = message.Context.Keyspace
 	case *wire.ExtendReply:
 		version = message.Context.Keyspace
 	case *wire.Reconcile:

@@ -47,6 +47,8 @@ type regionAttempt struct {
 	canPush bool
 	// number counts the attempts for these records, from 1.
 	number int
+	// intentFailureCount is those of them whose intents have failed.
+	intentFailureCount int
 	// settled has the settled servers that acknowledged them under view, in this
 	// attempt or earlier ones. They are not asked again.
 	settled map[identity.PeerID]bool
@@ -108,7 +110,7 @@ func (a *regionAttempt) divide(serverCount int) {
 func (a *regionAttempt) start(servers []identity.Endpoint, spread time.Duration) {
 	a.startTime, a.timer, a.onReply = a.router.Uptime(), host.NewTimer(a.router, a.finish), a.stopIfSuperseded
 	a.refusalCounts = map[int]int{}
-	a.startTransferTimer()
+	a.cancelTransferTimer = a.startTransferTimer(a.finish)
 	var asked []int
 	var skipped []identity.Endpoint
 	for i, share := range a.shares {
@@ -139,13 +141,14 @@ func (a *regionAttempt) start(servers []identity.Endpoint, spread time.Duration)
 	}
 }
 
-func (a *regionAttempt) startTransferTimer() {
-	if a.cancelTransferTimer = func() {}; !a.canPush || a.write.TransferDeadline == 0 {
-		return
+// startTransferTimer runs stop at the write's TransferDeadline, if it has one.
+func (a *regionAttempt) startTransferTimer(stop func()) (cancel func()) {
+	if !a.canPush || a.write.TransferDeadline == 0 {
+		return func() {}
 	}
-	a.cancelTransferTimer = a.router.AfterFunc(max(a.write.TransferDeadline-a.startTime, a.router.Network.RequestTimeout), func() {
+	return a.router.AfterFunc(max(a.write.TransferDeadline-a.router.Uptime(), a.router.Network.RequestTimeout), func() {
 		a.hasTransferTimedOut = true
-		a.finish()
+		stop()
 	})
 }
 
@@ -161,11 +164,15 @@ func (a *regionAttempt) send(server identity.Endpoint, share []*cell) {
 	}
 }
 
+// newExtend returns a request for the range of the attempt's records.
+func (a *regionAttempt) newExtend(leases []*record.Lease) wire.Extend {
+	last := a.write.Records[a.indexes[len(a.indexes)-1]].Position
+	return wire.Extend{Bounds: record.NewOffsetRange(record.GetOffset(a.position), record.GetOffset(last)), Leases: leases}
+}
+
 // extend sends the leases, and then the records of the cells whose digests differ.
 func (a *regionAttempt) extend(e *exchange, share []*cell) {
-	records := a.write.Records
-	bounds := record.NewOffsetRange(record.GetOffset(a.position), record.GetOffset(records[a.indexes[len(a.indexes)-1]].Position))
-	e.extend(wire.Extend{Bounds: bounds, Leases: a.leases}, len(a.indexes), func(digests []wire.CellDigest, err error) {
+	e.extend(a.newExtend(a.leases), len(a.indexes), func(digests []wire.CellDigest, err error) {
 		if err != nil {
 			a.finishServer()
 			return
@@ -179,8 +186,16 @@ func (a *regionAttempt) extend(e *exchange, share []*cell) {
 				different = append(different, c)
 			}
 		}
-		if a.addReceipt(equal, e.receipt); a.write.SendsOnlyLeases {
-			a.addLeaseReceipt(share, e.receipt)
+		// Only a digest shows which records a short deadline affects.
+		receipt, blindReceipt := e.receipt, e.receipt
+		if e.hasShortDeadline {
+			blindReceipt = wire.Receipt{}
+		}
+		if a.write.IgnoresDigests {
+			receipt = blindReceipt
+		}
+		if a.addReceipt(equal, receipt); a.write.SendsOnlyLeases {
+			a.addLeaseReceipt(share, blindReceipt)
 		}
 		a.maxStoredCount = max(a.maxStoredCount, countStoredRecords(different, digests))
 		if a.hasDifference = a.hasDifference || len(different) > 0; len(different) == 0 || a.canPush {

@@ -70,8 +70,11 @@ type exchange struct {
 	receipt wire.Receipt
 	// received is the context of the last reply.
 	received *wire.Context
-	// pressure is that of the last StoreReply.
-	pressure *wire.Pressure
+	// pressure and shortIndexes are those of the last StoreReply.
+	pressure     *wire.Pressure
+	shortIndexes []int
+	// hasShortDeadline is that of the last ExtendReply.
+	hasShortDeadline bool
 	// hasRegionBounds means that the last Extend named the whole region instead of its records'
 	// offsets, which the policy, or a newer one, may hide. The reply's digests may then count other records.
 	hasRegionBounds bool
@@ -81,7 +84,7 @@ func (r *round) newExchange(server identity.Endpoint) *exchange {
 	return &exchange{round: r, server: server, receipt: wire.Receipt{IsAcknowledged: true, IsSettled: true}}
 }
 
-// request is one Store or Extend.
+// request is one Store, Extend or Intent.
 type request struct {
 	outboundRequest
 	newMessage func(wire.Context) wire.Message
@@ -147,9 +150,12 @@ func (e *exchange) handleReply(r *request, message wire.Message) {
 	switch reply := message.(type) {
 	case *wire.StoreReply:
 		e.received, receipt, e.pressure, withdrawals = &reply.Context, reply.Receipt, reply.Pressure, reply.Withdrawals
+		e.shortIndexes = reply.ShortIndexes
+	case *wire.IntentReply:
+		e.received, receipt = &reply.Context, reply.Receipt
 	case *wire.ExtendReply:
 		e.received, receipt, cells, withdrawals = &reply.Context, reply.Receipt, reply.Cells, reply.Withdrawals
-		if e.onRemainingClaims != nil {
+		if e.hasShortDeadline = reply.HasShortDeadline; e.onRemainingClaims != nil {
 			e.onRemainingClaims(reply.RemainingClaims)
 		}
 	default:

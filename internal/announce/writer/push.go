@@ -17,8 +17,8 @@ const (
 	concurrencyGrowth = 4
 	// contendedStoreSize fits one flight of datagrams. A busy server needs the fewest fsyncs.
 	contendedStoreSize = 30_000
-	// maxEntryOverhead is the encoding of an entry without its key, tag and provider.
-	maxEntryOverhead = 77
+	// maxEntryOverhead is the encoding of an entry and its deadline, without its key, tag and provider.
+	maxEntryOverhead = 78
 	// TypicalEntrySize is the encoding of an entry with a key of 34 bytes.
 	TypicalEntrySize = maxEntryOverhead + 34
 	// minPartSize is the fewest records that are worth comparing or resending separately.
@@ -42,7 +42,7 @@ type transfer struct {
 	// isAdmitted means that the server has given a grant or a receipt and is not full, and
 	// isContended that writes queue there.
 	isAdmitted, isContended bool
-	// refused is the indexes of the records whose keys are full.
+	// refused is the indexes of the records whose keys are full, or whose deadlines are short.
 	refused   []int
 	hasFailed bool
 }
@@ -167,11 +167,7 @@ func (t *transfer) send(r *storeRequest, canSplit bool, done func()) {
 		a.scheduleEnd()
 	}
 	r.newMessage = func(context wire.Context) wire.Message {
-		entries := make([]record.Entry, len(r.indexes))
-		for i, index := range r.indexes {
-			entries[i] = a.write.Records[index].Entry
-		}
-		return &wire.Store{Context: context, Credential: a.write.Credential, Batch: record.Batch{Entries: entries, Leases: r.leases}, Purpose: a.write.getPurpose()}
+		return &wire.Store{Context: context, Credential: a.write.Credential, Batch: a.write.newBatch(r.indexes, r.leases), Purpose: a.write.getPurpose()}
 	}
 	r.done = func(_ []wire.CellDigest, err error) {
 		remainder := &storeRequest{leases: r.leases}
@@ -188,7 +184,7 @@ func (t *transfer) send(r *storeRequest, canSplit bool, done func()) {
 					remainder.indexes = append(remainder.indexes, index)
 				}
 			}
-		case err != nil:
+		case err != nil || !t.addShortEntries(r, t.exchange.shortIndexes):
 			t.hasFailed = true
 			a.finishServer()
 			return

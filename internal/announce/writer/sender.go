@@ -55,6 +55,10 @@ type outboundRequest struct {
 	build             func() wire.Message
 	// hasOnlyLeases means that the request reveals no multihash.
 	hasOnlyLeases bool
+	// isPolicyExempt means that its server may know its keys under any policy.
+	isPolicyExempt bool
+	// isThrottled makes a small request wait like a large one.
+	isThrottled bool
 	// getUnadmittedCount, if not nil, returns the entries of this request and later ones that need a wire.Reserve.
 	getUnadmittedCount func() int
 	// fill, if not nil, may raise size and recordCount each time that the request is the next to be sent.
@@ -92,7 +96,7 @@ func getRetryDelay(router *routing.Router, failureCount int) time.Duration {
 func (s *sender) send(r *outboundRequest) {
 	switch entryCount := r.countUnadmitted(); {
 	case s.isStopped:
-	case r.size <= MaxUnthrottledSize || !s.isEnabled():
+	case r.size <= MaxUnthrottledSize && !r.isThrottled || !s.isEnabled():
 		s.call(r, func() {})
 	case entryCount > 0:
 		s.reserve(r, entryCount)
@@ -144,9 +148,9 @@ func (s *sender) sendThrottled(r *outboundRequest) {
 	})
 }
 
-// needsPolicyCheck reports whether r reveals multihashes that a newer policy may hide.
+// needsPolicyCheck reports whether r reveals multihashes, or their fingerprints, that a newer policy may hide.
 func (s *sender) needsPolicyCheck(r *outboundRequest) bool {
-	return s.keyspace == keyspace.BaseVersion && !r.hasOnlyLeases
+	return s.keyspace == keyspace.BaseVersion && !r.hasOnlyLeases && !r.isPolicyExempt
 }
 
 // call repeats the policy check of the operation if that has lapsed while r waited.

@@ -223,7 +223,7 @@ func GetSharedPrefix(position keyspace.Position, v *view.View, closest []identit
 // writeRegion makes one attempt, and sweeps again over what is not confirmed.
 // done runs in a later callback.
 func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endpoint, previous *regionAttempt, done func()) {
-	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, settled: map[identity.PeerID]bool{}, canPush: true}
+	a := &regionAttempt{write: w, indexes: indexes, number: previous.number + 1, intentFailureCount: previous.intentFailureCount, settled: map[identity.PeerID]bool{}, canPush: true}
 	a.round = round{position: w.Records[indexes[0]].Position, view: v}
 	a.sender = sender{router: w.Router, throttle: w.Throttle, keyspace: w.Keyspace, operationTime: w.startTime, busyTimeout: w.Timeout, isEnabled: w.IsEnabled}
 	if previous.hasBusyTimedOut { // the next wait ends at the deadline, instead of doubling the timeout
@@ -244,20 +244,30 @@ func (w *Write) writeRegion(indexes []int, v *view.View, servers []identity.Endp
 		}
 	}
 	a.done = func() { w.retryRegion(a, done) }
+	lacksDeadline := false
 	start := func() {
-		RunForRecords(w.Router, len(indexes), func() { a.divide(len(servers)) }, func() {
-			if a.number == 1 {
-				a.start(servers, w.Spread)
-			} else {
-				a.start(servers, 0)
-			}
-		})
+		switch {
+		case a.hasTransferTimedOut || lacksDeadline && a.isSuperseded():
+			a.done()
+		case a.number == 1:
+			a.start(servers, w.Spread)
+		default:
+			a.start(servers, 0)
+		}
 	}
-	if a.canPush && len(servers) > 0 {
-		w.Sign(indexes, start)
-	} else {
-		start()
+	divide := func(done func()) { RunForRecords(w.Router, len(indexes), func() { a.divide(len(servers)) }, done) }
+	if !a.canPush || len(servers) == 0 {
+		divide(start)
+		return
 	}
+	// The claims are signed while the intent is on its way.
+	host.ForEach(2, 2, func(task int, finish func()) {
+		if task == 0 {
+			a.requestDeadlines(func(hasFailed bool) { lacksDeadline = hasFailed; finish() })
+		} else {
+			w.Sign(indexes, func() { divide(finish) })
+		}
+	}, start)
 }
 
 func (w *Write) retryRegion(a *regionAttempt, done func()) {

@@ -54,13 +54,15 @@ func (h *handler) servePresence(request *wire.Presence, send func(wire.Message))
 	}
 	holder, now := h.peer.GetHolder(newVersion), router.Now().UnixMilli()
 	snapshot, reply := holder.Member.NewSnapshot(), &wire.PresenceReply{IsHeld: make([]bool, len(request.Keys))}
+	deadlines := holder.NewDeadlines()
 	var err error
 	router.Offload(func() {
 		for index := 0; index < len(request.Keys) && err == nil; index++ {
 			key := &request.Keys[index]
 			id := record.NewID(key.Position, key.Claim)
 			err = holder.Records.Scan(record.Range{Lower: id[:], Upper: append(id[:], 0)}, now, func(r *record.Record) bool {
-				reply.IsHeld[index] = isSatisfied(key, r.Lease) && snapshot.GetWritableKeys().Contains(key.Position)
+				reply.IsHeld[index] = isSatisfied(key, r.Lease) && (r.Lease.IsWithdrawal || !deadlines.IsShort(key.Position, key.MinExpiry)) &&
+					snapshot.GetWritableKeys().Contains(key.Position)
 				return false
 			})
 		}

@@ -73,6 +73,7 @@ func (h *ReadHandler) Answer(query *wire.Query, reply *wire.QueryReply, send fun
 	snapshot, cutoff, network := h.Member.NewSnapshot(), h.Router.GetRetentionCutoff(), h.Router.Network.ID
 	// Health queries keep the estimate current on a server without readers.
 	sampledPrefix, needsEstimate := h.startKeyEstimate()
+	dormancy := dormancyCheck{deadlines: h.NewDeadlines(), retainedKeys: h.GetHiddenSuperset()}
 	var keyCount float64
 	var err, estimateErr error
 	h.Router.Offload(func() {
@@ -82,7 +83,7 @@ func (h *ReadHandler) Answer(query *wire.Query, reply *wire.QueryReply, send fun
 		if query.Read.NeedsDigests && query.Read.OmitsHashes {
 			err = h.readLabels(prefix, reply)
 		} else {
-			err = h.readPages(network, prefix, query.Read, pageSize, cutoff, reply)
+			err = h.readPages(network, prefix, query.Read, pageSize, cutoff, &dormancy, reply)
 		}
 	}, func() {
 		if needsEstimate && estimateErr == nil {
@@ -91,6 +92,10 @@ func (h *ReadHandler) Answer(query *wire.Query, reply *wire.QueryReply, send fun
 		if err != nil {
 			send(h.NewStoreFailure(err))
 			return
+		}
+		if dormancy.hasDormantClaim { // a copy may have come with a stale deadline, so the read vouches for nothing
+			snapshot = membership.Snapshot{}
+			h.OnShortDeadline()
 		}
 		reply.Authoritative = h.getReadAuthority(query, snapshot)
 		narrowed := replica.NarrowKeys(reply.Authoritative, prefix)
@@ -131,7 +136,7 @@ func (e *pageEncoder) encode(records []record.Record, hasMore bool) []byte {
 }
 
 // readPages adds to reply a group or a digest for each position under prefix. It blocks.
-func (h *ReadHandler) readPages(network identity.NetworkID, prefix keyspace.Prefix, read *wire.Read, pageSize int, cutoff int64, reply *wire.QueryReply) error {
+func (h *ReadHandler) readPages(network identity.NetworkID, prefix keyspace.Prefix, read *wire.Read, pageSize int, cutoff int64, dormancy *dormancyCheck, reply *wire.QueryReply) error {
 	encoder, _ := pageEncoders.Get().(*pageEncoder)
 	defer pageEncoders.Put(encoder)
 	var hasher record.PageHasher
@@ -148,7 +153,7 @@ func (h *ReadHandler) readPages(network identity.NetworkID, prefix keyspace.Pref
 	return h.Records.ReadPages(prefix, read.After, pageSize, cutoff, func(records []record.Record, hasMore bool) bool {
 		visitCount++
 		reply.IsTruncated = len(reply.Groups)+len(reply.Digests) == wire.MaxGroupCount || size >= maxReplySize || visitCount > maxVisitCount
-		if reply.IsTruncated || len(records) == 0 {
+		if records, hasMore = dormancy.removeDormant(records, hasMore); reply.IsTruncated || len(records) == 0 {
 			return !reply.IsTruncated
 		}
 		encoded := encoder.encode(records, hasMore)

@@ -53,7 +53,7 @@ func (rc *Reconciler) answerParts(local Selection, request *wire.Reconcile, repl
 	if a.page = a.page[:min(len(a.page), a.pageSize)]; request.Selection != nil {
 		leases, reply.IsTruncated, err = a.readSelected()
 	}
-	if request.IsStream && request.Selection == nil {
+	if rc.FillDeadlines(a.page); request.IsStream && request.Selection == nil {
 		reply.Batch, reply.References = newStreamedBatch(a.page, a.namer)
 	} else {
 		reply.Batch = record.NewBatch(a.page)

@@ -87,6 +87,7 @@ func (s *Session) pushRecords(records []record.Record, next func()) {
 	}
 	s.releaseDownload() // a push may take minutes
 	page := records[:min(len(records), s.downloads.pageLimits.getPageSize(s.Server.ID, false))]
+	s.FillDeadlines(page)
 	request := &wire.Store{
 		Context:    s.Router.Directory.NewContext(s.Version, s.View, s.Received),
 		Credential: s.credential,

@@ -35,6 +35,7 @@ func (rp *Replica) NewCopyValidator() CopyValidator {
 	validator := NewValidator(rp.Router, rp.Scheme)
 	maxExpiry = max(maxExpiry, validator.MaxExpiry.UnixMilli())
 	validator.MaxExpiry, validator.IsVerified = time.UnixMilli(math.MaxInt64), rp.Records.HasLease
+	validator.MaxDeadline = max(validator.MaxDeadline, networkTime.Add(parameters.GetRetention()).UnixMilli(), maxExpiry+parameters.GetDeadlineMargin().Milliseconds())
 	return CopyValidator{validator, maxExpiry}
 }
 
@@ -68,5 +69,5 @@ func (v CopyValidator) ValidateCopies(batch record.Batch) ([]record.Record, erro
 
 // NewValidator returns the checks for records of scheme that arrive now.
 func NewValidator(router *routing.Router, scheme record.Scheme) record.Validator {
-	return record.Validator{Scheme: scheme, Network: router.Network.ID, MaxExpiry: router.GetMaxExpiry()}
+	return record.Validator{Scheme: scheme, Network: router.Network.ID, MaxExpiry: router.GetMaxExpiry(), MaxDeadline: router.GetMaxDeadline()}
 }

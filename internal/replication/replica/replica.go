@@ -41,6 +41,8 @@ type Replica struct {
 	RetainedCount int
 	// OnFailedWrite runs for the first refused write since TakeFailedWrite.
 	OnFailedWrite func()
+	// OnShortDeadline runs when a request shows that a key's deadline ends before one of its leases.
+	OnShortDeadline func()
 
 	retention  retention
 	writeError host.LastError
@@ -49,7 +51,7 @@ type Replica struct {
 	credentialEpochs map[view.ID]view.Epoch
 }
 
-// New returns a replica. The caller must set OnFailedWrite.
+// New returns a replica. The caller must set OnFailedWrite and OnShortDeadline.
 func New(config Config) *Replica {
 	rp := &Replica{
 		Config: config, Version: config.Scheme.Version(), Self: config.Router.GetSelf().Endpoint.ID,

@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -21,6 +22,17 @@ func (rp *Replica) PutRecords(writer identity.PeerID, records []record.Record, l
 		return err
 	}
 	return writeFailure{err}
+}
+
+// MergeFilter is Filter.Merge for a request, whose error goes to NewStoreFailure. It blocks.
+func (rp *Replica) MergeFilter(entries []keyfilter.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	if err := rp.Records.GetFilter().Merge(entries); err != nil {
+		return writeFailure{err}
+	}
+	return nil
 }
 
 // NewStoreFailure returns the reply for an error of the store. A failed read, or the quota of one

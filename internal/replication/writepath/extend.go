@@ -49,7 +49,7 @@ func (h *WriteHandler) renewAndRefuse(provider identity.PeerID, leases []*record
 
 func (h *WriteHandler) extendLeases(caller host.Caller, request *wire.Extend, send func(wire.Message)) {
 	v, snapshot, validator := h.Member.GetView(), h.Member.NewSnapshot(), replica.NewValidator(h.Router, h.Scheme)
-	reply, hiddenKeys := &wire.ExtendReply{}, h.GetHiddenSuperset()
+	reply, hiddenKeys, deadlines := &wire.ExtendReply{}, h.GetHiddenSuperset(), h.NewDeadlines()
 	var renewed []keyspace.Position
 	var err error
 	h.Router.Offload(func() {
@@ -61,7 +61,7 @@ func (h *WriteHandler) extendLeases(caller host.Caller, request *wire.Extend, se
 		// The leases come first, so that no entry expires after it was counted.
 		var isStored bool
 		if isStored, err = h.storeLeases(caller.ID, validator, request); isStored && v != nil {
-			err = h.describeEntries(caller.ID, request, v, snapshot.GetWritableKeys(), reply, func(position keyspace.Position) {
+			err = h.describeEntries(caller.ID, request, v, snapshot.GetWritableKeys(), deadlines, reply, func(position keyspace.Position) {
 				if hiddenKeys.Contains(position) {
 					renewed = append(renewed, position)
 				}
@@ -74,6 +74,9 @@ func (h *WriteHandler) extendLeases(caller host.Caller, request *wire.Extend, se
 		}
 		for _, position := range renewed {
 			h.RevealWrite(position, request.Context.ViewEpoch)
+		}
+		if reply.HasShortDeadline {
+			h.OnShortDeadline()
 		}
 		var first keyspace.Position
 		copy(first[:], request.Bounds.Lower)
@@ -115,7 +118,7 @@ func (h *WriteHandler) storeLeases(provider identity.PeerID, validator record.Va
 
 // describeEntries fills the cells, withdrawals and remaining claims of reply. It passes the first position
 // of the offset of each entry that the cells count to visit. It reads the provider's index and leases, and blocks.
-func (h *WriteHandler) describeEntries(provider identity.PeerID, request *wire.Extend, v *view.View, keys keyspace.Set, reply *wire.ExtendReply, visit func(keyspace.Position)) error {
+func (h *WriteHandler) describeEntries(provider identity.PeerID, request *wire.Extend, v *view.View, keys keyspace.Set, deadlines replica.Deadlines, reply *wire.ExtendReply, visit func(keyspace.Position)) error {
 	finder, leases := view.NewCellFinder(v), record.NewLeaseIndex(request.Leases)
 	var digests []wire.CellDigest
 	var entries extendedEntries
@@ -124,6 +127,10 @@ func (h *WriteHandler) describeEntries(provider identity.PeerID, request *wire.E
 		position, claim := record.GetFirstPosition(entry.Offset), record.ClaimID{Provider: provider, Serial: entry.Serial}
 		lease := leases.Find(claim)
 		if entries.add(entry, claim, lease); lease == nil || !keys.Contains(position) {
+			return true
+		}
+		if !lease.IsWithdrawal && !entry.IsWithdrawn && deadlines.IsShort(position, lease.Expiry) {
+			reply.HasShortDeadline = true
 			return true
 		}
 		visit(position)

@@ -59,8 +59,8 @@ func (h *WriteHandler) Reserve(caller host.Caller, request *wire.Reserve) *wire.
 	return reply
 }
 
-// Store makes all records of a provider's request durable, or none of them. Of a
-// member's request it keeps the valid ones, even if it refuses the others.
+// Store makes all records of a provider's request durable that have a future deadline, or none
+// of them. Of a member's request it keeps the valid ones, even if it refuses the others.
 func (h *WriteHandler) Store(caller host.Caller, request *wire.Store, reply func(wire.Message)) {
 	finishWrite := h.Reservations.BeginWrite(caller.ID, requestLoad+len(request.Batch.Entries), caller.QueueDelay, h.Router.Uptime())
 	send := func(message wire.Message) {
@@ -97,7 +97,9 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 	if !isProvider {
 		writer, validate = store.RepairWriter, h.NewCopyValidator().ValidateCopies
 	}
+	deadlines := h.NewDeadlines()
 	var records []record.Record
+	var shortIndexes []int
 	var withdrawals wire.Withdrawals
 	var err error
 	offload := h.Budget.Offload
@@ -106,8 +108,13 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 	}
 	offload(func() {
 		var defect error
-		if records, defect = validate(request.Batch); len(records) > 0 && (defect == nil || !isProvider) {
-			err = h.PutRecords(writer, records, nil)
+		records, defect = validate(request.Batch)
+		accepted := records
+		if isProvider {
+			accepted = selectTimelyRecords(records, deadlines)
+		}
+		if len(accepted) > 0 && (defect == nil || !isProvider) {
+			err = h.PutRecords(writer, accepted, nil)
 		}
 		if err == nil && !isProvider {
 			err = h.SettleConflicts(records, validator)
@@ -116,6 +123,7 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 			err = wire.NewFailure(wire.FailureInvalid, "%v", defect)
 		}
 		if err == nil {
+			shortIndexes = listShortIndexes(records, deadlines)
 			withdrawals, err = h.findWithdrawals(listLiveClaims(records))
 		}
 		if full, isKeyQuota := errors.AsType[*store.KeyQuotaError](err); isKeyQuota {
@@ -127,7 +135,9 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 			return
 		}
 		stored := h.newStoreReply(&request.Context, snapshot, records)
-		stored.Withdrawals = withdrawals
+		if stored.Withdrawals, stored.ShortIndexes = withdrawals, shortIndexes; len(shortIndexes) > 0 {
+			h.OnShortDeadline()
+		}
 		// The entries stay, since a later lease may cover those of a long transfer.
 		if isProvider && h.checkUnexpired(request.Batch.Leases) != nil {
 			stored.Receipt = wire.Receipt{}

@@ -52,7 +52,7 @@ func TestRepeatedAndLateAcknowledgementsConfirmNothing(t *testing.T) {
 		t.Run(fmt.Sprint(promptCount, " prompt servers"), func(t *testing.T) {
 			n := simtest.NewNetwork(t, 20, 0)
 			n.Store(n.OldClient, 1)
-			simtest.DelayRequests(n.GetServers()[promptCount:], n.OldClient, 2*n.Config.RequestTimeout)
+			simtest.DelayRequestsButIntents(n.GetServers()[promptCount:], n.OldClient, 2*n.Config.RequestTimeout)
 			acknowledgementCount := 0
 			n.Observe = func(_, to identity.Endpoint, message wire.Message, _ []byte) {
 				if reply, isReply := message.(*wire.StoreReply); isReply && to == n.OldClient.Endpoint && reply.Receipt.IsAcknowledged {
@@ -172,8 +172,7 @@ func TestReplyForKeyWith30000ProvidersIsOnePage(t *testing.T) {
 	for index := range 30_000 {
 		records = append(records, storetest.NewRecord(scheme, storetest.NewLease(storetest.NewPeerID(index), 1, 1, n.Now().Add(time.Minute).UnixMilli()), 1, 0))
 	}
-	_, err := server.Disk.Stores[simtest.OldVersion].Put(server.Key.ID(), records, nil)
-	storetest.RequireNoError(t, err)
+	n.PutRecords(simtest.OldVersion, server.Key.ID(), records, server)
 	read := &wire.Read{ReaderVersion: simtest.OldVersion, Multihash: records[0].Entry.Key}
 	reply, err := n.SendRequest(n.OldClient, server, &wire.Query{Context: wire.Context{Keyspace: simtest.OldVersion}, Read: read})
 	storetest.RequireNoError(t, err)

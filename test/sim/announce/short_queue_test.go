@@ -17,12 +17,13 @@ func announceOverLossyLink(t *testing.T, queueSize int, randomLossShare float64)
 	var acceptedSize, droppedSize int
 	var idleTime time.Duration
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, encoded []byte) {
-		store, isStore := message.(*wire.Store)
-		for offset := 0; isStore && from == n.OldClient.Endpoint && offset < len(encoded); offset += packetSize {
+		_, isStore := message.(*wire.Store)
+		_, isIntent := message.(*wire.Intent)
+		for offset := 0; (isStore || isIntent) && from == n.OldClient.Endpoint && offset < len(encoded); offset += packetSize {
 			if (idleTime-n.Elapsed()).Seconds()*bytesPerSecond < float64(queueSize) && n.Random().Float64() >= randomLossShare {
 				acceptedSize, idleTime = acceptedSize+packetSize, max(idleTime, n.Elapsed())+packetSize*time.Second/bytesPerSecond
-			} else if droppedSize += packetSize; store.ResentSize != nil {
-				store.ResentSize.Add(packetSize)
+			} else if droppedSize += packetSize; wire.GetResentSize(message) != nil {
+				wire.GetResentSize(message).Add(packetSize)
 			}
 		}
 	}

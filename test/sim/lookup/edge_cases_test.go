@@ -63,11 +63,7 @@ func TestCopyOfLargestLeasesFitsTransport(t *testing.T) {
 		lease.Sign(n.Config.ID, key)
 		records = append(records, record.NewRecord(simulation.GetScheme(simtest.OldVersion), n.Config.ID, content, record.NewClaim(n.Config.ID, key, serial, content), lease))
 	}
-	for _, server := range n.GetServers() {
-		if _, err := server.Disk.Stores[simtest.OldVersion].Put(key.ID(), records, nil); err != nil {
-			t.Fatal(err)
-		}
-	}
+	n.PutRecords(simtest.OldVersion, key.ID(), records, n.GetServers()...)
 	n.Observe = func(_, _ identity.Endpoint, message wire.Message, encoded []byte) {
 		if len(encoded) > transport.MaxPayloadSize {
 			t.Fatalf("%T has %d bytes, expected at most %d", message, len(encoded), transport.MaxPayloadSize)

@@ -23,9 +23,7 @@ func plantSerial(n *simtest.Network, version keyspace.Version, content []byte, s
 	lease.Sign(n.Config.ID, key)
 	planted := record.NewRecord(simulation.GetScheme(version), n.Config.ID, content, record.NewClaim(n.Config.ID, key, serial, content), lease)
 	for _, replica := range n.GetReplicas(version, content) {
-		if _, err := replica.Disk.Stores[version].Put(replica.Key.ID(), []record.Record{planted}, nil); err != nil {
-			n.T.Fatal(err)
-		}
+		n.PutRecords(version, replica.Key.ID(), []record.Record{planted}, replica)
 	}
 	return lease.GetExpiryTime()
 }

@@ -30,9 +30,7 @@ func plantProviders(n *simtest.Network, version keyspace.Version, content []byte
 		records = append(records, record.NewRecord(simulation.GetScheme(version), n.Config.ID, content, record.NewClaim(n.Config.ID, key, 1, content), lease))
 	}
 	for _, replica := range n.GetReplicas(version, content) {
-		if _, err := replica.Disk.Stores[version].Put(replica.Key.ID(), records, nil); err != nil {
-			n.T.Fatal(err)
-		}
+		n.PutRecords(version, replica.Key.ID(), records, replica)
 	}
 }
 

@@ -39,11 +39,7 @@ func putInV1(n *simtest.Network, key identity.Key, contents [][]byte, isWithdraw
 	lease.Sign(n.Config.ID, key)
 	for i, content := range contents {
 		r := record.NewRecord(simulation.GetScheme(simtest.OldVersion), n.Config.ID, content, record.NewClaim(n.Config.ID, key, uint64(i+1), content), lease)
-		for _, replica := range getHolders(content) {
-			if _, err := replica.Disk.Stores[simtest.OldVersion].Put(key.ID(), []record.Record{r}, nil); err != nil {
-				n.T.Fatal(err)
-			}
-		}
+		n.PutRecords(simtest.OldVersion, key.ID(), []record.Record{r}, getHolders(content)...)
 	}
 }
 

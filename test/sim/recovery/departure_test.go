@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
+	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/migration"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/store"
@@ -34,7 +35,9 @@ func removeQuotas(n *simtest.Network, servers ...*simulation.Node) {
 			unlimited := memory.NewRecords(store.Quota{})
 			state, loadErr := limited.LoadState()
 			_, putErr := unlimited.Put(store.CopyWriter, storetest.ScanAll(n.T, limited, 0), nil)
-			storetest.RequireNoError(n.T, errors.Join(loadErr, putErr, unlimited.SaveState(state)))
+			var entries []keyfilter.Entry
+			limited.GetFilter().Scan(0, keyfilter.MaxFingerprint, 0, func(entry keyfilter.Entry) bool { entries = append(entries, entry); return true })
+			storetest.RequireNoError(n.T, errors.Join(loadErr, putErr, unlimited.GetFilter().Merge(entries), unlimited.SaveState(state)))
 			server.Disk.Stores[version] = unlimited
 		}
 		server.Start()

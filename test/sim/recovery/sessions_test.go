@@ -44,10 +44,7 @@ func newRecords(n *simtest.Network, count int) (records []record.Record) {
 
 // putRecords stores records of one provider.
 func putRecords(n *simtest.Network, records []record.Record, holders ...*simulation.Node) {
-	for _, holder := range holders {
-		_, err := holder.Disk.Stores[simtest.OldVersion].Put(records[0].Lease.Provider, records, nil)
-		storetest.RequireNoError(n.T, err)
-	}
+	n.PutRecords(simtest.OldVersion, records[0].Lease.Provider, records, holders...)
 }
 
 // heldReply is a reply that its server has not sent yet.

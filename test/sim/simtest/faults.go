@@ -54,7 +54,7 @@ func (n *Network) AddHandshakes(link func(from, to identity.Endpoint) (time.Dura
 	sessionTimes, isRequest := map[[2]identity.Endpoint]time.Duration{}, false
 	n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
 		switch message.(type) {
-		case *wire.Query, *wire.Ping, *wire.Renew, *wire.DialBack, *wire.Relay, *wire.Relayed, *wire.Store, *wire.Reserve, *wire.Reconcile, *wire.GetSeeds:
+		case *wire.Query, *wire.Ping, *wire.Renew, *wire.DialBack, *wire.Relay, *wire.Relayed, *wire.Store, *wire.Intent, *wire.Reserve, *wire.Reconcile, *wire.GetSeeds:
 			isRequest = true
 		default:
 			isRequest = false
@@ -85,9 +85,21 @@ func (n *Network) SetQuota(quota store.Quota, servers ...*simulation.Node) {
 
 // DelayRequests makes servers, which stay members, hold the requests of sender for delay.
 func DelayRequests(servers []*simulation.Node, sender *simulation.Node, delay time.Duration) {
+	delaySelectedRequests(servers, sender, delay, func(wire.Message) bool { return true })
+}
+
+// DelayRequestsButIntents is DelayRequests that lets sender get its deadlines at once.
+func DelayRequestsButIntents(servers []*simulation.Node, sender *simulation.Node, delay time.Duration) {
+	delaySelectedRequests(servers, sender, delay, func(request wire.Message) bool {
+		_, isIntent := request.(*wire.Intent)
+		return !isIntent
+	})
+}
+
+func delaySelectedRequests(servers []*simulation.Node, sender *simulation.Node, delay time.Duration, isSelected func(wire.Message) bool) {
 	for _, server := range servers {
 		server.Host.SetHandler(RequestHandlerFunc(func(caller host.Caller, request wire.Message, send func(wire.Message)) {
-			if caller.Address == sender.Endpoint.Address {
+			if caller.Address == sender.Endpoint.Address && isSelected(request) {
 				server.Host.AfterFunc(delay, func() { server.Peer.HandleRequest(caller, request, send) })
 			} else {
 				server.Peer.HandleRequest(caller, request, send)

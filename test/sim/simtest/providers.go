@@ -63,6 +63,7 @@ func (n *Network) ObserveWrites(providers ...*simulation.Node) *WriteTraffic {
 			for _, lease := range request.Batch.Leases {
 				traffic.Leases[lease.ID()] = true
 			}
+		case *wire.Intent:
 		case *wire.Convert:
 			traffic.ConvertedCount += len(request.Entries)
 		case *wire.Extend:
@@ -152,11 +153,7 @@ func (n *Network) PlantLease(provider *simulation.Node, content []byte, holders 
 	}
 	lease.Sign(n.Config.ID, provider.Key)
 	planted := record.NewRecord(simulation.GetScheme(OldVersion), n.Config.ID, content, record.NewClaim(n.Config.ID, provider.Key, 1, content), lease)
-	for _, holder := range holders {
-		if _, err := holder.Disk.Stores[OldVersion].Put(provider.Key.ID(), []record.Record{planted}, nil); err != nil {
-			n.T.Fatal(err)
-		}
-	}
+	n.PutRecords(OldVersion, provider.Key.ID(), []record.Record{planted}, holders...)
 }
 
 // StoreAtRate restarts the old client with a rate limit, and returns ids that it has stored.

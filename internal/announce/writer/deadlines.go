@@ -1,0 +1,102 @@
+package writer
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/keyfilter"
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+var errShortDeadline = errors.New("no majority of the replicas has acknowledged the intent that precedes a record. Check that they run, and that the coordinators have accepted their disks since they started")
+
+// requestDeadlines sends an intent for the attempt's records that need a deadline, and passes to done
+// whether one still does. The attempt goes on regardless, since replicas may know a deadline already.
+// A withdrawn record is never served, and needs none.
+func (a *regionAttempt) requestDeadlines(done func(hasFailed bool)) {
+	w, network := a.write, a.router.Network
+	minExpiry, margin := a.router.GetMaxExpiry().UnixMilli(), network.GetDeadlineMargin().Milliseconds()
+	indexes := slices.DeleteFunc(slices.Clone(a.indexes), func(index int) bool {
+		r := &w.Records[index]
+		return r.Lease.IsWithdrawal || r.Deadline >= max(r.Lease.Expiry, minExpiry)+margin
+	})
+	if len(indexes) == 0 || a.view == nil {
+		done(false)
+		return
+	}
+	intent := &Intent{
+		Router: a.router, Throttle: w.Throttle, View: a.view, Fingerprints: make([]keyfilter.Fingerprint, len(indexes)), Purpose: w.getPurpose(),
+		IsEnabled: w.IsEnabled, BusyTimeout: w.Timeout, FailureCount: a.intentFailureCount,
+	}
+	for i, index := range indexes {
+		intent.Fingerprints[i] = keyfilter.NewFingerprint(w.Records[index].Position)
+	}
+	cancelLeases := a.router.AfterFunc(overdueMargin+2*a.router.GetHedgeDelay(), a.sendLeasesAhead)
+	cancelTimeout, isDone := func() {}, false
+	finish := func() {
+		if isDone {
+			return
+		}
+		isDone = true
+		cancelLeases()
+		cancelTimeout()
+		for i, index := range indexes {
+			w.Records[index].Deadline = max(w.Records[index].Deadline, intent.Deadlines[i])
+		}
+		hasFailed := slices.Contains(intent.Deadlines, 0)
+		if hasFailed {
+			a.intentFailureCount++
+			a.revalidate(intent.HasAcknowledgement)
+		}
+		done(hasFailed)
+	}
+	cancelTimeout = a.startTransferTimer(func() {
+		intent.Stop()
+		finish()
+	})
+	intent.Start(finish)
+}
+
+// sendLeasesAhead keeps an overdue intent from delaying the renewal of records that the replicas
+// have. A renewal has sent its leases already, and a provider's rotation does so for a large write.
+func (a *regionAttempt) sendLeasesAhead() {
+	w := a.write
+	if w.IsRenewal || a.number > 1 || len(a.indexes) > MaxBlindRepeatCount || len(w.Leases) == 0 || len(w.Leases) > wire.MaxExtendLeaseCount {
+		return
+	}
+	ahead := round{sender: a.sender, position: a.position, view: a.view, onReply: func() {}}
+	ahead.onRefusal, ahead.busyTimeout = nil, 0
+	var members []int
+	for _, index := range a.indexes {
+		members = append(members, a.view.SelectReplicas(w.Records[index].Position)...)
+	}
+	slices.Sort(members)
+	for _, member := range slices.Compact(members) {
+		ahead.newExchange(a.view.Members[member].Endpoint).extend(a.newExtend(w.Leases), len(a.indexes), func([]wire.CellDigest, error) {})
+	}
+}
+
+// newBatch returns the records at indexes, which leases cover.
+func (w *Write) newBatch(indexes []int, leases []*record.Lease) record.Batch {
+	batch := record.Batch{Entries: make([]record.Entry, len(indexes)), Leases: leases, Deadlines: make([]int64, len(indexes))}
+	for i, index := range indexes {
+		batch.Entries[i], batch.Deadlines[i] = w.Records[index].Entry, w.Records[index].Deadline
+	}
+	return batch
+}
+
+// addShortEntries takes the StoreReply.ShortIndexes of r. It reports whether the transfer is worth continuing.
+func (t *transfer) addShortEntries(r *storeRequest, shortIndexes []int) bool {
+	if len(shortIndexes) == 0 {
+		return true
+	}
+	previousCount := len(t.refused)
+	for i, index := range r.indexes {
+		if _, isShort := slices.BinarySearch(shortIndexes, i); isShort {
+			t.refused = append(t.refused, index)
+		}
+	}
+	t.attempt.onRefusal(errShortDeadline)
+	return len(t.refused)-previousCount < len(r.indexes) || t.unsentCount == 0
+}

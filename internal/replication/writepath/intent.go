@@ -1,0 +1,69 @@
+package writepath
+
+import (
+	"slices"
+
+	"github.com/wayfern/wayfern/internal/host"
+	"github.com/wayfern/wayfern/internal/keyfilter"
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/replication/replica"
+	"github.com/wayfern/wayfern/internal/wire"
+)
+
+// intentKeysPerLoad is the filter entries that cost as much as one written record.
+const intentKeysPerLoad = 8
+
+// Intent syncs filter entries for those of the request's keys of which the server is a replica. It needs
+// no listing check, because an entry without a claim only denies readers the filter's proof of absence.
+func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send func(wire.Message)) {
+	isMember := h.IsMember(caller.ID, request.Credential)
+	switch {
+	case len(request.Fingerprints) == 0:
+		send(wire.NewFailure(wire.FailureInvalid, "the intent has no fingerprint"))
+		return
+	case request.IsConfirmed && !isMember:
+		send(wire.NewFailure(wire.FailureForbidden, "only a member server may confirm an intent"))
+		return
+	}
+	load, offload := &h.WriteLoad, h.Router.Offload
+	if isMember { // neither new records nor reads may hold up a refresh
+		load = &h.RenewalLoad
+	} else if len(request.Fingerprints) >= minBulkEntryCount {
+		offload = h.Budget.Offload
+	}
+	if send = replica.Admit(load, requestLoad+len(request.Fingerprints)/intentKeysPerLoad, maxWriteLoad, send); send == nil {
+		return
+	}
+	snapshot, ownKeys, expiry := h.Member.NewSnapshot(), h.Member.GetKeys(), min(request.Expiry, h.Router.GetMaxDeadline())
+	isCountable := expiry == request.Expiry
+	var err error
+	offload(func() {
+		entries := make([]keyfilter.Entry, 0, len(request.Fingerprints))
+		for _, fingerprint := range request.Fingerprints {
+			// Keys with one fingerprint can have different replicas if two node ids share its length.
+			prefix, entry := fingerprint.GetPrefix(), keyfilter.Entry{Fingerprint: fingerprint, Expiry: expiry}
+			_, isWritable := snapshot.GetWritableKeys().Classify(prefix)
+			if isCountable = isCountable && isWritable; request.IsConfirmed {
+				entry.Deadline = expiry
+			}
+			if isOwn, _ := ownKeys.Classify(prefix); isOwn {
+				entries = append(entries, entry)
+			}
+		}
+		err = h.MergeFilter(entries)
+	}, func() {
+		if err != nil {
+			send(h.NewStoreFailure(err))
+			return
+		}
+		// A restart withholds filter coverage only from the saved view on.
+		h.Member.SaveView(func() {
+			first := slices.Min(request.Fingerprints).GetFirstPosition()
+			reply := &wire.IntentReply{Context: h.NewReplyContext(&request.Context, keyspace.NewPrefix(first, keyfilter.BitCount))}
+			if isCountable {
+				reply.Receipt = h.Member.NewIntentReceipt(snapshot, request.Context.ViewEpoch)
+			}
+			send(reply)
+		})
+	})
+}

@@ -1,0 +1,63 @@
+package wire
+
+import (
+	"sync/atomic"
+
+	"github.com/wayfern/wayfern/internal/codec"
+	"github.com/wayfern/wayfern/internal/keyfilter"
+	"github.com/wayfern/wayfern/internal/view"
+)
+
+const (
+	// MaxIntentCount keeps an Intent, with a view, in datagrams.
+	MaxIntentCount = 8192
+	// MaxIntentKeySize bounds the encoding of one fingerprint.
+	MaxIntentKeySize = 7
+)
+
+// Intent asks a replica to keep filter entries for some keys.
+type Intent struct {
+	Context Context
+	// Credential is as in Store. Only a confirmed Intent needs a member as its caller.
+	Credential *view.View
+	// Expiry is in Unix milliseconds.
+	Expiry int64
+	// IsConfirmed means that a quorum has acknowledged this Intent, so Expiry is the keys' deadline.
+	IsConfirmed bool
+	// Fingerprints has the shortest encoding in ascending order.
+	Fingerprints []keyfilter.Fingerprint
+	// Purpose is not encoded.
+	Purpose Purpose
+	// ResentSize is as in Store.
+	ResentSize *atomic.Int64
+}
+
+// Code implements codec.Value. Each fingerprint is relative to the previous one.
+func (m *Intent) Code(c *codec.Codec) {
+	m.Context.Code(c)
+	codec.Optional(c, &m.Credential)
+	codec.Uint(c, &m.Expiry)
+	c.Flags(&m.IsConfirmed)
+	var previous keyfilter.Fingerprint
+	codec.SliceFunc(c, &m.Fingerprints, MaxIntentCount, func(fingerprint *keyfilter.Fingerprint) {
+		distance := (*fingerprint - previous) & keyfilter.MaxFingerprint
+		if codec.Uint(c, &distance); distance > keyfilter.MaxFingerprint {
+			c.Fail("the distance %#x between fingerprints exceeds %#x", distance, keyfilter.MaxFingerprint)
+		}
+		if previous = (previous + distance) & keyfilter.MaxFingerprint; c.IsDecoding() {
+			*fingerprint = previous
+		}
+	})
+}
+
+// IntentReply answers an Intent. An acknowledgement means that all its entries are durable.
+type IntentReply struct {
+	Context Context
+	Receipt Receipt
+}
+
+// Code implements codec.Value.
+func (m *IntentReply) Code(c *codec.Codec) {
+	m.Context.Code(c)
+	m.Receipt.Code(c)
+}
