@@ -105,6 +105,8 @@ type Records interface {
 	DeleteIndexed(entries []IndexEntry) error
 	// HasLease is true only if lease is stored, and for most stored leases that have an entry. It does not block.
 	HasLease(lease *record.Lease) bool
+	// IsPreferredLease is HasLease for a lease that outlasts the other stored ones of all its serials.
+	IsPreferredLease(lease *record.Lease) bool
 	// FindWithdrawals returns up to maxCount distinct withdrawals that cover claims, with or without an entry.
 	FindWithdrawals(claims []record.ClaimID, maxCount int) ([]*record.Lease, error)
 	// ListLongestLeases returns, for up to maxCount address lists of provider, the stored

@@ -36,7 +36,7 @@ func (h *WriteHandler) Extend(caller host.Caller, request *wire.Extend, send fun
 // renewAndRefuse answers a Store of which the server may take only the leases. A provider
 // renews that way when it retries or repeats the announce of a few ids.
 func (h *WriteHandler) renewAndRefuse(provider identity.PeerID, leases []*record.Lease, send func(wire.Message)) {
-	validator := replica.NewValidator(h.Router, h.Scheme)
+	validator := h.newValidator()
 	var err error
 	h.Router.Offload(func() { _, err = h.storeLeases(provider, validator, &wire.Extend{Leases: leases}) }, func() {
 		if err != nil {
@@ -48,7 +48,7 @@ func (h *WriteHandler) renewAndRefuse(provider identity.PeerID, leases []*record
 }
 
 func (h *WriteHandler) extendLeases(caller host.Caller, request *wire.Extend, send func(wire.Message)) {
-	v, snapshot, validator := h.Member.GetView(), h.Member.NewSnapshot(), replica.NewValidator(h.Router, h.Scheme)
+	v, snapshot, validator := h.Member.GetView(), h.Member.NewSnapshot(), h.newValidator()
 	reply, hiddenKeys, deadlines := &wire.ExtendReply{}, h.GetHiddenSuperset(), h.NewDeadlines()
 	var renewed []keyspace.Position
 	var err error

@@ -19,6 +19,7 @@ type WriteHandler struct {
 	*replica.Replica
 	rebalancer   Rebalancer
 	listingCheck listingCheck
+	sampler      claimSampler
 }
 
 // New returns the write handler of local.

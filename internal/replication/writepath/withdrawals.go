@@ -23,11 +23,16 @@ func (h *WriteHandler) findWithdrawals(claims []record.ClaimID) (wire.Withdrawal
 	return h.Records.FindWithdrawals(claims, wire.MaxWithdrawalCount)
 }
 
-// listLiveClaims returns the claims that their writer takes for live.
-func listLiveClaims(records []record.Record) []record.ClaimID {
-	claims := make([]record.ClaimID, 0, len(records))
+// listDoubtfulClaims returns the claims that their writer takes for live, and that a stored withdrawal may cover.
+func (h *WriteHandler) listDoubtfulClaims(records []record.Record) (claims []record.ClaimID) {
+	var lease *record.Lease
+	isDoubtful := false
 	for i := range records {
-		if !records[i].Lease.IsWithdrawal {
+		if records[i].Lease != lease {
+			lease = records[i].Lease
+			isDoubtful = !lease.IsWithdrawal && !h.Records.IsPreferredLease(lease)
+		}
+		if isDoubtful {
 			claims = append(claims, records[i].Entry.Claim.ClaimID)
 		}
 	}

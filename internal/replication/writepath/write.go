@@ -92,8 +92,10 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 	if isProvider {
 		h.NoteBulkWork(len(request.Batch.Entries))
 	}
-	snapshot, validator := h.Member.NewSnapshot(), replica.NewValidator(h.Router, h.Scheme)
-	writer, validate := caller.ID, validator.Validate
+	snapshot, validator := h.Member.NewSnapshot(), h.newValidator()
+	writer, validate := caller.ID, func(batch record.Batch) ([]record.Record, error) {
+		return h.sampler.validate(validator, h.Self, caller.ID, batch)
+	}
 	if !isProvider {
 		writer, validate = store.RepairWriter, h.NewCopyValidator().ValidateCopies
 	}
@@ -124,7 +126,7 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 		}
 		if err == nil {
 			shortIndexes = listShortIndexes(records, deadlines)
-			withdrawals, err = h.findWithdrawals(listLiveClaims(records))
+			withdrawals, err = h.findWithdrawals(h.listDoubtfulClaims(records))
 		}
 		if full, isKeyQuota := errors.AsType[*store.KeyQuotaError](err); isKeyQuota {
 			err = h.newKeyQuotaFailure(full, records)

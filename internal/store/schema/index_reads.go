@@ -23,8 +23,17 @@ const maxSkippedEntryCount = 32
 
 // HasLease implements store.Records.
 func (r *Records) HasLease(lease *record.Lease) bool {
+	return r.hasLeaseIn(lease, index.LocationOwnRow, index.LocationRow, index.LocationShared)
+}
+
+// IsPreferredLease implements store.Records.
+func (r *Records) IsPreferredLease(lease *record.Lease) bool {
+	return r.hasLeaseIn(lease, index.LocationOwnRow)
+}
+
+func (r *Records) hasLeaseIn(lease *record.Lease, locations ...index.Location) bool {
 	described := index.Lease{Expiry: lease.Expiry, Digest: lease.ComputeDigest(), IsWithdrawal: lease.IsWithdrawal}
-	return len(lease.Serials) > 0 && slices.ContainsFunc([]index.Location{index.LocationOwnRow, index.LocationRow, index.LocationShared}, func(location index.Location) bool {
+	return len(lease.Serials) > 0 && slices.ContainsFunc(locations, func(location index.Location) bool {
 		described.Location = location
 		return r.indexed.index.HasLease(record.NewProviderKey(lease.Provider), lease.Serials[0].First, described)
 	})

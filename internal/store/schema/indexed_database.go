@@ -17,6 +17,7 @@ import (
 type indexedDatabase struct {
 	kv.Database
 	index index.Index
+	cache updateCache
 	// applyMutex lets one goroutine at a time change the index.
 	applyMutex sync.Mutex
 	// hasFailedChange means that pending may have a change for which no update waits.
@@ -61,8 +62,8 @@ func (d *indexedDatabase) updateWithMemory(write func(kv.Reader, *kv.Batch, []pe
 	var number uint64
 	err := d.Database.Update(func(reader kv.Reader, batch *kv.Batch) {
 		number = reader.GetUpdateNumber()
-		change := write(reader, batch, d.dropLostChanges(number))
-		if len(*batch) == 0 {
+		change := write(d.cache.beginUpdate(reader), batch, d.dropLostChanges(number))
+		if d.cache.endUpdate(reader, *batch); len(*batch) == 0 {
 			return
 		}
 		if number++; change != nil {

@@ -43,6 +43,7 @@ type transaction struct {
 	// committed is the index of the durable updates. With pending it describes what the reads see.
 	committed *index.Index
 	pending   []pendingChange
+	cache     *updateCache
 	// change is the effect of batch on the index and the key filter.
 	change *memoryChange
 	// earliestExpiry is that of the leases in the batch.
@@ -76,7 +77,7 @@ func (t *transaction) writeUsage() (total usage) {
 func (r *Records) update(write func(*transaction)) (int, error) {
 	t := &transaction{
 		leaseReader: &leaseReader{decoded: &r.decodedLeases}, usageDifferences: map[account]usage{}, references: referenceChanges{},
-		committed: &r.indexed.index, change: &memoryChange{}, earliestExpiry: math.MaxInt64,
+		committed: &r.indexed.index, cache: &r.indexed.cache, change: &memoryChange{}, earliestExpiry: math.MaxInt64,
 	}
 	defer func() { r.lowerEarliestExpiry(t.earliestExpiry) }()
 	runUpdate := func(writeCounted func(kv.Reader, *kv.Batch)) error {
