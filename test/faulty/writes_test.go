@@ -49,7 +49,7 @@ func (w *write) signLease(lifetime time.Duration) {
 }
 
 func (w *write) newStore() *wire.Store {
-	return &wire.Store{Context: wire.Context{Keyspace: w.version}, Credential: w.credential, Batch: record.Batch{Entries: []record.Entry{w.entry}, Leases: []*record.Lease{w.lease}}}
+	return &wire.Store{Context: wire.Context{Keyspace: w.version}, Credential: w.credential, Batch: record.NewBatch([]record.Record{{Entry: w.entry, Lease: w.lease, Deadline: w.network.GetIntentExpiry(time.Now())}})}
 }
 
 func (w *write) newRenewal() *wire.Extend {
