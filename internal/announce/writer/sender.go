@@ -139,7 +139,13 @@ func (s *sender) callReserve(server identity.Endpoint, request wire.Reserve, siz
 // sendThrottled sends a probe ahead of some requests. The reply to either shows that r has crossed the links.
 func (s *sender) sendThrottled(r *outboundRequest) {
 	s.unsentCount++
-	s.throttle.submit(r.server, r.hasOnlyLeases, r.getFinalSize, &s.isStopped, func(release func()) {
+	getSize := func() int {
+		if !s.isEnabled() { // it fails unsent, so it must not use the rate of another keyspace's requests
+			return 0
+		}
+		return r.getFinalSize()
+	}
+	s.throttle.submit(r.server, r.hasOnlyLeases, getSize, &s.isStopped, func(release func()) {
 		if size := s.throttle.takeProbedSize(r.size); size > 0 {
 			s.callReserve(r.server, wire.Reserve{}, size, func(*wire.ReserveReply, error) { release() })
 		}

@@ -25,9 +25,9 @@ func TestSilentBridgesDelayASingleAnnounceLittle(t *testing.T) {
 	n.Link = func(_, to identity.Endpoint) (time.Duration, bool) { return linkDelay, !silent[to] }
 	n.Run(2 * time.Second) // the client learns the policy
 	n.Store(n.OldClient, 1)
-	// An announce takes one round trip to the bridges and one to the holders. A
+	// An announce takes one round trip to the bridges and two to the holders. A
 	// second silent bridge is replaced after half of that.
-	for silentCount, maxRoundTripCount := range []time.Duration{3, 3, 6} {
+	for silentCount, maxRoundTripCount := range []time.Duration{4, 4, 7} {
 		silent = map[identity.Endpoint]bool{}
 		n.Observe = func(_, to identity.Endpoint, message wire.Message, _ []byte) {
 			if _, isDelegated := message.(*wire.Convert); isDelegated && len(silent) < silentCount {

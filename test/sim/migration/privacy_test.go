@@ -237,7 +237,7 @@ func TestWriteRetriedAcrossASplitHidesIDsOnceTheStatusSaysNewOnly(t *testing.T) 
 			}
 			hasWritten := false
 			n.Observe = func(_, _ identity.Endpoint, message wire.Message, _ []byte) {
-				if store, isStore := message.(*wire.Store); isStore && store.Context.Keyspace == simtest.OldVersion && !hasWritten {
+				if intent, isIntent := message.(*wire.Intent); isIntent && intent.Context.Keyspace == simtest.OldVersion && !hasWritten {
 					hasWritten = true
 					n.Partition([]*simulation.Node{n.NewClient})
 				}

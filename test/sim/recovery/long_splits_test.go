@@ -64,6 +64,7 @@ func TestListingQuorumThatIsCutOffWithinALeaseIsHeld(t *testing.T) {
 	}
 	n.Partition(servers[:3])
 	n.Run(2 * n.Config.GetHorizon())
+	n.PlantDeadline(simtest.NewVersion, content) // 3 of 8 replicas confirm no intent
 	if _, err := servers[0].Provide(content); err != nil {
 		t.Fatal(err)
 	}

@@ -184,13 +184,25 @@ func TestSourceThatDiesDuringACopyDelaysNoRepeat(t *testing.T) {
 	}
 }
 
+// crashUntilReplaced stores a few records, crashes server, and returns once its successors have copied them.
+func crashUntilReplaced(n *simtest.Network, server *simulation.Node) {
+	n.T.Helper()
+	contents, _ := n.StoreAndExit(simtest.OldVersion, 5)
+	server.Crash()
+	n.Run(6 * n.Config.MembershipLease)
+	n.WaitUntil(n.Config.RecordLifetime/2, func() bool {
+		return !slices.ContainsFunc(contents, func(content []byte) bool {
+			return len(n.GetHolders(simtest.OldVersion, content)) < len(n.GetReplicas(simtest.OldVersion, content))
+		})
+	})
+	n.ExpectHolders(simtest.OldVersion, contents)
+}
+
 // The stores are equal, so a comparison takes one request.
 func TestReturningServerComparesOnceWithEachSource(t *testing.T) {
 	n := simtest.NewNetwork(t, 24, 0, simtest.DisableTimedRepair)
-	n.StoreAndExit(simtest.OldVersion, 5)
 	returning, sourceCount := n.GetServers()[0], len(n.GetServers())-1
-	returning.Crash()
-	n.Run(6 * n.Config.MembershipLease)
+	crashUntilReplaced(n, returning)
 	count := 0
 	n.Observe = func(from, _ identity.Endpoint, message wire.Message, _ []byte) {
 		if request, isReconcile := message.(*wire.Reconcile); isReconcile && from == returning.Endpoint && request.Purpose == wire.PurposeCatchUp && len(request.Parts) > 0 {

@@ -99,10 +99,8 @@ func TestSlowSourcesWithDistinctRecordsArePulledConcurrently(t *testing.T) {
 // The stores are equal, so a comparison takes one request.
 func TestVerificationPrecedesTheCopiesOfAReturningServer(t *testing.T) {
 	n := simtest.NewNetwork(t, 24, 0, simtest.DisableTimedRepair)
-	n.StoreAndExit(simtest.OldVersion, 5)
 	returning, sourceCount, count := n.GetServers()[0], len(n.GetServers())-1, 0
-	returning.Crash()
-	n.Run(6 * n.Config.MembershipLease)
+	crashUntilReplaced(n, returning)
 	delayPeerLinks(n, returning, 400*time.Millisecond)
 	observePulls(n, returning, func(_ identity.Endpoint, request *wire.Reconcile) {
 		if len(request.Parts) > 0 && !returning.Peer.GetHolder(simtest.OldVersion).IsVerified() {

@@ -13,6 +13,18 @@ func GetFilterEntry(server *simulation.Node, version keyspace.Version, content [
 	return server.Disk.Stores[version].GetFilter().Get(keyfilter.NewFingerprint(simulation.GetScheme(version).Locate(content)))
 }
 
+// PlantDeadline gives the key of content a deadline on all running servers, as an earlier record of that key would.
+func (n *Network) PlantDeadline(version keyspace.Version, content []byte) {
+	n.T.Helper()
+	position := simulation.GetScheme(version).Locate(content)
+	for _, server := range n.GetClosest(version, position) {
+		entry := keyfilter.Entry{Fingerprint: keyfilter.NewFingerprint(position), Deadline: n.Config.GetIntentExpiry(n.Now())}
+		if err := server.Disk.Stores[version].GetFilter().Merge([]keyfilter.Entry{entry}); err != nil {
+			n.T.Fatal(err)
+		}
+	}
+}
+
 // DropIntents makes servers leave every Intent unanswered until AcceptWrites.
 func DropIntents(servers ...*simulation.Node) {
 	InterceptRequests(servers, func(_ host.Caller, request wire.Message, _ func(wire.Message)) bool {
