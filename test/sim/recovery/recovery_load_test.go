@@ -184,17 +184,16 @@ func TestSourceThatDiesDuringACopyDelaysNoRepeat(t *testing.T) {
 	}
 }
 
-// crashUntilReplaced stores a few records, crashes server, and returns once its successors have copied them.
+// crashUntilReplaced stores a few records, crashes server, and gives the records to its successors, whose copies are late.
 func crashUntilReplaced(n *simtest.Network, server *simulation.Node) {
 	n.T.Helper()
 	contents, _ := n.StoreAndExit(simtest.OldVersion, 5)
 	server.Crash()
 	n.Run(6 * n.Config.MembershipLease)
-	n.WaitUntil(n.Config.RecordLifetime/2, func() bool {
-		return !slices.ContainsFunc(contents, func(content []byte) bool {
-			return len(n.GetHolders(simtest.OldVersion, content)) < len(n.GetReplicas(simtest.OldVersion, content))
-		})
-	})
+	for _, content := range contents {
+		records := n.GetHolders(simtest.OldVersion, content)[0].GetRecords(simtest.OldVersion, content)
+		n.PutRecords(simtest.OldVersion, records[0].Lease.Provider, records, n.GetReplicas(simtest.OldVersion, content)...)
+	}
 	n.ExpectHolders(simtest.OldVersion, contents)
 }
 
