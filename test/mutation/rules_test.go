@@ -53,6 +53,23 @@ var ruleMutations = []ruleMutation{
 	{"revealed writes", "test/sim/recovery", retainedTest, replacement{"internal/replication/writepath/write.go", "h.RevealWrite(records[i].Position, request.ViewEpoch)", "_ = i"}},
 	{"revealed renewals", "test/sim/recovery", retainedTest, replacement{"internal/replication/writepath/extend.go", "hiddenKeys.Contains(position)", "hiddenKeys.Contains(position) && false"}},
 	{"the save of regained keys", "internal/membership", "TestRegainedKeysAreWritableOnlyOnceSaved", replacement{"internal/membership/member.go", "snapshot.writable.Subtract(m.regainedKeys)", "snapshot.writable.Intersect(m.keys)"}},
+	{"the intent before a claim", "test/sim/announce", "TestClaimIsStoredOnlyAfterAMajorityHasItsIntent", replacement{"internal/announce/confirm/intent.go", "case isConfirmedWith(0):", "case isConfirmedWith(1):"}},
+	{"the refusal of a claim without a deadline", "test/sim/announce", "TestClaimIsStoredOnlyAfterAMajorityHasItsIntent", replacement{"internal/replication/writepath/write.go", "accepted = selectTimelyRecords(records, deadlines)", "accepted = records"}},
+	{"the age of an intent's requests", "internal/announce/confirm", "TestLateRequestConfirmsNoIntent", replacement{"internal/announce/confirm/intent.go", " && sendDelay < t.maxSendDelay", ""}},
+	{"the view of an intent", "test/sim/announce", "TestIntentIsAcknowledgedOnlyUnderItsViewByAnAcceptedDisk", replacement{"internal/replication/writepath/intent.go", "h.Member.NewIntentReceipt(snapshot, request.Context.ViewEpoch)", "h.Member.NewIntentReceipt(snapshot, h.Member.GetView().Epoch)"}},
+	{"the limit of an intent's expiry", "test/sim/announce", "TestIntentIsAcknowledgedOnlyUnderItsViewByAnAcceptedDisk", replacement{"internal/replication/writepath/intent.go", "min(request.Expiry, h.Router.GetMaxDeadline())", "request.Expiry"}},
+	{"the leases ahead of an overdue intent", "test/sim/announce", "TestFailedIntentDoesNotDelayTheLeasesOfKnownIDs", replacement{"internal/announce/writer/deadlines.go", "if w.IsRenewal || a.number > 1", "if true || a.number > 1"}},
+	{"the end of a claim at its deadline", "test/sim/announce", "TestClaimIsDormantAfterItsDeadlineUntilARefresh", replacement{"internal/replication/readpath/dormancy.go", "len(page) == 0 || ", "true || "}},
+	{"the loss of authority at a dormant claim", "test/sim/announce", "TestClaimIsDormantAfterItsDeadlineUntilARefresh", replacement{"internal/replication/readpath/read.go", "snapshot = membership.Snapshot{}", "_ = snapshot"}},
+	{"the deadline of a renewal", "test/sim/announce", "TestLeaseBeyondTheDeadlineIsNotAcknowledged", replacement{"internal/replication/writepath/extend.go", "deadlines.IsShort(position, lease.Expiry)", "false"}},
+	{"the deadline of a resend", "test/sim/announce", "TestLeaseBeyondTheDeadlineIsNotAcknowledged", replacement{"internal/replication/writepath/deadlines.go", "deadlines.IsShort(r.Position, r.Lease.Expiry) || ", ""}},
+	{"the refresh of deadlines", "test/sim/announce", "TestHoldersRefreshEachLiveKeyOnceInHalfAHorizon", replacement{"internal/replication/refresh/selector.go", "return !entry.IsWithdrawn && ", "return false && "}},
+	{"the confirmation of a refresh", "test/sim/announce", "TestHoldersRefreshEachLiveKeyOnceInHalfAHorizon", replacement{"internal/replication/refresh/refresh.go", "intent.SendConfirmation(rf.GetCredential(v), done)", "done()"}},
+	{"the quorum of a refresh", "test/sim/announce", "TestRefreshNeedsAMajority", replacement{"internal/announce/confirm/intent.go", "case isConfirmedWith(0):", "case isConfirmedWith(1):"}},
+	{"the refresh after a revision", "test/sim/announce", "TestRaisedLifetimeNeedsNoResend", replacement{"internal/replication/holder.go", "h.refresher.CheckRetention()", ""}},
+	{"the deadlines of copies", "test/sim/announce", "TestRepairCarriesDeadlines", replacement{"internal/replication/replica/deadlines.go", "for i := range records {", "for i := range records[:0] {"}},
+	{"the deadline of earlier releases' claims", "test/sim/announce", "TestClaimsOfAnEarlierReleaseLastUntilTheNetworksDeadline", replacement{"internal/replication/replica/deadlines.go", "rp.Member.GetMinDeadline()", "0"}},
+	{"the intent of a conversion", "test/sim/migration", "TestConversionIsAFirstAnnounceInV2", replacement{"internal/announce/writer/deadlines.go", "len(indexes) == 0 || ", "len(indexes) == 0 || w.Credential != nil || "}},
 }
 
 func TestTestsReportEachRemovedRule(t *testing.T) {
