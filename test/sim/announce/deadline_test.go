@@ -169,10 +169,10 @@ func TestRepairCarriesDeadlines(t *testing.T) {
 }
 
 func TestRaisedLifetimeNeedsNoResend(t *testing.T) {
-	n := simtest.NewNetwork(t, keyspace.ReplicaCount, 0, simtest.UseShortLifetime)
-	contents := n.StoreAndAwaitRenewal(n.OldClient, 100)
+	n := simtest.NewNetwork(t, 8, 0, simtest.UseProductionLifetime)
+	contents := n.Store(n.OldClient, 100)
 	traffic := n.ObserveWrites(n.OldClient)
-	n.MustConfigure(simtest.NewChange(t, "record_lifetime=10m"))
+	n.MustConfigure(simtest.NewChange(t, "record_lifetime=160h"))
 	n.Run(3 * n.Config.RenewInterval)
 	if n.Renew(n.OldClient); traffic.EntryCount > 0 {
 		t.Errorf("the provider sent %d entries again, expected 0", traffic.EntryCount)
@@ -205,6 +205,9 @@ func TestClaimsOfAnEarlierReleaseLastUntilTheNetworksDeadline(t *testing.T) {
 			}
 		}
 	}
+	simtest.DropIntents(servers...)
+	renewUntil(contents[0], n.Now().Add(n.Config.RecordLifetime))
+	n.AcceptWrites()
 	renewUntil(contents[0], legacyDeadline.Add(n.Config.RecordLifetime/2))
 	n.ExpectFilterEntries(simtest.OldVersion, contents[0])
 	if !servers[0].Peer.GetHolder(simtest.OldVersion).Member.IsFilterEnabled(n.Now()) {
