@@ -58,6 +58,7 @@ func benchmarkServer(b *testing.B, server storetest.Server) {
 	storetest.RequireNoError(b, err)
 	defer func() { storetest.RequireNoError(b, records.Close()) }()
 	batches := server.NewBatches()
+	storetest.RequireNoError(b, server.MergeEndedKeys(records))
 	b.Run("Fill", func(b *testing.B) {
 		if records.GetCount() > 0 {
 			b.SkipNow()
@@ -99,7 +100,7 @@ func benchmarkServer(b *testing.B, server storetest.Server) {
 	b.Run("Reopen", func(b *testing.B) {
 		for b.Loop() {
 			storetest.RequireNoError(b, records.Close())
-			records, err = OpenRecords(directory, server.Scheme, store.Quota{})
+			pprof.Do(b.Context(), pprof.Labels("unit", "open"), func(context.Context) { records, err = OpenRecords(directory, server.Scheme, store.Quota{}) })
 			storetest.RequireNoError(b, err)
 		}
 	})

@@ -6,30 +6,31 @@ import (
 	"github.com/wayfern/wayfern/internal/store/kv"
 )
 
-// maxBuildSegmentCount bounds the memory for the leases of one provider while an index is built.
-const maxBuildSegmentCount = 64 << 10
+const (
+	// maxBuildSegmentCount bounds the memory for the leases of one provider while an index is built.
+	maxBuildSegmentCount = 64 << 10
+	// maxPreallocatedCount bounds what a corrupt count of entries can allocate.
+	maxPreallocatedCount = 1 << 20
+)
 
 // buildIndex fills an empty index. It adds all entries as orphans, and then gives them their leases.
 func buildIndex(reader kv.Reader, built *index.Index) {
-	var additions []index.Addition
+	builder := index.NewBuilder(built, int(min(getCounter(reader, countTable.newKey()), maxPreallocatedCount)))
 	for key, data := range kv.ScanPrefix(reader, entryTable.newKey()) {
 		value, isValid := parseEntryValue(reader, key, data)
 		if !isValid || !checkKeySize(reader, key, entryKeySize) {
 			return
 		}
 		id := parseEntryKey(key)
-		if additions = append(additions, index.Addition{Key: value.getIndexKey(&id), Lease: index.NoLease}); len(additions) == chunkSize {
-			built.Apply(&index.Change{Additions: additions})
-			additions = additions[:0]
-		}
+		builder.AddOrphan(value.getIndexKey(&id))
 	}
-	built.Apply(&index.Change{Additions: additions})
+	builder.FinishEntries()
 
 	var decoded digestCache
 	var open index.LeaseChange
 	applyOpen := func() {
 		if len(open.Segments) > 0 {
-			built.Apply(&index.Change{Leases: []index.LeaseChange{open}})
+			builder.SetLeases(open)
 		}
 		open.Segments = open.Segments[:0]
 	}
@@ -50,6 +51,11 @@ func buildIndex(reader kv.Reader, built *index.Index) {
 // appendIndexSegments appends each serial of ascending rows with its preferred lease.
 func appendIndexSegments(segments []index.Segment, rows ...*leaseRow) []index.Segment {
 	for _, row := range rows {
+		if len(row.leases) == 1 && len(row.leases[0].Serials) == 1 && row.spansLease(row.leases[0]) { // the usual row needs no merge
+			lease := row.leases[0]
+			segments = append(segments, index.Segment{SerialRange: lease.Serials[0], Lease: lease.describe(row.getLocation(lease))})
+			continue
+		}
 		for _, part := range (leasePool{}).getSegments([]*leaseRow{row}) {
 			segments = append(segments, index.Segment{SerialRange: part.SerialRange, Lease: part.lease.describe(row.getLocation(part.lease))})
 		}
