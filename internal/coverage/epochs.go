@@ -35,3 +35,29 @@ func (epochs Epochs) find(epoch view.Epoch) (Interval, bool) {
 	}
 	return Interval{}, false
 }
+
+// Contains reports whether epoch is covered.
+func (epochs Epochs) Contains(epoch view.Epoch) bool {
+	_, exists := epochs.find(epoch)
+	return exists
+}
+
+// IsCoveredByQuorum reports whether at least minCount of sources, which must be positive, cover each epoch up to last.
+func IsCoveredByQuorum(sources []Epochs, minCount int, last view.Epoch) bool {
+	var starts []view.Epoch
+	for {
+		starts = starts[:0]
+		for _, source := range sources {
+			if interval, exists := source.find(last); exists {
+				starts = append(starts, interval.First)
+			}
+		}
+		if len(starts) < minCount {
+			return false
+		}
+		if slices.Sort(starts); starts[minCount-1] == 0 {
+			return true
+		}
+		last = starts[minCount-1] - 1
+	}
+}

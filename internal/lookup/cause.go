@@ -76,6 +76,8 @@ func (s *directSearch) describe() string {
 	}
 	text := fmt.Sprintf("%d of %d replicas gave a conclusive answer, and %d are needed", answerCount, len(s.replicas), neededCount)
 	switch {
+	case answerCount < neededCount && s.tracker.IsAbsentFromFilters():
+		return "the replicas' key filters show that the content was not announced"
 	case len(s.replicas) < neededCount:
 		return text + fmt.Sprintf(". Start more servers of this version: a keyspace needs %d", rules.GetMinMemberCount())
 	case answerCount >= neededCount && s.isFetching():

@@ -32,6 +32,10 @@ type server struct {
 	// sourceRound is that in which it has been asked as a source, or zero.
 	sourceRound     sourceRound
 	minPrefixLength int
+	// filterRound is that in which it has been read again for its filter, or zero.
+	filterRound sourceRound
+	// lacksFilter means that its last reply had no answer of its filter, although the read asked for one.
+	lacksFilter bool
 	// isSourceDue means that it has not been asked as a source since the last retry.
 	isSourceDue bool
 	// isLocated means that the search has asked for the view of its region.
@@ -240,6 +244,7 @@ func (s *directSearch) retry(attempt int) {
 		s.askReplicas(true)
 	}
 	s.retrySources()
+	s.askFilters(true)
 	s.pollView()
 	// The cached view may be stale, or a record may be on servers that are not members.
 	isLost := repliedCount == 0 && (s.view == nil && !s.hasAuthority || attempt >= wideAttempt)

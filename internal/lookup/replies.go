@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/lookup/proof"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/routing"
@@ -103,7 +104,7 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 	}
 	state.received, state.isLeased = &reply.Context, reply.IsLeased
 	l.hasLastPage = l.hasLastPage || page != nil && !page.HasMore && len(page.Claims) > 0
-	read := proof.Read{QueryReply: reply.QueryReply, SendTime: reply.SendTime, IsCountable: reply.IsCountable && !l.isRefused(), Page: page}
+	read := proof.Read{QueryReply: reply.QueryReply, SendTime: reply.SendTime, IsCountable: reply.IsCountable && !l.isRefused(), ReadPrefixLength: getReadPrefixLength(reply), Page: page}
 	if previous != nil {
 		read.Previous = &previous.evidence
 	}
@@ -112,8 +113,9 @@ func (s *directSearch) handleRead(from identity.Endpoint, reply *routing.Reply, 
 		s.hasAskedAll = false // it has recovered, so the other blockers may have too
 	}
 	state.isBlocker = !reply.Authoritative.Contains(s.position) && (reply.Standing == nil || !reply.Standing.Conditional.Contains(s.position))
+	state.lacksFilter = reply.Filter == nil && reply.Query.Read.NeedsFilter
 	switch {
-	case read.IsTruncatedBeforeKey():
+	case read.IsTruncatedBeforeKey(), read.IsFilterTruncated() && reply.Query.Prefix.Len() < keyfilter.BitCount && !l.hasProvider():
 		state.minPrefixLength = reply.Query.Prefix.Len() + prefixExtension
 		if state.minPrefixLength <= maxPrefixLength {
 			s.read(from, previous, reply.Query.Read.NeedsDigests)

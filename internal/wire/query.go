@@ -56,6 +56,8 @@ type Read struct {
 	NeedsDigests bool
 	// OmitsHashes reduces the digests to their labels, for a reader that has no page.
 	OmitsHashes bool
+	// NeedsFilter asks for QueryReply.Filter also from a server with authority.
+	NeedsFilter bool
 	// Salt is that of the hashes. It must be new for each server.
 	Salt record.PageSalt
 }
@@ -65,7 +67,7 @@ func (m *Read) Code(c *codec.Codec) {
 	m.ReaderVersion.Code(c)
 	codec.Bytes(c, &m.Multihash, record.MaxMultihashLength)
 	codec.Optional(c, &m.After)
-	if c.Flags(&m.NeedsDigests, &m.OmitsHashes); m.NeedsHashes() {
+	if c.Flags(&m.NeedsDigests, &m.OmitsHashes, &m.NeedsFilter); m.NeedsHashes() {
 		m.Salt.Code(c)
 	}
 }
@@ -250,6 +252,8 @@ type QueryReply struct {
 	Requirements *Requirements
 	// Unvalidated is set only in the reply to a listing check.
 	Unvalidated *Unvalidated
+	// Filter is set if the read asks for it or a leased replica lacks authority, unless its filter can rule out no key.
+	Filter *FilterAnswer
 }
 
 // Unvalidated says that the coordinators have not accepted the server's disk since its start.
@@ -290,6 +294,7 @@ func (m *QueryReply) Code(c *codec.Codec) {
 	codec.Optional(c, &m.FullStore)
 	codec.Optional(c, &m.Requirements)
 	codec.Optional(c, &m.Unvalidated)
+	codec.Optional(c, &m.Filter)
 }
 
 // Heartbeat tells a server that a client is online.

@@ -16,10 +16,17 @@ type Read struct {
 	SendTime time.Duration
 	// IsCountable means that the reply is for the keyspace asked, under a known policy that serves the reader.
 	IsCountable bool
+	// ReadPrefixLength is that of the prefix which the server has read.
+	ReadPrefixLength int
 	// Page is that of the key, or nil.
 	Page *record.Page
 	// Previous is the evidence of the server's earlier pages, or nil for a first one.
 	Previous *Evidence
+}
+
+// IsFilterTruncated reports whether a longer prefix may get a verdict of the server's filter.
+func (r *Read) IsFilterTruncated() bool {
+	return r.Page == nil && r.Filter != nil && r.Filter.IsTruncated
 }
 
 // IsTruncatedBeforeKey reports whether the server may have left out the key's page.

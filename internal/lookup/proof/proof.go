@@ -12,7 +12,9 @@
 //     read (quorum.Evidence). One server can name at most half of the servers to read.
 //  4. A keyspace is Exhaustive only with an absence quorum of such replicas, and while no
 //     server has named a first page that the reader lacks, so one holder's record is found.
-//  5. A record is absent only if the policy accepts the Exhaustive keyspaces, and they include
+//  5. It is also Exhaustive, whatever holds exist, if R leased replicas of that view lack the
+//     key in their filters, and so do Q servers that cover each epoch (IsAbsentFromFilters).
+//  6. A record is absent only if the policy accepts the Exhaustive keyspaces, and they include
 //     each earlier one that providers must write (IsAbsent).
 package proof
 
@@ -31,7 +33,7 @@ const (
 	// Adequate ends a lookup that has a provider: as many replies of any kind as
 	// an absence quorum, which include one of any 3 replicas.
 	Adequate
-	// Exhaustive is an absence quorum, which includes every record on 3 holders.
+	// Exhaustive is an absence quorum, which includes every record on 3 holders, or filters that rule out any record.
 	Exhaustive
 )
 

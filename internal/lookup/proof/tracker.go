@@ -21,6 +21,7 @@ type Server struct {
 	witnessEpoch view.Epoch
 	// namedCount is the servers that its gaps have added to the tracker.
 	namedCount int
+	filter     filterEvidence
 }
 
 // GetEvidence returns that of the server's last complete read that had any.
@@ -51,6 +52,8 @@ type Tracker struct {
 	servers []*Server
 	// gaps caches the result of JudgeGaps, or is nil.
 	gaps *quorum.Evidence
+	// hasPage means that some server has had a page of the key, and hasClearFilter that some filter has lacked it.
+	hasPage, hasClearFilter bool
 }
 
 // AddServer returns the index of endpoint, which it adds if it is new.
@@ -83,6 +86,7 @@ func (t *Tracker) SetView(v *view.View, replicas []identity.Endpoint) {
 func (t *Tracker) AddRead(server *Server, read Read) Evidence {
 	e := t.newEvidence(&read)
 	server.hasReplied = true
+	t.addFilterEvidence(server, &read, &e)
 	isComplete := !read.IsTruncatedBeforeKey() && !read.HasNextPage()
 	if isComplete && (!e.isEmpty() || e.isRead && server.evidence.isEmpty()) {
 		t.setEvidence(server, e)
@@ -144,7 +148,7 @@ func (t *Tracker) GetLevel(isPageMissing bool) Level {
 	neededCount := t.Rules.GetAbsenceQuorum(len(t.replicas))
 	switch repliedCount, answerCount := t.CountReplicas(); {
 	case isPageMissing:
-	case answerCount >= neededCount:
+	case answerCount >= neededCount || t.IsAbsentFromFilters():
 		return Exhaustive
 	case repliedCount >= neededCount:
 		return Adequate

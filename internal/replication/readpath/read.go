@@ -103,7 +103,9 @@ func (h *ReadHandler) Answer(query *wire.Query, reply *wire.QueryReply, send fun
 		reply.Requirements = h.recovery.NewRequirements(reply.Standing, prefix, snapshot)
 		if query.Prefix.Len() < keyspace.BitCount { // else it is a health query, and a survey needs all keys
 			h.Member.RecordRead()
-			reply.Authoritative = narrowed
+			if reply.Authoritative = narrowed; !dormancy.hasDormantClaim && h.needsFilterAnswer(query.Read, prefix, narrowed) {
+				reply.Filter = h.newFilterAnswer(prefix)
+			}
 		}
 		finish()
 	})

@@ -41,8 +41,14 @@ func (n *Network) ExpectFound(contents [][]byte, provider *simulation.Node, read
 	}
 }
 
-// ExpectAbsent expects NOT_FOUND from each reader, by default both clients.
+// ExpectAbsent is ExpectNotFound for contents that filters do not rule out, so it needs an absence quorum and no hold.
 func (n *Network) ExpectAbsent(contents [][]byte, readers ...*simulation.Node) {
+	n.T.Helper()
+	n.ExpectNotFound(n.PlantIntents(contents), readers...)
+}
+
+// ExpectNotFound expects NOT_FOUND from each reader, by default both clients.
+func (n *Network) ExpectNotFound(contents [][]byte, readers ...*simulation.Node) {
 	n.T.Helper()
 	if len(readers) == 0 {
 		readers = []*simulation.Node{n.OldClient, n.NewClient}

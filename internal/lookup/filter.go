@@ -1,0 +1,61 @@
+package lookup
+
+import (
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/lookup/proof"
+	"github.com/wayfern/wayfern/internal/quorum"
+	"github.com/wayfern/wayfern/internal/routing"
+)
+
+// getReadPrefixLength returns that of the prefix under which the server has answered reply.
+func getReadPrefixLength(reply *routing.Reply) int {
+	if len(reply.Query.Read.Multihash) > 0 {
+		return keyspace.BitCount
+	}
+	return reply.Query.Prefix.Len()
+}
+
+// needsFilters reports whether reads ask for the answers of key filters. A replica without
+// authority sends one unasked, so a lookup in a calm range pays nothing for them.
+func (s *directSearch) needsFilters() bool {
+	return s.tracker.HasClearFilter() && !s.lookup.hasProvider()
+}
+
+// isBlocked reports whether so many replicas lack authority that only key filters can prove absence.
+func (s *directSearch) isBlocked() bool {
+	blockerCount := 0
+	for _, state := range s.replicas {
+		if state.isBlocker {
+			blockerCount++
+		}
+	}
+	return blockerCount >= quorum.MinHolderCount
+}
+
+// askFilters reads the replicas again whose replies lack a current answer of their filters, while those can
+// still prove absence. Each is asked once for each view and policy, and again at a retry if the budgets pay.
+func (s *directSearch) askFilters(isRetry bool) {
+	if !s.hasAskedAll || !s.needsFilters() || !isRetry && !s.isBlocked() || s.getProof() == proof.Exhaustive {
+		return
+	}
+	var unknown []*server
+	possibleCount := 0
+	for _, state := range s.replicas {
+		switch verdict, isLeased := s.tracker.JudgeFilter(&state.Server); {
+		case verdict == proof.FilterUnknown && !state.isWaiting && state.received != nil && !state.lacksFilter:
+			unknown = append(unknown, state)
+		case verdict == proof.FilterUnknown && state.isWaiting, isLeased:
+			possibleCount++
+		}
+	}
+	if possibleCount+len(unknown) < s.tracker.Rules.GetFilterAbsenceQuorum(len(s.replicas)) {
+		return
+	}
+	round := sourceRound{s.view.Epoch, s.router.Directory.GetPolicy().Sequence}
+	for _, state := range unknown {
+		if state.filterRound != round || isRetry && s.lookup.tryRetry() {
+			state.filterRound = round
+			s.read(state.Endpoint, nil, true)
+		}
+	}
+}
