@@ -1,6 +1,8 @@
 package lookup
 
 import (
+	"slices"
+
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/lookup/proof"
 	"github.com/wayfern/wayfern/internal/quorum"
@@ -21,15 +23,26 @@ func (s *directSearch) needsFilters() bool {
 	return s.tracker.HasClearFilter() && !s.lookup.hasProvider()
 }
 
-// isBlocked reports whether so many replicas lack authority that only key filters can prove absence.
+// isBlocked reports whether so many leased replicas of the view lack authority, as in a hold, that no absence quorum can follow.
 func (s *directSearch) isBlocked() bool {
 	blockerCount := 0
 	for _, state := range s.replicas {
-		if state.isBlocker {
+		if state.isBlocker && state.isLeased && state.received != nil && state.received.ViewEpoch == s.view.Epoch {
 			blockerCount++
 		}
 	}
 	return blockerCount >= quorum.MinHolderCount
+}
+
+// isBlocked reports whether no search would reach an absence quorum, or read a further source or page, by waiting.
+func (l *lookup) isBlocked() bool {
+	return !l.isPaging() && !slices.ContainsFunc(l.searches[:], func(s search) bool {
+		direct, isDirect := s.(*directSearch)
+		if s == nil || isDirect && !direct.isReading || s.getProof() == proof.Exhaustive {
+			return false
+		}
+		return !isDirect || !direct.isBlocked() || direct.isAwaitingSources()
+	})
 }
 
 // askFilters reads the replicas again whose replies lack a current answer of their filters, while those can

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -29,8 +28,7 @@ func wipeTwoDisksAfterACrash(n *simtest.Network) {
 func TestWipedDisksHoldNoKeyWithAnEarlierCrashedSuspect(t *testing.T) {
 	n := simtest.NewShortHorizonNetwork(t, 1, 20, 3*time.Second)
 	wipeTwoDisksAfterACrash(n)
-	result := n.NewClient.Find(n.NewContents(1)[0])
-	knownbug.ExpectFailure(t, 149, func(t testing.TB) { simtest.ExpectOutcomeOrReport(t, result, lookup.NotFound) })
+	n.ExpectNotFound(n.NewContents(1), n.NewClient)
 }
 
 // The suspect is only cut off. The planted record stands for one that it takes by repair from two disks after their spread.
@@ -69,5 +67,5 @@ func TestFormerSuspectHoldsKeysWithLaterSuspectsOfItsSide(t *testing.T) {
 	n.Partition(holders)
 	n.Run(endTime + 5*lease - n.Elapsed())
 	expectSuspectsInView(n, servers[9], 2)
-	n.ExpectOutcome(n.NewClient, content, lookup.Unavailable)
+	n.ExpectOutcome(n.NewClient, n.PlantIntents([][]byte{content})[0], lookup.Unavailable)
 }

@@ -183,3 +183,25 @@ func TestReaderLengthensItsPrefixForADenseFilter(t *testing.T) {
 	n.Run(3 * n.Config.MembershipLease)
 	n.ExpectNotFound(n.NewContents(10), n.NewClient)
 }
+
+func TestHoldDoesNotDelayALookupOfStoredContent(t *testing.T) {
+	n := newCoveredNetwork(t, 24, simtest.DisableTimedRepair)
+	contents := n.Store(n.OldClient, 20)
+	measureMedianLatency := func() time.Duration {
+		var latencies []time.Duration
+		for _, content := range contents {
+			startTime := n.Elapsed()
+			n.ExpectOutcome(n.OldClient, content, lookup.Found)
+			latencies = append(latencies, n.Elapsed()-startTime)
+		}
+		slices.Sort(latencies)
+		return latencies[len(latencies)/2]
+	}
+	calmLatency := measureMedianLatency()
+	simtest.Crash(n.SelectServers(6)...)
+	n.Run(3 * n.Config.MembershipLease)
+	n.ExpectOutcome(n.OldClient, n.NewIntendedContent(), lookup.Unavailable)
+	if latency := measureMedianLatency(); latency > calmLatency*3/2 {
+		t.Errorf("a lookup takes %v in a hold and %v before it, expected at most 1.5 times that", latency, calmLatency)
+	}
+}

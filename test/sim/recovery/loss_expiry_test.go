@@ -7,7 +7,6 @@ import (
 
 	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/keyspace"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/test/sim/simtest"
@@ -41,7 +40,7 @@ func TestExpiredLossesHoldNoKeyWithOneSuspect(t *testing.T) {
 				}
 			}
 			n.Run(3 * lease)
-			n.ExpectOutcome(n.NewClient, n.NewContents(1)[0], lookup.Unavailable)
+			n.ExpectOutcome(n.NewClient, n.NewIntendedContent(), lookup.Unavailable)
 			simtest.Start(crashed[1:]...)
 			n.Run(5 * lease)
 			if count := len(servers[9].Peer.GetHolder(simtest.NewVersion).Member.GetView().Suspects); count != 1 {
@@ -107,17 +106,13 @@ func TestLossesThatTookNoWritesCountForOneHorizon(t *testing.T) {
 			}
 			simtest.Start(servers[4:6]...)
 			n.Run(5 * lease)
-			result := n.NewClient.Find(n.NewContents(1)[0])
+			result := n.NewClient.Find(n.NewIntendedContent())
 			if result.Outcome != lookup.Unavailable || areWiped && !strings.Contains(result.Reason, "has 1 suspect,") {
 				t.Errorf("the outcome before the horizon is %v (%s), expected a hold", result.Outcome, result.Reason)
 			}
 			n.Run(endTime + 5*lease - n.Elapsed())
 			expectSuspectsInView(n, servers[9], 1)
-			knownbug.ExpectFailure(t, 149, func(t testing.TB) {
-				for _, content := range n.NewContents(20) {
-					simtest.ExpectOutcomeOrReport(t, n.NewClient.Find(content), lookup.NotFound)
-				}
-			})
+			n.ExpectNotFound(n.NewContents(20), n.NewClient)
 		})
 	}
 }

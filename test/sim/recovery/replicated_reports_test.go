@@ -63,7 +63,7 @@ func TestWipedDisksWithRefusedSpreadsHoldKeysWithAnEarlierSuspect(t *testing.T) 
 		return isSpread // no reply
 	})
 	wipeTwoDisksAfterACrash(n)
-	n.ExpectOutcome(n.NewClient, n.NewContents(1)[0], lookup.Unavailable)
+	n.ExpectOutcome(n.NewClient, n.NewIntendedContent(), lookup.Unavailable)
 }
 
 // The disks have spread their records for the first suspect, but not for the third holder.

@@ -25,11 +25,7 @@ func TestSuspectsThatStopJustAfterTheHealHoldNoKey(t *testing.T) {
 		t.Fatalf("the view has %d suspects, expected %d", count, len(holders))
 	}
 	n.ExpectFound([][]byte{content}, provider, n.OldClient)
-	knownbug.ExpectFailure(t, 149, func(t testing.TB) {
-		for _, absent := range n.NewContents(20) {
-			simtest.ExpectOutcomeOrReport(t, n.OldClient.Find(absent), lookup.NotFound)
-		}
-	})
+	n.ExpectNotFound(n.NewContents(20), n.OldClient)
 }
 
 // One suspect restarts gracefully beside a fourth one, which then returns. The planted record stands for one that repair brings later.
@@ -91,12 +87,10 @@ func TestSuspectsThatStopBeyondASplitHoldNoKeyAfterTheHeal(t *testing.T) {
 			expectNeverMissing(n, content, 6*n.Config.MembershipLease)
 			hasHoldAfterChurn := hasHold(n)
 			n.ExpectFound([][]byte{content}, provider, n.OldClient)
+			n.ExpectNotFound(n.NewContents(20), n.OldClient)
 			knownbug.ExpectFailure(t, 149, func(t testing.TB) {
 				if hasHoldAfterHeal || hasHoldAfterChurn {
 					t.Errorf("hasHold is %t 6 leases after the heal and %t 6 leases after a join and a crash, expected false", hasHoldAfterHeal, hasHoldAfterChurn)
-				}
-				for _, absent := range n.NewContents(20) {
-					simtest.ExpectOutcomeOrReport(t, n.OldClient.Find(absent), lookup.NotFound)
 				}
 			})
 		})

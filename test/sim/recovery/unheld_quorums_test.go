@@ -124,7 +124,7 @@ func TestHoldOfThreeCrashesEndsAtTheHorizonAfterAnElection(t *testing.T) {
 	n, servers := simtest.NewLongSplitNetwork(t, 1)
 	simtest.Crash(servers[:3]...)
 	n.Run(3 * n.Config.MembershipLease)
-	n.ExpectOutcome(n.NewClient, n.NewContents(1)[0], lookup.Unavailable)
+	n.ExpectOutcome(n.NewClient, n.NewIntendedContent(), lookup.Unavailable)
 	simtest.Crash(n.Coordinators...)
 	simtest.Start(n.Coordinators...)
 	n.Run(n.Config.GetHorizon())
@@ -178,7 +178,7 @@ func TestHoldOfTheThreeOldestServersEndsAfterAnElection(t *testing.T) {
 
 func expectHoldToEndAfterElection(n *simtest.Network) {
 	n.T.Helper()
-	n.ExpectOutcome(n.NewClient, n.NewContents(1)[0], lookup.Unavailable)
+	n.ExpectOutcome(n.NewClient, n.NewIntendedContent(), lookup.Unavailable)
 	simtest.Crash(n.Coordinators...)
 	simtest.Start(n.Coordinators...)
 	n.Run(n.Config.GetHorizon() + 3*n.Config.MembershipLease)
