@@ -84,7 +84,7 @@ func TestLookupLearnsTheRemovalOfItsSilentReplicas(t *testing.T) {
 	t.Run("simultaneous crashes", func(t *testing.T) {
 		n := newIdleNetwork(t)
 		simtest.Crash(n.GetServers()[:3]...)
-		if result := n.OldClient.Find(n.NewContents(1)[0]); result.Outcome != lookup.Unavailable || !strings.Contains(result.Reason, "17 held by a suspected split") {
+		if result := n.OldClient.Find(n.NewIntendedContent()); result.Outcome != lookup.Unavailable || !strings.Contains(result.Reason, "17 held by a suspected split") {
 			t.Errorf("the lookup ended %s (%s), expected %s because of a hold", result.Outcome, result.Reason, lookup.Unavailable)
 		}
 		n.DeclareCrashed()

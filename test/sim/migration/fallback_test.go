@@ -119,7 +119,7 @@ func TestNewReaderNeverReadsV1OnceThatIsNotWritten(t *testing.T) {
 	n.MoveToNewOnly()
 	n.WaitUntilComplete(keyspace.NewVersions(simtest.NewVersion))
 	simtest.Crash(n.GetServers()[:10]...)
-	if count := countReads(n, n.NewClient, simtest.OldVersion, func() { n.ExpectOutcome(n.NewClient, n.NewContents(1)[0], lookup.Unavailable) }); count > 0 {
+	if count := countReads(n, n.NewClient, simtest.OldVersion, func() { n.ExpectOutcome(n.NewClient, n.NewIntendedContent(), lookup.Unavailable) }); count > 0 {
 		t.Errorf("the reader made %d reads in v1, expected none", count)
 	}
 }
