@@ -69,6 +69,7 @@ The [bug index](bugs.md) lists one entry for each bug, with its state.
 - [Retries that kept a network down](overload.md)
 - [Lookups under overload](admission.md)
 - [Short queues under overload](queue-delay.md)
+- [A limiter that refuses only a lasting excess](limiter.md)
 - [A cold start beyond the cores](cold-start.md)
 - [CPU time per lookup, and `scale.json` on 32 cores](lookup-cpu.md)
 - [Why `scale.json` collapsed](scale-collapse.md)

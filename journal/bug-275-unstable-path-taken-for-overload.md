@@ -1,6 +1,6 @@
 # Bug 275: an unstable path makes a reader refuse its own lookups
 
-State: tried and failed
+State: fixed
 
 **Found by** a model that tested network paths.
 
@@ -13,3 +13,5 @@ State: tried and failed
 Since the second fix of [bug 88](bug-88-split-refused-reachable-records.md), short outages cost no lookup. The drifting round trip still does, and so can replies that are all late for 700 ms.
 
 **Tried and not kept.** While no server had been saturated for 10 s, the queue could grow for 4 s before refusals began. Both tests and the tester's script then passed. But a model that tested it found a collapse: a reader with a timeout of 2 s that overloaded its own downlink found nothing after 5 s, against 10 lookups a second before. Its waiting lookups timed out, so the queue stopped growing and the overload never started.
+
+**Fix.** The [limiter's redesign](limiter.md). An overload now needs a wait of 2.5 s during which replies met queues, and a wait that the path probe explains does not count. The probe runs once for each backlog instead of once in 10 s. A waiting lookup keeps half of a short timeout, so the collapse above cannot happen. `TestBrieflySaturatedServersCostNoLookup` and `TestStalledServersCostNoLookup` cover the late replies.

@@ -33,3 +33,7 @@ The script still failed in some runs: 14 to 48% of the reachable lookups in 3 ru
 **Left.** A stall of 700 ms or more under a growing queue can be an overload by the limiter's definition, with or without a split. So is a shorter one in which all replicas report saturation. Refusals then continue for 2 to 5 s after it. That is bug 275.
 
 **Cost.** A peer with waiting lookups now also probes among saturated servers: 4 queries without a read for each round.
+
+## Later
+
+The [limiter's redesign](limiter.md) removed what was left. Silence no longer lowers the limit at all, so the probes of each quarter of the keyspace are gone too.

@@ -278,7 +278,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | [272](bug-272-wiped-holder-leaves.md) | a wiped holder did not count after a graceful stop | fixed |
 | [273](bug-273-announce-ignores-packet-loss.md) | a bulk announce flooded an uplink with a short queue | fixed |
 | [274](bug-274-retry-leaves-its-expiry-to-a-fill.md) | a retry that left its ids to a fill of v1 postponed their deadline | fixed |
-| [275](bug-275-unstable-path-taken-for-overload.md) | an unstable path makes a reader refuse its own lookups | tried and failed |
+| [275](bug-275-unstable-path-taken-for-overload.md) | an unstable path makes a reader refuse its own lookups | fixed |
 | [276](bug-276-servers-of-another-address-family.md) | servers that advertise IPv6 degrade a network of IPv4 peers | not reached |
 | [277](bug-277-restart-discards-conversions.md) | a restart discarded the conversions of an unfinished list | fixed |
 | [278](bug-278-conversions-outlast-their-timeout.md) | an old provider's concurrent calls outlast their timeout in an outage | fixed |

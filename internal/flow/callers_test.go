@@ -57,7 +57,7 @@ func (m *networkModel) submitOperation(limiter *Limiter, done func()) {
 			if m.latencies = append(m.latencies, m.now-arrivalTime); delay < PromptDelay {
 				limiter.RaiseLimit()
 			}
-			m.scheduleEvent(time.Duration(2*m.random.Float64()*float64(limiter.EndOperation(false))), release)
+			m.scheduleEvent(time.Duration(2*m.random.Float64()*float64(limiter.GetIdleTime(false))), release)
 			m.scheduleEvent(0, done)
 		})
 	}, func() { m.refusedCount++ })

@@ -113,7 +113,7 @@ func (m *callerModel) run(countPerTick int, duration time.Duration) {
 func TestLimiterQueuesABurst(t *testing.T) {
 	var m callerModel
 	m.run(3, 2*time.Second)
-	m.limiter.StartOverload()
+	m.limiter.AddRefusal(Saturated + 1)
 	earlyCount := len(m.latencies)
 	if m.run(0, 4600*time.Millisecond); earlyCount+len(m.latencies) != 6000 {
 		t.Errorf("%d of 6,000 operations ended in 1.1 times their service time", earlyCount+len(m.latencies))

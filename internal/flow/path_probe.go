@@ -6,44 +6,39 @@ import (
 )
 
 const (
+	// pathProbeDelay is the queueing wait after which a delay that no server reports is tested.
+	pathProbeDelay = OverloadDelay / 8
 	// pathProbeSampleCount is the replies, none of them prompt, that show a longer path.
 	pathProbeSampleCount = 8
-	// pathProbeTimeout delays an overload by no more than a burst does.
-	pathProbeTimeout = maxBurstPeriodCount * arrivalPeriod
+	// pathProbeTimeout lets the operations in flight end on a path of over a second.
+	pathProbeTimeout = 4 * time.Second
 )
 
 // pathProbe tells a longer path from a queue that the caller's own operations cause. It
-// holds the limit at smallLimit, which empties such a queue.
+// holds the operations in flight at smallLimit, which empties such a queue.
 type pathProbe struct {
-	deadline, nextStartTime time.Duration
+	deadline time.Duration
 	// drainTime is when the load had fallen to smallLimit, or math.MaxInt64.
 	drainTime time.Duration
 	// sampleCount is the replies to requests sent since drainTime, and minDelay their lowest delay.
-	sampleCount   int
-	minDelay      time.Duration
-	previousLimit float64
+	sampleCount int
+	minDelay    time.Duration
+	// hasFoundQueue means that a probe of the present backlog has shown no longer path.
+	hasFoundQueue bool
+	// pathChangeTime is the Limiter.queueingTime at which the last one was shown.
+	pathChangeTime time.Duration
 }
 
-// IsProbingPath reports whether the limit is low only to measure the path.
+// IsProbingPath reports whether few operations run only to measure the path.
 func (l *Limiter) IsProbingPath() bool { return l.probe.deadline != 0 && l.Clock() < l.probe.deadline }
 
-// startPathProbe precedes an overload for which no server is responsible.
-func (l *Limiter) startPathProbe(now time.Duration) {
-	if now < l.probe.nextStartTime || l.HasSaturatedServers() || l.wasOverloaded(now) {
-		return
-	}
-	l.probe = pathProbe{
-		deadline: now + pathProbeTimeout, nextStartTime: now + saturationMemory,
-		drainTime: math.MaxInt64, minDelay: math.MaxInt64, previousLimit: l.limit,
-	}
-	l.setLimit(smallLimit)
-}
-
-// cancelPathProbe ends a probe at a reply which shows that the cause was a queue.
-func (l *Limiter) cancelPathProbe(queueDelay time.Duration) {
-	if l.IsProbingPath() && (queueDelay < PromptDelay || l.HasSaturatedServers()) {
-		l.probe.deadline = 0
-		l.setLimit(l.probe.previousLimit)
+// updatePathProbe starts a probe, or ends it at a reply which shows that the cause was a queue.
+func (l *Limiter) updatePathProbe(queueDelay, now time.Duration) {
+	switch p := &l.probe; {
+	case queueDelay < PromptDelay || l.hasSaturatedMajority():
+		p.deadline = 0
+	case !p.hasFoundQueue && now >= l.overloadEnd && l.getQueueingWait() >= pathProbeDelay:
+		p.deadline, p.drainTime, p.sampleCount, p.minDelay, p.hasFoundQueue = now+pathProbeTimeout, math.MaxInt64, 0, math.MaxInt64, true
 	}
 }
 
@@ -63,8 +58,8 @@ func (l *Limiter) AddPathSample(sendTime, queueDelay time.Duration) (increase ti
 	if p.sampleCount < pathProbeSampleCount {
 		return 0
 	}
-	p.deadline, l.calmTime, l.lateShare, l.excessPeriodCount = 0, 0, 0, 0
-	l.hasBurst = l.HasWaiters()
-	l.setLimit(calmLimit)
-	return p.minDelay
+	increase = p.minDelay
+	*p, l.calmTime, l.lateShare, l.queueDelay = pathProbe{pathChangeTime: l.queueingTime}, 0, 0, 0
+	l.setLimit(max(l.limit, calmLimit))
+	return increase
 }

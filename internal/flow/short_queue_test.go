@@ -11,7 +11,9 @@ func TestLimiterRefusesNoneOfAFewWaitingOperations(t *testing.T) {
 	limiter := Limiter{Clock: func() time.Duration { return now }}
 	refusedCount := 0
 	submit := func() { limiter.Submit(func(func()) {}, func() { refusedCount++ }) }
-	submit()
+	for range smallLimit {
+		submit()
+	}
 	for index := range 12 {
 		now += LateDelay
 		// Some servers are saturated: too many for a local cause, and too few for the whole network.

@@ -146,7 +146,7 @@ func (s *delegatedSearch) recordPartialAnswer() {
 // timeout, so no round starts with less time left than a lookup needs in order to start.
 func (s *delegatedSearch) getRoundPause() time.Duration {
 	pause, timeout := flow.GetBackoff(maxRetryDelay, maxDelegationPause, s.partialCount-wire.DelegateCount), s.lookup.options.Timeout
-	if s.lookup.getAge()+pause > timeout-min(timeout, DefaultTimeout)/startDeadlineDivisor {
+	if s.lookup.getAge()+pause > s.lookup.getStartDeadline() {
 		return timeout
 	}
 	return pause

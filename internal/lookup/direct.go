@@ -133,12 +133,10 @@ func (s *directSearch) pause(delay time.Duration) {
 	s.timer.Stop()
 	s.timer.Schedule(delay)
 	s.needsWalk = s.view == nil
-	if s.lookup.hasLongTimeout { // which can outlast a refusal by every replica
-		for _, state := range s.replicas {
-			state.wasRead = state.isWaiting || state.received != nil
-		}
-		s.hasAskedAll = false
+	for _, state := range s.replicas { // the lookup can outlast a refusal by every replica
+		state.wasRead = state.isWaiting || state.received != nil
 	}
+	s.hasAskedAll = false
 }
 
 func (s *directSearch) stop() {

@@ -7,25 +7,26 @@ import (
 	"github.com/wayfern/wayfern/internal/flow"
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/quorum"
 	"github.com/wayfern/wayfern/internal/routing"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
 const (
-	// firstPause follows the first refusals of a lookup's priority. Each further one is
-	// four times as long, and maxPauseCount of them end the lookup.
-	firstPause    = 250 * time.Millisecond
-	maxPauseCount = 2
+	// firstPause follows the first refusals of a lookup's priority. Each further one is four
+	// times as long, up to half of flow.OverloadDelay.
+	firstPause = 250 * time.Millisecond
+	// releaseCount is the served reads after which a lookup no longer counts as in flight, so
+	// that a proof which waits for a few replicas delays no other lookup.
+	releaseCount = 3 * keyspace.ReplicaCount / 4
 	// slowLookupAge is above the p99 of calm lookups across continents.
 	slowLookupAge = 750 * time.Millisecond
-	// overloadTimeout and two calm round trips end a lookup of a peer that refuses others.
-	overloadTimeout = 550 * time.Millisecond
 	// silentRetryCost is for the retransmissions and relayed attempts of a read that
 	// repeats one without a reply.
 	silentRetryCost = 3
-	// startDeadlineDivisor gives the share of its timeout that a lookup needs in order to start.
-	startDeadlineDivisor = 8
+	// minRunTime, or half of a shorter timeout, is what a lookup needs in order to start.
+	minRunTime = DefaultTimeout / 8
 )
 
 // newLookupBudget lets a failing lookup repeat about one round of reads in 10 s. Each
@@ -51,9 +52,6 @@ type overload struct {
 	hasSecondRefuser bool
 	// hasThreshold means that a served read has named one.
 	hasThreshold bool
-	// isServedLate means that servers are saturated, and no served read was prompt.
-	isServedLate                bool
-	overloadTimer, silenceTimer *host.Timer
 	// servedCount and refusedCount count the reads that were served, and the refusals of priority.
 	servedCount, refusedCount int
 	pauseCount                int
@@ -73,10 +71,7 @@ const (
 func (l *lookup) start() (cancel func()) {
 	l.timer = host.NewTimer(l.Router, l.handleTimer)
 	l.preferenceTimer = host.NewTimer(l.Router, l.startSearches)
-	l.overloadTimer = host.NewTimer(l.Router, l.shedIfOverloaded)
-	l.silenceTimer = host.NewTimer(l.Router, l.releaseIfUnreachable)
-	l.release = func() {}
-	l.timer.Schedule(l.options.Timeout - l.options.Timeout/startDeadlineDivisor)
+	l.timer.Schedule(l.getStartDeadline())
 	refuse := l.timer.Expedite
 	if l.hasLongTimeout = l.options.isTimeoutLong(); l.hasLongTimeout {
 		refuse = nil
@@ -85,9 +80,13 @@ func (l *lookup) start() (cancel func()) {
 	return l.stop
 }
 
+// getStartDeadline returns the age after which the rest of the timeout is too short for a round of reads.
+func (l *lookup) getStartDeadline() time.Duration {
+	return l.options.Timeout - min(l.options.Timeout/2, minRunTime)
+}
+
 func (l *lookup) admit(release func()) {
 	now := l.Router.Uptime()
-	l.overloadTimer.Schedule(max(overloadTimeout+2*l.Router.Limiter.RoundTrip-(now-l.startTime), 0))
 	l.options.Timeout -= now - l.startTime
 	l.startTime, l.release, l.isAdmitted = now, release, true
 	l.timer.Stop()
@@ -97,48 +96,30 @@ func (l *lookup) admit(release func()) {
 
 func (l *lookup) canShed() bool { return !l.hasLongTimeout && l.Router.Limiter.IsOverloaded() }
 
-// shedIfOverloaded ends a slow lookup whose slot would serve a refused one better.
-func (l *lookup) shedIfOverloaded() {
-	if !l.canShed() {
-		l.overloadTimer.Schedule(flow.LateDelay)
+// releaseSlot frees the limiter's slot, if the lookup holds it. The random delay keeps peers from acting in phase.
+func (l *lookup) releaseSlot() {
+	release := l.release
+	if l.release = nil; release == nil {
 		return
 	}
-	l.shedReason = networkOverloadReason
-	l.evaluate()
-}
-
-// releaseAfterIdleTime frees the limiter's slot. The random delay keeps peers from acting in phase.
-func (l *lookup) releaseAfterIdleTime() {
-	if !l.isAdmitted {
-		return
-	}
-	if idleTime := l.Router.Limiter.EndOperation(!l.hasReply && l.refusedCount == 0); idleTime > 0 {
-		l.Router.AfterFunc(time.Duration(l.Router.Random().Int64N(int64(2*idleTime))), l.release)
+	if idleTime := l.Router.Limiter.GetIdleTime(!l.hasReply && l.refusedCount == 0); idleTime > 0 {
+		l.Router.AfterFunc(time.Duration(l.Router.Random().Int64N(int64(2*idleTime))), release)
 	} else {
-		l.release()
+		release()
 	}
 }
 
-// releaseIfWaiting frees the limiter's slot once the lookup mostly waits for a few servers.
-// A congested network keeps it for longer, since that is what slows the caller down.
+// releaseIfWaiting runs when replies are overdue. They are in no queue if a later query has had a prompt one.
 func (l *lookup) releaseIfWaiting() {
-	if l.releaseIfUnreachable(); l.attempt >= wideAttempt && !l.Router.Limiter.IsOverloaded() && (l.hasReply && !l.Router.Limiter.IsCongested() || l.getAge() >= l.getProbeTimeout()) {
-		l.release()
+	if l.servedCount >= releaseCount || l.Router.HasPromptReplySince(l.startTime) || l.getAge() >= l.Router.Network.RequestTimeout {
+		l.releaseSlot()
+	} else if l.Router.Limiter.HasWaiters() {
+		l.Router.ProbeIfSilent()
 	}
 }
 
-// releaseIfUnreachable frees the slot of a lookup whose replicas are silent while other
-// servers are prompt. If such lookups fill all slots, only probes can show that.
-func (l *lookup) releaseIfUnreachable() {
-	switch {
-	case !l.isSilent():
-	case l.Router.HasPromptReplySince(l.startTime):
-		l.release()
-	case l.Router.Limiter.HasWaiters():
-		l.Router.ProbeSilence(l.startTime)
-		l.silenceTimer.Schedule(flow.PromptDelay)
-	}
-}
+// isCongested reports whether most recent replies were late, or none arrives.
+func (l *lookup) isCongested() bool { return l.Router.Limiter.IsCongested() || l.Router.IsSilent() }
 
 func (l *lookup) getAge() time.Duration { return l.Router.Uptime() - l.startTime }
 
@@ -151,13 +132,10 @@ func (l *lookup) getPriority() flow.Priority {
 	return l.priority
 }
 
-// recordService notes a read by a server of the key's region. Thresholds miss the queues
-// outside a server's process, so under overload as many slow reads as deny a quorum end the lookup.
+// recordService notes a read by a server of the key's region.
 func (l *lookup) recordService(reply *routing.Reply) {
-	limiter := &l.Router.Limiter
-	l.isServedLate = (l.servedCount == 0 || l.isServedLate) && reply.QueueDelay >= flow.PromptDelay && limiter.HasSaturatedServers()
-	if l.servedCount++; l.isServedLate && l.servedCount >= quorum.MinHolderCount && limiter.IsCongested() && l.canShed() {
-		l.shedReason = networkOverloadReason
+	if l.servedCount++; l.servedCount == releaseCount && !l.Router.Limiter.IsOverloaded() {
+		l.releaseSlot()
 	}
 	if l.resumeTime, l.hasThreshold = 0, l.hasThreshold || reply.Threshold > 0; !reply.Authoritative.IsEmpty() {
 		l.budget.Earn(1)
@@ -166,7 +144,7 @@ func (l *lookup) recordService(reply *routing.Reply) {
 }
 
 // recordFailure notes a call that failed with err. If two servers refuse the lookup's
-// priority it pauses, in case they have only stalled, and then ends unless it hasLongTimeout.
+// priority it pauses, in case the excess is brief. It ends only if its peer is overloaded.
 func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 	failure := wire.GetBusyFailure(err)
 	if failure == nil || failure.Threshold == 0 || l.isDone {
@@ -178,20 +156,15 @@ func (l *lookup) recordFailure(from identity.Endpoint, err error) {
 	if l.hasSecondRefuser = l.hasSecondRefuser || from.ID != l.firstRefuser; l.servedCount > 0 || !l.hasSecondRefuser || l.isPaused() {
 		return
 	}
-	if l.pauseCount == maxPauseCount && l.hasLongTimeout {
-		// A lasting threshold would refuse the same priority until the timeout.
-		l.priority = flow.DrawPriority(l.Router.Random())
-		l.pauseSearches(l.Router.Network.RequestTimeout)
-		return
-	}
-	if l.pauseCount == maxPauseCount {
-		l.Router.Limiter.StartOverload()
-	}
-	if l.isBridged || l.pauseCount == maxPauseCount || l.canShed() {
+	if l.isBridged || l.canShed() {
 		l.shedReason = networkOverloadReason
 		return
 	}
-	l.pauseSearches(flow.GetBackoff(firstPause, l.options.Timeout, 2*l.pauseCount))
+	// A lasting threshold would refuse the same priority until the timeout.
+	if l.pauseCount > 0 {
+		l.priority = flow.DrawPriority(l.Router.Random())
+	}
+	l.pauseSearches(flow.GetBackoff(firstPause, flow.OverloadDelay/2, 2*l.pauseCount))
 	l.pauseCount++
 }
 
@@ -209,7 +182,7 @@ func (l *lookup) isPaused() bool { return l.Router.Uptime() < l.resumeTime }
 // canWiden reports whether a walk beyond the replicas is worth its requests: not while
 // the replicas may merely be slow.
 func (l *lookup) canWiden() bool {
-	return !l.isBridged && !l.Router.Limiter.IsCongested() && l.getAge() >= slowLookupAge
+	return !l.isBridged && !l.isCongested() && l.getAge() >= slowLookupAge
 }
 
 // canWalk reports whether the budgets allow a walk. The router itself paces one that follows silence.

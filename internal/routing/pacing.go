@@ -75,7 +75,7 @@ func (r *Router) RecordInboundDelay(delay time.Duration) {
 // IsCongested reports whether most recent requests were late or unanswered. The limiter
 // has samples only on a peer that makes lookups.
 func (r *Router) IsCongested() bool {
-	return r.Limiter.IsCongested() || r.upkeep.pacer.IsCongested(r.getOldestSampleTime())
+	return r.Limiter.IsCongested() || r.Limiter.IsInUse() && r.IsSilent() || r.upkeep.pacer.IsCongested(r.getOldestSampleTime())
 }
 
 // HasLateReplies implements relay.Topology.

@@ -73,9 +73,10 @@ func (r *Router) IsOutgrown(v *view.View) bool {
 // about equal round trip come in random order, which spreads a popular key's load.
 func (r *Router) SortReplicas(v *view.View, position keyspace.Position) []identity.Endpoint {
 	indexes, scores := v.SelectReplicas(position), make([]time.Duration, len(v.Members))
+	now := r.Uptime()
 	for _, index := range indexes {
 		roundTrip, _ := r.EstimateRoundTrip(v.Members[index].Endpoint)
-		scores[index] = roundTrip + time.Duration(r.Random().Int64N(int64(minRoundTripGain/2)))
+		scores[index] = r.unanswered.boundRoundTrip(v.Members[index].Endpoint, roundTrip, now) + time.Duration(r.Random().Int64N(int64(minRoundTripGain/2)))
 	}
 	slices.SortStableFunc(indexes, func(a, b int) int { return cmp.Compare(scores[a], scores[b]) })
 	replicas := make([]identity.Endpoint, len(indexes))

@@ -61,7 +61,7 @@ func (r *Router) trySend(query *Query) bool {
 	if !s.hasStarted {
 		s.startTime, s.hasStarted = now, true
 	}
-	if r.isSilent() && now < r.getBackoffEnd(s.sendTime) {
+	if r.IsSilent() && now < r.getBackoffEnd(s.sendTime) {
 		return query.Read != nil && query.Priority == 0 && r.RetryBudget.TrySpend(1, now)
 	}
 	s.sendTime = now
@@ -72,9 +72,13 @@ func (r *Router) getBackoffEnd(sendTime time.Duration) time.Duration {
 	return sendTime + min(sendTime-r.silence.startTime, r.Network.RequestTimeout)
 }
 
-func (r *Router) isSilent() bool {
+// IsSilent reports whether no server has replied for several hedge delays of querying.
+func (r *Router) IsSilent() bool {
 	return r.silence.hasStarted && r.Uptime()-r.silence.startTime > min(silenceHedgeCount*r.GetHedgeDelay(), r.Network.RequestTimeout/3)
 }
+
+// ProbeIfSilent makes a silent peer test other servers, at the pace of its queries.
+func (r *Router) ProbeIfSilent() { r.silence.timer.Schedule(0) }
 
 // probeOtherServer tests whether only the servers asked so far are silent, as in a split or
 // when a whole replica set is down. It tries the last server that replied, then random ones.
@@ -107,7 +111,7 @@ func (r *Router) endSilence(server identity.Endpoint) {
 // sendHeld tries the newest query first, since the older ones led nowhere. Saturated
 // servers get the refusable ones singly.
 func (r *Router) sendHeld() {
-	if now := r.Uptime(); r.isSilent() && now >= r.silence.probeTime {
+	if now := r.Uptime(); r.IsSilent() && now >= r.silence.probeTime {
 		r.silence.probeTime = r.getBackoffEnd(now)
 		r.probeOtherServer()
 	}

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/identity"
-	"github.com/wayfern/wayfern/internal/knownbug"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
@@ -59,12 +58,9 @@ func countFailuresOnLink(t *testing.T, getLinkState linkSchedule, rate int) map[
 func TestDriftingRoundTripCostsNoLookup(t *testing.T) {
 	for _, rate := range []int{20, 60} {
 		t.Run(fmt.Sprint(rate), func(t *testing.T) {
-			failureCounts := countFailuresOnLink(t, getDriftingLinkState, rate)
-			knownbug.ExpectFailure(t, 275, func(t testing.TB) {
-				if len(failureCounts) > 0 {
-					t.Errorf("the failures are %v, expected none", failureCounts)
-				}
-			})
+			if failureCounts := countFailuresOnLink(t, getDriftingLinkState, rate); len(failureCounts) > 0 {
+				t.Errorf("the failures are %v, expected none", failureCounts)
+			}
 		})
 	}
 }

@@ -1,11 +1,6 @@
 package lookup
 
-import (
-	"math"
-	"time"
-
-	"github.com/wayfern/wayfern/internal/quorum"
-)
+import "time"
 
 // overdueRoundTripCount bounds the wait for a first read. The router's own bound stays high after an overload.
 const overdueRoundTripCount = 3
@@ -50,21 +45,4 @@ func (l *lookup) isProbing() bool {
 	}
 	isEarly := l.attempt < wideAttempt || age < l.getProbeTimeout()
 	return isEarly && (age < firstReadDelay || limiter.IsCongested() || limiter.HasSaturatedServers() || l.isSilent())
-}
-
-// getReadQuota returns how many more replicas may be asked now, or math.MaxInt for all.
-// Among saturated servers, a lookup reads its first replicas singly until one is prompt.
-// Each overdue read allows one more.
-func (s *directSearch) getReadQuota() int {
-	l, quota := s.lookup, 1
-	isSerial := l.isServedLate && (l.servedCount < quorum.MinHolderCount || s.router.Limiter.IsCongested() && l.getAge() < s.router.Network.RequestTimeout/2)
-	if !isSerial {
-		return math.MaxInt
-	}
-	for _, state := range s.replicas {
-		if state.isWaiting {
-			quota--
-		}
-	}
-	return quota + s.reads.CountOverdue(s.router)
 }

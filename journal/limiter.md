@@ -1,0 +1,46 @@
+# A limiter that refuses only a lasting excess
+
+## The problem
+
+With one process per peer, wide-area delays, bursts of lookups and cores about 85% busy, a quarter of all lookups failed, 91% of them by the reader's own limiter. `lookup-bursts.json` reproduces it in the simulator: 24.6% of the lookups in its bursts' window fail, 88% of them locally, at a mean load of 55% of the capacity.
+
+The limiter had six ways into an overload, with waits of 100, 200 and 500 ms, and three exemptions. Each had been added for one finding (bugs [88](bug-88-split-refused-reachable-records.md), [133](bug-133-longer-path.md), [275](bug-275-unstable-path-taken-for-overload.md) and [281](bug-281-simulated-record-stays-unavailable.md)). All of them tried to tell an overload from a burst within a fraction of a second, and only time can do that. After any congestion, the limit also rose slowly for 3 s, so the limiter's own recovery looked like an overload.
+
+## The design
+
+[The manual](../docs/overload.md#a-peer-admits-its-own-lookups) has the rules.
+
+| Question | Choice | Rejected |
+|---|---|---|
+| When to refuse | After an excess of 2.5 s, a quarter of the default timeout | Newest first, without any refusal: it starves a pool of workers, and the excess fails only after 9 s. |
+| How the limit moves | In proportion to the delay, by Little's law, with no memory | Fixed steps with a slow phase. A start rate instead of a window: it needs no slots, but loses the pacing by replies. |
+| What silence means | Nothing; the router already backs off | Congestion, unless four probes explain it |
+| Slow lookups of an overloaded peer | They run to their end | A deadline of 550 ms, and serial reads. Both [gained little](queue-delay.md#each-change-alone). |
+
+## Results
+
+Simulated, seed 1, one run each.
+
+| | Before | After |
+|---|---|---|
+| `lookup-bursts.json`: failed of 7,970 | 1,482 | 0 |
+| … p99 to the first provider in the bursts | infinite | 1.5 to 1.8 s |
+| `simulated-overload.json`, 900/s: answers/s in each 5 s | 193, 194, 193, 195 | 195, 180, 190, 196 |
+| … p99 of those answers | 728, 481, 454, 458 ms | 3,808, 2,297, 481, 374 ms |
+| The servers of `lookup-bursts.json` and 4 gateways: answers/s at 274/s; at 371/s | 262; 242 | 274; 264 |
+
+**The cost** is the start of a real overload: for its first 5 to 10 s, answers take up to 4 s instead of 0.7 s.
+
+## What failed on the way
+
+- **A lower target delay for an overloaded peer.** Peers that were not overloaded then took the servers: 4 of 60 got five times the answers of the others, and a gateway's limit fell from 16 to 3.5. The target now depends only on the servers' marks.
+- **A slower increase than decrease** had the same effect, because noise then lowers the limit. It remains only below a limit of 2.
+- **The backlog alone as the sign of an overload.** Among 1,000 callers, a sixth were served in full at a limit of 1, never became overloaded, and waited up to 5.9 s. Hence the second condition, on the servers' delay. With 100 ms instead of 200 ms there, the bursts lost up to 4 lookups.
+- **No wait for the first reply after an idle period.** The same callers then queued 10 to 15 s of work.
+- **Pauses of 2.5 s after a refusal** kept the slots of paused lookups, and goodput fell to 74/s for two seconds.
+
+`TestManyLimitersKeepASharedQueueShort` bounds the longest of 20,000 latencies at 600 ms. Over five seeds at three times the capacity, that was 582 to 649 ms before and is 578 to 827 ms now; p99 fell from about 280 to 260 ms.
+
+## Crashed servers were preferred
+
+`TestSlowAbsenceProofsDelayNoFirstProvider` first failed for another reason. After a period of late replies, the estimates of all live servers had risen, and those of three crashed ones had not. Every lookup read those first, one after the other, until the first timeout. A server now ranks by the age of its oldest unanswered query too.
