@@ -70,6 +70,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Keyspace v{{ $labels.keyspace }} has too few servers to confirm a write."
+      - alert: WayfernKeysAffected
+        expr: max by (keyspace, operation) (wayfern_affected_keys_ratio) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of keyspace v{{ $labels.keyspace }} has no {{ $labels.operation }} quorum. The leader's status names the command that helps."
       - alert: WayfernSuspectedSplit
         expr: max(wayfern_suspects) > 0
         for: 2m

@@ -15,6 +15,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/wayfern/wayfern/internal/httpapi"
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/survey"
@@ -23,12 +24,17 @@ import (
 // maxPreviewCount is the servers that a confirmation names.
 const maxPreviewCount = 20
 
+const (
+	declarationWarning = "If they are only cut off, a record that they alone hold will be reported as not found."
+	waiverWarning      = "A STORED record that no remaining server holds will be reported as not found, until its provider renews it."
+)
+
 func newMembershipCommand() *cobra.Command {
 	command := &cobra.Command{Use: "membership", Short: "List the servers and coordinators, or resolve a loss of servers"}
 	command.AddCommand(
 		newMembershipListCommand(),
-		newMembershipLossCommand("Declare that the servers lost in a suspected split have crashed", policy.CommandDeclareCrashed, previewDeclareCrashed),
-		newMembershipLossCommand("Give up the records of key ranges that have lost too many holders", policy.CommandWaive, newWaivePreview()),
+		newMembershipLossCommand("Declare that the servers lost in a suspected split have crashed", policy.CommandDeclareCrashed, policy.CommandDeclareServersCrashed, previewDeclareCrashed),
+		newMembershipLossCommand("Give up the records of lost servers, or of key ranges that have lost too many holders", policy.CommandWaive, policy.CommandWaiveServers, newWaivePreview()),
 	)
 	return command
 }
@@ -47,10 +53,13 @@ func addPrefixFlag(command *cobra.Command, prefix *keyspace.Prefix) {
 type memberList struct {
 	httpapi.CoordinatorList
 	*httpapi.ServerList
+	// Remedy is that of httpapi.NetworkStatus.
+	Remedy string `json:"remedy,omitempty"`
 }
 
 func newMembershipListCommand() *cobra.Command {
 	var filter httpapi.ServerFilter
+	var selection policy.Selection
 	var isJSON, isUncertified bool
 	isSelected := make([]bool, len(httpapi.ServerStates))
 	command := NewAPICommand("list", "Show the coordinators' health and the servers", cobra.NoArgs,
@@ -68,8 +77,11 @@ func newMembershipListCommand() *cobra.Command {
 			}
 			servers, serversErr := client.ListServers(ctx, filter)
 			if serversErr == nil {
-				servers.Servers = slices.DeleteFunc(servers.Servers, func(server httpapi.Server) bool { return isUncertified && server.Owner != "" })
+				servers.Servers = slices.DeleteFunc(selectServers(servers.Servers, &selection), func(server httpapi.Server) bool { return isUncertified && server.Owner != "" })
 				list.ServerList = &servers
+				if network, err := client.GetNetworkStatus(ctx); err == nil { // the list is useful without it
+					list.Remedy = network.Remedy
+				}
 			}
 			if isJSON {
 				return cmp.Or(serversErr, PrintJSON(command, list))
@@ -82,6 +94,7 @@ func newMembershipListCommand() *cobra.Command {
 	command.Flags().BoolVar(&filter.IsOld, "old", false, "list only servers that do not count as upgraded")
 	command.Flags().BoolVar(&isUncertified, "uncertified", false, "list only servers without a certificate")
 	addPrefixFlag(command, &filter.Prefix)
+	addSelectionFlags(command, func() *policy.Selection { return &selection })
 	AddJSONFlag(command, &isJSON)
 	return command
 }
@@ -99,6 +112,9 @@ func (list *memberList) write(output io.Writer) error {
 		}
 		fmt.Fprintf(table, "\nservers: %s in the last hour\n", strings.Join(counts, ", "))
 		writeServers(table, list.Servers)
+	}
+	if list.Remedy != "" {
+		fmt.Fprintf(table, "\n%s\n", escapeControlCharacters(list.Remedy))
 	}
 	return table.Flush()
 }
@@ -122,13 +138,47 @@ func writeServerPreview(table io.Writer, servers []httpapi.Server) {
 // previewFunc is a LossPreview of the keys under prefix.
 type previewFunc func(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) ([]string, error)
 
-func newMembershipLossCommand(summary string, kind policy.CommandKind, preview previewFunc) *cobra.Command {
+// newMembershipLossCommand signs kind for a prefix, which preview describes, or selectionKind for selected servers.
+func newMembershipLossCommand(summary string, kind, selectionKind policy.CommandKind, preview previewFunc) *cobra.Command {
 	unsigned := &policy.Command{Kind: kind}
 	command := NewLossCommand(summary, unsigned, func(ctx context.Context, output io.Writer, client *httpapi.Client) ([]string, error) {
+		if unsigned.Selection != nil {
+			return previewSelection(ctx, output, client, unsigned)
+		}
 		return preview(ctx, output, client, unsigned.Prefix)
 	})
 	addPrefixFlag(command, &unsigned.Prefix)
+	addSelectionFlags(command, func() *policy.Selection {
+		unsigned.Kind, unsigned.Selection = selectionKind, cmp.Or(unsigned.Selection, &policy.Selection{})
+		return unsigned.Selection
+	})
 	return command
+}
+
+func selectServers(servers []httpapi.Server, selection *policy.Selection) []httpapi.Server {
+	isSelected := selection.NewMatcher()
+	return slices.DeleteFunc(servers, func(server httpapi.Server) bool {
+		return !selection.IsEmpty() && !isSelected(identity.Endpoint{ID: server.ID, Address: server.Address})
+	})
+}
+
+func previewSelection(ctx context.Context, output io.Writer, client *httpapi.Client, unsigned *policy.Command) (losses []string, err error) {
+	list, err := client.ListServers(ctx, httpapi.ServerFilter{States: []string{"suspected", "lost"}})
+	if err != nil {
+		return nil, err
+	}
+	selected := selectServers(list.Servers, unsigned.Selection)
+	fmt.Fprintf(output, "The selection has %d suspected or lost servers. Listed servers are not affected.\n", len(selected))
+	writeServerPreview(output, selected)
+	if unsigned.Kind == policy.CommandWaiveServers {
+		fmt.Fprintln(output, waiverWarning)
+	} else {
+		fmt.Fprintln(output, declarationWarning)
+	}
+	for _, server := range selected {
+		losses = append(losses, "the server "+server.ID.String())
+	}
+	return losses, nil
 }
 
 // previewServers returns only the suspects as losses, because churn adds lost servers all the time.
@@ -150,7 +200,7 @@ func previewServers(ctx context.Context, output io.Writer, client *httpapi.Clien
 func previewDeclareCrashed(ctx context.Context, output io.Writer, client *httpapi.Client, prefix keyspace.Prefix) ([]string, error) {
 	losses, err := previewServers(ctx, output, client, prefix, "suspected")
 	if err == nil {
-		fmt.Fprintln(output, "If they are only cut off, a record that they alone hold will be reported as not found.")
+		fmt.Fprintln(output, declarationWarning)
 	}
 	if err == nil && prefix.Len() == 0 {
 		fmt.Fprintln(output, "If over two thirds of the servers are silent, those are removed and become suspects.")
@@ -197,6 +247,6 @@ func previewWaive(ctx context.Context, output io.Writer, client *httpapi.Client,
 	if prefix.Len() > 0 {
 		fmt.Fprintln(output, "Replicas of its keys can lie outside the prefix; \"membership list\" shows those.")
 	}
-	fmt.Fprintln(output, "A STORED record that no remaining server holds will be reported as not found, until its provider renews it.")
+	fmt.Fprintln(output, waiverWarning)
 	return losses, nil
 }

@@ -39,7 +39,7 @@ func (q *commandQueue) replyToAll(message wire.Message) {
 }
 
 func isGovernorCommand(kind policy.CommandKind) bool {
-	return kind != policy.CommandDeclareCrashed && kind != policy.CommandWaive && kind != policy.CommandConfigure && kind != policy.CommandRevoke
+	return kind != policy.CommandDeclareCrashed && kind != policy.CommandWaive && kind != policy.CommandConfigure && kind != policy.CommandRevoke && !kind.HasSelection()
 }
 
 func (c *Coordinator) checkCommand(command *policy.Command) *wire.Failure {
@@ -91,6 +91,8 @@ func (l *leader) evaluateCommand(command *policy.Command, entry *roster.Entry) (
 		entry.Reconfiguration, err = l.proposeChange(command.Change)
 	case command.Kind == policy.CommandRevoke:
 		err = l.checkOperatorTime(command.Revocation.Time)
+	case command.Kind.HasSelection():
+		err = l.checkSelection(command.Selection)
 	case !isGovernorCommand(command.Kind):
 	case l.governor == nil:
 		err = wire.NewFailure(wire.FailureUnsupported, "command %s needs a governor of the phases, and this coordinator's software has none", command.Kind)

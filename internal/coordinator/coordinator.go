@@ -219,6 +219,8 @@ func (c *Coordinator) HandleRequest(caller host.Caller, request wire.Message, re
 		reply(new(c.configuration.NewUpdate(request.Sequence)))
 	case *wire.Leave:
 		c.runOnLeader(checkKeyspace(request.Disk.Keyspace), reply, func(l *leader) { l.leave(caller.ID, request, reply) })
+	case *wire.ReportMissingSources:
+		c.runOnLeader(checkKeyspace(request.Keyspace), reply, func(l *leader) { reply(l.recordMissingSources(caller.ID, request)) })
 	case *wire.Execute:
 		c.runOnLeader(c.checkCommand(&request.Command), reply, func(l *leader) { l.queueCommand(&request.Command, reply) })
 	case *wire.GetHealth:

@@ -34,6 +34,8 @@ func describeCommand(command *policy.Command) []any {
 	switch command.Kind {
 	case policy.CommandDeclareCrashed, policy.CommandWaive:
 		return append(attributes, "prefix", command.Prefix.String())
+	case policy.CommandDeclareServersCrashed, policy.CommandWaiveServers:
+		return append(attributes, "selection", command.Selection.String())
 	case policy.CommandWaiveProvider:
 		return append(attributes, "provider", command.Provider)
 	case policy.CommandConfigure:

@@ -62,6 +62,7 @@ type leader struct {
 	governor policy.Governor
 	// listing is nil until somebody asks for it.
 	listing *listing
+	missing missingSources
 }
 
 type serverKey struct {
@@ -99,6 +100,7 @@ func newLeader(c *Coordinator) *leader {
 	}
 	l.removedViewEpochs = map[*roster.Server]view.Epoch{}
 	l.pendingCertificates = map[identity.PeerID]admission.Terms{}
+	l.missing.reportTimes = map[*roster.Server]time.Duration{}
 	l.holdExpiries()
 	l.limitGroup()
 	l.updateShards()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/roster"
 	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
@@ -47,9 +48,10 @@ func (l *leader) listServers(request *wire.GetServers) *wire.Servers {
 func (l *leader) buildListing() *listing {
 	built, firstLoss := &listing{epoch: l.roster.GetEpoch(), endTime: l.host.Uptime()}, l.roster.GetEpoch()
 	var joinEpochs []view.Epoch
+	isMissing := (&policy.Selection{Servers: getIDs(l.listMissingSources())}).NewMatcher()
 	for server := range l.roster.GetMembership(keyspace.BaseVersion).GetHistoricServers() {
 		built.endTime += reuseTimePerServer
-		if !server.IsMember() && !server.IsSuspect() && built.epoch.Since(server.GetRemovalEpoch()) > wire.LossWindow {
+		if !server.IsMember() && !server.IsSuspect() && built.epoch.Since(server.GetRemovalEpoch()) > wire.LossWindow && !isMissing(server.GetEndpoint()) {
 			continue
 		}
 		status := l.describeServer(server)

@@ -83,7 +83,7 @@ func (l *leader) reportStatus(reply func(wire.Message)) {
 		reply(wire.NewFailure(wire.FailureInternal, "describe the governor's state: %v", err))
 		return
 	}
-	status := &wire.NetworkStatus{Epoch: l.roster.GetEpoch(), CommandSequence: l.roster.GetCommandSequence(), Governor: description}
+	status := &wire.NetworkStatus{Epoch: l.roster.GetEpoch(), CommandSequence: l.roster.GetCommandSequence(), Governor: description, Remedy: l.getRemedy()}
 	for _, membership := range l.roster.GetMemberships() {
 		counts := wire.KeyspaceStatus{Keyspace: membership.GetVersion(), MemberCount: membership.GetMemberCount(), SuspectCount: membership.GetSuspectCount()}
 		if counts.Keyspace == keyspace.BaseVersion || counts.MemberCount+counts.SuspectCount > 0 {

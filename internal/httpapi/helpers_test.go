@@ -25,6 +25,7 @@ import (
 	"github.com/wayfern/wayfern/internal/membership"
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
+	"github.com/wayfern/wayfern/internal/survey"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -55,6 +56,10 @@ func (*mockPeer) Registry() *prometheus.Registry { return prometheus.NewRegistry
 
 // mockCoordinator implements Coordinator.
 type mockCoordinator struct{ *mockPeer }
+
+func (mockCoordinator) FindRecentSurvey(context.Context) (*survey.Result, error) {
+	return &survey.Result{}, nil
+}
 
 func (mockCoordinator) PlanRebuild(context.Context, coordinator.RebuildRequest) (*coordinator.RebuildPlan, error) {
 	return nil, errors.ErrUnsupported

@@ -83,6 +83,8 @@ type NetworkStatus struct {
 	Keyspaces       []NetworkKeyspace `json:"keyspaces"`
 	// Governor is a migration.Status, or empty if the leader runs the old software.
 	Governor json.RawMessage `json:"governor,omitempty"`
+	// Remedy is that of wire.NetworkStatus.
+	Remedy string `json:"remedy,omitempty"`
 }
 
 // NetworkKeyspace counts the servers of one keyspace.

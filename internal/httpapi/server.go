@@ -23,6 +23,7 @@ import (
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/policy"
 	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/survey"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -61,6 +62,7 @@ type Peer interface {
 type Coordinator interface {
 	Process
 	GetStatus(ctx context.Context) (coordinator.Status, error)
+	FindRecentSurvey(ctx context.Context) (*survey.Result, error)
 	PlanRebuild(ctx context.Context, request coordinator.RebuildRequest) (*coordinator.RebuildPlan, error)
 	Rebuild(ctx context.Context, authorized *config.Revision) error
 }

@@ -44,6 +44,9 @@ func (a *api) newStatus(ctx context.Context) (Status, error) {
 		status.IsReady, status.IsLeader = snapshot.IsReady, snapshot.IsLeader
 		status.IsReplaced, status.Configuration = snapshot.IsReplaced, snapshot.Configuration
 		status.UnreadyReasons = a.explainUnreadiness(&status)
+		if result, _ := a.coordinator.FindRecentSurvey(ctx); result != nil && result.DescribeAffectedKeys() != "" {
+			status.Warnings = []string{result.DescribeAffectedKeys()}
+		}
 		return status, err
 	}
 	snapshot, err := a.peer.GetStatus(ctx)
@@ -77,6 +80,7 @@ func (a *api) getNetworkStatus(r *http.Request) (any, error) {
 		CommandSequence: reply.CommandSequence,
 		Keyspaces:       make([]NetworkKeyspace, len(reply.Keyspaces)),
 		Governor:        reply.Governor,
+		Remedy:          reply.Remedy,
 	}
 	status.InstalledPolicy.Required = listVersions(reply.InstalledPolicy.Required &^ reply.Unenforced)
 	status.InstalledPolicy.Unenforced = listVersions(reply.Unenforced)

@@ -62,7 +62,8 @@ func (m *Member) CoverPastView(past *view.View, lastEpoch view.Epoch) {
 		keys, cause := gap.Keys.Intersect(past.Prefix.Set()), CauseSmallKeyspace
 		isLost := past.Epoch < m.GetRebuildEpoch()
 		if isLost || m.canConfirmWrites(past) {
-			keys, cause = keys.Intersect(m.GetWaivedKeys(gap.Epoch)), CauseWaiver
+			keys, cause = keys.Intersect(m.GetWaivedKeys(gap.Epoch).Union(m.selectKeysOfWaivedSources(past))), CauseWaiver
+			m.recordGapView(past)
 		}
 		if isLost || len(past.Members) > 0 {
 			m.requireVerification(cause, keys, past.Epoch, past)

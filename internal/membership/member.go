@@ -151,6 +151,7 @@ type Member struct {
 	authoritative keyspace.Set
 	// unreadableKeys is as in updateUnreadableKeys.
 	unreadableKeys keyspace.Set
+	missing        missingSources
 }
 
 // NewMember loads the saved state, which blocks, and schedules the first renewal.
@@ -172,6 +173,7 @@ func NewMember(memberConfig Config) (*Member, error) {
 	memberConfig.Client.process.ID += m.generation // which is random
 	memberConfig.Client.members = append(memberConfig.Client.members, m)
 	m.renewal.timer.Schedule(0)
+	h.AfterFunc(memberConfig.Network.MembershipLease, m.reportMissingSources)
 	return m, nil
 }
 

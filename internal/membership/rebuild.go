@@ -41,7 +41,7 @@ func (m *Member) FollowRebuild() {
 		m.config.Logger.Warn("the coordinators have been rebuilt; rejoining without coverage", "keyspace", m.config.Keyspace)
 	}
 	m.reincarnate()
-	m.leaseEnd, m.fenceEpoch, m.horizon, m.waivers, m.credential = 0, 0, 0, nil, nil
+	m.leaseEnd, m.fenceEpoch, m.horizon, m.waivers, m.credential, m.missing = 0, 0, 0, nil, nil, missingSources{}
 	m.renewal.timer.Schedule(0)
 }
 

@@ -12,7 +12,8 @@ var (
 	memberCount       = newDescription("members", "Servers in the membership.", "keyspace")
 	suspectCount      = newDescription("suspects", "Servers that were lost in a suspected split.", "keyspace")
 	spareCount        = newDescription("spare_members", "Renewing members beyond those that a required keyspace needs to confirm writes.", "keyspace")
-	coordinatorGauges = []*prometheus.Desc{ready, leading, memberCount, suspectCount, spareCount}
+	affectedKeys      = newDescription("affected_keys_ratio", "Share of the sampled keys of a required keyspace without a quorum for the operation: absence or write.", "keyspace", "operation")
+	coordinatorGauges = []*prometheus.Desc{affectedKeys, ready, leading, memberCount, suspectCount, spareCount}
 )
 
 // GovernorCollector exports the JSON with which a governor describes its state.
@@ -64,6 +65,14 @@ func (c coordinatorCollector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	for _, version := range network.InstalledPolicy.Required.List() {
 		sendGauge(metrics, spareCount, float64(status.SpareCounts[version]), strconv.Itoa(int(version)))
+	}
+	if result, _ := c.coordinator.FindRecentSurvey(ctx); result != nil {
+		for _, space := range result.Keyspaces {
+			if absence, write := space.GetFailingShares(); space.IsRequired {
+				sendGauge(metrics, affectedKeys, absence, strconv.Itoa(int(space.Keyspace)), "absence")
+				sendGauge(metrics, affectedKeys, write, strconv.Itoa(int(space.Keyspace)), "write")
+			}
+		}
 	}
 	if c.governor != nil {
 		c.governor.CollectState(network.Governor, metrics)

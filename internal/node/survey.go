@@ -7,11 +7,15 @@ import (
 	"github.com/wayfern/wayfern/internal/survey"
 )
 
+const surveyLeaseCount = 2
+
 // surveyCache shares one survey among its callers. It is used only on the loop.
 type surveyCache struct {
 	surveyor *survey.Surveyor
 	// latest is the last survey that started, or nil.
 	latest *surveyRun
+	// finished is the last that has ended, or nil.
+	finished *surveyRun
 }
 
 type surveyRun struct {
@@ -47,8 +51,28 @@ func (p *process) startSurveyIfDue() *surveyRun {
 		c.latest = run
 		c.surveyor.Run(func(result survey.Result, err error) {
 			run.result, run.err, run.endTime = result, err, p.loop.Uptime()
+			c.finished = run
 			close(run.finished)
 		})
 	}
 	return c.latest
+}
+
+// FindRecentSurvey waits for no survey. It returns nil on a follower, and until a recent one has ended. It
+// starts one at most every surveyLeaseCount leases, so frequent polls of the status and the metrics cost little.
+func (s *Coordinator) FindRecentSurvey(ctx context.Context) (*survey.Result, error) {
+	return evaluate(ctx, &s.process, func() (*survey.Result, error) {
+		if !s.coordinator.GetStatus().IsLeader {
+			s.surveys.finished = nil
+			return nil, nil
+		}
+		run := s.surveys.finished
+		if run == nil || s.loop.Uptime()-run.endTime >= surveyLeaseCount*s.live.MembershipLease {
+			s.startSurveyIfDue()
+		}
+		if run == nil || run.err != nil {
+			return nil, nil
+		}
+		return &run.result, nil
+	})
 }

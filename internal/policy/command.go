@@ -44,9 +44,21 @@ const CommandConfigure CommandKind = 16
 // CommandRevoke expels servers, and revokes their certificates.
 const CommandRevoke CommandKind = 17
 
+// These are CommandDeclareCrashed and CommandWaive for the removed servers of a Selection. The second includes the first.
+const (
+	CommandDeclareServersCrashed CommandKind = 18
+	CommandWaiveServers          CommandKind = 19
+)
+
+// HasSelection reports whether commands of kind have a Selection.
+func (kind CommandKind) HasSelection() bool {
+	return kind == CommandDeclareServersCrashed || kind == CommandWaiveServers
+}
+
 var commandNames = map[CommandKind]string{
 	CommandDeclareCrashed: "declare-crashed", CommandWaive: "waive", CommandHold: "hold", CommandResume: "resume", CommandStepBack: "step-back",
 	CommandResumeOldWrites: "resume-v1-writes", CommandWaiveProvider: "waive-provider", CommandConfigure: "configure", CommandRevoke: "revoke",
+	CommandDeclareServersCrashed: "declare-crashed", CommandWaiveServers: "waive",
 }
 
 // String returns the name that operators know the command by.
@@ -85,6 +97,8 @@ type Command struct {
 	Change *config.Change
 	// Revocation is set only, and always, with CommandRevoke.
 	Revocation *admission.Revocation
+	// Selection is set only, and always, with a kind that has one.
+	Selection *Selection
 }
 
 func (command *Command) codeSignedFields(c *codec.Codec) {
@@ -106,6 +120,12 @@ func (command *Command) codeSignedFields(c *codec.Codec) {
 			command.Revocation = &admission.Revocation{}
 		}
 		command.Revocation.Code(c)
+	}
+	if command.Kind.HasSelection() {
+		if !c.IsEncoding() {
+			command.Selection = &Selection{}
+		}
+		command.Selection.Code(c)
 	}
 }
 

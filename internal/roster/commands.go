@@ -78,6 +78,8 @@ func (r *Roster) applyCommand(command *policy.Command) {
 		if command.Prefix.Len() == 0 {
 			r.declarationEpoch = declarationEpoch(r.epoch)
 		}
+	case policy.CommandDeclareServersCrashed, policy.CommandWaiveServers:
+		r.applySelectedLoss(command)
 	case policy.CommandRevoke:
 		r.admissions.applyRevocation(command.Revocation)
 	case policy.CommandWaive:

@@ -52,14 +52,16 @@ func (m *Membership) FindServer(id identity.PeerID) *Server { return m.byID[id] 
 func (m *Membership) GetMemberCount() int { return m.root.memberCount }
 
 // GetSuspectCount returns the number of suspects.
-func (m *Membership) GetSuspectCount() int {
-	count := 0
+func (m *Membership) GetSuspectCount() int { return len(m.ListSuspects()) }
+
+// ListSuspects returns the suspects in no order.
+func (m *Membership) ListSuspects() (suspects []*Server) {
 	for server := range m.expired {
 		if server.IsSuspect() {
-			count++
+			suspects = append(suspects, server)
 		}
 	}
-	return count
+	return suspects
 }
 
 // GetExpiries returns the servers whose lease expired after epoch and that have
@@ -133,7 +135,7 @@ func (m *Membership) applyJoin(join *Join, epoch view.Epoch) {
 	if !server.IsListedWith(join.Incarnation) {
 		server.joinEpoch = epoch
 	}
-	server.endpoint = join.Endpoint
+	server.endpoint, server.isWaived = join.Endpoint, false
 	server.raiseCounter(join.Incarnation, join.Counter)
 	m.update(server, status{isMember: true, address: join.Endpoint.Address, incarnation: join.Incarnation}, 0, epoch)
 }

@@ -21,6 +21,7 @@ type Server struct {
 	// expiryEpoch is when the lease expired, for as long as the server is a
 	// suspect or can become one. Otherwise it is 0.
 	expiryEpoch view.Epoch
+	isWaived    bool
 	disks       []disk
 	// changes is in ascending order of epoch.
 	changes []statusChange

@@ -49,6 +49,7 @@ func (r *Roster) code(c *codec.Codec) {
 	r.codeEarlierAdditions(c)
 	r.legacyDeadline.CodeExtension(c, legacyDeadlineExtension)
 	codec.Extension(c, filterHorizonExtension, &r.filterSuspension)
+	r.codeWaivedServers(c)
 }
 
 func (m *Membership) codeServers(c *codec.Codec, epoch view.Epoch) {

@@ -73,6 +73,8 @@ type Result struct {
 	// IsStale means that no leader answered, so some replica sets are those of an
 	// earlier survey.
 	IsStale bool `json:"is_stale"`
+	// Remedy is that of wire.NetworkStatus.
+	Remedy string `json:"remedy,omitempty"`
 }
 
 // sample is one key and the view of its region.
@@ -90,6 +92,7 @@ type Surveyor struct {
 	// samples has CellCount samples for each keyspace of the last membership.
 	samples  [][]sample
 	required keyspace.Versions
+	remedy   string
 }
 
 // Run surveys every keyspace that has members or is required. It fails only if the coordinators
@@ -100,7 +103,7 @@ func (s *Surveyor) Run(done func(Result, error)) {
 			done(Result{}, err)
 			return
 		}
-		result := Result{Keyspaces: make([]Keyspace, len(s.samples)), IsStale: err != nil}
+		result := Result{Keyspaces: make([]Keyspace, len(s.samples)), IsStale: err != nil, Remedy: s.remedy}
 		host.ForEach(len(s.samples), len(s.samples), func(index int, finish func()) {
 			s.queryReplicas(s.samples[index], func(surveyed Keyspace) {
 				result.Keyspaces[index] = surveyed
@@ -145,7 +148,7 @@ func (s *Surveyor) fetchMembership(done func(error)) {
 			})
 		}, func() {
 			if err == nil {
-				s.samples, s.required = fetched, required
+				s.samples, s.required, s.remedy = fetched, required, status.Remedy
 			}
 			done(err)
 		})

@@ -294,6 +294,8 @@ type NetworkStatus struct {
 	Keyspaces       []KeyspaceStatus
 	// Governor is the output of Governor.Describe, or empty without a governor.
 	Governor []byte
+	// Remedy names the lost servers and the command that gives them up. It is empty if no command can help.
+	Remedy string
 }
 
 // Code implements codec.Value.
@@ -308,6 +310,7 @@ func (m *NetworkStatus) Code(c *codec.Codec) {
 		codec.Uint(c, &status.SuspectCount)
 	})
 	codec.Bytes(c, &m.Governor, 1<<16)
+	c.String(&m.Remedy, 1<<12)
 }
 
 // Execute asks the leader to run an operator's command. The reply is Empty

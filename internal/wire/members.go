@@ -28,7 +28,7 @@ const (
 	ServerSilent
 	// ServerSuspected was removed from some keyspace in a suspected split.
 	ServerSuspected
-	// ServerLost has left or expired within LossWindow, and has not returned.
+	// ServerLost has left or expired within LossWindow, or is a missing source, and has not returned.
 	ServerLost
 	ServerStateCount
 )

@@ -75,6 +75,8 @@ var messageTypes = [...]Message{
 	64: (*DialBack)(nil),
 	65: (*PullFilter)(nil),
 	66: (*PullFilterReply)(nil),
+	80: (*ReportMissingSources)(nil),
+	81: (*WaivedSources)(nil),
 }
 
 var typeNumbers = func() map[reflect.Type]int {

@@ -124,12 +124,16 @@ func restoreInvariants(random *rand.Rand, pointer any) {
 		value.Owner = strings.Repeat("a", len(value.Owner))
 	case *ServerStatus:
 		value.Owner = strings.Repeat("a", len(value.Owner))
+	case *netip.Prefix:
+		*value = netip.MustParsePrefix("10.1.0.0/16")
 	case *policy.Command:
-		if value.Revocation != nil && value.Kind%3 == 0 {
+		if value.Selection != nil && value.Kind%3 == 1 {
+			*value = policy.Command{Kind: policy.CommandWaiveServers, Sequence: value.Sequence, Selection: value.Selection}
+		} else if value.Selection = nil; value.Revocation != nil && value.Kind%3 == 0 {
 			value.Kind, value.Change = policy.CommandRevoke, nil
 		} else if value.Revocation = nil; value.Change != nil {
 			value.Kind = policy.CommandConfigure
-		} else if value.Kind == policy.CommandConfigure || value.Kind == policy.CommandRevoke || value.Kind%2 == 0 {
+		} else if value.Kind == policy.CommandConfigure || value.Kind == policy.CommandRevoke || value.Kind.HasSelection() || value.Kind%2 == 0 {
 			value.Kind = policy.CommandWaiveProvider
 		}
 		if value.Kind != policy.CommandWaiveProvider {

@@ -345,7 +345,7 @@ func (rv *Recoverer) listVerificationSources(run *verifierRun) (sources []verifi
 		source := &sources[index]
 		if source.pastKeys = keys; listed != nil || !v.Prefix.Contains(past.Member.Position()) && !quorum.IsRemovalCurrent(state.removalEpoch, v.Epoch) {
 			source.requiredKeys = source.requiredKeys.Union(keys)
-		} else if past.RestartEpoch > rv.Member.GetHorizon() {
+		} else if past.RestartEpoch > rv.Member.GetHorizon() && !rv.Member.IsSourceWaived(endpoint.ID) {
 			source.awaitedKeys, source.restartEpoch = keys.Subtract(rv.Member.GetWaivedKeys(past.RestartEpoch)).Subtract(state.handedOffKeys), past.RestartEpoch
 		}
 	}
@@ -439,7 +439,7 @@ func (rv *Recoverer) DescribeStalledVerification() string {
 		case !source.requiredKeys.Subtract(state.pulledKeys).IsEmpty():
 			return "the comparison with the replica at " + source.endpoint.Address.String() + " has not ended"
 		default:
-			reason = "the removed replica at " + source.endpoint.Address.String() + " may hold writes that the restarted replicas lack; start it, or run `wayfern membership waive`"
+			reason = "the removed replica at " + source.endpoint.Address.String() + " may hold writes that the restarted replicas lack; start it, or run `wayfern membership waive --server " + source.endpoint.ID.String() + "`"
 		}
 	}
 	return reason
