@@ -65,6 +65,8 @@ type Parameters struct {
 	ShardThreshold int
 	// MaxServersPerSubnet caps the members in one /24 or /48. 0 is no cap.
 	MaxServersPerSubnet int
+	// MixedAddressFamilies admits servers of both IP versions, which every peer must then have.
+	MixedAddressFamilies bool
 	// RequireCertificates admits a server with a routable address only with an operator's certificate.
 	RequireCertificates bool
 	// MaxServersPerOwner caps the certified servers of one owner among the replicas of a key. 0 is no cap.

@@ -48,6 +48,7 @@ type parametersTable struct {
 	ClientRetention      *duration `toml:"client_retention" comment:"How long a silent client counts against a forward step. 0s means dwell."`
 	ReadingInterval      *duration `toml:"reading_interval"`
 	AwaitComplete        *bool     `toml:"await_complete"`
+	MixedAddressFamilies *bool     `toml:"mixed_address_families"`
 	SkipV1Reads          *bool     `toml:"skip_v1_reads"`
 	StartHeld            *bool     `toml:"start_held"`
 	StartNewOnly         *bool     `toml:"start_new_only"`
@@ -91,6 +92,7 @@ func newNetworkFile(n *Network) *networkFile {
 			ClientRetention:      &duration{&n.ClientRetention},
 			ReadingInterval:      &duration{&n.ReadingInterval},
 			AwaitComplete:        &n.AwaitComplete,
+			MixedAddressFamilies: &n.MixedAddressFamilies,
 			SkipV1Reads:          &n.SkipV1Reads,
 			StartHeld:            &n.StartHeld,
 			StartNewOnly:         &n.StartNewOnly,

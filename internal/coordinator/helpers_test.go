@@ -61,6 +61,7 @@ func newStoppedCluster(t testing.TB, seed uint64, count int) *cluster {
 	c.world.Link = func(from, to identity.Endpoint) (time.Duration, bool) {
 		return time.Millisecond + time.Duration(c.world.Random().Int64N(int64(4*time.Millisecond))), c.isolated[from.ID] == c.isolated[to.ID]
 	}
+	c.network.MixedAddressFamilies = true // the routable addresses of the tests are IPv6
 	c.operator = c.newPeer(operatorKeyIndex)
 	c.network.Operators = []identity.PeerID{c.operator.endpoint.ID}
 	return c

@@ -108,7 +108,7 @@ func (l *leader) renew(id identity.PeerID, request *wire.Renew, isReachable bool
 	}
 	key := serverKey{request.Disk.Keyspace, id}
 	server := l.findServer(key)
-	if failure := cmp.Or(l.admitServer(id, request), l.checkDuplicate(getListedEndpoint(id, request), request.Disk), l.checkCounter(server, request.Disk)); failure != nil {
+	if failure := cmp.Or(l.checkAddressFamily(getListedEndpoint(id, request)), l.admitServer(id, request), l.checkDuplicate(getListedEndpoint(id, request), request.Disk), l.checkCounter(server, request.Disk)); failure != nil {
 		reply(failure)
 		return
 	}

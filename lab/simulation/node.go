@@ -76,7 +76,11 @@ func (n *Node) WipeDisk() {
 
 // GetProviderAddress returns the multiaddr in the node's records.
 func (n *Node) GetProviderAddress() []byte {
-	return multiaddr.StringCast(fmt.Sprintf("/ip4/%s/udp/%d", n.Endpoint.Address.Addr(), n.Endpoint.Address.Port())).Bytes()
+	protocol := "ip4"
+	if n.Endpoint.Address.Addr().Is6() {
+		protocol = "ip6"
+	}
+	return multiaddr.StringCast(fmt.Sprintf("/%s/%s/udp/%d", protocol, n.Endpoint.Address.Addr(), n.Endpoint.Address.Port())).Bytes()
 }
 
 // Start runs the node on its disk.
