@@ -15,11 +15,13 @@ const (
 	samplePacketCount = 16
 	// neighborCacheLifetime bounds how often a socket with a backlog reads the neighbor table.
 	neighborCacheLifetime = 20 * time.Millisecond
+	// nextHopCacheLifetime bounds how often it asks for the route to one host.
+	nextHopCacheLifetime = 10 * time.Second
 )
 
-// neighborFilter drops packets for unresolved neighbors while the send buffer holds more
+// neighborFilter drops packets whose next hop is unresolved while the send buffer holds more
 // than the share of silent hosts. Unlike a sendLimiter, it acts before the buffer is full,
-// but not on destinations behind an unresolved router. The zero value is ready.
+// but it needs netlink. The zero value is ready.
 type neighborFilter struct {
 	packetCount atomic.Uint32
 	hasBacklog  atomic.Bool
@@ -27,6 +29,11 @@ type neighborFilter struct {
 	// states is the result of readNeighborStates, which is valid until expiryTime.
 	states     map[netip.Addr]uint16
 	expiryTime time.Time
+	// hasUnresolved means that states has an incomplete or failed entry. Routes matter only then.
+	hasUnresolved bool
+	// nextHops has results of findNextHop, which are valid until nextHopExpiryTime.
+	nextHops          map[netip.Addr]netip.Addr
+	nextHopExpiryTime time.Time
 }
 
 // admitMessages returns how many of the first messages to send, or 0 to drop the first.
@@ -42,10 +49,19 @@ func (f *neighborFilter) admitMessages(messages []Packet, segmentSize int, isSha
 	defer f.mutex.Unlock()
 	if time.Now().After(f.expiryTime) {
 		f.states = readNeighborStates()
-		f.expiryTime = time.Now().Add(neighborCacheLifetime)
+		f.expiryTime, f.hasUnresolved = time.Now().Add(neighborCacheLifetime), false
+		for _, state := range f.states {
+			f.hasUnresolved = f.hasUnresolved || state == unix.NUD_INCOMPLETE || state == unix.NUD_FAILED
+		}
+	}
+	if !f.hasUnresolved {
+		return len(messages)
+	}
+	if now := time.Now(); now.After(f.nextHopExpiryTime) || len(f.nextHops) >= maxHostCount {
+		f.nextHops, f.nextHopExpiryTime = map[netip.Addr]netip.Addr{}, now.Add(nextHopCacheLifetime)
 	}
 	for index, message := range messages {
-		switch host := message.To.Addr().Unmap(); f.states[host] {
+		switch host := f.getNextHop(message.To.Addr().Unmap()); f.states[host] {
 		case unix.NUD_INCOMPLETE:
 			return index
 		case unix.NUD_FAILED: // only a packet restarts the resolution, so one short message is admitted
@@ -56,6 +72,15 @@ func (f *neighborFilter) admitMessages(messages []Packet, segmentSize int, isSha
 		}
 	}
 	return len(messages)
+}
+
+func (f *neighborFilter) getNextHop(host netip.Addr) netip.Addr {
+	nextHop, isCached := f.nextHops[host]
+	if !isCached {
+		nextHop = findNextHop(host)
+		f.nextHops[host] = nextHop
+	}
+	return nextHop
 }
 
 // readNeighborStates returns the NUD state of each entry of the kernel's ARP and NDP

@@ -17,6 +17,7 @@ const subnetScript = `ip link add uplink type veth peer name downlink
 ip address add 10.9.0.1/24 dev uplink
 for name in lo uplink downlink; do ip link set $name up; done
 ip route add 10.9.1.0/24 via 10.9.0.254
+ip route add fd00:1::/64 via fe80::254 dev uplink
 exec "$@"`
 
 // enterNamespace returns true in a private network namespace. Elsewhere it runs the test in one.
@@ -67,6 +68,7 @@ func TestSilentHostsDoNotRefillSendBuffer(t *testing.T) {
 		return
 	}
 	conn, data := listenWithSmallBuffer(t), make([]byte, 1000)
+	conn.neighbors.expiryTime = time.Now().Add(time.Hour) // as if netlink failed
 	liveSocket, liveAddress := listen(t)
 	for !errors.Is(conn.WriteSegments(data, len(data), liveAddress), syscall.EAGAIN) {
 		writeToOfflineHosts(t, conn, 1)
