@@ -48,6 +48,15 @@ func (n *Node) postponeElection() {
 	n.election.campaignTime = h.Uptime() + minCampaignTickCount*interval + time.Duration(spread)
 }
 
+// isCampaignDue lets the votes of a running election reach slow disks. A campaign would cancel that election.
+func (n *Node) isCampaignDue(status raft.BasicStatus) bool {
+	dueTime := n.election.campaignTime
+	if status.GetVote() != raft.None && status.GetTerm() != n.appliedTerm {
+		dueTime += n.getWriteAllowance()
+	}
+	return n.config.Host.Uptime() >= dueTime && !n.writer.isWriting
+}
+
 func (n *Node) campaign() {
 	n.postponeElection()
 	_ = n.raw.Campaign() // does nothing on a node that is not a voter, and never fails
@@ -99,7 +108,7 @@ func (n *Node) tickRaft() {
 		n.reconfigure()
 	case status.GetTerm() != n.election.term:
 		n.postponeElection()
-	case now >= n.election.campaignTime && !n.isStalled() && n.canVoteFor(n.config.Index):
+	case n.isCampaignDue(status) && n.canVoteFor(n.config.Index):
 		_ = n.raw.ForgetLeader() // never fails
 		n.campaign()
 	case now >= n.election.contactTime+forgetTickCount*n.getTickInterval():

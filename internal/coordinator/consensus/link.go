@@ -31,6 +31,8 @@ type peer struct {
 	hasReplied, isWitness bool
 	// replyTime is when it last answered, if hasReplied.
 	replyTime time.Duration
+	// writeTime is that of its last header, which came at headerTime.
+	writeTime, headerTime time.Duration
 	// counter and writeCount are from its own messages since this node discarded a stale disk.
 	counter, writeCount uint64
 	// isSendingChunks allows one message of several chunks at a time.
@@ -47,6 +49,8 @@ type header struct {
 	counters   []uint64
 	hasHistory bool
 	history    history
+	// writeTime is the result of getWriteTime.
+	writeTime time.Duration
 }
 
 func (h *header) Code(c *codec.Codec) {
@@ -55,6 +59,7 @@ func (h *header) Code(c *codec.Codec) {
 	codeCounters(c, &h.counters)
 	c.Flags(&h.hasHistory)
 	codec.Uint(c, &h.history)
+	codec.Uint(c, &h.writeTime)
 }
 
 // chunk is a request: a part of a Raft message, or a greeting without data.

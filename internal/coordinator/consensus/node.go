@@ -131,6 +131,7 @@ func (n *Node) start(id uint64, raftLog *raft.MemoryStorage) error {
 		Applied:                   snapshot.GetMetadata().GetIndex(),
 		MaxSizePerMsg:             maxAppendSize,
 		MaxInflightMsgs:           maxInflightCount,
+		AsyncStorageWrites:        true,
 		CheckQuorum:               true,
 		PreVote:                   true,
 		DisableProposalForwarding: true,
@@ -140,7 +141,7 @@ func (n *Node) start(id uint64, raftLog *raft.MemoryStorage) error {
 	if err != nil {
 		return err
 	}
-	n.id, n.raw, n.log = id, raw, raftLog
+	n.id, n.raw, n.log, n.writer.queue = id, raw, raftLog, nil
 	n.updateLeadership()
 	n.readyTimer.Schedule(0)
 	return n.restore(snapshot)

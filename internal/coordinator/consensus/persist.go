@@ -91,6 +91,16 @@ func (r *record) addTo(raftLog *raft.MemoryStorage) error {
 	return raftLog.SetHardState(r.hardState)
 }
 
+// merge adds the hard state and the entries of later, which replace those from their first index on.
+func (r *record) merge(later *record) {
+	if !raft.IsEmptyHardState(later.hardState) {
+		r.hardState = later.hardState
+	}
+	if len(later.entries) > 0 {
+		r.entries = append(slices.DeleteFunc(r.entries, func(entry *raftpb.Entry) bool { return entry.GetIndex() >= later.entries[0].GetIndex() }), later.entries...)
+	}
+}
+
 func getLastIndex(raftLog *raft.MemoryStorage) uint64 {
 	index, _ := raftLog.LastIndex() // never fails
 	return index
@@ -98,7 +108,11 @@ func getLastIndex(raftLog *raft.MemoryStorage) uint64 {
 
 // writer is the state of the writes to the storage, which run one at a time.
 type writer struct {
+	// queue has Raft's appends that wait for the write in progress.
+	queue     []*raftpb.Message
 	isWriting bool
+	// lastDuration is that of the last write, or 0 if it needed a retry.
+	lastDuration time.Duration
 	// startTime is when the write in progress was first attempted.
 	startTime time.Duration
 	// isRetrying means that the last attempt of the write in progress failed.
@@ -114,13 +128,6 @@ func (w *writer) countRecord(size int, isCheckpoint bool) {
 	if w.logSize += size; isCheckpoint {
 		w.checkpointSize, w.logSize = size, 0
 	}
-}
-
-// isStalled reports whether the write in progress has failed or outlasted an election
-// timeout. Raft's output waits for that write, so a stalled node must take no input.
-func (n *Node) isStalled() bool {
-	w := &n.writer
-	return w.isRetrying || w.isWriting && n.config.Host.Uptime()-w.startTime > n.config.ElectionTimeout
 }
 
 func (n *Node) load() error {
@@ -152,20 +159,24 @@ func (n *Node) load() error {
 	return n.start(last.id, raftLog)
 }
 
-// persist makes ready durable and then runs done, at once if there is nothing to write.
-func (n *Node) persist(ready *raft.Ready, done func()) error {
-	r := &record{hardState: ready.HardState, snapshot: ready.Snapshot, entries: ready.Entries}
-	isCheckpoint := n.writer.needsCheckpoint || !raft.IsEmptySnap(r.snapshot)
-	if !isCheckpoint && len(r.entries) == 0 && raft.IsEmptyHardState(r.hardState) {
+// persist makes appends durable and then runs done, at once if there is nothing to write.
+func (n *Node) persist(appends []*raftpb.Message, done func()) (err error) {
+	r, isCheckpoint := &record{}, n.writer.needsCheckpoint
+	for _, message := range appends {
+		added := record{hardState: &raftpb.HardState{Term: message.Term, Vote: message.Vote, Commit: message.Commit}, snapshot: message.Snapshot, entries: message.Entries}
+		if err := added.addTo(n.log); err != nil {
+			return fmt.Errorf("extend the log: %w", err)
+		}
+		r.merge(&added)
+		isCheckpoint = isCheckpoint || !raft.IsEmptySnap(added.snapshot)
+	}
+	if isCheckpoint {
+		if r, err = newCheckpoint(n.log); err != nil {
+			return fmt.Errorf("create a checkpoint: %w", err)
+		}
+	} else if len(r.entries) == 0 && raft.IsEmptyHardState(r.hardState) {
 		done()
 		return nil
-	}
-	err := r.addTo(n.log)
-	if err == nil && isCheckpoint {
-		r, err = newCheckpoint(n.log)
-	}
-	if err != nil {
-		return fmt.Errorf("extend the log: %w", err)
 	}
 	// Until the disk is verified, a higher counter could hide a rollback.
 	if n.recovery.isVerified {
@@ -195,6 +206,9 @@ func (n *Node) writeRecord(r *record, isCheckpoint bool, done func()) {
 		data := codec.Encode(r)
 		size, err = len(data), write(data)
 	}, func() {
+		if n.writer.lastDuration = 0; !n.writer.isRetrying {
+			n.writer.lastDuration = n.config.Host.Uptime() - n.writer.startTime
+		}
 		if n.writer.isRetrying = err != nil; n.writer.isRetrying {
 			n.config.Logger.Error("cannot write the coordinator's storage; retrying", "error", err)
 			n.config.Host.AfterFunc(n.config.ElectionTimeout, func() { n.writeRecord(r, isCheckpoint, done) })

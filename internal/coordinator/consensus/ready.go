@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"errors"
 	"fmt"
 
 	"go.etcd.io/raft/v3"
@@ -8,38 +9,79 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// processReady handles Raft's next batch of output. No message leaves and no
-// entry is applied before the batch is durable.
+// processReady handles Raft's next batch of output. Only votes and acknowledgements of entries wait
+// for the disk, so heartbeats and confirmations of the leader go on during a slow write.
 func (n *Node) processReady() {
-	if n.pendingRebuild != nil && !n.writer.isWriting {
-		n.writeRebuild()
-	}
-	if n.hasFailed || n.writer.isWriting || !n.raw.HasReady() && !n.writer.needsCheckpoint {
+	if n.hasFailed {
 		return
 	}
-	raw, ready := n.raw, n.raw.Ready()
-	err := n.persist(&ready, func() {
-		n.readyTimer.Schedule(0)
-		if n.raw != raw || n.hasFailed {
-			return
-		}
-		n.stepDownAfterPause()
-		for _, message := range ready.Messages {
-			if !isFromLeader(message) || n.isLeaderIn(message.GetTerm()) {
-				n.sendMessage(message)
-			}
-		}
-		n.updateLeadership()
-		if err := n.applyCommitted(&ready); err != nil {
-			n.fail(err)
-			return
-		}
-		raw.Advance(ready)
-		n.updateLeadership()
-		n.finishReadRound(ready.ReadStates)
-	})
-	if err != nil {
+	if err := errors.Join(n.dispatchReady(), n.writeQueue()); err != nil {
 		n.fail(err)
+	}
+}
+
+func (n *Node) dispatchReady() error {
+	if n.stepDownAfterPause(); !n.raw.HasReady() {
+		return nil
+	}
+	ready := n.raw.Ready()
+	n.updateLeadership()
+	for _, message := range ready.Messages {
+		switch message.GetTo() {
+		case raft.LocalAppendThread:
+			n.writer.queue = append(n.writer.queue, message)
+		case raft.LocalApplyThread:
+			if err := n.applyCommitted(message.GetEntries()); err != nil {
+				return err
+			}
+			n.deliverMessages(message.GetResponses())
+		default:
+			n.deliverMessages([]*raftpb.Message{message})
+		}
+	}
+	n.updateLeadership()
+	n.finishReadRound(ready.ReadStates)
+	return nil
+}
+
+// writeQueue makes all waiting appends durable in one write, unless one is in progress.
+func (n *Node) writeQueue() error {
+	switch w := &n.writer; {
+	case w.isWriting:
+		return nil
+	case n.pendingRebuild != nil:
+		n.writeRebuild()
+		return nil
+	case len(w.queue) == 0 && !w.needsCheckpoint:
+		return nil
+	}
+	raw, appends := n.raw, n.writer.queue
+	n.writer.queue = nil
+	return n.persist(appends, func() {
+		n.readyTimer.Schedule(0)
+		for _, message := range appends {
+			if n.raw != raw || n.hasFailed {
+				return
+			}
+			if snapshot := message.GetSnapshot(); !raft.IsEmptySnap(snapshot) {
+				if err := n.restore(snapshot); err != nil {
+					n.fail(err)
+					return
+				}
+			}
+			n.deliverMessages(message.GetResponses())
+		}
+	})
+}
+
+func (n *Node) deliverMessages(messages []*raftpb.Message) {
+	for _, message := range messages {
+		if message.GetTo() == n.id {
+			_ = n.raw.Step(message) // fails only if this node is no longer in the group
+			n.readyTimer.Schedule(0)
+		} else if !isFromLeader(message) || n.isLeaderIn(message.GetTerm()) && !n.isStalled() {
+			n.sendMessage(message)
+		}
 	}
 }
 
@@ -56,13 +98,8 @@ func (n *Node) restore(snapshot *raftpb.Snapshot) error {
 	return nil
 }
 
-func (n *Node) applyCommitted(ready *raft.Ready) error {
-	if !raft.IsEmptySnap(ready.Snapshot) {
-		if err := n.restore(ready.Snapshot); err != nil {
-			return err
-		}
-	}
-	for _, entry := range ready.CommittedEntries {
+func (n *Node) applyCommitted(entries []*raftpb.Entry) error {
+	for _, entry := range entries {
 		if err := n.applyEntry(entry); err != nil {
 			return fmt.Errorf("apply the entry at index %d: %w", entry.GetIndex(), err)
 		}

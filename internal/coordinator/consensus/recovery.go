@@ -98,7 +98,7 @@ func (n *Node) supersedeStaleDisk(p *peer, peerCounter uint64) {
 
 func (n *Node) newHeader() header {
 	r := &n.recovery
-	h := header{counters: r.counters, hasHistory: r.hasHistory, history: n.history}
+	h := header{counters: r.counters, hasHistory: r.hasHistory, history: n.history, writeTime: n.getWriteTime()}
 	// foundNetwork needs the id of every node.
 	if r.isVerified && r.durableID == n.id && (r.hasHistory || !n.config.IsFoundingForbidden) {
 		h.id = n.id
@@ -111,6 +111,7 @@ func (n *Node) newHeader() header {
 func (n *Node) acceptHeader(index int, h *header) bool {
 	r := &n.recovery
 	r.hasHistory = r.hasHistory || h.hasHistory
+	n.peers[index].writeTime, n.peers[index].headerTime = h.writeTime, n.config.Host.Uptime()
 	n.extendCounters(len(h.counters))
 	for i, counter := range h.counters {
 		switch {
