@@ -44,6 +44,7 @@ tests:
       - {series: wayfern_coordinator_leader, values: 0x60}
       - {series: wayfern_spare_members, values: -1x60}
       - {series: wayfern_suspects, values: 4x60}
+      - {series: wayfern_affected_keys_ratio, values: 0.25x60}
       - {series: wayfern_migration_step_back_margin_ratio, values: -0.01x60}
       - {series: wayfern_migration_held, values: 0x60}
       - {series: wayfern_migration_v1_resume_needed, values: 1x60}
@@ -51,7 +52,7 @@ tests:
     promql_expr_test:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 1h
-        exp_samples: [{value: 14}]
+        exp_samples: [{value: 15}]
   - name: a blocked mark fires after two days
     interval: 1m
     input_series:
