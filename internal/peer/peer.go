@@ -190,6 +190,7 @@ func (p *Peer) GetProvider() *announce.Provider { return p.provider }
 // Find looks up the providers of a valid multihash.
 func (p *Peer) Find(multihash []byte, options lookup.Options, done func(lookup.Result)) (cancel func()) {
 	p.heartbeat.lookupCount++
+	p.Router.ExpediteJoin()
 	return p.Finder.Find(multihash, options, done)
 }
 

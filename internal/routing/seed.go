@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/membership"
@@ -12,6 +13,9 @@ const (
 	maxSeedCount = 8
 	// routineSeedCount is enough to notice the other side of a healed partition.
 	routineSeedCount = 2
+	// maxRacedCoordinatorCount and maxRacedSeedCount bound the handshakes of ExpediteJoin.
+	maxRacedCoordinatorCount = 5
+	maxRacedSeedCount        = 3 * maxSeedCount
 )
 
 // selectSeedCount returns how many seeds of each source a refresh probes. It seeds at least
@@ -47,6 +51,24 @@ func (r *Router) seed(s *space, count int, onNoCoordinator func()) {
 			onNoCoordinator()
 		}
 	})
+}
+
+// ExpediteJoin asks several coordinators for seeds, once, if a client knows no server yet,
+// and probes them until one replies. It is for a lookup that waits: the two round trips
+// to one random coordinator would be most of its time.
+func (r *Router) ExpediteJoin() {
+	if r.HasJoined() || r.hasRacedCoordinators || len(r.Network.Bootstrap)+len(r.config.SavedContacts)+len(r.probing) > 0 {
+		return
+	}
+	r.hasRacedCoordinators = true
+	coordinators := r.Network.Coordinators
+	for _, index := range r.Random().Perm(len(coordinators))[:min(len(coordinators), maxRacedCoordinatorCount)] {
+		host.Call(r.Host, coordinators[index], &wire.GetSeeds{Keyspace: keyspace.BaseVersion}, r.Network.RequestTimeout, func(seeds *wire.Seeds, err error) {
+			if err == nil && r.replyTime == 0 && len(r.probing) < maxRacedSeedCount {
+				r.offerSample(seeds.Servers, keyspace.BaseVersion, maxSeedCount)
+			}
+		})
+	}
 }
 
 // listEmptyBuckets returns the prefixes of a listed server's buckets outside its region
