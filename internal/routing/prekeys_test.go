@@ -7,6 +7,7 @@ import (
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -53,6 +54,17 @@ func TestServerPassesOnOnlyPrekeysFromTheirOwners(t *testing.T) {
 	}
 	if shared := server.findSharedPrekey(stranger.ID, n.Now()); shared.Expiry != 0 {
 		t.Errorf("the server passes on the referred prekey %+v", shared)
+	}
+}
+
+func TestClientKeepsThePrekeysBesideAView(t *testing.T) {
+	n := newTestNetwork(t, 3, 1)
+	client, member := n.addClient(), n.newEndpoint(keyspace.Prefix{})
+	prekey := n.AddHost(member).GetPrekey()
+	context := wire.Context{View: &view.View{Members: []view.Member{view.NewMember(member, 1)}}}
+	client.recordPrekeys(n.servers[0].endpoint.ID, &wire.QueryReply{Context: context, MemberPrekeys: []identity.Prekey{prekey}})
+	if known := client.findPrekey(member.ID, n.Now()); known.Prekey != prekey {
+		t.Errorf("the client uses %+v, expected %+v", known.Prekey, prekey)
 	}
 }
 

@@ -6,48 +6,41 @@ import (
 	"time"
 
 	"github.com/wayfern/wayfern/internal/config"
-	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/lookup"
 	"github.com/wayfern/wayfern/internal/wire"
+	"github.com/wayfern/wayfern/lab/simulation"
 	"github.com/wayfern/wayfern/test/sim/simtest"
 )
 
-// expectReadsWithPrekeys requires that each read of a new client has a prekey that its server holds.
-func expectReadsWithPrekeys(n *simtest.Network, content []byte) {
+// expectViewsWithPrekeys requires that each server sends, with its view, a prekey that each member holds.
+func expectViewsWithPrekeys(n *simtest.Network) {
 	n.T.Helper()
-	reader := n.AddPeer(config.RoleClient, simtest.OldVersion)
-	n.WaitUntilReady()
-	var prekey identity.Prekey
-	readCount := 0
-	n.ObserveCall = func(_ wire.Message, options host.CallOptions) { prekey = options.Prekey }
-	n.Observe = func(from, to identity.Endpoint, message wire.Message, _ []byte) {
-		if query, isQuery := message.(*wire.Query); !isQuery || query.Read == nil || from != reader.Endpoint {
-			return
+	servers := n.GetServers()
+	for _, source := range servers {
+		message, err := n.SendRequest(n.OldClient, source, &wire.Query{Context: wire.Context{Keyspace: simtest.OldVersion}, NeedsView: true})
+		reply, isReply := message.(*wire.QueryReply)
+		if !isReply || reply.Context.View == nil || len(reply.MemberPrekeys) != len(servers) {
+			n.T.Fatalf("%s replied with %+v and error %v, expected a view with %d prekeys", source.Name, message, err, len(servers))
 		}
-		readCount++
-		for _, server := range n.GetServers() {
-			if server.Endpoint == to && !server.Host.HasPrekey(prekey) {
-				n.T.Errorf("the read of %s has the prekey %+v, which that server lacks", server.Name, prekey)
+		for index, member := range reply.Context.View.Members {
+			owner := servers[slices.IndexFunc(servers, func(server *simulation.Node) bool { return server.Endpoint == member.Endpoint })]
+			if !owner.Host.HasPrekey(reply.MemberPrekeys[index]) {
+				n.T.Fatalf("%s passes on the prekey %+v, which %s lacks", source.Name, reply.MemberPrekeys[index], owner.Name)
 			}
 		}
 	}
-	n.ExpectOutcome(reader, content, lookup.NotFound)
-	if n.Observe, n.ObserveCall = nil, nil; readCount < 18 {
-		n.T.Errorf("the lookup made %d reads, expected at least 18", readCount)
-	}
 }
 
-// Probes are too rare here to spread the new prekeys.
-func TestReadsHavePrekeysSoonAfterRestarts(t *testing.T) {
+// Routine probes are too rare here to spread the new prekeys.
+func TestViewsComeWithNewPrekeysSoonAfterRestarts(t *testing.T) {
 	n := simtest.NewNetwork(t, 30, 0, simtest.UseProductionTimers)
-	content := n.NewContents(1)[0]
-	expectReadsWithPrekeys(n, content)
-	restarted := n.GetReplicas(simtest.OldVersion, content)[:2]
+	expectViewsWithPrekeys(n)
+	restarted := n.GetServers()[:2]
 	simtest.Crash(restarted...)
 	simtest.Start(restarted...)
 	n.WaitUntilReady()
-	expectReadsWithPrekeys(n, content)
+	expectViewsWithPrekeys(n)
 }
 
 func TestFirstLookupWaitsOnlyForTheNearestCoordinator(t *testing.T) {
