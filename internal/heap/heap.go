@@ -20,12 +20,15 @@ const (
 	busyIntervalCount = 32
 	// minHeapSize is the runtime's, which it multiplies by the percent.
 	minHeapSize = 4 << 20
-	// minGCPercent is the growth that a large heap is allowed between collections.
-	minGCPercent     = 30
+	// minGCPercent is the growth that a large heap is allowed between collections. A large
+	// server's heap is mostly its index, which has no pointers, so a collection is short.
+	minGCPercent     = 10
 	defaultGCPercent = 100
 	relaxedGCPercent = 200
 	// adjustInterval is how soon the collector follows a change of the live heap.
 	adjustInterval = 2 * time.Second
+	// growthInterval replaces it after a start, and after the live heap has exceeded its peak by a quarter, as when stores open.
+	growthInterval = 100 * time.Millisecond
 	// A busy client may keep the garbage of one adjustInterval, up to maxLoadedGarbageSize.
 	maxLoadedGarbageSize = 256 << 20
 )
@@ -69,19 +72,28 @@ func Relax() {
 }
 
 func paceCollector(ctx context.Context, getPercent func(liveSize, allocatedSize uint64) int) {
-	ticker := time.NewTicker(adjustInterval)
-	defer ticker.Stop()
+	interval := growthInterval
+	timer := time.NewTimer(interval)
+	defer timer.Stop()
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
-	for percent, previousSize := defaultGCPercent, uint64(0); ; previousSize = samples[1].Value.Uint64() {
+	var previousAllocatedSize, settledSize uint64
+	for percent, growthTime := defaultGCPercent, time.Now(); ; timer.Reset(interval) {
 		select {
 		case <-ctx.Done():
 			return
-		case <-ticker.C:
+		case <-timer.C:
 		}
 		metrics.Read(samples)
-		if next := getPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()-previousSize); next != percent {
+		liveSize, allocatedSize := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+		if next := getPercent(liveSize, (allocatedSize-previousAllocatedSize)*uint64(adjustInterval/interval)); next != percent {
 			percent = next
 			debug.SetGCPercent(percent)
+		}
+		if liveSize > max(settledSize+settledSize/4, minGarbageSize) {
+			settledSize, growthTime = liveSize, time.Now()
+		}
+		if previousAllocatedSize, interval = allocatedSize, adjustInterval; time.Since(growthTime) < adjustInterval {
+			interval = growthInterval
 		}
 	}
 }

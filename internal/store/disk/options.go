@@ -43,8 +43,8 @@ func tuneForCatalog(options *pebble.Options) {
 
 // tuneForRecords suits point reads within a small memory.
 func tuneForRecords(options *pebble.Options) {
-	// Pebble keeps a second memtable for reuse, so 5 MiB remain for blocks.
-	options.CacheSize, options.MemTableSize = 9<<20, 2<<20
+	// Pebble keeps a second memtable for reuse, so 3 MiB remain for blocks: a full store's filters and indexes.
+	options.CacheSize, options.MemTableSize = 7<<20, 2<<20
 	options.L0CompactionThreshold = 8           // 4 sublevels
 	options.LBaseMaxBytes = 8 << 20             // which each flush rewrites
 	options.Levels[0].BlockSize = 3700          // with its metadata, a cached block fits in 4 KiB

@@ -12,7 +12,7 @@ import (
 type Builder struct {
 	index     *Index
 	providers map[record.ProviderKey]builtProvider
-	// providerKeys is the content of Index.providers, in any order, until the first lease.
+	// providerKeys is a key of Index.providers for each entry, in any order, until FinishEntries.
 	providerKeys []uint64
 }
 
@@ -39,14 +39,25 @@ func (b *Builder) AddOrphan(key Key) {
 	provider = builtProvider{record.SerialRange{First: min(provider.span.First, key.Serial), Last: max(provider.span.Last, key.Serial)}, x.leases.acquire(&g, provider.groupNumber)}
 	b.providers[key.Provider] = provider
 	x.entries.Insert(x.seek(&key), key.Offset, entry{key.Fingerprint, provider.groupNumber, uint32(key.Serial)})
-	b.providerKeys = append(b.providerKeys, newProviderIndexKey(key.Provider, key.Offset))
+	b.providerKeys = append(b.providerKeys, hashProvider(key.Provider).newKey(key.Offset))
 }
 
 // FinishEntries must follow the last AddOrphan.
 func (b *Builder) FinishEntries() {
 	slices.Sort(b.providerKeys)
-	for _, key := range b.providerKeys {
-		b.index.providers.Insert(b.index.providers.Seek(key), key, struct{}{})
+	for rest := b.providerKeys; len(rest) > 0; {
+		hash := providerHash(rest[0] >> 32)
+		count := slices.IndexFunc(rest, func(key uint64) bool { return providerHash(key>>32) != hash })
+		if count < 0 {
+			count = len(rest)
+		}
+		if count >= getLargeThreshold(len(b.providerKeys)) {
+			b.index.providers.markLarge(hash, 0)
+		}
+		for _, key := range rest[:count] {
+			b.index.providers.add(hash, key<<32)
+		}
+		rest = rest[count:]
 	}
 	b.providerKeys = nil
 }

@@ -1,12 +1,11 @@
 // Package index keeps in memory what scans, duplicate checks and reads of absent keys need to know
-// about the entries of a record store. It takes 32 bytes an entry and 72 a lease, and has no
+// about the entries of a record store. It takes up to 32 bytes an entry and 76 a lease, and has no
 // pointer for either. docs/storage.md describes how the store keeps it current.
 package index
 
 import (
 	"bytes"
 	"cmp"
-	"hash/maphash"
 	"math"
 	"slices"
 	"sort"
@@ -23,9 +22,8 @@ const maxLockedCount = 256
 type Index struct {
 	mutex sync.RWMutex
 	// entries has the offset as its key, and is in the order of store.CompareIndexEntries.
-	entries sorted.Map[entry]
-	// providers has a key of newProviderIndexKey for each entry.
-	providers sorted.Map[struct{}]
+	entries   sorted.Map[entry]
+	providers providerIndex
 	leases    leaseTable
 }
 
@@ -34,11 +32,6 @@ type entry struct {
 	// groupNumber is a row of Index.leases.
 	groupNumber uint32
 	serialLow   uint32
-}
-
-// newProviderIndexKey returns 32 bits of a hash of provider, and the first 32 bits of offset.
-func newProviderIndexKey(provider record.ProviderKey, offset uint64) uint64 {
-	return maphash.Comparable(hashSeed, provider)<<32 | offset>>32
 }
 
 // Key identifies an entry.
@@ -120,6 +113,7 @@ func (x *Index) Apply(change *Change) {
 	for keys := range slices.Chunk(change.Removals, maxLockedCount) {
 		x.remove(keys)
 	}
+	x.listShrunkProviders()
 }
 
 // seek returns the cursor of the first entry that is not below key.
@@ -147,11 +141,13 @@ func (x *Index) add(additions []Addition) {
 	var groupNumber uint32
 	for i := range additions {
 		added := &additions[i]
-		g, providerKey := newGroup(added.Provider, added.Serial, added.Lease), newProviderIndexKey(added.Provider, added.Offset)
+		g := newGroup(added.Provider, added.Serial, added.Lease)
 		groupNumber = x.leases.acquire(&g, groupNumber)
 		x.entries.Insert(x.seek(&added.Key), added.Offset, entry{added.Fingerprint, groupNumber, uint32(added.Serial)})
-		x.providers.Insert(x.providers.Seek(providerKey), providerKey, struct{}{})
+		x.providers.add(hashProvider(added.Provider), added.Offset)
 	}
+	// A provider with many additions soon has the first one.
+	x.providers.unlistIfLarge(hashProvider(additions[0].Provider), x.entries.Len())
 }
 
 func (x *Index) remove(keys []Key) {
@@ -162,7 +158,7 @@ func (x *Index) remove(keys []Key) {
 		if c, g := x.seekProvider(key); g != nil && g.getSerial(c.GetValue()) == key.Serial && c.GetValue().fingerprint == key.Fingerprint {
 			x.leases.release(c.GetValue().groupNumber)
 			x.entries.Delete(c)
-			x.providers.Delete(x.providers.Seek(newProviderIndexKey(key.Provider, key.Offset)))
+			x.providers.remove(hashProvider(key.Provider), key.Offset)
 		}
 	}
 }

@@ -1,8 +1,6 @@
 package index
 
 import (
-	"iter"
-	"math"
 	"sync"
 
 	"github.com/wayfern/wayfern/internal/record"
@@ -10,8 +8,6 @@ import (
 )
 
 const (
-	// seekCost is the entries that a scan passes in the time of one seek.
-	seekCost = 32
 	// batchLength is the entries after which a scan releases the lock and visits them.
 	batchLength = 512
 	// maxExaminedCount does the same for a scan that selects few.
@@ -71,34 +67,6 @@ func (x *Index) ScanOffsets(first, last uint64, cutoff int64, visit func(offset 
 		}
 		if c = c.Next(); c.HasKey(offset) {
 			c = x.entries.Seek(offset + 1)
-		}
-	}
-}
-
-// scanProvider yields, in ascending order, runs of entries with an offset from
-// first to last that include all those of provider.
-func (x *Index) scanProvider(provider record.ProviderKey, first, last uint64) iter.Seq2[[]uint64, []entry] {
-	return func(yield func([]uint64, []entry) bool) {
-		lowestKey, count := newProviderIndexKey(provider, 0), 0
-		for keys := range x.providers.ScanChunks(x.providers.Seek(lowestKey), lowestKey|math.MaxUint32) {
-			if count += len(keys); count*seekCost > x.entries.Len() {
-				x.entries.ScanChunks(x.entries.Seek(first), last)(yield)
-				return
-			}
-		}
-		previousKey := ^lowestKey
-		for keys := range x.providers.ScanChunks(x.providers.Seek(lowestKey|first>>32), lowestKey|last>>32) {
-			for _, key := range keys {
-				if key == previousKey {
-					continue
-				}
-				previousKey = key
-				for offsets, entries := range x.entries.ScanChunks(x.entries.Seek(max(key<<32, first)), min(key<<32|math.MaxUint32, last)) {
-					if !yield(offsets, entries) {
-						return
-					}
-				}
-			}
 		}
 	}
 }

@@ -146,23 +146,28 @@ func (m *Map[V]) Insert(c Cursor[V], key uint64, value V) {
 		c = m.splitChunk(c)
 	}
 	part := &m.chunks[c.chunkIndex]
-	if length := len(part.keys); length == cap(part.keys) {
-		*part = part.resize(min(length+max(length/8, min(length+1, 16)), maxChunkLength))
-	}
-	part.keys, part.values = slices.Insert(part.keys, c.index, key), slices.Insert(part.values, c.index, value)
+	part.keys, part.values = insertElement(part.keys, c.index, key), insertElement(part.values, c.index, value)
 	m.lastKeys[c.chunkIndex] = part.keys[len(part.keys)-1]
 	m.length++
+}
+
+// insertElement is slices.Insert, but grows elements only to the allocator's next size class.
+func insertElement[T any](elements []T, index int, inserted T) []T {
+	if len(elements) < cap(elements) {
+		return slices.Insert(elements, index, inserted)
+	}
+	return append(append(append(slices.Grow([]T(nil), len(elements)+1), elements[:index]...), inserted), elements[index:]...)
 }
 
 // splitChunk divides the full chunk of c, and returns the same position. The
 // caller must insert there, since the second part may be empty.
 func (m *Map[V]) splitChunk(c Cursor[V]) Cursor[V] {
-	const halfLength, spareLength = maxChunkLength / 2, maxChunkLength / 16
+	const halfLength = maxChunkLength / 2
 	full := m.chunks[c.chunkIndex]
 	lower, upper := full, chunk[V]{}
 	if c.index < maxChunkLength || c.chunkIndex < len(m.chunks)-1 {
-		lower = chunk[V]{full.keys[:halfLength], full.values[:halfLength]}.resize(halfLength + spareLength)
-		upper = chunk[V]{full.keys[halfLength:], full.values[halfLength:]}.resize(halfLength + spareLength)
+		lower = chunk[V]{full.keys[:halfLength], full.values[:halfLength]}.resize(halfLength)
+		upper = chunk[V]{full.keys[halfLength:], full.values[halfLength:]}.resize(halfLength)
 	} else if m.length > 16*maxChunkLength {
 		upper = upper.resize(maxChunkLength) // a large map that grows at its end is being loaded
 	}
@@ -174,9 +179,9 @@ func (m *Map[V]) splitChunk(c Cursor[V]) Cursor[V] {
 	return c
 }
 
-// resize returns a copy of part with the given capacity.
+// resize returns a copy of part with at least the given capacity.
 func (part chunk[V]) resize(capacity int) chunk[V] {
-	return chunk[V]{append(make([]uint64, 0, capacity), part.keys...), append(make([]V, 0, capacity), part.values...)}
+	return chunk[V]{append(slices.Grow([]uint64(nil), capacity), part.keys...), append(slices.Grow([]V(nil), capacity), part.values...)}
 }
 
 // ReplaceKey gives the element at a valid cursor a key that keeps the order.
@@ -220,7 +225,7 @@ func (m *Map[V]) shrinkChunk(chunkIndex int) (isRemoved bool) {
 	length := len(part.keys)
 	if length > 0 && (chunkIndex == 0 || length+len(m.chunks[chunkIndex-1].keys) > maxChunkLength/2) {
 		if m.lastKeys[chunkIndex] = part.keys[length-1]; cap(part.keys) > length+length/4+16 {
-			*part = part.resize(length + length/16)
+			*part = part.resize(length)
 		}
 		return false
 	}

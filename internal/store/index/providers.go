@@ -1,0 +1,123 @@
+package index
+
+import (
+	"hash/maphash"
+	"iter"
+	"math"
+
+	"github.com/wayfern/wayfern/internal/record"
+	"github.com/wayfern/wayfern/internal/store/sorted"
+)
+
+const (
+	// seekCost is the entries that a scan passes in the time of one seek.
+	seekCost = 32
+	// minLargeCount keeps a small store from changing the kind of its providers often.
+	minLargeCount = 1024
+	// shrinkFactor is how far a large provider falls below the threshold before it is listed again.
+	shrinkFactor = 4
+)
+
+// providerHash is 32 bits of a hash of a provider. Providers with the same one count as one.
+type providerHash uint32
+
+func hashProvider(provider record.ProviderKey) providerHash {
+	return providerHash(maphash.Comparable(hashSeed, provider))
+}
+
+// newKey returns the hash and the first 32 bits of offset.
+func (hash providerHash) newKey(offset uint64) uint64 { return uint64(hash)<<32 | offset>>32 }
+
+// providerIndex finds the entries of a provider.
+type providerIndex struct {
+	// keys has one for each entry of a provider that is not large.
+	keys sorted.Map[struct{}]
+	// largeCounts has the number of entries of each provider that has so many that a scan of all entries finds them faster.
+	largeCounts map[providerHash]int
+}
+
+// getLargeThreshold returns the entries from which a provider is large, among entryCount.
+func getLargeThreshold(entryCount int) int { return max(minLargeCount, entryCount/seekCost) }
+
+func (p *providerIndex) add(hash providerHash, offset uint64) {
+	if count, isLarge := p.largeCounts[hash]; isLarge {
+		p.largeCounts[hash] = count + 1
+	} else {
+		p.keys.Insert(p.keys.Seek(hash.newKey(offset)), hash.newKey(offset), struct{}{})
+	}
+}
+
+func (p *providerIndex) remove(hash providerHash, offset uint64) {
+	if count, isLarge := p.largeCounts[hash]; isLarge {
+		p.largeCounts[hash] = count - 1
+	} else {
+		p.keys.Delete(p.keys.Seek(hash.newKey(offset)))
+	}
+}
+
+func (p *providerIndex) markLarge(hash providerHash, count int) {
+	if p.largeCounts == nil {
+		p.largeCounts = map[providerHash]int{}
+	}
+	p.largeCounts[hash] = count
+}
+
+// unlistIfLarge drops the keys of a provider that has become large.
+func (p *providerIndex) unlistIfLarge(hash providerHash, entryCount int) {
+	count := 0
+	for keys := range p.keys.ScanChunks(p.keys.Seek(hash.newKey(0)), hash.newKey(math.MaxUint64)) {
+		count += len(keys)
+	}
+	if count >= getLargeThreshold(entryCount) {
+		p.keys.DeleteFunc(hash.newKey(0), hash.newKey(math.MaxUint64), func(uint64, *struct{}) bool { return true })
+		p.markLarge(hash, count)
+	}
+}
+
+// listShrunkProviders restores the keys of the providers that are no longer large. Only Apply may call it.
+func (x *Index) listShrunkProviders() {
+	for hash, count := range x.providers.largeCounts {
+		if count*shrinkFactor >= getLargeThreshold(x.entries.Len()) {
+			continue
+		}
+		var own []uint64
+		for offsets, entries := range x.entries.ScanChunks(x.entries.Seek(0), math.MaxUint64) {
+			for i := 0; i < len(entries) && len(own) < count; i++ {
+				if hashProvider(x.leases.rows[entries[i].groupNumber].provider) == hash {
+					own = append(own, offsets[i])
+				}
+			}
+		}
+		x.mutex.Lock()
+		delete(x.providers.largeCounts, hash)
+		for _, offset := range own {
+			x.providers.add(hash, offset)
+		}
+		x.mutex.Unlock()
+	}
+}
+
+// scanProvider yields, in ascending order, runs of entries with an offset from
+// first to last that include all those of provider.
+func (x *Index) scanProvider(provider record.ProviderKey, first, last uint64) iter.Seq2[[]uint64, []entry] {
+	hash, listed := hashProvider(provider), &x.providers.keys
+	if _, isLarge := x.providers.largeCounts[hash]; isLarge {
+		return x.entries.ScanChunks(x.entries.Seek(first), last)
+	}
+	return func(yield func([]uint64, []entry) bool) {
+		previousKey := ^hash.newKey(0)
+		for keys := range listed.ScanChunks(listed.Seek(hash.newKey(first)), hash.newKey(last)) {
+			for _, key := range keys {
+				if key == previousKey {
+					continue
+				}
+				previousKey = key
+				for offsets, entries := range x.entries.ScanChunks(x.entries.Seek(max(key<<32, first)), min(key<<32|math.MaxUint32, last)) {
+					if !yield(offsets, entries) {
+						return
+					}
+				}
+			}
+		}
+	}
+}
