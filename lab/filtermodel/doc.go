@@ -2,7 +2,7 @@
 // no code with the product. journal/key-filter-model.md has the rules and the results.
 //
 // Before any server stores a claim, a majority of the key's replicas sync an intent: a
-// filter entry that lasts until a deadline. No server keeps the claim beyond that
+// filter entry that lasts until a deadline. No server serves the claim beyond that
 // deadline, so a key that is in nobody's filter is absent.
 //
 // The model has one replica set in each of two keyspaces, and one provider. After every

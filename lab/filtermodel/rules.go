@@ -9,7 +9,7 @@ const (
 	recordLifetime  = 10
 	horizon         = recordLifetime + membershipLease + writeGrace + 2*clockTolerance
 	// retention is K: how far ahead an intent sets a deadline.
-	retention = 2 * horizon
+	retention = horizon * 5 / 2
 )
 
 // Rules is one configuration of the protocol.

@@ -24,9 +24,11 @@ type store struct {
 	isLegacy bool
 }
 
+// isUnexpired is also true for a dormant claim, whose deadline has passed.
+func (r *replica) isUnexpired(record int) bool { return r.getClock() < r.claims[record].expiry }
+
 func (r *replica) isServing(record int) bool {
-	now, stored := r.getClock(), r.claims[record]
-	return now < stored.expiry && now < stored.deadline
+	return r.isUnexpired(record) && r.getClock() < r.claims[record].deadline
 }
 
 // hasHit reports whether the server's answer for key prevents a proof of absence.
@@ -53,11 +55,11 @@ func (r *replica) isRecordQuotaReached() bool {
 	return countMatches(r.claims[:], func(c claim) bool { return c.deadline != 0 }) >= r.recordQuota
 }
 
-// addClaim merges added, and returns false if the quota refuses it.
+// addClaim merges added, and returns false if the quota refuses it. It takes a dormant claim too.
 func (r *replica) addClaim(record int, added claim) bool {
 	stored := &r.claims[record]
 	switch {
-	case r.withdrawalEnds[record] != 0 || added.deadline <= r.getClock():
+	case r.withdrawalEnds[record] != 0 || added.deadline == 0:
 	case stored.deadline == 0 && r.isRecordQuotaReached():
 		return false
 	default:
@@ -88,7 +90,7 @@ func (r *replica) deleteExpired() {
 		}
 	}
 	for record := range recordCount {
-		if r.claims[record].deadline <= now {
+		if stored := r.claims[record]; max(stored.deadline, stored.expiry+2*clockTolerance) <= now {
 			r.claims[record] = claim{}
 		}
 		deleteIfDue(&r.withdrawalEnds[record], 2*clockTolerance)

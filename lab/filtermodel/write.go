@@ -20,7 +20,7 @@ type write struct {
 	keyspace *keyspace
 	side     int
 	records  []int
-	// claim has the lease's expiry and the deadline. A withdrawal lasts until the deadline.
+	// claim has the lease's expiry and the deadline. For a withdrawal, deadline is its end, after every earlier lease.
 	claim
 	needsIntent bool
 

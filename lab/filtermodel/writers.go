@@ -7,6 +7,8 @@ type provider struct {
 	// serials has each key's current serial, which is serialsPerKey once all are used.
 	serials                 [keyCount]int
 	isProvided, isWithdrawn [recordCount]bool
+	// lastExpiry is the latest of any lease so far.
+	lastExpiry int
 }
 
 func selectRecords(isSelected func(record int) bool) (records []int) {
@@ -47,7 +49,7 @@ func (s *schedule) announceKey(key int) {
 			k.confirmations = slices.DeleteFunc(k.confirmations, func(c confirmation) bool { return c.record == record })
 		}
 	}
-	p.isProvided[record] = true
+	p.isProvided[record], p.lastExpiry = true, max(p.lastExpiry, now+recordLifetime)
 	for _, k := range drawSubset(s.world, s.keyspaces[:], draw(s.world, 1, 2)) {
 		announce := s.newWrite(storeKind, k, side, record)
 		announce.claim, announce.needsIntent = claim{now + recordLifetime, now + retention}, s.Mutation != NoIntent
@@ -60,6 +62,7 @@ func (s *schedule) announceKey(key int) {
 func (s *schedule) renewCatalog(k *keyspace) {
 	renewal := s.newWrite(renewalKind, k, s.drawSide(), selectRecords(func(record int) bool { return s.provider.isProvided[record] })...)
 	renewal.expiry = s.drawProviderClock() + recordLifetime
+	s.provider.lastExpiry = max(s.provider.lastExpiry, renewal.expiry)
 	s.startWrite(renewal)
 	for _, r := range k.replicas {
 		if r.isLegacy && r.isUp() {
@@ -81,16 +84,16 @@ func (s *schedule) withdrawKey(key int) {
 	now, side := s.drawProviderClock(), s.drawSide()
 	for _, k := range s.keyspaces {
 		withdrawal := s.newWrite(withdrawalKind, k, side, record)
-		withdrawal.deadline = now + retention
+		withdrawal.deadline = max(now+recordLifetime, p.lastExpiry) + 1
 		s.startWrite(withdrawal)
 	}
 }
 
-// refreshDeadlines extends the deadlines of the holder's records that end within refreshLead.
+// refreshDeadlines extends the deadlines of the holder's records that end within refreshLead, and revives dormant ones.
 func (s *schedule) refreshDeadlines(holder *replica) {
 	now := holder.getClock()
 	records := selectRecords(func(record int) bool {
-		return holder.isServing(record) && holder.claims[record].deadline < now+s.refreshLead
+		return holder.isUnexpired(record) && holder.claims[record].deadline < now+s.refreshLead
 	})
 	refresh := s.newWrite(refreshKind, holder.keyspace, holder.side, records...)
 	refresh.deadline, refresh.needsIntent = now+retention, s.Mutation != RefreshWithoutIntent
@@ -99,7 +102,7 @@ func (s *schedule) refreshDeadlines(holder *replica) {
 
 // convertRecord announces one of an upgraded holder's v1 records in v2, with the same lease.
 func (s *schedule) convertRecord(holder *replica) {
-	records := selectRecords(holder.isServing)
+	records := selectRecords(holder.isUnexpired)
 	if !holder.isUpgraded || len(records) == 0 {
 		return
 	}
