@@ -45,6 +45,28 @@ func (v Validator) FindInvalidClaims(records []Record) (indexes []int) {
 	return indexes
 }
 
+// RemoveInvalidClaims returns the others of records, in the same array.
+func (v Validator) RemoveInvalidClaims(records []Record) []Record {
+	valid, _ := PartitionRecords(records, v.FindInvalidClaims(records))
+	return valid
+}
+
+// PartitionRecords separates the records at indexes, which ascend, from the others. Those reuse the array.
+func PartitionRecords(records []Record, indexes []int) (others, selected []Record) {
+	if len(indexes) == 0 {
+		return records, nil
+	}
+	others = records[:0]
+	for index, r := range records {
+		if len(indexes) > 0 && indexes[0] == index {
+			selected, indexes = append(selected, r), indexes[1:]
+		} else {
+			others = append(others, r)
+		}
+	}
+	return others, selected
+}
+
 // appendInvalidIndexes narrows a failed joint check by groups, so that one invalid message
 // doubles its cost instead of multiplying it by 9. The first message has firstIndex.
 func appendInvalidIndexes(indexes []int, messages []identity.SignedMessage, firstIndex int) []int {

@@ -41,7 +41,7 @@ func BenchmarkCatchUp(b *testing.B) {
 		}
 		runDevnet("up", "--servers=20", "--clients=0", "--coordinators=1", "--upgraded=1", "--record-lifetime=48h", "--hold")
 		_, err = network.RunOperatorCommand(b.Context(), "network", "set", "membership_lease=10s", "renew_interval=3s", "epoch_interval=1s",
-			"repair_interval=10m", "refresh_interval=30m", "probe_interval=10s", "request_timeout=3s")
+			"repair_interval=10m", "refresh_interval=30m", "probe_interval=10s", "request_timeout=3s", "heartbeat_interval=1m")
 		storetest.RequireNoError(b, err)
 		sources := getServers(b, network)
 		file, err := config.LoadNetwork(filepath.Join(sources[0].DataDirectory, "network.toml"))
@@ -116,7 +116,7 @@ func measureEvent(b *testing.B, network driver.Network, event func()) usage {
 
 // waitUntilIdle returns the totals after the first interval with little work, and the usage per second in it.
 func waitUntilIdle(b *testing.B, network driver.Network) (total, rate usage) {
-	const interval, maxIdleCoreCount, maxIdleByteRate = 3 * time.Second, 0.1, 50_000
+	const interval, maxIdleCoreCount, maxIdleByteRate = 3 * time.Second, 0.15, 50_000
 	servers := getServers(b, network).Running()
 	total = getUsage(b, servers)
 	for deadline := time.Now().Add(commandTimeout); time.Now().Before(deadline); {

@@ -12,6 +12,7 @@ import (
 
 	"github.com/wayfern/wayfern/internal/devnet"
 	"github.com/wayfern/wayfern/internal/identity"
+	"github.com/wayfern/wayfern/internal/keyfilter"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store"
@@ -20,9 +21,11 @@ import (
 )
 
 // productionHistory is the signed records of a production server, now and an hour earlier. Half are of
-// 10 large providers. In that hour 2.1% were announced, and a 22nd of the providers renewed, one of them large.
+// 10 large providers. In that hour 2.1% were announced, a 22nd of the providers renewed, one of them large,
+// and a 24th of the deadlines were refreshed. The key filter also has twice as many keys without a live claim.
 type productionHistory struct {
 	network              identity.NetworkID
+	startTime            time.Time
 	present, hourEarlier []announcedClaim
 }
 
@@ -30,10 +33,11 @@ type announcedClaim struct {
 	multihash []byte
 	claim     record.Claim
 	lease     *record.Lease
+	deadline  int64
 }
 
 func newProductionHistory(network identity.NetworkID, entryCount int) *productionHistory {
-	const renewalHourCount, serialStride = 22, 150
+	const renewalHourCount, refreshHourCount, serialStride = 22, 24, 150
 	production, now := storetest.NewProductionServer(nil, 0), time.Now()
 	providerCount := storetest.LargeProviderCount + entryCount*production.SmallProviderCount/production.EntryCount
 	keys, leases, earlierLeases := make([]identity.Key, providerCount), make([]*record.Lease, providerCount), make([]*record.Lease, providerCount)
@@ -49,7 +53,7 @@ func newProductionHistory(network identity.NetworkID, entryCount int) *productio
 			earlierLeases[index] = newLease((48 - renewalHourCount) * time.Hour)
 		}
 	})
-	h := &productionHistory{network: network, present: make([]announcedClaim, entryCount), hourEarlier: make([]announcedClaim, entryCount)}
+	h := &productionHistory{network: network, startTime: now, present: make([]announcedClaim, entryCount), hourEarlier: make([]announcedClaim, entryCount)}
 	runInParallel(entryCount, func(index int) {
 		provider := rand.IntN(storetest.LargeProviderCount)
 		if index%2 == 1 {
@@ -58,7 +62,11 @@ func newProductionHistory(network identity.NetworkID, entryCount int) *productio
 		hash := sha256.Sum256(binary.AppendUvarint(nil, uint64(index)))
 		multihash := append([]byte{0x12, 0x20}, hash[:]...)
 		claim := record.NewClaim(network, keys[provider], leases[provider].Serials[0].First+uint64(index)*serialStride, multihash)
-		h.present[index], h.hourEarlier[index] = announcedClaim{multihash, claim, leases[provider]}, announcedClaim{multihash, claim, earlierLeases[provider]}
+		deadline := now.Add(time.Duration(96-index%refreshHourCount)*time.Hour - rand.N(time.Hour)).UnixMilli()
+		h.present[index], h.hourEarlier[index] = announcedClaim{multihash, claim, leases[provider], deadline}, announcedClaim{multihash, claim, earlierLeases[provider], deadline}
+		if index%refreshHourCount == 0 {
+			h.hourEarlier[index].deadline -= (refreshHourCount * time.Hour).Milliseconds()
+		}
 	})
 	h.hourEarlier = h.hourEarlier[:entryCount-entryCount*21/1000]
 	return h
@@ -80,11 +88,24 @@ func runInParallel(count int, run func(index int)) {
 func (h *productionHistory) listRecords(scheme record.Scheme, keys keyspace.Set, claims []announcedClaim) (records []record.Record) {
 	for _, announced := range claims {
 		if r := record.NewRecord(scheme, h.network, announced.multihash, announced.claim, announced.lease); keys.Contains(r.Position) {
+			r.Deadline = announced.deadline
 			records = append(records, r)
 		}
 	}
 	slices.SortFunc(records, record.CompareRecords)
 	return records
+}
+
+// listFormerKeys returns the filter entries in keys whose claims have expired.
+func (h *productionHistory) listFormerKeys(scheme record.Scheme, keys keyspace.Set) (entries []keyfilter.Entry) {
+	random := rand.New(rand.NewPCG(uint64(scheme.Version()), 0))
+	for range 2 * len(h.present) {
+		position, expiry := keyspace.NewRandomPosition(random, keyspace.Prefix{}), h.startTime.Add(time.Hour+time.Duration(random.Int64N(int64(48*time.Hour)))).UnixMilli()
+		if keys.Contains(position) {
+			entries = append(entries, keyfilter.Entry{Fingerprint: keyfilter.NewFingerprint(position), Expiry: expiry, Deadline: expiry})
+		}
+	}
+	return entries
 }
 
 // writeStore returns the directory of a new store with those of claims that are in keys.
@@ -97,7 +118,7 @@ func (h *productionHistory) writeStore(b *testing.B, scheme record.Scheme, keys 
 				return err
 			}
 		}
-		return nil
+		return records.GetFilter().Merge(h.listFormerKeys(scheme, keys))
 	}))
 	// The next start flushes the log, and each server that shares the files would repeat its compactions.
 	storetest.RequireNoError(b, useRecords(directory, scheme, func(*disk.Records) error {

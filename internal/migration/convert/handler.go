@@ -13,6 +13,7 @@ import (
 	"github.com/wayfern/wayfern/internal/peer"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/replication/replica"
+	"github.com/wayfern/wayfern/internal/view"
 	"github.com/wayfern/wayfern/internal/wire"
 )
 
@@ -96,24 +97,31 @@ func (h *handler) convertRecords(records []record.Record, needsQuorum bool, repl
 		}
 	}, func() {
 		findMissing(router, records, needsQuorum, func(missing []record.Record) {
-			write := &writer.Write{
-				Router: router, Keyspace: newVersion, Records: missing, Credential: credential, Placements: make([]writer.Placement, len(missing)),
-				Timeout: router.Network.RequestTimeout, Throttle: h.throttle,
-				IsEnabled: func() bool { return router.Directory.GetPolicy().Required.Contains(newVersion) },
-				IsExpired: func() bool { return false },
-				Sign:      func(_ []int, done func()) { done() },
-			}
-			write.Start(func() {
-				for index, placement := range write.Placements {
-					if placement.IsConfirmed || placement.IsWithdrawn {
-						reply.ConvertedCount++
-					} else {
-						reply.Misses = append(reply.Misses, missing[index].Entry.Claim.Provider)
-					}
-				}
-				send(reply)
-			})
+			// A holder may have invalid claims that their provider has written. They are no records, and v2 would refuse their batches.
+			validator := replica.NewValidator(router, holder.Scheme)
+			writer.RunForRecords(router, len(missing), func() { missing = validator.RemoveInvalidClaims(missing) }, func() { h.writeMissing(missing, credential, reply, send) })
 		})
+	})
+}
+
+func (h *handler) writeMissing(missing []record.Record, credential *view.View, reply *wire.ScanReply, send func(wire.Message)) {
+	router := h.peer.Router
+	write := &writer.Write{
+		Router: router, Keyspace: newVersion, Records: missing, Credential: credential, Placements: make([]writer.Placement, len(missing)),
+		Timeout: router.Network.RequestTimeout, Throttle: h.throttle,
+		IsEnabled: func() bool { return router.Directory.GetPolicy().Required.Contains(newVersion) },
+		IsExpired: func() bool { return false },
+		Sign:      func(_ []int, done func()) { done() },
+	}
+	write.Start(func() {
+		for index, placement := range write.Placements {
+			if placement.IsConfirmed || placement.IsWithdrawn {
+				reply.ConvertedCount++
+			} else {
+				reply.Misses = append(reply.Misses, missing[index].Entry.Claim.Provider)
+			}
+		}
+		send(reply)
 	})
 }
 

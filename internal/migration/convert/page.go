@@ -182,18 +182,29 @@ func (r *pageReader) readReplica(server identity.Endpoint, keys keyspace.Set, do
 	})
 }
 
-// addReply merges the records of reply into the result, unless one is invalid.
+// addReply merges the records of reply into the result. An invalid claim, which its provider may have written, is left out.
 func (r *pageReader) addReply(reply *wire.ReconcileReply, done func(isRead bool)) {
 	validator := r.holder.NewCopyValidator()
 	var records []record.Record
+	var end []byte
 	var defect error
-	r.router.Offload(func() { records, defect = validator.ValidateCopies(reply.Batch) }, func() {
-		if defect != nil || reply.IsTruncated && len(records) == 0 || slices.ContainsFunc(records, func(added record.Record) bool { return !r.bounds.Contains(added.ID()) }) {
+	r.router.Offload(func() {
+		if records, defect = validator.ParseCopies(&reply.Batch); defect == nil && len(records) > 0 {
+			end = append(new(records[len(records)-1].ID())[:], 0)
+			records, defect = validator.RemoveLate(validator.RemoveInvalidClaims(records))
+		}
+	}, func() {
+		if defect != nil || reply.IsTruncated && end == nil || slices.ContainsFunc(records, func(added record.Record) bool { return !r.bounds.Contains(added.ID()) }) {
 			done(false)
 			return
 		}
+		for _, verified := range records { // the server's own claim of that ID may be invalid
+			if index, exists := slices.BinarySearchFunc(r.result.records, verified, record.CompareRecords); exists {
+				r.result.records[index].Entry = verified.Entry
+			}
+		}
 		if r.result.merge(records); reply.IsTruncated {
-			r.result.limit(append(new(records[len(records)-1].ID())[:], 0))
+			r.result.limit(end)
 		}
 		done(true)
 	})

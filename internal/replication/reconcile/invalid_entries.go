@@ -62,25 +62,9 @@ func (s Selection) deleteNamed(names []wire.EntryName, validator record.Validato
 
 // deleteInvalid verifies the claims of stored records, deletes the invalid ones, and returns the others. It blocks.
 func (s Selection) deleteInvalid(records []record.Record, validator record.Validator) (valid []record.Record, err error) {
-	valid, invalid := partitionRecords(slices.Clone(records), validator.FindInvalidClaims(records))
+	valid, invalid := record.PartitionRecords(slices.Clone(records), validator.FindInvalidClaims(records))
 	if len(invalid) > 0 {
 		err = s.records.DeleteIndexed(newIndexEntries(invalid))
 	}
 	return valid, err
-}
-
-// partitionRecords separates the records at indexes, which ascend, from the others. Those reuse the array.
-func partitionRecords(records []record.Record, indexes []int) (others, selected []record.Record) {
-	if len(indexes) == 0 {
-		return records, nil
-	}
-	others = records[:0]
-	for index, r := range records {
-		if len(indexes) > 0 && indexes[0] == index {
-			selected, indexes = append(selected, r), indexes[1:]
-		} else {
-			others = append(others, r)
-		}
-	}
-	return others, selected
 }

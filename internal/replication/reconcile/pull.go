@@ -59,12 +59,7 @@ func (s *Session) pull(r *round, reply *wire.ReconcileReply, done func(*pulledPa
 	}
 	validator := s.NewCopyValidator()
 	s.offload(func() (err error) {
-		// Every holder verifies every lease, so an invalid one proves the server faulty.
-		if err := validator.ValidateLeases(batch.Leases); err != nil {
-			return err
-		}
-		leases := record.NewLeaseIndex(batch.Leases)
-		if pulled.records, err = validator.ParseRecords(batch, func(i int) *record.Lease { return leases.Find(batch.Entries[i].Claim.ClaimID) }); r.isSelective {
+		if pulled.records, err = validator.ParseCopies(batch); r.isSelective {
 			pulled.nameSelected(r, batch.Leases)
 		}
 		return cmp.Or(err, pulled.checkOrder(r))
@@ -119,7 +114,7 @@ func (s *Session) storePage(pulled *pulledPage, doubted []int, done func(*pulled
 	var lateDefect, lateLeaseDefect error
 	s.offload(func() error {
 		verify()
-		valid, invalid := partitionRecords(pulled.records, pulled.invalidIndexes)
+		valid, invalid := record.PartitionRecords(pulled.records, pulled.invalidIndexes)
 		for i := range invalid {
 			names = append(names, wire.EntryName{Offset: record.GetOffset(invalid[i].Position), Fingerprint: invalid[i].ComputeFingerprint()})
 		}

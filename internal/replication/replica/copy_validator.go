@@ -60,6 +60,16 @@ func (v CopyValidator) isLate(lease *record.Lease, defect *error) bool {
 	return isLate
 }
 
+// ParseCopies returns the records of batch, without a check of their claims or for late leases. Every
+// holder verifies every lease and the form of every entry, so a failure proves the sender faulty.
+func (v CopyValidator) ParseCopies(batch *record.Batch) ([]record.Record, error) {
+	if err := v.ValidateLeases(batch.Leases); err != nil {
+		return nil, err
+	}
+	leases := record.NewLeaseIndex(batch.Leases)
+	return v.ParseRecords(batch, func(index int) *record.Lease { return leases.Find(batch.Entries[index].Claim.ClaimID) })
+}
+
 // ValidateCopies returns the records of batch that may be stored, and the first defect of the rest.
 func (v CopyValidator) ValidateCopies(batch record.Batch) ([]record.Record, error) {
 	records, defect := v.Validate(batch)
