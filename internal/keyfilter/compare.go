@@ -2,6 +2,8 @@ package keyfilter
 
 import (
 	"encoding/binary"
+	"iter"
+	"math"
 
 	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/keyspace"
@@ -12,13 +14,14 @@ const (
 	MaxUnsplitCount = 16
 	// splitCount is the parts into which a differing range is divided.
 	splitCount = 16
-	// blockBitCount is the bits, beyond the prefix of a selection's keys, that decide most of its entries.
-	blockBitCount = 10
+	// minEvenSplitCount is the entries from which a range is divided by its width, which needs no walk over them.
+	minEvenSplitCount = 4096
 )
 
 // Scanner is the read side of a Table.
 type Scanner interface {
 	Scan(first, last Fingerprint, cutoff int64, visit func(Entry) bool)
+	ComputePart(bounds Range, cutoff int64, salt uint64) Part
 }
 
 // Range is the fingerprints from First to Last, inclusive.
@@ -29,7 +32,7 @@ func NewRange(prefix keyspace.Prefix) Range {
 	return Range{NewFingerprint(prefix.First()), NewFingerprint(prefix.Last())}
 }
 
-// Part is the digest of the entries in a range.
+// Part is the digest of the entries in a range. It counts each deadline, and each later expiry, that is after the cutoff.
 type Part struct {
 	Range
 	Count int
@@ -51,9 +54,32 @@ func (p *Part) Code(c *codec.Codec) {
 	}
 }
 
-func (p *Part) add(entry Entry, salt uint64) {
-	p.Count++
-	p.Hash += mix(mix(uint64(entry.Fingerprint)^salt) + uint64(entry.Expiry) + mix(uint64(entry.Deadline)+salt))
+// add includes entry as Table.ComputePart does.
+func (p *Part) add(entry Entry, cutoff int64, salt uint64) {
+	if entry.Deadline > max(cutoff, 0) {
+		p.addWords([]uint64{newWord(entry.Fingerprint, roundToSeconds(entry.Deadline))}, 0, newShardSalt(salt, getShardKey(entry.Fingerprint), false))
+	}
+	if entry.Expiry > max(entry.Deadline, cutoff) {
+		p.addWords([]uint64{newWord(entry.Fingerprint, roundToSeconds(entry.Expiry))}, 0, newShardSalt(salt, getShardKey(entry.Fingerprint), true))
+	}
+}
+
+// addWords includes those of a timeMap's words whose time is after cutoffSeconds.
+func (p *Part) addWords(words []uint64, cutoffSeconds uint32, shardSalt uint64) {
+	var count, hash uint64
+	for _, word := range words {
+		isLive := (uint64(cutoffSeconds) - word&math.MaxUint32) >> 63 // a branch would often be mispredicted
+		count, hash = count+isLive, hash+mix(word^shardSalt)&-isLive
+	}
+	p.Count, p.Hash = p.Count+int(count), p.Hash+hash
+}
+
+func newShardSalt(salt uint64, shardKey uint16, isIntent bool) uint64 {
+	number := uint64(shardKey) << 1
+	if isIntent {
+		number++
+	}
+	return mix(mix(salt) + number)
 }
 
 // mix is the finalizer of SplitMix64.
@@ -74,45 +100,58 @@ type Selection struct {
 	Salt uint64
 }
 
+// scanRanges yields the parts of bounds that Keys selects.
+func (s *Selection) scanRanges(bounds Range) iter.Seq[Range] {
+	const shift = 64 - BitCount
+	return func(yield func(Range) bool) {
+		for words := range s.Keys.ScanWordRanges(uint64(bounds.First)<<shift, uint64(bounds.Last)<<shift, BitCount) {
+			if !yield(Range{Fingerprint(words.First >> shift), Fingerprint(words.Last >> shift)}) {
+				return
+			}
+		}
+	}
+}
+
 // scan visits the entries in bounds until visit returns false.
 func (s *Selection) scan(bounds Range, visit func(Entry) bool) {
-	blockLength := min(s.Keys.GetEnclosingPrefix().Len()+blockBitCount, BitCount)
-	var nextBlock Fingerprint
-	var hasAny, hasAll bool
-	s.Filter.Scan(bounds.First, bounds.Last, s.Cutoff, func(entry Entry) bool {
-		if entry.Fingerprint >= nextBlock {
-			block := keyspace.NewPrefix(entry.Fingerprint.GetFirstPosition(), blockLength)
-			hasAny, hasAll = s.Keys.Classify(block)
-			nextBlock = entry.Fingerprint | (1<<(BitCount-blockLength) - 1) + 1
+	isContinued := true
+	for selected := range s.scanRanges(bounds) {
+		s.Filter.Scan(selected.First, selected.Last, s.Cutoff, func(entry Entry) bool {
+			isContinued = visit(entry)
+			return isContinued
+		})
+		if !isContinued {
+			return
 		}
-		isSelected := hasAll
-		if hasAny && !hasAll {
-			isSelected, _ = s.Keys.Classify(entry.Fingerprint.GetPrefix())
-		}
-		return !isSelected || visit(entry)
-	})
+	}
 }
 
 // ComputePart returns the digest of bounds.
 func (s *Selection) ComputePart(bounds Range) Part {
 	part := Part{Range: bounds}
-	s.scan(bounds, func(entry Entry) bool {
-		part.add(entry, s.Salt)
-		return true
-	})
+	for selected := range s.scanRanges(bounds) {
+		added := s.Filter.ComputePart(selected, s.Cutoff, s.Salt)
+		part.Count, part.Hash = part.Count+added.Count, part.Hash+added.Hash
+	}
 	return part
 }
 
-// AppendSplit appends parts that together have the range of whole, and similar shares of its count.
+// AppendSplit appends parts that together have the range of whole, and similar shares of its count or of its width.
 func (s *Selection) AppendSplit(parts []Part, whole Part) []Part {
+	if step := (whole.Last - whole.First + 1) / splitCount; whole.Count >= minEvenSplitCount && step > 0 {
+		for index := range Fingerprint(splitCount - 1) {
+			parts = append(parts, s.ComputePart(Range{whole.First + index*step, whole.First + (index+1)*step - 1}))
+		}
+		return append(parts, s.ComputePart(Range{whole.First + (splitCount-1)*step, whole.Last}))
+	}
 	maxCount := max((whole.Count+splitCount-1)/splitCount, MaxUnsplitCount/2)
 	part, maxLength := Part{Range: whole.Range}, len(parts)+splitCount
 	s.scan(whole.Range, func(entry Entry) bool {
-		if part.Count == maxCount && len(parts)+1 < maxLength {
+		if part.Count >= maxCount && len(parts)+1 < maxLength {
 			part.Last = entry.Fingerprint - 1
 			parts, part = append(parts, part), Part{Range: Range{entry.Fingerprint, whole.Last}}
 		}
-		part.add(entry, s.Salt)
+		part.add(entry, s.Cutoff, s.Salt)
 		return true
 	})
 	return append(parts, part)

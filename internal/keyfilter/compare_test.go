@@ -60,6 +60,38 @@ func TestComparisonLocatesEachLaterTime(t *testing.T) {
 	}
 }
 
+// A small range is split by a walk over its entries, and a large one by digests of the words.
+func TestSplitPartsHaveTheDigestsOfTheirRanges(t *testing.T) {
+	for _, count := range []int{300, 40_000} {
+		random, table := rand.New(rand.NewPCG(3, 3)), &Table{}
+		fillTables(random, count, table)
+		selection := Selection{table, keyspace.FullSet().Subtract(keyspace.Prefix{}.Child(1).Child(0).Set()), 30_500, 7}
+		whole, walked, sum := selection.ComputePart(Range{5, MaxFingerprint}), Part{Range: Range{5, MaxFingerprint}}, Part{Range: Range{5, 4}}
+		selection.scan(whole.Range, func(entry Entry) bool { walked.add(entry, selection.Cutoff, selection.Salt); return true })
+		for _, part := range selection.AppendSplit(nil, whole) {
+			if expected := selection.ComputePart(Range{sum.Last + 1, part.Last}); part != expected {
+				t.Fatalf("a split of %d entries has the part %+v, expected %+v", count, part, expected)
+			}
+			sum.Last, sum.Count, sum.Hash = part.Last, sum.Count+part.Count, sum.Hash+part.Hash
+		}
+		if sum != whole || walked != whole || whole.Count < count/2 {
+			t.Errorf("the parts of %d entries add up to %+v and a walk to %+v, expected %+v", count, sum, walked, whole)
+		}
+	}
+}
+
+func BenchmarkComputePart(b *testing.B) {
+	const count = 2_000_000
+	selection, table := Selection{Keys: keyspace.FullSet()}, &Table{}
+	for index := range Fingerprint(count) {
+		table.Add(Entry{Fingerprint: index * (MaxFingerprint / count), Deadline: 1000})
+	}
+	for selection.Filter = table; b.Loop(); {
+		selection.ComputePart(Range{0, MaxFingerprint})
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count), "ns/entry")
+}
+
 func TestLabelsDifferUnderAPrefix(t *testing.T) {
 	const fingerprint Fingerprint = 0xabcde123456
 	for prefixLength, expected := range map[int]Label{0: 0xabcd, 12: 0xde12, 28: 0x3456, 30: 0x3456, keyspace.BitCount: 0x3456} {

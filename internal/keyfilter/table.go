@@ -1,12 +1,15 @@
 package keyfilter
 
-import "sync"
+import (
+	"math"
+	"sync"
+)
 
 // batchSize is the entries that a long operation handles under one lock.
 const batchSize = 1024
 
 // Table is a filter in memory, at 8 bytes an entry. The zero value is empty. It is safe for
-// concurrent use, and no method holds its lock for more than batchSize entries.
+// concurrent use, and no method holds its lock for longer than batchSize entries take to copy.
 type Table struct {
 	mutex     sync.RWMutex
 	deadlines timeMap
@@ -103,4 +106,20 @@ func (t *Table) appendBatch(batch []Entry, first, last Fingerprint) []Entry {
 		batch = append(batch, newEntry(fingerprint, intents.take(fingerprint), deadlines.take(fingerprint)))
 	}
 	return batch
+}
+
+// ComputePart returns the digest of the entries in bounds, at about a nanosecond each. It
+// includes the times of every entry that was added before it began, or later ones.
+func (t *Table) ComputePart(bounds Range, cutoff int64, salt uint64) Part {
+	part, cutoffSeconds := Part{Range: bounds}, uint32(min(max(cutoff, 0)/millisecondsPerSecond, math.MaxUint32))
+	for first, last := bounds.First, min(bounds.Last, MaxFingerprint); first <= last; {
+		// One lock covers a range in both maps, since a deadline replaces an intent.
+		t.mutex.RLock()
+		end := min(last, t.deadlines.findBatchEnd(first), t.intents.findBatchEnd(first))
+		t.deadlines.addWords(&part, Range{first, end}, cutoffSeconds, salt, false)
+		t.intents.addWords(&part, Range{first, end}, cutoffSeconds, salt, true)
+		t.mutex.RUnlock()
+		first = end + 1
+	}
+	return part
 }

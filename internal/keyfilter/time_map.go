@@ -1,6 +1,8 @@
 package keyfilter
 
 import (
+	"iter"
+	"math"
 	"slices"
 
 	"github.com/wayfern/wayfern/internal/store/sorted"
@@ -105,4 +107,36 @@ func (c *timeCursor) take(fingerprint Fingerprint) (seconds uint32) {
 		c.moveTo(c.cursor.Next())
 	}
 	return seconds
+}
+
+// scanWords yields the runs of words from first to last, each with the key of its shard.
+func (m *timeMap) scanWords(first, last Fingerprint) iter.Seq2[uint16, []uint64] {
+	return func(yield func(uint16, []uint64) bool) {
+		for index, _ := slices.BinarySearch(m.shardKeys, getShardKey(first)); index < len(m.shards) && m.shardKeys[index] <= getShardKey(last); index++ {
+			shard, start := m.shards[index], Fingerprint(m.shardKeys[index])<<32
+			for words := range shard.ScanChunks(shard.Seek(newWord(max(first, start), 0)), newWord(min(last, start|math.MaxUint32), math.MaxUint32)) {
+				if !yield(m.shardKeys[index], words) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// findBatchEnd returns the last fingerprint of a digest's batch that starts at first.
+func (m *timeMap) findBatchEnd(first Fingerprint) Fingerprint {
+	const batchWordCount = 8 * batchSize
+	count := 0
+	for shardKey, words := range m.scanWords(first, MaxFingerprint) {
+		if count += len(words); count >= batchWordCount {
+			return Fingerprint(shardKey)<<32 | Fingerprint(words[len(words)-1]>>32)
+		}
+	}
+	return MaxFingerprint
+}
+
+func (m *timeMap) addWords(part *Part, bounds Range, cutoffSeconds uint32, salt uint64, isIntent bool) {
+	for shardKey, words := range m.scanWords(bounds.First, bounds.Last) {
+		part.addWords(words, cutoffSeconds, newShardSalt(salt, shardKey, isIntent))
+	}
 }

@@ -19,6 +19,7 @@ type Filter interface {
 	// The reads are those of keyfilter.Table.
 	Get(fingerprint keyfilter.Fingerprint) keyfilter.Entry
 	Scan(first, last keyfilter.Fingerprint, cutoff int64, visit func(keyfilter.Entry) bool)
+	ComputePart(bounds keyfilter.Range, cutoff int64, salt uint64) keyfilter.Part
 	GetCounts() (deadlineCount, intentCount int)
 	GetFullUntil() int64
 }

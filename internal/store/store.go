@@ -95,6 +95,8 @@ type Records interface {
 	// in the order of CompareIndexEntries. It uses only memory. A slice is not empty, has all entries of its offsets,
 	// and is valid only during its visit. It may show a part of a write that returns meanwhile.
 	ScanIndex(keys keyspace.Set, first, last uint64, cutoff int64, visit func([]IndexEntry) bool) error
+	// ScanFingerprints visits less of the same entries, in any order, several times as fast. A batch is valid only during its visit.
+	ScanFingerprints(keys keyspace.Set, first, last uint64, cutoff int64, visit func(*FingerprintBatch)) error
 	// ScanProviderIndex is ScanIndex for all entries of one provider, with or without a lease.
 	ScanProviderIndex(provider identity.PeerID, first, last uint64, visit func(*IndexEntry) bool) error
 	// ReadIndexed is Scan for the records that have the Offset, Provider, Serial and Fingerprint of one of entries.

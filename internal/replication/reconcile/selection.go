@@ -64,9 +64,17 @@ func getOffset(bound []byte) uint64 {
 	return binary.BigEndian.Uint64(offset[:])
 }
 
-// scanIndex visits what Scan would, in ascending order of offset. It reads the disk only
-// where a bound divides the records of one offset, which the index cannot order.
+// scanIndex visits what Scan would, in ascending order of offset.
 func (s Selection) scanIndex(bounds record.Range, visit func([]store.IndexEntry) bool) error {
+	return s.scanOffsets(bounds, visit, s.records.ScanIndex)
+}
+
+// indexScan is the type of store.Records.ScanIndex.
+type indexScan func(keys keyspace.Set, first, last uint64, cutoff int64, visit func([]store.IndexEntry) bool) error
+
+// scanOffsets passes the whole offsets in bounds to scanWhole. It reads the disk only
+// where a bound divides the records of one offset, which the index cannot order.
+func (s Selection) scanOffsets(bounds record.Range, visit func([]store.IndexEntry) bool, scanWhole indexScan) error {
 	keys, isUnbounded := s.Keys.Subtract(s.hiddenKeys), len(bounds.Upper) == 0
 	if keys.IsEmpty() || !isUnbounded && bytes.Compare(bounds.Lower, bounds.Upper) >= 0 {
 		return nil
@@ -98,7 +106,7 @@ func (s Selection) scanIndex(bounds record.Range, visit func([]store.IndexEntry)
 		first++
 	}
 	if isUnbounded || first < end {
-		if err := s.records.ScanIndex(keys, first, end-1, s.cutoff, visitBatch); err != nil || !isContinued {
+		if err := scanWhole(keys, first, end-1, s.cutoff, visitBatch); err != nil || !isContinued {
 			return err
 		}
 	}
@@ -111,7 +119,9 @@ func (s Selection) scanIndex(bounds record.Range, visit func([]store.IndexEntry)
 // takeInventory returns the inventory of bounds, which the caller must release even after an error.
 func (s Selection) takeInventory(bounds record.Range, n *namer, needsSymbols bool) (*inventory, error) {
 	local := acquireInventory(n, needsSymbols)
-	return local, s.scanIndex(bounds, local.addEntries)
+	return local, s.scanOffsets(bounds, local.addEntries, func(keys keyspace.Set, first, last uint64, cutoff int64, _ func([]store.IndexEntry) bool) error {
+		return s.records.ScanFingerprints(keys, first, last, cutoff, local.addBatch)
+	})
 }
 
 func (s Selection) computeDigest(bounds record.Range, n *namer) (wire.Digest, error) {
@@ -186,13 +196,11 @@ func (s Selection) splitByCount(whole record.Range, partSize, partCount int) (bo
 // CountRecords passes done the unexpired records in keys, hidden ones included.
 func (rc *Reconciler) CountRecords(keys keyspace.Set, done func(count int, err error)) {
 	counted := Selection{records: rc.Records, Keys: keys, cutoff: rc.Router.GetRetentionCutoff()}
-	count := 0
-	rc.queueScan(func() error {
-		return counted.scanIndex(record.Range{}, func(entries []store.IndexEntry) bool {
-			count += len(entries)
-			return true
-		})
-	}, func(err error) { done(count, err) })
+	var digest wire.Digest
+	rc.queueScan(func() (err error) {
+		digest, err = counted.computeDigest(record.Range{}, newNamer(0))
+		return err
+	}, func(err error) { done(digest.Entries.Count, err) })
 }
 
 // queueScan offloads work, which scans the index, after all earlier such work. A catch-up starts

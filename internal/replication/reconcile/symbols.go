@@ -3,6 +3,7 @@ package reconcile
 import (
 	"encoding/binary"
 	"math"
+	"slices"
 	"sync"
 
 	"github.com/wayfern/wayfern/internal/record"
@@ -19,12 +20,16 @@ type namer struct{ hasher sketch.Hasher }
 
 func newNamer(salt uint64) *namer { return &namer{sketch.NewHasher(salt)} }
 
+func (n *namer) nameFingerprint(offset, fingerprint uint64) uint64 {
+	return n.hasher.Hash(offset, fingerprint) &^ 1
+}
+
 func (n *namer) nameEntry(entry *store.IndexEntry) uint64 {
-	return n.hasher.Hash(entry.Offset, entry.Fingerprint) &^ 1
+	return n.nameFingerprint(entry.Offset, entry.Fingerprint)
 }
 
 func (n *namer) nameRecord(r *record.Record) uint64 {
-	return n.nameEntry(&store.IndexEntry{Offset: record.GetOffset(r.Position), Fingerprint: r.ComputeFingerprint()})
+	return n.nameFingerprint(record.GetOffset(r.Position), r.ComputeFingerprint())
 }
 
 func (n *namer) nameLease(digest *record.LeaseDigest) uint64 {
@@ -82,22 +87,29 @@ func acquireInventory(n *namer, hasSymbols bool) *inventory {
 
 func (v *inventory) release() { inventoryPool.Put(v) }
 
+func (v *inventory) addBatch(batch *store.FingerprintBatch) {
+	count, sum := len(v.symbols), v.digest.Entries.Sum
+	v.symbols = slices.Grow(v.symbols, len(batch.Offsets))[:count+len(batch.Offsets)]
+	symbols, fingerprints := v.symbols[count:], batch.Fingerprints[:len(batch.Offsets)]
+	for i, offset := range batch.Offsets {
+		symbol := v.namer.nameFingerprint(offset, fingerprints[i])
+		symbols[i], sum = symbol, sum+symbol
+	}
+	v.digest.Entries = wire.SymbolSum{Count: v.digest.Entries.Count + len(symbols), Sum: sum}
+	for i := range batch.Leases {
+		if symbol := v.namer.nameLease(&batch.Leases[i].Digest); v.leases.Add(symbol) {
+			v.digest.Leases.Add(symbol)
+			v.symbols, v.minExpiry = append(v.symbols, symbol), min(v.minExpiry, batch.Leases[i].Expiry)
+		}
+	}
+	if !v.hasSymbols {
+		v.symbols = v.symbols[:0]
+	}
+}
+
 // addEntries always returns true, as the visitor of a whole scan.
 func (v *inventory) addEntries(entries []store.IndexEntry) bool {
-	for i := range entries {
-		entry := &entries[i]
-		symbol := v.namer.nameEntry(entry)
-		if v.digest.Entries.Add(symbol); v.hasSymbols {
-			v.symbols = append(v.symbols, symbol)
-		}
-		if symbol = v.namer.nameLease(&entry.LeaseDigest); !v.leases.Add(symbol) {
-			continue
-		}
-		if v.digest.Leases.Add(symbol); v.hasSymbols {
-			v.symbols = append(v.symbols, symbol)
-		}
-		v.minExpiry = min(v.minExpiry, entry.Expiry)
-	}
+	v.addBatch(store.NewFingerprintBatch(entries))
 	return true
 }
 

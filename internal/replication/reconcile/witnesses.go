@@ -1,7 +1,9 @@
 package reconcile
 
 import (
+	"math"
 	"slices"
+	"sort"
 
 	"github.com/wayfern/wayfern/internal/host"
 	"github.com/wayfern/wayfern/internal/identity"
@@ -60,8 +62,8 @@ type confirmation struct {
 	request wire.Reconcile
 	bounds  record.Range
 	records []record.Record
-	// entries describes records, and then the local entries in bounds.
-	entries       []store.IndexEntry
+	// batch describes records, and then the local entries in bounds. It has a lease for each.
+	batch         *store.FingerprintBatch
 	witnessCounts []int
 	neededCount   int
 	// unasked is the witnesses in order of preference, and confirmedKeys has the keys of each that has not failed.
@@ -86,26 +88,27 @@ func (s *Session) confirmPage(r *round, bounds record.Range, records []record.Re
 	s.Router.Random().Shuffle(len(c.unasked), func(i, j int) { c.unasked[i], c.unasked[j] = c.unasked[j], c.unasked[i] })
 	slices.SortStableFunc(c.unasked, func(a, b *witness) int { return a.failureCount - b.failureCount })
 	s.offload(func() error {
-		c.entries = newIndexEntries(c.records)
-		c.addListed(r.locals[0].entries, record.GetOffset(records[len(records)-1].Position))
+		c.batch = store.NewFingerprintBatch(appendListed(newIndexEntries(records), r.locals[0].entries))
 		return nil
 	}, c.askWitnesses)
 }
 
-// addListed adds the local entries up to lastOffset that the page has omitted, so that they are no difference.
-func (c *confirmation) addListed(listed []store.IndexEntry, lastOffset uint64) {
+// appendListed adds the local entries up to the end of page that it has omitted, so that they are no difference.
+func appendListed(page, listed []store.IndexEntry) []store.IndexEntry {
 	if len(listed) == 0 {
-		return
+		return page
 	}
 	var fingerprints sketch.Set
-	for i := range c.entries {
-		fingerprints.Add(c.entries[i].Fingerprint)
+	for i := range page {
+		fingerprints.Add(page[i].Fingerprint)
 	}
+	lastOffset := page[len(page)-1].Offset
 	for _, entry := range listed {
 		if entry.Offset <= lastOffset && !fingerprints.Contains(entry.Fingerprint) {
-			c.entries = append(c.entries, entry)
+			page = append(page, entry)
 		}
 	}
+	return page
 }
 
 func (c *confirmation) listDoubted() (indexes []int) {
@@ -173,10 +176,16 @@ type statement struct {
 func (c *confirmation) newStatement(keys keyspace.Set) statement {
 	local, indexes := acquireInventory(newNamer(c.request.Salt), true), make([]int, 0, len(c.records))
 	defer local.release()
-	for i := range c.entries {
-		if hasAny, _ := keys.ClassifyWord(c.entries[i].Offset, 8*offsetSize); hasAny {
-			if local.addEntries(c.entries[i : i+1]); i < len(c.records) {
-				indexes = append(indexes, i)
+	// The records and the local entries each ascend.
+	for _, run := range [][2]int{{0, len(c.records)}, {len(c.records), len(c.batch.Offsets)}} {
+		offsets := c.batch.Offsets[:run[1]]
+		for selected := range keys.ScanWordRanges(0, math.MaxUint64, 8*offsetSize) {
+			first, _ := slices.BinarySearch(offsets[run[0]:], selected.First)
+			first += run[0]
+			end := first + sort.Search(len(offsets)-first, func(i int) bool { return offsets[first+i] > selected.Last })
+			local.addBatch(&store.FingerprintBatch{Offsets: offsets[first:end], Fingerprints: c.batch.Fingerprints[first:end], Leases: c.batch.Leases[first:end]})
+			for index := first; index < min(end, len(c.records)); index++ {
+				indexes = append(indexes, index)
 			}
 		}
 	}
@@ -195,7 +204,7 @@ func (c *confirmation) askWitness(w *witness, stated *statement, cellCount int, 
 		absentSet.AddAll(absent)
 		n, confirmedCount := newNamer(request.Salt), 0
 		for _, index := range stated.indexes {
-			if len(absent) == 0 || !absentSet.Contains(n.nameEntry(&c.entries[index])) {
+			if len(absent) == 0 || !absentSet.Contains(n.nameFingerprint(c.batch.Offsets[index], c.batch.Fingerprints[index])) {
 				c.witnessCounts[index]++
 				confirmedCount++
 			}

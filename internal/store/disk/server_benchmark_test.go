@@ -141,6 +141,12 @@ func benchmarkReads(b *testing.B, records *Records, positions []keyspace.Positio
 			return count
 		})
 	})
+	b.Run("ScanFingerprints", func(b *testing.B) {
+		reportLoopCPU(b, records, "copy", func() (count int) {
+			storetest.RequireNoError(b, records.ScanFingerprints(keyspace.FullSet(), 0, math.MaxUint64, 0, func(batch *store.FingerprintBatch) { count += len(batch.Offsets) }))
+			return count
+		})
+	})
 	b.Run("Scan", func(b *testing.B) {
 		reportLoopCPU(b, records, "copy", func() (count int) {
 			storetest.RequireNoError(b, records.Scan(record.Range{}, 0, func(*record.Record) bool { count++; return true }))

@@ -58,6 +58,8 @@ type leaseTable struct {
 	freeNumbers []uint32
 	// orphanCount is the entries with NoLease.
 	orphanCount int
+	// releaseCount is how often a number has become free.
+	releaseCount uint64
 }
 
 type leaseTableRow struct {
@@ -115,8 +117,9 @@ func (t *leaseTable) release(number uint32) {
 		return
 	}
 	c, _, _ := t.seek(&row.group)
+	t.releaseCount++
 	if t.numbers.Delete(c); t.numbers.Len() == 0 {
-		*t = leaseTable{}
+		*t = leaseTable{releaseCount: t.releaseCount}
 	} else {
 		t.freeNumbers = append(t.freeNumbers, number)
 	}

@@ -1,6 +1,7 @@
 package schema_test
 
 import (
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -14,7 +15,7 @@ import (
 	"github.com/wayfern/wayfern/internal/store/storetest"
 )
 
-// requireIndex compares ScanIndex with Scan.
+// requireIndex compares ScanIndex and ScanFingerprints with Scan.
 func requireIndex(t *testing.T, records store.Records, keys keyspace.Set, cutoff int64) {
 	t.Helper()
 	var found []store.IndexEntry
@@ -22,6 +23,19 @@ func requireIndex(t *testing.T, records store.Records, keys keyspace.Set, cutoff
 	expected := selectIndexEntries(storetest.ScanAll(t, records, cutoff), func(r *record.Record) bool { return keys.Contains(r.Position) })
 	if err != nil || !slices.Equal(found, expected) {
 		t.Fatalf("the index has %d entries at cutoff %d with error %v, expected the %d of a scan", len(found), cutoff, err, len(expected))
+	}
+	foundEntries, foundLeases, expectedEntries, expectedLeases := map[[2]uint64]int{}, map[store.IndexedLease]bool{}, map[[2]uint64]int{}, map[store.IndexedLease]bool{}
+	addBatch := func(batch *store.FingerprintBatch, entries map[[2]uint64]int, leases map[store.IndexedLease]bool) {
+		for i, offset := range batch.Offsets {
+			entries[[2]uint64{offset, batch.Fingerprints[i]}]++
+		}
+		for _, lease := range batch.Leases {
+			leases[lease] = true
+		}
+	}
+	err = records.ScanFingerprints(keys, 0, math.MaxUint64, cutoff, func(batch *store.FingerprintBatch) { addBatch(batch, foundEntries, foundLeases) })
+	if addBatch(store.NewFingerprintBatch(expected), expectedEntries, expectedLeases); err != nil || !maps.Equal(foundEntries, expectedEntries) || !maps.Equal(foundLeases, expectedLeases) {
+		t.Fatalf("ScanFingerprints has %d entries and %d leases with error %v, expected %d and %d", len(foundEntries), len(foundLeases), err, len(expectedEntries), len(expectedLeases))
 	}
 }
 
@@ -55,6 +69,7 @@ func TestIndexFollowsEveryChange(t *testing.T) {
 		}
 		cutoff := g.now - 2 + g.Int64N(5)
 		requireIndex(t, records, g.drawKeys(), cutoff)
+		requireIndex(t, records, keyspace.NewPrefix(storetest.NewRecord(v2.Scheme{}, lease, 0, 0).Position, keyspace.BitCount).Set(), cutoff) // divides an offset
 		requireIndex(t, records, keyspace.FullSet(), cutoff)
 	}
 }
@@ -80,5 +95,30 @@ func TestIndexOmitsAnExpiredEntryWhoseSerialIsRenewed(t *testing.T) {
 			}
 			requireIndex(t, records, keyspace.FullSet(), cutoff)
 		})
+	}
+}
+
+// The index gives the number of a replaced lease, which the scan has passed, to the renewal of a later entry.
+func TestFingerprintScanReportsALeaseThatIsRenewedMeanwhile(t *testing.T) {
+	const entryCount = 10_000
+	records, filler := memory.NewRecords(store.Quota{}), storetest.NewLease(storetest.NewPeerID(0), 0, entryCount, 10)
+	all := storetest.NewRecords(v2.Scheme{}, filler)
+	slices.SortFunc(all, record.CompareRecords)
+	var renewals []*record.Lease
+	for index, r := range []*record.Record{&all[0], &all[entryCount]} {
+		provider, serial := storetest.NewPeerID(index+1), r.Entry.Claim.Serial
+		r.Entry.Claim.Provider, r.Lease, renewals = provider, storetest.NewLease(provider, serial, serial, 10), append(renewals, storetest.NewLease(provider, serial, serial, 20))
+	}
+	storetest.PutBatches(t, records, []storetest.Batch{{Records: all}})
+	expected, isFound := renewals[1].ComputeDigest(), false
+	storetest.RequireNoError(t, records.ScanFingerprints(keyspace.FullSet(), 0, math.MaxUint64, 0, func(batch *store.FingerprintBatch) {
+		isFound = isFound || slices.ContainsFunc(batch.Leases, func(lease store.IndexedLease) bool { return lease.Digest == expected })
+		for ; len(renewals) > 0; renewals = renewals[1:] {
+			_, err := records.Put(store.CopyWriter, nil, renewals[:1])
+			storetest.RequireNoError(t, err)
+		}
+	}))
+	if !isFound {
+		t.Error("the scan has omitted the lease of the last entry")
 	}
 }

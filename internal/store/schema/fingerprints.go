@@ -1,0 +1,32 @@
+package schema
+
+import (
+	"cmp"
+
+	"github.com/wayfern/wayfern/internal/keyspace"
+	"github.com/wayfern/wayfern/internal/store"
+	"github.com/wayfern/wayfern/internal/store/kv"
+)
+
+// ScanFingerprints implements store.Records.
+func (r *Records) ScanFingerprints(keys keyspace.Set, first, last uint64, cutoff int64, visit func(*store.FingerprintBatch)) error {
+	var dividedOffsets []uint64
+	err := r.indexed.View(func(kv.Reader) {
+		scan := r.indexed.index.NewFingerprintScan(cutoff)
+		defer scan.Close()
+		for offsets := range keys.ScanWordRanges(first, last, 64) {
+			if offsets.IsPartial {
+				dividedOffsets = append(dividedOffsets, offsets.First)
+			} else {
+				scan.VisitRange(offsets.First, offsets.Last, visit)
+			}
+		}
+	})
+	for _, offset := range dividedOffsets {
+		err = cmp.Or(err, r.ScanIndex(keys, offset, offset, cutoff, func(entries []store.IndexEntry) bool {
+			visit(store.NewFingerprintBatch(entries))
+			return true
+		}))
+	}
+	return err
+}
