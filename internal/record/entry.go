@@ -149,7 +149,14 @@ type Batch struct {
 
 // NewBatch packs at most MaxBatchSize records.
 func NewBatch(records []Record) Batch {
-	batch := Batch{Leases: CollectLeases(records), Deadlines: collectDeadlines(records)}
+	batch := NewUnleasedBatch(records)
+	batch.Leases = CollectLeases(records)
+	return batch
+}
+
+// NewUnleasedBatch packs the entries and deadlines of records.
+func NewUnleasedBatch(records []Record) Batch {
+	batch := Batch{Entries: slices.Grow([]Entry(nil), len(records)), Deadlines: collectDeadlines(records)}
 	for i := range records {
 		batch.Entries = append(batch.Entries, records[i].Entry)
 	}

@@ -29,3 +29,17 @@ func CompareIndexEntries(a, b IndexEntry) int {
 	}
 	return cmp.Or(bytes.Compare(a.Provider[:], b.Provider[:]), cmp.Compare(a.Serial, b.Serial), cmp.Compare(a.Fingerprint, b.Fingerprint))
 }
+
+// UnleasedRecord has a nil Lease, and a claim with a zero provider.
+type UnleasedRecord struct {
+	record.Record
+	Provider record.ProviderKey
+	// LeaseDigest and FirstSerial describe the lease.
+	LeaseDigest record.LeaseDigest
+	FirstSerial uint64
+}
+
+// ComputeFingerprint returns that of the whole record.
+func (r *UnleasedRecord) ComputeFingerprint() uint64 {
+	return record.ComputeFingerprint(r.Position, r.Provider, r.Entry.Claim.Serial, r.Entry.Claim.Signature[:], r.Entry.Tag)
+}

@@ -78,6 +78,9 @@ type Records interface {
 	Put(writer identity.PeerID, records []record.Record, leases []*record.Lease) (int, error)
 	// Scan visits the records in bounds in ascending order of ID.
 	Scan(bounds record.Range, cutoff int64, visit func(*record.Record) bool) error
+	// ScanUnleased is Scan without a read of the leases, which takes most of its time with many providers.
+	// A record is valid only during its visit, but its slices may be retained.
+	ScanUnleased(bounds record.Range, cutoff int64, visit func(*UnleasedRecord) bool) error
 	// ReadPages visits, for each position under prefix that has entries, a page of
 	// up to pageSize live records, at most record.MaxPageSize. Up to
 	// record.MaxPageWithdrawalCount withdrawn ones follow them, without an Entry.

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/sketch"
 	"github.com/wayfern/wayfern/internal/store"
@@ -21,6 +22,8 @@ type answer struct {
 	// page has more than pageSize records if the reply is truncated.
 	page     []record.Record
 	pageSize int
+	// leaseSymbols has that of each record of a streamed page. Those have the form of wire.LeaseReferences.
+	leaseSymbols []uint64
 	// selectors are those of the request. selectedEntries match one, and leaseUsers has an entry for each lease that does.
 	selectors, selectedLeases   sketch.Set
 	selectedEntries, leaseUsers []store.IndexEntry
@@ -54,7 +57,7 @@ func (rc *Reconciler) answerParts(local Selection, request *wire.Reconcile, repl
 		leases, reply.IsTruncated, err = a.readSelected()
 	}
 	if rc.FillDeadlines(a.page); request.IsStream && request.Selection == nil {
-		reply.Batch, reply.References = newStreamedBatch(a.page, a.namer)
+		reply.Batch, reply.References = record.NewUnleasedBatch(a.page), newLeaseReferences(a.leaseSymbols[:len(a.page)])
 	} else {
 		reply.Batch = record.NewBatch(a.page)
 		reply.Batch.Leases = appendOtherLeases(reply.Batch.Leases, leases)
@@ -115,12 +118,23 @@ func (a *answer) compareListed(part wire.Part) error {
 	if a.isMissing = append(a.isMissing, isMissing...); !a.request.NeedsRecords || a.request.Selection != nil {
 		return nil
 	}
-	if a.request.IsStream {
-		a.page = slices.Grow(a.page, a.pageSize+1-len(a.page))
+	isCurrent := func(position *keyspace.Position, computeFingerprint func() uint64) bool {
+		offset := record.GetOffset(*position)
+		return currentOffsets.Contains(offset) && current.Contains(a.namer.nameFingerprint(offset, computeFingerprint()))
 	}
-	return a.local.Scan(part.Range, func(r *record.Record) bool {
-		if !currentOffsets.Contains(record.GetOffset(r.Position)) || !current.Contains(a.namer.nameRecord(r)) {
-			a.page = append(a.page, *r)
+	if !a.request.IsStream {
+		return a.local.Scan(part.Range, func(r *record.Record) bool {
+			if !isCurrent(&r.Position, r.ComputeFingerprint) {
+				a.page = append(a.page, *r)
+			}
+			return len(a.page) <= a.pageSize
+		})
+	}
+	a.page, a.leaseSymbols = slices.Grow(a.page, a.pageSize+1-len(a.page)), slices.Grow(a.leaseSymbols, a.pageSize+1-len(a.page))
+	return a.local.scanUnleased(part.Range, func(r *store.UnleasedRecord) bool {
+		if !isCurrent(&r.Position, r.ComputeFingerprint) {
+			r.Entry.Claim.Serial -= r.FirstSerial
+			a.page, a.leaseSymbols = append(a.page, r.Record), append(a.leaseSymbols, a.namer.nameLease(&r.LeaseDigest))
 		}
 		return len(a.page) <= a.pageSize
 	})

@@ -34,19 +34,29 @@ func (rc *Reconciler) NewSelection(keys keyspace.Set, cutoff int64) Selection {
 
 // Scan visits the records in bounds in ascending order of ID, until visit returns false.
 func (s Selection) Scan(bounds record.Range, visit func(*record.Record) bool) error {
+	return scanInKeys(s, bounds, s.records.Scan, func(r *record.Record) *keyspace.Position { return &r.Position }, visit)
+}
+
+// scanUnleased is Scan without the leases.
+func (s Selection) scanUnleased(bounds record.Range, visit func(*store.UnleasedRecord) bool) error {
+	return scanInKeys(s, bounds, s.records.ScanUnleased, func(r *store.UnleasedRecord) *keyspace.Position { return &r.Position }, visit)
+}
+
+// scanInKeys visits what scan finds in the keys of s, and seeks past long runs of other records.
+func scanInKeys[R any](s Selection, bounds record.Range, scan func(record.Range, int64, func(R) bool) error, getPosition func(R) *keyspace.Position, visit func(R) bool) error {
 	keys := s.Keys.Subtract(s.hiddenKeys)
 	for hasMore := !keys.IsEmpty(); hasMore; {
 		hasMore = false
 		missCount := 0
-		err := s.records.Scan(bounds, s.cutoff, func(r *record.Record) bool {
-			if keys.Contains(r.Position) {
+		err := scan(bounds, s.cutoff, func(r R) bool {
+			if keys.Contains(*getPosition(r)) {
 				missCount = 0
 				return visit(r)
 			}
 			if missCount++; missCount < maxSkippedCount {
 				return true
 			}
-			next, exists := keys.FindNext(r.Position)
+			next, exists := keys.FindNext(*getPosition(r))
 			bounds.Lower, hasMore = next[:], exists && bounds.Contains(record.NewID(next, record.ClaimID{}))
 			return false
 		})

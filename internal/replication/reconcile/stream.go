@@ -63,20 +63,18 @@ func (rc *Reconciler) releaseStreams() {
 	}
 }
 
-// newStreamedBatch packs records without their leases and providers.
-func newStreamedBatch(records []record.Record, n *namer) (record.Batch, *wire.LeaseReferences) {
-	batch, references := record.NewBatch(records), &wire.LeaseReferences{Indexes: make([]int, len(records))}
-	indexes := make(map[record.LeaseID]int, len(batch.Leases))
-	for index, lease := range batch.Leases {
-		indexes[lease.ID()], references.Symbols = index, append(references.Symbols, n.nameLease(new(lease.ComputeDigest())))
+// newLeaseReferences takes the symbol of each entry's lease.
+func newLeaseReferences(symbols []uint64) *wire.LeaseReferences {
+	references, indexes := &wire.LeaseReferences{Indexes: make([]int, len(symbols))}, make(map[uint64]int, len(symbols)/2)
+	for i, symbol := range symbols {
+		index, exists := indexes[symbol]
+		if !exists {
+			index, references.Symbols = len(references.Symbols), append(references.Symbols, symbol)
+			indexes[symbol] = index
+		}
+		references.Indexes[i] = index
 	}
-	for i := range records {
-		lease := records[i].Lease
-		references.Indexes[i] = indexes[lease.ID()]
-		batch.Entries[i].Claim.ClaimID = record.ClaimID{Serial: records[i].Entry.Claim.Serial - lease.Serials[0].First}
-	}
-	batch.Leases = nil
-	return batch, references
+	return references
 }
 
 // streamedPage is a reply to a round with isStream, on its way to the store.

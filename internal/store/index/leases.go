@@ -26,6 +26,7 @@ const (
 type Lease struct {
 	Expiry       int64
 	Digest       record.LeaseDigest
+	FirstSerial  uint64
 	Location     Location
 	IsWithdrawal bool
 }

@@ -4,9 +4,11 @@ import (
 	"maps"
 	"math"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"testing"
 
+	"github.com/wayfern/wayfern/internal/identity"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	v2 "github.com/wayfern/wayfern/internal/scheme/v2"
@@ -120,5 +122,20 @@ func TestFingerprintScanReportsALeaseThatIsRenewedMeanwhile(t *testing.T) {
 	}))
 	if !isFound {
 		t.Error("the scan has omitted the lease of the last entry")
+	}
+}
+
+// requireUnleased compares ScanUnleased with inBounds.
+func requireUnleased(t *testing.T, records store.Records, bounds record.Range, cutoff int64, inBounds []record.Record) {
+	t.Helper()
+	var found, expected []store.UnleasedRecord
+	for _, r := range inBounds {
+		unleased := store.UnleasedRecord{Record: r, Provider: record.NewProviderKey(r.Lease.Provider), LeaseDigest: r.Lease.ComputeDigest(), FirstSerial: r.Lease.Serials[0].First}
+		unleased.Lease, unleased.Entry.Claim.Provider = nil, identity.PeerID{}
+		expected = append(expected, unleased)
+	}
+	err := records.ScanUnleased(bounds, cutoff, func(r *store.UnleasedRecord) bool { found = append(found, *r); return true })
+	if err != nil || !reflect.DeepEqual(found, expected) {
+		t.Fatalf("ScanUnleased of %x at cutoff %d found %d records with error %v, expected the %d of the model", bounds, cutoff, len(found), err, len(expected))
 	}
 }

@@ -212,6 +212,7 @@ func compareRandomScans(t *testing.T, g *generator, model *recordsModel, records
 	if g.IntN(4) > 0 && len(bounds.Upper) > 0 && bytes.Compare(bounds.Lower, bounds.Upper) > 0 {
 		bounds.Lower, bounds.Upper = bounds.Upper, bounds.Lower
 	}
+	requireUnleased(t, records, bounds, cutoff, model.scan(bounds, cutoff))
 	var found []record.Record
 	limit := 1 + g.IntN(150)
 	visit := func(r *record.Record) bool { found = append(found, *r); return len(found) < limit }

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/wayfern/wayfern/internal/config"
 	"github.com/wayfern/wayfern/internal/host/virtual"
 	"github.com/wayfern/wayfern/internal/record"
 	"github.com/wayfern/wayfern/internal/store/storetest"
@@ -14,12 +15,15 @@ import (
 
 // One claim is invalid on all its replicas. Another is invalid on all but 3 old servers, which convert nothing.
 func TestInvalidClaimsDelayNoProofAndHideNoValidOne(t *testing.T) {
-	n := simtest.NewNetwork(t, 20, 15, simtest.UseShortLifetime, simtest.DisableTimedRepair)
+	n := simtest.NewNetwork(t, 50, 40, simtest.UseShortLifetime, func(p *config.Parameters) { p.RepairInterval = time.Hour })
 	runUntilShortlyBeforeThePass(n)
-	contents, upgraded := n.NewContents(5), listUpgradedServers(n)
+	listOldReplicas := func(content []byte) []*simulation.Node {
+		return slices.DeleteFunc(n.GetReplicas(simtest.OldVersion, content), func(server *simulation.Node) bool { return server.Peer.GetHolder(simtest.NewVersion) != nil })
+	}
+	contents := slices.DeleteFunc(n.NewContents(20), func(content []byte) bool { return len(listOldReplicas(content)) < 3 })
 	writeOnlyV1(n, virtual.NewKey(9999), contents)
-	old := slices.DeleteFunc(n.GetServers(), func(server *simulation.Node) bool { return slices.Contains(upgraded, server) })
-	for index, servers := range [][]*simulation.Node{n.GetServers(), slices.Concat(upgraded, old[3:])} {
+	for index, validHolders := range [][]*simulation.Node{nil, listOldReplicas(contents[1])[:3]} {
+		servers := slices.DeleteFunc(n.GetReplicas(simtest.OldVersion, contents[index]), func(server *simulation.Node) bool { return slices.Contains(validHolders, server) })
 		for _, server := range servers {
 			corrupted := server.GetRecords(simtest.OldVersion, contents[index])[0]
 			corrupted.Entry.Claim.Signature[40]++
