@@ -22,4 +22,6 @@ The change rolls through a live network. Two upgraded peers use format 2 whateve
 | Later call, µs | 56 to 63 | 56 to 63 |
 | 10,000 authenticated first contacts (`BenchmarkFirstContactBurst`), s | 2.2 to 2.4 | 2.3 to 3.5 |
 
-The simulator models neither the round trip nor the added work. With the round trip patched in, one run of `lookup.json` still answered every lookup, and a new reader's `FOUND` went from 38 to 46 ms at the median, 88 to 141 ms at p90 and 234 to 342 ms at p99. `cut-links.json` stayed at 100%, and `simulated-overload-clients.json` answered 10.6% of its lookups instead of 12.2%.
+Anonymous reads have since left the handshake for [prekeys](prekeys.md).
+
+The simulator modelled neither the round trip nor the added work. With the round trip patched in, one run of `lookup.json` still answered every lookup, and a new reader's `FOUND` went from 38 to 46 ms at the median, 88 to 141 ms at p90 and 234 to 342 ms at p99. `cut-links.json` stayed at 100%, and `simulated-overload-clients.json` answered 10.6% of its lookups instead of 12.2%.

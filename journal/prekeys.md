@@ -1,0 +1,83 @@
+# Reads in the first packet
+
+## The problem
+
+The handshake that fixed [bug 22](bug-22-stolen-server-key.md) made each hop to a new server two round trips. An occasional client rarely meets a server twice, so its latency doubled, and set-up took 28% of all cores in [`scale.json`](scale-collapse.md). The router also took the handshake for part of the round trip, so its timers fired early and a found lookup sent 7 requests instead of 3.
+
+Data in NK's first message would reopen bug 22: the identity key would open recorded reads. So reads go to a key that exists only in memory. [The manual](../docs/prekeys.md) has the design.
+
+Times below are from a shared AMD EPYC guest whose other cores were busy, so only their ratios mean much.
+
+## How a reader trusts a prekey
+
+A false prekey would let one server and an observer forge a whole quorum, so a hint is not enough. For a lookup that fetches a view of 32 members and asks 20 of them, with medians of three runs on one core:
+
+| Option | Bytes beside the view | Reader's checks, µs | Covers a walk's contacts | Verdict |
+|---|---|---|---|---|
+| A list that coordinators sign | 1,224 | 142, for 3 signatures | no | Not built. Every restart and rotation needs a new certificate, prekeys would ride on sharded renewals, and an outage of 2 h would return the whole network to handshakes. |
+| A signature on each prekey | 3,232 | 663 as one batch, 1,280 singly | yes, 101 B each | Not built. The view no longer fits the 3 packets that one request pays for, and a batch needs all 20 before the first is sent. |
+| **An implicit certificate** | 1,184 | 880 | yes, 37 B each | Chosen. |
+
+The 20 key agreements take 700 µs in each case. So the coordinators' list would save the reader about 0.7 ms a lookup, and is the option to revisit if clients' CPU time matters more than the dependency. The implicit certificate also has no state: nothing is verified on receipt, only the servers that are asked cost anything, and the simulator needs no keys.
+
+Its challenge has 128 bits, and the library's multiplications always double 256 times. A loop of 128 doublings took the derivation from 59 to 44 µs.
+
+## The session
+
+| Question | Choice | Rejected |
+|---|---|---|
+| One-shot packets or a session | A session of 15 s under Noise N, with the same bodies as any other. Fragments, tokens, the amplification limit and downloads needed no new code, and a lookup's second query to a server needs no key agreement. | A stateless reply: a lost one could only be answered by running the read again, which is the replay. |
+| Replay | A Bloom filter for each prekey, since a false positive only costs a handshake. | An exact set, at three times the memory, which stops at its limit exactly in a flash crowd. A time window: clocks differ by more than an attack takes. |
+| Unknown prekey | The server answers as NK1, so the request doubles as an initiation. | A refusal, which makes three round trips. NK, whose first message needs a second agreement in every request. NX, which the library has by name, but whose acceptance is 48 B longer than the shortest request. |
+| Frequent callers | A real handshake in the background, once prekey sessions have cost about as much. | Keeping the prekey session: it has no secret reset token, cannot authenticate, and would add 56 B to each request. |
+
+NK1 could replace NK altogether. Then a corrupt initiation would cost the server three operations instead of one, so the handshake is unchanged.
+
+An observer can still hold back a packet and deliver it once, later. That is true of any session.
+
+## CPU time
+
+`go test ./internal/transport -run '^$' -bench LookupContacts -cpu 1`, both ends of one call with a reply of 150 B, in three runs:
+
+| | µs | Bytes on the wire |
+|---|---|---|
+| established session | 19 to 20 | 256 |
+| prekey | 183 to 216 | 311 |
+| handshake | 298 to 350 | 433 |
+| handshake and proof | 392 to 469 | 529 |
+
+In a session, 60% is system calls. With a prekey, 114 µs are the two agreements and the derivation, and about a tenth is the library's HMACs, which allocate.
+
+- Noise expands three AES keys and uses one. Expanding lazily saves 5 of 24 kB of garbage a contact, and as much in a handshake; the time was lost in the noise.
+- Not built: one ephemeral key for a writer's handshakes, which would save about 5% of them. A proof by key agreement instead of a signature costs the same.
+
+## Latency
+
+Simulated `lookup.json`, p50/p99 in ms, for new readers, with one run just before the change and one just after:
+
+| | Client, first provider | Its requests | Client, absent | Gateway, absent | Packets; bytes of the whole run |
+|---|---|---|---|---|---|
+| handshakes | 63/241 | 5.6 | 524/879 | 294/756 | 2.68 million; 514 MB |
+| prekeys | 33/142 | 2.9 | 285/483 | 270/441 | 2.49 million; 638 MB |
+
+The added bytes are the prekeys of contacts and the padding of first requests. Most of that run is its start.
+
+Of 27,000 queries of warm clients, 0.5% had no prekey, mostly to servers that had crashed or just joined, and 0.2% needed a token because the reply was longer than expected. The slowest absent lookups take three round trips to other continents in series: a walk, the view and the reads.
+
+## Cold clients
+
+With prekeys, most of a first lookup was the two round trips to one random coordinator. In a variant of `lookup.json` with 240 and 250 cold lookups, for seeds 1 and 2:
+
+| While a lookup waits | p50 | p99 |
+|---|---|---|
+| one coordinator | 437, 439 | 998, 1,157 |
+| 5 at once, and the first reply's 8 seeds | 207, 208 | 871, 939 |
+| **5 at once, and up to 24 seeds until one replies** | 207, 208 | 798, 667 |
+
+The rest is clients with no coordinator and no seed on their continent. Seeds and coordinators have no prekeys. Sending these two requests to the identity key would save two round trips, but would make an exception to bug 22's rule.
+
+## Wrong guesses
+
+- Servers first asked for the prekey in every probe, to notice restarts. That took idle upkeep over its limit, to 42 B/s. They now ask when it is due, and a restarted server tells its regions.
+- The first test of that passed without the code, because a client of 30 servers meets them all at its start.
+- The race of coordinators first began with a waiting walk, and changed nothing: a cold lookup waits for the policy before it walks.
