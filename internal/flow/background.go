@@ -5,8 +5,10 @@ import "time"
 // journal/background-budget.md has the measurements behind these values.
 const (
 	// tolerableReadDelay is the mean wait of reads up to which background work is unlimited. It is
-	// below the delay at which a server marks replies as saturated.
-	tolerableReadDelay = 20 * time.Millisecond
+	// low because a kernel prefers a thread that wakes up: at 20 ms, each core has several busy processes.
+	tolerableReadDelay = 5 * time.Millisecond
+	// maxBackgroundConcurrency is the steps that run at once while reads do not wait at all.
+	maxBackgroundConcurrency = 4
 	// minBackgroundShare is the share of the time that background work keeps at any delay.
 	minBackgroundShare = 1.0 / 32
 	// readDelaySampleCount is about the number of samples in the mean.
@@ -48,6 +50,16 @@ func (b *BackgroundBudget) getReadDelay(now time.Duration) time.Duration {
 func (b *BackgroundBudget) GetShare(now time.Duration) float64 {
 	ratio := float64(tolerableReadDelay) / float64(max(b.getReadDelay(now), tolerableReadDelay))
 	return max(ratio*ratio, minBackgroundShare)
+}
+
+// GetConcurrency returns how many steps may run at once. A single one leaves a thread for reads.
+func (b *BackgroundBudget) GetConcurrency(now time.Duration) int {
+	return min(max(int(tolerableReadDelay/max(b.getReadDelay(now), 1)), 1), maxBackgroundConcurrency)
+}
+
+// GetMaxPause returns the pause after a step of stepDuration with which such steps get half of the share.
+func (b *BackgroundBudget) GetMaxPause(stepDuration, now time.Duration) time.Duration {
+	return min(time.Duration(2*float64(stepDuration)/b.GetShare(now)), MaxPause)
 }
 
 // BeginWork starts charging time. Concurrent work is charged once, since it waits for the same cores.

@@ -68,7 +68,7 @@ func (rc *Reconciler) Reconcile(caller host.Caller, request *wire.Reconcile, sen
 	snapshot, local := rc.Member.NewSnapshot(), rc.NewSelection(listableKeys, request.Cutoff)
 	validator := replica.NewValidator(rc.Router, rc.Scheme)
 	var err error
-	rc.Budget.Offload(func() {
+	rc.Budget.OffloadRequest(func() {
 		if err = local.deleteNamed(request.InvalidEntries, validator); err == nil {
 			err = rc.answerParts(local, request, reply)
 		}

@@ -13,25 +13,63 @@ const (
 	maxSampleAge = 100 * time.Millisecond
 	// delayProbeTime is the duration of that timer. It expires during the work.
 	delayProbeTime = 2 * time.Millisecond
+	// maxLimitedShare is the share below which work for which nobody waits is postponed.
+	maxLimitedShare = 1.0 / 8
 )
 
 // Budget paces the background work of a server in all its keyspaces: bulk writes, copies, verification,
-// repair, spreads and handoff. Both ends charge their work, and the caller pauses between its
-// requests for as long as either needs. No request waits in a queue for it, so none times out.
+// repair, spreads and handoff. Both ends charge their work. The initiator's steps wait for its own budget,
+// and its requests for the pause that the other end has named. A request is served at once, so none times out.
 type Budget struct {
 	host      host.Host
 	budget    flow.BackgroundBudget
 	isProbing bool
+	// steps is those of Offload that wait, and runningCount those that have started.
+	steps        []step
+	runningCount int
+	// startTime is when the next step starts even if served requests keep the budget in debt.
+	startTime time.Duration
+	timer     *host.Timer
 }
 
+type step struct{ work, done func() }
+
 // NewBudget returns the budget of the server that runs on h.
-func NewBudget(h host.Host) *Budget { return &Budget{host: h} }
+func NewBudget(h host.Host) *Budget {
+	b := &Budget{host: h}
+	b.timer = host.NewTimer(h, b.startSteps)
+	return b
+}
 
 // AddReadDelay records how long a read has waited for its handler.
 func (b *Budget) AddReadDelay(delay time.Duration) { b.budget.AddReadDelay(delay, b.host.Uptime()) }
 
-// Offload is host.Host.Offload that charges the time until done.
+// Offload is host.Host.Offload for a step of work that this server has initiated. Steps start in order, as the budget allows.
 func (b *Budget) Offload(work, done func()) {
+	b.steps = append(b.steps, step{work, done})
+	b.startSteps()
+}
+
+func (b *Budget) startSteps() {
+	for now := b.host.Uptime(); len(b.steps) > 0 && b.runningCount < b.budget.GetConcurrency(now); {
+		if pause := min(b.budget.GetPause(now), b.startTime-now); pause > 0 {
+			b.timer.Schedule(min(pause, maxSampleAge*4))
+			b.probeDelay()
+			return
+		}
+		next := b.steps[0]
+		b.steps[0], b.steps, b.runningCount = step{}, b.steps[1:], b.runningCount+1
+		b.OffloadRequest(next.work, func() {
+			endTime := b.host.Uptime()
+			b.runningCount, b.startTime = b.runningCount-1, endTime+b.budget.GetMaxPause(endTime-now, endTime)
+			next.done()
+			b.startSteps()
+		})
+	}
+}
+
+// OffloadRequest is host.Host.Offload for another peer's request. It charges the time until done.
+func (b *Budget) OffloadRequest(work, done func()) {
 	b.probeDelay()
 	b.budget.BeginWork(b.host.Uptime())
 	b.host.Offload(work, func() {
@@ -58,12 +96,11 @@ func (b *Budget) probeDelay() {
 func (b *Budget) GetPause() wire.Pause { return wire.NewPause(b.budget.GetPause(b.host.Uptime())) }
 
 // IsLimited reports whether reads are late, so that work for which nobody waits should be postponed.
-func (b *Budget) IsLimited() bool { return b.budget.GetShare(b.host.Uptime()) < 1 }
+func (b *Budget) IsLimited() bool { return b.budget.GetShare(b.host.Uptime()) < maxLimitedShare }
 
-// Wait runs next after this server's pause and remotePause, which is that of the other end's
-// latest reply. If both are 0, it runs next before it returns.
-func (b *Budget) Wait(remotePause wire.Pause, next func()) {
-	if pause := max(b.GetPause(), remotePause); pause == 0 {
+// Wait runs next after pause, which is that of the other end's latest reply. If it is 0, next runs before Wait returns.
+func (b *Budget) Wait(pause wire.Pause, next func()) {
+	if pause == 0 {
 		next()
 	} else {
 		b.host.AfterFunc(min(host.Jitter(b.host, pause.GetDuration()), flow.MaxPause), next)

@@ -29,7 +29,7 @@ func (h *WriteHandler) Intent(caller host.Caller, request *wire.Intent, send fun
 	if isMember { // neither new records nor reads may hold up a refresh
 		load = &h.RenewalLoad
 	} else if len(request.Fingerprints) >= minBulkEntryCount {
-		offload = h.Budget.Offload
+		offload = h.Budget.OffloadRequest
 	}
 	if send = replica.Admit(load, requestLoad+len(request.Fingerprints)/intentKeysPerLoad, maxWriteLoad, send); send == nil {
 		return

@@ -104,7 +104,7 @@ func (h *WriteHandler) storeBatch(caller host.Caller, request *wire.Store, isPro
 	var shortIndexes []int
 	var withdrawals wire.Withdrawals
 	var err error
-	offload := h.Budget.Offload
+	offload := h.Budget.OffloadRequest
 	if isProvider && len(request.Batch.Entries) < minBulkEntryCount {
 		offload = h.Router.Offload
 	}
