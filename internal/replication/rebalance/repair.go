@@ -194,7 +194,7 @@ func (rb *Rebalancer) newRepairPush(n replica.Neighbor) *reconcile.Session {
 	return session
 }
 
-// runRepairSession starts session after the budget's pause. It runs done once: when the session ends, or with an empty
+// runRepairSession runs done once: when the session ends, or with an empty
 // outcome after maxRepairTimeoutCount request timeouts. It waits longer while reads are late, since the caller
 // would start another session beside the paused one.
 func (rb *Rebalancer) runRepairSession(session *reconcile.Session, done func(reconcile.Outcome)) {
@@ -204,21 +204,19 @@ func (rb *Rebalancer) runRepairSession(session *reconcile.Session, done func(rec
 			first(result)
 		}
 	}
-	rb.Budget.Wait(0, func() {
-		var timer *host.Timer
-		timeout, extensionCount := maxRepairTimeoutCount*rb.Router.Network.RequestTimeout, 0
-		timer = host.NewTimer(rb.Router, func() {
-			if extensionCount++; rb.Budget.IsLimited() && extensionCount <= maxExtensionCount {
-				timer.Schedule(timeout)
-			} else {
-				finish(reconcile.Outcome{})
-			}
-		})
-		timer.Schedule(timeout)
-		session.Start(func(result reconcile.Outcome) {
-			timer.Stop()
-			finish(result)
-		})
+	var timer *host.Timer
+	timeout, extensionCount := maxRepairTimeoutCount*rb.Router.Network.RequestTimeout, 0
+	timer = host.NewTimer(rb.Router, func() {
+		if extensionCount++; rb.Budget.IsLimited() && extensionCount <= maxExtensionCount {
+			timer.Schedule(timeout)
+		} else {
+			finish(reconcile.Outcome{})
+		}
+	})
+	timer.Schedule(timeout)
+	session.Start(func(result reconcile.Outcome) {
+		timer.Stop()
+		finish(result)
 	})
 }
 
