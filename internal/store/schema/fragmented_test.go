@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/wayfern/wayfern/internal/codec"
 	"github.com/wayfern/wayfern/internal/keyspace"
 	"github.com/wayfern/wayfern/internal/record"
 	v1 "github.com/wayfern/wayfern/internal/scheme/v1"
@@ -121,6 +122,19 @@ func BenchmarkReadAfterTurnovers(b *testing.B) {
 		b.Run(fmt.Sprint("lookup/turnovers=", turnoverCount), func(b *testing.B) {
 			for index := 0; b.Loop(); index++ {
 				readRecord(b, records, &stored[index*7919%len(stored)])
+			}
+		})
+		b.Run(fmt.Sprint("prefix/turnovers=", turnoverCount), func(b *testing.B) {
+			const eightKeyPrefixLength = 14
+			var page record.Page
+			var encoded []byte
+			for index := 0; b.Loop(); index++ {
+				prefix := keyspace.NewPrefix(stored[index*7919%len(stored)].Position, eightKeyPrefixLength)
+				storetest.RequireNoError(b, records.ReadPages(prefix, nil, record.MaxPageSize, 0, func(found []record.Record, hasMore bool) bool {
+					page.Fill(found, hasMore)
+					encoded = codec.Append(encoded[:0], &page)
+					return true
+				}))
 			}
 		})
 		b.Run(fmt.Sprint("scan/turnovers=", turnoverCount), func(b *testing.B) {
